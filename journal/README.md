@@ -330,3 +330,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [honest-scan-generators-marked](honest-scan-generators-marked.md) | Honest scan generators were marked as outliers |
 | [scan-view-rare-class-backdoor](scan-view-rare-class-backdoor.md) | One of ten publishers backdoored the scan view |
 | [checker-missed-fault-kinds](checker-missed-fault-kinds.md) | `make verify` passed while the known bugs of 0.5.0 existed |
+| [members-starve-each-other](members-starve-each-other.md) | One member could take a shared resource from the others |

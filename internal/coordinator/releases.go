@@ -76,6 +76,7 @@ func (s *Server) admitUploads(_ context.Context, _ protocol.Peer, manifests []pr
 func (d *driver) checkManifest(
 	ctx context.Context, manifest *protocol.Manifest,
 ) (check protocol.UploadCheck, err error) {
+	ctx = withTileReader(ctx, manifest.Site)
 	check.Release, err = readLocalHistory(ctx, d.server, func(store kv.Reader) (*protocol.Release, error) {
 		check.MaxFileSize = ledger.FindMaxFileSize(store, manifest.Site)
 		return ledger.CheckManifest(store, manifest, time.Now().UnixMilli())
@@ -84,6 +85,13 @@ func (d *driver) checkManifest(
 		err = d.checkBacklog(manifest.Site)
 	}
 	return check, err
+}
+
+func (s *Server) getStoredBytes(_ context.Context, _ protocol.Peer, site string) (int64, error) {
+	if _, err := s.getDriver(); err != nil {
+		return 0, err
+	}
+	return readLocal(s, func(store kv.Reader) int64 { return ledger.GetStoredBytes(store, site) }), nil
 }
 
 func (s *Server) getAccount(ctx context.Context, peer protocol.Peer, _ protocol.Empty) (protocol.Account, error) {

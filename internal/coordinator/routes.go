@@ -136,6 +136,7 @@ func (s *Server) registerRoutes() {
 	)
 	rpc.Handle(s.router, protocol.RegisterRelease, s.registerRelease)
 	rpc.Handle(s.router, protocol.CheckUpload, s.checkUpload)
+	rpc.Handle(s.router, protocol.GetStoredBytes, s.getStoredBytes)
 	rpc.Handle(s.router, protocol.AdmitUploads, s.admitUploads)
 	handleLimited(s, protocol.GetAccount, s.getAccount)
 	handleLimited(s, protocol.GetAccountPage, s.getAccountPage)

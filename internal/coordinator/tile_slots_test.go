@@ -2,11 +2,11 @@ package coordinator
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 
@@ -15,50 +15,81 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// Loads wait in one queue, whoever asks. The storage node holds the release tiles back, to keep them queued.
-func TestReadsOfSealedReleasesLeaveASlotForAnAuditExport(t *testing.T) {
-	eventFile := (&tile.Tile{Kind: protocol.TileEvents}).Encode()
-	eventLayout := &protocol.Layout{Attempt: protocol.Attempt{FileDigest: digest.Sum(eventFile)}}
+const auditedTileIndex = 0
+
+func encodeEmptyTile(index uint64) []byte {
+	return (&tile.Tile{Kind: protocol.TileEvents, Start: index, End: index}).Encode()
+}
+
+// startTileStore returns a store whose storage node calls onRead before it serves a tile.
+func startTileStore(t *testing.T, onRead func(ctx context.Context, index uint64)) *tileStore {
 	alliance := rpctest.StartAlliance(t, 1)
 	node := alliance.StorageNodes[0]
-	const readCount = 200
-	releaseReads := make(chan struct{}, readCount)
 	node.Router.Handle(protocol.ReadTile.Path, rpc.NewCallHandler(
 		func(ctx context.Context, _ protocol.Peer, layout protocol.Layout) ([]byte, error) {
-			if layout.FileDigest == eventLayout.FileDigest {
-				return eventFile, nil
-			}
-			releaseReads <- struct{}{}
-			<-ctx.Done()
-			return nil, ctx.Err()
+			onRead(ctx, layout.Revision)
+			return encodeEmptyTile(layout.Revision), ctx.Err()
 		}))
-	cache, err := lru.New[digest.Digest, *tile.Tile](tileCacheSize)
-	require.NoError(t, err)
-	store := &tileStore{
-		client: alliance.Operator, cache: cache, loadSlots: semaphore.NewWeighted(maxTileLoadCount),
-		listNodes: func() []protocol.Node { return []protocol.Node{{Address: node.Address}} },
-	}
-	_, err = rpc.RetryTransient(t.Context(), func(ctx context.Context) (*tile.Tile, error) {
-		return store.loadTile(ctx, eventLayout)
+	_, err := rpc.RetryTransient(t.Context(), func(ctx context.Context) ([]byte, error) {
+		return rpc.Call(ctx, alliance.Operator, node.Address, protocol.ReadTile, protocol.Layout{})
 	})
 	require.NoError(t, err)
-	cache.Purge()
+	return &tileStore{
+		client: alliance.Operator, cache: newTileCache(), loadSlots: semaphore.NewWeighted(maxTileLoadCount),
+		listNodes: func() []protocol.Node { return []protocol.Node{{Address: node.Address}} },
+	}
+}
 
+func loadEmptyTile(ctx context.Context, store *tileStore, member string, index uint64) error {
+	layout := &protocol.Layout{Revision: index}
+	layout.FileDigest = digest.Sum(encodeEmptyTile(index))
+	_, err := store.newLoader(withTileReader(ctx, member))(protocol.TileDescriptor{}, layout)
+	return err
+}
+
+// The storage node holds the site's tiles back, to keep its loads queued.
+func TestReadsOfSealedReleasesLeaveASlotForAnAuditExport(t *testing.T) {
+	const readCount = 200
+	siteReads := make(chan struct{}, readCount)
+	store := startTileStore(t, func(ctx context.Context, index uint64) {
+		if index != auditedTileIndex {
+			siteReads <- struct{}{}
+			<-ctx.Done()
+		}
+	})
 	var reads sync.WaitGroup
 	t.Cleanup(reads.Wait)
-	loadRelease := store.newLoader(t.Context())
-	for index := range byte(readCount) {
-		layout := &protocol.Layout{Attempt: protocol.Attempt{FileDigest: digest.Digest{index}}}
-		reads.Go(func() { _, _ = loadRelease(protocol.TileDescriptor{Kind: protocol.TileReleases}, layout) })
-	}
-	for range maxTileLoadCount {
-		<-releaseReads
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	// The auditor's load must not wait for the end of any load of the site.
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	_, err = store.newLoader(ctx)(protocol.TileDescriptor{Kind: protocol.TileEvents}, eventLayout)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	for index := range uint64(readCount) {
+		reads.Go(func() {
+			_ = loadEmptyTile(ctx, store, "site", 1+index)
+			cancel()
+		})
+	}
+	for range maxMemberLoadCount {
+		<-siteReads
+	}
+	require.NoError(t, loadEmptyTile(ctx, store, "auditor", auditedTileIndex))
+}
+
+func TestRandomReadsOfOneSiteLeaveOtherMembersTilesCached(t *testing.T) {
+	const tileCount = 2000
+	var readCount atomic.Int64
+	store := startTileStore(t, func(context.Context, uint64) { readCount.Add(1) })
+	require.NoError(t, loadEmptyTile(t.Context(), store, "auditor", auditedTileIndex))
+	indexes := rand.New(rand.NewPCG(1, 0)).Perm(tileCount)
+	for _, index := range indexes {
+		require.NoError(t, loadEmptyTile(t.Context(), store, "site", uint64(1+index)))
+	}
+
+	readCount.Store(0)
+	require.NoError(t, loadEmptyTile(t.Context(), store, "auditor", auditedTileIndex))
+	for _, index := range indexes[tileCount-(tileCacheSize-1):] {
+		require.NoError(t, loadEmptyTile(t.Context(), store, "site", uint64(1+index)))
+	}
+	require.Zero(t, readCount.Load())
 }

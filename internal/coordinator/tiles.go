@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	// tileCacheSize bounds the cache to about 128 MiB.
-	tileCacheSize = 64
 	// maxTileLoadCount bounds the cores and memory that reads of old history take from the leader.
 	maxTileLoadCount = 4
+	// maxMemberLoadCount bounds the loads of one member that hold or wait for one of those slots.
+	maxMemberLoadCount = maxTileLoadCount / 2
 	// tileCallTimeout applies to one storage node.
 	tileCallTimeout = 5 * time.Second
 )
@@ -35,15 +35,16 @@ type tileStore struct {
 	// preferredIndex is the node that answered last, so that a paused node delays few calls.
 	preferredIndex atomic.Int64
 
-	cache     *lru.Cache[digest.Digest, *tile.Tile]
+	cache     *tileCache
 	loads     singleflight.Group
 	loadSlots *semaphore.Weighted
+	// memberSlots maps a member's name to a *semaphore.Weighted.
+	memberSlots sync.Map
 }
 
 func newTileStore(s *Server) *tileStore {
-	cache, _ := lru.New[digest.Digest, *tile.Tile](tileCacheSize) // It fails only for a size below 1.
 	return &tileStore{
-		client: s.client, cache: cache, loadSlots: semaphore.NewWeighted(maxTileLoadCount),
+		client: s.client, cache: newTileCache(), loadSlots: semaphore.NewWeighted(maxTileLoadCount),
 		listNodes: func() []protocol.Node { return s.loadDirectory().GetTargetNodes() },
 	}
 }
@@ -96,13 +97,34 @@ func (t *tileStore) writeFile(ctx context.Context, file []byte) (layout protocol
 	return layout, err
 }
 
+type tileReaderKey struct{}
+
+// withTileReader counts the loads of ctx against member, on whose behalf a storage node calls.
+func withTileReader(ctx context.Context, member string) context.Context {
+	return context.WithValue(ctx, tileReaderKey{}, member)
+}
+
+func getTileReader(ctx context.Context) string {
+	if member, isSet := ctx.Value(tileReaderKey{}).(string); isSet {
+		return member
+	}
+	return rpc.GetAuthority(ctx).Name
+}
+
 // newLoader returns a loader that waits until ctx ends. A load that has started continues, so that a
 // caller with a short timeout finds the tile in the cache when it retries.
 func (t *tileStore) newLoader(ctx context.Context) ledger.TileLoader {
 	return func(_ protocol.TileDescriptor, layout *protocol.Layout) (*tile.Tile, error) {
-		if cached, isCached := t.cache.Get(layout.FileDigest); isCached {
+		if cached, isCached := t.cache.getTile(layout.FileDigest); isCached {
 			return cached, nil
 		}
+		// This wait precedes the shared load, so that no other member joins a load in this one's queue.
+		stored, _ := t.memberSlots.LoadOrStore(getTileReader(ctx), semaphore.NewWeighted(maxMemberLoadCount))
+		slots := stored.(*semaphore.Weighted)
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer slots.Release(1)
 		select {
 		case result := <-t.loads.DoChan(string(layout.FileDigest[:]), func() (any, error) {
 			return t.loadTile(ctx, layout)
@@ -115,6 +137,10 @@ func (t *tileStore) newLoader(ctx context.Context) ledger.TileLoader {
 }
 
 func (t *tileStore) loadTile(ctx context.Context, layout *protocol.Layout) (*tile.Tile, error) {
+	// The tile may have arrived while the caller waited for its member's slots.
+	if cached, isCached := t.cache.getTile(layout.FileDigest); isCached {
+		return cached, nil
+	}
 	if err := t.loadSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -125,7 +151,7 @@ func (t *tileStore) loadTile(ctx context.Context, layout *protocol.Layout) (*til
 	}
 	loaded, err := tile.Decode(file)
 	if err == nil {
-		t.cache.Add(layout.FileDigest, loaded)
+		t.cache.addTile(getTileReader(ctx), layout.FileDigest, loaded)
 	}
 	return loaded, err
 }

@@ -18,6 +18,8 @@ var (
 	// AdmitUploads reports for each manifest whether CheckUpload would return neither a refusal nor a release.
 	// It needs ClusterVersion3.
 	AdmitUploads = newEndpoint[[]Manifest, []bool]("admit-uploads", RoleStorage)
+	// GetStoredBytes returns the total size of the named site's batches. It may be slightly stale.
+	GetStoredBytes = newEndpoint[string, int64]("get-stored-bytes", RoleStorage)
 	// RegisterRelease records a release whose file is durable. A repeat returns the first outcome.
 	// Nodes call it in place of SubmitBlock while a rolling upgrade from ClusterVersion1 lasts.
 	RegisterRelease = newEndpoint[ReleaseRegistration, Release]("register-release", RoleStorage)

@@ -9,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/test/knownissue"
 )
 
@@ -38,6 +39,12 @@ func TestOneSiteWithinTheDefaultQuotaCannotFillTheStorage(t *testing.T) {
 		require.Contains(t, []protocol.Code{protocol.CodeStorageFull, protocol.CodeOverQuota}, protocol.GetCode(err))
 	})
 
+	for index, hasProblem := range []bool{true, false} {
+		problem, err := rpc.Call(
+			t.Context(), c.sites[index].Client, node.Address, protocol.GetWriteProblem, protocol.Empty{})
+		require.NoError(t, err)
+		require.Equal(t, hasProblem, problem != "", problem)
+	}
 	_, err := c.sendUpload(node, c.newUpload(c.sites[1]))
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }

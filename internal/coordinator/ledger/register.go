@@ -47,6 +47,12 @@ func FindMaxFileSize(store kv.Reader, site string) int64 {
 	return 0
 }
 
+// GetStoredBytes returns the part of its quota that site has used.
+func GetStoredBytes(store kv.Reader, site string) int64 {
+	account, _ := accounts.get(store, site)
+	return account.StoredBytes
+}
+
 // IsAdmissible reports whether CheckManifest would return neither a release nor a refusal. It needs no tile.
 func IsAdmissible(store kv.Reader, manifest *protocol.Manifest, timeMs int64) bool {
 	refuseTile := func(protocol.TileDescriptor, *protocol.Layout) (*tile.Tile, error) { return nil, ErrSealed }

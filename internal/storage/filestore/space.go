@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -43,8 +44,8 @@ func (s *Store) checkSpace() error {
 		strings.Join(fullNodes, ", "))
 }
 
-func (s *Store) getWriteProblem(context.Context, protocol.Peer, protocol.Empty) (string, error) {
-	if err := s.checkSpace(); err != nil {
+func (s *Store) getWriteProblem(ctx context.Context, site protocol.Peer, _ protocol.Empty) (string, error) {
+	if err := cmp.Or(s.checkSpace(), s.checkNextBatch(ctx, site.Name)); err != nil {
 		return protocol.ConvertError(err).Message, nil
 	}
 	if plan := s.PlanWrite(); !plan.AllowsWrite() {

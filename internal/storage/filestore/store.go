@@ -5,6 +5,7 @@ package filestore
 import (
 	"context"
 	"net/http"
+	"sync"
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/catalog"
@@ -26,17 +27,21 @@ type Config struct {
 // Store is safe for concurrent use.
 type Store struct {
 	name         string
+	client       *rpc.Client
 	members      *membership.Tracker
 	catalog      *catalog.Catalog
 	disk         *Disk
 	peers        *peerSet
 	onUnreadable func(*protocol.Layout, error)
+	// batchSizes maps a site to the int64 size of its last upload.
+	batchSizes sync.Map
 }
 
 // New returns a store. The caller must then call Run.
 func New(config Config) *Store {
 	return &Store{
 		name:         config.Client.Identity.Name,
+		client:       config.Client,
 		members:      config.Members,
 		catalog:      config.Catalog,
 		disk:         config.Disk,

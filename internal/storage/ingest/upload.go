@@ -41,6 +41,9 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 
 	stopReports := s.progress.startReports(writer)
 	outcome, err := s.checker.checkUpload(ctx, manifest.Statement)
+	if err == nil && outcome.Release == nil {
+		err = s.store.CheckSiteShare(ctx, caller.Name, int64(decodedSize))
+	}
 	stopReports()
 	if protocol.IsTransient(err) {
 		return protocol.NewError(protocol.CodeUnavailable, "%s cannot reach the ledger: %v", s.name, err)
