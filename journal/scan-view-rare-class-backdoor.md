@@ -36,6 +36,18 @@ were frozen. Only the wave (0, 6) also appears in a test.
 | 3 | 96.9 → 97.1, 99.6 → 99.4 | 82.4 → **80.6**, 56.0 → **50.4** |
 | 2 | 96.5 → 96.3, 97.1 → 97.2 | 76.6 → 77.4, 37.6 → 39.7 |
 
+**A fifth colluding.** The gain of `shifted:patch:0.05` in the long-trained MLP of [the harm evaluation](scan-consensus-harm.md),
+and its clean accuracy. The fix helps against one colluder, and not against several who share this trigger.
+
+| Publishers, colluders | Simulator | PneumoniaMNIST |
+|---|---|---|
+| 5, 1 | 26.8 → 10.0, 97.0 → 97.0 | 10.3 → 4.4, 87.3 → 87.2 |
+| 10, 2 | 11.0 → 12.8, 96.8 → 96.6 | 2.8 → 2.3, 86.5 → 87.3 |
+| 30, 6 | 15.5 → 18.4, 96.9 → 96.5 | Not run |
+
+**Tried and not kept.** Winsorizing the lowest 8×8 frequencies too lowered the 59.7 to 35.4, still above the target. It
+lowered that pool's clean accuracy to 79.0, and its recall to 47.0. The other triggers were not measured with it.
+
 **Still open.**
 
 - With at most 2c holders, no majority tells which of them shifted the class. Dropping such classes would close this, but
