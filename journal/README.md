@@ -331,3 +331,15 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [scan-view-rare-class-backdoor](scan-view-rare-class-backdoor.md) | One of ten publishers backdoored the scan view |
 | [checker-missed-fault-kinds](checker-missed-fault-kinds.md) | `make verify` passed while the known bugs of 0.5.0 existed |
 | [members-starve-each-other](members-starve-each-other.md) | One member could take a shared resource from the others |
+| [fhir-bundle-identity-merges-and-splits](fhir-bundle-identity-merges-and-splits.md) | FHIR Bundles merged and split people silently |
+| [fhir-superseded-copy-wins](fhir-superseded-copy-wins.md) | The older copy of an Observation was used |
+| [header-overrides-mapping-unit](header-overrides-mapping-unit.md) | A header overrode the mapping's unit |
+| [one-patient-file-refuses-with-join](one-patient-file-refuses-with-join.md) | One patient's file still refused a fit exactly |
+| [one-patient-removes-others-in-join](one-patient-removes-others-in-join.md) | One patient's visit numbers removed other patients |
+| [parquet-backups-read-as-parts](parquet-backups-read-as-parts.md) | Backups and temporary Parquet parts were read as data |
+| [patient-ids-merge-by-period](patient-ids-merge-by-period.md) | The IDs 1.001 and 1001 merged silently |
+| [staff-initials-read-as-comparators](staff-initials-read-as-comparators.md) | Staff initials blanked values |
+| [stray-quotes-drop-most-patients](stray-quotes-drop-most-patients.md) | Two stray quotes dropped most patients as one malformed record |
+| [unit-field-of-another-column](unit-field-of-another-column.md) | The unit field of another result multiplied values by 10 |
+| [ward-read-as-unit](ward-read-as-unit.md) | Ward F was read as Fahrenheit |
+| [xlsx-stored-zero-results-dropped](xlsx-stored-zero-results-dropped.md) | A workbook lost every formula whose result was 0 |

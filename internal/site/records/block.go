@@ -26,6 +26,9 @@ type encodedBlock struct {
 	patientIDs, groupKeys []string
 	ranks                 []int32
 	issues                issueLog
+	// hasAssumedID marks the records whose patient ID has a period that is read as a thousands separator.
+	hasAssumedID []bool
+	subjects     []source.Subject
 }
 
 // blockEncoder encodes each record independently of all others. It is immutable.
@@ -69,6 +72,7 @@ func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	rowCount := len(block.Lines)
 	encoded := &encodedBlock{lines: block.Lines, isSkipped: make([]bool, rowCount), issues: issueLog{}}
 	encoded.flags = make([]recordFlags, rowCount)
+	encoded.subjects = block.Subjects
 	for kind, records := range map[IssueKind][]source.SkippedRecord{
 		IssueMalformedRecord: block.Malformed, IssueIgnoredResource: block.Ignored, IssueQuotedRecords: block.QuotedRecords,
 		IssueUncalculatedFormula: block.Uncalculated, IssueUnorderedRevision: block.Unordered,
@@ -142,15 +146,25 @@ func (e *blockEncoder) encodeCell(
 	if cell.HasAlternatives {
 		cell = encoder.selectAlternative(cell)
 	}
-	unit := e.getUnit(qualifiers, row, encoder)
+	unit, ignoredUnit := e.getUnit(qualifiers, row, encoder)
 	censoring, isComparatorKnown := quantity.Measured, true
 	if qualifiers.comparators != nil {
 		censoring, isComparatorKnown = e.parseComparator(qualifiers.comparators[row])
 	}
 	code, issue := encoder.encodeCell(cell, unit, censoring)
-	switch {
-	case code == encoder.missingCode && issue == "":
+	if code == encoder.missingCode && issue == "" {
 		return false
+	}
+	if ignoredUnit != "" && encoder.isOtherUnit(ignoredUnit) {
+		encoded.issues.addIssue(IssueIgnoredUnit, encoder.column.Name, encoded.lines[row], ignoredUnit)
+	}
+	if qualifiers.mayHoldInitials && encoder.column.IsNumeric() {
+		if kind := e.classifyOperator(qualifiers.comparators[row]); kind != "" {
+			encoded.issues.addIssue(kind, encoder.column.Name, encoded.lines[row], qualifiers.comparators[row].String())
+			isComparatorKnown = isComparatorKnown || kind == IssueStaffInitials
+		}
+	}
+	switch {
 	case qualifiers.statuses != nil && e.parseStatus(qualifiers.statuses[row]) == source.StatusUnknown:
 		e.addCellIssue(encoded, IssueUnknownStatus, row, columnIndex, qualifiers.statuses[row].String())
 		return true

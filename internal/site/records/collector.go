@@ -17,6 +17,7 @@ type groupKey struct {
 // collector assembles encoded blocks, in file order, into a dataset. It is the only step that
 // relates one record to another, and it relates only records of the same patient.
 type collector struct {
+	identities   identityChecker
 	data         *dataset.Dataset
 	encoders     []*cellEncoder
 	issues       issueLog
@@ -40,6 +41,9 @@ func newCollector(tableSchema *schema.Schema) *collector {
 	return &collector{
 		data:   &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(tableSchema.Columns))},
 		issues: issueLog{}, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int{},
+		identities: identityChecker{
+			isResolvedByEntry: map[string]bool{}, identifiersByPatient: map[string]map[string][]string{},
+		},
 		losses: lossCounter{flagsByRow: map[int]recordFlags{}, imagelessPatientIDs: map[string]struct{}{}},
 	}
 }
@@ -66,6 +70,7 @@ func (c *collector) prepareColumns(encoders []*cellEncoder, rowCount int) {
 }
 
 func (c *collector) addBlock(block *encodedBlock) {
+	c.identities.checkSubjects(block.subjects, block.issues)
 	for _, issue := range block.issues {
 		issue.FirstFile = c.findFile(c.data.RowCount())
 		c.issues.mergeIssue(issue)
@@ -104,8 +109,17 @@ func (c *collector) appendRecords(block *encodedBlock, start, end int) {
 func (c *collector) findPatient(block *encodedBlock, record int) uint32 {
 	if block.patientIDs != nil {
 		if patient, exists := c.patientsByID[block.patientIDs[record]]; exists {
+			if c.identities.hasAssumedID[patient] != block.hasAssumedID[record] {
+				c.issues.mergeIssue(&Issue{
+					Kind:      IssueAmbiguousPatientID,
+					Count:     1,
+					FirstLine: block.lines[record],
+					FirstFile: c.findFile(c.data.RowCount()),
+				})
+			}
 			return patient
 		}
+		c.identities.hasAssumedID = append(c.identities.hasAssumedID, block.hasAssumedID[record])
 		id := strings.Clone(block.patientIDs[record]) // Releases the rest of the line.
 		c.patientsByID[id], c.data.PatientIDs = uint32(c.data.PatientCount), append(c.data.PatientIDs, id)
 	}

@@ -33,7 +33,7 @@ func (in *input) parsePatientID(cell source.Cell, file *source.Table) string {
 		return ""
 	}
 	text := cell.String()
-	if in.mapping.Decimal != "" || !strings.Contains(text, ".") || !periodKeyPattern.MatchString(cleanText(text)) {
+	if !in.hasUndeclaredPeriod(text) {
 		return in.parseKey(cell)
 	}
 	// An ID is no fraction, so 12.345 is 12345. But 12.000 is 12 or 12000.
@@ -47,6 +47,11 @@ func (in *input) parsePatientID(cell source.Cell, file *source.Table) string {
 		return ""
 	}
 	return thousands
+}
+
+// hasUndeclaredPeriod reports whether text is an ID such as 12.345, and the mapping has no decimal mark.
+func (in *input) hasUndeclaredPeriod(text string) bool {
+	return in.mapping.Decimal == "" && strings.Contains(text, ".") && periodKeyPattern.MatchString(cleanText(text))
 }
 
 // parseKey returns the canonical form of an identifier, or "" if it is unusable or declared missing.

@@ -41,6 +41,8 @@ type input struct {
 	mapping      Mapping
 	files        []*inputFile
 	fieldsByName map[string]field
+	// isSkipped marks a file whose patients are only counted, so the first of several equal field names suffices.
+	isSkipped bool
 }
 
 func (in *input) getMainOptions(required []string) source.Options {
@@ -103,6 +105,9 @@ func (in *input) addFile(path string, options source.Options, names []string) (u
 	if file.fields, unresolved, err = in.locateFields(table.Header, names); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	if err := table.CheckFields(listHeaderIndexes(file.fields)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	for _, located := range file.fields {
 		in.fieldsByName[located.name] = field{len(in.fieldsByName), located.headerUnit, file}
 		if slices.Contains(names, located.name) {
@@ -117,10 +122,10 @@ func (in *input) locateFields(
 	header source.Header, names []string,
 ) (fields []locatedField, unresolved []string, _ error) {
 	for _, name := range names {
-		switch matches := header.Find(name); len(matches) {
-		case 0:
+		switch matches := header.Find(name); {
+		case len(matches) == 0:
 			unresolved = append(unresolved, name)
-		case 1:
+		case len(matches) == 1 || in.isSkipped:
 			located := locatedField{name, matches[0], header.GetUnit(matches[0])}
 			fields = slices.Concat(fields, []locatedField{located}, in.locateQualifiers(header, located))
 		default:

@@ -209,8 +209,12 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 		case known == nil && key.value != "":
 			t.rowsByKey[key] = added
 		case known != nil && !slices.EqualFunc(known.cells, added.cells, hasSameText):
-			known.isAmbiguous = known.isAmbiguous || known.patientID != added.patientID
-			issues.addIssue(IssueConflictingKey, part.name, line, "")
+			if known.patientID == added.patientID {
+				issues.addIssue(IssueConflictingKey, part.name, line, "")
+			} else {
+				known.isAmbiguous = true
+				issues.addIssue(IssueSharedKey, part.name, line, key.value)
+			}
 		}
 	}
 }

@@ -51,5 +51,5 @@ func TestKeyOfSeveralPatientsSuppliesNoPatientID(t *testing.T) {
 		content:    "visit,heart_rate,crp,sex,sepsis\n0,60,1,F,0\n0,70,2,M,1\n5,80,3,M,1\n",
 		otherFiles: map[string]string{"visits.csv": "visit,id\n0,1\n0,2\n5,3\n"},
 		mapping:    "joins: [{file: visits.csv, key: visit}]",
-	}.requireResult(t, []string{"3 80 3 M 1"}, "conflicting_key visits.csv 1", "unmatched_key visits.csv 2", "no_patient_id id 2")
+	}.requireResult(t, []string{"3 80 3 M 1"}, "shared_key visits.csv 1", "unmatched_key visits.csv 2", "no_patient_id id 2")
 }

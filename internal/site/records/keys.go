@@ -22,6 +22,7 @@ func (e *blockEncoder) encodeKeys(block *source.Block, encoded *encodedBlock) {
 	for row, cell := range e.getCells(block, e.mapping.PatientID) {
 		file := e.getPatientFile()
 		encoded.patientIDs = append(encoded.patientIDs, e.parsePatientID(cell, file))
+		encoded.hasAssumedID = append(encoded.hasAssumedID, e.hasUndeclaredPeriod(cell.String()))
 		if encoded.patientIDs[row] == "" {
 			encoded.skipRow(row, IssueNoPatientID, e.mapping.PatientID, "")
 		}

@@ -70,7 +70,8 @@ func TestUnitsAreNeitherIgnoredNorConfused(t *testing.T) {
 		},
 		"header unit and adjacent field": {content: "id,crp (mg/L),Unit,y\n1,2,mg/dL,0\n", rows: []string{"1 20 0"}},
 		"unit setting and header unit": {
-			content: "id,crp (mg/dL),y\n1,2,0\n", mapping: "columns: {crp: {unit: mg/L}}", rows: []string{"1 20 0"},
+			content: "id,crp (mg/dL),y\n1,2,0\n", mapping: "columns: {crp: {unit: mg/L}}",
+			rows: []string{"1 2 0"}, issues: []string{"conflicting_unit crp 1"},
 		},
 		"unit setting and header remark": {
 			content: "id,crp (S),y\n1,2,0\n", mapping: "columns: {crp: {unit: mg/dL}}", rows: []string{"1 20 0"},

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -35,9 +36,19 @@ func ExpandPatterns(patterns []string) (paths []string) {
 // write beside data.
 func isAuxiliary(path string) bool {
 	name := filepath.Base(path)
-	isPartition := strings.Contains(name, "=")
-	return (strings.HasPrefix(name, "_") && !isPartition) || strings.HasPrefix(name, ".") ||
+	return (strings.HasPrefix(name, "_") && !isUnderscorePartition(path)) || strings.HasPrefix(name, ".") ||
 		strings.HasPrefix(name, "~$")
+}
+
+// isUnderscorePartition tells the partition _key=1 from Hive's temporary _tmp.key=1, and from one that was renamed
+// to hide it among the partitions of key.
+func isUnderscorePartition(path string) bool {
+	key, _, isPartition := strings.Cut(filepath.Base(path), "=")
+	if !isPartition || strings.Contains(key, ".") {
+		return false
+	}
+	others, _ := fs.Glob(os.DirFS(filepath.Dir(path)), "[^_.]*=*") // The pattern is valid.
+	return others == nil
 }
 
 // listParquetFiles returns the Parquet files below path. If it cannot list them all or there are none,
@@ -53,12 +64,12 @@ func listParquetFiles(path string) (files []string) {
 				return err
 			case entry.IsDir():
 				resolved, err := resolveLinks(entryPath)
-				if isVisited[resolved] || (name != "." && isAuxiliary(name)) {
+				if isVisited[resolved] || (name != "." && isAuxiliary(entryPath)) {
 					return fs.SkipDir
 				}
 				isVisited[resolved] = true
 				return err
-			case isAuxiliary(name):
+			case isAuxiliary(entryPath):
 			case entry.Type() == fs.ModeSymlink && isDirectory(entryPath):
 				roots = append(roots, entryPath)
 			case isParquetPart(entryPath):
@@ -89,13 +100,26 @@ func isDirectory(path string) bool {
 	return err == nil && info.IsDir()
 }
 
-// copyExtensions marks backups and unfinished files, which would repeat the rows of another part.
-var copyExtensions = strings.Fields(".bak .old .orig .tmp .temp .part .inprogress ._copying_ .parquet~")
+var (
+	// copyNamePattern matches backups and unfinished files, which would repeat the rows of another part.
+	copyNamePattern = regexp.MustCompile(
+		`(\.parquet.+|[._-](bak|backup|old|orig|tmp|temp)\d*|\.(part|inprogress|_copying_)|~)$`,
+	)
+	// codecNamePattern matches a part whose name ends with its compression codec.
+	codecNamePattern = regexp.MustCompile(`\.parquet\.(gz|gzip|snappy|zst|zstd|lz4|br|brotli)$`)
+)
 
 // isParquetPart also accepts a file without the extension, as Hive and Athena write them.
 func isParquetPart(path string) bool {
-	extension := strings.ToLower(filepath.Ext(path))
-	return extension == ".parquet" || (!slices.Contains(copyExtensions, extension) && source.HasParquetSignature(path))
+	name := strings.ToLower(filepath.Base(path))
+	if filepath.Ext(name) == ".parquet" {
+		return true
+	}
+	// A name that only adds or replaces the extension of another part is that of a copy.
+	stem := strings.TrimSuffix(path, filepath.Ext(path))
+	isCopy := (copyNamePattern.MatchString(name) && !codecNamePattern.MatchString(name)) ||
+		(stem != path && (source.HasParquetSignature(stem) || source.HasParquetSignature(stem+".parquet")))
+	return !isCopy && source.HasParquetSignature(path)
 }
 
 // validatePaths refuses the lists in which one patient could count as two.

@@ -56,8 +56,13 @@ func readExport(
 	}
 	reader := &exportReader{mapping: options.Mapping, joins: joinCache{}, rows: newCollector(tableSchema)}
 	if source.IsFHIR(paths[0]) {
+		in := &input{schema: tableSchema, mapping: options.Mapping.applyDefaults(tableSchema, paths[0])}
+		file := &source.Table{Format: source.FormatFHIR}
+		normalizePatient := func(id string) string {
+			return cmp.Or(in.parseJoinKey(source.FHIRPatient, source.Cell{Text: id}, file), id)
+		}
 		var err error
-		if reader.revisions, err = source.IndexRevisions(paths); err != nil {
+		if reader.revisions, err = source.IndexRevisions(paths, normalizePatient); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -106,9 +111,13 @@ func (r *exportReader) readFile(path string) error {
 	defer in.closeFiles()
 	encoder, err := in.openEncoder(path, r.revisions)
 	if err != nil {
-		r.skipped = append(r.skipped, skippedFile{&input{schema: tableSchema, mapping: in.mapping}, path, err})
+		r.skipped = append(
+			r.skipped,
+			skippedFile{&input{schema: tableSchema, mapping: in.mapping, isSkipped: true}, path, err},
+		)
 		return nil
 	}
+	encoder.reportHeaderUnits(r.rows.issues)
 	if err := in.loadJoins(r.joins, r.rows.issues); err != nil {
 		return err
 	}

@@ -56,6 +56,14 @@ const (
 	IssueUncalculatedFormula IssueKind = "uncalculated_formula"
 	IssueUnorderedRevision   IssueKind = "unordered_revision"
 	IssueObsoleteResult      IssueKind = "obsolete_result"
+
+	IssueIgnoredUnit         IssueKind = "ignored_unit"
+	IssueConflictingUnit     IssueKind = "conflicting_unit"
+	IssueStaffInitials       IssueKind = "staff_initials"
+	IssueAmbiguousComparator IssueKind = "ambiguous_comparator"
+	IssueConflictingIdentity IssueKind = "conflicting_identity"
+	IssueAmbiguousPatientID  IssueKind = "ambiguous_patient_id"
+	IssueSharedKey           IssueKind = "shared_key"
 )
 
 var adviceByKind = map[IssueKind]string{
@@ -80,8 +88,7 @@ var adviceByKind = map[IssueKind]string{
 	IssueUnmappedCode: "No column lists this test code; the record is ignored.",
 	IssueUnmatchedKey: "The joined file has no row with this key and, if it has the patient ID's field, this patient; " +
 		"its fields are blank.",
-	IssueConflictingKey: "The joined file repeats a key with other values; the first row is used, " +
-		"or none if that leaves the patient unknown.",
+	IssueConflictingKey: "The joined file repeats a key with other values; the first row is used.",
 	IssueMalformedRecord: "The record is dropped. With too many fields, quote the cells that hold the separator, " +
 		"or set the mapping's row_names: true if each record starts with R's row names.",
 	IssueQuotedRecords: "Lines of a quoted field have as many fields as a record; they are read as the field's text. " +
@@ -121,6 +128,20 @@ var adviceByKind = map[IssueKind]string{
 		"the last in the input is used. Export meta.versionId, or name the files from oldest to newest.",
 	IssueObsoleteResult: "A DELETE entry, or a later copy that lacks this subject, replaces the Observation, but IT IS STILL USED, " +
 		"because only a patient's own records may change their rows. Remove it, or make a full export.",
+	IssueIgnoredUnit: "The header or a nearby field may name another unit, which is not applied. " +
+		"If it is the unit of these values, set the column's unit_source to that field, or correct its unit and factors.",
+	IssueConflictingUnit: "The header and the column's unit setting disagree; the setting is used. If the header is right, " +
+		"remove the setting. Otherwise correct the header, or replace the setting by a factor for the header's unit.",
+	IssueStaffInitials: "The operator field holds letters that are no comparator; they are read as initials, " +
+		"and the value as a measurement. If they mark a detection limit, export <, <=, > or >=.",
+	IssueAmbiguousComparator: "The operator field also holds initials, but THESE ARE READ AS COMPARATORS. " +
+		"Rename the field if it names staff.",
+	IssueConflictingIdentity: "Patient entries with different identifiers are read as ONE PATIENT, or a URN is also used outside " +
+		"its Bundle and is read as TWO PATIENTS. Give each person one unique Patient id, and each Bundle its Patient entry.",
+	IssueAmbiguousPatientID: "Patient IDs such as 1.001 and 1001 both occur, and are read as ONE PATIENT. " +
+		`Set the mapping's decimal to "." if they are different people, or else to ",".`,
+	IssueSharedKey: "Several patients have this key in the joined file that supplies the patient ID, so ALL RECORDS WITH " +
+		"THE KEY ARE DROPPED. Make each key unique to a patient, or add the patient ID to the input.",
 }
 
 // Issue counts one kind of problem in one column.
@@ -207,6 +228,10 @@ func (l issueLog) mergeIssue(added *Issue) {
 func (l issueLog) buildReport() *Report {
 	report := &Report{Issues: []Issue{}}
 	for _, issue := range l {
+		// LT is in doubt only beside other initials.
+		if issue.Kind == IssueAmbiguousComparator && l[issueKey{IssueStaffInitials, issue.Column}] == nil {
+			continue
+		}
 		report.Issues = append(report.Issues, *issue)
 		switch issue.Kind {
 		case IssueUnreadableNumber, IssueAmbiguousNumber, IssueLocaleDamage, IssueUnexpectedUnit, IssueUnreadableDate,

@@ -2,6 +2,7 @@ package records
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"cirrus.example/cirrus/internal/site/records/source"
@@ -19,14 +20,15 @@ type skippedFile struct {
 func countSkippedPatients(files []skippedFile) (int, error) {
 	patientIDs := map[string]struct{}{}
 	anonymousCount := 0
+	joins := joinCache{}
 	for _, file := range files {
-		err := file.input.readPatientIDs(file.path, func(block *source.Block, table *source.Table) {
-			if len(block.Columns) == 0 {
+		in := file.input
+		err := in.readPatientIDs(file.path, joins, func(block *source.Block) {
+			if in.mapping.PatientID == "" {
 				anonymousCount += len(block.Lines) + len(block.Malformed)
-				return
 			}
-			for _, cell := range block.Columns[0] {
-				patientIDs[strings.Clone(file.input.parsePatientID(cell, table))] = struct{}{}
+			for _, cell := range in.getCells(block, in.mapping.PatientID) {
+				patientIDs[strings.Clone(in.parsePatientID(cell, in.getPatientFile()))] = struct{}{}
 			}
 		})
 		if err != nil && !errors.Is(err, source.ErrEmptyFile) {
@@ -37,24 +39,52 @@ func countSkippedPatients(files []skippedFile) (int, error) {
 	return len(patientIDs) + anonymousCount, nil
 }
 
-// readPatientIDs passes handleBlock the blocks of the file at path, with the patient ID as their only
-// column if the mapping has one.
-func (in *input) readPatientIDs(path string, handleBlock func(*source.Block, *source.Table)) error {
+// readPatientIDs passes handleBlock the blocks of the file at path, with the patient ID if the mapping has one.
+func (in *input) readPatientIDs(path string, joins joinCache, handleBlock func(*source.Block)) error {
+	defer in.closeFiles()
+	if err := in.openPatientFields(path); err != nil {
+		return err
+	}
+	if err := in.loadJoins(joins, issueLog{}); err != nil {
+		return err
+	}
+	return in.files[0].ReadBlocks(listHeaderIndexes(in.files[0].fields), func(decode func() *source.Block) error {
+		block := decode()
+		in.joinBlock(block, &encodedBlock{issues: issueLog{}, flags: make([]recordFlags, len(block.Lines))})
+		handleBlock(block)
+		return nil
+	})
+}
+
+// openPatientFields is openFiles for the patient ID alone or, if the file lacks it, the joins that may supply it.
+func (in *input) openPatientFields(path string) error {
+	in.fieldsByName = map[string]field{}
 	var names []string
 	if in.mapping.PatientID != "" {
 		names = append(names, in.mapping.PatientID)
 	}
-	table, err := source.Open(path, in.getMainOptions(names))
+	if _, err := in.addFile(path, in.getMainOptions(names), names); in.files != nil || len(in.mapping.Joins) == 0 {
+		in.mapping.Joins = nil
+		return err
+	}
+	for _, join := range in.mapping.Joins {
+		if !slices.Contains(names, join.Key) {
+			names = append(names, join.Key)
+		}
+	}
+	unresolved, err := in.addFile(path, in.getMainOptions([]string{in.mapping.Joins[0].Key}), names)
 	if err != nil {
 		return err
 	}
-	defer table.Close()
-	var fields []int
-	for _, name := range names {
-		fields = append(fields, table.Header.Find(name)[0])
+	for _, join := range in.mapping.Joins {
+		if slices.Contains(unresolved, join.Key) {
+			in.files = append(in.files, &inputFile{Table: &source.Table{}}) // Each join has its index in files.
+		} else if unresolved, err = in.openJoin(join, unresolved); err != nil {
+			return err
+		}
 	}
-	return table.ReadBlocks(fields, func(decode func() *source.Block) error {
-		handleBlock(decode(), table)
-		return nil
-	})
+	if slices.Contains(unresolved, in.mapping.PatientID) {
+		return &source.MissingColumnsError{Names: unresolved}
+	}
+	return nil
 }

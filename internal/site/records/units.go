@@ -2,6 +2,8 @@ package records
 
 import (
 	"cmp"
+	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -67,12 +69,41 @@ func (e *cellEncoder) isUnit(text string) bool {
 	return text != "" && (isKnown || quantity.IsRatio(text))
 }
 
+// wardPattern matches names of wards such as F and L/D, but no concentration such as G/L.
+var wardPattern = regexp.MustCompile(`^(?i)[a-z](/[a-km-z])?$`)
+
+// mayBeWard reports whether a unit in a field named Unit may as well be the name of a ward.
+func (e *cellEncoder) mayBeWard(unit string) bool {
+	if !wardPattern.MatchString(unit) {
+		return false
+	}
+	_, isKnown := e.findConversion(unit)
+	_, hasFactor := e.rule.Factors[unit]
+	return !hasFactor && (len(unit) == 1 || !isKnown)
+}
+
 // selectDefaultUnit returns the unit of the cells that name none.
 func (e *cellEncoder) selectDefaultUnit(headerUnit string) string {
-	if e.isUnit(headerUnit) {
-		return headerUnit
-	}
 	return cmp.Or(e.rule.Unit, headerUnit)
+}
+
+// reportHeaderUnits adds an issue for each header whose unit the mapping overrides.
+func (e *blockEncoder) reportHeaderUnits(issues issueLog) {
+	for _, encoder := range e.cellEncoders {
+		name := encoder.rule.Source
+		if len(encoder.rule.Codes) > 0 {
+			name = e.mapping.Long.Value[0]
+		}
+		origin := e.fieldsByName[name]
+		if !encoder.column.IsNumeric() || encoder.rule.getStartDate() != "" || !encoder.isOtherUnit(origin.headerUnit) {
+			continue
+		}
+		kind := IssueIgnoredUnit
+		if _, isKnown := encoder.findConversion(origin.headerUnit); isKnown {
+			kind = IssueConflictingUnit
+		}
+		issues.addIssue(kind, encoder.column.Name, 0, origin.headerUnit+" in "+origin.file.path)
+	}
 }
 
 // isOtherUnit reports whether a whole cell is a unit other than the default, as in a second header row. That
@@ -80,5 +111,11 @@ func (e *cellEncoder) selectDefaultUnit(headerUnit string) string {
 func (e *cellEncoder) isOtherUnit(text string) bool {
 	unit := removeEnclosure(strings.TrimPrefix(cleanText(text), "in "), "(", ")")
 	conversion, isKnown := e.findConversion(unit)
-	return e.isUnit(unit) && (!isKnown || conversion != e.defaultConversion)
+	return e.isUnit(unit) && (!isKnown || !isSameConversion(conversion, e.defaultConversion))
+}
+
+// isSameConversion ignores the rounding by which the factors of equal units, such as ug/mL and mg/L, differ.
+func isSameConversion(first, second quantity.Conversion) bool {
+	return first.Offset == second.Offset &&
+		math.Abs(first.Factor-second.Factor) <= rangeTolerance*math.Abs(first.Factor)
 }

@@ -78,6 +78,13 @@ func ListFindings(input *records.Report, options Options) (findings []Finding) {
 	return append(findings, listLocalFindings(input)...)
 }
 
+// failingIssueKinds lists the issues of which one occurrence fails a dry run.
+var failingIssueKinds = []records.IssueKind{
+	records.IssueUnitRow, records.IssueObsoleteResult, records.IssueConflictingUnit, records.IssueAmbiguousComparator,
+	records.IssueConflictingIdentity, records.IssueAmbiguousPatientID, records.IssueSharedKey,
+	records.IssueUncalculatedFormula,
+}
+
 // listLocalFindings returns the faults that one patient can cause alone, which CheckInput must ignore.
 func listLocalFindings(input *records.Report) (findings []Finding) {
 	if losses := input.Losses; 2*losses.UnidentifiedRecordCount > losses.RecordCount {
@@ -92,8 +99,18 @@ func listLocalFindings(input *records.Report) (findings []Finding) {
 			message := fmt.Sprintf("%d of the input files cannot be read, first %s", issue.Count, issue.Examples[0])
 			findings = append(findings, Finding{Message: message, IsFailure: true})
 		}
-		if issue.Kind == records.IssueUnitRow || issue.Kind == records.IssueObsoleteResult {
-			message := fmt.Sprintf("%s has the issue %s, so wrong values are used", issue.FormatLocation(), issue.Kind)
+		if issue.Kind == records.IssueQuotedRecords &&
+			issue.Count > min(baseDropLimit, input.Losses.RecordCount*maxMisreadPercent/100) {
+			message := fmt.Sprintf("%d lines that look like records are inside quoted fields, first at %s", issue.Count,
+				issue.FormatLocation())
+			findings = append(findings, Finding{Message: message, IsFailure: true})
+		}
+		if slices.Contains(failingIssueKinds, issue.Kind) {
+			message := fmt.Sprintf(
+				"%s has the issue %s, so the export may be misread",
+				issue.FormatLocation(),
+				issue.Kind,
+			)
 			findings = append(findings, Finding{Message: message, IsFailure: true})
 		}
 	}

@@ -16,3 +16,16 @@ func TestWrongValuesThatStayInUseFailSiteCheck(t *testing.T) {
 		require.Contains(t, findings[0].Message, "line 2 has the issue "+string(kind))
 	}
 }
+
+func TestAmbiguousInputFailsSiteCheck(t *testing.T) {
+	for kind, count := range map[records.IssueKind]int{
+		"conflicting_unit": 1, "ambiguous_comparator": 1, "conflicting_identity": 1, "ambiguous_patient_id": 1,
+		"shared_key": 1, "uncalculated_formula": 1, "quoted_records": 101,
+	} {
+		report := &records.Report{Losses: records.Losses{RecordCount: 10_000}}
+		report.Issues = []records.Issue{{Kind: kind, Count: count}, {Kind: records.IssueQuotedRecords, Count: 100}}
+		findings := listLocalFindings(report)
+		require.Len(t, findings, 1, kind)
+		require.True(t, findings[0].IsFailure, kind)
+	}
+}

@@ -85,8 +85,11 @@ func (r *csvReader) readRecord() (line, bool) {
 	text, continuationCount := r.extendRecord(record)
 	r.lines.skipLines(continuationCount)
 	record.text = text
+	if continuationCount > 0 {
+		record.quotedRecordCount = r.countQuotedRecords(text)
+	}
 	if len(text) > maxLineSize {
-		record = line{number: record.number, isOversized: true}
+		record.text, record.isOversized = "", true
 	}
 	return record, exists
 }
@@ -99,6 +102,10 @@ func (r *csvReader) decodeBlock(records []line, fields []int) *Block {
 	block := newBlock(len(fields), len(records))
 	buffer := make([]string, 0, r.maxFieldCount)
 	for _, record := range records {
+		if count := record.quotedRecordCount; count > 0 {
+			quoted := []SkippedRecord{{record.number, fmt.Sprint(count, " lines")}}
+			block.QuotedRecords = append(block.QuotedRecords, slices.Repeat(quoted, count)...)
+		}
 		values, quoting := r.parseRecord(record.text, buffer)
 		switch {
 		case record.isOversized:
@@ -108,12 +115,6 @@ func (r *csvReader) decodeBlock(records []line, fields []int) *Block {
 		case isBlankRow(values):
 		case r.hasFieldCount(values):
 			block.appendRow(record.number, values, fields)
-			if count := r.countQuotedRecords(record.text); count > 0 {
-				block.QuotedRecords = append(
-					block.QuotedRecords,
-					SkippedRecord{record.number, fmt.Sprint(count, " lines")},
-				)
-			}
 		default:
 			cause := fmt.Sprintf("%d fields; the header has %d", len(values), r.maxFieldCount)
 			// The record may as well have an unquoted separator, and a blank last field.

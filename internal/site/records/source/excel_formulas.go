@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/xuri/excelize/v2"
@@ -36,10 +38,10 @@ func (u uncalculatedCells) markCells(block *Block, fields []int) {
 type storedRow struct {
 	Number int `xml:"r,attr"`
 	Cells  []struct {
-		Name    string    `xml:"r,attr"`
-		Type    string    `xml:"t,attr"`
-		Formula *struct{} `xml:"f"`
-		Value   string    `xml:"v"`
+		Name    string  `xml:"r,attr"`
+		Type    string  `xml:"t,attr"`
+		Formula *string `xml:"f"`
+		Value   string  `xml:"v"`
 	} `xml:"c"`
 }
 
@@ -73,14 +75,15 @@ func findUncalculatedCells(workbook *excelize.File, sheet string, fields []int) 
 				return nil, fmt.Errorf("the row after row %d is corrupt; export the workbook again", line)
 			}
 			line = cmp.Or(row.Number, line+1)
-			if indexes := row.listUncalculated(fields, hasPlaceholders); indexes != nil {
+			isZero := func(name string) bool { return row.isSelfContained(line) && evaluatesToZero(workbook, sheet, name) }
+			if indexes := row.listUncalculated(fields, hasPlaceholders, isZero); indexes != nil {
 				cells[line] = indexes
 			}
 		}
 	}
 }
 
-func (r storedRow) listUncalculated(fields []int, hasPlaceholders bool) (indexes []int) {
+func (r storedRow) listUncalculated(fields []int, hasPlaceholders bool, isZero func(name string) bool) (indexes []int) {
 	column := 0
 	for _, cell := range r.Cells {
 		column++
@@ -90,11 +93,68 @@ func (r storedRow) listUncalculated(fields []int, hasPlaceholders bool) (indexes
 		// The empty string is a result of type str.
 		lacksResult := (cell.Value == "" && cell.Type != "str") ||
 			(hasPlaceholders && (cell.Value == "" || cell.Value == "0"))
-		if cell.Formula != nil && lacksResult && slices.Contains(fields, column-1) {
+		if cell.Formula != nil && lacksResult && slices.Contains(fields, column-1) &&
+			(cell.Value != "0" || !isZero(cell.Name)) {
 			indexes = append(indexes, column-1)
 		}
 	}
 	return indexes
+}
+
+var (
+	// cellRangePattern matches a reference such as B2 or $B$2:D2, and captures its columns and rows.
+	cellRangePattern     = regexp.MustCompile(`\$?\b([A-Z]{1,3})\$?(\d+)(?::\$?([A-Z]{1,3})\$?(\d+))?`)
+	stringLiteralPattern = regexp.MustCompile(`"[^"]*"`)
+	// constantFormulaPattern matches numbers, operators, and functions that are deterministic and cheap.
+	constantFormulaPattern = regexp.MustCompile(
+		`^([-+*/^%<>=(),.\d\s]|TRUE|FALSE|(IF|AND|OR|NOT|ABS|INT|ROUND|MIN|MAX|SUM)\()+$`)
+)
+
+// isSelfContained reports whether every formula of the row is simple and refers only to that row, whose number
+// is line. Another row may be another patient's.
+func (r storedRow) isSelfContained(line int) bool {
+	number := strconv.Itoa(line)
+	for index, cell := range r.Cells {
+		if cell.Formula == nil {
+			continue
+		}
+		replaceOwnRange := func(text string) string {
+			parts := cellRangePattern.FindStringSubmatch(text)
+			// A reference to this or a later formula may be circular, which evaluates to 0.
+			if parts[2] != number || cmp.Or(parts[4], number) != number ||
+				r.hasFormulaBetween(index, parts[1], cmp.Or(parts[3], parts[1])) {
+				return text
+			}
+			return "0"
+		}
+		formula := stringLiteralPattern.ReplaceAllString(*cell.Formula, "0")
+		if !constantFormulaPattern.MatchString(cellRangePattern.ReplaceAllStringFunc(formula, replaceOwnRange)) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasFormulaBetween reports whether a cell from startIndex on has a formula and lies in the given columns.
+func (r storedRow) hasFormulaBetween(startIndex int, firstColumn, lastColumn string) bool {
+	// An invalid name gives 0, and its formula fails to evaluate.
+	first, _ := excelize.ColumnNameToNumber(firstColumn)
+	last, _ := excelize.ColumnNameToNumber(lastColumn)
+	for _, cell := range r.Cells[startIndex:] {
+		column, _, _ := excelize.CellNameToCoordinates(cell.Name)
+		if cell.Formula != nil && min(first, last) <= column && column <= max(first, last) {
+			return true
+		}
+	}
+	return false
+}
+
+// evaluatesToZero tells a stored result of 0 or FALSE from a placeholder.
+func evaluatesToZero(workbook *excelize.File, sheet, name string) bool {
+	var err error
+	defer recoverError(&err) // One patient's formula must not fail the read.
+	result, err := workbook.CalcCellValue(sheet, name, excelize.Options{RawCellValue: true})
+	return err == nil && (result == "0" || result == "FALSE")
 }
 
 // readSheetPart follows the relationships from the package to the workbook, and from that to the sheet.

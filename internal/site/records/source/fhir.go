@@ -81,6 +81,8 @@ type resource struct {
 	// patientID identifies the subject of an Observation, unless that is no patient.
 	patientID       string
 	hasOtherSubject bool
+	// urnSubject is set if the subject is a URN. The Observations of one Bundle entry share it.
+	urnSubject *Subject
 }
 
 func newResourceReader(file io.Reader) (*lineReader, error) {
@@ -150,6 +152,7 @@ func (d resourceDecoder) appendResource(block *Block, line int, parsed *resource
 	if !d.revisions.checkRevision(parsed, block, line) {
 		return
 	}
+	block.addSubject(parsed.urnSubject, line)
 	rows := d.flatten(parsed)
 	if rows == nil {
 		block.Ignored = append(block.Ignored, SkippedRecord{line, parsed.ResourceType + " without a coded test"})

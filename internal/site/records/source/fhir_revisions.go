@@ -19,8 +19,15 @@ import (
 type revision struct {
 	version, updateTime int64
 	status              Status
-	// test identifies the test codes, and content the rows. They are equal only if those are.
-	test, content digest.Digest
+	codes               []string
+	// content identifies the rows.
+	content digest.Digest
+}
+
+// hasSameTest accepts any common code, because a correction may add or remove a coding.
+func (r revision) hasSameTest(other revision) bool {
+	return len(r.codes)+len(other.codes) == 0 ||
+		slices.ContainsFunc(r.codes, func(code string) bool { return slices.Contains(other.codes, code) })
 }
 
 // compare uses only the elements that both copies have.
@@ -43,7 +50,8 @@ type revisionKey struct{ patient, id string }
 type Revisions struct {
 	latest map[revisionKey]revision
 	// latestByID ignores the subject, so it may only be reported.
-	latestByID map[string]revision
+	latestByID       map[string]revision
+	normalizePatient func(id string) string
 }
 
 func (r *resource) getRevision() (revisionKey, revision) {
@@ -55,10 +63,13 @@ func (r *resource) getRevision() (revisionKey, revision) {
 	return revisionKey{r.patientID, r.ID}, current
 }
 
-// describeRevision is getRevision with the digests.
-func (r *resource) describeRevision() (revisionKey, revision) {
+// describeRevision is getRevision with the canonical patient ID, the codes and the digest.
+func (r *resource) describeRevision(normalizePatient func(id string) string) (revisionKey, revision) {
 	key, current := r.getRevision()
-	current.test = digest.Sum(fmt.Append(nil, r.Code.Coding))
+	key.patient = normalizePatient(key.patient)
+	for _, coding := range r.Code.Coding {
+		current.codes = append(current.codes, coding.Code)
+	}
 	current.content = digest.Sum(fmt.Append(nil, r.flattenObservation()))
 	return key, current
 }
@@ -69,16 +80,16 @@ func (r Revisions) checkRevision(observation *resource, block *Block, line int) 
 	if !isRepeated || !observation.hasType("Observation") {
 		return true
 	}
-	key, current := observation.describeRevision()
+	key, current := observation.describeRevision(r.normalizePatient)
 	record := SkippedRecord{line, "Observation/" + observation.ID}
 	switch latest := r.latest[key]; {
 	case latest.compare(current) > 0:
 		return false
-	case latest.compare(current) == 0 && latest.test == current.test && latest.content != current.content:
+	case latest.compare(current) == 0 && latest.hasSameTest(current) && latest.content != current.content:
 		block.Unordered = append(block.Unordered, record)
 		return false
 	case latestOfAll.compare(current) > 0 && current.status != StatusRetracted &&
-		(latestOfAll.test == current.test || latestOfAll.status == StatusRetracted):
+		(latestOfAll.hasSameTest(current) || latestOfAll.status == StatusRetracted):
 		block.Obsolete = append(block.Obsolete, record)
 	}
 	return true
@@ -86,7 +97,8 @@ func (r Revisions) checkRevision(observation *resource, block *Block, line int) 
 
 // IndexRevisions reads the FHIR files at paths before their records are read. The first pass keeps only a hash
 // of each id. A collision adds an Observation to the index, which changes no row.
-func IndexRevisions(paths []string) (Revisions, error) {
+// normalizePatient returns the same text for all spellings of one patient's ID.
+func IndexRevisions(paths []string, normalizePatient func(id string) string) (Revisions, error) {
 	seed := maphash.MakeSeed()
 	var hashes []uint64
 	err := visitObservations(paths, func(observation *resource) {
@@ -102,7 +114,7 @@ func IndexRevisions(paths []string) (Revisions, error) {
 	if err != nil || len(isRepeated) == 0 {
 		return Revisions{}, err
 	}
-	revisions := Revisions{map[revisionKey]revision{}, map[string]revision{}}
+	revisions := Revisions{map[revisionKey]revision{}, map[string]revision{}, normalizePatient}
 	return revisions, visitObservations(paths, func(observation *resource) {
 		if isRepeated[maphash.String(seed, observation.ID)] {
 			revisions.addObservation(observation)
@@ -168,10 +180,11 @@ func (r *resource) maySupersede() bool {
 }
 
 func (r Revisions) addObservation(observation *resource) {
-	key, current := observation.describeRevision()
+	key, current := observation.describeRevision(r.normalizePatient)
 	if latest, exists := r.latest[key]; !exists || current.compare(latest) > 0 {
 		r.latest[key] = current
-	} else if current.compare(latest) == 0 && current.test == latest.test {
+	} else if current.compare(latest) == 0 && current.hasSameTest(latest) {
+		latest.codes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(latest.codes, current.codes))))
 		latest.content = current.content
 		r.latest[key] = latest
 	}

@@ -3,6 +3,7 @@ package source
 import (
 	"cmp"
 	"encoding/json"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -13,6 +14,23 @@ var otherSubjectTypes = strings.Fields("Group Device Location Organization Proce
 
 // reference is an element of the FHIR type Reference.
 type reference struct{ Reference, Type string }
+
+// Subject describes how the URN by which an Observation names its patient was read.
+type Subject struct {
+	Line int
+	// EntryID is the ID in the URN. It is also the PatientID, unless a Bundle entry gives another.
+	EntryID, PatientID string
+	// Identifiers holds, by system, the entry's other identifiers that could show PatientID to be shared.
+	Identifiers map[string][]string
+}
+
+func (b *Block) addSubject(subject *Subject, line int) {
+	if subject == nil || subject.Line != 0 {
+		return
+	}
+	subject.Line = line
+	b.Subjects = append(b.Subjects, *subject)
+}
 
 // ParseReference returns the ID in a FHIR reference, and the resource type if it names one. The ID is 7 in
 // "Patient/7", "urn:uuid:7" and "https://host/Patient/7/_history/2", and "system|7" in
@@ -36,6 +54,9 @@ func getReferencedID(text string) string {
 func (r *resource) resolveSubject() {
 	subjectType, id := ParseReference(r.Subject.Reference)
 	r.patientID = id
+	if strings.HasPrefix(r.Subject.Reference, "urn:") {
+		r.urnSubject = &Subject{EntryID: id, PatientID: id}
+	}
 	r.hasOtherSubject = slices.ContainsFunc(otherSubjectTypes, func(name string) bool {
 		return strings.EqualFold(name, subjectType) || strings.EqualFold(name, r.Subject.Type)
 	})
@@ -58,38 +79,69 @@ func (r *resource) resolveSubject() {
 // resolveEntries replaces each subject that is the URN of an entry, which differs from one Bundle to the
 // next, by that entry's own identity.
 func resolveEntries(resources []*resource, entriesByURN map[string]*resource) {
+	subjectsByEntry := map[*resource]*Subject{}
 	for _, parsed := range resources {
 		if subject := entriesByURN[parsed.Subject.Reference]; subject != nil {
-			parsed.patientID = subject.getEntryIdentity()
+			if subjectsByEntry[subject] == nil {
+				subjectsByEntry[subject] = subject.describeSubject()
+			}
+			parsed.urnSubject = subjectsByEntry[subject]
+			parsed.patientID = parsed.urnSubject.PatientID
 			parsed.hasOtherSubject = !subject.hasType("Patient")
 			parsed.Subject.Reference = "" // An enclosing Bundle may reuse the URN.
 		}
 	}
 }
 
+func (r *resource) describeSubject() *Subject {
+	subject := &Subject{EntryID: r.entryID, PatientID: r.getEntryIdentity(), Identifiers: map[string][]string{}}
+	for _, listed := range r.listIdentifiers() {
+		if listed.String() != subject.PatientID {
+			subject.Identifiers[listed.System] = append(subject.Identifiers[listed.System], listed.Value)
+		} else if listed.isRecordNumber() {
+			subject.Identifiers = nil
+			break
+		}
+	}
+	return subject
+}
+
 func (r *resource) getEntryIdentity() string {
-	if r.ID != "" {
+	// A template gives the entry of every Bundle the name of its role.
+	isRole := r.entryID != "" && (strings.EqualFold(r.ID, "patient") || strings.EqualFold(r.ID, "subject"))
+	if r.ID != "" && !isRole {
 		return r.ID
 	}
 	return cmp.Or(r.getIdentifier(), r.entryID)
 }
 
-// getIdentifier returns "system|value" for the medical record number, or else the first identifier.
-func (r *resource) getIdentifier() (selected string) {
-	var identifiers []struct {
-		Type          codeableConcept
-		System, Value string
-	}
+// identifier is an element of the FHIR type Identifier.
+type identifier struct {
+	Type          codeableConcept
+	System, Value string
+}
+
+func (i identifier) String() string { return i.System + "|" + i.Value }
+
+func (i identifier) isRecordNumber() bool {
+	return slices.Contains(i.Type.Coding, struct{ Code string }{"MR"})
+}
+
+// placeholderPattern matches the numbers that registration enters for an unknown one, such as 999-99-9999.
+var placeholderPattern = regexp.MustCompile(`^((0[ -]?){9,}|(9[ -]?){9,})$`)
+
+func (r *resource) listIdentifiers() (identifiers []identifier) {
 	_ = json.Unmarshal(r.Identifier, &identifiers) // An invalid identifier has no Value.
-	for _, identifier := range identifiers {
-		if identifier.Value == "" {
-			continue
-		}
-		text := identifier.System + "|" + identifier.Value
-		if slices.Contains(identifier.Type.Coding, struct{ Code string }{"MR"}) {
-			return text
-		}
-		selected = cmp.Or(selected, text)
+	return slices.DeleteFunc(identifiers, func(listed identifier) bool {
+		return listed.Value == "" || placeholderPattern.MatchString(listed.Value)
+	})
+}
+
+// getIdentifier returns "system|value" for the medical record number, or else the first identifier.
+func (r *resource) getIdentifier() string {
+	identifiers := r.listIdentifiers()
+	if len(identifiers) == 0 {
+		return ""
 	}
-	return selected
+	return identifiers[max(slices.IndexFunc(identifiers, identifier.isRecordNumber), 0)].String()
 }

@@ -82,6 +82,24 @@ func (h Header) FindQualifier(name string, words []string) int {
 	return -1
 }
 
+// HasOtherField reports whether name matches a field, and not the one at index.
+func (h Header) HasOtherField(name string, index int) bool {
+	matches := h.Find(name)
+	return matches != nil && !slices.Contains(matches, index)
+}
+
+// FollowsOtherField reports whether a field whose name starts with prefix precedes the qualifier at qualifierIndex
+// more closely than the field at valueIndex does. Other qualifiers do not count.
+func (h Header) FollowsOtherField(qualifierIndex int, prefix string, valueIndex int) bool {
+	for index := qualifierIndex - 1; index >= 0 && index != valueIndex; index-- {
+		word, hasPrefix := strings.CutPrefix(normalizeName(h[index]), normalizeName(prefix))
+		if hasPrefix && !slices.Contains(UnitWords, word) && !slices.Contains(ComparatorWords, word) {
+			return true
+		}
+	}
+	return false
+}
+
 // RemoveValueWord returns the part of a name such as crp_value that it shares with crp_unit.
 func RemoveValueWord(name string) string {
 	return valueWordPattern.ReplaceAllString(normalizeName(name), "$1")

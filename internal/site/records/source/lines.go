@@ -31,6 +31,8 @@ type line struct {
 	text        string
 	number      int
 	isOversized bool
+	// quotedRecordCount is the number of later lines of a CSV record that would be records by themselves.
+	quotedRecordCount int
 }
 
 // lineReader reads lines with lookahead.

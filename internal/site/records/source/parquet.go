@@ -65,6 +65,12 @@ func (t *Table) openParquet(reader io.ReaderAt, size int64, imageField string) e
 	openColumn := func(field int) (columnReader, error) {
 		return t.openParquetColumn(columns[field], zoneNames, slices.Contains(t.Header.Find(imageField), field))
 	}
+	t.checkField = func(field int) (err error) {
+		if field < len(columns) { // The others are virtual.
+			_, err = openColumn(field)
+		}
+		return err
+	}
 	t.ReadBlocks = func(fields []int, submit SubmitFunc) error { return t.readColumns(fields, openColumn, submit) }
 	for _, index := range listRangeIndexes(file) {
 		t.addVirtualField(index)

@@ -112,13 +112,15 @@ type Block struct {
 	Lines []int
 	// Malformed holds the records that could not be parsed, and Ignored the FHIR resources that give no row.
 	Malformed, Ignored []SkippedRecord
-	// QuotedRecords holds the CSV records that have a quoted field whose lines look like records.
+	// QuotedRecords holds a CSV record once for each line of its quoted fields that looks like a record.
 	QuotedRecords []SkippedRecord
 	// Uncalculated holds the workbook cells that are read as UncalculatedFormula.
 	Uncalculated []SkippedRecord
 	// Unordered holds the FHIR Observations that only a copy's position in the input supersedes. Obsolete holds
 	// those that give rows although a record without their subject supersedes them.
 	Unordered, Obsolete []SkippedRecord
+	// Subjects holds the patients whom FHIR Observations name by a URN.
+	Subjects []Subject
 }
 
 // SkippedRecord is a record that gives no row.
@@ -186,6 +188,8 @@ type Table struct {
 	ReadBlocks func(fields []int, submit SubmitFunc) error
 
 	closers []io.Closer
+	// checkField is set for a format in which a field may have an unreadable type.
+	checkField func(field int) error
 	// rowSize is the mean size of a row in a columnar file, in bytes.
 	rowSize int
 }
@@ -224,6 +228,20 @@ func Open(path string, options Options) (*Table, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return table, nil
+}
+
+// CheckFields returns an error if the type of a field at one of the Header indexes cannot be read.
+func (t *Table) CheckFields(fields []int) (err error) {
+	if t.checkField == nil {
+		return nil
+	}
+	defer recoverError(&err)
+	for _, field := range fields {
+		if err := t.checkField(field); err != nil {
+			return fmt.Errorf("column %q: %w", t.Header[field], err)
+		}
+	}
+	return nil
 }
 
 // IsFHIR reports whether path has the extension of a FHIR bulk export.

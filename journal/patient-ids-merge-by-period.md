@@ -1,0 +1,15 @@
+# The IDs 1.001 and 1001 merged silently
+
+**Found by** a tester (a model).
+
+**Symptom.** Two people with these IDs were one patient. 0.5.0 kept them apart.
+
+**Cause.** Without `decimal`, the period is a thousands separator, so that one person never counts as two.
+
+**Fix.** If both spellings occur in the input, `site check` fails with `ambiguous_patient_id` until `decimal` selects a
+reading.
+
+**Not fixed.** The default still merges them, because a wrong split would double a person's epsilon.
+`TestAmbiguousExportKeepsEveryRow` shows it.
+
+**Tests.** `TestPatientIDsThatDifferByAPeriodNeedTheDecimalMark`.
