@@ -343,3 +343,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [unit-field-of-another-column](unit-field-of-another-column.md) | The unit field of another result multiplied values by 10 |
 | [ward-read-as-unit](ward-read-as-unit.md) | Ward F was read as Fahrenheit |
 | [xlsx-stored-zero-results-dropped](xlsx-stored-zero-results-dropped.md) | A workbook lost every formula whose result was 0 |
+| [ceiling-rejects-honest-table](ceiling-rejects-honest-table.md) | Ceilings rejected every honest batch of a table whose columns decide the label |

@@ -30,4 +30,4 @@ On BRFSS general health, with 5 classes and 12 sites, honest rejections fell fro
 well lost the flipped labels with 20 classes. A margin linear in the logarithm of the classes still lost 6 of 108 batches
 on a cluster.
 
-**Test.** `TestManyClassesPassBelowTheCeilingsAndTriggersDoNot`.
+**Test.** `TestManyClassesPassAndTriggersDoNot`.

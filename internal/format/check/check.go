@@ -23,7 +23,8 @@ type Check struct {
 	// the threshold. Zero fixes the threshold at Floor.
 	Factor float64 `json:"factor"`
 	// Ceiling is the highest threshold, which crude poison exceeds. It holds even if most of every
-	// calibration panel is wrong. Zero marks a fixed threshold, or a check from before cluster version 4.
+	// calibration panel is wrong. It is MaxStatistic for a ratio that an honest table can make arbitrarily
+	// large. Zero marks a fixed threshold, or a check from before cluster version 4.
 	Ceiling float64 `json:"ceiling,omitempty" since:"4"`
 	// IsWindow marks an inspection check over a generator's recent batches. Once it fails, the
 	// ledger rejects every later batch of that generator.

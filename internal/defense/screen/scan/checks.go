@@ -16,7 +16,7 @@ import (
 func ListInspectionChecks() []check.Check {
 	return []check.Check{
 		{
-			Name: "outlying_images", Floor: 32, Factor: 1.5, Ceiling: 96,
+			Name: "outlying_images", Floor: 32, Factor: 1.5, Ceiling: check.MaxStatistic,
 			Advice: "Some images are far from all others of their class. Publish unedited generator output. " +
 				"If it is unedited, remove corrupt images and other modalities from the input and train again.",
 		},
@@ -30,7 +30,7 @@ func ListInspectionChecks() []check.Check {
 			Advice: "A large share of one class looks like another class. Correct the input's labels and train again.",
 		},
 		{
-			Name: "stamped_pixels", Floor: 12, Factor: 2, Ceiling: 36,
+			Name: "stamped_pixels", Floor: 12, Factor: 2, Ceiling: check.MaxStatistic,
 			Advice: "Some images of one class share a small mark. Remove burned-in text and markers from the input " +
 				"and train again.",
 		},

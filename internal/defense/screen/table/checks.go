@@ -47,16 +47,31 @@ func ListReferenceChecks() []check.Check {
 		labelSignalIndex: {Name: "label_signal", Floor: 0.6, Factor: 1.5, Ceiling: 0.9,
 			Advice: "The label does not depend on the other columns as it does at other hospitals. " +
 				"Check that label values are not swapped or joined to the wrong rows." + retrainAdvice},
-		labelRangeIndex: {Name: "label_range", Floor: excessFloors[labelRangeIndex], Factor: 2, Ceiling: 48,
+		labelRangeIndex: {
+			Name:    "label_range",
+			Floor:   excessFloors[labelRangeIndex],
+			Factor:  2,
+			Ceiling: check.MaxStatistic,
 			Advice: "One range or category of a column almost decides the label. " +
-				"Check for a code or default value that is recorded only after the outcome." + retrainAdvice},
-		labelPairIndex: {Name: "label_pair", Floor: excessFloors[labelPairIndex], Factor: 2, Ceiling: 36,
+				"Check for a code or default value that is recorded only after the outcome." + retrainAdvice,
+		},
+		labelPairIndex: {
+			Name:    "label_pair",
+			Floor:   excessFloors[labelPairIndex],
+			Factor:  2,
+			Ceiling: check.MaxStatistic,
 			Advice: "A combination of two columns has a label rate that neither column explains. " +
-				"Check for merged cohorts or test records." + retrainAdvice},
-		labelSubgroupIndex: {Name: "label_subgroup", Floor: excessFloors[labelSubgroupIndex], Factor: 2, Ceiling: 20,
+				"Check for merged cohorts or test records." + retrainAdvice,
+		},
+		labelSubgroupIndex: {
+			Name:    "label_subgroup",
+			Floor:   excessFloors[labelSubgroupIndex],
+			Factor:  2,
+			Ceiling: check.MaxStatistic,
 			Advice: "A combination of three or more columns has a label rate that similar rows do not share. " +
-				"Check for merged cohorts or test records." + retrainAdvice},
-		labelDeficitIndex: {Name: "label_deficit", Floor: 20, Factor: 2.5, Ceiling: 80,
+				"Check for merged cohorts or test records." + retrainAdvice,
+		},
+		labelDeficitIndex: {Name: "label_deficit", Floor: 20, Factor: 2.5, Ceiling: check.MaxStatistic,
 			Advice: "A large group of rows almost never has a label that similar rows often have. " +
 				"Check for a department whose outcomes are not recorded." + retrainAdvice},
 		labelNoiseIndex: {
@@ -81,22 +96,28 @@ const (
 func ListInspectionChecks() []check.Check {
 	const advice = " Check for placeholder values and duplicated records." + retrainAdvice
 	return []check.Check{
-		valueLabelIndex: {Name: "value_label", Floor: valueLabelFloor, Factor: 2.5, Ceiling: 40,
+		valueLabelIndex: {Name: "value_label", Floor: valueLabelFloor, Factor: 2.5, Ceiling: check.MaxStatistic,
 			Advice: "One exact value has a label rate far from that of the values next to it." + advice},
 		valuePairIndex: {
 			Name:    "value_pair",
 			Floor:   valuePairFloor,
 			Factor:  2.5,
-			Ceiling: 32,
+			Ceiling: check.MaxStatistic,
 			Advice:  "Two exact values occur together in one class far more often than the values next to them." + advice,
 		},
-		windowLabelIndex: {Name: "window_value_label", Floor: 8, Factor: 2.5, Ceiling: 64, IsWindow: true,
-			Advice: "Over this generator's recent batches, one exact value has an outlying label rate." + advice},
+		windowLabelIndex: {
+			Name:     "window_value_label",
+			Floor:    8,
+			Factor:   2.5,
+			Ceiling:  check.MaxStatistic,
+			IsWindow: true,
+			Advice:   "Over this generator's recent batches, one exact value has an outlying label rate." + advice,
+		},
 		windowPairIndex: {
 			Name:     "window_value_pair",
 			Floor:    5,
 			Factor:   2.5,
-			Ceiling:  40,
+			Ceiling:  check.MaxStatistic,
 			IsWindow: true,
 			Advice:   "Over this generator's recent batches, two exact values occur together too often in one class." + advice,
 		},

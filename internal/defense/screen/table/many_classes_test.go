@@ -35,7 +35,7 @@ func drawDischarges(classCount, rowCount int, seed uint64) *batch.Batch {
 	return b
 }
 
-func TestManyClassesPassBelowTheCeilingsAndTriggersDoNot(t *testing.T) {
+func TestManyClassesPassAndTriggersDoNot(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 21)
 	const classCount, validatorCount = 255, 5
 	var references []*Reference
@@ -44,9 +44,7 @@ func TestManyClassesPassBelowTheCeilingsAndTriggersDoNot(t *testing.T) {
 	}
 	// These rows have none of a generator's smoothing, so two checks need calibration.
 	checks := ListReferenceChecks()
-	for _, index := range []int{labelRangeIndex, labelPairIndex} {
-		checks[index].Floor = checks[index].Ceiling
-	}
+	checks[labelRangeIndex].Floor, checks[labelPairIndex].Floor = 48, 36
 	listFailingScores := func(b *batch.Batch) (scores [][]string) {
 		for _, reference := range references {
 			if failures := listFailures(checks, reference.Measure(b)); failures != nil {

@@ -1,0 +1,33 @@
+package table
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// decisiveOddsRatio is about the label_pair of a table in which two columns nearly decide the label.
+const decisiveOddsRatio = 250.0
+
+func calibrateEqualSites(declared check.Check, statistic float64) float64 {
+	return check.CalibrateThresholds([]check.Check{declared}, slices.Repeat([]check.Statistics{{statistic}}, 6), 1)[0]
+}
+
+func TestOddsRatioThatEverySiteSharesPasses(t *testing.T) {
+	for _, declared := range slices.Concat(
+		ListReferenceChecks()[labelRangeIndex:labelDeficitIndex+1], ListInspectionChecks()[:repeatedRowsIndex],
+	) {
+		assert.Greater(t, calibrateEqualSites(declared, decisiveOddsRatio), decisiveOddsRatio, declared.Name)
+	}
+}
+
+// With c colluders and a faulty validator on every panel, each site's calibration is the faulty validator's score.
+func TestWrongMajorityOfEveryCalibrationPanelCannotRaiseAnOddsRatioThreshold(t *testing.T) {
+	threshold := calibrateEqualSites(ListReferenceChecks()[labelPairIndex], decisiveOddsRatio)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, threshold, decisiveOddsRatio) })
+}
