@@ -11,7 +11,7 @@ only its own copy.
 
 **Fix.** `position.py` separates the two. `iterate_epoch` reads from its own start, and owns the position once it is
 used. Only the first outermost plain pass after a resume skips minibatches. A shared tensor tells persistent workers of
-a move, and records which pass each worker finished.
+a move, and records the end of the resumed pass ([dataset-resume-regressions](dataset-resume-regressions.md)).
 
 **Rejected.** One shared "finished" flag lets a fast worker end the resume before a slow one starts the same pass. Ending
 the resume at a pass's start loses it to `next(iter(loader))`.

@@ -45,7 +45,7 @@ def test_workers_resume_once_and_then_read_whole_epochs(view, step, is_persisten
         # The workers of each pass then have the same seeds.
         torch.manual_seed(0)
         assert list_keys(loader) == expected[start:]
-    assert dataset.state_dict()["step"] == 0
+    assert dataset.state_dict()["step"] == step
     assert list_keys(dataset) == expected
 
 
@@ -59,6 +59,116 @@ def test_sample_minibatch_does_not_end_a_resume(view, worker_count):
     )
     next(iter(loader))
     assert list_keys(loader) == list_epoch(view)[RESUMED_STEP:]
+
+
+class PrefetchCounter:
+    """A `collate_fn` that lets a test wait for the workers' prefetch."""
+
+    def __init__(self):
+        self.semaphore = multiprocessing.Semaphore(0)
+
+    def __call__(self, minibatch):
+        self.semaphore.release()
+        return minibatch
+
+
+def create_sampled_loader(dataset, is_persistent=False):
+    """Return a loader with 4 workers that has yielded one minibatch and prefetched up to 8 more."""
+    counter = PrefetchCounter()
+    fetch_count = min(9, len(dataset) - dataset.step)
+    loader = DataLoader(
+        dataset,
+        None,
+        num_workers=4,
+        collate_fn=counter,
+        persistent_workers=is_persistent,
+    )
+    torch.manual_seed(0)
+    iterator = iter(loader)
+    next(iterator)
+    for _ in range(fetch_count):
+        assert counter.semaphore.acquire(timeout=300)
+    return loader
+
+
+@pytest.mark.parametrize(("is_persistent", "seed"), [(False, 0), (False, 1), (True, 0)])
+def test_prefetch_of_some_workers_does_not_end_a_resume(view, is_persistent, seed):
+    loader = create_sampled_loader(resume_dataset(view, 10), is_persistent)
+    for start in (10, 0):
+        torch.manual_seed(seed)
+        assert list_keys(loader) == list_epoch(view)[start:]
+
+
+@pytest.mark.parametrize("step", [11, 12, 19])
+@pytest.mark.parametrize("is_persistent", [False, True])
+def test_workers_of_a_pass_agree_on_its_start(view, step, is_persistent):
+    loader = create_sampled_loader(resume_dataset(view, step), is_persistent)
+    torch.manual_seed(0)
+    expected = list_epoch(view)
+    assert list_keys(loader) in (expected, expected[step:])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_prefetch_of_the_last_minibatch_does_not_end_a_resume(view):
+    loader = create_sampled_loader(resume_dataset(view, 15))
+    assert list_keys(loader) == list_epoch(view)[15:]
+
+
+@pytest.mark.parametrize("step", [10, 19])
+def test_callers_workers_do_not_move_iterate_epoch(view, step):
+    dataset = resume_dataset(view, step)
+    list_keys(create_sampled_loader(dataset))
+    assert dataset.state_dict()["step"] == step
+    assert list_keys(dataset.iterate_epoch()) == list_epoch(view)[step:]
+
+
+def test_open_sample_iterator_does_not_end_a_resume(view):
+    dataset = resume_dataset(view)
+    iterator = iter(dataset)
+    next(iterator)
+    for start in (RESUMED_STEP, 0):
+        assert list_keys(dataset) == list_epoch(view)[start:]
+        assert dataset.state_dict()["step"] == 0
+    next(iterator)
+    assert dataset.state_dict()["step"] == RESUMED_STEP + 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_evaluation_after_the_first_minibatch_of_a_resumed_loop_is_whole(view):
+    dataset = resume_dataset(view)
+    for _ in itertools.islice(dataset, 1):
+        assert list_keys(dataset) == list_epoch(view)
+
+
+@pytest.mark.parametrize("step", [RESUMED_STEP, 19, 20])
+@pytest.mark.parametrize("worker_count", [0, 2])
+def test_loop_that_stops_at_the_last_minibatch_ends_a_resume(view, step, worker_count):
+    dataset = resume_dataset(view, step)
+    loader = DataLoader(dataset, None, num_workers=worker_count)
+    for start in (step, 0):
+        minibatches = itertools.islice(loader, len(loader) - start)
+        assert list_keys(minibatches) == list_epoch(view)[start:]
+    list_keys(itertools.islice(dataset, 3))
+    assert dataset.state_dict()["step"] == 3
+    dataset.epoch = 1
+    assert list_keys(loader) == list_epoch(view, 1)
+
+
+@pytest.mark.parametrize("tracked_count", [None, 20])
+def test_checkpoint_follows_a_plain_loop_after_iterate_epoch(view, tracked_count):
+    dataset = PoolDataset(view, BATCH_SIZE)
+    list_keys(itertools.islice(dataset.iterate_epoch(), tracked_count))
+    assert [dataset.state_dict()["step"] for _ in dataset] == list(range(1, 21))
+
+
+@pytest.mark.parametrize("start_method", ["spawn", "forkserver"])
+def test_pickled_workers_resume_once(view, start_method):
+    dataset = resume_dataset(view, 18)
+    loader = DataLoader(
+        dataset, None, num_workers=2, multiprocessing_context=start_method
+    )
+    assert list_keys(loader) == list_epoch(view)[18:]
+    assert list_keys(dataset) == list_epoch(view)
 
 
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])

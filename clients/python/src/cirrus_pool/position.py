@@ -1,8 +1,9 @@
 """The position of a `PoolDataset`, which several iterators and worker processes use."""
 
+import contextlib
 import copy
-import itertools
 import os
+import time
 import weakref
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -12,6 +13,9 @@ import torch
 from torch.utils.data import get_worker_info
 
 MAX_WORKER_COUNT = 1024
+# The columns of a worker's row in shared memory: the loader ID and index of its last
+# resumed pass, its loader ID while it selects a start, and the last revision it finished.
+_LOADER_ID, _PASS_INDEX, _PENDING_LOADER_ID, _FINISHED_REVISION = range(4)
 
 Item = TypeVar("Item")
 # It yields the minibatches of an epoch at the given steps.
@@ -20,9 +24,14 @@ StepReader = Callable[[int, range], Iterator[Item]]
 
 @dataclass(eq=False)
 class _Loop:
-    """A plain loop, and the number of the epoch's minibatches up to its last one."""
+    """A plain loop, which has yielded the steps in `range(start, step)`."""
 
+    start: int
     step: int
+
+    def is_sample(self) -> bool:
+        """Return whether the loop may be `next(iter(dataset))`, which leaves a resume intact."""
+        return self.step - self.start <= 1
 
 
 class Position:
@@ -32,7 +41,8 @@ class Position:
     epoch. The exception is the first after `move_to`, which resumes at `step`.
 
     A `DataLoader` worker has a copy. Shared memory tells a persistent worker of each
-    `move_to`, and tells every copy that workers have finished the resumed pass.
+    `move_to`, and tells every copy that the resumed pass has reached its end. Workers never
+    change `step`, because the caller may not consume what they prefetch.
     """
 
     def __init__(self, segment_count: int) -> None:
@@ -42,17 +52,20 @@ class Position:
         self.step = 0
         # Whether `iterate_epoch` owns `step`, so that plain passes do not move it.
         self._is_tracked = False
+        self._open_epoch_count = 0
+        self._is_resume_finished = False
         self._open_loops: list[_Loop] = []
-        self._last_loop = _Loop(0)
+        self._last_loop = _Loop(0, 0)
         # It counts the changes of a plain pass's start.
         self._revision = 0
+        # It counts forks and pickles, of which a loader makes one for each worker.
+        self._copy_count = 0
         self._worker_pass_count = 0
         self._allocate_shared_memory()
 
     def _allocate_shared_memory(self) -> None:
         self._process_id = os.getpid()
-        # Row 0 holds the revision, epoch, start and segment count. Row 1 + N holds the
-        # revision and the ID of the last resumed pass that worker N finished.
+        # Row 0 holds the revision, epoch, start and segment count. Row 1 + N is worker N's.
         self._shared = torch.full((1 + MAX_WORKER_COUNT, 4), -1, dtype=torch.int64)
         self._shared.share_memory_()  # type: ignore[no-untyped-call]
         self._publish_start()
@@ -67,11 +80,15 @@ class Position:
     def _detach_from_parent(self) -> None:
         """Give a child process that is not a worker its own memory, before it moves or starts workers."""
         if self._process_id != os.getpid() and not get_worker_info():
-            self.get_step()
             self._allocate_shared_memory()
 
+    def _prepare_copy(self) -> None:
+        if not get_worker_info():
+            self._refresh_resume()
+            self._copy_count += 1
+
     def __getstate__(self) -> dict[str, Any]:
-        self._detach_from_parent()
+        self._prepare_copy()
         return vars(self)
 
     def __setstate__(self, state: dict[str, Any]) -> None:
@@ -79,8 +96,7 @@ class Position:
         _positions.add(self)
         # Only `multiprocessing` keeps the memory shared. Any other copy is independent.
         if not self._shared.is_shared():
-            self._open_loops = []
-            self.get_step()
+            self._open_loops, self._open_epoch_count = [], 0
             self._allocate_shared_memory()
 
     def __deepcopy__(self, _: object) -> "Position":
@@ -92,10 +108,26 @@ class Position:
         """Set the position. If `is_tracked`, plain passes do not resume from it."""
         self._detach_from_parent()
         self.epoch, self.step, self._is_tracked = epoch, step, is_tracked
-        self._open_loops, self._last_loop = [], _Loop(0)
+        self._open_loops, self._last_loop = [], _Loop(step, step)
+        self._is_resume_finished = False
         if not get_worker_info():
             self._revision += 1
             self._publish_start()
+
+    def replace_epoch(self, epoch: int) -> None:
+        """Set the epoch and keep `step`, unless a plain pass has finished the resume."""
+        self._refresh_resume()
+        self.move_to(epoch, 0 if self._is_resume_finished else self.step)
+
+    @contextlib.contextmanager
+    def track_epoch(self) -> Iterator[None]:
+        """Give `step` to an `iterate_epoch`, which is open until the context exits."""
+        self.move_to(self.epoch, self.step, is_tracked=True)
+        self._open_epoch_count += 1
+        try:
+            yield
+        finally:
+            self._open_epoch_count -= 1
 
     def track_step(self, epoch: int, step: int) -> None:
         """Record that `iterate_epoch` has yielded `step` minibatches of `epoch`."""
@@ -104,97 +136,140 @@ class Position:
         else:
             self.move_to(epoch, step, is_tracked=True)
 
-    def get_step(self) -> int:
-        """Return the step at which `iterate_epoch` starts."""
-        if not self._is_tracked and self.step and self._list_finished_passes():
-            self.step = 0
-        return self.step
-
     def count_consumed_steps(self) -> int:
         """Return the step of a checkpoint."""
-        if self._is_tracked:
+        if self._is_tracked and (self._open_epoch_count or not self._open_loops):
             return self.step
-        loop = self._open_loops[-1] if self._open_loops else self._last_loop
-        return max(self.get_step(), loop.step)
+        loop = self._open_loops[-1] if self._is_inside_loop() else self._last_loop
+        return loop.step
 
     def start_pass(
         self, read_steps: StepReader[Item], step_count: int
     ) -> Iterator[Item]:
         """Return this process's minibatches of a plain pass over `step_count` steps."""
         worker = get_worker_info()
+        if worker:
+            start = self._find_worker_start(worker.id)
+        else:
+            self._refresh_resume()
+            start = self._get_plain_start()
+        if 0 < step_count <= start:
+            # A loop that counts its steps never advances an empty pass.
+            self._finish_resume(self._revision)
+            if not worker:
+                self.move_to(self.epoch, 0)
+            return iter(())
         if not worker:
             return self._follow_loop(read_steps, step_count)
-        # The workers of one pass have consecutive seeds.
-        base_seed = worker.seed - worker.id
-        pass_id = hash((base_seed, worker.num_workers, self._worker_pass_count))
-        start = self._find_worker_start(worker.id, pass_id)
         steps = select_worker_steps(start, step_count)
         minibatches = read_steps(self.epoch, steps)
         if not start:
             return minibatches
-        return self._follow_worker(minibatches, len(steps), worker.id, pass_id)
+        return self._follow_worker(minibatches, steps, step_count, self._revision)
+
+    def _is_inside_loop(self) -> bool:
+        return not all(loop.is_sample() for loop in self._open_loops)
 
     def _get_plain_start(self) -> int:
-        return 0 if self._is_tracked or self._open_loops else self.step
+        if self._is_tracked or self._is_resume_finished or self._is_inside_loop():
+            return 0
+        return self.step
 
-    def _list_finished_passes(self) -> dict[int, int]:
-        """Return the ID of the resumed pass that each worker has finished."""
-        records = self._shared[1:]
-        workers = (records[:, 0] == self._revision).nonzero().flatten().tolist()
-        return {worker: int(records[worker, 1]) for worker in workers}
+    def _finish_resume(self, revision: int) -> None:
+        if worker := get_worker_info():
+            self._shared[1 + worker.id, _FINISHED_REVISION].clamp_(min=revision)
+        elif revision == self._revision:
+            self._is_resume_finished = True
+            self._revision += 1
+            self._publish_start()
 
-    def _find_worker_start(self, worker_id: int, pass_id: int) -> int:
+    def _has_finished_worker(self) -> bool:
+        return self._revision in self._shared[1:, _FINISHED_REVISION]
+
+    def _refresh_resume(self) -> None:
+        """Learn, outside a worker, whether this process's workers have finished the resume."""
+        self._detach_from_parent()
+        self._is_resume_finished |= self._has_finished_worker()
+
+    def _find_worker_start(self, worker_id: int) -> int:
         revision, epoch, start, segment_count = self._shared[0].tolist()
         # At their first pass, all workers have the same copy, whenever each of them starts.
         if self._worker_pass_count and revision != self._revision:
             self.move_to(epoch, start)
             self._revision, self.segment_count = revision, segment_count
         self._worker_pass_count += 1
-        finished = self._list_finished_passes()
-        # Another worker may finish this pass before this one starts it.
-        if worker_id in finished or set(finished.values()) - {pass_id}:
+        if not self.step or self._is_tracked:
             return 0
-        return self._get_plain_start()
+        return self.step if self._vote_on_resume(worker_id) else 0
+
+    def _vote_on_resume(self, worker_id: int) -> bool:
+        """Return whether any worker started this pass before the resume was finished.
+
+        All workers of the pass get the same result, whenever each of them starts it.
+        """
+        loader_id, pass_index = self._copy_count - worker_id, self._worker_pass_count
+        rows = self._shared[1:]
+        rows[worker_id, _PENDING_LOADER_ID] = loader_id
+        is_resumed = self._get_plain_start() > 0 and not self._has_finished_worker()
+        if is_resumed:
+            rows[worker_id, _PASS_INDEX] = pass_index
+            rows[worker_id, _LOADER_ID] = loader_id
+        rows[worker_id, _PENDING_LOADER_ID] = -1
+        if is_resumed:
+            return True
+        # A pending worker may have seen the resume unfinished, and not yet recorded that.
+        while loader_id >= 0 and loader_id in rows[:, _PENDING_LOADER_ID]:
+            time.sleep(0.001)
+        resumed_indexes = rows[rows[:, _LOADER_ID] == loader_id, _PASS_INDEX]
+        return bool((resumed_indexes >= pass_index).any())
 
     def _follow_worker(
-        self, minibatches: Iterator[Item], count: int, worker_id: int, pass_id: int
+        self, minibatches: Iterator[Item], steps: range, step_count: int, revision: int
     ) -> Iterator[Item]:
-        yield from itertools.islice(minibatches, max(0, count - 1))
-        # This precedes the last minibatch, after which the caller may stop iterating.
-        self._shared[1 + worker_id, 1] = pass_id
-        self._shared[1 + worker_id, 0] = self._revision
-        yield from minibatches
+        for step, minibatch in zip(steps, minibatches, strict=True):
+            # The caller may stop iterating after the epoch's last minibatch.
+            if step == step_count - 1:
+                self._finish_resume(revision)
+            yield minibatch
+        # A loader asks its workers in turn, so it has requested that minibatch by now.
+        self._finish_resume(revision)
 
     def _follow_loop(
         self, read_steps: StepReader[Item], step_count: int
     ) -> Iterator[Item]:
-        self.get_step()
-        loop, loops = _Loop(self._get_plain_start()), self._open_loops
-        is_outermost = not loops
-        if is_outermost:
-            self._last_loop = loop
+        start, revision = self._get_plain_start(), self._revision
+        loop, loops = _Loop(start, start), self._open_loops
+        is_outermost = not self._is_inside_loop()
         loops.append(loop)
         try:
-            for minibatch in read_steps(self.epoch, range(loop.step, step_count)):
+            for minibatch in read_steps(self.epoch, range(start, step_count)):
                 loop.step += 1
+                if is_outermost and loops is self._open_loops:
+                    self._last_loop = loop
+                if start and loop.step == step_count and revision == self._revision:
+                    self._finish_resume(revision)
+                    if not loop.is_sample():
+                        self.step = 0
                 yield minibatch
         finally:
             loops.remove(loop)
         # `move_to` replaces the list, and a position that it set during the pass stays.
         if is_outermost and loops is self._open_loops and not self._is_tracked:
             self.move_to(self.epoch, 0)
+            # A loop that seemed to be a sample may still continue.
+            self._open_loops = loops
 
 
 _positions: weakref.WeakSet[Position] = weakref.WeakSet()
 
 
-def _detach_positions() -> None:
+def _prepare_fork() -> None:
     for position in list(_positions):
-        position._detach_from_parent()
+        position._prepare_copy()
 
 
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=_detach_positions)
+    os.register_at_fork(before=_prepare_fork)
 
 
 def select_worker_steps(start: int, stop: int) -> range:

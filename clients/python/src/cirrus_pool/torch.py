@@ -80,12 +80,12 @@ class PoolDataset(IterableDataset[Minibatch]):
 
     @epoch.setter
     def epoch(self, epoch: int) -> None:
-        self._position.move_to(epoch, self.step)
+        self._position.replace_epoch(epoch)
 
     @property
     def step(self) -> int:
         """The step at which `iterate_epoch` continues."""
-        return self._position.get_step()
+        return self._position.step
 
     @step.setter
     def step(self, step: int) -> None:
@@ -119,7 +119,6 @@ class PoolDataset(IterableDataset[Minibatch]):
         if not loader_options.get("in_order", True):
             raise ValueError("in_order is False; a position requires the epoch's order")
         epoch, start = self.epoch, self.step
-        self._position.move_to(epoch, start, is_tracked=True)
         # A worker's warning does not reach the filters of this process.
         if loader_options:
             self.view.warn_of_recalls()
@@ -129,10 +128,11 @@ class PoolDataset(IterableDataset[Minibatch]):
             if loader_options
             else remainder
         )
-        for step, minibatch in enumerate(loader, start + 1):
-            self._position.track_step(epoch, step)
-            yield minibatch
-        self._position.move_to(epoch + 1, 0, is_tracked=True)
+        with self._position.track_epoch():
+            for step, minibatch in enumerate(loader, start + 1):
+                self._position.track_step(epoch, step)
+                yield minibatch
+        self.set_epoch(epoch + 1)
 
     def set_epoch(self, epoch: int) -> None:
         """Move to the start of `epoch`, which selects the order."""
