@@ -131,6 +131,11 @@ func (g *Guard) dialConnection(ctx context.Context, network, address string) (ne
 	if err != nil {
 		return nil, err
 	}
+	// After a graceful close, the kernel still sends its buffer, which can hold a whole batch. This is
+	// set here because a canceled request or the process's exit may close the socket before the guard does.
+	if err := opened.(*net.TCPConn).SetLinger(0); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if err := context.Cause(g.ctx); err != nil {

@@ -1,0 +1,48 @@
+package exchangeclient
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCloseDiscardsTheSendBuffer(t *testing.T) {
+	for _, closer := range []string{"guard", "connection"} {
+		t.Run(closer, func(t *testing.T) {
+			listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			defer func() { require.NoError(t, listener.Close()) }()
+			guard, err := StartGuard(t.TempDir(), ModeEgressStopped)
+			require.NoError(t, err)
+			defer guard.Close()
+			connection, err := guard.dialConnection(t.Context(), "tcp", listener.Addr().String())
+			require.NoError(t, err)
+			peer, err := listener.Accept()
+			require.NoError(t, err)
+			defer func() { require.NoError(t, peer.Close()) }()
+
+			// The peer reads nothing, so a write times out once the buffers are full.
+			writtenCount, content := 0, make([]byte, 1<<20)
+			for err == nil || writtenCount == 0 {
+				require.NoError(t, connection.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
+				var count int
+				count, err = connection.Write(content)
+				writtenCount += count
+			}
+			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+			if closer == "connection" {
+				require.NoError(t, connection.Close())
+			}
+			guard.Close()
+
+			receivedCount, err := io.Copy(io.Discard, peer)
+			require.Less(t, int(receivedCount), writtenCount)
+			require.ErrorIs(t, err, syscall.ECONNRESET)
+		})
+	}
+}
