@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -90,7 +91,7 @@ func (f configureFlags) configureSite(command *cobra.Command) error {
 	}
 	status, err := site.GetBudget()
 	if err != nil {
-		return err
+		return fmt.Errorf("the settings are saved, but the budget is unreadable: %w", err)
 	}
 	return cli.PrintReport(command, status, func(text *cli.Text) {
 		text.AddLine("Local cap:\t%v", status.Cap)

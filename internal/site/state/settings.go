@@ -37,22 +37,33 @@ func (s *Site) SetCap(limits budget.Budget) error {
 		if err != nil {
 			return err
 		}
-		configured.Cap = replaceLimits(configured.Cap, limits)
-		if err := configured.Cap.Validate(); err != nil {
+		requested := replaceLimits(configured.Cap, limits)
+		if err := requested.Validate(); err != nil {
 			return fmt.Errorf("invalid cap: %w", err)
 		}
-		// The settings come first, so that a lower cap applies even if the mirror is unreachable.
-		if err := s.writeSettings(configured); err != nil || configured.MirrorPath == "" {
-			return err
-		}
-		return runWithMirror(configured.MirrorPath, func(path string) error {
-			mirror, err := s.readLedger(path)
-			if err != nil {
-				return newMirrorError(err)
+		if configured.MirrorPath != "" {
+			// A lower limit applies even if the mirror is unreachable. A higher one needs the mirror first.
+			configured.Cap = configured.Cap.Min(requested)
+			if err := s.writeSettings(configured); err != nil {
+				return err
 			}
-			mirror.Cap = replaceLimits(cmp.Or(mirror.Cap, configured.Cap), limits)
-			return s.writeLedger(path, mirror)
-		})
+			if err := s.setMirrorCap(configured, limits); err != nil {
+				return fmt.Errorf("%w; no limit was raised, and the local cap is now (%v)", err, configured.Cap)
+			}
+		}
+		configured.Cap = requested
+		return s.writeSettings(configured)
+	})
+}
+
+func (s *Site) setMirrorCap(configured settings, limits budget.Budget) error {
+	return runWithMirror(configured.MirrorPath, func(path string) error {
+		mirror, err := s.readLedger(path)
+		if err != nil {
+			return newMirrorError(err)
+		}
+		mirror.Cap = replaceLimits(cmp.Or(mirror.Cap, configured.Cap), limits)
+		return s.writeLedger(path, mirror)
 	})
 }
 
