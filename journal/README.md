@@ -344,3 +344,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [ward-read-as-unit](ward-read-as-unit.md) | Ward F was read as Fahrenheit |
 | [xlsx-stored-zero-results-dropped](xlsx-stored-zero-results-dropped.md) | A workbook lost every formula whose result was 0 |
 | [ceiling-rejects-honest-table](ceiling-rejects-honest-table.md) | Ceilings rejected every honest batch of a table whose columns decide the label |
+| [dataset-resume-regressions](dataset-resume-regressions.md) | A sample minibatch or an evaluation lost a dataset's resume |
+| [failed-configure-raised-cap](failed-configure-raised-cap.md) | A failed `site configure` raised the local cap |
+| [mirror-outage-stopped-schedule](mirror-outage-stopped-schedule.md) | With the mirror unreachable, an unused generator stopped scheduled publishing |
+| [stop-egress-send-buffer](stop-egress-send-buffer.md) | A batch kept leaving the site after `site stop-egress` had succeeded |

@@ -27,11 +27,16 @@ func newCharge(artifact state.ArtifactInfo) protocol.Charge {
 	return protocol.Charge{ArtifactID: artifact.ID, Kind: artifact.Kind, Table: artifact.Table, Cost: artifact.Cost}
 }
 
+func hasReceipt(site *state.Site, artifact state.ArtifactInfo) bool {
+	receipts, err := site.LoadReceipts()
+	return err == nil && slices.Contains(receipts, newCharge(artifact))
+}
+
 // ensureCharged returns once both ledgers hold the charge of artifact. A receipt is written after the ledger and
 // its mirror, so an artifact that has one needs neither, unless the exchange has lost charges.
 func (r *chargeRegistry) ensureCharged(ctx context.Context, artifact state.ArtifactInfo) error {
 	charge := newCharge(artifact)
-	if receipts, err := r.site.LoadReceipts(); err == nil && slices.Contains(receipts, charge) {
+	if hasReceipt(r.site, artifact) {
 		account, err := r.exchange.GetAccount(ctx)
 		if err != nil || (account.RestoreID == 0 && slices.Contains(account.Charges, charge)) {
 			return err

@@ -57,7 +57,8 @@ func newActivation(artifact state.ArtifactInfo, earlier map[digest.Digest]*activ
 }
 
 // maintainArtifacts activates the artifacts that 'cirrus site train' writes: for each table and
-// kind, the newest one that the budget covers.
+// kind, the newest one that the budget covers. While an unreadable mirror or file prevents its first
+// use, the one that was used last serves.
 func (s *session) maintainArtifacts(ctx context.Context) {
 	activations := map[digest.Digest]*activation{}
 	for {
@@ -69,9 +70,12 @@ func (s *session) maintainArtifacts(ctx context.Context) {
 		}
 		// References come first, because other sites' calibration batches wait for them.
 		for _, kind := range []protocol.ArtifactKind{protocol.ArtifactReference, protocol.ArtifactGenerator} {
-			isTableServed := map[string]bool{}
+			isTableServed, isFirstUseRefused := map[string]bool{}, map[string]bool{}
 			for _, artifact := range slices.Backward(artifacts) {
 				if artifact.Kind != kind || isTableServed[artifact.Table] {
+					continue
+				}
+				if isFirstUseRefused[artifact.Table] && !hasReceipt(s.site, artifact) {
 					continue
 				}
 				if activations[artifact.ID] == nil {
@@ -81,6 +85,10 @@ func (s *session) maintainArtifacts(ctx context.Context) {
 					continue
 				}
 				s.advanceActivation(ctx, artifact, activations[artifact.ID])
+				if activations[artifact.ID].code == protocol.CodeNotFound && !hasReceipt(s.site, artifact) {
+					isFirstUseRefused[artifact.Table] = true
+					continue
+				}
 				isTableServed[artifact.Table] = activations[artifact.ID].code != protocol.CodeOverBudget
 			}
 		}

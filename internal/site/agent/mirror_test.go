@@ -4,9 +4,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -30,4 +32,30 @@ func TestOnlyChargedArtifactsLoadWithoutTheMirror(t *testing.T) {
 		require.False(t, protocol.IsTransient(err))
 		require.Contains(t, generatorRefusals, protocol.GetCode(err), "a repeat must return its first outcome")
 	}
+}
+
+func TestSessionActivatesTheUsedArtifactWithoutTheMirror(t *testing.T) {
+	registry := joinRegistry(t)
+	mirrorDirectory, unmountedDirectory := t.TempDir(), filepath.Join(t.TempDir(), "unmounted")
+	require.NoError(t, registry.site.SetMirror(filepath.Join(mirrorDirectory, "mirror")))
+	used := createEmptyArtifact(t, registry.site, protocol.ArtifactReference, smallCost)
+	require.NoError(t, registry.reconcileLedgers(t.Context(), used))
+	superseded := createEmptyArtifact(t, registry.site, protocol.ArtifactReference, smallCost)
+	newest := createEmptyArtifact(t, registry.site, protocol.ArtifactReference, smallCost)
+	require.NoError(t, os.Rename(mirrorDirectory, unmountedDirectory))
+
+	references := newModelCache(t.Context(), registry, protocol.ArtifactReference,
+		func(*schema.Schema, []byte) (empty screen.Reference, _ error) { return empty, nil })
+	restarted := &session{site: registry.site, validator: &validator{references: references}}
+	restarted.tasks.Go(func() { restarted.maintainArtifacts(t.Context()) })
+	t.Cleanup(restarted.tasks.Wait)
+	require.Eventually(t, func() bool { return references.getActiveID(used.Table) == used.ID },
+		time.Minute, 10*time.Millisecond)
+
+	require.NoError(t, os.Rename(unmountedDirectory, mirrorDirectory))
+	require.Eventually(t, func() bool { return references.getActiveID(used.Table) == newest.ID },
+		time.Minute, 10*time.Millisecond)
+	receipts, err := registry.site.LoadReceipts()
+	require.NoError(t, err)
+	require.NotContains(t, receipts, newCharge(superseded))
 }
