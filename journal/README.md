@@ -350,3 +350,10 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [stop-egress-send-buffer](stop-egress-send-buffer.md) | A batch kept leaving the site after `site stop-egress` had succeeded |
 | [heavily-mislabeled-scan-class](heavily-mislabeled-scan-class.md) | A scan batch passed once a quarter of a class was triggered and mislabeled |
 | [swapped-table-classes](swapped-table-classes.md) | Two swapped classes among many passed the table screen |
+| [acknowledged-by-one-archive](acknowledged-by-one-archive.md) | A majority of the archives could lack an acknowledged command |
+| [restart-during-resume](restart-during-resume.md) | A restart during resume kept the pool ID |
+| [restore-discarded-remove-node](restore-discarded-remove-node.md) | A restore discarded an acknowledged remove-node |
+| [restore-from-a-minority](restore-from-a-minority.md) | A restore from one outdated archive kept the pool ID |
+| [restore-ignored-a-draining-node](restore-ignored-a-draining-node.md) | A restore ignored a draining storage node |
+| [restore-readmitted-a-storage-node](restore-readmitted-a-storage-node.md) | A restore without archives readmitted a removed storage node |
+| [restore-reopened-an-invitation](restore-reopened-an-invitation.md) | A restore without archives reopened a redeemed invitation |

@@ -145,8 +145,9 @@ func (s *Server) pollArchive(
 		return response, err
 	}
 	canSync := err == nil && request.SyncedIndex > 0
-	// isUnsynced means that this node has entries which no node has synced.
-	isUnsynced := canSync && s.replica.RecordArchiveSync(node.Name, request.SyncedIndex) < request.Archive.Index
+	// isUnsynced means that this node has entries which neither it nor a majority has synced.
+	isUnsynced := canSync && request.Archive.Index > max(
+		request.SyncedIndex, s.replica.RecordArchiveSync(node.Name, request.SyncedIndex, s.loadDirectory().Directory))
 	if frame == nil && err == nil && !request.IsImmediate {
 		timeout := protocol.PollTimeout
 		if isUnsynced {
@@ -187,7 +188,7 @@ func (s *Server) isAheadOfRestore(nodeName string, end protocol.ArchivePosition)
 	status, _ := s.replica.GetStatus()
 	return status.Base != nil && end.Epoch < status.Epoch && status.Base.Lacks(end) &&
 		readLocal(s, ledger.IsRestoring) &&
-		slices.Contains(protocol.ListNames(s.loadDirectory().GetTargetNodes()), nodeName)
+		s.loadDirectory().HasStorageNode(nodeName)
 }
 
 func (s *Server) recordLoss(nodeName string, version int64) error {

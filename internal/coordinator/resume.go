@@ -50,8 +50,8 @@ func (s *Server) catchUp(
 	}
 	s.compareCatalogs(ctx, nodes, failures)
 	status.Problems = failures.describe()
-	if s.history.restoreReport.hasOnlyEmptyDisks.Load() {
-		status.Problems = append(status.Problems, "every storage node's disk was empty")
+	if len(failures) == 0 && readLocal(s, ledger.NeedsNewPoolID) {
+		status.Problems = []string{"most storage nodes were silent, or their disks were empty"}
 	}
 	if len(failures) == 0 || request.AllowsNewPoolID {
 		status.WaitReason = s.describeMissingArchives(ctx, nodes)
@@ -70,12 +70,15 @@ func (s *Server) recoverCatalogs(
 	ctx context.Context, operator protocol.Peer, failures nodeFailures,
 ) (answeringNodes []protocol.Node, hasMore bool, _ error) {
 	start := readLocal(s, layoutlog.GetPosition)
-	nodes := s.loadDirectory().GetTargetNodes()
+	directory := s.loadDirectory()
+	nodes := protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes)
 	request := protocol.CatalogRequest{CatalogPosition: start}
 	changes, callErrors := callNodes(ctx, s.client, nodes, protocol.GetCatalogChanges, request)
 	for index, node := range nodes {
 		if callErrors[index] != nil {
-			failures[node.Name] = callErrors[index]
+			if s.isTargetNode(node.Name) { // findProblems has judged the others.
+				failures[node.Name] = callErrors[index]
+			}
 			continue
 		}
 		answeringNodes = append(answeringNodes, node)
@@ -116,7 +119,7 @@ func (s *Server) compareCatalogs(ctx context.Context, nodes []protocol.Node, fai
 	}
 }
 
-// recoverDecisions repeats one suspension or revocation that a node knows and the ledger has lost.
+// recoverDecisions repeats one decision that a node knows and the ledger has lost.
 func (s *Server) recoverDecisions(
 	ctx context.Context, operator protocol.Peer, nodes []protocol.Node, failures nodeFailures,
 ) (hasMore bool, _ error) {
@@ -148,15 +151,21 @@ func (s *Server) repeatDecision(
 ) (err error) {
 	line := "suspended %s again; if that is outdated, run 'cirrus alliance suspend --lift'"
 	switch {
-	case !decision.IsRevocation:
+	case decision.IsRemoval:
+		line = "removed %s from the storage nodes again"
+		_, err = proposeCommand(ctx, s, operator, ledger.ChangeStorageNodes{Remove: []string{decision.Name}})
+	case !decision.IsRevocation && !decision.IsJoin:
 		_, err = proposeCommand(ctx, s, operator, ledger.SetSuspension{
 			Name: decision.Name, IsSuspended: true, IgnoresCalibrations: true, Reason: "suspended before the restore",
 		})
 	case !s.loadDirectory().HasClusterVersion(protocol.ClusterVersion4):
 		err = protocol.NewError(protocol.CodeUnavailable, "the lost revocation of %s needs cluster version %d; "+
-			"start every coordinator with this release, or remove it", decision.Name, protocol.ClusterVersion4)
+			"start every node with this release, or remove it", decision.Name, protocol.ClusterVersion4)
 	default:
 		line = "revoked the key of %s again; it needs 'cirrus alliance invite --new-key'"
+		if decision.IsJoin {
+			line = "lost the member %s and revoked its invitation; unless it was suspended, run 'cirrus alliance invite'"
+		}
 		_, err = proposeCommand(ctx, s, operator, ledger.RecoverRevocation(decision.Name))
 	}
 	if err == nil {

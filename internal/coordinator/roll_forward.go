@@ -22,7 +22,7 @@ import (
 
 const rollForwardInterval = 200 * time.Millisecond
 
-var errEmptyDisk = errors.New("its disk is empty, like all the others, so none shows which versions were signed")
+var errEmptyDisk = errors.New("its disk is empty, and too few others show which versions were signed")
 
 // nodeFailures holds an error for each storage node whose archive could not be compared or replayed.
 type nodeFailures map[string]error
@@ -32,6 +32,24 @@ func (f nodeFailures) describe() (descriptions []string) {
 		descriptions = append(descriptions, fmt.Sprintf("storage node %s: %v", name, f[name]))
 	}
 	return descriptions
+}
+
+// hasMajority reports that the failed nodes are most of nodes, and so may alone hold an acknowledged command.
+func (f nodeFailures) hasMajority(nodes []protocol.Node) bool {
+	failureCount := 0
+	for _, node := range nodes {
+		if f[node.Name] != nil {
+			failureCount++
+		}
+	}
+	return 2*failureCount > len(nodes)
+}
+
+// listArchiveHolders includes the draining storage nodes, and those removed during the restore.
+func listArchiveHolders(store kv.Reader) []protocol.Node {
+	directory := ledger.GetDirectory(store)
+	current := slices.Concat(directory.StorageNodes, directory.NextStorageNodes)
+	return protocol.MergeNodes(ledger.GetRestoredTargetNodes(store), current)
 }
 
 // rollForward brings a restored ledger up to the newest archive. It ends once every storage node
@@ -46,14 +64,11 @@ func (s *Server) rollForward(ctx context.Context) {
 			return
 		}
 		var problems nodeFailures
-		isNewState, problems = s.loadNewestArchive(ctx, status.Base, s.replica.RollForward)
+		isNewState, problems = s.loadNewestArchive(ctx, status.Base, s.replayArchive)
 		if isNewState {
 			continue // The new state may list other storage nodes.
 		}
 		s.history.hasReplayed.Store(true)
-		if len(problems) == 0 && s.history.restoreReport.lacksArchives.Load() {
-			problems = s.checkCatalogsExist(ctx)
-		}
 		if len(problems) == 0 {
 			if !s.abandonBesideLeader(ctx) && ctx.Err() == nil {
 				_ = s.replica.FinishRollForward() // It fails only when the server stops.
@@ -75,20 +90,59 @@ func (s *Server) rollForward(ctx context.Context) {
 	}
 }
 
-// checkCatalogsExist fails every storage node unless one serves its catalog, which it cannot do without
-// its saved directory. Empty disks do not prove that nothing follows the restored state.
-func (s *Server) checkCatalogsExist(ctx context.Context) nodeFailures {
-	nodes := readLocal(s, ledger.GetDirectory).GetTargetNodes()
-	_, callErrors := callNodes(ctx, s.client, nodes, protocol.GetCatalogTree, protocol.Empty{})
-	failures := nodeFailures{}
-	for index, node := range nodes {
-		// Earlier releases do not serve the call.
-		if callErrors[index] == nil || protocol.GetCode(callErrors[index]) == protocol.CodeNotFound {
-			return nil
+// replayArchive rolls forward, and keeps the changes of storage nodes that the operator made during the restore.
+func (s *Server) replayArchive(archive io.Reader, prepare func(kv.ReadWriter) []protocol.Node) error {
+	s.storageChangeMutex.Lock()
+	defer s.storageChangeMutex.Unlock()
+	changes := readLocal(s, ledger.ListStorageChanges)
+	return s.replica.RollForward(archive, func(store kv.ReadWriter) []protocol.Node {
+		coordinators := prepare(store)
+		if err := ledger.RepeatStorageChanges(store, time.Now().UnixMilli(), changes); err != nil {
+			s.history.restoreReport.addLine("undid a change of the storage nodes that an archive contradicts: %v", err)
 		}
-		failures[node.Name] = errEmptyDisk
+		return coordinators
+	})
+}
+
+// findProblems returns the nodes for which the restore must wait, given each one's archive end and call error.
+// Removed nodes and empty disks count only if the other nodes could all lack an acknowledged command.
+func (s *Server) findProblems(
+	ctx context.Context, nodes []protocol.Node, ends []protocol.ArchivePosition, callErrors []error,
+) nodeFailures {
+	problems := nodeFailures{}
+	var emptyNodes []protocol.Node
+	for index, node := range nodes {
+		if callErrors[index] != nil {
+			problems[node.Name] = callErrors[index]
+		} else if ends[index].IsZero() {
+			problems[node.Name] = errEmptyDisk
+			emptyNodes = append(emptyNodes, node)
+		}
 	}
-	return failures
+	if s.history.restoreReport.lacksArchives.Load() {
+		// A node cannot serve its catalog without its saved directory. Earlier releases do not serve the call.
+		_, catalogErrors := callNodes(ctx, s.client, emptyNodes, protocol.GetCatalogTree, protocol.Empty{})
+		for index, err := range catalogErrors {
+			if err == nil || protocol.GetCode(err) == protocol.CodeNotFound {
+				delete(problems, emptyNodes[index].Name)
+			}
+		}
+	}
+	if !problems.hasMajority(readLocal(s, ledger.GetRestoredTargetNodes)) {
+		maps.DeleteFunc(problems, func(name string, err error) bool {
+			return errors.Is(err, errEmptyDisk) || !s.isTargetNode(name)
+		})
+	}
+	for index, err := range callErrors {
+		if len(problems) == 0 && err != nil {
+			s.history.restoreReport.addLine("did not replay the archive of %s, which is removed", nodes[index].Name)
+		}
+	}
+	return problems
+}
+
+func (s *Server) isTargetNode(name string) bool {
+	return slices.Contains(protocol.ListNames(readLocal(s, ledger.GetDirectory).GetTargetNodes()), name)
 }
 
 // abandonBesideLeader abandons the restore if another coordinator leads. It also asks the storage nodes,
@@ -102,7 +156,7 @@ func (s *Server) abandonBesideLeader(ctx context.Context) (isAbandoned bool) {
 	var leaders []protocol.Leader
 	var search sync.WaitGroup
 	search.Go(func() {
-		nodes := readLocal(s, ledger.GetDirectory).GetTargetNodes()
+		nodes := readLocal(s, listArchiveHolders)
 		leaders, _ = callNodes(ctx, s.client, nodes, protocol.FindArchiveLeader, protocol.Empty{})
 	})
 	// Only a leader that reaches a majority answers this call.
@@ -127,13 +181,14 @@ func (s *Server) waiveArchives(ctx context.Context, failures nodeFailures) error
 	if s.abandonBesideLeader(context.WithoutCancel(ctx)) {
 		return protocol.NewError(protocol.CodeConflict, "%v", replication.ErrAbandoned)
 	}
-	if slices.Contains(slices.Collect(maps.Values(failures)), errEmptyDisk) {
-		s.history.restoreReport.hasOnlyEmptyDisks.Store(true)
-	}
 	for _, description := range failures.describe() {
 		s.history.restoreReport.addLine("did not replay the archive of %s", description)
 	}
-	return s.replica.WaiveArchives()
+	if failures.hasMajority(readLocal(s, ledger.GetRestoredTargetNodes)) {
+		// These nodes will copy the restored ledger, and then show no problem.
+		return s.replica.WaiveArchives(ledger.RequireNewPoolID)
+	}
+	return s.replica.WaiveArchives(nil)
 }
 
 // waitForRollForward describes the storage nodes that kept a new attempt from finishing, if any.
@@ -170,7 +225,7 @@ func (s *Server) loadNewestArchive(
 	base *replication.Base,
 	load func(io.Reader, func(kv.ReadWriter) []protocol.Node) error,
 ) (isLoaded bool, problems nodeFailures) {
-	nodes := readLocal(s, ledger.GetDirectory).GetTargetNodes()
+	nodes := readLocal(s, listArchiveHolders)
 	ends, failures := callNodes(ctx, s.client, nodes, protocol.GetArchivePosition, protocol.Empty{})
 	var newerIndexes []int
 	for index, end := range ends {
@@ -201,11 +256,5 @@ func (s *Server) loadNewestArchive(
 	if slices.Contains(failures, nil) {
 		s.history.restoreReport.lacksArchives.Store(!slices.ContainsFunc(ends, isArchived))
 	}
-	problems = nodeFailures{}
-	for index, failure := range failures {
-		if failure != nil {
-			problems[nodes[index].Name] = failure
-		}
-	}
-	return false, problems
+	return false, s.findProblems(ctx, nodes, ends, failures)
 }

@@ -23,10 +23,12 @@ import (
 )
 
 // runStorageNode starts the first storage node, also after an earlier run.
-func (e *exchange) runStorageNode() (stop func()) {
-	node, err := storage.Open(e.GetProfileDirectory(e.StorageNodes[0].Name), storage.Options{})
+func (e *exchange) runStorageNode() (stop func()) { return e.runStorageNodeAt(0) }
+
+func (e *exchange) runStorageNodeAt(index int) (stop func()) {
+	node, err := storage.Open(e.GetProfileDirectory(e.StorageNodes[index].Name), storage.Options{})
 	require.NoError(e.t, err)
-	listener := e.TakeStorageListener(0)
+	listener := e.TakeStorageListener(index)
 	ctx, cancel := context.WithCancel(context.Background())
 	runError := make(chan error, 1)
 	go func() { runError <- node.Run(ctx, listener) }()

@@ -25,10 +25,14 @@ var (
 	GetCatalogTree = newEndpoint[Empty, tlog.Tree]("get-catalog-tree", RoleCoordinator)
 )
 
-// LostDecision is the suspension of a member, or the revocation of its key.
+// LostDecision is the suspension of a member, unless one of its flags is set.
 type LostDecision struct {
 	Name         string `json:"name"`
 	IsRevocation bool   `json:"is_revocation,omitempty"`
+	// IsJoin marks a member that the restored directory lacks.
+	IsJoin bool `json:"is_join,omitempty"`
+	// IsRemoval marks a removed storage node that the restored directory has as a target.
+	IsRemoval bool `json:"is_removal,omitempty"`
 	// Revision is that of the last directory in which the node saw the decision. A ledger that was
 	// restored from that revision or a later one has undone the decision, not lost it.
 	Revision uint64 `json:"revision"`

@@ -244,6 +244,9 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 		return invitation.Peer, nil
 	}
 	member := protocol.Member{Peer: invitation.Peer, SigningKey: c.SigningKey}
+	if _, isLost := lostMembers.get(tx, c.Name); isLost { // Only cluster version 4 records any.
+		member.KeyDigest = c.KeyDigest
+	}
 	tx.updateMember(member)
 	tx.recordAction(protocol.Event{Member: &member}, "joined as %s", member.Role)
 	if member.Role == protocol.RoleSite {

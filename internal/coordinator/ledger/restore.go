@@ -31,6 +31,10 @@ var isRestoring = newSingleton[bool]("restoring")
 // restoredRevision is the revision that the directory had before the last restore.
 var restoredRevision = newSingleton[uint64]("restored-revision")
 
+// lostMembers names the members whose join a restore has lost. Their earlier certificates may be revoked
+// ones, so their next join admits only its own key.
+var lostMembers = newCollection[bool]("lost-member")
+
 // IsRestoring reports whether the ledger is between BeginRestore and Resume.
 func IsRestoring(store kv.Reader) bool { return isRestoring.get(store) }
 
@@ -41,6 +45,7 @@ func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.N
 	// The directories of an unfinished restore have not yet recovered anything.
 	if !IsRestoring(tx) {
 		restoredRevision.set(tx, GetRevision(tx))
+		tx.saveBaseline()
 	}
 	isRestoring.set(tx, true)
 	// Nodes ignore a directory whose revision is below one that they saw before the restore.
@@ -63,7 +68,14 @@ func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.N
 func NeedsRecovery(store kv.Reader, decision protocol.LostDecision) bool {
 	member, isMember := members.get(store, decision.Name)
 	switch {
-	case !isMember || decision.Revision <= restoredRevision.get(store):
+	case decision.Revision <= restoredRevision.get(store):
+		return false
+	case decision.IsRemoval:
+		return slices.Contains(protocol.ListNames(GetRestoredTargetNodes(store)), decision.Name) &&
+			slices.Contains(protocol.ListNames(GetDirectory(store).GetTargetNodes()), decision.Name)
+	case decision.IsJoin:
+		return !isMember && needsJoinRecovery(store, decision.Name)
+	case !isMember:
 		return false
 	case decision.IsRevocation:
 		return member.KeyDigest != unassignedKeyDigest
@@ -71,12 +83,30 @@ func NeedsRecovery(store kv.Reader, decision protocol.LostDecision) bool {
 	return !member.IsSuspended
 }
 
+func needsJoinRecovery(store kv.Reader, name string) bool {
+	_, isRecorded := lostMembers.get(store, name)
+	return !isRecorded || hasRestoredInvitation(store, name)
+}
+
+// revokeLostJoin keeps an invitation that the operator has written since the restore.
+func (tx *transaction) revokeLostJoin(name string) {
+	lostMembers.set(tx, name, true)
+	if hasRestoredInvitation(tx, name) {
+		invitations.delete(tx, name)
+	}
+	tx.recordAction(protocol.Event{},
+		"revoked the redeemed invitation and the certificates of %s, because the restore lost its join", name)
+}
+
 // RecoverRevocation revokes the key and the invitation that a restored ledger lists for the named member.
-// Only ReplaceKey can then readmit it.
+// Only ReplaceKey can then readmit it, or Invite if the ledger has lost its join.
 type RecoverRevocation string
 
 func (c RecoverRevocation) apply(tx *transaction) (empty protocol.Empty, _ error) {
 	member, isMember := members.get(tx, string(c))
+	if IsRestoring(tx) && !isMember && needsJoinRecovery(tx, string(c)) {
+		tx.revokeLostJoin(string(c))
+	}
 	if !IsRestoring(tx) || !isMember || member.KeyDigest == unassignedKeyDigest {
 		return empty, nil
 	}

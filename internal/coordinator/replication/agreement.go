@@ -27,7 +27,7 @@ func (r *Replica) setAgreedIndex(index uint64) {
 }
 
 // ViewAgreed is View, but returns nil only once a majority of the voters have computed the same
-// state, and an archive has synced it. After an error, the caller must not sign or reveal what read
+// state, and the archives have synced it. After an error, the caller must not sign or reveal what read
 // has found.
 func (r *Replica) ViewAgreed(ctx context.Context, read func(kv.Reader)) error {
 	index := func() uint64 {

@@ -94,7 +94,15 @@ func (r *Replica) RollForward(input io.Reader, prepare func(kv.ReadWriter) []pro
 func (r *Replica) FinishRollForward() error { return r.updateNode(r.node.FinishRollForward) }
 
 // WaiveArchives is FinishRollForward without some archives, which the ledger may then replace.
-func (r *Replica) WaiveArchives() error { return r.updateNode(r.node.WaiveArchives) }
+// Unless prepare is nil, it first changes the state; see ForceQuorum.
+func (r *Replica) WaiveArchives(prepare func(kv.ReadWriter) []protocol.Node) error {
+	return r.updateNode(func() {
+		if prepare != nil {
+			r.node.AmendRestore(prepare)
+		}
+		r.node.WaiveArchives()
+	})
+}
 
 // AbandonRestore makes Run return ErrAbandoned, now and until the next ForceQuorum.
 func (r *Replica) AbandonRestore() error { return r.updateNode(func() { r.node.AbandonRestore(0) }) }

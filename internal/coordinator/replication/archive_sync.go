@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,26 +13,34 @@ import (
 )
 
 const (
-	// archiveAbsenceTimeout is the time without a poll after which the leader stops waiting for archives.
+	// archiveAbsenceTimeout is the time without a poll after which the leader stops waiting for an archive.
 	// The operator must be able to replace storage nodes that have all failed.
 	archiveAbsenceTimeout = protocol.PollTimeout + time.Second
-	// maxSyncRequestCount limits the storage nodes that sync their archives at once. The first one suffices.
-	maxSyncRequestCount = 2
 	// SyncRequestTimeout is the time after which another storage node is asked to sync.
 	SyncRequestTimeout = 50 * time.Millisecond
 )
 
-// archiveSync holds back what the leader discloses until one storage node has synced it to its archive,
-// so that a restore finds it. The zero value is ready for use.
+// archiveSync holds back what the leader discloses until a majority of the storage nodes have synced it to
+// their archives, so that a confirmation or a restore finds it in any majority. The zero value is ready for use.
 type archiveSync struct {
 	changed coalesce.Signal
 
-	mutex       sync.Mutex
+	mutex sync.Mutex
+	// syncedIndex is the highest index that a majority has synced.
 	syncedIndex uint64
-	// deadline ends all waits, unless a poll extends it.
+	followers   map[string]archiveFollower
+	// deadline ends the wait for the nodes that have not polled yet.
 	deadline time.Time
+	// maxRequestCount limits the storage nodes that sync their archives at once.
+	maxRequestCount int
 	// requestTimes holds the unanswered requests for a sync, by storage node.
 	requestTimes map[string]time.Time
+}
+
+type archiveFollower struct {
+	syncedIndex uint64
+	// deadline ends the wait for this node, unless a poll extends it.
+	deadline time.Time
 }
 
 // ExpectArchives makes ViewAgreed wait for the archives, for at least timeout from now.
@@ -45,18 +54,49 @@ func (r *Replica) ExpectArchives(timeout time.Duration) {
 }
 
 // RecordArchiveSync notes the poll of a storage node whose archive the log contains, and whose disk
-// holds that through syncedIndex. It returns the highest such index.
-func (r *Replica) RecordArchiveSync(nodeName string, syncedIndex uint64) uint64 {
-	r.ExpectArchives(archiveAbsenceTimeout)
+// holds that through syncedIndex. It returns the highest index that a majority in directory has synced.
+func (r *Replica) RecordArchiveSync(nodeName string, syncedIndex uint64, directory *protocol.Directory) uint64 {
 	a := &r.archiveSync
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	delete(a.requestTimes, nodeName)
-	if syncedIndex > a.syncedIndex {
-		a.syncedIndex = syncedIndex
+	if a.followers == nil {
+		a.followers = map[string]archiveFollower{}
+	}
+	a.followers[nodeName] = archiveFollower{syncedIndex, time.Now().Add(archiveAbsenceTimeout)}
+	// One node more than a majority hides a slow one. A migration needs a majority of each membership.
+	a.maxRequestCount = len(directory.StorageNodes)/2 + 2 + len(directory.NextStorageNodes)
+	majorityIndex := min(a.getMajorityIndex(directory.StorageNodes), a.getMajorityIndex(directory.GetTargetNodes()))
+	if majorityIndex > a.syncedIndex || syncedIndex > a.syncedIndex {
+		a.syncedIndex = max(a.syncedIndex, majorityIndex)
 		a.changed.Broadcast()
 	}
 	return a.syncedIndex
+}
+
+func (a *archiveSync) getMajorityIndex(nodes []protocol.Node) uint64 {
+	indexes := make([]uint64, max(len(nodes), 1))
+	for position, node := range nodes {
+		indexes[position] = a.followers[node.Name].syncedIndex
+	}
+	slices.Sort(indexes)
+	return indexes[(len(indexes)-1)/2]
+}
+
+// getTimeout returns the remaining wait for the entry at index. It is not positive once the wait is over.
+func (a *archiveSync) getTimeout(index uint64) time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.syncedIndex >= index {
+		return 0
+	}
+	timeout := time.Until(a.deadline)
+	for _, follower := range a.followers {
+		if follower.syncedIndex < index {
+			timeout = max(timeout, time.Until(follower.deadline))
+		}
+	}
+	return timeout
 }
 
 // RequestArchiveSync reports whether the named storage node is to sync now, or enough others are.
@@ -68,7 +108,7 @@ func (r *Replica) RequestArchiveSync(nodeName string) bool {
 		a.requestTimes,
 		func(_ string, start time.Time) bool { return time.Since(start) > SyncRequestTimeout },
 	)
-	if len(a.requestTimes) >= maxSyncRequestCount {
+	if len(a.requestTimes) >= a.maxRequestCount {
 		return false
 	}
 	if a.requestTimes == nil {
@@ -78,15 +118,14 @@ func (r *Replica) RequestArchiveSync(nodeName string) bool {
 	return true
 }
 
-// waitForArchive returns nil once an archive has synced the entry at index, or if no archive follows the log.
+// waitForArchive returns nil once a majority of the archives, or else all that follow the log, have synced the
+// entry at index.
 func (r *Replica) waitForArchive(ctx context.Context, index uint64) error {
 	a := &r.archiveSync
 	for {
 		synced := a.changed.Subscribe()
-		a.mutex.Lock()
-		isSynced, timeout := a.syncedIndex >= index, time.Until(a.deadline)
-		a.mutex.Unlock()
-		if isSynced || timeout <= 0 {
+		timeout := a.getTimeout(index)
+		if timeout <= 0 {
 			return nil
 		}
 		status, changed := r.GetStatus()
@@ -100,7 +139,7 @@ func (r *Replica) waitForArchive(ctx context.Context, index uint64) error {
 		case <-ctx.Done():
 			return protocol.NewError(
 				protocol.CodeUnavailable,
-				"no storage node has archived the state of %s",
+				"no majority of the storage nodes has archived the state of %s",
 				r.self.Name,
 			)
 		}

@@ -7,37 +7,62 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// findLostDecisions returns the suspensions and revocations that a restore took from the directory, and
+// findLostDecisions returns the decisions that a restore took from the directory, and
 // that no directory up to next has repeated. A lost revocation also suspends its member.
 func (s *Snapshot) findLostDecisions(next *protocol.Directory) (decisions []protocol.LostDecision) {
 	isRestored := next.RestoreID != s.RestoreID
-	addDecision := func(name string, isRevocation, isNew bool) {
+	addDecision := func(decision protocol.LostDecision, isNew bool) {
+		decision.Revision = s.Revision
 		index := slices.IndexFunc(s.lostDecisions, func(known protocol.LostDecision) bool {
-			return known.Name == name && known.IsRevocation == isRevocation
+			known.Revision = s.Revision
+			return known == decision
 		})
 		if isNew {
-			decision := protocol.LostDecision{Name: name, IsRevocation: isRevocation, Revision: s.Revision}
 			decisions = append(decisions, decision)
 		} else if index >= 0 {
 			decisions = append(decisions, s.lostDecisions[index])
 		}
 	}
+	isListed := map[string]bool{}
 	for _, member := range next.Members {
+		isListed[member.Name] = true
 		previous := s.members[member.Name]
 		hasLostRevocation := isRestored && !previous.KeyDigest.IsZero() && previous.KeyDigest != member.KeyDigest
 		if isRestored || previous.KeyDigest == member.KeyDigest {
-			addDecision(member.Name, true, hasLostRevocation)
+			addDecision(protocol.LostDecision{Name: member.Name, IsRevocation: true}, hasLostRevocation)
 		}
 		if !member.IsSuspended {
-			addDecision(member.Name, false, hasLostRevocation || (isRestored && previous.IsSuspended))
+			addDecision(
+				protocol.LostDecision{Name: member.Name},
+				hasLostRevocation || (isRestored && previous.IsSuspended),
+			)
 		}
+	}
+	// The decisions about an unlisted member apply if it joins again before the exchange is resumed.
+	for _, known := range s.lostDecisions {
+		if !isListed[known.Name] && !known.IsRemoval {
+			decisions = append(decisions, known)
+		}
+	}
+	for _, member := range s.Members {
+		isNode := member.Role == protocol.RoleCoordinator || member.Role == protocol.RoleStorage
+		if isRestored && !isListed[member.Name] && !isNode {
+			addDecision(protocol.LostDecision{Name: member.Name, IsJoin: true}, true)
+			addDecision(protocol.LostDecision{Name: member.Name, IsRevocation: true}, !member.KeyDigest.IsZero())
+			addDecision(protocol.LostDecision{Name: member.Name}, member.IsSuspended)
+		}
+	}
+	previousTargets := protocol.ListNames(s.GetTargetNodes())
+	for _, node := range next.GetTargetNodes() {
+		wasRemoved := len(previousTargets) > 0 && !slices.Contains(previousTargets, node.Name)
+		addDecision(protocol.LostDecision{Name: node.Name, IsRemoval: true}, isRestored && wasRemoved)
 	}
 	return decisions
 }
 
-func listSuspendedNames(decisions []protocol.LostDecision) (names []string) {
+func (s *Snapshot) listSuspendedNames(decisions []protocol.LostDecision) (names []string) {
 	for _, decision := range decisions {
-		if !decision.IsRevocation {
+		if _, isMember := s.members[decision.Name]; isMember && !decision.IsRevocation && !decision.IsRemoval {
 			names = append(names, decision.Name)
 		}
 	}
@@ -55,5 +80,5 @@ func (t *Tracker) ListLostDecisions(
 // ListLostSuspensions answers protocol.ListLostSuspensions.
 func (t *Tracker) ListLostSuspensions(ctx context.Context, peer protocol.Peer, _ protocol.Empty) ([]string, error) {
 	decisions, err := t.ListLostDecisions(ctx, peer, protocol.Empty{})
-	return listSuspendedNames(decisions), err
+	return t.GetSnapshot().listSuspendedNames(decisions), err
 }

@@ -193,11 +193,23 @@ func (n *Node) RollForward(override Override) error {
 	if !n.base.Lacks(end) {
 		return errors.New("the archive is not newer than the restored state")
 	}
+	n.restartEpoch(override, &Base{End: end, IsArchive: true}, membership.Removed)
+	return nil
+}
+
+// AmendRestore changes the restored state durably, unless that is final. For prepare, see Override.
+func (n *Node) AmendRestore(prepare func(kv.ReadWriter) []protocol.Node) {
+	if n.origin != nil && !n.isAbandoned {
+		n.restartEpoch(Override{Prepare: prepare}, n.base, nil)
+	}
+}
+
+// restartEpoch is startEpoch on a running node.
+func (n *Node) restartEpoch(override Override, base *Base, removed []string) {
 	n.stopRaft()
-	n.startEpoch(override, &Base{End: end, IsArchive: true}, membership.Removed)
+	n.startEpoch(override, base, removed)
 	n.config.OnSnapshot()
 	n.startPoll()
-	return nil
 }
 
 // FinishRollForward makes the restored state final, and lets the other members copy it.

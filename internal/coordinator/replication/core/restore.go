@@ -22,7 +22,7 @@ import (
 //  3. Fencing. Until its state is final, a restore sends no message, so it stops no other coordinator.
 //     It is abandoned for good once it finds a running leader, or an archive of a later epoch.
 //  4. Durability. The exchange becomes writable only after a majority of the archives have the new
-//     epoch. While any archive follows the leader, that discloses only what one of them has synced.
+//     epoch. The leader discloses only what a majority of them, or else all that follow it, have synced.
 //  5. Finality. A restore reverses no verdict, suspension, revocation or removal that a storage node
 //     knows of, and repeats none that the restored ledger has since undone. It reports each change.
 //
