@@ -36,6 +36,8 @@ type accountRecord struct {
 	RestoreID int64 `cbor:",omitempty"`
 	// ArtifactCount counts the charges since cluster version 2.
 	ArtifactCount int `cbor:",omitempty"`
+	// HasFailedWindow lasts until a lift, since storage nodes keep the window after a recall of its generator.
+	HasFailedWindow bool `cbor:",omitempty"`
 }
 
 type artifactRecord struct {

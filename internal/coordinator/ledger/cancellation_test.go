@@ -116,3 +116,28 @@ func TestLiftIsPublishedInTheDirectory(t *testing.T) {
 		require.Equal(t, isPublished, ledger.GetMember(l, publisher.Name).LiftTimeMs > 0)
 	}
 }
+
+func TestLiftEmptiesTheFailedWindowOfARecalledGenerator(t *testing.T) {
+	l := newCalibratedLedger(7)
+	manifest := newManifest("failing")
+	command := l.NewRegisterCommand(manifest)
+	command.Inspection[1] = 2
+	ledgertest.MustExecute(l, ledgertest.StorageNode, command)
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.Recall{
+		RequestID: "recall", Site: publisher.Name, GeneratorID: manifest.GeneratorID, Reason: "poison",
+	})
+	charge := ledgertest.NewCharge(publisher.Name, ledgertest.TableName, protocol.ArtifactGenerator)
+	charge.ArtifactID[0]++
+	ledgertest.MustExecute(l, publisher, ledger.ChargeArtifact(charge))
+	// Accepted batches cancel the penalty points.
+	for index := range 20 {
+		accepted := newManifest(fmt.Sprint("accepted-", index))
+		accepted.GeneratorID = charge.ArtifactID
+		release := ledgertest.MustExecute(l, ledgertest.StorageNode, l.NewRegisterCommand(accepted))
+		require.Equal(t, protocol.StateAccepted, l.DecideRelease(release.Sequence, ledgertest.NewStatistics(2, true)))
+	}
+	lift := ledger.SetSuspension{Name: publisher.Name, Reason: "retrained"}
+	ledgertest.MustExecute(l, ledgertest.Operator, lift)
+	require.Positive(t, ledger.GetMember(l, publisher.Name).LiftTimeMs)
+	requireNoChange(t, l, "", ledgertest.Operator, lift)
+}

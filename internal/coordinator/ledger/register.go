@@ -299,6 +299,13 @@ func (tx *transaction) inspectRelease(submission *protocol.Submission, admitted 
 		if declared.IsWindow {
 			admitted.generator.BlockReason = "the generator is blocked since release " + submission.Manifest.ReleaseID + "; " + reason
 			tx.setArtifact(submission.Manifest.Site, admitted.generator)
+			if HasClusterVersion(tx, protocol.ClusterVersion4) {
+				accounts.update(
+					tx,
+					submission.Manifest.Site,
+					func(account *accountRecord) { account.HasFailedWindow = true },
+				)
+			}
 		}
 	}
 	return reason

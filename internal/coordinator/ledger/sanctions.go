@@ -78,12 +78,12 @@ func hasPenalties(store kv.Reader, site string) bool {
 		}
 	}
 	account, _ := accounts.get(store, site)
-	return account.Penalty.Points > 0
+	return account.Penalty.Points > 0 || account.HasFailedWindow
 }
 
 func (tx *transaction) clearPenalties(site string) {
 	if account, isSite := accounts.get(tx, site); isSite {
-		account.Penalty = penalty{}
+		account.Penalty, account.HasFailedWindow = penalty{}, false
 		accounts.set(tx, site, account)
 	}
 	for _, key := range artifacts.selectGroup(site).listKeys(tx) {
