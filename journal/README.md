@@ -357,3 +357,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [restore-ignored-a-draining-node](restore-ignored-a-draining-node.md) | A restore ignored a draining storage node |
 | [restore-readmitted-a-storage-node](restore-readmitted-a-storage-node.md) | A restore without archives readmitted a removed storage node |
 | [restore-reopened-an-invitation](restore-reopened-an-invitation.md) | A restore without archives reopened a redeemed invitation |
+| [lift-after-recall](lift-after-recall.md) | A lift did nothing once the failed generator was recalled |
