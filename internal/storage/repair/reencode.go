@@ -19,7 +19,7 @@ import (
 const (
 	reencodeInterval = 500 * time.Millisecond
 	overloadBackoff  = 5 * time.Second
-	// reencodeGroupSize is the number of files in one ledger command. It keeps the time from a write to
+	// reencodeGroupSize bounds the files in one ledger command. It keeps the time from a write to
 	// its commit far below the collection delay.
 	reencodeGroupSize = 32
 	// deferredGroupDelay bounds the calls about files that cannot be improved while nodes are full.
@@ -95,12 +95,15 @@ func (s *Service) reencodeRange(
 			isLeftToOthers = isLeftToOthers || !isResponsible
 			return !isResponsible
 		})
-		if len(layouts) > reencodeGroupSize {
-			layouts = layouts[:reencodeGroupSize]
-			afterRevision = layouts[len(layouts)-1].Revision
+		group, byteCount := s.groupSizer.selectGroup(layouts)
+		if len(group) < len(layouts) {
+			afterRevision = group[len(group)-1].Revision
 		}
+		startTime := time.Now()
+		err = s.replaceLayouts(ctx, plan, group)
+		s.groupSizer.recordGroup(byteCount, time.Since(startTime), err)
 		// An unreadable file must not block the files after it.
-		if err := s.replaceLayouts(ctx, plan, layouts); err != nil {
+		if err != nil {
 			failure = err
 			if errors.Is(err, errTooFewNodes) {
 				_ = rpc.Sleep(ctx, deferredGroupDelay)

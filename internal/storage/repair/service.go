@@ -47,6 +47,8 @@ type Service struct {
 	presence  presenceCursor
 	lostFiles *lostFileSet
 	counters  counters
+	// groupSizer belongs to the goroutine of reencodeFiles.
+	groupSizer groupSizer
 }
 
 type counters struct {

@@ -1,0 +1,43 @@
+package repair
+
+import (
+	"time"
+
+	"cirrus.example/cirrus/internal/format/erasure"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/filestore"
+)
+
+const (
+	// targetGroupDuration keeps a group's writes within their timeout, and its commit within the collection delay.
+	targetGroupDuration = filestore.ShardTimeout / 3
+	minGroupBytes       = 1 << 20
+	maxGroupGrowth      = 4
+)
+
+// groupSizer adapts the bytes that are re-encoded together to the measured throughput. The writes of a
+// group share a link of unknown speed, so those of too large a group would all time out, in every round.
+type groupSizer struct{ maxBytes int64 }
+
+// selectGroup returns the first layouts that fit into a group, at least one, and their stored bytes.
+func (g *groupSizer) selectGroup(layouts []*protocol.Layout) (_ []*protocol.Layout, byteCount int64) {
+	for index, layout := range layouts {
+		size := int64(erasure.GetShardSize(layout) * layout.DataShardCount)
+		if index == reencodeGroupSize || (index > 0 && byteCount+size > max(minGroupBytes, g.maxBytes)) {
+			return layouts[:index], byteCount
+		}
+		byteCount += size
+	}
+	return layouts, byteCount
+}
+
+// recordGroup never grows the limit after a failure, which may have transferred nothing.
+func (g *groupSizer) recordGroup(byteCount int64, duration time.Duration, err error) {
+	factor := min(maxGroupGrowth, float64(targetGroupDuration)/float64(max(duration, 1)))
+	estimate := int64(factor * float64(byteCount))
+	if factor < 1 {
+		g.maxBytes = estimate
+	} else if err == nil {
+		g.maxBytes = max(g.maxBytes, estimate)
+	}
+}
