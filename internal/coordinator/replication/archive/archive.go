@@ -62,6 +62,9 @@ func New(directory string, client *rpc.Client, getCatalogPosition func() (protoc
 	}
 }
 
+// IsFailing reports that the last update of the file failed.
+func (a *Archive) IsFailing() bool { return a.isFailing.Load() }
+
 // IsCurrent reports that the file exists and has recently reached the end of the leader's log.
 func (a *Archive) IsCurrent() bool {
 	current, currentTime := a.published.Load(), a.currentTime.Load()
