@@ -58,7 +58,9 @@ const (
 const (
 	// optionalCallTimeout bounds a call that needs a leader, and without which a pinned read can proceed.
 	optionalCallTimeout = 2 * time.Second
-	cachedPageCount     = 256
+	// latestRecallsTimeout bounds the search for a storage node with the latest version. It outlasts several failovers.
+	latestRecallsTimeout = 15 * time.Second
+	cachedPageCount      = 256
 	// modelTimeout outlasts a scan fit in progress and the next one, on a slow node.
 	modelTimeout = 5 * time.Minute
 	// minModelPollInterval matters during an upgrade, when a node of release 0.3.0 answers a long poll at once.
@@ -152,8 +154,7 @@ func (c *Client) GetPoolID() string { return c.rpc.Identity.PoolVerifier.Name() 
 func (c *Client) GetLatest(ctx context.Context) (*Version, error) { return c.WaitForVersion(ctx, 0) }
 
 // withOptionalTimeout leaves at least half of the time to ctx's deadline for the calls that are required.
-func withOptionalTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	timeout := optionalCallTimeout
+func withOptionalTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline)/2)
 	}
@@ -161,7 +162,7 @@ func withOptionalTimeout(ctx context.Context) (context.Context, context.CancelFu
 }
 
 func (c *Client) getLatestIfAvailable(ctx context.Context) (*Version, error) {
-	ctx, cancel := withOptionalTimeout(ctx)
+	ctx, cancel := withOptionalTimeout(ctx, optionalCallTimeout)
 	defer cancel()
 	return c.GetLatest(ctx)
 }

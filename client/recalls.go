@@ -20,7 +20,9 @@ func (v *View) describeSelection(ctx context.Context) (protocol.BatchDescription
 	if err == nil {
 		request.MinLogSize = latest.Number
 		var description protocol.BatchDescription
-		description, err = callStorage(ctx, c, protocol.DescribeBatches, request)
+		optionalContext, cancel := withOptionalTimeout(ctx, latestRecallsTimeout)
+		description, err = callStorage(optionalContext, c, protocol.DescribeBatches, request)
+		cancel()
 		if !errors.Is(err, ErrUnavailable) {
 			v.minLogSize = latest.Number
 			return description, err
@@ -51,7 +53,7 @@ func (v *Version) getRecalls(ctx context.Context, indexes []int64) ([]*Entry, er
 // coordinator can sign the newest of them. If none has, it takes a storage node's entries without a proof.
 func (c *Client) getLaterRecalls(ctx context.Context, indexes []int64) ([]*Entry, error) {
 	number := slices.Max(indexes) + 1
-	optionalContext, cancel := withOptionalTimeout(ctx)
+	optionalContext, cancel := withOptionalTimeout(ctx, optionalCallTimeout)
 	containing, err := c.openKnownVersion(optionalContext, number)
 	cancel()
 	if err == nil {

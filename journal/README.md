@@ -358,3 +358,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [restore-readmitted-a-storage-node](restore-readmitted-a-storage-node.md) | A restore without archives readmitted a removed storage node |
 | [restore-reopened-an-invitation](restore-reopened-an-invitation.md) | A restore without archives reopened a redeemed invitation |
 | [lift-after-recall](lift-after-recall.md) | A lift did nothing once the failed generator was recalled |
+| [pool-index-behind-on-full-disk](pool-index-behind-on-full-disk.md) | A node on a full disk opened no view if its pool index was behind its log |
+| [reencoding-collapses-on-slow-links](reencoding-collapses-on-slow-links.md) | Re-encoding discarded most of its writes on slow links |
+| [restart-without-inodes-hangs](restart-without-inodes-hangs.md) | A storage node that restarted without free inodes hung every read |
+| [upgrade-from-0.3.0-never-healthy](upgrade-from-0.3.0-never-healthy.md) | A rolling upgrade from 0.3.0 stopped at its first storage node |

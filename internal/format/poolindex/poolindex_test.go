@@ -285,3 +285,13 @@ func TestInvalidAndEarlyRequestsAreRefused(t *testing.T) {
 	require.Equal(t, protocol.CodeInvalid, locate("labs/site-1", 0))
 	require.Equal(t, protocol.CodeInvalid, locate("labs", make([]int64, protocol.MaxLookupCount+1)...))
 }
+
+func TestQueryIsRefusedUntilMinLogSizeIsIndexed(t *testing.T) {
+	log := &testLog{store: kv.NewMemory(), random: rand.New(rand.NewPCG(1, 2))}
+	log.appendBatch("labs", "site-1", 0)
+	log.appendEntry(&protocol.Entry{Kind: protocol.EntryRecall, Site: "site-1"})
+	_, err := Extend(log.store, 1)
+	require.NoError(t, err)
+	_, err = NewQueries().SummarizeTable(log.store, protocol.BatchSelection{Table: "labs", Version: 1, MinLogSize: 2})
+	require.ErrorContains(t, err, "has indexed version 1, not yet 2")
+}

@@ -79,12 +79,12 @@ func (q *Queries) resolveSelection(store kv.Reader, request protocol.BatchSelect
 	if request.Version < 0 {
 		return nil, protocol.NewError(protocol.CodeInvalid, "version %d is negative", request.Version)
 	}
-	if indexed := GetVersion(store); indexed < request.Version {
+	if indexed := GetVersion(store); indexed < request.GetVersion() {
 		return nil, protocol.NewError(
 			protocol.CodeUnavailable,
 			"this node has indexed version %d, not yet %d",
 			indexed,
-			request.Version,
+			request.GetVersion(),
 		)
 	}
 	spans, err := computeOnce(

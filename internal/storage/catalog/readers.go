@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
@@ -15,12 +16,15 @@ import (
 	"cirrus.example/cirrus/internal/format/poolindex"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/index"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
 	// indexStepSize keeps one update of the pool index short, because copies from the ledger wait for it.
 	indexStepSize = 1024
+	// maxUnsavedEntryCount bounds the entries that one query indexes in memory while the disk is full.
+	maxUnsavedEntryCount = 16 * indexStepSize
 	// indexInterval lets one update cover many entries. A query that needs them sooner indexes them itself.
 	indexInterval = 200 * time.Millisecond
 	// minLeaderInterval bounds what any number of this node's readers cost the leader.
@@ -98,12 +102,29 @@ func handleIndexQuery[Request interface{ GetVersion() int64 }, Response any](
 			if _, err := s.catalog.readTree(ctx, request.GetVersion()); err != nil {
 				return response, err
 			}
-			if _, err := s.catalog.extendPoolIndex(); err != nil {
-				return response, err
-			}
-			return Read(s.catalog, func(store kv.Reader) (Response, error) { return query(store, request) })
+			return readPoolIndex(s.catalog, func(store kv.Reader) (Response, error) { return query(store, request) })
 		},
 	)
+}
+
+// readPoolIndex extends the pool index for query. On a full disk, query reads the update that is then discarded.
+func readPoolIndex[Result any](c *Catalog, query func(kv.Reader) (Result, error)) (result Result, err error) {
+	if _, err = c.extendPoolIndex(); err == nil {
+		return Read(c, query)
+	}
+	if !errors.Is(err, index.ErrDiskFull) {
+		return result, err
+	}
+	err = c.index.Update(func(store kv.ReadWriter) (err error) {
+		if _, err = poolindex.Extend(store, maxUnsavedEntryCount); err == nil {
+			result, err = query(store)
+		}
+		return err
+	})
+	if errors.Is(err, index.ErrDiskFull) {
+		return result, nil
+	}
+	return result, err
 }
 
 // readTree catches up with the ledger if the catalog lacks version.

@@ -4,12 +4,17 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
 // minFreeSpace holds the log and the table of the memtables that Pebble may have to flush.
 const minFreeSpace = 16 << 20
+
+// minFreeInodeCount covers the files that pebble.Open creates, for both indexes of a node. It would wait for them.
+const minFreeInodeCount = 32
 
 // ErrDiskFull means that an update was not applied, and can be repeated once space is freed.
 var ErrDiskFull error = protocol.NewError(protocol.CodeUnavailable, "this node's disk is full")
@@ -26,7 +31,21 @@ func (i *Index) hasSpace() bool {
 // canOpenForWriting also writes a file, because the free space does not reflect a quota.
 func (i *Index) canOpenForWriting() bool {
 	return i.hasSpace() && durable.MakeDirectory(i.directory) == nil &&
-		durable.WriteFile(filepath.Join(i.directory, "probe"), []byte{0}) == nil
+		durable.WriteFile(filepath.Join(i.directory, "probe"), []byte{0}) == nil && i.hasFreeInodes()
+}
+
+// hasFreeInodes creates minFreeInodeCount files and removes them, because statfs does not reflect a quota.
+func (i *Index) hasFreeInodes() bool {
+	for number := range minFreeInodeCount {
+		path := filepath.Join(i.directory, fmt.Sprint("probe-", number))
+		file, err := i.fileSystem.Unwrap().Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return false
+		}
+		_ = file.Close()
+		defer func() { _ = i.fileSystem.Remove(path) }() // The next probe replaces a leftover.
+	}
+	return true
 }
 
 // reopenForWriting replaces a read-only database once the disk has space.
