@@ -362,3 +362,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [reencoding-collapses-on-slow-links](reencoding-collapses-on-slow-links.md) | Re-encoding discarded most of its writes on slow links |
 | [restart-without-inodes-hangs](restart-without-inodes-hangs.md) | A storage node that restarted without free inodes hung every read |
 | [upgrade-from-0.3.0-never-healthy](upgrade-from-0.3.0-never-healthy.md) | A rolling upgrade from 0.3.0 stopped at its first storage node |
+| [corrupt-header-stops-site](corrupt-header-stops-site.md) | One corrupt artifact header stops a site |
+| [hung-mirror-blocked-site](hung-mirror-blocked-site.md) | A mirror that did not answer blocked the site |

@@ -9,9 +9,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/gofrs/flock"
 )
+
+const mirrorTimeout = 10 * time.Second
+
+// blockedMirrors holds each path with an abandoned call. Retries fail at once, because each would block a thread.
+var blockedMirrors sync.Map
 
 // runWithMirror passes action the file that path names, or "" if path is empty, while it excludes
 // the other copies of the site. A write must replace that file, and not a symbolic link to it.
@@ -19,15 +26,49 @@ func runWithMirror(path string, action func(resolvedPath string) error) error {
 	if path == "" {
 		return action("")
 	}
+	mirror := lockMirrorWithTimeout(path)
+	if mirror.err != nil {
+		return newMirrorError(mirror.err)
+	}
+	return errors.Join(action(mirror.resolvedPath), mirror.lock.Unlock())
+}
+
+type lockedMirror struct {
+	resolvedPath string
+	lock         *flock.Flock
+	err          error
+}
+
+// lockMirrorWithTimeout abandons a call that blocks, as on a hung network mount. Writes have no
+// timeout, because an abandoned one could later replace a newer ledger.
+func lockMirrorWithTimeout(path string) lockedMirror {
+	if _, isBlocked := blockedMirrors.Load(path); !isBlocked {
+		results := make(chan lockedMirror, 1)
+		go func() { results <- lockMirror(path) }()
+		select {
+		case mirror := <-results:
+			return mirror
+		case <-time.After(mirrorTimeout):
+		}
+		blockedMirrors.Store(path, true)
+		go func() {
+			if mirror := <-results; mirror.err == nil {
+				_ = mirror.lock.Unlock() // The lock also ends with the process.
+			}
+			blockedMirrors.Delete(path)
+		}()
+	}
+	return lockedMirror{err: fmt.Errorf("%s did not answer within %v", path, mirrorTimeout)}
+}
+
+func lockMirror(path string) lockedMirror {
 	path, err := resolveMirrorPath(path)
 	if err != nil {
-		return newMirrorError(err)
+		return lockedMirror{err: err}
 	}
+	_, _ = os.ReadFile(path) // This only tests that reads return. The caller's read reports errors.
 	lock := flock.New(path + ".lock")
-	if err := lock.Lock(); err != nil {
-		return newMirrorError(err)
-	}
-	return errors.Join(action(path), lock.Unlock())
+	return lockedMirror{resolvedPath: path, lock: lock, err: lock.Lock()}
 }
 
 func newMirrorError(cause error) error {
