@@ -62,3 +62,25 @@ func TestStoredAllianceRotatesItsKeys(t *testing.T) {
 		require.ErrorContains(t, audit.ConfirmPrefix(report.Head, newerPath, verifier), "does not begin with")
 	})
 }
+
+func TestRetirementDeletesTheExchangeKeyOfAnEarlierAlliance(t *testing.T) {
+	runOnEachRelease(t, func(t *testing.T, a *alliance, _ storedContent) {
+		// The alliance that 0.5.0 stored has already retired its founding keys.
+		if len(a.listPaths(pki.OperatorName+"/key-history.json")) > 0 {
+			require.Empty(t, a.listPaths("*/exchange.key"))
+			return
+		}
+		a.startNodes(storageNames)
+		operator := a.openClient(pki.OperatorName)
+		a.waitUntil(func(t *assert.CollectT) { require.NoError(t, operator.RotateKeys(a.ctx)) })
+		for _, name := range storageNames {
+			require.FileExists(t, a.getPath(name+"/exchange.key"))
+		}
+		require.NoError(t, operator.RetireKeys(a.ctx, true))
+		a.waitUntil(func(t *assert.CollectT) {
+			for _, name := range append([]string{coordinatorName}, storageNames...) {
+				require.NoFileExists(t, a.getPath(name+"/exchange.key"))
+			}
+		})
+	})
+}
