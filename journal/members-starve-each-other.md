@@ -52,4 +52,5 @@ Only the simulation shows the bug: with real processes on slow links, the backlo
 
 It asked the coordinators only after a timer of 3 to 4 s, even if every connection was refused. It now asks after three failures,
 or one at every node, and at most once a second. The growth evaluation removes the oldest nodes again. A long poll at a node that is
-cut off silently still waits for its timeout. **Test:** `TestRefusedConnectionsStartALookupWithoutATimer`.
+cut off silently still waits for its timeout. **Tests:** `TestRefusedConnectionsStartALookupWithoutATimer` and
+`TestReaderFindsReplacedStorageNodesWithinTwoSeconds`.

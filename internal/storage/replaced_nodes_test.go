@@ -1,7 +1,10 @@
 package storage_test
 
 import (
+	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,7 +12,8 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func TestReaderFindsReplacedStorageNodes(t *testing.T) {
+// A reader that waited for a timer would take over two seconds. The median ignores a stall of the test's host.
+func TestReaderFindsReplacedStorageNodesWithinTwoSeconds(t *testing.T) {
 	c := startCluster(t, 1)
 	c.publishBatches(c.nodes[0], 1)
 	require.NoError(t, client.SaveAddresses(t.Context(), c.GetProfileDirectory("reader")))
@@ -18,6 +22,19 @@ func TestReaderFindsReplacedStorageNodes(t *testing.T) {
 	c.changeNodes(protocol.StorageChange{Remove: []string{c.nodes[0].Name}})
 	c.nodes[0].stop()
 
-	_, err := c.openPool().GetLatest(t.Context())
-	require.NoError(t, err)
+	durations := make([]time.Duration, 5)
+	for index := range durations {
+		// Each copy of the profile knows only the removed node.
+		profileDirectory := t.TempDir()
+		require.NoError(t, os.CopyFS(profileDirectory, os.DirFS(c.GetProfileDirectory("reader"))))
+		start := time.Now()
+		pool, err := client.Open(profileDirectory)
+		require.NoError(t, err)
+		_, err = pool.GetLatest(t.Context())
+		durations[index] = time.Since(start)
+		pool.Close()
+		require.NoError(t, err)
+	}
+	slices.Sort(durations)
+	require.Less(t, durations[len(durations)/2], 2*time.Second, durations)
 }

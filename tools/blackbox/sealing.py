@@ -104,8 +104,12 @@ def run_storage_outage(alliance: Alliance) -> None:
         alliance.servers[name].kill_process()
     restart_coordinators(alliance)
     read_without_tiles(alliance, "storage down")
-    for name in names[len(names) // 2 :]:
+    # A bare majority of the storage nodes must suffice after a simultaneous restart without any.
+    for name in alliance.coordinators:
+        alliance.servers[name].kill_process()
+    for name in [*alliance.coordinators, *names[len(names) // 2 :]]:
         alliance.servers[name].start_process()
+    final_reads.get_latest_version(alliance)
     final_reads.export_audit_trail(alliance)
     coordinators = list(alliance.coordinators.values())
     final_reads.download_log(

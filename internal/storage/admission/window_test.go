@@ -92,6 +92,13 @@ func TestTheWindowIsLargerWithoutScreening(t *testing.T) {
 	})
 }
 
+func TestAValidatorsDownloadKeepsTheWindowSmallAfterItEnds(t *testing.T) {
+	testController(t, func(t *testing.T, c *Controller) {
+		acknowledgeAll(requestDownloads(t.Context(), c, ClassValidator, "site", 1, 0))
+		require.Equal(t, windowCount, countStarted(requestDownloads(t.Context(), c, ClassReader, "reader", 200, 0)))
+	})
+}
+
 func TestEachClassGetsWhatTheHigherOnesLeave(t *testing.T) {
 	testController(t, func(t *testing.T, c *Controller) {
 		c.startScreening(windowCount / 2)
