@@ -11,7 +11,8 @@ hashes, and a second indexes all copies of those. Of copies that nothing orders,
 
 **Not fixed.** A deletion names no patient. If it were applied by id, one record could change the rows of every patient
 in an export whose ids are not unique. Applying it only to a unique id would depend on other patients too. So `site
-check` fails with `obsolete_result`, but `site train` only warns. `TestDeletedObservationIsNotUsed` shows it.
+check` fails with `obsolete_result`, but `site train` only warns. `TestDeletedObservationIsNotUsed` and
+`TestObservationMovedToAnotherPatientIsNotUsedForTheFirst` show it.
 
 **Cost.** 8 bytes for each Observation, and one more pass over an export that repeats an id.
 

@@ -12,6 +12,6 @@ another.
 that disagree fail `site check` with `conflicting_unit`. A header without a known conversion is only reported.
 
 **Cost.** A site that corrects a wrong header must use `factors` to pass `site check`. `site train` applies the setting
-without a refusal.
+without a refusal, even if the header is right, which `TestAmbiguousExportKeepsEveryRow` shows.
 
 **Tests.** `TestDeclaredUnitIsNotOverriddenByGuess`.

@@ -258,3 +258,13 @@ def test_state_dict_follows_the_workers_of_a_callers_loader(view):
     dataset = PoolDataset(view, BATCH_SIZE)
     list(itertools.islice(DataLoader(dataset, None, num_workers=2), 5))
     assert dataset.state_dict()["step"] == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize("step", [RESUMED_STEP, 19, 20])
+@pytest.mark.parametrize("is_persistent", [False, True])
+def test_state_dict_has_step_0_after_workers_finish_a_resume(view, step, is_persistent):
+    dataset = resume_dataset(view, step)
+    loader = DataLoader(dataset, None, num_workers=3, persistent_workers=is_persistent)
+    list(loader)
+    assert dataset.state_dict()["step"] == 0

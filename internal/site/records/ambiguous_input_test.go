@@ -214,6 +214,9 @@ func TestAmbiguousExportKeepsEveryRow(t *testing.T) {
 		"two stray quotes": {newStrayQuoteFixture(1, `3,80,3,M,1,"`), "2 70 2 M 1"},
 		"initials LT":      {fixture{schema: newValueSchema(""), content: initialsContent + "3,5,LT,0\n"}, "3 5 0"},
 		"period in an ID":  {fixture{schema: newValueSchema(""), content: "id,crp,y\n1.001,5,0\n1001,6,0\n"}, "1.001 5 0"},
+		"unit setting meant for another file": {fixture{
+			schema: newValueSchema("mg/L"), content: "id,crp (mg/dL),y\n1,2,0\n", mapping: "columns: {crp: {unit: mg/L}}",
+		}, "1 20 0"},
 		"URN outside its Bundle": {
 			newResultFixture(formatResult("urn:uuid:u", "", "final", `"valueInteger":9`) + formatPatientBundle("u", `"id":"1"`)),
 			"1 9 0",

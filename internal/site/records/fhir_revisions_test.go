@@ -74,3 +74,14 @@ func TestDeletedObservationIsNotUsed(t *testing.T) {
 	require.NoError(t, err)
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, formatRows(data)) })
 }
+
+func TestObservationMovedToAnotherPatientIsNotUsedForTheFirst(t *testing.T) {
+	data, _, err := newResultFixture(
+		formatResult("1", "a", "final", `"valueInteger":9,"meta":{"versionId":"1"}`) +
+			formatResult("2", "a", "amended", `"valueInteger":9,"meta":{"versionId":"2"}`),
+	).readInput(t)
+	require.NoError(t, err)
+	rows := formatRows(data)
+	require.Contains(t, rows, "2 9 0")
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, rows, "1 9 0") })
+}
