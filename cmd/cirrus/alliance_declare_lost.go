@@ -16,8 +16,9 @@ func newAllianceDeclareLostCommand() *cobra.Command {
 		Short: "Let the coordinators recover from a power loss without one that is gone for good",
 		Long: "After a majority of the coordinators restarts at once, they wait for every other one. " +
 			"This command lets\n" +
-			"them go on without a minority that is gone for good, and removes it. The others keep their disks, and\n" +
-			"nothing acknowledged is lost. It refuses a coordinator that answers, and a majority.",
+			"them go on without a minority that is gone for good, and removes it. The others keep their disks.\n" +
+			"Nothing acknowledged is lost, provided that the lost coordinators and those with old or empty disks are\n" +
+			"together a minority. It refuses a coordinator that answers, and a majority.",
 		Example: "  cirrus alliance declare-lost --profile operator --name coordinator-5",
 	}
 	names := command.Flags().StringSlice("name", nil, "name of each lost coordinator")

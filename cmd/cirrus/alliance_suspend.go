@@ -12,7 +12,8 @@ func newAllianceSuspendCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "suspend",
 		Short: "Lock a member out, or reinstate it",
-		Long: "Lock a member out at once. A suspended site's pending releases are rejected, and it joins no new panel.\n" +
+		Long: "Lock a member out: at once at the leader, and within seconds at the storage nodes and caches that learn of it.\n" +
+			"A suspended site's pending releases are rejected, and it joins no new panel.\n" +
 			"Its accepted batches stay in the pool until 'cirrus alliance recall' withdraws them.\n" +
 			"If its key may be stolen, revoke that with 'cirrus alliance invite --new-key' before --lift.",
 		Example: "  cirrus alliance suspend --profile operator --name st-marys --reason 'vouched for 40 rejected batches'\n" +
