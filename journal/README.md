@@ -364,3 +364,13 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [upgrade-from-0.3.0-never-healthy](upgrade-from-0.3.0-never-healthy.md) | A rolling upgrade from 0.3.0 stopped at its first storage node |
 | [corrupt-header-stops-site](corrupt-header-stops-site.md) | One corrupt artifact header stops a site |
 | [hung-mirror-blocked-site](hung-mirror-blocked-site.md) | A mirror that did not answer blocked the site |
+| [dicom-empty-window-hides-window](dicom-empty-window-hides-window.md) | An empty window in a functional group hid the top-level one |
+| [dicom-high-bit-ignored](dicom-high-bit-ignored.md) | DICOM High Bit was ignored |
+| [implied-unit-overrides-declared-unit](implied-unit-overrides-declared-unit.md) | An implied unit field overrode the declared unit |
+| [one-cell-read-as-unit-row](one-cell-read-as-unit-row.md) | One patient's cell failed the check as a row of units |
+| [parquet-copy-read-as-part](parquet-copy-read-as-part.md) | A copy without an extension was read as a Parquet part |
+| [unit-of-original-applied-to-converted](unit-of-original-applied-to-converted.md) | The unit of the original result was applied to the converted one |
+| [ward-names-override-header-unit](ward-names-override-header-unit.md) | Wards such as DAY overrode a declared unit |
+| [xlsx-decimal-comma-alters-text](xlsx-decimal-comma-alters-text.md) | A workbook's text lost its zeros with a decimal comma |
+| [xlsx-merged-cells-quadratic](xlsx-merged-cells-quadratic.md) | Calculating formulas took quadratic time with merged cells |
+| [xlsx-stored-empty-result-refused](xlsx-stored-empty-result-refused.md) | A formula's empty result counted as uncalculated |

@@ -13,4 +13,6 @@ no period and it has no ordinary partition beside it.
 
 **Cost.** Such files are omitted without an issue, as in 0.5.0.
 
+[A later fix](parquet-copy-read-as-part.md) narrows this rule.
+
 **Tests.** `TestDirectoryOmitsBackupsAndTemporaryPartitions`.

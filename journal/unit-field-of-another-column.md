@@ -13,4 +13,6 @@ over is reported as `ignored_unit`.
 
 **Cost.** `crp_first,crp_date,crp_unit` needs `unit_source`, as in 0.5.0.
 
+[A later fix](unit-of-original-applied-to-converted.md) narrows this rule.
+
 **Tests.** `TestDeclaredUnitIsNotOverriddenByGuess`.

@@ -11,4 +11,6 @@ and not applied.
 
 **Cost.** A true `F` or `g` in such a field needs `unit_source`.
 
+[A later fix](ward-names-override-header-unit.md) narrows this rule.
+
 **Tests.** `TestDeclaredUnitIsNotOverriddenByGuess`.

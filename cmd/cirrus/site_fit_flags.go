@@ -107,5 +107,9 @@ func (f *fitFlags) readInput(tableSchema *schema.Schema) (*dataset.Dataset, *rec
 			"or pass --one-row-per-patient if no person has two rows", err)
 	}
 	defer cli.StartProgress(readProgressLabel, -1).Finish()
-	return records.ReadUsableFiles(tableSchema, paths, records.Options{Mapping: mapping})
+	data, report, err := records.ReadUsableFiles(tableSchema, paths, records.Options{Mapping: mapping})
+	if err == nil {
+		report.AddUnreadFiles(f.inputPatterns, mapping.Joins)
+	}
+	return data, report, err
 }

@@ -20,19 +20,22 @@ func TestDeclaredUnitIsNotOverriddenByGuess(t *testing.T) {
 		},
 		"qualifiers of another result without a declared unit": {
 			content: "id,crp_day1,crp_operator,crp_unit,crp_day2,y\n1,2,<,mg/dL,20,0\n2,2,,mg/L,20,0\n",
-			mapping: "columns: {crp: {source: crp_day2}}", rows: []string{"1 20 0", "2 20 0"}, issues: ignored,
+			mapping: "columns: {crp: {source: crp_day2}}", rows: []string{"1 20 0", "2 20 0"},
+			issues: []string{"undeclared_unit crp 1"},
 		},
 		"qualifiers that follow the source": {
 			content: "id,crp_day1,crp_operator,crp_unit,crp_day2,y\n1,2,<,mg/dL,20,0\n",
-			mapping: "columns: {crp: {source: crp_day1}}", rows: []string{"1 19 0"}, issues: []string{"censored crp 1"},
+			mapping: "columns: {crp: {source: crp_day1}}", rows: []string{"1 1 0"},
+			issues: []string{"censored crp 1", "undeclared_unit crp 1"},
 		},
 		"unit field of the source's stem": {
 			content: "id,crp,crp_unit,crp_value (mg/L),y\n1,2,mg/dL,20,0\n",
 			mapping: "columns: {crp: {source: crp_value}}", rows: []string{"1 20 0"}, issues: ignored,
 		},
 		"own unit field with the unit setting": {
-			content: "id,crp_value,crp_flag,crp_unit,y\n1,2,H,mg/dL,0\n",
+			content: "id,crp_value,flag,crp_unit,y\n1,2,H,mg/dL,0\n",
 			mapping: "columns: {crp: {source: crp_value, unit: mg/L}}", rows: []string{"1 20 0"},
+			issues: []string{"overridden_unit crp 1"},
 		},
 		"header without a known conversion": {
 			content: "id,crp (mg/100mL),y\n1,2,0\n",
@@ -49,7 +52,8 @@ func TestDeclaredUnitIsNotOverriddenByGuess(t *testing.T) {
 		},
 		"wards": {
 			unit: "Cel", content: "id,crp (°C),Unit,y\n1,37,F,0\n2,37,L/D,0\n3,37,B,0\n4,98.6,°F,0\n",
-			rows: []string{"1 37 0", "2 37 0", "3 37 0", "4 37 0"}, issues: []string{"ignored_unit crp 2"},
+			rows:   []string{"1 37 0", "2 37 0", "3 37 0", "4 99 0"},
+			issues: []string{"ignored_unit crp 2", "undeclared_unit crp 1"},
 		},
 	})
 }
@@ -214,6 +218,10 @@ func TestAmbiguousExportKeepsEveryRow(t *testing.T) {
 		"two stray quotes": {newStrayQuoteFixture(1, `3,80,3,M,1,"`), "2 70 2 M 1"},
 		"initials LT":      {fixture{schema: newValueSchema(""), content: initialsContent + "3,5,LT,0\n"}, "3 5 0"},
 		"period in an ID":  {fixture{schema: newValueSchema(""), content: "id,crp,y\n1.001,5,0\n1001,6,0\n"}, "1.001 5 0"},
+		"unit field of either result": {fixture{
+			schema: newValueSchema("mg/L"), content: "id,crp_day1,crp_unit,crp_day2,y\n1,2,mg/dL,3,0\n",
+			mapping: "columns: {crp: {source: crp_day1}}",
+		}, "1 20 0"},
 		"unit setting meant for another file": {fixture{
 			schema: newValueSchema("mg/L"), content: "id,crp (mg/dL),y\n1,2,0\n", mapping: "columns: {crp: {unit: mg/L}}",
 		}, "1 20 0"},

@@ -29,6 +29,8 @@ type encodedBlock struct {
 	// hasAssumedID marks the records whose patient ID has a period that is read as a thousands separator.
 	hasAssumedID []bool
 	subjects     []source.Subject
+	// unitCells is reported once every column is encoded.
+	unitCells []unitCell
 }
 
 // blockEncoder encodes each record independently of all others. It is immutable.
@@ -104,6 +106,7 @@ func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	if e.mapping.Long != nil {
 		e.encodeResults(block, encoded)
 	}
+	e.reportUnitCells(encoded)
 	return encoded
 }
 
@@ -146,7 +149,7 @@ func (e *blockEncoder) encodeCell(
 	if cell.HasAlternatives {
 		cell = encoder.selectAlternative(cell)
 	}
-	unit, ignoredUnit := e.getUnit(qualifiers, row, encoder)
+	unit, unitIssue, otherUnit := e.getUnit(qualifiers, row, encoder)
 	censoring, isComparatorKnown := quantity.Measured, true
 	if qualifiers.comparators != nil {
 		censoring, isComparatorKnown = e.parseComparator(qualifiers.comparators[row])
@@ -155,8 +158,11 @@ func (e *blockEncoder) encodeCell(
 	if code == encoder.missingCode && issue == "" {
 		return false
 	}
-	if ignoredUnit != "" && encoder.isOtherUnit(ignoredUnit) {
-		encoded.issues.addIssue(IssueIgnoredUnit, encoder.column.Name, encoded.lines[row], ignoredUnit)
+	if unitIssue != "" && code != encoder.missingCode && encoder.dependsOnUnit(cell) {
+		e.addCellIssue(encoded, unitIssue, row, columnIndex, otherUnit)
+		if unitIssue == IssueAmbiguousUnit {
+			return true
+		}
 	}
 	if qualifiers.mayHoldInitials && encoder.column.IsNumeric() {
 		if kind := e.classifyOperator(qualifiers.comparators[row]); kind != "" {
@@ -171,6 +177,8 @@ func (e *blockEncoder) encodeCell(
 	case !isComparatorKnown && encoder.column.IsNumeric():
 		e.addCellIssue(encoded, IssueUnknownComparator, row, columnIndex, qualifiers.comparators[row].String())
 		return true
+	case issue == IssueUnitRow:
+		encoded.unitCells = append(encoded.unitCells, unitCell{row, columnIndex, strings.TrimSpace(cell.String())})
 	case issue != "":
 		e.addCellIssue(encoded, issue, row, columnIndex, strings.TrimSpace(cell.String()+" "+unit))
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"cirrus.example/cirrus/internal/format/schema"
@@ -35,6 +36,8 @@ type cellEncoder struct {
 	factors           []unitFactor
 	schemaFactor      unitFactor
 	defaultConversion quantity.Conversion
+	// hasDeclaredUnit is set if defaultConversion is from the mapping or the header.
+	hasDeclaredUnit bool
 }
 
 func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cellEncoder, error) {
@@ -56,6 +59,7 @@ func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cell
 		e.factors = append(e.factors, newUnitFactor(unit, factor))
 	}
 	if unit := e.selectDefaultUnit(origin.headerUnit); unit != "" && column.IsNumeric() && e.rule.getStartDate() == "" {
+		e.hasDeclaredUnit = true
 		var isKnown bool
 		e.defaultConversion, isKnown = e.findConversion(unit)
 		if !isKnown {
@@ -189,6 +193,10 @@ func (e *cellEncoder) encodeCell(cell *source.Cell, unit string, censoring quant
 	isNumber := cell.IsNumber
 	if !isNumber && cell.Text == "" {
 		return e.missingCode, ""
+	}
+	if cell.HasDecimalPoint && e.column.IsNumeric() {
+		number, _ = strconv.ParseFloat(cell.Text, 64) // The workbook's reader has checked the syntax.
+		isNumber = true
 	}
 	if !isNumber && e.column.IsNumeric() {
 		number, isNumber = quantity.ParsePlain(cell.Text, e.notation)

@@ -63,8 +63,11 @@ type recordFlags struct {
 // default is meant for blank cells: on an unknown spelling, it would assign the wrong class.
 func (r ColumnMapping) expectsIssue(kind IssueKind, isLabel bool) bool {
 	switch kind {
-	case IssueCensored, IssueLimitOffGrid, IssueUnknownTimeZone, IssueAssumedDecimal:
+	case IssueCensored, IssueLimitOffGrid, IssueUnknownTimeZone, IssueAssumedDecimal, IssueIgnoredUnit,
+		IssueOverriddenUnit:
 		return true
+	case IssueUndeclaredUnit, IssueAmbiguousUnit:
+		return false
 	case IssueOutOfRange, IssueRoundedToZero:
 		return r.OutOfRange != ""
 	}

@@ -66,9 +66,13 @@ func TestUnitsAreNeitherIgnoredNorConfused(t *testing.T) {
 			content: "id,crp,Unit,y\n1,2,mg/dL,0\n2,30,,0\n3,30,Med/Surg,0\n4,2,nmol/L,0\n",
 			mapping: "columns: {crp: {unit: mg/L}}",
 			rows:    []string{"1 20 0", "2 30 0", "3 30 0", "4 _ 0"},
-			issues:  []string{"unexpected_unit crp 1"},
+			issues:  []string{"unexpected_unit crp 1", "overridden_unit crp 1"},
 		},
-		"header unit and adjacent field": {content: "id,crp (mg/L),Unit,y\n1,2,mg/dL,0\n", rows: []string{"1 20 0"}},
+		"header unit and adjacent field": {
+			content: "id,crp (mg/L),Unit,y\n1,2,mg/dL,0\n",
+			rows:    []string{"1 2 0"},
+			issues:  []string{"undeclared_unit crp 1"},
+		},
 		"unit setting and header unit": {
 			content: "id,crp (mg/dL),y\n1,2,0\n", mapping: "columns: {crp: {unit: mg/L}}",
 			rows: []string{"1 2 0"}, issues: []string{"conflicting_unit crp 1"},
@@ -85,7 +89,8 @@ func TestUnitsAreNeitherIgnoredNorConfused(t *testing.T) {
 		"unit field of the column's name": {
 			content: "id,first,y,crp_unit\n1,2,0,mg/dL\n",
 			mapping: "columns: {crp: {source: first}}",
-			rows:    []string{"1 20 0"},
+			rows:    []string{"1 2 0"},
+			issues:  []string{"undeclared_unit crp 1"},
 		},
 		"unit field of another value": {
 			content: "id,converted,y,crp,crp_unit\n1,20,0,2,mg/dL\n", mapping: "columns: {crp: {source: converted}}",

@@ -15,7 +15,13 @@ import (
 
 // ExpandPatterns returns the files that patterns name. A pattern is the path of an existing file, a
 // directory of Parquet files, or else has the syntax of filepath.Match.
-func ExpandPatterns(patterns []string) (paths []string) {
+func ExpandPatterns(patterns []string) []string {
+	paths, _ := listFiles(patterns)
+	return paths
+}
+
+// listFiles is ExpandPatterns, and also returns the files in directories that may be parts or copies of parts.
+func listFiles(patterns []string) (paths, unreadPaths []string) {
 	for _, pattern := range patterns {
 		matches, _ := filepath.Glob(pattern) // An invalid pattern is reported as a missing file.
 		matches = slices.DeleteFunc(
@@ -26,10 +32,62 @@ func ExpandPatterns(patterns []string) (paths []string) {
 			matches = []string{pattern}
 		}
 		for _, match := range matches {
-			paths = append(paths, listParquetFiles(match)...)
+			parts, others := selectParts(listParquetFiles(match))
+			paths, unreadPaths = append(paths, parts...), append(unreadPaths, others...)
 		}
 	}
-	return paths
+	return paths, slices.DeleteFunc(unreadPaths, func(path string) bool { return slices.Contains(paths, path) })
+}
+
+// generatedNamePattern matches the whole name that Hive, or Athena and Trino, give to a part.
+var generatedNamePattern = regexp.MustCompile(
+	`^(\d{6}_\d+(_copy_\d+)?|\d{8}_\d{6}_\d{5}_[a-z0-9]{5}_([0-9a-f-]{36}|bucket-\d+))$`,
+)
+
+// selectParts separates the Parquet files of a directory tree that may be copies. Those lack the extension that other
+// files have, or continue the name of another file, and have no generated name.
+func selectParts(files []string) (parts, others []string) {
+	hasExtension := func(path string) bool {
+		name := strings.ToLower(filepath.Base(path))
+		return filepath.Ext(name) == ".parquet" || codecNamePattern.MatchString(name)
+	}
+	expectsExtension := slices.ContainsFunc(files, hasExtension)
+	isListed := map[string]bool{}
+	for _, path := range files {
+		isListed[path] = true
+	}
+	continuesOtherName := func(path string) bool {
+		for index := len(path) - len(filepath.Base(path)); index < len(path); index++ {
+			if !isDigits(path[index:index+1]) &&
+				(isListed[path[:index]] || isListed[path[:index]+filepath.Ext(path)]) &&
+				path[index:] != filepath.Ext(path) {
+				return true
+			}
+		}
+		return false
+	}
+	for _, path := range files {
+		if hasExtension(path) || generatedNamePattern.MatchString(filepath.Base(path)) ||
+			(!expectsExtension && !continuesOtherName(path)) {
+			parts = append(parts, path)
+		} else {
+			others = append(others, path)
+		}
+	}
+	return parts, others
+}
+
+// AddUnreadFiles names the files that the directories of patterns and joins omit because they may be copies.
+func (r *Report) AddUnreadFiles(patterns []string, joins []Join) {
+	for _, join := range joins {
+		patterns = append(slices.Clip(patterns), join.File)
+	}
+	issues := issueLog{}
+	_, unreadPaths := listFiles(patterns)
+	for _, path := range unreadPaths {
+		issues.addIssue(IssueUnreadFile, "", 0, path)
+	}
+	r.Issues = append(r.Issues, issues.buildReport().Issues...)
 }
 
 // isAuxiliary matches the markers, checksums, temporary directories and lock files that Spark and Excel

@@ -13,10 +13,16 @@ import (
 const (
 	unitSuffix       = "\x00unit"
 	comparatorSuffix = "\x00comparator"
-	// possibleUnitSuffix is for a field named Unit beside a value that has a default unit. It may hold a ward.
+	// possibleUnitSuffix is for a field named Unit after a value that has a unit setting. It may hold a ward.
 	possibleUnitSuffix = "\x00possible unit"
-	// ignoredUnitSuffix is for a unit field that may belong to another value. It is only reported.
+	// secondUnitSuffix is for such a field if the value's header has a unit. It is never applied.
+	secondUnitSuffix = "\x00second unit"
+	// sharedUnitSuffix is for the value's unit field if another field may own it, or the header has a unit.
+	sharedUnitSuffix = "\x00shared unit"
+	// ignoredUnitSuffix is for a unit field that may belong to another value. It is never applied.
 	ignoredUnitSuffix = "\x00ignored unit"
+	// likelyUnitSuffix is for such a field that follows the value and has its stem, which a unit setting does not rule out.
+	likelyUnitSuffix = "\x00likely unit"
 	// operatorSuffix is for a comparator field such as crp_operator, which may hold a member of staff.
 	operatorSuffix = "\x00operator"
 )
@@ -29,7 +35,11 @@ var (
 
 // qualifiers holds the cells that give the unit and the comparator of each value. Any may be nil.
 type qualifiers struct {
-	units, possibleUnits, ignoredUnits, comparators []source.Cell
+	units, ignoredUnits, comparators []source.Cell
+	// impliedSuffix is the suffix under which units are read, or "" if the mapping names that field.
+	impliedSuffix string
+	// hasLikelyUnits marks ignoredUnits that are read under likelyUnitSuffix.
+	hasLikelyUnits bool
 	// mayHoldInitials marks comparators that are read under operatorSuffix.
 	mayHoldInitials bool
 	// statuses is set for the results of a long file.
@@ -39,10 +49,19 @@ type qualifiers struct {
 // getQualifiers prefers the fields that the mapping names to those that the header implies.
 func (in *input) getQualifiers(block *source.Block, valueName, unitName, comparatorName string) qualifiers {
 	fields := qualifiers{
-		ignoredUnits:  in.getCells(block, cmp.Or(unitName, valueName)+ignoredUnitSuffix),
-		units:         in.getCells(block, cmp.Or(unitName, valueName+unitSuffix)),
-		possibleUnits: in.getCells(block, cmp.Or(unitName, valueName)+possibleUnitSuffix),
-		comparators:   in.getCells(block, cmp.Or(comparatorName, valueName+comparatorSuffix)),
+		units:       in.getCells(block, unitName),
+		comparators: in.getCells(block, cmp.Or(comparatorName, valueName+comparatorSuffix)),
+	}
+	if unitName == "" {
+		fields.ignoredUnits = in.getCells(block, valueName+ignoredUnitSuffix)
+		if units := in.getCells(block, valueName+likelyUnitSuffix); units != nil {
+			fields.ignoredUnits, fields.hasLikelyUnits = units, true
+		}
+		for _, suffix := range []string{unitSuffix, possibleUnitSuffix, secondUnitSuffix, sharedUnitSuffix} {
+			if units := in.getCells(block, valueName+suffix); units != nil {
+				fields.units, fields.impliedSuffix = units, suffix
+			}
+		}
 	}
 	if operators := in.getCells(block, valueName+operatorSuffix); operators != nil && comparatorName == "" {
 		fields.comparators, fields.mayHoldInitials = operators, true
@@ -57,7 +76,6 @@ func (in *input) locateQualifiers(header source.Header, value locatedField) (fie
 	isNumeric := isLongValue
 	lacksUnit := isLongValue
 	needsUnit := false
-	hasUnitSetting := false
 	hasHeaderUnit := quantity.IsRatio(value.headerUnit)
 	stem := source.RemoveValueWord(value.name)
 	names := []string{value.name, stem}
@@ -67,7 +85,6 @@ func (in *input) locateQualifiers(header source.Header, value locatedField) (fie
 			isNumeric = true
 			lacksUnit = lacksUnit || (column.Unit != "" && rule.Unit == "" && value.headerUnit == "")
 			needsUnit = needsUnit || column.Unit != "" || rule.Factors != nil
-			hasUnitSetting = hasUnitSetting || rule.Unit != ""
 			_, isConvertible := quantity.FindConversion(value.headerUnit, column.Unit)
 			hasHeaderUnit = hasHeaderUnit || (value.headerUnit != "" && isConvertible)
 			// If another field has the column's name, the qualifiers of that name are its own.
@@ -79,39 +96,21 @@ func (in *input) locateQualifiers(header source.Header, value locatedField) (fie
 	if !isNumeric {
 		return nil
 	}
-	// A qualifier that has only the schema column's name may belong to another field, such as crp_original.
-	isColumnName := func(name string) bool { return name != value.name && name != stem }
-	unitIndex, unitOwner := findFirstQualifier(header, names, source.UnitWords)
-	isDoubtful := unitOwner == stem && hasHeaderUnit && header.HasOtherField(stem, value.headerIndex)
-	if isColumnName(unitOwner) {
-		isDoubtful = hasHeaderUnit || hasUnitSetting ||
-			header.FollowsOtherField(unitIndex, unitOwner, value.headerIndex)
-	}
-	ignoredIndex := -1
-	if isDoubtful {
-		ignoredIndex, unitIndex = unitIndex, -1
-	}
-	suffix := unitSuffix
-	if unitIndex < 0 && (lacksUnit || needsUnit) && header.HasUnitAfter(value.headerIndex) {
-		unitIndex = value.headerIndex + 1
-		if !lacksUnit {
-			suffix = possibleUnitSuffix
-		}
-	}
-	if unitIndex < 0 && isLongValue {
-		unitIndex = header.FindQualifier("", source.UnitWords)
-	}
-	if unitIndex < 0 {
-		unitIndex, suffix = ignoredIndex, ignoredUnitSuffix
-	}
 	// A field that the schema reads under its own name, such as a care unit, is no qualifier.
 	isUnread := func(index int) bool {
 		isMatch := func(name string) bool { return slices.Contains(header.Find(name), index) }
 		return index >= 0 && !slices.ContainsFunc(in.mapping.listFields(in.schema), isMatch)
 	}
+	search := unitSearch{header, value, names, isLongValue, lacksUnit, needsUnit, hasHeaderUnit}
+	unitIndex, suffix := search.findAppliedField()
 	if isUnread(unitIndex) {
 		fields = append(fields, locatedField{name: value.name + suffix, headerIndex: unitIndex})
 	}
+	if index, suffix := search.findIgnoredField(unitIndex); isUnread(index) {
+		fields = append(fields, locatedField{name: value.name + suffix, headerIndex: index})
+	}
+	// A comparator that has only the schema column's name may belong to another field, such as crp_original.
+	isColumnName := func(name string) bool { return name != value.name && name != stem }
 	comparatorIndex, owner := findFirstQualifier(header, names, source.ComparatorWords)
 	if isColumnName(owner) && header.FollowsOtherField(comparatorIndex, owner, value.headerIndex) {
 		comparatorIndex = -1
@@ -130,6 +129,61 @@ func (in *input) locateQualifiers(header source.Header, value locatedField) (fie
 	return fields
 }
 
+// unitSearch finds the unit fields that a header implies for one value.
+type unitSearch struct {
+	header source.Header
+	value  locatedField
+	// names holds the value's name, its stem, and the names of the schema columns that read it.
+	names                                            []string
+	isLongValue, lacksUnit, needsUnit, hasHeaderUnit bool
+}
+
+// findAppliedField returns the index of the value's own unit field, or -1, and the suffix under which it is read.
+func (s unitSearch) findAppliedField() (int, string) {
+	header, valueIndex, stem := s.header, s.value.headerIndex, s.names[1]
+	selectSuffix := func(index int, names ...string) (int, string) {
+		if s.hasHeaderUnit || (index != valueIndex+1 && header.HasRelatedField(names, valueIndex, index)) {
+			return index, sharedUnitSuffix
+		}
+		return index, unitSuffix
+	}
+	if index := header.FindQualifier(s.value.name, source.UnitWords); index >= 0 {
+		return selectSuffix(index, s.value.name)
+	}
+	if index := header.FindQualifier(stem, source.UnitWords); index >= 0 && !s.hasHeaderUnit &&
+		!header.HasRelatedField([]string{stem}, valueIndex, index) {
+		return index, unitSuffix
+	}
+	switch isAdjacent := header.HasUnitAfter(valueIndex); {
+	case isAdjacent && s.lacksUnit:
+		return selectSuffix(valueIndex + 1)
+	case isAdjacent && s.needsUnit && s.hasHeaderUnit:
+		return valueIndex + 1, secondUnitSuffix
+	case isAdjacent && s.needsUnit:
+		return valueIndex + 1, possibleUnitSuffix
+	case s.isLongValue:
+		return selectSuffix(header.FindQualifier("", source.UnitWords), stem, "unit")
+	}
+	return -1, ""
+}
+
+// findIgnoredField is findAppliedField for another field that may hold the value's unit.
+func (s unitSearch) findIgnoredField(appliedIndex int) (int, string) {
+	nextIndex := s.value.headerIndex + 1
+	index, owner := findFirstQualifier(s.header, s.names, source.UnitWords)
+	hasValueName := owner == s.names[0] || owner == s.names[1]
+	switch {
+	case (index == appliedIndex && hasValueName) || appliedIndex == nextIndex:
+	case index >= nextIndex && hasValueName && !s.hasHeaderUnit:
+		return index, likelyUnitSuffix
+	case index >= 0 && index != appliedIndex:
+		return index, ignoredUnitSuffix
+	case s.header.HasUnitAfter(s.value.headerIndex), s.isLongValue && s.header.StartsWithUnitWord(nextIndex):
+		return nextIndex, ignoredUnitSuffix
+	}
+	return -1, ""
+}
+
 // findFirstQualifier returns the index of the qualifier of the first of names that has one, or -1, and that name.
 func findFirstQualifier(header source.Header, names, words []string) (int, string) {
 	for _, name := range names {
@@ -140,23 +194,40 @@ func findFirstQualifier(header source.Header, names, words []string) (int, strin
 	return -1, ""
 }
 
-// getUnit returns the unit that the record's other fields give to a value of encoder's column, or else any text
-// that may be its unit but is not applied.
-func (in *input) getUnit(fields *qualifiers, row int, encoder *cellEncoder) (unit, ignoredUnit string) {
+// getUnit returns the unit that the record's other fields give to a value of encoder's column. If an implied field
+// disagrees with the unit that applies otherwise, it also returns the kind of issue and that field's text.
+func (in *input) getUnit(fields *qualifiers, row int, encoder *cellEncoder) (unit string, _ IssueKind, other string) {
 	getText := func(cells []source.Cell) string {
 		if cells == nil || in.mapping.missingSet.hasCell(cells[row]) {
 			return ""
 		}
 		return cleanText(cells[row].String())
 	}
-	switch text := getText(fields.possibleUnits); {
-	case text == "":
-		return getText(fields.units), getText(fields.ignoredUnits)
-	case encoder.isUnit(text) && !encoder.mayBeWard(text):
-		return text, ""
-	default:
-		return "", text
+	unit, other = getText(fields.units), getText(fields.ignoredUnits)
+	isLikely := fields.hasLikelyUnits
+	switch suffix := fields.impliedSuffix; {
+	case unit == "" || (suffix != possibleUnitSuffix && suffix != secondUnitSuffix):
+	case !encoder.isUnit(unit) || encoder.mayBeWard(unit):
+		unit, other = "", unit
+	case suffix == secondUnitSuffix:
+		unit, other, isLikely = "", unit, true
 	}
+	switch {
+	case unit == "" && (other == "" || !encoder.isOtherUnit(other)):
+	case unit == "" && encoder.hasDeclaredUnit && !isLikely:
+		return "", IssueIgnoredUnit, other
+	case unit == "":
+		return "", IssueUndeclaredUnit, other
+	case fields.impliedSuffix == "":
+	case encoder.hasDeclaredUnit && encoder.haveDifferentConversions(unit, ""):
+		if fields.impliedSuffix == sharedUnitSuffix {
+			return unit, IssueAmbiguousUnit, unit
+		}
+		return unit, IssueOverriddenUnit, unit
+	case other != "" && encoder.haveDifferentConversions(unit, other):
+		return unit, IssueAmbiguousUnit, unit + " or " + other
+	}
+	return unit, "", ""
 }
 
 // classifyOperator returns the issue of a cell that may hold the initials of a member of staff, or "".

@@ -57,6 +57,11 @@ const (
 	IssueUnorderedRevision   IssueKind = "unordered_revision"
 	IssueObsoleteResult      IssueKind = "obsolete_result"
 
+	IssueOverriddenUnit IssueKind = "overridden_unit"
+	IssueAmbiguousUnit  IssueKind = "ambiguous_unit"
+	IssueUndeclaredUnit IssueKind = "undeclared_unit"
+	IssueUnreadFile     IssueKind = "unread_file"
+
 	IssueIgnoredUnit         IssueKind = "ignored_unit"
 	IssueConflictingUnit     IssueKind = "conflicting_unit"
 	IssueStaffInitials       IssueKind = "staff_initials"
@@ -130,6 +135,14 @@ var adviceByKind = map[IssueKind]string{
 		"because only a patient's own records may change their rows. Remove it, or make a full export.",
 	IssueIgnoredUnit: "The header or a nearby field may name another unit, which is not applied. " +
 		"If it is the unit of these values, set the column's unit_source to that field, or correct its unit and factors.",
+	IssueOverriddenUnit: "The value's unit field disagrees with the column's unit setting; the field is used. " +
+		"If it is the unit of these values, name it in unit_source or long.unit. Otherwise rename it.",
+	IssueAmbiguousUnit: "A unit field that may belong to another value disagrees with the header, the unit setting or " +
+		"another unit field; read as missing. Name the right field in unit_source or long.unit, or rename the wrong one.",
+	IssueUndeclaredUnit: "A field that may belong to another value names this unit, which IS NOT APPLIED. If it is the unit " +
+		"of these values, set unit_source to the field. Otherwise set the column's unit, or rename the field if a unit is declared.",
+	IssueUnreadFile: "The directory has a Parquet file whose name is unlike those of its parts, so it may be a copy; " +
+		"it is not read. If it is a part, give it the extension .parquet. Otherwise move it out of the directory.",
 	IssueConflictingUnit: "The header and the column's unit setting disagree; the setting is used. If the header is right, " +
 		"remove the setting. Otherwise correct the header, or replace the setting by a factor for the header's unit.",
 	IssueStaffInitials: "The operator field holds letters that are no comparator; they are read as initials, " +
@@ -236,7 +249,7 @@ func (l issueLog) buildReport() *Report {
 		switch issue.Kind {
 		case IssueUnreadableNumber, IssueAmbiguousNumber, IssueLocaleDamage, IssueUnexpectedUnit, IssueUnreadableDate,
 			IssueDateOrder, IssueUnitRow, IssueUnknownComparator, IssueUnknownStatus,
-			IssueInvalidEncoding:
+			IssueInvalidEncoding, IssueAmbiguousUnit:
 			report.UnreadableCellCount += issue.Count
 		case IssueUnknownCategory:
 			report.UnknownCellCount += issue.Count

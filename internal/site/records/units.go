@@ -6,9 +6,16 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/site/records/quantity"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
+
+// unknownUnit has no conversion to any unit.
+const unknownUnit = "\x00"
 
 // unitFactor converts one unit, in its normalized form, to the schema's.
 type unitFactor struct {
@@ -72,14 +79,25 @@ func (e *cellEncoder) isUnit(text string) bool {
 // wardPattern matches names of wards such as F and L/D, but no concentration such as G/L.
 var wardPattern = regexp.MustCompile(`^(?i)[a-z](/[a-km-z])?$`)
 
-// mayBeWard reports whether a unit in a field named Unit may as well be the name of a ward.
+// mayBeWard reports whether a unit in a field named Unit may as well be the name of a ward. So may any capitalized
+// text, such as DAY or CC/ICU, except a quotient of two known units.
 func (e *cellEncoder) mayBeWard(unit string) bool {
-	if !wardPattern.MatchString(unit) {
-		return false
-	}
-	_, isKnown := e.findConversion(unit)
 	_, hasFactor := e.rule.Factors[unit]
-	return !hasFactor && (len(unit) == 1 || !isKnown)
+	initial, _ := utf8.DecodeRuneInString(unit)
+	return !hasFactor && (wardPattern.MatchString(unit) || (unicode.IsUpper(initial) && !quantity.IsKnownRatio(unit)))
+}
+
+// haveDifferentConversions reports whether both units are known, and give different values. "" is the default unit.
+func (e *cellEncoder) haveDifferentConversions(firstUnit, secondUnit string) bool {
+	first, isFirstKnown := e.findConversion(firstUnit)
+	second, isSecondKnown := e.findConversion(secondUnit)
+	return isFirstKnown && isSecondKnown && !isSameConversion(first, second)
+}
+
+// dependsOnUnit reports whether a readable cell is a number without a unit of its own, and has no replacement.
+func (e *cellEncoder) dependsOnUnit(cell *source.Cell) bool {
+	_, issue := e.encodeCell(cell, unknownUnit, quantity.Measured)
+	return issue == IssueUnexpectedUnit
 }
 
 // selectDefaultUnit returns the unit of the cells that name none.
@@ -112,6 +130,44 @@ func (e *cellEncoder) isOtherUnit(text string) bool {
 	unit := removeEnclosure(strings.TrimPrefix(cleanText(text), "in "), "(", ")")
 	conversion, isKnown := e.findConversion(unit)
 	return e.isUnit(unit) && (!isKnown || !isSameConversion(conversion, e.defaultConversion))
+}
+
+// unitCell is a cell of a numeric column that holds only a unit.
+type unitCell struct {
+	row, columnIndex int
+	text             string
+}
+
+// reportUnitCells tells a row of units from a patient's text such as s/d. Such a row has no readable cell, and
+// precedes the records that have one or lacks a patient ID. Only the local report depends on the difference.
+func (e *blockEncoder) reportUnitCells(encoded *encodedBlock) {
+	if encoded.unitCells == nil {
+		return
+	}
+	isReadable := func(row int) bool {
+		for index, encoder := range e.cellEncoders {
+			if encoder.column.Type != schema.TypeImage && encoded.columns[index][row] != encoder.missingCode {
+				return true
+			}
+		}
+		return false
+	}
+	firstReadableRow := 0
+	for firstReadableRow < len(encoded.lines) && !isReadable(firstReadableRow) {
+		firstReadableRow++
+	}
+	for _, cell := range encoded.unitCells {
+		kind := IssueUnreadableNumber
+		lacksID := encoded.patientIDs != nil && encoded.patientIDs[cell.row] == ""
+		if cell.row < firstReadableRow || (lacksID && !isReadable(cell.row)) {
+			kind = IssueUnitRow
+		}
+		e.addCellIssue(encoded, kind, cell.row, cell.columnIndex, cell.text)
+		// Later lines may have added the issue already.
+		if issue := encoded.issues[issueKey{kind, e.cellEncoders[cell.columnIndex].column.Name}]; issue != nil {
+			issue.FirstLine = min(issue.FirstLine, encoded.lines[cell.row])
+		}
+	}
 }
 
 // isSameConversion ignores the rounding by which the factors of equal units, such as ug/mL and mg/L, differ.

@@ -79,5 +79,5 @@ func TestUncalculatedFormulaIsNoValue(t *testing.T) {
 	newFixture(false).requireResult(t, []string{"1 0 0", "2 _ 0", "3 12 0", "4 _ 0"},
 		"uncalculated_formula 2", "unreadable_number crp 1", "no_patient_id id 1")
 	newFixture(true).requireResult(t, []string{"1 _ 0", "2 _ 0", "3 12 0", "4 _ 0"},
-		"uncalculated_formula 4", "unreadable_number crp 3", "no_patient_id id 1")
+		"uncalculated_formula 3", "unreadable_number crp 2", "no_patient_id id 1")
 }

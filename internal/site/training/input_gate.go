@@ -82,7 +82,7 @@ func ListFindings(input *records.Report, options Options) (findings []Finding) {
 var failingIssueKinds = []records.IssueKind{
 	records.IssueUnitRow, records.IssueObsoleteResult, records.IssueConflictingUnit, records.IssueAmbiguousComparator,
 	records.IssueConflictingIdentity, records.IssueAmbiguousPatientID, records.IssueSharedKey,
-	records.IssueUncalculatedFormula,
+	records.IssueUncalculatedFormula, records.IssueAmbiguousUnit, records.IssueUndeclaredUnit,
 }
 
 // listLocalFindings returns the faults that one patient can cause alone, which CheckInput must ignore.
@@ -97,6 +97,11 @@ func listLocalFindings(input *records.Report) (findings []Finding) {
 	for _, issue := range input.Issues {
 		if issue.Kind == records.IssueSkippedFile {
 			message := fmt.Sprintf("%d of the input files cannot be read, first %s", issue.Count, issue.Examples[0])
+			findings = append(findings, Finding{Message: message, IsFailure: true})
+		}
+		if issue.Kind == records.IssueUnreadFile {
+			message := fmt.Sprintf("%d Parquet files may be parts or copies, and are not read, first %s", issue.Count,
+				issue.Examples[0])
 			findings = append(findings, Finding{Message: message, IsFailure: true})
 		}
 		if issue.Kind == records.IssueQuotedRecords &&

@@ -97,3 +97,27 @@ func TestDetectorSamplesInColorPNGAreScaled(t *testing.T) {
 		requireLevels(t, encoded.Bytes(), 0, 85, 170, 255)
 	}
 }
+
+func TestEmptyFunctionalGroupKeepsTopLevelAttributes(t *testing.T) {
+	for _, window := range [][2]string{{"", ""}, {"0 ", "0 "}, {"  ", "10"}} {
+		w := startDICOM(syntaxExplicit, "MONOCHROME2").
+			addValue(tagWindowCenter, "DS", "128").addValue(tagWindowWidth, "DS", "256").
+			addValue(tagRescaleIntercept, "DS", "100").addValue(tagRescaleSlope, "DS", "2")
+		w.addSequence(tagSharedGroups, func() {
+			w.addSequence(tagFrameVOI, func() {
+				w.addValue(tagWindowCenter, "DS", window[0]).addValue(tagWindowWidth, "DS", window[1])
+			}).addSequence(tagValueTransformation, func() { w.addValue(tagRescaleSlope, "DS", "") })
+		})
+		requireLevels(t, w.addSamples(), 0, 100, 200, 255)
+	}
+}
+
+func TestHighBitLocatesTheStoredBits(t *testing.T) {
+	// The last two files declare a High Bit that their samples contradict.
+	for _, samples := range [][]int16{{-100 << 4, 0, 50 << 4, 100 << 4}, {-100, 0, 50, 100}, {-100 & 0xfff, 0, 50, 100}} {
+		encoded, _ := binary.Append(nil, binary.LittleEndian, samples)
+		w := startDICOM(syntaxExplicit, "MONOCHROME2").addValue(0x00280102, "US", "\x0f\x00").
+			addValue(tagWindowCenter, "DS", "0").addValue(tagWindowWidth, "DS", "256")
+		requireLevels(t, w.addValue(tagPixelData, "OW", string(encoded)).content, 28, 128, 178, 228)
+	}
+}

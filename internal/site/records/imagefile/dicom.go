@@ -83,17 +83,43 @@ func (a attributes) openSamples() (width, height int, _ sampleReader, _ error) {
 		return 0, 0, nil, errTruncated
 	}
 	isSigned := a.isSigned()
-	return width, height, func(index int) float64 {
-		sample := int(samples[index])
+	getWord := func(index int) int {
 		if bitsAllocated == 16 {
-			sample = int(binary.LittleEndian.Uint16(samples[2*index:]))
+			return int(binary.LittleEndian.Uint16(samples[2*index:]))
 		}
-		sample &= 1<<bitsStored - 1
+		return int(samples[index])
+	}
+	shift := a.findShift(width*height, getWord)
+	return width, height, func(index int) float64 {
+		sample := getWord(index) >> shift & (1<<bitsStored - 1)
 		if isSigned && sample >= 1<<(bitsStored-1) {
 			sample -= 1 << bitsStored
 		}
 		return float64(sample)
 	}, nil
+}
+
+// findShift returns the number of unused bits below the stored ones, which High Bit gives (PS3.5, 8.1.1). It is 0
+// if the samples contradict High Bit: they use those bits, and all fit in Bits Stored without a shift.
+func (a attributes) findShift(pixelCount int, getWord func(index int) int) int {
+	bitsAllocated, bitsStored := a.getShort(tagBitsAllocated), a.getShort(tagBitsStored)
+	shift := a.getShort(tagHighBit) + 1 - bitsStored
+	if shift <= 0 || shift+bitsStored > bitsAllocated {
+		return 0
+	}
+	usedBits := 0
+	for index := range pixelCount {
+		word := getWord(index)
+		isSignExtended := a.isSigned() && word >= 1<<bitsAllocated-1<<(bitsStored-1)
+		if word >= 1<<bitsStored && !isSignExtended {
+			return shift
+		}
+		usedBits |= word
+	}
+	if usedBits&(1<<shift-1) != 0 {
+		return 0
+	}
+	return shift
 }
 
 func (a attributes) isSigned() bool { return a.getShort(tagPixelRepresentation) == 1 }

@@ -21,6 +21,7 @@ const (
 	tagColumns             = 0x00280011
 	tagBitsAllocated       = 0x00280100
 	tagBitsStored          = 0x00280101
+	tagHighBit             = 0x00280102
 	tagPixelRepresentation = 0x00280103
 	tagPaddingValue        = 0x00280120
 	tagPaddingLimit        = 0x00280121
@@ -120,6 +121,13 @@ func (a attributes) applyFunctionalGroups() error {
 			macro, err := a.readFirstItem(macroTag)
 			if err != nil {
 				return err
+			}
+			// An empty value or an unusable window does not replace the one of an outer level.
+			maps.DeleteFunc(macro, func(_ uint32, value []byte) bool { return len(bytes.Trim(value, " \x00")) == 0 })
+			if macro[tagWindowCenter] == nil || macro.getDecimal(tagWindowWidth, 0) <= 0 {
+				delete(macro, tagWindowCenter)
+				delete(macro, tagWindowWidth)
+				delete(macro, tagWindowFunction)
 			}
 			maps.Copy(a, macro)
 		}

@@ -117,6 +117,13 @@ func IsRatio(name string) bool {
 	return isRatio && (isKnown || isEvident(numerator) || isEvident(denominator))
 }
 
+// IsKnownRatio reports whether name is a quotient of two known units.
+func IsKnownRatio(name string) bool {
+	name = NormalizeUnit(name)
+	_, isKnown := parseUnit(name)
+	return isKnown && strings.Contains(name, "/")
+}
+
 func parseUnit(name string) (unit, bool) {
 	numeratorName, denominatorName, isRatio := strings.Cut(name, "/")
 	numerator, isKnown := simpleUnits[numeratorName]

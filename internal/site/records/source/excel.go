@@ -72,6 +72,7 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 		t.ReadBlocks = func(fields []int, submit SubmitFunc) error {
 			var validation errgroup.Group
 			validation.Go(func() error { return validateWorkbook(workbook, file, size) })
+			removeMergedRanges(workbook, sheet)
 			if options.HasDecimalComma {
 				submit = markNumbers(workbook, sheet, fields, submit)
 			}
@@ -161,7 +162,7 @@ func (r sheetReader) readSheet(lineNumber int, fields []int, submit SubmitFunc) 
 }
 
 // markNumbers types the numeric cells that have a period, which a workbook stores as the decimal mark
-// in every locale. Only a cell such as 1.200 needs its stored type, for which excelize loads the sheet.
+// in every locale. Only a cell such as 1.200 or 250.10 needs its stored type, for which excelize loads the sheet.
 func markNumbers(workbook *excelize.File, sheet string, fields []int, submit SubmitFunc) SubmitFunc {
 	isStoredAsNumber := func(field, line int) bool {
 		name, _ := excelize.CoordinatesToCellName(field+1, line) // GetCellType refuses the empty name.
@@ -176,9 +177,13 @@ func markNumbers(workbook *excelize.File, sheet string, fields []int, submit Sub
 				if err != nil || !strings.Contains(cell.Text, ".") {
 					continue
 				}
-				if !periodGroupPattern.MatchString(cell.Text) || isStoredAsNumber(fields[index], block.Lines[row]) {
-					cells[row] = newFloatCell(number)
-					cells[row].Epoch = cell.Epoch
+				typed := newFloatCell(number)
+				typed.Epoch = cell.Epoch
+				isGrouped := periodGroupPattern.MatchString(cell.Text)
+				if (!isGrouped && typed.String() == cell.Text) || isStoredAsNumber(fields[index], block.Lines[row]) {
+					cells[row] = typed
+				} else {
+					cells[row].HasDecimalPoint = !isGrouped
 				}
 			}
 		}

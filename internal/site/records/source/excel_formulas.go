@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/xuri/excelize/v2"
 )
@@ -41,14 +42,14 @@ type storedRow struct {
 		Name    string  `xml:"r,attr"`
 		Type    string  `xml:"t,attr"`
 		Formula *string `xml:"f"`
-		Value   string  `xml:"v"`
+		Value   *string `xml:"v"`
 	} `xml:"c"`
 }
 
 // findUncalculatedCells reads the sheet's XML, because the row iterator of excelize hides formulas. A library that
 // cannot calculate stores no result, or stores 0 and asks for a calculation when the workbook is opened.
 func findUncalculatedCells(workbook *excelize.File, sheet string, fields []int) (uncalculatedCells, error) {
-	content, err := readSheetPart(workbook, sheet)
+	partName, content, err := readSheetPart(workbook, sheet)
 	hasFormula := slices.ContainsFunc([]string{"<f>", "<f ", ":f>", ":f "}, func(tag string) bool {
 		return bytes.Contains(content, []byte(tag))
 	})
@@ -60,6 +61,10 @@ func findUncalculatedCells(workbook *excelize.File, sheet string, fields []int) 
 		return nil, err
 	}
 	hasPlaceholders := properties.FullCalcOnLoad != nil && *properties.FullCalcOnLoad
+	// To excelize, a blank cell is 0 and differs from "". B2&""="" gives the result that B2="" has in a spreadsheet.
+	rewriteBlankTests := sync.OnceFunc(func() {
+		workbook.Pkg.Store(partName, blankTestPattern.ReplaceAll(content, []byte(`$1&amp;""$2`)))
+	})
 	cells := uncalculatedCells{}
 	decoder := newPartDecoder(workbook, content)
 	for line := 0; ; {
@@ -75,26 +80,43 @@ func findUncalculatedCells(workbook *excelize.File, sheet string, fields []int) 
 				return nil, fmt.Errorf("the row after row %d is corrupt; export the workbook again", line)
 			}
 			line = cmp.Or(row.Number, line+1)
-			isZero := func(name string) bool { return row.isSelfContained(line) && evaluatesToZero(workbook, sheet, name) }
-			if indexes := row.listUncalculated(fields, hasPlaceholders, isZero); indexes != nil {
+			calculate := func(name string) (string, bool) {
+				if !row.isSelfContained(line) {
+					return "", false
+				}
+				rewriteBlankTests()
+				return calculateCell(workbook, sheet, name)
+			}
+			if indexes := row.listUncalculated(fields, hasPlaceholders, calculate); indexes != nil {
 				cells[line] = indexes
 			}
 		}
 	}
 }
 
-func (r storedRow) listUncalculated(fields []int, hasPlaceholders bool, isZero func(name string) bool) (indexes []int) {
+func (r storedRow) listUncalculated(
+	fields []int, hasPlaceholders bool, calculate func(name string) (result string, isCalculated bool),
+) (indexes []int) {
 	column := 0
 	for _, cell := range r.Cells {
 		column++
 		if named, _, err := excelize.CellNameToCoordinates(cell.Name); err == nil {
 			column = named
 		}
-		// The empty string is a result of type str.
-		lacksResult := (cell.Value == "" && cell.Type != "str") ||
-			(hasPlaceholders && (cell.Value == "" || cell.Value == "0"))
-		if cell.Formula != nil && lacksResult && slices.Contains(fields, column-1) &&
-			(cell.Value != "0" || !isZero(cell.Name)) {
+		if cell.Formula == nil || !slices.Contains(fields, column-1) {
+			continue
+		}
+		isUsable := true
+		switch stored := *cmp.Or(cell.Value, new("")); {
+		case stored == "0" && hasPlaceholders:
+			result, _ := calculate(cell.Name)
+			isUsable = result == "0" || result == "FALSE"
+		case stored == "" && (hasPlaceholders || cell.Type != "str"):
+			// The empty string is a result of type str, unless the calculation contradicts it.
+			result, isCalculated := calculate(cell.Name)
+			isUsable = result == "" && (isCalculated || (cell.Type == "str" && cell.Value != nil))
+		}
+		if !isUsable {
 			indexes = append(indexes, column-1)
 		}
 	}
@@ -105,6 +127,8 @@ var (
 	// cellRangePattern matches a reference such as B2 or $B$2:D2, and captures its columns and rows.
 	cellRangePattern     = regexp.MustCompile(`\$?\b([A-Z]{1,3})\$?(\d+)(?::\$?([A-Z]{1,3})\$?(\d+))?`)
 	stringLiteralPattern = regexp.MustCompile(`"[^"]*"`)
+	// blankTestPattern matches B2="" or B2<>"" in a sheet's XML, and captures the reference and the comparison.
+	blankTestPattern = regexp.MustCompile(`([A-Z]\$?\d+)( *(?:=|&lt;(?:&gt;|>)) *(?:""|&quot;&quot;))`)
 	// constantFormulaPattern matches numbers, operators, and functions that are deterministic and cheap.
 	constantFormulaPattern = regexp.MustCompile(
 		`^([-+*/^%<>=(),.\d\s]|TRUE|FALSE|(IF|AND|OR|NOT|ABS|INT|ROUND|MIN|MAX|SUM)\()+$`)
@@ -149,16 +173,28 @@ func (r storedRow) hasFormulaBetween(startIndex int, firstColumn, lastColumn str
 	return false
 }
 
-// evaluatesToZero tells a stored result of 0 or FALSE from a placeholder.
-func evaluatesToZero(workbook *excelize.File, sheet, name string) bool {
+// calculateCell returns the result of a formula, which tells a stored result from a placeholder.
+func calculateCell(workbook *excelize.File, sheet, name string) (result string, isCalculated bool) {
 	var err error
 	defer recoverError(&err) // One patient's formula must not fail the read.
-	result, err := workbook.CalcCellValue(sheet, name, excelize.Options{RawCellValue: true})
-	return err == nil && (result == "0" || result == "FALSE")
+	result, err = workbook.CalcCellValue(sheet, name, excelize.Options{RawCellValue: true})
+	return result, err == nil
+}
+
+var mergedRangesPattern = regexp.MustCompile(`(?s)<(\w+:)?mergeCells[\s>].*</(\w+:)?mergeCells\s*>`)
+
+// removeMergedRanges must precede the first access to a cell by its name. For each access, excelize searches all
+// merged ranges, and substitutes the first cell of the range, which may be another patient's.
+func removeMergedRanges(workbook *excelize.File, sheet string) {
+	name, content, _ := readSheetPart(workbook, sheet) // findUncalculatedCells returns the error.
+	rowsEnd := max(bytes.LastIndex(content, []byte("sheetData>")), 0)
+	if bounds := mergedRangesPattern.FindIndex(content[rowsEnd:]); bounds != nil {
+		workbook.Pkg.Store(name, slices.Concat(content[:rowsEnd+bounds[0]], content[rowsEnd+bounds[1]:]))
+	}
 }
 
 // readSheetPart follows the relationships from the package to the workbook, and from that to the sheet.
-func readSheetPart(workbook *excelize.File, sheet string) ([]byte, error) {
+func readSheetPart(workbook *excelize.File, sheet string) (name string, content []byte, _ error) {
 	workbookPart := findRelatedPart(
 		workbook,
 		"",
@@ -168,12 +204,12 @@ func readSheetPart(workbook *excelize.File, sheet string) ([]byte, error) {
 		if entry.Name != sheet {
 			continue
 		}
-		name := findRelatedPart(workbook, workbookPart, func(id, _ string) bool { return id == entry.ID })
-		if content := readPart(workbook, name); content != nil {
-			return content, nil
+		name = findRelatedPart(workbook, workbookPart, func(id, _ string) bool { return id == entry.ID })
+		if content = readPart(workbook, name); content != nil {
+			return name, content, nil
 		}
 	}
-	return nil, fmt.Errorf("the workbook has no part for sheet %q; export it again", sheet)
+	return "", nil, fmt.Errorf("the workbook has no part for sheet %q; export it again", sheet)
 }
 
 // findRelatedPart returns the target of the first matching relationship of the part named owner, or "".

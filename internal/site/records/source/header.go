@@ -100,6 +100,29 @@ func (h Header) FollowsOtherField(qualifierIndex int, prefix string, valueIndex 
 	return false
 }
 
+// HasRelatedField reports whether the name of a field contains one of names. The value at valueIndex, its unit
+// field at unitIndex and comparator fields do not count.
+func (h Header) HasRelatedField(names []string, valueIndex, unitIndex int) bool {
+	for index, field := range h {
+		field = normalizeName(field)
+		isContained := func(word string) bool { return strings.Contains(field, normalizeName(word)) }
+		if index != valueIndex && index != unitIndex && slices.ContainsFunc(names, isContained) &&
+			!slices.ContainsFunc(ComparatorWords, isContained) {
+			return true
+		}
+	}
+	return false
+}
+
+// StartsWithUnitWord reports whether the header has a field at index that is named like unit_si.
+func (h Header) StartsWithUnitWord(index int) bool {
+	return index < len(h) &&
+		slices.ContainsFunc(
+			UnitWords,
+			func(word string) bool { return strings.HasPrefix(normalizeName(h[index]), word) },
+		)
+}
+
 // RemoveValueWord returns the part of a name such as crp_value that it shares with crp_unit.
 func RemoveValueWord(name string) string {
 	return valueWordPattern.ReplaceAllString(normalizeName(name), "$1")

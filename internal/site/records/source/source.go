@@ -57,6 +57,8 @@ type Cell struct {
 	IsRounded bool
 	// HasAlternatives marks a Text that joins several codes of one concept with AlternativeSeparator.
 	HasAlternatives bool
+	// HasDecimalPoint marks a workbook's Text such as 1.50: a number with that decimal mark, or a code with its zeros.
+	HasDecimalPoint bool
 	// Epoch is set in the cells of a workbook.
 	Epoch Epoch
 }
