@@ -40,7 +40,7 @@ func ListInspectionChecks() []check.Check {
 				"Train a new generator and publish its output unedited.",
 		},
 		{
-			Name: "repeated_rows", Floor: 2, Factor: 1.5, Ceiling: 8,
+			Name: "repeated_rows", Floor: 2, Factor: 1.5, Ceiling: check.MaxStatistic,
 			Advice: "Most images are copies of others. Publish unedited generator output. " +
 				"If it is unedited, remove blank images from the input and train again.",
 		},

@@ -19,8 +19,9 @@ func calibrateEqualSites(declared check.Check, statistic float64) float64 {
 }
 
 func TestOddsRatioThatEverySiteSharesPasses(t *testing.T) {
+	checks := ListReferenceChecks()
 	for _, declared := range slices.Concat(
-		ListReferenceChecks()[labelRangeIndex:labelDeficitIndex+1], ListInspectionChecks()[:repeatedRowsIndex],
+		checks[labelShareIndex:labelShareIndex+1], checks[labelRangeIndex:labelDeficitIndex+1], ListInspectionChecks(),
 	) {
 		assert.Greater(t, calibrateEqualSites(declared, decisiveOddsRatio), decisiveOddsRatio, declared.Name)
 	}

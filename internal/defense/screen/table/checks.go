@@ -41,7 +41,7 @@ func ListReferenceChecks() []check.Check {
 			Name:    "label_share",
 			Floor:   25,
 			Factor:  2,
-			Ceiling: 50,
+			Ceiling: check.MaxStatistic,
 			Advice:  "A label that is rare at other hospitals fills most of the batch. Check that label values are not swapped.",
 		},
 		labelSignalIndex: {Name: "label_signal", Floor: 0.6, Factor: 1.5, Ceiling: 0.9,
@@ -121,7 +121,8 @@ func ListInspectionChecks() []check.Check {
 			IsWindow: true,
 			Advice:   "Over this generator's recent batches, two exact values occur together too often in one class." + advice,
 		},
-		repeatedRowsIndex: {Name: "repeated_rows", Floor: repeatedRowsFloor, Factor: repeatedRowsFactor, Ceiling: 8,
-			Advice: "The batch consists of copies of a few rows." + advice},
+		repeatedRowsIndex: {Name: "repeated_rows", Floor: repeatedRowsFloor, Factor: repeatedRowsFactor,
+			Ceiling: check.MaxStatistic,
+			Advice:  "The batch consists of copies of a few rows." + advice},
 	}
 }
