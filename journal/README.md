@@ -374,3 +374,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [xlsx-decimal-comma-alters-text](xlsx-decimal-comma-alters-text.md) | A workbook's text lost its zeros with a decimal comma |
 | [xlsx-merged-cells-quadratic](xlsx-merged-cells-quadratic.md) | Calculating formulas took quadratic time with merged cells |
 | [xlsx-stored-empty-result-refused](xlsx-stored-empty-result-refused.md) | A formula's empty result counted as uncalculated |
+| [lift-missed-by-paused-node](lift-missed-by-paused-node.md) | A storage node that missed a lift blocked the generator again |

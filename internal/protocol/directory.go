@@ -189,6 +189,16 @@ func (t *Table) CalibrateThresholds(reference, inspection []check.Statistics, co
 	t.InspectionThresholds = calibrateChecks(t.InspectionChecks, inspection, colluderCount)
 }
 
+// HasFailedWindow reports whether an inspection fails a window check. A node of another release may have fewer checks.
+func (t *Table) HasFailedWindow(inspection check.Statistics) bool {
+	for index, threshold := range t.InspectionThresholds {
+		if index < len(inspection) && t.InspectionChecks[index].IsWindow && inspection[index] > threshold {
+			return true
+		}
+	}
+	return false
+}
+
 // calibrateChecks takes each threshold from the sites whose calibration included the check. A check
 // that was added to a calibrated table has its highest threshold until enough of them have.
 func calibrateChecks(checks []check.Check, sites []check.Statistics, colluderCount int) []float64 {

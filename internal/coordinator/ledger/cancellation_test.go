@@ -118,14 +118,24 @@ func TestLiftIsPublishedInTheDirectory(t *testing.T) {
 }
 
 func TestLiftEmptiesTheFailedWindowOfARecalledGenerator(t *testing.T) {
+	t.Run("failure before the recall", func(t *testing.T) { checkLiftAfterRecall(t, true) })
+	t.Run("failure after the recall", func(t *testing.T) { checkLiftAfterRecall(t, false) })
+}
+
+func checkLiftAfterRecall(t *testing.T, failsBeforeRecall bool) {
 	l := newCalibratedLedger(7)
 	manifest := newManifest("failing")
 	command := l.NewRegisterCommand(manifest)
 	command.Inspection[1] = 2
-	ledgertest.MustExecute(l, ledgertest.StorageNode, command)
+	if failsBeforeRecall {
+		ledgertest.MustExecute(l, ledgertest.StorageNode, command)
+	}
 	ledgertest.MustExecute(l, ledgertest.Operator, ledger.Recall{
 		RequestID: "recall", Site: publisher.Name, GeneratorID: manifest.GeneratorID, Reason: "poison",
 	})
+	if !failsBeforeRecall {
+		ledgertest.MustExecute(l, ledgertest.StorageNode, command)
+	}
 	charge := ledgertest.NewCharge(publisher.Name, ledgertest.TableName, protocol.ArtifactGenerator)
 	charge.ArtifactID[0]++
 	ledgertest.MustExecute(l, publisher, ledger.ChargeArtifact(charge))

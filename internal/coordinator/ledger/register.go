@@ -287,6 +287,10 @@ func (tx *transaction) recordUsage(submission *protocol.Submission, account acco
 // inspectRelease returns the reason for rejecting a release without a panel, or "". A failed
 // window check blocks the generator, because storage nodes forget their windows on a restart.
 func (tx *transaction) inspectRelease(submission *protocol.Submission, admitted *admission) string {
+	if HasClusterVersion(tx, protocol.ClusterVersion4) && !submission.Manifest.IsCalibration &&
+		admitted.table.HasFailedWindow(submission.Inspection) {
+		accounts.update(tx, submission.Manifest.Site, func(account *accountRecord) { account.HasFailedWindow = true })
+	}
 	if admitted.generator.BlockReason != "" || submission.Manifest.IsCalibration {
 		return admitted.generator.BlockReason
 	}
@@ -299,13 +303,6 @@ func (tx *transaction) inspectRelease(submission *protocol.Submission, admitted 
 		if declared.IsWindow {
 			admitted.generator.BlockReason = "the generator is blocked since release " + submission.Manifest.ReleaseID + "; " + reason
 			tx.setArtifact(submission.Manifest.Site, admitted.generator)
-			if HasClusterVersion(tx, protocol.ClusterVersion4) {
-				accounts.update(
-					tx,
-					submission.Manifest.Site,
-					func(account *accountRecord) { account.HasFailedWindow = true },
-				)
-			}
 		}
 	}
 	return reason

@@ -40,6 +40,8 @@ type inspectionCache struct {
 	sites map[[2]string]*siteInspections
 	// liftTimesMs holds the last protocol.Member.LiftTimeMs of each site.
 	liftTimesMs map[string]int64
+	// fetchSite returns a site's entry in the leader's current directory.
+	fetchSite func(ctx context.Context, name string) (protocol.Member, error)
 }
 
 type siteInspections struct {
@@ -63,6 +65,8 @@ type inspection struct {
 	refusal error
 	// window is nil unless batches enter the window only in commit.
 	window *delayedWindow
+	// confirmWindow fails if a lift has emptied the window since the inspection, even one that the node has not seen.
+	confirmWindow func(context.Context) error
 }
 
 // delayedWindow is a window that concurrent uploads would all pass, if they read it only when they are inspected.
@@ -87,27 +91,25 @@ func (i *inspection) registerBatch(
 		defer i.window.registeringRows.Release(i.window.rowCount)
 		i.window.ReadWindow(i.statistics)
 	}
+	if table.HasFailedWindow(i.statistics) {
+		if err := i.confirmWindow(ctx); err != nil {
+			return err
+		}
+	}
 	err := register(slices.Clone(i.statistics))
 	if err == nil || protocol.IsTransient(err) {
 		i.commit(table.InspectionThresholds)
 	}
-	if err == nil && i.window != nil && hasFailedWindow(table, i.statistics) {
+	if err == nil && i.window != nil && table.HasFailedWindow(i.statistics) {
 		i.window.recordFailure()
 	}
 	return err
 }
 
-func hasFailedWindow(table *protocol.Table, statistics check.Statistics) bool {
-	for index, declared := range table.InspectionChecks {
-		if declared.IsWindow && statistics[index] > table.InspectionThresholds[index] {
-			return true
-		}
+func newInspectionCache(fetchSite func(context.Context, string) (protocol.Member, error)) *inspectionCache {
+	return &inspectionCache{
+		sites: map[[2]string]*siteInspections{}, liftTimesMs: map[string]int64{}, fetchSite: fetchSite,
 	}
-	return false
-}
-
-func newInspectionCache() *inspectionCache {
-	return &inspectionCache{sites: map[[2]string]*siteInspections{}, liftTimesMs: map[string]int64{}}
 }
 
 // applyLift empties the windows of a site after each lift, because their rows would block its generators again.
@@ -118,6 +120,20 @@ func (c *inspectionCache) applyLift(site protocol.Member) {
 		c.liftTimesMs[site.Name] = site.LiftTimeMs
 		maps.DeleteFunc(c.sites, func(key [2]string, _ *siteInspections) bool { return key[0] == site.Name })
 	}
+}
+
+func (c *inspectionCache) confirmWindows(ctx context.Context, key [2]string, windows *siteInspections) error {
+	member, err := c.fetchSite(ctx, key[0])
+	if err != nil {
+		return err
+	}
+	c.applyLift(member)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sites[key] != windows {
+		return protocol.NewError(protocol.CodeUnavailable, "a lift emptied the windows of %s during the upload", key[0])
+	}
+	return nil
 }
 
 // inspectBatch requires that the ledger has matched the manifest's generator to its table.
@@ -163,6 +179,7 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 		}
 	}
 	inspected := inspection{statistics: statistics, summary: summary, commit: commit}
+	inspected.confirmWindow = func(ctx context.Context) error { return c.confirmWindows(ctx, key, site) }
 	if reader, isDelayed := inspector.(screen.WindowReader); isDelayed && !manifest.IsCalibration {
 		inspected.window = &delayedWindow{
 			WindowReader:    reader,

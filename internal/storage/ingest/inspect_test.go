@@ -15,7 +15,7 @@ import (
 )
 
 func TestNewGeneratorIDsDoNotKeepTheWindowEmpty(t *testing.T) {
-	cache := newInspectionCache()
+	cache := newInspectionCache(fetchUnliftedSite)
 	rows := batch.New(simulator.LabSchema(), 100)
 	var inspectors []screen.Inspector
 	for index := range byte(50) {
@@ -45,7 +45,7 @@ func (i *countingInspector) Inspect(*batch.Batch) check.Statistics {
 func (i *countingInspector) Commit(*batch.Batch, check.Statistics, []float64) { i.commitCount++ }
 
 func TestRetriedUploadSeesTheCurrentWindowAndCommitsOnce(t *testing.T) {
-	cache := newInspectionCache()
+	cache := newInspectionCache(fetchUnliftedSite)
 	rows := batch.New(simulator.LabSchema(), 100)
 	inspectContent := func(index byte) inspection {
 		return cache.inspectBatch(
@@ -66,7 +66,7 @@ func TestRetriedUploadSeesTheCurrentWindowAndCommitsOnce(t *testing.T) {
 }
 
 func TestCalibrationBatchDoesNotAdvanceTheWindow(t *testing.T) {
-	cache := newInspectionCache()
+	cache := newInspectionCache(fetchUnliftedSite)
 	rows := batch.New(simulator.LabSchema(), 100)
 	inspector := new(countingInspector)
 	manifest := &protocol.Manifest{Site: "site", Table: "labs", IsCalibration: true}

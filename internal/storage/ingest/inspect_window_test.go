@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,10 @@ var windowSchema = schema.MustParse(`{name: labs, kind: table, one_row_per_patie
 // markedRowCount equal rows pass the checks of one batch, and fail those of a window.
 const markedRowCount = 6
 
+func fetchUnliftedSite(_ context.Context, name string) (protocol.Member, error) {
+	return protocol.Member{Peer: protocol.Peer{Name: name}}, nil
+}
+
 // windowFixture uploads the batches of one site to one node.
 type windowFixture struct {
 	*testing.T
@@ -37,7 +42,7 @@ type windowFixture struct {
 }
 
 func newWindowFixture(t *testing.T) *windowFixture {
-	f := &windowFixture{T: t, cache: newInspectionCache()}
+	f := &windowFixture{T: t, cache: newInspectionCache(fetchUnliftedSite)}
 	f.table.InspectionChecks = screen.ListInspectionChecks(windowSchema)
 	f.table.CalibrateThresholds(nil, nil, 0)
 	return f
@@ -66,7 +71,7 @@ func (f *windowFixture) inspectUpload(generator byte, equalRowCount int) inspect
 // registerUpload reports whether the ledger would block the generator.
 func (f *windowFixture) registerUpload(inspected inspection) (isBlocked bool, err error) {
 	err = inspected.registerBatch(f.Context(), &f.table, func(statistics check.Statistics) error {
-		isBlocked = hasFailedWindow(&f.table, statistics)
+		isBlocked = f.table.HasFailedWindow(statistics)
 		return nil
 	})
 	return isBlocked, err
@@ -103,7 +108,7 @@ func TestConcurrentUploadsPassFewMoreBatchesThanSequentialOnes(t *testing.T) {
 					inspected.registerBatch(t.Context(), &f.table, func(statistics check.Statistics) error {
 						// The simulated clock advances only when every upload is registering or waiting.
 						time.Sleep(time.Second)
-						if !hasFailedWindow(&f.table, statistics) {
+						if !f.table.HasFailedWindow(statistics) {
 							passedCount.Add(1)
 						}
 						return nil
@@ -130,6 +135,23 @@ func TestLiftEmptiesTheWindowsOnce(t *testing.T) {
 	f.uploadUntilBlocked(0)
 	f.cache.applyLift(lifted)
 	require.Zero(t, f.uploadUntilBlocked(0))
+}
+
+func TestWindowFromBeforeAnUnseenLiftBlocksNothing(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 2)
+	f := newWindowFixture(t)
+	f.uploadUntilBlocked(0)
+	f.cache.fetchSite = func(context.Context, string) (protocol.Member, error) {
+		return protocol.Member{Peer: protocol.Peer{Name: "site"}, LiftTimeMs: 1}, nil
+	}
+	isBlocked, err := f.registerUpload(f.inspectUpload(0, 0))
+	require.False(t, isBlocked)
+	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
+
+	isBlocked, err = f.registerUpload(f.inspectUpload(0, 0))
+	require.NoError(t, err)
+	require.False(t, isBlocked)
+	f.uploadUntilBlocked(0)
 }
 
 func TestFifthGeneratorIsNotBlockedForTheRowsOfTheFourth(t *testing.T) {

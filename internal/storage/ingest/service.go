@@ -56,9 +56,9 @@ func New(config Config) *Service {
 		files:       config.Files,
 		panels:      config.Panels,
 		checker:     newUploadChecker(config.Client, config.Members),
-		inspections: newInspectionCache(),
 		compressors: newLRU[compressorKey, *batchfile.Compressor](maxCompressorCount),
 	}
+	s.inspections = newInspectionCache(s.fetchSite)
 	s.progress.havePeersSpareCapacity = s.havePeersSpareCapacity
 	return s
 }

@@ -101,6 +101,13 @@ func (s *Service) validateManifest(
 	return tableSchema, validateSize(tableSchema, manifest.RowCount, bodySize)
 }
 
+func (s *Service) fetchSite(ctx context.Context, name string) (protocol.Member, error) {
+	if err := s.members.Refresh(ctx); err != nil {
+		return protocol.Member{}, err
+	}
+	return s.members.FindMember(ctx, protocol.Peer{Name: name, Role: protocol.RoleSite})
+}
+
 func validateSize(tableSchema *schema.Schema, rowCount int, bodySize int64) error {
 	maxSize := batch.ComputeUploadSize(tableSchema, batch.MaxRowCount)
 	if rowCount > batch.MaxRowCount || bodySize > int64(maxSize) {
