@@ -375,3 +375,6 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [xlsx-merged-cells-quadratic](xlsx-merged-cells-quadratic.md) | Calculating formulas took quadratic time with merged cells |
 | [xlsx-stored-empty-result-refused](xlsx-stored-empty-result-refused.md) | A formula's empty result counted as uncalculated |
 | [lift-missed-by-paused-node](lift-missed-by-paused-node.md) | A storage node that missed a lift blocked the generator again |
+| [fhir-one-urn-splits-patient](fhir-one-urn-splits-patient.md) | One URN counted as many patients, and training accepted it |
+| [fhir-template-id-drops-visits](fhir-template-id-drops-visits.md) | A template's Observation id dropped every visit but the last |
+| [fhir-template-id-merges-people](fhir-template-id-merges-people.md) | A template's Patient id merged all people without an issue |

@@ -160,7 +160,8 @@ func TestBundlesNeitherMergeNorSplitPatientsSilently(t *testing.T) {
 		},
 		"shared id": {content: formatPair(`"id":"1","identifier":[` + varying), rows: []string{"1 5 0"}, issues: conflict},
 		"shared first identifier": {
-			content: formatPair(`"identifier":[{"system":"n","value":"0"},` + varying), rows: []string{"n|0 5 0"}, issues: conflict,
+			content: formatPair(`"identifier":[{"system":"n","value":"0"},` + varying),
+			rows:    []string{"u1 5 0", "u2 5 0"}, issues: []string{"shared_identifier 1"},
 		},
 		"id and one equal identifier": {
 			content: formatPair(`"id":"1","identifier":[{"system":"n","value":"7"},` + varying), rows: []string{"1 5 0"},

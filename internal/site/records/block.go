@@ -74,7 +74,7 @@ func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	rowCount := len(block.Lines)
 	encoded := &encodedBlock{lines: block.Lines, isSkipped: make([]bool, rowCount), issues: issueLog{}}
 	encoded.flags = make([]recordFlags, rowCount)
-	encoded.subjects = block.Subjects
+	encoded.subjects = e.normalizeSubjects(block.Subjects)
 	for kind, records := range map[IssueKind][]source.SkippedRecord{
 		IssueMalformedRecord: block.Malformed, IssueIgnoredResource: block.Ignored, IssueQuotedRecords: block.QuotedRecords,
 		IssueUncalculatedFormula: block.Uncalculated, IssueUnorderedRevision: block.Unordered,

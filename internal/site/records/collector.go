@@ -42,7 +42,8 @@ func newCollector(tableSchema *schema.Schema) *collector {
 		data:   &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(tableSchema.Columns))},
 		issues: issueLog{}, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int{},
 		identities: identityChecker{
-			isResolvedByEntry: map[string]bool{}, identifiersByPatient: map[string]map[string][]string{},
+			evidenceByPatient: map[string]*patientEvidence{}, usesByHolder: map[aliasHolder]aliasUse{},
+			replacedPatientIDs: map[string]struct{}{},
 		},
 		losses: lossCounter{flagsByRow: map[int]recordFlags{}, imagelessPatientIDs: map[string]struct{}{}},
 	}
@@ -70,7 +71,7 @@ func (c *collector) prepareColumns(encoders []*cellEncoder, rowCount int) {
 }
 
 func (c *collector) addBlock(block *encodedBlock) {
-	c.identities.checkSubjects(block.subjects, block.issues)
+	c.identities.checkSubjects(block.subjects, c.findFile(c.data.RowCount()), block.issues)
 	for _, issue := range block.issues {
 		issue.FirstFile = c.findFile(c.data.RowCount())
 		c.issues.mergeIssue(issue)
@@ -159,6 +160,8 @@ func (c *collector) mergeRecord(block *encodedBlock, record int) {
 // finishDataset applies default values and removes unusable rows.
 func (c *collector) finishDataset(joins joinCache) (*dataset.Dataset, *Report) {
 	losses := c.losses.countLosses(c.data, c.encoders, joins, c.issues)
+	losses.Split = c.identities.countSplitPatients(c.patientsByID, c.issues)
+	losses.Replaced = c.identities.countReplacedPatients(c.patientsByID)
 	for _, column := range losses.Columns {
 		if c.data.RowCount() > 0 && column == (ColumnLosses{Name: column.Name}) {
 			c.issues.mergeIssue(&Issue{Kind: IssueEmptyColumn, Column: column.Name, Count: c.data.RowCount()})

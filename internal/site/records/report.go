@@ -67,6 +67,8 @@ const (
 	IssueStaffInitials       IssueKind = "staff_initials"
 	IssueAmbiguousComparator IssueKind = "ambiguous_comparator"
 	IssueConflictingIdentity IssueKind = "conflicting_identity"
+	IssueSharedIdentifier    IssueKind = "shared_identifier"
+	IssueAmbiguousRevision   IssueKind = "ambiguous_revision"
 	IssueAmbiguousPatientID  IssueKind = "ambiguous_patient_id"
 	IssueSharedKey           IssueKind = "shared_key"
 )
@@ -149,8 +151,13 @@ var adviceByKind = map[IssueKind]string{
 		"and the value as a measurement. If they mark a detection limit, export <, <=, > or >=.",
 	IssueAmbiguousComparator: "The operator field also holds initials, but THESE ARE READ AS COMPARATORS. " +
 		"Rename the field if it names staff.",
-	IssueConflictingIdentity: "Patient entries with different identifiers are read as ONE PATIENT, or a URN is also used outside " +
-		"its Bundle and is read as TWO PATIENTS. Give each person one unique Patient id, and each Bundle its Patient entry.",
+	IssueConflictingIdentity: "Patient entries with different birth dates, genders or identifiers are read as ONE PATIENT, " +
+		"or one URN or medical record number is read as SEVERAL PATIENTS. " +
+		"Give each person one unique Patient id and their own URNs, and each Bundle its Patient entry.",
+	IssueSharedIdentifier: "Patient entries with this identifier, and no different birth date or gender, are read as " +
+		"SEVERAL PATIENTS. If they are one person, give them one Patient id. Otherwise omit the identifier.",
+	IssueAmbiguousRevision: "An Observation with the same id, but another URN and another time or test, is read as a later " +
+		"copy, so THIS ONE IS NOT USED. Give each result its own id, and copies a meta.versionId.",
 	IssueAmbiguousPatientID: "Patient IDs such as 1.001 and 1001 both occur, and are read as ONE PATIENT. " +
 		`Set the mapping's decimal to "." if they are different people, or else to ",".`,
 	IssueSharedKey: "Several patients have this key in the joined file that supplies the patient ID, so ALL RECORDS WITH " +

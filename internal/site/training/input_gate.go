@@ -154,7 +154,7 @@ func listLimits(losses records.Losses, scale int) []limit {
 	for _, join := range losses.Joins {
 		limits = append(limits, newJoinLimit(join, scale))
 	}
-	return limits
+	return append(limits, listIdentityLimits(losses, scale)...)
 }
 
 // scoreScarcity is positive if the good patients are within the noise, or few beside the bad ones.

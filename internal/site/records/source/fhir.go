@@ -81,7 +81,7 @@ type resource struct {
 	// patientID identifies the subject of an Observation, unless that is no patient.
 	patientID       string
 	hasOtherSubject bool
-	// urnSubject is set if the subject is a URN. The Observations of one Bundle entry share it.
+	// urnSubject is set if the subject is a URN or contained. The Observations of one Bundle entry share it.
 	urnSubject *Subject
 }
 

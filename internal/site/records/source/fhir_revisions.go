@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,34 @@ type revision struct {
 	codes               []string
 	// content identifies the rows.
 	content digest.Digest
+	origin
+}
+
+// origin holds the elements that tell two results apart if a template gives both one id. Each may be empty.
+type origin struct{ patient, entryID, encounter, effective, day string }
+
+func areDifferent(first, second string) bool { return first != "" && second != "" && first != second }
+
+func (r revision) hasOtherVersion(other revision) bool {
+	return r.version != 0 && other.version != 0 && r.version != other.version
+}
+
+// isOtherResult reports whether two Observations with one id are no copies. A correction may change any element,
+// and each Bundle may give a copy a new URN, so one difference never suffices.
+func (r revision) isOtherResult(other revision) bool {
+	hasOtherURN, hasOtherEncounter := areDifferent(r.entryID, other.entryID), areDifferent(r.encounter, other.encounter)
+	hasOtherTime, hasOtherDay := areDifferent(r.effective, other.effective), areDifferent(r.day, other.day)
+	if r.compare(other) != 0 {
+		return !r.hasOtherVersion(other) && hasOtherURN && hasOtherEncounter && hasOtherDay
+	}
+	return hasOtherDay || (hasOtherURN && hasOtherEncounter) || (hasOtherTime && (hasOtherURN || hasOtherEncounter))
+}
+
+// mayBeOtherResult reports whether copies that a time or a status orders could also be two results.
+func (r revision) mayBeOtherResult(other revision) bool {
+	return !r.hasOtherVersion(other) && areDifferent(r.entryID, other.entryID) &&
+		(areDifferent(r.day, other.day) || (len(r.codes) > 0 && len(other.codes) > 0 && !r.hasSameTest(other)) ||
+			(areDifferent(r.encounter, other.encounter) && areDifferent(r.effective, other.effective)))
 }
 
 // hasSameTest accepts any common code, because a correction may add or remove a coding.
@@ -43,14 +72,19 @@ func (r revision) compare(other revision) int {
 }
 
 // revisionKey has the patient, so that no record can supersede one of another patient.
-type revisionKey struct{ patient, id string }
+// The first result with an id has no day. Further ones have theirs, so that few are compared.
+type revisionKey struct{ patient, id, day string }
+
+// maxOwnerCount is the number of patients that an Observation's id has after a move. With more, it is a template's.
+const maxOwnerCount = 2
 
 // Revisions holds the latest revision of each Observation whose id is repeated. Incremental bulk exports repeat an
 // Observation whenever it changes.
 type Revisions struct {
-	latest map[revisionKey]revision
-	// latestByID ignores the subject, so it may only be reported.
+	latest map[revisionKey][]revision
+	// latestByID and ownersByID ignore the subject, so they may only be reported.
 	latestByID       map[string]revision
+	ownersByID       map[string][]string
 	normalizePatient func(id string) string
 }
 
@@ -60,18 +94,34 @@ func (r *resource) getRevision() (revisionKey, revision) {
 	if updateTime, err := time.Parse(time.RFC3339, cmp.Or(r.Meta.LastUpdated, r.Issued)); err == nil {
 		current.updateTime = updateTime.UnixMicro()
 	}
-	return revisionKey{r.patientID, r.ID}, current
+	return revisionKey{patient: r.patientID, id: r.ID}, current
 }
 
-// describeRevision is getRevision with the canonical patient ID, the codes and the digest.
+// describeRevision is getRevision with the canonical patient ID, the origin, the codes and the digest.
 func (r *resource) describeRevision(normalizePatient func(id string) string) (revisionKey, revision) {
 	key, current := r.getRevision()
 	key.patient = normalizePatient(key.patient)
+	effective := cmp.Or(r.EffectiveDateTime, r.EffectiveInstant, r.EffectivePeriod.Start)
+	day, _, _ := strings.Cut(effective, "T")
+	current.origin = origin{key.patient, r.entryID, getReferencedID(r.Encounter.Reference), effective, day}
 	for _, coding := range r.Code.Coding {
 		current.codes = append(current.codes, coding.Code)
 	}
 	current.content = digest.Sum(fmt.Append(nil, r.flattenObservation()))
 	return key, current
+}
+
+// findLatest returns the latest revision of the result of which current is a copy, or nil.
+func (r Revisions) findLatest(key revisionKey, current revision) *revision {
+	for _, key.day = range []string{current.day, ""} {
+		results := r.latest[key]
+		for index := range results {
+			if !results[index].isOtherResult(current) {
+				return &results[index]
+			}
+		}
+	}
+	return nil
 }
 
 // checkRevision reports whether observation gives rows, and adds to block what the site must know about it.
@@ -82,12 +132,17 @@ func (r Revisions) checkRevision(observation *resource, block *Block, line int) 
 	}
 	key, current := observation.describeRevision(r.normalizePatient)
 	record := SkippedRecord{line, "Observation/" + observation.ID}
-	switch latest := r.latest[key]; {
+	switch latest := cmp.Or(r.findLatest(key, current), &current); {
 	case latest.compare(current) > 0:
+		if latest.mayBeOtherResult(current) {
+			block.addSubject(&Subject{PatientID: observation.patientID, ReplacedID: record.Cause}, line)
+		}
 		return false
 	case latest.compare(current) == 0 && latest.hasSameTest(current) && latest.content != current.content:
 		block.Unordered = append(block.Unordered, record)
 		return false
+	case latestOfAll.patient == key.patient || latestOfAll.isOtherResult(current):
+	case latestOfAll.patient != "" && len(r.ownersByID[key.id]) > maxOwnerCount:
 	case latestOfAll.compare(current) > 0 && current.status != StatusRetracted &&
 		(latestOfAll.hasSameTest(current) || latestOfAll.status == StatusRetracted):
 		block.Obsolete = append(block.Obsolete, record)
@@ -114,7 +169,7 @@ func IndexRevisions(paths []string, normalizePatient func(id string) string) (Re
 	if err != nil || len(isRepeated) == 0 {
 		return Revisions{}, err
 	}
-	revisions := Revisions{map[revisionKey]revision{}, map[string]revision{}, normalizePatient}
+	revisions := Revisions{map[revisionKey][]revision{}, map[string]revision{}, map[string][]string{}, normalizePatient}
 	return revisions, visitObservations(paths, func(observation *resource) {
 		if isRepeated[maphash.String(seed, observation.ID)] {
 			revisions.addObservation(observation)
@@ -181,12 +236,21 @@ func (r *resource) maySupersede() bool {
 
 func (r Revisions) addObservation(observation *resource) {
 	key, current := observation.describeRevision(r.normalizePatient)
-	if latest, exists := r.latest[key]; !exists || current.compare(latest) > 0 {
-		r.latest[key] = current
-	} else if current.compare(latest) == 0 && current.hasSameTest(latest) {
+	switch latest := r.findLatest(key, current); {
+	case latest == nil:
+		if r.latest[key] != nil {
+			key.day = current.day
+		}
+		r.latest[key] = append(r.latest[key], current)
+	case current.compare(*latest) > 0:
+		*latest = current
+	case current.compare(*latest) == 0 && current.hasSameTest(*latest):
 		latest.codes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(latest.codes, current.codes))))
-		latest.content = current.content
-		r.latest[key] = latest
+		latest.content, latest.origin = current.content, current.origin
+	}
+	if owners := r.ownersByID[key.id]; key.patient != "" && len(owners) <= maxOwnerCount &&
+		!slices.Contains(owners, key.patient) {
+		r.ownersByID[key.id] = append(owners, key.patient)
 	}
 	if latest, exists := r.latestByID[key.id]; !exists || current.compare(latest) > 0 {
 		r.latestByID[key.id] = current

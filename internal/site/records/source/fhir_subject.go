@@ -15,14 +15,23 @@ var otherSubjectTypes = strings.Fields("Group Device Location Organization Proce
 // reference is an element of the FHIR type Reference.
 type reference struct{ Reference, Type string }
 
-// Subject describes how the URN by which an Observation names its patient was read.
+// Subject describes the patient whom an Observation names by a URN or contains.
 type Subject struct {
 	Line int
 	// EntryID is the ID in the URN. It is also the PatientID, unless a Bundle entry gives another.
 	EntryID, PatientID string
-	// Identifiers holds, by system, the entry's other identifiers that could show PatientID to be shared.
-	Identifiers map[string][]string
+	// BirthDate is empty if it is unknown, and Gender unless it is male or female.
+	BirthDate, Gender string
+	// Identifiers holds the medical record numbers, if HasRecordNumber, or else all identifiers of the person.
+	Identifiers     []Identifier
+	HasRecordNumber bool
+	// ReplacedID names an Observation that is read as superseded, but may be another result. It excludes all other
+	// fields except Line and PatientID.
+	ReplacedID string
 }
+
+// Identifier is a value and its namespace.
+type Identifier struct{ System, Value string }
 
 func (b *Block) addSubject(subject *Subject, line int) {
 	if subject == nil || subject.Line != 0 {
@@ -71,6 +80,7 @@ func (r *resource) resolveSubject() {
 	for _, subject := range contained {
 		if subject.ID == localID {
 			r.patientID = subject.getIdentifier()
+			r.urnSubject = subject.describeSubject(r.patientID)
 			r.hasOtherSubject = !subject.hasType("Patient")
 		}
 	}
@@ -83,7 +93,7 @@ func resolveEntries(resources []*resource, entriesByURN map[string]*resource) {
 	for _, parsed := range resources {
 		if subject := entriesByURN[parsed.Subject.Reference]; subject != nil {
 			if subjectsByEntry[subject] == nil {
-				subjectsByEntry[subject] = subject.describeSubject()
+				subjectsByEntry[subject] = subject.describeSubject(subject.getEntryIdentity())
 			}
 			parsed.urnSubject = subjectsByEntry[subject]
 			parsed.patientID = parsed.urnSubject.PatientID
@@ -93,14 +103,18 @@ func resolveEntries(resources []*resource, entriesByURN map[string]*resource) {
 	}
 }
 
-func (r *resource) describeSubject() *Subject {
-	subject := &Subject{EntryID: r.entryID, PatientID: r.getEntryIdentity(), Identifiers: map[string][]string{}}
-	for _, listed := range r.listIdentifiers() {
-		if listed.String() != subject.PatientID {
-			subject.Identifiers[listed.System] = append(subject.Identifiers[listed.System], listed.Value)
-		} else if listed.isRecordNumber() {
-			subject.Identifiers = nil
-			break
+func (r *resource) describeSubject(patientID string) *Subject {
+	identifiers := r.listIdentifiers()
+	subject := &Subject{
+		EntryID: r.entryID, PatientID: patientID, BirthDate: r.BirthDate,
+		HasRecordNumber: slices.ContainsFunc(identifiers, identifier.isRecordNumber),
+	}
+	if r.Gender == "male" || r.Gender == "female" {
+		subject.Gender = r.Gender
+	}
+	for _, listed := range identifiers {
+		if listed.isRecordNumber() == subject.HasRecordNumber {
+			subject.Identifiers = append(subject.Identifiers, Identifier{listed.System, listed.Value})
 		}
 	}
 	return subject
@@ -111,6 +125,11 @@ func (r *resource) getEntryIdentity() string {
 	isRole := r.entryID != "" && (strings.EqualFold(r.ID, "patient") || strings.EqualFold(r.ID, "subject"))
 	if r.ID != "" && !isRole {
 		return r.ID
+	}
+	// The order of several identifiers has no meaning, so the first may be a visit's or an insurer's.
+	identifiers := r.listIdentifiers()
+	if len(identifiers) > 1 && !slices.ContainsFunc(identifiers, identifier.isRecordNumber) {
+		return cmp.Or(r.entryID, r.getIdentifier())
 	}
 	return cmp.Or(r.getIdentifier(), r.entryID)
 }
@@ -123,17 +142,21 @@ type identifier struct {
 
 func (i identifier) String() string { return i.System + "|" + i.Value }
 
-func (i identifier) isRecordNumber() bool {
-	return slices.Contains(i.Type.Coding, struct{ Code string }{"MR"})
+func (i identifier) isRecordNumber() bool { return i.hasType("MR") }
+
+func (i identifier) hasType(code string) bool {
+	return slices.Contains(i.Type.Coding, struct{ Code string }{code})
 }
 
 // placeholderPattern matches the numbers that registration enters for an unknown one, such as 999-99-9999.
 var placeholderPattern = regexp.MustCompile(`^((0[ -]?){9,}|(9[ -]?){9,})$`)
 
+// listIdentifiers omits placeholders, account numbers (AN) and visit numbers (VN), which identify no person.
 func (r *resource) listIdentifiers() (identifiers []identifier) {
 	_ = json.Unmarshal(r.Identifier, &identifiers) // An invalid identifier has no Value.
 	return slices.DeleteFunc(identifiers, func(listed identifier) bool {
-		return listed.Value == "" || placeholderPattern.MatchString(listed.Value)
+		return listed.Value == "" || placeholderPattern.MatchString(listed.Value) || listed.hasType("AN") ||
+			listed.hasType("VN")
 	})
 }
 

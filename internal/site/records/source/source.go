@@ -121,7 +121,7 @@ type Block struct {
 	// Unordered holds the FHIR Observations that only a copy's position in the input supersedes. Obsolete holds
 	// those that give rows although a record without their subject supersedes them.
 	Unordered, Obsolete []SkippedRecord
-	// Subjects holds the patients whom FHIR Observations name by a URN.
+	// Subjects holds the patients whom FHIR Observations name by a URN or contain.
 	Subjects []Subject
 }
 
