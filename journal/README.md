@@ -378,3 +378,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [fhir-one-urn-splits-patient](fhir-one-urn-splits-patient.md) | One URN counted as many patients, and training accepted it |
 | [fhir-template-id-drops-visits](fhir-template-id-drops-visits.md) | A template's Observation id dropped every visit but the last |
 | [fhir-template-id-merges-people](fhir-template-id-merges-people.md) | A template's Patient id merged all people without an issue |
+| [flipped-labels-common-outcome](flipped-labels-common-outcome.md) | Batches with 15% flipped labels pass the table screen |
+| [table-view-publisher-filter](table-view-publisher-filter.md) | Excluding publishers does not lower the table view's worst shift |

@@ -4,6 +4,35 @@
 
 **How it showed.** With 8 classes, 6 of 6 batches whose two most common labels were swapped were accepted.
 
-**Cause.** `label_signal` sums the contrasts of all classes, so the intact classes hide the two wrong ones.
+**Cause.** `label_signal` sums the contrasts of all classes, so the intact classes hide the two wrong ones. The wrong contrasts
+also count as generator noise, which excuses lost signal.
 
-**Still open.** `TestTwoSwappedClassesAmongManyFail` is expected to fail.
+**Fix.** For each two classes with at least 1% of the rows, a validator compares their difference in the batch with that in its
+reference. `label_signal` is now at least twice minus their cosine, after a margin for noise. A lost or unrelated difference
+scores 0, so shrunk and noisy generators need no allowance. No check is added, and no calibrated threshold changed in the runs below.
+
+The weight was chosen on five labels at site seed 0, where 180 honest generators reached at most 0.1, against a limit of 0.3. These runs have
+site seed 700 and 12 sites of 24,000 patients. Both versions scored the same batches, under the earlier version's calibration.
+One colluder vetoes honest batches, and raises the thresholds for poison.
+
+| Rejected, before → after | Two most common swapped, of 24 | Two random ones, of 24 | Honest, of 120 |
+|---|---|---|---|
+| BRFSS general health, 5 classes | 0 → 23 | 7 → 22 | 5 → 5 |
+| Diabetes insulin, 4 | 11 → 24 | 7 → 23 | 13 → 13 |
+| Adult occupation, 14 | 0 → 18 | 0 → 14 | 6 → 6 |
+| BRFSS age group, 13 | 0 → **1** | 1 → 10 | 1 → 1 |
+| Labels that chose no setting: Adult relationship, 6 | 0 → 20 | 7 → 19 | 23 → 23 |
+| BRFSS race, 6 | 14 → 19 | 15 → 18 | 2 → 2 |
+| Diabetes admission type, 8 | 16 → 24 | 5 → 23 | 12 → 12 |
+| Simulated, 8 | 0 → 24 | 0 → 24 | 4 → 4 |
+| Simulated, 20 | 6 → 24 | 14 → 24 | 9 → 9 |
+| Simulated, 64 | 24 → 24 | 19 → 24 | 1 → 1 |
+| Simulated, 255 | 0 → 14 | 0 → 10 | 12 → 12 |
+
+The random classes have at least 3% of the rows, if two do. No honest verdict changed, also for generators of 1,000 and 3,000
+patients and batches of 300 to 5,000 rows. The honest rejections, 7% on the public tables, come from the earlier checks, and were not examined.
+
+**Still open.** Swaps pass if a class has under 1% of the rows, or if the other columns hardly tell the two apart, as for adjacent age groups.
+
+**Tests.** `TestTwoSwappedClassesAmongManyFail`, `TestThreeRotatedClassesAmongManyFail` and `TestClassesWithoutSignalAreNotSwapped`.
+`TestTwoSwappedRareClassesFail` is expected to fail.
