@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -82,12 +83,20 @@ func (c *coalescingConnection) Close() error {
 
 type coalescingListener struct{ net.Listener }
 
+// Accept discards the connections that their clients closed in the kernel's queue. Their handshakes would
+// delay the later ones until those time out too, so that a starved server would complete none.
 func (l coalescingListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	for {
+		connection, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		raw, _ := connection.(syscall.Conn)
+		if !(Socket{raw}).GetState().IsClosedByPeer {
+			return &coalescingConnection{Conn: connection}, nil
+		}
+		_ = connection.Close() // Nothing was read or sent.
 	}
-	return &coalescingConnection{Conn: connection}, nil
 }
 
 // DialConnection is the default of pki.Identity.DialConnection.

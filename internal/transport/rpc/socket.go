@@ -16,6 +16,8 @@ type SocketState struct {
 	// HasUnacknowledgedBytes ignores the last segment, whose acknowledgement the receiver may delay.
 	HasUnacknowledgedBytes bool
 	MinRoundTrip           time.Duration
+	// IsClosedByPeer reports a FIN or a reset, even behind unread bytes.
+	IsClosedByPeer bool
 }
 
 type socketKey struct{}

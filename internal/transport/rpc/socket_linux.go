@@ -21,6 +21,7 @@ func (s Socket) GetState() (state SocketState) {
 			state = SocketState{
 				info.Unacked > 1 || info.Notsent_bytes > 0,
 				time.Duration(info.Min_rtt) * time.Microsecond,
+				info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE,
 			}
 		}
 	})

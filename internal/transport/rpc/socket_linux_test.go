@@ -1,14 +1,20 @@
 package rpc_test
 
 import (
+	"context"
+	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
@@ -45,4 +51,55 @@ func TestSocketReportsAResponseUntilTheClientHasReceivedIt(t *testing.T) {
 		time.Minute,
 		time.Millisecond,
 	)
+}
+
+// sendClientHello returns a connection that has begun a handshake with a listener that accepts nothing yet.
+func sendClientHello(t *testing.T, listener net.Listener, config *tls.Config) *net.TCPConn {
+	connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	require.NoError(t, connection.SetReadDeadline(time.Now()))
+	require.ErrorIs(t, tls.Client(connection, config).HandshakeContext(t.Context()), os.ErrDeadlineExceeded)
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(time.Minute)))
+	return connection
+}
+
+// closeWriteAndWait returns once the peer's kernel has acknowledged the FIN.
+func closeWriteAndWait(t *testing.T, connection *net.TCPConn) {
+	require.NoError(t, connection.CloseWrite())
+	raw, err := connection.SyscallConn()
+	require.NoError(t, err)
+	require.Eventually(t, func() (isAcknowledged bool) {
+		_ = raw.Control(func(descriptor uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+			isAcknowledged = err == nil && info.State == unix.BPF_TCP_FIN_WAIT2
+		})
+		return isAcknowledged
+	}, time.Minute, time.Millisecond)
+}
+
+func TestServerSkipsTheHandshakeOfAnAbandonedConnection(t *testing.T) {
+	identity := rpctest.StartAlliance(t, 1).Operator.Identity
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	config := identity.NewClientTLSConfig(pki.NodeServerName)
+	abandoned := sendClientHello(t, listener, config)
+	closeWriteAndWait(t, abandoned)
+	waiting := sendClientHello(t, listener, config)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	serveError := make(chan error, 1)
+	go func() { serveError <- rpc.Serve(ctx, listener, identity.NewServerTLSConfig(), http.NotFoundHandler()) }()
+	defer func() {
+		cancel()
+		require.NoError(t, <-serveError)
+	}()
+	const handshakeRecordType = 22
+	recordType := make([]byte, 1)
+	_, err = io.ReadFull(waiting, recordType)
+	require.NoError(t, err)
+	require.EqualValues(t, handshakeRecordType, recordType[0])
+	size, err := abandoned.Read(recordType)
+	require.Zero(t, size, "the server answered the abandoned ClientHello")
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 }
