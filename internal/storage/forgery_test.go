@@ -73,75 +73,120 @@ func (c *testCluster) startProxy(member *rpc.Client, edit editFunc) string {
 	return listener.Addr().String()
 }
 
+// forgery replaces original with forged in the responses to each path that contains path.
+type forgery struct{ path, original, forged string }
+
+func (f forgery) matchesResponse(path string, body []byte) bool {
+	return strings.Contains(path, f.path) && bytes.Contains(body, []byte(f.original))
+}
+
+func (f forgery) editResponse(path string, body []byte) []byte {
+	if !f.matchesResponse(path, body) {
+		return body
+	}
+	return bytes.ReplaceAll(body, []byte(f.original), []byte(f.forged))
+}
+
+func readSecondBatch(ctx context.Context, pool *client.Client, versionNumber int64) ([]byte, error) {
+	view, err := openPinnedView(ctx, pool, versionNumber, client.ViewConsensus)
+	if err != nil {
+		return nil, err
+	}
+	var listed []client.Batch
+	for batch, err := range view.ListBatches(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		listed = append(listed, batch)
+	}
+	return view.ReadBatch(ctx, listed[1], nil)
+}
+
+// forgedRead is the result of readSecondBatch, and the number of responses that matched the forgery at each server.
+type forgedRead struct {
+	content                               []byte
+	err                                   error
+	cacheResponseCount, nodeResponseCount int64
+}
+
+// readThroughForgingCache uses a new client, which has not demoted the cache. With isCacheStalled, the cache
+// delays its forged responses until the read has ended.
+func (c *testCluster) readThroughForgingCache(
+	cache *rpc.Client, versionNumber int64, f forgery, isCacheStalled bool,
+) forgedRead {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	var cacheResponseCount, nodeResponseCount atomic.Int64
+	c.setReaderCache(c.startProxy(cache, func(path string, body []byte) []byte {
+		if f.matchesResponse(path, body) {
+			cacheResponseCount.Add(1)
+			if isCacheStalled {
+				<-ctx.Done()
+			}
+		}
+		return f.editResponse(path, body)
+	}))
+	pool := c.openPoolThroughNode(func(path string, body []byte) []byte {
+		if f.matchesResponse(path, body) {
+			nodeResponseCount.Add(1)
+		}
+		return body
+	})
+	content, err := readSecondBatch(ctx, pool, versionNumber)
+	return forgedRead{content, err, cacheResponseCount.Load(), nodeResponseCount.Load()}
+}
+
 func TestReaderDetectsWhatItsCacheForges(t *testing.T) {
 	c := startCluster(t, 1)
 	c.publishBatches(c.nodes[0], minPublisherCount)
 	view, batches := c.openView(c.openPool(), client.Selection{})
+	number := view.Version.Number
 	expected, err := view.ReadBatch(t.Context(), batches[1], nil)
 	require.NoError(t, err)
+	cache := c.JoinMember("cache", protocol.RoleCache)
 
-	type forgery struct{ path, original, forged string }
-	var current atomic.Pointer[forgery]
-	var forgedCount atomic.Int64
-	current.Store(&forgery{path: "none"})
-	pool := c.openPoolThroughCache(func(path string, body []byte) []byte {
-		if f := current.Load(); strings.Contains(path, f.path) && bytes.Contains(body, []byte(f.original)) {
-			forgedCount.Add(1)
-			return bytes.ReplaceAll(body, []byte(f.original), []byte(f.forged))
-		}
-		return body
-	})
-	readSecondBatch := func() ([]byte, error) {
-		version, err := pool.OpenVersion(t.Context(), view.Version.Number)
-		if err != nil {
-			return nil, err
-		}
-		view, err := version.OpenView(t.Context(), testSchema.Name, client.ViewConsensus)
-		if err != nil {
-			return nil, err
-		}
-		var listed []client.Batch
-		for batch, err := range view.ListBatches(t.Context()) {
-			if err != nil {
-				return nil, err
+	// A reader leaves a cache that is silent for a second, as any can be on a starved machine. A read may
+	// therefore succeed, but only with the right rows, and only if the storage node gave the true response.
+	requireBypass := func(f forgery, read forgedRead) {
+		require.NoError(t, read.err, f.path)
+		require.Equal(t, expected, read.content, f.path)
+		require.Positive(t, read.nodeResponseCount, f.path)
+	}
+	readUntil := func(f forgery, isFinal func(forgedRead) bool) forgedRead {
+		deadline := time.Now().Add(waitTimeout)
+		for {
+			read := c.readThroughForgingCache(cache, number, f, false)
+			if isFinal(read) || time.Now().After(deadline) {
+				return read
 			}
-			listed = append(listed, batch)
+			requireBypass(f, read)
 		}
-		return view.ReadBatch(t.Context(), listed[1], nil)
 	}
 	for _, f := range []forgery{
 		{"get-checkpoint", "cirrus-", "forged-"},
 		{"get-entries", view.Model.FileDigest.String(), batches[0].FileDigest.String()},
 		{"get-page", batches[1].FileDigest.String(), batches[0].FileDigest.String()},
 	} {
-		current.Store(&f)
-		_, err := readSecondBatch()
-		require.ErrorIs(t, err, client.ErrVerification, f.path)
+		read := readUntil(f, func(read forgedRead) bool { return read.err != nil })
+		require.ErrorIs(t, read.err, client.ErrVerification, f.path)
+		require.Positive(t, read.cacheResponseCount, f.path)
+		requireBypass(f, c.readThroughForgingCache(cache, number, f, true))
 	}
 
 	// A forged model fails its digest, so the reader takes the storage node's.
-	forgedCount.Store(0)
-	current.Store(&forgery{"/files/", "table consensus", "table c0nsensus"})
-	actual, err := readSecondBatch()
-	require.NoError(t, err)
-	require.Equal(t, expected, actual)
-	require.EqualValues(t, 1, forgedCount.Load())
+	forgedModel := forgery{"/files/", "table consensus", "table c0nsensus"}
+	read := readUntil(forgedModel, func(read forgedRead) bool { return read.cacheResponseCount == 1 })
+	requireBypass(forgedModel, read)
+	require.EqualValues(t, 1, read.cacheResponseCount)
 
 	// These calls bypass the cache, so a node forges them.
-	pool = c.openPoolThroughNode(func(path string, body []byte) []byte {
-		if f := current.Load(); strings.Contains(path, f.path) {
-			return bytes.ReplaceAll(body, []byte(f.original), []byte(f.forged))
-		}
-		return body
-	})
-	current.Store(&forgery{"get-latest", "cirrus-", "forged-"})
-	_, err = pool.GetLatest(t.Context())
+	_, err = c.openPoolThroughNode(forgery{"get-latest", "cirrus-", "forged-"}.editResponse).GetLatest(t.Context())
 	require.ErrorIs(t, err, client.ErrVerification)
 	encodeLocation := func(rowCount int64) string {
 		return string(codec.Marshal(protocol.BatchLocation{Index: batches[0].Index, RowCount: rowCount}))
 	}
-	current.Store(&forgery{"locate-batches", encodeLocation(int64(batches[0].RowCount)), encodeLocation(1000)})
-	_, err = readSecondBatch()
+	forgedLocation := forgery{"locate-batches", encodeLocation(int64(batches[0].RowCount)), encodeLocation(1000)}
+	_, err = readSecondBatch(t.Context(), c.openPoolThroughNode(forgedLocation.editResponse), number)
 	require.ErrorIs(t, err, client.ErrVerification)
 }
 
