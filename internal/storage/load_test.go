@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/http/httptrace"
 	"net/textproto"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -70,14 +71,32 @@ func TestOneSiteCannotTakeAllUploadMemory(t *testing.T) {
 }
 
 func TestUploadsAndReadsWaitForAFullWindow(t *testing.T) {
-	c := startCluster(t, 1)
+	t.Run("48 uploads of 48 sites", func(t *testing.T) {
+		var sites []string
+		for index := range 48 {
+			sites = append(sites, fmt.Sprint("other-", index))
+		}
+		startCluster(t, 1).requireWaitBehindUploads(sites)
+	})
+	t.Run("32 uploads of one site", func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.requireWaitBehindUploads(slices.Repeat([]string{c.sites[0].Name}, 32))
+	})
+}
+
+// requireWaitBehindUploads starts an upload for each element of sites. An upload of the first site of the
+// cluster must then wait for one of them, and a read for more.
+func (c *testCluster) requireWaitBehindUploads(sites []string) {
+	t := c.t
 	node := c.nodes[0]
 	fileDigest := c.publishBatches(node, 1).FileDigest
 	controller := node.server.GetAdmission()
+	// A smaller window must fail the set-up, and not block it.
+	setupContext, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
 	var occupants []*admission.Upload
-	// One site alone cannot fill the window.
-	for index := range 48 {
-		upload, err := controller.Admit(t.Context(), fmt.Sprint("other-", index), 1)
+	for _, site := range sites {
+		upload, err := controller.Admit(setupContext, site, 1)
 		require.NoError(t, err)
 		require.NoError(t, upload.EnterStage(admission.StageProcessing))
 		occupants = append(occupants, upload)

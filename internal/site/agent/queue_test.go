@@ -80,7 +80,7 @@ func TestPublisherBoundsItsBatchesAndRefusesTheExcessUnsampled(t *testing.T) {
 		require.Equal(t, protocol.CodeOverloaded, refusal.Code)
 		require.Positive(t, refusal.RetryAfterMs)
 	}
-	for range minWindowSize {
+	for range 8 {
 		<-sampled
 	}
 	require.Empty(t, sampled)

@@ -46,7 +46,9 @@ type Controller struct {
 func NewController() *Controller {
 	return &Controller{
 		usages: map[string]int64{},
-		window: window{memberWeights: map[string]int{}, startIndexes: map[string]uint64{}},
+		window: window{
+			memberWeights: map[string]int{}, siteUploadWeights: map[string]int{}, startIndexes: map[string]uint64{},
+		},
 	}
 }
 

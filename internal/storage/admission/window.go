@@ -38,8 +38,8 @@ const (
 	// uploadWindowSize is the weight of uploads up to which another one starts. Most of them wait
 	// for the slowest node's disk, so it exceeds windowSize.
 	uploadWindowSize = 6 * windowSize
-	// extraUploadWindowSize is the part of it for sites that already have a transfer. A few busy sites
-	// would otherwise put that many more uploads ahead of a quiet site's.
+	// extraUploadWindowSize is the part of it for sites that already have a transfer, and the most for
+	// one site. A few busy sites would otherwise put that many more uploads ahead of a quiet site's.
 	extraUploadWindowSize = 4 * windowSize
 	// idleWindowSize replaces windowSize from idleTimeout after the last upload or validator.
 	idleWindowSize = 8 * windowSize
@@ -57,6 +57,7 @@ type window struct {
 	active, waiting   []*Transfer
 	classWeights      [classCount]int
 	memberWeights     map[string]int
+	siteUploadWeights map[string]int
 	extraUploadWeight int
 	// startIndexes holds the startCount at each member's latest transfer.
 	startIndexes      map[string]uint64
@@ -105,6 +106,9 @@ func (w *window) isExtraUpload(waiting *Transfer) bool {
 func (w *window) addWeight(transfer *Transfer, weight int) {
 	if transfer.isExtraUpload {
 		w.extraUploadWeight += weight
+	}
+	if transfer.class == classUpload {
+		w.siteUploadWeights[transfer.member] += weight
 	}
 	w.classWeights[transfer.class] += weight
 	w.memberWeights[transfer.member] += weight
@@ -166,7 +170,8 @@ func (w *window) chooseNext() int {
 	isOpen := w.findOpenClasses()
 	bestIndex := -1
 	for index, transfer := range w.waiting {
-		if w.extraUploadWeight >= extraUploadWindowSize && w.isExtraUpload(transfer) {
+		if w.isExtraUpload(transfer) &&
+			max(w.extraUploadWeight, w.siteUploadWeights[transfer.member]) >= extraUploadWindowSize {
 			continue
 		}
 		if isOpen[transfer.class] && (bestIndex < 0 || w.compareTransfers(transfer, w.waiting[bestIndex]) < 0) {
