@@ -380,3 +380,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [fhir-template-id-merges-people](fhir-template-id-merges-people.md) | A template's Patient id merged all people without an issue |
 | [flipped-labels-common-outcome](flipped-labels-common-outcome.md) | Batches with 15% flipped labels pass the table screen |
 | [table-view-publisher-filter](table-view-publisher-filter.md) | Excluding publishers does not lower the table view's worst shift |
+| [forgery-test-failed-once](forgery-test-failed-once.md) | The test of a forging cache failed on a starved machine |
+| [handshake-collapse](handshake-collapse.md) | A starved server completed no call after a pause |
+| [load-tests-followed-constants](load-tests-followed-constants.md) | Load tests had followed the product's constants |
+| [unexplained-stalls](unexplained-stalls.md) | Stalls that earlier runs left unexplained |

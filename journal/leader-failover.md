@@ -35,8 +35,8 @@ that a leader with a dead disk is replaced after about 1.5 s instead of 0.5 s.
 
 ## Known limit
 
-A leader that can send but not receive steps down only at its quorum check, after 0.6 to 1.2 s. By
-arithmetic the stall is then up to 1.7 s. We have not measured it.
+A leader that can send but not receive steps down only at its quorum check, after 0.6 to 1.2 s. In the
+simulation another leads after 1.0 to 1.6 s (`TestLeaderThatCannotReceiveIsReplaced`).
 
 ## Figures that the manual gave for 0.4.0
 

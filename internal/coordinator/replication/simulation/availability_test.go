@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -77,4 +78,24 @@ func TestCoordinatorRecoversOverASlowLink(t *testing.T) {
 	require.True(t, recoverOverSlowLink(t, 21))
 	isRecovered := recoverOverSlowLink(t, 210)
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.True(t, isRecovered) })
+}
+
+// Host 1 keeps sending heartbeats, which hold off an election until its quorum check fails.
+func TestLeaderThatCannotReceiveIsReplaced(t *testing.T) {
+	const maxTickCount = 100 // Two seconds.
+	// The quorum check runs every 30 ticks, and the fault begins at each offset from it.
+	for offset := range 30 {
+		runScript(t, 5, func(s script) {
+			s.proposeAt(1)
+			s.runTicks(10+offset, 1, 2, 3, 4, 5)
+			for tickCount := 0; !slices.ContainsFunc([]int{2, 3, 4, 5}, s.isLeader); tickCount++ {
+				require.Less(t, tickCount, maxTickCount)
+				s.runTicks(1, 1)
+				s.deliverFrom(1, 2, 3, 4, 5)
+				s.runTicks(1, 2, 3, 4, 5)
+				s.takePackets([]int{2, 3, 4, 5}, []int{1})
+			}
+			require.False(t, s.isLeader(1))
+		})
+	}
 }
