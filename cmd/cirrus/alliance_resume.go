@@ -93,11 +93,15 @@ func formatResumeResponse(text *cli.Text, response protocol.ResumeResponse) {
 			response.UnconfirmedSites,
 		)
 	}
-	if response.NewPoolKey != "" {
+	switch {
+	case len(response.Problems) > 0:
 		text.AddLine(
 			"The pool has a new ID. Every member but the nodes must set pool_key in its profile.json to:\n  %s",
 			response.NewPoolKey,
 		)
+	case response.NewPoolKey != "":
+		// The answer to the call that changed the ID may have been lost.
+		text.AddLine("Since an earlier resume, the members' pool_key is:\n  %s", response.NewPoolKey)
 	}
 	for _, problem := range response.Problems {
 		text.AddLine("Reason: %s", problem)

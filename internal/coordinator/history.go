@@ -29,6 +29,9 @@ type historyGuard struct {
 	loss atomic.Pointer[protocol.Error]
 	// hasReplayed reports that a restore has replayed the newest archive among the nodes that answer.
 	hasReplayed atomic.Bool
+	// hasArchiveQuorum reports that the restored state contains the archives of a majority of its storage nodes.
+	// Until then, its directory may list revoked keys and removed nodes.
+	hasArchiveQuorum atomic.Bool
 	// restoreReport describes what this process changed or could not recover in a restore.
 	restoreReport restoreReport
 }
@@ -49,14 +52,14 @@ var (
 
 // serveGuarded refuses a request whose answer could come from a ledger that lacks history.
 func (s *Server) serveGuarded(writer http.ResponseWriter, request *http.Request) {
-	if err := s.checkHistory(request.URL.Path, pki.GetPeer(request.TLS).Role); err != nil {
+	if err := s.checkHistory(request.URL.Path, pki.GetPeer(request.TLS)); err != nil {
 		rpc.WriteError(writer, err)
 		return
 	}
 	s.router.ServeHTTP(writer, request)
 }
 
-func (s *Server) checkHistory(path string, role protocol.Role) error {
+func (s *Server) checkHistory(path string, peer protocol.Peer) error {
 	status, _ := s.replica.GetStatus()
 	loss := s.history.loss.Load()
 	switch {
@@ -66,12 +69,15 @@ func (s *Server) checkHistory(path string, role protocol.Role) error {
 		return loss
 	case path == protocol.ReissueCertificate.Path:
 		return nil // Its handler calls checkReissue, because the caller has no valid certificate.
-	case status.Origin != nil && (role != protocol.RoleOperator || !slices.Contains(restorePaths, path)):
+	case status.Origin != nil && (peer.Role != protocol.RoleOperator || !slices.Contains(restorePaths, path)):
 		return protocol.NewError(
 			protocol.CodeUnavailable,
 			"the exchange was restored, and serves no member until it has "+
 				"copied the later changes from every storage node; 'cirrus alliance resume' names those that do not answer",
 		)
+	case status.Origin != nil && !s.history.hasArchiveQuorum.Load() && !s.canDecideWithoutArchives(peer):
+		return protocol.NewError(protocol.CodeUnavailable, "the exchange was restored, and serves only the founding "+
+			"operator until a majority of the storage nodes have answered, because other keys may be revoked")
 	case slices.Contains(confirmationPaths, path):
 		return nil
 	case path == protocol.SetSuspension.Path && readLocal(s, canSuspensionReverseVerdict):
@@ -81,6 +87,13 @@ func (s *Server) checkHistory(path string, role protocol.Role) error {
 	return s.checkConfirmation()
 }
 
+// canDecideWithoutArchives admits the founding operator, who holds the authority's key and so needs no
+// membership. Other operators take its place if the restored ledger has suspended it or revoked its key.
+func (s *Server) canDecideWithoutArchives(operator protocol.Peer) bool {
+	founder := s.loadDirectory().members[pki.OperatorName]
+	return operator.Name == pki.OperatorName || founder.IsSuspended || !founder.KeyDigest.IsZero()
+}
+
 // canSuspensionReverseVerdict describes the rule of the cluster versions before 4.
 func canSuspensionReverseVerdict(store kv.Reader) bool {
 	return ledger.IsRestoring(store) && !ledger.HasClusterVersion(store, protocol.ClusterVersion4) &&
@@ -88,13 +101,17 @@ func canSuspensionReverseVerdict(store kv.Reader) bool {
 }
 
 // checkReissue lets a storage node replace a retired certificate while the ledger waits for its archive.
-func (s *Server) checkReissue(role protocol.Role) error {
-	if role == protocol.RoleStorage {
-		if status, _ := s.replica.GetStatus(); status.Origin == nil || s.history.hasReplayed.Load() {
+// A stolen node is removed before a rotation, so a ledger that lacks the rotation may still list that node.
+func (s *Server) checkReissue(peer protocol.Peer) error {
+	if peer.Role == protocol.RoleStorage {
+		status, _ := s.replica.GetStatus()
+		hasEveryRotation := len(s.loadDirectory().KeyHistory) >= len(s.client.Identity.GetKeyHistory())
+		if status.Origin == nil || s.history.hasArchiveQuorum.Load() ||
+			(s.history.hasReplayed.Load() && hasEveryRotation) {
 			return nil
 		}
 	}
-	return s.checkHistory("", role)
+	return s.checkHistory("", peer)
 }
 
 // checkFounding tells a new alliance from one whose coordinators were all rebuilt, before anything
@@ -204,6 +221,16 @@ func (s *Server) recordLoss(nodeName string, version int64) error {
 		slog.Error("refusing all requests", "error", loss)
 	}
 	return loss
+}
+
+func (s *Server) getArchiveFrame(
+	_ context.Context, _ protocol.Peer, end protocol.ArchivePosition,
+) (protocol.ArchiveResponse, error) {
+	frame, _, err := s.replica.ReadArchiveFrame(end)
+	if err != nil {
+		return protocol.ArchiveResponse{}, protocol.NewError(protocol.CodeConflict, "%v", err)
+	}
+	return protocol.ArchiveResponse{Frame: frame, HasMore: replication.IsFrameFull(frame)}, nil
 }
 
 func (s *Server) serveArchiveSnapshot(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {

@@ -109,7 +109,7 @@ func (s *Server) reissueCertificate(
 	if peer.Role == protocol.RoleCoordinator || peer.Role == protocol.RoleAnonymous {
 		return issued, protocol.NewError(protocol.CodeForbidden, "role %s cannot request a certificate", peer.Role)
 	}
-	if err := s.checkReissue(peer.Role); err != nil {
+	if err := s.checkReissue(peer); err != nil {
 		return issued, err
 	}
 	var expectedKey digest.Digest

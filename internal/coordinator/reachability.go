@@ -73,7 +73,7 @@ func (s *Server) isLeaderWithoutHandshakes(ctx context.Context) bool {
 			probes.Go(func() {
 				// Releases without key rotation complete the handshake, and then refuse the call.
 				_, err := s.client.GetServerKeyDigest(ctx, member.Address)
-				if err == nil || protocol.GetCode(err) == protocol.CodeNotFound {
+				if err == nil || errors.Is(err, rpc.ErrUnknownRoute) {
 					cancel()
 				}
 			})

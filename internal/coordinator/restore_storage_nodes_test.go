@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -138,21 +139,23 @@ func TestRestoreFromAMinorityOfTheArchivesRequiresANewPoolID(t *testing.T) {
 
 func TestRestoreWithoutArchivesRepeatsTheRemovalOfAStorageNode(t *testing.T) {
 	t.Parallel()
-	e, stopFunctions := startWithArchives(t, 2)
+	e, stopFunctions := startWithArchives(t, 3)
 	backup := e.downloadBackup()
-	stopFunctions[1]()
-	e.removeStorageNode(1)
+	stopFunctions[2]()
+	e.removeStorageNode(2)
 	// An unknown caller makes the node refresh its directory.
 	e.auditor = e.JoinMember("later", protocol.RoleAuditor)
 	e.getStorageCheckpoint(0)
-	stopFunctions[0]()
-	e.deleteArchive()
-	require.NoError(t, os.RemoveAll(e.getDataDirectory(e.StorageNodes[1].Name)))
+	for index, node := range e.StorageNodes {
+		stopFunctions[index]()
+		require.NoError(t, os.RemoveAll(filepath.Join(e.getDataDirectory(node.Name), "archive")))
+	}
 	e.loseAndRestore(backup)
 	e.runStorageNodeAt(0)
 	e.runStorageNodeAt(1)
-	require.Contains(t, e.resumeUnderSamePoolID(), "removed "+e.StorageNodes[1].Name)
-	require.Equal(t, e.StorageNodes[:1], e.GetDirectory().GetTargetNodes())
+	e.runEmptyStorageNode(2)
+	require.Contains(t, e.resumeUnderSamePoolID(), "removed "+e.StorageNodes[2].Name)
+	require.Equal(t, e.StorageNodes[:2], e.GetDirectory().GetTargetNodes())
 }
 
 func TestRestoreWithoutArchivesDoesNotReopenARedeemedInvitation(t *testing.T) {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -51,7 +52,7 @@ func (s *Server) catchUp(
 	s.compareCatalogs(ctx, nodes, failures)
 	status.Problems = failures.describe()
 	if len(failures) == 0 && readLocal(s, ledger.NeedsNewPoolID) {
-		status.Problems = []string{"most storage nodes were silent, or their disks were empty"}
+		status.Problems = []string{"at least half of the storage nodes were silent, or their disks were empty"}
 	}
 	if len(failures) == 0 || request.AllowsNewPoolID {
 		status.WaitReason = s.describeMissingArchives(ctx, nodes)
@@ -104,7 +105,7 @@ func (s *Server) recoverCatalogs(
 func (s *Server) compareCatalogs(ctx context.Context, nodes []protocol.Node, failures nodeFailures) {
 	trees, callErrors := callNodes(ctx, s.client, nodes, protocol.GetCatalogTree, protocol.Empty{})
 	for index, node := range nodes {
-		if err := callErrors[index]; err != nil && protocol.GetCode(err) != protocol.CodeNotFound {
+		if err := callErrors[index]; err != nil && !errors.Is(err, rpc.ErrUnknownRoute) {
 			failures[node.Name] = err
 			continue
 		}
@@ -125,7 +126,7 @@ func (s *Server) recoverDecisions(
 ) (hasMore bool, _ error) {
 	decisions, callErrors := callNodes(ctx, s.client, nodes, protocol.ListLostDecisions, protocol.Empty{})
 	for index, err := range callErrors {
-		if protocol.GetCode(err) == protocol.CodeNotFound { // The node has not been upgraded yet.
+		if errors.Is(err, rpc.ErrUnknownRoute) { // The node has not been upgraded yet.
 			var names []string
 			names, err = rpc.Call(ctx, s.client, nodes[index].Address, protocol.ListLostSuspensions, protocol.Empty{})
 			for _, name := range names {
@@ -151,16 +152,21 @@ func (s *Server) repeatDecision(
 ) (err error) {
 	line := "suspended %s again; if that is outdated, run 'cirrus alliance suspend --lift'"
 	switch {
-	case decision.IsRemoval:
-		line = "removed %s from the storage nodes again"
-		_, err = proposeCommand(ctx, s, operator, ledger.ChangeStorageNodes{Remove: []string{decision.Name}})
-	case !decision.IsRevocation && !decision.IsJoin:
+	case !decision.IsRevocation && !decision.IsJoin && !decision.IsRemoval:
 		_, err = proposeCommand(ctx, s, operator, ledger.SetSuspension{
 			Name: decision.Name, IsSuspended: true, IgnoresCalibrations: true, Reason: "suspended before the restore",
 		})
 	case !s.loadDirectory().HasClusterVersion(protocol.ClusterVersion4):
-		err = protocol.NewError(protocol.CodeUnavailable, "the lost revocation of %s needs cluster version %d; "+
-			"start every node with this release, or remove it", decision.Name, protocol.ClusterVersion4)
+		err = protocol.NewError(
+			protocol.CodeUnavailable,
+			"the lost revocation or removal of %s needs cluster version %d; "+
+				"start every node with this release, or remove it",
+			decision.Name,
+			protocol.ClusterVersion4,
+		)
+	case decision.IsRemoval:
+		line = "removed %s from the storage nodes again"
+		_, err = proposeCommand(ctx, s, operator, ledger.ChangeStorageNodes{Remove: []string{decision.Name}})
 	default:
 		line = "revoked the key of %s again; it needs 'cirrus alliance invite --new-key'"
 		if decision.IsJoin {
@@ -180,12 +186,15 @@ func (s *Server) describeMissingArchives(ctx context.Context, answeringNodes []p
 	status, _ := s.replica.GetStatus()
 	ends, _ := callNodes(ctx, s.client, answeringNodes, protocol.GetArchivePosition, protocol.Empty{})
 	var missingNames []string
+	archivedCount := 0
 	for index, end := range ends {
-		if end.Epoch != status.Epoch {
-			missingNames = append(missingNames, answeringNodes[index].Name)
+		if name := answeringNodes[index].Name; end.Epoch != status.Epoch {
+			missingNames = append(missingNames, name)
+		} else if s.isTargetNode(name) {
+			archivedCount++
 		}
 	}
-	if len(missingNames) == 0 || 2*(len(ends)-len(missingNames)) > len(s.loadDirectory().GetTargetNodes()) {
+	if len(missingNames) == 0 || 2*archivedCount > len(s.loadDirectory().GetTargetNodes()) {
 		return ""
 	}
 	return fmt.Sprintf("storage nodes %v have not archived the restored ledger yet; their logs name any failure",

@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/replication"
+	"cirrus.example/cirrus/internal/format/layoutlog"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -34,28 +35,39 @@ func (f nodeFailures) describe() (descriptions []string) {
 	return descriptions
 }
 
-// hasMajority reports that the failed nodes are most of nodes, and so may alone hold an acknowledged command.
-func (f nodeFailures) hasMajority(nodes []protocol.Node) bool {
-	failureCount := 0
-	for _, node := range nodes {
-		if f[node.Name] != nil {
-			failureCount++
+// canHideCommand reports that the failed nodes are at least half of a restored membership, and so may
+// alone hold an acknowledged command.
+func (f nodeFailures) canHideCommand(store kv.Reader) bool {
+	return slices.ContainsFunc(ledger.ListRestoredMemberships(store), func(nodes []protocol.Node) bool {
+		failureCount := 0
+		for _, node := range nodes {
+			if f[node.Name] != nil {
+				failureCount++
+			}
 		}
-	}
-	return 2*failureCount > len(nodes)
+		return 2*failureCount >= len(nodes)
+	})
 }
 
 // listArchiveHolders includes the draining storage nodes, and those removed during the restore.
 func listArchiveHolders(store kv.Reader) []protocol.Node {
 	directory := ledger.GetDirectory(store)
-	current := slices.Concat(directory.StorageNodes, directory.NextStorageNodes)
-	return protocol.MergeNodes(ledger.GetRestoredTargetNodes(store), current)
+	var nodes []protocol.Node
+	for _, membership := range append(
+		ledger.ListRestoredMemberships(store), directory.StorageNodes, directory.NextStorageNodes,
+	) {
+		nodes = protocol.MergeNodes(nodes, membership)
+	}
+	return nodes
 }
 
 // rollForward brings a restored ledger up to the newest archive. It ends once every storage node
 // has shown that the ledger contains its archive, or the operator has waived some.
 func (s *Server) rollForward(ctx context.Context) {
 	defer close(s.rollForwardDone)
+	if status, _ := s.replica.GetStatus(); status.Origin != nil && !readLocal(s, ledger.HasBaseline) {
+		_ = s.replica.AmendRestore(ledger.AddBaseline) // It fails only when the server stops.
+	}
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	var reply chan<- nodeFailures
 	for isNewState := true; ctx.Err() == nil; {
@@ -94,6 +106,7 @@ func (s *Server) rollForward(ctx context.Context) {
 func (s *Server) replayArchive(archive io.Reader, prepare func(kv.ReadWriter) []protocol.Node) error {
 	s.storageChangeMutex.Lock()
 	defer s.storageChangeMutex.Unlock()
+	s.history.hasArchiveQuorum.Store(false) // The new state may list other storage nodes.
 	changes := readLocal(s, ledger.ListStorageChanges)
 	return s.replica.RollForward(archive, func(store kv.ReadWriter) []protocol.Node {
 		coordinators := prepare(store)
@@ -120,15 +133,18 @@ func (s *Server) findProblems(
 		}
 	}
 	if s.history.restoreReport.lacksArchives.Load() {
-		// A node cannot serve its catalog without its saved directory. Earlier releases do not serve the call.
-		_, catalogErrors := callNodes(ctx, s.client, emptyNodes, protocol.GetCatalogTree, protocol.Empty{})
+		// A node cannot serve its catalog without its saved directory. Every release has this call.
+		request := protocol.CatalogRequest{CatalogPosition: readLocal(s, layoutlog.GetPosition)}
+		_, catalogErrors := callNodes(ctx, s.client, emptyNodes, protocol.GetCatalogChanges, request)
 		for index, err := range catalogErrors {
-			if err == nil || protocol.GetCode(err) == protocol.CodeNotFound {
+			if err == nil {
 				delete(problems, emptyNodes[index].Name)
 			}
 		}
 	}
-	if !problems.hasMajority(readLocal(s, ledger.GetRestoredTargetNodes)) {
+	hasQuorum := !readLocal(s, problems.canHideCommand)
+	s.history.hasArchiveQuorum.Store(hasQuorum)
+	if hasQuorum {
 		maps.DeleteFunc(problems, func(name string, err error) bool {
 			return errors.Is(err, errEmptyDisk) || !s.isTargetNode(name)
 		})
@@ -184,7 +200,7 @@ func (s *Server) waiveArchives(ctx context.Context, failures nodeFailures) error
 	for _, description := range failures.describe() {
 		s.history.restoreReport.addLine("did not replay the archive of %s", description)
 	}
-	if failures.hasMajority(readLocal(s, ledger.GetRestoredTargetNodes)) {
+	if readLocal(s, failures.canHideCommand) {
 		// These nodes will copy the restored ledger, and then show no problem.
 		return s.replica.WaiveArchives(ledger.RequireNewPoolID)
 	}
@@ -245,6 +261,10 @@ func (s *Server) loadNewestArchive(
 		failures[index] = s.client.ReadStream(ctx, node.Address, protocol.ArchiveRoute, func(archive io.Reader) error {
 			return load(archive, prepareRestore("the archive of "+node.Name))
 		})
+		if failures[index] == nil && ends[index].Epoch < base.End.Epoch {
+			s.history.restoreReport.addLine("replaced an earlier restore that was not resumed by the archive of %s; "+
+				"repeat the operator commands since that restore, except the changes of storage nodes", node.Name)
+		}
 		if failures[index] == nil {
 			return true, nil
 		}

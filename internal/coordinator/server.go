@@ -121,6 +121,8 @@ func (s *Server) openReplica(directory string, onFatal func(error)) (err error) 
 			SetMembers:   ledger.SetCoordinators,
 			CheckFormat:  ledger.CheckFormat,
 			GetStateHash: ledger.GetStateHash,
+			LoadBase:     ledger.LoadRestoreBase,
+			SaveBase:     ledger.SaveRestoreBase,
 		},
 		OnApplied:  s.handleResults,
 		OnSnapshot: s.invalidateDirectory,

@@ -6,6 +6,8 @@ var (
 	PollArchive = newEndpoint[ArchiveRequest, ArchiveResponse]("poll-archive", RoleStorage)
 	// ArchiveSnapshotRoute streams the frames that begin an archive from a coordinator, by GET.
 	ArchiveSnapshotRoute = newRoute("/v1/archive-snapshot", RoleStorage)
+	// GetArchiveFrame returns the Frame and HasMore that follow a position, without the effects of a poll.
+	GetArchiveFrame = newEndpoint[ArchivePosition, ArchiveResponse]("get-archive-frame", RoleStorage)
 	// GetArchivePosition returns the end of a storage node's archive.
 	GetArchivePosition = newEndpoint[Empty, ArchivePosition]("get-archive-position", RoleCoordinator)
 	// ArchiveRoute streams a storage node's archive, by GET.

@@ -67,7 +67,10 @@ func (c ChangeStorageNodes) apply(tx *transaction) (protocol.Empty, error) {
 		}
 	})
 	tx.recordAction(protocol.Event{}, "changed the storage nodes to %v", targets)
-	tx.finishMigrationIfDone()
+	// Until adoptStorageEpoch, a restored ledger may lack files, or hold some of a later epoch than its own.
+	if !IsRestoring(tx) || !HasClusterVersion(tx, protocol.ClusterVersion4) {
+		tx.finishMigrationIfDone()
+	}
 	return protocol.Empty{}, nil
 }
 

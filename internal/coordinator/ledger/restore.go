@@ -45,6 +45,8 @@ func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.N
 	// The directories of an unfinished restore have not yet recovered anything.
 	if !IsRestoring(tx) {
 		restoredRevision.set(tx, GetRevision(tx))
+	}
+	if !IsRestoring(tx) || !HasBaseline(tx) {
 		tx.saveBaseline()
 	}
 	isRestoring.set(tx, true)

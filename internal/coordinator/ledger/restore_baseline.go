@@ -13,9 +13,14 @@ import (
 // therefore needs no cluster version.
 var restoreBaseline = newSingleton[baselineRecord]("restore-baseline")
 
+// restoreBase is written like restoreBaseline. The ledger does not interpret it.
+var restoreBase = newSingleton[[]byte]("restore-base")
+
 // baselineRecord describes the state from which the last restore began.
 type baselineRecord struct {
 	TargetNodes []protocol.Node
+	// StorageNodes differs from TargetNodes during a migration.
+	StorageNodes []protocol.Node `cbor:",omitempty"`
 	// TokenDigests identify the unredeemed invitations.
 	TokenDigests   []digest.Digest
 	NeedsNewPoolID bool
@@ -23,13 +28,46 @@ type baselineRecord struct {
 
 func (tx *transaction) saveBaseline() {
 	record := alliance.get(tx)
-	baseline := baselineRecord{TargetNodes: record.getTargetNodes()}
+	baseline := baselineRecord{TargetNodes: record.getTargetNodes(), StorageNodes: record.StorageNodes}
 	for _, invitation := range invitations.scan(tx, "") {
-		if invitation.KeyDigest.IsZero() {
+		if invitation.KeyDigest.IsZero() && (!IsRestoring(tx) || predatesRestore(tx, invitation)) {
 			baseline.TokenDigests = append(baseline.TokenDigests, invitation.TokenDigest)
 		}
 	}
 	restoreBaseline.set(tx, baseline)
+}
+
+// HasBaseline is false before the first restore, and during one that release 0.5.0 or an earlier one began.
+func HasBaseline(store kv.Reader) bool { return len(restoreBaseline.get(store).TargetNodes) > 0 }
+
+// AddBaseline completes a restored state for which HasBaseline is false. Like BeginRestore, it returns
+// the coordinators.
+func AddBaseline(store kv.ReadWriter) []protocol.Node {
+	(&transaction{ReadWriter: store}).saveBaseline()
+	return alliance.get(store).Coordinators
+}
+
+// SaveRestoreBase stores the description of the history that a restore continues, so that the archives and
+// backups of the restored state carry it.
+func SaveRestoreBase(store kv.ReadWriter, encoded []byte) { restoreBase.set(store, encoded) }
+
+// LoadRestoreBase returns what SaveRestoreBase stored. It returns nil once the ledger has left that history,
+// by Resume or RequireNewPoolID.
+func LoadRestoreBase(store kv.Reader) []byte {
+	if !IsRestoring(store) || NeedsNewPoolID(store) {
+		return nil
+	}
+	return restoreBase.get(store)
+}
+
+// ListRestoredMemberships returns the sets of storage nodes whose archives an acknowledgment needed when
+// the restore began.
+func ListRestoredMemberships(store kv.Reader) [][]protocol.Node {
+	nodes := restoreBaseline.get(store).StorageNodes
+	if len(nodes) == 0 {
+		nodes = alliance.get(store).StorageNodes
+	}
+	return [][]protocol.Node{nodes, GetRestoredTargetNodes(store)}
 }
 
 // GetRestoredTargetNodes returns the target storage nodes, without the changes during the restore.
@@ -43,7 +81,15 @@ func GetRestoredTargetNodes(store kv.Reader) []protocol.Node {
 // hasRestoredInvitation reports an invitation for name that predates the restore.
 func hasRestoredInvitation(store kv.Reader, name string) bool {
 	invitation, isFound := invitations.get(store, name)
+	if !HasBaseline(store) {
+		return isFound && predatesRestore(store, invitation)
+	}
 	return isFound && slices.Contains(restoreBaseline.get(store).TokenDigests, invitation.TokenDigest)
+}
+
+// predatesRestore relies on the clocks, and serves only a restore that began without a baseline.
+func predatesRestore(store kv.Reader, invitation invitationRecord) bool {
+	return invitation.ExpiryMs-InvitationLifetime.Milliseconds() < alliance.get(store).RestoreID
 }
 
 // NeedsNewPoolID reports that RequireNewPoolID was called during the last restore.

@@ -93,6 +93,11 @@ func (r *Replica) RollForward(input io.Reader, prepare func(kv.ReadWriter) []pro
 // FinishRollForward makes the restored state final, and lets the other members copy it.
 func (r *Replica) FinishRollForward() error { return r.updateNode(r.node.FinishRollForward) }
 
+// AmendRestore changes the restored state durably, unless that is final. For prepare, see ForceQuorum.
+func (r *Replica) AmendRestore(prepare func(kv.ReadWriter) []protocol.Node) error {
+	return r.updateNode(func() { r.node.AmendRestore(prepare) })
+}
+
 // WaiveArchives is FinishRollForward without some archives, which the ledger may then replace.
 // Unless prepare is nil, it first changes the state; see ForceQuorum.
 func (r *Replica) WaiveArchives(prepare func(kv.ReadWriter) []protocol.Node) error {

@@ -41,10 +41,14 @@ type Archive struct {
 	client             *rpc.Client
 	getCatalogPosition func() (protocol.CatalogPosition, error)
 	// These belong to the goroutine of Run.
-	file             file
-	nextSnapshotTime time.Time
-	snapshotError    error
-	nextScrubTime    time.Time
+	file               file
+	nextSnapshotTime   time.Time
+	snapshotError      error
+	nextScrubTime      time.Time
+	nextCompactionTime time.Time
+	minCommandBytes    int64
+	// task is nil unless a scrub or a compaction runs.
+	task *maintenanceTask
 	// published is nil while the file is being verified.
 	published atomic.Pointer[extent]
 	isFailing atomic.Bool
@@ -59,6 +63,7 @@ func New(directory string, client *rpc.Client, getCatalogPosition func() (protoc
 	path := filepath.Join(directory, "ledger")
 	return &Archive{
 		client: client, getCatalogPosition: getCatalogPosition, file: file{path: path, reserve: reservedSpace},
+		minCommandBytes: minCommandBytes,
 	}
 }
 
@@ -77,6 +82,7 @@ func (a *Archive) IsCurrent() bool {
 
 // Run follows the ledger until ctx ends.
 func (a *Archive) Run(ctx context.Context) {
+	defer a.cancelTask()
 	for {
 		delay, err := a.copyChanges(ctx)
 		wasFailing := a.isFailing.Swap(err != nil)
@@ -91,7 +97,8 @@ func (a *Archive) Run(ctx context.Context) {
 
 // copyChanges makes one poll and returns the delay before the next. An absent leader is no error.
 func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
-	if a.published.Load() == nil || a.file.isChanged() || time.Now().After(a.nextScrubTime) {
+	if a.published.Load() == nil || a.file.isChanged() {
+		a.cancelTask()
 		a.published.Store(nil)
 		a.currentTime.Store(nil)
 		if err := a.file.load(); err != nil {
@@ -107,7 +114,11 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	}
 	pollContext, cancel := context.WithTimeout(ctx, 2*protocol.PollTimeout)
 	defer cancel()
-	request := protocol.ArchiveRequest{Archive: a.file.end, Catalog: catalogPosition, IsImmediate: !a.IsCurrent()}
+	// The leader's wait for this node runs from the start of a poll, so a long poll leaves no time for more.
+	isMaintenanceDue := a.isMaintenanceDue()
+	request := protocol.ArchiveRequest{
+		Archive: a.file.end, Catalog: catalogPosition, IsImmediate: !a.IsCurrent() || isMaintenanceDue,
+	}
 	if !a.isFailing.Load() && !a.file.isSyncFailing {
 		request.SyncedIndex = a.file.synced.end.Index
 	}
@@ -125,28 +136,35 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	if response.NeedsSync {
 		a.file.lastSyncTime, delay = time.Time{}, 0
 	}
-	if !response.NeedsSnapshot {
-		if err := a.file.appendFrame(response.Frame); err != nil {
-			return retryInterval, err
-		}
-		if a.file.size-a.file.snapshotSize < max(minCommandBytes, a.file.snapshotSize) {
-			return delay, nil
-		}
+	if response.NeedsSnapshot {
+		return a.replaceFile(ctx, response.Address)
 	}
+	if err := a.file.appendFrame(response.Frame); err != nil {
+		return retryInterval, err
+	}
+	if isMaintenanceDue {
+		a.advanceMaintenance(ctx, response.Address)
+	}
+	return delay, nil
+}
+
+// replaceFile downloads a snapshot for an archive that the leader's log does not continue.
+func (a *Archive) replaceFile(ctx context.Context, leaderAddress string) (time.Duration, error) {
+	a.cancelTask()
 	if time.Now().Before(a.nextSnapshotTime) {
-		if response.NeedsSnapshot {
-			return retryInterval, a.snapshotError
-		}
-		return delay, nil
+		return retryInterval, a.snapshotError
 	}
 	startTime := time.Now()
-	err = a.client.ReadStream(ctx, response.Address, protocol.ArchiveSnapshotRoute, a.file.replace)
+	err := a.client.ReadStream(ctx, leaderAddress, protocol.ArchiveSnapshotRoute, a.file.replace)
 	if err != nil {
-		backoff := min(maxSnapshotBackoff, retryInterval+snapshotBackoffFactor*time.Since(startTime))
-		a.nextSnapshotTime = time.Now().Add(backoff)
+		a.nextSnapshotTime = getSnapshotRetryTime(startTime)
 	}
 	a.snapshotError = err
 	return pollInterval, err
+}
+
+func getSnapshotRetryTime(startTime time.Time) time.Time {
+	return time.Now().Add(min(maxSnapshotBackoff, retryInterval+snapshotBackoffFactor*time.Since(startTime)))
 }
 
 // RegisterRoutes serves the archive to coordinators. It checks their certificates only: the

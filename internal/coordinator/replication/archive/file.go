@@ -60,8 +60,20 @@ type file struct {
 	hasFailedSync bool
 	// isSyncFailing holds from a failed sync until a successful one.
 	isSyncFailing bool
+	// needsLoad reports that extent may not describe the disk.
+	needsLoad bool
 	// syncFile, if set, replaces (*os.File).Sync.
 	syncFile func(*os.File) error
+	// beforeScan, if set, precedes each verification.
+	beforeScan func()
+}
+
+// verifyFrames is scanFrames for the content of the file. Any goroutine may call it.
+func (f *file) verifyFrames(input io.Reader) (extent, error) {
+	if f.beforeScan != nil {
+		f.beforeScan()
+	}
+	return scanFrames(input)
 }
 
 // load verifies the file as the disk holds it, and truncates it at the first damaged frame.
@@ -69,7 +81,7 @@ func (f *file) load() error {
 	if err := f.discardUnsyncedFrames(); err != nil {
 		return err
 	}
-	f.extent, f.synced = extent{}, extent{}
+	f.extent, f.synced, f.needsLoad = extent{}, extent{}, false
 	if err := f.prepareDirectory(); err != nil {
 		return err
 	}
@@ -84,7 +96,7 @@ func (f *file) load() error {
 	if err := durable.DropPageCache(input); err != nil {
 		return err
 	}
-	scanned, err := scanFrames(input)
+	scanned, err := f.verifyFrames(input)
 	if errors.Is(err, errDamaged) {
 		slog.Warn("truncating the ledger archive at a damaged frame", "path", f.path, "offset", scanned.size)
 		err = os.Truncate(f.path, scanned.size)
@@ -124,10 +136,10 @@ func (f *file) prepareDirectory() error {
 	return err
 }
 
-// isChanged reports that the file was deleted or resized, or that a write to it failed.
+// isChanged reports that the file was deleted or resized, or that a write to it or a scrub failed.
 func (f *file) isChanged() bool {
 	info, err := os.Stat(f.path)
-	if err != nil || f.hasFailedSync {
+	if err != nil || f.hasFailedSync || f.needsLoad {
 		return true
 	}
 	return info.Size() != f.size
@@ -175,6 +187,12 @@ func (f *file) replace(snapshot io.Reader) error {
 		f.extent, f.synced = scanned, scanned
 	}
 	return err
+}
+
+// syncFrames syncs the appended frames at once.
+func (f *file) syncFrames() error {
+	f.lastSyncTime = time.Time{}
+	return f.appendFrame(nil)
 }
 
 // appendFrame appends encoded, which may be empty, and syncs the file if that is due.

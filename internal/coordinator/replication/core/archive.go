@@ -156,7 +156,11 @@ func (n *Node) stageArchive(
 	if n.config.Machine.CheckFormat == nil {
 		return end, membership, nil
 	}
-	return end, membership, n.config.Machine.CheckFormat(stateReader{store, statePrefix + 1 - getGeneration(store)})
+	return end, membership, n.config.Machine.CheckFormat(newStagedStateReader(store))
+}
+
+func newStagedStateReader(store kv.Reader) kv.Reader {
+	return stateReader{store, statePrefix + 1 - getGeneration(store)}
 }
 
 // replayEntry has the effect of applyEntries on state, and returns the membership after the entry.
@@ -193,7 +197,12 @@ func (n *Node) RollForward(override Override) error {
 	if !n.base.Lacks(end) {
 		return errors.New("the archive is not newer than the restored state")
 	}
-	n.restartEpoch(override, &Base{End: end, IsArchive: true}, membership.Removed)
+	previous := n.loadPreviousBase(newStagedStateReader(n.log.store))
+	base := &Base{End: end, IsArchive: true, Previous: previous, Superseded: n.base.Superseded}
+	if end.Epoch < n.base.End.Epoch {
+		base.Superseded = n.base
+	}
+	n.restartEpoch(override, base, membership.Removed)
 	return nil
 }
 

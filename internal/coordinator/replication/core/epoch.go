@@ -73,7 +73,8 @@ func (n *Node) ForceQuorum(override Override) error {
 		if err != nil {
 			return err
 		}
-		n.startEpoch(override, &Base{End: end, IsArchive: override.IsArchive}, membership.Removed)
+		previous := n.loadPreviousBase(newStagedStateReader(n.log.store))
+		n.startEpoch(override, &Base{End: end, IsArchive: override.IsArchive, Previous: previous}, membership.Removed)
 	case stored.HasRecovered:
 		// The lost majority may have committed any entry of the log.
 		stored.Commit = stored.Last.Index
@@ -94,6 +95,9 @@ func (n *Node) startEpoch(override Override, base *Base, removed []string) {
 			activateStagedState(transaction)
 		}
 		state := newStateWriter(transaction, getGeneration(transaction))
+		if n.config.Machine.SaveBase != nil {
+			n.config.Machine.SaveBase(state, codec.Marshal(base.dropChecksums()))
+		}
 		membership := n.makeSoleVoterMembership(override.Prepare(state), removed)
 		n.config.Machine.SetMembers(state, slices.Clone(membership.Members))
 		n.log.setMembership(transaction, membership)

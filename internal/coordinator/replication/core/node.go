@@ -36,6 +36,11 @@ type StateMachine struct {
 	// GetStateHash, if set, returns the hash that replicas compare. A state whose hash is zero is
 	// not compared.
 	GetStateHash func(state kv.Reader) uint64
+	// SaveBase, if set, stores the encoded Base of a restore in its state, before Override.Prepare.
+	SaveBase func(state kv.ReadWriter, encoded []byte)
+	// LoadBase, if set, returns what SaveBase stored, for as long as a longer history of that Base may
+	// replace the state, and nil afterwards.
+	LoadBase func(state kv.Reader) []byte
 }
 
 // Config holds the parameters and the environment of a Node. No callback may call the Node.

@@ -18,16 +18,19 @@ import (
 //     that its log contains their archives. A fork thus holds nothing that was acknowledged.
 //  2. Containment. A restore keeps a state only if that contains the end of every archive. Checksums
 //     decide this, because a fork can reach any term and index. No ledger replaces an archive that it
-//     lacks, unless the operator waived that archive.
+//     lacks, unless the operator waived that archive. Of two histories that have diverged, the later
+//     epoch wins only if it was resumed.
 //  3. Fencing. Until its state is final, a restore sends no message, so it stops no other coordinator.
 //     It is abandoned for good once it finds a running leader, or an archive of a later epoch.
 //  4. Durability. The exchange becomes writable only after a majority of the archives have the new
 //     epoch. The leader discloses only what a majority of them, or else all that follow it, have synced.
 //  5. Finality. A restore reverses no verdict, suspension, revocation or removal that a storage node
 //     knows of, and repeats none that the restored ledger has since undone. It reports each change.
+//     Until it contains a majority of the archives, its directory admits no key that may be revoked.
 //
 // This package decides 1 to 3, from what its driver learns from the storage nodes. Its callers
-// keep 4 and 5, in archive_sync.go and resume.go. Package simulation draws schedules against 1 to 3.
+// keep 4 and 5, in archive_sync.go, history.go and resume.go. Package simulation draws schedules
+// against 1 to 3.
 
 // maxBaseEntryCount far exceeds the length of a fork, which no storage node takes part in.
 const maxBaseEntryCount = 1 << 16
@@ -49,8 +52,11 @@ type Base struct {
 	IsArchive bool
 	// Checksums belong to the last entries through End, if the state came from this Store's log.
 	Checksums []uint64
-	// Previous is the Base of the restore that began End's epoch, if that was on this Store.
+	// Previous is the Base of the restore that began End's epoch, if that restore was not resumed. An archive
+	// that Previous lacks then outranks End, because the epoch holds no member's data.
 	Previous *Base
+	// Superseded is the Base of a later epoch that this restore has replaced by such an archive.
+	Superseded *Base `cbor:",omitempty"`
 }
 
 // Lacks reports whether an archive that ends at end holds a committed entry which the base lacks.
@@ -58,7 +64,9 @@ func (b *Base) Lacks(end protocol.ArchivePosition) bool {
 	switch {
 	case end.Epoch < b.End.Epoch:
 		return b.Previous != nil && b.Previous.Lacks(end)
-	case end.Epoch > b.End.Epoch || end.Index > b.End.Index:
+	case end.Epoch > b.End.Epoch:
+		return b.Superseded == nil || b.Superseded.Lacks(end)
+	case end.Index > b.End.Index:
 		return true
 	case b.IsArchive:
 		return false
@@ -74,6 +82,34 @@ func (b *Base) getChecksum(index uint64) uint64 {
 		return b.End.Checksum
 	}
 	return 0
+}
+
+// dropChecksums returns a copy that is small enough for the state. b may be nil.
+func (b *Base) dropChecksums() *Base {
+	if b == nil {
+		return nil
+	}
+	return &Base{
+		End: b.End, IsArchive: b.IsArchive,
+		Previous: b.Previous.dropChecksums(), Superseded: b.Superseded.dropChecksums(),
+	}
+}
+
+// loadPreviousBase returns Base.Previous for a restore from state.
+func (n *Node) loadPreviousBase(state kv.Reader) *Base {
+	if n.config.Machine.LoadBase == nil {
+		return nil
+	}
+	encoded := n.config.Machine.LoadBase(state)
+	if len(encoded) == 0 {
+		return nil
+	}
+	previous := new(Base)
+	assertNoError(codec.Unmarshal(encoded, previous))
+	if n.base != nil && n.base.End == previous.End {
+		previous.Checksums = n.base.Checksums
+	}
+	return previous
 }
 
 func readBase(store kv.Reader) *Base {
@@ -94,7 +130,7 @@ func (n *Node) describeOwnLog() *Base {
 	if n.origin != nil {
 		return n.base // The log belongs to an unfinished restore.
 	}
-	base := &Base{End: ReadAppliedPosition(n.log.store), Previous: n.base}
+	base := &Base{End: ReadAppliedPosition(n.log.store), Previous: n.loadPreviousBase(NewStateReader(n.log.store))}
 	count := min(maxBaseEntryCount, base.End.Index-n.log.metadata.Compacted.Index)
 	for index := base.End.Index - count + 1; index <= base.End.Index; index++ {
 		base.Checksums = append(base.Checksums, readChecksum(n.log.store, index))

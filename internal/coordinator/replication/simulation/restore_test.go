@@ -28,6 +28,9 @@ const (
 // commandsKey holds the IDs of the applied commands, in order.
 var commandsKey = []byte("commands")
 
+// baseKey holds the base of a restore until the first command, which stands for its resumption.
+var baseKey = []byte("base")
+
 type restoreHost struct {
 	self protocol.Node
 	disk *disk
@@ -102,8 +105,11 @@ func (s *restoreSchedule) startHost(h *restoreHost) {
 			SetMembers: func(kv.ReadWriter, []protocol.Node) {},
 			Apply: func(state kv.ReadWriter, command []byte) any {
 				state.Set(commandsKey, slices.Concat(state.Get(commandsKey), command))
+				state.Delete(baseKey)
 				return nil
 			},
+			SaveBase: func(state kv.ReadWriter, encoded []byte) { state.Set(baseKey, encoded) },
+			LoadBase: func(state kv.Reader) []byte { return state.Get(baseKey) },
 		},
 		Send:       func(address string, message *core.Message) { s.outbox = append(s.outbox, packet{address, message}) },
 		OnApplied:  func([]any) {},

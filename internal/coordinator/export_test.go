@@ -1,0 +1,31 @@
+package coordinator
+
+import (
+	"bytes"
+	"errors"
+	"io"
+
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// RestoreWithoutBaseline leaves the state with which release 0.5.0 began a restore from backup.
+func RestoreWithoutBaseline(directory string, backup io.Reader) error {
+	s, err := Open(directory, nil)
+	if err != nil {
+		return err
+	}
+	defer s.client.Close()
+	err = s.replica.ForceQuorum(backup, s.exchangeKey.GetFoundingPoolID(), func(store kv.ReadWriter) []protocol.Node {
+		return prepareRestore("a backup")(baselineFilter{store})
+	})
+	return errors.Join(err, s.replica.Close())
+}
+
+type baselineFilter struct{ kv.ReadWriter }
+
+func (f baselineFilter) Set(key, value []byte) {
+	if !bytes.Contains(key, []byte("restore-baseline")) {
+		f.ReadWriter.Set(key, value)
+	}
+}

@@ -1,0 +1,161 @@
+package archive
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
+)
+
+// fakeLeader commits one entry for each poll, and asks for its sync.
+type fakeLeader struct {
+	lastIndex, syncedIndex atomic.Uint64
+	// hasRegressed reports a poll whose archive was shorter than an earlier one.
+	hasRegressed atomic.Bool
+	// beforeSnapshot runs once the position of a snapshot is fixed.
+	beforeSnapshot func(context.Context)
+}
+
+// startLeader returns an archive that follows leader, whose file ends at index 3.
+func startLeader(t *testing.T, leader *fakeLeader) *Archive {
+	alliance := rpctest.StartAlliance(t, 1)
+	server := alliance.Coordinators[0]
+	leader.lastIndex.Store(3)
+	rpc.Handle(server.Router, protocol.PollArchive,
+		func(_ context.Context, _ protocol.Peer, request protocol.ArchiveRequest) (protocol.ArchiveResponse, error) {
+			if leader.syncedIndex.Swap(request.SyncedIndex) > request.SyncedIndex {
+				leader.hasRegressed.Store(true)
+			}
+			time.Sleep(time.Millisecond)
+			leader.lastIndex.Store(max(leader.lastIndex.Load(), request.Archive.Index+1))
+			frame := encodeFrame(request.Archive.Index + 1)
+			return protocol.ArchiveResponse{Address: server.Address, Frame: frame, NeedsSync: true}, nil
+		})
+	rpc.Handle(
+		server.Router,
+		protocol.GetArchiveFrame,
+		func(_ context.Context, _ protocol.Peer, end protocol.ArchivePosition) (response protocol.ArchiveResponse, _ error) {
+			if end.Index < leader.lastIndex.Load() {
+				response.Frame = encodeFrame(end.Index + 1)
+			}
+			return response, nil
+		},
+	)
+	server.Router.HandleRoute(http.MethodGet, protocol.ArchiveSnapshotRoute,
+		func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+			snapshot := Frame{
+				End:     protocol.ArchivePosition{Index: leader.lastIndex.Load()},
+				Payload: make([]byte, 1<<20),
+			}
+			leader.beforeSnapshot(request.Context())
+			_, err := writer.Write(snapshot.Encode())
+			return err
+		})
+	client, err := rpc.OpenClient(filepath.Join(filepath.Dir(alliance.Operator.Identity.Directory), "storage-1"))
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	getCatalogPosition := func() (position protocol.CatalogPosition, _ error) { return position, nil }
+	a := New(filepath.Dir(writeArchive(t).path), client, getCatalogPosition)
+	_, err = a.copyChanges(t.Context())
+	require.NoError(t, err)
+	return a
+}
+
+func runArchive(t *testing.T, a *Archive) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	group.Go(func() { a.Run(ctx) })
+	stop = func() {
+		cancel()
+		group.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+// waitForSyncs returns once the archive has synced several more entries.
+func (l *fakeLeader) waitForSyncs(t *testing.T) {
+	expected := l.lastIndex.Load() + 10
+	require.Eventually(t, func() bool { return l.syncedIndex.Load() >= expected }, time.Minute, time.Millisecond)
+}
+
+// newPause returns a function that blocks from the closing of started until resume is called.
+func newPause() (pause func(context.Context), started <-chan struct{}, resume func()) {
+	startSignal, resumeSignal := make(chan struct{}), make(chan struct{})
+	signalStart := sync.OnceFunc(func() { close(startSignal) })
+	pause = func(ctx context.Context) {
+		signalStart()
+		select {
+		case <-resumeSignal:
+		case <-ctx.Done():
+		}
+	}
+	return pause, startSignal, func() { close(resumeSignal) }
+}
+
+// Every archive reaches the size for a new snapshot at the same entry, and the leader waits for no silent one.
+func TestArchiveSyncsCommandsWhileItDownloadsASnapshot(t *testing.T) {
+	t.Parallel()
+	pause, started, resume := newPause()
+	var hasDownloadEnded atomic.Bool
+	leader := &fakeLeader{beforeSnapshot: func(ctx context.Context) {
+		pause(ctx)
+		hasDownloadEnded.Store(true)
+	}}
+	a := startLeader(t, leader)
+	a.minCommandBytes = 1
+	stop := runArchive(t, a)
+	<-started
+	leader.waitForSyncs(t)
+	require.False(t, hasDownloadEnded.Load())
+	resume()
+	require.Eventually(t, func() bool { return a.published.Load().snapshotSize > 1<<20 }, time.Minute, time.Millisecond)
+	leader.waitForSyncs(t)
+	stop()
+
+	require.False(t, leader.hasRegressed.Load())
+	expected := a.file.extent
+	require.NoError(t, a.file.load())
+	require.Equal(t, expected, a.file.extent)
+}
+
+func TestArchiveSyncsCommandsDuringAScrub(t *testing.T) {
+	t.Parallel()
+	leader := new(fakeLeader)
+	a := startLeader(t, leader)
+	pause, started, resume := newPause()
+	a.file.beforeScan = func() { pause(t.Context()) }
+	a.nextScrubTime = time.Time{}
+	runArchive(t, a)
+	<-started
+	leader.waitForSyncs(t)
+	resume()
+	leader.waitForSyncs(t)
+	require.False(t, leader.hasRegressed.Load())
+}
+
+func TestScrubFetchesADamagedFrameAgain(t *testing.T) {
+	t.Parallel()
+	a := startLeader(t, new(fakeLeader))
+	intact, err := os.ReadFile(a.file.path)
+	require.NoError(t, err)
+	damaged := append([]byte(nil), intact...)
+	damaged[len(damaged)-1] ^= 1
+	require.NoError(t, os.WriteFile(a.file.path, damaged, 0o600))
+	a.nextScrubTime = time.Time{}
+	runArchive(t, a)
+	require.Eventually(t, func() bool {
+		actual, _ := os.ReadFile(a.file.path)
+		return len(actual) > len(intact) && string(actual[:len(intact)]) == string(intact)
+	}, time.Minute, time.Millisecond)
+}
