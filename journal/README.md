@@ -384,3 +384,12 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [handshake-collapse](handshake-collapse.md) | A starved server completed no call after a pause |
 | [load-tests-followed-constants](load-tests-followed-constants.md) | Load tests had followed the product's constants |
 | [unexplained-stalls](unexplained-stalls.md) | Stalls that earlier runs left unexplained |
+| [archives-paused-together](archives-paused-together.md) | Every archive stopped following the ledger at the same time |
+| [repeated-restore-discarded-an-archive](repeated-restore-discarded-an-archive.md) | A repeated restore discarded the archive for which it was demanded |
+| [restore-begun-by-an-earlier-release](restore-begun-by-an-earlier-release.md) | A restore that 0.5.0 began forgot its removals |
+| [restore-finished-a-migration-early](restore-finished-a-migration-early.md) | A removal during a restore dropped a node that held shards |
+| [restore-from-half-of-the-archives](restore-from-half-of-the-archives.md) | A restore from half of the archives kept the pool ID |
+| [restore-reissued-a-removed-certificate](restore-reissued-a-removed-certificate.md) | A restore gave a removed storage node a current certificate |
+| [restore-with-earlier-storage-nodes](restore-with-earlier-storage-nodes.md) | A restore demanded a new pool ID from intact storage nodes of 0.5.0 |
+| [resume-repeated-the-new-pool-id](resume-repeated-the-new-pool-id.md) | Every later resume announced a new pool ID |
+| [revoked-operator-in-a-restore](revoked-operator-in-a-restore.md) | A revoked operator key resumed a restore, or removed its storage nodes |
