@@ -18,7 +18,7 @@ minibatch.
 
 **Still open.** A dataset cannot see what its caller consumes. If an abandoned loader has prefetched the last minibatch,
 the next plain pass is whole. An evaluation right after the first minibatch of a resumed plain loop looks like training
-after a sample, so it is short. After a loader's workers finish the resumed pass, `state_dict()` still has the resumed step.
+after a sample, so it is short.
 `iterate_epoch` has none of these limits.
 
 **Test.** `clients/python/tests/test_torch_position.py`.

@@ -4,6 +4,7 @@ import copy
 import itertools
 import multiprocessing
 import pickle
+import warnings
 
 import pytest
 import torch
@@ -12,6 +13,8 @@ from torch.utils.data import DataLoader, IterableDataset
 
 BATCH_SIZE = 1000
 RESUMED_STEP = 7
+
+pytestmark = pytest.mark.filterwarnings("ignore:the checkpoint has step")
 
 
 @pytest.fixture(scope="module")
@@ -27,6 +30,12 @@ def list_epoch(view, epoch=0):
     dataset = PoolDataset(view, BATCH_SIZE)
     dataset.set_epoch(epoch)
     return list_keys(dataset)
+
+
+def restart_job(dataset):
+    resumed = PoolDataset(dataset.view, BATCH_SIZE)
+    resumed.load_state_dict(dataset.state_dict())
+    return resumed
 
 
 def resume_dataset(view, step=RESUMED_STEP):
@@ -45,7 +54,7 @@ def test_workers_resume_once_and_then_read_whole_epochs(view, step, is_persisten
         # The workers of each pass then have the same seeds.
         torch.manual_seed(0)
         assert list_keys(loader) == expected[start:]
-    assert dataset.state_dict()["step"] == step
+    assert list_keys(restart_job(dataset).iterate_epoch()) == expected[step:]
     assert list_keys(dataset) == expected
 
 
@@ -118,8 +127,8 @@ def test_prefetch_of_the_last_minibatch_does_not_end_a_resume(view):
 def test_callers_workers_do_not_move_iterate_epoch(view, step):
     dataset = resume_dataset(view, step)
     list_keys(create_sampled_loader(dataset))
-    assert dataset.state_dict()["step"] == step
-    assert list_keys(dataset.iterate_epoch()) == list_epoch(view)[step:]
+    for job in (restart_job(dataset), dataset):
+        assert list_keys(job.iterate_epoch()) == list_epoch(view)[step:]
 
 
 def test_open_sample_iterator_does_not_end_a_resume(view):
@@ -260,7 +269,6 @@ def test_state_dict_follows_the_workers_of_a_callers_loader(view):
     assert dataset.state_dict()["step"] == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 @pytest.mark.parametrize("step", [RESUMED_STEP, 19, 20])
 @pytest.mark.parametrize("is_persistent", [False, True])
 def test_state_dict_has_step_0_after_workers_finish_a_resume(view, step, is_persistent):
@@ -268,3 +276,96 @@ def test_state_dict_has_step_0_after_workers_finish_a_resume(view, step, is_pers
     loader = DataLoader(dataset, None, num_workers=3, persistent_workers=is_persistent)
     list(loader)
     assert dataset.state_dict()["step"] == 0
+
+
+def test_partial_evaluation_between_epochs_keeps_the_checkpoint(view):
+    dataset = PoolDataset(view, BATCH_SIZE)
+    list_keys(dataset.iterate_epoch())
+    list_keys(itertools.islice(dataset, 5))
+    assert dataset.state_dict()["step"] == 0
+    with warnings.catch_warnings():
+        warnings.filterwarnings("error", "the checkpoint has step")
+        assert list_keys(restart_job(dataset).iterate_epoch()) == list_epoch(view, 1)
+
+
+@pytest.mark.parametrize("start_training", [PoolDataset.iterate_epoch, iter])
+def test_open_evaluation_keeps_the_checkpoint_after_a_break(view, start_training):
+    dataset = PoolDataset(view, BATCH_SIZE)
+    evaluation = iter(dataset)
+    for step, _ in enumerate(start_training(dataset), 1):
+        if step % 4 == 0:
+            next(evaluation)
+        if step == 12:
+            break
+    assert dataset.state_dict()["step"] == 12
+    assert list_keys(start_training(restart_job(dataset))) == list_epoch(view)[12:]
+
+
+@pytest.mark.parametrize("evaluated_count", [1, 5, None])
+def test_evaluation_after_a_resume_does_not_move_iterate_epoch(view, evaluated_count):
+    dataset = resume_dataset(view)
+    list_keys(itertools.islice(dataset, evaluated_count))
+    for job in (restart_job(dataset), dataset):
+        assert list_keys(job.iterate_epoch()) == list_epoch(view)[RESUMED_STEP:]
+
+
+@pytest.mark.parametrize("is_persistent", [False, True])
+def test_evaluation_inside_a_resumed_loader_is_whole(view, is_persistent):
+    expected = list_epoch(view)
+    dataset = resume_dataset(view)
+    loader = DataLoader(dataset, None, num_workers=2, persistent_workers=is_persistent)
+    trained = []
+    for minibatch in loader:
+        trained.append(minibatch)
+        assert list_keys(dataset) == expected
+    assert list_keys(trained) == expected[RESUMED_STEP:]
+    assert list_keys(loader) == expected
+
+
+def test_sample_from_exited_workers_does_not_end_a_resume(view):
+    dataset = resume_dataset(view)
+    other_children = set(multiprocessing.active_children())
+    next(iter(DataLoader(dataset, None, num_workers=2)))
+    for worker in set(multiprocessing.active_children()) - other_children:
+        worker.join()
+    assert list_keys(dataset) == list_epoch(view)[RESUMED_STEP:]
+
+
+def test_checkpoint_follows_a_loop_after_an_iterator_that_stays_open(view):
+    dataset = PoolDataset(view, BATCH_SIZE)
+    iterator = iter(dataset)
+    list_keys(itertools.islice(iterator, 3))
+    assert [dataset.state_dict()["step"] for _ in dataset] == list(range(1, 21))
+
+
+def test_iterate_epoch_repeats_the_steps_of_a_plain_loop_unless_step_is_set(view):
+    dataset = PoolDataset(view, BATCH_SIZE)
+    list_keys(itertools.islice(dataset, 5))
+    with pytest.warns(UserWarning, match=r"dataset\.step = 5"):
+        assert list_keys(restart_job(dataset).iterate_epoch()) == list_epoch(view)
+    resumed = restart_job(dataset)
+    assert resumed.step == 5
+    resumed.step = 5
+    assert list_keys(resumed.iterate_epoch()) == list_epoch(view)[5:]
+
+
+def test_checkpoint_of_a_copy_does_not_follow_the_original(view):
+    dataset = PoolDataset(view, BATCH_SIZE)
+    copies = [copy.copy(dataset) for _ in itertools.islice(dataset, 3)]
+    assert [duplicate.state_dict()["step"] for duplicate in copies] == [1, 2, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_partial_evaluation_between_plain_loops_keeps_the_checkpoint(view):
+    dataset = PoolDataset(view, BATCH_SIZE)
+    list_keys(dataset)
+    list_keys(itertools.islice(dataset, 5))
+    assert list_keys(restart_job(dataset)) == list_epoch(view)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_second_loader_inside_a_resumed_loader_is_whole(view):
+    loader = DataLoader(resume_dataset(view), None, num_workers=2)
+    training = iter(loader)
+    list_keys(itertools.islice(training, 3))
+    assert list_keys(loader) == list_epoch(view)

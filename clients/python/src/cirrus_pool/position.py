@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import multiprocessing
 import os
 import time
 import weakref
@@ -14,8 +15,10 @@ from torch.utils.data import get_worker_info
 
 MAX_WORKER_COUNT = 1024
 # The columns of a worker's row in shared memory: the loader ID and index of its last
-# resumed pass, its loader ID while it selects a start, and the last revision it finished.
+# resumed pass, its loader ID while it selects a start, the last revision it finished,
+# and the revision and process ID of its last resumed minibatch.
 _LOADER_ID, _PASS_INDEX, _PENDING_LOADER_ID, _FINISHED_REVISION = range(4)
+_READ_REVISION, _PROCESS_ID, _COLUMN_COUNT = range(4, 7)
 
 Item = TypeVar("Item")
 # It yields the minibatches of an epoch at the given steps.
@@ -37,12 +40,17 @@ class _Loop:
 class Position:
     """The epoch, and the number of its minibatches that have been consumed.
 
-    `iterate_epoch` advances `step`. Any other pass is a plain one, and covers the whole
-    epoch. The exception is the first after `move_to`, which resumes at `step`.
+    Any pass but `iterate_epoch` is a plain one. It may be training or an evaluation, so:
+
+    1. No plain pass changes `step`, at which `iterate_epoch` continues.
+    2. Plain loops have their own step. `iterate_epoch` sets that too, and a plain pass
+       that starts inside it does not count.
+    3. A checkpoint holds both steps, and each kind of loop resumes from its own.
+    4. A plain pass covers the whole epoch, except the first after `move_to`.
 
     A `DataLoader` worker has a copy. Shared memory tells a persistent worker of each
     `move_to`, and tells every copy that the resumed pass has reached its end. Workers never
-    change `step`, because the caller may not consume what they prefetch.
+    advance a step, because the caller may not consume what they prefetch.
     """
 
     def __init__(self, segment_count: int) -> None:
@@ -50,12 +58,19 @@ class Position:
         self.segment_count = segment_count
         self.epoch = 0
         self.step = 0
-        # Whether `iterate_epoch` owns `step`, so that plain passes do not move it.
+        # The start of the resumed plain pass, and the step of the last outermost plain loop.
+        self._loop_start = self._loop_step = 0
+        # Whether `iterate_epoch` made the last move, so that no plain pass resumes.
         self._is_tracked = False
+        self._has_used_iterate_epoch = False
+        # Whether the last move loaded a checkpoint whose `step` is that of a plain loop.
+        self._is_loop_checkpoint = False
         self._open_epoch_count = 0
         self._is_resume_finished = False
+        # The outermost loops. All but one are samples, unless the caller interleaves them.
         self._open_loops: list[_Loop] = []
-        self._last_loop = _Loop(0, 0)
+        # The other open loops that have yielded since an outermost one did, the latest last.
+        self._inner_loops: list[_Loop] = []
         # It counts the changes of a plain pass's start.
         self._revision = 0
         # It counts forks and pickles, of which a loader makes one for each worker.
@@ -66,14 +81,16 @@ class Position:
     def _allocate_shared_memory(self) -> None:
         self._process_id = os.getpid()
         # Row 0 holds the revision, epoch, start and segment count. Row 1 + N is worker N's.
-        self._shared = torch.full((1 + MAX_WORKER_COUNT, 4), -1, dtype=torch.int64)
+        self._shared = torch.full(
+            (1 + MAX_WORKER_COUNT, _COLUMN_COUNT), -1, dtype=torch.int64
+        )
         self._shared.share_memory_()  # type: ignore[no-untyped-call]
         self._publish_start()
         _positions.add(self)
 
     def _publish_start(self) -> None:
         start = self._get_plain_start()
-        self._shared[0] = torch.tensor(
+        self._shared[0, :4] = torch.tensor(
             [self._revision, self.epoch, start, self.segment_count]
         )
 
@@ -96,7 +113,7 @@ class Position:
         _positions.add(self)
         # Only `multiprocessing` keeps the memory shared. Any other copy is independent.
         if not self._shared.is_shared():
-            self._open_loops, self._open_epoch_count = [], 0
+            self._open_loops, self._inner_loops, self._open_epoch_count = [], [], 0
             self._allocate_shared_memory()
 
     def __deepcopy__(self, _: object) -> "Position":
@@ -104,25 +121,43 @@ class Position:
         duplicate.__setstate__({"_shared": self._shared.clone()})
         return duplicate
 
-    def move_to(self, epoch: int, step: int, *, is_tracked: bool = False) -> None:
-        """Set the position. If `is_tracked`, plain passes do not resume from it."""
+    def move_to(
+        self,
+        epoch: int,
+        step: int,
+        *,
+        loop_step: int | None = None,
+        is_tracked: bool = False,
+    ) -> None:
+        """Set the position. Plain passes resume from `loop_step` or `step`, unless `is_tracked`."""
         self._detach_from_parent()
         self.epoch, self.step, self._is_tracked = epoch, step, is_tracked
-        self._open_loops, self._last_loop = [], _Loop(step, step)
-        self._is_resume_finished = False
+        self._loop_start = self._loop_step = step if loop_step is None else loop_step
+        self._open_loops, self._inner_loops = [], []
+        self._is_resume_finished = self._is_loop_checkpoint = False
         if not get_worker_info():
             self._revision += 1
             self._publish_start()
 
-    def replace_epoch(self, epoch: int) -> None:
-        """Set the epoch and keep `step`, unless a plain pass has finished the resume."""
+    def get_resume_step(self) -> int:
+        """Return `step`, or the start of a plain pass after loading a plain loop's checkpoint."""
+        if not self._is_loop_checkpoint:
+            return self.step
         self._refresh_resume()
-        self.move_to(epoch, 0 if self._is_resume_finished else self.step)
+        return 0 if self._is_resume_finished else self._loop_start
+
+    def replace_epoch(self, epoch: int) -> None:
+        """Set the epoch and keep the step, unless a plain pass has finished the resume."""
+        self._refresh_resume()
+        if epoch != self.epoch:
+            step = 0 if self._is_resume_finished else self.get_resume_step()
+            self.move_to(epoch, step)
 
     @contextlib.contextmanager
     def track_epoch(self) -> Iterator[None]:
-        """Give `step` to an `iterate_epoch`, which is open until the context exits."""
+        """Give the position to an `iterate_epoch`, which is open until the context exits."""
         self.move_to(self.epoch, self.step, is_tracked=True)
+        self._has_used_iterate_epoch = True
         self._open_epoch_count += 1
         try:
             yield
@@ -132,16 +167,38 @@ class Position:
     def track_step(self, epoch: int, step: int) -> None:
         """Record that `iterate_epoch` has yielded `step` minibatches of `epoch`."""
         if self._is_tracked and self.epoch == epoch:
-            self.step = step
+            self.step = self._loop_step = step
         else:
             self.move_to(epoch, step, is_tracked=True)
 
-    def count_consumed_steps(self) -> int:
-        """Return the step of a checkpoint."""
-        if self._is_tracked and (self._open_epoch_count or not self._open_loops):
-            return self.step
-        loop = self._open_loops[-1] if self._is_inside_loop() else self._last_loop
-        return loop.step
+    def save_steps(self) -> dict[str, int]:
+        """Return the position's entries of a checkpoint.
+
+        If the two steps differ, `step` is the likelier one to be the training's, for
+        callers and earlier releases that read it. The other has its own key.
+        """
+        if not get_worker_info():
+            self._refresh_resume()
+        loop_step = self._loop_step
+        if self._inner_loops and self._is_inside_loop():
+            # The outermost loop may be an iterator that the caller no longer uses.
+            loop_step = self._inner_loops[-1].step
+        state = {"epoch": self.epoch, "step": self.step}
+        if loop_step == self.step:
+            return state
+        if self._has_used_iterate_epoch and not self._open_loops:
+            return state | {"loop_step": loop_step}
+        return state | {"step": loop_step, "iterate_epoch_step": self.step}
+
+    def load_steps(self, state: dict[str, Any]) -> None:
+        """Move to the position of `save_steps`, or of an earlier release's checkpoint."""
+        self.move_to(
+            state["epoch"],
+            state.get("iterate_epoch_step", state["step"]),
+            loop_step=state.get("loop_step", state["step"]),
+        )
+        self._is_loop_checkpoint = "iterate_epoch_step" in state
+        self._has_used_iterate_epoch |= "loop_step" in state
 
     def start_pass(
         self, read_steps: StepReader[Item], step_count: int
@@ -157,7 +214,7 @@ class Position:
             # A loop that counts its steps never advances an empty pass.
             self._finish_resume(self._revision)
             if not worker:
-                self.move_to(self.epoch, 0)
+                self._loop_step = 0
             return iter(())
         if not worker:
             return self._follow_loop(read_steps, step_count)
@@ -165,7 +222,9 @@ class Position:
         minibatches = read_steps(self.epoch, steps)
         if not start:
             return minibatches
-        return self._follow_worker(minibatches, steps, step_count, self._revision)
+        return self._follow_worker(
+            minibatches, steps, step_count, self._revision, worker.id
+        )
 
     def _is_inside_loop(self) -> bool:
         return not all(loop.is_sample() for loop in self._open_loops)
@@ -173,7 +232,16 @@ class Position:
     def _get_plain_start(self) -> int:
         if self._is_tracked or self._is_resume_finished or self._is_inside_loop():
             return 0
-        return self.step
+        return self._loop_start
+
+    def _is_inside_resumed_loader(self) -> bool:
+        """Return whether a running worker has yielded a minibatch of the unfinished resume."""
+        if not self._get_plain_start():
+            return False
+        rows = self._shared[1:]
+        process_ids = rows[rows[:, _READ_REVISION] == self._revision, _PROCESS_ID]
+        children = multiprocessing.active_children()
+        return any(child.pid in process_ids.tolist() for child in children)
 
     def _finish_resume(self, revision: int) -> None:
         if worker := get_worker_info():
@@ -189,18 +257,19 @@ class Position:
     def _refresh_resume(self) -> None:
         """Learn, outside a worker, whether this process's workers have finished the resume."""
         self._detach_from_parent()
-        self._is_resume_finished |= self._has_finished_worker()
+        if not self._is_resume_finished and self._has_finished_worker():
+            self._is_resume_finished, self._loop_step = True, 0
 
     def _find_worker_start(self, worker_id: int) -> int:
-        revision, epoch, start, segment_count = self._shared[0].tolist()
+        revision, epoch, start, segment_count = self._shared[0, :4].tolist()
         # At their first pass, all workers have the same copy, whenever each of them starts.
         if self._worker_pass_count and revision != self._revision:
             self.move_to(epoch, start)
             self._revision, self.segment_count = revision, segment_count
         self._worker_pass_count += 1
-        if not self.step or self._is_tracked:
+        if not self._loop_start or self._is_tracked:
             return 0
-        return self.step if self._vote_on_resume(worker_id) else 0
+        return self._loop_start if self._vote_on_resume(worker_id) else 0
 
     def _vote_on_resume(self, worker_id: int) -> bool:
         """Return whether any worker started this pass before the resume was finished.
@@ -224,9 +293,16 @@ class Position:
         return bool((resumed_indexes >= pass_index).any())
 
     def _follow_worker(
-        self, minibatches: Iterator[Item], steps: range, step_count: int, revision: int
+        self,
+        minibatches: Iterator[Item],
+        steps: range,
+        step_count: int,
+        revision: int,
+        worker_id: int,
     ) -> Iterator[Item]:
+        row = self._shared[1 + worker_id]
         for step, minibatch in zip(steps, minibatches, strict=True):
+            row[_PROCESS_ID], row[_READ_REVISION] = os.getpid(), revision
             # The caller may stop iterating after the epoch's last minibatch.
             if step == step_count - 1:
                 self._finish_resume(revision)
@@ -237,27 +313,48 @@ class Position:
     def _follow_loop(
         self, read_steps: StepReader[Item], step_count: int
     ) -> Iterator[Item]:
+        self._refresh_resume()
+        is_inside_epoch = self._is_tracked and self._open_epoch_count > 0
+        if is_inside_epoch or self._is_inside_resumed_loader():
+            yield from read_steps(self.epoch, range(step_count))
+        elif self._is_inside_loop():
+            yield from self._follow_inner_loop(read_steps, step_count)
+        else:
+            yield from self._follow_outermost_loop(read_steps, step_count)
+
+    def _follow_inner_loop(
+        self, read_steps: StepReader[Item], step_count: int
+    ) -> Iterator[Item]:
+        loop, loops = _Loop(0, 0), self._inner_loops
+        try:
+            for minibatch in read_steps(self.epoch, range(step_count)):
+                loop.step += 1
+                loops[:] = [*(other for other in loops if other is not loop), loop]
+                yield minibatch
+        finally:
+            if loop in loops:
+                loops.remove(loop)
+
+    def _follow_outermost_loop(
+        self, read_steps: StepReader[Item], step_count: int
+    ) -> Iterator[Item]:
         start, revision = self._get_plain_start(), self._revision
+        # `move_to` replaces the list, and a position that it set during the pass stays.
         loop, loops = _Loop(start, start), self._open_loops
-        is_outermost = not self._is_inside_loop()
         loops.append(loop)
         try:
             for minibatch in read_steps(self.epoch, range(start, step_count)):
                 loop.step += 1
-                if is_outermost and loops is self._open_loops:
-                    self._last_loop = loop
-                if start and loop.step == step_count and revision == self._revision:
+                if loops is self._open_loops:
+                    self._loop_step = loop.step
+                    self._inner_loops.clear()
+                if start and loop.step == step_count:
                     self._finish_resume(revision)
-                    if not loop.is_sample():
-                        self.step = 0
                 yield minibatch
         finally:
             loops.remove(loop)
-        # `move_to` replaces the list, and a position that it set during the pass stays.
-        if is_outermost and loops is self._open_loops and not self._is_tracked:
-            self.move_to(self.epoch, 0)
-            # A loop that seemed to be a sample may still continue.
-            self._open_loops = loops
+        if loops is self._open_loops:
+            self._loop_step = 0
 
 
 _positions: weakref.WeakSet[Position] = weakref.WeakSet()

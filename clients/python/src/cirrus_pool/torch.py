@@ -2,6 +2,7 @@
 
 import copy
 import hashlib
+import warnings
 from collections.abc import Iterator
 from typing import Any
 
@@ -84,8 +85,8 @@ class PoolDataset(IterableDataset[Minibatch]):
 
     @property
     def step(self) -> int:
-        """The step at which `iterate_epoch` continues."""
-        return self._position.step
+        """The step at which `iterate_epoch` continues, or a plain loop after loading its checkpoint."""
+        return self._position.get_resume_step()
 
     @step.setter
     def step(self, step: int) -> None:
@@ -118,7 +119,14 @@ class PoolDataset(IterableDataset[Minibatch]):
         """
         if not loader_options.get("in_order", True):
             raise ValueError("in_order is False; a position requires the epoch's order")
-        epoch, start = self.epoch, self.step
+        epoch, start = self.epoch, self._position.step
+        # A difference of one minibatch may be `next(iter(dataset))`.
+        if self.step not in (start, start + 1):
+            warnings.warn(
+                f"the checkpoint has step {self.step} from a plain loop, which may have been an evaluation, "
+                f"so iterate_epoch starts at step {start}; if that loop trained, set dataset.step = {self.step} first",
+                stacklevel=2,
+            )
         # A worker's warning does not reach the filters of this process.
         if loader_options:
             self.view.warn_of_recalls()
@@ -144,10 +152,8 @@ class PoolDataset(IterableDataset[Minibatch]):
         It cannot follow the workers of a caller's own `DataLoader`; pass `num_workers`
         to `iterate_epoch` instead.
         """
-        step = self._position.count_consumed_steps()
-        position = {"epoch": self.epoch, "step": step}
         return {
-            **position,
+            **self._position.save_steps(),
             "segment_count": self._position.segment_count,
             **self._describe_order(),
         }
@@ -164,7 +170,7 @@ class PoolDataset(IterableDataset[Minibatch]):
                     f"the checkpoint has {name} {state[name]!r}, but this dataset has {value!r}"
                 )
         self._position.segment_count = state.get("segment_count", self.view.batch_count)
-        self._position.move_to(state["epoch"], state["step"])
+        self._position.load_steps(state)
 
     def _describe_order(self) -> dict[str, Any]:
         return {
