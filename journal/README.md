@@ -393,3 +393,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [restore-with-earlier-storage-nodes](restore-with-earlier-storage-nodes.md) | A restore demanded a new pool ID from intact storage nodes of 0.5.0 |
 | [resume-repeated-the-new-pool-id](resume-repeated-the-new-pool-id.md) | Every later resume announced a new pool ID |
 | [revoked-operator-in-a-restore](revoked-operator-in-a-restore.md) | A revoked operator key resumed a restore, or removed its storage nodes |
+| [dataset-checkpoint-steps](dataset-checkpoint-steps.md) | An evaluation moved the checkpoint of a training job |
+| [dataset-evaluation-in-loader](dataset-evaluation-in-loader.md) | An evaluation inside a resumed loader was short |
