@@ -113,7 +113,8 @@ func (s *Site) saveArtifact(charge Charge, tableSchema *schema.Schema, model []b
 		return info, err
 	}
 	charge.ArtifactID = info.ID
-	if err := s.MergeCharges([]Charge{charge}); err != nil {
+	// The mirror already holds the charge. The next update, which precedes the first use, adds the header's ID.
+	if err := s.MergeCharges([]Charge{charge}); err != nil && !errors.Is(err, errMirrorUnreadable) {
 		return info, err
 	}
 	return info, writeRecord(s.getPath(artifactDirectory, info.ID.String()+headerSuffix), headerFormat, stored)

@@ -17,6 +17,8 @@ import (
 
 const mirrorTimeout = 10 * time.Second
 
+var errMirrorUnreadable = errors.New("read budget mirror")
+
 // blockedMirrors holds each path with an abandoned call. Retries fail at once, because each would block a thread.
 var blockedMirrors sync.Map
 
@@ -73,7 +75,8 @@ func lockMirror(path string) lockedMirror {
 
 func newMirrorError(cause error) error {
 	return fmt.Errorf(
-		"read budget mirror: %v; mount its disk, or replace it with 'cirrus site configure --mirror'",
+		"%w: %v; mount its disk, or replace it with 'cirrus site configure --mirror'",
+		errMirrorUnreadable,
 		cause,
 	)
 }

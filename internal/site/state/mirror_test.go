@@ -39,3 +39,22 @@ func TestHungMirrorFailsLikeAMissingOne(t *testing.T) {
 	require.Eventually(t, func() bool { return site.SetMirror(mirrorPath) == nil }, time.Minute, 10*time.Millisecond)
 	requireSpent(t, site, tenth)
 }
+
+func TestFitIsKeptIfTheMirrorFailsAfterItsCharge(t *testing.T) {
+	site, mirrorPath := createMirroredSite(t)
+	rollBack := takeBackup(t, site)
+	fit := newFit(tenth)
+	fit.BuildModel = func() ([]byte, error) { return []byte("model"), os.Rename(mirrorPath, mirrorPath+".saved") }
+	require.NoError(t, tryFits(site, fit))
+	artifacts, err := site.ListArtifacts()
+	require.NoError(t, err)
+	require.Len(t, artifacts, 1)
+
+	require.NoError(t, os.Rename(mirrorPath+".saved", mirrorPath))
+	requireSpent(t, site, tenth)
+	rollBack()
+	status, err := site.GetBudget()
+	require.NoError(t, err)
+	require.Len(t, status.Charges, 1)
+	require.Equal(t, artifacts[0].ID, status.Charges[0].ArtifactID)
+}
