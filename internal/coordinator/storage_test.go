@@ -38,7 +38,7 @@ func TestCatalogPageFitsInTheTileCache(t *testing.T) {
 			return readCatalogChanges(history, position)
 		})
 		require.NoError(t, err)
-		require.LessOrEqual(t, len(loaded), tileCacheSize/2)
+		require.LessOrEqual(t, len(loaded), maxWorkingSetSize)
 		require.Positive(t, len(changes.Layouts)+len(changes.Leaves))
 		for _, encoded := range changes.Layouts {
 			var layout protocol.Layout

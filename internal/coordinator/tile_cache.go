@@ -11,11 +11,15 @@ import (
 	"cirrus.example/cirrus/internal/format/tile"
 )
 
-// tileCacheSize bounds the cache to about 128 MiB.
-const tileCacheSize = 64
+const (
+	// tileCacheSize bounds the cache to about 128 MiB.
+	tileCacheSize = 64
+	// maxWorkingSetSize is the most tiles that one request needs: a catalog page has two kinds.
+	maxWorkingSetSize = 2 * maxPageTileCount
+)
 
-// tileCache evicts from the member that loaded the most of its tiles, so that one member's random reads
-// leave the others' tiles cached. It is safe for concurrent use.
+// tileCache evicts first from a member that loaded more than maxWorkingSetSize of its tiles, so that one
+// member's random reads leave the others' tiles cached. It is safe for concurrent use.
 type tileCache struct {
 	// mutex makes an eviction and its addition atomic.
 	mutex   sync.Mutex
@@ -48,7 +52,8 @@ func (c *tileCache) addTile(member string, fileDigest digest.Digest, loaded *til
 		}
 		// Values starts with the least recently used entry, and MaxFunc returns the first maximum.
 		evicted := slices.MaxFunc(entries, func(a, b cachedTile) int {
-			return cmp.Compare(tileCounts[a.member], tileCounts[b.member])
+			return cmp.Compare(
+				max(maxWorkingSetSize, tileCounts[a.member]), max(maxWorkingSetSize, tileCounts[b.member]))
 		})
 		c.entries.Remove(evicted.fileDigest)
 	}

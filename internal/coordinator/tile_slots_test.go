@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -90,6 +91,21 @@ func TestRandomReadsOfOneSiteLeaveOtherMembersTilesCached(t *testing.T) {
 	require.NoError(t, loadEmptyTile(t.Context(), store, "auditor", auditedTileIndex))
 	for _, index := range indexes[tileCount-(tileCacheSize-1):] {
 		require.NoError(t, loadEmptyTile(t.Context(), store, "site", uint64(1+index)))
+	}
+	require.Zero(t, readCount.Load())
+}
+
+func TestWorkingSetStaysCachedAfterManyMembersLoadedTiles(t *testing.T) {
+	var readCount atomic.Int64
+	store := startTileStore(t, func(context.Context, uint64) { readCount.Add(1) })
+	for index := range uint64(tileCacheSize) {
+		require.NoError(t, loadEmptyTile(t.Context(), store, fmt.Sprint("site-", index), index))
+	}
+	for range 2 {
+		readCount.Store(0)
+		for index := range uint64(2 * maxPageTileCount) {
+			require.NoError(t, loadEmptyTile(t.Context(), store, "storage", tileCacheSize+index))
+		}
 	}
 	require.Zero(t, readCount.Load())
 }
