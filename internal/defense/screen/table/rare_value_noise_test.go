@@ -1,0 +1,73 @@
+package table
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// drawRareDoses returns rows of four equally common classes. The first column predicts the label. In each of the
+// next 12, five values have 0.4% of the rows each, independently of the label.
+func drawRareDoses(rowCount int, seed uint64) *batch.Batch {
+	const classCount, drugCount, rareValueCount, rareShare = 4, 12, 5, 0.004
+	drugColumns := ""
+	for index := range drugCount {
+		drugColumns += fmt.Sprintf("{name: drug_%d, type: category, values: [none, a, b, c, d, e]}, ", index)
+	}
+	b := batch.New(schema.MustParse(`{name: stays, kind: table, one_row_per_patient: true, label: discharge, columns: [
+		{name: admission, type: category, values: [a, b, c, d]}, `+drugColumns+`
+		{name: discharge, type: category, values: [a, b, c, d]}]}`), rowCount)
+	random := rand.New(rand.NewPCG(seed, 1))
+	for row := range rowCount {
+		label := byte(random.IntN(classCount))
+		b.Labels()[row], b.Columns[0][row] = label, label
+		if random.Float64() > 0.9 {
+			b.Columns[0][row] = byte(random.IntN(classCount))
+		}
+		for _, column := range b.Columns[1 : 1+drugCount] {
+			if random.Float64() < rareShare*rareValueCount {
+				column[row] = byte(1 + random.IntN(rareValueCount))
+			}
+		}
+	}
+	return b
+}
+
+func TestGeneratorNoiseInARareValuePasses(t *testing.T) {
+	const validatorCount, maxGeneratorCount, patientCount = 5, 30, 24_000
+	cryptotest.SetGlobalRandom(t, 33)
+	var references []*Reference
+	for seed := range uint64(validatorCount) {
+		references = append(references, fitReferenceToRows(t, drawRareDoses(patientCount/4, seed)))
+	}
+	countFailingScores := func(b *batch.Batch) (failureCount int) {
+		for _, reference := range references {
+			if slices.Contains(listFailures(ListReferenceChecks(), reference.Measure(b)), "label_range") {
+				failureCount++
+			}
+		}
+		return failureCount
+	}
+	records := drawRareDoses(patientCount, validatorCount)
+	require.Zero(t, countFailingScores(records), "the training records have no such association")
+	data := &dataset.Dataset{Schema: records.Schema, Columns: records.Columns, PatientCount: patientCount}
+	for patient := range uint32(patientCount) {
+		data.Patients = append(data.Patients, patient)
+	}
+	// In some fits, privacy noise gives most rows of one rare value the same class.
+	failureCount := 0
+	for seed := uint64(0); seed < maxGeneratorCount && failureCount <= validatorCount/2; seed++ {
+		cryptotest.SetGlobalRandom(t, seed)
+		failureCount = countFailingScores(fitGenerator(t, data, 1).Sample([32]byte{}, batch.DefaultRowCount))
+	}
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, failureCount, validatorCount/2) })
+}
