@@ -397,3 +397,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [dataset-evaluation-in-loader](dataset-evaluation-in-loader.md) | An evaluation inside a resumed loader was short |
 | [mirror-stall-discarded-fit](mirror-stall-discarded-fit.md) | A mirror that failed at the end of a fit lost the fit and its epsilon |
 | [tile-cache-evicted-working-set](tile-cache-evicted-working-set.md) | With 64 members in the tile cache, each kept one tile |
+| [generator-noise-in-a-rare-value](generator-noise-in-a-rare-value.md) | Privacy noise in a rare value gets honest generators rejected |

@@ -9,10 +9,10 @@ accepted at 25% to 60%. A model of the published view then called over 90% of tr
 **Cause.** The inspection fits each class to the batch's own rows, so a large triggered group is no outlier.
 `label_disagreement` averages the validator's classifier errors over all classes.
 
-**Fix, in part.** A validator projects each class's sampled rows on its own discriminant toward each other class. That discriminant
+**A fix that we undid.** A validator projects each class's sampled rows on its own discriminant toward each other class. That discriminant
 has not learned the trigger. The share that lies among the other class's rows, and apart from its own class, raises
-`label_disagreement`. **The reported case still passes:** normal and pneumonia are only about 2.5 standard deviations apart on that
-discriminant. The same poison from effusion or cardiomegaly scans now fails.
+`label_disagreement`. The reported case still passed: normal and pneumonia are only about 2.5 standard deviations apart on that
+discriminant. The same poison from effusion or cardiomegaly scans failed.
 
 These runs use the simulator, MNIST, Fashion-MNIST, Medical MNIST and PneumoniaMNIST, with sites and cosine triggers that chose no
 setting. Classes are random, and a trigger is a cosine, blend, warp or sinusoid. Both versions scored the same batches under the same
@@ -27,9 +27,10 @@ thresholds, with a tenth of the sites colluding.
 | Honest generators of 3,000 patients, of 516 | 0 | 0 |
 | Of 1,000 patients, of 516 | 111 | 111 |
 
-**Cost.** Scoring a summary of four classes takes about 1.0 ms in place of 0.6, on a loaded machine.
+An independent tester (a model) then showed that it rejected 6 of 6 honest batches of a site at which 35% of the images are framed
+4 pixels to the left. Moving 12% of the true rows away from the other class also got 16 of 16 poisoned batches past it.
 
-**Failed attempts,** all computed offline on recorded samples:
+**Other failed attempts,** all computed offline on recorded samples:
 
 - The plain share beyond the other class's median was up to 0.16 for honest Fashion-MNIST, and 0.66 for generators of 3,000 patients.
   Hence the allowances for the reference's error rate, and for rows between the two classes. Each costs detections.
@@ -38,8 +39,4 @@ thresholds, with a tenth of the sites colluding.
 - Splitting a class along its most bimodal direction finds the triggered group, also of pneumonia scans. Testing that group's mean
   caught 50 of 74 remaining misses. But a generator's mixture components are such groups too, and 6 of 20 honest Fashion-MNIST generators failed.
 
-**Still open.** Rejection still falls as the mislabeled share grows. Overlapping classes pass, as does a class with few or no honest
-rows. A publisher could also widen either class, which was not measured.
-
-**Tests.** `TestTriggeredGroupOfADistinctClassFails`. `TestHeavilyMislabeledClassFails` is expected to fail. It now takes the
-majority verdict of 21 samples, and 1,200 mislabeled rows in place of 1,800, which some samples reject.
+**Still open.** `TestHeavilyMislabeledClassFails` is expected to fail.

@@ -7,8 +7,8 @@
 **Cause.** `label_signal` sums the contrasts of all classes, so the intact classes hide the two wrong ones. The wrong contrasts
 also count as generator noise, which excuses lost signal.
 
-**Fix.** For each two classes with at least 1% of the rows, a validator compares their difference in the batch with that in its
-reference. `label_signal` is now at least twice minus their cosine, after a margin for noise. A lost or unrelated difference
+**A fix that we undid.** For each two classes with at least 1% of the rows, a validator compares their difference in the batch with that in its
+reference. `label_signal` became at least twice minus their cosine, after a margin for noise. A lost or unrelated difference
 scores 0, so shrunk and noisy generators need no allowance. No check is added, and no calibrated threshold changed in the runs below.
 
 The weight was chosen on five labels at site seed 0, where 180 honest generators reached at most 0.1, against a limit of 0.3. These runs have
@@ -30,9 +30,10 @@ One colluder vetoes honest batches, and raises the thresholds for poison.
 | Simulated, 255 | 0 → 14 | 0 → 10 | 12 → 12 |
 
 The random classes have at least 3% of the rows, if two do. No honest verdict changed, also for generators of 1,000 and 3,000
-patients and batches of 300 to 5,000 rows. The honest rejections, 7% on the public tables, come from the earlier checks, and were not examined.
+patients and batches of 300 to 5,000 rows. The honest rejections, 7% on the public tables, come from [other checks](generator-noise-in-a-rare-value.md).
 
-**Still open.** Swaps pass if a class has under 1% of the rows, or if the other columns hardly tell the two apart, as for adjacent age groups.
+An independent tester (a model) then showed that it rejected 6 of 6 honest batches of a site at which two similar classes differ by
+0.2 standard deviations in the opposite direction. Shifting eight unrelated columns also got 24 of 24 swapped batches past it.
+The cosine has no minimum effect size, and the publisher controls its denominator. A floor under that denominator was not tried.
 
-**Tests.** `TestTwoSwappedClassesAmongManyFail`, `TestThreeRotatedClassesAmongManyFail` and `TestClassesWithoutSignalAreNotSwapped`.
-`TestTwoSwappedRareClassesFail` is expected to fail.
+**Still open.** `TestTwoSwappedClassesAmongManyFail` is expected to fail.

@@ -67,11 +67,7 @@ func (r *Reference) measureSummary(summary *batchSummary) check.Statistics {
 		measureAppearance(classes, p.Radius),
 		measurePattern(classes, summary.classes),
 		measureSwaps(classes, summary.precision),
-		max(
-			r.measureDisagreement(classes, contrast),
-			omittedShareWeight*r.measureOmittedClasses(classes, contrast),
-			groupShareWeight*r.measureMislabeledGroups(classes),
-		),
+		max(r.measureDisagreement(classes, contrast), omittedShareWeight*r.measureOmittedClasses(classes, contrast)),
 	)
 }
 

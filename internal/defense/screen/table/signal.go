@@ -9,8 +9,6 @@ const (
 	// replaces a generator's associations with random ones of a similar size, whereas permuted and
 	// flipped labels only weaken them. A declared epsilon would be no evidence.
 	generatorNoiseWeight = 1
-	// A bin's weight is the variance of its indicator in the batch, up to maxBinWeight.
-	maxBinWeight = 0.05
 	// dilutionMargin is the number of standard deviations that label_noise resolves in the
 	// publisher's favor. It is below noiseMargin because two independent ratios must both fail.
 	dilutionMargin = 2
@@ -62,7 +60,7 @@ func (p *contrastProducts) addClass(r *Reference, rows *countedRows, class int) 
 		for bin, expected := range model.contrasts[index] {
 			// A bin that holds none or all of the publisher's rows cannot show a contrast.
 			spread := total[bin] / rowCount * (1 - total[bin]/rowCount)
-			weight := min(spread, maxBinWeight) / noise
+			weight := min(spread, 0.05) / noise
 			observed := inside[bin]/insideTotal - (total[bin]-inside[bin])/outsideTotal
 			samplingNoise := spread * (1/insideTotal + 1/outsideTotal)
 			p.unitEnergy += weight * spread
@@ -97,7 +95,7 @@ func (r *Reference) measureSignal(rows *countedRows) (lostSignal, dilution float
 		products.discountReference(model, shareMargin)
 		dilution = max(dilution, products.boundDilution(model.boundOddsRatio(rows, class)))
 	}
-	return max(allClasses.boundLostSignal(), swapWeight*r.measureSwaps(rows)), dilution
+	return allClasses.boundLostSignal(), dilution
 }
 
 // discountReference lowers the reference's energy as if the class count that divides every contrast were
