@@ -10,6 +10,6 @@ backups](parquet-backups-read-as-parts.md).
 **Fix.** If a tree has files with the extension, a file without it needs a name that Hive or Athena generates. In other
 trees, its name must not continue another's. The remaining files are not read, and fail `site check` as `unread_file`.
 
-**Cost.** A true part with such a name must be renamed. `site train` does not refuse an input without it.
+**Cost.** A true part with such a name must be renamed. Until then, `site train` [refuses](unread-part-did-not-stop-training.md).
 
 **Tests.** `TestDirectoryNamesTheFilesThatMayBeCopies`, `TestAmbiguousInputFailsSiteCheck`.

@@ -80,6 +80,9 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 		return err
 	}
 	if !f.acceptsIssues {
+		if err := training.CheckUnreadFiles(input); err != nil {
+			return err
+		}
 		if err := training.RecordAttempt(site, options); err != nil {
 			return err
 		}

@@ -160,6 +160,7 @@ func (c *collector) mergeRecord(block *encodedBlock, record int) {
 // finishDataset applies default values and removes unusable rows.
 func (c *collector) finishDataset(joins joinCache) (*dataset.Dataset, *Report) {
 	losses := c.losses.countLosses(c.data, c.encoders, joins, c.issues)
+	c.identities.checkJoinedSubjects(joins, c.patientsByID, c.issues)
 	losses.Split = c.identities.countSplitPatients(c.patientsByID, c.issues)
 	losses.Replaced = c.identities.countReplacedPatients(c.patientsByID)
 	for _, column := range losses.Columns {

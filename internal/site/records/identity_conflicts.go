@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"cirrus.example/cirrus/internal/site/records/source"
 )
@@ -57,11 +58,12 @@ type aliasUse struct {
 	isUnique, isFirst bool
 }
 
-// normalizeSubjects gives subjects canonical IDs. It returns none if the mapping takes the patient from another field.
+// normalizeSubjects gives subjects canonical IDs. If the mapping takes the patient from another field, it
+// returns only the replaced Observations.
 func (in *input) normalizeSubjects(subjects []source.Subject) []source.Subject {
 	file := in.files[0].Table
 	if subjects == nil || !slices.Equal(file.Header.Find(in.mapping.PatientID), file.Header.Find(source.FHIRPatient)) {
-		return nil
+		return in.identifyReplacedSubjects(subjects)
 	}
 	for index := range subjects {
 		subject := &subjects[index]
@@ -69,6 +71,40 @@ func (in *input) normalizeSubjects(subjects []source.Subject) []source.Subject {
 		subject.EntryID = normalizeKey(source.Cell{Text: subject.EntryID})
 	}
 	return slices.DeleteFunc(subjects, func(subject source.Subject) bool { return subject.PatientID == "" })
+}
+
+// identifyReplacedSubjects gives each replaced Observation the patient ID that its row would have had.
+func (in *input) identifyReplacedSubjects(subjects []source.Subject) (replaced []source.Subject) {
+	for _, subject := range subjects {
+		if subject.ReplacedCells == nil {
+			continue
+		}
+		block := &source.Block{Lines: []int{subject.Line}}
+		for _, cell := range subject.ReplacedCells {
+			block.Columns = append(block.Columns, []source.Cell{cell})
+		}
+		in.joinBlock(block, &encodedBlock{issues: issueLog{}, flags: make([]recordFlags, 1)})
+		if cells := in.getCells(block, in.mapping.PatientID); cells != nil {
+			subject.PatientID = in.parsePatientID(cells[0], in.getPatientFile())
+			replaced = append(replaced, subject)
+		}
+	}
+	return replaced
+}
+
+// checkJoinedSubjects checks the Patients of joined files who are among patientsByID.
+func (c *identityChecker) checkJoinedSubjects(joins joinCache, patientsByID map[string]uint32, issues issueLog) {
+	for _, key := range slices.Sorted(maps.Keys(joins)) {
+		joinIssues := issueLog{}
+		c.checkSubjects(slices.DeleteFunc(joins[key].subjects, func(subject source.Subject) bool {
+			_, exists := patientsByID[subject.PatientID]
+			return !exists
+		}), joins[key].name, joinIssues)
+		for _, issue := range joinIssues {
+			issue.FirstFile = joins[key].name
+			issues.mergeIssue(issue)
+		}
+	}
 }
 
 func (c *identityChecker) checkSubjects(subjects []source.Subject, file string, issues issueLog) {
@@ -91,6 +127,9 @@ func (c *identityChecker) checkSubjects(subjects []source.Subject, file string, 
 		c.addAlias(aliasHolder{source.Identifier{System: urnSystem, Value: subject.EntryID}, subject.PatientID}, use)
 		use.isUnique = subject.HasRecordNumber
 		for _, identifier := range subject.Identifiers {
+			if subject.HasOnlySubscriberNumber { // Each member of the family gets their own alias.
+				identifier.Value += " " + subject.BirthDate + " " + subject.Gender
+			}
 			c.addAlias(aliasHolder{identifier, subject.PatientID}, use)
 		}
 	}
@@ -130,24 +169,38 @@ func areDifferentDates(first, second string) bool {
 	return !strings.HasPrefix(first, second) && !strings.HasPrefix(second, first)
 }
 
+// hasOtherBirthDateAndGender reports two differences, which one correction does not explain.
+func hasOtherBirthDateAndGender(first, second source.Subject) bool {
+	return areDifferentDates(first.BirthDate, second.BirthDate) &&
+		first.Gender != "" && second.Gender != "" && first.Gender != second.Gender
+}
+
 // isOtherPerson compares two entries with one patient ID. One person's account number may change, and their birth date
 // may be corrected, while several people may have one insurer.
 func isOtherPerson(first, second source.Subject) bool {
 	matchCount, mismatchCount := 0, 0
 	for _, identifier := range second.Identifiers {
 		hasSystem := func(other source.Identifier) bool { return other.System == identifier.System }
-		if slices.Contains(first.Identifiers, identifier) {
+		if slices.ContainsFunc(first.Identifiers, identifier.IsEqual) {
 			matchCount++
 		} else if slices.ContainsFunc(first.Identifiers, hasSystem) {
 			mismatchCount++
 		}
 	}
-	if first.EntryID != "" && first.EntryID == second.EntryID {
+	hasOtherRecordNumber := first.HasRecordNumber && second.HasRecordNumber && matchCount == 0 && mismatchCount > 0
+	hasEqualDayOfBirth := len(first.BirthDate) == len(time.DateOnly) && first.BirthDate == second.BirthDate
+	if hasOtherBirthDateAndGender(first, second) || (hasOtherRecordNumber && !hasEqualDayOfBirth) {
+		return true
+	}
+	hasEqualURN := first.EntryID != "" && first.EntryID == second.EntryID
+	// The identifier that made the entries one patient does not also prove it.
+	isUnverified := second.HasUnverifiedID && matchCount == 1 && !hasEqualURN
+	if hasEqualURN {
 		mismatchCount-- // The URN outweighs one difference.
 		matchCount = max(matchCount, -mismatchCount)
 	}
 	switch {
-	case matchCount > 0 && (mismatchCount <= 0 || first.HasRecordNumber):
+	case matchCount > 0 && !isUnverified && (mismatchCount <= 0 || first.HasRecordNumber):
 		return false
 	case areDifferentDates(first.BirthDate, second.BirthDate) || (second.Gender != "" && first.Gender != second.Gender):
 		return true
@@ -218,6 +271,8 @@ func classifyAlias(uses []aliasUse) IssueKind {
 	}
 	switch {
 	case len(uses) < 2 || len(birthDates) > maxBirthDateCount:
+		return ""
+	case len(uses) == 2 && hasOtherBirthDateAndGender(uses[0].evidence.first, uses[1].evidence.first):
 		return ""
 	case slices.ContainsFunc(uses, func(use aliasUse) bool { return use.isUnique }):
 		return IssueConflictingIdentity

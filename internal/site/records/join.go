@@ -24,6 +24,8 @@ type joinedTable struct {
 	rowsByKey map[joinKey]*joinedRow
 	// hasPatientIDs is true if every file has the patient ID.
 	hasPatientIDs bool
+	// subjects describes the Patients of FHIR files that are joined to FHIR records by the patient ID.
+	subjects []source.Subject
 }
 
 // joinKey has the patient, so that a row can neither match nor displace those of another patient. patientID
@@ -185,6 +187,9 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 	}
 	for _, record := range block.Uncalculated {
 		issues.addIssue(IssueUncalculatedFormula, part.name, record.Line, record.Cause)
+	}
+	if part.key == part.mapping.PatientID && part.files[0].Format == source.FormatFHIR {
+		t.subjects = append(t.subjects, part.normalizeSubjects(block.Subjects)...)
 	}
 	for row, line := range block.Lines {
 		added := &joinedRow{cells: make([]source.Cell, part.fieldCount)}

@@ -41,7 +41,8 @@ func listFiles(patterns []string) (paths, unreadPaths []string) {
 
 // generatedNamePattern matches the whole name that Hive, or Athena and Trino, give to a part.
 var generatedNamePattern = regexp.MustCompile(
-	`^(\d{6}_\d+(_copy_\d+)?|\d{8}_\d{6}_\d{5}_[a-z0-9]{5}_([0-9a-f-]{36}|bucket-\d+))$`,
+	`^(\d{6}_\d+(_copy_\d+)?|\d{8}_\d{6}_\d{5}_[a-z0-9]{5}_([0-9a-f-]{36}|bucket-\d+))` +
+		`(\.(gz|gzip|snappy|zst|zstd|lz4|br|brotli))?$`,
 )
 
 // selectParts separates the Parquet files of a directory tree that may be copies. Those lack the extension that other

@@ -153,10 +153,11 @@ var adviceByKind = map[IssueKind]string{
 		"Rename the field if it names staff.",
 	IssueConflictingIdentity: "Patient entries with different birth dates, genders or identifiers are read as ONE PATIENT, " +
 		"or one URN or medical record number is read as SEVERAL PATIENTS. " +
-		"Give each person one unique Patient id and their own URNs, and each Bundle its Patient entry.",
+		"Give each person one unique Patient id and their own URNs, and each Bundle its Patient entry. " +
+		"If two facilities use one record number, give each identifier its system.",
 	IssueSharedIdentifier: "Patient entries with this identifier, and no different birth date or gender, are read as " +
 		"SEVERAL PATIENTS. If they are one person, give them one Patient id. Otherwise omit the identifier.",
-	IssueAmbiguousRevision: "An Observation with the same id, but another URN and another time or test, is read as a later " +
+	IssueAmbiguousRevision: "An Observation with the same id, but of another visit, day or test, is read as a later " +
 		"copy, so THIS ONE IS NOT USED. Give each result its own id, and copies a meta.versionId.",
 	IssueAmbiguousPatientID: "Patient IDs such as 1.001 and 1001 both occur, and are read as ONE PATIENT. " +
 		`Set the mapping's decimal to "." if they are different people, or else to ",".`,

@@ -99,24 +99,29 @@ func (a attributes) openSamples() (width, height int, _ sampleReader, _ error) {
 	}, nil
 }
 
+// minSamplesPerOutlier is the number of samples that must contradict High Bit for each one that confirms it.
+const minSamplesPerOutlier = 20
+
 // findShift returns the number of unused bits below the stored ones, which High Bit gives (PS3.5, 8.1.1). It is 0
-// if the samples contradict High Bit: they use those bits, and all fit in Bits Stored without a shift.
+// if the samples contradict High Bit: they use those bits, and all but a few outliers fit in Bits Stored without a shift.
 func (a attributes) findShift(pixelCount int, getWord func(index int) int) int {
 	bitsAllocated, bitsStored := a.getShort(tagBitsAllocated), a.getShort(tagBitsStored)
 	shift := a.getShort(tagHighBit) + 1 - bitsStored
 	if shift <= 0 || shift+bitsStored > bitsAllocated {
 		return 0
 	}
-	usedBits := 0
+	lowCount, highCount := 0, 0
 	for index := range pixelCount {
 		word := getWord(index)
 		isSignExtended := a.isSigned() && word >= 1<<bitsAllocated-1<<(bitsStored-1)
 		if word >= 1<<bitsStored && !isSignExtended {
-			return shift
+			highCount++
 		}
-		usedBits |= word
+		if word&(1<<shift-1) != 0 {
+			lowCount++
+		}
 	}
-	if usedBits&(1<<shift-1) != 0 {
+	if lowCount > minSamplesPerOutlier*highCount {
 		return 0
 	}
 	return shift

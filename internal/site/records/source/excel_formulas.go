@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"path"
 	"regexp"
 	"slices"
@@ -19,6 +20,9 @@ import (
 
 // UncalculatedFormula is the text of a cell whose formula has no stored result.
 const UncalculatedFormula = "#UNCALCULATED FORMULA"
+
+// maxRoundingError is the magnitude up to which a calculated result confirms a stored 0.
+const maxRoundingError = 1e-9
 
 // uncalculatedCells holds the header indexes of such cells by row number.
 type uncalculatedCells map[int][]int
@@ -63,7 +67,8 @@ func findUncalculatedCells(workbook *excelize.File, sheet string, fields []int) 
 	hasPlaceholders := properties.FullCalcOnLoad != nil && *properties.FullCalcOnLoad
 	// To excelize, a blank cell is 0 and differs from "". B2&""="" gives the result that B2="" has in a spreadsheet.
 	rewriteBlankTests := sync.OnceFunc(func() {
-		workbook.Pkg.Store(partName, blankTestPattern.ReplaceAll(content, []byte(`$1&amp;""$2`)))
+		rewritten := formulaElementPattern.ReplaceAllFunc(content, wrapConditions)
+		workbook.Pkg.Store(partName, blankTestPattern.ReplaceAll(rewritten, []byte(`$1&amp;""$2`)))
 	})
 	cells := uncalculatedCells{}
 	decoder := newPartDecoder(workbook, content)
@@ -107,10 +112,17 @@ func (r storedRow) listUncalculated(
 			continue
 		}
 		isUsable := true
-		switch stored := *cmp.Or(cell.Value, new("")); {
-		case stored == "0" && hasPlaceholders:
+		stored := *cmp.Or(cell.Value, new(""))
+		number, err := strconv.ParseFloat(stored, 64)
+		switch isZero := stored == "0" || (err == nil && number == 0 && cmp.Or(cell.Type, "n") == "n"); {
+		case isZero && hasPlaceholders:
 			result, _ := calculate(cell.Name)
 			isUsable = result == "0" || result == "FALSE"
+		case isZero && stored == "0.0":
+			// Apache POI writes this both as a placeholder and as a result, and need not ask for a calculation.
+			result, isCalculated := calculate(cell.Name)
+			number, _ = strconv.ParseFloat(result, 64) // Text counts as 0.
+			isUsable = !isCalculated || (result != "TRUE" && math.Abs(number) <= maxRoundingError)
 		case stored == "" && (hasPlaceholders || cell.Type != "str"):
 			// The empty string is a result of type str, unless the calculation contradicts it.
 			result, isCalculated := calculate(cell.Name)
@@ -133,6 +145,33 @@ var (
 	constantFormulaPattern = regexp.MustCompile(
 		`^([-+*/^%<>=(),.\d\s]|TRUE|FALSE|(IF|AND|OR|NOT|ABS|INT|ROUND|MIN|MAX|SUM)\()+$`)
 )
+
+var (
+	// formulaElementPattern matches the start tag and the text of a formula in a sheet's XML.
+	formulaElementPattern = regexp.MustCompile(`<(\w+:)?f(\s[^>]*)?>[^<]*`)
+	// formulaTokenPattern matches a start tag, a string literal, the start of an IF, a parenthesis or a comma.
+	formulaTokenPattern = regexp.MustCompile(`^<[^>]*>|(?:"|&quot;|&#34;).*?(?:"|&quot;|&#34;)|\bIF\(|[(),]`)
+)
+
+// wrapConditions turns IF(x,a,b) into IF(OR(x),a,b), because the IF of excelize takes every number but 1 for false.
+func wrapConditions(element []byte) []byte {
+	var isInCondition []bool // One entry for each open parenthesis.
+	return formulaTokenPattern.ReplaceAllFunc(element, func(token []byte) []byte {
+		switch text, last := string(token), len(isInCondition)-1; {
+		case text == "IF(":
+			isInCondition = append(isInCondition, true)
+			return []byte("IF(OR(")
+		case text == "(":
+			isInCondition = append(isInCondition, false)
+		case text == "," && last >= 0 && isInCondition[last]:
+			isInCondition[last] = false
+			return []byte("),")
+		case text == ")" && last >= 0:
+			isInCondition = isInCondition[:last]
+		}
+		return token
+	})
+}
 
 // isSelfContained reports whether every formula of the row is simple and refers only to that row, whose number
 // is line. Another row may be another patient's.

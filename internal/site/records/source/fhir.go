@@ -83,6 +83,9 @@ type resource struct {
 	hasOtherSubject bool
 	// urnSubject is set if the subject is a URN or contained. The Observations of one Bundle entry share it.
 	urnSubject *Subject
+	// isURNSubject and referencedID are set if a subject in the Bundle names this entry by its URN, or by that ID.
+	isURNSubject bool
+	referencedID string
 }
 
 func newResourceReader(file io.Reader) (*lineReader, error) {
@@ -141,6 +144,7 @@ func (d resourceDecoder) decodeBlock(records []line, fields []int) *Block {
 }
 
 func (d resourceDecoder) appendResource(block *Block, line int, parsed *resource, fields []int) {
+	block.addSubject(parsed.describePatient(), line)
 	if !parsed.hasType(d.resourceType) {
 		block.Ignored = append(block.Ignored, SkippedRecord{line, parsed.ResourceType})
 		return
@@ -149,7 +153,7 @@ func (d resourceDecoder) appendResource(block *Block, line int, parsed *resource
 		block.Ignored = append(block.Ignored, SkippedRecord{line, parsed.ResourceType + " whose subject is no Patient"})
 		return
 	}
-	if !d.revisions.checkRevision(parsed, block, line) {
+	if !d.revisions.checkRevision(parsed, block, line, fields) {
 		return
 	}
 	block.addSubject(parsed.urnSubject, line)

@@ -27,7 +27,13 @@ type revision struct {
 }
 
 // origin holds the elements that tell two results apart if a template gives both one id. Each may be empty.
+// effective is in UTC if it has a time zone, and day is as written.
 type origin struct{ patient, entryID, encounter, effective, day string }
+
+// hasOtherDay is false for one instant in two time zones.
+func (o origin) hasOtherDay(other origin) bool {
+	return areDifferent(o.day, other.day) && o.effective != other.effective
+}
 
 func areDifferent(first, second string) bool { return first != "" && second != "" && first != second }
 
@@ -39,7 +45,7 @@ func (r revision) hasOtherVersion(other revision) bool {
 // and each Bundle may give a copy a new URN, so one difference never suffices.
 func (r revision) isOtherResult(other revision) bool {
 	hasOtherURN, hasOtherEncounter := areDifferent(r.entryID, other.entryID), areDifferent(r.encounter, other.encounter)
-	hasOtherTime, hasOtherDay := areDifferent(r.effective, other.effective), areDifferent(r.day, other.day)
+	hasOtherTime, hasOtherDay := areDifferent(r.effective, other.effective), r.hasOtherDay(other.origin)
 	if r.compare(other) != 0 {
 		return !r.hasOtherVersion(other) && hasOtherURN && hasOtherEncounter && hasOtherDay
 	}
@@ -48,9 +54,12 @@ func (r revision) isOtherResult(other revision) bool {
 
 // mayBeOtherResult reports whether copies that a time or a status orders could also be two results.
 func (r revision) mayBeOtherResult(other revision) bool {
-	return !r.hasOtherVersion(other) && areDifferent(r.entryID, other.entryID) &&
-		(areDifferent(r.day, other.day) || (len(r.codes) > 0 && len(other.codes) > 0 && !r.hasSameTest(other)) ||
-			(areDifferent(r.encounter, other.encounter) && areDifferent(r.effective, other.effective)))
+	hasOtherDay := r.hasOtherDay(other.origin)
+	hasOtherTest := len(r.codes) > 0 && len(other.codes) > 0 && !r.hasSameTest(other)
+	hasOtherVisit := (areDifferent(r.encounter, other.encounter) && areDifferent(r.effective, other.effective)) ||
+		(hasOtherDay && r.encounter == "" && other.encounter == "")
+	return !r.hasOtherVersion(other) &&
+		(hasOtherVisit || (areDifferent(r.entryID, other.entryID) && (hasOtherDay || hasOtherTest)))
 }
 
 // hasSameTest accepts any common code, because a correction may add or remove a coding.
@@ -103,6 +112,9 @@ func (r *resource) describeRevision(normalizePatient func(id string) string) (re
 	key.patient = normalizePatient(key.patient)
 	effective := cmp.Or(r.EffectiveDateTime, r.EffectiveInstant, r.EffectivePeriod.Start)
 	day, _, _ := strings.Cut(effective, "T")
+	if instant, err := time.Parse(time.RFC3339, effective); err == nil {
+		effective = instant.UTC().Format(time.RFC3339Nano)
+	}
 	current.origin = origin{key.patient, r.entryID, getReferencedID(r.Encounter.Reference), effective, day}
 	for _, coding := range r.Code.Coding {
 		current.codes = append(current.codes, coding.Code)
@@ -125,7 +137,7 @@ func (r Revisions) findLatest(key revisionKey, current revision) *revision {
 }
 
 // checkRevision reports whether observation gives rows, and adds to block what the site must know about it.
-func (r Revisions) checkRevision(observation *resource, block *Block, line int) (isUsed bool) {
+func (r Revisions) checkRevision(observation *resource, block *Block, line int, fields []int) (isUsed bool) {
 	latestOfAll, isRepeated := r.latestByID[observation.ID]
 	if !isRepeated || !observation.hasType("Observation") {
 		return true
@@ -135,7 +147,13 @@ func (r Revisions) checkRevision(observation *resource, block *Block, line int) 
 	switch latest := cmp.Or(r.findLatest(key, current), &current); {
 	case latest.compare(current) > 0:
 		if latest.mayBeOtherResult(current) {
-			block.addSubject(&Subject{PatientID: observation.patientID, ReplacedID: record.Cause}, line)
+			subject := &Subject{PatientID: observation.patientID, ReplacedID: record.Cause}
+			if rows := observation.flattenObservation(); rows != nil {
+				for _, field := range fields {
+					subject.ReplacedCells = append(subject.ReplacedCells, rows[0][field])
+				}
+			}
+			block.addSubject(subject, line)
 		}
 		return false
 	case latest.compare(current) == 0 && latest.hasSameTest(current) && latest.content != current.content:

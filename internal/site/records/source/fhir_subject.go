@@ -15,23 +15,33 @@ var otherSubjectTypes = strings.Fields("Group Device Location Organization Proce
 // reference is an element of the FHIR type Reference.
 type reference struct{ Reference, Type string }
 
-// Subject describes the patient whom an Observation names by a URN or contains.
+// Subject describes a Patient resource, or the patient whom an Observation names by a URN.
 type Subject struct {
 	Line int
-	// EntryID is the ID in the URN. It is also the PatientID, unless a Bundle entry gives another.
+	// EntryID is the ID in the URN, or else in the reference. It is also the PatientID, unless a Bundle entry gives another.
 	EntryID, PatientID string
 	// BirthDate is empty if it is unknown, and Gender unless it is male or female.
 	BirthDate, Gender string
 	// Identifiers holds the medical record numbers, if HasRecordNumber, or else all identifiers of the person.
 	Identifiers     []Identifier
 	HasRecordNumber bool
+	// HasUnverifiedID marks a PatientID that is an identifier, but no medical record number with a system.
+	HasUnverifiedID bool
+	// HasOnlySubscriberNumber marks a patient without an id, whose only identifier relatives may share.
+	HasOnlySubscriberNumber bool
 	// ReplacedID names an Observation that is read as superseded, but may be another result. It excludes all other
-	// fields except Line and PatientID.
-	ReplacedID string
+	// fields except Line, PatientID and ReplacedCells, which holds the requested fields of its first row.
+	ReplacedID    string
+	ReplacedCells []Cell
 }
 
-// Identifier is a value and its namespace.
-type Identifier struct{ System, Value string }
+// Identifier is a value and its namespace. Assigner is empty unless System is.
+type Identifier struct{ System, Value, Assigner string }
+
+// IsEqual ignores an assigner that only one of the identifiers has.
+func (i Identifier) IsEqual(other Identifier) bool {
+	return i.System == other.System && i.Value == other.Value && !areDifferent(i.Assigner, other.Assigner)
+}
 
 func (b *Block) addSubject(subject *Subject, line int) {
 	if subject == nil || subject.Line != 0 {
@@ -99,8 +109,34 @@ func resolveEntries(resources []*resource, entriesByURN map[string]*resource) {
 			parsed.patientID = parsed.urnSubject.PatientID
 			parsed.hasOtherSubject = !subject.hasType("Patient")
 			parsed.Subject.Reference = "" // An enclosing Bundle may reuse the URN.
+			subject.isURNSubject = true
 		}
 	}
+	isReferenced := map[string]bool{}
+	for _, parsed := range resources {
+		if parsed.Subject.Reference != "" && parsed.patientID != "" && !parsed.hasOtherSubject {
+			isReferenced[parsed.patientID] = true
+		}
+	}
+	for _, parsed := range resources {
+		if id := cmp.Or(parsed.ID, parsed.entryID); isReferenced[id] {
+			parsed.referencedID = id
+		}
+	}
+}
+
+// describePatient returns the subject of a Patient that its Bundle references by id, or nil. Of any other Patient it
+// needs a medical record number, because a bulk export may have nothing else that tells two people apart.
+func (r *resource) describePatient() *Subject {
+	if !r.hasType("Patient") || (r.referencedID == "" && (r.isURNSubject || r.ID == "")) {
+		return nil
+	}
+	subject := r.describeSubject(cmp.Or(r.referencedID, r.getEntryIdentity()))
+	if r.referencedID == "" && !subject.HasRecordNumber {
+		return nil
+	}
+	subject.EntryID = cmp.Or(subject.EntryID, subject.PatientID)
+	return subject
 }
 
 func (r *resource) describeSubject(patientID string) *Subject {
@@ -112,9 +148,14 @@ func (r *resource) describeSubject(patientID string) *Subject {
 	if r.Gender == "male" || r.Gender == "female" {
 		subject.Gender = r.Gender
 	}
+	subject.HasOnlySubscriberNumber = len(identifiers) == 1 && identifiers[0].hasType("SN") &&
+		patientID == r.entryID && patientID != r.ID
 	for _, listed := range identifiers {
 		if listed.isRecordNumber() == subject.HasRecordNumber {
-			subject.Identifiers = append(subject.Identifiers, Identifier{listed.System, listed.Value})
+			subject.Identifiers = append(subject.Identifiers, Identifier{listed.System, listed.Value, listed.getAssigner()})
+		}
+		if listed.String() == patientID {
+			subject.HasUnverifiedID = !listed.isRecordNumber() || listed.System == ""
 		}
 	}
 	return subject
@@ -127,8 +168,10 @@ func (r *resource) getEntryIdentity() string {
 		return r.ID
 	}
 	// The order of several identifiers has no meaning, so the first may be a visit's or an insurer's.
+	// A subscriber number (SN) is that of a whole family.
 	identifiers := r.listIdentifiers()
-	if len(identifiers) > 1 && !slices.ContainsFunc(identifiers, identifier.isRecordNumber) {
+	isAmbiguous := len(identifiers) > 1 || (len(identifiers) == 1 && identifiers[0].hasType("SN"))
+	if isAmbiguous && !slices.ContainsFunc(identifiers, identifier.isRecordNumber) {
 		return cmp.Or(r.entryID, r.getIdentifier())
 	}
 	return cmp.Or(r.getIdentifier(), r.entryID)
@@ -138,6 +181,18 @@ func (r *resource) getEntryIdentity() string {
 type identifier struct {
 	Type          codeableConcept
 	System, Value string
+	Assigner      struct{ Reference, Display string }
+}
+
+// getAssigner omits a URN, which may differ from one Bundle to the next.
+func (i identifier) getAssigner() string {
+	switch {
+	case i.System != "":
+		return ""
+	case i.Assigner.Reference == "" || strings.HasPrefix(i.Assigner.Reference, "urn:"):
+		return strings.ToLower(i.Assigner.Display)
+	}
+	return getReferencedID(i.Assigner.Reference)
 }
 
 func (i identifier) String() string { return i.System + "|" + i.Value }
@@ -148,8 +203,10 @@ func (i identifier) hasType(code string) bool {
 	return slices.Contains(i.Type.Coding, struct{ Code string }{code})
 }
 
-// placeholderPattern matches the numbers that registration enters for an unknown one, such as 999-99-9999.
-var placeholderPattern = regexp.MustCompile(`^((0[ -]?){9,}|(9[ -]?){9,})$`)
+// placeholderPattern matches the numbers that registration enters for an unknown one, such as 999-99-9999, and
+// the text that de-identification leaves.
+var placeholderPattern = regexp.MustCompile(
+	`(?i)^((0[ -]?){9,}|(9[ -]?){9,}|[x*#-]{3,}|\W*(redacted|masked|removed|anonymi[sz]ed|unknown|none|null|n/a)\W*)$`)
 
 // listIdentifiers omits placeholders, account numbers (AN) and visit numbers (VN), which identify no person.
 func (r *resource) listIdentifiers() (identifiers []identifier) {
