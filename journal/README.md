@@ -398,3 +398,11 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [mirror-stall-discarded-fit](mirror-stall-discarded-fit.md) | A mirror that failed at the end of a fit lost the fit and its epsilon |
 | [tile-cache-evicted-working-set](tile-cache-evicted-working-set.md) | With 64 members in the tile cache, each kept one tile |
 | [generator-noise-in-a-rare-value](generator-noise-in-a-rare-value.md) | Privacy noise in a rare value gets honest generators rejected |
+| [dicom-outlier-confirms-wrong-high-bit](dicom-outlier-confirms-wrong-high-bit.md) | One pixel made a wrong DICOM High Bit darken the image |
+| [fhir-equal-identifier-merges-two-people](fhir-equal-identifier-merges-two-people.md) | Two people with one identifier were merged without an issue |
+| [fhir-instant-in-two-zones-read-twice](fhir-instant-in-two-zones-read-twice.md) | One Observation in two time zones gave two rows |
+| [fhir-relative-reference-skips-identity-check](fhir-relative-reference-skips-identity-check.md) | A subject `Patient/ID` bypassed every FHIR identity check |
+| [fhir-template-id-drops-visits-unreported](fhir-template-id-drops-visits-unreported.md) | A template's Observation id still dropped visits without an issue |
+| [fhir-unique-ids-refused](fhir-unique-ids-refused.md) | A correct export was refused if two facilities used one range of record numbers |
+| [unread-part-did-not-stop-training](unread-part-did-not-stop-training.md) | Training omitted Parquet parts that it took for copies |
+| [xlsx-placeholder-read-as-zero](xlsx-placeholder-read-as-zero.md) | Uncalculated formulas were still read as 0 |

@@ -62,11 +62,53 @@ func TestOneInstantInTwoTimeZonesIsOneResult(t *testing.T) {
 }
 
 func TestPlaceholderIsRecognizedInEverySpellingAndCondition(t *testing.T) {
-	rows := formatFormulaRow(2, "2", "n", "B2*10", "<v>0.0</v>") + formatFormulaRow(3, "0", "n", "B3*10", "<v>0.0</v>") +
-		formatFormulaRow(4, "2", "n", "IF(B4,12,0)", "<v>0</v>") + formatFormulaRow(5, "0", "n", "IF(B5,12,0)", "<v>0</v>") +
-		formatFormulaRow(6, "", "n", "IF(B6,12,0)", "<v>0</v>") +
-		formatFormulaRow(7, "2", "n", `IF(B7=&quot;a,(&quot;,0,IF(MAX(B7,1)*2,12,0))`, "<v>0</v>") +
-		formatFormulaRow(8, "2", "n", `IF(B8=&quot;a,(&quot;,1,IF(AND(B8&gt;1,(B8-2)*3),12,0))`, "<v>0</v>")
+	rows := formatFormulaRow(
+		2,
+		"2",
+		"n",
+		"B2*10",
+		"<v>0.0</v>",
+	) + formatFormulaRow(
+		3,
+		"0",
+		"n",
+		"B3*10",
+		"<v>0.0</v>",
+	) +
+		formatFormulaRow(
+			4,
+			"2",
+			"n",
+			"IF(B4,12,0)",
+			"<v>0</v>",
+		) + formatFormulaRow(
+		5,
+		"0",
+		"n",
+		"IF(B5,12,0)",
+		"<v>0</v>",
+	) +
+		formatFormulaRow(
+			6,
+			"",
+			"n",
+			"IF(B6,12,0)",
+			"<v>0</v>",
+		) +
+		formatFormulaRow(
+			7,
+			"2",
+			"n",
+			`IF(B7=&quot;a,(&quot;,0,IF(MAX(B7,1)*2,12,0))`,
+			"<v>0</v>",
+		) +
+		formatFormulaRow(
+			8,
+			"2",
+			"n",
+			`IF(B8=&quot;a,(&quot;,1,IF(AND(B8&gt;1,(B8-2)*3),12,0))`,
+			"<v>0</v>",
+		)
 	fixture{schema: newValueSchema(""), name: "input.xlsx", content: encodeStoredSheet(t, rows, "")}.requireResult(t,
 		[]string{"2 _ 0", "3 0 0", "4 _ 0", "5 0 0", "6 0 0", "7 _ 0", "8 0 0"},
 		"uncalculated_formula 3", "unreadable_number crp 3")
@@ -130,8 +172,12 @@ func TestPeopleWithOnlyAnEqualIdentifierStayApart(t *testing.T) {
 // A correction could change the same elements.
 func TestTemplateIDWithoutURNsKeepsEveryVisit(t *testing.T) {
 	second := formatResult("1", "a", "corrected", `"valueInteger":5,"effectiveDateTime":"2024-04-01"`)
-	data, _, err := newResultFixture(formatResult("1", "a", "final", `"valueInteger":9,"effectiveDateTime":"2024-03-01"`) +
-		strings.Replace(second, "Encounter/e", "Encounter/f", 1)).readInput(t)
+	data, _, err := newResultFixture(
+		formatResult("1", "a", "final", `"valueInteger":9,"effectiveDateTime":"2024-03-01"`) +
+			strings.Replace(second, "Encounter/e", "Encounter/f", 1),
+	).readInput(
+		t,
+	)
 	require.NoError(t, err)
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 2, data.RowCount()) })
 }

@@ -127,6 +127,10 @@ func TestOutlierDoesNotConfirmAWrongHighBit(t *testing.T) {
 	samples := slices.Concat(slices.Repeat([]int16{-100, 0, 50, 100}, 27), []int16{-100, 0, 50, 0x1000})
 	encoded, _ := binary.Append(nil, binary.LittleEndian, samples)
 	w := startDICOM(syntaxExplicit, "MONOCHROME2").addValue(tagRows, "US", "\x1c\x00").
-		addValue(tagHighBit, "US", "\x0f\x00").addValue(tagWindowCenter, "DS", "0").addValue(tagWindowWidth, "DS", "256")
+		addValue(
+			tagHighBit,
+			"US",
+			"\x0f\x00",
+		).addValue(tagWindowCenter, "DS", "0").addValue(tagWindowWidth, "DS", "256")
 	requireLevels(t, w.addValue(tagPixelData, "OW", string(encoded)).content, 28, 128, 178, 228)
 }

@@ -152,7 +152,10 @@ func (r *resource) describeSubject(patientID string) *Subject {
 		patientID == r.entryID && patientID != r.ID
 	for _, listed := range identifiers {
 		if listed.isRecordNumber() == subject.HasRecordNumber {
-			subject.Identifiers = append(subject.Identifiers, Identifier{listed.System, listed.Value, listed.getAssigner()})
+			subject.Identifiers = append(
+				subject.Identifiers,
+				Identifier{listed.System, listed.Value, listed.getAssigner()},
+			)
 		}
 		if listed.String() == patientID {
 			subject.HasUnverifiedID = !listed.isRecordNumber() || listed.System == ""
