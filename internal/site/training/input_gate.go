@@ -67,7 +67,10 @@ func CheckInput(input *records.Report, options Options, acceptsIssues bool) erro
 
 // CheckUnreadFiles refuses an input whose directories have files that may be parts. Their names decide, and no record.
 func CheckUnreadFiles(input *records.Report) error {
-	if slices.ContainsFunc(input.Issues, func(issue records.Issue) bool { return issue.Kind == records.IssueUnreadFile }) {
+	if slices.ContainsFunc(
+		input.Issues,
+		func(issue records.Issue) bool { return issue.Kind == records.IssueUnreadFile },
+	) {
 		return errors.New("an input directory has Parquet files that may be parts or copies; " +
 			"nothing was charged, and 'cirrus site check' with the same flags names them")
 	}
