@@ -25,6 +25,8 @@ const (
 	// it needs space before it frees more. The rest is for the indexes.
 	ReservedSpace = 256 << 20
 	minFreeSpace  = 64 << 20
+	// indexSpace stays free after all admitted shards. Without its indexes, a node collects no garbage.
+	indexSpace = 32 << 20
 	// Free space is low below this fraction of the shards' size, which on a dedicated disk is 80% use.
 	lowSpaceDivisor   = 4
 	diskCheckInterval = 500 * time.Millisecond
@@ -54,6 +56,10 @@ type Disk struct {
 	failure error
 	space   protocol.DiskSpace
 	writes  map[protocol.Attempt]*shardWrite
+	// admittedBytes is the size of the shards that are being written.
+	admittedBytes atomic.Int64
+	// admissionMutex serializes reserveSpace.
+	admissionMutex sync.Mutex
 	// probeStartTime is nil unless probeForStall is writing.
 	probeStartTime atomic.Pointer[time.Time]
 }
@@ -108,6 +114,10 @@ func (d *Disk) putShard(attempt protocol.Attempt, shard []byte, shardDigest uint
 		return err
 	}
 	defer d.finishWrite(attempt)
+	if err := d.reserveSpace(int64(len(shard))); err != nil {
+		return err
+	}
+	defer d.admittedBytes.Add(-int64(len(shard)))
 	if !mayReplace && d.holdsOtherShard(attempt, shardDigest) {
 		return errSlotConflict
 	}
@@ -119,6 +129,25 @@ func (d *Disk) putShard(attempt protocol.Attempt, shard []byte, shardDigest uint
 		d.failure = err
 	}
 	return err
+}
+
+// reserveSpace adds shardSize to admittedBytes if the shard fits. It measures the disk, since the
+// whole reserve can arrive within diskCheckInterval.
+func (d *Disk) reserveSpace(shardSize int64) error {
+	d.admissionMutex.Lock()
+	defer d.admissionMutex.Unlock()
+	// In this order, a write that ends meanwhile is counted at least once.
+	admittedBytes := d.admittedBytes.Load()
+	space, err := d.measureSpace()
+	if err != nil {
+		return err
+	}
+	if space.FreeBytes < minFreeSpace || space.FreeBytes-admittedBytes-shardSize < indexSpace {
+		return fmt.Errorf("%s has no space for a shard of %d bytes: %d are free, and %d are being written",
+			d.directory, shardSize, space.FreeBytes, admittedBytes)
+	}
+	d.admittedBytes.Add(shardSize)
+	return nil
 }
 
 func (d *Disk) holdsOtherShard(attempt protocol.Attempt, shardDigest uint64) bool {

@@ -40,15 +40,50 @@ func (s *Store) PlanWrite() WritePlan { return s.planWithout(s.listFullNodes()) 
 func (s *Store) PlanReencoding() WritePlan { return s.planWithout(nil) }
 
 // PlanRewrite is PlanReencoding for a file whose shards are on holders. Another full node would free
-// nothing in return for its reserve, so it takes a shard only if a migration cannot do without.
+// nothing in return for its reserve, so it takes a shard only if a migration cannot do without. No full
+// node takes a shard that exceeds both the previous and the normal size. The plan may thus allow no write.
 func (s *Store) PlanRewrite(previous *protocol.Layout, holders []string) WritePlan {
-	plan := s.planWithout(slices.DeleteFunc(s.listFullNodes(), func(name string) bool {
+	plan := s.planForSize(previous, slices.DeleteFunc(s.listFullNodes(), func(name string) bool {
 		return slices.Contains(holders, name)
 	}))
-	if !plan.AllowsWrite() && previous.Epoch < plan.Epoch {
-		return s.PlanReencoding()
+	suitsFullNodes := func(plan WritePlan) bool {
+		return plan.AllowsWrite() && plan.DataShardCount >= min(previous.DataShardCount, plan.GetNormalDataShardCount())
+	}
+	if previous.Epoch >= plan.Epoch || suitsFullNodes(plan) {
+		return plan
+	}
+	plan = s.PlanWrite()
+	if plan.AllowsWrite() || s.hasUnwritableAddedNode() {
+		return plan
+	}
+	if reservePlan := s.planForSize(previous, nil); suitsFullNodes(reservePlan) {
+		return reservePlan
 	}
 	return plan
+}
+
+// hasUnwritableAddedNode reports whether a node that the migration adds may not have been started yet.
+func (s *Store) hasUnwritableAddedNode() bool {
+	directory := s.members.GetSnapshot()
+	currentNames := protocol.ListNames(directory.StorageNodes)
+	return slices.ContainsFunc(directory.NextStorageNodes, func(node protocol.Node) bool {
+		return !slices.Contains(currentNames, node.Name) && s.peers.getPeer(node.Name).IsUnwritable()
+	})
+}
+
+// planForSize is planWithout that also omits the nodes that would refuse a shard of this file for its size.
+func (s *Store) planForSize(file *protocol.Layout, fullNodes []string) WritePlan {
+	for {
+		plan := s.planWithout(fullNodes)
+		shardSize := file.GetStoredSize() / int64(plan.DataShardCount)
+		refusingNodes := slices.DeleteFunc(s.listDisks(func(space protocol.DiskSpace) bool {
+			return space.IsFull && space.FreeBytes-shardSize <= indexSpace
+		}), func(name string) bool { return slices.Contains(fullNodes, name) })
+		if len(refusingNodes) == 0 {
+			return plan
+		}
+		fullNodes = slices.Concat(fullNodes, refusingNodes)
+	}
 }
 
 // planWithout shrinks the data shard count until the other writable nodes make up a quorum.
@@ -69,6 +104,11 @@ func (s *Store) planWithout(fullNodes []string) WritePlan {
 	plan.FaultCount = erasure.GetWriteFaultCount(len(nodes), len(directory.StorageNodes))
 	plan.DataShardCount = max(1, min(erasure.GetNormalDataShardCount(len(nodes)), plan.WritableCount-plan.FaultCount))
 	return plan
+}
+
+// GetNormalDataShardCount returns DataShardCount for the case that every node is writable.
+func (p WritePlan) GetNormalDataShardCount() int {
+	return erasure.GetNormalDataShardCount(len(p.Nodes))
 }
 
 func (p WritePlan) getQuorum() int { return max(p.DataShardCount+p.FaultCount, p.GetMinWriteCount()) }

@@ -19,10 +19,16 @@ import (
 // maxSpaceFactor bounds the size of a moved file's shards, against that of a new file's.
 const maxSpaceFactor = 1.5
 
-// canMoveShards reports whether layout may keep its data shard count under plan. When space is
-// low, a larger count is worth rewriting the file, since it shrinks the shard on every node.
+// canMoveShards reports whether layout may keep its data shard count, when a rewrite would follow plan. When
+// space is low, a larger count is worth rewriting the file, since it shrinks the shard on every node.
 func (s *Service) canMoveShards(plan filestore.WritePlan, layout *protocol.Layout) bool {
-	if layout.Epoch == plan.Epoch || erasure.IsDegraded(layout) || layout.DataShardCount > plan.DataShardCount {
+	normalCount := plan.GetNormalDataShardCount()
+	if layout.Epoch == plan.Epoch || layout.DataShardCount > normalCount {
+		return false
+	}
+	// A moved layout stays degraded, which only a later rewrite with a larger count ends.
+	if erasure.IsDegraded(layout) &&
+		(layout.DataShardCount < plan.DataShardCount || layout.DataShardCount == normalCount) {
 		return false
 	}
 	isWasteful := float64(plan.DataShardCount) > maxSpaceFactor*float64(layout.DataShardCount)

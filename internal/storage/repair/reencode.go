@@ -42,20 +42,25 @@ func (s *Service) reencodeFiles(ctx context.Context) {
 		}
 		return time.Now().Before(resumeTime) && !s.store.IsSpaceLow()
 	}
-	var compactedRevision uint64
+	// A plan's data shard count varies with the writable nodes, so each count has its own cursor.
+	compactedRevisions := map[int]uint64{}
 	periodic.Run(ctx, "re-encoding", reencodeInterval, func(ctx context.Context) error {
 		listOutdated := func(afterRevision uint64, plan filestore.WritePlan) ([]*protocol.Layout, error) {
 			return s.catalog.ListOutdatedLayouts(afterRevision, plan.Epoch, getPageSize(plan))
 		}
 		_, err := s.reencodeRange(ctx, 0, shouldYield, listOutdated)
 		// A file whose shards were moved keeps its larger shards until their space is needed. A
-		// later migration gives it a new revision, so the cursor never has to move back.
-		var compactionError error
+		// later migration gives it a new revision, so a cursor never has to move back.
+		dataShardCount := s.store.PlanReencoding().DataShardCount
 		shouldStop := func() bool { return !s.store.IsSpaceLow() || len(s.members.GetSnapshot().NextStorageNodes) > 0 }
 		listAll := func(afterRevision uint64, plan filestore.WritePlan) ([]*protocol.Layout, error) {
+			if plan.DataShardCount != dataShardCount {
+				return nil, nil
+			}
 			return s.catalog.ListLayouts(afterRevision, getPageSize(plan))
 		}
-		compactedRevision, compactionError = s.reencodeRange(ctx, compactedRevision, shouldStop, listAll)
+		revision, compactionError := s.reencodeRange(ctx, compactedRevisions[dataShardCount], shouldStop, listAll)
+		compactedRevisions[dataShardCount] = revision
 		return errors.Join(err, compactionError)
 	})
 }
@@ -66,7 +71,7 @@ func (s *Service) reencodeRange(
 	listLayouts func(afterRevision uint64, plan filestore.WritePlan) ([]*protocol.Layout, error),
 ) (doneRevision uint64, failure error) {
 	doneRevision = afterRevision
-	isLeftToOthers := false
+	hasPendingFile := false
 	for ctx.Err() == nil && !shouldStop() {
 		plan := s.store.PlanReencoding()
 		if !plan.AllowsReencoding() {
@@ -87,13 +92,10 @@ func (s *Service) reencodeRange(
 		layouts = slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
 			isImprovement := layout.Epoch < plan.Epoch ||
 				(layout.Epoch == plan.Epoch && layout.DataShardCount < plan.DataShardCount)
-			if !isImprovement {
-				return true
-			}
-			// The responsible node may fail, and during an outage of the ledger there is none.
-			isResponsible := s.isResponsible(layout.FileDigest, plan.GetMinReencodingCount())
-			isLeftToOthers = isLeftToOthers || !isResponsible
-			return !isResponsible
+			// Only a later pass shows that a file is done: the responsible node may fail, the ledger
+			// may skip a replacement, and plan may be outdated.
+			hasPendingFile = hasPendingFile || isImprovement || layout.Epoch > plan.Epoch
+			return !isImprovement || !s.isResponsible(layout.FileDigest, plan.GetMinReencodingCount())
 		})
 		group, byteCount := s.groupSizer.selectGroup(layouts)
 		if len(group) < len(layouts) {
@@ -109,7 +111,7 @@ func (s *Service) reencodeRange(
 				_ = rpc.Sleep(ctx, deferredGroupDelay)
 			}
 		}
-		if failure == nil && !isLeftToOthers {
+		if !hasPendingFile {
 			doneRevision = afterRevision
 		}
 	}
@@ -135,11 +137,12 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 	replace := func(ctx context.Context, previous *protocol.Layout) (err error) {
 		var layout *protocol.Layout
 		names := holders[previous.Attempt]
-		if len(names) > 0 && s.canMoveShards(plan, previous) {
+		rewritePlan := s.store.PlanRewrite(previous, names)
+		if len(names) > 0 && previous.Epoch < plan.Epoch && s.canMoveShards(rewritePlan, previous) {
 			layout, err = s.moveShards(ctx, plan, previous, names)
 		}
 		if layout == nil && err == nil {
-			layout, err = s.rewriteFile(ctx, previous, names)
+			layout, err = s.rewriteFile(ctx, rewritePlan, previous)
 		}
 		if err == nil {
 			mutex.Lock()
@@ -159,10 +162,9 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 }
 
 func (s *Service) rewriteFile(
-	ctx context.Context, previous *protocol.Layout, holders []string,
+	ctx context.Context, plan filestore.WritePlan, previous *protocol.Layout,
 ) (*protocol.Layout, error) {
-	plan := s.store.PlanRewrite(previous, holders)
-	if previous.Epoch == plan.Epoch && plan.DataShardCount <= previous.DataShardCount {
+	if !plan.AllowsWrite() || (previous.Epoch == plan.Epoch && plan.DataShardCount <= previous.DataShardCount) {
 		return nil, errTooFewNodes
 	}
 	if previous.Epoch < plan.Epoch && !s.store.PlanReencoding().AllowsReencoding() {

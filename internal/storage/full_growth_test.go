@@ -1,0 +1,176 @@
+package storage_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+const (
+	// A node with fullFreeBytes takes only re-encoded files, and one with exhaustedFreeBytes takes no shard.
+	fullFreeBytes      = 200 << 20
+	exhaustedFreeBytes = 40 << 20
+	// reencodingPassTime covers several passes of re-encoding and garbage collection on each node.
+	reencodingPassTime = 4 * time.Second
+)
+
+// fillNodes leaves the last exhaustedCount nodes without a reserve, and the others full.
+func (c *testCluster) fillNodes(exhaustedCount int) {
+	fullCount := len(c.nodes) - exhaustedCount
+	c.waitForFullRedundancy(c.nodes...)
+	for index, node := range c.nodes {
+		node.diskCapacity = fullFreeBytes
+		if index >= fullCount {
+			node.diskCapacity = exhaustedFreeBytes
+		}
+		node.stop()
+	}
+	for _, node := range c.nodes {
+		c.restartNode(node)
+	}
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, observer := range c.nodes {
+			for _, node := range c.nodes {
+				require.True(t, observer.server.ReportsFullDisk(node.Name))
+			}
+		}
+	})
+}
+
+func (c *testCluster) setDiskCapacity(capacity int64, nodes ...*testNode) {
+	for _, node := range nodes {
+		node.diskCapacity = capacity
+		c.restartNode(node)
+	}
+}
+
+// listBatchLayouts omits models and tiles, which may be written while nodes restart.
+func (c *testCluster) listBatchLayouts() []protocol.Layout {
+	return slices.DeleteFunc(c.listLayouts(), func(layout protocol.Layout) bool {
+		return !slices.Contains(c.acknowledged, layout.FileDigest)
+	})
+}
+
+func (c *testCluster) listBatchAttempts() (attempts []protocol.Attempt) {
+	for _, layout := range c.listBatchLayouts() {
+		attempts = append(attempts, layout.Attempt)
+	}
+	return attempts
+}
+
+func requireDataShardCount(t require.TestingT, expected int, layouts []protocol.Layout) {
+	require.NotEmpty(t, layouts)
+	for _, layout := range layouts {
+		require.Equal(t, expected, layout.DataShardCount, "%+v", layout)
+	}
+}
+
+func TestReencodingResumesOnceNodesRegainTheirReserve(t *testing.T) {
+	c := startCluster(t, 5)
+	c.publishBatches(c.nodes[0], 6)
+	c.fillNodes(2)
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{c.startNewNode().Node}})
+	time.Sleep(reencodingPassTime)
+
+	c.setDiskCapacity(fullFreeBytes, c.nodes[3:5]...)
+	c.waitUntil(func(t *assert.CollectT) { requireDataShardCount(t, 3, c.listBatchLayouts()) })
+}
+
+func TestAddingANodeRewritesNoFileWhileTwoNodesHaveNoReserve(t *testing.T) {
+	c := startCluster(t, 6)
+	c.fillNodes(2)
+	attempts := c.listBatchAttempts()
+	added := c.startNewNode()
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
+	require.ElementsMatch(t, attempts, c.listBatchAttempts())
+	for _, node := range c.nodes[:3] {
+		node.stop()
+	}
+	c.requireAllFiles(added)
+}
+
+// The files of a cluster's last days have no shard on the nodes that were full first.
+func TestFullNodesWriteNothingWhileAnAddedNodeIsNotRunning(t *testing.T) {
+	c := startCluster(t, 6)
+	c.limitFreeSpace(fullFreeBytes, c.nodes[4:]...)
+	c.publishBatches(c.nodes[0], 3)
+	c.setDiskCapacity(fullFreeBytes, c.nodes[:4]...)
+	time.Sleep(reencodingPassTime)
+	attempts := c.listBatchAttempts()
+	added := c.startNewNode()
+	added.stop()
+	change := protocol.StorageChange{Add: []protocol.Node{added.Node}}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	time.Sleep(reencodingPassTime)
+
+	c.restartNode(added)
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	require.ElementsMatch(t, attempts, c.listBatchAttempts())
+	for _, node := range c.nodes[:3] {
+		node.stop()
+	}
+	c.requireAllFiles(added)
+}
+
+func TestRemovalWritesNoOversizedShardToAFullNode(t *testing.T) {
+	c := startCluster(t, 6)
+	c.fillNodes(2)
+	change := protocol.StorageChange{Remove: []string{c.nodes[0].Name}}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	time.Sleep(reencodingPassTime)
+	requireDataShardCount(t, 3, c.listBatchLayouts())
+
+	c.setDiskCapacity(fullFreeBytes, c.nodes[4])
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	requireDataShardCount(t, 2, c.listBatchLayouts())
+}
+
+func TestRemovalFromAFullClusterProceedsWithOneNodeDown(t *testing.T) {
+	c := startCluster(t, 7)
+	c.fillNodes(0)
+	c.nodes[1].stop()
+	change := protocol.StorageChange{Remove: []string{c.nodes[0].Name}}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	time.Sleep(reencodingPassTime)
+	nextNodes := c.GetDirectory().NextStorageNodes
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, nextNodes) })
+}
+
+func TestOneAddedNodeFreesSpaceWhileTwoNodesHaveNoReserve(t *testing.T) {
+	c := startCluster(t, 5)
+	c.fillNodes(2)
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{c.startNewNode().Node}})
+	time.Sleep(reencodingPassTime)
+	layouts := c.listBatchLayouts()
+	knownissue.ExpectFailure(t, func(t require.TestingT) { requireDataShardCount(t, 3, layouts) })
+}
+
+func TestNodeWithAStoppedCatalogCollectsGarbage(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitForFullRedundancy(c.nodes...)
+	node := c.nodes[0]
+	attempt := c.listBatchAttempts()[0]
+	shard, err := c.downloadShard(node, attempt)
+	require.NoError(t, err)
+	node.stop()
+	// An index that cannot write its probe file stays read-only, as on a full disk.
+	probePath := filepath.Join(node.dataDirectory, "catalog", "probe")
+	require.NoError(t, os.Remove(probePath))
+	require.NoError(t, os.Mkdir(probePath, 0o700))
+	c.restartNode(node)
+	c.publishBatches(c.nodes[1], 1)
+	attempt.AttemptID[0]++
+	c.waitUntil(func(t *assert.CollectT) { require.NoError(t, c.uploadShard(node, node.Name, attempt, shard)) })
+	time.Sleep(reencodingPassTime)
+	_, err = c.downloadShard(node, attempt)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+}
