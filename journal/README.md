@@ -406,3 +406,6 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [fhir-unique-ids-refused](fhir-unique-ids-refused.md) | A correct export was refused if two facilities used one range of record numbers |
 | [unread-part-did-not-stop-training](unread-part-did-not-stop-training.md) | Training omitted Parquet parts that it took for copies |
 | [xlsx-placeholder-read-as-zero](xlsx-placeholder-read-as-zero.md) | Uncalculated formulas were still read as 0 |
+| [growth-blocks-garbage-collection](growth-blocks-garbage-collection.md) | Re-encoding filled full nodes until they could collect no garbage |
+| [growth-frees-no-space](growth-frees-no-space.md) | Re-encoding never returned to the files that it had skipped |
+| [growth-inflates-shards](growth-inflates-shards.md) | Adding a node rewrote files with larger shards on full nodes |
