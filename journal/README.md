@@ -409,3 +409,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [growth-blocks-garbage-collection](growth-blocks-garbage-collection.md) | Re-encoding filled full nodes until they could collect no garbage |
 | [growth-frees-no-space](growth-frees-no-space.md) | Re-encoding never returned to the files that it had skipped |
 | [growth-inflates-shards](growth-inflates-shards.md) | Adding a node rewrote files with larger shards on full nodes |
+| [plain-loop-resumed-by-iterate-epoch](plain-loop-resumed-by-iterate-epoch.md) | `iterate_epoch` repeats the minibatches of a plain training loop |

@@ -369,3 +369,14 @@ def test_second_loader_inside_a_resumed_loader_is_whole(view):
     training = iter(loader)
     list_keys(itertools.islice(training, 3))
     assert list_keys(loader) == list_epoch(view)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize("has_used_iterate_epoch", [False, True])
+def test_iterate_epoch_resumes_a_plain_training_loop(view, has_used_iterate_epoch):
+    dataset = PoolDataset(view, BATCH_SIZE)
+    if has_used_iterate_epoch:
+        list_keys(dataset.iterate_epoch())
+    dataset.set_epoch(1)
+    list_keys(itertools.islice(dataset, 12))
+    assert list_keys(restart_job(dataset).iterate_epoch()) == list_epoch(view, 1)[12:]
