@@ -410,3 +410,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [growth-frees-no-space](growth-frees-no-space.md) | Re-encoding never returned to the files that it had skipped |
 | [growth-inflates-shards](growth-inflates-shards.md) | Adding a node rewrote files with larger shards on full nodes |
 | [plain-loop-resumed-by-iterate-epoch](plain-loop-resumed-by-iterate-epoch.md) | `iterate_epoch` repeats the minibatches of a plain training loop |
+| [slow-node-delays-migration](slow-node-delays-migration.md) | One node with a slow uplink delayed a migration without a bound |

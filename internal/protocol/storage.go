@@ -170,6 +170,8 @@ type StorageHealth struct {
 	IsLagging bool `json:"is_lagging,omitempty"`
 	// HasSpareCapacity means that the node has lately kept no upload waiting.
 	HasSpareCapacity bool `json:"has_spare_capacity,omitempty"`
+	// HasSlowReencoding means that the node's re-encoding has lately been slow and failed.
+	HasSlowReencoding bool `json:"has_slow_reencoding,omitempty"`
 	// UnwritableNodes lists the storage nodes that do not take this node's shards.
 	UnwritableNodes []string `json:"unwritable_nodes,omitempty"`
 	// FitFailures maps a table to the error with which this node's fits of it keep failing.

@@ -14,7 +14,21 @@ import (
 
 func (n *Node) isResponsibleForFile(fileDigest digest.Digest, minWritableCount int) bool {
 	names := protocol.ListNames(n.members.GetSnapshot().GetTargetNodes())
-	return selectNode(orderByRing(names, fileDigest), minWritableCount, n.findHealth) == n.name
+	return selectNodeForFile(orderByRing(names, fileDigest), minWritableCount, n.findHealth) == n.name
+}
+
+// selectNodeForFile is selectNode, but prefers the nodes without slow re-encoding. A node with a slow
+// uplink answers heartbeats, although its writes time out.
+func selectNodeForFile(
+	names []string, minWritableCount int, findHealth func(name string) *protocol.StorageHealth,
+) string {
+	preferredName := selectNode(names, minWritableCount, func(name string) *protocol.StorageHealth {
+		if health := findHealth(name); health != nil && !health.HasSlowReencoding {
+			return health
+		}
+		return nil
+	})
+	return cmp.Or(preferredName, selectNode(names, minWritableCount, findHealth))
 }
 
 // findNodeForTable returns "" if no node is capable.

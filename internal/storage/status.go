@@ -19,6 +19,7 @@ func (n *Node) describeHealth() protocol.StorageHealth {
 	health := n.store.GetHealth()
 	health.IsLagging = n.catalog.IsLagging() || !n.fitter.HasPlans()
 	health.HasSpareCapacity = n.ingest.HasSpareCapacity()
+	health.HasSlowReencoding = n.repair.HasSlowReencoding()
 	health.FitFailures = n.fitter.GetFailures()
 	return health
 }

@@ -47,7 +47,7 @@ type Service struct {
 	presence  presenceCursor
 	lostFiles *lostFileSet
 	counters  counters
-	// groupSizer belongs to the goroutine of reencodeFiles.
+	// groupSizer is changed only by the goroutine of reencodeFiles.
 	groupSizer groupSizer
 }
 
