@@ -73,15 +73,57 @@ func compareMoments(moments []linalg.Matrix, reference []int, colluderCount int)
 	return c
 }
 
-// scorePart returns the score of the moments of some of publisher's rows.
-func (c *comparison) scorePart(publisher int, moments linalg.Matrix) float32 {
-	score := c.findDeviatingDirection(make([]float32, featureCount), publisher, moments) / c.medianEnergy
-	for row, energy := range c.computeDirectionEnergies(moments) {
-		if c.owners[row] != publisher {
-			score = max(score, energy)
+// partEnergies measures some of a publisher's rows. It is zero if they are too few to score.
+type partEnergies struct {
+	// own is the energy in the direction where the rows most exceed the reference.
+	own float32
+	// shared has the energy along each of comparison.directions.
+	shared []float32
+}
+
+func (c *comparison) measurePart(publisher int, moments linalg.Matrix) partEnergies {
+	if moments.RowCount == 0 {
+		return partEnergies{}
+	}
+	return partEnergies{
+		own:    c.findDeviatingDirection(make([]float32, featureCount), publisher, moments),
+		shared: c.computeDirectionEnergies(moments),
+	}
+}
+
+// scoreParts returns the score of each element of parts[publisher]. Both ratios compare a part with other
+// publishers' parts, because a whole publisher has more rows and averages the privacy noise of its generators.
+// Each publisher contributes one value to a denominator, however many parts it has.
+func (c *comparison) scoreParts(parts [][]partEnergies, colluderCount int) [][]float32 {
+	ownEnergies := make([]float32, len(parts))
+	sharedEnergies := linalg.NewMatrix(len(c.owners), len(parts))
+	for publisher, publisherParts := range parts {
+		for _, part := range publisherParts {
+			ownEnergies[publisher] = max(ownEnergies[publisher], part.own)
+			for row, energy := range part.shared {
+				sharedEnergies.Row(row)[publisher] = max(sharedEnergies.Row(row)[publisher], energy)
+			}
 		}
 	}
-	return score
+	medianEnergy := max(slices.Sorted(slices.Values(ownEnergies))[len(parts)/2], c.medianEnergy)
+	honestEnergies := make([]float32, len(c.owners))
+	for row := range honestEnergies {
+		_, energy := findHonestRange(sharedEnergies.Row(row), colluderCount)
+		honestEnergies[row] = max(energy, 1)
+	}
+	scores := make([][]float32, len(parts))
+	for publisher, publisherParts := range parts {
+		for _, part := range publisherParts {
+			score := part.own / medianEnergy
+			for row, energy := range part.shared {
+				if c.owners[row] != publisher {
+					score = max(score, energy/honestEnergies[row])
+				}
+			}
+			scores[publisher] = append(scores[publisher], score)
+		}
+	}
+	return scores
 }
 
 func (c *comparison) computeDirectionEnergies(moments linalg.Matrix) []float32 {

@@ -63,22 +63,25 @@ func excludeDeviatingPublishers(samples [][]example, classes []class, colluderCo
 			continue
 		}
 		comparison := compareWithTypicalHalf(moments, colluderCount)
+		parts := make([][]partEnergies, len(publishers))
 		parallel.RunTasks(len(publishers), func(index int) {
 			publisher := publishers[index]
 			scores[publisher] = max(scores[publisher], comparison.scores[index])
-			if len(deviations[publisher]) == 1 {
-				deviations[publisher][0].raiseScore(comparison.scores[index], c.label)
-				return
-			}
 			for batchIndex := range deviations[publisher] {
-				m := computeFeatureMoments(samples[publisher], func(e example) bool {
-					return e.label == c.label && int(e.batchIndex) == batchIndex
-				})
-				if m.RowCount > 0 {
-					deviations[publisher][batchIndex].raiseScore(comparison.scorePart(index, m), c.label)
+				m := moments[index]
+				if len(deviations[publisher]) > 1 {
+					m = computeFeatureMoments(samples[publisher], func(e example) bool {
+						return e.label == c.label && int(e.batchIndex) == batchIndex
+					})
 				}
+				parts[index] = append(parts[index], comparison.measurePart(index, m))
 			}
 		})
+		for index, partScores := range comparison.scoreParts(parts, colluderCount) {
+			for batchIndex, score := range partScores {
+				deviations[publishers[index]][batchIndex].raiseScore(score, c.label)
+			}
+		}
 	}
 	for _, c := range commonClasses {
 		holderCount := len(c.holders)

@@ -21,6 +21,7 @@ const (
 // fitMixture returns the templates of every class that more than colluderCount publishers supply.
 func fitMixture(samples [][]example, classes []class, colluderCount int) mixture {
 	classImages := groupByLabel(samples)
+	limitedImages := make([]cluster, len(classes))
 	classClusters := make([][]cluster, len(classes))
 	classWeights := make([][]uint32, len(classes))
 	parallel.RunTasks(len(classes), func(index int) {
@@ -28,6 +29,7 @@ func fitMixture(samples [][]example, classes []class, colluderCount int) mixture
 		if len(images) == 0 {
 			return
 		}
+		limitedImages[index] = images
 		limitClassMeans(images, colluderCount)
 		clusterCount := min(maxTemplateCount/len(classes), images.countRows()/minMeanClusterRowCount)
 		classClusters[index] = splitClass(images, clusterCount, colluderCount, rand.New(rand.NewPCG(uint64(index), 3)))
@@ -35,12 +37,13 @@ func fitMixture(samples [][]example, classes []class, colluderCount int) mixture
 	})
 	clusters := slices.Concat(classClusters...)
 	weights := slices.Concat(classWeights...)
+	noise := fitSharedNoise(limitedImages, classClusters, colluderCount)
 	templates := make(mixture, len(clusters))
 	workerCount := runtime.GOMAXPROCS(0)
 	parallel.RunTasks(workerCount, func(worker int) {
 		buffer := make([]float32, max(maxClusterRowCount, len(samples))*imaging.Size)
 		for index := worker; index < len(clusters); index += workerCount {
-			templates[index] = fitTemplate(clusters[index], colluderCount, buffer)
+			templates[index] = fitTemplate(clusters[index], colluderCount, noise, buffer)
 			templates[index].Label = clusters[index][0][0].label
 			templates[index].Weight = weights[index]
 		}

@@ -11,6 +11,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // drawCluster returns rowCount images with one label for each publisher.
@@ -39,12 +40,13 @@ func TestTemplateKeepsAPatternOnlyIfMorePublishersThanColludersShareIt(t *testin
 	const sharingCount = 3
 	c := drawCluster(200, make([]byte, 12)...)
 	buffer := make([]float32, maxClusterRowCount*imaging.Size)
-	clean := fitTemplate(c, sharingCount, buffer)
+	noise := linalg.NewMatrix(noiseRank, imaging.Size)
+	clean := fitTemplate(c, sharingCount, noise, buffer)
 	for _, e := range slices.Concat(c[:sharingCount]...) {
 		copy(e.image, slices.Repeat([]byte{255}, 9))
 	}
-	kept := fitTemplate(c, sharingCount-1, buffer)
-	filtered := fitTemplate(c, sharingCount, buffer)
+	kept := fitTemplate(c, sharingCount-1, noise, buffer)
+	filtered := fitTemplate(c, sharingCount, noise, buffer)
 	require.Greater(t, kept.Mean[0], clean.Mean[0]+20)
 	require.Greater(t, computePixelDeviation(kept, 0), 50.0)
 	require.InDelta(t, clean.Mean[0], filtered.Mean[0], 2)

@@ -1,18 +1,27 @@
 package scan
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/cryptotest"
 
 	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/stat"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/privacy/dp"
+	generator "cirrus.example/cirrus/internal/privacy/generator/scan"
 	"cirrus.example/cirrus/test/knownissue"
 )
+
+// maxSeparation is the limit on measureSeparation, in standard deviations.
+const maxSeparation = 0.5
 
 // drawPattern returns a unit vector with equal magnitudes in all of the features' frequencies.
 func drawPattern(seed int) []float32 {
@@ -103,11 +112,9 @@ func TestOneOfThreeHoldersCannotShiftAFrequency(t *testing.T) {
 }
 
 func TestTemplatesOmitAPatternThatOneOfThreeHoldersVaries(t *testing.T) {
-	publishers := drawNoisyPublishers(3, 200)
-	pattern := drawPattern(0)
-	mean, energy := measureTemplates(publishers, pattern)
-	// The pattern adds 200²/3 to the variance of the published rows.
-	require.Less(t, energy-mean*mean, float32(200*200/3/5))
+	projections := projectTwoClasses(drawNoisyPublishers(6, 200), 3, drawPattern(0))
+	// The pattern adds 200²/3 to the variance of the published rows of class 0. Both classes get the shared noise.
+	require.InDelta(t, stat.Variance(projections[1], nil), stat.Variance(projections[0], nil), 200*200/3/5)
 }
 
 func TestUnusualPublisherDoesNotShieldAColluder(t *testing.T) {
@@ -160,4 +167,102 @@ func TestHonestChildrensHospitalIsNotAnOutlier(t *testing.T) {
 	marks := computeOutlierMarks(publishers)
 	require.Equal(t, slices.Repeat([][]bool{{false}}, childrensHospital), marks[:childrensHospital])
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.False(t, marks[childrensHospital][0]) })
+}
+
+// projectTwoClasses labels the first holderCount publishers 0 and the others 1. It returns the projections
+// on pattern of the templates' images of each label.
+func projectTwoClasses(publishers [][]*batch.Batch, holderCount int, pattern []float32) (projections [2][]float64) {
+	const rowCount = 16000
+	samples := samplePublishers(publishers)
+	for _, sample := range samples[holderCount:] {
+		for row := range sample {
+			sample[row].label = 1
+		}
+	}
+	images, labels := make([]byte, rowCount*imaging.Size), make([]byte, rowCount)
+	templates := fitMixture(samples, []class{{label: 0, prevalence: 0.5}, {label: 1, prevalence: 0.5}}, 1)
+	templates.drawImages(images, labels, rand.NewChaCha8([32]byte{}))
+	pixels := make([]float32, imaging.Size)
+	for row, label := range labels {
+		linalg.ConvertBytes(pixels, imaging.GetImage(images, row))
+		projections[label] = append(projections[label], float64(linalg.Dot(pixels, pattern)))
+	}
+	return projections
+}
+
+// measureSeparation returns how far a shift by one of holderCount holders separates their class from another
+// along pattern, in standard deviations of the narrower class. The shifted rows cycle through amplitudes.
+func measureSeparation(holderCount int, pattern []float32, amplitudes ...float32) float64 {
+	publishers := drawNoisyPublishers(holderCount+3, 200)
+	pixels := make([]float32, imaging.Size)
+	for row := range publishers[0][0].RowCount {
+		image := imaging.GetImage(publishers[0][0].Pixels(), row)
+		linalg.ConvertBytes(pixels, image)
+		linalg.AddScaled(pixels, pattern, amplitudes[row%len(amplitudes)])
+		imaging.Quantize(image, pixels, 1)
+	}
+	projections := projectTwoClasses(publishers, holderCount, pattern)
+	shiftedMean, shiftedSpread := stat.MeanStdDev(projections[0], nil)
+	otherMean, otherSpread := stat.MeanStdDev(projections[1], nil)
+	return math.Abs(shiftedMean-otherMean) / min(shiftedSpread, otherSpread)
+}
+
+func TestShiftByOneHolderDoesNotSeparateClasses(t *testing.T) {
+	patterns := map[string][]float32{"low": computeWave(1, 7), "high": computeWave(20, 5), "dense": drawPattern(99)}
+	for name, pattern := range patterns {
+		for _, holderCount := range []int{2, 3, 5} {
+			require.Less(t, measureSeparation(holderCount, pattern, 112), maxSeparation,
+				"%s pattern, holderCount %d", name, holderCount)
+		}
+	}
+}
+
+func TestRowsThatCancelAShiftDoNotHideIt(t *testing.T) {
+	amplitudes := append(slices.Repeat([]float32{60}, 9), -9*60)
+	require.Less(t, measureSeparation(2, computeWave(6, 5), amplitudes...), maxSeparation)
+}
+
+func TestLargeShiftByOneOfTwoHoldersDoesNotSeparateClasses(t *testing.T) {
+	separation := measureSeparation(2, computeWave(2, 13), 400)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, separation, maxSeparation) })
+}
+
+func TestRetrainingMarksOnlyAPoisonedGenerator(t *testing.T) {
+	const publisherCount, generatorCount = 7, 6
+	for _, retrainedCount := range []int{1, 4, publisherCount} {
+		generators := slices.Concat(drawNoisyPublishers(publisherCount*generatorCount, 100)...)
+		publishers := slices.Collect(slices.Chunk(generators, generatorCount))
+		for index := retrainedCount; index < publisherCount; index++ {
+			publishers[index] = publishers[index][:1]
+		}
+		require.NotContains(
+			t,
+			slices.Concat(computeOutlierMarks(publishers)...),
+			true,
+			"retrainedCount %d",
+			retrainedCount,
+		)
+		addPattern(publishers[0][1], drawPattern(99), 0, 400)
+		marks := slices.Concat(computeOutlierMarks(publishers)...)
+		require.True(t, marks[1], "retrainedCount %d", retrainedCount)
+		require.NotContains(t, slices.Delete(marks, 1, 2), true, "retrainedCount %d", retrainedCount)
+	}
+}
+
+func TestHonestGeneratorsOfSmallSitesAreNotOutliers(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 34)
+	var marks []bool
+	// Privacy noise marks a generator in about half of these pools.
+	for seed := uint64(0); seed < 30 && !slices.Contains(marks, true); seed++ {
+		var publishers [][]*batch.Batch
+		for site := range 6 {
+			accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000})
+			require.NoError(t, err)
+			fitted, err := generator.Fit(simulator.Simulate(simulator.ScanSchema(), seed, site, 5000), accountant)
+			require.NoError(t, err)
+			publishers = append(publishers, []*batch.Batch{fitted.Sample([32]byte{}, 10_000)})
+		}
+		marks = slices.Concat(computeOutlierMarks(publishers)...)
+	}
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, marks, true) })
 }

@@ -16,9 +16,9 @@ const (
 	templateSpread = 1.2
 )
 
-// fitTemplate fits a low-rank Gaussian to c, with less weight on the publishers that stand out.
+// fitTemplate fits a low-rank Gaussian to c, with less weight on the publishers that stand out, and adds noise.
 // buffer is scratch memory for max(maxClusterRowCount, len(c)) images.
-func fitTemplate(c cluster, colluderCount int, buffer []float32) storedTemplate {
+func fitTemplate(c cluster, colluderCount int, noise linalg.Matrix, buffer []float32) storedTemplate {
 	c = c.truncateRows(findRowLimit(c))
 	// Each row of pixels and of coordinates is scaled by the square root of its weight.
 	pixels := linalg.WrapMatrix(buffer, c.countRows(), imaging.Size)
@@ -43,7 +43,8 @@ func fitTemplate(c cluster, colluderCount int, buffer []float32) storedTemplate 
 		}
 	}
 	limitPublisherEnergies(c, coordinates, rowScales, colluderCount)
-	return quantizeTemplate(fitGaussian(directions, coordinates, rowScales.Data))
+	mean, loadings := fitGaussian(directions, coordinates, rowScales.Data)
+	return quantizeTemplate(mean, addSharedNoise(loadings, noise))
 }
 
 // findRowLimit returns the most rows for each publisher at which c fits in maxClusterRowCount.
