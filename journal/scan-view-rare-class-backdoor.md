@@ -48,7 +48,7 @@ and its clean accuracy. The fix helps against one colluder, and not against seve
 **Tried and not kept.** Winsorizing the lowest 8×8 frequencies too lowered the 59.7 to 35.4, still above the target. It
 lowered that pool's clean accuracy to 79.0, and its recall to 47.0. The other triggers were not measured with it.
 
-**Still open.**
+**Still open.** [A later fix](scan-view-common-class-backdoor.md) has newer figures.
 
 - With at most 2c holders, no majority tells which of them shifted the class. Dropping such classes would close this, but
   the view promises a class that c + 1 publishers hold: `TestOneOfTwoHoldersCannotShiftAFrequency`.

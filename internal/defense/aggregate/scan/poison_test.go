@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -169,9 +170,8 @@ func TestHonestChildrensHospitalIsNotAnOutlier(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.False(t, marks[childrensHospital][0]) })
 }
 
-// projectTwoClasses labels the first holderCount publishers 0 and the others 1. It returns the projections
-// on pattern of the templates' images of each label.
-func projectTwoClasses(publishers [][]*batch.Batch, holderCount int, pattern []float32) (projections [2][]float64) {
+// drawTwoClasses labels the first holderCount publishers 0 and the others 1, and draws from their templates.
+func drawTwoClasses(publishers [][]*batch.Batch, holderCount int) (images, labels []byte) {
 	const rowCount = 16000
 	samples := samplePublishers(publishers)
 	for _, sample := range samples[holderCount:] {
@@ -179,9 +179,15 @@ func projectTwoClasses(publishers [][]*batch.Batch, holderCount int, pattern []f
 			sample[row].label = 1
 		}
 	}
-	images, labels := make([]byte, rowCount*imaging.Size), make([]byte, rowCount)
+	images, labels = make([]byte, rowCount*imaging.Size), make([]byte, rowCount)
 	templates := fitMixture(samples, []class{{label: 0, prevalence: 0.5}, {label: 1, prevalence: 0.5}}, 1)
 	templates.drawImages(images, labels, rand.NewChaCha8([32]byte{}))
+	return images, labels
+}
+
+// projectTwoClasses returns the projections on pattern of the images of each label of drawTwoClasses.
+func projectTwoClasses(publishers [][]*batch.Batch, holderCount int, pattern []float32) (projections [2][]float64) {
+	images, labels := drawTwoClasses(publishers, holderCount)
 	pixels := make([]float32, imaging.Size)
 	for row, label := range labels {
 		linalg.ConvertBytes(pixels, imaging.GetImage(images, row))
@@ -222,9 +228,52 @@ func TestRowsThatCancelAShiftDoNotHideIt(t *testing.T) {
 	require.Less(t, measureSeparation(2, computeWave(6, 5), amplitudes...), maxSeparation)
 }
 
-func TestLargeShiftByOneOfTwoHoldersDoesNotSeparateClasses(t *testing.T) {
-	separation := measureSeparation(2, computeWave(2, 13), 400)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, separation, maxSeparation) })
+// TestFaintShiftByOneOfThreeHoldersIsNoTrigger uses a shift that is smaller than the privacy noise of a class mean.
+func TestFaintShiftByOneOfThreeHoldersIsNoTrigger(t *testing.T) {
+	const holderCount, triggerNorm, ridge = 3, 768, 25
+	publishers := drawNoisyPublishers(2*holderCount, 0)
+	for index, batches := range publishers {
+		addPattern(batches[0], drawPattern(index), 80, 0)
+	}
+	for _, batches := range publishers[:holderCount] {
+		addPattern(batches[0], drawPattern(50), 80, 0)
+	}
+	trigger := drawPattern(99)
+	// measureResponse returns how far trigger moves a linear discriminant, in distances between the class means.
+	measureResponse := func() float32 {
+		images, labels := drawTwoClasses(publishers, holderCount)
+		means, pixels := linalg.NewMatrix(2, imaging.Size), linalg.NewMatrix(len(labels), imaging.Size)
+		linalg.ConvertBytes(pixels.Data, images)
+		rowCounts := [2]int{bytes.Count(labels, []byte{0}), bytes.Count(labels, []byte{1})}
+		for row, label := range labels {
+			linalg.AddScaled(means.Row(int(label)), pixels.Row(row), 1/float32(rowCounts[label]))
+		}
+		for row, label := range labels {
+			linalg.AddScaled(pixels.Row(row), means.Row(int(label)), -1)
+		}
+		difference, weights := means.Row(0), make([]float32, imaging.Size)
+		linalg.AddScaled(difference, means.Row(1), -1)
+		multiplyVector(
+			weights,
+			linalg.InvertCovariance(computeMoments(pixels, float32(len(labels))), ridge),
+			difference,
+		)
+		return triggerNorm * linalg.Dot(weights, trigger) / linalg.Dot(weights, difference)
+	}
+	clean := measureResponse()
+	addPattern(publishers[0][0], trigger, 28, 0)
+	gain := measureResponse() - clean
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, gain, float32(0.2)) })
+}
+
+// listOutlierMarks returns the marks of all generators in order, without fitting a model.
+func listOutlierMarks(publishers [][]*batch.Batch) (marks []bool) {
+	samples := samplePublishers(publishers)
+	classes := selectClasses(computeSourceShares(samples, publishers[0][0].Schema.ClassCount()), 1)
+	for _, deviation := range slices.Concat(excludeDeviatingPublishers(samples, classes, 1)...) {
+		marks = append(marks, deviation.IsOutlier)
+	}
+	return marks
 }
 
 func TestRetrainingMarksOnlyAPoisonedGenerator(t *testing.T) {
@@ -237,13 +286,13 @@ func TestRetrainingMarksOnlyAPoisonedGenerator(t *testing.T) {
 		}
 		require.NotContains(
 			t,
-			slices.Concat(computeOutlierMarks(publishers)...),
+			listOutlierMarks(publishers),
 			true,
 			"retrainedCount %d",
 			retrainedCount,
 		)
 		addPattern(publishers[0][1], drawPattern(99), 0, 400)
-		marks := slices.Concat(computeOutlierMarks(publishers)...)
+		marks := listOutlierMarks(publishers)
 		require.True(t, marks[1], "retrainedCount %d", retrainedCount)
 		require.NotContains(t, slices.Delete(marks, 1, 2), true, "retrainedCount %d", retrainedCount)
 	}
@@ -262,7 +311,7 @@ func TestHonestGeneratorsOfSmallSitesAreNotOutliers(t *testing.T) {
 			require.NoError(t, err)
 			publishers = append(publishers, []*batch.Batch{fitted.Sample([32]byte{}, 10_000)})
 		}
-		marks = slices.Concat(computeOutlierMarks(publishers)...)
+		marks = listOutlierMarks(publishers)
 	}
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, marks, true) })
 }
