@@ -27,7 +27,7 @@ from sites and a seed that no setting was tuned on. Pools share some generators.
 lowest score in eight pools fell from 4.3 to 2.3; 0.5.0 gave 1.5. Noisy generators at most sites hide more.
 
 **Still open.** Privacy noise alone gives some generators of small sites a score of up to 10, with or without retraining:
-`TestHonestGeneratorsOfSmallSitesAreNotOutliers`. In one run of the find, one generator was marked from the first training on, and
-none of the other 35.
+`TestHonestGeneratorsOfSmallSitesAreNotOutliers`. So the find, which fails at any mark, still fails: it marked 1 of 36 and 3 of 24 in
+two runs, and 2 of 6 in its control, which does not retrain.
 
 **Test.** `TestRetrainingMarksOnlyAPoisonedGenerator`.
