@@ -413,3 +413,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [slow-node-delays-migration](slow-node-delays-migration.md) | One node with a slow uplink delayed a migration without a bound |
 | [retrained-scan-generators-marked](retrained-scan-generators-marked.md) | Retraining marked honest scan generators as outliers |
 | [scan-view-common-class-backdoor](scan-view-common-class-backdoor.md) | Winsorizing made a backdoor of the scan view stronger |
+| [compaction-repeated-under-an-earlier-leader](compaction-repeated-under-an-earlier-leader.md) | An archive downloaded snapshots without end from a leader of 0.5.0 |
+| [new-leader-discarded-a-returned-archive](new-leader-discarded-a-returned-archive.md) | A new leader of a restore replaced the newer archive of a returned node |
+| [repeated-restore-invented-decisions](repeated-restore-invented-decisions.md) | A repeated restore made decisions that no operator had asked for |
+| [replaced-founder-key-admitted-revoked-operators](replaced-founder-key-admitted-revoked-operators.md) | A founder with a replaced key left a restore to revoked operators |
+| [restore-report-lost-in-a-restart](restore-report-lost-in-a-restart.md) | After a restart, `resume` did not report what a restore had discarded |

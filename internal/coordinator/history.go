@@ -88,10 +88,10 @@ func (s *Server) checkHistory(path string, peer protocol.Peer) error {
 }
 
 // canDecideWithoutArchives admits the founding operator, who holds the authority's key and so needs no
-// membership. Other operators take its place if the restored ledger has suspended it or revoked its key.
+// membership. Other operators take its place if the restored ledger admits no key of it.
 func (s *Server) canDecideWithoutArchives(operator protocol.Peer) bool {
-	founder := s.loadDirectory().members[pki.OperatorName]
-	return operator.Name == pki.OperatorName || founder.IsSuspended || !founder.KeyDigest.IsZero()
+	return operator.Name == pki.OperatorName || s.loadDirectory().members[pki.OperatorName].IsSuspended ||
+		readLocal(s, func(store kv.Reader) bool { return ledger.HasUnassignedKey(store, pki.OperatorName) })
 }
 
 // canSuspensionReverseVerdict describes the rule of the cluster versions before 4.
@@ -203,9 +203,18 @@ func (s *Server) continueArchive(nodeName string, request protocol.ArchiveReques
 // other coordinators have continued the earlier epoch.
 func (s *Server) isAheadOfRestore(nodeName string, end protocol.ArchivePosition) bool {
 	status, _ := s.replica.GetStatus()
-	return status.Base != nil && end.Epoch < status.Epoch && status.Base.Lacks(end) &&
-		readLocal(s, ledger.IsRestoring) &&
-		s.loadDirectory().HasStorageNode(nodeName)
+	if end.Epoch >= status.Epoch || !readLocal(s, ledger.IsRestoring) {
+		return false
+	}
+	base := status.Base // Only the restored coordinator has this one, which also has the checksums.
+	if base == nil && !readLocal(s, ledger.GetRestoreOutcome).HasWaivedArchives {
+		base = readLocal(s, loadRestoreBase)
+	}
+	return base != nil && base.Lacks(end) && s.loadDirectory().HasStorageNode(nodeName)
+}
+
+func loadRestoreBase(store kv.Reader) *replication.Base {
+	return replication.DecodeBase(ledger.LoadRestoreBase(store))
 }
 
 func (s *Server) recordLoss(nodeName string, version int64) error {

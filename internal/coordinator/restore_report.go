@@ -6,10 +6,14 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 // restoreReport collects what 'cirrus alliance resume' prints, over all of its calls and attempts.
-// The audit trail has the same changes, also after a restart.
+// After a restart, the ledger has the lines of the roll forward, and the audit trail the other changes.
 type restoreReport struct {
 	lacksArchives       atomic.Bool
 	recoveredEntryCount atomic.Int64
@@ -28,6 +32,31 @@ func (r *restoreReport) addLine(format string, arguments ...any) {
 	}
 }
 
+// loadLines adds the lines that an earlier process, or another coordinator, left in store.
+func (r *restoreReport) loadLines(store kv.Reader) {
+	if !ledger.IsRestoring(store) {
+		return
+	}
+	if ledger.HasSupersededRestore(store) {
+		r.addLine("replaced an earlier restore that was not resumed by a newer archive; repeat the operator " +
+			"commands since that restore, except suspensions, removals of nodes and additions of storage nodes")
+	}
+	for _, line := range ledger.GetRestoreOutcome(store).ReportLines {
+		r.addLine("%s", line)
+	}
+}
+
+// saveLines writes the lines to a restored state that is not final, and returns its coordinators.
+func (r *restoreReport) saveLines(store kv.ReadWriter) []protocol.Node {
+	return ledger.SetRestoreOutcome(store, ledger.RestoreOutcome{ReportLines: r.copyLines()})
+}
+
+func (r *restoreReport) copyLines() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.lines)
+}
+
 func (r *restoreReport) listLines() (lines []string) {
 	if r.lacksArchives.Load() {
 		lines = append(lines, "found no archive, so of the later operator commands only recalls, suspensions, "+
@@ -36,7 +65,5 @@ func (r *restoreReport) listLines() (lines []string) {
 	if count := r.recoveredEntryCount.Load(); count > 0 {
 		lines = append(lines, fmt.Sprintf("recovered %d entries of the pool log without their scores", count))
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return append(lines, r.lines...)
+	return append(lines, r.copyLines()...)
 }

@@ -16,7 +16,13 @@ import (
 
 // startWithArchives returns an exchange of one coordinator, and the function that stops each storage node.
 func startWithArchives(t *testing.T, storageCount int) (e *exchange, stopFunctions []func()) {
-	cluster := coordinatortest.Start(t, 1, storageCount)
+	return startCoordinatorsWithArchives(t, 1, storageCount)
+}
+
+func startCoordinatorsWithArchives(
+	t *testing.T, coordinatorCount, storageCount int,
+) (e *exchange, stopFunctions []func()) {
+	cluster := coordinatortest.Start(t, coordinatorCount, storageCount)
 	e = &exchange{Cluster: cluster, t: t, auditor: cluster.JoinMember("auditor", protocol.RoleAuditor)}
 	for index := range storageCount {
 		stopFunctions = append(stopFunctions, e.runStorageNodeAt(index))

@@ -275,6 +275,7 @@ func (s *Server) resumeExchange(
 	case len(response.Problems) > 0:
 		command.NewPoolID = pki.GeneratePoolID()
 	}
+	s.replica.View(s.history.restoreReport.loadLines)
 	undecidedReleases := readLocal(s, listUndecidedReleases)
 	if _, err := proposeCommand(ctx, s, operator, command); err != nil {
 		return response, err

@@ -68,6 +68,7 @@ func (s *Server) rollForward(ctx context.Context) {
 	if status, _ := s.replica.GetStatus(); status.Origin != nil && !readLocal(s, ledger.HasBaseline) {
 		_ = s.replica.AmendRestore(ledger.AddBaseline) // It fails only when the server stops.
 	}
+	s.replica.View(s.history.restoreReport.loadLines)
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	var reply chan<- nodeFailures
 	for isNewState := true; ctx.Err() == nil; {
@@ -83,7 +84,7 @@ func (s *Server) rollForward(ctx context.Context) {
 		s.history.hasReplayed.Store(true)
 		if len(problems) == 0 {
 			if !s.abandonBesideLeader(ctx) && ctx.Err() == nil {
-				_ = s.replica.FinishRollForward() // It fails only when the server stops.
+				_ = s.finishRollForward() // It fails only when the server stops.
 			}
 			return
 		}
@@ -102,17 +103,33 @@ func (s *Server) rollForward(ctx context.Context) {
 	}
 }
 
-// replayArchive rolls forward, and keeps the changes of storage nodes that the operator made during the restore.
+// finishRollForward first stores the report, which another process may have to print.
+func (s *Server) finishRollForward() error {
+	report := &s.history.restoreReport
+	if !slices.Equal(report.copyLines(), readLocal(s, ledger.GetRestoreOutcome).ReportLines) {
+		if err := s.replica.AmendRestore(report.saveLines); err != nil {
+			return err
+		}
+	}
+	return s.replica.FinishRollForward()
+}
+
+// replayArchive rolls forward, and keeps the changes of nodes that the operator made during the restore.
 func (s *Server) replayArchive(archive io.Reader, prepare func(kv.ReadWriter) []protocol.Node) error {
 	s.storageChangeMutex.Lock()
 	defer s.storageChangeMutex.Unlock()
 	s.history.hasArchiveQuorum.Store(false) // The new state may list other storage nodes.
 	changes := readLocal(s, ledger.ListStorageChanges)
+	superseded := readLocal(s, ledger.DescribeSupersededRestore)
 	return s.replica.RollForward(archive, func(store kv.ReadWriter) []protocol.Node {
 		coordinators := prepare(store)
+		if base := loadRestoreBase(store); base != nil && base.Superseded != nil {
+			coordinators = ledger.SupersedeRestore(store, superseded)
+		}
 		if err := ledger.RepeatStorageChanges(store, time.Now().UnixMilli(), changes); err != nil {
 			s.history.restoreReport.addLine("undid a change of the storage nodes that an archive contradicts: %v", err)
 		}
+		s.history.restoreReport.saveLines(store)
 		return coordinators
 	})
 }
@@ -200,11 +217,14 @@ func (s *Server) waiveArchives(ctx context.Context, failures nodeFailures) error
 	for _, description := range failures.describe() {
 		s.history.restoreReport.addLine("did not replay the archive of %s", description)
 	}
-	if readLocal(s, failures.canHideCommand) {
-		// These nodes will copy the restored ledger, and then show no problem.
-		return s.replica.WaiveArchives(ledger.RequireNewPoolID)
-	}
-	return s.replica.WaiveArchives(nil)
+	outcome := ledger.RestoreOutcome{HasWaivedArchives: true, ReportLines: s.history.restoreReport.copyLines()}
+	return s.replica.WaiveArchives(func(store kv.ReadWriter) []protocol.Node {
+		if failures.canHideCommand(store) {
+			// These nodes will copy the restored ledger, and then show no problem.
+			ledger.RequireNewPoolID(store)
+		}
+		return ledger.SetRestoreOutcome(store, outcome)
+	})
 }
 
 // waitForRollForward describes the storage nodes that kept a new attempt from finishing, if any.
@@ -261,10 +281,6 @@ func (s *Server) loadNewestArchive(
 		failures[index] = s.client.ReadStream(ctx, node.Address, protocol.ArchiveRoute, func(archive io.Reader) error {
 			return load(archive, prepareRestore("the archive of "+node.Name))
 		})
-		if failures[index] == nil && ends[index].Epoch < base.End.Epoch {
-			s.history.restoreReport.addLine("replaced an earlier restore that was not resumed by the archive of %s; "+
-				"repeat the operator commands since that restore, except the changes of storage nodes", node.Name)
-		}
 		if failures[index] == nil {
 			return true, nil
 		}

@@ -49,6 +49,9 @@ func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.N
 	if !IsRestoring(tx) || !HasBaseline(tx) {
 		tx.saveBaseline()
 	}
+	if outcome := restoreOutcome.get(tx); outcome.HasWaivedArchives || len(outcome.ReportLines) > 0 {
+		restoreOutcome.set(tx, RestoreOutcome{})
+	}
 	isRestoring.set(tx, true)
 	// Nodes ignore a directory whose revision is below one that they saw before the restore.
 	tx.updateAlliance(func(record *allianceRecord) {
@@ -70,7 +73,7 @@ func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.N
 func NeedsRecovery(store kv.Reader, decision protocol.LostDecision) bool {
 	member, isMember := members.get(store, decision.Name)
 	switch {
-	case decision.Revision <= restoredRevision.get(store):
+	case decision.Revision <= restoredRevision.get(store) || isInheritedDecision(store, decision):
 		return false
 	case decision.IsRemoval:
 		return slices.Contains(protocol.ListNames(GetRestoredTargetNodes(store)), decision.Name) &&
@@ -83,6 +86,11 @@ func NeedsRecovery(store kv.Reader, decision protocol.LostDecision) bool {
 		return member.KeyDigest != unassignedKeyDigest
 	}
 	return !member.IsSuspended
+}
+
+// HasUnassignedKey reports that the named member's key is revoked, and that it has not joined with another.
+func HasUnassignedKey(store kv.Reader, name string) bool {
+	return GetMember(store, name).KeyDigest == unassignedKeyDigest
 }
 
 func needsJoinRecovery(store kv.Reader, name string) bool {

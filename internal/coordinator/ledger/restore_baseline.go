@@ -24,11 +24,50 @@ type baselineRecord struct {
 	// TokenDigests identify the unredeemed invitations.
 	TokenDigests   []digest.Digest
 	NeedsNewPoolID bool
+	// StartRevision is at most the revision of each directory of the restore.
+	StartRevision    uint64   `cbor:",omitempty"`
+	CoordinatorNames []string `cbor:",omitempty"`
+	// RestrictedMembers were suspended, or had a revoked key.
+	RestrictedMembers []protocol.Member  `cbor:",omitempty"`
+	Superseded        *SupersededRestore `cbor:",omitempty"`
+}
+
+// restoreOutcome is written like restoreBaseline. BeginRestore clears it.
+var restoreOutcome = newSingleton[RestoreOutcome]("restore-outcome")
+
+// RestoreOutcome is what every later leader must know of the replay of the archives.
+type RestoreOutcome struct {
+	// HasWaivedArchives reports that the ledger may replace an archive that it lacks.
+	HasWaivedArchives bool
+	// ReportLines describe what the replay changed or could not recover.
+	ReportLines []string
+}
+
+// GetRestoreOutcome returns what SetRestoreOutcome stored since BeginRestore.
+func GetRestoreOutcome(store kv.Reader) RestoreOutcome { return restoreOutcome.get(store) }
+
+// SetRestoreOutcome stores outcome. Like BeginRestore, it returns the coordinators.
+func SetRestoreOutcome(store kv.ReadWriter, outcome RestoreOutcome) []protocol.Node {
+	restoreOutcome.set(store, outcome)
+	return alliance.get(store).Coordinators
 }
 
 func (tx *transaction) saveBaseline() {
 	record := alliance.get(tx)
-	baseline := baselineRecord{TargetNodes: record.getTargetNodes(), StorageNodes: record.StorageNodes}
+	baseline := baselineRecord{
+		TargetNodes:      record.getTargetNodes(),
+		StorageNodes:     record.StorageNodes,
+		StartRevision:    max(record.Revision, uint64(tx.timeMs)),
+		CoordinatorNames: protocol.ListNames(record.Coordinators),
+	}
+	if IsRestoring(tx) {
+		baseline.StartRevision = uint64(record.RestoreID)
+	}
+	for _, member := range members.scan(tx, "") {
+		if member.IsSuspended || !member.KeyDigest.IsZero() {
+			baseline.RestrictedMembers = append(baseline.RestrictedMembers, member)
+		}
+	}
 	for _, invitation := range invitations.scan(tx, "") {
 		if invitation.KeyDigest.IsZero() && (!IsRestoring(tx) || predatesRestore(tx, invitation)) {
 			baseline.TokenDigests = append(baseline.TokenDigests, invitation.TokenDigest)

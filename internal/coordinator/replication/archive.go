@@ -23,6 +23,9 @@ var (
 // Base describes the history that a restore continues.
 type Base = core.Base
 
+// DecodeBase decodes the result of StateMachine.LoadBase. It returns nil if that is empty.
+func DecodeBase(encoded []byte) *Base { return core.DecodeBase(encoded) }
+
 func encodeArchiveChunk(chunk *core.ArchiveChunk) []byte {
 	frame := archive.Frame{End: chunk.End, Payload: codec.Marshal(chunk)}
 	return frame.Encode()
@@ -99,12 +102,10 @@ func (r *Replica) AmendRestore(prepare func(kv.ReadWriter) []protocol.Node) erro
 }
 
 // WaiveArchives is FinishRollForward without some archives, which the ledger may then replace.
-// Unless prepare is nil, it first changes the state; see ForceQuorum.
+// It first changes the state with prepare; see ForceQuorum.
 func (r *Replica) WaiveArchives(prepare func(kv.ReadWriter) []protocol.Node) error {
 	return r.updateNode(func() {
-		if prepare != nil {
-			r.node.AmendRestore(prepare)
-		}
+		r.node.AmendRestore(prepare)
 		r.node.WaiveArchives()
 	})
 }

@@ -117,7 +117,7 @@ func (a *Archive) startScrub(ctx context.Context) {
 // startCompaction builds a second file from a new snapshot, and replaces the first once that holds nothing more.
 func (a *Archive) startCompaction(ctx context.Context, leaderAddress string) {
 	next := &file{path: a.file.path + ".next", reserve: a.file.reserve}
-	startTime := time.Now()
+	startTime, end := time.Now(), a.file.end
 	a.startTask(ctx, &maintenanceTask{
 		finish: func(ctx context.Context, leaderAddress string, err error) bool {
 			if previousEnd := next.end; err == nil {
@@ -128,7 +128,9 @@ func (a *Archive) startCompaction(ctx context.Context, leaderAddress string) {
 					return false
 				}
 			}
-			if err != nil && ctx.Err() == nil {
+			if errors.Is(err, rpc.ErrUnknownRoute) {
+				a.nextCompactionTime = time.Now().Add(maxSnapshotBackoff)
+			} else if err != nil && ctx.Err() == nil {
 				slog.Warn("the ledger archive cannot be compacted", "path", a.file.path, "error", err)
 				a.nextCompactionTime = getSnapshotRetryTime(startTime)
 			}
@@ -136,6 +138,12 @@ func (a *Archive) startCompaction(ctx context.Context, leaderAddress string) {
 		},
 		release: func() { _ = os.Remove(next.path) }, // The next load deletes a leftover.
 	}, func(ctx context.Context) error {
+		// A leader of release 0.5.0 sends a snapshot, but not the frames that follow it.
+		probeContext, cancel := context.WithTimeout(ctx, 2*protocol.PollTimeout)
+		defer cancel()
+		if _, err := rpc.Call(probeContext, a.client, leaderAddress, protocol.GetArchiveFrame, end); err != nil {
+			return err
+		}
 		if err := a.client.ReadStream(ctx, leaderAddress, protocol.ArchiveSnapshotRoute, next.replace); err != nil {
 			return err
 		}

@@ -209,6 +209,11 @@ func (n *Node) RollForward(override Override) error {
 // AmendRestore changes the restored state durably, unless that is final. For prepare, see Override.
 func (n *Node) AmendRestore(prepare func(kv.ReadWriter) []protocol.Node) {
 	if n.origin != nil && !n.isAbandoned {
+		// The new epoch discards the log, whose acknowledged entries may be unapplied after a crash.
+		n.Flush()
+		n.stopRaft()
+		n.log.metadata.Commit = n.log.metadata.Last.Index
+		n.applyCommittedEntries()
 		n.restartEpoch(Override{Prepare: prepare}, n.base, nil)
 	}
 }

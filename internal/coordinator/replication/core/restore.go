@@ -26,6 +26,7 @@ import (
 //     epoch. The leader discloses only what a majority of them, or else all that follow it, have synced.
 //  5. Finality. A restore reverses no verdict, suspension, revocation or removal that a storage node
 //     knows of, and repeats none that the restored ledger has since undone. It reports each change.
+//     Of a restore that it replaces, it repeats only the decisions that were made during that one.
 //     Until it contains a majority of the archives, its directory admits no key that may be revoked.
 //
 // This package decides 1 to 3, from what its driver learns from the storage nodes. Its callers
@@ -100,16 +101,21 @@ func (n *Node) loadPreviousBase(state kv.Reader) *Base {
 	if n.config.Machine.LoadBase == nil {
 		return nil
 	}
-	encoded := n.config.Machine.LoadBase(state)
-	if len(encoded) == 0 {
-		return nil
-	}
-	previous := new(Base)
-	assertNoError(codec.Unmarshal(encoded, previous))
-	if n.base != nil && n.base.End == previous.End {
+	previous := DecodeBase(n.config.Machine.LoadBase(state))
+	if previous != nil && n.base != nil && n.base.End == previous.End {
 		previous.Checksums = n.base.Checksums
 	}
 	return previous
+}
+
+// DecodeBase decodes the result of StateMachine.LoadBase. It returns nil if that is empty.
+func DecodeBase(encoded []byte) *Base {
+	if len(encoded) == 0 {
+		return nil
+	}
+	base := new(Base)
+	assertNoError(codec.Unmarshal(encoded, base))
+	return base
 }
 
 func readBase(store kv.Reader) *Base {

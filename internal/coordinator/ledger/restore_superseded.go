@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"slices"
+
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// SupersededRestore describes an unresumed restore whose state an archive of an earlier epoch has replaced.
+// Storage nodes report each difference between its directory and that archive's as a lost decision, although
+// the archive has undone those that the restore only inherited.
+type SupersededRestore struct {
+	// The revisions of its directories are at least StartRevision, and below EndRevision.
+	StartRevision, EndRevision uint64
+	// These name the members that were suspended, got another key, or were removed during it.
+	SuspendedNames, RevokedNames, RemovedCoordinators []string
+}
+
+// DescribeSupersededRestore returns the argument of SupersedeRestore for a state that replaces store. It
+// includes each restore that store has itself replaced.
+func DescribeSupersededRestore(store kv.Reader) SupersededRestore {
+	baseline := restoreBaseline.get(store)
+	superseded := SupersededRestore{StartRevision: baseline.StartRevision}
+	if baseline.Superseded != nil {
+		superseded = *baseline.Superseded
+	}
+	inherited := map[string]protocol.Member{}
+	for _, member := range baseline.RestrictedMembers {
+		inherited[member.Name] = member
+	}
+	for name, member := range members.scan(store, "") {
+		if member.IsSuspended && !inherited[name].IsSuspended {
+			superseded.SuspendedNames = append(superseded.SuspendedNames, name)
+		}
+		if member.KeyDigest != inherited[name].KeyDigest {
+			superseded.RevokedNames = append(superseded.RevokedNames, name)
+		}
+	}
+	for _, name := range baseline.CoordinatorNames {
+		if _, isMember := members.get(store, name); !isMember {
+			superseded.RemovedCoordinators = append(superseded.RemovedCoordinators, name)
+		}
+	}
+	return superseded
+}
+
+// SupersedeRestore follows BeginRestore on the state that replaces superseded. It returns the coordinators
+// that remain.
+func SupersedeRestore(store kv.ReadWriter, superseded SupersededRestore) []protocol.Node {
+	superseded.EndRevision = GetRevision(store)
+	baseline := restoreBaseline.get(store)
+	baseline.Superseded = &superseded
+	restoreBaseline.set(store, baseline)
+	return slices.DeleteFunc(alliance.get(store).Coordinators, func(node protocol.Node) bool {
+		return slices.Contains(superseded.RemovedCoordinators, node.Name)
+	})
+}
+
+// HasSupersededRestore reports that SupersedeRestore was called during the last restore.
+func HasSupersededRestore(store kv.Reader) bool { return restoreBaseline.get(store).Superseded != nil }
+
+// isInheritedDecision reports that decision stems from a superseded restore's directory, but was not made
+// during that restore.
+func isInheritedDecision(store kv.Reader, decision protocol.LostDecision) bool {
+	superseded := restoreBaseline.get(store).Superseded
+	switch {
+	case superseded == nil || decision.IsJoin ||
+		decision.Revision < superseded.StartRevision || decision.Revision >= superseded.EndRevision:
+		return false
+	case decision.IsRemoval:
+		return true // RepeatStorageChanges has repeated the others.
+	case slices.Contains(superseded.RevokedNames, decision.Name):
+		return false // A lost revocation also suspends its member.
+	}
+	return decision.IsRevocation || !slices.Contains(superseded.SuspendedNames, decision.Name)
+}
