@@ -5,16 +5,24 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/storage/fitter/checkedfile"
 )
 
+// cacheReservedSpace is twice the free space below which a node takes no new file.
+const cacheReservedSpace = 512 << 20
+
 // cache keeps what a fit derives from each generator's files, for the next fit. It is safe for
 // concurrent use. Its failures cost only time.
 type cache struct {
 	directory string
+	// reservedSpace is the free space that an entry must leave for the shards and the indexes.
+	reservedSpace uint64
+	storeMutex    sync.Mutex
 	// usedNames is the set of the files that this fit has looked up.
 	usedNames sync.Map
 }
@@ -32,7 +40,14 @@ func (c *cache) load(generator Generator) []byte {
 }
 
 func (c *cache) store(generator Generator, content []byte) {
-	_ = checkedfile.Write(c.getPath(generator), content)
+	path := c.getPath(generator)
+	c.storeMutex.Lock()
+	defer c.storeMutex.Unlock()
+	_ = os.MkdirAll(c.directory, 0o700) // A failure also fails the measurement.
+	usage, err := vfs.Default.GetDiskUsage(c.directory)
+	if err == nil && usage.AvailBytes >= c.reservedSpace+uint64(len(content)) {
+		_ = checkedfile.Write(path, content)
+	}
 }
 
 func (c *cache) removeUnused() {

@@ -66,7 +66,10 @@ func (j *Job) fitModel(readFile func(digest.Digest) ([]byte, error)) (*Result, e
 	if err != nil {
 		return nil, err
 	}
-	f := &fit{Job: j, schema: tableSchema, cache: &cache{directory: j.CacheDirectory}, readFile: readFile}
+	f := &fit{
+		Job: j, schema: tableSchema, readFile: readFile,
+		cache: &cache{directory: j.CacheDirectory, reservedSpace: cacheReservedSpace},
+	}
 	fitKind := f.fitTable
 	if tableSchema.Kind == schema.KindScan {
 		fitKind = f.fitScans
