@@ -418,3 +418,6 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [repeated-restore-invented-decisions](repeated-restore-invented-decisions.md) | A repeated restore made decisions that no operator had asked for |
 | [replaced-founder-key-admitted-revoked-operators](replaced-founder-key-admitted-revoked-operators.md) | A founder with a replaced key left a restore to revoked operators |
 | [restore-report-lost-in-a-restart](restore-report-lost-in-a-restart.md) | After a restart, `resume` did not report what a restore had discarded |
+| [unresumed-restore-fills-disks](unresumed-restore-fills-disks.md) | Re-encoding fills the disks until a restore is resumed |
+| [replacement-stalls-on-full-cluster](replacement-stalls-on-full-cluster.md) | Replacing a node of a full cluster stalls while every node runs |
+| [repeated-restore-drops-suspension](repeated-restore-drops-suspension.md) | A repeated restore drops an acknowledged suspension |

@@ -218,3 +218,19 @@ func TestAddedNodeThatNeverStartedCostsNoPoolID(t *testing.T) {
 	response := coordinatortest.Call(t, e.OperatorClient, protocol.Resume, request)
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, response.NewPoolKey) })
 }
+
+func TestRepeatedRestoreKeepsASuspensionThatTheBackupAlsoHad(t *testing.T) {
+	t.Parallel()
+	e, stopFunctions := startWithArchives(t, 3)
+	e.JoinMember("suspended", protocol.RoleReader)
+	e.setSuspension("suspended", true)
+	e.restoreWithoutNewestArchive(stopFunctions, func() { e.setSuspension("suspended", false) })
+	e.setSuspension("suspended", true)
+	e.waitForCatchUp()
+	e.runStorageNodeAt(2)
+	e.waitForLossReport()
+	e.loseAndRestore(nil)
+	e.resumeUnderSamePoolID()
+	isSuspended := e.getMember("suspended").IsSuspended
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.True(t, isSuspended) })
+}
