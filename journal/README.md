@@ -413,6 +413,12 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [slow-node-delays-migration](slow-node-delays-migration.md) | One node with a slow uplink delayed a migration without a bound |
 | [retrained-scan-generators-marked](retrained-scan-generators-marked.md) | Retraining marked honest scan generators as outliers |
 | [scan-view-common-class-backdoor](scan-view-common-class-backdoor.md) | Winsorizing made a backdoor of the scan view stronger |
+| [fhir-assigner-hides-split-patient](fhir-assigner-hides-split-patient.md) | An assigner hides that one person is several FHIR patients |
+| [fhir-two-assigners-fail-one-person](fhir-two-assigners-fail-one-person.md) | One person's record numbers at two facilities fail `site check` |
+| [xlsx-true-zero-at-threshold-dropped](xlsx-true-zero-at-threshold-dropped.md) | A workbook's correct 0 at a threshold is unreadable |
+| [mirror-outage-hides-saved-fit](mirror-outage-hides-saved-fit.md) | `site train` fails without saying that it saved the fit |
+| [scan-view-spreads-one-publishers-pattern](scan-view-spreads-one-publishers-pattern.md) | The shared noise puts one publisher's pattern into all of the scan view |
+| [scan-view-faint-shift-exceeds-stated-gain](scan-view-faint-shift-exceeds-stated-gain.md) | A faint shift of a common scan class gains more than was stated |
 | [compaction-repeated-under-an-earlier-leader](compaction-repeated-under-an-earlier-leader.md) | An archive downloaded snapshots without end from a leader of 0.5.0 |
 | [new-leader-discarded-a-returned-archive](new-leader-discarded-a-returned-archive.md) | A new leader of a restore replaced the newer archive of a returned node |
 | [repeated-restore-invented-decisions](repeated-restore-invented-decisions.md) | A repeated restore made decisions that no operator had asked for |

@@ -181,3 +181,10 @@ func TestTemplateIDWithoutURNsKeepsEveryVisit(t *testing.T) {
 	require.NoError(t, err)
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 2, data.RowCount()) })
 }
+
+// Apache POI compares 15 digits, so it calculates 0 for this formula.
+func TestStoredZeroOfAComparisonAtItsThresholdIsUsed(t *testing.T) {
+	data, _, err := newStreamedFixture(t, "IF(B2-1.7&gt;0.3,1,0)").readInput(t)
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []string{"2 0 0"}, formatRows(data)) })
+}

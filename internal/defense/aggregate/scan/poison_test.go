@@ -315,3 +315,9 @@ func TestHonestGeneratorsOfSmallSitesAreNotOutliers(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, marks, true) })
 }
+
+func TestSharedNoiseOmitsAPatternThatOneOfThreeHoldersVaries(t *testing.T) {
+	mean, energy := measureTemplates(drawNoisyPublishers(3, 200), drawPattern(0))
+	// The pattern adds 200²/3 to the variance of the published rows.
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, energy-mean*mean, float32(200*200/3/5)) })
+}
