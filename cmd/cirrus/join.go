@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
-	"cirrus.example/cirrus/internal/site/exchangeclient"
+	"cirrus.example/cirrus/internal/transport/egress"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -48,8 +48,8 @@ func newJoinCommand(example string) *cobra.Command {
 
 func redeemInvitation(ctx context.Context, directory string, invitation pki.Invitation) error {
 	if invitation.Profile.Role == protocol.RoleSite {
-		if mode, _ := exchangeclient.LoadMode(directory); mode == exchangeclient.ModeEgressStopped {
-			return exchangeclient.ErrEgressStopped
+		if mode, _ := egress.LoadMode(directory); mode == egress.ModeEgressStopped {
+			return egress.ErrEgressStopped
 		}
 		return agent.JoinAlliance(ctx, directory, invitation)
 	}

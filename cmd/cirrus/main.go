@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/base/cli"
-	"cirrus.example/cirrus/internal/site/exchangeclient"
+	"cirrus.example/cirrus/internal/transport/egress"
 )
 
 // releaseVersion is set by the linker for a release archive.
@@ -97,13 +97,13 @@ func newSiteCommand() *cobra.Command {
 		newSiteBudgetCommand(),
 		newSiteCheckCommand(),
 		newSiteConfigureCommand(),
-		newModeCommand("pause", "Suspend publishing and scoring for maintenance", exchangeclient.ModePaused),
+		newModeCommand("pause", "Suspend publishing and scoring for maintenance", egress.ModePaused),
 		newModeCommand(
 			"stop-egress",
 			"Close every connection and allow no new one, across restarts",
-			exchangeclient.ModeEgressStopped,
+			egress.ModeEgressStopped,
 		),
-		newModeCommand("resume", "Undo pause or stop-egress", exchangeclient.ModeActive),
+		newModeCommand("resume", "Undo pause or stop-egress", egress.ModeActive),
 		newSitePublishCommand(),
 		newSiteRunCommand(),
 		newSiteScoreCommand(),

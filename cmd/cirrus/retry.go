@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/site/agent"
-	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/egress"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -54,7 +54,7 @@ func waitForAgent(ctx context.Context, site *state.Site) agent.Control {
 		ctx,
 		agentTimeout,
 		isNotRunning,
-		func() (exchangeclient.Mode, error) { return control.ApplyMode(ctx) },
+		func() (egress.Mode, error) { return control.ApplyMode(ctx) },
 	)
 	return control
 }

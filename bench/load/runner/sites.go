@@ -24,6 +24,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // maxFitCount bounds the training time of a site that uses many generators. Further generators
@@ -137,7 +138,7 @@ func openSite(process *localcluster.Process, isColluder bool) (opened *site, err
 	}
 	if err == nil {
 		// The runner observes the site across faults that replace its directory, which ends a guard's connections.
-		opened.exchange.RPC.Identity.DialConnection = nil
+		opened.exchange.RPC.Identity.DialConnection = rpc.DialConnection
 	}
 	return opened, err
 }

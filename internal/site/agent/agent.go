@@ -15,8 +15,8 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/semaphore"
 
-	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/egress"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -43,10 +43,10 @@ type agent struct {
 	stoppedSessions sync.WaitGroup
 
 	mutex sync.Mutex
-	mode  exchangeclient.Mode
+	mode  egress.Mode
 	// unsavedMode, if not empty, overrides the saved mode, which a command failed to replace.
-	unsavedMode exchangeclient.Mode
-	// session is nil unless mode is exchangeclient.ModeActive.
+	unsavedMode egress.Mode
+	// session is nil unless mode is egress.ModeActive.
 	session *session
 }
 
@@ -87,7 +87,7 @@ func (a *agent) waitForTasks() {
 // followMode applies the changes of commands that cannot reach the control port.
 func (a *agent) followMode(ctx context.Context) {
 	var lastError error
-	for rpc.Sleep(ctx, exchangeclient.ModePollInterval) == nil {
+	for rpc.Sleep(ctx, egress.ModePollInterval) == nil {
 		_, err := a.applyMode(modeChange{})
 		if err != nil && lastError == nil && ctx.Err() == nil {
 			slog.Warn("applying the site mode failed, so the site is disconnected", "error", err)
@@ -97,7 +97,7 @@ func (a *agent) followMode(ctx context.Context) {
 }
 
 // applyMode starts or stops the session according to the saved mode, unless change overrides it.
-func (a *agent) applyMode(change modeChange) (exchangeclient.Mode, error) {
+func (a *agent) applyMode(change modeChange) (egress.Mode, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if err := a.ctx.Err(); err != nil {
@@ -109,11 +109,11 @@ func (a *agent) applyMode(change modeChange) (exchangeclient.Mode, error) {
 		a.unsavedMode = change.Mode
 	}
 	mode, err := a.loadMode()
-	if mode != exchangeclient.ModeActive ||
+	if mode != egress.ModeActive ||
 		(a.session != nil && (a.session.ctx.Err() != nil || !a.session.applyProfile())) {
 		a.stopSession()
 	}
-	if mode == exchangeclient.ModeActive && a.session == nil {
+	if mode == egress.ModeActive && a.session == nil {
 		a.session, err = startSession(a.ctx, a.site, a.options, a.chargeLock)
 	}
 	if mode != a.mode && err == nil {
@@ -123,13 +123,13 @@ func (a *agent) applyMode(change modeChange) (exchangeclient.Mode, error) {
 	return mode, err
 }
 
-func (a *agent) loadMode() (exchangeclient.Mode, error) {
+func (a *agent) loadMode() (egress.Mode, error) {
 	if a.unsavedMode != "" {
 		return a.unsavedMode, nil
 	}
-	mode, err := exchangeclient.LoadMode(a.site.Directory())
+	mode, err := egress.LoadMode(a.site.Directory())
 	// A restore that removes the mode file must not resume a running site.
-	if mode == exchangeclient.ModeActive && a.mode != "" && !exchangeclient.HasSavedMode(a.site.Directory()) {
+	if mode == egress.ModeActive && a.mode != "" && !egress.HasSavedMode(a.site.Directory()) {
 		return a.mode, nil
 	}
 	return mode, err

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/site/exchangeclient"
+	"cirrus.example/cirrus/internal/transport/egress"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -48,25 +48,25 @@ func (c Control) PreviewBatch(ctx context.Context, request PreviewRequest) ([]Ch
 }
 
 // ApplyMode returns the saved mode once the agent operates in it.
-func (c Control) ApplyMode(ctx context.Context) (exchangeclient.Mode, error) {
-	return callAgent[exchangeclient.Mode](ctx, c, applyModePath, modeChange{})
+func (c Control) ApplyMode(ctx context.Context) (egress.Mode, error) {
+	return callAgent[egress.Mode](ctx, c, applyModePath, modeChange{})
 }
 
 // SetMode saves mode. It succeeds only once no process has a connection that mode forbids.
-func (c Control) SetMode(ctx context.Context, mode exchangeclient.Mode) error {
-	saveError := exchangeclient.SaveMode(c.Directory, mode)
-	if saveError != nil && mode == exchangeclient.ModeActive {
+func (c Control) SetMode(ctx context.Context, mode egress.Mode) error {
+	saveError := egress.SaveMode(c.Directory, mode)
+	if saveError != nil && mode == egress.ModeActive {
 		return saveError
 	}
 	ctx, cancel := context.WithTimeout(ctx, modeChangeTimeout)
 	defer cancel()
-	applied, err := callAgent[exchangeclient.Mode](ctx, c, applyModePath, modeChange{mode, saveError == nil})
+	applied, err := callAgent[egress.Mode](ctx, c, applyModePath, modeChange{mode, saveError == nil})
 	if errors.Is(err, ErrNotRunning) && saveError == nil {
 		err = nil // An agent that is running but unreachable polls the saved mode.
 	} else if err == nil && applied != mode {
 		err = fmt.Errorf("'cirrus site run' reports the mode %q", applied)
 	}
-	if mode == exchangeclient.ModeActive {
+	if mode == egress.ModeActive {
 		return err
 	}
 	if err == nil && saveError != nil {
@@ -74,7 +74,7 @@ func (c Control) SetMode(ctx context.Context, mode exchangeclient.Mode) error {
 			"connect, because the mode is not saved; fix this and repeat the command: %w", saveError)
 	}
 	if err == nil {
-		err = exchangeclient.WaitForGuards(ctx, c.Directory, mode)
+		err = egress.WaitForGuards(ctx, c.Directory, mode)
 	}
 	if err != nil {
 		return fmt.Errorf("the site may still be sending; stop 'cirrus site run' and every other site command: %w",

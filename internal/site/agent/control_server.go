@@ -13,7 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/site/exchangeclient"
+	"cirrus.example/cirrus/internal/transport/egress"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -35,8 +35,8 @@ type controlAccess struct {
 
 // modeChange reports a command's attempt to save Mode. The zero value only applies the saved mode.
 type modeChange struct {
-	Mode    exchangeclient.Mode `json:"mode,omitempty"`
-	IsSaved bool                `json:"is_saved,omitempty"`
+	Mode    egress.Mode `json:"mode,omitempty"`
+	IsSaved bool        `json:"is_saved,omitempty"`
 }
 
 func (a *agent) serveControl(ctx context.Context) error {
@@ -73,7 +73,7 @@ func (a *agent) newControlRouter() http.Handler {
 	router := http.NewServeMux()
 	router.Handle(
 		applyModePath,
-		rpc.NewCallHandler(func(_ context.Context, _ protocol.Peer, change modeChange) (exchangeclient.Mode, error) {
+		rpc.NewCallHandler(func(_ context.Context, _ protocol.Peer, change modeChange) (egress.Mode, error) {
 			return a.applyMode(change)
 		}),
 	)

@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/egress"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -28,7 +29,7 @@ func JoinAlliance(ctx context.Context, directory string, invitation pki.Invitati
 	if err != nil {
 		return err
 	}
-	guard, err := exchangeclient.StartGuard(directory, exchangeclient.ModeEgressStopped)
+	guard, err := egress.StartGuard(directory, egress.ModeEgressStopped)
 	if err != nil {
 		return err
 	}

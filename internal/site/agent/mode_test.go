@@ -21,6 +21,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/egress"
 )
 
 const (
@@ -85,10 +86,10 @@ func TestModeAppliesToAnAgentWhoseControlPortIsUnreachable(t *testing.T) {
 	site := joinProxiedSite(t)
 	site.startAgent(t)
 	require.NoError(t, os.WriteFile(filepath.Join(site.Directory(), controlFile), []byte(`{"port":0}`), 0o600))
-	for _, mode := range []exchangeclient.Mode{exchangeclient.ModePaused, exchangeclient.ModeEgressStopped} {
+	for _, mode := range []egress.Mode{egress.ModePaused, egress.ModeEgressStopped} {
 		require.NoError(t, site.control.SetMode(t.Context(), mode))
 		site.waitForConnections(t, false)
-		require.NoError(t, site.control.SetMode(t.Context(), exchangeclient.ModeActive))
+		require.NoError(t, site.control.SetMode(t.Context(), egress.ModeActive))
 		site.waitForConnections(t, true)
 	}
 }
@@ -101,7 +102,7 @@ func TestStopEgressDisconnectsRunningCommands(t *testing.T) {
 	_, err = client.GetAccount(t.Context())
 	require.NoError(t, err)
 
-	require.NoError(t, site.control.SetMode(t.Context(), exchangeclient.ModeEgressStopped))
+	require.NoError(t, site.control.SetMode(t.Context(), egress.ModeEgressStopped))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	_, err = client.GetAccount(ctx)
@@ -118,7 +119,7 @@ func TestStopEgressFailsWhileAProcessDoesNotConfirmIt(t *testing.T) {
 	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_SH))
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	require.ErrorContains(t, Control{directory}.SetMode(ctx, exchangeclient.ModeEgressStopped), "may still be sending")
+	require.ErrorContains(t, Control{directory}.SetMode(ctx, egress.ModeEgressStopped), "may still be sending")
 }
 
 func TestStopEgressDisconnectsTheAgentIfTheModeCannotBeSaved(t *testing.T) {
@@ -130,12 +131,12 @@ func TestStopEgressDisconnectsTheAgentIfTheModeCannotBeSaved(t *testing.T) {
 	require.NoError(t, os.Symlink(
 		filepath.Join(site.Directory(), controlFile), filepath.Join(unwritable.Directory, controlFile)))
 
-	require.ErrorContains(t, unwritable.SetMode(t.Context(), exchangeclient.ModeEgressStopped), "not saved")
+	require.ErrorContains(t, unwritable.SetMode(t.Context(), egress.ModeEgressStopped), "not saved")
 	mode, err := site.control.ApplyMode(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, exchangeclient.ModeEgressStopped, mode)
+	require.Equal(t, egress.ModeEgressStopped, mode)
 	site.waitForConnections(t, false)
-	require.NoError(t, site.control.SetMode(t.Context(), exchangeclient.ModeActive))
+	require.NoError(t, site.control.SetMode(t.Context(), egress.ModeActive))
 	site.waitForConnections(t, true)
 }
 
@@ -153,16 +154,16 @@ func TestStopEgressDoesNotWaitForAHungMirror(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
 	defer cancel()
-	require.NoError(t, site.control.SetMode(ctx, exchangeclient.ModeEgressStopped))
+	require.NoError(t, site.control.SetMode(ctx, egress.ModeEgressStopped))
 	site.waitForConnections(t, false)
 }
 
 func TestRemovalOfTheModeFileDoesNotResumeARunningSite(t *testing.T) {
 	site := joinProxiedSite(t)
 	site.startAgent(t)
-	require.NoError(t, site.control.SetMode(t.Context(), exchangeclient.ModeEgressStopped))
+	require.NoError(t, site.control.SetMode(t.Context(), egress.ModeEgressStopped))
 	require.NoError(t, os.Remove(filepath.Join(site.Directory(), "mode")))
 	mode, err := site.control.ApplyMode(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, exchangeclient.ModeEgressStopped, mode)
+	require.Equal(t, egress.ModeEgressStopped, mode)
 }

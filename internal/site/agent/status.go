@@ -9,6 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/egress"
 )
 
 const statusCallTimeout = 3 * time.Second
@@ -75,7 +76,7 @@ func (s *Status) checkLocalState(ctx context.Context, site *state.Site) {
 	switch mode, err := (Control{site.Directory()}).ApplyMode(ctx); {
 	case err != nil:
 		s.addFinding(LevelFailure, "process", "%v", err)
-	case mode != exchangeclient.ModeActive:
+	case mode != egress.ModeActive:
 		s.addFinding(LevelFailure, "process", "the mode is %s; run 'cirrus site resume'", mode)
 	default:
 		s.addFinding(LevelOK, "process", "running")

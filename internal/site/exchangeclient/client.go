@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/egress"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/transfer"
 )
@@ -19,23 +20,23 @@ import (
 type Client struct {
 	RPC *rpc.Client
 	// Guard disconnects the client when the mode of the site forbids it.
-	Guard *Guard
+	Guard *egress.Guard
 
 	signingKey ed25519.PrivateKey
 	nodes      *transfer.Nodes
 	directory  atomic.Pointer[protocol.Directory]
 }
 
-// Open returns the client of a joined site, or ErrEgressStopped. It makes no connection.
-func Open(site *state.Site) (*Client, error) { return openGuarded(site, ModeEgressStopped) }
+// Open returns the client of a joined site, or egress.ErrEgressStopped. It makes no connection.
+func Open(site *state.Site) (*Client, error) { return openGuarded(site, egress.ModeEgressStopped) }
 
 // OpenActive is Open for publishing and scoring, which ModePaused forbids too.
 func OpenActive(site *state.Site) (*Client, error) {
-	return openGuarded(site, ModeEgressStopped, ModePaused)
+	return openGuarded(site, egress.ModeEgressStopped, egress.ModePaused)
 }
 
-func openGuarded(site *state.Site, forbiddenModes ...Mode) (*Client, error) {
-	guard, err := StartGuard(site.Directory(), forbiddenModes...)
+func openGuarded(site *state.Site, forbiddenModes ...egress.Mode) (*Client, error) {
+	guard, err := egress.StartGuard(site.Directory(), forbiddenModes...)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +45,7 @@ func openGuarded(site *state.Site, forbiddenModes ...Mode) (*Client, error) {
 		guard.Close()
 		return nil, err
 	}
-	client.Identity.DialConnection = guard.dialConnection
+	client.Identity.DialConnection = guard.WrapDialer(rpc.DialConnection)
 	return &Client{RPC: client, Guard: guard, signingKey: site.SigningKey(), nodes: transfer.NewNodes(client)}, nil
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/egress"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
 
@@ -214,6 +215,8 @@ func classifyTransportError(address string, err error) error {
 	}
 	operation, isFound := errors.AsType[*net.OpError](err)
 	switch {
+	case errors.Is(err, egress.ErrEgressStopped):
+		return protocol.ConvertError(err)
 	case isFound && (operation.Op == "dial" || operation.Op == "proxyconnect"):
 		return protocol.NewError(protocol.CodeUnavailable, "connect to %s: %v", address, operation.Err)
 	case isHandshakeRefusal(err):

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/egress"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
 
@@ -99,7 +101,7 @@ func (l coalescingListener) Accept() (net.Conn, error) {
 	}
 }
 
-// DialConnection is the default of pki.Identity.DialConnection.
+// DialConnection is the default of pki.Identity.DialConnection. For a site, the default also obeys its mode.
 func DialConnection(ctx context.Context, network, address string) (net.Conn, error) {
 	return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
 }
@@ -109,6 +111,8 @@ func dialCoalescing(ctx context.Context, network, address string, identity *pki.
 	dial := DialConnection
 	if identity.DialConnection != nil {
 		dial = identity.DialConnection
+	} else if identity.Role == protocol.RoleSite {
+		dial = egress.NewSiteDialer(identity.Directory, dial)
 	}
 	connection, err := dial(ctx, network, address)
 	if err != nil {

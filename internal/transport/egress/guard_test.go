@@ -1,4 +1,4 @@
-package exchangeclient
+package egress
 
 import (
 	"io"
@@ -20,7 +20,7 @@ func TestCloseDiscardsTheSendBuffer(t *testing.T) {
 			guard, err := StartGuard(t.TempDir(), ModeEgressStopped)
 			require.NoError(t, err)
 			defer guard.Close()
-			connection, err := guard.dialConnection(t.Context(), "tcp", listener.Addr().String())
+			connection, err := guard.WrapDialer(new(net.Dialer).DialContext)(t.Context(), "tcp", listener.Addr().String())
 			require.NoError(t, err)
 			peer, err := listener.Accept()
 			require.NoError(t, err)

@@ -1,4 +1,5 @@
-package exchangeclient
+// Package egress holds the mode of a site, and closes the connections that the mode forbids.
+package egress
 
 import (
 	"errors"

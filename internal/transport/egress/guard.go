@@ -1,4 +1,4 @@
-package exchangeclient
+package egress
 
 import (
 	"context"
@@ -7,12 +7,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
-
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
@@ -36,12 +35,16 @@ type Guard struct {
 
 // StartGuard fails if the site is already in one of forbiddenModes. The caller must call Close.
 func StartGuard(directory string, forbiddenModes ...Mode) (*Guard, error) {
+	return startGuard(directory, forbiddenModes, forbiddenModes)
+}
+
+func startGuard(directory string, forbiddenModes, lockedModes []Mode) (*Guard, error) {
 	guard := &Guard{
 		directory: directory, forbiddenModes: forbiddenModes, connections: map[*guardedConnection]struct{}{},
 	}
 	guard.ctx, guard.cancel = context.WithCancelCause(context.Background())
 	// The locks precede the read of the mode, so that no concurrent change is missed.
-	err := guard.acquireLocks()
+	err := guard.acquireLocks(lockedModes)
 	if err == nil {
 		err = guard.checkMode()
 	}
@@ -57,8 +60,8 @@ func newModeLock(directory string, mode Mode) *flock.Flock {
 	return flock.New(filepath.Join(directory, string(mode)+".lock"))
 }
 
-func (g *Guard) acquireLocks() error {
-	for _, mode := range g.forbiddenModes {
+func (g *Guard) acquireLocks(modes []Mode) error {
+	for _, mode := range modes {
 		lock := newModeLock(g.directory, mode)
 		if err := lock.RLock(); err != nil {
 			return fmt.Errorf("lock site directory: %w", err)
@@ -76,10 +79,10 @@ func (g *Guard) checkMode() error {
 	if err != nil {
 		return err
 	}
-	for index, lock := range g.locks {
-		if mode == g.forbiddenModes[index] {
-			return mode.NewRefusal()
-		}
+	if slices.Contains(g.forbiddenModes, mode) {
+		return mode.NewRefusal()
+	}
+	for _, lock := range g.locks {
 		locked, lockedError := lock.Stat()
 		current, currentError := os.Stat(lock.Path())
 		if errors.Join(lockedError, currentError) != nil || !os.SameFile(locked, current) {
@@ -90,7 +93,12 @@ func (g *Guard) checkMode() error {
 }
 
 func (g *Guard) watchMode() {
-	for rpc.Sleep(g.ctx, ModePollInterval) == nil {
+	for {
+		select {
+		case <-g.ctx.Done():
+			return
+		case <-time.After(ModePollInterval):
+		}
 		if err := g.checkMode(); err != nil {
 			g.cancel(err)
 			g.Close()
@@ -121,13 +129,20 @@ func (g *Guard) BindContext(parent context.Context) (context.Context, context.Ca
 	}
 }
 
-func (g *Guard) dialConnection(ctx context.Context, network, address string) (net.Conn, error) {
+// WrapDialer returns a dialer whose connections end when the guard closes.
+func (g *Guard) WrapDialer(dial Dialer) Dialer {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		return g.dialConnection(ctx, dial, network, address)
+	}
+}
+
+func (g *Guard) dialConnection(ctx context.Context, dial Dialer, network, address string) (net.Conn, error) {
 	if err := context.Cause(g.ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := g.BindContext(ctx)
 	defer cancel()
-	opened, err := rpc.DialConnection(ctx, network, address)
+	opened, err := dial(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

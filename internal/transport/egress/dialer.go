@@ -1,0 +1,49 @@
+package egress
+
+import (
+	"context"
+	"net"
+	"os"
+)
+
+// Dialer opens a TCP connection.
+type Dialer = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// NewSiteDialer returns a dialer that obeys ModeEgressStopped of the site in directory. Each connection
+// has its own Guard, so an open client connects again after 'cirrus site resume'.
+func NewSiteDialer(directory string, dial Dialer) Dialer {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		guard, err := startConnectionGuard(directory)
+		if err != nil {
+			return nil, err
+		}
+		connection, err := guard.dialConnection(ctx, dial, network, address)
+		if err != nil {
+			guard.Close()
+			return nil, err
+		}
+		return guardOwner{connection, guard}, nil
+	}
+}
+
+// startConnectionGuard only polls the mode if it cannot create the lock file, as in a read-only profile.
+func startConnectionGuard(directory string) (*Guard, error) {
+	guard, err := StartGuard(directory, ModeEgressStopped)
+	if err != nil {
+		if _, statError := os.Stat(newModeLock(directory, ModeEgressStopped).Path()); os.IsNotExist(statError) {
+			return startGuard(directory, []Mode{ModeEgressStopped}, nil)
+		}
+	}
+	return guard, err
+}
+
+// guardOwner is a connection that closes its guard.
+type guardOwner struct {
+	net.Conn
+	guard *Guard
+}
+
+func (c guardOwner) Close() error {
+	defer c.guard.Close()
+	return c.Conn.Close()
+}
