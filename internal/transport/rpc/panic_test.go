@@ -47,7 +47,10 @@ func TestOnlyAHandlerPanicIsLoggedAsAnError(t *testing.T) {
 
 	connection, err := net.Dial("tcp", server.Address)
 	require.NoError(t, err)
-	require.NoError(t, connection.Close())
+	// The connection stays open, because the listener discards a closed one without a handshake.
+	defer func() { require.NoError(t, connection.Close()) }()
+	_, err = connection.Write([]byte("not a TLS record"))
+	require.NoError(t, err)
 	require.Eventually(t, func() bool { return strings.Contains(readLog(), `level=DEBUG msg="http: TLS handshake`) },
 		time.Minute, 10*time.Millisecond)
 	callWithPanic(http.ErrAbortHandler)
