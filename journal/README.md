@@ -348,6 +348,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [failed-configure-raised-cap](failed-configure-raised-cap.md) | A failed `site configure` raised the local cap |
 | [mirror-outage-stopped-schedule](mirror-outage-stopped-schedule.md) | With the mirror unreachable, an unused generator stopped scheduled publishing |
 | [stop-egress-send-buffer](stop-egress-send-buffer.md) | A batch kept leaving the site after `site stop-egress` had succeeded |
+| [stop-egress-pool-commands](stop-egress-pool-commands.md) | `pool` commands and clients with a site's profile ignored `site stop-egress` |
 | [heavily-mislabeled-scan-class](heavily-mislabeled-scan-class.md) | A scan batch passed once a quarter of a class was triggered and mislabeled |
 | [swapped-table-classes](swapped-table-classes.md) | Two swapped classes among many passed the table screen |
 | [acknowledged-by-one-archive](acknowledged-by-one-archive.md) | A majority of the archives could lack an acknowledged command |
