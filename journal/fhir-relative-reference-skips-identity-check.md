@@ -11,7 +11,7 @@ training used 200 rows of each person. 1,500 people who were all `Patient/1` wer
 `MR`, as in a bulk export or a joined file. No row changes.
 
 **Rejected.** Comparing the other identifiers of bulk exports. Without birth dates, an insurer's number would refuse a
-correct one.
+correct one. That left [a gap](fhir-bulk-export-skips-identity-check.md), so they are now compared.
 
 **Cost.** These exports now have [the costs of the check](fhir-one-urn-splits-patient.md). One duplicate registration
 under one `MR` fails `site check`.

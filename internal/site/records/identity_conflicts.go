@@ -19,6 +19,9 @@ type IdentityLosses struct {
 	PersonCount int
 	// AffectedCount counts patient IDs, and may include some that have one birth date or gender by chance.
 	AffectedCount int
+	// CoincidentCount is the part of AffectedCount that is compatible only across assigners, and has no issue.
+	// One patient can change it by any amount, so it must not enter a score.
+	CoincidentCount int
 }
 
 // identityChecker finds patient IDs that may merge or split people. It compares different patients' records, so it
@@ -43,7 +46,7 @@ type patientEvidence struct {
 // urnSystem is the system of the alias that a URN is. No identifier has it, because it is no URI.
 const urnSystem = "Bundle entry"
 
-// aliasHolder is a patient and one of their aliases: a URN or an identifier.
+// aliasHolder is a patient and one of their aliases: a URN, or an identifier without its Assigner.
 type aliasHolder struct {
 	alias     source.Identifier
 	patientID string
@@ -52,6 +55,7 @@ type aliasHolder struct {
 // aliasUse describes the first record of an aliasHolder.
 type aliasUse struct {
 	evidence    *patientEvidence
+	assigner    string
 	file        string
 	line, order int
 	// isUnique marks a URN or a medical record number. isFirst marks the patient's first alias in its system.
@@ -130,6 +134,7 @@ func (c *identityChecker) checkSubjects(subjects []source.Subject, file string, 
 			if subject.HasOnlySubscriberNumber { // Each member of the family gets their own alias.
 				identifier.Value += " " + subject.BirthDate + " " + subject.Gender
 			}
+			use.assigner, identifier.Assigner = identifier.Assigner, ""
 			c.addAlias(aliasHolder{identifier, subject.PatientID}, use)
 		}
 	}
@@ -180,10 +185,14 @@ func hasOtherBirthDateAndGender(first, second source.Subject) bool {
 func isOtherPerson(first, second source.Subject) bool {
 	matchCount, mismatchCount := 0, 0
 	for _, identifier := range second.Identifiers {
-		hasSystem := func(other source.Identifier) bool { return other.System == identifier.System }
+		// The patient ID omits the assigner, so it may merge the numbers of two assigners.
+		isMerged := func(other source.Identifier) bool {
+			return second.HasUnverifiedID && other.System == identifier.System && other.Value == identifier.Value
+		}
 		if slices.ContainsFunc(first.Identifiers, identifier.IsEqual) {
 			matchCount++
-		} else if slices.ContainsFunc(first.Identifiers, hasSystem) {
+		} else if slices.ContainsFunc(first.Identifiers, identifier.HasNamespaceOf) ||
+			slices.ContainsFunc(first.Identifiers, isMerged) {
 			mismatchCount++
 		}
 	}
@@ -212,33 +221,39 @@ func isOtherPerson(first, second source.Subject) bool {
 // The counts use each patient's first alias of a system, and the worst system, so that a patient is in one group.
 func (c *identityChecker) countSplitPatients(patientsByID map[string]uint32, issues issueLog) IdentityLosses {
 	groups := c.groupAliasUses(patientsByID)
-	personCounts, affectedCounts := map[string]int{}, map[string]int{}
+	personCounts, affectedCounts, evidentCounts := map[string]int{}, map[string]int{}, map[string]int{}
 	for _, alias := range slices.SortedFunc(maps.Keys(groups), func(a, b source.Identifier) int {
 		return cmp.Compare(groups[a][0].order, groups[b][0].order)
 	}) {
 		uses := groups[alias]
-		if kind := classifyAlias(uses); kind != "" {
+		if kind := classifyAssignedAlias(uses); kind != "" {
 			issues.mergeIssue(&Issue{
 				Kind: kind, Count: len(uses) - 1, FirstLine: uses[0].line, FirstFile: uses[0].file,
 				Examples: []string{"several patients have " + alias.System + " " + alias.Value},
 			})
 		}
 		firstUses := slices.DeleteFunc(slices.Clone(uses), func(use aliasUse) bool { return !use.isFirst })
-		if classifyAlias(firstUses) != "" {
+		evidentCount := countAffectedPatients(groupByAssigner(firstUses)...)
+		affectedCount := max(evidentCount, countAffectedPatients(firstUses))
+		if classifyAssignedAlias(firstUses) != "" {
 			personCounts[alias.System]++
+			evidentCount = affectedCount
 		}
-		// Unlike classifyAlias, which one more patient can reverse, this count changes gradually.
-		if count := countCompatiblePatients(firstUses); count > 1 {
-			affectedCounts[alias.System] += count
-		}
+		affectedCounts[alias.System] += affectedCount
+		evidentCounts[alias.System] += evidentCount
 	}
 	var losses IdentityLosses
+	var maxEvidentCount int
 	for _, count := range personCounts {
 		losses.PersonCount = max(losses.PersonCount, count)
 	}
 	for _, count := range affectedCounts {
 		losses.AffectedCount = max(losses.AffectedCount, count)
 	}
+	for _, count := range evidentCounts {
+		maxEvidentCount = max(maxEvidentCount, count)
+	}
+	losses.CoincidentCount = losses.AffectedCount - maxEvidentCount
 	return losses
 }
 
@@ -261,6 +276,51 @@ func (c *identityChecker) groupAliasUses(patientsByID map[string]uint32) map[sou
 		}
 	}
 	return groups
+}
+
+// groupByAssigner returns the uses of each assigner, in the order of the sorted assigners.
+func groupByAssigner(uses []aliasUse) (groups [][]aliasUse) {
+	usesByAssigner := map[string][]aliasUse{}
+	for _, use := range uses {
+		usesByAssigner[use.assigner] = append(usesByAssigner[use.assigner], use)
+	}
+	for _, assigner := range slices.Sorted(maps.Keys(usesByAssigner)) {
+		groups = append(groups, usesByAssigner[assigner])
+	}
+	return groups
+}
+
+// classifyAssignedAlias applies classifyAlias within each assigner, and then across them. One assigner may be written
+// in several ways, so two separate only patients whose birth date or gender differs.
+func classifyAssignedAlias(uses []aliasUse) IssueKind {
+	assignerCount := 0
+	for _, group := range groupByAssigner(uses) {
+		if kind := classifyAlias(group); kind != "" {
+			return kind
+		}
+		if group[0].assigner != "" {
+			assignerCount++
+		}
+	}
+	if countCompatiblePatients(uses) < 2 {
+		return ""
+	}
+	kind := classifyAlias(uses)
+	if kind != "" && assignerCount > 1 {
+		return IssueSharedIdentifier // Two facilities' patients may have one number and year of birth by chance.
+	}
+	return kind
+}
+
+// countAffectedPatients returns how many uses may be the same person as another of their group. Unlike classifyAlias,
+// which one more patient can reverse, this count changes gradually.
+func countAffectedPatients(groups ...[]aliasUse) (affectedCount int) {
+	for _, group := range groups {
+		if count := countCompatiblePatients(group); count > 1 {
+			affectedCount += count
+		}
+	}
+	return affectedCount
 }
 
 // classifyAlias returns the issue of an alias with these uses, or "" if they are not one person's.

@@ -156,7 +156,8 @@ var adviceByKind = map[IssueKind]string{
 		"Give each person one unique Patient id and their own URNs, and each Bundle its Patient entry. " +
 		"If two facilities use one record number, give each identifier its system.",
 	IssueSharedIdentifier: "Patient entries with this identifier, and no different birth date or gender, are read as " +
-		"SEVERAL PATIENTS. If they are one person, give them one Patient id. Otherwise omit the identifier.",
+		"SEVERAL PATIENTS. If they are one person, give them one Patient id. " +
+		"Otherwise omit the identifier, or give it the system of its assigner.",
 	IssueAmbiguousRevision: "An Observation with the same id, but of another visit, day or test, is read as a later " +
 		"copy, so THIS ONE IS NOT USED. Give each result its own id, and copies a meta.versionId.",
 	IssueAmbiguousPatientID: "Patient IDs such as 1.001 and 1001 both occur, and are read as ONE PATIENT. " +

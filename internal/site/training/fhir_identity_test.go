@@ -246,13 +246,18 @@ func TestAmbiguousBundleLayoutKeepsEveryPerson(t *testing.T) {
 
 // Patients share URNs and identifiers at random, so that an added one joins, creates and contradicts groups.
 func TestAddedPatientChangesEachIdentityScoreByAtMostOne(t *testing.T) {
+	requireIdentitySensitivity(t, `"system":"a"`, `"system":"b"`)
+	requireIdentitySensitivity(t, `"system":""`, `"assigner":{"display":"a"}`, `"assigner":{"reference":"b"}`)
+}
+
+func requireIdentitySensitivity(t *testing.T, namespaces ...string) {
 	random := rand.New(rand.NewPCG(1, 1))
 	drawMember := func(members ...string) string { return members[random.IntN(len(members))] }
 	drawBundles := func(person int) (content string) {
 		for range 1 + random.IntN(4) {
 			identifier := func() string {
-				return fmt.Sprintf(`{"type":{"coding":[{"code":%q}]},"system":%q,"value":"%d"}`,
-					drawMember("MR", "", ""), drawMember("a", "b"), random.IntN(4))
+				return fmt.Sprintf(`{"type":{"coding":[{"code":%q}]},%s,"value":"%d"}`,
+					drawMember("MR", "", ""), drawMember(namespaces...), random.IntN(4))
 			}
 			content += bundleLayout{
 				urn: fmt.Sprint(random.IntN(8)), observation: `"id":"x","issued":"2$visit-01-01T00:00:00Z",` +

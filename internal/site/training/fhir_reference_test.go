@@ -34,6 +34,34 @@ func TestRelativeReferenceIsCheckedLikeAURN(t *testing.T) {
 	}
 }
 
+// convertToBulkExport puts the Patient and the Observation of each Bundle on lines of their own.
+func convertToBulkExport(content string) string {
+	return regexp.MustCompile(`(?m)^.*?"resource":(.*)\},\{"fullUrl":"[^"]*","resource":(.*)\}\]\}$`).
+		ReplaceAllString(useRelativeReferences(content), "$1\n$2")
+}
+
+func TestBulkExportIsCheckedWithoutATypedRecordNumber(t *testing.T) {
+	for _, members := range []string{"", birthMembers + ","} {
+		layout := bundleLayout{
+			urn: visitURN, patient: `"id":"$person-$visit",` + members + formatIdentifiers(mrnMembers),
+		}
+		content := convertToBulkExport(layout.formatBundles(0, 20, 200))
+		require.NotContains(t, content, "Bundle")
+		report := readBundles(t, content)
+		require.Equal(t, []string{"shared_identifier"}, listIssueKinds(report))
+		require.True(t, failsSampleCheck(report))
+		require.Greater(t, computeRefusalLogOdds(report), 6.0)
+	}
+	for name, layout := range unambiguousLayouts {
+		if strings.HasPrefix(layout.patient, `"id"`) {
+			report := readBundles(t, convertToBulkExport(layout.formatBundles(0, 1000, 2)))
+			require.Equal(t, 1000, report.PatientCount, name)
+			require.Empty(t, listIssueKinds(report), name)
+			require.Less(t, computeRefusalLogOdds(report), -6.0, name)
+		}
+	}
+}
+
 // formatPairs returns 200 people, whose identifier has the given members. Two have each value of $pair.
 func formatPairs(layout bundleLayout, members string, genders [2]string, visitCount int) (content string) {
 	layout.patient += birthMembers + `,"gender":"$gender",` + formatIdentifiers("{"+members+"}")

@@ -23,7 +23,8 @@ func listIdentityLimits(losses records.Losses, scale int) []limit {
 func newIdentityLimit(losses records.IdentityLosses, patientCount, scale int, message string) limit {
 	excess := losses.PersonCount - cleanLogOdds*scale
 	score := max(excess, noiseLogOdds*scale-(patientCount-losses.AffectedCount))
-	isWidespread := losses.PersonCount > 0 && losses.AffectedCount > patientCount*maxMisreadPercent/100
+	isWidespread := losses.PersonCount > 0 &&
+		losses.AffectedCount-losses.CoincidentCount > patientCount*maxMisreadPercent/100
 	// A cohort that is too small in any case has its own finding.
 	isDecisive := excess > 0 || (score > 0 && patientCount >= noiseLogOdds*scale)
 	return limit{

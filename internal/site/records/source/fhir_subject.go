@@ -40,7 +40,12 @@ type Identifier struct{ System, Value, Assigner string }
 
 // IsEqual ignores an assigner that only one of the identifiers has.
 func (i Identifier) IsEqual(other Identifier) bool {
-	return i.System == other.System && i.Value == other.Value && !areDifferent(i.Assigner, other.Assigner)
+	return i.Value == other.Value && i.HasNamespaceOf(other)
+}
+
+// HasNamespaceOf reports whether the systems are equal, and the assigners do not differ.
+func (i Identifier) HasNamespaceOf(other Identifier) bool {
+	return i.System == other.System && !areDifferent(i.Assigner, other.Assigner)
 }
 
 func (b *Block) addSubject(subject *Subject, line int) {
@@ -125,14 +130,14 @@ func resolveEntries(resources []*resource, entriesByURN map[string]*resource) {
 	}
 }
 
-// describePatient returns the subject of a Patient that its Bundle references by id, or nil. Of any other Patient it
-// needs a medical record number, because a bulk export may have nothing else that tells two people apart.
+// describePatient returns the subject of a Patient that its Bundle references by id, or that has an id and an
+// identifier, as in a bulk export. Otherwise it returns nil.
 func (r *resource) describePatient() *Subject {
 	if !r.hasType("Patient") || (r.referencedID == "" && (r.isURNSubject || r.ID == "")) {
 		return nil
 	}
 	subject := r.describeSubject(cmp.Or(r.referencedID, r.getEntryIdentity()))
-	if r.referencedID == "" && !subject.HasRecordNumber {
+	if r.referencedID == "" && !subject.HasRecordNumber && (len(subject.Identifiers) == 0 || r.hasRoleID()) {
 		return nil
 	}
 	subject.EntryID = cmp.Or(subject.EntryID, subject.PatientID)
@@ -164,9 +169,13 @@ func (r *resource) describeSubject(patientID string) *Subject {
 	return subject
 }
 
+// hasRoleID recognizes a template, which gives the entry of every Bundle the name of its role.
+func (r *resource) hasRoleID() bool {
+	return strings.EqualFold(r.ID, "patient") || strings.EqualFold(r.ID, "subject")
+}
+
 func (r *resource) getEntryIdentity() string {
-	// A template gives the entry of every Bundle the name of its role.
-	isRole := r.entryID != "" && (strings.EqualFold(r.ID, "patient") || strings.EqualFold(r.ID, "subject"))
+	isRole := r.entryID != "" && r.hasRoleID()
 	if r.ID != "" && !isRole {
 		return r.ID
 	}
@@ -187,12 +196,12 @@ type identifier struct {
 	Assigner      struct{ Reference, Display string }
 }
 
-// getAssigner omits a URN, which may differ from one Bundle to the next.
+// getAssigner prefers the display and omits a URN, because a reference may differ from one Bundle to the next.
 func (i identifier) getAssigner() string {
 	switch {
 	case i.System != "":
 		return ""
-	case i.Assigner.Reference == "" || strings.HasPrefix(i.Assigner.Reference, "urn:"):
+	case i.Assigner.Display != "" || strings.HasPrefix(i.Assigner.Reference, "urn:"):
 		return strings.ToLower(i.Assigner.Display)
 	}
 	return getReferencedID(i.Assigner.Reference)
