@@ -416,6 +416,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [scan-view-common-class-backdoor](scan-view-common-class-backdoor.md) | Winsorizing made a backdoor of the scan view stronger |
 | [fhir-assigner-hides-split-patient](fhir-assigner-hides-split-patient.md) | An assigner hides that one person is several FHIR patients |
 | [fhir-two-assigners-fail-one-person](fhir-two-assigners-fail-one-person.md) | One person's record numbers at two facilities fail `site check` |
+| [fhir-bulk-export-skips-identity-check](fhir-bulk-export-skips-identity-check.md) | A bulk export without typed record numbers bypassed the FHIR identity check |
 | [xlsx-true-zero-at-threshold-dropped](xlsx-true-zero-at-threshold-dropped.md) | A workbook's correct 0 at a threshold is unreadable |
 | [mirror-outage-hides-saved-fit](mirror-outage-hides-saved-fit.md) | `site train` fails without saying that it saved the fit |
 | [scan-view-spreads-one-publishers-pattern](scan-view-spreads-one-publishers-pattern.md) | The shared noise puts one publisher's pattern into all of the scan view |
