@@ -82,6 +82,7 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	{"old disks serve unconfirmed", "leader.go", "n.isConfirmed = n.hasConfirmedQuorum()", "n.isConfirmed = true"},
 	{"containment by term and index", "restore.go", " || end.ConflictsWith(b.getChecksum)", ""},
 	{"unfinished restore sends messages", "node.go", "if n.origin == nil {", "if true {"},
+	{"restore amended without its log", "archive.go", "n.log.metadata.Commit = n.log.metadata.Last.Index", ""},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -424,3 +424,34 @@ func TestRestoreSchedules(t *testing.T) {
 		require.Len(t, eventCounts, 5)
 	}
 }
+
+// A crash can leave a restore's acknowledged command in the log alone, which AmendRestore discards.
+func TestAmendRestoreFirstAppliesTheLog(t *testing.T) {
+	unappliedCount := 0
+	for seed := range uint64(10) {
+		s := newRestoreSchedule(seed)
+		s.startStoppedHosts()
+		s.runUntil("a healthy exchange", s.isSettled)
+		s.stopHosts()
+		h := s.hosts[0]
+		s.forceQuorum(h, true)
+		s.isStorageRunning = false
+		s.startHost(h)
+		s.runUntil("a leader", func() bool { return h.node.GetStatus().IsLeader })
+		command := s.commitCommand(h)
+		s.stopHosts()
+		if core.NewStateReader(h.disk).Get(commandsKey) == nil {
+			unappliedCount++
+		}
+		s.startHost(h)
+		h.node.AmendRestore(func(state kv.ReadWriter) []protocol.Node {
+			state.Set(commandsKey, slices.Concat(state.Get(commandsKey), []byte("amended")))
+			return s.members
+		})
+		s.stopHosts()
+		s.startHost(h)
+		s.runUntil("a leader", func() bool { return h.node.GetStatus().IsLeader })
+		require.Equal(t, append(command, "amended"...), core.NewStateReader(h.disk).Get(commandsKey), "seed %d", seed)
+	}
+	require.Positive(t, unappliedCount)
+}
