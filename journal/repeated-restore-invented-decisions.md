@@ -11,6 +11,7 @@ each difference from the archive's directory as a later decision.
 **Fix.** The state that replaces a restore records that one's revisions, and the members that were suspended or revoked
 during it. Of those revisions, only these decisions are repeated.
 
-**Cost.** A suspension that the first restore inherited, lifted and imposed again counts as inherited.
+**Regression.** A suspension that the first restore inherited and imposed again counted as inherited; see
+`repeated-restore-drops-suspension.md`.
 
 **Test.** `TestRepeatedRestoreRepeatsOnlyTheDecisionsMadeDuringTheFirst`.

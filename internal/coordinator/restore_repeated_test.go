@@ -10,6 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -219,18 +220,88 @@ func TestAddedNodeThatNeverStartedCostsNoPoolID(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, response.NewPoolKey) })
 }
 
-func TestRepeatedRestoreKeepsASuspensionThatTheBackupAlsoHad(t *testing.T) {
-	t.Parallel()
-	e, stopFunctions := startWithArchives(t, 3)
-	e.JoinMember("suspended", protocol.RoleReader)
-	e.setSuspension("suspended", true)
-	e.restoreWithoutNewestArchive(stopFunctions, func() { e.setSuspension("suspended", false) })
-	e.setSuspension("suspended", true)
+// repeatRestore restores again, after the node that restoreWithoutNewestArchive removed has returned.
+func (e *exchange) repeatRestore(backup io.Reader) {
 	e.waitForCatchUp()
 	e.runStorageNodeAt(2)
 	e.waitForLossReport()
-	e.loseAndRestore(nil)
+	e.loseAndRestore(backup)
+}
+
+func TestRepeatedRestoreKeepsASuspensionThatTheBackupAlsoHad(t *testing.T) {
+	for name, usesOwnDisk := range map[string]bool{"own disk": true, "backup": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e, stopFunctions := startWithArchives(t, 3)
+			setSuspensions := func(isSuspended bool, names ...string) {
+				for _, name := range names {
+					e.setSuspension(name, isSuspended)
+				}
+			}
+			names := []string{"repeated", "reimposed", "lifted", "inherited"}
+			for _, name := range names {
+				e.JoinMember(name, protocol.RoleReader)
+			}
+			setSuspensions(true, names...)
+			backup := e.restoreWithoutNewestArchive(stopFunctions, func() { setSuspensions(false, names...) })
+			setSuspensions(true, "repeated", "lifted")
+			setSuspensions(false, "reimposed", "lifted")
+			setSuspensions(true, "reimposed")
+			if usesOwnDisk {
+				backup = nil
+			}
+			e.repeatRestore(backup)
+			e.resumeUnderSamePoolID()
+			for name, expected := range map[string]bool{
+				"repeated": true, "reimposed": true, "lifted": false, "inherited": false,
+			} {
+				require.Equal(t, expected, e.getMember(name).IsSuspended, name)
+			}
+		})
+	}
+}
+
+func TestRepeatedRestoreKeepsTheLimitsThatWereSetDuringTheFirst(t *testing.T) {
+	t.Parallel()
+	e, stopFunctions := startWithArchives(t, 3)
+	setCap := func(site string, microEpsilon int64) {
+		limits := protocol.Limits{Site: site, Cap: budget.Budget{MicroEpsilon: microEpsilon}}
+		coordinatortest.Call(t, e.OperatorClient, protocol.SetLimits, limits)
+	}
+	initial := ledgertest.SiteCap.MicroEpsilon
+	expectedCaps := map[string]int64{"repeated": initial, "lowered": initial / 2, "inherited": 2 * initial}
+	for site := range expectedCaps {
+		e.JoinMember(site, protocol.RoleSite)
+	}
+	e.restoreWithoutNewestArchive(stopFunctions, func() {
+		for site := range expectedCaps {
+			limits := protocol.Limits{Site: site, Cap: budget.Budget{MicroEpsilon: 2 * initial}, QuotaBytes: 1234}
+			coordinatortest.Call(t, e.OperatorClient, protocol.SetLimits, limits)
+		}
+	})
+	setCap("repeated", initial)
+	setCap("lowered", initial/4)
+	setCap("lowered", initial/2)
+	e.repeatRestore(nil)
 	e.resumeUnderSamePoolID()
-	isSuspended := e.getMember("suspended").IsSuspended
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.True(t, isSuspended) })
+	for site, expected := range expectedCaps {
+		limits := coordinatortest.Call(t, e.OperatorClient, protocol.SetLimits, protocol.Limits{Site: site})
+		require.Equal(t, expected, limits.Cap.MicroEpsilon, site)
+		require.EqualValues(t, 1234, limits.QuotaBytes, site)
+	}
+}
+
+func TestRepeatedRestoreKeepsTheRemovalOfANodeThatTheBackupLacked(t *testing.T) {
+	t.Parallel()
+	e, stopFunctions := startWithArchives(t, 3)
+	added := protocol.Node{Name: "added", Address: "127.0.0.1:1"}
+	e.restoreWithoutNewestArchive(stopFunctions, func() {
+		change := protocol.StorageChange{Add: []protocol.Node{added}}
+		coordinatortest.Call(t, e.OperatorClient, protocol.ChangeStorageNodes, change)
+	})
+	removal := protocol.StorageChange{Remove: []string{added.Name}}
+	coordinatortest.Call(t, e.OperatorClient, protocol.ChangeStorageNodes, removal)
+	e.repeatRestore(nil)
+	coordinatortest.Call(t, e.OperatorClient, protocol.Resume, protocol.ResumeRequest{AllowsNewPoolID: true})
+	require.Equal(t, e.StorageNodes[:2], e.GetDirectory().GetTargetNodes())
 }

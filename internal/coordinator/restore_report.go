@@ -37,9 +37,13 @@ func (r *restoreReport) loadLines(store kv.Reader) {
 	if !ledger.IsRestoring(store) {
 		return
 	}
-	if ledger.HasSupersededRestore(store) {
-		r.addLine("replaced an earlier restore that was not resumed by a newer archive; repeat the operator " +
-			"commands since that restore, except suspensions, removals of nodes and additions of storage nodes")
+	if superseded := ledger.GetSupersededRestore(store); superseded != nil {
+		exceptions := ", except suspend without --lift, set-cap, remove-node and additions of storage nodes"
+		if superseded.MayLackRequests {
+			exceptions = ""
+		}
+		r.addLine("replaced an earlier restore that was not resumed by a newer archive; repeat the operator "+
+			"commands since that restore%s", exceptions)
 	}
 	for _, line := range ledger.GetRestoreOutcome(store).ReportLines {
 		r.addLine("%s", line)

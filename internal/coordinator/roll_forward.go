@@ -114,14 +114,18 @@ func (s *Server) finishRollForward() error {
 	return s.replica.FinishRollForward()
 }
 
-// replayArchive rolls forward, and keeps the changes of nodes that the operator made during the restore.
+// replayArchive rolls forward, and keeps the changes of nodes and limits that the operator made during the restore.
 func (s *Server) replayArchive(archive io.Reader, prepare func(kv.ReadWriter) []protocol.Node) error {
 	s.storageChangeMutex.Lock()
 	defer s.storageChangeMutex.Unlock()
 	s.history.hasArchiveQuorum.Store(false) // The new state may list other storage nodes.
 	changes := readLocal(s, ledger.ListStorageChanges)
+	limitsRequests := readLocal(s, ledger.ListLimitsRequests)
 	superseded := readLocal(s, ledger.DescribeSupersededRestore)
 	return s.replica.RollForward(archive, func(store kv.ReadWriter) []protocol.Node {
+		for _, err := range ledger.RepeatLimitsRequests(store, time.Now().UnixMilli(), limitsRequests) {
+			s.history.restoreReport.addLine("undid a set-cap that an archive contradicts: %v", err)
+		}
 		coordinators := prepare(store)
 		if base := loadRestoreBase(store); base != nil && base.Superseded != nil {
 			coordinators = ledger.SupersedeRestore(store, superseded)

@@ -205,6 +205,7 @@ func (c SetLimits) apply(tx *transaction) (protocol.Limits, error) {
 	case limits.Cap != account.Cap || limits.QuotaBytes != account.QuotaBytes:
 		tx.setLimits(limits)
 	}
+	tx.recordLimitsRequest(c)
 	return limits, nil
 }
 

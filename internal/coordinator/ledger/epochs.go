@@ -49,8 +49,12 @@ func (c ChangeStorageNodes) apply(tx *transaction) (protocol.Empty, error) {
 	holders := protocol.MergeNodes(record.StorageNodes, record.NextStorageNodes)
 	allNodes := protocol.MergeNodes(holders, c.Add)
 	err := c.validateChange(tx, targets, slices.Concat(allNodes, record.Coordinators))
-	if err != nil || slices.Equal(targets, previousTargets) {
+	if err != nil {
 		return protocol.Empty{}, err
+	}
+	tx.recordStorageRequest(c)
+	if slices.Equal(targets, previousTargets) {
+		return protocol.Empty{}, nil
 	}
 	tx.replaceNodeMembers(protocol.RoleStorage, nil, allNodes[len(holders):])
 	tx.updateAlliance(func(record *allianceRecord) {

@@ -10,10 +10,10 @@ import (
 )
 
 // restoreBaseline is written outside the log, before any other replica copies the restored state. It
-// therefore needs no cluster version.
+// therefore needs no cluster version, except in amendBaseline.
 var restoreBaseline = newSingleton[baselineRecord]("restore-baseline")
 
-// restoreBase is written like restoreBaseline. The ledger does not interpret it.
+// restoreBase is written outside the log too. The ledger does not interpret it.
 var restoreBase = newSingleton[[]byte]("restore-base")
 
 // baselineRecord describes the state from which the last restore began.
@@ -27,12 +27,16 @@ type baselineRecord struct {
 	// StartRevision is at most the revision of each directory of the restore.
 	StartRevision    uint64   `cbor:",omitempty"`
 	CoordinatorNames []string `cbor:",omitempty"`
-	// RestrictedMembers were suspended, or had a revoked key.
+	// RestrictedMembers were suspended, or had a revoked key. SetSuspension clears their IsSuspended.
 	RestrictedMembers []protocol.Member  `cbor:",omitempty"`
 	Superseded        *SupersededRestore `cbor:",omitempty"`
+	// RequestedNodeNames were named by a ChangeStorageNodes since, even one that changed nothing.
+	RequestedNodeNames []string `cbor:",omitempty"`
+	// RecordsRequests is false if the restore began below cluster version 4.
+	RecordsRequests bool `cbor:",omitempty"`
 }
 
-// restoreOutcome is written like restoreBaseline. BeginRestore clears it.
+// restoreOutcome is written outside the log too. BeginRestore clears it.
 var restoreOutcome = newSingleton[RestoreOutcome]("restore-outcome")
 
 // RestoreOutcome is what every later leader must know of the replay of the archives.
@@ -59,6 +63,7 @@ func (tx *transaction) saveBaseline() {
 		StorageNodes:     record.StorageNodes,
 		StartRevision:    max(record.Revision, uint64(tx.timeMs)),
 		CoordinatorNames: protocol.ListNames(record.Coordinators),
+		RecordsRequests:  HasClusterVersion(tx, protocol.ClusterVersion4),
 	}
 	if IsRestoring(tx) {
 		baseline.StartRevision = uint64(record.RestoreID)
@@ -74,6 +79,39 @@ func (tx *transaction) saveBaseline() {
 		}
 	}
 	restoreBaseline.set(tx, baseline)
+}
+
+// isRecordingRequests reports that a command must leave a record even if it changes nothing, because it may
+// change the state of an archive that replaces this one.
+func isRecordingRequests(store kv.Reader) bool {
+	return IsRestoring(store) && HasClusterVersion(store, protocol.ClusterVersion4)
+}
+
+func (tx *transaction) amendBaseline(amend func(*baselineRecord)) {
+	if isRecordingRequests(tx) {
+		baseline := restoreBaseline.get(tx)
+		amend(&baseline)
+		restoreBaseline.set(tx, baseline)
+	}
+}
+
+// recordSuspensionRequest makes any suspension of the named member a decision of the current restore.
+func (tx *transaction) recordSuspensionRequest(name string) {
+	tx.amendBaseline(func(baseline *baselineRecord) {
+		for index, member := range baseline.RestrictedMembers {
+			if member.Name == name {
+				baseline.RestrictedMembers[index].IsSuspended = false
+			}
+		}
+	})
+}
+
+func (tx *transaction) recordStorageRequest(change ChangeStorageNodes) {
+	tx.amendBaseline(func(baseline *baselineRecord) {
+		names := slices.Concat(baseline.RequestedNodeNames, protocol.ListNames(change.Add), change.Remove)
+		slices.Sort(names)
+		baseline.RequestedNodeNames = slices.Compact(names)
+	})
 }
 
 // HasBaseline is false before the first restore, and during one that release 0.5.0 or an earlier one began.
@@ -146,14 +184,16 @@ func RequireNewPoolID(store kv.ReadWriter) []protocol.Node {
 // ListStorageChanges returns the additions and then the removals of storage nodes since BeginRestore.
 func ListStorageChanges(store kv.Reader) (changes []ChangeStorageNodes) {
 	restored, current := GetRestoredTargetNodes(store), GetDirectory(store).GetTargetNodes()
+	requestedNames := restoreBaseline.get(store).RequestedNodeNames
 	for _, node := range current {
-		if !slices.Contains(restored, node) {
+		if !slices.Contains(restored, node) || slices.Contains(requestedNames, node.Name) {
 			changes = append(changes, ChangeStorageNodes{Add: []protocol.Node{node}})
 		}
 	}
-	for _, node := range restored {
-		if !slices.Contains(protocol.ListNames(current), node.Name) {
-			changes = append(changes, ChangeStorageNodes{Remove: []string{node.Name}})
+	names := append(protocol.ListNames(restored), requestedNames...)
+	for index, name := range names {
+		if !slices.Contains(protocol.ListNames(current), name) && slices.Index(names, name) == index {
+			changes = append(changes, ChangeStorageNodes{Remove: []string{name}})
 		}
 	}
 	return changes

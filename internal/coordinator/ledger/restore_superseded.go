@@ -15,6 +15,8 @@ type SupersededRestore struct {
 	StartRevision, EndRevision uint64
 	// These name the members that were suspended, got another key, or were removed during it.
 	SuspendedNames, RevokedNames, RemovedCoordinators []string
+	// MayLackRequests reports that it began below cluster version 4, which records no request.
+	MayLackRequests bool `cbor:",omitempty"`
 }
 
 // DescribeSupersededRestore returns the argument of SupersedeRestore for a state that replaces store. It
@@ -25,6 +27,7 @@ func DescribeSupersededRestore(store kv.Reader) SupersededRestore {
 	if baseline.Superseded != nil {
 		superseded = *baseline.Superseded
 	}
+	superseded.MayLackRequests = superseded.MayLackRequests || !baseline.RecordsRequests
 	inherited := map[string]protocol.Member{}
 	for _, member := range baseline.RestrictedMembers {
 		inherited[member.Name] = member
@@ -57,8 +60,10 @@ func SupersedeRestore(store kv.ReadWriter, superseded SupersededRestore) []proto
 	})
 }
 
-// HasSupersededRestore reports that SupersedeRestore was called during the last restore.
-func HasSupersededRestore(store kv.Reader) bool { return restoreBaseline.get(store).Superseded != nil }
+// GetSupersededRestore returns nil unless SupersedeRestore was called during the last restore.
+func GetSupersededRestore(store kv.Reader) *SupersededRestore {
+	return restoreBaseline.get(store).Superseded
+}
 
 // isInheritedDecision reports that decision stems from a superseded restore's directory, but was not made
 // during that restore.

@@ -41,9 +41,12 @@ func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, err error) 
 	case member.Peer == tx.actor:
 		return empty, protocol.NewError(protocol.CodeInvalid, "an operator cannot suspend itself")
 	}
-	isRepeat := member.IsSuspended == c.IsSuspended && (c.IsSuspended || !hasPenalties(tx, c.Name))
-	if err := validateReason(c.Reason); err != nil || isRepeat {
+	if err := validateReason(c.Reason); err != nil {
 		return empty, err
+	}
+	tx.recordSuspensionRequest(c.Name)
+	if member.IsSuspended == c.IsSuspended && (c.IsSuspended || !hasPenalties(tx, c.Name)) {
+		return empty, nil
 	}
 	member.IsSuspended = c.IsSuspended
 	if !c.IsSuspended && HasClusterVersion(tx, protocol.ClusterVersion4) {
