@@ -428,4 +428,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [restore-report-lost-in-a-restart](restore-report-lost-in-a-restart.md) | After a restart, `resume` did not report what a restore had discarded |
 | [unresumed-restore-fills-disks](unresumed-restore-fills-disks.md) | Re-encoding fills the disks until a restore is resumed |
 | [replacement-stalls-on-full-cluster](replacement-stalls-on-full-cluster.md) | Replacing a node of a full cluster stalls while every node runs |
-| [repeated-restore-drops-suspension](repeated-restore-drops-suspension.md) | A repeated restore drops an acknowledged suspension |
+| [repeated-restore-drops-suspension](repeated-restore-drops-suspension.md) | A repeated restore dropped an acknowledged suspension |
