@@ -71,7 +71,8 @@ func TestRequestsOfARestoreAreRecordedOnlyFromClusterVersion4(t *testing.T) {
 func TestLimitsRequestIsRepeatedOnlyOnAStateThatLacksIt(t *testing.T) {
 	site := ledgertest.GetSiteName(6)
 	setQuota := func(l *ledgertest.Ledger, quotaBytes int64) int64 {
-		return ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetLimits{Site: site, QuotaBytes: quotaBytes}).QuotaBytes
+		command := ledger.SetLimits{Site: site, QuotaBytes: quotaBytes}
+		return ledgertest.MustExecute(l, ledgertest.Operator, command).QuotaBytes
 	}
 	resumed := ledgertest.NewLedger(7, false)
 	ledger.BeginRestore(resumed, resumed.TimeMs, "a backup")
