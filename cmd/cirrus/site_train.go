@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -22,11 +23,13 @@ import (
 // trainResult is safe to log: nothing in it depends on a patient.
 type trainResult struct {
 	Artifacts     []state.ArtifactInfo `json:"artifacts"`
-	Spent         budget.Budget        `json:"spent"`
-	Cap           budget.Budget        `json:"cap"`
+	Spent         budget.Budget        `json:"spent,omitzero"`
+	Cap           budget.Budget        `json:"cap,omitzero"`
 	QualityReport string               `json:"quality_report,omitempty"`
 	// verdict depends on the records without noise, so it is in neither format of the report.
 	verdict quality.Verdict
+	// laterErrors followed the storing of every artifact. They do not fail the command, whose retry would pay again.
+	laterErrors []error
 }
 
 func newSiteTrainCommand() *cobra.Command {
@@ -104,6 +107,9 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	for _, err := range result.laterErrors {
+		command.PrintErrf("WARNING: the artifacts are saved, so do not train again, but a later step failed: %v\n", err)
+	}
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		for _, warning := range result.verdict.Warnings {
 			command.PrintErrln("WARNING:", warning)
@@ -121,26 +127,34 @@ func fitArtifacts(
 	defer cli.StartProgress("Fitting", -1).Finish()
 	// Most of the heap is the dataset, which the collector need not scan. The default would double it.
 	defer debug.SetGCPercent(debug.SetGCPercent(10))
-	if result.Artifacts, err = training.Train(site, data, options); err != nil {
+	result.Artifacts, err = training.Train(site, data, options)
+	if errors.Is(err, training.ErrNoiseRecordNotSaved) {
+		result.laterErrors = append(result.laterErrors, err)
+	} else if err != nil {
 		return result, err
 	}
 	if first := result.Artifacts[0]; first.Kind == protocol.ArtifactGenerator {
-		result.QualityReport, result.verdict, err = training.SaveQualityReport(site, first.ID, data, input)
-		if err != nil {
-			return result, fmt.Errorf("the artifacts are saved, but the quality report is not: %w", err)
+		if path, verdict, err := training.SaveQualityReport(site, first.ID, data, input); err != nil {
+			result.laterErrors = append(result.laterErrors, fmt.Errorf("save the quality report: %w", err))
+		} else {
+			result.QualityReport, result.verdict = path, verdict
 		}
 	}
-	status, err := site.GetBudget()
-	result.Spent = status.Spent
-	result.Cap = status.Cap
-	return result, err
+	if status, err := site.GetBudget(); err != nil {
+		result.laterErrors = append(result.laterErrors, err)
+	} else {
+		result.Spent, result.Cap = status.Spent, status.Cap
+	}
+	return result, nil
 }
 
 func (r trainResult) formatText(text *cli.Text) {
 	for _, artifact := range r.Artifacts {
 		text.AddLine("Fitted %s:\t%.12s (%v)", artifact.Kind, artifact.ID, artifact.Cost)
 	}
-	text.AddLine("Spent:\tepsilon %g of the local cap of %g", r.Spent.Epsilon(), r.Cap.Epsilon())
+	if r.Spent != (budget.Budget{}) {
+		text.AddLine("Spent:\tepsilon %g of the local cap of %g", r.Spent.Epsilon(), r.Cap.Epsilon())
+	}
 	if r.QualityReport != "" {
 		text.AddLine("Quality and input issues:\t%s (private)", r.QualityReport)
 	}

@@ -1,13 +1,12 @@
 package main
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestTrainReportsArtifactsThatItSavedWithoutTheMirror(t *testing.T) {
@@ -28,13 +27,25 @@ func TestTrainReportsArtifactsThatItSavedWithoutTheMirror(t *testing.T) {
 	require.NoError(t, os.Symlink(ledgerPath, mirrorPath))
 	require.NoError(t, os.Mkdir(ledgerPath+".lock", 0o700))
 
-	_, fitError := fitArtifacts(site, data, input, options)
+	result, err := fitArtifacts(site, data, input, options)
+	require.NoError(t, err)
 	artifacts, err := site.ListArtifacts()
 	require.NoError(t, err)
 	require.Len(t, artifacts, 2)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		if fitError != nil {
-			require.ErrorContains(t, fitError, "the artifacts are saved")
-		}
-	})
+	require.Equal(t, artifacts, result.Artifacts)
+	document, err := json.Marshal(result)
+	require.NoError(t, err)
+	require.NotContains(t, string(document), `"spent"`, "an unknown total must not read as 0")
+}
+
+func TestTrainSucceedsIfOnlyItsReportsAreNotSaved(t *testing.T) {
+	site, flags, command, output := prepareFit(t, formatPatients(1000, "50,a"))
+	command.SetErr(output)
+	flags.acceptsIssues = true
+	require.NoError(t, os.WriteFile(filepath.Join(flags.directory, "private-reports"), nil, 0o600))
+	require.NoError(t, flags.trainSite(command))
+	requireSpentEpsilon(t, site, 6)
+	for _, expected := range []string{"Fitted generator", "Fitted reference", "noise record", "quality report"} {
+		require.Contains(t, output.String(), expected)
+	}
 }

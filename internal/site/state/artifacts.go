@@ -79,14 +79,21 @@ func (s *Site) CreateArtifacts(tableSchema *schema.Schema, fits ...Fit) ([]Artif
 	}
 	// The agent announces an artifact as soon as it is stored. If each were stored after its own
 	// fit, the interval would show the exchange a duration that depends on the true row count.
-	models, buildError := buildModels(fits)
-	artifacts := make([]ArtifactInfo, len(models))
+	models, err := buildModels(fits)
+	var artifacts []ArtifactInfo
 	for index, model := range models {
-		if artifacts[index], err = s.saveArtifact(charges[index], tableSchema, model); err != nil {
-			return artifacts[:index], fmt.Errorf("store %s (its charge is not refunded): %w", fits[index].Kind, err)
+		artifact, saveError := s.saveArtifact(charges[index], tableSchema, model)
+		if saveError != nil {
+			err = fmt.Errorf("store %s (its charge is not refunded): %w", fits[index].Kind, saveError)
+			break
 		}
+		artifacts = append(artifacts, artifact)
 	}
-	return artifacts, buildError
+	if err != nil && len(artifacts) > 0 {
+		err = fmt.Errorf("%w; %s %.12s is saved, so repeat the command only with '--fit %s'",
+			err, artifacts[0].Kind, artifacts[0].ID, fits[len(artifacts)].Kind)
+	}
+	return artifacts, err
 }
 
 // buildModels returns the models that precede the first failure.
@@ -113,10 +120,9 @@ func (s *Site) saveArtifact(charge Charge, tableSchema *schema.Schema, model []b
 		return info, err
 	}
 	charge.ArtifactID = info.ID
-	// The mirror already holds the charge. The next update, which precedes the first use, adds the header's ID.
-	if err := s.MergeCharges([]Charge{charge}); err != nil && !errors.Is(err, errMirrorUnreadable) {
-		return info, err
-	}
+	// Both ledgers already hold the charge, so a failure must not discard the fit. The next update, which
+	// precedes the first use, adds the header's ID.
+	_ = s.MergeCharges([]Charge{charge})
 	return info, writeRecord(s.getPath(artifactDirectory, info.ID.String()+headerSuffix), headerFormat, stored)
 }
 

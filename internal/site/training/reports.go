@@ -2,6 +2,7 @@ package training
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"cirrus.example/cirrus/internal/format/digest"
@@ -12,6 +13,9 @@ import (
 	"cirrus.example/cirrus/internal/site/records"
 	"cirrus.example/cirrus/internal/site/state"
 )
+
+// ErrNoiseRecordNotSaved means that Train stored every artifact, and failed only afterwards.
+var ErrNoiseRecordNotSaved = errors.New("save the noise record")
 
 // SaveQualityReport compares data with a sample of a stored generator, and returns the path of the
 // HTML report and its verdict, which are private.
@@ -42,7 +46,7 @@ func saveNoiseRecords(site *state.Site, artifact state.ArtifactInfo, accountant 
 		_, err = site.SaveReport(formatReportName(artifact, "noise.json"), content)
 	}
 	if err != nil {
-		return fmt.Errorf("the artifacts are saved, but the noise record of the %s is not: %w", artifact.Kind, err)
+		return fmt.Errorf("%w of the %s: %w", ErrNoiseRecordNotSaved, artifact.Kind, err)
 	}
 	return nil
 }
