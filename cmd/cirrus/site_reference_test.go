@@ -42,3 +42,18 @@ func TestTrainReplacesACorruptReference(t *testing.T) {
 	_, err = site.LoadArtifact(referenceID)
 	require.ErrorContains(t, err, "--fit reference")
 }
+
+func TestTrainReplacesOnlyAReferenceWhoseHeaderIsCorrupt(t *testing.T) {
+	site, flags, command, _ := prepareFit(t, formatPatients(1000, "50,a"))
+	flags.acceptsIssues = true
+	require.NoError(t, flags.trainSite(command))
+	artifacts, err := site.ListArtifacts()
+	require.NoError(t, err)
+	for index, isReference := range []bool{false, true} {
+		path := filepath.Join(site.Directory(), "artifacts", artifacts[index].ID.String()+".header")
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		options, err := flags.planFit(site, trainingSchema)
+		require.NoError(t, err)
+		require.Equal(t, isReference, options.ReferenceCost.MicroEpsilon > 0)
+	}
+}

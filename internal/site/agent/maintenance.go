@@ -57,8 +57,8 @@ func newActivation(artifact state.ArtifactInfo, earlier map[digest.Digest]*activ
 }
 
 // maintainArtifacts activates the artifacts that 'cirrus site train' writes: for each table and
-// kind, the newest one that the budget covers. While an unreadable mirror or file prevents its first
-// use, the one that was used last serves.
+// kind, the newest one that the budget covers. While an unreadable mirror or model prevents its first
+// use, the one that was used last serves. None is activated in place of one whose header is unreadable.
 func (s *session) maintainArtifacts(ctx context.Context) {
 	activations := map[digest.Digest]*activation{}
 	for {
@@ -85,7 +85,8 @@ func (s *session) maintainArtifacts(ctx context.Context) {
 					continue
 				}
 				s.advanceActivation(ctx, artifact, activations[artifact.ID])
-				if activations[artifact.ID].code == protocol.CodeNotFound && !hasReceipt(s.site, artifact) {
+				if activations[artifact.ID].code == protocol.CodeNotFound && artifact.HeaderError == nil &&
+					!hasReceipt(s.site, artifact) {
 					isFirstUseRefused[artifact.Table] = true
 					continue
 				}

@@ -96,6 +96,11 @@ func (s *Status) checkTable(
 		s.addFinding(LevelFailure, subject, "%v", err)
 		return
 	}
+	for _, artifact := range artifacts {
+		if artifact.Table == table && artifact.HeaderError != nil {
+			s.addFinding(LevelWarning, subject, "a %s is unusable: %v", artifact.Kind, artifact.HeaderError)
+		}
+	}
 	localCap, err := site.GetCap()
 	if err != nil {
 		s.addFinding(LevelFailure, subject, "%v", err)

@@ -21,7 +21,7 @@ const (
 	modelSuffix  = ".model"
 )
 
-// ErrArtifactCorrupt means that a model is missing, or is not the one to which its ID commits.
+// ErrArtifactCorrupt means that a header is corrupt, or that a model is missing or is not the one to which its ID commits.
 var ErrArtifactCorrupt = errors.New("is corrupt (digest mismatch)")
 
 var headerFormat = codec.Format{Name: "site artifact", Version: 1}
@@ -36,6 +36,8 @@ type ArtifactInfo struct {
 	Cost         budget.Budget         `json:"cost"`
 	// Sequence is at least 1, and is greater for an artifact that was charged later.
 	Sequence int `json:"sequence"`
+	// HeaderError is set if the header is unreadable. SchemaDigest is then zero, and the rest is from the ledger.
+	HeaderError error `json:"-"`
 }
 
 // Artifact is an immutable differentially private model. Only its ArtifactInfo may leave the site.
@@ -126,36 +128,51 @@ func (s *Site) saveArtifact(charge Charge, tableSchema *schema.Schema, model []b
 	return info, writeRecord(s.getPath(artifactDirectory, info.ID.String()+headerSuffix), headerFormat, stored)
 }
 
-// ListArtifacts describes the stored artifacts, oldest first. It takes no lock and reads no model.
+// ListArtifacts describes the stored artifacts, oldest first. It reads no model. An artifact whose header
+// is unreadable is listed too, so that it still replaces the earlier ones.
 func (s *Site) ListArtifacts() ([]ArtifactInfo, error) {
-	headers, err := s.readHeaders()
+	headers, unreadable, err := s.readHeaders()
 	artifacts := make([]ArtifactInfo, len(headers))
 	for index := range headers {
 		artifacts[index] = headers[index].describeArtifact()
 	}
-	return artifacts, err
+	if err != nil || len(unreadable) == 0 {
+		return artifacts, err
+	}
+	return s.insertUnreadableArtifacts(artifacts, unreadable)
 }
 
-func (s *Site) readHeaders() ([]header, error) {
+func (s *Site) readHeaders() (headers []header, unreadable []unreadableHeader, _ error) {
 	names, err := s.listNames(artifactDirectory, headerSuffix)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	headers := make([]header, len(names))
-	for index, name := range names {
-		err := readRecord(s.getPath(artifactDirectory, name+headerSuffix), headerFormat, &headers[index])
-		if err != nil {
-			return nil, err
+	for _, name := range names {
+		var stored header
+		err := readRecord(s.getPath(artifactDirectory, name+headerSuffix), headerFormat, &stored)
+		if err == nil {
+			headers = append(headers, stored)
+			continue
 		}
+		// A header of an unknown format version is still refused.
+		id, nameError := digest.Parse(name)
+		if nameError != nil || (!errors.Is(err, errChecksum) && !errors.As(err, new(*fs.PathError))) {
+			return nil, nil, err
+		}
+		unreadable = append(unreadable, unreadableHeader{id, err})
 	}
 	slices.SortStableFunc(headers, func(a, b header) int { return cmp.Compare(a.Charge.Sequence, b.Charge.Sequence) })
-	return headers, nil
+	return headers, unreadable, nil
 }
 
 // LoadArtifact reads an artifact and verifies that it is the one to which id commits.
 func (s *Site) LoadArtifact(id digest.Digest) (*Artifact, error) {
 	var stored header
-	if err := readRecord(s.getPath(artifactDirectory, id.String()+headerSuffix), headerFormat, &stored); err != nil {
+	err := readRecord(s.getPath(artifactDirectory, id.String()+headerSuffix), headerFormat, &stored)
+	if errors.Is(err, errChecksum) {
+		return nil, fmt.Errorf("an artifact %w: %w, or replace the artifact with 'cirrus site train'",
+			ErrArtifactCorrupt, err)
+	} else if err != nil {
 		return nil, err
 	}
 	// A missing model fails the comparison of digests.

@@ -6,17 +6,94 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/test/knownissue"
+	"cirrus.example/cirrus/internal/format/digest"
 )
+
+func corruptHeader(t *testing.T, site *Site, id digest.Digest) {
+	require.NoError(t, os.WriteFile(site.getPath(artifactDirectory, id.String()+headerSuffix), []byte{0}, 0o600))
+}
+
+func requireListedIDs(t *testing.T, site *Site, expected ...digest.Digest) []ArtifactInfo {
+	t.Helper()
+	artifacts, err := site.ListArtifacts()
+	require.NoError(t, err)
+	var ids []digest.Digest
+	for _, artifact := range artifacts {
+		ids = append(ids, artifact.ID)
+	}
+	require.Equal(t, expected, ids)
+	return artifacts
+}
 
 func TestCorruptHeaderLeavesOtherArtifactsListed(t *testing.T) {
 	site := createSite(t)
 	intact, corrupt := createArtifact(t, site), createArtifact(t, site)
-	require.NoError(
-		t,
-		os.WriteFile(site.getPath(artifactDirectory, corrupt.ID.String()+headerSuffix), []byte{0}, 0o600),
-	)
-	artifacts, err := site.ListArtifacts()
+	corruptHeader(t, site, corrupt.ID)
+	artifacts := requireListedIDs(t, site, intact.ID, corrupt.ID)
+	require.Contains(t, artifacts, intact)
+	require.Equal(t, newExchangeCharge(corrupt), newExchangeCharge(artifacts[1]))
+	_, err := site.LoadArtifact(corrupt.ID)
 	require.ErrorIs(t, err, errChecksum)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, artifacts, intact) })
+	require.ErrorIs(t, err, ErrArtifactCorrupt)
+
+	requireListedIDs(t, site, intact.ID, corrupt.ID, createArtifact(t, site).ID)
+	requireSpent(t, site, 3*tenth)
+}
+
+func TestCorruptHeaderIsDescribedByTheMirrorAfterARollback(t *testing.T) {
+	site, _ := createMirroredSite(t)
+	replaced := createArtifact(t, site)
+	oldLedger, err := os.ReadFile(site.getPath(ledgerFile))
+	require.NoError(t, err)
+	corrupt := createArtifact(t, site)
+	corruptHeader(t, site, corrupt.ID)
+	require.NoError(t, os.WriteFile(site.getPath(ledgerFile), oldLedger, 0o600))
+	requireListedIDs(t, site, replaced.ID, corrupt.ID)
+	requireSpent(t, site, 2*tenth)
+}
+
+func TestCorruptHeaderIsMatchedToAChargeWithoutAnArtifactID(t *testing.T) {
+	site, mirrorPath := createMirroredSite(t)
+	fit := newFit(tenth)
+	fit.BuildModel = func() ([]byte, error) { return []byte("model"), os.Rename(mirrorPath, mirrorPath+".saved") }
+	require.NoError(t, tryFits(site, fit))
+	artifacts, err := site.ListArtifacts()
+	require.NoError(t, err)
+	corruptHeader(t, site, artifacts[0].ID)
+	requireListedIDs(t, site, artifacts[0].ID)
+	require.NoError(t, os.Rename(mirrorPath+".saved", mirrorPath))
+	requireSpent(t, site, tenth)
+}
+
+func TestCorruptHeaderStaysNewestInARenumberedLedger(t *testing.T) {
+	site := createSite(t)
+	require.NoError(t, site.SetCap(GetDefaultCap()))
+	for range 2 {
+		_, err := site.chargeFits("labs", []Fit{newFit(tenth)})
+		require.NoError(t, err)
+	}
+	replaced, corrupt := createArtifact(t, site), createArtifact(t, site)
+	status, err := site.GetBudget()
+	require.NoError(t, err)
+	// Release 0.5.0 numbered the charges of headers again after a rollback that lost interrupted fits.
+	charges := status.Charges[2:]
+	charges[0].Sequence, charges[1].Sequence = 1, 2
+	require.NoError(t, site.writeCharges(site.getPath(ledgerFile), charges))
+	corruptHeader(t, site, corrupt.ID)
+	requireListedIDs(t, site, replaced.ID, corrupt.ID)
+	requireListedIDs(t, site, replaced.ID, corrupt.ID, createArtifact(t, site).ID)
+}
+
+func TestCorruptHeaderThatIsTheOnlyRecordOfAFitStopsTheSite(t *testing.T) {
+	site := createSite(t)
+	corrupt := createArtifact(t, site)
+	corruptHeader(t, site, corrupt.ID)
+	// The exchange's record of a charge does not say when it was fitted.
+	for _, charges := range [][]Charge{nil, {newExchangeCharge(corrupt)}} {
+		require.NoError(t, site.writeCharges(site.getPath(ledgerFile), charges))
+		artifacts, err := site.ListArtifacts()
+		require.ErrorIs(t, err, errChecksum)
+		require.Empty(t, artifacts)
+		require.ErrorIs(t, tryFits(site, newFit(tenth)), errChecksum)
+	}
 }

@@ -238,12 +238,19 @@ func (s *Site) mergeLedgerCopies(configured settings, copies []ledgerCopy) (merg
 			status.Cap = status.Cap.Min(stored.Cap)
 		}
 	}
-	headers, err := s.readHeaders()
+	headers, unreadable, err := s.readHeaders()
 	for _, stored := range headers {
 		charge := stored.Charge
 		charge.ArtifactID = stored.computeID()
 		status.addCharges(charge)
 		status.maxArtifactSequence = max(status.maxArtifactSequence, charge.Sequence)
+	}
+	for _, stored := range unreadable {
+		index, err := stored.findCharge(status.Charges)
+		if err != nil {
+			return status, err
+		}
+		status.Charges[index].ArtifactID = stored.id
 	}
 	return status, err
 }

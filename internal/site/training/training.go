@@ -30,7 +30,9 @@ func (o Options) ComputeTotalCost() budget.Budget { return o.GeneratorCost.Add(o
 func HasReference(site *state.Site, tableSchema *schema.Schema) (bool, error) {
 	artifacts, err := site.ListArtifacts()
 	for _, artifact := range slices.Backward(artifacts) {
-		if artifact.Kind == protocol.ArtifactReference && artifact.SchemaDigest == tableSchema.Digest() {
+		isOfTable := artifact.SchemaDigest == tableSchema.Digest() ||
+			(artifact.HeaderError != nil && artifact.Table == tableSchema.Name)
+		if artifact.Kind == protocol.ArtifactReference && isOfTable {
 			if _, err = site.LoadArtifact(artifact.ID); errors.Is(err, state.ErrArtifactCorrupt) {
 				return false, nil
 			}

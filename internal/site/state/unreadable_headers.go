@@ -1,0 +1,69 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"cirrus.example/cirrus/internal/format/digest"
+)
+
+// unreadableHeader is an artifact of which only the file's name, its ID, is known.
+type unreadableHeader struct {
+	id  digest.Digest
+	err error
+}
+
+// findCharge returns the index of the charge that the artifact's fit recorded. Without one, the header was
+// the only record of the artifact's cost or order: a charge that was copied from the exchange has no order.
+func (h unreadableHeader) findCharge(charges []Charge) (int, error) {
+	index := slices.IndexFunc(charges, func(charge Charge) bool {
+		isCompleted := charge.isCompletedBy(Charge{ArtifactID: h.id, Cost: charge.Cost})
+		return !charge.ID.IsZero() && (charge.ArtifactID == h.id || isCompleted)
+	})
+	if index < 0 {
+		return 0, fmt.Errorf("the budget ledger lacks the fit of an unreadable artifact: %w", h.err)
+	}
+	return index, nil
+}
+
+// insertUnreadableArtifacts prefers the local ledger, which needs neither a lock nor the mirror.
+func (s *Site) insertUnreadableArtifacts(intact []ArtifactInfo, unreadable []unreadableHeader) ([]ArtifactInfo, error) {
+	if local, err := s.readLedger(s.getPath(ledgerFile)); err == nil {
+		if artifacts, err := describeFromCharges(intact, unreadable, local.Charges); err == nil {
+			return artifacts, nil
+		}
+	}
+	status, err := s.GetBudget()
+	if err != nil {
+		return nil, err
+	}
+	return describeFromCharges(intact, unreadable, status.Charges)
+}
+
+// describeFromCharges returns the intact and the unreadable artifacts, oldest first.
+func describeFromCharges(
+	intact []ArtifactInfo, unreadable []unreadableHeader, charges []Charge,
+) ([]ArtifactInfo, error) {
+	artifacts := slices.Clone(intact)
+	for _, stored := range unreadable {
+		index, err := stored.findCharge(charges)
+		if err != nil {
+			return nil, err
+		}
+		charge := charges[index]
+		// Release 0.5.0 could lower a sequence in the ledger, but kept the order of the charges.
+		for _, other := range intact {
+			if slices.ContainsFunc(charges[:index], func(c Charge) bool { return c.ArtifactID == other.ID }) {
+				charge.Sequence = max(charge.Sequence, other.Sequence)
+			}
+		}
+		artifacts = append(artifacts, ArtifactInfo{
+			ID: stored.id, Kind: charge.Kind, Table: charge.Table, Cost: charge.Cost, Sequence: charge.Sequence,
+			HeaderError: stored.err,
+		})
+	}
+	// In a tie, the unreadable artifact stays the newer one.
+	slices.SortStableFunc(artifacts, func(a, b ArtifactInfo) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return artifacts, nil
+}
