@@ -363,7 +363,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [reencoding-collapses-on-slow-links](reencoding-collapses-on-slow-links.md) | Re-encoding discarded most of its writes on slow links |
 | [restart-without-inodes-hangs](restart-without-inodes-hangs.md) | A storage node that restarted without free inodes hung every read |
 | [upgrade-from-0.3.0-never-healthy](upgrade-from-0.3.0-never-healthy.md) | A rolling upgrade from 0.3.0 stopped at its first storage node |
-| [corrupt-header-stops-site](corrupt-header-stops-site.md) | One corrupt artifact header stops a site |
+| [corrupt-header-stops-site](corrupt-header-stops-site.md) | One corrupt artifact header stopped a site |
 | [hung-mirror-blocked-site](hung-mirror-blocked-site.md) | A mirror that did not answer blocked the site |
 | [dicom-empty-window-hides-window](dicom-empty-window-hides-window.md) | An empty window in a functional group hid the top-level one |
 | [dicom-high-bit-ignored](dicom-high-bit-ignored.md) | DICOM High Bit was ignored |
@@ -418,7 +418,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [fhir-two-assigners-fail-one-person](fhir-two-assigners-fail-one-person.md) | One person's record numbers at two facilities fail `site check` |
 | [fhir-bulk-export-skips-identity-check](fhir-bulk-export-skips-identity-check.md) | A bulk export without typed record numbers bypassed the FHIR identity check |
 | [xlsx-true-zero-at-threshold-dropped](xlsx-true-zero-at-threshold-dropped.md) | A workbook's correct 0 at a threshold is unreadable |
-| [mirror-outage-hides-saved-fit](mirror-outage-hides-saved-fit.md) | `site train` fails without saying that it saved the fit |
+| [mirror-outage-hides-saved-fit](mirror-outage-hides-saved-fit.md) | `site train` failed without saying that it saved the fit |
 | [scan-view-spreads-one-publishers-pattern](scan-view-spreads-one-publishers-pattern.md) | The shared noise puts one publisher's pattern into all of the scan view |
 | [scan-view-faint-shift-exceeds-stated-gain](scan-view-faint-shift-exceeds-stated-gain.md) | A faint shift of a common scan class gains more than was stated |
 | [compaction-repeated-under-an-earlier-leader](compaction-repeated-under-an-earlier-leader.md) | An archive downloaded snapshots without end from a leader of 0.5.0 |
