@@ -184,7 +184,27 @@ func TestTemplateIDWithoutURNsKeepsEveryVisit(t *testing.T) {
 
 // Apache POI compares 15 digits, so it calculates 0 for this formula.
 func TestStoredZeroOfAComparisonAtItsThresholdIsUsed(t *testing.T) {
-	data, _, err := newStreamedFixture(t, "IF(B2-1.7&gt;0.3,1,0)").readInput(t)
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []string{"2 0 0"}, formatRows(data)) })
+	for _, formula := range []string{
+		"IF(B2-1.7>0.3,1,0)", "IF(0.3>=B2-1.7,0,1)", "IF(B2-1.7=0.3,0,1)", "IF(B2-1.7<>0.3,1,0)", "B2-1.7>0.3",
+		"ROUND(B2/40-0.000000000001,1)", "IF(INT((B2-1.8)*10)=2,0,1)",
+		"IF(ROUND(B2-1.7,1)-0.3>0,1,0)", `IF(B2="",1,IF(AND(B2<>"a,>(",ABS(1.7-B2)>0.3),1,0))`,
+	} {
+		t.Run(formula, func(t *testing.T) {
+			escaped := strings.NewReplacer("<", "&lt;", ">", "&gt;").Replace(formula)
+			newStreamedFixture(t, escaped).requireResult(t, []string{"2 0 0"})
+		})
+	}
+}
+
+func TestPlaceholderNearAThresholdIsUnreadable(t *testing.T) {
+	newStreamedFixture(t, "IF(B2-1.7&gt;0.29999999999999,1,0)", "IF(B3-1.7&gt;=0.3,1,0)", "IF(B4-1.7&gt;0.3,1,0)+B4").
+		requireResult(t, []string{"2 _ 0", "3 _ 0", "4 _ 0"}, "uncalculated_formula 3", "unreadable_number crp 3")
+}
+
+// The workbook asks to be recalculated. Its second result was calculated with all bits.
+func TestStoredZeroAtAThresholdIsUsedInEitherPrecision(t *testing.T) {
+	rows := formatFormulaRow(2, "2", "n", "IF(B2-1.7&gt;0.3,1,0)", "<v>0</v>") +
+		formatFormulaRow(3, "2", "n", "IF(B3-1.7&gt;0.3,0,1)", "<v>0</v>")
+	fixture{schema: newValueSchema(""), name: "input.xlsx", content: encodeStoredSheet(t, rows, "")}.
+		requireResult(t, []string{"2 0 0", "3 0 0"})
 }

@@ -70,7 +70,7 @@ func findUncalculatedCells(workbook *excelize.File, sheet string, fields []int) 
 		rewritten := formulaElementPattern.ReplaceAllFunc(content, wrapConditions)
 		workbook.Pkg.Store(partName, blankTestPattern.ReplaceAll(rewritten, []byte(`$1&amp;""$2`)))
 	})
-	cells := uncalculatedCells{}
+	cells, rounded := uncalculatedCells{}, roundedCalculator{workbook: workbook, sheet: sheet}
 	decoder := newPartDecoder(workbook, content)
 	for line := 0; ; {
 		token, err := decoder.Token()
@@ -92,7 +92,17 @@ func findUncalculatedCells(workbook *excelize.File, sheet string, fields []int) 
 				rewriteBlankTests()
 				return calculateCell(workbook, sheet, name)
 			}
-			if indexes := row.listUncalculated(fields, hasPlaceholders, calculate); indexes != nil {
+			indexes := row.listUncalculated(fields, hasPlaceholders, calculate)
+			// The stored result may be that of either precision.
+			if indexes != nil && row.isSelfContained(line) && rounded.copyRow(row) {
+				indexes = row.listUncalculated(indexes, hasPlaceholders, func(name string) (string, bool) {
+					if result, isCalculated := calculateCell(rounded.scratch, scratchSheet, name); isCalculated {
+						return result, true
+					}
+					return calculate(name)
+				})
+			}
+			if len(indexes) > 0 {
 				cells[line] = indexes
 			}
 		}
