@@ -429,3 +429,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [unresumed-restore-fills-disks](unresumed-restore-fills-disks.md) | Re-encoding fills the disks until a restore is resumed |
 | [replacement-stalls-on-full-cluster](replacement-stalls-on-full-cluster.md) | Replacing a node of a full cluster stalls while every node runs |
 | [repeated-restore-drops-suspension](repeated-restore-drops-suspension.md) | A repeated restore dropped an acknowledged suspension |
+| [restarted-majority-waits-for-a-dead-host](restarted-majority-waits-for-a-dead-host.md) | A restarted majority waits for a dead host |
