@@ -31,6 +31,8 @@ type WritePlan struct {
 	FaultCount int
 	// exhaustedCount is the number of nodes that answer, but have used up their reserve.
 	exhaustedCount int
+	// isRestoring means that the ledger neither commits nor aborts attempts, until it is resumed.
+	isRestoring bool
 }
 
 // PlanWrite plans a new file.
@@ -90,7 +92,10 @@ func (s *Store) planForSize(file *protocol.Layout, fullNodes []string) WritePlan
 func (s *Store) planWithout(fullNodes []string) WritePlan {
 	directory := s.members.GetSnapshot()
 	nodes := directory.GetTargetNodes()
-	plan := WritePlan{Epoch: directory.StorageEpoch, Nodes: protocol.ListNames(nodes), fullNodes: fullNodes}
+	plan := WritePlan{
+		Epoch: directory.StorageEpoch, Nodes: protocol.ListNames(nodes), fullNodes: fullNodes,
+		isRestoring: directory.IsRestoring,
+	}
 	for _, name := range s.peers.listWritable(nodes) {
 		if !slices.Contains(fullNodes, name) {
 			plan.WritableCount++
@@ -127,8 +132,10 @@ func (p WritePlan) GetMinReencodingCount() int {
 	return max(len(p.Nodes)-1-p.exhaustedCount, p.GetMinWriteCount())
 }
 
-// AllowsReencoding reports whether enough nodes are writable to re-encode files.
-func (p WritePlan) AllowsReencoding() bool { return p.WritableCount >= p.GetMinReencodingCount() }
+// AllowsReencoding reports whether enough nodes are writable to re-encode files, and the ledger can commit them.
+func (p WritePlan) AllowsReencoding() bool {
+	return !p.isRestoring && p.WritableCount >= p.GetMinReencodingCount()
+}
 
 // excludeLateNodes shrinks the data shard count until the quorum needs no node that was recently
 // late. Such a node still gets its shard.
