@@ -140,9 +140,74 @@ func TestRemovalFromAFullClusterProceedsWithOneNodeDown(t *testing.T) {
 	c.nodes[1].stop()
 	change := protocol.StorageChange{Remove: []string{c.nodes[0].Name}}
 	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	c.nodes[0].stop()
+	c.nodes[2].stop()
+	c.requireAllFiles(c.nodes[6])
+}
+
+// startRemovalWithoutSpaceForLargerShards removes one of seven nodes while c.nodes[1] is down.
+func startRemovalWithoutSpaceForLargerShards(t *testing.T) *testCluster {
+	c := startCluster(t, 7)
+	c.publishBatches(c.nodes[0], 3)
+	c.limitFreeSpace(100<<20, c.nodes...)
+	c.nodes[1].stop()
+	change := protocol.StorageChange{Remove: []string{c.nodes[0].Name}}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
 	time.Sleep(reencodingPassTime)
-	nextNodes := c.GetDirectory().NextStorageNodes
+	return c
+}
+
+func TestLargerShardsLeavePartOfTheReserve(t *testing.T) {
+	c := startRemovalWithoutSpaceForLargerShards(t)
+	requireDataShardCount(t, 3, c.listBatchLayouts())
+	c.restartNode(c.nodes[1])
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+}
+
+func TestRemovalWithoutSpaceForLargerShardsProceedsWithOneNodeDown(t *testing.T) {
+	nextNodes := startRemovalWithoutSpaceForLargerShards(t).GetDirectory().NextStorageNodes
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, nextNodes) })
+}
+
+// replaceNodeOfFullCluster replaces the first of six nodes. The last exhaustedCount have no reserve, and the
+// last one lacks the newest files.
+func replaceNodeOfFullCluster(t *testing.T, exhaustedCount int) *testCluster {
+	c := startCluster(t, 6)
+	c.limitFreeSpace(exhaustedFreeBytes, c.nodes[5])
+	c.publishBatches(c.nodes[0], 3)
+	c.setDiskCapacity(fullFreeBytes, c.nodes[:6-exhaustedCount]...)
+	c.setDiskCapacity(exhaustedFreeBytes, c.nodes[6-exhaustedCount:5]...)
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, observer := range c.nodes {
+			for _, node := range c.nodes {
+				require.True(t, observer.server.ReportsFullDisk(node.Name))
+			}
+		}
+	})
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{c.startNewNode().Node}})
+	change := protocol.StorageChange{Remove: []string{c.nodes[0].Name}}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	return c
+}
+
+func TestReplacementInAFullClusterFinishesWhileOneNodeHasNoReserve(t *testing.T) {
+	c := replaceNodeOfFullCluster(t, 1)
+	// The new membership tolerates fewer faults, so the rewritten files regain their data shard count.
+	c.waitUntil(func(t *assert.CollectT) { requireDataShardCount(t, 3, c.listBatchLayouts()) })
+	for _, node := range c.nodes[:3] {
+		node.stop()
+	}
+	c.requireAllFiles(c.nodes[6])
+}
+
+func TestReplacementInAFullClusterFinishesWhileTwoNodesHaveNoReserve(t *testing.T) {
+	c := replaceNodeOfFullCluster(t, 2)
+	for _, node := range c.nodes[:3] {
+		node.stop()
+	}
+	c.requireAllFiles(c.nodes[6])
 }
 
 func TestOneAddedNodeFreesSpaceWhileTwoNodesHaveNoReserve(t *testing.T) {

@@ -42,26 +42,41 @@ func (s *Store) PlanWrite() WritePlan { return s.planWithout(s.listFullNodes()) 
 func (s *Store) PlanReencoding() WritePlan { return s.planWithout(nil) }
 
 // PlanRewrite is PlanReencoding for a file whose shards are on holders. Another full node would free
-// nothing in return for its reserve, so it takes a shard only if a migration cannot do without. No full
-// node takes a shard that exceeds both the previous and the normal size. The plan may thus allow no write.
+// nothing in return for its reserve, so it takes a shard only if a migration cannot do without. The same
+// holds for an oversized shard on any full node. The plan may allow no write.
 func (s *Store) PlanRewrite(previous *protocol.Layout, holders []string) WritePlan {
 	plan := s.planForSize(previous, slices.DeleteFunc(s.listFullNodes(), func(name string) bool {
 		return slices.Contains(holders, name)
 	}))
-	suitsFullNodes := func(plan WritePlan) bool {
-		return plan.AllowsWrite() && plan.DataShardCount >= min(previous.DataShardCount, plan.GetNormalDataShardCount())
-	}
-	if previous.Epoch >= plan.Epoch || suitsFullNodes(plan) {
+	if previous.Epoch >= plan.Epoch || (plan.AllowsWrite() && !plan.hasOversizedShards(previous)) {
 		return plan
 	}
 	plan = s.PlanWrite()
 	if plan.AllowsWrite() || s.hasUnwritableAddedNode() {
 		return plan
 	}
-	if reservePlan := s.planForSize(previous, nil); suitsFullNodes(reservePlan) {
+	reservePlan := s.planForSize(previous, nil)
+	// A migration that lowers the normal count rewrites every file, and needs the reserve for shards of the normal size.
+	lowersNormalCount := previous.DataShardCount > plan.GetNormalDataShardCount()
+	if reservePlan.AllowsWrite() && (!lowersNormalCount || !reservePlan.hasOversizedShards(previous)) {
 		return reservePlan
 	}
 	return plan
+}
+
+// hasOversizedShards reports whether the shards of p exceed both those of previous and the normal size.
+func (p WritePlan) hasOversizedShards(previous *protocol.Layout) bool {
+	return p.DataShardCount < min(previous.DataShardCount, p.GetNormalDataShardCount())
+}
+
+// getMinFreeBytes returns what a full node must have left after its shard of p replaces that of previous.
+// Free space is reported late, so writes can still reach indexSpace. Oversized ones stop early enough that
+// collecting the previous shards then leaves a margin above minFreeSpace, which shrinking them again needs.
+func (p WritePlan) getMinFreeBytes(previous *protocol.Layout) int64 {
+	if !p.hasOversizedShards(previous) {
+		return indexSpace
+	}
+	return minFreeSpace + (minFreeSpace-indexSpace)*int64(previous.DataShardCount)/int64(p.DataShardCount)
 }
 
 // hasUnwritableAddedNode reports whether a node that the migration adds may not have been started yet.
@@ -73,13 +88,13 @@ func (s *Store) hasUnwritableAddedNode() bool {
 	})
 }
 
-// planForSize is planWithout that also omits the nodes that would refuse a shard of this file for its size.
+// planForSize is planWithout that also omits the full nodes that lack the space for a shard of this file.
 func (s *Store) planForSize(file *protocol.Layout, fullNodes []string) WritePlan {
 	for {
 		plan := s.planWithout(fullNodes)
 		shardSize := file.GetStoredSize() / int64(plan.DataShardCount)
 		refusingNodes := slices.DeleteFunc(s.listDisks(func(space protocol.DiskSpace) bool {
-			return space.IsFull && space.FreeBytes-shardSize <= indexSpace
+			return space.IsFull && space.FreeBytes-shardSize <= plan.getMinFreeBytes(file)
 		}), func(name string) bool { return slices.Contains(fullNodes, name) })
 		if len(refusingNodes) == 0 {
 			return plan
