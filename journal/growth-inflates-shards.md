@@ -11,9 +11,8 @@ nodes still held its shards. An added node that was not running yet had the same
 must be rewritten, no full node takes a shard that exceeds both the old and the normal size. While an added node takes no
 shards, no full node gives its reserve to a file of which it holds none.
 
-**Cost.** If too few nodes remain, the migration waits. A removal from a full cluster can thus wait for one node that is
-down: `TestRemovalFromAFullClusterProceedsWithOneNodeDown` is expected to fail. Before, it proceeded until the larger shards
-had used up the 192 MiB of reserve.
+**Cost.** If too few nodes remain, the migration waits. Before, it proceeded until the larger shards had used up the
+192 MiB of reserve. The ban on larger shards was too strict: see `replacement-stalls-on-full-cluster.md`.
 
 **Tests.** `TestAddingANodeRewritesNoFileWhileTwoNodesHaveNoReserve`, `TestFullNodesWriteNothingWhileAnAddedNodeIsNotRunning`,
 `TestRemovalWritesNoOversizedShardToAFullNode`.

@@ -8,6 +8,12 @@ a minute. After `resume`, a publish got `storage_full`, and the space returned i
 **Cause.** `replaceLayouts` checks only that the catalog reaches a leader. A restored ledger refuses `ReplaceLayouts` and
 `AbortAttempts`, so each pass writes new shards of the same files, and none is collected.
 
-**Still open.** Re-encoding could wait while the directory has `IsRestoring`.
+A fit had the same mistake: after a suspension during the restore, each retry stored a model that the ledger refused.
 
-**Test.** `TestUnresumedRestoreAccumulatesNoShards` is expected to fail.
+**Fix.** While the directory has `IsRestoring`, a plan allows no re-encoding, and a fit stores no model. Repairs continue, and
+no longer wait for re-encoding. No step of a restore needs re-encoding: the ledger never committed it, and `remove-node`
+returns before the drain. On real processes, a node lost 3 MiB in 30 s, down from 486, and the drain followed `resume`.
+
+**Cost.** None.
+
+**Tests.** `TestUnresumedRestoreAccumulatesNoShards`, `TestUnresumedRestoreAccumulatesNoModelShards`.
