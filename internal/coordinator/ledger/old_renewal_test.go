@@ -1,0 +1,27 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+func TestRenewalBeforeClusterVersion4KeepsTheRecordOfTheKey(t *testing.T) {
+	l := ledgertest.NewLedgerAtVersion(protocol.ClusterVersion3, 1, true)
+	expected := ledger.GetCertificateKeyDigest(l, publisher.Name)
+	require.False(t, expected.IsZero())
+	ledgertest.MustExecute(l, ledgertest.Operator, newRenewal("unredeemed"))
+	names := protocol.ListNames(ledger.GetDirectory(l).Coordinators)
+	leader := protocol.Peer{Name: names[0], Role: protocol.RoleCoordinator}
+	command := ledger.RaiseClusterVersion{Version: protocol.ClusterVersion4, Coordinators: names}
+	ledgertest.MustExecute(l, leader, command)
+
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.Equal(t, expected, ledger.GetCertificateKeyDigest(l, publisher.Name))
+	})
+}
