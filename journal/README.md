@@ -438,3 +438,9 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [old-renewal-blocks-rotation](old-renewal-blocks-rotation.md) | An unredeemed renewal from 0.5.0 locks its member out during the upgrade |
 | [old-checkpoint-hides-recalls](old-checkpoint-hides-recalls.md) | An audit checkpoint of 0.5.0 hides recalls from a generator's row |
 | [site-status-fails-with-two-silent-coordinators](site-status-fails-with-two-silent-coordinators.md) | `site status` sometimes fails while two coordinators are silent |
+| [future-dated-certificates](future-dated-certificates.md) | A leader with a fast clock locks members out |
+| [wrong-clock-node-refuses-members](wrong-clock-node-refuses-members.md) | One node with a wrong clock fails publishes and pulls |
+| [stale-node-refuses-new-key](stale-node-refuses-new-key.md) | A partitioned node refuses a site's new signing key |
+| [invitation-lists-removed-coordinators](invitation-lists-removed-coordinators.md) | An invitation lists only removed coordinators |
+| [overlapping-exports-report-a-restore](overlapping-exports-report-a-restore.md) | An overtaken audit export reports a restore |
+| [interrupted-new-key-join](interrupted-new-key-join.md) | An interrupted join with a new key cannot be repeated |

@@ -1,0 +1,34 @@
+package storage_test
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+func TestNodeThatMissedANewSigningKeyGivesNoFinalRefusal(t *testing.T) {
+	c := startCluster(t, 1)
+	node, site := c.nodes[0], *c.sites[0]
+	c.publishUpload(node, c.newUpload(&site))
+	node.stop()
+
+	invitation := c.OperatorClient.Identity.NewInvitation(site.Client.Identity.Peer, c.OperatorClient.GetCoordinators())
+	invitation.IsRenewal, invitation.ReplacesKey = true, true
+	coordinatortest.Call(t, c.OperatorClient, protocol.ReplaceKey, invitation.NewRequest(budget.Budget{}))
+	publicKey, signingKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	require.NoError(t, rpc.JoinAlliance(t.Context(), c.GetProfileDirectory("rebuilt"), invitation, publicKey))
+	site.Client, site.SigningKey = c.OpenClient("rebuilt"), signingKey
+	c.StopCoordinator(0)
+	c.restartNode(node)
+
+	_, err = c.sendUploadOnce(node, c.newUpload(&site))
+	knownissue.ExpectFailure(t, func(t require.TestingT) { requireCode(t, protocol.CodeUnavailable, err) })
+}

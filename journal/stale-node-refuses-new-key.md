@@ -1,0 +1,15 @@
+# A partitioned node refuses a site's new signing key
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A site lost its directory, and joined again after `invite --new-key`. One storage node of five was cut off from the
+other nodes meanwhile. 4 of 25 publishes failed with "the signature of the cirrus manifest does not match the registered
+signing key (forbidden)". A release ID is always routed to the same node, so a repeat fails too.
+
+**Cause.** The node's directory has no revocation, so it admits the new certificate. `validateManifest` then checks the
+signature against the old signing key, and refuses without a refresh. The fix in
+[reinstated-member-refused](reinstated-member-refused.md) covers only `checkMember`.
+
+**Still open.** The node could refresh after a mismatch, and answer `unavailable` if that fails.
+
+**Test.** `TestNodeThatMissedANewSigningKeyGivesNoFinalRefusal` is expected to fail.
