@@ -444,3 +444,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [invitation-lists-removed-coordinators](invitation-lists-removed-coordinators.md) | An invitation lists only removed coordinators |
 | [overlapping-exports-report-a-restore](overlapping-exports-report-a-restore.md) | An overtaken audit export reports a restore |
 | [interrupted-new-key-join](interrupted-new-key-join.md) | An interrupted join with a new key cannot be repeated |
+| [pull-fails-on-a-slow-link](pull-fails-on-a-slow-link.md) | A pull over a slow link fails without a file |
+| [cache-discards-slow-downloads](cache-discards-slow-downloads.md) | A cache discards downloads that take over a minute |
+| [short-command-skips-renewal](short-command-skips-renewal.md) | A short `pool` command does not renew its certificate |
+| [stale-node-hides-table](stale-node-hides-table.md) | A stale storage node hides a table of a pinned version |
