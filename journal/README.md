@@ -432,7 +432,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [restarted-majority-waits-for-a-dead-host](restarted-majority-waits-for-a-dead-host.md) | A restarted majority waits for a dead host |
 | [repeated-restore-drops-suspension](repeated-restore-drops-suspension.md) | A repeated restore drops an acknowledged suspension |
 | [foreign-storage-certificate-follows-rotation](foreign-storage-certificate-follows-rotation.md) | A stolen authority's key for a storage node follows a rotation |
-| [full-mirror-discards-fit](full-mirror-discards-fit.md) | A mirror that fills or turns read-only during a fit loses the fit and its epsilon |
+| [full-mirror-discards-fit](full-mirror-discards-fit.md) | A mirror that fills or turns read-only during a fit lost the fit and its epsilon |
 | [restore-stops-site-without-mirror](restore-stops-site-without-mirror.md) | After a restore of the exchange, a site without its mirror cannot publish |
 | [added-coordinator-cannot-restore-from-archive](added-coordinator-cannot-restore-from-archive.md) | An added coordinator with an empty disk finds no archive |
 | [old-renewal-blocks-rotation](old-renewal-blocks-rotation.md) | An unredeemed renewal from 0.5.0 locks its member out during the upgrade |

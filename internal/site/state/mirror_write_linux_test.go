@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // makeMirrorUnwritable moves the mirror behind a symbolic link, to a directory whose path has room for the
@@ -34,10 +32,10 @@ func TestFitIsKeptIfTheMirrorBecomesUnwritable(t *testing.T) {
 		makeMirrorUnwritable(t, mirrorPath)
 		return []byte("model"), nil
 	}
-	if err := tryFits(site, fit); err != nil {
-		require.ErrorIs(t, err, syscall.ENAMETOOLONG)
-	}
+	require.NoError(t, tryFits(site, fit))
 	artifacts, err := site.ListArtifacts()
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Len(t, artifacts, 1) })
+	require.Len(t, artifacts, 1)
+	_, err = site.GetBudget()
+	require.ErrorIs(t, err, syscall.ENAMETOOLONG)
 }
