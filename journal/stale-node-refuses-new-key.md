@@ -10,6 +10,9 @@ signing key (forbidden)". A release ID is always routed to the same node, so a r
 signature against the old signing key, and refuses without a refresh. The fix in
 [reinstated-member-refused](reinstated-member-refused.md) covers only `checkMember`.
 
-**Still open.** The node could refresh after a mismatch, and answer `unavailable` if that fails.
+**Fix.** The signature is part of `checkMember`'s check, for manifests and for scores. After a mismatch the node refreshes its
+directory, and answers `unavailable` if that fails, so the site tries another node.
 
-**Test.** `TestNodeThatMissedANewSigningKeyGivesNoFinalRefusal` is expected to fail.
+**Cost.** A wrong signature causes a refresh. While there is no leader, its sender waits for its timeout.
+
+**Test.** `TestNodeThatMissedANewSigningKeyGivesNoFinalRefusal`.

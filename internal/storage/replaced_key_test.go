@@ -10,7 +10,6 @@ import (
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestNodeThatMissedANewSigningKeyGivesNoFinalRefusal(t *testing.T) {
@@ -30,5 +29,5 @@ func TestNodeThatMissedANewSigningKeyGivesNoFinalRefusal(t *testing.T) {
 	c.restartNode(node)
 
 	_, err = c.sendUploadOnce(node, c.newUpload(&site))
-	knownissue.ExpectFailure(t, func(t require.TestingT) { requireCode(t, protocol.CodeUnavailable, err) })
+	requireCode(t, protocol.CodeUnavailable, err)
 }

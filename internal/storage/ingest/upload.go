@@ -86,10 +86,7 @@ func (s *Service) validateManifest(
 		return nil, protocol.NewError(protocol.CodeForbidden,
 			"%s cannot publish a manifest of site %.80q", caller.Name, manifest.Site)
 	}
-	member, err := s.members.FindMember(ctx, caller)
-	if err == nil {
-		err = signed.VerifySignature(member.SigningKey)
-	}
+	member, err := s.members.FindSigner(ctx, caller, signed.VerifySignature)
 	if err != nil {
 		return nil, err
 	}

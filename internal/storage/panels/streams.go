@@ -1,7 +1,6 @@
 package panels
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -252,10 +251,9 @@ func (r *Runner) verifyScore(
 			score.Validator,
 		)
 	}
-	member, err := r.members.FindMember(ctx, site)
-	return cmp.Or(
-		err,
-		assignment.ValidateScore(score),
-		assignment.RestoreScore(score).VerifySignature(member.SigningKey),
-	)
+	if err := assignment.ValidateScore(score); err != nil {
+		return err
+	}
+	_, err := r.members.FindSigner(ctx, site, assignment.RestoreScore(score).VerifySignature)
+	return err
 }

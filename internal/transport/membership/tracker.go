@@ -4,6 +4,7 @@ package membership
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -151,6 +152,19 @@ func (t *Tracker) Refresh(ctx context.Context) error {
 // FindMember returns the active member that peer names.
 func (t *Tracker) FindMember(ctx context.Context, peer protocol.Peer) (protocol.Member, error) {
 	return t.checkMember(ctx, peer.Name, func(member protocol.Member) error { return member.CheckPeer(peer) })
+}
+
+// FindSigner is FindMember, and also requires that verify accepts the member's signing key. A mismatch is
+// final only after a refresh, because the member may have joined again with a new key.
+func (t *Tracker) FindSigner(
+	ctx context.Context, peer protocol.Peer, verify func(ed25519.PublicKey) error,
+) (protocol.Member, error) {
+	return t.checkMember(ctx, peer.Name, func(member protocol.Member) error {
+		if err := member.CheckPeer(peer); err != nil {
+			return err
+		}
+		return verify(member.SigningKey)
+	})
 }
 
 // Authorize is the authorization function of an rpc.Router.
