@@ -9,6 +9,9 @@ yet, so the site needed another invitation.
 **Cause.** `saveCertificates` deletes the pending key before `JoinAlliance` saves the profile. `PrepareIdentity` then creates
 another key.
 
-**Still open.** The repeat could use `key.pem` if that redeemed this invitation.
+**Fix.** The join saves the digest of its new key in `key-*.digest`, named after the invitation. A repeat uses `key.pem` if it
+has that digest, and so never a revoked key. Deleting the pending key later would only move the gap, since `site join` has more steps.
 
-**Test.** `TestJoinWithANewKeyCanBeRepeated` is expected to fail.
+**Cost.** One small file in the profile for each such invitation.
+
+**Tests.** `TestJoinWithANewKeyCanBeRepeated`, `TestJoinWithANewKeyResumesAfterEachWrite`.

@@ -147,7 +147,9 @@ func (r keyReport) formatText(text *cli.Text) {
 	text.AddLine("\nNOT MOVED YET\tROLE\tGENERATION\tMOVES")
 	for _, member := range r.OutdatedMembers {
 		condition := "when its profile is next used"
-		if member.IsSuspended {
+		if member.NeedsInvitation {
+			condition = "only after it redeems an invitation; the ledger lists no key of it"
+		} else if member.IsSuspended {
 			condition = "after its suspension"
 		}
 		text.AddLine("%s\t%s\t%d\t%s", member.Name, member.Role, member.Generation, condition)

@@ -122,9 +122,8 @@ func (s *Server) reissueCertificate(
 	}
 	if peer.Role == protocol.RoleStorage && expectedKey.IsZero() {
 		// The ledger knows no key of this node yet, so the node proves that it serves at its address.
-		if expectedKey, err = s.client.GetServerKeyDigest(ctx, address); err != nil {
-			return issued, protocol.NewError(protocol.CodeUnavailable,
-				"%s must answer at %s to get its certificate: %v", peer.Name, address, err)
+		if expectedKey, err = s.fetchNodeKeyDigest(ctx, peer, address); err != nil {
+			return issued, err
 		}
 	}
 	if expectedKey != digest.Sum(certificateRequest.RawSubjectPublicKeyInfo) {
@@ -132,6 +131,32 @@ func (s *Server) reissueCertificate(
 	}
 	generation := identity.GetKeyHistory().GetNewestGeneration()
 	return identity.IssueCertificate(generation, peer, address, certificateRequest.PublicKey)
+}
+
+func (s *Server) fetchNodeKeyDigest(ctx context.Context, node protocol.Peer, address string) (digest.Digest, error) {
+	keyDigest, err := s.client.GetServerKeyDigest(ctx, address)
+	if err != nil {
+		return keyDigest, protocol.NewError(protocol.CodeUnavailable,
+			"%s must answer at %s to prove its key: %v", node.Name, address, err)
+	}
+	return keyDigest, nil
+}
+
+// checkNodeKey refuses a key unless node serves with it. A certificate is no evidence, because a thief
+// of the authority's key can issue one for any name.
+func (s *Server) checkNodeKey(ctx context.Context, node protocol.Peer, keyDigest digest.Digest) error {
+	address, err := readLinearizable(ctx, s, func(store kv.Reader) (string, error) {
+		return findNodeAddress(store, node)
+	})
+	if err != nil {
+		return err
+	}
+	servedKeyDigest, err := s.fetchNodeKeyDigest(ctx, node, address)
+	if err == nil && servedKeyDigest != keyDigest {
+		return protocol.NewError(protocol.CodeForbidden,
+			"the server at %s, the address of %s, has another key than the caller", address, node.Name)
+	}
+	return err
 }
 
 func newUnknownKeyError(peer protocol.Peer, expectedKey digest.Digest) error {
@@ -157,6 +182,11 @@ func (s *Server) confirmGeneration(
 	}
 	if generation == protocol.FoundingGeneration {
 		return confirmation, protocol.NewError(protocol.CodeUnavailable, "the certificate predates every rotation")
+	}
+	if peer.Role == protocol.RoleStorage {
+		if err := s.checkNodeKey(ctx, peer, command.KeyDigest); err != nil {
+			return confirmation, err
+		}
 	}
 	if _, err := proposeCommand(ctx, s, peer, command); err != nil {
 		return confirmation, err

@@ -141,6 +141,8 @@ type MemberGeneration struct {
 	Peer
 	Generation  int  `json:"generation"`
 	IsSuspended bool `json:"is_suspended,omitempty"`
+	// NeedsInvitation marks a member that cannot follow a rotation, because the ledger lists no key of it.
+	NeedsInvitation bool `json:"needs_invitation,omitempty"`
 }
 
 // ListOutdatedMembers returns the active members that have not confirmed the newest generation.

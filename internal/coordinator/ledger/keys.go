@@ -15,8 +15,15 @@ const maxListedMemberCount = 10
 // The ledger holds public keys only, because storage nodes archive it.
 var (
 	keyHistory    = newSingleton[protocol.KeyHistory]("key-history")
-	confirmations = newCollection[ConfirmGeneration]("key-confirmation")
+	confirmations = newCollection[confirmationRecord]("key-confirmation")
 )
+
+type confirmationRecord struct {
+	ConfirmGeneration
+	// IsKeyProven marks a storage node's key that the leader found at the node's address. Before cluster
+	// version 4, any holder of the authority's key could record another.
+	IsKeyProven bool `cbor:",omitempty"`
+}
 
 // ChangeKeys introduces or retires a generation. The leader has verified the change's signature.
 type ChangeKeys protocol.ChangeKeysRequest
@@ -72,6 +79,7 @@ func (tx *transaction) appendKeyChange(change protocol.KeyChange) error {
 }
 
 // ConfirmGeneration records the generation and the key of the certificate that the actor presented.
+// Since cluster version 4, the leader has verified that a storage node serves with that key.
 type ConfirmGeneration struct {
 	Generation int
 	KeyDigest  digest.Digest
@@ -82,10 +90,21 @@ func (c ConfirmGeneration) apply(tx *transaction) (empty protocol.Empty, _ error
 		return empty, protocol.NewError(protocol.CodeUnavailable,
 			"the certificate has generation %d; expected %d", c.Generation, newest)
 	}
-	// A member could otherwise fill the log with certificates for ever new keys.
 	existing, _ := confirmations.get(tx, tx.actor.Name)
-	if existing != c && (existing.Generation != c.Generation || slices.Contains(protocol.NodeRoles, tx.actor.Role)) {
-		confirmations.set(tx, tx.actor.Name, c)
+	record, isNode := confirmationRecord{ConfirmGeneration: c}, slices.Contains(protocol.NodeRoles, tx.actor.Role)
+	if HasClusterVersion(tx, protocol.ClusterVersion4) {
+		record.IsKeyProven = tx.actor.Role == protocol.RoleStorage
+		if !isNode {
+			// Only an invitation assigns a member's key. A certificate may come from a stolen authority.
+			record.KeyDigest = existing.KeyDigest
+		}
+	}
+	// A member could otherwise fill the log with certificates for ever new keys.
+	if existing != record && (existing.Generation != c.Generation || isNode) {
+		confirmations.set(tx, tx.actor.Name, record)
+	}
+	if existing.IsKeyProven && existing.KeyDigest != record.KeyDigest {
+		tx.recordAction(protocol.Event{}, "serves at its address with another certificate key than before")
 	}
 	return empty, nil
 }
@@ -99,16 +118,26 @@ func GetKeyStatus(store kv.Reader) protocol.KeyStatus {
 	for _, member := range members.scan(store, "") {
 		confirmation, _ := confirmations.get(store, member.Name)
 		status.Members = append(status.Members, protocol.MemberGeneration{
-			Peer:        member.Peer,
-			Generation:  max(confirmation.Generation, protocol.FoundingGeneration),
-			IsSuspended: member.IsSuspended,
+			Peer:            member.Peer,
+			Generation:      max(confirmation.Generation, protocol.FoundingGeneration),
+			IsSuspended:     member.IsSuspended,
+			NeedsInvitation: needsInvitation(store, member),
 		})
 	}
 	return status
 }
 
+// needsInvitation reports that member's key is revoked, or that a renewal invitation overwrote its record
+// before cluster version 4.
+func needsInvitation(store kv.Reader, member protocol.Member) bool {
+	_, wasInvited := invitations.get(store, member.Name)
+	keyDigest := GetCertificateKeyDigest(store, member.Name)
+	return keyDigest == unassignedKeyDigest ||
+		(keyDigest.IsZero() && wasInvited && slices.Contains(invitableRoles, member.Role))
+}
+
 // GetCertificateKeyDigest identifies the key of a member independently of any certificate. It is zero
-// for the founding operator and for a node before its first confirmation.
+// for the founding operator and for a storage node before its first proven confirmation.
 func GetCertificateKeyDigest(store kv.Reader, name string) digest.Digest {
 	member := GetMember(store, name)
 	if !member.KeyDigest.IsZero() {
@@ -123,5 +152,8 @@ func GetCertificateKeyDigest(store kv.Reader, name string) digest.Digest {
 		return digest.Digest{}
 	}
 	confirmation, _ := confirmations.get(store, name)
+	if member.Role == protocol.RoleStorage && !confirmation.IsKeyProven {
+		return digest.Digest{}
+	}
 	return confirmation.KeyDigest
 }

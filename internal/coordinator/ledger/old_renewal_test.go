@@ -16,10 +16,7 @@ func TestRenewalBeforeClusterVersion4KeepsTheRecordOfTheKey(t *testing.T) {
 	expected := ledger.GetCertificateKeyDigest(l, publisher.Name)
 	require.False(t, expected.IsZero())
 	ledgertest.MustExecute(l, ledgertest.Operator, newRenewal("unredeemed"))
-	names := protocol.ListNames(ledger.GetDirectory(l).Coordinators)
-	leader := protocol.Peer{Name: names[0], Role: protocol.RoleCoordinator}
-	command := ledger.RaiseClusterVersion{Version: protocol.ClusterVersion4, Coordinators: names}
-	ledgertest.MustExecute(l, leader, command)
+	upgradeToClusterVersion4(l)
 
 	knownissue.ExpectFailure(t, func(t require.TestingT) {
 		require.Equal(t, expected, ledger.GetCertificateKeyDigest(l, publisher.Name))

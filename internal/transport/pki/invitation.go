@@ -1,11 +1,13 @@
 package pki
 
 import (
+	"bytes"
 	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -100,13 +102,11 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 	}
 	keyName := keyFile
 	if invitation.ReplacesKey {
-		// The key in use stays until the exchange has accepted this one.
-		keyName = fmt.Sprintf("key-%.16s.pem", digest.Sum([]byte(invitation.Token)))
+		if keyName, err = prepareReplacementKey(directory, invitation.Token); err != nil {
+			return nil, err
+		}
 	}
-	key, err := loadKey(filepath.Join(directory, keyName))
-	if errors.Is(err, fs.ErrNotExist) {
-		key, err = createKey(directory, keyName)
-	}
+	key, err := loadOrCreateKey(directory, keyName)
 	if err != nil {
 		return nil, err
 	}
@@ -123,10 +123,47 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 		certificate: issuedCertificate{Certificate: &tls.Certificate{PrivateKey: key}},
 	}
 	identity, err := newIdentity(directory, invitation.Profile, initial)
-	if err == nil && invitation.ReplacesKey {
+	if err == nil && keyName != keyFile {
 		identity.pendingKeyPath = filepath.Join(directory, keyName)
 	}
 	return identity, err
+}
+
+// prepareReplacementKey returns the name of the file with the new key for the invitation that has token.
+// The key in use stays in keyFile until the exchange has accepted the new one. The new key's digest outlasts
+// that move, so a repeated join can tell it from a revoked key in keyFile.
+func prepareReplacementKey(directory, token string) (string, error) {
+	prefix := fmt.Sprintf("key-%.16s", digest.Sum([]byte(token)))
+	pendingName, digestName := prefix+".pem", prefix+".digest"
+	savedDigest, err := os.ReadFile(filepath.Join(directory, digestName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	// While the pending file exists, the move is unfinished and must be repeated.
+	if _, err := os.Stat(filepath.Join(directory, pendingName)); errors.Is(err, fs.ErrNotExist) {
+		installed, err := loadKey(filepath.Join(directory, keyFile))
+		if err == nil && bytes.Equal(savedDigest, formatKeyDigest(installed)) {
+			return keyFile, nil
+		}
+	}
+	pending, err := loadOrCreateKey(directory, pendingName)
+	if err != nil {
+		return "", err
+	}
+	return pendingName, writeChangedFile(directory, digestName, formatKeyDigest(pending))
+}
+
+func formatKeyDigest(key *ecdsa.PrivateKey) []byte {
+	publicKey, _ := x509.MarshalPKIXPublicKey(key.Public()) // It supports every curve that parseKey does.
+	return fmt.Appendf(nil, "%s\n", digest.Sum(publicKey))
+}
+
+func loadOrCreateKey(directory, name string) (*ecdsa.PrivateKey, error) {
+	key, err := loadKey(filepath.Join(directory, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return createKey(directory, name)
+	}
+	return key, err
 }
 
 func loadKey(path string) (*ecdsa.PrivateKey, error) {
