@@ -9,8 +9,7 @@ generator itself is blocked.
 **Fix.** The report prints that time. A row counts the batches that a recall of its table or site covers.
 
 **Still open.** A recall by release ID names no generator, and the verifier keeps no generator for a decided release: that
-would take a new index in its checkpoint. Such recalls are listed below the site's rows instead. A checkpoint of 0.5.0 holds
-neither figure, so a report that resumes from one shows earlier recalls only among the actions.
+would take a new index in its checkpoint. Such recalls are listed below the site's rows instead.
 
 **Tests.** `TestGeneratorCountsRecallsOfItsSiteAndTable`, `TestPrivacyOfficerSeesEverySanction`; expected to fail:
 `TestGeneratorCountsARecallByReleaseID`.

@@ -7,6 +7,6 @@ continue the exported one. A restore from a backup causes that, and nothing else
 
 **Cause.** `OpenTrail` fetches the head before `WritePart` locks the directory. The other run adds a later part in between.
 
-**Still open.** The export could take the lock first.
+**Fix.** `WritePart` takes the lock first, so the later run reports that another export is running.
 
-**Test.** `TestOvertakenExportReportsNoRestore` is expected to fail.
+**Test.** `TestOvertakenExportReportsNoRestore`.

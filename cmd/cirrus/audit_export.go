@@ -23,11 +23,8 @@ func newAuditExportCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("dir", "output")
 	cli.AddJSONFlag(command)
 	runWithProfile(command, func(command *cobra.Command, auditor *rpc.Client) error {
-		trail, err := audit.OpenTrail(command.Context(), auditor)
-		if err != nil {
-			return err
-		}
-		result, err := writeTrail(trail, *directory, *outputPath)
+		openTrail := func() (audit.Trail, error) { return audit.OpenTrail(command.Context(), auditor) }
+		result, err := writeTrail(openTrail, *directory, *outputPath)
 		if err != nil {
 			return err
 		}
@@ -43,14 +40,18 @@ func newAuditExportCommand() *cobra.Command {
 	return command
 }
 
-func writeTrail(trail audit.Trail, directory, outputPath string) (audit.ExportResult, error) {
+func writeTrail(openTrail func() (audit.Trail, error), directory, outputPath string) (audit.ExportResult, error) {
 	progress := cli.StartProgress("exporting", -1)
 	defer progress.Finish()
 	if directory != "" {
-		return trail.WritePart(directory, progress)
+		return audit.WritePart(directory, openTrail, progress)
 	}
 	result := audit.ExportResult{Path: outputPath}
-	err := durable.WriteStream(outputPath, func(output io.Writer) (err error) {
+	trail, err := openTrail()
+	if err != nil {
+		return result, err
+	}
+	err = durable.WriteStream(outputPath, func(output io.Writer) (err error) {
 		result.Head, err = trail.WriteExport(io.MultiWriter(output, progress))
 		return err
 	})

@@ -8,24 +8,22 @@ import (
 
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestOvertakenExportReportsNoRestore(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	directory := t.TempDir()
-	earlier, err := audit.OpenTrail(t.Context(), e.auditor)
-	require.NoError(t, err)
-	e.InviteMember("guest", protocol.RoleReader)
-	later, err := audit.OpenTrail(t.Context(), e.auditor)
-	require.NoError(t, err)
-	_, err = later.WritePart(directory, io.Discard)
+	openTrail := func() (audit.Trail, error) { return audit.OpenTrail(t.Context(), e.auditor) }
+	_, err := audit.WritePart(directory, func() (audit.Trail, error) {
+		earlier, err := openTrail()
+		e.InviteMember("guest", protocol.RoleReader)
+		_, laterError := audit.WritePart(directory, openTrail, io.Discard)
+		require.ErrorContains(t, laterError, "another export")
+		return earlier, err
+	}, io.Discard)
 	require.NoError(t, err)
 
-	_, err = earlier.WritePart(directory, io.Discard)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		if err != nil {
-			require.NotContains(t, err.Error(), "does not continue")
-		}
-	})
+	later, err := audit.WritePart(directory, openTrail, io.Discard)
+	require.NoError(t, err)
+	require.NotEmpty(t, later.Path)
 }

@@ -89,9 +89,8 @@ func requireContinuedExport(t *testing.T, a *alliance, auditor *rpc.Client) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "000000000000.jsonl"), stored, 0o600))
 	first, err := audit.VerifyParts(directory, checkpointDirectory, auditor.Identity.PoolVerifier, io.Discard)
 	require.NoError(t, err)
-	trail, err := audit.OpenTrail(a.ctx, auditor)
-	require.NoError(t, err)
-	part, err := trail.WritePart(directory, io.Discard)
+	openTrail := func() (audit.Trail, error) { return audit.OpenTrail(a.ctx, auditor) }
+	part, err := audit.WritePart(directory, openTrail, io.Discard)
 	require.NoError(t, err)
 	resumed, err := audit.VerifyParts(directory, checkpointDirectory, auditor.Identity.PoolVerifier, io.Discard)
 	require.NoError(t, err)

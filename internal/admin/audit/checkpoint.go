@@ -52,6 +52,8 @@ type checkpoint struct {
 	attemptID     uint64
 	validAttempts map[uint64]bool
 	buffer        []uniqueKey
+	// savedParts must stay unchanged in the export. Those of an outdated state are also verified again.
+	savedParts []verifiedPart
 }
 
 // openCheckpoint returns the saved state, or the initial one. An empty directory selects a temporary checkpoint.
@@ -89,7 +91,12 @@ func (c *checkpoint) loadState() (verifierState, error) {
 	} else if err != nil {
 		return verifierState{}, err
 	}
+	if parts, isOutdated := decodeOutdatedParts(encoded); isOutdated {
+		c.savedParts = parts
+		return newVerifierState(), closer.Close()
+	}
 	state, err := decodeState(encoded)
+	c.savedParts = state.Parts
 	return state, errors.Join(err, closer.Close())
 }
 
@@ -187,7 +194,8 @@ func newRepeatError(key uniqueKey) error {
 
 // saveState follows checkKeys. The database applies writes in order, so a saved state has all of its keys.
 func (c *checkpoint) saveState(state *verifierState) error {
-	if c.isTemporary {
+	// An outdated state stays until the new one covers its parts, so that an interruption forgets none.
+	if c.isTemporary || len(state.Parts) < len(c.savedParts) {
 		return nil
 	}
 	return c.explainError(c.database.Set([]byte(stateKey), encodeState(state), pebble.Sync))

@@ -78,15 +78,21 @@ type ExportResult struct {
 }
 
 // WritePart adds one file to directory, with the events that its parts lack. It copies the file to progress.
-func (t Trail) WritePart(directory string, progress io.Writer) (result ExportResult, err error) {
-	if result.Head, err = OpenHead(t.SignedHead, t.PoolVerifier); err != nil {
-		return result, err
-	}
+//
+// It calls openTrail under the directory's lock: a head that another export has overtaken looks like a restore.
+func WritePart(directory string, openTrail func() (Trail, error), progress io.Writer) (result ExportResult, err error) {
 	lock, err := lockDirectory(directory)
 	if err != nil {
 		return result, err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
+	t, err := openTrail()
+	if err != nil {
+		return result, err
+	}
+	if result.Head, err = OpenHead(t.SignedHead, t.PoolVerifier); err != nil {
+		return result, err
+	}
 	parts, err := listParts(directory, t.PoolVerifier.WithRetiredKeys())
 	if err != nil {
 		return result, err

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/format/codec"
 )
 
 // LimitKeyBuffer makes the verifier move its keys to disk after keyCount, until the test ends.
@@ -39,4 +41,19 @@ func TestCheckpointSavesEveryFieldThatIsNotRebuilt(t *testing.T) {
 	require.Equal(t, expected, listUnsavedFields(reflect.TypeFor[savedState]()))
 	// A savedRelease has every field but the policy.
 	require.Equal(t, reflect.TypeFor[panel.State]().NumField()-1, reflect.TypeFor[savedRelease]().NumField())
+}
+
+// WriteRelease5State gives a checkpoint the format of Cirrus 0.5.0, which counted no recalls.
+func WriteRelease5State(t *testing.T, directory string) {
+	c, state, err := openCheckpoint(directory)
+	require.NoError(t, err)
+	for _, site := range state.Sites {
+		site.RecalledReleaseIDs = nil
+		for _, artifact := range site.Artifacts {
+			artifact.RecalledCount = 0
+		}
+	}
+	format := codec.Format{Name: "cirrus audit checkpoint", Version: 1}
+	require.NoError(t, c.database.Set([]byte(stateKey), format.Marshal(savedState{State: state}), pebble.Sync))
+	require.NoError(t, c.close())
 }

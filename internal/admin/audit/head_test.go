@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -174,7 +173,7 @@ func TestExportAfterANewPoolIDNamesTheEarlierPool(t *testing.T) {
 	a := newAuditor(t, 1)
 	a.addParts(1)
 	a.applyCommands(30)
-	_, err := derivePoolKey(t, "renamed").signTrail(t, a.store, listEvents(a.store)).WritePart(a.directory, io.Discard)
+	_, err := a.writeTrail(derivePoolKey(t, "renamed").signTrail(t, a.store, listEvents(a.store)))
 	require.ErrorContains(t, err, `belongs to pool "pool"`)
 	require.ErrorContains(t, err, "new directory")
 }

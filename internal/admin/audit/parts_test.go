@@ -47,7 +47,11 @@ func (a *auditor) applyCommands(commandCount int) {
 }
 
 func (a *auditor) writePart(events []protocol.Event) (audit.ExportResult, error) {
-	return a.key.signTrail(a.t, a.store, events).WritePart(a.directory, io.Discard)
+	return a.writeTrail(a.key.signTrail(a.t, a.store, events))
+}
+
+func (a *auditor) writeTrail(trail audit.Trail) (audit.ExportResult, error) {
+	return audit.WritePart(a.directory, func() (audit.Trail, error) { return trail, nil }, io.Discard)
 }
 
 func (a *auditor) addParts(partCount int) {
@@ -249,7 +253,7 @@ func TestExportRefusesATrailThatDoesNotContinueTheLastPart(t *testing.T) {
 	}
 	failing := a.key.signTrail(t, a.store, listEvents(a.store))
 	failing.ListEvents = func(protocol.EventRange) ([]protocol.Event, error) { return nil, errors.ErrUnsupported }
-	_, err := failing.WritePart(a.directory, io.Discard)
+	_, err := a.writeTrail(failing)
 	require.ErrorIs(t, err, errors.ErrUnsupported)
 
 	require.NoError(t, a.verifyParts())

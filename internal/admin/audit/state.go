@@ -8,8 +8,17 @@ import (
 )
 
 // stateFormat needs a new version after any change of verifierState, or of a rule that the verifier
-// checks. An older checkpoint is then refused, because it vouches for less.
-var stateFormat = codec.Format{Name: "cirrus audit checkpoint", Version: 1}
+// checks. An older checkpoint is then rebuilt, because it vouches for less.
+var stateFormat = codec.Format{Name: "cirrus audit checkpoint", Version: 2}
+
+// decodeOutdatedParts returns the verified parts, and true, if encoded is a state of Cirrus 0.5.0.
+func decodeOutdatedParts(encoded []byte) ([]verifiedPart, bool) {
+	var saved struct {
+		State struct{ Parts []verifiedPart }
+	}
+	err := codec.Format{Name: stateFormat.Name, Version: 1}.Unmarshal(encoded, &saved)
+	return saved.State.Parts, err == nil
+}
 
 // verifierState is what the events so far imply. A checkpoint saves its exported fields, at any depth,
 // so decodeState must rebuild every other one.

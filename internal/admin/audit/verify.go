@@ -79,9 +79,9 @@ func VerifyParts(
 		return nil, err
 	}
 	return runVerifier(poolVerifier.WithRetiredKeys(), checkpointDirectory, nil, func(v *verifier) error {
-		if len(parts) < len(v.Parts) {
+		if saved := v.checkpoint.savedParts; len(parts) < len(saved) {
 			return fmt.Errorf("part %s is missing: the checkpoint has verified %d events",
-				getPartName(parts[len(parts)-1].head.EventCount), v.EventCount)
+				getPartName(parts[len(parts)-1].head.EventCount), saved[len(saved)-1].Head.EventCount)
 		}
 		for index, next := range parts {
 			if err := v.checkPart(index, next, progress); err != nil {
@@ -93,8 +93,10 @@ func VerifyParts(
 }
 
 func (v *verifier) checkPart(index int, next part, progress io.Writer) error {
-	if index < len(v.Parts) {
-		return v.Parts[index].checkUnchanged(next)
+	if saved := v.checkpoint.savedParts; index < len(saved) {
+		if err := saved[index].checkUnchanged(next); err != nil || index < len(v.Parts) {
+			return err
+		}
 	}
 	verified, err := next.readFile(func(input io.Reader) error { return v.checkFile(io.TeeReader(input, progress)) })
 	if err != nil {
