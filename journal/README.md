@@ -448,3 +448,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [cache-discards-slow-downloads](cache-discards-slow-downloads.md) | A cache discards downloads that take over a minute |
 | [short-command-skips-renewal](short-command-skips-renewal.md) | A short `pool` command does not renew its certificate |
 | [stale-node-hides-table](stale-node-hides-table.md) | A stale storage node hides a table of a pinned version |
+| [truncated-listing-behind-http-1-0-proxy](truncated-listing-behind-http-1-0-proxy.md) | Behind an HTTP/1.0 proxy, a truncated Delta Sharing listing can look complete |
