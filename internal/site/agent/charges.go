@@ -33,7 +33,7 @@ func hasReceipt(site *state.Site, artifact state.ArtifactInfo) bool {
 }
 
 // ensureCharged returns once both ledgers hold the charge of artifact. A receipt is written after the ledger and
-// its mirror, so an artifact that has one needs neither, unless the exchange has lost charges.
+// its mirror, so an artifact that has one needs neither.
 func (r *chargeRegistry) ensureCharged(ctx context.Context, artifact state.ArtifactInfo) error {
 	charge := newCharge(artifact)
 	if hasReceipt(r.site, artifact) {
@@ -56,7 +56,7 @@ func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...stat
 	if err != nil {
 		return err
 	}
-	receipts, err := r.synchronizeCharges(ctx, account)
+	receipts, err := r.synchronizeCharges(ctx, account, artifacts...)
 	if err != nil {
 		return err
 	}
@@ -91,10 +91,18 @@ func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...stat
 }
 
 // synchronizeCharges returns the receipts, which are the charges whose artifacts may be used.
-func (r *chargeRegistry) synchronizeCharges(ctx context.Context, account protocol.Account) ([]protocol.Charge, error) {
+// If the local ledger cannot be updated, it fails unless each of artifacts has a receipt.
+func (r *chargeRegistry) synchronizeCharges(
+	ctx context.Context, account protocol.Account, artifacts ...state.ArtifactInfo,
+) ([]protocol.Charge, error) {
 	recognized, err := r.site.MergeAccount(account)
 	if err != nil {
-		return nil, newUnreadableError(err)
+		receipts, isComplete := r.loadCompleteReceipts(account, artifacts)
+		if !isComplete {
+			return nil, newUnreadableError(err)
+		}
+		slog.Warn("updating the budget ledger failed, so only artifacts with a receipt are usable", "error", err)
+		return receipts, r.resendCharges(ctx, account, receipts)
 	}
 	if count := len(account.Charges) - len(recognized); count > 0 {
 		slog.Warn("the exchange lists charges that this site did not make; tell the operator", "count", count)
@@ -115,17 +123,45 @@ func (r *chargeRegistry) synchronizeCharges(ctx context.Context, account protoco
 		}
 	}
 	if len(receipts) > receiptCount {
-		err = r.site.SaveReceipts(receipts)
-	}
-	for _, charge := range receipts {
-		if err == nil && !slices.Contains(account.Charges, charge) {
-			_, err = r.exchange.ChargeArtifact(ctx, charge)
+		if err := r.site.SaveReceipts(receipts); err != nil {
+			return nil, err
 		}
 	}
-	if err == nil && account.RestoreID != 0 {
-		err = r.exchange.ConfirmCharges(ctx, account.RestoreID)
+	return receipts, r.resendCharges(ctx, account, receipts)
+}
+
+// loadCompleteReceipts reports whether the stored receipts are intact and need no addition. An addition
+// needs the mirror, because a restored site directory can have fewer charges and a higher cap.
+func (r *chargeRegistry) loadCompleteReceipts(
+	account protocol.Account, artifacts []state.ArtifactInfo,
+) (receipts []protocol.Charge, isComplete bool) {
+	receipts, err := r.site.LoadReceipts()
+	lacksReceipt := func(artifact state.ArtifactInfo) bool { return !slices.Contains(receipts, newCharge(artifact)) }
+	if err != nil || slices.ContainsFunc(artifacts, lacksReceipt) {
+		return nil, false
 	}
-	return receipts, err
+	if account.RestoreID == 0 {
+		return receipts, true
+	}
+	extended, err := r.addUnconfirmedCharges(receipts, account.Cap)
+	return receipts, err == nil && len(extended) == len(receipts)
+}
+
+// resendCharges sends the receipts that account lacks, and then confirms them to a restored exchange.
+func (r *chargeRegistry) resendCharges(
+	ctx context.Context, account protocol.Account, receipts []protocol.Charge,
+) error {
+	for _, charge := range receipts {
+		if !slices.Contains(account.Charges, charge) {
+			if _, err := r.exchange.ChargeArtifact(ctx, charge); err != nil {
+				return err
+			}
+		}
+	}
+	if account.RestoreID == 0 {
+		return nil
+	}
+	return r.exchange.ConfirmCharges(ctx, account.RestoreID)
 }
 
 // addUnconfirmedCharges adds all of them to receipts if both caps cover all, and otherwise none,
