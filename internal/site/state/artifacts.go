@@ -21,7 +21,7 @@ const (
 	modelSuffix  = ".model"
 )
 
-// ErrArtifactCorrupt means that a header is corrupt, or that a model is missing or is not the one to which its ID commits.
+// ErrArtifactCorrupt means that one of an artifact's files is missing, or is not the one to which its ID commits.
 var ErrArtifactCorrupt = errors.New("is corrupt (digest mismatch)")
 
 var headerFormat = codec.Format{Name: "site artifact", Version: 1}
@@ -110,7 +110,8 @@ func buildModels(fits []Fit) (models [][]byte, _ error) {
 	return models, nil
 }
 
-// saveArtifact writes the header last, so that a listed artifact is complete and in the ledger.
+// saveArtifact writes the header after the model, so that a listed artifact is complete. The ledger gets
+// the ID last, so that an interrupted fit does not look like an artifact whose header was deleted.
 func (s *Site) saveArtifact(charge Charge, tableSchema *schema.Schema, model []byte) (ArtifactInfo, error) {
 	stored := header{
 		Charge: charge, SchemaDigest: tableSchema.Digest(), ModelDigest: digest.Sum(model),
@@ -121,20 +122,27 @@ func (s *Site) saveArtifact(charge Charge, tableSchema *schema.Schema, model []b
 	if err := durable.WriteFile(s.getPath(artifactDirectory, info.ID.String()+modelSuffix), model); err != nil {
 		return info, err
 	}
+	headerPath := s.getPath(artifactDirectory, info.ID.String()+headerSuffix)
+	if err := writeRecord(headerPath, headerFormat, stored); err != nil {
+		return info, err
+	}
 	charge.ArtifactID = info.ID
 	// Both ledgers already hold the charge, so a failure must not discard the fit. The next update, which
 	// precedes the first use, adds the header's ID.
 	_ = s.MergeCharges([]Charge{charge})
-	return info, writeRecord(s.getPath(artifactDirectory, info.ID.String()+headerSuffix), headerFormat, stored)
+	return info, nil
 }
 
 // ListArtifacts describes the stored artifacts, oldest first. It reads no model. An artifact whose header
-// is unreadable is listed too, so that it still replaces the earlier ones.
+// is unreadable or deleted is listed too, so that it still replaces the earlier ones.
 func (s *Site) ListArtifacts() ([]ArtifactInfo, error) {
 	headers, unreadable, err := s.readHeaders()
 	artifacts := make([]ArtifactInfo, len(headers))
 	for index := range headers {
 		artifacts[index] = headers[index].describeArtifact()
+	}
+	if err == nil {
+		unreadable, err = s.addDeletedHeaders(artifacts, unreadable)
 	}
 	if err != nil || len(unreadable) == 0 {
 		return artifacts, err
@@ -169,7 +177,10 @@ func (s *Site) readHeaders() (headers []header, unreadable []unreadableHeader, _
 func (s *Site) LoadArtifact(id digest.Digest) (*Artifact, error) {
 	var stored header
 	err := readRecord(s.getPath(artifactDirectory, id.String()+headerSuffix), headerFormat, &stored)
-	if errors.Is(err, errChecksum) {
+	if errors.Is(err, fs.ErrNotExist) {
+		err = cmp.Or(s.checkDeletedHeader(id), err)
+	}
+	if errors.Is(err, errChecksum) || errors.Is(err, errHeaderMissing) {
 		return nil, fmt.Errorf("an artifact %w: %w, or replace the artifact with 'cirrus site train'",
 			ErrArtifactCorrupt, err)
 	} else if err != nil {

@@ -97,3 +97,41 @@ func TestCorruptHeaderThatIsTheOnlyRecordOfAFitStopsTheSite(t *testing.T) {
 		require.ErrorIs(t, tryFits(site, newFit(tenth)), errChecksum)
 	}
 }
+
+func TestDeletedHeaderStillReplacesEarlierArtifacts(t *testing.T) {
+	site := createSite(t)
+	replaced, newest := createArtifact(t, site), createArtifact(t, site)
+	path := site.getPath(artifactDirectory, newest.ID.String()+headerSuffix)
+	require.NoError(t, os.Remove(path))
+	artifacts := requireListedIDs(t, site, replaced.ID, newest.ID)
+	require.ErrorContains(t, artifacts[1].HeaderError, path)
+	_, err := site.LoadArtifact(newest.ID)
+	require.ErrorIs(t, err, ErrArtifactCorrupt)
+	require.ErrorContains(t, err, path)
+
+	requireListedIDs(t, site, replaced.ID, newest.ID, createArtifact(t, site).ID)
+	requireSpent(t, site, 3*tenth)
+}
+
+func TestFitAfterABackupReplacesNothingInIt(t *testing.T) {
+	site, _ := createMirroredSite(t)
+	stored := createArtifact(t, site)
+	rollBack := takeBackup(t, site)
+	createArtifact(t, site)
+	rollBack()
+	requireSpent(t, site, 2*tenth)
+	requireListedIDs(t, site, stored.ID)
+}
+
+func TestFitThatStoredOnlyItsModelReplacesNothing(t *testing.T) {
+	site := createSite(t)
+	stored := createArtifact(t, site)
+	charges, err := site.chargeFits("labs", []Fit{newFit(tenth)})
+	require.NoError(t, err)
+	interrupted := header{Charge: charges[0]}
+	interrupted.IDSuffix = site.newIDSuffix(interrupted)
+	path := site.getPath(artifactDirectory, interrupted.computeID().String()+modelSuffix)
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	requireSpent(t, site, 2*tenth)
+	requireListedIDs(t, site, stored.ID)
+}

@@ -2,11 +2,16 @@ package state
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 
 	"cirrus.example/cirrus/internal/format/digest"
 )
+
+var errHeaderMissing = errors.New("is missing; restore it from a backup")
 
 // unreadableHeader is an artifact of which only the file's name, its ID, is known.
 type unreadableHeader struct {
@@ -25,6 +30,48 @@ func (h unreadableHeader) findCharge(charges []Charge) (int, error) {
 		return 0, fmt.Errorf("the budget ledger lacks the fit of an unreadable artifact: %w", h.err)
 	}
 	return index, nil
+}
+
+// checkDeletedHeader returns an error that matches errHeaderMissing if the artifact has a model but no header.
+// A directory that was restored from before the fit has neither.
+func (s *Site) checkDeletedHeader(id digest.Digest) error {
+	path := s.getPath(artifactDirectory, id.String())
+	_, modelError := os.Stat(path + modelSuffix)
+	if _, err := os.Lstat(path + headerSuffix); modelError == nil && errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s %w", path+headerSuffix, errHeaderMissing)
+	}
+	return nil
+}
+
+// addDeletedHeaders appends each artifact that has no header, although the local ledger shows that its fit wrote one.
+func (s *Site) addDeletedHeaders(intact []ArtifactInfo, unreadable []unreadableHeader) ([]unreadableHeader, error) {
+	names, err := s.listNames(artifactDirectory, modelSuffix)
+	if err != nil {
+		return nil, err
+	}
+	modelIDs := map[digest.Digest]bool{}
+	for _, name := range names {
+		if id, err := digest.Parse(name); err == nil {
+			modelIDs[id] = true
+		}
+	}
+	for _, artifact := range intact {
+		delete(modelIDs, artifact.ID)
+	}
+	if len(modelIDs) == 0 {
+		return unreadable, nil
+	}
+	// A lost ledger must not stop the artifacts in use. Each header is checked after this read, so a
+	// concurrent fit never appears to lack one.
+	local, _ := s.readLedger(s.getPath(ledgerFile))
+	for _, charge := range local.Charges {
+		if !charge.ID.IsZero() && modelIDs[charge.ArtifactID] {
+			if err := s.checkDeletedHeader(charge.ArtifactID); err != nil {
+				unreadable = append(unreadable, unreadableHeader{charge.ArtifactID, err})
+			}
+		}
+	}
+	return unreadable, nil
 }
 
 // insertUnreadableArtifacts prefers the local ledger, which needs neither a lock nor the mirror.
