@@ -433,7 +433,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [repeated-restore-drops-suspension](repeated-restore-drops-suspension.md) | A repeated restore drops an acknowledged suspension |
 | [foreign-storage-certificate-follows-rotation](foreign-storage-certificate-follows-rotation.md) | A stolen authority's key for a storage node follows a rotation |
 | [full-mirror-discards-fit](full-mirror-discards-fit.md) | A mirror that fills or turns read-only during a fit lost the fit and its epsilon |
-| [restore-stops-site-without-mirror](restore-stops-site-without-mirror.md) | After a restore of the exchange, a site without its mirror cannot publish |
+| [restore-stops-site-without-mirror](restore-stops-site-without-mirror.md) | After a restore of the exchange, a site without its mirror could not publish |
+| [deleted-header-revives-generator](deleted-header-revives-generator.md) | Deleting a `.header` made a replaced generator publish again |
 | [added-coordinator-cannot-restore-from-archive](added-coordinator-cannot-restore-from-archive.md) | An added coordinator with an empty disk finds no archive |
 | [old-renewal-blocks-rotation](old-renewal-blocks-rotation.md) | An unredeemed renewal from 0.5.0 locks its member out during the upgrade |
 | [old-checkpoint-hides-recalls](old-checkpoint-hides-recalls.md) | An audit checkpoint of 0.5.0 hides recalls from a generator's row |
