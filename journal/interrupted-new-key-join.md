@@ -14,4 +14,5 @@ has that digest, and so never a revoked key. Deleting the pending key later woul
 
 **Cost.** One small file in the profile for each such invitation.
 
-**Tests.** `TestJoinWithANewKeyCanBeRepeated`, `TestJoinWithANewKeyResumesAfterEachWrite`.
+**Tests.** `TestJoinWithANewKeyCanBeRepeated`, `TestJoinWithANewKeyResumesAfterEachWrite`. `TestNewKeyRevokesAStolenCopy`
+expected the refusal of a repeat. It now requires that the repeat keeps the key, and that the stolen copy is refused.

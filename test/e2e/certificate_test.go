@@ -134,8 +134,15 @@ func TestNewKeyRevokesAStolenCopy(t *testing.T) {
 	a.runAtSite("site-1", "join", "--invitation", a.getPath("invitation")).requireExitStatus(t, 1)
 	a.runAtSite("site-1", "resume").requireExitStatus(t, 0)
 	a.runAtSite("site-1", "join", "--invitation", a.getPath("invitation")).requireExitStatus(t, 0)
-	// A repeat is refused, and must leave the accepted key in place.
-	a.runAtSite("site-1", "join", "--invitation", a.getPath("invitation")).requireExitStatus(t, 1)
+	// A repeat must leave the accepted key in place, and is refused with any other key.
+	acceptedKey, err := os.ReadFile(a.getPath("site-1/key.pem"))
+	require.NoError(t, err)
+	a.runAtSite("site-1", "join", "--invitation", a.getPath("invitation")).requireExitStatus(t, 0)
+	currentKey, err := os.ReadFile(a.getPath("site-1/key.pem"))
+	require.NoError(t, err)
+	require.Equal(t, acceptedKey, currentKey)
+	refusal := a.runAtSite("copy", "join", "--invitation", a.getPath("invitation")).requireExitStatus(t, 1)
+	require.Contains(t, refusal.stderr, "already redeemed with other keys")
 	waitForCode("site-1", "")
 	waitForCode("copy", protocol.CodeForbidden)
 
