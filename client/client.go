@@ -141,7 +141,9 @@ func (c *Client) Close() {
 	// A short job may end before its background renewal. The next job repeats one that fails.
 	ctx, cancel := context.WithTimeout(context.Background(), optionalCallTimeout)
 	defer cancel()
-	_ = c.rpc.FollowRotation(ctx)
+	if err := c.rpc.RenewCertificateIfDue(ctx); err != nil && c.rpc.Identity.IsRenewalDue() {
+		slog.Warn("certificate renewal failed", "expiry", c.rpc.Identity.GetExpiry(), "error", err)
+	}
 	c.SaveState()
 	c.nodes.Close()
 	c.rpc.Close()

@@ -14,24 +14,11 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func (e *exchange) expireCertificate(identity *pki.Identity) {
-	authority, err := pki.LoadAuthority(e.GetProfileDirectory(pki.OperatorName))
-	require.NoError(e.t, err)
-	authority.Lifetime = -time.Hour
-	encoded, err := identity.CreateCertificateRequest()
-	require.NoError(e.t, err)
-	request, err := pki.ParseCertificateRequest(encoded)
-	require.NoError(e.t, err)
-	certificate, err := authority.IssueCertificate(identity.Peer, "", request.PublicKey)
-	require.NoError(e.t, err)
-	require.NoError(e.t, identity.InstallCertificate(certificate))
-}
-
 func TestExpiredSiteRejoinsAndKeepsItsAccount(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	site := e.sites[0]
 	expected := coordinatortest.Call(t, site.Client, protocol.GetAccount, protocol.Empty{})
-	e.expireCertificate(site.Client.Identity)
+	e.writeCertificate(t, site.Client.Identity, -pki.CertificateLifetime-time.Hour)
 
 	invitation := e.OperatorClient.Identity.NewInvitation(site.Client.Identity.Peer, e.OperatorClient.GetCoordinators())
 	invitation.IsRenewal = true

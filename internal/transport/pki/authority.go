@@ -27,15 +27,16 @@ const (
 
 const (
 	authorityLifetime = 20 * 365 * 24 * time.Hour
-	// CertificateLifetime is the default validity of a member's certificate.
+	// CertificateLifetime is the default time from the issue of a member's certificate to its expiry.
 	CertificateLifetime = 365 * 24 * time.Hour
-	// maxClockSkew backdates certificates for members whose clocks are behind.
-	maxClockSkew = 24 * time.Hour
+	// maxClockSkew backdates certificates, for an issuer whose clock is ahead and a verifier whose clock is behind.
+	// It must stay below CertificateLifetime: releases before 0.6.0 renew at the midpoint of the validity.
+	maxClockSkew = 300 * 24 * time.Hour
 )
 
 // Authority issues certificates. The operator and the coordinators hold its key.
 type Authority struct {
-	// Lifetime is the validity of the certificates that it issues.
+	// Lifetime is the time from the issue of a certificate to its expiry.
 	Lifetime time.Duration
 
 	certificate *x509.Certificate
@@ -49,7 +50,7 @@ func createAuthority(name string) (*Authority, error) {
 	}
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: name},
-		NotBefore:             time.Now().Add(-maxClockSkew),
+		NotBefore:             time.Unix(0, 0), // The operator's clock may be ahead.
 		NotAfter:              time.Now().Add(authorityLifetime),
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
@@ -94,7 +95,7 @@ func (a *Authority) IssueCertificate(
 ) (protocol.Certificate, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: peer.Name, OrganizationalUnit: []string{string(peer.Role)}},
-		NotBefore:   time.Now().Add(-min(maxClockSkew, a.Lifetime/10)),
+		NotBefore:   time.Now().Add(-maxClockSkew),
 		NotAfter:    time.Now().Add(a.Lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
@@ -119,6 +120,12 @@ func (a *Authority) IssueCertificate(
 	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, a.certificate, publicKey, a.key)
 	return protocol.Certificate{PEM: string(encodeCertificate(encoded))}, err
+}
+
+// isValidNow reports whether the local time is within the validity of certificate.
+func isValidNow(certificate *x509.Certificate) bool {
+	now := time.Now()
+	return !now.Before(certificate.NotBefore) && now.Before(certificate.NotAfter)
 }
 
 // generateKey uses P-256 because browsers do not accept Ed25519 certificates.

@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -53,7 +52,7 @@ func (c *credentials) isTrusted(generation int) bool {
 
 // canPresentPrevious reports whether the previous certificate can serve peers that lack the newest authority.
 func (c *credentials) canPresentPrevious() bool {
-	return c.isTrusted(c.previousCertificate.generation) && time.Now().Before(c.previousCertificate.Leaf.NotAfter)
+	return c.isTrusted(c.previousCertificate.generation) && isValidNow(c.previousCertificate.Leaf)
 }
 
 // setCertificate keeps the replaced certificate if it is of an earlier generation.

@@ -35,7 +35,7 @@ type Identity struct {
 	pendingKeyPath string
 }
 
-// LoadIdentity reads a profile directory. It replaces an expired or outdated certificate if the
+// LoadIdentity reads a profile directory. It replaces an invalid or outdated certificate if the
 // directory holds the authority's key.
 func LoadIdentity(directory string) (*Identity, error) {
 	profile, err := LoadProfile(directory)
@@ -51,7 +51,12 @@ func LoadIdentity(directory string) (*Identity, error) {
 		return nil, err
 	}
 	// This also finishes the writes of a process that crashed during a rotation.
-	return identity, identity.updateCredentials(func(*credentials) error { return nil })
+	return identity, identity.RefreshCredentials()
+}
+
+// RefreshCredentials replaces an invalid or outdated certificate if the identity holds the authority's key.
+func (i *Identity) RefreshCredentials() error {
+	return i.updateCredentials(func(*credentials) error { return nil })
 }
 
 func newIdentity(directory string, profile Profile, initial *credentials) (*Identity, error) {
@@ -112,7 +117,7 @@ func (i *Identity) issueOwnCertificate(next *credentials) error {
 	if authority == nil || next.certificate.generation == 0 {
 		return nil
 	}
-	if next.certificate.generation >= generation && time.Now().Before(leaf.NotAfter) {
+	if next.certificate.generation >= generation && isValidNow(leaf) {
 		return nil
 	}
 	issued, err := authority.IssueCertificate(i.Peer, i.Address, leaf.PublicKey)
@@ -196,10 +201,18 @@ func (i *Identity) GetAuthorityExpiry() time.Time {
 	return i.current.Load().listTrustedAuthorities()[0].NotAfter
 }
 
-// IsRenewalDue reports whether half of the certificate's validity has passed.
-func (i *Identity) IsRenewalDue() bool {
+// IsRenewalDue reports whether the certificate expires within half of CertificateLifetime.
+func (i *Identity) IsRenewalDue() bool { return time.Until(i.GetExpiry()) < CertificateLifetime/2 }
+
+// HasValidCertificate reports whether the identity has a certificate that is valid by the local clock.
+func (i *Identity) HasValidCertificate() bool {
 	leaf := i.current.Load().certificate.Leaf
-	return time.Until(leaf.NotAfter) < time.Since(leaf.NotBefore)
+	return leaf != nil && isValidNow(leaf)
+}
+
+// HasFutureCertificate reports whether the certificate is not valid yet by the local clock.
+func (i *Identity) HasFutureCertificate() bool {
+	return time.Now().Before(i.current.Load().certificate.Leaf.NotBefore)
 }
 
 // CreateCertificateRequest returns a DER request for the identity's key.
@@ -210,12 +223,23 @@ func (i *Identity) CreateCertificateRequest() ([]byte, error) {
 func (i *Identity) getKey() crypto.PrivateKey { return i.current.Load().certificate.PrivateKey }
 
 // InstallCertificate saves a certificate for the identity's key and uses it for new connections.
+// It refuses one that is invalid by the local clock.
 func (i *Identity) InstallCertificate(issued protocol.Certificate) error {
 	return i.updateCredentials(func(next *credentials) (err error) {
 		if next.trustStore, err = next.appendChanges(issued.KeyHistory); err != nil {
 			return err
 		}
-		return next.parseCertificate(issued)
+		if err := next.parseCertificate(issued); err != nil {
+			return err
+		}
+		if leaf := next.certificate.Leaf; !isValidNow(leaf) {
+			return protocol.NewError(protocol.CodeUnavailable,
+				"the issued certificate is valid from %s to %s, but the local time is %s; "+
+					"check the clocks of this machine and of the leading coordinator",
+				leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339),
+				time.Now().UTC().Format(time.RFC3339))
+		}
+		return nil
 	})
 }
 

@@ -153,7 +153,7 @@ func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
 		if err == nil {
 			return response, nil
 		}
-		failure := classifyTransportError(address, err)
+		failure := c.classifyTransportError(address, err)
 		if c.isUnverified || !isHandshakeRefusal(err) || attemptCount == maxHandshakeCount {
 			return nil, failure
 		}
@@ -204,7 +204,7 @@ func readFailure(response *http.Response) error {
 }
 
 // classifyTransportError recognizes the failures that precede the delivery of a request.
-func classifyTransportError(address string, err error) error {
+func (c *Client) classifyTransportError(address string, err error) error {
 	if errors.As(err, new(*tls.CertificateVerificationError)) {
 		return protocol.NewError(
 			protocol.CodeUnavailable,
@@ -219,6 +219,11 @@ func classifyTransportError(address string, err error) error {
 		return protocol.ConvertError(err)
 	case isFound && (operation.Op == "dial" || operation.Op == "proxyconnect"):
 		return protocol.NewError(protocol.CodeUnavailable, "connect to %s: %v", address, operation.Err)
+	case isHandshakeRefusal(err) && strings.Contains(operation.Err.Error(), "expired") && c.Identity.HasValidCertificate():
+		// The server's clock may be the wrong one, so another server can accept the certificate.
+		return protocol.NewError(protocol.CodeUnavailable,
+			"%s refused this member's certificate as expired or not valid yet, but it is valid by the local clock; "+
+				"check the clocks of both machines", address)
 	case isHandshakeRefusal(err):
 		return protocol.NewError(
 			protocol.CodeForbidden,

@@ -130,10 +130,10 @@ func (c *Client) RecordKeyHistory(history protocol.KeyHistory) {
 	}
 }
 
-// reissueCertificate replaces a certificate of an earlier generation.
+// reissueCertificate replaces a certificate of an earlier generation, or one that is not valid yet.
 func (c *Client) reissueCertificate(ctx context.Context) error {
 	return c.runShared(ctx, "reissue", func(ctx context.Context) error {
-		if !c.Identity.HasOutdatedCertificate() {
+		if !c.Identity.HasOutdatedCertificate() && !c.Identity.HasFutureCertificate() {
 			return nil
 		}
 		if c.Identity.Role == protocol.RoleCoordinator {

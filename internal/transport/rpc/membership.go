@@ -64,9 +64,18 @@ func JoinAlliance(
 	return nil
 }
 
-// RenewCertificateIfDue replaces the member's certificate once half of its validity has passed, or a
-// rotation has introduced another authority.
+// RenewCertificateIfDue replaces the member's certificate once half of its lifetime has passed, if it is not
+// valid yet, or if a rotation has introduced another authority.
 func (c *Client) RenewCertificateIfDue(ctx context.Context) error {
+	if !c.Identity.HasValidCertificate() {
+		// Servers refuse this certificate, so neither replacement presents it.
+		if err := c.Identity.RefreshCredentials(); err != nil {
+			return err
+		}
+		if err := c.reissueCertificate(ctx); err != nil {
+			return err
+		}
+	}
 	if err := c.FollowRotation(ctx); err != nil || !c.Identity.IsRenewalDue() {
 		return err
 	}
@@ -91,9 +100,15 @@ func (c *Client) RenewCertificateIfDue(ctx context.Context) error {
 func (c *Client) MaintainCertificate(ctx context.Context) {
 	logLimit := rate.Sometimes{Interval: renewalCheckInterval}
 	for ctx.Err() == nil {
-		changed := c.Identity.Subscribe()
 		delay := renewalCheckInterval
-		if err := c.RenewCertificateIfDue(ctx); err != nil && ctx.Err() == nil {
+		history := c.Identity.GetKeyHistory()
+		err := c.RenewCertificateIfDue(ctx)
+		// The renewal's own changes must not start another: with a wrong clock, a new certificate can be due.
+		changed := c.Identity.Subscribe()
+		if len(c.Identity.GetKeyHistory()) != len(history) {
+			delay = 0
+		}
+		if err != nil && ctx.Err() == nil {
 			logLimit.Do(
 				func() { slog.Warn("certificate renewal failed", "expiry", c.Identity.GetExpiry(), "error", err) },
 			)
