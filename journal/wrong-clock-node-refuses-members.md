@@ -6,9 +6,14 @@
 pulls failed with `forbidden`, while `alliance status` showed reading and publishing as `ok`. With a follower's clock behind,
 three of seven running sites kept calling it after a failover. The clock must be before the start of the member's certificate.
 
-**Cause.** `classifyTransportError` turns one server's TLS alert into a final `forbidden`. `runWithFailover` tries no other
-node, and `retryAtLeader` keeps that coordinator as the presumed leader.
+**Cause.** `classifyTransportError` turned one server's TLS alert into a final `forbidden`. `runWithFailover` tried no other
+node, and `retryAtLeader` kept that coordinator as the presumed leader.
 
-**Still open.** The alert could be final only if the member's certificate has expired by its own clock, or every node sends it.
+**Fix.** The alert "expired certificate", which also means "not valid yet", is `unavailable` if the certificate is valid by the
+member's own clock. Other alerts, and a certificate that has expired by both clocks, are still final. New certificates are also
+[backdated further](future-dated-certificates.md).
 
-**Test.** `TestCallFailsOverFromANodeWithAWrongClock` is expected to fail.
+**Cost.** If a certificate has expired and the member's own clock is too far behind to show it, a call fails only at its
+timeout, with a message that names the clocks.
+
+**Tests.** `TestCallFailsOverFromANodeWithAWrongClock`, `TestExpiredCertificateGetsAFinalRefusal`.

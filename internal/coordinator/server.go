@@ -164,6 +164,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	s.background.Go(func() { s.followKeyHistory(ctx) })
 	s.background.Go(func() { s.followCoordinators(ctx) })
 	s.background.Go(func() { s.monitorReachability(ctx) })
+	s.background.Go(func() { s.monitorClock(ctx) })
 	s.background.Go(func() { s.client.MaintainCertificate(serveContext) })
 	err := group.Wait()
 	s.background.Wait()

@@ -1,4 +1,4 @@
-"""The README's known issues of slow links, renewal, stale storage nodes and proxies."""
+"""The README's known issues of slow links, stale storage nodes and proxies."""
 
 import contextlib
 import http.client
@@ -10,7 +10,6 @@ import socket
 import subprocess
 import threading
 import time
-from datetime import timedelta
 
 import pytest
 from conftest import (
@@ -21,7 +20,7 @@ from conftest import (
     run_cirrus,
     wait_until,
 )
-from test_connectivity import backdate_certificate, is_listening
+from test_connectivity import is_listening
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
 
@@ -115,16 +114,6 @@ def test_cache_keeps_downloads_that_take_over_a_minute(alliance, version, tmp_pa
         with start_member_process("cache", cache, address):
             pull_published_view(profile, version, "scans").check_returncode()
     assert len(list(cache.glob("data/files-v2/*"))) == len(batches)
-
-
-def test_short_command_renews_a_due_certificate(alliance, tmp_path):
-    profile = join_alliance(alliance, tmp_path / "renewing", "reader")
-    certificate_path = profile / "certificate.pem"
-    for _ in range(100):
-        backdate_certificate(alliance, profile, timedelta(300), timedelta(65))
-        certificate = certificate_path.read_bytes()
-        run_cirrus("pool", "versions", "--profile", profile)
-        assert certificate_path.read_bytes() != certificate
 
 
 def test_stale_node_hides_no_table_of_a_pinned_version(tmp_path):

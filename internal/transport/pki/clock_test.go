@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestFutureCertificateDoesNotReplaceAValidOne(t *testing.T) {
@@ -33,7 +32,5 @@ func TestFutureCertificateDoesNotReplaceAValidOne(t *testing.T) {
 	restarted, err := LoadIdentity(member.Directory)
 	require.NoError(t, err)
 	notBefore := restarted.current.Load().certificate.Leaf.NotBefore
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, notBefore.Before(time.Now()), "the saved certificate is not valid before %s", notBefore)
-	})
+	require.True(t, notBefore.Before(time.Now()), "the saved certificate is not valid before %s", notBefore)
 }

@@ -13,7 +13,6 @@ import (
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // serveWithClockOffset serves a profile with an empty router, and verifies certificates at the time plus offset.
@@ -50,9 +49,9 @@ func TestCallFailsOverFromANodeWithAWrongClock(t *testing.T) {
 	}
 	require.NoError(t, callFollowerFirst(0))
 	// A connection reset can overtake the TLS alert, and is retried.
-	var failure error
-	for attemptCount := 0; failure == nil && attemptCount < 20; attemptCount++ {
-		failure = callFollowerFirst(-48 * time.Hour)
+	for _, offset := range []time.Duration{-48 * time.Hour, -2 * pki.CertificateLifetime, 2 * pki.CertificateLifetime} {
+		for range 20 {
+			require.NoError(t, callFollowerFirst(offset), "offset %s", offset)
+		}
 	}
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, failure) })
 }
