@@ -1,6 +1,6 @@
 # Behind an HTTP/1.0 proxy, a truncated Delta Sharing listing can look complete
 
-**Found by** an independent tester (a model). Not fixed.
+**Found by** an independent tester (a model).
 
 **Symptom.** The gateway was killed during listings behind nginx 1.22, which uses HTTP/1.0 by default. In 3 of 2,058 truncated
 listings, `delta-sharing` returned the first files as the whole table, without an error. With `proxy_http_version 1.1`, all 2,067
@@ -9,6 +9,9 @@ failed. The trials used a view of drawn rows with a million files, in place of a
 **Cause.** An HTTP/1.0 response without a length ends when its connection closes, so the proxy cannot see an abort. The client
 notices only a partial line, and misses a cut at a line's end.
 
-**Possible fix.** Refuse an HTTP/1.0 listing with a message that names the proxy's setting, or send its length.
+**Fix.** For HTTP/1.0, the gateway collects the response in a temporary file and sends its length. A refusal would have
+broken every gateway behind a default nginx.
 
-**Test.** `test_truncation_of_an_http_1_0_listing_is_detectable`.
+**Cost.** Such a listing starts only once it is complete, which must be within the proxy's read timeout.
+
+**Test.** `TestHTTP10ListingHasALengthOrAnErrorStatus`.

@@ -42,10 +42,14 @@ type sharingResponse struct {
 	hasStarted bool
 }
 
-func (r *sharingResponse) writeLines(lines ...any) error {
+func (r *sharingResponse) Write(data []byte) (int, error) {
 	r.hasStarted = true
 	// This fails only if the caller has disconnected, which the next write reports.
 	_ = http.NewResponseController(r.ResponseWriter).SetWriteDeadline(time.Now().Add(responseTimeout))
+	return r.ResponseWriter.Write(data)
+}
+
+func (r *sharingResponse) writeLines(lines ...any) error {
 	for _, line := range lines {
 		if err := json.NewEncoder(r).Encode(line); err != nil {
 			return err
@@ -81,7 +85,13 @@ func (g *gateway) adaptSharingHandler(handler sharingHandler) http.HandlerFunc {
 			return
 		}
 		writer.Header().Set("Content-Type", contentTypeJSON)
-		if err := handler(response, request); err != nil && response.hasStarted {
+		var err error
+		if request.ProtoAtLeast(1, 1) {
+			err = handler(response, request)
+		} else {
+			err = serveWithLength(handler, response, request)
+		}
+		if err != nil && response.hasStarted {
 			// The caller must not mistake the lines so far for the whole table.
 			slog.Warn("a Delta Sharing response was aborted", "error", err)
 			panic(http.ErrAbortHandler)

@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHTTP10ListingHasALengthOrAnErrorStatus(t *testing.T) {
+	temporaryDirectory := t.TempDir()
+	t.Setenv("TMPDIR", temporaryDirectory)
+	line := strings.Repeat("x", 1<<17)
+	g := &gateway{token: testToken}
+	server := httptest.NewServer(g.adaptSharingHandler(func(response *sharingResponse, request *http.Request) error {
+		if err := response.writeLines(line); err != nil || request.URL.Path == "/failing" {
+			return errors.Join(err, errors.New("no storage node answers"))
+		}
+		return response.writeLines(line)
+	}))
+	defer server.Close()
+	readListing := func(path string) (statusCode int, length int64, body string) {
+		connection, err := net.Dial("tcp", server.Listener.Addr().String())
+		require.NoError(t, err)
+		_, err = fmt.Fprintf(connection, "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", path, testToken)
+		require.NoError(t, err)
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
+		content, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close(), connection.Close()))
+		return response.StatusCode, response.ContentLength, string(content)
+	}
+
+	statusCode, length, body := readListing("/")
+	require.Equal(t, http.StatusOK, statusCode)
+	require.EqualValues(t, len(body), length)
+	require.Equal(t, strings.Repeat(`"`+line+"\"\n", 2), body)
+
+	statusCode, _, body = readListing("/failing")
+	require.GreaterOrEqual(t, statusCode, http.StatusInternalServerError)
+	require.Contains(t, body, "no storage node answers")
+	require.NotContains(t, body, line)
+
+	server.Close()
+	files, err := os.ReadDir(temporaryDirectory)
+	require.NoError(t, err)
+	require.Empty(t, files)
+}
