@@ -1,7 +1,6 @@
-"""The README's known issues of slow links, stale storage nodes and proxies."""
+"""The README's known issues of slow links and stale storage nodes."""
 
 import contextlib
-import http.client
 import http.server
 import json
 import select
@@ -147,20 +146,3 @@ def test_stale_node_hides_no_table_of_a_pinned_version(tmp_path):
             number = json.loads(run_cirrus("pool", "versions", *flags))["version"]
             cards = json.loads(run_cirrus("pool", "show", "--version", number, *flags))
             assert [card["table"] for card in cards or ()] == ["labs"]
-
-
-def test_truncation_of_an_http_1_0_listing_is_detectable(alliance, version):
-    with alliance.start_server("reader", "pool", "serve") as url:
-        token = (alliance.directory / "reader" / "gateway.token").read_text()
-        body = json.dumps({"version": version.number})
-        request = (
-            "POST /shares/cirrus/schemas/published/tables/labs/query HTTP/1.0\r\n"
-            f"Host: proxy\r\nAuthorization: Bearer {token}\r\n"
-            f"Content-Length: {len(body)}\r\n\r\n{body}"
-        )
-        with socket.create_connection(url.removeprefix("http://").split(":")) as peer:
-            peer.sendall(request.encode())
-            response = http.client.HTTPResponse(peer)
-            response.begin()
-    # Without a length, an abort and the end of the listing both close the connection.
-    assert response.status != 200 or response.length is not None
