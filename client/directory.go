@@ -217,9 +217,13 @@ func (c *Client) ListTables(ctx context.Context) ([]string, error) {
 
 // ListTables returns the names of tables that include those of the version. It needs no coordinator.
 func (v *Version) ListTables(ctx context.Context) ([]string, error) {
-	if err := v.client.refreshDirectory(ctx, protocol.ReaderDirectoryRequest{}); err != nil {
+	directory, err := runTransfer(ctx, v.client, func() (protocol.Directory, error) {
+		return v.client.nodes.GetDirectoryOfVersion(ctx, v.Number)
+	})
+	if err != nil {
 		return nil, fmt.Errorf("list the tables of version %d: %w", v.Number, err)
 	}
+	v.client.installDirectory(directory)
 	return v.client.listKnownTables(), nil
 }
 

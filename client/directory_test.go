@@ -48,3 +48,35 @@ func TestRefusedConnectionsStartALookupWithoutATimer(t *testing.T) {
 		})
 	}
 }
+
+// The nodes ignore MinVersion, as those of release 0.5.0 do.
+func TestVersionListsItsTablesAtANodeThatHasIt(t *testing.T) {
+	alliance := rpctest.StartAlliance(t, 2)
+	var storageNodes []protocol.Node
+	for index, server := range alliance.StorageNodes {
+		isStale := index == 0
+		storageNodes = append(storageNodes, protocol.Node{Address: server.Address})
+		rpc.Handle(server.Router, protocol.GetEntries,
+			func(context.Context, protocol.Peer, protocol.EntriesRequest) ([]protocol.ProvenEntry, error) {
+				if isStale {
+					return nil, protocol.NewError(protocol.CodeUnavailable, "the node lacks the version")
+				}
+				return nil, nil
+			})
+		rpc.Handle(server.Router, protocol.GetReaderDirectory,
+			func(context.Context, protocol.Peer, protocol.ReaderDirectoryRequest) (protocol.Directory, error) {
+				if isStale {
+					return protocol.Directory{Revision: 1}, nil
+				}
+				return protocol.Directory{Revision: 2, Tables: []protocol.Table{{Name: "labs"}}}, nil
+			})
+	}
+	// Each client prefers a random node.
+	for range 32 {
+		client := newClient(alliance.Operator)
+		client.installDirectory(protocol.Directory{Revision: 1, StorageNodes: storageNodes})
+		tables, err := (&Version{Number: 1, client: client}).ListTables(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, []string{"labs"}, tables)
+	}
+}

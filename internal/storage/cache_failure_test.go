@@ -99,8 +99,8 @@ func TestReaderLeavesACacheWhoseDownloadStalls(t *testing.T) {
 	nodes := transfer.NewNodes(c.OpenClient("reader"))
 	defer nodes.Close()
 	nodes.SetAddresses([]string{listener.Addr().String()})
-	// The cache gives up its own download after a minute.
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout*3/4)
+	// The cache gives up its own download after rpc.RetryTimeout.
+	ctx, cancel := context.WithTimeout(t.Context(), rpc.RetryTimeout*3/4)
 	defer cancel()
 	_, err = nodes.DownloadFile(ctx, file, nil)
 	require.NoError(t, err)

@@ -79,13 +79,8 @@ func (q *Queries) resolveSelection(store kv.Reader, request protocol.BatchSelect
 	if request.Version < 0 {
 		return nil, protocol.NewError(protocol.CodeInvalid, "version %d is negative", request.Version)
 	}
-	if indexed := GetVersion(store); indexed < request.GetVersion() {
-		return nil, protocol.NewError(
-			protocol.CodeUnavailable,
-			"this node has indexed version %d, not yet %d",
-			indexed,
-			request.GetVersion(),
-		)
+	if err := requireVersion(store, request.GetVersion()); err != nil {
+		return nil, err
 	}
 	spans, err := computeOnce(
 		q,
@@ -214,4 +209,30 @@ func (q *Queries) SummarizeTable(
 	// The separator in the keys sorts after some characters of names.
 	slices.SortFunc(summary.Sites, func(a, b protocol.SiteTotals) int { return cmp.Compare(a.Site, b.Site) })
 	return summary, nil
+}
+
+func requireVersion(store kv.Reader, version int64) error {
+	if indexed := GetVersion(store); indexed < version {
+		return protocol.NewError(
+			protocol.CodeUnavailable,
+			"this node has indexed version %d, not yet %d",
+			indexed,
+			version,
+		)
+	}
+	return nil
+}
+
+// ListTables returns the tables that have a batch in version.
+func ListTables(store kv.Reader, version int64) ([]string, error) {
+	if err := requireVersion(store, version); err != nil {
+		return nil, err
+	}
+	var tables []string
+	for key := range store.Scan([]byte(tablePrefix), []byte(tablePrefix+"\xff")) {
+		tables = append(tables, string(key[len(tablePrefix):]))
+	}
+	return slices.DeleteFunc(tables, func(table string) bool {
+		return getRecord[batchRecord](store, makeBatchKey(table, 0)).Index >= version
+	}), nil
 }

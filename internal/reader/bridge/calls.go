@@ -163,6 +163,10 @@ func (h *handler) openVersion(ctx context.Context, r *request) (description vers
 		if version, description.PendingTables, err = pool.WaitForLatest(ctx, awaited); err != nil {
 			return description, err
 		}
+		// The version can hold a table that was added during the wait.
+		if tables, err = version.ListTables(ctx); err != nil {
+			return description, err
+		}
 	}
 	description.Number = version.Number
 	description.Citation = version.GetCitation()

@@ -176,7 +176,8 @@ func (s *Server) serveFile(writer http.ResponseWriter, request *http.Request, _ 
 		return err
 	}
 	writer = progressWriter{writer, s.nodes, time.Now()}
-	return s.memory.ServeFile(writer, request, filecache.Request{Key: fileDigest, Size: size, Load: load})
+	file := filecache.Request{Key: fileDigest, Size: size, Load: load, DetectsStalls: true}
+	return s.memory.ServeFile(writer, request, file)
 }
 
 // findFileSize returns the memory to reserve for a file. It asks a storage node only for one that is not cached.

@@ -35,7 +35,7 @@ func (s *Server) serveView(writer http.ResponseWriter, request *http.Request, _ 
 		return filecache.NewFile(content), err
 	}
 	key := viewrender.ComputeSeed(modelDigest, fileDigest)
-	return s.memory.ServeFile(writer, request, filecache.Request{Key: key, Size: size, Load: load})
+	return s.memory.ServeFile(writer, request, filecache.Request{Key: key, Size: size, Load: load, DetectsStalls: true})
 }
 
 // estimateRenderMemory covers a view's rows and its file.

@@ -237,7 +237,31 @@ func (s *readerService) getDirectory(
 			return protocol.Directory{}, err
 		}
 	}
+	if request.MinVersion > 0 {
+		if err := s.requireTables(ctx, request.MinVersion); err != nil {
+			return protocol.Directory{}, err
+		}
+	}
 	return s.catalog.members.GetSnapshot().SelectReaderFields(), nil
+}
+
+// requireTables refreshes a directory that lacks a table of version. The catalog is copied separately, and can be newer.
+func (s *readerService) requireTables(ctx context.Context, version int64) error {
+	if _, err := s.catalog.readTree(ctx, version); err != nil {
+		return err
+	}
+	tables, err := readPoolIndex(s.catalog, func(store kv.Reader) ([]string, error) {
+		return poolindex.ListTables(store, version)
+	})
+	if err != nil {
+		return err
+	}
+	for _, table := range tables {
+		if _, err := s.catalog.members.GetSnapshot().FindTable(table); err != nil {
+			return s.catalog.members.Refresh(ctx)
+		}
+	}
+	return nil
 }
 
 func (s *readerService) findEntry(

@@ -43,6 +43,8 @@ type Request struct {
 	// HasPriority lets the request pin up to twice the capacity, so that other requests cannot block it.
 	HasPriority bool
 	Load        func(context.Context) (File, error)
+	// DetectsStalls exempts Load from loadTimeout, because it ends by itself once it makes no progress.
+	DetectsStalls bool
 	// ReportProgress, if set, is called on the caller's goroutine at intervals during the load.
 	ReportProgress func()
 }
@@ -185,8 +187,11 @@ func (c *Cache) tryPin(ctx context.Context, request Request) *entry {
 }
 
 func (c *Cache) loadEntry(ctx context.Context, pinned *entry, request Request) {
-	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
-	defer cancel()
+	if !request.DetectsStalls {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, loadTimeout)
+		defer cancel()
+	}
 	defer c.unpinEntry(pinned)
 	file, err := request.Load(ctx)
 

@@ -3,6 +3,8 @@ package filecache
 import (
 	"context"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -86,4 +88,45 @@ func TestFailedLoadIsNotCached(t *testing.T) {
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	_, _, err = cache.Acquire(t.Context(), newRequest(1, new(atomic.Int32)))
 	require.NoError(t, err)
+}
+
+func TestLoadEndsAfterAMinuteUnlessItDetectsStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, detectsStalls := range []bool{false, true} {
+			request := Request{Size: fileSize, DetectsStalls: detectsStalls}
+			request.Load = func(ctx context.Context) (File, error) {
+				time.Sleep(time.Hour)
+				return File{}, ctx.Err()
+			}
+			_, _, err := New(fileSize).Acquire(t.Context(), request)
+			require.Equal(t, detectsStalls, err == nil)
+		}
+	})
+}
+
+type deadlineRecorder struct {
+	*httptest.ResponseRecorder
+	deadline       time.Time
+	isPastDeadline bool
+}
+
+func (r *deadlineRecorder) SetWriteDeadline(deadline time.Time) error {
+	r.deadline = deadline
+	return nil
+}
+
+func (r *deadlineRecorder) WriteHeader(int) {
+	r.isPastDeadline = r.isPastDeadline || time.Now().After(r.deadline)
+}
+
+func TestInterimResponsesOutlastTheWriteTimeoutOfTheServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder(), deadline: time.Now().Add(2 * time.Minute)}
+		request := Request{Size: fileSize, DetectsStalls: true, Load: func(context.Context) (File, error) {
+			time.Sleep(3 * time.Minute)
+			return NewFile([]byte("content")), nil
+		}}
+		require.NoError(t, New(fileSize).ServeFile(writer, httptest.NewRequest(http.MethodGet, "/", nil), request))
+		require.False(t, writer.isPastDeadline)
+	})
 }

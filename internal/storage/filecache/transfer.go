@@ -19,9 +19,14 @@ const (
 // ServeFile answers an HTTP request with the requested file. It returns an error only before
 // it writes the response.
 func (c *Cache) ServeFile(writer http.ResponseWriter, httpRequest *http.Request, request Request) error {
+	controller := http.NewResponseController(writer)
 	// Without interim responses, a client would take a slow load for a stall, and cause the same
 	// load on another server. Unlike status 102, status 100 is skipped by every HTTP client.
-	request.ReportProgress = func() { writer.WriteHeader(http.StatusContinue) }
+	request.ReportProgress = func() {
+		// A load can outlast the server's write timeout.
+		_ = controller.SetWriteDeadline(time.Now().Add(chunkTimeout))
+		writer.WriteHeader(http.StatusContinue)
+	}
 	file, release, err := c.Acquire(httpRequest.Context(), request)
 	if err != nil {
 		return err
@@ -30,7 +35,6 @@ func (c *Cache) ServeFile(writer http.ResponseWriter, httpRequest *http.Request,
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("Content-Length", strconv.Itoa(len(file.Content)))
 	writer.Header().Set(protocol.DigestHeader, file.Digest.String())
-	controller := http.NewResponseController(writer)
 	for chunk := range slices.Chunk(file.Content, chunkSize) {
 		// Setting a deadline fails only on a closed connection, on which the write fails too.
 		_ = controller.SetWriteDeadline(time.Now().Add(chunkTimeout))

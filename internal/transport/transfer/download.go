@@ -29,6 +29,8 @@ const (
 	// minQueueTime exceeds the time in which a node gives up an assembly.
 	minQueueTime  = 12 * time.Second
 	maxRoundCount = 3
+	// maxCongestionCount ends the download of a file that stalls at every node while other files arrive.
+	maxCongestionCount = 8
 )
 
 // The constructor fails only for an invalid option.
@@ -46,6 +48,22 @@ func CallStorage[Request, Response any](
 	ctx context.Context, nodes *Nodes, endpoint protocol.Endpoint[Request, Response], request Request,
 ) (Response, error) {
 	return callOnRoute(ctx, nodes, routing{key: nodes.clientKey}, endpoint, request)
+}
+
+// GetDirectoryOfVersion returns a directory that lists every table with a batch in version.
+func (n *Nodes) GetDirectoryOfVersion(ctx context.Context, version int64) (protocol.Directory, error) {
+	route := routing{key: n.clientKey, startLatencies: &n.calls}
+	return runWithFailover(ctx, n, route, func(ctx context.Context, current *attempt) (protocol.Directory, error) {
+		// A node of release 0.5.0 ignores MinVersion, but refuses this call if it lacks the version.
+		probe := protocol.EntriesRequest{Version: version}
+		if _, err := rpc.Call(ctx, current.client, current.address, protocol.GetEntries, probe); err != nil {
+			return protocol.Directory{}, current.classifyReadError(err)
+		}
+		current.reportProgress()
+		request := protocol.ReaderDirectoryRequest{MinVersion: version}
+		directory, err := rpc.Call(ctx, current.client, current.address, protocol.GetReaderDirectory, request)
+		return directory, current.classifyReadError(err)
+	})
 }
 
 func callOnRoute[Request, Response any](
@@ -112,7 +130,7 @@ func (n *Nodes) DownloadView(
 	buffer []byte,
 ) ([]byte, error) {
 	request := download{path: rpc.ExpandPath(protocol.ViewRoute, modelDigest, fileDigest), buffer: buffer}
-	return request.fetchFile(ctx, n, routing{key: fileDigest, startLatencies: &n.downloadStarts})
+	return request.fetchFile(ctx, n, routing{key: fileDigest, startLatencies: &n.downloadStarts, limit: &n.downloads})
 }
 
 // DownloadAssignment returns the verified file that a validator is invited to score. It reuses
@@ -126,6 +144,8 @@ func (n *Nodes) DownloadAssignment(ctx context.Context, assignment protocol.Assi
 	}
 	return request.fetchFile(ctx, n, routing{
 		key: assignment.FileDigest, preferredAddress: assignment.Source, startLatencies: &n.downloadStarts,
+		// A score has a deadline, so its file waits for no other.
+		limit: new(downloadLimit),
 	})
 }
 
@@ -163,11 +183,16 @@ func (a *attempt) traceProgress(ctx context.Context) context.Context {
 	)
 }
 
-// fetchFile starts again if the retry timeout was spent in a node's queue, and not on failures.
+// fetchFile starts again if the retry timeout was spent in a node's queue, and not on failures, or if the
+// client's other downloads may have caused a failure.
 func (d *download) fetchFile(ctx context.Context, nodes *Nodes, route routing) ([]byte, error) {
-	for roundCount := 1; ; roundCount++ {
+	r := newRace(nodes, route)
+	for roundCount, congestionCount := 1, 0; ; {
+		if err := route.limit.acquireSlot(ctx); err != nil {
+			return nil, protocol.NewError(protocol.CodeUnavailable, "wait to read %s over a slow link: %v", d.path, err)
+		}
 		var hasQueued atomic.Bool
-		file, err := runWithFailover(ctx, nodes, route, func(ctx context.Context, current *attempt) ([]byte, error) {
+		file, err := runRace(ctx, r, func(ctx context.Context, current *attempt) ([]byte, error) {
 			start := time.Now()
 			file, err := d.send(ctx, current)
 			if time.Since(start) > max(minQueueTime, 2*current.stallTimeout) {
@@ -175,7 +200,16 @@ func (d *download) fetchFile(ctx context.Context, nodes *Nodes, route routing) (
 			}
 			return file, err
 		})
-		if !protocol.IsTransient(err) || !hasQueued.Load() || ctx.Err() != nil || roundCount == maxRoundCount {
+		route.limit.releaseSlot()
+		switch {
+		case !protocol.IsTransient(err) || ctx.Err() != nil:
+			return file, err
+		case r.isCongested.Swap(false) && congestionCount < maxCongestionCount:
+			congestionCount++
+		case hasQueued.Load() && roundCount < maxRoundCount:
+			roundCount++
+			r = newRace(nodes, route)
+		default:
 			return file, err
 		}
 	}
@@ -195,10 +229,17 @@ func (d *download) send(ctx context.Context, current *attempt) ([]byte, error) {
 		_ = response.Body.Close() // The response is not needed.
 		return nil, protocol.NewError(protocol.CodeUnavailable, "read %s: %v", d.path, errSuperseded)
 	}
+	limit, startTime := current.race.route.limit, time.Now()
 	if err := errors.Join(d.readBody(response, current), response.Body.Close()); err != nil {
 		d.isBufferInUse.Store(false)
+		// A caller that cancels says nothing about the link.
+		isCanceled := ctx.Err() != nil && !errors.Is(context.Cause(ctx), errStalled)
+		if !isCanceled && limit.recordFailure(startTime) {
+			current.race.isCongested.Store(true)
+		}
 		return nil, protocol.NewError(protocol.CodeUnavailable, "read %s from %s: %v", d.path, current.address, err)
 	}
+	limit.recordSuccess(startTime, response.ContentLength)
 	return d.buffer, nil
 }
 

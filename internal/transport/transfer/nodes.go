@@ -47,6 +47,7 @@ type Nodes struct {
 
 	uploadStarts, calls, downloadStarts latencyWindow
 	progressTime                        atomic.Pointer[time.Time]
+	downloads                           downloadLimit
 
 	mutex        sync.Mutex
 	addresses    []string
@@ -93,6 +94,8 @@ type routing struct {
 	// startLatencies hedges the wait for a server's first answer, and finishLatencies the wait
 	// after attempt.start. A stage without a window is not hedged.
 	startLatencies, finishLatencies *latencyWindow
+	// limit applies only to downloads.
+	limit *downloadLimit
 }
 
 // computeReleaseKey returns the routing key that a batch's upload and its reads share.
@@ -102,7 +105,9 @@ func computeReleaseKey(site, releaseID string) digest.Digest {
 
 // routeRead prefers the hospital's cache.
 func (n *Nodes) routeRead(key digest.Digest) routing {
-	return routing{key: key, preferredAddress: n.client.Identity.Cache, startLatencies: &n.downloadStarts}
+	return routing{
+		key: key, preferredAddress: n.client.Identity.Cache, startLatencies: &n.downloadStarts, limit: &n.downloads,
+	}
 }
 
 func (n *Nodes) routeUpload(key digest.Digest, size int) routing {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -97,6 +98,8 @@ type race struct {
 	// remaining holds the servers that this round has yet to try.
 	remaining     []string
 	stallTimeouts map[string]time.Duration
+	// isCongested makes runRace return its next failure without a retry.
+	isCongested atomic.Bool
 
 	mutex sync.Mutex
 	// active is ordered by launch.
@@ -108,7 +111,20 @@ type race struct {
 func runWithFailover[Result any](
 	ctx context.Context, nodes *Nodes, route routing, send func(context.Context, *attempt) (Result, error),
 ) (Result, error) {
-	r := &race{nodes: nodes, route: route, stallTimeouts: map[string]time.Duration{}}
+	return runRace(ctx, newRace(nodes, route), send)
+}
+
+func newRace(nodes *Nodes, route routing) *race {
+	return &race{nodes: nodes, route: route, stallTimeouts: map[string]time.Duration{}}
+}
+
+// runRace is runWithFailover. Another call with the same r continues at the next server, with a new retry timeout.
+func runRace[Result any](
+	ctx context.Context, r *race, send func(context.Context, *attempt) (Result, error),
+) (Result, error) {
+	nodes, route := r.nodes, r.route
+	ctx, stopRetries := context.WithCancel(ctx)
+	defer stopRetries()
 	failureCount := 0
 	return rpc.RetryTransient(ctx, func(ctx context.Context) (Result, error) {
 		if len(r.remaining) == 0 {
@@ -123,6 +139,9 @@ func runWithFailover[Result any](
 		isReported := len(r.remaining) == 0 || failureCount >= reportedFailureCount
 		if isReported && protocol.IsTransient(err) && ctx.Err() == nil {
 			nodes.OnFailures()
+		}
+		if r.isCongested.Load() {
+			stopRetries()
 		}
 		return result, err
 	})

@@ -1,4 +1,4 @@
-"""The README's known issues of slow links and stale storage nodes."""
+"""Readers on slow links, and with stale storage nodes."""
 
 import contextlib
 import http.server
@@ -10,7 +10,6 @@ import subprocess
 import threading
 import time
 
-import pytest
 from conftest import (
     CIRRUS,
     SITE_COUNT,
@@ -20,8 +19,6 @@ from conftest import (
     wait_until,
 )
 from test_connectivity import is_listening
-
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
 
 
 class LimitedTunnelHandler(http.server.BaseHTTPRequestHandler):

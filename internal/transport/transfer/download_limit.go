@@ -1,0 +1,99 @@
+package transfer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// minSpareByteRate shows that the link has room for another download. It is four times the rate
+	// below which a node ends one.
+	minSpareByteRate = 140_000
+	// congestionDivisor is large, because each reduction discards what the failed downloads have received.
+	congestionDivisor = 4
+)
+
+// downloadLimit adapts the number of concurrent downloads to the client's link. Too many of them on a slow
+// link would each look like a stalled node. Its zero value has no limit, and it is safe for concurrent use.
+// See journal/pull-fails-on-a-slow-link.md.
+type downloadLimit struct {
+	mutex       sync.Mutex
+	activeCount int
+	// maxCount is zero until the first reduction.
+	maxCount      int
+	reductionTime time.Time
+	// waiters is in order of arrival.
+	waiters []chan struct{}
+}
+
+// acquireSlot waits until a download may start. Unless it fails, the caller must call releaseSlot.
+func (l *downloadLimit) acquireSlot(ctx context.Context) error {
+	admitted := make(chan struct{})
+	l.mutex.Lock()
+	l.waiters = append(l.waiters, admitted)
+	l.admitWaiters()
+	l.mutex.Unlock()
+	select {
+	case <-admitted:
+		return nil
+	case <-ctx.Done():
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	index := slices.Index(l.waiters, admitted)
+	if index < 0 {
+		return nil
+	}
+	l.waiters = slices.Delete(l.waiters, index, index+1)
+	return ctx.Err()
+}
+
+func (l *downloadLimit) releaseSlot() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.activeCount--
+	l.admitWaiters()
+}
+
+func (l *downloadLimit) admitWaiters() {
+	for len(l.waiters) > 0 && (l.maxCount == 0 || l.activeCount < l.maxCount) {
+		close(l.waiters[0])
+		l.waiters = l.waiters[1:]
+		l.activeCount++
+	}
+}
+
+// recordSuccess raises the limit after a body of size bytes that has arrived quickly since startTime.
+func (l *downloadLimit) recordSuccess(startTime time.Time, size int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.maxCount > 0 && float64(size) >= minSpareByteRate*time.Since(startTime).Seconds() {
+		l.maxCount++
+		l.admitWaiters()
+	}
+}
+
+// recordFailure lowers the limit after a body that began at startTime and was too slow. It reports whether
+// the client's other downloads may have been the cause.
+func (l *downloadLimit) recordFailure(startTime time.Time) (isCongested bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case time.Since(startTime) < minTransferStallTimeout:
+		return false
+	case startTime.Before(l.reductionTime):
+		// The downloads that ran together cause one reduction.
+		return true
+	case l.activeCount == 1:
+		return false
+	}
+	count := l.activeCount
+	if l.maxCount > 0 {
+		count = min(count, l.maxCount)
+	}
+	l.maxCount = max(1, count/congestionDivisor)
+	l.reductionTime = time.Now()
+	return true
+}

@@ -1,0 +1,78 @@
+package transfer
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
+)
+
+func TestDownloadLimitFallsAfterSlowFailuresAndRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var limit downloadLimit
+		for range 16 {
+			require.NoError(t, limit.acquireSlot(t.Context()))
+		}
+		startTime := time.Now()
+		require.False(t, limit.recordFailure(startTime), "a node that crashes is no sign of a slow link")
+		time.Sleep(minTransferStallTimeout)
+		for range 12 {
+			require.True(t, limit.recordFailure(startTime))
+			limit.releaseSlot()
+		}
+		require.Equal(t, 4, limit.maxCount)
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, limit.acquireSlot(ctx), context.DeadlineExceeded)
+		go func() { assert.NoError(t, limit.acquireSlot(t.Context())) }()
+		limit.recordSuccess(startTime, minSpareByteRate)
+		synctest.Wait()
+		require.Equal(t, 4, limit.activeCount)
+		limit.recordSuccess(startTime, 10*minSpareByteRate)
+		synctest.Wait()
+		require.Equal(t, 5, limit.activeCount)
+	})
+}
+
+func TestConcurrentDownloadsLeaveATricklingNode(t *testing.T) {
+	content := make([]byte, 2*chunkSize)
+	alliance := rpctest.StartAlliance(t, 2)
+	nodes := NewNodes(alliance.Operator)
+	nodes.SetAddresses([]string{alliance.StorageNodes[0].Address, alliance.StorageNodes[1].Address})
+	tricklingAddress := nodes.rankAddresses(nodes.routeRead(digest.Sum(content)))[0]
+	for _, server := range alliance.StorageNodes {
+		server.Router.HandleRoute(http.MethodGet, protocol.FileRoute,
+			func(writer http.ResponseWriter, _ *http.Request, _ protocol.Peer) error {
+				writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
+				if server.Address != tricklingAddress {
+					_, err := writer.Write(content)
+					return err
+				}
+				for http.NewResponseController(writer).Flush() == nil {
+					_, _ = writer.Write(content[:1])
+					time.Sleep(100 * time.Millisecond)
+				}
+				return nil
+			})
+	}
+	var downloads sync.WaitGroup
+	for range 16 {
+		downloads.Go(func() {
+			_, err := nodes.DownloadFile(t.Context(), digest.Sum(content), nil)
+			assert.NoError(t, err)
+		})
+	}
+	downloads.Wait()
+	require.Zero(t, nodes.downloads.activeCount)
+}
