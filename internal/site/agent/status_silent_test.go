@@ -13,7 +13,6 @@ import (
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/transport/pki"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestStatusFindsTheLeaderBesideTwoSilentCoordinators(t *testing.T) {
@@ -50,6 +49,5 @@ func TestStatusFindsTheLeaderBesideTwoSilentCoordinators(t *testing.T) {
 		})
 	}
 	checks.Wait()
-	require.Less(t, int(failureCount.Load()), len(clients))
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, failureCount.Load()) })
+	require.Zero(t, failureCount.Load())
 }

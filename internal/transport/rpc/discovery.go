@@ -80,7 +80,7 @@ func (t *leaderTracker) discoverCoordinators() {
 		if !isDiscovering {
 			return
 		}
-		if contact := t.lastContactTime.Load(); contact != nil && time.Since(*contact) < watchTimeout {
+		if t.hasRecentContact() {
 			interval = minDiscoveryInterval
 			continue
 		}

@@ -16,6 +16,8 @@ const (
 	attemptTimeout = protocol.PollTimeout + 3*time.Second
 	watchInterval  = 100 * time.Millisecond
 	watchTimeout   = protocol.PollTimeout + 500*time.Millisecond
+	// hedgeDelay spares a client the connections to further coordinators if the first one answers.
+	hedgeDelay = 200 * time.Millisecond
 )
 
 // CallLeader makes a control call to the leading coordinator, and retries it across failovers.
@@ -205,6 +207,12 @@ func (t *leaderTracker) adoptLeader(leader string) {
 	}
 }
 
+// hasRecentContact reports that lastContactTime is no older than one long poll.
+func (t *leaderTracker) hasRecentContact() bool {
+	contact := t.lastContactTime.Load()
+	return contact != nil && time.Since(*contact) < watchTimeout
+}
+
 func (t *leaderTracker) watchElections() {
 	for Sleep(t.ctx, watchInterval) == nil {
 		t.mutex.Lock()
@@ -220,17 +228,63 @@ func (t *leaderTracker) watchElections() {
 		if !isWatching {
 			return
 		}
-		ctx, cancel := context.WithTimeout(t.ctx, watchTimeout)
-		leader, err := Call(ctx, t.client, watchAddress, protocol.WatchLeader, protocol.Leader{Address: presumed})
-		cancel()
-		if err != nil || leader.Address == "" {
+		var leader string
+		if t.hasRecentContact() {
+			leader = t.pollLeader(t.ctx, watchAddress, presumed)
+		} else {
+			presumed, leader = "", t.findLeader(watchAddress)
+		}
+		if leader == "" {
 			continue
 		}
 		t.lastContactTime.Store(new(time.Now()))
-		if leader.Address != presumed {
+		if leader != presumed {
 			t.mutex.Lock()
-			t.adoptLeader(leader.Address)
+			t.adoptLeader(leader)
 			t.mutex.Unlock()
 		}
 	}
+}
+
+// pollLeader returns the answer of the coordinator at address to protocol.WatchLeader, or "" after a failure.
+func (t *leaderTracker) pollLeader(ctx context.Context, address, presumed string) string {
+	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
+	defer cancel()
+	leader, err := Call(ctx, t.client, address, protocol.WatchLeader, protocol.Leader{Address: presumed})
+	if err != nil {
+		return ""
+	}
+	return leader.Address
+}
+
+// findLeader returns the first leader that a coordinator names, or "". It asks firstAddress, and after
+// hedgeDelay every other coordinator, because any minority of them may be silent.
+func (t *leaderTracker) findLeader(firstAddress string) string {
+	t.mutex.Lock()
+	others := slices.Concat(t.addresses, t.candidates)
+	t.mutex.Unlock()
+	others = slices.DeleteFunc(others, func(address string) bool { return address == firstAddress })
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	type answer struct{ source, leader string }
+	answers := make(chan answer, 1+len(others))
+	go func() { answers <- answer{firstAddress, t.pollLeader(ctx, firstAddress, "")} }()
+	for _, address := range others {
+		go func() {
+			result := answer{source: address}
+			if Sleep(ctx, hedgeDelay) == nil {
+				result.leader = t.pollLeader(ctx, address, "")
+			}
+			answers <- result
+		}()
+	}
+	for range cap(answers) {
+		if result := <-answers; result.leader != "" {
+			t.mutex.Lock()
+			t.nextWatchAddress = result.source
+			t.mutex.Unlock()
+			return result.leader
+		}
+	}
+	return ""
 }
