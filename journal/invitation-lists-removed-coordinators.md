@@ -9,6 +9,11 @@ operator wrote afterwards, although `invite` had succeeded. Another `invite` wor
 copies the profile's coordinators before its call finds the new ones. A storage node that is rebuilt from its founding
 profile has no such address either, and stays disconnected.
 
-**Still open.** `invite` could fetch the directory first. Invitations and new profiles could list the storage nodes.
+**Fix.** `invite` fetches the leader's directory first. Invitations, and the profiles from `init` and `add-node`, list the
+storage nodes. `join` saves the leader's coordinators if they differ from the invitation's. `get-reader-directory` does
+not suffice for either, because any coordinator answers it from its own copy.
 
-**Test.** `TestInvitationOutlivesItsCoordinators` is expected to fail.
+**Cost.** One more call in `invite`, and the optional field `storage_addresses`, which earlier releases ignore.
+
+**Tests.** `TestInvitationOutlivesItsCoordinators`, `TestIdleOperatorInvitesToTheCurrentCoordinators` and
+`TestUnusedProfilesFindReplacedCoordinators`.

@@ -43,10 +43,11 @@ func newAllianceInviteCommand() *cobra.Command {
 		if err != nil {
 			return cli.NewUsageError("invalid cap: %w", err)
 		}
-		invitation := operator.Identity.NewInvitation(
-			protocol.Peer{Name: *name, Role: protocol.Role(*role)},
-			operator.GetCoordinators(),
-		)
+		peer := protocol.Peer{Name: *name, Role: protocol.Role(*role)}
+		invitation, err := operator.PrepareInvitation(command.Context(), peer)
+		if err != nil {
+			return err
+		}
 		invitation.IsRenewal = *isRenewal || *replacesKey
 		invitation.ReplacesKey = *replacesKey
 		endpoint := protocol.Invite

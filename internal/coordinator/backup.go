@@ -73,8 +73,8 @@ func RestoreLedger(ctx context.Context, directory string, backup io.Reader) erro
 		err = s.replica.ForceQuorum(backup, s.exchangeKey.GetFoundingPoolID(), prepareRestore(source))
 	}
 	if errors.Is(err, replication.ErrNoState) {
-		// The state of a founding coordinator that has not run lists the founding storage nodes.
-		isRestored, failures := s.loadNewestArchive(ctx, new(replication.Base), s.replica.ForceQuorumFromArchive)
+		nodes := s.listFirstArchiveHolders()
+		isRestored, failures := s.loadNewestArchive(ctx, nodes, new(replication.Base), s.replica.ForceQuorumFromArchive)
 		err = fmt.Errorf(
 			"%w, and no storage node supplied one %q; use a surviving coordinator or a backup",
 			err,

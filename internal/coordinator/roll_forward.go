@@ -77,7 +77,7 @@ func (s *Server) rollForward(ctx context.Context) {
 			return
 		}
 		var problems nodeFailures
-		isNewState, problems = s.loadNewestArchive(ctx, status.Base, s.replayArchive)
+		isNewState, problems = s.loadNewestArchive(ctx, readLocal(s, listArchiveHolders), status.Base, s.replayArchive)
 		if isNewState {
 			continue // The new state may list other storage nodes.
 		}
@@ -259,13 +259,13 @@ func (s *Server) waitForRollForward(ctx context.Context) (problems nodeFailures,
 	}
 }
 
-// loadNewestArchive passes to load the newest intact archive that holds an entry which base lacks.
+// loadNewestArchive passes to load the newest intact archive among nodes that holds an entry which base lacks.
 func (s *Server) loadNewestArchive(
 	ctx context.Context,
+	nodes []protocol.Node,
 	base *replication.Base,
 	load func(io.Reader, func(kv.ReadWriter) []protocol.Node) error,
 ) (isLoaded bool, problems nodeFailures) {
-	nodes := readLocal(s, listArchiveHolders)
 	ends, failures := callNodes(ctx, s.client, nodes, protocol.GetArchivePosition, protocol.Empty{})
 	var newerIndexes []int
 	for index, end := range ends {

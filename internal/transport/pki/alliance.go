@@ -56,7 +56,7 @@ func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []s
 	genesis.Coordinators = addNodes(protocol.RoleCoordinator, coordinatorAddresses, genesis)
 	genesis.StorageNodes = addNodes(protocol.RoleStorage, storageAddresses, nil)
 
-	issuer := newFoundingIssuer(held)
+	issuer := newFoundingIssuer(held, storageAddresses)
 	for _, profile := range profiles {
 		profile.PoolKey = poolKey
 		profile.Coordinators = coordinatorAddresses

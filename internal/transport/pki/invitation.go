@@ -33,11 +33,14 @@ type Invitation struct {
 	IsRenewal bool `json:"is_renewal,omitempty"`
 	// ReplacesKey marks a renewal whose member must not keep its revoked key.
 	ReplacesKey bool `json:"replaces_key,omitempty"`
+	// StorageAddresses let the member find the coordinators that replace those of Profile.
+	StorageAddresses []string `json:"storage_addresses,omitempty"`
 }
 
 // NewInvitation returns an invitation for peer, with a new token.
 func (i *Identity) NewInvitation(peer protocol.Peer, coordinators []string) Invitation {
 	current := i.current.Load()
+	storageAddresses, _ := LoadStorageAddresses(i.Directory) // The invitation is valid without them.
 	return Invitation{
 		Profile: Profile{
 			FormatVersion: profileFormatVersion,
@@ -45,9 +48,10 @@ func (i *Identity) NewInvitation(peer protocol.Peer, coordinators []string) Invi
 			PoolKey:       i.PoolKey,
 			Coordinators:  coordinators,
 		},
-		Authority:  string(current.encodeRoots()),
-		KeyHistory: current.history,
-		Token:      rand.Text(),
+		Authority:        string(current.encodeRoots()),
+		KeyHistory:       current.history,
+		Token:            rand.Text(),
+		StorageAddresses: storageAddresses,
 	}
 }
 
@@ -116,6 +120,9 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 		trust = stored
 	}
 	if err := saveTrustStore(directory, trust, 0); err != nil {
+		return nil, err
+	}
+	if err := addStorageAddresses(directory, invitation.StorageAddresses); err != nil {
 		return nil, err
 	}
 	initial := &credentials{

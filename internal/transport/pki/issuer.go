@@ -10,6 +10,8 @@ import (
 type Issuer struct {
 	*trustStore
 	secrets map[int]*secrets
+	// storageAddresses let a profile that stays unused find the coordinators that replace its own.
+	storageAddresses []string
 }
 
 // LoadIssuer reads the founding operator's profile directory.
@@ -19,13 +21,16 @@ func LoadIssuer(directory string) (*Issuer, error) {
 		return nil, err
 	}
 	current := identity.current.Load()
-	return &Issuer{current.trustStore, current.secrets}, identity.CheckSecrets()
+	// Without an intact file, the node's first directory supplies the addresses.
+	storageAddresses, _ := LoadStorageAddresses(directory)
+	return &Issuer{current.trustStore, current.secrets, storageAddresses}, identity.CheckSecrets()
 }
 
-func newFoundingIssuer(held *secrets) *Issuer {
+func newFoundingIssuer(held *secrets, storageAddresses []string) *Issuer {
 	return &Issuer{
 		&trustStore{authorities: []*x509.Certificate{held.authority.certificate}},
 		map[int]*secrets{protocol.FoundingGeneration: held},
+		storageAddresses,
 	}
 }
 
@@ -56,6 +61,9 @@ func (i *Issuer) CreateProfile(directory string, profile Profile) error {
 		if err := i.writeSecrets(directory, profile.Role, generation); err != nil {
 			return err
 		}
+	}
+	if err := SaveStorageAddresses(directory, i.storageAddresses); err != nil {
+		return err
 	}
 	return SaveProfile(directory, profile)
 }

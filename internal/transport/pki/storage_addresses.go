@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // storageAddressesFile is separate from profileFile, whose unknown fields earlier releases refuse.
@@ -31,4 +32,12 @@ func SaveStorageAddresses(directory string, addresses []string) error {
 		return err
 	}
 	return writeFiles(directory, map[string][]byte{storageAddressesFile: append(document, '\n')})
+}
+
+// addStorageAddresses keeps the saved addresses, because either list may be the newer one.
+func addStorageAddresses(directory string, addresses []string) error {
+	saved, _ := LoadStorageAddresses(directory) // A missing or damaged file is replaced.
+	merged := slices.Concat(saved, addresses)
+	slices.Sort(merged)
+	return SaveStorageAddresses(directory, slices.Compact(merged))
 }

@@ -49,14 +49,28 @@ func (c *Client) recordFirstStorageNodes(ctx context.Context) {
 	// An open connection would show no certificate.
 	member := c.newSibling(c.Identity.NewClientTLSConfig(pki.NodeServerName))
 	defer member.Close()
-	if directory, err := CallLeader(
-		ctx,
-		member,
-		protocol.GetReaderDirectory,
-		protocol.ReaderDirectoryRequest{},
-	); err == nil {
-		c.RecordStorageNodes(directory.StorageNodes)
+	directory, err := CallLeader(ctx, member, protocol.GetReaderDirectory, protocol.ReaderDirectoryRequest{})
+	if err != nil {
+		return
 	}
+	c.RecordStorageNodes(directory.StorageNodes)
+	if !slices.Equal(ListAddresses(directory.Coordinators), c.GetCoordinators()) {
+		// A follower may have answered, so only the leader's list replaces the invitation's.
+		_, _ = member.GetDirectory(ctx, 0)
+	}
+}
+
+// PrepareInvitation returns an invitation for peer that lists the current nodes, even if this profile was
+// idle during their replacement. The caller must record it at the exchange.
+func (c *Client) PrepareInvitation(ctx context.Context, peer protocol.Peer) (pki.Invitation, error) {
+	directory, err := c.GetDirectory(ctx, 0)
+	if err != nil {
+		return pki.Invitation{}, err
+	}
+	invitation := c.Identity.NewInvitation(peer, ListAddresses(directory.Coordinators))
+	// The saved list is outdated if the profile is read-only.
+	invitation.StorageAddresses = ListAddresses(directory.GetTargetNodes())
+	return invitation, nil
 }
 
 func (c *Client) getStorageAddresses() []string {
