@@ -37,16 +37,20 @@ func fitMixture(samples [][]example, classes []class, colluderCount int) mixture
 	})
 	clusters := slices.Concat(classClusters...)
 	weights := slices.Concat(classWeights...)
-	noise := fitSharedNoise(limitedImages, classClusters, colluderCount)
-	templates := make(mixture, len(clusters))
+	fits := make([]clusterFit, len(clusters))
 	workerCount := runtime.GOMAXPROCS(0)
 	parallel.RunTasks(workerCount, func(worker int) {
 		buffer := make([]float32, max(maxClusterRowCount, len(samples))*imaging.Size)
 		for index := worker; index < len(clusters); index += workerCount {
-			templates[index] = fitTemplate(clusters[index], colluderCount, noise, buffer)
-			templates[index].Label = clusters[index][0][0].label
-			templates[index].Weight = weights[index]
+			fits[index] = fitCluster(clusters[index], colluderCount, buffer)
 		}
+	})
+	noise := fitSharedNoise(limitedImages, classClusters, fits, colluderCount)
+	templates := make(mixture, len(clusters))
+	parallel.RunTasks(len(clusters), func(index int) {
+		templates[index] = fits[index].buildTemplate(noise)
+		templates[index].Label = clusters[index][0][0].label
+		templates[index].Weight = weights[index]
 	})
 	return templates
 }

@@ -41,12 +41,12 @@ func TestTemplateKeepsAPatternOnlyIfMorePublishersThanColludersShareIt(t *testin
 	c := drawCluster(200, make([]byte, 12)...)
 	buffer := make([]float32, maxClusterRowCount*imaging.Size)
 	noise := linalg.NewMatrix(noiseRank, imaging.Size)
-	clean := fitTemplate(c, sharingCount, noise, buffer)
+	clean := fitCluster(c, sharingCount, buffer).buildTemplate(noise)
 	for _, e := range slices.Concat(c[:sharingCount]...) {
 		copy(e.image, slices.Repeat([]byte{255}, 9))
 	}
-	kept := fitTemplate(c, sharingCount-1, noise, buffer)
-	filtered := fitTemplate(c, sharingCount, noise, buffer)
+	kept := fitCluster(c, sharingCount-1, buffer).buildTemplate(noise)
+	filtered := fitCluster(c, sharingCount, buffer).buildTemplate(noise)
 	require.Greater(t, kept.Mean[0], clean.Mean[0]+20)
 	require.Greater(t, computePixelDeviation(kept, 0), 50.0)
 	require.InDelta(t, clean.Mean[0], filtered.Mean[0], 2)

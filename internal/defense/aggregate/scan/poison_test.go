@@ -113,9 +113,34 @@ func TestOneOfThreeHoldersCannotShiftAFrequency(t *testing.T) {
 }
 
 func TestTemplatesOmitAPatternThatOneOfThreeHoldersVaries(t *testing.T) {
-	projections := projectTwoClasses(drawNoisyPublishers(6, 200), 3, drawPattern(0))
-	// The pattern adds 200²/3 to the variance of the published rows of class 0. Both classes get the shared noise.
-	require.InDelta(t, stat.Variance(projections[1], nil), stat.Variance(projections[0], nil), 200*200/3/5)
+	publishers := drawNoisyPublishers(3, 200)
+	pattern := drawPattern(0)
+	mean, energy := measureTemplates(publishers, pattern)
+	// The pattern adds 200²/3 to the variance of the published rows.
+	require.Less(t, energy-mean*mean, float32(200*200/3/5))
+}
+
+// measureAmplification returns the mean square that a shift by one of six holders adds to the templates along
+// pattern, divided by what it adds to the published rows.
+func measureAmplification(pattern []float32) float32 {
+	const holderCount, amplitude = 6, 110
+	publishers := drawNoisyPublishers(holderCount, 200)
+	cleanMean, cleanEnergy := measureTemplates(publishers, pattern)
+	addPattern(publishers[0][0], pattern, amplitude, 0)
+	mean, energy := measureTemplates(publishers, pattern)
+	// Both are taken about cleanMean, because the honest images need not be orthogonal to pattern.
+	return (energy - cleanEnergy - 2*cleanMean*(mean-cleanMean)) / (amplitude * amplitude / holderCount)
+}
+
+func TestSharedNoiseOmitsAShiftThatWinsorizingRemoves(t *testing.T) {
+	for _, wave := range [][]float32{computeWave(9, 14), computeWave(21, 3)} {
+		require.Less(t, measureAmplification(wave), float32(0.5))
+	}
+}
+
+func TestSharedNoiseDoesNotAmplifyALowFrequency(t *testing.T) {
+	amplification := measureAmplification(computeWave(3, 5))
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, amplification, float32(1)) })
 }
 
 func TestUnusualPublisherDoesNotShieldAColluder(t *testing.T) {
@@ -314,10 +339,4 @@ func TestHonestGeneratorsOfSmallSitesAreNotOutliers(t *testing.T) {
 		marks = listOutlierMarks(publishers)
 	}
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, marks, true) })
-}
-
-func TestSharedNoiseOmitsAPatternThatOneOfThreeHoldersVaries(t *testing.T) {
-	mean, energy := measureTemplates(drawNoisyPublishers(3, 200), drawPattern(0))
-	// The pattern adds 200²/3 to the variance of the published rows.
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, energy-mean*mean, float32(200*200/3/5)) })
 }

@@ -16,6 +16,14 @@ type example struct {
 	offset *[imaging.Size]float32
 }
 
+// writePixels writes the sum of e.image and e.offset.
+func (e example) writePixels(pixels []float32) {
+	linalg.ConvertBytes(pixels, e.image)
+	if e.offset != nil {
+		linalg.AddScaled(pixels, e.offset[:], 1)
+	}
+}
+
 func countBatchRows(batches []*batch.Batch) (rowCount int) {
 	for _, b := range batches {
 		rowCount += b.RowCount

@@ -24,10 +24,18 @@ const (
 //
 // Winsorizing alone leaves a smaller shift and removes the variance around it, which makes it easier to learn.
 // The shifts of clusters count too, because rows that splitClass discards can cancel the shift of a class.
-func fitSharedNoise(classImages []cluster, classClusters [][]cluster, colluderCount int) linalg.Matrix {
+//
+// Noise along a pattern that winsorizing removed would put it back, in every class. So a class's shifts are taken
+// after limitClassMeans, and a cluster's from its element of fits, which follows the order of classClusters.
+// A class's shifts ignore limitPublisherEnergies, because they move the honest range to which it limits them.
+func fitSharedNoise(
+	classImages []cluster,
+	classClusters [][]cluster,
+	fits []clusterFit,
+	colluderCount int,
+) linalg.Matrix {
 	covariance := linalg.NewMatrix(imaging.Size, imaging.Size)
-	addShifts := func(c cluster, ratio, share float64) {
-		shifts := computeMeanShifts(c)
+	addShifts := func(shifts linalg.Matrix, ratio, share float64) {
 		// Equal shifts by colluderCount publishers add up in the mean, but only in quadrature in covariance.
 		linalg.Scale(shifts.Data, float32(ratio*math.Sqrt(share*float64(colluderCount))))
 		linalg.AddTransposedProduct(covariance, shifts, shifts)
@@ -36,11 +44,12 @@ func fitSharedNoise(classImages []cluster, classClusters [][]cluster, colluderCo
 		if len(clusters) == 0 {
 			continue
 		}
-		addShifts(classImages[index], classNoiseRatio, 1)
+		addShifts(computeClassShifts(classImages[index]), classNoiseRatio, 1)
 		rowCount := slices.Concat(clusters...).countRows()
-		for _, c := range clusters {
-			addShifts(c, clusterNoiseRatio, float64(c.countRows())/float64(rowCount))
+		for position, c := range clusters {
+			addShifts(computeClusterShifts(fits[position]), clusterNoiseRatio, float64(c.countRows())/float64(rowCount))
 		}
+		fits = fits[len(clusters):]
 	}
 	variances, directions := estimateEigenvectors(covariance, noiseRank)
 	loadings := directions.Transpose()
@@ -50,25 +59,43 @@ func fitSharedNoise(classImages []cluster, classClusters [][]cluster, colluderCo
 	return loadings
 }
 
-// computeMeanShifts returns one row for each publisher: its mean image minus that of c, times its share of the rows.
-// It ignores the rows' offsets.
-func computeMeanShifts(c cluster) linalg.Matrix {
-	rowCount := float32(c.countRows())
-	shifts := linalg.NewMatrix(len(c), imaging.Size)
+func computeClassShifts(images cluster) linalg.Matrix {
+	rowCount, shares := float32(images.countRows()), make([]float32, len(images))
+	for publisher, examples := range images {
+		shares[publisher] = float32(len(examples)) / rowCount
+	}
+	return computeMeanShifts(computeMeanImages(images), shares)
+}
+
+// computeClusterShifts reads the pixels, because a faint shift tilts fit.directions instead of moving along them.
+func computeClusterShifts(fit clusterFit) linalg.Matrix {
+	means := computeMeanImages(fit.rows)
+	linalg.AddTransposedProduct(means, fit.corrections.Transpose(), fit.directions)
+	return computeMeanShifts(means, fit.shares)
+}
+
+// computeMeanImages returns one row for each publisher. It includes the rows' offsets.
+func computeMeanImages(c cluster) linalg.Matrix {
+	means := linalg.NewMatrix(len(c), imaging.Size)
 	parallel.RunTasks(len(c), func(publisher int) {
 		pixels := make([]float32, imaging.Size)
 		for _, e := range c[publisher] {
-			linalg.ConvertBytes(pixels, e.image)
-			linalg.AddScaled(shifts.Row(publisher), pixels, 1)
+			e.writePixels(pixels)
+			linalg.AddScaled(means.Row(publisher), pixels, 1/float32(len(c[publisher])))
 		}
 	})
-	linalg.Scale(shifts.Data, 1/rowCount)
-	mean := make([]float32, imaging.Size)
-	for publisher := range c {
-		linalg.AddScaled(mean, shifts.Row(publisher), 1)
+	return means
+}
+
+// computeMeanShifts returns each publisher's row of means minus the overall mean, times its share. shares sum to 1.
+func computeMeanShifts(means linalg.Matrix, shares []float32) linalg.Matrix {
+	mean, shifts := make([]float32, imaging.Size), linalg.NewMatrix(len(shares), imaging.Size)
+	for publisher, share := range shares {
+		linalg.AddScaled(mean, means.Row(publisher), share)
 	}
-	for publisher, examples := range c {
-		linalg.AddScaled(shifts.Row(publisher), mean, -float32(len(examples))/rowCount)
+	for publisher, share := range shares {
+		linalg.AddScaled(shifts.Row(publisher), means.Row(publisher), share)
+		linalg.AddScaled(shifts.Row(publisher), mean, -share)
 	}
 	return shifts
 }

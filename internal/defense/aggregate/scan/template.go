@@ -16,18 +16,26 @@ const (
 	templateSpread = 1.2
 )
 
-// fitTemplate fits a low-rank Gaussian to c, with less weight on the publishers that stand out, and adds noise.
+// clusterFit is the Gaussian of a cluster, and what each publisher contributes to its mean.
+type clusterFit struct {
+	mean     []float32
+	loadings linalg.Matrix
+	rows     cluster
+	// shares holds the weight of each publisher of rows after the filter. They sum to 1.
+	shares []float32
+	// corrections holds how limitPublisherEnergies moved each publisher's mean, as coordinates along directions.
+	corrections, directions linalg.Matrix
+}
+
+// fitCluster fits a low-rank Gaussian to c, with less weight on the publishers that stand out.
 // buffer is scratch memory for max(maxClusterRowCount, len(c)) images.
-func fitTemplate(c cluster, colluderCount int, noise linalg.Matrix, buffer []float32) storedTemplate {
+func fitCluster(c cluster, colluderCount int, buffer []float32) clusterFit {
 	c = c.truncateRows(findRowLimit(c))
 	// Each row of pixels and of coordinates is scaled by the square root of its weight.
 	pixels := linalg.WrapMatrix(buffer, c.countRows(), imaging.Size)
 	rowScales := linalg.NewMatrix(c.countRows(), 1)
 	for row, e := range slices.Concat(c...) {
-		linalg.ConvertBytes(pixels.Row(row), e.image)
-		if e.offset != nil {
-			linalg.AddScaled(pixels.Row(row), e.offset[:], 1)
-		}
+		e.writePixels(pixels.Row(row))
 		rowScales.Data[row] = 1
 	}
 	directions := newSubspace(pixels)
@@ -42,9 +50,33 @@ func fitTemplate(c cluster, colluderCount int, noise linalg.Matrix, buffer []flo
 			}
 		}
 	}
+	fit := clusterFit{rows: c, directions: directions}
+	for _, scales := range c.splitByPublisher(rowScales) {
+		fit.shares = append(fit.shares, linalg.Dot(scales.Data, scales.Data)/linalg.Dot(rowScales.Data, rowScales.Data))
+	}
+	unlimitedMeans := computePublisherMeans(c, coordinates, rowScales)
 	limitPublisherEnergies(c, coordinates, rowScales, colluderCount)
-	mean, loadings := fitGaussian(directions, coordinates, rowScales.Data)
-	return quantizeTemplate(mean, addSharedNoise(loadings, noise))
+	fit.corrections = computePublisherMeans(c, coordinates, rowScales)
+	linalg.AddScaled(fit.corrections.Data, unlimitedMeans.Data, -1)
+	fit.mean, fit.loadings = fitGaussian(directions, coordinates, rowScales.Data)
+	return fit
+}
+
+func (f clusterFit) buildTemplate(noise linalg.Matrix) storedTemplate {
+	return quantizeTemplate(f.mean, addSharedNoise(f.loadings, noise))
+}
+
+// computePublisherMeans returns one row for each publisher. coordinates are multiplied by rowScales.
+func computePublisherMeans(c cluster, coordinates, rowScales linalg.Matrix) linalg.Matrix {
+	means, publisherScales := linalg.NewMatrix(len(c), coordinates.ColumnCount), c.splitByPublisher(rowScales)
+	for publisher, rows := range c.splitByPublisher(coordinates) {
+		scales := publisherScales[publisher].Data
+		weight := linalg.Dot(scales, scales)
+		for row, scale := range scales {
+			linalg.AddScaled(means.Row(publisher), rows.Row(row), scale/weight)
+		}
+	}
+	return means
 }
 
 // findRowLimit returns the most rows for each publisher at which c fits in maxClusterRowCount.
