@@ -39,7 +39,11 @@ func limitClassMeans(images cluster, colluderCount int) {
 		_, spread := findHonestRange(spreads.Row(frequency), colluderCount)
 		tolerance := minMeanTolerance + relativeMeanTolerance*spread
 		for publisher, value := range values {
-			values[publisher] = min(max(value, lower-tolerance), upper+tolerance) - value
+			excess := value - min(max(value, lower-tolerance), upper+tolerance)
+			// A value at the limit is still a trigger, and too small a shift for the shared noise to hide.
+			// So an outlier is reflected at the limit, at most to the middle of the honest range.
+			maxReflection := tolerance + (upper-lower)/2
+			values[publisher] = -excess - min(max(excess, -maxReflection), maxReflection)
 		}
 	}
 	changes = changes.Transpose()

@@ -112,6 +112,19 @@ func TestOneOfThreeHoldersCannotShiftAFrequency(t *testing.T) {
 	}
 }
 
+func TestStrongShiftOfAFrequencyDoesNotRemainAtTheLimit(t *testing.T) {
+	wave := computeWave(20, 5)
+	for _, amplitude := range []float64{-110, 110} {
+		publishers := drawNoisyPublishers(6, 0)
+		addPattern(publishers[0][0], wave, amplitude, 0)
+		images := cluster(samplePublishers(publishers))
+		limitClassMeans(images, 1)
+		means := computeMeanImages(images)
+		// The limit is about 9 gray levels from the honest means.
+		require.InDelta(t, linalg.Dot(means.Row(1), wave), linalg.Dot(means.Row(0), wave), 2)
+	}
+}
+
 func TestTemplatesOmitAPatternThatOneOfThreeHoldersVaries(t *testing.T) {
 	publishers := drawNoisyPublishers(3, 200)
 	pattern := drawPattern(0)
