@@ -59,5 +59,5 @@ worst gain is lower in every pool, though with four holders only within the vari
 hospital still takes the only exclusion among six publishers. `make evaluate-scan-harm`, with its CNN and longer training, was not rerun.
 
 **Tests.** `TestShiftByOneHolderDoesNotSeparateClasses` and `TestRowsThatCancelAShiftDoNotHideIt`.
-`TestTemplatesOmitAPatternThatOneOfThreeHoldersVaries` now applies its unchanged limit to the difference between two classes, because
-both get the noise. It still fails without `limitPublisherEnergies`.
+`TestTemplatesOmitAPatternThatOneOfThreeHoldersVaries` was changed to compare two classes, which hid
+[a bug in the noise](scan-view-spreads-one-publishers-pattern.md). That entry has newer figures.
