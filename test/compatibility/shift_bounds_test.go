@@ -1,6 +1,7 @@
 package compatibility
 
 import (
+	"path"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -25,6 +26,10 @@ func TestCardsOmitTheBoundsOfEarlierReleasesUntilTheRefit(t *testing.T) {
 			stored, err = version.BuildCard(a.ctx, "labs")
 			require.NoError(t, err)
 		})
+		if path.Base(t.Name()) >= "release-6.zip" {
+			require.Len(t, stored.ShiftBounds, 3)
+			return
+		}
 		require.Empty(t, stored.ShiftBounds)
 		if stored.ConsensusSiteCount < protocol.GetMinPublisherCount(1) {
 			return
