@@ -450,3 +450,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [short-command-skips-renewal](short-command-skips-renewal.md) | A short `pool` command does not renew its certificate |
 | [stale-node-hides-table](stale-node-hides-table.md) | A stale storage node hides a table of a pinned version |
 | [truncated-listing-behind-http-1-0-proxy](truncated-listing-behind-http-1-0-proxy.md) | Behind an HTTP/1.0 proxy, a truncated Delta Sharing listing can look complete |
+| [fhir-shared-display-hides-split](fhir-shared-display-hides-split.md) | One `display` for three facilities hides split FHIR patients |
+| [relative-profile-ignores-stop-egress](relative-profile-ignores-stop-egress.md) | A Go client with a relative profile path ignores `stop-egress` after `os.Chdir` |
+| [fhir-identifiers-multiply-memory](fhir-identifiers-multiply-memory.md) | Identifiers in a FHIR bulk export multiply the memory of reading it |
+| [over-cap-header-stops-schedule](over-cap-header-stops-schedule.md) | A lost header of a generator over the cap stops the schedule, and `site status` exits with 0 |
