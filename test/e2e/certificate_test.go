@@ -126,7 +126,9 @@ func TestNewKeyRevokesAStolenCopy(t *testing.T) {
 	waitForCode("copy", "")
 
 	a.runAsOperator(t, "suspend", "--name", "site-1", "--reason", "host compromised")
-	a.runAsOperator(t, "invite", "--name", "site-1", "--new-key", "--output", a.getPath("invitation"))
+	for _, name := range []string{"superseded", "invitation"} {
+		a.runAsOperator(t, "invite", "--name", "site-1", "--new-key", "--output", a.getPath(name))
+	}
 	a.runAsOperator(t, "suspend", "--name", "site-1", "--reason", "host rebuilt", "--lift")
 	waitForCode("copy", protocol.CodeForbidden)
 	// With egress stopped, the invitation is not redeemed.
@@ -134,10 +136,11 @@ func TestNewKeyRevokesAStolenCopy(t *testing.T) {
 	a.runAtSite("site-1", "join", "--invitation", a.getPath("invitation")).requireExitStatus(t, 1)
 	a.runAtSite("site-1", "resume").requireExitStatus(t, 0)
 	a.runAtSite("site-1", "join", "--invitation", a.getPath("invitation")).requireExitStatus(t, 0)
-	// A repeat must leave the accepted key in place, and is refused with any other key.
+	// A repeat or a refused join must leave the accepted key in place. A repeat with any other key is refused.
 	acceptedKey, err := os.ReadFile(a.getPath("site-1/key.pem"))
 	require.NoError(t, err)
 	a.runAtSite("site-1", "join", "--invitation", a.getPath("invitation")).requireExitStatus(t, 0)
+	a.runAtSite("site-1", "join", "--invitation", a.getPath("superseded")).requireExitStatus(t, 1)
 	currentKey, err := os.ReadFile(a.getPath("site-1/key.pem"))
 	require.NoError(t, err)
 	require.Equal(t, acceptedKey, currentKey)
