@@ -1,0 +1,13 @@
+# Behind an HTTP/1.0 proxy, Delta Sharing needs a writable TMPDIR
+
+**Found by** an independent tester (a model). Not fixed. The
+[fix of truncated listings](truncated-listing-behind-http-1-0-proxy.md) introduced it.
+
+**Symptom.** With a read-only `TMPDIR` and nginx's default settings, the calls for shares, version, metadata and files all got
+status 500. They succeeded before that fix.
+
+**Cause.** `serveWithLength` creates its temporary file for every response, however short.
+
+**Possible fix.** Buffer in memory, and use a file only for a large listing.
+
+**Test.** `TestShortHTTP10ResponseNeedsNoTemporaryDirectory` is expected to fail.
