@@ -28,7 +28,7 @@ type encodedBlock struct {
 	issues                issueLog
 	// hasAssumedID marks the records whose patient ID has a period that is read as a thousands separator.
 	hasAssumedID []bool
-	subjects     []source.Subject
+	subjects     []packedSubject
 	// unitCells is reported once every column is encoded.
 	unitCells []unitCell
 }
@@ -74,7 +74,7 @@ func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	rowCount := len(block.Lines)
 	encoded := &encodedBlock{lines: block.Lines, isSkipped: make([]bool, rowCount), issues: issueLog{}}
 	encoded.flags = make([]recordFlags, rowCount)
-	encoded.subjects = e.normalizeSubjects(block.Subjects)
+	encoded.subjects = packSubjects(e.normalizeSubjects(block.Subjects))
 	for kind, records := range map[IssueKind][]source.SkippedRecord{
 		IssueMalformedRecord: block.Malformed, IssueIgnoredResource: block.Ignored, IssueQuotedRecords: block.QuotedRecords,
 		IssueUncalculatedFormula: block.Uncalculated, IssueUnorderedRevision: block.Unordered,

@@ -43,7 +43,7 @@ func newCollector(tableSchema *schema.Schema) *collector {
 		issues: issueLog{}, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int{},
 		identities: identityChecker{
 			evidenceByPatient: map[string]*patientEvidence{}, usesByHolder: map[aliasHolder]aliasUse{},
-			replacedPatientIDs: map[string]struct{}{},
+			replacedPatientIDs: map[string]struct{}{}, onlyEntriesByPatient: map[string]*packedEntry{},
 		},
 		losses: lossCounter{flagsByRow: map[int]recordFlags{}, imagelessPatientIDs: map[string]struct{}{}},
 	}
@@ -71,7 +71,9 @@ func (c *collector) prepareColumns(encoders []*cellEncoder, rowCount int) {
 }
 
 func (c *collector) addBlock(block *encodedBlock) {
-	c.identities.checkSubjects(block.subjects, c.findFile(c.data.RowCount()), block.issues)
+	for _, subject := range block.subjects {
+		c.identities.checkSubject(subject, c.findFile(c.data.RowCount()), block.issues)
+	}
 	for _, issue := range block.issues {
 		issue.FirstFile = c.findFile(c.data.RowCount())
 		c.issues.mergeIssue(issue)

@@ -2,6 +2,8 @@ package records
 
 import (
 	"cmp"
+	"hash/maphash"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -12,6 +14,9 @@ import (
 
 // maxBirthDateCount is the number of birth dates that one person has after a correction.
 const maxBirthDateCount = 2
+
+// maxCoincidentCount bounds how many facilities' patients have one record number, birth date and gender by chance.
+const maxCoincidentCount = 4
 
 // IdentityLosses counts the people whose FHIR records may be misassigned. One patient changes by at most 1 both
 // PersonCount and the number of patients that AffectedCount omits.
@@ -27,11 +32,21 @@ type IdentityLosses struct {
 // identityChecker finds patient IDs that may merge or split people. It compares different patients' records, so it
 // may only add issues and count losses, and never change a row.
 type identityChecker struct {
-	evidenceByPatient  map[string]*patientEvidence
-	usesByHolder       map[aliasHolder]aliasUse
-	replacedPatientIDs map[string]struct{}
+	// A patient is in onlyEntriesByPatient, which needs far less memory, until they have two different entries.
+	onlyEntriesByPatient map[string]*packedEntry
+	evidenceByPatient    map[string]*patientEvidence
+	usesByHolder         aliasUses
+	aliasCount           int
+	replacedPatientIDs   map[string]struct{}
 	// hasAssumedID holds encodedBlock.hasAssumedID for the first record of each patient.
 	hasAssumedID []bool
+}
+
+// packedEntry has the order of its first alias.
+type packedEntry struct {
+	subject packedSubject
+	file    string
+	order   int
 }
 
 // patientEvidence depends only on one patient's records.
@@ -46,7 +61,7 @@ type patientEvidence struct {
 // urnSystem is the system of the alias that a URN is. No identifier has it, because it is no URI.
 const urnSystem = "Bundle entry"
 
-// aliasHolder is a patient and one of their aliases: a URN, or an identifier without its Assigner.
+// aliasHolder is a patient and one of their aliases: a URN, or an identifier without its assigner.
 type aliasHolder struct {
 	alias     source.Identifier
 	patientID string
@@ -55,12 +70,17 @@ type aliasHolder struct {
 // aliasUse describes the first record of an aliasHolder.
 type aliasUse struct {
 	evidence    *patientEvidence
-	assigner    string
+	assigner    assignerKey
 	file        string
 	line, order int
 	// isUnique marks a URN or a medical record number. isFirst marks the patient's first alias in its system.
 	isUnique, isFirst bool
 }
+
+type aliasUses map[aliasHolder]aliasUse
+
+// assignerKey holds the Assigner and the AssignerReference of a source.Identifier.
+type assignerKey struct{ name, reference string }
 
 // normalizeSubjects gives subjects canonical IDs. If the mapping takes the patient from another field, it
 // returns only the replaced Observations.
@@ -100,10 +120,11 @@ func (in *input) identifyReplacedSubjects(subjects []source.Subject) (replaced [
 func (c *identityChecker) checkJoinedSubjects(joins joinCache, patientsByID map[string]uint32, issues issueLog) {
 	for _, key := range slices.Sorted(maps.Keys(joins)) {
 		joinIssues := issueLog{}
-		c.checkSubjects(slices.DeleteFunc(joins[key].subjects, func(subject source.Subject) bool {
-			_, exists := patientsByID[subject.PatientID]
-			return !exists
-		}), joins[key].name, joinIssues)
+		for _, packed := range joins[key].subjects {
+			if _, exists := patientsByID[packed.unpackSubject().PatientID]; exists {
+				c.checkSubject(packed, joins[key].name, joinIssues)
+			}
+		}
 		for _, issue := range joinIssues {
 			issue.FirstFile = joins[key].name
 			issues.mergeIssue(issue)
@@ -111,44 +132,67 @@ func (c *identityChecker) checkJoinedSubjects(joins joinCache, patientsByID map[
 	}
 }
 
-func (c *identityChecker) checkSubjects(subjects []source.Subject, file string, issues issueLog) {
-	for _, subject := range subjects {
-		if subject.ReplacedID != "" {
-			c.replacedPatientIDs[subject.PatientID] = struct{}{}
-			issues.addIssue(IssueAmbiguousRevision, "", subject.Line, subject.ReplacedID)
-			continue
+func (c *identityChecker) checkSubject(packed packedSubject, file string, issues issueLog) {
+	subject := packed.unpackSubject()
+	if subject.ReplacedID != "" {
+		c.replacedPatientIDs[subject.PatientID] = struct{}{}
+		issues.addIssue(IssueAmbiguousRevision, "", subject.Line, subject.ReplacedID)
+		return
+	}
+	order := c.aliasCount
+	c.aliasCount += 1 + len(subject.Identifiers)
+	evidence := c.evidenceByPatient[subject.PatientID]
+	if evidence == nil {
+		first := c.onlyEntriesByPatient[subject.PatientID]
+		if first == nil {
+			c.onlyEntriesByPatient[subject.PatientID] = &packedEntry{packed, file, order}
 		}
-		evidence := c.evidenceByPatient[subject.PatientID]
-		if evidence == nil {
-			evidence = &patientEvidence{first: subject}
-			c.evidenceByPatient[subject.PatientID] = evidence
+		if first == nil || packed.isCopyOf(first.subject) {
+			return
 		}
-		evidence.addEntry(subject)
-		if len(evidence.birthDates) > maxBirthDateCount || isOtherPerson(evidence.first, subject) {
-			issues.addIssue(IssueConflictingIdentity, "", subject.Line, "several people are patient "+subject.PatientID)
+		delete(c.onlyEntriesByPatient, subject.PatientID)
+		evidence = first.unpackEvidence(c.usesByHolder)
+		c.evidenceByPatient[subject.PatientID] = evidence
+	}
+	evidence.addEntry(subject)
+	if len(evidence.birthDates) > maxBirthDateCount || isOtherPerson(evidence.first, subject) {
+		issues.addIssue(IssueConflictingIdentity, "", subject.Line, "several people are patient "+subject.PatientID)
+	}
+	c.usesByHolder.addAliases(subject, aliasUse{evidence: evidence, file: file, order: order})
+}
+
+// unpackEvidence returns the evidence of a patient's first entry, and adds its aliases to uses.
+func (e *packedEntry) unpackEvidence(uses aliasUses) *patientEvidence {
+	evidence := &patientEvidence{first: e.subject.unpackSubject()}
+	evidence.addEntry(evidence.first)
+	uses.addAliases(evidence.first, aliasUse{evidence: evidence, file: e.file, order: e.order})
+	return evidence
+}
+
+// addAliases numbers the aliases of subject from use.order.
+func (u aliasUses) addAliases(subject source.Subject, use aliasUse) {
+	use.line, use.isUnique = subject.Line, true
+	u.addAlias(aliasHolder{source.Identifier{System: urnSystem, Value: subject.EntryID}, subject.PatientID}, use)
+	use.isUnique = subject.HasRecordNumber
+	for _, identifier := range subject.Identifiers {
+		alias := source.Identifier{System: identifier.System, Value: identifier.Value}
+		if subject.HasOnlySubscriberNumber { // Each member of the family gets their own alias.
+			alias.Value += " " + subject.BirthDate + " " + subject.Gender
 		}
-		use := aliasUse{evidence: evidence, file: file, line: subject.Line, isUnique: true}
-		c.addAlias(aliasHolder{source.Identifier{System: urnSystem, Value: subject.EntryID}, subject.PatientID}, use)
-		use.isUnique = subject.HasRecordNumber
-		for _, identifier := range subject.Identifiers {
-			if subject.HasOnlySubscriberNumber { // Each member of the family gets their own alias.
-				identifier.Value += " " + subject.BirthDate + " " + subject.Gender
-			}
-			use.assigner, identifier.Assigner = identifier.Assigner, ""
-			c.addAlias(aliasHolder{identifier, subject.PatientID}, use)
-		}
+		use.order++
+		use.assigner = assignerKey{identifier.Assigner, identifier.AssignerReference}
+		u.addAlias(aliasHolder{alias, subject.PatientID}, use)
 	}
 }
 
-func (c *identityChecker) addAlias(holder aliasHolder, use aliasUse) {
-	if _, exists := c.usesByHolder[holder]; exists || holder.alias.Value == "" {
+func (u aliasUses) addAlias(holder aliasHolder, use aliasUse) {
+	if _, exists := u[holder]; exists || holder.alias.Value == "" {
 		return
 	}
-	use.order = len(c.usesByHolder)
 	if use.isFirst = !slices.Contains(use.evidence.systems, holder.alias.System); use.isFirst {
 		use.evidence.systems = append(use.evidence.systems, holder.alias.System)
 	}
-	c.usesByHolder[holder] = use
+	u[holder] = use
 }
 
 func (e *patientEvidence) addEntry(subject source.Subject) {
@@ -184,12 +228,17 @@ func hasOtherBirthDateAndGender(first, second source.Subject) bool {
 // may be corrected, while several people may have one insurer.
 func isOtherPerson(first, second source.Subject) bool {
 	matchCount, mismatchCount := 0, 0
+	hasEqualURN := first.EntryID != "" && first.EntryID == second.EntryID
 	for _, identifier := range second.Identifiers {
 		// The patient ID omits the assigner, so it may merge the numbers of two assigners.
 		isMerged := func(other source.Identifier) bool {
 			return second.HasUnverifiedID && other.System == identifier.System && other.Value == identifier.Value
 		}
-		if slices.ContainsFunc(first.Identifiers, identifier.IsEqual) {
+		isMatch := func(other source.Identifier) bool {
+			return identifier.IsEqual(other) &&
+				(hasEqualURN || !isMerged(other) || !identifier.HasOtherReferenceThan(other))
+		}
+		if slices.ContainsFunc(first.Identifiers, isMatch) {
 			matchCount++
 		} else if slices.ContainsFunc(first.Identifiers, identifier.HasNamespaceOf) ||
 			slices.ContainsFunc(first.Identifiers, isMerged) {
@@ -201,7 +250,6 @@ func isOtherPerson(first, second source.Subject) bool {
 	if hasOtherBirthDateAndGender(first, second) || (hasOtherRecordNumber && !hasEqualDayOfBirth) {
 		return true
 	}
-	hasEqualURN := first.EntryID != "" && first.EntryID == second.EntryID
 	// The identifier that made the entries one patient does not also prove it.
 	isUnverified := second.HasUnverifiedID && matchCount == 1 && !hasEqualURN
 	if hasEqualURN {
@@ -233,8 +281,11 @@ func (c *identityChecker) countSplitPatients(patientsByID map[string]uint32, iss
 			})
 		}
 		firstUses := slices.DeleteFunc(slices.Clone(uses), func(use aliasUse) bool { return !use.isFirst })
-		evidentCount := countAffectedPatients(groupByAssigner(firstUses)...)
-		affectedCount := max(evidentCount, countAffectedPatients(firstUses))
+		evidentCount := countAffectedPatients(groupByAssigner(firstUses, getWholeAssigner)...)
+		affectedCount := evidentCount
+		for _, getKey := range partialAssignerGetters {
+			affectedCount = max(affectedCount, countAffectedPatients(groupByAssigner(firstUses, getKey)...))
+		}
 		if classifyAssignedAlias(firstUses) != "" {
 			personCounts[alias.System]++
 			evidentCount = affectedCount
@@ -257,19 +308,56 @@ func (c *identityChecker) countSplitPatients(patientsByID map[string]uint32, iss
 	return losses
 }
 
+// iterateAliasUses yields the aliases of patientsByID, in no fixed order.
+func (c *identityChecker) iterateAliasUses(patientsByID map[string]uint32) iter.Seq2[source.Identifier, aliasUse] {
+	return func(yield func(source.Identifier, aliasUse) bool) {
+		yieldUses := func(uses aliasUses) bool {
+			for holder, use := range uses {
+				if _, exists := patientsByID[holder.patientID]; exists && !yield(holder.alias, use) {
+					return false
+				}
+			}
+			return true
+		}
+		for _, entry := range c.onlyEntriesByPatient {
+			uses := aliasUses{}
+			evidence := entry.unpackEvidence(uses)
+			*evidence = patientEvidence{first: source.Subject{ // A group needs no more.
+				BirthDate: evidence.first.BirthDate, Gender: evidence.first.Gender,
+			}}
+			if !yieldUses(uses) {
+				return
+			}
+		}
+		yieldUses(c.usesByHolder)
+	}
+}
+
 // groupAliasUses returns the uses of each alias that several of patientsByID have, in file order.
 func (c *identityChecker) groupAliasUses(patientsByID map[string]uint32) map[source.Identifier][]aliasUse {
+	// A patient who occurs only as Patient/7 has the alias urn:uuid:7.
+	hasImplicitUse := func(alias source.Identifier) bool {
+		_, isPatientID := patientsByID[alias.Value]
+		return isPatientID && alias.System == urnSystem &&
+			c.evidenceByPatient[alias.Value] == nil && c.onlyEntriesByPatient[alias.Value] == nil
+	}
+	// Most aliases have one use, so only a repeated hash gets a group.
+	seed := maphash.MakeSeed()
+	var hashes []uint64
+	for alias := range c.iterateAliasUses(patientsByID) {
+		hashes = append(hashes, maphash.Comparable(seed, alias))
+	}
+	slices.Sort(hashes)
 	groups := map[source.Identifier][]aliasUse{}
-	for holder, use := range c.usesByHolder {
-		if _, exists := patientsByID[holder.patientID]; exists {
-			groups[holder.alias] = append(groups[holder.alias], use)
+	for alias, use := range c.iterateAliasUses(patientsByID) {
+		index, _ := slices.BinarySearch(hashes, maphash.Comparable(seed, alias))
+		if (index+1 < len(hashes) && hashes[index+1] == hashes[index]) || hasImplicitUse(alias) {
+			groups[alias] = append(groups[alias], use)
 		}
 	}
 	for alias, uses := range groups {
 		slices.SortFunc(uses, func(a, b aliasUse) int { return cmp.Compare(a.order, b.order) })
-		// A patient who occurs only as Patient/7 has the alias urn:uuid:7.
-		_, isPatientID := patientsByID[alias.Value]
-		if isPatientID && alias.System == urnSystem && c.evidenceByPatient[alias.Value] == nil {
+		if hasImplicitUse(alias) {
 			groups[alias] = append(uses, aliasUse{evidence: &patientEvidence{}, isUnique: true, isFirst: true})
 		} else if len(uses) == 1 {
 			delete(groups, alias)
@@ -278,14 +366,26 @@ func (c *identityChecker) groupAliasUses(patientsByID map[string]uint32) map[sou
 	return groups
 }
 
-// groupByAssigner returns the uses of each assigner, in the order of the sorted assigners.
-func groupByAssigner(uses []aliasUse) (groups [][]aliasUse) {
-	usesByAssigner := map[string][]aliasUse{}
+func getWholeAssigner(key assignerKey) assignerKey { return key }
+
+// partialAssignerGetters ignore the reference, the name, or both, because each may differ between one person's entries.
+var partialAssignerGetters = []func(assignerKey) assignerKey{
+	func(key assignerKey) assignerKey { return assignerKey{name: key.name} },
+	func(key assignerKey) assignerKey { return assignerKey{reference: key.reference} },
+	func(assignerKey) assignerKey { return assignerKey{} },
+}
+
+// groupByAssigner returns the uses of each result of getKey, in the order of their first uses.
+func groupByAssigner(uses []aliasUse, getKey func(assignerKey) assignerKey) (groups [][]aliasUse) {
+	indexesByKey := map[assignerKey]int{}
 	for _, use := range uses {
-		usesByAssigner[use.assigner] = append(usesByAssigner[use.assigner], use)
-	}
-	for _, assigner := range slices.Sorted(maps.Keys(usesByAssigner)) {
-		groups = append(groups, usesByAssigner[assigner])
+		key := getKey(use.assigner)
+		index, exists := indexesByKey[key]
+		if !exists {
+			index, indexesByKey[key] = len(groups), len(groups)
+			groups = append(groups, nil)
+		}
+		groups[index] = append(groups[index], use)
 	}
 	return groups
 }
@@ -293,23 +393,35 @@ func groupByAssigner(uses []aliasUse) (groups [][]aliasUse) {
 // classifyAssignedAlias applies classifyAlias within each assigner, and then across them. One assigner may be written
 // in several ways, so two separate only patients whose birth date or gender differs.
 func classifyAssignedAlias(uses []aliasUse) IssueKind {
-	assignerCount := 0
-	for _, group := range groupByAssigner(uses) {
+	for _, group := range groupByAssigner(uses, getWholeAssigner) {
 		if kind := classifyAlias(group); kind != "" {
 			return kind
 		}
-		if group[0].assigner != "" {
-			assignerCount++
+	}
+	for _, getKey := range partialAssignerGetters {
+		for _, group := range groupByAssigner(uses, getKey) {
+			kind := classifyAlias(group)
+			if kind == "" || countCompatiblePatients(group) < 2 {
+				continue
+			}
+			if mayBeCoincident(group) {
+				return IssueSharedIdentifier
+			}
+			return kind
 		}
 	}
-	if countCompatiblePatients(uses) < 2 {
-		return ""
+	return ""
+}
+
+// mayBeCoincident reports whether uses may be several facilities' patients, with one number and year of birth by chance.
+func mayBeCoincident(uses []aliasUse) bool {
+	names, references := map[string]bool{}, map[string]bool{}
+	for _, use := range uses {
+		names[use.assigner.name], references[use.assigner.reference] = true, true
 	}
-	kind := classifyAlias(uses)
-	if kind != "" && assignerCount > 1 {
-		return IssueSharedIdentifier // Two facilities' patients may have one number and year of birth by chance.
-	}
-	return kind
+	delete(names, "")
+	delete(references, "")
+	return len(names) > 1 || (len(references) > 1 && countCompatiblePatients(uses) <= maxCoincidentCount)
 }
 
 // countAffectedPatients returns how many uses may be the same person as another of their group. Unlike classifyAlias,

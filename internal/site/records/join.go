@@ -25,7 +25,7 @@ type joinedTable struct {
 	// hasPatientIDs is true if every file has the patient ID.
 	hasPatientIDs bool
 	// subjects describes the Patients of FHIR files that are joined to FHIR records by the patient ID.
-	subjects []source.Subject
+	subjects []packedSubject
 }
 
 // joinKey has the patient, so that a row can neither match nor displace those of another patient. patientID
@@ -189,7 +189,7 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 		issues.addIssue(IssueUncalculatedFormula, part.name, record.Line, record.Cause)
 	}
 	if part.key == part.mapping.PatientID && part.files[0].Format == source.FormatFHIR {
-		t.subjects = append(t.subjects, part.normalizeSubjects(block.Subjects)...)
+		t.subjects = append(t.subjects, packSubjects(part.normalizeSubjects(block.Subjects))...)
 	}
 	for row, line := range block.Lines {
 		added := &joinedRow{cells: make([]source.Cell, part.fieldCount)}

@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // measurePeakHeap returns the largest growth of the live heap during action, in bytes.
 func measurePeakHeap(action func()) (peakBytes int) {
 	defer debug.SetGCPercent(debug.SetGCPercent(5))
+	// Each processor holds a block. With 32, those are the whole file, and their peak depends on the scheduler.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	readLiveBytes := func() int {
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		metrics.Read(samples)
@@ -49,5 +49,5 @@ func TestIdentifiersOfABulkExportNeedLittleMemory(t *testing.T) {
 	}
 	identifiers := []string{mrnMembers, `{"system":"empi","value":"$person"}`, `{"system":"ssn","value":"$person"}`}
 	bytesPerPatient := (measureExport(identifiers...) - measureExport()) / patientCount
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, bytesPerPatient, maxBytesPerPatient) })
+	require.Less(t, bytesPerPatient, maxBytesPerPatient)
 }

@@ -35,8 +35,9 @@ type Subject struct {
 	ReplacedCells []Cell
 }
 
-// Identifier is a value and its namespace. Assigner is empty unless System is.
-type Identifier struct{ System, Value, Assigner string }
+// Identifier is a value and its namespace. Assigner is the assigner's display, or else AssignerReference.
+// Both are empty unless System is.
+type Identifier struct{ System, Value, Assigner, AssignerReference string }
 
 // IsEqual ignores an assigner that only one of the identifiers has.
 func (i Identifier) IsEqual(other Identifier) bool {
@@ -46,6 +47,11 @@ func (i Identifier) IsEqual(other Identifier) bool {
 // HasNamespaceOf reports whether the systems are equal, and the assigners do not differ.
 func (i Identifier) HasNamespaceOf(other Identifier) bool {
 	return i.System == other.System && !areDifferent(i.Assigner, other.Assigner)
+}
+
+// HasOtherReferenceThan reports whether both assigners have a reference, and those differ.
+func (i Identifier) HasOtherReferenceThan(other Identifier) bool {
+	return areDifferent(i.AssignerReference, other.AssignerReference)
 }
 
 func (b *Block) addSubject(subject *Subject, line int) {
@@ -137,11 +143,21 @@ func (r *resource) describePatient() *Subject {
 		return nil
 	}
 	subject := r.describeSubject(cmp.Or(r.referencedID, r.getEntryIdentity()))
-	if r.referencedID == "" && !subject.HasRecordNumber && (len(subject.Identifiers) == 0 || r.hasRoleID()) {
-		return nil
+	if r.referencedID == "" && !subject.HasRecordNumber {
+		subject.Identifiers = slices.DeleteFunc(subject.Identifiers, r.isFamilyIdentifier)
+		if len(subject.Identifiers) == 0 || r.hasRoleID() {
+			return nil
+		}
 	}
 	subject.EntryID = cmp.Or(subject.EntryID, subject.PatientID)
 	return subject
+}
+
+// isFamilyIdentifier reports a subscriber number (SN) without a birth date to tell the family's members apart.
+func (r *resource) isFamilyIdentifier(candidate Identifier) bool {
+	return r.BirthDate == "" && slices.ContainsFunc(r.listIdentifiers(), func(listed identifier) bool {
+		return listed.hasType("SN") && listed.System == candidate.System && listed.Value == candidate.Value
+	})
 }
 
 func (r *resource) describeSubject(patientID string) *Subject {
@@ -159,7 +175,7 @@ func (r *resource) describeSubject(patientID string) *Subject {
 		if listed.isRecordNumber() == subject.HasRecordNumber {
 			subject.Identifiers = append(
 				subject.Identifiers,
-				Identifier{listed.System, listed.Value, listed.getAssigner()},
+				Identifier{listed.System, listed.Value, listed.getAssigner(), listed.getAssignerReference()},
 			)
 		}
 		if listed.String() == patientID {
@@ -196,13 +212,18 @@ type identifier struct {
 	Assigner      struct{ Reference, Display string }
 }
 
-// getAssigner prefers the display and omits a URN, because a reference may differ from one Bundle to the next.
+// getAssigner prefers the display, because a reference may differ from one Bundle to the next.
 func (i identifier) getAssigner() string {
-	switch {
-	case i.System != "":
+	if i.System != "" {
 		return ""
-	case i.Assigner.Display != "" || strings.HasPrefix(i.Assigner.Reference, "urn:"):
-		return strings.ToLower(i.Assigner.Display)
+	}
+	return cmp.Or(strings.ToLower(i.Assigner.Display), i.getAssignerReference())
+}
+
+// getAssignerReference omits a URN, which is local to its Bundle.
+func (i identifier) getAssignerReference() string {
+	if i.System != "" || strings.HasPrefix(i.Assigner.Reference, "urn:") {
+		return ""
 	}
 	return getReferencedID(i.Assigner.Reference)
 }
