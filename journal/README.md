@@ -452,6 +452,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [truncated-listing-behind-http-1-0-proxy](truncated-listing-behind-http-1-0-proxy.md) | Behind an HTTP/1.0 proxy, a truncated Delta Sharing listing can look complete |
 | [fhir-shared-display-hides-split](fhir-shared-display-hides-split.md) | One `display` for three facilities hides split FHIR patients |
 | [relative-profile-ignores-stop-egress](relative-profile-ignores-stop-egress.md) | A Go client with a relative profile path ignores `stop-egress` after `os.Chdir` |
+| [fhir-subscriber-number-fails-families](fhir-subscriber-number-fails-families.md) | Families' subscriber numbers failed a correct bulk export |
 | [fhir-identifiers-multiply-memory](fhir-identifiers-multiply-memory.md) | Identifiers in a FHIR bulk export multiply the memory of reading it |
 | [over-cap-header-stops-schedule](over-cap-header-stops-schedule.md) | A lost header of a generator over the cap stops the schedule, and `site status` exits with 0 |
 | [repeated-restore-readmits-suspended-members](repeated-restore-readmits-suspended-members.md) | A repeated restore readmits suspended members until `resume` |

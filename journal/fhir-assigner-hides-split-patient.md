@@ -18,7 +18,7 @@ it is `shared_identifier`. A group counts once in the noisy input check, however
 years of birth. Groups without an issue now count only in the noisy score, which must change gradually.
 
 **Cost.** Facilities with one range of numbers and no systems get `shared_identifier` for chance matches, and without birth dates
-they fail `site check`. Two facilities with one `display` are one assigner.
+they fail `site check`. Preferring the display caused [a regression](fhir-shared-display-hides-split.md).
 
 **Not fixed.** As without assigners, a number with three birth dates is taken for different people. So a split is missed if three
 facilities use the number and each Bundle names its facility differently.

@@ -11,5 +11,6 @@ although each person counted as eight patients. The same resources in Bundles fa
 
 **Cost.** Bulk exports have [the costs that Bundles have](fhir-one-urn-splits-patient.md). One without birth dates and genders fails
 if its patients share an insurer's number, because it cannot be told from one that splits people.
+[Subscriber numbers](fhir-subscriber-number-fails-families.md) are exempt.
 
 **Test.** `TestBulkExportIsCheckedWithoutATypedRecordNumber`.
