@@ -32,6 +32,20 @@ func (r *restoreReport) addLine(format string, arguments ...any) {
 	}
 }
 
+// addDecision describes a lost decision that the restore has repeated.
+func (r *restoreReport) addDecision(decision protocol.LostDecision) {
+	line := "suspended %s again; if that is outdated, run 'cirrus alliance suspend --lift'"
+	switch {
+	case decision.IsRemoval:
+		line = "removed %s from the storage nodes again"
+	case decision.IsJoin:
+		line = "lost the member %s and revoked its invitation; unless it was suspended, run 'cirrus alliance invite'"
+	case decision.IsRevocation:
+		line = "revoked the key of %s again; it needs 'cirrus alliance invite --new-key'"
+	}
+	r.addLine(line, decision.Name)
+}
+
 // loadLines adds the lines that an earlier process, or another coordinator, left in store.
 func (r *restoreReport) loadLines(store kv.Reader) {
 	if !ledger.IsRestoring(store) {

@@ -150,12 +150,9 @@ func (s *Server) repeatDecision(
 	operator protocol.Peer,
 	decision protocol.LostDecision,
 ) (err error) {
-	line := "suspended %s again; if that is outdated, run 'cirrus alliance suspend --lift'"
 	switch {
 	case !decision.IsRevocation && !decision.IsJoin && !decision.IsRemoval:
-		_, err = proposeCommand(ctx, s, operator, ledger.SetSuspension{
-			Name: decision.Name, IsSuspended: true, IgnoresCalibrations: true, Reason: "suspended before the restore",
-		})
+		_, err = proposeCommand(ctx, s, operator, ledger.NewLostSuspension(decision.Name))
 	case !s.loadDirectory().HasClusterVersion(protocol.ClusterVersion4):
 		err = protocol.NewError(
 			protocol.CodeUnavailable,
@@ -165,17 +162,12 @@ func (s *Server) repeatDecision(
 			protocol.ClusterVersion4,
 		)
 	case decision.IsRemoval:
-		line = "removed %s from the storage nodes again"
 		_, err = proposeCommand(ctx, s, operator, ledger.ChangeStorageNodes{Remove: []string{decision.Name}})
 	default:
-		line = "revoked the key of %s again; it needs 'cirrus alliance invite --new-key'"
-		if decision.IsJoin {
-			line = "lost the member %s and revoked its invitation; unless it was suspended, run 'cirrus alliance invite'"
-		}
 		_, err = proposeCommand(ctx, s, operator, ledger.RecoverRevocation(decision.Name))
 	}
 	if err == nil {
-		s.history.restoreReport.addLine(line, decision.Name)
+		s.history.restoreReport.addDecision(decision)
 	}
 	return err
 }

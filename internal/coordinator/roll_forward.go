@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/replication"
 	"cirrus.example/cirrus/internal/format/layoutlog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 const rollForwardInterval = 200 * time.Millisecond
@@ -114,7 +115,7 @@ func (s *Server) finishRollForward() error {
 	return s.replica.FinishRollForward()
 }
 
-// replayArchive rolls forward, and keeps the changes of nodes and limits that the operator made during the restore.
+// replayArchive rolls forward, and keeps the restore's changes of nodes and limits, suspensions and revocations.
 func (s *Server) replayArchive(archive io.Reader, prepare func(kv.ReadWriter) []protocol.Node) error {
 	s.storageChangeMutex.Lock()
 	defer s.storageChangeMutex.Unlock()
@@ -129,6 +130,7 @@ func (s *Server) replayArchive(archive io.Reader, prepare func(kv.ReadWriter) []
 		coordinators := prepare(store)
 		if base := loadRestoreBase(store); base != nil && base.Superseded != nil {
 			coordinators = ledger.SupersedeRestore(store, superseded)
+			s.repeatRestrictions(store, superseded)
 		}
 		if err := ledger.RepeatStorageChanges(store, time.Now().UnixMilli(), changes); err != nil {
 			s.history.restoreReport.addLine("undid a change of the storage nodes that an archive contradicts: %v", err)
@@ -136,6 +138,17 @@ func (s *Server) replayArchive(archive io.Reader, prepare func(kv.ReadWriter) []
 		s.history.restoreReport.saveLines(store)
 		return coordinators
 	})
+}
+
+func (s *Server) repeatRestrictions(store kv.ReadWriter, superseded ledger.SupersededRestore) {
+	decisions, exemptName := ledger.RepeatRestrictions(store, time.Now().UnixMilli(), superseded, pki.OperatorName)
+	for _, decision := range decisions {
+		s.history.restoreReport.addDecision(decision)
+	}
+	if exemptName != "" {
+		s.history.restoreReport.addLine(
+			"undid the suspension or revocation of %s, because an archive has no other active operator", exemptName)
+	}
 }
 
 // findProblems returns the nodes for which the restore must wait, given each one's archive end and call error.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -17,6 +18,10 @@ type SupersededRestore struct {
 	SuspendedNames, RevokedNames, RemovedCoordinators []string
 	// MayLackRequests reports that it began below cluster version 4, which records no request.
 	MayLackRequests bool `cbor:",omitempty"`
+
+	// keyDigests has each member's KeyDigest, and lostNames the keys of lostMembers. Neither is stored.
+	keyDigests map[string]digest.Digest
+	lostNames  []string
 }
 
 // DescribeSupersededRestore returns the argument of SupersedeRestore for a state that replaces store. It
@@ -28,11 +33,18 @@ func DescribeSupersededRestore(store kv.Reader) SupersededRestore {
 		superseded = *baseline.Superseded
 	}
 	superseded.MayLackRequests = superseded.MayLackRequests || !baseline.RecordsRequests
+	// The replaced restore's suspensions were repeated, so an operator has since lifted these.
+	superseded.SuspendedNames = slices.DeleteFunc(superseded.SuspendedNames, func(name string) bool {
+		member, isMember := members.get(store, name)
+		return isMember && !member.IsSuspended
+	})
+	superseded.keyDigests, superseded.lostNames = map[string]digest.Digest{}, lostMembers.listKeys(store)
 	inherited := map[string]protocol.Member{}
 	for _, member := range baseline.RestrictedMembers {
 		inherited[member.Name] = member
 	}
 	for name, member := range members.scan(store, "") {
+		superseded.keyDigests[name] = member.KeyDigest
 		if member.IsSuspended && !inherited[name].IsSuspended {
 			superseded.SuspendedNames = append(superseded.SuspendedNames, name)
 		}

@@ -31,7 +31,12 @@ func validateReason(reason string) error {
 // SetSuspension suspends or reinstates a member.
 type SetSuspension protocol.Suspension
 
-func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, err error) {
+func (c SetSuspension) apply(tx *transaction) (protocol.Empty, error) {
+	// A restore may still recover the acceptance of a pending release, and Resume rejects the others.
+	return c.applySuspension(tx, !IsRestoring(tx) || !HasClusterVersion(tx, protocol.ClusterVersion4))
+}
+
+func (c SetSuspension) applySuspension(tx *transaction, rejectsPendingReleases bool) (empty protocol.Empty, err error) {
 	member, isFound := members.get(tx, c.Name)
 	switch {
 	case !isFound:
@@ -60,8 +65,7 @@ func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, err error) 
 	event := protocol.Event{Suspension: (*protocol.Suspension)(&c)}
 	if c.IsSuspended {
 		tx.recordAction(event, "suspended %s: %s", c.Name, c.Reason)
-		// A restore may still recover the acceptance of a pending release, and Resume rejects the others.
-		if !IsRestoring(tx) || !HasClusterVersion(tx, protocol.ClusterVersion4) {
+		if rejectsPendingReleases {
 			tx.rejectPendingReleases(&protocol.Entry{Site: c.Name}, "the publisher was suspended: "+c.Reason)
 		}
 		tx.rejectReleasesWithoutQuorum()

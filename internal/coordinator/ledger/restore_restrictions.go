@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"slices"
+
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// RepeatRestrictions follows SupersedeRestore, and repeats the suspensions and revocations of superseded.
+// It exempts the last active operator, preferably founderName, because no other could resume the exchange.
+// It returns the decisions that it repeated, and the name of the exempt operator or "".
+func RepeatRestrictions(
+	store kv.ReadWriter, timeMs int64, superseded SupersededRestore, founderName string,
+) (repeated []protocol.LostDecision, exemptName string) {
+	tx := &transaction{ReadWriter: store, timeMs: timeMs, result: new(Result)}
+	names := slices.Concat(superseded.SuspendedNames, superseded.RevokedNames, superseded.lostNames)
+	slices.Sort(names)
+	names = slices.Compact(names)
+	if index := slices.Index(names, founderName); index >= 0 {
+		names = append(slices.Delete(names, index, index+1), founderName)
+	}
+	for _, name := range names {
+		decisions := superseded.listMissingDecisions(tx, name)
+		if len(decisions) > 0 && slices.Equal(listActiveOperators(tx), []string{name}) {
+			exemptName = name
+			tx.discardSupersededDecisions(name)
+			continue
+		}
+		for _, decision := range decisions {
+			tx.repeatRestriction(decision)
+		}
+		repeated = append(repeated, decisions...)
+	}
+	return repeated, exemptName
+}
+
+// listMissingDecisions returns the decisions about the named member that store lacks. Below cluster version 4
+// it omits revocations, which the recovery before Resume repeats.
+func (s SupersededRestore) listMissingDecisions(store kv.Reader, name string) (decisions []protocol.LostDecision) {
+	canRevoke := HasClusterVersion(store, protocol.ClusterVersion4)
+	member, isMember := members.get(store, name)
+	if !isMember {
+		// The member could otherwise redeem its invitation a second time.
+		if canRevoke && hasRestoredInvitation(store, name) {
+			decisions = append(decisions, protocol.LostDecision{Name: name, IsJoin: true})
+		}
+		return decisions
+	}
+	keyDigest, hasKeyDigest := s.keyDigests[name]
+	hasLostRevocation := slices.Contains(s.RevokedNames, name) && (!hasKeyDigest || keyDigest != member.KeyDigest)
+	if hasLostRevocation && canRevoke && member.KeyDigest != unassignedKeyDigest {
+		decisions = append(decisions, protocol.LostDecision{Name: name, IsRevocation: true})
+	}
+	if !member.IsSuspended && (hasLostRevocation || slices.Contains(s.SuspendedNames, name)) {
+		decisions = append(decisions, protocol.LostDecision{Name: name})
+	}
+	return decisions
+}
+
+// repeatRestriction ignores errors: neither command refuses a result of listMissingDecisions.
+func (tx *transaction) repeatRestriction(decision protocol.LostDecision) {
+	if decision.IsRevocation || decision.IsJoin {
+		_, _ = RecoverRevocation(decision.Name).apply(tx)
+		return
+	}
+	// At every cluster version, the catalogs may still supply the acceptance of a pending release.
+	_, _ = NewLostSuspension(decision.Name).applySuspension(tx, false)
+}
+
+// NewLostSuspension returns the command that repeats a lost suspension of the named member.
+func NewLostSuspension(name string) SetSuspension {
+	return SetSuspension{
+		Name: name, IsSuspended: true, IgnoresCalibrations: true, Reason: "suspended before the restore",
+	}
+}
+
+// discardSupersededDecisions makes isInheritedDecision true for the named member.
+func (tx *transaction) discardSupersededDecisions(name string) {
+	isName := func(candidate string) bool { return candidate == name }
+	baseline := restoreBaseline.get(tx)
+	baseline.Superseded.SuspendedNames = slices.DeleteFunc(baseline.Superseded.SuspendedNames, isName)
+	baseline.Superseded.RevokedNames = slices.DeleteFunc(baseline.Superseded.RevokedNames, isName)
+	restoreBaseline.set(tx, baseline)
+}
+
+func listActiveOperators(store kv.Reader) (names []string) {
+	for name, member := range members.scan(store, "") {
+		if member.Role == protocol.RoleOperator && !member.IsSuspended && member.KeyDigest != unassignedKeyDigest {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,104 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+var anonymousPeer = protocol.Peer{Role: protocol.RoleAnonymous}
+
+// replaceRestore makes archive replace the restored state, as the replay of an archive does.
+func replaceRestore(restored, archive *ledgertest.Ledger) (repeated []protocol.LostDecision, exemptName string) {
+	superseded := ledger.DescribeSupersededRestore(restored)
+	archive.TimeMs = restored.TimeMs + 1000
+	ledger.BeginRestore(archive, archive.TimeMs, "an archive")
+	ledger.SupersedeRestore(archive, superseded)
+	return ledger.RepeatRestrictions(archive, archive.TimeMs, superseded, ledgertest.Operator.Name)
+}
+
+func executeSuspension(l *ledgertest.Ledger, actor protocol.Peer, name string, isSuspended bool) {
+	ledgertest.MustExecute(l, actor, ledger.SetSuspension{Name: name, IsSuspended: isSuspended, Reason: "test"})
+}
+
+func inviteMember(l *ledgertest.Ledger, peer protocol.Peer) ledger.Join {
+	tokenDigest := ledgertest.MakeDigest(peer.Name)
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.Invite{Peer: peer, TokenDigest: tokenDigest})
+	return ledger.Join{Name: peer.Name, TokenDigest: tokenDigest, KeyDigest: ledgertest.MakeDigest("key")}
+}
+
+func TestThirdRestoreRepeatsTheRestrictionsOfBothEarlierOnes(t *testing.T) {
+	first, second := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+	third := ledgertest.NewLedger(7, false)
+	names := listSiteNames(0, 4)
+	ledger.BeginRestore(first, first.TimeMs, "a backup")
+	executeSuspension(first, ledgertest.Operator, names[0], true)
+	executeSuspension(first, ledgertest.Operator, names[1], true)
+	ledgertest.MustExecute(first, ledgertest.Operator, ledger.RecoverRevocation(names[2]))
+	repeated, _ := replaceRestore(first, second)
+	require.Equal(t, []protocol.LostDecision{
+		{Name: names[0]}, {Name: names[1]}, {Name: names[2], IsRevocation: true}, {Name: names[2]},
+	}, repeated)
+
+	executeSuspension(second, ledgertest.Operator, names[1], false)
+	executeSuspension(second, ledgertest.Operator, names[3], true)
+	replaceRestore(second, third)
+	for index, expected := range []bool{true, false, true, true} {
+		require.Equal(t, expected, ledger.GetMember(third, names[index]).IsSuspended, names[index])
+		require.Equal(t, index == 2, ledger.HasUnassignedKey(third, names[index]), names[index])
+	}
+}
+
+func TestRepeatedSuspensionLeavesPendingReleasesToResume(t *testing.T) {
+	for _, version := range []protocol.ClusterVersion{protocol.ClusterVersion3, protocol.ClusterVersion4} {
+		first := ledgertest.NewLedgerAtVersion(version, 7, false)
+		second := ledgertest.NewLedgerAtVersion(version, 7, false)
+		second.CalibrateTable()
+		sequence := registerSiteRelease(second, 6, "pending")
+		ledger.BeginRestore(first, first.TimeMs, "a backup")
+		executeSuspension(first, ledgertest.Operator, ledgertest.GetSiteName(6), true)
+		replaceRestore(first, second)
+		require.True(t, ledger.GetMember(second, ledgertest.GetSiteName(6)).IsSuspended)
+		require.Equal(t, protocol.StatePending, ledger.GetRelease(second, sequence).State)
+	}
+}
+
+func TestRepeatedRestoreReopensNoInvitationOfARestrictedMember(t *testing.T) {
+	first, second := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+	var joins []ledger.Join
+	for _, name := range []string{"suspended", "lost"} {
+		peer := protocol.Peer{Name: name, Role: protocol.RoleReader}
+		inviteMember(second, peer)
+		joins = append(joins, inviteMember(first, peer))
+	}
+	ledger.BeginRestore(first, first.TimeMs, "a backup")
+	ledgertest.MustExecute(first, anonymousPeer, joins[0])
+	executeSuspension(first, ledgertest.Operator, "suspended", true)
+	ledgertest.MustExecute(first, ledgertest.Operator, ledger.RecoverRevocation("lost"))
+	replaceRestore(first, second)
+	for _, join := range joins {
+		requireNoChange(t, second, protocol.CodeForbidden, anonymousPeer, join)
+	}
+}
+
+func TestRepeatedRestoreKeepsTheFounderIfItLosesTheOnlyActiveOperator(t *testing.T) {
+	first, second := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+	successor := protocol.Peer{Name: "successor", Role: protocol.RoleOperator}
+	vice := protocol.Peer{Name: "vice", Role: protocol.RoleOperator}
+	for _, l := range []*ledgertest.Ledger{first, second} {
+		ledgertest.MustExecute(l, anonymousPeer, inviteMember(l, vice))
+	}
+	ledger.BeginRestore(first, first.TimeMs, "a backup")
+	ledgertest.MustExecute(first, anonymousPeer, inviteMember(first, successor))
+	executeSuspension(first, successor, vice.Name, true)
+	executeSuspension(first, successor, ledgertest.Operator.Name, true)
+	repeated, exemptName := replaceRestore(first, second)
+	require.Equal(t, []protocol.LostDecision{{Name: vice.Name}}, repeated)
+	require.Equal(t, ledgertest.Operator.Name, exemptName)
+	decision := protocol.LostDecision{Name: exemptName, Revision: ledger.GetRevision(first)}
+	require.False(t, ledger.NeedsRecovery(second, decision))
+}
