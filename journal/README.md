@@ -455,7 +455,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [fhir-subscriber-number-fails-families](fhir-subscriber-number-fails-families.md) | Families' subscriber numbers failed a correct bulk export |
 | [fhir-identifiers-multiply-memory](fhir-identifiers-multiply-memory.md) | Identifiers in a FHIR bulk export multiply the memory of reading it |
 | [over-cap-header-stops-schedule](over-cap-header-stops-schedule.md) | A lost header of a generator over the cap stops the schedule, and `site status` exits with 0 |
-| [repeated-restore-readmits-suspended-members](repeated-restore-readmits-suspended-members.md) | A repeated restore readmits suspended members until `resume` |
+| [repeated-restore-readmits-suspended-members](repeated-restore-readmits-suspended-members.md) | A repeated restore readmitted suspended members until `resume` |
 | [past-clock-expires-certificates](past-clock-expires-certificates.md) | Clocks in the past leave storage nodes with expired certificates |
 | [past-clock-delays-coordinators](past-clock-delays-coordinators.md) | Coordinators stay unreachable for a minute after a clock correction |
 | [download-limit-never-recovers](download-limit-never-recovers.md) | The download limit never recovers if each connection is slow |
