@@ -12,7 +12,6 @@ import (
 
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/site/state"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestScheduleContinuesWithoutTheHeaderOfAGeneratorOverTheCap(t *testing.T) {
@@ -43,7 +42,6 @@ func TestScheduleContinuesWithoutTheHeaderOfAGeneratorOverTheCap(t *testing.T) {
 	hasFailure := slices.ContainsFunc(status.Findings, func(finding agent.Finding) bool {
 		return finding.Subject == "table labs" && finding.Level == agent.LevelFailure
 	})
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, hasNewRelease || hasFailure, "the schedule is stopped, but site status reports no failure")
-	})
+	require.True(t, hasNewRelease, "the schedule is stopped")
+	require.False(t, hasFailure, "site status reports a failure")
 }

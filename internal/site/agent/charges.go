@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -21,6 +22,8 @@ type chargeRegistry struct {
 	exchange *exchangeclient.Client
 	// lock is a mutex whose waiters observe their contexts.
 	lock *semaphore.Weighted
+	// lastAccount is the account that the last reconciliation read, or nil before the first.
+	lastAccount atomic.Pointer[protocol.Account]
 }
 
 func newCharge(artifact state.ArtifactInfo) protocol.Charge {
@@ -30,6 +33,18 @@ func newCharge(artifact state.ArtifactInfo) protocol.Charge {
 func hasReceipt(site *state.Site, artifact state.ArtifactInfo) bool {
 	receipts, err := site.LoadReceipts()
 	return err == nil && slices.Contains(receipts, newCharge(artifact))
+}
+
+// isUnusedAndOverCap reports whether a cap prevents the first use of artifact, by the rule of 'cirrus site status'.
+// It reads neither of the artifact's files, and sends no request.
+func (r *chargeRegistry) isUnusedAndOverCap(artifact state.ArtifactInfo) bool {
+	account := r.lastAccount.Load()
+	localCap, err := r.site.GetCap()
+	if account == nil || err != nil || hasReceipt(r.site, artifact) {
+		return false
+	}
+	_, usable := selectArtifacts(r.site, []state.ArtifactInfo{artifact}, artifact.Table, artifact.Kind, *account, localCap)
+	return len(usable) == 0
 }
 
 // ensureCharged returns once both ledgers hold the charge of artifact. A receipt is written after the ledger and
@@ -56,6 +71,7 @@ func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...stat
 	if err != nil {
 		return err
 	}
+	r.lastAccount.Store(&account)
 	receipts, err := r.synchronizeCharges(ctx, account, artifacts...)
 	if err != nil {
 		return err

@@ -41,7 +41,7 @@ func TestCopiesOfOneSiteShareItsLocalCap(t *testing.T) {
 		require.NoError(t, err)
 		defer client.Close()
 		artifacts[index] = created[0]
-		registries[index] = &chargeRegistry{site, client, semaphore.NewWeighted(1)}
+		registries[index] = &chargeRegistry{site: site, exchange: client, lock: semaphore.NewWeighted(1)}
 		require.NoError(t, registries[index].reconcileLedgers(t.Context()))
 	}
 

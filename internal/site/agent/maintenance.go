@@ -58,7 +58,8 @@ func newActivation(artifact state.ArtifactInfo, earlier map[digest.Digest]*activ
 
 // maintainArtifacts activates the artifacts that 'cirrus site train' writes: for each table and
 // kind, the newest one that the budget covers. While an unreadable mirror or model prevents its first
-// use, the one that was used last serves. None is activated in place of one whose header is unreadable.
+// use, the one that was used last serves. None is activated in place of one whose header is unreadable,
+// unless a cap prevents that one's first use.
 func (s *session) maintainArtifacts(ctx context.Context) {
 	activations := map[digest.Digest]*activation{}
 	for {
@@ -104,10 +105,15 @@ func (s *session) advanceActivation(ctx context.Context, artifact state.Artifact
 		return
 	}
 	var err error
+	var charges *chargeRegistry
 	if artifact.Kind == protocol.ArtifactReference {
-		err = s.validator.references.activateModel(artifact.Table, artifact.ID)
+		charges, err = s.validator.references.charges, s.validator.references.activateModel(artifact.Table, artifact.ID)
 	} else {
-		err = s.publisher.generators.activateModel(artifact.Table, artifact.ID)
+		charges, err = s.publisher.generators.charges, s.publisher.generators.activateModel(artifact.Table, artifact.ID)
+	}
+	// Loading precedes the check of the caps, so an unreadable file would hide that the artifact replaces nothing.
+	if protocol.GetCode(err) == protocol.CodeNotFound && charges.isUnusedAndOverCap(artifact) {
+		err = protocol.NewError(protocol.CodeOverBudget, "the %s is over a cap, and also unusable: %v", artifact.Kind, err)
 	}
 	progress.isCharged = progress.isCharged || err == nil
 	isSettled := err == nil

@@ -33,7 +33,7 @@ func joinRegistry(t *testing.T) *chargeRegistry {
 	client, err := exchangeclient.Open(site)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
-	return &chargeRegistry{site, client, semaphore.NewWeighted(1)}
+	return &chargeRegistry{site: site, exchange: client, lock: semaphore.NewWeighted(1)}
 }
 
 func createEmptyArtifact(

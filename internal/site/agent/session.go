@@ -38,7 +38,8 @@ func startSession(
 	if err != nil {
 		return nil, err
 	}
-	s := &session{site: site, exchange: client, charges: &chargeRegistry{site, client, chargeLock}}
+	charges := &chargeRegistry{site: site, exchange: client, lock: chargeLock}
+	s := &session{site: site, exchange: client, charges: charges}
 	s.savedCoordinators = client.RPC.Identity.Coordinators
 	s.ctx, s.cancel = client.Guard.BindContext(ctx)
 	s.publisher = &publisher{
