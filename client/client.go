@@ -108,7 +108,7 @@ func newClient(rpcClient *rpc.Client) *Client {
 
 // Open loads the profile directory of any member. The caller must call Close.
 func Open(profileDirectory string, options ...Option) (*Client, error) {
-	rpcClient, err := rpc.OpenClient(profileDirectory)
+	rpcClient, err := rpc.OpenClient(makePathAbsolute(profileDirectory))
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -78,7 +79,7 @@ func (c *Client) SaveState() {
 	}
 	document, err := json.Marshal(state)
 	if err == nil && !bytes.Equal(stored, document) {
-		err = durable.WriteFile(c.getStatePath(), document)
+		err = durable.WriteSharedFile(c.getStatePath(), document, pki.GetKeyPath(c.rpc.Identity.Directory))
 	}
 	if err != nil {
 		slog.Debug("client state was not saved", "error", err)

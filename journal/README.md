@@ -453,6 +453,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [fhir-shared-display-hides-split](fhir-shared-display-hides-split.md) | One `display` for three facilities hides split FHIR patients |
 | [relative-profile-ignores-stop-egress](relative-profile-ignores-stop-egress.md) | A Go client with a relative profile path ignores `stop-egress` after `os.Chdir` |
 | [fhir-subscriber-number-fails-families](fhir-subscriber-number-fails-families.md) | Families' subscriber numbers failed a correct bulk export |
+| [shared-profile-permissions](shared-profile-permissions.md) | One user's files locked other users out of a site's profile |
 | [fhir-identifiers-multiply-memory](fhir-identifiers-multiply-memory.md) | Identifiers in a FHIR bulk export multiply the memory of reading it |
 | [over-cap-header-stops-schedule](over-cap-header-stops-schedule.md) | A lost header of a generator over the cap stops the schedule, and `site status` exits with 0 |
 | [repeated-restore-readmits-suspended-members](repeated-restore-readmits-suspended-members.md) | A repeated restore readmitted suspended members until `resume` |

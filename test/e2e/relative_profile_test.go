@@ -8,7 +8,6 @@ import (
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/transport/egress"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // The working directory belongs to the process, so this test is not parallel.
@@ -25,5 +24,9 @@ func TestClientObeysStoppedEgressAfterAChangeOfDirectory(t *testing.T) {
 	a.runAtSite("site-1", "stop-egress").requireExitStatus(t, 0)
 	time.Sleep(2 * egress.ModePollInterval)
 	_, err = pool.GetLatest(t.Context())
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.ErrorIs(t, err, client.ErrForbidden) })
+	require.ErrorIs(t, err, client.ErrForbidden)
+
+	a.runAtSite("site-1", "resume").requireExitStatus(t, 0)
+	_, err = pool.GetLatest(t.Context())
+	require.NoError(t, err)
 }

@@ -27,6 +27,10 @@ func WriteFile(path string, data []byte) error {
 
 // WriteStream is WriteFile for content that write produces.
 func WriteStream(path string, write func(io.Writer) error) error {
+	return replaceFile(path, func(file *os.File) error { return write(file) })
+}
+
+func replaceFile(path string, write func(*os.File) error) error {
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, temporaryPrefix+"*")
 	if err != nil {

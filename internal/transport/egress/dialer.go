@@ -2,8 +2,11 @@ package egress
 
 import (
 	"context"
+	"errors"
 	"net"
 	"os"
+
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 // Dialer opens a TCP connection.
@@ -14,7 +17,10 @@ type Dialer = func(ctx context.Context, network, address string) (net.Conn, erro
 func NewSiteDialer(directory string, dial Dialer) Dialer {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		guard, err := startConnectionGuard(directory)
-		if err != nil {
+		if errors.Is(err, os.ErrPermission) {
+			return nil, protocol.NewError(protocol.CodeForbidden,
+				"%v; every user of a site's profile needs read access to this file, to obey 'cirrus site stop-egress'", err)
+		} else if err != nil {
 			return nil, err
 		}
 		connection, err := guard.dialConnection(ctx, dial, network, address)

@@ -1,6 +1,8 @@
 package egress
 
 import (
+	"context"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -45,4 +47,12 @@ func TestSiteDialerFollowsTheMode(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSiteDialerRefusesAMissingDirectory(t *testing.T) {
+	dial := NewSiteDialer(filepath.Join(t.TempDir(), "moved"), func(context.Context, string, string) (net.Conn, error) {
+		return nil, errors.New("the dialer was called")
+	})
+	_, err := dial(t.Context(), "tcp", "")
+	require.ErrorIs(t, err, os.ErrNotExist)
 }

@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 const (
@@ -60,9 +63,16 @@ func newModeLock(directory string, mode Mode) *flock.Flock {
 	return flock.New(filepath.Join(directory, string(mode)+".lock"))
 }
 
+// createModeLock creates a missing lock file so that every user of the profile can open it.
+func createModeLock(directory string, mode Mode) *flock.Flock {
+	lock := newModeLock(directory, mode)
+	_ = durable.CreateSharedFile(lock.Path(), pki.GetKeyPath(directory)) // Locking reports a file that is still missing.
+	return lock
+}
+
 func (g *Guard) acquireLocks(modes []Mode) error {
 	for _, mode := range modes {
-		lock := newModeLock(g.directory, mode)
+		lock := createModeLock(g.directory, mode)
 		if err := lock.RLock(); err != nil {
 			return fmt.Errorf("lock site directory: %w", err)
 		}
@@ -81,6 +91,10 @@ func (g *Guard) checkMode() error {
 	}
 	if slices.Contains(g.forbiddenModes, mode) {
 		return mode.NewRefusal()
+	}
+	// LoadMode returns ModeActive for a directory that was moved or removed.
+	if _, err := os.Stat(g.directory); err != nil {
+		return fmt.Errorf("read the site's mode: %w", err)
 	}
 	for _, lock := range g.locks {
 		locked, lockedError := lock.Stat()
@@ -176,7 +190,7 @@ func (c *guardedConnection) Close() error {
 
 // WaitForGuards returns once no process has a connection that the saved mode forbids.
 func WaitForGuards(ctx context.Context, directory string, mode Mode) error {
-	lock := newModeLock(directory, mode)
+	lock := createModeLock(directory, mode)
 	if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
 		return fmt.Errorf("lock %s: %w", lock.Path(), err)
 	}

@@ -86,6 +86,9 @@ func SaveProfile(directory string, profile Profile) error {
 	return writeFiles(directory, map[string][]byte{profileFile: append(document, '\n')})
 }
 
+// GetKeyPath returns the path of the member's private key. Whoever can read it can use the profile.
+func GetKeyPath(directory string) string { return filepath.Join(directory, keyFile) }
+
 func writeFiles(directory string, files map[string][]byte) error {
 	if err := durable.MakeDirectory(directory); err != nil {
 		return err

@@ -20,7 +20,6 @@ import (
 
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/egress"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
 
@@ -215,7 +214,7 @@ func (c *Client) classifyTransportError(address string, err error) error {
 	}
 	operation, isFound := errors.AsType[*net.OpError](err)
 	switch {
-	case errors.Is(err, egress.ErrEgressStopped):
+	case protocol.GetCode(err) == protocol.CodeForbidden: // The dialer of a site refused to connect.
 		return protocol.ConvertError(err)
 	case isFound && (operation.Op == "dial" || operation.Op == "proxyconnect"):
 		return protocol.NewError(protocol.CodeUnavailable, "connect to %s: %v", address, operation.Err)

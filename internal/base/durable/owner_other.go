@@ -1,0 +1,11 @@
+//go:build !unix
+
+package durable
+
+import (
+	"io/fs"
+	"os"
+)
+
+// copyOwner does nothing, because this system has no numeric owners.
+func copyOwner(*os.File, fs.FileInfo) {}

@@ -1,0 +1,35 @@
+package durable
+
+import "os"
+
+// WriteSharedFile is WriteFile for data that holds no secret, and that every reader of referencePath must read.
+func WriteSharedFile(path string, data []byte, referencePath string) error {
+	return replaceFile(path, func(file *os.File) error {
+		shareFile(file, referencePath)
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// CreateSharedFile creates an empty file that every reader of referencePath can open. It fails if path exists.
+func CreateSharedFile(path, referencePath string) error {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	shareFile(file, referencePath)
+	return file.Close()
+}
+
+// shareFile ignores errors, because some file systems have neither owners nor permissions.
+func shareFile(file *os.File, referencePath string) {
+	reference, err := os.Stat(referencePath)
+	if err != nil {
+		return
+	}
+	// Group permissions would not suffice: this user may be unable to assign the group, and the reference may have an ACL.
+	if reference.Mode().Perm()&0o044 != 0 {
+		_ = file.Chmod(0o644)
+	}
+	copyOwner(file, reference)
+}
