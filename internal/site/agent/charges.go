@@ -43,7 +43,14 @@ func (r *chargeRegistry) isUnusedAndOverCap(artifact state.ArtifactInfo) bool {
 	if account == nil || err != nil || hasReceipt(r.site, artifact) {
 		return false
 	}
-	_, usable := selectArtifacts(r.site, []state.ArtifactInfo{artifact}, artifact.Table, artifact.Kind, *account, localCap)
+	_, usable := selectArtifacts(
+		r.site,
+		[]state.ArtifactInfo{artifact},
+		artifact.Table,
+		artifact.Kind,
+		*account,
+		localCap,
+	)
 	return len(usable) == 0
 }
 

@@ -113,7 +113,12 @@ func (s *session) advanceActivation(ctx context.Context, artifact state.Artifact
 	}
 	// Loading precedes the check of the caps, so an unreadable file would hide that the artifact replaces nothing.
 	if protocol.GetCode(err) == protocol.CodeNotFound && charges.isUnusedAndOverCap(artifact) {
-		err = protocol.NewError(protocol.CodeOverBudget, "the %s is over a cap, and also unusable: %v", artifact.Kind, err)
+		err = protocol.NewError(
+			protocol.CodeOverBudget,
+			"the %s is over a cap, and also unusable: %v",
+			artifact.Kind,
+			err,
+		)
 	}
 	progress.isCharged = progress.isCharged || err == nil
 	isSettled := err == nil

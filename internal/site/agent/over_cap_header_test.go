@@ -30,7 +30,10 @@ func TestUnreadableReferenceIsOverBudgetOnlyIfACapPreventsItsFirstUse(t *testing
 			if test.isUsed {
 				require.NoError(t, registry.reconcileLedgers(t.Context(), artifact))
 			}
-			require.NoError(t, os.Remove(filepath.Join(registry.site.Directory(), "artifacts", artifact.ID.String()+".header")))
+			require.NoError(
+				t,
+				os.Remove(filepath.Join(registry.site.Directory(), "artifacts", artifact.ID.String()+".header")),
+			)
 
 			references := newModelCache(t.Context(), registry, protocol.ArtifactReference, screen.LoadReference)
 			progress := &activation{artifact: artifact}
