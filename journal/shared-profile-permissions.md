@@ -11,7 +11,7 @@ could not open it, and `site stop-egress` exited with 1. Those are regressions o
 
 **Fix.** They get the owner of `key.pem`, if the process may assign it. If others than its owner can read the key, they get permissions
 0644, because they hold no secret and the creator may be unable to assign the group. A mode or lock file that is still unreadable
-fails the call at once with `forbidden`, and is named.
+fails the call at once with `forbidden`, and is named. Certificates and the key history, which any client may rewrite, follow the same rule.
 
 **Rejected.** Connecting without the mode would ignore `stop-egress`. Using 0644 always would let any user who can search the
 directory hold its locks.
@@ -19,6 +19,7 @@ directory hold its locks.
 **Cost.** A `mode` of 0.5.0 needs `chmod`, or `site resume`, before a second user can connect. In a shared profile, only the directory's
 permissions keep other users from these files.
 
-**Limit.** By the code, a renewed certificate, `profile.json` and the key history are still readable only by the user who wrote them.
+**Limit.** By the code, `profile.json`, which can hold a proxy's password, is still readable only by the user whose client last saved
+the coordinators' addresses in it.
 
-**Test.** `TestNewProfileFilesAreReadableByTheUsersOfTheKey`.
+**Test.** `TestNewProfileFilesAreReadableByTheUsersOfTheKey`, `TestOnlyPublicFilesOfASharedProfileAreReadableByOthers`.

@@ -89,12 +89,23 @@ func SaveProfile(directory string, profile Profile) error {
 // GetKeyPath returns the path of the member's private key. Whoever can read it can use the profile.
 func GetKeyPath(directory string) string { return filepath.Join(directory, keyFile) }
 
+// writeProfileFile keeps the files without secrets readable by every user of the profile, any of whom may renew them.
+func writeProfileFile(directory, name string, content []byte) error {
+	path := filepath.Join(directory, name)
+	switch name {
+	case certificateFile, previousCertificateFile, authorityFile, keyHistoryFile:
+		return durable.WriteSharedFile(path, content, GetKeyPath(directory))
+	default:
+		return durable.WriteFile(path, content)
+	}
+}
+
 func writeFiles(directory string, files map[string][]byte) error {
 	if err := durable.MakeDirectory(directory); err != nil {
 		return err
 	}
 	for name, content := range files {
-		if err := durable.WriteFile(filepath.Join(directory, name), content); err != nil {
+		if err := writeProfileFile(directory, name, content); err != nil {
 			return err
 		}
 	}
