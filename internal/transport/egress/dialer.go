@@ -18,8 +18,11 @@ func NewSiteDialer(directory string, dial Dialer) Dialer {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		guard, err := startConnectionGuard(directory)
 		if errors.Is(err, os.ErrPermission) {
-			return nil, protocol.NewError(protocol.CodeForbidden,
-				"%v; every user of a site's profile needs read access to this file, to obey 'cirrus site stop-egress'", err)
+			return nil, protocol.NewError(
+				protocol.CodeForbidden,
+				"%v; every user of a site's profile needs read access to this file, to obey 'cirrus site stop-egress'",
+				err,
+			)
 		} else if err != nil {
 			return nil, err
 		}

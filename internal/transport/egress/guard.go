@@ -66,7 +66,8 @@ func newModeLock(directory string, mode Mode) *flock.Flock {
 // createModeLock creates a missing lock file so that every user of the profile can open it.
 func createModeLock(directory string, mode Mode) *flock.Flock {
 	lock := newModeLock(directory, mode)
-	_ = durable.CreateSharedFile(lock.Path(), pki.GetKeyPath(directory)) // Locking reports a file that is still missing.
+	// Locking reports a file that is still missing.
+	_ = durable.CreateSharedFile(lock.Path(), pki.GetKeyPath(directory))
 	return lock
 }
 
