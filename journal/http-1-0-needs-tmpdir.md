@@ -1,6 +1,6 @@
 # Behind an HTTP/1.0 proxy, Delta Sharing needs a writable TMPDIR
 
-**Found by** an independent tester (a model). Not fixed. The
+**Found by** an independent tester (a model). The
 [fix of truncated listings](truncated-listing-behind-http-1-0-proxy.md) introduced it.
 
 **Symptom.** With a read-only `TMPDIR` and nginx's default settings, the calls for shares, version, metadata and files all got
@@ -8,6 +8,6 @@ status 500. They succeeded before that fix.
 
 **Cause.** `serveWithLength` creates its temporary file for every response, however short.
 
-**Possible fix.** Buffer in memory, and use a file only for a large listing.
+**Fix.** The first 16 MiB stay in memory, and only the rest needs the file.
 
-**Test.** `TestShortHTTP10ResponseNeedsNoTemporaryDirectory` is expected to fail.
+**Test.** `TestShortHTTP10ResponseNeedsNoTemporaryDirectory`.

@@ -11,7 +11,7 @@ without progress, so each download needs 131 kbit/s. A retry starts at the first
 
 **Fix.** A client, cache or gateway limits its concurrent downloads once a body fails after 4 s or more while others run. The
 limit falls to a quarter, once for the downloads that ran together. The failed download waits for a slot, and continues at the next
-node with a new retry timeout, up to 8 times. Each body that arrives at 140 kB/s or more raises the limit by one. Validators have no limit.
+node with a new retry timeout, up to 8 times. Each body that [arrives quickly](download-limit-never-recovers.md) raises the limit by one. Validators have no limit.
 
 **Rejected.** Reporting progress at each read would keep a reader at a node that sends a byte a second. It would not be enough
 either, because a node ends a download slower than 1 MiB in 30 s.

@@ -9,7 +9,7 @@ failed. The trials used a view of drawn rows with a million files, in place of a
 **Cause.** An HTTP/1.0 response without a length ends when its connection closes, so the proxy cannot see an abort. The client
 notices only a partial line, and misses a cut at a line's end.
 
-**Fix.** For HTTP/1.0, the gateway collects the response in a temporary file and sends its length. A refusal would have
+**Fix.** For HTTP/1.0, the gateway collects the response and sends its length. A refusal would have
 broken every gateway behind a default nginx.
 
 **Cost.** Such a listing starts only once it is complete, which must be within the proxy's read timeout.

@@ -18,7 +18,7 @@ import (
 func TestHTTP10ListingHasALengthOrAnErrorStatus(t *testing.T) {
 	temporaryDirectory := t.TempDir()
 	t.Setenv("TMPDIR", temporaryDirectory)
-	line := strings.Repeat("x", 1<<17)
+	line := strings.Repeat("x", maxBufferedSize)
 	g := &gateway{token: testToken}
 	server := httptest.NewServer(g.adaptSharingHandler(func(response *sharingResponse, request *http.Request) error {
 		if err := response.writeLines(line); err != nil || request.URL.Path == "/failing" {

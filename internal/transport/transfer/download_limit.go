@@ -8,11 +8,13 @@ import (
 )
 
 const (
-	// minSpareByteRate shows that the link has room for another download. It is four times the rate
-	// below which a node ends one.
-	minSpareByteRate = 140_000
+	// minSpareByteRate shows that the link has room for another download. It is three times the rate
+	// below which a node ends one, because a round of such downloads doubles the limit.
+	minSpareByteRate = 105_000
 	// congestionDivisor is large, because each reduction discards what the failed downloads have received.
 	congestionDivisor = 4
+	// limitProbeInterval lets the limit rise on a path that restricts each connection, and not their total.
+	limitProbeInterval = time.Minute
 )
 
 // downloadLimit adapts the number of concurrent downloads to the client's link. Too many of them on a slow
@@ -24,6 +26,7 @@ type downloadLimit struct {
 	// maxCount is zero until the first reduction.
 	maxCount      int
 	reductionTime time.Time
+	changeTime    time.Time
 	// waiters is in order of arrival.
 	waiters []chan struct{}
 }
@@ -65,12 +68,15 @@ func (l *downloadLimit) admitWaiters() {
 	}
 }
 
-// recordSuccess raises the limit after a body of size bytes that has arrived quickly since startTime.
+// recordSuccess raises the limit after a body of size bytes that has arrived quickly since startTime,
+// and otherwise once in each limitProbeInterval.
 func (l *downloadLimit) recordSuccess(startTime time.Time, size int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.maxCount > 0 && float64(size) >= minSpareByteRate*time.Since(startTime).Seconds() {
+	hasSpareRate := float64(size) >= minSpareByteRate*time.Since(startTime).Seconds()
+	if l.maxCount > 0 && (hasSpareRate || time.Since(l.changeTime) >= limitProbeInterval) {
 		l.maxCount++
+		l.changeTime = time.Now()
 		l.admitWaiters()
 	}
 }
@@ -95,5 +101,6 @@ func (l *downloadLimit) recordFailure(startTime time.Time) (isCongested bool) {
 	}
 	l.maxCount = max(1, count/congestionDivisor)
 	l.reductionTime = time.Now()
+	l.changeTime = l.reductionTime
 	return true
 }

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestShortHTTP10ResponseNeedsNoTemporaryDirectory(t *testing.T) {
@@ -22,5 +20,5 @@ func TestShortHTTP10ResponseNeedsNoTemporaryDirectory(t *testing.T) {
 		return recorder.Code
 	}
 	require.Equal(t, http.StatusOK, getStatusCode(1))
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusOK, getStatusCode(0)) })
+	require.Equal(t, http.StatusOK, getStatusCode(0))
 }

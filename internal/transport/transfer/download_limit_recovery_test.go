@@ -8,13 +8,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestDownloadLimitRecoversIfEachConnectionIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const workerCount, connectionByteRate, downloadSeconds = 16, 120_000, 4
+		const workerCount, connectionByteRate, downloadSeconds = 16, minSpareByteRate / 2, 4
 		var limit downloadLimit
 		for range workerCount {
 			require.NoError(t, limit.acquireSlot(t.Context()))
@@ -44,6 +42,6 @@ func TestDownloadLimitRecoversIfEachConnectionIsSlow(t *testing.T) {
 		activeCount := limit.activeCount
 		cancel()
 		workers.Wait()
-		knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, workerCount, activeCount) })
+		require.Equal(t, workerCount, activeCount)
 	})
 }
