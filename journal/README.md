@@ -420,6 +420,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [xlsx-true-zero-at-threshold-dropped](xlsx-true-zero-at-threshold-dropped.md) | A workbook's correct 0 at a threshold is unreadable |
 | [mirror-outage-hides-saved-fit](mirror-outage-hides-saved-fit.md) | `site train` failed without saying that it saved the fit |
 | [scan-view-spreads-one-publishers-pattern](scan-view-spreads-one-publishers-pattern.md) | The shared noise puts one publisher's pattern into all of the scan view |
+| [scan-view-noise-couples-trigger-to-class](scan-view-noise-couples-trigger-to-class.md) | The shared noise teaches a model one publisher's trigger |
+| [scan-view-broadband-amplification](scan-view-broadband-amplification.md) | The scan view amplifies a broadband pattern more than was stated |
 | [scan-view-faint-shift-exceeds-stated-gain](scan-view-faint-shift-exceeds-stated-gain.md) | A faint shift of a common scan class gains more than was stated |
 | [compaction-repeated-under-an-earlier-leader](compaction-repeated-under-an-earlier-leader.md) | An archive downloaded snapshots without end from a leader of 0.5.0 |
 | [new-leader-discarded-a-returned-archive](new-leader-discarded-a-returned-archive.md) | A new leader of a restore replaced the newer archive of a returned node |
