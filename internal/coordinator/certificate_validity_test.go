@@ -42,6 +42,25 @@ func TestMemberReplacesAFutureCertificate(t *testing.T) {
 	coordinatortest.Call(t, restarted, protocol.GetAccount, protocol.Empty{})
 }
 
+// The leader cannot tell these certificates from correct ones that it sees with a clock that is behind.
+func TestReplacementKeepsALaterExpiry(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	site := e.sites[0]
+
+	e.writeCertificate(t, site.Client.Identity, 2*pki.CertificateLifetime)
+	restarted := e.OpenClient(site.Name)
+	expected := restarted.Identity.GetExpiry()
+	require.NoError(t, restarted.RenewCertificateIfDue(t.Context()))
+	require.True(t, restarted.Identity.HasValidCertificate())
+	require.Equal(t, expected, restarted.Identity.GetExpiry(), "after reissue-certificate")
+
+	request, err := restarted.Identity.CreateCertificateRequest()
+	require.NoError(t, err)
+	renewed := coordinatortest.Call(t, restarted, protocol.RenewCertificate, protocol.RenewRequest{CertificateRequest: request})
+	require.NoError(t, restarted.Identity.InstallCertificate(renewed))
+	require.Equal(t, expected, restarted.Identity.GetExpiry(), "after renew-certificate")
+}
+
 func TestExpiredCertificateGetsAFinalRefusal(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	site := e.sites[0]

@@ -102,7 +102,7 @@ func (s *Server) reissueCertificate(
 		return issued, err
 	}
 	identity := s.client.Identity
-	peer, certificateRequest, err := identity.ParseReissueRequest(request)
+	peer, replaced, err := identity.ParseReissueRequest(request)
 	if err != nil {
 		return issued, err
 	}
@@ -126,11 +126,11 @@ func (s *Server) reissueCertificate(
 			return issued, err
 		}
 	}
-	if expectedKey != digest.Sum(certificateRequest.RawSubjectPublicKeyInfo) {
+	if expectedKey != digest.Sum(replaced.RawSubjectPublicKeyInfo) {
 		return issued, newUnknownKeyError(peer, expectedKey)
 	}
 	generation := identity.GetKeyHistory().GetNewestGeneration()
-	return identity.IssueCertificate(generation, peer, address, certificateRequest.PublicKey)
+	return identity.IssueReplacement(generation, peer, address, replaced.PublicKey, replaced.NotAfter)
 }
 
 func (s *Server) fetchNodeKeyDigest(ctx context.Context, node protocol.Peer, address string) (digest.Digest, error) {

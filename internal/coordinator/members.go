@@ -53,7 +53,7 @@ func (s *Server) renewCertificate(
 		return protocol.Certificate{}, err
 	}
 	generation := s.client.Identity.FindGeneration(certificate)
-	return s.client.Identity.IssueCertificate(generation, peer, address, certificateRequest.PublicKey)
+	return s.client.Identity.IssueReplacement(generation, peer, address, certificateRequest.PublicKey, certificate.NotAfter)
 }
 
 // findNodeAddress authorizes peer, and returns its address if it is a node.

@@ -93,12 +93,23 @@ func (a *Authority) IssueCertificate(
 	address string,
 	publicKey crypto.PublicKey,
 ) (protocol.Certificate, error) {
+	return a.issueReplacement(peer, address, publicKey, time.Time{})
+}
+
+// issueReplacement is IssueCertificate with an expiry no earlier than replacedExpiry. The issuer's clock may be
+// behind, and the replacement must still be valid after the correction.
+func (a *Authority) issueReplacement(
+	peer protocol.Peer, address string, publicKey crypto.PublicKey, replacedExpiry time.Time,
+) (protocol.Certificate, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: peer.Name, OrganizationalUnit: []string{string(peer.Role)}},
 		NotBefore:   time.Now().Add(-maxClockSkew),
 		NotAfter:    time.Now().Add(a.Lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if replacedExpiry.After(template.NotAfter) {
+		template.NotAfter = replacedExpiry
 	}
 	switch {
 	case peer.Role == protocol.RoleCache:

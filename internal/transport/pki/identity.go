@@ -120,7 +120,7 @@ func (i *Identity) issueOwnCertificate(next *credentials) error {
 	if next.certificate.generation >= generation && isValidNow(leaf) {
 		return nil
 	}
-	issued, err := authority.IssueCertificate(i.Peer, i.Address, leaf.PublicKey)
+	issued, err := authority.issueReplacement(i.Peer, i.Address, leaf.PublicKey, leaf.NotAfter)
 	if err != nil {
 		return err
 	}
@@ -223,16 +223,25 @@ func (i *Identity) CreateCertificateRequest() ([]byte, error) {
 func (i *Identity) getKey() crypto.PrivateKey { return i.current.Load().certificate.PrivateKey }
 
 // InstallCertificate saves a certificate for the identity's key and uses it for new connections.
-// It refuses one that is invalid by the local clock.
+// It refuses one that is invalid by the local clock, or that expires before a current one that is not valid yet.
 func (i *Identity) InstallCertificate(issued protocol.Certificate) error {
 	return i.updateCredentials(func(next *credentials) (err error) {
 		if next.trustStore, err = next.appendChanges(issued.KeyHistory); err != nil {
 			return err
 		}
+		replaced := next.certificate.Leaf
 		if err := next.parseCertificate(issued); err != nil {
 			return err
 		}
-		if leaf := next.certificate.Leaf; !isValidNow(leaf) {
+		leaf := next.certificate.Leaf
+		// Both clocks may be behind, and a leader before 0.6.0 does not keep the later expiry.
+		if replaced != nil && i.HasFutureCertificate() && leaf.NotAfter.Before(replaced.NotAfter) {
+			return protocol.NewError(protocol.CodeUnavailable,
+				"the issued certificate expires at %s, before the current one, which is not valid until %s; "+
+					"check the clocks of this machine and of the leading coordinator",
+				leaf.NotAfter.Format(time.RFC3339), replaced.NotBefore.Format(time.RFC3339))
+		}
+		if !isValidNow(leaf) {
 			return protocol.NewError(protocol.CodeUnavailable,
 				"the issued certificate is valid from %s to %s, but the local time is %s; "+
 					"check the clocks of this machine and of the leading coordinator",
@@ -247,12 +256,19 @@ func (i *Identity) InstallCertificate(issued protocol.Certificate) error {
 func (i *Identity) IssueCertificate(
 	generation int, peer protocol.Peer, address string, publicKey crypto.PublicKey,
 ) (protocol.Certificate, error) {
+	return i.IssueReplacement(generation, peer, address, publicKey, time.Time{})
+}
+
+// IssueReplacement is IssueCertificate with an expiry no earlier than replacedExpiry.
+func (i *Identity) IssueReplacement(
+	generation int, peer protocol.Peer, address string, publicKey crypto.PublicKey, replacedExpiry time.Time,
+) (protocol.Certificate, error) {
 	current := i.current.Load()
 	held := current.secrets[generation]
 	if held == nil || held.authority == nil {
 		return protocol.Certificate{}, i.newMissingSecretsError(current)
 	}
-	issued, err := held.authority.IssueCertificate(peer, address, publicKey)
+	issued, err := held.authority.issueReplacement(peer, address, publicKey, replacedExpiry)
 	issued.KeyHistory = current.history
 	return issued, err
 }

@@ -92,11 +92,11 @@ func (i *Identity) CreateReissueRequest() (request protocol.ReissueRequest, err 
 	return request, err
 }
 
-// ParseReissueRequest returns the member that request claims to be, and a request whose author holds
-// its key. A thief of an earlier authority's key can claim any name, so the caller must know the key.
+// ParseReissueRequest returns the member that request claims to be, and a certificate whose key the author
+// holds. A thief of an earlier authority's key can claim any name, so the caller must know the key.
 func (i *Identity) ParseReissueRequest(
 	request protocol.ReissueRequest,
-) (protocol.Peer, *x509.CertificateRequest, error) {
+) (protocol.Peer, *x509.Certificate, error) {
 	parsed, err := ParseCertificateRequest(request.CertificateRequest)
 	if err != nil {
 		return protocol.Peer{}, nil, err
@@ -112,7 +112,7 @@ func (i *Identity) ParseReissueRequest(
 		return peer, nil, protocol.NewError(protocol.CodeForbidden,
 			"the certificate of %.80q has expired; ask the operator for an invitation with --renew", peer.Name)
 	}
-	return peer, parsed, nil
+	return peer, certificate, nil
 }
 
 // StoreSecrets answers protocol.StoreSecrets.

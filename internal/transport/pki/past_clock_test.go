@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 const pastClockOffset = -2 * CertificateLifetime
@@ -28,15 +27,13 @@ func TestStorageNodeRecoversFromASharedClockInThePast(t *testing.T) {
 	request, err := member.CreateReissueRequest()
 	require.NoError(t, err)
 	_, _, reissueError := loadProfile(t, "coordinator-1").ParseReissueRequest(request)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, member.HasValidCertificate() || reissueError == nil,
-			"the certificate expired on %s, and its replacement is refused: %v", member.GetExpiry(), reissueError)
-	})
+	require.True(t, member.HasValidCertificate() || reissueError == nil,
+		"the certificate expired on %s, and its replacement is refused: %v", member.GetExpiry(), reissueError)
 }
 
 func TestCoordinatorHasAValidCertificateOnceItsClockIsCorrected(t *testing.T) {
 	loadProfile := createProfileLoader(t)
 	var coordinator *Identity
 	runAtClockOffset(t, pastClockOffset, func(t *testing.T) { coordinator = loadProfile(t, "coordinator-1") })
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, verifyOwnCertificate(coordinator)) })
+	require.NoError(t, verifyOwnCertificate(coordinator))
 }
