@@ -56,7 +56,8 @@ func TestReplacementKeepsALaterExpiry(t *testing.T) {
 
 	request, err := restarted.Identity.CreateCertificateRequest()
 	require.NoError(t, err)
-	renewed := coordinatortest.Call(t, restarted, protocol.RenewCertificate, protocol.RenewRequest{CertificateRequest: request})
+	renewal := protocol.RenewRequest{CertificateRequest: request}
+	renewed := coordinatortest.Call(t, restarted, protocol.RenewCertificate, renewal)
 	require.NoError(t, restarted.Identity.InstallCertificate(renewed))
 	require.Equal(t, expected, restarted.Identity.GetExpiry(), "after renew-certificate")
 }

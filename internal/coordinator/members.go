@@ -52,8 +52,9 @@ func (s *Server) renewCertificate(
 	if err != nil {
 		return protocol.Certificate{}, err
 	}
-	generation := s.client.Identity.FindGeneration(certificate)
-	return s.client.Identity.IssueReplacement(generation, peer, address, certificateRequest.PublicKey, certificate.NotAfter)
+	identity := s.client.Identity
+	generation := identity.FindGeneration(certificate)
+	return identity.IssueReplacement(generation, peer, address, certificateRequest.PublicKey, certificate.NotAfter)
 }
 
 // findNodeAddress authorizes peer, and returns its address if it is a node.
