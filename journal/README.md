@@ -463,3 +463,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [past-clock-delays-coordinators](past-clock-delays-coordinators.md) | Coordinators stay unreachable for a minute after a clock correction |
 | [download-limit-never-recovers](download-limit-never-recovers.md) | The download limit never recovers if each connection is slow |
 | [http-1-0-needs-tmpdir](http-1-0-needs-tmpdir.md) | Behind an HTTP/1.0 proxy, Delta Sharing needs a writable TMPDIR |
+| [repeated-restore-lowers-directory-revision](repeated-restore-lowers-directory-revision.md) | A repeated restore can lower the directory's revision |
+| [earlier-release-renews-in-a-loop](earlier-release-renews-in-a-loop.md) | A member of 0.5.0 with a fast clock renews its certificate in a loop |
