@@ -22,6 +22,8 @@ type SupersededRestore struct {
 	// keyDigests has each member's KeyDigest, and lostNames the keys of lostMembers. Neither is stored.
 	keyDigests map[string]digest.Digest
 	lostNames  []string
+	// lastRevision is the revision of its newest directory. It is not stored either.
+	lastRevision uint64
 }
 
 // DescribeSupersededRestore returns the argument of SupersedeRestore for a state that replaces store. It
@@ -32,6 +34,7 @@ func DescribeSupersededRestore(store kv.Reader) SupersededRestore {
 	if baseline.Superseded != nil {
 		superseded = *baseline.Superseded
 	}
+	superseded.lastRevision = GetRevision(store)
 	superseded.MayLackRequests = superseded.MayLackRequests || !baseline.RecordsRequests
 	// The replaced restore's suspensions were repeated, so an operator has since lifted these.
 	superseded.SuspendedNames = slices.DeleteFunc(superseded.SuspendedNames, func(name string) bool {
@@ -63,6 +66,11 @@ func DescribeSupersededRestore(store kv.Reader) SupersededRestore {
 // SupersedeRestore follows BeginRestore on the state that replaces superseded. It returns the coordinators
 // that remain.
 func SupersedeRestore(store kv.ReadWriter, superseded SupersededRestore) []protocol.Node {
+	// BeginRestore orders restores by the clock, which may have been ahead during the superseded one.
+	if record := alliance.get(store); record.Revision <= superseded.lastRevision {
+		record.Revision = superseded.lastRevision + 1
+		alliance.set(store, record)
+	}
 	superseded.EndRevision = GetRevision(store)
 	baseline := restoreBaseline.get(store)
 	baseline.Superseded = &superseded

@@ -8,7 +8,6 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/repeated-restore-lowers-directory-revision.md.
@@ -19,7 +18,5 @@ func TestRepeatedRestoreRaisesTheRevisionAfterAClockCorrection(t *testing.T) {
 	ledger.BeginRestore(archive, restored.TimeMs+time.Minute.Milliseconds(), "an archive")
 	ledger.SupersedeRestore(archive, superseded)
 
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Greater(t, ledger.GetRevision(archive), ledger.GetRevision(restored))
-	})
+	require.Greater(t, ledger.GetRevision(archive), ledger.GetRevision(restored))
 }
