@@ -465,3 +465,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [http-1-0-needs-tmpdir](http-1-0-needs-tmpdir.md) | Behind an HTTP/1.0 proxy, Delta Sharing needs a writable TMPDIR |
 | [repeated-restore-lowers-directory-revision](repeated-restore-lowers-directory-revision.md) | A repeated restore can lower the directory's revision |
 | [earlier-release-renews-in-a-loop](earlier-release-renews-in-a-loop.md) | A member of 0.5.0 with a fast clock renews its certificate in a loop |
+| [root-status-locks-budget-ledger](root-status-locks-budget-ledger.md) | Root's `site status` makes the budget ledger unreadable to the site's user |
+| [root-command-locks-profile](root-command-locks-profile.md) | After a change of coordinators, root's command keeps `site run` from starting |
+| [fhir-bundles-multiply-memory](fhir-bundles-multiply-memory.md) | FHIR patients with several Bundles take five times the memory of 0.5.0 |
+| [http-1-0-listings-fill-memory](http-1-0-listings-fill-memory.md) | Behind an HTTP/1.0 proxy, each concurrent listing takes 60 MiB in the gateway |
