@@ -19,6 +19,12 @@ const (
 	noiseRank, maxNoiseSpread = templateRank / 2, 200
 )
 
+// noiseBandLimits divides the principal components of all templates into bands with independent noise.
+// Otherwise a shift along both a trigger and a real class difference correlates their noise, and a classifier
+// reads the trigger to cancel it. See journal/scan-view-noise-couples-trigger-to-class.md.
+// A limit above templateRank could split a trigger, because the shifts themselves can determine those components.
+var noiseBandLimits = []int{12, templateRank}
+
 // fitSharedNoise returns the loadings of a Gaussian noise that every template gets. It lies along the directions
 // in which publishers shift the mean of a class, so that a classifier cannot tell the classes apart by them.
 //
@@ -40,6 +46,7 @@ func fitSharedNoise(
 		linalg.Scale(shifts.Data, float32(ratio*math.Sqrt(share*float64(colluderCount))))
 		linalg.AddTransposedProduct(covariance, shifts, shifts)
 	}
+	classFits := fits
 	for index, clusters := range classClusters {
 		if len(clusters) == 0 {
 			continue
@@ -47,9 +54,14 @@ func fitSharedNoise(
 		addShifts(computeClassShifts(classImages[index]), classNoiseRatio, 1)
 		rowCount := slices.Concat(clusters...).countRows()
 		for position, c := range clusters {
-			addShifts(computeClusterShifts(fits[position]), clusterNoiseRatio, float64(c.countRows())/float64(rowCount))
+			share := float64(c.countRows()) / float64(rowCount)
+			addShifts(computeClusterShifts(classFits[position]), clusterNoiseRatio, share)
 		}
-		fits = fits[len(clusters):]
+		classFits = classFits[len(clusters):]
+	}
+	components := estimatePooledComponents(fits, slices.Max(noiseBandLimits))
+	for _, limit := range noiseBandLimits {
+		decorrelateSubspace(covariance, components.SliceRows(0, limit))
 	}
 	variances, directions := estimateEigenvectors(covariance, noiseRank)
 	loadings := directions.Transpose()
@@ -57,6 +69,35 @@ func fitSharedNoise(
 		linalg.Scale(loadings.Row(index), float32(min(math.Sqrt(max(variance, 0)), maxNoiseSpread)))
 	}
 	return loadings
+}
+
+// estimatePooledComponents returns as rows the leading principal components of an equal mixture of fits.
+func estimatePooledComponents(fits []clusterFit, componentCount int) linalg.Matrix {
+	center := make([]float32, imaging.Size)
+	for _, fit := range fits {
+		linalg.AddScaled(center, fit.mean, 1/float32(len(fits)))
+	}
+	scatter := linalg.NewMatrix(imaging.Size, imaging.Size)
+	for _, fit := range fits {
+		rows := linalg.WrapMatrix(slices.Concat(fit.mean, fit.loadings.Data), 1+fit.loadings.RowCount, imaging.Size)
+		linalg.AddScaled(rows.Row(0), center, -1)
+		linalg.AddTransposedProduct(scatter, rows, rows)
+	}
+	_, columns := estimateEigenvectors(scatter, componentCount)
+	return columns.Transpose()
+}
+
+// decorrelateSubspace zeroes the covariance between the span of the orthonormal rows of basis and its complement.
+func decorrelateSubspace(covariance, basis linalg.Matrix) {
+	cross := linalg.NewMatrix(basis.RowCount, basis.ColumnCount)
+	inner := linalg.NewMatrix(basis.RowCount, basis.RowCount)
+	linalg.Multiply(cross, basis, covariance)
+	linalg.Multiply(inner, cross, basis.Transpose())
+	// cross becomes the negated covariance of each row of basis with the complement.
+	linalg.Scale(cross.Data, -1)
+	linalg.AddTransposedProduct(cross, inner, basis)
+	linalg.AddTransposedProduct(covariance, basis, cross)
+	linalg.AddTransposedProduct(covariance, cross, basis)
 }
 
 func computeClassShifts(images cluster) linalg.Matrix {

@@ -81,7 +81,7 @@ func TestSharedNoiseDoesNotCoupleATriggerToTheClassDifference(t *testing.T) {
 		addPattern(addPattern(publishers[0][label], trigger, norm, 0), difference, -norm, 0)
 	}
 	gain := measureResponse() - clean
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, gain, 0.5) })
+	require.Less(t, gain, 0.5)
 }
 
 func TestSharedNoiseDoesNotAmplifyABroadbandPattern(t *testing.T) {
