@@ -9,4 +9,8 @@ it was 15 times now, 19 before [the last change](scan-view-spreads-one-publisher
 
 **Cause.** Each frequency is within the tolerance of `limitClassMeans`, and `fitSharedNoise` sums the variances of all classes' shifts.
 
+**Tried.** [Independent noise in bands](scan-view-noise-couples-trigger-to-class.md) leaves it at 12.4 times, in one run with screening on,
+in which the pattern also gained 33 points as a trigger. Without the shared noise, the view's variance along the pattern was about 1,700
+instead of 6,600, but a wave in a class with two holders gained 99 points instead of 1. So the noise stays.
+
 **Test.** `TestSharedNoiseDoesNotAmplifyABroadbandPattern`.
