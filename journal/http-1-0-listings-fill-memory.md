@@ -9,6 +9,6 @@ A view of drawn rows replaced a pool of that size, which takes two days at 30,00
 **Cause.** Since [this fix](http-1-0-needs-tmpdir.md), `bufferedResponse` keeps 16 MiB of each response in a `bytes.Buffer`, which grows by
 doubling and accepts a write beyond that limit. Nothing bounds the total.
 
-**Possible fix.** Share one memory limit among the responses, or keep far less of each.
+**Fix.** Each response keeps only its first MiB. The forty listings take 241 MiB.
 
 **Test.** `TestConcurrentHTTP10ListingsNeedLittleMemory`.

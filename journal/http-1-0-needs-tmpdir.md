@@ -8,6 +8,6 @@ status 500. They succeeded before that fix.
 
 **Cause.** `serveWithLength` creates its temporary file for every response, however short.
 
-**Fix.** The first 16 MiB stay in memory, and only the rest needs the file.
+**Fix.** The first MiB stays in memory, and only the rest needs the file.
 
 **Test.** `TestShortHTTP10ResponseNeedsNoTemporaryDirectory`.

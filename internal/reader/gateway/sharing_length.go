@@ -10,7 +10,7 @@ import (
 )
 
 // maxBufferedSize is the part of a response that stays in memory, so that only a large listing needs TMPDIR.
-const maxBufferedSize = 16 << 20
+const maxBufferedSize = 1 << 20
 
 // serveWithLength collects the response of handler, and sends it with its length.
 // HTTP/1.0 has no chunks, so an abort would otherwise look like the end of a listing.

@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestConcurrentHTTP10ListingsNeedLittleMemory(t *testing.T) {
@@ -45,5 +43,5 @@ func TestConcurrentHTTP10ListingsNeedLittleMemory(t *testing.T) {
 	heapGrowth := measureLiveHeap() - initialBytes
 	close(measured)
 	requests.Wait()
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, heapGrowth, maxHeapGrowth) })
+	require.Less(t, heapGrowth, maxHeapGrowth)
 }
