@@ -8,6 +8,7 @@ invitation first". 0.5.0 does the same.
 
 **Cause.** `RecordCoordinators` replaces the file with `durable.WriteFile`. `storage-nodes.json` changes its owner in the same way.
 
-**Possible fix.** Keep the owner and permissions of the replaced file. 0644 would expose a proxy's password.
+**Fix.** `durable` keeps the owner of each file that it replaces, except in a directory that anyone can write to. The permissions
+stay 0600, because the file can hold a proxy's password. The test needs root.
 
 **Test.** `TestSavedCoordinatorListKeepsTheOwnerOfTheProfile`.

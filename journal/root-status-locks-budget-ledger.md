@@ -10,6 +10,6 @@ publishing, and root's `site status` exited with 0. With 0.5.0, the same command
 **Cause.** `GetBudget` calls `updateLedger`, which rewrites a copy that lacks `MemberID`, or a mirror that lacks `Cap`. A ledger of 0.5.0 and that of
 a new site lack `MemberID`. `writeRecord` replaces the file without keeping its owner. Root's `site configure` does the same to `budget.settings`, as in 0.5.0.
 
-**Possible fix.** Keep the owner and permissions of a replaced file, and give a new lock file the owner of the mirror.
+**Fix.** A replaced file [keeps its owner](root-command-locks-profile.md), and a new lock file gets the owner of the mirror.
 
 **Test.** `TestBudgetCommandOfRootKeepsTheOwnerOfTheLedger`.

@@ -19,7 +19,7 @@ directory hold its locks.
 **Cost.** A `mode` of 0.5.0 needs `chmod`, or `site resume`, before a second user can connect. In a shared profile, only the directory's
 permissions keep other users from these files.
 
-**Limit.** By the code, `profile.json`, which can hold a proxy's password, is still readable only by the user whose client last saved
-the coordinators' addresses in it.
+**Limit.** By the code, `profile.json`, which can hold a proxy's password, is readable only by its owner after a client has
+saved the coordinators' addresses in it. Root's commands [keep that owner](root-command-locks-profile.md).
 
 **Test.** `TestNewProfileFilesAreReadableByTheUsersOfTheKey`, `TestOnlyPublicFilesOfASharedProfileAreReadableByOthers`.

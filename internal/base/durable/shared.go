@@ -1,6 +1,9 @@
 package durable
 
-import "os"
+import (
+	"os"
+	"path/filepath"
+)
 
 // WriteSharedFile is WriteFile for data that holds no secret, and that every reader of referencePath must read.
 func WriteSharedFile(path string, data []byte, referencePath string) error {
@@ -32,4 +35,16 @@ func shareFile(file *os.File, referencePath string) {
 		_ = file.Chmod(0o644)
 	}
 	copyOwner(file, reference)
+}
+
+// keepOwner gives file the owner of the file at path, so that root's command does not lock that user out.
+// In a directory such as /tmp, anyone may have created that file in order to read its replacement.
+func keepOwner(file *os.File, path string) {
+	replaced, err := os.Lstat(path)
+	if err != nil || !replaced.Mode().IsRegular() {
+		return
+	}
+	if directory, err := os.Stat(filepath.Dir(path)); err == nil && directory.Mode().Perm()&0o002 == 0 {
+		copyOwner(file, replaced)
+	}
 }

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"cirrus.example/cirrus/internal/base/durable"
 )
 
 const mirrorTimeout = 10 * time.Second
@@ -70,6 +72,7 @@ func lockMirror(path string) lockedMirror {
 	}
 	_, _ = os.ReadFile(path) // This only tests that reads return. The caller's read reports errors.
 	lock := flock.New(path + ".lock")
+	_ = durable.CreateSharedFile(lock.Path(), path) // Locking reports a file that is still missing.
 	return lockedMirror{resolvedPath: path, lock: lock, err: lock.Lock()}
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/transport/pki"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 const siteUserID = 61001
@@ -47,7 +46,7 @@ func TestBudgetCommandOfRootKeepsTheOwnerOfTheLedger(t *testing.T) {
 	a := joinSiteOfAnotherUser(t, func(*pki.Profile) {})
 	a.runAtSite("general", "budget").requireExitStatus(t, 0)
 	ownerID := getOwnerID(t, a.getPath("general/budget.ledger"))
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, siteUserID, ownerID) })
+	require.Equal(t, siteUserID, ownerID)
 }
 
 func TestSavedCoordinatorListKeepsTheOwnerOfTheProfile(t *testing.T) {
@@ -58,5 +57,5 @@ func TestSavedCoordinatorListKeepsTheOwnerOfTheProfile(t *testing.T) {
 	})
 	a.runAs("general", "pool", "versions").requireExitStatus(t, 0)
 	ownerID := getOwnerID(t, a.getPath("general/profile.json"))
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, siteUserID, ownerID) })
+	require.Equal(t, siteUserID, ownerID)
 }
