@@ -39,7 +39,9 @@ func TestDownloadLimitRecoversIfEachConnectionIsSlow(t *testing.T) {
 		}
 		time.Sleep(time.Hour)
 		synctest.Wait()
+		limit.mutex.Lock()
 		activeCount := limit.activeCount
+		limit.mutex.Unlock()
 		cancel()
 		workers.Wait()
 		require.Equal(t, workerCount, activeCount)
