@@ -153,12 +153,8 @@ func (c *credentials) parseCertificate(issued protocol.Certificate) error {
 
 // saveCredentials writes the history before anything that depends on it.
 func (i *Identity) saveCredentials(next *credentials, hasNewCertificate bool) error {
-	// Another process with this profile may have saved a longer history.
-	saved, _ := loadKeyHistory(i.Directory)
-	if len(next.history) > 0 && len(next.history) >= len(saved.Changes) {
-		if err := saveTrustStore(i.Directory, next.trustStore, next.confirmedGeneration); err != nil {
-			return err
-		}
+	if err := i.saveNewerTrustStore(next); err != nil {
+		return err
 	}
 	if hasNewCertificate {
 		if err := i.saveCertificates(next); err != nil {
@@ -166,6 +162,21 @@ func (i *Identity) saveCredentials(next *credentials, hasNewCertificate bool) er
 		}
 	}
 	return deleteRetiredSecrets(i.Directory, next.history)
+}
+
+// saveNewerTrustStore writes the history only if next adds to it, because another process with this
+// profile may save a later state at any time.
+func (i *Identity) saveNewerTrustStore(next *credentials) error {
+	saved, _ := loadKeyHistory(i.Directory)
+	switch {
+	case len(next.history) == 0 || len(next.history) < len(saved.Changes):
+		return nil
+	case len(next.history) > len(saved.Changes) || next.confirmedGeneration > saved.ConfirmedGeneration:
+		return saveTrustStore(i.Directory, next.trustStore, next.confirmedGeneration)
+	default:
+		// A crash after the history was written leaves authorityFile outdated.
+		return writeChangedFile(i.Directory, authorityFile, next.encodeRoots())
+	}
 }
 
 func (i *Identity) saveCertificates(next *credentials) (err error) {
