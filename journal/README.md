@@ -470,3 +470,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [fhir-bundles-multiply-memory](fhir-bundles-multiply-memory.md) | FHIR patients with several Bundles take five times the memory of 0.5.0 |
 | [http-1-0-listings-fill-memory](http-1-0-listings-fill-memory.md) | Behind an HTTP/1.0 proxy, each concurrent listing takes 60 MiB in the gateway |
 | [profile-load-undoes-confirmation](profile-load-undoes-confirmation.md) | Loading a profile could undo another process's saved confirmation |
+| [root-creates-budget-files](root-creates-budget-files.md) | A file that root creates for a site is unreadable to the site's user |
