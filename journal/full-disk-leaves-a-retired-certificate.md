@@ -1,0 +1,12 @@
+# A disk that is full during a rotation keeps the old certificate
+
+**Found by** an independent tester (a model). Not fixed. Release 0.5.0 has it too.
+
+**Symptom.** The disks of three storage nodes were full during `rotate-keys`, and freed 5 s later. `retire-keys` succeeded without
+`--force`, and `alliance status` exited with 0. After a restart of those nodes with the coordinators down, a pull of a pinned
+version failed with "certificate signed by unknown authority". The nodes recovered once a leader ran.
+
+**Cause.** `Identity.updateCredentials` keeps an unsaved certificate in memory. Later saves write the key history, but write the
+certificate only if the same update changed it.
+
+**Test.** `TestCertificateIsSavedAfterAFailedWrite` is expected to fail.
