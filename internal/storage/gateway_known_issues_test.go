@@ -1,0 +1,57 @@
+package storage_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/reader/gateway"
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+const publishedQueryPath = "/shares/cirrus/schemas/published/tables/labs/query"
+
+func queryWithHeader(pool *client.Client, name, value string) *httptest.ResponseRecorder {
+	request := httptest.NewRequest(http.MethodPost, publishedQueryPath, strings.NewReader(`{"version": 1}`))
+	request.Header.Set("Authorization", "Bearer "+gatewayToken)
+	request.Header.Set(name, value)
+	response := httptest.NewRecorder()
+	gateway.NewHandler(pool, gatewayToken).ServeHTTP(response, request)
+	return response
+}
+
+func TestGatewaySavesAVersionThatItHasServed(t *testing.T) {
+	c := startCluster(t, 1)
+	c.publishBatches(c.nodes[0], 1)
+	require.Equal(t, http.StatusOK, callGateway(c.openPool(), publishedQueryPath, `{"version": 1}`).Code)
+
+	// The first client is not closed, as after a kill. Without a leader, the second has only the saved version.
+	c.StopCoordinator(0)
+	savedNumber, err := c.openPool().FindNewestNumber(t.Context())
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.EqualValues(t, 1, savedNumber) })
+}
+
+func TestListingBehindATLSProxyHasNoPlaintextURL(t *testing.T) {
+	c := startCluster(t, 1)
+	c.publishBatches(c.nodes[0], 1)
+	response := queryWithHeader(c.openPool(), "X-Forwarded-Proto", "https")
+	require.Equal(t, http.StatusOK, response.Code)
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.NotContains(t, response.Body.String(), `"url":"http://`)
+	})
+}
+
+func TestQueryForOnlyTheDeltaFormatIsRefused(t *testing.T) {
+	c := startCluster(t, 1)
+	c.publishBatches(c.nodes[0], 1)
+	pool := c.openPool()
+	const header = "Delta-Sharing-Capabilities"
+	require.Equal(t, http.StatusOK, queryWithHeader(pool, header, "responseformat=delta,parquet").Code)
+	response := queryWithHeader(pool, header, "responseformat=delta")
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusBadRequest, response.Code) })
+}
