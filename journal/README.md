@@ -471,3 +471,21 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [http-1-0-listings-fill-memory](http-1-0-listings-fill-memory.md) | Behind an HTTP/1.0 proxy, each concurrent listing takes 60 MiB in the gateway |
 | [profile-load-undoes-confirmation](profile-load-undoes-confirmation.md) | Loading a profile could undo another process's saved confirmation |
 | [root-creates-budget-files](root-creates-budget-files.md) | A file that root creates for a site is unreadable to the site's user |
+| [backup-replaces-a-symbolic-link](backup-replaces-a-symbolic-link.md) | A backup replaces a symbolic link instead of its target |
+| [coordinator-removal-not-archived](coordinator-removal-not-archived.md) | A coordinator's removal is acknowledged before any archive has it |
+| [declare-lost-removes-a-running-leader](declare-lost-removes-a-running-leader.md) | With one broken link, declare-lost removes the running leader |
+| [delta-format-not-refused](delta-format-not-refused.md) | Delta Sharing does not refuse a query for the Delta format |
+| [follower-signs-unarchived-version](follower-signs-unarchived-version.md) | A follower signs a version that no archive has |
+| [full-disk-leaves-a-retired-certificate](full-disk-leaves-a-retired-certificate.md) | A disk that is full during a rotation keeps the old certificate |
+| [gateway-ends-slow-downloads](gateway-ends-slow-downloads.md) | The gateway ends every file download after two minutes |
+| [gateway-forgets-versions](gateway-forgets-versions.md) | A gateway can make its profile accept a forked pool |
+| [local-refusal-keeps-order-revision](local-refusal-keeps-order-revision.md) | A delayed change of nodes takes effect after a later command that the program refused |
+| [old-key-overwrites-certificate](old-key-overwrites-certificate.md) | A dashboard with the operator's replaced key corrupts the operator's profile |
+| [open-races-with-rotation](open-races-with-rotation.md) | A reader fails to start while another with its profile follows a retirement |
+| [repeated-restore-drops-cap](repeated-restore-drops-cap.md) | A repeated restore drops a cap after a clock correction |
+| [restore-on-another-host-lowers-directory-revision](restore-on-another-host-lowers-directory-revision.md) | A restore that is repeated on another host can lower the directory's revision |
+| [restore-takes-a-storage-node-for-a-coordinator](restore-takes-a-storage-node-for-a-coordinator.md) | A restore mistakes a storage node for a running coordinator |
+| [scan-view-shift-in-every-band](scan-view-shift-in-every-band.md) | A shift that is coupled within each band gains more than was stated |
+| [stalled-disk-ignores-retirement](stalled-disk-ignores-retirement.md) | A node with a stalled disk ignores a retirement |
+| [tls-proxy-gets-plaintext-urls](tls-proxy-gets-plaintext-urls.md) | Behind a proxy that terminates TLS, Delta Sharing lists plaintext URLs |
+| [unsaved-key-history-locks-profile](unsaved-key-history-locks-profile.md) | A full disk during a key rotation locks a reader out of its profile |
