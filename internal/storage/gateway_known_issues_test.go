@@ -41,9 +41,8 @@ func TestListingBehindATLSProxyHasNoPlaintextURL(t *testing.T) {
 	c.publishBatches(c.nodes[0], 1)
 	response := queryWithHeader(c.openPool(), "X-Forwarded-Proto", "https")
 	require.Equal(t, http.StatusOK, response.Code)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.NotContains(t, response.Body.String(), `"url":"http://`)
-	})
+	require.NotContains(t, response.Body.String(), `"url":"http://`)
+	require.Contains(t, response.Body.String(), `"url":"https://`)
 }
 
 func TestQueryForOnlyTheDeltaFormatIsRefused(t *testing.T) {
@@ -53,5 +52,5 @@ func TestQueryForOnlyTheDeltaFormatIsRefused(t *testing.T) {
 	const header = "Delta-Sharing-Capabilities"
 	require.Equal(t, http.StatusOK, queryWithHeader(pool, header, "responseformat=delta,parquet").Code)
 	response := queryWithHeader(pool, header, "responseformat=delta")
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusBadRequest, response.Code) })
+	require.Equal(t, http.StatusBadRequest, response.Code)
 }

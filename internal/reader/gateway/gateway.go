@@ -87,6 +87,15 @@ func NewHandler(pool *client.Client, token webserver.Token) http.Handler {
 	return router
 }
 
+// deadlineWriter gives each write responseTimeout.
+type deadlineWriter struct{ http.ResponseWriter }
+
+func (w deadlineWriter) Write(data []byte) (int, error) {
+	// This fails only if the caller has disconnected, which the next write reports.
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(responseTimeout))
+	return w.ResponseWriter.Write(data)
+}
+
 func (g *gateway) serveFile(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
 	resource := fmt.Sprintf("%s/%s/%s/%s",
 		request.PathValue("version"), request.PathValue("table"), request.PathValue("view"), request.PathValue("index"))
@@ -110,7 +119,7 @@ func (g *gateway) serveFile(writer http.ResponseWriter, request *http.Request, _
 	})
 	if err == nil {
 		writer.Header().Set("Content-Type", "application/vnd.apache.parquet")
-		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(file.([]byte)))
+		http.ServeContent(deadlineWriter{writer}, request, "", time.Time{}, bytes.NewReader(file.([]byte)))
 	}
 	return err
 }

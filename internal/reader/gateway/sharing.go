@@ -21,7 +21,7 @@ const (
 	recalledSchemaName = "published_with_recalled"
 
 	contentTypeJSON = "application/json; charset=utf-8"
-	// responseTimeout starts at each write. Listing a large view takes longer
+	// responseTimeout starts at each write. A large listing or a slow download takes longer
 	// than the server's own timeout, which starts with the request.
 	responseTimeout = 2 * time.Minute
 )
@@ -44,9 +44,7 @@ type sharingResponse struct {
 
 func (r *sharingResponse) Write(data []byte) (int, error) {
 	r.hasStarted = true
-	// This fails only if the caller has disconnected, which the next write reports.
-	_ = http.NewResponseController(r.ResponseWriter).SetWriteDeadline(time.Now().Add(responseTimeout))
-	return r.ResponseWriter.Write(data)
+	return deadlineWriter{r.ResponseWriter}.Write(data)
 }
 
 func (r *sharingResponse) writeLines(lines ...any) error {
@@ -150,8 +148,21 @@ type tableQuery struct {
 	JSONPredicateHints         any
 }
 
+func acceptsParquetFormat(request *http.Request) bool {
+	for capability := range strings.SplitSeq(strings.ToLower(request.Header.Get("Delta-Sharing-Capabilities")), ";") {
+		if formats, isFormat := strings.CutPrefix(strings.TrimSpace(capability), "responseformat="); isFormat {
+			return strings.Contains(formats, "parquet")
+		}
+	}
+	return true
+}
+
 // parseQuery refuses the selectors that would otherwise silently read the latest version.
 func parseQuery(request *http.Request) (query tableQuery, _ error) {
+	if !acceptsParquetFormat(request) {
+		return query, protocol.NewError(protocol.CodeInvalid,
+			"only responseformat=parquet is supported; in Python, omit use_delta_format")
+	}
 	if request.Method == http.MethodPost {
 		if err := json.NewDecoder(request.Body).Decode(&query); err != nil {
 			return query, protocol.NewError(protocol.CodeInvalid, "decode query: %v", err)
@@ -267,7 +278,7 @@ func (g *gateway) queryTable(response *sharingResponse, request *http.Request) e
 		return response.writeLines(lines...)
 	}
 	signer := Signer{"http://" + request.Host, g.token, time.Now().Add(DefaultURLLifetime)}
-	if request.TLS != nil {
+	if request.TLS != nil || strings.HasPrefix(request.Header.Get("X-Forwarded-Proto"), "https") {
 		signer.BaseURL = "https://" + request.Host
 	}
 	// The first lines wait for the first files, so that an early error still has a status.

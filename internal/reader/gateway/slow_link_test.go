@@ -16,7 +16,6 @@ import (
 
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // channelListener accepts in-memory connections, whose deadlines follow the clock of synctest.
@@ -68,6 +67,6 @@ func TestGatewayFinishesASlowDownloadThatMakesProgress(t *testing.T) {
 		_ = response.Body.Close() // It may repeat the error of a truncated body.
 		cancel()
 		require.NoError(t, <-serveError)
-		knownissue.ExpectFailure(t, func(t require.TestingT) { require.EqualValues(t, fileSize, receivedSize) })
+		require.EqualValues(t, fileSize, receivedSize)
 	})
 }
