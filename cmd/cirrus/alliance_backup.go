@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/base/cli"
-	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -55,7 +54,7 @@ func writeBackup(ctx context.Context, operator *rpc.Client, path string) error {
 	progress := cli.StartProgress("downloading", -1)
 	defer progress.Finish()
 	for attemptCount := 1; ; attemptCount++ {
-		err := durable.WriteStream(path, func(output io.Writer) error {
+		err := writeOutputFile(path, func(output io.Writer) error {
 			return coordinator.DownloadBackup(ctx, operator, io.MultiWriter(output, progress))
 		})
 		if !errors.Is(err, coordinator.ErrBackupInterrupted) || attemptCount == maxBackupAttemptCount {

@@ -7,7 +7,6 @@ import (
 
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/base/cli"
-	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -51,7 +50,7 @@ func writeTrail(openTrail func() (audit.Trail, error), directory, outputPath str
 	if err != nil {
 		return result, err
 	}
-	err = durable.WriteStream(outputPath, func(output io.Writer) (err error) {
+	err = writeOutputFile(outputPath, func(output io.Writer) (err error) {
 		result.Head, err = trail.WriteExport(io.MultiWriter(output, progress))
 		return err
 	})

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/backup-replaces-a-symbolic-link.md.
@@ -22,5 +22,12 @@ func TestBackupIsWrittenThroughASymbolicLink(t *testing.T) {
 
 	content, err := os.ReadFile(targetPath)
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, content) })
+	require.NotEmpty(t, content)
+}
+
+func TestAuditExportRefusesADanglingSymbolicLink(t *testing.T) {
+	linkPath := filepath.Join(t.TempDir(), "trail")
+	require.NoError(t, os.Symlink(filepath.Join(t.TempDir(), "trail"), linkPath))
+	_, err := writeTrail(func() (audit.Trail, error) { return audit.Trail{}, nil }, "", linkPath)
+	require.ErrorIs(t, err, os.ErrNotExist)
 }
