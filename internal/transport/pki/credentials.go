@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 
@@ -27,6 +28,8 @@ type credentials struct {
 	confirmedGeneration int
 	// secrets holds the member's private keys of each trusted generation.
 	secrets map[int]*secrets
+	// isUpdatePending is set while the history has changes that updateCredentials has yet to process.
+	isUpdatePending bool
 
 	// trustPeriod ends when a generation is retired.
 	trustPeriod    context.Context
@@ -48,6 +51,18 @@ type savedKeyHistory struct {
 
 func (c *credentials) isTrusted(generation int) bool {
 	return generation >= c.history.GetOldestTrustedGeneration()
+}
+
+// appendPendingChanges adopts the changes that c lacks, and drops retired secrets, without disk access.
+func (c *credentials) appendPendingChanges(changes []protocol.KeyChange) error {
+	trust, err := c.appendChanges(changes)
+	if err != nil || trust == c.trustStore {
+		return err
+	}
+	c.trustStore, c.isUpdatePending = trust, true
+	c.secrets = maps.Clone(c.secrets)
+	maps.DeleteFunc(c.secrets, func(generation int, _ *secrets) bool { return !c.isTrusted(generation) })
+	return nil
 }
 
 // canPresentPrevious reports whether the previous certificate can serve peers that lack the newest authority.

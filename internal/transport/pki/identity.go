@@ -28,9 +28,14 @@ type Identity struct {
 	// DialConnection, if not nil, opens every connection of this identity. Set it before the first call.
 	DialConnection func(ctx context.Context, network, address string) (net.Conn, error)
 
-	current     atomic.Pointer[credentials]
-	updateMutex sync.Mutex
-	changed     coalesce.Signal
+	current atomic.Pointer[credentials]
+	// updateMutex is held during disk access. installMutex, which orders the stores to current, never is.
+	updateMutex  sync.Mutex
+	installMutex sync.Mutex
+	changed      coalesce.Signal
+	// hasFailedSave and hasUnsavedCertificate describe current. Both change under updateMutex.
+	hasFailedSave         atomic.Bool
+	hasUnsavedCertificate bool
 	// pendingKeyPath holds a replacement key until its first certificate is installed.
 	pendingKeyPath string
 }
@@ -75,6 +80,7 @@ func (i *Identity) updateCredentials(change func(*credentials) error) (err error
 	defer i.updateMutex.Unlock()
 	previous := i.current.Load()
 	next := *previous
+	next.isUpdatePending = false
 	if err := change(&next); err != nil {
 		return err
 	}
@@ -87,7 +93,8 @@ func (i *Identity) updateCredentials(change func(*credentials) error) (err error
 	if err := i.issueOwnCertificate(&next); err != nil {
 		return err
 	}
-	if err := i.saveCredentials(&next, next.certificate.Certificate != previous.certificate.Certificate); err != nil {
+	hasNewCertificate := next.certificate.Certificate != previous.certificate.Certificate
+	if err := i.saveCredentials(&next, hasNewCertificate); err != nil {
 		if len(next.history) == 0 || i.pendingKeyPath != "" || previous.certificate.Leaf == nil {
 			return err
 		}
@@ -96,17 +103,42 @@ func (i *Identity) updateCredentials(change func(*credentials) error) (err error
 			"error",
 			err,
 		)
+		i.hasUnsavedCertificate = i.hasUnsavedCertificate || hasNewCertificate
+		i.hasFailedSave.Store(true)
 	}
+	i.installMutex.Lock()
+	defer i.installMutex.Unlock()
+	// installRetirement may have extended the history since previous was loaded.
+	if err := next.appendPendingChanges(i.GetKeyHistory()); err != nil {
+		return err
+	}
+	i.installCredentials(&next)
+	return nil
+}
+
+// installCredentials makes next the current credentials. The caller holds installMutex.
+func (i *Identity) installCredentials(next *credentials) {
+	previous := i.current.Load()
+	next.trustPeriod, next.endTrustPeriod = previous.trustPeriod, previous.endTrustPeriod
 	hasRetirement := !next.isTrusted(previous.history.GetOldestTrustedGeneration())
 	if hasRetirement {
 		next.trustPeriod, next.endTrustPeriod = context.WithCancel(context.Background())
 	}
-	i.current.Store(&next)
+	i.current.Store(next)
 	if hasRetirement {
 		previous.endTrustPeriod()
 	}
 	i.changed.Broadcast()
-	return nil
+}
+
+// RetryFailedSave saves the credentials if a failed write has left them in memory only.
+func (i *Identity) RetryFailedSave() error {
+	if !i.hasFailedSave.Load() {
+		return nil
+	}
+	i.updateMutex.Lock()
+	defer i.updateMutex.Unlock()
+	return i.saveCredentials(i.current.Load(), false)
 }
 
 // issueOwnCertificate lets a holder of an authority's key start from an old copy of its profile, and
@@ -156,12 +188,29 @@ func (i *Identity) saveCredentials(next *credentials, hasNewCertificate bool) er
 	if err := i.saveNewerTrustStore(next); err != nil {
 		return err
 	}
-	if hasNewCertificate {
+	if hasNewCertificate || i.hasUnsavedCertificate && !i.hasNewerSavedCertificate(next.certificate) {
 		if err := i.saveCertificates(next); err != nil {
 			return err
 		}
 	}
-	return deleteRetiredSecrets(i.Directory, next.history)
+	i.hasUnsavedCertificate = false
+	if err := deleteRetiredSecrets(i.Directory, next.history); err != nil {
+		return err
+	}
+	i.hasFailedSave.Store(false)
+	return nil
+}
+
+// hasNewerSavedCertificate reports whether another process has saved a successor of certificate.
+func (i *Identity) hasNewerSavedCertificate(certificate issuedCertificate) bool {
+	saved, err := loadCredentials(i.Directory)
+	if err != nil {
+		return false
+	}
+	if saved.certificate.generation != certificate.generation {
+		return saved.certificate.generation > certificate.generation
+	}
+	return saved.certificate.Leaf.NotAfter.After(certificate.Leaf.NotAfter)
 }
 
 // saveNewerTrustStore writes the history only if next adds to it, because another process with this
@@ -179,14 +228,33 @@ func (i *Identity) saveNewerTrustStore(next *credentials) error {
 	}
 }
 
+// hasReplacedKey reports whether keyFile holds another key than that of certificatePEM.
+func (i *Identity) hasReplacedKey(certificatePEM []byte) (bool, error) {
+	keyPEM, err := os.ReadFile(GetKeyPath(i.Directory))
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	_, err = tls.X509KeyPair(certificatePEM, keyPEM)
+	return err != nil, nil
+}
+
+// saveCertificates writes nothing once another process has replaced the member's key.
 func (i *Identity) saveCertificates(next *credentials) (err error) {
+	certificatePEM := encodeCertificate(next.certificate.Leaf.Raw)
+	if i.pendingKeyPath == "" {
+		if isReplaced, err := i.hasReplacedKey(certificatePEM); err != nil || isReplaced {
+			return err
+		}
+	}
 	if next.canPresentPrevious() {
 		previousPEM := encodeCertificate(next.previousCertificate.Leaf.Raw)
 		if err := writeChangedFile(i.Directory, previousCertificateFile, previousPEM); err != nil {
 			return err
 		}
 	}
-	files := map[string][]byte{certificateFile: encodeCertificate(next.certificate.Leaf.Raw)}
+	files := map[string][]byte{certificateFile: certificatePEM}
 	if i.pendingKeyPath == "" {
 		return writeFiles(i.Directory, files)
 	}

@@ -16,6 +16,9 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
+// retirementSaveTimeout bounds how long the disk can delay a retirement that arrives with an introduction.
+const retirementSaveTimeout = time.Second
+
 // GetKeyHistory returns the rotations that the identity knows. The caller must not modify them.
 func (i *Identity) GetKeyHistory() protocol.KeyHistory { return i.current.Load().history }
 
@@ -27,8 +30,19 @@ func (i *Identity) CheckKeyChange(change protocol.KeyChange) error {
 
 // AppendKeyChanges verifies and adopts the changes that the identity lacks. They may come from anyone.
 func (i *Identity) AppendKeyChanges(changes []protocol.KeyChange) error {
-	if len(changes) == 0 || i.GetKeyHistory().Contains(changes[len(changes)-1]) {
+	if len(changes) == 0 {
 		return nil
+	}
+	current, lastChange := i.current.Load(), changes[len(changes)-1]
+	if current.history.Contains(lastChange) && !current.isUpdatePending {
+		return nil
+	}
+	if lastChange.Index == len(current.history) {
+		i.installRetirement(changes)
+	} else {
+		// An introduction takes effect with its secrets and after its save, unless the disk is stalled.
+		timer := time.AfterFunc(retirementSaveTimeout, func() { i.installRetirement(changes) })
+		defer timer.Stop()
 	}
 	return i.updateCredentials(func(next *credentials) error {
 		trust, err := next.appendChanges(changes)
@@ -36,12 +50,32 @@ func (i *Identity) AppendKeyChanges(changes []protocol.KeyChange) error {
 			return err
 		}
 		next.trustStore = trust
-		generation := trust.history.GetNewestGeneration()
-		slog.Info("the alliance's keys changed", "generation", generation,
-			"fingerprint", trust.history.GetIntroduction(generation).GetFingerprint(),
-			"trusts_previous_generation", trust.history.IsRotating())
+		logKeyChange(trust.history)
 		return nil
 	})
+}
+
+// installRetirement adopts changes in memory if they are valid and retire a generation. It never waits for the disk.
+func (i *Identity) installRetirement(changes []protocol.KeyChange) {
+	i.installMutex.Lock()
+	next := *i.current.Load()
+	oldestGeneration := next.history.GetOldestTrustedGeneration()
+	hasRetirement := next.appendPendingChanges(changes) == nil && !next.isTrusted(oldestGeneration)
+	if hasRetirement {
+		i.installCredentials(&next)
+	}
+	i.installMutex.Unlock()
+	// The log may be on the stalled disk too.
+	if hasRetirement {
+		logKeyChange(next.history)
+	}
+}
+
+func logKeyChange(history protocol.KeyHistory) {
+	generation := history.GetNewestGeneration()
+	slog.Info("the alliance's keys changed", "generation", generation,
+		"fingerprint", history.GetIntroduction(generation).GetFingerprint(),
+		"trusts_previous_generation", history.IsRotating())
 }
 
 // FindGeneration returns the generation whose authority signed certificate, retired or not, or zero.

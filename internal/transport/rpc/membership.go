@@ -17,6 +17,7 @@ import (
 const (
 	renewalCheckInterval  = time.Minute
 	rotationRetryInterval = 500 * time.Millisecond
+	saveRetryInterval     = time.Second
 )
 
 // InviteMember records a one-time invitation for peer. The cap applies to sites only.
@@ -116,11 +117,25 @@ func (c *Client) MaintainCertificate(ctx context.Context) {
 				delay = rotationRetryInterval
 			}
 		}
+		c.waitForRenewalCheck(ctx, changed, time.After(delay))
+	}
+}
+
+// waitForRenewalCheck retries a failed save of the credentials until changed or timeout is ready, or ctx ends.
+func (c *Client) waitForRenewalCheck(ctx context.Context, changed <-chan struct{}, timeout <-chan time.Time) {
+	for {
+		var retry <-chan time.Time
+		if c.Identity.RetryFailedSave() != nil {
+			retry = time.After(saveRetryInterval)
+		}
 		select {
+		case <-retry:
+			continue
 		case <-changed:
-		case <-time.After(delay):
+		case <-timeout:
 		case <-ctx.Done():
 		}
+		return
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/old-key-overwrites-certificate.md.
@@ -33,5 +32,5 @@ func TestProcessWithAReplacedKeyKeepsTheSavedCertificate(t *testing.T) {
 	require.NoError(t, dashboard.AppendKeyChanges(changes))
 
 	_, err = LoadIdentity(operator.Directory)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }

@@ -1,0 +1,75 @@
+//go:build unix
+
+package pki
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// See journal/stalled-disk-ignores-retirement.md.
+func TestStalledDiskDoesNotDelayARetirement(t *testing.T) {
+	_, loadMember := createTestAlliance(t)
+	operator, node := loadMember(OperatorName), loadMember("storage-1")
+	generation, err := operator.CreateGeneration()
+	require.NoError(t, err)
+	for _, identity := range []*Identity{operator, node} {
+		require.NoError(t, identity.AppendKeyChanges([]protocol.KeyChange{generation.Introduction}))
+	}
+	retirement, err := operator.CreateRetirement()
+	require.NoError(t, err)
+	pipePath := filepath.Join(node.Directory, authorityFile)
+	require.NoError(t, os.Remove(pipePath))
+	require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
+
+	appendError := make(chan error, 1)
+	go func() { appendError <- node.AppendKeyChanges([]protocol.KeyChange{retirement}) }()
+	// OpenFile returns once the save has opened authorityFile. The save then blocks until Close.
+	pipe, err := os.OpenFile(pipePath, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	trustsPreviousGeneration := node.GetKeyHistory().IsRotating()
+	require.NoError(t, pipe.Close())
+	require.NoError(t, <-appendError)
+	require.False(t, node.GetKeyHistory().IsRotating())
+
+	require.False(t, trustsPreviousGeneration)
+}
+
+func TestStalledSaveOfAnIntroductionNeitherDelaysNorRevertsARetirement(t *testing.T) {
+	_, loadMember := createTestAlliance(t)
+	operator, node := loadMember(OperatorName), loadMember("coordinator-1")
+	generation, err := operator.CreateGeneration()
+	require.NoError(t, err)
+	require.NoError(t, node.StoreSecrets(generation))
+	require.NoError(t, operator.AppendKeyChanges([]protocol.KeyChange{generation.Introduction}))
+	retirement, err := operator.CreateRetirement()
+	require.NoError(t, err)
+	changes := []protocol.KeyChange{generation.Introduction, retirement}
+
+	appendError := make(chan error, 1)
+	var nextTrustPeriod context.Context
+	require.NoError(t, node.updateCredentials(func(next *credentials) (err error) {
+		// This update holds updateMutex until the retirement has taken effect.
+		go func() { appendError <- node.AppendKeyChanges(changes) }()
+		<-next.trustPeriod.Done()
+		nextTrustPeriod = node.GetTrustPeriod()
+		require.Empty(t, node.current.Load().secrets)
+		next.trustStore, err = next.appendChanges(changes[:1])
+		return err
+	}))
+	require.Len(t, node.GetKeyHistory(), len(changes))
+	require.NoError(t, <-appendError)
+
+	require.Same(t, nextTrustPeriod, node.GetTrustPeriod())
+	require.NoError(t, nextTrustPeriod.Err())
+	require.NoError(t, node.CheckSecrets())
+	require.False(t, node.HasRetiredCertificate())
+	require.Len(t, loadMember("coordinator-1").GetKeyHistory(), len(changes))
+}
