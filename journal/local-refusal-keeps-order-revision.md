@@ -7,7 +7,14 @@
 A delayed `remove-node` likewise removed a storage node after a refused `add-node` of its name. The exchange reference says that
 running the next command ends the earlier attempt. A command that the ledger refused did end it.
 
-**Cause.** `removeNode` and `addNode` in `cmd/cirrus/alliance_nodes.go` refuse from the directory. They send no ordered request,
-so the order revision stays.
+**Cause.** `removeNode` and `addNode` in `cmd/cirrus/alliance_nodes.go` refused from the directory. They sent no ordered request,
+so the order revision stayed.
 
-**Open.** `TestRefusedRemoveNodeEndsADelayedAddNode` is expected to fail.
+**Fix.** Before such a refusal, `getCheckedDirectory` sends an empty change of the storage nodes, which only advances the order
+revision. It then reads the directory and decides again, because the attempt may have arrived meanwhile. No ledger rule changed.
+
+**Cost.** From cluster version 4 on, a refused command makes one ordered request and a second read.
+
+**Limit.** A command that fails on its arguments or on local files still sends no ordered request, and ends no attempt.
+
+**Tests.** `TestRefusedRemoveNodeEndsADelayedAddNode`, `TestRefusedAddNodeEndsADelayedRemoveNode`.

@@ -54,16 +54,38 @@ func newAddNodeCommand() *cobra.Command {
 	return command
 }
 
-// addNode reuses the profile of an interrupted call.
-func addNode(ctx context.Context, operator *rpc.Client, profile pki.Profile, outputDirectory string) error {
-	// This also saves the newest key history, which the issuer reads.
+// getCheckedDirectory returns the directory, unless check refuses it. Like a refusal by the ledger, that
+// advances the order revision, so that no delayed attempt of an earlier command takes effect afterwards.
+func getCheckedDirectory(
+	ctx context.Context, operator *rpc.Client, check func(*protocol.Directory) error,
+) (*protocol.Directory, error) {
 	directory, err := operator.GetDirectory(ctx, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	// The ledger refuses this too, but by then a second profile would carry the name.
+	if err := check(directory); err == nil || !directory.HasClusterVersion(protocol.ClusterVersion4) {
+		return directory, err
+	}
+	// An empty change only advances the order revision.
+	if _, err := rpc.CallLeader(ctx, operator, protocol.ChangeStorageNodes, protocol.StorageChange{}); err != nil {
+		return nil, err
+	}
+	// A delayed attempt may have taken effect since the first read.
+	if directory, err = operator.GetDirectory(ctx, 0); err != nil {
+		return nil, err
+	}
+	return directory, check(directory)
+}
+
+// addNode reuses the profile of an interrupted call.
+func addNode(ctx context.Context, operator *rpc.Client, profile pki.Profile, outputDirectory string) error {
 	node := protocol.Node{Name: profile.Name, Address: profile.Address}
-	if err := directory.CheckAddedStorageNode(node); err != nil {
+	// This also saves the newest key history, which the issuer reads.
+	directory, err := getCheckedDirectory(ctx, operator, func(directory *protocol.Directory) error {
+		// The ledger refuses this too, but by then a second profile would carry the name.
+		return directory.CheckAddedStorageNode(node)
+	})
+	if err != nil {
 		return err
 	}
 	issuer, err := pki.LoadIssuer(operator.Identity.Directory)
@@ -132,19 +154,19 @@ var errDrainFollowsResume = errors.New("the drain starts when the exchange is re
 
 func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 	hasName := func(node protocol.Node) bool { return node.Name == name }
-	directory, err := operator.GetDirectory(ctx, 0)
+	directory, err := getCheckedDirectory(ctx, operator, func(directory *protocol.Directory) error {
+		if slices.ContainsFunc(directory.Coordinators, hasName) || directory.HasStorageNode(name) {
+			return nil
+		}
+		nodes := slices.Concat(directory.Coordinators, directory.StorageNodes)
+		return fmt.Errorf("%q is not a node; the nodes are %v", name, nodes)
+	})
 	switch {
 	case err != nil:
 		return err
 	case slices.ContainsFunc(directory.Coordinators, hasName):
 		_, err = rpc.CallLeader(ctx, operator, protocol.RemoveCoordinator, protocol.Node{Name: name})
 		return err
-	case !directory.HasStorageNode(name):
-		return fmt.Errorf(
-			"%q is not a node; the nodes are %v",
-			name,
-			slices.Concat(directory.Coordinators, directory.StorageNodes),
-		)
 	}
 	progress := cli.StartProgress("draining "+name, -1)
 	defer progress.Finish()

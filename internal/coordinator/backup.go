@@ -106,8 +106,9 @@ func (s *Server) refuseRunningCoordinators(ctx context.Context) error {
 			isRunning := err == nil || protocol.GetCode(err) == protocol.CodeNotLeader
 			if !isRunning {
 				// This call needs no certificate, which an old profile may be unable to replace.
-				_, err = s.client.GetServerKeyDigest(ctx, address)
-				isRunning = err == nil
+				// Such a profile may also lack the authority that verifies the server.
+				peer, _ := s.client.ProbeServer(ctx, address)
+				isRunning = peer.Role == protocol.RoleCoordinator
 			}
 			if isRunning {
 				return fmt.Errorf("the coordinator at %s is running; stop every coordinator before a restore", address)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"cirrus.example/cirrus/internal/coordinator/replication"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -53,6 +55,9 @@ func (s *Server) describeBlockedRecovery(status replication.Status) *protocol.Er
 // DeclareLost lets the coordinators recover without the named ones, and waits for their removal.
 // It is idempotent.
 func DeclareLost(ctx context.Context, operator *rpc.Client, names []string) error {
+	if err := refuseAnsweringCoordinators(ctx, operator, names); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, rpc.RetryTimeout)
 	defer cancel()
 	if err := sendDeclaration(ctx, operator, names); err != nil {
@@ -73,6 +78,50 @@ func DeclareLost(ctx context.Context, operator *rpc.Client, names []string) erro
 		return protocol.Empty{}, err
 	})
 	return err
+}
+
+// refuseAnsweringCoordinators fails if the operator reaches one of names. It must precede the declaration,
+// which spreads from any coordinator that accepts it, even if only that coordinator's own link is broken.
+func refuseAnsweringCoordinators(ctx context.Context, operator *rpc.Client, names []string) error {
+	addresses := discoverCoordinatorAddresses(ctx, operator)
+	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for _, address := range addresses {
+		group.Go(func() error {
+			peer, isVerified := operator.ProbeServer(ctx, address)
+			if isVerified && peer.Role == protocol.RoleCoordinator && slices.Contains(names, peer.Name) {
+				return protocol.NewError(protocol.CodeConflict, "%s is not among the lost coordinators: it answers "+
+					"at %s; repair its links to the others, or stop it and repeat this command", peer.Name, address)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// discoverCoordinatorAddresses returns the addresses in the operator's profile, which may be outdated,
+// and those of the leader and the members that the coordinators report.
+func discoverCoordinatorAddresses(ctx context.Context, operator *rpc.Client) []string {
+	var nodes []protocol.Node
+	for reported := operator.GetCoordinators(); len(reported) > 0; {
+		calledCount := len(nodes)
+		for _, address := range reported {
+			if node := (protocol.Node{Address: address}); address != "" && !slices.Contains(nodes, node) {
+				nodes = append(nodes, node)
+			}
+		}
+		groups, failures := callNodes(ctx, operator, nodes[calledCount:], protocol.GetCoordinators, protocol.Empty{})
+		reported = nil
+		for index, failure := range failures {
+			if failure == nil {
+				reported = append(reported, rpc.ListAddresses(groups[index].Members)...)
+			} else {
+				reported = append(reported, protocol.ConvertError(failure).Leader)
+			}
+		}
+	}
+	return rpc.ListAddresses(nodes)
 }
 
 // sendDeclaration returns nil once a coordinator has accepted it, or if the removal is complete.

@@ -11,7 +11,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/declare-lost-removes-a-running-leader.md.
@@ -39,10 +38,8 @@ func TestDeclareLostRefusesALeaderThatAnswersTheOperator(t *testing.T) {
 		})
 
 	err := coordinator.DeclareLost(t.Context(), alliance.Operator, []string{leaderNode.Name})
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.False(t, isDeclared.Load())
-		require.Error(t, err)
-	})
+	require.False(t, isDeclared.Load())
+	require.Error(t, err)
 }
 
 // See journal/restore-takes-a-storage-node-for-a-coordinator.md.
@@ -56,5 +53,44 @@ func TestRestoreIgnoresAStorageNodeAtAFormerCoordinatorAddress(t *testing.T) {
 	e.OpenClient(survivor.Name).RecordCoordinators([]protocol.Node{survivor, removed})
 
 	err := coordinator.RestoreLedger(t.Context(), e.GetProfileDirectory(survivor.Name), nil)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
+}
+
+func TestDeclareLostProbesCoordinatorsThatTheProfileOmits(t *testing.T) {
+	alliance := rpctest.StartAlliance(t, 3)
+	follower, leader := alliance.Coordinators[0], alliance.Coordinators[1]
+	named := protocol.Node{Name: "coordinator-3", Address: alliance.Coordinators[2].Address}
+	alliance.Operator.SetCoordinators([]string{follower.Address})
+	rpc.Handle(follower.Router, protocol.GetCoordinators,
+		func(context.Context, protocol.Peer, protocol.Empty) (protocol.Coordinators, error) {
+			return protocol.Coordinators{}, &protocol.Error{Code: protocol.CodeNotLeader, Leader: leader.Address}
+		})
+	rpc.Handle(leader.Router, protocol.GetCoordinators,
+		func(context.Context, protocol.Peer, protocol.Empty) (protocol.Coordinators, error) {
+			return protocol.Coordinators{Members: []protocol.Node{named}}, nil
+		})
+
+	err := coordinator.DeclareLost(t.Context(), alliance.Operator, []string{named.Name})
+	require.ErrorContains(t, err, "it answers at "+named.Address)
+}
+
+func TestDeclareLostIgnoresACoordinatorOfAnotherAlliance(t *testing.T) {
+	alliance, foreign := rpctest.StartAlliance(t, 1), rpctest.StartAlliance(t, 2)
+	survivor := alliance.Coordinators[0]
+	lost := protocol.Node{Name: "coordinator-2", Address: foreign.Coordinators[1].Address}
+	var isDeclared atomic.Bool
+	rpc.Handle(survivor.Router, protocol.DeclareLost,
+		func(context.Context, protocol.Peer, []string) (protocol.Empty, error) {
+			isDeclared.Store(true)
+			return protocol.Empty{}, nil
+		})
+	rpc.Handle(survivor.Router, protocol.GetCoordinators,
+		func(context.Context, protocol.Peer, protocol.Empty) (group protocol.Coordinators, _ error) {
+			if !isDeclared.Load() {
+				group.Members = []protocol.Node{lost}
+			}
+			return group, nil
+		})
+
+	require.NoError(t, coordinator.DeclareLost(t.Context(), alliance.Operator, []string{lost.Name}))
 }
