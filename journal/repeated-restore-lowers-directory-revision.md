@@ -11,6 +11,7 @@ replaces, so only the clocks order the two. `Tracker.installDirectory` ignores t
 
 **Fix.** `SupersedeRestore` continues above the replaced state's revision.
 
-**Not tested.** A restore that sees neither the earlier one's disk nor its archive still has only the clock.
+A restore that sees neither the earlier one's disk nor its archive
+[asks the storage nodes](restore-on-another-host-lowers-directory-revision.md).
 
 **Test.** `TestRepeatedRestoreRaisesTheRevisionAfterAClockCorrection`.

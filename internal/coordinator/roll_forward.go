@@ -20,9 +20,13 @@ import (
 	"cirrus.example/cirrus/internal/format/layoutlog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const rollForwardInterval = 200 * time.Millisecond
+
+// revisionMargin covers the revisions of a lost ledger that reached a cache or a reader, but no storage node.
+const revisionMargin = 1 << 16
 
 var errEmptyDisk = errors.New("its disk is empty, and too few others show which versions were signed")
 
@@ -309,5 +313,35 @@ func (s *Server) loadNewestArchive(
 	if slices.Contains(failures, nil) {
 		s.history.restoreReport.lacksArchives.Store(!slices.ContainsFunc(ends, isArchived))
 	}
+	if status, _ := s.replica.GetStatus(); status.Origin != nil {
+		s.raiseRevisionAboveNodes(ctx, nodes, failures)
+	}
 	return false, s.findProblems(ctx, nodes, ends, failures)
+}
+
+// raiseRevisionAboveNodes continues above the directory of a lost restore whose clock was ahead, and which no
+// archive holds. It calls the nodes whose element of failures is nil, and stores any error there.
+func (s *Server) raiseRevisionAboveNodes(ctx context.Context, nodes []protocol.Node, failures []error) {
+	var answeringNodes []protocol.Node
+	var nodeIndexes []int
+	for index, node := range nodes {
+		if failures[index] == nil {
+			answeringNodes, nodeIndexes = append(answeringNodes, node), append(nodeIndexes, index)
+		}
+	}
+	// No node has a directory of this restore yet, so an equal revision belongs to another ledger.
+	request := protocol.DirectoryRequest{KnownRevision: readLocal(s, ledger.GetRevision) - 1}
+	directories, callErrors := callNodes(ctx, s.client, answeringNodes, protocol.GetNodeDirectory, request)
+	for index, directory := range directories {
+		switch err := callErrors[index]; {
+		case errors.Is(err, rpc.ErrUnknownRoute): // The node has not been upgraded yet.
+		case err != nil:
+			failures[nodeIndexes[index]] = err
+		case directory.Revision < readLocal(s, ledger.GetRevision):
+		case s.client.Identity.VerifyDirectory(&directory) == nil: // A forged revision could overflow.
+			failures[nodeIndexes[index]] = s.replica.AmendRestore(func(store kv.ReadWriter) []protocol.Node {
+				return ledger.RaiseRevision(store, directory.Revision+revisionMargin)
+			})
+		}
+	}
 }

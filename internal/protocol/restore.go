@@ -21,6 +21,8 @@ var (
 	ListLostDecisions = newEndpoint[Empty, []LostDecision]("list-lost-decisions", RoleCoordinator)
 	// ListLostSuspensions names the members of ListLostDecisions. Releases before 0.6.0 have only this one.
 	ListLostSuspensions = newEndpoint[Empty, []string]("list-lost-suspensions", RoleCoordinator)
+	// GetNodeDirectory is CopyDirectory for a coordinator, even an unlisted one. Releases before 0.6.0 lack it.
+	GetNodeDirectory = newEndpoint[DirectoryRequest, Directory]("get-node-directory", RoleCoordinator)
 	// GetCatalogTree returns the size and the root of the node's pool log.
 	GetCatalogTree = newEndpoint[Empty, tlog.Tree]("get-catalog-tree", RoleCoordinator)
 )

@@ -162,6 +162,7 @@ func (n *Node) registerRoutes(files *filecache.Cache) {
 	rpc.Handle(n.router, protocol.ListLostDecisions, n.members.ListLostDecisions)
 	rpc.Handle(n.router, protocol.ListLostSuspensions, n.members.ListLostSuspensions)
 	rpc.Handle(n.router, protocol.CopyDirectory, n.members.CopyDirectory)
+	n.members.RegisterRestoreRoute(n.router)
 	n.archive.RegisterRoutes(n.router)
 	n.catalog.RegisterRoutes(n.router)
 	rpc.ServeKeyHistory(n.router, n.client.Identity)

@@ -52,6 +52,9 @@ func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.N
 	if outcome := restoreOutcome.get(tx); outcome.HasWaivedArchives || len(outcome.ReportLines) > 0 {
 		restoreOutcome.set(tx, RestoreOutcome{})
 	}
+	if restoreID := alliance.get(tx).RestoreID; restoreID != 0 {
+		earlierRestoreIDs.set(tx, append(earlierRestoreIDs.get(tx), restoreID))
+	}
 	isRestoring.set(tx, true)
 	// Nodes ignore a directory whose revision is below one that they saw before the restore.
 	tx.updateAlliance(func(record *allianceRecord) {
@@ -67,6 +70,15 @@ func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.N
 		source,
 	)
 	return alliance.get(tx).Coordinators
+}
+
+// RaiseRevision raises the directory's revision to minRevision, outside the log. Like BeginRestore, it returns
+// the coordinators.
+func RaiseRevision(store kv.ReadWriter, minRevision uint64) []protocol.Node {
+	record := alliance.get(store)
+	record.Revision = max(record.Revision, minRevision)
+	alliance.set(store, record)
+	return record.Coordinators
 }
 
 // NeedsRecovery reports that the restored ledger predates decision, and has not repeated it yet.

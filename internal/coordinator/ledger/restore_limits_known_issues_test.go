@@ -12,17 +12,14 @@ import (
 )
 
 // See journal/repeated-restore-drops-cap.md.
-func TestRepeatedRestoreKeepsLimitsAfterAClockCorrection(t *testing.T) {
+func TestRepeatedRestoreKeepsLimitsOverAnUnknownEarlierRestore(t *testing.T) {
 	setQuota := func(l *ledgertest.Ledger, quotaBytes int64) int64 {
 		command := ledger.SetLimits{Site: ledgertest.GetSiteName(0), QuotaBytes: quotaBytes}
 		return ledgertest.MustExecute(l, ledgertest.Operator, command).QuotaBytes
 	}
 	restored, archive := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
-	// Their common history has a resumed restore whose clock was ahead.
-	for _, l := range []*ledgertest.Ledger{restored, archive} {
-		ledger.BeginRestore(l, l.TimeMs+time.Hour.Milliseconds(), "a backup")
-		ledgertest.MustExecute(l, ledgertest.Operator, ledger.Resume{})
-	}
+	// Only archive has this earlier restore, whose clock was ahead.
+	ledger.BeginRestore(archive, archive.TimeMs+time.Hour.Milliseconds(), "a backup")
 	ledger.BeginRestore(restored, restored.TimeMs, "an archive")
 	require.EqualValues(t, 1, setQuota(restored, 1))
 	require.Empty(t, ledger.RepeatLimitsRequests(archive, restored.TimeMs+1, ledger.ListLimitsRequests(restored)))

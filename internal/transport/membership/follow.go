@@ -131,3 +131,11 @@ func (t *Tracker) CopyDirectory(
 ) (protocol.Directory, error) {
 	return t.GetSnapshot().CopyIfNewer(request), nil
 }
+
+// RegisterRestoreRoute serves protocol.GetNodeDirectory. Like the archive's routes, it checks the certificate
+// only, because the directory may be empty or lack the restored coordinator.
+func (t *Tracker) RegisterRestoreRoute(router *rpc.Router) {
+	routes := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
+	rpc.Handle(routes, protocol.GetNodeDirectory, t.CopyDirectory)
+	router.Handle(protocol.GetNodeDirectory.Path, routes)
+}

@@ -1,0 +1,49 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+)
+
+// See journal/repeated-restore-drops-cap.md.
+func TestRepeatedRestoreKeepsLimitsAfterAClockCorrection(t *testing.T) {
+	setQuota := func(l *ledgertest.Ledger, quotaBytes int64) int64 {
+		command := ledger.SetLimits{Site: ledgertest.GetSiteName(0), QuotaBytes: quotaBytes}
+		return ledgertest.MustExecute(l, ledgertest.Operator, command).QuotaBytes
+	}
+	restored, archive := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+	// Their common history has a resumed restore whose clock was ahead.
+	for _, l := range []*ledgertest.Ledger{restored, archive} {
+		ledger.BeginRestore(l, l.TimeMs+time.Hour.Milliseconds(), "a backup")
+		ledgertest.MustExecute(l, ledgertest.Operator, ledger.Resume{})
+	}
+	ledger.BeginRestore(restored, restored.TimeMs, "an archive")
+	require.EqualValues(t, 1, setQuota(restored, 1))
+	require.Empty(t, ledger.RepeatLimitsRequests(archive, restored.TimeMs+1, ledger.ListLimitsRequests(restored)))
+
+	quotaBytes := setQuota(archive, 0) // Zero leaves the quota unchanged.
+	require.EqualValues(t, 1, quotaBytes)
+}
+
+func TestLaterRestoreOverridesLimitsAfterAClockCorrection(t *testing.T) {
+	restored, archive := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+	command := ledger.SetLimits{Site: ledgertest.GetSiteName(0)}
+	for index, l := range []*ledgertest.Ledger{restored, archive} {
+		ledger.BeginRestore(l, l.TimeMs+time.Hour.Milliseconds(), "a backup")
+		ledgertest.MustExecute(l, ledgertest.Operator, ledger.Resume{})
+		l.TimeMs += int64(index) * time.Minute.Milliseconds()
+		ledger.BeginRestore(l, l.TimeMs, "an archive")
+		ledgertest.MustExecute(
+			l,
+			ledgertest.Operator,
+			ledger.SetLimits{Site: command.Site, QuotaBytes: int64(index) + 1},
+		)
+	}
+	require.Empty(t, ledger.RepeatLimitsRequests(archive, archive.TimeMs+1, ledger.ListLimitsRequests(restored)))
+	require.EqualValues(t, 2, ledgertest.MustExecute(archive, ledgertest.Operator, command).QuotaBytes)
+}
