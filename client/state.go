@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,7 +10,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"cirrus.example/cirrus/internal/base/durable"
@@ -19,7 +22,13 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-const stateFormatVersion = 1
+const (
+	stateFormatVersion = 1
+	stateLockFile      = "reader-state.lock"
+	// stateLockTimeout bounds the delay that a suspended holder of stateLockFile causes.
+	stateLockTimeout  = time.Second
+	stateLockInterval = 2 * time.Millisecond
+)
 
 // savedState is what a client keeps between runs: enough to read without coordinators, and to
 // notice a pool that was rolled back.
@@ -27,6 +36,9 @@ type savedState struct {
 	FormatVersion int                `json:"format_version"`
 	Checkpoint    string             `json:"checkpoint"`
 	Directory     protocol.Directory `json:"directory"`
+	// KeyHistory includes the key that signed Checkpoint. The profile's own history is a separate file, whose
+	// write may have failed, or may follow another process's read.
+	KeyHistory protocol.KeyHistory `json:"key_history,omitempty"`
 }
 
 func (c *Client) getStatePath() string {
@@ -47,6 +59,10 @@ func (c *Client) loadState() error {
 	}
 	if err == nil && c.saved.Checkpoint != "" {
 		c.trusted, err = c.openSavedCheckpoint(c.saved.Checkpoint)
+		if err != nil {
+			c.rpc.RecordKeyHistory(c.saved.KeyHistory)
+			c.trusted, err = c.openSavedCheckpoint(c.saved.Checkpoint)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("load %s: %w", c.getStatePath(), err)
@@ -65,23 +81,88 @@ func (c *Client) openSavedCheckpoint(signedNote string) (tlog.Tree, error) {
 // failure, because jobs often mount their profile read-only.
 func (c *Client) SaveState() {
 	c.mutex.Lock()
-	state := c.saved
-	trusted := c.trusted
+	storedPrefix, trusted, signedNote := c.storedPrefix, c.trusted, c.saved.Checkpoint
 	c.mutex.Unlock()
-	// Another process with this profile may have saved a newer checkpoint.
-	stored, _ := os.ReadFile(c.getStatePath())
-	var storedState savedState
-	if json.Unmarshal(stored, &storedState) == nil {
-		tree, err := c.openSavedCheckpoint(storedState.Checkpoint)
-		if err == nil && tree.N > trusted.N {
-			state.Checkpoint = storedState.Checkpoint
+	c.writeState(storedPrefix, trusted, signedNote)
+}
+
+// stateFile is the content of the state file. A missing or malformed file has the zero state and tree.
+type stateFile struct {
+	document []byte
+	state    savedState
+	tree     tlog.Tree
+}
+
+// readStateFile does not verify the signature, because the process that did may know a newer key.
+func (c *Client) readStateFile() (stateFile, error) {
+	document, err := os.ReadFile(c.getStatePath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return stateFile{}, err
+	}
+	var state savedState
+	if json.Unmarshal(document, &state) == nil {
+		if tree, err := poollog.ParseCheckpoint(state.Checkpoint); err == nil {
+			return stateFile{document, state, tree}, nil
 		}
 	}
-	document, err := json.Marshal(state)
-	if err == nil && !bytes.Equal(stored, document) {
+	return stateFile{document: document}, nil
+}
+
+// advanceStoredTree passes the state file's version to verifyTree, and replaces it if tree is newer.
+// It returns the version that the file then holds. It holds no lock during verifyTree, which may call a node.
+func (c *Client) advanceStoredTree(
+	tree tlog.Tree, signedNote string, verifyTree func(tlog.Tree) error,
+) (tlog.Tree, error) {
+	file, _ := c.readStateFile() // writeState repeats a failed read, and logs the error.
+	for stored := file.tree; ; {
+		if err := verifyTree(stored); err != nil || stored.N >= tree.N {
+			return stored, err
+		}
+		previous := stored
+		if stored = c.writeState(previous, tree, signedNote); stored == previous {
+			return stored, nil // The profile is not writable.
+		}
+	}
+}
+
+// writeState saves the nodes' addresses. It also saves signedNote, which proves tree, if the file holds
+// no version or still holds prefix, which tree extends. It returns the version that the file then holds.
+func (c *Client) writeState(prefix, tree tlog.Tree, signedNote string) tlog.Tree {
+	defer c.lockStateFile()()
+	file, err := c.readStateFile()
+	state, stored := file.state, file.tree
+	state.FormatVersion, state.Directory = stateFormatVersion, *c.getDirectory()
+	if tree.N > stored.N && (stored == prefix || stored.N == 0) {
+		state.Checkpoint, state.KeyHistory, stored = signedNote, c.rpc.Identity.GetKeyHistory(), tree
+	}
+	var document []byte
+	if err == nil {
+		document, err = json.Marshal(state)
+	}
+	if err == nil && !bytes.Equal(file.document, document) {
 		err = durable.WriteSharedFile(c.getStatePath(), document, pki.GetKeyPath(c.rpc.Identity.Directory))
 	}
 	if err != nil {
 		slog.Debug("client state was not saved", "error", err)
+		return file.tree
+	}
+	return stored
+}
+
+// lockStateFile excludes other writers of the state file. It proceeds without the file lock in a read-only
+// profile, on a file system without locks, and after stateLockTimeout.
+func (c *Client) lockStateFile() (unlock func()) {
+	path := filepath.Join(c.rpc.Identity.Directory, stateLockFile)
+	_ = durable.CreateSharedFile(path, pki.GetKeyPath(c.rpc.Identity.Directory)) // It usually exists.
+	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
+	ctx, cancel := context.WithTimeout(context.Background(), stateLockTimeout)
+	defer cancel()
+	if _, err := lock.TryLockContext(ctx, stateLockInterval); err != nil {
+		slog.Debug("client state was not locked", "error", err)
+	}
+	c.stateFileMutex.Lock()
+	return func() {
+		c.stateFileMutex.Unlock()
+		_ = lock.Close() // The lock file holds no data.
 	}
 }

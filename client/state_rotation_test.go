@@ -12,7 +12,6 @@ import (
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // openWithoutState is the part of Open that precedes loadState. It starts no background work.
@@ -35,7 +34,7 @@ func verifyRotatedCheckpoint(t *testing.T, operator *rpc.Client, pool *Client) {
 	request := protocol.CheckpointRequest{Version: poollog.GetVersion(store)}
 	response, err := poollog.GetCheckpoint(store, operator.Identity.GetExchangeKey(), request)
 	require.NoError(t, err)
-	_, err = pool.verifyCheckpoint(response, pool.getTrustedTree())
+	_, err = pool.verifyCheckpoint(t.Context(), response, pool.getTrustedTree())
 	require.NoError(t, err)
 }
 
@@ -54,7 +53,7 @@ func TestProfileOpensAfterAFailedWriteOfTheKeyHistory(t *testing.T) {
 	pool.SaveState()
 
 	reopened := openWithoutState(t, directory)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, reopened.loadState()) })
+	require.NoError(t, reopened.loadState())
 }
 
 // See journal/open-races-with-rotation.md.
@@ -69,5 +68,5 @@ func TestProfileOpensWhileAnotherProcessFollowsARotation(t *testing.T) {
 	other.SaveState()
 	require.NoError(t, openWithoutState(t, directory).loadState())
 
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, opening.loadState()) })
+	require.NoError(t, opening.loadState())
 }
