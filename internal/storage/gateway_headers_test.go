@@ -10,7 +10,6 @@ import (
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/reader/gateway"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 const publishedQueryPath = "/shares/cirrus/schemas/published/tables/labs/query"
