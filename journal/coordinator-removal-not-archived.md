@@ -7,7 +7,12 @@
 start of every host with an empty disk, the removed one was a voter again. `resume` did not mention it, and `rotate-keys` sent it
 the new private keys. The removal survived if another acknowledged command had followed it.
 
-**Cause.** `removeCoordinator` waits for the archives only in `commitFence`, before the membership entry exists. It calls no
-`waitForAgreement` after `RemoveMember`. `addCoordinator` has the same code, and was not tried.
+**Cause.** `removeCoordinator` waited for the archives only in `commitFence`, before the membership entry existed. It called no
+`waitForAgreement` after `RemoveMember`. `addCoordinator` had the same bug.
 
-**Open.** `TestCoordinatorRemovalWaitsForTheArchives` is expected to fail.
+**Fix.** Both handlers wait for agreement and for the archives after the change, as every ledger command does. If the wait
+fails, they answer `outcome_unknown`, and the client repeats the idempotent call.
+
+**Cost.** One more archive sync for each `add-node` or `remove-node` of a coordinator.
+
+**Tests.** `TestCoordinatorRemovalWaitsForTheArchives` and `TestCoordinatorAdditionWaitsForTheArchives`.

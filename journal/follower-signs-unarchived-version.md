@@ -9,7 +9,16 @@ batch and another signed root, which breaks P5 and P6. A version that the leader
 
 Cirrus's own clients ask storage nodes for checkpoints, so this needs a client that follows the protocol reference.
 
-**Cause.** `getCheckpoint` relies on `ViewAgreed`, whose `waitForArchive` waits only for the storage nodes that poll this replica.
-None polls a follower, so it returns at once. `get-page` waits for no archive on any coordinator.
+**Cause.** `getCheckpoint` relied on `ViewAgreed`, whose `waitForArchive` waits only for the storage nodes that poll this replica.
+None polls a follower, so it returns at once. `get-page` and `get-log-index` waited for no archive on any coordinator.
 
-**Open.** `TestFollowerSignsNoVersionThatTheArchivesLack` is expected to fail.
+**Fix.** The three calls end with `waitForArchivedVersion`. Each coordinator remembers the highest version that
+is known to be archived. For a later one, the leader waits for the archives and confirms that it still leads, and a follower
+asks the leader for that checkpoint. `get-log-index` also waits for the later recalls that it lists. A storage node still gets a
+checkpoint without a leader ([unsigned-later-recall](unsigned-later-recall.md)), because it asks only for its catalog's version.
+
+**Cost.** The first read of a new version takes an archive wait and a heartbeat round at the leader, and one call to the leader at a follower.
+Without a leader, a follower refuses the versions above the highest that it has confirmed since it started. No format changes.
+
+**Test.** `TestFollowerSignsNoVersionThatTheArchivesLack`. It no longer polls for a minute: it waits until each follower has applied
+the version, requires every coordinator to refuse the three calls, and then to answer them once the archive syncs.

@@ -93,14 +93,22 @@ func (s *Server) commitCommand(ctx context.Context, encoded []byte) (*ledger.Res
 	if err != nil {
 		return nil, err
 	}
+	if err := s.waitForCommittedChange(ctx); err != nil {
+		return nil, err
+	}
+	return result.(*ledger.Result), nil
+}
+
+// waitForCommittedChange is waitForAgreement between the commit of a log entry and its acknowledgment.
+func (s *Server) waitForCommittedChange(ctx context.Context) error {
 	if err := s.waitForAgreement(ctx); err != nil {
-		return nil, protocol.NewError(
+		return protocol.NewError(
 			protocol.CodeOutcomeUnknown,
 			"the command was committed, but %s",
 			protocol.ConvertError(err).Message,
 		)
 	}
-	return result.(*ledger.Result), nil
+	return nil
 }
 
 // waitForAgreement returns nil once a majority has confirmed everything that this replica has read so far.

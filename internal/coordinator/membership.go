@@ -28,7 +28,10 @@ func (s *Server) addCoordinator(
 	}); err != nil {
 		return empty, err
 	}
-	return empty, s.replica.AddMember(ctx, node)
+	if err := s.replica.AddMember(ctx, node); err != nil {
+		return empty, err
+	}
+	return empty, s.waitForCommittedChange(ctx)
 }
 
 // validateCoordinator checks node against the members that the replication group does not know.
@@ -64,7 +67,10 @@ func (s *Server) removeCoordinator(
 	if err := s.commitFence(ctx, operator); err != nil {
 		return protocol.Empty{}, err
 	}
-	return protocol.Empty{}, s.replica.RemoveMember(ctx, node.Name)
+	if err := s.replica.RemoveMember(ctx, node.Name); err != nil {
+		return protocol.Empty{}, err
+	}
+	return protocol.Empty{}, s.waitForCommittedChange(ctx)
 }
 
 func (s *Server) getCoordinators(

@@ -10,15 +10,30 @@ import (
 	"cirrus.example/cirrus/internal/transport/pki"
 )
 
-// handlePinnedRead serves a read of an immutable version from the local replica.
-func handlePinnedRead[Request, Response any](
-	s *Server,
-	endpoint protocol.Endpoint[Request, Response],
-	read func(kv.Reader, Request) (Response, error),
-) {
-	handleLimited(s, endpoint, func(ctx context.Context, _ protocol.Peer, request Request) (Response, error) {
-		return readLocalHistory(ctx, s, func(store kv.Reader) (Response, error) { return read(store, request) })
+func (s *Server) getPage(ctx context.Context, peer protocol.Peer, request protocol.PageRequest) (protocol.Page, error) {
+	page, err := readLocalHistory(ctx, s, func(store kv.Reader) (protocol.Page, error) {
+		return poollog.GetPage(store, request)
 	})
+	if err != nil {
+		return page, err
+	}
+	return page, s.waitForArchivedVersion(ctx, peer, request.Version)
+}
+
+func (s *Server) getLogIndex(
+	ctx context.Context, peer protocol.Peer, request protocol.LogIndexRequest,
+) (protocol.LogIndex, error) {
+	logIndex, err := readLocalHistory(ctx, s, func(store kv.Reader) (protocol.LogIndex, error) {
+		return poollog.GetLogIndex(store, request)
+	})
+	if err != nil {
+		return logIndex, err
+	}
+	version := request.Version
+	for _, index := range logIndex.RecallIndexes { // They include the recalls after request.Version.
+		version = max(version, index+1)
+	}
+	return logIndex, s.waitForArchivedVersion(ctx, peer, version)
 }
 
 func (s *Server) getLatest(
@@ -45,9 +60,8 @@ func (s *Server) getLatest(
 	if err := s.finishPoll(ctx, peer, err); err != nil {
 		return protocol.CheckpointResponse{}, err
 	}
-	response, err := s.getCheckpoint(
+	response, err := s.signCheckpoint(
 		ctx,
-		peer,
 		protocol.CheckpointRequest{Version: version, KnownVersion: request.KnownVersion},
 	)
 	response.DirectoryRevision = readLocal(s, ledger.GetRevision)
@@ -60,10 +74,21 @@ type checkpointKey struct {
 	signers   pki.SignerSet
 }
 
-// getCheckpoint caches its answers, because readers that follow the log all ask the same.
+// getCheckpoint signs for a storage node without a leader too. Such a node asks for the version of its
+// catalog, which a leader has already disclosed.
 func (s *Server) getCheckpoint(
+	ctx context.Context, peer protocol.Peer, request protocol.CheckpointRequest,
+) (protocol.CheckpointResponse, error) {
+	response, err := s.signCheckpoint(ctx, request)
+	if err != nil || peer.Role == protocol.RoleStorage {
+		return response, err
+	}
+	return response, s.waitForArchivedVersion(ctx, peer, request.Version)
+}
+
+// signCheckpoint caches its answers, because readers that follow the log all ask the same.
+func (s *Server) signCheckpoint(
 	ctx context.Context,
-	_ protocol.Peer,
 	request protocol.CheckpointRequest,
 ) (response protocol.CheckpointResponse, err error) {
 	// Every history contains version 0.

@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -123,8 +122,8 @@ func (s *Server) registerRoutes() {
 	// pool.go
 	rpc.Handle(s.router, protocol.GetLatest, s.getLatest)
 	rpc.Handle(s.router, protocol.GetCheckpoint, s.getCheckpoint)
-	handlePinnedRead(s, protocol.GetPage, poollog.GetPage)
-	handlePinnedRead(s, protocol.GetLogIndex, poollog.GetLogIndex)
+	handleLimited(s, protocol.GetPage, s.getPage)
+	handleLimited(s, protocol.GetLogIndex, s.getLogIndex)
 
 	// readers.go
 	rpc.Handle(s.router, protocol.GetReaderDirectory, s.getReaderDirectory)

@@ -50,6 +50,8 @@ type Server struct {
 	limits      memberLimits
 	directory   directoryCache
 	checkpoints *lru.Cache[checkpointKey, protocol.CheckpointResponse]
+	// archivedVersion is the highest pool version for which a leader is known to have waited for the archives.
+	archivedVersion atomic.Int64
 	// storageContacts maps the name of a storage node to the time of its last call.
 	storageContacts sync.Map
 	// storageChangeMutex keeps two removals from each counting on the other's node.

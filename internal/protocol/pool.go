@@ -11,7 +11,8 @@ import (
 var GetLatest = newEndpoint[LatestRequest, CheckpointResponse]("get-latest", MemberRoles...)
 
 // Pinned reads, served by every coordinator, storage node and cache from its own copy of the
-// pool log. A copy that has not reached the version answers CodeUnavailable.
+// pool log. A copy that has not reached the version answers CodeUnavailable. A follower answers CodeNotLeader
+// unless a leader has confirmed to it that the version is archived.
 var (
 	GetCheckpoint = newEndpoint[CheckpointRequest, CheckpointResponse]("get-checkpoint", MemberRoles...)
 	GetPage       = newEndpoint[PageRequest, Page]("get-page", MemberRoles...)
