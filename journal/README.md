@@ -489,3 +489,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [stalled-disk-ignores-retirement](stalled-disk-ignores-retirement.md) | A node with a stalled disk ignores a retirement |
 | [tls-proxy-gets-plaintext-urls](tls-proxy-gets-plaintext-urls.md) | Behind a proxy that terminates TLS, Delta Sharing lists plaintext URLs |
 | [unsaved-key-history-locks-profile](unsaved-key-history-locks-profile.md) | A full disk during a key rotation locks a reader out of its profile |
+| [planted-stream-bug-survived](planted-stream-bug-survived.md) | A planted panel bug was no longer caught |
