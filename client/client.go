@@ -25,6 +25,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -94,6 +95,8 @@ type Client struct {
 
 	// stateFileMutex orders this client's writes of the state file if the file lock is unavailable.
 	stateFileMutex sync.Mutex
+	// stalledAccessCount counts the accesses to the state file that continue after their timeout.
+	stalledAccessCount atomic.Int64
 }
 
 // Option configures a Client.
@@ -378,6 +381,10 @@ func (c *Client) verifyCheckpoint(
 // acceptTree verifies tree against the newest versions of the profile and of this client, and advances both to it.
 // Either may differ from provenTree, against which the caller has verified tree.
 func (c *Client) acceptTree(ctx context.Context, tree tlog.Tree, signedNote string, provenTree tlog.Tree) error {
+	// provenTree has been compared with the state file, and a later writer must extend that file's version.
+	if tree.N <= provenTree.N {
+		return nil
+	}
 	isConsistent := map[tlog.Tree]bool{{}: true, tree: true, provenTree: true}
 	c.mutex.Lock()
 	if isConsistent[c.trusted] {

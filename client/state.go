@@ -28,6 +28,8 @@ const (
 	// stateLockTimeout bounds the delay that a suspended holder of stateLockFile causes.
 	stateLockTimeout  = time.Second
 	stateLockInterval = 2 * time.Millisecond
+	// stateAccessTimeout bounds the delay that a stalled disk causes.
+	stateAccessTimeout = 10 * time.Second
 )
 
 // savedState is what a client keeps between runs: enough to read without coordinators, and to
@@ -67,6 +69,7 @@ func (c *Client) loadState() error {
 	if err != nil {
 		return fmt.Errorf("load %s: %w", c.getStatePath(), err)
 	}
+	c.storedPrefix = c.trusted
 	c.nodes.SetAddresses(rpc.ListAddresses(c.saved.Directory.StorageNodes))
 	c.rpc.RecordStorageNodes(c.saved.Directory.StorageNodes)
 	return nil
@@ -83,7 +86,7 @@ func (c *Client) SaveState() {
 	c.mutex.Lock()
 	storedPrefix, trusted, signedNote := c.storedPrefix, c.trusted, c.saved.Checkpoint
 	c.mutex.Unlock()
-	c.writeState(storedPrefix, trusted, signedNote)
+	c.writeState(storedPrefix, trusted, signedNote, time.Now().Add(stateLockTimeout))
 }
 
 // stateFile is the content of the state file. A missing or malformed file has the zero state and tree.
@@ -113,22 +116,50 @@ func (c *Client) readStateFile() (stateFile, error) {
 func (c *Client) advanceStoredTree(
 	tree tlog.Tree, signedNote string, verifyTree func(tlog.Tree) error,
 ) (tlog.Tree, error) {
-	file, _ := c.readStateFile() // writeState repeats a failed read, and logs the error.
-	for stored := file.tree; ; {
+	lockDeadline := time.Now().Add(stateLockTimeout)
+	stored := c.accessStateFile(tlog.Tree{}, func() tlog.Tree {
+		file, _ := c.readStateFile() // writeState repeats a failed read, and logs the error.
+		return file.tree
+	})
+	for {
 		if err := verifyTree(stored); err != nil || stored.N >= tree.N {
 			return stored, err
 		}
 		previous := stored
-		if stored = c.writeState(previous, tree, signedNote); stored == previous {
-			return stored, nil // The profile is not writable.
+		stored = c.accessStateFile(previous, func() tlog.Tree {
+			return c.writeState(previous, tree, signedNote, lockDeadline)
+		})
+		if stored == previous {
+			return stored, nil // The profile is stalled or not writable.
 		}
 	}
 }
 
+// accessStateFile returns the result of access. It returns fallback after stateAccessTimeout,
+// and at once while such an access continues, because each would block a thread.
+func (c *Client) accessStateFile(fallback tlog.Tree, access func() tlog.Tree) tlog.Tree {
+	if c.stalledAccessCount.Load() > 0 {
+		return fallback
+	}
+	results := make(chan tlog.Tree, 1)
+	go func() { results <- access() }()
+	select {
+	case stored := <-results:
+		return stored
+	case <-time.After(stateAccessTimeout):
+	}
+	c.stalledAccessCount.Add(1)
+	go func() {
+		<-results
+		c.stalledAccessCount.Add(-1)
+	}()
+	return fallback
+}
+
 // writeState saves the nodes' addresses. It also saves signedNote, which proves tree, if the file holds
 // no version or still holds prefix, which tree extends. It returns the version that the file then holds.
-func (c *Client) writeState(prefix, tree tlog.Tree, signedNote string) tlog.Tree {
-	defer c.lockStateFile()()
+func (c *Client) writeState(prefix, tree tlog.Tree, signedNote string, lockDeadline time.Time) tlog.Tree {
+	defer c.lockStateFile(lockDeadline)()
 	file, err := c.readStateFile()
 	state, stored := file.state, file.tree
 	state.FormatVersion, state.Directory = stateFormatVersion, *c.getDirectory()
@@ -150,15 +181,18 @@ func (c *Client) writeState(prefix, tree tlog.Tree, signedNote string) tlog.Tree
 }
 
 // lockStateFile excludes other writers of the state file. It proceeds without the file lock in a read-only
-// profile, on a file system without locks, and after stateLockTimeout.
-func (c *Client) lockStateFile() (unlock func()) {
+// profile, on a file system without locks, and after deadline.
+func (c *Client) lockStateFile(deadline time.Time) (unlock func()) {
 	path := filepath.Join(c.rpc.Identity.Directory, stateLockFile)
 	_ = durable.CreateSharedFile(path, pki.GetKeyPath(c.rpc.Identity.Directory)) // It usually exists.
 	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
-	ctx, cancel := context.WithTimeout(context.Background(), stateLockTimeout)
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
-	if _, err := lock.TryLockContext(ctx, stateLockInterval); err != nil {
-		slog.Debug("client state was not locked", "error", err)
+	// TryLockContext makes no attempt after deadline.
+	if isLocked, _ := lock.TryLock(); !isLocked {
+		if _, err := lock.TryLockContext(ctx, stateLockInterval); err != nil {
+			slog.Debug("client state was not locked", "error", err)
+		}
 	}
 	c.stateFileMutex.Lock()
 	return func() {

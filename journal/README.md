@@ -490,3 +490,6 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [tls-proxy-gets-plaintext-urls](tls-proxy-gets-plaintext-urls.md) | Behind a proxy that terminates TLS, Delta Sharing lists plaintext URLs |
 | [unsaved-key-history-locks-profile](unsaved-key-history-locks-profile.md) | A full disk during a key rotation locks a reader out of its profile |
 | [planted-stream-bug-survived](planted-stream-bug-survived.md) | A planted panel bug was no longer caught |
+| [shared-profile-blocks-pinned-reads](shared-profile-blocks-pinned-reads.md) | Another process with its profile makes a gateway's pinned version unreadable |
+| [stalled-profile-hangs-readers](stalled-profile-hangs-readers.md) | A stalled disk under a reader's profile hangs its pinned reads |
+| [state-lock-timeout-repeats](state-lock-timeout-repeats.md) | One suspended reader delays the others of its profile by several lock timeouts |

@@ -14,14 +14,15 @@ With `SIGTERM`, and with a gateway that started after the pull, every read of th
 **Cause.** `pool serve` called `SaveState` only through `Close`. A client took the saved checkpoint only in `Open`. `SaveState`
 compared only sizes, so it replaced a checkpoint that its own did not extend.
 
-**Fix.** Before a client returns a version, `acceptTree` verifies it against the state file and against the client's newest version, as
+**Fix.** Before a client returns a newer version, `acceptTree` verifies it against the state file and against the client's newest version, as
 both are after the response. It asks a storage node for any proof that it lacks, and saves a newer version at once. Under
 `reader-state.lock`, a write replaces only the checkpoint that the new one is proven to extend.
 
-**Cost.** Each pinned version reads the state file. Each newer one takes a write with two syncs, and one more call if another
-process or goroutine has advanced the profile. A suspended holder of the lock delays each write by 1 s.
+**Cost.** Each newer version takes a read, a write with two syncs, and one more call if another
+process or goroutine has advanced the profile. A suspended holder of the lock delays each by up to 1 s.
+The first fix [blocked](shared-profile-blocks-pinned-reads.md), [hung](stalled-profile-hangs-readers.md) and [delayed](state-lock-timeout-repeats.md) pinned reads.
 
-**Limits.** A profile that cannot be written protects only the running process, as before. A writer proceeds without the lock after 1 s,
+**Limits.** A profile that is stalled or cannot be written protects only the running process, as before. A writer proceeds without the lock after 1 s,
 or if the file system has none, so the slower of two writers can then leave its older checkpoint. Release 0.5.0 takes no lock.
 
 **Tests.** `TestGatewaySavesAVersionThatItHasServed`, `TestOpenClientDoesNotReplaceTheSavedCheckpointByAFork`,

@@ -1,6 +1,6 @@
 # Another process with its profile makes a gateway's pinned version unreadable
 
-**Found by** an independent tester (a model). It is open, and a regression: 0.5.0 does not have it.
+**Found by** an independent tester (a model). It was an unreleased regression: 0.5.0 does not have it.
 
 **Symptom.** A gateway served version 8. One of three storage nodes stopped, a batch became version 9, and `pool versions` ran with the
 gateway's profile. The coordinators and the other two storage nodes then died, and the first returned with all of version 8. In two runs
@@ -10,6 +10,6 @@ of two, a listing of version 8 failed with status 503 after 30 s, and a signed U
 **Cause.** `acceptTree` compares every version with the state file's, even one that this client has already accepted. Only a storage node
 with the newer of the two has the proof.
 
-**Possible fix.** Skip the comparison for a prefix of `storedPrefix`. Whoever advanced the file has already verified that it extends it.
+**Fix.** A prefix of a version that the client has already accepted needs no comparison.
 
-**Test.** `TestPinnedVersionNeedsNoNodeWithAnotherClientsVersion`, an expected failure.
+**Test.** `TestPinnedVersionNeedsNoNodeWithAnotherClientsVersion`.

@@ -1,6 +1,6 @@
 # A stalled disk under a reader's profile hangs its pinned reads
 
-**Found by** an independent tester (a model). It is open, and a regression: 0.5.0 does not have it.
+**Found by** an independent tester (a model). It was an unreleased regression: 0.5.0 does not have it.
 
 **Symptom.** The file system with a gateway's profile was frozen, and one batch was accepted. In two runs of two, a listing of the earlier,
 pinned version gave no answer in 62 s, and a signed URL none in 20 s. The gateway logged nothing, and recovered with the disk. Both
@@ -9,7 +9,7 @@ requests succeeded without the stall.
 **Cause.** Opening a pinned view asks for the latest version, to report recalls. `acceptTree` saves that version before it returns.
 `writeState` takes no context, so it outlasts `optionalCallTimeout` and the caller's deadline. A failed save is tolerated, but a stalled one is not.
 
-**Possible fix.** Bound the wait for the save, and let it finish in the background.
+**Fix.** A client waits at most 10 s for an access to the state file. The access then continues in the background, and later versions skip the file until it ends.
 
-**Test.** `TestStalledSaveDoesNotHoldAVersionPastItsDeadline`, an expected failure. It blocks `writeState` in its log call, because a
+**Test.** `TestStalledSaveDoesNotHoldAVersionPastItsDeadline`. It blocks `writeState` in its log call, because a
 blocked system call would stop the simulated clock.

@@ -1,6 +1,6 @@
 # One suspended reader delays the others of its profile by several lock timeouts
 
-**Found by** an independent tester (a model). It is open, and a regression: 0.5.0 takes no lock.
+**Found by** an independent tester (a model). It was an unreleased regression: 0.5.0 takes no lock.
 
 **Symptom.** 300 Go readers shared a profile while sites published. One was suspended for 16 s while it held `reader-state.lock`. In two
 runs of two, the 99th percentile of opening a pinned view rose to about 5 s, and some opens warned that "a recent recall may not be reported",
@@ -12,6 +12,6 @@ The saved version also fell, by up to 10, in three of four runs with a suspensio
 **Cause.** `advanceStoredTree` repeats `writeState` whenever another process has saved an older version meanwhile, and each repeat
 waits for `stateLockTimeout` again. The waits use up the `optionalCallTimeout` of the recall check.
 
-**Possible fix.** After one timeout, skip the wait until the lock is next acquired.
+**Fix.** All writes for one version share one deadline for the lock.
 
-**Test.** `TestSuspendedLockHolderCostsAVersionOneTimeout`, an expected failure.
+**Test.** `TestSuspendedLockHolderCostsAVersionOneTimeout`.

@@ -15,7 +15,6 @@ import (
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 const saveStallDuration = time.Hour
@@ -56,6 +55,6 @@ func TestStalledSaveDoesNotHoldAVersionPastItsDeadline(t *testing.T) {
 		elapsed := time.Since(start)
 		time.Sleep(saveStallDuration) // A save in the background must end inside synctest.Test.
 		require.NoError(t, err)
-		knownissue.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, elapsed, timeout) })
+		require.LessOrEqual(t, elapsed, timeout)
 	})
 }

@@ -10,7 +10,6 @@ import (
 
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/shared-profile-blocks-pinned-reads.md.
@@ -42,5 +41,5 @@ func TestPinnedVersionNeedsNoNodeWithAnotherClientsVersion(t *testing.T) {
 	require.EqualValues(t, 2, latest.Number)
 
 	_, err = pool.OpenVersion(ctx, 1)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }

@@ -16,7 +16,6 @@ import (
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/state-lock-timeout-repeats.md.
@@ -54,6 +53,6 @@ func TestSuspendedLockHolderCostsAVersionOneTimeout(t *testing.T) {
 		require.NoError(t, os.WriteFile(pool.getStatePath(), firstState, 0o600))
 		require.NoError(t, <-verifyError)
 		elapsed := time.Since(start)
-		knownissue.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, elapsed, stateLockTimeout) })
+		require.LessOrEqual(t, elapsed, stateLockTimeout)
 	})
 }
