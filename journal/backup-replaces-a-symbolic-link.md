@@ -7,6 +7,8 @@
 **Cause.** `durable.WriteStream` renames a new file over the path, as it did for [the budget mirror](symlinked-mirror-goes-stale.md).
 
 **Fix.** `backup` and `audit export`, which had the same mistake, replace the link's target. They refuse a link without one, as on an
-unmounted disk. The default of `--tiles` stays beside the link.
+unmounted disk. They also refuse an output that is not a regular file. The default of `--tiles` is beside the target.
+The first fix left it beside the link, and a tester found 4 of 9 tiles beside the new backup.
 
-**Tests.** `TestBackupIsWrittenThroughASymbolicLink`, `TestAuditExportRefusesADanglingSymbolicLink`.
+**Tests.** `TestBackupIsWrittenThroughASymbolicLink`, `TestAuditExportRefusesADanglingSymbolicLink`,
+`TestDefaultTileDirectoryIsBesideTheTargetOfALink`, `TestOutputFileNeverReplacesALinkedPipe`.

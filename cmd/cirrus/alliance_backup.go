@@ -31,7 +31,11 @@ func newAllianceBackupCommand() *cobra.Command {
 		if err := writeBackup(command.Context(), operator, *outputPath); err != nil {
 			return err
 		}
-		directory := cmp.Or(*tileDirectory, filepath.Join(filepath.Dir(*outputPath), "ledger-tiles"))
+		defaultDirectory, err := getDefaultTileDirectory(*outputPath)
+		if err != nil {
+			return err
+		}
+		directory := cmp.Or(*tileDirectory, defaultDirectory)
 		progress := cli.StartProgress("downloading tiles", -1)
 		counts, err := coordinator.DownloadTiles(command.Context(), operator, directory)
 		progress.Finish()
@@ -47,6 +51,12 @@ func newAllianceBackupCommand() *cobra.Command {
 		return cli.PrintLine(command, "%s", message)
 	})
 	return command
+}
+
+// getDefaultTileDirectory follows a symbolic link, because a backup file is incomplete without its tiles.
+func getDefaultTileDirectory(outputPath string) (string, error) {
+	path, err := resolveOutputPath(outputPath)
+	return filepath.Join(filepath.Dir(path), "ledger-tiles"), err
 }
 
 // writeBackup starts again after an interruption, because the next leader serves another snapshot.

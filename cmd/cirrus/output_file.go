@@ -11,10 +11,21 @@ import (
 
 // writeOutputFile replaces the target of a symbolic link, which would otherwise keep its outdated content.
 func writeOutputFile(path string, write func(io.Writer) error) error {
-	if _, err := os.Readlink(path); err == nil {
-		if path, err = filepath.EvalSymlinks(path); err != nil {
-			return fmt.Errorf("resolve the symbolic link in --output: %w", err)
-		}
+	path, err := resolveOutputPath(path)
+	if err != nil {
+		return err
 	}
 	return durable.WriteStream(path, write)
+}
+
+func resolveOutputPath(path string) (string, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return "", fmt.Errorf("--output %s is not a regular file", path)
+	}
+	if _, err := os.Readlink(path); err == nil {
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return "", fmt.Errorf("resolve the symbolic link in --output: %w", err)
+		}
+	}
+	return path, nil
 }

@@ -3,8 +3,10 @@
 package main
 
 import (
+	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +32,22 @@ func TestAuditExportRefusesADanglingSymbolicLink(t *testing.T) {
 	require.NoError(t, os.Symlink(filepath.Join(t.TempDir(), "trail"), linkPath))
 	_, err := writeTrail(func() (audit.Trail, error) { return audit.Trail{}, nil }, "", linkPath)
 	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+func TestDefaultTileDirectoryIsBesideTheTargetOfALink(t *testing.T) {
+	targetDirectory, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	targetPath, linkPath := filepath.Join(targetDirectory, "backup"), filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, os.WriteFile(targetPath, nil, 0o600))
+	require.NoError(t, os.Symlink(targetPath, linkPath))
+	directory, err := getDefaultTileDirectory(linkPath)
+	require.NoError(t, err)
+	require.Equal(t, filepath.Join(targetDirectory, "ledger-tiles"), directory)
+}
+
+func TestOutputFileNeverReplacesALinkedPipe(t *testing.T) {
+	pipePath, linkPath := filepath.Join(t.TempDir(), "pipe"), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
+	require.NoError(t, os.Symlink(pipePath, linkPath))
+	require.ErrorContains(t, writeOutputFile(linkPath, func(io.Writer) error { return nil }), "regular file")
 }
