@@ -493,3 +493,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [shared-profile-blocks-pinned-reads](shared-profile-blocks-pinned-reads.md) | Another process with its profile makes a gateway's pinned version unreadable |
 | [stalled-profile-hangs-readers](stalled-profile-hangs-readers.md) | A stalled disk under a reader's profile hangs its pinned reads |
 | [state-lock-timeout-repeats](state-lock-timeout-repeats.md) | One suspended reader delays the others of its profile by several lock timeouts |
+| [leader-removal-not-archived](leader-removal-not-archived.md) | A restore undoes the removal of the leader |
+| [new-leader-serves-a-cached-unarchived-checkpoint](new-leader-serves-a-cached-unarchived-checkpoint.md) | A new leader serves a cached checkpoint that no archive has |

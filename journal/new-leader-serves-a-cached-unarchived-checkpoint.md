@@ -10,4 +10,6 @@ rejected, which breaks P5 and P6. This happened in 3 of 3 runs, and in 0 of 3 in
 **Cause.** `signCheckpoint` caches its answer before `waitForArchivedVersion` runs, and on a follower its own `readAgreed` waits for no
 archive. `getLatest` relies on that `readAgreed`, which a cache hit skips.
 
-**Open.** `TestNewLeaderServesNoCachedCheckpointThatTheArchivesLack` is expected to fail.
+**Fix.** The cache's key includes the term in which the coordinator leads.
+
+**Test.** `TestNewLeaderServesNoCachedCheckpointThatTheArchivesLack`.

@@ -8,13 +8,19 @@ import (
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/new-leader-serves-a-cached-unarchived-checkpoint.md.
 func TestNewLeaderServesNoCachedCheckpointThatTheArchivesLack(t *testing.T) {
 	e := startExchange(t, 3, 7)
-	e.startLaggingArchive(func() bool { return false })
+	polls := make(chan struct{})
+	e.startLaggingArchive(func() bool {
+		select {
+		case polls <- struct{}{}:
+		default:
+		}
+		return false
+	})
 	var calls sync.WaitGroup
 	t.Cleanup(calls.Wait)
 	calls.Go(func() {
@@ -34,8 +40,9 @@ func TestNewLeaderServesNoCachedCheckpointThatTheArchivesLack(t *testing.T) {
 	e.StopCoordinator(leaderIndex)
 
 	newLeader := e.Coordinators[e.FindLeader()]
+	// A leader waits for an archive that has polled it. The first response may come from its predecessor.
+	<-polls
+	<-polls
 	latest, err := rpc.Call(t.Context(), e.auditor, newLeader.Address, protocol.GetLatest, protocol.LatestRequest{})
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Error(t, err, "%s signed a version that no archive has: %q", newLeader.Name, latest.Note)
-	})
+	require.Error(t, err, "%s signed a version that no archive has: %q", newLeader.Name, latest.Note)
 }

@@ -72,6 +72,8 @@ type checkpointKey struct {
 	protocol.CheckpointRequest
 	newPoolID string
 	signers   pki.SignerSet
+	// leaderTerm is zero on a follower, which signs without waiting for the archives.
+	leaderTerm uint64
 }
 
 // getCheckpoint signs for a storage node without a leader too. Such a node asks for the version of its
@@ -95,7 +97,10 @@ func (s *Server) signCheckpoint(
 	if err := s.checkFounding(); err != nil && request.Version != 0 {
 		return response, err
 	}
-	key := checkpointKey{request, readLocal(s, poollog.GetNewPoolID), s.exchangeKey.GetSignerSet()}
+	key := checkpointKey{request, readLocal(s, poollog.GetNewPoolID), s.exchangeKey.GetSignerSet(), 0}
+	if driver := s.driver.Load(); driver != nil {
+		key.leaderTerm = driver.term
+	}
 	if cached, isCached := s.checkpoints.Get(key); isCached {
 		return cached, nil
 	}

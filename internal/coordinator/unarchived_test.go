@@ -100,8 +100,10 @@ func assertTransientError[Request, Response any](
 	endpoint protocol.Endpoint[Request, Response], request Request,
 ) {
 	t.Helper()
-	_, err := rpc.Call(t.Context(), client, node.Address, endpoint, request)
-	assert.True(t, protocol.IsTransient(err), "%s at %s returned error %v", endpoint.Path, node.Name, err)
+	for range 2 { // A refusal must not let its repeat succeed.
+		_, err := rpc.Call(t.Context(), client, node.Address, endpoint, request)
+		assert.True(t, protocol.IsTransient(err), "%s at %s returned error %v", endpoint.Path, node.Name, err)
+	}
 }
 
 // pauseArchiveAtMembershipChange lets the archive sync only while the coordinators are the founding ones.
@@ -121,6 +123,7 @@ func TestCoordinatorRemovalWaitsForTheArchives(t *testing.T) {
 	group := coordinatortest.Call(t, e.OperatorClient, protocol.GetCoordinators, protocol.Empty{})
 	require.NotContains(t, group.Members, removed)
 	require.Equal(t, protocol.CodeOutcomeUnknown, protocol.GetCode(err), "no archive has the removal")
+	assertTransientError(t, e.OperatorClient, leader, protocol.RemoveCoordinator, removed)
 }
 
 func TestCoordinatorAdditionWaitsForTheArchives(t *testing.T) {
