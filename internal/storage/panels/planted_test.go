@@ -103,12 +103,7 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			sources := map[string]string{bug.path: overlaytest.EditSource(t, bug.path, bug.original, bug.replacement)}
-			if bug.name == "stream outlives a suspension" {
-				// The router closes such a stream too, so the bug needs both safeguards removed.
-				const path = "../../transport/rpc/authority.go"
-				sources[path] = overlaytest.EditSource(t, path, "{ closeOnRefusal(ctx, authorize) }", "{}")
-			}
+			source := overlaytest.EditSource(t, bug.path, bug.original, bug.replacement)
 			if !*plantsBugs {
 				t.Skip("run with -planted-bugs")
 			}
@@ -117,7 +112,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				"go",
 				"test",
 				"-overlay",
-				overlaytest.WriteOverlay(t, sources),
+				overlaytest.WriteOverlay(t, map[string]string{bug.path: source}),
 				"-vet=off",
 				"-failfast",
 				"-skip",
