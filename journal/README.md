@@ -495,3 +495,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [state-lock-timeout-repeats](state-lock-timeout-repeats.md) | One suspended reader delays the others of its profile by several lock timeouts |
 | [leader-removal-not-archived](leader-removal-not-archived.md) | A restore undoes the removal of the leader |
 | [new-leader-serves-a-cached-unarchived-checkpoint](new-leader-serves-a-cached-unarchived-checkpoint.md) | A new leader serves a cached checkpoint that no archive has |
+| [paused-leader-skips-the-archives](paused-leader-skips-the-archives.md) | After its own pause, a leader acknowledges without the archives |
+| [tiles-beside-a-linked-directory](tiles-beside-a-linked-directory.md) | A backup's tiles go elsewhere if `--output` has `..` after a linked directory |

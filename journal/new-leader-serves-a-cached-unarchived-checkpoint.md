@@ -13,3 +13,5 @@ archive. `getLatest` relies on that `readAgreed`, which a cache hit skips.
 **Fix.** The cache's key includes the term in which the coordinator leads.
 
 **Test.** `TestNewLeaderServesNoCachedCheckpointThatTheArchivesLack`.
+It waits for the archive's first poll of the new leader. Its first form did not, and so also covered `expectArchives`, but needed
+that poll within 1 s. No test in the package covers that call now.
