@@ -25,7 +25,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -90,13 +89,6 @@ type Client struct {
 	saved savedState
 	// trusted is the newest verified version. Every other version must be consistent with it.
 	trusted tlog.Tree
-	// storedPrefix is a version that the state file has held, and that trusted is proven to extend.
-	storedPrefix tlog.Tree
-
-	// stateFileMutex orders this client's writes of the state file if the file lock is unavailable.
-	stateFileMutex sync.Mutex
-	// stalledAccessCount counts the accesses to the state file that continue after their timeout.
-	stalledAccessCount atomic.Int64
 }
 
 // Option configures a Client.
@@ -341,7 +333,7 @@ func (c *Client) fetchVersion(
 		if err != nil {
 			return nil, err
 		}
-		version, err := c.verifyCheckpoint(ctx, response, trusted)
+		version, err := c.verifyCheckpoint(response, trusted)
 		if isRepeat || !errors.As(err, new(*note.UnverifiedNoteError)) {
 			return version, err
 		}
@@ -357,10 +349,7 @@ func (c *Client) getTrustedTree() tlog.Tree {
 	return c.trusted
 }
 
-// verifyCheckpoint accepts and saves the version in response, whose proof refers to trusted.
-func (c *Client) verifyCheckpoint(
-	ctx context.Context, response protocol.CheckpointResponse, trusted tlog.Tree,
-) (*Version, error) {
+func (c *Client) verifyCheckpoint(response protocol.CheckpointResponse, trusted tlog.Tree) (*Version, error) {
 	tree, err := poollog.OpenVersion(response.Note, response.Prefix, c.rpc.Identity.PoolVerifier)
 	if err == nil {
 		err = poollog.VerifyConsistency(trusted, tree, response.Proof)
@@ -368,75 +357,17 @@ func (c *Client) verifyCheckpoint(
 	if err != nil {
 		return nil, newVerificationError(err)
 	}
-	if err := c.acceptTree(ctx, tree, response.Note, trusted); err != nil {
-		return nil, err
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if tree.N > c.trusted.N {
+		c.trusted = tree
+		c.saved.Checkpoint = response.Note
 	}
 	version := &Version{Number: tree.N, RootHash: tree.Hash.String(), Checkpoint: response.Note, client: c, tree: tree}
 	if response.Prefix != nil {
 		version.CheckpointProof = response.Prefix.Proof
 	}
 	return version, nil
-}
-
-// acceptTree verifies tree against the newest versions of the profile and of this client, and advances both to it.
-// Either may differ from provenTree, against which the caller has verified tree.
-func (c *Client) acceptTree(ctx context.Context, tree tlog.Tree, signedNote string, provenTree tlog.Tree) error {
-	// provenTree has been compared with the state file, and a later writer must extend that file's version.
-	if tree.N <= provenTree.N {
-		return nil
-	}
-	isConsistent := map[tlog.Tree]bool{{}: true, tree: true, provenTree: true}
-	c.mutex.Lock()
-	if isConsistent[c.trusted] {
-		isConsistent[c.storedPrefix] = true
-	}
-	c.mutex.Unlock()
-	verifyTree := func(other tlog.Tree) (err error) {
-		if !isConsistent[other] {
-			err = c.verifyConsistency(ctx, tree, other)
-			isConsistent[other] = err == nil
-		}
-		return err
-	}
-	stored, err := c.advanceStoredTree(tree, signedNote, verifyTree)
-	if err != nil {
-		return err
-	}
-	// An iteration repeats only if c.trusted has grown and was below tree.
-	for isAccepted := false; !isAccepted; {
-		trusted := c.getTrustedTree()
-		if err := verifyTree(trusted); err != nil {
-			return err
-		}
-		c.mutex.Lock()
-		isAccepted = trusted.N >= tree.N || trusted == c.trusted
-		if isAccepted && tree.N > c.trusted.N {
-			c.trusted = tree
-			c.saved.Checkpoint = signedNote
-		}
-		if isAccepted && stored.N <= tree.N {
-			c.storedPrefix = stored
-		}
-		c.mutex.Unlock()
-	}
-	return nil
-}
-
-// verifyConsistency requests and verifies the proof that one of two authentic versions extends the other.
-func (c *Client) verifyConsistency(ctx context.Context, tree, other tlog.Tree) (err error) {
-	var response protocol.CheckpointResponse
-	// A node needs a signed checkpoint only for Version, so that is the older one.
-	request := protocol.CheckpointRequest{Version: min(tree.N, other.N), KnownVersion: max(tree.N, other.N)}
-	if request.Version > 0 && request.Version < request.KnownVersion {
-		// A cache must not be able to fail GetLatest, on which the report of recalls depends.
-		if response, err = callStorage(ctx, c, protocol.GetCheckpoint, request); err != nil {
-			return fmt.Errorf("compare version %d with the profile's version %d: %w", tree.N, other.N, err)
-		}
-	}
-	if err := poollog.VerifyConsistency(other, tree, response.Proof); err != nil {
-		return newVerificationError(err)
-	}
-	return nil
 }
 
 // ReadFile returns the file of a batch or model entry, byte for byte as it was stored. To query

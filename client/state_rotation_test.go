@@ -34,7 +34,7 @@ func verifyRotatedCheckpoint(t *testing.T, operator *rpc.Client, pool *Client) {
 	request := protocol.CheckpointRequest{Version: poollog.GetVersion(store)}
 	response, err := poollog.GetCheckpoint(store, operator.Identity.GetExchangeKey(), request)
 	require.NoError(t, err)
-	_, err = pool.verifyCheckpoint(t.Context(), response, pool.getTrustedTree())
+	_, err = pool.verifyCheckpoint(response, pool.getTrustedTree())
 	require.NoError(t, err)
 }
 

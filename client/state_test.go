@@ -1,7 +1,6 @@
 package client
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,47 +22,22 @@ func TestCloseKeepsANewerCheckpointOfAnotherClient(t *testing.T) {
 	}
 	store := kv.NewMemory()
 	older := openClient()
-	verifyNextVersion := func(pool *Client) {
+	newer := openClient()
+	for _, pool := range []*Client{older, newer} {
 		poollog.AppendEntry(store, &Entry{Kind: EntryBatch})
 		response, err := poollog.GetCheckpoint(
 			store,
 			key,
-			protocol.CheckpointRequest{Version: poollog.GetVersion(store), KnownVersion: pool.getTrustedTree().N},
+			protocol.CheckpointRequest{Version: poollog.GetVersion(store)},
 		)
 		require.NoError(t, err)
-		_, err = pool.verifyCheckpoint(t.Context(), response, pool.getTrustedTree())
+		_, err = pool.verifyCheckpoint(response, pool.getTrustedTree())
 		require.NoError(t, err)
 	}
-	verifyNextVersion(older)
-	newer := openClient()
-	verifyNextVersion(newer)
 	newer.Close()
 	older.Close()
 
 	reopened := openClient()
 	defer reopened.Close()
 	require.EqualValues(t, 2, reopened.getTrustedTree().N)
-}
-
-func TestCloseSavesAVersionAfterAFailedWrite(t *testing.T) {
-	cluster := coordinatortest.Start(t, 1, 1)
-	directory := cluster.GetProfileDirectory(pki.OperatorName)
-	pool, err := Open(directory)
-	require.NoError(t, err)
-	store := kv.NewMemory()
-	poollog.AppendEntry(store, &Entry{Kind: EntryBatch})
-	key := cluster.OperatorClient.Identity.GetExchangeKey()
-	response, err := poollog.GetCheckpoint(store, key, protocol.CheckpointRequest{Version: 1})
-	require.NoError(t, err)
-
-	// A directory at the state file's path fails each read and write.
-	require.NoError(t, os.Mkdir(pool.getStatePath(), 0o700))
-	_, err = pool.verifyCheckpoint(t.Context(), response, pool.getTrustedTree())
-	require.NoError(t, err)
-	require.NoError(t, os.Remove(pool.getStatePath()))
-	pool.Close()
-
-	reopened := openWithoutState(t, directory)
-	require.NoError(t, reopened.loadState())
-	require.EqualValues(t, 1, reopened.getTrustedTree().N)
 }

@@ -497,3 +497,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [new-leader-serves-a-cached-unarchived-checkpoint](new-leader-serves-a-cached-unarchived-checkpoint.md) | A new leader serves a cached checkpoint that no archive has |
 | [paused-leader-skips-the-archives](paused-leader-skips-the-archives.md) | After its own pause, a leader acknowledges without the archives |
 | [tiles-beside-a-linked-directory](tiles-beside-a-linked-directory.md) | A backup's tiles go elsewhere if `--output` has `..` after a linked directory |
+| [stall-loses-saved-checkpoint](stall-loses-saved-checkpoint.md) | After a stall of its profile, a gateway's clean exit does not save its newest version |
+| [stalled-profile-hangs-save-state](stalled-profile-hangs-save-state.md) | A stalled profile hangs Python's `open_version` and the exit of `pool pull` |

@@ -10,6 +10,6 @@ of two, a listing of version 8 failed with status 503 after 30 s, and a signed U
 **Cause.** `acceptTree` compares every version with the state file's, even one that this client has already accepted. Only a storage node
 with the newer of the two has the proof.
 
-**Fix.** A prefix of a version that the client has already accepted needs no comparison.
+**Fix.** [The change that caused it](gateway-forgets-versions.md) was undone.
 
 **Test.** `TestPinnedVersionNeedsNoNodeWithAnotherClientsVersion`.

@@ -9,7 +9,6 @@ requests succeeded without the stall.
 **Cause.** Opening a pinned view asks for the latest version, to report recalls. `acceptTree` saves that version before it returns.
 `writeState` takes no context, so it outlasts `optionalCallTimeout` and the caller's deadline. A failed save is tolerated, but a stalled one is not.
 
-**Fix.** A client waits at most 10 s for an access to the state file. The access then continues in the background, and later versions skip the file until it ends.
+**Fix.** [The change that caused it](gateway-forgets-versions.md) was undone.
 
-**Test.** `TestStalledSaveDoesNotHoldAVersionPastItsDeadline`. It blocks `writeState` in its log call, because a
-blocked system call would stop the simulated clock.
+**Test.** It depended on that code, and was removed with it.

@@ -6,12 +6,11 @@
 runs of two, the 99th percentile of opening a pinned view rose to about 5 s, and some opens warned that "a recent recall may not be reported",
 although every node ran. It was 0.17 s, without a warning, if the suspended reader held no lock. No read failed.
 
-The saved version also fell, by up to 10, in three of four runs with a suspension of 3 or 16 s. That is a
-[stated limit](gateway-forgets-versions.md) of the lock.
+The saved version also fell, by up to 10, in three of four runs with a suspension of 3 or 16 s.
 
 **Cause.** `advanceStoredTree` repeats `writeState` whenever another process has saved an older version meanwhile, and each repeat
 waits for `stateLockTimeout` again. The waits use up the `optionalCallTimeout` of the recall check.
 
-**Fix.** All writes for one version share one deadline for the lock.
+**Fix.** [The change that caused it](gateway-forgets-versions.md) was undone.
 
-**Test.** `TestSuspendedLockHolderCostsAVersionOneTimeout`.
+**Test.** It depended on that code, and was removed with it.
