@@ -14,4 +14,4 @@ archive. `getLatest` relies on that `readAgreed`, which a cache hit skips.
 
 **Test.** `TestNewLeaderServesNoCachedCheckpointThatTheArchivesLack`.
 It waits for the archive's first poll of the new leader. Its first form did not, and so also covered `expectArchives`, but needed
-that poll within 1 s. No test in the package covers that call now.
+that poll within 1 s. `TestNewLeaderWaitsForTheFirstPollOfTheArchives` covers that call now.
