@@ -79,6 +79,7 @@ func (c *Client) SaveState() {
 	stored, _ := os.ReadFile(c.getStatePath())
 	var storedState savedState
 	if json.Unmarshal(stored, &storedState) == nil {
+		c.rpc.RecordKeyHistory(storedState.KeyHistory)
 		tree, err := c.openSavedCheckpoint(storedState.Checkpoint)
 		if err == nil && tree.N > trusted.N {
 			state.Checkpoint = storedState.Checkpoint

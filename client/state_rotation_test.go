@@ -70,3 +70,19 @@ func TestProfileOpensWhileAnotherProcessFollowsARotation(t *testing.T) {
 
 	require.NoError(t, opening.loadState())
 }
+
+// See journal/stale-client-lowers-checkpoint.md.
+func TestSaveStateKeepsACheckpointOfALaterKey(t *testing.T) {
+	cluster := coordinatortest.Start(t, 1, 1)
+	directory := cluster.GetProfileDirectory("storage-1")
+	stale, other := openWithoutState(t, directory), openWithoutState(t, directory)
+	require.NoError(t, stale.loadState())
+	require.NoError(t, other.loadState())
+	verifyRotatedCheckpoint(t, cluster.OperatorClient, other)
+	other.SaveState()
+	stale.SaveState()
+
+	reopened := openWithoutState(t, directory)
+	require.NoError(t, reopened.loadState())
+	require.EqualValues(t, 1, reopened.getTrustedTree().N)
+}
