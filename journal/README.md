@@ -500,3 +500,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [stall-loses-saved-checkpoint](stall-loses-saved-checkpoint.md) | After a stall of its profile, a gateway's clean exit does not save its newest version |
 | [stalled-profile-hangs-save-state](stalled-profile-hangs-save-state.md) | A stalled profile hangs Python's `open_version` and the exit of `pool pull` |
 | [stale-client-lowers-checkpoint](stale-client-lowers-checkpoint.md) | A client that missed a rotation lowered its profile's saved version |
+| [cluster-up-after-a-kill](cluster-up-after-a-kill.md) | `cluster up` fails right after a kill |

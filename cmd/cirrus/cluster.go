@@ -96,9 +96,9 @@ func validateClusterSize(command *cobra.Command, local *localcluster.Cluster) er
 
 // startCluster stops the processes that it started if the cluster does not become ready.
 func startCluster(command *cobra.Command, local *localcluster.Cluster, config localcluster.Config) error {
-	wasRunning := map[*localcluster.Process]bool{}
+	initialPIDs := map[*localcluster.Process]int{}
 	for _, process := range local.ListProcesses(localcluster.ProcessRoles...) {
-		wasRunning[process] = process.GetPID() != 0
+		initialPIDs[process] = process.GetPID()
 	}
 	local.IsDetached = true
 	progress := cli.StartProgress("starting the cluster", -1)
@@ -107,7 +107,7 @@ func startCluster(command *cobra.Command, local *localcluster.Cluster, config lo
 	if err != nil {
 		started := slices.DeleteFunc(
 			local.ListProcesses(localcluster.ProcessRoles...),
-			func(process *localcluster.Process) bool { return wasRunning[process] },
+			func(process *localcluster.Process) bool { return process.GetPID() == initialPIDs[process] },
 		)
 		return errors.Join(err, localcluster.ApplyToProcesses(started, (*localcluster.Process).Stop))
 	}

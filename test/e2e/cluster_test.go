@@ -4,7 +4,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,6 +50,24 @@ func TestClusterRestartsAndGrows(t *testing.T) {
 	)
 	require.Len(t, status.Processes, 9)
 	require.Equal(t, []string{"labs"}, status.Tables)
+}
+
+// A killed process keeps its PID file until its disk writes end. Here, a paused one stands for it.
+func TestClusterUpReplacesAProcessThatWasStillExiting(t *testing.T) {
+	directory := startCluster(t, "--sites", "1")
+	local, err := localcluster.Open(directory)
+	require.NoError(t, err)
+	exiting, stopped := local.FindProcess("coordinator-1"), local.FindProcess("storage-1")
+	require.NoError(t, exiting.SendSignal(syscall.SIGSTOP))
+	require.NoError(t, stopped.Kill())
+
+	results := make(chan commandResult, 1)
+	go func() { results <- runCommand("cirrus", "cluster", "up", "--dir", directory) }()
+	require.Eventually(t, func() bool { return stopped.IsServing(t.Context()) }, time.Minute, 50*time.Millisecond)
+	require.NoError(t, exiting.SendSignal(syscall.SIGKILL))
+
+	(<-results).requireExitStatus(t, 0)
+	require.Equal(t, map[string]int{localcluster.StateReady: 7}, countProcessStates(t, "status", directory))
 }
 
 func TestFailedStartLeavesNoProcess(t *testing.T) {

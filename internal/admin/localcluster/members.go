@@ -134,10 +134,18 @@ func (c *Cluster) StartProcesses(ctx context.Context, processes []*Process) erro
 	group, ctx := errgroup.WithContext(ctx)
 	for _, process := range processes {
 		group.Go(func() error {
-			if err := process.Start(); err != nil {
-				return err
-			}
+			isChild := process.childPID.Load() != 0
 			return WaitUntil(ctx, readinessTimeout, process.Name+" to serve", func() (bool, error) {
+				if !isChild {
+					// A killed process keeps its PID until its disk writes end, so this one may yet exit.
+					if process.GetPID() != 0 {
+						return process.IsServing(ctx), nil
+					}
+					if err := process.Start(); err != nil {
+						return false, err
+					}
+					isChild = true
+				}
 				return process.IsServing(ctx), process.RequireRunning()
 			})
 		})
