@@ -30,3 +30,4 @@ With one or two coordinators, no majority can show that the leader's clock is wr
 **Tests.** `TestFutureCertificateDoesNotReplaceAValidOne`, `TestCertificateStaysValidAtAnyIssuerClock`, `TestAuthorityOfAFastClockIsValid`,
 `TestCoordinatorReplacesItsFutureCertificateAtStart`, `TestMemberReplacesAFutureCertificate`, `TestRenewalIsDueAfterHalfOfTheLifetime`,
 `TestLeaderWithAWrongClockStepsDown`.
+`TestLeaderOfTwoCoordinatorsDetectsItsWrongClock` is expected to fail.

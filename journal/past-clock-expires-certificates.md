@@ -25,3 +25,6 @@ certificates, which would end the meaning of the expiry.
 does not depend on the expiry. A member with a future-dated certificate waits for a leader of 0.6.0.
 
 **Tests.** `TestStorageNodeRecoversFromASharedClockInThePast`, `TestReplacementKeepsALaterExpiry`.
+
+**Still open.** A first join has no earlier expiry to keep, so the member refuses the expired certificate of a leader that is over a
+year behind. `TestFirstJoinSucceedsAtALeaderWithAClockInThePast` is expected to fail.

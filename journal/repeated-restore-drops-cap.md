@@ -8,16 +8,18 @@ that `set-cap` need not be repeated, but the cap was 10.
 
 **Cause.** `RepeatLimitsRequests` skipped, without a report, each request whose `TimeMs` preceded the archive's `RestoreID`.
 
-**Fix.** The ledger keeps the IDs of its earlier restores, and each request lists those that exceed its own time. A restore in the
-request's history therefore never counts as later. Only cluster version 4 records requests.
+**Fix.** No clock takes part. The ledger keeps the IDs of its earlier restores, and each request lists those in its history. If they
+include the archive's last restore, the request is repeated in full.
 
-**Cost.** One stored integer for each restore.
+Otherwise either may be the later one, as when the only archive of a restore is on a node that the next restore removed. The request
+then lowers limits but raises none, because a site cannot take back what it spends. A quota that was set during the archive's own
+restores stays. `resume` names the site, and asks the operator to check its limits.
+
+**Cost.** One stored integer for each restore, in the ledger and in each request. Between two such restores, the operator may have
+to repeat a `set-cap`, even if every clock was correct.
 
 **Rejected.** Raising each `RestoreID` above its predecessor: two restores of one state would get the same ID, and storage nodes
 would not notice the second.
 
-**Still open.** If neither restore has the other in its history, only the clocks order them. That takes a restore with a fast clock
-whose only archive is on a node that the next restore removed, and that then returns.
-
-**Tests.** `TestRepeatedRestoreKeepsLimitsAfterAClockCorrection` and `TestLaterRestoreOverridesLimitsAfterAClockCorrection`.
-`TestRepeatedRestoreKeepsLimitsOverAnUnknownEarlierRestore` shows the open case in the ledger, and is expected to fail.
+**Tests.** `TestRepeatedRestoreKeepsLimitsAfterAClockCorrection`, `TestLaterRestoreOverridesLimitsAfterAClockCorrection`,
+`TestRepeatedRestoreKeepsLimitsOverAnUnknownEarlierRestore` and `TestUnorderedRestoresKeepTheLowerCapAtAnyClock`.

@@ -9,8 +9,8 @@ during the first restore. After the second it was served, and `resume` said that
 that had changed nothing there. That also held for changes of the storage nodes. No `set-cap` was kept at all.
 
 **Fix.** During a restore, these three commands leave a record even if they change nothing. The state that replaces it repeats
-them, and reports a cap or a change of nodes that it refuses. A `set-cap` is not repeated on a state that already has it, or
-that was restored after it. A restore refuses every recall and revocation, repeats included, so those need no record.
+them, and reports a cap or a change of nodes that it refuses. A `set-cap` is not repeated on a state that already has it, and
+[raises no limit](repeated-restore-drops-cap.md) of one that may have been restored after it. A restore refuses every recall and revocation, repeats included, so those need no record.
 
 **Cost.** One small record for each `set-cap` during a restore, which is never deleted.
 

@@ -16,3 +16,7 @@ recovered removal therefore has three nodes instead of two.
 
 **Test.** `TestRestoreFromHalfOfTheArchivesRequiresANewPoolID`,
 `TestRestoreFromAMinorityOfTheEarlierMembershipRequiresANewPoolID`.
+
+**Still open.** An added node that never started counts as a lost disk. The restored state looks the same if that node ran and
+archived commands, so leaving it out of the count could bring this bug back. `TestAddedNodeThatNeverStartedCostsNoPoolID` is
+expected to fail.

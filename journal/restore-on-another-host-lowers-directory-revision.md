@@ -14,13 +14,22 @@ its lower revisions.
 a revision that is not below its own. The margin covers caches and readers that saw a few more revisions. Only a directory with a
 trusted signature counts, so a stolen node cannot overflow the revision.
 
+No answering storage node supplies the lost directory if its holders are waived, are caches, or run 0.5.0, or if it is unsigned. A
+tracker that holds the directory of an unresumed restore therefore accepts a lower revision from the leader, if it belongs to a
+restore that the tracker has not left before, and no other directory arrived during the call. Neither a delayed answer nor another
+node's copy brings back a restore that the tracker has left.
+
 **Cost.** A new call, `get-node-directory`, to each storage node during a restore. A node that fails it counts as silent.
 
-**Rejected.** Letting the tracker accept a lower revision with another `RestoreID`: a delayed answer or another node's copy would
-bring the lost directory back.
+**Rejected.** Accepting every answer of a leader: a coordinator of the replaced ledger can answer until it learns of the restore,
+and would lift later suspensions.
 
-**Still open.** The clocks still decide if no answering storage node supplies the lost directory: its holders are silent and
-waived, are caches, or run 0.5.0, or a coordinator of 0.5.0 left it unsigned. Such a node follows the ledger again once it restarts.
+**Still open.** Both cases need a lost directory that no answering storage node supplies.
 
-**Tests.** `TestRestoreContinuesAboveTheSignedDirectoryOfAStorageNode`. `TestTrackerFollowsALaterRestoreWithAnEarlierClock` scripts
-the leader of the open case, and is expected to fail.
+- While it reaches no leader, a node can copy the lost directory from a waived node, unless it has left that restore since it
+  started. It serves suspended members until a leader answers. A fix needs the IDs of the earlier restores in the signed directory.
+- A reader that saved the lost directory ignores later tables and storage nodes. Its part of the directory has no `RestoreID`.
+
+**Tests.** `TestRestoreContinuesAboveTheSignedDirectoryOfAStorageNode`, and `internal/transport/membership/restore_revision_test.go`.
+`TestCopyOfAnUnknownLostRestoreLiftsNoSuspension` and `TestReaderFollowsALaterRestoreWithAnEarlierClock` script the open cases, and
+are expected to fail.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 
@@ -28,4 +29,9 @@ func (f baselineFilter) Set(key, value []byte) {
 	if !bytes.Contains(key, []byte("restore-baseline")) {
 		f.ReadWriter.Set(key, value)
 	}
+}
+
+// IsLeaderWithWrongClock runs one check of monitorClock.
+func (s *Server) IsLeaderWithWrongClock(ctx context.Context) bool {
+	return s.isLeaderWithWrongClock(ctx)
 }

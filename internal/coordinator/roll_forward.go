@@ -128,6 +128,10 @@ func (s *Server) replayArchive(archive io.Reader, prepare func(kv.ReadWriter) []
 	limitsRequests := readLocal(s, ledger.ListLimitsRequests)
 	superseded := readLocal(s, ledger.DescribeSupersededRestore)
 	return s.replica.RollForward(archive, func(store kv.ReadWriter) []protocol.Node {
+		for _, site := range ledger.ListSitesWithUnorderedLimits(store, limitsRequests) {
+			s.history.restoreReport.addLine("cannot order a set-cap for %s and another restore, and so raised no "+
+				"limit; check its cap and quota, and repeat 'cirrus alliance set-cap' if one is outdated", site)
+		}
 		for _, err := range ledger.RepeatLimitsRequests(store, time.Now().UnixMilli(), limitsRequests) {
 			s.history.restoreReport.addLine("undid a set-cap that an archive contradicts: %v", err)
 		}

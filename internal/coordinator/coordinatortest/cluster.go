@@ -36,6 +36,8 @@ type Cluster struct {
 	StorageListeners []net.Listener
 	// SealPolicy applies from a coordinator's next start.
 	SealPolicy coordinator.SealPolicy
+	// Servers holds the last started server of each founding coordinator, by index.
+	Servers []*coordinator.Server
 
 	t             testing.TB
 	stopFunctions []func()
@@ -44,6 +46,7 @@ type Cluster struct {
 // Start founds an alliance and starts its coordinators.
 func Start(t testing.TB, coordinatorCount, storageCount int) *Cluster {
 	c := &Cluster{Directory: t.TempDir(), t: t, stopFunctions: make([]func(), coordinatorCount)}
+	c.Servers = make([]*coordinator.Server, coordinatorCount)
 	c.SealPolicy = coordinator.DefaultSealPolicy
 	listeners := make([]net.Listener, coordinatorCount+storageCount)
 	addresses := make([]string, coordinatorCount+storageCount)
@@ -107,6 +110,7 @@ func (c *Cluster) runCoordinator(index int, listener net.Listener) {
 	server, err := coordinator.Open(c.GetProfileDirectory(c.Coordinators[index].Name), nil)
 	require.NoError(c.t, err)
 	server.SealPolicy = c.SealPolicy
+	c.Servers[index] = server
 	ctx, cancel := context.WithCancel(context.Background())
 	runError := make(chan error, 1)
 	go func() { runError <- server.Run(ctx, listener) }()

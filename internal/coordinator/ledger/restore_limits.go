@@ -16,7 +16,7 @@ var earlierRestoreIDs = newSingleton[[]int64]("earlier-restore-ids")
 type LimitsRequest struct {
 	Command SetLimits
 	TimeMs  int64
-	// PrecedingRestoreIDs identifies the restores that preceded the request, but whose IDs exceed TimeMs.
+	// PrecedingRestoreIDs identifies the restores in the history of the request.
 	PrecedingRestoreIDs []int64 `cbor:",omitempty"`
 }
 
@@ -24,15 +24,16 @@ func (r LimitsRequest) isEqual(other LimitsRequest) bool {
 	return r.Command == other.Command && r.TimeMs == other.TimeMs
 }
 
-// precedesRestore relies on the clocks only if the history of the request lacks restoreID.
-func (r LimitsRequest) precedesRestore(restoreID int64) bool {
-	return r.TimeMs < restoreID && !slices.Contains(r.PrecedingRestoreIDs, restoreID)
+// followsLastRestore reports that the history of the request has the last restore of store, if any. Otherwise
+// either may be the later one: a restore's ID comes from the clock of its host.
+func (r LimitsRequest) followsLastRestore(store kv.Reader) bool {
+	restoreID := alliance.get(store).RestoreID
+	return restoreID == 0 || slices.Contains(r.PrecedingRestoreIDs, restoreID)
 }
 
 func (tx *transaction) recordLimitsRequest(command SetLimits) {
 	if isRecordingRequests(tx) {
 		restoreIDs := append(earlierRestoreIDs.get(tx), alliance.get(tx).RestoreID)
-		restoreIDs = slices.DeleteFunc(restoreIDs, func(restoreID int64) bool { return restoreID <= tx.timeMs })
 		limitsRequests.set(tx, append(limitsRequests.get(tx), LimitsRequest{command, tx.timeMs, restoreIDs}))
 	}
 }
@@ -40,17 +41,53 @@ func (tx *transaction) recordLimitsRequest(command SetLimits) {
 // ListLimitsRequests returns the requests of every restore in the history of store, oldest first.
 func ListLimitsRequests(store kv.Reader) []LimitsRequest { return limitsRequests.get(store) }
 
+// ListSitesWithUnorderedLimits returns the site of each request that RepeatLimitsRequests may apply only in part.
+func ListSitesWithUnorderedLimits(store kv.Reader, requests []LimitsRequest) (sites []string) {
+	for _, request := range subtractRequests(requests, limitsRequests.get(store)) {
+		if !request.followsLastRestore(store) {
+			sites = append(sites, request.Command.Site)
+		}
+	}
+	return sites
+}
+
+func subtractRequests(requests, excluded []LimitsRequest) []LimitsRequest {
+	return slices.DeleteFunc(slices.Clone(requests), func(request LimitsRequest) bool {
+		return slices.ContainsFunc(excluded, request.isEqual)
+	})
+}
+
+// clampLimits returns a command that raises no limit of store, and changes no quota that ownRequests set.
+func clampLimits(store kv.Reader, command SetLimits, ownRequests []LimitsRequest) SetLimits {
+	account, _ := accounts.get(store, command.Site) // SetLimits refuses an unknown site.
+	command.Cap.MicroEpsilon = min(command.Cap.MicroEpsilon, account.Cap.MicroEpsilon)
+	command.Cap.PicoDelta = min(command.Cap.PicoDelta, account.Cap.PicoDelta)
+	command.QuotaBytes = min(command.QuotaBytes, account.QuotaBytes)
+	for _, own := range ownRequests {
+		if own.Command.Site == command.Site && own.Command.QuotaBytes != 0 {
+			command.QuotaBytes = 0
+		}
+	}
+	return command
+}
+
 // RepeatLimitsRequests precedes BeginRestore on a state that replaces the one which listed requests. It applies
-// those that store lacks, unless its last restore is later, and returns the errors of the refused ones.
+// those that store lacks, and returns the errors of the refused ones. It clamps those that may precede the last
+// restore of store, because a site cannot take back what it spends under an outdated cap.
 func RepeatLimitsRequests(store kv.ReadWriter, timeMs int64, requests []LimitsRequest) (refusals []error) {
 	tx := &transaction{ReadWriter: store, timeMs: timeMs, result: new(Result)}
-	known := limitsRequests.get(tx)
-	recorded := slices.Clone(known)
-	for _, request := range requests {
-		if slices.ContainsFunc(known, request.isEqual) || request.precedesRestore(alliance.get(tx).RestoreID) {
-			continue
+	recorded := limitsRequests.get(tx)
+	missing, ownRequests := subtractRequests(requests, recorded), subtractRequests(recorded, requests)
+	// All are clamped before any applies, so that a request can raise a limit that its predecessor lowered.
+	commands := make([]SetLimits, len(missing))
+	for index, request := range missing {
+		commands[index] = request.Command
+		if !request.followsLastRestore(tx) {
+			commands[index] = clampLimits(tx, request.Command, ownRequests)
 		}
-		if _, err := request.Command.apply(tx); err != nil {
+	}
+	for index, request := range missing {
+		if _, err := commands[index].apply(tx); err != nil {
 			refusals = append(refusals, err)
 		}
 		// This replaces any record of apply, because the next archive must get the request with its first time.

@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/format/budget"
 )
 
 // See journal/repeated-restore-drops-cap.md.
@@ -46,4 +47,48 @@ func TestLaterRestoreOverridesLimitsAfterAClockCorrection(t *testing.T) {
 	}
 	require.Empty(t, ledger.RepeatLimitsRequests(archive, archive.TimeMs+1, ledger.ListLimitsRequests(restored)))
 	require.EqualValues(t, 2, ledgertest.MustExecute(archive, ledgertest.Operator, command).QuotaBytes)
+}
+
+func TestRepeatedRestoreKeepsLimitsOverAnUnknownEarlierRestore(t *testing.T) {
+	setQuota := func(l *ledgertest.Ledger, quotaBytes int64) int64 {
+		command := ledger.SetLimits{Site: ledgertest.GetSiteName(0), QuotaBytes: quotaBytes}
+		return ledgertest.MustExecute(l, ledgertest.Operator, command).QuotaBytes
+	}
+	restored, archive := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+	// Only archive has this earlier restore, whose clock was ahead.
+	ledger.BeginRestore(archive, archive.TimeMs+time.Hour.Milliseconds(), "a backup")
+	ledger.BeginRestore(restored, restored.TimeMs, "an archive")
+	require.EqualValues(t, 1, setQuota(restored, 1))
+	require.Empty(t, ledger.RepeatLimitsRequests(archive, restored.TimeMs+1, ledger.ListLimitsRequests(restored)))
+
+	quotaBytes := setQuota(archive, 0) // Zero leaves the quota unchanged.
+	require.EqualValues(t, 1, quotaBytes)
+}
+
+func TestUnorderedRestoresKeepTheLowerCapAtAnyClock(t *testing.T) {
+	site := ledgertest.GetSiteName(0)
+	scaleCap := func(factor int64) budget.Budget {
+		initial := ledgertest.SiteCap
+		return budget.Budget{MicroEpsilon: initial.MicroEpsilon / 8 * factor, PicoDelta: initial.PicoDelta / 8 * factor}
+	}
+	setCap := func(l *ledgertest.Ledger, factor int64) budget.Budget {
+		return ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetLimits{Site: site, Cap: scaleCap(factor)}).Cap
+	}
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		for _, archivedFactor := range []int64{5, 7} {
+			restored, archive := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+			ledger.BeginRestore(restored, restored.TimeMs, "an archive")
+			setCap(restored, 4)
+			setCap(restored, 6)
+			requests := ledger.ListLimitsRequests(restored)
+			require.Empty(t, ledger.ListSitesWithUnorderedLimits(archive, requests))
+			ledger.BeginRestore(archive, archive.TimeMs+offset.Milliseconds(), "a backup")
+			setCap(archive, archivedFactor)
+
+			require.Contains(t, ledger.ListSitesWithUnorderedLimits(archive, requests), site)
+			require.Empty(t, ledger.RepeatLimitsRequests(archive, restored.TimeMs+1, requests))
+			require.Equal(t, scaleCap(min(6, archivedFactor)), setCap(archive, 0), "clock offset %s", offset)
+			require.Empty(t, ledger.ListSitesWithUnorderedLimits(archive, requests))
+		}
+	}
 }

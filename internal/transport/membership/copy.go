@@ -24,6 +24,11 @@ func (t *Tracker) installCopy(directory *protocol.Directory) error {
 			return err
 		}
 	}
-	t.installDirectory(directory)
+	updateProfile(func() { t.client.RecordKeyHistory(directory.KeyHistory) })
+	t.installMutex.Lock()
+	defer t.installMutex.Unlock()
+	if directory.Revision > t.liveRevision && !t.isReplacedRestore(directory.RestoreID) {
+		t.replaceSnapshot(directory)
+	}
 	return nil
 }

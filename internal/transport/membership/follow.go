@@ -42,7 +42,11 @@ func (t *Tracker) followDirectory(ctx context.Context, save func(*Snapshot)) {
 			if !isFailing {
 				slog.Warn("the leader does not serve the directory; copying it from other nodes", "error", err)
 			}
+			restoreID := t.GetSnapshot().RestoreID
 			t.copyFromNodes(ctx)
+			if t.GetSnapshot().RestoreID != restoreID {
+				knownRevision = 0 // The leader's unchanged directory may have to replace the copy.
+			}
 		}
 		isFailing = err != nil
 		select {
@@ -67,11 +71,14 @@ func (t *Tracker) saveChanges(changes <-chan struct{}, save func(*Snapshot)) {
 func (t *Tracker) pollLeader(ctx context.Context, knownRevision uint64) (revision uint64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout+refreshTimeout)
 	defer cancel()
+	requestSnapshot := t.GetSnapshot()
 	directory, err := t.fetchDirectory(ctx, knownRevision)
 	if err != nil || directory.Revision == knownRevision {
 		return knownRevision, err
 	}
-	t.installDirectory(directory)
+	if needsRepeat := t.installDirectory(directory, requestSnapshot); needsRepeat {
+		return 0, nil
+	}
 	return directory.Revision, nil
 }
 

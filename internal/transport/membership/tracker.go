@@ -54,11 +54,15 @@ type Tracker struct {
 	installMutex sync.Mutex
 	// liveRevision is the last revision received from another node.
 	liveRevision uint64
+	// leaderRestoreID is the RestoreID of the last snapshot that a leader confirmed, or else of the saved one.
+	leaderRestoreID int64
+	// earlierRestoreIDs has the RestoreID of each snapshot that one of another restore replaced.
+	earlierRestoreIDs map[int64]bool
 }
 
 // NewTracker returns a tracker that starts from the directory saved at path, if that is intact.
 func NewTracker(client *rpc.Client, path string) *Tracker {
-	tracker := &Tracker{client: client, path: path}
+	tracker := &Tracker{client: client, path: path, earlierRestoreIDs: map[int64]bool{}}
 	saved, err := loadDirectory(path)
 	if err != nil {
 		saved = savedDirectory{Directory: new(protocol.Directory)}
@@ -70,6 +74,7 @@ func NewTracker(client *rpc.Client, path string) *Tracker {
 		decision := protocol.LostDecision{Name: name, Revision: saved.Directory.Revision}
 		saved.LostDecisions = append(saved.LostDecisions, decision)
 	}
+	tracker.leaderRestoreID = saved.Directory.RestoreID
 	tracker.snapshot.Store(newSnapshot(saved.Directory, saved.LostDecisions))
 	return tracker
 }
@@ -103,14 +108,46 @@ func newSnapshot(directory *protocol.Directory, lostDecisions []protocol.LostDec
 	return snapshot
 }
 
-func (t *Tracker) installDirectory(directory *protocol.Directory) {
+// installDirectory takes a leader's answer to a request that was sent while requestSnapshot was the newest. It
+// reports that the request must be repeated, because a directory of another restore arrived meanwhile.
+func (t *Tracker) installDirectory(directory *protocol.Directory, requestSnapshot *Snapshot) (needsRepeat bool) {
 	updateProfile(func() { t.client.RecordKeyHistory(directory.KeyHistory) })
 	t.installMutex.Lock()
 	defer t.installMutex.Unlock()
-	if directory.Revision > t.liveRevision {
-		t.liveRevision = directory.Revision
-		t.snapshot.Store(newSnapshot(directory, t.GetSnapshot().findLostDecisions(directory)))
+	known := t.GetSnapshot()
+	isNewer := directory.Revision > t.liveRevision
+	if directory.RestoreID != known.RestoreID {
+		isReplaced := t.isReplacedRestore(directory.RestoreID)
+		if known != requestSnapshot && (isReplaced || !isNewer) {
+			return true
+		}
+		// A restore can miss an unresumed one, and then only the clocks of their hosts order their revisions.
+		isNewer = isNewer || (known.IsRestoring && directory.RestoreID != 0 && !isReplaced)
 	}
+	if isNewer {
+		t.replaceSnapshot(directory)
+	}
+	if directory.RestoreID == t.GetSnapshot().RestoreID {
+		t.leaderRestoreID = directory.RestoreID
+	}
+	return false
+}
+
+// isReplacedRestore reports that the tracker has left that restore. A copy alone does not replace the leader's.
+// The caller holds installMutex.
+func (t *Tracker) isReplacedRestore(restoreID int64) bool {
+	return t.earlierRestoreIDs[restoreID] && restoreID != t.leaderRestoreID
+}
+
+// replaceSnapshot requires installMutex.
+func (t *Tracker) replaceSnapshot(directory *protocol.Directory) {
+	known := t.GetSnapshot()
+	// The first answer after a restart replaces any saved directory, even that of a later, resumed restore.
+	if directory.RestoreID != known.RestoreID && (known.IsRestoring || directory.Revision > known.Revision) {
+		t.earlierRestoreIDs[known.RestoreID] = true
+	}
+	t.liveRevision = directory.Revision
+	t.snapshot.Store(newSnapshot(directory, known.findLostDecisions(directory)))
 }
 
 func (t *Tracker) saveSnapshot(snapshot *Snapshot) {
@@ -132,11 +169,16 @@ func (t *Tracker) Refresh(ctx context.Context) error {
 	err := t.barrier.Run(ctx, func() error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refreshTimeout)
 		defer cancel()
-		directory, err := t.fetchDirectory(ctx, 0)
-		if err == nil {
-			t.installDirectory(directory)
+		for {
+			requestSnapshot := t.GetSnapshot()
+			directory, err := t.fetchDirectory(ctx, 0)
+			if err != nil {
+				return err
+			}
+			if needsRepeat := t.installDirectory(directory, requestSnapshot); !needsRepeat {
+				return nil
+			}
 		}
-		return err
 	})
 	if err != nil {
 		return protocol.NewError(

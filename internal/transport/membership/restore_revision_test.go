@@ -1,0 +1,110 @@
+package membership
+
+import (
+	"context"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
+)
+
+// See journal/restore-on-another-host-lowers-directory-revision.md.
+func TestTrackerFollowsALaterRestoreWithAnEarlierClock(t *testing.T) {
+	tracker, served := startTracker(t)
+	// ledger.BeginRestore derives both Revision and RestoreID from the clock of its host.
+	const correctTimeMs, fastTimeMs = 1_000_000, 1_120_000
+	unfinished, resumed := newDirectory(fastTimeMs+1, false), newDirectory(correctTimeMs+3, true)
+	unfinished.RestoreID, unfinished.IsRestoring = fastTimeMs, true
+	resumed.RestoreID = correctTimeMs
+	for _, directory := range []*protocol.Directory{unfinished, resumed} {
+		served.Store(directory)
+		require.Eventually(t, func() bool { return tracker.Refresh(t.Context()) == nil }, time.Minute, time.Millisecond)
+	}
+
+	_, err := tracker.FindMember(t.Context(), reader)
+	require.Error(t, err)
+}
+
+// newRestoredDirectories returns the directory of a lost restore whose clock was ahead, and that of the next
+// restore, which suspends reader.
+func newRestoredDirectories() (lost, resumed *protocol.Directory) {
+	lost, resumed = newDirectory(2001, false), newDirectory(1003, true)
+	lost.RestoreID, lost.IsRestoring = 2000, true
+	resumed.RestoreID = 1000
+	return lost, resumed
+}
+
+func TestDelayedAnswerOrCopyDoesNotReinstallALostRestore(t *testing.T) {
+	tracker, _ := startTracker(t)
+	lost, resumed := newRestoredDirectories()
+	initial := tracker.GetSnapshot()
+	require.False(t, tracker.installDirectory(lost, initial))
+	require.True(t, tracker.installDirectory(resumed, initial))
+	requestSnapshot := tracker.GetSnapshot()
+	require.Same(t, lost, requestSnapshot.Directory)
+	require.False(t, tracker.installDirectory(resumed, requestSnapshot))
+
+	require.True(t, tracker.installDirectory(lost, requestSnapshot))
+	require.NoError(t, tracker.installCopy(lost))
+	require.Same(t, resumed, tracker.GetSnapshot().Directory)
+}
+
+func TestLeaderOfAReplacedLedgerDoesNotLowerTheRevision(t *testing.T) {
+	unrestored, earlier := &protocol.Directory{Revision: 5}, &protocol.Directory{Revision: 1003, RestoreID: 1000}
+	restoring := &protocol.Directory{Revision: 2001, RestoreID: 2000, IsRestoring: true}
+	resumed := &protocol.Directory{Revision: 2002, RestoreID: 2000}
+	for name, answers := range map[string][]*protocol.Directory{
+		"never restored":  {restoring, unrestored},
+		"followed before": {earlier, restoring, earlier},
+		"after resume":    {resumed, earlier},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tracker, _ := startTracker(t)
+			for _, directory := range answers {
+				require.False(t, tracker.installDirectory(directory, tracker.GetSnapshot()))
+			}
+			require.Same(t, answers[len(answers)-2], tracker.GetSnapshot().Directory)
+		})
+	}
+}
+
+func TestUnchangedDirectoryOfTheLeaderReplacesTheCopyOfALostRestore(t *testing.T) {
+	t.Parallel()
+	alliance := rpctest.StartAlliance(t, 2)
+	lost, resumed := newRestoredDirectories()
+	resumed.StorageNodes = []protocol.Node{{Name: "storage-2", Address: alliance.StorageNodes[1].Address}}
+	client, err := rpc.OpenClient(filepath.Join(alliance.Operator.Identity.Directory, "..", "storage-1"))
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	tracker := NewTracker(client, filepath.Join(t.TempDir(), "directory"))
+	rpc.Handle(alliance.StorageNodes[1].Router, protocol.CopyDirectory,
+		func(context.Context, protocol.Peer, protocol.DirectoryRequest) (protocol.Directory, error) {
+			return *lost, nil
+		})
+	var wasCopied atomic.Bool
+	rpc.Handle(alliance.Coordinators[0].Router, protocol.GetDirectory,
+		func(_ context.Context, _ protocol.Peer, request protocol.DirectoryRequest) (protocol.Directory, error) {
+			if tracker.GetSnapshot().RestoreID == lost.RestoreID {
+				wasCopied.Store(true)
+			}
+			if request.KnownRevision == resumed.Revision {
+				return protocol.Directory{}, protocol.NewError(protocol.CodeInvalid, "scripted failure")
+			}
+			return *resumed, nil
+		})
+	ctx, cancel := context.WithCancel(t.Context())
+	var follower sync.WaitGroup
+	defer follower.Wait()
+	defer cancel()
+	follower.Go(func() { tracker.Run(ctx) })
+	require.Eventually(t, func() bool {
+		return wasCopied.Load() && tracker.GetSnapshot().RestoreID == resumed.RestoreID
+	}, time.Minute, time.Millisecond)
+}

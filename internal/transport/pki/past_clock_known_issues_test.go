@@ -1,0 +1,35 @@
+package pki
+
+import (
+	"crypto"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/past-clock-expires-certificates.md.
+func TestFirstJoinSucceedsAtALeaderWithAClockInThePast(t *testing.T) {
+	loadProfile := createProfileLoader(t)
+	leader := loadProfile(t, "coordinator-1")
+	peer := protocol.Peer{Name: "reader", Role: protocol.RoleReader}
+	invitation := loadProfile(t, OperatorName).NewInvitation(peer, []string{leader.Address})
+	installFirstCertificate := func(offset time.Duration) error {
+		member, err := PrepareIdentity(t.TempDir(), invitation)
+		require.NoError(t, err)
+		publicKey := member.current.Load().certificate.PrivateKey.(crypto.Signer).Public()
+		var issued protocol.Certificate
+		runAtClockOffset(t, offset, func(t *testing.T) {
+			issued, err = leader.IssueCertificate(protocol.FoundingGeneration, peer, "", publicKey)
+			require.NoError(t, err)
+		})
+		return member.InstallCertificate(issued)
+	}
+	require.NoError(t, installFirstCertificate(0))
+
+	err := installFirstCertificate(pastClockOffset)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
