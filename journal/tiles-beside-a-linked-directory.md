@@ -7,4 +7,6 @@ in 2 of 2 runs. It exited with 0, and printed that directory. With `--output dis
 
 **Cause.** `resolveOutputPath` resolves a path only if its last element is a link. `filepath.Dir` then removes `current/..` lexically.
 
-**Open.** `TestDefaultTileDirectoryFollowsTheParentOfALinkedDirectory` is expected to fail.
+**Fix.** It resolves the directory too.
+
+**Test.** `TestDefaultTileDirectoryFollowsTheParentOfALinkedDirectory`.

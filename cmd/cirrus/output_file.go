@@ -27,5 +27,11 @@ func resolveOutputPath(path string) (string, error) {
 			return "", fmt.Errorf("resolve the symbolic link in --output: %w", err)
 		}
 	}
-	return path, nil
+	// filepath.Dir would remove ".." together with a link that precedes it.
+	directory, name := filepath.Split(path)
+	directory, err := filepath.EvalSymlinks(directory + ".")
+	if err != nil {
+		return "", fmt.Errorf("resolve the directory of --output %s: %w", path, err)
+	}
+	return filepath.Join(directory, name), nil
 }

@@ -51,3 +51,14 @@ func TestOutputFileNeverReplacesALinkedPipe(t *testing.T) {
 	require.NoError(t, os.Symlink(pipePath, linkPath))
 	require.ErrorContains(t, writeOutputFile(linkPath, func(io.Writer) error { return nil }), "regular file")
 }
+
+func TestDefaultTileDirectoryFollowsTheParentOfALinkedDirectory(t *testing.T) {
+	linkPath := filepath.Join(t.TempDir(), "current")
+	require.NoError(t, os.Symlink(t.TempDir(), linkPath))
+	outputPath := linkPath + "/../ledger.backup"
+	require.NoError(t, writeOutputFile(outputPath, func(io.Writer) error { return nil }))
+
+	directory, err := getDefaultTileDirectory(outputPath)
+	require.NoError(t, err)
+	require.FileExists(t, filepath.Join(filepath.Dir(directory), "ledger.backup"))
+}
