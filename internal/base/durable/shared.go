@@ -28,6 +28,7 @@ func CreateSharedFile(path, referencePath string) error {
 func shareFile(file *os.File, referencePath string) {
 	reference, err := os.Stat(referencePath)
 	if err != nil {
+		inheritOwner(file)
 		return
 	}
 	// Group permissions would not suffice: this user may be unable to assign the group, and the reference may have an ACL.
@@ -44,7 +45,7 @@ func keepOwner(file *os.File, path string) {
 	if err != nil || !replaced.Mode().IsRegular() {
 		return
 	}
-	if directory, err := os.Stat(filepath.Dir(path)); err == nil && directory.Mode().Perm()&0o002 == 0 {
+	if directory, err := os.Stat(filepath.Dir(path)); err == nil && !isWorldWritable(directory) {
 		copyOwner(file, replaced)
 	}
 }

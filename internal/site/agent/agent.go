@@ -8,11 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"time"
 
-	"github.com/gofrs/flock"
 	"golang.org/x/sync/semaphore"
 
 	"cirrus.example/cirrus/internal/site/state"
@@ -56,7 +54,7 @@ func Run(ctx context.Context, directory string, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	lock := flock.New(filepath.Join(directory, lockFile))
+	lock := site.NewLock(lockFile)
 	if isLocked, err := lock.TryLock(); err != nil {
 		return err
 	} else if !isLocked {

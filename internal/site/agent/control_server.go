@@ -48,7 +48,7 @@ func (a *agent) serveControl(ctx context.Context) error {
 	path := filepath.Join(a.site.Directory(), controlFile)
 	document, err := json.Marshal(access)
 	if err == nil {
-		err = durable.WriteFile(path, document)
+		err = durable.WriteFileAsDirectoryOwner(path, document)
 	}
 	if err == nil {
 		// The mode is read after the file is written, so that no concurrent change is missed.

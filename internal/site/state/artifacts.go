@@ -119,7 +119,7 @@ func (s *Site) saveArtifact(charge Charge, tableSchema *schema.Schema, model []b
 	}
 	stored.IDSuffix = s.newIDSuffix(stored)
 	info := stored.describeArtifact()
-	if err := durable.WriteFile(s.getPath(artifactDirectory, info.ID.String()+modelSuffix), model); err != nil {
+	if err := durable.WriteFileAsDirectoryOwner(s.getPath(artifactDirectory, info.ID.String()+modelSuffix), model); err != nil {
 		return info, err
 	}
 	headerPath := s.getPath(artifactDirectory, info.ID.String()+headerSuffix)

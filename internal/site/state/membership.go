@@ -19,7 +19,7 @@ func (s *Site) SaveMembership(table string, isMember bool) error {
 	if isMember {
 		return os.Remove(path)
 	}
-	return durable.WriteFile(path, nil)
+	return durable.WriteFileAsDirectoryOwner(path, nil)
 }
 
 // CheckMembership refuses a table for which the exchange would refuse the site's artifacts.

@@ -17,7 +17,7 @@ var errChecksum = errors.New("checksum mismatch")
 func writeRecord(path string, format codec.Format, value any) error {
 	body := format.Marshal(value)
 	checksum := digest.Sum(body)
-	return durable.WriteFile(path, append(body, checksum[:]...))
+	return durable.WriteFileAsDirectoryOwner(path, append(body, checksum[:]...))
 }
 
 func readRecord(path string, format codec.Format, target any) error {

@@ -47,7 +47,7 @@ func Create(directory string, budgetCap budget.Budget) (*Site, error) {
 		return nil, fmt.Errorf("invalid cap: %w", err)
 	}
 	for _, name := range []string{schemaDirectory, artifactDirectory} {
-		if err := durable.MakeDirectory(filepath.Join(directory, name)); err != nil {
+		if err := durable.MakeDirectoryAsParentOwner(filepath.Join(directory, name)); err != nil {
 			return nil, err
 		}
 	}
@@ -111,9 +111,16 @@ func (s *Site) getPath(names ...string) string {
 	return filepath.Join(s.directory, filepath.Join(names...))
 }
 
+// NewLock returns a lock on a file in the site's directory, which the site's user can open even if root creates it.
+func (s *Site) NewLock(names ...string) *flock.Flock {
+	lock := flock.New(s.getPath(names...))
+	_ = durable.CreateSharedFile(lock.Path(), s.getPath(secretFile)) // Locking reports a file that is still missing.
+	return lock
+}
+
 // runLocked runs action while it excludes other processes and goroutines.
 func (s *Site) runLocked(action func() error) error {
-	lock := flock.New(s.getPath(lockFile))
+	lock := s.NewLock(lockFile)
 	if err := lock.Lock(); err != nil {
 		return fmt.Errorf("lock site directory: %w", err)
 	}
@@ -127,9 +134,9 @@ func generateSecret() (value [32]byte) {
 
 // SaveReport writes a file that only the site's operator reads, and returns its path.
 func (s *Site) SaveReport(name string, content []byte) (string, error) {
-	if err := durable.MakeDirectory(s.getPath(reportDirectory)); err != nil {
+	if err := durable.MakeDirectoryAsParentOwner(s.getPath(reportDirectory)); err != nil {
 		return "", err
 	}
 	path := s.getPath(reportDirectory, name)
-	return path, durable.WriteFile(path, content)
+	return path, durable.WriteFileAsDirectoryOwner(path, content)
 }

@@ -1,14 +1,10 @@
 package state
 
-import (
-	"fmt"
-
-	"github.com/gofrs/flock"
-)
+import "fmt"
 
 // LockTraining waits until no other process holds the lock of table. Calling unlock twice is safe.
 func (s *Site) LockTraining(table string) (unlock func(), _ error) {
-	lock := flock.New(s.getPath(schemaDirectory, table+".lock"))
+	lock := s.NewLock(schemaDirectory, table+".lock")
 	if err := lock.Lock(); err != nil {
 		return nil, fmt.Errorf("lock table %q: %w", table, err)
 	}

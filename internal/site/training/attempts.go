@@ -30,10 +30,10 @@ func RecordAttempt(site *state.Site, options Options) error {
 	directory := filepath.Join(site.Directory(), attemptDirectory)
 	content, err := json.Marshal(options.getGatedCost())
 	if err == nil {
-		err = durable.MakeDirectory(directory)
+		err = durable.MakeDirectoryAsParentOwner(directory)
 	}
 	if err == nil {
-		err = durable.WriteFile(filepath.Join(directory, rand.Text()+".json"), content)
+		err = durable.WriteFileAsDirectoryOwner(filepath.Join(directory, rand.Text()+".json"), content)
 	}
 	if err != nil {
 		return fmt.Errorf("record the input check: %w", err)

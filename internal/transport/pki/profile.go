@@ -96,7 +96,7 @@ func writeProfileFile(directory, name string, content []byte) error {
 	case certificateFile, previousCertificateFile, authorityFile, keyHistoryFile:
 		return durable.WriteSharedFile(path, content, GetKeyPath(directory))
 	default:
-		return durable.WriteFile(path, content)
+		return durable.WriteFileAsDirectoryOwner(path, content)
 	}
 }
 
