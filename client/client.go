@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -77,6 +78,8 @@ type Client struct {
 	files *diskcache.Cache
 	// schemas maps a table's name to its *Schema.
 	schemas sync.Map
+	// synchronizesState is set by WithStateSynchronization.
+	synchronizesState bool
 
 	stop                 context.CancelFunc
 	background           sync.WaitGroup
@@ -89,6 +92,11 @@ type Client struct {
 	saved savedState
 	// trusted is the newest verified version. Every other version must be consistent with it.
 	trusted tlog.Tree
+	// profileTree is a version from the state file that is proven consistent with trusted, or zero. If it is newer,
+	// it does not replace trusted, because reading an earlier version would then need a node that has profileTree.
+	profileTree tlog.Tree
+	// forkError is set once a comparison with the state file has proven a fork. It refuses every later version.
+	forkError error
 }
 
 // Option configures a Client.
@@ -98,6 +106,12 @@ type Option func(*Client)
 // processes may share. If it is not writable, every read downloads.
 func WithDiskCache(directory string, capacity int64) Option {
 	return func(c *Client) { c.files = diskcache.OpenShared(directory, capacity) }
+}
+
+// WithStateSynchronization is for a long-running server. Every second, in the background, the client saves its
+// newest version in the profile, and verifies one that another process has saved there.
+func WithStateSynchronization() Option {
+	return func(c *Client) { c.synchronizesState = true }
 }
 
 func newClient(rpcClient *rpc.Client) *Client {
@@ -131,6 +145,9 @@ func Open(profileDirectory string, options ...Option) (*Client, error) {
 	client.background.Go(func() { rpcClient.MaintainCertificate(ctx) })
 	client.background.Go(func() { client.maintainDirectory(ctx) })
 	client.background.Go(func() { client.runLookups(ctx) })
+	if client.synchronizesState {
+		client.background.Go(func() { client.maintainState(ctx) })
+	}
 	return client, nil
 }
 
@@ -275,14 +292,15 @@ func (c *Client) waitForModel(ctx context.Context, table string, deadline time.T
 // WaitForVersion pins the newest version, once its number is at least minNumber.
 func (c *Client) WaitForVersion(ctx context.Context, minNumber int64) (*Version, error) {
 	for {
-		version, err := c.fetchVersion(ctx, func(knownVersion int64) (protocol.CheckpointResponse, error) {
+		fetch := func(knownVersion int64) (protocol.CheckpointResponse, error) {
 			request := protocol.LatestRequest{KnownVersion: knownVersion, MinVersion: minNumber}
 			response, err := callStorage(ctx, c, protocol.GetLatest, request)
 			if err != nil {
 				return response, fmt.Errorf("get the latest version: %w", err)
 			}
 			return response, nil
-		})
+		}
+		version, err := c.fetchVersion(ctx, math.MaxInt64, fetch)
 		if err != nil || version.Number >= minNumber {
 			return version, err
 		}
@@ -308,7 +326,7 @@ func (c *Client) OpenVersion(ctx context.Context, number int64) (*Version, error
 
 // openKnownVersion pins a version of which the caller knows that it exists.
 func (c *Client) openKnownVersion(ctx context.Context, number int64) (*Version, error) {
-	version, err := c.fetchVersion(ctx, func(knownVersion int64) (protocol.CheckpointResponse, error) {
+	version, err := c.fetchVersion(ctx, number, func(knownVersion int64) (protocol.CheckpointResponse, error) {
 		request := protocol.CheckpointRequest{Version: number, KnownVersion: knownVersion}
 		response, err := callCacheOrStorage(ctx, c, protocol.GetCheckpoint, request)
 		if err != nil {
@@ -323,12 +341,12 @@ func (c *Client) openKnownVersion(ctx context.Context, number int64) (*Version, 
 }
 
 // fetchVersion verifies the answer of fetch. It asks once more if the signature's key is unknown, because
-// a rotation can pass between a node's answer and its verification.
+// a rotation can pass between a node's answer and its verification. For the latest version, number is math.MaxInt64.
 func (c *Client) fetchVersion(
-	ctx context.Context, fetch func(knownVersion int64) (protocol.CheckpointResponse, error),
+	ctx context.Context, number int64, fetch func(knownVersion int64) (protocol.CheckpointResponse, error),
 ) (*Version, error) {
 	for isRepeat := false; ; isRepeat = true {
-		trusted := c.getTrustedTree()
+		trusted := c.selectKnownTree(number)
 		response, err := fetch(trusted.N)
 		if err != nil {
 			return nil, err
@@ -349,6 +367,17 @@ func (c *Client) getTrustedTree() tlog.Tree {
 	return c.trusted
 }
 
+// selectKnownTree returns the tree against which version number is verified. That is profileTree if it is newer
+// than trusted, and every node with version number has it.
+func (c *Client) selectKnownTree(number int64) tlog.Tree {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.trusted.N < c.profileTree.N && c.profileTree.N <= number {
+		return c.profileTree
+	}
+	return c.trusted
+}
+
 func (c *Client) verifyCheckpoint(response protocol.CheckpointResponse, trusted tlog.Tree) (*Version, error) {
 	tree, err := poollog.OpenVersion(response.Note, response.Prefix, c.rpc.Identity.PoolVerifier)
 	if err == nil {
@@ -359,7 +388,13 @@ func (c *Client) verifyCheckpoint(response protocol.CheckpointResponse, trusted 
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.forkError != nil {
+		return nil, c.forkError
+	}
 	if tree.N > c.trusted.N {
+		if trusted.N < c.profileTree.N {
+			c.profileTree = tlog.Tree{} // response.Proof does not cover it.
+		}
 		c.trusted = tree
 		c.saved.Checkpoint = response.Note
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -19,7 +21,12 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-const stateFormatVersion = 1
+const (
+	stateFormatVersion           = 1
+	stateSynchronizationInterval = time.Second
+	// backgroundProofTimeout outlasts several failovers. No read waits for it.
+	backgroundProofTimeout = 15 * time.Second
+)
 
 // savedState is what a client keeps between runs: enough to read without coordinators, and to
 // notice a pool that was rolled back.
@@ -58,6 +65,7 @@ func (c *Client) loadState() error {
 	if err != nil {
 		return fmt.Errorf("load %s: %w", c.getStatePath(), err)
 	}
+	c.profileTree = c.trusted
 	c.nodes.SetAddresses(rpc.ListAddresses(c.saved.Directory.StorageNodes))
 	c.rpc.RecordStorageNodes(c.saved.Directory.StorageNodes)
 	return nil
@@ -68,29 +76,154 @@ func (c *Client) openSavedCheckpoint(signedNote string) (tlog.Tree, error) {
 	return poollog.OpenCheckpoint(signedNote, c.rpc.Identity.PoolVerifier.WithRetiredKeys())
 }
 
-// SaveState records the newest verified version and the nodes' addresses in the profile. It tolerates
-// failure, because jobs often mount their profile read-only.
-func (c *Client) SaveState() {
+// stateFile is the state file as one read found it. Another process with this profile may replace it at any time.
+type stateFile struct {
+	document []byte
+	state    savedState
+	// tree is the version of state.Checkpoint. It is zero if there is none, or if isUnverified.
+	tree tlog.Tree
+	// isUnverified reports a checkpoint that no known key signs.
+	isUnverified bool
+}
+
+// readStateFile returns an empty state if the file is missing or malformed.
+func (c *Client) readStateFile() (file stateFile) {
+	file.document, _ = os.ReadFile(c.getStatePath())
+	if json.Unmarshal(file.document, &file.state) != nil {
+		return stateFile{}
+	}
+	c.rpc.RecordKeyHistory(file.state.KeyHistory)
+	if tree, err := c.openSavedCheckpoint(file.state.Checkpoint); err == nil {
+		file.tree = tree
+	} else {
+		file.isUnverified = file.state.Checkpoint != ""
+	}
+	return file
+}
+
+// SaveState records the newest verified version and the nodes' addresses in the profile. If another process has
+// saved an older version meanwhile, it waits up to 2 seconds for a consistency proof, and keeps that version
+// without one. It tolerates failure, because jobs often mount their profile read-only.
+func (c *Client) SaveState() { c.saveState(context.Background(), optionalCallTimeout) }
+
+func (c *Client) saveState(ctx context.Context, proofTimeout time.Duration) {
 	c.mutex.Lock()
-	state := c.saved
-	trusted := c.trusted
+	state, trusted, provenTree := c.saved, c.trusted, c.profileTree
 	c.mutex.Unlock()
-	// Another process with this profile may have saved a newer checkpoint.
-	stored, _ := os.ReadFile(c.getStatePath())
-	var storedState savedState
-	if json.Unmarshal(stored, &storedState) == nil {
-		c.rpc.RecordKeyHistory(storedState.KeyHistory)
-		tree, err := c.openSavedCheckpoint(storedState.Checkpoint)
-		if err == nil && tree.N > trusted.N {
-			state.Checkpoint = storedState.Checkpoint
-		}
+	file := c.readStateFile()
+	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+	defer cancel()
+	for file.tree != provenTree && file.tree.N <= trusted.N && c.verifyProfileTree(ctx, file.tree, trusted) {
+		provenTree = file.tree
+		// Another process may have saved during the proof.
+		file = c.readStateFile()
+	}
+	replacesCheckpoint := !file.isUnverified && file.tree == provenTree && file.tree.N <= trusted.N
+	if !replacesCheckpoint {
+		state.Checkpoint = file.state.Checkpoint
+	}
+	if file.state.Directory.Revision > state.Directory.Revision {
+		state.Directory = file.state.Directory
 	}
 	state.KeyHistory = c.rpc.Identity.GetKeyHistory()
 	document, err := json.Marshal(state)
-	if err == nil && !bytes.Equal(stored, document) {
+	if err == nil && !bytes.Equal(file.document, document) {
 		err = durable.WriteSharedFile(c.getStatePath(), document, pki.GetKeyPath(c.rpc.Identity.Directory))
 	}
 	if err != nil {
 		slog.Debug("client state was not saved", "error", err)
+	} else if replacesCheckpoint {
+		c.setProfileTree(trusted, trusted)
 	}
+}
+
+// maintainState calls synchronizeState until ctx ends.
+func (c *Client) maintainState(ctx context.Context) {
+	for rpc.Sleep(ctx, stateSynchronizationInterval) == nil {
+		c.synchronizeState(ctx)
+	}
+}
+
+// synchronizeState saves a version that is newer than the state file's, or else verifies the file's.
+// It holds no mutex of the client while it waits for the disk or a proof.
+func (c *Client) synchronizeState(ctx context.Context) {
+	file := c.readStateFile()
+	c.mutex.Lock()
+	trusted, provenTree, isForked := c.trusted, c.profileTree, c.forkError != nil
+	c.mutex.Unlock()
+	if isForked || file.isUnverified {
+		return
+	}
+	if file.tree.N < trusted.N {
+		c.saveState(ctx, backgroundProofTimeout)
+	} else if file.tree != provenTree {
+		ctx, cancel := context.WithTimeout(ctx, backgroundProofTimeout)
+		defer cancel()
+		c.verifyProfileTree(ctx, file.tree, trusted)
+	}
+}
+
+// verifyProfileTree reports whether stored is proven consistent with trusted. It records that result, or a fork.
+func (c *Client) verifyProfileTree(ctx context.Context, stored, trusted tlog.Tree) bool {
+	err := c.proveConsistency(ctx, stored, trusted)
+	switch {
+	case err == nil:
+		c.setProfileTree(stored, trusted)
+	case errors.Is(err, ErrVerification):
+		err = fmt.Errorf("compare version %d with version %d in %s: %w", trusted.N, stored.N, c.getStatePath(), err)
+		slog.Error("the pool has forked, so this client opens no further version", "error", err)
+		c.mutex.Lock()
+		c.forkError = err
+		c.mutex.Unlock()
+	default:
+		slog.Debug("the saved checkpoint has no consistency proof", "error", err)
+	}
+	return err == nil
+}
+
+// setProfileTree records that stored is consistent with trusted, a current or earlier value of c.trusted.
+func (c *Client) setProfileTree(stored, trusted tlog.Tree) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// Two extensions of trusted need not be consistent with each other.
+	if stored.N <= trusted.N || c.trusted == trusted {
+		c.profileTree = stored
+	}
+}
+
+// proveConsistency takes two signed trees in either order. It returns ErrVerification only if one version has two
+// signed root hashes, because a cache can forge an invalid proof.
+func (c *Client) proveConsistency(ctx context.Context, older, newer tlog.Tree) error {
+	if older.N > newer.N {
+		older, newer = newer, older
+	}
+	if older.N == 0 || older == newer {
+		return nil
+	}
+	if older.N == newer.N {
+		return newForkError(older, newer)
+	}
+	var proofError error
+	// The node may be on the branch of either tree.
+	for _, pair := range [][2]tlog.Tree{{older, newer}, {newer, older}} {
+		expected, known := pair[0], pair[1]
+		request := protocol.CheckpointRequest{Version: expected.N, KnownVersion: known.N}
+		response, err := callCacheOrStorage(ctx, c, protocol.GetCheckpoint, request)
+		if err != nil {
+			return err
+		}
+		if proofError = poollog.VerifyConsistency(older, newer, response.Proof); proofError == nil {
+			return nil
+		}
+		actual, err := poollog.OpenVersion(response.Note, response.Prefix, c.rpc.Identity.PoolVerifier)
+		if err == nil && actual.N == expected.N && actual.Hash != expected.Hash {
+			return newForkError(expected, actual)
+		}
+	}
+	return proofError
+}
+
+func newForkError(first, second tlog.Tree) error {
+	return newVerificationError(
+		fmt.Errorf("version %d has two signed root hashes, %s and %s", first.N, first.Hash, second.Hash))
 }

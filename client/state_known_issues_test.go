@@ -13,7 +13,8 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-func TestOpenClientDoesNotReplaceTheSavedCheckpointByAFork(t *testing.T) {
+// No read waits for the state file. See journal/gateway-forgets-versions.md.
+func TestOpenClientRefusesAForkOfAJustSavedCheckpoint(t *testing.T) {
 	cluster := coordinatortest.Start(t, 1, 1)
 	key := cluster.OperatorClient.Identity.GetExchangeKey()
 	openClient := func() *Client {
@@ -39,8 +40,8 @@ func TestOpenClientDoesNotReplaceTheSavedCheckpointByAFork(t *testing.T) {
 
 	reopened := openClient()
 	defer reopened.Close()
+	require.Equal(t, expected.RootHash, reopened.getTrustedTree().Hash.String())
 	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Equal(t, expected.RootHash, reopened.getTrustedTree().Hash.String())
 		require.ErrorIs(t, forkError, ErrVerification)
 	})
 }

@@ -14,4 +14,5 @@ whenever the file differed and was no longer, so it replaced a confirmation that
 **Fix.** A process writes the history only if it has a longer one or a later confirmation. The two tests then passed in 480 of 480 runs.
 Two processes that both have news still write without a lock. The profile can then lag until its next contact with a node.
 
-**Test.** `TestConcurrentLoadKeepsTheSavedConfirmation`.
+**Test.** `TestConcurrentLoadKeepsTheSavedConfirmation`. `TestConcurrentWriterKeepsALongerKeyHistory` shows the remaining race, and is
+expected to fail. A lock would let [a suspended process delay the others](state-lock-timeout-repeats.md).

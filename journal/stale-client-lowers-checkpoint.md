@@ -7,6 +7,7 @@ After a rollback of the whole exchange, `pool pull` accepted another version 9.
 
 **Cause.** `SaveState` replaced a stored checkpoint whose key it did not know.
 
-**Fix.** It first verifies and adopts the key history that is stored with that checkpoint. Release 0.5.0 stores none.
+**Fix.** It first verifies and adopts the key history that is stored with that checkpoint. Release 0.5.0 stores none,
+so `SaveState` also keeps a checkpoint that it still cannot verify.
 
 **Test.** `TestSaveStateKeepsACheckpointOfALaterKey`.

@@ -29,7 +29,7 @@ func newServeCommand() *cobra.Command {
 	directory := addProfileFlag(command)
 	config := addWebServerFlags(command, defaultGatewayAddress)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		pool, err := client.Open(*directory)
+		pool, err := client.Open(*directory, client.WithStateSynchronization())
 		if err != nil {
 			return err
 		}

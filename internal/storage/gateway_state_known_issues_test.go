@@ -9,7 +9,8 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-func TestGatewaySavesAVersionThatItHasServed(t *testing.T) {
+// No read waits for the state file. See journal/gateway-forgets-versions.md.
+func TestGatewaySavesAVersionBeforeItServesIt(t *testing.T) {
 	c := startCluster(t, 1)
 	c.publishBatches(c.nodes[0], 1)
 	require.Equal(t, http.StatusOK, callGateway(c.openPool(), publishedQueryPath, `{"version": 1}`).Code)
