@@ -13,6 +13,7 @@ import (
 
 const (
 	retryInterval        = 200 * time.Millisecond
+	saveRetryInterval    = time.Second
 	profileUpdateTimeout = 2 * time.Second
 )
 
@@ -29,7 +30,7 @@ func (t *Tracker) CatchUp(ctx context.Context) error {
 // Run follows the directory until ctx ends. While no leader answers, it copies from the other nodes.
 func (t *Tracker) Run(ctx context.Context) { t.followDirectory(ctx, t.saveSnapshot) }
 
-func (t *Tracker) followDirectory(ctx context.Context, save func(*Snapshot)) {
+func (t *Tracker) followDirectory(ctx context.Context, save func(*Snapshot) error) {
 	// A stalled disk must not delay the news of a revocation, so another goroutine saves.
 	changes := make(chan struct{}, 1)
 	var saver sync.WaitGroup
@@ -57,13 +58,26 @@ func (t *Tracker) followDirectory(ctx context.Context, save func(*Snapshot)) {
 }
 
 // saveChanges saves the newest snapshot, if it is unsaved, after each element of changes and at their end.
-func (t *Tracker) saveChanges(changes <-chan struct{}, save func(*Snapshot)) {
+// It repeats a failed save until it succeeds.
+func (t *Tracker) saveChanges(changes <-chan struct{}, save func(*Snapshot) error) {
 	var saved *Snapshot
+	var retry <-chan time.Time
 	for isOpen := true; isOpen; {
-		_, isOpen = <-changes
-		if snapshot := t.GetSnapshot(); snapshot != saved {
-			saved = snapshot
-			save(snapshot)
+		select {
+		case _, isOpen = <-changes:
+		case <-retry:
+		}
+		snapshot := t.GetSnapshot()
+		if snapshot == saved {
+			continue
+		}
+		if err := save(snapshot); err != nil {
+			if retry == nil {
+				slog.Warn("the directory was not saved", "error", err)
+			}
+			retry = time.After(saveRetryInterval)
+		} else {
+			saved, retry = snapshot, nil
 		}
 	}
 }

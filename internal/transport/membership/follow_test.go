@@ -45,9 +45,10 @@ func TestStalledDiskDoesNotDelayASuspension(t *testing.T) {
 	defer cancel()
 	var lastSaved atomic.Pointer[Snapshot]
 	follower.Go(func() {
-		tracker.followDirectory(ctx, func(snapshot *Snapshot) {
+		tracker.followDirectory(ctx, func(snapshot *Snapshot) error {
 			lastSaved.Store(snapshot)
 			<-ctx.Done()
+			return nil
 		})
 	})
 	require.Eventually(t, func() bool { return lastSaved.Load() != nil }, time.Minute, time.Millisecond)

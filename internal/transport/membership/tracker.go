@@ -150,15 +150,16 @@ func (t *Tracker) replaceSnapshot(directory *protocol.Directory) {
 	t.snapshot.Store(newSnapshot(directory, known.findLostDecisions(directory)))
 }
 
-func (t *Tracker) saveSnapshot(snapshot *Snapshot) {
+func (t *Tracker) saveSnapshot(snapshot *Snapshot) error {
 	saved := savedDirectory{
 		Directory: snapshot.Directory, Digest: digest.Sum(codec.Marshal(snapshot.Directory)),
 		LostDecisions: snapshot.lostDecisions,
 	}
 	if err := durable.WriteFile(t.path, savedFormat.Marshal(saved)); err != nil {
 		// An outdated copy could admit a suspended member after a restart.
-		slog.Warn("the directory was not saved", "error", errors.Join(err, os.RemoveAll(t.path)))
+		return errors.Join(err, os.RemoveAll(t.path))
 	}
+	return nil
 }
 
 // GetSnapshot returns the newest known directory, which is empty before the first one arrives.
