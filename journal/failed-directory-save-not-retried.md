@@ -11,6 +11,7 @@ pull succeeded in 2 of 2. With one full disk, only that node refused.
 nothing until the next revision. A node that starts without the file asks nobody for a copy, because `copyFromNodes` takes the
 addresses from the directory, and not from the profile.
 
-**Fix.** Open.
+**Fix.** A failed save is repeated every second. A node without the file still waits for a leader: another node's copy may predate the
+suspension that it failed to save.
 
-**Test.** `TestFailedSaveOfTheDirectoryIsRetried` is expected to fail. It does not cover the copy.
+**Test.** `TestFailedSaveOfTheDirectoryIsRetried`.
