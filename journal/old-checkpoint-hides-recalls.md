@@ -7,7 +7,7 @@ checkpoint, it added "1 of the accepted recalled". Only [audit-report-omitted-re
 
 **Cause.** The verifier's state gained fields and rules, but `stateFormat` kept version 1, against its own comment.
 
-**Fix.** The format has version 2. With a checkpoint of version 1, the verifier checks that its parts are unchanged, verifies them
+**Fix.** The format has a new version. With an earlier checkpoint, the verifier checks that its parts are unchanged, verifies them
 again, and only then replaces the state. Refusing it would stop scheduled audits, and deleting it would hide a missing last part.
 
 **Cost.** One full verification after the upgrade. 0.5.0 refuses the new checkpoint.

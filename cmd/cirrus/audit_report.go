@@ -91,7 +91,7 @@ func formatSiteAudit(text *cli.Text, site *audit.SiteReport) {
 			artifact.Cost.Epsilon(), artifact.Cost.Delta(), artifact.ArtifactID, describeArtifactUse(artifact))
 	}
 	if len(site.RecalledReleaseIDs) > 0 {
-		text.AddLine("  Also recalled, by release ID: %s", strings.Join(site.RecalledReleaseIDs, ", "))
+		text.AddLine("  Recalled by release ID: %s", strings.Join(site.RecalledReleaseIDs, ", "))
 	}
 	for _, artifact := range site.Artifacts {
 		if deviation := artifact.Deviation; deviation != nil {

@@ -22,10 +22,12 @@ import (
 
 const (
 	// stateKey is shorter than a uniqueKey, so it cannot be one.
-	stateKey        = "state"
-	cacheSize       = 64 << 20
+	stateKey = "state"
+	// Memtables and large batches reserve part of cacheSize. The rest must hold the Bloom filters in use.
+	cacheSize       = 128 << 20
 	memTableSize    = 16 << 20
 	bloomBitsPerKey = 10
+	attemptIDSize   = 8
 )
 
 // maxBufferedKeyCount bounds the memory for keys. They are looked up in sorted order, so a larger
@@ -38,6 +40,21 @@ var errRepeatedKey = errors.New("its ID or its content is registered twice")
 type uniqueKey struct {
 	value    [16]byte
 	sequence uint64
+	// batch is zero unless the key is from computeBatchKey. The database stores it after the attempt ID.
+	batch acceptedBatch
+}
+
+// acceptedBatch identifies a batch within its site. A recall by release ID does not name the generator.
+type acceptedBatch struct {
+	// ArtifactIndex is the generator's index in SiteReport.Artifacts.
+	ArtifactIndex int64
+	// Ordinal numbers the generator's accepted batches, from 1.
+	Ordinal int64
+}
+
+// computeBatchKey differs from the key of every release ID, because no site name is empty.
+func computeBatchKey(site, releaseID string) digest.Digest {
+	return digest.Sum([]byte("/" + site + "/" + releaseID))
 }
 
 // checkpoint is a database with the verifier's state after the last verified part, and every uniqueKey.
@@ -134,7 +151,40 @@ func (c *checkpoint) startAttempt() {
 
 // addKey may find a repeated key only at a later call, or at checkKeys.
 func (c *checkpoint) addKey(key digest.Digest, sequence uint64) error {
-	c.buffer = append(c.buffer, uniqueKey{[16]byte(key[:]), sequence})
+	return c.bufferKey(uniqueKey{value: [16]byte(key[:]), sequence: sequence})
+}
+
+func (c *checkpoint) addBatch(release *Release, batch acceptedBatch) error {
+	key := computeBatchKey(release.Manifest.Site, release.Manifest.ReleaseID)
+	return c.bufferKey(uniqueKey{[16]byte(key[:]), release.Sequence, batch})
+}
+
+// findBatch returns the zero value unless a verified part, or the current one, has accepted the release.
+func (c *checkpoint) findBatch(site, releaseID string) (batch acceptedBatch, _ error) {
+	fullKey := computeBatchKey(site, releaseID)
+	key := [16]byte(fullKey[:])
+	for index := len(c.buffer) - 1; index >= 0; index-- {
+		if c.buffer[index].value == key {
+			return c.buffer[index].batch, nil
+		}
+	}
+	if c.database == nil {
+		return batch, nil
+	}
+	value, closer, err := c.database.Get(key[:])
+	if errors.Is(err, pebble.ErrNotFound) {
+		return batch, nil
+	} else if err != nil {
+		return batch, c.explainError(err)
+	}
+	if len(value) > attemptIDSize && c.validAttempts[binary.BigEndian.Uint64(value)] {
+		_, err = binary.Decode(value[attemptIDSize:], binary.BigEndian, &batch)
+	}
+	return batch, c.explainError(errors.Join(err, closer.Close()))
+}
+
+func (c *checkpoint) bufferKey(key uniqueKey) error {
+	c.buffer = append(c.buffer, key)
 	if len(c.buffer) < maxBufferedKeyCount {
 		return nil
 	}
@@ -175,13 +225,17 @@ func (c *checkpoint) writeKeys(batch *pebble.Batch) (err error) {
 	}
 
 	defer func() { err = cmp.Or(err, iterator.Close()) }()
-	attempt := binary.BigEndian.AppendUint64(nil, c.attemptID)
+	value := binary.BigEndian.AppendUint64(nil, c.attemptID)
 	for index := range c.buffer {
 		key := &c.buffer[index]
 		if iterator.SeekPrefixGE(key.value[:]) && c.validAttempts[binary.BigEndian.Uint64(iterator.Value())] {
 			return newRepeatError(*key)
 		}
-		if err := cmp.Or(iterator.Error(), batch.Set(key.value[:], attempt, nil)); err != nil {
+		value = value[:attemptIDSize]
+		if key.batch.Ordinal > 0 {
+			value, err = binary.Append(value, binary.BigEndian, &key.batch)
+		}
+		if err := cmp.Or(err, iterator.Error(), batch.Set(key.value[:], value, nil)); err != nil {
 			return err
 		}
 	}

@@ -146,7 +146,11 @@ func (v *verifier) addEntry(entry *protocol.Entry) error {
 		if generator := site.artifactsByID[entry.GeneratorID]; generator != nil && entry.ReleaseID == "" {
 			generator.IsRecalled = true
 		}
-		site.addRecall(entry)
+		if entry.ReleaseID == "" {
+			site.addRecall(entry)
+		} else if err := v.addReleaseRecall(site, entry); err != nil {
+			return err
+		}
 		v.LastRecall = *entry
 	}
 	if err := v.checkModelCounts(entry); err != nil {

@@ -57,3 +57,20 @@ func WriteRelease5State(t *testing.T, directory string) {
 	require.NoError(t, c.database.Set([]byte(stateKey), format.Marshal(savedState{State: state}), pebble.Sync))
 	require.NoError(t, c.close())
 }
+
+// DowngradeCheckpoint gives the state an earlier format version, and deletes the keys of accepted batches.
+func DowngradeCheckpoint(t *testing.T, directory string, version int) {
+	c, state, err := openCheckpoint(directory)
+	require.NoError(t, err)
+	iterator, err := c.database.NewIter(nil)
+	require.NoError(t, err)
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if len(iterator.Value()) > attemptIDSize {
+			require.NoError(t, c.database.Delete(iterator.Key(), pebble.NoSync))
+		}
+	}
+	require.NoError(t, iterator.Close())
+	format := codec.Format{Name: stateFormat.Name, Version: version}
+	require.NoError(t, c.database.Set([]byte(stateKey), format.Marshal(savedState{State: state}), pebble.Sync))
+	require.NoError(t, c.close())
+}

@@ -2,6 +2,9 @@ package audit_test
 
 import (
 	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -11,8 +14,8 @@ import (
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // reportRecall applies the recall that selectRecall builds from the newest accepted batch, and returns the row
@@ -60,5 +63,128 @@ func TestGeneratorCountsARecallByReleaseID(t *testing.T) {
 		return ledger.Recall{ReleaseID: batch.ReleaseID}
 	})
 	require.Len(t, site.RecalledReleaseIDs, 1)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.EqualValues(t, 1, generator.RecalledCount) })
+	require.EqualValues(t, 1, generator.RecalledCount)
+}
+
+func (a *auditor) applyRecall(recall ledger.Recall) {
+	events := listEvents(a.store)
+	version := poollog.GetVersion(a.store)
+	recall.RequestID, recall.Reason = fmt.Sprint("recall-", version), "poison"
+	a.workload.Apply(a.store, ledger.EncodeCommand(ledgertest.Operator, events[len(events)-1].TimeMs, recall))
+	require.Equal(a.t, version+1, poollog.GetVersion(a.store))
+}
+
+// recallRandomReleases recalls releases by ID, some repeatedly, and returns the states that they had.
+func (a *auditor) recallRandomReleases(random *rand.Rand) (states []protocol.ReleaseState) {
+	for sequence := range ledger.GetLastSequence(a.store) {
+		if random.IntN(5) == 0 {
+			release := ledger.GetRelease(a.store, sequence+1)
+			a.applyRecall(ledger.Recall{Site: release.Site, ReleaseID: release.ReleaseID})
+			states = append(states, release.State)
+		}
+	}
+	return states
+}
+
+// requirePoolRecallCounts compares each RecalledCount with the pool log, and returns their sum.
+func requirePoolRecallCounts(t *testing.T, store kv.Reader, report *audit.Report) (totalCount int64) {
+	var entries []*protocol.Entry
+	for index := range poollog.GetVersion(store) {
+		entry, err := poollog.GetEntry(store, index)
+		require.NoError(t, err)
+		entries = append(entries, entry)
+	}
+	for _, site := range report.Sites {
+		for _, artifact := range site.Artifacts {
+			var expected int64
+			for _, entry := range entries {
+				if entry.Site == site.Name && entry.GeneratorID == artifact.ArtifactID &&
+					slices.ContainsFunc(entries, entry.IsRecalledBy) {
+					expected++
+				}
+			}
+			require.Equal(t, expected, artifact.RecalledCount, "generator %s of %s", artifact.ArtifactID, site.Name)
+			totalCount += expected
+		}
+	}
+	return totalCount
+}
+
+func TestRecalledCountsAgreeWithThePoolLog(t *testing.T) {
+	for seed, bufferedKeyCount := range []int{1, 50, 1 << 19} {
+		t.Run(fmt.Sprint(bufferedKeyCount, " buffered keys"), func(t *testing.T) {
+			audit.LimitKeyBuffer(t, bufferedKeyCount)
+			a := newAuditor(t, uint64(seed))
+			random := rand.New(rand.NewPCG(uint64(seed), 0))
+			var states []protocol.ReleaseState
+			for range 5 {
+				a.applyCommands(80)
+				states = append(states, a.recallRandomReleases(random)...)
+				a.applyRecall(ledger.Recall{Site: ledgertest.GetSiteName(random.IntN(12))})
+				a.addParts(1)
+				for _, checkpointDirectory := range []string{"", a.checkpointDirectory} {
+					report, err := audit.VerifyParts(a.directory, checkpointDirectory, a.key.verifier, io.Discard)
+					require.NoError(t, err)
+					requirePoolRecallCounts(t, a.store, report)
+				}
+			}
+			require.Subset(t, states,
+				[]protocol.ReleaseState{protocol.StateAccepted, protocol.StateRejected, protocol.StatePending})
+		})
+	}
+}
+
+func TestRecallByReleaseIDFindsABatchOfAnOutdatedCheckpoint(t *testing.T) {
+	for _, version := range []int{1, 2} {
+		a := newAuditor(t, 3)
+		a.addParts(6)
+		require.NoError(t, a.verifyParts())
+		audit.DowngradeCheckpoint(t, a.checkpointDirectory, version)
+		a.recallRandomReleases(rand.New(rand.NewPCG(1, 0)))
+		a.addParts(1)
+		report, err := audit.VerifyParts(a.directory, a.checkpointDirectory, a.key.verifier, io.Discard)
+		require.NoError(t, err)
+		require.Positive(t, requirePoolRecallCounts(t, a.store, report))
+	}
+}
+
+func TestFailedAttemptDoesNotChangeRecalledCounts(t *testing.T) {
+	audit.LimitKeyBuffer(t, 2)
+	a := newAuditor(t, 3)
+	a.addParts(3)
+	a.applyCommands(90)
+	a.recallRandomReleases(rand.New(rand.NewPCG(1, 0)))
+	a.addParts(1)
+	original := a.readPart(3)
+	a.replacePart(3, original[:len(original)-10])
+	require.ErrorContains(t, a.verifyParts(), "truncated or damaged")
+	a.replacePart(3, original)
+	report, err := audit.VerifyParts(a.directory, a.checkpointDirectory, a.key.verifier, io.Discard)
+	require.NoError(t, err)
+	require.Positive(t, requirePoolRecallCounts(t, a.store, report))
+}
+
+func TestRecoveredRecallCountsARecoveredAcceptance(t *testing.T) {
+	a := newAuditor(t, 1)
+	var events []protocol.Event
+	var verdict *protocol.Verdict
+	for verdict == nil || verdict.State != protocol.StateAccepted {
+		a.applyCommands(1)
+		events = listEvents(a.store)
+		verdict = events[len(events)-1].Verdict
+	}
+	batch, err := poollog.GetEntry(a.store, verdict.Version-1)
+	require.NoError(t, err)
+	a.applyRecall(ledger.Recall{Site: batch.Site, ReleaseID: batch.ReleaseID})
+	recall, err := poollog.GetEntry(a.store, verdict.Version)
+	require.NoError(t, err)
+	index := uint64(len(events) - 1)
+	events = append(events[:index],
+		protocol.Event{Index: index, Restore: protocol.RestoreStarted},
+		protocol.Event{Index: index + 1, Restore: protocol.RestoreRecovered, Entry: batch, Verdict: verdict},
+		protocol.Event{Index: index + 2, Restore: protocol.RestoreRecovered, Entry: recall},
+	)
+	report, err := audit.Verify(bytes.NewReader(a.key.signExport(t, a.store, events)), a.key.verifier, nil)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, requirePoolRecallCounts(t, a.store, report))
 }

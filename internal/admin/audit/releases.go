@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -178,18 +179,24 @@ func (v *verifier) checkVerdict(event *protocol.Event, release *Release, expecte
 				release.Sequence, release.Verdict.Version, v.Pool.Version)
 		}
 	}
-	v.closeRelease(release)
-	return nil
+	return v.closeRelease(release)
 }
 
-func (v *verifier) closeRelease(release *Release) {
+func (v *verifier) closeRelease(release *Release) error {
 	manifest := &release.Manifest
 	site := v.Sites[manifest.Site]
 	site.AddVerdict(manifest, release.Verdict.State)
-	site.artifactsByID[manifest.GeneratorID].AddVerdict(manifest, release.Verdict.State)
+	generator := site.artifactsByID[manifest.GeneratorID]
+	generator.AddVerdict(manifest, release.Verdict.State)
 	delete(v.pending, release.Sequence)
 	if v.IsRestoring && release.Verdict.State == protocol.StateRejected {
 		v.RestoreRejections = append(v.RestoreRejections, release.FileDigest)
 	}
 	v.visit(release)
+	if release.Verdict.State != protocol.StateAccepted {
+		return nil
+	}
+	return v.checkpoint.addBatch(release, acceptedBatch{
+		ArtifactIndex: int64(slices.Index(site.Artifacts, generator)), Ordinal: generator.AcceptedCount,
+	})
 }

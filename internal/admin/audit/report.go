@@ -40,8 +40,7 @@ type SiteReport struct {
 	protocol.VotingRecord
 	// Artifacts lists the site's charges, oldest first.
 	Artifacts []*ArtifactReport `json:"artifacts"`
-	// RecalledReleaseIDs lists the recalls by release ID. The verifier keeps no generator for a decided
-	// release, so ArtifactReport.RecalledCount omits these.
+	// RecalledReleaseIDs lists the recalls by release ID. It includes releases that were never accepted.
 	RecalledReleaseIDs []string `json:"recalled_release_ids,omitempty"`
 
 	// SigningKeys is saved in a checkpoint, and is no part of the report.
@@ -58,28 +57,51 @@ type ArtifactReport struct {
 	protocol.ReleaseCounts
 	HasFailedWindow bool `json:"has_failed_window"`
 	IsRecalled      bool `json:"is_recalled"`
-	// RecalledCount counts the accepted batches that a recall of the generator, its table or its site covers.
+	// RecalledCount counts the accepted batches that at least one recall covers.
 	RecalledCount int64 `json:"recalled_count,omitempty"`
 	// Deviation comes from the last model in which the generator had a vote.
 	Deviation *protocol.GeneratorDeviation `json:"deviation,omitempty"`
+
+	// A batch is recalled if its acceptedBatch.Ordinal is at most RecalledPrefixLength, or is in RecalledOrdinals.
+	// Both are saved in a checkpoint, and are no part of the report.
+	RecalledPrefixLength int64   `json:"-" cbor:"recalled_prefix_length,omitempty"`
+	RecalledOrdinals     []int64 `json:"-" cbor:"recalled_ordinals,omitempty"`
 }
 
+// isSelectedBy reports whether the table and generator selectors of recall, if any, match the artifact.
+func (a *ArtifactReport) isSelectedBy(recall *protocol.Entry) bool {
+	batch := protocol.Entry{
+		Index: recall.Index - 1, Kind: protocol.EntryBatch,
+		Site: recall.Site, Table: a.Table, GeneratorID: a.ArtifactID, ReleaseID: recall.ReleaseID,
+	}
+	return batch.IsRecalledBy(recall)
+}
+
+// addRecall counts a recall that has no release ID.
 func (s *SiteReport) addRecall(recall *protocol.Entry) {
-	if recall.ReleaseID != "" {
-		if !slices.Contains(s.RecalledReleaseIDs, recall.ReleaseID) {
-			s.RecalledReleaseIDs = append(s.RecalledReleaseIDs, recall.ReleaseID)
-		}
-		return
-	}
 	for _, artifact := range s.Artifacts {
-		batch := protocol.Entry{
-			Index: recall.Index - 1, Kind: protocol.EntryBatch,
-			Site: s.Name, Table: artifact.Table, GeneratorID: artifact.ArtifactID,
-		}
-		if batch.IsRecalledBy(recall) {
+		if artifact.isSelectedBy(recall) {
 			artifact.RecalledCount = artifact.AcceptedCount
+			artifact.RecalledPrefixLength, artifact.RecalledOrdinals = artifact.AcceptedCount, nil
 		}
 	}
+}
+
+func (v *verifier) addReleaseRecall(site *SiteReport, recall *protocol.Entry) error {
+	if !slices.Contains(site.RecalledReleaseIDs, recall.ReleaseID) {
+		site.RecalledReleaseIDs = append(site.RecalledReleaseIDs, recall.ReleaseID)
+	}
+	batch, err := v.checkpoint.findBatch(site.Name, recall.ReleaseID)
+	if err != nil || batch.Ordinal == 0 {
+		return err
+	}
+	generator := site.Artifacts[batch.ArtifactIndex]
+	if generator.isSelectedBy(recall) && batch.Ordinal > generator.RecalledPrefixLength &&
+		!slices.Contains(generator.RecalledOrdinals, batch.Ordinal) {
+		generator.RecalledOrdinals = append(generator.RecalledOrdinals, batch.Ordinal)
+		generator.RecalledCount++
+	}
+	return nil
 }
 
 // SampleReport counts the scores of whole files in panels that accepted a release on its summary. A node

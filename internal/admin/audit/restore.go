@@ -38,8 +38,7 @@ func (v *verifier) checkRestore(event *protocol.Event) error {
 		return fmt.Errorf("the recovered verdict of release %d matches no pending release", event.Verdict.Sequence)
 	}
 	release.Verdict = *event.Verdict
-	v.closeRelease(release)
-	return nil
+	return v.closeRelease(release)
 }
 
 func (v *verifier) addRecoveredEntry(entry *protocol.Entry) error {

@@ -9,15 +9,19 @@ import (
 
 // stateFormat needs a new version after any change of verifierState, or of a rule that the verifier
 // checks. An older checkpoint is then rebuilt, because it vouches for less.
-var stateFormat = codec.Format{Name: "cirrus audit checkpoint", Version: 2}
+var stateFormat = codec.Format{Name: "cirrus audit checkpoint", Version: 3}
 
-// decodeOutdatedParts returns the verified parts, and true, if encoded is a state of Cirrus 0.5.0.
+// decodeOutdatedParts returns the verified parts, and true, if encoded has an earlier version of stateFormat.
 func decodeOutdatedParts(encoded []byte) ([]verifiedPart, bool) {
 	var saved struct {
 		State struct{ Parts []verifiedPart }
 	}
-	err := codec.Format{Name: stateFormat.Name, Version: 1}.Unmarshal(encoded, &saved)
-	return saved.State.Parts, err == nil
+	for version := 1; version < stateFormat.Version; version++ {
+		if (codec.Format{Name: stateFormat.Name, Version: version}).Unmarshal(encoded, &saved) == nil {
+			return saved.State.Parts, true
+		}
+	}
+	return nil, false
 }
 
 // verifierState is what the events so far imply. A checkpoint saves its exported fields, at any depth,
