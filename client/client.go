@@ -189,7 +189,9 @@ func (c *Client) getLatestIfAvailable(ctx context.Context) (*Version, error) {
 // FindNewestNumber returns the number of the latest version or, if no leader answers within 2 seconds, of the
 // newest one that the profile has verified.
 func (c *Client) FindNewestNumber(ctx context.Context) (int64, error) {
-	if _, err := c.getLatestIfAvailable(ctx); err != nil && !errors.Is(err, ErrUnavailable) {
+	_, err := c.getLatestIfAvailable(ctx)
+	// A restored exchange answers ErrNotReady until it is resumed.
+	if err != nil && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrNotReady) {
 		return 0, err
 	}
 	return c.getTrustedTree().N, nil

@@ -10,6 +10,7 @@ not ask for, ended it.
 **Cause.** `forwardImmutable` keys its responses by the request, which has no pool ID, and they never expire. `extendPage`
 verifies a page after the failover has ended, so it does not ask a storage node.
 
-**Fix.** Open.
+**Fix.** The key includes the restore ID, and whether that restore is resumed. A reader still reports a page that fails verification,
+because it may be forged.
 
-**Test.** `TestCacheServesNoPageOfAnEarlierPoolID` is expected to fail.
+**Test.** `TestCacheServesNoPageOfAnEarlierPoolID`.

@@ -10,6 +10,6 @@ request arrived, and started a rotation that nobody retired. A command must neve
 **Cause.** `RetireKeys` returns without an ordered call if no rotation is in progress, so the order revision does not
 advance.
 
-**Fix.** Open.
+**Fix.** Without a rotation, `retire-keys` [advances the order revision](local-refusal-keeps-order-revision.md), and then looks again.
 
-**Test.** `TestRetireKeysWithoutARotationEndsADelayedRotation` is expected to fail.
+**Test.** `TestRetireKeysWithoutARotationEndsADelayedRotation`.

@@ -9,6 +9,6 @@ says that pinned versions can be read.
 **Cause.** The client first asks for metadata without a version. `FindNewestNumber` falls back to the profile's version only
 after `ErrUnavailable`, but a restored leader answers `get-latest` with `not_ready`.
 
-**Fix.** Open.
+**Fix.** It falls back after `not_ready` too.
 
-**Test.** `TestDeltaSharingReadsAPinnedVersionBeforeResume` is expected to fail.
+**Test.** `TestDeltaSharingReadsAPinnedVersionBeforeResume`.

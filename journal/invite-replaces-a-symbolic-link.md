@@ -7,6 +7,6 @@ file, and its target kept the superseded invitation, which `join` refused. `back
 
 **Cause.** `SaveInvitation` renames a temporary file onto the path, which `invite` does not pass through `resolveOutputPath`.
 
-**Fix.** Open.
+**Fix.** `invite` resolves the path, before it sends the request.
 
-**Test.** `TestInviteWritesToTheTargetOfASymbolicLink` is expected to fail.
+**Test.** `TestInviteWritesToTheTargetOfASymbolicLink`.

@@ -7,6 +7,6 @@ drain has ended by then, the repeat exits with 1 and "is not a node", as for a m
 
 **Cause.** `removeNode` checks the name against the directory, which does not list removed nodes.
 
-**Fix.** Open.
+**Fix.** The leader's status lists the removed storage nodes, and `remove-node` succeeds for those.
 
-**Test.** `TestRepeatOfAFinishedRemoveNodeSucceeds` is expected to fail.
+**Test.** `TestRepeatOfAFinishedRemoveNodeSucceeds`.

@@ -43,6 +43,10 @@ func newAllianceInviteCommand() *cobra.Command {
 		if err != nil {
 			return cli.NewUsageError("invalid cap: %w", err)
 		}
+		invitationPath, err := resolveOutputPath(*outputPath)
+		if err != nil {
+			return err
+		}
 		peer := protocol.Peer{Name: *name, Role: protocol.Role(*role)}
 		invitation, err := operator.PrepareInvitation(command.Context(), peer)
 		if err != nil {
@@ -62,7 +66,7 @@ func newAllianceInviteCommand() *cobra.Command {
 		); err != nil {
 			return err
 		}
-		if err := pki.SaveInvitation(*outputPath, invitation); err != nil {
+		if err := pki.SaveInvitation(invitationPath, invitation); err != nil {
 			return err
 		}
 		if protocol.Role(*role) == protocol.RoleSite && !invitation.IsRenewal {

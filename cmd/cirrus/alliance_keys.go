@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -80,11 +81,24 @@ func newRetireKeysCommand() *cobra.Command {
 	return command
 }
 
+var errNoRotation = errors.New("no key rotation is in progress")
+
+func checkRotation(directory *protocol.Directory) error {
+	if !directory.KeyHistory.IsRotating() {
+		return errNoRotation
+	}
+	return nil
+}
+
 func retireKeys(ctx context.Context, operator *rpc.Client, timeout time.Duration, isForced bool) error {
 	defer cli.StartProgress("waiting for the members", -1).Finish()
 	isWaiting := func(err error) bool { return protocol.GetCode(err) == protocol.CodeNotReady }
 	isRetryable := func(err error) bool { return isWaiting(err) || protocol.IsTransient(err) }
 	_, err := retryUntilTimeout(ctx, timeout, isRetryable, func() (protocol.Empty, error) {
+		// Without a rotation, RetireKeys sends no request that would end a delayed rotate-keys.
+		if _, err := getCheckedDirectory(ctx, operator, checkRotation); err != nil && !errors.Is(err, errNoRotation) {
+			return protocol.Empty{}, err
+		}
 		return protocol.Empty{}, operator.RetireKeys(ctx, false)
 	})
 	if isForced && isWaiting(err) {

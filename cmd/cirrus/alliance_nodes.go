@@ -152,6 +152,8 @@ func newRemoveNodeCommand() *cobra.Command {
 // errDrainFollowsResume reports a committed removal in a restored exchange, which moves no shard yet.
 var errDrainFollowsResume = errors.New("the drain starts when the exchange is resumed")
 
+var errNotANode = errors.New("not a node")
+
 func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 	hasName := func(node protocol.Node) bool { return node.Name == name }
 	directory, err := getCheckedDirectory(ctx, operator, func(directory *protocol.Directory) error {
@@ -159,9 +161,15 @@ func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 			return nil
 		}
 		nodes := slices.Concat(directory.Coordinators, directory.StorageNodes)
-		return fmt.Errorf("%q is not a node; the nodes are %v", name, nodes)
+		return fmt.Errorf("%q is %w; the nodes are %v", name, errNotANode, nodes)
 	})
 	switch {
+	case errors.Is(err, errNotANode):
+		status, statusError := rpc.CallLeader(ctx, operator, protocol.GetStatus, protocol.Empty{})
+		if statusError != nil || slices.Contains(status.RemovedStorageNodes, name) {
+			return statusError
+		}
+		return err
 	case err != nil:
 		return err
 	case slices.ContainsFunc(directory.Coordinators, hasName):

@@ -24,6 +24,7 @@ func (s *Server) getStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empt
 		status.OutdatedNodes = s.surveyNodes(ctx).listOutdated()
 	}
 	status.Nodes = append(s.probeCoordinators(ctx), s.listStorageStatuses()...)
+	status.RemovedStorageNodes = readLocal(s, ledger.ListRemovedStorageNodes)
 	return status, nil
 }
 

@@ -23,6 +23,8 @@ type Status struct {
 	Tables             []TableStatus `json:"tables"`
 	Sites              []SiteStatus  `json:"sites"`
 	Nodes              []NodeStatus  `json:"nodes"`
+	// RemovedStorageNodes names those that have been drained, from ClusterVersion4 on.
+	RemovedStorageNodes []string `json:"removed_storage_nodes,omitempty"`
 	// RecentRejections is ordered newest first.
 	RecentRejections []Release `json:"recent_rejections"`
 }

@@ -15,6 +15,9 @@ import (
 // removed node's certificate valid again.
 var removedStorageNodes = newCollection[bool]("removed-storage-node")
 
+// ListRemovedStorageNodes returns the names of the storage nodes that have left.
+func ListRemovedStorageNodes(store kv.Reader) []string { return removedStorageNodes.listKeys(store) }
+
 // CheckRemovedName refuses the name of a storage node that has left.
 func CheckRemovedName(store kv.Reader, name string) error {
 	if _, isRemoved := removedStorageNodes.get(store, name); isRemoved {

@@ -134,15 +134,23 @@ func forwardImmutable[Request comparable, Response any](
 	router *rpc.Router,
 	endpoint protocol.Endpoint[Request, Response],
 ) {
-	responses := expirable.NewLRU[Request, Response](maxResponseCount, nil, noExpiry)
+	// A restore that resumes under a new pool ID can give a version other entries.
+	type responseKey struct {
+		request     Request
+		restoreID   int64
+		isRestoring bool
+	}
+	responses := expirable.NewLRU[responseKey, Response](maxResponseCount, nil, noExpiry)
 	forward := newForwarder(s, endpoint)
 	rpc.Handle(router, endpoint, func(ctx context.Context, caller protocol.Peer, request Request) (Response, error) {
-		if response, isCached := responses.Get(request); isCached {
+		directory := s.members.GetSnapshot()
+		key := responseKey{request, directory.RestoreID, directory.IsRestoring}
+		if response, isCached := responses.Get(key); isCached {
 			return response, nil
 		}
 		response, err := forward(ctx, caller, request)
 		if err == nil {
-			responses.Add(request, response)
+			responses.Add(key, response)
 		}
 		return response, err
 	})

@@ -17,7 +17,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func executeAllianceCommand(t *testing.T, c *coordinatortest.Cluster, name string, flags ...string) error {
@@ -28,7 +27,6 @@ func executeAllianceCommand(t *testing.T, c *coordinatortest.Cluster, name strin
 	return root.ExecuteContext(t.Context())
 }
 
-// See journal/delayed-rotation-after-retire-keys.md.
 func TestRetireKeysWithoutARotationEndsADelayedRotation(t *testing.T) {
 	c := coordinatortest.Start(t, 1, 1)
 	require.Empty(t, c.GetDirectory().KeyHistory)
@@ -55,10 +53,9 @@ func TestRetireKeysWithoutARotationEndsADelayedRotation(t *testing.T) {
 
 	require.NoError(t, executeAllianceCommand(t, c, "retire-keys", "--force"))
 	err = sendRotation()
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+	require.Error(t, err)
 }
 
-// See journal/invite-replaces-a-symbolic-link.md.
 func TestInviteWritesToTheTargetOfASymbolicLink(t *testing.T) {
 	c := coordinatortest.Start(t, 1, 1)
 	targetPath, linkPath := filepath.Join(t.TempDir(), "ada.invitation"), filepath.Join(t.TempDir(), "link")
@@ -68,5 +65,5 @@ func TestInviteWritesToTheTargetOfASymbolicLink(t *testing.T) {
 	require.NoError(t,
 		executeAllianceCommand(t, c, "invite", "--name", "ada", "--role", "reader", "--output", linkPath))
 	_, err := pki.LoadInvitation(targetPath)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }

@@ -15,22 +15,17 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/delta-sharing-before-resume.md.
 func TestDeltaSharingReadsAPinnedVersionBeforeResume(t *testing.T) {
 	pool := startUnresumedCluster(t).openPool()
 	require.Equal(t, http.StatusOK, callGateway(pool, publishedQueryPath, `{"version": 1}`).Code)
 
 	// A client sends this request before it queries a pinned version.
 	response := callGateway(pool, "/shares/cirrus/schemas/published/tables/labs/metadata", "")
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Equal(t, http.StatusOK, response.Code, response.Body.String())
-	})
+	require.Equal(t, http.StatusOK, response.Code, response.Body.String())
 }
 
-// See journal/cache-keeps-pages-of-an-earlier-pool.md.
 func TestCacheServesNoPageOfAnEarlierPoolID(t *testing.T) {
 	c := startCluster(t, 1)
 	c.JoinMember("cache", protocol.RoleCache)
@@ -59,10 +54,12 @@ func TestCacheServesNoPageOfAnEarlierPoolID(t *testing.T) {
 	coordinatortest.Call(t, c.OperatorClient, protocol.Resume, protocol.ResumeRequest{AllowsNewPoolID: true})
 	expected := getLeaves(c.reader, c.Coordinators[0].Address)
 	require.NotEqual(t, lostLeaves, expected)
+	require.NoError(t, os.RemoveAll(c.nodes[0].dataDirectory))
+	c.restartNode(c.nodes[0])
 
 	// The cache must refresh its directory to admit this member.
 	laterClient := rpc.NewCacheClient(c.JoinMember("later", protocol.RoleReader).Identity)
 	defer laterClient.Close()
 	actual := getLeaves(laterClient, cacheAddress)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+	require.Equal(t, expected, actual)
 }
