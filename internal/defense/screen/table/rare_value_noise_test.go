@@ -12,7 +12,6 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // drawRareDoses returns rows of four equally common classes. The first column predicts the label. In each of the
@@ -63,11 +62,11 @@ func TestGeneratorNoiseInARareValuePasses(t *testing.T) {
 	for patient := range uint32(patientCount) {
 		data.Patients = append(data.Patients, patient)
 	}
-	// In some fits, privacy noise gives most rows of one rare value the same class.
+	// Without a bound on the noise in each weight, some fits give most rows of one rare value the same class.
 	failureCount := 0
 	for seed := uint64(0); seed < maxGeneratorCount && failureCount <= validatorCount/2; seed++ {
 		cryptotest.SetGlobalRandom(t, seed)
 		failureCount = countFailingScores(fitGenerator(t, data, 1).Sample([32]byte{}, batch.DefaultRowCount))
 	}
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, failureCount, validatorCount/2) })
+	require.LessOrEqual(t, failureCount, validatorCount/2)
 }

@@ -28,6 +28,9 @@ const (
 	// maxLogitNoise bounds the predicted standard deviation of the noise in a row's logit.
 	maxLogitNoise = 0.8
 	minRidge      = 0.5
+	// maxWeightNoise bounds the standard deviation of the privacy noise in one weight, in units of its
+	// prior's, if the label has more than two classes. For a category's logit, that equals maxLogitNoise.
+	maxWeightNoise = maxLogitNoise / categorySD
 	// clipQuantile of the rows keep their whole weight. The rest are scaled to the same norm.
 	clipQuantile = 0.25
 	stepCount    = 6
@@ -178,11 +181,11 @@ func findRidge(predictNoise func(ridge float64) float64, limit float64) float64 
 }
 
 // chooseRidges shrinks each logit just enough that its noise is at most limit, after spentShare of the
-// budget. Noise averages out over the sites of a pool, and shrinkage does not.
+// budget. Noise averages out over the sites of a pool, and shrinkage does not. It returns a ridge for each weight.
 func (f *fitter) chooseRidges(spentShare, limit float64) []float64 {
-	ridges := make([]float64, len(f.information))
-	for index, information := range f.information {
-		ridges[index] = f.meanClipWeight * findRidge(func(ridge float64) float64 {
+	ridges := make([]float64, 0, len(f.start))
+	for _, information := range f.information {
+		logitRidge := f.meanClipWeight * findRidge(func(ridge float64) float64 {
 			variance := 0.0
 			for feature, moment := range f.surrogate.design.Moments {
 				gradientVariance := information*moment*f.meanClipWeight + f.sigmas[feature]*f.sigmas[feature]/spentShare
@@ -191,8 +194,22 @@ func (f *fitter) chooseRidges(spentShare, limit float64) []float64 {
 			}
 			return math.Sqrt(variance)
 		}, limit)
+		for feature := range f.sigmas {
+			ridges = append(ridges, max(logitRidge, f.computeRidgeFloor(feature, spentShare)))
+		}
 	}
 	return ridges
+}
+
+// computeRidgeFloor returns the ridge that enforces maxWeightNoise after spentShare of the budget. A logit's
+// noise is a mean over rows, so it does not limit that of a rare value. The floor assumes no curvature from the
+// rows, because that vanishes as noise drives their probabilities to 0 or 1.
+func (f *fitter) computeRidgeFloor(feature int, spentShare float64) float64 {
+	// Two classes have no floor, since it would shrink rare risk factors.
+	if f.surrogate.design.Basis.LogitCount == 1 {
+		return 0
+	}
+	return f.sigmas[feature] / math.Sqrt(spentShare) / maxWeightNoise
 }
 
 // runSteps takes each Newton step from the mean of all points so far, with the mean of their gradients.

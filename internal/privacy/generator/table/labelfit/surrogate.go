@@ -138,7 +138,7 @@ func (s *surrogate) multiplyHessian(product, direction []float64) {
 	}
 }
 
-// newtonProblem is the log likelihood's expansion around center, with a ridge for each logit.
+// newtonProblem is the log likelihood's expansion around center, with a ridge for each weight.
 type newtonProblem struct {
 	center, gradient, ridges []float64
 }
@@ -152,7 +152,7 @@ func (s *surrogate) solveProblem(weights []float64, problem newtonProblem, itera
 		s.multiplyHessian(gradient, floats.SubTo(step, point, problem.center))
 		loss := floats.Dot(step, gradient)/2 - floats.Dot(step, problem.gradient)
 		for index, weight := range point {
-			ridge := problem.ridges[index/featureCount]
+			ridge := problem.ridges[index]
 			loss += ridge * weight * weight / 2
 			gradient[index] += ridge*weight - problem.gradient[index]
 			preconditioner[index] = 1 / (information[index/featureCount]*s.design.Moments[index%featureCount] + ridge)
