@@ -1,4 +1,4 @@
-# Files that a migration skipped are not moved after their shards return
+# Files that a migration skipped were not moved after their shards returned
 
 **Found by** an independent tester of 0.6.0 (a model).
 
@@ -13,10 +13,26 @@ stopped two. `remove-node` named lost batches and advised bringing back a disk, 
 If the two nodes returned before their replacement, nothing was lost in 2 of 2 runs.
 
 **Cause.** `SkipLostFiles` [gives an unreadable file the new epoch](lost-shards.md), without an operator, unless it is an unrecalled
-batch of the pool. Re-encoding, the end of a migration and `IsFullyRedundant` consider only a layout's epoch and data shard count. So
-the file keeps its slots on the removed nodes, gets none on the added ones, and counts as migrated. By the code, the same holds for
-models, and for pending, rejected and recalled batches, which breaks P2.
+batch of the pool. Re-encoding, the end of a migration and `IsFullyRedundant` considered only a layout's epoch and data shard count. So
+the file kept its slots on the removed nodes, got none on the added ones, and counted as migrated. By the code, the same held for
+models, and for pending, rejected and recalled batches.
 
-**Fix.** Open.
+**Fix.** A node recognizes a skipped layout by holders that differ from the nodes of its epoch, which also covers those of 0.5.0.
 
-**Test.** `TestSkippedFileIsMovedAfterItsShardsReturn` is expected to fail.
+- Unless the file is confirmed lost, it is migrated, and until then it is a missing shard on every node: status tolerates no failure.
+- Before a command that can finish a removal, a node checks that the skipped files with a slot on a leaving node are still lost.
+  After its writes, it calls the silent leaving nodes, because a returned node serves shards before a heartbeat notices it.
+- `resume` made the same assumption: if the newest layout was a skipped one, it demanded `add-node` for a removed name. It now accepts
+  the names that were removed at cluster version 4. Only a unit test showed this.
+
+**Rejected.** A mark in the ledger: 0.5.0's layouts would lack it, and the ledger cannot tell whether a file is readable.
+
+**Cost.** After the first membership change, a node scans its catalog at each start, and is `repairing` until it is done. Every node
+checks each skipped file once a second, at up to 200 files a second, so it also reports a lost tile whose holders have all left. While
+a remaining holder is down, the loss is unconfirmed: status tolerates no failure, and the removal of another holder waits.
+
+**Limits.** Shards that return between the last check and its commit can still leave with their node. A node that restarts during a later
+migration takes an earlier skipped file for an ordinary outdated one: it is `repairing`, but does not lower the tolerance.
+
+**Tests.** `TestSkippedFileIsMovedAfterItsShardsReturn`, `TestSkippedFileIsMovedAfterTheMigrationAndARestart`,
+`TestResumeAcceptsASkippedLayoutWithARemovedNode`.

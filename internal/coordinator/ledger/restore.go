@@ -205,7 +205,9 @@ func (tx *transaction) adoptStorageEpoch() error {
 	for newest := range layoutlog.ScanLayouts(tx, max(layoutlog.GetTotals(tx).Revision, 1)-1) {
 		holders := newest.ListHolders()
 		for _, name := range holders {
-			if _, isMember := members.get(tx, name); !isMember {
+			// A skipped layout keeps the slots of removed nodes, which are recorded from ClusterVersion4.
+			_, isRemoved := removedStorageNodes.get(tx, name)
+			if _, isMember := members.get(tx, name); !isMember && !isRemoved {
 				return protocol.NewError(
 					protocol.CodeConflict,
 					"storage node %s holds shards but was added after the backup; repeat 'cirrus alliance add-node'",

@@ -53,10 +53,11 @@ type lostFileSet struct {
 	files map[protocol.Attempt]lostFile
 }
 
-func (s *lostFileSet) addCandidate(layout *protocol.Layout) {
+// addCandidate bounds the files beyond skippedCount, so that skipped files leave room for the rest of a migration.
+func (s *lostFileSet) addCandidate(layout *protocol.Layout, skippedCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, isKnown := s.files[layout.Attempt]; !isKnown && len(s.files) < maxQueuedRepairCount {
+	if _, isKnown := s.files[layout.Attempt]; !isKnown && len(s.files) < maxQueuedRepairCount+skippedCount {
 		s.files[layout.Attempt] = lostFile{layout: layout}
 	}
 }
@@ -116,6 +117,13 @@ func (s *lostFileSet) describeLostBatches() (descriptions []string) {
 func (s *Service) monitorLostFiles(ctx context.Context) {
 	limiter := rate.NewLimiter(lostFileCheckRate, lostFileCheckRate)
 	periodic.Run(ctx, "the check of lost files", lostFileCheckInterval, func(ctx context.Context) error {
+		if err := s.findSkippedFiles(ctx); err != nil {
+			return err
+		}
+		skipped := s.skippedFiles.listLayouts()
+		for _, layout := range skipped {
+			s.lostFiles.addCandidate(layout, len(skipped))
+		}
 		files := s.lostFiles.listFiles()
 		if len(files) == 0 {
 			return nil
@@ -146,8 +154,7 @@ func (s *Service) monitorLostFiles(ctx context.Context) {
 			return nil
 		}
 		// The next check sends the rest.
-		_, err := rpc.CallLeader(ctx, s.client, protocol.SkipLostFiles, blocking[:min(len(blocking), layoutPageSize)])
-		return err
+		return s.skipFiles(ctx, blocking[:min(len(blocking), layoutPageSize)])
 	})
 }
 

@@ -48,6 +48,8 @@ func (s *Service) reencodeFiles(ctx context.Context) {
 		listOutdated := func(afterRevision uint64, plan filestore.WritePlan) ([]*protocol.Layout, error) {
 			return s.catalog.ListOutdatedLayouts(afterRevision, plan.Epoch, getPageSize(plan))
 		}
+		// A skipped file lacks redundancy, so it does not yield.
+		_, recoveryError := s.reencodeRange(ctx, 0, func() bool { return false }, s.listRecoverableLayouts)
 		_, err := s.reencodeRange(ctx, 0, shouldYield, listOutdated)
 		// A file whose shards were moved keeps its larger shards until their space is needed. A
 		// later migration gives it a new revision, so a cursor never has to move back.
@@ -61,7 +63,7 @@ func (s *Service) reencodeFiles(ctx context.Context) {
 		}
 		revision, compactionError := s.reencodeRange(ctx, compactedRevisions[dataShardCount], shouldStop, listAll)
 		compactedRevisions[dataShardCount] = revision
-		return errors.Join(err, compactionError)
+		return errors.Join(recoveryError, err, compactionError)
 	})
 }
 
@@ -82,13 +84,6 @@ func (s *Service) reencodeRange(
 			return doneRevision, errors.Join(failure, err)
 		}
 		afterRevision = layouts[len(layouts)-1].Revision
-		for _, layout := range layouts {
-			// Only a file that a migration skipped has no slot for a node of its epoch.
-			if layout.Epoch == plan.Epoch && slices.Contains(plan.Nodes, s.name) &&
-				!slices.Contains(layout.Nodes, s.name) {
-				s.lostFiles.addCandidate(layout)
-			}
-		}
 		layouts = slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
 			isImprovement := layout.Epoch < plan.Epoch ||
 				(layout.Epoch == plan.Epoch && layout.DataShardCount < plan.DataShardCount)
@@ -129,6 +124,10 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 	if err := s.catalog.Synchronize(ctx); err != nil {
 		return err
 	}
+	confirmCommit, err := s.prepareReplacement(ctx, plan, layouts)
+	if err != nil {
+		return err
+	}
 	holders := s.findHolders(ctx, plan, slices.DeleteFunc(slices.Clone(layouts), func(layout *protocol.Layout) bool {
 		return !s.canMoveShards(plan, layout) && !s.store.HasFullNodes()
 	}))
@@ -157,7 +156,10 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 	if len(replacements) == 0 {
 		return writeError
 	}
-	_, err := rpc.CallLeader(ctx, s.client, protocol.ReplaceLayouts, replacements)
+	if err := confirmCommit(); err != nil {
+		return errors.Join(writeError, err)
+	}
+	_, err = rpc.CallLeader(ctx, s.client, protocol.ReplaceLayouts, replacements)
 	return errors.Join(writeError, err, s.catalog.Synchronize(ctx))
 }
 

@@ -43,10 +43,11 @@ type Service struct {
 	garbage       *GarbageQueue
 	isResponsible func(fileDigest digest.Digest, minWritableCount int) bool
 
-	repairs   *repairQueue
-	presence  presenceCursor
-	lostFiles *lostFileSet
-	counters  counters
+	repairs      *repairQueue
+	presence     presenceCursor
+	lostFiles    *lostFileSet
+	skippedFiles *skippedFileSet
+	counters     counters
 	// groupSizer is changed only by the goroutine of reencodeFiles.
 	groupSizer groupSizer
 }
@@ -69,6 +70,7 @@ func New(config Config) (*Service, error) {
 		isResponsible: config.IsResponsible,
 		repairs:       newRepairQueue(),
 		lostFiles:     &lostFileSet{files: map[protocol.Attempt]lostFile{}},
+		skippedFiles:  &skippedFileSet{layouts: map[digest.Digest]*protocol.Layout{}},
 	}
 	return s, errors.Join(s.loadPresenceCursor(), s.loadCorruptShards())
 }
@@ -90,14 +92,26 @@ func (s *Service) FindMissingShards(ctx context.Context) error {
 	if err := s.disk.VerifySegments(); err != nil {
 		return err
 	}
-	return s.checkPresence(ctx)
+	return errors.Join(s.checkPresence(ctx), s.findSkippedFiles(ctx))
 }
 
 // FillStatus sets the backlog and the counters of status, and takes lost files out of its OutdatedLayoutCount.
 func (s *Service) FillStatus(ctx context.Context, status *protocol.StorageStatus) {
 	// Read first, so that the backlog includes what the counted passes found.
 	status.ScrubPassCount = s.counters.scrubPasses.Load()
-	status.MissingShardCount = s.repairs.countTasksExcept(s.lostFiles.isDispensable)
+	isSkipped := map[protocol.Attempt]bool{}
+	for _, layout := range s.skippedFiles.listLayouts() {
+		isSkipped[layout.Attempt] = true
+	}
+	status.MissingShardCount = s.repairs.countTasksExcept(func(attempt protocol.Attempt) bool {
+		return isSkipped[attempt] || s.lostFiles.isDispensable(attempt)
+	})
+	// No node has the shard that the current membership should hold of a skipped file, whose k may be larger.
+	for attempt := range isSkipped {
+		if !s.lostFiles.isDispensable(attempt) {
+			status.MissingShardCount++
+		}
+	}
 	degradedLossCount := s.lostFiles.countDegradedLosses(s.members.GetSnapshot().StorageEpoch)
 	status.OutdatedLayoutCount = max(0, status.OutdatedLayoutCount-degradedLossCount)
 	status.LostBatches = s.lostFiles.describeLostBatches()
