@@ -1,4 +1,4 @@
-# `restore --backup` does not ask the storage nodes that its profile lists
+# `restore --backup` did not ask the storage nodes that its profile lists
 
 **Found by** an independent tester of 0.6.0 (a model).
 
@@ -8,9 +8,16 @@ directories. The manual advises a backup after each change of nodes, but the cur
 release, left no batch readable, and overwrote `storage-nodes.json` with the removed nodes. `restore --force-quorum` in place
 of `--backup` kept everything. Afterwards it works only once that file is corrected.
 
-**Cause.** `rollForward` asks `listArchiveHolders`, which reads only the restored ledger. `listFirstArchiveHolders` adds the
-profile's nodes, but only for a coordinator without any ledger.
+**Cause.** `rollForward` asked only the nodes of the restored ledger. `listFirstArchiveHolders` added the profile's nodes,
+but only for a coordinator without any ledger.
 
-**Fix.** Open.
+**Fix.** Every restore also asks the profile's nodes, for an archive and for a running leader. The profile may be older
+than the ledger, so a node that only the profile lists counts toward no majority. If it is silent, `resume` names it: in
+its refusal while no majority of the ledger's nodes has answered, and otherwise in its report.
 
-**Test.** `TestRestoreFromABackupAsksTheStorageNodesOfTheProfile` is expected to fail.
+**Cost.** A silent host in an old profile delays each round of calls by up to one poll timeout. A removed node at such an
+address is trusted until its certificate is retired or expires, as it is by a restore without a ledger. If the profile is
+as old as the backup, nothing lists the current nodes; add their addresses to `storage-nodes.json`.
+
+**Tests.** `TestRestoreFromABackupAsksTheStorageNodesOfTheProfile` and
+`TestSilentNodeOfTheProfileBlocksARestoreOnlyWithoutAnArchiveQuorum`.

@@ -48,7 +48,19 @@ func (s *Server) listFirstArchiveHolders() []protocol.Node {
 			return slices.Contains(genesis.StorageNodes, node) && !slices.Contains(saved, node.Address)
 		})
 	}
-	for _, address := range saved {
+	return appendUnlistedNodes(nodes, saved)
+}
+
+// listKnownArchiveHolders adds the profile's storage nodes to listArchiveHolders, because they may have replaced
+// every node of a backup. The profile may also be the older one, so its nodes count toward no majority.
+func (s *Server) listKnownArchiveHolders() []protocol.Node {
+	// Without an intact file, only the state lists nodes.
+	saved, _ := pki.LoadStorageAddresses(s.client.Identity.Directory)
+	return appendUnlistedNodes(readLocal(s, listArchiveHolders), saved)
+}
+
+func appendUnlistedNodes(nodes []protocol.Node, addresses []string) []protocol.Node {
+	for _, address := range addresses {
 		if !slices.Contains(rpc.ListAddresses(nodes), address) {
 			nodes = append(nodes, protocol.Node{Name: address, Address: address}) // The profile has no names.
 		}

@@ -82,7 +82,7 @@ func (s *Server) rollForward(ctx context.Context) {
 			return
 		}
 		var problems nodeFailures
-		isNewState, problems = s.loadNewestArchive(ctx, readLocal(s, listArchiveHolders), status.Base, s.replayArchive)
+		isNewState, problems = s.loadNewestArchive(ctx, s.listKnownArchiveHolders(), status.Base, s.replayArchive)
 		if isNewState {
 			continue // The new state may list other storage nodes.
 		}
@@ -153,6 +153,9 @@ func (s *Server) repeatRestrictions(store kv.ReadWriter, superseded ledger.Super
 	for _, decision := range decisions {
 		s.history.restoreReport.addDecision(decision)
 	}
+	for _, name := range ledger.RepeatCancellations(store, time.Now().UnixMilli(), superseded) {
+		s.history.restoreReport.addLine("cancelled the invitation of %s again; it needs a new one to join", name)
+	}
 	if exemptName != "" {
 		s.history.restoreReport.addLine(
 			"undid the suspension or revocation of %s, because an archive has no other active operator", exemptName)
@@ -160,7 +163,7 @@ func (s *Server) repeatRestrictions(store kv.ReadWriter, superseded ledger.Super
 }
 
 // findProblems returns the nodes for which the restore must wait, given each one's archive end and call error.
-// Removed nodes and empty disks count only if the other nodes could all lack an acknowledged command.
+// Removed or unlisted nodes and empty disks count only if the other nodes could all lack an acknowledged command.
 func (s *Server) findProblems(
 	ctx context.Context, nodes []protocol.Node, ends []protocol.ArchivePosition, callErrors []error,
 ) nodeFailures {
@@ -193,7 +196,11 @@ func (s *Server) findProblems(
 	}
 	for index, err := range callErrors {
 		if len(problems) == 0 && err != nil {
-			s.history.restoreReport.addLine("did not replay the archive of %s, which is removed", nodes[index].Name)
+			reason := "is removed"
+			if !slices.Contains(readLocal(s, listArchiveHolders), nodes[index]) {
+				reason = "only the coordinator's profile lists"
+			}
+			s.history.restoreReport.addLine("did not replay the archive of %s, which %s", nodes[index].Name, reason)
 		}
 	}
 	return problems
@@ -214,7 +221,7 @@ func (s *Server) abandonBesideLeader(ctx context.Context) (isAbandoned bool) {
 	var leaders []protocol.Leader
 	var search sync.WaitGroup
 	search.Go(func() {
-		nodes := readLocal(s, listArchiveHolders)
+		nodes := s.listKnownArchiveHolders()
 		leaders, _ = callNodes(ctx, s.client, nodes, protocol.FindArchiveLeader, protocol.Empty{})
 	})
 	// Only a leader that reaches a majority answers this call.

@@ -113,6 +113,9 @@ func (c ReplaceKey) apply(tx *transaction) (empty protocol.Empty, _ error) {
 	member := GetMember(tx, c.Name)
 	switch {
 	case existing.InviteRequest == request:
+		if IsRestoring(tx) && !slices.Contains(restoreBaseline.get(tx).CancelledNames, c.Name) {
+			return empty, ErrRestoring // The request predates the restore, so a repeated restore would not keep it.
+		}
 		return empty, nil
 	case member.Peer != c.Peer || !slices.Contains(invitableRoles, c.Role):
 		return empty, protocol.NewError(
@@ -124,6 +127,7 @@ func (c ReplaceKey) apply(tx *transaction) (empty protocol.Empty, _ error) {
 	case member.Peer == tx.actor:
 		return empty, protocol.NewError(protocol.CodeInvalid, "an operator cannot revoke its own key")
 	}
+	tx.recordRevocationRequest(c.Name)
 	tx.revokeKey(member)
 	tx.saveInvitation(request)
 	tx.recordAction(

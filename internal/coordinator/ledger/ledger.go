@@ -212,7 +212,7 @@ func applyCommand(tx *transaction, command parsedCommand) *Result {
 	if err := Authorize(tx, tx.actor); err != nil {
 		return &Result{Err: err}
 	}
-	if IsRestoring(tx) && !isAllowedDuringRestore(command.Name) {
+	if IsRestoring(tx) && !isAllowedDuringRestore(tx, command.Name) {
 		return &Result{Err: ErrRestoring}
 	}
 	tx.prefetched = command.verification
@@ -220,7 +220,10 @@ func applyCommand(tx *transaction, command parsedCommand) *Result {
 	return tx.result
 }
 
-func isAllowedDuringRestore(name string) bool {
+func isAllowedDuringRestore(store kv.Reader, name string) bool {
+	if slices.Contains(revocationsDuringRestore, name) {
+		return HasClusterVersion(store, protocol.ClusterVersion4)
+	}
 	if name == getCommandName(withGuard{}) || name == getCommandName(Fence{}) {
 		return true // The command inside a guard has its own check.
 	}

@@ -52,7 +52,9 @@ func (c CancelInvitation) apply(tx *transaction) (empty protocol.Empty, _ error)
 			"%s has already joined; use 'cirrus alliance suspend'",
 			name,
 		)
-	case invitation.ExpiryMs == 0:
+	}
+	tx.recordCancellationRequest(name)
+	if invitation.ExpiryMs == 0 {
 		return empty, nil
 	}
 	invitation.ExpiryMs = 0

@@ -19,6 +19,9 @@ var commandsDuringRestore = []string{
 	"recover-key-change", "confirm-generation", "recover-revocation",
 }
 
+// revocationsDuringRestore extends commandsDuringRestore since cluster version 4.
+var revocationsDuringRestore = []string{"cancel-invitation", "replace-key"}
+
 // ErrRestoring is the refusal of a restored ledger that has not been resumed.
 var ErrRestoring = protocol.NewError(
 	protocol.CodeNotReady,

@@ -27,13 +27,16 @@ type baselineRecord struct {
 	// StartRevision is at most the revision of each directory of the restore.
 	StartRevision    uint64   `cbor:",omitempty"`
 	CoordinatorNames []string `cbor:",omitempty"`
-	// RestrictedMembers were suspended, or had a revoked key. SetSuspension clears their IsSuspended.
+	// RestrictedMembers were suspended, or had a revoked key. SetSuspension clears their IsSuspended,
+	// and ReplaceKey their KeyDigest.
 	RestrictedMembers []protocol.Member  `cbor:",omitempty"`
 	Superseded        *SupersededRestore `cbor:",omitempty"`
 	// RequestedNodeNames were named by a ChangeStorageNodes since, even one that changed nothing.
 	RequestedNodeNames []string `cbor:",omitempty"`
 	// RecordsRequests is false if the restore began below cluster version 4.
 	RecordsRequests bool `cbor:",omitempty"`
+	// CancelledNames were named by a CancelInvitation or a ReplaceKey since. Both end any earlier invitation.
+	CancelledNames []string `cbor:",omitempty"`
 }
 
 // restoreOutcome is written outside the log too. BeginRestore clears it.
@@ -102,6 +105,27 @@ func (tx *transaction) recordSuspensionRequest(name string) {
 			if member.Name == name {
 				baseline.RestrictedMembers[index].IsSuspended = false
 			}
+		}
+	})
+}
+
+// recordRevocationRequest makes the named member's revocation a decision of the current restore, even if
+// its key was already unassigned.
+func (tx *transaction) recordRevocationRequest(name string) {
+	tx.amendBaseline(func(baseline *baselineRecord) {
+		for index, member := range baseline.RestrictedMembers {
+			if member.Name == name {
+				baseline.RestrictedMembers[index].KeyDigest = digest.Digest{}
+			}
+		}
+	})
+	tx.recordCancellationRequest(name)
+}
+
+func (tx *transaction) recordCancellationRequest(name string) {
+	tx.amendBaseline(func(baseline *baselineRecord) {
+		if !slices.Contains(baseline.CancelledNames, name) {
+			baseline.CancelledNames = append(baseline.CancelledNames, name)
 		}
 	})
 }

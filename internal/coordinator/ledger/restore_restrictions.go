@@ -14,6 +14,7 @@ func RepeatRestrictions(
 	store kv.ReadWriter, timeMs int64, superseded SupersededRestore, founderName string,
 ) (repeated []protocol.LostDecision, exemptName string) {
 	tx := &transaction{ReadWriter: store, timeMs: timeMs, result: new(Result)}
+	superseded.SuspendedNames = slices.Concat(superseded.SuspendedNames, superseded.listRedeemedNames(tx))
 	names := slices.Concat(superseded.SuspendedNames, superseded.RevokedNames, superseded.lostNames)
 	slices.Sort(names)
 	names = slices.Compact(names)
@@ -33,6 +34,33 @@ func RepeatRestrictions(
 		repeated = append(repeated, decisions...)
 	}
 	return repeated, exemptName
+}
+
+// RepeatCancellations follows RepeatRestrictions, and cancels the open invitations of superseded.CancelledNames.
+// It returns their names.
+func RepeatCancellations(store kv.ReadWriter, timeMs int64, superseded SupersededRestore) (names []string) {
+	tx := &transaction{ReadWriter: store, timeMs: timeMs, result: new(Result)}
+	for _, name := range superseded.CancelledNames {
+		if invitation, _ := invitations.get(tx, name); invitation.ExpiryMs != 0 && invitation.KeyDigest.IsZero() {
+			_, _ = CancelInvitation(name).apply(tx) // It refuses no open invitation.
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// listRedeemedNames returns the CancelledNames whose invitation was redeemed in the history of store. Only a
+// suspension can exclude the holder of such an invitation.
+func (s SupersededRestore) listRedeemedNames(store kv.Reader) (names []string) {
+	for _, name := range s.CancelledNames {
+		member, isMember := members.get(store, name)
+		invitation, _ := invitations.get(store, name)
+		keyDigest, wasMember := s.keyDigests[name]
+		if isMember && (!invitation.KeyDigest.IsZero() || !wasMember || keyDigest != member.KeyDigest) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // listMissingDecisions returns the decisions about the named member that store lacks. Below cluster version 4

@@ -18,7 +18,9 @@ func replaceRestore(restored, archive *ledgertest.Ledger) (repeated []protocol.L
 	archive.TimeMs = restored.TimeMs + 1000
 	ledger.BeginRestore(archive, archive.TimeMs, "an archive")
 	ledger.SupersedeRestore(archive, superseded)
-	return ledger.RepeatRestrictions(archive, archive.TimeMs, superseded, ledgertest.Operator.Name)
+	repeated, exemptName = ledger.RepeatRestrictions(archive, archive.TimeMs, superseded, ledgertest.Operator.Name)
+	ledger.RepeatCancellations(archive, archive.TimeMs, superseded)
+	return repeated, exemptName
 }
 
 func executeSuspension(l *ledgertest.Ledger, actor protocol.Peer, name string, isSuspended bool) {
@@ -101,4 +103,55 @@ func TestRepeatedRestoreKeepsTheFounderIfItLosesTheOnlyActiveOperator(t *testing
 	require.Equal(t, ledgertest.Operator.Name, exemptName)
 	decision := protocol.LostDecision{Name: exemptName, Revision: ledger.GetRevision(first)}
 	require.False(t, ledger.NeedsRecovery(second, decision))
+}
+
+func TestRestoreRefusesRevocationsBelowClusterVersion4(t *testing.T) {
+	l := ledgertest.NewLedgerAtVersion(protocol.ClusterVersion3, 7, false)
+	inviteMember(l, protocol.Peer{Name: "deputy", Role: protocol.RoleOperator})
+	ledger.BeginRestore(l, l.TimeMs, "a backup")
+	requireNoChange(t, l, protocol.CodeNotReady, ledgertest.Operator, ledger.CancelInvitation("deputy"))
+	site := ledger.GetMember(l, ledgertest.GetSiteName(0)).Peer
+	requireNoChange(t, l, protocol.CodeNotReady, ledgertest.Operator, ledger.ReplaceKey{Peer: site})
+}
+
+func TestThirdRestoreRepeatsACancellationOrSuspendsItsMember(t *testing.T) {
+	for _, isRedeemed := range []bool{false, true} {
+		first, second := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+		third := ledgertest.NewLedger(7, false)
+		deputy := protocol.Peer{Name: "deputy", Role: protocol.RoleOperator}
+		join := inviteMember(third, deputy)
+		if isRedeemed {
+			ledgertest.MustExecute(third, anonymousPeer, join)
+		}
+		ledger.BeginRestore(first, first.TimeMs, "a backup")
+		inviteMember(first, deputy)
+		ledgertest.MustExecute(first, ledgertest.Operator, ledger.CancelInvitation(deputy.Name))
+		replaceRestore(first, second)
+		replaceRestore(second, third)
+		require.Error(t, join.CheckInvitation(third, third.TimeMs))
+		require.Equal(t, isRedeemed, ledger.GetMember(third, deputy.Name).IsSuspended)
+	}
+}
+
+func TestRepeatedRestoreKeepsTheReplacementOfAnUnassignedKey(t *testing.T) {
+	for _, isRedeemed := range []bool{false, true} {
+		first, second := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+		peer := protocol.Peer{Name: "rekeyed", Role: protocol.RoleReader}
+		oldToken, newToken := ledgertest.MakeDigest("old token"), ledgertest.MakeDigest("new token")
+		for _, l := range []*ledgertest.Ledger{first, second} {
+			ledgertest.MustExecute(l, anonymousPeer, inviteMember(l, peer))
+			ledgertest.MustExecute(l, ledgertest.Operator, ledger.ReplaceKey{Peer: peer, TokenDigest: oldToken})
+		}
+		join := ledger.Join{Name: peer.Name, TokenDigest: oldToken, KeyDigest: ledgertest.MakeDigest("second key")}
+		if isRedeemed {
+			ledgertest.MustExecute(second, anonymousPeer, join)
+		}
+		ledger.BeginRestore(first, first.TimeMs, "a backup")
+		for range 2 { // A client repeats a request whose reply is lost.
+			ledgertest.MustExecute(first, ledgertest.Operator, ledger.ReplaceKey{Peer: peer, TokenDigest: newToken})
+		}
+		replaceRestore(first, second)
+		require.True(t, ledger.HasUnassignedKey(second, peer.Name))
+		requireNoChange(t, second, protocol.CodeForbidden, anonymousPeer, join)
+	}
 }

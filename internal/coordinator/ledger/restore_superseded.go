@@ -18,6 +18,8 @@ type SupersededRestore struct {
 	SuspendedNames, RevokedNames, RemovedCoordinators []string
 	// MayLackRequests reports that it began below cluster version 4, which records no request.
 	MayLackRequests bool `cbor:",omitempty"`
+	// CancelledNames had an invitation cancelled, or replaced by ReplaceKey, during it.
+	CancelledNames []string `cbor:",omitempty"`
 
 	// keyDigests has each member's KeyDigest, and lostNames the keys of lostMembers. Neither is stored.
 	keyDigests map[string]digest.Digest
@@ -36,6 +38,9 @@ func DescribeSupersededRestore(store kv.Reader) SupersededRestore {
 	}
 	superseded.lastRevision = GetRevision(store)
 	superseded.MayLackRequests = superseded.MayLackRequests || !baseline.RecordsRequests
+	cancelledNames := slices.Concat(superseded.CancelledNames, baseline.CancelledNames)
+	slices.Sort(cancelledNames)
+	superseded.CancelledNames = slices.Compact(cancelledNames)
 	// The replaced restore's suspensions were repeated, so an operator has since lifted these.
 	superseded.SuspendedNames = slices.DeleteFunc(superseded.SuspendedNames, func(name string) bool {
 		member, isMember := members.get(store, name)
