@@ -11,7 +11,7 @@ or about 3 s if the storage nodes had lost power too.
 asks at most two nodes at a time, so the number of syncs does not grow with the nodes. A first version stalled reads after
 an empty entry, which woke no poll; that was found by reading the code.
 
-**Not fixed.** The leader stops waiting when no archive has followed it for 3 s, or for 1 s after its election. Waiting
+**Not fixed.** The leader stops waiting when no archive has followed it for 3 s of its own running time. Waiting
 for good would block the commands that set up an alliance and that replace failed storage nodes. A restore can thus not
 know that it has every verdict, and still rejects undecided releases.
 

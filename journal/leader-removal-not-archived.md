@@ -6,8 +6,16 @@
 leader exited with 0, and every coordinator then lost its disk. After the restore, the removed one was a voter again in 2 of 2 runs.
 A follower's removal survived in 2 of 2. With releases, the leader's removal was lost in one run at 0.7 s, and survived one at 0.4 s.
 
-**Cause.** A leader that is asked to remove itself transfers its leadership, so its successor answers right after an election. It waits
-[only 1 s](acknowledged-before-archived.md) for the first poll of the archives, and not at all before the first release (`expectArchives`).
+**Cause.** A leader that is asked to remove itself transfers its leadership, so its successor answers right after an election. It waited
+only 1 s for the first poll of the archives, and not at all before the first release (`expectArchives`).
 
-**Open.** `TestLeaderRemovalWaitsForTheFirstPollOfTheArchives` is expected to fail. It withholds the poll by stopping the storage node,
-so a fix with a longer timeout needs another test.
+**Fix.** A new leader waits [the usual 3 s](acknowledged-before-archived.md). Before the first release, it waits if it has followed
+another leader, or a storage node has just called it.
+
+**Cost.** While a majority of the storage nodes is down, commands stall for 3 s after an election, not 1 s.
+
+**Open.** A leader that is elected before `resume` does not wait for the first poll. `expectArchives` runs just after the replica
+reports its leadership, so a request could precede it. Neither was reproduced.
+
+**Test.** `TestLeaderRemovalWaitsForTheFirstPollOfTheArchives` asserts a lower bound on the wait. Its first form expected an error
+with the storage node stopped, which no finite timeout gives.

@@ -7,8 +7,12 @@ afterwards, `alliance recall` exited with 0, and every coordinator then lost its
 and in 0 of 6 after a pause of 0.5 s. In the two failing runs that also called `get-latest`, the leader signed version 10, and the pool
 resumed at version 8 under the same ID, which breaks P5.
 
-**Cause.** `archiveSync` stops waiting for a node [3 s after its last poll](acknowledged-before-archived.md), and counts the time in which
-the leader itself did not run. After the pause, every deadline has passed, and `waitForArchive` returns nil until the next poll arrives.
+**Cause.** `archiveSync` stopped waiting for a node [3 s after its last poll](acknowledged-before-archived.md) began. It counted the time in
+which the leader did not run, and up to 2 s in which the leader held that poll.
 
-**Open.** `TestLeaderWaitsForTheArchivesAfterItsOwnPause` is expected to fail. It covers `archiveSync` alone, so a fix that detects the
-pause elsewhere needs another test.
+**Fix.** The deadlines use a clock that the replica's ticks advance, by at most 0.2 s each. A node's timeout restarts when the leader
+ends its long poll.
+
+**Cost.** After a majority of the storage nodes freeze, the stall can end 5 s later, not 3 s.
+
+**Tests.** `TestLeaderWaitsForTheArchivesAfterItsOwnPause`, `TestArchiveTimeoutRunsFromTheEndOfALongPoll`. Both cover `archiveSync` alone.

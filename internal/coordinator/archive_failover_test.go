@@ -41,3 +41,21 @@ func TestNewLeaderWaitsForTheFirstPollOfTheArchives(t *testing.T) {
 	coordinatortest.Call(t, e.OperatorClient, protocol.Recall, recall)
 	require.GreaterOrEqual(t, time.Since(lastLeaderlessTime), archiveFailoverTimeout)
 }
+
+// See journal/leader-removal-not-archived.md. The assertion is a lower bound, so a slow machine cannot fail it.
+func TestLeaderRemovalWaitsForTheFirstPollOfTheArchives(t *testing.T) {
+	t.Parallel()
+	// The timeout of 3 s starts at the last tick before the election, which counts for at most 0.2 s.
+	const minWaitDuration = 2800 * time.Millisecond
+	cluster := coordinatortest.Start(t, 3, 1)
+	e := &exchange{Cluster: cluster, t: t, registrar: cluster.NewRegistrar()}
+	stopStorageNode := e.runStorageNode()
+	e.waitForArchive()
+	stopStorageNode()                               // The next leader gets no poll before it answers.
+	e.InviteMember("auditor", protocol.RoleAuditor) // This command outlasts the current leader's timeout.
+
+	removed := e.Coordinators[e.FindLeader()]
+	startTime := time.Now()
+	coordinatortest.Call(t, e.OperatorClient, protocol.RemoveCoordinator, removed)
+	require.GreaterOrEqual(t, time.Since(startTime), minWaitDuration)
+}

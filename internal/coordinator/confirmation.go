@@ -9,12 +9,8 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-const (
-	// confirmationDelay is the time that the other storage nodes have to contradict a majority of them.
-	confirmationDelay = time.Second
-	// archiveFailoverTimeout is the time that the storage nodes have to find a new leader.
-	archiveFailoverTimeout = time.Second
-)
+// confirmationDelay is the time that the other storage nodes have to contradict a majority of them.
+const confirmationDelay = time.Second
 
 // checkConfirmation refuses to use a ledger that may come from old disks (invariant 1 in
 // replication/core/restore.go). A restore has its own check.
@@ -75,12 +71,14 @@ func (s *Server) waitForConfirmation(ctx context.Context, term uint64) error {
 	return s.checkConfirmation()
 }
 
-// expectArchives makes a new leader wait for the archives before their first poll too. Without a release,
-// there may be no storage node yet.
+// expectArchives makes a new leader wait for the archives before their first poll too. The first leader of
+// an alliance does not, because its storage nodes may not have started.
 func (s *Server) expectArchives() {
-	if readLocal(s, ledger.GetLastSequence) > 0 && !readLocal(s, ledger.IsRestoring) &&
+	mayHaveArchives := s.history.hasFollowed.Load() || len(s.listCallingStorageNodes()) > 0 ||
+		readLocal(s, ledger.GetLastSequence) > 0
+	if mayHaveArchives && !readLocal(s, ledger.IsRestoring) &&
 		readLocal(s, ledger.GetClusterVersion) >= protocol.ClusterVersion4 {
-		s.replica.ExpectArchives(archiveFailoverTimeout)
+		s.replica.ExpectArchives()
 	}
 }
 

@@ -49,6 +49,9 @@ func (s *Server) followLeadership(ctx context.Context) {
 			s.driver.Store(nil)
 			old.stop()
 		}
+		if name := status.Leader.Name; name != "" && name != s.client.Identity.Name {
+			s.history.hasFollowed.Store(true)
+		}
 		if status.IsLeader && s.driver.Load() == nil {
 			s.startDriver(ctx, status.Term)
 		}

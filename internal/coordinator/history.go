@@ -25,6 +25,8 @@ type historyGuard struct {
 	// extend its copy.
 	consistentNodes sync.Map
 	isFounded       atomic.Bool
+	// hasFollowed reports that this process has known another coordinator as the leader.
+	hasFollowed atomic.Bool
 	// loss is the refusal of a ledger that lacks committed commands. It lasts until a restart.
 	loss atomic.Pointer[protocol.Error]
 	// hasReplayed reports that a restore has replayed the newest archive among the nodes that answer.
@@ -178,6 +180,9 @@ func (s *Server) pollArchive(
 				frame, applied, err = s.replica.ReadArchiveFrame(request.Archive)
 			case <-waitContext.Done():
 			}
+		}
+		if canSync && ctx.Err() == nil {
+			s.replica.ExtendArchiveDeadline(node.Name)
 		}
 	}
 	response.Frame, response.HasMore = frame, replication.IsFrameFull(frame)

@@ -16,6 +16,8 @@ const (
 	// archiveAbsenceTimeout is the time without a poll after which the leader stops waiting for an archive.
 	// The operator must be able to replace storage nodes that have all failed.
 	archiveAbsenceTimeout = protocol.PollTimeout + time.Second
+	// maxTickDuration limits the running time between two ticks. The rest is a pause of this replica.
+	maxTickDuration = 10 * core.TickInterval
 	// SyncRequestTimeout is the time after which another storage node is asked to sync.
 	SyncRequestTimeout = 50 * time.Millisecond
 )
@@ -26,11 +28,15 @@ type archiveSync struct {
 	changed coalesce.Signal
 
 	mutex sync.Mutex
+	// runningTime is the clock of every deadline. It excludes the pauses of this replica, which receives no
+	// poll during them.
+	runningTime  time.Duration
+	lastTickTime time.Time
 	// syncedIndex is the highest index that a majority has synced.
 	syncedIndex uint64
 	followers   map[string]archiveFollower
 	// deadline ends the wait for the nodes that have not polled yet.
-	deadline time.Time
+	deadline time.Duration
 	// maxRequestCount limits the storage nodes that sync their archives at once.
 	maxRequestCount int
 	// requestTimes holds the unanswered requests for a sync, by storage node.
@@ -40,16 +46,34 @@ type archiveSync struct {
 type archiveFollower struct {
 	syncedIndex uint64
 	// deadline ends the wait for this node, unless a poll extends it.
-	deadline time.Time
+	deadline time.Duration
 }
 
-// ExpectArchives makes ViewAgreed wait for the archives, for at least timeout from now.
-func (r *Replica) ExpectArchives(timeout time.Duration) {
+// advanceClock must be called once in each core.TickInterval.
+func (a *archiveSync) advanceClock() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	now := time.Now()
+	a.runningTime += min(now.Sub(a.lastTickTime), maxTickDuration)
+	a.lastTickTime = now
+}
+
+// ExpectArchives makes ViewAgreed wait for the archives, as if each had just polled.
+func (r *Replica) ExpectArchives() {
 	a := &r.archiveSync
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if deadline := time.Now().Add(timeout); deadline.After(a.deadline) {
-		a.deadline = deadline
+	a.deadline = a.runningTime + archiveAbsenceTimeout
+}
+
+// ExtendArchiveDeadline restarts the timeout of the named storage node at the end of a long poll, because
+// the node could send no other poll while the leader held that one.
+func (r *Replica) ExtendArchiveDeadline(nodeName string) {
+	a := &r.archiveSync
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if follower, hasPolled := a.followers[nodeName]; hasPolled {
+		a.followers[nodeName] = archiveFollower{follower.syncedIndex, a.runningTime + archiveAbsenceTimeout}
 	}
 }
 
@@ -63,7 +87,7 @@ func (r *Replica) RecordArchiveSync(nodeName string, syncedIndex uint64, directo
 	if a.followers == nil {
 		a.followers = map[string]archiveFollower{}
 	}
-	a.followers[nodeName] = archiveFollower{syncedIndex, time.Now().Add(archiveAbsenceTimeout)}
+	a.followers[nodeName] = archiveFollower{syncedIndex, a.runningTime + archiveAbsenceTimeout}
 	// One node more than a majority hides a slow one. A migration needs a majority of each membership.
 	a.maxRequestCount = len(directory.StorageNodes)/2 + 2 + len(directory.NextStorageNodes)
 	majorityIndex := min(a.getMajorityIndex(directory.StorageNodes), a.getMajorityIndex(directory.GetTargetNodes()))
@@ -90,10 +114,10 @@ func (a *archiveSync) getTimeout(index uint64) time.Duration {
 	if a.syncedIndex >= index {
 		return 0
 	}
-	timeout := time.Until(a.deadline)
+	timeout := a.deadline - a.runningTime
 	for _, follower := range a.followers {
 		if follower.syncedIndex < index {
-			timeout = max(timeout, time.Until(follower.deadline))
+			timeout = max(timeout, follower.deadline-a.runningTime)
 		}
 	}
 	return timeout
@@ -135,7 +159,7 @@ func (r *Replica) waitForArchive(ctx context.Context, index uint64) error {
 		select {
 		case <-synced:
 		case <-changed:
-		case <-time.After(timeout):
+		case <-time.After(max(timeout, core.TickInterval)):
 		case <-ctx.Done():
 			return protocol.NewError(
 				protocol.CodeUnavailable,

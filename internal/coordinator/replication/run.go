@@ -80,6 +80,7 @@ func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
 			return nil
 		case <-ticker.C:
 			r.node.Tick()
+			r.archiveSync.advanceClock()
 		case <-unfinished:
 		case event := <-r.events:
 			event()
