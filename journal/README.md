@@ -501,14 +501,14 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [stalled-profile-hangs-save-state](stalled-profile-hangs-save-state.md) | A stalled profile hangs Python's `open_version` and the exit of `pool pull` |
 | [stale-client-lowers-checkpoint](stale-client-lowers-checkpoint.md) | A client that missed a rotation lowered its profile's saved version |
 | [cluster-up-after-a-kill](cluster-up-after-a-kill.md) | `cluster up` fails right after a kill |
-| [backup-restore-ignores-saved-storage-nodes](backup-restore-ignores-saved-storage-nodes.md) | `restore --backup` does not ask the storage nodes that its profile lists |
 | [cache-keeps-pages-of-an-earlier-pool](cache-keeps-pages-of-an-earlier-pool.md) | A cache serves the log pages of an earlier pool ID |
 | [declare-lost-not-archived](declare-lost-not-archived.md) | A restore undoes an acknowledged `declare-lost` |
 | [delayed-rotation-after-retire-keys](delayed-rotation-after-retire-keys.md) | A delayed `rotate-keys` takes effect after a later `retire-keys` |
 | [delta-sharing-before-resume](delta-sharing-before-resume.md) | Delta Sharing cannot read a pinned version before `resume` |
 | [failed-directory-save-not-retried](failed-directory-save-not-retried.md) | A disk that was once full leaves a storage node without its saved directory |
 | [invite-replaces-a-symbolic-link](invite-replaces-a-symbolic-link.md) | `invite --output` replaces a symbolic link |
-| [no-revocation-before-resume](no-revocation-before-resume.md) | Before `resume`, an invitation can be redeemed but not cancelled |
 | [repeated-remove-node-fails](repeated-remove-node-fails.md) | The repeat of `remove-node` that a restore asks for fails |
 | [resume-pool-key-after-retirement](resume-pool-key-after-retirement.md) | After a new pool ID and a retirement, `resume` uses a wrong pool key |
-| [skipped-files-never-move](skipped-files-never-move.md) | Files that a migration skipped are not moved after their shards return |
+| [backup-restore-ignores-saved-storage-nodes](backup-restore-ignores-saved-storage-nodes.md) | `restore --backup` did not ask the storage nodes that its profile lists |
+| [no-revocation-before-resume](no-revocation-before-resume.md) | Before `resume`, an invitation could be redeemed but not cancelled |
+| [skipped-files-never-move](skipped-files-never-move.md) | Files that a migration skipped were not moved after their shards returned |

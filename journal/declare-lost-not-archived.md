@@ -10,6 +10,11 @@ were lost 4 s later, the removal survived in 3 of 3.
 call waits neither for the archives nor for the confirmation of the history. While the lost host's storage node is silent, the
 confirmation takes 1 s, and no archive grows before it.
 
-**Fix.** Open.
+**Fix.** The command ends by repeating the removal with `remove-coordinator`, which waits for both. `get-coordinators` must not wait,
+because a restore uses it to detect a running leader within 2 s.
 
-**Test.** `TestDeclareLostWaitsForTheArchives` is expected to fail. It withholds the confirmation by stopping the storage node.
+**Failed attempt.** The `declare-lost` handler waited for the archives. The test still failed, probably because a follower answers at once.
+
+**Cost.** `declare-lost` fails while most storage nodes are down, and says that the coordinator is removed.
+
+**Tests.** `TestDeclareLostWaitsForTheArchives`, `TestRepeatOfDeclareLostWaitsForAPausedArchive`.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -77,7 +78,16 @@ func DeclareLost(ctx context.Context, operator *rpc.Client, names []string) erro
 		}
 		return protocol.Empty{}, err
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		// A repeated removal changes nothing, but waits for the archives.
+		if _, err := rpc.CallLeader(ctx, operator, protocol.RemoveCoordinator, protocol.Node{Name: name}); err != nil {
+			return fmt.Errorf("%s is removed, but a restore can undo that until this command succeeds: %w", name, err)
+		}
+	}
+	return nil
 }
 
 // refuseAnsweringCoordinators fails if the operator reaches one of names. It must precede the declaration,
