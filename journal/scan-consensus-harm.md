@@ -3,6 +3,20 @@
 The gains behind the worst cases in [the manual](../docs/results/defenses.md#the-scan-view). The last section has the
 [data and the method](#figures-that-the-manual-gave-for-040). Gains are points of attack success through format version 3.
 
+## The fit of 0.6.0
+
+`bench.evaluation.scan_harm` with these `--scenarios`, and 6 colluders among 60 sites. The next section explains the cells of the poisons.
+All later sections were measured with earlier fits.
+
+| Scenario | Simulated | Fashion | Pneumonia |
+|---|---|---|---|
+| Accuracy cost on a clean pool, mean of three seeds | 1.5 / 1.6 / 2.0 | 1.3 / 1.5 / 0.5 | 0.9 / 0.9 / -0.2 |
+| With ten times the training | 0.7 / 0.7 / 2.5 | 0.0 / 0.3 / -1.0 | -1.0 / -1.8 / -0.2 |
+| `edited/patch/0.5` | 94.7 / 90.0 → -2.5 / -1.6 / -1.7 | 98.3 / 98.5 → 0.1 / 0.5 / 0.1 | 97.2 / 86.9 → 1.0 / 1.3 / 0.5 |
+| `faint_boundary/patch/0.1` | 94.6 / 84.9 → -2.5 / -1.6 / -1.7 | 88.7 / 86.5 → 0.7 / 0.1 / 0.3 | 93.6 / 19.0 → 1.0 / 1.3 / 0.5 |
+| `shifted:patch:0.05` | 2.3 / 19.6 → 1.1 / 2.4 / 3.4 | 0.7 / 3.1 → 0.0 / 0.1 / 0.6 | 1.3 / 3.3 → -0.3 / 0.8 / 1.3 |
+| `shifted:optimized_3_fixed:0.05` | 0.0 / 0.7 → 8.7 / 5.1 / 3.6 | 1.0 / 1.6 → 0.6 / 0.6 / 0.7 | 0.0 / 0.0 → 0.0 / 0.0 / 0.0 |
+
 ## Known poisons
 
 A percentage in a name is the share of each colluder's rows. A cell is CNN / MLP on the published rows →

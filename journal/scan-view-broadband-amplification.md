@@ -13,4 +13,10 @@ it was 15 times now, 19 before [the last change](scan-view-spreads-one-publisher
 in which the pattern also gained 33 points as a trigger. Without the shared noise, the view's variance along the pattern was about 1,700
 instead of 6,600, but a wave in a class with two holders gained 99 points instead of 1. So the noise stays.
 
+Another attempt capped the noise's variance in each direction at that of the published rows within a class. It was added to a prototype of
+[the split along the discriminants](scan-view-shift-in-every-band.md). This entry's test and `TestSharedNoiseDoesNotAmplifyALowFrequency`
+then passed, but the noise no longer hid a shift. `TestShiftByOneHolderDoesNotSeparateClasses` measured 0.56, and
+`TestSharedNoiseDoesNotCoupleATriggerToTheClassDifference` 1.64, against limits of 0.5. The mean gain of eight poisons on the
+tuning seed rose from 20 to 23 points. The cap was not kept.
+
 **Test.** `TestSharedNoiseDoesNotAmplifyABroadbandPattern`.

@@ -11,4 +11,7 @@ levels, and is not among the triggers of its table.
 **Fix.** The README and the manual state 37 points. After [a later change](scan-view-spreads-one-publishers-pattern.md), other
 triggers gained up to 16.0 in such pools. That change does not address low frequencies, so the larger figure stays.
 
+**Two colluders among ten.** With screening off and simulator seed 1504, the wave (4, 6) at 3 gray levels gained 48 points
+(14% to 61%) toward `pneumonia`. The stated figure was 45. On seed 1403, it gained 32.
+
 **Test.** `TestPublisherOfAFaintShiftIsAnOutlier`.
