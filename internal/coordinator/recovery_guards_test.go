@@ -91,6 +91,10 @@ func TestDeclareLostIgnoresACoordinatorOfAnotherAlliance(t *testing.T) {
 			}
 			return group, nil
 		})
+	rpc.Handle(survivor.Router, protocol.RemoveCoordinator,
+		func(context.Context, protocol.Peer, protocol.Node) (protocol.Empty, error) {
+			return protocol.Empty{}, nil
+		})
 
 	require.NoError(t, coordinator.DeclareLost(t.Context(), alliance.Operator, []string{lost.Name}))
 }
