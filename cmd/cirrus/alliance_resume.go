@@ -41,6 +41,7 @@ func newAllianceResumeCommand() *cobra.Command {
 		if request.Checkpoints, err = loadCheckpoints(*statePaths); err != nil {
 			return err
 		}
+		request.PoolKey = operator.Identity.PoolKey
 		progress := cli.StartProgress("catching up", -1)
 		catchUp := protocol.CatchUpRequest{AllowsNewPoolID: request.AllowsNewPoolID}
 		logLimit := rate.Sometimes{Interval: time.Minute}

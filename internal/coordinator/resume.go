@@ -254,7 +254,7 @@ func (s *Server) resumeExchange(
 	var command ledger.Resume
 	if readLocal(s, ledger.IsRestoring) {
 		response.Problems, err = readLocalHistory(ctx, s, func(store kv.Reader) ([]string, error) {
-			return s.checkCheckpoints(store, request.Checkpoints)
+			return s.checkCheckpoints(store, request)
 		})
 		response.Problems = slices.Concat(status.Problems, response.Problems)
 	}
@@ -265,7 +265,9 @@ func (s *Server) resumeExchange(
 		return response, protocol.NewError(protocol.CodeConflict, "the pool log may lack published versions: %q; "+
 			"start every storage node and try again, or use --allow-new-pool-id", response.Problems)
 	case len(response.Problems) > 0:
-		command.NewPoolID = pki.GeneratePoolID()
+		if command, err = s.createPoolIDChange(); err != nil {
+			return response, err
+		}
 	}
 	s.replica.View(s.history.restoreReport.loadLines)
 	undecidedReleases := readLocal(s, listUndecidedReleases)
@@ -278,7 +280,7 @@ func (s *Server) resumeExchange(
 	response.Changes = s.history.restoreReport.listLines()
 	s.replica.View(func(store kv.Reader) {
 		response.Version, response.UnconfirmedSites = poollog.GetVersion(store), ledger.ListUnconfirmedSites(store)
-		response.NewPoolKey, err = s.getNewPoolKey(store)
+		response.NewPoolKey, err = s.getNewPoolKey(store, request.PoolKey)
 	})
 	return response, err
 }
@@ -294,26 +296,40 @@ func listUndecidedReleases(store kv.Reader) (names []string) {
 	return names
 }
 
-// getNewPoolKey returns "" while the pool has its founding ID.
-func (s *Server) getNewPoolKey(store kv.Reader) (string, error) {
-	if poolID := poollog.GetNewPoolID(store); poolID != "" {
-		return s.exchangeKey.GetPoolKey(poolID)
+// createPoolIDChange returns the command that resumes under a new pool ID.
+func (s *Server) createPoolIDChange() (command ledger.Resume, err error) {
+	command.NewPoolID = pki.GeneratePoolID()
+	if s.loadDirectory().HasClusterVersion(protocol.ClusterVersion4) {
+		command.NewPoolKey, err = s.exchangeKey.GetPoolKey(command.NewPoolID, "")
 	}
-	return "", nil
+	return command, err
+}
+
+// getNewPoolKey returns "" while the pool has its founding ID. operatorKey serves an ID whose key the ledger
+// lacks, because it was changed below ClusterVersion4 or recovered from a catalog.
+func (s *Server) getNewPoolKey(store kv.Reader, operatorKey string) (string, error) {
+	poolID := poollog.GetNewPoolID(store)
+	if poolID == "" {
+		return "", nil
+	}
+	if poolKey := ledger.GetNewPoolKey(store, poolID); poolKey != "" {
+		return poolKey, nil
+	}
+	return s.exchangeKey.GetPoolKey(poolID, operatorKey)
 }
 
 // checkCheckpoints describes the checkpoints that the pool log does not contain. An invalid
 // signature is an error instead, so that no member can force a new pool ID.
-func (s *Server) checkCheckpoints(store kv.Reader, checkpoints []string) (problems []string, err error) {
+func (s *Server) checkCheckpoints(store kv.Reader, request protocol.ResumeRequest) (problems []string, err error) {
 	verifier := s.client.Identity.PoolVerifier
-	poolKey, err := s.getNewPoolKey(store)
+	poolKey, err := s.getNewPoolKey(store, request.PoolKey)
 	if poolKey != "" {
 		verifier, err = verifier.WithPoolKey(poolKey)
 	}
 	if err != nil {
 		return nil, err
 	}
-	for _, checkpoint := range checkpoints {
+	for _, checkpoint := range request.Checkpoints {
 		expected, err := poollog.OpenCheckpoint(checkpoint, verifier.WithRetiredKeys())
 		if err != nil {
 			return nil, protocol.NewError(protocol.CodeInvalid, "%v", err)

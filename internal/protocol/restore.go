@@ -60,6 +60,8 @@ type CatchUpStatus struct {
 type ResumeRequest struct {
 	// Checkpoints are signed notes that members hold. The pool log must contain each of them.
 	Checkpoints []string `json:"checkpoints,omitempty"`
+	// PoolKey is the pool_key of the operator's profile. It is used if the ledger lacks the key of a new pool ID.
+	PoolKey string `json:"pool_key,omitempty"`
 	// AllowsNewPoolID resumes under a new pool ID if the pool log is not known to be complete.
 	AllowsNewPoolID bool `json:"allows_new_pool_id,omitempty"`
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/format/layoutlog"
@@ -168,8 +169,23 @@ func ListUnconfirmedSites(store kv.Reader) []string {
 	return sites
 }
 
+// newPoolKey is the last NewPoolKey of a Resume.
+var newPoolKey = newSingleton[string]("new-pool-key")
+
+// GetNewPoolKey returns the pool_key that Resume recorded for poolID, or "" if there is none.
+func GetNewPoolKey(store kv.Reader, poolID string) string {
+	if poolKey := newPoolKey.get(store); strings.HasPrefix(poolKey, poolID+"+") {
+		return poolKey
+	}
+	return ""
+}
+
 // Resume makes a restored ledger writable, under NewPoolID if that is not empty.
-type Resume struct{ NewPoolID string }
+type Resume struct {
+	NewPoolID string
+	// NewPoolKey is the members' pool_key for NewPoolID, which no node can derive after its retirement.
+	NewPoolKey string `cbor:",omitempty" since:"4"`
+}
 
 func (c Resume) apply(tx *transaction) (empty protocol.Empty, err error) {
 	if !IsRestoring(tx) {
@@ -195,6 +211,9 @@ func (c Resume) apply(tx *transaction) (empty protocol.Empty, err error) {
 			c.NewPoolID,
 			entry.Index,
 		)
+	}
+	if c.NewPoolKey != "" {
+		newPoolKey.set(tx, c.NewPoolKey)
 	}
 	isRestoring.set(tx, false)
 	tx.recordAction(protocol.Event{Restore: protocol.RestoreFinished}, "resumed the exchange")
