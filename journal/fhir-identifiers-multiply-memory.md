@@ -12,7 +12,8 @@ identifier. `groupAliasUses` then copies every entry into a second map, before i
 **Fix.** A Patient, also of a joined file, is kept as one string until its ID has a second, different entry. Only aliases with a repeated
 hash get a group. The 200,000 patients take 275 MiB and 19 s, against 127 MiB and 10 s without identifiers.
 
-**Cost.** That is still twice the memory of 0.5.0, which compared nothing. A patient with different entries needs as much as before.
+**Cost.** That is still twice the memory of 0.5.0, which compared nothing. A patient with different entries needed as much as before,
+until [a later fix](fhir-bundles-multiply-memory.md).
 
 **Tests.** `TestPackedSubjectKeepsEveryField`, `TestIdentifiersOfABulkExportNeedLittleMemory`. The latter now uses two processors, with the
 same limit of 500 bytes. With 32 it measured the blocks being decoded, from -660 to 1,225 bytes. With two, it measures 2,300 or more

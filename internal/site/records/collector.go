@@ -42,7 +42,7 @@ func newCollector(tableSchema *schema.Schema) *collector {
 		data:   &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(tableSchema.Columns))},
 		issues: issueLog{}, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int{},
 		identities: identityChecker{
-			evidenceByPatient: map[string]*patientEvidence{}, usesByHolder: map[aliasHolder]aliasUse{},
+			historiesByPatient: map[string]*entryHistory{}, laterSubjects: map[packedSubject]struct{}{},
 			replacedPatientIDs: map[string]struct{}{}, onlyEntriesByPatient: map[string]*packedEntry{},
 		},
 		losses: lossCounter{flagsByRow: map[int]recordFlags{}, imagelessPatientIDs: map[string]struct{}{}},

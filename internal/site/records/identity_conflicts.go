@@ -32,12 +32,13 @@ type IdentityLosses struct {
 // identityChecker finds patient IDs that may merge or split people. It compares different patients' records, so it
 // may only add issues and count losses, and never change a row.
 type identityChecker struct {
-	// A patient is in onlyEntriesByPatient, which needs far less memory, until they have two different entries.
+	// A patient is in onlyEntriesByPatient, which needs less memory, until they have two different entries.
 	onlyEntriesByPatient map[string]*packedEntry
-	evidenceByPatient    map[string]*patientEvidence
-	usesByHolder         aliasUses
-	aliasCount           int
-	replacedPatientIDs   map[string]struct{}
+	historiesByPatient   map[string]*entryHistory
+	// laterSubjects holds the subjects of all histories except each one's first, with line 0.
+	laterSubjects      map[packedSubject]struct{}
+	aliasCount         int
+	replacedPatientIDs map[string]struct{}
 	// hasAssumedID holds encodedBlock.hasAssumedID for the first record of each patient.
 	hasAssumedID []bool
 }
@@ -47,6 +48,14 @@ type packedEntry struct {
 	subject packedSubject
 	file    string
 	order   int
+}
+
+// entryHistory holds a patient's distinct entries in file order.
+type entryHistory struct {
+	entries []*packedEntry
+	// first and birthDates are those of the entries' patientEvidence, so that a new entry takes constant time.
+	first      packedSubject
+	birthDates []string
 }
 
 // patientEvidence depends only on one patient's records.
@@ -141,8 +150,8 @@ func (c *identityChecker) checkSubject(packed packedSubject, file string, issues
 	}
 	order := c.aliasCount
 	c.aliasCount += 1 + len(subject.Identifiers)
-	evidence := c.evidenceByPatient[subject.PatientID]
-	if evidence == nil {
+	history := c.historiesByPatient[subject.PatientID]
+	if history == nil {
 		first := c.onlyEntriesByPatient[subject.PatientID]
 		if first == nil {
 			c.onlyEntriesByPatient[subject.PatientID] = &packedEntry{packed, file, order}
@@ -150,23 +159,60 @@ func (c *identityChecker) checkSubject(packed packedSubject, file string, issues
 		if first == nil || packed.isCopyOf(first.subject) {
 			return
 		}
-		delete(c.onlyEntriesByPatient, subject.PatientID)
-		evidence = first.unpackEvidence(c.usesByHolder)
-		c.evidenceByPatient[subject.PatientID] = evidence
+		history = c.startHistory(first)
 	}
-	evidence.addEntry(subject)
+	evidence := history.updateEvidence(subject)
 	if len(evidence.birthDates) > maxBirthDateCount || isOtherPerson(evidence.first, subject) {
 		issues.addIssue(IssueConflictingIdentity, "", subject.Line, "several people are patient "+subject.PatientID)
 	}
-	c.usesByHolder.addAliases(subject, aliasUse{evidence: evidence, file: file, order: order})
+	c.appendDistinctEntry(history, &packedEntry{packed, file, order})
 }
 
-// unpackEvidence returns the evidence of a patient's first entry, and adds its aliases to uses.
-func (e *packedEntry) unpackEvidence(uses aliasUses) *patientEvidence {
-	evidence := &patientEvidence{first: e.subject.unpackSubject()}
-	evidence.addEntry(evidence.first)
-	uses.addAliases(evidence.first, aliasUse{evidence: evidence, file: e.file, order: e.order})
+// startHistory moves the patient of first from onlyEntriesByPatient to historiesByPatient.
+func (c *identityChecker) startHistory(first *packedEntry) *entryHistory {
+	subject := first.subject.unpackSubject()
+	history := &entryHistory{[]*packedEntry{first}, first.subject, addBirthDate(nil, subject.BirthDate)}
+	delete(c.onlyEntriesByPatient, subject.PatientID)
+	c.historiesByPatient[subject.PatientID] = history
+	return history
+}
+
+// updateEvidence adds subject to h.first and h.birthDates, and returns them unpacked.
+func (h *entryHistory) updateEvidence(subject source.Subject) patientEvidence {
+	evidence := patientEvidence{first: h.first.unpackSubject(), birthDates: h.birthDates}
+	evidence.addEntry(subject)
+	h.birthDates = evidence.birthDates
+	if first := packSubject(evidence.first); first != h.first { // Otherwise it keeps sharing the first entry's strings.
+		h.first = first
+	}
 	return evidence
+}
+
+// appendDistinctEntry skips a copy of an earlier entry of history, because a copy adds no alias and no evidence.
+func (c *identityChecker) appendDistinctEntry(history *entryHistory, entry *packedEntry) {
+	if fields := history.entries[len(history.entries)-1].subject.fields; fields == entry.subject.fields {
+		entry.subject.fields = fields // Entries that differ only in their URN share one allocation.
+	}
+	key := entry.subject
+	key.line = 0
+	if _, exists := c.laterSubjects[key]; !exists && !key.isCopyOf(history.entries[0].subject) {
+		c.laterSubjects[key] = struct{}{}
+		history.entries = append(history.entries, entry)
+	}
+}
+
+// addEntries adds the aliases of one patient's entries. Their evidence has only the birth date and the gender,
+// because a group needs no more.
+func (u aliasUses) addEntries(entries []*packedEntry) {
+	evidence := &patientEvidence{}
+	for _, entry := range entries {
+		subject := entry.subject.unpackSubject()
+		evidence.addEntry(subject)
+		u.addAliases(subject, aliasUse{evidence: evidence, file: entry.file, order: entry.order})
+	}
+	*evidence = patientEvidence{
+		first: source.Subject{BirthDate: evidence.first.BirthDate, Gender: evidence.first.Gender},
+	}
 }
 
 // addAliases numbers the aliases of subject from use.order.
@@ -311,7 +357,9 @@ func (c *identityChecker) countSplitPatients(patientsByID map[string]uint32, iss
 // iterateAliasUses yields the aliases of patientsByID, in no fixed order.
 func (c *identityChecker) iterateAliasUses(patientsByID map[string]uint32) iter.Seq2[source.Identifier, aliasUse] {
 	return func(yield func(source.Identifier, aliasUse) bool) {
-		yieldUses := func(uses aliasUses) bool {
+		yieldUses := func(entries ...*packedEntry) bool {
+			uses := aliasUses{}
+			uses.addEntries(entries)
 			for holder, use := range uses {
 				if _, exists := patientsByID[holder.patientID]; exists && !yield(holder.alias, use) {
 					return false
@@ -320,16 +368,15 @@ func (c *identityChecker) iterateAliasUses(patientsByID map[string]uint32) iter.
 			return true
 		}
 		for _, entry := range c.onlyEntriesByPatient {
-			uses := aliasUses{}
-			evidence := entry.unpackEvidence(uses)
-			*evidence = patientEvidence{first: source.Subject{ // A group needs no more.
-				BirthDate: evidence.first.BirthDate, Gender: evidence.first.Gender,
-			}}
-			if !yieldUses(uses) {
+			if !yieldUses(entry) {
 				return
 			}
 		}
-		yieldUses(c.usesByHolder)
+		for _, history := range c.historiesByPatient {
+			if !yieldUses(history.entries...) {
+				return
+			}
+		}
 	}
 }
 
@@ -339,7 +386,7 @@ func (c *identityChecker) groupAliasUses(patientsByID map[string]uint32) map[sou
 	hasImplicitUse := func(alias source.Identifier) bool {
 		_, isPatientID := patientsByID[alias.Value]
 		return isPatientID && alias.System == urnSystem &&
-			c.evidenceByPatient[alias.Value] == nil && c.onlyEntriesByPatient[alias.Value] == nil
+			c.historiesByPatient[alias.Value] == nil && c.onlyEntriesByPatient[alias.Value] == nil
 	}
 	// Most aliases have one use, so only a repeated hash gets a group.
 	seed := maphash.MakeSeed()

@@ -9,8 +9,8 @@ import (
 
 // packedSubject is a source.Subject without ReplacedCells, in a fraction of its memory.
 type packedSubject struct {
-	// fields holds each string field after its length, which is a uvarint.
-	fields                                                    string
+	// fields holds each string field except EntryID after its length, which is a uvarint.
+	fields, entryID                                           string
 	line                                                      int
 	hasRecordNumber, hasUnverifiedID, hasOnlySubscriberNumber bool
 }
@@ -30,12 +30,17 @@ func packSubject(subject source.Subject) packedSubject {
 			buffer = append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
 		}
 	}
-	appendFields(subject.PatientID, subject.EntryID, subject.BirthDate, subject.Gender, subject.ReplacedID)
+	appendFields(subject.PatientID, subject.BirthDate, subject.Gender, subject.ReplacedID)
 	for _, identifier := range subject.Identifiers {
 		appendFields(identifier.System, identifier.Value, identifier.Assigner, identifier.AssignerReference)
 	}
+	fields, entryID := string(buffer), strings.Clone(subject.EntryID)
+	if entryID == subject.PatientID { // As in a bulk export, which then needs only one allocation for each patient.
+		entryID = fields[strings.Index(fields, entryID):][:len(entryID)]
+	}
 	return packedSubject{
-		string(buffer), subject.Line, subject.HasRecordNumber, subject.HasUnverifiedID, subject.HasOnlySubscriberNumber,
+		fields, entryID, subject.Line,
+		subject.HasRecordNumber, subject.HasUnverifiedID, subject.HasOnlySubscriberNumber,
 	}
 }
 
@@ -49,7 +54,7 @@ func (p packedSubject) unpackSubject() source.Subject {
 	}
 	subject := source.Subject{
 		PatientID:               readField(),
-		EntryID:                 readField(),
+		EntryID:                 p.entryID,
 		BirthDate:               readField(),
 		Gender:                  readField(),
 		ReplacedID:              readField(),

@@ -51,3 +51,17 @@ func TestIdentifiersOfABulkExportNeedLittleMemory(t *testing.T) {
 	bytesPerPatient := (measureExport(identifiers...) - measureExport()) / patientCount
 	require.Less(t, bytesPerPatient, maxBytesPerPatient)
 }
+
+func TestIdentifiersOfPatientsWithTwoBundlesNeedLittleMemory(t *testing.T) {
+	// The peak of the blocks being decoded differs by up to 5 MB, which patientCount must amortize.
+	const patientCount, maxBytesPerPatient = 32000, 500
+	measureExport := func(identifiers ...string) int {
+		layout := bundleLayout{urn: visitURN, patient: `"id":"$person",` + formatIdentifiers(identifiers...)}
+		content := layout.formatBundles(0, patientCount, 2)
+		defer runtime.KeepAlive(content)
+		return measurePeakHeap(func() { readBundles(t, content) })
+	}
+	identifiers := []string{mrnMembers, `{"system":"empi","value":"$person"}`, `{"system":"ssn","value":"$person"}`}
+	bytesPerPatient := (measureExport(identifiers...) - measureExport()) / patientCount
+	require.Less(t, bytesPerPatient, maxBytesPerPatient)
+}
