@@ -1,0 +1,68 @@
+package storage_test
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/cache-keeps-a-stale-nodes-page.md.
+func TestCacheKeepsNoPageOfANodeWithAnEarlierPoolID(t *testing.T) {
+	c := startCluster(t, 1)
+	c.JoinMember("cache", protocol.RoleCache)
+	cacheAddress, _ := c.startCache(1 << 20)
+	cacheClient := rpc.NewCacheClient(c.reader.Identity)
+	defer cacheClient.Close()
+	request := protocol.PageRequest{Version: 1}
+	getLeaves := func(caller *rpc.Client, address string) []string {
+		leaves, err := rpc.RetryTransient(t.Context(), func(ctx context.Context) ([]string, error) {
+			page, err := rpc.Call(ctx, caller, address, protocol.GetPage, request)
+			return page.Leaves, err
+		})
+		require.NoError(t, err)
+		return leaves
+	}
+	backup := new(bytes.Buffer)
+	require.NoError(t, coordinator.DownloadBackup(t.Context(), c.OperatorClient, backup))
+	c.publishBatches(c.nodes[0], 1)
+	lostLeaves := getLeaves(cacheClient, cacheAddress)
+
+	c.StopCoordinator(0)
+	c.nodes[0].stop()
+	directory := c.GetProfileDirectory(c.Coordinators[0].Name)
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, pki.DataDirectory)))
+	require.NoError(t, coordinator.RestoreLedger(t.Context(), directory, backup))
+	c.RestartCoordinator(0)
+	coordinatortest.Call(t, c.OperatorClient, protocol.Resume, protocol.ResumeRequest{AllowsNewPoolID: true})
+	expected := getLeaves(c.reader, c.Coordinators[0].Address)
+	require.NotEqual(t, lostLeaves, expected)
+
+	// The cache refreshes its directory to admit this member. The call fails, because no storage node runs.
+	laterClient := rpc.NewCacheClient(c.JoinMember("later", protocol.RoleReader).Identity)
+	defer laterClient.Close()
+	_, err := rpc.Call(t.Context(), laterClient, cacheAddress, protocol.GetPage, request)
+	require.Error(t, err)
+
+	// The node reaches no leader, and so serves the earlier pool. The cache may pass its page on, or refuse it.
+	c.StopCoordinator(0)
+	c.restartNode(c.nodes[0])
+	require.Equal(t, lostLeaves, getLeaves(c.reader, c.nodes[0].Address))
+	_, _ = rpc.Call(t.Context(), cacheClient, cacheAddress, protocol.GetPage, request)
+
+	(&sealedCluster{testCluster: c}).deleteData("", c.nodes[0])
+	c.RestartCoordinator(0)
+	require.Equal(t, expected, getLeaves(c.reader, c.nodes[0].Address))
+	actual := getLeaves(cacheClient, cacheAddress)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+}
