@@ -512,3 +512,11 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [backup-restore-ignores-saved-storage-nodes](backup-restore-ignores-saved-storage-nodes.md) | `restore --backup` did not ask the storage nodes that its profile lists |
 | [no-revocation-before-resume](no-revocation-before-resume.md) | Before `resume`, an invitation could be redeemed but not cancelled |
 | [skipped-files-never-move](skipped-files-never-move.md) | Files that a migration skipped were not moved after their shards returned |
+| [cache-keeps-a-stale-nodes-page](cache-keeps-a-stale-nodes-page.md) | A cache keeps a page from a storage node that missed a new pool ID |
+| [cluster-up-during-a-handover](cluster-up-during-a-handover.md) | `cluster up` right after `SIGTERM` leaves the old leader stopped |
+| [failed-read-lowers-checkpoint](failed-read-lowers-checkpoint.md) | A gateway that cannot read the state file lowers its profile's saved version |
+| [pull-beside-a-linked-directory](pull-beside-a-linked-directory.md) | `pool pull` writes into another directory if `--output` has `..` after a link |
+| [refused-recall-keeps-order-revision](refused-recall-keeps-order-revision.md) | A delayed command takes effect after the exchange has refused `recall --generator` |
+| [reused-address-blocks-skip](reused-address-blocks-skip.md) | A replacement at a dead node's address blocks the skip of lost files |
+| [root-creates-gateway-token](root-creates-gateway-token.md) | After root's `pool urls`, the profile's owner cannot start the gateway |
+| [skipped-file-blocks-migration](skipped-file-blocks-migration.md) | A skipped file stops the migration of readable batches |
