@@ -520,3 +520,11 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [reused-address-blocks-skip](reused-address-blocks-skip.md) | A replacement at a dead node's address blocks the skip of lost files |
 | [root-creates-gateway-token](root-creates-gateway-token.md) | After root's `pool urls`, the profile's owner cannot start the gateway |
 | [skipped-file-blocks-migration](skipped-file-blocks-migration.md) | A skipped file stops the migration of readable batches |
+| [declare-lost-stale-authorization](declare-lost-stale-authorization.md) | `declare-lost` obeys a revoked operator, and refuses a new one |
+| [election-before-resume-skips-the-archives](election-before-resume-skips-the-archives.md) | A leader that is elected before `resume` skips the archives |
+| [end-of-drain-not-archived](end-of-drain-not-archived.md) | A restore undoes a drain after `remove-node` has said "can be shut down" |
+| [invitation-reverts-the-pool-key](invitation-reverts-the-pool-key.md) | An invitation from before a new pool ID reverts `pool_key` |
+| [removed-nodes-form-a-restore-quorum](removed-nodes-form-a-restore-quorum.md) | Removed storage nodes can form the quorum of a restore |
+| [repeated-restore-admits-only-a-revoked-operator-key](repeated-restore-admits-only-a-revoked-operator-key.md) | A repeated restore can admit only a revoked key of the last operator |
+| [repeated-restore-readmits-a-lost-members-key](repeated-restore-readmits-a-lost-members-key.md) | A repeated restore readmits the revoked key of a member that joins again |
+| [repeated-restore-suspends-after-a-cancelled-renewal](repeated-restore-suspends-after-a-cancelled-renewal.md) | A repeated restore suspends a member whose unredeemed renewal was cancelled |
