@@ -84,11 +84,16 @@ type stateFile struct {
 	tree tlog.Tree
 	// isUnverified reports a checkpoint that no known key signs.
 	isUnverified bool
+	// readError is set if the file may exist, but its content is unknown.
+	readError error
 }
 
 // readStateFile returns an empty state if the file is missing or malformed.
 func (c *Client) readStateFile() (file stateFile) {
-	file.document, _ = os.ReadFile(c.getStatePath())
+	var err error
+	if file.document, err = os.ReadFile(c.getStatePath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return stateFile{readError: err}
+	}
 	if json.Unmarshal(file.document, &file.state) != nil {
 		return stateFile{}
 	}
@@ -113,10 +118,15 @@ func (c *Client) saveState(ctx context.Context, proofTimeout time.Duration) {
 	file := c.readStateFile()
 	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
-	for file.tree != provenTree && file.tree.N <= trusted.N && c.verifyProfileTree(ctx, file.tree, trusted) {
+	for file.readError == nil && file.tree != provenTree && file.tree.N <= trusted.N &&
+		c.verifyProfileTree(ctx, file.tree, trusted) {
 		provenTree = file.tree
 		// Another process may have saved during the proof.
 		file = c.readStateFile()
+	}
+	if file.readError != nil {
+		slog.Debug("client state was not saved", "error", file.readError)
+		return
 	}
 	replacesCheckpoint := !file.isUnverified && file.tree == provenTree && file.tree.N <= trusted.N
 	if !replacesCheckpoint {
@@ -151,7 +161,7 @@ func (c *Client) synchronizeState(ctx context.Context) {
 	c.mutex.Lock()
 	trusted, provenTree, isForked := c.trusted, c.profileTree, c.forkError != nil
 	c.mutex.Unlock()
-	if isForked || file.isUnverified {
+	if isForked || file.isUnverified || file.readError != nil {
 		return
 	}
 	if file.tree.N < trusted.N {

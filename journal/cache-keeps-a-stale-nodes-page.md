@@ -11,6 +11,8 @@ version 12", while a reader without the cache succeeded (2 of 2 runs). Without t
 not by that of the node that answered. So the earlier pool's page is stored under the new key, and never expires. `extendPage`
 verifies a page after the failover has ended, so it does not ask a storage node.
 
-**Fix.** Open.
+**Fix.** A cache forwards pages and model descriptions, and stores only files.
 
-**Test.** `TestCacheKeepsNoPageOfANodeWithAnEarlierPoolID` is expected to fail.
+**Cost.** Each job's log pages cross the hospital's link.
+
+**Test.** `TestCacheKeepsNoPageOfANodeWithAnEarlierPoolID`.

@@ -10,7 +10,6 @@ not ask for, ended it.
 **Cause.** `forwardImmutable` keys its responses by the request, which has no pool ID, and they never expire. `extendPage`
 verifies a page after the failover has ended, so it does not ask a storage node.
 
-**Fix.** The key includes the restore ID, and whether that restore is resumed. A reader still reports a page that fails verification,
-because it may be forged.
+**Fix.** A cache stores no pages. Adding the restore ID to the key [was not enough](cache-keeps-a-stale-nodes-page.md).
 
 **Test.** `TestCacheServesNoPageOfAnEarlierPoolID`.

@@ -8,4 +8,6 @@ with its old PID. A second later, that coordinator was stopped, in 10 of 12 roun
 **Cause.** A leader answers the readiness check while it tries to hand over its leadership. `StartProcesses` takes one such answer
 as final, so it does not replace that process.
 
-**Open.** `TestClusterUpReplacesALeaderThatIsShuttingDown` is expected to fail.
+**Fix.** A coordinator that is shutting down fails the readiness check.
+
+**Test.** `TestClusterUpReplacesALeaderThatIsShuttingDown`.

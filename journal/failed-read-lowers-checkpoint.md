@@ -9,4 +9,6 @@ to refuse a fork of versions 9 to 15. With a readable file, it kept version 15.
 **Cause.** `readStateFile` takes every read error for a missing file. `synchronizeState` calls it every second, and saves the
 gateway's version over an empty state. Before that fix, a gateway wrote the file only at exit.
 
-**Open.** `TestFailedReadOfTheStateFileKeepsTheSavedCheckpoint` is expected to fail.
+**Fix.** A client replaces no state file that it cannot read.
+
+**Test.** `TestFailedReadOfTheStateFileKeepsTheSavedCheckpoint`.

@@ -12,4 +12,6 @@ Without a directory of that name beside the link, `pool pull`, `audit export --d
 **Cause.** `pullView` creates, locks and checks the path as the kernel resolves it. Each file's path comes from `filepath.Join`,
 which removes `current/..` lexically.
 
-**Open.** `TestPullFollowsTheParentOfALinkedDirectory` is expected to fail.
+**Fix.** Every command resolves its directory and output flags up to their last `..`, before it uses them.
+
+**Test.** `TestPullFollowsTheParentOfALinkedDirectory`.

@@ -10,4 +10,6 @@ attempt once the exchange answers it.
 **Cause.** `recall` resolves the generator's prefix with an unordered read of the site's account, and returns that refusal.
 As in [local-refusal-keeps-order-revision](local-refusal-keeps-order-revision.md), the order revision stays.
 
-**Open.** `TestRefusedRecallOfAGeneratorEndsADelayedAttempt` is expected to fail.
+**Fix.** That refusal advances the order revision in the same way.
+
+**Test.** `TestRefusedRecallOfAGeneratorEndsADelayedAttempt`.

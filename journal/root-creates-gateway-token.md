@@ -9,4 +9,6 @@ profile's new file gets the owner of its directory.
 **Cause.** `createToken` uses `durable.WriteFile`, which keeps only the owner of a replaced file. So does `writeSharingProfile`,
 for `gateway.share`.
 
-**Open.** `TestGatewayTokenThatRootCreatesBelongsToTheOwnerOfTheProfile` is expected to fail. It needs root.
+**Fix.** Both get the owner of their directory.
+
+**Test.** `TestGatewayTokenThatRootCreatesBelongsToTheOwnerOfTheProfile`. It needs root.

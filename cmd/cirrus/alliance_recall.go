@@ -49,6 +49,10 @@ func newAllianceRecallCommand() *cobra.Command {
 			}
 			return account.Charges, err
 		})
+		if err != nil && !protocol.IsTransient(err) {
+			// Like the ledger's refusal, this one must end a delayed attempt of an earlier command.
+			_, err = getCheckedDirectory(command.Context(), operator, func(*protocol.Directory) error { return err })
+		}
 		if err != nil {
 			return err
 		}

@@ -64,7 +64,7 @@ func writeSharingProfile(path, url string, token webserver.Token) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(path, document)
+	return durable.WriteFileAsDirectoryOwner(path, document)
 }
 
 func newURLsCommand() *cobra.Command {

@@ -120,6 +120,10 @@ func (s *Server) finishPoll(ctx context.Context, peer protocol.Peer, waitError e
 }
 
 func (s *Server) watchLeader(ctx context.Context, _ protocol.Peer, known protocol.Leader) (protocol.Leader, error) {
+	// A readiness check names no leader. Other callers must still learn the result of a handover.
+	if s.isStopping.Load() && known == (protocol.Leader{}) {
+		return known, protocol.NewError(protocol.CodeUnavailable, "%s is shutting down", s.client.Identity.Name)
+	}
 	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
 	defer cancel()
 	for {

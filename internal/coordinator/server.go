@@ -38,6 +38,7 @@ type Server struct {
 	replica     *replication.Replica
 	router      *rpc.Router
 	// background holds the goroutines that must end before the replica closes.
+	isStopping atomic.Bool
 	background sync.WaitGroup
 
 	// driver is set while this coordinator leads.
@@ -146,6 +147,7 @@ func (s *Server) GetAddress() string { return s.client.Identity.Address }
 func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	slog.Info("coordinator started", "name", s.client.Identity.Name, "address", listener.Addr().String())
 	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { s.isStopping.Store(true) })
 	// The handover needs the HTTP server, so that stops last.
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {

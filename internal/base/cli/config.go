@@ -26,6 +26,7 @@ func addGlobalFlags(root *cobra.Command) {
 				return fmt.Errorf("--config %s: %w", path, err)
 			}
 		}
+		resolvePathFlags(command)
 		return configureLogging(command.Flag("log-format").Value.String(), command.Flag("log-level").Value.String())
 	}
 }

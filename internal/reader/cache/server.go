@@ -88,8 +88,9 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	router.HandleRoute(http.MethodGet, protocol.FileRoute, s.serveFile)
 	router.HandleRoute(http.MethodGet, protocol.ViewRoute, s.serveView)
 	rpc.ServeKeyHistory(router, s.client.Identity)
-	forwardImmutable(s, router, protocol.GetPage)
-	forwardImmutable(s, router, protocol.DescribeModel)
+	// These are not stored, because a node that has missed a new pool ID answers for the earlier pool.
+	rpc.Handle(router, protocol.GetPage, newForwarder(s, protocol.GetPage))
+	rpc.Handle(router, protocol.DescribeModel, newForwarder(s, protocol.DescribeModel))
 	// These change: the signing key after a restore, the pending models, the directory and the recalls.
 	rpc.Handle(router, protocol.GetCheckpoint, newForwarder(s, protocol.GetCheckpoint))
 	rpc.Handle(router, protocol.ListPendingModels, newForwarder(s, protocol.ListPendingModels))
@@ -127,33 +128,6 @@ func newForwarder[Request, Response any](
 	return func(ctx context.Context, _ protocol.Peer, request Request) (Response, error) {
 		return transfer.CallAny(ctx, s.getNodes(), endpoint, request)
 	}
-}
-
-func forwardImmutable[Request comparable, Response any](
-	s *Server,
-	router *rpc.Router,
-	endpoint protocol.Endpoint[Request, Response],
-) {
-	// A restore that resumes under a new pool ID can give a version other entries.
-	type responseKey struct {
-		request     Request
-		restoreID   int64
-		isRestoring bool
-	}
-	responses := expirable.NewLRU[responseKey, Response](maxResponseCount, nil, noExpiry)
-	forward := newForwarder(s, endpoint)
-	rpc.Handle(router, endpoint, func(ctx context.Context, caller protocol.Peer, request Request) (Response, error) {
-		directory := s.members.GetSnapshot()
-		key := responseKey{request, directory.RestoreID, directory.IsRestoring}
-		if response, isCached := responses.Get(key); isCached {
-			return response, nil
-		}
-		response, err := forward(ctx, caller, request)
-		if err == nil {
-			responses.Add(key, response)
-		}
-		return response, err
-	})
 }
 
 // readFile needs no check of its own, because storage nodes give a cache only files of the pool.

@@ -119,7 +119,8 @@ func (s *Site) saveArtifact(charge Charge, tableSchema *schema.Schema, model []b
 	}
 	stored.IDSuffix = s.newIDSuffix(stored)
 	info := stored.describeArtifact()
-	if err := durable.WriteFileAsDirectoryOwner(s.getPath(artifactDirectory, info.ID.String()+modelSuffix), model); err != nil {
+	modelPath := s.getPath(artifactDirectory, info.ID.String()+modelSuffix)
+	if err := durable.WriteFileAsDirectoryOwner(modelPath, model); err != nil {
 		return info, err
 	}
 	headerPath := s.getPath(artifactDirectory, info.ID.String()+headerSuffix)

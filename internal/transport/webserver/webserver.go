@@ -115,7 +115,7 @@ func LoadToken(path string) (Token, error) {
 // createToken never replaces a file, so that concurrent commands agree on the first one's token.
 func createToken(path string) error {
 	temporaryPath := path + "." + rand.Text()
-	if err := durable.WriteFile(temporaryPath, []byte(rand.Text())); err != nil {
+	if err := durable.WriteFileAsDirectoryOwner(temporaryPath, []byte(rand.Text())); err != nil {
 		return err
 	}
 	err := os.Link(temporaryPath, path)

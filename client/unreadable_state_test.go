@@ -7,11 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/failed-read-lowers-checkpoint.md.
 func TestFailedReadOfTheStateFileKeepsTheSavedCheckpoint(t *testing.T) {
 	profile := startSharedProfile(t)
 	profile.saveLog("a")
@@ -28,5 +25,5 @@ func TestFailedReadOfTheStateFileKeepsTheSavedCheckpoint(t *testing.T) {
 	require.NoError(t, os.Rename(contentPath, targetPath))
 
 	actual := profile.loadSavedTree()
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected.N, actual.N) })
+	require.Equal(t, expected.N, actual.N)
 }

@@ -9,10 +9,8 @@ import (
 
 	"cirrus.example/cirrus/internal/reader/gateway"
 	"cirrus.example/cirrus/internal/transport/pki"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/root-creates-gateway-token.md.
 func TestGatewayTokenThatRootCreatesBelongsToTheOwnerOfTheProfile(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can assign another owner")
@@ -27,5 +25,5 @@ func TestGatewayTokenThatRootCreatesBelongsToTheOwnerOfTheProfile(t *testing.T) 
 	a.runAs("reader", "pool", "urls", "--table", "labs", "--view", "published").requireExitStatus(t, 0)
 
 	ownerID := getOwnerID(t, filepath.Join(directory, gateway.TokenFile))
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, siteUserID, ownerID) })
+	require.Equal(t, siteUserID, ownerID)
 }

@@ -8,10 +8,8 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/refused-recall-keeps-order-revision.md.
 func TestRefusedRecallOfAGeneratorEndsADelayedAttempt(t *testing.T) {
 	c := coordinatortest.Start(t, 1, 1)
 	added := protocol.Node{Name: "added-storage", Address: "127.0.0.1:1"}
@@ -30,7 +28,5 @@ func TestRefusedRecallOfAGeneratorEndsADelayedAttempt(t *testing.T) {
 
 	err = sendAddition()
 	isMember := c.GetDirectory().HasStorageNode(added.Name)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.False(t, isMember, "the delayed attempt returned the error %v", err)
-	})
+	require.False(t, isMember, "the delayed attempt returned the error %v", err)
 }

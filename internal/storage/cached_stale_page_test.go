@@ -14,10 +14,8 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/cache-keeps-a-stale-nodes-page.md.
 func TestCacheKeepsNoPageOfANodeWithAnEarlierPoolID(t *testing.T) {
 	c := startCluster(t, 1)
 	c.JoinMember("cache", protocol.RoleCache)
@@ -64,5 +62,5 @@ func TestCacheKeepsNoPageOfANodeWithAnEarlierPoolID(t *testing.T) {
 	c.RestartCoordinator(0)
 	require.Equal(t, expected, getLeaves(c.reader, c.nodes[0].Address))
 	actual := getLeaves(cacheClient, cacheAddress)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+	require.Equal(t, expected, actual)
 }

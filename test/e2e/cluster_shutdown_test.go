@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -9,10 +10,8 @@ import (
 
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/cluster-up-during-a-handover.md.
 func TestClusterUpReplacesALeaderThatIsShuttingDown(t *testing.T) {
 	// The command must reach the leader before its handover ends, which one round does not guarantee.
 	const maxRoundCount = 20
@@ -27,6 +26,11 @@ func TestClusterUpReplacesALeaderThatIsShuttingDown(t *testing.T) {
 			signaledPIDs[process] = process.GetPID()
 			require.NoError(t, process.SendSignal(syscall.SIGTERM))
 		}
+		// A process answers as usual until it has handled its signal. The followers exit first.
+		require.Eventually(t, func() bool {
+			return slices.ContainsFunc(local.ListProcesses(protocol.RoleCoordinator),
+				func(process *localcluster.Process) bool { return process.GetPID() == 0 })
+		}, time.Minute, 50*time.Millisecond)
 		runCommand("cirrus", "cluster", "up", "--dir", directory).requireExitStatus(t, 0)
 		for process, pid := range signaledPIDs {
 			require.Eventually(t, func() bool { return process.GetPID() != pid }, time.Minute, 50*time.Millisecond)
@@ -35,5 +39,5 @@ func TestClusterUpReplacesALeaderThatIsShuttingDown(t *testing.T) {
 			}
 		}
 	}
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, stoppedNames) })
+	require.Empty(t, stoppedNames)
 }

@@ -6,11 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/pull-beside-a-linked-directory.md.
 func TestPullFollowsTheParentOfALinkedDirectory(t *testing.T) {
 	t.Parallel()
 	a := startTrainedAlliance(t)
@@ -20,9 +17,10 @@ func TestPullFollowsTheParentOfALinkedDirectory(t *testing.T) {
 	require.NoError(t, os.Symlink(t.TempDir(), linkPath))
 	require.NoError(t, os.Mkdir(unrelatedDirectory, 0o700))
 
-	a.runAs("reader", "pool", "pull", "--table", "labs", "--view", "published", "--output", linkPath+"/../labs")
+	a.runAs("reader", "pool", "pull", "--table", "labs", "--view", "published", "--output", linkPath+"/../labs").
+		requireExitStatus(t, 0)
 
 	files, err := os.ReadDir(unrelatedDirectory)
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, files) })
+	require.Empty(t, files)
 }
