@@ -72,7 +72,7 @@ func (e *blockEncoder) buildGroupKey(block *source.Block, row int, recordTime ti
 		if name == e.mapping.PatientID {
 			continue
 		}
-		part := e.parseKey(e.getCells(block, name)[row])
+		part := e.parseKey(block.GetGroupCell(name, row, e.getCells(block, name)[row]))
 		key += part + "\x00"
 		if part == "" {
 			hasBlank = true

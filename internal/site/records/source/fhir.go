@@ -60,7 +60,7 @@ type resource struct {
 	ResourceType, ID, Status            string
 	Subject                             reference
 	Encounter                           struct{ Reference string }
-	Contained, Identifier               json.RawMessage
+	Contained, Identifier, Period       json.RawMessage
 	EffectiveDateTime, EffectiveInstant string
 	EffectivePeriod                     struct{ Start string }
 	Component                           []result
@@ -86,6 +86,10 @@ type resource struct {
 	// isURNSubject and referencedID are set if a subject in the Bundle names this entry by its URN, or by that ID.
 	isURNSubject bool
 	referencedID string
+	// encounterKey identifies the visit of an Observation among those of its patient. It is empty if that is unknown.
+	encounterKey string
+	// hasEncounterEntry is set once a Bundle has resolved the encounter, whose URN an enclosing Bundle may reuse.
+	hasEncounterEntry bool
 }
 
 func newResourceReader(file io.Reader) (*lineReader, error) {
@@ -162,6 +166,7 @@ func (d resourceDecoder) appendResource(block *Block, line int, parsed *resource
 		block.Ignored = append(block.Ignored, SkippedRecord{line, parsed.ResourceType + " without a coded test"})
 	}
 	for _, cells := range rows {
+		block.addEncounterKey(parsed)
 		block.Lines = append(block.Lines, line)
 		for index, field := range fields {
 			block.Columns[index] = append(block.Columns[index], cells[field])
@@ -185,9 +190,10 @@ func parseResources(content []byte, depth int) (resources []*resource, _ error) 
 		return nil, fmt.Errorf("not a valid %s", parsed.ResourceType)
 	case !parsed.hasType("Bundle"):
 		parsed.resolveSubject()
+		parsed.resolveEncounter()
 		return []*resource{parsed}, nil
 	}
-	entriesByURN := map[string]*resource{}
+	entriesByURN, encounters := map[string]*resource{}, encounterIndex{}
 	for _, entry := range parsed.Entry {
 		if strings.EqualFold(entry.Request.Method, "DELETE") {
 			resourceType, id := ParseReference(entry.Request.URL)
@@ -207,9 +213,11 @@ func parseResources(content []byte, depth int) (resources []*resource, _ error) 
 		}
 		if err == nil && len(entries) == 1 && strings.HasPrefix(entry.FullURL, "urn:") {
 			entriesByURN[entry.FullURL] = entries[0]
+			encounters.addEntry(entry.FullURL, entries[0])
 		}
 		resources = append(resources, entries...)
 	}
+	encounters.resolveReferences(resources)
 	resolveEntries(resources, entriesByURN)
 	return resources, nil
 }

@@ -123,6 +123,8 @@ type Block struct {
 	Unordered, Obsolete []SkippedRecord
 	// Subjects holds the patients whom FHIR Observations name by a URN or contain.
 	Subjects []Subject
+	// encounterKeysByRow holds the FHIR encounter keys that differ from the field FHIREncounter.
+	encounterKeysByRow map[int]string
 }
 
 // SkippedRecord is a record that gives no row.
