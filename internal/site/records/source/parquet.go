@@ -57,6 +57,7 @@ func (t *Table) openParquet(reader io.ReaderAt, size int64, imageField string) e
 	}
 	t.Format, t.RowCount = FormatParquet, int(max(file.NumRows(), 0))
 	t.rowSize = int(size) / max(t.RowCount, 1)
+	installPaddingTypes(file.Root())
 	columns := file.Root().Columns()
 	zoneNames := readZoneNames(file)
 	for _, column := range columns {
