@@ -29,7 +29,7 @@ var (
 // parsePatientID returns the identity of the patient whom a cell of file names, or "" if the cell does
 // not determine one. It is the only source of identities, for records, fill_down and joins in every format.
 func (in *input) parsePatientID(cell source.Cell, file *source.Table) string {
-	if cell.IsRounded || math.Abs(cell.Number) >= maxExactInteger || isMisencoded(cell, file) {
+	if isRounded(cell) || isMisencoded(cell, file) {
 		return ""
 	}
 	text := cell.String()
@@ -56,10 +56,15 @@ func (in *input) hasUndeclaredPeriod(text string) bool {
 
 // parseKey returns the canonical form of an identifier, or "" if it is unusable or declared missing.
 func (in *input) parseKey(cell source.Cell) string {
-	if key := in.normalizeLocalKey(cell); !in.mapping.missingSet[key] && !isSpreadsheetError(cell) {
+	if key := in.normalizeLocalKey(cell); !in.mapping.missingSet[key] && !isSpreadsheetError(cell) && !isRounded(cell) {
 		return key
 	}
 	return ""
+}
+
+// isRounded reports whether cell is a number whose floating-point type represents several integers by it.
+func isRounded(cell source.Cell) bool {
+	return cell.IsRounded || math.Abs(cell.Number) >= maxExactInteger
 }
 
 // isSpreadsheetError reports whether a formula gave no value, which would merge all records that it was meant to identify.

@@ -178,6 +178,12 @@ func (in *input) parseJoinKey(name string, cell source.Cell, file *source.Table)
 	return in.parseKey(cell)
 }
 
+// isRoundedJoinKey reports whether a cell that is matched with the field name is rounded and not declared missing.
+// It is false for the patient ID, which has its own issues.
+func (in *input) isRoundedJoinKey(name string, cell source.Cell) bool {
+	return isRounded(cell) && name != in.mapping.PatientID && !in.mapping.missingSet[normalizeKey(cell)]
+}
+
 func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issueLog) {
 	for _, record := range block.Malformed {
 		issues.addIssue(IssueMalformedRecord, part.name, record.Line, record.Cause)
@@ -192,6 +198,9 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 		t.subjects = append(t.subjects, packSubjects(part.normalizeSubjects(block.Subjects))...)
 	}
 	for row, line := range block.Lines {
+		if cell := block.Columns[0][row]; part.isRoundedJoinKey(part.key, cell) {
+			issues.addIssue(IssueRoundedKey, part.name, line, cell.String())
+		}
 		added := &joinedRow{cells: make([]source.Cell, part.fieldCount)}
 		for index := range added.cells {
 			added.cells[index] = block.Columns[index+1][row]
@@ -258,6 +267,11 @@ func (in *input) joinBlock(block *source.Block, encoded *encodedBlock) {
 			patientCells = block.Columns[located.index]
 		}
 		for row, key := range in.getCells(block, join.Key) {
+			if in.isRoundedJoinKey(join.Key, key) {
+				// An unmatched record would get the label's default, although the file may have its label.
+				encoded.skipRow(row, IssueRoundedKey, join.Key, key.String())
+				continue
+			}
 			value := in.parseJoinKey(join.Key, key, in.fieldsByName[join.Key].file.Table)
 			match := file.joined.rowsByKey[joinKey{value: value}]
 			if patientCells != nil {

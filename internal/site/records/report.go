@@ -71,6 +71,7 @@ const (
 	IssueAmbiguousRevision   IssueKind = "ambiguous_revision"
 	IssueAmbiguousPatientID  IssueKind = "ambiguous_patient_id"
 	IssueSharedKey           IssueKind = "shared_key"
+	IssueRoundedKey          IssueKind = "rounded_key"
 )
 
 var adviceByKind = map[IssueKind]string{
@@ -164,6 +165,8 @@ var adviceByKind = map[IssueKind]string{
 		`Set the mapping's decimal to "." if they are different people, or else to ",".`,
 	IssueSharedKey: "Several patients have this key in the joined file that supplies the patient ID, so ALL RECORDS WITH " +
 		"THE KEY ARE DROPPED. Make each key unique to a patient, or add the patient ID to the input.",
+	IssueRoundedKey: "The join key is too large for its floating-point type, so digits may be lost and THE RECORD IS " +
+		"DROPPED. Export the key from its source as an integer or as text.",
 }
 
 // Issue counts one kind of problem in one column.
@@ -264,7 +267,8 @@ func (l issueLog) buildReport() *Report {
 			report.UnknownCellCount += issue.Count
 		case IssueOutOfRange:
 			report.ClampedCellCount += issue.Count
-		case IssueMalformedRecord, IssueNoPatientID, IssueNoLabel, IssueRepeatedPatient, IssueUnreadableImage:
+		case IssueMalformedRecord, IssueNoPatientID, IssueNoLabel, IssueRepeatedPatient, IssueUnreadableImage,
+			IssueRoundedKey:
 			report.DroppedRowCount += issue.Count
 		}
 	}

@@ -94,7 +94,7 @@ func ListFindings(input *records.Report, options Options) (findings []Finding) {
 var failingIssueKinds = []records.IssueKind{
 	records.IssueUnitRow, records.IssueObsoleteResult, records.IssueConflictingUnit, records.IssueAmbiguousComparator,
 	records.IssueConflictingIdentity, records.IssueAmbiguousPatientID, records.IssueSharedKey,
-	records.IssueUncalculatedFormula, records.IssueAmbiguousUnit, records.IssueUndeclaredUnit,
+	records.IssueUncalculatedFormula, records.IssueAmbiguousUnit, records.IssueUndeclaredUnit, records.IssueRoundedKey,
 }
 
 // listLocalFindings returns the faults that one patient can cause alone, which CheckInput must ignore.
