@@ -6,9 +6,14 @@
 it again. After a repeated restore, only a copy of the profile with the revoked key could run `resume`. The current profile,
 the founding profile and both other operators were refused. Without the second replacement, the current profile worked.
 
-**Cause.** `RepeatRestrictions` exempts the last active operator, and leaves it the archive's `KeyDigest`. It does not apply
+**Cause.** `RepeatRestrictions` exempted the last active operator, and left it the archive's `KeyDigest`. It did not apply
 the key that the superseded restore had assigned.
 
-**Fix.** Open.
+**Fix.** If that operator redeemed an `invite --new-key` of the superseded restore, `repeatKeyReplacement` revokes the
+archive's key and admits only the new one. A member of the same name in another role passes on no key.
 
-**Test.** `TestRepeatedRestoreAdmitsTheCurrentKeyOfTheLastOperator` is expected to fail.
+**Cost.** Two more audit events. If the invitation was not yet redeemed, there is no new key, so the revocation is still
+undone and `resume` names the operator.
+
+**Tests.** `TestRepeatedRestoreAdmitsTheCurrentKeyOfTheLastOperator`, `TestLastOperatorKeepsItsNewestKeyInEachRepeatedRestore`
+and `TestLastOperatorGetsNoKeyOfAReaderWithItsName`.

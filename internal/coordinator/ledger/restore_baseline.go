@@ -37,6 +37,13 @@ type baselineRecord struct {
 	RecordsRequests bool `cbor:",omitempty"`
 	// CancelledNames were named by a CancelInvitation or a ReplaceKey since. Both end any earlier invitation.
 	CancelledNames []string `cbor:",omitempty"`
+	// RedeemedInvitations were redeemed before the restore began.
+	RedeemedInvitations []redeemedInvitation `cbor:",omitempty"`
+}
+
+type redeemedInvitation struct {
+	Name        string
+	TokenDigest digest.Digest
 }
 
 // restoreOutcome is written outside the log too. BeginRestore clears it.
@@ -76,9 +83,13 @@ func (tx *transaction) saveBaseline() {
 			baseline.RestrictedMembers = append(baseline.RestrictedMembers, member)
 		}
 	}
-	for _, invitation := range invitations.scan(tx, "") {
+	for name, invitation := range invitations.scan(tx, "") {
 		if invitation.KeyDigest.IsZero() && (!IsRestoring(tx) || predatesRestore(tx, invitation)) {
 			baseline.TokenDigests = append(baseline.TokenDigests, invitation.TokenDigest)
+		}
+		if !invitation.KeyDigest.IsZero() && !IsRestoring(tx) {
+			redeemed := redeemedInvitation{Name: name, TokenDigest: invitation.TokenDigest}
+			baseline.RedeemedInvitations = append(baseline.RedeemedInvitations, redeemed)
 		}
 	}
 	restoreBaseline.set(tx, baseline)

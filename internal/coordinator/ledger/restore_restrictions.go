@@ -9,12 +9,13 @@ import (
 
 // RepeatRestrictions follows SupersedeRestore, and repeats the suspensions and revocations of superseded.
 // It exempts the last active operator, preferably founderName, because no other could resume the exchange.
-// It returns the decisions that it repeated, and the name of the exempt operator or "".
+// It returns the decisions that it repeated, and the name of the operator whose restriction it undid or "".
 func RepeatRestrictions(
 	store kv.ReadWriter, timeMs int64, superseded SupersededRestore, founderName string,
 ) (repeated []protocol.LostDecision, exemptName string) {
 	tx := &transaction{ReadWriter: store, timeMs: timeMs, result: new(Result)}
-	superseded.SuspendedNames = slices.Concat(superseded.SuspendedNames, superseded.listRedeemedNames(tx))
+	suspendedNames := superseded.SuspendedNames
+	superseded.SuspendedNames = slices.Concat(suspendedNames, superseded.listRedeemedNames(tx))
 	names := slices.Concat(superseded.SuspendedNames, superseded.RevokedNames, superseded.lostNames)
 	slices.Sort(names)
 	names = slices.Compact(names)
@@ -24,7 +25,10 @@ func RepeatRestrictions(
 	for _, name := range names {
 		decisions := superseded.listMissingDecisions(tx, name)
 		if len(decisions) > 0 && slices.Equal(listActiveOperators(tx), []string{name}) {
-			exemptName = name
+			if isReplaced := tx.repeatKeyReplacement(superseded, name); !isReplaced ||
+				slices.Contains(suspendedNames, name) {
+				exemptName = name
+			}
 			tx.discardSupersededDecisions(name)
 			continue
 		}
@@ -34,6 +38,23 @@ func RepeatRestrictions(
 		repeated = append(repeated, decisions...)
 	}
 	return repeated, exemptName
+}
+
+// repeatKeyReplacement admits only the key with which the named operator joined after a ReplaceKey during
+// superseded. It returns false, and changes nothing, if there is no such key.
+func (tx *transaction) repeatKeyReplacement(superseded SupersededRestore, name string) (isReplaced bool) {
+	keyDigest := superseded.keyDigests[name]
+	if !slices.Contains(superseded.CancelledNames, name) || !slices.Contains(superseded.RevokedNames, name) ||
+		!slices.Contains(superseded.operatorNames, name) || keyDigest.IsZero() || keyDigest == unassignedKeyDigest {
+		return false
+	}
+	if member := GetMember(tx, name); member.KeyDigest != keyDigest {
+		tx.repeatRestriction(protocol.LostDecision{Name: name, IsRevocation: true})
+		member.KeyDigest = keyDigest
+		tx.updateMember(member)
+		tx.recordAction(protocol.Event{}, "admitted the key with which %s joined during the previous restore", name)
+	}
+	return true
 }
 
 // RepeatCancellations follows RepeatRestrictions, and cancels the open invitations of superseded.CancelledNames.
@@ -56,7 +77,8 @@ func (s SupersededRestore) listRedeemedNames(store kv.Reader) (names []string) {
 		member, isMember := members.get(store, name)
 		invitation, _ := invitations.get(store, name)
 		keyDigest, wasMember := s.keyDigests[name]
-		if isMember && (!invitation.KeyDigest.IsZero() || !wasMember || keyDigest != member.KeyDigest) {
+		isRedeemed := !invitation.KeyDigest.IsZero() && !slices.Contains(s.RedeemedTokenDigests, invitation.TokenDigest)
+		if isMember && (isRedeemed || !wasMember || keyDigest != member.KeyDigest) {
 			names = append(names, name)
 		}
 	}
@@ -69,8 +91,8 @@ func (s SupersededRestore) listMissingDecisions(store kv.Reader, name string) (d
 	canRevoke := HasClusterVersion(store, protocol.ClusterVersion4)
 	member, isMember := members.get(store, name)
 	if !isMember {
-		// The member could otherwise redeem its invitation a second time.
-		if canRevoke && hasRestoredInvitation(store, name) {
+		// The member could otherwise redeem its invitation a second time, and a new one would readmit its old keys.
+		if canRevoke && needsJoinRecovery(store, name) {
 			decisions = append(decisions, protocol.LostDecision{Name: name, IsJoin: true})
 		}
 		return decisions

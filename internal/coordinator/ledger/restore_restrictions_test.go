@@ -155,3 +155,87 @@ func TestRepeatedRestoreKeepsTheReplacementOfAnUnassignedKey(t *testing.T) {
 		requireNoChange(t, second, protocol.CodeForbidden, anonymousPeer, join)
 	}
 }
+
+func TestThirdRestoreAdmitsOnlyTheNewKeyOfALostSuspendedMember(t *testing.T) {
+	first, second := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+	third := ledgertest.NewLedger(7, false)
+	peer := protocol.Peer{Name: "deputy", Role: protocol.RoleOperator}
+	ledger.BeginRestore(first, first.TimeMs, "a backup")
+	ledgertest.MustExecute(first, anonymousPeer, inviteMember(first, peer))
+	executeSuspension(first, ledgertest.Operator, peer.Name, true)
+	replaceRestore(first, second)
+	replaceRestore(second, third)
+	join := inviteMember(third, peer)
+	join.KeyDigest = ledgertest.MakeDigest("second key")
+	ledgertest.MustExecute(third, anonymousPeer, join)
+	require.Equal(t, join.KeyDigest, ledger.GetMember(third, peer.Name).KeyDigest)
+}
+
+func TestCancelledRenewalSuspendsOnlyAMemberThatRedeemedAnotherInvitation(t *testing.T) {
+	for _, isRedeemed := range []bool{false, true} {
+		first, second := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+		third := ledgertest.NewLedger(7, false)
+		peer := protocol.Peer{Name: "renewed", Role: protocol.RoleReader}
+		var join ledger.Join
+		for _, l := range []*ledgertest.Ledger{first, second, third} {
+			join = inviteMember(l, peer)
+			ledgertest.MustExecute(l, anonymousPeer, join)
+		}
+		join.TokenDigest = ledgertest.MakeDigest("renewal")
+		renewal := ledger.Invite{Peer: peer, TokenDigest: join.TokenDigest, IsRenewal: true}
+		if isRedeemed {
+			ledgertest.MustExecute(third, ledgertest.Operator, renewal)
+			ledgertest.MustExecute(third, anonymousPeer, join)
+		}
+		ledger.BeginRestore(first, first.TimeMs, "a backup")
+		ledgertest.MustExecute(first, ledgertest.Operator, renewal)
+		ledgertest.MustExecute(first, ledgertest.Operator, ledger.CancelInvitation(peer.Name))
+		repeated, _ := replaceRestore(first, second)
+		require.Empty(t, repeated)
+		replaceRestore(second, third)
+		require.Equal(t, isRedeemed, ledger.GetMember(third, peer.Name).IsSuspended)
+	}
+}
+
+func TestLastOperatorKeepsItsNewestKeyInEachRepeatedRestore(t *testing.T) {
+	for _, state := range []string{"invited", "joined", "suspended"} {
+		first, second := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+		third := ledgertest.NewLedger(7, false)
+		founder, deputy := ledgertest.Operator, protocol.Peer{Name: "deputy", Role: protocol.RoleOperator}
+		join := ledger.Join{Name: founder.Name, TokenDigest: ledgertest.MakeDigest("token")}
+		ledger.BeginRestore(first, first.TimeMs, "a backup")
+		ledgertest.MustExecute(first, anonymousPeer, inviteMember(first, deputy))
+		ledgertest.MustExecute(first, deputy, ledger.ReplaceKey{Peer: founder, TokenDigest: join.TokenDigest})
+		if state != "invited" {
+			join.KeyDigest = ledgertest.MakeDigest("second key")
+			ledgertest.MustExecute(first, anonymousPeer, join)
+		}
+		if state == "suspended" {
+			executeSuspension(first, deputy, founder.Name, true)
+		}
+		_, exemptName := replaceRestore(first, second)
+		require.Equal(t, state != "joined", exemptName == founder.Name, state)
+		replaceRestore(second, third)
+		for _, l := range []*ledgertest.Ledger{second, third} {
+			member := ledger.GetMember(l, founder.Name)
+			require.Equal(t, join.KeyDigest, member.KeyDigest, state)
+			require.False(t, member.IsSuspended, state)
+		}
+	}
+}
+
+func TestLastOperatorGetsNoKeyOfAReaderWithItsName(t *testing.T) {
+	first, second := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+	deputy := protocol.Peer{Name: "deputy", Role: protocol.RoleOperator}
+	reader := protocol.Peer{Name: deputy.Name, Role: protocol.RoleReader}
+	ledgertest.MustExecute(second, anonymousPeer, inviteMember(second, deputy))
+	executeSuspension(second, deputy, ledgertest.Operator.Name, true)
+	ledger.BeginRestore(first, first.TimeMs, "a backup")
+	join := inviteMember(first, reader)
+	ledgertest.MustExecute(first, anonymousPeer, join)
+	join.TokenDigest, join.KeyDigest = ledgertest.MakeDigest("token"), ledgertest.MakeDigest("second key")
+	ledgertest.MustExecute(first, ledgertest.Operator, ledger.ReplaceKey{Peer: reader, TokenDigest: join.TokenDigest})
+	ledgertest.MustExecute(first, anonymousPeer, join)
+	replaceRestore(first, second)
+	require.Zero(t, ledger.GetMember(second, deputy.Name).KeyDigest)
+}

@@ -20,12 +20,17 @@ type SupersededRestore struct {
 	MayLackRequests bool `cbor:",omitempty"`
 	// CancelledNames had an invitation cancelled, or replaced by ReplaceKey, during it.
 	CancelledNames []string `cbor:",omitempty"`
+	// RedeemedTokenDigests identify the invitations that CancelledNames had redeemed before the restore of their
+	// first cancellation, which therefore did not end them.
+	RedeemedTokenDigests []digest.Digest `cbor:",omitempty"`
 
 	// keyDigests has each member's KeyDigest, and lostNames the keys of lostMembers. Neither is stored.
 	keyDigests map[string]digest.Digest
 	lostNames  []string
 	// lastRevision is the revision of its newest directory. It is not stored either.
 	lastRevision uint64
+	// operatorNames includes the inactive operators, and is not stored.
+	operatorNames []string
 }
 
 // DescribeSupersededRestore returns the argument of SupersedeRestore for a state that replaces store. It
@@ -38,6 +43,12 @@ func DescribeSupersededRestore(store kv.Reader) SupersededRestore {
 	}
 	superseded.lastRevision = GetRevision(store)
 	superseded.MayLackRequests = superseded.MayLackRequests || !baseline.RecordsRequests
+	for _, invitation := range baseline.RedeemedInvitations {
+		if slices.Contains(baseline.CancelledNames, invitation.Name) &&
+			!slices.Contains(superseded.CancelledNames, invitation.Name) {
+			superseded.RedeemedTokenDigests = append(superseded.RedeemedTokenDigests, invitation.TokenDigest)
+		}
+	}
 	cancelledNames := slices.Concat(superseded.CancelledNames, baseline.CancelledNames)
 	slices.Sort(cancelledNames)
 	superseded.CancelledNames = slices.Compact(cancelledNames)
@@ -53,6 +64,9 @@ func DescribeSupersededRestore(store kv.Reader) SupersededRestore {
 	}
 	for name, member := range members.scan(store, "") {
 		superseded.keyDigests[name] = member.KeyDigest
+		if member.Role == protocol.RoleOperator {
+			superseded.operatorNames = append(superseded.operatorNames, name)
+		}
 		if member.IsSuspended && !inherited[name].IsSuspended {
 			superseded.SuspendedNames = append(superseded.SuspendedNames, name)
 		}

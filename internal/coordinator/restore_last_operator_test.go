@@ -8,7 +8,6 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/repeated-restore-admits-only-a-revoked-operator-key.md.
@@ -30,5 +29,5 @@ func TestRepeatedRestoreAdmitsTheCurrentKeyOfTheLastOperator(t *testing.T) {
 	coordinatortest.Call(t, e.auditor, protocol.GetStatus, protocol.Empty{})
 
 	_, err := rpc.CallLeader(t.Context(), e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }

@@ -8,7 +8,6 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/repeated-restore-suspends-after-a-cancelled-renewal.md.
@@ -25,5 +24,5 @@ func TestRepeatedRestoreSuspendsNoMemberForAnUnredeemedRenewal(t *testing.T) {
 	e.resumeUnderSamePoolID()
 
 	member := e.getMember("reader")
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.False(t, member.IsSuspended) })
+	require.False(t, member.IsSuspended)
 }

@@ -7,7 +7,6 @@ import (
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/repeated-restore-readmits-a-lost-members-key.md.
@@ -22,5 +21,5 @@ func TestRejoinInARepeatedRestoreReadmitsNoRevokedKey(t *testing.T) {
 	require.NoError(t, rpc.JoinAlliance(t.Context(), t.TempDir(), e.InviteMember("deputy", protocol.RoleOperator), nil))
 
 	_, err := rpc.CallLeader(t.Context(), revoked, protocol.GetStatus, protocol.Empty{})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.ErrorContains(t, err, "revoked") })
+	require.ErrorContains(t, err, "revoked")
 }
