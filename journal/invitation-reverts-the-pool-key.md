@@ -6,8 +6,15 @@
 and redeemed the invitation in that directory. `join` succeeded and wrote the old `pool_key` without a warning, so
 `pool show` failed verification. An invitation from after `resume` worked. Release 0.5.0 has the same bug.
 
-**Cause.** For a renewal, `PrepareIdentity` keeps only `proxy` and `cache` of the existing profile.
+**Cause.** For a renewal, `PrepareIdentity` kept only `proxy` and `cache` of the existing profile.
 
-**Fix.** Open.
+**Fix.** An invitation for the founding pool ID no longer replaces a valid `pool_key` for a later ID.
 
-**Test.** `TestEarlierInvitationKeepsTheKeyOfANewPoolID` is expected to fail.
+**Open.** Pool IDs are random, so `join` cannot order two later ones. An invitation from between two changes of the ID
+still reverts `pool_key`; set it again after `join`. Always keeping the profile's key would stop a new invitation from
+correcting it. A complete fix needs the current ID in the reply to `Join`.
+
+**Cost.** An invitation for the founding ID no longer corrects a `pool_key` that was copied from another alliance.
+
+**Tests.** `TestEarlierInvitationKeepsTheKeyOfANewPoolID` and `TestRenewalCorrectsAnOutdatedOrDamagedPoolKey`.
+`TestEarlierInvitationKeepsTheKeyOfAThirdPoolID` is expected to fail.

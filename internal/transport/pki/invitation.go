@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/format/budget"
@@ -101,6 +102,9 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 	if err == nil && isSameAlliance && invitation.IsRenewal && existing.Peer == invitation.Profile.Peer {
 		invitation.Profile.Proxy = cmp.Or(invitation.Profile.Proxy, existing.Proxy)
 		invitation.Profile.Cache = cmp.Or(invitation.Profile.Cache, existing.Cache)
+		if isPoolKeyOutdated(invitation.Profile.PoolKey, existing.PoolKey, trust.authorities[0].Subject.CommonName) {
+			invitation.Profile.PoolKey = existing.PoolKey
+		}
 	} else if err := refuseExistingProfile(directory); err != nil {
 		return nil, err
 	}
@@ -134,6 +138,13 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 		identity.pendingKeyPath = filepath.Join(directory, keyName)
 	}
 	return identity, err
+}
+
+// isPoolKeyOutdated reports that invitationKey is for foundingPoolID, and profileKey is a valid key for a later ID.
+// Pool IDs are random, so two later ones cannot be ordered.
+func isPoolKeyOutdated(invitationKey, profileKey, foundingPoolID string) bool {
+	verifier, err := NewPoolVerifier(profileKey)
+	return err == nil && verifier.Name() != foundingPoolID && strings.HasPrefix(invitationKey, foundingPoolID+"+")
 }
 
 // prepareReplacementKey returns the name of the file with the new key for the invitation that has token.
