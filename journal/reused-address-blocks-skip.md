@@ -8,9 +8,9 @@ node did not return, and a node logged that it "answers again" (2 of 2 runs). By
 
 The removal finished with another port, and before [skipped files were checked again](skipped-files-never-move.md).
 
-**Cause.** `confirmSilence` takes any answer at a leaving node's address for that node's. A heartbeat also compares the name in the
-answer, so the node stays silent for `confirmLosses`, and `skipFiles` fails in every round.
+**Cause.** `confirmSilence` took any answer at a leaving node's address for that node's. A heartbeat also compares the name in the
+answer, so the node stayed silent for `confirmLosses`, and `skipFiles` failed in every round.
 
-**Fix.** Open.
+**Fix.** `confirmSilence` compares the name too. This costs nothing.
 
-**Test.** `TestReplacementAtAnAliasOfTheRemovedAddressDoesNotBlockASkip` is expected to fail.
+**Test.** `TestReplacementAtAnAliasOfTheRemovedAddressDoesNotBlockASkip`.

@@ -9,10 +9,14 @@ batches were readable but were not moved, so stopping one more node made all of 
 
 The removal finished if the two nodes stopped before it began, and before [skipped files were checked again](skipped-files-never-move.md).
 
-**Cause.** Before it writes any of a migration's last files, `prepareReplacement` requires each skipped file to be confirmed lost. With
-half of that file's nodes silent, this needs `isLossAccepted`, which is false while an unrecalled batch lacks an answering majority,
-even a readable one. Only the migration would give those batches other nodes, so each waits for the other.
+**Cause.** Before it wrote any of a migration's last files, `prepareReplacement` required each skipped file to be confirmed lost. With
+half of that file's nodes silent, this needed `isLossAccepted`, which is false while an unrecalled batch lacks an answering majority,
+even a readable one. Only the migration would give those batches other nodes, so each waited for the other.
 
-**Fix.** Open.
+**Fix.** The skip has already confirmed the loss, so `confirmUnreadable` only counts the intact shards on the nodes that answer. The
+migration's last files wait only while a skipped file is readable, and that file is moved first.
 
-**Test.** `TestSkippedFileOfStoppedNodesDoesNotBlockAReadableBatch` is expected to fail.
+**Cost.** A removal no longer waits for a remaining holder that is down or fails a read. If that holder's shard has returned, the
+removed node can leave with another shard that the skipped file needs.
+
+**Test.** `TestSkippedFileOfStoppedNodesDoesNotBlockAReadableBatch`.

@@ -20,8 +20,8 @@ models, and for pending, rejected and recalled batches.
 **Fix.** A node recognizes a skipped layout by holders that differ from the nodes of its epoch, which also covers those of 0.5.0.
 
 - Unless the file is confirmed lost, it is migrated, and until then it is a missing shard on every node: status tolerates no failure.
-- Before a command that can finish a removal, a node checks that the skipped files with a slot on a leaving node are still lost.
-  After its writes, it calls the silent leaving nodes, because a returned node serves shards before a heartbeat notices it.
+- Before a command that can finish a removal, a node checks that the skipped files with a slot on a leaving node are [still unreadable](skipped-file-blocks-migration.md).
+  After its writes, it calls the silent holders, because a returned node serves shards before a heartbeat notices it.
 - `resume` made the same assumption: if the newest layout was a skipped one, it demanded `add-node` for a removed name. It now accepts
   the names that were removed at cluster version 4. Only a unit test showed this.
 
@@ -29,10 +29,14 @@ models, and for pending, rejected and recalled batches.
 
 **Cost.** After the first membership change, a node scans its catalog at each start, and is `repairing` until it is done. Every node
 checks each skipped file once a second, at up to 200 files a second, so it also reports a lost tile whose holders have all left. While
-a remaining holder is down, the loss is unconfirmed: status tolerates no failure, and the removal of another holder waits.
+a remaining holder is down, the loss is unconfirmed: status tolerates no failure.
 
-**Limits.** Shards that return between the last check and its commit can still leave with their node. A node that restarts during a later
-migration takes an earlier skipped file for an ordinary outdated one: it is `repairing`, but does not lower the tolerance.
+**Limits.** Shards that return between the last check and its commit can still leave with their node, as can those that
+return while another necessary holder is down. Neither has a test; the first would have to delay one ledger command.
+
+A node that restarts during a later migration takes an earlier skipped file for an ordinary outdated one:
+it is `repairing`, but does not lower the tolerance.
+The directory does not name the nodes of earlier epochs. `TestSkippedFileIsAMissingShardAfterARestartDuringALaterMigration` is expected to fail.
 
 **Tests.** `TestSkippedFileIsMovedAfterItsShardsReturn`, `TestSkippedFileIsMovedAfterTheMigrationAndARestart`,
 `TestResumeAcceptsASkippedLayoutWithARemovedNode`.

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,40 +12,41 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/skipped-file-blocks-migration.md.
-func TestSkippedFileOfStoppedNodesDoesNotBlockAReadableBatch(t *testing.T) {
-	c := startCluster(t, 3)
+// See journal/skipped-files-never-move.md.
+func TestSkippedFileIsAMissingShardAfterARestartDuringALaterMigration(t *testing.T) {
+	c := startCluster(t, 5)
 	c.publishBatches(c.nodes[0], 1)
 	c.recallSite(c.sites[0])
 	c.waitForFullRedundancy(c.nodes...)
-	(&sealedCluster{testCluster: c}).deleteData("", c.nodes...)
-	c.waitForFullRedundancy(c.nodes...)
-	release := c.publishUpload(c.nodes[0], c.newUpload(c.sites[1]))
-	require.Equal(t, protocol.StateAccepted, release.State, release.Reason)
-	c.waitForFullRedundancy(c.nodes...)
-
-	// With two added nodes down, the migration skips the lost files and moves no other.
-	change := protocol.StorageChange{Remove: []string{c.nodes[1].Name, c.nodes[2].Name}}
-	for range 4 {
-		change.Add = append(change.Add, c.startNewNode().Node)
+	for _, node := range c.nodes[1:] {
+		node.stop()
+		require.NoError(t, os.Rename(node.dataDirectory, node.dataDirectory+".lost"))
 	}
-	c.nodes[5].stop()
-	c.nodes[6].stop()
-	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
-	epoch := c.GetDirectory().StorageEpoch
-	c.waitUntil(func(t *assert.CollectT) {
-		for _, layout := range c.listLayouts() {
-			require.Equal(t, layout.FileDigest != release.FileDigest, layout.Epoch == epoch)
-		}
-	})
+	for _, node := range c.nodes[1:] {
+		c.restartNode(node)
+	}
+	added := c.startNewNode()
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
+	c.waitForFullRedundancy(c.nodes...)
 
-	c.nodes[1].stop()
-	c.nodes[2].stop()
-	c.restartNode(c.nodes[5])
-	c.restartNode(c.nodes[6])
-	require.NoError(t, c.downloadFile(c.reader, c.nodes[0].Address, release.FileDigest, ""))
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		isFinished := func() bool { return len(c.GetDirectory().NextStorageNodes) == 0 }
-		require.Eventually(t, isFinished, waitTimeout, waitInterval)
+	// One disk returns. With three of seven nodes down, the second migration moves no file.
+	stopped := c.startNewNode()
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	change := protocol.StorageChange{Add: []protocol.Node{stopped.Node}}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	require.NoError(t, os.RemoveAll(c.nodes[1].dataDirectory))
+	require.NoError(t, os.Rename(c.nodes[1].dataDirectory+".lost", c.nodes[1].dataDirectory))
+	for _, node := range []*testNode{c.nodes[0], c.nodes[1], c.nodes[2], added} {
+		c.restartNode(node)
+	}
+	c.requireAllFiles(added)
+	var missingShardCount int64
+	c.waitUntil(func(t *assert.CollectT) {
+		status := c.getStatus(t, added)
+		require.EqualValues(t, len(c.acknowledged), status.OutdatedLayoutCount)
+		missingShardCount = status.MissingShardCount
 	})
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Positive(t, missingShardCount) })
 }

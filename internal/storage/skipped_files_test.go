@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"net"
 	"os"
 	"slices"
 	"testing"
@@ -85,4 +86,62 @@ func TestSkippedFileIsMovedAfterTheMigrationAndARestart(t *testing.T) {
 	c.nodes[0].stop()
 	c.nodes[1].stop()
 	c.requireAllFiles(added)
+}
+
+// See journal/reused-address-blocks-skip.md.
+func TestReplacementAtAnAliasOfTheRemovedAddressDoesNotBlockASkip(t *testing.T) {
+	c := startCluster(t, 3)
+	c.publishBatches(c.nodes[0], 1)
+	c.recallSite(c.sites[0])
+	c.waitForFullRedundancy(c.nodes...)
+	(&sealedCluster{testCluster: c}).deleteData("", c.nodes...)
+	c.waitForFullRedundancy(c.nodes...)
+
+	removed, added := c.nodes[2], c.startNewNode()
+	removed.stop()
+	host, port, err := net.SplitHostPort(removed.Address)
+	require.NoError(t, err)
+	// The IPv4-mapped address is an alias, as a host name would be.
+	added.Address = net.JoinHostPort("::ffff:"+host, port)
+	c.restartNode(added)
+	change := protocol.StorageChange{Add: []protocol.Node{added.Node}, Remove: []string{removed.Name}}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+}
+
+// See journal/skipped-file-blocks-migration.md.
+func TestSkippedFileOfStoppedNodesDoesNotBlockAReadableBatch(t *testing.T) {
+	c := startCluster(t, 3)
+	c.publishBatches(c.nodes[0], 1)
+	c.recallSite(c.sites[0])
+	c.waitForFullRedundancy(c.nodes...)
+	(&sealedCluster{testCluster: c}).deleteData("", c.nodes...)
+	c.waitForFullRedundancy(c.nodes...)
+	release := c.publishUpload(c.nodes[0], c.newUpload(c.sites[1]))
+	require.Equal(t, protocol.StateAccepted, release.State, release.Reason)
+	c.waitForFullRedundancy(c.nodes...)
+
+	// With two added nodes down, the migration skips the lost files and moves no other.
+	change := protocol.StorageChange{Remove: []string{c.nodes[1].Name, c.nodes[2].Name}}
+	for range 4 {
+		change.Add = append(change.Add, c.startNewNode().Node)
+	}
+	c.nodes[5].stop()
+	c.nodes[6].stop()
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	epoch := c.GetDirectory().StorageEpoch
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, layout := range c.listLayouts() {
+			require.Equal(t, layout.FileDigest != release.FileDigest, layout.Epoch == epoch)
+		}
+	})
+
+	c.nodes[1].stop()
+	c.nodes[2].stop()
+	c.restartNode(c.nodes[5])
+	c.restartNode(c.nodes[6])
+	require.NoError(t, c.downloadFile(c.reader, c.nodes[0].Address, release.FileDigest, ""))
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	c.nodes[0].stop()
+	require.NoError(t, c.downloadFile(c.reader, c.nodes[3].Address, release.FileDigest, ""))
 }

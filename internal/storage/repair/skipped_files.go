@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/filestore"
@@ -156,6 +157,46 @@ func (s *Service) confirmLosses(ctx context.Context, attempts []protocol.Attempt
 	return silentNodes, nil
 }
 
+// confirmUnreadable fails if the nodes that answer hold enough intact shards to migrate one of the skipped attempts.
+// It returns the unreachable holders, for confirmSilence. The skip already confirmed each loss; a second
+// confirmation could depend on a stopped node, or on the migration of the files that this check delays.
+func (s *Service) confirmUnreadable(ctx context.Context, attempts []protocol.Attempt) (silentNodes []string, _ error) {
+	isExcluded := map[string]bool{protocol.VacantSlot: true}
+	for _, attempt := range attempts {
+		layout, err := s.catalog.GetLocalLayout(attempt.FileDigest)
+		if err != nil {
+			return nil, err
+		}
+		if layout == nil || layout.Attempt != attempt {
+			continue
+		}
+		intactCount := 0
+		for shardIndex, name := range layout.Nodes {
+			switch {
+			case isExcluded[name] || s.hasLeft(layout, name):
+			case s.store.GetPeer(name).IsUnreachable():
+				isExcluded[name] = true
+				silentNodes = append(silentNodes, name)
+			default:
+				readContext, progress, stop := filestore.WithIdleTimeout(ctx)
+				shard, err := s.store.GetPeer(name).GetShard(readContext, layout, shardIndex, progress)
+				// A stalled node costs one idle timeout, not one for each file.
+				isExcluded[name] = readContext.Err() != nil
+				stop()
+				bufferpool.Put(shard)
+				if err == nil {
+					intactCount++
+				}
+			}
+		}
+		if intactCount >= layout.DataShardCount {
+			s.lostFiles.removeFile(attempt)
+			return nil, fmt.Errorf("the migration waits for file %s, which is readable again", attempt.FileDigest)
+		}
+	}
+	return silentNodes, ctx.Err()
+}
+
 // confirmSilence fails if one of the named nodes answers. A node serves shards before a heartbeat notices it.
 func (s *Service) confirmSilence(ctx context.Context, names []string) error {
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
@@ -167,7 +208,8 @@ func (s *Service) confirmSilence(ctx context.Context, names []string) error {
 			if err != nil {
 				return err
 			}
-			if _, err := rpc.Call(ctx, s.client, address, protocol.GetStorageHealth, protocol.Empty{}); err == nil {
+			health, err := rpc.Call(ctx, s.client, address, protocol.GetStorageHealth, protocol.Empty{})
+			if err == nil && health.Name == name {
 				return fmt.Errorf("the migration waits for a check of the shards on %s, which answers again", name)
 			}
 			return nil
@@ -191,7 +233,7 @@ func (s *Service) prepareReplacement(
 	if err != nil {
 		return nil, err
 	}
-	silentNodes, err := s.confirmLosses(ctx, checked)
+	silentNodes, err := s.confirmUnreadable(ctx, checked)
 	return func() error {
 		dependent, err := s.listDependentFiles(ctx, len(layouts))
 		if err != nil || len(dependent) == 0 {
@@ -210,11 +252,15 @@ func (s *Service) skipFiles(ctx context.Context, attempts []protocol.Attempt) er
 	if err != nil {
 		return err
 	}
-	silentNodes, err := s.confirmLosses(ctx, slices.Concat(dependent, attempts))
+	silentHolders, err := s.confirmUnreadable(ctx, dependent)
 	if err != nil {
 		return err
 	}
-	if err := s.confirmSilence(ctx, silentNodes); err != nil {
+	silentNodes, err := s.confirmLosses(ctx, attempts)
+	if err != nil {
+		return err
+	}
+	if err := s.confirmSilence(ctx, slices.Concat(silentHolders, silentNodes)); err != nil {
 		return err
 	}
 	_, err = rpc.CallLeader(ctx, s.client, protocol.SkipLostFiles, attempts)
