@@ -31,6 +31,8 @@ type encodedBlock struct {
 	subjects     []packedSubject
 	// unitCells is reported once every column is encoded.
 	unitCells []unitCell
+	// results is nil unless a record may withdraw another.
+	results []resultRecord
 }
 
 // blockEncoder encodes each record independently of all others. It is immutable.

@@ -38,6 +38,8 @@ type cellEncoder struct {
 	defaultConversion quantity.Conversion
 	// hasDeclaredUnit is set if defaultConversion is from the mapping or the header.
 	hasDeclaredUnit bool
+	// ageUnit is the result of inferAgeUnit.
+	ageUnit string
 }
 
 func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cellEncoder, error) {
@@ -45,7 +47,7 @@ func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cell
 		column: column, rule: mapping.Columns[column.Name], notation: selectNotation(mapping, origin.file),
 		missingCode: column.MissingCode(), defaultConversion: quantity.Identity,
 		exactCodes: map[string]byte{}, normalizedCodes: map[string]byte{}, numberCodes: map[float64]byte{},
-		schemaFactor: newUnitFactor(column.Unit, 1),
+		schemaFactor: newUnitFactor(column.Unit, 1), ageUnit: inferAgeUnit(column),
 	}
 	e.addCategories()
 	missingTokens := slices.Concat(mapping.Missing, e.rule.Missing)

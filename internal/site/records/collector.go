@@ -29,6 +29,8 @@ type collector struct {
 	ranks      []int32
 	fileStarts []fileStart
 	losses     lossCounter
+
+	withdrawalLog withdrawalLog
 }
 
 // fileStart is the first row of one of several input files.
@@ -45,7 +47,8 @@ func newCollector(tableSchema *schema.Schema) *collector {
 			historiesByPatient: map[string]*entryHistory{}, laterSubjects: map[packedSubject]struct{}{},
 			replacedPatientIDs: map[string]struct{}{}, onlyEntriesByPatient: map[string]*packedEntry{},
 		},
-		losses: lossCounter{flagsByRow: map[int]recordFlags{}, imagelessPatientIDs: map[string]struct{}{}},
+		withdrawalLog: withdrawalLog{indexesByTestCode: map[string]int32{}},
+		losses:        lossCounter{flagsByRow: map[int]recordFlags{}, imagelessPatientIDs: map[string]struct{}{}},
 	}
 }
 
@@ -83,6 +86,8 @@ func (c *collector) addBlock(block *encodedBlock) {
 		if block.groupKeys != nil {
 			if !block.isSkipped[start] {
 				c.mergeRecord(block, start)
+			} else if block.results != nil && block.results[start].isWithdrawal {
+				c.logResult(block, start, 0)
 			}
 			continue
 		}
@@ -136,12 +141,14 @@ func (c *collector) mergeRecord(block *encodedBlock, record int) {
 	row, exists := c.rowsByGroup[key]
 	if !exists || key.fields == ungroupedKey {
 		c.rowsByGroup[key] = c.data.RowCount()
+		c.logResult(block, record, c.data.RowCount())
 		c.appendRecords(block, record, record+1)
 		for index := 0; block.ranks != nil && index < len(block.columns); index++ {
 			c.ranks = append(c.ranks, block.ranks[record])
 		}
 		return
 	}
+	c.logResult(block, record, row)
 	c.losses.addRecord(row, key.patient, block.flags[record])
 	for index, encoder := range c.encoders {
 		code := block.columns[index][record]
@@ -161,6 +168,7 @@ func (c *collector) mergeRecord(block *encodedBlock, record int) {
 
 // finishDataset applies default values and removes unusable rows.
 func (c *collector) finishDataset(joins joinCache) (*dataset.Dataset, *Report) {
+	c.applyWithdrawals()
 	losses := c.losses.countLosses(c.data, c.encoders, joins, c.issues)
 	c.identities.checkJoinedSubjects(joins, c.patientsByID, c.issues)
 	losses.Split = c.identities.countSplitPatients(c.patientsByID, c.issues)

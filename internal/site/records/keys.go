@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// ranksPerMinute leaves room in a rank for the status of a result.
+	// ranksPerMinute leaves room in a rank for the status of a result. It must be a power of 2.
 	ranksPerMinute = 4
 	// unknownMinute orders a record without a time after all others.
 	unknownMinute = math.MaxInt32/ranksPerMinute - 1
@@ -51,6 +51,7 @@ func (e *blockEncoder) encodeKeys(block *source.Block, encoded *encodedBlock) {
 	if statuses == nil && e.mapping.OrderBy == "" {
 		return
 	}
+	encoded.results = e.describeResults(block, statuses)
 	for row := range times {
 		status := source.StatusFinal
 		if statuses != nil {
@@ -58,6 +59,9 @@ func (e *blockEncoder) encodeKeys(block *source.Block, encoded *encodedBlock) {
 		}
 		if status == source.StatusRetracted {
 			encoded.isSkipped[row] = true
+			if encoded.results != nil {
+				encoded.results[row].isWithdrawal = !source.IsCancellation(cleanText(statuses[row].String()))
+			}
 		}
 		encoded.ranks = append(encoded.ranks, computeRank(times[row], status))
 	}

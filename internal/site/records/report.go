@@ -56,6 +56,8 @@ const (
 	IssueUncalculatedFormula IssueKind = "uncalculated_formula"
 	IssueUnorderedRevision   IssueKind = "unordered_revision"
 	IssueObsoleteResult      IssueKind = "obsolete_result"
+	IssueWithdrawnResult     IssueKind = "withdrawn_result"
+	IssueAmbiguousWithdrawal IssueKind = "ambiguous_withdrawal"
 
 	IssueOverriddenUnit IssueKind = "overridden_unit"
 	IssueAmbiguousUnit  IssueKind = "ambiguous_unit"
@@ -136,6 +138,10 @@ var adviceByKind = map[IssueKind]string{
 		"the last in the input is used. Export meta.versionId, or name the files from oldest to newest.",
 	IssueObsoleteResult: "A DELETE entry, or a later copy that lacks this subject, replaces the Observation, but IT IS STILL USED, " +
 		"because only a patient's own records may change their rows. Remove it, or make a full export.",
+	IssueWithdrawnResult: "This record withdraws an earlier result with the same patient, test and time, which is not used. " +
+		"If it withdraws only a duplicate, remove it from the export.",
+	IssueAmbiguousWithdrawal: "This record may withdraw a result that follows it or has no time, but THAT RESULT IS STILL USED. " +
+		"Set order_by and export the records from oldest to newest, or remove the withdrawn results.",
 	IssueIgnoredUnit: "The header or a nearby field may name another unit, which is not applied. " +
 		"If it is the unit of these values, set the column's unit_source to that field, or correct its unit and factors.",
 	IssueOverriddenUnit: "The value's unit field disagrees with the column's unit setting; the field is used. " +

@@ -27,10 +27,16 @@ func newUnitFactor(unit string, factor float64) unitFactor {
 	return unitFactor{quantity.NormalizeUnit(unit), quantity.GetSubstance(unit), factor}
 }
 
-// findConversion accepts any unit if neither the schema nor the mapping names one.
+// findConversion accepts any unit if neither the schema nor the mapping names one, except that an age needs a
+// factor for a unit other than ageUnit.
 func (e *cellEncoder) findConversion(unit string) (quantity.Conversion, bool) {
 	if unit == "" {
 		return e.defaultConversion, true
+	}
+	if e.ageUnit != "" && len(e.factors) == 0 {
+		if ageUnit := parseAgeUnit(unit); ageUnit != "" || unit == unknownUnit {
+			return quantity.Identity, ageUnit == e.ageUnit
+		}
 	}
 	if len(e.factors) == 0 && (e.column.Unit == "" || e.column.Unit == unit) {
 		return quantity.Identity, true
@@ -73,7 +79,7 @@ func (e *cellEncoder) listFactors(unit string) []float64 {
 // isUnit tells a unit from other text in its position, such as a specimen or a ward.
 func (e *cellEncoder) isUnit(text string) bool {
 	_, isKnown := e.findConversion(text)
-	return text != "" && (isKnown || quantity.IsRatio(text))
+	return text != "" && (isKnown || quantity.IsRatio(text) || e.isEvidentAgeUnit(text))
 }
 
 // wardPattern matches names of wards such as F and L/D, but no concentration such as G/L.

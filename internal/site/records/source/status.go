@@ -20,10 +20,7 @@ const (
 // ParseStatus reads a status of FHIR, its letter in HL7 v2 (table 0085), or a laboratory system's word for it.
 // Case, punctuation and the word "result" are ignored.
 func ParseStatus(text string) Status {
-	words := strings.FieldsFunc(strings.ToLower(text), func(character rune) bool {
-		return unicode.IsSpace(character) || strings.ContainsRune("-_.,()", character)
-	})
-	switch strings.TrimSuffix(strings.TrimSuffix(strings.Join(words, ""), "results"), "result") {
+	switch normalizeStatus(text) {
 	case "",
 		"final",
 		"finalized",
@@ -57,4 +54,17 @@ func ParseStatus(text string) Status {
 		return StatusRetracted
 	}
 	return StatusUnknown
+}
+
+// IsCancellation reports whether text is the StatusRetracted of an order without a result, which withdraws no other record.
+func IsCancellation(text string) bool {
+	status := normalizeStatus(text)
+	return status == "x" || status == "cancelled" || status == "canceled"
+}
+
+func normalizeStatus(text string) string {
+	words := strings.FieldsFunc(strings.ToLower(text), func(character rune) bool {
+		return unicode.IsSpace(character) || strings.ContainsRune("-_.,()", character)
+	})
+	return strings.TrimSuffix(strings.TrimSuffix(strings.Join(words, ""), "results"), "result")
 }

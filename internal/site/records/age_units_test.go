@@ -1,0 +1,48 @@
+package records
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/format/schema"
+)
+
+func newAgeFixture(name, maximum, content, mapping string) fixture {
+	return fixture{content: content, mapping: mapping, schema: schema.MustParse(
+		`{name: t, kind: table, patient_id: id, max_rows_per_patient: 1, label: y, columns: [{name: ` + name +
+			`, type: integer, min: 0, max: ` + maximum + `}, {name: y, type: category, values: [a, b]}]}`)}
+}
+
+// See journal/age-in-months-read-as-years.md.
+func TestAgeInAnotherUnitIsReported(t *testing.T) {
+	const content = "id,age,age_unit,y\n1,24,months,a\n2,2,years,a\n3,9,D,a\n4,9,Wks.,a\n"
+	newAgeFixture("age", "110", content, "").
+		requireResult(t, []string{"1 _ a", "2 2 a", "3 _ a", "4 _ a"}, "unexpected_unit age 3")
+	newAgeFixture("age", "110", content, "columns: {age: {factors: {months: 0.08333, years: 1}}}").
+		requireResult(t, []string{"1 2 a", "2 2 a", "3 _ a", "4 _ a"}, "unexpected_unit age 2")
+	newAgeFixture("age", "110", "id,age,Unit,y\n1,24,Months,a\n", "").
+		requireResult(t, []string{"1 24 a"}, "undeclared_unit age 1")
+	for header, name := range map[string]string{
+		"Age (months)": "age", "Patient age [in days]": "patient_age", "age_months (years)": "age_months",
+	} {
+		_, _, err := newAgeFixture(name, "110", "id,"+header+",y\n1,24,a\n", "").readInput(t)
+		require.ErrorContains(t, err, "has no known conversion", header)
+	}
+}
+
+func TestUnitlessColumnAcceptsAConsistentUnit(t *testing.T) {
+	for _, input := range []fixture{
+		newAgeFixture("age", "110", "id,Age (years),y (days)\n1,24,a\n", ""),
+		newAgeFixture("age", "110", "id,Age (day of admission),y\n1,24,a\n", ""),
+		newAgeFixture("age", "110", "id,age,Unit,y\n1,24,DAY,a\n", ""),
+		newAgeFixture("age", "110", "id,age,Unit,y\n1,24,M,a\n", ""),
+		newAgeFixture("age", "216", "id,Age (months),y\n1,24,a\n", ""),
+		newAgeFixture("age", "28", "id,Age (days),y\n1,24,a\n", "columns: {age: {factors: {days: 1}}}"),
+		newAgeFixture("age_months", "110", "id,age_months (mo),y\n1,24,a\n", ""),
+		newAgeFixture("gestational_age", "45", "id,Gestational age (weeks),y\n1,24,a\n", ""),
+		newAgeFixture("stay", "110", "id,Stay (days),y\n1,24,a\n", ""),
+	} {
+		input.requireResult(t, []string{"1 24 a"})
+	}
+}
