@@ -528,3 +528,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [repeated-restore-admits-only-a-revoked-operator-key](repeated-restore-admits-only-a-revoked-operator-key.md) | A repeated restore can admit only a revoked key of the last operator |
 | [repeated-restore-readmits-a-lost-members-key](repeated-restore-readmits-a-lost-members-key.md) | A repeated restore readmits the revoked key of a member that joins again |
 | [repeated-restore-suspends-after-a-cancelled-renewal](repeated-restore-suspends-after-a-cancelled-renewal.md) | A repeated restore suspends a member whose unredeemed renewal was cancelled |
+| [age-in-months-read-as-years](age-in-months-read-as-years.md) | An age in months was read as years |
+| [fhir-encounter-references-unresolved](fhir-encounter-references-unresolved.md) | FHIR encounter references merged or split visits |
+| [parquet-padding-logs-row-count](parquet-padding-logs-row-count.md) | `site train` logged the exact row count of a Parquet file |
+| [rounded-join-key](rounded-join-key.md) | A rounded join key matched another patient's label |
+| [withdrawn-result-used](withdrawn-result-used.md) | A result that a later `W` or `D` record withdrew was used |

@@ -21,5 +21,8 @@ copies differ in identifiers or start. So is one whose URN is resolved in one Bu
 one patient merge if a template gives them an `id` such as `12345`. A joined file still cannot name an Encounter by an
 `id` that the reference lacks (`unmatched_key`).
 
+**Still open.** An `id` that could be a template's is not trusted without a start or an identifier.
+`TestEncounterWithAURNInEachBundleIsOneRow` is expected to fail.
+
 **Tests.** `TestContainedEncountersGiveOneRowPerVisit`, `TestEncounterURNsGiveOneRowPerVisit` and the others in
 `internal/site/records/fhir_encounter_test.go`.

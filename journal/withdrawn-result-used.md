@@ -14,6 +14,6 @@ issue fails a command, and a withdrawal reaches only its own patient's row. `X` 
 **Cost.** 16 bytes per mapped result while a long file with `status` is read.
 
 **Limit.** The withdrawn record still supplies its row and its other fields, such as the label. A withdrawal with another time or
-value matches nothing.
+value matches nothing. `TestWithdrawnRecordSuppliesNoLabel` is expected to fail.
 
 **Test.** `TestWithdrawnResultIsNotUsed`.
