@@ -14,6 +14,7 @@ but only for a coordinator without any ledger.
 **Fix.** Every restore also asks the profile's nodes, for an archive and for a running leader. The profile may be older
 than the ledger, so a node that only the profile lists counts toward no majority. If it is silent, `resume` names it: in
 its refusal while no majority of the ledger's nodes has answered, and otherwise in its report.
+[A later fix](removed-nodes-form-a-restore-quorum.md) counts the nodes of a profile that is known to be newer.
 
 **Cost.** A silent host in an old profile delays each round of calls by up to one poll timeout. A removed node at such an
 address is trusted until its certificate is retired or expires, as it is by a restore without a ledger. If the profile is

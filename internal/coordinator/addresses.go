@@ -2,9 +2,13 @@ package coordinator
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/replication"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -19,13 +23,18 @@ const foundingProbeTimeout = 500 * time.Millisecond
 func (s *Server) followCoordinators(ctx context.Context) {
 	directoryChanged := s.changes.addWaiter(topicDirectory)
 	defer s.changes.removeWaiter(topicDirectory, directoryChanged)
+	saved, _ := pki.LoadStorageMemberships(s.client.Identity.Directory) // A missing or damaged file is replaced.
+	logLimit := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		status, changed := s.replica.GetStatus()
 		// The members of an unconfirmed ledger may be older than the profile's.
 		if status.IsRecovered && status.IsConfirmed && status.Origin == nil {
 			s.client.RecordCoordinators(status.Members)
-			// A draining node may hold the only archive.
 			directory := s.loadDirectory()
+			if err := s.recordMemberships(&saved); err != nil {
+				logLimit.Do(func() { slog.Warn("the storage memberships were not saved", "error", err) })
+			}
+			// A draining node may hold the only archive.
 			s.client.RecordStorageNodes(protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes))
 		}
 		select {
@@ -34,6 +43,38 @@ func (s *Server) followCoordinators(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// recordMemberships updates the profile's storage memberships and saved, their copy. It skips the changes during
+// a restore, which alter no quorum until that is resumed.
+func (s *Server) recordMemberships(saved *pki.StorageMemberships) error {
+	directory := s.loadDirectory()
+	isCurrent := saved.Revision <= directory.Revision && slices.Equal(saved.StorageNodes, directory.StorageNodes) &&
+		slices.Equal(saved.NextStorageNodes, directory.NextStorageNodes)
+	if isCurrent || directory.IsRestoring {
+		return nil
+	}
+	current := pki.StorageMemberships{
+		Revision:         directory.Revision,
+		StorageNodes:     directory.StorageNodes,
+		NextStorageNodes: directory.NextStorageNodes,
+	}
+	if err := pki.SaveStorageMemberships(s.client.Identity.Directory, current); err != nil {
+		return err
+	}
+	*saved = current
+	return nil
+}
+
+// listNewerMemberships returns the profile's storage memberships if they are newer than the restored ledger.
+// Their nodes may then have acknowledged commands without any node of that ledger.
+func (s *Server) listNewerMemberships() [][]protocol.Node {
+	// Without an intact file, only the state lists memberships.
+	saved, _ := pki.LoadStorageMemberships(s.client.Identity.Directory)
+	if saved.Revision <= readLocal(s, ledger.GetRestoredRevision) {
+		return nil
+	}
+	return [][]protocol.Node{saved.StorageNodes, saved.NextStorageNodes}
 }
 
 // listFirstArchiveHolders returns the storage nodes that a coordinator without a ledger asks for one. Its
@@ -52,11 +93,17 @@ func (s *Server) listFirstArchiveHolders() []protocol.Node {
 }
 
 // listKnownArchiveHolders adds the profile's storage nodes to listArchiveHolders, because they may have replaced
-// every node of a backup. The profile may also be the older one, so its nodes count toward no majority.
+// every node of a backup. The profile may also be the older one, so only listNewerMemberships adds a quorum.
 func (s *Server) listKnownArchiveHolders() []protocol.Node {
 	// Without an intact file, only the state lists nodes.
 	saved, _ := pki.LoadStorageAddresses(s.client.Identity.Directory)
-	return appendUnlistedNodes(readLocal(s, listArchiveHolders), saved)
+	nodes := readLocal(s, listArchiveHolders)
+	for _, node := range slices.Concat(s.listNewerMemberships()...) {
+		if !slices.Contains(protocol.ListNames(nodes), node.Name) {
+			nodes = append(nodes, node)
+		}
+	}
+	return appendUnlistedNodes(nodes, saved)
 }
 
 func appendUnlistedNodes(nodes []protocol.Node, addresses []string) []protocol.Node {

@@ -40,18 +40,23 @@ func (f nodeFailures) describe() (descriptions []string) {
 	return descriptions
 }
 
-// canHideCommand reports that the failed nodes are at least half of a restored membership, and so may
-// alone hold an acknowledged command.
-func (f nodeFailures) canHideCommand(store kv.Reader) bool {
+// canHideCommand reports that the failed nodes are at least half of a restored membership, or a majority of one
+// of newerMemberships, and so may alone hold an acknowledged command.
+func (f nodeFailures) canHideCommand(store kv.Reader, newerMemberships [][]protocol.Node) bool {
 	return slices.ContainsFunc(ledger.ListRestoredMemberships(store), func(nodes []protocol.Node) bool {
-		failureCount := 0
-		for _, node := range nodes {
-			if f[node.Name] != nil {
-				failureCount++
-			}
-		}
-		return 2*failureCount >= len(nodes)
+		return 2*f.countFailures(nodes) >= len(nodes)
+	}) || slices.ContainsFunc(newerMemberships, func(nodes []protocol.Node) bool {
+		return 2*f.countFailures(nodes) > len(nodes)
 	})
+}
+
+func (f nodeFailures) countFailures(nodes []protocol.Node) (failureCount int) {
+	for _, node := range nodes {
+		if f[node.Name] != nil {
+			failureCount++
+		}
+	}
+	return failureCount
 }
 
 // listArchiveHolders includes the draining storage nodes, and those removed during the restore.
@@ -187,7 +192,8 @@ func (s *Server) findProblems(
 			}
 		}
 	}
-	hasQuorum := !readLocal(s, problems.canHideCommand)
+	newerMemberships := s.listNewerMemberships()
+	hasQuorum := !readLocal(s, func(store kv.Reader) bool { return problems.canHideCommand(store, newerMemberships) })
 	s.history.hasArchiveQuorum.Store(hasQuorum)
 	if hasQuorum {
 		maps.DeleteFunc(problems, func(name string, err error) bool {
@@ -250,8 +256,9 @@ func (s *Server) waiveArchives(ctx context.Context, failures nodeFailures) error
 		s.history.restoreReport.addLine("did not replay the archive of %s", description)
 	}
 	outcome := ledger.RestoreOutcome{HasWaivedArchives: true, ReportLines: s.history.restoreReport.copyLines()}
+	newerMemberships := s.listNewerMemberships()
 	return s.replica.WaiveArchives(func(store kv.ReadWriter) []protocol.Node {
-		if failures.canHideCommand(store) {
+		if failures.canHideCommand(store, newerMemberships) {
 			// These nodes will copy the restored ledger, and then show no problem.
 			ledger.RequireNewPoolID(store)
 		}

@@ -35,6 +35,9 @@ var isRestoring = newSingleton[bool]("restoring")
 // restoredRevision is the revision that the directory had before the last restore.
 var restoredRevision = newSingleton[uint64]("restored-revision")
 
+// GetRestoredRevision returns the revision that the directory had before the last restore.
+func GetRestoredRevision(store kv.Reader) uint64 { return restoredRevision.get(store) }
+
 // lostMembers names the members whose join a restore has lost. Their earlier certificates may be revoked
 // ones, so their next join admits only its own key.
 var lostMembers = newCollection[bool]("lost-member")
