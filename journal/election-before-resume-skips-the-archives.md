@@ -10,7 +10,8 @@ If `resume` preceded the election, nothing was lost in 2 of 2 runs at 0.4 s.
 **Cause.** `expectArchives` does nothing while the ledger is restoring, also after every archive holds the restored ledger.
 [An earlier fix](leader-removal-not-archived.md) left this case open.
 
-**Fix.** Open.
+**Fix.** Only a leader that is still rolling forward skips the wait, because it refuses every poll.
 
-**Test.** `TestLeaderElectedBeforeResumeWaitsForTheArchives` is expected to fail. To avoid timing a call, it reads
-`archiveSync.deadline`, so a fix that waits elsewhere needs another test.
+**Cost.** While a majority of the storage nodes is down, commands stall for 3 s after an election before `resume` too.
+
+**Test.** `TestLeaderElectedBeforeResumeWaitsForTheArchives`. To avoid timing a call, it reads `archiveSync.deadline`.

@@ -14,8 +14,8 @@ another leader, or a storage node has just called it.
 
 **Cost.** While a majority of the storage nodes is down, commands stall for 3 s after an election, not 1 s.
 
-**Open.** A leader that is elected before `resume` does not wait for the first poll. `expectArchives` runs just after the replica
-reports its leadership, so a request could precede it. Neither was reproduced.
+**Open.** `expectArchives` runs just after the replica reports its leadership, so a request could precede it. That was not reproduced.
+An election before `resume` has [its own fix](election-before-resume-skips-the-archives.md).
 
 **Test.** `TestLeaderRemovalWaitsForTheFirstPollOfTheArchives` asserts a lower bound on the wait. Its first form expected an error
 with the storage node stopped, which no finite timeout gives.

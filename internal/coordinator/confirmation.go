@@ -72,12 +72,13 @@ func (s *Server) waitForConfirmation(ctx context.Context, term uint64) error {
 }
 
 // expectArchives makes a new leader wait for the archives before their first poll too. The first leader of
-// an alliance does not, because its storage nodes may not have started.
+// an alliance does not, because its storage nodes may not have started. Nor does a leader that is still rolling
+// forward, because it refuses their polls.
 func (s *Server) expectArchives() {
+	status, _ := s.replica.GetStatus()
 	mayHaveArchives := s.history.hasFollowed.Load() || len(s.listCallingStorageNodes()) > 0 ||
 		readLocal(s, ledger.GetLastSequence) > 0
-	if mayHaveArchives && !readLocal(s, ledger.IsRestoring) &&
-		readLocal(s, ledger.GetClusterVersion) >= protocol.ClusterVersion4 {
+	if mayHaveArchives && status.Origin == nil && readLocal(s, ledger.GetClusterVersion) >= protocol.ClusterVersion4 {
 		s.replica.ExpectArchives()
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/election-before-resume-skips-the-archives.md.
@@ -34,7 +33,5 @@ func TestLeaderElectedBeforeResumeWaitsForTheArchives(t *testing.T) {
 	// Only the duration of a call shows the wait, so the test reads the deadline of the stopped replica.
 	replica := reflect.ValueOf(e.Servers[leaderIndex]).Elem().FieldByName("replica").Elem()
 	deadline := replica.FieldByName("archiveSync").FieldByName("deadline").Int()
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Positive(t, deadline, "the new leader did not wait for the first poll of the archives")
-	})
+	require.Positive(t, deadline, "the new leader did not wait for the first poll of the archives")
 }
