@@ -21,6 +21,7 @@ func TestLeaderWaitsForTheArchivesAfterItsOwnPause(t *testing.T) {
 		replica.RecordArchiveSync("storage-1", syncedIndex, directory)
 		require.Positive(t, replica.archiveSync.getTimeout(syncedIndex+1))
 
+		replica.archiveSync.advanceClock() // A pause is measured from the preceding tick.
 		// The clock advances while no goroutine of the replica runs, as under SIGSTOP.
 		time.Sleep(archiveAbsenceTimeout + time.Second)
 		replica.archiveSync.advanceClock()
