@@ -14,6 +14,9 @@ with 0. Every coordinator then lost its disk at once, and the removed node was e
 **Cause.** `removeNode` returns once `get-directory` omits the node. That call does not wait for the archives, so they can lack the
 last `ReplaceLayouts`. The restored layouts then name the erased node, which also counts as a silent archive of the old membership.
 
-**Fix.** Open.
+**Fix.** After the drain, `removeNode` calls `get-key-status`, a read that waits for the archives. `get-status` does not wait.
+A repeat of the command already waited, in `getCheckedDirectory`.
 
-**Test.** `TestRemoveNodeWaitsUntilTheEndOfTheDrainIsArchived` is expected to fail.
+**Cost.** One more call. The command fails if the archives poll but do not sync in time, and can be repeated.
+
+**Test.** `TestRemoveNodeWaitsUntilTheEndOfTheDrainIsArchived`.

@@ -192,7 +192,14 @@ func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 		}
 		progress.AddStep()
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	// Unlike GetDirectory, GetKeyStatus waits for the archives.
+	if _, err := rpc.CallLeader(ctx, operator, protocol.GetKeyStatus, protocol.Empty{}); err != nil {
+		return fmt.Errorf("%s is drained, but a restore can undo that until this command succeeds: %w", name, err)
+	}
+	return nil
 }
 
 // checkLostBatches fails if a migration waits for the operator. It asks one node in each call.

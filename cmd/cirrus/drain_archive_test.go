@@ -15,7 +15,6 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/replication/archive"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // startArchivePolls polls the only coordinator as node, and reports no further sync while isPaused is set.
@@ -75,7 +74,5 @@ func TestRemoveNodeWaitsUntilTheEndOfTheDrainIsArchived(t *testing.T) {
 	calls.Go(func() { _, _ = rpc.CallLeader(t.Context(), remaining, protocol.SkipLostFiles, attempts) })
 
 	err := <-removalError
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Error(t, err, "%s can be shut down, but no archive has the end of its drain", removedName)
-	})
+	require.Error(t, err, "%s can be shut down, but no archive has the end of its drain", removedName)
 }
