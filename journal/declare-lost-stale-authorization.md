@@ -10,7 +10,15 @@ correct, but one coordinator of five with an old disk brought the bug back. 0.5.
 **Cause.** `newDeclareLostRouter` authorizes from the local applied state, and a declaration spreads from any coordinator that
 accepts it. That state is written without a sync, so after a kill it can lack the last command until there is a leader.
 
-**Fix.** Open.
+**Fix.** A replica syncs its state after a command that changes the directory, before it reports that state. A majority thus keeps
+every acknowledged revision. A recovering coordinator authorizes from the newest directory of all voters that are not lost
+(the new `get-replica-directory`), and refuses while one of them does not answer.
 
-**Test.** `TestSuspendedOperatorCannotDeclareACoordinatorLost` is expected to fail. In it, one coordinator of five is stopped during
-the suspension. No test covers the refusal of a new operator.
+**Cost.** One more sync on each coordinator for a change of the directory. 0.5.0 lacks the call, so while a surviving coordinator
+runs it, only that one accepts a declaration, from its own state.
+
+**Open.** A change that was committed but never acknowledged can still be missed. So can any change, if a disk is so old that every
+other coordinator in its directory is named in the command. Neither was reproduced.
+
+**Tests.** `TestSuspendedOperatorCannotDeclareACoordinatorLost`, `TestCoordinatorWithAnOldDiskAcceptsTheDeclarationOfANewOperator`,
+`TestEveryReplicaSyncsTheStateOfASelectedCommand`. The last covers package `core` alone.
