@@ -533,3 +533,11 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [parquet-padding-logs-row-count](parquet-padding-logs-row-count.md) | `site train` logged the exact row count of a Parquet file |
 | [rounded-join-key](rounded-join-key.md) | A rounded join key matched another patient's label |
 | [withdrawn-result-used](withdrawn-result-used.md) | A result that a later `W` or `D` record withdrew was used |
+| [encounter-of-another-patient](encounter-of-another-patient.md) | An Encounter without a subject reference changes another patient's rows |
+| [event-name-read-as-age-unit](event-name-read-as-age-unit.md) | The last word of an event's name is taken for the unit of an age |
+| [resolved-encounters-merge-visits](resolved-encounters-merge-visits.md) | Resolved FHIR encounters merge distinct visits |
+| [resolved-encounters-split-visits](resolved-encounters-split-visits.md) | Resolved FHIR encounters split a visit that has one URN |
+| [rounded-keys-escape-the-input-check](rounded-keys-escape-the-input-check.md) | Patients who lose every row to a rounded key escape the input check |
+| [unreadable-withdrawal-removes-result](unreadable-withdrawal-removes-result.md) | A withdrawal with an unreadable value removes the correct result |
+| [ward-read-as-age-unit](ward-read-as-age-unit.md) | A ward named `MO` is taken for the unit of an age |
+| [withdrawal-removes-a-day](withdrawal-removes-a-day.md) | A blank withdrawal with only a date removes the day's earlier results |
