@@ -7,6 +7,9 @@ has no known conversion to ""`. The reference says that `age_at_*` expects years
 
 **Cause.** `inferAgeUnit` tries the name's last word first, also if it is singular.
 
-**Possible fix.** Take only a plural or an abbreviation for a unit in a name, and name the expected unit in the error.
+**Fix.** An `age_at_*` column with a `max` of at most 150 also accepts years if its name ends in a singular unit, or in a
+number and a unit. Expecting only years would refuse `age_at_onset_month (months)`. The error names the expected unit.
 
-**Test.** `TestAgeAtANamedDayAcceptsYears`.
+**Limit.** Such a column accepts both units without conversion or an issue, as in 0.5.0.
+
+**Tests.** `TestAgeAtANamedDayAcceptsYears`, `TestAmbiguousAgeUnitIsAccepted`.

@@ -8,6 +8,10 @@ read.
 
 **Cause.** `joinBlock` skips the record before the collector counts its patient, so `Losses` omits them.
 
-**Possible fix.** Count these patients as unusable, like those with an unreadable image.
+**Fix.** These patients count once as unusable, like those with an unreadable image.
 
-**Test.** `TestPatientWithOnlyRoundedKeysCountsAsUnusable`.
+**Limit.** If the rounded key is what supplies the patient ID, the record counts as no patient, because one patient may have any
+number of them. Only the limits on joins and on usable patients then apply to `site train`; `site check` still fails.
+
+**Tests.** `TestPatientWithOnlyRoundedKeysCountsAsUnusable`, `TestRoundedKeysCountEachPatientOnce`,
+`TestRoundedKeyWithoutAPatientIDAddsNoPatient`.

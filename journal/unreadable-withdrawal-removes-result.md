@@ -9,6 +9,9 @@ removed as `withdrawn_result`, and both commands exited with 0. A value beyond t
 **Cause.** `matchWithdrawal` takes `missingCode` for a withdrawal without a value, but an unreadable value has that code
 too.
 
-**Possible fix.** Let only a blank value match every result.
+**Fix.** Only a missing value withdraws every result of its minute. After an unreadable one, those results are used and
+reported as `ambiguous_withdrawal`.
 
-**Test.** `TestWithdrawalOfAnUnreadableValueKeepsOtherResults`.
+**Cost.** A withdrawal whose value is a remark removes nothing until the mapping lists that remark under `missing`.
+
+**Tests.** `TestWithdrawalOfAnUnreadableValueKeepsOtherResults`, `TestAmbiguousWithdrawalIsReported`.

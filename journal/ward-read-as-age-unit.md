@@ -7,6 +7,9 @@
 
 **Cause.** `isEvidentAgeUnit` exempts only single letters and `DAY`.
 
-**Possible fix.** In a field named `Unit`, treat abbreviations in capitals as possible wards.
+**Fix.** In a field that may not be the age's own, such as `Unit`, a capitalized age unit of two or three letters without a conversion is `ignored_unit`, which fails
+no command. `Months` is still `undeclared_unit`.
 
-**Test.** `TestWardAfterAnAgeIsNoUndeclaredUnit`.
+**Cost.** If `MO` does mean months, the age is read as years, as in 0.5.0, with only that issue. Set `unit_source` and `factors`.
+
+**Tests.** `TestWardAfterAnAgeIsNoUndeclaredUnit`, `TestAmbiguousAgeUnitIsAccepted`.

@@ -7,6 +7,9 @@ as `withdrawn_result`, and the row got that of three days later. 0.5.0 kept the 
 
 **Cause.** `matchWithdrawal` exempts only `unknownMinute`, and all records of a date have the minute of its midnight.
 
-**Possible fix.** Report `ambiguous_withdrawal` if the withdrawal has neither a value nor a time of day.
+**Fix.** A withdrawal without a value at midnight, local or UTC, removes nothing. Its matches are reported as
+`ambiguous_withdrawal`. One with a value still removes the earlier results of its date with that value.
 
-**Test.** `TestBlankWithdrawalWithoutATimeOfDayKeepsResults`.
+**Cost.** A true midnight is treated alike, because exports also write dates as timestamps.
+
+**Tests.** `TestBlankWithdrawalWithoutATimeOfDayKeepsResults`, `TestAmbiguousWithdrawalIsReported`.

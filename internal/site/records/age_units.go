@@ -14,6 +14,12 @@ const maxAgeInYears = 150
 // patientAgePattern excludes names such as gestational_age and specimen_age.
 var patientAgePattern = regexp.MustCompile(`^(patient_)?age(_at_.+)?$`)
 
+// eventSuffixPattern matches names such as age_at_index_day and age_at_30_days, but not age_at_onset_days.
+var eventSuffixPattern = regexp.MustCompile(`(?i)^(patient_)?age_at_(.+_)?(month|week|day|hour|\d+_[a-z]+)$`)
+
+// maxWardCodeLength is the length up to which a spelling of an age unit, such as MO or HRS, may be a ward.
+const maxWardCodeLength = 3
+
 // ageUnitSpellings lists the spellings of each unit, starting with its canonical name.
 var ageUnitSpellings = [][]string{
 	strings.Fields("years year yrs yr y a jahre ans años"),
@@ -54,4 +60,18 @@ func inferAgeUnit(column *schema.Column) string {
 // isEvidentAgeUnit reports whether text is a unit of this age column, and no ward such as M or DAY.
 func (e *cellEncoder) isEvidentAgeUnit(text string) bool {
 	return e.ageUnit != "" && len(text) > 1 && !strings.EqualFold(text, "day") && parseAgeUnit(text) != ""
+}
+
+// mayEndInEventName reports whether column may hold years, although the last word of its name is another unit.
+func mayEndInEventName(column *schema.Column) bool {
+	return column.Max <= maxAgeInYears && eventSuffixPattern.MatchString(column.Name)
+}
+
+// isAgeUnitOrWard reports whether text in an unapplied unit field may be a ward, or an age unit without a conversion.
+func (e *cellEncoder) isAgeUnitOrWard(text string) bool {
+	if len(text) > maxWardCodeLength || !e.isEvidentAgeUnit(text) {
+		return false
+	}
+	_, isKnown := e.findConversion(text)
+	return !isKnown && e.mayBeWard(text)
 }

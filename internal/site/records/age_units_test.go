@@ -46,3 +46,33 @@ func TestUnitlessColumnAcceptsAConsistentUnit(t *testing.T) {
 		input.requireResult(t, []string{"1 24 a"})
 	}
 }
+
+// See journal/event-name-read-as-age-unit.md.
+func TestAgeAtANamedDayAcceptsYears(t *testing.T) {
+	_, _, err := newAgeFixture("age_at_index_day", "110", "id,age_at_index_day (years),y\n1,64,a\n", "").readInput(t)
+	require.NoError(t, err)
+}
+
+// See journal/ward-read-as-age-unit.md.
+func TestWardAfterAnAgeIsNoUndeclaredUnit(t *testing.T) {
+	rows, report := readFormattedRows(t, newAgeFixture("age", "110", "id,Age,Unit,y\n1,64,MO,a\n", ""))
+	require.Equal(t, []string{"1 64 a"}, rows)
+	for _, issue := range report.Issues {
+		require.NotEqual(t, IssueUndeclaredUnit, issue.Kind)
+	}
+}
+
+func TestAmbiguousAgeUnitIsAccepted(t *testing.T) {
+	const content = "id,age,Unit,y\n1,24,MO,a\n2,24,MONTHS,a\n"
+	for _, mapping := range []string{"", "columns: {age: {factors: {days: 1}}}"} {
+		newAgeFixture("age", "110", content, mapping).
+			requireResult(t, []string{"1 24 a", "2 24 a"}, "ignored_unit age 1", "undeclared_unit age 1")
+	}
+	for name, unit := range map[string]string{"age_at_30_days": "years", "age_at_onset_month": "months"} {
+		newAgeFixture(name, "110", "id,"+name+" ("+unit+"),y\n1,24,a\n", "").requireResult(t, []string{"1 24 a"})
+	}
+	for name, unit := range map[string]string{"age_at_onset_months": "years", "age_at_index_month": "days"} {
+		_, _, err := newAgeFixture(name, "110", "id,"+name+" ("+unit+"),y\n1,24,a\n", "").readInput(t)
+		require.ErrorContains(t, err, `has no known conversion to "months"`, name)
+	}
+}

@@ -19,7 +19,7 @@ type encodedBlock struct {
 	lines     []int
 	columns   [][]byte
 	isSkipped []bool
-	// imagelessRecords lists the records that were skipped for an unreadable image.
+	// imagelessRecords lists the records that were skipped for an unreadable image or a rounded join key.
 	imagelessRecords []int
 	flags            []recordFlags
 	// patientIDs, groupKeys and ranks are nil unless the mapping uses them. The lowest rank is first.
@@ -116,7 +116,7 @@ func (b *encodedBlock) skipRow(row int, kind IssueKind, column, example string) 
 	if !b.isSkipped[row] {
 		b.isSkipped[row] = true
 		b.issues.addIssue(kind, column, b.lines[row], example)
-		if kind == IssueUnreadableImage {
+		if kind == IssueUnreadableImage || kind == IssueRoundedKey {
 			b.imagelessRecords = append(b.imagelessRecords, row)
 		}
 	}
@@ -211,6 +211,9 @@ func (e *blockEncoder) encodeResults(block *source.Block, encoded *encodedBlock)
 					continue
 				}
 				if e.encodeCell(value, &qualifiersByColumn[index], row, index, encoded) {
+					if encoded.results != nil {
+						encoded.results[row].hasValue = true
+					}
 					break
 				}
 			}

@@ -66,7 +66,7 @@ func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cell
 		e.defaultConversion, isKnown = e.findConversion(unit)
 		if !isKnown {
 			return nil, fmt.Errorf("unit %q has no known conversion to %q; in the mapping, "+
-				"set the column's factors or unit", unit, column.Unit)
+				"set the column's factors or unit", unit, cmp.Or(column.Unit, e.ageUnit))
 		}
 	}
 	return e, nil

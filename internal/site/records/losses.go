@@ -79,7 +79,7 @@ func (r ColumnMapping) expectsIssue(kind IssueKind, isLabel bool) bool {
 // lossCounter accumulates Losses.
 type lossCounter struct {
 	wellFormedRecordCount int
-	// A record with an unreadable image is counted by its patient's ID, if the input has IDs.
+	// A record with an unreadable image or a rounded join key is counted by its patient's ID, if the input has IDs.
 	imagelessPatientIDs     map[string]struct{}
 	anonymousImagelessCount int
 	// flagsByRow omits the rows that have no misread or erased cell.
@@ -92,7 +92,7 @@ func (c *lossCounter) addBlock(block *encodedBlock) {
 	for _, record := range block.imagelessRecords {
 		if block.patientIDs == nil {
 			c.anonymousImagelessCount++
-		} else {
+		} else if block.patientIDs[record] != "" { // Counting "" would let one patient add 2.
 			c.imagelessPatientIDs[strings.Clone(block.patientIDs[record])] = struct{}{}
 		}
 	}

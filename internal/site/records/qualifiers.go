@@ -214,7 +214,7 @@ func (in *input) getUnit(fields *qualifiers, row int, encoder *cellEncoder) (uni
 	}
 	switch {
 	case unit == "" && (other == "" || !encoder.isOtherUnit(other)):
-	case unit == "" && encoder.hasDeclaredUnit && !isLikely:
+	case unit == "" && !isLikely && (encoder.hasDeclaredUnit || encoder.isAgeUnitOrWard(other)):
 		return "", IssueIgnoredUnit, other
 	case unit == "":
 		return "", IssueUndeclaredUnit, other

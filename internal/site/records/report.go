@@ -140,7 +140,8 @@ var adviceByKind = map[IssueKind]string{
 		"because only a patient's own records may change their rows. Remove it, or make a full export.",
 	IssueWithdrawnResult: "This record withdraws an earlier result with the same patient, test and time, which is not used. " +
 		"If it withdraws only a duplicate, remove it from the export.",
-	IssueAmbiguousWithdrawal: "This record may withdraw a result that follows it or has no time, but THAT RESULT IS STILL USED. " +
+	IssueAmbiguousWithdrawal: "This record may withdraw a result, but it precedes that result, lacks a time of day or has an " +
+		"unreadable value, so THAT RESULT IS STILL USED. " +
 		"Set order_by and export the records from oldest to newest, or remove the withdrawn results.",
 	IssueIgnoredUnit: "The header or a nearby field may name another unit, which is not applied. " +
 		"If it is the unit of these values, set the column's unit_source to that field, or correct its unit and factors.",

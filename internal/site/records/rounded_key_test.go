@@ -3,6 +3,8 @@ package records
 import (
 	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 type numericVisitRow[Key any] struct {
@@ -53,4 +55,35 @@ func TestLargeIntegerKeysMatchExactly(t *testing.T) {
 	input.name = "input.parquet"
 	input.content = encodeParquetWith(t, []numericVisitRow[int64]{{1, 1 << 53, 60}, {2, 1<<53 + 1, 70}})
 	input.requireResult(t, []string{"1 60 _ _ 0", "2 70 _ _ 1"})
+}
+
+// See journal/rounded-keys-escape-the-input-check.md.
+func TestPatientWithOnlyRoundedKeysCountsAsUnusable(t *testing.T) {
+	input := newVisitFixture("visit,sepsis\n1,1\n", "key: visit")
+	input.name = "input.parquet"
+	input.content = encodeParquetWith(t, []numericVisitRow[float32]{{1, 1, 60}, {2, 1 << 25, 70}})
+	rows, report := readFormattedRows(t, input)
+	require.Len(t, rows, 1)
+	require.Equal(t, 1, report.Losses.UnusablePatientCount)
+}
+
+func TestRoundedKeysCountEachPatientOnce(t *testing.T) {
+	input := newVisitFixture("visit,sepsis\n1,1\n", "key: visit")
+	input.name = "input.parquet"
+	input.content = encodeParquetWith(t, []numericVisitRow[float32]{
+		{1, 1 << 25, 60}, {1, 1, 60}, {2, 1 << 26, 70}, {2, 1 << 27, 70},
+	})
+	_, report := readFormattedRows(t, input)
+	require.Equal(t, 2, report.Losses.PatientCount)
+	require.Equal(t, 1, report.Losses.UnusablePatientCount)
+}
+
+func TestRoundedKeyWithoutAPatientIDAddsNoPatient(t *testing.T) {
+	_, report := readFormattedRows(t, fixture{
+		name:       "input.parquet",
+		content:    encodeParquetWith(t, []numericLabelRow[float32]{{1, 1}, {1 << 25, 1}}),
+		otherFiles: map[string]string{"visits.csv": "visit,id,heart_rate,crp,sex\n1,1,60,1,F\n33554432,1,60,1,F\n"},
+		mapping:    "{joins: [{file: visits.csv, key: visit}]}",
+	})
+	require.Equal(t, 1, report.Losses.PatientCount)
 }

@@ -35,7 +35,7 @@ func (e *cellEncoder) findConversion(unit string) (quantity.Conversion, bool) {
 	}
 	if e.ageUnit != "" && len(e.factors) == 0 {
 		if ageUnit := parseAgeUnit(unit); ageUnit != "" || unit == unknownUnit {
-			return quantity.Identity, ageUnit == e.ageUnit
+			return quantity.Identity, ageUnit == e.ageUnit || (ageUnit == "years" && mayEndInEventName(e.column))
 		}
 	}
 	if len(e.factors) == 0 && (e.column.Unit == "" || e.column.Unit == unit) {

@@ -2,6 +2,7 @@ package records
 
 import (
 	"strings"
+	"time"
 
 	"cirrus.example/cirrus/internal/site/records/source"
 )
@@ -11,7 +12,13 @@ type resultRecord struct {
 	testCode      string
 	columnIndexes []int
 	isWithdrawal  bool
+	// hasValue is set for a value that is not missing, readable or not.
+	hasValue bool
+	// mayLackTimeOfDay is set for a withdrawal at midnight, which is also how a date is parsed.
+	mayLackTimeOfDay bool
 }
+
+func isMidnight(recordTime time.Time) bool { return recordTime.Hour() == 0 && recordTime.Minute() == 0 }
 
 // describeResults returns nil for FHIR, in which only a copy with the same id withdraws an Observation.
 func (e *blockEncoder) describeResults(block *source.Block, statuses []source.Cell) []resultRecord {
@@ -47,6 +54,8 @@ type withdrawal struct {
 	// precedingCount is the number of logged results before the record.
 	line, precedingCount int
 	isApplied            bool
+	// isAmbiguous is set if the record identifies no result, so that its matches are only reported.
+	isAmbiguous bool
 }
 
 // withdrawalLog holds every result, because a withdrawal may restore one that the withdrawn result displaced.
@@ -76,18 +85,20 @@ func (c *collector) logResult(block *encodedBlock, record, row int) {
 			row: int32(row), testIndex: log.internTestCode(described.testCode), rank: block.ranks[record],
 			columnIndex: uint16(index), code: block.columns[index][record],
 		}
+		isMissing := result.code == c.encoders[index].missingCode
 		if described.isWithdrawal {
 			log.withdrawals = append(log.withdrawals, withdrawal{
 				result: result, patientID: strings.Clone(block.patientIDs[record]), groupKey: block.groupKeys[record],
 				file: c.findFile(c.data.RowCount()), line: block.lines[record], precedingCount: len(log.results),
+				isAmbiguous: isMissing && (described.hasValue || described.mayLackTimeOfDay),
 			})
-		} else if result.code != c.encoders[index].missingCode {
+		} else if !isMissing {
 			log.results = append(log.results, result)
 		}
 	}
 }
 
-// indexWithdrawals returns the last withdrawal for each match key whose row exists.
+// indexWithdrawals returns the last withdrawal for each match key whose row exists, preferring an unambiguous one.
 func (c *collector) indexWithdrawals() map[loggedResult]*withdrawal {
 	withdrawalsByKey := map[loggedResult]*withdrawal{}
 	for _, record := range c.withdrawalLog.withdrawals {
@@ -95,7 +106,10 @@ func (c *collector) indexWithdrawals() map[loggedResult]*withdrawal {
 		row, hasRow := c.rowsByGroup[groupKey{patient, record.groupKey}]
 		if hasPatient && hasRow {
 			record.result.row = int32(row)
-			withdrawalsByKey[record.result.buildMatchKey(record.result.code)] = &record
+			key := record.result.buildMatchKey(record.result.code)
+			if earlier := withdrawalsByKey[key]; earlier == nil || earlier.isAmbiguous || !record.isAmbiguous {
+				withdrawalsByKey[key] = &record
+			}
 		}
 	}
 	return withdrawalsByKey
@@ -112,7 +126,7 @@ func (c *collector) matchWithdrawal(
 		key := result.buildMatchKey(code)
 		switch record := withdrawalsByKey[key]; {
 		case record == nil:
-		case position < record.precedingCount && key.rank != unknownMinute:
+		case position < record.precedingCount && key.rank != unknownMinute && !record.isAmbiguous:
 			match, kind, record.isApplied = record, IssueWithdrawnResult, true
 		case match == nil && !record.isApplied:
 			match = record
