@@ -8,21 +8,23 @@ rows. Neither was reported.
 
 **Cause.** Rows were grouped by the text of the reference, which is local to its Observation or Bundle.
 
-**Fix.** Grouping and the comparison of revisions use the referenced Encounter's `id`, identifiers or start. As for a
-subject, only the Observation and its Bundle are read. A contained Encounter without an identifier or a start is a blank
-key: its results are grouped by day, and reported as `blank_group_key`.
+**Fix, for contained Encounters only.** Grouping and the comparison of revisions use the local id together with the
+Encounter's identifiers, or else its start day. This can only split the groups of 0.5.0, and reads nothing outside the
+Observation. Without an identifier or a start, results are grouped by local id and day, and reported as `blank_group_key`.
 
-**Rejected.** Changing the field `encounter`: joined files that have the URN would no longer match. Trusting every `id`:
-a template's, such as `encounter` or `1`, would merge visits that their URNs separate. Looking up the URN
-alone: another patient's Encounter with that URN could change the patient's rows.
+**Undone.** f0dff348 also replaced a URN by the `id`, identifiers or start of its entry, and dropped the local id. That
+[merged visits](resolved-encounters-merge-visits.md) and [split visits](resolved-encounters-split-visits.md) that 0.5.0
+read correctly, and let one patient's Encounter [change another's rows](encounter-of-another-patient.md). One Bundle does
+not show whether the URN or the `id` is constant, and no pattern recognizes every template's `id`.
 
-**Cost.** A visit of several days is split if only the local id of its contained Encounter identifies it, or if its
-copies differ in identifiers or start. So is one whose URN is resolved in one Bundle and has no entry in another. Visits of
-one patient merge if a template gives them an `id` such as `12345`. A joined file still cannot name an Encounter by an
-`id` that the reference lacks (`unmatched_key`).
+**Rejected.** Changing the field `encounter`: joined files that have the reference would no longer match.
 
-**Still open.** An `id` that could be a template's is not trusted without a start or an identifier.
-`TestEncounterWithAURNInEachBundleIsOneRow` is expected to fail.
+**Cost.** A visit with a contained Encounter is split without an issue if its copies differ in identifiers or, without
+any, in the start day as written. A visit of several days is split, and reported, if it has only a local id.
 
-**Tests.** `TestContainedEncountersGiveOneRowPerVisit`, `TestEncounterURNsGiveOneRowPerVisit` and the others in
-`internal/site/records/fhir_encounter_test.go`.
+**Still open.** A visit with a new URN in each Bundle is split without an issue, as is one with several local ids.
+`TestEncounterWithAURNInEachBundleIsOneRow` and `TestEncounterWithARealIDAndAURNInEachBundleIsOneRow` are expected to fail.
+Visits with one local id still merge if their only identifier is the patient's and lacks the type `MR`.
+
+**Tests.** `TestContainedEncountersGiveOneRowPerVisit`, `TestContainedEncountersWithDifferentLocalIDsStayApart` and the
+others in `internal/site/records/fhir_encounter_test.go`.

@@ -6,9 +6,11 @@
 export, each Encounter had the `id` `hl7v2-encounter`, but its own URN, visit number and start. In another, each
 contained Encounter had its own local id and start, and the patient's `MR`. 0.5.0 read both correctly.
 
-**Cause.** `getEncounterIdentity` trusts any `id` that `templateIDPattern` does not match. `encodeVisitIdentifiers`
-accepts an `MR`, and `resolveEncounter` then ignores the start.
+**Cause.** Any `id` that did not look like a template's replaced the URN. An `MR` replaced the local id and the start.
 
-**Possible fix.** Separate Encounters with different visit numbers, and ignore identifiers of a person.
+**Fix.** The resolution of URNs is [undone](fhir-encounter-references-unresolved.md). The local id of a contained
+Encounter stays in the key, and an `MR` is ignored.
+
+**Cost.** A visit with a new URN in each Bundle, or with several local ids, is split, as in 0.5.0.
 
 **Test.** `TestDistinctEncountersWithACommonElementStayApart`.

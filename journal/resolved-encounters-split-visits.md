@@ -6,10 +6,11 @@
 the first Bundle had the Encounter. In another, its copies had one visit number, and one start in two time zones. 0.5.0
 read both correctly.
 
-**Cause.** The key is the Encounter's `id` where its Bundle has the entry, and the URN elsewhere. Without an `id`, it
-includes `period.start` as written.
+**Cause.** The key was the Encounter's `id` where its Bundle had the entry, and the URN elsewhere. Without an `id`, it
+included `period.start` as written.
 
-**Possible fix.** Merge one patient's keys that share a URN unless they conflict, or report them. Compare starts as
-instants.
+**Fix.** The resolution of URNs is [undone](fhir-encounter-references-unresolved.md), so the URN is the key.
+
+**Cost.** A visit with a new URN in each Bundle is split, as in 0.5.0.
 
 **Test.** `TestVisitWithOneURNIsOneRow`.

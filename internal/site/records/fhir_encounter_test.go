@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // formatEncounterResult returns an Observation of March 2024, whose value is its day of the month.
@@ -33,7 +35,9 @@ const (
 func TestContainedEncountersGiveOneRowPerVisit(t *testing.T) {
 	const typed = `{"type":{"coding":[{"code":"VN"}]},"value":"v1"}`
 	const account = `,"identifier":[{"type":{"coding":[{"code":"AN"}]},"value":"a"},{"value":"REDACTED"}]`
+	const record = `,"identifier":[{"type":{"coding":[{"code":"MR"}]},"value":"p"}]`
 	for name, members := range map[string][3]string{
+		"record number":  {record + firstVisitPeriod, record + firstVisitPeriod, record + secondVisitPeriod},
 		"identifier":     {firstVisitNumber, firstVisitNumber + firstVisitPeriod, secondVisitNumber},
 		"period":         {firstVisitPeriod, firstVisitPeriod, secondVisitPeriod},
 		"account number": {account + firstVisitPeriod, account + firstVisitPeriod, account + secondVisitPeriod},
@@ -45,7 +49,7 @@ func TestContainedEncountersGiveOneRowPerVisit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			input := newResultFixture(formatContainedEncounter("1", members[0], 1) +
-				formatContainedEncounter("2", members[1], 2) + formatContainedEncounter("1", members[2], 9))
+				formatContainedEncounter("1", members[1], 2) + formatContainedEncounter("1", members[2], 9))
 			input.requireResult(t, []string{"p 1 0", "p 9 0"})
 			input.mapping += "\ngroup_by: Encounter"
 			input.requireResult(t, []string{"p 1 0", "p 9 0"})
@@ -54,36 +58,23 @@ func TestContainedEncountersGiveOneRowPerVisit(t *testing.T) {
 }
 
 func TestUnidentifiedContainedEncounterIsGroupedByDay(t *testing.T) {
-	newResultFixture(formatContainedEncounter("1", "", 1)+formatEncounterResult("", "#2", 1, "")+
+	newResultFixture(formatContainedEncounter("1", "", 1)+formatEncounterResult("", "#1", 1, "")+
 		formatContainedEncounter("1", `,"identifier":7,"period":{"start":"2024"}`, 9)).
 		requireResult(t, []string{"p 1 0", "p 9 0"}, "blank_group_key encounter 3")
 }
 
-func TestEncounterURNsGiveOneRowPerVisit(t *testing.T) {
-	for name, members := range map[string][2]string{
-		"id":                        {`,"id":"e17"`, `,"id":"e18"`},
-		"identifier":                {firstVisitNumber, secondVisitNumber},
-		"shared identifier":         {firstVisitNumber + firstVisitPeriod, firstVisitNumber + secondVisitPeriod},
-		"template's id, identifier": {`,"id":"encounter"` + firstVisitNumber, `,"id":"encounter"` + secondVisitNumber},
-		"template's id, period":     {`,"id":"enc-001"` + firstVisitPeriod, `,"id":"enc-001"` + secondVisitPeriod},
-	} {
-		t.Run(name, func(t *testing.T) {
-			// The last Bundle repeats a result under new URNs.
-			newResultFixture(formatEncounterBundle("a", members[0], 1)+formatEncounterBundle("b", members[0], 2)+
-				formatEncounterBundle("c", members[1], 9)+formatEncounterBundle("d", members[1], 9)).
-				requireResult(t, []string{"p 1 0", "p 9 0"}, "ignored_resource 4")
-		})
+func TestContainedEncountersWithDifferentLocalIDsStayApart(t *testing.T) {
+	for _, members := range []string{"", firstVisitNumber, firstVisitPeriod} {
+		rows, _ := readFormattedRows(t, newResultFixture(
+			formatContainedEncounter("1", members, 1)+formatContainedEncounter("2", members, 1)))
+		require.Len(t, rows, 2, members)
 	}
 }
 
-func TestEncounterURNMergesWithReferenceByID(t *testing.T) {
-	otherPatient := strings.Replace(formatEncounterBundle("a", `,"id":"E17"`, 9), `"p"`, `"q"`, 1)
-	newResultFixture(formatEncounterBundle("a", `,"id":"E17"`, 1)+formatEncounterResult("", "Encounter/E17", 2, "")+
-		otherPatient).requireResult(t, []string{"p 1 0", "q 9 0"}, "ignored_resource 2")
-}
-
-func TestUnidentifiedEncounterKeepsItsURN(t *testing.T) {
-	for _, members := range []string{"", `,"id":"1"`, `,"id":"encounter"`, firstVisitPeriod} {
+func TestEncounterURNIdentifiesTheVisit(t *testing.T) {
+	for _, members := range []string{
+		"", `,"id":"1"`, `,"id":"encounter"`, `,"id":"hl7v2-encounter"`, firstVisitPeriod,
+	} {
 		newResultFixture(formatEncounterBundle("a", members, 1)+formatEncounterBundle("a", members, 2)+
 			formatEncounterBundle("b", members, 9)).requireResult(t, []string{"p 1 0", "p 9 0"}, "ignored_resource 3")
 	}
@@ -99,8 +90,52 @@ func TestJoinMatchesEncounterReferenceAsWritten(t *testing.T) {
 
 func TestEncounterOfOtherPatientChangesNoRow(t *testing.T) {
 	const members = `,"id":"e17","subject":{"reference":"Patient/p"}`
-	const otherEntry = `}},{"fullUrl":"urn:uuid:b","resource":` +
+	const otherEntry = `}},{"fullUrl":"urn:uuid:a","resource":` +
 		`{"resourceType":"Encounter","id":"e18","subject":{"reference":"Patient/q"}`
-	newResultFixture(formatEncounterBundle("a", members, 1)+formatEncounterBundle("b", members+otherEntry, 2)).
+	newResultFixture(formatEncounterBundle("a", members, 1)+formatEncounterBundle("a", members+otherEntry, 2)).
 		requireResult(t, []string{"p 1 0"}, "ignored_resource 3")
+}
+
+// See journal/encounter-of-another-patient.md.
+func TestEncounterWithALogicalSubjectChangesNoOtherPatient(t *testing.T) {
+	const members = `,"id":"e17","subject":{"identifier":{"value":"p"}}`
+	const otherEntry = `}},{"fullUrl":"urn:uuid:a","resource":` +
+		`{"resourceType":"Encounter","id":"e18","subject":{"identifier":{"value":"q"}}`
+	first := formatEncounterBundle("a", members, 1)
+	expected, _ := readFormattedRows(t, newResultFixture(first+formatEncounterBundle("a", members, 2)))
+	actual, _ := readFormattedRows(t, newResultFixture(first+formatEncounterBundle("a", members+otherEntry, 2)))
+	require.NotEmpty(t, expected)
+	require.Equal(t, expected, actual)
+}
+
+// See journal/resolved-encounters-merge-visits.md.
+func TestDistinctEncountersWithACommonElementStayApart(t *testing.T) {
+	const templateID = `,"id":"hl7v2-encounter"`
+	const recordNumber = `,"identifier":[{"type":{"coding":[{"code":"MR"}]},"value":"p"}]`
+	for name, content := range map[string]string{
+		"template's id": formatEncounterBundle("a", templateID+firstVisitNumber+firstVisitPeriod, 1) +
+			formatEncounterBundle("b", templateID+secondVisitNumber+secondVisitPeriod, 9),
+		"record number": formatContainedEncounter("e17", recordNumber+firstVisitPeriod, 1) +
+			formatContainedEncounter("e18", recordNumber+secondVisitPeriod, 9),
+	} {
+		t.Run(name, func(t *testing.T) {
+			rows, _ := readFormattedRows(t, newResultFixture(content))
+			require.Equal(t, []string{"p 1 0", "p 9 0"}, rows)
+		})
+	}
+}
+
+// See journal/resolved-encounters-split-visits.md.
+func TestVisitWithOneURNIsOneRow(t *testing.T) {
+	const localPeriod = `,"period":{"start":"2024-03-01T09:00:00+01:00"}`
+	for name, content := range map[string]string{
+		"one entry": formatEncounterBundle("a", `,"id":"e17"`, 1) + formatEncounterResult("2", "urn:uuid:a", 2, ""),
+		"time zones": formatEncounterBundle("a", firstVisitNumber+firstVisitPeriod, 1) +
+			formatEncounterBundle("a", firstVisitNumber+localPeriod, 2),
+	} {
+		t.Run(name, func(t *testing.T) {
+			rows, _ := readFormattedRows(t, newResultFixture(content))
+			require.Equal(t, []string{"p 1 0"}, rows)
+		})
+	}
 }

@@ -77,7 +77,11 @@ func (e *blockEncoder) buildGroupKey(block *source.Block, row int, recordTime ti
 		if name == e.mapping.PatientID {
 			continue
 		}
-		part := e.parseKey(block.GetGroupCell(name, row, e.getCells(block, name)[row]))
+		part := e.parseKey(e.getCells(block, name)[row])
+		if encounterKey, isContained := block.GetEncounterKey(name, row); isContained && part != "" {
+			key += part + "\x00" // The local id stays in the key, so encounterKey can only split a group.
+			part = encounterKey
+		}
 		key += part + "\x00"
 		if part == "" {
 			hasBlank = true

@@ -86,10 +86,8 @@ type resource struct {
 	// isURNSubject and referencedID are set if a subject in the Bundle names this entry by its URN, or by that ID.
 	isURNSubject bool
 	referencedID string
-	// encounterKey identifies the visit of an Observation among those of its patient. It is empty if that is unknown.
+	// encounterKey distinguishes contained Encounters that share a local id. It is empty if no element does.
 	encounterKey string
-	// hasEncounterEntry is set once a Bundle has resolved the encounter, whose URN an enclosing Bundle may reuse.
-	hasEncounterEntry bool
 }
 
 func newResourceReader(file io.Reader) (*lineReader, error) {
@@ -193,7 +191,7 @@ func parseResources(content []byte, depth int) (resources []*resource, _ error) 
 		parsed.resolveEncounter()
 		return []*resource{parsed}, nil
 	}
-	entriesByURN, encounters := map[string]*resource{}, encounterIndex{}
+	entriesByURN := map[string]*resource{}
 	for _, entry := range parsed.Entry {
 		if strings.EqualFold(entry.Request.Method, "DELETE") {
 			resourceType, id := ParseReference(entry.Request.URL)
@@ -213,11 +211,9 @@ func parseResources(content []byte, depth int) (resources []*resource, _ error) 
 		}
 		if err == nil && len(entries) == 1 && strings.HasPrefix(entry.FullURL, "urn:") {
 			entriesByURN[entry.FullURL] = entries[0]
-			encounters.addEntry(entry.FullURL, entries[0])
 		}
 		resources = append(resources, entries...)
 	}
-	encounters.resolveReferences(resources)
 	resolveEntries(resources, entriesByURN)
 	return resources, nil
 }

@@ -115,14 +115,15 @@ func (r *resource) describeRevision(normalizePatient func(id string) string) (re
 	if instant, err := time.Parse(time.RFC3339, effective); err == nil {
 		effective = instant.UTC().Format(time.RFC3339Nano)
 	}
-	current.origin = origin{key.patient, r.entryID, r.encounterKey, effective, day}
+	encounter := getReferencedID(r.Encounter.Reference)
+	if r.encounterKey != "" {
+		encounter += "\x00" + r.encounterKey
+	}
+	current.origin = origin{key.patient, r.entryID, encounter, effective, day}
 	for _, coding := range r.Code.Coding {
 		current.codes = append(current.codes, coding.Code)
 	}
-	// Copies may refer to one encounter by different URNs or local ids.
-	canonical := *r
-	canonical.Encounter.Reference = ""
-	current.content = digest.Sum(fmt.Append(nil, r.encounterKey, canonical.flattenObservation()))
+	current.content = digest.Sum(fmt.Append(nil, r.flattenObservation()))
 	return key, current
 }
 

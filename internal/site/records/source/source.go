@@ -123,7 +123,7 @@ type Block struct {
 	Unordered, Obsolete []SkippedRecord
 	// Subjects holds the patients whom FHIR Observations name by a URN or contain.
 	Subjects []Subject
-	// encounterKeysByRow holds the FHIR encounter keys that differ from the field FHIREncounter.
+	// encounterKeysByRow holds the encounterKey of each row whose FHIR Encounter is contained.
 	encounterKeysByRow map[int]string
 }
 
