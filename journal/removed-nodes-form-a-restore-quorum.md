@@ -26,3 +26,4 @@ A removed node that answers at the address of a current node counts as that node
 
 **Tests.** `TestRemovedStorageNodesFormNoRestoreQuorum`, `TestWaiverOfTheProfilesNewerMembershipChangesThePoolID` and
 `TestProfileOlderThanTheBackupKeepsThePoolID`.
+`TestRemovedStorageNodesFormNoRestoreQuorumWithAProfileAsOldAsTheBackup` is expected to fail.
