@@ -10,15 +10,11 @@ correct, but one coordinator of five with an old disk brought the bug back. 0.5.
 **Cause.** `newDeclareLostRouter` authorizes from the local applied state, and a declaration spreads from any coordinator that
 accepts it. That state is written without a sync, so after a kill it can lack the last command until there is a leader.
 
-**Fix.** A replica syncs its state after a command that changes the directory, before it reports that state. A majority thus keeps
-every acknowledged revision. A recovering coordinator authorizes from the newest directory of all voters that are not lost
-(the new `get-replica-directory`), and refuses while one of them does not answer.
+**Fix.** Open.
 
-**Cost.** One more sync on each coordinator for a change of the directory. 0.5.0 lacks the call, so while a surviving coordinator
-runs it, only that one accepts a declaration, from its own state.
+**Test.** `TestSuspendedOperatorCannotDeclareACoordinatorLost` is expected to fail. In it, one coordinator of five is stopped during
+the suspension. No test covers the refusal of a new operator.
 
-**Open.** A change that was committed but never acknowledged can still be missed. So can any change, if a disk is so old that every
-other coordinator in its directory is named in the command. Neither was reproduced.
-
-**Tests.** `TestSuspendedOperatorCannotDeclareACoordinatorLost`, `TestCoordinatorWithAnOldDiskAcceptsTheDeclarationOfANewOperator`,
-`TestEveryReplicaSyncsTheStateOfASelectedCommand`. The last covers package `core` alone.
+**Tried and undone.** Each coordinator synced its state at every change of the directory, and a recovering one authorized from the
+newest directory of the survivors. A new tester then found that `declare-lost` never succeeded over a link of 2 Mbit/s, with 0.35 s of
+latency, or beside a survivor of 0.5.0 with an empty disk. A refused recovery is worse than this bug, which removes only a silent coordinator.

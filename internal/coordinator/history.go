@@ -49,10 +49,7 @@ var (
 		protocol.CatchUp.Path, protocol.Resume.Path, protocol.GetDirectory.Path, protocol.ChangeStorageNodes.Path,
 	}
 	// confirmationPaths lead to the confirmation of a ledger that may come from old disks.
-	confirmationPaths = []string{
-		protocol.PollArchive.Path, protocol.DeclareLost.Path, protocol.GetReplicaReport.Path,
-		protocol.GetReplicaDirectory.Path,
-	}
+	confirmationPaths = []string{protocol.PollArchive.Path, protocol.DeclareLost.Path, protocol.GetReplicaReport.Path}
 )
 
 // serveGuarded refuses a request whose answer could come from a ledger that lacks history.

@@ -9,95 +9,23 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/replication"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// newDeclareLostRouter authorizes without a linearizable read, which is impossible while recovery is blocked.
+// newDeclareLostRouter authorizes from the local ledger, because no linearizable read is possible while
+// recovery is blocked.
 func (s *Server) newDeclareLostRouter() *rpc.Router {
 	router := rpc.NewRouter(func(_ context.Context, caller protocol.Caller) error {
-		if status, _ := s.replica.GetStatus(); !status.IsRecovered {
-			return nil // The local directory may lack the caller. declareLost checks the newest one.
-		}
 		return s.loadDirectory().members[caller.Name].CheckCaller(caller)
 	})
 	rpc.Handle(router, protocol.DeclareLost, s.declareLost)
 	return router
 }
 
-func (s *Server) declareLost(ctx context.Context, operator protocol.Peer, names []string) (protocol.Empty, error) {
-	directory, err := s.fetchNewestDirectory(ctx, names)
-	if err != nil {
-		return protocol.Empty{}, err
-	}
-	var member protocol.Member
-	for _, candidate := range directory.Members {
-		if candidate.Name == operator.Name {
-			member = candidate
-		}
-	}
-	if err := member.CheckCaller(rpc.GetAuthority(ctx).Caller); err != nil {
-		return protocol.Empty{}, err
-	}
+func (s *Server) declareLost(_ context.Context, _ protocol.Peer, names []string) (protocol.Empty, error) {
 	return protocol.Empty{}, s.replica.DeclareLost(names)
-}
-
-func (s *Server) getReplicaDirectory(context.Context, protocol.Peer, protocol.Empty) (protocol.Directory, error) {
-	return *s.loadDirectory().Directory, nil
-}
-
-// fetchNewestDirectory returns the newest directory of the voters that are neither missing nor in lostNames.
-// A majority syncs each revision before its acknowledgment (hasNewDirectory), so one of them has it.
-func (s *Server) fetchNewestDirectory(ctx context.Context, lostNames []string) (*protocol.Directory, error) {
-	newest := s.loadDirectory().Directory
-	status, _ := s.replica.GetStatus()
-	if status.IsRecovered {
-		return newest, nil // A declaration has no effect on this replica.
-	}
-	// The operator's call times out after PollTimeout.
-	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout/2)
-	defer cancel()
-	ownName := s.client.Identity.Name
-	skippedNames := slices.Concat(lostNames, status.MissingVoters, []string{ownName})
-	var silentNames []string
-	// A newer directory can list other coordinators.
-	for {
-		nodes := slices.DeleteFunc(slices.Clone(newest.Coordinators), func(node protocol.Node) bool {
-			return slices.Contains(skippedNames, node.Name)
-		})
-		if len(nodes) == 0 {
-			break
-		}
-		directories, failures := callNodes(ctx, s.client, nodes, protocol.GetReplicaDirectory, protocol.Empty{})
-		for index, node := range nodes {
-			skippedNames = append(skippedNames, node.Name)
-			if failures[index] != nil {
-				silentNames = append(silentNames, node.Name)
-			} else if directories[index].Revision > newest.Revision {
-				newest = &directories[index]
-			}
-		}
-	}
-	// A missing voter that has returned during the calls no longer blocks the declaration.
-	silentNames = append(silentNames, status.MissingVoters...)
-	status, _ = s.replica.GetStatus()
-	optionalNames := slices.Concat(lostNames, status.MissingVoters, status.Learners)
-	for _, node := range newest.Coordinators {
-		if slices.Contains(silentNames, node.Name) && !slices.Contains(optionalNames, node.Name) {
-			return nil, protocol.NewError(protocol.CodeNotLeader, "%s cannot authorize the declaration without "+
-				"the directory of %s; start it, or declare it lost too", ownName, node.Name)
-		}
-	}
-	return newest, nil
-}
-
-// hasNewDirectory selects the results whose state a replica syncs. Without a leader, a restarted replica cannot
-// tell that the end of its log is committed, so it would not apply those commands again.
-func hasNewDirectory(result any) bool {
-	commandResult, isCommand := result.(*ledger.Result)
-	return isCommand && commandResult.HasNewDirectory
 }
 
 // describeBlockedRecovery returns nil unless recovery waits for an operator.

@@ -65,7 +65,6 @@ func (s *Server) registerRoutes() {
 	rpc.Handle(s.router, protocol.CountTiles, s.countTiles)
 
 	// lost_voter.go
-	rpc.Handle(s.router, protocol.GetReplicaDirectory, s.getReplicaDirectory)
 	s.router.Handle(protocol.DeclareLost.Path, s.newDeclareLostRouter())
 
 	// member_list.go

@@ -127,7 +127,6 @@ func (s *Server) openReplica(directory string, onFatal func(error)) (err error) 
 			LoadBase:     ledger.LoadRestoreBase,
 			SaveBase:     ledger.SaveRestoreBase,
 		},
-		NeedsSync:  hasNewDirectory,
 		OnApplied:  s.handleResults,
 		OnSnapshot: s.invalidateDirectory,
 		OnFatal:    onFatal,

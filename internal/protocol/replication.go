@@ -18,10 +18,6 @@ var (
 // count as destroyed, and are removed once the others have elected a leader.
 var DeclareLost = newEndpoint[[]string, Empty]("declare-lost", RoleOperator)
 
-// GetReplicaDirectory is answered by any coordinator, recovered or not, with the unsigned directory of its own
-// applied state. Releases before 0.6.0 lack it.
-var GetReplicaDirectory = newEndpoint[Empty, Directory]("get-replica-directory", RoleCoordinator)
-
 // Coordinators is the membership of the replication group.
 type Coordinators struct {
 	Leader  Node   `json:"leader"`
