@@ -10,6 +10,6 @@ the backup. Release 0.5.0 says at once that the name is not a node.
 that call while it waits for archives. After the retries, `removeNode` returns that call's error, which can come from a
 coordinator with an empty disk.
 
-**Fix.** Open.
+**Fix.** During a restore, `removeNode` refuses an unknown name without that call.
 
-**Test.** `TestRemoveNodeNamesAnUnknownNodeWhileARestoreWaits` is expected to fail.
+**Test.** `TestRemoveNodeNamesAnUnknownNodeWhileARestoreWaits`.

@@ -164,7 +164,8 @@ func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 		return fmt.Errorf("%q is %w; the nodes are %v", name, errNotANode, nodes)
 	})
 	switch {
-	case errors.Is(err, errNotANode):
+	// A restore that waits for archives refuses GetStatus.
+	case errors.Is(err, errNotANode) && !directory.IsRestoring:
 		status, statusError := rpc.CallLeader(ctx, operator, protocol.GetStatus, protocol.Empty{})
 		if statusError != nil || slices.Contains(status.RemovedStorageNodes, name) {
 			return statusError

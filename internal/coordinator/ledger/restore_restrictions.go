@@ -14,6 +14,9 @@ func RepeatRestrictions(
 	store kv.ReadWriter, timeMs int64, superseded SupersededRestore, founderName string,
 ) (repeated []protocol.LostDecision, exemptName string) {
 	tx := &transaction{ReadWriter: store, timeMs: timeMs, result: new(Result)}
+	// An operator that only the history of store suspends may have replaced another's key.
+	trustsReplacements := !slices.ContainsFunc(superseded.actingOperatorNames,
+		func(name string) bool { return GetMember(tx, name).IsSuspended })
 	suspendedNames := superseded.SuspendedNames
 	superseded.SuspendedNames = slices.Concat(suspendedNames, superseded.listRedeemedNames(tx))
 	names := slices.Concat(superseded.SuspendedNames, superseded.RevokedNames, superseded.lostNames)
@@ -25,7 +28,7 @@ func RepeatRestrictions(
 	for _, name := range names {
 		decisions := superseded.listMissingDecisions(tx, name)
 		if len(decisions) > 0 && slices.Equal(listActiveOperators(tx), []string{name}) {
-			if isReplaced := tx.repeatKeyReplacement(superseded, name); !isReplaced ||
+			if isReplaced := trustsReplacements && tx.repeatKeyReplacement(superseded, name); !isReplaced ||
 				slices.Contains(suspendedNames, name) {
 				exemptName = name
 			}

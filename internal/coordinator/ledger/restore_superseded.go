@@ -31,6 +31,8 @@ type SupersededRestore struct {
 	lastRevision uint64
 	// operatorNames includes the inactive operators, and is not stored.
 	operatorNames []string
+	// actingOperatorNames omits those that were suspended throughout the restore. It is not stored.
+	actingOperatorNames []string
 }
 
 // DescribeSupersededRestore returns the argument of SupersedeRestore for a state that replaces store. It
@@ -66,6 +68,9 @@ func DescribeSupersededRestore(store kv.Reader) SupersededRestore {
 		superseded.keyDigests[name] = member.KeyDigest
 		if member.Role == protocol.RoleOperator {
 			superseded.operatorNames = append(superseded.operatorNames, name)
+			if !member.IsSuspended || !inherited[name].IsSuspended {
+				superseded.actingOperatorNames = append(superseded.actingOperatorNames, name)
+			}
 		}
 		if member.IsSuspended && !inherited[name].IsSuspended {
 			superseded.SuspendedNames = append(superseded.SuspendedNames, name)

@@ -10,10 +10,8 @@ import (
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/remove-node-asks-for-another-restore.md.
 func TestRemoveNodeNamesAnUnknownNodeWhileARestoreWaits(t *testing.T) {
 	c := coordinatortest.Start(t, 1, 1)
 	c.JoinMember("reader", protocol.RoleReader)
@@ -26,5 +24,5 @@ func TestRemoveNodeNamesAnUnknownNodeWhileARestoreWaits(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	err := removeNode(ctx, c.OperatorClient, "replacement")
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.ErrorContains(t, err, "replacement") })
+	require.ErrorContains(t, err, "replacement")
 }

@@ -8,10 +8,8 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/repeated-restore-admits-a-suspended-operators-key.md.
 func TestRepeatedRestoreRepeatsNoKeyReplacementOfASuspendedOperator(t *testing.T) {
 	t.Parallel()
 	e, stopFunctions := startWithArchives(t, 3)
@@ -25,7 +23,5 @@ func TestRepeatedRestoreRepeatsNoKeyReplacementOfASuspendedOperator(t *testing.T
 	coordinatortest.Call(t, e.auditor, protocol.GetStatus, protocol.Empty{})
 
 	_, err := rpc.CallLeader(t.Context(), founder, protocol.GetStatus, protocol.Empty{})
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.NoError(t, err, "an operator that the archive suspends has revoked the last operator's key")
-	})
+	require.NoError(t, err, "an operator that the archive suspends has revoked the last operator's key")
 }
