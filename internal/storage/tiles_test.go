@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"os"
 	"path/filepath"
@@ -179,7 +180,11 @@ func TestSealedReleaseKeepsItsOutcome(t *testing.T) {
 
 	tileDigest := c.listTiles()[0].Digest
 	for _, client := range []*rpc.Client{c.sites[0].Client, c.reader} {
-		requireCode(t, protocol.CodeForbidden, c.downloadFile(client, c.nodes[0].Address, tileDigest, ""))
+		// The node is unavailable until it has reconnected to the restarted coordinator.
+		_, err := rpc.RetryTransient(t.Context(), func(context.Context) (any, error) {
+			return nil, c.downloadFile(client, c.nodes[0].Address, tileDigest, "")
+		})
+		requireCode(t, protocol.CodeForbidden, err)
 	}
 }
 
