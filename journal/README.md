@@ -541,3 +541,10 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [unreadable-withdrawal-removes-result](unreadable-withdrawal-removes-result.md) | A withdrawal with an unreadable value removes the correct result |
 | [ward-read-as-age-unit](ward-read-as-age-unit.md) | A ward named `MO` is taken for the unit of an age |
 | [withdrawal-removes-a-day](withdrawal-removes-a-day.md) | A blank withdrawal with only a date removes the day's earlier results |
+| [declare-lost-during-an-upgrade](declare-lost-during-an-upgrade.md) | During an upgrade, an empty disk blocks a later operator's `declare-lost` |
+| [declare-lost-over-a-slow-link](declare-lost-over-a-slow-link.md) | `declare-lost` never succeeds over a slow link between coordinators |
+| [input-beside-a-linked-directory](input-beside-a-linked-directory.md) | `site train` reads another directory if `--input` has `..` after a link |
+| [input-beside-a-linked-working-directory](input-beside-a-linked-working-directory.md) | In a linked working directory, `--input ../export` is refused and a Delta table is not |
+| [remove-node-asks-for-another-restore](remove-node-asks-for-another-restore.md) | `remove-node` asks for another restore |
+| [removed-nodes-confirm-old-disks](removed-nodes-confirm-old-disks.md) | Removed storage nodes can confirm the coordinators' old disks |
+| [repeated-restore-admits-a-suspended-operators-key](repeated-restore-admits-a-suspended-operators-key.md) | A repeated restore admits only a suspended operator's key for the founder |

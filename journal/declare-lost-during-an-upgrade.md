@@ -9,6 +9,6 @@ The command succeeded before that fix. It still does for the founding operator, 
 **Cause.** `fetchNewestDirectory` counts the refusal of an unknown call as silence, so no upgraded coordinator accepts the declaration.
 The one of 0.5.0 authorizes from its own state, which has only the founding members.
 
-**Fix.** Open.
+**Fix.** [That authorization](declare-lost-stale-authorization.md) was undone.
 
-**Test.** `TestDeclarationIsAcceptedBesideAnEmptyCoordinatorOfRelease5` is expected to fail. A proxy in it hides the new call.
+**Test.** Its test hid the new call with a proxy, and was removed with that call.

@@ -9,6 +9,6 @@ had no leader. It also failed without tables at a round trip of 350 ms, but not 
 **Cause.** `fetchNewestDirectory` allows 1 s to connect to each survivor and download its whole directory, whose schemas may have 48 MiB.
 The timeout closes the connection, so each retry starts again.
 
-**Fix.** Open.
+**Fix.** [That authorization](declare-lost-stale-authorization.md) was undone.
 
-**Test.** `TestDeclarationIsAcceptedOverALinkWithHighLatency` is expected to fail. No test covers a large directory.
+**Test.** `TestDeclarationIsAcceptedOverALinkWithHighLatency`. No test covers a large directory.

@@ -10,6 +10,6 @@ that directory too, exited with 0 and spent epsilon 2. The path of a single file
 **Cause.** `resolvePathFlags` omits `--input` and `--mirror`. `filepath.Glob` and `listParquetFiles` list the directory as the kernel resolves it,
 but build each file's path with `filepath.Join`, which removes `current/..` lexically. So does `filepath.Abs` in `resolveMirrorPath`.
 
-**Fix.** Open.
+**Fix.** `resolvePathFlags` covers both flags.
 
-**Test.** `TestInputFollowsTheParentOfALinkedDirectory` is expected to fail. No test covers the mirror.
+**Test.** `TestInputFollowsTheParentOfALinkedDirectory`. No test covers the mirror.

@@ -9,6 +9,6 @@ belonged to a Delta table, and so could hold deleted rows. After `cd -P current`
 **Cause.** `resolveLinks` and `checkNotVersioned` call `filepath.Abs`, which joins the path to `$PWD` and removes `current/..` lexically.
 The first then fails on a missing directory, and the second looks for the table's log in the wrong directories.
 
-**Fix.** Open.
+**Fix.** Both resolve the working directory first, and so does the path of the mirror.
 
-**Test.** `TestRelativeInputDoesNotDependOnALinkInTheWorkingDirectory` is expected to fail.
+**Test.** `TestRelativeInputDoesNotDependOnALinkInTheWorkingDirectory`.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"cirrus.example/cirrus/internal/base/filepaths"
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
@@ -147,7 +148,7 @@ func listParquetFiles(path string) (files []string) {
 }
 
 func resolveLinks(path string) (string, error) {
-	absolute, err := filepath.Abs(path)
+	absolute, err := filepaths.MakeAbsolute(path)
 	if err != nil {
 		return "", err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/base/filepaths"
 )
 
 const mirrorTimeout = 10 * time.Second
@@ -86,7 +87,7 @@ func newMirrorError(cause error) error {
 
 // resolveMirrorPath returns an absolute path without symbolic links. Only its directory must exist.
 func resolveMirrorPath(path string) (string, error) {
-	path, err := filepath.Abs(path)
+	path, err := filepaths.MakeAbsolute(path)
 	if err != nil {
 		return "", err
 	}

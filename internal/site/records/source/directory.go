@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"cirrus.example/cirrus/internal/base/filepaths"
 )
 
 // hiveNullPartition is the directory name of the rows whose partition value is null.
@@ -27,7 +29,7 @@ var tableLogs = []struct{ format, directory, pattern string }{
 func checkNotVersioned(path string) error {
 	resolved, err := filepath.EvalSymlinks(path)
 	if err == nil {
-		resolved, err = filepath.Abs(resolved)
+		resolved, err = filepaths.MakeAbsolute(resolved)
 	}
 	if err != nil {
 		return err

@@ -6,11 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/input-beside-a-linked-working-directory.md.
 func TestRelativeInputDoesNotDependOnALinkInTheWorkingDirectory(t *testing.T) {
 	part := encodeParquet(t, typedRows...)
 	writeFiles(t, map[string]string{
@@ -32,9 +29,9 @@ func TestRelativeInputDoesNotDependOnALinkInTheWorkingDirectory(t *testing.T) {
 	t.Chdir(filepath.Join(root, "current")) // Like a shell, this sets $PWD to the link.
 	exportError, tableError := readPattern("../export"), readPattern("../table/*.parquet")
 	t.Run("plain directory", func(t *testing.T) {
-		knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, exportError) })
+		require.NoError(t, exportError)
 	})
 	t.Run("Delta table", func(t *testing.T) {
-		knownissue.ExpectFailure(t, func(t require.TestingT) { require.ErrorContains(t, tableError, refusal) })
+		require.ErrorContains(t, tableError, refusal)
 	})
 }

@@ -9,11 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/input-beside-a-linked-directory.md.
 func TestInputFollowsTheParentOfALinkedDirectory(t *testing.T) {
 	const document = `{name: labs, kind: table, patient_id: id, max_rows_per_patient: 1, label: sex,
   columns: [{name: age, type: integer, max: 110}, {name: sex, type: category, values: [F, M]}]}`
@@ -41,5 +38,5 @@ func TestInputFollowsTheParentOfALinkedDirectory(t *testing.T) {
 
 	require.Contains(t, checkInput("current/../export/labs.csv"), "min 30")
 	actual := checkInput("current/../export/*.csv")
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, actual, "min 30") })
+	require.Contains(t, actual, "min 30")
 }

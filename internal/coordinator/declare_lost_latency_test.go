@@ -19,7 +19,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // copyWithDelay writes each chunk of source to destination after delay, until source ends.
@@ -109,10 +108,9 @@ func declareLostWithLatency(t *testing.T, roundTripTime time.Duration) error {
 	return retryDeclaration(t, c.OperatorClient, c.Coordinators[0], c.Coordinators[2].Name)
 }
 
-// See journal/declare-lost-over-a-slow-link.md.
 func TestDeclarationIsAcceptedOverALinkWithHighLatency(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, declareLostWithLatency(t, 0))
 	err := declareLostWithLatency(t, 350*time.Millisecond)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
