@@ -1,0 +1,14 @@
+# A repeated `remove-node` fails during a restore
+
+**Found by** an independent tester of 0.6.0 (a model).
+
+**Symptom.** Between a restore's replay and `resume`, `remove-node` of a storage node that was already removed exits with
+status 1, and says that the name is not a node (2 of 2 runs). After `resume` it succeeds. It also succeeded before
+[unknown names were refused at once](remove-node-asks-for-another-restore.md).
+
+**Cause.** `removeNode` skips `GetStatus`, which lists the removed storage nodes, during the whole restore. The leader refuses
+that call only until the replay ends.
+
+**Fix.** Open.
+
+**Test.** `TestRepeatOfAFinishedRemoveNodeSucceedsBeforeResume` is expected to fail.
