@@ -548,3 +548,14 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [remove-node-asks-for-another-restore](remove-node-asks-for-another-restore.md) | `remove-node` asks for another restore |
 | [removed-nodes-confirm-old-disks](removed-nodes-confirm-old-disks.md) | Removed storage nodes can confirm the coordinators' old disks |
 | [repeated-restore-admits-a-suspended-operators-key](repeated-restore-admits-a-suspended-operators-key.md) | A repeated restore admits only a suspended operator's key for the founder |
+| [age-unit-field-read-as-ward](age-unit-field-read-as-ward.md) | `Mos` in the field `age_unit` is taken for a ward |
+| [contained-encounter-splits-a-visit](contained-encounter-splits-a-visit.md) | A contained Encounter with the visit's own id is split |
+| [join-beside-a-linked-mapping](join-beside-a-linked-mapping.md) | A join reads another directory if the mapping's path has a link |
+| [link-target-read-as-pattern](link-target-read-as-pattern.md) | The target of a link in `--input` is read as a pattern |
+| [partition-of-a-linked-working-directory](partition-of-a-linked-working-directory.md) | A linked working directory hides its Hive partitions |
+| [repeated-remove-node-fails-during-a-restore](repeated-remove-node-fails-during-a-restore.md) | A repeated `remove-node` fails during a restore |
+| [repeated-restore-admits-a-revoked-operators-key](repeated-restore-admits-a-revoked-operators-key.md) | A revoked operator key takes the founder's name in a repeated restore |
+| [sealed-release-test-raced-a-restart](sealed-release-test-raced-a-restart.md) | A test asked a storage node too soon after a coordinator's restart |
+| [second-withdrawal-unreported](second-withdrawal-unreported.md) | An unreadable withdrawal after a blank one is not reported |
+| [unrelated-suspension-undoes-a-key-replacement](unrelated-suspension-undoes-a-key-replacement.md) | An unrelated suspension undoes the last operator's key replacement |
+| [withdrawal-at-midnight-utc](withdrawal-at-midnight-utc.md) | A blank withdrawal at 08:00+08:00 removes nothing |

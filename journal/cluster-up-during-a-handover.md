@@ -11,3 +11,4 @@ as final, so it does not replace that process.
 **Fix.** A coordinator that is shutting down fails the readiness check.
 
 **Test.** `TestClusterUpReplacesALeaderThatIsShuttingDown`.
+It waits for one coordinator's exit before `cluster up`, unlike the tester's form, and so omits the moment before a process handles its signal.

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/base/cli"
 )
 
 func TestInputFollowsTheParentOfALinkedDirectory(t *testing.T) {
@@ -32,7 +34,7 @@ func TestInputFollowsTheParentOfALinkedDirectory(t *testing.T) {
 		root.SetOut(&output)
 		root.SetErr(io.Discard)
 		root.SetArgs([]string{"site", "check", "--schema", "schema.yaml", "--input", pattern})
-		require.NoError(t, root.ExecuteContext(t.Context()))
+		require.Zero(t, cli.Execute(root))
 		return output.String()
 	}
 

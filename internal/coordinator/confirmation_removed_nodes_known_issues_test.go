@@ -32,10 +32,22 @@ func TestRemovedStorageNodesConfirmNoOldDisk(t *testing.T) {
 	e.runStorageNodeAt(0)
 
 	isServed := func() bool {
-		_, err := rpc.Call(t.Context(), e.auditor, e.Coordinators[0].Address, protocol.GetLatest, protocol.LatestRequest{})
+		_, err := rpc.Call(
+			t.Context(),
+			e.auditor,
+			e.Coordinators[0].Address,
+			protocol.GetLatest,
+			protocol.LatestRequest{},
+		)
 		return err == nil
 	}
 	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Never(t, isServed, 10*time.Second, 10*time.Millisecond, "the leader serves a ledger older than its profile")
+		require.Never(
+			t,
+			isServed,
+			10*time.Second,
+			10*time.Millisecond,
+			"the leader serves a ledger older than its profile",
+		)
 	})
 }
