@@ -10,11 +10,13 @@ correct, but one coordinator of five with an old disk brought the bug back. 0.5.
 **Cause.** `newDeclareLostRouter` authorizes from the local applied state, and a declaration spreads from any coordinator that
 accepts it. That state is written without a sync, so after a kill it can lack the last command until there is a leader.
 
-**Fix.** Open.
+**Fix.** A replica syncs its state after each command that changes the directory. That costs one more sync for such a command.
 
-**Test.** `TestSuspendedOperatorCannotDeclareACoordinatorLost` is expected to fail. In it, one coordinator of five is stopped during
-the suspension. No test covers the refusal of a new operator.
+**Still open.** A coordinator that had not applied the revocation still obeys the revoked key.
 
-**Tried and undone.** Each coordinator synced its state at every change of the directory, and a recovering one authorized from the
+**Tests.** `TestEveryReplicaSyncsTheStateOfASelectedCommand`. `TestSuspendedOperatorCannotDeclareACoordinatorLost` is expected to fail.
+In it, one coordinator of five is stopped during the suspension.
+
+**Tried and undone.** A recovering coordinator authorized from the
 newest directory of the survivors. A new tester then found that `declare-lost` never succeeded over a link of 2 Mbit/s, with 0.35 s of
 latency, or beside a survivor of 0.5.0 with an empty disk. A refused recovery is worse than this bug, which removes only a silent coordinator.

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/replication"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -26,6 +27,13 @@ func (s *Server) newDeclareLostRouter() *rpc.Router {
 
 func (s *Server) declareLost(_ context.Context, _ protocol.Peer, names []string) (protocol.Empty, error) {
 	return protocol.Empty{}, s.replica.DeclareLost(names)
+}
+
+// hasNewDirectory selects the results whose state a replica syncs. Without a leader, a restarted replica cannot
+// tell that the end of its log is committed, so it would authorize a declaration from an older directory.
+func hasNewDirectory(result any) bool {
+	commandResult, isCommand := result.(*ledger.Result)
+	return isCommand && commandResult.HasNewDirectory
 }
 
 // describeBlockedRecovery returns nil unless recovery waits for an operator.

@@ -127,6 +127,7 @@ func (s *Server) openReplica(directory string, onFatal func(error)) (err error) 
 			LoadBase:     ledger.LoadRestoreBase,
 			SaveBase:     ledger.SaveRestoreBase,
 		},
+		NeedsSync:  hasNewDirectory,
 		OnApplied:  s.handleResults,
 		OnSnapshot: s.invalidateDirectory,
 		OnFatal:    onFatal,

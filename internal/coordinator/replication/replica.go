@@ -52,6 +52,8 @@ type Config struct {
 	// Client calls the peers. Its identity supplies this replica's name, address and genesis.
 	Client  *rpc.Client
 	Machine StateMachine
+	// NeedsSync, if set, reports whether the writes of the command with this result are synced when it is applied.
+	NeedsSync func(result any) bool
 	// OnApplied, if set, receives the results of commands on every replica, in log order, after
 	// View shows their writes and before Propose returns. The result of a membership change is nil.
 	// It must not block.
@@ -117,6 +119,7 @@ func Open(config Config) (*Replica, error) {
 		OnAgreed:           replica.setAgreedIndex,
 		ChunkSize:          chunkSize,
 		Machine:            config.Machine,
+		NeedsSync:          config.NeedsSync,
 		Store:              store,
 		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:             slog.With("replica", identity.Name),

@@ -53,6 +53,9 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 		stored.Applied = getPosition(entries[len(entries)-1])
 		stored.Commit = max(stored.Commit, stored.Applied.Index)
 	})
+	if n.config.NeedsSync != nil && slices.ContainsFunc(results, n.config.NeedsSync) {
+		n.log.update(true, func(Transaction) {})
+	}
 	n.advanceAgreement()
 	if len(results) > 0 {
 		n.config.OnApplied(results)

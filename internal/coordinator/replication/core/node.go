@@ -65,6 +65,8 @@ type Config struct {
 	Random *rand.Rand
 	Logger *slog.Logger
 	Send   func(address string, message *Message)
+	// NeedsSync, if set, reports whether the writes of the command with this result are synced when it is applied.
+	NeedsSync func(result any) bool
 	// OnApplied receives the results of commands, in log order, once Store shows their writes.
 	// The result of a membership change is nil.
 	OnApplied func(results []any)

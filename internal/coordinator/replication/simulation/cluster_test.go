@@ -31,6 +31,8 @@ type host struct {
 	agreedIndex uint64
 	// editMachine, if set, makes the host run another release than the others.
 	editMachine func(*core.StateMachine)
+	// needsSync is the answer of core.Config.NeedsSync for every command.
+	needsSync bool
 	// mayDiverge exempts the host from the check that replicas agree.
 	mayDiverge bool
 }
@@ -117,6 +119,7 @@ func (c *cluster) startHost(h *host) {
 		Store: h.disk, Random: c.random, Logger: c.logger.With("replica", h.self.Name),
 		Machine:   wrapMachine(c.workload.machine, c.history.recordStep),
 		Send:      c.sendMessage,
+		NeedsSync: func(any) bool { return h.needsSync },
 		OnApplied: func([]any) {},
 		OnAgreed:  func(index uint64) { h.agreedIndex = index },
 		OnSnapshot: func() {

@@ -164,3 +164,21 @@ func TestVoterThatIsWronglyDeclaredLostCommitsNothing(t *testing.T) {
 		require.Empty(t, s.history.appliedIDs)
 	})
 }
+
+// See journal/declare-lost-stale-authorization.md.
+func TestEveryReplicaSyncsTheStateOfASelectedCommand(t *testing.T) {
+	for _, needsSync := range []bool{false, true} {
+		runScript(t, 3, func(s script) {
+			for _, h := range s.hosts {
+				h.needsSync = needsSync
+			}
+			s.proposeAt(1)
+			s.runTicks(10, 1, 2, 3)
+			require.Len(t, s.history.appliedIDs, 1)
+			for index, h := range s.hosts {
+				require.True(t, s.hasEveryCommand(index+1))
+				require.Equal(t, needsSync, len(h.disk.undoRecords) == 0, h.self.Name)
+			}
+		})
+	}
+}
