@@ -9,6 +9,6 @@ and half a core at the leader. With nodes of 0.5.0, it did not renew.
 **Cause.** 0.5.0 renews at the midpoint of the validity, and checks again as soon as it has installed a certificate. A certificate
 starts 300 days before its issue, so a skew of 33 days makes a new one due. Before, that took 182 days.
 
-**Possible fix.** Let the leader refuse a member's repeated renewal for a minute.
+**Rejected.** A rate limit for each member at the leader. Jobs with their own copies of one profile all renew at once, and it would refuse them.
 
 **Test.** `TestNewCertificateIsNotDueAtAnEarlierReleaseWithAFastClock` is expected to fail.

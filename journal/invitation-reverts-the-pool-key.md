@@ -10,11 +10,10 @@ and redeemed the invitation in that directory. `join` succeeded and wrote the ol
 
 **Fix.** An invitation for the founding pool ID no longer replaces a valid `pool_key` for a later ID.
 
-**Open.** Pool IDs are random, so `join` cannot order two later ones. An invitation from between two changes of the ID
-still reverts `pool_key`; set it again after `join`. Always keeping the profile's key would stop a new invitation from
-correcting it. A complete fix needs the current ID in the reply to `Join`.
+Pool IDs are random, so `join` cannot order two later ones. The reply to `Join` therefore names the current ID, and a profile
+keeps its key for that ID. Always keeping the profile's key would stop a new invitation from correcting it.
 
 **Cost.** An invitation for the founding ID no longer corrects a `pool_key` that was copied from another alliance.
 
-**Tests.** `TestEarlierInvitationKeepsTheKeyOfANewPoolID` and `TestRenewalCorrectsAnOutdatedOrDamagedPoolKey`.
-`TestEarlierInvitationKeepsTheKeyOfAThirdPoolID` is expected to fail.
+**Tests.** `TestEarlierInvitationKeepsTheKeyOfANewPoolID`, `TestEarlierInvitationKeepsTheKeyOfAThirdPoolID` and
+`TestRenewalCorrectsAnOutdatedOrDamagedPoolKey`.

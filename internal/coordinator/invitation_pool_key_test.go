@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"testing"
 
@@ -16,10 +17,22 @@ import (
 // See journal/invitation-reverts-the-pool-key.md.
 func TestEarlierInvitationKeepsTheKeyOfANewPoolID(t *testing.T) {
 	t.Parallel()
+	requireJoinKeepsNewPoolKey(t, "")
+}
+
+func TestEarlierInvitationKeepsTheKeyOfAThirdPoolID(t *testing.T) {
+	t.Parallel()
+	requireJoinKeepsNewPoolKey(t, generatePoolKey())
+}
+
+// requireJoinKeepsNewPoolKey redeems an invitation with invitationKey, or else the founding key, after a new pool ID.
+func requireJoinKeepsNewPoolKey(t *testing.T, invitationKey string) {
+	t.Helper()
 	e, stopFunctions := startWithArchives(t, 3)
 	reader := e.JoinMember("reader", protocol.RoleReader)
 	invitation := e.OperatorClient.Identity.NewInvitation(reader.Identity.Peer, e.OperatorClient.GetCoordinators())
 	invitation.IsRenewal, invitation.ReplacesKey = true, true
+	invitation.Profile.PoolKey = cmp.Or(invitationKey, invitation.Profile.PoolKey)
 	coordinatortest.Call(t, e.OperatorClient, protocol.ReplaceKey, invitation.NewRequest(ledgertest.SiteCap))
 	stopFunctions[2]()
 	e.loseAndRestore(nil)

@@ -8,6 +8,7 @@ import (
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
@@ -33,7 +34,9 @@ func (s *Server) joinAlliance(
 		return protocol.Certificate{}, err
 	}
 	generation := s.client.Identity.GetKeyHistory().GetNewestGeneration()
-	return s.client.Identity.IssueCertificate(generation, member, "", certificateRequest.PublicKey)
+	certificate, err := s.client.Identity.IssueCertificate(generation, member, "", certificateRequest.PublicKey)
+	certificate.NewPoolID = readLocal(s, poollog.GetNewPoolID)
+	return certificate, err
 }
 
 // renewCertificate keeps the generation, because a thief of its authority's key can pose as any member.

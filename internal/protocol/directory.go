@@ -259,4 +259,6 @@ type Certificate struct {
 	PEM string `json:"pem"`
 	// KeyHistory lets the member verify a certificate of a generation that it has not heard of.
 	KeyHistory KeyHistory `json:"key_history,omitempty"`
+	// NewPoolID is set in the reply to Join, if the pool ID is no longer the founding one.
+	NewPoolID string `json:"new_pool_id,omitempty"`
 }

@@ -147,6 +147,12 @@ func isPoolKeyOutdated(invitationKey, profileKey, foundingPoolID string) bool {
 	return err == nil && verifier.Name() != foundingPoolID && strings.HasPrefix(invitationKey, foundingPoolID+"+")
 }
 
+// HasPoolID reports whether PoolKey is a valid key for poolID.
+func (p Profile) HasPoolID(poolID string) bool {
+	verifier, err := NewPoolVerifier(p.PoolKey)
+	return err == nil && verifier.Name() == poolID
+}
+
 // prepareReplacementKey returns the name of the file with the new key for the invitation that has token.
 // The key in use stays in keyFile until the exchange has accepted the new one. The new key's digest outlasts
 // that move, so a repeated join can tell it from a revoked key in keyFile.

@@ -56,7 +56,13 @@ func JoinAlliance(
 	if err := identity.InstallCertificate(certificate); err != nil {
 		return err
 	}
-	if err := pki.SaveProfile(directory, identity.Profile); err != nil {
+	profile := identity.Profile
+	// The invitation may predate the pool ID whose key the member has already set.
+	if existing, err := pki.LoadProfile(directory); err == nil && existing.HasPoolID(certificate.NewPoolID) &&
+		!profile.HasPoolID(certificate.NewPoolID) {
+		profile.PoolKey = existing.PoolKey
+	}
+	if err := pki.SaveProfile(directory, profile); err != nil {
 		return err
 	}
 	// The member has joined, and repeats a failed confirmation at its next start.
