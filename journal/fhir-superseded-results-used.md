@@ -14,6 +14,23 @@ in an export whose ids are not unique. Applying it only to a unique id would dep
 check` fails with `obsolete_result`, but `site train` only warns. `TestDeletedObservationIsNotUsed` and
 `TestObservationMovedToAnotherPatientIsNotUsedForTheFirst` show it.
 
+**Why no fix exists within the privacy rule.** The rule is that adding one patient's records changes no other patient's rows.
+
+1. An export that holds only patient 1's `Observation/a` must give patient 1's row.
+2. Add patient 2, whose only record in an incremental export is `DELETE Observation/a`. Ids repeat between servers and in templates, so
+   this is a possible export. By the rule, patient 1's row stays.
+3. That export is byte for byte the input of `TestDeletedObservationIsNotUsed`, which requires the row to be removed.
+
+So no function of the export satisfies both. Weaker variants fail too:
+
+| Variant | Why it fails |
+|---|---|
+| Delete only an id that one patient has, and allow for one more changed patient in the noise | One patient's k deletions, or k Observations with colliding ids, change k other patients. k has no bound. |
+| Make `site train` refuse a matching deletion | One record would decide exactly whether a fit runs. |
+| Treat deletions as public, like the mapping | A deletion exists only because its patient does, so that patient would be unprotected. |
+
+A fix needs what the entry lacks: its subject, or a guarantee from outside the export that ids are unique.
+
 **Cost.** 8 bytes for each Observation, and one more pass over an export that repeats an id.
 
 **Tests.** `TestLatestCopyWithoutVersionCounts`, `TestRevisionWithoutSamePatientIsReported`.

@@ -6,8 +6,8 @@
 result was used without `ambiguous_withdrawal`, which it gets if the first two records are absent. This is a regression from
 [exempting unreadable withdrawals](unreadable-withdrawal-removes-result.md).
 
-**Cause.** Both withdrawals have one match key, and `indexWithdrawals` keeps the blank one. `matchWithdrawal` reports no withdrawal that it has applied.
+**Cause.** Both withdrawals had one match key, and `indexWithdrawals` kept the blank one. `matchWithdrawal` reports no withdrawal that it has applied.
 
-**Fix.** None yet.
+**Fix.** `withdrawalKey` indexes ambiguous and unambiguous withdrawals separately, and `matchWithdrawal` looks up both. No value changes.
 
-**Test.** `TestUnreadableWithdrawalAfterABlankOneIsReported` is expected to fail.
+**Test.** `TestUnreadableWithdrawalAfterABlankOneIsReported`.

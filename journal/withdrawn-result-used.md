@@ -11,9 +11,16 @@ minute and value (or no value) withdraws, and selects the cell again. It reports
 deleted only a duplicate. Without a time, or if the withdrawal comes first, the result stays with `ambiguous_withdrawal`. Neither
 issue fails a command, and a withdrawal reaches only its own patient's row. `X` withdraws nothing, and FHIR keeps its rule by `id`.
 
-**Cost.** 16 bytes per mapped result while a long file with `status` is read.
+That first fix left the withdrawn record's other fields, such as the label, in the row. The log now also holds those fields, and
+`applyWithdrawals` selects them again from the row's remaining records. This includes a record without a value that a blank withdrawal
+matches. A record that supplies several columns is withdrawn only if none of its values remains.
 
-**Limit.** The withdrawn record still supplies its row and its other fields, such as the label. A withdrawal with another time or
-value matches nothing. `TestWithdrawnRecordSuppliesNoLabel` is expected to fail.
+**Cost.** While a long file with `status` is read: 16 bytes per mapped result, including missing ones, 8 per record, and one map entry
+for each distinct combination of the other fields.
 
-**Test.** `TestWithdrawnResultIsNotUsed`.
+**Limit.** The row remains, and a field keeps the withdrawn record's value if no remaining record of the row has one. A status withdraws
+a result, not a diagnosis, and an export may state the label only once, or join it to a patient's only result. Clearing the field would drop
+such patients or give them the default label. A withdrawal with another time or value matches nothing.
+
+**Tests.** `TestWithdrawnResultIsNotUsed`, `TestWithdrawnRecordSuppliesNoLabel`, `TestOtherFieldsPreferRecordsThatAreNotWithdrawn`,
+`TestRecordWithARemainingValueSuppliesItsFields`.

@@ -47,7 +47,7 @@ func newCollector(tableSchema *schema.Schema) *collector {
 			historiesByPatient: map[string]*entryHistory{}, laterSubjects: map[packedSubject]struct{}{},
 			replacedPatientIDs: map[string]struct{}{}, onlyEntriesByPatient: map[string]*packedEntry{},
 		},
-		withdrawalLog: withdrawalLog{indexesByTestCode: map[string]int32{}},
+		withdrawalLog: withdrawalLog{indexesByTestCode: map[string]int32{}, indexesByFieldCodes: map[string]int32{}},
 		losses:        lossCounter{flagsByRow: map[int]recordFlags{}, imagelessPatientIDs: map[string]struct{}{}},
 	}
 }
@@ -68,6 +68,7 @@ func (c *collector) findFile(row int) string {
 // prepareColumns reserves memory for rowCount further rows.
 func (c *collector) prepareColumns(encoders []*cellEncoder, rowCount int) {
 	c.encoders = encoders
+	c.withdrawalLog.fieldColumns = listFieldColumns(encoders)
 	for index, encoder := range encoders {
 		c.data.Columns[index] = slices.Grow(c.data.Columns[index], rowCount*encoder.column.CellSize())
 	}

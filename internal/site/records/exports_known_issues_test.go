@@ -47,13 +47,3 @@ func TestUnitOfAColumnWithoutOneIsReported(t *testing.T) {
 		})
 	}
 }
-
-func TestWithdrawnRecordSuppliesNoLabel(t *testing.T) {
-	input := newColumnFixture("type: integer, max: 9",
-		"{patient_id: id, long: {code: code, value: value, status: status}, order_by: time, columns: {x: {codes: C}}}")
-	input.content = "id,y,code,time,value,status\n" +
-		"1,b,C,2024-03-02 08:00,9,F\n1,b,C,2024-03-02 08:00,9,W\n1,a,C,2024-03-02 09:00,2,F\n"
-	rows, _ := readFormattedRows(t, input)
-	require.Len(t, rows, 1)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "1 2 a", rows[0]) })
-}

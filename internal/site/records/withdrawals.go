@@ -1,9 +1,11 @@
 package records
 
 import (
+	"math"
 	"strings"
 	"time"
 
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
@@ -19,6 +21,16 @@ type resultRecord struct {
 }
 
 func isMidnight(recordTime time.Time) bool { return recordTime.Hour() == 0 && recordTime.Minute() == 0 }
+
+// mayLackTimeOfDay reports whether recordTime, the order_by value of row, is local midnight or is written as midnight UTC.
+func (e *blockEncoder) mayLackTimeOfDay(block *source.Block, row int, recordTime time.Time) bool {
+	if !isMidnight(recordTime) && isMidnight(recordTime.UTC()) {
+		parser, name := e.dates, e.mapping.OrderBy
+		parser.zone = nil
+		recordTime, _ = parser.parseDate(e.getCells(block, name)[row], e.fieldsByName[name].file)
+	}
+	return isMidnight(recordTime)
+}
 
 // describeResults returns nil for FHIR, in which only a copy with the same id withdraws an Observation.
 func (e *blockEncoder) describeResults(block *source.Block, statuses []source.Cell) []resultRecord {
@@ -47,6 +59,23 @@ func (r loggedResult) buildMatchKey(code byte) loggedResult {
 	return r
 }
 
+// hasUTCTimeOfDay is false for a result that has no time or is at midnight UTC.
+func (r loggedResult) hasUTCTimeOfDay() bool {
+	const minutesPerDay = secondsPerDay / 60
+	minute := r.buildMatchKey(r.code).rank
+	return minute != unknownMinute && minute%minutesPerDay != 0
+}
+
+// loggedRecord owns the next resultCount entries of withdrawalLog.results, which is at least 1.
+// fieldCodesIndex is an index of withdrawalLog.fieldCodes.
+type loggedRecord struct{ resultCount, fieldCodesIndex int32 }
+
+// withdrawalKey keeps an ambiguous and an unambiguous withdrawal with one match key apart.
+type withdrawalKey struct {
+	matchKey    loggedResult
+	isAmbiguous bool
+}
+
 // withdrawal is a record such as HL7's W or D. It adds no patient and no row, so result.row is resolved last.
 type withdrawal struct {
 	result                    loggedResult
@@ -58,11 +87,22 @@ type withdrawal struct {
 	isAmbiguous bool
 }
 
+// removesResult reports whether w, which may be nil, removes a matching result at position of withdrawalLog.results.
+func (w *withdrawal) removesResult(position int) bool {
+	return w != nil && !w.isAmbiguous && position < w.precedingCount &&
+		w.result.buildMatchKey(w.result.code).rank != unknownMinute
+}
+
 // withdrawalLog holds every result, because a withdrawal may restore one that the withdrawn result displaced.
 type withdrawalLog struct {
 	results           []loggedResult
 	withdrawals       []withdrawal
 	indexesByTestCode map[string]int32
+	records           []loggedRecord
+	// Each distinct entry of fieldCodes holds a record's codes in fieldColumns, the columns that list no test code.
+	fieldColumns        []int
+	fieldCodes          []string
+	indexesByFieldCodes map[string]int32
 }
 
 func (l *withdrawalLog) internTestCode(code string) int32 {
@@ -72,6 +112,30 @@ func (l *withdrawalLog) internTestCode(code string) int32 {
 		l.indexesByTestCode[strings.Clone(code)] = index
 	}
 	return index
+}
+
+// internFieldCodes returns the index in l.fieldCodes of the record's codes.
+func (l *withdrawalLog) internFieldCodes(block *encodedBlock, record int) int32 {
+	codes := make([]byte, 0, schema.MaxColumnCount)
+	for _, columnIndex := range l.fieldColumns {
+		codes = append(codes, block.columns[columnIndex][record])
+	}
+	index, exists := l.indexesByFieldCodes[string(codes)]
+	if !exists {
+		index = int32(len(l.fieldCodes))
+		l.fieldCodes = append(l.fieldCodes, string(codes))
+		l.indexesByFieldCodes[l.fieldCodes[index]] = index
+	}
+	return index
+}
+
+func listFieldColumns(encoders []*cellEncoder) (columnIndexes []int) {
+	for index, encoder := range encoders {
+		if len(encoder.rule.Codes) == 0 {
+			columnIndexes = append(columnIndexes, index)
+		}
+	}
+	return columnIndexes
 }
 
 // logResult logs a record that merges into row, or a withdrawal, for which row is unused.
@@ -92,24 +156,36 @@ func (c *collector) logResult(block *encodedBlock, record, row int) {
 				file: c.findFile(c.data.RowCount()), line: block.lines[record], precedingCount: len(log.results),
 				isAmbiguous: isMissing && (described.hasValue || described.mayLackTimeOfDay),
 			})
-		} else if !isMissing {
+		} else {
 			log.results = append(log.results, result)
 		}
 	}
+	if !described.isWithdrawal {
+		fieldCodesIndex := log.internFieldCodes(block, record)
+		log.records = append(log.records, loggedRecord{int32(len(described.columnIndexes)), fieldCodesIndex})
+	}
 }
 
-// indexWithdrawals returns the last withdrawal for each match key whose row exists, preferring an unambiguous one.
-func (c *collector) indexWithdrawals() map[loggedResult]*withdrawal {
-	withdrawalsByKey := map[loggedResult]*withdrawal{}
+// indexWithdrawals returns the last withdrawal for each key whose row exists.
+func (c *collector) indexWithdrawals() map[withdrawalKey]*withdrawal {
+	// If all times of a patient are midnight UTC, they may be dates that the export converted to another offset.
+	hasTimeOfDay := make([]bool, c.data.PatientCount)
+	for _, result := range c.withdrawalLog.results {
+		if result.hasUTCTimeOfDay() {
+			hasTimeOfDay[c.data.Patients[result.row]] = true
+		}
+	}
+	withdrawalsByKey := map[withdrawalKey]*withdrawal{}
 	for _, record := range c.withdrawalLog.withdrawals {
 		patient, hasPatient := c.patientsByID[record.patientID]
 		row, hasRow := c.rowsByGroup[groupKey{patient, record.groupKey}]
 		if hasPatient && hasRow {
 			record.result.row = int32(row)
-			key := record.result.buildMatchKey(record.result.code)
-			if earlier := withdrawalsByKey[key]; earlier == nil || earlier.isAmbiguous || !record.isAmbiguous {
-				withdrawalsByKey[key] = &record
+			if record.result.code == c.encoders[record.result.columnIndex].missingCode && !hasTimeOfDay[patient] {
+				record.isAmbiguous = true
 			}
+			matchKey := record.result.buildMatchKey(record.result.code)
+			withdrawalsByKey[withdrawalKey{matchKey, record.isAmbiguous}] = &record
 		}
 	}
 	return withdrawalsByKey
@@ -117,16 +193,16 @@ func (c *collector) indexWithdrawals() map[loggedResult]*withdrawal {
 
 // matchWithdrawal reports whether result is withdrawn, and adds an issue if it is or may be.
 func (c *collector) matchWithdrawal(
-	result loggedResult, position int, withdrawalsByKey map[loggedResult]*withdrawal,
+	result loggedResult, position int, withdrawalsByKey map[withdrawalKey]*withdrawal,
 ) bool {
 	encoder := c.encoders[result.columnIndex]
 	kind := IssueAmbiguousWithdrawal
 	var match *withdrawal
-	for _, code := range []byte{result.code, encoder.missingCode} {
-		key := result.buildMatchKey(code)
+	valueKey, missingKey := result.buildMatchKey(result.code), result.buildMatchKey(encoder.missingCode)
+	for _, key := range []withdrawalKey{{valueKey, false}, {missingKey, false}, {missingKey, true}} {
 		switch record := withdrawalsByKey[key]; {
 		case record == nil:
-		case position < record.precedingCount && key.rank != unknownMinute && !record.isAmbiguous:
+		case record.removesResult(position):
 			match, kind, record.isApplied = record, IssueWithdrawnResult, true
 		case match == nil && !record.isApplied:
 			match = record
@@ -140,27 +216,70 @@ func (c *collector) matchWithdrawal(
 	return kind == IssueWithdrawnResult
 }
 
-// applyWithdrawals selects each cell that has a withdrawn result again, from its remaining results.
+// withdrawResults takes the results of one record, which start at position of the log, and sets each withdrawn one
+// and its cell to missing. It reports whether the record is withdrawn, which it is not if any of its values remains.
+func (c *collector) withdrawResults(
+	results []loggedResult, position int, withdrawalsByKey map[withdrawalKey]*withdrawal,
+) bool {
+	hasMatch, hasRemainingValue := false, false
+	for index, result := range results {
+		switch missingCode := c.encoders[result.columnIndex].missingCode; {
+		case result.code == missingCode:
+			key := withdrawalKey{matchKey: result.buildMatchKey(missingCode)}
+			hasMatch = hasMatch || withdrawalsByKey[key].removesResult(position+index)
+		case c.matchWithdrawal(result, position+index, withdrawalsByKey):
+			hasMatch = true
+			results[index].code, c.data.Columns[result.columnIndex][result.row] = missingCode, missingCode
+		default:
+			hasRemainingValue = true
+		}
+	}
+	return hasMatch && !hasRemainingValue
+}
+
+// applyWithdrawals selects each cell that a withdrawn record may have supplied again, from the remaining records.
+// A cell of fieldColumns keeps its value if none of them has one, because an export may state a label only once.
 func (c *collector) applyWithdrawals() {
 	withdrawalsByKey := c.indexWithdrawals()
-	results := c.withdrawalLog.results
+	log := c.withdrawalLog
 	c.withdrawalLog = withdrawalLog{}
 	if len(withdrawalsByKey) == 0 {
 		return
 	}
-	remaining := results[:0]
-	for position, result := range results {
-		if c.matchWithdrawal(result, position, withdrawalsByKey) {
-			c.data.Columns[result.columnIndex][result.row] = c.encoders[result.columnIndex].missingCode
-		} else {
-			remaining = append(remaining, result)
+	isWithdrawn := make([]bool, len(log.records))
+	position := 0
+	for index, record := range log.records {
+		results := log.results[position:][:record.resultCount]
+		if isWithdrawn[index] = c.withdrawResults(results, position, withdrawalsByKey); isWithdrawn[index] {
+			for _, columnIndex := range log.fieldColumns {
+				c.ranks[int(results[0].row)*len(c.encoders)+columnIndex] = math.MaxInt32
+			}
+		}
+		position += len(results)
+	}
+	for _, result := range log.results {
+		c.mergeResult(result)
+	}
+	position = 0
+	for index, record := range log.records {
+		field := log.results[position] // It has the record's row and rank.
+		position += int(record.resultCount)
+		if isWithdrawn[index] {
+			continue
+		}
+		for offset, columnIndex := range log.fieldColumns {
+			field.columnIndex, field.code = uint16(columnIndex), log.fieldCodes[record.fieldCodesIndex][offset]
+			c.mergeResult(field)
 		}
 	}
-	for _, result := range remaining {
-		code := &c.data.Columns[result.columnIndex][result.row]
-		rank := &c.ranks[int(result.row)*len(c.encoders)+int(result.columnIndex)]
-		if *code == c.encoders[result.columnIndex].missingCode || result.rank < *rank {
-			*code, *rank = result.code, result.rank
-		}
+}
+
+// mergeResult writes a result that is not missing to its cell, if the cell is missing or has a later rank.
+func (c *collector) mergeResult(result loggedResult) {
+	missingCode := c.encoders[result.columnIndex].missingCode
+	code := &c.data.Columns[result.columnIndex][result.row]
+	rank := &c.ranks[int(result.row)*len(c.encoders)+int(result.columnIndex)]
+	if result.code != missingCode && (*code == missingCode || result.rank < *rank) {
+		*code, *rank = result.code, result.rank
 	}
 }

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -92,5 +93,110 @@ func TestAmbiguousWithdrawalIsReported(t *testing.T) {
 				input.requireResult(t, []string{test.row}, test.issues...)
 			})
 		}
+	}
+}
+
+// See journal/second-withdrawal-unreported.md.
+func TestUnreadableWithdrawalAfterABlankOneIsReported(t *testing.T) {
+	const prefix = "1,a,C,2024-03-02 08:00,"
+	isReported := func(earlierRecords string) bool {
+		input := newColumnFixture("type: integer, max: 9",
+			"{patient_id: id, long: {code: code, value: value, status: status}, order_by: t, columns: {x: {codes: C}}}")
+		input.content = "id,y,code,t,value,status\n" + earlierRecords + prefix + "2,F\n" + prefix + "wrong,W\n"
+		_, report := readFormattedRows(t, input)
+		isAmbiguous := func(issue Issue) bool { return issue.Kind == IssueAmbiguousWithdrawal }
+		return slices.ContainsFunc(report.Issues, isAmbiguous)
+	}
+	require.True(t, isReported(""))
+	actual := isReported(prefix + "5,F\n" + prefix + ",D\n")
+	require.True(t, actual)
+}
+
+// See journal/withdrawal-at-midnight-utc.md.
+func TestBlankWithdrawalAtMidnightUTCRemovesItsResult(t *testing.T) {
+	readRows := func(instant string) []string {
+		input := newColumnFixture("type: integer, max: 9",
+			"{patient_id: id, long: {code: code, value: value, status: status}, order_by: t, columns: {x: {codes: C}}}")
+		input.content = "id,y,code,t,value,status\n1,a,C," + instant + ",2,F\n1,a,C," + instant + ",,D\n" +
+			"1,a,C,2024-03-02T15:00:00+08:00,9,F\n"
+		rows, _ := readFormattedRows(t, input)
+		return rows
+	}
+	require.Equal(t, []string{"1 9 a"}, readRows("2024-03-02T08:01:00+08:00"))
+	rows := readRows("2024-03-02T08:00:00+08:00")
+	require.Equal(t, []string{"1 9 a"}, rows)
+}
+
+// See journal/withdrawn-result-used.md.
+func TestWithdrawnRecordSuppliesNoLabel(t *testing.T) {
+	input := newColumnFixture("type: integer, max: 9",
+		"{patient_id: id, long: {code: code, value: value, status: status}, order_by: time, columns: {x: {codes: C}}}")
+	input.content = "id,y,code,time,value,status\n" +
+		"1,b,C,2024-03-02 08:00,9,F\n1,b,C,2024-03-02 08:00,9,W\n1,a,C,2024-03-02 09:00,2,F\n"
+	rows, _ := readFormattedRows(t, input)
+	require.Len(t, rows, 1)
+	require.Equal(t, "1 2 a", rows[0])
+}
+
+func TestBlankWithdrawalAtMidnightUTCDependsOnItsPatientsTimes(t *testing.T) {
+	const withdrawn, ambiguous = "withdrawn_result x 1", "ambiguous_withdrawal x 1"
+	for name, test := range map[string]struct{ withdrawalTime, laterTime, row, issue string }{
+		"other time of day": {"T08:00+08:00", "2024-03-05T15:00+08:00", "1 9 a", withdrawn},
+		"negative offset":   {"T19:00-05:00", "2024-03-05T15:00-05:00", "1 9 a", withdrawn},
+		"converted dates":   {"T08:00+08:00", "2024-03-05T08:00+08:00", "1 2 a", ambiguous},
+		"no other time":     {"T08:00+08:00", "", "1 2 a", ambiguous},
+		"written in UTC":    {"T00:00Z", "2024-03-05T15:00Z", "1 2 a", ambiguous},
+		"local midnight":    {"T00:00+08:00", "2024-03-05T15:00+08:00", "1 2 a", ambiguous},
+		"date only":         {"", "2024-03-05 15:00", "1 2 a", ambiguous},
+	} {
+		for _, zone := range []string{"", "time_zone: Asia/Singapore, "} {
+			t.Run(zone+name, func(t *testing.T) {
+				input := newColumnFixture("type: integer, max: 9", "{"+zone+
+					"patient_id: id, long: {code: code, value: value, status: status}, order_by: time, columns: {x: {codes: C}}}")
+				input.content = "id,y,code,time,value,status\n1,a,C,2024-03-02" + test.withdrawalTime + ",2,F\n" +
+					"1,a,C,2024-03-02" + test.withdrawalTime + ",,D\n1,a,C," + test.laterTime + ",9,F\n" +
+					"2,a,C,2024-03-02T11:30+08:00,5,F\n"
+				input.requireResult(t, []string{test.row, "2 5 a"}, test.issue)
+			})
+		}
+	}
+}
+
+func TestOtherFieldsPreferRecordsThatAreNotWithdrawn(t *testing.T) {
+	// Each record is id,y,code,time,value,status. @ abbreviates the code and the date.
+	for name, test := range map[string]struct{ records, row string }{
+		"displaced record":   {"1,a@09:00,2,F 1,b@08:00,9,F 1,b@08:00,,D", "1 2 a"},
+		"earliest remaining": {"1,b@08:00,9,F 1,b@10:00,3,F 1,a@09:00,2,F 1,b@09:00,4,F 1,b@08:00,9,W", "1 2 a"},
+		"sent again":         {"1,b@08:00,9,F 1,b@08:00,9,D 1,a@08:00,9,F", "1 9 a"},
+		"pending result":     {"1,b@08:00,,I 1,b@08:00,,D 1,a@09:00,2,F", "1 2 a"},
+		"pending remains":    {"1,b@08:00,9,F 1,a@08:00,,I 1,b@08:00,9,W 1,b@09:00,2,F", "1 2 a"},
+		"later withdrawn":    {"1,a@08:00,9,F 1,b@09:00,2,F 1,b@10:00,3,F 1,b@09:00,2,W", "1 9 a"},
+		"ambiguous":          {"1,b@08:00,9,F 1,b@08:00,wrong,W 1,a@09:00,2,F", "1 9 b"},
+		"only label":         {"1,b@08:00,9,F 1,@08:00,9,W 1,@09:00,2,F", "1 2 b"},
+		"only record":        {"1,b@08:00,9,F 1,a@08:00,9,W", "1 _ b"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			input := newColumnFixture(
+				"type: integer, max: 9",
+				"{patient_id: id, long: {code: code, value: value, status: status}, order_by: t, columns: {x: {codes: C}}}",
+			)
+			input.content = "id,y,code,t,value,status\n" + strings.NewReplacer(" ", "\n", "@", ",C,2024-03-02 ").
+				Replace("2,b@08:00,9,F "+test.records+" 2,a@09:00,2,F ")
+			rows, _ := readFormattedRows(t, input)
+			require.Equal(t, []string{"2 9 b", test.row}, rows)
+		})
+	}
+}
+
+// The integer grid of heart_rate does not distinguish 20.1 from 20.2, but that of crp does.
+func TestRecordWithARemainingValueSuppliesItsFields(t *testing.T) {
+	for withdrawnValue, expectedRow := range map[string]string{"20.1": "1 22 22 M 0", "20.2": "1 22 20.1 F 1"} {
+		rows, _ := readFormattedRows(t, fixture{
+			content: "id,sex,sepsis,code,time,value,status\n1,F,1,c,2024-03-02 08:00,20.1,F\n" +
+				"1,F,1,c,2024-03-02 08:00," + withdrawnValue + ",W\n1,M,0,c,2024-03-02 09:00,22,F\n",
+			mapping: "{long: {code: code, value: value, status: status}, order_by: time, " +
+				"columns: {crp: {codes: c}, heart_rate: {codes: c}}}",
+		})
+		require.Equal(t, []string{expectedRow}, rows)
 	}
 }
