@@ -34,6 +34,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"cirrus.example/cirrus/internal/base/filepaths"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
@@ -105,7 +106,7 @@ type Option func(*Client)
 // WithDiskCache keeps up to capacity bytes of models and published batches in directory, which
 // processes may share. If it is not writable, every read downloads.
 func WithDiskCache(directory string, capacity int64) Option {
-	return func(c *Client) { c.files = diskcache.OpenShared(directory, capacity) }
+	return func(c *Client) { c.files = diskcache.OpenShared(filepaths.ResolveParents(directory), capacity) }
 }
 
 // WithStateSynchronization is for a long-running server. Every second, in the background, the client saves its

@@ -6,9 +6,10 @@ import (
 	"cirrus.example/cirrus/internal/base/filepaths"
 )
 
-// makePathAbsolute makes path independent of a later os.Chdir. It returns path unchanged if the absolute
+// makePathAbsolute makes path independent of a later os.Chdir. It leaves path relative if the absolute
 // form is not usable, as when this user cannot search a parent of the working directory.
 func makePathAbsolute(path string) string {
+	path = filepaths.ResolveParents(path)
 	absolutePath, err := filepaths.MakeAbsolute(path)
 	if err != nil {
 		return path

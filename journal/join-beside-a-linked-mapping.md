@@ -8,6 +8,11 @@ instead of 3,000, and `site check` and `site train` exited with 0 without an iss
 
 **Cause.** `LoadMapping` uses `filepath.Dir` and `filepath.Join`, which remove `current/..` lexically. `resolvePathFlags` omits `--mapping`.
 
-**Fix.** None yet.
+**Fix.** `LoadMapping` resolves the mapping's directory and the joined path together, up to their last `..`, with `filepaths.ResolvePattern`.
+The image paths of a manifest had the same bug, and use `filepaths.ResolvePath`.
 
-**Test.** `TestJoinedFileFollowsTheParentOfALinkedDirectory` is expected to fail.
+**Cost.** A joined file or image with `..` after a directory that does not exist is now missing, as it is for any other program.
+An export that relied on the file beside the link must name it. Each image path with `..` takes two more `stat` calls, and
+one `lstat` for each element if a link changes its meaning.
+
+**Test.** `TestJoinedFileFollowsTheParentOfALinkedDirectory`, `TestImageFollowsTheParentOfALinkedDirectory`.

@@ -7,6 +7,9 @@ failed with `no such file or directory`. 0.5.0 read the files. This is a regress
 
 **Cause.** `resolveParents` puts the link's target into the pattern without escaping it, so `filepath.Glob` takes `[2024]` for a character class.
 
-**Fix.** None yet.
+**Fix.** `filepaths.ResolvePattern` escapes the resolved directory, unless the whole path exists. It also escapes the mapping's directory
+in a join's pattern, which had the same bug without any link.
 
-**Test.** `TestLinkTargetWithBracketsIsNoPattern` is expected to fail.
+**Cost.** The error for a missing file shows the escaped name, such as `Labs [[]2024]`.
+
+**Test.** `TestLinkTargetWithBracketsIsNoPattern`, `TestResolvePatternMatchesDirectoriesLiterally`.

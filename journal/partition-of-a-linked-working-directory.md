@@ -7,6 +7,9 @@ and `site check` and `site train` refused the export. After `cd -P current`, the
 
 **Cause.** `listPartitionFields` uses `filepath.Abs`, which takes the working directory from `$PWD`.
 
-**Fix.** None yet.
+**Fix.** `listPartitionFields` also parses the path from the kernel's working directory. It uses `$PWD` only if that leads to the same directory
+and gives at least as many fields. The kernel's path alone would lose the field of a link that is itself named `sex=F`.
 
-**Test.** `TestLinkedWorkingDirectoryKeepsItsPartitions` is expected to fail.
+A link inside `--input` still counts by its own name, so `--input current` has no partition fields.
+
+**Test.** `TestLinkedWorkingDirectoryKeepsItsPartitions`, `TestLinkNamedAsAPartitionKeepsItsField`.

@@ -11,6 +11,7 @@ import (
 
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/base/filepaths"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
 
@@ -79,7 +80,8 @@ func runWithVerifiedExport(command *cobra.Command, run func(*cobra.Command, *aud
 		if *newerPath != "" {
 			exportVerifier = verifier.WithRetiredKeys()
 		}
-		report, err := verifyExport(command.Context(), arguments[0], *checkpointDirectory, exportVerifier)
+		exportPath := filepaths.ResolveParents(arguments[0])
+		report, err := verifyExport(command.Context(), exportPath, *checkpointDirectory, exportVerifier)
 		if err != nil {
 			return err
 		}

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cirrus.example/cirrus/internal/base/filepaths"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -49,11 +50,12 @@ type Cluster struct {
 
 // Open returns the cluster in directory, which need not exist yet.
 func Open(directory string) (*Cluster, error) {
-	directory, pathError := filepath.Abs(directory)
+	directory, pathError := filepaths.MakeAbsolute(directory)
 	executable, executableError := os.Executable()
 	if err := errors.Join(pathError, executableError); err != nil {
 		return nil, err
 	}
+	directory = filepath.Clean(directory)
 	c := &Cluster{Directory: directory, LogDirectory: filepath.Join(directory, "logs"), Executable: executable}
 	return c, c.loadProcesses()
 }

@@ -1,14 +1,15 @@
 package cli
 
 import (
-	"path/filepath"
-	"strings"
-
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"cirrus.example/cirrus/internal/base/filepaths"
 )
 
-var pathFlagNames = []string{"output", "dir", "tiles", "profile", "checkpoint", "input", "mirror"}
+var pathFlagNames = []string{
+	"output", "dir", "tiles", "profile", "checkpoint", "input", "mirror", "confirm-with", "cache", "pool",
+}
 
 // resolvePathFlags resolves each path up to its last "..", as the kernel does. filepath.Join would
 // remove that element together with a symbolic link that precedes it.
@@ -18,28 +19,19 @@ func resolvePathFlags(command *cobra.Command) {
 		if flag == nil {
 			continue
 		}
+		resolvePath := filepaths.ResolveParents
+		if name == "input" {
+			resolvePath = func(pattern string) string { return filepaths.ResolvePattern("", pattern) }
+		}
 		// Every string is a valid value.
 		if list, isList := flag.Value.(pflag.SliceValue); isList {
 			var paths []string
 			for _, path := range list.GetSlice() {
-				paths = append(paths, resolveParents(path))
+				paths = append(paths, resolvePath(path))
 			}
 			_ = list.Replace(paths)
 		} else if flag.Value.Type() == "string" {
-			_ = flag.Value.Set(resolveParents(flag.Value.String()))
+			_ = flag.Value.Set(resolvePath(flag.Value.String()))
 		}
 	}
-}
-
-func resolveParents(path string) string {
-	index := strings.LastIndex(path+"/", "/../")
-	if index < 0 {
-		return path
-	}
-	end := index + len("/..")
-	prefix, err := filepath.EvalSymlinks(path[:end])
-	if err != nil {
-		return path // The command reports a path that does not exist.
-	}
-	return filepath.Join(prefix, path[end:])
 }

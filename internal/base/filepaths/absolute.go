@@ -9,6 +9,7 @@ import (
 // MakeAbsolute joins a relative path to the working directory. filepath.Abs uses $PWD, whose symbolic links
 // would change the meaning of a leading "..".
 func MakeAbsolute(path string) (string, error) {
+	path = ResolveParents(path)
 	if filepath.IsAbs(path) {
 		return path, nil
 	}

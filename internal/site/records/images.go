@@ -3,12 +3,12 @@ package records
 import (
 	"cmp"
 	"fmt"
-	"path/filepath"
 	"strings"
 	"sync"
 	"unicode"
 	"unicode/utf8"
 
+	"cirrus.example/cirrus/internal/base/filepaths"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/site/records/imagefile"
 	"cirrus.example/cirrus/internal/site/records/source"
@@ -68,7 +68,7 @@ func (f *inputFile) loadImage(cell source.Cell) (image loadedImage) {
 	case f.isManifest() || isText:
 		image.name = strings.TrimSpace(cell.String())
 		image.Scan, image.err = imagefile.Load(
-			resolvePath(filepath.Dir(f.path), strings.ReplaceAll(image.name, `\`, "/")),
+			filepaths.ResolvePath(f.path, strings.ReplaceAll(image.name, `\`, "/")),
 		)
 	default:
 		image.err = fmt.Errorf("cell has %d bytes; expected %d pixels, or a PNG, JPEG or DICOM file", len(cell.Text),

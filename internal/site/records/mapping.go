@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 
 	"go.yaml.in/yaml/v3"
 
+	"cirrus.example/cirrus/internal/base/filepaths"
 	"cirrus.example/cirrus/internal/base/yamlfile"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/site/records/source"
@@ -120,16 +120,9 @@ func LoadMapping(path string) (mapping Mapping, err error) {
 		return mapping, fmt.Errorf("invalid mapping %s: %w", path, err)
 	}
 	for index := range mapping.Joins {
-		mapping.Joins[index].File = resolvePath(filepath.Dir(path), mapping.Joins[index].File)
+		mapping.Joins[index].File = filepaths.ResolvePattern(path, mapping.Joins[index].File)
 	}
 	return mapping, nil
-}
-
-func resolvePath(directory, path string) string {
-	if path == "" || filepath.IsAbs(path) {
-		return path
-	}
-	return filepath.Join(directory, path)
 }
 
 // applyDefaults completes a copy of the mapping for the input at path.

@@ -62,9 +62,21 @@ type virtualField struct {
 }
 
 // listPartitionFields returns the values of the Hive-style directories, such as sex=F, that hold path.
-func listPartitionFields(path string) (fields []virtualField) {
-	absolute, _ := filepath.Abs(path) // On an error, there is no partition.
-	for directory := filepath.Dir(absolute); ; directory = filepath.Dir(directory) {
+// If the working directory is a symbolic link, either its name or its target's can have the partitions.
+func listPartitionFields(path string) []virtualField {
+	// On an error, the working directory adds no partition.
+	physicalPath, _ := filepaths.MakeAbsolute(path)
+	logicalPath, _ := filepath.Abs(path)
+	physicalFields, logicalFields := parsePartitionFields(physicalPath), parsePartitionFields(logicalPath)
+	if len(logicalFields) >= len(physicalFields) &&
+		filepaths.IsSameFile(filepath.Dir(logicalPath), filepath.Dir(physicalPath)) {
+		return logicalFields
+	}
+	return physicalFields
+}
+
+func parsePartitionFields(path string) (fields []virtualField) {
+	for directory := filepath.Dir(path); ; directory = filepath.Dir(directory) {
 		name, value, isPartition := strings.Cut(filepath.Base(directory), "=")
 		if !isPartition {
 			return fields

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/partition-of-a-linked-working-directory.md.
@@ -22,5 +20,14 @@ func TestLinkedWorkingDirectoryKeepsItsPartitions(t *testing.T) {
 
 	t.Chdir(link) // Like a shell, this sets $PWD to the link.
 	fields := listPartitionFields("0.parquet")
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Len(t, fields, 1) })
+	require.Len(t, fields, 1)
+}
+
+func TestLinkNamedAsAPartitionKeepsItsField(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.Mkdir(root+"/year=2024", 0o700))
+	require.NoError(t, os.Symlink(t.TempDir(), root+"/year=2024/sex=F"))
+	t.Chdir(root + "/year=2024/sex=F")
+	require.Len(t, listPartitionFields("0.parquet"), 2)
+	require.Empty(t, listPartitionFields("../0.parquet"), "the parent of the link's target is not year=2024")
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/base/cli"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/link-target-read-as-pattern.md.
@@ -35,5 +34,5 @@ func TestLinkTargetWithBracketsIsNoPattern(t *testing.T) {
 
 	require.Zero(t, checkInput("current/*.csv"))
 	exitStatus := checkInput("current/scripts/../*.csv")
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, exitStatus) })
+	require.Zero(t, exitStatus)
 }

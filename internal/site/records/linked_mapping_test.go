@@ -1,12 +1,15 @@
 package records
 
 import (
+	"bytes"
+	"image"
+	"image/png"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/test/knownissue"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 // See journal/join-beside-a-linked-mapping.md.
@@ -28,7 +31,19 @@ func TestJoinedFileFollowsTheParentOfALinkedDirectory(t *testing.T) {
 		require.Equal(t, "expected", readJoinedFile("disk/day"+suffix))
 		actual := readJoinedFile("current" + suffix)
 		t.Run(name, func(t *testing.T) {
-			knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "expected", actual) })
+			require.Equal(t, "expected", actual)
 		})
 	}
+}
+
+func TestImageFollowsTheParentOfALinkedDirectory(t *testing.T) {
+	var encoded bytes.Buffer
+	require.NoError(t, png.Encode(&encoded, image.NewGray(image.Rect(0, 0, 28, 28))))
+	writeFiles(t, map[string]string{
+		"a.png": "other", "disk/a.png": encoded.String(), "disk/day/scans.csv": "id,image,label\n1,../a.png,normal\n",
+	})
+	require.NoError(t, os.Symlink("disk/day", "current"))
+
+	manifest := inputFile{path: "current/scans.csv", Table: &source.Table{Format: source.FormatCSV}}
+	require.NoError(t, manifest.loadImage(source.Cell{Text: "../a.png"}).err)
 }
