@@ -12,7 +12,8 @@ schema may mean months. Refusing every unit would break `Age (years)` and `Stay 
 
 **Cost.** A unitless `age` of at most 150 that does mean days needs `factors: {days: 1}` if the export names that unit.
 
-**Limit.** Other unitless columns still accept any unit, and an age accepts a spelling that `ageUnitSpellings` lacks.
+**Limit.** Other unitless columns still accept any one unit ([mixed units](mixed-units-in-one-column.md) fail `site check`),
+and an age accepts a spelling that `ageUnitSpellings` lacks.
 `TestUnitOfAColumnWithoutOneIsReported` is expected to fail.
 
 **Tests.** `TestAgeInAnotherUnitIsReported` and `TestUnitlessColumnAcceptsAConsistentUnit`.

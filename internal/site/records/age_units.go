@@ -17,6 +17,9 @@ var patientAgePattern = regexp.MustCompile(`^(patient_)?age(_at_.+)?$`)
 // eventSuffixPattern matches names such as age_at_index_day and age_at_30_days, but not age_at_onset_days.
 var eventSuffixPattern = regexp.MustCompile(`(?i)^(patient_)?age_at_(.+_)?(month|week|day|hour|\d+_[a-z]+)$`)
 
+// ageUnitNamePattern matches field names that state their own unit, such as age_years and AgeYrs.
+var ageUnitNamePattern = regexp.MustCompile(`(?i)(years|yrs?|[_ .]y(ear)?|months|weeks|days|hours)($|[_ .])`)
+
 // maxWardCodeLength is the length up to which a spelling of an age unit, such as MO or HRS, may be a ward.
 const maxWardCodeLength = 3
 
@@ -60,6 +63,15 @@ func inferAgeUnit(column *schema.Column) string {
 // isEvidentAgeUnit reports whether text is a unit of this age column, and no ward such as M or DAY.
 func (e *cellEncoder) isEvidentAgeUnit(text string) bool {
 	return e.ageUnit != "" && len(text) > 1 && !strings.EqualFold(text, "day") && parseAgeUnit(text) != ""
+}
+
+// isUnexpectedAgeUnit reports whether text is a unit of time for which this age column has no conversion.
+func (e *cellEncoder) isUnexpectedAgeUnit(text string) bool {
+	if e.ageUnit == "" || slices.Contains([]string{"", e.ageUnit}, parseAgeUnit(text)) {
+		return false
+	}
+	_, isKnown := e.findConversion(text)
+	return !isKnown
 }
 
 // mayEndInEventName reports whether column may hold years, although the last word of its name is another unit.

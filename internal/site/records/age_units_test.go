@@ -76,3 +76,24 @@ func TestAmbiguousAgeUnitIsAccepted(t *testing.T) {
 		require.ErrorContains(t, err, `has no known conversion to "months"`, name)
 	}
 }
+
+// See journal/age-unit-field-read-as-ward.md.
+func TestAgeUnitFieldHoldsNoWard(t *testing.T) {
+	requireIssues := func(header, cells, settings string, expected ...string) {
+		t.Helper()
+		newAgeFixture("age", "110", "id,"+header+",y\n1,"+cells+",a\n", "columns: {age: {"+settings+"}}").
+			requireResult(t, []string{"1 18 a"}, expected...)
+	}
+	for _, unit := range []string{"mos", "Mos", "MO", "M", "d", "DAY"} {
+		requireIssues("pt_age,age_unit", "18,"+unit, "source: pt_age", "undeclared_unit age 1")
+		requireIssues("age_unit,age_value,age_group", unit+",18,child", "source: age_value", "undeclared_unit age 1")
+		requireIssues("age_value,age_unit,age_group", "18,"+unit+",child", "source: age_value", "undeclared_unit age 1")
+	}
+	for _, unit := range []string{"Yrs", "Y", "a", "other", ""} {
+		requireIssues("pt_age,age_unit", "18,"+unit, "source: pt_age")
+	}
+	requireIssues("pt_age,age_unit", "18,Mos", "source: pt_age, unit: years", "ignored_unit age 1")
+	requireIssues("age,age_unit,age_value", "216,Mos,18", "source: age_value", "ignored_unit age 1")
+	requireIssues("pt_age,age_unit,age_years", "216,Mos,18", "source: age_years", "ignored_unit age 1")
+	requireIssues("pt_age,age_unit,AgeYrs", "216,M,18", "source: AgeYrs")
+}

@@ -31,6 +31,8 @@ type encodedBlock struct {
 	subjects     []packedSubject
 	// unitCells is reported once every column is encoded.
 	unitCells []unitCell
+	// units covers only the columns that convert no unit.
+	units unitLog
 	// results is nil unless a record may withdraw another.
 	results []resultRecord
 }
@@ -76,6 +78,7 @@ func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	rowCount := len(block.Lines)
 	encoded := &encodedBlock{lines: block.Lines, isSkipped: make([]bool, rowCount), issues: issueLog{}}
 	encoded.flags = make([]recordFlags, rowCount)
+	encoded.units.indexesByUnit = map[statedUnit]int{}
 	encoded.subjects = packSubjects(e.normalizeSubjects(block.Subjects))
 	for kind, records := range map[IssueKind][]source.SkippedRecord{
 		IssueMalformedRecord: block.Malformed, IssueIgnoredResource: block.Ignored, IssueQuotedRecords: block.QuotedRecords,
@@ -183,6 +186,9 @@ func (e *blockEncoder) encodeCell(
 		encoded.unitCells = append(encoded.unitCells, unitCell{row, columnIndex, strings.TrimSpace(cell.String())})
 	case issue != "":
 		e.addCellIssue(encoded, issue, row, columnIndex, strings.TrimSpace(cell.String()+" "+unit))
+	}
+	if code != encoder.missingCode && unitIssue == "" {
+		e.logStatedUnit(qualifiers, unit, row, columnIndex, encoded)
 	}
 	encoded.columns[columnIndex][row] = code
 	return true

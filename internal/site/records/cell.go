@@ -38,6 +38,8 @@ type cellEncoder struct {
 	defaultConversion quantity.Conversion
 	// hasDeclaredUnit is set if defaultConversion is from the mapping or the header.
 	hasDeclaredUnit bool
+	// declaredUnit is the unit of defaultConversion if hasDeclaredUnit is set.
+	declaredUnit string
 	// ageUnit is the result of inferAgeUnit.
 	ageUnit string
 }
@@ -61,7 +63,7 @@ func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cell
 		e.factors = append(e.factors, newUnitFactor(unit, factor))
 	}
 	if unit := e.selectDefaultUnit(origin.headerUnit); unit != "" && column.IsNumeric() && e.rule.getStartDate() == "" {
-		e.hasDeclaredUnit = true
+		e.hasDeclaredUnit, e.declaredUnit = true, unit
 		var isKnown bool
 		e.defaultConversion, isKnown = e.findConversion(unit)
 		if !isKnown {

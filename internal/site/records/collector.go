@@ -31,6 +31,8 @@ type collector struct {
 	losses     lossCounter
 
 	withdrawalLog withdrawalLog
+	// consistentUnits holds the units that reportMixedUnits has accepted. Only the local report depends on it.
+	consistentUnits map[issueKey][]string
 }
 
 // fileStart is the first row of one of several input files.
@@ -43,6 +45,7 @@ func newCollector(tableSchema *schema.Schema) *collector {
 	return &collector{
 		data:   &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(tableSchema.Columns))},
 		issues: issueLog{}, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int{},
+		consistentUnits: map[issueKey][]string{},
 		identities: identityChecker{
 			historiesByPatient: map[string]*entryHistory{}, laterSubjects: map[packedSubject]struct{}{},
 			replacedPatientIDs: map[string]struct{}{}, onlyEntriesByPatient: map[string]*packedEntry{},
@@ -82,6 +85,7 @@ func (c *collector) addBlock(block *encodedBlock) {
 		issue.FirstFile = c.findFile(c.data.RowCount())
 		c.issues.mergeIssue(issue)
 	}
+	c.reportMixedUnits(block)
 	c.losses.addBlock(block)
 	for start := 0; start < len(block.lines); start++ {
 		if block.groupKeys != nil {

@@ -35,15 +35,8 @@ func TestEncounterWithAURNInEachBundleIsOneRow(t *testing.T) {
 }
 
 func TestUnitOfAColumnWithoutOneIsReported(t *testing.T) {
-	for name, content := range map[string]string{
-		"unit field": "x,x_unit,y\n2,years,a\n24,months,a\n",
-		"header":     "x (months),y\n24,a\n",
-	} {
-		t.Run(name, func(t *testing.T) {
-			input := newColumnFixture("type: integer, max: 110", "")
-			input.content = content
-			rows, report := readFormattedRows(t, input)
-			knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, report.Issues, rows) })
-		})
-	}
+	input := newColumnFixture("type: integer, max: 110", "")
+	input.content = "x (months),y\n24,a\n"
+	rows, report := readFormattedRows(t, input)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, report.Issues, rows) })
 }

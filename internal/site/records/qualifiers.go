@@ -23,6 +23,10 @@ const (
 	ignoredUnitSuffix = "\x00ignored unit"
 	// likelyUnitSuffix is for such a field that follows the value and has its stem, which a unit setting does not rule out.
 	likelyUnitSuffix = "\x00likely unit"
+	// namedUnitSuffix is for an unapplied field such as age_unit if nothing shows that it belongs to another value.
+	namedUnitSuffix = "\x00named unit"
+	// adjacentUnitSuffix is for an unapplied field named Unit after the value. It may hold a ward.
+	adjacentUnitSuffix = "\x00adjacent unit"
 	// operatorSuffix is for a comparator field such as crp_operator, which may hold a member of staff.
 	operatorSuffix = "\x00operator"
 )
@@ -38,8 +42,8 @@ type qualifiers struct {
 	units, ignoredUnits, comparators []source.Cell
 	// impliedSuffix is the suffix under which units are read, or "" if the mapping names that field.
 	impliedSuffix string
-	// hasLikelyUnits marks ignoredUnits that are read under likelyUnitSuffix.
-	hasLikelyUnits bool
+	// ignoredSuffix is the suffix under which ignoredUnits are read.
+	ignoredSuffix string
 	// mayHoldInitials marks comparators that are read under operatorSuffix.
 	mayHoldInitials bool
 	// statuses is set for the results of a long file.
@@ -53,9 +57,10 @@ func (in *input) getQualifiers(block *source.Block, valueName, unitName, compara
 		comparators: in.getCells(block, cmp.Or(comparatorName, valueName+comparatorSuffix)),
 	}
 	if unitName == "" {
-		fields.ignoredUnits = in.getCells(block, valueName+ignoredUnitSuffix)
-		if units := in.getCells(block, valueName+likelyUnitSuffix); units != nil {
-			fields.ignoredUnits, fields.hasLikelyUnits = units, true
+		for _, suffix := range []string{ignoredUnitSuffix, adjacentUnitSuffix, namedUnitSuffix, likelyUnitSuffix} {
+			if units := in.getCells(block, valueName+suffix); units != nil {
+				fields.ignoredUnits, fields.ignoredSuffix = units, suffix
+			}
 		}
 		for _, suffix := range []string{unitSuffix, possibleUnitSuffix, secondUnitSuffix, sharedUnitSuffix} {
 			if units := in.getCells(block, valueName+suffix); units != nil {
@@ -177,8 +182,13 @@ func (s unitSearch) findIgnoredField(appliedIndex int) (int, string) {
 	case index >= nextIndex && hasValueName && !s.hasHeaderUnit:
 		return index, likelyUnitSuffix
 	case index >= 0 && index != appliedIndex:
-		return index, ignoredUnitSuffix
-	case s.header.HasUnitAfter(s.value.headerIndex), s.isLongValue && s.header.StartsWithUnitWord(nextIndex):
+		if s.header.HasOtherField(owner, s.value.headerIndex) || ageUnitNamePattern.MatchString(s.value.name) {
+			return index, ignoredUnitSuffix
+		}
+		return index, namedUnitSuffix
+	case s.header.HasUnitAfter(s.value.headerIndex):
+		return nextIndex, adjacentUnitSuffix
+	case s.isLongValue && s.header.StartsWithUnitWord(nextIndex):
 		return nextIndex, ignoredUnitSuffix
 	}
 	return -1, ""
@@ -194,17 +204,22 @@ func findFirstQualifier(header source.Header, names, words []string) (int, strin
 	return -1, ""
 }
 
+// getUnitText returns "" if cells is nil or the cell at row is missing.
+func (in *input) getUnitText(cells []source.Cell, row int) string {
+	if cells == nil || in.mapping.missingSet.hasCell(cells[row]) {
+		return ""
+	}
+	return cleanText(cells[row].String())
+}
+
 // getUnit returns the unit that the record's other fields give to a value of encoder's column. If an implied field
 // disagrees with the unit that applies otherwise, it also returns the kind of issue and that field's text.
 func (in *input) getUnit(fields *qualifiers, row int, encoder *cellEncoder) (unit string, _ IssueKind, other string) {
-	getText := func(cells []source.Cell) string {
-		if cells == nil || in.mapping.missingSet.hasCell(cells[row]) {
-			return ""
-		}
-		return cleanText(cells[row].String())
-	}
-	unit, other = getText(fields.units), getText(fields.ignoredUnits)
-	isLikely := fields.hasLikelyUnits
+	unit, other = in.getUnitText(fields.units, row), in.getUnitText(fields.ignoredUnits, row)
+	isLikely := fields.ignoredSuffix == likelyUnitSuffix
+	// A field such as age_unit holds no ward, so M and Mos are units.
+	isAgeUnit := unit == "" && (isLikely || fields.ignoredSuffix == namedUnitSuffix) &&
+		encoder.isUnexpectedAgeUnit(other)
 	switch suffix := fields.impliedSuffix; {
 	case unit == "" || (suffix != possibleUnitSuffix && suffix != secondUnitSuffix):
 	case !encoder.isUnit(unit) || encoder.mayBeWard(unit):
@@ -213,8 +228,8 @@ func (in *input) getUnit(fields *qualifiers, row int, encoder *cellEncoder) (uni
 		unit, other, isLikely = "", unit, true
 	}
 	switch {
-	case unit == "" && (other == "" || !encoder.isOtherUnit(other)):
-	case unit == "" && !isLikely && (encoder.hasDeclaredUnit || encoder.isAgeUnitOrWard(other)):
+	case unit == "" && !isAgeUnit && (other == "" || !encoder.isOtherUnit(other)):
+	case unit == "" && !isLikely && (encoder.hasDeclaredUnit || (!isAgeUnit && encoder.isAgeUnitOrWard(other))):
 		return "", IssueIgnoredUnit, other
 	case unit == "":
 		return "", IssueUndeclaredUnit, other

@@ -62,6 +62,7 @@ const (
 	IssueOverriddenUnit IssueKind = "overridden_unit"
 	IssueAmbiguousUnit  IssueKind = "ambiguous_unit"
 	IssueUndeclaredUnit IssueKind = "undeclared_unit"
+	IssueMixedUnits     IssueKind = "mixed_units"
 	IssueUnreadFile     IssueKind = "unread_file"
 
 	IssueIgnoredUnit         IssueKind = "ignored_unit"
@@ -151,6 +152,8 @@ var adviceByKind = map[IssueKind]string{
 		"another unit field; read as missing. Name the right field in unit_source or long.unit, or rename the wrong one.",
 	IssueUndeclaredUnit: "A field that may belong to another value names this unit, which IS NOT APPLIED. If it is the unit " +
 		"of these values, set unit_source to the field. Otherwise set the column's unit, or rename the field if a unit is declared.",
+	IssueMixedUnits: "The values have different units, and ARE NOT CONVERTED, because the schema's column has no unit. " +
+		"List each unit in the column's factors, as in {months: 0.08333, years: 1}.",
 	IssueUnreadFile: "The directory has a Parquet file whose name is unlike those of its parts, so it may be a copy; " +
 		"it is not read. If it is a part, give it the extension .parquet. Otherwise move it out of the directory.",
 	IssueConflictingUnit: "The header and the column's unit setting disagree; the setting is used. If the header is right, " +

@@ -95,6 +95,7 @@ var failingIssueKinds = []records.IssueKind{
 	records.IssueUnitRow, records.IssueObsoleteResult, records.IssueConflictingUnit, records.IssueAmbiguousComparator,
 	records.IssueConflictingIdentity, records.IssueAmbiguousPatientID, records.IssueSharedKey,
 	records.IssueUncalculatedFormula, records.IssueAmbiguousUnit, records.IssueUndeclaredUnit, records.IssueRoundedKey,
+	records.IssueMixedUnits,
 }
 
 // listLocalFindings returns the faults that one patient can cause alone, which CheckInput must ignore.

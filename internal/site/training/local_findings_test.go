@@ -21,7 +21,7 @@ func TestAmbiguousInputFailsSiteCheck(t *testing.T) {
 	for kind, count := range map[records.IssueKind]int{
 		"conflicting_unit": 1, "ambiguous_comparator": 1, "conflicting_identity": 1, "ambiguous_patient_id": 1,
 		"shared_key": 1, "uncalculated_formula": 1, "quoted_records": 101, "ambiguous_unit": 1,
-		"undeclared_unit": 1, "unread_file": 1,
+		"undeclared_unit": 1, "unread_file": 1, "mixed_units": 1,
 	} {
 		report := &records.Report{Losses: records.Losses{RecordCount: 10_000}}
 		report.Issues = []records.Issue{

@@ -124,6 +124,12 @@ func IsKnownRatio(name string) bool {
 	return isKnown && strings.Contains(name, "/")
 }
 
+// IsKnownUnit reports whether name is a known unit or a quotient of two.
+func IsKnownUnit(name string) bool {
+	_, isKnown := parseUnit(NormalizeUnit(expandCountPrefix(name)))
+	return isKnown
+}
+
 func parseUnit(name string) (unit, bool) {
 	numeratorName, denominatorName, isRatio := strings.Cut(name, "/")
 	numerator, isKnown := simpleUnits[numeratorName]
