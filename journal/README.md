@@ -559,3 +559,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [second-withdrawal-unreported](second-withdrawal-unreported.md) | An unreadable withdrawal after a blank one is not reported |
 | [unrelated-suspension-undoes-a-key-replacement](unrelated-suspension-undoes-a-key-replacement.md) | An unrelated suspension undoes the last operator's key replacement |
 | [withdrawal-at-midnight-utc](withdrawal-at-midnight-utc.md) | A blank withdrawal at 08:00+08:00 removes nothing |
+| [directories-beside-a-link](directories-beside-a-link.md) | `cluster`, `audit` and the Go client use another directory for `..` after a link |
+| [mixed-units-in-one-column](mixed-units-in-one-column.md) | Values in different units entered one column without an issue |
