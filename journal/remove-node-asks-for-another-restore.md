@@ -10,6 +10,7 @@ the backup. Release 0.5.0 says at once that the name is not a node.
 that call while it waits for archives. After the retries, `removeNode` returns that call's error, which can come from a
 coordinator with an empty disk.
 
-**Fix.** During a restore, `removeNode` refuses an unknown name without that call.
+**Fix.** During a restore, `removeNode` refuses an unknown name if that call
+[does not succeed within 5 s](repeated-remove-node-fails-during-a-restore.md).
 
 **Test.** `TestRemoveNodeNamesAnUnknownNodeWhileARestoreWaits`.

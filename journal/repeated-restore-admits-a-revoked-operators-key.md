@@ -7,9 +7,11 @@ operator's revoked key ran `invite --new-key` for the founding operator, and red
 The repeated restore revoked the founder's own key, so only that holder could run `resume`, under the founder's name. `resume`
 did not mention the key (2 of 2 runs). If the invitation was not redeemed, the founder's key stayed valid.
 
-**Cause.** `RepeatRestrictions` [skips the replacement](repeated-restore-admits-a-suspended-operators-key.md) only if the archive
-suspends an operator who could act during the first restore. It does not check whether the archive revokes that operator's key.
+**Cause.** `RepeatRestrictions` [skipped the replacement](repeated-restore-admits-a-suspended-operators-key.md) only if the archive
+suspended an operator who could act during the first restore. It did not check whether the archive revokes that operator's key.
 
-**Fix.** Open.
+**Fix.** A replacement is repeated only if [the archive authorizes its issuer's key](unrelated-suspension-undoes-a-key-replacement.md).
+The founder keeps its key, and `resume` names it. If that key was never replaced,
+[the other certificate stays valid too](repeated-restore-accepts-an-unauthorized-certificate.md).
 
-**Test.** `TestRepeatedRestoreRepeatsNoKeyReplacementOfARevokedKey` is expected to fail.
+**Test.** `TestRepeatedRestoreRepeatsNoKeyReplacementOfARevokedKey`.

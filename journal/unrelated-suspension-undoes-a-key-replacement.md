@@ -9,9 +9,17 @@ so see its warning (2 of 2 runs). If the backup had the suspension, only the new
 
 The same steps passed before [replacements were skipped after a suspension](repeated-restore-admits-a-suspended-operators-key.md).
 
-**Cause.** `RepeatRestrictions` repeats no key replacement if the archive suspends any operator who could act during the first
-restore. The ledger does not record who issued a replacement.
+**Cause.** `RepeatRestrictions` repeated no key replacement if the archive suspended any operator who could act during the first
+restore. The ledger did not record who issued a replacement.
 
-**Fix.** Open.
+**Fix.** One invariant replaces the special cases: a repeated restore assigns an operator a new key only if a chain of invitations
+leads to it from a key or an open invitation that the newer archive admits. During a restore, the ledger records each invitation,
+key replacement, join and reinstatement of an operator, with its sender's name and key. `findReplacementKeys` replays these against
+the archive. The issuer of the replacement alone would not suffice, because a revoked key can invite another operator first.
+Suspensions and revocations are still repeated whoever issued them, since they admit no key.
 
-**Test.** `TestSuspensionOfAnIdleOperatorUndoesNoKeyReplacement` is expected to fail.
+**Cost.** One stored record for each such command, from cluster version 4. An operator that joined during the restore at a lower
+version has no record, so its replacement is undone, and `resume` names the last operator.
+
+**Tests.** `TestSuspensionOfAnIdleOperatorUndoesNoKeyReplacement` and
+`TestRepeatedRestoreRepeatsOnlyKeyReplacementsThatTheArchiveAuthorizes`.

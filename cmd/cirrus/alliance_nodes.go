@@ -20,6 +20,8 @@ import (
 const (
 	drainPollInterval  = 200 * time.Millisecond
 	drainStatusTimeout = 2 * time.Second
+	// restoreStatusTimeout exceeds the time for which GetStatus probes silent nodes.
+	restoreStatusTimeout = 5 * time.Second
 )
 
 func newAddNodeCommand() *cobra.Command {
@@ -164,11 +166,10 @@ func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 		return fmt.Errorf("%q is %w; the nodes are %v", name, errNotANode, nodes)
 	})
 	switch {
-	// A restore that waits for archives refuses GetStatus.
-	case errors.Is(err, errNotANode) && !directory.IsRestoring:
-		status, statusError := rpc.CallLeader(ctx, operator, protocol.GetStatus, protocol.Empty{})
-		if statusError != nil || slices.Contains(status.RemovedStorageNodes, name) {
-			return statusError
+	case errors.Is(err, errNotANode):
+		if isRemoved, callError := isNodeRemoved(ctx, operator, name, directory.IsRestoring); isRemoved ||
+			callError != nil {
+			return callError
 		}
 		return err
 	case err != nil:
@@ -201,6 +202,30 @@ func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 		return fmt.Errorf("%s is drained, but a restore can undo that until this command succeeds: %w", name, err)
 	}
 	return nil
+}
+
+// isNodeRemoved reports that name, which the directory lacks, belongs to a removed node. It returns false
+// while a restore waits for archives, because the leader then refuses GetStatus.
+func isNodeRemoved(ctx context.Context, operator *rpc.Client, name string, isRestoring bool) (bool, error) {
+	statusContext := ctx
+	if isRestoring {
+		var cancel context.CancelFunc
+		statusContext, cancel = context.WithTimeout(ctx, restoreStatusTimeout)
+		defer cancel()
+	}
+	status, err := rpc.CallLeader(statusContext, operator, protocol.GetStatus, protocol.Empty{})
+	switch {
+	case err != nil && isRestoring:
+		return false, ctx.Err()
+	case err != nil || slices.Contains(status.RemovedStorageNodes, name):
+		return err == nil, err
+	}
+	// The replication group keeps the removed coordinators' names, and accepts a repeat for those only.
+	_, err = rpc.CallLeader(ctx, operator, protocol.RemoveCoordinator, protocol.Node{Name: name})
+	if protocol.GetCode(err) == protocol.CodeNotFound {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // checkLostBatches fails if a migration waits for the operator. It asks one node in each call.

@@ -50,6 +50,7 @@ func (c withGuard) apply(tx *transaction) (any, error) {
 	if err := GetMember(tx, tx.actor.Name).CheckKey(c.Guard.KeyDigest); err != nil {
 		return nil, err
 	}
+	tx.actorKeyDigest = c.Guard.KeyDigest
 	command := parseCommand(c.Command)
 	if c.Guard.Order != nil {
 		return tx.applyInOrder(*c.Guard.Order, command)

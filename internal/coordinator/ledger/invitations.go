@@ -56,8 +56,10 @@ func (c Invite) apply(tx *transaction) (protocol.Empty, error) {
 	}
 	tx.saveInvitation(request)
 	if c.IsRenewal {
+		tx.recordAccessChange(accessRenewal, c.Peer, c.TokenDigest)
 		tx.recordAction(protocol.Event{}, "invited %s to renew its certificate", c.Name)
 	} else {
+		tx.recordAccessChange(accessInvitation, c.Peer, c.TokenDigest)
 		tx.recordAction(protocol.Event{}, "invited %s as %s", c.Name, c.Role)
 	}
 	return protocol.Empty{}, nil
@@ -128,6 +130,7 @@ func (c ReplaceKey) apply(tx *transaction) (empty protocol.Empty, _ error) {
 		return empty, protocol.NewError(protocol.CodeInvalid, "an operator cannot revoke its own key")
 	}
 	tx.recordRevocationRequest(c.Name)
+	tx.recordAccessChange(accessKeyReplacement, c.Peer, c.TokenDigest)
 	tx.revokeKey(member)
 	tx.saveInvitation(request)
 	tx.recordAction(
@@ -242,7 +245,8 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 	}
 	invitation.KeyDigest = c.KeyDigest
 	invitations.set(tx, c.Name, invitation)
-	tx.actor = invitation.Peer
+	tx.actor, tx.actorKeyDigest = invitation.Peer, c.KeyDigest
+	tx.recordAccessChange(accessJoin, invitation.Peer, c.TokenDigest)
 	if invitation.IsRenewal {
 		tx.renewMember(c)
 		return invitation.Peer, nil

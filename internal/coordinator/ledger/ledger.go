@@ -54,6 +54,8 @@ type transaction struct {
 	timeMs          int64
 	skipsSignatures bool
 	result          *Result
+	// actorKeyDigest is the KeyDigest of the command's Guard or of a Join, and otherwise zero.
+	actorKeyDigest digest.Digest
 	// prefetched is nil unless a Prefetcher has verified the command, which is then a Block.
 	prefetched *blockVerification
 	// verifiedContent is the element of verifyBlock's result for the entry that is being applied.

@@ -39,6 +39,8 @@ type baselineRecord struct {
 	CancelledNames []string `cbor:",omitempty"`
 	// RedeemedInvitations were redeemed before the restore began.
 	RedeemedInvitations []redeemedInvitation `cbor:",omitempty"`
+	// AccessChanges were applied since, in this order.
+	AccessChanges []accessChange `cbor:",omitempty"`
 }
 
 type redeemedInvitation struct {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -14,9 +15,7 @@ func RepeatRestrictions(
 	store kv.ReadWriter, timeMs int64, superseded SupersededRestore, founderName string,
 ) (repeated []protocol.LostDecision, exemptName string) {
 	tx := &transaction{ReadWriter: store, timeMs: timeMs, result: new(Result)}
-	// An operator that only the history of store suspends may have replaced another's key.
-	trustsReplacements := !slices.ContainsFunc(superseded.actingOperatorNames,
-		func(name string) bool { return GetMember(tx, name).IsSuspended })
+	replacementKeys := findReplacementKeys(tx, superseded.AccessChanges)
 	suspendedNames := superseded.SuspendedNames
 	superseded.SuspendedNames = slices.Concat(suspendedNames, superseded.listRedeemedNames(tx))
 	names := slices.Concat(superseded.SuspendedNames, superseded.RevokedNames, superseded.lostNames)
@@ -28,8 +27,11 @@ func RepeatRestrictions(
 	for _, name := range names {
 		decisions := superseded.listMissingDecisions(tx, name)
 		if len(decisions) > 0 && slices.Equal(listActiveOperators(tx), []string{name}) {
-			if isReplaced := trustsReplacements && tx.repeatKeyReplacement(superseded, name); !isReplaced ||
-				slices.Contains(suspendedNames, name) {
+			keyDigest, isReplaced := replacementKeys[name]
+			if isReplaced {
+				tx.repeatKeyReplacement(name, keyDigest)
+			}
+			if !isReplaced || keyDigest != superseded.keyDigests[name] || slices.Contains(suspendedNames, name) {
 				exemptName = name
 			}
 			tx.discardSupersededDecisions(name)
@@ -43,21 +45,14 @@ func RepeatRestrictions(
 	return repeated, exemptName
 }
 
-// repeatKeyReplacement admits only the key with which the named operator joined after a ReplaceKey during
-// superseded. It returns false, and changes nothing, if there is no such key.
-func (tx *transaction) repeatKeyReplacement(superseded SupersededRestore, name string) (isReplaced bool) {
-	keyDigest := superseded.keyDigests[name]
-	if !slices.Contains(superseded.CancelledNames, name) || !slices.Contains(superseded.RevokedNames, name) ||
-		!slices.Contains(superseded.operatorNames, name) || keyDigest.IsZero() || keyDigest == unassignedKeyDigest {
-		return false
-	}
+// repeatKeyReplacement makes keyDigest the only valid key of the named operator.
+func (tx *transaction) repeatKeyReplacement(name string, keyDigest digest.Digest) {
 	if member := GetMember(tx, name); member.KeyDigest != keyDigest {
 		tx.repeatRestriction(protocol.LostDecision{Name: name, IsRevocation: true})
 		member.KeyDigest = keyDigest
 		tx.updateMember(member)
 		tx.recordAction(protocol.Event{}, "admitted the key with which %s joined during the previous restore", name)
 	}
-	return true
 }
 
 // RepeatCancellations follows RepeatRestrictions, and cancels the open invitations of superseded.CancelledNames.

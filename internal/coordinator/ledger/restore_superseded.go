@@ -23,16 +23,14 @@ type SupersededRestore struct {
 	// RedeemedTokenDigests identify the invitations that CancelledNames had redeemed before the restore of their
 	// first cancellation, which therefore did not end them.
 	RedeemedTokenDigests []digest.Digest `cbor:",omitempty"`
+	// AccessChanges were applied during it, in this order.
+	AccessChanges []accessChange `cbor:",omitempty"`
 
 	// keyDigests has each member's KeyDigest, and lostNames the keys of lostMembers. Neither is stored.
 	keyDigests map[string]digest.Digest
 	lostNames  []string
 	// lastRevision is the revision of its newest directory. It is not stored either.
 	lastRevision uint64
-	// operatorNames includes the inactive operators, and is not stored.
-	operatorNames []string
-	// actingOperatorNames omits those that were suspended throughout the restore. It is not stored.
-	actingOperatorNames []string
 }
 
 // DescribeSupersededRestore returns the argument of SupersedeRestore for a state that replaces store. It
@@ -51,6 +49,7 @@ func DescribeSupersededRestore(store kv.Reader) SupersededRestore {
 			superseded.RedeemedTokenDigests = append(superseded.RedeemedTokenDigests, invitation.TokenDigest)
 		}
 	}
+	superseded.AccessChanges = slices.Concat(superseded.AccessChanges, baseline.AccessChanges)
 	cancelledNames := slices.Concat(superseded.CancelledNames, baseline.CancelledNames)
 	slices.Sort(cancelledNames)
 	superseded.CancelledNames = slices.Compact(cancelledNames)
@@ -66,12 +65,6 @@ func DescribeSupersededRestore(store kv.Reader) SupersededRestore {
 	}
 	for name, member := range members.scan(store, "") {
 		superseded.keyDigests[name] = member.KeyDigest
-		if member.Role == protocol.RoleOperator {
-			superseded.operatorNames = append(superseded.operatorNames, name)
-			if !member.IsSuspended || !inherited[name].IsSuspended {
-				superseded.actingOperatorNames = append(superseded.actingOperatorNames, name)
-			}
-		}
 		if member.IsSuspended && !inherited[name].IsSuspended {
 			superseded.SuspendedNames = append(superseded.SuspendedNames, name)
 		}

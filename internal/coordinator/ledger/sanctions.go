@@ -7,6 +7,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -50,6 +51,9 @@ func (c SetSuspension) applySuspension(tx *transaction, rejectsPendingReleases b
 		return empty, err
 	}
 	tx.recordSuspensionRequest(c.Name)
+	if !c.IsSuspended {
+		tx.recordAccessChange(accessReinstatement, member.Peer, digest.Digest{})
+	}
 	if member.IsSuspended == c.IsSuspended && (c.IsSuspended || !hasPenalties(tx, c.Name)) {
 		return empty, nil
 	}

@@ -8,7 +8,6 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/unrelated-suspension-undoes-a-key-replacement.md.
@@ -29,7 +28,5 @@ func TestSuspensionOfAnIdleOperatorUndoesNoKeyReplacement(t *testing.T) {
 	coordinatortest.Call(t, e.auditor, protocol.GetStatus, protocol.Empty{})
 
 	_, err := rpc.CallLeader(t.Context(), e.OperatorClient, protocol.GetStatus, protocol.Empty{})
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.NoError(t, err, "the last operator's current key must stay valid")
-	})
+	require.NoError(t, err, "the last operator's current key must stay valid")
 }

@@ -12,7 +12,6 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/repeated-remove-node-fails-during-a-restore.md.
@@ -39,5 +38,16 @@ func TestRepeatOfAFinishedRemoveNodeSucceedsBeforeResume(t *testing.T) {
 	require.Contains(t, status.RemovedStorageNodes, removedName)
 
 	err := removeNode(ctx, c.OperatorClient, removedName)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
+}
+
+// See journal/repeated-remove-node-of-a-coordinator-fails.md.
+func TestRepeatOfAFinishedCoordinatorRemovalSucceeds(t *testing.T) {
+	c := coordinatortest.Start(t, 3, 1)
+	removedName := c.Coordinators[2].Name
+	require.NoError(t, removeNode(t.Context(), c.OperatorClient, removedName))
+
+	require.NoError(t, removeNode(t.Context(), c.OperatorClient, removedName))
+	require.ErrorIs(t, removeNode(t.Context(), c.OperatorClient, "misspelled"), errNotANode)
+	require.Len(t, c.GetDirectory().Coordinators, 2)
 }

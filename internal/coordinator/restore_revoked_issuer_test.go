@@ -9,7 +9,6 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/repeated-restore-admits-a-revoked-operators-key.md.
@@ -30,7 +29,5 @@ func TestRepeatedRestoreRepeatsNoKeyReplacementOfARevokedKey(t *testing.T) {
 	coordinatortest.Call(t, e.auditor, protocol.GetStatus, protocol.Empty{})
 
 	_, err := rpc.CallLeader(t.Context(), founder, protocol.GetStatus, protocol.Empty{})
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.NoError(t, err, "a key that the archive revokes has replaced the last operator's key")
-	})
+	require.NoError(t, err, "a key that the archive revokes has replaced the last operator's key")
 }

@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// Invariant: a repeated restore assigns an operator a new key only if a chain of accessChanges leads to that key
+// from a key or an open invitation that the newer archive admits. The superseded restore's own authorization
+// does not suffice, because it lacked that archive's suspensions and revocations.
+
+// accessChangeKind values are stored.
+type accessChangeKind uint8
+
+const (
+	accessInvitation accessChangeKind = iota + 1
+	accessRenewal
+	accessKeyReplacement
+	accessJoin
+	accessReinstatement
+)
+
+// operatorKey identifies one certificate key of an operator.
+type operatorKey struct {
+	Name      string
+	KeyDigest digest.Digest
+}
+
+// accessChange records a command that gave the named operator access during a restore.
+type accessChange struct {
+	Kind accessChangeKind
+	Name string
+	// Issuer sent the command. For accessJoin, it is the key that redeemed the invitation.
+	Issuer operatorKey
+	// TokenDigest identifies the invitation, and is zero for accessReinstatement.
+	TokenDigest digest.Digest
+}
+
+// recordAccessChange ignores a peer that is not an operator.
+func (tx *transaction) recordAccessChange(kind accessChangeKind, peer protocol.Peer, tokenDigest digest.Digest) {
+	if peer.Role != protocol.RoleOperator {
+		return
+	}
+	tx.amendBaseline(func(baseline *baselineRecord) {
+		issuer := operatorKey{tx.actor.Name, cmp.Or(tx.actorKeyDigest, GetCertificateKeyDigest(tx, tx.actor.Name))}
+		baseline.AccessChanges = append(baseline.AccessChanges, accessChange{kind, peer.Name, issuer, tokenDigest})
+	})
+}
+
+// accessReplay decides which accessChanges the state of an archive authorizes.
+type accessReplay struct {
+	archive kv.Reader
+	// isJoinAuthorized has an entry for each key that has redeemed an invitation.
+	isJoinAuthorized map[operatorKey]bool
+	isReinstated     map[string]bool
+	// lastInvitations is indexed by the invited name.
+	lastInvitations map[string]replayedInvitation
+	// replacementKeys has the key that redeemed each operator's last authorized ReplaceKey.
+	replacementKeys map[string]digest.Digest
+}
+
+type replayedInvitation struct {
+	accessChange
+	isAuthorized bool
+}
+
+// findReplacementKeys returns, by operator name, the key that redeemed the last ReplaceKey of changes that
+// archive authorizes.
+func findReplacementKeys(archive kv.Reader, changes []accessChange) map[string]digest.Digest {
+	replay := accessReplay{
+		archive:          archive,
+		isJoinAuthorized: map[operatorKey]bool{},
+		isReinstated:     map[string]bool{},
+		lastInvitations:  map[string]replayedInvitation{},
+		replacementKeys:  map[string]digest.Digest{},
+	}
+	for _, change := range changes {
+		replay.applyChange(change)
+	}
+	return replay.replacementKeys
+}
+
+func (r accessReplay) applyChange(change accessChange) {
+	switch change.Kind {
+	case accessJoin:
+		r.applyJoin(change.Issuer, change.TokenDigest)
+	case accessReinstatement:
+		r.isReinstated[change.Name] = r.isReinstated[change.Name] || r.isAuthorized(change.Issuer)
+	case accessInvitation, accessRenewal, accessKeyReplacement:
+		isAuthorized := r.isAuthorized(change.Issuer)
+		r.lastInvitations[change.Name] = replayedInvitation{change, isAuthorized}
+		if isAuthorized && change.Kind == accessKeyReplacement {
+			delete(r.replacementKeys, change.Name)
+		}
+	}
+}
+
+func (r accessReplay) applyJoin(key operatorKey, tokenDigest digest.Digest) {
+	revoked, _ := revokedKeys.get(r.archive, key.Name)
+	invitation, isRecorded := r.lastInvitations[key.Name]
+	switch {
+	case slices.Contains(revoked, key.KeyDigest):
+		r.isJoinAuthorized[key] = false
+	case !isRecorded || invitation.TokenDigest != tokenDigest: // The invitation predates the restore.
+		archived, _ := invitations.get(r.archive, key.Name)
+		isOpen := archived.TokenDigest == tokenDigest && archived.ExpiryMs != 0 && archived.KeyDigest.IsZero()
+		r.isJoinAuthorized[key] = !r.isSuspended(key.Name) &&
+			(isOpen || GetCertificateKeyDigest(r.archive, key.Name) == key.KeyDigest)
+	case invitation.Kind == accessRenewal: // A renewal ends no suspension or revocation.
+		r.isJoinAuthorized[key] = r.isAuthorized(key) &&
+			(invitation.isAuthorized || GetCertificateKeyDigest(r.archive, key.Name) == key.KeyDigest)
+	default:
+		r.isJoinAuthorized[key] = invitation.isAuthorized
+		if invitation.isAuthorized && invitation.Kind == accessKeyReplacement {
+			r.replacementKeys[key.Name] = key.KeyDigest
+		}
+	}
+}
+
+func (r accessReplay) isAuthorized(key operatorKey) bool {
+	if isAuthorized, hasJoined := r.isJoinAuthorized[key]; hasJoined {
+		return isAuthorized
+	}
+	member := GetMember(r.archive, key.Name)
+	return member.Role == protocol.RoleOperator && !r.isSuspended(key.Name) && member.CheckKey(key.KeyDigest) == nil
+}
+
+func (r accessReplay) isSuspended(name string) bool {
+	return GetMember(r.archive, name).IsSuspended && !r.isReinstated[name]
+}
