@@ -18,4 +18,5 @@ another leader, or a storage node has just called it.
 An election before `resume` has [its own fix](election-before-resume-skips-the-archives.md).
 
 **Test.** `TestLeaderRemovalWaitsForTheFirstPollOfTheArchives` asserts a lower bound on the wait. Its first form expected an error
-with the storage node stopped, which no finite timeout gives.
+with the storage node stopped, which no finite timeout gives. `TestFormerFollowerExpectsArchivesWithoutACall` and
+`TestFirstLeaderExpectsArchivesOnlyAfterACall` cover each condition before the first release.

@@ -13,6 +13,6 @@ node. An unconfirmed coordinator serves and commits nothing, and extends no arch
 is a ledger of cluster version 1, whose storage nodes may keep no archive.
 
 **Cost.** After a majority of the coordinators restart at once, the exchange waits for a majority of the storage nodes,
-and for up to 1 s more if one is down. Replication messages have one more optional field.
+and then [for 1 s more](removed-nodes-confirm-old-disks.md). Replication messages have one more optional field.
 
 **Test.** `TestOldDisksServeNothingBeforeTheStorageNodesAnswer`, `TestRestoreSchedules`.

@@ -16,3 +16,4 @@ ends its long poll.
 **Cost.** After a majority of the storage nodes freeze, the stall can end 5 s later, not 3 s.
 
 **Tests.** `TestLeaderWaitsForTheArchivesAfterItsOwnPause`, `TestArchiveTimeoutRunsFromTheEndOfALongPoll`. Both cover `archiveSync` alone.
+`TestLongPollExtendsTheArchiveDeadline` covers the call in `pollArchive`.

@@ -16,14 +16,20 @@ during a restore. While that revision exceeds the restored ledger's, at least ha
 which includes a node of every majority. Otherwise `resume` names their silent nodes, and waiving them changes the pool ID.
 An older profile adds no quorum.
 
+A profile as old as the backup still lost data, so a restore now uses [every source](removed-nodes-confirm-old-disks.md) of a
+newer membership, and first gives unlisted nodes 1 s to call. If one becomes known only after the replay, `resume` refuses, and
+saves it for the next restore on that host.
+
 **Failed attempt.** Requiring a majority of them blocked a restore with two of three nodes, after an unarchived `add-node`
 of a node that never started. `TestRepeatedRestoreRepeatsOnlyTheDecisionsMadeDuringTheFirst` showed that.
 
-**Cost.** One more file in a coordinator's profile, written at each change of the storage nodes.
+**Cost.** One more file in a coordinator's profile, written at each change of the storage nodes and after each restore. The
+replay starts 1 s later. A silent host makes that 2 s, and delays each call of `resume` by up to 2 s.
 
-**Limits.** A profile as old as the backup, or one without that file, cannot show that the backup's nodes were removed.
-A removed node that answers at the address of a current node counts as that node.
+**Limits.** If no host that runs before `resume` knows of the replacement, nothing distinguishes the restore from one just after
+the backup. A removed node that answers at the address of a current node counts as that node.
 
-**Tests.** `TestRemovedStorageNodesFormNoRestoreQuorum`, `TestWaiverOfTheProfilesNewerMembershipChangesThePoolID` and
-`TestProfileOlderThanTheBackupKeepsThePoolID`.
-`TestRemovedStorageNodesFormNoRestoreQuorumWithAProfileAsOldAsTheBackup` is expected to fail.
+**Tests.** `TestRemovedStorageNodesFormNoRestoreQuorum`, `TestWaiverOfTheProfilesNewerMembershipChangesThePoolID`,
+`TestProfileOlderThanTheBackupKeepsThePoolID`, `TestProfileOfAnotherCoordinatorBlocksResumeUntilAnotherRestore` and
+`TestRemovedStorageNodesFormNoRestoreQuorumWithAProfileAsOldAsTheBackup`. The last one first stopped the coordinator before any
+archive held the join, which no restore can recover. It now waits for the replacement's archive.

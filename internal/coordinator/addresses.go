@@ -46,19 +46,16 @@ func (s *Server) followCoordinators(ctx context.Context) {
 }
 
 // recordMemberships updates the profile's storage memberships and saved, their copy. It skips the changes during
-// a restore, which alter no quorum until that is resumed.
+// a restore, which alter no quorum until that is resumed. Only another restore can lower the saved revision.
 func (s *Server) recordMemberships(saved *pki.StorageMemberships) error {
 	directory := s.loadDirectory()
-	isCurrent := saved.Revision <= directory.Revision && slices.Equal(saved.StorageNodes, directory.StorageNodes) &&
+	isUnchanged := slices.Equal(saved.StorageNodes, directory.StorageNodes) &&
 		slices.Equal(saved.NextStorageNodes, directory.NextStorageNodes)
+	isCurrent := saved.RestoreID == directory.RestoreID && (isUnchanged || saved.Revision > directory.Revision)
 	if isCurrent || directory.IsRestoring {
 		return nil
 	}
-	current := pki.StorageMemberships{
-		Revision:         directory.Revision,
-		StorageNodes:     directory.StorageNodes,
-		NextStorageNodes: directory.NextStorageNodes,
-	}
+	current := directory.GetStorageMemberships()
 	if err := pki.SaveStorageMemberships(s.client.Identity.Directory, current); err != nil {
 		return err
 	}
@@ -66,15 +63,14 @@ func (s *Server) recordMemberships(saved *pki.StorageMemberships) error {
 	return nil
 }
 
-// listNewerMemberships returns the profile's storage memberships if they are newer than the restored ledger.
+// listNewerMemberships returns the newest known storage memberships if they are newer than the restored ledger.
 // Their nodes may then have acknowledged commands without any node of that ledger.
 func (s *Server) listNewerMemberships() [][]protocol.Node {
-	// Without an intact file, only the state lists memberships.
-	saved, _ := pki.LoadStorageMemberships(s.client.Identity.Directory)
-	if saved.Revision <= readLocal(s, ledger.GetRestoredRevision) {
+	newest := s.loadNewestMemberships()
+	if newest.Revision <= readLocal(s, ledger.GetRestoredRevision) {
 		return nil
 	}
-	return [][]protocol.Node{saved.StorageNodes, saved.NextStorageNodes}
+	return [][]protocol.Node{newest.StorageNodes, newest.NextStorageNodes}
 }
 
 // listFirstArchiveHolders returns the storage nodes that a coordinator without a ledger asks for one. Its

@@ -22,7 +22,7 @@ const (
 func (s *Server) getReplicaReport(context.Context, protocol.Peer, protocol.Empty) (protocol.ReplicaReport, error) {
 	return protocol.ReplicaReport{
 		Name: s.client.Identity.Name, LatestVersion: protocol.LatestClusterVersion,
-		CallingStorageNodes: s.listCallingStorageNodes(),
+		CallingStorageNodes: s.listCallingStorageNodes(), StorageMemberships: new(s.loadNewestMemberships()),
 	}, nil
 }
 

@@ -9,7 +9,8 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// confirmationDelay is the time that the other storage nodes have to contradict a majority of them.
+// confirmationDelay is the time that the other storage nodes have to contradict a majority of them. It also
+// applies if every listed node has answered, because an old ledger may list none of the current ones.
 const confirmationDelay = time.Second
 
 // checkConfirmation refuses to use a ledger that may come from old disks (invariant 1 in
@@ -29,6 +30,10 @@ func (s *Server) checkConfirmation() error {
 			"hosts are gone for good, run 'cirrus alliance restore'",
 		s.listSilentNodes(s.loadDirectory().StorageNodes, status.Term),
 	)
+	if names := s.listUnconfirmedNewerNodes(status.Term); len(names) > 0 {
+		refusal = protocol.NewError(protocol.CodeUnavailable, "the coordinators' disks are older than a directory "+
+			"that lists the storage nodes %v; stop every coordinator and run 'cirrus alliance restore'", names)
+	}
 	// The followers' answers name no cause.
 	refusal.IsRecoveryBlocked = true
 	return refusal
@@ -40,6 +45,19 @@ func (s *Server) listSilentNodes(nodes []protocol.Node, term uint64) []string {
 		lastTerm, _ := s.history.consistentNodes.Load(name)
 		return lastTerm == term
 	})
+}
+
+// listConsistentNodes returns the nodes that have shown their archives to the leader of term.
+func (s *Server) listConsistentNodes(term uint64) []protocol.Node {
+	directory := s.loadDirectory()
+	nodes := protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes)
+	silentNames := s.listSilentNodes(nodes, term)
+	return slices.DeleteFunc(nodes, func(node protocol.Node) bool { return slices.Contains(silentNames, node.Name) })
+}
+
+// listUnconfirmedNewerNodes names the nodes of a newer membership that keep the leader of term unconfirmed.
+func (s *Server) listUnconfirmedNewerNodes(term uint64) []string {
+	return s.listMissingNewerNodes(readLocal(s, ledger.GetRevision), s.listConsistentNodes(term))
 }
 
 // waitForConfirmation follows a storage node's consistent report, and confirms the history if enough
@@ -54,16 +72,18 @@ func (s *Server) waitForConfirmation(ctx context.Context, term uint64) error {
 	// A migration may be replacing nodes that are gone.
 	hasQuorum := 2*silentCount < len(directory.StorageNodes) ||
 		len(s.listSilentNodes(directory.GetTargetNodes(), term)) == 0
-	if silentCount > 0 {
-		select {
-		case <-changed:
-			return s.checkConfirmation()
-		case <-ctx.Done():
-			return s.checkConfirmation()
-		case <-time.After(confirmationDelay):
-		}
+	delay := time.After(confirmationDelay)
+	if hasQuorum {
+		s.fetchMemberships(ctx, s.listConsistentNodes(term))
 	}
-	if hasQuorum && s.history.loss.Load() == nil {
+	select {
+	case <-changed:
+		return s.checkConfirmation()
+	case <-ctx.Done():
+	case <-delay:
+	}
+	// A canceled ctx may have cut fetchMemberships off.
+	if hasQuorum && ctx.Err() == nil && s.history.loss.Load() == nil && len(s.listUnconfirmedNewerNodes(term)) == 0 {
 		if err := s.replica.ConfirmHistory(term); err != nil {
 			return err
 		}

@@ -35,3 +35,23 @@ func (f baselineFilter) Set(key, value []byte) {
 func (s *Server) IsLeaderWithWrongClock(ctx context.Context) bool {
 	return s.isLeaderWithWrongClock(ctx)
 }
+
+// HasDriver reports that startDriver has run for the current term.
+func (s *Server) HasDriver() bool { return s.driver.Load() != nil }
+
+// HasRecoveredUnderLeader reports that the replica may vote, and knows a leader.
+func (s *Server) HasRecoveredUnderLeader() bool {
+	status, _ := s.replica.GetStatus()
+	return status.IsRecovered && status.Leader.Name != ""
+}
+
+// ExpectArchives repeats the step with which a leader begins its term.
+func (s *Server) ExpectArchives() { s.expectArchives() }
+
+// RecordArchivePoll starts the archive deadline of the named storage node.
+func (s *Server) RecordArchivePoll(nodeName string) {
+	s.replica.RecordArchiveSync(nodeName, 1, s.loadDirectory().Directory)
+}
+
+// HasReportedMemberships reports that another node has shown storage memberships to this process.
+func (s *Server) HasReportedMemberships() bool { return s.history.reportedMemberships.Load() != nil }

@@ -34,6 +34,8 @@ type historyGuard struct {
 	// hasArchiveQuorum reports that the restored state contains the archives of a majority of its storage nodes.
 	// Until then, its directory may list revoked keys and removed nodes.
 	hasArchiveQuorum atomic.Bool
+	// reportedMemberships are the newest storage memberships that another node has shown to this process.
+	reportedMemberships atomic.Pointer[protocol.StorageMemberships]
 	// restoreReport describes what this process changed or could not recover in a restore.
 	restoreReport restoreReport
 }
@@ -54,7 +56,12 @@ var (
 
 // serveGuarded refuses a request whose answer could come from a ledger that lacks history.
 func (s *Server) serveGuarded(writer http.ResponseWriter, request *http.Request) {
-	if err := s.checkHistory(request.URL.Path, pki.GetPeer(request.TLS)); err != nil {
+	peer := pki.GetPeer(request.TLS)
+	if request.URL.Path == protocol.PollArchive.Path && s.isUnknownStorageNode(peer) {
+		s.refuseUnknownNodePoll(writer, request)
+		return
+	}
+	if err := s.checkHistory(request.URL.Path, peer); err != nil {
 		rpc.WriteError(writer, err)
 		return
 	}

@@ -12,7 +12,8 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// serveNodeDirectory scripts the first storage node. It has no archive, and fails the first call for directory.
+// serveNodeDirectory scripts the first storage node. It has no archive, and fails the first two calls for
+// directory: that of fetchMemberships, and the first of raiseRevisionAboveNodes.
 func (e *exchange) serveNodeDirectory(directory *protocol.Directory) {
 	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
 	rpc.Handle(router, protocol.GetArchivePosition,
@@ -23,10 +24,10 @@ func (e *exchange) serveNodeDirectory(directory *protocol.Directory) {
 		func(context.Context, protocol.Peer, protocol.CatalogRequest) (protocol.CatalogChanges, error) {
 			return protocol.CatalogChanges{}, nil
 		})
-	var hasFailed atomic.Bool
+	var callCount atomic.Int64
 	rpc.Handle(router, protocol.GetNodeDirectory,
 		func(_ context.Context, _ protocol.Peer, request protocol.DirectoryRequest) (protocol.Directory, error) {
-			if !hasFailed.Swap(true) {
+			if callCount.Add(1) <= 2 {
 				return protocol.Directory{}, protocol.NewError(protocol.CodeUnavailable, "scripted failure")
 			}
 			return directory.CopyIfNewer(request), nil

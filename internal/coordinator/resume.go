@@ -40,6 +40,12 @@ func (s *Server) catchUp(
 	if err := s.replica.WaitForReadIndex(ctx); err != nil || !readLocal(s, ledger.IsRestoring) {
 		return status, err
 	}
+	// In sequence, the timeouts for a silent coordinator and a silent storage node could exceed the caller's.
+	var membershipFetch sync.WaitGroup
+	defer membershipFetch.Wait()
+	fetchContext, cancelFetch := context.WithCancel(ctx)
+	defer cancelFetch()
+	membershipFetch.Go(func() { s.fetchMemberships(fetchContext, readLocal(s, listArchiveHolders)) })
 	failures := nodeFailures{}
 	// A suspension must follow the acceptances that the catalogs hold.
 	nodes, hasMore, err := s.recoverCatalogs(ctx, operator, failures)
@@ -50,6 +56,12 @@ func (s *Server) catchUp(
 		return protocol.CatchUpStatus{HasMore: hasMore}, err
 	}
 	s.compareCatalogs(ctx, nodes, failures)
+	if len(failures) == 0 && !readLocal(s, ledger.NeedsNewPoolID) {
+		membershipFetch.Wait()
+		if err := s.compareMemberships(nodes, failures); err != nil {
+			return status, err
+		}
+	}
 	status.Problems = failures.describe()
 	if len(failures) == 0 && readLocal(s, ledger.NeedsNewPoolID) {
 		status.Problems = []string{"at least half of the storage nodes were silent, or their disks were empty"}

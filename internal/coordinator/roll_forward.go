@@ -79,6 +79,12 @@ func (s *Server) rollForward(ctx context.Context) {
 		_ = s.replica.AmendRestore(ledger.AddBaseline) // It fails only when the server stops.
 	}
 	s.replica.View(s.history.restoreReport.loadLines)
+	if status, _ := s.replica.GetStatus(); status.Origin != nil {
+		// Storage nodes that neither the ledger nor the profile lists need time to call.
+		deadline := time.Now().Add(confirmationDelay)
+		s.fetchMemberships(ctx, s.listKnownArchiveHolders())
+		_ = rpc.Sleep(ctx, time.Until(deadline)) // The loop checks ctx.
+	}
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	var reply chan<- nodeFailures
 	for isNewState := true; ctx.Err() == nil; {
@@ -91,6 +97,7 @@ func (s *Server) rollForward(ctx context.Context) {
 		if isNewState {
 			continue // The new state may list other storage nodes.
 		}
+		_ = s.raiseRevisionAboveMemberships() // It fails only when the server stops.
 		s.history.hasReplayed.Store(true)
 		if len(problems) == 0 {
 			if !s.abandonBesideLeader(ctx) && ctx.Err() == nil {

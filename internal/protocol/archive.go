@@ -52,6 +52,8 @@ type ArchiveRequest struct {
 	SyncedIndex uint64 `json:"synced_index,omitempty"`
 	// IsImmediate asks for an answer without a wait for new commands.
 	IsImmediate bool `json:"is_immediate,omitempty"`
+	// Address is the caller's, for a coordinator whose ledger is too old to list it.
+	Address string `json:"address,omitempty"`
 }
 
 // ArchiveResponse continues an archive.

@@ -29,6 +29,8 @@ type ReplicaReport struct {
 	LatestVersion ClusterVersion `json:"latest_version"`
 	// CallingStorageNodes names the storage nodes that have called this coordinator in the last seconds.
 	CallingStorageNodes []string `json:"calling_storage_nodes,omitempty"`
+	// StorageMemberships are the newest that this coordinator knows of. They may be newer than its ledger.
+	StorageMemberships *StorageMemberships `json:"storage_memberships,omitempty"`
 }
 
 // HasClusterVersion reports whether the cluster version is at least version.

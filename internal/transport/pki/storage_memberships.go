@@ -12,13 +12,8 @@ import (
 // storageMembershipsFile is separate from storageAddressesFile, which any client of the profile rewrites.
 const storageMembershipsFile = "storage-memberships.json"
 
-// StorageMemberships holds the fields of a protocol.Directory that determine the quorums of the archives.
-type StorageMemberships struct {
-	FormatVersion    int             `json:"format_version"`
-	Revision         uint64          `json:"revision"`
-	StorageNodes     []protocol.Node `json:"storage_nodes"`
-	NextStorageNodes []protocol.Node `json:"next_storage_nodes,omitempty"`
-}
+// StorageMemberships is the content of storageMembershipsFile.
+type StorageMemberships = protocol.StorageMemberships
 
 // LoadStorageMemberships returns what SaveStorageMemberships wrote to directory, or the zero value and an error.
 func LoadStorageMemberships(directory string) (saved StorageMemberships, _ error) {

@@ -118,6 +118,7 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	isMaintenanceDue := a.isMaintenanceDue()
 	request := protocol.ArchiveRequest{
 		Archive: a.file.end, Catalog: catalogPosition, IsImmediate: !a.IsCurrent() || isMaintenanceDue,
+		Address: a.client.Identity.Address,
 	}
 	if !a.isFailing.Load() && !a.file.isSyncFailing {
 		request.SyncedIndex = a.file.synced.end.Index
