@@ -8,7 +8,7 @@ rows. Neither was reported.
 
 **Cause.** Rows were grouped by the text of the reference, which is local to its Observation or Bundle.
 
-**Fix, for contained Encounters only.** Grouping and the comparison of revisions use the local id together with the
+**First fix, for contained Encounters.** Grouping and the comparison of revisions use the local id together with the
 Encounter's identifiers, or else its start day. This can only split the groups of 0.5.0, and reads nothing outside the
 Observation. Without an identifier or a start, results are grouped by local id and day, and reported as `blank_group_key`.
 
@@ -17,14 +17,42 @@ Observation. Without an identifier or a start, results are grouped by local id a
 read correctly, and let one patient's Encounter [change another's rows](encounter-of-another-patient.md). One Bundle does
 not show whether the URN or the `id` is constant, and no pattern recognizes every template's `id`.
 
-**Rejected.** Changing the field `encounter`: joined files that have the reference would no longer match.
+**Second fix.** The reference stays the key, and the collector compares the Encounters of one patient (`visits.go`).
 
-**Cost.** A visit with a contained Encounter is split without an issue if its copies differ in identifiers or, without
-any, in the start day as written. A visit of several days is split, and reported, if it has only a local id.
+- A new URN joins an earlier row if both entries agree in `id`, identifiers and start, and these identify a visit. This
+  never splits a URN. An entry counts only if it has the Observation's subject reference.
+- Contained Encounters whose only identifier is the patient ID are split if their starts are two or more days apart.
+- Undecided cases keep their rows, and get the issue `split_encounter` or `merged_encounters` and a warning.
 
-**Still open.** A visit with a new URN in each Bundle is split without an issue, as is one with several local ids.
-`TestEncounterWithAURNInEachBundleIsOneRow` and `TestEncounterWithARealIDAndAURNInEachBundleIsOneRow` are expected to fail.
-Visits with one local id still merge if their only identifier is the patient's and lacks the type `MR`.
+[The reference](../docs/reference/input.md#mapping) has the exact rules.
 
-**Tests.** `TestContainedEncountersGiveOneRowPerVisit`, `TestContainedEncountersWithDifferentLocalIDsStayApart` and the
-others in `internal/site/records/fhir_encounter_test.go`.
+**Rejected.**
+
+- Changing the field `encounter`: joined files that have the reference would no longer match.
+- Using an entry without a subject: in a Bundle of several patients, it may be another patient's record.
+- Merging by a visit number alone: a series of visits may share one.
+- Failing `site check`: each undecided case has the same records as an export that is read correctly.
+
+**Cost.** `site check` on 400,000 visits of one Observation each, with `GOMAXPROCS=4`, as the median of three runs:
+
+| Encounter | Peak memory before, after | CPU time before, after |
+|---|---|---|
+| Bundle entry | 244 MiB, 296 MiB | 21.5 s, 26.3 s |
+| Contained | 212 MiB, 256 MiB | 16.0 s, 17.5 s |
+
+Some correct exports get a warning. Two visits with one `id` and one start time merge. A visit whose only identifier is
+the patient ID is split if the starts of its copies are two or more days apart.
+
+**Still open.** These are reported, and the tests of their rows are expected to fail:
+
+| Case | Test |
+|---|---|
+| A new URN in each Bundle, and no start | `TestEncounterWithAURNInEachBundleIsOneRow` |
+| A new URN in each Bundle, and no subject | `TestEncounterWithARealIDAndAURNInEachBundleIsOneRow` |
+| One local id, and a patient's untyped identifier other than the patient ID | `TestContainedEncountersWithAnUntypedRecordNumberStayApart` |
+
+There is no issue if the copies of one visit look like distinct visits, as with different identifiers, or if distinct
+visits have equal Encounters. For `split_encounter`, a row is compared only with the patient's last 256 rows.
+
+**Tests.** `fhir_encounter_test.go` and `visits_test.go` in `internal/site/records`, and
+`TestAmbiguousVisitsAreAWarningAndChangeNoScore`.

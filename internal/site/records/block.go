@@ -35,6 +35,8 @@ type encodedBlock struct {
 	units unitLog
 	// results is nil unless a record may withdraw another.
 	results []resultRecord
+	// visits is nil unless a record is grouped by a FHIR Encounter that is contained or an entry of its Bundle.
+	visits []*visitRecord
 }
 
 // blockEncoder encodes each record independently of all others. It is immutable.

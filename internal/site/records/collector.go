@@ -33,6 +33,7 @@ type collector struct {
 	withdrawalLog withdrawalLog
 	// consistentUnits holds the units that reportMixedUnits has accepted. Only the local report depends on it.
 	consistentUnits map[issueKey][]string
+	visits          visitIndex
 }
 
 // fileStart is the first row of one of several input files.
@@ -51,6 +52,7 @@ func newCollector(tableSchema *schema.Schema) *collector {
 			replacedPatientIDs: map[string]struct{}{}, onlyEntriesByPatient: map[string]*packedEntry{},
 		},
 		withdrawalLog: withdrawalLog{indexesByTestCode: map[string]int32{}, indexesByFieldCodes: map[string]int32{}},
+		visits:        visitIndex{rowsByAlias: map[visitAlias]int32{}},
 		losses:        lossCounter{flagsByRow: map[int]recordFlags{}, imagelessPatientIDs: map[string]struct{}{}},
 	}
 }
@@ -140,12 +142,24 @@ func (c *collector) findPatient(block *encodedBlock, record int) uint32 {
 	return uint32(c.data.PatientCount - 1)
 }
 
+// assignRow returns the row of a record with key. That is c.data.RowCount() if the record starts a row.
+func (c *collector) assignRow(key groupKey, block *encodedBlock, record int) int {
+	if block.visits != nil && block.visits[record] != nil && key.fields != ungroupedKey {
+		return c.assignVisitRow(key, block.visits[record], block.lines[record])
+	}
+	row, exists := c.rowsByGroup[key]
+	if !exists || key.fields == ungroupedKey {
+		row = c.data.RowCount()
+		c.rowsByGroup[key] = row
+	}
+	return row
+}
+
 // mergeRecord keeps, for each column of the record's group, the earliest value that is not missing.
 func (c *collector) mergeRecord(block *encodedBlock, record int) {
 	key := groupKey{c.findPatient(block, record), block.groupKeys[record]}
-	row, exists := c.rowsByGroup[key]
-	if !exists || key.fields == ungroupedKey {
-		c.rowsByGroup[key] = c.data.RowCount()
+	row := c.assignRow(key, block, record)
+	if row == c.data.RowCount() {
 		c.logResult(block, record, c.data.RowCount())
 		c.appendRecords(block, record, record+1)
 		for index := 0; block.ranks != nil && index < len(block.columns); index++ {
@@ -173,6 +187,7 @@ func (c *collector) mergeRecord(block *encodedBlock, record int) {
 
 // finishDataset applies default values and removes unusable rows.
 func (c *collector) finishDataset(joins joinCache) (*dataset.Dataset, *Report) {
+	c.visits = visitIndex{} // Releases its memory.
 	c.applyWithdrawals()
 	losses := c.losses.countLosses(c.data, c.encoders, joins, c.issues)
 	c.identities.checkJoinedSubjects(joins, c.patientsByID, c.issues)

@@ -8,11 +8,28 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/fhir-encounter-references-unresolved.md.
+// The Encounter has no subject. See journal/fhir-encounter-references-unresolved.md.
 func TestEncounterWithARealIDAndAURNInEachBundleIsOneRow(t *testing.T) {
 	const members = `,"id":"e4711"` + firstVisitNumber + firstVisitPeriod
 	rows, _ := readFormattedRows(t, newResultFixture(
 		formatEncounterBundle("a", members, 1)+formatEncounterBundle("b", members, 2)))
 	require.NotEmpty(t, rows)
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []string{"p 1 0"}, rows) })
+}
+
+// See journal/contained-encounter-splits-a-visit.md.
+func TestContainedEncounterWithOnlyItsOwnIDIsOneRow(t *testing.T) {
+	rows, _ := readFormattedRows(t, newResultFixture(
+		formatContainedEncounter("e4711", "", 2)+formatContainedEncounter("e4711", "", 3)))
+	require.NotEmpty(t, rows)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []string{"p 2 0"}, rows) })
+}
+
+// See journal/fhir-encounter-references-unresolved.md.
+func TestContainedEncountersWithAnUntypedRecordNumberStayApart(t *testing.T) {
+	rows, _ := readFormattedRows(t, newResultFixture(
+		formatContainedEncounter("1", untypedRecordNumber+firstVisitPeriod, 1)+
+			formatContainedEncounter("1", untypedRecordNumber+secondVisitPeriod, 9)))
+	require.NotEmpty(t, rows)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []string{"p 1 0", "p 9 0"}, rows) })
 }

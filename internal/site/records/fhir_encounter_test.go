@@ -60,7 +60,7 @@ func TestContainedEncountersGiveOneRowPerVisit(t *testing.T) {
 func TestUnidentifiedContainedEncounterIsGroupedByDay(t *testing.T) {
 	newResultFixture(formatContainedEncounter("1", "", 1)+formatEncounterResult("", "#1", 1, "")+
 		formatContainedEncounter("1", `,"identifier":7,"period":{"start":"2024"}`, 9)).
-		requireResult(t, []string{"p 1 0", "p 9 0"}, "blank_group_key encounter 3")
+		requireResult(t, []string{"p 1 0", "p 9 0"}, "blank_group_key encounter 3", "split_encounter 1")
 }
 
 func TestContainedEncountersWithDifferentLocalIDsStayApart(t *testing.T) {
@@ -75,8 +75,12 @@ func TestEncounterURNIdentifiesTheVisit(t *testing.T) {
 	for _, members := range []string{
 		"", `,"id":"1"`, `,"id":"encounter"`, `,"id":"hl7v2-encounter"`, firstVisitPeriod,
 	} {
+		issues := []string{"ignored_resource 3"}
+		if strings.Contains(members, `"id"`) {
+			issues = append(issues, "split_encounter 1")
+		}
 		newResultFixture(formatEncounterBundle("a", members, 1)+formatEncounterBundle("a", members, 2)+
-			formatEncounterBundle("b", members, 9)).requireResult(t, []string{"p 1 0", "p 9 0"}, "ignored_resource 3")
+			formatEncounterBundle("b", members, 9)).requireResult(t, []string{"p 1 0", "p 9 0"}, issues...)
 	}
 }
 

@@ -44,6 +44,7 @@ func (e *blockEncoder) encodeKeys(block *source.Block, encoded *encodedBlock) {
 	for row := range times {
 		encoded.groupKeys = append(encoded.groupKeys, e.buildGroupKey(block, row, times[row], encoded.issues))
 	}
+	encoded.visits = e.describeVisits(block, times)
 	var statuses []source.Cell
 	if e.mapping.Long != nil {
 		statuses = e.getCells(block, e.mapping.Long.Status)
@@ -78,9 +79,9 @@ func (e *blockEncoder) buildGroupKey(block *source.Block, row int, recordTime ti
 			continue
 		}
 		part := e.parseKey(e.getCells(block, name)[row])
-		if encounterKey, isContained := block.GetEncounterKey(name, row); isContained && part != "" {
-			key += part + "\x00" // The local id stays in the key, so encounterKey can only split a group.
-			part = encounterKey
+		if encounter := block.GetEncounter(name, row); encounter != nil && encounter.IsContained && part != "" {
+			key += part + "\x00" // The local id stays in the key, so GetKey can only split a group.
+			part = encounter.GetKey()
 		}
 		key += part + "\x00"
 		if part == "" {

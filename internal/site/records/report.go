@@ -75,6 +75,8 @@ const (
 	IssueAmbiguousPatientID  IssueKind = "ambiguous_patient_id"
 	IssueSharedKey           IssueKind = "shared_key"
 	IssueRoundedKey          IssueKind = "rounded_key"
+	IssueSplitEncounter      IssueKind = "split_encounter"
+	IssueMergedEncounters    IssueKind = "merged_encounters"
 )
 
 var adviceByKind = map[IssueKind]string{
@@ -177,6 +179,10 @@ var adviceByKind = map[IssueKind]string{
 		"THE KEY ARE DROPPED. Make each key unique to a patient, or add the patient ID to the input.",
 	IssueRoundedKey: "The join key is too large for its floating-point type, so digits may be lost and THE RECORD IS " +
 		"DROPPED. Export the key from its source as an integer or as text.",
+	IssueSplitEncounter: "Encounters of one patient share an id or identifier, but nothing shows whether they are one " +
+		"visit; they are read as SEVERAL ROWS. If they are one, refer to each visit as Encounter/id, with its own id.",
+	IssueMergedEncounters: "Encounters of one patient share a local id or URN, but have different starts or only the " +
+		"patient's identifier; they are read as ONE ROW. If they are several visits, give each its own id and URN.",
 }
 
 // Issue counts one kind of problem in one column.

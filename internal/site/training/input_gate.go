@@ -123,6 +123,12 @@ func listLocalFindings(input *records.Report) (findings []Finding) {
 				issue.FormatLocation())
 			findings = append(findings, Finding{Message: message, IsFailure: true})
 		}
+		if issue.Kind == records.IssueSplitEncounter || issue.Kind == records.IssueMergedEncounters {
+			// A correct export can have the same records, so this is no failure.
+			message := fmt.Sprintf("%d rows may not be one FHIR visit each, first at %s; see the issue %s", issue.Count,
+				issue.FormatLocation(), issue.Kind)
+			findings = append(findings, Finding{Message: message})
+		}
 		if slices.Contains(failingIssueKinds, issue.Kind) {
 			message := fmt.Sprintf(
 				"%s has the issue %s, so the export may be misread",

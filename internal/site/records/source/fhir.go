@@ -88,6 +88,10 @@ type resource struct {
 	referencedID string
 	// encounterKey distinguishes contained Encounters that share a local id. It is empty if no element does.
 	encounterKey string
+	// encounter is nil unless the Observation's Encounter is contained or an entry of its Bundle.
+	encounter *Encounter
+	// isNested is set once the resource's own Bundle is parsed. The Encounters of an enclosing one do not apply to it.
+	isNested bool
 }
 
 func newResourceReader(file io.Reader) (*lineReader, error) {
@@ -164,7 +168,7 @@ func (d resourceDecoder) appendResource(block *Block, line int, parsed *resource
 		block.Ignored = append(block.Ignored, SkippedRecord{line, parsed.ResourceType + " without a coded test"})
 	}
 	for _, cells := range rows {
-		block.addEncounterKey(parsed)
+		block.addEncounter(parsed)
 		block.Lines = append(block.Lines, line)
 		for index, field := range fields {
 			block.Columns[index] = append(block.Columns[index], cells[field])
@@ -192,6 +196,7 @@ func parseResources(content []byte, depth int) (resources []*resource, _ error) 
 		return []*resource{parsed}, nil
 	}
 	entriesByURN := map[string]*resource{}
+	encounters := encounterEntries{}
 	for _, entry := range parsed.Entry {
 		if strings.EqualFold(entry.Request.Method, "DELETE") {
 			resourceType, id := ParseReference(entry.Request.URL)
@@ -211,9 +216,11 @@ func parseResources(content []byte, depth int) (resources []*resource, _ error) 
 		}
 		if err == nil && len(entries) == 1 && strings.HasPrefix(entry.FullURL, "urn:") {
 			entriesByURN[entry.FullURL] = entries[0]
+			encounters.addEntry(entry.FullURL, entries[0])
 		}
 		resources = append(resources, entries...)
 	}
+	encounters.resolveReferences(resources) // It compares the subject references, which resolveEntries clears.
 	resolveEntries(resources, entriesByURN)
 	return resources, nil
 }

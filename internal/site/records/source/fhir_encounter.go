@@ -9,25 +9,51 @@ import (
 	"time"
 )
 
-// GetEncounterKey returns the encounterKey of row if the field name is its reference to a contained FHIR Encounter.
-// The field keeps the reference as written, because joined files name it that way.
-func (b *Block) GetEncounterKey(name string, row int) (key string, isContained bool) {
-	key, isContained = b.encounterKeysByRow[row]
-	return key, isContained && strings.EqualFold(name, FHIREncounter)
+// Encounter holds the elements of a FHIR Encounter that may identify a visit. Each may be empty.
+type Encounter struct {
+	// ID is the local id if IsContained. Identifiers is the result of encodeIdentifiers.
+	ID, Identifiers string
+	// StartDay is as written. StartTime is empty for a date, and in UTC if it has a time zone.
+	StartDay, StartTime string
+	IsContained         bool
+	HasVisitNumber      bool
+	// HasOnlyPatientID marks a contained Encounter whose only identifier is the ID of the Observation's patient.
+	HasOnlyPatientID bool
+	// IdentifiesVisit marks a Bundle entry that is the same visit as each equal entry of its patient.
+	IdentifiesVisit bool
+	// onlySystem and onlyValue are set if the Encounter has exactly one identifier, which is no visit number.
+	onlySystem, onlyValue string
 }
 
-// addEncounterKey records the encounterKey of observation for the next row, if its Encounter is contained.
-func (b *Block) addEncounterKey(observation *resource) {
-	if !strings.HasPrefix(observation.Encounter.Reference, "#") {
+// GetEncounter returns the Encounter of row if the field name is its reference to that, or else nil.
+// The field keeps the reference as written, because joined files name it that way.
+func (b *Block) GetEncounter(name string, row int) *Encounter {
+	if b.encountersByRow == nil || !strings.EqualFold(name, FHIREncounter) {
+		return nil
+	}
+	return b.encountersByRow[row]
+}
+
+// GetKey distinguishes contained Encounters that share a local id. It returns "" if no element does.
+func (e *Encounter) GetKey() string { return cmp.Or(e.Identifiers, e.StartDay) }
+
+// addEncounter records the Encounter of observation for the next row.
+func (b *Block) addEncounter(observation *resource) {
+	encounter := observation.encounter
+	if encounter == nil {
 		return
 	}
-	if b.encounterKeysByRow == nil {
-		b.encounterKeysByRow = map[int]string{}
+	if encounter.IsContained && encounter.onlyValue != "" {
+		encounter.HasOnlyPatientID = observation.patientID == encounter.onlyValue ||
+			observation.patientID == identifier{System: encounter.onlySystem, Value: encounter.onlyValue}.String()
 	}
-	b.encounterKeysByRow[len(b.Lines)] = observation.encounterKey
+	if b.encountersByRow == nil {
+		b.encountersByRow = map[int]*Encounter{}
+	}
+	b.encountersByRow[len(b.Lines)] = encounter
 }
 
-// resolveEncounter sets the encounterKey of an Observation whose Encounter is contained.
+// resolveEncounter sets the encounter and the encounterKey of an Observation whose Encounter is contained.
 func (r *resource) resolveEncounter() {
 	localID, isContained := strings.CutPrefix(r.Encounter.Reference, "#")
 	if !isContained {
@@ -36,12 +62,83 @@ func (r *resource) resolveEncounter() {
 	// The id of a contained resource is local to its container, so several visits may share it.
 	var contained []resource
 	_ = json.Unmarshal(r.Contained, &contained) // An element of the wrong type leaves the others intact.
-	for _, encounter := range contained {
-		if encounter.ID == localID && encounter.hasType("Encounter") {
-			day, _, _ := strings.Cut(encounter.getPeriodStart(), "T")
-			r.encounterKey = cmp.Or(encounter.encodeVisitIdentifiers(), day)
+	var encounter Encounter
+	for _, candidate := range contained {
+		if candidate.ID == localID && candidate.hasType("Encounter") {
+			encounter = candidate.describeEncounter()
 		}
 	}
+	encounter.ID, encounter.IsContained, encounter.IdentifiesVisit = localID, true, false
+	r.encounter, r.encounterKey = &encounter, encounter.GetKey()
+}
+
+// encounterEntryKey holds an entry's fullUrl and its subject reference as written.
+type encounterEntryKey struct{ urn, subject string }
+
+// encounterEntries indexes the Encounters of one Bundle. The entry under the empty subject may be any patient's,
+// so it never has IdentifiesVisit and can only cause an issue.
+type encounterEntries map[encounterEntryKey]*Encounter
+
+func (e encounterEntries) addEntry(urn string, entry *resource) {
+	if !entry.hasType("Encounter") || entry.isNested {
+		return
+	}
+	encounter := entry.describeEncounter()
+	if subject := entry.Subject.Reference; !strings.HasPrefix(subject, "#") {
+		e[encounterEntryKey{urn, subject}] = &encounter
+	}
+	unattributed := encounter
+	unattributed.IdentifiesVisit = false
+	e[encounterEntryKey{urn: urn}] = &unattributed
+}
+
+// resolveReferences sets the encounter of each resource that names an entry by its URN.
+func (e encounterEntries) resolveReferences(resources []*resource) {
+	// Equal entries of one patient with two URNs in one Bundle may be two Encounters, such as the parts of a stay.
+	type subjectEncounter struct {
+		subject, id, identifiers, start string
+	}
+	entriesByContent := map[subjectEncounter]*Encounter{}
+	for key, entry := range e {
+		content := subjectEncounter{key.subject, entry.ID, entry.Identifiers, cmp.Or(entry.StartTime, entry.StartDay)}
+		if other := entriesByContent[content]; other != nil {
+			entry.IdentifiesVisit, other.IdentifiesVisit = false, false
+		}
+		entriesByContent[content] = entry
+	}
+	for _, parsed := range resources {
+		if urn := parsed.Encounter.Reference; parsed.encounter == nil && !parsed.isNested {
+			parsed.encounter = cmp.Or(
+				e[encounterEntryKey{urn, parsed.Subject.Reference}],
+				e[encounterEntryKey{urn: urn}],
+			)
+		}
+		parsed.isNested = true
+	}
+}
+
+func (r *resource) describeEncounter() Encounter {
+	identifiers, start := r.listVisitIdentifiers(), r.getPeriodStart()
+	day, _, hasTime := strings.Cut(start, "T")
+	encounter := Encounter{
+		ID: r.ID, Identifiers: encodeIdentifiers(identifiers), StartDay: day,
+		HasVisitNumber: len(identifiers) > 0 && identifiers[0].hasType("VN"),
+	}
+	if len(identifiers) == 1 && !encounter.HasVisitNumber {
+		encounter.onlySystem, encounter.onlyValue = identifiers[0].System, identifiers[0].Value
+	}
+	hasTimeOfDay := false
+	if instant, err := time.Parse(time.RFC3339, start); err == nil {
+		encounter.StartTime = instant.UTC().Format(time.RFC3339)
+		const midnight = "T00:00:00" // Exports also write a date this way.
+		hasTimeOfDay = !strings.Contains(start, midnight) && !strings.Contains(encounter.StartTime, midnight)
+	} else if hasTime {
+		encounter.StartTime = start
+	}
+	// A series of visits may have one visit number, so a start is required in any case.
+	encounter.IdentifiesVisit = (encounter.HasVisitNumber && day != "") ||
+		(hasTimeOfDay && (r.ID != "" || len(identifiers) > 0))
+	return encounter
 }
 
 // getPeriodStart returns the start of an Encounter, or "" if it names no day.
@@ -54,21 +151,26 @@ func (r *resource) getPeriodStart() string {
 	return period.Start
 }
 
-// encodeVisitIdentifiers returns a key for the visit numbers (VN) of an Encounter, or else for all its identifiers
-// except placeholders, account numbers (AN) and record numbers (MR). Hexadecimal keeps the separators unambiguous.
-func (r *resource) encodeVisitIdentifiers() string {
-	var identifiers []identifier
+// listVisitIdentifiers returns the visit numbers (VN) of an Encounter, or else all its identifiers except
+// placeholders, account numbers (AN) and record numbers (MR).
+func (r *resource) listVisitIdentifiers() (identifiers []identifier) {
 	_ = json.Unmarshal(r.Identifier, &identifiers) // An invalid identifier has no Value.
 	identifiers = slices.DeleteFunc(identifiers, func(listed identifier) bool {
 		return listed.Value == "" || placeholderPattern.MatchString(listed.Value) ||
 			listed.hasType("AN") || listed.hasType("MR")
 	})
 	hasVisitNumber := slices.ContainsFunc(identifiers, func(listed identifier) bool { return listed.hasType("VN") })
+	return slices.DeleteFunc(
+		identifiers,
+		func(listed identifier) bool { return listed.hasType("VN") != hasVisitNumber },
+	)
+}
+
+// encodeIdentifiers returns a key that ignores the order of identifiers. Hexadecimal keeps the separators unambiguous.
+func encodeIdentifiers(identifiers []identifier) string {
 	var keys []string
 	for _, listed := range identifiers {
-		if listed.hasType("VN") == hasVisitNumber {
-			keys = append(keys, fmt.Sprintf("%x|%x;", listed.System, listed.Value))
-		}
+		keys = append(keys, fmt.Sprintf("%x|%x;", listed.System, listed.Value))
 	}
 	slices.Sort(keys)
 	return strings.Join(slices.Compact(keys), "")

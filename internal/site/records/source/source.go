@@ -123,8 +123,8 @@ type Block struct {
 	Unordered, Obsolete []SkippedRecord
 	// Subjects holds the patients whom FHIR Observations name by a URN or contain.
 	Subjects []Subject
-	// encounterKeysByRow holds the encounterKey of each row whose FHIR Encounter is contained.
-	encounterKeysByRow map[int]string
+	// encountersByRow holds the FHIR Encounter of each row, if it is contained or an entry of the row's Bundle.
+	encountersByRow map[int]*Encounter
 }
 
 // SkippedRecord is a record that gives no row.
