@@ -113,7 +113,7 @@ func (c *Client) SaveState() { c.saveState(context.Background(), optionalCallTim
 
 func (c *Client) saveState(ctx context.Context, proofTimeout time.Duration) {
 	c.mutex.Lock()
-	state, trusted, provenTree := c.saved, c.trusted, c.profileTree
+	state, trusted, provenTree, lostRestoreID := c.saved, c.trusted, c.profileTree, c.lostRestoreID
 	c.mutex.Unlock()
 	file := c.readStateFile()
 	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
@@ -132,7 +132,8 @@ func (c *Client) saveState(ctx context.Context, proofTimeout time.Duration) {
 	if !replacesCheckpoint {
 		state.Checkpoint = file.state.Checkpoint
 	}
-	if file.state.Directory.Revision > state.Directory.Revision {
+	isLost := file.state.Directory.IsRestoring && file.state.Directory.RestoreID == lostRestoreID
+	if file.state.Directory.Revision > state.Directory.Revision && !isLost {
 		state.Directory = file.state.Directory
 	}
 	state.KeyHistory = c.rpc.Identity.GetKeyHistory()

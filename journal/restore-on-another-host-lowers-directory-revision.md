@@ -24,12 +24,32 @@ node's copy brings back a restore that the tracker has left.
 **Rejected.** Accepting every answer of a leader: a coordinator of the replaced ledger can answer until it learns of the restore,
 and would lift later suspensions.
 
-**Still open.** Both cases need a lost directory that no answering storage node supplies.
+## Copies and readers
 
-- While it reaches no leader, a node can copy the lost directory from a waived node, unless it has left that restore since it
-  started. It serves suspended members until a leader answers. A fix needs the IDs of the earlier restores in the signed directory.
-- A reader that saved the lost directory ignores later tables and storage nodes. Its part of the directory has no `RestoreID`.
+**Symptom.** Both cases need a lost directory that no answering storage node supplies. Without a leader, nodes copied it from a
+node that returned, and served suspended members. A reader that had saved it ignored later tables and storage nodes.
 
-**Tests.** `TestRestoreContinuesAboveTheSignedDirectoryOfAStorageNode`, and `internal/transport/membership/restore_revision_test.go`.
-`TestCopyOfAnUnknownLostRestoreLiftsNoSuspension` and `TestReaderFollowsALaterRestoreWithAnEarlierClock` script the open cases, and
-are expected to fail.
+**Fix.** Directories of two restores are *unordered* if the higher revision is unresumed (`Directory.IsUnorderedWith`).
+
+- A tracker keeps its directory against an unordered copy, and saves the copy's members with it. Until a leader answers, it also
+  refuses the members that the copy suspends or revokes, and the nodes that a copy with a higher revision lacks. A tracker that
+  holds an unresumed directory asks for lower revisions too, so the holder of the lost directory learns of later suspensions.
+- `get-reader-directory` includes `restore_id` and `is_restoring`. After an unordered answer, a reader uses the tables of both
+  directories, and asks the leader. Only an answer that a leader confirmed lowers its revision, in the state file too.
+- A reader whose directory is unresumed or has no `restore_id` also uses the tables of a current answer, and of the answer for a
+  pinned version, whatever their revision.
+
+**Cost.** Only from an alliance's second restore on, a node that reaches no leader copies no new member, table or storage node of
+the restore before `resume`. Either directory can make it refuse a member as unavailable. A node without a leader downloads whole
+directories on each attempt while it holds an unresumed or unordered one. The saved directory has a new optional field. A reader
+without a resumed directory can list a table that the restore lost, if a stale node answers.
+
+**Rejected.** Ignoring the copy: it may be the newer one, and hold a suspension. Installing it and keeping the suspensions: it
+would hide later members, tables and revisions.
+
+**Still open.** Nodes and readers of 0.5.0 compare only revisions. They also drop `is_restoring`, so a lost directory that
+they saved or sent still outranks later ones after an upgrade. Cluster version 4 refuses such a copy, whose signature is invalid.
+A current reader that got it from a node of 0.5.0 lists later tables, but ignores later storage nodes.
+
+**Tests.** `TestRestoreContinuesAboveTheSignedDirectoryOfAStorageNode`, `internal/transport/membership/restore_revision_test.go`
+and `client/directory_test.go`. `TestReaderReplacesALostDirectoryWithoutARestoreID` scripts the open case, and is expected to fail.

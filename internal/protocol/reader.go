@@ -45,6 +45,7 @@ func (d *Directory) SelectReaderFields() Directory {
 	selected := Directory{Revision: d.Revision, Coordinators: d.Coordinators, StorageNodes: d.StorageNodes}
 	selected.KeyHistory = d.KeyHistory
 	selected.ColluderCount = d.ColluderCount
+	selected.RestoreID, selected.IsRestoring = d.RestoreID, d.IsRestoring
 	for _, table := range d.Tables {
 		selected.Tables = append(selected.Tables, Table{
 			Name: table.Name, Schema: table.Schema, MemberSet: table.MemberSet,

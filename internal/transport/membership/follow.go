@@ -45,7 +45,7 @@ func (t *Tracker) followDirectory(ctx context.Context, save func(*Snapshot) erro
 			}
 			restoreID := t.GetSnapshot().RestoreID
 			t.copyFromNodes(ctx)
-			if t.GetSnapshot().RestoreID != restoreID {
+			if snapshot := t.GetSnapshot(); snapshot.RestoreID != restoreID || len(snapshot.unorderedCopies) > 0 {
 				knownRevision = 0 // The leader's unchanged directory may have to replace the copy.
 			}
 		}
@@ -129,12 +129,15 @@ func (t *Tracker) copyFromNodes(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	known := t.GetSnapshot()
+	request := protocol.DirectoryRequest{KnownRevision: known.Revision}
+	if known.IsRestoring {
+		request.KnownRevision = 0 // A later restore may have a lower revision.
+	}
 	for _, node := range slices.Concat(known.Coordinators, protocol.MergeNodes(known.StorageNodes, known.NextStorageNodes)) {
 		if node.Name == t.client.Identity.Name {
 			continue
 		}
 		calls.Go(func() {
-			request := protocol.DirectoryRequest{KnownRevision: known.Revision}
 			if directory, err := rpc.Call(ctx, t.client, node.Address, protocol.CopyDirectory, request); err == nil {
 				if err := t.installCopy(&directory); err != nil {
 					refusalLogLimit.Do(func() { slog.Warn("refused a directory", "node", node.Name, "error", err) })

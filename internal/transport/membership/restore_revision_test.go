@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
@@ -91,7 +92,7 @@ func TestUnchangedDirectoryOfTheLeaderReplacesTheCopyOfALostRestore(t *testing.T
 	var wasCopied atomic.Bool
 	rpc.Handle(alliance.Coordinators[0].Router, protocol.GetDirectory,
 		func(_ context.Context, _ protocol.Peer, request protocol.DirectoryRequest) (protocol.Directory, error) {
-			if tracker.GetSnapshot().RestoreID == lost.RestoreID {
+			if len(tracker.GetSnapshot().unorderedCopies) > 0 {
 				wasCopied.Store(true)
 			}
 			if request.KnownRevision == resumed.Revision {
@@ -105,6 +106,82 @@ func TestUnchangedDirectoryOfTheLeaderReplacesTheCopyOfALostRestore(t *testing.T
 	defer cancel()
 	follower.Go(func() { tracker.Run(ctx) })
 	require.Eventually(t, func() bool {
-		return wasCopied.Load() && tracker.GetSnapshot().RestoreID == resumed.RestoreID
+		return wasCopied.Load() && tracker.GetSnapshot().RestoreID == resumed.RestoreID &&
+			len(tracker.GetSnapshot().unorderedCopies) == 0
 	}, time.Minute, time.Millisecond)
+}
+
+func TestCopyOfAnUnknownLostRestoreLiftsNoSuspension(t *testing.T) {
+	tracker, _ := startTracker(t)
+	lost, resumed := newRestoredDirectories()
+	tracker.installDirectory(resumed, tracker.GetSnapshot())
+	require.NoError(t, tracker.installCopy(lost))
+
+	_, err := tracker.FindMember(t.Context(), reader)
+	require.Error(t, err)
+}
+
+func TestCopyOfALostRestoreHidesNoLaterMemberOrRevision(t *testing.T) {
+	tracker, _ := startTracker(t)
+	lost, resumed := newRestoredDirectories()
+	joined := protocol.Peer{Name: "joined", Role: protocol.RoleReader}
+	resumed.Members = append(resumed.Members, protocol.Member{Peer: joined})
+	tracker.installDirectory(resumed, tracker.GetSnapshot())
+	require.NoError(t, tracker.installCopy(lost))
+	_, err := tracker.FindMember(t.Context(), joined)
+	require.NoError(t, err)
+
+	next := *resumed
+	next.Revision++
+	require.NoError(t, tracker.installCopy(&next))
+	require.Same(t, &next, tracker.GetSnapshot().Directory)
+}
+
+func TestUnorderedCopyRefusesMembersAfterARestart(t *testing.T) {
+	node := protocol.Peer{Name: "storage-9", Role: protocol.RoleStorage}
+	for name, testCase := range map[string]struct {
+		peer          protocol.Peer
+		copiedMembers []protocol.Member
+	}{
+		"suspended": {reader, []protocol.Member{{Peer: reader, IsSuspended: true}}},
+		"revoked":   {reader, []protocol.Member{{Peer: reader, KeyDigest: digest.Sum([]byte("new key"))}}},
+		"removed":   {node, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tracker, _ := startTracker(t)
+			unresumed, held := newRestoredDirectories()
+			unresumed.Members, held.Members = testCase.copiedMembers, []protocol.Member{{Peer: testCase.peer}}
+			tracker.installDirectory(held, tracker.GetSnapshot())
+			requestSnapshot := tracker.GetSnapshot()
+			require.NoError(t, tracker.installCopy(unresumed))
+			require.True(t, tracker.installDirectory(held, requestSnapshot), "the answer predates the copy")
+			require.NoError(t, tracker.saveSnapshot(tracker.GetSnapshot()))
+
+			tracker = NewTracker(tracker.client, tracker.path)
+			caller := protocol.Caller{Peer: testCase.peer}
+			require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(tracker.Authorize(t.Context(), caller)))
+
+			resumed := &protocol.Directory{
+				Revision: unresumed.Revision + 1, RestoreID: unresumed.RestoreID, Members: held.Members,
+			}
+			require.NoError(t, tracker.installCopy(resumed))
+			require.NoError(t, tracker.Authorize(t.Context(), caller))
+		})
+	}
+}
+
+func TestHolderOfALostDirectoryCopiesASuspensionFromALowerRevision(t *testing.T) {
+	n := startCopyingNode(t, protocol.ClusterVersion4)
+	lost, resumed := newRestoredDirectories()
+	lost.StorageNodes, lost.ClusterVersion = []protocol.Node{n.peer}, protocol.ClusterVersion4
+	n.installDirectory(lost, n.GetSnapshot())
+	require.Error(t, n.installCopy(resumed), "the copy is unsigned")
+
+	var err error
+	resumed.Signatures, err = n.signer.SignDirectory(resumed.ComputeDigest())
+	require.NoError(t, err)
+	require.NoError(t, n.installCopy(resumed))
+	require.Same(t, lost, n.GetSnapshot().Directory)
+	_, err = n.FindMember(t.Context(), reader)
+	require.Error(t, err)
 }

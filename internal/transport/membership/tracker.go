@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,7 +32,8 @@ type savedDirectory struct {
 	Digest        digest.Digest
 	LostDecisions []protocol.LostDecision `cbor:",omitempty"`
 	// LostSuspensions is what releases before 0.6.0 saved instead.
-	LostSuspensions []string `cbor:",omitempty"`
+	LostSuspensions []string        `cbor:",omitempty"`
+	UnorderedCopies []unorderedCopy `cbor:",omitempty"`
 }
 
 // Snapshot is one immutable revision of the directory, indexed for lookups.
@@ -39,8 +41,10 @@ type Snapshot struct {
 	*protocol.Directory
 	// lostDecisions may be missing from the directory only because the ledger was restored.
 	lostDecisions []protocol.LostDecision
-	members       map[string]protocol.Member
-	schemas       map[string]func() (*schema.Schema, error)
+	// unorderedCopies has at most one element for each restore, and none after a leader's answer.
+	unorderedCopies []unorderedCopy
+	members         map[string]protocol.Member
+	schemas         map[string]func() (*schema.Schema, error)
 }
 
 // Tracker holds the newest known directory. It saves each revision, so that a server which
@@ -75,7 +79,7 @@ func NewTracker(client *rpc.Client, path string) *Tracker {
 		saved.LostDecisions = append(saved.LostDecisions, decision)
 	}
 	tracker.leaderRestoreID = saved.Directory.RestoreID
-	tracker.snapshot.Store(newSnapshot(saved.Directory, saved.LostDecisions))
+	tracker.snapshot.Store(newSnapshot(saved.Directory, saved.LostDecisions).replaceCopies(saved.UnorderedCopies))
 	return tracker
 }
 
@@ -94,6 +98,7 @@ func newSnapshot(directory *protocol.Directory, lostDecisions []protocol.LostDec
 	snapshot := &Snapshot{
 		directory,
 		lostDecisions,
+		nil,
 		map[string]protocol.Member{},
 		map[string]func() (*schema.Schema, error){},
 	}
@@ -129,6 +134,12 @@ func (t *Tracker) installDirectory(directory *protocol.Directory, requestSnapsho
 	}
 	if directory.RestoreID == t.GetSnapshot().RestoreID {
 		t.leaderRestoreID = directory.RestoreID
+		if snapshot := t.GetSnapshot(); len(snapshot.unorderedCopies) > 0 {
+			if known != requestSnapshot {
+				return true
+			}
+			t.snapshot.Store(snapshot.replaceCopies(nil))
+		}
 	}
 	return false
 }
@@ -147,13 +158,16 @@ func (t *Tracker) replaceSnapshot(directory *protocol.Directory) {
 		t.earlierRestoreIDs[known.RestoreID] = true
 	}
 	t.liveRevision = directory.Revision
-	t.snapshot.Store(newSnapshot(directory, known.findLostDecisions(directory)))
+	copies := slices.DeleteFunc(slices.Clone(known.unorderedCopies), func(copied unorderedCopy) bool {
+		return !directory.IsUnorderedWith(&copied.Header)
+	})
+	t.snapshot.Store(newSnapshot(directory, known.findLostDecisions(directory)).replaceCopies(copies))
 }
 
 func (t *Tracker) saveSnapshot(snapshot *Snapshot) error {
 	saved := savedDirectory{
 		Directory: snapshot.Directory, Digest: digest.Sum(codec.Marshal(snapshot.Directory)),
-		LostDecisions: snapshot.lostDecisions,
+		LostDecisions: snapshot.lostDecisions, UnorderedCopies: snapshot.unorderedCopies,
 	}
 	if err := durable.WriteFile(t.path, savedFormat.Marshal(saved)); err != nil {
 		// An outdated copy could admit a suspended member after a restart.
@@ -223,15 +237,20 @@ func (t *Tracker) checkMember(
 	name string,
 	check func(protocol.Member) error,
 ) (protocol.Member, error) {
-	member := t.GetSnapshot().members[name]
-	if check(member) == nil {
+	snapshot := t.GetSnapshot()
+	member := snapshot.members[name]
+	if check(member) == nil && snapshot.checkCopies(name, check) == nil {
 		return member, nil
 	}
 	if err := t.Refresh(ctx); err != nil {
 		return member, err
 	}
-	member = t.GetSnapshot().members[name]
-	return member, check(member)
+	snapshot = t.GetSnapshot()
+	member = snapshot.members[name]
+	if err := check(member); err != nil {
+		return member, err
+	}
+	return member, snapshot.checkCopies(name, check)
 }
 
 // FindSchema returns the schema of a table, and refreshes the directory for an unknown name.
