@@ -1,0 +1,14 @@
+# One patient's images in a Parquet file exceed the memory bound
+
+**Found by** an independent tester of 0.6.0 (a model).
+
+**Symptom.** A file of 694 MiB held 20,000 small PNG files, and one patient's 300 DICOM files of 18 MB. `site train`
+took about 15 GiB, where the manual states about 1.5 GiB. A manifest of such images took 0.2 GiB. One patient can thus
+decide whether a fit runs out of memory.
+
+**Cause.** `readColumns` derives the rows of a block from the file's mean compressed row size, so a block holds any
+number of large images. `fileMemory` covers only images that are read from a path.
+
+**Fix.** None yet.
+
+**Test.** `TestBlockOfLargeParquetImagesIsBounded` is expected to fail.
