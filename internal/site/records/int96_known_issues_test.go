@@ -1,0 +1,26 @@
+package records
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/padded-int96-page-refused.md.
+func TestPaddedPageOfINT96TimestampsIsRead(t *testing.T) {
+	newFixture := func(timeType string) fixture {
+		// Written by fastparquet.write(path, frame, times=timeType) with fastparquet 2026.11.0.
+		content, err := os.ReadFile("testdata/fastparquet_" + timeType + ".parquet")
+		require.NoError(t, err)
+		return fixture{
+			content: string(content), mapping: "columns: {heart_rate: {source: drawn, days_since: 2023-01-01}}",
+		}
+	}
+	newFixture("int64").requireResult(t, []string{"1 59 1 F 0"})
+
+	_, _, err := newFixture("int96").readInput(t)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
