@@ -8,6 +8,6 @@ current/m.csv`, `site check` and `site train` used `images/a.png` instead of `ex
 
 **Cause.** `resolvePath` removes `..` lexically, as it does for [a joined file](join-beside-a-linked-mapping.md).
 
-**Fix.** None yet.
+**Fix.** That of [joined files](join-beside-a-linked-mapping.md).
 
-**Test.** `TestImagePathFollowsTheParentOfALinkedDirectory` is expected to fail.
+**Test.** `TestImagePathFollowsTheParentOfALinkedDirectory`.

@@ -8,6 +8,7 @@ advised another export. Arrow reads the file, and Cirrus reads it with `times="i
 **Cause.** fastparquet appends 8 zero bytes to a page, and parquet-go requires an INT96 page to have a multiple of 12
 bytes.
 
-**Fix.** None yet.
+**Fix.** `paddingType` omits a partial last value of a plain page, for INT96 and for byte arrays of fixed length. The library still
+refuses a page with too few values.
 
-**Test.** `TestPaddedPageOfINT96TimestampsIsRead` is expected to fail.
+**Test.** `TestPaddedPageOfINT96TimestampsIsRead`.

@@ -9,6 +9,6 @@ decide whether a fit runs out of memory.
 **Cause.** `readColumns` derives the rows of a block from the file's mean compressed row size, so a block holds any
 number of large images. `fileMemory` covers only images that are read from a path.
 
-**Fix.** None yet.
+**Fix.** A block reads its images first, and ends once they take 16 MiB. A Parquet page is still decompressed whole.
 
-**Test.** `TestBlockOfLargeParquetImagesIsBounded` is expected to fail.
+**Test.** `TestBlockOfLargeParquetImagesIsBounded`.

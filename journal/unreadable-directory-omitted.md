@@ -9,6 +9,9 @@ issue, and `site train` spent its budget. 0.5.0 does the same.
 **Cause.** `filepath.Glob` in `listFiles` ignores I/O errors. `listParquetFiles` skips a link for which `isDirectory`
 gets an error.
 
-**Fix.** None yet.
+**Fix.** A pattern also lists each directory that it matches but cannot search. A pattern or directory lists a link without a target,
+if it has a partition's name or no extension. Opening these fails with the operating system's error. `lost+found` is skipped.
 
-**Test.** `TestPartitionWithAMissingLinkTargetIsReported` is expected to fail.
+**Cost.** A pattern that also matches an unrelated, unreadable directory must be narrowed.
+
+**Tests.** `TestPartitionWithAMissingLinkTargetIsReported`, `TestUnrelatedEntriesAreNoUnreadableDirectories`.

@@ -14,6 +14,8 @@ import (
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
+const wildcards = "*?["
+
 // ExpandPatterns returns the files that patterns name. A pattern is the path of an existing file, a
 // directory of Parquet files, or else has the syntax of filepath.Match.
 func ExpandPatterns(patterns []string) []string {
@@ -25,6 +27,7 @@ func ExpandPatterns(patterns []string) []string {
 func listFiles(patterns []string) (paths, unreadPaths []string) {
 	for _, pattern := range patterns {
 		matches, _ := filepath.Glob(pattern) // An invalid pattern is reported as a missing file.
+		matches = append(matches, listUnreadableDirectories(pattern)...)
 		matches = slices.DeleteFunc(
 			matches,
 			func(match string) bool { return isAuxiliary(match) && !isAuxiliary(pattern) },
@@ -38,6 +41,34 @@ func listFiles(patterns []string) (paths, unreadPaths []string) {
 		}
 	}
 	return paths, slices.DeleteFunc(unreadPaths, func(path string) bool { return slices.Contains(paths, path) })
+}
+
+// listUnreadableDirectories returns the directories in which filepath.Glob ignores an error. Each fails to open.
+func listUnreadableDirectories(pattern string) []string {
+	parentPattern, name := filepath.Split(pattern)
+	parentPattern = strings.TrimRight(parentPattern, string(filepath.Separator))
+	if !strings.ContainsAny(parentPattern, wildcards) {
+		return nil
+	}
+	directories := listUnreadableDirectories(parentPattern)
+	parents, _ := filepath.Glob(parentPattern)
+	for _, parent := range parents {
+		_, err := os.Lstat(parent + string(filepath.Separator) + name)
+		if strings.ContainsAny(name, wildcards) {
+			_, err = os.ReadDir(parent)
+		}
+		isUnreadable := err != nil && !errors.Is(err, fs.ErrNotExist) && isDirectory(parent)
+		if (isUnreadable || isBrokenDirectoryLink(parent)) && !isAuxiliary(parent) {
+			directories = append(directories, parent)
+		}
+	}
+	return directories
+}
+
+// isBrokenDirectoryLink reports that path has no readable target, and the name of a partition or no extension.
+func isBrokenDirectoryLink(path string) bool {
+	_, err := os.Stat(path)
+	return err != nil && (filepath.Ext(path) == "" || strings.Contains(filepath.Base(path), "="))
 }
 
 // generatedNamePattern matches the whole name that Hive, or Athena and Trino, give to a part.
@@ -93,11 +124,11 @@ func (r *Report) AddUnreadFiles(patterns []string, joins []Join) {
 }
 
 // isAuxiliary matches the markers, checksums, temporary directories and lock files that Spark and Excel
-// write beside data.
+// write beside data, and the directory of fsck, which only root can read.
 func isAuxiliary(path string) bool {
 	name := filepath.Base(path)
 	return (strings.HasPrefix(name, "_") && !isUnderscorePartition(path)) || strings.HasPrefix(name, ".") ||
-		strings.HasPrefix(name, "~$")
+		strings.HasPrefix(name, "~$") || name == "lost+found"
 }
 
 // isUnderscorePartition tells the partition _key=1 from Hive's temporary _tmp.key=1, and from one that was renamed
@@ -132,7 +163,7 @@ func listParquetFiles(path string) (files []string) {
 			case isAuxiliary(entryPath):
 			case entry.Type() == fs.ModeSymlink && isDirectory(entryPath):
 				roots = append(roots, entryPath)
-			case isParquetPart(entryPath):
+			case isParquetPart(entryPath) || isBrokenDirectoryLink(entryPath):
 				files = append(files, entryPath)
 			}
 			return nil

@@ -63,8 +63,9 @@ func (t *Table) openParquet(reader io.ReaderAt, size int64, imageField string) e
 	for _, column := range columns {
 		t.Header = append(t.Header, column.Name())
 	}
+	t.imageFields = t.Header.Find(imageField)
 	openColumn := func(field int) (columnReader, error) {
-		return t.openParquetColumn(columns[field], zoneNames, slices.Contains(t.Header.Find(imageField), field))
+		return t.openParquetColumn(columns[field], zoneNames, slices.Contains(t.imageFields, field))
 	}
 	t.checkField = func(field int) (err error) {
 		if field < len(columns) { // The others are virtual.

@@ -196,6 +196,8 @@ type Table struct {
 	checkField func(field int) error
 	// rowSize is the mean size of a row in a columnar file, in bytes.
 	rowSize int
+	// imageFields index the columns of a columnar file whose cells can far exceed rowSize.
+	imageFields []int
 }
 
 // SubmitFunc receives the decoder of one block. An error stops the read.

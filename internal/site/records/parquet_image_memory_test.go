@@ -10,10 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/site/records/source"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/parquet-images-exceed-memory-bound.md.
 func TestBlockOfLargeParquetImagesIsBounded(t *testing.T) {
 	const imageSize, imageCount, maxBlockSize = 4 << 20, 24, 64 << 20
 	type row struct{ Image string }
@@ -38,5 +36,5 @@ func TestBlockOfLargeParquetImagesIsBounded(t *testing.T) {
 	require.LessOrEqual(t, measureLargestBlock(&parquet.Uncompressed), maxBlockSize)
 
 	size := measureLargestBlock(&parquet.Snappy)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, size, maxBlockSize) })
+	require.LessOrEqual(t, size, maxBlockSize)
 }

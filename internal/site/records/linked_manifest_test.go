@@ -6,11 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/images-beside-a-linked-manifest.md.
 func TestImagePathFollowsTheParentOfALinkedDirectory(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"a.png": encodePNG(t, color.Black), "disk/a.png": encodePNG(t, color.White),
@@ -26,5 +23,5 @@ func TestImagePathFollowsTheParentOfALinkedDirectory(t *testing.T) {
 	require.Equal(t, expected, readRows("disk/lists/manifest.csv"))
 
 	rows := readRows("current/manifest.csv")
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, rows) })
+	require.Equal(t, expected, rows)
 }

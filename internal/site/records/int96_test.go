@@ -5,11 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/padded-int96-page-refused.md.
 func TestPaddedPageOfINT96TimestampsIsRead(t *testing.T) {
 	newFixture := func(timeType string) fixture {
 		// Written by fastparquet.write(path, frame, times=timeType) with fastparquet 2026.11.0.
@@ -22,5 +19,5 @@ func TestPaddedPageOfINT96TimestampsIsRead(t *testing.T) {
 	newFixture("int64").requireResult(t, []string{"1 59 1 F 0"})
 
 	_, _, err := newFixture("int96").readInput(t)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
