@@ -33,6 +33,9 @@ type encodedBlock struct {
 	unitCells []unitCell
 	// units covers only the columns that convert no unit.
 	units unitLog
+	codes codeLog
+	// keyColumns holds the keys that may be binary.
+	keyColumns []keyColumn
 	// results is nil unless a record may withdraw another.
 	results []resultRecord
 	// visits is nil unless a record is grouped by a FHIR Encounter that is contained or an entry of its Bundle.
@@ -45,12 +48,14 @@ type blockEncoder struct {
 	cellEncoders  []*cellEncoder
 	dates         dateParser
 	columnsByCode map[string][]int
+	// columnsBySpelling is columnsByCode without case folding.
+	columnsBySpelling map[string][]int
 	// decoderSlots is a semaphore that bounds the full-size images in memory.
 	decoderSlots chan struct{}
 }
 
 func newBlockEncoder(tableSchema *schema.Schema, in *input) (_ *blockEncoder, err error) {
-	e := &blockEncoder{input: in, columnsByCode: map[string][]int{}}
+	e := &blockEncoder{input: in, columnsByCode: map[string][]int{}, columnsBySpelling: map[string][]int{}}
 	e.decoderSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 	if e.dates, err = newDateParser(in.mapping.DateFormat, in.mapping.TimeZone); err != nil {
 		return nil, err
@@ -61,7 +66,8 @@ func newBlockEncoder(tableSchema *schema.Schema, in *input) (_ *blockEncoder, er
 		rule := in.mapping.Columns[column.Name]
 		origin := in.fieldsByName[rule.Source]
 		for _, code := range rule.Codes {
-			key := normalizeCode(code)
+			key, spelling := normalizeCode(code), cleanCode(code)
+			e.columnsBySpelling[spelling] = append(e.columnsBySpelling[spelling], index)
 			e.columnsByCode[key], origin = append(
 				e.columnsByCode[key],
 				index,
@@ -93,6 +99,7 @@ func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	}
 	e.joinBlock(block, encoded)
 	e.encodeKeys(block, encoded)
+	encoded.keyColumns = e.listKeyColumns(block)
 	for index, encoder := range e.cellEncoders {
 		encoded.columns = append(encoded.columns, slices.Repeat([]byte{encoder.missingCode},
 			rowCount*encoder.column.CellSize()))
@@ -205,12 +212,15 @@ func (e *blockEncoder) encodeResults(block *source.Block, encoded *encodedBlock)
 		qualifiersByColumn[index] = e.getQualifiers(block, layout.Value[0], unitName, layout.Comparator)
 		qualifiersByColumn[index].statuses = e.getCells(block, layout.Status)
 	}
+	encoded.codes.indexesByVariant = map[codeVariant]int{}
 	for row, code := range e.getCells(block, layout.Code) {
 		columnIndexes := e.columnsByCode[normalizeCode(code.String())]
 		if columnIndexes == nil {
 			encoded.skipRow(row, IssueUnmappedCode, layout.Code, code.String())
 			continue
 		}
+		variant := codeVariant{cleanCode(code.String()), block.GetCodeSystem(layout.Code, row)}
+		e.logCodeVariant(variant, row, columnIndexes[0], encoded)
 		for _, index := range columnIndexes {
 			for position, name := range layout.Value {
 				value := &e.getCells(block, name)[row]

@@ -29,10 +29,7 @@ func TestResultOfAnotherTestIsSkippedOrReported(t *testing.T) {
 		controlRows, _ := readFormattedRows(t, newFixture("D"))
 		require.Equal(t, []string{"1 2 0"}, controlRows)
 		rows, report := readFormattedRows(t, newFixture(otherCode))
-		knownissue.ExpectFailure(t, func(t require.TestingT) {
-			if len(report.Issues) == 0 {
-				require.Equal(t, []string{"1 2 0"}, rows)
-			}
-		})
+		require.NotEmpty(t, report.Issues)
+		knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []string{"1 2 0"}, rows) })
 	}
 }

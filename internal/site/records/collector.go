@@ -34,6 +34,9 @@ type collector struct {
 	// consistentUnits holds the units that reportMixedUnits has accepted. Only the local report depends on it.
 	consistentUnits map[issueKey][]string
 	visits          visitIndex
+	binaryKeys      binaryKeyChecker
+	// firstUsagesByCode holds each code's first spelling, system and exactColumns. Only the local report depends on it.
+	firstUsagesByCode map[string]codeUsage
 }
 
 // fileStart is the first row of one of several input files.
@@ -46,7 +49,8 @@ func newCollector(tableSchema *schema.Schema) *collector {
 	return &collector{
 		data:   &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(tableSchema.Columns))},
 		issues: issueLog{}, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int{},
-		consistentUnits: map[issueKey][]string{},
+		consistentUnits: map[issueKey][]string{}, firstUsagesByCode: map[string]codeUsage{},
+		binaryKeys: binaryKeyChecker{historiesByClass: map[keyClass]*keyHistory{}},
 		identities: identityChecker{
 			historiesByPatient: map[string]*entryHistory{}, laterSubjects: map[packedSubject]struct{}{},
 			replacedPatientIDs: map[string]struct{}{}, onlyEntriesByPatient: map[string]*packedEntry{},
@@ -83,11 +87,13 @@ func (c *collector) addBlock(block *encodedBlock) {
 	for _, subject := range block.subjects {
 		c.identities.checkSubject(subject, c.findFile(c.data.RowCount()), block.issues)
 	}
+	c.reportBinaryKeys(block)
 	for _, issue := range block.issues {
 		issue.FirstFile = c.findFile(c.data.RowCount())
 		c.issues.mergeIssue(issue)
 	}
 	c.reportMixedUnits(block)
+	c.reportCodeVariants(block)
 	c.losses.addBlock(block)
 	for start := 0; start < len(block.lines); start++ {
 		if block.groupKeys != nil {
@@ -188,6 +194,7 @@ func (c *collector) mergeRecord(block *encodedBlock, record int) {
 // finishDataset applies default values and removes unusable rows.
 func (c *collector) finishDataset(joins joinCache) (*dataset.Dataset, *Report) {
 	c.visits = visitIndex{} // Releases its memory.
+	c.reportSplitUUIDs()
 	c.applyWithdrawals()
 	losses := c.losses.countLosses(c.data, c.encoders, joins, c.issues)
 	c.identities.checkJoinedSubjects(joins, c.patientsByID, c.issues)

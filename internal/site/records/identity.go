@@ -91,8 +91,7 @@ func (in *input) normalizeLocalKey(cell source.Cell) string {
 
 // isMisencoded reports whether a cell of a text file has bytes that are not UTF-8, or their replacement.
 func isMisencoded(cell source.Cell, file *source.Table) bool {
-	isBinary := file.Format == source.FormatParquet || file.Format == source.FormatNumPy
-	return !isBinary && strings.ContainsRune(cell.Text, utf8.RuneError)
+	return !mayHoldBytes(file) && strings.ContainsRune(cell.Text, utf8.RuneError)
 }
 
 // expandExponent returns the digits of an identifier in scientific notation, or "" if some may be lost.

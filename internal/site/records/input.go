@@ -43,6 +43,8 @@ type input struct {
 	fieldsByName map[string]field
 	// isSkipped marks a file whose patients are only counted, so the first of several equal field names suffices.
 	isSkipped bool
+	// binaryKeys is the collector's. loadJoins uses it before the main file is read.
+	binaryKeys *binaryKeyChecker
 }
 
 func (in *input) getMainOptions(required []string) source.Options {

@@ -219,6 +219,7 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 		if !part.suppliesPatientID {
 			key.patientID = added.patientID
 		}
+		part.reportBinaryKeys(block, row, key.patientID, issues)
 		switch known := t.rowsByKey[key]; {
 		case known == nil && key.value != "":
 			t.rowsByKey[key] = added
@@ -230,6 +231,22 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 				issues.addIssue(IssueSharedKey, part.name, line, key.value)
 			}
 		}
+	}
+}
+
+// reportBinaryKeys checks the key and the patient ID of one row. patientID is that of its joinKey.
+func (p joinPart) reportBinaryKeys(block *source.Block, row int, patientID string, issues issueLog) {
+	if !mayHoldBytes(p.table) {
+		return
+	}
+	checkField := func(name string, column int) {
+		if cell := block.Columns[column][row]; p.binaryKeys.checkCollision(name, patientID, cell) {
+			issues.addIssue(IssueAmbiguousBinaryID, p.name, block.Lines[row], formatBytes(cell))
+		}
+	}
+	checkField(p.key, 0)
+	if p.patientColumn > 0 {
+		checkField(p.mapping.PatientID, p.patientColumn)
 	}
 }
 

@@ -118,6 +118,8 @@ func (r *exportReader) readFile(path string) error {
 		return nil
 	}
 	encoder.reportHeaderUnits(r.rows.issues)
+	in.binaryKeys = &r.rows.binaryKeys
+	in.binaryKeys.patientField = in.mapping.PatientID
 	if err := in.loadJoins(r.joins, r.rows.issues); err != nil {
 		return err
 	}

@@ -77,6 +77,9 @@ const (
 	IssueRoundedKey          IssueKind = "rounded_key"
 	IssueSplitEncounter      IssueKind = "split_encounter"
 	IssueMergedEncounters    IssueKind = "merged_encounters"
+	IssueAmbiguousBinaryID   IssueKind = "ambiguous_binary_id"
+	IssueAmbiguousCode       IssueKind = "ambiguous_code"
+	IssueConflictingCode     IssueKind = "conflicting_code"
 )
 
 var adviceByKind = map[IssueKind]string{
@@ -183,6 +186,12 @@ var adviceByKind = map[IssueKind]string{
 		"visit; they are read as SEVERAL ROWS. If they are one, refer to each visit as Encounter/id, with its own id.",
 	IssueMergedEncounters: "Encounters of one patient share a local id or URN, but have different starts or only the " +
 		"patient's identifier; they are read as ONE ROW. If they are several visits, give each its own id and URN.",
+	IssueAmbiguousBinaryID: "Binary IDs that are also valid text are read without case and padding, so DIFFERENT IDS ARE " +
+		"READ AS ONE, or a UUID's text and bytes as TWO PATIENTS. Export the IDs as integers, hexadecimal text or UUIDs.",
+	IssueAmbiguousCode: "The test code occurs in several cases or FHIR systems, and ALL ARE READ AS ONE TEST. " +
+		"If they are different tests, give them different codes in the export, or omit the other test.",
+	IssueConflictingCode: "Different columns list test codes that differ only in case, and EACH COLUMN GETS THE RESULTS " +
+		"OF BOTH. Give the tests different codes in the export. If they are one test, spell it alike in the mapping.",
 }
 
 // Issue counts one kind of problem in one column.

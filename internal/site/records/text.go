@@ -52,7 +52,7 @@ func normalizeNumber(text string) string {
 // "007", 7 and "7.0", and a patient who counted as two would lose protection.
 func normalizeKey(cell source.Cell) string {
 	key := cell.String()
-	if !utf8.ValidString(key) {
+	if !utf8.ValidString(key) || isBinaryUUID(key) {
 		return source.FormatUUID(key) // A binary identifier.
 	}
 	key = strings.ToLower(expandExponent(cleanText(key)))
@@ -89,7 +89,10 @@ func removeKeyFormat(key string) string {
 
 // normalizeCode returns the canonical form of a test code. Unlike in a key, "Na" is sodium and
 // leading zeros count.
-func normalizeCode(code string) string { return removeZeroFraction(strings.ToLower(cleanText(code))) }
+func normalizeCode(code string) string { return strings.ToLower(cleanCode(code)) }
+
+// cleanCode is normalizeCode without case folding.
+func cleanCode(code string) string { return removeZeroFraction(cleanText(code)) }
 
 // removeZeroFraction returns "7" for "7.0" and "7,00", as which exports write an integer column that has nulls.
 func removeZeroFraction(text string) string {

@@ -95,7 +95,7 @@ var failingIssueKinds = []records.IssueKind{
 	records.IssueUnitRow, records.IssueObsoleteResult, records.IssueConflictingUnit, records.IssueAmbiguousComparator,
 	records.IssueConflictingIdentity, records.IssueAmbiguousPatientID, records.IssueSharedKey,
 	records.IssueUncalculatedFormula, records.IssueAmbiguousUnit, records.IssueUndeclaredUnit, records.IssueRoundedKey,
-	records.IssueMixedUnits,
+	records.IssueMixedUnits, records.IssueAmbiguousBinaryID, records.IssueConflictingCode,
 }
 
 // listLocalFindings returns the faults that one patient can cause alone, which CheckInput must ignore.
@@ -122,6 +122,12 @@ func listLocalFindings(input *records.Report) (findings []Finding) {
 			message := fmt.Sprintf("%d lines that look like records are inside quoted fields, first at %s", issue.Count,
 				issue.FormatLocation())
 			findings = append(findings, Finding{Message: message, IsFailure: true})
+		}
+		if issue.Kind == records.IssueAmbiguousCode {
+			// A correct export can have the same records, so this is no failure.
+			message := fmt.Sprintf("column %q may hold the results of several tests, first at %s; see the issue %s",
+				issue.Column, issue.FormatLocation(), issue.Kind)
+			findings = append(findings, Finding{Message: message})
 		}
 		if issue.Kind == records.IssueSplitEncounter || issue.Kind == records.IssueMergedEncounters {
 			// A correct export can have the same records, so this is no failure.

@@ -21,7 +21,7 @@ func TestAmbiguousInputFailsSiteCheck(t *testing.T) {
 	for kind, count := range map[records.IssueKind]int{
 		"conflicting_unit": 1, "ambiguous_comparator": 1, "conflicting_identity": 1, "ambiguous_patient_id": 1,
 		"shared_key": 1, "uncalculated_formula": 1, "quoted_records": 101, "ambiguous_unit": 1,
-		"undeclared_unit": 1, "unread_file": 1, "mixed_units": 1,
+		"undeclared_unit": 1, "unread_file": 1, "mixed_units": 1, "ambiguous_binary_id": 1, "conflicting_code": 1,
 	} {
 		report := &records.Report{Losses: records.Losses{RecordCount: 10_000}}
 		report.Issues = []records.Issue{
@@ -31,4 +31,10 @@ func TestAmbiguousInputFailsSiteCheck(t *testing.T) {
 		require.Len(t, findings, 1, kind)
 		require.True(t, findings[0].IsFailure, kind)
 	}
+}
+
+func TestAmbiguousCodeIsAWarning(t *testing.T) {
+	issue := records.Issue{Kind: "ambiguous_code", Column: "crp", Count: 1, FirstLine: 2}
+	message := `column "crp" may hold the results of several tests, first at line 2; see the issue ambiguous_code`
+	require.Equal(t, []Finding{{Message: message}}, listLocalFindings(&records.Report{Issues: []records.Issue{issue}}))
 }

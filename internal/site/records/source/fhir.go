@@ -27,8 +27,14 @@ const (
 // maxBundleDepth bounds the nesting of Bundles, each level of which is parsed again.
 const maxBundleDepth = 4
 
+type fhirCoding struct {
+	Code string
+	// System accepts any JSON type, so that a wrong one does not invalidate the resource.
+	System any
+}
+
 type codeableConcept struct {
-	Coding []struct{ Code string }
+	Coding []fhirCoding
 	Text   string
 }
 
@@ -167,6 +173,7 @@ func (d resourceDecoder) appendResource(block *Block, line int, parsed *resource
 	if rows == nil {
 		block.Ignored = append(block.Ignored, SkippedRecord{line, parsed.ResourceType + " without a coded test"})
 	}
+	block.codeSystems = parsed.appendCodeSystems(block.codeSystems)
 	for _, cells := range rows {
 		block.addEncounter(parsed)
 		block.Lines = append(block.Lines, line)
@@ -266,6 +273,28 @@ func (r *resource) flattenObservation() (rows [][]Cell) {
 		}
 	}
 	return rows
+}
+
+// appendCodeSystems appends the system of each row of flattenObservation.
+func (r *resource) appendCodeSystems(systems []string) []string {
+	for _, measured := range append(r.Component, r.result) {
+		// The codings of one result name one test, so a repeated code keeps its first system.
+		systemsByCode := map[string]string{}
+		for _, coding := range measured.Code.Coding {
+			system, _ := coding.System.(string)
+			systemsByCode[coding.Code] = cmp.Or(systemsByCode[coding.Code], strings.TrimSpace(system))
+			systems = append(systems, systemsByCode[coding.Code])
+		}
+	}
+	return systems
+}
+
+// GetCodeSystem returns the system of row's coding if name is the code field of a FHIR file, or else "".
+func (b *Block) GetCodeSystem(name string, row int) string {
+	if row >= len(b.codeSystems) || !strings.EqualFold(name, FHIRCode) {
+		return ""
+	}
+	return b.codeSystems[row]
 }
 
 // getQuantity reads a range that has one bound as a detection limit.

@@ -233,7 +233,7 @@ func (i identifier) String() string { return i.System + "|" + i.Value }
 func (i identifier) isRecordNumber() bool { return i.hasType("MR") }
 
 func (i identifier) hasType(code string) bool {
-	return slices.Contains(i.Type.Coding, struct{ Code string }{code})
+	return slices.ContainsFunc(i.Type.Coding, func(coding fhirCoding) bool { return coding.Code == code })
 }
 
 // placeholderPattern matches the numbers that registration enters for an unknown one, such as 999-99-9999, and

@@ -125,6 +125,8 @@ type Block struct {
 	Subjects []Subject
 	// encountersByRow holds the FHIR Encounter of each row, if it is contained or an entry of the row's Bundle.
 	encountersByRow map[int]*Encounter
+	// codeSystems holds the system of each FHIR Observation row's coding.
+	codeSystems []string
 }
 
 // SkippedRecord is a record that gives no row.
