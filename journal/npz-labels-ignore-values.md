@@ -8,6 +8,12 @@ and mapping were read correctly from Parquet. 0.5.0 does the same.
 
 **Cause.** `getClassName` replaces a number with the schema's value at that index, before the encoder applies `values`.
 
-**Fix.** None yet.
+**Fix.** The cell keeps its stored number, and an entry of `values` or `missing` for that number takes precedence. Other
+numbers remain indexes, unless an entry contradicts the schema's order: then the array is read as in Parquet, so that
+`{"0": pneumonia}` alone reports the label 1 and does not make every scan a case.
 
-**Test.** `TestNumPyLabelsFollowTheMappedValues` is expected to fail.
+**Cost.** If the schema's values are numbers other than their indexes, such as `["1", "2"]`, the key `"1"` can mean a
+class or a stored number. It now means the stored number, and an unlisted 0 is reported as an unknown category.
+
+**Tests.** `TestNumPyLabelsFollowTheMappedValues`, `TestClassIndexesUnderAMapping` and
+`TestNumPyBooleansFollowTheMappedValues`.

@@ -9,6 +9,16 @@ was read correctly from CSV. 0.5.0 does the same.
 **Cause.** `readSheet` takes raw values without their type, so a boolean is the text `1` or `0`. That matches no
 replacement, and is itself a category.
 
-**Fix.** None yet.
+**Fix.** The reader marks the cells of boolean type, and formulas whose stored 0 it confirms as `FALSE`. They match
+`TRUE` and `FALSE` in `values` and `missing`. Without such an entry they are still 1 and 0, so numeric columns and
+mappings that list `1` and `0` keep their values.
 
-**Test.** `TestWorkbookBooleansFollowTheMappedValues` is expected to fail.
+Parquet and FHIR booleans were inverted by the same mapping. They are read as `true`, which `addCategories` makes an
+exact spelling of the category 1, and an exact spelling took precedence over the entry `TRUE`. `replaceBooleanWords`
+applies the entry to it, and `Yes` to `yes`, unless the mapping lists both spellings.
+
+**Cost.** A sheet that has a boolean is parsed once more, and takes a byte for each row of a boolean field.
+
+**Tests.** `TestWorkbookBooleansFollowTheMappedValues`, `TestWorkbookBooleansDifferFromNumbersOnlyIfMapped`,
+`TestConfirmedFalseFormulaFollowsTheMappedValues`, `TestParquetAndFHIRBooleansFollowTheMappedValues` and
+`TestMappedBooleanWordsIgnoreCase`.

@@ -163,6 +163,9 @@ func (e *blockEncoder) encodeCell(
 	if cell.HasAlternatives {
 		cell = encoder.selectAlternative(cell)
 	}
+	if cell.IsBoolean || cell.IsClassIndex {
+		cell = encoder.mapped.selectSpelling(cell)
+	}
 	unit, unitIssue, otherUnit := e.getUnit(qualifiers, row, encoder)
 	censoring, isComparatorKnown := quantity.Measured, true
 	if qualifiers.comparators != nil {

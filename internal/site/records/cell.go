@@ -42,6 +42,7 @@ type cellEncoder struct {
 	declaredUnit string
 	// ageUnit is the result of inferAgeUnit.
 	ageUnit string
+	mapped  mappedSpellings
 }
 
 func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cellEncoder, error) {
@@ -59,6 +60,7 @@ func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cell
 	if err := e.addReplacements(missingTokens); err != nil {
 		return nil, err
 	}
+	e.indexMappedSpellings(mapping.Missing)
 	for unit, factor := range e.rule.Factors {
 		e.factors = append(e.factors, newUnitFactor(unit, factor))
 	}
@@ -91,8 +93,7 @@ func (e *cellEncoder) addSpelling(text string, code byte) {
 	e.normalizedCodes[e.normalizeText(text)] = code
 	number, isNumber := quantity.ParsePlain(text, quantity.NotationLikelyPoint)
 	// The number 389 may be the code 0389 without its zero, or the other code 389.
-	hasLeadingZero := len(text) > 1 && text[0] == '0' && isDigits(text[1:2])
-	if !isNumber || (hasLeadingZero && !e.column.IsNumeric()) {
+	if !isNumber || (hasLeadingZero(text) && !e.column.IsNumeric()) {
 		return
 	}
 	e.numberCodes[number] = code
@@ -100,6 +101,8 @@ func (e *cellEncoder) addSpelling(text string, code byte) {
 		e.numberCodes[float64(float32(number))] = code
 	}
 }
+
+func hasLeadingZero(text string) bool { return len(text) > 1 && text[0] == '0' && isDigits(text[1:2]) }
 
 // normalizeText keeps every digit of a category, because 0389 and 389, or 250.1 and 250.10, are different codes.
 func (e *cellEncoder) normalizeText(text string) string {
@@ -165,10 +168,24 @@ func (e *cellEncoder) addReplacements(missingTokens []string) (err error) {
 		}
 		e.addSpelling(text, code)
 	}
+	e.replaceBooleanWords()
 	if e.defaultCode, err = e.encodeConstant(e.rule.Default); err != nil {
 		return fmt.Errorf("default: %w", err)
 	}
 	return nil
+}
+
+// replaceBooleanWords applies an entry such as TRUE to true, which is how Parquet and FHIR booleans are read and
+// which addCategories has made an exact spelling.
+func (e *cellEncoder) replaceBooleanWords() {
+	spellings := slices.Concat(e.rule.Missing, slices.Sorted(maps.Keys(e.rule.Values)))
+	for _, text := range spellings {
+		word := foldText(text)
+		isSynonym := (word == "yes" || word == "no") && !slices.Contains(e.column.Values, word)
+		if (word == "true" || word == "false" || isSynonym) && !slices.Contains(spellings, word) {
+			e.exactCodes[word] = e.exactCodes[text]
+		}
+	}
 }
 
 // encodeConstant encodes a value from the mapping, which is in the schema's terms and unit.

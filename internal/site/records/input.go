@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,8 +58,40 @@ func (in *input) getMainOptions(required []string) source.Options {
 		options.ImageField = mapping.Columns[tableSchema.Columns[tableSchema.ImageIndex()].Name].Source
 		options.LabelField = mapping.Columns[tableSchema.Label].Source
 		options.ClassNames = tableSchema.Columns[tableSchema.LabelIndex()].Values
+		options.AllowsDefaultArray = in.allowsDefaultArray
 	}
 	return options
+}
+
+// allowsDefaultArray implements source.Options.AllowsDefaultArray from headers alone. It refuses an explicit source
+// that names another field, or that may be the misspelled name of a field that the mapping does not read.
+func (in *input) allowsDefaultArray(name string, otherFields source.Header) bool {
+	rule := in.mapping.Columns[name]
+	if rule.hasDefaultSource {
+		return true
+	}
+	otherFields = slices.Concat(otherFields, in.listJoinedFields())
+	usedNames := in.mapping.listFields(in.schema)
+	hasUnusedField := slices.ContainsFunc(otherFields, func(other string) bool {
+		return !slices.ContainsFunc(usedNames, func(used string) bool { return source.Header{other}.Find(used) != nil })
+	})
+	isColumnName := rule.Source == name
+	return otherFields.Find(name) == nil && (isColumnName || !hasUnusedField)
+}
+
+// listJoinedFields returns the fields of each join's first file, except its key.
+func (in *input) listJoinedFields() (names source.Header) {
+	for _, join := range in.mapping.Joins {
+		probe := &input{schema: in.schema, mapping: in.mapping, files: []*inputFile{{Table: &source.Table{}}}}
+		// openFiles returns the error when it opens the join.
+		if _, err := probe.openJoin(join, nil); err == nil {
+			header := probe.files[1].Header
+			keyIndex := header.Find(cmp.Or(join.FileKey, join.Key))[0]
+			names = slices.Concat(names, header[:keyIndex], header[keyIndex+1:])
+		}
+		probe.closeFiles()
+	}
+	return names
 }
 
 // openFiles finds each of the mapping's fields in the first file that has it.

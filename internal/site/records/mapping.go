@@ -90,6 +90,8 @@ type ColumnMapping struct {
 	// YYYY-MM-DD date, to the date in Source.
 	YearsSince string `yaml:"years_since"`
 	DaysSince  string `yaml:"days_since"`
+	// hasDefaultSource is set if applyDefaults supplied Source.
+	hasDefaultSource bool
 }
 
 // stringList is a YAML sequence, or a scalar as its only element.
@@ -143,7 +145,7 @@ func (m Mapping) applyDefaults(tableSchema *schema.Schema, path string) Mapping 
 	maps.Copy(columns, m.Columns)
 	for _, column := range tableSchema.Columns {
 		if rule := columns[column.Name]; rule.Source == "" && rule.Codes == nil && !rule.Absent {
-			rule.Source = column.Name
+			rule.Source, rule.hasDefaultSource = column.Name, true
 			columns[column.Name] = rule
 		}
 	}

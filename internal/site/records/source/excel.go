@@ -76,11 +76,12 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 			if options.HasDecimalComma {
 				submit = markNumbers(workbook, sheet, fields, submit)
 			}
-			uncalculated, err := findUncalculatedCells(workbook, sheet, fields)
+			booleans := findBooleanCells(workbook, sheet, fields)
+			uncalculated, err := findUncalculatedCells(workbook, sheet, fields, booleans)
 			if err != nil {
 				return cmp.Or(validation.Wait(), err)
 			}
-			reader := sheetReader{rows, epoch, uncalculated}
+			reader := sheetReader{rows, epoch, uncalculated, booleans}
 			return cmp.Or(reader.readSheet(headerLine+1, fields, submit), validation.Wait())
 		}
 	}
@@ -132,6 +133,7 @@ type sheetReader struct {
 	rows         *excelize.Rows
 	epoch        Epoch
 	uncalculated uncalculatedCells
+	booleans     booleanCells
 }
 
 func (r sheetReader) readSheet(lineNumber int, fields []int, submit SubmitFunc) error {
@@ -151,6 +153,7 @@ func (r sheetReader) readSheet(lineNumber int, fields []int, submit SubmitFunc) 
 			}
 		}
 		r.uncalculated.markCells(block, fields)
+		r.booleans.markCells(block, fields)
 		isLast := len(block.Lines) < blockRowCount
 		if err := submit(func() *Block { return block }); err != nil {
 			return err

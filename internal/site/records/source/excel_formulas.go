@@ -52,7 +52,10 @@ type storedRow struct {
 
 // findUncalculatedCells reads the sheet's XML, because the row iterator of excelize hides formulas. A library that
 // cannot calculate stores no result, or stores 0 and asks for a calculation when the workbook is opened.
-func findUncalculatedCells(workbook *excelize.File, sheet string, fields []int) (uncalculatedCells, error) {
+// A stored 0 whose formula gives FALSE is added to booleans.
+func findUncalculatedCells(
+	workbook *excelize.File, sheet string, fields []int, booleans booleanCells,
+) (uncalculatedCells, error) {
 	partName, content, err := readSheetPart(workbook, sheet)
 	hasFormula := slices.ContainsFunc([]string{"<f>", "<f ", ":f>", ":f "}, func(tag string) bool {
 		return bytes.Contains(content, []byte(tag))
@@ -85,18 +88,25 @@ func findUncalculatedCells(workbook *excelize.File, sheet string, fields []int) 
 				return nil, fmt.Errorf("the row after row %d is corrupt; export the workbook again", line)
 			}
 			line = cmp.Or(row.Number, line+1)
+			calculateInSheet := func(file *excelize.File, sheetName, name string) (string, bool) {
+				result, isCalculated := calculateCell(file, sheetName, name)
+				if column, _, err := excelize.CellNameToCoordinates(name); err == nil && result == "FALSE" {
+					booleans.addCell(column-1, line)
+				}
+				return result, isCalculated
+			}
 			calculate := func(name string) (string, bool) {
 				if !row.isSelfContained(line) {
 					return "", false
 				}
 				rewriteBlankTests()
-				return calculateCell(workbook, sheet, name)
+				return calculateInSheet(workbook, sheet, name)
 			}
 			indexes := row.listUncalculated(fields, hasPlaceholders, calculate)
 			// The stored result may be that of either precision.
 			if indexes != nil && row.isSelfContained(line) && rounded.copyRow(row) {
 				indexes = row.listUncalculated(indexes, hasPlaceholders, func(name string) (string, bool) {
-					if result, isCalculated := calculateCell(rounded.scratch, scratchSheet, name); isCalculated {
+					if result, isCalculated := calculateInSheet(rounded.scratch, scratchSheet, name); isCalculated {
 						return result, true
 					}
 					return calculate(name)

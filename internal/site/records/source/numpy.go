@@ -51,7 +51,8 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 	}
 	imagesIndex := findArray(names, options.ImageField, imagesArray)
 	labelsIndex := findArray(names, options.LabelField, labelsArray)
-	if imagesIndex < 0 || labelsIndex < 0 || options.ImageField == "" {
+	lacksLabels := labelsIndex < 0 && slices.Contains(options.Required, options.LabelField)
+	if imagesIndex < 0 || lacksLabels || options.ImageField == "" {
 		return fmt.Errorf("has arrays %.40q; expected %q and %q, or the mapping's source for each, "+
 			"and a schema of kind scan",
 			names[:min(len(names), 10)], imagesArray, labelsArray)
@@ -61,10 +62,15 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 	if err != nil {
 		return fmt.Errorf("array %q %w", imagesName, err)
 	}
-	names[imagesIndex] = options.ImageField
-	names[labelsIndex] = options.LabelField
 	t.Format = FormatNumPy
-	t.Header = names
+	t.Header = slices.Clone(names)
+	if suppliesField(names, options.ImageField, options) {
+		t.Header[imagesIndex] = options.ImageField
+	}
+	suppliesLabels := labelsIndex >= 0 && suppliesField(names, options.LabelField, options)
+	if suppliesLabels {
+		t.Header[labelsIndex] = options.LabelField
+	}
 	t.RowCount = images.rowCount
 	openColumn := func(field int) (columnReader, error) {
 		opened, err := t.openArray(archive.File[field], field == imagesIndex)
@@ -75,9 +81,9 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 			return nil, fmt.Errorf("its length differs from that of array %q", imagesName)
 		case field == imagesIndex:
 			return opened.newReader(func(item []byte) Cell { return Cell{Text: string(item)} }), nil
-		case field == labelsIndex:
+		case field == labelsIndex && suppliesLabels:
 			return opened.newReader(
-				func(item []byte) Cell { return getClassName(opened.convertItem(item), options.ClassNames) },
+				func(item []byte) Cell { return opened.convertLabel(item, options.ClassNames) },
 			), nil
 		}
 		return opened.newReader(opened.convertItem), nil
@@ -94,14 +100,29 @@ func findArray(names Header, sourceName, defaultName string) int {
 	return -1
 }
 
-func getClassName(label Cell, classNames []string) Cell {
+// suppliesField reports whether the array that findArray returns for sourceName is read as that field.
+func suppliesField(names Header, sourceName string, options Options) bool {
+	if names.Find(sourceName) != nil || options.AllowsDefaultArray == nil {
+		return true
+	}
+	otherArrays := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return Header{imagesArray, labelsArray}.Find(name) != nil
+	})
+	return options.AllowsDefaultArray(sourceName, append(otherArrays, options.partitionNames...))
+}
+
+func (a *array) convertLabel(item []byte, classNames []string) Cell {
+	label := a.convertItem(item)
 	if !label.IsNumber {
 		return label
 	}
+	cell := Cell{Number: label.Number, IsClassIndex: true, IsBoolean: a.kind == 'b'}
 	if index := int(label.Number); float64(index) == label.Number && 0 <= index && index < len(classNames) {
-		return Cell{Text: classNames[index]}
+		cell.Text = classNames[index]
+	} else {
+		cell.Text = "index " + label.String()
 	}
-	return Cell{Text: "index " + label.String()}
+	return cell
 }
 
 func (t *Table) openArray(entry *zip.File, isImage bool) (*array, error) {

@@ -59,6 +59,10 @@ type Cell struct {
 	HasAlternatives bool
 	// HasDecimalPoint marks a workbook's Text such as 1.50: a number with that decimal mark, or a code with its zeros.
 	HasDecimalPoint bool
+	// IsBoolean marks a boolean of a workbook or a NumPy label array. Number is 1 or 0, although IsNumber is false.
+	IsBoolean bool
+	// IsClassIndex marks a NumPy label that is stored as Number. Text is the class name at that index.
+	IsClassIndex bool
 	// Epoch is set in the cells of a workbook.
 	Epoch Epoch
 }
@@ -179,6 +183,11 @@ type Options struct {
 	// ImageField may hold lists.
 	ImageField, LabelField string
 	ClassNames             []string
+	// AllowsDefaultArray reports whether the array images or labels may supply the field name, which a NumPy file
+	// lacks. otherFields holds the file's other arrays and its partitions. A nil function allows it.
+	AllowsDefaultArray func(name string, otherFields Header) bool
+
+	partitionNames []string
 }
 
 // Table is an open file.
@@ -214,6 +223,9 @@ func Open(path string, options Options) (*Table, error) {
 	table := &Table{closers: []io.Closer{file}}
 	partitions := listPartitionFields(path)
 	storedOptions := options
+	for _, partition := range partitions {
+		storedOptions.partitionNames = append(storedOptions.partitionNames, partition.name)
+	}
 	storedOptions.Required = slices.DeleteFunc(slices.Clone(options.Required), func(name string) bool {
 		return slices.ContainsFunc(
 			partitions,
