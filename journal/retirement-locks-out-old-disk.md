@@ -1,0 +1,14 @@
+# `retire-keys` locks out a coordinator whose profile predates the rotation
+
+**Found by** an independent tester of 0.6.0 (a model).
+
+**Symptom.** During a rotation, a coordinator was started from an earlier copy of its profile. `alliance status` reported it as
+healthy, and `alliance keys` said that every member had moved. Only its own log warned. `retire-keys` succeeded without `--force`,
+and the coordinator became unavailable (2 of 2 runs). With its current profile, it stayed healthy.
+
+**Cause.** `GetKeyStatus` reports the confirmation from before the rollback, and `RetireKeys` asks no coordinator which secrets it
+holds.
+
+**Fix.** None yet.
+
+**Test.** `TestRetirementWaitsForACoordinatorWhoseDiskPredatesTheRotation` is expected to fail.
