@@ -1,0 +1,18 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+func TestRepeatOfAFinishedRemovalOfACoordinatorSucceeds(t *testing.T) {
+	t.Parallel()
+	a := alliance{startCluster(t, "--sites", "1")}
+	a.runAsOperator(t, "remove-node", "--name", "coordinator-3")
+
+	result := a.runAs("operator", "alliance", "remove-node", "--name", "coordinator-3")
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, result.exitStatus, result.stderr) })
+}
