@@ -14,9 +14,9 @@ half of that file's nodes silent, this needed `isLossAccepted`, which is false w
 even a readable one. Only the migration would give those batches other nodes, so each waited for the other.
 
 **Fix.** The skip has already confirmed the loss, so `confirmUnreadable` only counts the intact shards on the nodes that answer. The
-migration's last files wait only while a skipped file is readable, and that file is moved first.
+migration's last files wait while a skipped file is readable, and that file is moved first.
 
-**Cost.** A removal no longer waits for a remaining holder that is down or fails a read. If that holder's shard has returned, the
-removed node can leave with another shard that the skipped file needs.
+**Cost.** A removal no longer waited for a remaining holder that was down, which [could lose a file](skipped-file-with-stopped-holder.md).
+It now waits for that holder, but only while a leaving node serves a shard.
 
 **Test.** `TestSkippedFileOfStoppedNodesDoesNotBlockAReadableBatch`.

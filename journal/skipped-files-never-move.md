@@ -30,13 +30,18 @@ models, and for pending, rejected and recalled batches.
 **Cost.** After the first membership change, a node scans its catalog at each start, and is `repairing` until it is done. Every node
 checks each skipped file once a second, at up to 200 files a second, so it also reports a lost tile whose holders have all left. While
 a remaining holder is down, the loss is unconfirmed: status tolerates no failure.
+The checks read one shard at a time. With 208 lost batches and 10 ms of added latency on a loaded host, a removal took 189 s, against 1 s without a loss.
 
-**Limits.** Shards that return between the last check and its commit can still leave with their node, as can those that
-return while another necessary holder is down. Neither has a test; the first would have to delay one ledger command.
+**Later fixes.** [A removal while another holder is down](skipped-file-with-stopped-holder.md), and
+[a restart during a later migration](skipped-file-after-restart.md).
 
-A node that restarts during a later migration takes an earlier skipped file for an ordinary outdated one:
-it is `repairing`, but does not lower the tolerance.
-The directory does not name the nodes of earlier epochs. `TestSkippedFileIsAMissingShardAfterARestartDuringALaterMigration` is expected to fail.
+**Limit.** Shards that return between the last check and its commit leave with their node.
+`TestSkippedFileKeepsShardsThatReturnBeforeADelayedCommit` delays the command in a proxy, and is expected to fail.
+
+No rule closes this while a dead node is removable. Take one run in which the leaving node is dead, and one in which it returns
+after the last message that anyone sent to it. Until its next message arrives, every other process has the same state in both.
+The first run must commit, so the second can. A second check, a probe by the leader, an expiry of the command, or an announcement by the
+returning node would only shorten the interval. The outcome is that of a node that returns just after its removal.
 
 **Tests.** `TestSkippedFileIsMovedAfterItsShardsReturn`, `TestSkippedFileIsMovedAfterTheMigrationAndARestart`,
 `TestResumeAcceptsASkippedLayoutWithARemovedNode`.

@@ -1,52 +1,100 @@
 package storage_test
 
 import (
-	"os"
+	"context"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/skipped-files-never-move.md.
-func TestSkippedFileIsAMissingShardAfterARestartDuringALaterMigration(t *testing.T) {
-	c := startCluster(t, 5)
-	c.publishBatches(c.nodes[0], 1)
-	c.recallSite(c.sites[0])
-	c.waitForFullRedundancy(c.nodes...)
-	for _, node := range c.nodes[1:] {
-		node.stop()
-		require.NoError(t, os.Rename(node.dataDirectory, node.dataDirectory+".lost"))
-	}
-	for _, node := range c.nodes[1:] {
-		c.restartNode(node)
-	}
-	added := c.startNewNode()
-	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
-	c.waitForFullRedundancy(c.nodes...)
+type skipCommand struct {
+	sender   string
+	attempts []protocol.Attempt
+}
 
-	// One disk returns. With three of seven nodes down, the second migration moves no file.
-	stopped := c.startNewNode()
-	for _, node := range c.nodes {
+// interceptSkips restarts the coordinator behind a proxy for the operator and the storage nodes. The proxy passes
+// each SkipLostFiles command to recordSkip instead of the coordinator.
+func (c *testCluster) interceptSkips(recordSkip func(skipCommand)) (backendAddress string) {
+	c.StopCoordinator(0)
+	server, err := coordinator.Open(c.GetProfileDirectory(c.Coordinators[0].Name), nil)
+	require.NoError(c.t, err)
+	backend := c.openListener(coordinatortest.DrawAddress())
+	c.startServer(server.Run, backend)
+
+	proxies := map[string]http.Handler{}
+	for _, name := range append(protocol.ListNames(c.StorageNodes), c.Operator) {
+		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: backend.Addr().String()})
+		tlsConfig := c.OpenClient(name).Identity.NewClientTLSConfig(pki.NodeServerName)
+		transport := &http.Transport{TLSClientConfig: tlsConfig}
+		c.t.Cleanup(transport.CloseIdleConnections)
+		proxy.Transport, proxy.FlushInterval = transport, -1
+		proxies[name] = proxy
+	}
+	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
+	rpc.Handle(router, protocol.SkipLostFiles,
+		func(_ context.Context, sender protocol.Peer, attempts []protocol.Attempt) (protocol.Empty, error) {
+			recordSkip(skipCommand{sender.Name, attempts})
+			return protocol.Empty{}, nil
+		})
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch proxy := proxies[request.TLS.PeerCertificates[0].Subject.CommonName]; {
+		case request.URL.Path == protocol.SkipLostFiles.Path:
+			router.ServeHTTP(writer, request)
+		case proxy != nil:
+			proxy.ServeHTTP(writer, request)
+		default:
+			rpc.WriteError(writer, errWithheld)
+		}
+	})
+	identity := c.OpenClient(c.Coordinators[0].Name).Identity
+	c.startServer(func(ctx context.Context, listener net.Listener) error {
+		return rpc.Serve(ctx, listener, identity.NewServerTLSConfig(), handler)
+	}, c.openListener(identity.Address))
+	return backend.Addr().String()
+}
+
+// See journal/skipped-files-never-move.md.
+func TestSkippedFileKeepsShardsThatReturnBeforeADelayedCommit(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitForFullRedundancy(c.nodes...)
+	var delayed atomic.Pointer[skipCommand]
+	backendAddress := c.interceptSkips(func(command skipCommand) {
+		if len(command.attempts) == len(c.acknowledged) {
+			delayed.Store(&command)
+		}
+	})
+	leaving, remaining := c.nodes[0], c.nodes[1:]
+	leaving.stop()
+	(&sealedCluster{testCluster: c}).deleteData("", remaining...)
+	change := protocol.StorageChange{Remove: []string{leaving.Name}}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	c.waitUntil(func(t *assert.CollectT) { require.NotNil(t, delayed.Load()) })
+
+	// The remaining nodes are stopped, so that no repair precedes the commit.
+	for _, node := range remaining {
 		node.stop()
 	}
-	change := protocol.StorageChange{Add: []protocol.Node{stopped.Node}}
-	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
-	require.NoError(t, os.RemoveAll(c.nodes[1].dataDirectory))
-	require.NoError(t, os.Rename(c.nodes[1].dataDirectory+".lost", c.nodes[1].dataDirectory))
-	for _, node := range []*testNode{c.nodes[0], c.nodes[1], c.nodes[2], added} {
-		c.restartNode(node)
-	}
-	c.requireAllFiles(added)
-	var missingShardCount int64
-	c.waitUntil(func(t *assert.CollectT) {
-		status := c.getStatus(t, added)
-		require.EqualValues(t, len(c.acknowledged), status.OutdatedLayoutCount)
-		missingShardCount = status.MissingShardCount
+	c.restartNode(leaving)
+	c.requireAllFiles(leaving)
+	command := delayed.Load()
+	sender := c.OpenClient(command.sender)
+	_, err := rpc.Call(t.Context(), sender, backendAddress, protocol.SkipLostFiles, command.attempts)
+	require.NoError(t, err)
+	directory := c.GetDirectory()
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.True(t, directory.HasStorageNode(leaving.Name), "%s left with the only shards", leaving.Name)
 	})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Positive(t, missingShardCount) })
 }

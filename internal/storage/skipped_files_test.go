@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -144,4 +145,127 @@ func TestSkippedFileOfStoppedNodesDoesNotBlockAReadableBatch(t *testing.T) {
 	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
 	c.nodes[0].stop()
 	require.NoError(t, c.downloadFile(c.reader, c.nodes[3].Address, release.FileDigest, ""))
+}
+
+func TestSkippedFileIsAMissingShardAfterARestartDuringALaterMigration(t *testing.T) {
+	c := startCluster(t, 5)
+	c.publishBatches(c.nodes[0], 1)
+	c.recallSite(c.sites[0])
+	c.waitForFullRedundancy(c.nodes...)
+	for _, node := range c.nodes[1:] {
+		node.stop()
+		require.NoError(t, os.Rename(node.dataDirectory, node.dataDirectory+".lost"))
+	}
+	for _, node := range c.nodes[1:] {
+		c.restartNode(node)
+	}
+	added := c.startNewNode()
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
+	c.waitForFullRedundancy(c.nodes...)
+
+	// One disk returns. With three of seven nodes down, the second migration moves no file.
+	stopped := c.startNewNode()
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	change := protocol.StorageChange{Add: []protocol.Node{stopped.Node}}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	require.NoError(t, os.RemoveAll(c.nodes[1].dataDirectory))
+	require.NoError(t, os.Rename(c.nodes[1].dataDirectory+".lost", c.nodes[1].dataDirectory))
+	for _, node := range []*testNode{c.nodes[0], c.nodes[1], c.nodes[2], added} {
+		c.restartNode(node)
+	}
+	c.requireAllFiles(added)
+	var missingShardCount int64
+	c.waitUntil(func(t *assert.CollectT) {
+		status := c.getStatus(t, added)
+		require.EqualValues(t, len(c.acknowledged), status.OutdatedLayoutCount)
+		missingShardCount = status.MissingShardCount
+	})
+	require.Positive(t, missingShardCount)
+}
+
+func TestFilesOfInterruptedMigrationsAreNoMissingShardsAfterARestart(t *testing.T) {
+	c := startCluster(t, 5)
+	running := slices.Clone(c.nodes)
+	// With two or three added nodes down, no file is moved, so each of three epochs keeps its files.
+	for _, addedCount := range []int{2, 1} {
+		var change protocol.StorageChange
+		for range addedCount {
+			added := c.startNewNode()
+			added.stop()
+			change.Add = append(change.Add, added.Node)
+		}
+		coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+		c.publishBatches(running[0], 1)
+	}
+	c.restartNode(running[1])
+	c.waitUntil(func(t *assert.CollectT) {
+		status := c.getStatus(t, running[1])
+		require.EqualValues(t, len(c.acknowledged), status.FileCount)
+		require.Positive(t, status.OutdatedLayoutCount)
+		require.Positive(t, status.ScrubPassCount)
+		require.Zero(t, status.MissingShardCount)
+	})
+}
+
+// startRemovalWithStoppedHolder leaves the skipped calibration batches with the two shards that they need: one on
+// leaving, which runs, and one on holder, which is stopped. The other files are ready to be moved.
+func startRemovalWithStoppedHolder(t *testing.T) (c *testCluster, leaving, holder *testNode) {
+	c = startCluster(t, 5)
+	c.waitForFullRedundancy(c.nodes...)
+	leaving, holder = c.nodes[0], c.nodes[1]
+	leaving.stop()
+	(&sealedCluster{testCluster: c}).deleteData("", c.nodes[2:]...)
+	lostFiles := slices.Clone(c.acknowledged)
+
+	added := []*testNode{c.startNewNode(), c.startNewNode()}
+	var addition protocol.StorageChange
+	for _, node := range added {
+		node.stop()
+		addition.Add = append(addition.Add, node.Node)
+	}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, addition)
+	// A write shows each node that the added ones are down, so the removal skips lostFiles and moves no other file.
+	for _, node := range c.nodes[1:5] {
+		c.publishBatches(node, 1)
+	}
+	removal := protocol.StorageChange{Remove: []string{leaving.Name}}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, removal)
+	epoch := c.GetDirectory().StorageEpoch
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, layout := range c.listLayouts() {
+			require.Equal(t, slices.Contains(lostFiles, layout.FileDigest), layout.Epoch == epoch)
+		}
+	})
+
+	holder.stop()
+	for _, node := range []*testNode{leaving, added[0], added[1]} {
+		c.restartNode(node)
+	}
+	isFinished := func() bool { return len(c.GetDirectory().NextStorageNodes) == 0 }
+	require.Never(t, isFinished, 5*time.Second, waitInterval, "%s left with necessary shards", leaving.Name)
+	return c, leaving, holder
+}
+
+func TestRemovalWaitsForAStoppedHolderOfASkippedFile(t *testing.T) {
+	c, leaving, holder := startRemovalWithStoppedHolder(t)
+	c.restartNode(holder)
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	leaving.stop()
+	holder.stop()
+	c.requireAllFiles(c.nodes[2])
+}
+
+func TestDeadHolderOfASkippedFileIsRemovable(t *testing.T) {
+	c, _, holder := startRemovalWithStoppedHolder(t)
+	change := protocol.StorageChange{Remove: []string{holder.Name}}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+}
+
+func TestRemovalOfADeadNodeDoesNotWaitForAHolderOfASkippedFile(t *testing.T) {
+	c, leaving, _ := startRemovalWithStoppedHolder(t)
+	leaving.stop()
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
 }

@@ -78,7 +78,6 @@ func (s *Service) scanSkippedPage() (hasMore bool, err error) {
 		clear(skipped.layouts)
 		return false, nil
 	}
-	targets := slices.Sorted(slices.Values(protocol.ListNames(directory.GetTargetNodes())))
 	layouts, err := s.catalog.ListLayouts(skipped.revision, layoutPageSize)
 	for _, layout := range layouts {
 		if layout.Epoch > directory.StorageEpoch {
@@ -86,12 +85,35 @@ func (s *Service) scanSkippedPage() (hasMore bool, err error) {
 			return false, nil
 		}
 		delete(skipped.layouts, layout.FileDigest)
-		if layout.Epoch == directory.StorageEpoch && !slices.Equal(layout.ListHolders(), targets) {
+		if isSkippedLayout(layout, directory.Directory) {
 			skipped.layouts[layout.FileDigest] = layout
 		}
 		skipped.revision = layout.Revision
 	}
 	return len(layouts) == layoutPageSize, err
+}
+
+// isSkippedLayout reports whether the holders of layout differ from the nodes of its epoch, as far as directory
+// names them. An earlier epoch is compared with every earlier set, because an address change also adds a set.
+func isSkippedLayout(layout *protocol.Layout, directory *protocol.Directory) bool {
+	holders := layout.ListHolders()
+	matchesHolders := func(nodes []protocol.Node) bool {
+		return slices.Equal(holders, slices.Sorted(slices.Values(protocol.ListNames(nodes))))
+	}
+	if layout.Epoch == directory.StorageEpoch {
+		return !matchesHolders(directory.GetTargetNodes())
+	}
+	// Below ClusterVersion4, StorageNodes may be the union of several epochs' nodes.
+	if len(directory.NextStorageNodes) == 0 || !directory.HasClusterVersion(protocol.ClusterVersion4) {
+		return false
+	}
+	earlierSets := directory.EarlierStorageSets
+	if len(earlierSets) == 0 {
+		earlierSets = [][]protocol.Node{directory.StorageNodes}
+	}
+	// A lagging catalog has layouts that precede earlierSets.
+	return layout.Epoch+uint64(len(earlierSets)) >= directory.StorageEpoch &&
+		!slices.ContainsFunc(earlierSets, matchesHolders)
 }
 
 // listRecoverableLayouts lists the skipped files that are not known to be lost, for reencodeRange. It returns
@@ -157,11 +179,13 @@ func (s *Service) confirmLosses(ctx context.Context, attempts []protocol.Attempt
 	return silentNodes, nil
 }
 
-// confirmUnreadable fails if the nodes that answer hold enough intact shards to migrate one of the skipped attempts.
+// confirmUnreadable fails if the nodes that answer hold enough intact shards to migrate one of the skipped attempts,
+// or if a leaving node serves a shard that would be enough with those of the remaining holders that do not answer.
 // It returns the unreachable holders, for confirmSilence. The skip already confirmed each loss; a second
 // confirmation could depend on a stopped node, or on the migration of the files that this check delays.
 func (s *Service) confirmUnreadable(ctx context.Context, attempts []protocol.Attempt) (silentNodes []string, _ error) {
-	isExcluded := map[string]bool{protocol.VacantSlot: true}
+	leavingNodes := s.listLeavingNodes()
+	isExcluded := map[string]bool{}
 	for _, attempt := range attempts {
 		layout, err := s.catalog.GetLocalLayout(attempt.FileDigest)
 		if err != nil {
@@ -170,10 +194,14 @@ func (s *Service) confirmUnreadable(ctx context.Context, attempts []protocol.Att
 		if layout == nil || layout.Attempt != attempt {
 			continue
 		}
-		intactCount := 0
+		intactCount, hasLeavingShard := 0, false
+		var uncheckedHolders []string
 		for shardIndex, name := range layout.Nodes {
+			isLeaving := slices.Contains(leavingNodes, name)
 			switch {
-			case isExcluded[name] || s.hasLeft(layout, name):
+			case name == protocol.VacantSlot || s.hasLeft(layout, name):
+				continue
+			case isExcluded[name]:
 			case s.store.GetPeer(name).IsUnreachable():
 				isExcluded[name] = true
 				silentNodes = append(silentNodes, name)
@@ -186,12 +214,23 @@ func (s *Service) confirmUnreadable(ctx context.Context, attempts []protocol.Att
 				bufferpool.Put(shard)
 				if err == nil {
 					intactCount++
+					hasLeavingShard = hasLeavingShard || isLeaving
 				}
+				if err == nil || isShardLost(err) {
+					continue
+				}
+			}
+			if !isLeaving {
+				uncheckedHolders = append(uncheckedHolders, name)
 			}
 		}
 		if intactCount >= layout.DataShardCount {
 			s.lostFiles.removeFile(attempt)
 			return nil, fmt.Errorf("the migration waits for file %s, which is readable again", attempt.FileDigest)
+		}
+		if hasLeavingShard && intactCount+len(uncheckedHolders) >= layout.DataShardCount {
+			return nil, fmt.Errorf("the migration waits for the shards of file %s on %v; start or remove those nodes",
+				attempt.FileDigest, uncheckedHolders)
 		}
 	}
 	return silentNodes, ctx.Err()
