@@ -9,6 +9,8 @@ runs). It succeeded if the profile was used once before the power loss.
 **Cause.** `sendDeclaration` calls the profile's addresses. Only calls to the leader ask the storage nodes, and only a leader's
 list is saved.
 
-**Fix.** None yet.
+**Fix.** The command also asks a storage node for the coordinators, and sends the declaration to every address that it has discovered.
 
-**Test.** `TestDeclareLostDiscoversReplacedCoordinators` is expected to fail.
+**Cost.** Up to 3 s, if storage nodes are silent.
+
+**Test.** `TestDeclareLostDiscoversReplacedCoordinators`.

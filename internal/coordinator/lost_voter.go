@@ -64,12 +64,13 @@ func (s *Server) describeBlockedRecovery(status replication.Status) *protocol.Er
 // DeclareLost lets the coordinators recover without the named ones, and waits for their removal.
 // It is idempotent.
 func DeclareLost(ctx context.Context, operator *rpc.Client, names []string) error {
-	if err := refuseAnsweringCoordinators(ctx, operator, names); err != nil {
+	addresses := discoverCoordinatorAddresses(ctx, operator)
+	if err := refuseAnsweringCoordinators(ctx, operator, addresses, names); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rpc.RetryTimeout)
 	defer cancel()
-	if err := sendDeclaration(ctx, operator, names); err != nil {
+	if err := sendDeclaration(ctx, operator, addresses, names); err != nil {
 		return err
 	}
 	_, err := rpc.RetryTransient(ctx, func(ctx context.Context) (protocol.Empty, error) {
@@ -100,8 +101,7 @@ func DeclareLost(ctx context.Context, operator *rpc.Client, names []string) erro
 
 // refuseAnsweringCoordinators fails if the operator reaches one of names. It must precede the declaration,
 // which spreads from any coordinator that accepts it, even if only that coordinator's own link is broken.
-func refuseAnsweringCoordinators(ctx context.Context, operator *rpc.Client, names []string) error {
-	addresses := discoverCoordinatorAddresses(ctx, operator)
+func refuseAnsweringCoordinators(ctx context.Context, operator *rpc.Client, addresses, names []string) error {
 	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
 	defer cancel()
 	var group errgroup.Group
@@ -122,7 +122,7 @@ func refuseAnsweringCoordinators(ctx context.Context, operator *rpc.Client, name
 // and those of the leader and the members that the coordinators report.
 func discoverCoordinatorAddresses(ctx context.Context, operator *rpc.Client) []string {
 	var nodes []protocol.Node
-	for reported := operator.GetCoordinators(); len(reported) > 0; {
+	for reported := operator.FindCoordinators(ctx); len(reported) > 0; {
 		calledCount := len(nodes)
 		for _, address := range reported {
 			if node := (protocol.Node{Address: address}); address != "" && !slices.Contains(nodes, node) {
@@ -143,10 +143,10 @@ func discoverCoordinatorAddresses(ctx context.Context, operator *rpc.Client) []s
 }
 
 // sendDeclaration returns nil once a coordinator has accepted it, or if the removal is complete.
-func sendDeclaration(ctx context.Context, operator *rpc.Client, names []string) error {
+func sendDeclaration(ctx context.Context, operator *rpc.Client, addresses, names []string) error {
 	_, err := rpc.RetryTransient(ctx, func(ctx context.Context) (protocol.Empty, error) {
 		var nodes []protocol.Node
-		for _, address := range operator.GetCoordinators() {
+		for _, address := range addresses {
 			nodes = append(nodes, protocol.Node{Address: address})
 		}
 		_, failures := callNodes(ctx, operator, nodes, protocol.DeclareLost, names)

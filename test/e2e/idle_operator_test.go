@@ -10,7 +10,6 @@ import (
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestDeclareLostDiscoversReplacedCoordinators(t *testing.T) {
@@ -35,5 +34,5 @@ func TestDeclareLostDiscoversReplacedCoordinators(t *testing.T) {
 	}, waitTimeout, pollInterval)
 
 	result := a.runAs("operator", "alliance", "declare-lost", "--name", "coordinator-3")
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, result.exitStatus, result.stderr) })
+	require.Zero(t, result.exitStatus, result.stderr)
 }

@@ -103,6 +103,13 @@ func (t *leaderTracker) discoverCoordinators() {
 	}
 }
 
+// FindCoordinators returns the known coordinator addresses, followed by those that a storage node lists.
+func (c *Client) FindCoordinators(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, 3*discoveryTimeout)
+	defer cancel()
+	return append(c.GetCoordinators(), c.fetchCoordinatorAddresses(ctx)...)
+}
+
 // fetchCoordinatorAddresses returns the list of a random storage node that answers, or nil.
 func (c *Client) fetchCoordinatorAddresses(ctx context.Context) []string {
 	anonymous := c.newAnonymousClient()
