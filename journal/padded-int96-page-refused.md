@@ -9,6 +9,7 @@ advised another export. Arrow reads the file, and Cirrus reads it with `times="i
 bytes.
 
 **Fix.** `paddingType` omits a partial last value of a plain page, for INT96 and for byte arrays of fixed length. The library still
-refuses a page with too few values.
+refuses a page with too few values. The file's local times were then taken for UTC, like Spark's, and shifted by `time_zone`. So pandas'
+metadata now marks a local time where there is no Arrow schema.
 
 **Test.** `TestPaddedPageOfINT96TimestampsIsRead`.

@@ -9,6 +9,8 @@ decide whether a fit runs out of memory.
 **Cause.** `readColumns` derives the rows of a block from the file's mean compressed row size, so a block holds any
 number of large images. `fileMemory` covers only images that are read from a path.
 
-**Fix.** A block reads its images first, and ends once they take 16 MiB. A Parquet page is still decompressed whole.
+**Fix.** A block reads its images first, and ends once they take 16 MiB. The blocks being encoded hold at most 128 MiB together.
+That still left 9 GiB, because parquet-go keeps each finished row group's dictionary and last page. `rowGroupPages` closes them.
+A page is still decompressed whole.
 
-**Test.** `TestBlockOfLargeParquetImagesIsBounded`.
+**Tests.** `TestBlockOfLargeParquetImagesIsBounded`, `TestFinishedRowGroupsHoldNoMemory`.

@@ -13,11 +13,11 @@ func TestPaddedPageOfINT96TimestampsIsRead(t *testing.T) {
 		content, err := os.ReadFile("testdata/fastparquet_" + timeType + ".parquet")
 		require.NoError(t, err)
 		return fixture{
-			content: string(content), mapping: "columns: {heart_rate: {source: drawn, days_since: 2023-01-01}}",
+			content: string(content),
+			// Noon in UTC is on the next day there.
+			mapping: "{time_zone: Pacific/Auckland, columns: {heart_rate: {source: drawn, days_since: 2023-01-01}}}",
 		}
 	}
 	newFixture("int64").requireResult(t, []string{"1 59 1 F 0"})
-
-	_, _, err := newFixture("int96").readInput(t)
-	require.NoError(t, err)
+	newFixture("int96").requireResult(t, []string{"1 59 1 F 0"})
 }

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -37,4 +38,25 @@ func TestBlockOfLargeParquetImagesIsBounded(t *testing.T) {
 
 	size := measureLargestBlock(&parquet.Snappy)
 	require.LessOrEqual(t, size, maxBlockSize)
+}
+
+func TestFinishedRowGroupsHoldNoMemory(t *testing.T) {
+	const imageSize, imageCount = 4 << 20, 24
+	type row struct{ Image string }
+	rows := slices.Repeat([]row{{strings.Repeat("\x00", imageSize)}}, imageCount)
+	writeFiles(t, map[string]string{"input.parquet": encodeParquetWith(t, rows, parquet.Compression(&parquet.Snappy),
+		parquet.MaxRowsPerRowGroup(1), parquet.SkipPageBounds("Image"), parquet.DataPageStatistics(false))})
+	measureLiveHeap := func() int {
+		runtime.GC()
+		runtime.GC() // The second cycle empties each sync.Pool.
+		var statistics runtime.MemStats
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc)
+	}
+	table, err := source.Open("input.parquet", source.Options{ImageField: "Image"})
+	require.NoError(t, err)
+	defer table.Close()
+	initialSize := measureLiveHeap()
+	require.NoError(t, table.ReadBlocks([]int{0}, func(func() *source.Block) error { return nil }))
+	require.Less(t, measureLiveHeap()-initialSize, imageSize*imageCount/2)
 }

@@ -100,7 +100,7 @@ func selectParts(files []string) (parts, others []string) {
 		return false
 	}
 	for _, path := range files {
-		if hasExtension(path) || generatedNamePattern.MatchString(filepath.Base(path)) ||
+		if hasExtension(path) || generatedNamePattern.MatchString(filepath.Base(path)) || isBrokenDirectoryLink(path) ||
 			(!expectsExtension && !continuesOtherName(path)) {
 			parts = append(parts, path)
 		} else {

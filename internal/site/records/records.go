@@ -11,8 +11,10 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
@@ -142,6 +144,9 @@ func (in *input) openEncoder(path string, revisions source.Revisions) (*blockEnc
 	return encoder, nil
 }
 
+// maxQueuedCellBytes bounds the image files of a Parquet input in memory, whatever the number of cores.
+const maxQueuedCellBytes = 128 << 20
+
 // collectRows encodes blocks on all cores and collects them in file order. The capacity of the
 // queue bounds the blocks in memory.
 func collectRows(encoder *blockEncoder, rows *collector) error {
@@ -158,14 +163,26 @@ func collectRows(encoder *blockEncoder, rows *collector) error {
 	}
 	rows.prepareColumns(encoder.cellEncoders, declaredRowCount)
 	queue := make(chan chan *encodedBlock, runtime.GOMAXPROCS(0))
+	cellMemory := semaphore.NewWeighted(maxQueuedCellBytes)
 	group, ctx := errgroup.WithContext(context.Background())
 	group.Go(func() error {
 		defer close(queue)
 		return encoder.readBlocks(func(decode func() *source.Block) error {
+			var size int64
+			if encoder.schema.Kind == schema.KindScan && encoder.files[0].Format == source.FormatParquet {
+				decode = sync.OnceValue(decode) // The block's images are already in memory.
+				size = min(decode().CountTextBytes(), maxQueuedCellBytes)
+			}
+			if err := cellMemory.Acquire(ctx, size); err != nil {
+				return err
+			}
 			result := make(chan *encodedBlock, 1)
 			select {
 			case queue <- result:
-				go func() { result <- encoder.encodeBlock(decode()) }()
+				go func() {
+					defer cellMemory.Release(size)
+					result <- encoder.encodeBlock(decode())
+				}()
 			case <-ctx.Done():
 			}
 			return ctx.Err()

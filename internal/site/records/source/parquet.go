@@ -57,6 +57,7 @@ func (t *Table) openParquet(reader io.ReaderAt, size int64, imageField string) e
 	}
 	t.Format, t.RowCount = FormatParquet, int(max(file.NumRows(), 0))
 	t.rowSize = int(size) / max(t.RowCount, 1)
+	t.rowGroups = file.RowGroups()
 	installPaddingTypes(file.Root())
 	columns := file.Root().Columns()
 	zoneNames := readZoneNames(file)
@@ -82,7 +83,7 @@ func (t *Table) openParquet(reader io.ReaderAt, size int64, imageField string) e
 
 // parquetColumn reads the values of one leaf column across pages and row groups.
 type parquetColumn struct {
-	pages           parquet.Pages
+	pages           *rowGroupPages
 	page            parquet.Page
 	values          parquet.ValueReader
 	buffer, pending []parquet.Value
@@ -109,7 +110,8 @@ func (t *Table) openParquetColumn(
 	if err != nil {
 		return nil, err
 	}
-	reader := &parquetColumn{pages: column.Pages(), buffer: make([]parquet.Value, 1024)}
+	pages := &rowGroupPages{remaining: t.rowGroups, columnIndex: column.Index()}
+	reader := &parquetColumn{pages: pages, buffer: make([]parquet.Value, 1024)}
 	reader.convert = selectConverter(column.Type(), convertTime)
 	t.closers = append(t.closers, reader.pages)
 	if isList {

@@ -44,7 +44,7 @@ func readZoneNames(file *parquet.File) map[string]string {
 	encoded, _ := file.Lookup("ARROW:schema")
 	message, err := base64.StdEncoding.DecodeString(encoded)
 	if err != nil || len(message) <= arrowMessagePadding {
-		return nil
+		return readPandasLocalTimes(file)
 	}
 	message = message[arrowMessagePadding:]
 	arrowSchema := getChildTable(flatbuffers.Table{Bytes: message, Pos: flatbuffers.GetUOffsetT(message)},
@@ -59,6 +59,25 @@ func readZoneNames(file *parquet.File) map[string]string {
 				getChildTable(field, arrowFieldType),
 				arrowTimestampZone,
 			)
+		}
+	}
+	return zoneNames
+}
+
+// readPandasLocalTimes is readZoneNames for the local times of fastparquet, which stores no Arrow schema.
+func readPandasLocalTimes(file *parquet.File) map[string]string {
+	encoded, _ := file.Lookup("pandas")
+	var metadata struct {
+		Columns []struct {
+			Name string
+			Type string `json:"pandas_type"`
+		}
+	}
+	_ = json.Unmarshal([]byte(encoded), &metadata) // Other writers store no such metadata.
+	zoneNames := map[string]string{}
+	for _, column := range metadata.Columns {
+		if column.Type == "datetime" {
+			zoneNames[column.Name] = ""
 		}
 	}
 	return zoneNames

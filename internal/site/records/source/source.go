@@ -15,6 +15,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/parquet-go/parquet-go"
 )
 
 // Format is the name of a file format.
@@ -133,6 +135,16 @@ type Block struct {
 	codeSystems []string
 }
 
+// CountTextBytes returns the total length of the cells' text.
+func (b *Block) CountTextBytes() (size int64) {
+	for _, cells := range b.Columns {
+		for _, cell := range cells {
+			size += int64(len(cell.Text))
+		}
+	}
+	return size
+}
+
 // SkippedRecord is a record that gives no row.
 type SkippedRecord struct {
 	Line  int
@@ -209,6 +221,8 @@ type Table struct {
 	rowSize int
 	// imageFields index the columns of a columnar file whose cells can far exceed rowSize.
 	imageFields []int
+	// rowGroups is nil unless the file is Parquet.
+	rowGroups []parquet.RowGroup
 }
 
 // SubmitFunc receives the decoder of one block. An error stops the read.
