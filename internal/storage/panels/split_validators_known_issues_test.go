@@ -1,0 +1,31 @@
+package panels_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/stalled-panel-keeps-passing-scores.md.
+func TestNodesThatReachAQuorumOnlyTogetherDecideAPanel(t *testing.T) {
+	e := startExchange(t, 1, 6)
+	// Each node reaches four of the five validators.
+	e.connectSites(e.sites[:4], nil, e.nodes...)
+	e.connectSites(e.sites[4:5], nil, e.nodes[0])
+	e.connectSites(e.sites[5:], nil, e.nodes[1])
+	e.registerRelease(0, "batch", nil)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout/2)
+	defer cancel()
+	release, err := e.sites[0].WaitForVerdict(ctx, "batch")
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.NoError(t, err)
+		require.Equal(t, protocol.StateAccepted, release.State)
+	})
+
+	e.connectSites(e.sites[5:], nil, e.nodes[0])
+	e.requireVerdict("batch", protocol.StateAccepted)
+}
