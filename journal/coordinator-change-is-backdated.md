@@ -6,9 +6,17 @@
 preceding event, 15 s before the command began. `add-node` is recorded in the same way. The removal of a storage node had the
 right actor and time.
 
-**Cause.** A membership change carries neither, so `SetCoordinators` repeats the preceding event's time. The operator's `Fence`
-records no event.
+**Cause.** A membership entry carried neither, so `SetCoordinators` repeated the preceding event's time. `declare-lost` had the same
+fault. A learner's promotion records no event. A restore has no operator, and only the change that follows an amendment of it could
+repeat an earlier time.
 
-**Fix.** None yet.
+**Fix.** The entry carries a `protocol.Attribution`: the operator and the leader's time. A declaration spreads with its operator's
+name, because another coordinator may propose the removal. A restore uses its host's time. The ledger uses the attribution from
+cluster version 4 on. An event in the operator's `Fence` would not do: the change may still be refused, and no `Fence` precedes
+the removal by `declare-lost`.
 
-**Test.** `TestAuditTrailNamesTheOperatorWhoRemovedACoordinator` is expected to fail.
+**Cost.** Membership entries and recovery polls have a new field, which 0.5.0 ignores. Below cluster version 4 the event stays
+backdated, because every replica must compute the trail that 0.5.0 does.
+
+**Tests.** `TestAuditTrailNamesTheOperatorWhoRemovedACoordinator`, `TestDeclareLostIsAttributedAndReplayedFromTheArchive`,
+`TestRemovalNamesTheOperatorWhoDeclaredTheLossAtAnyVoter` and `TestCoordinatorChangeIsAttributedFromClusterVersion4`.

@@ -25,8 +25,8 @@ func (s *Server) newDeclareLostRouter() *rpc.Router {
 	return router
 }
 
-func (s *Server) declareLost(_ context.Context, _ protocol.Peer, names []string) (protocol.Empty, error) {
-	return protocol.Empty{}, s.replica.DeclareLost(names)
+func (s *Server) declareLost(_ context.Context, operator protocol.Peer, names []string) (protocol.Empty, error) {
+	return protocol.Empty{}, s.replica.DeclareLost(names, operator.Name)
 }
 
 // hasNewDirectory selects the results whose state a replica syncs. Without a leader, a restarted replica cannot

@@ -28,7 +28,7 @@ func (s *Server) addCoordinator(
 	}); err != nil {
 		return empty, err
 	}
-	if err := s.replica.AddMember(ctx, node); err != nil {
+	if err := s.replica.AddMember(ctx, node, operator.Name); err != nil {
 		return empty, err
 	}
 	return empty, s.waitForCommittedChange(ctx)
@@ -67,7 +67,7 @@ func (s *Server) removeCoordinator(
 	if err := s.commitFence(ctx, operator); err != nil {
 		return protocol.Empty{}, err
 	}
-	if err := s.replica.RemoveMember(ctx, node.Name); err != nil {
+	if err := s.replica.RemoveMember(ctx, node.Name, operator.Name); err != nil {
 		return protocol.Empty{}, err
 	}
 	return protocol.Empty{}, s.waitForCommittedChange(ctx)

@@ -26,3 +26,11 @@ type Coordinators struct {
 	// Learners names the Members that do not vote yet.
 	Learners []string `json:"learners"`
 }
+
+// Attribution gives the audit trail the actor and the time of a change of the coordinators.
+// It is zero in the log entries of releases before 0.6.0.
+type Attribution struct {
+	// Operator is empty if no operator's request caused the change.
+	Operator string `cbor:",omitempty"`
+	TimeMs   int64  `cbor:",omitempty"`
+}

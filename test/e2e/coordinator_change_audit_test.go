@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/audit"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestAuditTrailNamesTheOperatorWhoRemovedACoordinator(t *testing.T) {
@@ -23,9 +22,7 @@ func TestAuditTrailNamesTheOperatorWhoRemovedACoordinator(t *testing.T) {
 	added := listActions()[len(earlier):]
 	require.NotEmpty(t, added)
 
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, slices.ContainsFunc(added, func(action audit.Action) bool {
-			return action.Actor == "operator" && action.TimeMs > earlier[len(earlier)-1].TimeMs
-		}), "the new actions are %+v", added)
-	})
+	require.True(t, slices.ContainsFunc(added, func(action audit.Action) bool {
+		return action.Actor == "operator" && action.TimeMs > earlier[len(earlier)-1].TimeMs
+	}), "the new actions are %+v", added)
 }

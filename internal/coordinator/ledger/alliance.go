@@ -39,10 +39,15 @@ func Initialize(store kv.ReadWriter, genesis *protocol.Genesis) {
 }
 
 // SetCoordinators records a change of the replication group.
-func SetCoordinators(store kv.ReadWriter, nodes []protocol.Node) {
+func SetCoordinators(store kv.ReadWriter, nodes []protocol.Node, attribution protocol.Attribution) {
 	tx := &transaction{ReadWriter: store, result: new(Result)}
-	// A membership change carries no time, so its event repeats that of the preceding event.
-	tx.timeMs = getEvent(tx, trailHead.get(tx).EventCount-1).TimeMs
+	if attribution.TimeMs != 0 && HasClusterVersion(tx, protocol.ClusterVersion4) {
+		tx.actor = protocol.Peer{Name: attribution.Operator, Role: protocol.RoleOperator}
+		tx.timeMs = attribution.TimeMs
+	} else {
+		// Releases before 0.6.0 ignore attribution, and repeat the time of the preceding event.
+		tx.timeMs = getEvent(tx, trailHead.get(tx).EventCount-1).TimeMs
+	}
 	tx.replaceNodeMembers(protocol.RoleCoordinator, alliance.get(tx).Coordinators, nodes)
 	tx.updateAlliance(func(record *allianceRecord) { record.Coordinators = nodes })
 	tx.recordAction(protocol.Event{}, "changed the coordinators to %v", nodes)

@@ -63,7 +63,9 @@ func BenchmarkLargeState(b *testing.B) {
 	added := group.startNewMember()
 	require.NoError(
 		b,
-		group.callLeader(func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, added.self) }),
+		group.callLeader(
+			func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, added.self, "") },
+		),
 	)
 	var maxLatency time.Duration
 	count := uint64(1)

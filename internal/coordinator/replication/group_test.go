@@ -110,7 +110,7 @@ func (g *testGroup) makeConfig(member *testMember) Config {
 		OnSnapshot: func() { member.snapshotCount.Add(1) },
 		Machine: StateMachine{
 			Initialize: func(kv.ReadWriter) {},
-			SetMembers: func(kv.ReadWriter, []protocol.Node) {},
+			SetMembers: func(kv.ReadWriter, []protocol.Node, protocol.Attribution) {},
 			Apply: func(state kv.ReadWriter, command []byte) any {
 				member.applyGate.RLock()
 				defer member.applyGate.RUnlock()

@@ -124,6 +124,7 @@ func Open(config Config) (*Replica, error) {
 		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:             slog.With("replica", identity.Name),
 		Send:               replica.transport.sendMessage,
+		GetTimeMs:          func() int64 { return time.Now().UnixMilli() },
 		OnApplied: func(results []any) {
 			config.OnApplied(results)
 			replica.applied.Broadcast()
@@ -195,20 +196,24 @@ func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
 }
 
 // AddMember adds a learner, which becomes a voter once it runs and has caught up. It is idempotent.
-func (r *Replica) AddMember(ctx context.Context, member protocol.Node) error {
-	return r.callNode(ctx, protocol.CodeOutcomeUnknown, func(finish func(error)) { r.node.AddMember(member, finish) })
+func (r *Replica) AddMember(ctx context.Context, member protocol.Node, operator string) error {
+	return r.callNode(ctx, protocol.CodeOutcomeUnknown, func(finish func(error)) {
+		r.node.AddMember(member, operator, finish)
+	})
 }
 
 // RemoveMember removes a member for good. It is idempotent. A leader that is asked to remove
 // itself transfers its leadership and answers protocol.CodeNotLeader.
-func (r *Replica) RemoveMember(ctx context.Context, name string) error {
-	return r.callNode(ctx, protocol.CodeOutcomeUnknown, func(finish func(error)) { r.node.RemoveMember(name, finish) })
+func (r *Replica) RemoveMember(ctx context.Context, name, operator string) error {
+	return r.callNode(ctx, protocol.CodeOutcomeUnknown, func(finish func(error)) {
+		r.node.RemoveMember(name, operator, finish)
+	})
 }
 
 // DeclareLost lets a recovering replica finish without the named voters, which must not answer.
 // The declaration spreads to the others, and their leader removes the voters.
-func (r *Replica) DeclareLost(names []string) error {
-	return r.runOnNode(func() error { return r.node.DeclareLost(names) })
+func (r *Replica) DeclareLost(names []string, operator string) error {
+	return r.runOnNode(func() error { return r.node.DeclareLost(names, operator) })
 }
 
 // runOnNode calls action on the goroutine of Run, leader or not, and publishes the resulting status.

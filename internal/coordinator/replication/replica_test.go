@@ -141,13 +141,15 @@ func TestLeaderIsReplacedByANewMemberWhileServing(t *testing.T) {
 	group.commitCommands(0, 5)
 	founder := group.members[0]
 	successor := group.startNewMember()
-	removeFounder := func(ctx context.Context, leader *Replica) error { return leader.RemoveMember(ctx, founder.self.Name) }
+	removeFounder := func(ctx context.Context, leader *Replica) error {
+		return leader.RemoveMember(ctx, founder.self.Name, "")
+	}
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(group.callLeader(removeFounder)))
 	for range 2 {
 		require.NoError(
 			t,
 			group.callLeader(
-				func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, successor.self) },
+				func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, successor.self, "") },
 			),
 		)
 		require.NoError(t, group.callLeader(removeFounder))
@@ -156,7 +158,7 @@ func TestLeaderIsReplacedByANewMemberWhileServing(t *testing.T) {
 	group.commitCommands(5, 10)
 	require.Equal(t, []protocol.Node{successor.self}, successor.readStatus().Members)
 	err := group.callLeader(
-		func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, founder.self) },
+		func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, founder.self, "") },
 	)
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err))
 }

@@ -22,7 +22,7 @@ func TestSoleFounderDiscardsTheForkOfAnOldDisk(t *testing.T) {
 			for range 2 {
 				member := group.startNewMember()
 				require.NoError(t, group.callLeader(func(ctx context.Context, leader *Replica) error {
-					return leader.AddMember(ctx, member.self)
+					return leader.AddMember(ctx, member.self, "")
 				}))
 			}
 			waitUntil(t, "all three vote", func() bool { return len(group.waitForLeader().readStatus().Learners) == 0 })

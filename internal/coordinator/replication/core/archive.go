@@ -167,9 +167,9 @@ func newStagedStateReader(store kv.Reader) kv.Reader {
 func (n *Node) replayEntry(state kv.ReadWriter, encoded []byte, previous Membership) Membership {
 	entry := decodeEntry(0, encoded)
 	if isMembershipEntry(entry) {
-		_, membership := decodeMembership(entry)
+		change, membership := decodeMembership(entry)
 		if !slices.Equal(membership.Members, previous.Members) {
-			n.config.Machine.SetMembers(state, slices.Clone(membership.Members))
+			n.config.Machine.SetMembers(state, slices.Clone(membership.Members), decodeAttribution(change))
 		}
 		return membership
 	}

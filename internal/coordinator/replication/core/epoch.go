@@ -99,7 +99,7 @@ func (n *Node) startEpoch(override Override, base *Base, removed []string) {
 			n.config.Machine.SaveBase(state, codec.Marshal(base.dropChecksums()))
 		}
 		membership := n.makeSoleVoterMembership(override.Prepare(state), removed)
-		n.config.Machine.SetMembers(state, slices.Clone(membership.Members))
+		n.config.Machine.SetMembers(state, slices.Clone(membership.Members), n.newAttribution(""))
 		n.log.setMembership(transaction, membership)
 		epoch := max(n.log.metadata.Epoch+1, origin.Epoch+1, readAbandonedEpoch(transaction)+1, override.MinEpoch)
 		n.log.metadata = metadata{Epoch: epoch, HasRecovered: true, Term: 1}

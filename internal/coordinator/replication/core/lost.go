@@ -8,7 +8,7 @@ import (
 
 // DeclareLost lets recovery finish without the named voters, whose disks the operator knows to be
 // destroyed. They count as empty disks, and the next leader removes them. See recovery.go.
-func (n *Node) DeclareLost(names []string) error {
+func (n *Node) DeclareLost(names []string, operator string) error {
 	// A removal is no reason to skip a voter that is still missing: this node has yet to apply it.
 	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		return n.isLost(name) || (n.isRemoved(name) && !slices.Contains(n.missingVoters, name))
@@ -41,18 +41,22 @@ func (n *Node) DeclareLost(names []string) error {
 				"%s does not answer either; start it, or declare it lost too", name)
 		}
 	}
-	if n.recordLost(names) {
+	if n.recordLost(names, slices.Repeat([]string{operator}, len(names))) {
 		n.startPollRound(nil)
 	}
 	return nil
 }
 
-// recordLost reports whether any of names is new.
-func (n *Node) recordLost(names []string) (hasChanged bool) {
-	for _, name := range names {
+// recordLost reports whether any of names is new. operators is parallel to names, unless the sender has no LostBy.
+func (n *Node) recordLost(names, operators []string) (hasChanged bool) {
+	if len(operators) != len(names) {
+		operators = make([]string, len(names))
+	}
+	for index, name := range names {
 		if !n.isLost(name) && name != n.config.Self.Name {
 			n.config.Logger.Warn("a coordinator was declared lost", "name", name)
 			n.lost = append(n.lost, name)
+			n.lostBy = append(n.lostBy, operators[index])
 			hasChanged = true
 		}
 	}
@@ -65,6 +69,6 @@ func (n *Node) isLost(name string) bool { return slices.Contains(n.lost, name) }
 func (n *Node) removeLostMember() {
 	index := slices.IndexFunc(n.lost, n.log.membership.hasMember)
 	if index >= 0 && n.isServing() && !n.leadership.isChangingMembers {
-		n.RemoveMember(n.lost[index], func(error) {})
+		n.RemoveMember(n.lost[index], n.lostBy[index], func(error) {})
 	}
 }

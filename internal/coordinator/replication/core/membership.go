@@ -27,6 +27,12 @@ type Membership struct {
 	Removed []string
 }
 
+// membershipContext is the Context of a membership entry. Releases before 0.6.0 decode it as a Membership.
+type membershipContext struct {
+	Membership
+	Attribution protocol.Attribution `cbor:",omitzero"`
+}
+
 // computeID derives a Raft ID from a name. It avoids zero and the library's reserved IDs.
 func computeID(name string) uint64 {
 	hash := fnv.New64a()
@@ -70,7 +76,7 @@ func excludeName(names []string, excluded string) []string {
 }
 
 // AddMember adds member as a learner, which the leader promotes once it has caught up.
-func (n *Node) AddMember(member protocol.Node, finish func(error)) {
+func (n *Node) AddMember(member protocol.Node, operator string, finish func(error)) {
 	next := n.log.membership
 	conflictIndex := slices.IndexFunc(next.Members, func(other protocol.Node) bool {
 		return computeID(other.Name) == computeID(member.Name) || other.Address == member.Address
@@ -99,13 +105,13 @@ func (n *Node) AddMember(member protocol.Node, finish func(error)) {
 	default:
 		next.Members = append(slices.Clone(next.Members), member)
 		next.Learners = append(slices.Clone(next.Learners), member.Name)
-		n.proposeMembership(raftpb.ConfChangeAddLearnerNode, member.Name, next, finish)
+		n.proposeMembership(raftpb.ConfChangeAddLearnerNode, member.Name, next, operator, finish)
 	}
 }
 
 // RemoveMember removes the named member, unless the others would lack an active quorum.
 // A leader that is asked to remove itself transfers its leadership and refuses.
-func (n *Node) RemoveMember(name string, finish func(error)) {
+func (n *Node) RemoveMember(name, operator string, finish func(error)) {
 	current := n.log.membership
 	next := Membership{
 		Members: slices.DeleteFunc(
@@ -135,7 +141,7 @@ func (n *Node) RemoveMember(name string, finish func(error)) {
 		n.TransferLeadership()
 		finish(n.newNotLeaderError())
 	default:
-		n.proposeMembership(raftpb.ConfChangeRemoveNode, name, next, finish)
+		n.proposeMembership(raftpb.ConfChangeRemoveNode, name, next, operator, finish)
 	}
 }
 
@@ -154,13 +160,15 @@ func (n *Node) promoteLearner() {
 	})
 	if name != "" {
 		next.Learners = excludeName(next.Learners, name)
-		n.proposeMembership(raftpb.ConfChangeAddNode, name, next, func(error) {})
+		n.proposeMembership(raftpb.ConfChangeAddNode, name, next, "", func(error) {})
 	}
 }
 
 // proposeMembership appends an entry that holds both the library's single change and the whole
 // resulting membership, so that recovery can read and apply it without Raft.
-func (n *Node) proposeMembership(kind raftpb.ConfChangeType, name string, next Membership, finish func(error)) {
+func (n *Node) proposeMembership(
+	kind raftpb.ConfChangeType, name string, next Membership, operator string, finish func(error),
+) {
 	leader := n.leadership
 	if leader.isChangingMembers {
 		finish(protocol.NewError(protocol.CodeUnavailable, "another change of the coordinators is in progress"))
@@ -172,11 +180,19 @@ func (n *Node) proposeMembership(kind raftpb.ConfChangeType, name string, next M
 		leader.isChangingMembers = false
 		finish(err)
 	}})
+	context := codec.Marshal(membershipContext{next, n.newAttribution(operator)})
 	data, err := proto.Marshal(
-		&raftpb.ConfChange{Id: &sequence, Type: &kind, NodeId: new(computeID(name)), Context: codec.Marshal(next)},
+		&raftpb.ConfChange{Id: &sequence, Type: &kind, NodeId: new(computeID(name)), Context: context},
 	)
 	assertNoError(err)
 	n.proposeEntries([]*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Data: data}})
+}
+
+func (n *Node) newAttribution(operator string) protocol.Attribution {
+	if n.config.GetTimeMs == nil {
+		return protocol.Attribution{Operator: operator}
+	}
+	return protocol.Attribution{Operator: operator, TimeMs: n.config.GetTimeMs()}
 }
 
 func isMembershipEntry(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }
@@ -188,10 +204,16 @@ func decodeMembership(entry *raftpb.Entry) (change *raftpb.ConfChange, membershi
 	return change, membership
 }
 
+func decodeAttribution(change *raftpb.ConfChange) protocol.Attribution {
+	var context membershipContext
+	assertNoError(codec.Unmarshal(change.Context, &context))
+	return context.Attribution
+}
+
 func (n *Node) applyMembership(transaction Transaction, state kv.ReadWriter, entry *raftpb.Entry) (sequence uint64) {
 	change, membership := decodeMembership(entry)
 	if !slices.Equal(membership.Members, n.log.membership.Members) {
-		n.config.Machine.SetMembers(state, slices.Clone(membership.Members))
+		n.config.Machine.SetMembers(state, slices.Clone(membership.Members), decodeAttribution(change))
 	}
 	n.log.setMembership(transaction, membership)
 	n.recordMembers()

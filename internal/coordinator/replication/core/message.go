@@ -39,6 +39,8 @@ type Poll struct {
 	Removed []string
 	// Lost names the voters that an operator declared lost.
 	Lost []string `cbor:",omitempty"`
+	// LostBy names the operator who declared each element of Lost. Releases before 0.6.0 send none.
+	LostBy []string `cbor:",omitempty"`
 	// Revision is that of the sender's applied membership. Releases before 0.6.0 send none.
 	Revision uint64 `cbor:",omitempty"`
 }
@@ -58,6 +60,8 @@ type PollReply struct {
 	Memberships []Membership
 	// Lost names the voters whose messages the sender ignores.
 	Lost []string `cbor:",omitempty"`
+	// LostBy names the operator who declared each element of Lost. Releases before 0.6.0 send none.
+	LostBy []string `cbor:",omitempty"`
 }
 
 // CopyRequest asks for the next chunk of a peer's log, or of its state if NextIndex is compacted.

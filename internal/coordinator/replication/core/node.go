@@ -30,7 +30,7 @@ type StateMachine struct {
 	// committed. It must not block.
 	Prefetch func(command []byte)
 	// SetMembers records the members, learners included, after each change.
-	SetMembers func(state kv.ReadWriter, members []protocol.Node)
+	SetMembers func(state kv.ReadWriter, members []protocol.Node, attribution protocol.Attribution)
 	// CheckFormat, if set, refuses the state of a backup that this release cannot read.
 	CheckFormat func(state kv.Reader) error
 	// GetStateHash, if set, returns the hash that replicas compare. A state whose hash is zero is
@@ -65,6 +65,8 @@ type Config struct {
 	Random *rand.Rand
 	Logger *slog.Logger
 	Send   func(address string, message *Message)
+	// GetTimeMs, if set, returns the Unix time for a protocol.Attribution. No decision depends on it.
+	GetTimeMs func() int64
 	// NeedsSync, if set, reports whether the writes of the command with this result are synced when it is applied.
 	NeedsSync func(result any) bool
 	// OnApplied receives the results of commands, in log order, once Store shows their writes.
@@ -124,6 +126,8 @@ type Node struct {
 	removed []string
 	// lost names the voters that an operator declared lost. All their messages are ignored.
 	lost []string
+	// lostBy names the operator who declared each element of lost.
+	lostBy []string
 	// missingVoters and isMajorityLost outlast the rounds of a poll, and end with it.
 	missingVoters  []string
 	isMajorityLost bool

@@ -103,7 +103,10 @@ func (n *Node) sendPolls() {
 	slices.Sort(addresses)
 	for _, address := range slices.Compact(addresses) {
 		if address != n.config.Self.Address {
-			poll := &Poll{Round: n.poll.round, Removed: n.removed, Lost: n.lost, Revision: n.log.membership.Revision}
+			poll := &Poll{
+				Round: n.poll.round, Removed: n.removed, Revision: n.log.membership.Revision,
+				Lost: n.lost, LostBy: n.lostBy,
+			}
 			n.sendMessage(address, &Message{Poll: poll})
 		}
 	}
@@ -139,7 +142,7 @@ func (n *Node) makePollReply(round uint64) *PollReply {
 	return &PollReply{
 		Round: round, Term: stored.Term, Last: stored.Last,
 		IsBlank: !stored.HasRecovered, HasRunBefore: n.config.HasRunBefore,
-		Memberships: n.listMemberships(), Lost: n.lost,
+		Memberships: n.listMemberships(), Lost: n.lost, LostBy: n.lostBy,
 	}
 }
 
@@ -147,7 +150,7 @@ func (n *Node) answerPoll(request *Message) {
 	// The sender cannot learn the terms of former members, which may hold its forgotten vote.
 	// From now on they get no vote from this node.
 	n.recordRemoved(request.Poll.Removed)
-	if n.recordLost(request.Poll.Lost) && n.poll != nil {
+	if n.recordLost(request.Poll.Lost, request.Poll.LostBy) && n.poll != nil {
 		n.startPollRound(nil)
 	}
 	sendReply := func(hasBarrier bool) {
@@ -179,7 +182,7 @@ func (n *Node) answerPoll(request *Message) {
 
 func (n *Node) receivePollReply(message *Message) {
 	reply := message.PollReply
-	hasNewLoss := n.recordLost(reply.Lost)
+	hasNewLoss := n.recordLost(reply.Lost, reply.LostBy)
 	if reply.HasBarrier {
 		n.startCopy(message.From, reply.Last, reply.Term)
 		return

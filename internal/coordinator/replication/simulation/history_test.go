@@ -59,7 +59,8 @@ func hashPair(key, value []byte) uint64 {
 type step struct {
 	kv.ReadWriter
 	progress
-	members []protocol.Node
+	members  []protocol.Node
+	operator string
 }
 
 func (s *step) Set(key, value []byte) {
@@ -103,9 +104,11 @@ func wrapMachine(machine core.StateMachine, report func(*step)) core.StateMachin
 			report(executed)
 			return executed.commandID
 		},
-		SetMembers: func(state kv.ReadWriter, members []protocol.Node) {
-			executed := executeStep(state, 0, func(state kv.ReadWriter) { machine.SetMembers(state, members) })
-			executed.members = members
+		SetMembers: func(state kv.ReadWriter, members []protocol.Node, attribution protocol.Attribution) {
+			executed := executeStep(state, 0, func(state kv.ReadWriter) {
+				machine.SetMembers(state, members, attribution)
+			})
+			executed.members, executed.operator = members, attribution.Operator
 			report(executed)
 		},
 	}
@@ -116,6 +119,7 @@ type history struct {
 	// states begins after genesis, which is step 1.
 	states     []progress
 	members    []protocol.Node
+	operator   string // It requested the last change of members.
 	appliedIDs map[uint64]bool
 	refusedIDs map[uint64]bool
 	// leaderIncarnations holds the incarnation that led each term.
@@ -131,7 +135,7 @@ func (h *history) recordStep(executed *step) {
 	}
 	h.states = append(h.states, executed.progress)
 	if executed.members != nil {
-		h.members = executed.members
+		h.members, h.operator = executed.members, executed.operator
 		return
 	}
 	assertTrue(!h.appliedIDs[executed.commandID], "command %d was applied twice", executed.commandID)

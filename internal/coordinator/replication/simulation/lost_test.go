@@ -84,8 +84,8 @@ func (s destructionSchedule) declareLost(names []string) (isAccepted bool) {
 	}
 	s.runOnHost(h, func() {
 		if h.node.GetStatus().IsLeader {
-			h.node.RemoveMember(chooseFrom(s.random, names...), func(error) {})
-		} else if !slices.Contains(names, h.self.Name) && len(h.node.GetStatus().MissingVoters) > 0 && h.node.DeclareLost(names) == nil {
+			h.node.RemoveMember(chooseFrom(s.random, names...), "", func(error) {})
+		} else if !slices.Contains(names, h.self.Name) && len(h.node.GetStatus().MissingVoters) > 0 && h.node.DeclareLost(names, "operator") == nil {
 			isAccepted = true
 			s.recordEvent("declared lost", h)
 		}
@@ -113,7 +113,7 @@ func (s script) declareLostAt(number int, lostNumbers ...int) (err error) {
 		names = append(names, makeMember(lostNumber).Name)
 	}
 	h := s.hosts[number-1]
-	s.runOnHost(h, func() { err = h.node.DeclareLost(names) })
+	s.runOnHost(h, func() { err = h.node.DeclareLost(names, "operator") })
 	return err
 }
 
@@ -179,6 +179,20 @@ func TestEveryReplicaSyncsTheStateOfASelectedCommand(t *testing.T) {
 				require.True(t, s.hasEveryCommand(index+1))
 				require.Equal(t, needsSync, len(h.disk.undoRecords) == 0, h.self.Name)
 			}
+		})
+	}
+}
+
+func TestRemovalNamesTheOperatorWhoDeclaredTheLossAtAnyVoter(t *testing.T) {
+	for number := 2; number <= 5; number++ {
+		runScript(t, 5, func(s script) {
+			s.dropPackets()
+			s.restartHosts(2, 3, 4, 5)
+			s.runTicks(100, 2, 3, 4, 5)
+			require.NoError(t, s.declareLostAt(number, 1))
+			s.runTicks(200, 2, 3, 4, 5)
+			require.Len(t, s.history.members, 4)
+			require.Equal(t, "operator", s.history.operator)
 		})
 	}
 }

@@ -44,7 +44,7 @@ func (s *schedule) runUpgrade() {
 	founders := s.history.members
 	s.workload.machine.Initialize = func(state kv.ReadWriter) {
 		generator.Initialize(state)
-		ledger.SetCoordinators(state, founders)
+		ledger.SetCoordinators(state, founders, protocol.Attribution{})
 	}
 	upgradeRounds := map[*host]int{}
 	for _, h := range s.hosts {

@@ -11,7 +11,7 @@ import (
 func TestRemovedMemberCannotWinWithAForgottenVote(t *testing.T) {
 	runScript(t, 5, func(s script) {
 		leader := s.hosts[0]
-		s.runOnHost(leader, func() { leader.node.RemoveMember(makeMember(2).Name, func(error) {}) })
+		s.runOnHost(leader, func() { leader.node.RemoveMember(makeMember(2).Name, "", func(error) {}) })
 		s.deliverRoundTrip(1, 2, 3, 4, 5)
 		require.Len(t, leader.node.GetStatus().Members, 4)
 		s.runTicks(100, 1) // The leader steps down.

@@ -102,7 +102,7 @@ func (s *restoreSchedule) startHost(h *restoreHost) {
 		Logger:             slog.New(slog.DiscardHandler),
 		Machine: core.StateMachine{
 			Initialize: func(kv.ReadWriter) {},
-			SetMembers: func(kv.ReadWriter, []protocol.Node) {},
+			SetMembers: func(kv.ReadWriter, []protocol.Node, protocol.Attribution) {},
 			Apply: func(state kv.ReadWriter, command []byte) any {
 				state.Set(commandsKey, slices.Concat(state.Get(commandsKey), command))
 				state.Delete(baseKey)

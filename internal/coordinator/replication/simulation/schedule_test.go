@@ -214,9 +214,9 @@ func (s *schedule) changeMembership(leader *host) {
 		}
 	}
 	if len(status.Members) == s.size && len(s.hosts) < maxHostCount {
-		leader.node.AddMember(s.addHost().self, recordSuccess("member added"))
+		leader.node.AddMember(s.addHost().self, "", recordSuccess("member added"))
 	} else if name := chooseFrom(s.random, status.Members...).Name; len(status.Members)-len(status.Learners) > s.size || slices.Contains(status.Learners, name) {
-		leader.node.RemoveMember(name, recordSuccess("member removed"))
+		leader.node.RemoveMember(name, "", recordSuccess("member removed"))
 	}
 }
 

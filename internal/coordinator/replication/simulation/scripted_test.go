@@ -266,7 +266,7 @@ func TestLaggingFollowerCopiesTheStateWhileTheQuorumNeedsIt(t *testing.T) {
 func TestSoleSurvivorLearnsOfTheRemovalFromTheFormerMember(t *testing.T) {
 	runScript(t, 2, func(s script) {
 		survivor := s.hosts[0]
-		s.runOnHost(survivor, func() { survivor.node.RemoveMember(s.hosts[1].self.Name, func(error) {}) })
+		s.runOnHost(survivor, func() { survivor.node.RemoveMember(s.hosts[1].self.Name, "", func(error) {}) })
 		s.deliverFrom(1, 2)
 		s.runTicks(100, 1)
 		s.dropPackets()
@@ -310,7 +310,7 @@ func TestEmptyDisksOnAMajorityAreNotAFreshStart(t *testing.T) {
 func TestReadsFinishAfterTheOnlyFollowerIsRemoved(t *testing.T) {
 	runScript(t, 2, func(s script) {
 		leader := s.hosts[0]
-		s.runOnHost(leader, func() { leader.node.RemoveMember(s.hosts[1].self.Name, func(error) {}) })
+		s.runOnHost(leader, func() { leader.node.RemoveMember(s.hosts[1].self.Name, "", func(error) {}) })
 		s.runOnHost(leader, func() { s.requestRead(leader) })
 		s.runTicks(10, 1, 2)
 		require.Len(t, s.history.members, 1)

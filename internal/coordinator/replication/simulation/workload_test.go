@@ -36,7 +36,7 @@ func newRegisterWorkload(seed uint64) workload {
 	return workload{
 		machine: core.StateMachine{
 			Initialize: func(kv.ReadWriter) {},
-			SetMembers: func(kv.ReadWriter, []protocol.Node) {},
+			SetMembers: func(kv.ReadWriter, []protocol.Node, protocol.Attribution) {},
 			Apply: func(state kv.ReadWriter, command []byte) any {
 				if len(command) == 1 {
 					state.Delete(command)
