@@ -561,3 +561,29 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [withdrawal-at-midnight-utc](withdrawal-at-midnight-utc.md) | A blank withdrawal at 08:00+08:00 removes nothing |
 | [directories-beside-a-link](directories-beside-a-link.md) | `cluster`, `audit` and the Go client use another directory for `..` after a link |
 | [mixed-units-in-one-column](mixed-units-in-one-column.md) | Values in different units entered one column without an issue |
+| [binary-ids-normalized-as-text](binary-ids-normalized-as-text.md) | A binary patient ID that is valid UTF-8 is normalized as text |
+| [cluster-in-a-linked-working-directory](cluster-in-a-linked-working-directory.md) | `cluster down` in a linked working directory stops another cluster |
+| [coordinator-change-is-backdated](coordinator-change-is-backdated.md) | The audit trail backdates a change of the coordinators, and omits its operator |
+| [data-directory-of-another-alliance](data-directory-of-another-alliance.md) | One storage node with another alliance's data gets the ledger replaced |
+| [declare-lost-skips-discovery](declare-lost-skips-discovery.md) | `declare-lost` does not discover replaced coordinators |
+| [generator-noise-with-two-classes](generator-noise-with-two-classes.md) | Privacy noise gets honest generators with two classes rejected |
+| [images-beside-a-linked-manifest](images-beside-a-linked-manifest.md) | A manifest behind a link reads its images from another directory |
+| [leadership-alternates](leadership-alternates.md) | Two coordinators that no storage node reaches pass the leadership back and forth |
+| [npz-labels-ignore-values](npz-labels-ignore-values.md) | The mapping's `values` is ignored for numeric `.npz` labels |
+| [npz-source-falls-back-to-labels](npz-source-falls-back-to-labels.md) | A label's `source` that an `.npz` file lacks falls back to `labels` |
+| [padded-int96-page-refused](padded-int96-page-refused.md) | INT96 timestamps from fastparquet are refused as corrupt |
+| [parquet-images-exceed-memory-bound](parquet-images-exceed-memory-bound.md) | One patient's images in a Parquet file exceed the memory bound |
+| [renewal-keeps-a-forked-checkpoint](renewal-keeps-a-forked-checkpoint.md) | A renewal does not repair a reader with a forked key history |
+| [repeated-removal-of-a-coordinator](repeated-removal-of-a-coordinator.md) | The repeat of a coordinator's `remove-node` fails |
+| [repeated-remove-node-of-a-coordinator-fails](repeated-remove-node-of-a-coordinator-fails.md) | The repeat of a coordinator's `remove-node` fails |
+| [repeated-restore-accepts-an-unauthorized-certificate](repeated-restore-accepts-an-unauthorized-certificate.md) | A repeated restore accepts the certificate of a key replacement that it undid |
+| [retirement-locks-out-old-disk](retirement-locks-out-old-disk.md) | `retire-keys` locks out a coordinator whose profile predates the rotation |
+| [root-restore-locks-ledger](root-restore-locks-ledger.md) | After root's `restore` on an empty disk, the coordinator cannot start |
+| [skipped-file-after-restart](skipped-file-after-restart.md) | A restart during a later migration hid a skipped file |
+| [skipped-file-with-stopped-holder](skipped-file-with-stopped-holder.md) | A removed node left with a skipped file's shard while another holder was down |
+| [stalled-panel-keeps-passing-scores](stalled-panel-keeps-passing-scores.md) | A stalled panel is handed over without its passing scores |
+| [storage-catch-up-over-a-slow-link](storage-catch-up-over-a-slow-link.md) | A storage node never catches up over a slow link |
+| [test-codes-ignore-system-and-case](test-codes-ignore-system-and-case.md) | A test code matches another test's in another system or case |
+| [unfinished-rotation-keeps-stolen-keys](unfinished-rotation-keeps-stolen-keys.md) | The theft procedure keeps the keys of an unfinished rotation |
+| [unreadable-directory-omitted](unreadable-directory-omitted.md) | An unreadable directory of an export is omitted without an issue |
+| [xlsx-booleans-ignore-values](xlsx-booleans-ignore-values.md) | A workbook's booleans do not match `TRUE` and `FALSE` in `values` |

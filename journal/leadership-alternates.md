@@ -9,6 +9,7 @@ With only the leader cut off, a batch was accepted after 14 s.
 **Cause.** Among equally current voters, `TransferLeadership` chooses the lowest Raft ID. `isUnreachableLeader` learns which
 coordinators the storage nodes call, but that does not affect the choice.
 
-**Fix.** None yet.
+**Fix.** The leader prefers the voters that the most storage nodes call. One with a wrong clock prefers those that differ from it.
+A remaining tie goes to the next Raft ID in cyclic order.
 
-**Test.** `TestRepeatedLeadershipTransfersLeaveAMinority` is expected to fail.
+**Tests.** `TestRepeatedLeadershipTransfersLeaveAMinority`, `TestLeadershipGoesToAPreferredVoter`.

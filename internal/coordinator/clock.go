@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -21,39 +20,46 @@ const (
 // refuses valid certificates and invitations, but keeps its quorum over open connections.
 func (s *Server) monitorClock(ctx context.Context) {
 	for rpc.Sleep(ctx, clockCheckInterval) == nil {
-		if s.isLeaderWithWrongClock(ctx) {
+		if successors, isWrong := s.isLeaderWithWrongClock(ctx); isWrong {
 			slog.Warn("transferring the leadership, because this host's clock differs from most coordinators' clocks",
 				"min_offset", maxLeaderClockOffset)
-			_ = s.replica.TransferLeadership() // It fails only when the server stops.
+			_ = s.replica.TransferLeadership(successors...) // It fails only when the server stops.
 		}
 	}
 }
 
 // isLeaderWithWrongClock reports that a majority of the voters are ahead of this leader, or a majority behind it.
-// That is never true of the median clock, so the transfers end even if all clocks differ.
-func (s *Server) isLeaderWithWrongClock(ctx context.Context) bool {
+// successors names that majority. Each transfer to it moves toward the median clock, which is never wrong.
+func (s *Server) isLeaderWithWrongClock(ctx context.Context) (successors []string, _ bool) {
 	status, _ := s.replica.GetStatus()
 	if !status.IsLeader {
-		return false
+		return nil, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeProbeTimeout)
 	defer cancel()
-	var aheadCount, behindCount atomic.Int64
+	offsets := make([]time.Duration, len(status.Members))
 	var probes sync.WaitGroup
-	for _, member := range status.Members {
+	for index, member := range status.Members {
 		if member.Address == s.GetAddress() || slices.Contains(status.Learners, member.Name) {
 			continue
 		}
 		probes.Go(func() {
-			switch offset, err := s.client.GetClockOffset(ctx, member.Address); {
-			case err != nil:
-			case offset > maxLeaderClockOffset:
-				aheadCount.Add(1)
-			case offset < -maxLeaderClockOffset:
-				behindCount.Add(1)
+			if offset, err := s.client.GetClockOffset(ctx, member.Address); err == nil {
+				offsets[index] = offset
 			}
 		})
 	}
 	probes.Wait()
-	return 2*int(max(aheadCount.Load(), behindCount.Load())) > len(status.Members)-len(status.Learners)
+	var aheadNames, behindNames []string
+	for index, member := range status.Members {
+		if offsets[index] > maxLeaderClockOffset {
+			aheadNames = append(aheadNames, member.Name)
+		} else if offsets[index] < -maxLeaderClockOffset {
+			behindNames = append(behindNames, member.Name)
+		}
+	}
+	if successors = aheadNames; len(behindNames) > len(aheadNames) {
+		successors = behindNames
+	}
+	return successors, 2*len(successors) > len(status.Members)-len(status.Learners)
 }

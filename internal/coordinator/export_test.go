@@ -33,7 +33,8 @@ func (f baselineFilter) Set(key, value []byte) {
 
 // IsLeaderWithWrongClock runs one check of monitorClock.
 func (s *Server) IsLeaderWithWrongClock(ctx context.Context) bool {
-	return s.isLeaderWithWrongClock(ctx)
+	_, isWrong := s.isLeaderWithWrongClock(ctx)
+	return isWrong
 }
 
 // HasDriver reports that startDriver has run for the current term.

@@ -25,22 +25,24 @@ const (
 // until ctx ends.
 func (s *Server) monitorReachability(ctx context.Context) {
 	for unreachableCount := 0; rpc.Sleep(ctx, reachabilityInterval) == nil; {
-		if !s.isUnreachableLeader(ctx) && !s.isLeaderWithoutHandshakes(ctx) {
+		successors, isUnreachable := s.isUnreachableLeader(ctx)
+		if !isUnreachable && !s.isLeaderWithoutHandshakes(ctx) {
 			unreachableCount = 0
 		} else if unreachableCount++; unreachableCount == minUnreachableCount {
 			unreachableCount = 0
 			slog.Warn("transferring the leadership, because other nodes cannot connect to this host")
-			_ = s.replica.TransferLeadership() // It fails only when the server stops.
+			_ = s.replica.TransferLeadership(successors...) // It fails only when the server stops.
 		}
 	}
 }
 
 // isUnreachableLeader reports that a majority of the storage nodes call the coordinators, but not this leader.
-func (s *Server) isUnreachableLeader(ctx context.Context) bool {
+// successors names the other voters that the most storage nodes call, since another may have the same fault.
+func (s *Server) isUnreachableLeader(ctx context.Context) (successors []string, _ bool) {
 	status, _ := s.replica.GetStatus()
 	// A refused call is not recorded as a contact.
 	if !status.IsLeader || status.Origin != nil || s.history.loss.Load() != nil {
-		return false
+		return nil, false
 	}
 	nodes := s.loadDirectory().GetTargetNodes()
 	isMajority := func(names []string) bool {
@@ -49,13 +51,22 @@ func (s *Server) isUnreachableLeader(ctx context.Context) bool {
 	}
 	callers := s.listCallingStorageNodes()
 	if isMajority(callers) {
-		return false
+		return nil, false
 	}
 	reports, _ := callNodes(ctx, s.client, status.Members, protocol.GetReplicaReport, protocol.Empty{})
-	for _, report := range reports {
+	maxCallerCount := 0
+	for index, report := range reports {
 		callers = append(callers, report.CallingStorageNodes...)
+		name, callerCount := status.Members[index].Name, len(report.CallingStorageNodes)
+		if name == s.client.Identity.Name || slices.Contains(status.Learners, name) || callerCount < maxCallerCount {
+			continue
+		}
+		if callerCount > maxCallerCount {
+			successors, maxCallerCount = nil, callerCount
+		}
+		successors = append(successors, name)
 	}
-	return isMajority(callers) && !isMajority(s.listCallingStorageNodes())
+	return successors, isMajority(callers) && !isMajority(s.listCallingStorageNodes())
 }
 
 // isLeaderWithoutHandshakes reports that this leader keeps its quorum, although a new connection to each

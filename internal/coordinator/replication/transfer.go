@@ -1,9 +1,10 @@
 package replication
 
 // TransferLeadership asks the most up-to-date active voter to take over, if this replica leads.
-func (r *Replica) TransferLeadership() error {
+// It prefers those in preferredNames.
+func (r *Replica) TransferLeadership(preferredNames ...string) error {
 	return r.runOnNode(func() error {
-		r.node.TransferLeadership()
+		r.node.TransferLeadership(preferredNames...)
 		return nil
 	})
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -111,18 +112,21 @@ func (n *Node) isActive(id uint64) bool {
 }
 
 // TransferLeadership asks the most up-to-date active voter to take over, and reports whether
-// this node leads and has such a successor.
-func (n *Node) TransferLeadership() bool {
+// this node leads and has such a successor. It selects among preferredNames if one of them is such a voter.
+func (n *Node) TransferLeadership(preferredNames ...string) bool {
 	if n.leadership == nil {
 		return false
 	}
 	var successorID, successorMatch, successorTick uint64
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == n.id || progress.IsLearner || !n.isActive(id) {
+		isPreferred := slices.ContainsFunc(preferredNames, func(name string) bool { return computeID(name) == id })
+		if id == n.id || progress.IsLearner || !n.isActive(id) || (len(preferredNames) > 0 && !isPreferred) {
 			return
 		}
 		lastTick := n.peers[id].lastMessageTick
-		if progress.Match > successorMatch || (progress.Match == successorMatch && lastTick > successorTick) {
+		// The next ID in cyclic order breaks a tie, so that two faulty hosts do not keep choosing each other.
+		if successorID == raft.None || cmp.Or(cmp.Compare(progress.Match, successorMatch),
+			cmp.Compare(lastTick, successorTick), cmp.Compare(successorID-n.id, id-n.id)) > 0 {
 			successorID = id
 			successorMatch = progress.Match
 			successorTick = lastTick
@@ -130,6 +134,8 @@ func (n *Node) TransferLeadership() bool {
 	})
 	if successorID != raft.None {
 		n.raft.TransferLeader(successorID)
+	} else if len(preferredNames) > 0 {
+		return n.TransferLeadership()
 	}
 	return successorID != raft.None
 }
