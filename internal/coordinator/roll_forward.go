@@ -309,9 +309,10 @@ func (s *Server) loadNewestArchive(
 	load func(io.Reader, func(kv.ReadWriter) []protocol.Node) error,
 ) (isLoaded bool, problems nodeFailures) {
 	ends, failures := callNodes(ctx, s.client, nodes, protocol.GetArchivePosition, protocol.Empty{})
+	s.rejectForeignArchives(ctx, nodes, ends, failures)
 	var newerIndexes []int
 	for index, end := range ends {
-		if base.Lacks(end) {
+		if failures[index] == nil && base.Lacks(end) {
 			newerIndexes = append(newerIndexes, index)
 		}
 	}

@@ -113,6 +113,10 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 }
 
 func (s *Server) openReplica(directory string, onFatal func(error)) (err error) {
+	// Opening the database rewrites its files.
+	if err := s.client.Identity.CheckAllianceMarker(); err != nil {
+		return err
+	}
 	prefetcher := ledger.NewPrefetcher(s.loadSigningKeys, s.background.Go)
 	s.replica, err = replication.Open(replication.Config{
 		Directory: directory,
@@ -127,6 +131,12 @@ func (s *Server) openReplica(directory string, onFatal func(error)) (err error) 
 			LoadBase:     ledger.LoadRestoreBase,
 			SaveBase:     ledger.SaveRestoreBase,
 		},
+		CheckState: func(store kv.Reader) error {
+			if err := ledger.CheckFormat(store); err != nil {
+				return err
+			}
+			return s.client.Identity.BindDataDirectory(ledger.GetDirectory(store))
+		},
 		NeedsSync:  hasNewDirectory,
 		OnApplied:  s.handleResults,
 		OnSnapshot: s.invalidateDirectory,
@@ -135,6 +145,7 @@ func (s *Server) openReplica(directory string, onFatal func(error)) (err error) 
 	if err != nil {
 		return err
 	}
+	// An empty store has now taken the cluster version of the profile's genesis.
 	if err := readLocal(s, ledger.CheckFormat); err != nil {
 		return errors.Join(err, s.replica.Close())
 	}

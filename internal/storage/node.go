@@ -118,6 +118,9 @@ func (n *Node) openData(directory string, options Options) (err error) {
 	if isLocked, err := n.lock.TryLock(); !isLocked {
 		return cmp.Or(err, fmt.Errorf("another storage node is using %s; stop it first", directory))
 	}
+	if err := n.client.Identity.BindDataDirectory(n.members.GetSnapshot().Directory); err != nil {
+		return err
+	}
 	garbage := repair.NewGarbageQueue(options.CollectionDelay)
 	n.disk, err = filestore.OpenDisk(filepath.Join(directory, "shards"), options.DiskCapacity, garbage.AddCandidate)
 	if err != nil {

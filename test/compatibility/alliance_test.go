@@ -88,10 +88,10 @@ func (a *alliance) issueCredentials() {
 		"cirrus-compatibility",
 	)
 	require.NoError(t, err)
-	// A ledger that has rotated its keys names the authority. Any other gets a new one, and the exchange key
-	// of a fixed seed.
+	// A ledger that has rotated its keys names the authority, and so do data directories after an earlier call.
+	// Any other gets a new one, and the exchange key of a fixed seed.
 	operatorDirectory := a.getPath(pki.OperatorName)
-	if len(a.listPaths(pki.OperatorName+"/key-history.json")) == 0 {
+	if len(a.listPaths(pki.OperatorName+"/key-history.json"))+len(a.listPaths(pki.OperatorName+"/ca-key.pem")) == 0 {
 		founderDirectory := t.TempDir()
 		_, err := pki.CreateAlliance(founderDirectory, []string{"unused.invalid:1"}, []string{"unused.invalid:2"})
 		require.NoError(t, err)

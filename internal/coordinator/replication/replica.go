@@ -6,6 +6,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -52,6 +53,8 @@ type Config struct {
 	// Client calls the peers. Its identity supplies this replica's name, address and genesis.
 	Client  *rpc.Client
 	Machine StateMachine
+	// CheckState, if set, can refuse the stored state before the replica changes it or sends a message.
+	CheckState func(state kv.Reader) error
 	// NeedsSync, if set, reports whether the writes of the command with this result are synced when it is applied.
 	NeedsSync func(result any) bool
 	// OnApplied, if set, receives the results of commands on every replica, in log order, after
@@ -97,6 +100,11 @@ func Open(config Config) (*Replica, error) {
 	store, err := pebblestore.Open(config.Directory, config.OnFatal)
 	if err != nil {
 		return nil, err
+	}
+	if config.CheckState != nil {
+		if err := config.CheckState(core.NewStateReader(store)); err != nil {
+			return nil, errors.Join(err, store.Close())
+		}
 	}
 	identity := config.Client.Identity
 	replica := &Replica{

@@ -63,9 +63,16 @@ func Open(directory string, options Options) (*Server, error) {
 	// A cache that named itself as its cache would wait for itself.
 	client.Identity.Cache = ""
 	dataDirectory := filepath.Join(directory, pki.DataDirectory)
+	if err := durable.MakeDirectory(dataDirectory); err != nil {
+		return nil, err
+	}
+	members := membership.NewTracker(client, filepath.Join(dataDirectory, "directory"))
+	if err := client.Identity.BindDataDirectory(members.GetSnapshot().Directory); err != nil {
+		return nil, err
+	}
 	s := &Server{
 		client:  client,
-		members: membership.NewTracker(client, filepath.Join(dataDirectory, "directory")),
+		members: members,
 		nodes:   transfer.NewNodes(client),
 		memory:  filecache.New(options.MemorySize),
 		disk:    diskcache.New(filepath.Join(dataDirectory, "files-v2"), options.DiskSize),
@@ -76,7 +83,6 @@ func Open(directory string, options Options) (*Server, error) {
 	})
 	earlierFiles := filepath.Join(dataDirectory, "files-v1")
 	return s, errors.Join(
-		durable.MakeDirectory(dataDirectory),
 		os.RemoveAll(earlierFiles),
 		s.disk.EvictFiles(options.DiskSize),
 	)

@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto"
 	"crypto/ecdsa"
+	"crypto/x509"
 	"errors"
 
 	"cirrus.example/cirrus/internal/format/digest"
@@ -28,14 +29,21 @@ func (i *Identity) SignDirectory(directoryDigest digest.Digest) (signatures [][]
 
 // VerifyDirectory returns an error unless an authority that is not retired has signed directory.
 func (i *Identity) VerifyDirectory(directory *protocol.Directory) error {
+	if !isSignedByAny(directory, i.current.Load().listTrustedAuthorities()) {
+		return errors.New("the directory has no signature of a trusted authority")
+	}
+	return nil
+}
+
+func isSignedByAny(directory *protocol.Directory, authorities []*x509.Certificate) bool {
 	directoryDigest := directory.ComputeDigest()
-	for _, authority := range i.current.Load().listTrustedAuthorities() {
+	for _, authority := range authorities {
 		publicKey, isECDSA := authority.PublicKey.(*ecdsa.PublicKey)
 		for _, signature := range directory.Signatures {
 			if isECDSA && ecdsa.VerifyASN1(publicKey, directoryDigest[:], signature) {
-				return nil
+				return true
 			}
 		}
 	}
-	return errors.New("the directory has no signature of a trusted authority")
+	return false
 }

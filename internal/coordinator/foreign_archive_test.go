@@ -9,7 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
+	"cirrus.example/cirrus/internal/storage"
 )
 
 // See journal/data-directory-of-another-alliance.md.
@@ -28,10 +28,10 @@ func TestRestoreIgnoresTheArchiveOfAnotherAlliance(t *testing.T) {
 	dataDirectory := e.getDataDirectory(e.StorageNodes[2].Name)
 	require.NoError(t, os.RemoveAll(dataDirectory))
 	require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(trial.getDataDirectory(trial.StorageNodes[0].Name))))
-	e.runStorageNodeAt(2)
+	_, err := storage.Open(e.GetProfileDirectory(e.StorageNodes[2].Name), storage.Options{})
+	require.ErrorContains(t, err, "holds the data of another alliance")
 	e.loseAndRestore(nil)
 	coordinatortest.Call(t, e.OperatorClient, protocol.CatchUp, protocol.CatchUpRequest{})
 
-	memberNames := e.listMemberNames()
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, memberNames, "member") })
+	require.Contains(t, e.listMemberNames(), "member")
 }

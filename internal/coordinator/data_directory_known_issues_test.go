@@ -1,0 +1,28 @@
+package coordinator_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/unidentified-data-stops-the-exchange.md.
+func TestUnidentifiedForeignArchiveDoesNotStopTheExchange(t *testing.T) {
+	t.Parallel()
+	trial, e := startWithStoppedArchives(t, 20), startWithStoppedArchives(t, 0)
+	e.copyUnidentifiedDataFrom(trial, "storage-3")
+	for index := range e.StorageNodes {
+		e.runStorageNodeAt(index)
+		e.waitForArchiveAndCatalog(index)
+	}
+	// This repeats the node's own poll, so that the leader has seen one.
+	request := protocol.ArchiveRequest{Archive: e.getArchiveEnd(2), IsImmediate: true}
+	address := e.Coordinators[0].Address
+	_, _ = rpc.Call(t.Context(), e.OpenClient("storage-3"), address, protocol.PollArchive, request)
+	_, err := rpc.Call(t.Context(), e.OperatorClient, address, protocol.GetStatus, protocol.Empty{})
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
