@@ -12,10 +12,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/replication"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -60,6 +62,8 @@ func DownloadBackup(ctx context.Context, operator *rpc.Client, output io.Writer)
 // The ledger is that of backup, or the coordinator's own if backup is nil, or else a storage node's
 // archive. Once the coordinator runs, it replays what the archives hold beyond that.
 func RestoreLedger(ctx context.Context, directory string, backup io.Reader) error {
+	// Root may restore for the coordinator's user. A failed restore creates files too.
+	defer durable.InheritTreeOwner(directory, pki.DataDirectory)
 	s, err := Open(directory, nil)
 	if err != nil {
 		return err

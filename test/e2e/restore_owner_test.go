@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestLedgerThatRootRestoresBelongsToTheOwnerOfTheProfile(t *testing.T) {
@@ -28,5 +26,13 @@ func TestLedgerThatRootRestoresBelongsToTheOwnerOfTheProfile(t *testing.T) {
 
 	runCommand("cirrus", "alliance", "restore", "--dir", profileDirectory, "--force-quorum").requireExitStatus(t, 0)
 	paths := listFilesOfOtherUsers(t, dataDirectory)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, paths) })
+	require.Empty(t, paths)
+
+	// A restore that fails has created the data directory and the database by then.
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	backupPath := a.getPath("corrupt.backup")
+	require.NoError(t, os.WriteFile(backupPath, []byte("corrupt"), 0o600))
+	runCommand("cirrus", "alliance", "restore", "--dir", profileDirectory, "--backup", backupPath).
+		requireExitStatus(t, 1)
+	require.Empty(t, listFilesOfOtherUsers(t, dataDirectory))
 }

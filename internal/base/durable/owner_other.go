@@ -9,3 +9,6 @@ import (
 
 // copyOwner does nothing, because this system has no numeric owners.
 func copyOwner(*os.File, fs.FileInfo) {}
+
+// InheritTreeOwner does nothing, because this system has no numeric owners.
+func InheritTreeOwner(_, _ string) {}

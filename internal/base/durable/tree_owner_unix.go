@@ -1,0 +1,59 @@
+//go:build unix
+
+package durable
+
+import (
+	"os"
+	"syscall"
+)
+
+// InheritTreeOwner gives the entry name of directory, and everything under it, the owner of its parent directory if
+// root owns it. It follows no symbolic link under directory. It ignores errors, because some file systems have no owners.
+func InheritTreeOwner(directory, name string) {
+	if os.Geteuid() != 0 {
+		return
+	}
+	if parent, err := os.OpenRoot(directory); err == nil {
+		inheritTreeOwner(parent, name)
+		_ = parent.Close()
+	}
+}
+
+func inheritTreeOwner(parent *os.Root, name string) {
+	parentInfo, err := parent.Stat(".")
+	if err != nil {
+		return
+	}
+	info, err := parent.Lstat(name)
+	// A file with several hard links may also be outside the tree.
+	if err != nil || !info.IsDir() && (!info.Mode().IsRegular() || info.Sys().(*syscall.Stat_t).Nlink != 1) {
+		return
+	}
+	// The parent's owner may replace name with a link or a FIFO at any time.
+	file, err := parent.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return
+	}
+	defer func() { _ = file.Close() }()
+	if opened, err := file.Stat(); err != nil || !os.SameFile(info, opened) {
+		return
+	}
+	if info.Sys().(*syscall.Stat_t).Uid == 0 && !isWorldWritable(parentInfo) {
+		copyOwner(file, parentInfo)
+		_ = file.Sync()
+	}
+	if !info.IsDir() {
+		return
+	}
+	directory, err := parent.OpenRoot(name)
+	if err != nil {
+		return
+	}
+	defer func() { _ = directory.Close() }()
+	if opened, err := directory.Stat("."); err == nil && os.SameFile(info, opened) {
+		childNames, _ := file.Readdirnames(0)
+		for _, childName := range childNames {
+			inheritTreeOwner(directory, childName)
+		}
+	}
+}
