@@ -55,6 +55,9 @@ func (c *Client) loadState() error {
 	if err == nil && c.saved.FormatVersion != stateFormatVersion {
 		err = fmt.Errorf("format_version is %d; expected %d", c.saved.FormatVersion, stateFormatVersion)
 	}
+	if err == nil {
+		c.discardReplacedState(&c.saved)
+	}
 	if err == nil && c.saved.Checkpoint != "" {
 		c.trusted, err = c.openSavedCheckpoint(c.saved.Checkpoint)
 		if err != nil {
@@ -69,6 +72,24 @@ func (c *Client) loadState() error {
 	c.nodes.SetAddresses(rpc.ListAddresses(c.saved.Directory.StorageNodes))
 	c.rpc.RecordStorageNodes(c.saved.Directory.StorageNodes)
 	return nil
+}
+
+// discardReplacedState clears state if a join has replaced its key history by another branch. It keeps a
+// checkpoint that a key of the current history signs, so a rollback behind that is still detected.
+func (c *Client) discardReplacedState(state *savedState) {
+	if !c.rpc.Identity.IsReplacedHistory(state.KeyHistory) {
+		return
+	}
+	// The directory revisions of two branches are not comparable.
+	state.KeyHistory, state.Directory = nil, protocol.Directory{}
+	// The profile may have keys that this process lacks.
+	verifier, err := pki.LoadPoolVerifier(c.rpc.Identity.Directory)
+	if err != nil || verifier.Name() != c.GetPoolID() {
+		return
+	}
+	if _, err := poollog.OpenCheckpoint(state.Checkpoint, verifier.WithRetiredKeys()); err != nil {
+		state.Checkpoint = ""
+	}
 }
 
 // openSavedCheckpoint accepts a key that was retired after this profile had verified the checkpoint.
@@ -97,6 +118,7 @@ func (c *Client) readStateFile() (file stateFile) {
 	if json.Unmarshal(file.document, &file.state) != nil {
 		return stateFile{}
 	}
+	c.discardReplacedState(&file.state)
 	c.rpc.RecordKeyHistory(file.state.KeyHistory)
 	if tree, err := c.openSavedCheckpoint(file.state.Checkpoint); err == nil {
 		file.tree = tree

@@ -8,6 +8,13 @@ a new pool ID, until `POOL_ID.state.json` was deleted (2 of 2 runs). A reader th
 
 **Cause.** The join replaces the key history, so `loadState` has no key for the saved checkpoint.
 
-**Fix.** None yet.
+**Fix.** A client that reads a state file whose `key_history` is validly signed, but forks from the profile's, discards that history
+and the saved directory. It discards the checkpoint only if no key of the profile, retired or not, signs it. Any other checkpoint
+that does not verify still fails the open. Deleting the file in `join` would not suffice, because a gateway that outlives the join
+saves its state again.
 
-**Test.** `TestReaderWithAForkedKeyHistoryReadsAfterARenewal` is expected to fail.
+**Cost.** A reader whose checkpoint only the other branch signs forgets the newest version that it has verified, and trusts the next
+one as a new reader does. A checkpoint of a key that both branches share still detects a rollback.
+
+**Tests.** `TestReaderWithAForkedKeyHistoryReadsAfterARenewal`, `TestReplacedKeyHistoryKeepsACheckpointOfACommonKey` and
+`TestReplacedKeyHistoryDiscardsOnlyTheStateOfItsBranch`.

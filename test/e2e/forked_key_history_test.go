@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestReaderWithAForkedKeyHistoryReadsAfterARenewal(t *testing.T) {
@@ -38,5 +36,5 @@ func TestReaderWithAForkedKeyHistoryReadsAfterARenewal(t *testing.T) {
 	runCommand("cirrus", "join", "--invitation", invitationPath, "--dir", a.getPath("reader")).requireExitStatus(t, 0)
 
 	result := a.runAs("reader", "pool", "versions")
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, result.exitStatus, result.stderr) })
+	require.Zero(t, result.exitStatus, result.stderr)
 }
