@@ -10,7 +10,26 @@ The repeated restore undoes that, and `resume` names the founder. Both the found
 **Cause.** A member whose key was never replaced has no `KeyDigest`, so every certificate with its name is valid. The ledger
 does not know the founder's own key, because the founder issues its own certificate.
 
-**Fix.** Open, and not attempted. It needs a list of refused keys in the directory, which every node must check. To revoke the
-certificate, invite a second operator and let it run `invite --new-key` for the founder.
+**Fix.** From cluster version 4, a repeated restore lists the key of each unauthorized join, also by `invite --renew`, in the
+operator's `refused_key_digests`, which every node checks. `renew-certificate` refuses an operator's request for another key,
+because the list would lack that key.
 
-**Test.** `TestRepeatedRestoreRefusesTheCertificateOfAnUnauthorizedKeyReplacement` is expected to fail.
+The founder may redeem the unauthorized invitation itself, so to refuse every such key would lock it out. Two kinds stay valid:
+
+- The operator's own key. For the founder, the ledger records the key of its first command at version 4.
+- A key that overwrote it. `join` signs the new key's digest with the key that it finds in the directory.
+
+**Cost.** One new field each in the directory, the join request and the join command. The last operator has no valid key if it
+redeemed an unauthorized `invite --new-key` without that signature and kept no copy of its earlier key: it had lost its
+directory, or ran `join` of 0.5.0. The ledger cannot tell that from a theft.
+
+**Limits.** These follow from the code, and were not reproduced.
+
+- Nothing is refused for a founder that sent no command at version 4, neither in the archive nor before the join.
+- Only operators' joins are recorded, so another role's certificate from an unauthorized `invite --renew` stays valid.
+- Storage nodes do not report a lost refusal, so a later restore without any archive that has it admits the key again.
+
+**Tests.** `TestRepeatedRestoreRefusesTheCertificateOfAnUnauthorizedKeyReplacement`,
+`TestRepeatedRestoreRefusesNoKeyOfTheOperatorItself`,
+`TestRepeatedRestoreAdmitsAnUnauthorizedReplacementOnlyForTheHolderOfThePreviousKey` and
+`TestOperatorCannotRenewItsCertificateForAnotherKey`.

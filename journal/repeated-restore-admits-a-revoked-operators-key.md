@@ -12,6 +12,6 @@ suspended an operator who could act during the first restore. It did not check w
 
 **Fix.** A replacement is repeated only if [the archive authorizes its issuer's key](unrelated-suspension-undoes-a-key-replacement.md).
 The founder keeps its key, and `resume` names it. If that key was never replaced,
-[the other certificate stays valid too](repeated-restore-accepts-an-unauthorized-certificate.md).
+[a list of refused keys excludes the other certificate](repeated-restore-accepts-an-unauthorized-certificate.md).
 
 **Test.** `TestRepeatedRestoreRepeatsNoKeyReplacementOfARevokedKey`.

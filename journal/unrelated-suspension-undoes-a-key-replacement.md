@@ -14,7 +14,7 @@ restore. The ledger did not record who issued a replacement.
 
 **Fix.** One invariant replaces the special cases: a repeated restore assigns an operator a new key only if a chain of invitations
 leads to it from a key or an open invitation that the newer archive admits. During a restore, the ledger records each invitation,
-key replacement, join and reinstatement of an operator, with its sender's name and key. `findReplacementKeys` replays these against
+key replacement, join and reinstatement of an operator, with its sender's name and key. `replayAccessChanges` replays these against
 the archive. The issuer of the replacement alone would not suffice, because a revoked key can invite another operator first.
 Suspensions and revocations are still repeated whoever issued them, since they admit no key.
 

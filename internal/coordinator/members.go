@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
 	"slices"
@@ -26,6 +27,9 @@ func (s *Server) joinAlliance(
 		Name: request.Name, TokenDigest: digest.Sum([]byte(request.Token)),
 		KeyDigest: digest.Sum(certificateRequest.RawSubjectPublicKeyInfo), SigningKey: request.SigningKey,
 	}
+	if readLocal(s, ledger.GetClusterVersion) >= protocol.ClusterVersion4 {
+		command.PreviousKeyDigest = pki.VerifyPreviousKeyProof(request.PreviousKeyProof, command.KeyDigest)
+	}
 	member, err := proposeCommand(ctx, s, caller, command)
 	if err != nil {
 		return protocol.Certificate{}, err
@@ -46,6 +50,12 @@ func (s *Server) renewCertificate(
 	certificateRequest, err := pki.ParseCertificateRequest(request.CertificateRequest)
 	if err != nil {
 		return protocol.Certificate{}, err
+	}
+	// protocol.Member.RefusedKeyDigests can list only keys that have redeemed an invitation.
+	if peer.Role == protocol.RoleOperator &&
+		!bytes.Equal(certificateRequest.RawSubjectPublicKeyInfo, certificate.RawSubjectPublicKeyInfo) {
+		return protocol.Certificate{}, protocol.NewError(protocol.CodeForbidden,
+			"certificate_request has another key than the certificate of %s; a new key needs an invitation", peer.Name)
 	}
 	address, err := readLinearizable(
 		ctx,

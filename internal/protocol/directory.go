@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/check"
@@ -127,6 +128,9 @@ type Member struct {
 	SigningKey ed25519.PublicKey `json:"signing_key,omitempty"`
 	// KeyDigest identifies the only valid certificate key. It is zero until a key is replaced.
 	KeyDigest digest.Digest `json:"key_digest,omitzero"`
+	// RefusedKeyDigests identify the keys whose joins a repeated restore has undone. They apply while KeyDigest
+	// is zero. The list is empty below cluster version 4.
+	RefusedKeyDigests []digest.Digest `json:"refused_key_digests,omitempty"`
 	// LiftTimeMs is the time of the last lift of a site's penalties, at which storage nodes empty its inspection
 	// windows. It is zero below cluster version 4.
 	LiftTimeMs int64 `json:"lift_time_ms,omitempty"`
@@ -161,7 +165,7 @@ func (m Member) CheckCaller(caller Caller) error {
 
 // CheckKey refuses the digest of a revoked certificate key.
 func (m Member) CheckKey(keyDigest digest.Digest) error {
-	if !m.KeyDigest.IsZero() && m.KeyDigest != keyDigest {
+	if m.KeyDigest != keyDigest && (!m.KeyDigest.IsZero() || slices.Contains(m.RefusedKeyDigests, keyDigest)) {
 		return NewError(
 			CodeForbidden,
 			"this key of %s is revoked; redeem the operator's new invitation, and restart",
@@ -256,6 +260,9 @@ type JoinRequest struct {
 	// CertificateRequest is a DER-encoded PKCS #10 request.
 	CertificateRequest []byte            `json:"certificate_request"`
 	SigningKey         ed25519.PublicKey `json:"signing_key,omitempty"`
+	// PreviousKeyProof is set if the join overwrites an operator's key. It is a DER-encoded PKCS #10 request of
+	// that key, whose common name is the digest of the new key.
+	PreviousKeyProof []byte `json:"previous_key_proof,omitempty"`
 }
 
 // RenewRequest holds a DER-encoded PKCS #10 request.

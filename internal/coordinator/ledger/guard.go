@@ -28,6 +28,8 @@ type Guard struct {
 	KeyDigest digest.Digest
 	// Order is set for a call to an ordered route.
 	Order *protocol.RequestOrder `cbor:",omitempty"`
+	// IsInitialKey is set by AttachGuard. An entry without it never changes initialKeys.
+	IsInitialKey bool `cbor:",omitempty"`
 }
 
 // withGuard has the effect and the outcome of Command, unless Guard refuses it.
@@ -43,19 +45,25 @@ func AttachGuard(store kv.Reader, guard Guard, command []byte) ([]byte, error) {
 	if parsed.err != nil || !HasClusterVersion(store, protocol.ClusterVersion4) {
 		return command, nil // TryCommand reports parsed.err.
 	}
+	guard.IsInitialKey = hasUnknownOperatorKey(store, parsed.Actor)
 	return PrepareCommand(store, parsed.Actor, parsed.TimeMs, withGuard{guard, command})
 }
 
-func (c withGuard) apply(tx *transaction) (any, error) {
+func (c withGuard) apply(tx *transaction) (value any, err error) {
 	if err := GetMember(tx, tx.actor.Name).CheckKey(c.Guard.KeyDigest); err != nil {
 		return nil, err
 	}
 	tx.actorKeyDigest = c.Guard.KeyDigest
 	command := parseCommand(c.Command)
 	if c.Guard.Order != nil {
-		return tx.applyInOrder(*c.Guard.Order, command)
+		value, err = tx.applyInOrder(*c.Guard.Order, command)
+	} else {
+		value, err = tx.applyNested(command)
 	}
-	return tx.applyNested(command)
+	if err == nil && c.Guard.IsInitialKey && hasUnknownOperatorKey(tx, tx.actor) {
+		initialKeys.set(tx, tx.actor.Name, c.Guard.KeyDigest)
+	}
+	return value, err
 }
 
 func (tx *transaction) applyNested(command parsedCommand) (any, error) {

@@ -169,6 +169,8 @@ type Join struct {
 	// KeyDigest identifies the public key of the requested certificate.
 	KeyDigest  digest.Digest
 	SigningKey ed25519.PublicKey
+	// PreviousKeyDigest identifies the key that signed protocol.JoinRequest.PreviousKeyProof, or is zero.
+	PreviousKeyDigest digest.Digest `cbor:",omitzero" since:"4"`
 }
 
 // CheckInvitation returns the error with which the command would be refused.
@@ -245,8 +247,8 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 	}
 	invitation.KeyDigest = c.KeyDigest
 	invitations.set(tx, c.Name, invitation)
-	tx.actor, tx.actorKeyDigest = invitation.Peer, c.KeyDigest
-	tx.recordAccessChange(accessJoin, invitation.Peer, c.TokenDigest)
+	tx.actor = invitation.Peer
+	tx.recordOperatorJoin(c)
 	if invitation.IsRenewal {
 		tx.renewMember(c)
 		return invitation.Peer, nil

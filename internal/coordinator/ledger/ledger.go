@@ -54,7 +54,7 @@ type transaction struct {
 	timeMs          int64
 	skipsSignatures bool
 	result          *Result
-	// actorKeyDigest is the KeyDigest of the command's Guard or of a Join, and otherwise zero.
+	// actorKeyDigest is the KeyDigest of the command's Guard, and otherwise zero.
 	actorKeyDigest digest.Digest
 	// prefetched is nil unless a Prefetcher has verified the command, which is then a Block.
 	prefetched *blockVerification

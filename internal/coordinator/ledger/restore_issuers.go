@@ -38,6 +38,9 @@ type accessChange struct {
 	Issuer operatorKey
 	// TokenDigest identifies the invitation, and is zero for accessReinstatement.
 	TokenDigest digest.Digest
+	// For accessJoin, these are Join.PreviousKeyDigest and the operator's entry in initialKeys.
+	PreviousKeyDigest digest.Digest `cbor:",omitzero"`
+	InitialKeyDigest  digest.Digest `cbor:",omitzero"`
 }
 
 // recordAccessChange ignores a peer that is not an operator.
@@ -47,7 +50,23 @@ func (tx *transaction) recordAccessChange(kind accessChangeKind, peer protocol.P
 	}
 	tx.amendBaseline(func(baseline *baselineRecord) {
 		issuer := operatorKey{tx.actor.Name, cmp.Or(tx.actorKeyDigest, GetCertificateKeyDigest(tx, tx.actor.Name))}
-		baseline.AccessChanges = append(baseline.AccessChanges, accessChange{kind, peer.Name, issuer, tokenDigest})
+		change := accessChange{Kind: kind, Name: peer.Name, Issuer: issuer, TokenDigest: tokenDigest}
+		baseline.AccessChanges = append(baseline.AccessChanges, change)
+	})
+}
+
+// recordOperatorJoin ignores an actor that is not an operator.
+func (tx *transaction) recordOperatorJoin(join Join) {
+	if tx.actor.Role != protocol.RoleOperator {
+		return
+	}
+	tx.amendBaseline(func(baseline *baselineRecord) {
+		initialKeyDigest, _ := initialKeys.get(tx, join.Name)
+		baseline.AccessChanges = append(baseline.AccessChanges, accessChange{
+			Kind: accessJoin, Name: join.Name, Issuer: operatorKey{join.Name, join.KeyDigest},
+			TokenDigest:       join.TokenDigest,
+			PreviousKeyDigest: join.PreviousKeyDigest, InitialKeyDigest: initialKeyDigest,
+		})
 	})
 }
 
@@ -56,7 +75,9 @@ type accessReplay struct {
 	archive kv.Reader
 	// isJoinAuthorized has an entry for each key that has redeemed an invitation.
 	isJoinAuthorized map[operatorKey]bool
-	isReinstated     map[string]bool
+	// hasAuthorizedJoin stays true after a later join of the same key that is not authorized.
+	hasAuthorizedJoin map[operatorKey]bool
+	isReinstated      map[string]bool
 	// lastInvitations is indexed by the invited name.
 	lastInvitations map[string]replayedInvitation
 	// replacementKeys has the key that redeemed each operator's last authorized ReplaceKey.
@@ -68,26 +89,26 @@ type replayedInvitation struct {
 	isAuthorized bool
 }
 
-// findReplacementKeys returns, by operator name, the key that redeemed the last ReplaceKey of changes that
-// archive authorizes.
-func findReplacementKeys(archive kv.Reader, changes []accessChange) map[string]digest.Digest {
+func replayAccessChanges(archive kv.Reader, changes []accessChange) accessReplay {
 	replay := accessReplay{
-		archive:          archive,
-		isJoinAuthorized: map[operatorKey]bool{},
-		isReinstated:     map[string]bool{},
-		lastInvitations:  map[string]replayedInvitation{},
-		replacementKeys:  map[string]digest.Digest{},
+		archive:           archive,
+		isJoinAuthorized:  map[operatorKey]bool{},
+		hasAuthorizedJoin: map[operatorKey]bool{},
+		isReinstated:      map[string]bool{},
+		lastInvitations:   map[string]replayedInvitation{},
+		replacementKeys:   map[string]digest.Digest{},
 	}
 	for _, change := range changes {
 		replay.applyChange(change)
 	}
-	return replay.replacementKeys
+	return replay
 }
 
 func (r accessReplay) applyChange(change accessChange) {
 	switch change.Kind {
 	case accessJoin:
 		r.applyJoin(change.Issuer, change.TokenDigest)
+		r.hasAuthorizedJoin[change.Issuer] = r.hasAuthorizedJoin[change.Issuer] || r.isJoinAuthorized[change.Issuer]
 	case accessReinstatement:
 		r.isReinstated[change.Name] = r.isReinstated[change.Name] || r.isAuthorized(change.Issuer)
 	case accessInvitation, accessRenewal, accessKeyReplacement:

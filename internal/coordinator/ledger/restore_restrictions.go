@@ -15,7 +15,8 @@ func RepeatRestrictions(
 	store kv.ReadWriter, timeMs int64, superseded SupersededRestore, founderName string,
 ) (repeated []protocol.LostDecision, exemptName string) {
 	tx := &transaction{ReadWriter: store, timeMs: timeMs, result: new(Result)}
-	replacementKeys := findReplacementKeys(tx, superseded.AccessChanges)
+	replay := replayAccessChanges(tx, superseded.AccessChanges)
+	unauthorizedKeys := replay.listUnauthorizedKeys(superseded.AccessChanges)
 	suspendedNames := superseded.SuspendedNames
 	superseded.SuspendedNames = slices.Concat(suspendedNames, superseded.listRedeemedNames(tx))
 	names := slices.Concat(superseded.SuspendedNames, superseded.RevokedNames, superseded.lostNames)
@@ -27,7 +28,7 @@ func RepeatRestrictions(
 	for _, name := range names {
 		decisions := superseded.listMissingDecisions(tx, name)
 		if len(decisions) > 0 && slices.Equal(listActiveOperators(tx), []string{name}) {
-			keyDigest, isReplaced := replacementKeys[name]
+			keyDigest, isReplaced := replay.replacementKeys[name]
 			if isReplaced {
 				tx.repeatKeyReplacement(name, keyDigest)
 			}
@@ -41,6 +42,9 @@ func RepeatRestrictions(
 			tx.repeatRestriction(decision)
 		}
 		repeated = append(repeated, decisions...)
+	}
+	for _, key := range unauthorizedKeys {
+		tx.refuseKey(key)
 	}
 	return repeated, exemptName
 }

@@ -47,6 +47,9 @@ func JoinAlliance(
 	if request.CertificateRequest, err = identity.CreateCertificateRequest(); err != nil {
 		return err
 	}
+	if request.PreviousKeyProof, err = identity.CreatePreviousKeyProof(); err != nil {
+		return err
+	}
 	client := NewClient(identity)
 	defer client.Close()
 	certificate, err := CallLeader(ctx, client, protocol.Join, request)

@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"slices"
+
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// initialKeys holds the key of each operator's first guarded command, if no join had recorded one by then. It
+// identifies the founding operator's own key, and only exempts that key from listUnauthorizedKeys.
+var initialKeys = newCollection[digest.Digest]("initial-key")
+
+func hasUnknownOperatorKey(store kv.Reader, peer protocol.Peer) bool {
+	if peer.Role != protocol.RoleOperator {
+		return false
+	}
+	initialKeyDigest, _ := initialKeys.get(store, peer.Name)
+	return initialKeyDigest.IsZero() && GetCertificateKeyDigest(store, peer.Name).IsZero()
+}
+
+// listUnauthorizedKeys returns the keys that got a certificate only by a join of changes that r.archive does not
+// authorize. The operator itself may have redeemed such an invitation, so the result omits its own key, each key
+// that overwrote that key, and every key of an operator whose own key is unknown.
+func (r accessReplay) listUnauthorizedKeys(changes []accessChange) (keys []operatorKey) {
+	isOwnKey := map[operatorKey]bool{}
+	for _, change := range changes {
+		if change.Kind != accessJoin {
+			continue
+		}
+		initialKeyDigest, _ := initialKeys.get(r.archive, change.Name)
+		ownKeyDigests := slices.DeleteFunc([]digest.Digest{
+			initialKeyDigest, change.InitialKeyDigest, GetCertificateKeyDigest(r.archive, change.Name),
+		}, digest.Digest.IsZero)
+		for _, keyDigest := range ownKeyDigests {
+			isOwnKey[operatorKey{change.Name, keyDigest}] = true
+		}
+		if r.hasAuthorizedJoin[change.Issuer] || isOwnKey[operatorKey{change.Name, change.PreviousKeyDigest}] {
+			isOwnKey[change.Issuer] = true
+		} else if len(ownKeyDigests) > 0 {
+			keys = append(keys, change.Issuer)
+		}
+	}
+	return slices.DeleteFunc(keys, func(key operatorKey) bool { return isOwnKey[key] })
+}
+
+// refuseKey adds key to the RefusedKeyDigests of an operator that would otherwise admit every key.
+func (tx *transaction) refuseKey(key operatorKey) {
+	member, _ := members.get(tx, key.Name)
+	if member.Role != protocol.RoleOperator || !member.KeyDigest.IsZero() || member.CheckKey(key.KeyDigest) != nil ||
+		!HasClusterVersion(tx, protocol.ClusterVersion4) {
+		return
+	}
+	member.RefusedKeyDigests = append(slices.Clip(member.RefusedKeyDigests), key.KeyDigest)
+	tx.updateMember(member)
+	tx.recordAction(protocol.Event{},
+		"refused a key that joined as %s during the previous restore, because an archive does not authorize it",
+		key.Name)
+}
