@@ -587,3 +587,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [unfinished-rotation-keeps-stolen-keys](unfinished-rotation-keeps-stolen-keys.md) | The theft procedure keeps the keys of an unfinished rotation |
 | [unreadable-directory-omitted](unreadable-directory-omitted.md) | An unreadable directory of an export is omitted without an issue |
 | [xlsx-booleans-ignore-values](xlsx-booleans-ignore-values.md) | A workbook's booleans do not match `TRUE` and `FALSE` in `values` |
+| [unidentified-data-stops-the-exchange](unidentified-data-stops-the-exchange.md) | Foreign data that names no alliance still stops the exchange |

@@ -7,6 +7,6 @@ in `real/x` running (2 of 2 runs). After `cd -P link`, it stopped the latter.
 
 **Cause.** `localcluster.Open` uses `filepath.Abs`, which takes the working directory from `$PWD`.
 
-**Fix.** None yet.
+**Fix.** A developer found and [fixed](directories-beside-a-link.md) it independently.
 
-**Test.** `TestClusterDirectoryIsRelativeToTheTargetOfALinkedWorkingDirectory` is expected to fail.
+**Test.** `TestClusterDirectoryIsRelativeToTheTargetOfALinkedWorkingDirectory`.

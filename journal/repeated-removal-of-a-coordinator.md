@@ -7,6 +7,6 @@ for a storage node.
 
 **Cause.** `removeNode` looks for an unknown name only among the removed storage nodes.
 
-**Fix.** None yet.
+**Fix.** A developer found and [fixed](repeated-remove-node-of-a-coordinator-fails.md) it independently.
 
-**Test.** `TestRepeatOfAFinishedRemovalOfACoordinatorSucceeds` is expected to fail.
+**Test.** `TestRepeatOfAFinishedRemovalOfACoordinatorSucceeds`.

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestClusterDirectoryIsRelativeToTheTargetOfALinkedWorkingDirectory(t *testing.T) {
@@ -18,5 +16,5 @@ func TestClusterDirectoryIsRelativeToTheTargetOfALinkedWorkingDirectory(t *testi
 	command := newCommand("cirrus", "cluster", "down", "--dir", "..")
 	command.Dir = linkPath // This also sets PWD, as a shell does.
 	output, err := command.CombinedOutput()
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err, "%s", output) })
+	require.NoError(t, err, "%s", output)
 }

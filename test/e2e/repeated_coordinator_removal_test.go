@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestRepeatOfAFinishedRemovalOfACoordinatorSucceeds(t *testing.T) {
@@ -14,5 +12,5 @@ func TestRepeatOfAFinishedRemovalOfACoordinatorSucceeds(t *testing.T) {
 	a.runAsOperator(t, "remove-node", "--name", "coordinator-3")
 
 	result := a.runAs("operator", "alliance", "remove-node", "--name", "coordinator-3")
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, result.exitStatus, result.stderr) })
+	require.Zero(t, result.exitStatus, result.stderr)
 }
