@@ -1,0 +1,15 @@
+# One patient's joined file refuses an `.npz` export
+
+**Found by** an independent tester of 0.6.0 (a model).
+
+**Symptom.** A mapping had `image: {source: path}`, and joined `ids_*.csv` for the patient ID. One of those files held
+one patient and an unused field `comment`. If it sorted first, `site check` and `site train` refused the export for the
+missing column `path`; otherwise they read all 20,000 patients. 0.5.0 reads it. This is a regression from [the rule for
+default arrays](npz-source-falls-back-to-labels.md).
+
+**Cause.** `allowsDefaultArray` refuses if `listJoinedFields` finds any unread field, and that reads only each join's
+first file.
+
+**Fix.** None yet.
+
+**Test.** `TestUnusedFieldOfOnePatientDoesNotRefuseANumPyFile` is expected to fail.
