@@ -1,0 +1,13 @@
+# One mapped boolean merges both `.npz` classes
+
+**Found by** an independent tester of 0.6.0 (a model).
+
+**Symptom.** With a boolean array `is_normal`, `values: {"TRUE": normal}` and `default: pneumonia`, all 20,000 scans
+were normal, instead of 18,000. `site check` had no issue, and `site train` spent its budget. Parquet gives the right
+labels. 0.5.0 inverts them all, so this is no regression.
+
+**Cause.** `indexMappedSpellings` sets `overridesClassOrder` only for numeric entries, so `False` is still the index 0.
+
+**Fix.** None yet.
+
+**Test.** `TestMappedBooleanOverridesTheClassOrder` is expected to fail.
