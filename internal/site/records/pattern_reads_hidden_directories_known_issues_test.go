@@ -1,0 +1,22 @@
+package records
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/pattern-reads-hidden-directories.md.
+func TestWildcardSkipsAuxiliaryParentDirectories(t *testing.T) {
+	content := encodeParquet(t, typedRows...)
+	writeFiles(t, map[string]string{
+		"t/x=1/0.parquet": content, "t/_tmp.x=1/0.parquet": content, "t/.withdrawn/0.parquet": content,
+	})
+	expected := []string{"t/x=1/0.parquet"}
+	require.Equal(t, expected, ExpandPatterns([]string{"t/*"}))
+
+	paths := ExpandPatterns([]string{"t/*/*.parquet"})
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, paths) })
+}
