@@ -10,6 +10,6 @@ directories](unreadable-directory-omitted.md).
 **Cause.** `isBrokenDirectoryLink` takes every broken link without an extension for a directory of parts. DICOM files
 often have no extension.
 
-**Fix.** None yet.
+**Fix.** Below a directory, a broken link counts only with a partition's name, or beside a directory that holds parts.
 
-**Test.** `TestBrokenImageLinkDropsOnlyItsRow` is expected to fail.
+**Test.** `TestBrokenImageLinkDropsOnlyItsRow`.

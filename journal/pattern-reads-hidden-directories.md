@@ -8,6 +8,7 @@
 
 **Cause.** `listFiles` applies `isAuxiliary` only to the last element of a match.
 
-**Fix.** None yet.
+**Fix.** A leading `*` skips `_temporary`, `_delta_log`, and directories that start with a period or `_tmp`. Others that start with an
+underscore are still read, as in 0.5.0, because they may hold data.
 
-**Test.** `TestWildcardSkipsAuxiliaryParentDirectories` is expected to fail.
+**Test.** `TestWildcardSkipsAuxiliaryParentDirectories`.

@@ -11,6 +11,7 @@ passed a broken link `2024.02`. None is a regression from that fix.
 with `os.Lstat`. `HasParquetSignature` is false for a file that fails to open. `isBrokenDirectoryLink` takes `.02` for a
 file's extension.
 
-**Fix.** None yet.
+**Fix.** Each is listed, and fails to open: a directory that cannot be listed, an unreadable file with a part's name, and a broken link
+without a letter in its extension.
 
-**Test.** `TestUnreadablePartIsListed` is expected to fail.
+**Test.** `TestUnreadablePartIsListed`.

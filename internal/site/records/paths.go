@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"cirrus.example/cirrus/internal/base/filepaths"
 	"cirrus.example/cirrus/internal/site/records/source"
@@ -28,10 +29,9 @@ func listFiles(patterns []string) (paths, unreadPaths []string) {
 	for _, pattern := range patterns {
 		matches, _ := filepath.Glob(pattern) // An invalid pattern is reported as a missing file.
 		matches = append(matches, listUnreadableDirectories(pattern)...)
-		matches = slices.DeleteFunc(
-			matches,
-			func(match string) bool { return isAuxiliary(match) && !isAuxiliary(pattern) },
-		)
+		matches = slices.DeleteFunc(matches, func(match string) bool {
+			return (isAuxiliary(match) && !isAuxiliary(pattern)) || isInHiddenDirectory(match, pattern)
+		})
 		if _, err := os.Stat(pattern); err == nil || len(matches) == 0 {
 			matches = []string{pattern}
 		}
@@ -41,6 +41,20 @@ func listFiles(patterns []string) (paths, unreadPaths []string) {
 		}
 	}
 	return paths, slices.DeleteFunc(unreadPaths, func(path string) bool { return slices.Contains(paths, path) })
+}
+
+// hiddenDirectoryPattern is narrower than isAuxiliary, because a directory such as _2024 may hold data.
+var hiddenDirectoryPattern = regexp.MustCompile(`^(\.|_tmp|_temporary$|_delta_log$)`)
+
+// isInHiddenDirectory reports that a leading wildcard in a directory of pattern matched a hidden or temporary one.
+func isInHiddenDirectory(match, pattern string) bool {
+	for strings.ContainsAny(filepath.Dir(pattern), wildcards) && filepath.Dir(pattern) != pattern {
+		match, pattern = filepath.Dir(match), filepath.Dir(pattern)
+		if strings.HasPrefix(filepath.Base(pattern), "*") && hiddenDirectoryPattern.MatchString(filepath.Base(match)) {
+			return true
+		}
+	}
+	return false
 }
 
 // listUnreadableDirectories returns the directories in which filepath.Glob ignores an error. Each fails to open.
@@ -54,7 +68,7 @@ func listUnreadableDirectories(pattern string) []string {
 	parents, _ := filepath.Glob(parentPattern)
 	for _, parent := range parents {
 		_, err := os.Lstat(parent + string(filepath.Separator) + name)
-		if strings.ContainsAny(name, wildcards) {
+		if err == nil || strings.ContainsAny(name, wildcards) {
 			_, err = os.ReadDir(parent)
 		}
 		isUnreadable := err != nil && !errors.Is(err, fs.ErrNotExist) && isDirectory(parent)
@@ -65,10 +79,12 @@ func listUnreadableDirectories(pattern string) []string {
 	return directories
 }
 
-// isBrokenDirectoryLink reports that path has no readable target, and the name of a partition or no extension.
+// isBrokenDirectoryLink reports that path has no readable target, and the name of a partition or no letter in
+// its extension.
 func isBrokenDirectoryLink(path string) bool {
 	_, err := os.Stat(path)
-	return err != nil && (filepath.Ext(path) == "" || strings.Contains(filepath.Base(path), "="))
+	return err != nil &&
+		(!strings.ContainsFunc(filepath.Ext(path), unicode.IsLetter) || strings.Contains(filepath.Base(path), "="))
 }
 
 // generatedNamePattern matches the whole name that Hive, or Athena and Trino, give to a part.
@@ -146,6 +162,7 @@ func isUnderscorePartition(path string) bool {
 // it returns path, which fails to open if it is a directory.
 func listParquetFiles(path string) (files []string) {
 	isVisited := map[string]bool{}
+	var brokenLinks []string
 	// Links are followed last, so that a directory is read under its own name, and only once.
 	for roots := []string{path}; len(roots) > 0; roots = roots[1:] {
 		err := fs.WalkDir(os.DirFS(roots[0]), ".", func(name string, entry fs.DirEntry, err error) error {
@@ -163,8 +180,10 @@ func listParquetFiles(path string) (files []string) {
 			case isAuxiliary(entryPath):
 			case entry.Type() == fs.ModeSymlink && isDirectory(entryPath):
 				roots = append(roots, entryPath)
-			case isParquetPart(entryPath) || isBrokenDirectoryLink(entryPath):
+			case isParquetPart(entryPath):
 				files = append(files, entryPath)
+			case isBrokenDirectoryLink(entryPath):
+				brokenLinks = append(brokenLinks, entryPath)
 			}
 			return nil
 		})
@@ -175,7 +194,21 @@ func listParquetFiles(path string) (files []string) {
 	if files == nil {
 		return []string{path}
 	}
-	return files
+	return append(files, selectPartitionLinks(brokenLinks, files)...)
+}
+
+// selectPartitionLinks returns the links that have a partition's name, or are beside a directory with parts.
+// Another link may be one patient's image, which must not refuse the export.
+func selectPartitionLinks(links, parts []string) []string {
+	hasPartitions := map[string]bool{}
+	for _, part := range parts {
+		for directory := filepath.Dir(part); directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
+			hasPartitions[filepath.Dir(directory)] = true
+		}
+	}
+	return slices.DeleteFunc(links, func(link string) bool {
+		return !hasPartitions[filepath.Dir(link)] && !strings.Contains(filepath.Base(link), "=")
+	})
 }
 
 func resolveLinks(path string) (string, error) {
@@ -205,6 +238,13 @@ func isParquetPart(path string) bool {
 	name := strings.ToLower(filepath.Base(path))
 	if filepath.Ext(name) == ".parquet" {
 		return true
+	}
+	if generatedNamePattern.MatchString(name) || codecNamePattern.MatchString(name) {
+		file, err := os.Open(path)
+		if err != nil {
+			return true // Reading the part reports err.
+		}
+		_ = file.Close() // It was not written.
 	}
 	// A name that only adds or replaces the extension of another part is that of a copy.
 	stem := strings.TrimSuffix(path, filepath.Ext(path))

@@ -5,11 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/broken-image-link-refused.md.
 func TestBrokenImageLinkDropsOnlyItsRow(t *testing.T) {
 	type row struct{ ID, Image, Label string }
 	writeFiles(t, map[string]string{"export/0.parquet": encodeParquet(t,
@@ -22,5 +19,5 @@ func TestBrokenImageLinkDropsOnlyItsRow(t *testing.T) {
 	checkRows(t)
 
 	require.NoError(t, os.Symlink("../archive/IM000007", "export/IM000007"))
-	knownissue.ExpectFailure(t, checkRows)
+	checkRows(t)
 }

@@ -4,11 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/pattern-reads-hidden-directories.md.
 func TestWildcardSkipsAuxiliaryParentDirectories(t *testing.T) {
 	content := encodeParquet(t, typedRows...)
 	writeFiles(t, map[string]string{
@@ -18,5 +15,5 @@ func TestWildcardSkipsAuxiliaryParentDirectories(t *testing.T) {
 	require.Equal(t, expected, ExpandPatterns([]string{"t/*"}))
 
 	paths := ExpandPatterns([]string{"t/*/*.parquet"})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, paths) })
+	require.Equal(t, expected, paths)
 }

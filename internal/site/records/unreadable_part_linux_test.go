@@ -7,11 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/unreadable-part-omitted.md.
 func TestUnreadablePartIsListed(t *testing.T) {
 	for _, test := range []struct {
 		pattern, readablePart, otherPart string
@@ -35,7 +32,7 @@ func TestUnreadablePartIsListed(t *testing.T) {
 
 			require.NoError(t, test.makeUnreadable())
 			paths := ExpandPatterns([]string{test.pattern})
-			knownissue.ExpectFailure(t, func(t require.TestingT) { require.Len(t, paths, 2) })
+			require.Len(t, paths, 2)
 		})
 	}
 }
