@@ -1,0 +1,15 @@
+# A local midnight written in UTC merges visits
+
+**Found by** an independent tester of 0.6.0 (a model).
+
+**Symptom.** Two visits of one day had their own URNs and account numbers, a template's `id`, and the start `05:00:00Z`, which is midnight
+in New York. 12,000 rows became 6,000 without an issue, all 1,200 positive labels were lost, and `site check` and `site train` exited with
+0. The same instant as `00:00:00-05:00` keeps them apart. The reference says that midnight is no time of day. This is a regression from
+[relating Encounters](fhir-encounter-references-unresolved.md), which names the merge as a cost; 0.5.0 is correct.
+
+**Cause.** `describeEncounter` recognizes only a written or UTC midnight, accepts any `id` as identifying, and drops the differing account
+numbers.
+
+**Fix.** None yet.
+
+**Test.** `TestVisitsAtALocalMidnightInUTCStayApart` is expected to fail.
