@@ -1,0 +1,12 @@
+# Capitalized units are mixed without an issue
+
+**Found by** an independent tester of 0.6.0 (a model).
+
+**Symptom.** The field `Unit` after a column without a schema unit held `Kg` and `Lbs`. Both values entered the column without any issue,
+and `site check` exited with 0. `kg` and `lbs` fail it. The reference promises `mixed_units` or `ignored_unit`. This is no regression.
+
+**Cause.** `logStatedUnit` discards every capitalized unit for which `mayBeWard` is true.
+
+**Fix.** None yet.
+
+**Test.** `TestCapitalizedMixedUnitsAreReported` is expected to fail.
