@@ -1,0 +1,13 @@
+# A corrected start splits any visit but the first
+
+**Found by** an independent tester of 0.6.0 (a model).
+
+**Symptom.** Contained Encounters had only the patient ID, and the second stay's start was corrected from 23:50 to 00:10. 12,000 stays
+became 18,000 rows, with the warning `split_encounter`. The same correction of the first stay keeps it whole. The reference separates only
+starts that are two or more days apart. This is no regression: 0.5.0 merges both stays.
+
+**Cause.** `assignVisitRow` applies `hasDistantStart` only to the patient's first row, and keys the others by their exact day.
+
+**Fix.** None yet.
+
+**Test.** `TestCorrectedStartOfALaterVisitIsOneRow` is expected to fail.
