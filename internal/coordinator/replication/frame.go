@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -17,6 +18,9 @@ import (
 const (
 	frameHeaderSize = 8
 	maxFrameSize    = 4 * MaxCommandSize
+	// maxFrameReadSize lets a slow link show its progress: a read of a chunked body returns only once the
+	// buffer is full or the chunk has ended.
+	maxFrameReadSize = 16 << 10
 )
 
 func appendFrame(buffer []byte, message *core.Message) ([]byte, error) {
@@ -24,6 +28,24 @@ func appendFrame(buffer []byte, message *core.Message) ([]byte, error) {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(envelope)))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(proto.Size(message.Raft)))
 	return proto.MarshalOptions{}.MarshalAppend(append(buffer, envelope...), message.Raft)
+}
+
+// frameProgressReader reads one frame, and calls reportProgress once per pingInterval while its bytes arrive.
+type frameProgressReader struct {
+	reader         io.Reader
+	reportProgress func() error
+	// intervalStart is zero before the first byte.
+	intervalStart time.Time
+}
+
+func (r *frameProgressReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.reader.Read(buffer[:min(len(buffer), maxFrameReadSize)])
+	if now := time.Now(); r.intervalStart.IsZero() {
+		r.intervalStart = now
+	} else if err == nil && now.Sub(r.intervalStart) >= pingInterval {
+		r.intervalStart, err = now, r.reportProgress()
+	}
+	return byteCount, err
 }
 
 // readFrame returns the next message, or nil for a ping.

@@ -51,6 +51,7 @@ type testMember struct {
 	applyGate     sync.RWMutex
 	snapshotCount atomic.Int32
 	runError      atomic.Pointer[error]
+	hasSlowLink   bool
 }
 
 type testGroup struct {
@@ -131,6 +132,9 @@ func (g *testGroup) startMember(member *testMember) {
 	listener, err := net.FileListener(file)
 	require.NoError(g.t, err)
 	require.NoError(g.t, file.Close())
+	if member.hasSlowLink {
+		listener = slowListener{listener}
+	}
 
 	runContext, stopRun := context.WithCancel(context.Background())
 	serveContext, stopServing := context.WithCancel(context.Background())

@@ -57,8 +57,16 @@ func (r *Replica) receiveFrames(writer http.ResponseWriter, request *http.Reques
 			ctx.Err(),
 		)
 	}
+	// The sender's pings are queued behind a large frame, so its progress is answered instead.
+	reportProgress := func() error {
+		select {
+		case r.events <- func() { r.node.ReportProgress(peer.Name) }:
+		default:
+		}
+		return answerPing()
+	}
 	for {
-		message, err := readFrame(body)
+		message, err := readFrame(&frameProgressReader{reader: body, reportProgress: reportProgress})
 		switch {
 		case err != nil:
 		case message == nil:

@@ -43,7 +43,7 @@ type Catalog struct {
 
 	changed       coalesce.Signal
 	leaderBarrier coalesce.Barrier
-	// isLagging is set while the leader does not answer, or has more changes than one response holds.
+	// isLagging is set while the leader answers late or not at all, or has more changes than one response holds.
 	isLagging atomic.Bool
 }
 

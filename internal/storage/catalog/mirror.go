@@ -18,6 +18,8 @@ import (
 
 const (
 	syncTimeout = time.Second
+	// followTimeout exceeds one long poll.
+	followTimeout = protocol.PollTimeout + syncTimeout
 	// barrierTimeout exceeds a copy in progress and the next one.
 	barrierTimeout = 5 * syncTimeout
 	// pollInterval lets one poll collect several changes under load.
@@ -34,7 +36,7 @@ func (c *Catalog) Run(ctx context.Context) {
 	background.Go(func() { c.checkpoints.followLeader(ctx) })
 	isFailing := false
 	for delay := time.Duration(0); rpc.Sleep(ctx, delay) == nil; {
-		err := c.copyFromLeader(ctx, protocol.PollTimeout+syncTimeout, true)
+		err := c.copyFromLeader(ctx, followTimeout, true)
 		delay = pollInterval
 		if err != nil && ctx.Err() == nil {
 			if !isFailing {
@@ -77,19 +79,22 @@ func (c *Catalog) Synchronize(ctx context.Context) error {
 	return nil
 }
 
-func (c *Catalog) copyFromLeader(ctx context.Context, callTimeout time.Duration, waitForChange bool) error {
+func (c *Catalog) copyFromLeader(ctx context.Context, idleTimeout time.Duration, waitForChange bool) error {
 	hasMore := false
 	return c.copyChanges(
 		ctx,
-		callTimeout,
 		func(ctx context.Context, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
 			// A poll with changes left returns at once, and unlike a linearizable read, it does not wait for
 			// the blocks that a saturated leader has queued.
 			request.WaitForChange = waitForChange && (hasMore || !c.isLagging.Load())
-			changes, err := rpc.CallLeader(ctx, c.client, protocol.GetCatalogChanges, request)
+			// The catalog lags during a slow transfer, and after it, because the ledger may have grown meanwhile.
+			lagTimer := time.AfterFunc(followTimeout, func() { c.isLagging.Store(true) })
+			changes, err := rpc.CallLeaderWithIdleTimeout(
+				ctx, c.client, protocol.GetCatalogChanges, request, idleTimeout)
+			isLate := !lagTimer.Stop()
 			if err == nil {
 				hasMore = changes.HasMore
-				c.isLagging.Store(hasMore)
+				c.isLagging.Store(hasMore || isLate)
 			}
 			return changes, err
 		},
@@ -104,18 +109,35 @@ func (c *Catalog) copyFromPeers(ctx context.Context) {
 			// An unreachable peer is tried again in the next round.
 			_ = c.copyChanges(
 				ctx,
-				syncTimeout,
 				func(ctx context.Context, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
-					return rpc.Call(ctx, c.client, peer.Address, protocol.GetCatalogChanges, request)
+					return c.fetchFromPeer(ctx, peer.Address, request)
 				},
 			)
 		})
 	}
 }
 
+// fetchFromPeer exceeds syncTimeout only while no other source advances the catalog, so that a slow peer
+// does not delay the next call to the leader.
+func (c *Catalog) fetchFromPeer(
+	ctx context.Context, address string, request protocol.CatalogRequest,
+) (protocol.CatalogChanges, error) {
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	monitor.Go(func() {
+		for rpc.Sleep(ctx, syncTimeout) == nil {
+			if position, err := c.GetPosition(); err != nil || position != request.CatalogPosition {
+				cancel()
+			}
+		}
+	})
+	return rpc.CallWithIdleTimeout(ctx, c.client, address, protocol.GetCatalogChanges, request, syncTimeout)
+}
+
 func (c *Catalog) copyChanges(
 	ctx context.Context,
-	callTimeout time.Duration,
 	fetch func(context.Context, protocol.CatalogRequest) (protocol.CatalogChanges, error),
 ) error {
 	for {
@@ -123,9 +145,7 @@ func (c *Catalog) copyChanges(
 		if err != nil {
 			return err
 		}
-		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		changes, err := fetch(callContext, protocol.CatalogRequest{CatalogPosition: position})
-		cancel()
+		changes, err := fetch(ctx, protocol.CatalogRequest{CatalogPosition: position})
 		if err == nil {
 			err = c.applyChanges(position, &changes)
 		}

@@ -267,19 +267,18 @@ func callWithHeader[Request, Response any](
 	header http.Header, request Request,
 ) (Response, error) {
 	var result Response
-	header.Set("Content-Type", contentTypeCBOR)
-	response, err := client.Send(
-		ctx,
-		http.MethodPost,
-		address,
-		endpoint.Path,
-		header,
-		bytes.NewReader(codec.Marshal(request)),
-	)
+	response, err := client.sendCall(ctx, address, endpoint.Path, header, request)
 	if err == nil {
 		err = ReadResponse(response, &result)
 	}
 	return result, err
+}
+
+func (c *Client) sendCall(
+	ctx context.Context, address, path string, header http.Header, request any,
+) (*http.Response, error) {
+	header.Set("Content-Type", contentTypeCBOR)
+	return c.Send(ctx, http.MethodPost, address, path, header, bytes.NewReader(codec.Marshal(request)))
 }
 
 // ExpandPath substitutes parameters for the wildcards that end the path of route.

@@ -36,21 +36,22 @@ func CallLeader[Request, Response any](
 func CallLeaderAndTrackAttempts[Request, Response any](
 	ctx context.Context, client *Client, endpoint protocol.Endpoint[Request, Response], request Request,
 ) (_ Response, hasUnknownOutcome bool, _ error) {
-	return retryAtLeader(ctx, client, func(ctx context.Context, address string) (Response, error) {
+	return retryAtLeader(ctx, client, attemptTimeout, func(ctx context.Context, address string) (Response, error) {
 		return Call(ctx, client, address, endpoint, request)
 	})
 }
 
-// retryAtLeader repeats call at the presumed leader while it fails transiently.
+// retryAtLeader repeats call at the presumed leader while it fails transiently. timeout bounds each attempt.
 func retryAtLeader[Response any](
-	ctx context.Context, client *Client, call func(ctx context.Context, address string) (Response, error),
+	ctx context.Context, client *Client, timeout time.Duration,
+	call func(ctx context.Context, address string) (Response, error),
 ) (_ Response, hasUnknownOutcome bool, _ error) {
 	tracker := client.leaders
 	var blockedRecovery *protocol.Error
 	response, err := RetryTransient(ctx, func(ctx context.Context) (Response, error) {
 		target := tracker.startCall()
 		defer tracker.finishCall()
-		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		defer context.AfterFunc(target.ctx, cancel)()
 

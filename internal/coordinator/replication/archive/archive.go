@@ -21,6 +21,8 @@ const (
 	// pollInterval lets one poll collect many commands under load.
 	pollInterval  = 25 * time.Millisecond
 	retryInterval = 200 * time.Millisecond
+	// idleTimeout ends a request for a frame whose response does not begin, or stalls.
+	idleTimeout = 2 * protocol.PollTimeout
 	// After a failed snapshot, a node waits snapshotBackoffFactor times as long as it took, so that
 	// a disk which is too small does not keep the leader sending snapshots.
 	snapshotBackoffFactor = 4
@@ -112,8 +114,7 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return retryInterval, err
 	}
-	pollContext, cancel := context.WithTimeout(ctx, 2*protocol.PollTimeout)
-	defer cancel()
+	startTime := time.Now()
 	// The leader's wait for this node runs from the start of a poll, so a long poll leaves no time for more.
 	isMaintenanceDue := a.isMaintenanceDue()
 	request := protocol.ArchiveRequest{
@@ -123,12 +124,13 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	if !a.isFailing.Load() && !a.file.isSyncFailing {
 		request.SyncedIndex = a.file.synced.end.Index
 	}
-	response, err := rpc.CallLeader(pollContext, a.client, protocol.PollArchive, request)
+	response, err := rpc.CallLeaderWithIdleTimeout(ctx, a.client, protocol.PollArchive, request, idleTimeout)
 	if err != nil {
 		return retryInterval, a.file.appendFrame(nil)
 	}
 	a.leaderAddress.Store(&response.Address)
-	if response.NeedsSnapshot || response.HasMore {
+	// The log may have grown during a slow transfer.
+	if response.NeedsSnapshot || response.HasMore || time.Since(startTime) > idleTimeout {
 		a.currentTime.Store(nil)
 	} else {
 		a.currentTime.Store(new(time.Now()))

@@ -139,9 +139,8 @@ func (a *Archive) startCompaction(ctx context.Context, leaderAddress string) {
 		release: func() { _ = os.Remove(next.path) }, // The next load deletes a leftover.
 	}, func(ctx context.Context) error {
 		// A leader of release 0.5.0 sends a snapshot, but not the frames that follow it.
-		probeContext, cancel := context.WithTimeout(ctx, 2*protocol.PollTimeout)
-		defer cancel()
-		if _, err := rpc.Call(probeContext, a.client, leaderAddress, protocol.GetArchiveFrame, end); err != nil {
+		_, err := rpc.CallWithIdleTimeout(ctx, a.client, leaderAddress, protocol.GetArchiveFrame, end, idleTimeout)
+		if err != nil {
 			return err
 		}
 		if err := a.client.ReadStream(ctx, leaderAddress, protocol.ArchiveSnapshotRoute, next.replace); err != nil {
@@ -157,9 +156,7 @@ func (a *Archive) startCompaction(ctx context.Context, leaderAddress string) {
 
 // copyFrame extends next. It must not poll, because a poll confirms that the log contains this node's archive.
 func (a *Archive) copyFrame(ctx context.Context, address string, next *file) (protocol.ArchiveResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*protocol.PollTimeout)
-	defer cancel()
-	response, err := rpc.Call(ctx, a.client, address, protocol.GetArchiveFrame, next.end)
+	response, err := rpc.CallWithIdleTimeout(ctx, a.client, address, protocol.GetArchiveFrame, next.end, idleTimeout)
 	if err != nil {
 		return response, err
 	}

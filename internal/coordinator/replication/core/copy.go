@@ -52,6 +52,14 @@ func (n *Node) tickCopy() {
 	}
 }
 
+// ReportProgress tells the node that more of an incomplete message has arrived from the named peer.
+// A copy from that peer then neither times out, nor requests a duplicate of the chunk in transit.
+func (n *Node) ReportProgress(peerName string) {
+	if n.copier != nil && n.copier.source.Name == peerName {
+		n.copier.idleTicks = 0
+	}
+}
+
 func (n *Node) abortCopy() {
 	n.config.Logger.Warn("the copy was interrupted", "source", n.copier.source.Name)
 	stagePairs(n.log.store, nil, true)

@@ -48,6 +48,7 @@ func countCopiedBytes(message *core.Message) (byteCount int) {
 // recoverOverSlowLink restarts host 3 without a disk, behind a link that carries one full chunk in
 // chunkTickCount ticks, and other messages at no cost.
 func recoverOverSlowLink(t *testing.T, chunkTickCount int) (isRecovered bool) {
+	const progressTickCount = 13 // The transport reports an incomplete message every 250 ms.
 	runScript(t, 3, func(s script) {
 		for range 200 {
 			s.proposeAt(1)
@@ -67,6 +68,9 @@ func recoverOverSlowLink(t *testing.T, chunkTickCount int) (isRecovered bool) {
 				s.deliverPackets(queue[:1])
 				queue, elapsedTicks = queue[1:], 0
 			}
+			if len(queue) > 0 && elapsedTicks > 0 && elapsedTicks%progressTickCount == 0 {
+				s.hosts[2].node.ReportProgress(queue[0].message.From.Name)
+			}
 		}
 		isRecovered = s.isRecovered(3)
 	})
@@ -76,8 +80,7 @@ func recoverOverSlowLink(t *testing.T, chunkTickCount int) (isRecovered bool) {
 // A chunk of 1 MiB takes 21 ticks at 20 Mbit/s, and 210 at 2 Mbit/s.
 func TestCoordinatorRecoversOverASlowLink(t *testing.T) {
 	require.True(t, recoverOverSlowLink(t, 21))
-	isRecovered := recoverOverSlowLink(t, 210)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.True(t, isRecovered) })
+	require.True(t, recoverOverSlowLink(t, 210))
 }
 
 // Host 1 keeps sending heartbeats, which hold off an election until its quorum check fails.

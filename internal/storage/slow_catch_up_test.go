@@ -12,7 +12,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // commitLargeRefusal adds about 1 MB to the log, as 600 releases do, and leaves the directory unchanged.
@@ -60,7 +59,5 @@ func TestStorageNodeCatchesUpOverASlowLink(t *testing.T) {
 		status, err := rpc.Call(t.Context(), client, slow.Address, protocol.GetStorageStatus, protocol.Empty{})
 		return err == nil && status.IsFullyRedundant
 	}
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Eventually(t, isCaughtUp, waitTimeout/2, waitInterval)
-	})
+	require.Eventually(t, isCaughtUp, waitTimeout/2, waitInterval)
 }
