@@ -6,8 +6,12 @@
 became 18,000 rows, with the warning `split_encounter`. The same correction of the first stay keeps it whole. The reference separates only
 starts that are two or more days apart. This is no regression: 0.5.0 merges both stays.
 
-**Cause.** `assignVisitRow` applies `hasDistantStart` only to the patient's first row, and keys the others by their exact day.
+**Cause.** `assignVisitRow` applied `hasDistantStart` only to the patient's first row, and keyed the others by their exact day.
 
-**Fix.** None yet.
+**Fix.** `findStartDayKey` also looks up the patient's rows of the two adjacent days, and takes the one that was created first. A row keeps
+its first start day, so a series of daily visits does not chain into one row.
 
-**Test.** `TestCorrectedStartOfALaterVisitIsOneRow` is expected to fail.
+**Cost.** Two later visits on adjacent days whose Encounters have one local id and only the patient ID now merge, as the first two do, with
+the warning `merged_encounters`. 0.5.0 merges them too.
+
+**Tests.** `TestCorrectedStartOfALaterVisitIsOneRow` and `TestAdjacentStartJoinsTheFirstMatchingRow`.

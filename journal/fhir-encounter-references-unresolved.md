@@ -19,28 +19,36 @@ not show whether the URN or the `id` is constant, and no pattern recognizes ever
 
 **Second fix.** The reference stays the key, and the collector compares the Encounters of one patient (`visits.go`).
 
-- A new URN joins an earlier row if both entries agree in `id`, identifiers and start, and these identify a visit. This
-  never splits a URN. An entry counts only if it has the Observation's subject reference.
 - Contained Encounters whose only identifier is the patient ID are split if their starts are two or more days apart.
 - Undecided cases keep their rows, and get the issue `split_encounter` or `merged_encounters` and a warning.
 
 [The reference](../docs/reference/input.md#mapping) has the exact rules.
 
+**Undone again.** 6e800735 also merged URNs whose entries agreed in `id`, identifiers and start. That silently merged visits with
+[one visit number](visit-number-merges-encounters.md) or [a converted date](converted-midnight-merges-visits.md), which 0.5.0 keeps
+apart. Entries now only cause issues. No element shows that two URNs are one visit:
+
+| Equal element | Distinct visits have it if |
+|---|---|
+| `id` | A template writes a constant, or derives it from the patient or case |
+| Identifier | It names the patient, an account or a series of visits |
+| Start | It is a date with a default time in any time zone, or the start of the whole case |
+
+Other patients' records would reveal a constant, but must not change the patient's rows.
+
 **Rejected.**
 
 - Changing the field `encounter`: joined files that have the reference would no longer match.
-- Using an entry without a subject: in a Bundle of several patients, it may be another patient's record.
-- Merging by a visit number alone: a series of visits may share one.
 - Failing `site check`: each undecided case has the same records as an export that is read correctly.
 
-**Cost.** `site check` on 400,000 visits of one Observation each, with `GOMAXPROCS=4`, as the median of three runs:
+**Cost.** `site check` on 400,000 visits of one Observation each, with `GOMAXPROCS=4`, as the median of three runs at 6e800735:
 
 | Encounter | Peak memory before, after | CPU time before, after |
 |---|---|---|
 | Bundle entry | 244 MiB, 296 MiB | 21.5 s, 26.3 s |
 | Contained | 212 MiB, 256 MiB | 16.0 s, 17.5 s |
 
-Some correct exports get a warning. Two visits with one `id` and one start time merge. A visit whose only identifier is
+Some correct exports get a warning. A visit whose only identifier is
 the patient ID is split if the starts of its copies are two or more days apart.
 
 **Still open.** These are reported, and the tests of their rows are expected to fail:
@@ -48,11 +56,11 @@ the patient ID is split if the starts of its copies are two or more days apart.
 | Case | Test |
 |---|---|
 | A new URN in each Bundle, and no start | `TestEncounterWithAURNInEachBundleIsOneRow` |
-| A new URN in each Bundle, and no subject | `TestEncounterWithARealIDAndAURNInEachBundleIsOneRow` |
+| A new URN in each Bundle, with an `id` and a start | `TestEncounterWithARealIDAndAURNInEachBundleIsOneRow` |
 | One local id, and a patient's untyped identifier other than the patient ID | `TestContainedEncountersWithAnUntypedRecordNumberStayApart` |
 
 There is no issue if the copies of one visit look like distinct visits, as with different identifiers, or if distinct
-visits have equal Encounters. For `split_encounter`, a row is compared only with the patient's last 256 rows.
+visits have one reference and equal Encounters. For `split_encounter`, a row is compared only with the patient's last 256 rows.
 
 **Tests.** `fhir_encounter_test.go` and `visits_test.go` in `internal/site/records`, and
 `TestAmbiguousVisitsAreAWarningAndChangeNoScore`.

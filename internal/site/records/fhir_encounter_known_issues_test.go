@@ -8,13 +8,18 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// The Encounter has no subject. See journal/fhir-encounter-references-unresolved.md.
+// See journal/fhir-encounter-references-unresolved.md and journal/visit-at-midnight-utc-splits.md.
 func TestEncounterWithARealIDAndAURNInEachBundleIsOneRow(t *testing.T) {
-	const members = `,"id":"e4711"` + firstVisitNumber + firstVisitPeriod
-	rows, _ := readFormattedRows(t, newResultFixture(
-		formatEncounterBundle("a", members, 1)+formatEncounterBundle("b", members, 2)))
-	require.NotEmpty(t, rows)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []string{"p 1 0"}, rows) })
+	for _, members := range []string{
+		encounterID + firstVisitNumber + firstVisitPeriod,
+		encounterSubject + encounterID + firstVisitNumber + firstVisitPeriod,
+		encounterSubject + encounterID + formatPeriod("2024-03-01T08:00:00+08:00"),
+	} {
+		rows, _ := readFormattedRows(t, newResultFixture(
+			formatEncounterBundle("a", members, 1)+formatEncounterBundle("b", members, 2)))
+		require.NotEmpty(t, rows)
+		knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []string{"p 1 0"}, rows) })
+	}
 }
 
 // See journal/contained-encounter-splits-a-visit.md.

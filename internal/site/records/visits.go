@@ -1,7 +1,6 @@
 package records
 
 import (
-	"cmp"
 	"hash/fnv"
 	"strconv"
 	"strings"
@@ -29,7 +28,7 @@ type visit struct {
 // visitRecord describes the Encounter of one record.
 type visitRecord struct {
 	visit
-	// aliasHash is equal for a patient's records of one visit, even if their group keys differ. It may be 0.
+	// aliasHash is equal for copies of a contained Encounter whose starts differ only in time zone. It may be 0.
 	aliasHash uint64
 }
 
@@ -90,10 +89,9 @@ func newVisitRecord(encounter *source.Encounter, otherKeys string) *visitRecord 
 		hasOnlyPatientID: encounter.HasOnlyPatientID,
 	}}
 	isGroupedByStart := encounter.IsContained && (encounter.Identifiers == "" || encounter.HasOnlyPatientID)
-	if encounter.IdentifiesVisit || (isGroupedByStart && encounter.StartTime != "") {
+	if isGroupedByStart && encounter.StartTime != "" {
 		record.aliasHash = hashText(strings.Join([]string{
-			otherKeys, strconv.FormatBool(encounter.IsContained), encounter.ID, encounter.Identifiers,
-			cmp.Or(encounter.StartTime, encounter.StartDay),
+			otherKeys, encounter.ID, encounter.Identifiers, encounter.StartTime,
 		}, "\x00"))
 	}
 	return record
@@ -192,22 +190,33 @@ func (i *visitIndex) addVisit(patient uint32, row int, current visit) IssueKind 
 	return ""
 }
 
+// findStartDayKey extends key with the start day of the first row within a day of startDay, or else with startDay.
+func (c *collector) findStartDayKey(key groupKey, startDay uint32) groupKey {
+	appendDay := func(day uint32) groupKey {
+		return groupKey{key.patient, key.fields + "\x00" + strconv.FormatUint(uint64(day), 10)}
+	}
+	firstDay, firstRow := startDay, c.data.RowCount()
+	for _, day := range []uint32{startDay - 1, startDay, startDay + 1} {
+		if row, exists := c.rowsByGroup[appendDay(day)]; exists && row < firstRow {
+			firstDay, firstRow = day, row
+		}
+	}
+	return appendDay(firstDay)
+}
+
 // assignVisitRow is assignRow for a record whose Encounter may show that key splits or merges visits.
 func (c *collector) assignVisitRow(key groupKey, record *visitRecord, line int) int {
 	row, exists := c.rowsByGroup[key]
 	if exists && record.hasOnlyPatientID && record.hasDistantStart(c.visits.getRow(row).visit) {
-		key.fields += "\x00" + strconv.FormatUint(uint64(record.startDay), 10)
+		key = c.findStartDayKey(key, record.startDay)
 		row, exists = c.rowsByGroup[key]
 	}
 	alias := visitAlias{key.patient, uint32(record.aliasHash >> 32), uint32(record.aliasHash)}
 	aliasRow, hasAlias := c.visits.rowsByAlias[alias]
 	switch {
-	case hasAlias && record.isContained:
+	case hasAlias:
 		row = int(aliasRow) // key stays unassigned, because another visit may start on that day.
 	case exists:
-	case hasAlias:
-		row = int(aliasRow)
-		c.rowsByGroup[key] = row // Later records may have the URN without its entry.
 	default:
 		row = c.data.RowCount()
 		c.rowsByGroup[key] = row

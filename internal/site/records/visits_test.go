@@ -41,16 +41,18 @@ func TestContainedEncountersWithOnlyThePatientIDStayApart(t *testing.T) {
 		requireResult(t, []string{"p 1 0", "p 9 0"})
 }
 
-func TestIdentifiedEncounterWithAURNInEachBundleIsOneRow(t *testing.T) {
+// Two visits can have each of these pairs of entries. See journal/fhir-encounter-references-unresolved.md.
+func TestEqualEncountersWithDifferentURNsStayApartAndAreReported(t *testing.T) {
 	for _, members := range [][2]string{
 		{encounterID + firstVisitNumber + firstVisitPeriod, encounterID + firstVisitNumber + firstVisitPeriod},
 		{encounterID + firstVisitPeriod, encounterID + formatPeriod("2024-03-01T09:00:00+01:00")},
 		{typedVisitNumber + formatPeriod("2024-03-01"), typedVisitNumber + formatPeriod("2024-03-01")},
+		{patientIdentifier + firstVisitPeriod, patientIdentifier + firstVisitPeriod},
 	} {
 		input := newResultFixture(
 			formatTwoBundles(members[0], members[1]) + formatEncounterResult("3", "urn:uuid:b", 3, ""),
 		)
-		input.requireResult(t, []string{"p 1 0"}, "ignored_resource 2")
+		input.requireResult(t, []string{"p 1 0", "p 2 0"}, "ignored_resource 2", "split_encounter 1")
 		input.mapping += "\ngroup_by: [encounter, date]"
 		input.requireResult(t, []string{"p 1 0", "p 2 0", "p 3 0"}, "ignored_resource 2")
 	}
@@ -139,4 +141,67 @@ func TestAddedEncounterEntriesChangeNoRowOfAnotherPatient(t *testing.T) {
 		require.NotEmpty(t, expected)
 		require.Equal(t, expected, actual, neighbor)
 	}
+}
+
+// See journal/visit-number-merges-encounters.md.
+func TestEncountersWithOneVisitNumberAndOwnIdentifiersStayApart(t *testing.T) {
+	readRows := func(typeCode string) []string {
+		formatMembers := func(contact string) string {
+			return `,"identifier":[{"type":{"coding":[{"code":"` + typeCode + `"}]},"value":"v1"},` +
+				`{"system":"contact","value":"` + contact + `"}]` + formatPeriod("2024-03-01")
+		}
+		rows, _ := readFormattedRows(t, newResultFixture(formatTwoBundles(formatMembers("c1"), formatMembers("c2"))))
+		return rows
+	}
+	expected := []string{"p 1 0", "p 2 0"}
+	require.Equal(t, expected, readRows("other"))
+	actual := readRows("VN")
+	require.Equal(t, expected, actual)
+}
+
+// See journal/converted-midnight-merges-visits.md.
+func TestVisitsAtALocalMidnightInUTCStayApart(t *testing.T) {
+	readRows := func(start string) []string {
+		formatMembers := func(account string) string {
+			return `,"id":"encounter"` + formatPeriod(start) +
+				`,"identifier":[{"type":{"coding":[{"code":"AN"}]},"value":"` + account + `"}]`
+		}
+		rows, _ := readFormattedRows(t, newResultFixture(formatTwoBundles(formatMembers("a1"), formatMembers("a2"))))
+		return rows
+	}
+	expected := []string{"p 1 0", "p 2 0"}
+	require.Equal(t, expected, readRows("2024-03-01T00:00:00-05:00"))
+	actual := readRows("2024-03-01T05:00:00Z")
+	require.Equal(t, expected, actual)
+}
+
+// See journal/corrected-start-splits-later-visit.md.
+func TestCorrectedStartOfALaterVisitIsOneRow(t *testing.T) {
+	readRows := func(starts ...string) []string {
+		content := ""
+		for index, start := range starts {
+			content += formatContainedEncounter("1", patientIdentifier+formatPeriod("2024-03-"+start+":00Z"), index+1)
+		}
+		rows, _ := readFormattedRows(t, newResultFixture(content))
+		return rows
+	}
+	expected := []string{"p 1 0", "p 2 0"}
+	require.Equal(t, expected, readRows("01T23:50", "09T23:50", "02T00:10"))
+	actual := readRows("01T23:50", "09T23:50", "10T00:10")
+	require.Equal(t, expected, actual)
+}
+
+func TestAdjacentStartJoinsTheFirstMatchingRow(t *testing.T) {
+	newFixture := func(startDays ...int) fixture {
+		content := ""
+		for index, startDay := range startDays {
+			period := formatPeriod(fmt.Sprintf("2024-03-%02d", startDay))
+			// Each result is earlier than the previous one, so a row has the value of its last record.
+			content += formatContainedEncounter("1", patientIdentifier+period, 9-index)
+		}
+		return newResultFixture(content)
+	}
+	newFixture(1, 9, 10, 11).requireResult(t, []string{"p 9 0", "p 7 0", "p 6 0"}, "merged_encounters 1")
+	newFixture(1, 11, 10, 9, 10).requireResult(t, []string{"p 9 0", "p 5 0", "p 6 0"}, "merged_encounters 1")
+	newFixture(1, 9, 10, 11, 10).requireResult(t, []string{"p 9 0", "p 5 0", "p 6 0"}, "merged_encounters 1")
 }

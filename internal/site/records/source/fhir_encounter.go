@@ -19,8 +19,6 @@ type Encounter struct {
 	HasVisitNumber      bool
 	// HasOnlyPatientID marks a contained Encounter whose only identifier is the ID of the Observation's patient.
 	HasOnlyPatientID bool
-	// IdentifiesVisit marks a Bundle entry that is the same visit as each equal entry of its patient.
-	IdentifiesVisit bool
 	// onlySystem and onlyValue are set if the Encounter has exactly one identifier, which is no visit number.
 	onlySystem, onlyValue string
 }
@@ -68,15 +66,15 @@ func (r *resource) resolveEncounter() {
 			encounter = candidate.describeEncounter()
 		}
 	}
-	encounter.ID, encounter.IsContained, encounter.IdentifiesVisit = localID, true, false
+	encounter.ID, encounter.IsContained = localID, true
 	r.encounter, r.encounterKey = &encounter, encounter.GetKey()
 }
 
 // encounterEntryKey holds an entry's fullUrl and its subject reference as written.
 type encounterEntryKey struct{ urn, subject string }
 
-// encounterEntries indexes the Encounters of one Bundle. The entry under the empty subject may be any patient's,
-// so it never has IdentifiesVisit and can only cause an issue.
+// encounterEntries indexes the Encounters of one Bundle. The entry under the empty subject may be any patient's.
+// An entry can cause an issue, but never changes a row: distinct visits may have equal entries.
 type encounterEntries map[encounterEntryKey]*Encounter
 
 func (e encounterEntries) addEntry(urn string, entry *resource) {
@@ -87,25 +85,11 @@ func (e encounterEntries) addEntry(urn string, entry *resource) {
 	if subject := entry.Subject.Reference; !strings.HasPrefix(subject, "#") {
 		e[encounterEntryKey{urn, subject}] = &encounter
 	}
-	unattributed := encounter
-	unattributed.IdentifiesVisit = false
-	e[encounterEntryKey{urn: urn}] = &unattributed
+	e[encounterEntryKey{urn: urn}] = &encounter
 }
 
 // resolveReferences sets the encounter of each resource that names an entry by its URN.
 func (e encounterEntries) resolveReferences(resources []*resource) {
-	// Equal entries of one patient with two URNs in one Bundle may be two Encounters, such as the parts of a stay.
-	type subjectEncounter struct {
-		subject, id, identifiers, start string
-	}
-	entriesByContent := map[subjectEncounter]*Encounter{}
-	for key, entry := range e {
-		content := subjectEncounter{key.subject, entry.ID, entry.Identifiers, cmp.Or(entry.StartTime, entry.StartDay)}
-		if other := entriesByContent[content]; other != nil {
-			entry.IdentifiesVisit, other.IdentifiesVisit = false, false
-		}
-		entriesByContent[content] = entry
-	}
 	for _, parsed := range resources {
 		if urn := parsed.Encounter.Reference; parsed.encounter == nil && !parsed.isNested {
 			parsed.encounter = cmp.Or(
@@ -127,17 +111,11 @@ func (r *resource) describeEncounter() Encounter {
 	if len(identifiers) == 1 && !encounter.HasVisitNumber {
 		encounter.onlySystem, encounter.onlyValue = identifiers[0].System, identifiers[0].Value
 	}
-	hasTimeOfDay := false
 	if instant, err := time.Parse(time.RFC3339, start); err == nil {
 		encounter.StartTime = instant.UTC().Format(time.RFC3339)
-		const midnight = "T00:00:00" // Exports also write a date this way.
-		hasTimeOfDay = !strings.Contains(start, midnight) && !strings.Contains(encounter.StartTime, midnight)
 	} else if hasTime {
 		encounter.StartTime = start
 	}
-	// A series of visits may have one visit number, so a start is required in any case.
-	encounter.IdentifiesVisit = (encounter.HasVisitNumber && day != "") ||
-		(hasTimeOfDay && (r.ID != "" || len(identifiers) > 0))
 	return encounter
 }
 
