@@ -26,6 +26,7 @@
 // For progress, the leader gives each pending panel a short lease, which its node renews. When the
 // lease ends, or the node reports that its validators cannot decide, another node resumes the panel
 // from the committed state. A node that fails to submit scores forgets the panel, with the same effect.
+// A node whose panel stays stalled also submits its passing scores, so no node has to reach a whole quorum.
 package panels
 
 import (

@@ -21,6 +21,10 @@ const priorityStep = 4 * time.Second
 // after which the alliance's status fails. Below 30 s, the busiest publishers delay most others.
 const maxDeferral = 40 * time.Second
 
+// stallCommitDelay is how long a panel must be stalled, with no new score, before its passing scores are
+// committed. Without a spare, one late answer stalls a panel briefly, which must not cost a ledger command.
+const stallCommitDelay = 2 * time.Second
+
 // Scheduler is a storage node's volatile view of the panels that it runs. It decides when to invite the
 // next validator and when scores must be committed. It affects latency only: the ledger checks
 // everything again, and another node rebuilds it from the ledger.
@@ -73,6 +77,10 @@ type openPanel struct {
 	isDecided bool
 	// isStalled is set while every validator is invited, and too few are expected to answer.
 	isStalled bool
+	// hasUnsubmittedScores is set if AddScore has counted a score since the last CommitScores.
+	hasUnsubmittedScores bool
+	// progressTime is the time of the last new score, or of the last tick at which isStalled was false.
+	progressTime time.Time
 }
 
 type invitation struct {
@@ -167,14 +175,25 @@ func (s *Scheduler) ClosePanel(sequence uint64) {
 	delete(s.panels, sequence)
 }
 
-// CheckTimeouts hedges late validators, by inviting the next ones. Call it every TickInterval.
+// CheckTimeouts hedges late validators, by inviting the next ones, and commits the scores of stalled panels.
+// Call it every TickInterval.
 func (s *Scheduler) CheckTimeouts(now time.Time) {
 	s.hedges.advanceClock(now)
 	// The oldest panels get the hedges first.
 	for _, sequence := range slices.Sorted(maps.Keys(s.panels)) {
 		if p := s.panels[sequence]; !p.isDecided {
 			s.fillPanel(p, now)
+			s.commitStalledScores(p, now)
 		}
+	}
+}
+
+// commitStalledScores lets the ledger merge the scores of nodes that reach a quorum only together.
+func (s *Scheduler) commitStalledScores(p *openPanel, now time.Time) {
+	if !p.isStalled {
+		p.progressTime = now
+	} else if p.hasUnsubmittedScores && now.Sub(p.progressTime) >= stallCommitDelay {
+		s.commitScores(p)
 	}
 }
 
@@ -229,6 +248,7 @@ func (s *Scheduler) AddScore(sequence uint64, score protocol.ScoreRecord, now ti
 	if invited := p.findInvitation(score.Validator); invited != nil && !invited.isAnswered {
 		s.hedges.recordAnswer(p.workload, invited, now)
 		p.recordAnswer(invited, score)
+		p.hasUnsubmittedScores, p.progressTime = true, now
 		s.evaluatePanel(p, !p.IsPassing(score), now)
 	}
 }
@@ -241,10 +261,15 @@ func (s *Scheduler) evaluatePanel(p *openPanel, hasNewFailure bool, now time.Tim
 		s.fillPanel(p, now)
 	}
 	if p.isDecided || hasNewFailure {
-		s.hooks.CommitScores(
-			protocol.ScoreSet{Sequence: p.Sequence, InvitedCount: p.InvitedCount, Scores: slices.Clone(p.Scores)},
-		)
+		s.commitScores(p)
 	}
+}
+
+func (s *Scheduler) commitScores(p *openPanel) {
+	p.hasUnsubmittedScores = false
+	s.hooks.CommitScores(
+		protocol.ScoreSet{Sequence: p.Sequence, InvitedCount: p.InvitedCount, Scores: slices.Clone(p.Scores)},
+	)
 }
 
 // fillPanel invites validators until the expected answers can decide the panel. A validator

@@ -188,3 +188,58 @@ func TestValidatorThatIsSlowOnOneTableIsHedgedOnAnother(t *testing.T) {
 	s.UpdatePanel(other, summary, now)
 	require.Equal(t, order, s.invited)
 }
+
+// runTicks calls CheckTimeouts from start for duration, and returns the end time.
+func (r *recordingScheduler) runTicks(start time.Time, duration time.Duration) time.Time {
+	for elapsed := TickInterval; elapsed <= duration; elapsed += TickInterval {
+		r.CheckTimeouts(start.Add(elapsed))
+	}
+	return start.Add(duration)
+}
+
+func TestStalledPanelCommitsOnlyAfterNewScores(t *testing.T) {
+	s := newRecordingScheduler(startTime)
+	state := newTestState(newPolicy(6), "site-000", 1)
+	order := state.ListValidators(5)
+	s.UpdatePanel(state, nil, startTime)
+	now := s.runTicks(startTime, time.Minute)
+	for _, name := range order[:3] {
+		s.AddScore(1, newScore(name, true), now)
+		now = s.runTicks(now, time.Second)
+	}
+	require.Empty(t, s.commits)
+	now = s.runTicks(now, time.Minute)
+	require.Len(t, s.commits, 1)
+	require.Len(t, s.commits[0].Scores, 3)
+	require.Equal(t, 5, s.commits[0].InvitedCount)
+
+	state.InvitedCount, state.Scores = 5, s.commits[0].Scores
+	s.commits = nil
+	for _, node := range []*recordingScheduler{s, newRecordingScheduler(now)} {
+		node.UpdatePanel(state, nil, now)
+		node.AddScore(1, newScore(order[0], true), now)
+		scoreTime := node.runTicks(now, time.Minute)
+		require.Empty(t, node.commits)
+		node.AddScore(1, newScore(order[3], true), scoreTime)
+		node.runTicks(scoreTime, time.Minute)
+		require.Len(t, node.commits, 1)
+		require.Len(t, node.commits[0].Scores, 4)
+	}
+}
+
+func TestLateValidatorWithoutASpareCausesNoExtraCommit(t *testing.T) {
+	s := newRecordingScheduler(startTime)
+	state := newTestState(newPolicy(6), "site-000", 1)
+	order := state.ListValidators(5)
+	s.UpdatePanel(state, nil, startTime)
+	for _, name := range order[:4] {
+		s.AddScore(1, newScore(name, true), startTime)
+	}
+	now := s.runTicks(startTime, 2*time.Second)
+	_, stalled := s.ListPanels()
+	require.Len(t, stalled, 1)
+	s.AddScore(1, newScore(order[4], true), now)
+	s.runTicks(now, time.Minute)
+	require.Len(t, s.commits, 1)
+	require.Len(t, s.commits[0].Scores, 5)
+}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/stalled-panel-keeps-passing-scores.md.
@@ -21,11 +20,7 @@ func TestNodesThatReachAQuorumOnlyTogetherDecideAPanel(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout/2)
 	defer cancel()
 	release, err := e.sites[0].WaitForVerdict(ctx, "batch")
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.NoError(t, err)
-		require.Equal(t, protocol.StateAccepted, release.State)
-	})
-
-	e.connectSites(e.sites[5:], nil, e.nodes[0])
+	require.NoError(t, err)
+	require.Equal(t, protocol.StateAccepted, release.State)
 	e.requireVerdict("batch", protocol.StateAccepted)
 }
