@@ -8,6 +8,7 @@ labels. 0.5.0 inverts them all, so this is no regression.
 
 **Cause.** `indexMappedSpellings` sets `overridesClassOrder` only for numeric entries, so `False` is still the index 0.
 
-**Fix.** None yet.
+**Fix.** If an entry for `TRUE` or `FALSE` contradicts the schema's order, no boolean is read as an index. Arrays of
+numbers are unaffected. Without such an entry, `True` is still the index 1, even for the classes `["yes", "no"]`.
 
-**Test.** `TestMappedBooleanOverridesTheClassOrder` is expected to fail.
+**Test.** `TestMappedBooleanOverridesTheClassOrder`.

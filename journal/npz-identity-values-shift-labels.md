@@ -10,6 +10,15 @@
 **Cause.** `indexMappedSpellings` takes the key `"1"` for a stored number, which contradicts the schema's order,
 although the entry changes no class.
 
-**Fix.** None yet.
+**Fix.** A key that is a class name means that class, as in 0.5.0, unless another key can only be an index, as `0` in
+`{0: 1, 1: 2, 2: 3}`. A key that names one class and indexes another is refused if the mapping does not tell which is
+meant: every index is also a class, as in `["1", "0"]`, or one key can only be an index and another only a class. The
+refusal depends on the mapping, the schema and the array's dtype, never on a label.
 
-**Test.** `TestIdentityValuesKeepClassIndexesOrAreRefused` is expected to fail.
+**Cost.** 0.5.0 accepted those ambiguous mappings. `TestClassIndexesUnderAMapping` expected stored numbers for `["1",
+"0"]` with `{0: 0, 1: 1}`, which inverts an array of indexes without an issue; that case now expects the refusal. An
+array that stores the class names 1 and 2 as numbers is read as indexes despite `{1: 1, 2: 2}`, as in 0.5.0, and its 2
+is reported as an unknown category. Save such labels as strings.
+
+**Tests.** `TestIdentityValuesKeepClassIndexesOrAreRefused`, `TestAmbiguousKeyIsRefusedOnlyForClassIndexes` and
+`TestClassIndexesUnderAMapping`.

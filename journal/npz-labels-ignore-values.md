@@ -13,7 +13,7 @@ numbers remain indexes, unless an entry contradicts the schema's order: then the
 `{"0": pneumonia}` alone reports the label 1 and does not make every scan a case.
 
 **Cost.** If the schema's values are numbers other than their indexes, such as `["1", "2"]`, the key `"1"` can mean a
-class or a stored number. It now means the stored number, and an unlisted 0 is reported as an unknown category.
+class or a stored number. [The other keys decide](npz-identity-values-shift-labels.md).
 
 **Tests.** `TestNumPyLabelsFollowTheMappedValues`, `TestClassIndexesUnderAMapping` and
 `TestNumPyBooleansFollowTheMappedValues`.

@@ -8,6 +8,6 @@ for default arrays](npz-source-falls-back-to-labels.md).
 
 **Cause.** `allowsDefaultArray` compares the source with the column's name exactly.
 
-**Fix.** None yet.
+**Fix.** It compares them with `Header.Find`, like any other field name.
 
-**Test.** `TestSourceMatchesTheColumnNameInAnyCase` is expected to fail.
+**Test.** `TestSourceMatchesTheColumnNameInAnyCase`.

@@ -10,6 +10,7 @@ entries match the booleans of every format. 0.5.0 refuses the file, so this is a
 **Cause.** `addCategories` gives `t` and `f` their codes before the replacements are added, and `replaceBooleanWords`
 does not update them.
 
-**Fix.** None yet.
+**Fix.** `addBooleanLetters` gives `t` and `f` the codes of `true` and `false` after the replacements, unless the schema
+or the mapping spells the letter in either case. Entries for `T` and `F` had been ignored for the same reason.
 
-**Test.** `TestPostgreSQLBooleansFollowTheMappedValues` is expected to fail.
+**Tests.** `TestPostgreSQLBooleansFollowTheMappedValues` and `TestMappedLettersTakePrecedenceOverPostgreSQLBooleans`.

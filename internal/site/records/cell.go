@@ -61,6 +61,11 @@ func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cell
 		return nil, err
 	}
 	e.indexMappedSpellings(mapping.Missing)
+	if origin.file != nil && origin.file.HasClassIndexes {
+		if err := e.resolveClassOrder(); err != nil {
+			return nil, err
+		}
+	}
 	for unit, factor := range e.rule.Factors {
 		e.factors = append(e.factors, newUnitFactor(unit, factor))
 	}
@@ -132,12 +137,6 @@ func (e *cellEncoder) addCategories() {
 		}
 	}
 	e.removeAmbiguousNumbers()
-	// The booleans of PostgreSQL are no synonyms, because F is also female.
-	for letter, word := range map[string]string{"t": "true", "f": "false"} {
-		if code, isBoolean := e.normalizedCodes[word]; isBoolean && codesBySpelling[letter] == nil {
-			e.exactCodes[letter] = code
-		}
-	}
 	for code, value := range e.column.Values {
 		e.exactCodes[value] = byte(code)
 	}
@@ -169,6 +168,7 @@ func (e *cellEncoder) addReplacements(missingTokens []string) (err error) {
 		e.addSpelling(text, code)
 	}
 	e.replaceBooleanWords()
+	e.addBooleanLetters()
 	if e.defaultCode, err = e.encodeConstant(e.rule.Default); err != nil {
 		return fmt.Errorf("default: %w", err)
 	}
@@ -184,6 +184,18 @@ func (e *cellEncoder) replaceBooleanWords() {
 		isSynonym := (word == "yes" || word == "no") && !slices.Contains(e.column.Values, word)
 		if (word == "true" || word == "false" || isSynonym) && !slices.Contains(spellings, word) {
 			e.exactCodes[word] = e.exactCodes[text]
+		}
+	}
+}
+
+// addBooleanLetters reads PostgreSQL's t and f as true and false, unless the schema or the mapping spells them.
+// They are no synonyms, because F is also female.
+func (e *cellEncoder) addBooleanLetters() {
+	for letter, word := range map[string]string{"t": "true", "f": "false"} {
+		_, hasExactCode := e.exactCodes[letter]
+		_, hasNormalizedCode := e.normalizedCodes[letter]
+		if code, isBoolean := e.exactCodes[word]; isBoolean && !hasExactCode && !hasNormalizedCode {
+			e.exactCodes[letter] = code
 		}
 	}
 }

@@ -64,34 +64,42 @@ func (in *input) getMainOptions(required []string) source.Options {
 }
 
 // allowsDefaultArray implements source.Options.AllowsDefaultArray from headers alone. It refuses an explicit source
-// that names another field, or that may be the misspelled name of a field that the mapping does not read.
+// that names another field, or that may be misspelled because an array, a partition or a whole join is unread.
+// The unmapped fields of a join decide nothing, because its first file may hold a single patient.
 func (in *input) allowsDefaultArray(name string, otherFields source.Header) bool {
-	rule := in.mapping.Columns[name]
-	if rule.hasDefaultSource {
+	if in.mapping.Columns[name].hasDefaultSource {
 		return true
 	}
-	otherFields = slices.Concat(otherFields, in.listJoinedFields())
 	usedNames := in.mapping.listFields(in.schema)
-	hasUnusedField := slices.ContainsFunc(otherFields, func(other string) bool {
+	hasUnusedInput := slices.ContainsFunc(otherFields, func(other string) bool {
 		return !slices.ContainsFunc(usedNames, func(used string) bool { return source.Header{other}.Find(used) != nil })
 	})
-	isColumnName := rule.Source == name
-	return otherFields.Find(name) == nil && (isColumnName || !hasUnusedField)
+	for _, header := range in.listJoinedHeaders() {
+		if header.Find(name) != nil {
+			return false
+		}
+		isSupplied := func(used string) bool { return header.Find(used) != nil && otherFields.Find(used) == nil }
+		hasUnusedInput = hasUnusedInput || !slices.ContainsFunc(usedNames, isSupplied)
+	}
+	isColumnName := slices.ContainsFunc(in.schema.Columns, func(column schema.Column) bool {
+		return in.mapping.Columns[column.Name].Source == name && source.Header{column.Name}.Find(name) != nil
+	})
+	return otherFields.Find(name) == nil && (isColumnName || !hasUnusedInput)
 }
 
-// listJoinedFields returns the fields of each join's first file, except its key.
-func (in *input) listJoinedFields() (names source.Header) {
+// listJoinedHeaders returns the header of each join's first file, without its key.
+func (in *input) listJoinedHeaders() (headers []source.Header) {
 	for _, join := range in.mapping.Joins {
 		probe := &input{schema: in.schema, mapping: in.mapping, files: []*inputFile{{Table: &source.Table{}}}}
 		// openFiles returns the error when it opens the join.
 		if _, err := probe.openJoin(join, nil); err == nil {
 			header := probe.files[1].Header
 			keyIndex := header.Find(cmp.Or(join.FileKey, join.Key))[0]
-			names = slices.Concat(names, header[:keyIndex], header[keyIndex+1:])
+			headers = append(headers, slices.Concat(header[:keyIndex], header[keyIndex+1:]))
 		}
 		probe.closeFiles()
 	}
-	return names
+	return headers
 }
 
 // openFiles finds each of the mapping's fields in the first file that has it.

@@ -2,6 +2,7 @@ package records
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -15,8 +16,9 @@ import (
 type mappedSpellings struct {
 	byFoldedText map[string]string
 	byNumber     map[float64]string
-	// overridesClassOrder is set if an entry contradicts the schema's order, so that no label is read as an index.
-	overridesClassOrder bool
+	// overridesClassOrder is set if the mapping's numbers replace the schema's order, so that no label is read as an
+	// index. overridesBooleanOrder is the same for TRUE and FALSE, and affects only booleans.
+	overridesClassOrder, overridesBooleanOrder bool
 }
 
 // indexMappedSpellings sets e.mapped. globalMissing is the missing setting for all columns.
@@ -38,17 +40,56 @@ func (e *cellEncoder) indexMappedSpellings(globalMissing []string) {
 			e.mapped.byNumber[number] = text
 		}
 	}
-	isClassName := func(_ float64, text string) bool { return slices.Contains(e.column.Values, text) }
-	for index, className := range e.column.Values {
-		text, isMapped := e.mapped.byNumber[float64(index)]
-		namesOtherClass := text != className && slices.Contains(e.column.Values, text)
-		if isMapped && (namesOtherClass || cmp.Or(e.rule.Values[text], className) != className) {
-			e.mapped.overridesClassOrder = true
-		}
+}
+
+// resolveClassOrder decides from the mapping and the schema whether the labels of a NumPy file are class indexes.
+func (e *cellEncoder) resolveClassOrder() error {
+	hasStoredNumberKeys, err := e.hasStoredNumberKeys()
+	if err != nil {
+		return err
 	}
-	if !e.mapped.overridesClassOrder {
+	if !hasStoredNumberKeys {
+		isClassName := func(_ float64, text string) bool { return slices.Contains(e.column.Values, text) }
 		maps.DeleteFunc(e.mapped.byNumber, isClassName) // These entries apply to the class, not to the index.
 	}
+	for index, className := range e.column.Values {
+		isOtherClass := func(text string) bool { return cmp.Or(e.rule.Values[text], className) != className }
+		if text, isMapped := e.mapped.byNumber[float64(index)]; isMapped && isOtherClass(text) {
+			e.mapped.overridesClassOrder = true
+		}
+		text, isMapped := e.mapped.byFoldedText[strconv.FormatBool(index == 1)]
+		if isMapped && index <= 1 && isOtherClass(text) {
+			e.mapped.overridesBooleanOrder = true
+		}
+	}
+	return nil
+}
+
+// hasStoredNumberKeys reports whether a key of values or missing is an index and no class name, as 0 is for the classes
+// 1 and 2. It returns an error if a key names one class and indexes another, and the other keys do not tell
+// which is meant.
+func (e *cellEncoder) hasStoredNumberKeys() (bool, error) {
+	classNames := e.column.Values
+	var indexKeys []string
+	hasIndexOnlyKey, hasClassOnlyKey, isEveryIndexAClass := false, false, true
+	for index := range classNames {
+		text, isMapped := e.mapped.byNumber[float64(index)]
+		indexKeys = append(indexKeys, text)
+		hasIndexOnlyKey = hasIndexOnlyKey || (isMapped && !slices.Contains(classNames, text))
+		isEveryIndexAClass = isEveryIndexAClass && slices.Contains(classNames, strconv.Itoa(index))
+	}
+	for _, text := range e.mapped.byNumber {
+		hasClassOnlyKey = hasClassOnlyKey || (slices.Contains(classNames, text) && !slices.Contains(indexKeys, text))
+	}
+	isAmbiguous := isEveryIndexAClass || (hasIndexOnlyKey && hasClassOnlyKey)
+	for index, text := range indexKeys {
+		if isAmbiguous && text != classNames[index] && slices.Contains(classNames, text) {
+			return false, fmt.Errorf("%q in values or missing is both a class and the index of class %q; "+
+				"remove such entries if the .npz labels are indexes, or else save the labels with astype(str)",
+				text, classNames[index])
+		}
+	}
+	return hasIndexOnlyKey, nil
 }
 
 // selectSpelling returns a boolean or a class index as the mapping spells it, or else cell.
@@ -62,7 +103,7 @@ func (m mappedSpellings) selectSpelling(cell *source.Cell) *source.Cell {
 	if text, isMapped := m.byNumber[cell.Number]; isMapped {
 		return &source.Cell{Text: text}
 	}
-	if m.overridesClassOrder {
+	if m.overridesClassOrder || (m.overridesBooleanOrder && cell.IsBoolean) {
 		return &source.Cell{Number: cell.Number, IsNumber: true}
 	}
 	return cell

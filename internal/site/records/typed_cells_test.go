@@ -28,7 +28,13 @@ func TestClassIndexesUnderAMapping(t *testing.T) {
 		{"'1', '2'", `{}`, "1 2", unknownLabel},
 		{"'1', '2'", `columns: {label: {values: {2: 1}}}`, "1 1", unknownLabel},
 		{"'1', '2'", `columns: {label: {values: {1: 2, 2: 1}}}`, "2 1", unknownLabel},
-		{"'1', '0'", `columns: {label: {values: {0: 0, 1: 1}}}`, "0 1", unknownLabel},
+		{"'1', '0'", `columns: {label: {values: {0.0: 0, 1.0: 1}}}`, "0 1", unknownLabel},
+		{"'0', '1'", `columns: {label: {values: {0: 1, 1: 0}}}`, "1 0", unknownLabel},
+		{"'1', '2'", `columns: {label: {values: {1.0: 1, 2.0: 2}, default: 2}}`, "2 1 2", unknownLabel[:1]},
+		{"'1', '2', '3'", `columns: {label: {values: {2: 1}, default: 1}}`, "1 1 3", nil},
+		{"'1', '2', '3'", `columns: {label: {missing: 1}}`, "2 3", unknownLabel[1:]},
+		{"'1', '2', '3'", `columns: {label: {values: {0: 1, 1: 2, 2: 3}}}`, "1 2 3", nil},
+		{"'1', '2', '3'", `columns: {label: {values: {0: 3, 1: 2, 2: 1}}}`, "3 2 1", nil},
 	} {
 		t.Run(test.classes+" "+test.mapping, func(t *testing.T) {
 			input := newNumPyFixture(t, imagesArray, encodeArray("|u1", "3,", "\x00\x01\x02"), idsArray)
@@ -197,4 +203,99 @@ func TestJoinedFileSuppliesTheLabelOfANumPyFile(t *testing.T) {
 	input.name = "input.npz"
 	input.content = newNumPyFixture(t, imagesArray, encodeArray("|u1", "3,", "\x00\x00\x00"), idsArray).content
 	input.requireResult(t, expected)
+}
+
+// See journal/postgresql-booleans-ignore-values.md.
+func TestPostgreSQLBooleansFollowTheMappedValues(t *testing.T) {
+	const definition, mapping = `type: category, values: ["0", "1"]`, `columns: {x: {values: {TRUE: 0, FALSE: 1}}}`
+	newColumnFixture(definition, mapping, "true", "false").requireResult(t, listRows("0 1"))
+
+	rows, _ := readFormattedRows(t, newColumnFixture(definition, mapping, "t", "f"))
+	require.Equal(t, listRows("0 1"), rows)
+}
+
+// See journal/npz-identity-values-shift-labels.md.
+func TestIdentityValuesKeepClassIndexesOrAreRefused(t *testing.T) {
+	input := newNumPyFixture(t, imagesArray, encodeArray("|u1", "3,", "\x01\x01\x02"), idsArray)
+	input.schema = schema.MustParse(`{name: scans, kind: scan, one_row_per_patient: true, label: label,
+		columns: [{name: image, type: image, height: 28, width: 28},
+		{name: label, type: category, values: ["1", "2", "3"]}]}`)
+	expected := []string{"65 2", "65 2", "65 3"}
+	input.requireResult(t, expected)
+
+	input.mapping = `columns: {label: {values: {"1": "1", "2": "2", "3": "3", "3a": "3"}}}`
+	input.requireResult(t, expected)
+}
+
+// See journal/npz-refused-by-one-joined-file.md.
+func TestUnusedFieldOfOnePatientDoesNotRefuseANumPyFile(t *testing.T) {
+	readInput := func(latePatientFile string) error {
+		input := newNumPyFixture(t, imagesArray, labelsArray, idsArray)
+		input.mapping = "{patient_id: mrn, joins: [{file: 'ids_*.csv', key: id}], columns: {image: {source: path}}}"
+		input.otherFiles = map[string]string{"ids_1.csv": "id,mrn\na,1\n", latePatientFile: "id,mrn,comment\nb,2,x\n"}
+		_, _, err := input.readInput(t)
+		return err
+	}
+	require.NoError(t, readInput("ids_2.csv"))
+
+	err := readInput("ids_0.csv")
+	require.NoError(t, err)
+}
+
+// See journal/npz-source-case-refused.md.
+func TestSourceMatchesTheColumnNameInAnyCase(t *testing.T) {
+	readInput := func(sourceName string) error {
+		input := newNumPyFixture(t, imagesArray, labelsArray, idsArray)
+		input.mapping = "{joins: [{file: other.csv, key: id}], columns: {label: {source: " + sourceName + "}}}"
+		input.otherFiles = map[string]string{"other.csv": "id,ward\na,1\nb,2\n"}
+		_, _, err := input.readInput(t)
+		return err
+	}
+	require.NoError(t, readInput("label"))
+
+	err := readInput("Label")
+	require.NoError(t, err)
+}
+
+// See journal/npz-booleans-merge-classes.md.
+func TestMappedBooleanOverridesTheClassOrder(t *testing.T) {
+	input := newNumPyFixture(t, imagesArray, encodeArray("|b1", "3,", "\x00\x01\x01"), idsArray)
+	input.mapping = "columns: {label: {values: {1: normal}, default: pneumonia}}"
+	expected := []string{"a 65 pneumonia", "b 65 normal", "a 65 normal"}
+	input.requireResult(t, expected, "unknown_category label 1")
+
+	input.mapping = "columns: {label: {values: {TRUE: normal}, default: pneumonia}}"
+	rows, _ := readFormattedRows(t, input)
+	require.Equal(t, expected, rows)
+}
+
+func TestAmbiguousKeyIsRefusedOnlyForClassIndexes(t *testing.T) {
+	for classes, values := range map[string]string{
+		"'1', '0'":      "{0: 0, 1: 1}",
+		"'1', '2', '3'": "{0: 1, 1: 1, 2: 2, 3: 3}",
+	} {
+		input := newNumPyFixture(t, imagesArray, encodeArray("|S1", "3,", "111"), idsArray)
+		input.mapping = "columns: {label: {values: " + values + "}}"
+		input.schema = schema.MustParse(`{name: scans, kind: scan, one_row_per_patient: true, label: label,
+			columns: [{name: image, type: image, height: 28, width: 28},
+			{name: label, type: category, values: [` + classes + `]}]}`)
+		input.requireResult(t, []string{"65 1", "65 1", "65 1"})
+
+		input.content = newNumPyFixture(t, imagesArray, encodeArray("|u1", "3,", "\x00\x00\x00"), idsArray).content
+		_, _, err := input.readInput(t)
+		require.ErrorContains(t, err, "is both a class and the index of class")
+	}
+}
+
+func TestMappedLettersTakePrecedenceOverPostgreSQLBooleans(t *testing.T) {
+	for _, test := range []struct{ classes, rule, expected string }{
+		{"'0', '1'", "values: {T: 0, F: 1}", "0 1"},
+		{"'0', '1'", "values: {TRUE: 0, FALSE: 1, t: 1}", "1 1"},
+		{"'0', '1'", "missing: FALSE", "1 _"},
+		{"alive, dead", "values: {TRUE: alive, FALSE: dead}", "alive dead"},
+		{"F, M", "values: {TRUE: M, FALSE: M}", "M F"},
+	} {
+		newColumnFixture("type: category, values: ["+test.classes+"]", "columns: {x: {"+test.rule+"}}", "t", "f").
+			requireResult(t, listRows(test.expected))
+	}
 }

@@ -70,6 +70,10 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 	suppliesLabels := labelsIndex >= 0 && suppliesField(names, options.LabelField, options)
 	if suppliesLabels {
 		t.Header[labelsIndex] = options.LabelField
+		// ReadBlocks returns the error when it opens the array.
+		if labels, err := t.openArray(archive.File[labelsIndex], false); err == nil {
+			t.HasClassIndexes = labels.kind != 'S' && labels.kind != 'U'
+		}
 	}
 	t.RowCount = images.rowCount
 	openColumn := func(field int) (columnReader, error) {

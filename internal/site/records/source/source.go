@@ -206,6 +206,8 @@ type Options struct {
 type Table struct {
 	Format Format
 	Header Header
+	// HasClassIndexes is set if the label field is a NumPy array of numbers or booleans.
+	HasClassIndexes bool
 	// Separator is the field separator of a CSV file.
 	Separator byte
 	// RowCount is the number of rows that the file declares, or zero.
