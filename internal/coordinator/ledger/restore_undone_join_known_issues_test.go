@@ -1,0 +1,33 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/join-before-resume-readmits-an-undone-join.md.
+func TestJoinBeforeResumeAdmitsNoKeyOfAnUndoneJoin(t *testing.T) {
+	first, archive := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+	founder := ledgertest.Operator.Name
+	for _, l := range []*ledgertest.Ledger{first, archive} {
+		applyOperatorSteps(t, l, []operatorStep{{founder, "founder", "invite", "deputy", "a"}})
+	}
+	applyOperatorSteps(t, archive, []operatorStep{{founder, "founder", "cancel", "deputy", ""}})
+	ledger.BeginRestore(first, first.TimeMs, "a backup")
+	applyOperatorSteps(t, first, []operatorStep{{"", "unauthorized", "join", "deputy", "a"}})
+	replaceRestore(first, archive)
+	applyOperatorSteps(t, archive, []operatorStep{
+		{founder, "founder", "invite", "deputy", "b"}, {"", "deputy", "join", "deputy", "b"},
+	})
+
+	member := ledger.GetMember(archive, "deputy")
+	require.NoError(t, member.CheckKey(ledgertest.MakeDigest("deputy")))
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.Error(t, member.CheckKey(ledgertest.MakeDigest("unauthorized")))
+	})
+}
