@@ -1,0 +1,13 @@
+# A repeated restore raises a cap for a suspended operator
+
+**Found by** an independent tester of 0.6.0 (a model).
+
+**Symptom.** Only the newest archive suspended an operator, and lowered a site's epsilon cap to 3. During the first restore, that
+operator set the cap to 50. After the repeated restore the cap was 50, and `resume` did not mention it (2 of 2 runs). Without that
+command, it was 3. The site's local cap still applies.
+
+**Cause.** `RepeatLimitsRequests` does not check that the archive [authorizes the issuer](unrelated-suspension-undoes-a-key-replacement.md).
+
+**Fix.** Open. Check the caps after a repeated restore.
+
+**Test.** `TestRepeatedRestoreRaisesNoCapForASuspendedOperator` is expected to fail.
