@@ -8,6 +8,8 @@ This is a regression from [reading `M` as a unit](age-unit-field-read-as-ward.md
 
 **Cause.** `ageUnitNamePattern` does not take a change of case for a word boundary.
 
-**Fix.** None yet.
+**Fix.** `hasAgeUnitInName` also matches the name after splitting it at each change from lower to upper case.
 
-**Test.** `TestAgeWithAUnitInItsCamelCaseNameIsAccepted` is expected to fail.
+**Cost.** A name such as `AgeAtIndexYear` is exempt too, as `age_at_index_year` already was.
+
+**Test.** `TestAgeWithAUnitInItsCamelCaseNameIsAccepted`.

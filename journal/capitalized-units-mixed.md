@@ -7,6 +7,11 @@ and `site check` exited with 0. `kg` and `lbs` fail it. The reference promises `
 
 **Cause.** `logStatedUnit` discards every capitalized unit for which `mayBeWard` is true.
 
-**Fix.** None yet.
+**Fix.** Such units are compared too. A conflict with one is `ignored_unit`, which fails no command, because the text may be a ward.
+No value changes.
 
-**Test.** `TestCapitalizedMixedUnitsAreReported` is expected to fail.
+**Cost.** Two wards that are spelled like conflicting units, such as `MO` and `HRS`, get that issue too.
+
+**Limit.** One letter, such as `C` or `F`, and `DAY` are still taken for wards.
+
+**Tests.** `TestCapitalizedMixedUnitsAreReported`, `TestConflictWithAPossibleWardIsIgnoredUnit`.

@@ -11,8 +11,8 @@
 that are known to differ are `mixed_units`, which fails `site check` until the mapping has `factors`. The values cannot be
 converted: the schema names no target, and taking it from another record would let one patient change another's rows.
 
-**Cost.** One map lookup for each cell of such a column that has a unit. A result counts even if an earlier one takes precedence
-or a later record withdraws it.
+**Cost.** One map lookup for each cell of such a column that has a unit. A result counts even if an earlier one takes precedence,
+but not [if it is withdrawn](withdrawn-unit-fails-check.md).
 
 **Limits.**
 

@@ -6,13 +6,12 @@
 reported as `ambiguous_withdrawal`, and `site check` and `site train` exited with 0. At 08:01 it was removed. This is a regression from
 [exempting dates](withdrawal-removes-a-day.md). 0.5.0 applied no withdrawal.
 
-**Cause.** `encodeKeys` set `mayLackTimeOfDay` for midnight in UTC, even if the cell stated another time of day with its offset.
+**Cause.** `encodeKeys` sets `mayLackTimeOfDay` for midnight in UTC, even if the cell states another time of day with its offset.
 
-**Fix.** `mayLackTimeOfDay` is set only for local midnight, or for midnight UTC that is written as 00:00. Another spelling of midnight UTC
-counts as a time of day if any mapped result of the same patient has another time of day. Other patients' times have no effect.
+**Fix.** None. The result is used, as in 0.5.0, and reported as `ambiguous_withdrawal`. A withdrawal that repeats the value works.
 
-**Cost.** If all times of a patient are midnight UTC, the result is still used and reported as `ambiguous_withdrawal`. Such records are
-identical to dates that were stored in UTC and exported with the local offset. Dropping the UTC condition altogether would
-[remove a day's results](withdrawal-removes-a-day.md) from those exports. A converted date among a patient's true times is taken for a time.
+**Failed attempt.** Midnight UTC in another offset counted as a time of day if any result of the patient had another time of day. That
+[removed a day's results](converted-date-withdraws-a-day.md) which 0.5.0 read correctly, so it was undone. The records are
+identical to dates that were stored in UTC and exported with the local offset, where the withdrawal may refer to another result of the day.
 
-**Tests.** `TestBlankWithdrawalAtMidnightUTCRemovesItsResult`, `TestBlankWithdrawalAtMidnightUTCDependsOnItsPatientsTimes`.
+**Tests.** `TestBlankWithdrawalAtMidnightUTCRemovesItsResult` is expected to fail. `TestBlankWithdrawalAtMidnightUTCIsReported` checks the issue.

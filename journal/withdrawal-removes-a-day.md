@@ -7,7 +7,7 @@ as `withdrawn_result`, and the row got that of three days later. 0.5.0 kept the 
 
 **Cause.** `matchWithdrawal` exempts only `unknownMinute`, and all records of a date have the minute of its midnight.
 
-**Fix.** A withdrawal without a value at midnight, local or [in some cases UTC](withdrawal-at-midnight-utc.md), removes nothing. Its matches are reported as
+**Fix.** A withdrawal without a value at midnight, local or [UTC](withdrawal-at-midnight-utc.md), removes nothing. Its matches are reported as
 `ambiguous_withdrawal`. One with a value still removes the earlier results of its date with that value.
 
 **Cost.** A true midnight is treated alike, because exports also write dates as timestamps.

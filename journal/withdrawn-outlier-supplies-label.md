@@ -9,6 +9,11 @@ reference promises the remaining record's label, or `ambiguous_withdrawal`. This
 **Cause.** Both values have the missing code, so the withdrawal is ambiguous. For a missing result, `withdrawResults` looks up only
 unambiguous withdrawals, and reports nothing.
 
-**Fix.** None yet.
+**Fix.** A value that has the missing code is matched by its text. A withdrawal with another such text, or one that precedes the
+result, is reported as `ambiguous_withdrawal`. Readable results of that minute are still only reported.
 
-**Test.** `TestWithdrawnRecordOutsideTheRangeSuppliesNoLabel` is expected to fail.
+**Cost.** One map entry for each unreadable result while a long file with `status` is read.
+
+**Limit.** `999` and `999.0` differ, so that match is only reported. The withdrawn value keeps its own issue, such as `out_of_range`.
+
+**Tests.** `TestWithdrawnRecordOutsideTheRangeSuppliesNoLabel`, `TestUnreadableResultIsWithdrawnByItsText`.

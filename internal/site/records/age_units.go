@@ -20,6 +20,15 @@ var eventSuffixPattern = regexp.MustCompile(`(?i)^(patient_)?age_at_(.+_)?(month
 // ageUnitNamePattern matches field names that state their own unit, such as age_years and AgeYrs.
 var ageUnitNamePattern = regexp.MustCompile(`(?i)(years|yrs?|[_ .]y(ear)?|months|weeks|days|hours)($|[_ .])`)
 
+// camelCaseBoundaryPattern matches the last letter of a word and the first of the next, as in AgeYear.
+var camelCaseBoundaryPattern = regexp.MustCompile(`([a-z])([A-Z])`)
+
+// hasAgeUnitInName reports whether name matches ageUnitNamePattern, as written or split at its changes of case.
+func hasAgeUnitInName(name string) bool {
+	return ageUnitNamePattern.MatchString(name) ||
+		ageUnitNamePattern.MatchString(camelCaseBoundaryPattern.ReplaceAllString(name, "${1}_${2}"))
+}
+
 // maxWardCodeLength is the length up to which a spelling of an age unit, such as MO or HRS, may be a ward.
 const maxWardCodeLength = 3
 

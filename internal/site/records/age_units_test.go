@@ -97,3 +97,18 @@ func TestAgeUnitFieldHoldsNoWard(t *testing.T) {
 	requireIssues("pt_age,age_unit,age_years", "216,Mos,18", "source: age_years", "ignored_unit age 1")
 	requireIssues("pt_age,age_unit,AgeYrs", "216,M,18", "source: AgeYrs")
 }
+
+// See journal/camel-case-age-refused.md.
+func TestAgeWithAUnitInItsCamelCaseNameIsAccepted(t *testing.T) {
+	listIssueKinds := func(name string) (kinds []IssueKind) {
+		_, report := readFormattedRows(t, newAgeFixture("age", "110",
+			"id,y,reported_age,age_unit,"+name+"\n1,a,24,M,2\n", "columns: {age: {source: "+name+"}}"))
+		for _, issue := range report.Issues {
+			kinds = append(kinds, issue.Kind)
+		}
+		return kinds
+	}
+	require.NotContains(t, listIssueKinds("age_in_years_at_visit"), IssueUndeclaredUnit)
+	actual := listIssueKinds("AgeInYearsAtVisit")
+	require.NotContains(t, actual, IssueUndeclaredUnit)
+}

@@ -234,6 +234,9 @@ func (e *blockEncoder) encodeResults(block *source.Block, encoded *encodedBlock)
 				if e.encodeCell(value, &qualifiersByColumn[index], row, index, encoded) {
 					if encoded.results != nil {
 						encoded.results[row].hasValue = true
+						if encoded.columns[index][row] == e.cellEncoders[index].missingCode {
+							encoded.results[row].valueText = strings.Clone(cleanText(value.String()))
+						}
 					}
 					break
 				}

@@ -32,7 +32,7 @@ type collector struct {
 
 	withdrawalLog withdrawalLog
 	// consistentUnits holds the units that reportMixedUnits has accepted. Only the local report depends on it.
-	consistentUnits map[issueKey][]string
+	consistentUnits map[issueKey][]statedUnit
 	visits          visitIndex
 	binaryKeys      binaryKeyChecker
 	// firstUsagesByCode holds each code's first spelling, system and exactColumns. Only the local report depends on it.
@@ -49,15 +49,18 @@ func newCollector(tableSchema *schema.Schema) *collector {
 	return &collector{
 		data:   &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(tableSchema.Columns))},
 		issues: issueLog{}, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int{},
-		consistentUnits: map[issueKey][]string{}, firstUsagesByCode: map[string]codeUsage{},
+		consistentUnits: map[issueKey][]statedUnit{}, firstUsagesByCode: map[string]codeUsage{},
 		binaryKeys: binaryKeyChecker{historiesByClass: map[keyClass]*keyHistory{}},
 		identities: identityChecker{
 			historiesByPatient: map[string]*entryHistory{}, laterSubjects: map[packedSubject]struct{}{},
 			replacedPatientIDs: map[string]struct{}{}, onlyEntriesByPatient: map[string]*packedEntry{},
 		},
-		withdrawalLog: withdrawalLog{indexesByTestCode: map[string]int32{}, indexesByFieldCodes: map[string]int32{}},
-		visits:        visitIndex{rowsByAlias: map[visitAlias]int32{}},
-		losses:        lossCounter{flagsByRow: map[int]recordFlags{}, imagelessPatientIDs: map[string]struct{}{}},
+		withdrawalLog: withdrawalLog{
+			indexesByTestCode: map[string]int32{}, indexesByFieldCodes: map[string]int32{},
+			valueTextsByPosition: map[int]string{},
+		},
+		visits: visitIndex{rowsByAlias: map[visitAlias]int32{}},
+		losses: lossCounter{flagsByRow: map[int]recordFlags{}, imagelessPatientIDs: map[string]struct{}{}},
 	}
 }
 
@@ -92,9 +95,9 @@ func (c *collector) addBlock(block *encodedBlock) {
 		issue.FirstFile = c.findFile(c.data.RowCount())
 		c.issues.mergeIssue(issue)
 	}
-	c.reportMixedUnits(block)
 	c.reportCodeVariants(block)
 	c.losses.addBlock(block)
+	file := c.findFile(c.data.RowCount())
 	for start := 0; start < len(block.lines); start++ {
 		if block.groupKeys != nil {
 			if !block.isSkipped[start] {
@@ -111,6 +114,7 @@ func (c *collector) addBlock(block *encodedBlock) {
 		c.appendRecords(block, start, end)
 		start = end
 	}
+	c.addUnitUsages(block, file)
 }
 
 func (c *collector) appendRecords(block *encodedBlock, start, end int) {
@@ -196,6 +200,8 @@ func (c *collector) finishDataset(joins joinCache) (*dataset.Dataset, *Report) {
 	c.visits = visitIndex{} // Releases its memory.
 	c.reportSplitUUIDs()
 	c.applyWithdrawals()
+	c.reportRemainingUnits()
+	c.withdrawalLog = withdrawalLog{} // Releases its memory.
 	losses := c.losses.countLosses(c.data, c.encoders, joins, c.issues)
 	c.identities.checkJoinedSubjects(joins, c.patientsByID, c.issues)
 	losses.Split = c.identities.countSplitPatients(c.patientsByID, c.issues)

@@ -62,7 +62,7 @@ func (e *blockEncoder) encodeKeys(block *source.Block, encoded *encodedBlock) {
 			encoded.isSkipped[row] = true
 			if encoded.results != nil {
 				encoded.results[row].isWithdrawal = !source.IsCancellation(cleanText(statuses[row].String()))
-				encoded.results[row].mayLackTimeOfDay = e.mayLackTimeOfDay(block, row, times[row])
+				encoded.results[row].mayLackTimeOfDay = isMidnight(times[row]) || isMidnight(times[row].UTC())
 			}
 		}
 		encoded.ranks = append(encoded.ranks, computeRank(times[row], status))

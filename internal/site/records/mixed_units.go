@@ -1,7 +1,9 @@
 package records
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"cirrus.example/cirrus/internal/site/records/quantity"
 )
@@ -10,13 +12,22 @@ import (
 type statedUnit struct {
 	issueKey
 	unit string
+	// mayBeWard lowers the issue of a conflict with this unit to IssueIgnoredUnit.
+	mayBeWard bool
 }
 
 // unitUsage counts the cells of one block that have a statedUnit.
 type unitUsage struct {
 	statedUnit
 	firstLine, cellCount int
+	columnIndex          int
+	file                 string
+	// resultCells is nil unless a later record may withdraw the cells.
+	resultCells []resultCell
 }
+
+// resultCell has the index of a record in its block, which addUnitUsages replaces with one of withdrawalLog.results.
+type resultCell struct{ index, line int }
 
 // unitLog lists the units of one block in the order of their first cells.
 type unitLog struct {
@@ -24,18 +35,22 @@ type unitLog struct {
 	indexesByUnit map[statedUnit]int
 }
 
-func (l *unitLog) addUnit(kind IssueKind, column string, line int, unit string) {
-	if unit == "" {
+func (b *encodedBlock) addUnit(key statedUnit, row, columnIndex int) {
+	if key.unit == "" {
 		return
 	}
-	key := statedUnit{issueKey{kind, column}, unit}
-	index, exists := l.indexesByUnit[key]
+	log := &b.units
+	index, exists := log.indexesByUnit[key]
 	if !exists {
-		index = len(l.usages)
-		l.indexesByUnit[key] = index
-		l.usages = append(l.usages, unitUsage{statedUnit: key, firstLine: line})
+		index, key.unit = len(log.usages), strings.Clone(key.unit)
+		log.indexesByUnit[key] = index
+		log.usages = append(log.usages, unitUsage{statedUnit: key, firstLine: b.lines[row], columnIndex: columnIndex})
 	}
-	l.usages[index].cellCount++
+	usage := &log.usages[index]
+	usage.cellCount++
+	if b.results != nil && slices.Contains(b.results[row].columnIndexes, columnIndex) {
+		usage.resultCells = append(usage.resultCells, resultCell{row, b.lines[row]})
+	}
 }
 
 // logStatedUnit logs the unit of a readable cell if its column has no schema unit and no factors. unit is the result
@@ -46,39 +61,92 @@ func (e *blockEncoder) logStatedUnit(fields *qualifiers, unit string, row, colum
 		return
 	}
 	isOwnField := fields.impliedSuffix == "" || (fields.impliedSuffix == unitSuffix && !encoder.hasDeclaredUnit)
+	mayBeWard := false
 	if unit == "" && fields.ignoredUnits != nil {
 		unit = e.getUnitText(fields.ignoredUnits, row)
 		isAdjacent := fields.ignoredSuffix == adjacentUnitSuffix
 		isOwnField = isAdjacent && !encoder.hasDeclaredUnit
-		if isAdjacent && encoder.mayBeWard(unit) && (len(unit) <= maxWardCodeLength || parseAgeUnit(unit) == "") {
+		mayBeWard = isAdjacent && encoder.mayBeWard(unit) &&
+			(len(unit) <= maxWardCodeLength || parseAgeUnit(unit) == "")
+		if mayBeWard && (wardPattern.MatchString(unit) || strings.EqualFold(unit, "day")) {
 			unit = ""
 		}
 	}
 	if unit == "" || !isOwnField {
-		encoded.units.addUnit(IssueIgnoredUnit, encoder.column.Name, encoded.lines[row], unit)
-		unit = encoder.declaredUnit
+		encoded.addUnit(statedUnit{issueKey{IssueIgnoredUnit, encoder.column.Name}, unit, false}, row, columnIndex)
+		unit, mayBeWard = encoder.declaredUnit, false
 	}
-	encoded.units.addUnit(IssueMixedUnits, encoder.column.Name, encoded.lines[row], unit)
+	encoded.addUnit(statedUnit{issueKey{IssueMixedUnits, encoder.column.Name}, unit, mayBeWard}, row, columnIndex)
 }
 
-// reportMixedUnits adds an issue for each unit of block that conflicts with an earlier one of its column. It
-// compares the records of different patients, so it must change neither a row nor Losses.
-func (c *collector) reportMixedUnits(block *encodedBlock) {
+// addUnitUsages compares the units of a merged block, but defers those of results that may yet be withdrawn.
+func (c *collector) addUnitUsages(block *encodedBlock, file string) {
 	for _, usage := range block.units.usages {
 		if !quantity.IsKnownUnit(usage.unit) && parseAgeUnit(usage.unit) == "" {
 			continue
 		}
-		earlier := c.consistentUnits[usage.issueKey]
-		isConflicting := func(unit string) bool { return areUnitsConflicting(unit, usage.unit) }
-		isSame := func(unit string) bool { return quantity.NormalizeUnit(unit) == quantity.NormalizeUnit(usage.unit) }
-		if index := slices.IndexFunc(earlier, isConflicting); index >= 0 {
-			c.issues.mergeIssue(&Issue{
-				Kind: usage.kind, Column: usage.column, Count: usage.cellCount, FirstLine: usage.firstLine,
-				FirstFile: c.findFile(c.data.RowCount()), Examples: []string{earlier[index] + " and " + usage.unit},
-			})
-		} else if !slices.ContainsFunc(earlier, isSame) {
-			c.consistentUnits[usage.issueKey] = append(earlier, usage.unit)
+		usage.file = file
+		if usage.resultCells == nil {
+			c.reportMixedUnits(usage)
+			continue
 		}
+		isSkipped := func(cell resultCell) bool { return block.isSkipped[cell.index] }
+		usage.resultCells = slices.DeleteFunc(usage.resultCells, isSkipped)
+		for index, cell := range usage.resultCells {
+			record := block.results[cell.index]
+			usage.resultCells[index].index = record.position + slices.Index(record.columnIndexes, usage.columnIndex)
+		}
+		c.withdrawalLog.unitUsages = append(c.withdrawalLog.unitUsages, usage)
+	}
+}
+
+// reportRemainingUnits compares the units of the results that applyWithdrawals has not set to missing.
+func (c *collector) reportRemainingUnits() {
+	var usages []unitUsage
+	for _, usage := range c.withdrawalLog.unitUsages {
+		usage.resultCells = slices.DeleteFunc(usage.resultCells, func(cell resultCell) bool {
+			return c.withdrawalLog.results[cell.index].code == c.encoders[usage.columnIndex].missingCode
+		})
+		if len(usage.resultCells) > 0 {
+			usage.firstLine, usage.cellCount = usage.resultCells[0].line, len(usage.resultCells)
+			usages = append(usages, usage)
+		}
+	}
+	slices.SortStableFunc(usages, func(first, second unitUsage) int {
+		return cmp.Compare(first.resultCells[0].index, second.resultCells[0].index)
+	})
+	for _, usage := range usages {
+		c.reportMixedUnits(usage)
+	}
+}
+
+// reportMixedUnits adds an issue if the unit of usage conflicts with an earlier one of its column. It
+// compares the records of different patients, so it must change neither a row nor Losses.
+func (c *collector) reportMixedUnits(usage unitUsage) {
+	earlier := c.consistentUnits[usage.issueKey]
+	var conflict *statedUnit
+	for index, other := range earlier {
+		if (conflict == nil || conflict.mayBeWard) && areUnitsConflicting(other.unit, usage.unit) {
+			conflict = &earlier[index]
+		}
+	}
+	if conflict != nil {
+		kind := usage.kind
+		if conflict.mayBeWard || usage.mayBeWard {
+			kind = IssueIgnoredUnit
+		}
+		c.issues.mergeIssue(&Issue{
+			Kind: kind, Column: usage.column, Count: usage.cellCount, FirstLine: usage.firstLine,
+			FirstFile: usage.file, Examples: []string{conflict.unit + " and " + usage.unit},
+		})
+	}
+	isSame := func(other statedUnit) bool {
+		return other.mayBeWard == usage.mayBeWard &&
+			quantity.NormalizeUnit(other.unit) == quantity.NormalizeUnit(usage.unit)
+	}
+	// A possible ward must not hide a conflict between two later units.
+	if (conflict == nil || (conflict.mayBeWard && !usage.mayBeWard)) && !slices.ContainsFunc(earlier, isSame) {
+		c.consistentUnits[usage.issueKey] = append(earlier, usage.statedUnit)
 	}
 }
 

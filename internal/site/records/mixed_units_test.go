@@ -78,3 +78,64 @@ func TestMixedHeaderUnitsAreReported(t *testing.T) {
 	require.Equal(t, []string{"years and months"}, report.Issues[0].Examples)
 	require.Equal(t, paths[1], report.Issues[0].FirstFile)
 }
+
+// See journal/withdrawn-unit-fails-check.md.
+func TestUnitOfAWithdrawnResultIsNotMixed(t *testing.T) {
+	listIssueKinds := func(unit string) (kinds []IssueKind) {
+		const mapping = "{long: {code: code, value: value, status: status}, order_by: t, " +
+			"columns: {x: {codes: C}}}"
+		withdrawn := "1,a,C,2024-03-02 08:00,70," + unit
+		_, report := readFormattedRows(t, newAgeFixture("x", "110", "id,y,code,t,value,unit,status\n"+
+			withdrawn+",F\n"+withdrawn+",W\n1,a,C,2024-03-02 08:05,70,kg,F\n", mapping))
+		for _, issue := range report.Issues {
+			kinds = append(kinds, issue.Kind)
+		}
+		return kinds
+	}
+	require.NotContains(t, listIssueKinds("kg"), IssueMixedUnits)
+	actual := listIssueKinds("lb")
+	require.NotContains(t, actual, IssueMixedUnits)
+}
+
+// See journal/capitalized-units-mixed.md.
+func TestCapitalizedMixedUnitsAreReported(t *testing.T) {
+	listIssueKinds := func(first, second string) (kinds []IssueKind) {
+		content := "id,y,x,Unit\n1,a,70," + first + "\n2,a,154," + second + "\n"
+		_, report := readFormattedRows(t, newAgeFixture("x", "200", content, ""))
+		for _, issue := range report.Issues {
+			kinds = append(kinds, issue.Kind)
+		}
+		return kinds
+	}
+	require.NotEmpty(t, listIssueKinds("kg", "lbs"))
+	actual := listIssueKinds("Kg", "Lbs")
+	require.NotEmpty(t, actual)
+}
+
+func TestConflictWithAPossibleWardIsIgnoredUnit(t *testing.T) {
+	for _, units := range []string{"Kg,Lbs", "KG,LBS", "kg,Lbs", "Kg,lbs", "Yrs,Mos"} {
+		requireUnitIssues(t, "x,Unit", "", units, "ignored_unit x 1")
+	}
+	requireUnitIssues(t, "x,Unit", "", "Kg,kg,KG,ICU")
+	for _, units := range []string{"Kg,lb,kg", "kg,Lbs,lb"} {
+		requireUnitIssues(t, "x,Unit", "", units, "ignored_unit x 1", "mixed_units x 1")
+	}
+	requireUnitIssues(t, "x,Unit", "", "Kg,kg,lb", "mixed_units x 1")
+}
+
+func TestMixedUnitsCountOnlyRemainingResultsAcrossBlocks(t *testing.T) {
+	const mapping = "{long: {code: code, value: value, status: status}, order_by: t, columns: {x: {codes: C}}}"
+	const recordCount = 20_000
+	content := strings.NewReplacer(" ", "\n", "@", ",a,C,2024-03-02 ").Replace(
+		"id,y,code,t,value,unit,status 1@08:00,9,lb,F " + strings.Repeat("1@09:00,4,kg,F ", recordCount) +
+			"2@08:00,9,lb,F 1@08:00,9,lb,W ")
+	rows, report := readFormattedRows(t, newAgeFixture("x", "110", content, mapping))
+	require.Equal(t, []string{"1 4 a", "2 9 a"}, rows)
+	linesByKind := map[IssueKind]int{}
+	for _, issue := range report.Issues {
+		require.Equal(t, 1, issue.Count)
+		linesByKind[issue.Kind] = issue.FirstLine
+	}
+	expected := map[IssueKind]int{IssueMixedUnits: recordCount + 3, IssueWithdrawnResult: recordCount + 4}
+	require.Equal(t, expected, linesByKind)
+}

@@ -182,7 +182,7 @@ func (s unitSearch) findIgnoredField(appliedIndex int) (int, string) {
 	case index >= nextIndex && hasValueName && !s.hasHeaderUnit:
 		return index, likelyUnitSuffix
 	case index >= 0 && index != appliedIndex:
-		if s.header.HasOtherField(owner, s.value.headerIndex) || ageUnitNamePattern.MatchString(s.value.name) {
+		if s.header.HasOtherField(owner, s.value.headerIndex) || hasAgeUnitInName(s.value.name) {
 			return index, ignoredUnitSuffix
 		}
 		return index, namedUnitSuffix

@@ -16,21 +16,15 @@ type resultRecord struct {
 	isWithdrawal  bool
 	// hasValue is set for a value that is not missing, readable or not.
 	hasValue bool
-	// mayLackTimeOfDay is set for a withdrawal at midnight, which is also how a date is parsed.
+	// valueText is the text of that value if a column has the missing code for it.
+	valueText string
+	// position is the index of the record's first result in withdrawalLog.results. logResult sets it.
+	position int
+	// mayLackTimeOfDay is set for a withdrawal at local or UTC midnight, either of which may represent a date.
 	mayLackTimeOfDay bool
 }
 
 func isMidnight(recordTime time.Time) bool { return recordTime.Hour() == 0 && recordTime.Minute() == 0 }
-
-// mayLackTimeOfDay reports whether recordTime, the order_by value of row, is local midnight or is written as midnight UTC.
-func (e *blockEncoder) mayLackTimeOfDay(block *source.Block, row int, recordTime time.Time) bool {
-	if !isMidnight(recordTime) && isMidnight(recordTime.UTC()) {
-		parser, name := e.dates, e.mapping.OrderBy
-		parser.zone = nil
-		recordTime, _ = parser.parseDate(e.getCells(block, name)[row], e.fieldsByName[name].file)
-	}
-	return isMidnight(recordTime)
-}
 
 // describeResults returns nil for FHIR, in which only a copy with the same id withdraws an Observation.
 func (e *blockEncoder) describeResults(block *source.Block, statuses []source.Cell) []resultRecord {
@@ -59,13 +53,6 @@ func (r loggedResult) buildMatchKey(code byte) loggedResult {
 	return r
 }
 
-// hasUTCTimeOfDay is false for a result that has no time or is at midnight UTC.
-func (r loggedResult) hasUTCTimeOfDay() bool {
-	const minutesPerDay = secondsPerDay / 60
-	minute := r.buildMatchKey(r.code).rank
-	return minute != unknownMinute && minute%minutesPerDay != 0
-}
-
 // loggedRecord owns the next resultCount entries of withdrawalLog.results, which is at least 1.
 // fieldCodesIndex is an index of withdrawalLog.fieldCodes.
 type loggedRecord struct{ resultCount, fieldCodesIndex int32 }
@@ -74,12 +61,16 @@ type loggedRecord struct{ resultCount, fieldCodesIndex int32 }
 type withdrawalKey struct {
 	matchKey    loggedResult
 	isAmbiguous bool
+	// valueText identifies a value that has the missing code. It is empty for any other.
+	valueText string
 }
 
 // withdrawal is a record such as HL7's W or D. It adds no patient and no row, so result.row is resolved last.
 type withdrawal struct {
 	result                    loggedResult
 	patientID, groupKey, file string
+	// valueText is that of withdrawalKey.
+	valueText string
 	// precedingCount is the number of logged results before the record.
 	line, precedingCount int
 	isApplied            bool
@@ -103,6 +94,10 @@ type withdrawalLog struct {
 	fieldColumns        []int
 	fieldCodes          []string
 	indexesByFieldCodes map[string]int32
+	// valueTextsByPosition holds the text of each entry of results that has a value, but the missing code.
+	valueTextsByPosition map[int]string
+	// unitUsages holds the units of results, which are compared after the withdrawals are applied.
+	unitUsages []unitUsage
 }
 
 func (l *withdrawalLog) internTestCode(code string) int32 {
@@ -144,19 +139,27 @@ func (c *collector) logResult(block *encodedBlock, record, row int) {
 		return
 	}
 	log, described := &c.withdrawalLog, block.results[record]
+	block.results[record].position = len(log.results)
 	for _, index := range described.columnIndexes {
 		result := loggedResult{
 			row: int32(row), testIndex: log.internTestCode(described.testCode), rank: block.ranks[record],
 			columnIndex: uint16(index), code: block.columns[index][record],
 		}
 		isMissing := result.code == c.encoders[index].missingCode
+		valueText := ""
+		if isMissing {
+			valueText = described.valueText
+		}
 		if described.isWithdrawal {
 			log.withdrawals = append(log.withdrawals, withdrawal{
 				result: result, patientID: strings.Clone(block.patientIDs[record]), groupKey: block.groupKeys[record],
 				file: c.findFile(c.data.RowCount()), line: block.lines[record], precedingCount: len(log.results),
-				isAmbiguous: isMissing && (described.hasValue || described.mayLackTimeOfDay),
+				isAmbiguous: isMissing && (described.hasValue || described.mayLackTimeOfDay), valueText: valueText,
 			})
 		} else {
+			if valueText != "" {
+				log.valueTextsByPosition[len(log.results)] = valueText
+			}
 			log.results = append(log.results, result)
 		}
 	}
@@ -168,24 +171,19 @@ func (c *collector) logResult(block *encodedBlock, record, row int) {
 
 // indexWithdrawals returns the last withdrawal for each key whose row exists.
 func (c *collector) indexWithdrawals() map[withdrawalKey]*withdrawal {
-	// If all times of a patient are midnight UTC, they may be dates that the export converted to another offset.
-	hasTimeOfDay := make([]bool, c.data.PatientCount)
-	for _, result := range c.withdrawalLog.results {
-		if result.hasUTCTimeOfDay() {
-			hasTimeOfDay[c.data.Patients[result.row]] = true
-		}
-	}
 	withdrawalsByKey := map[withdrawalKey]*withdrawal{}
 	for _, record := range c.withdrawalLog.withdrawals {
 		patient, hasPatient := c.patientsByID[record.patientID]
 		row, hasRow := c.rowsByGroup[groupKey{patient, record.groupKey}]
 		if hasPatient && hasRow {
 			record.result.row = int32(row)
-			if record.result.code == c.encoders[record.result.columnIndex].missingCode && !hasTimeOfDay[patient] {
-				record.isAmbiguous = true
-			}
 			matchKey := record.result.buildMatchKey(record.result.code)
-			withdrawalsByKey[withdrawalKey{matchKey, record.isAmbiguous}] = &record
+			withdrawalsByKey[withdrawalKey{matchKey, record.isAmbiguous, ""}] = &record
+			if record.valueText != "" {
+				unambiguous := record
+				unambiguous.isAmbiguous = false
+				withdrawalsByKey[withdrawalKey{matchKey, false, record.valueText}] = &unambiguous
+			}
 		}
 	}
 	return withdrawalsByKey
@@ -193,13 +191,13 @@ func (c *collector) indexWithdrawals() map[withdrawalKey]*withdrawal {
 
 // matchWithdrawal reports whether result is withdrawn, and adds an issue if it is or may be.
 func (c *collector) matchWithdrawal(
-	result loggedResult, position int, withdrawalsByKey map[withdrawalKey]*withdrawal,
+	result loggedResult, valueText string, position int, withdrawalsByKey map[withdrawalKey]*withdrawal,
 ) bool {
 	encoder := c.encoders[result.columnIndex]
 	kind := IssueAmbiguousWithdrawal
 	var match *withdrawal
 	valueKey, missingKey := result.buildMatchKey(result.code), result.buildMatchKey(encoder.missingCode)
-	for _, key := range []withdrawalKey{{valueKey, false}, {missingKey, false}, {missingKey, true}} {
+	for _, key := range []withdrawalKey{{valueKey, false, valueText}, {missingKey, false, ""}, {missingKey, true, ""}} {
 		switch record := withdrawalsByKey[key]; {
 		case record == nil:
 		case record.removesResult(position):
@@ -223,11 +221,14 @@ func (c *collector) withdrawResults(
 ) bool {
 	hasMatch, hasRemainingValue := false, false
 	for index, result := range results {
+		valueText := c.withdrawalLog.valueTextsByPosition[position+index]
 		switch missingCode := c.encoders[result.columnIndex].missingCode; {
+		case valueText != "":
+			hasMatch = c.matchWithdrawal(result, valueText, position+index, withdrawalsByKey) || hasMatch
 		case result.code == missingCode:
 			key := withdrawalKey{matchKey: result.buildMatchKey(missingCode)}
 			hasMatch = hasMatch || withdrawalsByKey[key].removesResult(position+index)
-		case c.matchWithdrawal(result, position+index, withdrawalsByKey):
+		case c.matchWithdrawal(result, "", position+index, withdrawalsByKey):
 			hasMatch = true
 			results[index].code, c.data.Columns[result.columnIndex][result.row] = missingCode, missingCode
 		default:
@@ -242,7 +243,6 @@ func (c *collector) withdrawResults(
 func (c *collector) applyWithdrawals() {
 	withdrawalsByKey := c.indexWithdrawals()
 	log := c.withdrawalLog
-	c.withdrawalLog = withdrawalLog{}
 	if len(withdrawalsByKey) == 0 {
 		return
 	}

@@ -112,21 +112,6 @@ func TestUnreadableWithdrawalAfterABlankOneIsReported(t *testing.T) {
 	require.True(t, actual)
 }
 
-// See journal/withdrawal-at-midnight-utc.md.
-func TestBlankWithdrawalAtMidnightUTCRemovesItsResult(t *testing.T) {
-	readRows := func(instant string) []string {
-		input := newColumnFixture("type: integer, max: 9",
-			"{patient_id: id, long: {code: code, value: value, status: status}, order_by: t, columns: {x: {codes: C}}}")
-		input.content = "id,y,code,t,value,status\n1,a,C," + instant + ",2,F\n1,a,C," + instant + ",,D\n" +
-			"1,a,C,2024-03-02T15:00:00+08:00,9,F\n"
-		rows, _ := readFormattedRows(t, input)
-		return rows
-	}
-	require.Equal(t, []string{"1 9 a"}, readRows("2024-03-02T08:01:00+08:00"))
-	rows := readRows("2024-03-02T08:00:00+08:00")
-	require.Equal(t, []string{"1 9 a"}, rows)
-}
-
 // See journal/withdrawn-result-used.md.
 func TestWithdrawnRecordSuppliesNoLabel(t *testing.T) {
 	input := newColumnFixture("type: integer, max: 9",
@@ -138,11 +123,11 @@ func TestWithdrawnRecordSuppliesNoLabel(t *testing.T) {
 	require.Equal(t, "1 2 a", rows[0])
 }
 
-func TestBlankWithdrawalAtMidnightUTCDependsOnItsPatientsTimes(t *testing.T) {
-	const withdrawn, ambiguous = "withdrawn_result x 1", "ambiguous_withdrawal x 1"
+func TestBlankWithdrawalAtMidnightUTCIsReported(t *testing.T) {
+	const ambiguous = "ambiguous_withdrawal x 1"
 	for name, test := range map[string]struct{ withdrawalTime, laterTime, row, issue string }{
-		"other time of day": {"T08:00+08:00", "2024-03-05T15:00+08:00", "1 9 a", withdrawn},
-		"negative offset":   {"T19:00-05:00", "2024-03-05T15:00-05:00", "1 9 a", withdrawn},
+		"other time of day": {"T08:00+08:00", "2024-03-05T15:00+08:00", "1 2 a", ambiguous},
+		"negative offset":   {"T19:00-05:00", "2024-03-05T15:00-05:00", "1 2 a", ambiguous},
 		"converted dates":   {"T08:00+08:00", "2024-03-05T08:00+08:00", "1 2 a", ambiguous},
 		"no other time":     {"T08:00+08:00", "", "1 2 a", ambiguous},
 		"written in UTC":    {"T00:00Z", "2024-03-05T15:00Z", "1 2 a", ambiguous},
@@ -198,5 +183,69 @@ func TestRecordWithARemainingValueSuppliesItsFields(t *testing.T) {
 				"columns: {crp: {codes: c}, heart_rate: {codes: c}}}",
 		})
 		require.Equal(t, []string{expectedRow}, rows)
+	}
+}
+
+// See journal/converted-date-withdraws-a-day.md.
+func TestWithdrawalWithAConvertedDateKeepsTheDayBesideTimedResults(t *testing.T) {
+	readRows := func(clock string) []string {
+		const mapping = "{long: {code: code, value: value, status: status}, order_by: t, " +
+			"columns: {x: {codes: [C, E]}}}"
+		rows, _ := readFormattedRows(t, newAgeFixture("x", "9", "id,y,code,t,value,status\n"+
+			"1,a,C,2024-03-02"+clock+",2,F\n1,a,C,2024-03-02"+clock+",5,F\n"+
+			"1,a,C,2024-03-02"+clock+",,D\n1,a,E,2024-03-05T09:15+01:00,9,F\n", mapping))
+		return rows
+	}
+	expected := []string{"1 2 a"}
+	require.Equal(t, expected, readRows("T00:00Z"))
+	actual := readRows("T01:00+01:00")
+	require.Equal(t, expected, actual)
+}
+
+// See journal/withdrawn-outlier-supplies-label.md.
+func TestWithdrawnRecordOutsideTheRangeSuppliesNoLabel(t *testing.T) {
+	readRows := func(value string) []string {
+		const mapping = "{long: {code: code, value: value, status: status}, order_by: t, " +
+			"columns: {x: {codes: C, out_of_range: missing}}}"
+		withdrawn := "1,b,C,2024-03-02 08:00," + value
+		rows, _ := readFormattedRows(t, newAgeFixture("x", "9", "id,y,code,t,value,status\n"+
+			withdrawn+",F\n"+withdrawn+",W\n1,a,C,2024-03-02 09:00,2,F\n", mapping))
+		return rows
+	}
+	expected := []string{"1 2 a"}
+	require.Equal(t, expected, readRows("9"))
+	actual := readRows("999")
+	require.Equal(t, expected, actual)
+}
+
+func TestUnreadableResultIsWithdrawnByItsText(t *testing.T) {
+	const withdrawn, ambiguous = IssueWithdrawnResult, IssueAmbiguousWithdrawal
+	for name, test := range map[string]struct {
+		records, row string
+		kinds        []IssueKind
+	}{
+		"same text":        {"1,b@08:00,999,F 1,b@08:00,999,W", "1 2 a", []IssueKind{withdrawn}},
+		"no number":        {"1,b@08:00,wrong,F 1,b@08:00,wrong,W 1,b@08:00,998,W", "1 2 a", []IssueKind{withdrawn}},
+		"blank withdrawal": {"1,b@08:00,999,F 1,b@08:00,,D", "1 2 a", []IssueKind{withdrawn}},
+		"sent again":       {"1,b@08:00,999,F 1,b@08:00,999,W 1,b@08:00,999,F", "1 2 b", []IssueKind{ambiguous, withdrawn}},
+		"other text":       {"1,b@08:00,999,F 1,b@08:00,998,W", "1 2 b", []IssueKind{ambiguous}},
+		"withdrawal first": {"1,b@08:00,999,W 1,b@08:00,999,F", "1 2 b", []IssueKind{ambiguous}},
+		"other patient":    {"1,b@08:00,999,F 2,b@08:00,999,W", "1 2 b", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const mapping = "{long: {code: code, value: value, status: status}, order_by: t, " +
+				"columns: {x: {codes: C, out_of_range: missing}}}"
+			content := strings.NewReplacer(" ", "\n", "@", ",C,2024-03-02 ").
+				Replace("id,y,code,t,value,status " + test.records + " 1,a@09:00,2,F 2,a@09:00,3,F ")
+			rows, report := readFormattedRows(t, newAgeFixture("x", "9", content, mapping))
+			require.Equal(t, []string{test.row, "2 3 a"}, rows)
+			var kinds []IssueKind
+			for _, issue := range report.Issues {
+				if issue.Kind == withdrawn || issue.Kind == ambiguous {
+					kinds = append(kinds, issue.Kind)
+				}
+			}
+			require.Equal(t, test.kinds, kinds)
+		})
 	}
 }
