@@ -9,6 +9,6 @@ after 30 s in 2 of 4 trials. With no outdated storage node, it succeeded in 10 o
 **Cause.** [The earlier fix](declare-lost-skips-discovery.md) is incomplete. `FindCoordinators` takes the list of one random storage
 node that answers, and the retries of `sendDeclaration` do not ask again.
 
-**Fix.** None yet. A repeat of the command draws a storage node again.
+**Fix.** It asks every storage node at once.
 
-**Test.** `TestDeclareLostDiscoversCoordinatorsDespiteAnOutdatedStorageNode` is expected to fail.
+**Test.** `TestDeclareLostDiscoversCoordinatorsDespiteAnOutdatedStorageNode`.

@@ -10,10 +10,8 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/declare-lost-asks-one-storage-node.md.
 func TestDeclareLostDiscoversCoordinatorsDespiteAnOutdatedStorageNode(t *testing.T) {
 	const trialCount = 100
 	cluster := coordinatortest.Start(t, 1, 3)
@@ -41,5 +39,5 @@ func TestDeclareLostDiscoversCoordinatorsDespiteAnOutdatedStorageNode(t *testing
 		}
 	}
 	require.Positive(t, successCount)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, trialCount, successCount) })
+	require.Equal(t, trialCount, successCount)
 }

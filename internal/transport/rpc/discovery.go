@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -103,11 +104,23 @@ func (t *leaderTracker) discoverCoordinators() {
 	}
 }
 
-// FindCoordinators returns the known coordinator addresses, followed by those that a storage node lists.
+// FindCoordinators returns the known coordinator addresses, followed by those that each storage node lists.
 func (c *Client) FindCoordinators(ctx context.Context) []string {
 	ctx, cancel := context.WithTimeout(ctx, 3*discoveryTimeout)
 	defer cancel()
-	return append(c.GetCoordinators(), c.fetchCoordinatorAddresses(ctx)...)
+	anonymous := c.newAnonymousClient()
+	defer anonymous.Close()
+	nodes := c.getStorageAddresses()
+	lists := make([][]string, len(nodes))
+	var calls sync.WaitGroup
+	for index, address := range nodes {
+		calls.Go(func() {
+			// A silent node lists none.
+			lists[index], _ = Call(ctx, anonymous, address, protocol.ListCoordinatorAddresses, protocol.Empty{})
+		})
+	}
+	calls.Wait()
+	return append(c.GetCoordinators(), slices.Concat(lists...)...)
 }
 
 // fetchCoordinatorAddresses returns the list of a random storage node that answers, or nil.
