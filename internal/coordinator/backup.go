@@ -63,7 +63,9 @@ func DownloadBackup(ctx context.Context, operator *rpc.Client, output io.Writer)
 // archive. Once the coordinator runs, it replays what the archives hold beyond that.
 func RestoreLedger(ctx context.Context, directory string, backup io.Reader) error {
 	// Root may restore for the coordinator's user. A failed restore creates files too.
-	defer durable.InheritTreeOwner(directory, pki.DataDirectory)
+	if profile, err := pki.LoadProfile(directory); err == nil && profile.Role == protocol.RoleCoordinator {
+		defer durable.InheritTreeOwner(directory, pki.DataDirectory)
+	}
 	s, err := Open(directory, nil)
 	if err != nil {
 		return err

@@ -38,7 +38,10 @@ func inheritTreeOwner(parent *os.Root, name string) {
 	if opened, err := file.Stat(); err != nil || !os.SameFile(info, opened) {
 		return
 	}
-	if info.Sys().(*syscall.Stat_t).Uid == 0 && !isWorldWritable(parentInfo) {
+	owner := info.Sys().(*syscall.Stat_t)
+	// Any other group was assigned to give a user access.
+	hasDefaultGroup := int(owner.Gid) == os.Getegid() || owner.Gid == parentInfo.Sys().(*syscall.Stat_t).Gid
+	if owner.Uid == 0 && hasDefaultGroup && !isWorldWritable(parentInfo) {
 		copyOwner(file, parentInfo)
 		_ = file.Sync()
 	}
