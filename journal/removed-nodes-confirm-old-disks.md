@@ -40,3 +40,4 @@ host is silent. `poll-archive`, `get-replica-report` and the file each have one 
 **Tests.** `TestRemovedStorageNodesConfirmNoOldDisk`, `TestProfileOfAnotherCoordinatorBlocksAConfirmation`,
 `TestUnlistedStorageNodeReportsOldDisks`, `TestUnlistedStorageNodeNeedsASignedDirectory`,
 `TestWaivedMembershipBlocksNoRestartOrRestore` and `TestLostAddNodeBlocksNoRestartOrRestore`.
+`TestRemovedStorageNodesConfirmNoOldDiskWithEquallyOldProfiles` shows the first limit, and is expected to fail.
