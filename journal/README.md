@@ -588,3 +588,34 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [unreadable-directory-omitted](unreadable-directory-omitted.md) | An unreadable directory of an export is omitted without an issue |
 | [xlsx-booleans-ignore-values](xlsx-booleans-ignore-values.md) | A workbook's booleans do not match `TRUE` and `FALSE` in `values` |
 | [unidentified-data-stops-the-exchange](unidentified-data-stops-the-exchange.md) | Foreign data that names no alliance still stops the exchange |
+| [broken-image-link-refused](broken-image-link-refused.md) | One patient's broken image link refuses the export |
+| [camel-case-age-refused](camel-case-age-refused.md) | An age with a unit in its camel-case name is refused |
+| [capitalized-units-mixed](capitalized-units-mixed.md) | Capitalized units are mixed without an issue |
+| [converted-date-withdraws-a-day](converted-date-withdraws-a-day.md) | A withdrawal with a converted date removes a day's results |
+| [converted-midnight-merges-visits](converted-midnight-merges-visits.md) | A local midnight written in UTC merges visits |
+| [coordinator-recovery-over-a-slow-link](coordinator-recovery-over-a-slow-link.md) | A coordinator never recovers over a slow link |
+| [corrected-start-splits-later-visit](corrected-start-splits-later-visit.md) | A corrected start splits any visit but the first |
+| [declare-lost-asks-one-storage-node](declare-lost-asks-one-storage-node.md) | `declare-lost` asks only one storage node for the coordinators |
+| [empty-pool-log-admits-a-foreign-archive](empty-pool-log-admits-a-foreign-archive.md) | A restore adopts a foreign archive if either pool log is empty |
+| [join-before-resume-readmits-an-undone-join](join-before-resume-readmits-an-undone-join.md) | A join before `resume` makes the certificate of an undone join valid |
+| [large-directory-over-a-slow-link](large-directory-over-a-slow-link.md) | A large directory never arrives over a slow link |
+| [late-membership-leaves-a-restore-serving](late-membership-leaves-a-restore-serving.md) | A restore keeps serving after it learns of a newer storage membership |
+| [npz-booleans-merge-classes](npz-booleans-merge-classes.md) | One mapped boolean merges both `.npz` classes |
+| [npz-identity-values-shift-labels](npz-identity-values-shift-labels.md) | Mapping each class to itself shifts `.npz` labels |
+| [npz-refused-by-one-joined-file](npz-refused-by-one-joined-file.md) | One patient's joined file refuses an `.npz` export |
+| [npz-source-case-refused](npz-source-case-refused.md) | `source: Label` refuses an `.npz` file |
+| [pattern-reads-hidden-directories](pattern-reads-hidden-directories.md) | A pattern reads hidden and temporary directories |
+| [postgresql-booleans-ignore-values](postgresql-booleans-ignore-values.md) | PostgreSQL's booleans ignore the mapping's `values` |
+| [refused-restore-changes-file-owners](refused-restore-changes-file-owners.md) | A refused restore gives root's unrelated files to another user |
+| [renewal-keeps-a-forked-checkpoint-of-release-5](renewal-keeps-a-forked-checkpoint-of-release-5.md) | A renewal does not repair a forked reader whose state 0.5.0 saved |
+| [repeated-restore-keeps-an-unauthorized-renewal](repeated-restore-keeps-an-unauthorized-renewal.md) | A repeated restore keeps an auditor's certificate from an unauthorized renewal |
+| [repeated-restore-locks-out-a-rekeyed-operator](repeated-restore-locks-out-a-rekeyed-operator.md) | A repeated restore locks out a last operator whose key was replaced before |
+| [repeated-restore-repeats-an-unauthorized-cap](repeated-restore-repeats-an-unauthorized-cap.md) | A repeated restore raises a cap for a suspended operator |
+| [root-restore-replaces-the-data-group](root-restore-replaces-the-data-group.md) | Root's restore replaces the group of an existing data directory |
+| [silent-coordinators-hide-unlisted-nodes](silent-coordinators-hide-unlisted-nodes.md) | Silent coordinator hosts hide running storage nodes from a restore |
+| [unreadable-part-omitted](unreadable-part-omitted.md) | Three kinds of unreadable parts are still omitted |
+| [upgraded-migration-reports-missing-shards](upgraded-migration-reports-missing-shards.md) | After an upgrade during a migration, intact files count as missing shards |
+| [visit-at-midnight-utc-splits](visit-at-midnight-utc-splits.md) | A visit that starts at 08:00+08:00 is split |
+| [visit-number-merges-encounters](visit-number-merges-encounters.md) | Encounters with different identifiers merge |
+| [withdrawn-outlier-supplies-label](withdrawn-outlier-supplies-label.md) | A withdrawn value outside the range supplies the label |
+| [withdrawn-unit-fails-check](withdrawn-unit-fails-check.md) | A withdrawn result's unit fails the check |

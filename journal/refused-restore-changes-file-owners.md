@@ -8,6 +8,6 @@ gave its subdirectory `data` to that user, who could then read a file of mode 06
 **Cause.** A regression of [the fix for root's restore](root-restore-locks-ledger.md). `RestoreLedger` defers `InheritTreeOwner`
 before `Open` checks that the directory is a coordinator's profile.
 
-**Fix.** None yet.
+**Fix.** Owners change only in a directory that holds a coordinator's profile.
 
-**Test.** `TestRestoreOfADirectoryWithoutAProfileChangesNoOwner` is expected to fail. It needs root.
+**Test.** `TestRestoreOfADirectoryWithoutAProfileChangesNoOwner`.

@@ -6,11 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/root-restore-replaces-the-data-group.md.
 func TestRestoreByRootKeepsTheGroupOfAnExistingDataDirectory(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can assign another owner")
@@ -30,7 +27,5 @@ func TestRestoreByRootKeepsTheGroupOfAnExistingDataDirectory(t *testing.T) {
 	runCommand("cirrus", "alliance", "restore", "--dir", profileDirectory, "--force-quorum").requireExitStatus(t, 0)
 	info, err := os.Stat(dataDirectory)
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.EqualValues(t, serviceGroupID, info.Sys().(*syscall.Stat_t).Gid)
-	})
+	require.EqualValues(t, serviceGroupID, info.Sys().(*syscall.Stat_t).Gid)
 }

@@ -6,11 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/refused-restore-changes-file-owners.md.
 func TestRestoreOfADirectoryWithoutAProfileChangesNoOwner(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can assign another owner")
@@ -26,5 +23,5 @@ func TestRestoreOfADirectoryWithoutAProfileChangesNoOwner(t *testing.T) {
 
 	runCommand("cirrus", "alliance", "restore", "--dir", directory, "--force-quorum").requireExitStatus(t, 1)
 	paths := listFilesOfOtherUsers(t, dataDirectory)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expectedPaths, paths) })
+	require.Equal(t, expectedPaths, paths)
 }
