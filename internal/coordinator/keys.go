@@ -83,6 +83,12 @@ func (s *Server) changeKeys(
 	if _, err := proposeCommand(ctx, s, operator, ledger.ChangeKeys(request)); err != nil {
 		return empty, err
 	}
+	// This follows the command, so that a refused repeat advances the order revision too.
+	if err := readLocal(s, func(store kv.Reader) error {
+		return ledger.CheckNodesSinceIntroduction(store, request.Change)
+	}); err != nil {
+		return empty, err
+	}
 	// A retirement closes this connection too. The operator's retry then finds the change in the ledger.
 	return empty, s.client.Identity.AppendKeyChanges([]protocol.KeyChange{request.Change})
 }

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestRotationAfterARemovalReplacesTheKeysOfAnUnfinishedRotation(t *testing.T) {
@@ -15,9 +13,23 @@ func TestRotationAfterARemovalReplacesTheKeysOfAnUnfinishedRotation(t *testing.T
 	a.runAsOperator(t, "remove-node", "--name", "coordinator-3")
 	killProcess(t, a.directory, "coordinator-3")
 
+	refusal := a.runAs("operator", "alliance", "rotate-keys").requireExitStatus(t, 1)
+	require.Contains(t, refusal.stderr, "run 'cirrus alliance retire-keys', then 'rotate-keys' and 'retire-keys' again")
+	require.True(t, decodeOutput[keyReport](t, a.runAsOperator(t, "keys", "--json"), 0).IsRotating)
+
+	a.runAsOperator(t, "retire-keys", "--force")
+	a.runAsOperator(t, "rotate-keys")
+	// A repeat succeeds, because the removal precedes this rotation.
 	a.runAsOperator(t, "rotate-keys")
 	current := decodeOutput[keyReport](t, a.runAsOperator(t, "retire-keys", "--force", "--json"), 0)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Greater(t, current.Generation, exposed.Generation)
-	})
+	require.Equal(t, exposed.Generation+1, current.Generation)
+}
+
+func TestRepeatedRotationIsRefusedAfterAStorageNodeLeft(t *testing.T) {
+	t.Parallel()
+	a := alliance{startCluster(t, "--sites", "1")}
+	a.runAsOperator(t, "rotate-keys")
+	a.runAsOperator(t, "remove-node", "--name", "storage-3")
+	refusal := a.runAs("operator", "alliance", "rotate-keys").requireExitStatus(t, 1)
+	require.Contains(t, refusal.stderr, "no key was replaced")
 }

@@ -50,6 +50,33 @@ func (c ChangeKeys) apply(tx *transaction) (empty protocol.Empty, _ error) {
 	return empty, tx.appendKeyChange(c.Change)
 }
 
+// CheckNodesSinceIntroduction refuses change if it began the rotation in progress, and a node may have left
+// with its secrets since. It reads the audit trail, which orders both in a ledger of any cluster version.
+func CheckNodesSinceIntroduction(store kv.Reader, change protocol.KeyChange) error {
+	history := keyHistory.get(store)
+	if !history.IsRotating() || change.Index != len(history)-1 {
+		return nil
+	}
+	for count := GetTrailHead(store).EventCount; count > 0; count-- {
+		// A sealed event is no longer in the store, and may have been a change of nodes.
+		event := getEvent(store, count-1)
+		if event == nil || strings.HasPrefix(event.Action, "changed the coordinators") ||
+			strings.HasPrefix(event.Action, "finished the migration") {
+			break
+		}
+		if strings.HasPrefix(event.Action, "introduced the authority") {
+			if event.Actor == "" {
+				break // RecoverKeyChange recorded it, so a restore has lost the events that followed it.
+			}
+			return nil
+		}
+	}
+	return protocol.NewError(protocol.CodeConflict,
+		"no key was replaced: the rotation to generation %d is unfinished, and a node may have left with its keys; "+
+			"run 'cirrus alliance retire-keys', then 'rotate-keys' and 'retire-keys' again "+
+			"(after a theft, add --force to both retirements)", history.GetNewestGeneration())
+}
+
 // RecoverKeyChange records a change that the leader's profile holds, and that a restored ledger lacks.
 type RecoverKeyChange protocol.KeyChange
 

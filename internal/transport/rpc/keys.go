@@ -200,6 +200,7 @@ func (c *Client) FollowRotation(ctx context.Context) error {
 
 // RotateKeys introduces a new generation, as the founding operator. During a rotation it only repeats
 // the delivery of the secrets, which repairs a coordinator that was rebuilt from an earlier profile.
+// The leader then refuses the repeat if a node may have left with those secrets.
 func (c *Client) RotateKeys(ctx context.Context) error {
 	directory, err := c.GetDirectory(ctx, 0)
 	if err != nil {
