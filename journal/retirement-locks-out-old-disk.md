@@ -9,6 +9,7 @@ and the coordinator became unavailable (2 of 2 runs). With its current profile, 
 **Cause.** `GetKeyStatus` reports the confirmation from before the rollback, and `RetireKeys` asks no coordinator which secrets it
 holds.
 
-**Fix.** None yet.
+**Fix.** Open. Delivering the secrets again in `retire-keys` was rejected: a thief of the old authority would get a second chance to
+intercept them.
 
 **Test.** `TestRetirementWaitsForACoordinatorWhoseDiskPredatesTheRotation` is expected to fail.
