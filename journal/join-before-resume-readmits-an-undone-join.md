@@ -10,6 +10,11 @@ intended operator joined after `resume`, the first certificate was refused.
 **Cause.** `refuseKey` skips a name that the archive lacks. The lost join is not yet in `lostMembers`, so the second join assigns
 no `KeyDigest`, and every certificate with that name is valid.
 
-**Fix.** Open. After a repeated restore, let members join only after `resume`.
+**Fix.** From cluster version 4, a first join admits only its own key if a superseded restore recorded a join under that name.
 
-**Test.** `TestJoinBeforeResumeAdmitsNoKeyOfAnUndoneJoin` is expected to fail.
+**Cost.** Such a member needs `invite --new-key` instead of `--renew` for another key, as if it had joined after `resume`.
+
+**Limit.** This follows from the code, and was not reproduced. A join that a single restore lost, because no archive has it, is still
+recovered only at `resume`. Let such a member join again only afterwards.
+
+**Test.** `TestJoinBeforeResumeAdmitsNoKeyOfAnUndoneJoin`.

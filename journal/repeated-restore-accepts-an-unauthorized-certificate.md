@@ -21,12 +21,11 @@ The founder may redeem the unauthorized invitation itself, so to refuse every su
 
 **Cost.** One new field each in the directory, the join request and the join command. The last operator has no valid key if it
 redeemed an unauthorized `invite --new-key` without that signature and kept no copy of its earlier key: it had lost its
-directory, or ran `join` of 0.5.0. The ledger cannot tell that from a theft.
+directory, or [ran `join` of 0.5.0](repeated-restore-locks-out-a-join-of-release-5.md). The ledger cannot tell that from a theft.
 
 **Limits.** These follow from the code, and were not reproduced.
 
 - Nothing is refused for a founder that sent no command at version 4, neither in the archive nor before the join.
-- Only operators' joins are recorded, so another role's certificate from an unauthorized `invite --renew` stays valid.
 - Storage nodes do not report a lost refusal, so a later restore without any archive that has it admits the key again.
 
 **Tests.** `TestRepeatedRestoreRefusesTheCertificateOfAnUnauthorizedKeyReplacement`,

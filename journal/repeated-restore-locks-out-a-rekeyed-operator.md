@@ -13,6 +13,10 @@ archive suspends the issuer instead, they failed before too.
 **Cause.** The proof of the previous key only keeps a key out of `RefusedKeyDigests`. An operator with a `KeyDigest` keeps the
 archive's, whose private key `join` has overwritten.
 
-**Fix.** Open. Keep a copy of the operator's directory from before the join.
+**Fix.** `findSuccessorKey` follows the proofs from the key that the last operator would keep, which is the archive's or that of an
+authorized replacement. The last successor that the archive does not revoke becomes its only valid key.
 
-**Test.** `TestRepeatedRestoreAdmitsTheKeyThatOverwroteAReplacementKey` is expected to fail.
+**Cost.** A copy of the directory from before that join is no longer valid. A [join of 0.5.0](repeated-restore-locks-out-a-join-of-release-5.md)
+sends no proof.
+
+**Tests.** `TestRepeatedRestoreAdmitsTheKeyThatOverwroteAReplacementKey` and `TestRepeatedRestoreAdmitsOnlySuccessorsOfTheAdmittedKey`.

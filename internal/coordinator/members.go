@@ -52,7 +52,7 @@ func (s *Server) renewCertificate(
 		return protocol.Certificate{}, err
 	}
 	// protocol.Member.RefusedKeyDigests can list only keys that have redeemed an invitation.
-	if peer.Role == protocol.RoleOperator &&
+	if !slices.Contains(protocol.NodeRoles, peer.Role) &&
 		!bytes.Equal(certificateRequest.RawSubjectPublicKeyInfo, certificate.RawSubjectPublicKeyInfo) {
 		return protocol.Certificate{}, protocol.NewError(protocol.CodeForbidden,
 			"certificate_request has another key than the certificate of %s; a new key needs an invitation", peer.Name)

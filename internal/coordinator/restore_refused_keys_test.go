@@ -55,3 +55,13 @@ func TestOperatorCannotRenewItsCertificateForAnotherKey(t *testing.T) {
 	_, err = rpc.CallLeader(t.Context(), e.OperatorClient, protocol.RenewCertificate, request)
 	require.ErrorContains(t, err, "another key")
 }
+
+func TestAuditorCannotRenewItsCertificateForAnotherKey(t *testing.T) {
+	t.Parallel()
+	e, _ := startWithArchives(t, 3)
+	certificateRequest, err := e.OperatorClient.Identity.CreateCertificateRequest()
+	require.NoError(t, err)
+	request := protocol.RenewRequest{CertificateRequest: certificateRequest}
+	_, err = rpc.CallLeader(t.Context(), e.auditor, protocol.RenewCertificate, request)
+	require.ErrorContains(t, err, "another key")
+}

@@ -248,13 +248,14 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 	invitation.KeyDigest = c.KeyDigest
 	invitations.set(tx, c.Name, invitation)
 	tx.actor = invitation.Peer
-	tx.recordOperatorJoin(c)
+	tx.recordJoin(c)
 	if invitation.IsRenewal {
 		tx.renewMember(c)
 		return invitation.Peer, nil
 	}
 	member := protocol.Member{Peer: invitation.Peer, SigningKey: c.SigningKey}
-	if _, isLost := lostMembers.get(tx, c.Name); isLost { // Only cluster version 4 records any.
+	_, isLost := lostMembers.get(tx, c.Name) // Only cluster version 4 records any.
+	if isLost || hasSupersededJoin(tx, c.Name) {
 		member.KeyDigest = c.KeyDigest
 	}
 	tx.updateMember(member)

@@ -11,7 +11,8 @@ import (
 
 // Invariant: a repeated restore assigns an operator a new key only if a chain of accessChanges leads to that key
 // from a key or an open invitation that the newer archive admits. The superseded restore's own authorization
-// does not suffice, because it lacked that archive's suspensions and revocations.
+// does not suffice, because it lacked that archive's suspensions and revocations. A link of that chain is an
+// invitation, or the signature of the key that a join overwrote.
 
 // accessChangeKind values are stored.
 type accessChangeKind uint8
@@ -24,16 +25,17 @@ const (
 	accessReinstatement
 )
 
-// operatorKey identifies one certificate key of an operator.
+// operatorKey identifies one certificate key of an operator or, for accessJoin, of any member.
 type operatorKey struct {
 	Name      string
 	KeyDigest digest.Digest
 }
 
-// accessChange records a command that gave the named operator access during a restore.
+// accessChange records a command that gave the named member access during a restore.
 type accessChange struct {
 	Kind accessChangeKind
 	Name string
+	Role protocol.Role
 	// Issuer sent the command. For accessJoin, it is the key that redeemed the invitation.
 	Issuer operatorKey
 	// TokenDigest identifies the invitation, and is zero for accessReinstatement.
@@ -43,31 +45,37 @@ type accessChange struct {
 	InitialKeyDigest  digest.Digest `cbor:",omitzero"`
 }
 
-// recordAccessChange ignores a peer that is not an operator.
+func (tx *transaction) getActorKey() operatorKey {
+	return operatorKey{tx.actor.Name, cmp.Or(tx.actorKeyDigest, GetCertificateKeyDigest(tx, tx.actor.Name))}
+}
+
 func (tx *transaction) recordAccessChange(kind accessChangeKind, peer protocol.Peer, tokenDigest digest.Digest) {
-	if peer.Role != protocol.RoleOperator {
-		return
-	}
 	tx.amendBaseline(func(baseline *baselineRecord) {
-		issuer := operatorKey{tx.actor.Name, cmp.Or(tx.actorKeyDigest, GetCertificateKeyDigest(tx, tx.actor.Name))}
-		change := accessChange{Kind: kind, Name: peer.Name, Issuer: issuer, TokenDigest: tokenDigest}
+		change := accessChange{
+			Kind: kind, Name: peer.Name, Role: peer.Role, Issuer: tx.getActorKey(), TokenDigest: tokenDigest,
+		}
 		baseline.AccessChanges = append(baseline.AccessChanges, change)
 	})
 }
 
-// recordOperatorJoin ignores an actor that is not an operator.
-func (tx *transaction) recordOperatorJoin(join Join) {
-	if tx.actor.Role != protocol.RoleOperator {
-		return
-	}
+func (tx *transaction) recordJoin(join Join) {
 	tx.amendBaseline(func(baseline *baselineRecord) {
 		initialKeyDigest, _ := initialKeys.get(tx, join.Name)
 		baseline.AccessChanges = append(baseline.AccessChanges, accessChange{
-			Kind: accessJoin, Name: join.Name, Issuer: operatorKey{join.Name, join.KeyDigest},
+			Kind: accessJoin, Name: join.Name, Role: tx.actor.Role, Issuer: operatorKey{join.Name, join.KeyDigest},
 			TokenDigest:       join.TokenDigest,
 			PreviousKeyDigest: join.PreviousKeyDigest, InitialKeyDigest: initialKeyDigest,
 		})
 	})
+}
+
+// hasSupersededJoin reports that a superseded restore issued a certificate for name.
+func hasSupersededJoin(store kv.Reader, name string) bool {
+	superseded := GetSupersededRestore(store)
+	return superseded != nil && HasClusterVersion(store, protocol.ClusterVersion4) &&
+		slices.ContainsFunc(superseded.AccessChanges, func(change accessChange) bool {
+			return change.Kind == accessJoin && change.Name == name
+		})
 }
 
 // accessReplay decides which accessChanges the state of an archive authorizes.
@@ -105,6 +113,9 @@ func replayAccessChanges(archive kv.Reader, changes []accessChange) accessReplay
 }
 
 func (r accessReplay) applyChange(change accessChange) {
+	if change.Role != protocol.RoleOperator && change.Role != GetMember(r.archive, change.Name).Role {
+		return // The archive may have an operator with this name.
+	}
 	switch change.Kind {
 	case accessJoin:
 		r.applyJoin(change.Issuer, change.TokenDigest)
@@ -132,7 +143,7 @@ func (r accessReplay) applyJoin(key operatorKey, tokenDigest digest.Digest) {
 		r.isJoinAuthorized[key] = !r.isSuspended(key.Name) &&
 			(isOpen || GetCertificateKeyDigest(r.archive, key.Name) == key.KeyDigest)
 	case invitation.Kind == accessRenewal: // A renewal ends no suspension or revocation.
-		r.isJoinAuthorized[key] = r.isAuthorized(key) &&
+		r.isJoinAuthorized[key] = r.isAuthorizedAs(key, invitation.Role) &&
 			(invitation.isAuthorized || GetCertificateKeyDigest(r.archive, key.Name) == key.KeyDigest)
 	default:
 		r.isJoinAuthorized[key] = invitation.isAuthorized
@@ -143,11 +154,15 @@ func (r accessReplay) applyJoin(key operatorKey, tokenDigest digest.Digest) {
 }
 
 func (r accessReplay) isAuthorized(key operatorKey) bool {
+	return r.isAuthorizedAs(key, protocol.RoleOperator)
+}
+
+func (r accessReplay) isAuthorizedAs(key operatorKey, role protocol.Role) bool {
 	if isAuthorized, hasJoined := r.isJoinAuthorized[key]; hasJoined {
 		return isAuthorized
 	}
 	member := GetMember(r.archive, key.Name)
-	return member.Role == protocol.RoleOperator && !r.isSuspended(key.Name) && member.CheckKey(key.KeyDigest) == nil
+	return member.Role == role && !r.isSuspended(key.Name) && member.CheckKey(key.KeyDigest) == nil
 }
 
 func (r accessReplay) isSuspended(name string) bool {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
@@ -18,6 +19,12 @@ type LimitsRequest struct {
 	TimeMs  int64
 	// PrecedingRestoreIDs identifies the restores in the history of the request.
 	PrecedingRestoreIDs []int64 `cbor:",omitempty"`
+	// Issuer sent Command after AccessChangeCount accessChanges, including those of superseded restores.
+	Issuer            operatorKey
+	AccessChangeCount int `cbor:",omitempty"`
+
+	// accessChanges is set by ListLimitsRequests, and is not stored.
+	accessChanges []accessChange
 }
 
 func (r LimitsRequest) isEqual(other LimitsRequest) bool {
@@ -34,12 +41,22 @@ func (r LimitsRequest) followsLastRestore(store kv.Reader) bool {
 func (tx *transaction) recordLimitsRequest(command SetLimits) {
 	if isRecordingRequests(tx) {
 		restoreIDs := append(earlierRestoreIDs.get(tx), alliance.get(tx).RestoreID)
-		limitsRequests.set(tx, append(limitsRequests.get(tx), LimitsRequest{command, tx.timeMs, restoreIDs}))
+		limitsRequests.set(tx, append(limitsRequests.get(tx), LimitsRequest{
+			Command: command, TimeMs: tx.timeMs, PrecedingRestoreIDs: restoreIDs,
+			Issuer: tx.getActorKey(), AccessChangeCount: len(DescribeSupersededRestore(tx).AccessChanges),
+		}))
 	}
 }
 
 // ListLimitsRequests returns the requests of every restore in the history of store, oldest first.
-func ListLimitsRequests(store kv.Reader) []LimitsRequest { return limitsRequests.get(store) }
+func ListLimitsRequests(store kv.Reader) []LimitsRequest {
+	requests, changes := slices.Clone(limitsRequests.get(store)), DescribeSupersededRestore(store).AccessChanges
+	for index, request := range requests {
+		// A restore after Resume discards the changes, but not the requests.
+		requests[index].accessChanges = changes[:min(request.AccessChangeCount, len(changes))]
+	}
+	return requests
+}
 
 // ListSitesWithUnorderedLimits returns the site of each request that RepeatLimitsRequests may apply only in part.
 func ListSitesWithUnorderedLimits(store kv.Reader, requests []LimitsRequest) (sites []string) {
@@ -73,7 +90,8 @@ func clampLimits(store kv.Reader, command SetLimits, ownRequests []LimitsRequest
 
 // RepeatLimitsRequests precedes BeginRestore on a state that replaces the one which listed requests. It applies
 // those that store lacks, and returns the errors of the refused ones. It clamps those that may precede the last
-// restore of store, because a site cannot take back what it spends under an outdated cap.
+// restore of store, because a site cannot take back what it spends under an outdated cap. A request whose Issuer
+// store does not authorize raises no limit either.
 func RepeatLimitsRequests(store kv.ReadWriter, timeMs int64, requests []LimitsRequest) (refusals []error) {
 	tx := &transaction{ReadWriter: store, timeMs: timeMs, result: new(Result)}
 	recorded := limitsRequests.get(tx)
@@ -87,6 +105,13 @@ func RepeatLimitsRequests(store kv.ReadWriter, timeMs int64, requests []LimitsRe
 		}
 	}
 	for index, request := range missing {
+		if !replayAccessChanges(tx, request.accessChanges).isAuthorized(request.Issuer) {
+			if clamped := clampLimits(tx, commands[index], nil); clamped != commands[index] {
+				commands[index] = clamped
+				refusals = append(refusals, fmt.Errorf("%s raised a limit of %s with a key that is not authorized",
+					request.Issuer.Name, clamped.Site))
+			}
+		}
 		if _, err := commands[index].apply(tx); err != nil {
 			refusals = append(refusals, err)
 		}

@@ -9,6 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 // See journal/repeated-restore-drops-cap.md.
@@ -90,5 +91,37 @@ func TestUnorderedRestoresKeepTheLowerCapAtAnyClock(t *testing.T) {
 			require.Equal(t, scaleCap(min(6, archivedFactor)), setCap(archive, 0), "clock offset %s", offset)
 			require.Empty(t, ledger.ListSitesWithUnorderedLimits(archive, requests))
 		}
+	}
+}
+
+func TestRepeatedRestoreRaisesLimitsOnlyForAuthorizedIssuers(t *testing.T) {
+	setQuota := func(l *ledgertest.Ledger, issuerName string, quotaBytes int64) int64 {
+		issuer := protocol.Peer{Name: issuerName, Role: protocol.RoleOperator}
+		command := ledger.SetLimits{Site: ledgertest.GetSiteName(0), QuotaBytes: quotaBytes}
+		return ledgertest.MustExecute(l, issuer, command).QuotaBytes
+	}
+	founder := ledgertest.Operator.Name
+	for _, c := range []struct {
+		issuerName                string
+		quotaBytes, expectedBytes int64
+	}{{"deputy", 9, 5}, {"deputy", 2, 2}, {"invitee", 9, 5}, {"vice", 9, 9}} {
+		first, archive := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
+		for _, l := range []*ledgertest.Ledger{first, archive} {
+			applyOperatorSteps(t, l, []operatorStep{
+				{founder, "founder", "invite", "deputy", "a"}, {"", "deputy", "join", "deputy", "a"},
+			})
+		}
+		executeSuspension(archive, ledgertest.Operator, "deputy", true)
+		ledger.BeginRestore(first, first.TimeMs, "a backup")
+		applyOperatorSteps(t, first, []operatorStep{
+			{founder, "founder", "invite", "vice", "b"}, {"", "vice", "join", "vice", "b"},
+			{"deputy", "deputy", "invite", "invitee", "c"}, {"", "invitee", "join", "invitee", "c"},
+		})
+		setQuota(first, founder, 5)
+		setQuota(first, c.issuerName, c.quotaBytes)
+
+		refusals := ledger.RepeatLimitsRequests(archive, first.TimeMs+1, ledger.ListLimitsRequests(first))
+		require.Equal(t, c.expectedBytes, setQuota(archive, founder, 0), c)
+		require.Equal(t, c.expectedBytes != c.quotaBytes, len(refusals) > 0, c)
 	}
 }

@@ -21,8 +21,8 @@ func hasUnknownOperatorKey(store kv.Reader, peer protocol.Peer) bool {
 }
 
 // listUnauthorizedKeys returns the keys that got a certificate only by a join of changes that r.archive does not
-// authorize. The operator itself may have redeemed such an invitation, so the result omits its own key, each key
-// that overwrote that key, and every key of an operator whose own key is unknown.
+// authorize. The member itself may have redeemed such an invitation, so the result omits its own key, each key
+// that overwrote that key, and every key of a member whose own key is unknown.
 func (r accessReplay) listUnauthorizedKeys(changes []accessChange) (keys []operatorKey) {
 	isOwnKey := map[operatorKey]bool{}
 	for _, change := range changes {
@@ -45,11 +45,28 @@ func (r accessReplay) listUnauthorizedKeys(changes []accessChange) (keys []opera
 	return slices.DeleteFunc(keys, func(key operatorKey) bool { return isOwnKey[key] })
 }
 
-// refuseKey adds key to the RefusedKeyDigests of an operator that would otherwise admit every key.
+// findSuccessorKey returns the last key of changes that overwrote key, directly or through other keys, and that
+// r.archive does not revoke. The holder of key signed it, so the issuer of its invitation is irrelevant.
+func (r accessReplay) findSuccessorKey(key operatorKey, changes []accessChange) (last digest.Digest, isFound bool) {
+	revoked, _ := revokedKeys.get(r.archive, key.Name)
+	isOwnKey := map[operatorKey]bool{key: !key.KeyDigest.IsZero()}
+	for _, change := range changes {
+		if change.Role != protocol.RoleOperator || !isOwnKey[operatorKey{change.Name, change.PreviousKeyDigest}] {
+			continue
+		}
+		isOwnKey[change.Issuer] = true
+		if !slices.Contains(revoked, change.Issuer.KeyDigest) {
+			last, isFound = change.Issuer.KeyDigest, true
+		}
+	}
+	return last, isFound
+}
+
+// refuseKey adds key to the RefusedKeyDigests of a member that would otherwise admit every key.
 func (tx *transaction) refuseKey(key operatorKey) {
 	member, _ := members.get(tx, key.Name)
-	if member.Role != protocol.RoleOperator || !member.KeyDigest.IsZero() || member.CheckKey(key.KeyDigest) != nil ||
-		!HasClusterVersion(tx, protocol.ClusterVersion4) {
+	if !slices.Contains(invitableRoles, member.Role) || !member.KeyDigest.IsZero() ||
+		member.CheckKey(key.KeyDigest) != nil || !HasClusterVersion(tx, protocol.ClusterVersion4) {
 		return
 	}
 	member.RefusedKeyDigests = append(slices.Clip(member.RefusedKeyDigests), key.KeyDigest)

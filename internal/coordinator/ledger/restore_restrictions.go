@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
@@ -29,6 +30,10 @@ func RepeatRestrictions(
 		decisions := superseded.listMissingDecisions(tx, name)
 		if len(decisions) > 0 && slices.Equal(listActiveOperators(tx), []string{name}) {
 			keyDigest, isReplaced := replay.replacementKeys[name]
+			admittedKey := operatorKey{name, cmp.Or(keyDigest, GetMember(tx, name).KeyDigest)}
+			if successor, isFound := replay.findSuccessorKey(admittedKey, superseded.AccessChanges); isFound {
+				keyDigest, isReplaced = successor, true
+			}
 			if isReplaced {
 				tx.repeatKeyReplacement(name, keyDigest)
 			}

@@ -7,7 +7,6 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/join-before-resume-readmits-an-undone-join.md.
@@ -27,7 +26,5 @@ func TestJoinBeforeResumeAdmitsNoKeyOfAnUndoneJoin(t *testing.T) {
 
 	member := ledger.GetMember(archive, "deputy")
 	require.NoError(t, member.CheckKey(ledgertest.MakeDigest("deputy")))
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Error(t, member.CheckKey(ledgertest.MakeDigest("unauthorized")))
-	})
+	require.Error(t, member.CheckKey(ledgertest.MakeDigest("unauthorized")))
 }

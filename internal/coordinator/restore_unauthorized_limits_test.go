@@ -8,7 +8,6 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/repeated-restore-repeats-an-unauthorized-cap.md.
@@ -27,5 +26,5 @@ func TestRepeatedRestoreRaisesNoCapForASuspendedOperator(t *testing.T) {
 	e.resumeUnderSamePoolID()
 
 	limits := coordinatortest.Call(t, e.OperatorClient, protocol.SetLimits, protocol.Limits{Site: raised.Site})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, ledgertest.SiteCap, limits.Cap) })
+	require.Equal(t, ledgertest.SiteCap, limits.Cap)
 }

@@ -8,7 +8,6 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/repeated-restore-keeps-an-unauthorized-renewal.md.
@@ -30,5 +29,5 @@ func TestRepeatedRestoreRefusesAnUnauthorizedRenewalOfAnAuditor(t *testing.T) {
 	replaceRestore(first, archive)
 
 	err := ledger.GetMember(archive, auditor.Name).CheckKey(join.KeyDigest)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+	require.Error(t, err)
 }
