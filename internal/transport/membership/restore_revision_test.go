@@ -78,6 +78,14 @@ func TestLeaderOfAReplacedLedgerDoesNotLowerTheRevision(t *testing.T) {
 
 func TestUnchangedDirectoryOfTheLeaderReplacesTheCopyOfALostRestore(t *testing.T) {
 	t.Parallel()
+	t.Run("unordered copy", func(t *testing.T) { checkLeaderReplacesLostCopy(t, false) })
+	t.Run("installed copy", func(t *testing.T) { checkLeaderReplacesLostCopy(t, true) })
+}
+
+// With isInstalled, the peer first sends a copy without a RestoreID, as release 0.5.0 does. Revisions order
+// that copy with any other, so the lost directory becomes the snapshot.
+func checkLeaderReplacesLostCopy(t *testing.T, isInstalled bool) {
+	t.Parallel()
 	alliance := rpctest.StartAlliance(t, 2)
 	lost, resumed := newRestoredDirectories()
 	resumed.StorageNodes = []protocol.Node{{Name: "storage-2", Address: alliance.StorageNodes[1].Address}}
@@ -85,14 +93,27 @@ func TestUnchangedDirectoryOfTheLeaderReplacesTheCopyOfALostRestore(t *testing.T
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	tracker := NewTracker(client, filepath.Join(t.TempDir(), "directory"))
+	if isInstalled {
+		// Only a restarted tracker accepts a copy without a RestoreID.
+		require.NoError(t, tracker.saveSnapshot(newSnapshot(resumed, nil)))
+		tracker = NewTracker(client, tracker.path)
+	}
 	rpc.Handle(alliance.StorageNodes[1].Router, protocol.CopyDirectory,
-		func(context.Context, protocol.Peer, protocol.DirectoryRequest) (protocol.Directory, error) {
+		func(_ context.Context, _ protocol.Peer, request protocol.DirectoryRequest) (protocol.Directory, error) {
+			if isInstalled && request.KnownRevision == resumed.Revision {
+				return protocol.Directory{Revision: lost.Revision - 1, StorageNodes: resumed.StorageNodes}, nil
+			}
 			return *lost, nil
 		})
 	var wasCopied atomic.Bool
 	rpc.Handle(alliance.Coordinators[0].Router, protocol.GetDirectory,
 		func(_ context.Context, _ protocol.Peer, request protocol.DirectoryRequest) (protocol.Directory, error) {
-			if len(tracker.GetSnapshot().unorderedCopies) > 0 {
+			snapshot := tracker.GetSnapshot()
+			hasCopy := len(snapshot.unorderedCopies) > 0
+			if isInstalled {
+				hasCopy = snapshot.RestoreID == lost.RestoreID
+			}
+			if hasCopy {
 				wasCopied.Store(true)
 			}
 			if request.KnownRevision == resumed.Revision {
