@@ -19,7 +19,7 @@ does not make the catalog or the archive count as current.
 **Cost.** A catalog stays with a leader that sends slowly, where it used to ask its peers after 3 s. A server still ends a response
 after 2 minutes, so a frame needs 70 kbit/s. The repair still crowds out the archive: in two of three runs, that advanced only
 when the repair ended.
-[A large directory](large-directory-over-a-slow-link.md) still has the bug.
+[A large directory](large-directory-over-a-slow-link.md) had the same bug.
 
 **Tests.** `TestStorageNodeCatchesUpOverASlowLink` (the archive), `TestCatalogCopiesASlowPageFromTheLeader`,
 `TestCatalogCopiesASlowPageFromAPeer`, `TestCatalogAbandonsASlowPeerOnceAnotherSourceAdvancesIt` and

@@ -15,6 +15,7 @@ const (
 	retryInterval        = 200 * time.Millisecond
 	saveRetryInterval    = time.Second
 	profileUpdateTimeout = 2 * time.Second
+	pollIdleTimeout      = protocol.PollTimeout + refreshTimeout
 )
 
 // CatchUp is Refresh for a server that starts. The saved directory may predate a revocation, so
@@ -22,12 +23,14 @@ const (
 func (t *Tracker) CatchUp(ctx context.Context) error {
 	err := t.Refresh(ctx)
 	if err != nil {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
 		t.copyFromNodes(ctx)
 	}
 	return err
 }
 
-// Run follows the directory until ctx ends. While no leader answers, it copies from the other nodes.
+// Run follows the directory until ctx ends. While the leader is absent or slow, it copies from the other nodes.
 func (t *Tracker) Run(ctx context.Context) { t.followDirectory(ctx, t.saveSnapshot) }
 
 func (t *Tracker) followDirectory(ctx context.Context, save func(*Snapshot) error) {
@@ -37,23 +40,41 @@ func (t *Tracker) followDirectory(ctx context.Context, save func(*Snapshot) erro
 	saver.Go(func() { t.saveChanges(changes, save) })
 	defer saver.Wait()
 	defer close(changes)
-	for knownRevision, isFailing := uint64(0), false; ctx.Err() == nil; {
-		var err error
-		if knownRevision, err = t.pollLeader(ctx, knownRevision); err != nil && rpc.Sleep(ctx, retryInterval) == nil {
-			if !isFailing {
-				slog.Warn("the leader does not serve the directory; copying it from other nodes", "error", err)
-			}
-			restoreID := t.GetSnapshot().RestoreID
-			t.copyFromNodes(ctx)
-			if snapshot := t.GetSnapshot(); snapshot.RestoreID != restoreID || len(snapshot.unorderedCopies) > 0 {
-				knownRevision = 0 // The leader's unchanged directory may have to replace the copy.
-			}
-		}
-		isFailing = err != nil
+	requestSave := func() {
 		select {
 		case changes <- struct{}{}:
 		default:
 		}
+	}
+	defer t.copiers.Wait()
+	previous := t.GetSnapshot()
+	for knownRevision, isFailing := uint64(0), false; ctx.Err() == nil; {
+		pollContext, finishPoll := context.WithCancel(ctx)
+		// A leader that sends slowly must not delay a suspension that the other nodes have.
+		t.copiers.Go(func() {
+			for delay := pollIdleTimeout; rpc.Sleep(pollContext, delay) == nil; delay = refreshTimeout {
+				t.copyFromNodes(ctx)
+				requestSave()
+			}
+		})
+		var err error
+		knownRevision, err = t.pollLeader(pollContext, knownRevision)
+		finishPoll()
+		if err != nil && rpc.Sleep(ctx, retryInterval) == nil {
+			if !isFailing {
+				slog.Warn("the leader does not serve the directory; copying it from other nodes", "error", err)
+			}
+			t.copyFromNodes(ctx)
+		}
+		isFailing = err != nil
+		// A slow copy can also arrive during a successful poll.
+		snapshot := t.GetSnapshot()
+		needsOrdering := len(snapshot.unorderedCopies) > 0 && (isFailing || snapshot != previous)
+		if snapshot.RestoreID != previous.RestoreID || needsOrdering {
+			knownRevision = 0 // The leader's unchanged directory may have to replace the copy.
+		}
+		previous = snapshot
+		requestSave()
 	}
 }
 
@@ -83,8 +104,6 @@ func (t *Tracker) saveChanges(changes <-chan struct{}, save func(*Snapshot) erro
 }
 
 func (t *Tracker) pollLeader(ctx context.Context, knownRevision uint64) (revision uint64, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout+refreshTimeout)
-	defer cancel()
 	requestSnapshot := t.GetSnapshot()
 	directory, err := t.fetchDirectory(ctx, knownRevision)
 	if err != nil || directory.Revision == knownRevision {
@@ -99,7 +118,7 @@ func (t *Tracker) pollLeader(ctx context.Context, knownRevision uint64) (revisio
 // fetchDirectory is rpc.Client.GetDirectory, except that installDirectory records the key history.
 func (t *Tracker) fetchDirectory(ctx context.Context, knownRevision uint64) (*protocol.Directory, error) {
 	request := protocol.DirectoryRequest{KnownRevision: knownRevision}
-	directory, err := rpc.CallLeader(ctx, t.client, protocol.GetDirectory, request)
+	directory, err := rpc.CallLeaderWithIdleTimeout(ctx, t.client, protocol.GetDirectory, request, pollIdleTimeout)
 	if err == nil {
 		updateProfile(func() {
 			t.client.RecordCoordinators(directory.Coordinators)
@@ -122,12 +141,10 @@ func updateProfile(update func()) {
 	}
 }
 
-// copyFromNodes needs no quorum, because coordinators sign only committed revisions.
+// copyFromNodes needs no quorum, because coordinators sign only committed revisions. It returns within
+// refreshTimeout. A copy that is still arriving continues until ctx ends, and later calls skip its node meanwhile.
 func (t *Tracker) copyFromNodes(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
 	var calls sync.WaitGroup
-	defer calls.Wait()
 	known := t.GetSnapshot()
 	request := protocol.DirectoryRequest{KnownRevision: known.Revision}
 	if known.IsRestoring {
@@ -137,14 +154,26 @@ func (t *Tracker) copyFromNodes(ctx context.Context) {
 		if node.Name == t.client.Identity.Name {
 			continue
 		}
+		if _, isCopying := t.copyAddresses.LoadOrStore(node.Address, true); isCopying {
+			continue
+		}
 		calls.Go(func() {
-			if directory, err := rpc.Call(ctx, t.client, node.Address, protocol.CopyDirectory, request); err == nil {
+			defer t.copyAddresses.Delete(node.Address)
+			directory, err := rpc.CallWithIdleTimeout(
+				ctx, t.client, node.Address, protocol.CopyDirectory, request, refreshTimeout)
+			if err == nil {
 				if err := t.installCopy(&directory); err != nil {
 					refusalLogLimit.Do(func() { slog.Warn("refused a directory", "node", node.Name, "error", err) })
 				}
 			}
 		})
 	}
+	waitContext, finishWait := context.WithTimeout(ctx, refreshTimeout)
+	t.copiers.Go(func() {
+		calls.Wait()
+		finishWait()
+	})
+	<-waitContext.Done()
 }
 
 // CopyDirectory answers protocol.CopyDirectory.

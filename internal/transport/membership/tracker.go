@@ -55,6 +55,11 @@ type Tracker struct {
 	snapshot atomic.Pointer[Snapshot]
 	barrier  coalesce.Barrier
 
+	// copiers has the background goroutines that copy from other nodes.
+	copiers sync.WaitGroup
+	// copyAddresses has the address of each node whose copy is in flight.
+	copyAddresses sync.Map
+
 	installMutex sync.Mutex
 	// liveRevision is the last revision received from another node.
 	liveRevision uint64
