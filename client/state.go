@@ -77,7 +77,12 @@ func (c *Client) loadState() error {
 // discardReplacedState clears state if a join has replaced its key history by another branch. It keeps a
 // checkpoint that a key of the current history signs, so a rollback behind that is still detected.
 func (c *Client) discardReplacedState(state *savedState) {
-	if !c.rpc.Identity.IsReplacedHistory(state.KeyHistory) {
+	history := state.KeyHistory
+	if len(history) == 0 {
+		// Release 0.5.0 saves no key_history.
+		history = c.rpc.Identity.FindReplacedHistory(state.Checkpoint)
+	}
+	if !c.rpc.Identity.IsReplacedHistory(history) {
 		return
 	}
 	// The directory revisions of two branches are not comparable.

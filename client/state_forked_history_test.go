@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -97,4 +98,47 @@ func TestReplacedKeyHistoryDiscardsOnlyTheStateOfItsBranch(t *testing.T) {
 
 	forked.SaveState()
 	require.Equal(t, renewed.getTrustedTree(), reopenProfile(t, forked).getTrustedTree())
+}
+
+// See journal/renewal-keeps-a-forked-checkpoint-of-release-5.md.
+func TestReplacedKeyHistoryDiscardsAStateWithoutAKeyHistory(t *testing.T) {
+	operatorDirectory := createOperatorProfile(t)
+	forked := openKeyBranch(t, operatorDirectory)
+	directory := forked.rpc.Identity.Directory
+	saveRelease5State := func(signer *Client) {
+		verifyOwnCheckpoint(t, signer, 5)
+		document, err := json.Marshal(savedState{
+			FormatVersion: stateFormatVersion,
+			Checkpoint:    signer.saved.Checkpoint,
+			Directory:     protocol.Directory{Revision: 1000},
+		})
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(forked.getStatePath(), document, 0o600))
+	}
+	saveRelease5State(forked)
+	operator := openKeyBranch(t, operatorDirectory).rpc.Identity
+	invitation := pki.Invitation{Profile: operator.Profile, IsRenewal: true, KeyHistory: operator.GetKeyHistory()}
+	for range 2 { // A repeated join keeps the record of the replaced history.
+		_, err := pki.PrepareIdentity(directory, invitation)
+		require.NoError(t, err)
+	}
+	secretPaths, err := filepath.Glob(filepath.Join(operator.Directory, "secrets-*.json"))
+	require.NoError(t, err)
+	for _, path := range append(secretPaths, filepath.Join(operator.Directory, "certificate.pem")) {
+		require.NoError(t, os.Rename(path, filepath.Join(directory, filepath.Base(path))))
+	}
+
+	renewed := reopenProfile(t, forked)
+	require.Zero(t, renewed.getTrustedTree())
+	require.Zero(t, renewed.getDirectory().Revision)
+	verifyOwnCheckpoint(t, renewed, 3)
+	renewed.SaveState()
+	require.EqualValues(t, 3, reopenProfile(t, forked).getTrustedTree().N)
+
+	saveRelease5State(renewed)
+	require.EqualValues(t, 5, reopenProfile(t, forked).getTrustedTree().N)
+	require.EqualValues(t, 1000, reopenProfile(t, forked).getDirectory().Revision)
+
+	saveRelease5State(openKeyBranch(t, operatorDirectory))
+	require.Error(t, openWithoutState(t, directory).loadState(), "no join replaced the checkpoint's key")
 }

@@ -9,6 +9,10 @@ and joined again after `invite --renew`. `pool versions` then failed to load `PO
 **Cause.** `discardReplacedState` [recognizes another branch](renewal-keeps-a-forked-checkpoint.md) only by the file's
 `key_history`, which 0.5.0 omits.
 
-**Fix.** Open. Delete the state file after the join.
+**Fix.** A join that replaces a forked key history keeps it in `replaced-key-history.json`. A state without `key_history` belongs
+to that history if one of its keys signs the checkpoint. Discarding every such state that does not verify would be simpler, but a
+reader that merely lacks a key would then miss a rollback.
 
-**Test.** `TestReplacedKeyHistoryDiscardsAStateWithoutAKeyHistory` is expected to fail.
+**Cost.** One more file in such a profile. A `join` of 0.5.0 does not write it; delete the state file after such a join.
+
+**Test.** `TestReplacedKeyHistoryDiscardsAStateWithoutAKeyHistory`.

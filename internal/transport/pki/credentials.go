@@ -116,8 +116,11 @@ func loadTrustStore(directory string) (*trustStore, savedKeyHistory, error) {
 	return trust, saved, nil
 }
 
-func loadKeyHistory(directory string) (saved savedKeyHistory, _ error) {
-	path := filepath.Join(directory, keyHistoryFile)
+func loadKeyHistory(directory string) (savedKeyHistory, error) {
+	return readKeyHistoryFile(filepath.Join(directory, keyHistoryFile))
+}
+
+func readKeyHistoryFile(path string) (saved savedKeyHistory, _ error) {
 	document, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return saved, nil

@@ -2,6 +2,9 @@ package pki
 
 import (
 	"errors"
+	"path/filepath"
+
+	"golang.org/x/mod/sumdb/note"
 
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -18,4 +21,30 @@ func (i *Identity) IsReplacedHistory(history protocol.KeyHistory) bool {
 	}
 	_, err = stored.appendChanges(history)
 	return errors.Is(err, ErrForkedHistory)
+}
+
+// saveReplacedHistory writes replacedHistoryFile if replacement forks from stored.
+func saveReplacedHistory(directory string, stored, replacement *trustStore) error {
+	if _, err := stored.appendChanges(replacement.history); !errors.Is(err, ErrForkedHistory) {
+		return nil
+	}
+	saved := savedKeyHistory{FormatVersion: keyHistoryFormatVersion, Changes: stored.history}
+	return writeJSONFile(directory, replacedHistoryFile, saved)
+}
+
+// FindReplacedHistory returns the key history that a join last replaced, or nil unless one of its keys signs checkpoint.
+func (i *Identity) FindReplacedHistory(checkpoint string) protocol.KeyHistory {
+	saved, err := readKeyHistoryFile(filepath.Join(i.Directory, replacedHistoryFile))
+	if err != nil || len(saved.Changes) == 0 {
+		return nil
+	}
+	if _, err := newTrustStore(nil, saved.Changes); err != nil {
+		return nil
+	}
+	verifier := i.PoolVerifier.WithRetiredKeys()
+	verifier.getHistory = func() protocol.KeyHistory { return saved.Changes }
+	if _, err := note.Open([]byte(checkpoint), verifier); err != nil {
+		return nil
+	}
+	return saved.Changes
 }

@@ -122,6 +122,10 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 		// An old invitation must not make a retired authority trusted again. One with another history
 		// overrides the stored one, which a thief may have signed.
 		trust = stored
+	} else if isSameAlliance {
+		if err := saveReplacedHistory(directory, stored, trust); err != nil {
+			return nil, err
+		}
 	}
 	if err := saveTrustStore(directory, trust, 0); err != nil {
 		return nil, err

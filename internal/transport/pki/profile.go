@@ -28,6 +28,8 @@ const (
 	// These exist from the first rotation on.
 	keyHistoryFile          = "key-history.json"
 	previousCertificateFile = "certificate-previous.pem"
+	// replacedHistoryFile holds the forked key history that a join last replaced.
+	replacedHistoryFile = "replaced-key-history.json"
 
 	// DataDirectory is the subdirectory in which a node keeps its replaceable state.
 	DataDirectory = "data"
@@ -93,7 +95,7 @@ func GetKeyPath(directory string) string { return filepath.Join(directory, keyFi
 func writeProfileFile(directory, name string, content []byte) error {
 	path := filepath.Join(directory, name)
 	switch name {
-	case certificateFile, previousCertificateFile, authorityFile, keyHistoryFile:
+	case certificateFile, previousCertificateFile, authorityFile, keyHistoryFile, replacedHistoryFile:
 		return durable.WriteSharedFile(path, content, GetKeyPath(directory))
 	default:
 		return durable.WriteFileAsDirectoryOwner(path, content)
