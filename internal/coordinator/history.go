@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -61,6 +62,11 @@ func (s *Server) serveGuarded(writer http.ResponseWriter, request *http.Request)
 		s.refuseUnknownNodePoll(writer, request)
 		return
 	}
+	if request.URL.Path == protocol.WatchLeader.Path && s.isUnknownStorageNode(peer) {
+		s.fetchCallerMemberships(request, request.Header.Get(protocol.NodeAddressHeader))
+		rpc.NewCallHandler(s.watchLeader).ServeHTTP(writer, request) // It also answers anonymous callers.
+		return
+	}
 	if err := s.checkHistory(request.URL.Path, peer); err != nil {
 		rpc.WriteError(writer, err)
 		return
@@ -93,7 +99,7 @@ func (s *Server) checkHistory(path string, peer protocol.Peer) error {
 		return protocol.NewError(protocol.CodeNotReady, "a suspension could now reject a release that was accepted "+
 			"before the restore; run 'cirrus alliance resume' first")
 	}
-	return s.checkConfirmation()
+	return cmp.Or(s.checkConfirmation(), s.checkLateMemberships(path, peer))
 }
 
 // canDecideWithoutArchives admits the founding operator, who holds the authority's key and so needs no

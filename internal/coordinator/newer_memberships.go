@@ -85,14 +85,19 @@ func (s *Server) isUnknownStorageNode(peer protocol.Peer) bool {
 		readLocal(s, func(store kv.Reader) bool { return ledger.CheckRemovedName(store, peer.Name) == nil })
 }
 
+// fetchCallerMemberships asks the storage node that sent request, if its certificate is valid for address.
+func (s *Server) fetchCallerMemberships(request *http.Request, address string) {
+	host, _, err := net.SplitHostPort(address)
+	if err == nil && request.TLS.PeerCertificates[0].VerifyHostname(host) == nil {
+		s.fetchNodeMemberships(request.Context(), []protocol.Node{{Address: address}})
+	}
+}
+
 // refuseUnknownNodePoll answers protocol.PollArchive for a caller that may have joined after this ledger's state.
 func (s *Server) refuseUnknownNodePoll(writer http.ResponseWriter, request *http.Request) {
 	rpc.NewCallHandler(
 		func(ctx context.Context, peer protocol.Peer, poll protocol.ArchiveRequest) (empty protocol.Empty, _ error) {
-			host, _, err := net.SplitHostPort(poll.Address)
-			if err == nil && request.TLS.PeerCertificates[0].VerifyHostname(host) == nil {
-				s.fetchNodeMemberships(ctx, []protocol.Node{{Name: peer.Name, Address: poll.Address}})
-			}
+			s.fetchCallerMemberships(request, poll.Address)
 			s.compareNewerNodeArchive(ctx, peer.Name, poll)
 			if err := s.checkHistory(request.URL.Path, peer); err != nil {
 				return empty, err
@@ -140,6 +145,30 @@ func (s *Server) listMissingNewerNodes(revision uint64, answeringNodes []protoco
 		}
 	}
 	return nil
+}
+
+// checkLateMemberships refuses members while an unfinished restore lacks the archives of a newer membership, which
+// may suspend them. The nodes and the founding operator can still finish it under a new pool ID.
+func (s *Server) checkLateMemberships(path string, peer protocol.Peer) error {
+	if peer.Role == protocol.RoleCoordinator || peer.Role == protocol.RoleStorage {
+		return nil
+	}
+	directory := s.loadDirectory()
+	// Memberships with this RestoreID show only that this replica has not applied Resume yet.
+	if !directory.IsRestoring || s.loadNewestMemberships().RestoreID == directory.RestoreID ||
+		readLocal(s, ledger.NeedsNewPoolID) {
+		return nil
+	}
+	names := s.listMissingNewerNodes(readLocal(s, getHistoryRevision), readLocal(s, listArchiveHolders))
+	if len(names) == 0 ||
+		(peer.Role == protocol.RoleOperator && slices.Contains(restorePaths, path) && s.canDecideWithoutArchives(peer)) {
+		return nil
+	}
+	refusal := protocol.NewError(protocol.CodeUnavailable, "a directory newer than the restored ledger lists the "+
+		"storage nodes %v, whose archives may revoke keys; the founding operator must run 'cirrus alliance resume', "+
+		"which names the next step", names)
+	refusal.IsRecoveryBlocked = true // The followers' answers name no cause.
+	return refusal
 }
 
 // compareMemberships records a failure for the nodes of a newer membership that became known only after the roll

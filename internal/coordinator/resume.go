@@ -263,6 +263,10 @@ func (s *Server) resumeExchange(
 			cmp.Or(status.WaitReason, "the ledger is still catching up with the storage nodes"),
 		)
 	}
+	// A newer membership may have become known during catchUp.
+	if err := s.checkLateMemberships(protocol.Resume.Path, operator); err != nil {
+		return response, err
+	}
 	var command ledger.Resume
 	if readLocal(s, ledger.IsRestoring) {
 		response.Problems, err = readLocalHistory(ctx, s, func(store kv.Reader) ([]string, error) {

@@ -2,7 +2,9 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -67,6 +69,9 @@ func retryAtLeader[Response any](
 			} else if failure.Leader != "" {
 				blockedRecovery = nil
 			}
+		} else if errors.Is(context.Cause(ctx), context.DeadlineExceeded) && !tracker.hasRecentContact() {
+			// The caller's timeout preceded timeout, and the coordinators may refuse this member's WatchLeader.
+			tracker.reportFailure(target, "")
 		}
 		return response, err
 	})
@@ -251,7 +256,12 @@ func (t *leaderTracker) watchElections() {
 func (t *leaderTracker) pollLeader(ctx context.Context, address, presumed string) string {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
-	leader, err := Call(ctx, t.client, address, protocol.WatchLeader, protocol.Leader{Address: presumed})
+	header := http.Header{}
+	if identity := t.client.Identity; identity.Role == protocol.RoleStorage {
+		header.Set(protocol.NodeAddressHeader, identity.Address)
+	}
+	request := protocol.Leader{Address: presumed}
+	leader, err := callWithHeader(ctx, t.client, address, protocol.WatchLeader, header, request)
 	if err != nil {
 		return ""
 	}
@@ -259,7 +269,8 @@ func (t *leaderTracker) pollLeader(ctx context.Context, address, presumed string
 }
 
 // findLeader returns the first leader that a coordinator names, or "". It asks firstAddress, and after
-// hedgeDelay every other coordinator, because any minority of them may be silent.
+// hedgeDelay every other coordinator, because any minority of them may be silent. It repeats a failed poll
+// until each coordinator's first one has ended, so that a silent one does not hide one that starts.
 func (t *leaderTracker) findLeader(firstAddress string) string {
 	t.mutex.Lock()
 	others := slices.Concat(t.addresses, t.candidates)
@@ -268,18 +279,25 @@ func (t *leaderTracker) findLeader(firstAddress string) string {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	type answer struct{ source, leader string }
-	answers := make(chan answer, 1+len(others))
-	go func() { answers <- answer{firstAddress, t.pollLeader(ctx, firstAddress, "")} }()
-	for _, address := range others {
-		go func() {
-			result := answer{source: address}
-			if Sleep(ctx, hedgeDelay) == nil {
-				result.leader = t.pollLeader(ctx, address, "")
+	coordinatorCount := 1 + len(others)
+	answers := make(chan answer, 2*coordinatorCount) // Each sends at most one failure and one leader.
+	pollCoordinator := func(address string, delay time.Duration) {
+		result := answer{source: address}
+		if Sleep(ctx, delay) == nil {
+			result.leader = t.pollLeader(ctx, address, "")
+		}
+		answers <- result
+		for result.leader == "" && Sleep(ctx, hedgeDelay) == nil {
+			if result.leader = t.pollLeader(ctx, address, ""); result.leader != "" {
+				answers <- result
 			}
-			answers <- result
-		}()
+		}
 	}
-	for range cap(answers) {
+	go pollCoordinator(firstAddress, 0)
+	for _, address := range others {
+		go pollCoordinator(address, hedgeDelay)
+	}
+	for range coordinatorCount {
 		if result := <-answers; result.leader != "" {
 			t.mutex.Lock()
 			t.nextWatchAddress = result.source
