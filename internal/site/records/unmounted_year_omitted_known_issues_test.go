@@ -1,0 +1,23 @@
+package records
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/unmounted-year-omitted.md.
+func TestBrokenPartitionLinkWithoutAReadableSiblingIsListed(t *testing.T) {
+	content := encodeParquet(t, typedRows...)
+	writeFiles(t, map[string]string{"t/2024/01/0.parquet": content, "disk/01/0.parquet": content})
+	require.NoError(t, os.Mkdir("t/2023", 0o700))
+	require.NoError(t, os.Symlink("../../disk/01", "t/2023/01"))
+	require.Len(t, ExpandPatterns([]string{"t"}), 2)
+
+	require.NoError(t, os.Rename("disk", "unmounted"))
+	paths := ExpandPatterns([]string{"t"})
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Len(t, paths, 2) })
+}
