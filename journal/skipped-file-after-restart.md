@@ -13,7 +13,7 @@ reported no missing shard, so status did not lower the tolerance.
 **Cost.** The scan also sorts the holders of outdated layouts.
 
 **Limit.** The rule needs cluster version 4. Below it, an interrupted migration records only the union of its memberships, so every
-outdated file could pass for a skipped one.
+outdated file could pass for a skipped one. That union [outlasts an upgrade](upgraded-migration-reports-missing-shards.md).
 
 **Tests.** `TestSkippedFileIsAMissingShardAfterARestartDuringALaterMigration` shows the bug.
 `TestFilesOfInterruptedMigrationsAreNoMissingShardsAfterARestart` checks that ordinary files are not counted.

@@ -98,3 +98,14 @@ func TestSkippedFileKeepsShardsThatReturnBeforeADelayedCommit(t *testing.T) {
 		require.True(t, directory.HasStorageNode(leaving.Name), "%s left with the only shards", leaving.Name)
 	})
 }
+
+// See journal/restart-ends-removal-wait.md.
+func TestSkippedFileKeepsShardsThatReturnAfterTheRestartTimeout(t *testing.T) {
+	c, leaving, holder := startRemovalWithStoppedHolder(t)
+	leaving.stop()
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	c.restartNode(holder)
+	c.restartNode(leaving)
+	err := c.downloadFile(c.reader, c.nodes[2].Address, c.acknowledged[0], "")
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}

@@ -269,3 +269,47 @@ func TestRemovalOfADeadNodeDoesNotWaitForAHolderOfASkippedFile(t *testing.T) {
 	leaving.stop()
 	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
 }
+
+// See journal/restart-ends-removal-wait.md.
+func TestRemovalWaitsForARestartOfTheLeavingNode(t *testing.T) {
+	for name, restartsAllNodes := range map[string]bool{"leaving node": false, "all nodes": true} {
+		t.Run(name, func(t *testing.T) {
+			c, leaving, holder := startRemovalWithStoppedHolder(t)
+			leaving.stop()
+			if restartsAllNodes {
+				for _, node := range c.nodes[2:] {
+					c.restartNode(node)
+				}
+			}
+			c.requireUnfinishedMigration()
+			c.restartNode(leaving)
+			c.restartNode(holder)
+			c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+			leaving.stop()
+			holder.stop()
+			c.requireAllFiles(c.nodes[2])
+		})
+	}
+}
+
+func TestFinalSkipWaitsForARestartOfTheLeavingNode(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitForFullRedundancy(c.nodes...)
+	leaving := c.nodes[0]
+	leaving.stop()
+	(&sealedCluster{testCluster: c}).deleteData("", c.nodes[1:]...)
+	change := protocol.StorageChange{Remove: []string{leaving.Name}}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	c.requireUnfinishedMigration()
+	c.restartNode(leaving)
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	leaving.stop()
+	c.requireAllFiles(c.nodes[1])
+}
+
+// requireUnfinishedMigration spans several checks of the lost and skipped files.
+func (c *testCluster) requireUnfinishedMigration() {
+	c.t.Helper()
+	isFinished := func() bool { return len(c.GetDirectory().NextStorageNodes) == 0 }
+	require.Never(c.t, isFinished, 4*time.Second, waitInterval, "the leaving node left with necessary shards")
+}

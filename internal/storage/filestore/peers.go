@@ -37,6 +37,8 @@ type Peer struct {
 	members *membership.Tracker
 
 	isUnreachable, isUnwritable atomic.Bool
+	// transitionTime is when isUnreachable last changed, or else when the first heartbeat ended.
+	transitionTime atomic.Pointer[time.Time]
 	// lateTime is when a write last waited too long for the node. A prompt shard clears it.
 	lateTime            atomic.Pointer[time.Time]
 	hasPendingHeartbeat atomic.Bool
@@ -55,6 +57,12 @@ type Peer struct {
 
 // IsUnreachable reports that the last heartbeat failed.
 func (p *Peer) IsUnreachable() bool { return p.isUnreachable.Load() }
+
+// HasStableReachability reports whether heartbeats have confirmed the value of IsUnreachable for at least period.
+func (p *Peer) HasStableReachability(period time.Duration) bool {
+	transitionTime := p.transitionTime.Load()
+	return transitionTime != nil && time.Since(*transitionTime) >= period
+}
 
 // IsUnwritable reports that the node is presumed to take no shards.
 func (p *Peer) IsUnwritable() bool { return p.isUnwritable.Load() }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -48,6 +49,8 @@ type Service struct {
 	lostFiles    *lostFileSet
 	skippedFiles *skippedFileSet
 	counters     counters
+	// leavingShardTime is when a leaving node last served a shard of a skipped file that may be recoverable.
+	leavingShardTime atomic.Pointer[time.Time]
 	// groupSizer is changed only by the goroutine of reencodeFiles.
 	groupSizer groupSizer
 }

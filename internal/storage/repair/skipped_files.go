@@ -25,6 +25,9 @@ import (
 // silenceTimeout is the shortest wait for a heartbeat, so that heartbeats also reach a node that answers within it.
 const silenceTimeout = time.Second
 
+// restartTimeout is how long a removal waits for a leaving node that may hold a necessary shard of a skipped file.
+const restartTimeout = 30 * time.Second
+
 var errSkippedFilesUnchecked = errors.New("the skipped files must be checked before the migration finishes")
 
 // skippedFileSet holds the skipped layouts of the catalog up to revision. The ledger does not mark them,
@@ -111,9 +114,25 @@ func isSkippedLayout(layout *protocol.Layout, directory *protocol.Directory) boo
 	if len(earlierSets) == 0 {
 		earlierSets = [][]protocol.Node{directory.StorageNodes}
 	}
+	successor := directory.NextStorageNodes
+	if len(earlierSets) > 1 {
+		successor = earlierSets[1]
+	}
 	// A lagging catalog has layouts that precede earlierSets.
 	return layout.Epoch+uint64(len(earlierSets)) >= directory.StorageEpoch &&
-		!slices.ContainsFunc(earlierSets, matchesHolders)
+		!slices.ContainsFunc(earlierSets, matchesHolders) &&
+		!isInterruptedMembership(holders, earlierSets[0], successor)
+}
+
+// isInterruptedMembership reports whether holders may be the nodes of an epoch that was interrupted below
+// ClusterVersion4. The ledger merged those into union, whose other nodes were leaving, and so are not in successor.
+func isInterruptedMembership(holders []string, union, successor []protocol.Node) bool {
+	successorNames := protocol.ListNames(successor)
+	expected := slices.DeleteFunc(protocol.ListNames(union), func(name string) bool {
+		return !slices.Contains(holders, name) && !slices.Contains(successorNames, name)
+	})
+	slices.Sort(expected)
+	return slices.Equal(holders, expected)
 }
 
 // listRecoverableLayouts lists the skipped files that are not known to be lost, for reencodeRange. It returns
@@ -179,8 +198,18 @@ func (s *Service) confirmLosses(ctx context.Context, attempts []protocol.Attempt
 	return silentNodes, nil
 }
 
+// mayBeRestarting reports whether the named leaving node, which fails to serve a shard, does not count as dead yet.
+func (s *Service) mayBeRestarting(name string) bool {
+	// A read fails before a heartbeat notices the stop.
+	if shardTime := s.leavingShardTime.Load(); shardTime != nil && time.Since(*shardTime) < restartTimeout {
+		return true
+	}
+	return !s.store.GetPeer(name).HasStableReachability(restartTimeout)
+}
+
 // confirmUnreadable fails if the nodes that answer hold enough intact shards to migrate one of the skipped attempts,
 // or if a leaving node serves a shard that would be enough with those of the remaining holders that do not answer.
+// A leaving node that may be restarting is presumed to have its shard.
 // It returns the unreachable holders, for confirmSilence. The skip already confirmed each loss; a second
 // confirmation could depend on a stopped node, or on the migration of the files that this check delays.
 func (s *Service) confirmUnreadable(ctx context.Context, attempts []protocol.Attempt) (silentNodes []string, _ error) {
@@ -195,7 +224,7 @@ func (s *Service) confirmUnreadable(ctx context.Context, attempts []protocol.Att
 			continue
 		}
 		intactCount, hasLeavingShard := 0, false
-		var uncheckedHolders []string
+		var uncheckedHolders, restartingHolders []string
 		for shardIndex, name := range layout.Nodes {
 			isLeaving := slices.Contains(leavingNodes, name)
 			switch {
@@ -222,15 +251,27 @@ func (s *Service) confirmUnreadable(ctx context.Context, attempts []protocol.Att
 			}
 			if !isLeaving {
 				uncheckedHolders = append(uncheckedHolders, name)
+			} else if s.mayBeRestarting(name) {
+				restartingHolders = append(restartingHolders, name)
 			}
+		}
+		possibleCount := intactCount + len(uncheckedHolders)
+		needsLeavingShard := hasLeavingShard && possibleCount >= layout.DataShardCount
+		if needsLeavingShard {
+			now := time.Now()
+			s.leavingShardTime.Store(&now)
 		}
 		if intactCount >= layout.DataShardCount {
 			s.lostFiles.removeFile(attempt)
 			return nil, fmt.Errorf("the migration waits for file %s, which is readable again", attempt.FileDigest)
 		}
-		if hasLeavingShard && intactCount+len(uncheckedHolders) >= layout.DataShardCount {
+		if needsLeavingShard {
 			return nil, fmt.Errorf("the migration waits for the shards of file %s on %v; start or remove those nodes",
 				attempt.FileDigest, uncheckedHolders)
+		}
+		if len(restartingHolders) > 0 && possibleCount+len(restartingHolders) >= layout.DataShardCount {
+			return nil, fmt.Errorf("the migration waits up to %v for the shards of file %s on the leaving nodes %v",
+				restartTimeout, attempt.FileDigest, restartingHolders)
 		}
 	}
 	return silentNodes, ctx.Err()
@@ -290,6 +331,15 @@ func (s *Service) skipFiles(ctx context.Context, attempts []protocol.Attempt) er
 	dependent, err := s.listDependentFiles(ctx, len(attempts))
 	if err != nil {
 		return err
+	}
+	totals, err := s.catalog.GetTotals()
+	if err != nil {
+		return err
+	}
+	outdatedCount := totals.CountFilesBeforeEpoch(s.members.GetSnapshot().StorageEpoch)
+	// No later check covers attempts if their skip finishes a removal.
+	if len(s.listLeavingNodes()) > 0 && outdatedCount <= int64(len(attempts)) {
+		dependent = append(dependent, attempts...)
 	}
 	silentHolders, err := s.confirmUnreadable(ctx, dependent)
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/upgraded-migration-reports-missing-shards.md.
@@ -20,5 +19,14 @@ func TestFileOfAMigrationInterruptedBeforeAnUpgradeIsNotSkipped(t *testing.T) {
 	require.False(t, isSkippedLayout(layout, directory))
 
 	directory.ClusterVersion = protocol.ClusterVersion4
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.False(t, isSkippedLayout(layout, directory)) })
+	require.False(t, isSkippedLayout(layout, directory))
+	// Every epoch had the last node.
+	skipped := &protocol.Layout{Epoch: 2, Nodes: protocol.ListNames(nodes[:4])}
+	require.True(t, isSkippedLayout(skipped, directory))
+
+	// After the upgrade, epoch 4 interrupts the migration again to add a node.
+	directory.StorageEpoch, directory.EarlierStorageSets = 4, [][]protocol.Node{nodes, nodes[2:]}
+	directory.NextStorageNodes = protocol.MergeNodes(nodes[2:], []protocol.Node{{Name: "f"}})
+	require.False(t, isSkippedLayout(layout, directory))
+	require.True(t, isSkippedLayout(skipped, directory))
 }
