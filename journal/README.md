@@ -619,3 +619,14 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [visit-number-merges-encounters](visit-number-merges-encounters.md) | Encounters with different identifiers merge |
 | [withdrawn-outlier-supplies-label](withdrawn-outlier-supplies-label.md) | A withdrawn value outside the range supplies the label |
 | [withdrawn-unit-fails-check](withdrawn-unit-fails-check.md) | A withdrawn result's unit fails the check |
+| [broken-study-link-refused](broken-study-link-refused.md) | One patient's broken study link refuses the export |
+| [camel-case-event-name-hides-age-unit](camel-case-event-name-hides-age-unit.md) | An event in a camel-case age name disables the refusal of months |
+| [corrected-unit-fails-check](corrected-unit-fails-check.md) | A corrected result's old unit fails the check |
+| [image-named-like-part-refused](image-named-like-part-refused.md) | One unreadable image with a Hive part's name refuses the export |
+| [missing-letter-hides-booleans](missing-letter-hides-booleans.md) | A missing token `T` erases PostgreSQL's `t` |
+| [npz-refused-by-redundant-join](npz-refused-by-redundant-join.md) | A redundant join refuses an `.npz` file |
+| [npz-stored-grades-shift](npz-stored-grades-shift.md) | Stored grades shift by a class despite `values` |
+| [repeated-restore-locks-out-a-join-of-release-5](repeated-restore-locks-out-a-join-of-release-5.md) | A repeated restore locks out a last operator that joined with 0.5.0 |
+| [restart-ends-removal-wait](restart-ends-removal-wait.md) | A restart of the leaving node ended a removal's wait for a skipped file |
+| [unmounted-year-omitted](unmounted-year-omitted.md) | A year of broken partition links is omitted |
+| [unreadable-spark-part-omitted](unreadable-spark-part-omitted.md) | An unreadable part of Spark or Impala is omitted |
