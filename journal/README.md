@@ -630,3 +630,9 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [restart-ends-removal-wait](restart-ends-removal-wait.md) | A restart of the leaving node ended a removal's wait for a skipped file |
 | [unmounted-year-omitted](unmounted-year-omitted.md) | A year of broken partition links is omitted |
 | [unreadable-spark-part-omitted](unreadable-spark-part-omitted.md) | An unreadable part of Spark or Impala is omitted |
+| [delayed-declare-lost](delayed-declare-lost.md) | A refused `declare-lost` takes effect later |
+| [delayed-resume-skips-the-checkpoint](delayed-resume-skips-the-checkpoint.md) | A delayed copy of a refused `resume` disables `--checkpoint` |
+| [duplicate-chunks-over-a-slow-link](duplicate-chunks-over-a-slow-link.md) | Duplicate chunks interrupt a copy over a slow link |
+| [lagging-follower-over-a-slow-link](lagging-follower-over-a-slow-link.md) | A lagging follower behind a slow link leaves no leader for minutes |
+| [remove-node-releases-the-only-archive](remove-node-releases-the-only-archive.md) | `remove-node` succeeds while the removed node has the only archive |
+| [root-restore-locks-a-group-volume](root-restore-locks-a-group-volume.md) | Root's restore onto a group-writable volume locks the coordinator out |

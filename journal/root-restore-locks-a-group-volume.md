@@ -9,6 +9,6 @@ with "permission denied" (2 of 2 runs). It started if its own user ran the resto
 **Cause.** A regression of [the fix for the data directory's group](root-restore-replaces-the-data-group.md). Root now keeps `data`,
 so `InheritTreeOwner` has no other owner to give the new files under it.
 
-**Fix.** None yet.
+**Fix.** Such an entry gets its directory's user, and keeps its group.
 
-**Test.** `TestLedgerThatRootRestoresOntoAGroupVolumeBelongsToTheOwnerOfTheProfile` is expected to fail. It needs root.
+**Test.** `TestLedgerThatRootRestoresOntoAGroupVolumeBelongsToTheOwnerOfTheProfile`. It needs root.

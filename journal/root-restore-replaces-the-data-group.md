@@ -9,6 +9,6 @@ Root's `alliance restore` gave `data` the administrator's user and group, and th
 **Cause.** A regression of [the fix for root's restore](root-restore-locks-ledger.md). `InheritTreeOwner` changes every entry that
 root owns, although the recovery guide says that only new files change.
 
-**Fix.** An entry keeps its owner if its group is neither root's nor its directory's.
+**Fix.** An entry keeps its group, unless that is root's.
 
 **Test.** `TestRestoreByRootKeepsTheGroupOfAnExistingDataDirectory`.

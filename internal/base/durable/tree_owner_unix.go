@@ -38,11 +38,13 @@ func inheritTreeOwner(parent *os.Root, name string) {
 	if opened, err := file.Stat(); err != nil || !os.SameFile(info, opened) {
 		return
 	}
-	owner := info.Sys().(*syscall.Stat_t)
-	// Any other group was assigned to give a user access.
-	hasDefaultGroup := int(owner.Gid) == os.Getegid() || owner.Gid == parentInfo.Sys().(*syscall.Stat_t).Gid
-	if owner.Uid == 0 && hasDefaultGroup && !isWorldWritable(parentInfo) {
-		copyOwner(file, parentInfo)
+	if owner := info.Sys().(*syscall.Stat_t); owner.Uid == 0 && !isWorldWritable(parentInfo) {
+		if int(owner.Gid) == os.Getegid() {
+			copyOwner(file, parentInfo)
+		} else {
+			// Another group may be what gives a user access.
+			_ = file.Chown(int(parentInfo.Sys().(*syscall.Stat_t).Uid), -1)
+		}
 		_ = file.Sync()
 	}
 	if !info.IsDir() {

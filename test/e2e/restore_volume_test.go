@@ -6,11 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/root-restore-locks-a-group-volume.md.
 func TestLedgerThatRootRestoresOntoAGroupVolumeBelongsToTheOwnerOfTheProfile(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can assign another owner")
@@ -31,5 +28,5 @@ func TestLedgerThatRootRestoresOntoAGroupVolumeBelongsToTheOwnerOfTheProfile(t *
 
 	runCommand("cirrus", "alliance", "restore", "--dir", profileDirectory, "--force-quorum").requireExitStatus(t, 0)
 	paths := listFilesOfOtherUsers(t, filepath.Join(dataDirectory, "replica"))
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, paths) })
+	require.Empty(t, paths)
 }
