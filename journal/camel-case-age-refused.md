@@ -10,6 +10,6 @@ This is a regression from [reading `M` as a unit](age-unit-field-read-as-ward.md
 
 **Fix.** `hasAgeUnitInName` also matches the name after splitting it at each change from lower to upper case.
 
-**Cost.** A name such as `AgeAtIndexYear` is exempt too, as `age_at_index_year` already was.
+**Cost.** Names such as `AgeAtIndexYear` were exempt too, until [a later fix](camel-case-event-name-hides-age-unit.md).
 
 **Test.** `TestAgeWithAUnitInItsCamelCaseNameIsAccepted`.

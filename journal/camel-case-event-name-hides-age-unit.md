@@ -8,6 +8,10 @@ fail. This is a regression from [splitting camel-case names](camel-case-age-refu
 
 **Cause.** `hasAgeUnitInName` takes the word `Year` anywhere in a name for the value's unit.
 
-**Fix.** None yet.
+**Fix.** A name is exempt only if its unit cannot belong to an event. A singular unit must directly follow `age`, and
+end the name or precede `at`. A plural one must not follow a number or `at`, or precede `end` or `start`. Other names
+keep their values, and get `undeclared_unit`. `age_at_year_end` and `age_at_30_days` had the same bug.
 
-**Test.** `TestYearOfAnEventInAnAgeNameIsNoUnit` is expected to fail.
+**Cost.** A source such as `age_at_dx_yr` needs `unit: years` if `age_unit` holds months for another field.
+
+**Test.** `TestYearOfAnEventInAnAgeNameIsNoUnit`.

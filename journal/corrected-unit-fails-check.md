@@ -9,6 +9,10 @@ withdrawals](withdrawn-unit-fails-check.md) does not cover. 0.5.0 passes.
 
 **Cause.** `reportRemainingUnits` omits withdrawn results, but not those that a correction replaces.
 
-**Fix.** None yet.
+**Fix.** It also omits a result if a remaining one of the same row, test and minute has a higher status. That covers a
+preliminary result beside its final one. No row or `Losses` depends on it.
 
-**Test.** `TestUnitOfAReplacedResultIsNotMixed` is expected to fail.
+**Cost.** Two passes over the results, and a map entry for each corrected or preliminary one, if a column without a
+schema unit has units in a long file with `status`.
+
+**Test.** `TestUnitOfAReplacedResultIsNotMixed`.

@@ -9,6 +9,15 @@ regression from [applying `values` to these booleans](postgresql-booleans-ignore
 **Cause.** `addBooleanLetters` yields to a token for all columns in either case, although such a token hides no other
 category.
 
-**Fix.** None yet.
+**Fix.** If only a token for all columns spells `t` or `f`, that cell of a boolean column stays missing, as in 0.5.0,
+with the issue `ambiguous_boolean`. It fails `site check`, and counts as unreadable in the noisy input check despite
+`default`.
 
-**Test.** `TestGlobalMissingLetterKeepsPostgreSQLBooleans` is expected to fail.
+**Rejected.** Reading `t` as true, as the tester's test did. In a column of `0`, `1` and `t` for trace, which 0.5.0
+reads correctly, every trace would become 1.
+
+**Cost.** Such a column needs the letter in its own `values` or `missing`.
+
+**Limit.** The 2,000 of 20,000 cases are near the threshold of the input check: `site train` refused in one of two runs.
+
+**Test.** `TestGlobalMissingLetterIsAmbiguousInABooleanColumn`.

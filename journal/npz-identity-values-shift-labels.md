@@ -18,7 +18,7 @@ refusal depends on the mapping, the schema and the array's dtype, never on a lab
 **Cost.** 0.5.0 accepted those ambiguous mappings. `TestClassIndexesUnderAMapping` expected stored numbers for `["1",
 "0"]` with `{0: 0, 1: 1}`, which inverts an array of indexes without an issue; that case now expects the refusal. An
 array that stores the class names 1 and 2 as numbers is read as indexes despite `{1: 1, 2: 2}`, as in 0.5.0, and its 2
-is reported as an unknown category. Save such labels as strings.
+is reported as an unknown category. `site check` [fails for such a mapping](npz-stored-grades-shift.md).
 
 **Tests.** `TestIdentityValuesKeepClassIndexesOrAreRefused`, `TestAmbiguousKeyIsRefusedOnlyForClassIndexes` and
 `TestClassIndexesUnderAMapping`.

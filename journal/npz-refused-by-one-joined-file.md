@@ -10,13 +10,13 @@ default arrays](npz-source-falls-back-to-labels.md).
 **Cause.** `allowsDefaultArray` refuses if `listJoinedFields` finds any unread field, and that reads only each join's
 first file.
 
-**Fix.** A join's unmapped fields decide nothing. A `source` that names no field is refused if a join supplies no mapped
+**Fix.** A join's unmapped fields decide nothing. A `source` that names no field is refused if a join has no mapped
 field at all. Every file of a join must already have the same mapped fields.
 
 **Rejected.** Counting only the fields that all files of a join share. One patient's file without a field would then
 turn a refusal into training.
 
 **Cost.** If a join supplies another mapped field, such as the patient ID, a misspelled `source` for one of its fields
-falls back to `labels` or `images` without an issue, as in 0.5.0.
+falls back to `labels` or `images` as in 0.5.0, and [fails `site check`](npz-misspelled-source-beside-id-join.md).
 
 **Test.** `TestUnusedFieldOfOnePatientDoesNotRefuseANumPyFile`.

@@ -9,6 +9,10 @@ rule.
 
 **Cause.** `allowsDefaultArray` refuses an unused join even if it has no field of which `source` could be a misspelling.
 
-**Fix.** None yet.
+**Fix.** A join refuses the default array only if it has no mapped field beside its key, whichever file supplies that
+field.
 
-**Test.** `TestRedundantJoinDoesNotRefuseANumPyFile` is expected to fail.
+**Cost.** A misspelled `source` for another field of a redundant join [fails only `site
+check`](npz-misspelled-source-beside-id-join.md).
+
+**Test.** `TestRedundantJoinDoesNotRefuseANumPyFile`.

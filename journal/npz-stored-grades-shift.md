@@ -10,6 +10,19 @@ names](npz-identity-values-shift-labels.md), which names a similar cost, but her
 
 **Cause.** `hasStoredNumberKeys` ignores a key that is neither an index nor a class.
 
-**Fix.** None yet.
+**Fix.** That mapping is refused for an array of numbers, and the error shows how to write each meaning. Where [0.5.0's
+reading as indexes](npz-identity-values-shift-labels.md) remains, as for `{1: 1, 2: 2}` or `{4: 3}` alone, `site check`
+fails with `ambiguous_class_index`. Only the mapping, the schema and the dtype decide.
 
-**Test.** `TestStoredGradesFollowValuesWithAKeyBeyondTheIndexes` is expected to fail.
+Booleans for the classes `[yes, no]` were inverted without an issue, and now fail `site check` likewise.
+
+**Rejected.** Taking the key 4 for proof of stored grades, as the tester's test did. It may serve a manifest that shares
+the mapping with an array of indexes, whose labels would then shift.
+
+**Cost.** Such mappings need keys with a decimal point, even if 0.5.0 read them correctly. `ambiguous_class_index` does
+not stop `site train`.
+
+**Limit.** Without a number in `values` or `missing`, an array of numbers holds indexes, as the reference says.
+
+**Tests.** `TestStoredGradesAreRefusedUntilTheKeysAreUnambiguous`, `TestBooleanThatIndexesTheOppositeClassIsReported`
+and `TestClassIndexesUnderAMapping`.

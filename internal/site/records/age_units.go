@@ -17,16 +17,24 @@ var patientAgePattern = regexp.MustCompile(`^(patient_)?age(_at_.+)?$`)
 // eventSuffixPattern matches names such as age_at_index_day and age_at_30_days, but not age_at_onset_days.
 var eventSuffixPattern = regexp.MustCompile(`(?i)^(patient_)?age_at_(.+_)?(month|week|day|hour|\d+_[a-z]+)$`)
 
-// ageUnitNamePattern matches field names that state their own unit, such as age_years and AgeYrs.
-var ageUnitNamePattern = regexp.MustCompile(`(?i)(years|yrs?|[_ .]y(ear)?|months|weeks|days|hours)($|[_ .])`)
+// ageUnitNamePattern matches snake-case names that state their own unit, such as age_years and age_yr. A singular
+// unit elsewhere may belong to an event, as in age_at_year_end.
+var ageUnitNamePattern = regexp.MustCompile(`(years|yrs|months|weeks|days|hours)($|_)|` +
+	`age_?(y|year|(in_?)?yr)_*($|_at_)`)
+
+// eventTimePattern matches a plural unit that may belong to an event, as in age_at_30_days and age_at_years_end.
+var eventTimePattern = regexp.MustCompile(`(years|yrs|months|weeks|days)_(end|start)|` +
+	`(\d|(^|_)(at|two|three|four|five|six|seven|eight|nine|ten|eleven|twelve|[a-z]+teen|thirty|sixty|ninety))` +
+	`_?(years|yrs|months|weeks|days|hours)`)
 
 // camelCaseBoundaryPattern matches the last letter of a word and the first of the next, as in AgeYear.
 var camelCaseBoundaryPattern = regexp.MustCompile(`([a-z])([A-Z])`)
 
-// hasAgeUnitInName reports whether name matches ageUnitNamePattern, as written or split at its changes of case.
+// hasAgeUnitInName reports whether name has a unit that cannot be part of an event's name.
 func hasAgeUnitInName(name string) bool {
-	return ageUnitNamePattern.MatchString(name) ||
-		ageUnitNamePattern.MatchString(camelCaseBoundaryPattern.ReplaceAllString(name, "${1}_${2}"))
+	name = strings.ToLower(camelCaseBoundaryPattern.ReplaceAllString(name, "${1}_${2}"))
+	name = strings.NewReplacer(" ", "_", ".", "_").Replace(name)
+	return ageUnitNamePattern.MatchString(eventTimePattern.ReplaceAllString(name, "_at_"))
 }
 
 // maxWardCodeLength is the length up to which a spelling of an age unit, such as MO or HRS, may be a ward.

@@ -43,6 +43,8 @@ type cellEncoder struct {
 	// ageUnit is the result of inferAgeUnit.
 	ageUnit string
 	mapped  mappedSpellings
+	// ambiguousLetters holds t or f if it is both a boolean and a missing token for all columns.
+	ambiguousLetters []string
 }
 
 func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cellEncoder, error) {
@@ -64,6 +66,9 @@ func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cell
 	if origin.file != nil && origin.file.HasClassIndexes {
 		if err := e.resolveClassOrder(); err != nil {
 			return nil, err
+		}
+		if origin.file.HasBooleanLabels {
+			e.markAmbiguousBooleans()
 		}
 	}
 	for unit, factor := range e.rule.Factors {
@@ -191,11 +196,17 @@ func (e *cellEncoder) replaceBooleanWords() {
 // addBooleanLetters reads PostgreSQL's t and f as true and false, unless the schema or the mapping spells them.
 // They are no synonyms, because F is also female.
 func (e *cellEncoder) addBooleanLetters() {
+	columnSpellings := slices.Concat(e.rule.Missing, slices.Collect(maps.Keys(e.rule.Values)))
 	for letter, word := range map[string]string{"t": "true", "f": "false"} {
 		_, hasExactCode := e.exactCodes[letter]
-		_, hasNormalizedCode := e.normalizedCodes[letter]
-		if code, isBoolean := e.exactCodes[word]; isBoolean && !hasExactCode && !hasNormalizedCode {
+		letterCode, hasNormalizedCode := e.normalizedCodes[letter]
+		isLetter := func(text string) bool { return foldText(text) == letter }
+		switch code, isBoolean := e.exactCodes[word]; {
+		case !isBoolean:
+		case !hasExactCode && !hasNormalizedCode:
 			e.exactCodes[letter] = code
+		case letterCode == e.missingCode && code != e.missingCode && !slices.ContainsFunc(columnSpellings, isLetter):
+			e.ambiguousLetters = append(e.ambiguousLetters, letter)
 		}
 	}
 }
@@ -263,6 +274,9 @@ func (e *cellEncoder) selectAlternative(cell *source.Cell) *source.Cell {
 }
 
 func (e *cellEncoder) encodeText(text, unit string, censoring quantity.Censoring) (byte, IssueKind) {
+	if slices.Contains(e.ambiguousLetters, text) {
+		return e.missingCode, IssueAmbiguousBoolean
+	}
 	if code, exists := e.exactCodes[text]; exists {
 		return code, ""
 	}

@@ -46,6 +46,8 @@ type input struct {
 	isSkipped bool
 	// binaryKeys is the collector's. loadJoins uses it before the main file is read.
 	binaryKeys *binaryKeyChecker
+	// fallbackSources holds the sources that name neither their column nor a field of a NumPy file or its joins.
+	fallbackSources []string
 }
 
 func (in *input) getMainOptions(required []string) source.Options {
@@ -64,42 +66,61 @@ func (in *input) getMainOptions(required []string) source.Options {
 }
 
 // allowsDefaultArray implements source.Options.AllowsDefaultArray from headers alone. It refuses an explicit source
-// that names another field, or that may be misspelled because an array, a partition or a whole join is unread.
-// The unmapped fields of a join decide nothing, because its first file may hold a single patient.
+// that names another field, or that may be misspelled because an array, a partition or a whole join is unmapped.
+// The other fields of a join decide nothing, because its first file may hold a single patient.
 func (in *input) allowsDefaultArray(name string, otherFields source.Header) bool {
 	if in.mapping.Columns[name].hasDefaultSource {
 		return true
 	}
-	usedNames := in.mapping.listFields(in.schema)
-	hasUnusedInput := slices.ContainsFunc(otherFields, func(other string) bool {
-		return !slices.ContainsFunc(usedNames, func(used string) bool { return source.Header{other}.Find(used) != nil })
-	})
-	for _, header := range in.listJoinedHeaders() {
+	hasUnusedInput := slices.ContainsFunc(otherFields, func(other string) bool { return !in.isMappedField(other) })
+	for _, join := range in.mapping.Joins {
+		header, isReadable := in.readJoinedHeader(join, ExpandPatterns([]string{join.File})[0])
 		if header.Find(name) != nil {
 			return false
 		}
-		isSupplied := func(used string) bool { return header.Find(used) != nil && otherFields.Find(used) == nil }
-		hasUnusedInput = hasUnusedInput || !slices.ContainsFunc(usedNames, isSupplied)
+		hasUnusedInput = hasUnusedInput || (isReadable && !slices.ContainsFunc(header, in.isMappedField))
+	}
+	if otherFields.Find(name) != nil {
+		return false
 	}
 	isColumnName := slices.ContainsFunc(in.schema.Columns, func(column schema.Column) bool {
 		return in.mapping.Columns[column.Name].Source == name && source.Header{column.Name}.Find(name) != nil
 	})
-	return otherFields.Find(name) == nil && (isColumnName || !hasUnusedInput)
+	if !isColumnName {
+		in.fallbackSources = append(in.fallbackSources, name)
+	}
+	return isColumnName || !hasUnusedInput
 }
 
-// listJoinedHeaders returns the header of each join's first file, without its key.
-func (in *input) listJoinedHeaders() (headers []source.Header) {
-	for _, join := range in.mapping.Joins {
-		probe := &input{schema: in.schema, mapping: in.mapping, files: []*inputFile{{Table: &source.Table{}}}}
-		// openFiles returns the error when it opens the join.
-		if _, err := probe.openJoin(join, nil); err == nil {
-			header := probe.files[1].Header
-			keyIndex := header.Find(cmp.Or(join.FileKey, join.Key))[0]
-			headers = append(headers, slices.Concat(header[:keyIndex], header[keyIndex+1:]))
-		}
-		probe.closeFiles()
+func (in *input) isMappedField(fieldName string) bool {
+	isMatch := func(name string) bool { return source.Header{fieldName}.Find(name) != nil }
+	return slices.ContainsFunc(in.mapping.listFields(in.schema), isMatch)
+}
+
+// readJoinedHeader returns the header of one file of join, without its key. openFiles and loadJoins return any error.
+func (in *input) readJoinedHeader(join Join, path string) (_ source.Header, isReadable bool) {
+	table, err := source.Open(path, in.getJoinOptions(join))
+	if err != nil {
+		return nil, false
 	}
-	return headers
+	defer table.Close()
+	keyIndex := table.Header.Find(cmp.Or(join.FileKey, join.Key))[0]
+	return slices.Concat(table.Header[:keyIndex], table.Header[keyIndex+1:]), true
+}
+
+// findUnmappedJoinedField describes the first field of any joined file that the mapping does not name, or returns "".
+func (in *input) findUnmappedJoinedField() string {
+	for _, join := range in.mapping.Joins {
+		for _, path := range ExpandPatterns([]string{join.File}) {
+			header, _ := in.readJoinedHeader(join, path)
+			for _, fieldName := range header {
+				if fieldName != "" && !in.isMappedField(fieldName) {
+					return fieldName + " in " + path
+				}
+			}
+		}
+	}
+	return ""
 }
 
 // openFiles finds each of the mapping's fields in the first file that has it.

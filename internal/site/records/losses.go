@@ -68,7 +68,7 @@ func (r ColumnMapping) expectsIssue(kind IssueKind, isLabel bool) bool {
 	case IssueCensored, IssueLimitOffGrid, IssueUnknownTimeZone, IssueAssumedDecimal, IssueIgnoredUnit,
 		IssueOverriddenUnit:
 		return true
-	case IssueUndeclaredUnit, IssueAmbiguousUnit:
+	case IssueUndeclaredUnit, IssueAmbiguousUnit, IssueAmbiguousBoolean:
 		return false
 	case IssueOutOfRange, IssueRoundedToZero:
 		return r.OutOfRange != ""

@@ -100,12 +100,37 @@ func (c *collector) addUnitUsages(block *encodedBlock, file string) {
 	}
 }
 
-// reportRemainingUnits compares the units of the results that applyWithdrawals has not set to missing.
+// indexLowestRanks returns the lowest rank of the remaining results for each match key that has a preliminary or
+// corrected one. The keys have the code 0.
+func (c *collector) indexLowestRanks() map[loggedResult]int32 {
+	ranksByKey := map[loggedResult]int32{}
+	hasValue := func(result loggedResult) bool { return result.code != c.encoders[result.columnIndex].missingCode }
+	for _, result := range c.withdrawalLog.results {
+		if result.rank%ranksPerMinute != 0 && hasValue(result) {
+			ranksByKey[result.buildMatchKey(0)] = result.rank
+		}
+	}
+	for _, result := range c.withdrawalLog.results {
+		if rank, exists := ranksByKey[result.buildMatchKey(0)]; exists && hasValue(result) {
+			ranksByKey[result.buildMatchKey(0)] = min(rank, result.rank)
+		}
+	}
+	return ranksByKey
+}
+
+// reportRemainingUnits compares the units of the results that applyWithdrawals has not set to missing, and that no
+// result of the same row, test and minute replaces by its status.
 func (c *collector) reportRemainingUnits() {
+	if len(c.withdrawalLog.unitUsages) == 0 {
+		return
+	}
+	lowestRanks := c.indexLowestRanks()
 	var usages []unitUsage
 	for _, usage := range c.withdrawalLog.unitUsages {
 		usage.resultCells = slices.DeleteFunc(usage.resultCells, func(cell resultCell) bool {
-			return c.withdrawalLog.results[cell.index].code == c.encoders[usage.columnIndex].missingCode
+			result := c.withdrawalLog.results[cell.index]
+			lowestRank, exists := lowestRanks[result.buildMatchKey(0)]
+			return result.code == c.encoders[usage.columnIndex].missingCode || (exists && lowestRank < result.rank)
 		})
 		if len(usage.resultCells) > 0 {
 			usage.firstLine, usage.cellCount = usage.resultCells[0].line, len(usage.resultCells)

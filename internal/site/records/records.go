@@ -9,8 +9,10 @@ package records
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -101,6 +103,8 @@ type exportReader struct {
 	skipped   []skippedFile
 	// format is that of the first file.
 	format source.Format
+	// checkedSources holds the names that reportAmbiguousSources has checked.
+	checkedSources []string
 }
 
 func (r *exportReader) readFile(path string) error {
@@ -120,6 +124,8 @@ func (r *exportReader) readFile(path string) error {
 		return nil
 	}
 	encoder.reportHeaderUnits(r.rows.issues)
+	encoder.reportAmbiguousClassIndexes(r.rows.issues)
+	r.reportAmbiguousSources(in)
 	in.binaryKeys = &r.rows.binaryKeys
 	in.binaryKeys.patientField = in.mapping.PatientID
 	if err := in.loadJoins(r.joins, r.rows.issues); err != nil {
@@ -132,9 +138,28 @@ func (r *exportReader) readFile(path string) error {
 	return nil
 }
 
+// reportAmbiguousSources reports each source that selects a default array, but may be a misspelled joined field. One
+// patient's file can cause the issue, so it must change neither a row nor Losses.
+func (r *exportReader) reportAmbiguousSources(in *input) {
+	for _, name := range in.fallbackSources {
+		if slices.Contains(r.checkedSources, name) {
+			continue
+		}
+		r.checkedSources = append(r.checkedSources, name)
+		if unmapped := in.findUnmappedJoinedField(); unmapped != "" {
+			r.rows.issues.addIssue(IssueAmbiguousSource, name, 0, unmapped)
+		}
+	}
+}
+
 // openEncoder reads only headers.
 func (in *input) openEncoder(path string, revisions source.Revisions) (*blockEncoder, error) {
 	if err := in.openFiles(path, revisions); err != nil {
+		isFallback := func(name string) bool { return slices.Contains(in.fallbackSources, name) }
+		if missing, isMissing := errors.AsType[*source.MissingColumnsError](err); isMissing &&
+			slices.ContainsFunc(missing.Names, isFallback) {
+			return nil, fmt.Errorf("%w; to read the array images or labels, set source to that name", err)
+		}
 		return nil, err
 	}
 	encoder, err := newBlockEncoder(in.schema, in)

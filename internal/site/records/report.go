@@ -80,6 +80,9 @@ const (
 	IssueAmbiguousBinaryID   IssueKind = "ambiguous_binary_id"
 	IssueAmbiguousCode       IssueKind = "ambiguous_code"
 	IssueConflictingCode     IssueKind = "conflicting_code"
+	IssueAmbiguousBoolean    IssueKind = "ambiguous_boolean"
+	IssueAmbiguousClassIndex IssueKind = "ambiguous_class_index"
+	IssueAmbiguousSource     IssueKind = "ambiguous_source"
 )
 
 var adviceByKind = map[IssueKind]string{
@@ -192,6 +195,12 @@ var adviceByKind = map[IssueKind]string{
 		"If they are different tests, give them different codes in the export, or omit the other test.",
 	IssueConflictingCode: "Different columns list test codes that differ only in case, and EACH COLUMN GETS THE RESULTS " +
 		"OF BOTH. Give the tests different codes in the export. If they are one test, spell it alike in the mapping.",
+	IssueAmbiguousBoolean: "The letter may be PostgreSQL's boolean, or the missing token for all columns; read as missing. " +
+		"Translate it with the column's values if it is a boolean. Otherwise list it under the column's own missing.",
+	IssueAmbiguousClassIndex: "This number is both a class and the index of another, and THE .npz " +
+		"LABELS ARE READ AS INDEXES. To state what they are, " + classIndexAdvice + ".",
+	IssueAmbiguousSource: "No field has this name, so THE ARRAY images OR labels IS READ, although a joined file has " +
+		"an unmapped field. Set source to the name of the array or of that field.",
 }
 
 // Issue counts one kind of problem in one column.
@@ -286,7 +295,7 @@ func (l issueLog) buildReport() *Report {
 		switch issue.Kind {
 		case IssueUnreadableNumber, IssueAmbiguousNumber, IssueLocaleDamage, IssueUnexpectedUnit, IssueUnreadableDate,
 			IssueDateOrder, IssueUnitRow, IssueUnknownComparator, IssueUnknownStatus,
-			IssueInvalidEncoding, IssueAmbiguousUnit:
+			IssueInvalidEncoding, IssueAmbiguousUnit, IssueAmbiguousBoolean:
 			report.UnreadableCellCount += issue.Count
 		case IssueUnknownCategory:
 			report.UnknownCellCount += issue.Count

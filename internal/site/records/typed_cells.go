@@ -11,6 +11,10 @@ import (
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
+// classIndexAdvice tells how to write each meaning of a key that is both a class name and an index.
+const classIndexAdvice = "list every stored number in values with a decimal point, as in {0.0: 1, 1.0: 2} for indexes " +
+	"or {1.0: 1, 2.0: 2} for class names, or save the class names with astype(str)"
+
 // mappedSpellings holds the entries of values and missing that take precedence over a reader's text for a boolean
 // or a class index.
 type mappedSpellings struct {
@@ -19,6 +23,8 @@ type mappedSpellings struct {
 	// overridesClassOrder is set if the mapping's numbers replace the schema's order, so that no label is read as an
 	// index. overridesBooleanOrder is the same for TRUE and FALSE, and affects only booleans.
 	overridesClassOrder, overridesBooleanOrder bool
+	// ambiguousNumber is a stored number that is read as an index, as in 0.5.0, but may be a class name.
+	ambiguousNumber string
 }
 
 // indexMappedSpellings sets e.mapped. globalMissing is the missing setting for all columns.
@@ -66,8 +72,8 @@ func (e *cellEncoder) resolveClassOrder() error {
 }
 
 // hasStoredNumberKeys reports whether a key of values or missing is an index and no class name, as 0 is for the classes
-// 1 and 2. It returns an error if a key names one class and indexes another, and the other keys do not tell
-// which is meant.
+// 1 and 2. If a key names one class and indexes another, and the other keys do not tell which is meant, it returns
+// an error, or sets ambiguousNumber if none of them suggests stored numbers.
 func (e *cellEncoder) hasStoredNumberKeys() (bool, error) {
 	classNames := e.column.Values
 	var indexKeys []string
@@ -78,18 +84,51 @@ func (e *cellEncoder) hasStoredNumberKeys() (bool, error) {
 		hasIndexOnlyKey = hasIndexOnlyKey || (isMapped && !slices.Contains(classNames, text))
 		isEveryIndexAClass = isEveryIndexAClass && slices.Contains(classNames, strconv.Itoa(index))
 	}
+	hasOtherNumberKey := false
 	for _, text := range e.mapped.byNumber {
+		hasOtherNumberKey = hasOtherNumberKey || (e.rule.Values[text] != "" && !slices.Contains(classNames, text))
 		hasClassOnlyKey = hasClassOnlyKey || (slices.Contains(classNames, text) && !slices.Contains(indexKeys, text))
 	}
-	isAmbiguous := isEveryIndexAClass || (hasIndexOnlyKey && hasClassOnlyKey)
+	isRefused := isEveryIndexAClass || (hasIndexOnlyKey && hasClassOnlyKey) || (!hasIndexOnlyKey && hasOtherNumberKey)
 	for index, text := range indexKeys {
-		if isAmbiguous && text != classNames[index] && slices.Contains(classNames, text) {
+		indexText := strconv.Itoa(index)
+		switch {
+		case text == "" && hasOtherNumberKey && !hasIndexOnlyKey:
+			// With {4: 3}, the unlisted number 1 may be the class 1 or the index of another.
+			if indexText != classNames[index] && slices.Contains(classNames, indexText) {
+				e.mapped.ambiguousNumber = cmp.Or(e.mapped.ambiguousNumber, indexText)
+			}
+		case text == classNames[index] || !slices.Contains(classNames, text):
+		case isRefused:
 			return false, fmt.Errorf("%q in values or missing is both a class and the index of class %q; "+
-				"remove such entries if the .npz labels are indexes, or else save the labels with astype(str)",
-				text, classNames[index])
+				"for .npz labels, %s", text, classNames[index], classIndexAdvice)
+		case !hasIndexOnlyKey:
+			e.mapped.ambiguousNumber = cmp.Or(e.mapped.ambiguousNumber, text)
 		}
 	}
 	return hasIndexOnlyKey, nil
+}
+
+// markAmbiguousBooleans sets ambiguousNumber if a boolean is read as an index, but spells another class, as true does
+// for the classes yes and no.
+func (e *cellEncoder) markAmbiguousBooleans() {
+	if e.mapped.overridesClassOrder || e.mapped.overridesBooleanOrder {
+		return
+	}
+	for index, word := range []string{"false", "true"} {
+		isMapped := e.mapped.byFoldedText[word] != "" || e.mapped.byNumber[float64(index)] != ""
+		if code, exists := e.exactCodes[word]; exists && !isMapped && code != e.missingCode && int(code) != index {
+			e.mapped.ambiguousNumber = cmp.Or(e.mapped.ambiguousNumber, strconv.Itoa(index))
+		}
+	}
+}
+
+func (e *blockEncoder) reportAmbiguousClassIndexes(issues issueLog) {
+	for _, encoder := range e.cellEncoders {
+		if number := encoder.mapped.ambiguousNumber; number != "" {
+			issues.addIssue(IssueAmbiguousClassIndex, encoder.column.Name, 0, number)
+		}
+	}
 }
 
 // selectSpelling returns a boolean or a class index as the mapping spells it, or else cell.

@@ -13,6 +13,7 @@ import (
 )
 
 func TestClassIndexesUnderAMapping(t *testing.T) {
+	const ambiguousKey = "ambiguous_class_index label 1"
 	unknownLabel := []string{"unknown_category label 1", "no_label label 1"}
 	for _, test := range []struct {
 		classes, mapping, expected string
@@ -27,12 +28,12 @@ func TestClassIndexesUnderAMapping(t *testing.T) {
 		{"x, y", `columns: {label: {values: {"TRUE": x, "01": x}}}`, "x y", unknownLabel},
 		{"'1', '2'", `{}`, "1 2", unknownLabel},
 		{"'1', '2'", `columns: {label: {values: {2: 1}}}`, "1 1", unknownLabel},
-		{"'1', '2'", `columns: {label: {values: {1: 2, 2: 1}}}`, "2 1", unknownLabel},
+		{"'1', '2'", `columns: {label: {values: {1: 2, 2: 1}}}`, "2 1", append([]string{ambiguousKey}, unknownLabel...)},
 		{"'1', '0'", `columns: {label: {values: {0.0: 0, 1.0: 1}}}`, "0 1", unknownLabel},
 		{"'0', '1'", `columns: {label: {values: {0: 1, 1: 0}}}`, "1 0", unknownLabel},
 		{"'1', '2'", `columns: {label: {values: {1.0: 1, 2.0: 2}, default: 2}}`, "2 1 2", unknownLabel[:1]},
-		{"'1', '2', '3'", `columns: {label: {values: {2: 1}, default: 1}}`, "1 1 3", nil},
-		{"'1', '2', '3'", `columns: {label: {missing: 1}}`, "2 3", unknownLabel[1:]},
+		{"'1', '2', '3'", `columns: {label: {values: {2: 1}, default: 1}}`, "1 1 3", []string{ambiguousKey}},
+		{"'1', '2', '3'", `columns: {label: {missing: 1}}`, "2 3", []string{ambiguousKey, "no_label label 1"}},
 		{"'1', '2', '3'", `columns: {label: {values: {0: 1, 1: 2, 2: 3}}}`, "1 2 3", nil},
 		{"'1', '2', '3'", `columns: {label: {values: {0: 3, 1: 2, 2: 1}}}`, "3 2 1", nil},
 	} {
@@ -224,7 +225,7 @@ func TestIdentityValuesKeepClassIndexesOrAreRefused(t *testing.T) {
 	input.requireResult(t, expected)
 
 	input.mapping = `columns: {label: {values: {"1": "1", "2": "2", "3": "3", "3a": "3"}}}`
-	input.requireResult(t, expected)
+	input.requireResult(t, expected, "ambiguous_class_index label 1")
 }
 
 // See journal/npz-refused-by-one-joined-file.md.

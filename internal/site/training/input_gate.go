@@ -96,6 +96,7 @@ var failingIssueKinds = []records.IssueKind{
 	records.IssueConflictingIdentity, records.IssueAmbiguousPatientID, records.IssueSharedKey,
 	records.IssueUncalculatedFormula, records.IssueAmbiguousUnit, records.IssueUndeclaredUnit, records.IssueRoundedKey,
 	records.IssueMixedUnits, records.IssueAmbiguousBinaryID, records.IssueConflictingCode,
+	records.IssueAmbiguousBoolean, records.IssueAmbiguousClassIndex, records.IssueAmbiguousSource,
 }
 
 // listLocalFindings returns the faults that one patient can cause alone, which CheckInput must ignore.

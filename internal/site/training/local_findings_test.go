@@ -22,6 +22,7 @@ func TestAmbiguousInputFailsSiteCheck(t *testing.T) {
 		"conflicting_unit": 1, "ambiguous_comparator": 1, "conflicting_identity": 1, "ambiguous_patient_id": 1,
 		"shared_key": 1, "uncalculated_formula": 1, "quoted_records": 101, "ambiguous_unit": 1,
 		"undeclared_unit": 1, "unread_file": 1, "mixed_units": 1, "ambiguous_binary_id": 1, "conflicting_code": 1,
+		"ambiguous_boolean": 1, "ambiguous_class_index": 1, "ambiguous_source": 1,
 	} {
 		report := &records.Report{Losses: records.Losses{RecordCount: 10_000}}
 		report.Issues = []records.Issue{

@@ -73,6 +73,7 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 		// ReadBlocks returns the error when it opens the array.
 		if labels, err := t.openArray(archive.File[labelsIndex], false); err == nil {
 			t.HasClassIndexes = labels.kind != 'S' && labels.kind != 'U'
+			t.HasBooleanLabels = labels.kind == 'b'
 		}
 	}
 	t.RowCount = images.rowCount

@@ -208,6 +208,8 @@ type Table struct {
 	Header Header
 	// HasClassIndexes is set if the label field is a NumPy array of numbers or booleans.
 	HasClassIndexes bool
+	// HasBooleanLabels is set if that array holds booleans.
+	HasBooleanLabels bool
 	// Separator is the field separator of a CSV file.
 	Separator byte
 	// RowCount is the number of rows that the file declares, or zero.
