@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,4 +26,18 @@ func TestUnidentifiedForeignArchiveDoesNotStopTheExchange(t *testing.T) {
 	_, _ = rpc.Call(t.Context(), e.OpenClient("storage-3"), address, protocol.PollArchive, request)
 	_, err := rpc.Call(t.Context(), e.OperatorClient, address, protocol.GetStatus, protocol.Empty{})
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// See journal/empty-catalog-copies-a-foreign-pool-log.md.
+func TestEmptyCatalogDoesNotCopyAForeignPoolLog(t *testing.T) {
+	t.Parallel()
+	e, _ := restoreBesideForeignNode(t)
+	hasFirstEntry := func() bool {
+		request := protocol.PageRequest{Version: 1}
+		_, err := rpc.Call(t.Context(), e.auditor, e.StorageNodes[0].Address, protocol.GetPage, request)
+		return err == nil
+	}
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.Never(t, hasFirstEntry, time.Minute, 10*time.Millisecond)
+	})
 }
