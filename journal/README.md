@@ -636,3 +636,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [lagging-follower-over-a-slow-link](lagging-follower-over-a-slow-link.md) | A lagging follower behind a slow link leaves no leader for minutes |
 | [remove-node-releases-the-only-archive](remove-node-releases-the-only-archive.md) | `remove-node` succeeds while the removed node has the only archive |
 | [root-restore-locks-a-group-volume](root-restore-locks-a-group-volume.md) | Root's restore onto a group-writable volume locks the coordinator out |
+| [empty-catalog-copies-a-foreign-pool-log](empty-catalog-copies-a-foreign-pool-log.md) | An empty catalog copies a foreign pool log |
+| [npz-misspelled-source-beside-id-join](npz-misspelled-source-beside-id-join.md) | A misspelled `source` beside an ID join falls back to `labels` |
