@@ -10,6 +10,7 @@ directories](unreadable-directory-omitted.md).
 **Cause.** `isBrokenDirectoryLink` takes every broken link without an extension for a directory of parts. DICOM files
 often have no extension.
 
-**Fix.** Below a directory, a broken link counts only with a partition's name, or beside a directory that holds parts.
+**Fix.** Under [one rule](unmounted-year-omitted.md), the link fails `site check` as `unreadable_path`, and `site train`
+drops only its row. A first fix ignored the link unless a sibling directory had parts, which omitted partitions.
 
 **Test.** `TestBrokenImageLinkDropsOnlyItsRow`.

@@ -9,6 +9,7 @@ row. This is a regression from [listing links with a numeric extension](unreadab
 **Cause.** `isBrokenDirectoryLink` matches a DICOM UID, and `selectPartitionLinks` keeps every link beside a directory
 that has parts.
 
-**Fix.** None yet.
+**Fix.** Both functions are replaced by [one rule](unmounted-year-omitted.md). The link fails `site check` as
+`unreadable_path`, and `site train` drops only its row.
 
-**Test.** `TestBrokenStudyLinkDropsOnlyItsRow` is expected to fail.
+**Test.** `TestBrokenStudyLinkDropsOnlyItsRow`.

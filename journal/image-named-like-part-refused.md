@@ -9,6 +9,7 @@ only that row is dropped. This is a regression from [listing unreadable parts](u
 **Cause.** `isParquetPart` accepts any file that matches `generatedNamePattern` and fails to open, even in a directory
 without parts.
 
-**Fix.** None yet.
+**Fix.** Under [one rule](unmounted-year-omitted.md), a generated name does not make an unreadable file a part. The
+file fails `site check` as `unreadable_path`, and `site train` drops only its row.
 
-**Test.** `TestUnreadableImageWithAGeneratedNameDropsOnlyItsRow` is expected to fail.
+**Test.** `TestUnreadableImageWithAGeneratedNameDropsOnlyItsRow`.

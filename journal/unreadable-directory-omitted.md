@@ -10,7 +10,8 @@ issue, and `site train` spent its budget. 0.5.0 does the same.
 gets an error.
 
 **Fix.** A pattern also lists each directory that it matches but cannot search. A pattern or directory lists a link without a target,
-if it has a partition's name or no extension. Opening these fails with the operating system's error. `lost+found` is skipped.
+if it is named `key=value`. Opening these fails with the operating system's error. `lost+found` is skipped. Other broken
+links [are reported](unmounted-year-omitted.md).
 
 **Cost.** A pattern that also matches an unrelated, unreadable directory must be narrowed.
 

@@ -11,7 +11,8 @@ passed a broken link `2024.02`. None is a regression from that fix.
 with `os.Lstat`. `HasParquetSignature` is false for a file that fails to open. `isBrokenDirectoryLink` takes `.02` for a
 file's extension.
 
-**Fix.** Each is listed, and fails to open: a directory that cannot be listed, an unreadable file with a part's name, and a broken link
-without a letter in its extension.
+**Fix.** Under [one rule](unmounted-year-omitted.md), the directory and `2024.parquet.gzip` are refused. `000001_0` and
+`2024.02` fail `site check` as `unreadable_path`. A first fix refused these too, and with them
+[images](image-named-like-part-refused.md) and [studies](broken-study-link-refused.md) that have such names.
 
 **Test.** `TestUnreadablePartIsListed`.

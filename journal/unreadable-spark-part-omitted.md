@@ -10,6 +10,9 @@ refuses both layouts.
 **Cause.** `isParquetPart` lists a file that fails to open only if it has the extension `.parquet`, or a name from Hive
 or Athena.
 
-**Fix.** None yet.
+**Fix.** Under [one rule](unmounted-year-omitted.md), every unreadable file that is not refused fails `site check` as
+`unreadable_path`.
 
-**Test.** `TestUnreadablePartOfSparkOrImpalaIsListed` is expected to fail.
+**Cost.** `site train` does not refuse, because such a file may be one patient's image.
+
+**Test.** `TestUnreadablePartOfSparkOrImpalaIsReported`.

@@ -94,6 +94,7 @@ func (e *evaluation) evaluateRecords(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	inputReport.AddUnreadFiles(e.input.inputPatterns, e.mapping.Joins)
 	if len(inputReport.Issues) > 0 {
 		command.PrintErrln("warning: some records were not used as written; 'cirrus site check' lists them.",
 			summarizeInput(inputReport))

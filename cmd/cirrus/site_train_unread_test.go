@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -26,4 +28,30 @@ func TestTrainRefusesADirectoryWithAnUnreadFile(t *testing.T) {
 	requireSpentEpsilon(t, site, 0)
 	flags.acceptsIssues = true
 	require.NoError(t, flags.trainSite(command))
+}
+
+func TestBrokenLinkFailsCheckButNotTrain(t *testing.T) {
+	type row struct {
+		MRN, Age int
+		Y        string
+	}
+	var rows []row
+	for index := range 20_000 {
+		rows = append(rows, row{index, 50, "a"})
+	}
+	site, flags, command, _ := prepareFit(t, "")
+	directory := t.TempDir()
+	flags.inputPatterns = []string{directory}
+	require.NoError(t, parquet.WriteFile(filepath.Join(directory, "a.parquet"), rows))
+	require.NoError(t, os.Symlink("missing", filepath.Join(directory, "IM000007")))
+	tableSchema, err := site.LoadSchema(flags.table)
+	require.NoError(t, err)
+	require.ErrorContains(t, flags.checkInput(command, site, tableSchema), "IM000007")
+
+	var output bytes.Buffer
+	command.SetOut(&output)
+	command.SetErr(&output)
+	require.NoError(t, flags.trainSite(command))
+	require.NotContains(t, output.String(), "IM000007")
+	require.NotContains(t, output.String(), "unreadable")
 }

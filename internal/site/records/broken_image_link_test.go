@@ -20,4 +20,5 @@ func TestBrokenImageLinkDropsOnlyItsRow(t *testing.T) {
 
 	require.NoError(t, os.Symlink("../archive/IM000007", "export/IM000007"))
 	checkRows(t)
+	requireUnreadablePath(t, "export", "export/IM000007")
 }

@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"cirrus.example/cirrus/internal/base/filepaths"
 	"cirrus.example/cirrus/internal/site/records/source"
@@ -20,27 +19,54 @@ const wildcards = "*?["
 // ExpandPatterns returns the files that patterns name. A pattern is the path of an existing file, a
 // directory of Parquet files, or else has the syntax of filepath.Match.
 func ExpandPatterns(patterns []string) []string {
-	paths, _ := listFiles(patterns)
+	paths, _, _ := listFiles(patterns)
 	return paths
 }
 
-// listFiles is ExpandPatterns, and also returns the files in directories that may be parts or copies of parts.
-func listFiles(patterns []string) (paths, unreadPaths []string) {
+// listFiles is ExpandPatterns, and also returns what it omits: the Parquet files that may be parts or copies of
+// parts, and the unreadable entries without a data name, which may be one patient's images.
+func listFiles(patterns []string) (paths, unreadPaths, unreadablePaths []string) {
 	for _, pattern := range patterns {
-		matches, _ := filepath.Glob(pattern) // An invalid pattern is reported as a missing file.
-		matches = append(matches, listUnreadableDirectories(pattern)...)
-		matches = slices.DeleteFunc(matches, func(match string) bool {
+		isHidden := func(match string) bool {
 			return (isAuxiliary(match) && !isAuxiliary(pattern)) || isInHiddenDirectory(match, pattern)
-		})
+		}
+		matches, _ := filepath.Glob(pattern) // An invalid pattern is reported as a missing file.
+		directories, brokenLinks := listUnreadableDirectories(pattern)
+		matches = slices.DeleteFunc(append(matches, directories...), isHidden)
+		unreadableEntries := slices.DeleteFunc(brokenLinks, isHidden)
 		if _, err := os.Stat(pattern); err == nil || len(matches) == 0 {
-			matches = []string{pattern}
+			matches, unreadableEntries = []string{pattern}, nil
 		}
 		for _, match := range matches {
-			parts, others := selectParts(listParquetFiles(match))
+			files, entries := listParquetFiles(match)
+			parts, others := selectParts(files)
 			paths, unreadPaths = append(paths, parts...), append(unreadPaths, others...)
+			unreadableEntries = append(unreadableEntries, entries...)
+		}
+		for _, entry := range unreadableEntries {
+			if hasDataName(entry) {
+				paths = append(paths, entry) // It fails to open, which refuses the input.
+			} else {
+				unreadablePaths = append(unreadablePaths, entry)
+			}
 		}
 	}
-	return paths, slices.DeleteFunc(unreadPaths, func(path string) bool { return slices.Contains(paths, path) })
+	unreadPaths = slices.DeleteFunc(unreadPaths, func(path string) bool { return slices.Contains(paths, path) })
+	return paths, unreadPaths, unreadablePaths
+}
+
+// partitionNamePattern matches key=value, but not a name that ends with Base64 padding.
+var partitionNamePattern = regexp.MustCompile(`^[^=]+=[^=.]`)
+
+// hasDataName reports that path has a Parquet extension, or is a directory or broken link named key=value.
+func hasDataName(path string) bool {
+	return hasParquetExtension(path) ||
+		(partitionNamePattern.MatchString(filepath.Base(path)) && (isDirectory(path) || isBrokenLink(path)))
+}
+
+func hasParquetExtension(path string) bool {
+	name := strings.ToLower(filepath.Base(path))
+	return filepath.Ext(name) == ".parquet" || codecNamePattern.MatchString(name)
 }
 
 // hiddenDirectoryPattern is narrower than isAuxiliary, because a directory such as _2024 may hold data.
@@ -57,34 +83,51 @@ func isInHiddenDirectory(match, pattern string) bool {
 	return false
 }
 
-// listUnreadableDirectories returns the directories in which filepath.Glob ignores an error. Each fails to open.
-func listUnreadableDirectories(pattern string) []string {
+// listUnreadableDirectories returns the directories in which filepath.Glob ignores an error, each of which fails to
+// open, and the broken links that it skips where pattern expects a directory.
+func listUnreadableDirectories(pattern string) (directories, brokenLinks []string) {
 	parentPattern, name := filepath.Split(pattern)
 	parentPattern = strings.TrimRight(parentPattern, string(filepath.Separator))
 	if !strings.ContainsAny(parentPattern, wildcards) {
-		return nil
+		return nil, nil
 	}
-	directories := listUnreadableDirectories(parentPattern)
+	directories, brokenLinks = listUnreadableDirectories(parentPattern)
 	parents, _ := filepath.Glob(parentPattern)
 	for _, parent := range parents {
 		_, err := os.Lstat(parent + string(filepath.Separator) + name)
 		if err == nil || strings.ContainsAny(name, wildcards) {
 			_, err = os.ReadDir(parent)
 		}
-		isUnreadable := err != nil && !errors.Is(err, fs.ErrNotExist) && isDirectory(parent)
-		if (isUnreadable || isBrokenDirectoryLink(parent)) && !isAuxiliary(parent) {
-			directories = append(directories, parent)
+		switch {
+		case isAuxiliary(parent):
+		case isBrokenLink(parent):
+			brokenLinks = append(brokenLinks, parent)
+		case err != nil && !errors.Is(err, fs.ErrNotExist):
+			if info, err := os.Stat(parent); err != nil || info.IsDir() {
+				directories = append(directories, parent)
+			}
 		}
 	}
-	return directories
+	return directories, brokenLinks
 }
 
-// isBrokenDirectoryLink reports that path has no readable target, and the name of a partition or no letter in
-// its extension.
-func isBrokenDirectoryLink(path string) bool {
-	_, err := os.Stat(path)
-	return err != nil &&
-		(!strings.ContainsFunc(filepath.Ext(path), unicode.IsLetter) || strings.Contains(filepath.Base(path), "="))
+// isBrokenLink reports that path is a symbolic link whose target is missing or inaccessible.
+func isBrokenLink(path string) bool {
+	_, linkErr := os.Readlink(path)
+	_, targetErr := os.Stat(path)
+	return linkErr == nil && targetErr != nil
+}
+
+// isUnreadableFile opens only a regular file, because opening a FIFO blocks.
+func isUnreadableFile(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return err != nil
+	}
+	file, err := os.Open(path)
+	if err == nil {
+		_ = file.Close() // It was not written.
+	}
+	return err != nil
 }
 
 // generatedNamePattern matches the whole name that Hive, or Athena and Trino, give to a part.
@@ -96,11 +139,7 @@ var generatedNamePattern = regexp.MustCompile(
 // selectParts separates the Parquet files of a directory tree that may be copies. Those lack the extension that other
 // files have, or continue the name of another file, and have no generated name.
 func selectParts(files []string) (parts, others []string) {
-	hasExtension := func(path string) bool {
-		name := strings.ToLower(filepath.Base(path))
-		return filepath.Ext(name) == ".parquet" || codecNamePattern.MatchString(name)
-	}
-	expectsExtension := slices.ContainsFunc(files, hasExtension)
+	expectsExtension := slices.ContainsFunc(files, hasParquetExtension)
 	isListed := map[string]bool{}
 	for _, path := range files {
 		isListed[path] = true
@@ -116,7 +155,7 @@ func selectParts(files []string) (parts, others []string) {
 		return false
 	}
 	for _, path := range files {
-		if hasExtension(path) || generatedNamePattern.MatchString(filepath.Base(path)) || isBrokenDirectoryLink(path) ||
+		if hasParquetExtension(path) || generatedNamePattern.MatchString(filepath.Base(path)) ||
 			(!expectsExtension && !continuesOtherName(path)) {
 			parts = append(parts, path)
 		} else {
@@ -126,15 +165,19 @@ func selectParts(files []string) (parts, others []string) {
 	return parts, others
 }
 
-// AddUnreadFiles names the files that the directories of patterns and joins omit because they may be copies.
+// AddUnreadFiles names the files that the directories of patterns and joins omit because they may be copies,
+// or are unreadable.
 func (r *Report) AddUnreadFiles(patterns []string, joins []Join) {
 	for _, join := range joins {
 		patterns = append(slices.Clip(patterns), join.File)
 	}
 	issues := issueLog{}
-	_, unreadPaths := listFiles(patterns)
+	_, unreadPaths, unreadablePaths := listFiles(patterns)
 	for _, path := range unreadPaths {
 		issues.addIssue(IssueUnreadFile, "", 0, path)
+	}
+	for _, path := range unreadablePaths {
+		issues.addIssue(IssueUnreadablePath, "", 0, path)
 	}
 	r.Issues = append(r.Issues, issues.buildReport().Issues...)
 }
@@ -158,57 +201,49 @@ func isUnderscorePartition(path string) bool {
 	return others == nil
 }
 
-// listParquetFiles returns the Parquet files below path. If it cannot list them all or there are none,
-// it returns path, which fails to open if it is a directory.
-func listParquetFiles(path string) (files []string) {
+// listParquetFiles returns the Parquet files below path, and the files, directories and links that it cannot read.
+// If it cannot list path itself or finds no Parquet file, it returns path, which fails to open if it is a directory.
+func listParquetFiles(path string) (files, unreadableEntries []string) {
 	isVisited := map[string]bool{}
-	var brokenLinks []string
 	// Links are followed last, so that a directory is read under its own name, and only once.
 	for roots := []string{path}; len(roots) > 0; roots = roots[1:] {
 		err := fs.WalkDir(os.DirFS(roots[0]), ".", func(name string, entry fs.DirEntry, err error) error {
 			entryPath := filepath.Join(roots[0], name)
+			var resolved string
+			if err == nil && entry.IsDir() {
+				resolved, err = resolveLinks(entryPath)
+			}
 			switch {
-			case err != nil:
+			case err != nil && entryPath == filepath.Clean(path):
 				return err
+			case name != "." && entry.IsDir() && isAuxiliary(entryPath):
+				return fs.SkipDir
+			case err != nil:
+				unreadableEntries = append(unreadableEntries, entryPath)
+				return fs.SkipDir
 			case entry.IsDir():
-				resolved, err := resolveLinks(entryPath)
-				if isVisited[resolved] || (name != "." && isAuxiliary(entryPath)) {
+				if isVisited[resolved] {
 					return fs.SkipDir
 				}
 				isVisited[resolved] = true
-				return err
 			case isAuxiliary(entryPath):
 			case entry.Type() == fs.ModeSymlink && isDirectory(entryPath):
 				roots = append(roots, entryPath)
 			case isParquetPart(entryPath):
 				files = append(files, entryPath)
-			case isBrokenDirectoryLink(entryPath):
-				brokenLinks = append(brokenLinks, entryPath)
+			case isUnreadableFile(entryPath):
+				unreadableEntries = append(unreadableEntries, entryPath)
 			}
 			return nil
 		})
 		if err != nil {
-			return []string{path}
+			return []string{path}, nil
 		}
 	}
 	if files == nil {
-		return []string{path}
+		return []string{path}, nil
 	}
-	return append(files, selectPartitionLinks(brokenLinks, files)...)
-}
-
-// selectPartitionLinks returns the links that have a partition's name, or are beside a directory with parts.
-// Another link may be one patient's image, which must not refuse the export.
-func selectPartitionLinks(links, parts []string) []string {
-	hasPartitions := map[string]bool{}
-	for _, part := range parts {
-		for directory := filepath.Dir(part); directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
-			hasPartitions[filepath.Dir(directory)] = true
-		}
-	}
-	return slices.DeleteFunc(links, func(link string) bool {
-		return !hasPartitions[filepath.Dir(link)] && !strings.Contains(filepath.Base(link), "=")
-	})
+	return files, unreadableEntries
 }
 
 func resolveLinks(path string) (string, error) {
@@ -238,13 +273,6 @@ func isParquetPart(path string) bool {
 	name := strings.ToLower(filepath.Base(path))
 	if filepath.Ext(name) == ".parquet" {
 		return true
-	}
-	if generatedNamePattern.MatchString(name) || codecNamePattern.MatchString(name) {
-		file, err := os.Open(path)
-		if err != nil {
-			return true // Reading the part reports err.
-		}
-		_ = file.Close() // It was not written.
 	}
 	// A name that only adds or replaces the extension of another part is that of a copy.
 	stem := strings.TrimSuffix(path, filepath.Ext(path))

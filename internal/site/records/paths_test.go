@@ -17,6 +17,17 @@ func writeFiles(t *testing.T, contents map[string]string) {
 	}
 }
 
+// requireUnreadablePath requires that pattern lists one part, and reports only expectedPath.
+func requireUnreadablePath(t *testing.T, pattern, expectedPath string) {
+	t.Helper()
+	require.Len(t, ExpandPatterns([]string{pattern}), 1)
+	var report Report
+	report.AddUnreadFiles([]string{pattern}, nil)
+	require.Len(t, report.Issues, 1)
+	require.EqualValues(t, "unreadable_path", report.Issues[0].Kind)
+	require.Equal(t, []string{expectedPath}, report.Issues[0].Examples)
+}
+
 func TestFilesOfOneExportSharePatientsGroupsAndJoins(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"part-1.csv": "id,visit,heart_rate,crp,sepsis\n007,1,80,,0\n",

@@ -118,6 +118,11 @@ func listLocalFindings(input *records.Report) (findings []Finding) {
 				issue.Examples[0])
 			findings = append(findings, Finding{Message: message, IsFailure: true})
 		}
+		if issue.Kind == records.IssueUnreadablePath {
+			message := fmt.Sprintf("%d files, directories or links are unreadable and may hold records, first %s",
+				issue.Count, issue.Examples[0])
+			findings = append(findings, Finding{Message: message, IsFailure: true})
+		}
 		if issue.Kind == records.IssueQuotedRecords &&
 			issue.Count > min(baseDropLimit, input.Losses.RecordCount*maxMisreadPercent/100) {
 			message := fmt.Sprintf("%d lines that look like records are inside quoted fields, first at %s", issue.Count,

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/broken-study-link-refused.md.
@@ -23,5 +21,6 @@ func TestBrokenStudyLinkDropsOnlyItsRow(t *testing.T) {
 
 	require.NoError(t, os.Symlink("../archive/7", "export/1.2.840.99.7"))
 	data, _, err = ReadUsableFiles(scanSchema, ExpandPatterns([]string{"export"}), Options{})
-	knownissue.ExpectFailure(t, checkRows)
+	checkRows(t)
+	requireUnreadablePath(t, "export", "export/1.2.840.99.7")
 }

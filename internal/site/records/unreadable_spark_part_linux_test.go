@@ -5,12 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/unreadable-spark-part-omitted.md.
-func TestUnreadablePartOfSparkOrImpalaIsListed(t *testing.T) {
+func TestUnreadablePartOfSparkOrImpalaIsReported(t *testing.T) {
 	for _, names := range [][2]string{
 		{"t/part-00000-3f2a-c000", "t/part-00001-3f2a-c000"}, {"t/8e4c_1_data.0.parq", "t/8e4c_2_data.0.parq"},
 	} {
@@ -21,8 +19,7 @@ func TestUnreadablePartOfSparkOrImpalaIsListed(t *testing.T) {
 			require.Len(t, ExpandPatterns([]string{"t"}), 2)
 
 			require.NoError(t, os.Chmod(names[1], 0))
-			paths := ExpandPatterns([]string{"t"})
-			knownissue.ExpectFailure(t, func(t require.TestingT) { require.Len(t, paths, 2) })
+			requireUnreadablePath(t, "t", names[1])
 		})
 	}
 }

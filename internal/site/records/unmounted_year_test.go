@@ -5,12 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/unmounted-year-omitted.md.
-func TestBrokenPartitionLinkWithoutAReadableSiblingIsListed(t *testing.T) {
+func TestBrokenPartitionLinkWithoutAReadableSiblingIsReported(t *testing.T) {
 	content := encodeParquet(t, typedRows...)
 	writeFiles(t, map[string]string{"t/2024/01/0.parquet": content, "disk/01/0.parquet": content})
 	require.NoError(t, os.Mkdir("t/2023", 0o700))
@@ -18,6 +16,5 @@ func TestBrokenPartitionLinkWithoutAReadableSiblingIsListed(t *testing.T) {
 	require.Len(t, ExpandPatterns([]string{"t"}), 2)
 
 	require.NoError(t, os.Rename("disk", "unmounted"))
-	paths := ExpandPatterns([]string{"t"})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Len(t, paths, 2) })
+	requireUnreadablePath(t, "t", "t/2023/01")
 }

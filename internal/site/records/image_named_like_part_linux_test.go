@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/image-named-like-part-refused.md.
@@ -25,5 +23,6 @@ func TestUnreadableImageWithAGeneratedNameDropsOnlyItsRow(t *testing.T) {
 	require.NoError(t, os.WriteFile("export/images/000007_1", nil, 0))
 	enforceFilePermissions(t)
 	data, _, err = ReadUsableFiles(scanSchema, ExpandPatterns([]string{"export"}), Options{})
-	knownissue.ExpectFailure(t, checkRows)
+	checkRows(t)
+	requireUnreadablePath(t, "export", "export/images/000007_1")
 }
