@@ -1,0 +1,17 @@
+# Parallel copies of the directory delay a suspension
+
+**Found by** an independent tester of 0.6.0 (a model).
+
+**Symptom.** Among 5 coordinators and 15 storage nodes, one storage node received at 2 Mbit/s, which carries the directory of
+1.1 MB in 5 s. It served a suspended reader for 44 and 46 s. Each suspension made it download about 20 MB, which filled its link for
+over 80 s.
+
+With 5 storage nodes and 570 kB, 22 suspensions took 8.1 s on average and at most 17 s. Before
+[slow copies continued](large-directory-over-a-slow-link.md), they took 6.6 s and at most 11 s, but up to 90 s or more with 15 storage nodes.
+
+**Cause.** `copyFromNodes` downloads the whole directory from every node at once. The copies share the link with the leader's
+answer, and continue after that revision is installed.
+
+**Fix.** Open.
+
+**Test.** `TestTrackerDoesNotCopyASlowDirectoryFromEveryNode` is expected to fail.
