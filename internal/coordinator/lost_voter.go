@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,14 +17,30 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
+// dryRunTimeout exceeds the timeout of the declaration, so that a coordinator which that reaches over a
+// slow link can answer the dry run.
+const dryRunTimeout = 3 * protocol.PollTimeout
+
 // newDeclareLostRouter authorizes from the local ledger, because no linearizable read is possible while
 // recovery is blocked.
-func (s *Server) newDeclareLostRouter() *rpc.Router {
-	router := rpc.NewRouter(func(_ context.Context, caller protocol.Caller) error {
+func (s *Server) newDeclareLostRouter() http.Handler {
+	authorize := func(_ context.Context, caller protocol.Caller) error {
 		return s.loadDirectory().members[caller.Name].CheckCaller(caller)
-	})
+	}
+	router, dryRunRouter := rpc.NewRouter(authorize), rpc.NewRouter(authorize)
 	rpc.Handle(router, protocol.DeclareLost, s.declareLost)
-	return router
+	rpc.Handle(dryRunRouter, protocol.DeclareLost, s.checkDeclaration)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get(protocol.DryRunHeader) != "" {
+			dryRunRouter.ServeHTTP(writer, request)
+		} else {
+			router.ServeHTTP(writer, request)
+		}
+	})
+}
+
+func (s *Server) checkDeclaration(_ context.Context, _ protocol.Peer, names []string) (protocol.Empty, error) {
+	return protocol.Empty{}, s.replica.CheckDeclaration(names)
 }
 
 func (s *Server) declareLost(_ context.Context, operator protocol.Peer, names []string) (protocol.Empty, error) {
@@ -66,6 +84,10 @@ func (s *Server) describeBlockedRecovery(status replication.Status) *protocol.Er
 func DeclareLost(ctx context.Context, operator *rpc.Client, names []string) error {
 	addresses := discoverCoordinatorAddresses(ctx, operator)
 	if err := refuseAnsweringCoordinators(ctx, operator, addresses, names); err != nil {
+		return err
+	}
+	// No leader can order a declaration, so a delayed copy of a refused one could be accepted later.
+	if err := sendDeclarationDryRun(ctx, operator, addresses, names); err != nil && !protocol.IsTransient(err) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rpc.RetryTimeout)
@@ -142,25 +164,56 @@ func discoverCoordinatorAddresses(ctx context.Context, operator *rpc.Client) []s
 	return rpc.ListAddresses(nodes)
 }
 
+// sendDeclarationDryRun returns nil once a coordinator would accept the declaration.
+func sendDeclarationDryRun(ctx context.Context, operator *rpc.Client, addresses, names []string) error {
+	_, err := rpc.RetryTransient(ctx, func(ctx context.Context) (protocol.Empty, error) {
+		ctx, cancel := context.WithTimeout(ctx, dryRunTimeout)
+		defer cancel()
+		failures := make([]error, len(addresses))
+		var group sync.WaitGroup
+		for index, address := range addresses {
+			group.Go(
+				func() { _, failures[index] = rpc.CallDryRun(ctx, operator, address, protocol.DeclareLost, names) },
+			)
+		}
+		group.Wait()
+		return protocol.Empty{}, selectDeclarationError(failures)
+	})
+	return err
+}
+
 // sendDeclaration returns nil once a coordinator has accepted it, or if the removal is complete.
 func sendDeclaration(ctx context.Context, operator *rpc.Client, addresses, names []string) error {
+	hasUnknownOutcome := false
 	_, err := rpc.RetryTransient(ctx, func(ctx context.Context) (protocol.Empty, error) {
 		var nodes []protocol.Node
 		for _, address := range addresses {
 			nodes = append(nodes, protocol.Node{Address: address})
 		}
 		_, failures := callNodes(ctx, operator, nodes, protocol.DeclareLost, names)
-		if slices.Contains(failures, nil) {
-			return protocol.Empty{}, nil
+		for _, failure := range failures {
+			hasUnknownOutcome = hasUnknownOutcome || protocol.GetCode(failure) == protocol.CodeOutcomeUnknown
 		}
-		// A coordinator that waits knows more than one that does not, or that is unreachable.
-		for _, code := range []protocol.Code{protocol.CodeConflict, protocol.CodeNotLeader, protocol.CodeNotReady} {
-			index := slices.IndexFunc(failures, func(failure error) bool { return protocol.GetCode(failure) == code })
-			if index >= 0 {
-				return protocol.Empty{}, failures[index]
-			}
-		}
-		return protocol.Empty{}, errors.Join(failures...)
+		return protocol.Empty{}, selectDeclarationError(failures)
 	})
+	if err != nil && !protocol.IsTransient(err) && hasUnknownOutcome {
+		return protocol.NewError(protocol.CodeOutcomeUnknown, "a coordinator that did not answer may accept the "+
+			"declaration, although another refused it: %s", protocol.ConvertError(err).Message)
+	}
 	return err
+}
+
+// selectDeclarationError returns nil if any coordinator has accepted the call.
+func selectDeclarationError(failures []error) error {
+	if slices.Contains(failures, nil) {
+		return nil
+	}
+	// A coordinator that waits knows more than one that does not, or that is unreachable.
+	for _, code := range []protocol.Code{protocol.CodeConflict, protocol.CodeNotLeader, protocol.CodeNotReady} {
+		index := slices.IndexFunc(failures, func(failure error) bool { return protocol.GetCode(failure) == code })
+		if index >= 0 {
+			return failures[index]
+		}
+	}
+	return errors.Join(failures...)
 }

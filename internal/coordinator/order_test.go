@@ -130,6 +130,7 @@ func (e *exchange) listOrderedRequests() [][2]*orderedRequest {
 			setQuota(1 << 32),
 		},
 		{newOrderedRequest(protocol.ChangeKeys, e.newKeyIntroduction()), setQuota(1 << 33)},
+		{newOrderedRequest(protocol.Resume, protocol.ResumeRequest{}), setQuota(1 << 34)},
 	}
 }
 
@@ -142,8 +143,8 @@ func (e *exchange) newKeyIntroduction() protocol.ChangeKeysRequest {
 
 func TestEveryOperatorRouteIsOrderedOrCannotUndoAnother(t *testing.T) {
 	unordered := []string{
-		// These only add to a restored ledger, or end the restore. A later restore ends every connection.
-		"catch-up", "restore-tile", "resume",
+		// These only add to a restored ledger. A later restore ends every connection.
+		"catch-up", "restore-tile",
 		// The first is filed under its own digest. The second is valid only while the named voters are silent.
 		"store-secrets", "declare-lost",
 		"backup", "count-tiles",

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -248,16 +249,15 @@ func callNodes[Request, Response any](
 	return responses, failures
 }
 
-func (s *Server) resumeExchange(
-	ctx context.Context,
-	operator protocol.Peer,
-	request protocol.ResumeRequest,
-) (response protocol.ResumeResponse, err error) {
+// checkResume returns the reasons for a new pool ID, or the refusal of request.
+func (s *Server) checkResume(
+	ctx context.Context, operator protocol.Peer, request protocol.ResumeRequest,
+) (problems []string, _ error) {
 	status, err := s.catchUp(ctx, operator, protocol.CatchUpRequest{AllowsNewPoolID: request.AllowsNewPoolID})
 	if err != nil {
-		return response, err
+		return nil, err
 	} else if status.HasMore {
-		return response, protocol.NewError(
+		return nil, protocol.NewError(
 			protocol.CodeUnavailable,
 			"%s",
 			cmp.Or(status.WaitReason, "the ledger is still catching up with the storage nodes"),
@@ -265,25 +265,46 @@ func (s *Server) resumeExchange(
 	}
 	// A newer membership may have become known during catchUp.
 	if err := s.checkLateMemberships(protocol.Resume.Path, operator); err != nil {
-		return response, err
+		return nil, err
 	}
-	var command ledger.Resume
-	if readLocal(s, ledger.IsRestoring) {
-		response.Problems, err = readLocalHistory(ctx, s, func(store kv.Reader) ([]string, error) {
-			return s.checkCheckpoints(store, request)
-		})
-		response.Problems = slices.Concat(status.Problems, response.Problems)
-	}
-	switch {
-	case err != nil:
-		return response, err
-	case len(response.Problems) > 0 && !request.AllowsNewPoolID:
-		return response, protocol.NewError(protocol.CodeConflict, "the pool log may lack published versions: %q; "+
-			"start every storage node and try again, or use --allow-new-pool-id", response.Problems)
-	case len(response.Problems) > 0:
-		if command, err = s.createPoolIDChange(); err != nil {
-			return response, err
+	problems, err = readLocalHistory(ctx, s, func(store kv.Reader) ([]string, error) {
+		if !ledger.IsRestoring(store) {
+			return nil, checkCheckpointsAfterResume(store, request)
 		}
+		checkpointProblems, err := s.checkCheckpoints(store, request)
+		return slices.Concat(status.Problems, checkpointProblems), err
+	})
+	if err == nil && len(problems) > 0 && !request.AllowsNewPoolID {
+		err = protocol.NewError(protocol.CodeConflict, "the pool log may lack published versions: %q; "+
+			"start every storage node and try again, or use --allow-new-pool-id", problems)
+	}
+	return problems, err
+}
+
+// commitResumeFence does nothing during the replay of the archives. No command can be committed then, and
+// so no attempt has a revision of this restore.
+func (s *Server) commitResumeFence(ctx context.Context, operator protocol.Peer) error {
+	if status, _ := s.replica.GetStatus(); status.Origin != nil {
+		return nil
+	}
+	return s.commitFence(ctx, operator)
+}
+
+func (s *Server) resumeExchange(
+	ctx context.Context,
+	operator protocol.Peer,
+	request protocol.ResumeRequest,
+) (response protocol.ResumeResponse, err error) {
+	response.Problems, err = s.checkResume(rpc.WithoutOrder(ctx), operator, request)
+	var command ledger.Resume
+	if err == nil && len(response.Problems) > 0 {
+		command, err = s.createPoolIDChange()
+	}
+	if protocol.IsTransient(err) {
+		return response, err
+	} else if err != nil {
+		// The fence keeps a delayed copy of the refused request from being decided again.
+		return response, cmp.Or(s.commitResumeFence(ctx, operator), err)
 	}
 	s.replica.View(s.history.restoreReport.loadLines)
 	undecidedReleases := readLocal(s, listUndecidedReleases)
@@ -332,6 +353,40 @@ func (s *Server) getNewPoolKey(store kv.Reader, operatorKey string) (string, err
 		return poolKey, nil
 	}
 	return s.exchangeKey.GetPoolKey(poolID, operatorKey)
+}
+
+// checkCheckpointsAfterResume refuses a checkpoint that the pool log lacks, unless request allows a new pool ID
+// and the ID has changed since that checkpoint. It verifies no signature, because the ledger keeps no key of
+// an earlier pool ID, and the result changes no state.
+func checkCheckpointsAfterResume(store kv.Reader, request protocol.ResumeRequest) error {
+	newPoolID := poollog.GetNewPoolID(store)
+	for _, checkpoint := range request.Checkpoints {
+		expected, err := poollog.ParseCheckpoint(checkpoint)
+		if err != nil {
+			return protocol.NewError(protocol.CodeInvalid, "%v", err)
+		}
+		hasEarlierPoolID := newPoolID != "" && !strings.HasPrefix(checkpoint, newPoolID+"\n")
+		if hasEarlierPoolID && request.AllowsNewPoolID {
+			continue
+		}
+		actual, err := poollog.GetTree(store, min(expected.N, poollog.GetVersion(store)))
+		if err != nil {
+			return err
+		} else if actual == expected {
+			continue
+		}
+		advice := "to change the pool ID, repeat 'cirrus alliance restore', and resume with --allow-new-pool-id"
+		if hasEarlierPoolID {
+			advice = "the pool ID has changed since, and --allow-new-pool-id prints its key"
+		}
+		return protocol.NewError(
+			protocol.CodeConflict,
+			"the exchange is already writable, but the pool log lacks a checkpoint of version %d; %s",
+			expected.N,
+			advice,
+		)
+	}
+	return nil
 }
 
 // checkCheckpoints describes the checkpoints that the pool log does not contain. An invalid

@@ -18,6 +18,9 @@ var (
 // count as destroyed, and are removed once the others have elected a leader.
 var DeclareLost = newEndpoint[[]string, Empty]("declare-lost", RoleOperator)
 
+// DryRunHeader makes a call to DeclareLost return its answer without taking effect. Releases before 0.6.0 ignore it.
+const DryRunHeader = "Cirrus-Dry-Run"
+
 // Coordinators is the membership of the replication group.
 type Coordinators struct {
 	Leader  Node   `json:"leader"`

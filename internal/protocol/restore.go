@@ -10,7 +10,7 @@ var (
 	// CatchUp copies to the restored ledger some of what the storage nodes hold beyond it.
 	CatchUp = newEndpoint[CatchUpRequest, CatchUpStatus]("catch-up", RoleOperator)
 	// Resume makes a restored exchange writable, once CatchUp has nothing more to copy.
-	Resume = newEndpoint[ResumeRequest, ResumeResponse]("resume", RoleOperator)
+	Resume = newOrderedEndpoint[ResumeRequest, ResumeResponse]("resume")
 	// ConfirmCharges states that the caller has re-sent its charges since Account.RestoreID.
 	ConfirmCharges = newEndpoint[ChargeConfirmation, Empty]("confirm-charges", RoleSite)
 )

@@ -224,6 +224,11 @@ func (r *Replica) DeclareLost(names []string, operator string) error {
 	return r.runOnNode(func() error { return r.node.DeclareLost(names, operator) })
 }
 
+// CheckDeclaration returns what DeclareLost would, and changes nothing.
+func (r *Replica) CheckDeclaration(names []string) error {
+	return r.runOnNode(func() error { return r.node.CheckDeclaration(names) })
+}
+
 // runOnNode calls action on the goroutine of Run, leader or not, and publishes the resulting status.
 func (r *Replica) runOnNode(action func() error) error {
 	done := make(chan error, 1)

@@ -28,6 +28,11 @@ func GetAuthority(ctx context.Context) Authority {
 	return authority
 }
 
+// WithoutOrder returns a context for the commands that precede the decision of an ordered request.
+func WithoutOrder(ctx context.Context) context.Context {
+	return context.WithValue(ctx, authorityKey{}, Authority{Caller: GetAuthority(ctx).Caller})
+}
+
 // serveWhileAuthorized runs handler for an admitted request. It authorizes the caller again at the end of
 // the body, which the caller can delay, and periodically, to end a download or a stream.
 func (r *Router) serveWhileAuthorized(

@@ -9,10 +9,26 @@ import (
 // DeclareLost lets recovery finish without the named voters, whose disks the operator knows to be
 // destroyed. They count as empty disks, and the next leader removes them. See recovery.go.
 func (n *Node) DeclareLost(names []string, operator string) error {
+	if err := n.CheckDeclaration(names); err != nil {
+		return err
+	}
+	names = n.filterUndeclared(names)
+	if n.recordLost(names, slices.Repeat([]string{operator}, len(names))) {
+		n.startPollRound(nil)
+	}
+	return nil
+}
+
+func (n *Node) filterUndeclared(names []string) []string {
 	// A removal is no reason to skip a voter that is still missing: this node has yet to apply it.
-	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		return n.isLost(name) || (n.isRemoved(name) && !slices.Contains(n.missingVoters, name))
 	})
+}
+
+// CheckDeclaration returns what DeclareLost would, and changes nothing.
+func (n *Node) CheckDeclaration(names []string) error {
+	names = n.filterUndeclared(names)
 	if len(names) == 0 {
 		return nil
 	}
@@ -40,9 +56,6 @@ func (n *Node) DeclareLost(names []string, operator string) error {
 			return protocol.NewError(protocol.CodeConflict,
 				"%s does not answer either; start it, or declare it lost too", name)
 		}
-	}
-	if n.recordLost(names, slices.Repeat([]string{operator}, len(names))) {
-		n.startPollRound(nil)
 	}
 	return nil
 }
