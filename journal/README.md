@@ -638,3 +638,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [root-restore-locks-a-group-volume](root-restore-locks-a-group-volume.md) | Root's restore onto a group-writable volume locks the coordinator out |
 | [empty-catalog-copies-a-foreign-pool-log](empty-catalog-copies-a-foreign-pool-log.md) | An empty catalog copies a foreign pool log |
 | [npz-misspelled-source-beside-id-join](npz-misspelled-source-beside-id-join.md) | A misspelled `source` beside an ID join falls back to `labels` |
+| [join-before-resume-readmits-a-lost-join](join-before-resume-readmits-a-lost-join.md) | A join before `resume` readmits the key of a lost join |
+| [member-directory-over-a-slow-link](member-directory-over-a-slow-link.md) | A site or operator gets no large directory over a slow link |
+| [parallel-directory-copies-delay-a-suspension](parallel-directory-copies-delay-a-suspension.md) | Parallel copies of the directory delay a suspension |
+| [removal-during-key-delivery-keeps-stolen-keys](removal-during-key-delivery-keeps-stolen-keys.md) | A coordinator that is removed during `rotate-keys` keeps the new keys |
+| [repeated-restore-refuses-an-earlier-valid-key](repeated-restore-refuses-an-earlier-valid-key.md) | A repeated restore refuses a key that was valid before its renewal |

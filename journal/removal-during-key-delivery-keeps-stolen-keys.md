@@ -10,6 +10,6 @@ The commands must overlap, and `rotate-keys` waits at most 3 s for each coordina
 **Cause.** `ChangeKeys` accepts a list of recipients that includes a removed coordinator. `CheckNodesSinceIntroduction`
 [reads only the events](unfinished-rotation-keeps-stolen-keys.md) after the introduction, but the delivery precedes it.
 
-**Fix.** Open. After a theft, finish any open rotation with `retire-keys --force` first.
+**Fix.** From cluster version 4, the ledger refuses that introduction. A repeat of `rotate-keys` creates other keys.
 
-**Test.** `TestRotationIsRefusedAfterARemovalDuringItsDelivery` is expected to fail.
+**Test.** `TestRotationIsRefusedAfterARemovalDuringItsDelivery`.

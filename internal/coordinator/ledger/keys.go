@@ -47,6 +47,10 @@ func (c ChangeKeys) apply(tx *transaction) (empty protocol.Empty, _ error) {
 				"coordinator %s has not received the new keys; repeat the command", node.Name)
 		}
 	}
+	if HasClusterVersion(tx, protocol.ClusterVersion4) && len(c.Coordinators) > len(alliance.get(tx).Coordinators) {
+		return empty, protocol.NewError(protocol.CodeConflict,
+			"a coordinator was removed after it received the new keys; repeat the command, which creates others")
+	}
 	return empty, tx.appendKeyChange(c.Change)
 }
 

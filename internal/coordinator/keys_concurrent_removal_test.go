@@ -9,10 +9,8 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/removal-during-key-delivery-keeps-stolen-keys.md.
 func TestRotationIsRefusedAfterARemovalDuringItsDelivery(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.Start(t, 3, 1)
@@ -34,7 +32,5 @@ func TestRotationIsRefusedAfterARemovalDuringItsDelivery(t *testing.T) {
 	if _, err = rpc.CallLeader(t.Context(), operator, protocol.ChangeKeys, change); err == nil {
 		err = operator.RotateKeys(t.Context())
 	}
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Equal(t, protocol.CodeConflict, protocol.GetCode(err))
-	})
+	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err))
 }
