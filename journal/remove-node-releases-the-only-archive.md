@@ -11,8 +11,24 @@ Nothing was lost if the operator waited for `alliance status`, as the guide's ex
 
 **Cause.** The drain covers only shards. `waitForArchive` ignores a node that has never polled with an archive, so the removed node
 alone ends [the wait after the drain](end-of-drain-not-archived.md). For the same reason,
-`TestRestoreFromABackupAsksTheStorageNodesOfTheProfile` fails in 4 of 24 runs without its `waitForReplacementArchive`.
+`TestRestoreFromABackupAsksTheStorageNodesOfTheProfile` failed in 11 of 72 runs without a wait that hid this.
 
-**Fix.** None yet.
+**Fix.** From cluster version 4, the last layout does not end a migration that removes a node. The leader commits `finish-removal`
+once the polls of a majority of the remaining nodes show the end of the drain in a synced archive and in the catalog, and those
+archives then reach the leader's applied index within 2 s. Older commands replay unchanged. So that dead nodes stay removable, it
+also commits after 5 s in which no drained node answers, some remaining node does, and each lagging one is silent or unwritable.
 
-**Test.** `TestRemoveNodeWaitsUntilARemainingNodeHasAnArchive` is expected to fail.
+A first attempt waited only for the end of the drain. It missed the commands that the drained node alone archived during a slow snapshot.
+
+**Cost.** One more command, and about one poll (2 s) more for each removal. A removal waits for a replacement that has not started,
+even in an empty pool. That of a running node waits while most remaining nodes cannot write their archives or catalogs.
+
+**Limits.**
+- The leader still stops waiting for an archive 3 s after its last poll. If most remaining nodes stall just after they have caught up,
+  `remove-node` succeeds although they lack `finish-removal` and the commands of about the last 2 s before it.
+- A drained node that is only unreachable counts as dead.
+- A removal that ends below cluster version 4 does not wait.
+
+**Tests.** `TestRemoveNodeWaitsUntilARemainingNodeHasAnArchive`, `TestFinishRemovalNeedsTheDrainOfItsStorageEpoch`,
+`TestDeadStorageNodeIsRemovableWithoutARemainingMajority`. `TestRestoreFromABackupAsksTheStorageNodesOfTheProfile` passes
+144 of 144 runs, 36 at a time, without the wait.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,62 +16,117 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// startArchivePolls polls the only coordinator as node, and reports no further sync while isPaused is set.
-func startArchivePolls(t *testing.T, c *coordinatortest.Cluster, node *rpc.Client, isPaused *atomic.Bool) {
-	var end protocol.ArchivePosition
-	readFrames := func(input io.Reader) error {
-		for frame, err := range archive.ReadFrames(input) {
-			if err != nil {
-				return err
-			}
-			end = frame.End
+// readArchiveEnd stores the end of the last frame of input in end.
+func readArchiveEnd(input io.Reader, end *protocol.ArchivePosition) error {
+	for frame, err := range archive.ReadFrames(input) {
+		if err != nil {
+			return err
 		}
-		return nil
+		*end = frame.End
 	}
-	ctx := t.Context()
-	require.NoError(t, node.ReadStream(ctx, c.Coordinators[0].Address, protocol.ArchiveSnapshotRoute, readFrames))
+	return nil
+}
+
+func fetchSnapshotEnd(t *testing.T, c *coordinatortest.Cluster, node *rpc.Client) (end protocol.ArchivePosition) {
+	require.NoError(t, node.ReadStream(t.Context(), c.Coordinators[0].Address, protocol.ArchiveSnapshotRoute,
+		func(input io.Reader) error { return readArchiveEnd(input, &end) }))
+	return end
+}
+
+func fetchCatalog(t *testing.T, node *rpc.Client) (position protocol.CatalogPosition, attempts []protocol.Attempt) {
+	changes := coordinatortest.Call(t, node, protocol.GetCatalogChanges, protocol.CatalogRequest{})
+	position.Version = int64(len(changes.Leaves))
+	for _, layout := range changes.Layouts {
+		attempts, position.LayoutRevision = append(attempts, layout.Attempt), layout.Revision
+	}
+	return position, attempts
+}
+
+// startArchivePolls polls the only coordinator as node, and reports no further sync once the directory lacks pauseName.
+func startArchivePolls(
+	t *testing.T, c *coordinatortest.Cluster, node *rpc.Client, catalog protocol.CatalogPosition, pauseName string,
+) {
+	ctx, end := t.Context(), fetchSnapshotEnd(t, c, node)
 	var polls sync.WaitGroup
 	t.Cleanup(polls.Wait)
 	polls.Go(func() {
 		for rpc.Sleep(ctx, 10*time.Millisecond) == nil {
-			request := protocol.ArchiveRequest{Archive: end, SyncedIndex: end.Index, IsImmediate: true}
-			response, err := rpc.CallLeader(ctx, node, protocol.PollArchive, request)
-			if err == nil && !isPaused.Load() {
-				_ = readFrames(bytes.NewReader(response.Frame)) // The next poll fetches the frame again.
+			response, err := rpc.CallLeader(ctx, node, protocol.PollArchive, protocol.ArchiveRequest{
+				Archive: end, Catalog: catalog, SyncedIndex: end.Index, IsImmediate: true,
+			})
+			if err != nil {
+				continue
+			}
+			if directory, err := node.GetDirectory(ctx, 0); err == nil && directory.HasStorageNode(pauseName) {
+				_ = readArchiveEnd(bytes.NewReader(response.Frame), &end) // The next poll fetches the frame again.
 			}
 		}
 	})
 }
 
-// See journal/end-of-drain-not-archived.md.
-func TestRemoveNodeWaitsUntilTheEndOfTheDrainIsArchived(t *testing.T) {
-	c := coordinatortest.Start(t, 1, 2)
-	remaining, removedName := c.OpenClient(c.StorageNodes[0].Name), c.StorageNodes[1].Name
-	var isPaused atomic.Bool
-	c.FindLeader()
-	startArchivePolls(t, c, remaining, &isPaused)
+// startClusterWithFiles has two storage nodes that do not run. Its files have no shards, so SkipLostFiles ends a drain.
+func startClusterWithFiles(t *testing.T) (c *coordinatortest.Cluster, remaining *rpc.Client, removedName string) {
+	c = coordinatortest.Start(t, 1, 2)
 	sites := c.AddSites(simulator.LabSchema(), 7)
 	stopValidators := c.StartValidators(sites, nil)
 	c.CalibrateTable(sites)
 	stopValidators()
-	var attempts []protocol.Attempt
-	for _, layout := range coordinatortest.Call(t, remaining, protocol.GetCatalogChanges, protocol.CatalogRequest{}).Layouts {
-		attempts = append(attempts, layout.Attempt)
-	}
+	return c, c.OpenClient(c.StorageNodes[0].Name), c.StorageNodes[1].Name
+}
 
+// startRemoval returns once the drain has begun. The channel receives the result of removeNode.
+func startRemoval(t *testing.T, c *coordinatortest.Cluster, name string) <-chan error {
 	var calls sync.WaitGroup
 	t.Cleanup(calls.Wait)
 	removalError := make(chan error, 1)
-	calls.Go(func() { removalError <- removeNode(t.Context(), c.OperatorClient, removedName) })
+	calls.Go(func() { removalError <- removeNode(t.Context(), c.OperatorClient, name) })
 	require.Eventually(t, func() bool {
 		return len(c.GetDirectory().NextStorageNodes) > 0
 	}, time.Minute, 10*time.Millisecond)
-	// This read waits until the start of the drain is archived.
-	coordinatortest.Call(t, c.OperatorClient, protocol.GetKeyStatus, protocol.Empty{})
-	isPaused.Store(true)
-	// The files have no shards, so this command ends the drain.
-	calls.Go(func() { _, _ = rpc.CallLeader(t.Context(), remaining, protocol.SkipLostFiles, attempts) })
+	return removalError
+}
+
+// See journal/end-of-drain-not-archived.md.
+func TestRemoveNodeWaitsUntilTheEndOfTheDrainIsArchived(t *testing.T) {
+	c, remaining, removedName := startClusterWithFiles(t)
+	_, attempts := fetchCatalog(t, remaining)
+	removalError := startRemoval(t, c, removedName)
+	coordinatortest.Call(t, remaining, protocol.SkipLostFiles, attempts)
+	catalog, _ := fetchCatalog(t, remaining)
+	startArchivePolls(t, c, remaining, catalog, removedName)
 
 	err := <-removalError
 	require.Error(t, err, "%s can be shut down, but no archive has the end of its drain", removedName)
+}
+
+// See journal/remove-node-releases-the-only-archive.md.
+func TestRemoveNodeWaitsUntilARemainingNodeHasAnArchive(t *testing.T) {
+	c, remaining, removedName := startClusterWithFiles(t)
+	oldCatalog, attempts := fetchCatalog(t, remaining)
+	startArchivePolls(t, c, c.OpenClient(removedName), oldCatalog, remaining.Identity.Name)
+	removalError := startRemoval(t, c, removedName)
+	requireMember := func(missingCopy string) {
+		for range 50 {
+			require.True(t, c.GetDirectory().HasStorageNode(removedName), "it left with the only %s", missingCopy)
+			require.NoError(t, rpc.Sleep(t.Context(), 10*time.Millisecond))
+		}
+		require.Empty(t, removalError)
+	}
+	sendPoll := func(end protocol.ArchivePosition, catalog protocol.CatalogPosition) {
+		coordinatortest.Call(t, remaining, protocol.PollArchive, protocol.ArchiveRequest{
+			Archive: end, Catalog: catalog, SyncedIndex: end.Index, IsImmediate: true,
+		})
+	}
+
+	coordinatortest.Call(t, remaining, protocol.SkipLostFiles, attempts)
+	requireMember("archive")
+	catalog, _ := fetchCatalog(t, remaining)
+	drainEnd := fetchSnapshotEnd(t, c, remaining)
+	c.JoinMember("later", protocol.RoleReader)
+	sendPoll(drainEnd, catalog)
+	requireMember("archive of a command that followed the drain")
+	sendPoll(fetchSnapshotEnd(t, c, remaining), oldCatalog)
+	requireMember("current catalog")
+	startArchivePolls(t, c, remaining, catalog, remaining.Identity.Name)
+	require.NoError(t, <-removalError)
 }

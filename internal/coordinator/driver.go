@@ -20,6 +20,9 @@ type driver struct {
 	// ctx ends with the leadership.
 	ctx  context.Context
 	stop context.CancelFunc
+	// archivePolls maps the name of a storage node to its last protocol.ArchiveRequest, if that reported a
+	// writable archive which the log continues.
+	archivePolls sync.Map
 
 	mutex sync.Mutex
 	// pending is keyed by sequence.
@@ -84,6 +87,7 @@ func (s *Server) startDriver(ctx context.Context, term uint64) {
 	slog.Info("leading", "name", s.client.Identity.Name, "term", term, "pending_count", len(states))
 	s.background.Go(func() { s.confirmWithoutArchives(term) })
 	s.background.Go(func() { s.upgradeLedger(d.ctx) })
+	s.background.Go(func() { s.finishRemovals(d) })
 	s.startSealers(d.ctx)
 }
 

@@ -179,6 +179,7 @@ func (s *Server) pollArchive(
 		return response, err
 	}
 	canSync := err == nil && request.SyncedIndex > 0
+	driver.recordArchivePoll(node.Name, request, canSync)
 	// isUnsynced means that this node has entries which neither it nor a majority has synced.
 	isUnsynced := canSync && request.Archive.Index > max(
 		request.SyncedIndex, s.replica.RecordArchiveSync(node.Name, request.SyncedIndex, s.loadDirectory().Directory))

@@ -45,7 +45,6 @@ func TestRestoreFromABackupAsksTheStorageNodesOfTheProfile(t *testing.T) {
 	backup := e.downloadBackup()
 	e.replaceSoleStorageNode()
 	stopFunctions[0]()
-	e.waitForReplacementArchive() // Until a storage node runs, commands are acknowledged without an archive.
 	e.JoinMember("later", protocol.RoleReader)
 
 	e.loseAndRestore(backup)

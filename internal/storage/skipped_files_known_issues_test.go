@@ -93,6 +93,23 @@ func TestSkippedFileKeepsShardsThatReturnBeforeADelayedCommit(t *testing.T) {
 	sender := c.OpenClient(command.sender)
 	_, err := rpc.Call(t.Context(), sender, backendAddress, protocol.SkipLostFiles, command.attempts)
 	require.NoError(t, err)
+	// These polls report the remaining nodes' archives and catalogs as current, again before any repair.
+	coordinatorClient := c.OpenClient(c.Coordinators[0].Name)
+	clients := []*rpc.Client{c.OpenClient(remaining[0].Name), c.OpenClient(remaining[1].Name)}
+	c.waitUntil(func(collect *assert.CollectT) {
+		ctx := t.Context()
+		end, err := rpc.Call(ctx, coordinatorClient, leaving.Address, protocol.GetArchivePosition, protocol.Empty{})
+		require.NoError(collect, err)
+		status, err := rpc.Call(ctx, coordinatorClient, leaving.Address, protocol.GetStorageStatus, protocol.Empty{})
+		require.NoError(collect, err)
+		for _, client := range clients {
+			_, err = rpc.Call(ctx, client, backendAddress, protocol.PollArchive, protocol.ArchiveRequest{
+				Archive: end, SyncedIndex: end.Index, Catalog: status.CatalogPosition, IsImmediate: true,
+			})
+			require.NoError(collect, err)
+		}
+		require.Empty(collect, c.GetDirectory().NextStorageNodes)
+	})
 	directory := c.GetDirectory()
 	knownissue.ExpectFailure(t, func(t require.TestingT) {
 		require.True(t, directory.HasStorageNode(leaving.Name), "%s left with the only shards", leaving.Name)

@@ -45,6 +45,7 @@ var commandTable = []commandType{
 	declareCommand[withSealedRecords]("with-sealed-records", protocol.ClusterVersion3, protocol.RoleCoordinator),
 
 	declareCommand[Fence]("fence", protocol.ClusterVersion4, protocol.RoleOperator),
+	declareCommand[FinishRemoval]("finish-removal", protocol.ClusterVersion4, protocol.RoleCoordinator),
 	declareCommand[RecoverRevocation]("recover-revocation", protocol.ClusterVersion4, protocol.RoleOperator),
 	declareCommand[withGuard]("with-guard", protocol.ClusterVersion4, protocol.MemberRoles...),
 }

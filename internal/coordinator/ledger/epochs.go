@@ -122,15 +122,48 @@ func (c ChangeStorageNodes) validateChange(tx *transaction, targets, allNodes []
 	return nil
 }
 
-func (tx *transaction) finishMigrationIfDone() {
-	record := alliance.get(tx)
-	if len(record.NextStorageNodes) == 0 || layoutlog.GetTotals(tx).CountFilesBeforeEpoch(record.StorageEpoch) > 0 {
-		return
+// FinishRemoval ends the migration to StorageEpoch if that has drained a node. The leader proposes it once the
+// remaining nodes have their archives and catalogs, which the ledger cannot observe.
+type FinishRemoval struct {
+	StorageEpoch uint64
+}
+
+func (c FinishRemoval) apply(tx *transaction) (protocol.Empty, error) {
+	if drained := ListDrainedNodes(tx); len(drained) > 0 && alliance.get(tx).StorageEpoch == c.StorageEpoch {
+		tx.finishMigration(drained)
 	}
-	removed := slices.DeleteFunc(
+	return protocol.Empty{}, nil
+}
+
+// ListDrainedNodes returns the storage nodes whose removal needs only FinishRemoval.
+func ListDrainedNodes(store kv.Reader) []protocol.Node {
+	if !hasMigratedAllFiles(store) {
+		return nil
+	}
+	record := alliance.get(store)
+	return slices.DeleteFunc(
 		record.StorageNodes,
 		func(node protocol.Node) bool { return slices.Contains(record.NextStorageNodes, node) },
 	)
+}
+
+func hasMigratedAllFiles(store kv.Reader) bool {
+	record := alliance.getShared(store)
+	return len(record.NextStorageNodes) > 0 &&
+		layoutlog.GetTotals(store).CountFilesBeforeEpoch(record.StorageEpoch) == 0
+}
+
+// finishMigrationIfDone leaves a migration that removes a node to FinishRemoval, from ClusterVersion4 on.
+func (tx *transaction) finishMigrationIfDone() {
+	if !hasMigratedAllFiles(tx) {
+		return
+	}
+	if drained := ListDrainedNodes(tx); len(drained) == 0 || !HasClusterVersion(tx, protocol.ClusterVersion4) {
+		tx.finishMigration(drained)
+	}
+}
+
+func (tx *transaction) finishMigration(removed []protocol.Node) {
 	tx.replaceNodeMembers(protocol.RoleStorage, removed, nil)
 	if HasClusterVersion(tx, protocol.ClusterVersion4) {
 		for _, node := range removed {
@@ -142,5 +175,5 @@ func (tx *transaction) finishMigrationIfDone() {
 		record.NextStorageNodes = nil
 		record.EarlierStorageSets = nil
 	})
-	tx.recordAction(protocol.Event{}, "finished the migration to storage epoch %d", record.StorageEpoch)
+	tx.recordAction(protocol.Event{}, "finished the migration to storage epoch %d", alliance.get(tx).StorageEpoch)
 }

@@ -27,9 +27,28 @@ func TestStorageNodeNamesAreNotReused(t *testing.T) {
 	requireConflict(protocol.Node{Name: "a", Address: "a:1"})
 
 	applyStorageCommand(t, tx, ReplaceLayouts{{PreviousAttemptID: first.AttemptID, Layout: newCurrentLayout(tx, 1, 2)}})
+	applyStorageCommand(t, tx, FinishRemoval{StorageEpoch: GetDirectory(tx).StorageEpoch})
 	require.Equal(t, listStorageNodes("b", "c"), GetDirectory(tx).StorageNodes)
 	requireConflict(protocol.Node{Name: "a", Address: "a:1"})
 	_, err := Invite{Peer: protocol.Peer{Name: "a", Role: protocol.RoleReader}}.apply(tx)
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err))
 	applyStorageCommand(t, tx, ChangeStorageNodes{Add: []protocol.Node{{Name: "d", Address: "a:1"}}})
+}
+
+func TestFinishRemovalNeedsTheDrainOfItsStorageEpoch(t *testing.T) {
+	tx := newStorageTransaction()
+	tx.setClusterVersion(protocol.ClusterVersion4)
+	layout := newCurrentLayout(tx, 1, 1)
+	require.NoError(t, tx.commitLayout(layout))
+	applyStorageCommand(t, tx, ChangeStorageNodes{Remove: []string{"a"}})
+	first := FinishRemoval{StorageEpoch: GetDirectory(tx).StorageEpoch}
+	applyStorageCommand(t, tx, first)
+	applyStorageCommand(t, tx, ChangeStorageNodes{Remove: []string{"b"}})
+	applyStorageCommand(t, tx, SkipLostFiles{layout.Attempt})
+	applyStorageCommand(t, tx, first)
+	require.Equal(t, listStorageNodes("a", "b", "c"), GetDirectory(tx).StorageNodes)
+
+	applyStorageCommand(t, tx, FinishRemoval{StorageEpoch: first.StorageEpoch + 1})
+	require.Equal(t, listStorageNodes("c"), GetDirectory(tx).StorageNodes)
+	require.Equal(t, []string{"a", "b"}, ListRemovedStorageNodes(tx))
 }

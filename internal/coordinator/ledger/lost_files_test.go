@@ -15,6 +15,7 @@ func TestResumeAcceptsASkippedLayoutWithARemovedNode(t *testing.T) {
 	require.NoError(t, tx.commitLayout(layout))
 	applyStorageCommand(t, tx, ChangeStorageNodes{Remove: []string{"a"}})
 	applyStorageCommand(t, tx, SkipLostFiles{layout.Attempt})
+	applyStorageCommand(t, tx, FinishRemoval{StorageEpoch: GetDirectory(tx).StorageEpoch})
 	isRestoring.set(tx, true)
 
 	applyStorageCommand(t, tx, Resume{})

@@ -26,10 +26,12 @@ func TestRemovalDuringARestoreKeepsANodeThatHoldsRecoveredFiles(t *testing.T) {
 	require.True(t, GetDirectory(tx).HasStorageNode("a"))
 	applyStorageCommand(t, tx, ChangeStorageNodes{Add: listStorageNodes("d")})
 	applyStorageCommand(t, tx, Resume{})
+	applyStorageCommand(t, tx, FinishRemoval{StorageEpoch: GetDirectory(tx).StorageEpoch})
 	require.True(t, GetDirectory(tx).HasStorageNode("a"))
 
 	replacement := newCurrentLayout(tx, 1, 2)
 	applyStorageCommand(t, tx, ReplaceLayouts{{PreviousAttemptID: layouts[0].AttemptID, Layout: replacement}})
+	applyStorageCommand(t, tx, FinishRemoval{StorageEpoch: GetDirectory(tx).StorageEpoch})
 	require.Equal(t, listStorageNodes("b", "c", "d"), GetDirectory(tx).StorageNodes)
 }
 

@@ -44,6 +44,13 @@ func (r *Replica) ViewAgreed(ctx context.Context, read func(kv.Reader)) error {
 	return r.waitForArchive(ctx, index)
 }
 
+// GetAppliedIndex returns the index of the last entry that View shows.
+func (r *Replica) GetAppliedIndex() uint64 {
+	snapshot := r.store.NewSnapshot()
+	defer snapshot.Close()
+	return core.GetAppliedIndex(snapshot)
+}
+
 func (r *Replica) waitForAgreedIndex(ctx context.Context, index uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
 	defer cancel()
