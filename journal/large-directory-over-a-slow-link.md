@@ -20,8 +20,8 @@ continues in the background, at most one for each node, so the tracker keeps ask
 | The same, with no coordinator reachable | over 50 s | 10 s |
 | 200 kbit/s from the coordinators only | 4 s | 4 s |
 
-**Cost.** Several nodes may send the same directory over the slow link at once. A server fetches the directory once more after a
-restore.
+**Cost.** Several nodes sent the same directory over the slow link at once, which
+[delayed suspensions](parallel-directory-copies-delay-a-suspension.md). A server fetches the directory once more after a restore.
 
 **Limits.** These callers keep a fixed timeout, according to the code; none was tried over a slow link. A request that needs a
 refresh is `unavailable` unless the directory arrives in 1 s. `rpc.Client.GetDirectory`, which sites and operators use, allows 5 s

@@ -142,7 +142,7 @@ func updateProfile(update func()) {
 }
 
 // copyFromNodes needs no quorum, because coordinators sign only committed revisions. It returns within
-// refreshTimeout. A copy that is still arriving continues until ctx ends, and later calls skip its node meanwhile.
+// refreshTimeout. The fastest copy that is still arriving continues until ctx ends; see transferSet.
 func (t *Tracker) copyFromNodes(ctx context.Context) {
 	var calls sync.WaitGroup
 	known := t.GetSnapshot()
@@ -154,13 +154,23 @@ func (t *Tracker) copyFromNodes(ctx context.Context) {
 		if node.Name == t.client.Identity.Name {
 			continue
 		}
-		if _, isCopying := t.copyAddresses.LoadOrStore(node.Address, true); isCopying {
+		callContext, cancel := context.WithCancel(ctx)
+		started := t.transfers.startTransfer(node.Address, known.Revision, cancel, time.Now())
+		if started == nil {
+			cancel()
 			continue
 		}
 		calls.Go(func() {
-			defer t.copyAddresses.Delete(node.Address)
-			directory, err := rpc.CallWithIdleTimeout(
-				ctx, t.client, node.Address, protocol.CopyDirectory, request, refreshTimeout)
+			defer t.transfers.finishTransfer(started)
+			directory, err := rpc.CallWithProgress(
+				callContext,
+				t.client,
+				node.Address,
+				protocol.CopyDirectory,
+				request,
+				refreshTimeout,
+				started.recordProgress,
+			)
 			if err == nil {
 				if err := t.installCopy(&directory); err != nil {
 					refusalLogLimit.Do(func() { slog.Warn("refused a directory", "node", node.Name, "error", err) })
@@ -174,6 +184,7 @@ func (t *Tracker) copyFromNodes(ctx context.Context) {
 		finishWait()
 	})
 	<-waitContext.Done()
+	t.transfers.cancelSlowerTransfers(time.Now())
 }
 
 // CopyDirectory answers protocol.CopyDirectory.

@@ -56,9 +56,8 @@ type Tracker struct {
 	barrier  coalesce.Barrier
 
 	// copiers has the background goroutines that copy from other nodes.
-	copiers sync.WaitGroup
-	// copyAddresses has the address of each node whose copy is in flight.
-	copyAddresses sync.Map
+	copiers   sync.WaitGroup
+	transfers transferSet
 
 	installMutex sync.Mutex
 	// liveRevision is the last revision received from another node.
