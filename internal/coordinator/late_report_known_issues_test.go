@@ -1,0 +1,62 @@
+package coordinator_test
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/late-report-counts-a-lost-archive.md.
+func TestEmptyDiskDoesNotCountTowardALateMembership(t *testing.T) {
+	t.Parallel()
+	e, stopFunctions := startCoordinatorsWithArchives(t, 1, 3)
+	oldMemberships := e.GetDirectory().GetStorageMemberships()
+	stopFunctions[0]()
+	stopFunctions[1]()
+	backup := e.downloadBackup()
+
+	listener, err := net.Listen("tcp", coordinatortest.DrawAddress())
+	require.NoError(t, err)
+	node := protocol.Node{Name: "replacement", Address: listener.Addr().String()}
+	require.NoError(t, listener.Close())
+	issuer, err := pki.LoadIssuer(e.GetProfileDirectory(e.Operator))
+	require.NoError(t, err)
+	profile := e.OperatorClient.Identity.Profile
+	profile.Peer, profile.Address = protocol.Peer{Name: node.Name, Role: protocol.RoleStorage}, node.Address
+	require.NoError(t, issuer.CreateProfile(e.GetProfileDirectory(node.Name), profile))
+	coordinatortest.Call(t, e.OperatorClient, protocol.ChangeStorageNodes, protocol.StorageChange{
+		Add: []protocol.Node{node}, Remove: []string{e.StorageNodes[0].Name},
+	})
+	t.Run("replacement", func(t *testing.T) { // The subtest's cleanup stops the replacement.
+		scoped := &exchange{Cluster: e.Cluster, t: t}
+		scoped.runUnlistedStorageNode(node.Name)
+		require.Eventually(t, func() bool { return len(e.GetDirectory().NextStorageNodes) == 0 },
+			time.Minute, 10*time.Millisecond)
+		e.JoinMember("later", protocol.RoleReader)
+		scoped.waitForReplacementArchive()
+	})
+
+	e.stopAllCoordinators()
+	stopFunctions[2]()
+	e.saveProfileMemberships(0, oldMemberships)
+	e.runStorageNodeAt(0)
+	e.runStorageNodeAt(1)
+	e.runEmptyStorageNode(2)
+	e.loseAndRestore(backup)
+	e.waitForCatchUp()
+	e.runUnlistedStorageNode(node.Name)
+	require.Eventually(t, e.Servers[0].HasReportedMemberships, time.Minute, 10*time.Millisecond)
+
+	_, err = rpc.CallLeader(t.Context(), e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.Error(t, err, "the pool ID was kept without the only archive that has the member \"later\"")
+	})
+}

@@ -1,0 +1,16 @@
+# A late report of a membership counts a node that lost its archive
+
+**Found by** an independent tester of 0.6.0 (a model).
+
+**Symptom.** `storage-4` replaced `storage-1` while that and `storage-2` were down. `storage-3` then lost its disk. An old coordinator
+was restored beside the first three nodes, and `storage-4` started after the replay, 10 s before `resume`. That succeeded under the
+same pool ID, and lost an accepted release, a version, a suspension and a join (2 of 2 runs). If `storage-3` was dead and removed
+instead, `resume` refused, but a suspended operator could run it with `--allow-new-pool-id` (2 of 2). If `storage-4` ran throughout,
+the restore kept everything. Both failures precede [the fix for late reports](late-membership-leaves-a-restore-serving.md).
+
+**Cause.** `listMissingNewerNodes` needs the nodes whose archives the restore compared. `compareMemberships` also passes those with an
+empty disk, and `checkLateMemberships` every listed node. `findProblems` excludes both.
+
+**Fix.** None yet.
+
+**Test.** `TestEmptyDiskDoesNotCountTowardALateMembership` is expected to fail. It covers the empty disk.
