@@ -643,3 +643,16 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [parallel-directory-copies-delay-a-suspension](parallel-directory-copies-delay-a-suspension.md) | Parallel copies of the directory delay a suspension |
 | [removal-during-key-delivery-keeps-stolen-keys](removal-during-key-delivery-keeps-stolen-keys.md) | A coordinator that is removed during `rotate-keys` keeps the new keys |
 | [repeated-restore-refuses-an-earlier-valid-key](repeated-restore-refuses-an-earlier-valid-key.md) | A repeated restore refuses a key that was valid before its renewal |
+| [broken-patient-partition-link-refused](broken-patient-partition-link-refused.md) | One patient's broken link `patient_id=7` refuses the export |
+| [concurrent-skip-ends-removal-wait](concurrent-skip-ends-removal-wait.md) | A skip beside the last replacements ends a removal without the wait |
+| [corrected-clock-rejects-honest-archives](corrected-clock-rejects-honest-archives.md) | After a clock correction, a restore rejects every honest archive |
+| [damaged-hive-part-omitted](damaged-hive-part-omitted.md) | A Hive part with a read error or a zeroed header is omitted |
+| [late-report-counts-a-lost-archive](late-report-counts-a-lost-archive.md) | A late report of a membership counts a node that lost its archive |
+| [npz-grade-zero-shifts-labels](npz-grade-zero-shifts-labels.md) | A mapping for the grade 0 shifts stored grades |
+| [numbered-visit-age-refused](numbered-visit-age-refused.md) | A visit number in an age's name refuses the export |
+| [replacement-without-unit-hides-mixed-units](replacement-without-unit-hides-mixed-units.md) | A final result without a unit hides mixed units |
+| [sealed-backup-rejects-honest-archives](sealed-backup-rejects-honest-archives.md) | A sealed backup from before a waiver rejects every honest archive |
+| [stalled-archive-blocks-resume](stalled-archive-blocks-resume.md) | A stalled read of one archive blocks `resume` |
+| [unreadable-backup-fails-check](unreadable-backup-fails-check.md) | An unreadable backup fails `site check` |
+| [unreadable-underscore-directory-omitted](unreadable-underscore-directory-omitted.md) | A pattern omits an unreadable directory `_2023` |
+| [unreadable-year-spends-budget](unreadable-year-spends-budget.md) | An unreadable subdirectory no longer stops `site train` |

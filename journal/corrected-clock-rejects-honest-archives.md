@@ -10,6 +10,6 @@ added. After the trail was sealed, a restore took all three archives for another
 **Cause.** If the ledger is sealed, `conflictsWith` applies `startsBefore` without a vote. The ledger retains its first policy event
 for good, and an archive keeps its unsealed start until it gets a new snapshot.
 
-**Fix.** None yet.
+**Fix.** [That comparison](empty-pool-log-admits-a-foreign-archive.md) was undone.
 
-**Test.** `TestTrailDoesNotConflictWithItsArchiveAfterAClockCorrection` is expected to fail. It covers the comparison alone.
+**Test.** It called the comparison, and was deleted with it.

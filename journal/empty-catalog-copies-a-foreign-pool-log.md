@@ -10,6 +10,6 @@ data was moved away, `resume` still failed: "site site-3 is in the pool log, but
 sites and tables then keep `recoverCatalogs` from adding those entries to the ledger.
 
 **Fix.** None. A catalog names no alliance, and the node has marked the data as its own.
-[The recovery guide](../docs/guide/recovery.md#data-of-another-alliance) has a workaround.
+Move each storage node's `data/catalog` away, and repeat `resume`.
 
 **Test.** `TestEmptyCatalogDoesNotCopyAForeignPoolLog` is expected to fail.

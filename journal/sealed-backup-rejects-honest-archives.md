@@ -8,6 +8,6 @@ of the earlier ID, and took all three archives for another alliance's (2 of 2 ru
 
 **Cause.** `conflictsWith` lets no later unsealed snapshot replace a sealed trail, even if every archive has it.
 
-**Fix.** None yet. Restore from the backup that the waiver used.
+**Fix.** [That comparison](empty-pool-log-admits-a-foreign-archive.md) was undone.
 
-**Test.** `TestSealedBackupFromBeforeAWaiverAcceptsTheArchives` is expected to fail.
+**Test.** `TestSealedBackupFromBeforeAWaiverAcceptsTheArchives`.

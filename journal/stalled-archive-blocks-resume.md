@@ -9,6 +9,6 @@ the stall, or before [the comparison of trails](empty-pool-log-admits-a-foreign-
 **Cause.** `fetchArchiveOrigin` caches no failure, so each round of `rollForward` waits 10 s for `streamReadTimeout`.
 `waitForRollForward` needs a whole round within the caller's `attemptTimeout` of 5 s.
 
-**Fix.** None yet.
+**Fix.** [That comparison](empty-pool-log-admits-a-foreign-archive.md) was undone.
 
-**Test.** `TestRestoreNamesADeadNodeWhileAnArchiveReadStalls` is expected to fail.
+**Test.** `TestRestoreNamesADeadNodeWhileAnArchiveReadStalls`.

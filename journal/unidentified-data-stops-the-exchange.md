@@ -11,7 +11,6 @@ must open. The same holds for a replica of 0.6.0 that has lost its marker. An al
 earlier releases only until it retires its founding keys. A node that accepts such data marks it as its own.
 
 **Fix.** None. The leader cannot ignore one node's objection, which may be the only evidence of lost commands. It could compare
-the first pool log entries and [audit events](empty-pool-log-admits-a-foreign-archive.md) as a restore does.
-Replicas would need that in their messages, or a foreign one can be elected.
+the first pool log entries as a restore does. Replicas would need that in their messages, or a foreign one can be elected.
 
 **Test.** `TestUnidentifiedForeignArchiveDoesNotStopTheExchange` is expected to fail.

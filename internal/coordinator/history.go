@@ -37,8 +37,6 @@ type historyGuard struct {
 	hasArchiveQuorum atomic.Bool
 	// reportedMemberships are the newest storage memberships that another node has shown to this process.
 	reportedMemberships atomic.Pointer[protocol.StorageMemberships]
-	// archiveOrigins maps the address of a storage node to the last cachedOrigin that a restore read there.
-	archiveOrigins sync.Map
 	// restoreReport describes what this process changed or could not recover in a restore.
 	restoreReport restoreReport
 }

@@ -310,7 +310,6 @@ func (s *Server) loadNewestArchive(
 ) (isLoaded bool, problems nodeFailures) {
 	ends, failures := callNodes(ctx, s.client, nodes, protocol.GetArchivePosition, protocol.Empty{})
 	s.rejectForeignArchives(ctx, nodes, ends, failures)
-	s.rejectForeignTrails(ctx, nodes, base, ends, failures)
 	var newerIndexes []int
 	for index, end := range ends {
 		if failures[index] == nil && base.Lacks(end) {

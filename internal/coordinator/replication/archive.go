@@ -78,11 +78,6 @@ func readArchive(input io.Reader) iter.Seq2[*core.ArchiveChunk, error] {
 	}
 }
 
-// ScanArchive is core.ScanArchive for an encoded archive.
-func ScanArchive(input io.Reader, machine StateMachine) iter.Seq2[core.ArchiveState, error] {
-	return core.ScanArchive(readArchive(input), machine)
-}
-
 // ForceQuorumFromArchive is ForceQuorum with the state of an archive.
 func (r *Replica) ForceQuorumFromArchive(input io.Reader, prepare func(kv.ReadWriter) []protocol.Node) error {
 	override := newOverride(readArchive(input), prepare)

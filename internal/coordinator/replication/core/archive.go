@@ -148,7 +148,7 @@ func (n *Node) stageArchive(
 		store.Update(false, func(transaction Transaction) {
 			state := newStateWriter(transaction, 1-getGeneration(transaction))
 			for _, encoded := range chunk.Entries {
-				membership = n.config.Machine.replayEntry(state, encoded, membership)
+				membership = n.replayEntry(state, encoded, membership)
 			}
 		})
 		end = chunk.End
@@ -159,60 +159,22 @@ func (n *Node) stageArchive(
 	return end, membership, n.config.Machine.CheckFormat(newStagedStateReader(store))
 }
 
-// ArchiveState is the state after a chunk, with that chunk's End.
-type ArchiveState struct {
-	kv.Reader
-	End protocol.ArchivePosition
-}
-
-// ScanArchive yields the state after each chunk of an archive, in memory. If the snapshot has several chunks, it
-// yields the pairs of each one separately, and replays no entries.
-func ScanArchive(chunks iter.Seq2[*ArchiveChunk, error], machine StateMachine) iter.Seq2[ArchiveState, error] {
-	return func(yield func(ArchiveState, error) bool) {
-		state, membership, isPartial := kv.NewMemory(), Membership{}, false
-		for chunk, err := range chunks {
-			if err != nil {
-				yield(ArchiveState{}, err)
-				return
-			}
-			if isPartial && len(chunk.Entries) > 0 {
-				return
-			}
-			if chunk.Membership != nil {
-				membership = *chunk.Membership
-			}
-			for _, pair := range chunk.Pairs {
-				state.Set(pair.Key, pair.Value)
-			}
-			for _, encoded := range chunk.Entries {
-				membership = machine.replayEntry(state, encoded, membership)
-			}
-			if !yield(ArchiveState{state, chunk.End}, nil) {
-				return
-			}
-			if chunk.End.IsZero() {
-				state, isPartial = kv.NewMemory(), true
-			}
-		}
-	}
-}
-
 func newStagedStateReader(store kv.Reader) kv.Reader {
 	return stateReader{store, statePrefix + 1 - getGeneration(store)}
 }
 
 // replayEntry has the effect of applyEntries on state, and returns the membership after the entry.
-func (m StateMachine) replayEntry(state kv.ReadWriter, encoded []byte, previous Membership) Membership {
+func (n *Node) replayEntry(state kv.ReadWriter, encoded []byte, previous Membership) Membership {
 	entry := decodeEntry(0, encoded)
 	if isMembershipEntry(entry) {
 		change, membership := decodeMembership(entry)
 		if !slices.Equal(membership.Members, previous.Members) {
-			m.SetMembers(state, slices.Clone(membership.Members), decodeAttribution(change))
+			n.config.Machine.SetMembers(state, slices.Clone(membership.Members), decodeAttribution(change))
 		}
 		return membership
 	}
 	if len(entry.Data) > sequenceSize {
-		m.Apply(state, entry.Data[sequenceSize:])
+		n.config.Machine.Apply(state, entry.Data[sequenceSize:])
 	}
 	return previous
 }

@@ -14,10 +14,8 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/sealed-backup-rejects-honest-archives.md.
 func TestSealedBackupFromBeforeAWaiverAcceptsTheArchives(t *testing.T) {
 	c := startSealedCluster(t, 3)
 	var sealedBackup bytes.Buffer
@@ -37,7 +35,5 @@ func TestSealedBackupFromBeforeAWaiverAcceptsTheArchives(t *testing.T) {
 
 	restoreBackup(&sealedBackup)
 	status := coordinatortest.Call(t, c.OperatorClient, protocol.CatchUp, protocol.CatchUpRequest{})
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.NotContains(t, fmt.Sprint(status.Problems), "another alliance's data")
-	})
+	require.NotContains(t, fmt.Sprint(status.Problems), "another alliance's data")
 }

@@ -10,10 +10,8 @@ import (
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/stalled-archive-blocks-resume.md.
 func TestRestoreNamesADeadNodeWhileAnArchiveReadStalls(t *testing.T) {
 	t.Parallel()
 	e, stopFunctions := startCoordinatorsWithArchives(t, 1, 3)
@@ -38,8 +36,6 @@ func TestRestoreNamesADeadNodeWhileAnArchiveReadStalls(t *testing.T) {
 
 	e.loseAndRestore(nil)
 	status, err := rpc.CallLeader(t.Context(), e.OperatorClient, protocol.CatchUp, protocol.CatchUpRequest{})
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.NoError(t, err)
-		require.Contains(t, fmt.Sprint(status.Problems), "storage-2")
-	})
+	require.NoError(t, err)
+	require.Contains(t, fmt.Sprint(status.Problems), "storage-2")
 }
