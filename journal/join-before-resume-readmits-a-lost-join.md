@@ -11,6 +11,16 @@ If the lost key had been revoked, it was valid from the new join until `resume`,
 **Cause.** `lostMembers` is written only at `resume`, so the join assigns no `KeyDigest`. `NeedsRecovery` then skips the lost join,
 because the name is a member.
 
-**Fix.** Open. Let such a member join only after `resume`, or run `invite --new-key` for it.
+**Fix.** From cluster version 4, a first join before `resume` admits only its own key, if its invitation was written since the
+restore. The baseline records that key, so a repeated restore does not treat it as a revocation. Storage nodes keep a lost
+revocation across such a join, because the join may use the revoked key.
 
-**Test.** `TestJoinBeforeResumeAdmitsNoKeyOfALostJoin` is expected to fail.
+**Cost.** Such a member, even one with a new name, needs `invite --new-key` instead of `--renew` for another key. If a later
+restore without archives loses that join too, it treats the key as a replaced one.
+
+**Limits.** These follow from the code, and were not reproduced. A join below cluster version 4 still admits every key of its name.
+So does a second redemption of an invitation that is open in the backup, because it would otherwise exclude the member that redeemed
+it first. Run `invite --new-key` for such a member.
+
+**Tests.** `TestJoinBeforeResumeAdmitsNoKeyOfALostJoin`, `TestRepeatedRestoreTreatsNoFirstJoinAsARevocation` and
+`TestJoinBeforeResumeKeepsALostRevocation`.

@@ -14,7 +14,6 @@ no `KeyDigest`, and every certificate with that name is valid.
 
 **Cost.** Such a member needs `invite --new-key` instead of `--renew` for another key, as if it had joined after `resume`.
 
-**Limit.** This follows from the code, and was not reproduced. A join that a single restore lost, because no archive has it, is still
-recovered only at `resume`. Let such a member join again only afterwards.
+A join that a single restore lost has [its own fix](join-before-resume-readmits-a-lost-join.md).
 
 **Test.** `TestJoinBeforeResumeAdmitsNoKeyOfAnUndoneJoin`.

@@ -9,6 +9,12 @@ that key was revoked, and `resume` did not say so (2 of 2 runs). With the foundi
 **Cause.** `listUnauthorizedKeys` takes only the key of a reader's last archived join as its own. This is a regression from
 [refusing the keys of every role](repeated-restore-keeps-an-unauthorized-renewal.md).
 
-**Fix.** Open. Use the newer directory.
+**Fix.** From cluster version 4, a renewal with another key records the previous one in `earlierKeys`. Each of those that the archive
+admits counts as the member's own. `resume` names each member with a refused key.
 
-**Test.** `TestRepeatedRestoreKeepsAKeyThatWasValidBeforeItsRenewal` is expected to fail.
+**Cost.** One stored digest for each renewal with another key.
+
+**Limit.** Below cluster version 4, a renewal invitation overwrites the record of the earlier key, and those commands must replay
+to the same state. The ledger cannot distinguish such a key from an unauthorized one, so it is still refused. Use the newer directory.
+
+**Test.** `TestRepeatedRestoreKeepsAKeyThatWasValidBeforeItsRenewal`.

@@ -58,6 +58,10 @@ func (r *restoreReport) loadLines(store kv.Reader) {
 		}
 		r.addLine("replaced an earlier restore that was not resumed by a newer archive; repeat the operator "+
 			"commands since that restore%s", exceptions)
+		for _, name := range superseded.ListRefusedJoins(store) {
+			r.addLine("refused a key that joined as %s during the earlier restore; if the member has no other, "+
+				"it needs 'cirrus alliance invite --new-key'", name)
+		}
 	}
 	for _, line := range ledger.GetRestoreOutcome(store).ReportLines {
 		r.addLine("%s", line)

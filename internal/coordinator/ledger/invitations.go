@@ -250,6 +250,7 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 	tx.actor = invitation.Peer
 	tx.recordJoin(c)
 	if invitation.IsRenewal {
+		tx.recordEarlierKey(invitation)
 		tx.renewMember(c)
 		return invitation.Peer, nil
 	}
@@ -257,6 +258,9 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 	_, isLost := lostMembers.get(tx, c.Name) // Only cluster version 4 records any.
 	if isLost || hasSupersededJoin(tx, c.Name) {
 		member.KeyDigest = c.KeyDigest
+	} else if mayReplaceLostJoin(tx, c.Name) {
+		member.KeyDigest = c.KeyDigest
+		tx.recordFirstKey(member)
 	}
 	tx.updateMember(member)
 	tx.recordAction(protocol.Event{Member: &member}, "joined as %s", member.Role)

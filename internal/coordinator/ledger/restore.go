@@ -117,6 +117,13 @@ func needsJoinRecovery(store kv.Reader, name string) bool {
 	return !isRecorded || hasRestoredInvitation(store, name)
 }
 
+// mayReplaceLostJoin reports that name may have certificates that lostMembers does not record yet. It is false
+// for an invitation that predates the restore, whose second redemption must not exclude the key of its first.
+func mayReplaceLostJoin(store kv.Reader, name string) bool {
+	return IsRestoring(store) && HasClusterVersion(store, protocol.ClusterVersion4) &&
+		!hasRestoredInvitation(store, name)
+}
+
 // revokeLostJoin keeps an invitation that the operator has written since the restore.
 func (tx *transaction) revokeLostJoin(name string) {
 	lostMembers.set(tx, name, true)

@@ -28,7 +28,7 @@ type baselineRecord struct {
 	StartRevision    uint64   `cbor:",omitempty"`
 	CoordinatorNames []string `cbor:",omitempty"`
 	// RestrictedMembers were suspended, or had a revoked key. SetSuspension clears their IsSuspended,
-	// and ReplaceKey their KeyDigest.
+	// and ReplaceKey their KeyDigest. recordFirstKey adds members that have joined since.
 	RestrictedMembers []protocol.Member  `cbor:",omitempty"`
 	Superseded        *SupersededRestore `cbor:",omitempty"`
 	// RequestedNodeNames were named by a ChangeStorageNodes since, even one that changed nothing.
@@ -133,6 +133,13 @@ func (tx *transaction) recordRevocationRequest(name string) {
 		}
 	})
 	tx.recordCancellationRequest(name)
+}
+
+// recordFirstKey keeps a repeated restore from treating the KeyDigest of a new member as a revocation.
+func (tx *transaction) recordFirstKey(member protocol.Member) {
+	tx.amendBaseline(func(baseline *baselineRecord) {
+		baseline.RestrictedMembers = append(baseline.RestrictedMembers, member)
+	})
 }
 
 func (tx *transaction) recordCancellationRequest(name string) {

@@ -12,6 +12,22 @@ import (
 // identifies the founding operator's own key, and only exempts that key from listUnauthorizedKeys.
 var initialKeys = newCollection[digest.Digest]("initial-key")
 
+// earlierKeys holds the keys with which each member joined before its last join, since cluster version 4. It too
+// only exempts keys from listUnauthorizedKeys.
+var earlierKeys = newCollection[[]digest.Digest]("earlier-key")
+
+// recordEarlierKey adds the PreviousKeyDigest of a redeemed invitation to earlierKeys, unless ReplaceKey revoked it.
+func (tx *transaction) recordEarlierKey(invitation invitationRecord) {
+	keyDigest := invitation.PreviousKeyDigest
+	if keyDigest.IsZero() || keyDigest == invitation.KeyDigest || invitation.AllowsNewKey ||
+		!HasClusterVersion(tx, protocol.ClusterVersion4) {
+		return
+	}
+	if keyDigests, _ := earlierKeys.get(tx, invitation.Name); !slices.Contains(keyDigests, keyDigest) {
+		earlierKeys.set(tx, invitation.Name, append(slices.Clip(keyDigests), keyDigest))
+	}
+}
+
 func hasUnknownOperatorKey(store kv.Reader, peer protocol.Peer) bool {
 	if peer.Role != protocol.RoleOperator {
 		return false
@@ -21,8 +37,8 @@ func hasUnknownOperatorKey(store kv.Reader, peer protocol.Peer) bool {
 }
 
 // listUnauthorizedKeys returns the keys that got a certificate only by a join of changes that r.archive does not
-// authorize. The member itself may have redeemed such an invitation, so the result omits its own key, each key
-// that overwrote that key, and every key of a member whose own key is unknown.
+// authorize. The member itself may have redeemed such an invitation, so the result omits its own keys, each key
+// that overwrote one of them, and every key of a member whose own key is unknown.
 func (r accessReplay) listUnauthorizedKeys(changes []accessChange) (keys []operatorKey) {
 	isOwnKey := map[operatorKey]bool{}
 	for _, change := range changes {
@@ -33,6 +49,12 @@ func (r accessReplay) listUnauthorizedKeys(changes []accessChange) (keys []opera
 		ownKeyDigests := slices.DeleteFunc([]digest.Digest{
 			initialKeyDigest, change.InitialKeyDigest, GetCertificateKeyDigest(r.archive, change.Name),
 		}, digest.Digest.IsZero)
+		earlierKeyDigests, _ := earlierKeys.get(r.archive, change.Name)
+		for _, keyDigest := range earlierKeyDigests {
+			if GetMember(r.archive, change.Name).CheckKey(keyDigest) == nil {
+				ownKeyDigests = append(ownKeyDigests, keyDigest)
+			}
+		}
 		for _, keyDigest := range ownKeyDigests {
 			isOwnKey[operatorKey{change.Name, keyDigest}] = true
 		}
@@ -74,4 +96,15 @@ func (tx *transaction) refuseKey(key operatorKey) {
 	tx.recordAction(protocol.Event{},
 		"refused a key that joined as %s during the previous restore, because an archive does not authorize it",
 		key.Name)
+}
+
+// ListRefusedJoins returns the member's name for each join of s whose key is in RefusedKeyDigests.
+func (s SupersededRestore) ListRefusedJoins(store kv.Reader) (names []string) {
+	for _, change := range s.AccessChanges {
+		if change.Kind == accessJoin &&
+			slices.Contains(GetMember(store, change.Name).RefusedKeyDigests, change.Issuer.KeyDigest) {
+			names = append(names, change.Name)
+		}
+	}
+	return names
 }

@@ -26,9 +26,10 @@ func (s *Snapshot) findLostDecisions(next *protocol.Directory) (decisions []prot
 	isListed := map[string]bool{}
 	for _, member := range next.Members {
 		isListed[member.Name] = true
-		previous := s.members[member.Name]
+		previous, wasListed := s.members[member.Name]
 		hasLostRevocation := isRestored && !previous.KeyDigest.IsZero() && previous.KeyDigest != member.KeyDigest
-		if isRestored || previous.KeyDigest == member.KeyDigest {
+		// A join before resume may assign the revoked key itself, so its KeyDigest repeats no revocation.
+		if isRestored || (!wasListed && next.IsRestoring) || previous.KeyDigest == member.KeyDigest {
 			addDecision(protocol.LostDecision{Name: member.Name, IsRevocation: true}, hasLostRevocation)
 		}
 		if !member.IsSuspended {

@@ -18,3 +18,13 @@ func TestRestoreThatLosesARevocationSuspendsTheMember(t *testing.T) {
 	restored.Members[0] = member
 	require.Empty(t, snapshot.findLostDecisions(restored))
 }
+
+func TestJoinBeforeResumeKeepsALostRevocation(t *testing.T) {
+	member := protocol.Member{Peer: protocol.Peer{Name: "ada"}}
+	member.KeyDigest[0] = 7
+	revocation := protocol.LostDecision{Name: "ada", IsRevocation: true}
+	decisions := []protocol.LostDecision{{Name: "ada", IsJoin: true}, revocation}
+	snapshot := newSnapshot(&protocol.Directory{RestoreID: 1, IsRestoring: true}, decisions)
+	rejoined := &protocol.Directory{RestoreID: 1, IsRestoring: true, Members: []protocol.Member{member}}
+	require.Equal(t, []protocol.LostDecision{revocation}, snapshot.findLostDecisions(rejoined))
+}

@@ -8,7 +8,6 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/repeated-restore-refuses-an-earlier-valid-key.md.
@@ -27,6 +26,7 @@ func TestRepeatedRestoreKeepsAKeyThatWasValidBeforeItsRenewal(t *testing.T) {
 		})
 		joinReader(l, ledgertest.Operator, "b", "older", false)
 		joinReader(l, ledgertest.Operator, "c", "newer", true)
+		joinReader(l, ledgertest.Operator, "e", "newest", true)
 	}
 	checkOlderKey := func() error {
 		return ledger.GetMember(archive, reader.Name).CheckKey(ledgertest.MakeDigest("older"))
@@ -35,8 +35,10 @@ func TestRepeatedRestoreKeepsAKeyThatWasValidBeforeItsRenewal(t *testing.T) {
 	executeSuspension(archive, ledgertest.Operator, "deputy", true)
 	ledger.BeginRestore(first, first.TimeMs, "a backup")
 	joinReader(first, protocol.Peer{Name: "deputy", Role: protocol.RoleOperator}, "d", "older", true)
+	joinReader(first, protocol.Peer{Name: "deputy", Role: protocol.RoleOperator}, "f", "unauthorized", true)
 	replaceRestore(first, archive)
 
-	err := checkOlderKey()
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, checkOlderKey())
+	require.Error(t, ledger.GetMember(archive, reader.Name).CheckKey(ledgertest.MakeDigest("unauthorized")))
+	require.Equal(t, []string{reader.Name}, ledger.GetSupersededRestore(archive).ListRefusedJoins(archive))
 }

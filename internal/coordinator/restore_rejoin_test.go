@@ -8,7 +8,6 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/join-before-resume-readmits-a-lost-join.md.
@@ -23,9 +22,10 @@ func TestJoinBeforeResumeAdmitsNoKeyOfALostJoin(t *testing.T) {
 	coordinatortest.Call(t, e.OperatorClient, protocol.ListMembers, protocol.Empty{})
 	require.NoError(t, os.RemoveAll(e.GetProfileDirectory("deputy")))
 	rejoined := e.JoinMember("deputy", protocol.RoleOperator)
+	require.Equal(t, protocol.CodeForbidden, getRefusal(t, lost, protocol.ListMembers, protocol.Empty{}))
 	e.resumeUnderSamePoolID()
 
 	require.Empty(t, getRefusal(t, rejoined, protocol.ListMembers, protocol.Empty{}))
 	code := getRefusal(t, lost, protocol.ListMembers, protocol.Empty{})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, protocol.CodeForbidden, code) })
+	require.Equal(t, protocol.CodeForbidden, code)
 }
