@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/test/knownissue"
@@ -31,7 +32,12 @@ func TestUnidentifiedForeignArchiveDoesNotStopTheExchange(t *testing.T) {
 // See journal/empty-catalog-copies-a-foreign-pool-log.md.
 func TestEmptyCatalogDoesNotCopyAForeignPoolLog(t *testing.T) {
 	t.Parallel()
-	e, _ := restoreBesideForeignNode(t)
+	trial, e := startWithStoppedArchives(t, 0), &exchange{Cluster: coordinatortest.Start(t, 1, 3), t: t}
+	e.auditor = e.JoinMember("auditor", protocol.RoleAuditor)
+	e.runStorageNodesUntilArchived()[2]()
+	e.StopCoordinator(0)
+	e.copyUnidentifiedDataFrom(trial, "storage-3")
+	e.runStorageNodeAt(2)
 	hasFirstEntry := func() bool {
 		request := protocol.PageRequest{Version: 1}
 		_, err := rpc.Call(t.Context(), e.auditor, e.StorageNodes[0].Address, protocol.GetPage, request)
