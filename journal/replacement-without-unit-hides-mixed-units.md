@@ -9,6 +9,9 @@ of 154 `lb`, and a final one of 154 with an empty unit. The mean was 112 without
 
 **Cause.** `reportRemainingUnits` omits a replaced result even if its replacement states no unit.
 
-**Fix.** None yet.
+**Fix.** Only a result that states a known unit removes the unit of one that it replaces from the comparison. No row or
+`Losses` depends on it.
 
-**Test.** `TestReplacementWithoutAUnitKeepsMixedUnits` is expected to fail.
+**Cost.** A result in `lb` that is corrected to kilograms without a unit fails `site check`.
+
+**Test.** `TestReplacementWithoutAUnitKeepsMixedUnits`.

@@ -2,6 +2,7 @@ package records
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -100,26 +101,29 @@ func (c *collector) addUnitUsages(block *encodedBlock, file string) {
 	}
 }
 
-// indexLowestRanks returns the lowest rank of the remaining results for each match key that has a preliminary or
-// corrected one. The keys have the code 0.
+// indexLowestRanks returns the lowest rank of the remaining results that state a unit, or math.MaxInt32, for each
+// match key that has a preliminary or corrected result. The keys have the code 0.
 func (c *collector) indexLowestRanks() map[loggedResult]int32 {
 	ranksByKey := map[loggedResult]int32{}
 	hasValue := func(result loggedResult) bool { return result.code != c.encoders[result.columnIndex].missingCode }
 	for _, result := range c.withdrawalLog.results {
 		if result.rank%ranksPerMinute != 0 && hasValue(result) {
-			ranksByKey[result.buildMatchKey(0)] = result.rank
+			ranksByKey[result.buildMatchKey(0)] = math.MaxInt32
 		}
 	}
-	for _, result := range c.withdrawalLog.results {
-		if rank, exists := ranksByKey[result.buildMatchKey(0)]; exists && hasValue(result) {
-			ranksByKey[result.buildMatchKey(0)] = min(rank, result.rank)
+	for _, usage := range c.withdrawalLog.unitUsages {
+		for _, cell := range usage.resultCells {
+			result := c.withdrawalLog.results[cell.index]
+			if rank, exists := ranksByKey[result.buildMatchKey(0)]; exists && hasValue(result) {
+				ranksByKey[result.buildMatchKey(0)] = min(rank, result.rank)
+			}
 		}
 	}
 	return ranksByKey
 }
 
 // reportRemainingUnits compares the units of the results that applyWithdrawals has not set to missing, and that no
-// result of the same row, test and minute replaces by its status.
+// result with a unit and the same row, test and minute replaces by its status.
 func (c *collector) reportRemainingUnits() {
 	if len(c.withdrawalLog.unitUsages) == 0 {
 		return

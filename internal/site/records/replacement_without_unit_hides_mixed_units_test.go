@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/replacement-without-unit-hides-mixed-units.md.
@@ -23,5 +21,5 @@ func TestReplacementWithoutAUnitKeepsMixedUnits(t *testing.T) {
 	}
 	require.Contains(t, listIssueKinds("lb"), IssueMixedUnits)
 	actual := listIssueKinds("")
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, actual, IssueMixedUnits) })
+	require.Contains(t, actual, IssueMixedUnits)
 }
