@@ -11,6 +11,12 @@ shifts them too.
 **Cause.** `hasStoredNumberKeys` takes the key 0 for proof of indexes, even if that makes the whole first class missing,
 or another key is no index.
 
-**Fix.** None yet.
+**Fix.** `site check` fails with `ambiguous_class_index` if a number without a key is read as an index but names another
+class, even if the mapping has the key 0. No label changes.
 
-**Test.** `TestStoredGradesWithAMissingZeroAreKeptOrReported` is expected to fail.
+**Cost.** A partial mapping of real indexes, such as `{0: 1}` for the classes 1 to 3, must list the other numbers to
+pass `site check`.
+
+**Limit.** The issue does not stop `site train`.
+
+**Test.** `TestStoredGradesWithAMissingZeroAreKeptOrReported`.

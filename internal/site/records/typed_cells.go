@@ -68,7 +68,21 @@ func (e *cellEncoder) resolveClassOrder() error {
 			e.mapped.overridesBooleanOrder = true
 		}
 	}
+	if hasStoredNumberKeys && !e.mapped.overridesClassOrder {
+		e.markUnlistedClassNumbers()
+	}
 	return nil
+}
+
+// markUnlistedClassNumbers sets ambiguousNumber if a number without a key indexes one class and names another. A key
+// such as 0 for the classes 1 to 3 does not prove that the labels are indexes, because it may mean ungraded.
+func (e *cellEncoder) markUnlistedClassNumbers() {
+	for index, className := range e.column.Values {
+		text := strconv.Itoa(index)
+		if e.mapped.byNumber[float64(index)] == "" && text != className && slices.Contains(e.column.Values, text) {
+			e.mapped.ambiguousNumber = cmp.Or(e.mapped.ambiguousNumber, text)
+		}
+	}
 }
 
 // hasStoredNumberKeys reports whether a key of values or missing is an index and no class name, as 0 is for the classes

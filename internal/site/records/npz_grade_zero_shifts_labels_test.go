@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/format/schema"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/npz-grade-zero-shifts-labels.md.
@@ -24,5 +23,5 @@ func TestStoredGradesWithAMissingZeroAreKeptOrReported(t *testing.T) {
 	}
 	require.True(t, isKeptOrReported("|S1", "012"))
 	actual := isKeptOrReported("|u1", "\x00\x01\x02")
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.True(t, actual) })
+	require.True(t, actual)
 }
