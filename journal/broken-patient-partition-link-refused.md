@@ -11,4 +11,6 @@ paths](unmounted-year-omitted.md) kept the refusal, and the reference states it.
 
 **Fix.** None yet.
 
+**Rejected.** Deciding from the link's siblings, which [omitted a year of partitions](unmounted-year-omitted.md).
+
 **Test.** `TestBrokenImageLinkWithAPartitionNameIsNoPart` is expected to fail.

@@ -9,6 +9,12 @@ refuses the layout.
 
 **Cause.** `HasParquetSignature` is false in both cases, and `isUnreadableFile` only opens the file.
 
-**Fix.** None yet.
+**Fix.** A file that is neither a part nor a backup is `unreadable_path` if a read of its first or last four bytes
+fails, or if it ends with Parquet's signature.
 
-**Test.** `TestHivePartWithAZeroedHeaderIsListedOrReported` is expected to fail.
+**Cost.** Two more reads of each such file per listing.
+
+**Limit.** A part without the extension `.parquet` that is empty, or has lost both signatures, is still omitted without
+an issue.
+
+**Test.** `TestHivePartWithAZeroedHeaderIsListedOrReported`.

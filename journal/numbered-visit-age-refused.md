@@ -9,6 +9,9 @@ similar cost.
 
 **Cause.** `eventTimePattern` takes any digit before `years` for a duration, even the last character of a word.
 
-**Fix.** None yet.
+**Fix.** None yet. Setting `unit: years` avoids the refusal.
+
+**Rejected.** Exempting a digit that ends a word. `age_at_followup30_days` and `AgeAtFollowup5Years` have the same form,
+and their months would be read as years.
 
 **Test.** `TestAgeInYearsAtANumberedVisitIsAccepted` is expected to fail.

@@ -12,14 +12,15 @@ links](broken-image-link-refused.md). 0.5.0 omits them too.
 **Fix.** One rule covers every unreadable file, unreadable directory and broken link. The input is refused only for what
 is certainly data: a name that ends in `.parquet` or `.parquet` and a codec, a `key=value` directory or link, or a
 directory that the user's pattern matches. Anything else is named in the issue `unreadable_path`, which fails
-`site check` and makes `pool evaluate` warn. It may be one patient's image, so it changes neither the decision nor the
-log of `site train`.
+`site check` and makes `pool evaluate` warn. With an image column it may be one patient's image, so it changes neither
+the decision nor the log of `site train`. [Without one](unreadable-year-spends-budget.md), `site train` refuses.
 
 **Failed attempts.** Three fixes guessed from [a missing extension](unreadable-directory-omitted.md), [a numeric
 extension or a generated name](unreadable-part-omitted.md), and [sibling directories](broken-image-link-refused.md).
 Each wrong guess omitted data silently, or let one image refuse the export.
 
-**Cost.** Without `site check`, `site train` spends its budget without an unreadable `000001_0`, or a directory or link
+**Cost.** Without `site check`, `site train` spends its budget on scans
+without an unreadable `000001_0`, or a directory or link
 `2023`, and warns only on a terminal. 0.5.0 refused an unreadable subdirectory. One unreadable image or unrelated file
 below an input directory fails `site check`. Listing opens each file that is no part once more.
 

@@ -8,6 +8,7 @@ passes. This is a minor regression from [reporting unreadable paths](unmounted-y
 
 **Cause.** `listParquetFiles` calls `isUnreadableFile` even for a name that `copyNamePattern` excludes.
 
-**Fix.** None yet.
+**Fix.** An unreadable file is ignored if its name excludes it anyway. A broken link with such a name is still reported,
+because its target may be a directory, such as `2023_old`, which would be read.
 
-**Test.** `TestUnreadableBackupIsIgnored` is expected to fail.
+**Test.** `TestUnreadableBackupIsIgnored`.

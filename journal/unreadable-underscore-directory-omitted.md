@@ -9,6 +9,9 @@ directory that a pattern passes through. 0.5.0 omits it too.
 **Cause.** `listUnreadableDirectories` skips directories by `isAuxiliary`, but readable ones are skipped by the narrower
 `hiddenDirectoryPattern`.
 
-**Fix.** None yet.
+**Fix.** Readable and unreadable directories are skipped by the same rule, `isInHiddenDirectory`. An unreadable
+`lost+found` is still ignored.
 
-**Test.** `TestUnreadableUnderscoreDirectoryOfAPatternIsListed` is expected to fail.
+**Cost.** An unrelated unreadable directory such as `_logs` refuses a pattern that passes through it.
+
+**Test.** `TestUnreadableUnderscoreDirectoryOfAPatternIsListed`.

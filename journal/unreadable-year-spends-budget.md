@@ -8,6 +8,13 @@ regression from [reporting unreadable paths](unmounted-year-omitted.md), which n
 
 **Cause.** `listFiles` assumes that the directory may hold one patient's images, even if the schema has no image column.
 
-**Fix.** None yet.
+**Fix.** If the schema has no image column, `site train` refuses an input with `unreadable_path` before it records an
+attempt, as it does for `unread_file`. `TestBrokenLinkFailsCheckButNotTrain` required the opposite for a table, and now
+makes the same assertions for scans.
 
-**Test.** `TestTrainRefusesATableWithAnUnreadableSubdirectory` is expected to fail.
+**Cost.** An unrelated unreadable file below a table's input directory stops `site train`, unless it has
+`--accept-issues`.
+
+**Limit.** With an image column, `site train` still continues without an unreadable `2023`, and only `site check` fails.
+
+**Test.** `TestTrainRefusesATableWithAnUnreadableSubdirectory`.

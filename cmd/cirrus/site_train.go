@@ -83,7 +83,7 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 		return err
 	}
 	if !f.acceptsIssues {
-		if err := training.CheckUnreadFiles(input); err != nil {
+		if err := training.CheckUnreadFiles(input, tableSchema); err != nil {
 			return err
 		}
 		if err := training.RecordAttempt(site, options); err != nil {

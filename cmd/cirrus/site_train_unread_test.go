@@ -8,6 +8,8 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 func TestTrainRefusesADirectoryWithAnUnreadFile(t *testing.T) {
@@ -32,14 +34,18 @@ func TestTrainRefusesADirectoryWithAnUnreadFile(t *testing.T) {
 
 func TestBrokenLinkFailsCheckButNotTrain(t *testing.T) {
 	type row struct {
-		MRN, Age int
-		Y        string
+		Image []byte
+		Label string
 	}
 	var rows []row
-	for index := range 20_000 {
-		rows = append(rows, row{index, 50, "a"})
+	for index := range 3000 {
+		rows = append(rows, row{bytes.Repeat([]byte{byte(index), 9}, 392), "a"})
 	}
 	site, flags, command, _ := prepareFit(t, "")
+	flags.table, flags.hasOneRowPerPatient = "scans", true
+	require.NoError(t, site.SaveSchema(schema.MustParse(`{name: scans, kind: scan, one_row_per_patient: true,
+		label: label, columns: [{name: image, type: image, height: 28, width: 28},
+		{name: label, type: category, values: [a, b]}]}`)))
 	directory := t.TempDir()
 	flags.inputPatterns = []string{directory}
 	require.NoError(t, parquet.WriteFile(filepath.Join(directory, "a.parquet"), rows))

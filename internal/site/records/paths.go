@@ -3,6 +3,7 @@ package records
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -31,9 +32,8 @@ func listFiles(patterns []string) (paths, unreadPaths, unreadablePaths []string)
 			return (isAuxiliary(match) && !isAuxiliary(pattern)) || isInHiddenDirectory(match, pattern)
 		}
 		matches, _ := filepath.Glob(pattern) // An invalid pattern is reported as a missing file.
-		directories, brokenLinks := listUnreadableDirectories(pattern)
-		matches = slices.DeleteFunc(append(matches, directories...), isHidden)
-		unreadableEntries := slices.DeleteFunc(brokenLinks, isHidden)
+		directories, unreadableEntries := listUnreadableDirectories(pattern)
+		matches = append(slices.DeleteFunc(matches, isHidden), directories...)
 		if _, err := os.Stat(pattern); err == nil || len(matches) == 0 {
 			matches, unreadableEntries = []string{pattern}, nil
 		}
@@ -99,7 +99,7 @@ func listUnreadableDirectories(pattern string) (directories, brokenLinks []strin
 			_, err = os.ReadDir(parent)
 		}
 		switch {
-		case isAuxiliary(parent):
+		case isInHiddenDirectory(filepath.Join(parent, name), pattern), filepath.Base(parent) == "lost+found":
 		case isBrokenLink(parent):
 			brokenLinks = append(brokenLinks, parent)
 		case err != nil && !errors.Is(err, fs.ErrNotExist):
@@ -118,16 +118,25 @@ func isBrokenLink(path string) bool {
 	return linkErr == nil && targetErr != nil
 }
 
-// isUnreadableFile opens only a regular file, because opening a FIFO blocks.
+// isUnreadableFile reports that a file without Parquet's leading signature fails to open or to read, or has the
+// trailing one, as a part with a damaged header does. It opens only a regular file, because opening a FIFO blocks.
 func isUnreadableFile(path string) bool {
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() {
 		return err != nil
 	}
 	file, err := os.Open(path)
-	if err == nil {
-		_ = file.Close() // It was not written.
+	if err != nil {
+		return true
 	}
-	return err != nil
+	defer func() { _ = file.Close() }() // It was only read.
+	var signature [4]byte
+	for _, offset := range []int64{0, max(info.Size()-int64(len(signature)), 0)} {
+		if _, err := file.ReadAt(signature[:], offset); err != nil && !errors.Is(err, io.EOF) {
+			return true
+		}
+	}
+	return string(signature[:]) == "PAR1"
 }
 
 // generatedNamePattern matches the whole name that Hive, or Athena and Trino, give to a part.
@@ -231,7 +240,8 @@ func listParquetFiles(path string) (files, unreadableEntries []string) {
 				roots = append(roots, entryPath)
 			case isParquetPart(entryPath):
 				files = append(files, entryPath)
-			case isUnreadableFile(entryPath):
+			case isUnreadableFile(entryPath) && (isBrokenLink(entryPath) || !hasCopyName(entryPath)):
+				// A broken link may name a directory, which is read even with the name of a copy.
 				unreadableEntries = append(unreadableEntries, entryPath)
 			}
 			return nil
@@ -270,15 +280,16 @@ var (
 
 // isParquetPart also accepts a file without the extension, as Hive and Athena write them.
 func isParquetPart(path string) bool {
+	return strings.EqualFold(filepath.Ext(path), ".parquet") || (!hasCopyName(path) && source.HasParquetSignature(path))
+}
+
+// hasCopyName reports that a file without the extension .parquet is never read, whatever its content.
+func hasCopyName(path string) bool {
 	name := strings.ToLower(filepath.Base(path))
-	if filepath.Ext(name) == ".parquet" {
-		return true
-	}
 	// A name that only adds or replaces the extension of another part is that of a copy.
 	stem := strings.TrimSuffix(path, filepath.Ext(path))
-	isCopy := (copyNamePattern.MatchString(name) && !codecNamePattern.MatchString(name)) ||
+	return (copyNamePattern.MatchString(name) && !codecNamePattern.MatchString(name)) ||
 		(stem != path && (source.HasParquetSignature(stem) || source.HasParquetSignature(stem+".parquet")))
-	return !isCopy && source.HasParquetSignature(path)
 }
 
 // validatePaths refuses the lists in which one patient could count as two.

@@ -165,8 +165,8 @@ var adviceByKind = map[IssueKind]string{
 		"List each unit in the column's factors, as in {months: 0.08333, years: 1}.",
 	IssueUnreadFile: "The directory has a Parquet file whose name is unlike those of its parts, so it may be a copy; " +
 		"it is not read. If it is a part, give it the extension .parquet. Otherwise move it out of the directory.",
-	IssueUnreadablePath: "The file or directory cannot be opened, or the link has no target; ANY RECORDS IN IT ARE " +
-		"NOT READ. Restore its permissions or its target, or move it out of the input directory.",
+	IssueUnreadablePath: "The file or directory cannot be read, or the link has no target; ANY RECORDS IN IT ARE " +
+		"NOT READ. Restore its permissions, content or target, or move it out of the input directory.",
 	IssueConflictingUnit: "The header and the column's unit setting disagree; the setting is used. If the header is right, " +
 		"remove the setting. Otherwise correct the header, or replace the setting by a factor for the header's unit.",
 	IssueStaffInitials: "The operator field holds letters that are no comparator; they are read as initials, " +

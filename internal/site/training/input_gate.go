@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/site/records"
 )
@@ -66,12 +67,18 @@ func CheckInput(input *records.Report, options Options, acceptsIssues bool) erro
 }
 
 // CheckUnreadFiles refuses an input whose directories have files that may be parts. Their names decide, and no record.
-func CheckUnreadFiles(input *records.Report) error {
+// An unreadable path is accepted only if tableSchema has an image column, because it may be one patient's image.
+func CheckUnreadFiles(input *records.Report, tableSchema *schema.Schema) error {
 	if slices.ContainsFunc(
 		input.Issues,
 		func(issue records.Issue) bool { return issue.Kind == records.IssueUnreadFile },
 	) {
 		return errors.New("an input directory has Parquet files that may be parts or copies; " +
+			"nothing was charged, and 'cirrus site check' with the same flags names them")
+	}
+	isUnreadablePath := func(issue records.Issue) bool { return issue.Kind == records.IssueUnreadablePath }
+	if tableSchema.ImageIndex() < 0 && slices.ContainsFunc(input.Issues, isUnreadablePath) {
+		return errors.New("the input has unreadable files, directories or links that may hold records; " +
 			"nothing was charged, and 'cirrus site check' with the same flags names them")
 	}
 	return nil

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/damaged-hive-part-omitted.md.
@@ -20,5 +18,5 @@ func TestHivePartWithAZeroedHeaderIsListedOrReported(t *testing.T) {
 	var report Report
 	report.AddUnreadFiles(patterns, nil)
 	entryCount := len(ExpandPatterns(patterns)) + len(report.Issues)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 2, entryCount) })
+	require.Equal(t, 2, entryCount)
 }

@@ -9,8 +9,6 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/unreadable-year-spends-budget.md.
@@ -23,7 +21,7 @@ func TestTrainRefusesATableWithAnUnreadableSubdirectory(t *testing.T) {
 	for index := range 40_000 {
 		rows = append(rows, row{index, 50, "a"})
 	}
-	_, flags, command, _ := prepareFit(t, "")
+	site, flags, command, _ := prepareFit(t, "")
 	directory := t.TempDir()
 	flags.inputPatterns = []string{directory}
 	for year, yearRows := range map[string][]row{"2023": rows[:20_000], "2024": rows[20_000:]} {
@@ -35,7 +33,10 @@ func TestTrainRefusesATableWithAnUnreadableSubdirectory(t *testing.T) {
 	enforceFilePermissions(t)
 
 	err := flags.trainSite(command)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+	require.ErrorContains(t, err, "unreadable files")
+	requireSpentEpsilon(t, site, 0)
+	flags.acceptsIssues = true
+	require.NoError(t, flags.trainSite(command))
 }
 
 // enforceFilePermissions removes root's access to every file from the calling goroutine, until the test ends.

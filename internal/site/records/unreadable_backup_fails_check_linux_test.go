@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/unreadable-backup-fails-check.md.
@@ -20,5 +18,5 @@ func TestUnreadableBackupIsIgnored(t *testing.T) {
 
 	require.NoError(t, os.Chmod("t/0.parquet.bak", 0))
 	report.AddUnreadFiles([]string{"t"}, nil)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, report.Issues) })
+	require.Empty(t, report.Issues)
 }
