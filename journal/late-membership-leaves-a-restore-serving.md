@@ -11,7 +11,7 @@ writable (2 of 2 runs). If the replacements ran throughout, it was refused.
 changed `RestoreID`, so no loss is recorded.
 
 **Fix.** During a restore, `checkLateMemberships` refuses every member once the coordinator knows a newer membership whose majority
-the ledger does not list. As before the replay, only the founding operator can still finish the restore, unless the ledger has
+the replay did not compare. As before the replay, only the founding operator can still finish the restore, unless the ledger has
 suspended it or admits no key of it. `resume` checks again after it has asked the other nodes. Coordinators and storage nodes
 are still served, because `resume --allow-new-pool-id` needs them.
 

@@ -8,9 +8,15 @@ same pool ID, and lost an accepted release, a version, a suspension and a join (
 instead, `resume` refused, but a suspended operator could run it with `--allow-new-pool-id` (2 of 2). If `storage-4` ran throughout,
 the restore kept everything. Both failures precede [the fix for late reports](late-membership-leaves-a-restore-serving.md).
 
-**Cause.** `listMissingNewerNodes` needs the nodes whose archives the restore compared. `compareMemberships` also passes those with an
+**Cause.** `listMissingNewerNodes` needs the nodes whose archives the restore compared. `compareMemberships` also passed those with an
 empty disk, and `checkLateMemberships` every listed node. `findProblems` excludes both.
 
-**Fix.** None yet.
+**Fix.** The roll forward stores the names of the nodes whose archives it compared in `RestoreOutcome`, so that every later leader has
+them. Both checks count only those. Asking the nodes again would not do, because an empty one copies the restored ledger at once.
 
-**Test.** `TestEmptyDiskDoesNotCountTowardALateMembership` is expected to fail. It covers the empty disk.
+**Cost.** One optional field, written outside the log. A restore with an empty disk starts one more epoch to store it.
+
+**Limits.** A restore that an earlier release replayed counts every node of the restored memberships. A repeated restore counts the
+archive that the empty node has since copied, so the replacement must run during it.
+
+**Tests.** `TestEmptyDiskDoesNotCountTowardALateMembership` and `TestRemovedNodeDoesNotCountTowardALateMembership`.

@@ -35,6 +35,8 @@ type historyGuard struct {
 	// hasArchiveQuorum reports that the restored state contains the archives of a majority of its storage nodes.
 	// Until then, its directory may list revoked keys and removed nodes.
 	hasArchiveQuorum atomic.Bool
+	// comparedNodeNames is the ledger.RestoreOutcome.ComparedNodeNames of the last round of the roll forward.
+	comparedNodeNames atomic.Pointer[[]string]
 	// reportedMemberships are the newest storage memberships that another node has shown to this process.
 	reportedMemberships atomic.Pointer[protocol.StorageMemberships]
 	// restoreReport describes what this process changed or could not recover in a restore.

@@ -147,6 +147,36 @@ func (s *Server) listMissingNewerNodes(revision uint64, answeringNodes []protoco
 	return nil
 }
 
+// listRestoredNodeNames returns the sorted names in ledger.ListRestoredMemberships.
+func listRestoredNodeNames(store kv.Reader) []string {
+	names := protocol.ListNames(slices.Concat(ledger.ListRestoredMemberships(store)...))
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// recordComparedNodes records the nodes without an element in failures for buildRestoreOutcome.
+func (s *Server) recordComparedNodes(nodes []protocol.Node, failures nodeFailures) {
+	names := slices.DeleteFunc(protocol.ListNames(nodes), func(name string) bool { return failures[name] != nil })
+	slices.Sort(names)
+	if slices.Equal(names, readLocal(s, listRestoredNodeNames)) {
+		names = nil // Storing the default would cost an epoch.
+	}
+	s.history.comparedNodeNames.Store(&names)
+}
+
+// listUncomparedNewerNodes is listMissingNewerNodes after a roll forward. It counts none of nodes that was silent or
+// had an empty disk then, because such a node may since have copied the restored ledger.
+func (s *Server) listUncomparedNewerNodes(nodes []protocol.Node) []string {
+	comparedNames := readLocal(s, ledger.GetRestoreOutcome).ComparedNodeNames
+	if len(comparedNames) == 0 {
+		comparedNames = readLocal(s, listRestoredNodeNames)
+	}
+	comparedNodes := slices.DeleteFunc(slices.Clone(nodes), func(node protocol.Node) bool {
+		return !slices.Contains(comparedNames, node.Name)
+	})
+	return s.listMissingNewerNodes(readLocal(s, getHistoryRevision), comparedNodes)
+}
+
 // checkLateMemberships refuses members while an unfinished restore lacks the archives of a newer membership, which
 // may suspend them. The nodes and the founding operator can still finish it under a new pool ID.
 func (s *Server) checkLateMemberships(path string, peer protocol.Peer) error {
@@ -159,7 +189,7 @@ func (s *Server) checkLateMemberships(path string, peer protocol.Peer) error {
 		readLocal(s, ledger.NeedsNewPoolID) {
 		return nil
 	}
-	names := s.listMissingNewerNodes(readLocal(s, getHistoryRevision), readLocal(s, listArchiveHolders))
+	names := s.listUncomparedNewerNodes(readLocal(s, listArchiveHolders))
 	if len(names) == 0 ||
 		(peer.Role == protocol.RoleOperator && slices.Contains(restorePaths, path) && s.canDecideWithoutArchives(peer)) {
 		return nil
@@ -174,7 +204,7 @@ func (s *Server) checkLateMemberships(path string, peer protocol.Peer) error {
 // compareMemberships records a failure for the nodes of a newer membership that became known only after the roll
 // forward. It saves that membership, so that another restore on this host waits for them.
 func (s *Server) compareMemberships(answeringNodes []protocol.Node, failures nodeFailures) error {
-	missingNames := s.listMissingNewerNodes(readLocal(s, getHistoryRevision), answeringNodes)
+	missingNames := s.listUncomparedNewerNodes(answeringNodes)
 	if len(missingNames) == 0 {
 		return nil
 	}

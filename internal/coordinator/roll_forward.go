@@ -120,15 +120,26 @@ func (s *Server) rollForward(ctx context.Context) {
 	}
 }
 
-// finishRollForward first stores the report, which another process may have to print.
+// finishRollForward first stores the outcome, which another process may need.
 func (s *Server) finishRollForward() error {
-	report := &s.history.restoreReport
-	if !slices.Equal(report.copyLines(), readLocal(s, ledger.GetRestoreOutcome).ReportLines) {
-		if err := s.replica.AmendRestore(report.saveLines); err != nil {
+	outcome, stored := s.buildRestoreOutcome(), readLocal(s, ledger.GetRestoreOutcome)
+	if !slices.Equal(outcome.ReportLines, stored.ReportLines) ||
+		!slices.Equal(outcome.ComparedNodeNames, stored.ComparedNodeNames) {
+		if err := s.replica.AmendRestore(func(store kv.ReadWriter) []protocol.Node {
+			return ledger.SetRestoreOutcome(store, outcome)
+		}); err != nil {
 			return err
 		}
 	}
 	return s.replica.FinishRollForward()
+}
+
+func (s *Server) buildRestoreOutcome() ledger.RestoreOutcome {
+	outcome := ledger.RestoreOutcome{ReportLines: s.history.restoreReport.copyLines()}
+	if names := s.history.comparedNodeNames.Load(); names != nil {
+		outcome.ComparedNodeNames = *names
+	}
+	return outcome
 }
 
 // replayArchive rolls forward, and keeps the restore's changes of nodes and limits, suspensions and revocations.
@@ -199,6 +210,7 @@ func (s *Server) findProblems(
 			}
 		}
 	}
+	s.recordComparedNodes(nodes, problems)
 	newerMemberships := s.listNewerMemberships()
 	hasQuorum := !readLocal(s, func(store kv.Reader) bool { return problems.canHideCommand(store, newerMemberships) })
 	s.history.hasArchiveQuorum.Store(hasQuorum)
@@ -262,7 +274,8 @@ func (s *Server) waiveArchives(ctx context.Context, failures nodeFailures) error
 	for _, description := range failures.describe() {
 		s.history.restoreReport.addLine("did not replay the archive of %s", description)
 	}
-	outcome := ledger.RestoreOutcome{HasWaivedArchives: true, ReportLines: s.history.restoreReport.copyLines()}
+	outcome := s.buildRestoreOutcome()
+	outcome.HasWaivedArchives = true
 	newerMemberships := s.listNewerMemberships()
 	return s.replica.WaiveArchives(func(store kv.ReadWriter) []protocol.Node {
 		if failures.canHideCommand(store, newerMemberships) {

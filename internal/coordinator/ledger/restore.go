@@ -56,7 +56,8 @@ func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.N
 	if !IsRestoring(tx) || !HasBaseline(tx) {
 		tx.saveBaseline()
 	}
-	if outcome := restoreOutcome.get(tx); outcome.HasWaivedArchives || len(outcome.ReportLines) > 0 {
+	if outcome := restoreOutcome.get(tx); outcome.HasWaivedArchives || len(outcome.ReportLines) > 0 ||
+		len(outcome.ComparedNodeNames) > 0 {
 		restoreOutcome.set(tx, RestoreOutcome{})
 	}
 	if restoreID := alliance.get(tx).RestoreID; restoreID != 0 {

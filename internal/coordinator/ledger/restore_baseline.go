@@ -57,6 +57,9 @@ type RestoreOutcome struct {
 	HasWaivedArchives bool
 	// ReportLines describe what the replay changed or could not recover.
 	ReportLines []string
+	// ComparedNodeNames are the storage nodes whose archives the restored state contains. It is empty if those are
+	// exactly the nodes of ListRestoredMemberships.
+	ComparedNodeNames []string `cbor:",omitempty"`
 }
 
 // GetRestoreOutcome returns what SetRestoreOutcome stored since BeginRestore.

@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -11,17 +12,18 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/late-report-counts-a-lost-archive.md.
-func TestEmptyDiskDoesNotCountTowardALateMembership(t *testing.T) {
-	t.Parallel()
+
+// loseThirdArchiveAfterReplacement commits the member "later" to the archives of the third storage node and of the
+// first one's replacement, and stops those and the coordinator. The first two nodes then run with old archives.
+func loseThirdArchiveAfterReplacement(t *testing.T) (e *exchange, backup io.Reader) {
 	e, stopFunctions := startCoordinatorsWithArchives(t, 1, 3)
 	oldMemberships := e.GetDirectory().GetStorageMemberships()
 	stopFunctions[0]()
 	stopFunctions[1]()
-	backup := e.downloadBackup()
+	backup = e.downloadBackup()
 
 	listener, err := net.Listen("tcp", coordinatortest.DrawAddress())
 	require.NoError(t, err)
@@ -49,14 +51,41 @@ func TestEmptyDiskDoesNotCountTowardALateMembership(t *testing.T) {
 	e.saveProfileMemberships(0, oldMemberships)
 	e.runStorageNodeAt(0)
 	e.runStorageNodeAt(1)
+	return e, backup
+}
+
+func TestEmptyDiskDoesNotCountTowardALateMembership(t *testing.T) {
+	t.Parallel()
+	e, backup := loseThirdArchiveAfterReplacement(t)
 	e.runEmptyStorageNode(2)
 	e.loseAndRestore(backup)
 	e.waitForCatchUp()
-	e.runUnlistedStorageNode(node.Name)
+	e.runUnlistedStorageNode("replacement")
 	require.Eventually(t, e.Servers[0].HasReportedMemberships, time.Minute, 10*time.Millisecond)
 
-	_, err = rpc.CallLeader(t.Context(), e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Error(t, err, "the pool ID was kept without the only archive that has the member \"later\"")
-	})
+	_, err := rpc.CallLeader(t.Context(), e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
+	require.Error(t, err, "the pool ID was kept without the only archive that has the member \"later\"")
+	require.ErrorContains(t, err, "repeat 'cirrus alliance restore'")
+	e.loseAndRestore(nil)
+	e.waitForCatchUp()
+	e.resumeUnderSamePoolID()
+	require.Contains(t, e.listMemberNames(), "later")
+}
+
+func TestRemovedNodeDoesNotCountTowardALateMembership(t *testing.T) {
+	t.Parallel()
+	e, backup := loseThirdArchiveAfterReplacement(t)
+	e.loseAndRestore(backup)
+	coordinatortest.Call(t, e.OperatorClient, protocol.ChangeStorageNodes,
+		protocol.StorageChange{Remove: []string{e.StorageNodes[2].Name}})
+	e.waitForCatchUp()
+	e.stopAllCoordinators() // The next process must find the compared nodes in the ledger.
+	e.RestartCoordinator(0)
+	e.waitForCatchUp()
+	e.runUnlistedStorageNode("replacement")
+	require.Eventually(t, e.Servers[0].HasReportedMemberships, time.Minute, 10*time.Millisecond)
+
+	address := e.Coordinators[0].Address
+	_, err := rpc.Call(t.Context(), e.auditor, address, protocol.GetDirectory, protocol.DirectoryRequest{})
+	require.ErrorContains(t, err, "a directory newer than the restored ledger")
 }
