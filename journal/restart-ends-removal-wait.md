@@ -18,7 +18,7 @@ checking node, at the earliest. A leaving node in a restart loop must be stopped
 Meanwhile its last files keep their old layouts. A removal without skipped files does not wait.
 
 **Limits.** A leaving node that is down for longer counts as dead, because dead nodes must be removable.
-`TestSkippedFileKeepsShardsThatReturnAfterTheRestartTimeout` is expected to fail. A skip does not wait if its sender's catalog has other
-outdated files. It can still finish the removal if another node commits those meanwhile; that race has no test.
+`TestSkippedFileKeepsShardsThatReturnAfterTheRestartTimeout` is expected to fail. The check has since been extended to
+[every skip during a removal](concurrent-skip-ends-removal-wait.md).
 
 **Tests.** `TestRemovalWaitsForARestartOfTheLeavingNode`, `TestFinalSkipWaitsForARestartOfTheLeavingNode`.

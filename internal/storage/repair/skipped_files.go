@@ -332,13 +332,8 @@ func (s *Service) skipFiles(ctx context.Context, attempts []protocol.Attempt) er
 	if err != nil {
 		return err
 	}
-	totals, err := s.catalog.GetTotals()
-	if err != nil {
-		return err
-	}
-	outdatedCount := totals.CountFilesBeforeEpoch(s.members.GetSnapshot().StorageEpoch)
-	// No later check covers attempts if their skip finishes a removal.
-	if len(s.listLeavingNodes()) > 0 && outdatedCount <= int64(len(attempts)) {
+	// Any skip can finish a removal, because other nodes may commit the remaining outdated files first.
+	if len(s.listLeavingNodes()) > 0 {
 		dependent = append(dependent, attempts...)
 	}
 	silentHolders, err := s.confirmUnreadable(ctx, dependent)

@@ -4,26 +4,28 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
+// Any skip can be committed after the last replacement, so none may be sent during the wait.
 // See journal/concurrent-skip-ends-removal-wait.md.
 func TestSkipThatBecomesFinalWaitsForARestartOfTheLeavingNode(t *testing.T) {
+	const restartTimeout = 30 * time.Second
 	c := startCluster(t, 5)
 	c.waitForFullRedundancy(c.nodes...)
 	leaving := c.nodes[0]
+	stopTime := time.Now()
 	leaving.stop()
 	(&sealedCluster{testCluster: c}).deleteData("", c.nodes[2:]...)
 	lostFiles := slices.Clone(c.acknowledged)
 
-	// While both added nodes are down, the readable files stay outdated, so the skip is not the final command.
+	// While both added nodes are down, the readable files stay outdated, so the skip does not seem final.
 	addedNodes := []*testNode{c.startNewNode(), c.startNewNode()}
 	var addition protocol.StorageChange
 	for _, node := range addedNodes {
@@ -35,16 +37,17 @@ func TestSkipThatBecomesFinalWaitsForARestartOfTheLeavingNode(t *testing.T) {
 		c.publishBatches(node, 1)
 	}
 	c.StorageNodes = protocol.MergeNodes(c.StorageNodes, addition.Add) // interceptSkips serves only these.
-	var delayed atomic.Pointer[skipCommand]
-	backendAddress := c.interceptSkips(func(command skipCommand) {
-		if len(command.attempts) == len(lostFiles) {
-			delayed.CompareAndSwap(nil, &command)
+	var hasEarlySkip atomic.Bool
+	c.interceptSkips(func(skipCommand) {
+		if time.Since(stopTime) < restartTimeout {
+			hasEarlySkip.Store(true)
 		}
 	})
 	removal := protocol.StorageChange{Remove: []string{leaving.Name}}
 	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, removal)
-	c.waitUntil(func(t *assert.CollectT) { require.NotNil(t, delayed.Load()) })
+	c.requireUnfinishedMigration()
 
+	// The readable files migrate during the wait.
 	for _, node := range addedNodes {
 		c.restartNode(node)
 	}
@@ -54,11 +57,10 @@ func TestSkipThatBecomesFinalWaitsForARestartOfTheLeavingNode(t *testing.T) {
 			require.Equal(t, slices.Contains(lostFiles, layout.FileDigest), layout.Epoch < epoch)
 		}
 	})
-	command := delayed.Load()
-	// A refusal of the skip would be correct.
-	_, _ = rpc.Call(t.Context(), c.OpenClient(command.sender), backendAddress, protocol.SkipLostFiles, command.attempts)
-	directory := c.GetDirectory()
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, directory.HasStorageNode(leaving.Name), "%s left without a wait for its restart", leaving.Name)
-	})
+	require.False(t, hasEarlySkip.Load(), "a skip was sent within %v of the stop of %s", restartTimeout, leaving.Name)
+
+	c.restartNode(leaving)
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	leaving.stop()
+	c.requireAllFiles(c.nodes[2])
 }
