@@ -18,3 +18,4 @@ fails, or if it ends with Parquet's signature.
 an issue.
 
 **Test.** `TestHivePartWithAZeroedHeaderIsListedOrReported`.
+`TestHivePartOfOnlyZerosIsListedOrReported` is expected to fail.
