@@ -32,7 +32,7 @@ func TestRestoreNamesADeadNodeWhileAnArchiveReadStalls(t *testing.T) {
 	listener, tlsConfig := e.TakeStorageListener(2), e.OpenClient("storage-3").Identity.NewServerTLSConfig()
 	serveError := make(chan error, 1)
 	go func() { serveError <- rpc.Serve(t.Context(), listener, tlsConfig, router) }()
-	t.Cleanup(func() { <-serveError })
+	t.Cleanup(func() { require.NoError(t, <-serveError) })
 
 	e.loseAndRestore(nil)
 	status, err := rpc.CallLeader(t.Context(), e.OperatorClient, protocol.CatchUp, protocol.CatchUpRequest{})
