@@ -656,3 +656,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [unreadable-backup-fails-check](unreadable-backup-fails-check.md) | An unreadable backup fails `site check` |
 | [unreadable-underscore-directory-omitted](unreadable-underscore-directory-omitted.md) | A pattern omits an unreadable directory `_2023` |
 | [unreadable-year-spends-budget](unreadable-year-spends-budget.md) | An unreadable subdirectory no longer stops `site train` |
+| [resume-revokes-a-replaced-key-again](resume-revokes-a-replaced-key-again.md) | `resume` revokes the key that `invite --new-key` admitted during the restore |
+| [used-invitation-redeemed-before-resume](used-invitation-redeemed-before-resume.md) | A used invitation admits another key before `resume` |
