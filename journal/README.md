@@ -658,3 +658,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [unreadable-year-spends-budget](unreadable-year-spends-budget.md) | An unreadable subdirectory no longer stops `site train` |
 | [resume-revokes-a-replaced-key-again](resume-revokes-a-replaced-key-again.md) | `resume` revokes the key that `invite --new-key` admitted during the restore |
 | [used-invitation-redeemed-before-resume](used-invitation-redeemed-before-resume.md) | A used invitation admits another key before `resume` |
+| [root-restore-cannot-find-the-service-user](root-restore-cannot-find-the-service-user.md) | Root's restore locks out a coordinator whose user owns neither its profile nor its volume |
