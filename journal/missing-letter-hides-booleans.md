@@ -18,6 +18,17 @@ reads correctly, every trace would become 1.
 
 **Cost.** Such a column needs the letter in its own `values` or `missing`.
 
-**Limit.** The 2,000 of 20,000 cases are near the threshold of the input check: `site train` refused in one of two runs.
+**Second fix.** Only the cells with `t` counted, so `site train` still spent its budget if under about 10% of 20,000
+patients were cases. The other letter now has the issue too, wherever 0.5.0 counted it as an unknown category. The
+issue depends only on the cell, the schema and the mapping, and no row changes. The cost is that a column of only `f`
+needs the same setting; 0.5.0 refuses it too.
 
-**Test.** `TestGlobalMissingLetterIsAmbiguousInABooleanColumn`.
+**Rejected.** Reading the other letter as unknown, as 0.5.0 does. With `missing: [F]` and `default: 0`, every `t` of a
+feature would become 0 without a refusal.
+
+**Open.** In a column that has a `default` and is not the label, only the listed letter counts, so a rare one is still
+trained on, as in 0.5.0. Counting both would refuse a column of only `f` with `default: 0`, which 0.5.0 reads correctly,
+and a private check cannot tell no `t` from a few.
+
+**Tests.** `TestGlobalMissingLetterIsAmbiguousInABooleanColumn`, `TestBooleansHiddenByAMissingLetterAreNotTrainedOn` and
+`TestCorrectExportWithAMissingLetterIsAccepted`. `TestRareBooleanReplacedByADefaultIsNotTrainedOn` is expected to fail.

@@ -16,9 +16,17 @@ but not [if it is withdrawn](withdrawn-unit-fails-check.md).
 
 **Limits.**
 
-- `site train` does not refuse. One patient can cause the issue, so it changes neither rows nor `Losses`.
 - Units outside the known spellings, or of unrelated dimensions, are not compared.
 - One unit throughout is still accepted. Nothing distinguishes a wrong `x (months)` from a correct `Stay (days)`, for which
   `TestUnitlessColumnAcceptsAConsistentUnit` requires no issue. `TestUnitOfAColumnWithoutOneIsReported` is expected to fail.
 
-**Tests.** `mixed_units_test.go` and `TestAmbiguousInputFailsSiteCheck`.
+**Open.** `site train` does not refuse. Neither of these refusals was built:
+
+- An exact one lets one patient's unit decide whether training succeeds.
+- A noisy one is private: count each patient under one unit, and take the smaller count of two conflicting units as
+  misread. But it refuses a correct export that 0.5.0 trains on: `drug`, `dose` and `dose_unit`, with one drug in `ug` and
+  another in `mg`. Only the meaning of the columns tells that from two wards that weigh in `kg` and `lb`. A long file, or
+  one file for each drug, can hold the same records. This is the fix to build if such exports may be required to
+  list `factors`, as they already must to pass `site check`.
+
+**Tests.** `mixed_units_test.go` and `TestAmbiguousInputFailsSiteCheck`. `TestMixedUnitsAreNotTrainedOn` is expected to fail.

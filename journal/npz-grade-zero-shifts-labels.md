@@ -17,6 +17,6 @@ class, even if the mapping has the key 0. No label changes.
 **Cost.** A partial mapping of real indexes, such as `{0: 1}` for the classes 1 to 3, must list the other numbers to
 pass `site check`.
 
-**Limit.** The issue does not stop `site train`.
+**Limit.** The issue [does not stop `site train`](npz-stored-grades-shift.md).
 
 **Test.** `TestStoredGradesWithAMissingZeroAreKeptOrReported`.

@@ -14,6 +14,10 @@ field.
 **Cost.** A mapping that is shared with a manifest fails too, until `source` names the array. Each joined file is opened
 once more for each such `source`.
 
-**Limit.** `site train` does not refuse, because one patient's file can add or lack that field.
+**Open.** `site train` does not refuse. An exact refusal for the unmapped field [was built and
+undone](npz-refused-by-one-joined-file.md), because one patient's file can add or lack that field. Counting the patients
+who have the field would be private, and so would refusing every `source` that names no field. But both refuse a correct
+export that 0.5.0 trains on: the same files with `source: finding`, from a mapping that also serves a manifest. Only the
+similarity of two names tells it from the misspelling, and a rule for that would be a guess.
 
-**Test.** `TestMisspelledSourceBesideAnIDJoinIsReported`.
+**Tests.** `TestMisspelledSourceBesideAnIDJoinIsReported`. `TestMisspelledSourceIsNotTrainedOn` is expected to fail.

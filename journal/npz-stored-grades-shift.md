@@ -24,5 +24,10 @@ not stop `site train`.
 
 **Limit.** Without a number in `values` or `missing`, an array of numbers holds indexes, as the reference says.
 
+**Open.** A refusal in `site train` for `ambiguous_class_index` would depend on no label, but it would also refuse
+[correct arrays of indexes](npz-identity-values-shift-labels.md) that 0.5.0 trains on. No rule separates the two: the
+grades 1 and 2, and the indexes of the grades 2 and 3, are the same bytes under the same mapping. A stored 3 is no index,
+and already counts in the noisy input check if it is reported as an unknown category.
+
 **Tests.** `TestStoredGradesAreRefusedUntilTheKeysAreUnambiguous`, `TestBooleanThatIndexesTheOppositeClassIsReported`
-and `TestClassIndexesUnderAMapping`.
+and `TestClassIndexesUnderAMapping`. `TestAmbiguousClassIndexesAreNotTrainedOn` is expected to fail.

@@ -41,7 +41,7 @@ func TestGlobalMissingLetterIsAmbiguousInABooleanColumn(t *testing.T) {
 		newInput := func(rule string) fixture {
 			return newColumnFixture(definition, "{missing: ["+token+"], columns: {x: {"+rule+"}}}", "t", "f", "true")
 		}
-		newInput("").requireResult(t, listRows("_ 0 1"), "ambiguous_boolean x 1")
+		newInput("").requireResult(t, listRows("_ 0 1"), "ambiguous_boolean x 2")
 		newInput("values: {t: 1}").requireResult(t, listRows("1 0 1"))
 		newInput("missing: T").requireResult(t, listRows("_ 0 1"))
 

@@ -198,6 +198,12 @@ func (e *blockEncoder) encodeCell(
 		encoded.unitCells = append(encoded.unitCells, unitCell{row, columnIndex, strings.TrimSpace(cell.String())})
 	case issue != "":
 		e.addCellIssue(encoded, issue, row, columnIndex, strings.TrimSpace(cell.String()+" "+unit))
+	case encoder.ambiguousLetters != nil && slices.Contains(encoder.impliedLetters, cell.Text):
+		// The column loses one of its two values, which may be too rare for the input check, so both letters count.
+		// The exception is a column whose default accepts any spelling, and which may correctly hold only this letter.
+		if !encoder.rule.expectsIssue(IssueUnknownCategory, columnIndex == e.schema.LabelIndex()) {
+			e.addCellIssue(encoded, IssueAmbiguousBoolean, row, columnIndex, cell.Text)
+		}
 	}
 	if code != encoder.missingCode && unitIssue == "" {
 		e.logStatedUnit(qualifiers, unit, row, columnIndex, encoded)

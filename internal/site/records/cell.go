@@ -45,6 +45,8 @@ type cellEncoder struct {
 	mapped  mappedSpellings
 	// ambiguousLetters holds t or f if it is both a boolean and a missing token for all columns.
 	ambiguousLetters []string
+	// impliedLetters holds t or f if it is read as a boolean although neither the schema nor the mapping spells it.
+	impliedLetters []string
 }
 
 func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cellEncoder, error) {
@@ -205,6 +207,7 @@ func (e *cellEncoder) addBooleanLetters() {
 		case !isBoolean:
 		case !hasExactCode && !hasNormalizedCode:
 			e.exactCodes[letter] = code
+			e.impliedLetters = append(e.impliedLetters, letter)
 		case letterCode == e.missingCode && code != e.missingCode && !slices.ContainsFunc(columnSpellings, isLetter):
 			e.ambiguousLetters = append(e.ambiguousLetters, letter)
 		}

@@ -198,8 +198,9 @@ var adviceByKind = map[IssueKind]string{
 		"If they are different tests, give them different codes in the export, or omit the other test.",
 	IssueConflictingCode: "Different columns list test codes that differ only in case, and EACH COLUMN GETS THE RESULTS " +
 		"OF BOTH. Give the tests different codes in the export. If they are one test, spell it alike in the mapping.",
-	IssueAmbiguousBoolean: "The letter may be PostgreSQL's boolean, or the missing token for all columns; read as missing. " +
-		"Translate it with the column's values if it is a boolean. Otherwise list it under the column's own missing.",
+	IssueAmbiguousBoolean: "t and f may be PostgreSQL's booleans, but one that the missing for all columns lists is read " +
+		"as missing. Translate that letter with the column's values if it is a boolean. Otherwise list it under the " +
+		"column's own missing.",
 	IssueAmbiguousClassIndex: "This number is both a class and the index of another, and THE .npz " +
 		"LABELS ARE READ AS INDEXES. To state what they are, " + classIndexAdvice + ".",
 	IssueAmbiguousSource: "No field has this name, so THE ARRAY images OR labels IS READ, although a joined file has " +
