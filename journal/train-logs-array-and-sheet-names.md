@@ -1,0 +1,13 @@
+# `site train` logs array and sheet names that are patient IDs
+
+**Found by** an independent tester of 0.6.0 (a model).
+
+**Symptom.** An `.npz` file had one array for each patient, and a workbook one sheet, named by the record number. `site train` refused
+both, and wrote the numbers to a standard error that was no terminal: 5 of 5 arrays, two sheets, or every sheet if the mapping's `sheet`
+did not exist. The privacy design exempts only file names. 0.5.0 does the same.
+
+**Cause.** The errors of `openNumPy` and `openExcel` quote the names that the file holds.
+
+**Fix.** None yet. Quote only the expected names, as `requireNames` does, and give sheets by their positions.
+
+**Test.** `TestErrorsQuoteNoArrayOrSheetName`, an expected failure.
