@@ -1,0 +1,24 @@
+package storage_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/model-deadline-not-unavailable.md.
+func TestDeadlineDuringAModelDownloadIsUnavailable(t *testing.T) {
+	c := startCluster(t, 1)
+	c.publishBatches(c.nodes[0], minPublisherCount)
+	view, batches := c.openView(c.openPool(), client.Selection{})
+	c.nodes[0].stop()
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	_, err := view.ReadBatch(ctx, batches[0], nil)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.ErrorIs(t, err, client.ErrUnavailable) })
+}
