@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -37,4 +38,12 @@ func classifyFailure(err error) error {
 		return err
 	}
 	return protocol.NewError(protocol.CodeUnavailable, "%s", protocol.ConvertError(err).Message)
+}
+
+// classifyDeadline adds ErrUnavailable to a deadline that ended a wait outside runTransfer.
+func classifyDeadline(err error) error {
+	if !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	return errors.Join(protocol.NewError(protocol.CodeUnavailable, "no node answered before the deadline"), err)
 }

@@ -86,7 +86,7 @@ func (c *Client) renderRows(
 ) (*batch.Batch, []float32, error) {
 	rows, probabilities, err := c.renderer.RenderRows(ctx, tableSchema, model, source)
 	if !errors.Is(err, viewrender.ErrUnknownModel) || isDrawn(source) {
-		return rows, probabilities, err
+		return rows, probabilities, classifyDeadline(err)
 	}
 	c.unknownModelWarning.Do(func() {
 		slog.Warn("storage nodes render this view, which is slower and cannot be verified", "cause", err)
@@ -115,7 +115,7 @@ func (v *View) HasSiteRows(ctx context.Context) (bool, error) {
 	if errors.Is(err, viewrender.ErrUnknownModel) {
 		return false, nil
 	}
-	return err == nil && aggregate.NeedsSource(model), err
+	return err == nil && aggregate.NeedsSource(model), classifyDeadline(err)
 }
 
 // GetFileSize returns the size of the file that ReadBatch returns. For the consensus view, it renders the file.

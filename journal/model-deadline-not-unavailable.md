@@ -7,6 +7,6 @@
 
 **Cause.** `Renderer.LoadModel` returns a bare `ctx.Err()`, outside `runTransfer`.
 
-**Fix.** None yet. Classify that error in `renderRows` and `HasSiteRows`.
+**Fix.** `renderRows` and `HasSiteRows` classify that error, at no cost. It still matches `context.DeadlineExceeded`.
 
-**Test.** `TestDeadlineDuringAModelDownloadIsUnavailable`, an expected failure.
+**Test.** `TestDeadlineDuringAModelDownloadIsUnavailable`.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/model-deadline-not-unavailable.md.
@@ -20,5 +19,8 @@ func TestDeadlineDuringAModelDownloadIsUnavailable(t *testing.T) {
 	defer cancel()
 	_, err := view.ReadBatch(ctx, batches[0], nil)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.ErrorIs(t, err, client.ErrUnavailable) })
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	_, err = view.HasSiteRows(ctx)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.ErrorIs(t, err, client.ErrUnavailable)
 }
