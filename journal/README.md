@@ -659,3 +659,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [resume-revokes-a-replaced-key-again](resume-revokes-a-replaced-key-again.md) | `resume` revokes the key that `invite --new-key` admitted during the restore |
 | [used-invitation-redeemed-before-resume](used-invitation-redeemed-before-resume.md) | A used invitation admits another key before `resume` |
 | [root-restore-cannot-find-the-service-user](root-restore-cannot-find-the-service-user.md) | Root's restore locks out a coordinator whose user owns neither its profile nor its volume |
+| [joined-manifests-share-first-directory](joined-manifests-share-first-directory.md) | Joined manifests give every patient the first directory's scan |
+| [joined-parts-share-first-notation](joined-parts-share-first-notation.md) | A join reads every file's numbers as those of its first file |
+| [model-deadline-not-unavailable](model-deadline-not-unavailable.md) | A deadline during a model's download is not `ErrUnavailable` |
+| [train-logs-array-and-sheet-names](train-logs-array-and-sheet-names.md) | `site train` logs array and sheet names that are patient IDs |

@@ -8,6 +8,8 @@ did not exist. The privacy design exempts only file names. 0.5.0 does the same.
 
 **Cause.** The errors of `openNumPy` and `openExcel` quote the names that the file holds.
 
-**Fix.** None yet. Quote only the expected names, as `requireNames` does, and give sheets by their positions.
+**Fix.** The errors quote only the expected names, and give sheets by their positions.
 
-**Test.** `TestErrorsQuoteNoArrayOrSheetName`, an expected failure.
+**Cost.** After a misspelled `sheet` or `source`, the user must look up the name in the file.
+
+**Test.** `TestErrorsQuoteNoArrayOrSheetName`.

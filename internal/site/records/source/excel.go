@@ -28,6 +28,7 @@ var excelOptions = excelize.Options{RawCellValue: true, UnzipSizeLimit: maxWorkb
 	UnzipXMLSizeLimit: maxWorkbookSize}
 
 // openExcel holds the worksheets in memory, so that no patient record reaches a temporary file.
+// Its errors omit the names of the sheets, which may be patient IDs.
 func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 	workbook, err := excelize.OpenReader(io.NewSectionReader(file, 0, size), excelOptions)
 	if err != nil {
@@ -43,7 +44,7 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 	sheets := workbook.GetSheetList()
 	if options.Sheet != "" {
 		if !slices.Contains(sheets, options.Sheet) {
-			return fmt.Errorf("sheet is %q; expected one of %q", options.Sheet, sheets)
+			return fmt.Errorf("sheet is %q; expected a sheet's name, with its exact case and spaces", options.Sheet)
 		}
 		sheets = []string{options.Sheet}
 	}
@@ -64,8 +65,9 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 			continue
 		}
 		if selectedSheet != "" {
-			return fmt.Errorf("sheets %q and %q both have the columns; set the mapping's sheet, or combine them",
-				selectedSheet, sheet)
+			return fmt.Errorf("the sheets at positions %d and %d, counting hidden ones, both have the columns; "+
+				"set the mapping's sheet, or combine them",
+				slices.Index(sheets, selectedSheet)+1, slices.Index(sheets, sheet)+1)
 		}
 		selectedSheet = sheet
 		t.Header = header

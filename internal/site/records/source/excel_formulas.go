@@ -268,7 +268,7 @@ func readSheetPart(workbook *excelize.File, sheet string) (name string, content 
 			return name, content, nil
 		}
 	}
-	return "", nil, fmt.Errorf("the workbook has no part for sheet %q; export it again", sheet)
+	return "", nil, errors.New("the workbook has no part for the selected sheet; export it again")
 }
 
 // findRelatedPart returns the target of the first matching relationship of the part named owner, or "".

@@ -53,9 +53,10 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 	labelsIndex := findArray(names, options.LabelField, labelsArray)
 	lacksLabels := labelsIndex < 0 && slices.Contains(options.Required, options.LabelField)
 	if imagesIndex < 0 || lacksLabels || options.ImageField == "" {
-		return fmt.Errorf("has arrays %.40q; expected %q and %q, or the mapping's source for each, "+
+		// The file's own names may be patient IDs.
+		return fmt.Errorf("has other arrays (%d in total); expected %q and %q, or the mapping's source for each, "+
 			"and a schema of kind scan",
-			names[:min(len(names), 10)], imagesArray, labelsArray)
+			len(names), imagesArray, labelsArray)
 	}
 	imagesName := names[imagesIndex]
 	images, err := t.openArray(archive.File[imagesIndex], true)

@@ -7,8 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/xuri/excelize/v2"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/train-logs-array-and-sheet-names.md.
@@ -33,7 +31,7 @@ func TestErrorsQuoteNoArrayOrSheetName(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			_, _, err := input.readInput(t)
 			require.Error(t, err)
-			knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, err.Error(), patientID) })
+			require.NotContains(t, err.Error(), patientID)
 		})
 	}
 }
