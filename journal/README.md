@@ -663,3 +663,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [joined-parts-share-first-notation](joined-parts-share-first-notation.md) | A join reads every file's numbers as those of its first file |
 | [model-deadline-not-unavailable](model-deadline-not-unavailable.md) | A deadline during a model's download is not `ErrUnavailable` |
 | [train-logs-array-and-sheet-names](train-logs-array-and-sheet-names.md) | `site train` logs array and sheet names that are patient IDs |
+| [idle-profile-of-release-5-finds-no-coordinator](idle-profile-of-release-5-finds-no-coordinator.md) | An idle profile of 0.5.0 does not find replaced coordinators |
+| [repeated-restore-reopens-a-renewal](repeated-restore-reopens-a-renewal.md) | A repeated restore reopens a redeemed renewal invitation |
