@@ -91,7 +91,9 @@ func (a *alliance) issueCredentials() {
 	// A ledger that has rotated its keys names the authority, and so do data directories after an earlier call.
 	// Any other gets a new one, and the exchange key of a fixed seed.
 	operatorDirectory := a.getPath(pki.OperatorName)
-	if len(a.listPaths(pki.OperatorName+"/key-history.json"))+len(a.listPaths(pki.OperatorName+"/ca-key.pem")) == 0 {
+	needsNewKeys := len(a.listPaths(pki.OperatorName+"/key-history.json")) == 0 &&
+		len(a.listPaths(pki.OperatorName+"/ca-key.pem")) == 0
+	if needsNewKeys {
 		founderDirectory := t.TempDir()
 		_, err := pki.CreateAlliance(founderDirectory, []string{"unused.invalid:1"}, []string{"unused.invalid:2"})
 		require.NoError(t, err)
@@ -104,7 +106,9 @@ func (a *alliance) issueCredentials() {
 	for _, path := range a.listPaths("*/profile.json") {
 		profile, err := pki.LoadProfile(filepath.Dir(path))
 		require.NoError(t, errors.Join(err, os.Remove(path)))
-		profile.PoolKey = poolKey
+		if needsNewKeys {
+			profile.PoolKey = poolKey
+		}
 		profile.Proxy = a.proxyURL
 		require.NoError(t, issuer.CreateProfile(filepath.Dir(path), profile))
 	}
