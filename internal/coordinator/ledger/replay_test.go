@@ -193,11 +193,16 @@ func (r *logRecorder) recordAdministration() {
 		operator,
 		ledger.ChangeStorageNodes{Add: []protocol.Node{{Name: "storage-2", Address: "storage.invalid:7201"}}},
 	)
+	r.recordMigration()
+}
+
+// recordMigration gives every file a layout on the target nodes.
+func (r *logRecorder) recordMigration() {
 	var layouts []*protocol.Layout
 	r.readHistory(func(history kv.Reader) { layouts = slices.Collect(layoutlog.ScanLayouts(history, 0)) })
 	var replacements ledger.ReplaceLayouts
 	for _, old := range layouts {
-		layout := r.makeLayout(old.FileDigest.String())
+		layout := r.makeLayout(fmt.Sprint(old.FileDigest, old.Epoch))
 		layout.FileDigest = old.FileDigest
 		replacements = append(
 			replacements,
@@ -212,6 +217,65 @@ func (r *logRecorder) recordAdministration() {
 		panic(err)
 	}
 	r.applyEncoded(attached)
+}
+
+func (r *logRecorder) requireSuccessSince(t *testing.T, startIndex int) {
+	for index := startIndex; index < len(r.Steps); index++ {
+		require.Empty(t, r.Steps[index].Code, "command %d", index)
+	}
+}
+
+// recordOrderedCommand records a command of the operator inside a ledger.Guard.
+func recordOrderedCommand[Value any](t *testing.T, r *logRecorder, command ledger.Command[Value]) {
+	order := &protocol.RequestOrder{RequestID: fmt.Sprint("request-", len(r.Steps))}
+	encodeEntry := func() []byte {
+		encoded := ledger.EncodeCommand(ledgertest.Operator, int64(1_900_000_000_000+len(r.Steps)), command)
+		entry, err := ledger.AttachGuard(r, ledger.Guard{KeyDigest: digest.Sum(nil), Order: order}, encoded)
+		require.NoError(t, err)
+		return entry
+	}
+	refused, _ := ledger.TryCommand(r, encodeEntry())
+	order.Revision = protocol.ConvertError(refused.Err).OrderRevision
+	r.applyEncoded(encodeEntry())
+	r.requireSuccessSince(t, len(r.Steps)-1)
+}
+
+func (r *logRecorder) recordNodeRemoval(t *testing.T) {
+	recordOrderedCommand(t, r, ledger.Fence{})
+	recordOrderedCommand(t, r, ledger.ChangeStorageNodes{Remove: []string{"storage-2"}})
+	r.recordMigration()
+	require.Len(t, ledger.ListDrainedNodes(r), 1)
+	recordCommand(r, ledgertest.Coordinator, ledger.FinishRemoval{StorageEpoch: ledger.GetDirectory(r).StorageEpoch})
+	require.Equal(t, []string{"storage-2"}, ledger.ListRemovedStorageNodes(r))
+}
+
+// recordRestore covers the commands that have rules of their own before Resume.
+func (r *logRecorder) recordRestore(t *testing.T) {
+	site := ledgertest.GetSitePeer(ledgertest.GetSiteName(8))
+	reader := protocol.Peer{Name: "reader", Role: protocol.RoleReader}
+	token := ledgertest.MakeDigest("restored key")
+	recordOrderedCommand(t, r, ledger.RecoverRevocation(site.Name))
+	recordOrderedCommand(t, r, ledger.RecoverRevocation(reader.Name))
+	recordOrderedCommand(t, r, ledger.ReplaceKey{Peer: site, TokenDigest: token})
+	recordCommand(r, ledgertest.Anonymous, ledger.Join{
+		Name: site.Name, TokenDigest: token, KeyDigest: token, SigningKey: token[:],
+		PreviousKeyDigest: ledgertest.MakeDigest(8),
+	})
+	recordOrderedCommand(t, r, ledger.Invite{Peer: reader, TokenDigest: ledgertest.MakeDigest(reader.Name)})
+	recordOrderedCommand(t, r, ledger.CancelInvitation(reader.Name))
+	recordOrderedCommand(t, r, ledger.NewLostSuspension(site.Name))
+	recordOrderedCommand(t, r, ledger.SetSuspension{Name: site.Name, Reason: "reviewed"})
+	recordOrderedCommand(t, r, ledger.SetLimits{Site: site.Name, QuotaBytes: 1 << 30})
+	confirmation := ledger.ConfirmGeneration{Generation: protocol.FoundingGeneration, KeyDigest: token}
+	recordCommand(r, ledgertest.StorageNode, confirmation)
+	recordOrderedCommand(t, r, ledger.Resume{NewPoolID: "new-pool", NewPoolKey: "new-pool+key"})
+	r.requireSuccessSince(t, 0)
+}
+
+func (r *logRecorder) writeLog(t *testing.T, name string) {
+	r.Steps[len(r.Steps)-1].StateDigest = computeStateDigest(r)
+	compressed := zstd.EncodeTo(nil, codec.Marshal(r.commandLog))
+	require.NoError(t, os.WriteFile("testdata/release-"+name+".commands", compressed, 0o644))
 }
 
 func TestWriteCommandLog(t *testing.T) {
@@ -229,7 +293,12 @@ func TestWriteCommandLog(t *testing.T) {
 		}
 	}
 	recorder.recordAdministration()
-	recorder.Steps[len(recorder.Steps)-1].StateDigest = computeStateDigest(recorder)
-	compressed := zstd.EncodeTo(nil, codec.Marshal(recorder.commandLog))
-	require.NoError(t, os.WriteFile("testdata/release-"+*releaseName+".commands", compressed, 0o644))
+	recorder.recordNodeRemoval(t)
+	recorder.writeLog(t, *releaseName)
+
+	// BeginRestore is no command, so its state starts another log.
+	ledger.BeginRestore(recorder, 1_900_000_000_000, "a backup")
+	recorder.commandLog = commandLog{InitialPairs: listPairs(recorder)}
+	recorder.recordRestore(t)
+	recorder.writeLog(t, *releaseName+"-restore")
 }
