@@ -74,15 +74,31 @@ func TestUnanimousPanelCommitsOnce(t *testing.T) {
 func TestFailingScoreIsCommittedAndWidensThePanel(t *testing.T) {
 	s := newRecordingScheduler(startTime)
 	s.UpdatePanel(newTestState(newPolicy(60), "site-000", 1), nil, startTime)
-	s.AddScore(1, newScore(s.invited[0], false), startTime)
-	require.Len(t, s.commits, 1)
+	failure := newScore(s.invited[0], false)
+	s.AddScore(1, failure, startTime)
+	expected := protocol.ScoreSet{Sequence: 1, InvitedCount: 7, Scores: []protocol.ScoreRecord{failure}}
+	require.Equal(t, []protocol.ScoreSet{expected}, s.commits)
 	require.Len(t, s.invited, 7)
 	for _, name := range s.invited[1:7] {
 		s.AddScore(1, newScore(name, true), startTime)
 	}
 	require.Len(t, s.commits, 1)
 	s.AddScore(1, newScore(s.invited[7], true), startTime)
+	s.runTicks(startTime, time.Minute)
 	require.Len(t, s.commits, 2)
+	require.Len(t, s.commits[1].Scores, 8)
+	require.Contains(t, s.commits[1].Scores, failure)
+}
+
+func TestLaterFailingScoreIsCommittedAtOnce(t *testing.T) {
+	s := newRecordingScheduler(startTime)
+	s.UpdatePanel(newTestState(newPolicy(60), "site-000", 1), nil, startTime)
+	failures := []protocol.ScoreRecord{newScore(s.invited[0], false), newScore(s.invited[1], false)}
+	for _, failure := range failures {
+		s.AddScore(1, failure, startTime)
+	}
+	require.Len(t, s.commits, 2)
+	require.ElementsMatch(t, failures, s.commits[1].Scores)
 }
 
 func TestOfflineValidatorIsInvitedWithAHedge(t *testing.T) {
