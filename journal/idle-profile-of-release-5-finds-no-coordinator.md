@@ -10,6 +10,8 @@ storage nodes. `site status` advised opening the firewall or setting a proxy. A 
 **Cause.** [Discovery](idle-member-addresses.md) needs `storage-nodes.json`, which 0.5.0 does not write. Only a reader has
 the storage nodes in another file. This is a limit of that fix, and no regression.
 
+**Fix.** None is possible: such a profile holds no address of a running node.
+
 **Workaround.** Edit `coordinators` in the member's `profile.json`.
 
 **Test.** `TestIdleProfileOfRelease5FindsReplacedCoordinators`, which is expected to fail.
