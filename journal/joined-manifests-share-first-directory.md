@@ -8,10 +8,18 @@ patient's scan: a correlation of 0.995, and a marker that only this scan had at 
 The batch was rejected, but storage nodes keep it, and an auditor downloaded it. With the manifests as `--input`, the marker's
 pixels were 82. 0.5.0 does the same.
 
-**Cause.** `encodeImages` resolves every path against `inputFile.path`, which for a join is its first file. A `joinedRow` does not
-record its own file. So a path that also exists beside the first manifest reads another patient's scan, and epsilon does not cover
-that patient.
+**Cause.** `encodeImages` resolved every path against `inputFile.path`, which for a join is its first file. A `joinedRow` did not
+record its own file. So a path that also existed beside the first manifest read another patient's scan, and epsilon did not cover
+that patient. The first file also decided whether a cell was a path or an embedded image.
 
-**Fix.** None yet. Keep each joined row's file, and take the directory and `isManifest` from it.
+**Fix.** Each `joinedRow` keeps the path, format and separator of its file, and `getCellFile` returns them. Two rows with one key
+and equal paths that name different files are reported as `conflicting_key`. Each file of a split `--input` already had its own
+directory. The fix does not withdraw a batch that 0.5.0 trained from such a join.
 
-**Test.** `TestImagePathIsRelativeToItsOwnJoinedManifest`, an expected failure.
+**Cost.** A pointer for each joined row.
+
+**Still open.** A manifest row without the patient ID applies to every record with its key, as any joined row does. If several
+patients share that key, they get the first row's scan (`TestJoinedRowWithoutAPatientIDChangesOnePatient`).
+
+**Tests.** `TestImagePathIsRelativeToItsOwnJoinedManifest`, `TestJoinMayMixManifestsAndEmbeddedImages` and
+`TestEqualImagePathsConflictOnlyIfTheyNameDifferentFiles`. With the fixed programs, the tester's marker is 82.

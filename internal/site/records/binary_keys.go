@@ -33,11 +33,21 @@ type keyColumn struct {
 	cells []source.Cell
 }
 
-// listKeyColumns omits the fields of text files.
-func (e *blockEncoder) listKeyColumns(block *source.Block) (columns []keyColumn) {
+// listKeyColumns omits the fields of text files, and blanks their cells in a join of several files.
+func (e *blockEncoder) listKeyColumns(block *source.Block, encoded *encodedBlock) (columns []keyColumn) {
 	for index, name := range append([]string{e.mapping.PatientID}, e.mapping.GroupBy...) {
 		isRepeated := index > 0 && name == e.mapping.PatientID
-		if located, exists := e.fieldsByName[name]; exists && !isRepeated && mayHoldBytes(located.file.Table) {
+		switch located, exists := e.fieldsByName[name]; {
+		case !exists || isRepeated:
+		case encoded.filesByField[name] != nil:
+			cells := make([]source.Cell, len(block.Lines))
+			for row, file := range encoded.filesByField[name] {
+				if mayHoldBytes(file.Table) {
+					cells[row] = block.Columns[located.index][row]
+				}
+			}
+			columns = append(columns, keyColumn{name, cells})
+		case mayHoldBytes(located.file.Table):
 			columns = append(columns, keyColumn{name, block.Columns[located.index]})
 		}
 	}

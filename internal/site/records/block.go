@@ -40,6 +40,16 @@ type encodedBlock struct {
 	results []resultRecord
 	// visits is nil unless a record is grouped by a FHIR Encounter that is contained or an entry of its Bundle.
 	visits []*visitRecord
+	// filesByField holds the file of each row, for the fields of joins that have several files.
+	filesByField map[string][]*inputFile
+}
+
+func newEncodedBlock(block *source.Block) *encodedBlock {
+	rowCount := len(block.Lines)
+	return &encodedBlock{
+		lines: block.Lines, isSkipped: make([]bool, rowCount), flags: make([]recordFlags, rowCount), issues: issueLog{},
+		filesByField: map[string][]*inputFile{},
+	}
 }
 
 // blockEncoder encodes each record independently of all others. It is immutable.
@@ -84,8 +94,7 @@ func newBlockEncoder(tableSchema *schema.Schema, in *input) (_ *blockEncoder, er
 
 func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	rowCount := len(block.Lines)
-	encoded := &encodedBlock{lines: block.Lines, isSkipped: make([]bool, rowCount), issues: issueLog{}}
-	encoded.flags = make([]recordFlags, rowCount)
+	encoded := newEncodedBlock(block)
 	encoded.units.indexesByUnit = map[statedUnit]int{}
 	encoded.subjects = packSubjects(e.normalizeSubjects(block.Subjects))
 	for kind, records := range map[IssueKind][]source.SkippedRecord{
@@ -99,7 +108,7 @@ func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	}
 	e.joinBlock(block, encoded)
 	e.encodeKeys(block, encoded)
-	encoded.keyColumns = e.listKeyColumns(block)
+	encoded.keyColumns = e.listKeyColumns(block, encoded)
 	for index, encoder := range e.cellEncoders {
 		encoded.columns = append(encoded.columns, slices.Repeat([]byte{encoder.missingCode},
 			rowCount*encoder.column.CellSize()))
@@ -150,16 +159,21 @@ func (e *blockEncoder) addCellIssue(encoded *encodedBlock, kind IssueKind, row, 
 }
 
 func (e *blockEncoder) encodeCells(cells []source.Cell, qualifiers qualifiers, columnIndex int, encoded *encodedBlock) {
+	files := encoded.filesByField[e.cellEncoders[columnIndex].rule.Source]
 	for row := range cells {
-		e.encodeCell(&cells[row], &qualifiers, row, columnIndex, encoded)
+		e.encodeCell(&cells[row], files, &qualifiers, row, columnIndex, encoded)
 	}
 }
 
-// encodeCell reports whether the cell holds anything, readable or not.
+// encodeCell reports whether the cell holds anything, readable or not. Unless files is nil, files[row] selects
+// the notation.
 func (e *blockEncoder) encodeCell(
-	cell *source.Cell, qualifiers *qualifiers, row, columnIndex int, encoded *encodedBlock,
+	cell *source.Cell, files []*inputFile, qualifiers *qualifiers, row, columnIndex int, encoded *encodedBlock,
 ) (isPresent bool) {
 	encoder := e.cellEncoders[columnIndex]
+	if files != nil {
+		encoder = encoder.withNotation(selectNotation(e.mapping, files[row]))
+	}
 	if cell.HasAlternatives {
 		cell = encoder.selectAlternative(cell)
 	}
@@ -221,6 +235,7 @@ func (e *blockEncoder) encodeResults(block *source.Block, encoded *encodedBlock)
 		qualifiersByColumn[index] = e.getQualifiers(block, layout.Value[0], unitName, layout.Comparator)
 		qualifiersByColumn[index].statuses = e.getCells(block, layout.Status)
 	}
+	files := encoded.filesByField[layout.Value[0]] // As in newBlockEncoder, the first value field selects the notation.
 	encoded.codes.indexesByVariant = map[codeVariant]int{}
 	for row, code := range e.getCells(block, layout.Code) {
 		columnIndexes := e.columnsByCode[normalizeCode(code.String())]
@@ -237,7 +252,7 @@ func (e *blockEncoder) encodeResults(block *source.Block, encoded *encodedBlock)
 				if position < len(layout.Value)-1 && isMissingCell(*value) {
 					continue
 				}
-				if e.encodeCell(value, &qualifiersByColumn[index], row, index, encoded) {
+				if e.encodeCell(value, files, &qualifiersByColumn[index], row, index, encoded) {
 					if encoded.results != nil {
 						encoded.results[row].hasValue = true
 						if encoded.columns[index][row] == e.cellEncoders[index].missingCode {
@@ -263,7 +278,7 @@ func (e *blockEncoder) computeDurations(block *source.Block, columnIndex int, en
 			!dates.missingSet.hasCell(cell) {
 			return date
 		}
-		date, issue := dates.parseDate(cell, e.fieldsByName[name].file)
+		date, issue := dates.parseDate(cell, e.getCellFile(encoded, name, row))
 		if cell.IsZoneUnknown && e.dates.zone == nil {
 			issue = cmp.Or(issue, IssueUnknownTimeZone)
 		}

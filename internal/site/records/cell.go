@@ -100,6 +100,16 @@ func selectNotation(mapping Mapping, file *inputFile) quantity.Notation {
 	return quantity.NotationLikelyPoint
 }
 
+// withNotation returns e, or a copy of it if its notation differs.
+func (e *cellEncoder) withNotation(notation quantity.Notation) *cellEncoder {
+	if notation == e.notation {
+		return e
+	}
+	copied := *e
+	copied.notation = notation
+	return &copied
+}
+
 func (e *cellEncoder) addSpelling(text string, code byte) {
 	e.exactCodes[text] = code
 	e.normalizedCodes[e.normalizeText(text)] = code

@@ -18,7 +18,7 @@ func (f *cellFiller) fillBlock(block *source.Block) {
 			clear(f.carried)
 		}
 		if cell := block.Columns[patientField.index][row]; !cell.IsBlank() {
-			if patientID := f.parsePatientID(cell, f.getPatientFile()); patientID != f.patientID {
+			if patientID := f.parsePatientID(cell, patientField.file.Table); patientID != f.patientID {
 				f.patientID = patientID
 				clear(f.carried)
 			}

@@ -116,9 +116,10 @@ func (in *input) identifyReplacedSubjects(subjects []source.Subject) (replaced [
 		for _, cell := range subject.ReplacedCells {
 			block.Columns = append(block.Columns, []source.Cell{cell})
 		}
-		in.joinBlock(block, &encodedBlock{issues: issueLog{}, flags: make([]recordFlags, 1)})
+		encoded := newEncodedBlock(block)
+		in.joinBlock(block, encoded)
 		if cells := in.getCells(block, in.mapping.PatientID); cells != nil {
-			subject.PatientID = in.parsePatientID(cells[0], in.getPatientFile())
+			subject.PatientID = in.parsePatientID(cells[0], in.getPatientFile(encoded, 0))
 			replaced = append(replaced, subject)
 		}
 	}

@@ -24,10 +24,10 @@ type loadedImage struct {
 
 func (e *blockEncoder) encodeImages(cells []source.Cell, columnIndex int, encoded *encodedBlock) {
 	encoder := e.cellEncoders[columnIndex]
-	file := e.fieldsByName[encoder.rule.Source].file
 	images := make([]loadedImage, len(cells))
 	var loads sync.WaitGroup
 	for row, cell := range cells {
+		file := e.getCellFile(encoded, encoder.rule.Source, row)
 		pixels := encoded.columns[columnIndex][row*schema.ImageSize:][:schema.ImageSize]
 		if !file.isManifest() && len(cell.Text) == schema.ImageSize && !imagefile.HasSignature(cell.Text) {
 			copy(pixels, cell.Text)
@@ -59,17 +59,23 @@ func (f *inputFile) isManifest() bool {
 	return f.Format == source.FormatCSV || f.Format == source.FormatExcel
 }
 
+// resolveImagePath returns the path of the file that an image cell names, if it names one.
+func (f *inputFile) resolveImagePath(cell source.Cell) (_ string, isPath bool) {
+	isText := cell.Text != "" && utf8.ValidString(cell.Text) && !strings.ContainsFunc(cell.Text, unicode.IsControl)
+	if !f.isManifest() && (!isText || imagefile.HasSignature(cell.Text)) {
+		return "", false
+	}
+	return filepaths.ResolvePath(f.path, strings.ReplaceAll(strings.TrimSpace(cell.String()), `\`, "/")), true
+}
+
 // loadImage decodes a cell that holds an image file or its path.
 func (f *inputFile) loadImage(cell source.Cell) (image loadedImage) {
-	isText := cell.Text != "" && utf8.ValidString(cell.Text) && !strings.ContainsFunc(cell.Text, unicode.IsControl)
-	switch {
-	case !f.isManifest() && imagefile.HasSignature(cell.Text):
-		image.Scan, image.err = imagefile.Decode([]byte(cell.Text))
-	case f.isManifest() || isText:
+	switch path, isPath := f.resolveImagePath(cell); {
+	case isPath:
 		image.name = strings.TrimSpace(cell.String())
-		image.Scan, image.err = imagefile.Load(
-			filepaths.ResolvePath(f.path, strings.ReplaceAll(image.name, `\`, "/")),
-		)
+		image.Scan, image.err = imagefile.Load(path)
+	case imagefile.HasSignature(cell.Text):
+		image.Scan, image.err = imagefile.Decode([]byte(cell.Text))
 	default:
 		image.err = fmt.Errorf("cell has %d bytes; expected %d pixels, or a PNG, JPEG or DICOM file", len(cell.Text),
 			schema.ImageSize)

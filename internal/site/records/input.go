@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
-// inputFile is the main file, or the first file of a join.
+// inputFile is the main file, or the first file of a join. That of a joinedRow has only path, Format and Separator.
 type inputFile struct {
 	*source.Table
 	path string
@@ -213,9 +213,17 @@ func (in *input) closeFiles() {
 	}
 }
 
-// getPatientFile returns the file that supplies the patient ID. The mapping must have one.
-func (in *input) getPatientFile() *source.Table {
-	return in.fieldsByName[in.mapping.PatientID].file.Table
+// getCellFile returns the file that supplies the named field of a row, after joinBlock.
+func (in *input) getCellFile(encoded *encodedBlock, name string, row int) *inputFile {
+	if files := encoded.filesByField[name]; files != nil {
+		return files[row]
+	}
+	return in.fieldsByName[name].file
+}
+
+// getPatientFile is getCellFile for the patient ID. The mapping must have one.
+func (in *input) getPatientFile(encoded *encodedBlock, row int) *source.Table {
+	return in.getCellFile(encoded, in.mapping.PatientID, row).Table
 }
 
 // getCells returns the cells of the named field, or nil if name is not a field.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"cirrus.example/cirrus/internal/base/filepaths"
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
@@ -35,9 +36,11 @@ type joinKey struct{ patientID, value string }
 // joinPart describes the blocks of one joined file, whose columns start with the key and fieldCount fields.
 type joinPart struct {
 	*input
-	table      *source.Table
+	file       *inputFile
 	name, key  string
 	fieldCount int
+	// imageField is the index of the image among the fields, or -1.
+	imageField int
 	// patientColumn is the column of the patient ID, or -1.
 	patientColumn     int
 	suppliesPatientID bool
@@ -45,6 +48,7 @@ type joinPart struct {
 
 type joinedRow struct {
 	cells     []source.Cell
+	file      *inputFile
 	patientID string
 	isMatched atomic.Bool
 	// isAmbiguous marks a key that several patients have in the join that supplies the patient ID.
@@ -52,7 +56,7 @@ type joinedRow struct {
 }
 
 // joinCache holds the joined tables, so that several input files load each once. The key is the
-// join's index and its fields.
+// join's index, its fields and its files.
 type joinCache map[string]*joinedTable
 
 func (in *input) getJoinOptions(join Join) source.Options {
@@ -98,7 +102,7 @@ func (in *input) loadJoins(cache joinCache, issues issueLog) error {
 			}
 			continue
 		}
-		cacheKey := fmt.Sprint(index, file.fields)
+		cacheKey := fmt.Sprint(index, file.fields, file.parts)
 		if cache[cacheKey] == nil {
 			cache[cacheKey] = &joinedTable{
 				joinIndex: index, name: name, rowsByKey: map[joinKey]*joinedRow{}, hasPatientIDs: true,
@@ -139,9 +143,13 @@ func (in *input) loadPart(part Join, first *inputFile, joined *joinedTable, issu
 		patientColumn = slices.Index(headerIndexes, patientIndex)
 	}
 	joined.hasPatientIDs = joined.hasPatientIDs && patientColumn >= 0
+	// The rows outlive table, and must not retain its buffers.
+	file := &inputFile{Table: &source.Table{Format: table.Format, Separator: table.Separator}, path: part.File}
+	isImage := func(located locatedField) bool { return located.name == in.getJoinOptions(part).ImageField }
 	layout := joinPart{
-		input: in, table: table, name: filepath.Base(part.File), key: part.Key, fieldCount: len(fields),
+		input: in, file: file, name: filepath.Base(part.File), key: part.Key, fieldCount: len(fields),
 		patientColumn: patientColumn, suppliesPatientID: slices.Contains(first.names, in.mapping.PatientID),
+		imageField: slices.IndexFunc(fields, isImage),
 	}
 	err = table.ReadBlocks(headerIndexes,
 		func(decode func() *source.Block) error {
@@ -201,15 +209,15 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 		if cell := block.Columns[0][row]; part.isRoundedJoinKey(part.key, cell) {
 			issues.addIssue(IssueRoundedKey, part.name, line, cell.String())
 		}
-		added := &joinedRow{cells: make([]source.Cell, part.fieldCount)}
+		added := &joinedRow{cells: make([]source.Cell, part.fieldCount), file: part.file}
 		for index := range added.cells {
 			added.cells[index] = block.Columns[index+1][row]
 			added.cells[index].Text = strings.Clone(added.cells[index].Text) // Releases the rest of the line.
 		}
-		key := joinKey{value: strings.Clone(part.parseJoinKey(part.key, block.Columns[0][row], part.table))}
+		key := joinKey{value: strings.Clone(part.parseJoinKey(part.key, block.Columns[0][row], part.file.Table))}
 		if part.patientColumn >= 0 {
 			cell := block.Columns[part.patientColumn][row]
-			added.patientID = strings.Clone(part.parsePatientID(cell, part.table))
+			added.patientID = strings.Clone(part.parsePatientID(cell, part.file.Table))
 			if added.patientID == "" && !isMissingCell(cell) {
 				// The row belongs to one patient, so it must not match like a row that names none.
 				issues.addIssue(IssueMalformedRecord, part.name, line, "an unreadable patient ID")
@@ -223,7 +231,7 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 		switch known := t.rowsByKey[key]; {
 		case known == nil && key.value != "":
 			t.rowsByKey[key] = added
-		case known != nil && !slices.EqualFunc(known.cells, added.cells, hasSameText):
+		case known != nil && !part.haveSameValues(known, added):
 			if known.patientID == added.patientID {
 				issues.addIssue(IssueConflictingKey, part.name, line, "")
 			} else {
@@ -236,7 +244,7 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 
 // reportBinaryKeys checks the key and the patient ID of one row. patientID is that of its joinKey.
 func (p joinPart) reportBinaryKeys(block *source.Block, row int, patientID string, issues issueLog) {
-	if !mayHoldBytes(p.table) {
+	if !mayHoldBytes(p.file.Table) {
 		return
 	}
 	checkField := func(name string, column int) {
@@ -248,6 +256,17 @@ func (p joinPart) reportBinaryKeys(block *source.Block, row int, patientID strin
 	if p.patientColumn > 0 {
 		checkField(p.mapping.PatientID, p.patientColumn)
 	}
+}
+
+// haveSameValues resolves image paths, because equal text in the manifests of two directories can name two files.
+func (p joinPart) haveSameValues(first, second *joinedRow) bool {
+	isEqual := slices.EqualFunc(first.cells, second.cells, hasSameText)
+	if !isEqual || p.imageField < 0 || first.file == second.file {
+		return isEqual
+	}
+	firstPath, _ := first.file.resolveImagePath(first.cells[p.imageField])
+	secondPath, _ := second.file.resolveImagePath(second.cells[p.imageField])
+	return firstPath == secondPath || filepaths.IsSameFile(firstPath, secondPath)
 }
 
 func hasSameText(first, second source.Cell) bool { return first.String() == second.String() }
@@ -276,8 +295,12 @@ func (in *input) joinBlock(block *source.Block, encoded *encodedBlock) {
 		if file.joined == nil {
 			continue
 		}
-		for range file.fields {
+		rowFiles := slices.Repeat([]*inputFile{file}, len(block.Lines))
+		for _, located := range file.fields {
 			block.Columns = append(block.Columns, make([]source.Cell, len(block.Lines)))
+			if len(file.parts) > 1 {
+				encoded.filesByField[located.name] = rowFiles
+			}
 		}
 		var patientCells []source.Cell
 		if located, exists := in.fieldsByName[in.mapping.PatientID]; exists && located.index < firstColumn {
@@ -289,10 +312,10 @@ func (in *input) joinBlock(block *source.Block, encoded *encodedBlock) {
 				encoded.skipRow(row, IssueRoundedKey, join.Key, key.String())
 				continue
 			}
-			value := in.parseJoinKey(join.Key, key, in.fieldsByName[join.Key].file.Table)
+			value := in.parseJoinKey(join.Key, key, in.getCellFile(encoded, join.Key, row).Table)
 			match := file.joined.rowsByKey[joinKey{value: value}]
 			if patientCells != nil {
-				patientID := in.parsePatientID(patientCells[row], in.getPatientFile())
+				patientID := in.parsePatientID(patientCells[row], in.getPatientFile(encoded, row))
 				match = cmp.Or(file.joined.rowsByKey[joinKey{patientID, value}], match)
 			}
 			if match == nil || match.isAmbiguous {
@@ -300,6 +323,7 @@ func (in *input) joinBlock(block *source.Block, encoded *encodedBlock) {
 				continue
 			}
 			match.isMatched.Store(true)
+			rowFiles[row] = match.file
 			encoded.flags[row].matchedJoins |= 1 << index
 			for offset, cell := range match.cells {
 				block.Columns[firstColumn+offset][row] = cell

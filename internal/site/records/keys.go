@@ -20,7 +20,7 @@ const (
 // encodeKeys finds the patient of each record and, if records merge, its group and its rank in it.
 func (e *blockEncoder) encodeKeys(block *source.Block, encoded *encodedBlock) {
 	for row, cell := range e.getCells(block, e.mapping.PatientID) {
-		file := e.getPatientFile()
+		file := e.getPatientFile(encoded, row)
 		encoded.patientIDs = append(encoded.patientIDs, e.parsePatientID(cell, file))
 		encoded.hasAssumedID = append(encoded.hasAssumedID, e.hasUndeclaredPeriod(cell.String()))
 		if encoded.patientIDs[row] == "" {
@@ -36,7 +36,7 @@ func (e *blockEncoder) encodeKeys(block *source.Block, encoded *encodedBlock) {
 	times := make([]time.Time, len(block.Lines))
 	for row, cell := range e.getCells(block, e.mapping.OrderBy) {
 		var issue IssueKind
-		times[row], issue = e.dates.parseDate(cell, e.fieldsByName[e.mapping.OrderBy].file)
+		times[row], issue = e.dates.parseDate(cell, e.getCellFile(encoded, e.mapping.OrderBy, row))
 		if issue != "" {
 			encoded.issues.addIssue(issue, e.mapping.OrderBy, block.Lines[row], cell.String())
 		}

@@ -206,7 +206,8 @@ func (c *lossCounter) countJoinLosses(joins joinCache) (losses []JoinLosses) {
 	}
 	for _, index := range slices.Sorted(maps.Keys(tablesByJoin)) {
 		tables := tablesByJoin[index]
-		join := JoinLosses{Name: tables[0].name, HasPatientIDs: tables[0].hasPatientIDs}
+		lacksPatientIDs := func(table *joinedTable) bool { return !table.hasPatientIDs }
+		join := JoinLosses{Name: tables[0].name, HasPatientIDs: !slices.ContainsFunc(tables, lacksPatientIDs)}
 		if join.HasPatientIDs {
 			join.UnmatchedPatientCount = countUnmatchedPatients(tables)
 		}

@@ -23,12 +23,12 @@ func countSkippedPatients(files []skippedFile) (int, error) {
 	joins := joinCache{}
 	for _, file := range files {
 		in := file.input
-		err := in.readPatientIDs(file.path, joins, func(block *source.Block) {
+		err := in.readPatientIDs(file.path, joins, func(block *source.Block, encoded *encodedBlock) {
 			if in.mapping.PatientID == "" {
 				anonymousCount += len(block.Lines) + len(block.Malformed)
 			}
-			for _, cell := range in.getCells(block, in.mapping.PatientID) {
-				patientIDs[strings.Clone(in.parsePatientID(cell, in.getPatientFile()))] = struct{}{}
+			for row, cell := range in.getCells(block, in.mapping.PatientID) {
+				patientIDs[strings.Clone(in.parsePatientID(cell, in.getPatientFile(encoded, row)))] = struct{}{}
 			}
 		})
 		if err != nil && !errors.Is(err, source.ErrEmptyFile) {
@@ -40,18 +40,20 @@ func countSkippedPatients(files []skippedFile) (int, error) {
 }
 
 // readPatientIDs passes handleBlock the blocks of the file at path, with the patient ID if the mapping has one.
-func (in *input) readPatientIDs(path string, joins joinCache, handleBlock func(*source.Block)) error {
+func (in *input) readPatientIDs(path string, joins joinCache, handleBlock func(*source.Block, *encodedBlock)) error {
 	defer in.closeFiles()
 	if err := in.openPatientFields(path); err != nil {
 		return err
 	}
+	in.binaryKeys = &binaryKeyChecker{historiesByClass: map[keyClass]*keyHistory{}}
 	if err := in.loadJoins(joins, issueLog{}); err != nil {
 		return err
 	}
 	return in.files[0].ReadBlocks(listHeaderIndexes(in.files[0].fields), func(decode func() *source.Block) error {
 		block := decode()
-		in.joinBlock(block, &encodedBlock{issues: issueLog{}, flags: make([]recordFlags, len(block.Lines))})
-		handleBlock(block)
+		encoded := newEncodedBlock(block)
+		in.joinBlock(block, encoded)
+		handleBlock(block, encoded)
 		return nil
 	})
 }
