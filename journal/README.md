@@ -666,3 +666,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [idle-profile-of-release-5-finds-no-coordinator](idle-profile-of-release-5-finds-no-coordinator.md) | An idle profile of 0.5.0 does not find replaced coordinators |
 | [repeated-restore-reopens-a-renewal](repeated-restore-reopens-a-renewal.md) | A repeated restore reopens a redeemed renewal invitation |
 | [release-archive-writer-failed](release-archive-writer-failed.md) | The archive of a release could not be written |
+| [skipped-file-with-joined-patient-id](skipped-file-with-joined-patient-id.md) | A skipped file fails the read if a join supplies its patient IDs |
