@@ -10,12 +10,15 @@ refuses the layout.
 **Cause.** `HasParquetSignature` is false in both cases, and `isUnreadableFile` only opens the file.
 
 **Fix.** A file that is neither a part nor a backup is `unreadable_path` if a read of its first or last four bytes
-fails, or if it ends with Parquet's signature.
+fails, or if it ends with Parquet's signature. So is a file that begins with 512 zeros, or is shorter and has only zeros,
+if [its name may be a part's](patient-file-refuses-table.md). A DICOM file begins with only 128.
 
-**Cost.** Two more reads of each such file per listing.
+**Cost.** Three more reads of each such file per listing.
 
-**Limit.** A part without the extension `.parquet` that is empty, or has lost both signatures, is still omitted without
-an issue.
+**Limit.** A part without the extension `.parquet` that is empty, or has lost both signatures to bytes other than
+zeros, is still omitted without an issue. Hive writes empty files for empty buckets, and [images may have the names of
+parts](image-named-like-part-refused.md). With an image column, only `site check` fails.
 
-**Test.** `TestHivePartWithAZeroedHeaderIsListedOrReported`.
-`TestHivePartOfOnlyZerosIsListedOrReported` is expected to fail.
+**Tests.** `TestHivePartWithAZeroedHeaderIsListedOrReported`, `TestHivePartOfOnlyZerosIsListedOrReported`,
+`TestZeroedPartOfSparkIsReported`, `TestMarkersAndImagesAreNoZeroedParts`.
+`TestTruncatedOrOverwrittenHivePartIsListedOrReported` is expected to fail.

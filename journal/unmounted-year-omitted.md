@@ -10,10 +10,12 @@ links](broken-image-link-refused.md). 0.5.0 omits them too.
 **Cause.** `selectPartitionLinks` keeps a link only if a sibling directory has a readable part.
 
 **Fix.** One rule covers every unreadable file, unreadable directory and broken link. The input is refused only for what
-is certainly data: a name that ends in `.parquet` or `.parquet` and a codec, a `key=value` directory or link, or a
+is certainly data: a name that ends in `.parquet` or `.parquet` and a codec, a `key=value` directory or
+[link](broken-patient-partition-link-refused.md), or a
 directory that the user's pattern matches. Anything else is named in the issue `unreadable_path`, which fails
 `site check` and makes `pool evaluate` warn. With an image column it may be one patient's image, so it changes neither
-the decision nor the log of `site train`. [Without one](unreadable-year-spends-budget.md), `site train` refuses.
+the decision nor the log of `site train`. [Without one](unreadable-year-spends-budget.md), `site train` refuses
+a path that [may hold parts](patient-file-refuses-table.md).
 
 **Failed attempts.** Three fixes guessed from [a missing extension](unreadable-directory-omitted.md), [a numeric
 extension or a generated name](unreadable-part-omitted.md), and [sibling directories](broken-image-link-refused.md).

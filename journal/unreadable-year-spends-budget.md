@@ -12,9 +12,12 @@ regression from [reporting unreadable paths](unmounted-year-omitted.md), which n
 attempt, as it does for `unread_file`. `TestBrokenLinkFailsCheckButNotTrain` required the opposite for a table, and now
 makes the same assertions for scans.
 
-**Cost.** An unrelated unreadable file below a table's input directory stops `site train`, unless it has
-`--accept-issues`.
+**Cost.** An unrelated unreadable path below a table's input directory stops `site train` if it [may hold
+parts](patient-file-refuses-table.md), unless it has `--accept-issues`.
 
 **Limit.** With an image column, `site train` still continues without an unreadable `2023`, and only `site check` fails.
+0.5.0 refuses it, and also one patient's unreadable image directory. The patients in such a directory cannot be counted,
+so no comparison with noise separates the two.
 
-**Test.** `TestTrainRefusesATableWithAnUnreadableSubdirectory`.
+**Tests.** `TestTrainRefusesATableWithAnUnreadableSubdirectory`.
+`TestTrainRefusesScansWithAnUnreadableDirectoryOfManyPatients` is expected to fail.

@@ -19,14 +19,20 @@ const wildcards = "*?["
 
 // ExpandPatterns returns the files that patterns name. A pattern is the path of an existing file, a
 // directory of Parquet files, or else has the syntax of filepath.Match.
-func ExpandPatterns(patterns []string) []string {
-	paths, _, _ := listFiles(patterns)
-	return paths
+func ExpandPatterns(patterns []string) []string { return listFiles(patterns).paths }
+
+// fileListing holds the result of ExpandPatterns, and what it omits.
+type fileListing struct {
+	paths []string
+	// unreadPaths holds the Parquet files that may be parts or copies of parts.
+	unreadPaths []string
+	// unreadablePaths holds the unreadable entries without a data name, which may be one patient's images.
+	unreadablePaths []string
+	// mayOmitParts reports that one of unreadablePaths may be a part or a directory of parts.
+	mayOmitParts bool
 }
 
-// listFiles is ExpandPatterns, and also returns what it omits: the Parquet files that may be parts or copies of
-// parts, and the unreadable entries without a data name, which may be one patient's images.
-func listFiles(patterns []string) (paths, unreadPaths, unreadablePaths []string) {
+func listFiles(patterns []string) (listing fileListing) {
 	for _, pattern := range patterns {
 		isHidden := func(match string) bool {
 			return (isAuxiliary(match) && !isAuxiliary(pattern)) || isInHiddenDirectory(match, pattern)
@@ -37,22 +43,72 @@ func listFiles(patterns []string) (paths, unreadPaths, unreadablePaths []string)
 		if _, err := os.Stat(pattern); err == nil || len(matches) == 0 {
 			matches, unreadableEntries = []string{pattern}, nil
 		}
+		var paths []string
 		for _, match := range matches {
 			files, entries := listParquetFiles(match)
 			parts, others := selectParts(files)
-			paths, unreadPaths = append(paths, parts...), append(unreadPaths, others...)
+			paths, listing.unreadPaths = append(paths, parts...), append(listing.unreadPaths, others...)
 			unreadableEntries = append(unreadableEntries, entries...)
 		}
+		layout := newPartLayout(paths)
 		for _, entry := range unreadableEntries {
-			if hasDataName(entry) {
+			if hasDataName(entry) && !layout.isUnrelatedLink(entry) {
 				paths = append(paths, entry) // It fails to open, which refuses the input.
 			} else {
-				unreadablePaths = append(unreadablePaths, entry)
+				listing.unreadablePaths = append(listing.unreadablePaths, entry)
+				listing.mayOmitParts = listing.mayOmitParts || layout.mayHoldParts(entry)
+			}
+		}
+		listing.paths = append(listing.paths, paths...)
+	}
+	isListed := func(path string) bool { return slices.Contains(listing.paths, path) }
+	listing.unreadPaths = slices.DeleteFunc(listing.unreadPaths, isListed)
+	return listing
+}
+
+// partLayout describes the paths of the files that one pattern lists.
+type partLayout struct {
+	// hasOtherNames reports that a file has no Parquet extension.
+	hasOtherNames bool
+	// isAncestor holds every directory above a file, and isPartitionKey the keys of those named key=value.
+	isAncestor, isPartitionKey map[string]bool
+}
+
+func newPartLayout(paths []string) partLayout {
+	layout := partLayout{isAncestor: map[string]bool{}, isPartitionKey: map[string]bool{}}
+	for _, path := range paths {
+		layout.hasOtherNames = layout.hasOtherNames || !hasParquetExtension(path)
+		for directory := filepath.Dir(path); !layout.isAncestor[directory]; directory = filepath.Dir(directory) {
+			layout.isAncestor[directory] = true
+			if key, _, isPartition := strings.Cut(filepath.Base(directory), "="); isPartition {
+				layout.isPartitionKey[key] = true
 			}
 		}
 	}
-	unreadPaths = slices.DeleteFunc(unreadPaths, func(path string) bool { return slices.Contains(paths, path) })
-	return paths, unreadPaths, unreadablePaths
+	return layout
+}
+
+// isUnrelatedLink reports that path is a link such as images/patient_id=7: no part has its key, or is below its parent.
+func (l partLayout) isUnrelatedLink(path string) bool {
+	_, err := os.Readlink(path)
+	key, _, _ := strings.Cut(filepath.Base(path), "=")
+	return err == nil && !hasParquetExtension(path) && !l.isPartitionKey[key] && !l.isAncestor[filepath.Dir(path)]
+}
+
+// documentNamePattern matches the formats of per-patient images and documents. It omits .csv, because Spark's output
+// directories often have that extension.
+var documentNamePattern = regexp.MustCompile(
+	`(?i)\.(png|jpe?g|dcm|dicom|tiff?|bmp|gif|nii|pdf|txt|rtf|docx?|html?|xml|hl7|json|jsonl|ndjson)(\.gz)?$`,
+)
+
+// mayHoldParts reports that an unreadable path could supply records if it were restored. It follows selectParts.
+func (l partLayout) mayHoldParts(path string) bool {
+	if documentNamePattern.MatchString(path) {
+		return isDirectory(path)
+	}
+	info, err := os.Stat(path)
+	return err != nil || info.IsDir() || l.hasOtherNames || hasParquetExtension(path) ||
+		generatedNamePattern.MatchString(filepath.Base(path))
 }
 
 // partitionNamePattern matches key=value, but not a name that ends with Base64 padding.
@@ -139,6 +195,22 @@ func isUnreadableFile(path string) bool {
 	return string(signature[:]) == "PAR1"
 }
 
+// hasZeroedHeader reports that path is a regular file whose first 512 bytes are zeros. That exceeds DICOM's preamble of
+// 128 zeros. An empty file is intact: it is a marker, or an empty bucket of Hive.
+func hasZeroedHeader(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }() // It was only read.
+	var header, zeros [512]byte
+	byteCount, _ := file.ReadAt(header[:], 0) // isUnreadableFile reports read errors.
+	return byteCount > 0 && header == zeros
+}
+
 // generatedNamePattern matches the whole name that Hive, or Athena and Trino, give to a part.
 var generatedNamePattern = regexp.MustCompile(
 	`^(\d{6}_\d+(_copy_\d+)?|\d{8}_\d{6}_\d{5}_[a-z0-9]{5}_([0-9a-f-]{36}|bucket-\d+))` +
@@ -181,11 +253,12 @@ func (r *Report) AddUnreadFiles(patterns []string, joins []Join) {
 		patterns = append(slices.Clip(patterns), join.File)
 	}
 	issues := issueLog{}
-	_, unreadPaths, unreadablePaths := listFiles(patterns)
-	for _, path := range unreadPaths {
+	listing := listFiles(patterns)
+	r.MayOmitParts = listing.mayOmitParts
+	for _, path := range listing.unreadPaths {
 		issues.addIssue(IssueUnreadFile, "", 0, path)
 	}
-	for _, path := range unreadablePaths {
+	for _, path := range listing.unreadablePaths {
 		issues.addIssue(IssueUnreadablePath, "", 0, path)
 	}
 	r.Issues = append(r.Issues, issues.buildReport().Issues...)
@@ -214,6 +287,7 @@ func isUnderscorePartition(path string) bool {
 // If it cannot list path itself or finds no Parquet file, it returns path, which fails to open if it is a directory.
 func listParquetFiles(path string) (files, unreadableEntries []string) {
 	isVisited := map[string]bool{}
+	var zeroedFiles []string
 	// Links are followed last, so that a directory is read under its own name, and only once.
 	for roots := []string{path}; len(roots) > 0; roots = roots[1:] {
 		err := fs.WalkDir(os.DirFS(roots[0]), ".", func(name string, entry fs.DirEntry, err error) error {
@@ -243,6 +317,8 @@ func listParquetFiles(path string) (files, unreadableEntries []string) {
 			case isUnreadableFile(entryPath) && (isBrokenLink(entryPath) || !hasCopyName(entryPath)):
 				// A broken link may name a directory, which is read even with the name of a copy.
 				unreadableEntries = append(unreadableEntries, entryPath)
+			case hasZeroedHeader(entryPath) && !hasCopyName(entryPath):
+				zeroedFiles = append(zeroedFiles, entryPath)
 			}
 			return nil
 		})
@@ -252,6 +328,12 @@ func listParquetFiles(path string) (files, unreadableEntries []string) {
 	}
 	if files == nil {
 		return []string{path}, nil
+	}
+	layout := newPartLayout(files)
+	for _, zeroedFile := range zeroedFiles {
+		if layout.mayHoldParts(zeroedFile) {
+			unreadableEntries = append(unreadableEntries, zeroedFile)
+		}
 	}
 	return files, unreadableEntries
 }

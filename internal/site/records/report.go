@@ -246,6 +246,8 @@ type Report struct {
 	ClampedCellCount    int     `json:"clamped_cell_count"`
 	Issues              []Issue `json:"issues"`
 	Losses              Losses  `json:"-"`
+	// MayOmitParts reports that a path of IssueUnreadablePath may be a part or a directory of parts.
+	MayOmitParts bool `json:"-"`
 }
 
 type issueKey struct {

@@ -67,7 +67,7 @@ func CheckInput(input *records.Report, options Options, acceptsIssues bool) erro
 }
 
 // CheckUnreadFiles refuses an input whose directories have files that may be parts. Their names decide, and no record.
-// An unreadable path is accepted only if tableSchema has an image column, because it may be one patient's image.
+// If tableSchema has an image column, every unreadable path is accepted, because it may be one patient's image.
 func CheckUnreadFiles(input *records.Report, tableSchema *schema.Schema) error {
 	if slices.ContainsFunc(
 		input.Issues,
@@ -76,8 +76,7 @@ func CheckUnreadFiles(input *records.Report, tableSchema *schema.Schema) error {
 		return errors.New("an input directory has Parquet files that may be parts or copies; " +
 			"nothing was charged, and 'cirrus site check' with the same flags names them")
 	}
-	isUnreadablePath := func(issue records.Issue) bool { return issue.Kind == records.IssueUnreadablePath }
-	if tableSchema.ImageIndex() < 0 && slices.ContainsFunc(input.Issues, isUnreadablePath) {
+	if tableSchema.ImageIndex() < 0 && input.MayOmitParts {
 		return errors.New("the input has unreadable files, directories or links that may hold records; " +
 			"nothing was charged, and 'cirrus site check' with the same flags names them")
 	}

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/broken-patient-partition-link-refused.md.
@@ -19,5 +17,16 @@ func TestBrokenImageLinkWithAPartitionNameIsNoPart(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll("archive/7"))
 	actual := ExpandPatterns([]string{"t"})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+	require.Equal(t, expected, actual)
+	requireUnreadablePath(t, "t", "t/images/patient_id=7")
+}
+
+func TestBrokenLinkWithTheKeyOfAnotherPartitionIsRefused(t *testing.T) {
+	writeFiles(t, map[string]string{"t/2024/month=1/0.parquet": encodeParquet(t, typedRows...)})
+	require.NoError(t, os.Mkdir("t/2023", 0o700))
+	require.NoError(t, os.Symlink("unmounted", "t/2023/month=1"))
+	for _, pattern := range []string{"t", "./t/", "t/*/*/*.parquet"} {
+		_, _, err := ReadUsableFiles(labSchema, ExpandPatterns([]string{pattern}), Options{})
+		require.ErrorContains(t, err, "t/2023/month=1", pattern)
+	}
 }
