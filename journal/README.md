@@ -667,3 +667,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [repeated-restore-reopens-a-renewal](repeated-restore-reopens-a-renewal.md) | A repeated restore reopens a redeemed renewal invitation |
 | [release-archive-writer-failed](release-archive-writer-failed.md) | The archive of a release could not be written |
 | [skipped-file-with-joined-patient-id](skipped-file-with-joined-patient-id.md) | A skipped file fails the read if a join supplies its patient IDs |
+| [patient-file-refuses-table](patient-file-refuses-table.md) | One patient's unreadable image or document refuses a table |
