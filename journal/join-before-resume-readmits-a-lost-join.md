@@ -20,7 +20,7 @@ restore without archives loses that join too, it treats the key as a replaced on
 
 **Limits.** These follow from the code, and were not reproduced. A join below cluster version 4 still admits every key of its name.
 So does a second redemption of an invitation that is open in the backup, because it would otherwise exclude the member that redeemed
-it first. Run `invite --new-key` for such a member.
+it first. Run `invite --new-key` for such a member, unless [`resume` revokes its keys](used-invitation-redeemed-before-resume.md).
 
 **Tests.** `TestJoinBeforeResumeAdmitsNoKeyOfALostJoin`, `TestRepeatedRestoreTreatsNoFirstJoinAsARevocation` and
 `TestJoinBeforeResumeKeepsALostRevocation`.

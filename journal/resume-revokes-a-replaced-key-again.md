@@ -10,7 +10,10 @@ member (2 of 2 runs). With the node running, `resume` revoked nothing. This is a
 **Cause.** `findLostDecisions` keeps a lost revocation whenever a member first appears during a restore. A node that missed the
 directories in between cannot distinguish the key of the join from that of the replacement.
 
-**Workaround.** Repeat `invite --new-key`.
+**Fix.** `NeedsRecovery` skips a revocation from before the restore if the baseline records an `invite --new-key` for that member.
+The node still reports it, because the node lacks that record.
 
-**Test.** `TestNodeThatMissedAKeyReplacementDropsTheLostRevocation`, which is expected to fail. A fix in `NeedsRecovery`, where the
-baseline records the replacement, would need a test of the ledger instead.
+**Cost.** None.
+
+**Tests.** `TestResumeKeepsAKeyReplacementThatAStorageNodeMissed` and `TestKeyReplacementRepeatsOnlyARevocationFromBeforeTheRestore`.
+They replace an expected failure that required the node to drop the revocation.

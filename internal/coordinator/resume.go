@@ -150,10 +150,34 @@ func (s *Server) recoverDecisions(
 			failures[nodes[index].Name] = err
 		}
 	}
+	var lostJoins []protocol.LostDecision
 	for _, decision := range slices.Concat(decisions...) {
-		if readLocal(s, func(store kv.Reader) bool { return ledger.NeedsRecovery(store, decision) }) {
+		if readLocal(s, func(store kv.Reader) bool { return ledger.HasSecondRedemption(store, decision) }) {
+			lostJoins = append(lostJoins, decision)
+		} else if readLocal(s, func(store kv.Reader) bool { return ledger.NeedsRecovery(store, decision) }) {
 			return true, s.repeatDecision(ctx, operator, decision)
 		}
+	}
+	return s.revokeSecondRedemption(ctx, operator, lostJoins)
+}
+
+// revokeSecondRedemption revokes the keys of one member of lostJoins. It must follow the other lost decisions,
+// which determine the last active operator.
+func (s *Server) revokeSecondRedemption(
+	ctx context.Context, operator protocol.Peer, lostJoins []protocol.LostDecision,
+) (hasMore bool, _ error) {
+	for _, decision := range lostJoins {
+		if !readLocal(s, func(store kv.Reader) bool { return ledger.NeedsRecovery(store, decision) }) {
+			s.history.restoreReport.addLine("kept the last active operator, %s, although two keys redeemed its "+
+				"invitation; let another operator run 'cirrus alliance invite --new-key' for it", decision.Name)
+			continue
+		}
+		_, err := proposeCommand(ctx, s, operator, ledger.RecoverRevocation(decision.Name))
+		if err == nil {
+			s.history.restoreReport.addLine("revoked the keys of %s, because two keys redeemed its invitation; "+
+				"it needs 'cirrus alliance invite --new-key'", decision.Name)
+		}
+		return true, err
 	}
 	return false, nil
 }

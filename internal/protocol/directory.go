@@ -134,6 +134,9 @@ type Member struct {
 	// RefusedKeyDigests identify the keys whose joins a repeated restore has undone. They apply while KeyDigest
 	// is zero. The list is empty below cluster version 4.
 	RefusedKeyDigests []digest.Digest `json:"refused_key_digests,omitempty"`
+	// JoinedKeyDigests identify the keys with which the member has redeemed invitations. Only a Directory has
+	// them, from cluster version 4 and while KeyDigest is zero.
+	JoinedKeyDigests []digest.Digest `json:"joined_key_digests,omitempty"`
 	// LiftTimeMs is the time of the last lift of a site's penalties, at which storage nodes empty its inspection
 	// windows. It is zero below cluster version 4.
 	LiftTimeMs int64 `json:"lift_time_ms,omitempty"`

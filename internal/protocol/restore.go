@@ -1,6 +1,12 @@
 package protocol
 
-import "golang.org/x/mod/sumdb/tlog"
+import (
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"cirrus.example/cirrus/internal/format/digest"
+)
 
 // BackupRoute streams a consistent backup of the ledger from the leader, by GET.
 var BackupRoute = newRoute("/v1/backup", RoleOperator)
@@ -31,13 +37,20 @@ var (
 type LostDecision struct {
 	Name         string `json:"name"`
 	IsRevocation bool   `json:"is_revocation,omitempty"`
-	// IsJoin marks a member that the restored directory lacks.
+	// IsJoin marks a member that the restored directory lacks, or lists with another key.
 	IsJoin bool `json:"is_join,omitempty"`
+	// JoinedKeyDigests are those of the lost member, for IsJoin.
+	JoinedKeyDigests []digest.Digest `json:"joined_key_digests,omitempty"`
 	// IsRemoval marks a removed storage node that the restored directory has as a target.
 	IsRemoval bool `json:"is_removal,omitempty"`
 	// Revision is that of the last directory in which the node saw the decision. A ledger that was
 	// restored from that revision or a later one has undone the decision, not lost it.
 	Revision uint64 `json:"revision"`
+}
+
+// IsOtherKey reports that the keys of a lost join are known, and that keyDigest identifies none of them.
+func (d LostDecision) IsOtherKey(keyDigest digest.Digest) bool {
+	return len(d.JoinedKeyDigests) > 0 && !slices.Contains(d.JoinedKeyDigests, keyDigest)
 }
 
 // CatchUpRequest has the option of the ResumeRequest that will follow.

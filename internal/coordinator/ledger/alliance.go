@@ -94,6 +94,9 @@ func GetDirectory(store kv.Reader) *protocol.Directory {
 		KeyHistory:         GetKeyHistory(store),
 	}
 	for _, member := range members.scan(store, "") {
+		if member.KeyDigest.IsZero() && directory.HasClusterVersion(protocol.ClusterVersion4) {
+			member.JoinedKeyDigests = listJoinedKeyDigests(store, member.Name)
+		}
 		directory.Members = append(directory.Members, member)
 	}
 	for _, table := range tables.scan(store, "") {

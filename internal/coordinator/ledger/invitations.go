@@ -261,6 +261,8 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 	} else if mayReplaceLostJoin(tx, c.Name) {
 		member.KeyDigest = c.KeyDigest
 		tx.recordFirstKey(member)
+	} else {
+		tx.recordRedeemingKey(operatorKey{c.Name, c.KeyDigest})
 	}
 	tx.updateMember(member)
 	tx.recordAction(protocol.Event{Member: &member}, "joined as %s", member.Role)

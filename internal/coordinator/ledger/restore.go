@@ -98,14 +98,37 @@ func NeedsRecovery(store kv.Reader, decision protocol.LostDecision) bool {
 	case decision.IsRemoval:
 		return slices.Contains(protocol.ListNames(GetRestoredTargetNodes(store)), decision.Name) &&
 			slices.Contains(protocol.ListNames(GetDirectory(store).GetTargetNodes()), decision.Name)
+	case decision.IsJoin && isMember:
+		// Without the last active operator, nobody could resume the exchange.
+		return HasSecondRedemption(store, decision) &&
+			!slices.Equal(listActiveOperators(store), []string{decision.Name})
 	case decision.IsJoin:
-		return !isMember && needsJoinRecovery(store, decision.Name)
+		return needsJoinRecovery(store, decision.Name)
 	case !isMember:
 		return false
 	case decision.IsRevocation:
-		return member.KeyDigest != unassignedKeyDigest
+		return member.KeyDigest != unassignedKeyDigest && !hasLaterKeyReplacement(store, decision)
 	}
 	return !member.IsSuspended
+}
+
+// HasSecondRedemption reports that another key has redeemed the invitation of lostJoin during the restore,
+// and that both keys are valid.
+func HasSecondRedemption(store kv.Reader, lostJoin protocol.LostDecision) bool {
+	return lostJoin.Revision > restoredRevision.get(store) && GetMember(store, lostJoin.Name).KeyDigest.IsZero() &&
+		slices.ContainsFunc(restoreBaseline.get(store).RedeemingKeys, func(key operatorKey) bool {
+			return key.Name == lostJoin.Name && lostJoin.IsOtherKey(key.KeyDigest)
+		})
+}
+
+// hasLaterKeyReplacement reports that a ReplaceKey has repeated the lost revocation. A backup of an unresumed
+// restore keeps its baseline, whose AccessChanges may therefore precede a revocation from StartRevision on.
+func hasLaterKeyReplacement(store kv.Reader, revocation protocol.LostDecision) bool {
+	baseline := restoreBaseline.get(store)
+	return revocation.Revision < baseline.StartRevision &&
+		slices.ContainsFunc(baseline.AccessChanges, func(change accessChange) bool {
+			return change.Kind == accessKeyReplacement && change.Name == revocation.Name
+		})
 }
 
 // HasUnassignedKey reports that the named member's key is revoked, and that it has not joined with another.

@@ -41,6 +41,8 @@ type baselineRecord struct {
 	RedeemedInvitations []redeemedInvitation `cbor:",omitempty"`
 	// AccessChanges were applied since, in this order.
 	AccessChanges []accessChange `cbor:",omitempty"`
+	// RedeemingKeys have since joined as new members, with invitations of TokenDigests.
+	RedeemingKeys []operatorKey `cbor:",omitempty"`
 }
 
 type redeemedInvitation struct {
@@ -143,6 +145,10 @@ func (tx *transaction) recordFirstKey(member protocol.Member) {
 	tx.amendBaseline(func(baseline *baselineRecord) {
 		baseline.RestrictedMembers = append(baseline.RestrictedMembers, member)
 	})
+}
+
+func (tx *transaction) recordRedeemingKey(key operatorKey) {
+	tx.amendBaseline(func(baseline *baselineRecord) { baseline.RedeemingKeys = append(baseline.RedeemingKeys, key) })
 }
 
 func (tx *transaction) recordCancellationRequest(name string) {

@@ -12,8 +12,8 @@ import (
 // identifies the founding operator's own key, and only exempts that key from listUnauthorizedKeys.
 var initialKeys = newCollection[digest.Digest]("initial-key")
 
-// earlierKeys holds the keys with which each member joined before its last join, since cluster version 4. It too
-// only exempts keys from listUnauthorizedKeys.
+// earlierKeys holds the keys with which each member joined before its last join, since cluster version 4. It
+// only exempts keys from listUnauthorizedKeys and HasSecondRedemption.
 var earlierKeys = newCollection[[]digest.Digest]("earlier-key")
 
 // recordEarlierKey adds the PreviousKeyDigest of a redeemed invitation to earlierKeys, unless ReplaceKey revoked it.
@@ -26,6 +26,17 @@ func (tx *transaction) recordEarlierKey(invitation invitationRecord) {
 	if keyDigests, _ := earlierKeys.get(tx, invitation.Name); !slices.Contains(keyDigests, keyDigest) {
 		earlierKeys.set(tx, invitation.Name, append(slices.Clip(keyDigests), keyDigest))
 	}
+	tx.incrementRevision() // The directory has the result of listJoinedKeyDigests.
+}
+
+// listJoinedKeyDigests returns the named member's earlierKeys, and the key of its last join.
+func listJoinedKeyDigests(store kv.Reader, name string) []digest.Digest {
+	keyDigests, _ := earlierKeys.get(store, name)
+	invitation, _ := invitations.get(store, name)
+	if last := invitation.getJoinedKeyDigest(); !last.IsZero() && !slices.Contains(keyDigests, last) {
+		keyDigests = append(slices.Clip(keyDigests), last)
+	}
+	return keyDigests
 }
 
 func hasUnknownOperatorKey(store kv.Reader, peer protocol.Peer) bool {

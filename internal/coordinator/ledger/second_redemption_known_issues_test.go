@@ -11,7 +11,8 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/used-invitation-redeemed-before-resume.md.
+// See journal/used-invitation-redeemed-before-resume.md. A storage node that saw the join only below cluster
+// version 4 reports no JoinedKeyDigests.
 func TestSecondRedemptionBeforeResumeDoesNotHideALostJoin(t *testing.T) {
 	l := ledgertest.NewLedger(7, false)
 	applyOperatorSteps(t, l, []operatorStep{{ledgertest.Operator.Name, "founder", "invite", "deputy", "a"}})

@@ -14,8 +14,8 @@ func (s *Snapshot) findLostDecisions(next *protocol.Directory) (decisions []prot
 	addDecision := func(decision protocol.LostDecision, isNew bool) {
 		decision.Revision = s.Revision
 		index := slices.IndexFunc(s.lostDecisions, func(known protocol.LostDecision) bool {
-			known.Revision = s.Revision
-			return known == decision
+			return known.Name == decision.Name && known.IsRevocation == decision.IsRevocation &&
+				known.IsJoin == decision.IsJoin && known.IsRemoval == decision.IsRemoval
 		})
 		if isNew {
 			decisions = append(decisions, decision)
@@ -32,6 +32,10 @@ func (s *Snapshot) findLostDecisions(next *protocol.Directory) (decisions []prot
 		if isRestored || (!wasListed && next.IsRestoring) || previous.KeyDigest == member.KeyDigest {
 			addDecision(protocol.LostDecision{Name: member.Name, IsRevocation: true}, hasLostRevocation)
 		}
+		// The node may have missed every restored directory before a second redemption.
+		if lostJoin := newLostJoin(previous); isRestored && hasOtherKey(next, lostJoin) {
+			addDecision(lostJoin, true)
+		}
 		if !member.IsSuspended {
 			addDecision(
 				protocol.LostDecision{Name: member.Name},
@@ -41,14 +45,14 @@ func (s *Snapshot) findLostDecisions(next *protocol.Directory) (decisions []prot
 	}
 	// The decisions about an unlisted member apply if it joins again before the exchange is resumed.
 	for _, known := range s.lostDecisions {
-		if !isListed[known.Name] && !known.IsRemoval {
+		if (!isListed[known.Name] && !known.IsRemoval) || hasOtherKey(next, known) {
 			decisions = append(decisions, known)
 		}
 	}
 	for _, member := range s.Members {
 		isNode := member.Role == protocol.RoleCoordinator || member.Role == protocol.RoleStorage
 		if isRestored && !isListed[member.Name] && !isNode {
-			addDecision(protocol.LostDecision{Name: member.Name, IsJoin: true}, true)
+			addDecision(newLostJoin(member), true)
 			addDecision(protocol.LostDecision{Name: member.Name, IsRevocation: true}, !member.KeyDigest.IsZero())
 			addDecision(protocol.LostDecision{Name: member.Name}, member.IsSuspended)
 		}
@@ -61,9 +65,21 @@ func (s *Snapshot) findLostDecisions(next *protocol.Directory) (decisions []prot
 	return decisions
 }
 
+func newLostJoin(member protocol.Member) protocol.LostDecision {
+	return protocol.LostDecision{Name: member.Name, IsJoin: true, JoinedKeyDigests: member.JoinedKeyDigests}
+}
+
+// hasOtherKey reports that directory is unresumed, and lists a key of the member that lostJoin lacks.
+func hasOtherKey(directory *protocol.Directory, lostJoin protocol.LostDecision) bool {
+	return directory.IsRestoring && slices.ContainsFunc(directory.Members, func(member protocol.Member) bool {
+		return member.Name == lostJoin.Name && slices.ContainsFunc(member.JoinedKeyDigests, lostJoin.IsOtherKey)
+	})
+}
+
 func (s *Snapshot) listSuspendedNames(decisions []protocol.LostDecision) (names []string) {
 	for _, decision := range decisions {
-		if _, isMember := s.members[decision.Name]; isMember && !decision.IsRevocation && !decision.IsRemoval {
+		_, isMember := s.members[decision.Name]
+		if isMember && !decision.IsRevocation && !decision.IsJoin && !decision.IsRemoval {
 			names = append(names, decision.Name)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -27,4 +28,19 @@ func TestJoinBeforeResumeKeepsALostRevocation(t *testing.T) {
 	snapshot := newSnapshot(&protocol.Directory{RestoreID: 1, IsRestoring: true}, decisions)
 	rejoined := &protocol.Directory{RestoreID: 1, IsRestoring: true, Members: []protocol.Member{member}}
 	require.Equal(t, []protocol.LostDecision{revocation}, snapshot.findLostDecisions(rejoined))
+}
+
+func TestNodeReportsALostJoinWhoseNameJoinedWithAnotherKey(t *testing.T) {
+	member := protocol.Member{Peer: protocol.Peer{Name: "ada"}, JoinedKeyDigests: []digest.Digest{{7}}}
+	expected := []protocol.LostDecision{{Name: "ada", IsJoin: true, JoinedKeyDigests: member.JoinedKeyDigests}}
+	beforeRestore := newSnapshot(&protocol.Directory{Members: []protocol.Member{member}}, nil)
+	restored := &protocol.Directory{RestoreID: 1, IsRestoring: true}
+	afterRestore := newSnapshot(restored, beforeRestore.findLostDecisions(restored))
+	for _, snapshot := range []*Snapshot{beforeRestore, afterRestore} {
+		rejoined := &protocol.Directory{RestoreID: 1, IsRestoring: true, Members: []protocol.Member{member}}
+		require.Empty(t, snapshot.findLostDecisions(rejoined))
+		rejoined.Members[0].JoinedKeyDigests = []digest.Digest{{9}}
+		require.Equal(t, expected, snapshot.findLostDecisions(rejoined))
+		require.Empty(t, newSnapshot(rejoined, expected).listSuspendedNames(expected))
+	}
 }
