@@ -1,0 +1,28 @@
+package records
+
+import (
+	"image/color"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/missing-image-path-is-loaded.md.
+func TestImagePathListedAsMissingIsNotLoaded(t *testing.T) {
+	writeFiles(t, map[string]string{
+		"input.csv":    "id,image,label\n1,./0.png,normal\n2,0.png,pneumonia\n",
+		"mapping.yaml": "{missing: [0.png], columns: {image: {missing: [0.png]}}}",
+		"0.png":        encodePNG(t, color.Gray{Y: 10}),
+		"1.png":        encodePNG(t, color.Gray{Y: 200}),
+	})
+	mapping, err := LoadMapping("mapping.yaml")
+	require.NoError(t, err)
+	data, _, err := Read(scanSchema, "input.csv", Options{Mapping: mapping})
+	require.NoError(t, err)
+	require.Contains(t, formatRows(data), "1 10 normal")
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.NotContains(t, formatRows(data), "2 10 pneumonia")
+	})
+}
