@@ -668,3 +668,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [release-archive-writer-failed](release-archive-writer-failed.md) | The archive of a release could not be written |
 | [skipped-file-with-joined-patient-id](skipped-file-with-joined-patient-id.md) | A skipped file fails the read if a join supplies its patient IDs |
 | [patient-file-refuses-table](patient-file-refuses-table.md) | One patient's unreadable image or document refuses a table |
+| [encounter-path-keys-collapse](encounter-path-keys-collapse.md) | Join keys such as `P17/encounter/1` give every patient the first patient's scan |
+| [joined-file-is-not-filled-down](joined-file-is-not-filled-down.md) | Merged patient IDs in a joined manifest give every patient the first patient's second scan |
+| [missing-image-path-is-loaded](missing-image-path-is-loaded.md) | An image path that `missing` lists is loaded |
+| [shared-image-path-is-not-reported](shared-image-path-is-not-reported.md) | `site check` does not report an image file that many patients name |
