@@ -25,3 +25,4 @@ help. The cache now has 128 MiB.
 `TestRecalledCountsAgreeWithThePoolLog`, `TestRecallByReleaseIDFindsABatchOfAnOutdatedCheckpoint`,
 `TestFailedAttemptDoesNotChangeRecalledCounts`, `TestRecoveredRecallCountsARecoveredAcceptance`,
 `TestPrivacyOfficerSeesEverySanction`.
+`TestGeneratorCountsABatchWhoseSubmissionWasLost` shows the limit, and is expected to fail.

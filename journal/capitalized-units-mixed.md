@@ -15,3 +15,4 @@ No value changes.
 **Limit.** One letter, such as `C` or `F`, and `DAY` are still taken for wards.
 
 **Tests.** `TestCapitalizedMixedUnitsAreReported`, `TestConflictWithAPossibleWardIsIgnoredUnit`.
+`TestMixedUnitsThatLookLikeWardsAreReported` shows the limit, and is expected to fail.

@@ -19,3 +19,4 @@ cost or order. The site then still refuses to train and to choose a generator. T
 **Test.** `TestCorruptHeaderLeavesOtherArtifactsListed` now expects the checksum error from loading the artifact, and not from
 the listing. Also `TestCorruptHeaderActivatesNoReplacedArtifact`, `TestTrainReplacesOnlyAReferenceWhoseHeaderIsCorrupt`, and the
 other tests in `internal/site/state/artifacts_test.go`.
+`TestCorruptHeaderThatIsTheOnlyRecordOfAFitStopsTheSite` requires the refusal of the limit.

@@ -19,3 +19,4 @@ replicate must be stopped first.
 
 **Tests.** `TestDeclareLostRefusesALeaderThatAnswersTheOperator`, `TestDeclareLostProbesCoordinatorsThatTheProfileOmits`,
 `TestDeclareLostIgnoresACoordinatorOfAnotherAlliance`.
+`TestDeclareLostRefusesALeaderThatOnlyItsFollowersReach` shows the limit with scripted coordinators, and is expected to fail.

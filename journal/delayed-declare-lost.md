@@ -25,3 +25,5 @@ interrupted, or reported an unknown outcome, can still take effect while the nam
 **Tests.** `TestDelayedCopyOfARefusedDeclarationHasNoEffect` delivers the request that the refused command really sent. It replaces a
 simulation test whose "copy" was a second call, which no rule could distinguish from the operator's valid repeat.
 `TestDeclarationThatIsRefusedAfterItsDryRunHasAnUnknownOutcome`.
+`TestRefusedRepeatEndsAnInterruptedDeclaration` is expected to fail: an interrupted command takes effect even after its repeat was
+refused.

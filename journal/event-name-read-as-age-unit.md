@@ -13,3 +13,4 @@ number and a unit. Expecting only years would refuse `age_at_onset_month (months
 **Limit.** Such a column accepts both units without conversion or an issue, as in 0.5.0.
 
 **Tests.** `TestAgeAtANamedDayAcceptsYears`, `TestAmbiguousAgeUnitIsAccepted`.
+`TestAgeAtANamedDayHasOneUnit` shows the limit, and is expected to fail. Both units in one export are reported as `mixed_units`.

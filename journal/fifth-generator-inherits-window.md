@@ -12,3 +12,4 @@ for every block.
 **Limit.** Generators that share a window before it fails still share its failure.
 
 **Test.** `TestFifthGeneratorIsNotBlockedForTheRowsOfTheFourth`.
+`TestGeneratorIsNotBlockedForTheRowsOfASharedWindow` shows the limit, and is expected to fail.

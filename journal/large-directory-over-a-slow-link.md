@@ -29,3 +29,5 @@ for an attempt. A reader's background refresh allows 2 s.
 
 **Tests.** `TestTrackerFollowsTheDirectoryOverASlowLink`, `TestTrackerCopiesTheDirectoryOverASlowLink` and
 `TestSlowLeaderAndSlowPeerDoNotDelayASuspension`.
+`TestTrackerRefreshesTheDirectoryOverASlowLink` and `TestMemberGetsTheDirectoryOverASlowLink` show the first two limits, and are
+expected to fail.

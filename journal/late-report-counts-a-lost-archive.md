@@ -20,3 +20,5 @@ them. Both checks count only those. Asking the nodes again would not do, because
 archive that the empty node has since copied, so the replacement must run during it.
 
 **Tests.** `TestEmptyDiskDoesNotCountTowardALateMembership` and `TestRemovedNodeDoesNotCountTowardALateMembership`.
+`TestRepeatedRestoreDoesNotCountTheArchiveThatAnEmptyDiskCopied` is expected to fail: after a repeated restore, `resume` keeps the
+pool ID and loses an acknowledged join.

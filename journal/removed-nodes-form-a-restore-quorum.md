@@ -33,3 +33,5 @@ the backup. A removed node that answers at the address of a current node counts 
 `TestProfileOlderThanTheBackupKeepsThePoolID`, `TestProfileOfAnotherCoordinatorBlocksResumeUntilAnotherRestore` and
 `TestRemovedStorageNodesFormNoRestoreQuorumWithAProfileAsOldAsTheBackup`. The last one first stopped the coordinator before any
 archive held the join, which no restore can recover. It now waits for the replacement's archive.
+`TestRemovedNodeAtTheAddressOfItsReplacementFormsNoRestoreQuorum` is expected to fail: the restore serves a suspended member. With
+one storage node, `resume` still refused.

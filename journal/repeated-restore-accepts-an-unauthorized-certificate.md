@@ -23,7 +23,7 @@ The founder may redeem the unauthorized invitation itself, so to refuse every su
 redeemed an unauthorized `invite --new-key` without that signature and kept no copy of its earlier key: it had lost its
 directory, or [ran `join` of 0.5.0](repeated-restore-locks-out-a-join-of-release-5.md). The ledger cannot tell that from a theft.
 
-**Limits.** These follow from the code, and were not reproduced.
+**Limits.** These were reproduced only in unit tests.
 
 - Nothing is refused for a founder that sent no command at version 4, neither in the archive nor before the join.
 - Storage nodes do not report a lost refusal, so a later restore without any archive that has it admits the key again.
@@ -32,3 +32,5 @@ directory, or [ran `join` of 0.5.0](repeated-restore-locks-out-a-join-of-release
 `TestRepeatedRestoreRefusesNoKeyOfTheOperatorItself`,
 `TestRepeatedRestoreAdmitsAnUnauthorizedReplacementOnlyForTheHolderOfThePreviousKey` and
 `TestOperatorCannotRenewItsCertificateForAnotherKey`.
+`TestRepeatedRestoreRefusesAnUnauthorizedKeyOfAnInactiveFounder` and `TestNodeReportsARefusedKeyThatARestoreLost` show the limits,
+and are expected to fail.

@@ -18,3 +18,4 @@ admits counts as the member's own. `resume` names each member with a refused key
 to the same state. The ledger cannot distinguish such a key from an unauthorized one, so it is still refused. Use the newer directory.
 
 **Test.** `TestRepeatedRestoreKeepsAKeyThatWasValidBeforeItsRenewal`.
+`TestRepeatedRestoreKeepsAKeyRenewedBeforeClusterVersion4` shows the limit, and is expected to fail.

@@ -18,3 +18,4 @@ is rounded, the record that the row belongs to is unknown; it is unmatched and g
 **Cost.** Large floating-point keys are unusable even where no two collide. Export them as integers or text.
 
 **Tests.** `TestRoundedKeysMatchNothing`, `TestLargeIntegerKeysMatchExactly`.
+`TestRoundedJoinKeysAreNotTrainedOn` shows the limit, and is expected to fail.

@@ -15,3 +15,4 @@ number of them. Only the limits on joins and on usable patients then apply to `s
 
 **Tests.** `TestPatientWithOnlyRoundedKeysCountsAsUnusable`, `TestRoundedKeysCountEachPatientOnce`,
 `TestRoundedKeyWithoutAPatientIDAddsNoPatient`.
+`TestRoundedJoinKeysAreNotTrainedOn` shows the limit, and is expected to fail.

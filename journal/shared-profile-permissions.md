@@ -23,3 +23,4 @@ permissions keep other users from these files.
 saved the coordinators' addresses in it. Root's commands [keep that owner](root-command-locks-profile.md).
 
 **Test.** `TestNewProfileFilesAreReadableByTheUsersOfTheKey`, `TestOnlyPublicFilesOfASharedProfileAreReadableByOthers`.
+`TestSavedProfileStaysReadableByItsGroup` shows the limit, and is expected to fail.

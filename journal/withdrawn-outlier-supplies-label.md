@@ -17,3 +17,4 @@ result, is reported as `ambiguous_withdrawal`. Readable results of that minute a
 **Limit.** `999` and `999.0` differ, so that match is only reported. The withdrawn value keeps its own issue, such as `out_of_range`.
 
 **Tests.** `TestWithdrawnRecordOutsideTheRangeSuppliesNoLabel`, `TestUnreadableResultIsWithdrawnByItsText`.
+`TestWithdrawalMatchesAnOutlierInAnotherNumberFormat` shows the limit, and is expected to fail.

@@ -24,3 +24,4 @@ such patients or give them the default label. A withdrawal with another time or 
 
 **Tests.** `TestWithdrawnResultIsNotUsed`, `TestWithdrawnRecordSuppliesNoLabel`, `TestOtherFieldsPreferRecordsThatAreNotWithdrawn`,
 `TestRecordWithARemainingValueSuppliesItsFields`.
+`TestWithdrawalWithAnotherTimeOrValueIsAppliedOrReported` is expected to fail.

@@ -16,3 +16,4 @@ rows.
 **Cost.** Such a worksheet is loaded whole.
 
 **Tests.** `TestStoredZeroIsUsedIfItsRowConfirmsIt`.
+`TestStoredZeroOfAnyFormulaKeepsItsRow` is expected to fail.

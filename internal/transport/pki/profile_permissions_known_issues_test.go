@@ -1,0 +1,25 @@
+package pki
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/shared-profile-permissions.md.
+func TestSavedProfileStaysReadableByItsGroup(t *testing.T) {
+	_, loadMember := createTestAlliance(t)
+	member := loadMember(OperatorName)
+	path := filepath.Join(member.Directory, profileFile)
+	require.NoError(t, os.Chmod(GetKeyPath(member.Directory), 0o640))
+	require.NoError(t, os.Chmod(path, 0o640))
+
+	require.NoError(t, SaveProfile(member.Directory, member.Profile))
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "-rw-r-----", info.Mode().String()) })
+}
