@@ -25,3 +25,4 @@ in an alliance founded before 0.6.0, so the operator must copy it from a member'
 
 **Test.** `TestResumeKeepsTheKeyOfANewPoolIDAfterARetirement`, `TestGetPoolKeyUsesAMembersKeyOnlyAfterARetirement`,
 `TestResumeUsesTheOperatorsKeyForAPoolIDFromTheCatalogs` and `TestPoolIDAfterARetirementHasATrustedKey`.
+`TestResumeWithAnOldProfilePrintsTheMembersPoolKey` shows the limit, and is expected to fail.
