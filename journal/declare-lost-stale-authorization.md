@@ -14,7 +14,8 @@ accepts it. That state is written without a sync, so after a kill it can lack th
 
 **Still open.** A coordinator that had not applied the revocation still obeys the revoked key.
 
-**Tests.** `TestEveryReplicaSyncsTheStateOfASelectedCommand`. `TestSuspendedOperatorCannotDeclareACoordinatorLost` is expected to fail.
+**Tests.** `TestEveryReplicaSyncsTheStateOfASelectedCommand` and `TestKilledCoordinatorKeepsAnAppliedSuspension`.
+`TestSuspendedOperatorCannotDeclareACoordinatorLost` is expected to fail.
 In it, one coordinator of five is stopped during the suspension.
 
 **Tried and undone.** A recovering coordinator authorized from the
