@@ -23,12 +23,21 @@ A first attempt waited only for the end of the drain. It missed the commands tha
 **Cost.** One more command, and about one poll (2 s) more for each removal. A removal waits for a replacement that has not started,
 even in an empty pool. That of a running node waits while most remaining nodes cannot write their archives or catalogs.
 
-**Limits.**
-- The leader still stops waiting for an archive 3 s after its last poll. If most remaining nodes stall just after they have caught up,
-  `remove-node` succeeds although they lack `finish-removal` and the commands of about the last 2 s before it.
-- A drained node that is only unreachable counts as dead.
-- A removal that ends below cluster version 4 does not wait.
+**Second fix.** `remove-node` still succeeded if most remaining nodes stalled just after they had caught up, because the leader stops
+waiting for an archive 3 s after its last poll. It also did while most of them were silent and the drained node was only unreachable,
+which the leader cannot tell from dead. Both showed with four storage nodes and `SIGSTOP` (one run each, without a restore).
+
+`remove-node` and its repeat now end with `confirm-archives`. That succeeds once at least half of the remaining nodes, and so one of
+every majority, have synced every earlier command. Otherwise the command exits 1 after 30 s, names the nodes, and says to keep the disk.
+The ledger has removed the node by then, so a repeat succeeds once enough of the others run or are removed too. The cost is one
+more call, and that exit status for a dead node while most remaining nodes are down.
+
+**Still open.** A removal that ends below cluster version 4 does not wait. Its ledger rule must replay unchanged, and `confirm-archives`
+cannot replace the wait: a leader of 0.5.0 lacks the call, and a storage node of 0.5.0 reports no sync. A weaker check of each node's
+status was not tried. Keep the disk until `alliance status` succeeds.
 
 **Tests.** `TestRemoveNodeWaitsUntilARemainingNodeHasAnArchive`, `TestFinishRemovalNeedsTheDrainOfItsStorageEpoch`,
 `TestDeadStorageNodeIsRemovableWithoutARemainingMajority`. `TestRestoreFromABackupAsksTheStorageNodesOfTheProfile` passes
 144 of 144 runs, 36 at a time, without the wait.
+The second fix has `TestRemoveNodeFailsIfTheRemainingNodesStallAfterTheyCatchUp` and
+`TestRemoveNodeFailsForAnUnreachableNodeWhileMostArchivesLag`. `TestRemoveNodeBelowClusterVersion4KeepsTheOnlyArchive` is expected to fail.

@@ -201,11 +201,26 @@ func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 	if _, err := rpc.CallLeader(ctx, operator, protocol.GetKeyStatus, protocol.Empty{}); err != nil {
 		return fmt.Errorf("%s is drained, but a restore can undo that until this command succeeds: %w", name, err)
 	}
+	return confirmRemainingArchives(ctx, operator, name, directory.ClusterVersion)
+}
+
+// confirmRemainingArchives fails while a restore may need the archive of the removed storage node name.
+// Below ClusterVersion4, the nodes may run a release that reports no sync.
+func confirmRemainingArchives(
+	ctx context.Context, operator *rpc.Client, name string, version protocol.ClusterVersion,
+) error {
+	if version < protocol.ClusterVersion4 {
+		return nil
+	}
+	if _, err := rpc.CallLeader(ctx, operator, protocol.ConfirmArchives, protocol.Empty{}); err != nil {
+		return fmt.Errorf("%s is removed, but keep its disk until a repeat of this command succeeds: %w", name, err)
+	}
 	return nil
 }
 
 // isNodeRemoved reports that name, which the directory lacks, belongs to a removed node. It returns false
 // while a restore waits for archives, because the leader then refuses GetStatus.
+// For a storage node, it also returns the error of confirmRemainingArchives.
 func isNodeRemoved(ctx context.Context, operator *rpc.Client, name string, isRestoring bool) (bool, error) {
 	statusContext := ctx
 	if isRestoring {
@@ -217,8 +232,13 @@ func isNodeRemoved(ctx context.Context, operator *rpc.Client, name string, isRes
 	switch {
 	case err != nil && isRestoring:
 		return false, ctx.Err()
-	case err != nil || slices.Contains(status.RemovedStorageNodes, name):
-		return err == nil, err
+	case err != nil:
+		return false, err
+	case slices.Contains(status.RemovedStorageNodes, name):
+		if isRestoring {
+			return true, nil // Resume waits for the archives.
+		}
+		return true, confirmRemainingArchives(ctx, operator, name, status.ClusterVersion)
 	}
 	// The replication group keeps the removed coordinators' names, and accepts a repeat for those only.
 	_, err = rpc.CallLeader(ctx, operator, protocol.RemoveCoordinator, protocol.Node{Name: name})

@@ -46,6 +46,7 @@ func (s *Server) registerRoutes() {
 	// history.go
 	rpc.Handle(s.router, protocol.PollArchive, s.pollArchive)
 	rpc.Handle(s.router, protocol.GetArchiveFrame, s.getArchiveFrame)
+	rpc.Handle(s.router, protocol.ConfirmArchives, s.confirmArchives)
 	s.router.HandleRoute(http.MethodGet, protocol.ArchiveSnapshotRoute, s.serveArchiveSnapshot)
 
 	// keys.go

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ import (
 const (
 	removalPollInterval   = 50 * time.Millisecond
 	removalSurveyInterval = time.Second
+	// archiveConfirmationTimeout is below the timeout of a caller's attempt, so that the refusal reaches it.
+	archiveConfirmationTimeout = 2 * protocol.PollTimeout
 )
 
 // pendingRemoval is a migration that has moved every shard off drainedNodes.
@@ -125,4 +128,27 @@ func (s *Server) canWaiveMajority(d *driver, removal *pendingRemoval, laggingNam
 		}
 	}
 	return slices.Contains(callErrors, nil) && d.ctx.Err() == nil
+}
+
+// confirmArchives serves protocol.ConfirmArchives. Unlike waitForAgreement, it waives no node that has stopped polling.
+func (s *Server) confirmArchives(ctx context.Context, _ protocol.Peer, empty protocol.Empty) (protocol.Empty, error) {
+	ctx, cancel := context.WithTimeout(ctx, archiveConfirmationTimeout)
+	defer cancel()
+	d, err := s.confirmLeadership(ctx)
+	if err != nil {
+		return empty, err
+	}
+	nodes := readLocal(s, ledger.GetDirectory).StorageNodes
+	removal := &pendingRemoval{remainingNodes: nodes, archiveIndex: s.replica.GetAppliedIndex()}
+	for {
+		laggingNames := d.listLaggingNodes(removal)
+		if 2*len(laggingNames) <= len(nodes) {
+			return empty, nil
+		}
+		if rpc.Sleep(ctx, removalPollInterval) != nil {
+			return empty, protocol.NewError(protocol.CodeUnavailable,
+				"the archives of the storage nodes %v lack the last commands; start, repair or remove those nodes",
+				laggingNames)
+		}
+	}
 }

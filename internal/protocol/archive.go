@@ -15,6 +15,9 @@ var (
 	// FindArchiveLeader returns the leader that a storage node's archive follows, or the zero value if
 	// that one no longer serves.
 	FindArchiveLeader = newEndpoint[Empty, Leader]("find-archive-leader", RoleCoordinator)
+	// ConfirmArchives succeeds once every majority of the storage nodes includes an archive that has synced the
+	// commands committed before the call. A leader of ClusterVersion4 serves it.
+	ConfirmArchives = newEndpoint[Empty, Empty]("confirm-archives", RoleOperator)
 )
 
 // ArchivePosition identifies a committed entry of the replicated log. The zero value precedes all.
