@@ -23,7 +23,8 @@ func pollUntilRemoval(t *testing.T, c *coordinatortest.Cluster, removedName stri
 	for {
 		end := fetchSnapshotEnd(t, c, nodes[0])
 		// GetStatus reads the ledger, whereas the cached directory can be older than end.
-		if len(coordinatortest.Call(t, c.OperatorClient, protocol.GetStatus, protocol.Empty{}).RemovedStorageNodes) > 0 {
+		status := coordinatortest.Call(t, c.OperatorClient, protocol.GetStatus, protocol.Empty{})
+		if len(status.RemovedStorageNodes) > 0 {
 			return
 		}
 		poll := protocol.ArchiveRequest{Archive: end, SyncedIndex: end.Index, IsImmediate: true}

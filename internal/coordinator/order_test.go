@@ -147,7 +147,7 @@ func TestEveryOperatorRouteIsOrderedOrCannotUndoAnother(t *testing.T) {
 		"catch-up", "restore-tile",
 		// The first is filed under its own digest. The second is valid only while the named voters are silent.
 		"store-secrets", "declare-lost",
-		"backup", "count-tiles",
+		"backup", "count-tiles", "confirm-archives",
 	}
 	for _, route := range protocol.ListRoutes() {
 		name := strings.TrimPrefix(route.Path, "/v1/")
