@@ -33,9 +33,6 @@ the backup. A removed node that answers at the address of a current node counts 
 `TestProfileOlderThanTheBackupKeepsThePoolID`, `TestProfileOfAnotherCoordinatorBlocksResumeUntilAnotherRestore` and
 `TestRemovedStorageNodesFormNoRestoreQuorumWithAProfileAsOldAsTheBackup`. The last one first stopped the coordinator before any
 archive held the join, which no restore can recover. It now waits for the replacement's archive.
-<<<<<<< HEAD
+It also accepts a second restore, so `TestRestoreGivesUnlistedStorageNodesASecondToCall` covers the wait of 1 s.
 `TestRemovedNodeAtTheAddressOfItsReplacementFormsNoRestoreQuorum` is expected to fail: the restore serves a suspended member. With
 one storage node, `resume` still refused.
-=======
-It also accepts a second restore, so `TestRestoreGivesUnlistedStorageNodesASecondToCall` covers the wait of 1 s.
->>>>>>> 0bd9ac54 (Test the directory sync and the restore's report delay)
