@@ -1,0 +1,19 @@
+package records
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/part-with-document-extension-omitted.md.
+func TestDamagedPartWithTheExtensionOfReadablePartsMayHoldRecords(t *testing.T) {
+	content := encodeParquet(t, typedRows...)
+	writeFiles(t, map[string]string{"t/2024.json": content, "t/2023.json": "\x00\x00\x00\x00" + content[4:]})
+	require.Contains(t, ExpandPatterns([]string{"t"}), "t/2024.json")
+	var report Report
+	report.AddUnreadFiles([]string{"t"}, nil)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.True(t, report.MayOmitParts) })
+}
