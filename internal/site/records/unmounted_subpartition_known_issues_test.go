@@ -1,0 +1,19 @@
+package records
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/unmounted-subpartition-omitted.md.
+func TestBrokenPartitionLinkInsideAKnownPartitionIsRefused(t *testing.T) {
+	writeFiles(t, map[string]string{"t/year=2023/0.parquet": encodeParquet(t, typedRows...)})
+	require.NoError(t, os.Mkdir("t/year=2024", 0o700))
+	require.NoError(t, os.Symlink("unmounted", "t/year=2024/month=1"))
+	_, _, err := ReadUsableFiles(labSchema, ExpandPatterns([]string{"t"}), Options{})
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.ErrorContains(t, err, "t/year=2024/month=1") })
+}
