@@ -1,0 +1,22 @@
+package records
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/orc-partition-omitted.md.
+func TestORCPartitionOfAHiveTableIsListedOrReported(t *testing.T) {
+	writeFiles(t, map[string]string{
+		"t/year=2023/000000_0": encodeParquet(t, typedRows...),
+		"t/year=2022/000000_0": "ORC stripes and footer ORC\x17",
+	})
+	patterns := []string{"t"}
+	var report Report
+	report.AddUnreadFiles(patterns, nil)
+	entryCount := len(ExpandPatterns(patterns)) + len(report.Issues)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 2, entryCount) })
+}
