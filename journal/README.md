@@ -672,3 +672,12 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [joined-file-is-not-filled-down](joined-file-is-not-filled-down.md) | Merged patient IDs in a joined manifest give every patient the first patient's second scan |
 | [missing-image-path-is-loaded](missing-image-path-is-loaded.md) | An image path that `missing` lists is loaded |
 | [shared-image-path-is-not-reported](shared-image-path-is-not-reported.md) | `site check` does not report an image file that many patients name |
+| [black-image-refuses-table](black-image-refuses-table.md) | One patient's intact image with a black border refuses a table |
+| [certain-refusal-has-zero-chance](certain-refusal-has-zero-chance.md) | `site check` gives a certain refusal a chance of 0% |
+| [forced-retirement-locks-out-storage](forced-retirement-locks-out-storage.md) | `retire-keys --force` stops the exchange if the leader cannot connect to the storage nodes |
+| [full-disk-has-no-checkpoint-after-rotation](full-disk-has-no-checkpoint-after-rotation.md) | A full storage node opens no pinned version after a key rotation |
+| [orc-partition-omitted](orc-partition-omitted.md) | A Hive table's ORC partition is omitted without an issue |
+| [part-with-document-extension-omitted](part-with-document-extension-omitted.md) | A table trains without an unreadable part that has a document's extension |
+| [refused-link-stops-migration](refused-link-stops-migration.md) | One refused link stops a migration, and `remove-node` advises recalling intact batches |
+| [removal-leaves-no-writable-majority](removal-leaves-no-writable-majority.md) | `remove-node` stops publishing while two storage nodes are partitioned or full |
+| [unmounted-subpartition-omitted](unmounted-subpartition-omitted.md) | Scans train without a partition whose subpartitions are unmounted |
