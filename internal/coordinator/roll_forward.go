@@ -179,6 +179,10 @@ func (s *Server) repeatRestrictions(store kv.ReadWriter, superseded ledger.Super
 	for _, name := range ledger.RepeatCancellations(store, time.Now().UnixMilli(), superseded) {
 		s.history.restoreReport.addLine("cancelled the invitation of %s again; it needs a new one to join", name)
 	}
+	for _, name := range ledger.RepeatRenewals(store, time.Now().UnixMilli(), superseded) {
+		s.history.restoreReport.addLine(
+			"cancelled the invitation that %s redeemed during the earlier restore; it needs a new one", name)
+	}
 	if exemptName != "" {
 		s.history.restoreReport.addLine(
 			"undid the suspension or revocation of %s, because an archive has no other active operator", exemptName)
@@ -274,9 +278,14 @@ func (s *Server) waiveArchives(ctx context.Context, failures nodeFailures) error
 	for _, description := range failures.describe() {
 		s.history.restoreReport.addLine("did not replay the archive of %s", description)
 	}
+	newerMemberships := s.listNewerMemberships()
+	if readLocal(s, func(store kv.Reader) bool { return failures.canHideCommand(store, newerMemberships) }) {
+		s.history.restoreReport.addLine("may have lost suspensions, key revocations, recalls, caps and other " +
+			"commands that only those archives hold, and reopened used or cancelled invitations; " +
+			"check 'cirrus alliance members', and repeat the lost commands")
+	}
 	outcome := s.buildRestoreOutcome()
 	outcome.HasWaivedArchives = true
-	newerMemberships := s.listNewerMemberships()
 	return s.replica.WaiveArchives(func(store kv.ReadWriter) []protocol.Node {
 		if failures.canHideCommand(store, newerMemberships) {
 			// These nodes will copy the restored ledger, and then show no problem.

@@ -77,6 +77,35 @@ func RepeatCancellations(store kv.ReadWriter, timeMs int64, superseded Supersede
 	return names
 }
 
+// RepeatRenewals follows RepeatCancellations, and ends each open renewal invitation that was redeemed during
+// superseded. If the member admits the key of that join, it records the redemption, so that a last operator that
+// lost the response can repeat the join. It cancels the other invitations, and returns their names.
+func RepeatRenewals(store kv.ReadWriter, timeMs int64, superseded SupersededRestore) (cancelledNames []string) {
+	tx := &transaction{ReadWriter: store, timeMs: timeMs, result: new(Result)}
+	for _, change := range superseded.AccessChanges {
+		invitation, _ := invitations.get(tx, change.Name)
+		isOpenRenewal := invitation.IsRenewal && invitation.ExpiryMs != 0 && invitation.KeyDigest.IsZero()
+		if change.Kind != accessJoin || !isOpenRenewal || invitation.TokenDigest != change.TokenDigest {
+			continue
+		}
+		member := GetMember(tx, change.Name)
+		if invitation.AllowsNewKey || member.IsSuspended || member.CheckKey(change.Issuer.KeyDigest) != nil {
+			// CancelInvitation would make a further restore cancel an invitation with another token too.
+			invitation.ExpiryMs = 0
+			cancelledNames = append(cancelledNames, change.Name)
+			tx.recordAction(protocol.Event{},
+				"cancelled the invitation that %s redeemed during the previous restore", change.Name)
+		} else {
+			invitation.KeyDigest = change.Issuer.KeyDigest
+			tx.recordEarlierKey(invitation)
+			tx.recordAction(protocol.Event{},
+				"admitted the key with which %s joined during the previous restore", change.Name)
+		}
+		invitations.set(tx, change.Name, invitation)
+	}
+	return cancelledNames
+}
+
 // listRedeemedNames returns the CancelledNames whose invitation was redeemed in the history of store. Only a
 // suspension can exclude the holder of such an invitation.
 func (s SupersededRestore) listRedeemedNames(store kv.Reader) (names []string) {

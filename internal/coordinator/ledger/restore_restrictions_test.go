@@ -20,6 +20,7 @@ func replaceRestore(restored, archive *ledgertest.Ledger) (repeated []protocol.L
 	ledger.SupersedeRestore(archive, superseded)
 	repeated, exemptName = ledger.RepeatRestrictions(archive, archive.TimeMs, superseded, ledgertest.Operator.Name)
 	ledger.RepeatCancellations(archive, archive.TimeMs, superseded)
+	ledger.RepeatRenewals(archive, archive.TimeMs, superseded)
 	return repeated, exemptName
 }
 
