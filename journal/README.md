@@ -681,3 +681,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [refused-link-stops-migration](refused-link-stops-migration.md) | One refused link stops a migration, and `remove-node` advises recalling intact batches |
 | [removal-leaves-no-writable-majority](removal-leaves-no-writable-majority.md) | `remove-node` stops publishing while two storage nodes are partitioned or full |
 | [unmounted-subpartition-omitted](unmounted-subpartition-omitted.md) | Scans train without a partition whose subpartitions are unmounted |
+| [waived-archives-lose-suspensions](waived-archives-lose-suspensions.md) | A resume without the archives loses suspensions |
