@@ -11,6 +11,8 @@ none of these layouts, but trains `labs.parquet` beside the mask `masks/100007_1
 **Cause.** If one part lacks the extension `.parquet`, `mayHoldParts` accepts every name outside `documentNamePattern`. Raw
 pixel files and disc images begin with 512 zeros.
 
-**Fix.** None yet. A zeroed file could count only if it has a generated name, or the extension of a readable part.
+**Fix.** A zeroed file counts only if it has two of a part's extension, generated name and directory.
 
-**Test.** `TestIntactFileWithLeadingZerosIsNoZeroedPart` is expected to fail.
+**Cost.** A zeroed part with only one of them is omitted, like [an empty one](damaged-hive-part-omitted.md).
+
+**Test.** `TestIntactFileWithLeadingZerosIsNoZeroedPart`.

@@ -8,6 +8,6 @@ the export. 0.5.0 refuses every directory without a `.parquet` file.
 
 **Cause.** As for [overwritten parts](damaged-hive-part-omitted.md), `listParquetFiles` ignores a file without Parquet's signature.
 
-**Fix.** None yet. A file that may be a part and begins with `ORC` could be reported.
+**Fix.** A file that [resembles a part](black-image-refuses-table.md) and begins with `ORC` is an `unreadable_path`, at no further read.
 
-**Test.** `TestORCPartitionOfAHiveTableIsListedOrReported` is expected to fail.
+**Test.** `TestORCPartitionOfAHiveTableIsListedOrReported`.

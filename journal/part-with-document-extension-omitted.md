@@ -10,6 +10,8 @@ from [accepting patients' files](patient-file-refuses-table.md). 0.5.0 refuses a
 **Cause.** `mayHoldParts` decides from `documentNamePattern` first, although `selectParts` reads any extension. `isDirectory`
 is false for a directory whose parent cannot be searched.
 
-**Fix.** None yet. The exemption could exclude the extensions of readable parts, and entries that the listing reports as directories.
+**Fix.** The exemption excludes the extensions of readable parts.
 
-**Test.** `TestDamagedPartWithTheExtensionOfReadablePartsMayHoldRecords` is expected to fail.
+**Limit.** A directory with a document's extension, whose parent cannot be searched, still only fails `site check`.
+
+**Test.** `TestDamagedPartWithTheExtensionOfReadablePartsMayHoldRecords`.

@@ -8,6 +8,6 @@ links](broken-patient-partition-link-refused.md). 0.5.0 omits the partition with
 
 **Cause.** `isUnrelatedLink` compares only the link's own key, although its parent has the key of a readable partition.
 
-**Fix.** None yet. A link could also count as related if its parent has such a key.
+**Fix.** A link also counts as related if its parent has such a key.
 
-**Test.** `TestBrokenPartitionLinkInsideAKnownPartitionIsRefused` is expected to fail.
+**Test.** `TestBrokenPartitionLinkInsideAKnownPartitionIsRefused`.

@@ -72,11 +72,15 @@ type partLayout struct {
 	hasOtherNames bool
 	// isAncestor holds every directory above a file, and isPartitionKey the keys of those named key=value.
 	isAncestor, isPartitionKey map[string]bool
+	isPartExtension            map[string]bool
 }
 
 func newPartLayout(paths []string) partLayout {
-	layout := partLayout{isAncestor: map[string]bool{}, isPartitionKey: map[string]bool{}}
+	layout := partLayout{
+		isAncestor: map[string]bool{}, isPartitionKey: map[string]bool{}, isPartExtension: map[string]bool{},
+	}
 	for _, path := range paths {
+		layout.isPartExtension[filepath.Ext(path)] = true
 		layout.hasOtherNames = layout.hasOtherNames || !hasParquetExtension(path)
 		for directory := filepath.Dir(path); !layout.isAncestor[directory]; directory = filepath.Dir(directory) {
 			layout.isAncestor[directory] = true
@@ -88,11 +92,28 @@ func newPartLayout(paths []string) partLayout {
 	return layout
 }
 
-// isUnrelatedLink reports that path is a link such as images/patient_id=7: no part has its key, or is below its parent.
+// isInPartDirectory reports that the parent of path is above a part, or has the key of a part's partition.
+func (l partLayout) isInPartDirectory(path string) bool {
+	key, _, isPartition := strings.Cut(filepath.Base(filepath.Dir(path)), "=")
+	return l.isAncestor[filepath.Dir(path)] || (isPartition && l.isPartitionKey[key])
+}
+
+// resemblesPart needs two of a part's extension, name and directory, because a patient's raw image may have one.
+func (l partLayout) resemblesPart(path string) bool {
+	hasPartExtension := l.isPartExtension[filepath.Ext(path)]
+	name := filepath.Base(path)
+	hasGeneratedName := generatedNamePattern.MatchString(name) || strings.HasPrefix(name, "part-")
+	if l.isInPartDirectory(path) {
+		return hasPartExtension || hasGeneratedName
+	}
+	return hasPartExtension && hasGeneratedName
+}
+
+// isUnrelatedLink reports that path is a link such as images/patient_id=7, with no part's key or directory.
 func (l partLayout) isUnrelatedLink(path string) bool {
 	_, err := os.Readlink(path)
 	key, _, _ := strings.Cut(filepath.Base(path), "=")
-	return err == nil && !hasParquetExtension(path) && !l.isPartitionKey[key] && !l.isAncestor[filepath.Dir(path)]
+	return err == nil && !hasParquetExtension(path) && !l.isPartitionKey[key] && !l.isInPartDirectory(path)
 }
 
 // documentNamePattern matches the formats of per-patient images and documents. It omits .csv, because Spark's output
@@ -103,7 +124,7 @@ var documentNamePattern = regexp.MustCompile(
 
 // mayHoldParts reports that an unreadable path could supply records if it were restored. It follows selectParts.
 func (l partLayout) mayHoldParts(path string) bool {
-	if documentNamePattern.MatchString(path) {
+	if documentNamePattern.MatchString(path) && !l.isPartExtension[filepath.Ext(path)] {
 		return isDirectory(path)
 	}
 	info, err := os.Stat(path)
@@ -195,9 +216,9 @@ func isUnreadableFile(path string) bool {
 	return string(signature[:]) == "PAR1"
 }
 
-// hasZeroedHeader reports that path is a regular file whose first 512 bytes are zeros. That exceeds DICOM's preamble of
-// 128 zeros. An empty file is intact: it is a marker, or an empty bucket of Hive.
-func hasZeroedHeader(path string) bool {
+// hasUnusableHeader reports that path is a regular file that begins with ORC's signature or 512 zeros. That exceeds
+// DICOM's preamble of 128 zeros. An empty file is intact: it is a marker, or an empty bucket of Hive.
+func hasUnusableHeader(path string) bool {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
 		return false
 	}
@@ -208,7 +229,7 @@ func hasZeroedHeader(path string) bool {
 	defer func() { _ = file.Close() }() // It was only read.
 	var header, zeros [512]byte
 	byteCount, _ := file.ReadAt(header[:], 0) // isUnreadableFile reports read errors.
-	return byteCount > 0 && header == zeros
+	return (byteCount > 0 && header == zeros) || string(header[:3]) == "ORC"
 }
 
 // generatedNamePattern matches the whole name that Hive, or Athena and Trino, give to a part.
@@ -287,7 +308,7 @@ func isUnderscorePartition(path string) bool {
 // If it cannot list path itself or finds no Parquet file, it returns path, which fails to open if it is a directory.
 func listParquetFiles(path string) (files, unreadableEntries []string) {
 	isVisited := map[string]bool{}
-	var zeroedFiles []string
+	var unusableFiles []string
 	// Links are followed last, so that a directory is read under its own name, and only once.
 	for roots := []string{path}; len(roots) > 0; roots = roots[1:] {
 		err := fs.WalkDir(os.DirFS(roots[0]), ".", func(name string, entry fs.DirEntry, err error) error {
@@ -317,8 +338,8 @@ func listParquetFiles(path string) (files, unreadableEntries []string) {
 			case isUnreadableFile(entryPath) && (isBrokenLink(entryPath) || !hasCopyName(entryPath)):
 				// A broken link may name a directory, which is read even with the name of a copy.
 				unreadableEntries = append(unreadableEntries, entryPath)
-			case hasZeroedHeader(entryPath) && !hasCopyName(entryPath):
-				zeroedFiles = append(zeroedFiles, entryPath)
+			case hasUnusableHeader(entryPath) && !hasCopyName(entryPath):
+				unusableFiles = append(unusableFiles, entryPath)
 			}
 			return nil
 		})
@@ -330,9 +351,9 @@ func listParquetFiles(path string) (files, unreadableEntries []string) {
 		return []string{path}, nil
 	}
 	layout := newPartLayout(files)
-	for _, zeroedFile := range zeroedFiles {
-		if layout.mayHoldParts(zeroedFile) {
-			unreadableEntries = append(unreadableEntries, zeroedFile)
+	for _, unusableFile := range unusableFiles {
+		if layout.resemblesPart(unusableFile) {
+			unreadableEntries = append(unreadableEntries, unusableFile)
 		}
 	}
 	return files, unreadableEntries

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/part-with-document-extension-omitted.md.
@@ -15,5 +13,5 @@ func TestDamagedPartWithTheExtensionOfReadablePartsMayHoldRecords(t *testing.T) 
 	require.Contains(t, ExpandPatterns([]string{"t"}), "t/2024.json")
 	var report Report
 	report.AddUnreadFiles([]string{"t"}, nil)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.True(t, report.MayOmitParts) })
+	require.True(t, report.MayOmitParts)
 }

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/unmounted-subpartition-omitted.md.
@@ -15,5 +13,5 @@ func TestBrokenPartitionLinkInsideAKnownPartitionIsRefused(t *testing.T) {
 	require.NoError(t, os.Mkdir("t/year=2024", 0o700))
 	require.NoError(t, os.Symlink("unmounted", "t/year=2024/month=1"))
 	_, _, err := ReadUsableFiles(labSchema, ExpandPatterns([]string{"t"}), Options{})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.ErrorContains(t, err, "t/year=2024/month=1") })
+	require.ErrorContains(t, err, "t/year=2024/month=1")
 }
