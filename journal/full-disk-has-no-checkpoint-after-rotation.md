@@ -9,7 +9,8 @@ a pull of that version timed out (2 of 2 runs). It succeeded with free disks, an
 **Cause.** The retirement invalidates the founding pool key and the stored checkpoint. `checkpointRelay.saveCheckpoint` keeps
 the new one only in the catalog's index, which takes no write under 16 MiB.
 
-**Suggested fix.** Keep the newest verified checkpoint in memory too. While the index is blocked, ask for one of the
-catalog's own version.
+**Fix.** The relay also keeps the newest verified checkpoint in memory, and verifies it again before each use.
 
-**Test.** `TestFullDiskServesPinnedVersionsAfterARotation`, an expected failure.
+**Cost.** A full node that restarts needs one other node to get the checkpoint again.
+
+**Test.** `TestFullDiskServesPinnedVersionsAfterARotation`.

@@ -10,7 +10,6 @@ import (
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestFullDiskServesPinnedVersionsAfterARotation(t *testing.T) {
@@ -37,7 +36,5 @@ func TestFullDiskServesPinnedVersionsAfterARotation(t *testing.T) {
 		require.NoError(t, c.OperatorClient.ExchangeKeyHistory(c.t.Context(), node.Address))
 		require.NoError(t, c.downloadFile(c.reader, node.Address, release.FileDigest, ""))
 	})
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.EventuallyWithT(t, requireCheckpoint, 3*protocol.PollTimeout, waitInterval)
-	})
+	require.EventuallyWithT(t, requireCheckpoint, 3*protocol.PollTimeout, waitInterval)
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -30,6 +31,8 @@ const (
 type checkpointRelay struct {
 	catalog *Catalog
 	barrier coalesce.Barrier
+	// verifiedNote is the note that saveCheckpoint last tried to store. The index lacks it if the disk is full.
+	verifiedNote atomic.Pointer[string]
 }
 
 // followLeader runs until ctx ends. It starts at the first introduction, so that the node has a
@@ -116,6 +119,20 @@ func (r *checkpointRelay) getSignedVersion(store kv.Reader) int64 {
 	return tree.N
 }
 
+// getUnsavedNote returns verifiedNote if it is valid, matches the pool log, and has minVersion or later.
+func (r *checkpointRelay) getUnsavedNote(store kv.Reader, minVersion int64) (signedNote string, isUsable bool) {
+	note := r.verifiedNote.Load()
+	if note == nil {
+		return "", false
+	}
+	tree, err := poollog.OpenCheckpoint(*note, r.getVerifier(store))
+	if err != nil || tree.N < minVersion {
+		return "", false
+	}
+	local, err := poollog.GetTree(store, tree.N)
+	return *note, err == nil && local == tree
+}
+
 // getVerifier follows a change of the pool ID, which a node's profile does not record.
 func (r *checkpointRelay) getVerifier(store kv.Reader) poollog.Verifier {
 	return r.catalog.client.Identity.PoolVerifier.WithPoolID(poollog.GetNewPoolID(store))
@@ -145,6 +162,7 @@ func (r *checkpointRelay) saveCheckpoint(ctx context.Context, signedNote string)
 			)
 		}
 		if tree.N >= r.getSignedVersion(store) {
+			r.verifiedNote.Store(&signedNote)
 			store.Set([]byte(signedCheckpointKey), []byte(signedNote))
 		}
 		return nil
@@ -192,6 +210,9 @@ func (r *checkpointRelay) getCheckpoint(
 func (r *checkpointRelay) findCheckpoint(ctx context.Context, minVersion int64) (string, error) {
 	readStored := func(store kv.Reader) (string, error) {
 		if r.getSignedVersion(store) < max(0, minVersion) {
+			if signedNote, isUsable := r.getUnsavedNote(store, minVersion); isUsable {
+				return signedNote, nil
+			}
 			return "", protocol.NewError(
 				protocol.CodeUnavailable,
 				"%s has no signed checkpoint of version %d or later yet",
