@@ -10,6 +10,13 @@ With `P17/visit/1`, the marker was at most 85. This is a regression: 0.5.0 reads
 **Cause.** `removeKeyFormat` takes any key whose second-last segment is `encounter` or `patient`, in any case, for a FHIR reference.
 It drops the prefix even if that is no URL, so all keys become `1`.
 
-**Fix.** None yet. Drop the prefix only if it is empty or has a URL scheme.
+**Fix.** `removeReferencePrefix` drops the prefix only if it is empty or an HTTP base URL, as FHIR defines a reference. A URL that
+nests the encounter under a patient (`/patients/17/encounter/1`) stays whole. This also applies to patient IDs and `group_by` keys.
 
-**Test.** `TestDistinctEncounterPathsAreDistinctJoinKeys`, an expected failure.
+**Not fixed.** `https://host/P17/encounter/1` cannot be distinguished from a reference to the server `https://host/P17`, so it is
+still `1`. A joined file that has the patient ID is unaffected.
+
+**Cost.** A reference with a base but no scheme, such as `fhir/Patient/7` in a CSV file, differs from `7`, as in 0.5.0.
+
+**Tests.** `TestDistinctEncounterPathsAreDistinctJoinKeys`, `TestOnlyFHIRReferencesLoseTheirPrefix`, and the expected failure
+`TestEncounterURLsOfTwoPatientsAreDistinctKeys`.

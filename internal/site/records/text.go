@@ -21,6 +21,15 @@ var groupedKeyPattern = regexp.MustCompile(
 	`^[1-9]\d{0,2}((,\d{3})+(\.0+)?|([ '’\x{a0}\x{202f}]\d{3})+|(\.\d{3}){2,}|(\.\d{3})+,0+)$`,
 )
 
+var (
+	// referencePattern matches a lowercase FHIR reference, which is relative or has an HTTP base URL.
+	referencePattern = regexp.MustCompile(
+		`^(https?://.*/|/)?(patient|encounter)(/[^/]*(/_history/.*)?|\?identifier=.*)$`,
+	)
+	// nestedEncounterPattern matches a URL whose encounter ID may be unique only for its patient.
+	nestedEncounterPattern = regexp.MustCompile(`^https?://.*/patients?/[^/]+/encounter/`)
+)
+
 // isMissingToken reports whether lowercase text is a common spelling of a missing value.
 func isMissingToken(text string) bool {
 	switch text {
@@ -70,10 +79,7 @@ func normalizeKey(cell source.Cell) string {
 
 // removeKeyFormat removes the type of a FHIR reference, the braces of a GUID, and a number's format.
 func removeKeyFormat(key string) string {
-	if resourceType, id := source.ParseReference(key); resourceType == "patient" || resourceType == "encounter" {
-		key = id
-	}
-	key = strings.TrimPrefix(key, "urn:uuid:")
+	key = strings.TrimPrefix(removeReferencePrefix(key), "urn:uuid:")
 	key = removeEnclosure(key, "{", "}")
 	if !strings.ContainsAny(key, ",. '’\u00a0\u202f") {
 		return key
@@ -85,6 +91,17 @@ func removeKeyFormat(key string) string {
 		key = key[:strings.LastIndexAny(key, ",.")]
 	}
 	return strings.Join(strings.FieldsFunc(key, func(character rune) bool { return !unicode.IsDigit(character) }), "")
+}
+
+// removeReferencePrefix returns the ID in a lowercase reference to a Patient or an Encounter. It returns any other
+// key unchanged, because the prefix of one such as "p17/encounter/1" distinguishes patients.
+func removeReferencePrefix(key string) string {
+	resourceType, id := source.ParseReference(key)
+	if (resourceType == "patient" || resourceType == "encounter") &&
+		referencePattern.MatchString(key) && !nestedEncounterPattern.MatchString(key) {
+		return id
+	}
+	return key
 }
 
 // normalizeCode returns the canonical form of a test code. Unlike in a key, "Na" is sodium and
