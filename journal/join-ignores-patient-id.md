@@ -12,7 +12,7 @@ is present but unreadable is dropped. In the join that supplies the patient ID, 
 nothing; before, all its records went to the first of them. A `file_key` that has the patient ID's name, such as `id`,
 is only a key.
 
-**Not fixed.** A joined row without a patient ID still applies to every record with its key. It looks exactly like a row
+**Not fixed.** A row of a file without the patient ID column still applies to every record with its key. It looks exactly like a row
 of a lookup table, such as one of wards. Refusing a key that several patients match would break those tables, and would
 let an added patient remove another's match. `TestJoinedRowWithoutAPatientIDChangesOnePatient` shows it.
 

@@ -12,6 +12,12 @@ One blank ID in a manifest has the same effect without any issue: its scan goes 
 **Cause.** `fill_down` applies only to the input, which the reference does not state. `indexBlock` treats a blank ID like a missing ID
 column, so the row matches every patient with its key.
 
-**Fix.** None yet. Fill down the joined file's patient ID, or drop and report a joined image whose patient ID is blank.
+**Fix.** If `fill_down` lists the patient ID, that column is filled in each joined file too, but not past a malformed record or into
+the next file. A row that has a key and still no ID is dropped and reported as `malformed_record`. Files without the patient ID
+column, and the join that supplies the ID, are read as before.
 
-**Test.** `TestFilledDownPatientIDOfAJoinedRowMatchesNoOtherPatient`, an expected failure.
+**Cost.** A row with a blank ID is dropped even if its key is unique, so its record gets blank or default fields. A lookup table
+must not have an empty column with the patient ID's name: it matches nothing, and `site check` fails.
+
+**Tests.** `TestFilledDownPatientIDOfAJoinedRowMatchesNoOtherPatient`, `TestJoinedRowWithAMissingPatientIDIsDropped`,
+`TestJoinedPatientIDIsFilledAcrossBlocksButNotMalformedRecordsOrFiles`.

@@ -30,7 +30,7 @@ type joinedTable struct {
 }
 
 // joinKey has the patient, so that a row can neither match nor displace those of another patient. patientID
-// is empty if the row names none, or if the records get theirs from this join.
+// is empty if the file has no such column, or if the records get theirs from this join.
 type joinKey struct{ patientID, value string }
 
 // joinPart describes the blocks of one joined file, whose columns start with the key and fieldCount fields.
@@ -151,15 +151,41 @@ func (in *input) loadPart(part Join, first *inputFile, joined *joinedTable, issu
 		patientColumn: patientColumn, suppliesPatientID: slices.Contains(first.names, in.mapping.PatientID),
 		imageField: slices.IndexFunc(fields, isImage),
 	}
+	// Filling a patient ID that is the key, in column 0, would only repeat that key.
+	fillsPatientIDs := patientColumn > 0 && slices.Contains(in.mapping.FillDown, in.mapping.PatientID)
+	var carriedID source.Cell
 	err = table.ReadBlocks(headerIndexes,
 		func(decode func() *source.Block) error {
-			joined.indexBlock(decode(), layout, issues)
+			block := decode()
+			if fillsPatientIDs {
+				carriedID = fillColumn(block, patientColumn, carriedID)
+			}
+			joined.indexBlock(block, layout, issues)
 			return checkRowCount(len(joined.rowsByKey), maxRowCount)
 		})
 	if err != nil {
 		return fmt.Errorf("%s: %w", part.File, err)
 	}
 	return nil
+}
+
+// fillColumn applies fill_down to one column, starting with carried, and returns the cell to carry into the next
+// block. Like cellFiller, it carries no cell past a malformed record.
+func fillColumn(block *source.Block, column int, carried source.Cell) source.Cell {
+	malformed := block.Malformed
+	for row, line := range block.Lines {
+		for ; len(malformed) > 0 && malformed[0].Line < line; malformed = malformed[1:] {
+			carried = source.Cell{}
+		}
+		if cell := block.Columns[column][row]; !cell.IsBlank() {
+			carried = cell
+		}
+		block.Columns[column][row] = carried
+	}
+	if len(malformed) > 0 {
+		return source.Cell{}
+	}
+	return carried
 }
 
 // findPatientField returns the index of the patient ID in a joined file's header, or -1.
@@ -218,9 +244,13 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 		if part.patientColumn >= 0 {
 			cell := block.Columns[part.patientColumn][row]
 			added.patientID = strings.Clone(part.parsePatientID(cell, part.file.Table))
+			// The row belongs to one patient, so it must not match like a row of a lookup table.
 			if added.patientID == "" && !isMissingCell(cell) {
-				// The row belongs to one patient, so it must not match like a row that names none.
 				issues.addIssue(IssueMalformedRecord, part.name, line, "an unreadable patient ID")
+				continue
+			}
+			if added.patientID == "" && key.value != "" && !part.suppliesPatientID {
+				issues.addIssue(IssueMalformedRecord, part.name, line, "no patient ID; see fill_down")
 				continue
 			}
 		}
