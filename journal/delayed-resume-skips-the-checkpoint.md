@@ -20,3 +20,4 @@ checkpoint of an earlier pool ID, which repeats the command that changed the ID.
 
 **Tests.** `TestDelayedCopyOfARefusedResumeKeepsTheRestore`, `TestResumeRefusesALostCheckpointAfterTheRestoreHasEnded`,
 `TestRepeatedResumeAcceptsTheCheckpointThatChangedThePoolID`.
+`TestDelayedCopyOfARefusedResumeKeepsTheRestoreBelowClusterVersion4` is expected to fail.

@@ -14,11 +14,20 @@ empty disk, and `checkLateMemberships` every listed node. `findProblems` exclude
 **Fix.** The roll forward stores the names of the nodes whose archives it compared in `RestoreOutcome`, so that every later leader has
 them. Both checks count only those. Asking the nodes again would not do, because an empty one copies the restored ledger at once.
 
-**Cost.** One optional field, written outside the log. A restore with an empty disk starts one more epoch to store it.
+A repeated restore cleared those names, and then counted that copy. `BeginRestore` now keeps them in the baseline until an archive
+of the lost history replaces the state. The nodes of each earlier comparison must also be at least half of a newer membership.
+The comparisons are not intersected, because two disks that are emptied in turn would then cost the pool ID.
 
-**Limits.** A restore that an earlier release replayed counts every node of the restored memberships. A repeated restore counts the
-archive that the empty node has since copied, so the replacement must run during it.
+**Cost.** Two optional fields, written outside the log. A restore with an empty disk starts one more epoch to store the first.
+A node that an earlier restore did not compare counts toward a newer membership only if it returns with a newer archive.
 
-**Tests.** `TestEmptyDiskDoesNotCountTowardALateMembership` and `TestRemovedNodeDoesNotCountTowardALateMembership`.
-`TestRepeatedRestoreDoesNotCountTheArchiveThatAnEmptyDiskCopied` is expected to fail: after a repeated restore, `resume` keeps the
-pool ID and loses an acknowledged join.
+**Limits.** A restore that an earlier release replayed counts every node of the restored memberships.
+
+Once a newer archive has replaced the state of an unresumed restore, the copy counts again. If only the emptied node and a dead one
+held a command, `remove-node` for the dead one lets `resume` lose it under the same pool ID. The earlier comparisons cannot decide
+this, because they lack the node that returned. `findProblems` would have to identify a copy by its epoch; that was not attempted.
+
+**Tests.** `TestEmptyDiskDoesNotCountTowardALateMembership`, `TestRemovedNodeDoesNotCountTowardALateMembership`,
+`TestRepeatedRestoreDoesNotCountTheArchiveThatAnEmptyDiskCopied`, `TestRepeatedRestoreDoesNotCountTheArchiveThatAnAddedNodeCopied`
+and `TestRepeatedRestoreWithAnEmptyDiskKeepsThePoolID`. The tests of the limits are expected to fail:
+`TestRestoreThatRelease050ReplayedDoesNotCountAnEmptyDisk` and `TestCopiedArchiveDoesNotCountTowardTheMembershipOfANewerArchive`.

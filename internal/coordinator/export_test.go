@@ -23,6 +23,25 @@ func RestoreWithoutBaseline(directory string, backup io.Reader) error {
 	return errors.Join(err, s.replica.Close())
 }
 
+// RestoreWithoutOutcome leaves the state with which release 0.5.0 ended a replay that found no archive newer than
+// backup.
+func RestoreWithoutOutcome(ctx context.Context, directory string, backup io.Reader) error {
+	if err := RestoreWithoutBaseline(directory, backup); err != nil {
+		return err
+	}
+	s, err := Open(directory, nil)
+	if err != nil {
+		return err
+	}
+	defer s.client.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	runError := make(chan error, 1)
+	go func() { runError <- s.replica.Run(ctx) }()
+	err = s.replica.FinishRollForward()
+	cancel()
+	return errors.Join(err, <-runError, s.replica.Close())
+}
+
 type baselineFilter struct{ kv.ReadWriter }
 
 func (f baselineFilter) Set(key, value []byte) {

@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"testing"
@@ -88,4 +89,100 @@ func TestRemovedNodeDoesNotCountTowardALateMembership(t *testing.T) {
 	address := e.Coordinators[0].Address
 	_, err := rpc.Call(t.Context(), e.auditor, address, protocol.GetDirectory, protocol.DirectoryRequest{})
 	require.ErrorContains(t, err, "a directory newer than the restored ledger")
+}
+
+func (e *exchange) waitForCopiedArchive(index int) {
+	require.Eventually(e.t, func() bool { return !e.getArchiveEnd(index).IsZero() }, time.Minute, 10*time.Millisecond)
+}
+
+// repeatRestores maps a description to further restores, given the backup of the first.
+var repeatRestores = map[string]func(e *exchange, backup []byte){
+	"own disk": func(e *exchange, _ []byte) { e.loseAndRestore(nil) },
+	"backup":   func(e *exchange, backup []byte) { e.loseAndRestore(bytes.NewReader(backup)) },
+	"twice": func(e *exchange, _ []byte) {
+		e.loseAndRestore(nil)
+		e.waitForCatchUp()
+		e.loseAndRestore(nil)
+	},
+}
+
+// restoreWithEmptyThirdDisk returns the content of backup once the third storage node has copied the restored ledger.
+func (e *exchange) restoreWithEmptyThirdDisk(backup io.Reader) []byte {
+	content, err := io.ReadAll(backup)
+	require.NoError(e.t, err)
+	e.runEmptyStorageNode(2)
+	e.loseAndRestore(bytes.NewReader(content))
+	e.waitForCatchUp()
+	e.waitForCopiedArchive(2)
+	return content
+}
+
+func TestRepeatedRestoreDoesNotCountTheArchiveThatAnEmptyDiskCopied(t *testing.T) {
+	t.Parallel()
+	for name, repeatRestore := range repeatRestores {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e, backup := loseThirdArchiveAfterReplacement(t)
+			repeatRestore(e, e.restoreWithEmptyThirdDisk(backup))
+			e.waitForCatchUp()
+			e.runUnlistedStorageNode("replacement")
+			require.Eventually(t, e.Servers[0].HasReportedMemberships, time.Minute, 10*time.Millisecond)
+
+			_, err := rpc.CallLeader(t.Context(), e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
+			require.Error(t, err, "resume kept the pool ID without an acknowledged join")
+			require.ErrorContains(t, err, "repeat 'cirrus alliance restore'")
+			e.loseAndRestore(nil)
+			e.waitForCatchUp()
+			e.resumeUnderSamePoolID()
+			require.Contains(t, e.listMemberNames(), "later")
+		})
+	}
+}
+
+func TestRepeatedRestoreWithAnEmptyDiskKeepsThePoolID(t *testing.T) {
+	t.Parallel()
+	for name, repeatRestore := range repeatRestores {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e, stopFunctions := startWithArchives(t, 3)
+			backup := e.downloadBackup()
+			e.JoinMember("later", protocol.RoleReader)
+			memberships := e.GetDirectory().GetStorageMemberships()
+			memberships.Revision++ // A directory can be ahead of every archive.
+			e.stopAllCoordinators()
+			e.saveProfileMemberships(0, memberships)
+			stopFunctions[2]()
+			content := e.restoreWithEmptyThirdDisk(backup)
+
+			// The first restore has compared this node, so its loss hides no command.
+			e.stopAllCoordinators()
+			stopFunctions[1]()
+			e.runEmptyStorageNode(1)
+			repeatRestore(e, content)
+			e.waitForCatchUp()
+			e.resumeUnderSamePoolID()
+			require.Contains(t, e.listMemberNames(), "later")
+		})
+	}
+}
+
+func TestRepeatedRestoreDoesNotCountTheArchiveThatAnAddedNodeCopied(t *testing.T) {
+	t.Parallel()
+	e, _ := startWithArchives(t, 1)
+	node := e.createUnlistedProfile("replacement")
+	lostMemberships := e.GetDirectory().GetStorageMemberships()
+	lostMemberships.Revision++
+	lostMemberships.NextStorageNodes = []protocol.Node{node}
+	e.loseAndRestore(nil)
+	e.waitForCatchUp()
+	addition := protocol.StorageChange{Add: []protocol.Node{node}}
+	coordinatortest.Call(t, e.OperatorClient, protocol.ChangeStorageNodes, addition)
+	e.runUnlistedStorageNode(node.Name)
+	e.waitForReplacementArchive()
+
+	e.stopAllCoordinators()
+	e.saveProfileMemberships(0, lostMemberships)
+	e.loseAndRestore(nil)
+	e.waitForCatchUp()
+	e.requireNewPoolID()
 }

@@ -165,7 +165,8 @@ func (s *Server) recordComparedNodes(nodes []protocol.Node, failures nodeFailure
 }
 
 // listUncomparedNewerNodes is listMissingNewerNodes after a roll forward. It counts none of nodes that was silent or
-// had an empty disk then, because such a node may since have copied the restored ledger.
+// had an empty disk then, because such a node may since have copied the restored ledger. A repeated restore compares
+// such copies too, so the nodes that each earlier one compared must also suffice.
 func (s *Server) listUncomparedNewerNodes(nodes []protocol.Node) []string {
 	comparedNames := readLocal(s, ledger.GetRestoreOutcome).ComparedNodeNames
 	if len(comparedNames) == 0 {
@@ -174,7 +175,17 @@ func (s *Server) listUncomparedNewerNodes(nodes []protocol.Node) []string {
 	comparedNodes := slices.DeleteFunc(slices.Clone(nodes), func(node protocol.Node) bool {
 		return !slices.Contains(comparedNames, node.Name)
 	})
-	return s.listMissingNewerNodes(readLocal(s, getHistoryRevision), comparedNodes)
+	revision := readLocal(s, getHistoryRevision)
+	for _, names := range readLocal(s, ledger.ListEarlierComparisons) {
+		var earlierNodes []protocol.Node
+		for _, name := range names {
+			earlierNodes = append(earlierNodes, protocol.Node{Name: name})
+		}
+		if missingNames := s.listMissingNewerNodes(revision, earlierNodes); len(missingNames) > 0 {
+			return missingNames
+		}
+	}
+	return s.listMissingNewerNodes(revision, comparedNodes)
 }
 
 // checkLateMemberships refuses members while an unfinished restore lacks the archives of a newer membership, which

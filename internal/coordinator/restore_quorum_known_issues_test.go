@@ -14,37 +14,6 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/late-report-counts-a-lost-archive.md.
-func TestRepeatedRestoreDoesNotCountTheArchiveThatAnEmptyDiskCopied(t *testing.T) {
-	t.Parallel()
-	e, backup := loseThirdArchiveAfterReplacement(t)
-	e.runEmptyStorageNode(2)
-	e.loseAndRestore(backup)
-	e.waitForCatchUp()
-	client := e.OpenClient(e.Coordinators[0].Name)
-	require.Eventually(t, func() bool {
-		address := e.StorageNodes[2].Address
-		end, err := rpc.Call(t.Context(), client, address, protocol.GetArchivePosition, protocol.Empty{})
-		return err == nil && !end.IsZero()
-	}, time.Minute, 10*time.Millisecond)
-	e.loseAndRestore(nil)
-	e.waitForCatchUp()
-	e.runUnlistedStorageNode("replacement")
-	require.Eventually(t, e.Servers[0].HasReportedMemberships, time.Minute, 10*time.Millisecond)
-
-	response, err := rpc.CallLeader(t.Context(), e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
-	keepsPoolID := err == nil && response.NewPoolKey == ""
-	var memberNames []string
-	if keepsPoolID {
-		memberNames = e.listMemberNames()
-	}
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		if keepsPoolID {
-			require.Contains(t, memberNames, "later", "resume kept the pool ID without an acknowledged join")
-		}
-	})
-}
-
 // runTCPProxy forwards the connections of listenAddress to targetAddress until the test ends.
 func runTCPProxy(t *testing.T, listenAddress, targetAddress string) {
 	listener, err := net.Listen("tcp", listenAddress)

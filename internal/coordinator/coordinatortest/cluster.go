@@ -45,6 +45,11 @@ type Cluster struct {
 
 // Start founds an alliance and starts its coordinators.
 func Start(t testing.TB, coordinatorCount, storageCount int) *Cluster {
+	return StartAtVersion(t, protocol.LatestClusterVersion, coordinatorCount, storageCount)
+}
+
+// StartAtVersion is Start with a founding cluster version, which the leader raises once the nodes answer.
+func StartAtVersion(t testing.TB, version protocol.ClusterVersion, coordinatorCount, storageCount int) *Cluster {
 	c := &Cluster{Directory: t.TempDir(), t: t, stopFunctions: make([]func(), coordinatorCount)}
 	c.Servers = make([]*coordinator.Server, coordinatorCount)
 	c.SealPolicy = coordinator.DefaultSealPolicy
@@ -58,6 +63,9 @@ func Start(t testing.TB, coordinatorCount, storageCount int) *Cluster {
 	c.Genesis, err = pki.CreateAlliance(c.Directory, addresses[:coordinatorCount], addresses[coordinatorCount:])
 	require.NoError(t, err)
 	c.StorageListeners = listeners[coordinatorCount:]
+	if version != c.ClusterVersion {
+		c.setFoundingVersion(version)
+	}
 	for index := range coordinatorCount {
 		c.runCoordinator(index, listeners[index])
 	}
@@ -74,6 +82,16 @@ func Start(t testing.TB, coordinatorCount, storageCount int) *Cluster {
 	})
 	c.OperatorClient = c.OpenClient(c.Operator)
 	return c
+}
+
+func (c *Cluster) setFoundingVersion(version protocol.ClusterVersion) {
+	c.ClusterVersion = version
+	for _, node := range c.Coordinators {
+		profile, err := pki.LoadProfile(c.GetProfileDirectory(node.Name))
+		require.NoError(c.t, err)
+		profile.Genesis.ClusterVersion = version
+		require.NoError(c.t, pki.SaveProfile(c.GetProfileDirectory(node.Name), profile))
+	}
 }
 
 // Connect returns the alliance that 'cirrus alliance init' wrote to directory, whose coordinators

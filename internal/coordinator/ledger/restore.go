@@ -55,6 +55,8 @@ func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.N
 	}
 	if !IsRestoring(tx) || !HasBaseline(tx) {
 		tx.saveBaseline()
+	} else {
+		tx.saveEarlierComparison()
 	}
 	if outcome := restoreOutcome.get(tx); outcome.HasWaivedArchives || len(outcome.ReportLines) > 0 ||
 		len(outcome.ComparedNodeNames) > 0 {

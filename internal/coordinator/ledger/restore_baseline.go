@@ -43,6 +43,8 @@ type baselineRecord struct {
 	AccessChanges []accessChange `cbor:",omitempty"`
 	// RedeemingKeys have since joined as new members, with invitations of TokenDigests.
 	RedeemingKeys []operatorKey `cbor:",omitempty"`
+	// EarlierComparisons has the compared storage nodes of the unresumed restores that the last one repeats.
+	EarlierComparisons [][]string `cbor:",omitempty"`
 }
 
 type redeemedInvitation struct {
@@ -71,6 +73,26 @@ func GetRestoreOutcome(store kv.Reader) RestoreOutcome { return restoreOutcome.g
 func SetRestoreOutcome(store kv.ReadWriter, outcome RestoreOutcome) []protocol.Node {
 	restoreOutcome.set(store, outcome)
 	return alliance.get(store).Coordinators
+}
+
+// ListEarlierComparisons returns the names of the storage nodes that each earlier, unresumed restore of this state
+// compared. Any other node may hold only a copy of that restore's ledger.
+func ListEarlierComparisons(store kv.Reader) [][]string {
+	return restoreBaseline.get(store).EarlierComparisons
+}
+
+// saveEarlierComparison keeps the ComparedNodeNames of the unresumed restore that BeginRestore repeats.
+func (tx *transaction) saveEarlierComparison() {
+	names := restoreOutcome.get(tx).ComparedNodeNames
+	isAddition := func(change ChangeStorageNodes) bool { return len(change.Add) > 0 }
+	if len(names) == 0 && slices.ContainsFunc(ListStorageChanges(tx), isAddition) {
+		names = protocol.ListNames(slices.Concat(ListRestoredMemberships(tx)...))
+	}
+	if len(names) > 0 {
+		baseline := restoreBaseline.get(tx)
+		baseline.EarlierComparisons = append(baseline.EarlierComparisons, names)
+		restoreBaseline.set(tx, baseline)
+	}
 }
 
 func (tx *transaction) saveBaseline() {
