@@ -16,3 +16,7 @@ Two processes that both have news still write without a lock. The profile can th
 
 **Test.** `TestConcurrentLoadKeepsTheSavedConfirmation`. `TestConcurrentWriterKeepsALongerKeyHistory` shows the remaining race, and is
 expected to fail. A lock would let [a suspended process delay the others](state-lock-timeout-repeats.md).
+
+**Designs for the remaining race, none implemented.** A lock with a timeout, or a second comparison before the rename, still lets a
+writer that is suspended just before its rename replace a longer history. Deleting other writers' temporary files before the comparison
+makes that rename fail, but writers can then abort each other without bound, and `ca.pem`, `certificate.pem` and `join` need it too.

@@ -60,6 +60,10 @@ func (s *Server) storeSecrets(
 	return protocol.Empty{}, s.client.Identity.StoreSecrets(request)
 }
 
+func (s *Server) getSecretsGeneration(context.Context, protocol.Peer, protocol.Empty) (int, error) {
+	return s.client.Identity.GetSecretsGeneration(), nil
+}
+
 // adoptKeyHistory makes the profile's history include every change committed before the call.
 func (s *Server) adoptKeyHistory(ctx context.Context) error {
 	history, err := readLinearizable(ctx, s, func(store kv.Reader) (protocol.KeyHistory, error) {

@@ -52,6 +52,7 @@ func (s *Server) registerRoutes() {
 	// keys.go
 	rpc.ServeKeyHistory(s.router, s.client.Identity)
 	rpc.Handle(s.router, protocol.StoreSecrets, s.storeSecrets)
+	rpc.Handle(s.router, protocol.GetSecretsGeneration, s.getSecretsGeneration)
 	rpc.Handle(s.router, protocol.ChangeKeys, s.changeKeys)
 	rpc.Handle(s.router, protocol.ReissueCertificate, s.reissueCertificate)
 	rpc.Handle(s.router, protocol.GetKeyStatus, s.getKeyStatus)

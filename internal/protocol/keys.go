@@ -14,6 +14,8 @@ var (
 	ExchangeKeyHistory = newEndpoint[KeyChanges, KeyChanges]("exchange-key-history", RoleAnonymous)
 	// StoreSecrets gives one coordinator the private keys of a generation.
 	StoreSecrets = newEndpoint[StoreSecretsRequest, Empty]("store-secrets", RoleOperator)
+	// GetSecretsGeneration returns the newest generation whose private keys one coordinator holds. It is new in 0.6.0.
+	GetSecretsGeneration = newEndpoint[Empty, int]("get-secrets-generation", RoleOperator)
 	// ChangeKeys commits a KeyChange. It needs ClusterVersion3.
 	ChangeKeys = newOrderedEndpoint[ChangeKeysRequest, Empty]("change-keys")
 	// ReissueCertificate replaces a certificate of an earlier generation. It relies on the member's own

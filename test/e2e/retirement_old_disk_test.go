@@ -2,12 +2,9 @@ package e2e
 
 import (
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestRetirementWaitsForACoordinatorWhoseDiskPredatesTheRotation(t *testing.T) {
@@ -27,10 +24,11 @@ func TestRetirementWaitsForACoordinatorWhoseDiskPredatesTheRotation(t *testing.T
 	require.NoError(t, os.CopyFS(profileDirectory, os.DirFS(snapshotDirectory)))
 	a.startStoppedProcesses(t)
 
-	isRefused := a.runAs("operator", "alliance", "retire-keys").exitStatus != 0
-	secretPaths, err := filepath.Glob(filepath.Join(profileDirectory, "secrets-*.json"))
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, isRefused || len(secretPaths) > 0, "coordinator-3 holds only retired keys")
-	})
+	refusal := a.runAs("operator", "alliance", "retire-keys")
+	refusal.requireExitStatus(t, 1)
+	require.Contains(t, refusal.stderr, "coordinator-3 lacks the private keys of generation 2")
+
+	// An unreachable coordinator does not block the retirement.
+	killProcess(t, a.directory, "coordinator-3")
+	a.runAsOperator(t, "retire-keys")
 }

@@ -352,6 +352,12 @@ func (i *Identity) IssueReplacement(
 	return issued, err
 }
 
+// GetSecretsGeneration returns the newest trusted generation whose authority key the identity holds, or zero.
+func (i *Identity) GetSecretsGeneration() int {
+	_, generation := i.current.Load().findNewestAuthority()
+	return generation
+}
+
 // CheckSecrets returns an error unless the identity holds the key of the newest authority.
 func (i *Identity) CheckSecrets() error {
 	current := i.current.Load()

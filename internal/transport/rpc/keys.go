@@ -245,7 +245,8 @@ func (c *Client) deliverSecrets(ctx context.Context, node protocol.Node, secrets
 
 // RetireKeys ends the rotation in progress, if any, as the founding operator.
 func (c *Client) RetireKeys(ctx context.Context, isForced bool) error {
-	if _, err := c.GetDirectory(ctx, 0); err != nil || !c.Identity.GetKeyHistory().IsRotating() {
+	directory, err := c.GetDirectory(ctx, 0)
+	if err != nil || !c.Identity.GetKeyHistory().IsRotating() {
 		return err
 	}
 	if err := c.FollowRotation(ctx); err != nil {
@@ -255,7 +256,32 @@ func (c *Client) RetireKeys(ctx context.Context, isForced bool) error {
 	if err != nil {
 		return err
 	}
+	if !isForced {
+		for _, node := range directory.Coordinators {
+			if err := c.checkCoordinatorSecrets(ctx, node); err != nil {
+				return err
+			}
+		}
+	}
 	return c.commitKeyChange(ctx, protocol.ChangeKeysRequest{Change: retirement, IsForced: isForced})
+}
+
+// checkCoordinatorSecrets fails only if node reports that it lacks the newest generation's secrets. The ledger
+// cannot tell, because the node's profile may have been rolled back since its confirmation.
+func (c *Client) checkCoordinatorSecrets(ctx context.Context, node protocol.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, keyCallTimeout)
+	defer cancel()
+	caller := c.newSibling(c.Identity.NewPeerTLSConfig(protocol.Peer{Name: node.Name, Role: protocol.RoleCoordinator}))
+	defer caller.Close()
+	heldGeneration, err := Call(ctx, caller, node.Address, protocol.GetSecretsGeneration, protocol.Empty{})
+	generation := c.Identity.GetKeyHistory().GetNewestGeneration()
+	if err == nil && heldGeneration < generation {
+		return protocol.NewError(protocol.CodeNotReady,
+			"%s lacks the private keys of generation %d, so the retirement would lock it out; copy key-history.json "+
+				"and secrets-*.json from this profile into its profile and restart it, or use --force",
+			node.Name, generation)
+	}
+	return nil
 }
 
 func (c *Client) commitKeyChange(ctx context.Context, request protocol.ChangeKeysRequest) error {
