@@ -682,3 +682,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [removal-leaves-no-writable-majority](removal-leaves-no-writable-majority.md) | `remove-node` stops publishing while two storage nodes are partitioned or full |
 | [unmounted-subpartition-omitted](unmounted-subpartition-omitted.md) | Scans train without a partition whose subpartitions are unmounted |
 | [waived-archives-lose-suspensions](waived-archives-lose-suspensions.md) | A resume without the archives loses suspensions |
+| [resume-report-lost-with-the-leader](resume-report-lost-with-the-leader.md) | After a leader change, `resume` omits a member that it revoked |
+| [resume-revokes-its-caller](resume-revokes-its-caller.md) | `resume` revokes the operator that runs it |

@@ -10,7 +10,6 @@ of that profile leaves no operator. With the first `key.pem`, `resume` succeeded
 
 **Cause.** `revokeSecondRedemption` exempts only the last active operator. The founding operator counts as active even if its profile is lost.
 
-**Workaround.** Resume as another operator. Without one, suspend the other operators before `resume`, or copy the first `key.pem`
-into the new directory before `join`.
+**Fix.** `resume` refuses before it would revoke its caller, and says to resume as another operator or to suspend the others.
 
-**Test.** `TestResumeKeepsTheKeyOfItsCaller`, which is expected to fail.
+**Test.** `TestResumeKeepsTheKeyOfItsCaller`.

@@ -172,6 +172,12 @@ func (s *Server) revokeSecondRedemption(
 				"invitation; let another operator run 'cirrus alliance invite --new-key' for it", decision.Name)
 			continue
 		}
+		// The other active operators may have lost their profiles.
+		if decision.Name == operator.Name {
+			return false, protocol.NewError(protocol.CodeConflict,
+				"two keys redeemed the invitation of %s, so resume would revoke your own key; "+
+					"resume as another operator, or suspend every other operator first", decision.Name)
+		}
 		_, err := proposeCommand(ctx, s, operator, ledger.RecoverRevocation(decision.Name))
 		if err == nil {
 			s.history.restoreReport.addLine("revoked the keys of %s, because two keys redeemed its invitation; "+

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/resume-revokes-its-caller.md. Resume may succeed or refuse, but the caller must keep its key.
@@ -16,5 +15,5 @@ func TestResumeKeepsTheKeyOfItsCaller(t *testing.T) {
 	t.Logf("Resume returned the code %q", getRefusal(t, second, protocol.Resume, protocol.ResumeRequest{}))
 
 	code := getRefusal(t, second, protocol.ListMembers, protocol.Empty{})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, code) })
+	require.Empty(t, code)
 }
