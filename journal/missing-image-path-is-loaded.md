@@ -9,6 +9,9 @@ issue, and the batch was accepted. A marker that only this scan had was at 135 t
 
 **Cause.** `encodeImages` ignores `missing`, although the reference applies it to any field, and `validate` accepts it for an image.
 
-**Fix.** None yet. Drop a row whose path is listed, like one with a blank path.
+**Fix.** A row whose path is listed is dropped as `unreadable_image`, like one with a blank path. The comparison ignores case, padding
+and the kind of slash, but no digit: `7` and `007` are different files.
 
-**Test.** `TestImagePathListedAsMissingIsNotLoaded`, an expected failure.
+**Cost.** The patient whose real file has the placeholder's name loses that row too.
+
+**Test.** `TestImagePathListedAsMissingIsNotLoaded`, `TestEitherMissingSettingDropsAnImageLikeABlankPath`.

@@ -9,6 +9,20 @@ a workbook rounds to 15 likewise give ten patients one scan. 0.5.0 does the same
 
 **Cause.** Nothing compares the image paths of different patients. The export is wrong, but the privacy design does not list this case.
 
-**Fix.** None yet. Fail `site check` if several patients have one resolved path, without changing a row or `Losses`.
+**Fix.** `site check` fails with `shared_image`, or `repeated_image` without patient IDs, if several patients have one resolved
+file or one joined image. No row changes. The input check has a further limit, of 1,000/epsilon patients or half of all. Its score is a
+maximum of limits, so that costs no budget. The count is the larger of two, to each of which one patient's records add at most 1: the
+further patients of the most widely shared image, and the patients whose first image is the first of another.
 
-**Test.** `TestImagePathOfSeveralPatientsIsReported`, an expected failure.
+**Rejected.** The number of patients who share any image: one patient who names every file adds all the others. The maximum over files
+of the patients who have that file or an unreadable one: it is 10 for the rounded names, and would lower the limit for unreadable
+images from 50%. Nor does it hide the deletion of a shared file: with two files of 1,000 patients each, deleting one doubles it.
+
+**Cost.** One path in memory and one resolution of links for each row.
+
+**Still open.** Below the limit, only `site check` objects: one patient can cause a shared file, so `site train` cannot refuse it. The
+existence of a file that many patients name changes all of their rows, and so the chance of a refusal. Copies and hard links are not
+compared.
+
+**Test.** `TestImagePathOfSeveralPatientsIsReported`, `TestSharedImageFileFailsSiteCheck`, `TestWidelySharedImagesAreRefused`,
+`TestPatientWithSharedImagesChangesEachScoreByAtMostOne`.

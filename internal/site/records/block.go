@@ -40,6 +40,8 @@ type encodedBlock struct {
 	results []resultRecord
 	// visits is nil unless a record is grouped by a FHIR Encounter that is contained or an entry of its Bundle.
 	visits []*visitRecord
+	// imageKeys holds the result of computeImageKey for each record, if the schema has an image.
+	imageKeys []string
 	// filesByField holds the file of each row, for the fields of joins that have several files.
 	filesByField map[string][]*inputFile
 }

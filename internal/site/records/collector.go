@@ -25,6 +25,8 @@ type collector struct {
 	rowsByGroup  map[groupKey]int
 	// lines holds the line of each row's first record.
 	lines []int
+	// imageKeys holds the result of computeImageKey for each row, if the schema has an image.
+	imageKeys []string
 	// ranks holds the rank of each cell's record, row by row, if records have ranks.
 	ranks      []int32
 	fileStarts []fileStart
@@ -124,6 +126,9 @@ func (c *collector) appendRecords(block *encodedBlock, start, end int) {
 		c.data.Patients = append(c.data.Patients, patient)
 	}
 	c.lines = append(c.lines, block.lines[start:end]...)
+	if block.imageKeys != nil {
+		c.imageKeys = append(c.imageKeys, block.imageKeys[start:end]...)
+	}
 	for index, codes := range block.columns {
 		size := c.encoders[index].column.CellSize()
 		c.data.Columns[index] = append(c.data.Columns[index], codes[start*size:end*size]...)
@@ -212,7 +217,9 @@ func (c *collector) finishDataset(joins joinCache) (*dataset.Dataset, *Report) {
 		}
 	}
 	c.applyDefaultCodes()
-	c.removeUnusableRows()
+	isKept := c.findUsableRows()
+	losses.SharedImagePatientCount = c.reportSharedImages(isKept)
+	c.data.KeepRows(isKept)
 	losses.UnusablePatientCount = losses.PatientCount - c.data.PatientCount
 	report := c.issues.buildReport()
 	report.RowCount = c.data.RowCount()
@@ -231,7 +238,8 @@ func (c *collector) applyDefaultCodes() {
 	}
 }
 
-func (c *collector) removeUnusableRows() {
+// findUsableRows reports the other rows.
+func (c *collector) findUsableRows() []bool {
 	tableSchema := c.data.Schema
 	isKept := make([]bool, c.data.RowCount())
 	hasRow := make([]bool, c.data.PatientCount)
@@ -246,7 +254,7 @@ func (c *collector) removeUnusableRows() {
 			hasRow[patient] = true
 		}
 	}
-	c.data.KeepRows(isKept)
+	return isKept
 }
 
 func (c *collector) addRowIssue(kind IssueKind, column string, row int) {

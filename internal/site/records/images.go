@@ -2,7 +2,9 @@ package records
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"unicode"
@@ -13,6 +15,8 @@ import (
 	"cirrus.example/cirrus/internal/site/records/imagefile"
 	"cirrus.example/cirrus/internal/site/records/source"
 )
+
+var errMissingImagePath = errors.New("the path is listed under missing")
 
 // loadedImage is the result of one image cell.
 type loadedImage struct {
@@ -25,18 +29,31 @@ type loadedImage struct {
 func (e *blockEncoder) encodeImages(cells []source.Cell, columnIndex int, encoded *encodedBlock) {
 	encoder := e.cellEncoders[columnIndex]
 	images := make([]loadedImage, len(cells))
+	encoded.imageKeys = make([]string, len(cells))
+	isMissingPath := map[string]bool{}
+	for _, token := range slices.Concat(e.mapping.Missing, encoder.rule.Missing) {
+		isMissingPath[foldImagePath(token)] = true
+	}
 	var loads sync.WaitGroup
 	for row, cell := range cells {
 		file := e.getCellFile(encoded, encoder.rule.Source, row)
 		pixels := encoded.columns[columnIndex][row*schema.ImageSize:][:schema.ImageSize]
 		if !file.isManifest() && len(cell.Text) == schema.ImageSize && !imagefile.HasSignature(cell.Text) {
 			copy(pixels, cell.Text)
+			encoded.imageKeys[row] = e.computeEmbeddedImageKey(file, cell)
+			continue
+		}
+		if file.isImagePath(cell) && isMissingPath[foldImagePath(cell.String())] {
+			images[row] = loadedImage{name: strings.TrimSpace(cell.String()), err: errMissingImagePath}
 			continue
 		}
 		e.decoderSlots <- struct{}{}
 		loads.Go(func() {
 			images[row] = file.loadImage(cell)
 			copy(pixels, images[row].Pixels)
+			if images[row].err == nil {
+				encoded.imageKeys[row] = e.computeImageKey(file, cell)
+			}
 			<-e.decoderSlots
 		})
 	}
@@ -59,10 +76,18 @@ func (f *inputFile) isManifest() bool {
 	return f.Format == source.FormatCSV || f.Format == source.FormatExcel
 }
 
+// foldImagePath is foldText for either path separator. It keeps every digit, because 7 and 007 are different files.
+func foldImagePath(path string) string { return foldText(strings.ReplaceAll(path, `\`, "/")) }
+
+// isImagePath reports whether an image cell holds a path, and not the image itself.
+func (f *inputFile) isImagePath(cell source.Cell) bool {
+	isText := cell.Text != "" && utf8.ValidString(cell.Text) && !strings.ContainsFunc(cell.Text, unicode.IsControl)
+	return f.isManifest() || (isText && !imagefile.HasSignature(cell.Text))
+}
+
 // resolveImagePath returns the path of the file that an image cell names, if it names one.
 func (f *inputFile) resolveImagePath(cell source.Cell) (_ string, isPath bool) {
-	isText := cell.Text != "" && utf8.ValidString(cell.Text) && !strings.ContainsFunc(cell.Text, unicode.IsControl)
-	if !f.isManifest() && (!isText || imagefile.HasSignature(cell.Text)) {
+	if !f.isImagePath(cell) {
 		return "", false
 	}
 	return filepaths.ResolvePath(f.path, strings.ReplaceAll(strings.TrimSpace(cell.String()), `\`, "/")), true

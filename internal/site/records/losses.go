@@ -21,6 +21,8 @@ type Losses struct {
 	RecordCount, UnidentifiedRecordCount int
 	// SkippedPatientCount is the number of patients in the files that ReadUsableFiles skipped.
 	SkippedPatientCount int
+	// SharedImagePatientCount is a lower bound on the patients who have the image of another; see reportSharedImages.
+	SharedImagePatientCount int
 	// Split counts the people who may have several FHIR patient IDs, and Replaced those with IssueAmbiguousRevision.
 	Split, Replaced IdentityLosses
 	// Columns omits the image, and the columns that the mapping declares absent.

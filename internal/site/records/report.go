@@ -84,6 +84,8 @@ const (
 	IssueAmbiguousBoolean    IssueKind = "ambiguous_boolean"
 	IssueAmbiguousClassIndex IssueKind = "ambiguous_class_index"
 	IssueAmbiguousSource     IssueKind = "ambiguous_source"
+	IssueSharedImage         IssueKind = "shared_image"
+	IssueRepeatedImage       IssueKind = "repeated_image"
 )
 
 var adviceByKind = map[IssueKind]string{
@@ -205,6 +207,10 @@ var adviceByKind = map[IssueKind]string{
 		"LABELS ARE READ AS INDEXES. To state what they are, " + classIndexAdvice + ".",
 	IssueAmbiguousSource: "No field has this name, so THE ARRAY images OR labels IS READ, although a joined file has " +
 		"an unmapped field. Set source to the name of the array or of that field.",
+	IssueSharedImage: "Several patients have this image, so ITS PATIENT IS NOT PROTECTED, and a batch may reproduce it. " +
+		"Check the paths and join keys, list a placeholder under missing, and give each person one ID.",
+	IssueRepeatedImage: "Several rows have this image, and without patient IDs each counts as ANOTHER PATIENT, which " +
+		"weakens its protection. Remove the repeated lines, or list a placeholder under missing.",
 }
 
 // Issue counts one kind of problem in one column.

@@ -135,6 +135,16 @@ func listLocalFindings(input *records.Report) (findings []Finding) {
 				issue.FormatLocation())
 			findings = append(findings, Finding{Message: message, IsFailure: true})
 		}
+		if issue.Kind == records.IssueSharedImage {
+			message := fmt.Sprintf("%d rows have the image of another patient, first at %s; see the issue %s",
+				issue.Count, issue.FormatLocation(), issue.Kind)
+			findings = append(findings, Finding{Message: message, IsFailure: true})
+		}
+		if issue.Kind == records.IssueRepeatedImage {
+			message := fmt.Sprintf("%d rows repeat the image of an earlier row, first at %s; without patient IDs, "+
+				"each row counts as another patient, so remove the repeated lines", issue.Count, issue.FormatLocation())
+			findings = append(findings, Finding{Message: message, IsFailure: true})
+		}
 		if issue.Kind == records.IssueAmbiguousCode {
 			// A correct export can have the same records, so this is no failure.
 			message := fmt.Sprintf("column %q may hold the results of several tests, first at %s; see the issue %s",
@@ -184,6 +194,7 @@ func listLimits(losses records.Losses, scale int) []limit {
 			score: losses.SkippedPatientCount - cleanLogOdds*scale, isExceeded: losses.SkippedPatientCount > 0,
 			message: fmt.Sprintf("the skipped files hold %d patients", losses.SkippedPatientCount),
 		},
+		newSharedImageLimit(losses, scale),
 	}
 	for _, column := range losses.Columns {
 		limits = append(limits, newMisreadLimit(column, losses.PatientCount, scale), newErasureLimit(column, scale))
@@ -210,6 +221,17 @@ func newCohortLimit(losses records.Losses, scale int) limit {
 			"export at least %d, or raise --epsilon", count, noiseLogOdds*scale, 2*noiseLogOdds*scale)
 	}
 	return cohort
+}
+
+// newSharedImageLimit also covers an export that is smaller than the margin. listLocalFindings reports lower counts.
+func newSharedImageLimit(losses records.Losses, scale int) limit {
+	count := losses.SharedImagePatientCount
+	score := max(count-cleanLogOdds*scale, 2*count-losses.PatientCount)
+	return limit{
+		score: score, isExceeded: score > 0,
+		message: fmt.Sprintf("at least %d of %d patients have the image of another, which a batch could reproduce",
+			count, losses.PatientCount),
+	}
 }
 
 // newMisreadLimit also covers a rarely ordered test, which is under maxMisreadPercent even if it is misread for all.

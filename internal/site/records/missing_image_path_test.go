@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/missing-image-path-is-loaded.md.
@@ -22,7 +20,15 @@ func TestImagePathListedAsMissingIsNotLoaded(t *testing.T) {
 	data, _, err := Read(scanSchema, "input.csv", Options{Mapping: mapping})
 	require.NoError(t, err)
 	require.Contains(t, formatRows(data), "1 10 normal")
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.NotContains(t, formatRows(data), "2 10 pneumonia")
-	})
+	require.NotContains(t, formatRows(data), "2 10 pneumonia")
+}
+
+func TestEitherMissingSettingDropsAnImageLikeABlankPath(t *testing.T) {
+	scan := encodePNG(t, color.Gray{Y: 10})
+	for _, mapping := range []string{`missing: ["7"]`, `columns: {image: {missing: ["7"]}}`} {
+		fixture{
+			schema: scanSchema, mapping: mapping, otherFiles: map[string]string{"7": scan, "007": scan},
+			content: "id,image,label\n1,007,normal\n2, 7 ,normal\n3,,normal\n",
+		}.requireResult(t, []string{"1 10 normal"}, "unreadable_image image 2")
+	}
 }

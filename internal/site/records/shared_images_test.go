@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/shared-image-path-is-not-reported.md.
@@ -21,7 +19,5 @@ func TestImagePathOfSeveralPatientsIsReported(t *testing.T) {
 	require.NoError(t, err)
 	_, report, err := Read(scanSchema, "input.csv", Options{Mapping: mapping})
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.NotEmpty(t, report.Issues)
-	})
+	require.NotEmpty(t, report.Issues)
 }
