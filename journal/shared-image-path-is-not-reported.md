@@ -25,4 +25,4 @@ existence of a file that many patients name changes all of their rows, and so th
 compared.
 
 **Test.** `TestImagePathOfSeveralPatientsIsReported`, `TestSharedImageFileFailsSiteCheck`, `TestWidelySharedImagesAreRefused`,
-`TestPatientWithSharedImagesChangesEachScoreByAtMostOne`.
+`TestPatientWithSharedImagesChangesEachScoreByAtMostOne`. `TestImageSharedBelowTheLimitIsNotTrainedOn` is an expected failure.
