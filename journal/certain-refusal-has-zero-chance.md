@@ -7,6 +7,6 @@
 
 **Cause.** `listLocalFindings` leaves `RefusalProbability` at zero for the issues that `CheckUnreadFiles` refuses.
 
-**Fix.** None yet.
+**Fix.** `MarkCertainRefusals` asks `CheckUnreadFiles` about each such finding, at no cost.
 
-**Test.** `TestCheckDoesNotGiveACertainRefusalAChanceOfZero` is expected to fail.
+**Test.** `TestCheckDoesNotGiveACertainRefusalAChanceOfZero`.

@@ -82,6 +82,7 @@ func (f *fitFlags) checkInput(command *cobra.Command, site *state.Site, tableSch
 	}
 	result.Report, result.Columns = input, quality.SummarizeColumns(data)
 	result.Findings = training.ListFindings(input, result.Options)
+	training.MarkCertainRefusals(result.Findings, input, tableSchema)
 	refusal = cmp.Or(f.explainRefusal(result), refusal)
 	return errors.Join(cli.PrintReport(command, result, result.formatText), refusal)
 }

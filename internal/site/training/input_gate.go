@@ -43,6 +43,8 @@ type Finding struct {
 	IsFailure bool `json:"is_failure"`
 	// IsAboutSize marks a finding that any small sample of a correct export has.
 	IsAboutSize bool `json:"-"`
+	// unreadKind is the issue of a finding that CheckUnreadFiles decides.
+	unreadKind records.IssueKind
 }
 
 // limit compares one count with its bound.
@@ -83,14 +85,29 @@ func CheckUnreadFiles(input *records.Report, tableSchema *schema.Schema) error {
 	return nil
 }
 
+// MarkCertainRefusals sets the RefusalProbability of each finding for which CheckUnreadFiles refuses input to 1.
+func MarkCertainRefusals(findings []Finding, input *records.Report, tableSchema *schema.Schema) {
+	for index, finding := range findings {
+		report := records.Report{
+			Issues:       []records.Issue{{Kind: finding.unreadKind}},
+			MayOmitParts: input.MayOmitParts && finding.unreadKind == records.IssueUnreadablePath,
+		}
+		if CheckUnreadFiles(&report, tableSchema) != nil {
+			findings[index].RefusalProbability = 1
+		}
+	}
+}
+
 // ListFindings explains what CheckInput would decide, without noise.
 func ListFindings(input *records.Report, options Options) (findings []Finding) {
 	scale := options.newGate().Scale
 	for _, limit := range listLimits(input.Losses, scale) {
 		if limit.isExceeded {
 			probability := 1 / (1 + math.Exp(-float64(limit.score)/float64(scale)))
-			findings = append(findings, Finding{limit.message, probability, limit.score > 0 || limit.isCertain,
-				limit.isAboutSize})
+			findings = append(findings, Finding{
+				Message: limit.message, RefusalProbability: probability,
+				IsFailure: limit.score > 0 || limit.isCertain, IsAboutSize: limit.isAboutSize,
+			})
 		}
 	}
 	return append(findings, listLocalFindings(input)...)
@@ -122,12 +139,12 @@ func listLocalFindings(input *records.Report) (findings []Finding) {
 		if issue.Kind == records.IssueUnreadFile {
 			message := fmt.Sprintf("%d Parquet files may be parts or copies, and are not read, first %s", issue.Count,
 				issue.Examples[0])
-			findings = append(findings, Finding{Message: message, IsFailure: true})
+			findings = append(findings, Finding{Message: message, IsFailure: true, unreadKind: issue.Kind})
 		}
 		if issue.Kind == records.IssueUnreadablePath {
 			message := fmt.Sprintf("%d files, directories or links are unreadable and may hold records, first %s",
 				issue.Count, issue.Examples[0])
-			findings = append(findings, Finding{Message: message, IsFailure: true})
+			findings = append(findings, Finding{Message: message, IsFailure: true, unreadKind: issue.Kind})
 		}
 		if issue.Kind == records.IssueQuotedRecords &&
 			issue.Count > min(baseDropLimit, input.Losses.RecordCount*maxMisreadPercent/100) {

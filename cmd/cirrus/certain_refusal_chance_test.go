@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/certain-refusal-has-zero-chance.md.
@@ -19,7 +17,5 @@ func TestCheckDoesNotGiveACertainRefusalAChanceOfZero(t *testing.T) {
 	flags.inputPatterns = []string{filepath.Join(directory, "*", "input.csv")}
 	require.ErrorContains(t, flags.trainSite(command), "unreadable files")
 	require.Error(t, flags.checkInput(command, site, trainingSchema))
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.NotContains(t, output.String(), "2023. Chance that training is refused for this: 0.0%")
-	})
+	require.Contains(t, output.String(), "2023. Chance that training is refused for this: 100.0%")
 }
