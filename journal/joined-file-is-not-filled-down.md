@@ -13,7 +13,8 @@ One blank ID in a manifest has the same effect without any issue: its scan goes 
 column, so the row matches every patient with its key.
 
 **Fix.** If `fill_down` lists the patient ID, that column is filled in each joined file too, but not past a malformed record or into
-the next file. A row that has a key and still no ID is dropped and reported as `malformed_record`. Files without the patient ID
+the next file. A row that has a key and still no ID is dropped. It fails `site check` as `blank_joined_id`, because its record
+may get a default label (`TestBlankJoinedIDFailsSiteCheck`). Files without the patient ID
 column, and the join that supplies the ID, are read as before.
 
 **Cost.** A row with a blank ID is dropped even if its key is unique, so its record gets blank or default fields. A lookup table

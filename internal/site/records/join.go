@@ -250,7 +250,7 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 				continue
 			}
 			if added.patientID == "" && key.value != "" && !part.suppliesPatientID {
-				issues.addIssue(IssueMalformedRecord, part.name, line, "no patient ID; see fill_down")
+				issues.addIssue(IssueBlankJoinedID, part.name, line, key.value)
 				continue
 			}
 		}

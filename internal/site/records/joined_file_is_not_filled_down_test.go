@@ -28,7 +28,7 @@ func TestJoinedRowWithAMissingPatientIDIsDropped(t *testing.T) {
 	for _, id := range []string{"", "NA"} {
 		newVisitFixture("id,visit,sepsis\n2,0,1\n"+id+",0,1\n", "key: visit").requireResult(t,
 			[]string{"1 60 _ _ 0", "2 70 _ _ 1", "3 80 _ _ 0"},
-			"malformed_record labels.csv 1", "unmatched_key labels.csv 2")
+			"blank_joined_id labels.csv 1", "unmatched_key labels.csv 2")
 	}
 }
 
@@ -43,5 +43,6 @@ func TestJoinedPatientIDIsFilledAcrossBlocksButNotMalformedRecordsOrFiles(t *tes
 		mapping: "{fill_down: id, joins: [{file: 'labels*.csv', key: visit}], " +
 			"columns: {sex: {absent: true}, crp: {absent: true}, sepsis: {default: 0}}}",
 	}.requireResult(t, []string{"1 60 _ _ 1", "2 70 _ _ 0", "3 80 _ _ 0"},
-		"malformed_record labels1.csv 2", "malformed_record labels2.csv 1", "unmatched_key labels*.csv 2")
+		"blank_joined_id labels1.csv 1", "blank_joined_id labels2.csv 1", "malformed_record labels1.csv 1",
+		"unmatched_key labels*.csv 2")
 }

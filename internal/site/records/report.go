@@ -84,6 +84,7 @@ const (
 	IssueAmbiguousBoolean    IssueKind = "ambiguous_boolean"
 	IssueAmbiguousClassIndex IssueKind = "ambiguous_class_index"
 	IssueAmbiguousSource     IssueKind = "ambiguous_source"
+	IssueBlankJoinedID       IssueKind = "blank_joined_id"
 	IssueSharedImage         IssueKind = "shared_image"
 	IssueRepeatedImage       IssueKind = "repeated_image"
 )
@@ -207,6 +208,8 @@ var adviceByKind = map[IssueKind]string{
 		"LABELS ARE READ AS INDEXES. To state what they are, " + classIndexAdvice + ".",
 	IssueAmbiguousSource: "No field has this name, so THE ARRAY images OR labels IS READ, although a joined file has " +
 		"an unmapped field. Set source to the name of the array or of that field.",
+	IssueBlankJoinedID: "This row of a joined file has no patient ID, so IT MATCHES NO RECORD. For merged cells, list " +
+		"the patient ID under fill_down. Otherwise add the ID, or delete the row.",
 	IssueSharedImage: "Several patients have this image, so ITS PATIENT IS NOT PROTECTED, and a batch may reproduce it. " +
 		"Check the paths and join keys, list a placeholder under missing, and give each person one ID.",
 	IssueRepeatedImage: "Several rows have this image, and without patient IDs each counts as ANOTHER PATIENT, which " +

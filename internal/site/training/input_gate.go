@@ -120,6 +120,7 @@ var failingIssueKinds = []records.IssueKind{
 	records.IssueUncalculatedFormula, records.IssueAmbiguousUnit, records.IssueUndeclaredUnit, records.IssueRoundedKey,
 	records.IssueMixedUnits, records.IssueAmbiguousBinaryID, records.IssueConflictingCode,
 	records.IssueAmbiguousBoolean, records.IssueAmbiguousClassIndex, records.IssueAmbiguousSource,
+	records.IssueBlankJoinedID,
 }
 
 // listLocalFindings returns the faults that one patient can cause alone, which CheckInput must ignore.
