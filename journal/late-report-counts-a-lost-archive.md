@@ -18,16 +18,20 @@ A repeated restore cleared those names, and then counted that copy. `BeginRestor
 of the lost history replaces the state. The nodes of each earlier comparison must also be at least half of a newer membership.
 The comparisons are not intersected, because two disks that are emptied in turn would then cost the pool ID.
 
-**Cost.** Two optional fields, written outside the log. A restore with an empty disk starts one more epoch to store the first.
+A newer archive that replaced the state dropped the comparisons, and the copy counted toward that archive's membership. If only the
+emptied node and a dead one held a command, `remove-node` for the dead one let `resume` lose it under the same pool ID.
+`SupersededRestore` now keeps the first stored comparison of each replaced restore. `findProblems` identifies a copy by its epoch, which
+is later than that of the replayed archive, and treats it as an empty disk unless its node is in such a comparison.
+
+**Cost.** Three optional fields, written outside the log. A restore with an empty disk starts one more epoch to store the first.
 A node that an earlier restore did not compare counts toward a newer membership only if it returns with a newer archive.
+A comparison of exactly the restored memberships is not stored. The copy of a node that only the next restore missed therefore does
+not count toward a newer archive's membership either.
 
 **Limits.** A restore that an earlier release replayed counts every node of the restored memberships.
 
-Once a newer archive has replaced the state of an unresumed restore, the copy counts again. If only the emptied node and a dead one
-held a command, `remove-node` for the dead one lets `resume` lose it under the same pool ID. The earlier comparisons cannot decide
-this, because they lack the node that returned. `findProblems` would have to identify a copy by its epoch; that was not attempted.
-
 **Tests.** `TestEmptyDiskDoesNotCountTowardALateMembership`, `TestRemovedNodeDoesNotCountTowardALateMembership`,
-`TestRepeatedRestoreDoesNotCountTheArchiveThatAnEmptyDiskCopied`, `TestRepeatedRestoreDoesNotCountTheArchiveThatAnAddedNodeCopied`
-and `TestRepeatedRestoreWithAnEmptyDiskKeepsThePoolID`. The tests of the limits are expected to fail:
-`TestRestoreThatRelease050ReplayedDoesNotCountAnEmptyDisk` and `TestCopiedArchiveDoesNotCountTowardTheMembershipOfANewerArchive`.
+`TestRepeatedRestoreDoesNotCountTheArchiveThatAnEmptyDiskCopied`, `TestRepeatedRestoreDoesNotCountTheArchiveThatAnAddedNodeCopied`,
+`TestRepeatedRestoreWithAnEmptyDiskKeepsThePoolID`, `TestCopiedArchiveDoesNotCountTowardTheMembershipOfANewerArchive` and
+`TestCopiedArchiveKeepsThePoolIDOnceAMajorityAnswers`. The test of the limit is expected to fail:
+`TestRestoreThatRelease050ReplayedDoesNotCountAnEmptyDisk`.

@@ -186,3 +186,82 @@ func TestRepeatedRestoreDoesNotCountTheArchiveThatAnAddedNodeCopied(t *testing.T
 	e.waitForCatchUp()
 	e.requireNewPoolID()
 }
+
+// restoreBeforeTwoReplacements commits the member "later" to the archives of the third storage node and of "lost",
+// and restores an older backup with an empty third disk. Then "replacement" starts, with a newer archive that lacks
+// that member. It returns the content of the backup.
+func restoreBeforeTwoReplacements(t *testing.T) (*exchange, []byte) {
+	e, stopFunctions := startWithArchives(t, 3)
+	oldMemberships := e.GetDirectory().GetStorageMemberships()
+	stopFunctions[0]()
+	stopFunctions[1]()
+	backup := e.downloadBackup()
+	// The cleanup of t stops the new node.
+	replaceNode := func(t *testing.T, index int, name string) {
+		node := e.createUnlistedProfile(name)
+		coordinatortest.Call(t, e.OperatorClient, protocol.ChangeStorageNodes, protocol.StorageChange{
+			Add: []protocol.Node{node}, Remove: []string{e.StorageNodes[index].Name},
+		})
+		(&exchange{Cluster: e.Cluster, t: t}).runUnlistedStorageNode(name)
+		require.Eventually(t, func() bool { return len(e.GetDirectory().NextStorageNodes) == 0 },
+			time.Minute, 10*time.Millisecond)
+	}
+	t.Run("first replacement", func(t *testing.T) {
+		replaceNode(t, 0, "lost")
+		t.Run("second replacement", func(t *testing.T) {
+			replaceNode(t, 1, "replacement")
+			e.waitForReplacementArchive()
+		})
+		e.JoinMember("later", protocol.RoleReader)
+	})
+	e.stopAllCoordinators()
+	stopFunctions[2]()
+	e.saveProfileMemberships(0, oldMemberships)
+	e.runStorageNodeAt(0)
+	e.runStorageNodeAt(1)
+	content := e.restoreWithEmptyThirdDisk(backup)
+	e.runUnlistedStorageNode("replacement")
+	require.Eventually(t, e.Servers[0].HasReportedMemberships, time.Minute, 10*time.Millisecond)
+	_, err := rpc.CallLeader(t.Context(), e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
+	require.ErrorContains(t, err, "repeat 'cirrus alliance restore'")
+	return e, content
+}
+
+// removeLostNode removes "lost" from a restore that waits for it.
+func (e *exchange) removeLostNode() {
+	e.waitForSilentNodes()
+	removal := protocol.StorageChange{Remove: []string{"lost"}}
+	coordinatortest.Call(e.t, e.OperatorClient, protocol.ChangeStorageNodes, removal)
+	e.waitForCatchUp()
+}
+
+func TestCopiedArchiveDoesNotCountTowardTheMembershipOfANewerArchive(t *testing.T) {
+	t.Parallel()
+	for name, repeatRestore := range repeatRestores {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e, backup := restoreBeforeTwoReplacements(t)
+			repeatRestore(e, backup)
+			e.removeLostNode()
+
+			_, err := rpc.CallLeader(t.Context(), e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
+			require.Error(t, err, "resume kept the pool ID without an acknowledged join")
+			require.ErrorContains(t, err, "only a copy of an earlier restore")
+			e.requireNewPoolID()
+		})
+	}
+}
+
+func TestCopiedArchiveKeepsThePoolIDOnceAMajorityAnswers(t *testing.T) {
+	t.Parallel()
+	e, _ := restoreBeforeTwoReplacements(t)
+	e.loseAndRestore(nil)
+	e.waitForSilentNodes()
+	e.runUnlistedStorageNode("lost")
+	require.Eventually(t, func() bool {
+		status := coordinatortest.Call(t, e.OperatorClient, protocol.CatchUp, protocol.CatchUpRequest{})
+		return !status.HasMore && len(status.Problems) == 0
+	}, time.Minute, 10*time.Millisecond)
+	e.resumeUnderSamePoolID()
+	require.Contains(t, e.listMemberNames(), "later")
+}

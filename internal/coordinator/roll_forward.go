@@ -30,6 +30,9 @@ const revisionMargin = 1 << 16
 
 var errEmptyDisk = errors.New("its disk is empty, and too few others show which versions were signed")
 
+var errCopiedArchive = errors.New(
+	"its archive is only a copy of an earlier restore, and too few others show which versions were signed")
+
 // nodeFailures holds an error for each storage node whose archive could not be compared or replayed.
 type nodeFailures map[string]error
 
@@ -150,6 +153,7 @@ func (s *Server) replayArchive(archive io.Reader, prepare func(kv.ReadWriter) []
 	changes := readLocal(s, ledger.ListStorageChanges)
 	limitsRequests := readLocal(s, ledger.ListLimitsRequests)
 	superseded := readLocal(s, ledger.DescribeSupersededRestore)
+	replacedBase, comparedNames := readLocal(s, loadRestoreBase), readLocal(s, listFirstComparedNames)
 	return s.replica.RollForward(archive, func(store kv.ReadWriter) []protocol.Node {
 		for _, site := range ledger.ListSitesWithUnorderedLimits(store, limitsRequests) {
 			s.history.restoreReport.addLine("cannot order a set-cap for %s and another restore, and so raised no "+
@@ -160,6 +164,10 @@ func (s *Server) replayArchive(archive io.Reader, prepare func(kv.ReadWriter) []
 		}
 		coordinators := prepare(store)
 		if base := loadRestoreBase(store); base != nil && base.Superseded != nil {
+			// Otherwise the replaced state has not finished a roll forward, and so has no comparison.
+			if replacedBase != nil && base.End.Epoch < replacedBase.End.Epoch {
+				superseded.ComparedNodeNames = slices.Concat(superseded.ComparedNodeNames, comparedNames)
+			}
 			coordinators = ledger.SupersedeRestore(store, superseded)
 			s.repeatRestrictions(store, superseded)
 		}
@@ -189,8 +197,30 @@ func (s *Server) repeatRestrictions(store kv.ReadWriter, superseded ledger.Super
 	}
 }
 
+// listFirstComparedNames returns the nodes of the first stored comparison of a repeated restore. A later
+// comparison may include copies of the restored ledger.
+func listFirstComparedNames(store kv.Reader) []string {
+	if comparisons := ledger.ListEarlierComparisons(store); len(comparisons) > 0 {
+		return comparisons[0]
+	}
+	return listRestoredNodeNames(store)
+}
+
+// isUncomparedCopy reports that end belongs to a superseded restore that compared no archive of node. Like an
+// empty disk, such a copy does not show which commands the node held.
+func isUncomparedCopy(store kv.Reader, node protocol.Node, end protocol.ArchivePosition) bool {
+	if node.Name == node.Address {
+		return false // Only the profile lists it, so its name is unknown and it counts toward no membership.
+	}
+	base, superseded := loadRestoreBase(store), ledger.GetSupersededRestore(store)
+	// With base.Previous, an earlier restore has already compared a majority of this state's memberships.
+	return base != nil && base.Previous == nil && end.Epoch > base.End.Epoch &&
+		superseded != nil && !slices.Contains(superseded.ComparedNodeNames, node.Name)
+}
+
 // findProblems returns the nodes for which the restore must wait, given each one's archive end and call error.
-// Removed or unlisted nodes and empty disks count only if the other nodes could all lack an acknowledged command.
+// Removed or unlisted nodes, empty disks and uncompared copies count only if the other nodes could all lack an
+// acknowledged command.
 func (s *Server) findProblems(
 	ctx context.Context, nodes []protocol.Node, ends []protocol.ArchivePosition, callErrors []error,
 ) nodeFailures {
@@ -202,6 +232,8 @@ func (s *Server) findProblems(
 		} else if ends[index].IsZero() {
 			problems[node.Name] = errEmptyDisk
 			emptyNodes = append(emptyNodes, node)
+		} else if readLocal(s, func(store kv.Reader) bool { return isUncomparedCopy(store, node, ends[index]) }) {
+			problems[node.Name] = errCopiedArchive
 		}
 	}
 	if s.history.restoreReport.lacksArchives.Load() {
@@ -220,7 +252,7 @@ func (s *Server) findProblems(
 	s.history.hasArchiveQuorum.Store(hasQuorum)
 	if hasQuorum {
 		maps.DeleteFunc(problems, func(name string, err error) bool {
-			return errors.Is(err, errEmptyDisk) || !s.isTargetNode(name)
+			return errors.Is(err, errEmptyDisk) || errors.Is(err, errCopiedArchive) || !s.isTargetNode(name)
 		})
 	}
 	for index, err := range callErrors {

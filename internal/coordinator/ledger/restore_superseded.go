@@ -25,6 +25,8 @@ type SupersededRestore struct {
 	RedeemedTokenDigests []digest.Digest `cbor:",omitempty"`
 	// AccessChanges were applied during it, in this order.
 	AccessChanges []accessChange `cbor:",omitempty"`
+	// ComparedNodeNames are the storage nodes whose archives it compared before they copied its ledger.
+	ComparedNodeNames []string `cbor:",omitempty"`
 
 	// keyDigests has each member's KeyDigest, and lostNames the keys of lostMembers. Neither is stored.
 	keyDigests map[string]digest.Digest
