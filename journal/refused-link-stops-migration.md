@@ -9,11 +9,19 @@ batches had "too few intact shards", although it ran and the two other nodes rea
 
 The migration finished if the added node was stopped, or if the firewall dropped the packets.
 
-**Cause.** `selectNode` counts the writable targets that a node reaches, but not the holders of the file. A node leaves its share
+**Cause.** `selectNode` counted the writable targets that a node reaches, but not the holders of the file. A node left its share
 to the others only after a slow failure (`groupSizer.recordGroup`), and a refused connection fails at once. `isSilentAndLeaving`
-then uses only that node's heartbeats to report and skip the files.
+then used only that node's heartbeats to report and skip the files.
 
-**Suggested fix.** Also yield the share after a fast failure to reach a holder. Count a leaving node as silent only if no
-answering node reaches it.
+**Fix.** Heartbeats carry `reachable_nodes`. During a migration, if the responsible node misses a holder, the node that reaches
+the most holders moves the file too. A leaving node that another node reaches, or that still sends heartbeats, is not silent:
+no file with a shard on it is reported as lost or skipped by a node that cannot ask it (`HasBrokenLink`).
 
-**Test.** `TestMigrationFinishesDespiteOneRefusedLink`, an expected failure. It covers only the stopped migration.
+Yielding after every fast failure was rejected: one lost file would make every node yield, which restores the original order.
+
+**Cost.** One name per node in each heartbeat. Behind a broken link, two nodes may move the same file. The batches of a node
+that has just died are reported up to 3 s later. Nodes of 0.5.0 report no `reachable_nodes`, and keep the old behavior.
+A node without a link to any answering storage node, in either direction, still counts as silent, like a destroyed one.
+
+**Tests.** `TestMigrationFinishesDespiteOneRefusedLink`, `TestLeavingNodeThatAnotherNodeReachesLosesNoFile`,
+`TestLeavingNodeThatSendsHeartbeatsIsSilentOnlyAfterItStops`.

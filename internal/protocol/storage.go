@@ -174,6 +174,8 @@ type StorageHealth struct {
 	HasSlowReencoding bool `json:"has_slow_reencoding,omitempty"`
 	// UnwritableNodes lists the storage nodes that do not take this node's shards.
 	UnwritableNodes []string `json:"unwritable_nodes,omitempty"`
+	// ReachableNodes lists the storage nodes that answered this node's last heartbeat. Releases before 0.6.0 omit it.
+	ReachableNodes []string `json:"reachable_nodes,omitempty"`
 	// FitFailures maps a table to the error with which this node's fits of it keep failing.
 	FitFailures map[string]string `json:"fit_failures,omitempty"`
 }

@@ -12,9 +12,46 @@ import (
 // Background work on a file or a table falls to the first capable node, in an order that depends on it. A
 // capable node reaches the ledger and minWritableCount writable nodes.
 
-func (n *Node) isResponsibleForFile(fileDigest digest.Digest, minWritableCount int) bool {
-	names := protocol.ListNames(n.members.GetSnapshot().GetTargetNodes())
-	return selectNodeForFile(orderByRing(names, fileDigest), minWritableCount, n.findHealth) == n.name
+func (n *Node) isResponsibleForFile(layout *protocol.Layout, minWritableCount int) bool {
+	directory := n.members.GetSnapshot()
+	names := orderByRing(protocol.ListNames(directory.GetTargetNodes()), layout.FileDigest)
+	selectedName := selectNodeForFile(names, minWritableCount, n.findHealth)
+	if selectedName == n.name {
+		return true
+	}
+	if len(directory.NextStorageNodes) == 0 || selectedName == "" || !n.reachesAdditionalHolder(layout, selectedName) {
+		return false
+	}
+	// The selected node may be unable to read the file, so the node that reaches the most holders migrates it too.
+	names = orderByReachableHolders(names, layout, n.findHealth)
+	return selectNodeForFile(names, minWritableCount, n.findHealth) == n.name
+}
+
+// reachesAdditionalHolder reports whether this node reaches a holder of layout that otherName is known not to reach.
+func (n *Node) reachesAdditionalHolder(layout *protocol.Layout, otherName string) bool {
+	health := n.store.GetPeer(otherName).GetHealth()
+	return health != nil && len(health.ReachableNodes) > 0 && slices.ContainsFunc(layout.Nodes, func(name string) bool {
+		return name != protocol.VacantSlot && !slices.Contains(health.ReachableNodes, name) &&
+			!n.store.GetPeer(name).IsUnreachable()
+	})
+}
+
+// orderByReachableHolders sorts names stably by the number of holders of layout that each reaches, highest first.
+func orderByReachableHolders(
+	names []string, layout *protocol.Layout, findHealth func(name string) *protocol.StorageHealth,
+) []string {
+	holderCounts := make(map[string]int, len(names))
+	for _, name := range names {
+		health := findHealth(name)
+		for _, holder := range layout.Nodes {
+			if health != nil && slices.Contains(health.ReachableNodes, holder) {
+				holderCounts[name]++
+			}
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(names), func(a, b string) int {
+		return cmp.Compare(holderCounts[b], holderCounts[a])
+	})
 }
 
 // selectNodeForFile is selectNode, but prefers the nodes without slow re-encoding. A node with a slow

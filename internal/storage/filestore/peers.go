@@ -25,6 +25,8 @@ const (
 	minSendWeight = 1 << 20
 	// latePeriod is how long writes avoid a quorum that needs a late node.
 	latePeriod = 2 * time.Second
+	// incomingHeartbeatTimeout is three times the longest interval between the heartbeats of a running node.
+	incomingHeartbeatTimeout = 3 * maxRoundCount * heartbeatInterval
 )
 
 // Peer is one storage node, possibly this one, as this node sees it. It is presumed healthy
@@ -39,6 +41,8 @@ type Peer struct {
 	isUnreachable, isUnwritable atomic.Bool
 	// transitionTime is when isUnreachable last changed, or else when the first heartbeat ended.
 	transitionTime atomic.Pointer[time.Time]
+	// incomingHeartbeatTime is when the node last sent a heartbeat to this one.
+	incomingHeartbeatTime atomic.Pointer[time.Time]
 	// lateTime is when a write last waited too long for the node. A prompt shard clears it.
 	lateTime            atomic.Pointer[time.Time]
 	hasPendingHeartbeat atomic.Bool
@@ -62,6 +66,14 @@ func (p *Peer) IsUnreachable() bool { return p.isUnreachable.Load() }
 func (p *Peer) HasStableReachability(period time.Duration) bool {
 	transitionTime := p.transitionTime.Load()
 	return transitionTime != nil && time.Since(*transitionTime) >= period
+}
+
+// RecordIncomingHeartbeat records that the node has sent a heartbeat to this one.
+func (p *Peer) RecordIncomingHeartbeat() { p.incomingHeartbeatTime.Store(new(time.Now())) }
+
+func (p *Peer) hasRecentIncomingHeartbeat() bool {
+	heartbeatTime := p.incomingHeartbeatTime.Load()
+	return heartbeatTime != nil && time.Since(*heartbeatTime) < incomingHeartbeatTimeout
 }
 
 // IsUnwritable reports that the node is presumed to take no shards.
@@ -122,6 +134,14 @@ func (s *peerSet) getPeer(name string) *Peer {
 		}
 	}
 	return s.peers[name]
+}
+
+// listReachable returns the names of the nodes that answered their last heartbeat.
+func (s *peerSet) listReachable(nodes []protocol.Node) []string {
+	return slices.DeleteFunc(protocol.ListNames(nodes), func(name string) bool {
+		health := s.getPeer(name).GetHealth()
+		return health == nil || health.Name != name
+	})
 }
 
 // listWritable returns the names of the nodes that are presumed to take shards.

@@ -5,6 +5,7 @@ package filestore
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -71,6 +72,24 @@ func (s *Store) GetPeer(name string) *Peer { return s.peers.getPeer(name) }
 // GetHealth fills in the fields that describe the disk and the other nodes.
 func (s *Store) GetHealth() protocol.StorageHealth {
 	health := s.disk.getHealth(s.name)
-	health.UnwritableNodes = s.peers.listUnwritable(s.members.GetSnapshot().GetTargetNodes())
+	directory := s.members.GetSnapshot()
+	health.UnwritableNodes = s.peers.listUnwritable(directory.GetTargetNodes())
+	nodes := protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes)
+	health.ReachableNodes = s.peers.listReachable(nodes)
 	return health
+}
+
+// HasBrokenLink reports whether the named node is unreachable from this one, but may be running: it still
+// sends heartbeats, or another node reaches it, or the first heartbeat to another node is pending.
+func (s *Store) HasBrokenLink(name string) bool {
+	target := s.GetPeer(name)
+	if !target.IsUnreachable() {
+		return false
+	}
+	directory := s.members.GetSnapshot()
+	nodes := slices.Concat(directory.StorageNodes, directory.NextStorageNodes)
+	return target.hasRecentIncomingHeartbeat() || slices.ContainsFunc(nodes, func(node protocol.Node) bool {
+		health := s.GetPeer(node.Name).GetHealth()
+		return health == nil || slices.Contains(health.ReachableNodes, name)
+	})
 }

@@ -175,7 +175,7 @@ func (s *Service) checkLostFile(
 	return file, err
 }
 
-// isUnrecoverable requires an answer from each of the layout's nodes that is not being removed.
+// isUnrecoverable requires an answer from each of the layout's nodes that remains, or is behind a broken link.
 // lacksMajority means that half of them did not answer, so that only the operator can confirm the loss.
 func (s *Service) isUnrecoverable(ctx context.Context, layout *protocol.Layout) (isLost, lacksMajority bool) {
 	ctx, progress, stop := filestore.WithIdleTimeout(ctx)
@@ -200,7 +200,7 @@ func (s *Service) isUnrecoverable(ctx context.Context, layout *protocol.Layout) 
 		case err == nil:
 			intactCount++
 		case isShardLost(err):
-		case slices.Contains(remainingNodes, name):
+		case slices.Contains(remainingNodes, name) || s.store.HasBrokenLink(name):
 			return false, false
 		default:
 			failureCount++

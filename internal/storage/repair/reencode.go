@@ -90,7 +90,7 @@ func (s *Service) reencodeRange(
 			// Only a later pass shows that a file is done: the responsible node may fail, the ledger
 			// may skip a replacement, and plan may be outdated.
 			hasPendingFile = hasPendingFile || isImprovement || layout.Epoch > plan.Epoch
-			return !isImprovement || !s.isResponsible(layout.FileDigest, plan.GetMinReencodingCount())
+			return !isImprovement || !s.isResponsible(layout, plan.GetMinReencodingCount())
 		})
 		group, byteCount := s.groupSizer.selectGroup(layouts)
 		if len(group) < len(layouts) {

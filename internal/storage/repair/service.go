@@ -29,7 +29,7 @@ type Config struct {
 	Disk      *filestore.Disk
 	Garbage   *GarbageQueue
 	// IsResponsible reports whether this node re-encodes a file, which needs minWritableCount writable nodes.
-	IsResponsible func(fileDigest digest.Digest, minWritableCount int) bool
+	IsResponsible func(layout *protocol.Layout, minWritableCount int) bool
 }
 
 // Service is safe for concurrent use.
@@ -42,7 +42,7 @@ type Service struct {
 	store         *filestore.Store
 	disk          *filestore.Disk
 	garbage       *GarbageQueue
-	isResponsible func(fileDigest digest.Digest, minWritableCount int) bool
+	isResponsible func(layout *protocol.Layout, minWritableCount int) bool
 
 	repairs      *repairQueue
 	presence     presenceCursor

@@ -20,11 +20,12 @@ func (s *Service) hasLeft(layout *protocol.Layout, name string) bool {
 	return layout.Epoch <= directory.StorageEpoch && !slices.Contains(members, name)
 }
 
-// isSilentAndLeaving reports whether the named node is being removed, and does not answer.
+// isSilentAndLeaving reports whether the named node is being removed, and is not known to be running.
 func (s *Service) isSilentAndLeaving(name string) bool {
 	directory := s.members.GetSnapshot()
 	return slices.Contains(protocol.ListNames(directory.StorageNodes), name) &&
-		!slices.Contains(protocol.ListNames(directory.GetTargetNodes()), name) && s.store.GetPeer(name).IsUnreachable()
+		!slices.Contains(protocol.ListNames(directory.GetTargetNodes()), name) &&
+		s.store.GetPeer(name).IsUnreachable() && !s.store.HasBrokenLink(name)
 }
 
 // lacksAnsweringMajority reports whether at least half of the nodes of layout are silent and leaving.

@@ -204,12 +204,12 @@ func (s *Service) mayBeRestarting(name string) bool {
 	if shardTime := s.leavingShardTime.Load(); shardTime != nil && time.Since(*shardTime) < restartTimeout {
 		return true
 	}
-	return !s.store.GetPeer(name).HasStableReachability(restartTimeout)
+	return s.store.HasBrokenLink(name) || !s.store.GetPeer(name).HasStableReachability(restartTimeout)
 }
 
 // confirmUnreadable fails if the nodes that answer hold enough intact shards to migrate one of the skipped attempts,
 // or if a leaving node serves a shard that would be enough with those of the remaining holders that do not answer.
-// A leaving node that may be restarting is presumed to have its shard.
+// A leaving node that may be restarting, or is behind a broken link, is presumed to have its shard.
 // It returns the unreachable holders, for confirmSilence. The skip already confirmed each loss; a second
 // confirmation could depend on a stopped node, or on the migration of the files that this check delays.
 func (s *Service) confirmUnreadable(ctx context.Context, attempts []protocol.Attempt) (silentNodes []string, _ error) {
