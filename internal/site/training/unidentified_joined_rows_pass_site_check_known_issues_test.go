@@ -1,0 +1,30 @@
+package training
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/unidentified-joined-rows-pass-site-check.md.
+func TestUnidentifiedJoinedRowIsReadOrFailsSiteCheck(t *testing.T) {
+	for setting, missingID := range map[string]string{"fill_down: [patient]": "", "missing: [UNKNOWN]": "UNKNOWN"} {
+		t.Run(setting, func(t *testing.T) {
+			positiveCount, report := readJoinedLabels(t, setting, func(patient int) string {
+				if patient%4 == 2 {
+					return missingID
+				}
+				return fmt.Sprint("P", patient)
+			})
+			findings := ListFindings(report, sharedImageOptions)
+			hasFailure := slices.ContainsFunc(findings, func(finding Finding) bool { return finding.IsFailure })
+			knownissue.ExpectFailure(t, func(t require.TestingT) {
+				require.True(t, positiveCount == 500 || hasFailure, "positiveCount is %d", positiveCount)
+			})
+		})
+	}
+}
