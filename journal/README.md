@@ -684,3 +684,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [waived-archives-lose-suspensions](waived-archives-lose-suspensions.md) | A resume without the archives loses suspensions |
 | [resume-report-lost-with-the-leader](resume-report-lost-with-the-leader.md) | After a leader change, `resume` omits a member that it revoked |
 | [resume-revokes-its-caller](resume-revokes-its-caller.md) | `resume` revokes the operator that runs it |
+| [blank-joined-ids-escape-the-input-check](blank-joined-ids-escape-the-input-check.md) | A joined file with blank patient IDs trains a generator without positive labels |
+| [patient-link-in-a-partition-refused](patient-link-in-a-partition-refused.md) | One patient's broken link refuses scans again, and the error has the patient ID |
+| [shared-image-refusal-has-zero-chance](shared-image-refusal-has-zero-chance.md) | `site check` gives a likely refusal of shared images a chance of 0% |
+| [unidentified-joined-rows-pass-site-check](unidentified-joined-rows-pass-site-check.md) | `fill_down` or `missing` lets joined rows without a patient ID pass `site check` |
+| [zeroed-only-part-omitted](zeroed-only-part-omitted.md) | A zeroed part that is alone in its directory is omitted without an issue |

@@ -9,4 +9,7 @@ with a refusal chance of 1.8%. `site train` spent the budget on 6,000 default la
 **Cause.** The file has the ID column, so `newJoinLimit` compares its unmatched patients, but the dropped rows name none.
 The limit for a file without patient IDs, which would refuse it, does not apply.
 
+**Fix.** Open. Counting the dropped rows would let one patient decide a refusal. The limit for files without IDs would refuse
+correct files of few positives. Matching by the key alone gave one patient's scan to thousands, which is worse.
+
 **Test.** `TestJoinWithOnlyBlankPatientIDsIsReadOrRefused` is expected to fail.

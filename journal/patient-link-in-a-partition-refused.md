@@ -8,4 +8,6 @@ subpartitions](unmounted-subpartition-omitted.md). Before it, scans trained, and
 
 **Cause.** `isInPartDirectory` accepts a parent with a part's partition key anywhere in the tree, so the link is opened as a part.
 
-**Test.** `TestBrokenPatientLinkInAPartitionOfImagesIsNoPart` is expected to fail.
+**Fix.** The parent counts as a partition only if its own parent is above a readable part.
+
+**Test.** `TestBrokenPatientLinkInAPartitionOfImagesIsNoPart`.

@@ -8,4 +8,6 @@ for this: 0.0%". `site train` refused in 19 of 40 runs, and in none of 40 with d
 **Cause.** `newSharedImageLimit` is listed only if its score is positive, that is, above a chance of 50%. The finding of
 `listLocalFindings` always has a chance of zero.
 
-**Test.** `TestSharedImagesAtTheLimitHaveARefusalChance` is expected to fail.
+**Fix.** The limit is listed from a chance of 1%.
+
+**Test.** `TestSharedImagesAtTheLimitHaveARefusalChance`.

@@ -10,4 +10,9 @@ IDs of `UNKNOWN` with `missing: [UNKNOWN]` lose the same labels and pass too, bu
 **Cause.** `fillColumn` gives the row to the patient above, who has no record with its key, so `blank_joined_id` does not apply.
 `indexBlock` takes an ID that `missing` lists for an unreadable one, which fails no check.
 
-**Test.** `TestUnidentifiedJoinedRowIsReadOrFailsSiteCheck` is expected to fail.
+**Fix.** `site check` fails with `blank_joined_id` for an ID that is listed under `missing`, and for a filled row whose key only
+unmatched records of other patients have. Training [still loses these labels](blank-joined-ids-escape-the-input-check.md).
+
+**Cost.** One map entry for each key of a filled row. A correct export can fail if a rare visit number matches no record.
+
+**Test.** `TestUnidentifiedJoinedRowIsReadOrFailsSiteCheck`.

@@ -8,4 +8,6 @@ images](black-image-refuses-table.md). 0.5.0 refuses every directory without a `
 
 **Cause.** `resemblesPart` finds only the extension. `isInPartDirectory` needs a readable part below the directory, or a `key=value` name.
 
-**Test.** `TestZeroedOnlyPartOfADirectoryIsListedOrReported` is expected to fail.
+**Fix.** A readable part's whole name, and the extensions `.pq` and `.parq`, also count as a part's name.
+
+**Test.** `TestZeroedOnlyPartOfADirectoryIsListedOrReported`.

@@ -208,6 +208,9 @@ func (c *collector) finishDataset(joins joinCache) (*dataset.Dataset, *Report) {
 	c.reportRemainingUnits()
 	c.withdrawalLog = withdrawalLog{} // Releases its memory.
 	losses := c.losses.countLosses(c.data, c.encoders, joins, c.issues)
+	for _, table := range joins {
+		table.reportFilledKeys(c.issues)
+	}
 	c.identities.checkJoinedSubjects(joins, c.patientsByID, c.issues)
 	losses.Split = c.identities.countSplitPatients(c.patientsByID, c.issues)
 	losses.Replaced = c.identities.countReplacedPatients(c.patientsByID)

@@ -3,6 +3,7 @@ package records
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -27,6 +28,13 @@ type joinedTable struct {
 	hasPatientIDs bool
 	// subjects describes the Patients of FHIR files that are joined to FHIR records by the patient ID.
 	subjects []packedSubject
+	// filledKeys holds the key values of the rows whose patient ID comes from fill_down.
+	filledKeys map[string]*filledKey
+}
+
+type filledKey struct {
+	line                                 int
+	hasMatchedRecord, hasUnmatchedRecord atomic.Bool
 }
 
 // joinKey has the patient, so that a row can neither match nor displace those of another patient. patientID
@@ -106,6 +114,7 @@ func (in *input) loadJoins(cache joinCache, issues issueLog) error {
 		if cache[cacheKey] == nil {
 			cache[cacheKey] = &joinedTable{
 				joinIndex: index, name: name, rowsByKey: map[joinKey]*joinedRow{}, hasPatientIDs: true,
+				filledKeys: map[string]*filledKey{},
 			}
 			for _, part := range file.parts {
 				if err := in.loadPart(part, file, cache[cacheKey], issues); err != nil {
@@ -158,6 +167,7 @@ func (in *input) loadPart(part Join, first *inputFile, joined *joinedTable, issu
 		func(decode func() *source.Block) error {
 			block := decode()
 			if fillsPatientIDs {
+				joined.addFilledKeys(block, layout)
 				carriedID = fillColumn(block, patientColumn, carriedID)
 			}
 			joined.indexBlock(block, layout, issues)
@@ -167,6 +177,28 @@ func (in *input) loadPart(part Join, first *inputFile, joined *joinedTable, issu
 		return fmt.Errorf("%s: %w", part.File, err)
 	}
 	return nil
+}
+
+// addFilledKeys must precede fillColumn.
+func (t *joinedTable) addFilledKeys(block *source.Block, part joinPart) {
+	for row, cell := range block.Columns[part.patientColumn] {
+		if !cell.IsBlank() {
+			continue
+		}
+		if value := part.parseJoinKey(part.key, block.Columns[0][row], part.file.Table); value != "" {
+			t.filledKeys[strings.Clone(value)] = &filledKey{line: block.Lines[row]}
+		}
+	}
+}
+
+// reportFilledKeys reports each filled row whose key only other patients' records have, all of them unmatched.
+// Its blank ID was probably unknown, and not that of the row above.
+func (t *joinedTable) reportFilledKeys(issues issueLog) {
+	for _, value := range slices.Sorted(maps.Keys(t.filledKeys)) {
+		if key := t.filledKeys[value]; key.hasUnmatchedRecord.Load() && !key.hasMatchedRecord.Load() {
+			issues.addIssue(IssueBlankJoinedID, t.name, key.line, value)
+		}
+	}
 }
 
 // fillColumn applies fill_down to one column, starting with carried, and returns the cell to carry into the next
@@ -245,12 +277,13 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 			cell := block.Columns[part.patientColumn][row]
 			added.patientID = strings.Clone(part.parsePatientID(cell, part.file.Table))
 			// The row belongs to one patient, so it must not match like a row of a lookup table.
-			if added.patientID == "" && !isMissingCell(cell) {
-				issues.addIssue(IssueMalformedRecord, part.name, line, "an unreadable patient ID")
+			if added.patientID == "" && key.value != "" && !part.suppliesPatientID &&
+				(isMissingCell(cell) || part.mapping.missingSet[normalizeKey(cell)]) {
+				issues.addIssue(IssueBlankJoinedID, part.name, line, key.value)
 				continue
 			}
-			if added.patientID == "" && key.value != "" && !part.suppliesPatientID {
-				issues.addIssue(IssueBlankJoinedID, part.name, line, key.value)
+			if added.patientID == "" && !isMissingCell(cell) {
+				issues.addIssue(IssueMalformedRecord, part.name, line, "an unreadable patient ID")
 				continue
 			}
 		}
@@ -347,6 +380,11 @@ func (in *input) joinBlock(block *source.Block, encoded *encodedBlock) {
 			if patientCells != nil {
 				patientID := in.parsePatientID(patientCells[row], in.getPatientFile(encoded, row))
 				match = cmp.Or(file.joined.rowsByKey[joinKey{patientID, value}], match)
+			}
+			if filled := file.joined.filledKeys[value]; filled != nil && match == nil {
+				filled.hasUnmatchedRecord.Store(true)
+			} else if filled != nil {
+				filled.hasMatchedRecord.Store(true)
 			}
 			if match == nil || match.isAmbiguous {
 				encoded.issues.addIssue(IssueUnmatchedKey, file.joined.name, block.Lines[row], key.String())

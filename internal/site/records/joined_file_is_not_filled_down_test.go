@@ -46,3 +46,12 @@ func TestJoinedPatientIDIsFilledAcrossBlocksButNotMalformedRecordsOrFiles(t *tes
 		"blank_joined_id labels1.csv 1", "blank_joined_id labels2.csv 1", "malformed_record labels1.csv 1",
 		"unmatched_key labels*.csv 2")
 }
+
+func TestFilledRowOfAnAbsentPatientWithACommonKeyIsNotReported(t *testing.T) {
+	fixture{
+		content:    "id,visit,heart_rate\n1,2,60\n2,2,70\n",
+		otherFiles: map[string]string{"labels.csv": "id,visit,sepsis\n1,1,0\n,2,1\n9,1,0\n,2,1\n"},
+		mapping: "{fill_down: id, joins: [{file: labels.csv, key: visit}], " +
+			"columns: {sex: {absent: true}, crp: {absent: true}, sepsis: {default: 0}}}",
+	}.requireResult(t, []string{"1 60 _ _ 1", "2 70 _ _ 0"}, "unmatched_key labels.csv 1")
+}

@@ -71,16 +71,17 @@ type partLayout struct {
 	// hasOtherNames reports that a file has no Parquet extension.
 	hasOtherNames bool
 	// isAncestor holds every directory above a file, and isPartitionKey the keys of those named key=value.
-	isAncestor, isPartitionKey map[string]bool
-	isPartExtension            map[string]bool
+	isAncestor, isPartitionKey  map[string]bool
+	isPartExtension, isPartName map[string]bool
 }
 
 func newPartLayout(paths []string) partLayout {
 	layout := partLayout{
 		isAncestor: map[string]bool{}, isPartitionKey: map[string]bool{}, isPartExtension: map[string]bool{},
+		isPartName: map[string]bool{},
 	}
 	for _, path := range paths {
-		layout.isPartExtension[filepath.Ext(path)] = true
+		layout.isPartExtension[filepath.Ext(path)], layout.isPartName[filepath.Base(path)] = true, true
 		layout.hasOtherNames = layout.hasOtherNames || !hasParquetExtension(path)
 		for directory := filepath.Dir(path); !layout.isAncestor[directory]; directory = filepath.Dir(directory) {
 			layout.isAncestor[directory] = true
@@ -92,21 +93,25 @@ func newPartLayout(paths []string) partLayout {
 	return layout
 }
 
-// isInPartDirectory reports that the parent of path is above a part, or has the key of a part's partition.
+// isInPartDirectory reports that the parent of path is above a part, or is a partition beside such a directory.
 func (l partLayout) isInPartDirectory(path string) bool {
-	key, _, isPartition := strings.Cut(filepath.Base(filepath.Dir(path)), "=")
-	return l.isAncestor[filepath.Dir(path)] || (isPartition && l.isPartitionKey[key])
+	parent := filepath.Dir(path)
+	key, _, isPartition := strings.Cut(filepath.Base(parent), "=")
+	return l.isAncestor[parent] || (isPartition && l.isPartitionKey[key] && l.isAncestor[filepath.Dir(parent)])
 }
+
+// partNamePattern matches Spark's parts, and the short extensions of Parquet.
+var partNamePattern = regexp.MustCompile(`^part-|\.(pq|parq)$`)
 
 // resemblesPart needs two of a part's extension, name and directory, because a patient's raw image may have one.
 func (l partLayout) resemblesPart(path string) bool {
 	hasPartExtension := l.isPartExtension[filepath.Ext(path)]
 	name := filepath.Base(path)
-	hasGeneratedName := generatedNamePattern.MatchString(name) || strings.HasPrefix(name, "part-")
+	hasPartName := l.isPartName[name] || generatedNamePattern.MatchString(name) || partNamePattern.MatchString(name)
 	if l.isInPartDirectory(path) {
-		return hasPartExtension || hasGeneratedName
+		return hasPartExtension || hasPartName
 	}
-	return hasPartExtension && hasGeneratedName
+	return hasPartExtension && hasPartName
 }
 
 // isUnrelatedLink reports that path is a link such as images/patient_id=7, with no part's key or directory.

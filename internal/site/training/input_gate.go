@@ -246,7 +246,7 @@ func newSharedImageLimit(losses records.Losses, scale int) limit {
 	count := losses.SharedImagePatientCount
 	score := max(count-cleanLogOdds*scale, 2*count-losses.PatientCount)
 	return limit{
-		score: score, isExceeded: score > 0,
+		score: score, isExceeded: count > 0 && float64(score) > -mentionedLogOdds*float64(scale),
 		message: fmt.Sprintf("at least %d of %d patients have the image of another, which a batch could reproduce",
 			count, losses.PatientCount),
 	}

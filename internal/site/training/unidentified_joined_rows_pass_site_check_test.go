@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/unidentified-joined-rows-pass-site-check.md.
@@ -22,9 +20,7 @@ func TestUnidentifiedJoinedRowIsReadOrFailsSiteCheck(t *testing.T) {
 			})
 			findings := ListFindings(report, sharedImageOptions)
 			hasFailure := slices.ContainsFunc(findings, func(finding Finding) bool { return finding.IsFailure })
-			knownissue.ExpectFailure(t, func(t require.TestingT) {
-				require.True(t, positiveCount == 500 || hasFailure, "positiveCount is %d", positiveCount)
-			})
+			require.True(t, positiveCount == 500 || hasFailure, "positiveCount is %d", positiveCount)
 		})
 	}
 }

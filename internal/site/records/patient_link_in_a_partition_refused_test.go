@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/patient-link-in-a-partition-refused.md.
@@ -15,7 +13,5 @@ func TestBrokenPatientLinkInAPartitionOfImagesIsNoPart(t *testing.T) {
 	require.NoError(t, os.MkdirAll("t/images/year=2023", 0o700))
 	require.NoError(t, os.Symlink("deleted", "t/images/year=2023/patient_id=7"))
 	paths := ExpandPatterns([]string{"t"})
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Equal(t, []string{"t/records/year=2023/0.parquet"}, paths)
-	})
+	require.Equal(t, []string{"t/records/year=2023/0.parquet"}, paths)
 }

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/shared-image-refusal-has-zero-chance.md.
@@ -19,5 +17,5 @@ func TestSharedImagesAtTheLimitHaveARefusalChance(t *testing.T) {
 	for _, finding := range ListFindings(report, sharedImageOptions) {
 		probability = max(probability, finding.RefusalProbability)
 	}
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, 0.5, probability, 0.01) })
+	require.InDelta(t, 0.5, probability, 0.01)
 }

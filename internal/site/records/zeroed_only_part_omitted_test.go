@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/zeroed-only-part-omitted.md.
@@ -16,5 +14,5 @@ func TestZeroedOnlyPartOfADirectoryIsListedOrReported(t *testing.T) {
 	var report Report
 	report.AddUnreadFiles(patterns, nil)
 	entryCount := len(ExpandPatterns(patterns)) + len(report.Issues)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 2, entryCount) })
+	require.Equal(t, 2, entryCount)
 }
