@@ -1,0 +1,32 @@
+package storage_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// Only the last two nodes would keep a write quorum. The firewall that blocks their peers may block the sites too.
+func TestRemovalDoesNotRelyOnWritersThatMostNodesCannotDial(t *testing.T) {
+	c := startCluster(t, 5)
+	for _, node := range c.nodes[:3] {
+		node.stop()
+		c.blockConnections(node.Name, c.nodes[3:]...)
+		c.restartNode(node)
+	}
+	c.waitUntil(func(t *assert.CollectT) {
+		for index, expectedCount := range []int{2, 2, 2, 0, 0} {
+			require.Len(t, c.getStatus(t, c.nodes[index]).UnwritableNodes, expectedCount)
+		}
+	})
+	c.publishBatches(c.nodes[0], 1)
+
+	change := protocol.StorageChange{Remove: []string{c.nodes[0].Name}}
+	_, err := rpc.CallLeader(t.Context(), c.OperatorClient, protocol.ChangeStorageNodes, change)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { requireCode(t, protocol.CodeConflict, err) })
+}
