@@ -689,3 +689,6 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [shared-image-refusal-has-zero-chance](shared-image-refusal-has-zero-chance.md) | `site check` gives a likely refusal of shared images a chance of 0% |
 | [unidentified-joined-rows-pass-site-check](unidentified-joined-rows-pass-site-check.md) | `fill_down` or `missing` lets joined rows without a patient ID pass `site check` |
 | [zeroed-only-part-omitted](zeroed-only-part-omitted.md) | A zeroed part that is alone in its directory is omitted without an issue |
+| [older-checkpoint-replaces-unsaved-one](older-checkpoint-replaces-unsaved-one.md) | A full storage node replaces its unsaved checkpoint with an older one |
+| [recall-advised-for-answering-holder](recall-advised-for-answering-holder.md) | `remove-node` advises recalls although the leaving holder answers the operator |
+| [removal-relies-on-unreachable-writers](removal-relies-on-unreachable-writers.md) | `remove-node` relies on the write quorum of nodes that no site reaches |

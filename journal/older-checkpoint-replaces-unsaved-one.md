@@ -9,6 +9,6 @@ pull of version 6 timed out (2 of 2 runs). The pull succeeded if all three disks
 **Cause.** `getSignedVersion` reads only the index, whose checkpoint is invalid after the retirement. `copyFromPeers` therefore asks for
 version 0 or later, and `saveCheckpoint` lets any valid response replace `verifiedNote`.
 
-**Suggested fix.** In `saveCheckpoint`, keep `verifiedNote` if `getUnsavedNote` finds it usable for a later version.
+**Fix.** A checkpoint does not replace a newer one in memory that is still valid.
 
-**Test.** `TestOlderCheckpointDoesNotReplaceAnUnsavedOne`, an expected failure.
+**Test.** `TestOlderCheckpointDoesNotReplaceAnUnsavedOne`.

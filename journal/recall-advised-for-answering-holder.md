@@ -12,6 +12,9 @@ One broken link is enough if the two other added nodes run 0.5.0. Then 1 and 4 b
 **Cause.** `HasBrokenLink` uses only the storage nodes' heartbeats, and reads the missing `reachable_nodes` of 0.5.0 as reaching no node.
 `checkLostBatches` and the status repeat `lost_batches` without asking whether the leaving node answers.
 
-**Suggested fix.** While a leaving node answers the operator but not the reporting node, name that link and advise no recall.
+**Fix.** While a leaving node answers the operator but not the reporting node, `remove-node` and `alliance status` name that link and advise
+no recall.
 
-**Test.** `TestNoRecallIsAdvisedWhileTheLeavingHolderAnswersTheOperator`, an expected failure. It covers only the status.
+**Cost.** One more round of status calls before `remove-node` reports a lost batch. A node that nobody reaches still looks destroyed.
+
+**Test.** `TestNoRecallIsAdvisedWhileTheLeavingHolderAnswersTheOperator`.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cirrus.example/cirrus/internal/admin/health"
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -18,8 +19,7 @@ import (
 )
 
 const (
-	drainPollInterval  = 200 * time.Millisecond
-	drainStatusTimeout = 2 * time.Second
+	drainPollInterval = 200 * time.Millisecond
 	// restoreStatusTimeout exceeds the time for which GetStatus probes silent nodes.
 	restoreStatusTimeout = 5 * time.Second
 )
@@ -253,14 +253,11 @@ func checkLostBatches(ctx context.Context, operator *rpc.Client, directory *prot
 	if len(directory.NextStorageNodes) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, drainStatusTimeout)
-	defer cancel()
 	node := directory.NextStorageNodes[rand.IntN(len(directory.NextStorageNodes))]
 	// A node that does not answer is asked again later.
-	status, _ := rpc.Call(ctx, operator, node.Address, protocol.GetStorageStatus, protocol.Empty{})
-	if len(status.LostBatches) == 0 {
+	problems := health.FindLostBatches(ctx, operator, directory, node)
+	if len(problems) == 0 {
 		return nil
 	}
-	return fmt.Errorf("the migration cannot finish: %s; then repeat this command",
-		strings.Join(status.LostBatches, "; "))
+	return fmt.Errorf("the migration cannot finish: %s; then repeat this command", strings.Join(problems, "; "))
 }

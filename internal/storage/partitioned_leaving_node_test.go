@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/health"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestNoRecallIsAdvisedWhileTheLeavingHolderAnswersTheOperator(t *testing.T) {
@@ -28,7 +27,16 @@ func TestNoRecallIsAdvisedWhileTheLeavingHolderAnswersTheOperator(t *testing.T) 
 
 	report, err := health.Probe(t.Context(), c.OperatorClient, 0)
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.NotContains(t, fmt.Sprint(report.CheckFunctions()), "alliance recall")
-	})
+	require.NotContains(t, fmt.Sprint(report.CheckFunctions()), "alliance recall")
+	require.ErrorContains(t, report.CheckFunctions(), added.Name+" cannot reach "+leaving.Name)
+
+	directory, err := c.OperatorClient.GetDirectory(t.Context(), 0)
+	require.NoError(t, err)
+	problems := health.FindLostBatches(t.Context(), c.OperatorClient, directory, added.Node)
+	require.Len(t, problems, 1)
+	require.Contains(t, problems[0], added.Name+" cannot reach "+leaving.Name)
+
+	leaving.stop()
+	problems = health.FindLostBatches(t.Context(), c.OperatorClient, directory, added.Node)
+	require.Contains(t, fmt.Sprint(problems), "alliance recall")
 }

@@ -11,7 +11,6 @@ import (
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestOlderCheckpointDoesNotReplaceAnUnsavedOne(t *testing.T) {
@@ -54,5 +53,5 @@ func TestOlderCheckpointDoesNotReplaceAnUnsavedOne(t *testing.T) {
 		time.Sleep(waitInterval)
 		err = fetchCheckpoint(c.nodes[1])
 	}
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }

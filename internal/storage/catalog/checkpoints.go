@@ -31,7 +31,7 @@ const (
 type checkpointRelay struct {
 	catalog *Catalog
 	barrier coalesce.Barrier
-	// verifiedNote is the note that saveCheckpoint last tried to store. The index lacks it if the disk is full.
+	// verifiedNote is the newest note that saveCheckpoint tried to store. The index lacks it if the disk is full.
 	verifiedNote atomic.Pointer[string]
 }
 
@@ -162,7 +162,9 @@ func (r *checkpointRelay) saveCheckpoint(ctx context.Context, signedNote string)
 			)
 		}
 		if tree.N >= r.getSignedVersion(store) {
-			r.verifiedNote.Store(&signedNote)
+			if _, hasNewerNote := r.getUnsavedNote(store, tree.N+1); !hasNewerNote {
+				r.verifiedNote.Store(&signedNote)
+			}
 			store.Set([]byte(signedCheckpointKey), []byte(signedNote))
 		}
 		return nil
