@@ -1,0 +1,20 @@
+package records
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/mask-with-a-part-name-refuses-table.md.
+func TestMaskWithTheNumberOfAPartIsNoZeroedPart(t *testing.T) {
+	writeFiles(t, map[string]string{
+		"t/labs/1":  encodeParquet(t, typedRows...),
+		"t/masks/1": string(make([]byte, 25600)) + "\x01",
+	})
+	var report Report
+	report.AddUnreadFiles([]string{"t"}, nil)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, report.Issues) })
+}
