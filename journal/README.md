@@ -692,3 +692,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [older-checkpoint-replaces-unsaved-one](older-checkpoint-replaces-unsaved-one.md) | A full storage node replaces its unsaved checkpoint with an older one |
 | [recall-advised-for-answering-holder](recall-advised-for-answering-holder.md) | `remove-node` advises recalls although the leaving holder answers the operator |
 | [removal-relies-on-unreachable-writers](removal-relies-on-unreachable-writers.md) | `remove-node` relies on the write quorum of nodes that no site reaches |
+| [filled-rows-with-date-keys-misjudged](filled-rows-with-date-keys-misjudged.md) | `site check` misjudges filled rows whose join key is a date |
+| [mask-with-a-part-name-refuses-table](mask-with-a-part-name-refuses-table.md) | One patient's image with the name of a part refuses a table |
+| [minor-input-misclassifications](minor-input-misclassifications.md) | Five rare inputs are misclassified |
+| [nested-partition-omitted](nested-partition-omitted.md) | An unusable partition with two levels of keys is omitted without an issue |

@@ -8,6 +8,6 @@ trained otherwise (2 of 2 runs each). This is a regression from [reporting a dir
 
 **Cause.** `resemblesPart` needs two signs, but a part's whole name also has its extension, so it suffices in any directory.
 
-**Fix.** None yet.
+**Fix.** A name of only digits does not count as a part's name.
 
-**Test.** `TestMaskWithTheNumberOfAPartIsNoZeroedPart` is expected to fail.
+**Test.** `TestMaskWithTheNumberOfAPartIsNoZeroedPart`.

@@ -9,6 +9,6 @@ These are regressions from [accepting a patient's link](patient-link-in-a-partit
 
 **Cause.** `isInPartDirectory` looks only one level up for a directory above a readable part.
 
-**Fix.** None yet. It could ascend through every directory that has a part's partition key.
+**Fix.** `isInPartDirectory` ascends through every directory that has a part's partition key.
 
-**Test.** `TestZeroedPartOfANestedPartitionIsReported` and `TestORCPartOfANestedPartitionIsReported` are expected to fail.
+**Test.** `TestZeroedPartOfANestedPartitionIsReported` and `TestORCPartOfANestedPartitionIsReported`.

@@ -93,11 +93,14 @@ func newPartLayout(paths []string) partLayout {
 	return layout
 }
 
-// isInPartDirectory reports that the parent of path is above a part, or is a partition beside such a directory.
+// isInPartDirectory reports that the parent of path is above a part, or only partitions separate it from such a directory.
 func (l partLayout) isInPartDirectory(path string) bool {
-	parent := filepath.Dir(path)
-	key, _, isPartition := strings.Cut(filepath.Base(parent), "=")
-	return l.isAncestor[parent] || (isPartition && l.isPartitionKey[key] && l.isAncestor[filepath.Dir(parent)])
+	for directory := filepath.Dir(path); !l.isAncestor[directory]; directory = filepath.Dir(directory) {
+		if key, _, isPartition := strings.Cut(filepath.Base(directory), "="); !isPartition || !l.isPartitionKey[key] {
+			return false
+		}
+	}
+	return true
 }
 
 // partNamePattern matches Spark's parts, and the short extensions of Parquet.
@@ -107,7 +110,8 @@ var partNamePattern = regexp.MustCompile(`^part-|\.(pq|parq)$`)
 func (l partLayout) resemblesPart(path string) bool {
 	hasPartExtension := l.isPartExtension[filepath.Ext(path)]
 	name := filepath.Base(path)
-	hasPartName := l.isPartName[name] || generatedNamePattern.MatchString(name) || partNamePattern.MatchString(name)
+	hasPartName := (l.isPartName[name] && !isDigits(name)) || generatedNamePattern.MatchString(name) ||
+		partNamePattern.MatchString(name)
 	if l.isInPartDirectory(path) {
 		return hasPartExtension || hasPartName
 	}

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/mask-with-a-part-name-refuses-table.md.
@@ -16,5 +14,5 @@ func TestMaskWithTheNumberOfAPartIsNoZeroedPart(t *testing.T) {
 	})
 	var report Report
 	report.AddUnreadFiles([]string{"t"}, nil)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, report.Issues) })
+	require.Empty(t, report.Issues)
 }

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/nested-partition-omitted.md.
@@ -16,7 +14,7 @@ func TestZeroedPartOfANestedPartitionIsReported(t *testing.T) {
 	})
 	var report Report
 	report.AddUnreadFiles([]string{"t"}, nil)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, report.Issues) })
+	require.NotEmpty(t, report.Issues)
 }
 
 // See journal/nested-partition-omitted.md.
@@ -27,5 +25,5 @@ func TestORCPartOfANestedPartitionIsReported(t *testing.T) {
 	})
 	var report Report
 	report.AddUnreadFiles([]string{"t"}, nil)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, report.Issues) })
+	require.NotEmpty(t, report.Issues)
 }
