@@ -696,3 +696,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [mask-with-a-part-name-refuses-table](mask-with-a-part-name-refuses-table.md) | One patient's image with the name of a part refuses a table |
 | [minor-input-misclassifications](minor-input-misclassifications.md) | Five rare inputs are misclassified |
 | [nested-partition-omitted](nested-partition-omitted.md) | An unusable partition with two levels of keys is omitted without an issue |
+| [earlier-recalls-release-a-partitioned-holder](earlier-recalls-release-a-partitioned-holder.md) | Earlier recalls let a running holder leave with the only shards |
+| [stale-recall-advice-after-link-repair](stale-recall-advice-after-link-repair.md) | Recalls are advised after the link to the leaving holder is repaired |

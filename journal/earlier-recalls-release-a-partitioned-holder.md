@@ -9,6 +9,7 @@ erased, a pinned version was unreadable (2 of 2 runs). It stayed readable withou
 **Cause.** `isLossAccepted` takes recalls from before the removal as the operator's consent. `remove-node` checks the links only if
 `lost_batches` is not empty.
 
-**Suggested fix.** Before it reports success, `remove-node` checks the links of a leaving node that answers, even without `lost_batches`.
+**Fix.** Open, and not attempted. Requiring a recall after the start of the removal would make a dead node unremovable if all its batches
+were recalled before. A check in `remove-node` alone comes too late, because the ledger has then dropped the node.
 
 **Test.** `TestEarlierRecallsDoNotReleaseAPartitionedHolder`, an expected failure.

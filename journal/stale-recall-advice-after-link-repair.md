@@ -9,6 +9,6 @@ it advised recalling 2 to 10 intact batches (4 of 4 runs). It succeeded if repea
 **Cause.** `describeLostBatches` combines a current `reachable_nodes` with an older `lost_batches`. `monitorLostFiles` renews that list
 once a second, and never while `Synchronize` fails.
 
-**Suggested fix.** Record a lost file's silent holders, and omit it from `lost_batches` once one of them is reachable.
+**Fix.** A node records a lost file's silent holders, and omits it from `lost_batches` once one of them is reachable.
 
-**Test.** None yet.
+**Test.** `TestBatchIsNotReportedAsLostOnceItsSilentHolderIsReachable`.

@@ -41,6 +41,8 @@ type lostFile struct {
 	isConfirmed bool
 	// batch is the file's entry if it is a batch of the pool that no recall covers.
 	batch *protocol.Entry
+	// silentHolders lists the leaving nodes that the check could not ask for their shards.
+	silentHolders []string
 }
 
 // isDispensable reports whether the file is lost, and no default read needs it.
@@ -66,6 +68,19 @@ func (s *lostFileSet) setFile(file lostFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.files[file.layout.Attempt] = file
+}
+
+// resetOutdatedBatches makes a batch a candidate again once isSilent is false for one of its silentHolders.
+// The next check may be late, and a recall in the meantime would withdraw an intact batch.
+func (s *lostFileSet) resetOutdatedBatches(isSilent func(name string) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hasReturned := func(name string) bool { return !isSilent(name) }
+	for attempt, file := range s.files {
+		if file.batch != nil && slices.ContainsFunc(file.silentHolders, hasReturned) {
+			s.files[attempt] = lostFile{layout: file.layout}
+		}
+	}
 }
 
 func (s *lostFileSet) removeFile(attempt protocol.Attempt) {
@@ -164,6 +179,11 @@ func (s *Service) checkLostFile(
 	file.layout, err = s.catalog.GetLocalLayout(attempt.FileDigest)
 	if err != nil || file.layout == nil || file.layout.Attempt != attempt {
 		return file, err
+	}
+	for _, name := range file.layout.Nodes {
+		if s.isSilentAndLeaving(name) {
+			file.silentHolders = append(file.silentHolders, name)
+		}
 	}
 	var lacksMajority bool
 	if file.isConfirmed, lacksMajority = s.isUnrecoverable(ctx, file.layout); file.isConfirmed {

@@ -117,6 +117,7 @@ func (s *Service) FillStatus(ctx context.Context, status *protocol.StorageStatus
 	}
 	degradedLossCount := s.lostFiles.countDegradedLosses(s.members.GetSnapshot().StorageEpoch)
 	status.OutdatedLayoutCount = max(0, status.OutdatedLayoutCount-degradedLossCount)
+	s.lostFiles.resetOutdatedBatches(s.isSilentAndLeaving)
 	status.LostBatches = s.lostFiles.describeLostBatches()
 	status.LostTileCount = s.countLostTiles(ctx)
 	status.CorruptShardCount = s.counters.corruptShards.Load()
