@@ -698,3 +698,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [nested-partition-omitted](nested-partition-omitted.md) | An unusable partition with two levels of keys is omitted without an issue |
 | [earlier-recalls-release-a-partitioned-holder](earlier-recalls-release-a-partitioned-holder.md) | Earlier recalls let a running holder leave with the only shards |
 | [stale-recall-advice-after-link-repair](stale-recall-advice-after-link-repair.md) | Recalls are advised after the link to the leaving holder is repaired |
+| [backup-test-searches-compressed-bytes](backup-test-searches-compressed-bytes.md) | A test searches a compressed backup for keys |

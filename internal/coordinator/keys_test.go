@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/base/kv"
@@ -260,9 +261,12 @@ func TestRestoreWithoutArchivesKeepsTheRetirement(t *testing.T) {
 
 	secrets, err := e.OperatorClient.Identity.GetNewestSecrets()
 	require.NoError(t, err)
-	ledgerBytes, err := io.ReadAll(e.downloadBackup())
+	decompressor, err := zstd.NewReader(e.downloadBackup())
 	require.NoError(t, err)
-	require.True(t, bytes.Contains(ledgerBytes, secrets.Introduction.PoolKey), "the backup is not compressed")
+	defer decompressor.Close()
+	ledgerBytes, err := io.ReadAll(decompressor)
+	require.NoError(t, err)
+	require.True(t, bytes.Contains(ledgerBytes, secrets.Introduction.PoolKey), "the search must find a stored key")
 	private := secrets.Secrets
 	for _, secret := range [][]byte{private.AuthorityKey, private.PoolKeySeed, private.TicketKey} {
 		require.False(t, bytes.Contains(ledgerBytes, secret))
