@@ -9,7 +9,17 @@ erased, a pinned version was unreadable (2 of 2 runs). It stayed readable withou
 **Cause.** `isLossAccepted` takes recalls from before the removal as the operator's consent. `remove-node` checks the links only if
 `lost_batches` is not empty.
 
-**Fix.** Open, and not attempted. Requiring a recall after the start of the removal would make a dead node unremovable if all its batches
-were recalled before. A check in `remove-node` alone comes too late, because the ledger has then dropped the node.
+**Fix.** Each storage node notes the pool version at which it finds a leaving node silent (`recordSilence`). `findLossConsent`, which
+replaces `isLossAccepted`, also requires that one of the affected batches was recalled from that version on. If all were recalled before,
+`lost_batches` names one to recall again, which the ledger already records as a new entry. `remove-node` therefore stops, and names the
+broken link while the node answers the operator. No format or ledger rule changes.
 
-**Test.** `TestEarlierRecallsDoNotReleaseAPartitionedHolder`, an expected failure.
+A check by the leader would miss a node that is cut off from the leader too. A check in `remove-node` alone comes too late, because the
+ledger has then dropped the node.
+
+**Cost.** Removing a dead node whose batches were all recalled before takes one more recall. The version is kept in memory, so a storage
+node that restarts before the removal ends, or finds the silence only after the recall, asks for another. A recall of an affected batch
+during the silence counts as consent whatever its reason, if no other affected batch is unrecalled.
+
+**Tests.** `TestEarlierRecallsDoNotReleaseAPartitionedHolder`, `TestRepeatedRecallReleasesADeadHolder`,
+`TestRecallWhileTheLeavingHolderAnswersAcceptsNoLoss`.

@@ -207,7 +207,8 @@ type StorageStatus struct {
 	// OutdatedLayoutCount counts the files of the exchange that await re-encoding, because they
 	// were written with nodes down or under an earlier membership.
 	OutdatedLayoutCount int64 `json:"outdated_layout_count"`
-	// LostBatches describes unrecalled batches of the pool that have too few intact shards.
+	// LostBatches describes unrecalled batches of the pool that have too few intact shards, and any
+	// recall that a removal needs repeated.
 	LostBatches []string `json:"lost_batches,omitempty"`
 	// LostTileCount is the number of tiles that the node has found to have too few intact shards.
 	LostTileCount int `json:"lost_tile_count,omitempty"`

@@ -40,7 +40,9 @@ type lostFile struct {
 	// isConfirmed is set once the nodes have answered that too few shards are left.
 	isConfirmed bool
 	// batch is the file's entry if it is a batch of the pool that no recall covers.
-	batch *protocol.Entry
+	// If needsRepeatedRecall is set, it is the batch whose repeated recall accepts the loss of silentHolders.
+	batch               *protocol.Entry
+	needsRepeatedRecall bool
 	// silentHolders lists the leaving nodes that the check could not ask for their shards.
 	silentHolders []string
 }
@@ -114,7 +116,14 @@ func (s *lostFileSet) countDegradedLosses(epoch uint64) (count int64) {
 // describeLostBatches names the batches that the operator has to recall, and how.
 func (s *lostFileSet) describeLostBatches() (descriptions []string) {
 	for _, file := range s.listFiles() {
-		if file.batch != nil {
+		switch {
+		case file.needsRepeatedRecall:
+			descriptions = append(descriptions,
+				fmt.Sprintf("the leaving nodes %v do not answer, and earlier versions may need their shards of recalled "+
+					"batches; bring them back, or give up those shards with a repeated recall: "+
+					"run 'cirrus alliance recall --site %s --release-id %s'",
+					file.silentHolders, file.batch.Site, file.batch.ReleaseID))
+		case file.batch != nil:
 			descriptions = append(descriptions,
 				fmt.Sprintf("release %[1]s of %[2]s has too few intact shards; bring back a lost disk, "+
 					"or run 'cirrus alliance recall --site %[2]s --release-id %[1]s'",
@@ -122,6 +131,7 @@ func (s *lostFileSet) describeLostBatches() (descriptions []string) {
 		}
 	}
 	slices.Sort(descriptions)
+	descriptions = slices.Compact(descriptions)
 	if omittedCount := len(descriptions) - maxReportedLostFileCount; omittedCount > 0 {
 		return append(descriptions[:maxReportedLostFileCount], fmt.Sprintf(
 			"%d more batches have too few intact shards, and are listed as these are dealt with", omittedCount))
@@ -139,6 +149,9 @@ func (s *Service) monitorLostFiles(ctx context.Context) {
 		for _, layout := range skipped {
 			s.lostFiles.addCandidate(layout, len(skipped))
 		}
+		if err := s.recordSilence(ctx); err != nil {
+			return err
+		}
 		files := s.lostFiles.listFiles()
 		if len(files) == 0 {
 			return nil
@@ -147,12 +160,12 @@ func (s *Service) monitorLostFiles(ctx context.Context) {
 			return err
 		}
 		var blocking []protocol.Attempt
-		isLossAccepted := sync.OnceValues(s.isLossAccepted)
+		findConsent := sync.OnceValues(s.findLossConsent)
 		for _, file := range files {
 			if err := limiter.Wait(ctx); err != nil {
 				return err
 			}
-			checked, err := s.checkLostFile(ctx, file.layout.Attempt, isLossAccepted)
+			checked, err := s.checkLostFile(ctx, file.layout.Attempt, findConsent)
 			if err != nil {
 				return err
 			}
@@ -174,7 +187,7 @@ func (s *Service) monitorLostFiles(ctx context.Context) {
 }
 
 func (s *Service) checkLostFile(
-	ctx context.Context, attempt protocol.Attempt, isLossAccepted func() (bool, error),
+	ctx context.Context, attempt protocol.Attempt, findConsent func() (lossConsent, error),
 ) (file lostFile, err error) {
 	file.layout, err = s.catalog.GetLocalLayout(attempt.FileDigest)
 	if err != nil || file.layout == nil || file.layout.Attempt != attempt {
@@ -185,12 +198,19 @@ func (s *Service) checkLostFile(
 			file.silentHolders = append(file.silentHolders, name)
 		}
 	}
+	slices.Sort(file.silentHolders)
 	var lacksMajority bool
 	if file.isConfirmed, lacksMajority = s.isUnrecoverable(ctx, file.layout); file.isConfirmed {
 		file.batch, err = s.findUnrecalledBatch(ctx, file.layout)
 	}
-	if err == nil && file.isDispensable() && lacksMajority {
-		file.isConfirmed, err = isLossAccepted()
+	if err != nil || !file.isDispensable() || !lacksMajority {
+		return file, err
+	}
+	consent, err := findConsent()
+	file.isConfirmed = consent.recalledBatch != nil
+	// A file of the current epoch blocks no migration, so no recall is advised for it.
+	if file.isConfirmed && !consent.hasNewRecall && file.layout.Epoch < s.members.GetSnapshot().StorageEpoch {
+		file.batch, file.needsRepeatedRecall = consent.recalledBatch, true
 	}
 	return file, err
 }

@@ -51,6 +51,8 @@ type Service struct {
 	counters     counters
 	// leavingShardTime is when a leaving node last served a shard of a skipped file that may be recoverable.
 	leavingShardTime atomic.Pointer[time.Time]
+	// silence is nil while no leaving node is known to be silent.
+	silence atomic.Pointer[silenceRecord]
 	// groupSizer is changed only by the goroutine of reencodeFiles.
 	groupSizer groupSizer
 }
@@ -95,7 +97,8 @@ func (s *Service) FindMissingShards(ctx context.Context) error {
 	if err := s.disk.VerifySegments(); err != nil {
 		return err
 	}
-	return errors.Join(s.checkPresence(ctx), s.findSkippedFiles(ctx))
+	// A recall that follows the advice of this status must count as new.
+	return errors.Join(s.recordSilence(ctx), s.checkPresence(ctx), s.findSkippedFiles(ctx))
 }
 
 // FillStatus sets the backlog and the counters of status, and takes lost files out of its OutdatedLayoutCount.

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"cmp"
+	"context"
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
@@ -42,27 +44,88 @@ func (s *Service) lacksAnsweringMajority(layout *protocol.Layout) bool {
 	return 2*silentCount >= nodeCount
 }
 
-// isLossAccepted reports whether some batches lack an answering majority, and all of those are recalled.
-func (s *Service) isLossAccepted() (bool, error) {
-	return catalog.Read(s.catalog, func(store kv.Reader) (isAccepted bool, err error) {
+// listSilentNodes returns the names of the nodes that are silent and leaving.
+func (s *Service) listSilentNodes() []string {
+	return slices.DeleteFunc(s.listLeavingNodes(), func(name string) bool { return !s.isSilentAndLeaving(name) })
+}
+
+// silenceRecord holds a pool version since which this node has found each of names silent. It is not stored,
+// so the operator has to repeat a recall that precedes this node's start.
+type silenceRecord struct {
+	// restoreID is part of the record, because a restore may lower the pool version.
+	restoreID int64
+	names     []string
+	version   int64
+}
+
+// coversNodes reports whether each of names has been silent since r.version. r may be nil.
+func (r *silenceRecord) coversNodes(restoreID int64, names []string) bool {
+	isUnrecorded := func(name string) bool { return !slices.Contains(r.names, name) }
+	return r != nil && r.restoreID == restoreID && !slices.ContainsFunc(names, isUnrecorded)
+}
+
+// recordSilence brings s.silence up to date. The version advances whenever another leaving node becomes silent.
+func (s *Service) recordSilence(ctx context.Context) error {
+	previous := s.silence.Load()
+	directory, names := s.members.GetSnapshot(), s.listSilentNodes()
+	if len(names) == 0 || directory.IsRestoring {
+		s.silence.Store(nil)
+		return nil
+	}
+	record := &silenceRecord{restoreID: directory.RestoreID, names: names}
+	if previous.coversNodes(record.restoreID, names) {
+		record.version = previous.version
+	} else {
+		// A lagging catalog would make an earlier recall look new.
+		if err := s.catalog.Synchronize(ctx); err != nil {
+			return err
+		}
+		position, err := s.catalog.GetPosition()
+		if err != nil {
+			return err
+		}
+		record.version = position.Version
+	}
+	// If a concurrent call has changed the record, the next call corrects it.
+	s.silence.CompareAndSwap(previous, record)
+	return nil
+}
+
+// lossConsent describes the recalls of the batches that lack an answering majority.
+type lossConsent struct {
+	// recalledBatch is the first of those batches, if all of them are recalled.
+	recalledBatch *protocol.Entry
+	// hasNewRecall means that one of them was recalled during the silence. An earlier recall had another
+	// reason, and does not give up the versions that precede it.
+	hasNewRecall bool
+}
+
+func (s *Service) findLossConsent() (lossConsent, error) {
+	silence := s.silence.Load()
+	isRecorded := silence.coversNodes(s.members.GetSnapshot().RestoreID, s.listSilentNodes())
+	return catalog.Read(s.catalog, func(store kv.Reader) (consent lossConsent, err error) {
 		recalls, err := poollog.GetEntries(store, poollog.ListRecallIndexes(store))
 		if err != nil || len(recalls) == 0 {
-			return false, err
+			return lossConsent{}, err
 		}
+		newRecalls := slices.DeleteFunc(slices.Clone(recalls), func(recall *protocol.Entry) bool {
+			return !isRecorded || recall.Index < silence.version
+		})
 		for index := range poollog.GetVersion(store) {
 			entry, err := poollog.GetEntry(store, index)
 			if err != nil {
-				return false, err
+				return lossConsent{}, err
 			}
 			layout := layoutlog.FindLayout(store, entry.FileDigest)
 			if entry.Kind != protocol.EntryBatch || layout == nil || !s.lacksAnsweringMajority(layout) {
 				continue
 			}
 			if !slices.ContainsFunc(recalls, entry.IsRecalledBy) {
-				return false, nil
+				return lossConsent{}, nil
 			}
-			isAccepted = true
+			consent.recalledBatch = cmp.Or(consent.recalledBatch, entry)
+			consent.hasNewRecall = consent.hasNewRecall || slices.ContainsFunc(newRecalls, entry.IsRecalledBy)
 		}
-		return isAccepted, nil
+		return consent, nil
 	})
 }

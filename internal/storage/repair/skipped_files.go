@@ -183,14 +183,14 @@ func (s *Service) listDependentFiles(ctx context.Context, fileCount int) (attemp
 // confirmLosses fails unless each of attempts is still lost, or was replaced. It returns the leaving
 // nodes whose shards it presumed lost, for confirmSilence.
 func (s *Service) confirmLosses(ctx context.Context, attempts []protocol.Attempt) (silentNodes []string, _ error) {
-	silentNodes = slices.DeleteFunc(s.listLeavingNodes(), func(name string) bool { return !s.isSilentAndLeaving(name) })
-	isLossAccepted := sync.OnceValues(s.isLossAccepted)
+	silentNodes = s.listSilentNodes()
+	findConsent := sync.OnceValues(s.findLossConsent)
 	for _, attempt := range attempts {
-		file, err := s.checkLostFile(ctx, attempt, isLossAccepted)
+		file, err := s.checkLostFile(ctx, attempt, findConsent)
 		if err != nil {
 			return nil, err
 		}
-		if !file.isConfirmed && file.layout != nil && file.layout.Attempt == attempt {
+		if !file.isDispensable() && file.layout != nil && file.layout.Attempt == attempt {
 			s.lostFiles.removeFile(attempt)
 			return nil, fmt.Errorf("the migration waits for file %s, which may be readable again", attempt.FileDigest)
 		}
