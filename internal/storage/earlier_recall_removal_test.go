@@ -74,7 +74,12 @@ func TestRepeatedRecallReleasesADeadHolder(t *testing.T) {
 	c.requireUnfinishedMigration()
 	c.waitForRepeatedRecallAdvice(added, release)
 
-	recall := protocol.RecallRequest{RequestID: "lost", Site: release.Site, ReleaseID: release.ReleaseID, Reason: "lost"}
+	recall := protocol.RecallRequest{
+		RequestID: "lost",
+		Site:      release.Site,
+		ReleaseID: release.ReleaseID,
+		Reason:    "lost",
+	}
 	coordinatortest.Call(t, c.OperatorClient, protocol.Recall, recall)
 	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.getStatus(t, added).LostBatches) })
 	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })

@@ -118,11 +118,17 @@ func (s *lostFileSet) describeLostBatches() (descriptions []string) {
 	for _, file := range s.listFiles() {
 		switch {
 		case file.needsRepeatedRecall:
-			descriptions = append(descriptions,
-				fmt.Sprintf("the leaving nodes %v do not answer, and earlier versions may need their shards of recalled "+
-					"batches; bring them back, or give up those shards with a repeated recall: "+
-					"run 'cirrus alliance recall --site %s --release-id %s'",
-					file.silentHolders, file.batch.Site, file.batch.ReleaseID))
+			descriptions = append(
+				descriptions,
+				fmt.Sprintf(
+					"the leaving nodes %v do not answer, and earlier versions may need their shards of recalled "+
+						"batches; bring them back, or give up those shards with a repeated recall: "+
+						"run 'cirrus alliance recall --site %s --release-id %s'",
+					file.silentHolders,
+					file.batch.Site,
+					file.batch.ReleaseID,
+				),
+			)
 		case file.batch != nil:
 			descriptions = append(descriptions,
 				fmt.Sprintf("release %[1]s of %[2]s has too few intact shards; bring back a lost disk, "+
