@@ -32,12 +32,27 @@ every majority, have synced every earlier command. Otherwise the command exits 1
 The ledger has removed the node by then, so a repeat succeeds once enough of the others run or are removed too. The cost is one
 more call, and that exit status for a dead node while most remaining nodes are down.
 
-**Still open.** A removal that ends below cluster version 4 does not wait. Its ledger rule must replay unchanged, and `confirm-archives`
-cannot replace the wait: a leader of 0.5.0 lacks the call, and a storage node of 0.5.0 reports no sync. A weaker check of each node's
-status was not tried. Keep the disk until `alliance status` succeeds.
+**Third fix.** Below cluster version 4, `remove-node` confirmed nothing. With a replacement that could not write its archive, it succeeded
+under a leader of 0.5.0 or 0.6.0, with a replacement of either release (4 of 4 runs). The ledger rule must replay unchanged, so the node
+still leaves with the end of the drain. The command then calls `confirm-archives` at the leader's address, because a retry could reach a
+follower of 0.5.0, which lacks the route. The leader counts the written commands of a node of 0.5.0, which reports no sync. If the leader
+lacks the route and the removed node was running, at least half of the remaining nodes must run 0.6.0 and report full redundancy.
+
+Otherwise the command exits 1 after 30 s and says to keep the disk. The node has left by then, so the upgrade can go on. The ledger does not
+keep its name, so the message names `alliance status` instead of a repeat. Under a leader of 0.5.0, the removal of a running node always
+exits 1 while most remaining nodes run 0.5.0. Below version 4, the removal of a dead node takes up to 4 s longer.
+
+**Still open.** Under a leader of 0.5.0, the removal of a node that does not answer the operator checks no archive. Only coordinators may
+read an archive's position, the status of a node of 0.5.0 ignores a lagging archive, and no node reports full redundancy while it has
+files to re-encode. The check would thus fail for dead nodes that an upgrade has to remove. For a running node under that leader, the
+status shows only that a poll of the last 6 s needed no snapshot. The operator's program of 0.5.0 checks nothing. In these cases, keep the
+disk until every node is upgraded and `alliance status` succeeds. A node of 0.5.0 may also sync a confirmed command about 3 s later.
 
 **Tests.** `TestRemoveNodeWaitsUntilARemainingNodeHasAnArchive`, `TestFinishRemovalNeedsTheDrainOfItsStorageEpoch`,
 `TestDeadStorageNodeIsRemovableWithoutARemainingMajority`. `TestRestoreFromABackupAsksTheStorageNodesOfTheProfile` passes
 144 of 144 runs, 36 at a time, without the wait.
 The second fix has `TestRemoveNodeFailsIfTheRemainingNodesStallAfterTheyCatchUp` and
-`TestRemoveNodeFailsForAnUnreachableNodeWhileMostArchivesLag`. `TestRemoveNodeBelowClusterVersion4KeepsTheOnlyArchive` is expected to fail.
+`TestRemoveNodeFailsForAnUnreachableNodeWhileMostArchivesLag`.
+The third has `TestRemoveNodeBelowClusterVersion4KeepsTheOnlyArchive`, `TestRemoveNodeBelowClusterVersion4AcceptsTheArchiveOfAnOldRelease`,
+`TestRemoveNodeBelowClusterVersion4RejectsAnArchiveWhoseSyncFails` and `TestRemovalUnderAnOldLeaderUsesTheStorageStatuses`.
+`TestRemovalOfASilentNodeUnderAnOldLeaderKeepsTheOnlyArchive` is expected to fail.

@@ -180,6 +180,9 @@ func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 	}
 	progress := cli.StartProgress("draining "+name, -1)
 	defer progress.Finish()
+	// The cluster version can rise during the drain, and the ledger then may not know name for a repeat.
+	isBelowVersion4 := !directory.HasClusterVersion(protocol.ClusterVersion4)
+	wasRunning := isBelowVersion4 && !directory.IsRestoring && isStorageNodeRunning(ctx, operator, directory, name)
 	_, err = rpc.CallLeader(ctx, operator, protocol.ChangeStorageNodes, protocol.StorageChange{Remove: []string{name}})
 	// The ledger lists the node until no layout counts on it.
 	for err == nil && directory.HasStorageNode(name) {
@@ -201,17 +204,14 @@ func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 	if _, err := rpc.CallLeader(ctx, operator, protocol.GetKeyStatus, protocol.Empty{}); err != nil {
 		return fmt.Errorf("%s is drained, but a restore can undo that until this command succeeds: %w", name, err)
 	}
-	return confirmRemainingArchives(ctx, operator, name, directory.ClusterVersion)
+	if isBelowVersion4 {
+		return confirmArchivesBelowVersion4(ctx, operator, name, directory.StorageNodes, wasRunning)
+	}
+	return confirmRemainingArchives(ctx, operator, name)
 }
 
 // confirmRemainingArchives fails while a restore may need the archive of the removed storage node name.
-// Below ClusterVersion4, the nodes may run a release that reports no sync.
-func confirmRemainingArchives(
-	ctx context.Context, operator *rpc.Client, name string, version protocol.ClusterVersion,
-) error {
-	if version < protocol.ClusterVersion4 {
-		return nil
-	}
+func confirmRemainingArchives(ctx context.Context, operator *rpc.Client, name string) error {
 	if _, err := rpc.CallLeader(ctx, operator, protocol.ConfirmArchives, protocol.Empty{}); err != nil {
 		return fmt.Errorf("%s is removed, but keep its disk until a repeat of this command succeeds: %w", name, err)
 	}
@@ -238,7 +238,7 @@ func isNodeRemoved(ctx context.Context, operator *rpc.Client, name string, isRes
 		if isRestoring {
 			return true, nil // Resume waits for the archives.
 		}
-		return true, confirmRemainingArchives(ctx, operator, name, status.ClusterVersion)
+		return true, confirmRemainingArchives(ctx, operator, name)
 	}
 	// The replication group keeps the removed coordinators' names, and accepts a repeat for those only.
 	_, err = rpc.CallLeader(ctx, operator, protocol.RemoveCoordinator, protocol.Node{Name: name})

@@ -21,7 +21,7 @@ type driver struct {
 	ctx  context.Context
 	stop context.CancelFunc
 	// archivePolls maps the name of a storage node to its last protocol.ArchiveRequest, if that reported a
-	// writable archive which the log continues.
+	// writable archive which the log continues. If isPollWithoutSyncReport, SyncedIndex is the written index.
 	archivePolls sync.Map
 
 	mutex sync.Mutex

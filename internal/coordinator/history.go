@@ -179,7 +179,14 @@ func (s *Server) pollArchive(
 		return response, err
 	}
 	canSync := err == nil && request.SyncedIndex > 0
-	driver.recordArchivePoll(node.Name, request, canSync)
+	if err == nil && s.isPollWithoutSyncReport(request) {
+		// Such a node syncs by itself, at the latest with its next poll after 1 s.
+		written := request
+		written.SyncedIndex = request.Archive.Index
+		driver.recordArchivePoll(node.Name, written, true)
+	} else {
+		driver.recordArchivePoll(node.Name, request, canSync)
+	}
 	// isUnsynced means that this node has entries which neither it nor a majority has synced.
 	isUnsynced := canSync && request.Archive.Index > max(
 		request.SyncedIndex, s.replica.RecordArchiveSync(node.Name, request.SyncedIndex, s.loadDirectory().Directory))

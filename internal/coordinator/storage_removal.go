@@ -39,6 +39,13 @@ func (d *driver) recordArchivePoll(nodeName string, request protocol.ArchiveRequ
 	}
 }
 
+// isPollWithoutSyncReport recognizes a release before 0.6.0 while the cluster version admits one. A later release
+// also omits SyncedIndex while its writes fail, but always sends Address.
+func (s *Server) isPollWithoutSyncReport(request protocol.ArchiveRequest) bool {
+	return request.SyncedIndex == 0 && request.Address == "" &&
+		!s.loadDirectory().HasClusterVersion(protocol.ClusterVersion4)
+}
+
 // finishRemovals proposes each ledger.FinishRemoval, until the leadership of d ends.
 func (s *Server) finishRemovals(d *driver) {
 	for rpc.Sleep(d.ctx, removalPollInterval) == nil {

@@ -16,7 +16,8 @@ var (
 	// that one no longer serves.
 	FindArchiveLeader = newEndpoint[Empty, Leader]("find-archive-leader", RoleCoordinator)
 	// ConfirmArchives succeeds once every majority of the storage nodes includes an archive that has synced the
-	// commands committed before the call. A leader of ClusterVersion4 serves it.
+	// commands committed before the call. Below ClusterVersion4, it suffices that a node of a release before 0.6.0
+	// has written them. A coordinator of such a release lacks the route.
 	ConfirmArchives = newEndpoint[Empty, Empty]("confirm-archives", RoleOperator)
 )
 
