@@ -1,0 +1,19 @@
+package records
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/latin1-directory-name.md.
+func TestDirectoryWithALatin1NameIsRead(t *testing.T) {
+	part := encodeParquet(t, typedRows...)
+	expected := []string{"t/Berlin/0.parquet", "t/M\xfcnchen/0.parquet"}
+	writeFiles(t, map[string]string{expected[0]: part, expected[1]: part})
+	require.Equal(t, expected, ExpandPatterns([]string{"t/*/*.parquet"}))
+	actual := ExpandPatterns([]string{"t"})
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+}
