@@ -699,3 +699,9 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [earlier-recalls-release-a-partitioned-holder](earlier-recalls-release-a-partitioned-holder.md) | Earlier recalls let a running holder leave with the only shards |
 | [stale-recall-advice-after-link-repair](stale-recall-advice-after-link-repair.md) | Recalls are advised after the link to the leaving holder is repaired |
 | [backup-test-searches-compressed-bytes](backup-test-searches-compressed-bytes.md) | A test searches a compressed backup for keys |
+| [latin1-directory-name](latin1-directory-name.md) | A readable directory whose name is not UTF-8 counts as unreadable |
+| [mask-beside-parts](mask-beside-parts.md) | One patient's mask without an extension still refuses a table |
+| [recursive-pattern-omits-files](recursive-pattern-omits-files.md) | A pattern with `**` omits files without an issue |
+| [undetected-lakehouse-table](undetected-lakehouse-table.md) | A Delta table with an unreadable log or linked parts is read with its deleted rows |
+| [unsearchable-parent](unsearchable-parent.md) | `site train` omits directories whose parent lacks search permission |
+| [zeroed-numeric-part-omitted](zeroed-numeric-part-omitted.md) | A zeroed part with a numeric name is omitted without an issue |
