@@ -9,6 +9,9 @@ reads every part. The manual does not state the syntax of a pattern, and in Duck
 
 **Cause.** `listFiles` uses `filepath.Glob`, in which `**` equals `*`.
 
-**Fix.** None yet. It could refuse a pattern with the element `**`, and advise the directory or one pattern for each depth.
+**Fix.** `checkNotRecursive` refuses an input or a join that contains `**` and is no existing path. The error advises the directory, or one
+pattern for each depth.
 
-**Test.** `TestRecursivePatternListsEveryDepthOrIsReported` is expected to fail.
+**Cost.** A pattern whose `**` happened to match every file, such as `export/**`, is refused too. In a pattern, a literal `**` is `[*][*]`.
+
+**Tests.** `TestRecursivePatternListsEveryDepthOrIsReported`, `TestRecursivePatternIsRefusedWithAdvice` and `TestExistingPathWithTwoAsterisksIsRead`.

@@ -77,6 +77,9 @@ func (in *input) getJoinOptions(join Join) source.Options {
 // openJoin opens the first file of join, and returns the names that it lacks. A join that only repeats
 // the key and the fields of an earlier one adds its files to that one.
 func (in *input) openJoin(join Join, names []string) (unresolved []string, err error) {
+	if err := checkNotRecursive(join.File); err != nil {
+		return nil, err
+	}
 	paths := ExpandPatterns([]string{join.File})
 	if unresolved, err = in.addFile(paths[0], in.getJoinOptions(join), names); err != nil {
 		return nil, err

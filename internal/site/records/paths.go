@@ -18,7 +18,8 @@ import (
 const wildcards = "*?["
 
 // ExpandPatterns returns the files that patterns name. A pattern is the path of an existing file, a
-// directory of Parquet files, or else has the syntax of filepath.Match.
+// directory of Parquet files, or else has the syntax of filepath.Match. One that checkNotRecursive refuses is
+// returned unexpanded.
 func ExpandPatterns(patterns []string) []string { return listFiles(patterns).paths }
 
 // fileListing holds the result of ExpandPatterns, and what it omits.
@@ -40,7 +41,7 @@ func listFiles(patterns []string) (listing fileListing) {
 		matches, _ := filepath.Glob(pattern) // An invalid pattern is reported as a missing file.
 		directories, unreadableEntries := listUnreadableDirectories(pattern)
 		matches = append(slices.DeleteFunc(matches, isHidden), directories...)
-		if _, err := os.Stat(pattern); err == nil || len(matches) == 0 {
+		if _, err := os.Stat(pattern); err == nil || len(matches) == 0 || checkNotRecursive(pattern) != nil {
 			matches, unreadableEntries = []string{pattern}, nil
 		}
 		var paths []string
@@ -64,6 +65,18 @@ func listFiles(patterns []string) (listing fileListing) {
 	isListed := func(path string) bool { return slices.Contains(listing.paths, path) }
 	listing.unreadPaths = slices.DeleteFunc(listing.unreadPaths, isListed)
 	return listing
+}
+
+// checkNotRecursive refuses a pattern with **, which matches any depth in other tools, but one in filepath.Glob.
+func checkNotRecursive(pattern string) error {
+	if !strings.Contains(pattern, "**") {
+		return nil
+	}
+	if _, err := os.Stat(pattern); err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: ** is not supported; name the directory to read every Parquet file below it, "+
+		"or give one pattern for each depth, such as 'DIRECTORY/*.csv' and 'DIRECTORY/*/*.csv'", pattern)
 }
 
 // partLayout describes the paths of the files that one pattern lists.
@@ -411,6 +424,9 @@ func validatePaths(paths []string) error {
 	}
 	var earlierFiles []fs.FileInfo
 	for _, path := range paths {
+		if err := checkNotRecursive(path); err != nil {
+			return err
+		}
 		file, err := os.Stat(path)
 		if err != nil {
 			return err
