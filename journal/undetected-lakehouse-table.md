@@ -14,7 +14,15 @@ The reference refuses the files of such tables. 0.5.0 reads them too.
 **Cause.** `hasMatchingEntry` uses `fs.Glob`, which ignores errors, and `listParquetFiles` skips `_delta_log` before it would report it.
 `checkNotVersioned` searches only above a link's target.
 
-**Fix.** None yet. It could refuse if `_delta_log` or `.hoodie` exists but cannot be listed, search above the link too, and match the suffix `.gz`.
-An unreadable `metadata` or `snapshot` may be unrelated to the input.
+**Fix.** `checkNotVersioned` searches above every link in the path and above its target, and matches `*.metadata.json.gz`. A `_delta_log` or
+`.hoodie` that exists but cannot be listed counts as a log. So does such a `metadata`, if the Parquet footer has the key `iceberg.schema`,
+which Iceberg's Java writer adds. A relative path is also searched as given, because a parent of the working directory may be unsearchable.
 
-**Tests.** `TestUndetectedDeltaTableIsRefused` and `TestIcebergTableWithCompressedMetadataIsRefused` are expected to fail.
+**Cost.** A plain export is refused if it is named through a link inside a table's directory, as a copy there already was.
+
+**Still open.** An unreadable `snapshot`, or an unreadable `metadata` with files that lack the key, is not detected outside the input directory.
+Refusing on those names alone would refuse plain exports beside an unrelated directory.
+
+**Tests.** `TestUndetectedDeltaTableIsRefused`, `TestIcebergTableWithCompressedMetadataIsRefused`, `TestUnreadableLogDirectoryRefusesOnlyItsFormat`,
+`TestDeltaTableIsRefusedIfOnlyItsRelativePathIsAccessible` and `TestPlainExportBesideNamesOfLogsIsRead`.
+`TestUnmarkedTableWithAnUnreadableLogIsRefused` is expected to fail.

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/url"
@@ -8,6 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
+
+	"github.com/parquet-go/parquet-go"
 
 	"cirrus.example/cirrus/internal/base/filepaths"
 )
@@ -15,29 +19,36 @@ import (
 // hiveNullPartition is the directory name of the rows whose partition value is null.
 const hiveNullPartition = "__HIVE_DEFAULT_PARTITION__"
 
-// tableLogs lists the formats whose directories keep the files of earlier versions, each with a
-// pattern that matches its log.
-var tableLogs = []struct{ format, directory, pattern string }{
-	{"Delta", "_delta_log", "*"},
-	{"Iceberg", "metadata", "*.metadata.json"},
-	{"Hudi", ".hoodie", "*"},
-	{"Paimon", "snapshot", "snapshot-*"},
+// tableLog describes a format whose directories keep the files of earlier versions.
+type tableLog struct {
+	format, directory string
+	// patterns match the files of the log. Without any, the directory's name alone identifies the format.
+	patterns []string
+	// footerKey is the Parquet metadata that identifies the format if the directory is unreadable.
+	footerKey string
+}
+
+var tableLogs = []tableLog{
+	{"Delta", "_delta_log", nil, ""},
+	{"Iceberg", "metadata", []string{"*.metadata.json", "*.metadata.json.gz"}, "iceberg.schema"},
+	{"Hudi", ".hoodie", nil, ""},
+	{"Paimon", "snapshot", []string{"snapshot-*"}, ""},
 }
 
 // checkNotVersioned refuses a data file of a lakehouse table. Only the table's log says which of its
 // files and rows were deleted or replaced.
-func checkNotVersioned(path string) error {
-	resolved, err := filepath.EvalSymlinks(path)
-	if err == nil {
-		resolved, err = filepaths.MakeAbsolute(resolved)
-	}
+func checkNotVersioned(file *os.File, size int64) error {
+	directories, err := listParentDirectories(file.Name())
 	if err != nil {
 		return err
 	}
-	for ; resolved != filepath.Dir(resolved); resolved = filepath.Dir(resolved) {
+	for _, directory := range directories {
 		for _, log := range tableLogs {
-			logDirectory := filepath.Join(filepath.Dir(resolved), log.directory)
-			if hasMatchingEntry(logDirectory, log.pattern) {
+			logDirectory := filepath.Join(directory, log.directory)
+			entries, err := os.ReadDir(logDirectory)
+			isUnreadable := err != nil && !errors.Is(err, syscall.ENOTDIR) && hasDirectoryEntry(logDirectory)
+			if slices.ContainsFunc(entries, log.isLogFile) ||
+				(isUnreadable && (log.patterns == nil || hasFooterKey(file, size, log.footerKey))) {
 				return fmt.Errorf(
 					"belongs to the %s table whose log is %s, so the files also hold deleted and replaced rows; "+
 						"export the table's current version to plain Parquet in another directory",
@@ -50,9 +61,54 @@ func checkNotVersioned(path string) error {
 	return nil
 }
 
-func hasMatchingEntry(directory, pattern string) bool {
-	matches, _ := fs.Glob(os.DirFS(directory), pattern) // The patterns are valid constants.
-	return len(matches) > 0
+// listParentDirectories returns the directories above path, and above the target of each symbolic link in it.
+func listParentDirectories(path string) (directories []string, err error) {
+	for path = filepaths.ResolveParents(path); ; path = filepath.Dir(path) {
+		resolved, err := filepath.EvalSymlinks(path)
+		if err == nil {
+			resolved, err = filepaths.MakeAbsolute(resolved)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if directories == nil { // The first path is the file.
+			resolved = filepath.Dir(resolved)
+		}
+		for ; !slices.Contains(directories, resolved); resolved = filepath.Dir(resolved) {
+			directories = append(directories, resolved)
+		}
+		if !filepath.IsAbs(path) { // Its absolute form may pass through an unsearchable directory.
+			directories = append(directories, path)
+		}
+		if path == filepath.Dir(path) || filepath.Base(path) == ".." { // filepath.Dir("..") is no parent.
+			return directories, nil
+		}
+	}
+}
+
+func (l tableLog) isLogFile(entry fs.DirEntry) bool {
+	return l.patterns == nil || slices.ContainsFunc(l.patterns, func(pattern string) bool {
+		isMatch, _ := filepath.Match(pattern, entry.Name()) // The patterns are valid constants.
+		return isMatch
+	})
+}
+
+// hasDirectoryEntry is also true for a broken link.
+func hasDirectoryEntry(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
+func hasFooterKey(file *os.File, size int64, key string) bool {
+	if key == "" {
+		return false
+	}
+	footer, err := parquet.OpenFile(file, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	if err != nil {
+		return false // openParquet reports it.
+	}
+	_, hasKey := footer.Lookup(key)
+	return hasKey
 }
 
 // virtualField is a field that a file's path or metadata defines, not its records.

@@ -307,7 +307,7 @@ func (t *Table) openFormat(file *os.File, options Options) (err error) {
 		return t.openFHIR(file, options)
 	case extension == ".parquet" || (options.Header == nil && hasSignature(file, "PAR1")):
 		// A file without a header line starts with a record, whose ID may be PAR1.
-		if err := checkNotVersioned(file.Name()); err != nil {
+		if err := checkNotVersioned(file, info.Size()); err != nil {
 			return err
 		}
 		return t.openParquet(file, info.Size(), options.ImageField)
