@@ -9,6 +9,6 @@ refused, also if the directory was one patient's `notes/Müller` (2 of 2 runs ea
 
 **Cause.** `listParquetFiles` walks `os.DirFS`, which rejects a path that is not valid UTF-8.
 
-**Fix.** None yet. It could use `filepath.WalkDir`, on a root with a trailing separator so that a linked root is followed.
+**Fix.** It uses `filepath.WalkDir`. The other use of `os.DirFS` on input, `isUnderscorePartition`, lists only its root, whose name may have any bytes.
 
-**Test.** `TestDirectoryWithALatin1NameIsRead` is expected to fail.
+**Test.** `TestDirectoryWithALatin1NameIsRead`.

@@ -329,12 +329,17 @@ func isUnderscorePartition(path string) bool {
 // listParquetFiles returns the Parquet files below path, and the files, directories and links that it cannot read.
 // If it cannot list path itself or finds no Parquet file, it returns path, which fails to open if it is a directory.
 func listParquetFiles(path string) (files, unreadableEntries []string) {
+	if !isDirectory(path) {
+		return []string{path}, nil
+	}
 	isVisited := map[string]bool{}
 	var unusableFiles []string
 	// Links are followed last, so that a directory is read under its own name, and only once.
 	for roots := []string{path}; len(roots) > 0; roots = roots[1:] {
-		err := fs.WalkDir(os.DirFS(roots[0]), ".", func(name string, entry fs.DirEntry, err error) error {
-			entryPath := filepath.Join(roots[0], name)
+		// The suffix follows a linked root. os.DirFS would reject names that are not UTF-8.
+		root := roots[0] + string(filepath.Separator) + "."
+		err := filepath.WalkDir(root, func(name string, entry fs.DirEntry, err error) error {
+			entryPath := filepath.Clean(name)
 			var resolved string
 			if err == nil && entry.IsDir() {
 				resolved, err = resolveLinks(entryPath)
@@ -342,7 +347,7 @@ func listParquetFiles(path string) (files, unreadableEntries []string) {
 			switch {
 			case err != nil && entryPath == filepath.Clean(path):
 				return err
-			case name != "." && entry.IsDir() && isAuxiliary(entryPath):
+			case name != root && entry.IsDir() && isAuxiliary(entryPath):
 				return fs.SkipDir
 			case err != nil:
 				unreadableEntries = append(unreadableEntries, entryPath)

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/latin1-directory-name.md.
@@ -15,5 +13,5 @@ func TestDirectoryWithALatin1NameIsRead(t *testing.T) {
 	writeFiles(t, map[string]string{expected[0]: part, expected[1]: part})
 	require.Equal(t, expected, ExpandPatterns([]string{"t/*/*.parquet"}))
 	actual := ExpandPatterns([]string{"t"})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+	require.Equal(t, expected, actual)
 }
