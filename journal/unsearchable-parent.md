@@ -8,7 +8,8 @@
 
 **Cause.** `hasDataName` and `mayHoldParts` call `isDirectory`, which is false if `os.Stat` fails for lack of permission.
 
-**Fix.** None yet. `listParquetFiles` could keep the type of each unreadable entry, which the parent's listing gives.
+**Fix.** `listParquetFiles` keeps the type of each unreadable entry, which the parent's listing gives. The rules for unreadable directories and
+broken links then apply unchanged.
 
-**Tests.** `TestPartitionBelowAnUnsearchableParentIsRefused` and
-`TestDirectoryWithADocumentExtensionBelowAnUnsearchableParentMayHoldParts` are expected to fail.
+**Tests.** `TestPartitionBelowAnUnsearchableParentIsRefused`, `TestLinksBelowAnUnsearchableParentCountAsBroken` and
+`TestDirectoryWithADocumentExtensionBelowAnUnsearchableParentMayHoldParts`.

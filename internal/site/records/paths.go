@@ -33,6 +33,24 @@ type fileListing struct {
 	mayOmitParts bool
 }
 
+// unreadableEntry keeps the type from its parent's listing, because os.Lstat fails if the parent is not searchable.
+type unreadableEntry struct {
+	path     string
+	fileType fs.FileMode
+}
+
+func (e unreadableEntry) isDirectory() bool { return e.fileType.IsDir() || isDirectory(e.path) }
+
+func (e unreadableEntry) isLink() bool {
+	_, err := os.Readlink(e.path)
+	return err == nil || e.fileType == fs.ModeSymlink
+}
+
+func (e unreadableEntry) isBrokenLink() bool {
+	_, err := os.Stat(e.path)
+	return err != nil && e.isLink()
+}
+
 func listFiles(patterns []string) (listing fileListing) {
 	for _, pattern := range patterns {
 		isHidden := func(match string) bool {
@@ -54,9 +72,9 @@ func listFiles(patterns []string) (listing fileListing) {
 		layout := newPartLayout(paths)
 		for _, entry := range unreadableEntries {
 			if hasDataName(entry) && !layout.isUnrelatedLink(entry) {
-				paths = append(paths, entry) // It fails to open, which refuses the input.
+				paths = append(paths, entry.path) // It fails to open, which refuses the input.
 			} else {
-				listing.unreadablePaths = append(listing.unreadablePaths, entry)
+				listing.unreadablePaths = append(listing.unreadablePaths, entry.path)
 				listing.mayOmitParts = listing.mayOmitParts || layout.mayHoldParts(entry)
 			}
 		}
@@ -131,11 +149,11 @@ func (l partLayout) resemblesPart(path string) bool {
 	return hasPartExtension && hasPartName
 }
 
-// isUnrelatedLink reports that path is a link such as images/patient_id=7, with no part's key or directory.
-func (l partLayout) isUnrelatedLink(path string) bool {
-	_, err := os.Readlink(path)
+// isUnrelatedLink reports that entry is a link such as images/patient_id=7, with no part's key or directory.
+func (l partLayout) isUnrelatedLink(entry unreadableEntry) bool {
+	path := entry.path
 	key, _, _ := strings.Cut(filepath.Base(path), "=")
-	return err == nil && !hasParquetExtension(path) && !l.isPartitionKey[key] && !l.isInPartDirectory(path)
+	return entry.isLink() && !hasParquetExtension(path) && !l.isPartitionKey[key] && !l.isInPartDirectory(path)
 }
 
 // documentNamePattern matches the formats of per-patient images and documents. It omits .csv, because Spark's output
@@ -145,9 +163,10 @@ var documentNamePattern = regexp.MustCompile(
 )
 
 // mayHoldParts reports that an unreadable path could supply records if it were restored. It follows selectParts.
-func (l partLayout) mayHoldParts(path string) bool {
+func (l partLayout) mayHoldParts(entry unreadableEntry) bool {
+	path := entry.path
 	if documentNamePattern.MatchString(path) && !l.isPartExtension[filepath.Ext(path)] {
-		return isDirectory(path)
+		return entry.isDirectory()
 	}
 	info, err := os.Stat(path)
 	return err != nil || info.IsDir() || l.hasOtherNames || hasParquetExtension(path) ||
@@ -157,10 +176,10 @@ func (l partLayout) mayHoldParts(path string) bool {
 // partitionNamePattern matches key=value, but not a name that ends with Base64 padding.
 var partitionNamePattern = regexp.MustCompile(`^[^=]+=[^=.]`)
 
-// hasDataName reports that path has a Parquet extension, or is a directory or broken link named key=value.
-func hasDataName(path string) bool {
-	return hasParquetExtension(path) ||
-		(partitionNamePattern.MatchString(filepath.Base(path)) && (isDirectory(path) || isBrokenLink(path)))
+// hasDataName reports that entry has a Parquet extension, or is a directory or broken link named key=value.
+func hasDataName(entry unreadableEntry) bool {
+	return hasParquetExtension(entry.path) ||
+		(partitionNamePattern.MatchString(filepath.Base(entry.path)) && (entry.isDirectory() || entry.isBrokenLink()))
 }
 
 func hasParquetExtension(path string) bool {
@@ -184,7 +203,7 @@ func isInHiddenDirectory(match, pattern string) bool {
 
 // listUnreadableDirectories returns the directories in which filepath.Glob ignores an error, each of which fails to
 // open, and the broken links that it skips where pattern expects a directory.
-func listUnreadableDirectories(pattern string) (directories, brokenLinks []string) {
+func listUnreadableDirectories(pattern string) (directories []string, brokenLinks []unreadableEntry) {
 	parentPattern, name := filepath.Split(pattern)
 	parentPattern = strings.TrimRight(parentPattern, string(filepath.Separator))
 	if !strings.ContainsAny(parentPattern, wildcards) {
@@ -200,7 +219,7 @@ func listUnreadableDirectories(pattern string) (directories, brokenLinks []strin
 		switch {
 		case isInHiddenDirectory(filepath.Join(parent, name), pattern), filepath.Base(parent) == "lost+found":
 		case isBrokenLink(parent):
-			brokenLinks = append(brokenLinks, parent)
+			brokenLinks = append(brokenLinks, unreadableEntry{parent, fs.ModeSymlink})
 		case err != nil && !errors.Is(err, fs.ErrNotExist):
 			if info, err := os.Stat(parent); err != nil || info.IsDir() {
 				directories = append(directories, parent)
@@ -212,9 +231,7 @@ func listUnreadableDirectories(pattern string) (directories, brokenLinks []strin
 
 // isBrokenLink reports that path is a symbolic link whose target is missing or inaccessible.
 func isBrokenLink(path string) bool {
-	_, linkErr := os.Readlink(path)
-	_, targetErr := os.Stat(path)
-	return linkErr == nil && targetErr != nil
+	return unreadableEntry{path: path}.isBrokenLink()
 }
 
 // isUnreadableFile reports that a file without Parquet's leading signature fails to open or to read, or has the
@@ -328,7 +345,7 @@ func isUnderscorePartition(path string) bool {
 
 // listParquetFiles returns the Parquet files below path, and the files, directories and links that it cannot read.
 // If it cannot list path itself or finds no Parquet file, it returns path, which fails to open if it is a directory.
-func listParquetFiles(path string) (files, unreadableEntries []string) {
+func listParquetFiles(path string) (files []string, unreadableEntries []unreadableEntry) {
 	if !isDirectory(path) {
 		return []string{path}, nil
 	}
@@ -340,6 +357,10 @@ func listParquetFiles(path string) (files, unreadableEntries []string) {
 		root := roots[0] + string(filepath.Separator) + "."
 		err := filepath.WalkDir(root, func(name string, entry fs.DirEntry, err error) error {
 			entryPath := filepath.Clean(name)
+			current := unreadableEntry{path: entryPath}
+			if entry != nil { // It is nil for a root that cannot be searched.
+				current.fileType = entry.Type()
+			}
 			var resolved string
 			if err == nil && entry.IsDir() {
 				resolved, err = resolveLinks(entryPath)
@@ -350,7 +371,7 @@ func listParquetFiles(path string) (files, unreadableEntries []string) {
 			case name != root && entry.IsDir() && isAuxiliary(entryPath):
 				return fs.SkipDir
 			case err != nil:
-				unreadableEntries = append(unreadableEntries, entryPath)
+				unreadableEntries = append(unreadableEntries, current)
 				return fs.SkipDir
 			case entry.IsDir():
 				if isVisited[resolved] {
@@ -362,9 +383,9 @@ func listParquetFiles(path string) (files, unreadableEntries []string) {
 				roots = append(roots, entryPath)
 			case isParquetPart(entryPath):
 				files = append(files, entryPath)
-			case isUnreadableFile(entryPath) && (isBrokenLink(entryPath) || !hasCopyName(entryPath)):
+			case isUnreadableFile(entryPath) && (current.isBrokenLink() || !hasCopyName(entryPath)):
 				// A broken link may name a directory, which is read even with the name of a copy.
-				unreadableEntries = append(unreadableEntries, entryPath)
+				unreadableEntries = append(unreadableEntries, current)
 			case hasUnusableHeader(entryPath) && !hasCopyName(entryPath):
 				unusableFiles = append(unusableFiles, entryPath)
 			}
@@ -380,7 +401,7 @@ func listParquetFiles(path string) (files, unreadableEntries []string) {
 	layout := newPartLayout(files)
 	for _, unusableFile := range unusableFiles {
 		if layout.resemblesPart(unusableFile) {
-			unreadableEntries = append(unreadableEntries, unusableFile)
+			unreadableEntries = append(unreadableEntries, unreadableEntry{path: unusableFile})
 		}
 	}
 	return files, unreadableEntries
