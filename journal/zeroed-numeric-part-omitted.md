@@ -9,6 +9,8 @@ a file as unreadable, because it has a part's name and extension. This is a regr
 
 **Cause.** `resemblesPart` ignores a name of only digits, and a directory without a readable part is no part's directory.
 
-**Fix.** None yet. Names alone do not tell `2023/0` from `masks/1`, but this part has only zeros, and that mask has other bytes too.
+**Fix.** None is safe. Names alone do not tell `2023/0` beside `2024/0` from the mask `masks/1` beside `labs/1`. Requiring a file of only zeros
+does not either: the raw mask of a patient without a finding has only zeros, so that patient would decide whether a table trains.
+Parts with the extension `.parquet` are not affected.
 
 **Test.** `TestZeroedPartWithANumericNameIsReported` is expected to fail.
