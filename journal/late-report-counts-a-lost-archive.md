@@ -28,10 +28,25 @@ A node that an earlier restore did not compare counts toward a newer membership 
 A comparison of exactly the restored memberships is not stored. The copy of a node that only the next restore missed therefore does
 not count toward a newer archive's membership either.
 
-**Limits.** A restore that an earlier release replayed counts every node of the restored memberships.
+**Restores of earlier releases.** 0.5.0 stores no comparison, so a restore that it replayed counted the emptied node. With the real
+programs, the coordinator did not even learn of `storage-4`: 0.5.0 signs no directory, and an unsigned one was ignored. The same loss
+therefore showed if 0.6.0 replayed a history of 0.5.0, even while `storage-4` ran throughout.
+
+In a restore that began below cluster version 4, or repeats one of 0.5.0, `recordUncomparedNode` now asks each unlisted node that
+calls. If it has an archive, and its directory lists it as a target node in the restored storage epoch or a later one, `resume` names it
+and needs a new pool ID. Its archive is not replayed, because nothing proves that the node is not a removed, stolen one. Such a node
+can now cost the pool ID in these restores, until it is cut off and the coordinators restart. No stored format or ledger rule changed.
+
+Counting no node toward a newer membership was rejected. It would need a signed directory, and 0.5.0 stores no restored revision,
+so every older membership in a profile would seem newer and cost the pool ID of an ordinary upgrade.
+
+**Limits.** The later node must run this release and call the leader before `resume`. The record is in memory, so it is lost if the
+leader changes after that node was stopped or added again. A node is missed if the restore has changed the storage nodes more often
+than the lost history. A replay by 0.5.0 beside a majority of empty disks leaves no trace.
 
 **Tests.** `TestEmptyDiskDoesNotCountTowardALateMembership`, `TestRemovedNodeDoesNotCountTowardALateMembership`,
 `TestRepeatedRestoreDoesNotCountTheArchiveThatAnEmptyDiskCopied`, `TestRepeatedRestoreDoesNotCountTheArchiveThatAnAddedNodeCopied`,
 `TestRepeatedRestoreWithAnEmptyDiskKeepsThePoolID`, `TestCopiedArchiveDoesNotCountTowardTheMembershipOfANewerArchive` and
-`TestCopiedArchiveKeepsThePoolIDOnceAMajorityAnswers`. The test of the limit is expected to fail:
-`TestRestoreThatRelease050ReplayedDoesNotCountAnEmptyDisk`.
+`TestCopiedArchiveKeepsThePoolIDOnceAMajorityAnswers`. For earlier releases:
+`TestRestoreThatRelease050ReplayedDoesNotCountAnEmptyDisk`, `TestUnsignedDirectoryOfALaterNodeCostsThePoolIDBelowClusterVersion4`,
+`TestUpgradeDuringARestoreKeepsThePoolID` and `TestUnsignedDirectoryCannotChangeThePoolIDFromClusterVersion4`.

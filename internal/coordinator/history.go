@@ -39,6 +39,8 @@ type historyGuard struct {
 	comparedNodeNames atomic.Pointer[[]string]
 	// reportedMemberships are the newest storage memberships that another node has shown to this process.
 	reportedMemberships atomic.Pointer[protocol.StorageMemberships]
+	// uncomparedNodes maps the name of a storage node to the RestoreID for which recordUncomparedNode recorded it.
+	uncomparedNodes sync.Map
 	// restoreReport describes what this process changed or could not recover in a restore.
 	restoreReport restoreReport
 }

@@ -88,8 +88,44 @@ func (s *Server) isUnknownStorageNode(peer protocol.Peer) bool {
 // fetchCallerMemberships asks the storage node that sent request, if its certificate is valid for address.
 func (s *Server) fetchCallerMemberships(request *http.Request, address string) {
 	host, _, err := net.SplitHostPort(address)
-	if err == nil && request.TLS.PeerCertificates[0].VerifyHostname(host) == nil {
-		s.fetchNodeMemberships(request.Context(), []protocol.Node{{Address: address}})
+	if err != nil || request.TLS.PeerCertificates[0].VerifyHostname(host) != nil {
+		return
+	}
+	node := protocol.Node{Name: pki.GetPeer(request.TLS).Name, Address: address}
+	if s.recordUncomparedNode(request.Context(), node) == nil { // The node calls again after an error.
+		s.fetchNodeMemberships(request.Context(), []protocol.Node{node})
+	}
+}
+
+// recordUncomparedNode records an unlisted node that was added after the restored state and has an archive, which
+// may alone hold a command. It serves a history below cluster version 4, whose directories may be unsigned.
+// The record is unverified, so it can only cost the pool ID, and reaches no other node or file.
+func (s *Server) recordUncomparedNode(ctx context.Context, node protocol.Node) error {
+	if !readLocal(s, ledger.IsRestoringBelowVersion4) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
+	defer cancel()
+	restored := readLocal(s, ledger.GetDirectory)
+	reported, err := rpc.Call(ctx, s.client, node.Address, protocol.GetNodeDirectory, protocol.DirectoryRequest{})
+	// A node that was removed before the restored state is a target node only in an earlier StorageEpoch.
+	if err != nil || reported.RestoreID == restored.RestoreID || reported.StorageEpoch < restored.StorageEpoch ||
+		!slices.Contains(protocol.ListNames(reported.GetTargetNodes()), node.Name) {
+		return err
+	}
+	end, err := rpc.Call(ctx, s.client, node.Address, protocol.GetArchivePosition, protocol.Empty{})
+	if err == nil && !end.IsZero() {
+		s.history.uncomparedNodes.Store(node.Name, restored.RestoreID)
+	}
+	return err
+}
+
+// addUncomparedNodes adds a failure for each node that recordUncomparedNode recorded during this restore.
+func (s *Server) addUncomparedNodes(failures nodeFailures) {
+	for name, restoreID := range s.history.uncomparedNodes.Range {
+		if nodeName, _ := name.(string); failures[nodeName] == nil && restoreID == s.loadDirectory().RestoreID {
+			failures[nodeName] = errUncomparedArchive
+		}
 	}
 }
 

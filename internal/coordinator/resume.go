@@ -63,6 +63,7 @@ func (s *Server) catchUp(
 			return status, err
 		}
 	}
+	s.addUncomparedNodes(failures)
 	status.Problems = failures.describe()
 	if len(failures) == 0 && readLocal(s, ledger.NeedsNewPoolID) {
 		status.Problems = []string{"at least half of the storage nodes were silent, or their disks were empty"}

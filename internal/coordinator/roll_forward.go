@@ -33,6 +33,9 @@ var errEmptyDisk = errors.New("its disk is empty, and too few others show which 
 var errCopiedArchive = errors.New(
 	"its archive is only a copy of an earlier restore, and too few others show which versions were signed")
 
+var errUncomparedArchive = errors.New("it was added after the restored state, and its archive, which the restore " +
+	"did not replay, may hold later commands; repeat those after resuming under a new pool ID")
+
 // nodeFailures holds an error for each storage node whose archive could not be compared or replayed.
 type nodeFailures map[string]error
 

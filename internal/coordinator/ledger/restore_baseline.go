@@ -192,6 +192,12 @@ func (tx *transaction) recordStorageRequest(change ChangeStorageNodes) {
 // HasBaseline is false before the first restore, and during one that release 0.5.0 or an earlier one began.
 func HasBaseline(store kv.Reader) bool { return len(restoreBaseline.get(store).TargetNodes) > 0 }
 
+// IsRestoringBelowVersion4 reports an unresumed restore that began below cluster version 4. That includes a repeat of
+// a restore by release 0.5.0 or an earlier one, which stored no restored revision.
+func IsRestoringBelowVersion4(store kv.Reader) bool {
+	return IsRestoring(store) && (!restoreBaseline.get(store).RecordsRequests || GetRestoredRevision(store) == 0)
+}
+
 // AddBaseline completes a restored state for which HasBaseline is false. Like BeginRestore, it returns
 // the coordinators.
 func AddBaseline(store kv.ReadWriter) []protocol.Node {
