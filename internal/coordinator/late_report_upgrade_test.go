@@ -53,7 +53,9 @@ func (e *exchange) pollAsUnlistedNode(modify func(*nodeReport)) {
 	node, restored := e.createUnlistedProfile("unlisted"), e.GetDirectory()
 	report := nodeReport{
 		directory: protocol.Directory{
-			Revision: restored.Revision + 1, StorageNodes: []protocol.Node{node}, StorageEpoch: restored.StorageEpoch + 1,
+			Revision:     restored.Revision + 1,
+			StorageNodes: []protocol.Node{node},
+			StorageEpoch: restored.StorageEpoch + 1,
 		},
 		archiveEnd: protocol.ArchivePosition{Term: 1, Index: 1},
 	}
