@@ -705,3 +705,9 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [undetected-lakehouse-table](undetected-lakehouse-table.md) | A Delta table with an unreadable log or linked parts is read with its deleted rows |
 | [unsearchable-parent](unsearchable-parent.md) | `site train` omits directories whose parent lacks search permission |
 | [zeroed-numeric-part-omitted](zeroed-numeric-part-omitted.md) | A zeroed part with a numeric name is omitted without an issue |
+| [coordinator-added-during-rotation](coordinator-added-during-rotation.md) | A coordinator that is added during `rotate-keys` lacks the new keys |
+| [full-nodes-list-no-lost-batch](full-nodes-list-no-lost-batch.md) | Full storage nodes stop listing lost batches |
+| [local-clusters-share-a-port](local-clusters-share-a-port.md) | Two local clusters choose the same port |
+| [outdated-node-revokes-the-last-operator](outdated-node-revokes-the-last-operator.md) | After a second restore, an outdated storage node makes `resume` revoke the last operator |
+| [overlapping-recall-releases-a-partitioned-holder](overlapping-recall-releases-a-partitioned-holder.md) | A recall of a whole site lets a running holder leave with the only shards |
+| [removal-relies-on-a-corrupt-shard](removal-relies-on-a-corrupt-shard.md) | `remove-node` releases the intact copies of a shard that is corrupt on the last node |

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -142,9 +141,7 @@ func (c *Cluster) CreateAlliance(coordinatorCount, storageNodeCount int) error {
 func ChooseAddresses(count int) (addresses []string, err error) {
 	for range maxPortAttemptCount {
 		address := fmt.Sprintf("127.0.0.1:%d", minPort+rand.IntN(maxPort-minPort+1))
-		var listener net.Listener
-		listener, err = net.Listen("tcp", address)
-		if err == nil && listener.Close() == nil && !slices.Contains(addresses, address) {
+		if err = reserveAddress(address); err == nil && !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
 		}
 		if len(addresses) == count {

@@ -33,3 +33,11 @@ func signalProcess(pid int, signal syscall.Signal) error {
 	}
 	return nil
 }
+
+// disableAddressReuse is a net.ListenConfig.Control that clears SO_REUSEADDR.
+func disableAddressReuse(_, _ string, socket syscall.RawConn) (err error) {
+	controlError := socket.Control(func(descriptor uintptr) {
+		err = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 0)
+	})
+	return errors.Join(controlError, err)
+}

@@ -19,5 +19,7 @@ func newSessionAttributes() *syscall.SysProcAttr { return new(syscall.SysProcAtt
 
 func signalProcess(int, syscall.Signal) error { return errUnsupported }
 
+func disableAddressReuse(string, string, syscall.RawConn) error { return nil }
+
 // BindToParent has no effect.
 func BindToParent(*syscall.SysProcAttr) {}
