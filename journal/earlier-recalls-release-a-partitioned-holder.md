@@ -18,8 +18,8 @@ A check by the leader would miss a node that is cut off from the leader too. A c
 ledger has then dropped the node.
 
 **Cost.** Removing a dead node whose batches were all recalled before takes one more recall. The version is kept in memory, so a storage
-node that restarts before the removal ends, or finds the silence only after the recall, asks for another. A recall of an affected batch
-during the silence counts as consent whatever its reason, if no other affected batch is unrecalled.
+node that restarts before the removal ends, or finds the silence only after the recall, asks for another. The first recall of an affected batch
+during the silence, or one that names it, counts as consent whatever its reason, if no other affected batch is unrecalled.
 
 **Tests.** `TestEarlierRecallsDoNotReleaseAPartitionedHolder`, `TestRepeatedRecallReleasesADeadHolder`,
 `TestRecallWhileTheLeavingHolderAnswersAcceptsNoLoss`.

@@ -8,8 +8,11 @@ withdrew it with `recall --site site-1 --all`. The running node left, and a repe
 erased, a pinned version was unreadable (2 of 2 runs). It stayed readable if the recall named only the new release.
 
 **Cause.** `findLossConsent` takes any recall during the silence that covers an affected batch as consent to the loss of all of them.
-This is the remaining cost of [the earlier fix](earlier-recalls-release-a-partitioned-holder.md).
+[The earlier fix](earlier-recalls-release-a-partitioned-holder.md) left this case.
 
-**Fix.** None yet. A recall could count as new only if it names the release, or is the first to cover the batch.
+**Fix.** `isRecalledSince` counts a recall only if it is the first to cover an affected batch, or names its release, as the printed
+advice does.
 
-**Tests.** `TestRecallOfAWholeSiteDoesNotReleaseAPartitionedHolder` is expected to fail.
+**Cost.** A repeated recall of a whole site or generator no longer ends the wait for a dead holder.
+
+**Tests.** `TestRecallOfAWholeSiteDoesNotReleaseAPartitionedHolder`.

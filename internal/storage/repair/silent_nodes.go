@@ -100,6 +100,22 @@ type lossConsent struct {
 	hasNewRecall bool
 }
 
+// isRecalledSince reports whether a recall from version on is the first that covers batch, or names its release.
+// A wider recall that covers batch again is aimed at other batches. recalls is in the order of the pool log.
+func isRecalledSince(batch *protocol.Entry, recalls []*protocol.Entry, version int64) bool {
+	isFirst := true
+	for _, recall := range recalls {
+		if !batch.IsRecalledBy(recall) {
+			continue
+		}
+		if recall.Index >= version && (isFirst || recall.ReleaseID != "") {
+			return true
+		}
+		isFirst = false
+	}
+	return false
+}
+
 func (s *Service) findLossConsent() (lossConsent, error) {
 	silence := s.silence.Load()
 	isRecorded := silence.coversNodes(s.members.GetSnapshot().RestoreID, s.listSilentNodes())
@@ -108,9 +124,6 @@ func (s *Service) findLossConsent() (lossConsent, error) {
 		if err != nil || len(recalls) == 0 {
 			return lossConsent{}, err
 		}
-		newRecalls := slices.DeleteFunc(slices.Clone(recalls), func(recall *protocol.Entry) bool {
-			return !isRecorded || recall.Index < silence.version
-		})
 		for index := range poollog.GetVersion(store) {
 			entry, err := poollog.GetEntry(store, index)
 			if err != nil {
@@ -124,7 +137,7 @@ func (s *Service) findLossConsent() (lossConsent, error) {
 				return lossConsent{}, nil
 			}
 			consent.recalledBatch = cmp.Or(consent.recalledBatch, entry)
-			consent.hasNewRecall = consent.hasNewRecall || slices.ContainsFunc(newRecalls, entry.IsRecalledBy)
+			consent.hasNewRecall = consent.hasNewRecall || isRecorded && isRecalledSince(entry, recalls, silence.version)
 		}
 		return consent, nil
 	})

@@ -8,7 +8,6 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestRecallOfAWholeSiteDoesNotReleaseAPartitionedHolder(t *testing.T) {
@@ -27,13 +26,11 @@ func TestRecallOfAWholeSiteDoesNotReleaseAPartitionedHolder(t *testing.T) {
 	recall := protocol.RecallRequest{RequestID: "unrelated", Site: release.Site, Reason: "unrelated"}
 	coordinatortest.Call(t, c.OperatorClient, protocol.Recall, recall)
 
-	// A leaving node counts as dead after 30 s of silence. The deadline is reached only after a fix.
+	// A leaving node counts as dead after 30 s of silence.
 	deadline := time.Now().Add(2 * time.Minute)
 	for len(c.GetDirectory().NextStorageNodes) > 0 && time.Now().Before(deadline) {
 		time.Sleep(waitInterval)
 	}
 	targetNodes := c.GetDirectory().NextStorageNodes
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.NotEmpty(t, targetNodes, "the migration finished without the shards of %s", leaving.Name)
-	})
+	require.NotEmpty(t, targetNodes, "the migration finished without the shards of %s", leaving.Name)
 }
