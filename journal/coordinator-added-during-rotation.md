@@ -10,7 +10,9 @@ coordinators, the exchange stopped. In sequence, the same commands left every no
 **Cause.** `addNode` checks the profile's generation against the directory that it fetched before it wrote the profile. `addCoordinator`
 does not know that generation. The ledger refuses only the other order, in which the addition commits first.
 
-**Suggested fix.** After `add-coordinator`, `addNode` fetches the directory again and repeats `checkProfileGeneration`. If that fails, it
-says to copy `key-history.json` and `secrets-*.json` into the new profile, or to remove the node.
+**Fix.** After `add-coordinator`, `addNode` fetches the directory again and repeats `checkProfileGeneration`. If that fails, the
+command exits 1, and a repeat with a new `--output` writes a profile with the new keys.
 
-**Test.** `TestCoordinatorAddedDuringARotationHasTheNewKeys`, an expected failure.
+**Cost.** One more read of the directory for each added coordinator.
+
+**Test.** `TestCoordinatorAddedDuringARotationHasTheNewKeys`.

@@ -106,7 +106,13 @@ func addNode(ctx context.Context, operator *rpc.Client, profile pki.Profile, out
 		if err := checkProfileGeneration(outputDirectory, directory.KeyHistory); err != nil {
 			return err
 		}
-		_, err = rpc.CallLeader(ctx, operator, protocol.AddCoordinator, node)
+		if _, err = rpc.CallLeader(ctx, operator, protocol.AddCoordinator, node); err != nil {
+			return err
+		}
+		// A rotation may have committed since the first check. A later one includes the added coordinator.
+		if directory, err = operator.GetDirectory(ctx, 0); err == nil {
+			err = checkProfileGeneration(outputDirectory, directory.KeyHistory)
+		}
 	} else {
 		_, err = rpc.CallLeader(
 			ctx,

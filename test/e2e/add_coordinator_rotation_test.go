@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/transport/pki"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/coordinator-added-during-rotation.md.
@@ -31,13 +30,13 @@ func TestCoordinatorAddedDuringARotationHasTheNewKeys(t *testing.T) {
 	a.runAsOperator(t, "rotate-keys")
 	require.NoError(t, os.Remove(pipePath))
 	require.NoError(t, pipe.Close())
-	result := <-results
+	require.Contains(t, (<-results).requireExitStatus(t, 1).stderr, "before a key rotation")
+
+	// The error's advice gives the listed coordinator a profile with the new keys.
+	outputDirectory = t.TempDir()
+	a.runAsOperator(t, "add-node", "--role", "coordinator", "--name", "coordinator-4",
+		"--address", "127.0.0.1:1", "--output", outputDirectory)
 	identity, err := pki.LoadIdentity(outputDirectory)
 	require.NoError(t, err)
-
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		if result.exitStatus == 0 {
-			require.Equal(t, 2, identity.GetSecretsGeneration())
-		}
-	})
+	require.Equal(t, 2, identity.GetSecretsGeneration())
 }
