@@ -17,7 +17,9 @@ proxy now withholds a site's new upload, which the checker sends itself.
 
 - It restarted all coordinators at once without storage nodes, to empty their caches of tiles. They now
   [serve nothing](old-disks-signed-a-fork.md) in that state, so it restarts them in turn. Each process still starts after the
-  last storage node stopped, and the reads and their required evidence are unchanged.
+  last storage node stopped, and the reads and their required evidence are unchanged. The storage outage also kills all
+  coordinators at once, and recovers with a bare majority of storage nodes. No phase reads between those two steps, or combines
+  that kill with the loss of every storage disk.
 - It took the last two lines of an audit head for the version and the root, but the head
   [has more lines](audit-head-pool-id.md) now.
 
