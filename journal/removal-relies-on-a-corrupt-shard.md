@@ -10,10 +10,19 @@ corruption, or without the removals.
 The corruption must be newer than the last scrub or read of that shard, which in a large pool can be a week old. A removal
 loses a file only if fewer than *k* intact shards remain. In practice, that means a removal that leaves one node.
 
-**Cause.** A migration keeps a file's shards where it can. `moveShards` counts a remaining node as durable if
-`list-present-shards` names the file, and that call reads only the shard index. If no node is added, no shard is read.
+**Cause.** A migration keeps a file's shards where it can. `moveShards` counted a remaining node as durable if
+`list-present-shards` named the file, and that call reads only the shard index. If no node was added, no shard was read.
 
-**Suggested fix.** Before a move that drops a holder, read and verify the remaining shards if a minority of the earlier
-holders could leave fewer than *k* of them. More simply, rewrite each file when `plan.FaultCount` is 0.
+**Fix.** If a move drops a holder, and the plan's `FaultCount` is 0 or below a minority of the file's holders, `moveShards`
+counts a kept shard only after it has read and verified it (`requiresVerifiedShards`). With too few intact shards, the file is
+repaired or rewritten from the leaving nodes. If those are down too, the batch is listed as lost, and the removal waits for
+them or for a recall, as it does for a missing shard.
 
-**Test.** `TestRemovalDoesNotRelyOnACorruptShard`, an expected failure.
+**Rejected.** Rewriting every file when `FaultCount` is 0 would need space for a second copy of each group of files on a
+remaining node that may be full, also without corruption.
+
+**Cost.** A removal that leaves one node, or a replacement of one of two, reads each kept shard once. No format changes.
+
+**Tests.** `TestRemovalDoesNotRelyOnACorruptShard`, `TestRemovalDoesNotRelyOnACorruptShardOfAFullNode` and
+`TestRemovalWaitsForAStoppedNodeWithTheLastIntactShard` fail without the fix. `TestShrinkingToOneFullNodeRewritesNoIntactFile`
+and `TestReplacementsAndGrowthOfASoleNodeFinish` check that the other migrations of small clusters still finish.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/filestore"
@@ -112,6 +113,7 @@ func (s *Service) moveShards(
 	layout.Epoch = plan.Epoch
 	layout.Nodes = assignSlots(previous.Nodes, plan.Nodes)
 	layout.Options.WrittenNodeCount = previous.GetWrittenNodeCount()
+	mustVerify := requiresVerifiedShards(plan, previous)
 	var durableCount int
 	var addedIndexes []int
 	for index, name := range layout.Nodes {
@@ -119,7 +121,7 @@ func (s *Service) moveShards(
 		case name == protocol.VacantSlot:
 		case !slices.Contains(previous.Nodes, name):
 			addedIndexes = append(addedIndexes, index)
-		case slices.Contains(holders, name):
+		case slices.Contains(holders, name) && (!mustVerify || s.verifyShard(ctx, previous, index)):
 			durableCount++
 		}
 	}
@@ -135,6 +137,27 @@ func (s *Service) moveShards(
 		}
 	}
 	return &layout, nil
+}
+
+// requiresVerifiedShards reports whether plan drops a holder of previous, and its quorum has too few spare shards
+// to cover undetected corruption on one holder, or on a minority of them. listPresentShards reads no shard.
+func requiresVerifiedShards(plan filestore.WritePlan, previous *protocol.Layout) bool {
+	holders := previous.ListHolders()
+	return plan.FaultCount < max(1, erasure.GetFaultCount(len(holders))) &&
+		slices.ContainsFunc(holders, func(name string) bool { return !slices.Contains(plan.Nodes, name) })
+}
+
+// verifyShard reports whether the node at shardIndex of layout can read its shard, with the recorded digest.
+func (s *Service) verifyShard(ctx context.Context, layout *protocol.Layout, shardIndex int) bool {
+	name := layout.Nodes[shardIndex]
+	if name == s.name {
+		return s.store.VerifyLocalShard(layout, shardIndex)
+	}
+	ctx, progress, stop := filestore.WithIdleTimeout(ctx)
+	defer stop()
+	shard, err := s.store.GetPeer(name).GetShard(ctx, layout, shardIndex, progress)
+	bufferpool.Put(shard)
+	return err == nil
 }
 
 // precedesEpoch reports whether the named node was a target before the current epoch.
