@@ -137,7 +137,9 @@ func (s *Service) findLossConsent() (lossConsent, error) {
 				return lossConsent{}, nil
 			}
 			consent.recalledBatch = cmp.Or(consent.recalledBatch, entry)
-			consent.hasNewRecall = consent.hasNewRecall || isRecorded && isRecalledSince(entry, recalls, silence.version)
+			if isRecorded && isRecalledSince(entry, recalls, silence.version) {
+				consent.hasNewRecall = true
+			}
 		}
 		return consent, nil
 	})
