@@ -46,6 +46,8 @@ type LostDecision struct {
 	// Revision is that of the last directory in which the node saw the decision. A ledger that was
 	// restored from that revision or a later one has undone the decision, not lost it.
 	Revision uint64 `json:"revision"`
+	// RestoreID is that directory's, if it was unresumed and the node knew of no earlier loss of the decision.
+	RestoreID int64 `json:"restore_id,omitempty"`
 }
 
 // IsOtherKey reports that the keys of a lost join are known, and that keyDigest identifies none of them.

@@ -58,6 +58,9 @@ func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.N
 	} else {
 		tx.saveEarlierComparison()
 	}
+	if IsRestoring(tx) {
+		tx.saveContinuedRestore()
+	}
 	if outcome := restoreOutcome.get(tx); outcome.HasWaivedArchives || len(outcome.ReportLines) > 0 ||
 		len(outcome.ComparedNodeNames) > 0 {
 		restoreOutcome.set(tx, RestoreOutcome{})
@@ -95,7 +98,8 @@ func RaiseRevision(store kv.ReadWriter, minRevision uint64) []protocol.Node {
 func NeedsRecovery(store kv.Reader, decision protocol.LostDecision) bool {
 	member, isMember := members.get(store, decision.Name)
 	switch {
-	case decision.Revision <= restoredRevision.get(store) || isInheritedDecision(store, decision):
+	case decision.Revision <= restoredRevision.get(store) || isInheritedDecision(store, decision) ||
+		isContainedDecision(store, decision):
 		return false
 	case decision.IsRemoval:
 		return slices.Contains(protocol.ListNames(GetRestoredTargetNodes(store)), decision.Name) &&

@@ -45,6 +45,14 @@ type baselineRecord struct {
 	RedeemingKeys []operatorKey `cbor:",omitempty"`
 	// EarlierComparisons has the compared storage nodes of the unresumed restores that the last one repeats.
 	EarlierComparisons [][]string `cbor:",omitempty"`
+	// ContinuedRestores are the unresumed restores whose state the last one continues.
+	ContinuedRestores []continuedRestore `cbor:",omitempty"`
+}
+
+// continuedRestore has the last directory revision of a restore that the ledger contains.
+type continuedRestore struct {
+	RestoreID int64
+	Revision  uint64
 }
 
 type redeemedInvitation struct {
@@ -93,6 +101,22 @@ func (tx *transaction) saveEarlierComparison() {
 		baseline.EarlierComparisons = append(baseline.EarlierComparisons, names)
 		restoreBaseline.set(tx, baseline)
 	}
+}
+
+// saveContinuedRestore records the unresumed restore that BeginRestore repeats.
+func (tx *transaction) saveContinuedRestore() {
+	record, baseline := alliance.get(tx), restoreBaseline.get(tx)
+	baseline.ContinuedRestores = append(baseline.ContinuedRestores, continuedRestore{record.RestoreID, record.Revision})
+	restoreBaseline.set(tx, baseline)
+}
+
+// isContainedDecision reports that the ledger contains the directory of decision, and so has not lost it. Revisions
+// alone cannot show that, because those of different histories overlap if a restore's clock was behind.
+func isContainedDecision(store kv.Reader, decision protocol.LostDecision) bool {
+	return slices.ContainsFunc(restoreBaseline.get(store).ContinuedRestores, func(restore continuedRestore) bool {
+		return decision.RestoreID != 0 && restore.RestoreID == decision.RestoreID &&
+			decision.Revision <= restore.Revision
+	})
 }
 
 func (tx *transaction) saveBaseline() {

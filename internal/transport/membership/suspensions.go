@@ -17,6 +17,10 @@ func (s *Snapshot) findLostDecisions(next *protocol.Directory) (decisions []prot
 			return known.Name == decision.Name && known.IsRevocation == decision.IsRevocation &&
 				known.IsJoin == decision.IsJoin && known.IsRemoval == decision.IsRemoval
 		})
+		// A decision that replaces a known one also stands for it, and the restore of s has not recovered that one.
+		if s.IsRestoring && index < 0 && !decision.IsJoin {
+			decision.RestoreID = s.RestoreID
+		}
 		if isNew {
 			decisions = append(decisions, decision)
 		} else if index >= 0 {
