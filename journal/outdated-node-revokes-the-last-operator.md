@@ -15,7 +15,18 @@ coordinators were killed right after it.
 `NeedsRecovery` ignores reports only up to `restoredRevision`, which `BeginRestore` does not advance for an unresumed ledger. It protects
 the last active operator only from a lost join.
 
-**Suggested fix.** `BeginRestore` records the range of revisions of each unresumed restore that the ledger contains, and `NeedsRecovery`
-ignores reports in those ranges. Advancing `restoredRevision` would drop the decisions that the first restore has yet to recover.
+**Fix.** A node that compares the directory of an unresumed restore adds that restore's ID to its report. `BeginRestore` records the ID
+and the last revision of each unresumed restore that the ledger continues, and `NeedsRecovery` ignores reports up to that revision
+with that ID. A report that replaces an earlier one has no ID, because the earlier loss may not be recovered yet.
 
-**Test.** `TestSecondRestoreRepeatsNoDecisionThatTheFirstUndid`, an expected failure.
+**Rejected fixes.** Advancing `restoredRevision` would drop the decisions that the first restore has yet to recover. So would a range
+of revisions without the ID: it covers lost decisions if the first restore's clock was behind, and the lost suspensions that
+release 0.5.0 saved, which get the revision of the restored directory.
+
+**Cost.** One optional field each in `list-lost-decisions`, the saved directory and the restore's baseline. If the stopped node
+already reported the same decision during the first restore, `resume` still repeats it, but
+[never against its caller](lost-revocation-locks-out-every-operator.md).
+
+**Tests.** `TestSecondRestoreRepeatsNoDecisionThatTheFirstUndid`, `TestSecondRestoreRecoversDecisionsThatTheFirstLacks`,
+`TestLostDecisionNamesOnlyAnUnresumedRestore`, `TestDecisionLostBeforeTheFirstRestoreNamesNoRestore`,
+`TestLostSuspensionOfRelease5NamesNoRestore`.
