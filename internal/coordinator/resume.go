@@ -207,6 +207,10 @@ func (s *Server) repeatDecision(
 		)
 	case decision.IsRemoval:
 		_, err = proposeCommand(ctx, s, operator, ledger.ChangeStorageNodes{Remove: []string{decision.Name}})
+	case decision.Name == operator.Name: // The caller may be the last operator that can resume.
+		err = protocol.NewError(protocol.CodeConflict,
+			"the restore lost a revocation of the key of %s, so resume would revoke your own key; "+
+				"resume as another operator, and invite one first if there is none", decision.Name)
 	default:
 		_, err = proposeCommand(ctx, s, operator, ledger.RecoverRevocation(decision.Name))
 	}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -16,4 +18,24 @@ func TestResumeKeepsTheKeyOfItsCaller(t *testing.T) {
 
 	code := getRefusal(t, second, protocol.ListMembers, protocol.Empty{})
 	require.Empty(t, code)
+}
+
+// See journal/lost-revocation-locks-out-every-operator.md.
+func TestLostRevocationOfTheOnlyOperatorNeedsAnotherOperator(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	backup := e.downloadBackup()
+	founder := e.OperatorClient
+	invitation := founder.Identity.NewInvitation(founder.Identity.Peer, founder.GetCoordinators())
+	invitation.IsRenewal, invitation.ReplacesKey = true, true
+	deputy := e.JoinMember("deputy", protocol.RoleOperator)
+	coordinatortest.Call(t, deputy, protocol.ReplaceKey, invitation.NewRequest(budget.Budget{}))
+	e.copyToStorageNode(0)
+	e.deleteArchive()
+	e.loseAndRestore(backup)
+	e.runStorageNode()
+
+	require.Equal(t, protocol.CodeConflict, getRefusal(t, founder, protocol.Resume, protocol.ResumeRequest{}))
+	e.OperatorClient = e.JoinMember("successor", protocol.RoleOperator)
+	e.resumeUnderSamePoolID()
+	require.Equal(t, protocol.CodeForbidden, getRefusal(t, founder, protocol.ListMembers, protocol.Empty{}))
 }
