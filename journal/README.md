@@ -711,3 +711,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [outdated-node-revokes-the-last-operator](outdated-node-revokes-the-last-operator.md) | After a second restore, an outdated storage node makes `resume` revoke the last operator |
 | [overlapping-recall-releases-a-partitioned-holder](overlapping-recall-releases-a-partitioned-holder.md) | A recall of a whole site lets a running holder leave with the only shards |
 | [removal-relies-on-a-corrupt-shard](removal-relies-on-a-corrupt-shard.md) | `remove-node` releases the intact copies of a shard that is corrupt on the last node |
+| [lost-revocation-locks-out-every-operator](lost-revocation-locks-out-every-operator.md) | A lost revocation of the only restored operator locks everyone out |
