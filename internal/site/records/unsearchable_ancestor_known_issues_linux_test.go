@@ -1,0 +1,23 @@
+package records
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/unsearchable-ancestor.md.
+func TestRelativeDirectoryBelowAnUnsearchableAncestorIsRead(t *testing.T) {
+	writeFiles(t, map[string]string{"work/t/0.parquet": encodeParquet(t, typedRows...)})
+	t.Chdir("work")
+	require.NoError(t, os.Chmod("..", 0))
+	t.Cleanup(func() { require.NoError(t, os.Chmod("..", 0o700)) })
+	enforceFilePermissions(t)
+	expected := []string{"t/0.parquet"}
+	require.Equal(t, expected, ExpandPatterns([]string{"t/*.parquet"}))
+	actual := ExpandPatterns([]string{"t"})
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+}
