@@ -50,3 +50,5 @@ than the lost history. A replay by 0.5.0 beside a majority of empty disks leaves
 `TestCopiedArchiveKeepsThePoolIDOnceAMajorityAnswers`. For earlier releases:
 `TestRestoreThatRelease050ReplayedDoesNotCountAnEmptyDisk`, `TestUnsignedDirectoryOfALaterNodeCostsThePoolIDBelowClusterVersion4`,
 `TestUpgradeDuringARestoreKeepsThePoolID` and `TestUnsignedDirectoryCannotChangeThePoolIDFromClusterVersion4`.
+The tests of the first limit are expected to fail: `TestRestoreDetectsALaterNodeThatDoesNotCallBeforeResume` and
+`TestRestoreDetectsALaterNodeOfRelease050`.
