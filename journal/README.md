@@ -712,3 +712,11 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [overlapping-recall-releases-a-partitioned-holder](overlapping-recall-releases-a-partitioned-holder.md) | A recall of a whole site lets a running holder leave with the only shards |
 | [removal-relies-on-a-corrupt-shard](removal-relies-on-a-corrupt-shard.md) | `remove-node` releases the intact copies of a shard that is corrupt on the last node |
 | [lost-revocation-locks-out-every-operator](lost-revocation-locks-out-every-operator.md) | A lost revocation of the only restored operator locks everyone out |
+| [false-table-log](false-table-log.md) | One file with the name of a table's log refuses a plain export |
+| [patient-series-refuses-scans](patient-series-refuses-scans.md) | One patient's unsearchable directory refuses a scan fit |
+| [readded-node-loses-its-archive](readded-node-loses-its-archive.md) | A restore of 0.5.0 overwrites the archive of a node that is added again |
+| [remove-node-succeeds-before-resume](remove-node-succeeds-before-resume.md) | `remove-node` succeeds for a running node before `resume` |
+| [replay-forgets-a-later-node](replay-forgets-a-later-node.md) | A replay discards the record of a later storage node |
+| [table-behind-links](table-behind-links.md) | A Delta table's linked partition is read through a second link or as the working directory |
+| [underscore-names-omitted](underscore-names-omitted.md) | Parts whose names start with an underscore are omitted without an issue |
+| [unsearchable-ancestor](unsearchable-ancestor.md) | A readable directory is refused if an ancestor of the working directory is unsearchable |

@@ -193,6 +193,10 @@ func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 	// The ledger lists the node until no layout counts on it.
 	for err == nil && directory.HasStorageNode(name) {
 		if directory.IsRestoring {
+			if isStorageNodeRunning(ctx, operator, directory, name) {
+				return fmt.Errorf("%s will be drained after 'cirrus alliance resume'; "+
+					"keep it running until a repeat of this command then succeeds", name)
+			}
 			return errDrainFollowsResume
 		}
 		if err = rpc.Sleep(ctx, drainPollInterval); err == nil {

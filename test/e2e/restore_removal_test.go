@@ -34,3 +34,23 @@ func TestRemoveNodeReturnsDuringARestore(t *testing.T) {
 	require.Contains(t, result.stdout, "will be drained after")
 	a.runAsOperator(t, "resume")
 }
+
+// See journal/remove-node-succeeds-before-resume.md.
+func TestRemovalOfARunningNodeFailsUntilTheRestoreIsResumed(t *testing.T) {
+	t.Parallel()
+	a := alliance{startCluster(t, "--sites", "1", "--coordinators", "1")}
+	local, err := localcluster.Open(a.directory)
+	require.NoError(t, err)
+	local.Executable = filepath.Join(binaryDirectory, "cirrus")
+	local.IsDetached = true
+	killProcess(t, a.directory, "coordinator-1")
+	runCommand("cirrus", "alliance", "restore", "--dir", a.getPath("coordinator-1"), "--force-quorum").
+		requireExitStatus(t, 0)
+	require.NoError(t, local.FindProcess("coordinator-1").Start())
+
+	result := a.runAs("operator", "alliance", "remove-node", "--name", "storage-3").requireExitStatus(t, 1)
+	require.Contains(t, result.stderr, "keep it running")
+	a.runAsOperator(t, "resume")
+	result = a.runAs("operator", "alliance", "remove-node", "--name", "storage-3").requireExitStatus(t, 0)
+	require.Contains(t, result.stdout, "can be shut down")
+}
