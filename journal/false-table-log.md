@@ -12,6 +12,10 @@ The first two are regressions from [the wider search for logs](undetected-lakeho
 
 **Cause.** `tableLogs` takes any `snapshot/snapshot-*` or `metadata/*.metadata.json[.gz]` for a log.
 
-**Fix.** None yet. Paimon's names are `snapshot-` and digits, and Iceberg's start with a version number.
+**Fix.** A Paimon log has a file named `snapshot-` and digits. An Iceberg log has metadata with a name from the specification, `v<V>` or
+`<V>-<uuid>`. Catalogs may choose other names, so any `*.metadata.json[.gz]` still counts beside a manifest (`*.avro`).
 
-**Test.** `TestFileWithTheNameOfATableLogRefusesNoPlainExport` is expected to fail.
+**Cost.** An Iceberg table whose metadata has another name, and whose manifests are in another directory, is no longer detected.
+A patient's file with exactly a writer's name, such as `snapshot/snapshot-7`, still refuses the export.
+
+**Tests.** `TestFileWithTheNameOfATableLogRefusesNoPlainExport` and `TestLogNamesOfIcebergAndPaimonWritersAreDetected`.

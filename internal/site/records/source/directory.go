@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -22,17 +23,43 @@ const hiveNullPartition = "__HIVE_DEFAULT_PARTITION__"
 // tableLog describes a format whose directories keep the files of earlier versions.
 type tableLog struct {
 	format, directory string
-	// patterns match the files of the log. Without any, the directory's name alone identifies the format.
-	patterns []string
+	// isLog recognizes the entries of the log. If it is nil, the directory's name alone identifies the format.
+	isLog func(directory string, entries []fs.DirEntry) bool
 	// footerKey is the Parquet metadata that identifies the format if the directory is unreadable.
 	footerKey string
 }
 
 var tableLogs = []tableLog{
 	{"Delta", "_delta_log", nil, ""},
-	{"Iceberg", "metadata", []string{"*.metadata.json", "*.metadata.json.gz"}, "iceberg.schema"},
+	{"Iceberg", "metadata", isIcebergLog, "iceberg.schema"},
 	{"Hudi", ".hoodie", nil, ""},
-	{"Paimon", "snapshot", []string{"snapshot-*"}, ""},
+	{"Paimon", "snapshot", isPaimonLog, ""},
+}
+
+var (
+	// icebergVersionPattern matches the specification's names v<V> and <V>-<uuid>, with or without compression.
+	icebergVersionPattern  = regexp.MustCompile(`^(v\d+|v?\d+-[[:xdigit:]-]{36})(\.\w+)?\.metadata\.json(\.gz)?$`)
+	icebergMetadataPattern = regexp.MustCompile(`\.metadata\.json(\.gz)?$`)
+	icebergManifestPattern = regexp.MustCompile(`\.avro$`)
+	paimonSnapshotPattern  = regexp.MustCompile(`^snapshot-\d+$`)
+)
+
+// isIcebergLog accepts metadata with another name only beside a manifest, because a patient's file may have that name.
+func isIcebergLog(_ string, entries []fs.DirEntry) bool {
+	hasMatch := func(pattern *regexp.Regexp) bool {
+		return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return pattern.MatchString(entry.Name()) })
+	}
+	return hasMatch(icebergVersionPattern) || (hasMatch(icebergMetadataPattern) && hasMatch(icebergManifestPattern))
+}
+
+func isPaimonLog(directory string, entries []fs.DirEntry) bool {
+	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		if !paimonSnapshotPattern.MatchString(entry.Name()) {
+			return false
+		}
+		info, err := os.Stat(filepath.Join(directory, entry.Name()))
+		return err != nil || !info.IsDir()
+	})
 }
 
 // checkNotVersioned refuses a data file of a lakehouse table. Only the table's log says which of its
@@ -47,8 +74,8 @@ func checkNotVersioned(file *os.File, size int64) error {
 			logDirectory := filepath.Join(directory, log.directory)
 			entries, err := os.ReadDir(logDirectory)
 			isUnreadable := err != nil && !errors.Is(err, syscall.ENOTDIR) && hasDirectoryEntry(logDirectory)
-			if slices.ContainsFunc(entries, log.isLogFile) ||
-				(isUnreadable && (log.patterns == nil || hasFooterKey(file, size, log.footerKey))) {
+			if (len(entries) > 0 && (log.isLog == nil || log.isLog(logDirectory, entries))) ||
+				(isUnreadable && (log.isLog == nil || hasFooterKey(file, size, log.footerKey))) {
 				return fmt.Errorf(
 					"belongs to the %s table whose log is %s, so the files also hold deleted and replaced rows; "+
 						"export the table's current version to plain Parquet in another directory",
@@ -84,13 +111,6 @@ func listParentDirectories(path string) (directories []string, err error) {
 			return directories, nil
 		}
 	}
-}
-
-func (l tableLog) isLogFile(entry fs.DirEntry) bool {
-	return l.patterns == nil || slices.ContainsFunc(l.patterns, func(pattern string) bool {
-		isMatch, _ := filepath.Match(pattern, entry.Name()) // The patterns are valid constants.
-		return isMatch
-	})
 }
 
 // hasDirectoryEntry is also true for a broken link.
