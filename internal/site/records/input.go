@@ -48,6 +48,7 @@ type input struct {
 	binaryKeys *binaryKeyChecker
 	// fallbackSources holds the sources that name neither their column nor a field of a NumPy file or its joins.
 	fallbackSources []string
+	tableLogs       *source.TableLogCache
 }
 
 func (in *input) getMainOptions(required []string) source.Options {
@@ -55,6 +56,7 @@ func (in *input) getMainOptions(required []string) source.Options {
 	options := source.Options{
 		Required: required, Encoding: mapping.Encoding, Sheet: mapping.Sheet, Header: mapping.Header,
 		Separator: mapping.Separator, HasRowNames: mapping.HasRowNames, HasDecimalComma: mapping.Decimal == ",",
+		TableLogs: in.tableLogs,
 	}
 	if tableSchema := in.schema; tableSchema.Kind == schema.KindScan {
 		options.ImageField = mapping.Columns[tableSchema.Columns[tableSchema.ImageIndex()].Name].Source

@@ -71,6 +71,7 @@ func (in *input) getJoinOptions(join Join) source.Options {
 	return source.Options{
 		Required: []string{cmp.Or(join.FileKey, join.Key)}, Encoding: in.mapping.Encoding, Sheet: join.Sheet,
 		HasDecimalComma: in.mapping.Decimal == ",", IsLookup: true, ImageField: in.getMainOptions(nil).ImageField,
+		TableLogs: in.tableLogs,
 	}
 }
 

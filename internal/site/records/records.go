@@ -105,12 +105,13 @@ type exportReader struct {
 	format source.Format
 	// checkedSources holds the names that reportAmbiguousSources has checked.
 	checkedSources []string
+	tableLogs      source.TableLogCache
 }
 
 func (r *exportReader) readFile(path string) error {
 	tableSchema := r.rows.data.Schema
 	in := &input{schema: tableSchema, mapping: r.mapping.applyDefaults(tableSchema, path),
-		fieldsByName: map[string]field{}}
+		fieldsByName: map[string]field{}, tableLogs: &r.tableLogs}
 	if err := in.mapping.validate(tableSchema); err != nil {
 		return fmt.Errorf("invalid mapping: %w", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/parquet-go/parquet-go"
@@ -62,9 +63,27 @@ func isPaimonLog(directory string, entries []fs.DirEntry) bool {
 	})
 }
 
+// TableLogCache remembers the readable directories that hold no table log, so that the parts of one export do not each
+// list them. A nil cache remembers nothing.
+type TableLogCache struct{ plainDirectories sync.Map }
+
+func (c *TableLogCache) detectLog(log tableLog, directory string) (isLog bool, _ error) {
+	if c != nil {
+		if _, isPlain := c.plainDirectories.Load(directory); isPlain {
+			return false, nil
+		}
+	}
+	entries, err := os.ReadDir(directory)
+	isLog = len(entries) > 0 && (log.isLog == nil || log.isLog(directory, entries))
+	if c != nil && err == nil && !isLog {
+		c.plainDirectories.Store(directory, nil)
+	}
+	return isLog, err
+}
+
 // checkNotVersioned refuses a data file of a lakehouse table. Only the table's log says which of its
 // files and rows were deleted or replaced.
-func checkNotVersioned(file *os.File, size int64) error {
+func checkNotVersioned(file *os.File, size int64, cache *TableLogCache) error {
 	directories, err := listParentDirectories(file.Name())
 	if err != nil {
 		return err
@@ -72,10 +91,9 @@ func checkNotVersioned(file *os.File, size int64) error {
 	for _, directory := range directories {
 		for _, log := range tableLogs {
 			logDirectory := filepath.Join(directory, log.directory)
-			entries, err := os.ReadDir(logDirectory)
+			isLog, err := cache.detectLog(log, logDirectory)
 			isUnreadable := err != nil && !errors.Is(err, syscall.ENOTDIR) && hasDirectoryEntry(logDirectory)
-			if (len(entries) > 0 && (log.isLog == nil || log.isLog(logDirectory, entries))) ||
-				(isUnreadable && (log.isLog == nil || hasFooterKey(file, size, log.footerKey))) {
+			if isLog || (isUnreadable && (log.isLog == nil || hasFooterKey(file, size, log.footerKey))) {
 				return fmt.Errorf(
 					"belongs to the %s table whose log is %s, so the files also hold deleted and replaced rows; "+
 						"export the table's current version to plain Parquet in another directory",

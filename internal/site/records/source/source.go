@@ -198,6 +198,8 @@ type Options struct {
 	// AllowsDefaultArray reports whether the array images or labels may supply the field name, which a NumPy file
 	// lacks. otherFields holds the file's other arrays and its partitions. A nil function allows it.
 	AllowsDefaultArray func(name string, otherFields Header) bool
+	// TableLogs is shared by the files of one export. It may be nil.
+	TableLogs *TableLogCache
 
 	partitionNames []string
 }
@@ -307,7 +309,7 @@ func (t *Table) openFormat(file *os.File, options Options) (err error) {
 		return t.openFHIR(file, options)
 	case extension == ".parquet" || (options.Header == nil && hasSignature(file, "PAR1")):
 		// A file without a header line starts with a record, whose ID may be PAR1.
-		if err := checkNotVersioned(file, info.Size()); err != nil {
+		if err := checkNotVersioned(file, info.Size(), options.TableLogs); err != nil {
 			return err
 		}
 		return t.openParquet(file, info.Size(), options.ImageField)
