@@ -7,6 +7,6 @@ home. Both refused `--input export` as "a directory without Parquet files" (2 of
 
 **Cause.** `resolveLinks` makes the path absolute before it resolves links, so it passes through the ancestor. `listParquetFiles` drops the error.
 
-**Fix.** None yet. `listParentDirectories` resolves links first, and makes the result absolute.
+**Fix.** `resolveLinks` resolves links first, and then makes the result absolute.
 
-**Test.** `TestRelativeDirectoryBelowAnUnsearchableAncestorIsRead` is expected to fail.
+**Test.** `TestRelativeDirectoryBelowAnUnsearchableAncestorIsRead`.

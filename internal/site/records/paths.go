@@ -407,12 +407,13 @@ func listParquetFiles(path string) (files []string, unreadableEntries []unreadab
 	return files, unreadableEntries
 }
 
+// resolveLinks makes the path absolute last, because an ancestor of the working directory may be unsearchable.
 func resolveLinks(path string) (string, error) {
-	absolute, err := filepaths.MakeAbsolute(path)
+	resolved, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return "", err
 	}
-	return filepath.EvalSymlinks(absolute)
+	return filepaths.MakeAbsolute(resolved)
 }
 
 func isDirectory(path string) bool {

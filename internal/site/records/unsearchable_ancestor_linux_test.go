@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/unsearchable-ancestor.md.
@@ -19,5 +17,5 @@ func TestRelativeDirectoryBelowAnUnsearchableAncestorIsRead(t *testing.T) {
 	expected := []string{"t/0.parquet"}
 	require.Equal(t, expected, ExpandPatterns([]string{"t/*.parquet"}))
 	actual := ExpandPatterns([]string{"t"})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+	require.Equal(t, expected, actual)
 }
