@@ -12,6 +12,14 @@ The reference states the first two, which 0.5.0 has too. 0.5.0 refuses the third
 
 **Cause.** `isAuxiliary` skips every name with a leading underscore. `isUnderscorePartition` takes any entry with `=` for an ordinary partition.
 
-**Fix.** None yet. `site check` could name skipped data that has no known temporary name. Only a directory should count as a partition.
+**Fix.** Only a directory, or a broken link named `key=value`, hides a directory `_key=value`. `site check` fails with `skipped_name` for a
+skipped name with a leading underscore that holds Parquet data or matches the pattern, unless a writer reserves the name or its files are read
+under another path.
 
-**Test.** `TestPartWithALeadingUnderscoreIsReadOrReported` is expected to fail.
+**Limits.** The names are still skipped, because Spark and Hive users hide copies that way. One patient's pseudonym can cause the issue, so
+`site train` does not refuse it. An unreadable directory with such a name is not reported.
+
+**Cost.** A copy that was hidden with `_` now fails `site check`. Such directories are now listed.
+
+**Tests.** `TestPartWithALeadingUnderscoreIsReadOrReported`, `TestFileWithAnEqualsSignHidesNoPartition` and
+`TestOnlySkippedNamesWithUnreadDataAreReported`.

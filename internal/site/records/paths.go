@@ -31,6 +31,8 @@ type fileListing struct {
 	unreadablePaths []string
 	// mayOmitParts reports that one of unreadablePaths may be a part or a directory of parts.
 	mayOmitParts bool
+	// skippedMatches holds the matches of a pattern that isAuxiliary omits, and skippedEntries those below a directory.
+	skippedMatches, skippedEntries []string
 }
 
 // unreadableEntry keeps the type from its parent's listing, because os.Lstat fails if the parent is not searchable.
@@ -54,7 +56,14 @@ func (e unreadableEntry) isBrokenLink() bool {
 func listFiles(patterns []string) (listing fileListing) {
 	for _, pattern := range patterns {
 		isHidden := func(match string) bool {
-			return (isAuxiliary(match) && !isAuxiliary(pattern)) || isInHiddenDirectory(match, pattern)
+			if isInHiddenDirectory(match, pattern) {
+				return true
+			}
+			isSkipped := isAuxiliary(match) && !isAuxiliary(pattern)
+			if isSkipped {
+				listing.skippedMatches = append(listing.skippedMatches, match)
+			}
+			return isSkipped
 		}
 		matches, _ := filepath.Glob(pattern) // An invalid pattern is reported as a missing file.
 		directories, unreadableEntries := listUnreadableDirectories(pattern)
@@ -64,7 +73,8 @@ func listFiles(patterns []string) (listing fileListing) {
 		}
 		var paths []string
 		for _, match := range matches {
-			files, entries := listParquetFiles(match)
+			files, entries, skipped := listParquetFiles(match)
+			listing.skippedEntries = append(listing.skippedEntries, skipped...)
 			parts, others := selectParts(files)
 			paths, listing.unreadPaths = append(paths, parts...), append(listing.unreadPaths, others...)
 			unreadableEntries = append(unreadableEntries, entries...)
@@ -307,7 +317,7 @@ func selectParts(files []string) (parts, others []string) {
 }
 
 // AddUnreadFiles names the files that the directories of patterns and joins omit because they may be copies,
-// or are unreadable.
+// are unreadable, or have a leading underscore.
 func (r *Report) AddUnreadFiles(patterns []string, joins []Join) {
 	for _, join := range joins {
 		patterns = append(slices.Clip(patterns), join.File)
@@ -321,7 +331,62 @@ func (r *Report) AddUnreadFiles(patterns []string, joins []Join) {
 	for _, path := range listing.unreadablePaths {
 		issues.addIssue(IssueUnreadablePath, "", 0, path)
 	}
+	for _, path := range listing.listSkippedData() {
+		issues.addIssue(IssueSkippedName, "", 0, path)
+	}
 	r.Issues = append(r.Issues, issues.buildReport().Issues...)
+}
+
+// reservedNamePattern matches the markers, summaries, logs and temporary directories of Hadoop, Spark, Hive, Impala
+// and Delta.
+var reservedNamePattern = regexp.MustCompile(
+	`^_(tmp|task_tmp|started_|committed_|SCRATCH|DYN\d|_magic|(SUCCESS|temporary|logs|metadata|common_metadata|` +
+		`spark_metadata|impala_insert_staging|delta_log|delta_index|change_data|symlink_format_manifest|` +
+		`checkpoints?|\$folder\$)$)`,
+)
+
+// listSkippedData returns the skipped names with a leading underscore that are not reserved, and that match a pattern
+// or hold a Parquet file. It omits the files that are read under any path.
+func (l fileListing) listSkippedData() (paths []string) {
+	isCandidate := func(path string) bool {
+		name := filepath.Base(path)
+		return strings.HasPrefix(name, "_") && !reservedNamePattern.MatchString(name)
+	}
+	skippedPaths := slices.Concat(l.skippedMatches, l.skippedEntries)
+	if !slices.ContainsFunc(skippedPaths, isCandidate) {
+		return nil
+	}
+	isVisited := map[string]bool{}
+	markVisited := func(path string) (isFirstVisit bool) {
+		resolved, err := resolveLinks(path)
+		if err != nil {
+			resolved = path
+		}
+		isFirstVisit = !isVisited[resolved]
+		isVisited[resolved] = true
+		return isFirstVisit
+	}
+	for _, path := range l.paths {
+		markVisited(path)
+	}
+	var holdsData func(path string, isMatch bool) bool
+	holdsData = func(path string, isMatch bool) bool {
+		if !isCandidate(path) || !markVisited(path) {
+			return false
+		}
+		if !isDirectory(path) {
+			return isMatch || isParquetPart(path)
+		}
+		files, _, skipped := listParquetFiles(path) // Without Parquet files it returns path, which is visited.
+		return slices.ContainsFunc(files, markVisited) ||
+			slices.ContainsFunc(skipped, func(entry string) bool { return holdsData(entry, false) })
+	}
+	for index, path := range skippedPaths {
+		if holdsData(path, index < len(l.skippedMatches)) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }
 
 // isAuxiliary matches the markers, checksums, temporary directories and lock files that Spark and Excel
@@ -340,14 +405,20 @@ func isUnderscorePartition(path string) bool {
 		return false
 	}
 	others, _ := fs.Glob(os.DirFS(filepath.Dir(path)), "[^_.]*=*") // The pattern is valid.
-	return others == nil
+	if !isDirectory(path) {
+		return others == nil
+	}
+	return !slices.ContainsFunc(others, func(name string) bool {
+		other := filepath.Join(filepath.Dir(path), name)
+		return isDirectory(other) || (partitionNamePattern.MatchString(name) && isBrokenLink(other))
+	})
 }
 
-// listParquetFiles returns the Parquet files below path, and the files, directories and links that it cannot read.
+// listParquetFiles returns the Parquet files below path, the entries that it cannot read, and the auxiliary ones.
 // If it cannot list path itself or finds no Parquet file, it returns path, which fails to open if it is a directory.
-func listParquetFiles(path string) (files []string, unreadableEntries []unreadableEntry) {
+func listParquetFiles(path string) (files []string, unreadableEntries []unreadableEntry, skipped []string) {
 	if !isDirectory(path) {
-		return []string{path}, nil
+		return []string{path}, nil, nil
 	}
 	isVisited := map[string]bool{}
 	var unusableFiles []string
@@ -369,6 +440,7 @@ func listParquetFiles(path string) (files []string, unreadableEntries []unreadab
 			case err != nil && entryPath == filepath.Clean(path):
 				return err
 			case name != root && entry.IsDir() && isAuxiliary(entryPath):
+				skipped = append(skipped, entryPath)
 				return fs.SkipDir
 			case err != nil:
 				unreadableEntries = append(unreadableEntries, current)
@@ -379,6 +451,7 @@ func listParquetFiles(path string) (files []string, unreadableEntries []unreadab
 				}
 				isVisited[resolved] = true
 			case isAuxiliary(entryPath):
+				skipped = append(skipped, entryPath)
 			case entry.Type() == fs.ModeSymlink && isDirectory(entryPath):
 				roots = append(roots, entryPath)
 			case isParquetPart(entryPath):
@@ -392,11 +465,11 @@ func listParquetFiles(path string) (files []string, unreadableEntries []unreadab
 			return nil
 		})
 		if err != nil {
-			return []string{path}, nil
+			return []string{path}, nil, nil
 		}
 	}
 	if files == nil {
-		return []string{path}, nil
+		return []string{path}, nil, skipped
 	}
 	layout := newPartLayout(files)
 	for _, unusableFile := range unusableFiles {
@@ -404,7 +477,7 @@ func listParquetFiles(path string) (files []string, unreadableEntries []unreadab
 			unreadableEntries = append(unreadableEntries, unreadableEntry{path: unusableFile})
 		}
 	}
-	return files, unreadableEntries
+	return files, unreadableEntries, skipped
 }
 
 // resolveLinks makes the path absolute last, because an ancestor of the working directory may be unsearchable.

@@ -65,6 +65,7 @@ const (
 	IssueMixedUnits     IssueKind = "mixed_units"
 	IssueUnreadFile     IssueKind = "unread_file"
 	IssueUnreadablePath IssueKind = "unreadable_path"
+	IssueSkippedName    IssueKind = "skipped_name"
 
 	IssueIgnoredUnit         IssueKind = "ignored_unit"
 	IssueConflictingUnit     IssueKind = "conflicting_unit"
@@ -170,6 +171,8 @@ var adviceByKind = map[IssueKind]string{
 		"it is not read. If it is a part, give it the extension .parquet. Otherwise move it out of the directory.",
 	IssueUnreadablePath: "The file or directory cannot be read, or the link has no target; ANY RECORDS IN IT ARE " +
 		"NOT READ. Restore its permissions, content or target, or move it out of the input directory.",
+	IssueSkippedName: "The name starts with an underscore, so ITS RECORDS ARE NOT READ. To read them, rename it, or name it " +
+		"in its own --input or join. Otherwise move it out of the input, or start its name with a period.",
 	IssueConflictingUnit: "The header and the column's unit setting disagree; the setting is used. If the header is right, " +
 		"remove the setting. Otherwise correct the header, or replace the setting by a factor for the header's unit.",
 	IssueStaffInitials: "The operator field holds letters that are no comparator; they are read as initials, " +

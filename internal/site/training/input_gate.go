@@ -147,6 +147,11 @@ func listLocalFindings(input *records.Report) (findings []Finding) {
 				issue.Count, issue.Examples[0])
 			findings = append(findings, Finding{Message: message, IsFailure: true, unreadKind: issue.Kind})
 		}
+		if issue.Kind == records.IssueSkippedName {
+			message := fmt.Sprintf("%d files or directories are not read because their names start with _, first %s",
+				issue.Count, issue.Examples[0])
+			findings = append(findings, Finding{Message: message, IsFailure: true})
+		}
 		if issue.Kind == records.IssueQuotedRecords &&
 			issue.Count > min(baseDropLimit, input.Losses.RecordCount*maxMisreadPercent/100) {
 			message := fmt.Sprintf("%d lines that look like records are inside quoted fields, first at %s", issue.Count,

@@ -23,7 +23,7 @@ func TestAmbiguousInputFailsSiteCheck(t *testing.T) {
 		"shared_key": 1, "uncalculated_formula": 1, "quoted_records": 101, "ambiguous_unit": 1,
 		"undeclared_unit": 1, "unread_file": 1, "mixed_units": 1, "ambiguous_binary_id": 1, "conflicting_code": 1,
 		"ambiguous_boolean": 1, "ambiguous_class_index": 1, "ambiguous_source": 1,
-		"unreadable_path": 1,
+		"unreadable_path": 1, "skipped_name": 1,
 	} {
 		report := &records.Report{Losses: records.Losses{RecordCount: 10_000}}
 		report.Issues = []records.Issue{
