@@ -720,3 +720,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [table-behind-links](table-behind-links.md) | A Delta table's linked partition is read through a second link or as the working directory |
 | [underscore-names-omitted](underscore-names-omitted.md) | Parts whose names start with an underscore are omitted without an issue |
 | [unsearchable-ancestor](unsearchable-ancestor.md) | A readable directory is refused if an ancestor of the working directory is unsearchable |
+| [metadata-listed-for-each-part](metadata-listed-for-each-part.md) | A large `metadata` directory is listed again for each part |
