@@ -721,3 +721,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [underscore-names-omitted](underscore-names-omitted.md) | Parts whose names start with an underscore are omitted without an issue |
 | [unsearchable-ancestor](unsearchable-ancestor.md) | A readable directory is refused if an ancestor of the working directory is unsearchable |
 | [metadata-listed-for-each-part](metadata-listed-for-each-part.md) | A large `metadata` directory is listed again for each part |
+| [corrupt-calibration-blocks-a-removal](corrupt-calibration-blocks-a-removal.md) | A corrupt calibration batch blocks the removal of a dead node |
+| [stopped-node-repeats-an-earlier-report](stopped-node-repeats-an-earlier-report.md) | A storage node that missed a readmission makes `resume` undo it |
