@@ -23,3 +23,4 @@ under another path.
 
 **Tests.** `TestPartWithALeadingUnderscoreIsReadOrReported`, `TestFileWithAnEqualsSignHidesNoPartition` and
 `TestOnlySkippedNamesWithUnreadDataAreReported`.
+`TestTrainReadsOrRefusesDataUnderAnUnderscoreName` and `TestUnreadableUnderscoreDirectoryIsReported` are expected to fail.
