@@ -19,3 +19,4 @@ The first two are regressions from [the wider search for logs](undetected-lakeho
 A patient's file with exactly a writer's name, such as `snapshot/snapshot-7`, still refuses the export.
 
 **Tests.** `TestFileWithTheNameOfATableLogRefusesNoPlainExport` and `TestLogNamesOfIcebergAndPaimonWritersAreDetected`.
+`TestPatientFileWithAWritersLogNameRefusesNoExport` is expected to fail.
