@@ -723,3 +723,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [metadata-listed-for-each-part](metadata-listed-for-each-part.md) | A large `metadata` directory is listed again for each part |
 | [corrupt-calibration-blocks-a-removal](corrupt-calibration-blocks-a-removal.md) | A corrupt calibration batch blocks the removal of a dead node |
 | [stopped-node-repeats-an-earlier-report](stopped-node-repeats-an-earlier-report.md) | A storage node that missed a readmission makes `resume` undo it |
+| [patient-directory-hides-partition](patient-directory-hides-partition.md) | One patient's directory hides a partition whose key starts with an underscore |
+| [table-below-unsearchable-ancestor](table-below-unsearchable-ancestor.md) | A lakehouse table is read if an ancestor of the working directory is unsearchable |

@@ -17,6 +17,8 @@ The first two are regressions from [the wider search for logs](undetected-lakeho
 
 **Cost.** An Iceberg table whose metadata has another name, and whose manifests are in another directory, is no longer detected.
 A patient's file with exactly a writer's name, such as `snapshot/snapshot-7`, still refuses the export.
+So does `metadata/7-<uuid>.metadata.json.gz`, or any such file beside an `.avro` file, which 0.5.0 read. Narrower patterns could miss
+a real table, whose deleted rows would then be read without a message.
 
 **Tests.** `TestFileWithTheNameOfATableLogRefusesNoPlainExport` and `TestLogNamesOfIcebergAndPaimonWritersAreDetected`.
 `TestPatientFileWithAWritersLogNameRefusesNoExport` is expected to fail.

@@ -9,7 +9,11 @@ every patient. `site check` fails, unless the key has a reserved prefix, as `_tm
 **Cause.** `isUnderscorePartition` takes any directory with `=` in its name for an ordinary partition.
 [The earlier fix](underscore-names-omitted.md) applies `partitionNamePattern`, which excludes Base64 padding, only to broken links.
 
-**Fix.** None yet. `partitionNamePattern` could apply to directories too. A patient's `patient_id=7` would still hide the partition, unless
-only an ordinary partition with the same key does.
+**Fix.** `partitionNamePattern` now applies to directories too. Any entry with the same key also hides the partition, because the earlier
+fix had made `_year=2023` be read beside its copy `year=2023.parquet`. Hive's two transaction markers, which that fix reported as skipped
+data, are now reserved names.
 
-**Test.** `TestPatientDirectoryWithBase64PaddingHidesNoPartition` is expected to fail.
+**Cost.** None in speed. A patient's directory that is named like a partition, such as `patient_id=7`, still hides the partition beside it.
+
+**Tests.** `TestPatientDirectoryWithBase64PaddingHidesNoPartition`, `TestHiddenPartitionBesideAFileWithItsKeyIsSkipped` and
+`TestHiveTransactionMarkersAreNoSkippedData`.

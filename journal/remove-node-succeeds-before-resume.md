@@ -10,7 +10,7 @@ batches were then unreadable (2 of 2 runs). The printed message said to repeat t
 **Fix.** The command still records the removal, but exits 1 if the node answers. A first attempt only changed the guide; a tester
 showed that the guide had been right.
 
-**Cost.** Before `resume`, removing a dead node takes 4 s longer. A running node that the operator cannot reach still gets status 0,
-with the advice to repeat the command.
+**Cost.** Before `resume`, removing a dead node takes 4 s longer. A running node that the operator cannot reach, or that answers
+with an error, still gets status 0, with the advice to repeat the command.
 
 **Tests.** `TestRemovalOfARunningNodeFailsUntilTheRestoreIsResumed`, and `TestRemoveNodeReturnsDuringARestore` for a dead node.

@@ -23,4 +23,5 @@ under another path.
 
 **Tests.** `TestPartWithALeadingUnderscoreIsReadOrReported`, `TestFileWithAnEqualsSignHidesNoPartition` and
 `TestOnlySkippedNamesWithUnreadDataAreReported`.
-`TestTrainReadsOrRefusesDataUnderAnUnderscoreName` and `TestUnreadableUnderscoreDirectoryIsReported` are expected to fail.
+`TestTrainReadsOrRefusesDataUnderAnUnderscoreName`, `TestUnreadableUnderscoreDirectoryIsReported` and
+`TestBrokenLinkWithAnUnderscoreNameIsReported` are expected to fail.

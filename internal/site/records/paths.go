@@ -342,7 +342,7 @@ func (r *Report) AddUnreadFiles(patterns []string, joins []Join) {
 var reservedNamePattern = regexp.MustCompile(
 	`^_(tmp|task_tmp|started_|committed_|SCRATCH|DYN\d|_magic|(SUCCESS|temporary|logs|metadata|common_metadata|` +
 		`spark_metadata|impala_insert_staging|delta_log|delta_index|change_data|symlink_format_manifest|` +
-		`checkpoints?|\$folder\$)$)`,
+		`orc_acid_version|metadata_acid|checkpoints?|\$folder\$)$)`,
 )
 
 // listSkippedData returns the skipped names with a leading underscore that are not reserved, and that match a pattern
@@ -410,7 +410,8 @@ func isUnderscorePartition(path string) bool {
 	}
 	return !slices.ContainsFunc(others, func(name string) bool {
 		other := filepath.Join(filepath.Dir(path), name)
-		return isDirectory(other) || (partitionNamePattern.MatchString(name) && isBrokenLink(other))
+		return strings.HasPrefix(name, strings.TrimLeft(key, "_")+"=") ||
+			(partitionNamePattern.MatchString(name) && (isDirectory(other) || isBrokenLink(other)))
 	})
 }
 

@@ -26,3 +26,11 @@ func TestUnreadableUnderscoreDirectoryIsReported(t *testing.T) {
 	require.NoError(t, os.Chmod("t/_2023", 0o700))
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, issues) })
 }
+
+func TestBrokenLinkWithAnUnderscoreNameIsReported(t *testing.T) {
+	writeFiles(t, map[string]string{"t/2024/0.parquet": encodeParquet(t, typedRows...)})
+	require.NoError(t, os.Symlink("unmounted", "t/_2023"))
+	var report Report
+	report.AddUnreadFiles([]string{"t"}, nil)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, report.Issues) })
+}
