@@ -1,0 +1,22 @@
+package records
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/knownissue"
+)
+
+// See journal/hidden-padded-directory-is-read.md.
+func TestHiddenDirectoryWithBase64PaddingIsSkipped(t *testing.T) {
+	part := encodeParquet(t, typedRows...)
+	writeFiles(t, map[string]string{"t/QUJDRA==/0.parquet": part, "t/_withdrawn_QUJDRQ/0.parquet": part})
+	expected := ExpandPatterns([]string{"t"})
+	require.Equal(t, []string{"t/QUJDRA==/0.parquet"}, expected)
+
+	require.NoError(t, os.Rename("t/_withdrawn_QUJDRQ", "t/_withdrawn_QUJDRQ=="))
+	actual := ExpandPatterns([]string{"t"})
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+}
