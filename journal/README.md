@@ -725,3 +725,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [stopped-node-repeats-an-earlier-report](stopped-node-repeats-an-earlier-report.md) | A storage node that missed a readmission makes `resume` undo it |
 | [patient-directory-hides-partition](patient-directory-hides-partition.md) | One patient's directory hides a partition whose key starts with an underscore |
 | [table-below-unsearchable-ancestor](table-below-unsearchable-ancestor.md) | A lakehouse table is read if an ancestor of the working directory is unsearchable |
+| [hidden-padded-directory-is-read](hidden-padded-directory-is-read.md) | A hidden directory whose name ends with Base64 padding is read |
+| [patient-name-hides-part](patient-name-hides-part.md) | One patient's name still hides data whose partition key starts with an underscore |

@@ -9,7 +9,8 @@ Without the padding, both read 100. `_tmp_QUJDRA==` is read too, and so is `_tmp
 **Cause.** `isUnderscorePartition` takes any name with `=` for a partition. Since [an earlier fix](patient-directory-hides-partition.md),
 the padded directories beside it no longer hide it.
 
-**Fix.** None yet. `partitionNamePattern` could apply to the name itself. A Base64url pseudonym that starts with `_` would then be skipped and
-reported, as one without padding is.
+**Fix.** `partitionNamePattern` applies to the name itself and to its siblings, whatever their types.
 
-**Test.** `TestHiddenDirectoryWithBase64PaddingIsSkipped` is expected to fail.
+**Cost.** A Base64url pseudonym that starts with `_` is skipped and reported, as one without padding is. So is a partition `_key=` with an empty value.
+
+**Tests.** `TestHiddenDirectoryWithBase64PaddingIsSkipped` and `TestTemporaryPartitionBesideAPartitionFileIsSkipped`.

@@ -13,6 +13,7 @@
 **Cause.** `isUnderscorePartition` applies [the earlier fix](patient-directory-hides-partition.md) only if the path is a directory.
 `partitionNamePattern` matches one padding character with a suffix, and the comparison of keys accepts any file.
 
-**Fix.** None yet. Files and links could follow the rule for directories, and only a directory or a Parquet file could hide a partition with its key.
+**Fix.** [One rule for all types](hidden-padded-directory-is-read.md) fixes the first two. The third stays open: such a name looks like a
+partition. Letting only directories hide a partition made hidden copies be read without an issue, which is worse.
 
-**Tests.** `TestPaddedPatientNameHidesNoFileOrLinkOfAPartition` and `TestPatientNameWithASuffixOrAPartitionKeyHidesNoPartition` are expected to fail.
+**Tests.** `TestPaddedPatientNameHidesNoFileOrLinkOfAPartition`. `TestPatientNameWithASuffixOrAPartitionKeyHidesNoPartition` is expected to fail.

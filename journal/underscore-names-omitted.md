@@ -12,7 +12,7 @@ The reference states the first two, which 0.5.0 has too. 0.5.0 refuses the third
 
 **Cause.** `isAuxiliary` skips every name with a leading underscore. `isUnderscorePartition` takes any entry with `=` for an ordinary partition.
 
-**Fix.** Only a directory, or a broken link named `key=value`, hides a directory `_key=value`. `site check` fails with `skipped_name` for a
+**Fix.** Only an entry [named `key=value`](hidden-padded-directory-is-read.md) hides a directory `_key=value`. `site check` fails with `skipped_name` for a
 skipped name with a leading underscore that holds Parquet data or matches the pattern, unless a writer reserves the name or its files are read
 under another path.
 

@@ -397,21 +397,16 @@ func isAuxiliary(path string) bool {
 		strings.HasPrefix(name, "~$") || name == "lost+found"
 }
 
-// isUnderscorePartition tells the partition _key=1 from Hive's temporary _tmp.key=1, and from one that was renamed
-// to hide it among the partitions of key.
+// isUnderscorePartition tells the partition _key=1 from Hive's temporary _tmp.key=1, from a padded pseudonym, and from
+// one that was renamed to hide it among the partitions of key.
 func isUnderscorePartition(path string) bool {
-	key, _, isPartition := strings.Cut(filepath.Base(path), "=")
-	if !isPartition || strings.Contains(key, ".") {
+	key, _, _ := strings.Cut(filepath.Base(path), "=")
+	if !partitionNamePattern.MatchString(filepath.Base(path)) || strings.Contains(key, ".") {
 		return false
 	}
 	others, _ := fs.Glob(os.DirFS(filepath.Dir(path)), "[^_.]*=*") // The pattern is valid.
-	if !isDirectory(path) {
-		return others == nil
-	}
 	return !slices.ContainsFunc(others, func(name string) bool {
-		other := filepath.Join(filepath.Dir(path), name)
-		return strings.HasPrefix(name, strings.TrimLeft(key, "_")+"=") ||
-			(partitionNamePattern.MatchString(name) && (isDirectory(other) || isBrokenLink(other)))
+		return partitionNamePattern.MatchString(name) || strings.HasPrefix(name, strings.TrimLeft(key, "_")+"=")
 	})
 }
 

@@ -18,8 +18,7 @@ func TestPaddedPatientNameHidesNoFileOrLinkOfAPartition(t *testing.T) {
 	require.Len(t, expected, 3)
 
 	require.NoError(t, os.Mkdir("t/QUJDRA==", 0o700))
-	actual := ExpandPatterns([]string{"t"})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+	require.Equal(t, expected, ExpandPatterns([]string{"t"}))
 }
 
 func TestPatientNameWithASuffixOrAPartitionKeyHidesNoPartition(t *testing.T) {

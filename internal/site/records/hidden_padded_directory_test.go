@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/hidden-padded-directory-is-read.md.
@@ -18,5 +16,11 @@ func TestHiddenDirectoryWithBase64PaddingIsSkipped(t *testing.T) {
 
 	require.NoError(t, os.Rename("t/_withdrawn_QUJDRQ", "t/_withdrawn_QUJDRQ=="))
 	actual := ExpandPatterns([]string{"t"})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+	require.Equal(t, expected, actual)
+}
+
+func TestTemporaryPartitionBesideAPartitionFileIsSkipped(t *testing.T) {
+	part := encodeParquet(t, typedRows...)
+	writeFiles(t, map[string]string{"t/_tmp_year=2023/0.parquet": part, "t/year=2023.parquet": part})
+	require.Equal(t, []string{"t/year=2023.parquet"}, ExpandPatterns([]string{"t"}))
 }
