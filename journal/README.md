@@ -727,3 +727,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [table-below-unsearchable-ancestor](table-below-unsearchable-ancestor.md) | A lakehouse table is read if an ancestor of the working directory is unsearchable |
 | [hidden-padded-directory-is-read](hidden-padded-directory-is-read.md) | A hidden directory whose name ends with Base64 padding is read |
 | [patient-name-hides-part](patient-name-hides-part.md) | One patient's name still hides data whose partition key starts with an underscore |
+| [partition-value-resembles-padding](partition-value-resembles-padding.md) | A partition whose value is empty or starts with a dot is taken for a padded pseudonym |

@@ -11,6 +11,6 @@ the padded directories beside it no longer hide it.
 
 **Fix.** `partitionNamePattern` applies to the name itself and to its siblings, whatever their types.
 
-**Cost.** A Base64url pseudonym that starts with `_` is skipped and reported, as one without padding is. So is a partition `_key=` with an empty value.
+**Cost.** A Base64url pseudonym that starts with `_` is skipped and reported, as one without padding is. The first version [also skipped `_key=`](partition-value-resembles-padding.md).
 
 **Tests.** `TestHiddenDirectoryWithBase64PaddingIsSkipped` and `TestTemporaryPartitionBesideAPartitionFileIsSkipped`.

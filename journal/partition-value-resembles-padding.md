@@ -12,6 +12,11 @@ Such a partition also hides no sibling. Beside only `dose=.5` and `dose=.25`, bo
 **Cause.** Since [an earlier fix](hidden-padded-directory-is-read.md), `isUnderscorePartition` applies `partitionNamePattern` to the name and to
 its siblings. The pattern excludes an empty value, and one that starts with `.` or `=`.
 
-**Fix.** None yet. A name with `=` that does not match the pattern could be read if no ordinary sibling has `=`.
+**Fix.** A name with `=` that does not match the pattern is read if no ordinary sibling has `=`. A sibling also hides a name whose key ends
+with its own.
 
-**Tests.** `TestUnderscorePartitionMayHaveAnEmptyValueOrALeadingDot` and `TestHiddenCopyBesidePartitionsWithALeadingDotIsSkipped` are expected to fail.
+**Cost.** None in speed. One patient's padded name still hides `_key=`. A directory such as `_status=withdrawn` is read as a partition if no
+sibling looks like one; 0.5.0 skipped it.
+
+**Tests.** `TestUnderscorePartitionMayHaveAnEmptyValueOrALeadingDot` and `TestHiddenCopyBesidePartitionsWithALeadingDotIsSkipped`.
+`TestHiddenDirectoryNamedLikeAPartitionBesidePaddedNamesIsSkipped` is expected to fail.

@@ -400,13 +400,17 @@ func isAuxiliary(path string) bool {
 // isUnderscorePartition tells the partition _key=1 from Hive's temporary _tmp.key=1, from a padded pseudonym, and from
 // one that was renamed to hide it among the partitions of key.
 func isUnderscorePartition(path string) bool {
-	key, _, _ := strings.Cut(filepath.Base(path), "=")
-	if !partitionNamePattern.MatchString(filepath.Base(path)) || strings.Contains(key, ".") {
+	key, _, isPartition := strings.Cut(filepath.Base(path), "=")
+	if !isPartition || strings.Contains(key, ".") {
 		return false
 	}
 	others, _ := fs.Glob(os.DirFS(filepath.Dir(path)), "[^_.]*=*") // The pattern is valid.
+	if !partitionNamePattern.MatchString(filepath.Base(path)) { // An empty value looks like Base64 padding.
+		return others == nil
+	}
 	return !slices.ContainsFunc(others, func(name string) bool {
-		return partitionNamePattern.MatchString(name) || strings.HasPrefix(name, strings.TrimLeft(key, "_")+"=")
+		otherKey, _, _ := strings.Cut(name, "=")
+		return partitionNamePattern.MatchString(name) || strings.HasSuffix(key, "_"+otherKey)
 	})
 }
 

@@ -29,3 +29,11 @@ func TestPatientNameWithASuffixOrAPartitionKeyHidesNoPartition(t *testing.T) {
 		knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
 	}
 }
+
+// See journal/partition-value-resembles-padding.md.
+func TestHiddenDirectoryNamedLikeAPartitionBesidePaddedNamesIsSkipped(t *testing.T) {
+	part := encodeParquet(t, typedRows...)
+	writeFiles(t, map[string]string{"t/QUJDRA==/0.parquet": part, "t/_status=withdrawn/0.parquet": part})
+	expected, actual := []string{"t/QUJDRA==/0.parquet"}, ExpandPatterns([]string{"t"})
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+}

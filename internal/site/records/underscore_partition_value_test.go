@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/partition-value-resembles-padding.md.
@@ -16,7 +14,7 @@ func TestUnderscorePartitionMayHaveAnEmptyValueOrALeadingDot(t *testing.T) {
 		expected := []string{"t/_ward=" + value + "/0.parquet", "t/_ward=A/0.parquet"}
 		writeFiles(t, map[string]string{expected[0]: part, expected[1]: part})
 		actual := ExpandPatterns([]string{"t"})
-		knownissue.ExpectFailure(t, func(t require.TestingT) { require.ElementsMatch(t, expected, actual) })
+		require.ElementsMatch(t, expected, actual)
 	}
 }
 
@@ -28,5 +26,5 @@ func TestHiddenCopyBesidePartitionsWithALeadingDotIsSkipped(t *testing.T) {
 
 	require.NoError(t, os.Rename("t/_old_dose_1", "t/_old_dose=1"))
 	actual := ExpandPatterns([]string{"t"})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+	require.Equal(t, expected, actual)
 }
