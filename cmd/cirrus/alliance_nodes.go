@@ -113,6 +113,9 @@ func addNode(ctx context.Context, operator *rpc.Client, profile pki.Profile, out
 		if directory, err = operator.GetDirectory(ctx, 0); err == nil {
 			err = checkProfileGeneration(outputDirectory, directory.KeyHistory)
 		}
+		if err != nil {
+			err = fmt.Errorf("%s is added, but repeat this command before you start it: %w", node.Name, err)
+		}
 	} else {
 		_, err = rpc.CallLeader(
 			ctx,

@@ -30,7 +30,7 @@ func TestCoordinatorAddedDuringARotationHasTheNewKeys(t *testing.T) {
 	a.runAsOperator(t, "rotate-keys")
 	require.NoError(t, os.Remove(pipePath))
 	require.NoError(t, pipe.Close())
-	require.Contains(t, (<-results).requireExitStatus(t, 1).stderr, "before a key rotation")
+	require.Regexp(t, "coordinator-4 is added, .*before a key rotation", (<-results).requireExitStatus(t, 1).stderr)
 
 	// The error's advice gives the listed coordinator a profile with the new keys.
 	outputDirectory = t.TempDir()
