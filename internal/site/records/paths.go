@@ -405,7 +405,8 @@ func isUnderscorePartition(path string) bool {
 		return false
 	}
 	others, _ := fs.Glob(os.DirFS(filepath.Dir(path)), "[^_.]*=*") // The pattern is valid.
-	if !partitionNamePattern.MatchString(filepath.Base(path)) { // An empty value looks like Base64 padding.
+	// An empty value looks like Base64 padding.
+	if !partitionNamePattern.MatchString(filepath.Base(path)) {
 		return others == nil
 	}
 	return !slices.ContainsFunc(others, func(name string) bool {
