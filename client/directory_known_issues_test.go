@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/restore-on-another-host-lowers-directory-revision.md.
+// See journal/bugs/recovery/restore-on-another-host-lowers-directory-revision.md.
 func TestReaderReplacesALostDirectoryWithoutARestoreID(t *testing.T) {
 	alliance, lost, resumed := startRestoredAlliance(t)
 	lost.RestoreID, lost.IsRestoring = 0, false // A node of release 0.5.0 omits both.

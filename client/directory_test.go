@@ -82,7 +82,7 @@ func TestVersionListsItsTablesAtANodeThatHasIt(t *testing.T) {
 	}
 }
 
-// See journal/restore-on-another-host-lowers-directory-revision.md.
+// See journal/bugs/recovery/restore-on-another-host-lowers-directory-revision.md.
 func TestReaderFollowsALaterRestoreWithAnEarlierClock(t *testing.T) {
 	alliance := rpctest.StartAlliance(t, 1)
 	nodes := []protocol.Node{{Address: alliance.StorageNodes[0].Address}}

@@ -16,7 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
 
-// sharedProfile is a profile whose only storage node serves a replaceable log. See journal/gateway-forgets-versions.md.
+// sharedProfile is a profile whose only storage node serves a replaceable log. See journal/bugs/readers/gateway-forgets-versions.md.
 type sharedProfile struct {
 	t        *testing.T
 	alliance rpctest.Alliance

@@ -64,7 +64,7 @@ func reopenProfile(t *testing.T, pool *Client) *Client {
 	return reopened
 }
 
-// See journal/renewal-keeps-a-forked-checkpoint.md.
+// See journal/bugs/keys/renewal-keeps-a-forked-checkpoint.md.
 func TestReplacedKeyHistoryKeepsACheckpointOfACommonKey(t *testing.T) {
 	operatorDirectory := createOperatorProfile(t)
 	original := openWithoutState(t, operatorDirectory)
@@ -100,7 +100,7 @@ func TestReplacedKeyHistoryDiscardsOnlyTheStateOfItsBranch(t *testing.T) {
 	require.Equal(t, renewed.getTrustedTree(), reopenProfile(t, forked).getTrustedTree())
 }
 
-// See journal/renewal-keeps-a-forked-checkpoint-of-release-5.md.
+// See journal/bugs/keys/renewal-keeps-a-forked-checkpoint-of-release-5.md.
 func TestReplacedKeyHistoryDiscardsAStateWithoutAKeyHistory(t *testing.T) {
 	operatorDirectory := createOperatorProfile(t)
 	forked := openKeyBranch(t, operatorDirectory)

@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// No read waits for the state file. See journal/gateway-forgets-versions.md.
+// No read waits for the state file. See journal/bugs/readers/gateway-forgets-versions.md.
 func TestOpenClientRefusesAForkOfAJustSavedCheckpoint(t *testing.T) {
 	cluster := coordinatortest.Start(t, 1, 1)
 	key := cluster.OperatorClient.Identity.GetExchangeKey()

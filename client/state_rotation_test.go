@@ -38,7 +38,7 @@ func verifyRotatedCheckpoint(t *testing.T, operator *rpc.Client, pool *Client) {
 	require.NoError(t, err)
 }
 
-// See journal/unsaved-key-history-locks-profile.md.
+// See journal/bugs/keys/unsaved-key-history-locks-profile.md.
 func TestProfileOpensAfterAFailedWriteOfTheKeyHistory(t *testing.T) {
 	cluster := coordinatortest.Start(t, 1, 1)
 	directory := cluster.GetProfileDirectory("storage-1")
@@ -56,7 +56,7 @@ func TestProfileOpensAfterAFailedWriteOfTheKeyHistory(t *testing.T) {
 	require.NoError(t, reopened.loadState())
 }
 
-// See journal/open-races-with-rotation.md.
+// See journal/bugs/keys/open-races-with-rotation.md.
 func TestProfileOpensWhileAnotherProcessFollowsARotation(t *testing.T) {
 	cluster := coordinatortest.Start(t, 1, 1)
 	directory := cluster.GetProfileDirectory("storage-1")
@@ -71,7 +71,7 @@ func TestProfileOpensWhileAnotherProcessFollowsARotation(t *testing.T) {
 	require.NoError(t, opening.loadState())
 }
 
-// See journal/stale-client-lowers-checkpoint.md.
+// See journal/bugs/keys/stale-client-lowers-checkpoint.md.
 func TestSaveStateKeepsACheckpointOfALaterKey(t *testing.T) {
 	cluster := coordinatortest.Start(t, 1, 1)
 	directory := cluster.GetProfileDirectory("storage-1")

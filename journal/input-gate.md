@@ -120,8 +120,8 @@ of the 80% that it trains on). At 15 S, the margin of the older scores, a cohort
 
 ## What remains
 
-- [Refusals at a higher epsilon](unpaid-input-checks.md), [records without a readable ID](one-patient-decides-input-check.md)
-  and [the exact refusals](one-patient-exact-refusal.md) were fixed later.
+- [Refusals at a higher epsilon](bugs/budget/unpaid-input-checks.md), [records without a readable ID](bugs/input/one-patient-decides-input-check.md)
+  and [the exact refusals](bugs/input/one-patient-exact-refusal.md) were fixed later.
 - The join score above counted keys, and a file without a usable row was refused exactly. Neither fitted the
   accounting; [the review](privacy-review-label-model.md) replaced both.
 - A person who reads `site check` and then decides is outside any mechanism.

@@ -19,7 +19,7 @@ The cost is a parser of our own, about 150 lines, and one deviation from RFC 418
 
 A record with extra fields is dropped even if they are blank, because an unquoted decimal comma looks the same and shifts every later column.
 
-The deviation was a privacy leak, and [was later removed](quoted-note-becomes-patients.md).
+The deviation was a privacy leak, and [was later removed](bugs/input/quoted-note-becomes-patients.md).
 
 ## Decimal marks
 

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/certain-refusal-has-zero-chance.md.
+// See journal/bugs/input/certain-refusal-has-zero-chance.md.
 func TestCheckDoesNotGiveACertainRefusalAChanceOfZero(t *testing.T) {
 	site, flags, command, output := prepareFit(t, formatPatients(3000, "50,a"))
 	directory := t.TempDir()

@@ -86,7 +86,7 @@ func startRemoval(t *testing.T, c *coordinatortest.Cluster, name string) <-chan 
 	return removalError
 }
 
-// See journal/end-of-drain-not-archived.md.
+// See journal/bugs/storage/end-of-drain-not-archived.md.
 func TestRemoveNodeWaitsUntilTheEndOfTheDrainIsArchived(t *testing.T) {
 	c, remaining, removedName := startClusterWithFiles(t)
 	_, attempts := fetchCatalog(t, remaining)
@@ -99,7 +99,7 @@ func TestRemoveNodeWaitsUntilTheEndOfTheDrainIsArchived(t *testing.T) {
 	require.Error(t, err, "%s can be shut down, but no archive has the end of its drain", removedName)
 }
 
-// See journal/remove-node-releases-the-only-archive.md.
+// See journal/bugs/recovery/remove-node-releases-the-only-archive.md.
 func TestRemoveNodeWaitsUntilARemainingNodeHasAnArchive(t *testing.T) {
 	c, remaining, removedName := startClusterWithFiles(t)
 	oldCatalog, attempts := fetchCatalog(t, remaining)

@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/base/cli"
 )
 
-// See journal/link-target-read-as-pattern.md.
+// See journal/bugs/input/link-target-read-as-pattern.md.
 func TestLinkTargetWithBracketsIsNoPattern(t *testing.T) {
 	const document = `{name: labs, kind: table, patient_id: id, max_rows_per_patient: 1, label: sex,
   columns: [{name: age, type: integer, max: 110}, {name: sex, type: category, values: [F, M]}]}`

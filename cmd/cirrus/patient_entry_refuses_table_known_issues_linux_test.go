@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/patient-file-refuses-table.md.
+// See journal/bugs/input/patient-file-refuses-table.md.
 func TestUnreadablePatientDirectoryDoesNotRefuseATable(t *testing.T) {
 	err := trainWithUnreadableEntry(t, "0.parquet", "notes/7", func(path string) error { return os.Mkdir(path, 0) })
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/patient-file-refuses-table.md.
+// See journal/bugs/input/patient-file-refuses-table.md.
 func TestUnreadableFileThatIsNoPartDoesNotRefuseATable(t *testing.T) {
 	for _, test := range []struct {
 		partPath, entryPath string

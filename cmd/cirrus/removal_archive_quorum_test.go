@@ -14,7 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/remove-node-releases-the-only-archive.md.
+// See journal/bugs/recovery/remove-node-releases-the-only-archive.md.
 
 // pollUntilRemoval reports a current archive as each of nodes while removedName is a member, and then stops.
 func pollUntilRemoval(t *testing.T, c *coordinatortest.Cluster, removedName string, nodes ...*rpc.Client) {

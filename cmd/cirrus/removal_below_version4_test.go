@@ -18,7 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/remove-node-releases-the-only-archive.md.
+// See journal/bugs/recovery/remove-node-releases-the-only-archive.md.
 
 // startClusterAtVersion3 has two storage nodes that answer as release 0.5.0 does, which prevents an upgrade.
 func startClusterAtVersion3(t *testing.T) *coordinatortest.Cluster {

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/remove-node-releases-the-only-archive.md.
+// See journal/bugs/recovery/remove-node-releases-the-only-archive.md.
 func TestRemovalOfASilentNodeUnderAnOldLeaderKeepsTheOnlyArchive(t *testing.T) {
 	t.Parallel()
 	lagging := protocol.StorageStatus{LatestClusterVersion: protocol.ClusterVersion4}

@@ -14,7 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/storage"
 )
 
-// See journal/repeated-remove-node-fails-during-a-restore.md.
+// See journal/bugs/recovery/repeated-remove-node-fails-during-a-restore.md.
 func TestRepeatOfAFinishedRemoveNodeSucceedsBeforeResume(t *testing.T) {
 	c := coordinatortest.Start(t, 1, 3)
 	var nodes sync.WaitGroup
@@ -41,7 +41,7 @@ func TestRepeatOfAFinishedRemoveNodeSucceedsBeforeResume(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// See journal/repeated-remove-node-of-a-coordinator-fails.md.
+// See journal/bugs/recovery/repeated-remove-node-of-a-coordinator-fails.md.
 func TestRepeatOfAFinishedCoordinatorRemovalSucceeds(t *testing.T) {
 	c := coordinatortest.Start(t, 3, 1)
 	removedName := c.Coordinators[2].Name

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/underscore-names-omitted.md.
+// See journal/bugs/input/underscore-names-omitted.md.
 func TestTrainReadsOrRefusesDataUnderAnUnderscoreName(t *testing.T) {
 	const patientCount = 3000
 	_, flags, command, _ := prepareFit(t, formatPatients(patientCount, "50,a"))

@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/unreadable-year-spends-budget.md.
+// See journal/bugs/budget/unreadable-year-spends-budget.md.
 func TestTrainRefusesScansWithAnUnreadableDirectoryOfManyPatients(t *testing.T) {
 	type row struct {
 		Image []byte
@@ -42,7 +42,7 @@ func TestTrainRefusesScansWithAnUnreadableDirectoryOfManyPatients(t *testing.T) 
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
 }
 
-// See journal/patient-file-refuses-table.md and journal/broken-patient-partition-link-refused.md.
+// See journal/bugs/input/patient-file-refuses-table.md and journal/bugs/input/broken-patient-partition-link-refused.md.
 func TestBrokenPatientLinkWithADirectoryNameDoesNotRefuseAFit(t *testing.T) {
 	for _, entryPath := range []string{"images/IM000007", "patient_id=7"} {
 		t.Run(entryPath, func(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// See journal/unreadable-year-spends-budget.md.
+// See journal/bugs/budget/unreadable-year-spends-budget.md.
 func TestTrainRefusesATableWithAnUnreadableSubdirectory(t *testing.T) {
 	type row struct {
 		MRN, Age int

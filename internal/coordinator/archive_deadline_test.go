@@ -47,7 +47,7 @@ func (e *exchange) readArchiveSync(index int) reflect.Value {
 	return reflect.ValueOf(e.Servers[index]).Elem().FieldByName("replica").Elem().FieldByName("archiveSync")
 }
 
-// See journal/leader-removal-not-archived.md.
+// See journal/bugs/recovery/leader-removal-not-archived.md.
 func TestFormerFollowerExpectsArchivesWithoutACall(t *testing.T) {
 	t.Parallel()
 	e := startWithoutStorageNodes(t, 3)
@@ -60,7 +60,7 @@ func TestFormerFollowerExpectsArchivesWithoutACall(t *testing.T) {
 	require.Positive(t, e.readArchiveSync(e.findUnconfirmedLeader(firstIndex)).FieldByName("deadline").Int())
 }
 
-// See journal/leader-removal-not-archived.md.
+// See journal/bugs/recovery/leader-removal-not-archived.md.
 func TestFirstLeaderExpectsArchivesOnlyAfterACall(t *testing.T) {
 	for name, hasCall := range map[string]bool{"with a call": true, "without a call": false} {
 		t.Run(name, func(t *testing.T) {
@@ -77,7 +77,7 @@ func TestFirstLeaderExpectsArchivesOnlyAfterACall(t *testing.T) {
 	}
 }
 
-// See journal/paused-leader-skips-the-archives.md.
+// See journal/bugs/recovery/paused-leader-skips-the-archives.md.
 func TestLongPollExtendsTheArchiveDeadline(t *testing.T) {
 	t.Parallel()
 	e, stopFunctions := startWithArchives(t, 2)

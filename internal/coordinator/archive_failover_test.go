@@ -42,7 +42,7 @@ func TestNewLeaderWaitsForTheFirstPollOfTheArchives(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(lastLeaderlessTime), archiveFailoverTimeout)
 }
 
-// See journal/leader-removal-not-archived.md. The assertion is a lower bound, so a slow machine cannot fail it.
+// See journal/bugs/recovery/leader-removal-not-archived.md. The assertion is a lower bound, so a slow machine cannot fail it.
 func TestLeaderRemovalWaitsForTheFirstPollOfTheArchives(t *testing.T) {
 	t.Parallel()
 	// The timeout of 3 s starts at the last tick before the election, which counts for at most 0.2 s.

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/new-leader-serves-a-cached-unarchived-checkpoint.md.
+// See journal/bugs/recovery/new-leader-serves-a-cached-unarchived-checkpoint.md.
 func TestNewLeaderServesNoCachedCheckpointThatTheArchivesLack(t *testing.T) {
 	e := startExchange(t, 3, 7)
 	polls := make(chan struct{})

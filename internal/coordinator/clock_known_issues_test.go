@@ -16,7 +16,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/future-dated-certificates.md.
+// See journal/bugs/keys/future-dated-certificates.md.
 func TestLeaderOfTwoCoordinatorsDetectsItsWrongClock(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	var target atomic.Pointer[string]

@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/unidentified-data-stops-the-exchange.md.
+// See journal/bugs/recovery/unidentified-data-stops-the-exchange.md.
 func TestUnidentifiedForeignArchiveDoesNotStopTheExchange(t *testing.T) {
 	t.Parallel()
 	trial, e := startWithStoppedArchives(t, 20), startWithStoppedArchives(t, 0)
@@ -29,7 +29,7 @@ func TestUnidentifiedForeignArchiveDoesNotStopTheExchange(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
 
-// See journal/empty-catalog-copies-a-foreign-pool-log.md.
+// See journal/bugs/recovery/empty-catalog-copies-a-foreign-pool-log.md.
 func TestEmptyCatalogDoesNotCopyAForeignPoolLog(t *testing.T) {
 	t.Parallel()
 	trial, e := startWithStoppedArchives(t, 0), &exchange{Cluster: coordinatortest.Start(t, 1, 3), t: t}

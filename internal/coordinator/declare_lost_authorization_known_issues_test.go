@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/declare-lost-stale-authorization.md.
+// See journal/bugs/recovery/declare-lost-stale-authorization.md.
 func TestSuspendedOperatorCannotDeclareACoordinatorLost(t *testing.T) {
 	t.Parallel()
 	e := &exchange{Cluster: coordinatortest.Start(t, 5, 1), t: t}

@@ -21,7 +21,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/declare-lost-removes-a-running-leader.md.
+// See journal/bugs/recovery/declare-lost-removes-a-running-leader.md.
 func TestDeclareLostRefusesALeaderThatOnlyItsFollowersReach(t *testing.T) {
 	t.Parallel()
 	alliance := rpctest.StartAlliance(t, 4)
@@ -78,7 +78,7 @@ func interruptDeclaration(t *testing.T, c *coordinatortest.Cluster, names []stri
 	return delayed.Load()
 }
 
-// See journal/delayed-declare-lost.md.
+// See journal/bugs/recovery/delayed-declare-lost.md.
 func TestRefusedRepeatEndsAnInterruptedDeclaration(t *testing.T) {
 	t.Parallel()
 	c := coordinatortest.Start(t, 5, 1)

@@ -18,7 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
 
-// See journal/delayed-declare-lost.md.
+// See journal/bugs/recovery/delayed-declare-lost.md.
 
 type delayedRequest struct {
 	header http.Header

@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/delayed-resume-skips-the-checkpoint.md.
+// See journal/bugs/recovery/delayed-resume-skips-the-checkpoint.md.
 func TestDelayedCopyOfARefusedResumeKeepsTheRestoreBelowClusterVersion4(t *testing.T) {
 	t.Parallel()
 	e := &exchange{Cluster: coordinatortest.StartAtVersion(t, protocol.ClusterVersion3, 3, 1), t: t}

@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/delayed-resume-skips-the-checkpoint.md.
+// See journal/bugs/recovery/delayed-resume-skips-the-checkpoint.md.
 
 // restoreWithoutLastVersion leaves the storage node stopped. request has the checkpoint of the lost version.
 func restoreWithoutLastVersion(t *testing.T) (e *exchange, keptVersion int64, request protocol.ResumeRequest) {

@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/declare-lost-stale-authorization.md.
+// See journal/bugs/recovery/declare-lost-stale-authorization.md.
 func TestKilledCoordinatorKeepsAnAppliedSuspension(t *testing.T) {
 	t.Parallel()
 	e := &exchange{Cluster: coordinatortest.Start(t, 1, 1), t: t}

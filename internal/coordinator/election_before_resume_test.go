@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/election-before-resume-skips-the-archives.md.
+// See journal/bugs/recovery/election-before-resume-skips-the-archives.md.
 func TestLeaderElectedBeforeResumeWaitsForTheArchives(t *testing.T) {
 	e := startExchange(t, 3, 7)
 	stopStorageNode := e.runStorageNode()

@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/storage"
 )
 
-// See journal/data-directory-of-another-alliance.md.
+// See journal/bugs/storage/data-directory-of-another-alliance.md.
 func TestRestoreIgnoresTheArchiveOfAnotherAlliance(t *testing.T) {
 	t.Parallel()
 	trial, trialStopFunctions := startWithArchives(t, 1)

@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/empty-pool-log-admits-a-foreign-archive.md.
+// See journal/bugs/recovery/empty-pool-log-admits-a-foreign-archive.md.
 func TestRestoreDoesNotAdoptAForeignArchiveIfAPoolLogIsEmpty(t *testing.T) {
 	for name, isTrialEmpty := range map[string]bool{"empty trial": true, "empty alliance": false} {
 		t.Run(name, func(t *testing.T) {

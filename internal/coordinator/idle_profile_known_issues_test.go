@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/idle-profile-of-release-5-finds-no-coordinator.md.
+// See journal/bugs/keys/idle-profile-of-release-5-finds-no-coordinator.md.
 func TestIdleProfileOfRelease5FindsReplacedCoordinators(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	e.runStorageNode()

@@ -14,7 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/invitation-reverts-the-pool-key.md.
+// See journal/bugs/keys/invitation-reverts-the-pool-key.md.
 func TestEarlierInvitationKeepsTheKeyOfANewPoolID(t *testing.T) {
 	t.Parallel()
 	requireJoinKeepsNewPoolKey(t, "")

@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/late-membership-leaves-a-restore-serving.md.
+// See journal/bugs/recovery/late-membership-leaves-a-restore-serving.md.
 
 // restoreBeforeReplacementStarts replays only the archive of a removed storage node. Its replacement then calls.
 // It also returns an operator other than the founding one.

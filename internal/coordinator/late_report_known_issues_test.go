@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/late-report-counts-a-lost-archive.md.
+// See journal/bugs/recovery/late-report-counts-a-lost-archive.md.
 
 // expectLostJoin expects resume to keep the pool ID without the member "later".
 func (e *exchange) expectLostJoin() {

@@ -15,7 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/late-report-counts-a-lost-archive.md.
+// See journal/bugs/recovery/late-report-counts-a-lost-archive.md.
 
 // loseThirdArchiveAfterReplacement commits the member "later" to the archives of the third storage node and of the
 // first one's replacement, and stops those and the coordinator. The first two nodes then run with old archives.

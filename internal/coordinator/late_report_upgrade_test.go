@@ -15,7 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/late-report-counts-a-lost-archive.md.
+// See journal/bugs/recovery/late-report-counts-a-lost-archive.md.
 
 // restoreAsRelease050 returns once the third storage node, whose disk is empty, has copied the restored ledger.
 func (e *exchange) restoreAsRelease050(backup io.Reader) {

@@ -18,7 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/removed-nodes-confirm-old-disks.md and journal/removed-nodes-form-a-restore-quorum.md.
+// See journal/bugs/recovery/removed-nodes-confirm-old-disks.md and journal/bugs/recovery/removed-nodes-form-a-restore-quorum.md.
 
 // saveProfileMemberships makes both storage node files of the coordinator at index list memberships.
 func (e *exchange) saveProfileMemberships(index int, memberships protocol.StorageMemberships) {

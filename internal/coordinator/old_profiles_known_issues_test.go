@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See the first of the limits in journal/removed-nodes-confirm-old-disks.md.
+// See the first of the limits in journal/bugs/recovery/removed-nodes-confirm-old-disks.md.
 func TestRemovedStorageNodesConfirmNoOldDiskWithEquallyOldProfiles(t *testing.T) {
 	t.Parallel()
 	e, old := rollBackPastReplacement(t, 1)

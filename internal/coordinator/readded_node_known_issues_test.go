@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/readded-node-loses-its-archive.md.
+// See journal/bugs/recovery/readded-node-loses-its-archive.md.
 func TestRestoreOfRelease050KeepsTheArchiveOfAReaddedNode(t *testing.T) {
 	t.Parallel()
 	e, backup := loseThirdArchiveAfterReplacement(t)

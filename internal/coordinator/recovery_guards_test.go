@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
 
-// See journal/declare-lost-removes-a-running-leader.md.
+// See journal/bugs/recovery/declare-lost-removes-a-running-leader.md.
 func TestDeclareLostRefusesALeaderThatAnswersTheOperator(t *testing.T) {
 	alliance := rpctest.StartAlliance(t, 2)
 	leader, follower := alliance.Coordinators[0], alliance.Coordinators[1]
@@ -42,7 +42,7 @@ func TestDeclareLostRefusesALeaderThatAnswersTheOperator(t *testing.T) {
 	require.Error(t, err)
 }
 
-// See journal/restore-takes-a-storage-node-for-a-coordinator.md.
+// See journal/bugs/recovery/restore-takes-a-storage-node-for-a-coordinator.md.
 func TestRestoreIgnoresAStorageNodeAtAFormerCoordinatorAddress(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	e.runStorageNode()

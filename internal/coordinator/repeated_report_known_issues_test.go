@@ -34,7 +34,7 @@ func (e *exchange) copyDirectoryToStorageNode() []protocol.LostDecision {
 	return decisions
 }
 
-// See journal/stopped-node-repeats-an-earlier-report.md. Neither restore loses a command.
+// See journal/bugs/recovery/stopped-node-repeats-an-earlier-report.md. Neither restore loses a command.
 func TestSecondRestoreKeepsAKeyAfterAnEarlierReport(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	peer := e.JoinMember("reader", protocol.RoleReader).Identity.Peer
@@ -52,7 +52,7 @@ func TestSecondRestoreKeepsAKeyAfterAnEarlierReport(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, code) })
 }
 
-// See journal/stopped-node-repeats-an-earlier-report.md.
+// See journal/bugs/recovery/stopped-node-repeats-an-earlier-report.md.
 func TestResumeKeepsALiftThatAStoppedNodeMissed(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	reader := e.JoinMember("reader", protocol.RoleReader)

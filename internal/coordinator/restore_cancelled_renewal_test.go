@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/repeated-restore-suspends-after-a-cancelled-renewal.md.
+// See journal/bugs/keys/repeated-restore-suspends-after-a-cancelled-renewal.md.
 func TestRepeatedRestoreSuspendsNoMemberForAnUnredeemedRenewal(t *testing.T) {
 	t.Parallel()
 	e, stopFunctions := startWithArchives(t, 3)

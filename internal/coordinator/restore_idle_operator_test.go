@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/unrelated-suspension-undoes-a-key-replacement.md.
+// See journal/bugs/keys/unrelated-suspension-undoes-a-key-replacement.md.
 func TestSuspensionOfAnIdleOperatorUndoesNoKeyReplacement(t *testing.T) {
 	t.Parallel()
 	e, stopFunctions := startWithArchives(t, 3)

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/repeated-restore-admits-only-a-revoked-operator-key.md.
+// See journal/bugs/recovery/repeated-restore-admits-only-a-revoked-operator-key.md.
 func TestRepeatedRestoreAdmitsTheCurrentKeyOfTheLastOperator(t *testing.T) {
 	t.Parallel()
 	e, stopFunctions := startWithArchives(t, 3)

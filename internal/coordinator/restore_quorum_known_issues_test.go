@@ -40,7 +40,7 @@ func runTCPProxy(t *testing.T, listenAddress, targetAddress string) {
 	}()
 }
 
-// See journal/removed-nodes-form-a-restore-quorum.md.
+// See journal/bugs/recovery/removed-nodes-form-a-restore-quorum.md.
 func TestRemovedNodeAtTheAddressOfItsReplacementFormsNoRestoreQuorum(t *testing.T) {
 	t.Parallel()
 	e, stopFunctions := startWithArchives(t, 1)

@@ -14,7 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/join-before-resume-readmits-a-lost-join.md.
+// See journal/bugs/keys/join-before-resume-readmits-a-lost-join.md.
 func TestJoinBeforeResumeAdmitsNoKeyOfALostJoin(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	backup := e.downloadBackup()
@@ -72,7 +72,7 @@ func (e *exchange) replaceDeputyKey(profileName string) *rpc.Client {
 	return e.redeemInvitation(invitation, profileName)
 }
 
-// See journal/used-invitation-redeemed-before-resume.md.
+// See journal/bugs/keys/used-invitation-redeemed-before-resume.md.
 func TestResumeRevokesASecondRedemptionWithAnotherKey(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	invitation := e.loseRedemption()
@@ -97,7 +97,7 @@ func TestResumeKeepsASecondRedemptionWithTheSameKey(t *testing.T) {
 	require.Empty(t, getRefusal(t, second, protocol.ListMembers, protocol.Empty{}))
 }
 
-// See journal/resume-revokes-a-replaced-key-again.md.
+// See journal/bugs/recovery/resume-revokes-a-replaced-key-again.md.
 func TestResumeKeepsAKeyReplacementThatAStorageNodeMissed(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	backup := e.downloadBackup()

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/repeated-restore-readmits-a-lost-members-key.md.
+// See journal/bugs/recovery/repeated-restore-readmits-a-lost-members-key.md.
 func TestRejoinInARepeatedRestoreReadmitsNoRevokedKey(t *testing.T) {
 	t.Parallel()
 	e, stopFunctions := startWithArchives(t, 3)

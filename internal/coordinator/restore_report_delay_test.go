@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/removed-nodes-form-a-restore-quorum.md. The delay has only a lower bound, which a slow machine meets too.
+// See journal/bugs/recovery/removed-nodes-form-a-restore-quorum.md. The delay has only a lower bound, which a slow machine meets too.
 func TestRestoreGivesUnlistedStorageNodesASecondToCall(t *testing.T) {
 	t.Parallel()
 	e, stopFunctions := startWithArchives(t, 1)

@@ -39,7 +39,7 @@ func (e *exchange) serveNodeDirectory(directory *protocol.Directory) {
 	e.t.Cleanup(func() { require.NoError(e.t, <-serveError) })
 }
 
-// See journal/restore-on-another-host-lowers-directory-revision.md.
+// See journal/bugs/recovery/restore-on-another-host-lowers-directory-revision.md.
 func TestRestoreContinuesAboveTheSignedDirectoryOfAStorageNode(t *testing.T) {
 	for name, isSigned := range map[string]bool{"signed": true, "invalid signature": false} {
 		t.Run(name, func(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/repeated-restore-admits-a-revoked-operators-key.md.
+// See journal/bugs/recovery/repeated-restore-admits-a-revoked-operators-key.md.
 func TestRepeatedRestoreRepeatsNoKeyReplacementOfARevokedKey(t *testing.T) {
 	t.Parallel()
 	e, stopFunctions := startWithArchives(t, 3)

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/repeated-restore-repeats-an-unauthorized-cap.md.
+// See journal/bugs/recovery/repeated-restore-repeats-an-unauthorized-cap.md.
 func TestRepeatedRestoreRaisesNoCapForASuspendedOperator(t *testing.T) {
 	t.Parallel()
 	e, stopFunctions := startWithArchives(t, 3)

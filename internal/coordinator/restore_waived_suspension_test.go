@@ -36,7 +36,7 @@ func TestResumeReportsThatWaivedArchivesMayHoldSuspensions(t *testing.T) {
 	require.Contains(t, report, "may have lost suspensions")
 }
 
-// See journal/waived-archives-lose-suspensions.md.
+// See journal/bugs/recovery/waived-archives-lose-suspensions.md.
 func TestSuspensionInAWaivedArchiveAppliesOnceItsNodeReturns(t *testing.T) {
 	t.Parallel()
 	e, deputy, _ := resumeWithoutSuspension(t)

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/resume-revokes-its-caller.md. Resume may succeed or refuse, but the caller must keep its key.
+// See journal/bugs/recovery/resume-revokes-its-caller.md. Resume may succeed or refuse, but the caller must keep its key.
 func TestResumeKeepsTheKeyOfItsCaller(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	second := e.redeemInvitation(e.loseRedemption(), "second")
@@ -20,7 +20,7 @@ func TestResumeKeepsTheKeyOfItsCaller(t *testing.T) {
 	require.Empty(t, code)
 }
 
-// See journal/lost-revocation-locks-out-every-operator.md.
+// See journal/bugs/recovery/lost-revocation-locks-out-every-operator.md.
 func TestLostRevocationOfTheOnlyOperatorNeedsAnotherOperator(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	backup := e.downloadBackup()

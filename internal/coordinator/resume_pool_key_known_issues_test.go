@@ -13,7 +13,7 @@ import (
 )
 
 // TestResumeUsesTheOperatorsKeyForAPoolIDFromTheCatalogs is the case with a current profile.
-// See journal/resume-pool-key-after-retirement.md.
+// See journal/bugs/keys/resume-pool-key-after-retirement.md.
 func TestResumeWithAnOldProfilePrintsTheMembersPoolKey(t *testing.T) {
 	t.Parallel()
 	e, stopFunctions := startWithArchives(t, 3)

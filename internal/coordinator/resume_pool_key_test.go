@@ -27,7 +27,7 @@ func (e *exchange) completeRotation() {
 	}, time.Minute, 10*time.Millisecond)
 }
 
-// See journal/resume-pool-key-after-retirement.md.
+// See journal/bugs/keys/resume-pool-key-after-retirement.md.
 func TestResumeKeepsTheKeyOfANewPoolIDAfterARetirement(t *testing.T) {
 	t.Parallel()
 	e, stopFunctions := startWithArchives(t, 3)

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/resume-report-lost-with-the-leader.md.
+// See journal/bugs/recovery/resume-report-lost-with-the-leader.md.
 func TestResumeNamesAMemberThatAnEarlierLeaderRevoked(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	second := e.redeemInvitation(e.loseRedemption(), "second")

@@ -14,7 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// See journal/silent-coordinators-hide-unlisted-nodes.md.
+// See journal/bugs/recovery/silent-coordinators-hide-unlisted-nodes.md.
 func TestUnlistedStorageNodeFailsOverFromASilentCoordinator(t *testing.T) {
 	t.Parallel()
 	e, _ := startWithArchives(t, 1)

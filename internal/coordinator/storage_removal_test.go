@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/remove-node-releases-the-only-archive.md.
+// See journal/bugs/recovery/remove-node-releases-the-only-archive.md.
 func TestDeadStorageNodeIsRemovableWithoutARemainingMajority(t *testing.T) {
 	t.Parallel()
 	e, stopFunctions := startWithArchives(t, 3)

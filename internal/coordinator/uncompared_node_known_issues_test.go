@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/replay-forgets-a-later-node.md.
+// See journal/bugs/storage/replay-forgets-a-later-node.md.
 func TestReplayKeepsTheRecordOfALaterNode(t *testing.T) {
 	t.Parallel()
 	e := &exchange{Cluster: coordinatortest.StartAtVersion(t, protocol.ClusterVersion3, 3, 1), t: t}

@@ -14,9 +14,11 @@ const (
 	ClusterVersion3 ClusterVersion = 3
 	// ClusterVersion4 is the behavior of release 0.6.0.
 	ClusterVersion4 ClusterVersion = 4
+	// ClusterVersion5 is the behavior of release 0.7.0.
+	ClusterVersion5 ClusterVersion = 5
 
 	// LatestClusterVersion is the highest version that this release supports.
-	LatestClusterVersion = ClusterVersion4
+	LatestClusterVersion = ClusterVersion5
 )
 
 // GetReplicaReport is answered by any coordinator, from its own state. Releases of ClusterVersion1

@@ -37,7 +37,7 @@ func corruptShardsOfFile(t *testing.T, node *testNode, fileDigest digest.Digest)
 	}
 }
 
-// See journal/corrupt-calibration-blocks-a-removal.md. The removal must finish, or the status must name a remedy.
+// See journal/bugs/screening/corrupt-calibration-blocks-a-removal.md. The removal must finish, or the status must name a remedy.
 func TestCorruptCalibrationDoesNotSilentlyBlockARemoval(t *testing.T) {
 	c := startCluster(t, 2)
 	calibration := c.listLayouts()[0]

@@ -14,7 +14,7 @@ import (
 )
 
 // Any skip can be committed after the last replacement, so none may be sent during the wait.
-// See journal/concurrent-skip-ends-removal-wait.md.
+// See journal/bugs/storage/concurrent-skip-ends-removal-wait.md.
 func TestSkipThatBecomesFinalWaitsForARestartOfTheLeavingNode(t *testing.T) {
 	const restartTimeout = 30 * time.Second
 	c := startCluster(t, 5)

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// No read waits for the state file. See journal/gateway-forgets-versions.md.
+// No read waits for the state file. See journal/bugs/readers/gateway-forgets-versions.md.
 func TestGatewaySavesAVersionBeforeItServesIt(t *testing.T) {
 	c := startCluster(t, 1)
 	c.publishBatches(c.nodes[0], 1)

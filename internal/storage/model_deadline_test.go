@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/client"
 )
 
-// See journal/model-deadline-not-unavailable.md.
+// See journal/bugs/storage/model-deadline-not-unavailable.md.
 func TestDeadlineDuringAModelDownloadIsUnavailable(t *testing.T) {
 	c := startCluster(t, 1)
 	c.publishBatches(c.nodes[0], minPublisherCount)

@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/shared-profile-blocks-pinned-reads.md.
+// See journal/bugs/readers/shared-profile-blocks-pinned-reads.md.
 func TestPinnedVersionNeedsNoNodeWithAnotherClientsVersion(t *testing.T) {
 	c := startCluster(t, 1)
 	c.publishBatches(c.nodes[0], 1)

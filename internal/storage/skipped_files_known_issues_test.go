@@ -66,7 +66,7 @@ func (c *testCluster) interceptSkips(recordSkip func(skipCommand)) (backendAddre
 	return backend.Addr().String()
 }
 
-// See journal/skipped-files-never-move.md.
+// See journal/bugs/storage/skipped-files-never-move.md.
 func TestSkippedFileKeepsShardsThatReturnBeforeADelayedCommit(t *testing.T) {
 	c := startCluster(t, 3)
 	c.waitForFullRedundancy(c.nodes...)
@@ -116,7 +116,7 @@ func TestSkippedFileKeepsShardsThatReturnBeforeADelayedCommit(t *testing.T) {
 	})
 }
 
-// See journal/restart-ends-removal-wait.md.
+// See journal/bugs/storage/restart-ends-removal-wait.md.
 func TestSkippedFileKeepsShardsThatReturnAfterTheRestartTimeout(t *testing.T) {
 	c, leaving, holder := startRemovalWithStoppedHolder(t)
 	leaving.stop()

@@ -89,7 +89,7 @@ func TestSkippedFileIsMovedAfterTheMigrationAndARestart(t *testing.T) {
 	c.requireAllFiles(added)
 }
 
-// See journal/reused-address-blocks-skip.md.
+// See journal/bugs/storage/reused-address-blocks-skip.md.
 func TestReplacementAtAnAliasOfTheRemovedAddressDoesNotBlockASkip(t *testing.T) {
 	c := startCluster(t, 3)
 	c.publishBatches(c.nodes[0], 1)
@@ -110,7 +110,7 @@ func TestReplacementAtAnAliasOfTheRemovedAddressDoesNotBlockASkip(t *testing.T) 
 	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
 }
 
-// See journal/skipped-file-blocks-migration.md.
+// See journal/bugs/storage/skipped-file-blocks-migration.md.
 func TestSkippedFileOfStoppedNodesDoesNotBlockAReadableBatch(t *testing.T) {
 	c := startCluster(t, 3)
 	c.publishBatches(c.nodes[0], 1)
@@ -270,7 +270,7 @@ func TestRemovalOfADeadNodeDoesNotWaitForAHolderOfASkippedFile(t *testing.T) {
 	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
 }
 
-// See journal/restart-ends-removal-wait.md.
+// See journal/bugs/storage/restart-ends-removal-wait.md.
 func TestRemovalWaitsForARestartOfTheLeavingNode(t *testing.T) {
 	for name, restartsAllNodes := range map[string]bool{"leaving node": false, "all nodes": true} {
 		t.Run(name, func(t *testing.T) {

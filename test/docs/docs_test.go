@@ -13,8 +13,6 @@ import (
 	"testing/fstest"
 )
 
-const journalIndex = "journal/README.md"
-
 var (
 	repository = os.DirFS("../..")
 
@@ -57,7 +55,7 @@ func listFiles(t *testing.T, patterns ...string) []string {
 
 // listManualPages omits the changelog and the journal, which also name code that no longer exists.
 func listManualPages(t *testing.T) []string {
-	return listFiles(t, "README.md", "docs/*/*.md")
+	return listFiles(t, "README.md", "docs/*.md", "docs/*/*.md")
 }
 
 // findCaptures returns the first group of each match of pattern in text.
@@ -129,7 +127,7 @@ func TestBrokenLinksAreFound(t *testing.T) {
 }
 
 func TestLinksResolve(t *testing.T) {
-	for _, page := range listFiles(t, "*.md", "docs/*/*.md", "journal/*.md") {
+	for _, page := range listFiles(t, "*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/bugs/*/*.md") {
 		for _, link := range findBrokenLinks(t, repository, page) {
 			t.Errorf("%s links to %s, which does not exist", page, link)
 		}
@@ -137,10 +135,10 @@ func TestLinksResolve(t *testing.T) {
 }
 
 func TestJournalIndexListsEveryEntry(t *testing.T) {
-	links := listLinks(readText(t, repository, journalIndex))
-	for _, entry := range listFiles(t, "journal/*.md") {
-		if entry != journalIndex && !slices.Contains(links, path.Base(entry)) {
-			t.Errorf("%s has no link to %s; add a line for it", journalIndex, entry)
+	for _, entry := range listFiles(t, "journal/*.md", "journal/bugs/*/*.md") {
+		index := path.Join(path.Dir(entry), "README.md")
+		if entry != index && !slices.Contains(listLinks(readText(t, repository, index)), path.Base(entry)) {
+			t.Errorf("%s has no link to %s; add a line for it", index, entry)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/pki"
 )
 
-// See journal/coordinator-added-during-rotation.md.
+// See journal/bugs/keys/coordinator-added-during-rotation.md.
 func TestCoordinatorAddedDuringARotationHasTheNewKeys(t *testing.T) {
 	t.Parallel()
 	a := alliance{startCluster(t, "--sites", "1")}

@@ -35,7 +35,7 @@ func TestRemoveNodeReturnsDuringARestore(t *testing.T) {
 	a.runAsOperator(t, "resume")
 }
 
-// See journal/remove-node-succeeds-before-resume.md.
+// See journal/bugs/recovery/remove-node-succeeds-before-resume.md.
 func TestRemovalOfARunningNodeFailsUntilTheRestoreIsResumed(t *testing.T) {
 	t.Parallel()
 	a := alliance{startCluster(t, "--sites", "1", "--coordinators", "1")}

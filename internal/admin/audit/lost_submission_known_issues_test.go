@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/audit-report-omitted-recalls.md.
+// See journal/bugs/keys/audit-report-omitted-recalls.md.
 func TestGeneratorCountsABatchWhoseSubmissionWasLost(t *testing.T) {
 	a := newAuditor(t, 1)
 	var events []protocol.Event

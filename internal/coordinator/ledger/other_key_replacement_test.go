@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/resume-revokes-a-replaced-key-again.md.
+// See journal/bugs/recovery/resume-revokes-a-replaced-key-again.md.
 func TestKeyReplacementRepeatsNoRevocationOfAnotherMember(t *testing.T) {
 	l := ledgertest.NewLedger(7, false)
 	applyOperatorSteps(t, l, []operatorStep{newDeputyCommand("invite", "a"), newDeputyJoin("first", "a")})

@@ -22,7 +22,7 @@ func joinWithKey(l *ledgertest.Ledger, issuer, peer protocol.Peer, key string) {
 	ledgertest.MustExecute(l, anonymousPeer, join)
 }
 
-// See journal/repeated-restore-accepts-an-unauthorized-certificate.md.
+// See journal/bugs/recovery/repeated-restore-accepts-an-unauthorized-certificate.md.
 func TestRepeatedRestoreRefusesAnUnauthorizedKeyOfAnInactiveFounder(t *testing.T) {
 	founder := ledgertest.Operator.Name
 	// The suspension is the only command at cluster version 4 before the restore.
@@ -52,7 +52,7 @@ func TestRepeatedRestoreRefusesAnUnauthorizedKeyOfAnInactiveFounder(t *testing.T
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
 }
 
-// See journal/repeated-restore-refuses-an-earlier-valid-key.md.
+// See journal/bugs/recovery/repeated-restore-refuses-an-earlier-valid-key.md.
 func TestRepeatedRestoreKeepsAKeyRenewedBeforeClusterVersion4(t *testing.T) {
 	reader := protocol.Peer{Name: "analyst", Role: protocol.RoleReader}
 	olderKeyDigest := ledgertest.MakeDigest("older")

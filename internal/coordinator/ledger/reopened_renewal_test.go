@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/repeated-restore-reopens-a-renewal.md.
+// See journal/bugs/keys/repeated-restore-reopens-a-renewal.md.
 func TestRepeatedRestoreDoesNotReopenARedeemedRenewal(t *testing.T) {
 	first, archive := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
 	deputy := protocol.Peer{Name: "deputy", Role: protocol.RoleOperator}

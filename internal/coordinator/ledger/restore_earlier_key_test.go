@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/repeated-restore-refuses-an-earlier-valid-key.md.
+// See journal/bugs/recovery/repeated-restore-refuses-an-earlier-valid-key.md.
 func TestRepeatedRestoreKeepsAKeyThatWasValidBeforeItsRenewal(t *testing.T) {
 	reader := protocol.Peer{Name: "analyst", Role: protocol.RoleReader}
 	joinReader := func(l *ledgertest.Ledger, issuer protocol.Peer, token, key string, isRenewal bool) {

@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/repeated-restore-drops-cap.md.
+// See journal/bugs/recovery/repeated-restore-drops-cap.md.
 func TestRepeatedRestoreKeepsLimitsAfterAClockCorrection(t *testing.T) {
 	setQuota := func(l *ledgertest.Ledger, quotaBytes int64) int64 {
 		command := ledger.SetLimits{Site: ledgertest.GetSiteName(0), QuotaBytes: quotaBytes}

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/outdated-node-revokes-the-last-operator.md.
+// See journal/bugs/recovery/outdated-node-revokes-the-last-operator.md.
 func TestSecondRestoreRepeatsNoDecisionThatTheFirstUndid(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		restriction, readmission operatorStep

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/repeated-restore-locks-out-a-rekeyed-operator.md.
+// See journal/bugs/recovery/repeated-restore-locks-out-a-rekeyed-operator.md.
 func TestRepeatedRestoreAdmitsTheKeyThatOverwroteAReplacementKey(t *testing.T) {
 	first, archive := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
 	founder := ledgertest.Operator.Name

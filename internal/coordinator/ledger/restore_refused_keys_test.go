@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 )
 
-// See journal/repeated-restore-accepts-an-unauthorized-certificate.md.
+// See journal/bugs/recovery/repeated-restore-accepts-an-unauthorized-certificate.md.
 func TestRepeatedRestoreRefusesTheCertificateOfAnUnauthorizedKeyReplacement(t *testing.T) {
 	first, archive := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
 	founder := ledgertest.Operator.Name

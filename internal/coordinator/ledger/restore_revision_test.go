@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 )
 
-// See journal/repeated-restore-lowers-directory-revision.md.
+// See journal/bugs/recovery/repeated-restore-lowers-directory-revision.md.
 func TestRepeatedRestoreRaisesTheRevisionAfterAClockCorrection(t *testing.T) {
 	restored, archive := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
 	ledger.BeginRestore(restored, restored.TimeMs+time.Hour.Milliseconds(), "a backup")

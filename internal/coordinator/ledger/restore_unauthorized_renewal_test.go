@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/repeated-restore-keeps-an-unauthorized-renewal.md.
+// See journal/bugs/keys/repeated-restore-keeps-an-unauthorized-renewal.md.
 func TestRepeatedRestoreRefusesAnUnauthorizedRenewalOfAnAuditor(t *testing.T) {
 	first, archive := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
 	auditor := protocol.Peer{Name: "inspector", Role: protocol.RoleAuditor}

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/join-before-resume-readmits-an-undone-join.md.
+// See journal/bugs/keys/join-before-resume-readmits-an-undone-join.md.
 func TestJoinBeforeResumeAdmitsNoKeyOfAnUndoneJoin(t *testing.T) {
 	first, archive := ledgertest.NewLedger(7, false), ledgertest.NewLedger(7, false)
 	founder := ledgertest.Operator.Name

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/repeated-restore-locks-out-a-join-of-release-5.md.
+// See journal/bugs/recovery/repeated-restore-locks-out-a-join-of-release-5.md.
 func TestRepeatedRestoreAdmitsTheKeyOfAJoinOfRelease5(t *testing.T) {
 	member := repeatReplacementJoins(t, []replacementJoin{{"deputy", "x", ""}}, false)
 	err := member.CheckKey(ledgertest.MakeDigest("x"))

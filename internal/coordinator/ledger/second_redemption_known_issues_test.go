@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/used-invitation-redeemed-before-resume.md. A storage node that saw the join only below cluster
+// See journal/bugs/keys/used-invitation-redeemed-before-resume.md. A storage node that saw the join only below cluster
 // version 4 reports no JoinedKeyDigests.
 func TestSecondRedemptionBeforeResumeDoesNotHideALostJoin(t *testing.T) {
 	l := ledgertest.NewLedger(7, false)

@@ -18,7 +18,7 @@ func newDeputyJoin(key, token string) operatorStep {
 	return operatorStep{"", key, "join", "deputy", token}
 }
 
-// See journal/used-invitation-redeemed-before-resume.md.
+// See journal/bugs/keys/used-invitation-redeemed-before-resume.md.
 func TestLostJoinIsComparedWithTheKeyOfASecondRedemption(t *testing.T) {
 	type steps = []operatorStep
 	invite, renew := newDeputyCommand("invite", "a"), newDeputyCommand("renew", "b")
@@ -57,7 +57,7 @@ func TestLostJoinIsComparedWithTheKeyOfASecondRedemption(t *testing.T) {
 	}
 }
 
-// See journal/resume-revokes-a-replaced-key-again.md.
+// See journal/bugs/recovery/resume-revokes-a-replaced-key-again.md.
 func TestKeyReplacementRepeatsOnlyARevocationFromBeforeTheRestore(t *testing.T) {
 	l := ledgertest.NewLedger(7, false)
 	revocation := protocol.LostDecision{Name: "deputy", IsRevocation: true, Revision: ledger.GetRevision(l) + 1}

@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/paused-leader-skips-the-archives.md.
+// See journal/bugs/recovery/paused-leader-skips-the-archives.md.
 func TestLeaderWaitsForTheArchivesAfterItsOwnPause(t *testing.T) {
 	const syncedIndex = 1
 	var timeout time.Duration

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/reader/learner"
 )
 
-// journal/quality-verdict.md and journal/ruined-class-called-usable.md have the measurements behind these limits.
+// journal/quality-verdict.md and journal/bugs/input/ruined-class-called-usable.md have the measurements behind these limits.
 const (
 	// minSignalShare is the part of the real rows' AUC above 0.5 that the synthetic rows must keep.
 	minSignalShare = 0.5

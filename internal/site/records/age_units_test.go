@@ -14,7 +14,7 @@ func newAgeFixture(name, maximum, content, mapping string) fixture {
 			`, type: integer, min: 0, max: ` + maximum + `}, {name: y, type: category, values: [a, b]}]}`)}
 }
 
-// See journal/age-in-months-read-as-years.md.
+// See journal/bugs/input/age-in-months-read-as-years.md.
 func TestAgeInAnotherUnitIsReported(t *testing.T) {
 	const content = "id,age,age_unit,y\n1,24,months,a\n2,2,years,a\n3,9,D,a\n4,9,Wks.,a\n"
 	newAgeFixture("age", "110", content, "").
@@ -47,13 +47,13 @@ func TestUnitlessColumnAcceptsAConsistentUnit(t *testing.T) {
 	}
 }
 
-// See journal/event-name-read-as-age-unit.md.
+// See journal/bugs/input/event-name-read-as-age-unit.md.
 func TestAgeAtANamedDayAcceptsYears(t *testing.T) {
 	_, _, err := newAgeFixture("age_at_index_day", "110", "id,age_at_index_day (years),y\n1,64,a\n", "").readInput(t)
 	require.NoError(t, err)
 }
 
-// See journal/ward-read-as-age-unit.md.
+// See journal/bugs/input/ward-read-as-age-unit.md.
 func TestWardAfterAnAgeIsNoUndeclaredUnit(t *testing.T) {
 	rows, report := readFormattedRows(t, newAgeFixture("age", "110", "id,Age,Unit,y\n1,64,MO,a\n", ""))
 	require.Equal(t, []string{"1 64 a"}, rows)
@@ -77,7 +77,7 @@ func TestAmbiguousAgeUnitIsAccepted(t *testing.T) {
 	}
 }
 
-// See journal/age-unit-field-read-as-ward.md.
+// See journal/bugs/input/age-unit-field-read-as-ward.md.
 func TestAgeUnitFieldHoldsNoWard(t *testing.T) {
 	requireIssues := func(header, cells, settings string, expected ...string) {
 		t.Helper()
@@ -98,7 +98,7 @@ func TestAgeUnitFieldHoldsNoWard(t *testing.T) {
 	requireIssues("pt_age,age_unit,AgeYrs", "216,M,18", "source: AgeYrs")
 }
 
-// See journal/camel-case-age-refused.md.
+// See journal/bugs/input/camel-case-age-refused.md.
 func TestAgeWithAUnitInItsCamelCaseNameIsAccepted(t *testing.T) {
 	listIssueKinds := func(name string) (kinds []IssueKind) {
 		_, report := readFormattedRows(t, newAgeFixture("age", "110",

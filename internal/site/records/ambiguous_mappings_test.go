@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 )
 
-// See journal/npz-stored-grades-shift.md.
+// See journal/bugs/input/npz-stored-grades-shift.md.
 func TestStoredGradesAreRefusedUntilTheKeysAreUnambiguous(t *testing.T) {
 	newInput := func(dataType, labels, values string) fixture {
 		input := newNumPyFixture(t, imagesArray, encodeArray(dataType, "3,", labels), idsArray)
@@ -34,7 +34,7 @@ func TestStoredGradesAreRefusedUntilTheKeysAreUnambiguous(t *testing.T) {
 	}
 }
 
-// See journal/missing-letter-hides-booleans.md.
+// See journal/bugs/input/missing-letter-hides-booleans.md.
 func TestGlobalMissingLetterIsAmbiguousInABooleanColumn(t *testing.T) {
 	const definition = `type: category, values: ["0", "1"]`
 	for _, token := range []string{"T", "t"} {
@@ -52,7 +52,7 @@ func TestGlobalMissingLetterIsAmbiguousInABooleanColumn(t *testing.T) {
 	newColumnFixture("type: integer, min: 0, max: 9", "missing: [T]", "t", "1").requireResult(t, listRows("_ 1"))
 }
 
-// See journal/camel-case-event-name-hides-age-unit.md.
+// See journal/bugs/input/camel-case-event-name-hides-age-unit.md.
 func TestYearOfAnEventInAnAgeNameIsNoUnit(t *testing.T) {
 	listIssueKinds := func(name, settings string) (kinds []IssueKind) {
 		_, report := readFormattedRows(t, newAgeFixture("age", "110",
@@ -73,7 +73,7 @@ func TestYearOfAnEventInAnAgeNameIsNoUnit(t *testing.T) {
 	}
 }
 
-// See journal/npz-refused-by-redundant-join.md.
+// See journal/bugs/input/npz-refused-by-redundant-join.md.
 func TestRedundantJoinDoesNotRefuseANumPyFile(t *testing.T) {
 	for _, content := range []string{"mrn,id\na,a\nb,b\n", "mrn,id,comment\na,a,x\n"} {
 		for _, sourceName := range []string{"image", "path"} {
@@ -86,7 +86,7 @@ func TestRedundantJoinDoesNotRefuseANumPyFile(t *testing.T) {
 	}
 }
 
-// See journal/npz-misspelled-source-beside-id-join.md.
+// See journal/bugs/keys/npz-misspelled-source-beside-id-join.md.
 func TestMisspelledSourceBesideAnIDJoinIsReported(t *testing.T) {
 	newInput := func(sourceName, firstFile, secondFile string) fixture {
 		input := newNumPyFixture(t, imagesArray, encodeArray("|u1", "3,", "\x00\x00\x00"), idsArray)
@@ -112,7 +112,7 @@ func TestMisspelledSourceBesideAnIDJoinIsReported(t *testing.T) {
 	require.Equal(t, expected.Losses, actual.Losses)
 }
 
-// See journal/corrected-unit-fails-check.md.
+// See journal/bugs/input/corrected-unit-fails-check.md.
 func TestUnitOfAReplacedResultIsNotMixed(t *testing.T) {
 	const mapping = "{long: {code: code, value: value, status: status}, order_by: t, columns: {x: {codes: C}}}"
 	for _, test := range []struct {
@@ -141,7 +141,7 @@ func TestUnitOfAReplacedResultIsNotMixed(t *testing.T) {
 	}
 }
 
-// See journal/npz-stored-grades-shift.md.
+// See journal/bugs/input/npz-stored-grades-shift.md.
 func TestBooleanThatIndexesTheOppositeClassIsReported(t *testing.T) {
 	newInput := func(classes, values string) fixture {
 		input := newNumPyFixture(t, imagesArray, encodeArray("|b1", "3,", "\x00\x01\x01"), idsArray)

@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/binary-ids-normalized-as-text.md.
+// See journal/bugs/input/binary-ids-normalized-as-text.md.
 func TestBinaryPatientIDsKeepTheirIdentity(t *testing.T) {
 	type row struct {
 		ID             []byte

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/black-image-refuses-table.md.
+// See journal/bugs/input/black-image-refuses-table.md.
 func TestIntactFileWithLeadingZerosIsNoZeroedPart(t *testing.T) {
 	for path, content := range map[string]string{
 		"t/masks/7.raw": string(make([]byte, 25600)) + "\x01" + string(make([]byte, 39935)),

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/broken-patient-partition-link-refused.md.
+// See journal/bugs/input/broken-patient-partition-link-refused.md.
 func TestBrokenImageLinkWithAPartitionNameIsNoPart(t *testing.T) {
 	writeFiles(t, map[string]string{"t/0.parquet": encodeParquet(t, typedRows...), "archive/7/1.png": ""})
 	require.NoError(t, os.Mkdir("t/images", 0o700))

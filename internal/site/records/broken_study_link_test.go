@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/broken-study-link-refused.md.
+// See journal/bugs/input/broken-study-link-refused.md.
 func TestBrokenStudyLinkDropsOnlyItsRow(t *testing.T) {
 	type row struct{ ID, Image, Label string }
 	writeFiles(t, map[string]string{"export/metadata/0.parquet": encodeParquet(t,

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/test-codes-ignore-system-and-case.md.
+// See journal/bugs/input/test-codes-ignore-system-and-case.md.
 func TestResultOfAnotherTestIsSkippedOrReported(t *testing.T) {
 	newSystemFixture := func(otherCode string) fixture {
 		formatLine := func(system, code string, value int) string {

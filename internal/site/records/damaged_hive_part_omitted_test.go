@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/damaged-hive-part-omitted.md.
+// See journal/bugs/input/damaged-hive-part-omitted.md.
 func TestHivePartWithAZeroedHeaderIsListedOrReported(t *testing.T) {
 	content := encodeParquet(t, typedRows...)
 	writeFiles(t, map[string]string{"t/000000_0": content, "t/000001_0": content})

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
-// See journal/encounter-path-keys-collapse.md.
+// See journal/bugs/input/encounter-path-keys-collapse.md.
 func TestDistinctEncounterPathsAreDistinctJoinKeys(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"input.csv":    "id,study,label\n1,P1/encounter/1,normal\n2,P2/encounter/1,pneumonia\n",

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/encounter-path-keys-collapse.md.
+// See journal/bugs/input/encounter-path-keys-collapse.md.
 func TestEncounterURLsOfTwoPatientsAreDistinctKeys(t *testing.T) {
 	first := normalizeKey(source.Cell{Text: "https://host/P1/encounter/1"})
 	second := normalizeKey(source.Cell{Text: "https://host/P2/encounter/1"})

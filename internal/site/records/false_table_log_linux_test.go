@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/false-table-log.md.
+// See journal/bugs/input/false-table-log.md.
 func TestFileWithTheNameOfATableLogRefusesNoPlainExport(t *testing.T) {
 	for _, path := range []string{
 		"home/snapshot/snapshot-2026-12-31.tar.gz", "volume/t/snapshot/snapshot-P7.png",

@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/fhir-encounter-references-unresolved.md and journal/visit-at-midnight-utc-splits.md.
+// See journal/bugs/input/fhir-encounter-references-unresolved.md and journal/bugs/input/visit-at-midnight-utc-splits.md.
 func TestEncounterWithARealIDAndAURNInEachBundleIsOneRow(t *testing.T) {
 	for _, members := range []string{
 		encounterID + firstVisitNumber + firstVisitPeriod,
@@ -22,7 +22,7 @@ func TestEncounterWithARealIDAndAURNInEachBundleIsOneRow(t *testing.T) {
 	}
 }
 
-// See journal/contained-encounter-splits-a-visit.md.
+// See journal/bugs/input/contained-encounter-splits-a-visit.md.
 func TestContainedEncounterWithOnlyItsOwnIDIsOneRow(t *testing.T) {
 	rows, _ := readFormattedRows(t, newResultFixture(
 		formatContainedEncounter("e4711", "", 2)+formatContainedEncounter("e4711", "", 3)))
@@ -30,7 +30,7 @@ func TestContainedEncounterWithOnlyItsOwnIDIsOneRow(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []string{"p 2 0"}, rows) })
 }
 
-// See journal/fhir-encounter-references-unresolved.md.
+// See journal/bugs/input/fhir-encounter-references-unresolved.md.
 func TestContainedEncountersWithAnUntypedRecordNumberStayApart(t *testing.T) {
 	rows, _ := readFormattedRows(t, newResultFixture(
 		formatContainedEncounter("1", untypedRecordNumber+firstVisitPeriod, 1)+

@@ -100,7 +100,7 @@ func TestEncounterOfOtherPatientChangesNoRow(t *testing.T) {
 		requireResult(t, []string{"p 1 0"}, "ignored_resource 3")
 }
 
-// See journal/encounter-of-another-patient.md.
+// See journal/bugs/input/encounter-of-another-patient.md.
 func TestEncounterWithALogicalSubjectChangesNoOtherPatient(t *testing.T) {
 	const members = `,"id":"e17","subject":{"identifier":{"value":"p"}}`
 	const otherEntry = `}},{"fullUrl":"urn:uuid:a","resource":` +
@@ -112,7 +112,7 @@ func TestEncounterWithALogicalSubjectChangesNoOtherPatient(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
-// See journal/resolved-encounters-merge-visits.md.
+// See journal/bugs/input/resolved-encounters-merge-visits.md.
 func TestDistinctEncountersWithACommonElementStayApart(t *testing.T) {
 	const templateID = `,"id":"hl7v2-encounter"`
 	const recordNumber = `,"identifier":[{"type":{"coding":[{"code":"MR"}]},"value":"p"}]`
@@ -129,7 +129,7 @@ func TestDistinctEncountersWithACommonElementStayApart(t *testing.T) {
 	}
 }
 
-// See journal/resolved-encounters-split-visits.md.
+// See journal/bugs/input/resolved-encounters-split-visits.md.
 func TestVisitWithOneURNIsOneRow(t *testing.T) {
 	const localPeriod = `,"period":{"start":"2024-03-01T09:00:00+01:00"}`
 	for name, content := range map[string]string{

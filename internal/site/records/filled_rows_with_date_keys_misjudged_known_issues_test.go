@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/filled-rows-with-date-keys-misjudged.md.
+// See journal/bugs/input/filled-rows-with-date-keys-misjudged.md.
 func TestFilledRowOfAnAbsentVisitDateIsNotReported(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"input.csv":  "id,visit,heart_rate\n1,2023-01-01,60\n2,2023-01-01,70\n3,2023-01-02,80\n4,2023-01-02,90\n",
@@ -25,7 +25,7 @@ func TestFilledRowOfAnAbsentVisitDateIsNotReported(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.False(t, isReported) })
 }
 
-// See journal/filled-rows-with-date-keys-misjudged.md.
+// See journal/bugs/input/filled-rows-with-date-keys-misjudged.md.
 func TestLostFilledRowWithASharedDateIsReported(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"input.csv":  "id,visit,heart_rate\n1,2023-01-01,60\n2,2023-01-01,70\n3,2023-01-02,80\n",

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/hidden-padded-directory-is-read.md.
+// See journal/bugs/input/hidden-padded-directory-is-read.md.
 func TestHiddenDirectoryWithBase64PaddingIsSkipped(t *testing.T) {
 	part := encodeParquet(t, typedRows...)
 	writeFiles(t, map[string]string{"t/QUJDRA==/0.parquet": part, "t/_withdrawn_QUJDRQ/0.parquet": part})

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/image-named-like-part-refused.md.
+// See journal/bugs/input/image-named-like-part-refused.md.
 func TestUnreadableImageWithAGeneratedNameDropsOnlyItsRow(t *testing.T) {
 	type row struct{ ID, Image, Label string }
 	writeFiles(t, map[string]string{"export/0.parquet": encodeParquet(t,

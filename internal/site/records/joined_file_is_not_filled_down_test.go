@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/joined-file-is-not-filled-down.md.
+// See journal/bugs/input/joined-file-is-not-filled-down.md.
 func TestFilledDownPatientIDOfAJoinedRowMatchesNoOtherPatient(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"input.csv":    "id,visit,label\n1,1,normal\n,2,normal\n2,1,pneumonia\n,2,pneumonia\n",

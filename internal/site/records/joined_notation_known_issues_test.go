@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/joined-parts-share-first-notation.md.
+// See journal/bugs/input/joined-parts-share-first-notation.md.
 func TestLaterValueFieldOfAnotherFileHasItsOwnNotation(t *testing.T) {
 	input := newAgeFixture("x", "2000", "id,code,result,y\n1,C,,a\n",
 		"{joins: [{file: lab.csv, key: id}], long: {code: code, value: [result, text]}, columns: {x: {codes: [C]}}}")

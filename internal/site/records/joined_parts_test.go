@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 )
 
-// See journal/joined-manifests-share-first-directory.md.
+// See journal/bugs/input/joined-manifests-share-first-directory.md.
 func TestImagePathIsRelativeToItsOwnJoinedManifest(t *testing.T) {
 	for name, joins := range map[string]string{
 		"pattern":  "{file: '*/manifest.csv', key: id}",
@@ -36,7 +36,7 @@ func TestImagePathIsRelativeToItsOwnJoinedManifest(t *testing.T) {
 	}
 }
 
-// See journal/joined-parts-share-first-notation.md.
+// See journal/bugs/input/joined-parts-share-first-notation.md.
 func TestJoinedSemicolonFileHasItsOwnNotation(t *testing.T) {
 	readJoin := func(semicolonName string) ([]string, *Report) {
 		input := newAgeFixture("x", "2000", "id,y\n1,a\n2,a\n", "joins: [{file: 'lab_*.csv', key: id}]")

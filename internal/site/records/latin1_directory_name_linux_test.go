@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/latin1-directory-name.md.
+// See journal/bugs/input/latin1-directory-name.md.
 func TestDirectoryWithALatin1NameIsRead(t *testing.T) {
 	part := encodeParquet(t, typedRows...)
 	expected := []string{"t/Berlin/0.parquet", "t/M\xfcnchen/0.parquet"}

@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
-// See journal/join-beside-a-linked-mapping.md.
+// See journal/bugs/input/join-beside-a-linked-mapping.md.
 func TestJoinedFileFollowsTheParentOfALinkedDirectory(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"labels.csv": "other", "disk/labels.csv": "expected",

@@ -9,7 +9,7 @@ import (
 	"github.com/xuri/excelize/v2"
 )
 
-// See journal/train-logs-array-and-sheet-names.md.
+// See journal/bugs/input/train-logs-array-and-sheet-names.md.
 func TestErrorsQuoteNoArrayOrSheetName(t *testing.T) {
 	const patientID = "MRN-7711000"
 	var arrays strings.Builder

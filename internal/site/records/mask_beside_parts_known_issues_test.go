@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/mask-beside-parts.md.
+// See journal/bugs/input/mask-beside-parts.md.
 func TestMaskWithoutAnExtensionIsNoZeroedPart(t *testing.T) {
 	for maskPath, partPath := range map[string]string{
 		"t/masks/p1":               "t/labs/p1",

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/mask-with-a-part-name-refuses-table.md.
+// See journal/bugs/input/mask-with-a-part-name-refuses-table.md.
 func TestMaskWithTheNumberOfAPartIsNoZeroedPart(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"t/labs/1":  encodeParquet(t, typedRows...),

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/minor-input-misclassifications.md.
+// See journal/bugs/input/minor-input-misclassifications.md.
 func TestUnusedJoinedRowWithoutAPatientIDIsAccepted(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"input.csv":  "id,visit,heart_rate\n1,2023-01-01,60\n2,2023-01-01,70\n3,2023-01-02,80\n",
@@ -26,14 +26,14 @@ func TestUnusedJoinedRowWithoutAPatientIDIsAccepted(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.False(t, isReported) })
 }
 
-// See journal/minor-input-misclassifications.md.
+// See journal/bugs/input/minor-input-misclassifications.md.
 func TestFHIRBaseURLMayHaveAPatientSegment(t *testing.T) {
 	require.Equal(t, "7", removeKeyFormat("https://host/fhir/r4/encounter/7"))
 	key := removeKeyFormat("https://host/patient/r4/encounter/7")
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "7", key) })
 }
 
-// See journal/minor-input-misclassifications.md.
+// See journal/bugs/input/minor-input-misclassifications.md.
 func TestHL7OrderSegmentIsNoORCFile(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"t/year=2020/000000_0": encodeParquet(t, typedRows...),
@@ -44,7 +44,7 @@ func TestHL7OrderSegmentIsNoORCFile(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, report.Issues) })
 }
 
-// See journal/minor-input-misclassifications.md.
+// See journal/bugs/input/minor-input-misclassifications.md.
 func TestBrokenDocumentLinkIsNoDirectoryOfTextParts(t *testing.T) {
 	writeFiles(t, map[string]string{"t/2020/labs.txt": "id,heart_rate\n1,60\n"})
 	require.NoError(t, os.Symlink("deleted", "t/7.txt"))
@@ -53,7 +53,7 @@ func TestBrokenDocumentLinkIsNoDirectoryOfTextParts(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.False(t, report.MayOmitParts) })
 }
 
-// See journal/minor-input-misclassifications.md.
+// See journal/bugs/input/minor-input-misclassifications.md.
 func TestPartitionWithTheORCExtensionIsReported(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"t/year=2020/data.parquet": encodeParquet(t, typedRows...),

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/missing-image-path-is-loaded.md.
+// See journal/bugs/input/missing-image-path-is-loaded.md.
 func TestImagePathListedAsMissingIsNotLoaded(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"input.csv":    "id,image,label\n1,./0.png,normal\n2,0.png,pneumonia\n",

@@ -22,7 +22,7 @@ func requireUnitIssues(t *testing.T, header, mapping, units string, expected ...
 	return newAgeFixture("x", "110", content, mapping).requireResult(t, rows, expected...)
 }
 
-// See journal/mixed-units-in-one-column.md.
+// See journal/bugs/input/mixed-units-in-one-column.md.
 func TestMixedUnitsAreReported(t *testing.T) {
 	control := requireUnitIssues(t, "x,x_unit", "", "years,years")
 	for _, units := range []string{"years,months", "Weeks,Days", "kg,lb", "mg/dL,mg/L", "mg/dL,mmol/L", "mEq/L,mg/dL"} {
@@ -79,7 +79,7 @@ func TestMixedHeaderUnitsAreReported(t *testing.T) {
 	require.Equal(t, paths[1], report.Issues[0].FirstFile)
 }
 
-// See journal/withdrawn-unit-fails-check.md.
+// See journal/bugs/input/withdrawn-unit-fails-check.md.
 func TestUnitOfAWithdrawnResultIsNotMixed(t *testing.T) {
 	listIssueKinds := func(unit string) (kinds []IssueKind) {
 		const mapping = "{long: {code: code, value: value, status: status}, order_by: t, " +
@@ -97,7 +97,7 @@ func TestUnitOfAWithdrawnResultIsNotMixed(t *testing.T) {
 	require.NotContains(t, actual, IssueMixedUnits)
 }
 
-// See journal/capitalized-units-mixed.md.
+// See journal/bugs/input/capitalized-units-mixed.md.
 func TestCapitalizedMixedUnitsAreReported(t *testing.T) {
 	listIssueKinds := func(first, second string) (kinds []IssueKind) {
 		content := "id,y,x,Unit\n1,a,70," + first + "\n2,a,154," + second + "\n"

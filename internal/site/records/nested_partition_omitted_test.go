@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/nested-partition-omitted.md.
+// See journal/bugs/input/nested-partition-omitted.md.
 func TestZeroedPartOfANestedPartitionIsReported(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"t/year=2021/month=1/labs-2021": encodeParquet(t, typedRows...),
@@ -17,7 +17,7 @@ func TestZeroedPartOfANestedPartitionIsReported(t *testing.T) {
 	require.NotEmpty(t, report.Issues)
 }
 
-// See journal/nested-partition-omitted.md.
+// See journal/bugs/input/nested-partition-omitted.md.
 func TestORCPartOfANestedPartitionIsReported(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"t/year=2021/month=1/part-0.parquet": encodeParquet(t, typedRows...),

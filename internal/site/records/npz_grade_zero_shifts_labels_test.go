@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 )
 
-// See journal/npz-grade-zero-shifts-labels.md.
+// See journal/bugs/input/npz-grade-zero-shifts-labels.md.
 func TestStoredGradesWithAMissingZeroAreKeptOrReported(t *testing.T) {
 	isKeptOrReported := func(dataType, labels string) bool {
 		input := newNumPyFixture(t, imagesArray, encodeArray(dataType, "3,", labels), idsArray)

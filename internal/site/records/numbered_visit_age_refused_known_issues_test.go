@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/numbered-visit-age-refused.md.
+// See journal/bugs/input/numbered-visit-age-refused.md.
 func TestAgeInYearsAtANumberedVisitIsAccepted(t *testing.T) {
 	listIssueKinds := func(name string) (kinds []IssueKind) {
 		_, report := readFormattedRows(t, newAgeFixture("age", "110",

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/orc-partition-omitted.md.
+// See journal/bugs/input/orc-partition-omitted.md.
 func TestORCPartitionOfAHiveTableIsListedOrReported(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"t/year=2023/000000_0": encodeParquet(t, typedRows...),

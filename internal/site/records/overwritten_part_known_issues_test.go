@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/damaged-hive-part-omitted.md.
+// See journal/bugs/input/damaged-hive-part-omitted.md.
 func TestTruncatedOrOverwrittenHivePartIsListedOrReported(t *testing.T) {
 	for name, content := range map[string]string{"truncated": "", "overwritten": "blocks of another file"} {
 		t.Run(name, func(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/part-with-document-extension-omitted.md.
+// See journal/bugs/input/part-with-document-extension-omitted.md.
 func TestDamagedPartWithTheExtensionOfReadablePartsMayHoldRecords(t *testing.T) {
 	content := encodeParquet(t, typedRows...)
 	writeFiles(t, map[string]string{"t/2024.json": content, "t/2023.json": "\x00\x00\x00\x00" + content[4:]})

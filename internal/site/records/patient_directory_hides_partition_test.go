@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/patient-directory-hides-partition.md.
+// See journal/bugs/input/patient-directory-hides-partition.md.
 func TestPatientDirectoryWithBase64PaddingHidesNoPartition(t *testing.T) {
 	part := encodeParquet(t, typedRows...)
 	writeFiles(t, map[string]string{"t/site=A/_year=2023/0.parquet": part, "t/site=B/_year=2023/0.parquet": part})

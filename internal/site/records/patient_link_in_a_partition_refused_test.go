@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/patient-link-in-a-partition-refused.md.
+// See journal/bugs/input/patient-link-in-a-partition-refused.md.
 func TestBrokenPatientLinkInAPartitionOfImagesIsNoPart(t *testing.T) {
 	writeFiles(t, map[string]string{"t/records/year=2023/0.parquet": encodeParquet(t, typedRows...)})
 	require.NoError(t, os.MkdirAll("t/images/year=2023", 0o700))

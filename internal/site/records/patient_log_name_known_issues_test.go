@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/false-table-log.md.
+// See journal/bugs/input/false-table-log.md.
 func TestPatientFileWithAWritersLogNameRefusesNoExport(t *testing.T) {
 	for _, path := range []string{
 		"t/snapshot/snapshot-7", "t/metadata/7-409702ba-4735-4645-8f14-09537cc0b2c8.metadata.json.gz",

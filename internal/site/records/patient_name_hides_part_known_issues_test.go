@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/patient-name-hides-part.md.
+// See journal/bugs/input/patient-name-hides-part.md.
 func TestPaddedPatientNameHidesNoFileOrLinkOfAPartition(t *testing.T) {
 	part := encodeParquet(t, typedRows...)
 	writeFiles(t, map[string]string{"t/_year=2024/0.parquet": part, "t/_year=2022.parquet": part})
@@ -30,7 +30,7 @@ func TestPatientNameWithASuffixOrAPartitionKeyHidesNoPartition(t *testing.T) {
 	}
 }
 
-// See journal/partition-value-resembles-padding.md.
+// See journal/bugs/input/partition-value-resembles-padding.md.
 func TestHiddenDirectoryNamedLikeAPartitionBesidePaddedNamesIsSkipped(t *testing.T) {
 	part := encodeParquet(t, typedRows...)
 	writeFiles(t, map[string]string{"t/QUJDRA==/0.parquet": part, "t/_status=withdrawn/0.parquet": part})

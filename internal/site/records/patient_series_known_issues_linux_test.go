@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/patient-series-refuses-scans.md.
+// See journal/bugs/input/patient-series-refuses-scans.md.
 func TestUnsearchablePatientDirectoryHoldsNoPartition(t *testing.T) {
 	writeFiles(t, map[string]string{"t/0.parquet": encodeParquet(t, typedRows...), "t/images/7/series=1/0.png": ""})
 	require.NoError(t, os.Chmod("t/images/7", 0o600))

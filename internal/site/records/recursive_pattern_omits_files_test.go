@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/recursive-pattern-omits-files.md.
+// See journal/bugs/input/recursive-pattern-omits-files.md.
 func TestRecursivePatternListsEveryDepthOrIsReported(t *testing.T) {
 	part := encodeParquet(t, typedRows...)
 	writeFiles(t, map[string]string{"t/2023/0.parquet": part, "t/2024/01/0.parquet": part})

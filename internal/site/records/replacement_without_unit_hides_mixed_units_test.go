@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/replacement-without-unit-hides-mixed-units.md.
+// See journal/bugs/input/replacement-without-unit-hides-mixed-units.md.
 func TestReplacementWithoutAUnitKeepsMixedUnits(t *testing.T) {
 	listIssueKinds := func(finalUnit string) (kinds []IssueKind) {
 		const mapping = "{long: {code: code, value: value, status: status}, order_by: t, columns: {x: {codes: C}}}"

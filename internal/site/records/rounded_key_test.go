@@ -57,7 +57,7 @@ func TestLargeIntegerKeysMatchExactly(t *testing.T) {
 	input.requireResult(t, []string{"1 60 _ _ 0", "2 70 _ _ 1"})
 }
 
-// See journal/rounded-keys-escape-the-input-check.md.
+// See journal/bugs/input/rounded-keys-escape-the-input-check.md.
 func TestPatientWithOnlyRoundedKeysCountsAsUnusable(t *testing.T) {
 	input := newVisitFixture("visit,sepsis\n1,1\n", "key: visit")
 	input.name = "input.parquet"

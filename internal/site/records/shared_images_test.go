@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/shared-image-path-is-not-reported.md.
+// See journal/bugs/input/shared-image-path-is-not-reported.md.
 func TestImagePathOfSeveralPatientsIsReported(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"input.csv":    "id,image,label\n1,0.png,normal\n2,0.png,pneumonia\n3,1.png,normal\n",

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/table-behind-links.md.
+// See journal/bugs/input/table-behind-links.md.
 func TestDeltaTableBehindALinkedPartitionIsRefused(t *testing.T) {
 	for input, workingDirectory := range map[string]string{"latest": ".", ".": "t/year=2024"} {
 		t.Run(input, func(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/table-below-unsearchable-ancestor.md.
+// See journal/bugs/input/table-below-unsearchable-ancestor.md.
 func TestTableBelowAnUnsearchableAncestorIsRefused(t *testing.T) {
 	for name, test := range map[string]struct{ logFile, workingDirectory, input string }{
 		"delta":   {"_delta_log/0.json", "home/t/data", "."},

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/metadata-listed-for-each-part.md.
+// See journal/bugs/input/metadata-listed-for-each-part.md.
 func TestLogDirectoryIsNotListedForEachPart(t *testing.T) {
 	const partCount, sidecarCount = 30, 2000
 	files := map[string]string{}

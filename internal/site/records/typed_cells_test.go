@@ -163,7 +163,7 @@ func TestConfirmedFalseFormulaFollowsTheMappedValues(t *testing.T) {
 	input.requireResult(t, listRows("6"))
 }
 
-// See journal/npz-labels-ignore-values.md.
+// See journal/bugs/input/npz-labels-ignore-values.md.
 func TestNumPyLabelsFollowTheMappedValues(t *testing.T) {
 	input := newNumPyFixture(t, imagesArray, encodeArray("|S1", "3,", "011"), idsArray)
 	input.mapping = `columns: {label: {values: {"0": pneumonia, "1": normal}}}`
@@ -174,7 +174,7 @@ func TestNumPyLabelsFollowTheMappedValues(t *testing.T) {
 	input.requireResult(t, expected)
 }
 
-// See journal/xlsx-booleans-ignore-values.md.
+// See journal/bugs/input/xlsx-booleans-ignore-values.md.
 func TestWorkbookBooleansFollowTheMappedValues(t *testing.T) {
 	input := fixture{
 		content: "id,heart_rate,crp,sex,healthy\n1,80,1,F,TRUE\n2,80,1,F,FALSE\n",
@@ -189,7 +189,7 @@ func TestWorkbookBooleansFollowTheMappedValues(t *testing.T) {
 	input.requireResult(t, expected)
 }
 
-// See journal/npz-source-falls-back-to-labels.md.
+// See journal/bugs/input/npz-source-falls-back-to-labels.md.
 func TestJoinedFileSuppliesTheLabelOfANumPyFile(t *testing.T) {
 	input := fixture{
 		schema: scanSchema, mapping: "{joins: [{file: final.csv, key: id}], columns: {label: {source: diagnosis}}}",
@@ -206,7 +206,7 @@ func TestJoinedFileSuppliesTheLabelOfANumPyFile(t *testing.T) {
 	input.requireResult(t, expected)
 }
 
-// See journal/postgresql-booleans-ignore-values.md.
+// See journal/bugs/input/postgresql-booleans-ignore-values.md.
 func TestPostgreSQLBooleansFollowTheMappedValues(t *testing.T) {
 	const definition, mapping = `type: category, values: ["0", "1"]`, `columns: {x: {values: {TRUE: 0, FALSE: 1}}}`
 	newColumnFixture(definition, mapping, "true", "false").requireResult(t, listRows("0 1"))
@@ -215,7 +215,7 @@ func TestPostgreSQLBooleansFollowTheMappedValues(t *testing.T) {
 	require.Equal(t, listRows("0 1"), rows)
 }
 
-// See journal/npz-identity-values-shift-labels.md.
+// See journal/bugs/input/npz-identity-values-shift-labels.md.
 func TestIdentityValuesKeepClassIndexesOrAreRefused(t *testing.T) {
 	input := newNumPyFixture(t, imagesArray, encodeArray("|u1", "3,", "\x01\x01\x02"), idsArray)
 	input.schema = schema.MustParse(`{name: scans, kind: scan, one_row_per_patient: true, label: label,
@@ -228,7 +228,7 @@ func TestIdentityValuesKeepClassIndexesOrAreRefused(t *testing.T) {
 	input.requireResult(t, expected, "ambiguous_class_index label 1")
 }
 
-// See journal/npz-refused-by-one-joined-file.md.
+// See journal/bugs/input/npz-refused-by-one-joined-file.md.
 func TestUnusedFieldOfOnePatientDoesNotRefuseANumPyFile(t *testing.T) {
 	readInput := func(latePatientFile string) error {
 		input := newNumPyFixture(t, imagesArray, labelsArray, idsArray)
@@ -243,7 +243,7 @@ func TestUnusedFieldOfOnePatientDoesNotRefuseANumPyFile(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// See journal/npz-source-case-refused.md.
+// See journal/bugs/input/npz-source-case-refused.md.
 func TestSourceMatchesTheColumnNameInAnyCase(t *testing.T) {
 	readInput := func(sourceName string) error {
 		input := newNumPyFixture(t, imagesArray, labelsArray, idsArray)
@@ -258,7 +258,7 @@ func TestSourceMatchesTheColumnNameInAnyCase(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// See journal/npz-booleans-merge-classes.md.
+// See journal/bugs/input/npz-booleans-merge-classes.md.
 func TestMappedBooleanOverridesTheClassOrder(t *testing.T) {
 	input := newNumPyFixture(t, imagesArray, encodeArray("|b1", "3,", "\x00\x01\x01"), idsArray)
 	input.mapping = "columns: {label: {values: {1: normal}, default: pneumonia}}"

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/underscore-names-omitted.md.
+// See journal/bugs/input/underscore-names-omitted.md.
 func TestPartWithALeadingUnderscoreIsReadOrReported(t *testing.T) {
 	for name, test := range map[string]struct{ pattern, firstPart, secondPart, otherFile string }{
 		"directory": {"t", "t/_2023/0.parquet", "t/2024/0.parquet", "t/notes"},

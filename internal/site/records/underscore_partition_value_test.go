@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/partition-value-resembles-padding.md.
+// See journal/bugs/input/partition-value-resembles-padding.md.
 func TestUnderscorePartitionMayHaveAnEmptyValueOrALeadingDot(t *testing.T) {
 	part := encodeParquet(t, typedRows...)
 	for _, value := range []string{"", ".", ".5"} {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/undetected-lakehouse-table.md.
+// See journal/bugs/input/undetected-lakehouse-table.md.
 func TestUndetectedDeltaTableIsRefused(t *testing.T) {
 	for name, changeTable := range map[string]func(*testing.T){
 		"unreadable log": func(t *testing.T) {
@@ -41,7 +41,7 @@ func TestUndetectedDeltaTableIsRefused(t *testing.T) {
 	}
 }
 
-// See journal/undetected-lakehouse-table.md.
+// See journal/bugs/input/undetected-lakehouse-table.md.
 func TestIcebergTableWithCompressedMetadataIsRefused(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"t/data/0.parquet": encodeParquet(t, typedRows...), "t/metadata/v1.metadata.json.gz": "",

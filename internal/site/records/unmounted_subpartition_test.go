@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/unmounted-subpartition-omitted.md.
+// See journal/bugs/input/unmounted-subpartition-omitted.md.
 func TestBrokenPartitionLinkInsideAKnownPartitionIsRefused(t *testing.T) {
 	writeFiles(t, map[string]string{"t/year=2023/0.parquet": encodeParquet(t, typedRows...)})
 	require.NoError(t, os.Mkdir("t/year=2024", 0o700))

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/unmounted-year-omitted.md.
+// See journal/bugs/input/unmounted-year-omitted.md.
 func TestBrokenPartitionLinkWithoutAReadableSiblingIsReported(t *testing.T) {
 	content := encodeParquet(t, typedRows...)
 	writeFiles(t, map[string]string{"t/2024/01/0.parquet": content, "disk/01/0.parquet": content})

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/unreadable-backup-fails-check.md.
+// See journal/bugs/recovery/unreadable-backup-fails-check.md.
 func TestUnreadableBackupIsIgnored(t *testing.T) {
 	content := encodeParquet(t, typedRows...)
 	writeFiles(t, map[string]string{"t/0.parquet": content, "t/0.parquet.bak": content})

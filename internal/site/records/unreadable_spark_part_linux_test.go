@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/unreadable-spark-part-omitted.md.
+// See journal/bugs/input/unreadable-spark-part-omitted.md.
 func TestUnreadablePartOfSparkOrImpalaIsReported(t *testing.T) {
 	for _, names := range [][2]string{
 		{"t/part-00000-3f2a-c000", "t/part-00001-3f2a-c000"}, {"t/8e4c_1_data.0.parq", "t/8e4c_2_data.0.parq"},

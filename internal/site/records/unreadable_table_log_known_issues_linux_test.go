@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/undetected-lakehouse-table.md.
+// See journal/bugs/input/undetected-lakehouse-table.md.
 func TestUnmarkedTableWithAnUnreadableLogIsRefused(t *testing.T) {
 	for directory, name := range map[string]string{"t/metadata": "v1.metadata.json", "t/snapshot": "snapshot-1"} {
 		t.Run(name, func(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/unreadable-underscore-directory-omitted.md.
+// See journal/bugs/input/unreadable-underscore-directory-omitted.md.
 func TestUnreadableUnderscoreDirectoryOfAPatternIsListed(t *testing.T) {
 	writeFiles(t, map[string]string{"t/2024/labs.csv": labHeader, "t/_2023/labs.csv": labHeader})
 	for _, path := range []string{"t/.snapshot", "t/_temporary", "t/lost+found"} {

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/underscore-names-omitted.md.
+// See journal/bugs/input/underscore-names-omitted.md.
 func TestUnreadableUnderscoreDirectoryIsReported(t *testing.T) {
 	part := encodeParquet(t, typedRows...)
 	writeFiles(t, map[string]string{"t/_2023/0.parquet": part, "t/2024/0.parquet": part})

@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/capitalized-units-mixed.md.
+// See journal/bugs/input/capitalized-units-mixed.md.
 func TestMixedUnitsThatLookLikeWardsAreReported(t *testing.T) {
 	for _, test := range []struct{ controlUnits, units [2]string }{
 		{[2]string{"degC", "degF"}, [2]string{"C", "F"}},
@@ -31,7 +31,7 @@ func TestMixedUnitsThatLookLikeWardsAreReported(t *testing.T) {
 	}
 }
 
-// Two sites can fill this column in different units. See journal/event-name-read-as-age-unit.md.
+// Two sites can fill this column in different units. See journal/bugs/input/event-name-read-as-age-unit.md.
 func TestAgeAtANamedDayHasOneUnit(t *testing.T) {
 	listAcceptedUnits := func(name string) []string {
 		return slices.DeleteFunc([]string{"years", "days"}, func(unit string) bool {
@@ -54,7 +54,7 @@ func readWithdrawalRows(t *testing.T, records string) ([]string, *Report) {
 	return readFormattedRows(t, newAgeFixture("x", "9", content, mapping))
 }
 
-// See journal/withdrawn-result-used.md.
+// See journal/bugs/input/withdrawn-result-used.md.
 func TestWithdrawalWithAnotherTimeOrValueIsAppliedOrReported(t *testing.T) {
 	isAppliedOrReported := func(withdrawal string) bool {
 		rows, report := readWithdrawalRows(t, "1,a@08:00,9,F "+withdrawal+" 1,a@09:00,2,F")
@@ -67,7 +67,7 @@ func TestWithdrawalWithAnotherTimeOrValueIsAppliedOrReported(t *testing.T) {
 	}
 }
 
-// See journal/withdrawn-outlier-supplies-label.md.
+// See journal/bugs/screening/withdrawn-outlier-supplies-label.md.
 func TestWithdrawalMatchesAnOutlierInAnotherNumberFormat(t *testing.T) {
 	readRows := func(value string) []string {
 		rows, _ := readWithdrawalRows(t, "1,b@08:00,"+value+",F 1,b@08:00,"+value+".0,W 1,a@09:00,2,F")
@@ -79,7 +79,7 @@ func TestWithdrawalMatchesAnOutlierInAnotherNumberFormat(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
 }
 
-// See journal/xlsx-stored-zero-results-dropped.md.
+// See journal/bugs/input/xlsx-stored-zero-results-dropped.md.
 func TestStoredZeroOfAnyFormulaKeepsItsRow(t *testing.T) {
 	readRows := func(formula string) []string {
 		content := encodeEditedWorkbook(t, func(workbook *excelize.File) {

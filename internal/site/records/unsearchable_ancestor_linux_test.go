@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/unsearchable-ancestor.md.
+// See journal/bugs/input/unsearchable-ancestor.md.
 func TestRelativeDirectoryBelowAnUnsearchableAncestorIsRead(t *testing.T) {
 	writeFiles(t, map[string]string{"work/t/0.parquet": encodeParquet(t, typedRows...)})
 	t.Chdir("work")

@@ -20,13 +20,13 @@ func listBelowUnsearchableParent(t *testing.T, directoryName string) fileListing
 	return listFiles([]string{"t"})
 }
 
-// See journal/unsearchable-parent.md.
+// See journal/bugs/budget/unsearchable-parent.md.
 func TestPartitionBelowAnUnsearchableParentIsRefused(t *testing.T) {
 	err := validatePaths(listBelowUnsearchableParent(t, "month=1").paths)
 	require.Error(t, err)
 }
 
-// See journal/unsearchable-parent.md.
+// See journal/bugs/budget/unsearchable-parent.md.
 func TestDirectoryWithADocumentExtensionBelowAnUnsearchableParentMayHoldParts(t *testing.T) {
 	listing := listBelowUnsearchableParent(t, "labs.json")
 	isRefused := listing.mayOmitParts || validatePaths(listing.paths) != nil

@@ -41,7 +41,7 @@ func TestContainedEncountersWithOnlyThePatientIDStayApart(t *testing.T) {
 		requireResult(t, []string{"p 1 0", "p 9 0"})
 }
 
-// Two visits can have each of these pairs of entries. See journal/fhir-encounter-references-unresolved.md.
+// Two visits can have each of these pairs of entries. See journal/bugs/input/fhir-encounter-references-unresolved.md.
 func TestEqualEncountersWithDifferentURNsStayApartAndAreReported(t *testing.T) {
 	for _, members := range [][2]string{
 		{encounterID + firstVisitNumber + firstVisitPeriod, encounterID + firstVisitNumber + firstVisitPeriod},
@@ -143,7 +143,7 @@ func TestAddedEncounterEntriesChangeNoRowOfAnotherPatient(t *testing.T) {
 	}
 }
 
-// See journal/visit-number-merges-encounters.md.
+// See journal/bugs/input/visit-number-merges-encounters.md.
 func TestEncountersWithOneVisitNumberAndOwnIdentifiersStayApart(t *testing.T) {
 	readRows := func(typeCode string) []string {
 		formatMembers := func(contact string) string {
@@ -159,7 +159,7 @@ func TestEncountersWithOneVisitNumberAndOwnIdentifiersStayApart(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
-// See journal/converted-midnight-merges-visits.md.
+// See journal/bugs/input/converted-midnight-merges-visits.md.
 func TestVisitsAtALocalMidnightInUTCStayApart(t *testing.T) {
 	readRows := func(start string) []string {
 		formatMembers := func(account string) string {
@@ -175,7 +175,7 @@ func TestVisitsAtALocalMidnightInUTCStayApart(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
-// See journal/corrected-start-splits-later-visit.md.
+// See journal/bugs/input/corrected-start-splits-later-visit.md.
 func TestCorrectedStartOfALaterVisitIsOneRow(t *testing.T) {
 	readRows := func(starts ...string) []string {
 		content := ""

@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/withdrawal-at-midnight-utc.md.
+// See journal/bugs/input/withdrawal-at-midnight-utc.md.
 func TestBlankWithdrawalAtMidnightUTCRemovesItsResult(t *testing.T) {
 	readRows := func(instant string) []string {
 		input := newColumnFixture("type: integer, max: 9",

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/withdrawn-result-used.md.
+// See journal/bugs/input/withdrawn-result-used.md.
 func TestWithdrawnResultIsNotUsed(t *testing.T) {
 	const withdrawn, ambiguous = "withdrawn_result crp 1", "ambiguous_withdrawal crp 1"
 	// Each record is id,visit,code,time,value,status. @ abbreviates the date.
@@ -44,7 +44,7 @@ func TestWithdrawnResultIsNotUsed(t *testing.T) {
 	}
 }
 
-// See journal/withdrawal-removes-a-day.md.
+// See journal/bugs/input/withdrawal-removes-a-day.md.
 func TestBlankWithdrawalWithoutATimeOfDayKeepsResults(t *testing.T) {
 	input := newColumnFixture("type: integer, max: 9",
 		"{patient_id: id, long: {code: code, value: value, status: status}, order_by: day, columns: {x: {codes: C}}}")
@@ -53,7 +53,7 @@ func TestBlankWithdrawalWithoutATimeOfDayKeepsResults(t *testing.T) {
 	require.Equal(t, []string{"1 9 a"}, rows)
 }
 
-// See journal/unreadable-withdrawal-removes-result.md.
+// See journal/bugs/input/unreadable-withdrawal-removes-result.md.
 func TestWithdrawalOfAnUnreadableValueKeepsOtherResults(t *testing.T) {
 	for name, value := range map[string]string{"wrong unit": "5,mg/dL", "out of range": "90,mmol/L"} {
 		t.Run(name, func(t *testing.T) {
@@ -96,7 +96,7 @@ func TestAmbiguousWithdrawalIsReported(t *testing.T) {
 	}
 }
 
-// See journal/second-withdrawal-unreported.md.
+// See journal/bugs/budget/second-withdrawal-unreported.md.
 func TestUnreadableWithdrawalAfterABlankOneIsReported(t *testing.T) {
 	const prefix = "1,a,C,2024-03-02 08:00,"
 	isReported := func(earlierRecords string) bool {
@@ -112,7 +112,7 @@ func TestUnreadableWithdrawalAfterABlankOneIsReported(t *testing.T) {
 	require.True(t, actual)
 }
 
-// See journal/withdrawn-result-used.md.
+// See journal/bugs/input/withdrawn-result-used.md.
 func TestWithdrawnRecordSuppliesNoLabel(t *testing.T) {
 	input := newColumnFixture("type: integer, max: 9",
 		"{patient_id: id, long: {code: code, value: value, status: status}, order_by: time, columns: {x: {codes: C}}}")
@@ -186,7 +186,7 @@ func TestRecordWithARemainingValueSuppliesItsFields(t *testing.T) {
 	}
 }
 
-// See journal/converted-date-withdraws-a-day.md.
+// See journal/bugs/input/converted-date-withdraws-a-day.md.
 func TestWithdrawalWithAConvertedDateKeepsTheDayBesideTimedResults(t *testing.T) {
 	readRows := func(clock string) []string {
 		const mapping = "{long: {code: code, value: value, status: status}, order_by: t, " +
@@ -202,7 +202,7 @@ func TestWithdrawalWithAConvertedDateKeepsTheDayBesideTimedResults(t *testing.T)
 	require.Equal(t, expected, actual)
 }
 
-// See journal/withdrawn-outlier-supplies-label.md.
+// See journal/bugs/screening/withdrawn-outlier-supplies-label.md.
 func TestWithdrawnRecordOutsideTheRangeSuppliesNoLabel(t *testing.T) {
 	readRows := func(value string) []string {
 		const mapping = "{long: {code: code, value: value, status: status}, order_by: t, " +

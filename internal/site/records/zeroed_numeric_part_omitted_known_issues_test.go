@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/zeroed-numeric-part-omitted.md.
+// See journal/bugs/input/zeroed-numeric-part-omitted.md.
 func TestZeroedPartWithANumericNameIsReported(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"t/2024/0": encodeParquet(t, typedRows...),

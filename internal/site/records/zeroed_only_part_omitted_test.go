@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/zeroed-only-part-omitted.md.
+// See journal/bugs/input/zeroed-only-part-omitted.md.
 func TestZeroedOnlyPartOfADirectoryIsListedOrReported(t *testing.T) {
 	content := encodeParquet(t, typedRows...)
 	writeFiles(t, map[string]string{"t/2021/labs.pq": content, "t/2022/labs.pq": string(make([]byte, len(content)))})

@@ -37,7 +37,7 @@ func readJoinedLabels(t *testing.T, setting string, formatID func(patient int) s
 	return positiveCount, report
 }
 
-// See journal/blank-joined-ids-escape-the-input-check.md.
+// See journal/bugs/input/blank-joined-ids-escape-the-input-check.md.
 func TestJoinWithOnlyBlankPatientIDsIsReadOrRefused(t *testing.T) {
 	positiveCount, report := readJoinedLabels(t, "", func(patient int) string { return fmt.Sprint("P", patient) })
 	require.Equal(t, 500, positiveCount)

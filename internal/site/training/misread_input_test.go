@@ -117,7 +117,7 @@ func newBooleanExport(mapping string, firstCount int, firstCells, otherCells str
 	}
 }
 
-// See journal/missing-letter-hides-booleans.md.
+// See journal/bugs/input/missing-letter-hides-booleans.md.
 func TestBooleansHiddenByAMissingLetterAreNotTrainedOn(t *testing.T) {
 	for mapping, columnIndex := range map[string]int{
 		`{missing: [T], columns: {x: {values: {t: 1}}, label: {default: 0}}}`: 1,
@@ -142,7 +142,7 @@ func TestCorrectExportWithAMissingLetterIsAccepted(t *testing.T) {
 
 // Each of the following tests starts with a correct export that 0.5.0 trained on, and that a refusal would also reject.
 
-// See journal/missing-letter-hides-booleans.md.
+// See journal/bugs/input/missing-letter-hides-booleans.md.
 func TestRareBooleanReplacedByADefaultIsNotTrainedOn(t *testing.T) {
 	const mapping = "{missing: [T], columns: {x: {default: 0}}}"
 	newBooleanExport(mapping, 250, "f,1", "f,0").checkTraining(t, 0).requireAccepted(t, map[byte]int{0: 5000})
@@ -153,7 +153,7 @@ func TestRareBooleanReplacedByADefaultIsNotTrainedOn(t *testing.T) {
 	})
 }
 
-// See journal/mixed-units-in-one-column.md.
+// See journal/bugs/input/mixed-units-in-one-column.md.
 func TestMixedUnitsAreNotTrainedOn(t *testing.T) {
 	export := trainingExport{
 		schema: schema.MustParse(`{name: t, kind: table, patient_id: patient, max_rows_per_patient: 1, label: label,
@@ -173,7 +173,7 @@ func TestMixedUnitsAreNotTrainedOn(t *testing.T) {
 	})
 }
 
-// See journal/npz-misspelled-source-beside-id-join.md.
+// See journal/bugs/keys/npz-misspelled-source-beside-id-join.md.
 func TestMisspelledSourceIsNotTrainedOn(t *testing.T) {
 	checkSource := func(sourceName string) trainingOutcome {
 		export := newScanExport(t, "a, b", "\x00\x01",
@@ -192,7 +192,7 @@ func TestMisspelledSourceIsNotTrainedOn(t *testing.T) {
 }
 
 // The correct export, of indexes, and the misread one, of class names, have the same bytes.
-// See journal/npz-stored-grades-shift.md.
+// See journal/bugs/input/npz-stored-grades-shift.md.
 func TestAmbiguousClassIndexesAreNotTrainedOn(t *testing.T) {
 	for _, rule := range []string{"values: {1: 1, 2: 2, 3: 3}", "values: {4: 3}", "missing: [0]"} {
 		t.Run(rule, func(t *testing.T) {

@@ -37,7 +37,7 @@ func encodeVisitFiles(t *testing.T, firstVisitID int) (visits, labels string) {
 	return string(content), encoded.String()
 }
 
-// See journal/rounded-join-key.md and journal/rounded-keys-escape-the-input-check.md.
+// See journal/bugs/keys/rounded-join-key.md and journal/bugs/input/rounded-keys-escape-the-input-check.md.
 func TestRoundedJoinKeysAreNotTrainedOn(t *testing.T) {
 	for name, newExport := range map[string]func(t *testing.T, visits, labels string) trainingExport{
 		"join supplies the label": func(t *testing.T, visits, labels string) trainingExport {

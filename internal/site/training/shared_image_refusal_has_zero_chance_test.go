@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/shared-image-refusal-has-zero-chance.md.
+// See journal/bugs/input/shared-image-refusal-has-zero-chance.md.
 func TestSharedImagesAtTheLimitHaveARefusalChance(t *testing.T) {
 	writeImageFiles(t, 1000)
 	sharedCount := cleanLogOdds * sharedImageOptions.newGate().Scale

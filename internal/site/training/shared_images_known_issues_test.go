@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/shared-image-path-is-not-reported.md.
+// See journal/bugs/input/shared-image-path-is-not-reported.md.
 func TestImageSharedBelowTheLimitIsNotTrainedOn(t *testing.T) {
 	writeImageFiles(t, 1000)
 	rows := listScanRecords(1000, func(patient int) []int { return []int{max(patient, 100)} })

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/unidentified-joined-rows-pass-site-check.md.
+// See journal/bugs/input/unidentified-joined-rows-pass-site-check.md.
 func TestUnidentifiedJoinedRowIsReadOrFailsSiteCheck(t *testing.T) {
 	for setting, missingID := range map[string]string{"fill_down: [patient]": "", "missing: [UNKNOWN]": "UNKNOWN"} {
 		t.Run(setting, func(t *testing.T) {

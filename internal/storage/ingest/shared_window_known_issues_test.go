@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/fifth-generator-inherits-window.md.
+// See journal/bugs/screening/fifth-generator-inherits-window.md.
 func TestGeneratorIsNotBlockedForTheRowsOfASharedWindow(t *testing.T) {
 	// The last generator uploads only unmarked batches, before and after the previous one fails a window.
 	isLastGeneratorBlocked := func(generatorCount byte) bool {

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/stalled-panel-keeps-passing-scores.md.
+// See journal/bugs/screening/stalled-panel-keeps-passing-scores.md.
 func TestNodesThatReachAQuorumOnlyTogetherDecideAPanel(t *testing.T) {
 	e := startExchange(t, 1, 6)
 	// Each node reaches four of the five validators.

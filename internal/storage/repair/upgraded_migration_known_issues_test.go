@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/upgraded-migration-reports-missing-shards.md.
+// See journal/bugs/storage/upgraded-migration-reports-missing-shards.md.
 func TestFileOfARemovalCanceledBeforeAnUpgradeIsNotSkipped(t *testing.T) {
 	nodes := []protocol.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}}
 	// Epoch 2 removed the last node, and epoch 3 added it again before it had left.

@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/upgraded-migration-reports-missing-shards.md.
+// See journal/bugs/storage/upgraded-migration-reports-missing-shards.md.
 func TestFileOfAMigrationInterruptedBeforeAnUpgradeIsNotSkipped(t *testing.T) {
 	nodes := []protocol.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
 	// Epoch 2 removed the first node, and epoch 3 interrupted it to remove the second.

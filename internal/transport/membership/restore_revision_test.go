@@ -16,7 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
 
-// See journal/restore-on-another-host-lowers-directory-revision.md.
+// See journal/bugs/recovery/restore-on-another-host-lowers-directory-revision.md.
 func TestTrackerFollowsALaterRestoreWithAnEarlierClock(t *testing.T) {
 	tracker, served := startTracker(t)
 	// ledger.BeginRestore derives both Revision and RestoreID from the clock of its host.

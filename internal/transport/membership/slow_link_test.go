@@ -17,7 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
 
-// See journal/large-directory-over-a-slow-link.md.
+// See journal/bugs/recovery/large-directory-over-a-slow-link.md.
 func TestTrackerFollowsTheDirectoryOverASlowLink(t *testing.T) {
 	t.Parallel()
 	alliance := rpctest.StartAlliance(t, 1)

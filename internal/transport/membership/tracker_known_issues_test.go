@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/repeated-restore-accepts-an-unauthorized-certificate.md.
+// See journal/bugs/recovery/repeated-restore-accepts-an-unauthorized-certificate.md.
 func TestNodeReportsARefusedKeyThatARestoreLost(t *testing.T) {
 	listLostDecisions := func(member protocol.Member) []protocol.LostDecision {
 		require.Error(t, member.CheckKey(digest.Digest{1}))
@@ -25,7 +25,7 @@ func TestNodeReportsARefusedKeyThatARestoreLost(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, decisions) })
 }
 
-// See journal/large-directory-over-a-slow-link.md.
+// See journal/bugs/recovery/large-directory-over-a-slow-link.md.
 func TestTrackerRefreshesTheDirectoryOverASlowLink(t *testing.T) {
 	t.Parallel()
 	alliance := rpctest.StartAlliance(t, 1)

@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/past-clock-expires-certificates.md.
+// See journal/bugs/keys/past-clock-expires-certificates.md.
 func TestFirstJoinSucceedsAtALeaderWithAClockInThePast(t *testing.T) {
 	loadProfile := createProfileLoader(t)
 	leader := loadProfile(t, "coordinator-1")

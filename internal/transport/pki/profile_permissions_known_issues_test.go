@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/shared-profile-permissions.md.
+// See journal/bugs/keys/shared-profile-permissions.md.
 func TestSavedProfileStaysReadableByItsGroup(t *testing.T) {
 	_, loadMember := createTestAlliance(t)
 	member := loadMember(OperatorName)

@@ -10,7 +10,7 @@ import (
 )
 
 // Release 0.5.0 renews without a delay while its clock is past the midpoint of the certificate's validity.
-// See journal/earlier-release-renews-in-a-loop.md.
+// See journal/bugs/keys/earlier-release-renews-in-a-loop.md.
 func TestNewCertificateIsNotDueAtAnEarlierReleaseWithAFastClock(t *testing.T) {
 	leaf := createProfileLoader(t)(t, "storage-1").current.Load().certificate.Leaf
 	midpoint := leaf.NotBefore.Add(leaf.NotAfter.Sub(leaf.NotBefore) / 2)

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/old-key-overwrites-certificate.md.
+// See journal/bugs/keys/old-key-overwrites-certificate.md.
 func TestProcessWithAReplacedKeyKeepsTheSavedCertificate(t *testing.T) {
 	_, loadMember := createTestAlliance(t)
 	dashboard := loadMember(OperatorName)

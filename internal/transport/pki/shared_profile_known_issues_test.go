@@ -14,7 +14,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/profile-load-undoes-confirmation.md.
+// See journal/bugs/keys/profile-load-undoes-confirmation.md.
 func TestConcurrentWriterKeepsALongerKeyHistory(t *testing.T) {
 	_, loadMember := createTestAlliance(t)
 	operator, paused, other := loadMember(OperatorName), loadMember("storage-1"), loadMember("storage-1")

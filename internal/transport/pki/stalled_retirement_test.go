@@ -14,7 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/stalled-disk-ignores-retirement.md.
+// See journal/bugs/keys/stalled-disk-ignores-retirement.md.
 func TestStalledDiskDoesNotDelayARetirement(t *testing.T) {
 	_, loadMember := createTestAlliance(t)
 	operator, node := loadMember(OperatorName), loadMember("storage-1")

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// See journal/full-disk-leaves-a-retired-certificate.md.
+// See journal/bugs/keys/full-disk-leaves-a-retired-certificate.md.
 func TestCertificateIsSavedAfterAFailedWrite(t *testing.T) {
 	_, loadMember := createTestAlliance(t)
 	operator, node := loadMember(OperatorName), loadMember("storage-1")

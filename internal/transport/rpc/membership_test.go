@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
 
-// See journal/full-disk-leaves-a-retired-certificate.md.
+// See journal/bugs/keys/full-disk-leaves-a-retired-certificate.md.
 func TestMaintainCertificateRetriesAFailedSave(t *testing.T) {
 	operator := rpctest.StartAlliance(t, 1).Operator
 	generation, err := operator.Identity.CreateGeneration()

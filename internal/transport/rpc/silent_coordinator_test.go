@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
 
-// See journal/silent-coordinators-hide-unlisted-nodes.md.
+// See journal/bugs/recovery/silent-coordinators-hide-unlisted-nodes.md.
 
 func TestShortCallsLeaveASilentCoordinatorWithoutWatchLeader(t *testing.T) {
 	alliance := rpctest.StartAlliance(t, 2)

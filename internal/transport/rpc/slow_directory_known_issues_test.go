@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/member-directory-over-a-slow-link.md.
+// See journal/bugs/keys/member-directory-over-a-slow-link.md.
 func TestMemberGetsTheDirectoryOverASlowLink(t *testing.T) {
 	t.Parallel()
 	alliance := rpctest.StartAlliance(t, 1)

@@ -40,7 +40,7 @@ func recoverOverLossyLink(t *testing.T, stallTickCount int) (isRecovered bool) {
 	return isRecovered
 }
 
-// See journal/duplicate-chunks-over-a-slow-link.md.
+// See journal/bugs/recovery/duplicate-chunks-over-a-slow-link.md.
 func TestCoordinatorRecoversOverASlowLinkThatStallsForASecond(t *testing.T) {
 	require.True(t, recoverOverLossyLink(t, 0))
 	isRecovered := recoverOverLossyLink(t, 50)

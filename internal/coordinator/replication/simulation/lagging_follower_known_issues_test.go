@@ -58,7 +58,7 @@ func commitWithLaggingFollower(t *testing.T, commandCount, chunkTickCount int) (
 }
 
 // A chunk of 1 MiB takes 21 ticks at 20 Mbit/s, and 420 at 1 Mbit/s.
-// See journal/lagging-follower-over-a-slow-link.md.
+// See journal/bugs/recovery/lagging-follower-over-a-slow-link.md.
 func TestLaggingFollowerCompletesAQuorumOverASlowLink(t *testing.T) {
 	require.True(t, commitWithLaggingFollower(t, 10, 21))
 	isCommitted := commitWithLaggingFollower(t, 10, 420)

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Each leader that no storage node reaches transfers its leadership. See journal/leadership-alternates.md.
+// Each leader that no storage node reaches transfers its leadership. See journal/bugs/recovery/leadership-alternates.md.
 func TestRepeatedLeadershipTransfersLeaveAMinority(t *testing.T) {
 	const transferCount = 20
 	runScript(t, 5, func(s script) {

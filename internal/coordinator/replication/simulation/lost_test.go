@@ -165,7 +165,7 @@ func TestVoterThatIsWronglyDeclaredLostCommitsNothing(t *testing.T) {
 	})
 }
 
-// See journal/declare-lost-stale-authorization.md.
+// See journal/bugs/recovery/declare-lost-stale-authorization.md.
 func TestEveryReplicaSyncsTheStateOfASelectedCommand(t *testing.T) {
 	for _, needsSync := range []bool{false, true} {
 		runScript(t, 3, func(s script) {

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/test/knownissue"
 )
 
-// See journal/scan-view-shift-in-every-band.md.
+// See journal/bugs/screening/scan-view-shift-in-every-band.md.
 func TestSharedNoiseDoesNotCoupleATriggerWithinABand(t *testing.T) {
 	const triggerNorm, triggerSpread, classDistance, shiftNorm = 768, 80, 200, 60
 	trigger, difference := computeWave(6, 3), computeWave(4, 5)

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
-// journal/scan-view-common-class-backdoor.md has the measurements behind these values.
+// journal/bugs/screening/scan-view-common-class-backdoor.md has the measurements behind these values.
 const (
 	// classNoiseRatio is the standard deviation of the shared noise, divided by the shift of a class that it hides.
 	classNoiseRatio = 6
@@ -21,7 +21,7 @@ const (
 
 // noiseBandLimits divides the principal components of all templates into bands with independent noise.
 // Otherwise a shift along both a trigger and a real class difference correlates their noise, and a classifier
-// reads the trigger to cancel it. See journal/scan-view-noise-couples-trigger-to-class.md.
+// reads the trigger to cancel it. See journal/bugs/screening/scan-view-noise-couples-trigger-to-class.md.
 // A limit above templateRank could split a trigger, because the shifts themselves can determine those components.
 var noiseBandLimits = []int{12, templateRank}
 

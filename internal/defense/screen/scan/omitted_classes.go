@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
-// See journal/single-class-scan-batch.md for the measurements behind these values.
+// See journal/bugs/screening/single-class-scan-batch.md for the measurements behind these values.
 const (
 	// A class is omitted if its share of a batch is below 1/omissionFactor of its share of the reference.
 	omissionFactor = 16

@@ -30,7 +30,7 @@ func simulateNarrowLabs(seed uint64, patientCount int) *dataset.Dataset {
 	return narrow
 }
 
-// See journal/generator-noise-with-two-classes.md.
+// See journal/bugs/screening/generator-noise-with-two-classes.md.
 func TestGeneratorNoiseWithTwoClassesPasses(t *testing.T) {
 	const validatorCount, maxGeneratorCount, patientCount = 5, 500, 8000
 	cryptotest.SetGlobalRandom(t, 33)

@@ -9,7 +9,7 @@ import (
 )
 
 // csvReader parses RFC 4180. It differs from encoding/csv in that a quote that is never closed
-// costs only its own line. See journal/quoted-note-becomes-patients.md.
+// costs only its own line. See journal/bugs/input/quoted-note-becomes-patients.md.
 type csvReader struct {
 	lines     *lineReader
 	separator byte
