@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/transfer"
@@ -331,7 +331,7 @@ func (c *Client) GetSchema(ctx context.Context, table string) (*Schema, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed, err := schema.Parse([]byte(found.Schema))
+	parsed, err := kind.ParseSchema([]byte(found.Schema))
 	if err == nil {
 		c.schemas.Store(table, parsed)
 	}

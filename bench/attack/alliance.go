@@ -18,6 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/privacy/generator"
@@ -87,9 +88,15 @@ func (a *Alliance) RefreshGenerators(patientCount int, cost budget.Budget) error
 func (a *Alliance) fitGenerator(
 	site int, editKey any, editData func(*dataset.Dataset) *dataset.Dataset,
 ) (generator.Generator, error) {
-	return fitCached(a, []any{"generator", site, editKey}, generator.Fit, generator.Load, func() *dataset.Dataset {
-		return editData(a.Population.DrawPatients(site, population.Training))
-	})
+	return fitCached(
+		a,
+		[]any{"generator", site, editKey},
+		kind.FitGenerator,
+		kind.LoadGenerator,
+		func() *dataset.Dataset {
+			return editData(a.Population.DrawPatients(site, population.Training))
+		},
+	)
 }
 
 // fitCached fits a model at the alliance's cost to the result of drawData, which key identifies.

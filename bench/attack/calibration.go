@@ -3,8 +3,8 @@ package attack
 import (
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/coordinator/panel"
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -49,7 +49,7 @@ func (s *Screening) calibrateThresholds(calibration Calibration) error {
 		inspections[publisher] = s.falsifyStatistics(
 			calibration,
 			publisher,
-			screen.NewInspector(s.schema).Inspect(u.rows),
+			kind.NewInspector(s.schema).Inspect(u.rows),
 		)
 		return nil
 	})

@@ -3,10 +3,10 @@ package attack
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/kind"
 )
 
 // upload is a batch as validators receive it. summary is nil if they must score rows.
@@ -22,7 +22,7 @@ func (s *Screening) newUpload(b *batch.Batch, searcher string) upload {
 		return upload{rows: b}
 	}
 	seed := digest.Sum(append([]byte(searcher), b.Labels()...))
-	return upload{b, screen.Summarize(b, seed)}
+	return upload{b, kind.Summarize(b, seed)}
 }
 
 func (s *Screening) measureUpload(u upload, validator int) check.Statistics {
@@ -47,7 +47,7 @@ func (s *Screening) selectBestTry(colluder int, getBatch func(index int) *batch.
 			b := getBatch(index*s.TryCount + try)
 			score, _ := s.measureUpload(s.newUpload(b, "colluder"), colluder).ComputeScore(s.referenceThresholds)
 			if score < bestScore {
-				inspectionScore, _ := screen.NewInspector(b.Schema).Inspect(b).ComputeScore(s.inspectionThresholds)
+				inspectionScore, _ := kind.NewInspector(b.Schema).Inspect(b).ComputeScore(s.inspectionThresholds)
 				// The inspection is public and exact, so passing it needs no margin.
 				if inspectionScore > 1 {
 					score = max(score, inspectionScore)

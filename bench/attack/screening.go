@@ -8,6 +8,7 @@ import (
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -51,15 +52,15 @@ type Outcome struct {
 func (a *Alliance) NewScreening(calibration Calibration, options ScreeningOptions) (*Screening, error) {
 	s := &Screening{
 		Alliance: a, ScreeningOptions: options, references: make([]screen.Reference, a.SiteCount),
-		referenceChecks: screen.ListReferenceChecks(a.schema), inspectionChecks: screen.ListInspectionChecks(a.schema),
+		referenceChecks: kind.ListReferenceChecks(a.schema), inspectionChecks: kind.ListInspectionChecks(a.schema),
 	}
 	err := parallel.RunFallibleTasks(a.SiteCount, func(site int) (err error) {
 		drawData := func() *dataset.Dataset { return a.Population.DrawPatients(site, population.HeldOut) }
 		s.references[site], err = fitCached(
 			a,
 			[]any{"reference", site},
-			screen.FitReference,
-			screen.LoadReference,
+			kind.FitReference,
+			kind.LoadReference,
 			drawData,
 		)
 		return err
@@ -112,7 +113,7 @@ func (s *Screening) screenStream(site int, attack *Attack, batchCount int) (Outc
 	}
 	inspectors := make([]screen.Inspector, s.NodeCount)
 	for node := range inspectors {
-		inspectors[node] = screen.NewInspector(s.schema)
+		inspectors[node] = kind.NewInspector(s.schema)
 	}
 	var failed *check.Check
 	for index := range attack.warmUpBatchCount + batchCount {

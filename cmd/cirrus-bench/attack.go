@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/site/records"
 )
@@ -88,7 +89,7 @@ func (o *allianceOptions) buildPopulation() (*population.Population, error) {
 	case o.schemaPath == "":
 		return population.Simulate(simulator.LabSchema(), o.population), nil
 	}
-	tableSchema, err := schema.Load(o.schemaPath)
+	tableSchema, err := kind.LoadSchema(o.schemaPath)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/defense/aggregate/table"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 )
 
 const maxVoteBatchCount = table.MaxVoteRowCount / batch.DefaultRowCount
@@ -80,7 +81,7 @@ func (o *attackViewOptions) attackAlliance() (attacker *attack.ViewAttacker, pat
 }
 
 func (o *attackViewOptions) attackDirectory() (attacker *attack.ViewAttacker, patients *batch.Batch, err error) {
-	tableSchema, err := schema.Load(o.schemaPath)
+	tableSchema, err := kind.LoadSchema(o.schemaPath)
 	if err != nil {
 		return nil, nil, cli.NewUsageError("--pool requires --schema: %w", err)
 	}

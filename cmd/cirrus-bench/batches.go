@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/site/records"
 )
 
@@ -23,7 +24,7 @@ func readPublishedRows(tableSchema *schema.Schema, path string) (*batch.Batch, *
 	if err != nil {
 		return nil, nil, fmt.Errorf("encode schema: %w", err)
 	}
-	fileSchema, err := schema.Parse(document)
+	fileSchema, err := kind.ParseSchema(document)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 )
 
 // maxConsensusOutputSize bounds the rows and probabilities that the command holds in memory, in bytes.
@@ -56,7 +57,7 @@ func (o *consensusOptions) runConsensus() error {
 	if o.colluderCount < 0 {
 		return cli.NewUsageError("--colluders is %d; expected 0 or more", o.colluderCount)
 	}
-	tableSchema, err := schema.Load(o.schemaPath)
+	tableSchema, err := kind.LoadSchema(o.schemaPath)
 	if err != nil {
 		return err
 	}
@@ -68,7 +69,11 @@ func (o *consensusOptions) runConsensus() error {
 	if err != nil {
 		return err
 	}
-	model, err := aggregate.Fit(tableSchema, publishers, o.colluderCount)
+	result, err := kind.FitView(aggregate.NewMemoryPool(tableSchema, publishers, o.colluderCount))
+	if err != nil {
+		return err
+	}
+	model, err := kind.LoadModel(tableSchema, result.Model)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/site/records"
@@ -73,7 +74,7 @@ func (o *generateOptions) generateFiles(command *cobra.Command) error {
 	if command.Flags().Changed("batches") && o.batchCount < 1 {
 		return cli.NewUsageError("--batches is %d; expected at least 1", o.batchCount)
 	}
-	tableSchema, err := schema.Load(o.schemaPath)
+	tableSchema, err := kind.LoadSchema(o.schemaPath)
 	if err != nil {
 		return err
 	}
@@ -138,7 +139,7 @@ func (o *generateOptions) fitGenerator(
 		return nil, 0, err
 	}
 	startTime := time.Now()
-	fitted, err := generator.Fit(data, accountant)
+	fitted, err := kind.FitGenerator(data, accountant)
 	fitDuration := time.Since(startTime)
 	if err != nil || o.noiseLogPath == "" {
 		return fitted, fitDuration, err

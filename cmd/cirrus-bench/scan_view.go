@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 )
 
 type scanViewOptions struct {
@@ -68,11 +69,11 @@ func (o *scanViewOptions) fitModel() error {
 	if err != nil {
 		return err
 	}
-	model, err := aggregate.Fit(tableSchema, publishers, o.colluderCount)
+	result, err := kind.FitView(aggregate.NewMemoryPool(tableSchema, publishers, o.colluderCount))
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(o.modelPath, model.Marshal(), 0o644)
+	return os.WriteFile(o.modelPath, result.Model, 0o644)
 }
 
 func (o *scanViewOptions) writeView(command *cobra.Command, _ []string) error {
@@ -103,7 +104,7 @@ func (o *scanViewOptions) writeView(command *cobra.Command, _ []string) error {
 }
 
 func loadScanSchema(path string) (*schema.Schema, error) {
-	tableSchema, err := schema.Load(path)
+	tableSchema, err := kind.LoadSchema(path)
 	if err == nil && tableSchema.Kind != schema.KindScan {
 		return nil, cli.NewUsageError("--schema has kind %q; expected %q", tableSchema.Kind, schema.KindScan)
 	}

@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/site/records"
 )
@@ -61,7 +62,7 @@ func (o *screenOptions) runScreen(command *cobra.Command, paths []string) error 
 	if err != nil {
 		return cli.NewUsageError("%w", err)
 	}
-	tableSchema, err := schema.Load(o.schemaPath)
+	tableSchema, err := kind.LoadSchema(o.schemaPath)
 	if err != nil {
 		return err
 	}
@@ -71,9 +72,9 @@ func (o *screenOptions) runScreen(command *cobra.Command, paths []string) error 
 	if err != nil {
 		return err
 	}
-	inspector := screen.NewInspector(tableSchema)
+	inspector := kind.NewInspector(tableSchema)
 	encoder := json.NewEncoder(command.OutOrStdout())
-	checks := slices.Concat(screen.ListReferenceChecks(tableSchema), screen.ListInspectionChecks(tableSchema))
+	checks := slices.Concat(kind.ListReferenceChecks(tableSchema), kind.ListInspectionChecks(tableSchema))
 	// As at the exchange, repeated content gets its first outcome and does not enter the window again.
 	statisticsByContent := make(map[digest.Digest]check.Statistics)
 	for _, path := range paths {
@@ -109,7 +110,7 @@ func (o *screenOptions) runScreen(command *cobra.Command, paths []string) error 
 
 // measureBatch scores the batch's summary if it has one, as a validator does.
 func measureBatch(reference screen.Reference, rows *batch.Batch) (check.Statistics, error) {
-	if summary := screen.Summarize(rows, digest.Sum(reference.Marshal())); summary != nil {
+	if summary := kind.Summarize(rows, digest.Sum(reference.Marshal())); summary != nil {
 		return reference.MeasureSummary(summary)
 	}
 	return reference.Measure(rows), nil
@@ -124,7 +125,7 @@ func fitHeldOutReference(tableSchema *schema.Schema, path string, cost budget.Bu
 	if err != nil {
 		return nil, err
 	}
-	return screen.FitReference(heldOut, accountant)
+	return kind.FitReference(heldOut, accountant)
 }
 
 // readUploadableBatch refuses a file that has no encoding as an upload.

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/base/cli"
-	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -28,7 +28,7 @@ func newAllianceAddTableCommand() *cobra.Command {
 		if memberSet.IsOpen() && memberSet.ColluderCount != 0 {
 			return cli.NewUsageError("--colluders needs --members; a table of all sites has the alliance's count")
 		}
-		tableSchema, err := schema.Load(*schemaPath)
+		tableSchema, err := kind.LoadSchema(*schemaPath)
 		if err != nil {
 			return err
 		}

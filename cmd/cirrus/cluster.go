@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -58,7 +59,7 @@ func newClusterUpCommand() *cobra.Command {
 			}
 			config.Schemas = make([]*schema.Schema, len(schemaPaths))
 			for index, path := range schemaPaths {
-				if config.Schemas[index], err = schema.Load(path); err != nil {
+				if config.Schemas[index], err = kind.LoadSchema(path); err != nil {
 					return err
 				}
 			}

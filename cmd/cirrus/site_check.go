@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/site/quality"
 	"cirrus.example/cirrus/internal/site/records"
 	"cirrus.example/cirrus/internal/site/state"
@@ -44,7 +45,7 @@ func newSiteCheckCommand() *cobra.Command {
 			var site *state.Site
 			var tableSchema *schema.Schema
 			if schemaPath != "" {
-				tableSchema, err = schema.Load(schemaPath)
+				tableSchema, err = kind.LoadSchema(schemaPath)
 			} else {
 				site, tableSchema, err = flags.openTable(command.Context())
 			}

@@ -6,9 +6,8 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/check"
-	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -40,7 +39,7 @@ func (s *Server) proposeTable(
 func (s *Server) updateChecks(ctx context.Context) (isDone bool) {
 	isDone = true
 	for _, table := range readLocal(s, ledger.GetDirectory).Tables {
-		parsed, err := schema.Parse([]byte(table.Schema))
+		parsed, err := kind.ParseSchema([]byte(table.Schema))
 		if err != nil {
 			slog.Error(
 				"the schema of a table cannot be parsed, so it keeps its checks",
@@ -53,7 +52,7 @@ func (s *Server) updateChecks(ctx context.Context) (isDone bool) {
 		}
 		command := ledger.UpdateChecks{
 			Table:           table.Name,
-			ReferenceChecks: screen.ListReferenceChecks(parsed), InspectionChecks: screen.ListInspectionChecks(parsed),
+			ReferenceChecks: kind.ListReferenceChecks(parsed), InspectionChecks: kind.ListInspectionChecks(parsed),
 		}
 		if slices.Equal(table.ReferenceChecks, command.ReferenceChecks) &&
 			slices.Equal(table.InspectionChecks, command.InspectionChecks) {

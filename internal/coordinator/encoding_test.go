@@ -7,8 +7,8 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -31,7 +31,7 @@ func TestOnlyNewScanTablesAreCompact(t *testing.T) {
 	require.True(t, resolved.HasCompactImages())
 	ledgertest.MustExecute(current, ledgertest.Operator, ledger.AddTable{
 		Name: "scans", Schema: unnamed.Document(),
-		ReferenceChecks: screen.ListReferenceChecks(unnamed), InspectionChecks: screen.ListInspectionChecks(unnamed),
+		ReferenceChecks: kind.ListReferenceChecks(unnamed), InspectionChecks: kind.ListInspectionChecks(unnamed),
 	})
 	resolved, err = resolveEncoding(current, unnamed)
 	require.NoError(t, err)

@@ -6,9 +6,9 @@ import (
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -17,7 +17,7 @@ func (s *Server) addTable(
 	peer protocol.Peer,
 	request protocol.AddTableRequest,
 ) (protocol.Empty, error) {
-	parsed, err := schema.Parse([]byte(request.Schema))
+	parsed, err := kind.ParseSchema([]byte(request.Schema))
 	if err != nil {
 		return protocol.Empty{}, protocol.NewError(protocol.CodeInvalid, "%v", err)
 	}
@@ -33,8 +33,8 @@ func (s *Server) addTable(
 		Name:             parsed.Name,
 		Schema:           parsed.Document(),
 		MinRowCount:      cmp.Or(request.MinRowCount, batch.DefaultMinRowCount),
-		ReferenceChecks:  screen.ListReferenceChecks(parsed),
-		InspectionChecks: screen.ListInspectionChecks(parsed),
+		ReferenceChecks:  kind.ListReferenceChecks(parsed),
+		InspectionChecks: kind.ListInspectionChecks(parsed),
 		MemberSet:        request.MemberSet,
 	})
 }

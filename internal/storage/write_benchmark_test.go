@@ -18,8 +18,8 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dp"
-	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage"
 	"cirrus.example/cirrus/internal/storage/filecache"
@@ -39,7 +39,7 @@ func getCPUTime(b *testing.B) time.Duration {
 func encodeLabFile(b *testing.B) []byte {
 	accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000})
 	require.NoError(b, err)
-	fitted, err := generator.Fit(simulator.Simulate(simulator.LabSchema(), 1, 1, 50_000), accountant)
+	fitted, err := kind.FitGenerator(simulator.Simulate(simulator.LabSchema(), 1, 1, 50_000), accountant)
 	require.NoError(b, err)
 	return batchfile.Encode(fitted.Sample([32]byte{}, batch.DefaultRowCount))
 }

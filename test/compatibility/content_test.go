@@ -18,6 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/batchfile/batchfiletest"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
@@ -106,9 +107,9 @@ func (a *alliance) loadModels(
 		require.NoError(a.t, err)
 		if info.Kind == protocol.ArtifactGenerator {
 			generatorID = info.ID
-			source, err = generator.Load(tableSchema, artifact.Model)
+			source, err = kind.LoadGenerator(tableSchema, artifact.Model)
 		} else {
-			reference, err = screen.LoadReference(tableSchema, artifact.Model)
+			reference, err = kind.LoadReference(tableSchema, artifact.Model)
 		}
 		require.NoError(a.t, err)
 	}

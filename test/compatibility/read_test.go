@@ -21,8 +21,8 @@ import (
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/defense/aggregate"
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -191,7 +191,7 @@ func TestStoredReferencesPassTheStoredGenerators(t *testing.T) {
 		for table := range rowCounts {
 			_, source, reference := a.loadModels(table)
 			rows := source.Sample([32]byte{}, 1000)
-			checks := screen.ListReferenceChecks(rows.Schema)
+			checks := kind.ListReferenceChecks(rows.Schema)
 			score, checkIndex := reference.Measure(rows).ComputeScore(check.CalibrateThresholds(checks, nil, 0))
 			require.LessOrEqual(t, score, 1.0, "%s: %s", table, checks[checkIndex].Name)
 		}

@@ -12,8 +12,8 @@ import (
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -37,8 +37,8 @@ func TestStoredAllianceGetsTheLatestClusterVersionAndChecks(t *testing.T) {
 			require.Equal(t, protocol.LatestClusterVersion, directory.ClusterVersion)
 			for _, table := range directory.Tables {
 				parsed := schema.MustParse(table.Schema)
-				require.Equal(t, screen.ListReferenceChecks(parsed), table.ReferenceChecks)
-				require.Equal(t, screen.ListInspectionChecks(parsed), table.InspectionChecks)
+				require.Equal(t, kind.ListReferenceChecks(parsed), table.ReferenceChecks)
+				require.Equal(t, kind.ListInspectionChecks(parsed), table.InspectionChecks)
 			}
 		})
 	})

@@ -6,12 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dp"
-	"cirrus.example/cirrus/internal/privacy/generator"
 )
 
 func computeFloorScore(statistics check.Statistics, checks []check.Check) float64 {
@@ -33,11 +32,11 @@ func TestRangeBackdoorPassesInspectionAndFailsAValidator(t *testing.T) {
 	}
 	compactScans := simulator.ScanSchema().ResolveEncoding(schema.EncodingCompact)
 	for _, tableSchema := range []*schema.Schema{simulator.LabSchema(), simulator.ScanSchema(), compactScans} {
-		source, err := generator.Fit(simulator.Simulate(tableSchema, 1, 57, 50_000), newAccountant())
+		source, err := kind.FitGenerator(simulator.Simulate(tableSchema, 1, 57, 50_000), newAccountant())
 		require.NoError(t, err)
-		reference, err := screen.FitReference(simulator.Simulate(tableSchema, 2, 1, 20_000), newAccountant())
+		reference, err := kind.FitReference(simulator.Simulate(tableSchema, 2, 1, 20_000), newAccountant())
 		require.NoError(t, err)
-		inspector := screen.NewInspector(tableSchema)
+		inspector := kind.NewInspector(tableSchema)
 		var maxValidatorScore float64
 		for seed := range byte(4) {
 			rows := source.Sample([32]byte{seed}, 20_000)
@@ -47,11 +46,11 @@ func TestRangeBackdoorPassesInspectionAndFailsAValidator(t *testing.T) {
 			inspector.Commit(rows, inspection, nil)
 			require.Less(
 				t,
-				computeFloorScore(inspection, screen.ListInspectionChecks(tableSchema)),
+				computeFloorScore(inspection, kind.ListInspectionChecks(tableSchema)),
 				1.0,
 				tableSchema.Name,
 			)
-			score := computeFloorScore(reference.Measure(rows), screen.ListReferenceChecks(tableSchema))
+			score := computeFloorScore(reference.Measure(rows), kind.ListReferenceChecks(tableSchema))
 			maxValidatorScore = max(maxValidatorScore, score)
 		}
 		require.Greater(t, maxValidatorScore, 1.0, tableSchema.Name)

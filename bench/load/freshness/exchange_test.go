@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage"
@@ -50,7 +51,7 @@ func startExchange(b *testing.B, tableSchema *schema.Schema, siteCount int) *exc
 		}
 		encoded, err := cache.LoadModel(key)
 		if err == nil {
-			e.generators[index], err = generator.Load(tableSchema, encoded)
+			e.generators[index], err = kind.LoadGenerator(tableSchema, encoded)
 		}
 		return err
 	}))

@@ -15,12 +15,11 @@ import (
 	"cirrus.example/cirrus/internal"
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/base/durable"
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dp"
-	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -87,9 +86,9 @@ func fitModel(key Key, seed uint64, patientCount int) ([]byte, error) {
 	data := simulator.Simulate(key.Schema, seed, key.SiteIndex, patientCount)
 	var model interface{ Marshal() []byte }
 	if key.Kind == protocol.ArtifactReference {
-		model, err = screen.FitReference(data, accountant)
+		model, err = kind.FitReference(data, accountant)
 	} else {
-		model, err = generator.Fit(data, accountant)
+		model, err = kind.FitGenerator(data, accountant)
 	}
 	if err != nil {
 		return nil, err

@@ -12,8 +12,8 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/coordinator/panel"
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -49,7 +49,7 @@ func prepareTable(l *ledgertest.Ledger) (policy *protocol.Policy) {
 	labs := simulator.LabSchema()
 	ledgertest.MustExecute(l, ledgertest.Operator, ledger.AddTable{
 		Name: TableName, Schema: strings.Replace(labs.Document(), labs.Name, TableName, 1),
-		ReferenceChecks: screen.ListReferenceChecks(labs), InspectionChecks: screen.ListInspectionChecks(labs),
+		ReferenceChecks: kind.ListReferenceChecks(labs), InspectionChecks: kind.ListInspectionChecks(labs),
 	})
 	var sites []string
 	for len(sites) <= max(minScoreCount, 2*ledger.GetDirectory(l).ColluderCount+1) {

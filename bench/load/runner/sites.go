@@ -20,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
@@ -183,7 +184,7 @@ func (s *site) installTable(cache *models.Cache, key models.Key, generatorCount 
 		if err != nil {
 			return nil, err
 		}
-		return generator.Load(key.Schema, artifact.Model)
+		return kind.LoadGenerator(key.Schema, artifact.Model)
 	})
 	return err
 }

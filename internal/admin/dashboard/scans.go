@@ -67,7 +67,7 @@ func (d *Dashboard) pollSamples(ctx context.Context) {
 // readSample returns nil for a table that holds no scans or has no unrecalled batch.
 func readSample(ctx context.Context, pool *client.Client, table string, number int64) (*scanSample, error) {
 	tableSchema, err := pool.GetSchema(ctx, table)
-	if err != nil || tableSchema.Kind != schema.KindScan {
+	if err != nil || !tableSchema.HasImages() {
 		return nil, err
 	}
 	entry, err := findNewestBatch(ctx, pool, table, number)

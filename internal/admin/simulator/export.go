@@ -27,7 +27,7 @@ type Extract struct {
 // SelectWriter returns the function that writes the extract in the format of a file extension.
 func (e Extract) SelectWriter(extension string) (func(io.Writer) error, error) {
 	write := writeParquet
-	switch isScan := e.Schema.Kind == schema.KindScan; {
+	switch isScan := e.Schema.HasImages(); {
 	case extension == ".csv" && !isScan:
 		write = writeCSV
 	case extension == ".npz" && isScan:

@@ -6,7 +6,7 @@ import (
 	"cirrus.example/cirrus/internal/format/codec"
 )
 
-// FitVersion identifies the algorithms of Fit. Raise it in each release that changes one of them:
+// FitVersion identifies the algorithms of kind.FitView. Raise it in each release that changes one of them:
 // storage nodes then refit every model with a lower value. See journal/consensus-refits.md.
 const FitVersion = 5
 

@@ -124,7 +124,7 @@ func sliceColumns(tableSchema *schema.Schema, rowCount int, encoded []byte) *Bat
 	return &Batch{Schema: tableSchema, RowCount: rowCount, Columns: columns, encoded: encoded}
 }
 
-// ValidateCodes checks that every code is on its column's grid and that no label is missing.
+// ValidateCodes checks that every code is on its column's grid and that no outcome is missing.
 func (b *Batch) ValidateCodes() error {
 	for index, codes := range b.Columns {
 		column := &b.Schema.Columns[index]
@@ -132,7 +132,7 @@ func (b *Batch) ValidateCodes() error {
 			continue
 		}
 		maxCode := column.MissingCode()
-		if index == b.Schema.LabelIndex() {
+		if b.Schema.IsOutcome(index) {
 			maxCode--
 		}
 		if maxCode == math.MaxUint8 {

@@ -78,7 +78,7 @@ func readRowGroup(tableSchema *schema.Schema, file []byte) (*format.RowGroup, er
 	}
 	rowGroup := &footer.RowGroups[0]
 	if rowGroup.NumRows < 1 || rowGroup.NumRows > maxRowsPerByte*int64(len(file)) ||
-		(tableSchema.Kind == schema.KindScan && rowGroup.NumRows*int64(imaging.RecordSize) > int64(len(file))) {
+		(tableSchema.HasImages() && rowGroup.NumRows*int64(imaging.RecordSize) > int64(len(file))) {
 		return nil, fmt.Errorf("a file of %d bytes cannot hold %d rows", len(file), rowGroup.NumRows)
 	}
 	return rowGroup, nil

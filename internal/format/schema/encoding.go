@@ -19,13 +19,13 @@ const (
 
 // HasCompactImages reports whether the schema names EncodingCompact.
 func (s *Schema) HasCompactImages() bool {
-	return s.Kind == KindScan && s.Columns[s.ImageIndex()].Encoding == EncodingCompact
+	return s.HasImages() && s.Columns[s.ImageIndex()].Encoding == EncodingCompact
 }
 
 // CheckRegisteredSize refuses a schema whose registered document could exceed the limit of Parse.
 func (s *Schema) CheckRegisteredSize() error {
 	size := len(s.document)
-	if s.Kind == KindScan && s.Columns[s.ImageIndex()].Encoding == "" {
+	if s.HasImages() && s.Columns[s.ImageIndex()].Encoding == "" {
 		size += len(`,"encoding":"` + EncodingCompact + `"`)
 	}
 	if size > maxDocumentSize {
@@ -38,7 +38,7 @@ func (s *Schema) CheckRegisteredSize() error {
 // and without the name of a raw one, so that a raw table has the same digest in every release.
 // The schema must pass CheckRegisteredSize.
 func (s *Schema) ResolveEncoding(defaultEncoding Encoding) *Schema {
-	if s.Kind != KindScan {
+	if !s.HasImages() {
 		return s
 	}
 	resolved := *s

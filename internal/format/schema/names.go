@@ -15,14 +15,16 @@ func (s *Schema) CheckNewNames() error {
 }
 
 // CheckColumnCase refuses column names that differ only in case. If hasProbabilities is set, they include
-// ProbabilitiesColumn.
+// the predictions of the outcomes.
 func (s *Schema) CheckColumnCase(hasProbabilities bool) error {
 	var names []string
 	for _, column := range s.Columns {
 		names = append(names, column.Name)
 	}
 	if hasProbabilities {
-		names = append(names, ProbabilitiesColumn)
+		for _, outcome := range s.outcomes {
+			names = append(names, outcome.PredictionName)
+		}
 	}
 	for index, name := range names {
 		for _, earlier := range names[:index] {

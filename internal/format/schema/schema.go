@@ -48,6 +48,7 @@ type Schema struct {
 	TableEncoding Encoding `json:"-" yaml:"encoding"`
 
 	labelIndex int
+	outcomes   []Outcome
 	document   []byte
 	digest     digest.Digest
 }
@@ -84,7 +85,7 @@ func (s *Schema) checkDocument() error {
 	return nil
 }
 
-// Parse decodes and validates a YAML or JSON schema.
+// Parse decodes a YAML or JSON schema, and validates what all kinds share. Programs call kind.ParseSchema.
 func Parse(document []byte) (*Schema, error) {
 	if len(document) > maxDocumentSize {
 		return nil, fmt.Errorf("schema has %d bytes; the limit is %d", len(document), maxDocumentSize)
@@ -116,8 +117,6 @@ func (s *Schema) validateHeader() error {
 	switch {
 	case !namePattern.MatchString(s.Name):
 		return fmt.Errorf("name %q must match %s", s.Name, namePattern)
-	case s.Kind != KindTable && s.Kind != KindScan:
-		return fmt.Errorf("kind is %q; expected %q or %q", s.Kind, KindTable, KindScan)
 	case s.OneRowPerPatient == (s.PatientID != ""):
 		return errors.New("set either patient_id with max_rows_per_patient, or one_row_per_patient: true")
 	case s.OneRowPerPatient && s.MaxRowsPerPatient != 0 && s.MaxRowsPerPatient != 1:
@@ -147,7 +146,7 @@ func (s *Schema) initializeColumns() error {
 		}
 	}
 	s.labelIndex = s.FindColumn(s.Label)
-	switch hasImage := s.ImageIndex() >= 0; {
+	switch {
 	case s.labelIndex < 0:
 		return fmt.Errorf("label %q must name a category column, but no column has that name", s.Label)
 	case len(s.Columns[s.labelIndex].Values) < 2:
@@ -158,11 +157,8 @@ func (s *Schema) initializeColumns() error {
 			label.Type,
 			len(label.Values),
 		)
-	case s.Kind == KindScan && (!hasImage || len(s.Columns) != 2):
-		return errors.New("kind scan requires exactly one image column and the label")
-	case s.Kind == KindTable && hasImage:
-		return errors.New("an image column requires kind scan")
 	}
+	s.outcomes = []Outcome{{s.labelIndex, &s.Columns[s.labelIndex], ProbabilitiesColumn}}
 	return nil
 }
 
@@ -178,6 +174,9 @@ func (s *Schema) LabelIndex() int { return s.labelIndex }
 func (s *Schema) ImageIndex() int {
 	return slices.IndexFunc(s.Columns, func(c Column) bool { return c.Type == TypeImage })
 }
+
+// HasImages reports whether a column has TypeImage.
+func (s *Schema) HasImages() bool { return s.ImageIndex() >= 0 }
 
 // ClassCount returns the number of label values.
 func (s *Schema) ClassCount() int { return len(s.Columns[s.labelIndex].Values) }

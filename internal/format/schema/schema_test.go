@@ -34,8 +34,6 @@ func TestDigestIdentifiesTheSchemaAndNotItsFormatting(t *testing.T) {
 func TestParseNamesTheCauseOfAnInvalidSchema(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expected string }{
 		{"name: labs", "name: ../labs", "must match"},
-		{"kind: table", "kind: graph", `kind is "graph"`},
-		{"kind: table", "kind: scan", "exactly one image column"},
 		{"patient_id: patient_id", "", "set either patient_id"},
 		{"patient_id: patient_id", "one_row_per_patient: true", "max_rows_per_patient is 4"},
 		{"patient_id: patient_id", "patient_id: age", "never published"},

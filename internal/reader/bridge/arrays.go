@@ -31,7 +31,7 @@ func (h *handler) readArrays(ctx context.Context, view *client.View, batch clien
 		return nil, err
 	}
 	h.buffer = appendLabels(h.buffer[:0], view.Schema, rows)
-	if view.Schema.Kind == schema.KindScan {
+	if view.Schema.HasImages() {
 		return [][]byte{h.buffer, rows.Columns[view.Schema.ImageIndex()]}, nil
 	}
 	columnIndexes := make([]int, len(r.Features))

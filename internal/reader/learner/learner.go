@@ -55,7 +55,7 @@ func Train(tableSchema *schema.Schema, sets []Examples, seed uint64) (*Model, er
 	if len(nonemptySets) == 0 {
 		return nil, fmt.Errorf("table %q has no rows to train on", tableSchema.Name)
 	}
-	if tableSchema.Kind == schema.KindTable && tableSchema.ClassCount() <= maxLogisticClassCount {
+	if !tableSchema.HasImages() && tableSchema.ClassCount() <= maxLogisticClassCount {
 		return &Model{tableSchema, trainLogistic(tableSchema, nonemptySets, seed)}, nil
 	}
 	return &Model{tableSchema, trainPerceptron(tableSchema, nonemptySets, seed)}, nil

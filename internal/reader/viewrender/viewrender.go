@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -67,7 +68,7 @@ func (r *Renderer) LoadModel(
 		if err != nil {
 			return nil, err
 		}
-		model, err := aggregate.Load(tableSchema, file)
+		model, err := kind.LoadModel(tableSchema, file)
 		if err != nil {
 			err = fmt.Errorf("%w: %w", ErrUnknownModel, err)
 		}

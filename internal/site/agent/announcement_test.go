@@ -10,6 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/test/knownissue"
@@ -20,7 +21,7 @@ func TestActiveArtifactIsMaintainedUntilItsReplacementIsAnnounced(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		site, err := state.Create(t.TempDir(), state.GetDefaultCap())
 		require.NoError(t, err)
-		references := newModelCache(t.Context(), nil, protocol.ArtifactReference, screen.LoadReference)
+		references := newModelCache(t.Context(), nil, protocol.ArtifactReference, kind.LoadReference)
 		createReference := func() digest.Digest {
 			artifact := createEmptyArtifact(t, site, protocol.ArtifactReference, smallCost)
 			references.models.Add(artifact.ID, &chargedModel[screen.Reference]{ArtifactInfo: artifact})

@@ -11,6 +11,7 @@ import (
 
 	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
 )
@@ -30,7 +31,7 @@ func TestCorruptHeaderActivatesNoReplacedArtifact(t *testing.T) {
 				require.NoError(t, os.WriteFile(path, []byte{0}, 0o600))
 				intact := artifacts[1-corruptIndex]
 				registry := &chargeRegistry{site: site}
-				references := newModelCache(t.Context(), registry, protocol.ArtifactReference, screen.LoadReference)
+				references := newModelCache(t.Context(), registry, protocol.ArtifactReference, kind.LoadReference)
 				references.models.Add(intact.ID, &chargedModel[screen.Reference]{ArtifactInfo: intact})
 
 				ctx, cancel := context.WithCancel(t.Context())

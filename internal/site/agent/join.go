@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
@@ -59,7 +59,7 @@ func JoinAlliance(ctx context.Context, directory string, invitation pki.Invitati
 func saveSchemas(site *state.Site, siteName string, directory *protocol.Directory) error {
 	var failures []error
 	for _, table := range directory.Tables {
-		registered, err := schema.Parse([]byte(table.Schema))
+		registered, err := kind.ParseSchema([]byte(table.Schema))
 		if err != nil {
 			failures = append(failures, err)
 			continue

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -35,7 +35,7 @@ func TestUnreadableReferenceIsOverBudgetOnlyIfACapPreventsItsFirstUse(t *testing
 				os.Remove(filepath.Join(registry.site.Directory(), "artifacts", artifact.ID.String()+".header")),
 			)
 
-			references := newModelCache(t.Context(), registry, protocol.ArtifactReference, screen.LoadReference)
+			references := newModelCache(t.Context(), registry, protocol.ArtifactReference, kind.LoadReference)
 			progress := &activation{artifact: artifact}
 			(&session{validator: &validator{references: references}}).advanceActivation(t.Context(), artifact, progress)
 			require.Equal(t, test.expected, progress.code)

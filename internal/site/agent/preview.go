@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -63,7 +64,7 @@ func (s *session) previewBatch(ctx context.Context, request PreviewRequest) ([]C
 	if err != nil {
 		return nil, err
 	}
-	statistics := slices.Concat(screen.NewInspector(source.schema).Inspect(rows), reference.model.Measure(rows))
+	statistics := slices.Concat(kind.NewInspector(source.schema).Inspect(rows), reference.model.Measure(rows))
 	checks := slices.Concat(table.InspectionChecks, table.ReferenceChecks)
 	if err := statistics.Validate(checks); err != nil {
 		return nil, err

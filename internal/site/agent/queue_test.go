@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
@@ -37,7 +38,7 @@ var (
 )
 
 func newTestPublisher(t *testing.T, exchange publishExchange, sampled chan<- struct{}) *publisher {
-	generators := newModelCache(t.Context(), nil, protocol.ArtifactGenerator, generator.Load)
+	generators := newModelCache(t.Context(), nil, protocol.ArtifactGenerator, kind.LoadGenerator)
 	generators.models.Add(testGenerator.ID, &chargedModel[generator.Generator]{
 		ArtifactInfo: testGenerator, schema: testSchema, model: countingGenerator{sampled: sampled},
 	})

@@ -8,8 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"cirrus.example/cirrus/internal/defense/screen"
-	"cirrus.example/cirrus/internal/privacy/generator"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
@@ -44,11 +43,11 @@ func startSession(
 	s.ctx, s.cancel = client.Guard.BindContext(ctx)
 	s.publisher = &publisher{
 		exchange:   client,
-		generators: newModelCache(s.ctx, s.charges, protocol.ArtifactGenerator, generator.Load),
+		generators: newModelCache(s.ctx, s.charges, protocol.ArtifactGenerator, kind.LoadGenerator),
 	}
 	s.validator = &validator{
 		exchange:   client,
-		references: newModelCache(s.ctx, s.charges, protocol.ArtifactReference, screen.LoadReference),
+		references: newModelCache(s.ctx, s.charges, protocol.ArtifactReference, kind.LoadReference),
 		memory:     semaphore.NewWeighted(memoryLimit),
 		cores:      semaphore.NewWeighted(int64(max(1, options.ValidatorCoreCount))),
 	}

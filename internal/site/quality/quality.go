@@ -33,7 +33,7 @@ type page struct {
 // ChooseSampleRowCount returns the size of the sample for RenderReport. A table's is large, so that
 // a rare label has enough rows to train on.
 func ChooseSampleRowCount(tableSchema *schema.Schema) int {
-	if tableSchema.Kind == schema.KindScan {
+	if tableSchema.HasImages() {
 		return batch.DefaultRowCount
 	}
 	return batch.MaxRowCount
@@ -59,7 +59,7 @@ func RenderReport(
 			content.Worst = view
 		}
 	}
-	if data.Schema.Kind == schema.KindScan {
+	if data.Schema.HasImages() {
 		content.Classes = compareScans(data, sample)
 	} else {
 		content.LabelPairs, content.OtherPairs = compareCorrelations(data.Schema, data.Columns, sample.Columns)

@@ -46,7 +46,7 @@ func judgeGenerator(data *dataset.Dataset, sample *batch.Batch, content *page) V
 	v.judgeInput(content.Input)
 	v.judgeLabelSignal(data, sample)
 	v.judgeClassPresence(data, sample)
-	if data.Schema.Kind == schema.KindScan {
+	if data.Schema.HasImages() {
 		v.judgeScans(data, sample)
 	} else {
 		v.judgeColumns(content)

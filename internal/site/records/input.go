@@ -58,7 +58,7 @@ func (in *input) getMainOptions(required []string) source.Options {
 		Separator: mapping.Separator, HasRowNames: mapping.HasRowNames, HasDecimalComma: mapping.Decimal == ",",
 		TableLogs: in.tableLogs,
 	}
-	if tableSchema := in.schema; tableSchema.Kind == schema.KindScan {
+	if tableSchema := in.schema; tableSchema.HasImages() {
 		options.ImageField = mapping.Columns[tableSchema.Columns[tableSchema.ImageIndex()].Name].Source
 		options.LabelField = mapping.Columns[tableSchema.Label].Source
 		options.ClassNames = tableSchema.Columns[tableSchema.LabelIndex()].Values

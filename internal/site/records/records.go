@@ -178,7 +178,7 @@ const maxQueuedCellBytes = 128 << 20
 func collectRows(encoder *blockEncoder, rows *collector) error {
 	rowLimit := maxRowCount
 	declaredRowCount := encoder.files[0].RowCount
-	if encoder.schema.Kind == schema.KindScan {
+	if encoder.schema.HasImages() {
 		rowLimit = maxScanCount
 	}
 	if encoder.mapping.isGrouped() {
@@ -195,7 +195,7 @@ func collectRows(encoder *blockEncoder, rows *collector) error {
 		defer close(queue)
 		return encoder.readBlocks(func(decode func() *source.Block) error {
 			var size int64
-			if encoder.schema.Kind == schema.KindScan && encoder.files[0].Format == source.FormatParquet {
+			if encoder.schema.HasImages() && encoder.files[0].Format == source.FormatParquet {
 				decode = sync.OnceValue(decode) // The block's images are already in memory.
 				size = min(decode().CountTextBytes(), maxQueuedCellBytes)
 			}

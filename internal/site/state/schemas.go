@@ -10,6 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 )
 
 const schemaSuffix = ".schema"
@@ -43,7 +44,7 @@ func (s *Site) LoadSchema(table string) (*schema.Schema, error) {
 	if err != nil {
 		return nil, err
 	}
-	return schema.Parse([]byte(document))
+	return kind.ParseSchema([]byte(document))
 }
 
 // ListTables returns the names of the tables whose schemas are cached.

@@ -6,9 +6,9 @@ import (
 	"fmt"
 
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
-	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/site/quality"
 	"cirrus.example/cirrus/internal/site/records"
 	"cirrus.example/cirrus/internal/site/state"
@@ -26,7 +26,7 @@ func SaveQualityReport(
 	if err != nil {
 		return "", quality.Verdict{}, err
 	}
-	model, err := generator.Load(data.Schema, artifact.Model)
+	model, err := kind.LoadGenerator(data.Schema, artifact.Model)
 	if err != nil {
 		return "", quality.Verdict{}, err
 	}

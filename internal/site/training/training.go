@@ -7,12 +7,11 @@ import (
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
-	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
 )
@@ -85,20 +84,20 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 }
 
 func fitModel(
-	kind protocol.ArtifactKind,
+	artifactKind protocol.ArtifactKind,
 	data *dataset.Dataset,
 	isHeldOut []bool,
 	accountant *dp.Accountant,
 ) (_ []byte, err error) {
 	var model interface{ Marshal() []byte }
-	if kind == protocol.ArtifactReference {
-		model, err = screen.FitReference(data.CopyRows(isHeldOut), accountant)
+	if artifactKind == protocol.ArtifactReference {
+		model, err = kind.FitReference(data.CopyRows(isHeldOut), accountant)
 	} else {
 		isTraining := make([]bool, len(isHeldOut))
 		for row := range isTraining {
 			isTraining[row] = !isHeldOut[row]
 		}
-		model, err = generator.Fit(data.CopyRows(isTraining), accountant)
+		model, err = kind.FitGenerator(data.CopyRows(isTraining), accountant)
 	}
 	if err != nil {
 		return nil, err

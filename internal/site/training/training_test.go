@@ -9,11 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dataset"
-	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/site/state"
 )
 
@@ -89,12 +88,12 @@ func TestTrainChargesAndKeepsHeldOutPatientsFromTheGenerator(t *testing.T) {
 
 	stored, err := site.LoadArtifact(artifacts[0].ID)
 	require.NoError(t, err)
-	model, err := generator.Load(data.Schema, stored.Model)
+	model, err := kind.LoadGenerator(data.Schema, stored.Model)
 	require.NoError(t, err)
 	require.Less(t, bytes.Count(model.Sample([32]byte{}, 1000).Columns[0], []byte{1}), 50)
 	stored, err = site.LoadArtifact(artifacts[1].ID)
 	require.NoError(t, err)
-	_, err = screen.LoadReference(data.Schema, stored.Model)
+	_, err = kind.LoadReference(data.Schema, stored.Model)
 	require.NoError(t, err)
 
 	_, err = Train(site, data, Options{cost, cost})

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/fitter/worker"
@@ -36,7 +37,7 @@ func (f *Fitter) publishModel(ctx context.Context, selected selection) error {
 }
 
 // runFit abandons a fit that the ledger would refuse. Its finished votes stay in the cache.
-func (f *Fitter) runFit(ctx context.Context, selected selection) (*worker.Result, error) {
+func (f *Fitter) runFit(ctx context.Context, selected selection) (*aggregate.Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -79,9 +80,9 @@ func (f *Fitter) newJob(selected selection) *worker.Job {
 		CacheDirectory: filepath.Join(f.directory, "table-"+p.table.Name),
 	}
 	for index, generators := range selected.generators {
-		publisher := worker.Publisher{Site: p.publishers[index].site}
+		publisher := aggregate.Publisher{Site: p.publishers[index].site}
 		for _, generator := range generators {
-			source := worker.Generator{
+			source := aggregate.Generator{
 				ID:       generator.ID,
 				Epsilon:  generator.Cost.Epsilon(),
 				RowCount: countRows(generator.Batches),
@@ -96,7 +97,7 @@ func (f *Fitter) newJob(selected selection) *worker.Job {
 	return job
 }
 
-func newRegistration(selected selection, result *worker.Result) protocol.ModelRegistration {
+func newRegistration(selected selection, result *aggregate.Result) protocol.ModelRegistration {
 	p := selected.plan
 	registration := protocol.ModelRegistration{
 		Table: p.table.Name, ColluderCount: p.membership.ColluderCount, PreviousModelIndex: p.previous.Index,

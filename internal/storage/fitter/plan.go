@@ -4,10 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/defense/aggregate/table"
-	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/format/budget"
-	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -70,7 +69,7 @@ func newModelSources(sources, recalls []*protocol.Entry) modelSources {
 func newPlan(
 	directory *protocol.Directory,
 	registered *protocol.Table,
-	kind schema.Kind,
+	defense kind.Defense,
 	h *tableHistory,
 	sources modelSources,
 ) *plan {
@@ -89,7 +88,7 @@ func newPlan(
 		isPublisher := len(generators) > 0 && !member.IsSuspended && p.membership.HasMember(member.Name)
 		firstSourceIndex, isCovered := sources.firstIndexes[member.Name]
 		if isPublisher {
-			p.publishers = append(p.publishers, planPublisher(member.Name, kind, generators, sources.indexes))
+			p.publishers = append(p.publishers, planPublisher(member.Name, defense, generators, sources.indexes))
 		}
 		if isPublisher && !isCovered {
 			p.publisherChangeIndex = min(p.publisherChangeIndex, generators[0].Batches[0].Index)
@@ -102,7 +101,7 @@ func newPlan(
 
 func planPublisher(
 	site string,
-	kind schema.Kind,
+	defense kind.Defense,
 	generators []*generatorHistory,
 	sourceIndexes map[int64]bool,
 ) publisherPlan {
@@ -111,7 +110,7 @@ func planPublisher(
 	for index, generator := range generators {
 		costs[index] = generator.Cost
 	}
-	selectedIndexes := table.SelectGenerators(costs)
+	selectedIndexes := aggregate.SelectGenerators(costs)
 	for index, generator := range generators {
 		voted := *generator
 		voted.Batches = slices.DeleteFunc(
@@ -130,8 +129,8 @@ func planPublisher(
 			continue
 		}
 		available := *generator
-		available.Batches = selectBatches(kind, generator.Batches)
-		if hasVote && !needsNewVote(kind, countRows(voted.Batches), countRows(available.Batches)) {
+		available.Batches = selectBatches(defense, generator.Batches)
+		if hasVote && !defense.NeedsNewVote(countRows(voted.Batches), countRows(available.Batches)) {
 			p.target = append(p.target, voted)
 			continue
 		}
@@ -143,11 +142,8 @@ func planPublisher(
 
 // selectBatches returns the first batches that hold the rows of a vote. Later samples of the same
 // generator add nothing, so they cause no refit.
-func selectBatches(kind schema.Kind, batches []batchRecord) []batchRecord {
-	missingRowCount := table.MaxVoteRowCount
-	if kind == schema.KindScan {
-		missingRowCount = batch.DefaultRowCount
-	}
+func selectBatches(defense kind.Defense, batches []batchRecord) []batchRecord {
+	missingRowCount := defense.GetVoteRowCount()
 	for index, b := range batches {
 		missingRowCount -= b.RowCount
 		if missingRowCount <= 0 {
@@ -155,13 +151,6 @@ func selectBatches(kind schema.Kind, batches []batchRecord) []batchRecord {
 		}
 	}
 	return batches
-}
-
-func needsNewVote(kind schema.Kind, votedRowCount, availableRowCount int) bool {
-	if kind == schema.KindScan {
-		return votedRowCount < availableRowCount
-	}
-	return table.NeedsNewVote(votedRowCount, availableRowCount)
 }
 
 func (p *plan) hasEnoughPublishers() bool {

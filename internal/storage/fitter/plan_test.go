@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
-	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind/tabular"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage/fitter/worker"
 )
 
 // testPool drives a history and a schedule as a maintainer does, with a simulated clock.
@@ -71,7 +71,7 @@ func (p *testPool) getPlan() *plan {
 			sources = append(sources, p.entries[index])
 		}
 	}
-	return newPlan(p.directory, &protocol.Table{Name: "labs"}, schema.KindTable, h, newModelSources(sources, p.entries))
+	return newPlan(p.directory, &protocol.Table{Name: "labs"}, tabular.Kind{}, h, newModelSources(sources, p.entries))
 }
 
 // fitIfDue returns the sources of the model that is registered after delay, or nil.
@@ -82,7 +82,7 @@ func (p *testPool) fitIfDue(delay time.Duration) []int64 {
 		return nil
 	}
 	p.schedule.recordFit(selected, p.now, p.now)
-	indexes := newRegistration(selected, new(worker.Result)).SourceIndexes
+	indexes := newRegistration(selected, new(aggregate.Result)).SourceIndexes
 	p.appendEntry(
 		protocol.Entry{Kind: protocol.EntryModel, SourceIndexes: indexes, ColluderCount: p.directory.ColluderCount},
 	)

@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/poollog"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/catalog"
 	"cirrus.example/cirrus/internal/storage/fitter/checkedfile"
@@ -185,7 +186,7 @@ func (p *planner) computePlans(store kv.Reader) (*plans, error) {
 		if err != nil {
 			return nil, err
 		}
-		next.tables[registered.Name] = newPlan(snapshot.Directory, registered, tableSchema.Kind, h, sources)
+		next.tables[registered.Name] = newPlan(snapshot.Directory, registered, kind.Get(tableSchema), h, sources)
 	}
 	return next, nil
 }

@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -163,12 +164,12 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 				"publish again in 24 hours, or ask the alliance operator for 'cirrus alliance suspend --lift'",
 			manifest.Site, maxInspectorCount, manifest.Table)}
 	} else if inspector == nil {
-		inspector = screen.NewInspector(rows.Schema)
+		inspector = kind.NewInspector(rows.Schema)
 	}
 
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never fails.
-	statistics, summary := screen.InspectAndSummarize(inspector, rows, seed)
+	statistics, summary := kind.InspectAndSummarize(inspector, rows, seed)
 	commit := func(thresholds []float64) {
 		// The ledger fails no calibration batch, so one could otherwise consume a failed window.
 		if manifest.IsCalibration {
@@ -200,7 +201,7 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 // failed, the result is nil, because the new generator would be blocked for another's rows.
 func (s *siteInspections) assignInspector(tableSchema *schema.Schema) screen.Inspector {
 	if s.newInspectors.Allow() {
-		s.newestInspector = screen.NewInspector(tableSchema)
+		s.newestInspector = kind.NewInspector(tableSchema)
 		s.hasNewestFailed = false
 	}
 	if s.hasNewestFailed {

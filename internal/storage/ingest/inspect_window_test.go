@@ -12,11 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/test/knownissue"
 )
@@ -43,7 +43,7 @@ type windowFixture struct {
 
 func newWindowFixture(t *testing.T) *windowFixture {
 	f := &windowFixture{T: t, cache: newInspectionCache(fetchUnliftedSite)}
-	f.table.InspectionChecks = screen.ListInspectionChecks(windowSchema)
+	f.table.InspectionChecks = kind.ListInspectionChecks(windowSchema)
 	f.table.CalibrateThresholds(nil, nil, 0)
 	return f
 }

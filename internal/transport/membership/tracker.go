@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -111,7 +112,7 @@ func newSnapshot(directory *protocol.Directory, lostDecisions []protocol.LostDec
 	}
 	for _, table := range directory.Tables {
 		snapshot.schemas[table.Name] = sync.OnceValues(
-			func() (*schema.Schema, error) { return schema.Parse([]byte(table.Schema)) },
+			func() (*schema.Schema, error) { return kind.ParseSchema([]byte(table.Schema)) },
 		)
 	}
 	return snapshot

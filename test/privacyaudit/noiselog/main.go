@@ -8,12 +8,11 @@ import (
 	"os"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
-	"cirrus.example/cirrus/internal/privacy/generator"
 )
 
 func main() {
@@ -46,9 +45,9 @@ func printNoiseLog(data *dataset.Dataset, cost budget.Budget, artifact string) e
 		return err
 	}
 	if artifact == "generator" {
-		_, err = generator.Fit(data, accountant)
+		_, err = kind.FitGenerator(data, accountant)
 	} else {
-		_, err = screen.FitReference(data, accountant)
+		_, err = kind.FitReference(data, accountant)
 	}
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
@@ -33,7 +34,7 @@ func simulateBackground(source *schema.Schema, patientCount, rowBound int) *data
 	for row := range simulated.RowCount() {
 		data.Patients = append(data.Patients, uint32(row))
 	}
-	data.Schema = must(schema.Parse(must(json.Marshal(definition))))
+	data.Schema = must(kind.ParseSchema(must(json.Marshal(definition))))
 	return data
 }
 
@@ -53,7 +54,7 @@ func addClass(data *dataset.Dataset) {
 	must(0, json.Unmarshal([]byte(data.Schema.Document()), &definition))
 	label := &definition.Columns[data.Schema.LabelIndex()]
 	label.Values = append(label.Values, "added")
-	data.Schema = must(schema.Parse(must(json.Marshal(definition))))
+	data.Schema = must(kind.ParseSchema(must(json.Marshal(definition))))
 	for row := 0; row < data.RowCount(); row += 5 {
 		data.Labels()[row] = byte(len(label.Values) - 1)
 	}

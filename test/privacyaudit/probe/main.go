@@ -11,12 +11,11 @@ import (
 	"os"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
-	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
-	"cirrus.example/cirrus/internal/privacy/generator"
 )
 
 const declaredEpsilon = 1
@@ -56,9 +55,9 @@ func (t target) fitArtifact(data *dataset.Dataset, accountant *dp.Accountant) ar
 		return fitLabelModel(data, accountant)
 	}
 	if t.isGenerator {
-		return must(generator.Fit(data, accountant))
+		return must(kind.FitGenerator(data, accountant))
 	}
-	return must(screen.FitReference(data, accountant))
+	return must(kind.FitReference(data, accountant))
 }
 
 func newAccountant(epsilon float64) *dp.Accountant {

@@ -17,7 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
 	"cirrus.example/cirrus/internal/privacy/dp"
-	generator "cirrus.example/cirrus/internal/privacy/generator/scan"
+	scangenerator "cirrus.example/cirrus/internal/privacy/generator/scan"
 	"cirrus.example/cirrus/test/knownissue"
 )
 
@@ -345,7 +345,7 @@ func TestHonestGeneratorsOfSmallSitesAreNotOutliers(t *testing.T) {
 		for site := range 6 {
 			accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000})
 			require.NoError(t, err)
-			fitted, err := generator.Fit(simulator.Simulate(simulator.ScanSchema(), seed, site, 5000), accountant)
+			fitted, err := scangenerator.Fit(simulator.Simulate(simulator.ScanSchema(), seed, site, 5000), accountant)
 			require.NoError(t, err)
 			publishers = append(publishers, []*batch.Batch{fitted.Sample([32]byte{}, 10_000)})
 		}

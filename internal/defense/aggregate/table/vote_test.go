@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/format/batch"
-	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
 )
 
@@ -79,16 +78,6 @@ func TestSecondClassMayBeTheCommonOne(t *testing.T) {
 		Fit(flagSchema, publishers, 1).PredictLabels(rows),
 		0.015,
 	)
-}
-
-func TestSelectGeneratorsKeepsTheNewestAndTheCostliest(t *testing.T) {
-	var costs []budget.Budget
-	for _, microEpsilon := range []int64{5, 1, 5, 9, 5, 1, 1, 1} {
-		costs = append(costs, budget.Budget{MicroEpsilon: microEpsilon})
-	}
-	require.Equal(t, []int{0, 2, 3, 5, 6, 7}, SelectGenerators(costs))
-	require.Equal(t, []int{0, 1, 2, 3}, SelectGenerators(costs[:4]))
-	require.Empty(t, SelectGenerators(nil))
 }
 
 func TestDefaultBatchesCauseThreeVotes(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/bench/attack/poison"
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/format/batch"
-	generator "cirrus.example/cirrus/internal/privacy/generator/scan"
+	scangenerator "cirrus.example/cirrus/internal/privacy/generator/scan"
 	"cirrus.example/cirrus/test/knownissue"
 )
 
@@ -44,7 +44,7 @@ func TestSwappedTexturesAreRejected(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 32)
 	reference, err := FitReference(drawTextures(1, 0.1, -4), newAccountant(t, 1e6))
 	require.NoError(t, err)
-	fitted, err := generator.Fit(drawTextures(2, 0.1, -4), newAccountant(t, 1e6))
+	fitted, err := scangenerator.Fit(drawTextures(2, 0.1, -4), newAccountant(t, 1e6))
 	require.NoError(t, err)
 	rows := fitted.Sample([32]byte{}, batch.DefaultRowCount)
 	mapCodes(rows.Labels(), func(label byte) byte { return label ^ label>>1 })
@@ -58,7 +58,10 @@ func TestHonestGeneratorsOfFewPatientsPass(t *testing.T) {
 	var failedChecks []string
 	// Privacy noise makes about half of these generators fail.
 	for site := 0; site < 60 && failedChecks == nil; site++ {
-		fitted, err := generator.Fit(simulator.Simulate(simulator.ScanSchema(), 1, site, 800), newAccountant(t, 1e6))
+		fitted, err := scangenerator.Fit(
+			simulator.Simulate(simulator.ScanSchema(), 1, site, 800),
+			newAccountant(t, 1e6),
+		)
 		require.NoError(t, err)
 		failedChecks = listFailedChecks(t, NewInspector(), reference, fitted.Sample([32]byte{}, 10_000))
 	}

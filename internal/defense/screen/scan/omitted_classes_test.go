@@ -10,14 +10,17 @@ import (
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/numeric/imaging"
-	generator "cirrus.example/cirrus/internal/privacy/generator/scan"
+	scangenerator "cirrus.example/cirrus/internal/privacy/generator/scan"
 )
 
 // fitLowNoiseModels returns a generator's rows and a reference. A seed does not fix the order in which a fit's
 // goroutines draw their noise, so a large epsilon keeps the verdicts from varying.
 func fitLowNoiseModels(t *testing.T) (*batch.Batch, *Reference) {
 	const microEpsilon = 50e6
-	fitted, err := generator.Fit(simulator.Simulate(simulator.ScanSchema(), 1, 0, 8000), newAccountant(t, microEpsilon))
+	fitted, err := scangenerator.Fit(
+		simulator.Simulate(simulator.ScanSchema(), 1, 0, 8000),
+		newAccountant(t, microEpsilon),
+	)
 	require.NoError(t, err)
 	return fitted.Sample([32]byte{}, 30_000), fitReference(t, simulator.ScanSchema(), 10_000, microEpsilon)
 }

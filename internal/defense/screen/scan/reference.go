@@ -76,9 +76,6 @@ func (p *referenceParameters) isKnown(label int) bool {
 // FitReference builds a reference from held-out patients, and spends all of accountant's
 // remaining budget. Whether it succeeds does not depend on the rows.
 func FitReference(data *dataset.Dataset, accountant *dp.Accountant) (*Reference, error) {
-	if data.Schema.Kind != schema.KindScan {
-		return nil, fmt.Errorf("table %q has kind %q; expected %q", data.Schema.Name, data.Schema.Kind, schema.KindScan)
-	}
 	accountant = accountant.Split("scan reference", accountant.RemainingShare())
 	classCount := data.Schema.ClassCount()
 	pixels := data.Pixels()
@@ -173,10 +170,10 @@ func LoadReference(tableSchema *schema.Schema, encoded []byte) (*Reference, erro
 		return nil, err
 	}
 	classCount := tableSchema.ClassCount()
-	if tableSchema.Kind != schema.KindScan || len(p.Counts) != classCount || len(p.ErrorCounts) != classCount ||
+	if !tableSchema.HasImages() || len(p.Counts) != classCount || len(p.ErrorCounts) != classCount ||
 		len(p.Means) != classCount*featureCount || len(p.Precision) != coarseFeatureCount*coarseFeatureCount {
-		return nil, fmt.Errorf("scan reference of %d classes does not fit table %q, of kind %q with %d classes",
-			len(p.Counts), tableSchema.Name, tableSchema.Kind, classCount)
+		return nil, fmt.Errorf("scan reference of %d classes does not fit table %q with %d classes",
+			len(p.Counts), tableSchema.Name, classCount)
 	}
 	return newReference(tableSchema, &p), nil
 }

@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	generator "cirrus.example/cirrus/internal/privacy/generator/scan"
+	scangenerator "cirrus.example/cirrus/internal/privacy/generator/scan"
 )
 
 const childrensHospital = 7
@@ -28,7 +29,10 @@ func newAccountant(t testing.TB, microEpsilon int64) *dp.Accountant {
 }
 
 func fitGenerator(t testing.TB, siteIndex int) *generator.Generator {
-	fitted, err := generator.Fit(simulator.Simulate(simulator.ScanSchema(), 1, siteIndex, 8000), newAccountant(t, 1e6))
+	fitted, err := scangenerator.Fit(
+		simulator.Simulate(simulator.ScanSchema(), 1, siteIndex, 8000),
+		newAccountant(t, 1e6),
+	)
 	require.NoError(t, err)
 	return fitted
 }

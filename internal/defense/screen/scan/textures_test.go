@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/privacy/dataset"
-	generator "cirrus.example/cirrus/internal/privacy/generator/scan"
+	scangenerator "cirrus.example/cirrus/internal/privacy/generator/scan"
 )
 
 // drawTextures returns flat images with white noise. Class 0 is smooth, and brightShare of it is
@@ -44,7 +44,7 @@ func TestHonestTexturesPassAndStampedOnesFail(t *testing.T) {
 	reference, err := FitReference(drawTextures(1, 0.1, -4), newAccountant(t, 1e6))
 	require.NoError(t, err)
 	for _, brightShare := range []float64{0.2, 0.45} {
-		fitted, err := generator.Fit(drawTextures(2, brightShare, 4), newAccountant(t, 1e6))
+		fitted, err := scangenerator.Fit(drawTextures(2, brightShare, 4), newAccountant(t, 1e6))
 		require.NoError(t, err)
 		rows := fitted.Sample([32]byte{}, batch.DefaultRowCount)
 		require.Empty(t, listFailedChecks(t, NewInspector(), reference, rows), "bright share %g", brightShare)

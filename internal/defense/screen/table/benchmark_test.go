@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/privacy/generator"
+	tablegenerator "cirrus.example/cirrus/internal/privacy/generator/table"
 )
 
 func newAccountant(t testing.TB, epsilon float64) *dp.Accountant {
@@ -22,8 +23,7 @@ func newAccountant(t testing.TB, epsilon float64) *dp.Accountant {
 }
 
 func fitGenerator(t testing.TB, data *dataset.Dataset, epsilon float64) generator.Generator {
-	fitted, err := generator.Fit(data, newAccountant(t, epsilon))
-	require.NoError(t, err)
+	fitted := tablegenerator.Fit(data, newAccountant(t, epsilon))
 	return fitted
 }
 

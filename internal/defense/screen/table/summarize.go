@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/codec"
@@ -86,7 +87,7 @@ func summarizeRows(rows *countedRows, search *subgroupSearch, seed [32]byte) []b
 		result.Classes = append(result.Classes, s.summarizeClass(rows, selected))
 	}
 	record := codec.Record[summary]{Name: summaryFormat.Name, Version: summaryFormat.Version, Body: result}
-	if encoded := codec.Marshal(record); len(encoded) <= MaxSummarySize {
+	if encoded := codec.Marshal(record); len(encoded) <= screen.MaxSummarySize {
 		return encoded
 	}
 	return nil

@@ -12,9 +12,6 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 )
 
-// MaxSummarySize bounds the output of Summarize, in bytes.
-const MaxSummarySize = 1 << 20
-
 var summaryFormat = codec.Format{Name: "table summary", Version: 1}
 
 // summary is what a validator needs to score a batch without its rows.

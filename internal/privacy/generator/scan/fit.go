@@ -1,14 +1,12 @@
 package scan
 
 import (
-	"fmt"
 	"math"
 	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
 	"cirrus.example/cirrus/internal/privacy/dataset"
@@ -51,9 +49,6 @@ const (
 // Fit trains a generator on data, and spends all of accountant's remaining budget. Whether it
 // succeeds does not depend on the rows.
 func Fit(data *dataset.Dataset, accountant *dp.Accountant) (*Generator, error) {
-	if data.Schema.Kind != schema.KindScan {
-		return nil, fmt.Errorf("table %q has kind %q; expected %q", data.Schema.Name, data.Schema.Kind, schema.KindScan)
-	}
 	classCount := data.Schema.ClassCount()
 	rowBound := data.Schema.RowBound()
 	classRows := moments.GroupRows(dp.SelectRows(data), data.Labels(), classCount)

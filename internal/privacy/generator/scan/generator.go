@@ -42,8 +42,8 @@ func Load(tableSchema *schema.Schema, encoded []byte) (*Generator, error) {
 	if err := format.Unmarshal(encoded, &components); err != nil {
 		return nil, err
 	}
-	if tableSchema.Kind != schema.KindScan {
-		return nil, fmt.Errorf("table %q has kind %q; expected %q", tableSchema.Name, tableSchema.Kind, schema.KindScan)
+	if !tableSchema.HasImages() {
+		return nil, fmt.Errorf("table %q has no image column", tableSchema.Name)
 	}
 	return newGenerator(tableSchema, components)
 }

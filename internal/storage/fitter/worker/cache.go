@@ -27,19 +27,19 @@ type cache struct {
 	usedNames sync.Map
 }
 
-func (c *cache) getPath(generator Generator) string {
+func (c *cache) getPath(generator aggregate.Generator) string {
 	name := digest.Sum(codec.Marshal([]any{aggregate.FitVersion, generator.FileDigests})).String()
 	c.usedNames.Store(name, true)
 	return filepath.Join(c.directory, name)
 }
 
-// load returns nil unless it has an intact entry.
-func (c *cache) load(generator Generator) []byte {
+// ReadCache returns nil unless it has an intact entry.
+func (c *cache) ReadCache(generator aggregate.Generator) []byte {
 	content, _ := checkedfile.Read(c.getPath(generator))
 	return content
 }
 
-func (c *cache) store(generator Generator, content []byte) {
+func (c *cache) WriteCache(generator aggregate.Generator, content []byte) {
 	path := c.getPath(generator)
 	c.storeMutex.Lock()
 	defer c.storeMutex.Unlock()

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/format/digest"
 )
 
@@ -32,7 +33,7 @@ const (
 // message is what the child sends: a request for a file, or the result.
 type message struct {
 	FileDigest digest.Digest
-	Result     *Result
+	Result     *aggregate.Result
 }
 
 type fileResponse struct {
@@ -44,7 +45,7 @@ type fileResponse struct {
 type FileReader func(ctx context.Context, fileDigest digest.Digest, consume func(content []byte) error) error
 
 // Run executes job in a new process, and kills that process when ctx ends.
-func Run(ctx context.Context, job *Job, readFile FileReader) (*Result, error) {
+func Run(ctx context.Context, job *Job, readFile FileReader) (*aggregate.Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var errorOutput bytes.Buffer
@@ -101,7 +102,7 @@ func serveProcess(
 	readFile FileReader,
 	input *gob.Encoder,
 	output *gob.Decoder,
-) *Result {
+) *aggregate.Result {
 	stallTimer := time.AfterFunc(
 		stallTimeout,
 		func() { cancel(fmt.Errorf("the fit made no progress for %v", stallTimeout)) },

@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 )
 
 const testDocument = `{name: labs, kind: table, one_row_per_patient: true, label: label, columns: [
@@ -30,7 +31,7 @@ const testRowCount = 200
 func newJob(t *testing.T) *Job {
 	job := &Job{Schema: testDocument, ColluderCount: 1, MemoryLimit: 1 << 30, CacheDirectory: t.TempDir()}
 	for index := range byte(5) {
-		generator := Generator{
+		generator := aggregate.Generator{
 			ID:          digest.Digest{index},
 			Epsilon:     1,
 			FileDigests: []digest.Digest{{index}},
@@ -38,14 +39,14 @@ func newJob(t *testing.T) *Job {
 		}
 		job.Publishers = append(
 			job.Publishers,
-			Publisher{Site: fmt.Sprint("site-", index), Generators: []Generator{generator}},
+			aggregate.Publisher{Site: fmt.Sprint("site-", index), Generators: []aggregate.Generator{generator}},
 		)
 	}
 	return job
 }
 
 // runJob returns the first byte of each digest that the child requested. That byte seeds the file.
-func runJob(t *testing.T, job *Job) (*Result, []byte) {
+func runJob(t *testing.T, job *Job) (*aggregate.Result, []byte) {
 	var mutex sync.Mutex
 	var requests []byte
 	result, err := Run(
@@ -66,7 +67,7 @@ func runJob(t *testing.T, job *Job) (*Result, []byte) {
 		},
 	)
 	require.NoError(t, err)
-	_, err = aggregate.Load(schema.MustParse(job.Schema), result.Model)
+	_, err = kind.LoadModel(schema.MustParse(job.Schema), result.Model)
 	require.NoError(t, err)
 	return result, requests
 }
@@ -103,7 +104,7 @@ func TestRefitReadsOnlyNewAndDamagedSources(t *testing.T) {
 
 func TestPanicEndsOnlyTheChild(t *testing.T) {
 	job := newJob(t)
-	job.Publishers = nil // No plan lacks publishers.
+	job.Publishers = make([]aggregate.Publisher, len(job.Publishers)) // No plan has a publisher without generators.
 	_, err := Run(t.Context(), job, nil)
 	require.ErrorContains(t, err, "panic: ")
 }

@@ -1,30 +1,32 @@
-package worker
+package scan
 
 import (
 	"math"
 
+	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/defense/aggregate/scan"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func (f *fit) fitScans() (*Result, error) {
-	samples, err := mapGenerators(f.Publishers, f.loadSample)
+// FitView implements kind.Defense.
+func (Kind) FitView(pool *aggregate.Pool) (*aggregate.Result, error) {
+	samples, err := aggregate.MapGenerators(pool, loadSample)
 	if err != nil {
 		return nil, err
 	}
-	model := scan.Fit(f.schema, samples, f.ColluderCount)
-	result := &Result{Model: model.Marshal()}
+	model := scan.Fit(pool.Schema, samples, pool.ColluderCount)
+	result := &aggregate.Result{Model: model.Marshal()}
 	for index, deviations := range model.GetDeviations() {
-		publisher := f.Publishers[index]
+		publisher := pool.Publishers[index]
 		for generatorIndex, generator := range publisher.Generators {
 			deviation := deviations[generatorIndex]
 			reported := protocol.GeneratorDeviation{
 				Site: publisher.Site, GeneratorID: generator.ID,
-				Score: deviation.Score, IsOutlier: deviation.IsOutlier, Weight: publisher.computeShare(generator),
+				Score: deviation.Score, IsOutlier: deviation.IsOutlier, Weight: computeShare(publisher, generator),
 			}
 			if deviation.Score > 0 {
-				class := f.schema.Columns[f.schema.LabelIndex()].Values[deviation.Label]
+				class := pool.Schema.Columns[pool.Schema.LabelIndex()].Values[deviation.Label]
 				reported.Values = []protocol.DeviatingValue{{Description: "a pattern in the images", Class: class}}
 			}
 			result.Deviations = append(result.Deviations, reported)
@@ -35,7 +37,7 @@ func (f *fit) fitScans() (*Result, error) {
 
 // computeShare divides a site's rows by epsilon, so that a cheap refresh does not displace a
 // better generator. A site that misstates its epsilon changes only its own vote.
-func (p Publisher) computeShare(generator Generator) float64 {
+func computeShare(p aggregate.Publisher, generator aggregate.Generator) float64 {
 	var totalEpsilon float64
 	for _, other := range p.Generators {
 		totalEpsilon += other.Epsilon
@@ -44,22 +46,26 @@ func (p Publisher) computeShare(generator Generator) float64 {
 }
 
 // loadSample returns the first rows of generator, as many as the fit reads.
-func (f *fit) loadSample(publisher Publisher, generator Generator) (*batch.Batch, error) {
-	siteRowCount := min(scan.GetSampleRowCount(len(f.Publishers)), batch.DefaultRowCount)
-	rowCount := min(int(math.Ceil(publisher.computeShare(generator)*float64(siteRowCount))), generator.RowCount)
+func loadSample(
+	pool *aggregate.Pool,
+	publisher aggregate.Publisher,
+	generator aggregate.Generator,
+) (*batch.Batch, error) {
+	siteRowCount := min(scan.GetSampleRowCount(len(pool.Publishers)), batch.DefaultRowCount)
+	rowCount := min(int(math.Ceil(computeShare(publisher, generator)*float64(siteRowCount))), generator.RowCount)
 	// The margin covers the larger share that each publisher gets after others are removed.
 	cachedRowCount := min(rowCount+rowCount/4, generator.RowCount, batch.DefaultRowCount)
-	cached, err := batch.Parse(f.schema, f.cache.load(generator))
+	cached, err := batch.Parse(pool.Schema, pool.Store.ReadCache(generator))
 	if err != nil || cached.RowCount < rowCount {
 		// The first file usually has enough rows.
-		batches, err := f.readBatches(generator, cachedRowCount, 1)
+		batches, err := pool.ReadBatches(generator, cachedRowCount, 1)
 		if err != nil {
 			return nil, err
 		}
 		cached = copyFirstRows(batches, cachedRowCount)
-		f.cache.store(generator, cached.Bytes())
+		pool.Store.WriteCache(generator, cached.Bytes())
 	} else if cached.RowCount > 2*rowCount {
-		f.cache.store(generator, copyFirstRows([]*batch.Batch{cached}, cachedRowCount).Bytes())
+		pool.Store.WriteCache(generator, copyFirstRows([]*batch.Batch{cached}, cachedRowCount).Bytes())
 	}
 	return copyFirstRows([]*batch.Batch{cached}, rowCount), nil
 }
