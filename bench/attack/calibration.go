@@ -2,7 +2,6 @@ package attack
 
 import (
 	"cirrus.example/cirrus/internal/base/parallel"
-	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
@@ -45,7 +44,7 @@ func (s *Screening) calibrateThresholds(calibration Calibration) error {
 			scores = append(scores, protocol.ScoreRecord{Statistics: statistics})
 			return true
 		})
-		medians[publisher] = s.falsifyStatistics(calibration, publisher, panel.ComputeMedians(scores))
+		medians[publisher] = s.falsifyStatistics(calibration, publisher, rules.ComputeCalibration(scores))
 		inspections[publisher] = s.falsifyStatistics(
 			calibration,
 			publisher,

@@ -9,7 +9,7 @@ import (
 )
 
 func (a *Alliance) getPanelRules() panel.Rules {
-	return panel.Rules{ValidatorCount: a.SiteCount - 1, ColluderCount: a.ColluderCount}
+	return panel.Rules{ValidatorCount: a.SiteCount - 1, ColluderCount: a.ColluderCount, ToleratesFaultyValidator: true}
 }
 
 // drawPanel returns the order in which validators are invited.

@@ -3,6 +3,7 @@ package kind
 import (
 	"fmt"
 
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -57,7 +58,13 @@ func Summarize(b *batch.Batch, seed [32]byte) []byte {
 
 // InspectAndSummarize returns the results of inspector.Inspect and Summarize, which share work.
 func InspectAndSummarize(inspector screen.Inspector, b *batch.Batch, seed [32]byte) (check.Statistics, []byte) {
-	return Get(b.Schema).InspectAndSummarize(inspector, b, seed)
+	if combined, isCombined := inspector.(screen.SummarizingInspector); isCombined {
+		return combined.InspectAndSummarize(b, seed)
+	}
+	var statistics check.Statistics
+	var summary []byte
+	parallel.RunAll(func() { statistics = inspector.Inspect(b) }, func() { summary = Summarize(b, seed) })
+	return statistics, summary
 }
 
 // LoadModel decodes a consensus model that was fitted for tableSchema.

@@ -32,8 +32,6 @@ type Defense interface {
 	ListInspectionChecks(tableSchema *schema.Schema) []check.Check
 	NewInspector(tableSchema *schema.Schema) screen.Inspector
 	Summarize(b *batch.Batch, seed [32]byte) []byte
-	// InspectAndSummarize takes an inspector from NewInspector.
-	InspectAndSummarize(inspector screen.Inspector, b *batch.Batch, seed [32]byte) (check.Statistics, []byte)
 	// GetVoteRowCount returns the number of one generator's rows beyond which FitView gains nothing.
 	GetVoteRowCount() int
 	// NeedsNewVote reports whether a generator has published enough further rows to justify a fit.

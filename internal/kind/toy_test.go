@@ -51,10 +51,6 @@ func (toyKind) Summarize(*batch.Batch, [32]byte) []byte        { return nil }
 func (toyKind) GetVoteRowCount() int                           { return 1 }
 func (toyKind) NeedsNewVote(votedRowCount, _ int) bool         { return votedRowCount == 0 }
 
-func (toyKind) InspectAndSummarize(i screen.Inspector, b *batch.Batch, _ [32]byte) (check.Statistics, []byte) {
-	return i.Inspect(b), nil
-}
-
 func (toyKind) FitView(*aggregate.Pool) (*aggregate.Result, error) {
 	return &aggregate.Result{Model: toyModel{}.Marshal()}, nil
 }

@@ -82,6 +82,9 @@ type Policy struct {
 	ColluderCount        int       `json:"colluder_count"`
 	ReferenceThresholds  []float64 `json:"reference_thresholds"`
 	InspectionThresholds []float64 `json:"inspection_thresholds"`
+	// ToleratesFaultyValidator makes a calibration withstand one wrong score besides the colluders'. It is set from
+	// ClusterVersion5 on.
+	ToleratesFaultyValidator bool `json:"tolerates_faulty_validator,omitempty"`
 }
 
 // Submission is the immutable record of an acknowledged release.

@@ -11,6 +11,10 @@ import (
 func (v *verifier) checkEvent(event *protocol.Event) error {
 	v.TimeMs = event.TimeMs
 	v.addAction(event)
+	if event.ClusterVersion > v.ClusterVersion {
+		v.ClusterVersion = event.ClusterVersion
+		v.invalidatePolicies()
+	}
 	if event.ClusterVersion >= protocol.ClusterVersion2 {
 		v.EntryFormat = protocol.EntryFormat
 	}

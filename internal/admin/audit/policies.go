@@ -77,7 +77,9 @@ func (v *verifier) invalidatePolicies() {
 func (t *tableState) addCalibration(release *Release) {
 	if site := release.Manifest.Site; release.Sequence > t.Calibrations[site].Sequence {
 		t.Calibrations[site] = calibration{
-			Sequence: release.Sequence, Reference: panel.ComputeMedians(release.Scores), Inspection: release.Inspection,
+			Sequence:   release.Sequence,
+			Reference:  release.GetRules().ComputeCalibration(release.Scores),
+			Inspection: release.Inspection,
 		}
 		t.isPolicyChecked = false
 	}
@@ -102,6 +104,9 @@ func (v *verifier) checkPolicy(table *tableState, policyIndex uint64) error {
 		return nil
 	}
 	policy := table.PolicyEvent.Policy
+	if policy.ToleratesFaultyValidator != (v.ClusterVersion >= protocol.ClusterVersion5) {
+		return fmt.Errorf("the policy's calibration rule is not that of cluster version %d", v.ClusterVersion)
+	}
 	activeSites := v.listActiveSites()
 	minCount := panel.GetDefaultColluderCount(len(activeSites))
 	if v.ColluderCount < minCount || v.ColluderCount > len(v.Sites) {

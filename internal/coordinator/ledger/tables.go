@@ -178,13 +178,20 @@ func (tx *transaction) invalidatePolicy(table string) {
 // getPolicyEvent returns the event that holds the current policy of table. An Index of zero
 // means that the event is new, and savePolicyEvent must append it.
 func getPolicyEvent(store kv.Reader, table *protocol.Table, state tableState) *protocol.Event {
+	toleratesFaultyValidator := HasClusterVersion(store, protocol.ClusterVersion5)
 	if state.PolicyIndex != 0 {
-		return getSharedEvent(store, state.PolicyIndex)
+		if event := getSharedEvent(
+			store,
+			state.PolicyIndex,
+		); event.Policy.ToleratesFaultyValidator == toleratesFaultyValidator {
+			return event
+		}
 	}
 	return &protocol.Event{Policy: &protocol.Policy{
 		Table: table.Name, Validators: listValidators(store, table.Name),
 		ColluderCount:       getMembership(store, table.Name).ColluderCount,
 		ReferenceThresholds: table.ReferenceThresholds, InspectionThresholds: table.InspectionThresholds,
+		ToleratesFaultyValidator: toleratesFaultyValidator,
 	}}
 }
 
@@ -213,9 +220,8 @@ func listCalibrations(store kv.Reader, table string) (reference, inspection []ch
 func (tx *transaction) saveCalibration(state *panel.State) {
 	calibrations.selectGroup(state.Manifest.Table).update(tx, state.Manifest.Site, func(record *calibrationRecord) {
 		if state.Sequence > record.Sequence {
-			record.Sequence, record.Reference, record.Inspection = state.Sequence, panel.ComputeMedians(
-				state.Scores,
-			), state.Inspection
+			record.Sequence, record.Inspection = state.Sequence, state.Inspection
+			record.Reference = state.GetRules().ComputeCalibration(state.Scores)
 		}
 	})
 	tx.recomputeThresholds(state.Manifest.Table)

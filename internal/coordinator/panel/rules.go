@@ -35,11 +35,18 @@ type Rules struct {
 	ColluderCount  int
 	// IsCalibration selects a panel that only measures, and ends in protocol.StateCalibrated.
 	IsCalibration bool
+	// ToleratesFaultyValidator is that of protocol.Policy.
+	ToleratesFaultyValidator bool
 }
 
 // NewRules returns the rules for the release that manifest describes.
 func NewRules(policy *protocol.Policy, manifest *protocol.Manifest) Rules {
-	rules := Rules{len(policy.Validators), policy.ColluderCount, manifest.IsCalibration}
+	rules := Rules{
+		len(policy.Validators),
+		policy.ColluderCount,
+		manifest.IsCalibration,
+		policy.ToleratesFaultyValidator,
+	}
 	if _, isListed := slices.BinarySearch(policy.Validators, manifest.Site); isListed {
 		rules.ValidatorCount--
 	}
@@ -78,8 +85,15 @@ func (r Rules) GetMajority(invitedCount int) int {
 	return max(r.getSafeMajority(invitedCount), r.getSkipFloor(invitedCount))
 }
 
-// GetPanelSize returns the number of scores whose median the colluders cannot control.
-func (r Rules) GetPanelSize(invitedCount int) int { return 2*r.getSafeMajority(invitedCount) - 1 }
+// GetPanelSize returns the number of scores whose lower median the colluders cannot control. With an even
+// number, they cannot raise it together with one faulty validator either.
+func (r Rules) GetPanelSize(invitedCount int) int {
+	size := 2*r.getSafeMajority(invitedCount) - 1
+	if r.ToleratesFaultyValidator && size < min(2*r.ColluderCount+2, r.ValidatorCount) {
+		size++
+	}
+	return size
+}
 
 // getSkipFloor keeps a panel with many silent validators from being decided by one honest site.
 func (r Rules) getSkipFloor(invitedCount int) int {
@@ -131,8 +145,13 @@ func (r Rules) NeedsInvitation(t Tally, expectedCount int) bool {
 	return t.InvitedCount < r.ValidatorCount && expectedCount < r.CountMissingScores(t)
 }
 
-// ComputeMedians returns each check's lower median over scores, which must not be empty.
-func ComputeMedians(scores []protocol.ScoreRecord) check.Statistics {
+// ComputeCalibration returns each check's lower median over scores, which must not be empty.
+func (r Rules) ComputeCalibration(scores []protocol.ScoreRecord) check.Statistics {
+	rank := (len(scores) - 1) / 2
+	// The colluders and a faulty validator are a majority of 2c + 1 scores. A value that is too low is the safer error.
+	if r.ToleratesFaultyValidator && len(scores) == 2*r.ColluderCount+1 {
+		rank--
+	}
 	medians := make(check.Statistics, len(scores[0].Statistics))
 	values := make([]float64, len(scores))
 	for checkIndex := range medians {
@@ -140,7 +159,7 @@ func ComputeMedians(scores []protocol.ScoreRecord) check.Statistics {
 			values[index] = score.Statistics[checkIndex]
 		}
 		slices.Sort(values)
-		medians[checkIndex] = values[(len(values)-1)/2]
+		medians[checkIndex] = values[rank]
 	}
 	return medians
 }

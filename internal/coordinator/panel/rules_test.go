@@ -135,5 +135,36 @@ func TestMediansIgnoreAMinority(t *testing.T) {
 	for _, statistics := range []check.Statistics{{1e9, 0}, {1e9, 0}, {3, 5}, {1, 4}, {2, 6}} {
 		scores = append(scores, protocol.ScoreRecord{Statistics: statistics})
 	}
-	require.Equal(t, check.Statistics{3, 4}, ComputeMedians(scores))
+	require.Equal(t, check.Statistics{3, 4}, Rules{}.ComputeCalibration(scores))
+}
+
+// calibrateWithWrongScores returns the calibration of a full panel in which honest validators score 10.
+func calibrateWithWrongScores(rules Rules, wrongCount int, wrongValue float64) float64 {
+	scores := make([]protocol.ScoreRecord, rules.GetPanelSize(rules.ValidatorCount))
+	for index := range scores {
+		scores[index].Statistics = check.Statistics{10}
+		if index < wrongCount {
+			scores[index].Statistics = check.Statistics{wrongValue}
+		}
+	}
+	return rules.ComputeCalibration(scores)[0]
+}
+
+func TestColludersAndAFaultyValidatorCannotRaiseACalibration(t *testing.T) {
+	for colluderCount := range 12 {
+		rules := Rules{ColluderCount: colluderCount, IsCalibration: true, ToleratesFaultyValidator: true}
+		for rules.ValidatorCount = rules.GetMinValidatorCount(); rules.ValidatorCount < 40; rules.ValidatorCount++ {
+			require.LessOrEqual(t, rules.GetPanelSize(rules.ValidatorCount), rules.ValidatorCount)
+			require.Equal(t, 10.0, calibrateWithWrongScores(rules, colluderCount+1, 250), "%+v", rules)
+			if rules.ValidatorCount > 2*colluderCount+1 {
+				require.Equal(t, 10.0, calibrateWithWrongScores(rules, colluderCount, 0), "%+v", rules)
+			}
+		}
+	}
+}
+
+func TestStoredCalibrationsKeepTheirMedian(t *testing.T) {
+	rules := Rules{ValidatorCount: 6, ColluderCount: 2, IsCalibration: true}
+	require.Equal(t, 5, rules.GetPanelSize(6))
+	require.Equal(t, 250.0, calibrateWithWrongScores(rules, 3, 250))
 }

@@ -32,6 +32,11 @@ type Inspector interface {
 	Commit(b *batch.Batch, statistics check.Statistics, thresholds []float64)
 }
 
+// SummarizingInspector is an Inspector that shares work with kind.Summarize.
+type SummarizingInspector interface {
+	InspectAndSummarize(b *batch.Batch, seed [32]byte) (check.Statistics, []byte)
+}
+
 // WindowReader is an Inspector whose window takes a batch only in Commit. Its caller must bound the batches that
 // are between ReadWindow and Commit.
 type WindowReader interface {

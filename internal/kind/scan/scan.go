@@ -4,7 +4,6 @@ package scan
 import (
 	"errors"
 
-	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/defense/aggregate/scan"
 	"cirrus.example/cirrus/internal/defense/screen"
@@ -67,16 +66,6 @@ func (Kind) NewInspector(*schema.Schema) screen.Inspector {
 // Summarize implements kind.Defense.
 func (Kind) Summarize(b *batch.Batch, seed [32]byte) []byte {
 	return scanscreen.Summarize(b, seed, screen.MaxSummarySize)
-}
-
-// InspectAndSummarize implements kind.Defense.
-func (Kind) InspectAndSummarize(
-	inspector screen.Inspector,
-	b *batch.Batch,
-	seed [32]byte,
-) (statistics check.Statistics, summary []byte) {
-	parallel.RunAll(func() { statistics = inspector.Inspect(b) }, func() { summary = Kind{}.Summarize(b, seed) })
-	return statistics, summary
 }
 
 // GetVoteRowCount implements kind.Defense.

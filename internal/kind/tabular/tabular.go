@@ -68,15 +68,6 @@ func (Kind) Summarize(b *batch.Batch, seed [32]byte) []byte {
 	return tablescreen.Summarize(b, seed)
 }
 
-// InspectAndSummarize implements kind.Defense.
-func (Kind) InspectAndSummarize(
-	inspector screen.Inspector,
-	b *batch.Batch,
-	seed [32]byte,
-) (statistics check.Statistics, summary []byte) {
-	return inspector.(*tablescreen.Inspector).InspectAndSummarize(b, seed)
-}
-
 // GetVoteRowCount implements kind.Defense.
 func (Kind) GetVoteRowCount() int {
 	return table.MaxVoteRowCount

@@ -3,9 +3,11 @@ package ingest
 import (
 	"context"
 	"crypto/rand"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -47,12 +49,13 @@ type inspectionCache struct {
 
 type siteInspections struct {
 	inspectors       *lru.Cache[digest.Digest, screen.Inspector]
-	newestInspector  screen.Inspector
 	newInspectors    *rate.Limiter
 	committedDigests *lru.Cache[digest.Digest, struct{}]
 	registeringRows  *semaphore.Weighted
-	// hasNewestFailed is set once a tabular batch has carried a failure of newestInspector's window to the ledger.
-	hasNewestFailed bool
+	// sharedInspector takes the batches of all generators beyond the limit of newInspectors, since a site can
+	// declare a generator at a negligible epsilon for every batch.
+	sharedInspector screen.Inspector
+	hasSharedFailed atomic.Bool
 }
 
 // inspection is the result of a storage node's work on one batch.
@@ -64,6 +67,8 @@ type inspection struct {
 	commit func(thresholds []float64)
 	// refusal, if not nil, replaces the other fields.
 	refusal error
+	// refuseSharedWindow is set if the window has rows of other generators. Its failure then blocks none of them.
+	refuseSharedWindow func() error
 	// window is nil unless batches enter the window only in commit.
 	window *delayedWindow
 	// confirmWindow fails if a lift has emptied the window since the inspection, even one that the node has not seen.
@@ -75,7 +80,6 @@ type delayedWindow struct {
 	screen.WindowReader
 	registeringRows *semaphore.Weighted
 	rowCount        int64
-	recordFailure   func()
 }
 
 // registerBatch calls register with the statistics, and commits the batch if it may have been registered.
@@ -96,13 +100,13 @@ func (i *inspection) registerBatch(
 		if err := i.confirmWindow(ctx); err != nil {
 			return err
 		}
+		if i.refuseSharedWindow != nil {
+			return i.refuseSharedWindow()
+		}
 	}
 	err := register(slices.Clone(i.statistics))
 	if err == nil || protocol.IsTransient(err) {
 		i.commit(table.InspectionThresholds)
-	}
-	if err == nil && i.window != nil && table.HasFailedWindow(i.statistics) {
-		i.window.recordFailure()
 	}
 	return err
 }
@@ -146,25 +150,16 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 		site = &siteInspections{
 			inspectors:       newLRU[digest.Digest, screen.Inspector](maxInspectorCount),
 			newInspectors:    rate.NewLimiter(rate.Every(inspectorInterval), maxInspectorCount),
+			sharedInspector:  kind.NewInspector(rows.Schema),
 			committedDigests: newLRU[digest.Digest, struct{}](maxCommittedDigestCount),
 			registeringRows:  semaphore.NewWeighted(maxRegisteringRowCount),
 		}
 		c.sites[key] = site
 	}
-	inspector, isCached := site.inspectors.Get(manifest.GeneratorID)
-	if !isCached {
-		if inspector = site.assignInspector(rows.Schema); inspector != nil {
-			site.inspectors.Add(manifest.GeneratorID, inspector)
-		}
-	}
+	inspector, isShared := site.assignInspector(manifest.GeneratorID, rows.Schema)
 	c.mutex.Unlock()
-	if inspector == nil && !manifest.IsCalibration {
-		return inspection{refusal: protocol.NewError(protocol.CodeOverQuota,
-			"%s has used its %d inspection windows for table %s at this storage node, and the last one has failed; "+
-				"publish again in 24 hours, or ask the alliance operator for 'cirrus alliance suspend --lift'",
-			manifest.Site, maxInspectorCount, manifest.Table)}
-	} else if inspector == nil {
-		inspector = kind.NewInspector(rows.Schema)
+	if isShared && site.hasSharedFailed.Load() && !manifest.IsCalibration {
+		return inspection{refusal: newSharedWindowError(manifest)}
 	}
 
 	var seed [32]byte
@@ -181,33 +176,50 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 	}
 	inspected := inspection{statistics: statistics, summary: summary, commit: commit}
 	inspected.confirmWindow = func(ctx context.Context) error { return c.confirmWindows(ctx, key, site) }
+	if isShared && !manifest.IsCalibration {
+		inspected.refuseSharedWindow = func() error {
+			site.hasSharedFailed.Store(true)
+			slog.Warn(
+				"the shared inspection window of a site has failed",
+				"site",
+				manifest.Site,
+				"table",
+				manifest.Table,
+			)
+			return newSharedWindowError(manifest)
+		}
+	}
 	if reader, isDelayed := inspector.(screen.WindowReader); isDelayed && !manifest.IsCalibration {
 		inspected.window = &delayedWindow{
 			WindowReader:    reader,
 			registeringRows: site.registeringRows,
 			rowCount:        int64(min(rows.RowCount, maxRegisteringRowCount)),
-			recordFailure: func() {
-				c.mutex.Lock()
-				defer c.mutex.Unlock()
-				site.hasNewestFailed = site.hasNewestFailed || inspector == site.newestInspector
-			},
 		}
 	}
 	return inspected
 }
 
-// assignInspector returns the inspector of a new generator. A site can declare a generator at a
-// negligible epsilon for every batch, so beyond a rate limit its generators share one window. If that has
-// failed, the result is nil, because the new generator would be blocked for another's rows.
-func (s *siteInspections) assignInspector(tableSchema *schema.Schema) screen.Inspector {
-	if s.newInspectors.Allow() {
-		s.newestInspector = kind.NewInspector(tableSchema)
-		s.hasNewestFailed = false
+// assignInspector gives a generator its own window, as soon as the site has earned one.
+func (s *siteInspections) assignInspector(
+	generatorID digest.Digest, tableSchema *schema.Schema,
+) (inspector screen.Inspector, isShared bool) {
+	inspector, isCached := s.inspectors.Get(generatorID)
+	if !isCached && !s.newInspectors.Allow() {
+		return s.sharedInspector, true
 	}
-	if s.hasNewestFailed {
-		return nil
+	if !isCached {
+		inspector = kind.NewInspector(tableSchema)
+		s.inspectors.Add(generatorID, inspector)
 	}
-	return s.newestInspector
+	return inspector, false
+}
+
+func newSharedWindowError(manifest *protocol.Manifest) error {
+	return protocol.NewError(protocol.CodeOverQuota,
+		"%s has used its %d inspection windows for table %s at this storage node, and the window that its further "+
+			"generators share has failed; publish again in 24 hours, or ask the alliance operator for "+
+			"'cirrus alliance suspend --lift'",
+		manifest.Site, maxInspectorCount, manifest.Table)
 }
 
 func newLRU[Key comparable, Value any](capacity int) *lru.Cache[Key, Value] {

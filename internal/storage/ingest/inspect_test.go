@@ -27,12 +27,18 @@ func TestNewGeneratorIDsDoNotKeepTheWindowEmpty(t *testing.T) {
 		}
 		cache.inspectBatch(manifest, rows)
 		for _, site := range cache.sites {
-			if inspector, _ := site.inspectors.Peek(manifest.GeneratorID); !slices.Contains(inspectors, inspector) {
+			if inspector, _ := site.assignInspector(
+				manifest.GeneratorID,
+				rows.Schema,
+			); !slices.Contains(
+				inspectors,
+				inspector,
+			) {
 				inspectors = append(inspectors, inspector)
 			}
 		}
 	}
-	require.Equal(t, maxInspectorCount, len(inspectors))
+	require.Equal(t, maxInspectorCount+1, len(inspectors))
 }
 
 // countingInspector reports its number of commits as its only statistic.

@@ -18,7 +18,6 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 var windowSchema = schema.MustParse(`{name: labs, kind: table, one_row_per_patient: true, label: sepsis, columns: [
@@ -154,34 +153,57 @@ func TestWindowFromBeforeAnUnseenLiftBlocksNothing(t *testing.T) {
 	f.uploadUntilBlocked(0)
 }
 
-func TestFifthGeneratorIsNotBlockedForTheRowsOfTheFourth(t *testing.T) {
+func TestNoGeneratorIsBlockedForTheRowsOfAnother(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 3)
 	f := newWindowFixture(t)
-	for generator := range byte(maxInspectorCount) {
-		f.inspectUpload(generator, 0)
+	const lastOwner, cleanSharer, markedSharer = maxInspectorCount - 1, maxInspectorCount, maxInspectorCount + 1
+	requirePass := func(generator byte) {
+		isBlocked, err := f.registerUpload(f.inspectUpload(generator, 0))
+		require.NoError(t, err)
+		require.False(t, isBlocked)
 	}
-	f.uploadUntilBlocked(maxInspectorCount - 1)
-	isBlocked, err := f.registerUpload(f.inspectUpload(maxInspectorCount, 0))
+	for generator := range byte(markedSharer + 1) {
+		requirePass(generator)
+	}
+	f.uploadUntilBlocked(lastOwner)
+	requirePass(cleanSharer)
+
+	require.Less(t, f.uploadUntilRefused(func(int) byte { return markedSharer }), 30)
+	isBlocked, err := f.registerUpload(f.inspectUpload(cleanSharer, 0))
 	require.False(t, isBlocked)
 	require.Equal(t, protocol.CodeOverQuota, protocol.GetCode(err))
+	requirePass(0)
 
 	f.cache.applyLift(protocol.Member{Peer: protocol.Peer{Name: "site"}, LiftTimeMs: 1})
-	isBlocked, err = f.registerUpload(f.inspectUpload(maxInspectorCount, 0))
-	require.NoError(t, err)
-	require.False(t, isBlocked)
+	requirePass(cleanSharer)
 }
 
-func TestPoisonSpreadOverGeneratorsFailsAWindow(t *testing.T) {
-	cryptotest.SetGlobalRandom(t, 4)
-	passedCount := newWindowFixture(t).uploadUntilBlocked(0)
-	f := newWindowFixture(t)
-	hasFailure := false
-	for index := range maxInspectorCount * passedCount {
-		isBlocked, err := f.registerUpload(f.inspectUpload(byte(index%maxInspectorCount), markedRowCount))
-		require.NoError(t, err)
-		hasFailure = hasFailure || isBlocked
+// uploadUntilRefused returns the number of marked batches that passed, none of which may block its generator.
+func (f *windowFixture) uploadUntilRefused(getGenerator func(index int) byte) (passedCount int) {
+	for ; passedCount < 30; passedCount++ {
+		isBlocked, err := f.registerUpload(f.inspectUpload(getGenerator(passedCount), markedRowCount))
+		require.False(f, isBlocked)
+		if err != nil {
+			require.Equal(f, protocol.CodeOverQuota, protocol.GetCode(err))
+			break
+		}
 	}
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, hasFailure, "%d marked batches passed; one window passes %d", f.uploadCount, passedCount)
+	return passedCount
+}
+
+func TestGeneratorForEachBatchGainsOnlyTheEmptyWindows(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 4)
+	singleCount := newWindowFixture(t).uploadUntilBlocked(0)
+	passedCount := newWindowFixture(t).uploadUntilRefused(func(index int) byte { return byte(index) })
+	require.LessOrEqual(t, passedCount, maxInspectorCount+singleCount)
+}
+
+func TestRefusedGeneratorGetsItsOwnWindowTheNextDay(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 5)
+	synctest.Test(t, func(t *testing.T) {
+		f := newWindowFixture(t)
+		generator := byte(f.uploadUntilRefused(func(index int) byte { return byte(index) }))
+		time.Sleep(inspectorInterval)
+		require.Positive(t, f.uploadUntilBlocked(generator))
 	})
 }

@@ -11,10 +11,9 @@ showed: `label_share` calibrates to 134 if each site has its own class, and `rep
 **Fix.** The odds ratios, `repeated_rows`, `outlying_images` and `stamped_pixels` have no ceiling. They keep the limit by the (c + 2)-th largest
 site. That suffices for the storage node's checks, which no validator scores.
 
-**Still open.** In a table of about 2c + 2 validators, colluders and one faulty validator can raise the thresholds of
+**Later [fixed](../../calibration-faulty-validator.md).** In a table of about 2c + 2 validators, colluders and one faulty validator can raise the thresholds of
 `label_share`, `label_range`, `label_pair`, `label_subgroup` and `label_deficit` to a multiple of that validator's score. The ledger keeps only
 each calibration's median, which is then the same as in the honest table above. Requiring c + 2 scores above a ceiling would
 let c colluders alone close that honest table. Panels of 2c + 2 scores would separate the two from 2c + 3 sites on; we did not build them.
 
-**Tests.** `TestOddsRatioThatEverySiteSharesPasses`, and the expected failure
-`TestWrongMajorityOfEveryCalibrationPanelCannotRaiseAnOddsRatioThreshold`.
+**Tests.** `TestOddsRatioThatEverySiteSharesPasses`.

@@ -5,11 +5,13 @@
 **Cause.** Beyond four empty windows, a site's generators share the newest one, with its failed result. A site that
 followed the advice to train again lost the new generator at its first batch.
 
-**Fix.** Once the ledger has recorded a failure of the shared window, the node refuses a new generator with `over_quota`,
-and names the remedies. Nothing is rejected or blocked. A new window instead would give a dishonest site ten more batches
-for every block.
+**Fix.** The generators beyond the limit share a window of their own, whose failure blocks nobody. The node refuses them with
+`over_quota`, and each gets an empty window as soon as the site has earned one. A generator is thus blocked only for its own rows.
 
-**Limit.** Generators that share a window before it fails still share its failure.
+**Other options.** Refusing only the generators that came after the failure left those that already shared the window. Refusing
+every fifth generator would stop an honest site that retrains five times in a day. A new window for each would give a dishonest site ten
+batches for every generator, which costs it nothing.
 
-**Test.** `TestFifthGeneratorIsNotBlockedForTheRowsOfTheFourth`.
-`TestGeneratorIsNotBlockedForTheRowsOfASharedWindow` shows the limit, and is expected to fail.
+**Cost.** A dishonest site has five windows in place of four. A failure of the fifth is in the node's log, not in the audit trail.
+
+**Tests.** `TestNoGeneratorIsBlockedForTheRowsOfAnother`, `TestGeneratorForEachBatchGainsOnlyTheEmptyWindows`.

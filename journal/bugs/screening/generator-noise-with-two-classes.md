@@ -10,6 +10,15 @@ of 10,000 or 200,000 patients. Those samples are too small to show a lower rate.
 an age. Another had it in none of 630 rows without a heart rate, against 45 of 441 records. `computeRidgeFloor` limits
 [the noise in a rare value](generator-noise-in-a-rare-value.md) only with more than two classes.
 
-**Fix.** None yet.
+**Fix.** Two classes get the same floor. It was withheld for fear of shrinking rare risk factors, which was a wrong guess.
 
-**Test.** `TestGeneratorNoiseWithTwoClassesPasses` is expected to fail.
+| Floor on a weight's ridge | Rejected of 1,000 generators: 3,000, 8,000 and 24,000 patients | Log odds of a flag in 0.3% (about 1.4): mean and RMS error at 8,000; 24,000; 160,000 patients |
+|---|---|---|
+| None | 18, 8, 1 | 0.54, 2.79; 1.03, 1.17; 1.35, 0.25 |
+| A quarter of the gradient's noise | 4, 3, 0 | 0.06, 2.61; 0.83, 1.07; 1.35, 0.26 |
+| **Half, as with more classes** | 0, 0, 0 | 0.92, 1.56; 0.98, 1.09; 1.31, 0.23 |
+
+Rejections are by three of five validators at the floors, in four simulated data sets of six columns. Each effect is of 40 fits with fresh
+noise, so the means at 8,000 patients are uncertain by about 0.4.
+
+**Test.** `TestGeneratorNoiseWithTwoClassesPasses`.

@@ -5,10 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/format/check"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // decisiveOddsRatio is about the label_pair of a table in which two columns nearly decide the label.
@@ -25,10 +23,4 @@ func TestOddsRatioThatEverySiteSharesPasses(t *testing.T) {
 	) {
 		assert.Greater(t, calibrateEqualSites(declared, decisiveOddsRatio), decisiveOddsRatio, declared.Name)
 	}
-}
-
-// With c colluders and a faulty validator on every panel, each site's calibration is the faulty validator's score.
-func TestWrongMajorityOfEveryCalibrationPanelCannotRaiseAnOddsRatioThreshold(t *testing.T) {
-	threshold := calibrateEqualSites(ListReferenceChecks()[labelPairIndex], decisiveOddsRatio)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, threshold, decisiveOddsRatio) })
 }

@@ -29,7 +29,7 @@ const (
 	maxLogitNoise = 0.8
 	minRidge      = 0.5
 	// maxWeightNoise bounds the standard deviation of the privacy noise in one weight, in units of its
-	// prior's, if the label has more than two classes. For a category's logit, that equals maxLogitNoise.
+	// prior's. For a category's logit, that equals maxLogitNoise.
 	maxWeightNoise = maxLogitNoise / categorySD
 	// clipQuantile of the rows keep their whole weight. The rest are scaled to the same norm.
 	clipQuantile = 0.25
@@ -205,10 +205,6 @@ func (f *fitter) chooseRidges(spentShare, limit float64) []float64 {
 // noise is a mean over rows, so it does not limit that of a rare value. The floor assumes no curvature from the
 // rows, because that vanishes as noise drives their probabilities to 0 or 1.
 func (f *fitter) computeRidgeFloor(feature int, spentShare float64) float64 {
-	// Two classes have no floor, since it would shrink rare risk factors.
-	if f.surrogate.design.Basis.LogitCount == 1 {
-		return 0
-	}
 	return f.sigmas[feature] / math.Sqrt(spentShare) / maxWeightNoise
 }
 
