@@ -164,6 +164,8 @@ type StorageHealth struct {
 	// HasReserve is true if the node takes the shards of re-encoded files, which a full one still does.
 	HasReserve bool      `json:"has_reserve,omitempty"`
 	Disk       DiskSpace `json:"disk,omitzero"`
+	// TakesSmallerShards is true if a node without HasReserve still takes a shard that replaces a larger one.
+	TakesSmallerShards bool `json:"takes_smaller_shards,omitempty"`
 	// IsWritable is false while the disk is full, failing or stalled.
 	IsWritable bool `json:"is_writable"`
 	// IsLagging means that the node reaches no leader, or is far behind it.

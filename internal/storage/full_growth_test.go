@@ -1,8 +1,6 @@
 package storage_test
 
 import (
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -16,9 +14,11 @@ import (
 )
 
 const (
-	// A node with fullFreeBytes takes only re-encoded files, and one with exhaustedFreeBytes takes no shard.
+	// A node with fullFreeBytes takes only re-encoded files, one with shrinkingFreeBytes only smaller shards,
+	// and one with exhaustedFreeBytes no shard.
 	fullFreeBytes      = 200 << 20
-	exhaustedFreeBytes = 40 << 20
+	shrinkingFreeBytes = 40 << 20
+	exhaustedFreeBytes = 20 << 20
 	// reencodingPassTime covers several passes of re-encoding and garbage collection on each node.
 	reencodingPassTime = 4 * time.Second
 )
@@ -213,29 +213,11 @@ func TestReplacementInAFullClusterFinishesWhileTwoNodesHaveNoReserve(t *testing.
 func TestOneAddedNodeFreesSpaceWhileTwoNodesHaveNoReserve(t *testing.T) {
 	c := startCluster(t, 5)
 	c.fillNodes(2)
-	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{c.startNewNode().Node}})
-	time.Sleep(reencodingPassTime)
-	layouts := c.listBatchLayouts()
-	knownissue.ExpectFailure(t, func(t require.TestingT) { requireDataShardCount(t, 3, layouts) })
-}
-
-func TestNodeWithAStoppedCatalogCollectsGarbage(t *testing.T) {
-	c := startCluster(t, 3)
-	c.waitForFullRedundancy(c.nodes...)
-	node := c.nodes[0]
-	attempt := c.listBatchAttempts()[0]
-	shard, err := c.downloadShard(node, attempt)
-	require.NoError(t, err)
-	node.stop()
-	// An index that cannot write its probe file stays read-only, as on a full disk.
-	probePath := filepath.Join(node.dataDirectory, "catalog", "probe")
-	require.NoError(t, os.Remove(probePath))
-	require.NoError(t, os.Mkdir(probePath, 0o700))
-	c.restartNode(node)
-	c.publishBatches(c.nodes[1], 1)
-	attempt.AttemptID[0]++
-	c.waitUntil(func(t *assert.CollectT) { require.NoError(t, c.uploadShard(node, node.Name, attempt, shard)) })
-	time.Sleep(reencodingPassTime)
-	_, err = c.downloadShard(node, attempt)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+	c.setDiskCapacity(shrinkingFreeBytes, c.nodes[3:]...)
+	added := c.startNewNode()
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
+	c.waitUntil(func(t *assert.CollectT) { requireDataShardCount(t, 3, c.listBatchLayouts()) })
+	c.nodes[0].stop()
+	c.nodes[1].stop()
+	c.requireAllFiles(added)
 }

@@ -66,6 +66,7 @@ type Node struct {
 	members   *membership.Tracker
 	catalog   *catalog.Catalog
 	archive   *archive.Archive
+	reserve   *filestore.MetadataReserve
 	disk      *filestore.Disk
 	store     *filestore.Store
 	admission *admission.Controller
@@ -118,6 +119,7 @@ func (n *Node) openData(directory string, options Options) (err error) {
 	if isLocked, err := n.lock.TryLock(); !isLocked {
 		return cmp.Or(err, fmt.Errorf("another storage node is using %s; stop it first", directory))
 	}
+	n.reserve = filestore.OpenMetadataReserve(filepath.Join(directory, "reserve"))
 	if err := n.client.Identity.BindDataDirectory(n.members.GetSnapshot().Directory); err != nil {
 		return err
 	}
@@ -192,7 +194,7 @@ func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 	var background sync.WaitGroup
 	background.Go(func() {
 		periodic.RunAll(ctx, n.client.MaintainCertificate, n.members.Run, n.catalog.Run, n.archive.Run,
-			n.store.Run, n.repair.Run, n.ingest.Run, n.panels.Run, n.fitter.Run)
+			n.reserve.Run, n.store.Run, n.repair.Run, n.ingest.Run, n.panels.Run, n.fitter.Run)
 	})
 	err := rpc.Serve(ctx, listener, n.client.Identity.NewServerTLSConfig(), n.router)
 	cancel()

@@ -107,14 +107,14 @@ func (d *Disk) ReplaceShard(attempt protocol.Attempt, shard []byte, shardDigest 
 }
 
 func (d *Disk) putShard(attempt protocol.Attempt, shard []byte, shardDigest uint64, mayReplace bool) error {
-	if err := d.checkReserve(); err != nil {
+	if err := d.checkHealth(); err != nil {
 		return err
 	}
 	if err := d.startWrite(attempt, shardDigest); err != nil {
 		return err
 	}
 	defer d.finishWrite(attempt)
-	if err := d.reserveSpace(int64(len(shard))); err != nil {
+	if err := d.reserveSpace(attempt, int64(len(shard))); err != nil {
 		return err
 	}
 	defer d.admittedBytes.Add(-int64(len(shard)))
@@ -133,7 +133,7 @@ func (d *Disk) putShard(attempt protocol.Attempt, shard []byte, shardDigest uint
 
 // reserveSpace adds shardSize to admittedBytes if the shard fits. It measures the disk, since the
 // whole reserve can arrive within diskCheckInterval.
-func (d *Disk) reserveSpace(shardSize int64) error {
+func (d *Disk) reserveSpace(attempt protocol.Attempt, shardSize int64) error {
 	d.admissionMutex.Lock()
 	defer d.admissionMutex.Unlock()
 	// In this order, a write that ends meanwhile is counted at least once.
@@ -142,12 +142,19 @@ func (d *Disk) reserveSpace(shardSize int64) error {
 	if err != nil {
 		return err
 	}
-	if space.FreeBytes < minFreeSpace || space.FreeBytes-admittedBytes-shardSize < indexSpace {
+	if space.FreeBytes-admittedBytes-shardSize < indexSpace ||
+		(space.FreeBytes < minFreeSpace && !d.holdsLargerShard(attempt, shardSize)) {
 		return fmt.Errorf("%s has no space for a shard of %d bytes: %d are free, and %d are being written",
 			d.directory, shardSize, space.FreeBytes, admittedBytes)
 	}
 	d.admittedBytes.Add(shardSize)
 	return nil
+}
+
+// holdsLargerShard reports whether garbage collection will free at least shardSize once attempt is committed.
+func (d *Disk) holdsLargerShard(attempt protocol.Attempt, shardSize int64) bool {
+	largestSize, err := d.GetLargestShardSize(attempt.FileDigest)
+	return err == nil && largestSize >= shardSize
 }
 
 func (d *Disk) holdsOtherShard(attempt protocol.Attempt, shardDigest uint64) bool {
@@ -201,6 +208,14 @@ func (d *Disk) CheckWritable() error {
 
 // checkReserve fails unless the disk takes the shards of re-encoded files.
 func (d *Disk) checkReserve() error {
+	if d.getSpace().FreeBytes < minFreeSpace {
+		return fmt.Errorf("%s has under %d MiB free; enlarge it, or delete other files", d.directory, minFreeSpace>>20)
+	}
+	return d.checkHealth()
+}
+
+// checkHealth fails while the disk is stalled or failing.
+func (d *Disk) checkHealth() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	probeStartTime := d.probeStartTime.Load()
@@ -216,8 +231,10 @@ func (d *Disk) checkReserve() error {
 
 // getHealth fills in the fields that describe the disk.
 func (d *Disk) getHealth(name string) protocol.StorageHealth {
+	space, hasReserve := d.getSpace(), d.checkReserve() == nil
 	return protocol.StorageHealth{
-		Name: name, IsWritable: d.CheckWritable() == nil, HasReserve: d.checkReserve() == nil, Disk: d.getSpace(),
+		Name: name, IsWritable: d.CheckWritable() == nil, HasReserve: hasReserve, Disk: space,
+		TakesSmallerShards: !hasReserve && space.FreeBytes > indexSpace && d.checkHealth() == nil,
 	}
 }
 
@@ -255,10 +272,7 @@ func (d *Disk) monitorSegments(ctx context.Context) {
 // checkDisk measures the free space, and probes a disk whose last write failed.
 func (d *Disk) checkDisk() error {
 	space, err := d.measureSpace()
-	if err == nil && space.FreeBytes < minFreeSpace {
-		err = fmt.Errorf("%s has under %d MiB free; enlarge it, or delete other files", d.directory, minFreeSpace>>20)
-	}
-	if err == nil && d.checkReserve() != nil {
+	if err == nil && d.checkHealth() != nil {
 		err = durable.WriteFile(filepath.Join(d.directory, "probe"), []byte{0})
 	}
 	d.mutex.Lock()

@@ -24,7 +24,9 @@ type WritePlan struct {
 	Epoch uint64
 	Nodes []string
 	// fullNodes take no shard of this write.
-	fullNodes      []string
+	fullNodes []string
+	// shrinkingNodes are unwritable, but take a shard of this write, since it replaces a larger one.
+	shrinkingNodes []string
 	WritableCount  int
 	DataShardCount int
 	// FaultCount is the number of nodes whose loss the file must survive.
@@ -38,8 +40,34 @@ type WritePlan struct {
 // PlanWrite plans a new file.
 func (s *Store) PlanWrite() WritePlan { return s.planWithout(s.listFullNodes()) }
 
-// PlanReencoding also uses the reserve of full disks.
-func (s *Store) PlanReencoding() WritePlan { return s.planWithout(nil) }
+// PlanReencoding also uses the reserve of full disks. Its DataShardCount is the highest that any rewrite can get.
+func (s *Store) PlanReencoding() WritePlan {
+	plan := s.planWithout(nil)
+	plan.DataShardCount = s.addShrinkingNodes(plan, plan.Nodes).DataShardCount
+	return plan
+}
+
+// addShrinkingNodes extends plan to those of holders that take only smaller shards.
+func (s *Store) addShrinkingNodes(plan WritePlan, holders []string) WritePlan {
+	for _, name := range holders {
+		target := s.peers.getPeer(name)
+		health := target.GetHealth()
+		if health != nil && health.TakesSmallerShards && target.IsUnwritable() && !slices.Contains(plan.fullNodes, name) {
+			plan.shrinkingNodes = append(plan.shrinkingNodes, name)
+			plan.WritableCount++
+		}
+	}
+	plan.DataShardCount = plan.computeDataShardCount()
+	return plan
+}
+
+// includesPeer reports whether target is expected to take its shard of this write.
+func (p WritePlan) includesPeer(target *Peer) bool {
+	if slices.Contains(p.shrinkingNodes, target.name) {
+		return !target.IsUnreachable()
+	}
+	return !target.IsUnwritable() && !slices.Contains(p.fullNodes, target.name)
+}
 
 // PlanRewrite is PlanReencoding for a file whose shards are on holders. Another full node would free
 // nothing in return for its reserve, so it takes a shard only if a migration cannot do without. The same
@@ -48,6 +76,9 @@ func (s *Store) PlanRewrite(previous *protocol.Layout, holders []string) WritePl
 	plan := s.planForSize(previous, slices.DeleteFunc(s.listFullNodes(), func(name string) bool {
 		return slices.Contains(holders, name)
 	}))
+	if extended := s.addShrinkingNodes(plan, holders); extended.DataShardCount > previous.DataShardCount {
+		return extended
+	}
 	if previous.Epoch >= plan.Epoch || (plan.AllowsWrite() && !plan.hasOversizedShards(previous)) {
 		return plan
 	}
@@ -122,8 +153,12 @@ func (s *Store) planWithout(fullNodes []string) WritePlan {
 		}
 	}
 	plan.FaultCount = erasure.GetWriteFaultCount(len(nodes), len(directory.StorageNodes))
-	plan.DataShardCount = max(1, min(erasure.GetNormalDataShardCount(len(nodes)), plan.WritableCount-plan.FaultCount))
+	plan.DataShardCount = plan.computeDataShardCount()
 	return plan
+}
+
+func (p WritePlan) computeDataShardCount() int {
+	return max(1, min(p.GetNormalDataShardCount(), p.WritableCount-p.FaultCount))
 }
 
 // GetNormalDataShardCount returns DataShardCount for the case that every node is writable.

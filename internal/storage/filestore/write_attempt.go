@@ -53,7 +53,7 @@ func (s *Store) WriteAttempt(
 	for shardIndex, shard := range shards {
 		layout.ShardDigests = append(layout.ShardDigests, erasure.ComputeShardDigest(shard))
 		target := s.peers.getPeer(layout.Nodes[shardIndex])
-		if !target.isUnwritable.Load() && !slices.Contains(plan.fullNodes, target.name) {
+		if plan.includesPeer(target) {
 			pending[shardIndex] = target
 		}
 	}
@@ -111,7 +111,7 @@ func (s *Store) waitForQuorum(
 		heartbeatFailed := s.peers.heartbeatFailed.Subscribe()
 		var awaited []*Peer
 		for _, target := range pending {
-			if !target.isUnwritable.Load() {
+			if plan.includesPeer(target) {
 				awaited = append(awaited, target)
 			}
 		}

@@ -1,12 +1,14 @@
 package shardstore
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/index"
@@ -211,4 +213,17 @@ func (s *Store) VisitAttempts(visit func(protocol.Attempt) error) error {
 		}
 		startKey = append(makeKey(attempts[len(attempts)-1]), 0)
 	}
+}
+
+// GetLargestShardSize returns the size of the largest shard of any attempt of a file, or zero.
+func (s *Store) GetLargestShardSize(fileDigest digest.Digest) (int64, error) {
+	prefix := slices.Concat([]byte(locationPrefix), fileDigest[:])
+	end := slices.Concat(prefix, bytes.Repeat([]byte{0xff}, len(protocol.AttemptID{})+1))
+	return readIndex(s, func(store kv.Reader) (size int64, _ error) {
+		for _, value := range store.Scan(prefix, end) {
+			found, _ := decodeFixed[location](value)
+			size = max(size, found.Size)
+		}
+		return size, nil
+	})
 }
