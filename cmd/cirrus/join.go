@@ -22,7 +22,7 @@ func newJoinCommand(example string) *cobra.Command {
 	}
 	invitationPath := command.Flags().String("invitation", "", "file from 'cirrus alliance invite'")
 	directory := command.Flags().String("dir", "", "profile directory to create")
-	proxy := command.Flags().String("proxy", "", "URL of an HTTP CONNECT proxy for all connections to the exchange")
+	proxy := command.Flags().String("proxy", "", "http:// or https:// URL of a CONNECT proxy for all connections to the exchange")
 	cache := command.Flags().String("cache", "", "HOST:PORT of a cache to read from first")
 	cli.RequireFlags(command, "invitation", "dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -46,7 +46,7 @@ func (s *Server) surveyNodes(ctx context.Context) *versionSurvey {
 	var calls sync.WaitGroup
 	for index, node := range survey.coordinators {
 		calls.Go(func() {
-			report, err := rpc.Call(ctx, s.client, node.Address, protocol.GetReplicaReport, protocol.Empty{})
+			report, err := rpc.CallNode(ctx, s.client, node, protocol.GetReplicaReport, protocol.Empty{})
 			if err == nil && report.Name == node.Name {
 				survey.coordinatorVersions[index] = report.LatestVersion
 			}
@@ -54,7 +54,7 @@ func (s *Server) surveyNodes(ctx context.Context) *versionSurvey {
 	}
 	for index, node := range survey.storageNodes {
 		calls.Go(func() {
-			status, err := rpc.Call(ctx, s.client, node.Address, protocol.GetStorageStatus, protocol.Empty{})
+			status, err := rpc.CallNode(ctx, s.client, node, protocol.GetStorageStatus, protocol.Empty{})
 			if err == nil {
 				survey.storageVersions[index] = max(status.LatestClusterVersion, protocol.ClusterVersion1)
 			}

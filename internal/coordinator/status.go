@@ -78,7 +78,7 @@ func (s *Server) probeCoordinators(ctx context.Context) []protocol.NodeStatus {
 	var probes sync.WaitGroup
 	for index, node := range nodes {
 		probes.Go(func() {
-			leader, err := rpc.Call(ctx, s.client, node.Address, protocol.WatchLeader, protocol.Leader{})
+			leader, err := rpc.CallNode(ctx, s.client, node, protocol.WatchLeader, protocol.Leader{})
 			statuses[index] = protocol.NodeStatus{
 				Node:     node,
 				Role:     protocol.RoleCoordinator,

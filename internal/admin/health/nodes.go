@@ -52,7 +52,7 @@ func probeNodes(ctx context.Context, caller *rpc.Client, members membership, sta
 				node.probeCoordinator(ctx, caller, status != nil)
 				return
 			}
-			storage, err := rpc.Call(ctx, caller, node.Address, protocol.GetStorageStatus, protocol.Empty{})
+			storage, err := rpc.CallNode(ctx, caller, node.Node, protocol.GetStorageStatus, protocol.Empty{})
 			if err == nil {
 				node.Storage = &storage
 			}
@@ -82,12 +82,12 @@ func (m membership) listNodes(status *protocol.Status) (nodes []Node) {
 func (n *Node) probeCoordinator(ctx context.Context, caller *rpc.Client, hasLeader bool) {
 	n.State = stateUnavailable
 	if hasLeader {
-		if n.IsOnline && monitor.CheckNodeReadiness(ctx, caller, n.Role, n.Address) == nil {
+		if n.IsOnline && monitor.CheckNodeReadiness(ctx, caller.ForNode(n.Name), n.Role, n.Address) == nil {
 			n.State = StateHealthy
 		}
 		return
 	}
-	_, err := rpc.Call(ctx, caller, n.Address, protocol.GetStatus, protocol.Empty{})
+	_, err := rpc.CallNode(ctx, caller, n.Node, protocol.GetStatus, protocol.Empty{})
 	if err == nil {
 		return
 	}

@@ -49,7 +49,7 @@ func listPendingModels(
 	answers := make(chan *protocol.PendingModels, len(storageNodes))
 	for _, node := range storageNodes {
 		go func() {
-			pending, err := rpc.Call(ctx, caller, node.Address, protocol.ListPendingModels, request)
+			pending, err := rpc.CallNode(ctx, caller, node, protocol.ListPendingModels, request)
 			if err != nil {
 				answers <- nil
 				return

@@ -19,7 +19,7 @@ const (
 // publication is what other goroutines may read of the node. It is immutable.
 type publication struct {
 	status     Status
-	keepalives map[string]*core.Message
+	keepalives map[protocol.Node]*core.Message
 	// changed is closed when the publication is replaced.
 	changed chan struct{}
 }
@@ -58,8 +58,8 @@ func (r *Replica) watchForStalls(ctx context.Context) {
 			lastIteration = iteration
 			keepaliveCount = 0
 		} else if keepaliveCount++; keepaliveCount <= maxKeepaliveCount {
-			for address, message := range current.keepalives {
-				r.transport.sendMessage(address, message)
+			for receiver, message := range current.keepalives {
+				r.transport.sendMessage(receiver, message)
 			}
 		} else if status := current.status; status.Leader.Name != "" {
 			status.IsLeader = false

@@ -33,12 +33,12 @@ type transport struct {
 	group  sync.WaitGroup
 
 	mutex  sync.Mutex
-	queues map[string]chan *core.Message
+	queues map[protocol.Node]chan *core.Message
 }
 
 func newTransport(client *rpc.Client) *transport {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &transport{client: client, ctx: ctx, cancel: cancel, queues: map[string]chan *core.Message{}}
+	return &transport{client: client, ctx: ctx, cancel: cancel, queues: map[protocol.Node]chan *core.Message{}}
 }
 
 func (t *transport) close() {
@@ -47,14 +47,14 @@ func (t *transport) close() {
 }
 
 // sendMessage queues message, or drops it if the peer's queue is full.
-func (t *transport) sendMessage(address string, message *core.Message) {
+func (t *transport) sendMessage(receiver protocol.Node, message *core.Message) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	queue := t.queues[address]
+	queue := t.queues[receiver]
 	if queue == nil {
 		queue = make(chan *core.Message, sendQueueLength)
-		t.queues[address] = queue
-		t.group.Go(func() { t.serveQueue(address, queue) })
+		t.queues[receiver] = queue
+		t.group.Go(func() { t.serveQueue(receiver, queue) })
 	}
 	select {
 	case queue <- message:
@@ -63,14 +63,14 @@ func (t *transport) sendMessage(address string, message *core.Message) {
 }
 
 // serveQueue connects whenever there is a message, so an address that is no longer used is not dialed.
-func (t *transport) serveQueue(address string, queue <-chan *core.Message) {
+func (t *transport) serveQueue(receiver protocol.Node, queue <-chan *core.Message) {
 	for {
 		select {
 		case <-t.ctx.Done():
 			return
 		case first := <-queue:
-			err := t.streamMessages(address, first, queue)
-			slog.Debug("replication stream ended", "address", address, "error", err)
+			err := t.streamMessages(receiver, first, queue)
+			slog.Debug("replication stream ended", "receiver", receiver, "error", err)
 		}
 		for range len(queue) {
 			<-queue
@@ -79,7 +79,7 @@ func (t *transport) serveQueue(address string, queue <-chan *core.Message) {
 	}
 }
 
-func (t *transport) streamMessages(address string, first *core.Message, queue <-chan *core.Message) error {
+func (t *transport) streamMessages(receiver protocol.Node, first *core.Message, queue <-chan *core.Message) error {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	timeout := time.AfterFunc(streamTimeout, cancel)
@@ -90,13 +90,16 @@ func (t *transport) streamMessages(address string, first *core.Message, queue <-
 
 	group.Go(func() error { return writeFrames(ctx, writer, first, queue) })
 	group.Go(func() error {
-		response, err := t.client.Send(ctx, http.MethodPost, address, protocol.ReplicationStream.Path, nil, body)
+		client := t.client.ForNode(receiver.Name)
+		response, err := client.Send(ctx, http.MethodPost, receiver.Address, protocol.ReplicationStream.Path, nil, body)
 		if err != nil {
 			return err
 		}
 		defer func() { _ = response.Body.Close() }()
 		for answers := make([]byte, 16); err == nil; _, err = response.Body.Read(answers) {
-			timeout.Reset(streamTimeout)
+			if !client.IsMisdirected(response) {
+				timeout.Reset(streamTimeout)
+			}
 		}
 		return err
 	})

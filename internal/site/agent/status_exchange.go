@@ -23,7 +23,7 @@ func (s *Status) checkStorageNodes(ctx context.Context, client *rpc.Client, node
 	var probes sync.WaitGroup
 	for index, node := range nodes {
 		probes.Go(func() {
-			problems[index], callErrors[index] = rpc.Call(ctx, client, node.Address, protocol.GetWriteProblem,
+			problems[index], callErrors[index] = rpc.CallNode(ctx, client, node, protocol.GetWriteProblem,
 				protocol.Empty{})
 		})
 	}

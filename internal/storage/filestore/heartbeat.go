@@ -67,7 +67,7 @@ func (s *peerSet) sendHeartbeat(ctx context.Context, target *Peer, address strin
 		ctx, cancel := context.WithTimeout(ctx, min(2*suspicionDelay, heartbeatTimeout))
 		defer cancel()
 		// A failed call leaves the name empty.
-		health, _ := rpc.Call(ctx, s.client, address, protocol.GetStorageHealth, protocol.Empty{})
+		health, _ := rpc.Call(ctx, target.client, address, protocol.GetStorageHealth, protocol.Empty{})
 		response <- health
 	}()
 	for {

@@ -125,7 +125,7 @@ func (s *peerSet) getPeer(name string) *Peer {
 	defer s.mutex.Unlock()
 	if s.peers[name] == nil {
 		s.peers[name] = &Peer{
-			name: name, client: s.client, members: s.members,
+			name: name, client: s.client.ForNode(name), members: s.members,
 			lifetime: s.lifetime, streamLock: semaphore.NewWeighted(1),
 			pendingBytes: semaphore.NewWeighted(maxPendingBytes), sendWindow: semaphore.NewWeighted(sendWindowBytes),
 		}

@@ -18,7 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// Server names. Clients trust every node equally, so they verify the role and not the host.
+// Server names. They state the role. A client that needs one node also verifies its name; see RequireServer.
 // A cache belongs to one hospital, and has another name so that it cannot act as a node.
 const (
 	NodeServerName  = "node.cirrus.internal"

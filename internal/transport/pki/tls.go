@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -49,22 +50,28 @@ func (i *Identity) NewConfirmationTLSConfig() *tls.Config {
 	return config
 }
 
+// ErrWrongServer marks a handshake with a member of the alliance that is not the expected one.
+var ErrWrongServer = errors.New("another node answers at this address")
+
+// RequireServer makes config refuse every server but expected, whose Role may be empty.
+func RequireServer(config *tls.Config, expected protocol.Peer) {
+	verifyChain := config.VerifyConnection
+	config.VerifyConnection = func(connection tls.ConnectionState) error {
+		if err := verifyChain(connection); err != nil {
+			return err
+		}
+		actual := getSubject(connection.PeerCertificates[0])
+		if actual.Name != expected.Name || (expected.Role != "" && actual.Role != expected.Role) {
+			return fmt.Errorf("%w: it is %s %q; expected %q", ErrWrongServer, actual.Role, actual.Name, expected.Name)
+		}
+		return nil
+	}
+}
+
 // NewPeerTLSConfig is NewClientTLSConfig for a call that only the node expected may receive.
 func (i *Identity) NewPeerTLSConfig(expected protocol.Peer) *tls.Config {
 	config := i.NewClientTLSConfig(NodeServerName)
-	verifyNode := config.VerifyConnection
-	config.VerifyConnection = func(connection tls.ConnectionState) error {
-		if actual := getSubject(connection.PeerCertificates[0]); actual != expected {
-			return fmt.Errorf(
-				"the server is %s %q; expected %s %q",
-				actual.Role,
-				actual.Name,
-				expected.Role,
-				expected.Name,
-			)
-		}
-		return verifyNode(connection)
-	}
+	RequireServer(config, expected)
 	return config
 }
 

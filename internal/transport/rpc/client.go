@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -41,12 +42,23 @@ type Client struct {
 	Identity *pki.Identity
 
 	transport *http.Transport
-	leaders   *leaderTracker
+	// nodeName is set by ForNode.
+	nodeName string
+	// misdirectedAddresses is a set; see roundTrip.
+	misdirectedAddresses sync.Map
 	// isUnverified marks a client that accepts any server. It limits the size of each response, and starts
 	// no exchange of key histories after a refused handshake.
 	isUnverified bool
+	*sharedState
+}
+
+// sharedState is common to a client and the results of its ForNode.
+type sharedState struct {
+	leaders      *leaderTracker
 	keyCalls     singleflight.Group
 	orderedCalls *semaphore.Weighted
+	// nodeClients maps a node's name to its *Client.
+	nodeClients sync.Map
 }
 
 // NewClient returns a client for calling coordinators and storage nodes.
@@ -69,40 +81,36 @@ func OpenClient(directory string) (*Client, error) {
 }
 
 func newClient(identity *pki.Identity, config *tls.Config) *Client {
-	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		return dialCoalescing(ctx, network, address, identity)
-	}
-	client := &Client{Identity: identity, transport: &http.Transport{
-		DialContext:           dial,
+	client := &Client{Identity: identity, transport: newTransport(identity, config)}
+	client.sharedState = &sharedState{leaders: newLeaderTracker(client), orderedCalls: semaphore.NewWeighted(1)}
+	return client
+}
+
+func newTransport(identity *pki.Identity, config *tls.Config) *http.Transport {
+	transport := &http.Transport{
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return dialCoalescing(ctx, network, address, identity)
+		},
 		TLSClientConfig:       config,
 		TLSHandshakeTimeout:   dialTimeout,
 		MaxIdleConnsPerHost:   maxIdleConnections,
 		IdleConnTimeout:       clientIdleTimeout,
 		DisableCompression:    true,
 		ExpectContinueTimeout: transferTimeout,
-	}}
+	}
 	if identity.Proxy != "" && config.ServerName == pki.NodeServerName {
-		client.transport.Proxy = func(*http.Request) (*url.URL, error) { return url.Parse(identity.Proxy) }
-		client.transport.OnProxyConnectResponse = checkProxyResponse
+		configureProxy(transport, identity.Proxy)
 	}
-	client.leaders = newLeaderTracker(client)
-	client.orderedCalls = semaphore.NewWeighted(1)
-	return client
-}
-
-// checkProxyResponse marks a refused tunnel as a failure to connect. net/http would report only
-// the status text.
-func checkProxyResponse(_ context.Context, _ *url.URL, _ *http.Request, response *http.Response) error {
-	if response.StatusCode == http.StatusOK {
-		return nil
-	}
-	return &net.OpError{Op: "proxyconnect", Err: fmt.Errorf("the proxy answered %s", response.Status)}
+	return transport
 }
 
 // Close releases idle connections and stops background work.
 func (c *Client) Close() {
 	c.leaders.stop()
 	c.transport.CloseIdleConnections()
+	for _, client := range c.nodeClients.Range {
+		client.(*Client).transport.CloseIdleConnections()
+	}
 }
 
 // Send makes one request. On success the caller closes the response body; a response that
@@ -148,7 +156,7 @@ func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
 			}
 			return nil, err
 		}
-		response, err := c.transport.RoundTrip(request)
+		response, err := c.roundTrip(request)
 		if err == nil {
 			return response, nil
 		}
@@ -214,6 +222,8 @@ func (c *Client) classifyTransportError(address string, err error) error {
 	}
 	operation, isFound := errors.AsType[*net.OpError](err)
 	switch {
+	case errors.Is(err, pki.ErrWrongServer):
+		return protocol.NewError(protocol.CodeUnavailable, "connect to %s: %v", address, err)
 	case protocol.GetCode(err) == protocol.CodeForbidden: // The dialer of a site refused to connect.
 		return protocol.ConvertError(err)
 	case isFound && (operation.Op == "dial" || operation.Op == "proxyconnect"):

@@ -69,6 +69,10 @@ func (c *Client) OpenStream(ctx context.Context, address string, route protocol.
 		_ = response.Body.Close() // The status is the cause.
 		return nil, fmt.Errorf("%s answered %s with status %s", address, route.Path, response.Status)
 	}
+	if c.IsMisdirected(response) {
+		// The caller reconnects, and so resolves the host again.
+		time.AfterFunc(silenceTimeout, func() { _ = connection.Close() })
+	}
 	return newStream(connection, connection), nil
 }
 

@@ -97,7 +97,7 @@ func (n *Node) reportState() {
 	leader := n.getLeader()
 	if applied.Hash != 0 && applied.Index > n.agreement.reportedIndex && leader.Name != "" && n.leadership == nil {
 		n.agreement.reportedIndex = applied.Index
-		n.sendMessage(leader.Address, n.addStateReports(&Message{}))
+		n.sendMessage(leader, n.addStateReports(&Message{}))
 	}
 }
 

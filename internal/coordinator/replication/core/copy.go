@@ -38,7 +38,7 @@ func (n *Node) startCopy(source protocol.Node, minLast Position, term uint64) {
 }
 
 func (n *Node) sendCopyRequest() {
-	n.sendMessage(n.copier.source.Address, &Message{CopyRequest: new(n.copier.request)})
+	n.sendMessage(n.copier.source, &Message{CopyRequest: new(n.copier.request)})
 }
 
 func (n *Node) tickCopy() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"cirrus.example/cirrus/internal/protocol"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -140,10 +141,10 @@ func (n *Node) TransferLeadership(preferredNames ...string) bool {
 	return successorID != raft.None
 }
 
-// MakeKeepalives returns, by address, heartbeats or heartbeat responses that the driver may repeat
+// MakeKeepalives returns, by receiver, heartbeats or heartbeat responses that the driver may repeat
 // while Flush waits for the disk. They carry only a term, so they act like delayed duplicates.
-func (n *Node) MakeKeepalives() map[string]*Message {
-	keepalives := map[string]*Message{}
+func (n *Node) MakeKeepalives() map[protocol.Node]*Message {
+	keepalives := map[protocol.Node]*Message{}
 	for _, member := range n.log.membership.Members {
 		id := computeID(member.Name)
 		kind := raftpb.MsgHeartbeatResp
@@ -152,7 +153,7 @@ func (n *Node) MakeKeepalives() map[string]*Message {
 		}
 		if id != n.id && n.origin == nil && (n.leadership != nil || id == n.election.leaderID) {
 			message := &raftpb.Message{Type: &kind, From: new(n.id), To: &id, Term: new(n.election.term)}
-			keepalives[member.Address] = n.addSender(&Message{Raft: message})
+			keepalives[member] = n.addSender(&Message{Raft: message})
 		}
 	}
 	return keepalives

@@ -17,7 +17,7 @@ func (n *Node) checkEpoch(message *Message) bool {
 	case message.Epoch == stored.Epoch:
 		return true
 	case message.Epoch < stored.Epoch:
-		n.sendMessage(message.From.Address, &Message{})
+		n.sendMessage(message.From, &Message{})
 	case n.isRemoved(message.From.Name) || n.isLost(message.From.Name):
 		// The group went on without the sender, so the sender's restore is the stale one.
 	case stored.HasRecovered:

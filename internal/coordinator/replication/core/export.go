@@ -32,7 +32,7 @@ func (n *Node) answerCopyRequest(receiver protocol.Node, request *CopyRequest) {
 		n.exports[receiver.Name] = current
 	}
 	current.lastRequestTick = n.tickCount
-	n.sendMessage(receiver.Address, &Message{CopyChunk: current.readChunk(request, n.config.ChunkSize)})
+	n.sendMessage(receiver, &Message{CopyChunk: current.readChunk(request, n.config.ChunkSize)})
 }
 
 func (e *export) readChunk(request *CopyRequest, chunkSize int) *CopyChunk {

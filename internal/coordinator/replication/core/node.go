@@ -64,7 +64,8 @@ type Config struct {
 	// Random must yield a different sequence at every start.
 	Random *rand.Rand
 	Logger *slog.Logger
-	Send   func(address string, message *Message)
+	// Send delivers to any coordinator at the address if receiver has no name.
+	Send func(receiver protocol.Node, message *Message)
 	// GetTimeMs, if set, returns the Unix time for a protocol.Attribution. No decision depends on it.
 	GetTimeMs func() int64
 	// NeedsSync, if set, reports whether the writes of the command with this result are synced when it is applied.
@@ -254,10 +255,10 @@ func (n *Node) addSender(message *Message) *Message {
 	return message
 }
 
-func (n *Node) sendMessage(address string, message *Message) {
+func (n *Node) sendMessage(receiver protocol.Node, message *Message) {
 	// The epoch of a restore that may yet be abandoned would stop the receiver.
 	if n.origin == nil {
-		n.config.Send(address, n.addSender(message))
+		n.config.Send(receiver, n.addSender(message))
 	}
 }
 

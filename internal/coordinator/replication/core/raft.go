@@ -84,7 +84,7 @@ func (n *Node) receiveRaft(sender *peer, envelope *Message) {
 		}
 		sender.candidateIncarnation = envelope.Incarnation
 		if n.isRemoved(n.config.Self.Name) {
-			n.sendMessage(sender.Address, &Message{Committed: new(n.log.metadata.Applied)})
+			n.sendMessage(sender.Node, &Message{Committed: new(n.log.metadata.Applied)})
 		}
 	case raftpb.MsgHeartbeatResp:
 		if !n.admitHeartbeatResponse(sender, message.GetFrom()) {
@@ -211,5 +211,5 @@ func (n *Node) sendRaft(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgAppResp || message.GetType() == raftpb.MsgHeartbeatResp {
 		n.agreement.reportedIndex = n.log.metadata.Applied.Index
 	}
-	n.sendMessage(receiver.Address, n.addStateReports(envelope))
+	n.sendMessage(receiver.Node, n.addStateReports(envelope))
 }

@@ -3,6 +3,8 @@ package core
 import (
 	"maps"
 	"slices"
+
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 // Recovery
@@ -107,7 +109,7 @@ func (n *Node) sendPolls() {
 				Round: n.poll.round, Removed: n.removed, Revision: n.log.membership.Revision,
 				Lost: n.lost, LostBy: n.lostBy,
 			}
-			n.sendMessage(address, &Message{Poll: poll})
+			n.sendMessage(protocol.Node{Address: address}, &Message{Poll: poll})
 		}
 	}
 }
@@ -156,7 +158,7 @@ func (n *Node) answerPoll(request *Message) {
 	sendReply := func(hasBarrier bool) {
 		reply := n.makePollReply(request.Poll.Round)
 		reply.HasBarrier = hasBarrier
-		n.sendMessage(request.From.Address, &Message{ReplyTo: request.Incarnation, PollReply: reply})
+		n.sendMessage(request.From, &Message{ReplyTo: request.Incarnation, PollReply: reply})
 	}
 	name := request.From.Name
 	if !n.isServing() || !n.log.membership.hasMember(name) {

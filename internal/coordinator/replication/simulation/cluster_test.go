@@ -137,11 +137,11 @@ func (c *cluster) startHost(h *host) {
 	})
 }
 
-func (c *cluster) sendMessage(address string, message *core.Message) {
+func (c *cluster) sendMessage(receiver protocol.Node, message *core.Message) {
 	if message.Raft.GetType() == raftpb.MsgApp {
 		c.history.recordLeader(message.Raft.GetTerm(), message.Incarnation)
 	}
-	c.outbox = append(c.outbox, packet{address, message})
+	c.outbox = append(c.outbox, packet{receiver.Address, message})
 }
 
 // runOnHost executes action and a Flush in the host's process, which a failed write ends.

@@ -111,7 +111,9 @@ func (s *restoreSchedule) startHost(h *restoreHost) {
 			SaveBase: func(state kv.ReadWriter, encoded []byte) { state.Set(baseKey, encoded) },
 			LoadBase: func(state kv.Reader) []byte { return state.Get(baseKey) },
 		},
-		Send:       func(address string, message *core.Message) { s.outbox = append(s.outbox, packet{address, message}) },
+		Send: func(receiver protocol.Node, message *core.Message) {
+			s.outbox = append(s.outbox, packet{receiver.Address, message})
+		},
 		OnApplied:  func([]any) {},
 		OnSnapshot: func() {},
 	})

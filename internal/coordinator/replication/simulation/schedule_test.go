@@ -252,7 +252,7 @@ func (s *schedule) imitateDriver(h *host) {
 	case 1:
 		h.node.ReportDisconnect(h.node.GetStatus().Leader.Name)
 	default:
-		receiver := chooseFrom(s.random, s.hosts...).self.Address
+		receiver := chooseFrom(s.random, s.hosts...).self
 		if keepalive := h.node.MakeKeepalives()[receiver]; keepalive != nil {
 			s.sendMessage(receiver, keepalive)
 		}

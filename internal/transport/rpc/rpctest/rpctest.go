@@ -17,8 +17,8 @@ import (
 
 // Server is a running node whose Router has no routes yet.
 type Server struct {
-	Address string
-	Router  *rpc.Router
+	protocol.Node
+	Router *rpc.Router
 }
 
 // Alliance is a set of running servers, and the operator's client.
@@ -48,7 +48,7 @@ func StartAlliance(t *testing.T, nodeCount int) Alliance {
 		serveError := make(chan error, 1)
 		go func() { serveError <- rpc.Serve(t.Context(), listeners[index], identity.NewServerTLSConfig(), router) }()
 		t.Cleanup(func() { require.NoError(t, <-serveError) })
-		servers = append(servers, Server{node.Address, router})
+		servers = append(servers, Server{node, router})
 	}
 	operator, err := rpc.OpenClient(filepath.Join(directory, pki.OperatorName))
 	require.NoError(t, err)
