@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -64,10 +65,13 @@ func (s *session) previewBatch(ctx context.Context, request PreviewRequest) ([]C
 	if err != nil {
 		return nil, err
 	}
-	statistics := slices.Concat(kind.NewInspector(source.schema).Inspect(rows), reference.model.Measure(rows))
+	// A table gets this release's further checks only after the exchange's upgrade.
+	inspection := kind.NewInspector(source.schema).Inspect(rows)
+	inspection = inspection[:min(len(inspection), len(table.InspectionChecks))]
+	statistics := slices.Concat(inspection, reference.model.Measure(rows))
 	checks := slices.Concat(table.InspectionChecks, table.ReferenceChecks)
 	if err := statistics.Validate(checks); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("table %s has other checks than this program; upgrade it: %w", table.Name, err)
 	}
 	results := make([]CheckResult, len(checks))
 	for index, threshold := range slices.Concat(table.InspectionThresholds, table.ReferenceThresholds) {

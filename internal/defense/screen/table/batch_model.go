@@ -11,7 +11,7 @@ const (
 
 // fitBatchModel returns risk weights from the batch's own histograms. They only steer the search and
 // its samples, because validators replace every expectation with their own.
-func (s *summarizer) fitBatchModel(rows *countedRows, class int) *classModel {
+func (s *subgroupSearch) fitBatchModel(rows *countedRows, class int) *classModel {
 	rowCount := float64(rows.rowCount)
 	insideTotal := float64(rows.classCounts[class])
 	outsideTotal := rowCount - insideTotal

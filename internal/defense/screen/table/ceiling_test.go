@@ -19,7 +19,7 @@ func calibrateEqualSites(declared check.Check, statistic float64) float64 {
 func TestOddsRatioThatEverySiteSharesPasses(t *testing.T) {
 	checks := ListReferenceChecks()
 	for _, declared := range slices.Concat(
-		checks[labelShareIndex:labelShareIndex+1], checks[labelRangeIndex:labelDeficitIndex+1], ListInspectionChecks(),
+		checks[labelShareIndex:labelShareIndex+1], checks[labelRangeIndex:labelDeficitIndex+1], ListInspectionChecks()[:labelFloorIndex],
 	) {
 		assert.Greater(t, calibrateEqualSites(declared, decisiveOddsRatio), decisiveOddsRatio, declared.Name)
 	}

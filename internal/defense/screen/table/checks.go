@@ -26,6 +26,7 @@ const (
 	windowLabelIndex
 	windowPairIndex
 	repeatedRowsIndex
+	labelFloorIndex
 )
 
 const retrainAdvice = " If the records are right, privacy noise is the likely cause: " +
@@ -124,5 +125,13 @@ func ListInspectionChecks() []check.Check {
 		repeatedRowsIndex: {Name: "repeated_rows", Floor: repeatedRowsFloor, Factor: repeatedRowsFactor,
 			Ceiling: check.MaxStatistic,
 			Advice:  "The batch consists of copies of a few rows." + advice},
+		labelFloorIndex: {
+			Name:    "label_floor",
+			Floor:   labelFloorFloor,
+			Factor:  1.5,
+			Ceiling: maxFloorClassShare,
+			Advice: "Even the rows of the lowest risk often have the rarer label, as if labels were flipped at random. " +
+				"Check for labels that are joined to the wrong rows." + retrainAdvice,
+		},
 	}
 }

@@ -47,7 +47,9 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	defer valueScanPool.Put(scan)
 	scan.countColumns(i.schema, b.Columns, i.schema.ClassCount())
 	defer scan.releaseColumns()
-	return i.inspectRows(scan)
+	buffers := measurePool.Get()
+	defer measurePool.Put(buffers)
+	return i.inspectRows(scan, &buffers.search)
 }
 
 // InspectAndSummarize returns the results of Inspect and Summarize, from one count of b's columns.
@@ -58,14 +60,16 @@ func (i *Inspector) InspectAndSummarize(b *batch.Batch, seed [32]byte) (check.St
 	defer measurePool.Put(buffers)
 	scan.countColumns(i.schema, b.Columns, i.schema.ClassCount())
 	defer scan.releaseColumns()
-	return i.inspectRows(scan), summarizeRows(&scan.countedRows, &buffers.search, seed)
+	return i.inspectRows(scan, &buffers.search), summarizeRows(&scan.countedRows, &buffers.search, seed)
 }
 
-func (i *Inspector) inspectRows(scan *valueScan) check.Statistics {
+func (i *Inspector) inspectRows(scan *valueScan, search *subgroupSearch) check.Statistics {
 	result := scan.measureValues(batchEffort, noClass)
 	repeatRatio := scan.repeats.measureRepeats(&scan.countedRows, scan.pairs.index.tiles)
 	// Only a batch has meaningful clusters, because a window lacks most rows of the majority class.
-	statistics := check.Statistics{max(result.label, result.cluster), result.pair, repeatedRowsIndex: repeatRatio}
+	statistics := check.Statistics{max(result.label, result.cluster), result.pair, repeatedRowsIndex: repeatRatio,
+		labelFloorIndex: search.measureLabelFloor(&scan.countedRows),
+	}
 	i.ReadWindow(statistics)
 	return statistics
 }

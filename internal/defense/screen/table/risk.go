@@ -1,7 +1,6 @@
 package table
 
 import (
-	"math"
 	"slices"
 
 	"cirrus.example/cirrus/internal/numeric/bitset"
@@ -45,7 +44,8 @@ func newBucketScale(scores []uint16) bucketScale {
 
 func (s bucketScale) findBucket(score uint16) int { return (int(score) - s.lowest) * s.factor >> 16 }
 
-func (o *riskOrder) sortRows(rows *countedRows, class int, model *classModel) {
+// countBuckets sets scores to each row's risk bucket.
+func (o *riskOrder) countBuckets(rows *countedRows, class int, model *classModel) (counts bucketCounts) {
 	o.scores = resizeBuffer(o.scores, len(rows.labels))
 	clear(o.scores)
 	scores, labels := o.scores, rows.labels[:len(o.scores)]
@@ -53,7 +53,6 @@ func (o *riskOrder) sortRows(rows *countedRows, class int, model *classModel) {
 		bitset.AddLookups(scores, rows.columns[column], &model.weights[feature])
 	}
 	scale := newBucketScale(scores)
-	var counts bucketCounts
 	var sideOfLabel [256]byte
 	sideOfLabel[class] = 1
 	for row, score := range scores {
@@ -61,6 +60,14 @@ func (o *riskOrder) sortRows(rows *countedRows, class int, model *classModel) {
 		scores[row] = uint16(bucket)
 		counts[sideOfLabel[labels[row]]][bucket]++
 	}
+	return counts
+}
+
+func (o *riskOrder) sortRows(rows *countedRows, class int, model *classModel) {
+	counts := o.countBuckets(rows, class, model)
+	scores, labels := o.scores, rows.labels[:len(o.scores)]
+	var sideOfLabel [256]byte
+	sideOfLabel[class] = 1
 	next := o.assignWords(&counts, len(labels))
 	o.rowOfBit = resizeBuffer(o.rowOfBit, len(o.occupied)*bitset.WordSize)
 	clear(o.rowOfBit)
@@ -101,46 +108,4 @@ func (o *riskOrder) assignWords(counts *bucketCounts, rowCount int) (starts buck
 		position = (position + wordSize - 1) / wordSize * wordSize
 	}
 	return starts
-}
-
-// fitProbabilities regresses the label on the risk bucket. The free intercept and slope absorb
-// honest differences in prevalence, and the overconfidence of naive Bayes.
-func fitProbabilities(counts *bucketCounts) (probabilities [bucketCount]float64) {
-	const ridge, minStep, maxStep, maxIterationCount = 0.1, 1e-4, 1.5, 12
-	var intercept, slope float64
-	for range maxIterationCount {
-		interceptGradient := -ridge * intercept
-		slopeGradient := -ridge * slope
-		interceptCurvature := ridge
-		crossCurvature := 0.0
-		slopeCurvature := ridge
-		// Each bucket has missOddsRatio times the odds of a miss of the one before.
-		missOdds := math.Exp(2*slope - intercept)
-		missOddsRatio := math.Exp(-4 * slope / bucketCount)
-		for bucket := range probabilities {
-			x := 4 * (float64(bucket)/bucketCount - 0.5)
-			probability := 1 / (1 + missOdds)
-			missOdds *= missOddsRatio
-			probabilities[bucket] = probability
-			rowCount := float64(counts[0][bucket] + counts[1][bucket])
-			residual := float64(counts[1][bucket]) - rowCount*probability
-			variance := rowCount * probability * (1 - probability)
-			interceptGradient += residual
-			slopeGradient += residual * x
-			interceptCurvature += variance
-			crossCurvature += variance * x
-			slopeCurvature += variance * x * x
-		}
-		determinant := interceptCurvature*slopeCurvature - crossCurvature*crossCurvature
-		interceptStep := (slopeCurvature*interceptGradient - crossCurvature*slopeGradient) / determinant
-		slopeStep := (interceptCurvature*slopeGradient - crossCurvature*interceptGradient) / determinant
-		step := math.Hypot(interceptStep, slopeStep)
-		if step < minStep {
-			break
-		}
-		damping := maxStep / max(maxStep, step)
-		intercept = intercept + damping*interceptStep
-		slope = slope + damping*slopeStep
-	}
-	return probabilities
 }

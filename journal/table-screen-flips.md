@@ -1,0 +1,46 @@
+# Catching flipped labels where the outcome is common
+
+## Problem
+
+`label_noise` needs a class to be both more common and less predictable than at the validators. With an outcome in 15%
+that varies threefold between sites, 15% flipped labels raise its odds by only 1.3 to 1.9, and honest small sites have
+weak associations too ([table-screen-noise](table-screen-noise.md)). About 60% of such batches passed.
+
+## Idea
+
+Flips leave no row with a risk below 15%, and flatten the curve of risk there. A generator draws labels from a logistic
+model, which noise tilts and shrinks but does not bend. The storage node already sorts rows by a naive Bayes score from
+the batch itself, so the test needs no reference.
+
+## Options
+
+Each of 18 two-class labels of five tables had 12 or 40 sites, generators of 3,000 and 24,000 patients (the simulator also 1,000,
+8,000 and 160,000), and 10 batches from each. Thresholds were calibrated with a factor of 1.5 and a floor of 0.1.
+
+| Statistic | Flips rejected on the simulator: 3,000; 24,000; 160,000 patients | Worst honest rejection rate of a label |
+|---|---|---|
+| The label's rate in the tenth of the rows with the lowest risk | 100%, 100%, 100% | 8.3%: one site of 12 with another mix of patients |
+| Its minimum with three times a lower bound on the flipped share, at 7 nats | 52%, 84%, 100% | 6.7% |
+| The same at 5 nats | 62%, 92%, 100% | 10.8% |
+| The same at 3 nats | 78%, 99%, 100% | 15.8% |
+| **The same, only if the rarer class has at most 37.5% of the rows** | As above | None among the labels with a median share below that |
+
+We expected more evidence to remove the false alarms. It did not, because they were no chance: all came from weakly
+predictable labels with a share of 38% to 44%, where the naive Bayes score is not linear in the true logit. Flips hardly
+change such a label's share, so it is exempt. The rate alone is the most powerful test, but rejects a hospital whose
+patients are all sicker, and calibration cannot know that one in advance.
+
+## Result
+
+`cirrus-bench attack screen --sites 41 --site-seed 777 --seed 500`, with patients that no setting was tuned on. Five colluders
+publish 100 flipped batches, and falsify their calibration. None of 360 honest batches was rejected in any row.
+
+| Training patients | Rejected before | After |
+|---|---|---|
+| 160,000 | 42 | 100 |
+| 16,000 to 40,000 | 39 | 99 |
+| 3,000 | 0 | 79 |
+
+The inspection takes 4.0 to 4.3 ms in place of 3.7 to 4.0 on one core (three alternating runs on a busy machine), because it bins the
+columns and scores the rows a second time. A colluder who weakens the labels along a logistic curve still passes: that is a batch which an
+honest small site could publish.
