@@ -10,7 +10,7 @@ import (
 // pixelScale gives images roughly the norm of a standardized table row.
 const pixelScale = 1.0 / 256
 
-// encoder turns cells into network inputs. Feature 0 is a constant, which provides the biases.
+// encoder turns cells into network inputs.
 type encoder struct {
 	featureCount int
 	columns      []columnEncoder
@@ -24,7 +24,7 @@ type columnEncoder struct {
 }
 
 func newEncoder(tableSchema *schema.Schema, sets []Examples) *encoder {
-	e := &encoder{featureCount: 1}
+	e := new(encoder)
 	for index := range tableSchema.Columns {
 		column := columnEncoder{Column: &tableSchema.Columns[index], index: index, firstFeature: e.featureCount}
 		switch {
@@ -80,7 +80,6 @@ func standardizeCodes(sets []Examples, columnIndex, levelCount int) []float32 {
 
 func (e *encoder) encodeRow(features []float32, columns [][]byte, row int) {
 	clear(features)
-	features[0] = 1
 	for _, column := range e.columns {
 		output := features[column.firstFeature:]
 		cells := columns[column.index]
