@@ -39,6 +39,8 @@ type Card struct {
 	CurrentMembership *TableMembership `json:"current_membership,omitempty"`
 	// ShiftBounds limits what those can do to a table's model. Scans and models of earlier releases have none.
 	ShiftBounds []ShiftBound `json:"shift_bounds,omitempty"`
+	// ConsensusClasses describes each class of a consensus view of scans. Its shares give each site one vote.
+	ConsensusClasses []ViewClass `json:"consensus_classes,omitempty"`
 
 	// RecalledBatchCount covers the withdrawn batches, and those that a later version recalls.
 	RecalledBatchCount int `json:"recalled_batch_count"`
@@ -48,6 +50,9 @@ type Card struct {
 
 // ShiftBound is the most by which the colluders can shift the effect of a number of values.
 type ShiftBound = protocol.ShiftBound
+
+// ViewClass is the share of one class in a consensus view, and the number of sites that hold it.
+type ViewClass = protocol.ViewClass
 
 // TableMembership is the sites that publish and score in a table, and the number of them that may collude.
 type TableMembership = protocol.TableMembership
@@ -150,6 +155,7 @@ func (c *Card) addModel(ctx context.Context, view *View) error {
 	}
 	c.HasConsensusView = true
 	c.ColluderCount = model.ColluderCount
+	c.ConsensusClasses = model.Classes
 	c.MemberCount = model.MemberCount
 	c.AllianceColluderCount = model.AllianceColluderCount
 	c.ColluderClaim = protocol.DescribeClaim(model.MemberCount, model.ColluderCount, model.AllianceColluderCount)

@@ -223,7 +223,7 @@ func selectEntries(entries []*Entry, indexes []int64) []*Entry {
 	})
 }
 
-// ListWarnings describes the recalls that concern the view's rows. Show them to the user.
+// ListWarnings describes the withheld classes and the recalls that concern the view's rows. Show them to the user.
 func (v *View) ListWarnings() (warnings []string) {
 	listReasons := func(recalls []*Entry) (reasons []string) {
 		for _, recall := range recalls {
@@ -231,6 +231,11 @@ func (v *View) ListWarnings() (warnings []string) {
 		}
 		slices.Sort(reasons)
 		return slices.Compact(reasons)
+	}
+	if v.Model != nil {
+		if cause := protocol.DescribeWithheldClasses(v.Model.Classes, v.Model.ColluderCount); cause != "" {
+			warnings = append(warnings, "this consensus view withholds classes: "+cause+"; the published view has their rows")
+		}
 	}
 	if len(v.ModelRecalls) > 0 {
 		warnings = append(

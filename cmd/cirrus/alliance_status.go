@@ -66,6 +66,9 @@ func (r allianceReport) formatText(text *cli.Text) {
 		for _, problem := range function.Problems {
 			text.AddLine("failure\t%s: %s", function.Name, problem)
 		}
+		for _, warning := range function.Warnings {
+			text.AddLine("warning\t%s: %s", function.Name, warning)
+		}
 	}
 	text.AddLine("\nFurther failures tolerated: %d of the coordinators and %d of the storage nodes.",
 		r.Tolerance.CoordinatorCount, r.Tolerance.StorageNodeCount)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -8,6 +9,7 @@ import (
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 func newPoolShowCommand() *cobra.Command {
@@ -76,7 +78,7 @@ func formatCard(text *cli.Text, card *client.Card) {
 			text.AddLine("%s\t%s\t%q", column.Name, column.Type, column.Values)
 		}
 	}
-	text.AddLine("\nCLASS\tROWS\tSHARE")
+	text.AddLine("\nCLASS\tPUBLISHED ROWS\tSHARE")
 	for _, class := range card.Classes {
 		text.AddLine(
 			"%q\t%d\t%.1f%%",
@@ -84,6 +86,16 @@ func formatCard(text *cli.Text, card *client.Card) {
 			class.RowCount,
 			100*float64(class.RowCount)/float64(max(1, card.RowCount)),
 		)
+	}
+	if len(card.ConsensusClasses) > 0 {
+		text.AddLine("\nCLASS\tHOLDERS\tSHARE OF THE CONSENSUS VIEW")
+	}
+	for _, class := range card.ConsensusClasses {
+		share := fmt.Sprintf("%.1f%%", 100*class.Share)
+		if class.IsWithheld {
+			share = fmt.Sprintf("withheld below %d holders", protocol.GetMinHolderCount(card.ColluderCount))
+		}
+		text.AddLine("%q\t%d\t%s", class.Value, class.HolderCount, share)
 	}
 	text.AddLine("\nSITE\tBATCHES\tROWS\tGENERATORS\tEPSILON\tDELTA")
 	for _, site := range card.Sites {

@@ -73,7 +73,7 @@ func LoadModel(tableSchema *schema.Schema, encoded []byte) (aggregate.Model, err
 }
 
 // FitView fits the consensus model that gives each publisher one vote, however many batches it has, and
-// tolerates the pool's ColluderCount dishonest ones.
+// tolerates the pool's ColluderCount dishonest ones. It returns a *aggregate.RefusalError if the rows allow no model.
 func FitView(pool *aggregate.Pool) (*aggregate.Result, error) {
 	if pool.ColluderCount < 0 {
 		return nil, fmt.Errorf("colluder count is %d; expected 0 or more", pool.ColluderCount)
@@ -86,6 +86,9 @@ func FitView(pool *aggregate.Pool) (*aggregate.Result, error) {
 	result, err := Get(pool.Schema).FitView(pool)
 	if err != nil {
 		return nil, err
+	}
+	if result.Refusal != "" {
+		return nil, &aggregate.RefusalError{Result: result}
 	}
 	result.AbridgeDeviations()
 	result.Model, err = aggregate.AddFitVersion(result.Model, aggregate.FitVersion)

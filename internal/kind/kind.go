@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/privacy/generator"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 // Kind is everything that depends on a schema's kind. A result that comes with an error must not be used.
@@ -36,6 +37,9 @@ type Defense interface {
 	GetVoteRowCount() int
 	// NeedsNewVote reports whether a generator has published enough further rows to justify a fit.
 	NeedsNewVote(votedRowCount, availableRowCount int) bool
+	// GetFitClusterVersion returns the first cluster version at which every node can load the models of FitView.
+	// Below it, nodes fit nothing.
+	GetFitClusterVersion() protocol.ClusterVersion
 	// FitView takes a pool with more than twice as many publishers as colluders.
 	FitView(pool *aggregate.Pool) (*aggregate.Result, error)
 	LoadModel(tableSchema *schema.Schema, encoded []byte) (aggregate.Model, error)

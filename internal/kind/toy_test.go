@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/privacy/generator"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 // toyKind shows that a kind needs only its own code and one registration. It reads no record, and draws
@@ -50,6 +51,8 @@ func (toyKind) NewInspector(s *schema.Schema) screen.Inspector { return toyModel
 func (toyKind) Summarize(*batch.Batch, [32]byte) []byte        { return nil }
 func (toyKind) GetVoteRowCount() int                           { return 1 }
 func (toyKind) NeedsNewVote(votedRowCount, _ int) bool         { return votedRowCount == 0 }
+
+func (toyKind) GetFitClusterVersion() protocol.ClusterVersion { return protocol.LatestClusterVersion }
 
 func (toyKind) FitView(*aggregate.Pool) (*aggregate.Result, error) {
 	return &aggregate.Result{Model: toyModel{}.Marshal()}, nil

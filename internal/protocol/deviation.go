@@ -74,6 +74,7 @@ func (d GeneratorDeviation) DescribeValues() string {
 type ViewStatus struct {
 	PublisherCount int          `json:"publisher_count"`
 	ShiftBounds    []ShiftBound `json:"shift_bounds,omitempty"`
+	Classes        []ViewClass  `json:"classes,omitempty"`
 	// Deviations has each generator of the model, from the largest score.
 	Deviations []GeneratorDeviation `json:"deviations,omitempty"`
 }

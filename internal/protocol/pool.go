@@ -117,6 +117,8 @@ type Entry struct {
 	AllianceColluderCount int `json:"alliance_colluder_count,omitempty"`
 	// ShiftBounds is set for a model of a table that holds no scans.
 	ShiftBounds []ShiftBound `json:"shift_bounds,omitempty"`
+	// Classes is set for a model of scans, and for a refusal of one.
+	Classes []ViewClass `json:"classes,omitempty"`
 
 	// Format is EntryFormat, or zero in the entries of releases 0.1.0 to 0.3.0. The last entry of a
 	// version selects the rules by which that version is read, so a new rule changes no old version.

@@ -116,6 +116,9 @@ type ModelRegistration struct {
 	ShiftBounds        []ShiftBound `json:"shift_bounds,omitempty" since:"2"`
 	// Deviations has each generator of the sources, from the largest score.
 	Deviations []GeneratorDeviation `json:"deviations,omitempty" since:"2"`
+	Classes    []ViewClass          `json:"classes,omitempty" since:"5"`
+	// Refusal, if set, is the cause for which the sources allow no model. Layout is then unused.
+	Refusal string `json:"refusal,omitempty" since:"5"`
 }
 
 // LayoutReplacement replaces the layout whose attempt is PreviousAttemptID.

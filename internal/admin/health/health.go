@@ -24,6 +24,8 @@ type Function struct {
 	IsWorking bool   `json:"is_working"`
 	// Problems holds each cause for which the function fails, wholly or in part, with the next step.
 	Problems []string `json:"problems,omitempty"`
+	// Warnings holds limitations that need no repair of the exchange.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Tolerance is the number of further nodes that can fail while reading and publishing still work.
@@ -93,11 +95,13 @@ func observeExchange(ctx context.Context, caller *rpc.Client) (*observation, err
 }
 
 func (o *observation) assess() *Report {
+	view := newFunction("default view", o.listViewProblems())
+	view.Warnings = o.listViewWarnings()
 	return &Report{
 		Status: o.status, Nodes: o.nodes, Tolerance: o.computeTolerance(), KeyRotation: o.keyRotation,
 		Reading:    newFunction("reading", o.listReadingProblems()),
 		Publishing: newFunction("publishing", o.listPublishingProblems()),
-		View:       newFunction("default view", o.listViewProblems()),
+		View:       view,
 	}
 }
 

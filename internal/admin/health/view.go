@@ -64,3 +64,17 @@ func listPendingModels(
 	}
 	return nil, errors.New("no storage node that has caught up with the ledger answers")
 }
+
+// listViewWarnings names the classes that each served view withholds.
+func (o *observation) listViewWarnings() (warnings []string) {
+	if o.status == nil {
+		return nil
+	}
+	for _, table := range o.status.Tables {
+		cause := protocol.DescribeWithheldClasses(table.View.Classes, o.status.GetMembership(table).ColluderCount)
+		if cause != "" && o.viewProblems[table.Name] == "" {
+			warnings = append(warnings, "table "+table.Name+" withholds classes: "+cause)
+		}
+	}
+	return warnings
+}

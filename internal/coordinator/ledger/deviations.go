@@ -17,6 +17,9 @@ func (c RegisterModel) validateNumbers() error {
 	for _, bound := range c.ShiftBounds {
 		numbers = append(numbers, bound.LogOdds)
 	}
+	for _, class := range c.Classes {
+		numbers = append(numbers, class.Share)
+	}
 	for _, deviation := range c.Deviations {
 		numbers = append(numbers, deviation.Score, deviation.Weight)
 		for _, value := range deviation.Values {
@@ -24,7 +27,7 @@ func (c RegisterModel) validateNumbers() error {
 		}
 	}
 	if slices.ContainsFunc(numbers, func(number float64) bool { return math.IsNaN(number) || math.IsInf(number, 0) }) {
-		return protocol.NewError(protocol.CodeInvalid, "shift_bounds or deviations holds a number that is not finite")
+		return protocol.NewError(protocol.CodeInvalid, "shift_bounds, classes or deviations holds a number that is not finite")
 	}
 	return nil
 }

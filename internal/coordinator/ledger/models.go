@@ -8,14 +8,13 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// RegisterModel appends a durable consensus model to the pool log. It refuses a model that a
-// recall, a suspension, a removal, another model, new publishers or a new colluder count made obsolete during
-// its fit.
+// RegisterModel appends a durable consensus model to the pool log, or the refusal of one. It fails for a
+// fit that a recall, a suspension, a removal, another model, new publishers or a new colluder count made obsolete.
 type RegisterModel protocol.ModelRegistration
 
 func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 	last, err := poollog.FindLastModel(tx, c.Table)
-	if err != nil || (last.Index > c.PreviousModelIndex && last.FileDigest == c.Layout.FileDigest) {
+	if err != nil || c.isRecordedBy(last) {
 		return protocol.Empty{}, err
 	}
 	// A withdrawal during the fit concerns the previous model, and this one is checked on its own.
@@ -35,7 +34,9 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 	if err := c.validateNumbers(); err != nil {
 		return protocol.Empty{}, err
 	}
-	if err := tx.commitLayout(c.Layout); err != nil {
+	if c.Refusal != "" {
+		c.Layout = protocol.Layout{}
+	} else if err := tx.commitLayout(c.Layout); err != nil {
 		return protocol.Empty{}, err
 	}
 	entry := &protocol.Entry{
@@ -47,6 +48,8 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 		SourceIndexes: c.SourceIndexes,
 		ColluderCount: c.ColluderCount,
 		ShiftBounds:   c.ShiftBounds,
+		Classes:       c.Classes,
+		Reason:        c.Refusal,
 	}
 	if !membership.IsOpen() {
 		entry.MemberCount = len(membership.Members)
@@ -57,12 +60,20 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 		entry.PublisherCount = len(sites)
 		tx.setCoveredSites(c.Table, sites)
 		event.Deviations = tx.saveViewStatus(c.Table, protocol.ViewStatus{
-			PublisherCount: len(sites), ShiftBounds: c.ShiftBounds, Deviations: c.Deviations,
+			PublisherCount: len(sites), ShiftBounds: c.ShiftBounds, Classes: c.Classes, Deviations: c.Deviations,
 		})
 	}
 	tx.appendEntry(entry)
 	tx.appendEvent(event)
 	return protocol.Empty{}, nil
+}
+
+// isRecordedBy reports whether c repeats the command that appended last.
+func (c RegisterModel) isRecordedBy(last *protocol.Entry) bool {
+	if c.Refusal != "" {
+		return last.Index > c.PreviousModelIndex && last.IsRefusal() && slices.Equal(last.SourceIndexes, c.SourceIndexes)
+	}
+	return last.Index > c.PreviousModelIndex && last.FileDigest == c.Layout.FileDigest
 }
 
 // validateSources returns the publishers of the model.

@@ -177,3 +177,29 @@ func TestUpgradeWithdrawsOnlyUnsafeModels(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalWithdrawsTheModelOnceAndALaterModelEndsIt(t *testing.T) {
+	l := newViewLedger(t, protocol.ClusterVersion5, 11)
+	version := l.registerModel(l.batchIndexes)
+	refusal := l.planModel(l.batchIndexes)
+	refusal.Layout, refusal.Refusal = protocol.Layout{}, "one class remains"
+	for range 2 {
+		ledgertest.MustExecute(l.Ledger, ledgertest.StorageNode, refusal)
+		require.Equal(t, version+1, poollog.GetVersion(l))
+	}
+	require.Equal(t, version-1, l.getLogIndex(version).ModelIndex)
+	require.EqualValues(t, -1, l.getLogIndex(version+1).ModelIndex)
+	require.Equal(t, refusal.Refusal, l.getLogIndex(version+1).Refusal)
+	version = l.registerModel(l.batchIndexes)
+	require.Equal(t, version-1, l.getLogIndex(version).ModelIndex)
+}
+
+func TestRefusalFollowsAWithdrawalDuringItsFit(t *testing.T) {
+	l := newViewLedger(t, protocol.ClusterVersion5, 11)
+	l.registerModel(l.batchIndexes)
+	refusal := l.planModel(l.batchIndexes[1:])
+	refusal.Layout, refusal.Refusal = protocol.Layout{}, "one class remains"
+	l.recallRelease(0, "first")
+	ledgertest.MustExecute(l.Ledger, ledgertest.StorageNode, refusal)
+	require.Equal(t, refusal.Refusal, l.getLogIndex(poollog.GetVersion(l)).Refusal)
+}

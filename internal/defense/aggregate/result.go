@@ -14,7 +14,10 @@ const describedDeviationCount = 16
 // Result is the outcome of a fit.
 type Result struct {
 	// Model is the content of the model's file.
-	Model       []byte
+	Model []byte
+	// Refusal, if set, is the cause for which the pool allows no model. It completes "there is no view, because".
+	Refusal     string
+	Classes     []protocol.ViewClass
 	ShiftBounds []protocol.ShiftBound
 	// Deviations has every generator of the pool, from the largest score.
 	Deviations []protocol.GeneratorDeviation
@@ -34,4 +37,11 @@ func (r *Result) AbridgeDeviations() {
 			deviation.Values = nil
 		}
 	}
+}
+
+// RefusalError holds a Result with a Refusal, so that no caller mistakes it for a model.
+type RefusalError struct{ Result *Result }
+
+func (e *RefusalError) Error() string {
+	return "there is no consensus view, because " + e.Result.Refusal
 }

@@ -200,6 +200,9 @@ func describeRefusal(model *protocol.Entry) string {
 		return fmt.Sprintf("too few sites had published (%d are needed for each tolerated colluder) "+
 			"or the first fit had not finished", protocol.GetMinPublisherCount(1))
 	}
+	if model.IsRefusal() {
+		return model.Reason
+	}
 	return fmt.Sprintf("%s; a new model needs unrecalled batches of %d active sites",
 		model.Reason, protocol.GetMinPublisherCount(model.ColluderCount))
 }

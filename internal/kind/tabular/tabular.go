@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/privacy/generator"
 	tablegenerator "cirrus.example/cirrus/internal/privacy/generator/table"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 // Kind implements kind.Kind.
@@ -76,6 +77,11 @@ func (Kind) GetVoteRowCount() int {
 // NeedsNewVote implements kind.Defense.
 func (Kind) NeedsNewVote(votedRowCount, availableRowCount int) bool {
 	return table.NeedsNewVote(votedRowCount, availableRowCount)
+}
+
+// GetFitClusterVersion implements kind.Defense.
+func (Kind) GetFitClusterVersion() protocol.ClusterVersion {
+	return protocol.ClusterVersion1
 }
 
 // LoadModel implements kind.Defense.

@@ -25,11 +25,16 @@ func (f *Fitter) publishModel(ctx context.Context, selected selection) error {
 		return err
 	}
 	registration := newRegistration(selected, result)
-	err = f.Node.StoreFile(ctx, result.Model, func(ctx context.Context, layout protocol.Layout) error {
+	register := func(ctx context.Context, layout protocol.Layout) error {
 		registration.Layout = layout
 		_, err := rpc.CallLeader(ctx, f.Client, protocol.RegisterModel, registration)
 		return err
-	})
+	}
+	if result.Refusal != "" {
+		err = register(ctx, protocol.Layout{})
+	} else {
+		err = f.Node.StoreFile(ctx, result.Model, register)
+	}
 	if err != nil {
 		return fmt.Errorf("register the model: %w", err)
 	}
@@ -101,6 +106,7 @@ func newRegistration(selected selection, result *aggregate.Result) protocol.Mode
 	p := selected.plan
 	registration := protocol.ModelRegistration{
 		Table: p.table.Name, ColluderCount: p.membership.ColluderCount, PreviousModelIndex: p.previous.Index,
+		Classes: result.Classes, Refusal: result.Refusal,
 	}
 	for _, generator := range slices.Concat(selected.generators...) {
 		for _, b := range generator.Batches {

@@ -29,7 +29,7 @@ type history struct {
 type tableHistory struct {
 	// Sites holds each site's generators that have an unrecalled batch, from the oldest.
 	Sites map[string][]*generatorHistory
-	// LastModel is the last model or withdrawal, and LastFitted the last model. Either may be nil.
+	// LastModel is the last model or withdrawal, and LastFitted the last model or refusal. Either may be nil.
 	LastModel, LastFitted *protocol.Entry
 	// ChangeVersion is the last version that may have changed the table's plan, or zero.
 	ChangeVersion int64
@@ -114,7 +114,7 @@ func (g *generatorHistory) isBatchRecalled(tableName string, b batchRecord, reca
 func (t *tableHistory) addModel(entry *protocol.Entry) {
 	t.ChangeVersion = entry.Index + 1
 	t.LastModel = entry
-	if entry.HasModel() {
+	if entry.HasModel() || entry.IsRefusal() {
 		t.LastFitted = entry
 	}
 }

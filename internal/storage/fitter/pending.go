@@ -69,7 +69,7 @@ func (f *Fitter) findPendingModels(current *plans, request protocol.PendingModel
 		}
 		failure := f.Node.FindFitFailure(name)
 		// While no model can be stored, readers continue with a safe one.
-		if p.isAwaited(request.Version) && failure == "" && (p.isUnsafe || f.Node.CanStore()) {
+		if p.isAwaited(request.Version) && failure == "" && !p.isUpgrading && (p.isUnsafe || f.Node.CanStore()) {
 			pending.Tables = append(pending.Tables, name)
 		} else if p.isAwaited(request.Version) && !p.isUnsafe {
 			pending.BlockedTables = append(pending.BlockedTables, name)
@@ -85,7 +85,9 @@ func (f *Fitter) findPendingModels(current *plans, request protocol.PendingModel
 // describeProblem returns "" for a table whose view is served and kept current, or that has no batch yet.
 func describeProblem(p *plan, failure string) string {
 	state := "there is no consensus view yet"
-	if p.previous.IsWithdrawal() {
+	if p.previous.IsRefusal() {
+		state = "there is no consensus view, because " + p.previous.Reason
+	} else if p.previous.IsWithdrawal() {
 		state = "the consensus view is withdrawn, because " + p.previous.Reason
 	} else if p.previous.HasModel() {
 		state = "the consensus view is not updated"
@@ -104,8 +106,12 @@ func describeProblem(p *plan, failure string) string {
 		)
 	case failure != "":
 		return state + "; " + failure
+	case p.isUnsafe && p.isUpgrading:
+		return state + "; a model will be fitted once every node runs this release"
 	case p.isUnsafe:
 		return state + "; a model is being fitted"
+	case p.previous.IsRefusal():
+		return state
 	}
 	return ""
 }

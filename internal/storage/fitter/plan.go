@@ -22,8 +22,10 @@ type plan struct {
 	previous *protocol.Entry
 	// publishers holds the active members that have an unrecalled batch, in the order of their names.
 	publishers []publisherPlan
-	// isUnsafe means that previous is no model that may be served.
+	// isUnsafe means that previous is neither a model that may be served, nor a refusal that still holds.
 	isUnsafe bool
+	// isUpgrading means that some nodes may be unable to load a model of this release.
+	isUpgrading bool
 	// publisherChangeIndex is the first batch of any site that the last model wrongly has or lacks,
 	// or math.MaxInt64.
 	publisherChangeIndex int64
@@ -81,7 +83,9 @@ func newPlan(
 		p.previous = &protocol.Entry{Index: -1}
 	}
 	// Below cluster version 2, the ledger withdraws nothing.
-	p.isUnsafe = !p.previous.HasModel() || sources.hasRecalled || p.previous.ColluderCount < p.membership.ColluderCount
+	isFitted := p.previous.HasModel() || p.previous.IsRefusal()
+	p.isUnsafe = !isFitted || sources.hasRecalled || p.previous.ColluderCount < p.membership.ColluderCount
+	p.isUpgrading = !directory.HasClusterVersion(defense.GetFitClusterVersion())
 	for _, member := range directory.Members {
 		generators := h.Sites[member.Name]
 		// The colluder count covers only active members.

@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/kind/tabular"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -24,15 +25,17 @@ type testPool struct {
 	history   *history
 	schedule  *schedule
 	now       time.Time
+	defense   kind.Defense
 }
 
 // newTestPool returns a pool whose model has one batch of each of its sites.
 func newTestPool(t *testing.T, siteCount int) *testPool {
 	p := &testPool{
-		directory: &protocol.Directory{ColluderCount: 1},
+		directory: &protocol.Directory{ColluderCount: 1, ClusterVersion: protocol.LatestClusterVersion},
 		history:   newHistory(),
 		schedule:  newSchedule(),
 		now:       time.Now(),
+		defense:   tabular.Kind{},
 	}
 	for index := range siteCount {
 		p.directory.Members = append(p.directory.Members, protocol.Member{Peer: protocol.Peer{Name: fmt.Sprint(index)}})
@@ -71,7 +74,7 @@ func (p *testPool) getPlan() *plan {
 			sources = append(sources, p.entries[index])
 		}
 	}
-	return newPlan(p.directory, &protocol.Table{Name: "labs"}, tabular.Kind{}, h, newModelSources(sources, p.entries))
+	return newPlan(p.directory, &protocol.Table{Name: "labs"}, p.defense, h, newModelSources(sources, p.entries))
 }
 
 // fitIfDue returns the sources of the model that is registered after delay, or nil.
@@ -189,4 +192,37 @@ func TestSavedHistoryGivesTheSamePlan(t *testing.T) {
 	p.history = newHistory()
 	require.NoError(t, codec.Unmarshal(encoded, p.history))
 	require.Equal(t, expected, p.getPlan())
+}
+
+func TestRefusalIsReportedAndHoldsUntilItsSourcesChange(t *testing.T) {
+	p := newTestPool(t, 5)
+	p.appendEntry(protocol.Entry{
+		Kind: protocol.EntryModel, SourceIndexes: []int64{0, 1, 2, 3, 4}, ColluderCount: 1, Reason: "one class remains",
+	})
+	require.Nil(t, p.fitIfDue(time.Hour))
+	require.False(t, p.getPlan().isAwaited(math.MaxInt64))
+	require.Equal(t, "there is no consensus view, because one class remains", describeProblem(p.getPlan(), ""))
+	index := p.publishBatch(0, 1)
+	require.Equal(t, []int64{0, 1, 2, 3, 4, index}, p.fitIfDue(generatorPause))
+	require.Empty(t, describeProblem(p.getPlan(), ""))
+}
+
+type latestFormatKind struct{ tabular.Kind }
+
+func (latestFormatKind) GetFitClusterVersion() protocol.ClusterVersion {
+	return protocol.LatestClusterVersion
+}
+
+func TestNothingIsFittedDuringAnUpgrade(t *testing.T) {
+	p := newTestPool(t, 5)
+	p.defense = latestFormatKind{}
+	p.directory.ClusterVersion = protocol.LatestClusterVersion - 1
+	p.publishBatch(0, 1)
+	require.Nil(t, p.fitIfDue(time.Hour))
+	require.Empty(t, describeProblem(p.getPlan(), ""), "the earlier model is still served")
+	p.appendEntry(protocol.Entry{Kind: protocol.EntryModel, Reason: "a batch was recalled"})
+	require.Nil(t, p.fitIfDue(time.Hour))
+	require.Contains(t, describeProblem(p.getPlan(), ""), "once every node runs this release")
+	p.directory.ClusterVersion = protocol.LatestClusterVersion
+	require.NotNil(t, p.fitIfDue(0))
 }

@@ -102,7 +102,7 @@ func (s *schedule) isDue(selected selection, isOutdated bool, now time.Time) boo
 	p := selected.plan
 	pause := now.Sub(s.lastFitEnd)
 	switch {
-	case !p.hasEnoughPublishers() || now.Before(s.retryTime):
+	case !p.hasEnoughPublishers() || p.isUpgrading || now.Before(s.retryTime):
 		return false
 	case p.isAwaited(math.MaxInt64):
 		return true

@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"errors"
+
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/batchfile"
@@ -37,6 +39,9 @@ func (j *Job) fitModel(readFile func(digest.Digest) ([]byte, error)) (*aggregate
 	result, err := kind.FitView(&aggregate.Pool{
 		Schema: tableSchema, ColluderCount: j.ColluderCount, Publishers: j.Publishers, Store: store,
 	})
+	if refusal, isRefusal := errors.AsType[*aggregate.RefusalError](err); isRefusal {
+		result, err = refusal.Result, nil
+	}
 	if err == nil {
 		store.removeUnused()
 	}
