@@ -85,19 +85,15 @@ func runClients(b *testing.B, clientCount int, newOperation func(clientIndex int
 type exchange struct {
 	*coordinatortest.Cluster
 	sites          []*coordinatortest.Site
-	nodes          []*storage.Node
 	template       *batch.Batch
 	stopValidators func()
 }
 
 func startExchange(b *testing.B, siteCount int, options storage.Options) *exchange {
-	e := &exchange{Cluster: coordinatortest.Start(b, nodeCount, nodeCount), template: newRandomBatch()}
-	for index, member := range e.StorageNodes {
-		node, err := storage.Open(e.GetProfileDirectory(member.Name), options)
-		require.NoError(b, err)
-		e.nodes = append(e.nodes, node)
-		startServer(b, func(ctx context.Context) error { return node.Run(ctx, e.StorageListeners[index]) })
-	}
+	cluster := coordinatortest.StartWithConfig(b, coordinatortest.Config{
+		CoordinatorCount: nodeCount, StorageCount: nodeCount, StorageMode: coordinatortest.FullStorage, StorageOptions: options,
+	})
+	e := &exchange{Cluster: cluster, template: newRandomBatch()}
 	e.sites = e.AddSites(narrowSchema, siteCount)
 	e.stopValidators = e.StartValidators(e.sites, nil)
 	for index := range 2*e.GetDirectory().ColluderCount + 1 {

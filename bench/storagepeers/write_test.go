@@ -97,6 +97,8 @@ func serveUnscreenedWrites(b *testing.B, e *exchange, nodeIndex int) (address st
 	client := e.OpenClient(e.StorageNodes[nodeIndex].Name)
 	directory := e.GetDirectory()
 	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
+	registrar := e.NewRegistrar()
+	registrar.Client = client
 	router.HandleRoute(
 		http.MethodPost,
 		protocol.UploadRoute,
@@ -112,13 +114,13 @@ func serveUnscreenedWrites(b *testing.B, e *exchange, nodeIndex int) (address st
 			}
 			file := filecache.NewFile(content)
 			defer file.Release()
-			return e.nodes[nodeIndex].StoreFile(
+			return e.Storage[nodeIndex].Server.StoreFile(
 				request.Context(),
 				file,
 				func(ctx context.Context, layout protocol.Layout) error {
 					registration := ledgertest.NewRegistration(directory, manifest)
 					registration.Layout = layout
-					release, err := rpc.CallLeader(ctx, client, protocol.RegisterRelease, registration)
+					release, err := registrar.SubmitRegistration(ctx, registration)
 					if err == nil {
 						rpc.WriteResponse(writer, request, release)
 					}

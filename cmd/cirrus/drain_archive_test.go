@@ -66,7 +66,7 @@ func startArchivePolls(
 
 // startClusterWithFiles has two storage nodes that do not run. Its files have no shards, so SkipLostFiles ends a drain.
 func startClusterWithFiles(t *testing.T) (c *coordinatortest.Cluster, remaining *rpc.Client, removedName string) {
-	c = coordinatortest.Start(t, 1, 2)
+	c = coordinatortest.StartWithoutStorage(t, 1, 2)
 	sites := c.AddSites(simulator.LabSchema(), 7)
 	stopValidators := c.StartValidators(sites, nil)
 	c.CalibrateTable(sites)

@@ -51,7 +51,7 @@ func serveStorageStatus(t *testing.T, c *coordinatortest.Cluster, index int, sta
 
 func TestRemoveNodeFailsIfTheRemainingNodesStallAfterTheyCatchUp(t *testing.T) {
 	t.Parallel()
-	c := coordinatortest.Start(t, 1, 3)
+	c := coordinatortest.StartWithoutStorage(t, 1, 3)
 	first, second := c.OpenClient("storage-1"), c.OpenClient("storage-2")
 	removalError := startRemoval(t, c, "storage-3")
 	pollUntilRemoval(t, c, "storage-3", first, second)
@@ -67,7 +67,7 @@ func TestRemoveNodeFailsIfTheRemainingNodesStallAfterTheyCatchUp(t *testing.T) {
 
 func TestRemoveNodeFailsForAnUnreachableNodeWhileMostArchivesLag(t *testing.T) {
 	t.Parallel()
-	c := coordinatortest.Start(t, 1, 4)
+	c := coordinatortest.StartWithoutStorage(t, 1, 4)
 	serveStorageStatus(t, c, 0, protocol.StorageStatus{LatestClusterVersion: protocol.LatestClusterVersion})
 	c.FindLeader()
 	// The leader cannot call storage-4, which has one of the two archives of the join.

@@ -22,7 +22,7 @@ import (
 
 // startClusterAtVersion3 has two storage nodes that answer as release 0.5.0 does, which prevents an upgrade.
 func startClusterAtVersion3(t *testing.T) *coordinatortest.Cluster {
-	c := coordinatortest.Start(t, 1, 2)
+	c := coordinatortest.StartWithoutStorage(t, 1, 2)
 	c.StopCoordinator(0)
 	directory := c.GetProfileDirectory(c.Coordinators[0].Name)
 	profile, err := pki.LoadProfile(directory)
@@ -59,7 +59,7 @@ func startUnsyncedPolls(t *testing.T, c *coordinatortest.Cluster, name, address 
 // startOldLeader replaces the coordinator by a server that answers GetStatus and lacks ConfirmArchives, as release
 // 0.5.0 does. It returns the operator, and the storage nodes, which answer with statuses.
 func startOldLeader(t *testing.T, statuses [2]protocol.StorageStatus) (*rpc.Client, []protocol.Node) {
-	c := coordinatortest.Start(t, 1, 2)
+	c := coordinatortest.StartWithoutStorage(t, 1, 2)
 	c.StopCoordinator(0)
 	for index, status := range statuses {
 		serveStorageStatus(t, c, index, status)

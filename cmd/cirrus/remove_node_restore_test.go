@@ -13,7 +13,7 @@ import (
 )
 
 func TestRemoveNodeNamesAnUnknownNodeWhileARestoreWaits(t *testing.T) {
-	c := coordinatortest.Start(t, 1, 1)
+	c := coordinatortest.StartWithoutStorage(t, 1, 1)
 	c.JoinMember("reader", protocol.RoleReader)
 	c.StopCoordinator(0)
 	require.NoError(t, coordinator.RestoreLedger(t.Context(), c.GetProfileDirectory(c.Coordinators[0].Name), nil))

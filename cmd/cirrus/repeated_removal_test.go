@@ -16,7 +16,7 @@ import (
 
 // See journal/bugs/recovery/repeated-remove-node-fails-during-a-restore.md.
 func TestRepeatOfAFinishedRemoveNodeSucceedsBeforeResume(t *testing.T) {
-	c := coordinatortest.Start(t, 1, 3)
+	c := coordinatortest.StartWithoutStorage(t, 1, 3)
 	var nodes sync.WaitGroup
 	defer nodes.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
@@ -43,7 +43,7 @@ func TestRepeatOfAFinishedRemoveNodeSucceedsBeforeResume(t *testing.T) {
 
 // See journal/bugs/recovery/repeated-remove-node-of-a-coordinator-fails.md.
 func TestRepeatOfAFinishedCoordinatorRemovalSucceeds(t *testing.T) {
-	c := coordinatortest.Start(t, 3, 1)
+	c := coordinatortest.StartWithoutStorage(t, 3, 1)
 	removedName := c.Coordinators[2].Name
 	require.NoError(t, removeNode(t.Context(), c.OperatorClient, removedName))
 

@@ -134,7 +134,7 @@ func TestRebuiltSoleFounderDoesNotFoundTheAllianceAgain(t *testing.T) {
 
 func TestLeaderThatNoStorageNodeReachesStepsDown(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.Start(t, 3, 1)
+	cluster := coordinatortest.StartWithoutStorage(t, 3, 1)
 	leader := cluster.Coordinators[cluster.FindLeader()]
 	storageNode := cluster.OpenClient(cluster.StorageNodes[0].Name)
 	follower := slices.DeleteFunc(slices.Clone(cluster.Coordinators), func(n protocol.Node) bool { return n == leader })[0]

@@ -47,7 +47,7 @@ func TestLeaderRemovalWaitsForTheFirstPollOfTheArchives(t *testing.T) {
 	t.Parallel()
 	// The timeout of 3 s starts at the last tick before the election, which counts for at most 0.2 s.
 	const minWaitDuration = 2800 * time.Millisecond
-	cluster := coordinatortest.Start(t, 3, 1)
+	cluster := coordinatortest.StartWithoutStorage(t, 3, 1)
 	e := &exchange{Cluster: cluster, t: t, registrar: cluster.NewRegistrar()}
 	stopStorageNode := e.runStorageNode()
 	e.waitForArchive()

@@ -44,7 +44,7 @@ func listOpenRoutes(t *testing.T, client *rpc.Client) (names []string) {
 
 func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.Start(t, 1, 1)
+	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
 	memberRoutes := []string{
 		"watch-leader",
 		"get-directory",
@@ -104,7 +104,7 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 
 func TestCertificateWithoutMembershipIsRefused(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.Start(t, 1, 1)
+	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
 	cluster.JoinMember("reader", protocol.RoleReader)
 	issuer, err := pki.LoadIssuer(cluster.GetProfileDirectory(cluster.Operator))
 	require.NoError(t, err)

@@ -32,7 +32,7 @@ func TestUnidentifiedForeignArchiveDoesNotStopTheExchange(t *testing.T) {
 // See journal/bugs/recovery/empty-catalog-copies-a-foreign-pool-log.md.
 func TestEmptyCatalogDoesNotCopyAForeignPoolLog(t *testing.T) {
 	t.Parallel()
-	trial, e := startWithStoppedArchives(t, 0), &exchange{Cluster: coordinatortest.Start(t, 1, 3), t: t}
+	trial, e := startWithStoppedArchives(t, 0), &exchange{Cluster: coordinatortest.StartWithoutStorage(t, 1, 3), t: t}
 	e.auditor = e.JoinMember("auditor", protocol.RoleAuditor)
 	e.runStorageNodesUntilArchived()[2]()
 	e.StopCoordinator(0)

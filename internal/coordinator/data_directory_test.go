@@ -35,7 +35,7 @@ func computeFileDigests(t *testing.T, directory string) map[string]digest.Digest
 
 // startWithStoppedArchives archives releases and readerCount joins on three storage nodes, and stops those.
 func startWithStoppedArchives(t *testing.T, readerCount int) *exchange {
-	cluster := coordinatortest.Start(t, 1, 3)
+	cluster := coordinatortest.StartWithoutStorage(t, 1, 3)
 	e := &exchange{Cluster: cluster, t: t, auditor: cluster.JoinMember("auditor", protocol.RoleAuditor)}
 	e.sites = e.AddSites(simulator.LabSchema(), 7)
 	stopValidators := e.StartValidators(e.sites, nil)

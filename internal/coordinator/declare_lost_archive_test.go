@@ -31,7 +31,7 @@ func TestRepeatOfDeclareLostWaitsForAPausedArchive(t *testing.T) {
 
 func TestDeclareLostWaitsForTheArchives(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.Start(t, 3, 1)
+	cluster := coordinatortest.StartWithoutStorage(t, 3, 1)
 	e := &exchange{Cluster: cluster, t: t, registrar: cluster.NewRegistrar()}
 	stopStorageNode := e.runStorageNode()
 	e.waitForArchive()

@@ -15,7 +15,7 @@ import (
 // See journal/bugs/recovery/declare-lost-stale-authorization.md.
 func TestSuspendedOperatorCannotDeclareACoordinatorLost(t *testing.T) {
 	t.Parallel()
-	e := &exchange{Cluster: coordinatortest.Start(t, 5, 1), t: t}
+	e := &exchange{Cluster: coordinatortest.StartWithoutStorage(t, 5, 1), t: t}
 	suspended := e.JoinMember("second", protocol.RoleOperator)
 	// The leader has applied the join.
 	oldDiskIndex := e.FindLeader()

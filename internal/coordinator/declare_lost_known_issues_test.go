@@ -81,7 +81,7 @@ func interruptDeclaration(t *testing.T, c *coordinatortest.Cluster, names []stri
 // See journal/bugs/recovery/delayed-declare-lost.md.
 func TestRefusedRepeatEndsAnInterruptedDeclaration(t *testing.T) {
 	t.Parallel()
-	c := coordinatortest.Start(t, 5, 1)
+	c := coordinatortest.StartWithoutStorage(t, 5, 1)
 	c.JoinMember("reader", protocol.RoleReader)
 	storageNode := c.OpenClient(c.StorageNodes[0].Name)
 	for _, node := range c.Coordinators {

@@ -95,7 +95,7 @@ func retryDeclaration(t *testing.T, operator *rpc.Client, survivor protocol.Node
 
 // declareLostWithLatency returns the last answer of one of two survivors, whose link has roundTripTime.
 func declareLostWithLatency(t *testing.T, roundTripTime time.Duration) error {
-	c := coordinatortest.Start(t, 3, 1)
+	c := coordinatortest.StartWithoutStorage(t, 3, 1)
 	c.JoinMember("reader", protocol.RoleReader)
 	for index := range c.Coordinators {
 		c.StopCoordinator(index)

@@ -47,7 +47,7 @@ func recordDeclaration(t *testing.T, c *coordinatortest.Cluster) *atomic.Pointer
 
 func TestDelayedCopyOfARefusedDeclarationHasNoEffect(t *testing.T) {
 	t.Parallel()
-	c := coordinatortest.Start(t, 5, 1)
+	c := coordinatortest.StartWithoutStorage(t, 5, 1)
 	c.JoinMember("reader", protocol.RoleReader)
 	storageNode := c.OpenClient(c.StorageNodes[0].Name)
 	for _, node := range c.Coordinators {

@@ -16,7 +16,7 @@ import (
 // See journal/bugs/recovery/declare-lost-stale-authorization.md.
 func TestKilledCoordinatorKeepsAnAppliedSuspension(t *testing.T) {
 	t.Parallel()
-	e := &exchange{Cluster: coordinatortest.Start(t, 1, 1), t: t}
+	e := &exchange{Cluster: coordinatortest.StartWithoutStorage(t, 1, 1), t: t}
 	e.JoinMember("second", protocol.RoleOperator)
 	e.setSuspension("second", true)
 	expectedRevision := e.GetDirectory().Revision

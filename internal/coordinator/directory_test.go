@@ -13,7 +13,7 @@ import (
 
 func TestCoordinatorCopiesItsDirectoryWithoutAQuorum(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.Start(t, 3, 1)
+	cluster := coordinatortest.StartWithoutStorage(t, 3, 1)
 	node := cluster.OpenClient(cluster.StorageNodes[0].Name)
 	address := cluster.Coordinators[0].Address
 	cluster.JoinMember("reader", protocol.RoleReader)

@@ -17,7 +17,7 @@ func TestRestoreDoesNotAdoptAForeignArchiveIfAPoolLogIsEmpty(t *testing.T) {
 	for name, isTrialEmpty := range map[string]bool{"empty trial": true, "empty alliance": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			trial, e := startWithStoppedArchives(t, 0), &exchange{Cluster: coordinatortest.Start(t, 1, 3), t: t}
+			trial, e := startWithStoppedArchives(t, 0), &exchange{Cluster: coordinatortest.StartWithoutStorage(t, 1, 3), t: t}
 			e.auditor = e.JoinMember("auditor", protocol.RoleAuditor)
 			if isTrialEmpty {
 				trial, e = e, trial

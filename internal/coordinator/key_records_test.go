@@ -70,7 +70,7 @@ func TestNewKeyAtAStorageAddressIsAuditedAndFollowsARotation(t *testing.T) {
 }
 
 func TestJoinWithANewKeyResumesAfterEachWrite(t *testing.T) {
-	cluster := coordinatortest.Start(t, 1, 1)
+	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
 	operator, reader := cluster.OperatorClient, cluster.JoinMember("reader", protocol.RoleReader).Identity
 	revokedKey, err := os.ReadFile(filepath.Join(reader.Directory, "key.pem"))
 	require.NoError(t, err)

@@ -165,7 +165,7 @@ func TestRetiredPoolKeyIsRefused(t *testing.T) {
 
 func TestOnlyTheOperatorCanRotateAfterTheFirstRotation(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.Start(t, 1, 1)
+	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
 	copyProfile(t, cluster, cluster.Operator, "earlier")
 	rotateAndRetire(t, cluster.OperatorClient)
 	copyProfile(t, cluster, cluster.Coordinators[0].Name, "copy")
@@ -195,7 +195,7 @@ func TestOnlyTheOperatorCanRotateAfterTheFirstRotation(t *testing.T) {
 
 func TestMemberWithAForkedHistoryIsRepairedByAnInvitation(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.Start(t, 1, 1)
+	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
 	reader := cluster.JoinMember("reader", protocol.RoleReader)
 	copyProfile(t, cluster, cluster.Operator, "earlier")
 	fork, err := cluster.OpenClient("earlier").Identity.CreateGeneration()
@@ -213,7 +213,7 @@ func TestMemberWithAForkedHistoryIsRepairedByAnInvitation(t *testing.T) {
 
 func TestSuspendedAndRevokedMembersDoNotMove(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.Start(t, 1, 1)
+	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
 	cluster.JoinMember("suspended", protocol.RoleReader)
 	revoked := cluster.JoinMember("revoked", protocol.RoleReader).Identity
 	suspension := protocol.Suspension{Name: "suspended", IsSuspended: true, Reason: "test"}

@@ -222,7 +222,7 @@ func TestDelayedCopyOfRefusedRequestHasNoEffect(t *testing.T) {
 
 func TestConcurrentOperatorsAllSucceed(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.Start(t, 3, 1)
+	cluster := coordinatortest.StartWithoutStorage(t, 3, 1)
 	const clientCount = 8
 	group, ctx := errgroup.WithContext(context.Background())
 	for range clientCount {

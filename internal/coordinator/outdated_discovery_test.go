@@ -14,7 +14,7 @@ import (
 
 func TestDeclareLostDiscoversCoordinatorsDespiteAnOutdatedStorageNode(t *testing.T) {
 	const trialCount = 100
-	cluster := coordinatortest.Start(t, 1, 3)
+	cluster := coordinatortest.StartWithoutStorage(t, 1, 3)
 	removedAddresses := []string{coordinatortest.DrawAddress()}
 	for index, node := range cluster.StorageNodes {
 		client := cluster.OpenClient(node.Name)

@@ -33,7 +33,7 @@ type exchange struct {
 
 func startExchange(t *testing.T, coordinatorCount, siteCount int) *exchange {
 	t.Parallel()
-	cluster := coordinatortest.Start(t, coordinatorCount, 1)
+	cluster := coordinatortest.StartWithoutStorage(t, coordinatorCount, 1)
 	sites := cluster.AddSites(simulator.LabSchema(), siteCount)
 	stopValidators := cluster.StartValidators(sites, nil)
 	cluster.CalibrateTable(sites)
@@ -146,7 +146,7 @@ func TestConcurrentRetriesAcrossFailoversAcceptOnce(t *testing.T) {
 
 func TestLaggingCoordinatorNeverRefusesAMember(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.Start(t, 3, 1)
+	cluster := coordinatortest.StartWithoutStorage(t, 3, 1)
 	index := (cluster.FindLeader() + 1) % 3
 	follower := cluster.Coordinators[index]
 	for _, node := range cluster.Coordinators {

@@ -66,12 +66,8 @@ func TestSiteThatLostItsKeysKeepsItsAccount(t *testing.T) {
 	require.Equal(t, expected, coordinatortest.Call(t, client, protocol.GetAccount, protocol.Empty{}))
 
 	manifest := protocol.Sign(ledgertest.GetSigningKey("new"), ledgertest.NewManifest(site.Name, site.Table, "after"))
-	coordinatortest.Call(
-		t,
-		e.registrar.Client,
-		protocol.RegisterRelease,
-		ledgertest.NewRegistration(e.GetDirectory(), manifest),
-	)
+	_, err = e.registrar.SubmitRegistration(t.Context(), ledgertest.NewRegistration(e.GetDirectory(), manifest))
+	require.NoError(t, err)
 	e.publishRelease(site, "admitted-under-the-old-key")
 	_, releases := e.verifyTrail()
 	require.Contains(t, releases, "before")

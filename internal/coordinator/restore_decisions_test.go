@@ -80,9 +80,9 @@ func TestOutdatedStorageNodeDoesNotSuspendAReinstatedMember(t *testing.T) {
 
 func TestSilentStorageNodeHidesNoSuspensionAndIsTheOnlyOneNamed(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.Start(t, 1, 2)
+	cluster := coordinatortest.StartWithoutStorage(t, 1, 2)
 	e := &exchange{Cluster: cluster, t: t, auditor: cluster.JoinMember("auditor", protocol.RoleAuditor)}
-	require.NoError(t, e.StorageListeners[1].Close())
+	e.Storage[1].Stop()
 	reader := e.JoinMember("reader", protocol.RoleReader)
 	backup := e.downloadBackup()
 	e.setSuspension("reader", true)

@@ -126,15 +126,15 @@ func TestRestoreFromHalfOfTheArchivesRequiresANewPoolID(t *testing.T) {
 
 func TestRestoreFromAMinorityOfTheEarlierMembershipRequiresANewPoolID(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.Start(t, 1, 5)
+	cluster := coordinatortest.StartWithoutStorage(t, 1, 5)
 	e := &exchange{Cluster: cluster, t: t}
 	sites := cluster.AddSites(simulator.LabSchema(), 7)
 	cluster.StartValidators(sites, nil)
 	cluster.CalibrateTable(sites)
 	e.registrar = cluster.NewRegistrar()
 	e.publishRelease(sites[0], "undrained") // It has no shards, so it blocks the migration.
-	for _, listener := range e.StorageListeners {
-		require.NoError(t, listener.Close())
+	for _, node := range e.Storage {
+		node.Stop()
 	}
 	e.removeStorageNode(3)
 	e.removeStorageNode(4)

@@ -22,7 +22,7 @@ func startWithArchives(t *testing.T, storageCount int) (e *exchange, stopFunctio
 func startCoordinatorsWithArchives(
 	t *testing.T, coordinatorCount, storageCount int,
 ) (e *exchange, stopFunctions []func()) {
-	cluster := coordinatortest.Start(t, coordinatorCount, storageCount)
+	cluster := coordinatortest.StartWithoutStorage(t, coordinatorCount, storageCount)
 	e = &exchange{Cluster: cluster, t: t, auditor: cluster.JoinMember("auditor", protocol.RoleAuditor)}
 	for index := range storageCount {
 		stopFunctions = append(stopFunctions, e.runStorageNodeAt(index))

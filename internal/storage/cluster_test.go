@@ -96,9 +96,9 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 
 func startClusterWithSites(t *testing.T, nodeCount, siteCount int) *testCluster {
 	t.Parallel()
-	c := &testCluster{Cluster: coordinatortest.Start(t, 1, nodeCount), t: t}
+	c := &testCluster{Cluster: coordinatortest.StartWithoutStorage(t, 1, nodeCount), t: t}
 	for index, node := range c.StorageNodes {
-		c.addNode(node, c.StorageListeners[index])
+		c.addNode(node, c.TakeStorageListener(index))
 	}
 	c.sites = c.AddSites(testSchema, siteCount)
 	c.reader, c.auditor = c.JoinMember("reader", protocol.RoleReader), c.JoinMember("auditor", protocol.RoleAuditor)

@@ -47,17 +47,14 @@ func encodeLabFile(b *testing.B) []byte {
 // BenchmarkStoreFile measures what all nodes together spend on making one lab file durable.
 func BenchmarkStoreFile(b *testing.B) {
 	slog.SetLogLoggerLevel(slog.LevelError)
-	cluster := coordinatortest.Start(b, 1, *benchmarkNodeCount)
+	cluster := coordinatortest.StartWithConfig(b, coordinatortest.Config{
+		CoordinatorCount: 1, StorageCount: *benchmarkNodeCount, StorageMode: coordinatortest.FullStorage,
+		StorageOptions: storage.Options{CollectionDelay: time.Hour},
+	})
 	cluster.GetDirectory()
 	var nodes []*storage.Node
-	for index, member := range cluster.StorageNodes {
-		node, err := storage.Open(cluster.GetProfileDirectory(member.Name), storage.Options{CollectionDelay: time.Hour})
-		require.NoError(b, err)
-		runError := make(chan error, 1)
-		ctx := b.Context()
-		go func() { runError <- node.Run(ctx, cluster.StorageListeners[index]) }()
-		b.Cleanup(func() { assert.NoError(b, <-runError) })
-		nodes = append(nodes, node)
+	for _, node := range cluster.Storage {
+		nodes = append(nodes, node.Server)
 	}
 	time.Sleep(time.Second) // The nodes find each other.
 	file := filecache.NewFile(encodeLabFile(b))

@@ -30,6 +30,9 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		log.Fatal(err)
 	}
+	if flag.Parse(); testing.Short() {
+		return
+	}
 	if binaryDirectory, err = os.MkdirTemp("", "cirrus-e2e-"); err != nil {
 		log.Fatal(err)
 	}

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -18,7 +17,6 @@ import (
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/transfer"
 )
@@ -55,14 +53,9 @@ func startExchange(b *testing.B, tableSchema *schema.Schema, siteCount int) *exc
 		}
 		return err
 	}))
-	e.Cluster = coordinatortest.Start(b, nodeCount, nodeCount)
-	for index, member := range e.StorageNodes {
-		node, err := storage.Open(e.GetProfileDirectory(member.Name), storage.Options{})
-		require.NoError(b, err)
-		runError := make(chan error, 1)
-		go func() { runError <- node.Run(b.Context(), e.StorageListeners[index]) }()
-		b.Cleanup(func() { assert.NoError(b, <-runError) })
-	}
+	e.Cluster = coordinatortest.StartWithConfig(b, coordinatortest.Config{
+		CoordinatorCount: nodeCount, StorageCount: nodeCount, StorageMode: coordinatortest.FullStorage,
+	})
 	e.sites = e.AddSites(tableSchema, siteCount)
 	e.StartValidators(e.sites, nil)
 	return e

@@ -14,7 +14,6 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -41,15 +40,17 @@ func listCheckpoints(t testing.TB, cluster *coordinatortest.Cluster, version int
 
 func preloadCluster(t testing.TB, cluster *coordinatortest.Cluster, options preload.Options, directories ...string) {
 	listCheckpoints(t, cluster, 0)
-	for index, node := range cluster.Coordinators {
-		cluster.StopCoordinator(index)
+	cluster.StopAll()
+	for _, node := range cluster.Coordinators {
 		directories = append(directories, cluster.GetProfileDirectory(node.Name))
 	}
 	require.NoError(t, preload.AddReleases(t.Context(), directories, options))
 	for index := range cluster.Coordinators {
 		cluster.RestartCoordinator(index)
 	}
-	cluster.ConfirmHistory()
+	for _, node := range cluster.Storage {
+		node.Restart()
+	}
 }
 
 func TestSignedHistoryIsReplicatedAndPassesTheAudit(t *testing.T) {
@@ -95,12 +96,9 @@ func TestSealedHistoryPassesTheAuditAndIsInTheCatalogs(t *testing.T) {
 	cluster := coordinatortest.Start(t, 1, 3)
 	directories := listStorageDirectories(cluster)
 	preloadCluster(t, cluster, preload.Options{ReleaseCount: releaseCount, IsSigned: true}, directories...)
-	for index, directory := range directories {
-		node, err := storage.Open(directory, storage.Options{})
-		require.NoError(t, err)
-		runError := make(chan error)
-		go func() { runError <- node.Run(t.Context(), cluster.StorageListeners[index]) }()
-		t.Cleanup(func() { require.NoError(t, <-runError) })
+	for _, node := range cluster.Storage {
+		node.Mode = coordinatortest.FullStorage
+		node.Restart()
 	}
 	auditor := requireAudit(t, cluster, releaseCount)
 	verifier := auditor.Identity.PoolVerifier

@@ -43,9 +43,10 @@ func requestPage(t *testing.T, d *Dashboard) string {
 }
 
 func TestPageShowsOutagesAndNoStaleFigures(t *testing.T) {
-	c := coordinatortest.Start(t, 1, 3) // No storage node runs.
-	for _, listener := range c.StorageListeners {
-		require.NoError(t, listener.Close())
+	c := coordinatortest.Start(t, 1, 3)
+	c.GetDirectory()
+	for _, node := range c.Storage {
+		node.Stop()
 	}
 	page := renderPage(t, c)
 	require.Contains(t, page, "0 of 3 storage nodes answer")

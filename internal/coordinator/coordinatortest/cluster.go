@@ -1,4 +1,5 @@
-// Package coordinatortest runs real coordinators inside a test, on loopback addresses.
+// Package coordinatortest runs an alliance inside a test, on loopback addresses: real coordinators, storage
+// nodes or only their ledger archives, and sites without data. Package localcluster runs real processes.
 package coordinatortest
 
 import (
@@ -21,67 +22,104 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// Cluster is an alliance whose coordinators run in this process until the test ends.
+const (
+	waitTimeout  = time.Minute
+	waitInterval = 20 * time.Millisecond
+)
+
+// Config describes a Cluster.
+type Config struct {
+	CoordinatorCount, StorageCount int
+	// Version is the founding cluster version, or zero for the latest.
+	Version protocol.ClusterVersion
+	// StorageMode and StorageOptions are the initial settings of each StorageNode.
+	StorageMode    StorageMode
+	StorageOptions storage.Options
+	// ConfigureCoordinator, if not nil, sets the timeouts and policies of a coordinator before each start.
+	ConfigureCoordinator func(*coordinator.Server)
+}
+
+// Cluster is an alliance whose nodes run in this process until the test ends.
 type Cluster struct {
 	*protocol.Genesis
+	// Config applies from a node's next start.
+	Config Config
 	// Directory holds each member's profile directory, under the member's name.
 	Directory string
 	// OperatorClient calls as the founding operator.
 	OperatorClient *rpc.Client
-	// StorageListeners are bound to the storage nodes' addresses, for a test that serves them.
-	StorageListeners []net.Listener
 	// SealPolicy applies from a coordinator's next start.
 	SealPolicy coordinator.SealPolicy
 	// Servers holds the last started server of each founding coordinator, by index.
 	Servers []*coordinator.Server
+	// Storage holds the founding storage nodes, and then those of AddStorageNode.
+	Storage []*StorageNode
 
 	t             testing.TB
 	stopFunctions []func()
 }
 
-// Start founds an alliance and starts its coordinators.
+// Start founds an alliance, and runs its coordinators and the archives of its storage nodes.
 func Start(t testing.TB, coordinatorCount, storageCount int) *Cluster {
+	return StartWithConfig(t, Config{CoordinatorCount: coordinatorCount, StorageCount: storageCount})
+}
+
+// StartWithoutStorage is Start for a test that serves the storage nodes' addresses itself.
+func StartWithoutStorage(t testing.TB, coordinatorCount, storageCount int) *Cluster {
 	return StartAtVersion(t, protocol.LatestClusterVersion, coordinatorCount, storageCount)
 }
 
-// StartAtVersion is Start with a founding cluster version, which the leader raises once the nodes answer.
+// StartAtVersion is StartWithoutStorage with a founding cluster version.
 func StartAtVersion(t testing.TB, version protocol.ClusterVersion, coordinatorCount, storageCount int) *Cluster {
-	c := &Cluster{Directory: t.TempDir(), t: t, stopFunctions: make([]func(), coordinatorCount)}
+	return StartWithConfig(t, Config{
+		CoordinatorCount: coordinatorCount, StorageCount: storageCount, Version: version, StorageMode: NoStorage,
+	})
+}
+
+// StartWithConfig founds an alliance and starts its nodes.
+func StartWithConfig(t testing.TB, config Config) *Cluster {
+	coordinatorCount := config.CoordinatorCount
+	c := &Cluster{Config: config, Directory: t.TempDir(), t: t, stopFunctions: make([]func(), coordinatorCount)}
 	c.Servers = make([]*coordinator.Server, coordinatorCount)
 	c.SealPolicy = coordinator.DefaultSealPolicy
-	listeners := make([]net.Listener, coordinatorCount+storageCount)
-	addresses := make([]string, coordinatorCount+storageCount)
+	listeners := make([]net.Listener, coordinatorCount+config.StorageCount)
+	addresses := make([]string, len(listeners))
 	for index := range listeners {
-		listeners[index] = c.openListener(DrawAddress())
+		listeners[index] = c.OpenListener(DrawAddress())
 		addresses[index] = listeners[index].Addr().String()
 	}
 	var err error
 	c.Genesis, err = pki.CreateAlliance(c.Directory, addresses[:coordinatorCount], addresses[coordinatorCount:])
 	require.NoError(t, err)
-	c.StorageListeners = listeners[coordinatorCount:]
-	if version != c.ClusterVersion {
-		c.setFoundingVersion(version)
+	if config.Version != 0 && config.Version != c.ClusterVersion {
+		c.setFoundingVersion(config.Version)
 	}
 	for index := range coordinatorCount {
 		c.runCoordinator(index, listeners[index])
 	}
-	t.Cleanup(func() {
-		var group sync.WaitGroup
-		for _, stop := range c.stopFunctions {
-			group.Go(stop)
-		}
-		group.Wait()
-		for _, listener := range c.StorageListeners {
-			// A storage node that the test ran has already closed it.
-			_ = listener.Close()
-		}
-	})
+	t.Cleanup(c.StopAll)
+	for index, node := range c.StorageNodes {
+		c.AddStorageNode(node, listeners[coordinatorCount+index])
+	}
 	c.OperatorClient = c.OpenClient(c.Operator)
 	return c
+}
+
+// StopAll stops every node at once.
+func (c *Cluster) StopAll() {
+	var group sync.WaitGroup
+	for _, stop := range c.stopFunctions {
+		group.Go(stop)
+	}
+	for _, node := range c.Storage {
+		group.Go(node.Stop)
+	}
+	group.Wait()
 }
 
 func (c *Cluster) setFoundingVersion(version protocol.ClusterVersion) {
@@ -113,11 +151,11 @@ func DrawAddress() string {
 	return fmt.Sprintf("127.%d.%d.%d:0", 200+rand.IntN(50), rand.IntN(256), 1+rand.IntN(254))
 }
 
-// openListener retries, because an outbound connection can briefly hold a released port.
-func (c *Cluster) openListener(address string) net.Listener {
+// OpenListener retries, because an outbound connection can briefly hold a released port.
+func (c *Cluster) OpenListener(address string) net.Listener {
 	listener, err := net.Listen("tcp", address)
 	for deadline := time.Now().Add(rpc.RetryTimeout); err != nil && time.Now().Before(deadline); {
-		time.Sleep(50 * time.Millisecond)
+		time.Sleep(waitInterval)
 		listener, err = net.Listen("tcp", address)
 	}
 	require.NoError(c.t, err)
@@ -128,22 +166,34 @@ func (c *Cluster) runCoordinator(index int, listener net.Listener) {
 	server, err := coordinator.Open(c.GetProfileDirectory(c.Coordinators[index].Name), nil)
 	require.NoError(c.t, err)
 	server.SealPolicy = c.SealPolicy
+	if c.Config.ConfigureCoordinator != nil {
+		c.Config.ConfigureCoordinator(server)
+	}
 	c.Servers[index] = server
+	c.stopFunctions[index] = c.startServer(server.Run, listener)
+}
+
+func (c *Cluster) startServer(run func(context.Context, net.Listener) error, listener net.Listener) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	runError := make(chan error, 1)
-	go func() { runError <- server.Run(ctx, listener) }()
-	c.stopFunctions[index] = sync.OnceFunc(func() {
+	go func() { runError <- run(ctx, listener) }()
+	return sync.OnceFunc(func() {
 		cancel()
 		assert.NoError(c.t, <-runError)
 	})
 }
 
-// TakeStorageListener returns a new listener at the address of the storage node at index, which
-// must not be running.
-func (c *Cluster) TakeStorageListener(index int) net.Listener {
-	_ = c.StorageListeners[index].Close() // An earlier run has closed it.
-	c.StorageListeners[index] = c.openListener(c.StorageNodes[index].Address)
-	return c.StorageListeners[index]
+// StartServer calls run until stop is called or the test ends.
+func (c *Cluster) StartServer(run func(context.Context, net.Listener) error, listener net.Listener) (stop func()) {
+	stop = c.startServer(run, listener)
+	c.t.Cleanup(stop)
+	return stop
+}
+
+// WaitUntil repeats condition until it passes, and fails the test after a minute.
+func (c *Cluster) WaitUntil(condition func(*assert.CollectT)) {
+	c.t.Helper()
+	require.EventuallyWithT(c.t, condition, waitTimeout, waitInterval)
 }
 
 // StopCoordinator stops the coordinator at index, if it is running.
@@ -152,7 +202,7 @@ func (c *Cluster) StopCoordinator(index int) { c.stopFunctions[index]() }
 // RestartCoordinator starts the coordinator at index again, with its data directory.
 func (c *Cluster) RestartCoordinator(index int) {
 	c.StopCoordinator(index)
-	c.runCoordinator(index, c.openListener(c.Coordinators[index].Address))
+	c.runCoordinator(index, c.OpenListener(c.Coordinators[index].Address))
 }
 
 // FindLeader waits for a leader and returns its index.

@@ -3,6 +3,7 @@ package coordinatortest
 import (
 	"context"
 	"crypto/ed25519"
+	"sync"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -58,11 +59,16 @@ func (s *Site) WaitForVerdict(ctx context.Context, releaseID string) (protocol.R
 type Registrar struct {
 	Client    *rpc.Client
 	directory *protocol.Directory
+	claims    sync.WaitGroup
+	// ctx ends with the test.
+	ctx context.Context
 }
 
 // NewRegistrar returns a registrar for the current tables, which calls as the first storage node.
 func (c *Cluster) NewRegistrar() *Registrar {
-	return &Registrar{c.OpenClient(c.StorageNodes[0].Name), c.GetDirectory()}
+	r := &Registrar{Client: c.OpenClient(c.StorageNodes[0].Name), directory: c.GetDirectory(), ctx: c.t.Context()}
+	c.t.Cleanup(r.claims.Wait)
+	return r
 }
 
 // RegisterRelease signs manifest with the key of its site, and registers it.
@@ -71,7 +77,27 @@ func (r *Registrar) RegisterRelease(ctx context.Context, manifest protocol.Manif
 		return protocol.Release{}, err
 	}
 	signed := protocol.Sign(ledgertest.GetSigningKey(manifest.Site), manifest)
-	return rpc.CallLeader(ctx, r.Client, protocol.RegisterRelease, ledgertest.NewRegistration(r.directory, signed))
+	return r.SubmitRegistration(ctx, ledgertest.NewRegistration(r.directory, signed))
+}
+
+// SubmitRegistration commits registration in a block, and leaves its panel to any node that claims it.
+func (r *Registrar) SubmitRegistration(
+	ctx context.Context,
+	registration protocol.ReleaseRegistration,
+) (protocol.Release, error) {
+	outcomes, err := rpc.CallLeader(ctx, r.Client, protocol.SubmitBlock, []protocol.BlockItem{{Registration: &registration}})
+	if err != nil {
+		return protocol.Release{}, err
+	}
+	if refusal := outcomes[0].Refusal; refusal != nil {
+		return protocol.Release{}, refusal
+	}
+	if panel := outcomes[0].Panel; panel != nil {
+		// The claim is a long poll. If it fails, the lease expires.
+		claim := protocol.PanelClaim{StalledSequences: []uint64{panel.Submission.Sequence}}
+		r.claims.Go(func() { _, _ = rpc.CallLeader(r.ctx, r.Client, protocol.ClaimPanels, claim) })
+	}
+	return *outcomes[0].Release, nil
 }
 
 // RegisterAtNode is RegisterRelease through a block of node, which then runs the panel on a summary.

@@ -30,7 +30,7 @@ type PanelNode struct {
 func (c *Cluster) StartPanelNode(index int) *PanelNode {
 	client := c.OpenClient(c.StorageNodes[index].Name)
 	members := membership.NewTracker(client, filepath.Join(c.t.TempDir(), "directory"))
-	listener := c.openListener("127.0.0.1:0")
+	listener := c.OpenListener("127.0.0.1:0")
 	node := &PanelNode{
 		Runner:  panels.NewRunner(client, members, client.Identity.GetExchangeKey()),
 		Address: listener.Addr().String(),

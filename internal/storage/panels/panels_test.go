@@ -30,24 +30,18 @@ const (
 
 // exchange has a calibrated table and two panel nodes, to which no validator is connected.
 type exchange struct {
-	*coordinatortest.Cluster
+	*coordinatortest.Exchange
 	t         *testing.T
-	sites     []*coordinatortest.Site
 	nodes     []*coordinatortest.PanelNode
-	auditor   *rpc.Client
 	directory *protocol.Directory
 }
 
-func startExchange(t *testing.T, coordinatorCount, siteCount int) *exchange {
+func startPanelNodes(t *testing.T, coordinatorCount, siteCount int) *exchange {
 	t.Parallel()
-	cluster := coordinatortest.Start(t, coordinatorCount, 2)
-	sites := cluster.AddSites(simulator.LabSchema(), siteCount)
-	stopValidators := cluster.StartValidators(sites, nil)
-	cluster.CalibrateTable(sites)
-	stopValidators()
-	auditor := cluster.JoinMember("auditor", protocol.RoleAuditor)
-	nodes := []*coordinatortest.PanelNode{cluster.StartPanelNode(0), cluster.StartPanelNode(1)}
-	return &exchange{cluster, t, sites, nodes, auditor, cluster.GetDirectory()}
+	config := coordinatortest.Config{CoordinatorCount: coordinatorCount, StorageCount: 2}
+	e := coordinatortest.StartExchange(t, config, simulator.LabSchema(), siteCount)
+	e.StopValidators()
+	return &exchange{e, t, []*coordinatortest.PanelNode{e.StartPanelNode(0), e.StartPanelNode(1)}, e.GetDirectory()}
 }
 
 func (e *exchange) connectSites(
@@ -63,7 +57,7 @@ func (e *exchange) connectSites(
 }
 
 func (e *exchange) tryRegistration(nodeIndex int, releaseID string, summary []byte) (protocol.Release, error) {
-	publisher := e.sites[0]
+	publisher := e.Sites[0]
 	manifest := protocol.Sign(publisher.SigningKey, ledgertest.NewManifest(publisher.Name, publisher.Table, releaseID))
 	return e.nodes[nodeIndex].RegisterRelease(e.t.Context(), ledgertest.NewRegistration(e.directory, manifest), summary)
 }
@@ -76,9 +70,9 @@ func (e *exchange) registerRelease(
 ) (validators []*coordinatortest.Site) {
 	_, err := e.tryRegistration(nodeIndex, releaseID, summary)
 	require.NoError(e.t, err)
-	for _, name := range e.auditRelease(releaseID).ListValidators(len(e.sites)) {
-		index := slices.IndexFunc(e.sites, func(site *coordinatortest.Site) bool { return site.Name == name })
-		validators = append(validators, e.sites[index])
+	for _, name := range e.auditRelease(releaseID).ListValidators(len(e.Sites)) {
+		index := slices.IndexFunc(e.Sites, func(site *coordinatortest.Site) bool { return site.Name == name })
+		validators = append(validators, e.Sites[index])
 	}
 	return validators
 }
@@ -86,9 +80,9 @@ func (e *exchange) registerRelease(
 // auditRelease verifies the whole trail, and returns one release of it.
 func (e *exchange) auditRelease(releaseID string) (found *audit.Release) {
 	var export bytes.Buffer
-	_, err := audit.Export(e.t.Context(), e.auditor, &export)
+	_, err := audit.Export(e.t.Context(), e.Auditor, &export)
 	require.NoError(e.t, err)
-	_, err = audit.Verify(&export, e.auditor.Identity.PoolVerifier, func(release *audit.Release) {
+	_, err = audit.Verify(&export, e.Auditor.Identity.PoolVerifier, func(release *audit.Release) {
 		if release.Manifest.ReleaseID == releaseID {
 			found = release
 		}
@@ -100,7 +94,7 @@ func (e *exchange) auditRelease(releaseID string) (found *audit.Release) {
 func (e *exchange) requireVerdict(releaseID string, expected protocol.ReleaseState) *audit.Release {
 	ctx, cancel := context.WithTimeout(e.t.Context(), waitTimeout)
 	defer cancel()
-	release, err := e.sites[0].WaitForVerdict(ctx, releaseID)
+	release, err := e.Sites[0].WaitForVerdict(ctx, releaseID)
 	require.NoError(e.t, err)
 	require.Equal(e.t, expected, release.State)
 	return e.auditRelease(releaseID)
@@ -118,9 +112,9 @@ func (e *exchange) waitForScoreCount(releaseID string, expected int) {
 func failBatch(*coordinatortest.Site, protocol.Assignment) bool { return false }
 
 func TestScoresSignTheSummaryThatTheNodeSent(t *testing.T) {
-	e := startExchange(t, 1, 7)
+	e := startPanelNodes(t, 1, 7)
 	summary := bytes.Repeat([]byte("summary"), 20_000)
-	e.connectSites(e.sites, func(_ *coordinatortest.Site, assignment protocol.Assignment) bool {
+	e.connectSites(e.Sites, func(_ *coordinatortest.Site, assignment protocol.Assignment) bool {
 		return bytes.Equal(assignment.Summary, summary)
 	}, e.nodes[0])
 	e.registerRelease(0, "batch", summary)
@@ -130,14 +124,14 @@ func TestScoresSignTheSummaryThatTheNodeSent(t *testing.T) {
 }
 
 func TestHedgesCoverSilentValidators(t *testing.T) {
-	e := startExchange(t, 1, 9)
+	e := startPanelNodes(t, 1, 9)
 	validators := e.registerRelease(0, "batch", nil)
 	e.connectSites(validators[3:], nil, e.nodes[0])
 	require.Equal(t, 8, e.requireVerdict("batch", protocol.StateAccepted).InvitedCount)
 }
 
 func TestFailingScoreAndSeedSurviveTheNodeAndTheLeader(t *testing.T) {
-	e := startExchange(t, 3, 8)
+	e := startPanelNodes(t, 3, 8)
 	validators := e.registerRelease(0, "batch", nil)
 	stopFailing := e.connectSites(validators[:1], failBatch, e.nodes[0])
 	e.waitForScoreCount("batch", 1)
@@ -152,7 +146,7 @@ func TestFailingScoreAndSeedSurviveTheNodeAndTheLeader(t *testing.T) {
 }
 
 func TestValidatorGivesAResumingNodeItsFirstScore(t *testing.T) {
-	e := startExchange(t, 1, 6)
+	e := startPanelNodes(t, 1, 6)
 	summary := []byte("summary")
 	validators := e.registerRelease(0, "batch", summary)
 	// Four passing scores decide nothing, so the node dies with them.
@@ -169,16 +163,16 @@ func TestValidatorGivesAResumingNodeItsFirstScore(t *testing.T) {
 }
 
 func TestNodeThatReachesTooFewValidatorsHandsItsPanelOver(t *testing.T) {
-	e := startExchange(t, 1, 7)
-	e.connectSites(e.sites[:3], nil, e.nodes...)
-	e.connectSites(e.sites[3:], nil, e.nodes[1])
+	e := startPanelNodes(t, 1, 7)
+	e.connectSites(e.Sites[:3], nil, e.nodes...)
+	e.connectSites(e.Sites[3:], nil, e.nodes[1])
 	e.registerRelease(0, "batch", nil)
 	e.requireVerdict("batch", protocol.StateAccepted)
 }
 
 func TestHedgedRegistrationsAcrossFailoversAcceptOnce(t *testing.T) {
-	e := startExchange(t, 3, 7)
-	e.connectSites(e.sites, nil, e.nodes...)
+	e := startPanelNodes(t, 3, 7)
+	e.connectSites(e.Sites, nil, e.nodes...)
 	const releaseCount = 60
 	var sequences sync.Map
 	var uploads errgroup.Group
@@ -198,20 +192,20 @@ func TestHedgedRegistrationsAcrossFailoversAcceptOnce(t *testing.T) {
 	for index := range releaseCount {
 		e.requireVerdict(fmt.Sprint(index), protocol.StateAccepted)
 	}
-	status := coordinatortest.Call(t, e.auditor, protocol.GetStatus, protocol.Empty{})
+	status := coordinatortest.Call(t, e.Auditor, protocol.GetStatus, protocol.Empty{})
 	require.EqualValues(t, releaseCount, status.Tables[0].AcceptedCount)
 	require.Zero(t, status.PendingCount)
 }
 
 func TestBusySiteIsRefusedOnlyAtHalfTheBacklogLimit(t *testing.T) {
-	e := startExchange(t, 1, 7)
+	e := startPanelNodes(t, 1, 7)
 	const releaseCount = 1024
 	node := e.OpenClient(e.StorageNodes[0].Name)
 	var uploads errgroup.Group
 	uploads.SetLimit(32)
 	for index := range releaseCount {
 		uploads.Go(func() error {
-			manifest := ledgertest.NewManifest(e.sites[0].Name, e.sites[0].Table, fmt.Sprint(index))
+			manifest := ledgertest.NewManifest(e.Sites[0].Name, e.Sites[0].Table, fmt.Sprint(index))
 			if _, err := rpc.CallLeader(t.Context(), node, protocol.CheckUpload, manifest); err != nil {
 				return err
 			}
@@ -225,15 +219,15 @@ func TestBusySiteIsRefusedOnlyAtHalfTheBacklogLimit(t *testing.T) {
 		_, err := rpc.CallLeader(t.Context(), node, protocol.CheckUpload, manifest)
 		return err
 	}
-	require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(checkUpload(e.sites[0])))
-	require.NoError(t, checkUpload(e.sites[1]))
+	require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(checkUpload(e.Sites[0])))
+	require.NoError(t, checkUpload(e.Sites[1]))
 
-	e.connectSites(e.sites, nil, e.nodes...)
+	e.connectSites(e.Sites, nil, e.nodes...)
 	require.Eventually(t, func() bool {
-		status := coordinatortest.Call(t, e.auditor, protocol.GetStatus, protocol.Empty{})
+		status := coordinatortest.Call(t, e.Auditor, protocol.GetStatus, protocol.Empty{})
 		return status.Tables[0].AcceptedCount == releaseCount
 	}, 4*waitTimeout, 10*pollInterval)
-	require.NoError(t, checkUpload(e.sites[0]))
+	require.NoError(t, checkUpload(e.Sites[0]))
 }
 
 // receiveAssignment opens a stream as site, and returns its first assignment.
@@ -272,7 +266,7 @@ func signScore(
 }
 
 func TestInvalidScoreEndsItsStreamAndSpoilsNoPanel(t *testing.T) {
-	e := startExchange(t, 1, 7)
+	e := startPanelNodes(t, 1, 7)
 	validators := e.registerRelease(0, "batch", nil)
 	first := validators[0]
 	var assignment *protocol.Assignment
@@ -292,17 +286,17 @@ func TestInvalidScoreEndsItsStreamAndSpoilsNoPanel(t *testing.T) {
 		require.NoError(t, stream.Send(signScore(invalid.signer, assignment, invalid.edit)))
 		requireClose(t, stream)
 	}
-	uninvited, err := e.sites[0].Client.OpenStream(t.Context(), e.nodes[0].Address, protocol.ScoreStream)
+	uninvited, err := e.Sites[0].Client.OpenStream(t.Context(), e.nodes[0].Address, protocol.ScoreStream)
 	require.NoError(t, err)
 	defer uninvited.Close()
-	require.NoError(t, uninvited.Send(signScore(e.sites[0], assignment, func(*protocol.Score) {})))
+	require.NoError(t, uninvited.Send(signScore(e.Sites[0], assignment, func(*protocol.Score) {})))
 
 	e.connectSites(validators[1:], nil, e.nodes[0])
 	require.Zero(t, e.requireVerdict("batch", protocol.StateAccepted).ComputeTally().FailCount)
 }
 
 func TestRepeatedScoreCountsOnce(t *testing.T) {
-	e := startExchange(t, 1, 7)
+	e := startPanelNodes(t, 1, 7)
 	first := e.registerRelease(0, "batch", nil)[0]
 	stream, assignment := e.receiveAssignment(first)
 	for range 6 {
@@ -313,7 +307,7 @@ func TestRepeatedScoreCountsOnce(t *testing.T) {
 }
 
 func TestFailedValidatorIsAskedAgain(t *testing.T) {
-	e := startExchange(t, 1, 7)
+	e := startPanelNodes(t, 1, 7)
 	stream, assignment := e.receiveAssignment(e.registerRelease(0, "batch", nil)[0])
 	require.NoError(t, stream.Send(protocol.ScoreFrame{Sequence: assignment.Sequence}))
 	var frame protocol.AssignmentFrame
@@ -325,7 +319,7 @@ func TestFailedValidatorIsAskedAgain(t *testing.T) {
 }
 
 func TestSuspensionClosesAnOpenStream(t *testing.T) {
-	e := startExchange(t, 1, 7)
+	e := startPanelNodes(t, 1, 7)
 	first := e.registerRelease(0, "batch", nil)[0]
 	stream, _ := e.receiveAssignment(first)
 	coordinatortest.Call(
@@ -340,8 +334,8 @@ func TestSuspensionClosesAnOpenStream(t *testing.T) {
 }
 
 func TestSiteOfTheLastReleaseIsToldToUpgrade(t *testing.T) {
-	e := startExchange(t, 1, 7)
+	e := startPanelNodes(t, 1, 7)
 	oldEndpoint := protocol.Endpoint[map[string]int, []any]{Route: protocol.PollAssignments.Route}
-	_, err := rpc.CallLeader(t.Context(), e.sites[0].Client, oldEndpoint, map[string]int{"max_count": 64})
+	_, err := rpc.CallLeader(t.Context(), e.Sites[0].Client, oldEndpoint, map[string]int{"max_count": 64})
 	require.ErrorContains(t, err, "install the current release")
 }
