@@ -10,6 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/admin/health"
 	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/diagnosis"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -34,7 +35,7 @@ func newAllianceStatusCommand() *cobra.Command {
 	cli.AddJSONFlag(command)
 	runWithProfile(command, func(command *cobra.Command, member *rpc.Client) error {
 		progress := cli.StartProgress("probing the nodes", -1)
-		refitTimeout := health.RefitTimeout
+		refitTimeout := diagnosis.RefitTimeout
 		if *isNodesOnly {
 			refitTimeout = 0
 		}

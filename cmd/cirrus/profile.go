@@ -10,6 +10,7 @@ import (
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -57,7 +58,7 @@ func runWithProfile(command *cobra.Command, run func(*cobra.Command, *rpc.Client
 
 // followDirectory lets a profile that only runs short commands outlive its coordinators and its authority.
 func followDirectory(ctx context.Context, member *rpc.Client) {
-	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
+	ctx, cancel := idle.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
 	// The next command tries again after a failure.
 	if _, err := member.GetDirectory(ctx, 0); err == nil {

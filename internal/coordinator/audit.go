@@ -3,10 +3,10 @@ package coordinator
 import (
 	"context"
 
-	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/poollog"
+	"cirrus.example/cirrus/internal/format/trailhead"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -30,8 +30,9 @@ func (s *Server) getTrailHead(
 		if err != nil {
 			return protocol.SignedTrailHead{}, err
 		}
-		head := audit.Head{EventCount: trail.EventCount, TrailHash: trail.Hash, Version: tree.N, RootHash: tree.Hash}
-		return audit.SignHead(head, signers...)
+		head := trailhead.Head{EventCount: trail.EventCount, TrailHash: trail.Hash, Version: tree.N, RootHash: tree.Hash}
+		signed, err := trailhead.Sign(head, signers...)
+		return protocol.SignedTrailHead{Note: signed}, err
 	})
 }
 

@@ -3,7 +3,7 @@ package coordinator
 import (
 	"context"
 
-	"cirrus.example/cirrus/internal/admin/health"
+	"cirrus.example/cirrus/internal/diagnosis"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -13,7 +13,7 @@ func (s *Server) getPublishingProblems(
 	_ protocol.Empty,
 ) (protocol.PublishingProblems, error) {
 	status, err := s.getLedgerStatus(ctx)
-	problems := health.FindPublishingProblems(&status)
+	problems := diagnosis.FindPublishingProblems(&status)
 	for _, site := range status.Sites {
 		if site.Name == peer.Name {
 			problems.FreeQuotaBytes = new(max(site.QuotaBytes-site.StoredBytes, 0))

@@ -8,19 +8,11 @@ import (
 	"strings"
 
 	"golang.org/x/mod/sumdb/note"
-	"golang.org/x/mod/sumdb/tlog"
 
-	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/trailhead"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
-
-// headFormat cannot be mistaken for a pool checkpoint, whose first line has no space.
-const headFormat = "cirrus audit trail v1\n%d\n%s\n%d\n%s\n"
-
-// headExtensionFormat follows headFormat since 0.6.0, and earlier releases ignore it. It has the pool ID and
-// the number of signatures, because a note's signature covers neither its key's name nor the other signatures.
-const headExtensionFormat = "%s\n%d\n"
 
 // ErrRetiredKey reports a trail head that only a later export can authenticate.
 var ErrRetiredKey = errors.New("only a retired key signed it, as a thief of that key could have; add a part with " +
@@ -28,51 +20,31 @@ var ErrRetiredKey = errors.New("only a retired key signed it, as a thief of that
 
 var errEditedSignatures = errors.New("the signatures of the trail head were edited")
 
-// Head is the exchange's commitment to its audit trail and to the pool log at the same moment.
-type Head struct {
-	EventCount uint64        `json:"event_count"`
-	TrailHash  digest.Digest `json:"trail_hash"`
-	Version    int64         `json:"version"`
-	RootHash   tlog.Hash     `json:"root_hash"`
-}
+// Head is what a verified export commits to.
+type Head = trailhead.Head
 
-// SignHead signs head with the exchange key. It needs at least one signer.
-func SignHead(head Head, signers ...note.Signer) (protocol.SignedTrailHead, error) {
-	text := fmt.Sprintf(headFormat+headExtensionFormat,
-		head.EventCount, head.TrailHash, head.Version, head.RootHash, signers[0].Name(), len(signers))
-	signed, err := note.Sign(&note.Note{Text: text}, signers...)
-	return protocol.SignedTrailHead{Note: string(signed)}, err
-}
-
-// OpenHead verifies and parses the output of SignHead.
+// OpenHead verifies and parses the output of trailhead.Sign.
 func OpenHead(signed protocol.SignedTrailHead, verifier *pki.PoolVerifier) (Head, error) {
-	var head Head
+	head, _, err := openHead(signed, verifier)
+	return head, err
+}
+
+func openHead(signed protocol.SignedTrailHead, verifier *pki.PoolVerifier) (_ Head, hasPoolID bool, _ error) {
 	opened, err := openNote(signed.Note, verifier)
 	if err != nil {
-		return head, err
+		return Head{}, false, err
 	}
-	var trailHash, rootHash string
-	text := strings.NewReader(opened.Text)
-	if _, err := fmt.Fscanf(text, headFormat, &head.EventCount, &trailHash, &head.Version, &rootHash); err != nil {
-		return head, fmt.Errorf("parse the trail head: %w", err)
+	head, extension, err := trailhead.Parse(opened.Text)
+	if err != nil || extension == nil {
+		return head, false, err
 	}
-	if text.Len() > 0 {
-		var poolID string
-		var signatureCount int
-		if _, err := fmt.Fscanf(text, headExtensionFormat, &poolID, &signatureCount); err != nil {
-			return head, fmt.Errorf("parse the trail head: %w", err)
-		}
-		if err := checkPoolID(poolID, verifier); err != nil {
-			return head, err
-		}
-		if signatureCount != len(opened.Sigs)+len(opened.UnverifiedSigs) {
-			return head, errEditedSignatures
-		}
+	if err := checkPoolID(extension.PoolID, verifier); err != nil {
+		return head, true, err
 	}
-	var trailError, rootError error
-	head.TrailHash, trailError = digest.Parse(trailHash)
-	head.RootHash, rootError = tlog.ParseHash(rootHash)
-	return head, errors.Join(trailError, rootError)
+	if extension.SignatureCount != len(opened.Sigs)+len(opened.UnverifiedSigs) {
+		return head, true, errEditedSignatures
+	}
+	return head, true, nil
 }
 
 func openNote(signedNote string, verifier *pki.PoolVerifier) (*note.Note, error) {

@@ -18,7 +18,6 @@ import (
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // derivePoolKey returns the same key pair for every poolID, as a generation of keys does.
@@ -91,7 +90,8 @@ func TestLegacyExportOfTheFoundingPoolDoesNotVerifyUnderAnotherPoolID(t *testing
 	signers, err := operator.GetExchangeKey().ListSigners("")
 	require.NoError(t, err)
 	original := poolKey{signers[1], operator.PoolVerifier}
-	export := signLegacyExport(t, original, listEvents(getSmallHistory()))
+	events := appendAction(listEvents(getSmallHistory()), "introduced the authority and pool key of generation 2")
+	export := signLegacyExport(t, original, events)
 	require.NoError(t, original.verifyExport(export))
 
 	signers, err = operator.GetExchangeKey().ListSigners("renamed")
@@ -103,8 +103,11 @@ func TestLegacyExportOfTheFoundingPoolDoesNotVerifyUnderAnotherPoolID(t *testing
 	// Neither this export nor a pool key alone records the founding pool ID.
 	verifier, err := pki.NewPoolVerifier(pki.FormatPoolKey("renamed", generation.Introduction))
 	require.NoError(t, err)
-	err = poolKey{verifier: verifier}.verifyExport(relabeled)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+	require.ErrorContains(t, poolKey{verifier: verifier}.verifyExport(relabeled), "--profile")
+
+	unrotated := newPoolKey(t)
+	require.NoError(t, unrotated.verifyExport(signLegacyExport(t, unrotated, listEvents(getSmallHistory()))))
+	require.NoError(t, unrotated.verifyExport(unrotated.signExport(t, getSmallHistory(), events)))
 }
 
 func TestEditedHeaderOrLineEndingFails(t *testing.T) {

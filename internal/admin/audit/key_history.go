@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -16,18 +17,27 @@ const (
 	retirementPrefix   = "retired the authority and pool key "
 )
 
+var errUnknownPoolID = errors.New("it does not name its pool ID, so the pool key alone cannot tell which pool " +
+	"signed it; verify it with the --profile of a member that has followed the rotation")
+
 // checkTrailPoolID binds the heads of releases before 0.6.0, which do not sign the pool ID, to their pool.
 func (v *verifier) checkTrailPoolID() error {
 	poolID := v.poolVerifier.GetFoundingPoolID()
+	hasRotation := false
 	for _, action := range v.Actions {
+		hasRotation = hasRotation || strings.HasPrefix(action.Description, introductionPrefix)
 		if rest, isFound := strings.CutPrefix(action.Description, newPoolIDPrefix); isFound {
 			poolID, _, _ = strings.Cut(rest, ",")
 		}
 	}
-	if poolID == "" {
-		return nil
+	switch {
+	case poolID != "":
+		return checkPoolID(poolID, v.poolVerifier)
+	case hasRotation && !v.hasSignedPoolID:
+		// The founding key of such a pool signs for one ID only, but a rotated key signs for any.
+		return errUnknownPoolID
 	}
-	return checkPoolID(poolID, v.poolVerifier)
+	return nil
 }
 
 // checkCurrentParts requires a signature of each part that follows the trail's last key change. A verifier

@@ -10,7 +10,6 @@ import (
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/bugs/keys/audit-report-omitted-recalls.md.
@@ -45,5 +44,5 @@ func TestGeneratorCountsABatchWhoseSubmissionWasLost(t *testing.T) {
 	acceptedCount := countAcceptedBatches(slices.IndexFunc(events, func(event protocol.Event) bool {
 		return event.Submission != nil && event.Submission.Sequence == verdict.Sequence
 	}), nil)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 1, acceptedCount) })
+	require.Equal(t, 1, acceptedCount)
 }

@@ -36,6 +36,8 @@ type part struct {
 	path       string
 	firstIndex uint64
 	head       Head
+	// hasPoolID is false for a head that 0.5.0 or an earlier release signed.
+	hasPoolID bool
 }
 
 // verifiedPart identifies the file that a checkpoint covers.
@@ -68,18 +70,18 @@ func splitLines(data []byte, isAtEOF bool) (advance int, line []byte, _ error) {
 	return 0, nil, nil
 }
 
-// readHeader returns the index of the first event, and the verified head.
-func readHeader(lines *bufio.Scanner, poolVerifier *pki.PoolVerifier) (uint64, Head, error) {
+// readHeader returns a part with a verified head, and no path.
+func readHeader(lines *bufio.Scanner, poolVerifier *pki.PoolVerifier) (part, error) {
 	var first header
 	if !lines.Scan() || json.Unmarshal(lines.Bytes(), &first) != nil || first.Format != exportFormat {
-		return 0, Head{}, cmp.Or(lines.Err(), fmt.Errorf(
+		return part{}, cmp.Or(lines.Err(), fmt.Errorf(
 			"the first line is not a header of format %q; create the file with 'cirrus audit export'", exportFormat))
 	}
 	if !isCanonical(first, lines.Bytes()) {
-		return 0, Head{}, errors.New("the first line was edited or reformatted")
+		return part{}, errors.New("the first line was edited or reformatted")
 	}
-	head, err := OpenHead(first.SignedTrailHead, poolVerifier)
-	return first.FirstIndex, head, err
+	head, hasPoolID, err := openHead(first.SignedTrailHead, poolVerifier)
+	return part{firstIndex: first.FirstIndex, head: head, hasPoolID: hasPoolID}, err
 }
 
 // listParts reads only the headers. It fails unless each part starts where the previous one ends.
@@ -116,8 +118,9 @@ func readPart(path string, poolVerifier *pki.PoolVerifier) (part, error) {
 	if err != nil {
 		return part{}, err
 	}
-	firstIndex, head, err := readHeader(newLineScanner(file), poolVerifier)
-	return part{path, firstIndex, head}, errors.Join(err, file.Close())
+	read, err := readHeader(newLineScanner(file), poolVerifier)
+	read.path = path
+	return read, errors.Join(err, file.Close())
 }
 
 // readFile passes the file of p to consume, which must read all of it, and returns the file's identity.

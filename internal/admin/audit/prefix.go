@@ -19,6 +19,9 @@ func ConfirmPrefix(older Head, newerPath string, poolVerifier *pki.PoolVerifier)
 	if err != nil {
 		return err
 	}
+	if !parts[len(parts)-1].hasPoolID && poolVerifier.GetFoundingPoolID() == "" {
+		return errUnknownPoolID
+	}
 	var computed Head
 	isPrefix := false
 	hashEvents := func(input io.Reader) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -30,7 +31,7 @@ func (v *verifier) checkRestore(event *protocol.Event) error {
 		}
 	}
 	if event.Verdict == nil {
-		return nil
+		return v.countBatchWithoutSubmission(event.Entry)
 	}
 	release := v.pending[event.Verdict.Sequence]
 	if release == nil || event.Verdict.State != expected ||
@@ -51,4 +52,24 @@ func (v *verifier) addRecoveredEntry(entry *protocol.Entry) error {
 		return v.addEntry(entry)
 	}
 	return v.Pool.appendEntry(*entry)
+}
+
+// countBatchWithoutSubmission counts a recovered batch from its pool log entry, because the restore lost its
+// submission. The restore may also have lost its site or its generator.
+func (v *verifier) countBatchWithoutSubmission(entry *protocol.Entry) error {
+	if entry == nil || entry.Kind != protocol.EntryBatch || v.Sites[entry.Site] == nil {
+		return nil
+	}
+	site := v.Sites[entry.Site]
+	manifest := protocol.Manifest{Site: entry.Site, ReleaseID: entry.ReleaseID, RowCount: entry.RowCount}
+	site.AddVerdict(&manifest, protocol.StateAccepted)
+	generator := site.artifactsByID[entry.GeneratorID]
+	if generator == nil {
+		return nil
+	}
+	generator.AddVerdict(&manifest, protocol.StateAccepted)
+	release := newPendingRelease(panel.State{Submission: &protocol.Submission{Manifest: manifest}})
+	return v.checkpoint.addBatch(release, acceptedBatch{
+		ArtifactIndex: int64(slices.Index(site.Artifacts, generator)), Ordinal: generator.AcceptedCount,
+	})
 }

@@ -33,6 +33,8 @@ type verifier struct {
 	checkpoint   *checkpoint
 	visit        func(*Release)
 	signatures   *signatureQueue
+	// hasSignedPoolID reports that the last head names the pool ID.
+	hasSignedPoolID bool
 }
 
 // runVerifier calls check with a verifier that starts from the checkpoint in checkpointDirectory, if any.
@@ -46,7 +48,7 @@ func runVerifier(
 	if visit == nil {
 		visit = func(*Release) {}
 	}
-	v := &verifier{state, poolVerifier, opened, visit, newSignatureQueue()}
+	v := &verifier{state, poolVerifier, opened, visit, newSignatureQueue(), false}
 	if err := errors.Join(check(v), opened.close()); err != nil {
 		return nil, err
 	}
@@ -88,6 +90,7 @@ func VerifyParts(
 				return fmt.Errorf("part %s: %w", filepath.Base(next.path), err)
 			}
 		}
+		v.hasSignedPoolID = parts[len(parts)-1].hasPoolID
 		return v.checkCurrentParts(parts, poolVerifier)
 	})
 }
@@ -114,13 +117,14 @@ func (v *verifier) checkPart(index int, next part, progress io.Writer) error {
 // checkFile checks that the events of one file lead from the verifier's state to the file's signed head.
 func (v *verifier) checkFile(input io.Reader) error {
 	lines := newLineScanner(input)
-	firstIndex, signed, err := readHeader(lines, v.poolVerifier)
+	header, err := readHeader(lines, v.poolVerifier)
 	if err != nil {
 		return err
 	}
-	if firstIndex != v.EventCount {
+	v.hasSignedPoolID = header.hasPoolID
+	if header.firstIndex != v.EventCount {
 		return fmt.Errorf("the file starts at event %d, not %d; pass the directory with all parts",
-			firstIndex, v.EventCount)
+			header.firstIndex, v.EventCount)
 	}
 	v.checkpoint.startAttempt()
 	err = v.checkLines(lines)
@@ -128,7 +132,7 @@ func (v *verifier) checkFile(input io.Reader) error {
 	if err = cmp.Or(v.signatures.finishChecks(), lines.Err(), err); err != nil {
 		return err
 	}
-	return cmp.Or(v.checkpoint.checkKeys(), compareHeads(v.computeHead(), signed))
+	return cmp.Or(v.checkpoint.checkKeys(), compareHeads(v.computeHead(), header.head))
 }
 
 func (v *verifier) checkLines(lines *bufio.Scanner) error {

@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/poollog"
+	"cirrus.example/cirrus/internal/format/trailhead"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
@@ -67,12 +68,12 @@ func (k poolKey) signTrail(t testing.TB, store kv.Reader, events []protocol.Even
 	for _, event := range events {
 		head.TrailHash = protocol.ExtendTrailHash(head.TrailHash, codec.Marshal(event))
 	}
-	signed, err := audit.SignHead(head, k.signer)
+	signed, err := trailhead.Sign(head, k.signer)
 	require.NoError(t, err)
 	listPage := func(selection protocol.EventRange) ([]protocol.Event, error) {
 		return events[selection.Start:min(selection.End, selection.Start+7)], nil
 	}
-	return audit.Trail{SignedHead: signed, PoolVerifier: k.verifier, ListEvents: listPage}
+	return audit.Trail{SignedHead: protocol.SignedTrailHead{Note: signed}, PoolVerifier: k.verifier, ListEvents: listPage}
 }
 
 func (k poolKey) verifyExport(export []byte) error {

@@ -9,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/admin/health"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/diagnosis"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -29,11 +30,11 @@ func TestPageShowsNoFigureThatIsUnknown(t *testing.T) {
 	for _, unexpected := range []string{"220,000", "0 / 0 ms", ">offline<", "1970"} {
 		require.NotContains(t, page, unexpected)
 	}
-	require.Contains(t, health.FindPublishingProblems(&status).Tables["labs"], "start the storage nodes")
+	require.Contains(t, diagnosis.FindPublishingProblems(&status).Tables["labs"], "start the storage nodes")
 
 	status.Nodes[0].IsOnline = true
 	require.Contains(t, requestPage(t, d), ">offline<")
-	require.Contains(t, health.FindPublishingProblems(&status).Tables["labs"], "start 'cirrus site run'")
+	require.Contains(t, diagnosis.FindPublishingProblems(&status).Tables["labs"], "start 'cirrus site run'")
 }
 
 func TestFilterMatchesAnyPartOfTheShownState(t *testing.T) {

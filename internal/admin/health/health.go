@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/diagnosis"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -62,12 +63,12 @@ type observation struct {
 
 // Probe asks the leader and every node. The caller is an operator or an auditor. An outage is part
 // of the report, so the only errors are a refusal of the caller and the end of ctx. refitTimeout is
-// that of FindViewProblems.
+// that of diagnosis.FindViewProblems.
 func Probe(ctx context.Context, caller *rpc.Client, refitTimeout time.Duration) (*Report, error) {
 	o, err := observeExchange(ctx, caller)
 	if err == nil && len(o.viewProblems) > 0 && refitTimeout > 0 {
 		// The report is taken again, so that all of it follows the refit.
-		problems, viewError := FindViewProblems(ctx, caller, o.membership.StorageNodes, refitTimeout)
+		problems, viewError := diagnosis.FindViewProblems(ctx, caller, o.membership.StorageNodes, refitTimeout)
 		if viewError == nil && !maps.Equal(problems, o.viewProblems) {
 			o, err = observeExchange(ctx, caller)
 		}
@@ -86,7 +87,9 @@ func observeExchange(ctx context.Context, caller *rpc.Client) (*observation, err
 	}
 	var probes sync.WaitGroup
 	probes.Go(func() { o.nodes = probeNodes(ctx, caller, o.membership, o.status) })
-	probes.Go(func() { o.viewProblems, o.viewError = FindViewProblems(ctx, caller, o.membership.StorageNodes, 0) })
+	probes.Go(func() {
+		o.viewProblems, o.viewError = diagnosis.FindViewProblems(ctx, caller, o.membership.StorageNodes, 0)
+	})
 	if o.status != nil {
 		probes.Go(func() { o.keyRotation = queryKeyRotation(ctx, caller) })
 	}
@@ -100,7 +103,7 @@ func (o *observation) assess() *Report {
 	return &Report{
 		Status: o.status, Nodes: o.nodes, Tolerance: o.computeTolerance(), KeyRotation: o.keyRotation,
 		Reading:    newFunction("reading", o.listReadingProblems()),
-		Publishing: newFunction("publishing", o.listPublishingProblems()),
+		Publishing: o.assessPublishing(),
 		View:       view,
 	}
 }
@@ -149,4 +152,18 @@ func (r *Report) CheckNodes() error {
 	return errors.New(
 		strings.Join(states, ", ") + "; check each one's log, and stop no other node until all are healthy",
 	)
+}
+
+// listViewWarnings names the classes that each served view withholds.
+func (o *observation) listViewWarnings() (warnings []string) {
+	if o.status == nil {
+		return nil
+	}
+	for _, table := range o.status.Tables {
+		cause := protocol.DescribeWithheldClasses(table.View.Classes, o.status.GetMembership(table).ColluderCount)
+		if cause != "" && o.viewProblems[table.Name] == "" {
+			warnings = append(warnings, "table "+table.Name+" withholds classes: "+cause)
+		}
+	}
+	return warnings
 }

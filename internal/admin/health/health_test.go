@@ -13,6 +13,7 @@ import (
 // newObservation describes a healthy exchange of five hosts and eight sites.
 func newObservation() *observation {
 	table := protocol.TableStatus{Name: "labs", IsCalibrated: true, ValidatorCount: 8, CalibratedSiteCount: 8}
+	table.AcceptedCount = 1
 	o := &observation{status: &protocol.Status{ColluderCount: 1}}
 	for index := range 8 {
 		site := protocol.SiteStatus{Name: fmt.Sprint("site-", index), IsOnline: true}
@@ -174,5 +175,20 @@ func TestAssessment(t *testing.T) {
 			}
 			require.Equal(t, test.tolerance, report.Tolerance)
 		})
+	}
+}
+
+func TestNewTableIsNoFailureWhileSitesTrain(t *testing.T) {
+	for expected, change := range map[string]func(*protocol.TableStatus){
+		"1 active sites have trained": func(table *protocol.TableStatus) { table.ValidatorCount = 1 },
+		"8 sites have calibrated":     func(table *protocol.TableStatus) { table.IsCalibrated = false },
+	} {
+		o := newObservation()
+		o.status.Tables[0].AcceptedCount = 0
+		change(&o.status.Tables[0])
+		report := o.assess()
+		require.NoError(t, report.CheckFunctions())
+		require.Len(t, report.Publishing.Warnings, 1)
+		require.Contains(t, report.Publishing.Warnings[0], "table labs takes no batch yet: "+expected)
 	}
 }

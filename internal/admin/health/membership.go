@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -35,7 +36,7 @@ func newMembership(directory *protocol.Directory) membership {
 
 // queryLeader returns the last known membership together with an error.
 func queryLeader(ctx context.Context, caller *rpc.Client) (*protocol.Status, membership, error) {
-	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	ctx, cancel := idle.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	path := filepath.Join(caller.Identity.Directory, membershipFile)
 	saved := loadMembership(path, caller)

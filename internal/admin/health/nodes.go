@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/base/monitor"
+	"cirrus.example/cirrus/internal/admin/monitor"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/base/monitor"
+	"cirrus.example/cirrus/internal/admin/monitor"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/transport/rpc"

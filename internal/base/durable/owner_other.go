@@ -12,3 +12,5 @@ func copyOwner(*os.File, fs.FileInfo) {}
 
 // InheritTreeOwner does nothing, because this system has no numeric owners.
 func InheritTreeOwner(_, _ string) {}
+
+func copyGroup(*os.File, fs.FileInfo) bool { return true }

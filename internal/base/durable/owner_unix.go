@@ -14,3 +14,9 @@ func copyOwner(file *os.File, reference fs.FileInfo) {
 		_ = file.Chown(int(status.Uid), int(status.Gid))
 	}
 }
+
+// copyGroup gives file the group of reference, and reports whether this process could do so.
+func copyGroup(file *os.File, reference fs.FileInfo) bool {
+	status, isKnown := reference.Sys().(*syscall.Stat_t)
+	return isKnown && file.Chown(-1, int(status.Gid)) == nil
+}

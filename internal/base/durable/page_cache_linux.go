@@ -7,7 +7,7 @@ import (
 )
 
 // DropPageCache syncs file, and makes the next reads of it come from the disk.
-func DropPageCache(file *os.File) error {
+func DropPageCache(file File) error {
 	if err := file.Sync(); err != nil {
 		return err
 	}

@@ -2,7 +2,5 @@
 
 package durable
 
-import "os"
-
 // DropPageCache only syncs file, because this system has no call that evicts its pages.
-func DropPageCache(file *os.File) error { return file.Sync() }
+func DropPageCache(file File) error { return file.Sync() }

@@ -49,3 +49,21 @@ func keepOwner(file *os.File, path string) {
 		copyOwner(file, replaced)
 	}
 }
+
+// WriteFileKeepingAccess is WriteFileAsDirectoryOwner, and keeps the group and the permissions of the file that it
+// replaces. If this user cannot assign that group, the new file's group gets no more access than others had.
+func WriteFileKeepingAccess(path string, data []byte) error {
+	replaced, err := os.Lstat(path)
+	if err != nil || !replaced.Mode().IsRegular() {
+		return WriteFileAsDirectoryOwner(path, data)
+	}
+	return replaceFile(path, func(file *os.File) error {
+		permissions := replaced.Mode().Perm()
+		if !copyGroup(file, replaced) {
+			permissions = permissions&^0o070 | permissions&0o007<<3
+		}
+		_ = file.Chmod(permissions) // Some file systems have no permissions.
+		_, err := file.Write(data)
+		return err
+	})
+}

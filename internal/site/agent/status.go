@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
@@ -106,7 +107,7 @@ func (s *Status) checkCoordinators(
 	client *exchangeclient.Client,
 	request StatusRequest,
 ) (*protocol.Directory, protocol.Account) {
-	ctx, cancel := context.WithTimeout(ctx, statusCallTimeout)
+	ctx, cancel := idle.WithTimeout(ctx, statusCallTimeout)
 	defer cancel()
 	directory, err := client.GetDirectory(ctx)
 	var account protocol.Account

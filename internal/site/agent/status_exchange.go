@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"cirrus.example/cirrus/internal/admin/health"
+	"cirrus.example/cirrus/internal/diagnosis"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/budget"
@@ -73,7 +73,7 @@ func (s *Status) checkTables(
 				len(membership.Members), membership.ColluderCount)
 		}
 	}
-	viewProblems, err := health.FindViewProblems(ctx, client, directory.StorageNodes, health.RefitTimeout)
+	viewProblems, err := diagnosis.FindViewProblems(ctx, client, directory.StorageNodes, diagnosis.RefitTimeout)
 	if err != nil {
 		s.addFinding(LevelFailure, "default view", "%v", err)
 	}

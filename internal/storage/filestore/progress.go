@@ -1,17 +1,17 @@
 package filestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -22,38 +22,23 @@ const shardChunkSize = 256 << 10
 // so under a fixed timeout all of them could fail together, in every round.
 type Progress struct {
 	byteCount atomic.Int64
-	// idleTimer is nil if progress does not extend the timeout.
-	idleTimer *time.Timer
+	// idleContext is nil if progress does not extend a timeout.
+	idleContext context.Context
 }
 
 // WithIdleTimeout returns a context that ends once progress has received no byte for ShardTimeout.
 func WithIdleTimeout(ctx context.Context) (_ context.Context, progress *Progress, stop func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(ShardTimeout, func() { cancel(fmt.Errorf("no byte arrived for %s", ShardTimeout)) })
-	return ctx, &Progress{idleTimer: timer}, func() {
-		timer.Stop()
-		cancel(nil)
-	}
-}
-
-type progressReader struct {
-	io.Reader
-	progress *Progress
-}
-
-func (r progressReader) Read(buffer []byte) (int, error) {
-	size, err := r.Reader.Read(buffer)
-	r.progress.byteCount.Add(int64(size))
-	if size > 0 && r.progress.idleTimer != nil {
-		r.progress.idleTimer.Reset(ShardTimeout)
-	}
-	return size, err
+	ctx, stop = idle.WithTimeout(ctx, ShardTimeout)
+	return ctx, &Progress{idleContext: ctx}, stop
 }
 
 // ReadShard returns size bytes of body in a buffer from package bufferpool, and closes body.
 func (p *Progress) ReadShard(body io.ReadCloser, size int) ([]byte, error) {
 	shard := bufferpool.Get(size)
-	_, err := io.ReadFull(progressReader{body, p}, shard)
+	ctx := idle.WithObserver(cmp.Or(p.idleContext, context.Background()), func(byteCount int) {
+		p.byteCount.Add(int64(byteCount))
+	})
+	_, err := io.ReadFull(idle.NewReader(ctx, body), shard)
 	return shard, errors.Join(err, body.Close())
 }
 

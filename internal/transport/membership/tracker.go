@@ -16,6 +16,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/coalesce"
 	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
@@ -187,7 +188,7 @@ func (t *Tracker) GetSnapshot() *Snapshot { return t.snapshot.Load() }
 // Refresh fetches the current directory from the leading coordinator.
 func (t *Tracker) Refresh(ctx context.Context) error {
 	err := t.barrier.Run(ctx, func() error {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refreshTimeout)
+		ctx, cancel := idle.WithTimeout(context.WithoutCancel(ctx), refreshTimeout)
 		defer cancel()
 		for {
 			requestSnapshot := t.GetSnapshot()

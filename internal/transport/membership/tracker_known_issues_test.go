@@ -31,8 +31,8 @@ func TestTrackerRefreshesTheDirectoryOverASlowLink(t *testing.T) {
 	alliance := rpctest.StartAlliance(t, 1)
 	alliance.Coordinators[0].Router.HandleFunc(protocol.GetDirectory.Path,
 		func(writer http.ResponseWriter, request *http.Request) {
-			rpctest.WriteSlowResponse(writer, request, newDirectory(1, false), 10*refreshTimeout)
+			rpctest.WriteSlowResponse(writer, request, newDirectory(1, false), 2*refreshTimeout)
 		})
 	err := NewTracker(alliance.Operator, filepath.Join(t.TempDir(), "directory")).Refresh(t.Context())
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }

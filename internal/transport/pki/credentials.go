@@ -158,8 +158,13 @@ func writeJSONFile(directory, name string, value any) error {
 
 // writeChangedFile succeeds in a read-only directory that is up to date.
 func writeChangedFile(directory, name string, content []byte) error {
-	if stored, err := os.ReadFile(filepath.Join(directory, name)); err == nil && bytes.Equal(stored, content) {
+	if hasContent(directory, name, content) {
 		return nil
 	}
 	return writeFiles(directory, map[string][]byte{name: content})
+}
+
+func hasContent(directory, name string, content []byte) bool {
+	stored, err := os.ReadFile(filepath.Join(directory, name))
+	return err == nil && bytes.Equal(stored, content)
 }

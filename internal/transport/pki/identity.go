@@ -214,18 +214,32 @@ func (i *Identity) hasNewerSavedCertificate(certificate issuedCertificate) bool 
 }
 
 // saveNewerTrustStore writes the history only if next adds to it, because another process with this
-// profile may save a later state at any time.
+// profile may save a later state at any time. It takes no lock in a directory that is up to date.
 func (i *Identity) saveNewerTrustStore(next *credentials) error {
+	if i.planTrustStoreSave(next) == nil {
+		return nil
+	}
+	return withKeyHistoryLock(i.Directory, func() error {
+		if save := i.planTrustStoreSave(next); save != nil {
+			return save()
+		}
+		return nil
+	})
+}
+
+// planTrustStoreSave returns nil if the directory has all that next does.
+func (i *Identity) planTrustStoreSave(next *credentials) (save func() error) {
 	saved, _ := loadKeyHistory(i.Directory)
 	switch {
 	case len(next.history) == 0 || len(next.history) < len(saved.Changes):
 		return nil
 	case len(next.history) > len(saved.Changes) || next.confirmedGeneration > saved.ConfirmedGeneration:
-		return saveTrustStore(i.Directory, next.trustStore, next.confirmedGeneration)
-	default:
+		return func() error { return saveTrustStore(i.Directory, next.trustStore, next.confirmedGeneration) }
+	case !hasContent(i.Directory, authorityFile, next.encodeRoots()):
 		// A crash after the history was written leaves authorityFile outdated.
-		return writeChangedFile(i.Directory, authorityFile, next.encodeRoots())
+		return func() error { return writeProfileFile(i.Directory, authorityFile, next.encodeRoots()) }
 	}
+	return nil
 }
 
 // hasReplacedKey reports whether keyFile holds another key than that of certificatePEM.

@@ -118,16 +118,10 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 	if err != nil {
 		return nil, err
 	}
-	if isSameAlliance && (len(trust.history) == 0 || stored.history.Contains(trust.history[len(trust.history)-1])) {
-		// An old invitation must not make a retired authority trusted again. One with another history
-		// overrides the stored one, which a thief may have signed.
-		trust = stored
-	} else if isSameAlliance {
-		if err := saveReplacedHistory(directory, stored, trust); err != nil {
-			return nil, err
-		}
-	}
-	if err := saveTrustStore(directory, trust, 0); err != nil {
+	if err := withKeyHistoryLock(directory, func() (err error) {
+		trust, err = saveInvitedTrustStore(directory, trust)
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	if err := addStorageAddresses(directory, invitation.StorageAddresses); err != nil {
@@ -142,6 +136,22 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 		identity.pendingKeyPath = filepath.Join(directory, keyName)
 	}
 	return identity, err
+}
+
+// saveInvitedTrustStore returns what the member trusts from now on. An old invitation must not make a retired
+// authority trusted again. One with another history overrides the stored one, which a thief may have signed.
+func saveInvitedTrustStore(directory string, invited *trustStore) (*trustStore, error) {
+	stored, _, err := loadTrustStore(directory)
+	switch {
+	case err != nil || !stored.authorities[0].Equal(invited.authorities[0]):
+	case len(invited.history) == 0 || stored.history.Contains(invited.history[len(invited.history)-1]):
+		invited = stored
+	default:
+		if err := saveReplacedHistory(directory, stored, invited); err != nil {
+			return nil, err
+		}
+	}
+	return invited, saveTrustStore(directory, invited, 0)
 }
 
 // isPoolKeyOutdated reports that invitationKey is for foundingPoolID, and profileKey is a valid key for a later ID.

@@ -97,6 +97,8 @@ func writeProfileFile(directory, name string, content []byte) error {
 	switch name {
 	case certificateFile, previousCertificateFile, authorityFile, keyHistoryFile, replacedHistoryFile:
 		return durable.WriteSharedFile(path, content, GetKeyPath(directory))
+	case profileFile, storageAddressesFile:
+		return durable.WriteFileKeepingAccess(path, content)
 	default:
 		return durable.WriteFileAsDirectoryOwner(path, content)
 	}

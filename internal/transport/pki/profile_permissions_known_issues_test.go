@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/bugs/keys/shared-profile-permissions.md.
@@ -21,5 +19,5 @@ func TestSavedProfileStaysReadableByItsGroup(t *testing.T) {
 	require.NoError(t, SaveProfile(member.Directory, member.Profile))
 	info, err := os.Stat(path)
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "-rw-r-----", info.Mode().String()) })
+	require.Equal(t, "-rw-r-----", info.Mode().String())
 }

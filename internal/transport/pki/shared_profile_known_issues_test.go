@@ -7,11 +7,11 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/bugs/keys/profile-load-undoes-confirmation.md.
@@ -39,7 +39,23 @@ func TestConcurrentWriterKeepsALongerKeyHistory(t *testing.T) {
 	require.NoError(t, <-appendError)
 
 	history := loadMember("storage-1").GetKeyHistory()
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.False(t, history.IsRotating(), "the saved history lacks the retirement")
+	require.False(t, history.IsRotating(), "the saved history lacks the retirement")
+}
+
+func TestKeyHistoryIsSavedOnceAnotherWriterHasFinished(t *testing.T) {
+	_, loadMember := createTestAlliance(t)
+	operator := loadMember(OperatorName)
+	generation, err := operator.CreateGeneration()
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		member := loadMember("storage-1")
+		require.NoError(t, withKeyHistoryLock(member.Directory, func() error {
+			require.NoError(t, member.AppendKeyChanges([]protocol.KeyChange{generation.Introduction}))
+			require.Len(t, member.GetKeyHistory(), 1)
+			require.Empty(t, loadMember("storage-1").GetKeyHistory())
+			return nil
+		}))
+		require.NoError(t, member.RetryFailedSave())
+		require.Len(t, loadMember("storage-1").GetKeyHistory(), 1)
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -253,14 +254,20 @@ func isHandshakeRefusal(err error) bool {
 }
 
 func decodeResponse(response *http.Response, unmarshal func([]byte, any) error, target any) error {
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
+	reader := io.LimitReader(response.Body, maxResponseSize)
+	// Repeated refusals must not extend a timeout.
+	if response.StatusCode < http.StatusMultipleChoices {
+		reader = idle.NewReader(response.Request.Context(), reader)
+	}
+	body, err := io.ReadAll(reader)
 	if err = errors.Join(err, response.Body.Close()); err != nil {
 		return err
 	}
 	return unmarshal(body, target)
 }
 
-// ReadResponse decodes the output of WriteResponse into target, and closes the body.
+// ReadResponse decodes the output of WriteResponse into target, and closes the body. It reports its
+// progress to the request's context; see package idle.
 func ReadResponse(response *http.Response, target any) error {
 	return decodeResponse(response, codec.Unmarshal, target)
 }

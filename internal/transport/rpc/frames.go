@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -29,30 +30,18 @@ var frameBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // Stream carries frames both ways over an upgraded HTTP connection. A frame is a 32-bit size and a
 // CBOR message. Each side must send one every protocol.PingInterval.
 type Stream struct {
-	connection io.WriteCloser
-	reader     *bufio.Reader
-	silence    *time.Timer
-	readBuffer []byte
+	connection  io.WriteCloser
+	reader      *bufio.Reader
+	stopTimeout context.CancelFunc
+	readBuffer  []byte
 
 	writeMutex sync.Mutex
 }
 
 func newStream(reader io.Reader, connection io.WriteCloser) *Stream {
-	stream := &Stream{connection: connection}
-	stream.silence = time.AfterFunc(silenceTimeout, func() { _ = connection.Close() })
-	stream.reader = bufio.NewReader(progressReader{reader, stream.silence})
-	return stream
-}
-
-// progressReader restarts a timer at each read, so that a large frame may cross a slow link.
-type progressReader struct {
-	io.Reader
-	timer *time.Timer
-}
-
-func (r progressReader) Read(buffer []byte) (int, error) {
-	r.timer.Reset(silenceTimeout)
-	return r.Reader.Read(buffer)
+	ctx, cancel := idle.WithTimeout(context.Background(), silenceTimeout)
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	return &Stream{connection: connection, reader: bufio.NewReader(idle.NewReader(ctx, reader)), stopTimeout: cancel}
 }
 
 // OpenStream connects to a route that calls AcceptStream. ctx applies to the connection attempt only.
@@ -145,6 +134,6 @@ func (s *Stream) ReceivePayload(payload []byte) error {
 
 // Close makes every current and later call fail. It may be repeated.
 func (s *Stream) Close() {
-	s.silence.Stop()
+	s.stopTimeout()
 	_ = s.connection.Close() // The peer notices a failed close as silence.
 }

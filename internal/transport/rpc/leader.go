@@ -10,11 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
 const (
-	// attemptTimeout bounds one attempt. Failover does not wait for it; see leaderTracker.
+	// attemptTimeout ends an attempt that receives nothing. Failover does not wait for it; see leaderTracker.
 	attemptTimeout = protocol.PollTimeout + 3*time.Second
 	watchInterval  = 100 * time.Millisecond
 	watchTimeout   = protocol.PollTimeout + 500*time.Millisecond
@@ -38,22 +39,21 @@ func CallLeader[Request, Response any](
 func CallLeaderAndTrackAttempts[Request, Response any](
 	ctx context.Context, client *Client, endpoint protocol.Endpoint[Request, Response], request Request,
 ) (_ Response, hasUnknownOutcome bool, _ error) {
-	return retryAtLeader(ctx, client, attemptTimeout, func(ctx context.Context, address string) (Response, error) {
+	return retryAtLeader(ctx, client, func(ctx context.Context, address string) (Response, error) {
 		return Call(ctx, client, address, endpoint, request)
 	})
 }
 
-// retryAtLeader repeats call at the presumed leader while it fails transiently. timeout bounds each attempt.
+// retryAtLeader repeats call at the presumed leader while it fails transiently.
 func retryAtLeader[Response any](
-	ctx context.Context, client *Client, timeout time.Duration,
-	call func(ctx context.Context, address string) (Response, error),
+	ctx context.Context, client *Client, call func(ctx context.Context, address string) (Response, error),
 ) (_ Response, hasUnknownOutcome bool, _ error) {
 	tracker := client.leaders
 	var blockedRecovery *protocol.Error
 	response, err := RetryTransient(ctx, func(ctx context.Context) (Response, error) {
 		target := tracker.startCall()
 		defer tracker.finishCall()
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		attemptContext, cancel := idle.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		defer context.AfterFunc(target.ctx, cancel)()
 
@@ -70,7 +70,7 @@ func retryAtLeader[Response any](
 				blockedRecovery = nil
 			}
 		} else if errors.Is(context.Cause(ctx), context.DeadlineExceeded) && !tracker.hasRecentContact() {
-			// The caller's timeout preceded timeout, and the coordinators may refuse this member's WatchLeader.
+			// The caller's timeout preceded attemptTimeout, and the coordinators may refuse this member's WatchLeader.
 			tracker.reportFailure(target, "")
 		}
 		return response, err

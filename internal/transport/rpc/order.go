@@ -28,7 +28,7 @@ func callInOrder[Request, Response any](
 		}
 		return response, err
 	}
-	response, hasUnknownOutcome, err := retryAtLeader(ctx, client, attemptTimeout, call)
+	response, hasUnknownOutcome, err := retryAtLeader(ctx, client, call)
 	// These refusals can precede the lookup of the request ID.
 	if code := protocol.GetCode(err); hasUnknownOutcome &&
 		(code == protocol.CodeForbidden || code == protocol.CodeNotReady) {

@@ -10,11 +10,13 @@ import (
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/bugs/keys/member-directory-over-a-slow-link.md.
 func TestMemberGetsTheDirectoryOverASlowLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the response takes 8 s")
+	}
 	t.Parallel()
 	alliance := rpctest.StartAlliance(t, 1)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -29,5 +31,5 @@ func TestMemberGetsTheDirectoryOverASlowLink(t *testing.T) {
 			rpctest.WriteSlowResponse(writer, request, protocol.Directory{Revision: 1}, 4*protocol.PollTimeout)
 		})
 	_, err := alliance.Operator.GetDirectory(ctx, 0)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -52,18 +53,7 @@ func CallStorage[Request, Response any](
 
 // GetDirectoryOfVersion returns a directory that lists every table with a batch in version.
 func (n *Nodes) GetDirectoryOfVersion(ctx context.Context, version int64) (protocol.Directory, error) {
-	route := routing{key: n.clientKey, startLatencies: &n.calls}
-	return runWithFailover(ctx, n, route, func(ctx context.Context, current *attempt) (protocol.Directory, error) {
-		// A node of release 0.5.0 ignores MinVersion, but refuses this call if it lacks the version.
-		probe := protocol.EntriesRequest{Version: version}
-		if _, err := rpc.Call(ctx, current.client, current.address, protocol.GetEntries, probe); err != nil {
-			return protocol.Directory{}, current.classifyReadError(err)
-		}
-		current.reportProgress()
-		request := protocol.ReaderDirectoryRequest{MinVersion: version}
-		directory, err := rpc.Call(ctx, current.client, current.address, protocol.GetReaderDirectory, request)
-		return directory, current.classifyReadError(err)
-	})
+	return CallStorage(ctx, n, protocol.GetReaderDirectory, protocol.ReaderDirectoryRequest{MinVersion: version})
 }
 
 func callOnRoute[Request, Response any](
@@ -80,6 +70,10 @@ func callOnRoute[Request, Response any](
 		if isLongPoll {
 			current.reportProgress() // That timeout exceeds protocol.PollTimeout.
 		}
+		ctx = idle.WithObserver(ctx, func(int) {
+			current.reportProgress()
+			current.postponeHedge()
+		})
 		response, err := rpc.Call(ctx, current.client, current.address, endpoint, request)
 		return response, current.classifyReadError(err)
 	})

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/base/durable"
 )
 
 // VerifyTables checks every block of the table files as the medium holds it, at the limiter's rate in
@@ -47,7 +49,7 @@ func (s *Store) verifyTable(ctx context.Context, path string, limiter *rate.Limi
 	if err != nil {
 		return err
 	}
-	evictFromPageCache(file)
+	_ = durable.DropPageCache(file) // After a failure, the scrub still verifies the cached pages.
 	readable, err := sstable.NewSimpleReadable(pacedFile{file, ctx, limiter})
 	if err != nil {
 		return errors.Join(err, file.Close())

@@ -1,4 +1,4 @@
-package health
+package diagnosis
 
 import (
 	"context"
@@ -12,6 +12,9 @@ import (
 
 // RefitTimeout covers the routine withdrawal of a view, which ends with the next fit.
 const RefitTimeout = 20 * time.Second
+
+// callTimeout exceeds the time for which a storage node waits for the ledger before it answers.
+const callTimeout = 2 * time.Second
 
 // FindViewProblems maps each table whose default view cannot work to the cause. It waits up to
 // refitTimeout for a fit that would end a problem. Any member may call it.
@@ -40,7 +43,7 @@ func FindViewProblems(
 func listPendingModels(
 	ctx context.Context, caller *rpc.Client, storageNodes []protocol.Node, request protocol.PendingModelsRequest,
 ) (*protocol.PendingModels, error) {
-	timeout := nodeTimeout
+	timeout := callTimeout
 	if request.Wait {
 		timeout += protocol.PollTimeout
 	}
@@ -63,18 +66,4 @@ func listPendingModels(
 		}
 	}
 	return nil, errors.New("no storage node that has caught up with the ledger answers")
-}
-
-// listViewWarnings names the classes that each served view withholds.
-func (o *observation) listViewWarnings() (warnings []string) {
-	if o.status == nil {
-		return nil
-	}
-	for _, table := range o.status.Tables {
-		cause := protocol.DescribeWithheldClasses(table.View.Classes, o.status.GetMembership(table).ColluderCount)
-		if cause != "" && o.viewProblems[table.Name] == "" {
-			warnings = append(warnings, "table "+table.Name+" withholds classes: "+cause)
-		}
-	}
-	return warnings
 }
