@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	procedures "cirrus.example/cirrus/internal/admin/operator"
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -96,7 +97,7 @@ func retireKeys(ctx context.Context, operator *rpc.Client, timeout time.Duration
 	isRetryable := func(err error) bool { return isWaiting(err) || protocol.IsTransient(err) }
 	_, err := retryUntilTimeout(ctx, timeout, isRetryable, func() (protocol.Empty, error) {
 		// Without a rotation, RetireKeys sends no request that would end a delayed rotate-keys.
-		if _, err := getCheckedDirectory(ctx, operator, checkRotation); err != nil && !errors.Is(err, errNoRotation) {
+		if _, err := procedures.GetCheckedDirectory(ctx, operator, checkRotation); err != nil && !errors.Is(err, errNoRotation) {
 			return protocol.Empty{}, err
 		}
 		return protocol.Empty{}, operator.RetireKeys(ctx, false)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/admin/operator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
@@ -61,7 +62,7 @@ func TestRefusedAddNodeEndsADelayedRemoveNode(t *testing.T) {
 	sendRemoval := prepareDelayedChange(t, c, protocol.StorageChange{Remove: []string{node.Name}})
 
 	profile := pki.Profile{Peer: protocol.Peer{Name: node.Name, Role: protocol.RoleStorage}, Address: "127.0.0.1:2"}
-	require.ErrorContains(t, addNode(t.Context(), c.OperatorClient, profile, t.TempDir()), "is already the name")
+	require.ErrorContains(t, operator.AddNode(t.Context(), c.OperatorClient, profile, t.TempDir()), "is already the name")
 
 	require.Equal(t, protocol.CodeOutdatedRequest, protocol.GetCode(sendRemoval()))
 	require.Contains(t, c.GetDirectory().GetTargetNodes(), node)

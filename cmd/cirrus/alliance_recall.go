@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	procedures "cirrus.example/cirrus/internal/admin/operator"
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -51,7 +52,7 @@ func newAllianceRecallCommand() *cobra.Command {
 		})
 		if err != nil && !protocol.IsTransient(err) {
 			// Like the ledger's refusal, this one must end a delayed attempt of an earlier command.
-			_, err = getCheckedDirectory(command.Context(), operator, func(*protocol.Directory) error { return err })
+			_, err = procedures.GetCheckedDirectory(command.Context(), operator, func(*protocol.Directory) error { return err })
 		}
 		if err != nil {
 			return err

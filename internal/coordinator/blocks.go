@@ -76,9 +76,7 @@ func (s *Server) submitBlock(
 	if len(part.entries) == 0 {
 		return outcomes, nil
 	}
-	if s.loadDirectory().HasClusterVersion(protocol.ClusterVersion3) {
-		driver.addContentDigests(part.entries)
-	}
+	driver.addContentDigests(part.entries)
 	s.blocks.Add(part, size)
 	select {
 	case <-part.done:

@@ -38,15 +38,6 @@ type claimHistory struct {
 	interval time.Duration
 }
 
-func refuseOldValidator(_ context.Context, site protocol.Peer, _ protocol.Empty) (protocol.Empty, error) {
-	return protocol.Empty{}, protocol.NewError(
-		protocol.CodeNotReady,
-		"%s runs a release older than 0.4.0, which cannot score "+
-			"batches for this exchange; install the current release and restart 'cirrus site run'",
-		site.Name,
-	)
-}
-
 func (s *Server) getPolicy(ctx context.Context, _ protocol.Peer, eventIndex uint64) (protocol.Policy, error) {
 	return readLinearizable(
 		ctx,

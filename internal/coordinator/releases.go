@@ -21,20 +21,6 @@ func drawSeed(registration protocol.ReleaseRegistration) ledger.RegisterRelease 
 	return ledger.RegisterRelease{ReleaseRegistration: registration, Seed: digest.Sum([]byte(rand.Text()))}
 }
 
-// registerRelease sends the site to another node if this one missed an upgrade that added a check.
-func (s *Server) registerRelease(
-	ctx context.Context,
-	node protocol.Peer,
-	registration protocol.ReleaseRegistration,
-) (protocol.Release, error) {
-	table, err := s.loadDirectory().FindTable(registration.Manifest.Statement.Table)
-	if err == nil && len(registration.Inspection) < len(table.InspectionChecks) {
-		return protocol.Release{}, protocol.NewError(protocol.CodeUnavailable,
-			"%s lacks an inspection check of table %s; upgrade this storage node", node.Name, table.Name)
-	}
-	return proposeCommand(ctx, s, node, drawSeed(registration))
-}
-
 // checkUpload is also where the backlog refuses a release, before any work is spent on it.
 func (s *Server) checkUpload(
 	ctx context.Context,

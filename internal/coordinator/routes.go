@@ -61,7 +61,6 @@ func (s *Server) registerRoutes() {
 	// leases.go
 	rpc.Handle(s.router, protocol.ClaimPanels, s.claimPanels)
 	rpc.Handle(s.router, protocol.GetPolicy, s.getPolicy)
-	rpc.Handle(s.router, protocol.PollAssignments, refuseOldValidator)
 
 	// lost_tiles.go
 	rpc.Handle(s.router, protocol.CountTiles, s.countTiles)
@@ -136,7 +135,6 @@ func (s *Server) registerRoutes() {
 		protocol.ChargeArtifact,
 		func(charge protocol.Charge) ledger.ChargeArtifact { return ledger.ChargeArtifact(charge) },
 	)
-	rpc.Handle(s.router, protocol.RegisterRelease, s.registerRelease)
 	rpc.Handle(s.router, protocol.CheckUpload, s.checkUpload)
 	rpc.Handle(s.router, protocol.GetStoredBytes, s.getStoredBytes)
 	rpc.Handle(s.router, protocol.AdmitUploads, s.admitUploads)

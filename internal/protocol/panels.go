@@ -16,8 +16,6 @@ var (
 	ClaimPanels = newEndpoint[PanelClaim, PanelGrant]("claim-panels", RoleStorage)
 	// GetPolicy returns the policy in the event with the given index.
 	GetPolicy = newEndpoint[uint64, Policy]("get-policy", RoleStorage)
-	// PollAssignments is how a site of release 0.3.0 asks for batches. It is told to upgrade.
-	PollAssignments = newEndpoint[Empty, Empty]("poll-assignments", RoleSite)
 )
 
 // ScoreStream is the stream that a site keeps to each storage node. The node sends AssignmentFrames

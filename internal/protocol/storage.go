@@ -12,17 +12,13 @@ import (
 
 // Storage endpoints, served by the leading coordinator. The reads are linearizable.
 var (
-	// CheckUpload is RegisterRelease without its effects: it returns the refusal that the manifest
+	// CheckUpload is a registration without its effects: it returns the refusal that the manifest
 	// would get, or the first outcome of a repeat. A storage node calls it before it reads a body.
 	CheckUpload = newEndpoint[Manifest, UploadCheck]("check-upload", RoleStorage)
 	// AdmitUploads reports for each manifest whether CheckUpload would return neither a refusal nor a release.
-	// It needs ClusterVersion3.
 	AdmitUploads = newEndpoint[[]Manifest, []bool]("admit-uploads", RoleStorage)
 	// GetStoredBytes returns the total size of the named site's batches. It may be slightly stale.
 	GetStoredBytes = newEndpoint[string, int64]("get-stored-bytes", RoleStorage)
-	// RegisterRelease records a release whose file is durable. A repeat returns the first outcome.
-	// Nodes call it in place of SubmitBlock while a rolling upgrade from ClusterVersion1 lasts.
-	RegisterRelease = newEndpoint[ReleaseRegistration, Release]("register-release", RoleStorage)
 	// RegisterModel appends an EntryModel for a durable file.
 	RegisterModel = newEndpoint[ModelRegistration, Empty]("register-model", RoleStorage)
 	// ReplaceLayouts commits the new layouts of re-encoded files. It skips outdated replacements.
@@ -179,7 +175,7 @@ type StorageHealth struct {
 	HasSlowReencoding bool `json:"has_slow_reencoding,omitempty"`
 	// UnwritableNodes lists the storage nodes that do not take this node's shards.
 	UnwritableNodes []string `json:"unwritable_nodes,omitempty"`
-	// ReachableNodes lists the storage nodes that answered this node's last heartbeat. Releases before 0.6.0 omit it.
+	// ReachableNodes lists the storage nodes that answered this node's last heartbeat.
 	ReachableNodes []string `json:"reachable_nodes,omitempty"`
 	// FitFailures maps a table to the error with which this node's fits of it keep failing.
 	FitFailures map[string]string `json:"fit_failures,omitempty"`
@@ -198,7 +194,7 @@ type DiskSpace struct {
 type StorageStatus struct {
 	StorageHealth
 	CatalogPosition
-	// LatestClusterVersion is the highest that the node's release supports, or zero for ClusterVersion1.
+	// LatestClusterVersion is the highest that the node's release supports.
 	LatestClusterVersion ClusterVersion `json:"latest_cluster_version,omitempty"`
 	// FileCount and FileBytes cover every committed file of the exchange, before coding.
 	FileCount int64 `json:"file_count"`

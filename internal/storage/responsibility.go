@@ -71,12 +71,7 @@ func selectNodeForFile(
 // findNodeForTable returns "" if no node is capable.
 func (n *Node) findNodeForTable(table string, minWritableCount int) string {
 	directory := n.members.GetSnapshot()
-	order := orderByRendezvous
-	if !directory.HasClusterVersion(protocol.ClusterVersion3) {
-		// If two releases disagreed on the order, each node could leave the work to another.
-		order = orderByRing
-	}
-	names := order(protocol.ListNames(directory.GetTargetNodes()), digest.Sum([]byte(table)))
+	names := orderByRendezvous(protocol.ListNames(directory.GetTargetNodes()), digest.Sum([]byte(table)))
 	return selectNode(names, minWritableCount, n.findHealth)
 }
 

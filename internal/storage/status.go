@@ -27,18 +27,10 @@ func (n *Node) describeHealth() protocol.StorageHealth {
 	return health
 }
 
-// hasRequiredArchive requires no current archive at cluster version 1, whose leader may not serve one.
-func (n *Node) hasRequiredArchive() bool {
-	if n.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2) {
-		return n.archive.IsCurrent()
-	}
-	return !n.archive.IsFailing()
-}
-
 func (n *Node) getStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.StorageStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	isCaughtUp := n.catalog.Synchronize(ctx) == nil && n.repair.FindMissingShards(ctx) == nil && n.hasRequiredArchive()
+	isCaughtUp := n.catalog.Synchronize(ctx) == nil && n.repair.FindMissingShards(ctx) == nil && n.archive.IsCurrent()
 	health := n.describeHealth()
 	position, positionError := n.catalog.GetPosition()
 	totals, totalsError := n.catalog.GetTotals()

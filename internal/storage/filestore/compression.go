@@ -16,10 +16,9 @@ type StoredFile struct {
 }
 
 // CompressFile returns the form in which file is stored, which the caller must release. compressor may be nil.
-func (s *Store) CompressFile(file filecache.File, compressor *batchfile.Compressor) StoredFile {
+func CompressFile(file filecache.File, compressor *batchfile.Compressor) StoredFile {
 	stored := StoredFile{File: file, size: int64(len(file.Content))}
-	// Nodes of earlier releases cannot read the format that the compressor writes.
-	if compressor != nil && s.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion3) {
+	if compressor != nil {
 		if compressed := compressor.Compress(file.Content); compressed != nil {
 			stored.File = filecache.File{
 				Digest: file.Digest, Content: compressed, ReferenceCount: bufferpool.Share(compressed),

@@ -55,8 +55,7 @@ func (p *Peer) PutShard(ctx context.Context, layout *protocol.Layout, shardIndex
 	}
 	ctx, cancel := context.WithTimeout(ctx, ShardTimeout)
 	defer cancel()
-	isStreamed := len(shard) <= protocol.MaxStreamedShardSize &&
-		p.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2)
+	isStreamed := len(shard) <= protocol.MaxStreamedShardSize
 	weight := int64(min(len(shard), sendWindowBytes))
 	if !isStreamed {
 		weight = max(weight, minSendWeight)

@@ -31,14 +31,12 @@ func (s *Store) checkNextBatch(ctx context.Context, site string) error {
 }
 
 func (s *Store) checkShare(ctx context.Context, site string, batchSize int64) error {
-	directory := s.members.GetSnapshot()
-	nodes := directory.GetTargetNodes()
+	nodes := s.members.GetSnapshot().GetTargetNodes()
 	dataShardCount := int64(erasure.GetNormalDataShardCount(len(nodes)))
 	usableSpace := s.findUsableSpace(nodes)
 	maxUsage := maxUsageRatio * max(0, usableSpace-batchSize/dataShardCount)
 	// checkSpace describes full disks. No site can have more than all shards of this node.
-	if usableSpace <= 0 || s.disk.GetStoredBytes() <= maxUsage ||
-		!directory.HasClusterVersion(protocol.ClusterVersion4) {
+	if usableSpace <= 0 || s.disk.GetStoredBytes() <= maxUsage {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, usageTimeout)

@@ -219,7 +219,7 @@ func (s *Store) StoreCompressed(
 	if err := s.checkSpace(); err != nil {
 		return err
 	}
-	stored := s.CompressFile(file, compressor)
+	stored := CompressFile(file, compressor)
 	defer stored.Release()
 	ctx, cancel := context.WithTimeout(ctx, StoreTimeout)
 	defer cancel()

@@ -114,14 +114,10 @@ func newRegistration(selected selection, result *aggregate.Result) protocol.Mode
 		}
 	}
 	slices.Sort(registration.SourceIndexes)
-	if p.directory.HasClusterVersion(protocol.ClusterVersion2) {
-		registration.ShiftBounds = result.ShiftBounds
-		registration.Deviations = result.Deviations
-	}
-	if p.directory.HasClusterVersion(protocol.ClusterVersion4) {
-		for index := range registration.ShiftBounds {
-			registration.ShiftBounds[index].Version = protocol.ShiftBoundVersion
-		}
+	registration.ShiftBounds = result.ShiftBounds
+	registration.Deviations = result.Deviations
+	for index := range registration.ShiftBounds {
+		registration.ShiftBounds[index].Version = protocol.ShiftBoundVersion
 	}
 	return registration
 }

@@ -45,10 +45,9 @@ func (m *maintainer) run(ctx context.Context) {
 }
 
 func (m *maintainer) refitIfDue(ctx context.Context, p *plan) {
-	// Until the cluster version rises, the operator can return to a release that cannot read a new model.
 	if !p.previous.HasModel() {
 		m.isOutdated = false
-	} else if !p.isUnsafe && p.hasEnoughPublishers() && p.directory.HasClusterVersion(protocol.ClusterVersion2) {
+	} else if !p.isUnsafe && p.hasEnoughPublishers() {
 		m.checkModel(ctx, p.previous)
 	}
 	selected := m.schedule.selectSources(p, time.Now())

@@ -82,7 +82,6 @@ func newPlan(
 	if p.previous == nil {
 		p.previous = &protocol.Entry{Index: -1}
 	}
-	// Below cluster version 2, the ledger withdraws nothing.
 	isFitted := p.previous.HasModel() || p.previous.IsRefusal()
 	p.isUnsafe = !isFitted || sources.hasRecalled || p.previous.ColluderCount < p.membership.ColluderCount
 	p.isUpgrading = !directory.HasClusterVersion(defense.GetFitClusterVersion())
@@ -163,8 +162,7 @@ func (p *plan) hasEnoughPublishers() bool {
 
 // hasOutdatedBounds reports whether a refit would give the card the bounds that it now omits.
 func (p *plan) hasOutdatedBounds() bool {
-	return p.directory.HasClusterVersion(protocol.ClusterVersion4) &&
-		slices.ContainsFunc(p.previous.ShiftBounds, protocol.ShiftBound.IsOutdated)
+	return slices.ContainsFunc(p.previous.ShiftBounds, protocol.ShiftBound.IsOutdated)
 }
 
 // isAwaited reports whether a reader of version waits for the next model. A site cannot cause

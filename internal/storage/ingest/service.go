@@ -55,7 +55,7 @@ func New(config Config) *Service {
 		store:       config.Store,
 		files:       config.Files,
 		panels:      config.Panels,
-		checker:     newUploadChecker(config.Client, config.Members),
+		checker:     newUploadChecker(config.Client),
 		compressors: newLRU[compressorKey, *batchfile.Compressor](maxCompressorCount),
 	}
 	s.inspections = newInspectionCache(s.fetchSite)

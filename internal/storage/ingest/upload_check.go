@@ -6,7 +6,6 @@ import (
 
 	"cirrus.example/cirrus/internal/base/batcher"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/membership"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -19,9 +18,8 @@ const (
 // uploadChecker asks the leader about the manifests of many uploads in one call. That also bounds the
 // connections with which a node's waiting uploads meet a new leader.
 type uploadChecker struct {
-	client  *rpc.Client
-	members *membership.Tracker
-	queue   *batcher.Batcher[*queuedManifest]
+	client *rpc.Client
+	queue  *batcher.Batcher[*queuedManifest]
 }
 
 type queuedManifest struct {
@@ -30,8 +28,8 @@ type queuedManifest struct {
 }
 
 // newUploadChecker returns a checker that works while its queue runs.
-func newUploadChecker(client *rpc.Client, members *membership.Tracker) *uploadChecker {
-	c := &uploadChecker{client: client, members: members}
+func newUploadChecker(client *rpc.Client) *uploadChecker {
+	c := &uploadChecker{client: client}
 	c.queue = batcher.New(batcher.Config[*queuedManifest]{
 		Interval: uploadCheckInterval, MaxSize: maxUploadCheckBatchSize, MaxFlushCount: maxUploadCheckCallCount,
 		Flush: c.admitManifests,
@@ -41,18 +39,15 @@ func newUploadChecker(client *rpc.Client, members *membership.Tracker) *uploadCh
 
 // checkUpload has the result of protocol.CheckUpload.
 func (c *uploadChecker) checkUpload(ctx context.Context, manifest protocol.Manifest) (protocol.UploadCheck, error) {
-	if c.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion3) {
-		queued := &queuedManifest{manifest, make(chan bool, 1)}
-		c.queue.Add(queued, 1)
-		select {
-		case isAdmitted := <-queued.isAdmitted:
-			if isAdmitted {
-				return protocol.UploadCheck{}, nil
-			}
-		case <-ctx.Done():
-			return protocol.UploadCheck{}, protocol.NewError(protocol.CodeUnavailable,
-				"check the upload: %v", ctx.Err())
+	queued := &queuedManifest{manifest, make(chan bool, 1)}
+	c.queue.Add(queued, 1)
+	select {
+	case isAdmitted := <-queued.isAdmitted:
+		if isAdmitted {
+			return protocol.UploadCheck{}, nil
 		}
+	case <-ctx.Done():
+		return protocol.UploadCheck{}, protocol.NewError(protocol.CodeUnavailable, "check the upload: %v", ctx.Err())
 	}
 	return rpc.CallLeader(ctx, c.client, protocol.CheckUpload, manifest)
 }

@@ -332,10 +332,3 @@ func TestSuspensionClosesAnOpenStream(t *testing.T) {
 	_, err := first.Client.OpenStream(t.Context(), e.nodes[0].Address, protocol.ScoreStream)
 	require.Equal(t, protocol.CodeForbidden, protocol.GetCode(err))
 }
-
-func TestSiteOfTheLastReleaseIsToldToUpgrade(t *testing.T) {
-	e := startPanelNodes(t, 1, 7)
-	oldEndpoint := protocol.Endpoint[map[string]int, []any]{Route: protocol.PollAssignments.Route}
-	_, err := rpc.CallLeader(t.Context(), e.Sites[0].Client, oldEndpoint, map[string]int{"max_count": 64})
-	require.ErrorContains(t, err, "install the current release")
-}

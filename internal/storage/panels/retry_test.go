@@ -18,12 +18,12 @@ import (
 )
 
 // registerWithScriptedLeader returns the result of a registration whose attempts fail with first, and then second.
-func registerWithScriptedLeader(t *testing.T, version protocol.ClusterVersion, first, second protocol.Code) error {
+func registerWithScriptedLeader(t *testing.T, first, second protocol.Code) error {
 	alliance := rpctest.StartAlliance(t, 1)
 	router := alliance.Coordinators[0].Router
 	rpc.Handle(router, protocol.GetDirectory,
 		func(context.Context, protocol.Peer, protocol.DirectoryRequest) (protocol.Directory, error) {
-			return protocol.Directory{Revision: 1, ClusterVersion: version, Tables: []protocol.Table{{}}}, nil
+			return protocol.Directory{Revision: 1, Tables: []protocol.Table{{}}}, nil
 		})
 	rpc.Handle(router, protocol.ClaimPanels, func(
 		ctx context.Context, _ protocol.Peer, _ protocol.PanelClaim,
@@ -38,13 +38,6 @@ func registerWithScriptedLeader(t *testing.T, version protocol.ClusterVersion, f
 				return nil, protocol.NewError(first, "first attempt")
 			}
 			return []protocol.BlockOutcome{{Refusal: protocol.NewError(second, "second attempt")}}, nil
-		})
-	rpc.Handle(router, protocol.RegisterRelease,
-		func(context.Context, protocol.Peer, protocol.ReleaseRegistration) (release protocol.Release, _ error) {
-			if !hasFailed.Swap(true) {
-				return release, protocol.NewError(first, "first attempt")
-			}
-			return release, protocol.NewError(second, "second attempt")
 		})
 
 	identity, err := pki.LoadIdentity(filepath.Join(filepath.Dir(alliance.Operator.Identity.Directory), "storage-1"))
@@ -69,15 +62,13 @@ func registerWithScriptedLeader(t *testing.T, version protocol.ClusterVersion, f
 
 func TestRefusalAfterAnUnknownOutcomeIsFinalOnlyIfPermanent(t *testing.T) {
 	t.Parallel()
-	for _, version := range []protocol.ClusterVersion{protocol.ClusterVersion1, protocol.LatestClusterVersion} {
-		for _, codes := range []struct{ first, second, expected protocol.Code }{
-			{protocol.CodeOutcomeUnknown, protocol.CodeForbidden, protocol.CodeOutcomeUnknown},
-			{protocol.CodeOutcomeUnknown, protocol.CodeOverQuota, protocol.CodeOutcomeUnknown},
-			{protocol.CodeOutcomeUnknown, protocol.CodeConflict, protocol.CodeConflict},
-			{protocol.CodeUnavailable, protocol.CodeOverQuota, protocol.CodeOverQuota},
-		} {
-			err := registerWithScriptedLeader(t, version, codes.first, codes.second)
-			require.Equal(t, codes.expected, protocol.GetCode(err), "version %d, %+v: %v", version, codes, err)
-		}
+	for _, codes := range []struct{ first, second, expected protocol.Code }{
+		{protocol.CodeOutcomeUnknown, protocol.CodeForbidden, protocol.CodeOutcomeUnknown},
+		{protocol.CodeOutcomeUnknown, protocol.CodeOverQuota, protocol.CodeOutcomeUnknown},
+		{protocol.CodeOutcomeUnknown, protocol.CodeConflict, protocol.CodeConflict},
+		{protocol.CodeUnavailable, protocol.CodeOverQuota, protocol.CodeOverQuota},
+	} {
+		err := registerWithScriptedLeader(t, codes.first, codes.second)
+		require.Equal(t, codes.expected, protocol.GetCode(err), "%+v: %v", codes, err)
 	}
 }

@@ -162,10 +162,6 @@ func (r *Runner) maintainLeases(ctx context.Context) {
 }
 
 func (r *Runner) claimPanels(ctx context.Context) (protocol.PanelGrant, error) {
-	// Before this version, the leader may run the panels itself, and takes no scores from a node.
-	if !r.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2) {
-		return protocol.PanelGrant{}, protocol.NewUpgradeError("a panel", protocol.ClusterVersion2)
-	}
 	var claim protocol.PanelClaim
 	r.useScheduler(func(panels *scheduler.Scheduler, now time.Time) {
 		claim.RunningSequences, claim.StalledSequences = panels.ListPanels()

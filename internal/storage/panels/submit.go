@@ -46,31 +46,6 @@ func (r *Runner) RegisterRelease(
 	registration protocol.ReleaseRegistration,
 	summary []byte,
 ) (protocol.Release, error) {
-	if r.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2) {
-		return r.registerInBlock(ctx, registration, summary)
-	}
-	// The upgrade may end between two attempts.
-	hasUnknownOutcome := false
-	release, err := rpc.RetryTransient(ctx, func(ctx context.Context) (release protocol.Release, err error) {
-		if r.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2) {
-			release, err = r.registerInBlock(ctx, registration, summary)
-		} else {
-			release, err = r.registerDuringUpgrade(ctx, registration)
-		}
-		hasUnknownOutcome = hasUnknownOutcome || protocol.GetCode(err) == protocol.CodeOutcomeUnknown
-		return release, err
-	})
-	if hasUnknownOutcome {
-		err = protocol.ConvertRetryRefusal(err)
-	}
-	return release, err
-}
-
-func (r *Runner) registerInBlock(
-	ctx context.Context,
-	registration protocol.ReleaseRegistration,
-	summary []byte,
-) (protocol.Release, error) {
 	queued := &submission{
 		item: protocol.BlockItem{Registration: &registration}, summary: summary,
 		isAbandoned: func() bool { return ctx.Err() != nil }, outcome: make(chan registrationOutcome, 1),
@@ -86,30 +61,6 @@ func (r *Runner) registerInBlock(
 			ctx.Err(),
 		)
 	}
-}
-
-// registerDuringUpgrade uses only what the coordinators of cluster version 1 know.
-func (r *Runner) registerDuringUpgrade(
-	ctx context.Context,
-	registration protocol.ReleaseRegistration,
-) (protocol.Release, error) {
-	table, err := r.members.GetSnapshot().FindTable(registration.Manifest.Statement.Table)
-	if err != nil {
-		return protocol.Release{}, err
-	}
-	registration.Inspection = registration.Inspection[:min(len(registration.Inspection), len(table.InspectionChecks))]
-	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
-	defer cancel()
-	release, hasUnknownOutcome, err := rpc.CallLeaderAndTrackAttempts(
-		ctx,
-		r.client,
-		protocol.RegisterRelease,
-		registration,
-	)
-	if hasUnknownOutcome {
-		err = protocol.ConvertRetryRefusal(err)
-	}
-	return release, err
 }
 
 // submitScores is called by the scheduler, with the mutex held.

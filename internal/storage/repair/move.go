@@ -33,10 +33,7 @@ func (s *Service) canMoveShards(plan filestore.WritePlan, layout *protocol.Layou
 		return false
 	}
 	isWasteful := float64(plan.DataShardCount) > maxSpaceFactor*float64(layout.DataShardCount)
-	if isWasteful || (layout.DataShardCount < plan.DataShardCount && s.store.IsSpaceLow()) {
-		return false
-	}
-	return s.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2)
+	return !isWasteful && (layout.DataShardCount >= plan.DataShardCount || !s.store.IsSpaceLow())
 }
 
 // assignSlots keeps each remaining node at its index, and gives the added ones the first free indexes.

@@ -193,7 +193,7 @@ func (s *Service) rewriteFile(
 	if assembled.IsCompressed {
 		return s.store.WriteAttempt(ctx, plan, assembled, nil)
 	}
-	stored := s.store.CompressFile(file, new(batchfile.Compressor))
+	stored := filestore.CompressFile(file, new(batchfile.Compressor))
 	defer stored.Release()
 	return s.store.WriteAttempt(ctx, plan, stored, nil)
 }

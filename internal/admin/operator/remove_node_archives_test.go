@@ -1,12 +1,14 @@
-package main
+package operator
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
@@ -79,7 +81,7 @@ func startRemoval(t *testing.T, c *coordinatortest.Cluster, name string) <-chan 
 	var calls sync.WaitGroup
 	t.Cleanup(calls.Wait)
 	removalError := make(chan error, 1)
-	calls.Go(func() { removalError <- removeNode(t.Context(), c.OperatorClient, name) })
+	calls.Go(func() { removalError <- RemoveNode(t.Context(), c.OperatorClient, name, RemovalOptions{}) })
 	require.Eventually(t, func() bool {
 		return len(c.GetDirectory().NextStorageNodes) > 0
 	}, time.Minute, 10*time.Millisecond)
@@ -129,4 +131,74 @@ func TestRemoveNodeWaitsUntilARemainingNodeHasAnArchive(t *testing.T) {
 	requireMember("current catalog")
 	startArchivePolls(t, c, remaining, catalog, remaining.Identity.Name)
 	require.NoError(t, <-removalError)
+}
+
+// See journal/bugs/recovery/remove-node-releases-the-only-archive.md.
+
+// pollUntilRemoval reports a current archive as each of nodes while removedName is a member, and then stops.
+func pollUntilRemoval(t *testing.T, c *coordinatortest.Cluster, removedName string, nodes ...*rpc.Client) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for {
+		end := fetchSnapshotEnd(t, c, nodes[0])
+		// GetStatus reads the ledger, whereas the cached directory can be older than end.
+		status := coordinatortest.Call(t, c.OperatorClient, protocol.GetStatus, protocol.Empty{})
+		if len(status.RemovedStorageNodes) > 0 {
+			return
+		}
+		poll := protocol.ArchiveRequest{Archive: end, SyncedIndex: end.Index, IsImmediate: true}
+		for _, node := range nodes {
+			coordinatortest.Call(t, node, protocol.PollArchive, poll)
+		}
+		require.NoError(t, rpc.Sleep(ctx, 10*time.Millisecond), "%s is still a member", removedName)
+	}
+}
+
+// serveStorageStatus answers only GetStorageStatus at the address of the storage node at index.
+func serveStorageStatus(t *testing.T, c *coordinatortest.Cluster, index int, status protocol.StorageStatus) {
+	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
+	rpc.Handle(router, protocol.GetStorageStatus,
+		func(context.Context, protocol.Peer, protocol.Empty) (protocol.StorageStatus, error) {
+			return status, nil
+		})
+	listener := c.TakeStorageListener(index)
+	tlsConfig := c.OpenClient(c.StorageNodes[index].Name).Identity.NewServerTLSConfig()
+	var server sync.WaitGroup
+	t.Cleanup(server.Wait)
+	server.Go(func() { assert.NoError(t, rpc.Serve(t.Context(), listener, tlsConfig, router)) })
+}
+
+func TestRemoveNodeFailsIfTheRemainingNodesStallAfterTheyCatchUp(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.StartWithoutStorage(t, 1, 3)
+	first, second := c.OpenClient("storage-1"), c.OpenClient("storage-2")
+	removalError := startRemoval(t, c, "storage-3")
+	pollUntilRemoval(t, c, "storage-3", first, second)
+
+	repeatError := RemoveNode(t.Context(), c.OperatorClient, "storage-3", RemovalOptions{})
+	assert.ErrorContains(t, <-removalError, "[storage-1 storage-2]")
+	assert.ErrorContains(t, repeatError, "[storage-1 storage-2]")
+
+	// Every majority of two nodes includes storage-1.
+	startArchivePolls(t, c, first, protocol.CatalogPosition{}, "storage-1")
+	require.NoError(t, RemoveNode(t.Context(), c.OperatorClient, "storage-3", RemovalOptions{}))
+}
+
+func TestRemoveNodeFailsForAnUnreachableNodeWhileMostArchivesLag(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.StartWithoutStorage(t, 1, 4)
+	serveStorageStatus(t, c, 0, protocol.StorageStatus{LatestClusterVersion: protocol.LatestClusterVersion})
+	c.FindLeader()
+	// The leader cannot call storage-4, which has one of the two archives of the join.
+	for _, name := range []string{"storage-1", "storage-4"} {
+		startArchivePolls(t, c, c.OpenClient(name), protocol.CatalogPosition{}, name)
+	}
+	c.JoinMember("later", protocol.RoleReader)
+
+	require.ErrorContains(t, RemoveNode(t.Context(), c.OperatorClient, "storage-4", RemovalOptions{}), "[storage-2 storage-3]")
+	require.False(t, c.GetDirectory().HasStorageNode("storage-4"))
+
+	// Nodes that never return do not block the removal.
+	require.NoError(t, RemoveNode(t.Context(), c.OperatorClient, "storage-3", RemovalOptions{}))
+	require.NoError(t, RemoveNode(t.Context(), c.OperatorClient, "storage-4", RemovalOptions{}))
 }

@@ -1,0 +1,93 @@
+// Package operator holds the procedures of the alliance operator that take several calls.
+package operator
+
+import (
+	"context"
+	"fmt"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+// GetCheckedDirectory returns the directory, unless check refuses it. Like a refusal by the ledger, that
+// advances the order revision, so that no delayed attempt of an earlier command takes effect afterwards.
+func GetCheckedDirectory(
+	ctx context.Context, client *rpc.Client, check func(*protocol.Directory) error,
+) (*protocol.Directory, error) {
+	directory, err := client.GetDirectory(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := check(directory); err == nil {
+		return directory, nil
+	}
+	// An empty change only advances the order revision.
+	if _, err := rpc.CallLeader(ctx, client, protocol.ChangeStorageNodes, protocol.StorageChange{}); err != nil {
+		return nil, err
+	}
+	// A delayed attempt may have taken effect since the first read.
+	if directory, err = client.GetDirectory(ctx, 0); err != nil {
+		return nil, err
+	}
+	return directory, check(directory)
+}
+
+// AddNode reuses the profile of an interrupted call.
+func AddNode(ctx context.Context, client *rpc.Client, profile pki.Profile, outputDirectory string) error {
+	node := protocol.Node{Name: profile.Name, Address: profile.Address}
+	// This also saves the newest key history, which the issuer reads.
+	directory, err := GetCheckedDirectory(ctx, client, func(directory *protocol.Directory) error {
+		// The ledger refuses this too, but by then a second profile would carry the name.
+		return directory.CheckAddedStorageNode(node)
+	})
+	if err != nil {
+		return err
+	}
+	issuer, err := pki.LoadIssuer(client.Identity.Directory)
+	if err != nil {
+		return fmt.Errorf("only the founding operator's profile can add nodes: %w", err)
+	}
+	profile.PoolKey, profile.Coordinators = client.Identity.PoolKey, rpc.ListAddresses(directory.Coordinators)
+	existing, err := pki.LoadProfile(outputDirectory)
+	if err != nil || existing.Peer != profile.Peer || existing.Address != profile.Address ||
+		existing.PoolKey != profile.PoolKey {
+		if err := issuer.CreateProfile(outputDirectory, profile); err != nil {
+			return err
+		}
+	}
+	if profile.Role == protocol.RoleCoordinator {
+		if err := checkProfileGeneration(outputDirectory, directory.KeyHistory); err != nil {
+			return err
+		}
+		if _, err = rpc.CallLeader(ctx, client, protocol.AddCoordinator, node); err != nil {
+			return err
+		}
+		// A rotation may have committed since the first check. A later one includes the added coordinator.
+		if directory, err = client.GetDirectory(ctx, 0); err == nil {
+			err = checkProfileGeneration(outputDirectory, directory.KeyHistory)
+		}
+		if err != nil {
+			err = fmt.Errorf("%s is added, but repeat this command before you start it: %w", node.Name, err)
+		}
+	} else {
+		_, err = rpc.CallLeader(
+			ctx,
+			client,
+			protocol.ChangeStorageNodes,
+			protocol.StorageChange{Add: []protocol.Node{node}},
+		)
+	}
+	return err
+}
+
+// checkProfileGeneration refuses a coordinator's profile from before a rotation. Unlike a storage node, a
+// coordinator cannot fetch the new keys.
+func checkProfileGeneration(profileDirectory string, history protocol.KeyHistory) error {
+	identity, err := pki.LoadIdentity(profileDirectory)
+	if err == nil && identity.GetKeyHistory().GetNewestGeneration() < history.GetNewestGeneration() {
+		return fmt.Errorf("%s holds a profile from before a key rotation; delete it, or choose another --output",
+			profileDirectory)
+	}
+	return err
+}

@@ -1,0 +1,152 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"cirrus.example/cirrus/internal/admin/health"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+const (
+	drainPollInterval = 200 * time.Millisecond
+	// storageProbeTimeout exceeds the time for which a storage node waits for the ledger before it reports.
+	storageProbeTimeout = 2 * protocol.PollTimeout
+	// restoreStatusTimeout exceeds the time for which GetStatus probes silent nodes.
+	restoreStatusTimeout = 5 * time.Second
+)
+
+// ErrDrainFollowsResume reports a committed removal in a restored exchange, which moves no shard yet.
+var ErrDrainFollowsResume = errors.New("the drain starts when the exchange is resumed")
+
+// ErrNotANode reports a name that belongs to no present or removed node.
+var ErrNotANode = errors.New("not a node")
+
+// RemovalOptions configure RemoveNode.
+type RemovalOptions struct {
+	// OnProgress, if not nil, is called during a drain.
+	OnProgress func()
+}
+
+// RemoveNode returns nil once the named coordinator or storage node can be shut down. It may be repeated.
+func RemoveNode(ctx context.Context, client *rpc.Client, name string, options RemovalOptions) error {
+	hasName := func(node protocol.Node) bool { return node.Name == name }
+	directory, err := GetCheckedDirectory(ctx, client, func(directory *protocol.Directory) error {
+		if slices.ContainsFunc(directory.Coordinators, hasName) || directory.HasStorageNode(name) {
+			return nil
+		}
+		nodes := slices.Concat(directory.Coordinators, directory.StorageNodes)
+		return fmt.Errorf("%q is %w; the nodes are %v", name, ErrNotANode, nodes)
+	})
+	switch {
+	case errors.Is(err, ErrNotANode):
+		if isRemoved, callError := isNodeRemoved(ctx, client, name, directory.IsRestoring); isRemoved ||
+			callError != nil {
+			return callError
+		}
+		return err
+	case err != nil:
+		return err
+	case slices.ContainsFunc(directory.Coordinators, hasName):
+		_, err = rpc.CallLeader(ctx, client, protocol.RemoveCoordinator, protocol.Node{Name: name})
+		return err
+	}
+	_, err = rpc.CallLeader(ctx, client, protocol.ChangeStorageNodes, protocol.StorageChange{Remove: []string{name}})
+	// The ledger lists the node until no layout counts on it.
+	for err == nil && directory.HasStorageNode(name) {
+		if directory.IsRestoring {
+			if isStorageNodeRunning(ctx, client, directory, name) {
+				return fmt.Errorf("%s will be drained after 'cirrus alliance resume'; "+
+					"keep it running until a repeat of this command then succeeds", name)
+			}
+			return ErrDrainFollowsResume
+		}
+		if err = rpc.Sleep(ctx, drainPollInterval); err == nil {
+			directory, err = client.GetDirectory(ctx, 0)
+		}
+		if err == nil && directory.HasStorageNode(name) {
+			err = checkLostBatches(ctx, client, directory)
+		}
+		if options.OnProgress != nil {
+			options.OnProgress()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	// Unlike GetDirectory, GetKeyStatus waits for the archives.
+	if _, err := rpc.CallLeader(ctx, client, protocol.GetKeyStatus, protocol.Empty{}); err != nil {
+		return fmt.Errorf("%s is drained, but a restore can undo that until this command succeeds: %w", name, err)
+	}
+	return confirmRemainingArchives(ctx, client, name)
+}
+
+// confirmRemainingArchives fails while a restore may need the archive of the removed storage node name.
+func confirmRemainingArchives(ctx context.Context, client *rpc.Client, name string) error {
+	if _, err := rpc.CallLeader(ctx, client, protocol.ConfirmArchives, protocol.Empty{}); err != nil {
+		return fmt.Errorf("%s is removed, but keep its disk until a repeat of this command succeeds: %w", name, err)
+	}
+	return nil
+}
+
+// isNodeRemoved reports that name, which the directory lacks, belongs to a removed node. It returns false
+// while a restore waits for archives, because the leader then refuses GetStatus.
+// For a storage node, it also returns the error of confirmRemainingArchives.
+func isNodeRemoved(ctx context.Context, client *rpc.Client, name string, isRestoring bool) (bool, error) {
+	statusContext := ctx
+	if isRestoring {
+		var cancel context.CancelFunc
+		statusContext, cancel = context.WithTimeout(ctx, restoreStatusTimeout)
+		defer cancel()
+	}
+	status, err := rpc.CallLeader(statusContext, client, protocol.GetStatus, protocol.Empty{})
+	switch {
+	case err != nil && isRestoring:
+		return false, ctx.Err()
+	case err != nil:
+		return false, err
+	case slices.Contains(status.RemovedStorageNodes, name):
+		if isRestoring {
+			return true, nil // Resume waits for the archives.
+		}
+		return true, confirmRemainingArchives(ctx, client, name)
+	}
+	// The replication group keeps the removed coordinators' names, and accepts a repeat for those only.
+	_, err = rpc.CallLeader(ctx, client, protocol.RemoveCoordinator, protocol.Node{Name: name})
+	if protocol.GetCode(err) == protocol.CodeNotFound {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// checkLostBatches fails if a migration waits for the operator. It asks one node in each call.
+func checkLostBatches(ctx context.Context, client *rpc.Client, directory *protocol.Directory) error {
+	if len(directory.NextStorageNodes) == 0 {
+		return nil
+	}
+	node := directory.NextStorageNodes[rand.IntN(len(directory.NextStorageNodes))]
+	// A node that does not answer is asked again later.
+	problems := health.FindLostBatches(ctx, client, directory, node)
+	if len(problems) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the migration cannot finish: %s; then repeat this command", strings.Join(problems, "; "))
+}
+
+// isStorageNodeRunning reports that the node name, which directory must list, answers within storageProbeTimeout.
+func isStorageNodeRunning(ctx context.Context, client *rpc.Client, directory *protocol.Directory, name string) bool {
+	nodes := slices.Concat(directory.StorageNodes, directory.NextStorageNodes)
+	address := nodes[slices.Index(protocol.ListNames(nodes), name)].Address
+	ctx, cancel := context.WithTimeout(ctx, storageProbeTimeout)
+	defer cancel()
+	_, err := rpc.RetryTransient(ctx, func(ctx context.Context) (protocol.StorageStatus, error) {
+		return rpc.Call(ctx, client, address, protocol.GetStorageStatus, protocol.Empty{})
+	})
+	return err == nil
+}
