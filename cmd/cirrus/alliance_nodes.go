@@ -53,10 +53,16 @@ func newRemoveNodeCommand() *cobra.Command {
 		Example: "  cirrus alliance remove-node --profile operator --name storage-2",
 	}
 	name := command.Flags().String("name", "", "name of the node")
+	abandonsLostFiles := command.Flags().Bool("abandon-lost-files", false,
+		"give up the files that are unreadable without the node, and recall the batches among them")
 	cli.RequireFlags(command, "name")
 	runWithProfile(command, func(command *cobra.Command, client *rpc.Client) error {
 		progress := cli.StartProgress("removing "+*name, -1)
-		err := operator.RemoveNode(command.Context(), client, *name, operator.RemovalOptions{OnProgress: progress.AddStep})
+		options := operator.RemovalOptions{OnProgress: progress.AddStep}
+		if *abandonsLostFiles {
+			options.AbandonLostFile = newAbandonmentPrinter(command)
+		}
+		err := operator.RemoveNode(command.Context(), client, *name, options)
 		progress.Finish()
 		if errors.Is(err, operator.ErrDrainFollowsResume) {
 			return cli.PrintLine(command, "%s will be drained after 'cirrus alliance resume'. "+

@@ -73,6 +73,7 @@ func newAllianceCommand() *cobra.Command {
 		newCancelInvitationCommand(),
 		newAddNodeCommand(),
 		newRemoveNodeCommand(),
+		newAbandonLostFilesCommand(),
 		newAllianceRecallCommand(),
 		newAllianceRestoreCommand(),
 		newAllianceRestoreTilesCommand(),

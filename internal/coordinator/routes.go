@@ -170,6 +170,7 @@ func (s *Server) registerRoutes() {
 		protocol.ReplaceLayouts,
 		func(replacements []protocol.LayoutReplacement) ledger.ReplaceLayouts { return replacements },
 	)
+	handleCommand(s, protocol.AbandonFiles, func(attempts []protocol.Attempt) ledger.AbandonFiles { return attempts })
 	handleCommand(s, protocol.SkipLostFiles, func(attempts []protocol.Attempt) ledger.SkipLostFiles { return attempts })
 	handleCommand(s, protocol.AbortAttempts, func(attempts []protocol.Attempt) ledger.AbortAttempts { return attempts })
 	s.router.HandleRoute(http.MethodPost, protocol.GetCatalogChanges.Route, rpc.NewCallHandler(s.getCatalogChanges))

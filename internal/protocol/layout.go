@@ -18,6 +18,8 @@ type LayoutOptions struct {
 	WrittenNodeCount int `json:"written_node_count,omitempty" cbor:"1,keyasint,omitempty" since:"2"`
 	// CompressedSize, if not zero, says that the shards encode that many bytes from a batchfile.Compressor.
 	CompressedSize int64 `json:"compressed_size,omitempty" cbor:"2,keyasint,omitempty" since:"2"`
+	// IsAbandoned marks a file that the operator gave up. Its Nodes may be those of an earlier epoch.
+	IsAbandoned bool `json:"is_abandoned,omitempty" cbor:"3,keyasint,omitempty" since:"5"`
 }
 
 // GetStoredSize returns the number of bytes that the shards encode.

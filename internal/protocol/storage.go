@@ -23,8 +23,6 @@ var (
 	RegisterModel = newEndpoint[ModelRegistration, Empty]("register-model", RoleStorage)
 	// ReplaceLayouts commits the new layouts of re-encoded files. It skips outdated replacements.
 	ReplaceLayouts = newEndpoint[[]LayoutReplacement, Empty]("replace-layouts", RoleStorage)
-	// SkipLostFiles lets a migration finish without the files of these attempts.
-	SkipLostFiles = newEndpoint[[]Attempt, Empty]("skip-lost-files", RoleStorage)
 	// AbortAttempts permanently aborts each attempt that is not its file's committed layout.
 	AbortAttempts = newEndpoint[[]Attempt, AbortResponse]("abort-attempts", RoleStorage)
 	// GetCatalogChanges returns what follows a storage node's copy of the layouts and the pool log.
@@ -208,9 +206,10 @@ type StorageStatus struct {
 	// OutdatedLayoutCount counts the files of the exchange that await re-encoding, because they
 	// were written with nodes down or under an earlier membership.
 	OutdatedLayoutCount int64 `json:"outdated_layout_count"`
-	// LostBatches describes unrecalled batches of the pool that have too few intact shards, and any
-	// recall that a removal needs repeated.
+	// LostBatches describes the first unrecalled batches that have too few intact shards, and counts the other such files.
 	LostBatches []string `json:"lost_batches,omitempty"`
+	// MigrationProblems describes the nodes and the disk space for which a migration waits.
+	MigrationProblems []string `json:"migration_problems,omitempty"`
 	// LostTileCount is the number of tiles that the node has found to have too few intact shards.
 	LostTileCount int `json:"lost_tile_count,omitempty"`
 	// IsFullyRedundant reports that the node has caught up with the ledger and has no repair

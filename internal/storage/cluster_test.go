@@ -63,6 +63,7 @@ type testNode struct {
 	server         *storage.Node
 	isPaused       atomic.Bool
 	stop           func()
+	isRunning      bool
 	fitMemoryLimit int64
 }
 
@@ -126,7 +127,12 @@ func (c *testCluster) runNode(node *testNode, listener net.Listener) {
 		FitMemoryLimit:  node.fitMemoryLimit,
 	})
 	require.NoError(c.t, err)
-	node.server, node.stop = server, c.startServer(server.Run, pausableListener{listener, &node.isPaused})
+	stopServer := c.startServer(server.Run, pausableListener{listener, &node.isPaused})
+	node.server, node.isRunning = server, true
+	node.stop = func() {
+		stopServer()
+		node.isRunning = false
+	}
 }
 
 func (c *testCluster) startServer(run func(context.Context, net.Listener) error, listener net.Listener) (stop func()) {

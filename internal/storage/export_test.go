@@ -9,3 +9,9 @@ import (
 func (n *Node) ReplaceInspector(manifest protocol.Manifest, inspector screen.Inspector) {
 	n.ingest.ReplaceInspector(manifest, inspector)
 }
+
+// GetStorageEpoch returns the epoch in the node's directory.
+func (n *Node) GetStorageEpoch() uint64 { return n.members.GetSnapshot().StorageEpoch }
+
+// GetPassCounts is repair.Service.GetPassCounts.
+func (n *Node) GetPassCounts() []int64 { return n.repair.GetPassCounts() }

@@ -1,16 +1,16 @@
 package storage_test
 
 import (
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 const (
@@ -19,8 +19,6 @@ const (
 	fullFreeBytes      = 200 << 20
 	shrinkingFreeBytes = 40 << 20
 	exhaustedFreeBytes = 20 << 20
-	// reencodingPassTime covers several passes of re-encoding and garbage collection on each node.
-	reencodingPassTime = 4 * time.Second
 )
 
 // fillNodes leaves the last exhaustedCount nodes without a reserve, and the others full.
@@ -79,7 +77,7 @@ func TestReencodingResumesOnceNodesRegainTheirReserve(t *testing.T) {
 	c.publishBatches(c.nodes[0], 6)
 	c.fillNodes(2)
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{c.startNewNode().Node}})
-	time.Sleep(reencodingPassTime)
+	c.waitForBackgroundPasses()
 
 	c.setDiskCapacity(fullFreeBytes, c.nodes[3:5]...)
 	c.waitUntil(func(t *assert.CollectT) { requireDataShardCount(t, 3, c.listBatchLayouts()) })
@@ -104,13 +102,13 @@ func TestFullNodesWriteNothingWhileAnAddedNodeIsNotRunning(t *testing.T) {
 	c.limitFreeSpace(fullFreeBytes, c.nodes[4:]...)
 	c.publishBatches(c.nodes[0], 3)
 	c.setDiskCapacity(fullFreeBytes, c.nodes[:4]...)
-	time.Sleep(reencodingPassTime)
+	c.waitForBackgroundPasses()
 	attempts := c.listBatchAttempts()
 	added := c.startNewNode()
 	added.stop()
 	change := protocol.StorageChange{Add: []protocol.Node{added.Node}}
 	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
-	time.Sleep(reencodingPassTime)
+	c.waitForBackgroundPasses()
 
 	c.restartNode(added)
 	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
@@ -126,7 +124,7 @@ func TestRemovalWritesNoOversizedShardToAFullNode(t *testing.T) {
 	c.fillNodes(2)
 	change := protocol.StorageChange{Remove: []string{c.nodes[0].Name}}
 	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
-	time.Sleep(reencodingPassTime)
+	c.waitForBackgroundPasses()
 	requireDataShardCount(t, 3, c.listBatchLayouts())
 
 	c.setDiskCapacity(fullFreeBytes, c.nodes[4])
@@ -154,7 +152,7 @@ func startRemovalWithoutSpaceForLargerShards(t *testing.T) *testCluster {
 	c.nodes[1].stop()
 	change := protocol.StorageChange{Remove: []string{c.nodes[0].Name}}
 	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
-	time.Sleep(reencodingPassTime)
+	c.waitForBackgroundPasses()
 	return c
 }
 
@@ -165,9 +163,19 @@ func TestLargerShardsLeavePartOfTheReserve(t *testing.T) {
 	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
 }
 
-func TestRemovalWithoutSpaceForLargerShardsProceedsWithOneNodeDown(t *testing.T) {
-	nextNodes := startRemovalWithoutSpaceForLargerShards(t).GetDirectory().NextStorageNodes
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, nextNodes) })
+// Fewer holders need larger shards, so the removal cannot proceed.
+func TestRemovalWithoutSpaceForLargerShardsNamesTheMissingBytes(t *testing.T) {
+	c := startRemovalWithoutSpaceForLargerShards(t)
+	err := c.removeNode(c.nodes[0], nil)
+	require.Error(t, err)
+	match := regexp.MustCompile(`lacks up to (\d+) bytes`).FindStringSubmatch(err.Error())
+	require.NotNil(t, match, "%v", err)
+	missingBytes, err := strconv.ParseInt(match[1], 10, 64)
+	require.NoError(t, err)
+	for _, node := range c.nodes[2:] {
+		c.setDiskCapacity(node.diskCapacity+missingBytes, node)
+	}
+	c.waitForMigration()
 }
 
 // replaceNodeOfFullCluster replaces the first of six nodes. The last exhaustedCount have no reserve, and the

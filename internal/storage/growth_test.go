@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -26,11 +27,6 @@ func (c *testCluster) startNewNode() *testNode {
 	require.NoError(c.t, issuer.CreateProfile(c.GetProfileDirectory(profile.Name), profile))
 	c.addNode(protocol.Node{Name: profile.Name, Address: profile.Address}, listener)
 	return c.nodes[len(c.nodes)-1]
-}
-
-func (c *testCluster) changeNodes(change protocol.StorageChange) {
-	coordinatortest.Call(c.t, c.OperatorClient, protocol.ChangeStorageNodes, change)
-	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
 }
 
 func (c *testCluster) listAttempts() (attempts []protocol.Attempt) {
@@ -166,4 +162,48 @@ func TestMovedFilesShrinkOnceSpaceIsLow(t *testing.T) {
 		}
 	})
 	c.requireAllFiles(c.nodes[1])
+}
+
+func (c *testCluster) startChange(change protocol.StorageChange) {
+	coordinatortest.Call(c.t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+}
+
+func (c *testCluster) startRemoval(node *testNode) {
+	c.startChange(protocol.StorageChange{Remove: []string{node.Name}})
+}
+
+func (c *testCluster) waitForMigration() {
+	c.t.Helper()
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+}
+
+func (c *testCluster) changeNodes(change protocol.StorageChange) {
+	c.t.Helper()
+	c.startChange(change)
+	c.waitForMigration()
+}
+
+// waitForBackgroundPasses returns once each running member has the current directory, and has then made
+// whole passes of each background task. A test calls it before it asserts that something did not happen.
+func (c *testCluster) waitForBackgroundPasses() {
+	c.t.Helper()
+	directory := c.GetDirectory()
+	nodes := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool {
+		return !node.isRunning || !directory.HasStorageNode(node.Name)
+	})
+	startCounts := make([][]int64, len(nodes))
+	for index, node := range nodes {
+		c.waitUntil(func(t *assert.CollectT) {
+			require.GreaterOrEqual(t, node.server.GetStorageEpoch(), directory.StorageEpoch)
+		})
+		startCounts[index] = node.server.GetPassCounts()
+	}
+	c.waitUntil(func(t *assert.CollectT) {
+		for index, node := range nodes {
+			for task, count := range node.server.GetPassCounts() {
+				// The first pass may have begun earlier, and the third acts on the results of the second.
+				require.GreaterOrEqual(t, count, startCounts[index][task]+3)
+			}
+		}
+	})
 }

@@ -1,59 +1,386 @@
 package storage_test
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/admin/health"
+	"cirrus.example/cirrus/internal/admin/operator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func TestALostBatchBlocksAMigrationOnlyUntilItsRecall(t *testing.T) {
+// calibrationCount is the number of files of a new cluster, all outside the pool.
+const calibrationCount = 3
+
+func (c *testCluster) recallSite(site *coordinatortest.Site) {
+	recall := protocol.RecallRequest{RequestID: site.Name, Site: site.Name, Reason: "lost"}
+	coordinatortest.Call(c.t, c.OperatorClient, protocol.Recall, recall)
+}
+
+// waitForLostFiles waits until reporter lists expectedCount files that the operator can abandon.
+func (c *testCluster) waitForLostFiles(reporter *testNode, expectedCount int) {
+	c.t.Helper()
+	c.waitUntil(func(t *assert.CollectT) {
+		files, err := rpc.CallNode(
+			c.t.Context(), c.OperatorClient, reporter.Node, protocol.ListLostFiles, protocol.Empty{})
+		require.NoError(t, err)
+		require.Len(t, files, expectedCount)
+	})
+}
+
+// abandonFiles waits until reporter lists expectedCount files, and requires that exactly as many are abandoned.
+func (c *testCluster) abandonFiles(reporter *testNode, expectedCount int) {
+	c.t.Helper()
+	c.waitForLostFiles(reporter, expectedCount)
+	abandonedCount := 0
+	require.NoError(c.t,
+		operator.AbandonLostFiles(c.t.Context(), c.OperatorClient, func(protocol.LostFile) { abandonedCount++ }))
+	require.Equal(c.t, expectedCount, abandonedCount)
+}
+
+// removeNode runs remove-node. onAbandoned may be nil.
+func (c *testCluster) removeNode(node *testNode, onAbandoned func(protocol.LostFile)) error {
+	options := operator.RemovalOptions{StallTimeout: time.Second, AbandonLostFile: onAbandoned}
+	return operator.RemoveNode(c.t.Context(), c.OperatorClient, node.Name, options)
+}
+
+// requireUnfinishedMigration spans several passes of each running node.
+func (c *testCluster) requireUnfinishedMigration() {
+	c.t.Helper()
+	c.waitForBackgroundPasses()
+	epoch := c.GetDirectory().StorageEpoch
+	layouts := c.listLayouts()
+	require.True(c.t, slices.ContainsFunc(layouts, func(layout protocol.Layout) bool { return layout.Epoch < epoch }))
+	require.False(c.t, slices.ContainsFunc(layouts, isAbandoned))
+}
+
+func isAbandoned(layout protocol.Layout) bool { return layout.Options.IsAbandoned }
+
+// detachDisks restarts nodes with empty disks, and keeps their data for attachDisk.
+func (c *testCluster) detachDisks(nodes ...*testNode) {
+	for _, node := range nodes {
+		node.stop()
+		shards := filepath.Join(node.dataDirectory, "shards")
+		require.NoError(c.t, os.Rename(shards, shards+".detached"))
+	}
+	for _, node := range nodes {
+		c.restartNode(node)
+	}
+}
+
+func (c *testCluster) attachDisk(node *testNode) {
+	node.stop()
+	shards := filepath.Join(node.dataDirectory, "shards")
+	require.NoError(c.t, os.RemoveAll(shards))
+	require.NoError(c.t, os.Rename(shards+".detached", shards))
+	c.restartNode(node)
+}
+
+// corruptShardsOfFile flips one bit in each shard of fileDigest on node, whose records begin with that digest.
+func corruptShardsOfFile(t *testing.T, node *testNode, fileDigest digest.Digest) {
+	const payloadOffset = 300
+	paths, err := filepath.Glob(filepath.Join(node.dataDirectory, "shards", "*.segment"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for offset := range len(content) - payloadOffset {
+			if !bytes.HasPrefix(content[offset:], fileDigest[:]) {
+				continue
+			}
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte{content[offset+payloadOffset] ^ 1}, int64(offset+payloadOffset))
+			require.NoError(t, errors.Join(err, file.Close()))
+		}
+	}
+}
+
+// startClusterWithSoleHolder has three nodes, of which only the first has shards. It is stopped.
+func startClusterWithSoleHolder(t *testing.T) (c *testCluster, holder *testNode, release protocol.Release) {
+	c = startCluster(t, 3)
+	release = c.publishBatches(c.nodes[0], 1)
+	c.waitForFullRedundancy(c.nodes...)
+	c.nodes[0].stop()
+	c.detachDisks(c.nodes[1:]...)
+	return c, c.nodes[0], release
+}
+
+func TestRemovalListsTheFilesOfAStoppedNodeAndKeepsThemUntilItReturns(t *testing.T) {
+	c, holder, release := startClusterWithSoleHolder(t)
+	c.startRemoval(holder)
+	c.waitForLostFiles(c.nodes[1], calibrationCount+1)
+	err := c.removeNode(holder, nil)
+	require.ErrorContains(t, err, "--abandon-lost-files")
+	require.ErrorContains(t, err, release.ReleaseID+" of "+release.Site)
+	for _, fileDigest := range c.acknowledged[:calibrationCount] {
+		require.ErrorContains(t, err, fileDigest.String())
+	}
+
+	// Neither a restart nor a recall gives up shards that may exist.
+	c.recallSite(c.sites[0])
+	c.restartNode(c.nodes[1])
+	c.restartNode(c.nodes[2])
+	c.waitForLostFiles(c.nodes[1], calibrationCount+1)
+	c.requireUnfinishedMigration()
+
+	c.restartNode(holder)
+	c.waitForMigration()
+	holder.stop()
+	c.requireAllFiles(c.nodes[1])
+}
+
+func TestRemovalAbandonsAndRecallsLostFilesOnRequest(t *testing.T) {
+	c, holder, release := startClusterWithSoleHolder(t)
+	var abandoned []digest.Digest
+	require.NoError(t, c.removeNode(holder, func(file protocol.LostFile) {
+		abandoned = append(abandoned, file.FileDigest)
+	}))
+	require.ElementsMatch(t, c.acknowledged, abandoned)
+	c.waitForFullRedundancy(c.nodes[1:]...)
+	changes := coordinatortest.Call(
+		t, c.OpenClient(c.nodes[1].Name), protocol.GetCatalogChanges, protocol.CatalogRequest{})
+	require.Contains(t, changes.Leaves[len(changes.Leaves)-1], "its file was lost")
+	require.Contains(t, changes.Leaves[len(changes.Leaves)-1], release.ReleaseID)
+
+	// The decision also holds for later migrations, and for nodes that have left.
+	added := c.startNewNode()
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
+	c.changeNodes(protocol.StorageChange{Remove: []string{c.nodes[1].Name}})
+	c.waitForFullRedundancy(c.nodes[2:]...)
+}
+
+func TestRecallGivesUpOnlyItsOwnLostBatch(t *testing.T) {
 	c := startCluster(t, 5)
 	release := c.publishBatches(c.nodes[0], 1)
 	c.waitForFullRedundancy(c.nodes...)
-	for _, node := range c.nodes {
-		node.stop()
-	}
+	c.detachDisks(c.nodes[1:]...)
 	remaining := c.nodes[:4]
-	removed := c.nodes[4]
-	for _, node := range remaining[1:] {
-		require.NoError(t, os.Rename(node.dataDirectory, node.dataDirectory+".lost"))
-	}
+	c.startRemoval(c.nodes[4])
+	c.waitForLostFiles(remaining[1], calibrationCount+1)
+	require.Contains(t, c.getStatus(t, remaining[1]).LostBatches[0], "--release-id "+release.ReleaseID)
+
+	c.recallSite(c.sites[0])
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, layout := range c.listLayouts() {
+			require.Equal(t, layout.FileDigest == release.FileDigest, isAbandoned(layout))
+		}
+	})
+	require.Len(t, c.GetDirectory().StorageNodes, 5)
+	c.abandonFiles(remaining[1], calibrationCount)
+	c.waitForMigration()
+	c.waitForFullRedundancy(remaining...)
+
+	// Nothing was deleted, so one returning disk restores the files, and their redundancy.
 	for _, node := range remaining {
 		c.restartNode(node)
 	}
-	coordinatortest.Call(
-		t,
-		c.OperatorClient,
-		protocol.ChangeStorageNodes,
-		protocol.StorageChange{Remove: []string{removed.Name}},
-	)
-	c.waitUntil(func(t *assert.CollectT) {
-		status := c.getStatus(t, remaining[1])
-		require.Len(t, status.LostBatches, 1)
-		require.Contains(t, status.LostBatches[0], "--release-id "+release.ReleaseID)
-		require.EqualValues(t, 1, status.OutdatedLayoutCount, "the calibration batches do not block")
-	})
-	require.Len(t, c.GetDirectory().StorageNodes, 5)
-
-	recall := protocol.RecallRequest{
-		RequestID: "lost",
-		Site:      release.Site,
-		ReleaseID: release.ReleaseID,
-		Reason:    "lost",
-	}
-	coordinatortest.Call(t, c.OperatorClient, protocol.Recall, recall)
-	c.waitUntil(func(t *assert.CollectT) { require.Len(t, c.GetDirectory().StorageNodes, 4) })
+	c.attachDisk(remaining[1])
+	c.waitUntil(func(t *assert.CollectT) { require.False(t, slices.ContainsFunc(c.listLayouts(), isAbandoned)) })
 	c.waitForFullRedundancy(remaining...)
-
-	// Nothing was deleted, so one returning disk restores the files.
+	remaining[0].stop()
 	remaining[1].stop()
-	require.NoError(t, os.RemoveAll(remaining[1].dataDirectory))
-	require.NoError(t, os.Rename(remaining[1].dataDirectory+".lost", remaining[1].dataDirectory))
-	c.restartNode(remaining[1])
 	c.requireAllFiles(remaining[2])
+}
+
+func TestFilesThatAnEarlierReleaseSkippedRegainTheirRedundancy(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitForFullRedundancy(c.nodes...)
+	attempts := c.listBatchAttempts()
+	added := []*testNode{c.startNewNode(), c.startNewNode()}
+	added[0].stop()
+	added[1].stop()
+	c.startChange(protocol.StorageChange{Add: []protocol.Node{added[0].Node, added[1].Node}})
+	// A node of release 0.6.0 sends this for files that it could not read.
+	coordinatortest.Call(t, c.OpenClient(c.nodes[0].Name), protocol.SkipLostFiles, attempts)
+	c.waitForMigration()
+	c.restartNode(added[0])
+	c.restartNode(added[1])
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, layout := range c.listLayouts() {
+			require.Len(t, layout.ListHolders(), len(c.nodes))
+		}
+	})
+	c.waitForFullRedundancy(c.nodes...)
+	for _, node := range c.nodes[:3] {
+		node.stop()
+	}
+	c.requireAllFiles(added[0])
+}
+
+func TestAbandonedFilesBlockNoReadableBatchAtAReusedAddress(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitForFullRedundancy(c.nodes...)
+	c.detachDisks(c.nodes...)
+	c.abandonFiles(c.nodes[0], calibrationCount)
+	release := c.publishBatches(c.nodes[0], 1)
+	c.waitForFullRedundancy(c.nodes...)
+
+	removed, added := c.nodes[2], c.startNewNode()
+	removed.stop()
+	host, port, err := net.SplitHostPort(removed.Address)
+	require.NoError(t, err)
+	// The IPv4-mapped address is an alias, as a host name would be.
+	added.Address = net.JoinHostPort("::ffff:"+host, port)
+	c.restartNode(added)
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}, Remove: []string{removed.Name}})
+	require.NoError(t, c.downloadFile(c.reader, added.Address, release.FileDigest, ""))
+}
+
+// startRemovalWithStoppedHolder leaves each file with the two shards that it needs: one on leaving, which
+// runs, and one on holder, which is stopped.
+func startRemovalWithStoppedHolder(t *testing.T) (c *testCluster, leaving, holder *testNode) {
+	c = startCluster(t, 5)
+	c.waitForFullRedundancy(c.nodes...)
+	leaving, holder = c.nodes[0], c.nodes[1]
+	holder.stop()
+	c.detachDisks(c.nodes[2:]...)
+	c.startRemoval(leaving)
+	err := c.removeNode(leaving, func(file protocol.LostFile) { t.Errorf("%s was abandoned", file.Description) })
+	require.ErrorContains(t, err, "["+holder.Name+"]; start those nodes")
+	c.requireUnfinishedMigration()
+	return c, leaving, holder
+}
+
+func TestRemovalWaitsForBothStoppedHoldersOfAFile(t *testing.T) {
+	c, leaving, holder := startRemovalWithStoppedHolder(t)
+	leaving.stop()
+	c.waitForLostFiles(c.nodes[2], calibrationCount)
+	c.requireUnfinishedMigration()
+	c.restartNode(holder)
+	c.restartNode(leaving)
+	c.waitForMigration()
+	leaving.stop()
+	holder.stop()
+	c.requireAllFiles(c.nodes[2])
+}
+
+func TestDeadHolderOfAnUnreadableFileIsRemovable(t *testing.T) {
+	c, _, holder := startRemovalWithStoppedHolder(t)
+	require.NoError(t, c.removeNode(holder, func(protocol.LostFile) {}))
+	require.Len(t, c.GetDirectory().StorageNodes, 3)
+}
+
+func TestCorruptCalibrationDoesNotSilentlyBlockARemoval(t *testing.T) {
+	c := startCluster(t, 3)
+	calibration := c.listLayouts()[0]
+	c.publishBatches(c.nodes[0], 1)
+	c.waitForFullRedundancy(c.nodes...)
+	c.nodes[0].stop()
+	corruptShardsOfFile(t, c.nodes[1], calibration.FileDigest)
+	corruptShardsOfFile(t, c.nodes[2], calibration.FileDigest)
+	// Each node detects its corrupt shard by the scrub of its start.
+	c.restartNode(c.nodes[1])
+	c.restartNode(c.nodes[2])
+	c.waitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, c.nodes[1]).CorruptShardCount) })
+	require.ErrorContains(t, c.removeNode(c.nodes[0], nil), calibration.FileDigest.String())
+}
+
+func TestFullNodesListTheFilesThatAreLostDuringAMigration(t *testing.T) {
+	c, holder, _ := startClusterWithSoleHolder(t)
+	c.setDiskCapacity(8<<20, c.nodes[1:]...)
+	c.startRemoval(holder)
+	c.waitForLostFiles(c.nodes[1], calibrationCount+1)
+	c.waitForLostFiles(c.nodes[2], calibrationCount+1)
+}
+
+func TestNoFileIsAbandonedWhileItsLeavingHolderAnswersTheOperator(t *testing.T) {
+	c, holder, _ := startClusterWithSoleHolder(t)
+	c.startRemoval(holder)
+	remaining := c.nodes[1:]
+	for _, node := range remaining {
+		c.blockConnections(node.Name, holder)
+		c.restartNode(node)
+	}
+	c.blockConnections(holder.Name, remaining...)
+	c.restartNode(holder)
+	c.waitForLostFiles(remaining[0], calibrationCount+1)
+	c.waitForLostFiles(remaining[1], calibrationCount+1)
+	c.requireAllFiles(holder)
+
+	expectedAdvice := "cannot reach " + holder.Name
+	report, err := health.Probe(t.Context(), c.OperatorClient, 0)
+	require.NoError(t, err)
+	require.NotContains(t, fmt.Sprint(report.CheckFunctions()), "abandon")
+	require.ErrorContains(t, report.CheckFunctions(), expectedAdvice)
+	require.ErrorContains(t, c.removeNode(holder, func(protocol.LostFile) {}), expectedAdvice)
+	c.requireUnfinishedMigration()
+
+	c.blockConnections(remaining[0].Name)
+	c.restartNode(remaining[0])
+	c.waitForMigration()
+	holder.stop()
+	c.requireAllFiles(remaining[1])
+}
+
+func TestLeavingHolderIsAwaitedWhileItIsKnownToRun(t *testing.T) {
+	for name, restoreLink := range map[string]func(c *testCluster, holder *testNode){
+		"it sends heartbeats": func(c *testCluster, holder *testNode) { c.restartNode(holder) },
+		"another node reaches it": func(c *testCluster, holder *testNode) {
+			c.blockConnections(holder.Name, c.nodes[1:]...)
+			c.restartNode(holder)
+			// With a full disk, this node migrates no file.
+			c.blockConnections(c.nodes[2].Name)
+			c.setDiskCapacity(1, c.nodes[2])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, holder, _ := startClusterWithSoleHolder(t)
+			for _, node := range c.nodes[1:] {
+				c.blockConnections(node.Name, holder)
+				c.restartNode(node)
+			}
+			c.startRemoval(holder)
+			c.waitForLostFiles(c.nodes[1], calibrationCount+1)
+			restoreLink(c, holder)
+			c.waitForLostFiles(c.nodes[1], 0)
+			c.waitForBackgroundPasses()
+			status := c.getStatus(t, c.nodes[1])
+			require.Empty(t, status.LostBatches)
+			require.Contains(t, fmt.Sprint(status.MigrationProblems), holder.Name)
+			holder.stop()
+			c.waitForLostFiles(c.nodes[1], calibrationCount+1)
+		})
+	}
+}
+
+func TestFileIsNotReportedAsLostOnceItsHolderIsReachable(t *testing.T) {
+	c, holder, _ := startClusterWithSoleHolder(t)
+	c.startRemoval(holder)
+	c.waitForLostFiles(c.nodes[1], calibrationCount+1)
+	// Without a leader, no node checks its lost files again.
+	c.StopCoordinator(0)
+	c.restartNode(holder)
+	c.waitUntil(func(t *assert.CollectT) {
+		require.Contains(t, c.getStatus(t, c.nodes[1]).ReachableNodes, holder.Name)
+	})
+	require.Empty(t, c.getStatus(t, c.nodes[1]).LostBatches)
+}
+
+func TestStatusRecoversOnceLostTilesAreAbandoned(t *testing.T) {
+	c := startSealedCluster(t, 3)
+	c.waitForFullRedundancy(c.nodes...)
+	c.detachDisks(c.nodes...)
+	c.waitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, c.nodes[0]).LostTileCount) })
+	c.waitUntil(func(t *assert.CollectT) {
+		require.NoError(t, operator.AbandonLostFiles(c.t.Context(), c.OperatorClient, func(protocol.LostFile) {}))
+		for _, node := range c.nodes {
+			status := c.getStatus(t, node)
+			require.True(t, status.IsFullyRedundant && status.LostTileCount == 0, "%+v", status)
+			require.Empty(t, status.LostBatches)
+		}
+	})
 }

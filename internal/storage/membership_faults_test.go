@@ -1,15 +1,12 @@
 package storage_test
 
 import (
-	"os"
-	"strings"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -51,66 +48,6 @@ func TestAddingANodeBeforeItRunsRewritesNoFile(t *testing.T) {
 	c.requireAllFiles(added)
 }
 
-// replaceMajority stops four of five nodes, and adds four.
-func (c *testCluster) replaceMajority() (lost []*testNode) {
-	c.waitForFullRedundancy(c.nodes...)
-	lost = c.nodes[1:5]
-	var change protocol.StorageChange
-	for _, node := range lost {
-		node.stop()
-	}
-	for range lost {
-		change.Add = append(change.Add, c.startNewNode().Node)
-	}
-	coordinatortest.Call(c.t, c.OperatorClient, protocol.ChangeStorageNodes, change)
-	return lost
-}
-
-func (c *testCluster) recallSite(site *coordinatortest.Site) {
-	recall := protocol.RecallRequest{RequestID: site.Name, Site: site.Name, Reason: "lost"}
-	coordinatortest.Call(c.t, c.OperatorClient, protocol.Recall, recall)
-}
-
-func TestSilentMajorityIsRemovedOnceAllItsBatchesAreRecalled(t *testing.T) {
-	c := startCluster(t, 5)
-	release := c.publishBatches(c.nodes[0], 2)
-	for _, node := range c.replaceMajority() {
-		change := protocol.StorageChange{Remove: []string{node.Name}}
-		coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
-	}
-	remaining := append([]*testNode{c.nodes[0]}, c.nodes[5:]...)
-	c.recallSite(c.sites[0])
-	c.waitUntil(func(t *assert.CollectT) {
-		var lostBatches []string
-		for _, node := range remaining {
-			lostBatches = append(lostBatches, c.getStatus(t, node).LostBatches...)
-		}
-		require.Contains(t, strings.Join(lostBatches, "\n"), "--release-id "+release.ReleaseID)
-	})
-	// The nodes may only be cut off, so no file is given up yet.
-	time.Sleep(2 * time.Second)
-	for _, layout := range c.listLayouts() {
-		require.Less(t, layout.Epoch, c.GetDirectory().StorageEpoch)
-	}
-
-	c.recallSite(c.sites[1])
-	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
-	c.waitForFullRedundancy(remaining...)
-}
-
-func TestLostFileBlocksNoRemovalAfterMostOfItsNodesHaveLeft(t *testing.T) {
-	c := startCluster(t, 5)
-	c.publishBatches(c.nodes[0], 1)
-	c.recallSite(c.sites[0])
-	lost := c.replaceMajority()
-	for _, node := range lost {
-		require.NoError(t, os.RemoveAll(node.dataDirectory))
-		c.restartNode(node)
-	}
-	c.changeNodes(protocol.StorageChange{Remove: []string{lost[0].Name, lost[1].Name, lost[2].Name}})
-	c.changeNodes(protocol.StorageChange{Remove: []string{lost[3].Name}})
-}
-
 func TestRemovalNeverMakesEveryRemainingNodeNecessary(t *testing.T) {
 	c := startCluster(t, 5)
 	change := protocol.StorageChange{Remove: []string{c.nodes[3].Name, c.nodes[4].Name}}
@@ -124,4 +61,52 @@ func TestRemovalNeverMakesEveryRemainingNodeNecessary(t *testing.T) {
 		c.changeNodes(protocol.StorageChange{Remove: []string{name}})
 		c.publishBatches(c.nodes[0], 1)
 	}
+}
+
+func TestReplacingADeadNodeBeforeTheNewOneRunsRewritesNoFile(t *testing.T) {
+	c := startCluster(t, 5)
+	c.waitForFullRedundancy(c.nodes...)
+	attempts := c.listAttempts()
+	dead := c.nodes[4]
+	dead.stop()
+	added := c.startNewNode()
+	added.stop()
+	// A third stopped node keeps the first migration from moving any file.
+	c.nodes[3].stop()
+	c.startChange(protocol.StorageChange{Add: []protocol.Node{added.Node}})
+	c.startRemoval(dead)
+	c.restartNode(c.nodes[3])
+	c.waitForMigration()
+	require.ElementsMatch(t, attempts, c.listAttempts())
+
+	c.restartNode(added)
+	c.waitForFullRedundancy(added)
+	for _, node := range c.nodes[:3] {
+		node.stop()
+	}
+	c.requireAllFiles(added)
+}
+
+func TestFilesOfInterruptedMigrationsAreNoMissingShardsAfterARestart(t *testing.T) {
+	c := startCluster(t, 5)
+	running := slices.Clone(c.nodes)
+	// With two or three added nodes down, no file is moved, so each of three epochs keeps its files.
+	for _, addedCount := range []int{2, 1} {
+		var change protocol.StorageChange
+		for range addedCount {
+			added := c.startNewNode()
+			added.stop()
+			change.Add = append(change.Add, added.Node)
+		}
+		c.startChange(change)
+		c.publishBatches(running[0], 1)
+	}
+	c.restartNode(running[1])
+	c.waitUntil(func(t *assert.CollectT) {
+		status := c.getStatus(t, running[1])
+		require.EqualValues(t, len(c.acknowledged), status.FileCount)
+		require.Positive(t, status.OutdatedLayoutCount)
+		require.Positive(t, status.ScrubPassCount)
+		require.Zero(t, status.MissingShardCount)
+	})
 }

@@ -34,7 +34,7 @@ func (o *observation) listReadingProblems() (problems []string) {
 			continue
 		}
 		lostTileCount = max(lostTileCount, node.Storage.LostTileCount)
-		for _, lost := range o.describeLostBatches(node) {
+		for _, lost := range slices.Concat(o.describeLostBatches(node), node.Storage.MigrationProblems) {
 			if !slices.Contains(problems, lost) {
 				problems = append(problems, lost)
 			}

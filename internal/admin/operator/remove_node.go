@@ -4,18 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
-	"cirrus.example/cirrus/internal/admin/health"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
-	drainPollInterval = 200 * time.Millisecond
 	// storageProbeTimeout exceeds the time for which a storage node waits for the ledger before it reports.
 	storageProbeTimeout = 2 * protocol.PollTimeout
 	// restoreStatusTimeout exceeds the time for which GetStatus probes silent nodes.
@@ -32,6 +28,10 @@ var ErrNotANode = errors.New("not a node")
 type RemovalOptions struct {
 	// OnProgress, if not nil, is called during a drain.
 	OnProgress func()
+	// AbandonLostFile, if not nil, permits AbandonLostFiles, and is called for each file that is given up.
+	AbandonLostFile func(protocol.LostFile)
+	// StallTimeout is how long a problem must last before the drain fails or abandons files. Zero selects the default.
+	StallTimeout time.Duration
 }
 
 // RemoveNode returns nil once the named coordinator or storage node can be shut down. It may be repeated.
@@ -58,6 +58,7 @@ func RemoveNode(ctx context.Context, client *rpc.Client, name string, options Re
 		return err
 	}
 	_, err = rpc.CallLeader(ctx, client, protocol.ChangeStorageNodes, protocol.StorageChange{Remove: []string{name}})
+	detector := stallDetector{client: client, options: options}
 	// The ledger lists the node until no layout counts on it.
 	for err == nil && directory.HasStorageNode(name) {
 		if directory.IsRestoring {
@@ -71,7 +72,7 @@ func RemoveNode(ctx context.Context, client *rpc.Client, name string, options Re
 			directory, err = client.GetDirectory(ctx, 0)
 		}
 		if err == nil && directory.HasStorageNode(name) {
-			err = checkLostBatches(ctx, client, directory)
+			err = detector.checkDrain(ctx, directory)
 		}
 		if options.OnProgress != nil {
 			options.OnProgress()
@@ -123,20 +124,6 @@ func isNodeRemoved(ctx context.Context, client *rpc.Client, name string, isResto
 		return false, nil
 	}
 	return err == nil, err
-}
-
-// checkLostBatches fails if a migration waits for the operator. It asks one node in each call.
-func checkLostBatches(ctx context.Context, client *rpc.Client, directory *protocol.Directory) error {
-	if len(directory.NextStorageNodes) == 0 {
-		return nil
-	}
-	node := directory.NextStorageNodes[rand.IntN(len(directory.NextStorageNodes))]
-	// A node that does not answer is asked again later.
-	problems := health.FindLostBatches(ctx, client, directory, node)
-	if len(problems) == 0 {
-		return nil
-	}
-	return fmt.Errorf("the migration cannot finish: %s; then repeat this command", strings.Join(problems, "; "))
 }
 
 // isStorageNodeRunning reports that the node name, which directory must list, answers within storageProbeTimeout.

@@ -48,6 +48,8 @@ var commandTable = []commandType{
 	declareCommand[FinishRemoval]("finish-removal", protocol.ClusterVersion4, protocol.RoleCoordinator),
 	declareCommand[RecoverRevocation]("recover-revocation", protocol.ClusterVersion4, protocol.RoleOperator),
 	declareCommand[withGuard]("with-guard", protocol.ClusterVersion4, protocol.MemberRoles...),
+
+	declareCommand[AbandonFiles]("abandon-files", protocol.ClusterVersion5, protocol.RoleOperator),
 }
 
 var commandTypes, commandNames = indexCommands(commandTable)

@@ -27,9 +27,9 @@ func GetFaultCount(nodeCount int) int { return (nodeCount - 1) / 2 }
 // acknowledged without its slowest node.
 func GetNormalDataShardCount(nodeCount int) int { return max(1, nodeCount-GetFaultCount(nodeCount)-1) }
 
-// IsDegraded reports whether layout takes more space than normal, because nodes were down.
+// IsDegraded reports whether layout takes more space than normal, because nodes were down, and awaits re-encoding.
 func IsDegraded(layout *protocol.Layout) bool {
-	return layout.DataShardCount < GetNormalDataShardCount(layout.GetWrittenNodeCount())
+	return !layout.Options.IsAbandoned && layout.DataShardCount < GetNormalDataShardCount(layout.GetWrittenNodeCount())
 }
 
 // GetShardSize returns the size of each shard of layout, in bytes.

@@ -23,9 +23,10 @@ import (
 
 // The log owns every key that starts with "l/".
 const (
-	totalsKey      = "l/t"
-	filePrefix     = "l/f" // File digest to the key of its layout.
-	degradedPrefix = "l/d" // Revision to the key of its layout.
+	totalsKey       = "l/t"
+	filePrefix      = "l/f" // File digest to the key of its layout.
+	degradedPrefix  = "l/d" // Revision to the key of its layout.
+	abandonedPrefix = "l/a" // Revision to the key of its layout.
 
 	maxChangeCount = 8 * protocol.PageSize
 )
@@ -121,6 +122,9 @@ func AppendLayout(store kv.ReadWriter, layout *protocol.Layout) *protocol.Layout
 		totals.addLayout(replaced, -1)
 		store.Delete(makeKey(LayoutPrefix, replaced.Revision))
 		store.Delete(makeKey(degradedPrefix, replaced.Revision))
+		if replaced.Options.IsAbandoned {
+			store.Delete(makeKey(abandonedPrefix, replaced.Revision))
+		}
 	}
 	totals.addLayout(layout, 1)
 	totals.Revision = layout.Revision
@@ -129,6 +133,9 @@ func AppendLayout(store kv.ReadWriter, layout *protocol.Layout) *protocol.Layout
 	store.Set(makeFileKey(layout.FileDigest), key)
 	if erasure.IsDegraded(layout) {
 		store.Set(makeKey(degradedPrefix, layout.Revision), key)
+	}
+	if layout.Options.IsAbandoned {
+		store.Set(makeKey(abandonedPrefix, layout.Revision), key)
 	}
 	store.Set([]byte(totalsKey), codec.Marshal(totals))
 	return replaced
@@ -158,7 +165,18 @@ func ScanOutdated(store kv.Reader, afterRevision, epoch uint64) iter.Seq[*protoc
 				return
 			}
 		}
-		for _, key := range store.Scan(makeKey(degradedPrefix, lastRevision+1), makeKey(degradedPrefix, math.MaxUint64)) {
+		scanIndex(store, degradedPrefix, lastRevision)(yield)
+	}
+}
+
+// ScanAbandoned yields the abandoned layouts after afterRevision, in order.
+func ScanAbandoned(store kv.Reader, afterRevision uint64) iter.Seq[*protocol.Layout] {
+	return scanIndex(store, abandonedPrefix, afterRevision)
+}
+
+func scanIndex(store kv.Reader, prefix string, afterRevision uint64) iter.Seq[*protocol.Layout] {
+	return func(yield func(*protocol.Layout) bool) {
+		for _, key := range store.Scan(makeKey(prefix, afterRevision+1), makeKey(prefix, math.MaxUint64)) {
 			if !yield(decodeRecord[protocol.Layout](store.Get(key))) {
 				return
 			}

@@ -112,6 +112,13 @@ func (c *Catalog) ListOutdatedLayouts(afterRevision, epoch uint64, maxCount int)
 	})
 }
 
+// ListAbandonedLayouts is ListLayouts for the files that the operator gave up.
+func (c *Catalog) ListAbandonedLayouts(afterRevision uint64, maxCount int) ([]*protocol.Layout, error) {
+	return Read(c, func(store kv.Reader) ([]*protocol.Layout, error) {
+		return collectLayouts(layoutlog.ScanAbandoned(store, afterRevision), maxCount), nil
+	})
+}
+
 func collectLayouts(sequence iter.Seq[*protocol.Layout], maxCount int) (layouts []*protocol.Layout) {
 	for layout := range sequence {
 		layouts = append(layouts, layout)
@@ -136,11 +143,23 @@ func (c *Catalog) FindLayout(ctx context.Context, fileDigest digest.Digest) (*pr
 // protocol.CodeForbidden, which does not reveal whether the file is pending, rejected or unknown.
 func (c *Catalog) FindEntry(ctx context.Context, fileDigest digest.Digest) (*protocol.Entry, error) {
 	return readCurrent(ctx, c, func(store kv.Reader) (*protocol.Entry, error) {
-		if value := store.Get(append([]byte(filePrefix), fileDigest[:]...)); value != nil {
-			return poollog.GetEntry(store, int64(binary.BigEndian.Uint64(value)))
+		if entry, err := findEntry(store, fileDigest); entry != nil || err != nil {
+			return entry, err
 		}
 		return nil, protocol.NewError(protocol.CodeForbidden, "file %s is not in the pool", fileDigest)
 	})
+}
+
+// GetLocalEntry returns the pool log entry of a file, or nil. The result may be stale.
+func (c *Catalog) GetLocalEntry(fileDigest digest.Digest) (*protocol.Entry, error) {
+	return Read(c, func(store kv.Reader) (*protocol.Entry, error) { return findEntry(store, fileDigest) })
+}
+
+func findEntry(store kv.Reader, fileDigest digest.Digest) (*protocol.Entry, error) {
+	if value := store.Get(append([]byte(filePrefix), fileDigest[:]...)); value != nil {
+		return poollog.GetEntry(store, int64(binary.BigEndian.Uint64(value)))
+	}
+	return nil, nil
 }
 
 // readCurrent repeats a query that fails until the catalog is known to be current.

@@ -89,12 +89,7 @@ func (s *peerSet) sendHeartbeat(ctx context.Context, target *Peer, address strin
 
 func (s *peerSet) recordHealth(target *Peer, health protocol.StorageHealth) {
 	target.health.Store(&health)
-	isUnreachable := health.Name != target.name
-	if isUnreachable != target.isUnreachable.Load() || target.transitionTime.Load() == nil {
-		now := time.Now()
-		target.transitionTime.Store(&now)
-	}
-	target.isUnreachable.Store(isUnreachable)
+	target.isUnreachable.Store(health.Name != target.name)
 	target.isUnwritable.Store(health.Name != target.name || (!health.IsWritable && !health.HasReserve))
 	if target.isUnwritable.Load() {
 		s.heartbeatFailed.Broadcast()

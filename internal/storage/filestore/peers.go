@@ -39,8 +39,6 @@ type Peer struct {
 	members *membership.Tracker
 
 	isUnreachable, isUnwritable atomic.Bool
-	// transitionTime is when isUnreachable last changed, or else when the first heartbeat ended.
-	transitionTime atomic.Pointer[time.Time]
 	// incomingHeartbeatTime is when the node last sent a heartbeat to this one.
 	incomingHeartbeatTime atomic.Pointer[time.Time]
 	// lateTime is when a write last waited too long for the node. A prompt shard clears it.
@@ -61,12 +59,6 @@ type Peer struct {
 
 // IsUnreachable reports that the last heartbeat failed.
 func (p *Peer) IsUnreachable() bool { return p.isUnreachable.Load() }
-
-// HasStableReachability reports whether heartbeats have confirmed the value of IsUnreachable for at least period.
-func (p *Peer) HasStableReachability(period time.Duration) bool {
-	transitionTime := p.transitionTime.Load()
-	return transitionTime != nil && time.Since(*transitionTime) >= period
-}
 
 // RecordIncomingHeartbeat records that the node has sent a heartbeat to this one.
 func (p *Peer) RecordIncomingHeartbeat() { p.incomingHeartbeatTime.Store(new(time.Now())) }

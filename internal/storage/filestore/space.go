@@ -32,6 +32,16 @@ func (s *Store) IsSpaceLow() bool {
 	return len(s.listDisks(func(space protocol.DiskSpace) bool { return space.IsLow })) > 0
 }
 
+// FindMissingSpace returns the full target nodes, and the most bytes that one of them lacks to take
+// growthBytes more without being full.
+func (s *Store) FindMissingSpace(growthBytes int64) (fullNodes []string, missingBytes int64) {
+	fullNodes = s.listFullNodes()
+	for _, name := range fullNodes {
+		missingBytes = max(missingBytes, ReservedSpace+growthBytes-s.GetPeer(name).GetHealth().Disk.FreeBytes)
+	}
+	return fullNodes, missingBytes
+}
+
 // checkSpace refuses a new file if full disks alone leave too few nodes, since no retry can help.
 func (s *Store) checkSpace() error {
 	nodeCount := len(s.members.GetSnapshot().GetTargetNodes())

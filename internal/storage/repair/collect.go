@@ -60,6 +60,7 @@ func (q *GarbageQueue) removeDueCandidates() (attempts []protocol.Attempt) {
 // collectGarbage deletes the shards of attempts that the ledger has aborted, and no others.
 func (s *Service) collectGarbage(ctx context.Context) {
 	periodic.Run(ctx, "garbage collection", collectionInterval, func(ctx context.Context) (err error) {
+		defer s.counters.collectionPasses.Add(1)
 		for attempts := range slices.Chunk(s.garbage.removeDueCandidates(), layoutPageSize) {
 			if err == nil {
 				err = s.collectAttempts(ctx, attempts)

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -40,7 +39,7 @@ func (s *Service) loadCorruptShards() error {
 		}
 		// A marker whose layout is unknown waits for the next start, or for the scrub.
 		layout, _ := s.catalog.GetLocalLayout(fileDigest)
-		if layout != nil && slices.Contains(layout.Nodes, s.name) {
+		if layout != nil && s.needsShard(layout) {
 			s.repairs.addTask(layout)
 		}
 	}

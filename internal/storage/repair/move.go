@@ -4,13 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
-	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/filestore"
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // A membership change keeps a file's attempt and data shard count where it can. A parity shard
@@ -24,7 +21,7 @@ const maxSpaceFactor = 1.5
 // space is low, a larger count is worth rewriting the file, since it shrinks the shard on every node.
 func (s *Service) canMoveShards(plan filestore.WritePlan, layout *protocol.Layout) bool {
 	normalCount := plan.GetNormalDataShardCount()
-	if layout.Epoch == plan.Epoch || layout.DataShardCount > normalCount {
+	if layout.Epoch == plan.Epoch || layout.DataShardCount > normalCount || layout.Options.IsAbandoned {
 		return false
 	}
 	// A moved layout stays degraded, which only a later rewrite with a larger count ends.
@@ -57,58 +54,42 @@ func assignSlots(previous, targets []string) []string {
 	return slots
 }
 
-// listPresentShards serves protocol.ListPresentShards.
-func (s *Service) listPresentShards(
-	_ context.Context, _ protocol.Peer, attempts []protocol.Attempt,
-) ([]protocol.Attempt, error) {
-	return slices.DeleteFunc(attempts, func(attempt protocol.Attempt) bool { return !s.disk.Contains(attempt) }), nil
+func hasHolders(layout *protocol.Layout, nodes []protocol.Node) bool {
+	return slices.Equal(layout.ListHolders(), slices.Sorted(slices.Values(protocol.ListNames(nodes))))
 }
 
-// findHolders returns, for each attempt, the nodes of plan that hold a shard of it.
-func (s *Service) findHolders(
-	ctx context.Context, plan filestore.WritePlan, layouts []*protocol.Layout,
-) map[protocol.Attempt][]string {
-	if len(layouts) == 0 {
-		return nil
+// planSlots applies each membership that has followed that of previous. A node thus keeps the slot that an
+// interrupted migration gave it, and no uncommitted move can have left it another shard. The result is nil
+// if directory does not know the membership of previous.
+func planSlots(previous *protocol.Layout, directory *protocol.Directory) (slots []string) {
+	memberships := directory.EarlierStorageSets
+	if len(memberships) == 0 {
+		memberships = [][]protocol.Node{directory.StorageNodes}
 	}
-	ctx, cancel := context.WithTimeout(ctx, filestore.ShardTimeout)
-	defer cancel()
-	attempts := make([]protocol.Attempt, len(layouts))
-	for index, layout := range layouts {
-		attempts[index] = layout.Attempt
-	}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	holders := map[protocol.Attempt][]string{}
-	for _, name := range plan.Nodes {
-		target := s.store.GetPeer(name)
-		address, err := target.GetAddress()
-		if err != nil || target.IsUnreachable() {
-			continue
+	for _, nodes := range slices.Concat(memberships, [][]protocol.Node{directory.GetTargetNodes()}) {
+		if hasHolders(previous, nodes) {
+			slots = previous.Nodes
+		} else if slots != nil {
+			slots = assignSlots(slots, protocol.ListNames(nodes))
 		}
-		calls.Go(func() {
-			// A node that does not answer counts as holding nothing.
-			present, _ := rpc.Call(ctx, s.client, address, protocol.ListPresentShards, attempts)
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, attempt := range present {
-				holders[attempt] = append(holders[attempt], name)
-			}
-		})
 	}
-	calls.Wait()
-	return holders
+	return slots
 }
 
 // moveShards returns the layout of previous under plan, or nil if too few of its shards are durable
-// on the nodes of plan to survive their minority. An added node that misses its shard repairs it, but one
-// of an earlier epoch must confirm it: with another from an abandoned move, it would count as a holder ever after.
+// on the nodes of plan to survive their minority. An added node that misses its shard repairs it.
 func (s *Service) moveShards(
 	ctx context.Context, plan filestore.WritePlan, previous *protocol.Layout, holders []string,
 ) (*protocol.Layout, error) {
 	layout := *previous
 	layout.Epoch = plan.Epoch
-	layout.Nodes = assignSlots(previous.Nodes, plan.Nodes)
+	directory := s.members.GetSnapshot()
+	if directory.StorageEpoch != plan.Epoch {
+		return nil, fmt.Errorf("storage epoch %d has ended", plan.Epoch)
+	}
+	if layout.Nodes = planSlots(previous, directory.Directory); layout.Nodes == nil {
+		return nil, nil
+	}
 	layout.Options.WrittenNodeCount = previous.GetWrittenNodeCount()
 	mustVerify := requiresVerifiedShards(plan, previous)
 	var durableCount int
@@ -128,8 +109,7 @@ func (s *Service) moveShards(
 	}
 	if len(addedIndexes) > 0 {
 		missedNodes, err := s.writeAddedShards(ctx, previous, &layout, addedIndexes)
-		if err != nil || durableCount+len(addedIndexes)-len(missedNodes) < quorum ||
-			slices.ContainsFunc(missedNodes, s.precedesEpoch) {
+		if err != nil || durableCount+len(addedIndexes)-len(missedNodes) < quorum {
 			return nil, err
 		}
 	}
@@ -146,20 +126,10 @@ func requiresVerifiedShards(plan filestore.WritePlan, previous *protocol.Layout)
 
 // verifyShard reports whether the node at shardIndex of layout can read its shard, with the recorded digest.
 func (s *Service) verifyShard(ctx context.Context, layout *protocol.Layout, shardIndex int) bool {
-	name := layout.Nodes[shardIndex]
-	if name == s.name {
+	if layout.Nodes[shardIndex] == s.name {
 		return s.store.VerifyLocalShard(layout, shardIndex)
 	}
-	ctx, progress, stop := filestore.WithIdleTimeout(ctx)
-	defer stop()
-	shard, err := s.store.GetPeer(name).GetShard(ctx, layout, shardIndex, progress)
-	bufferpool.Put(shard)
-	return err == nil
-}
-
-// precedesEpoch reports whether the named node was a target before the current epoch.
-func (s *Service) precedesEpoch(name string) bool {
-	return slices.Contains(protocol.ListNames(s.members.GetSnapshot().StorageNodes), name)
+	return s.readShard(ctx, layout, shardIndex) == nil
 }
 
 // writeAddedShards sets the shard digests of layout, and returns the added nodes that confirmed no shard.

@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -84,7 +83,7 @@ func (s *Service) checkNextPage() (hasMore bool, err error) {
 	}
 	layouts, err := s.catalog.ListLayouts(s.presence.revision, layoutPageSize)
 	for _, layout := range layouts {
-		if slices.Contains(layout.Nodes, s.name) && !s.disk.Contains(layout.Attempt) {
+		if s.needsShard(layout) && !s.disk.Contains(layout.Attempt) {
 			s.repairs.addTask(layout)
 		}
 		s.presence.revision = layout.Revision

@@ -109,7 +109,7 @@ func (s *Service) assembleInBackground(
 	file, err = s.store.AssembleWithIdleTimeout(ctx, layout)
 	if err != nil {
 		transfer.Finish()
-		s.lostFiles.addCandidate(layout, s.skippedFiles.countLayouts())
+		s.lostFiles.addCandidate(layout)
 		return file, nil, err
 	}
 	return file, transfer.Finish, nil

@@ -45,11 +45,10 @@ func (s *Service) reencodeFiles(ctx context.Context) {
 	// A plan's data shard count varies with the writable nodes, so each count has its own cursor.
 	compactedRevisions := map[int]uint64{}
 	periodic.Run(ctx, "re-encoding", reencodeInterval, func(ctx context.Context) error {
+		defer s.counters.reencodingPasses.Add(1)
 		listOutdated := func(afterRevision uint64, plan filestore.WritePlan) ([]*protocol.Layout, error) {
 			return s.catalog.ListOutdatedLayouts(afterRevision, plan.Epoch, getPageSize(plan))
 		}
-		// A skipped file lacks redundancy, so it does not yield.
-		_, recoveryError := s.reencodeRange(ctx, 0, func() bool { return false }, s.listRecoverableLayouts)
 		_, err := s.reencodeRange(ctx, 0, shouldYield, listOutdated)
 		// A file whose shards were moved keeps its larger shards until their space is needed. A
 		// later migration gives it a new revision, so a cursor never has to move back.
@@ -63,7 +62,7 @@ func (s *Service) reencodeFiles(ctx context.Context) {
 		}
 		revision, compactionError := s.reencodeRange(ctx, compactedRevisions[dataShardCount], shouldStop, listAll)
 		compactedRevisions[dataShardCount] = revision
-		return errors.Join(recoveryError, err, compactionError)
+		return errors.Join(err, compactionError)
 	})
 }
 
@@ -86,7 +85,7 @@ func (s *Service) reencodeRange(
 		afterRevision = layouts[len(layouts)-1].Revision
 		layouts = slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
 			isImprovement := layout.Epoch < plan.Epoch ||
-				(layout.Epoch == plan.Epoch && layout.DataShardCount < plan.DataShardCount)
+				(layout.Epoch == plan.Epoch && layout.DataShardCount < plan.DataShardCount && !layout.Options.IsAbandoned)
 			// Only a later pass shows that a file is done: the responsible node may fail, the ledger
 			// may skip a replacement, and plan may be outdated.
 			hasPendingFile = hasPendingFile || isImprovement || layout.Epoch > plan.Epoch
@@ -124,18 +123,14 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 	if err := s.catalog.Synchronize(ctx); err != nil {
 		return err
 	}
-	confirmCommit, err := s.prepareReplacement(ctx, plan, layouts)
-	if err != nil {
-		return err
-	}
-	holders := s.findHolders(ctx, plan, slices.DeleteFunc(slices.Clone(layouts), func(layout *protocol.Layout) bool {
+	survey := s.surveyShards(ctx, plan.Nodes, slices.DeleteFunc(slices.Clone(layouts), func(layout *protocol.Layout) bool {
 		return !s.canMoveShards(plan, layout) && !s.store.HasFullNodes()
 	}))
 	var mutex sync.Mutex
 	var replacements []protocol.LayoutReplacement
 	replace := func(ctx context.Context, previous *protocol.Layout) (err error) {
 		var layout *protocol.Layout
-		names := holders[previous.Attempt]
+		names := survey.holders[previous.Attempt]
 		rewritePlan := s.store.PlanRewrite(previous, names)
 		if len(names) > 0 && previous.Epoch < plan.Epoch && s.canMoveShards(rewritePlan, previous) {
 			layout, err = s.moveShards(ctx, plan, previous, names)
@@ -156,17 +151,15 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 	if len(replacements) == 0 {
 		return writeError
 	}
-	if err := confirmCommit(); err != nil {
-		return errors.Join(writeError, err)
-	}
-	_, err = rpc.CallLeader(ctx, s.client, protocol.ReplaceLayouts, replacements)
+	_, err := rpc.CallLeader(ctx, s.client, protocol.ReplaceLayouts, replacements)
 	return errors.Join(writeError, err, s.catalog.Synchronize(ctx))
 }
 
 func (s *Service) rewriteFile(
 	ctx context.Context, plan filestore.WritePlan, previous *protocol.Layout,
 ) (*protocol.Layout, error) {
-	if !plan.AllowsWrite() || (previous.Epoch == plan.Epoch && plan.DataShardCount <= previous.DataShardCount) {
+	isImprovement := previous.Epoch != plan.Epoch || plan.DataShardCount > previous.DataShardCount
+	if !plan.AllowsWrite() || (!isImprovement && !previous.Options.IsAbandoned) {
 		return nil, errTooFewNodes
 	}
 	if previous.Epoch < plan.Epoch && !s.store.PlanReencoding().AllowsReencoding() {

@@ -89,18 +89,6 @@ func (q *repairQueue) getFirstRevision() uint64 {
 	return revision
 }
 
-// countTasksExcept counts the tasks whose attempt is not excluded.
-func (q *repairQueue) countTasksExcept(isExcluded func(protocol.Attempt) bool) (count int64) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for attempt := range q.tasks {
-		if !isExcluded(attempt) {
-			count++
-		}
-	}
-	return count
-}
-
 // startDueTasks returns the layouts to repair now, and schedules their retries.
 func (q *repairQueue) startDueTasks() (layouts []*protocol.Layout) {
 	q.mutex.Lock()
@@ -115,12 +103,17 @@ func (q *repairQueue) startDueTasks() (layouts []*protocol.Layout) {
 	return layouts
 }
 
+// needsShard reports whether this node must hold a shard of layout.
+func (s *Service) needsShard(layout *protocol.Layout) bool {
+	return slices.Contains(layout.Nodes, s.name) && !layout.Options.IsAbandoned
+}
+
 // ReportUnreadableShard schedules the repair of a local shard. If the queue is full, the next
 // scrub reports it again.
 func (s *Service) ReportUnreadableShard(layout *protocol.Layout, err error) {
 	// The layout of a tile comes from the leader, and may be outdated or never be committed.
 	known, _ := s.catalog.GetLocalLayout(layout.FileDigest)
-	if known == nil || known.Attempt != layout.Attempt || !slices.Contains(known.Nodes, s.name) {
+	if known == nil || known.Attempt != layout.Attempt || !s.needsShard(known) {
 		return
 	}
 	if s.repairs.countTasks() < maxQueuedRepairCount && s.repairs.addTask(known) && !errors.Is(err, fs.ErrNotExist) {
@@ -171,7 +164,7 @@ func (s *Service) repairShard(ctx context.Context, layout *protocol.Layout) erro
 		return err
 	}
 	isOutdated := current != nil && current.Revision > layout.Revision
-	isReplaced := isOutdated && (current.Attempt != layout.Attempt || !slices.Contains(current.Nodes, s.name))
+	isReplaced := isOutdated && (current.Attempt != layout.Attempt || !s.needsShard(current))
 	if isOutdated && !isReplaced {
 		// A move keeps the attempt, and a repair for an earlier slot would overwrite the current shard.
 		layout = current

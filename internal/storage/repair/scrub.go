@@ -73,6 +73,9 @@ func (s *Service) scrubRange(ctx context.Context, limiter *rate.Limiter, afterRe
 		if err != nil || len(layouts) == 0 {
 			return err
 		}
+		if err := s.markSkippedFiles(ctx, layouts); err != nil {
+			return err
+		}
 		for _, layout := range layouts {
 			afterRevision = layout.Revision
 			if afterRevision > lastRevision {

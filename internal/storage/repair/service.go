@@ -7,9 +7,9 @@ import (
 	"errors"
 	"net/http"
 	"sync/atomic"
-	"time"
 
-	"cirrus.example/cirrus/internal/format/digest"
+	"golang.org/x/time/rate"
+
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/admission"
 	"cirrus.example/cirrus/internal/storage/catalog"
@@ -44,21 +44,21 @@ type Service struct {
 	garbage       *GarbageQueue
 	isResponsible func(layout *protocol.Layout, minWritableCount int) bool
 
-	repairs      *repairQueue
-	presence     presenceCursor
-	lostFiles    *lostFileSet
-	skippedFiles *skippedFileSet
-	counters     counters
-	// leavingShardTime is when a leaving node last served a shard of a skipped file that may be recoverable.
-	leavingShardTime atomic.Pointer[time.Time]
-	// silence is nil while no leaving node is known to be silent.
-	silence atomic.Pointer[silenceRecord]
+	repairs   *repairQueue
+	presence  presenceCursor
+	lostFiles *lostFileSet
+	counters  counters
+	// readLimiter paces the checks of lost files.
+	readLimiter *rate.Limiter
+	// spaceShortage is nil unless full disks block a migration.
+	spaceShortage atomic.Pointer[string]
 	// groupSizer is changed only by the goroutine of reencodeFiles.
 	groupSizer groupSizer
 }
 
 type counters struct {
 	scrubPasses, corruptShards, repairedShards, collectedShards atomic.Int64
+	reencodingPasses, lostFileChecks, collectionPasses          atomic.Int64
 }
 
 // New returns a service. The caller must then call Run.
@@ -75,7 +75,7 @@ func New(config Config) (*Service, error) {
 		isResponsible: config.IsResponsible,
 		repairs:       newRepairQueue(),
 		lostFiles:     &lostFileSet{files: map[protocol.Attempt]lostFile{}},
-		skippedFiles:  &skippedFileSet{layouts: map[digest.Digest]*protocol.Layout{}},
+		readLimiter:   rate.NewLimiter(lostFileReadRate, lostFileReadRate),
 	}
 	return s, errors.Join(s.loadPresenceCursor(), s.loadCorruptShards())
 }
@@ -84,12 +84,13 @@ func New(config Config) (*Service, error) {
 func (s *Service) RegisterRoutes(router *rpc.Router) {
 	router.HandleRoute(http.MethodGet, protocol.RebuiltShardRoute, s.serveRebuiltShard)
 	rpc.Handle(router, protocol.ListPresentShards, s.listPresentShards)
+	rpc.Handle(router, protocol.ListLostFiles, s.listLostFiles)
 }
 
 // Run does the background work until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	periodic.RunAll(ctx,
-		s.monitorLostFiles, s.savePresenceCursor, s.repairShards, s.scrubShards, s.reencodeFiles, s.collectGarbage)
+	periodic.RunAll(ctx, s.monitorLostFiles, s.recoverAbandonedFiles,
+		s.savePresenceCursor, s.repairShards, s.scrubShards, s.reencodeFiles, s.collectGarbage)
 }
 
 // FindMissingShards adds every shard that the catalog assigns to this node, and that it lacks, to the backlog.
@@ -97,33 +98,23 @@ func (s *Service) FindMissingShards(ctx context.Context) error {
 	if err := s.disk.VerifySegments(); err != nil {
 		return err
 	}
-	// A recall that follows the advice of this status must count as new.
-	return errors.Join(s.recordSilence(ctx), s.checkPresence(ctx), s.findSkippedFiles(ctx))
+	return s.checkPresence(ctx)
 }
 
-// FillStatus sets the backlog and the counters of status, and takes lost files out of its OutdatedLayoutCount.
+// FillStatus sets the backlog, the lost files and the counters of status.
 func (s *Service) FillStatus(ctx context.Context, status *protocol.StorageStatus) {
 	// Read first, so that the backlog includes what the counted passes found.
 	status.ScrubPassCount = s.counters.scrubPasses.Load()
-	isSkipped := map[protocol.Attempt]bool{}
-	for _, layout := range s.skippedFiles.listLayouts() {
-		isSkipped[layout.Attempt] = true
-	}
-	status.MissingShardCount = s.repairs.countTasksExcept(func(attempt protocol.Attempt) bool {
-		return isSkipped[attempt] || s.lostFiles.isDispensable(attempt)
-	})
-	// No node has the shard that the current membership should hold of a skipped file, whose k may be larger.
-	for attempt := range isSkipped {
-		if !s.lostFiles.isDispensable(attempt) {
-			status.MissingShardCount++
-		}
-	}
-	degradedLossCount := s.lostFiles.countDegradedLosses(s.members.GetSnapshot().StorageEpoch)
-	status.OutdatedLayoutCount = max(0, status.OutdatedLayoutCount-degradedLossCount)
-	s.lostFiles.resetOutdatedBatches(s.isSilentAndLeaving)
-	status.LostBatches = s.lostFiles.describeLostBatches()
-	status.LostTileCount = s.countLostTiles(ctx)
+	status.MissingShardCount = int64(s.repairs.countTasks())
+	s.fillLostFiles(ctx, status)
 	status.CorruptShardCount = s.counters.corruptShards.Load()
 	status.RepairedShardCount = s.counters.repairedShards.Load()
 	status.CollectedShardCount = s.counters.collectedShards.Load()
+}
+
+// GetPassCounts returns how often re-encoding, the check of lost files and garbage collection have run.
+func (s *Service) GetPassCounts() []int64 {
+	return []int64{
+		s.counters.reencodingPasses.Load(), s.counters.lostFileChecks.Load(), s.counters.collectionPasses.Load(),
+	}
 }

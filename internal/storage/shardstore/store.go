@@ -220,9 +220,12 @@ func (s *Store) GetFromDisk(attempt protocol.Attempt) ([]byte, error) {
 }
 
 // Contains reports whether the store has a shard of attempt.
-func (s *Store) Contains(attempt protocol.Attempt) bool {
+func (s *Store) Contains(attempt protocol.Attempt) bool { return s.CheckPresence(attempt) == nil }
+
+// CheckPresence returns fs.ErrNotExist if the store has no shard of attempt, and another error if it cannot tell.
+func (s *Store) CheckPresence(attempt protocol.Attempt) error {
 	_, err := s.findLocation(attempt)
-	return err == nil
+	return err
 }
 
 // GetStoredBytes returns the disk space of the shards.

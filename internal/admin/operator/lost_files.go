@@ -1,0 +1,125 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+const (
+	// maxAbandonedFileCount bounds one ledger command.
+	maxAbandonedFileCount = 1024
+	// nextPageTimeout covers the time in which the nodes list further files in place of the abandoned ones.
+	nextPageTimeout = 2500 * time.Millisecond
+)
+
+// callStorageNodes returns the responses of the storage nodes that answer, by name.
+func callStorageNodes[Response any](
+	ctx context.Context, client *rpc.Client, directory *protocol.Directory,
+	endpoint protocol.Endpoint[protocol.Empty, Response],
+) map[string]Response {
+	ctx, cancel := context.WithTimeout(ctx, storageProbeTimeout)
+	defer cancel()
+	responses := map[string]Response{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes) {
+		calls.Go(func() {
+			if response, err := rpc.CallNode(ctx, client, node, endpoint, protocol.Empty{}); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				responses[node.Name] = response
+			}
+		})
+	}
+	calls.Wait()
+	return responses
+}
+
+// listLostFiles returns the files that some storage node cannot read. It fails if a node that answers the
+// operator may hold their shards, because only a link is broken then.
+func listLostFiles(
+	ctx context.Context, client *rpc.Client, directory *protocol.Directory,
+) ([]protocol.LostFile, error) {
+	reports := callStorageNodes(ctx, client, directory, protocol.ListLostFiles)
+	if len(reports) == 0 {
+		return nil, protocol.NewError(protocol.CodeUnavailable, "no storage node lists its lost files; start them")
+	}
+	statuses := callStorageNodes(ctx, client, directory, protocol.GetStorageStatus)
+	files := map[protocol.Attempt]protocol.LostFile{}
+	for reporter, report := range reports {
+		for _, file := range report {
+			for _, holder := range file.SilentHolders {
+				if _, isRunning := statuses[holder]; isRunning {
+					return nil, fmt.Errorf("some files are unreadable, and %s cannot reach %s, which is running and "+
+						"may hold their shards; repair that link", reporter, holder)
+				}
+			}
+			files[file.Attempt] = file
+		}
+	}
+	return slices.SortedFunc(maps.Values(files), func(a, b protocol.LostFile) int {
+		return cmp.Compare(a.Description, b.Description)
+	}), nil
+}
+
+// AbandonLostFiles gives up the files that the storage nodes list as lost, and calls onAbandoned for each.
+// It first recalls a batch of the pool, so that later versions are readable.
+func AbandonLostFiles(ctx context.Context, client *rpc.Client, onAbandoned func(protocol.LostFile)) error {
+	isAbandoned := map[protocol.Attempt]bool{}
+	var abandonTime time.Time
+	for {
+		directory, err := client.GetDirectory(ctx, 0)
+		if err != nil {
+			return err
+		}
+		files, err := listLostFiles(ctx, client, directory)
+		// A node lists a file until its next check.
+		files = slices.DeleteFunc(files, func(file protocol.LostFile) bool { return isAbandoned[file.Attempt] })
+		if err != nil || (len(files) == 0 && time.Since(abandonTime) > nextPageTimeout) {
+			return err
+		}
+		if !directory.HasClusterVersion(protocol.ClusterVersion5) {
+			return protocol.NewUpgradeError("abandoning a file", protocol.ClusterVersion5)
+		}
+		for group := range slices.Chunk(files, maxAbandonedFileCount) {
+			if err := abandonFiles(ctx, client, group); err != nil {
+				return err
+			}
+			abandonTime = time.Now()
+			for _, file := range group {
+				isAbandoned[file.Attempt] = true
+				onAbandoned(file)
+			}
+		}
+		if err := rpc.Sleep(ctx, drainPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func abandonFiles(ctx context.Context, client *rpc.Client, files []protocol.LostFile) error {
+	attempts := make([]protocol.Attempt, len(files))
+	for index, file := range files {
+		attempts[index] = file.Attempt
+		if file.ReleaseID == "" {
+			continue
+		}
+		recall := protocol.RecallRequest{
+			RequestID: rand.Text(), Site: file.Site, ReleaseID: file.ReleaseID, Reason: "its file was lost",
+		}
+		if _, err := rpc.CallLeader(ctx, client, protocol.Recall, recall); err != nil {
+			return fmt.Errorf("recall %s: %w", file.Description, err)
+		}
+	}
+	_, err := rpc.CallLeader(ctx, client, protocol.AbandonFiles, attempts)
+	return err
+}

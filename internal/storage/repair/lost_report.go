@@ -1,0 +1,120 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+const (
+	// maxReportedLostFileCount bounds a status response.
+	maxReportedLostFileCount = 10
+	abandonAdvice            = "bring back a lost disk, or run 'cirrus alliance abandon-lost-files'"
+)
+
+// listLostFiles serves protocol.ListLostFiles.
+func (s *Service) listLostFiles(ctx context.Context, _ protocol.Peer, _ protocol.Empty) ([]protocol.LostFile, error) {
+	// Without the ledger, the checks have stopped, and their results may be outdated.
+	if err := s.catalog.Synchronize(ctx); err != nil {
+		return nil, err
+	}
+	var files []protocol.LostFile
+	for _, file := range s.lostFiles.listFiles() {
+		if !file.isConfirmed || len(s.listAwaitedHolders(file)) > 0 || len(files) == layoutPageSize {
+			continue
+		}
+		listed := protocol.LostFile{Attempt: file.layout.Attempt, Description: file.describeContent()}
+		if file.isBatch() && !file.isRecalled {
+			listed.Site, listed.ReleaseID = file.entry.Site, file.entry.ReleaseID
+		}
+		if !file.isCertain() {
+			listed.SilentHolders = file.unknownHolders
+		}
+		files = append(files, listed)
+	}
+	return files, nil
+}
+
+func (f lostFile) describeContent() string {
+	switch {
+	case f.isRecalled:
+		return fmt.Sprintf("the recalled release %s of %s", f.entry.ReleaseID, f.entry.Site)
+	case f.isBatch():
+		return fmt.Sprintf("release %s of %s", f.entry.ReleaseID, f.entry.Site)
+	case f.entry != nil:
+		return fmt.Sprintf("the model of table %s in version %d", f.entry.Table, f.entry.Index+1)
+	}
+	return fmt.Sprintf("file %s outside the pool", f.layout.FileDigest)
+}
+
+// fillLostFiles sets the fields of status that describe unreadable files.
+func (s *Service) fillLostFiles(ctx context.Context, status *protocol.StorageStatus) {
+	var lostFiles []lostFile
+	var awaitedHolders []string
+	for _, file := range s.lostFiles.listFiles() {
+		if names := s.listAwaitedHolders(file); len(names) > 0 {
+			awaitedHolders = append(awaitedHolders, names...)
+		} else if file.isConfirmed {
+			lostFiles = append(lostFiles, file)
+		}
+	}
+	status.LostBatches = describeLostFiles(lostFiles)
+	status.LostTileCount = s.countLostTiles(ctx, lostFiles)
+	if slices.Sort(awaitedHolders); len(awaitedHolders) > 0 {
+		status.MigrationProblems = append(status.MigrationProblems, fmt.Sprintf(
+			"some files need shards that %s cannot read from %v; start those nodes, repair the links, or remove them",
+			s.name, slices.Compact(awaitedHolders)))
+	}
+	if shortage := s.spaceShortage.Load(); shortage != nil {
+		status.MigrationProblems = append(status.MigrationProblems, *shortage)
+	}
+}
+
+// describeLostFiles names the first unrecalled batches, and counts the other files.
+func describeLostFiles(files []lostFile) (descriptions []string) {
+	otherCount := 0
+	for _, file := range files {
+		switch {
+		case !file.isBatch() || file.isRecalled:
+			otherCount++
+		case file.isCertain():
+			descriptions = append(descriptions, fmt.Sprintf("%s has too few intact shards; bring back a lost disk, "+
+				"or run 'cirrus alliance recall --site %s --release-id %s'",
+				file.describeContent(), file.entry.Site, file.entry.ReleaseID))
+		default:
+			descriptions = append(descriptions, fmt.Sprintf("%s has too few intact shards without the leaving "+
+				"nodes %v; %s", file.describeContent(), file.unknownHolders, abandonAdvice))
+		}
+	}
+	slices.Sort(descriptions)
+	if omittedCount := len(descriptions) - maxReportedLostFileCount; omittedCount > 0 {
+		descriptions = append(descriptions[:maxReportedLostFileCount],
+			fmt.Sprintf("%d more batches have too few intact shards; %s", omittedCount, abandonAdvice))
+	}
+	if otherCount > 0 {
+		descriptions = append(descriptions, fmt.Sprintf(
+			"%d models, tiles, or recalled, rejected or calibration batches are unreadable; %s",
+			otherCount, abandonAdvice))
+	}
+	return descriptions
+}
+
+// countLostTiles asks the ledger which of files are tiles, which a catalog cannot tell.
+func (s *Service) countLostTiles(ctx context.Context, files []lostFile) int {
+	var fileDigests []digest.Digest
+	for _, file := range files {
+		if file.entry == nil {
+			fileDigests = append(fileDigests, file.layout.FileDigest)
+		}
+	}
+	if len(fileDigests) == 0 {
+		return 0
+	}
+	// Without a leader, the node does not report full redundancy either.
+	count, _ := rpc.CallLeader(ctx, s.client, protocol.CountTiles, fileDigests)
+	return count
+}
