@@ -20,36 +20,36 @@ import (
 
 func TestInvalidUploadsLeaveNothingBehind(t *testing.T) {
 	c := startCluster(t, 1)
-	node := c.nodes[0]
-	first := c.newUpload(c.sites[0])
+	node := c.Storage[0]
+	first := c.NewUpload(c.Sites[0])
 	c.publishUpload(node, first)
 	before := c.getStatus(t, node)
 	for name, test := range map[string]struct {
 		expected protocol.Code
-		change   func(*upload)
+		change   func(*coordinatortest.Upload)
 	}{
-		"truncated body": {protocol.CodeInvalid, func(u *upload) { u.content = u.content[1:] }},
-		"wrong digest":   {protocol.CodeInvalid, func(u *upload) { u.content[100] ^= 1 }},
-		"negative rows":  {protocol.CodeInvalid, func(u *upload) { u.RowCount = -1 }},
-		"too many rows":  {protocol.CodeTooLarge, func(u *upload) { u.RowCount = batch.MaxRowCount + 1 }},
-		"oversized body": {protocol.CodeTooLarge, func(u *upload) { u.content = make([]byte, 1<<20) }},
-		"unknown table":  {protocol.CodeNotFound, func(u *upload) { u.Table = "unknown" }},
-		"uncharged":      {protocol.CodeUncharged, func(u *upload) { u.GeneratorID = c.sites[1].GeneratorID }},
-		"reused ID":      {protocol.CodeConflict, func(u *upload) { u.ReleaseID = first.ReleaseID }},
-		"unknown code": {protocol.CodeInvalid, func(u *upload) {
-			u.content[100] = 255
-			u.ContentDigest = digest.Sum(u.content)
+		"truncated body": {protocol.CodeInvalid, func(u *coordinatortest.Upload) { u.Content = u.Content[1:] }},
+		"wrong digest":   {protocol.CodeInvalid, func(u *coordinatortest.Upload) { u.Content[100] ^= 1 }},
+		"negative rows":  {protocol.CodeInvalid, func(u *coordinatortest.Upload) { u.RowCount = -1 }},
+		"too many rows":  {protocol.CodeTooLarge, func(u *coordinatortest.Upload) { u.RowCount = batch.MaxRowCount + 1 }},
+		"oversized body": {protocol.CodeTooLarge, func(u *coordinatortest.Upload) { u.Content = make([]byte, 1<<20) }},
+		"unknown table":  {protocol.CodeNotFound, func(u *coordinatortest.Upload) { u.Table = "unknown" }},
+		"uncharged":      {protocol.CodeUncharged, func(u *coordinatortest.Upload) { u.GeneratorID = c.Sites[1].GeneratorID }},
+		"reused ID":      {protocol.CodeConflict, func(u *coordinatortest.Upload) { u.ReleaseID = first.ReleaseID }},
+		"unknown code": {protocol.CodeInvalid, func(u *coordinatortest.Upload) {
+			u.Content[100] = 255
+			u.ContentDigest = digest.Sum(u.Content)
 		}},
-		"wrong signature": {protocol.CodeForbidden, func(u *upload) {
-			u.site = &coordinatortest.Site{Client: c.sites[0].Client, SigningKey: c.sites[1].SigningKey}
+		"wrong signature": {protocol.CodeForbidden, func(u *coordinatortest.Upload) {
+			u.Publisher = &coordinatortest.Site{Client: c.Sites[0].Client, SigningKey: c.Sites[1].SigningKey}
 		}},
-		"another site's manifest": {protocol.CodeForbidden, func(u *upload) {
-			u.site = &coordinatortest.Site{Client: c.sites[1].Client, SigningKey: c.sites[0].SigningKey}
+		"another site's manifest": {protocol.CodeForbidden, func(u *coordinatortest.Upload) {
+			u.Publisher = &coordinatortest.Site{Client: c.Sites[1].Client, SigningKey: c.Sites[0].SigningKey}
 		}},
 	} {
-		invalid := c.newUpload(c.sites[0])
+		invalid := c.NewUpload(c.Sites[0])
 		test.change(invalid)
-		_, err := c.sendUpload(node, invalid)
+		_, err := invalid.Send(c.t.Context(), node.Address)
 		require.Equal(t, test.expected, protocol.GetCode(err), "%s: %v", name, err)
 	}
 	after := c.getStatus(t, node)
@@ -59,22 +59,22 @@ func TestInvalidUploadsLeaveNothingBehind(t *testing.T) {
 
 func TestConcurrentRepeatsShareOneOutcome(t *testing.T) {
 	c := startCluster(t, 3)
-	repeated := c.newUpload(c.sites[0])
+	repeated := c.NewUpload(c.Sites[0])
 	sequences := make([]uint64, 6)
 	var group sync.WaitGroup
 	for index := range sequences {
 		group.Go(func() {
-			release, err := c.sendUpload(c.nodes[index%3], repeated)
+			release, err := repeated.Send(c.t.Context(), c.Storage[index%3].Address)
 			assert.NoError(t, err)
 			sequences[index] = release.Sequence
 		})
 	}
 	group.Wait()
-	release := c.publishUpload(c.nodes[0], repeated)
+	release := c.publishUpload(c.Storage[0], repeated)
 	require.Equal(t, protocol.StateAccepted, release.State)
 	require.Equal(t, []uint64{release.Sequence}, slices.Compact(sequences))
 	require.Len(t, c.listLayouts(), len(c.acknowledged))
-	c.requireAllFiles(c.nodes...)
+	c.requireAllFiles(c.Storage...)
 }
 
 func TestEveryRouteAdmitsOnlyItsRoles(t *testing.T) {
@@ -85,17 +85,17 @@ func TestEveryRouteAdmitsOnlyItsRoles(t *testing.T) {
 		protocol.RoleAnonymous: rpc.NewClient(
 			anonymous,
 		),
-		protocol.RoleSite:     c.sites[0].Client,
-		protocol.RoleReader:   c.reader,
-		protocol.RoleAuditor:  c.auditor,
+		protocol.RoleSite:     c.Sites[0].Client,
+		protocol.RoleReader:   c.Reader,
+		protocol.RoleAuditor:  c.Auditor,
 		protocol.RoleOperator: c.OperatorClient,
 		protocol.RoleCache:    c.JoinMember("cache", protocol.RoleCache),
 		protocol.RoleStorage: c.OpenClient(
-			c.nodes[0].Name,
+			c.Storage[0].Name,
 		),
 		protocol.RoleCoordinator: c.OpenClient(c.Coordinators[0].Name),
 	}
-	file := c.publishBatches(c.nodes[0], 1).FileDigest
+	file := c.publishBatches(c.Storage[0], 1).FileDigest
 	storageOnly := []protocol.Role{protocol.RoleStorage}
 	shardPath := rpc.ExpandPath(protocol.ShardRoute, file, protocol.AttemptID{})
 	for _, route := range []struct {
@@ -118,7 +118,7 @@ func TestEveryRouteAdmitsOnlyItsRoles(t *testing.T) {
 		{http.MethodPost, protocol.GetLogIndex.Path, protocol.MemberRoles},
 	} {
 		for role, client := range clients {
-			response, err := client.Send(t.Context(), route.method, c.nodes[0].Address, route.path, nil, nil)
+			response, err := client.Send(t.Context(), route.method, c.Storage[0].Address, route.path, nil, nil)
 			if err == nil {
 				require.NoError(t, response.Body.Close())
 			}
@@ -137,24 +137,24 @@ func TestEveryRouteAdmitsOnlyItsRoles(t *testing.T) {
 
 func TestFilesOutsideThePoolNeedATicket(t *testing.T) {
 	c := startCluster(t, 1)
-	address := c.nodes[0].Address
-	accepted := c.publishBatches(c.nodes[0], 1)
-	c.stopValidators()
-	stopRejecting := c.StartValidators(c.sites, func(*coordinatortest.Site, protocol.Assignment) bool { return false })
-	rejected := c.publishUpload(c.nodes[0], c.newUpload(c.sites[1]))
+	address := c.Storage[0].Address
+	accepted := c.publishBatches(c.Storage[0], 1)
+	c.StopValidators()
+	stopRejecting := c.StartValidators(c.Sites, func(*coordinatortest.Site, protocol.Assignment) bool { return false })
+	rejected := c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[1]))
 	require.Equal(t, protocol.StateRejected, rejected.State)
 	stopRejecting()
-	pending, err := c.sendUpload(c.nodes[0], c.newUpload(c.sites[0]))
+	pending, err := c.NewUpload(c.Sites[0]).Send(c.t.Context(), c.Storage[0].Address)
 	require.NoError(t, err)
 
 	key := c.OperatorClient.Identity.GetExchangeKey()
-	validator := c.sites[2]
+	validator := c.Sites[2]
 	expiry := time.Now().Add(time.Hour)
 	for _, file := range []digest.Digest{pending.FileDigest, rejected.FileDigest, c.acknowledged[0]} {
 		ticket := key.IssueTicket(validator.Name, file.String(), expiry)
 		require.NoError(t, c.downloadFile(validator.Client, address, file, ticket))
-		require.NoError(t, c.downloadFile(c.auditor, address, file, ""))
-		for _, client := range []*rpc.Client{c.sites[0].Client, c.reader, c.OperatorClient} {
+		require.NoError(t, c.downloadFile(c.Auditor, address, file, ""))
+		for _, client := range []*rpc.Client{c.Sites[0].Client, c.Reader, c.OperatorClient} {
 			requireCode(t, protocol.CodeForbidden, c.downloadFile(client, address, file, ticket))
 		}
 		for _, invalid := range []string{
@@ -171,7 +171,7 @@ func TestFilesOutsideThePoolNeedATicket(t *testing.T) {
 		protocol.SetSuspension,
 		protocol.Suspension{Name: validator.Name, IsSuspended: true, Reason: "test"},
 	)
-	c.waitUntil(func(t *assert.CollectT) {
+	c.WaitUntil(func(t *assert.CollectT) {
 		requireCode(t, protocol.CodeForbidden, c.downloadFile(validator.Client, address, accepted.FileDigest, ""))
 	})
 }

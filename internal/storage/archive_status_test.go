@@ -10,8 +10,8 @@ import (
 
 func TestNodeWithoutAnArchiveIsNotFullyRedundant(t *testing.T) {
 	c := startCluster(t, 1)
-	node := c.nodes[0]
-	path := filepath.Join(node.dataDirectory, "archive", "ledger")
+	node := c.Storage[0]
+	path := filepath.Join(node.DataDirectory, "archive", "ledger")
 	for range 3 {
 		c.waitForFullRedundancy(node)
 		require.FileExists(t, path)

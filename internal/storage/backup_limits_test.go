@@ -9,7 +9,6 @@ import (
 
 	"cirrus.example/cirrus/internal/admin/health"
 	"cirrus.example/cirrus/internal/coordinator"
-	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/test/knownissue"
@@ -21,7 +20,7 @@ func TestBackupFileWithoutItsTilesRestoresTheAuditTrail(t *testing.T) {
 	var backup bytes.Buffer
 	require.NoError(t, coordinator.DownloadBackup(t.Context(), c.OperatorClient, &backup))
 	c.restoreLedger(&backup, "")
-	c.waitUntil(func(t *assert.CollectT) {
+	c.WaitUntil(func(t *assert.CollectT) {
 		report, err := health.Probe(c.t.Context(), c.OperatorClient, 0)
 		require.NoError(t, err)
 		require.ErrorContains(t, report.CheckFunctions(), "restore-tiles")
@@ -32,7 +31,7 @@ func TestBackupFileWithoutItsTilesRestoresTheAuditTrail(t *testing.T) {
 
 	_, err = rpc.Call(
 		t.Context(),
-		c.auditor,
+		c.Auditor,
 		c.Coordinators[0].Address,
 		protocol.ListEvents,
 		protocol.EventRange{End: 1},
@@ -46,7 +45,7 @@ func TestRestoreOfTilesFailsOnlyIfAnAbsentTileIsUnreadable(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, counts.MissingCount)
 
-	c.deleteData("shards", c.nodes...)
+	c.deleteData("shards", c.Storage...)
 	_, err = coordinator.RestoreTiles(t.Context(), c.OperatorClient, t.TempDir())
 	require.ErrorContains(t, err, "has no intact copy")
 }
@@ -54,14 +53,14 @@ func TestRestoreOfTilesFailsOnlyIfAnAbsentTileIsUnreadable(t *testing.T) {
 // The migration waits for a recall, because the removed node may hold the last shards of the batch.
 func TestMigrationFinishesDespiteALostBatch(t *testing.T) {
 	c := startCluster(t, 3)
-	c.publishBatches(c.nodes[0], 1)
-	c.waitForFullRedundancy(c.nodes...)
-	remaining, removed := c.nodes[:2], c.nodes[2]
-	removed.stop()
-	(&sealedCluster{testCluster: c}).deleteData("", remaining...)
+	c.publishBatches(c.Storage[0], 1)
+	c.waitForFullRedundancy(c.Storage...)
+	remaining, removed := c.Storage[:2], c.Storage[2]
+	removed.Stop()
+	c.deleteData("", remaining...)
 	change := protocol.StorageChange{Remove: []string{removed.Name}}
-	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
-	c.waitUntil(func(t *assert.CollectT) {
+	c.startChange(change)
+	c.WaitUntil(func(t *assert.CollectT) {
 		status := c.getStatus(t, remaining[0])
 		require.Len(t, status.LostBatches, 1)
 		require.LessOrEqual(t, status.OutdatedLayoutCount, int64(1))

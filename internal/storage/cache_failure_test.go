@@ -22,14 +22,14 @@ import (
 
 func TestReaderBypassesASuspendedCache(t *testing.T) {
 	c := startCluster(t, 1)
-	release := c.publishBatches(c.nodes[0], 1)
+	release := c.publishBatches(c.Storage[0], 1)
 	member := c.JoinMember("cache", protocol.RoleCache)
 	address, _ := c.startCache(0)
 	c.setReaderCache(address)
 	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension,
 		protocol.Suspension{Name: "cache", IsSuspended: true, Reason: "test"})
-	c.waitUntil(func(t *assert.CollectT) {
-		requireCode(t, protocol.CodeForbidden, c.downloadFile(member, c.nodes[0].Address, release.FileDigest, ""))
+	c.WaitUntil(func(t *assert.CollectT) {
+		requireCode(t, protocol.CodeForbidden, c.downloadFile(member, c.Storage[0].Address, release.FileDigest, ""))
 	})
 	_, batches := c.openView(c.openPool(), client.Selection{Kind: client.ViewPublished})
 	// A new client has not demoted the cache yet.
@@ -41,12 +41,12 @@ func TestReaderBypassesASuspendedCache(t *testing.T) {
 func (c *testCluster) startStalledNode(files ...digest.Digest) (downloads chan digest.Digest) {
 	entries := map[digest.Digest]protocol.FoundEntry{}
 	for _, file := range files {
-		found, err := rpc.Call(c.t.Context(), c.reader, c.nodes[0].Address, protocol.FindEntry,
+		found, err := rpc.Call(c.t.Context(), c.Reader, c.Storage[0].Address, protocol.FindEntry,
 			protocol.FileRequest{FileDigest: file})
 		require.NoError(c.t, err)
 		entries[file] = found
 	}
-	c.nodes[0].stop()
+	c.Storage[0].Stop()
 	downloads = make(chan digest.Digest, 1024)
 	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
 	rpc.Handle(router, protocol.FindEntry,
@@ -60,20 +60,20 @@ func (c *testCluster) startStalledNode(files ...digest.Digest) (downloads chan d
 			<-request.Context().Done()
 			return errWithheld
 		})
-	identity := c.OpenClient(c.nodes[0].Name).Identity
-	c.startServer(func(ctx context.Context, listener net.Listener) error {
+	identity := c.OpenClient(c.Storage[0].Name).Identity
+	c.StartServer(func(ctx context.Context, listener net.Listener) error {
 		return rpc.Serve(ctx, listener, identity.NewServerTLSConfig(), router)
-	}, c.openListener(c.nodes[0].Address))
+	}, c.OpenListener(c.Storage[0].Address))
 	return downloads
 }
 
 func TestReaderLeavesACacheWhoseDownloadStalls(t *testing.T) {
 	c := startCluster(t, 1)
-	file := c.publishBatches(c.nodes[0], 1).FileDigest
+	file := c.publishBatches(c.Storage[0], 1).FileDigest
 	content, err := downloadPath(
 		t.Context(),
-		c.reader,
-		c.nodes[0].Address,
+		c.Reader,
+		c.Storage[0].Address,
 		rpc.ExpandPath(protocol.FileRoute, file),
 		"",
 	)
@@ -87,8 +87,8 @@ func TestReaderLeavesACacheWhoseDownloadStalls(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var requestCount atomic.Int64
-	identity := c.OpenClient(c.nodes[0].Name).Identity
-	c.startServer(func(ctx context.Context, listener net.Listener) error {
+	identity := c.OpenClient(c.Storage[0].Name).Identity
+	c.StartServer(func(ctx context.Context, listener net.Listener) error {
 		return rpc.Serve(ctx, listener, identity.NewServerTLSConfig(),
 			http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 				requestCount.Add(1)
@@ -111,8 +111,8 @@ func TestCacheReservesTheSizeOfEachFile(t *testing.T) {
 	c := startCluster(t, 1)
 	var files []digest.Digest
 	var fileSize int64
-	for _, site := range c.sites[:3] {
-		release := c.publishUpload(c.nodes[0], c.newUpload(site))
+	for _, site := range c.Sites[:3] {
+		release := c.publishUpload(c.Storage[0], c.NewUpload(site))
 		files = append(files, release.FileDigest)
 		fileSize = release.FileSize
 	}
@@ -122,8 +122,8 @@ func TestCacheReservesTheSizeOfEachFile(t *testing.T) {
 	require.NoError(t, err)
 	server, err := cache.Open(c.GetProfileDirectory("cache"), cache.Options{MemorySize: fileSize * 5 / 2})
 	require.NoError(t, err)
-	c.startServer(server.Run, listener)
-	reader := rpc.NewCacheClient(c.reader.Identity)
+	c.StartServer(server.Run, listener)
+	reader := rpc.NewCacheClient(c.Reader.Identity)
 	defer reader.Close()
 
 	results := make(chan error, len(files))
@@ -144,14 +144,14 @@ func TestCacheReservesTheSizeOfEachFile(t *testing.T) {
 
 func TestNewProfileReadsWithoutCoordinators(t *testing.T) {
 	c := startCluster(t, 1)
-	number := c.publishBatches(c.nodes[0], 1).Version
+	number := c.publishBatches(c.Storage[0], 1).Version
 	c.JoinMember("cache", protocol.RoleCache)
 	address, _ := c.startCache(0)
 	c.setReaderCache(address)
 	require.NoError(t, client.SaveAddresses(t.Context(), c.GetProfileDirectory("auditor")))
-	cacheClient := rpc.NewCacheClient(c.reader.Identity)
+	cacheClient := rpc.NewCacheClient(c.Reader.Identity)
 	defer cacheClient.Close()
-	c.waitUntil(func(collect *assert.CollectT) {
+	c.WaitUntil(func(collect *assert.CollectT) {
 		_, err := rpc.Call(t.Context(), cacheClient, address, protocol.GetPage, protocol.PageRequest{Version: number})
 		require.NoError(collect, err)
 	})

@@ -22,14 +22,14 @@ func (c *testCluster) startCache(diskSize int64) (address string, stop func()) {
 	require.NoError(c.t, err)
 	server, err := cache.Open(c.GetProfileDirectory("cache"), cache.Options{DiskSize: diskSize})
 	require.NoError(c.t, err)
-	return listener.Addr().String(), c.startServer(server.Run, listener)
+	return listener.Addr().String(), c.StartServer(server.Run, listener)
 }
 
 func TestCacheServesPoolFilesWithoutStorageNodes(t *testing.T) {
 	c := startCluster(t, 1)
-	file := c.publishBatches(c.nodes[0], 1).FileDigest
+	file := c.publishBatches(c.Storage[0], 1).FileDigest
 	c.JoinMember("cache", protocol.RoleCache)
-	reader := rpc.NewCacheClient(c.reader.Identity)
+	reader := rpc.NewCacheClient(c.Reader.Identity)
 	cacheDirectory := filepath.Join(c.GetProfileDirectory("cache"), pki.DataDirectory, "files-v2")
 	defer reader.Close()
 	address, stop := c.startCache(1 << 20)
@@ -42,7 +42,7 @@ func TestCacheServesPoolFilesWithoutStorageNodes(t *testing.T) {
 	require.NoError(t, c.downloadFile(reader, address, file, ""))
 	stop()
 
-	c.nodes[0].stop()
+	c.Storage[0].Stop()
 	address, stop = c.startCache(1 << 20)
 	require.NoError(t, c.downloadFile(reader, address, file, ""))
 	stop()
@@ -55,17 +55,17 @@ func TestCacheServesPoolFilesWithoutStorageNodes(t *testing.T) {
 
 func TestCacheReportsProgressOfASlowDownload(t *testing.T) {
 	c := startCluster(t, 1)
-	file := c.publishBatches(c.nodes[0], 1).FileDigest
+	file := c.publishBatches(c.Storage[0], 1).FileDigest
 	c.JoinMember("cache", protocol.RoleCache)
 	address, _ := c.startCache(0)
-	reader := rpc.NewCacheClient(c.reader.Identity)
+	reader := rpc.NewCacheClient(c.Reader.Identity)
 	defer reader.Close()
 
-	c.nodes[0].isPaused.Store(true)
+	c.Storage[0].IsPaused.Store(true)
 	ctx := httptrace.WithClientTrace(
 		t.Context(),
 		&httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-			c.nodes[0].isPaused.Store(false)
+			c.Storage[0].IsPaused.Store(false)
 			return nil
 		}},
 	)

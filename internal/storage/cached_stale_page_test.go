@@ -20,7 +20,7 @@ func TestCacheKeepsNoPageOfANodeWithAnEarlierPoolID(t *testing.T) {
 	c := startCluster(t, 1)
 	c.JoinMember("cache", protocol.RoleCache)
 	cacheAddress, _ := c.startCache(1 << 20)
-	cacheClient := rpc.NewCacheClient(c.reader.Identity)
+	cacheClient := rpc.NewCacheClient(c.Reader.Identity)
 	defer cacheClient.Close()
 	request := protocol.PageRequest{Version: 1}
 	getLeaves := func(caller *rpc.Client, address string) []string {
@@ -33,17 +33,17 @@ func TestCacheKeepsNoPageOfANodeWithAnEarlierPoolID(t *testing.T) {
 	}
 	backup := new(bytes.Buffer)
 	require.NoError(t, coordinator.DownloadBackup(t.Context(), c.OperatorClient, backup))
-	c.publishBatches(c.nodes[0], 1)
+	c.publishBatches(c.Storage[0], 1)
 	lostLeaves := getLeaves(cacheClient, cacheAddress)
 
 	c.StopCoordinator(0)
-	c.nodes[0].stop()
+	c.Storage[0].Stop()
 	directory := c.GetProfileDirectory(c.Coordinators[0].Name)
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, pki.DataDirectory)))
 	require.NoError(t, coordinator.RestoreLedger(t.Context(), directory, backup))
 	c.RestartCoordinator(0)
 	coordinatortest.Call(t, c.OperatorClient, protocol.Resume, protocol.ResumeRequest{AllowsNewPoolID: true})
-	expected := getLeaves(c.reader, c.Coordinators[0].Address)
+	expected := getLeaves(c.Reader, c.Coordinators[0].Address)
 	require.NotEqual(t, lostLeaves, expected)
 
 	// The cache refreshes its directory to admit this member. The call fails, because no storage node runs.
@@ -54,13 +54,13 @@ func TestCacheKeepsNoPageOfANodeWithAnEarlierPoolID(t *testing.T) {
 
 	// The node reaches no leader, and so serves the earlier pool. The cache may pass its page on, or refuse it.
 	c.StopCoordinator(0)
-	c.restartNode(c.nodes[0])
-	require.Equal(t, lostLeaves, getLeaves(c.reader, c.nodes[0].Address))
+	c.Storage[0].Restart()
+	require.Equal(t, lostLeaves, getLeaves(c.Reader, c.Storage[0].Address))
 	_, _ = rpc.Call(t.Context(), cacheClient, cacheAddress, protocol.GetPage, request)
 
-	(&sealedCluster{testCluster: c}).deleteData("", c.nodes[0])
+	c.deleteData("", c.Storage[0])
 	c.RestartCoordinator(0)
-	require.Equal(t, expected, getLeaves(c.reader, c.nodes[0].Address))
+	require.Equal(t, expected, getLeaves(c.Reader, c.Storage[0].Address))
 	actual := getLeaves(cacheClient, cacheAddress)
 	require.Equal(t, expected, actual)
 }

@@ -27,8 +27,8 @@ func TestLaggingCatalogCatchesUpWithoutLinearizableReads(t *testing.T) {
 			return protocol.CatalogChanges{HasMore: true}, rpc.Sleep(ctx, waitInterval)
 		})
 	identity := c.OpenClient(c.Coordinators[0].Name).Identity
-	c.startServer(func(ctx context.Context, listener net.Listener) error {
+	c.StartServer(func(ctx context.Context, listener net.Listener) error {
 		return rpc.Serve(ctx, listener, identity.NewServerTLSConfig(), router)
-	}, c.openListener(identity.Address))
-	c.waitUntil(func(t *assert.CollectT) { require.GreaterOrEqual(t, pollCount.Load(), int64(10)) })
+	}, c.OpenListener(identity.Address))
+	c.WaitUntil(func(t *assert.CollectT) { require.GreaterOrEqual(t, pollCount.Load(), int64(10)) })
 }

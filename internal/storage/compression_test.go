@@ -11,25 +11,25 @@ import (
 
 func TestCompressedFileIsRepairedAndServedUnchanged(t *testing.T) {
 	c := startCluster(t, 5)
-	c.rowCount = 20_000
-	u := c.newUpload(c.sites[0])
+	c.RowCount = 20_000
+	u := c.NewUpload(c.Sites[0])
 	// The age and lactate columns come first.
-	for index := range 2 * c.rowCount {
-		u.content[len(u.content)-3*c.rowCount+index] %= 8
+	for index := range 2 * c.RowCount {
+		u.Content[len(u.Content)-3*c.RowCount+index] %= 8
 	}
-	u.ContentDigest = digest.Sum(u.content)
-	layout := c.findLayout(c.publishUpload(c.nodes[0], u))
+	u.ContentDigest = digest.Sum(u.Content)
+	layout := c.findLayout(c.publishUpload(c.Storage[0], u))
 	require.Positive(t, layout.Options.CompressedSize)
 	require.Less(t, layout.Options.CompressedSize, layout.FileSize*2/3)
 
-	for _, node := range c.nodes[:2] {
-		node.stop()
-		require.NoError(t, os.RemoveAll(node.dataDirectory))
-		c.restartNode(node)
+	for _, node := range c.Storage[:2] {
+		node.Stop()
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		node.Restart()
 	}
-	c.waitForFullRedundancy(c.nodes...)
-	for _, node := range c.nodes[2:] {
-		node.stop()
+	c.waitForFullRedundancy(c.Storage...)
+	for _, node := range c.Storage[2:] {
+		node.Stop()
 	}
-	c.requireAllFiles(c.nodes[:2]...)
+	c.requireAllFiles(c.Storage[:2]...)
 }

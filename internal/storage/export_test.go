@@ -10,8 +10,5 @@ func (n *Node) ReplaceInspector(manifest protocol.Manifest, inspector screen.Ins
 	n.ingest.ReplaceInspector(manifest, inspector)
 }
 
-// GetStorageEpoch returns the epoch in the node's directory.
-func (n *Node) GetStorageEpoch() uint64 { return n.members.GetSnapshot().StorageEpoch }
-
 // GetPassCounts is repair.Service.GetPassCounts.
 func (n *Node) GetPassCounts() []int64 { return n.repair.GetPassCounts() }

@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -29,22 +28,22 @@ import (
 func TestAcknowledgedFilesSurviveEveryMinority(t *testing.T) {
 	c := startCluster(t, 5)
 	// With one node down, the files have no more shards than an acknowledgement requires.
-	c.nodes[4].stop()
-	c.publishBatches(c.nodes[0], 2)
-	c.nodes[0].stop()
-	c.nodes[1].stop()
-	c.requireAllFiles(c.nodes[2], c.nodes[3])
+	c.Storage[4].Stop()
+	c.publishBatches(c.Storage[0], 2)
+	c.Storage[0].Stop()
+	c.Storage[1].Stop()
+	c.requireAllFiles(c.Storage[2], c.Storage[3])
 
-	_, err := c.sendUploadOnce(c.nodes[2], c.newUpload(c.sites[0]))
+	_, err := c.NewUpload(c.Sites[0]).SendOnce(c.t.Context(), c.Storage[2].Address)
 	requireCode(t, protocol.CodeUnavailable, err)
 
-	c.restartNode(c.nodes[4])
-	c.publishBatches(c.nodes[2], 2)
-	c.nodes[2].stop()
-	c.nodes[3].stop()
-	c.restartNode(c.nodes[0])
-	c.restartNode(c.nodes[1])
-	c.requireAllFiles(c.nodes[0], c.nodes[1], c.nodes[4])
+	c.Storage[4].Restart()
+	c.publishBatches(c.Storage[2], 2)
+	c.Storage[2].Stop()
+	c.Storage[3].Stop()
+	c.Storage[0].Restart()
+	c.Storage[1].Restart()
+	c.requireAllFiles(c.Storage[0], c.Storage[1], c.Storage[4])
 }
 
 // makePausable restarts nodes behind a proxy, so that a pause stops their own calls too. A node
@@ -64,57 +63,57 @@ func (c *testCluster) makePausable(nodes ...*testNode) (setPaused func(bool)) {
 		require.NoError(c.t, err)
 		profile.Proxy = proxy
 		require.NoError(c.t, pki.SaveProfile(directory, profile))
-		c.restartNode(node)
+		node.Restart()
 	}
-	c.waitForFullRedundancy(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
 	return func(isPaused bool) {
 		host.SetPartitioned(isPaused)
 		for _, node := range nodes {
-			node.isPaused.Store(isPaused)
+			node.IsPaused.Store(isPaused)
 		}
 	}
 }
 
 func TestPausedNodesDegradeLayoutsUntilTheyResume(t *testing.T) {
 	c := startCluster(t, 5)
-	setPaused := c.makePausable(c.nodes[2:4]...)
+	setPaused := c.makePausable(c.Storage[2:4]...)
 	setPaused(true)
-	c.publishBatches(c.nodes[0], 1)
-	c.requireAllFiles(c.nodes[1])
+	c.publishBatches(c.Storage[0], 1)
+	c.requireAllFiles(c.Storage[1])
 	degraded := c.listLayouts()[len(c.acknowledged)-1]
 	require.Equal(t, 1, degraded.DataShardCount)
-	require.False(t, c.getStatus(t, c.nodes[0]).IsFullyRedundant)
+	require.False(t, c.getStatus(t, c.Storage[0]).IsFullyRedundant)
 
 	setPaused(false)
-	c.waitForFullRedundancy(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
 	for _, layout := range c.listLayouts() {
 		require.Equal(t, 2, layout.DataShardCount)
 	}
-	c.waitForDeletion(c.nodes[0], degraded.Attempt)
-	c.requireAllFiles(c.nodes...)
+	c.waitForDeletion(c.Storage[0], degraded.Attempt)
+	c.requireAllFiles(c.Storage...)
 }
 
 // The paused nodes can still call out, so they may re-encode the file meanwhile.
 func TestFileSurvivesAMinorityAfterNodesReceivedNothing(t *testing.T) {
 	c := startCluster(t, 5)
-	c.nodes[3].isPaused.Store(true)
-	c.nodes[4].isPaused.Store(true)
-	c.publishBatches(c.nodes[0], 1)
-	c.requireAllFiles(c.nodes[1])
-	require.False(t, c.getStatus(t, c.nodes[0]).IsFullyRedundant)
+	c.Storage[3].IsPaused.Store(true)
+	c.Storage[4].IsPaused.Store(true)
+	c.publishBatches(c.Storage[0], 1)
+	c.requireAllFiles(c.Storage[1])
+	require.False(t, c.getStatus(t, c.Storage[0]).IsFullyRedundant)
 
-	c.nodes[0].stop()
-	c.nodes[1].stop()
-	c.nodes[3].isPaused.Store(false)
-	c.nodes[4].isPaused.Store(false)
-	c.requireAllFiles(c.nodes[2:]...)
+	c.Storage[0].Stop()
+	c.Storage[1].Stop()
+	c.Storage[3].IsPaused.Store(false)
+	c.Storage[4].IsPaused.Store(false)
+	c.requireAllFiles(c.Storage[2:]...)
 }
 
 // uploadShard sends shard to node, in a request that names receiver.
 func (c *testCluster) uploadShard(node *testNode, receiver string, attempt protocol.Attempt, shard []byte) error {
 	header := http.Header{protocol.ShardHeader: {fmt.Sprintf("%s %016x", receiver, erasure.ComputeShardDigest(shard))}}
 	path := rpc.ExpandPath(protocol.ShardRoute, attempt.FileDigest, attempt.AttemptID)
-	client := c.OpenClient(c.nodes[0].Name)
+	client := c.OpenClient(c.Storage[0].Name)
 	response, err := client.Send(c.t.Context(), http.MethodPut, node.Address, path, header, bytes.NewReader(shard))
 	if err != nil {
 		return err
@@ -128,7 +127,7 @@ func (c *testCluster) downloadShard(node *testNode, attempt protocol.Attempt) ([
 }
 
 func (c *testCluster) waitForDeletion(node *testNode, attempt protocol.Attempt) {
-	c.waitUntil(func(t *assert.CollectT) {
+	c.WaitUntil(func(t *assert.CollectT) {
 		_, err := c.downloadShard(node, attempt)
 		requireCode(t, protocol.CodeUnavailable, err)
 		require.Positive(t, c.getStatus(t, node).CollectedShardCount)
@@ -152,82 +151,81 @@ func flipBits(t *testing.T, directory string) {
 
 func TestEmptyOldAndCorruptDisksAreRepaired(t *testing.T) {
 	c := startCluster(t, 5)
-	wiped := c.nodes[3]
-	restored := c.nodes[4]
+	wiped := c.Storage[3]
+	restored := c.Storage[4]
 	oldDisk := filepath.Join(t.TempDir(), "old")
-	restored.stop()
-	require.NoError(t, os.CopyFS(oldDisk, os.DirFS(restored.dataDirectory)))
-	c.restartNode(restored)
-	c.publishBatches(c.nodes[0], 6)
+	restored.Stop()
+	require.NoError(t, os.CopyFS(oldDisk, os.DirFS(restored.DataDirectory)))
+	restored.Restart()
+	c.publishBatches(c.Storage[0], 6)
 
-	wiped.stop()
-	restored.stop()
+	wiped.Stop()
+	restored.Stop()
 	require.NoError(
 		t,
 		errors.Join(
-			os.RemoveAll(wiped.dataDirectory),
-			os.RemoveAll(restored.dataDirectory),
-			os.Rename(oldDisk, restored.dataDirectory),
+			os.RemoveAll(wiped.DataDirectory),
+			os.RemoveAll(restored.DataDirectory),
+			os.Rename(oldDisk, restored.DataDirectory),
 		),
 	)
-	c.restartNode(wiped)
-	c.restartNode(restored)
+	wiped.Restart()
+	restored.Restart()
 	c.requireAllFiles(wiped, restored)
-	c.waitForFullRedundancy(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
 
-	wiped.stop()
-	flipBits(t, wiped.dataDirectory)
-	c.restartNode(wiped)
-	c.requireAllFiles(c.nodes[0])
-	c.waitForFullRedundancy(c.nodes...)
+	wiped.Stop()
+	flipBits(t, wiped.DataDirectory)
+	wiped.Restart()
+	c.requireAllFiles(c.Storage[0])
+	c.waitForFullRedundancy(c.Storage...)
 	require.Positive(t, c.getStatus(t, wiped).CorruptShardCount)
 
 	// Only the repaired shards remain.
-	for _, node := range c.nodes[:3] {
-		node.stop()
+	for _, node := range c.Storage[:3] {
+		node.Stop()
 	}
 	c.requireAllFiles(wiped, restored)
 }
 
 func TestPinnedReadsNeedNoCoordinator(t *testing.T) {
 	c := startCluster(t, 3)
-	c.waitForFullRedundancy(c.nodes...)
-	c.nodes[2].stop()
-	release := c.publishBatches(c.nodes[0], 2)
+	c.waitForFullRedundancy(c.Storage...)
+	c.Storage[2].Stop()
+	release := c.publishBatches(c.Storage[0], 2)
 	request := protocol.PageRequest{Version: release.Version}
-	expected, err := rpc.Call(t.Context(), c.reader, c.nodes[0].Address, protocol.GetPage, request)
+	expected, err := rpc.Call(t.Context(), c.Reader, c.Storage[0].Address, protocol.GetPage, request)
 	require.NoError(t, err)
-	require.Equal(t, coordinatortest.Call(t, c.reader, protocol.GetPage, request), expected)
+	require.Equal(t, coordinatortest.Call(t, c.Reader, protocol.GetPage, request), expected)
 
 	c.StopCoordinator(0)
-	c.restartNode(c.nodes[0])
-	c.restartNode(c.nodes[2])
-	for _, node := range []*testNode{c.nodes[0], c.nodes[2]} {
-		c.waitUntil(func(collect *assert.CollectT) {
-			page, err := rpc.Call(t.Context(), c.reader, node.Address, protocol.GetPage, request)
+	c.Storage[0].Restart()
+	c.Storage[2].Restart()
+	for _, node := range []*testNode{c.Storage[0], c.Storage[2]} {
+		c.WaitUntil(func(collect *assert.CollectT) {
+			page, err := rpc.Call(t.Context(), c.Reader, node.Address, protocol.GetPage, request)
 			require.NoError(collect, err)
 			require.Equal(collect, expected, page)
 		})
-		require.NoError(t, c.downloadFile(c.reader, node.Address, release.FileDigest, ""))
+		require.NoError(t, c.downloadFile(c.Reader, node.Address, release.FileDigest, ""))
 	}
-	requireCode(t, protocol.CodeUnavailable, c.downloadFile(c.auditor, c.nodes[0].Address, digest.Sum(nil), ""))
+	requireCode(t, protocol.CodeUnavailable, c.downloadFile(c.Auditor, c.Storage[0].Address, digest.Sum(nil), ""))
 }
 
 func TestOnlyTheLedgerMakesAShardGarbage(t *testing.T) {
 	c := startCluster(t, 1)
-	node := c.nodes[0]
+	node := c.Storage[0]
 	shard := []byte("unregistered shard")
 	orphan := protocol.Attempt{FileDigest: digest.Sum(shard), AttemptID: protocol.AttemptID{1}}
 	putShard := func(receiver string) error { return c.uploadShard(node, receiver, orphan, shard) }
 	c.StopCoordinator(0)
 	requireCode(t, protocol.CodeInvalid, putShard("another-node"))
 	require.NoError(t, putShard(node.Name))
-	require.Never(t, func() bool {
-		_, err := c.downloadShard(node, orphan)
-		return err != nil
-	}, 2*time.Second, 10*waitInterval)
+	c.waitForBackgroundPasses()
+	_, err := c.downloadShard(node, orphan)
+	require.NoError(t, err)
 
-	c.restartNode(node)
+	node.Restart()
 	c.RestartCoordinator(0)
 	c.waitForDeletion(node, orphan)
 	c.requireAllFiles(node)
@@ -235,54 +233,54 @@ func TestOnlyTheLedgerMakesAShardGarbage(t *testing.T) {
 
 func TestEveryNodeIsReplacedWhileServing(t *testing.T) {
 	c := startCluster(t, 3)
-	c.publishBatches(c.nodes[0], 6)
+	c.publishBatches(c.Storage[0], 6)
 	issuer, err := pki.LoadIssuer(c.GetProfileDirectory(c.Operator))
 	require.NoError(t, err)
 	change := protocol.StorageChange{Remove: protocol.ListNames(c.StorageNodes)}
 	for index := range 5 {
 		listener, err := net.Listen("tcp", coordinatortest.DrawAddress())
 		require.NoError(t, err)
-		profile := c.OpenClient(c.nodes[0].Name).Identity.Profile
+		profile := c.OpenClient(c.Storage[0].Name).Identity.Profile
 		profile.Name, profile.Address = fmt.Sprint("new-", index), listener.Addr().String()
 		require.NoError(t, issuer.CreateProfile(c.GetProfileDirectory(profile.Name), profile))
 		change.Add = append(change.Add, protocol.Node{Name: profile.Name, Address: profile.Address})
-		c.addNode(change.Add[index], listener)
+		c.AddStorageNode(change.Add[index], listener)
 	}
-	c.nodes[2].stop()
-	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
-	c.publishBatches(c.nodes[3], 6)
-	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, change.Add, c.GetDirectory().StorageNodes) })
+	c.Storage[2].Stop()
+	c.startChange(change)
+	c.publishBatches(c.Storage[3], 6)
+	c.WaitUntil(func(t *assert.CollectT) { require.Equal(t, change.Add, c.GetDirectory().StorageNodes) })
 
 	// A removed node sends sites elsewhere, instead of passing on the ledger's refusal of itself.
-	_, err = c.sendUploadOnce(c.nodes[0], c.newUpload(c.sites[0]))
+	_, err = c.NewUpload(c.Sites[0]).SendOnce(c.t.Context(), c.Storage[0].Address)
 	requireCode(t, protocol.CodeUnavailable, err)
-	for _, node := range c.nodes[:5] {
-		node.stop()
+	for _, node := range c.Storage[:5] {
+		node.Stop()
 	}
-	c.requireAllFiles(c.nodes[5:]...)
+	c.requireAllFiles(c.Storage[5:]...)
 }
 
 func TestSegmentsThatDisappearUnderARunningNodeAreRepaired(t *testing.T) {
 	c := startCluster(t, 5)
-	c.publishBatches(c.nodes[0], 3)
-	c.waitForFullRedundancy(c.nodes...)
+	c.publishBatches(c.Storage[0], 3)
+	c.waitForFullRedundancy(c.Storage...)
 	damageSegments := func(node *testNode, damage func(path string) error) {
-		paths, err := filepath.Glob(filepath.Join(node.dataDirectory, "shards", "*.segment"))
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "shards", "*.segment"))
 		require.NoError(t, err)
 		require.NotEmpty(t, paths)
 		for _, path := range paths {
 			require.NoError(t, damage(path))
 		}
 	}
-	damageSegments(c.nodes[3], os.Remove)
-	damageSegments(c.nodes[4], func(path string) error { return os.Truncate(path, 0) })
-	c.publishBatches(c.nodes[0], 3)
-	c.waitForFullRedundancy(c.nodes...)
+	damageSegments(c.Storage[3], os.Remove)
+	damageSegments(c.Storage[4], func(path string) error { return os.Truncate(path, 0) })
+	c.publishBatches(c.Storage[0], 3)
+	c.waitForFullRedundancy(c.Storage...)
 
-	for _, node := range c.nodes {
-		node.stop()
+	for _, node := range c.Storage {
+		node.Stop()
 	}
-	c.restartNode(c.nodes[3])
-	c.restartNode(c.nodes[4])
-	c.requireAllFiles(c.nodes[3], c.nodes[4])
+	c.Storage[3].Restart()
+	c.Storage[4].Restart()
+	c.requireAllFiles(c.Storage[3], c.Storage[4])
 }

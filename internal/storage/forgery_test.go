@@ -36,7 +36,7 @@ func (c *testCluster) openPoolThroughCache(edit editFunc) *client.Client {
 }
 
 func (c *testCluster) setReaderCache(address string) {
-	profile := c.reader.Identity.Profile
+	profile := c.Reader.Identity.Profile
 	profile.Cache = address
 	require.NoError(c.t, pki.SaveProfile(c.GetProfileDirectory("reader"), profile))
 }
@@ -50,7 +50,7 @@ func (c *testCluster) startProxy(member *rpc.Client, edit editFunc) string {
 		response, err := member.Send(
 			request.Context(),
 			request.Method,
-			c.nodes[0].Address,
+			c.Storage[0].Address,
 			request.URL.Path,
 			request.Header,
 			request.Body,
@@ -67,7 +67,7 @@ func (c *testCluster) startProxy(member *rpc.Client, edit editFunc) string {
 		writer.Header().Set(protocol.DigestHeader, digest.Sum(body).String())
 		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(body))
 	})
-	c.startServer(func(ctx context.Context, listener net.Listener) error {
+	c.StartServer(func(ctx context.Context, listener net.Listener) error {
 		return rpc.Serve(ctx, listener, member.Identity.NewServerTLSConfig(), forward)
 	}, listener)
 	return listener.Addr().String()
@@ -138,7 +138,7 @@ func (c *testCluster) readThroughForgingCache(
 
 func TestReaderDetectsWhatItsCacheForges(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], minPublisherCount)
+	c.publishBatches(c.Storage[0], minPublisherCount)
 	view, batches := c.openView(c.openPool(), client.Selection{})
 	number := view.Version.Number
 	expected, err := view.ReadBatch(t.Context(), batches[1], nil)
@@ -192,7 +192,7 @@ func TestReaderDetectsWhatItsCacheForges(t *testing.T) {
 
 func TestExchangeRendersAModelOfALaterRelease(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], minPublisherCount)
+	c.publishBatches(c.Storage[0], minPublisherCount)
 	pool := c.openPool()
 	known, batches := c.openView(pool, client.Selection{})
 	expected, err := known.ReadBatch(t.Context(), batches[0], nil)

@@ -2,7 +2,6 @@ package storage_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -13,15 +12,15 @@ import (
 
 // limitFreeSpace restarts nodes with freeBytes left for shards, and waits until the first node plans for it.
 func (c *testCluster) limitFreeSpace(freeBytes int64, nodes ...*testNode) {
-	c.waitForFullRedundancy(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
 	for _, node := range nodes {
-		node.diskCapacity = c.getStatus(c.t, node).StoredBytes + freeBytes
-		c.restartNode(node)
+		node.Options.DiskCapacity = c.getStatus(c.t, node).StoredBytes + freeBytes
+		node.Restart()
 	}
-	c.waitUntil(func(t *assert.CollectT) {
-		for _, observer := range c.nodes {
+	c.WaitUntil(func(t *assert.CollectT) {
+		for _, observer := range c.Storage {
 			for _, node := range nodes {
-				require.True(t, observer.server.ReportsFullDisk(node.Name))
+				require.True(t, observer.Server.ReportsFullDisk(node.Name))
 			}
 		}
 	})
@@ -29,29 +28,28 @@ func (c *testCluster) limitFreeSpace(freeBytes int64, nodes ...*testNode) {
 
 func TestNewFilesDoNotUseTheReserveOfFullNodes(t *testing.T) {
 	c := startCluster(t, 5)
-	fullNodes := c.nodes[3:]
+	fullNodes := c.Storage[3:]
 	c.limitFreeSpace(filestore.ReservedSpace/2, fullNodes...)
 	storedBytes := c.getStatus(t, fullNodes[0]).StoredBytes
-	c.publishBatches(c.nodes[0], 3)
-	for range 20 {
-		require.LessOrEqual(t, c.getStatus(t, fullNodes[0]).StoredBytes, storedBytes)
-		time.Sleep(2 * waitInterval)
-	}
+	c.publishBatches(c.Storage[0], 3)
+	c.waitForBackgroundPasses()
+	require.LessOrEqual(t, c.getStatus(t, fullNodes[0]).StoredBytes, storedBytes)
+	require.Zero(t, c.getStatus(t, fullNodes[0]).CollectedShardCount)
 
 	for _, node := range fullNodes {
-		node.diskCapacity = 0
-		c.restartNode(node)
+		node.Options.DiskCapacity = 0
+		node.Restart()
 	}
-	c.waitForFullRedundancy(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
 }
 
 func TestClusterGrowsAfterTwoNodesHaveUsedTheirReserve(t *testing.T) {
 	c := startCluster(t, 5)
-	c.publishBatches(c.nodes[0], 3)
-	c.limitFreeSpace(1<<20, c.nodes[3:]...)
+	c.publishBatches(c.Storage[0], 3)
+	c.limitFreeSpace(1<<20, c.Storage[3:]...)
 	added := c.startNewNode()
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
-	c.nodes[0].stop()
-	c.nodes[1].stop()
+	c.Storage[0].Stop()
+	c.Storage[1].Stop()
 	c.requireAllFiles(added)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -23,22 +22,22 @@ const (
 
 // fillNodes leaves the last exhaustedCount nodes without a reserve, and the others full.
 func (c *testCluster) fillNodes(exhaustedCount int) {
-	fullCount := len(c.nodes) - exhaustedCount
-	c.waitForFullRedundancy(c.nodes...)
-	for index, node := range c.nodes {
-		node.diskCapacity = fullFreeBytes
+	fullCount := len(c.Storage) - exhaustedCount
+	c.waitForFullRedundancy(c.Storage...)
+	for index, node := range c.Storage {
+		node.Options.DiskCapacity = fullFreeBytes
 		if index >= fullCount {
-			node.diskCapacity = exhaustedFreeBytes
+			node.Options.DiskCapacity = exhaustedFreeBytes
 		}
-		node.stop()
+		node.Stop()
 	}
-	for _, node := range c.nodes {
-		c.restartNode(node)
+	for _, node := range c.Storage {
+		node.Restart()
 	}
-	c.waitUntil(func(t *assert.CollectT) {
-		for _, observer := range c.nodes {
-			for _, node := range c.nodes {
-				require.True(t, observer.server.ReportsFullDisk(node.Name))
+	c.WaitUntil(func(t *assert.CollectT) {
+		for _, observer := range c.Storage {
+			for _, node := range c.Storage {
+				require.True(t, observer.Server.ReportsFullDisk(node.Name))
 			}
 		}
 	})
@@ -46,8 +45,8 @@ func (c *testCluster) fillNodes(exhaustedCount int) {
 
 func (c *testCluster) setDiskCapacity(capacity int64, nodes ...*testNode) {
 	for _, node := range nodes {
-		node.diskCapacity = capacity
-		c.restartNode(node)
+		node.Options.DiskCapacity = capacity
+		node.Restart()
 	}
 }
 
@@ -74,13 +73,13 @@ func requireDataShardCount(t require.TestingT, expected int, layouts []protocol.
 
 func TestReencodingResumesOnceNodesRegainTheirReserve(t *testing.T) {
 	c := startCluster(t, 5)
-	c.publishBatches(c.nodes[0], 6)
+	c.publishBatches(c.Storage[0], 6)
 	c.fillNodes(2)
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{c.startNewNode().Node}})
 	c.waitForBackgroundPasses()
 
-	c.setDiskCapacity(fullFreeBytes, c.nodes[3:5]...)
-	c.waitUntil(func(t *assert.CollectT) { requireDataShardCount(t, 3, c.listBatchLayouts()) })
+	c.setDiskCapacity(fullFreeBytes, c.Storage[3:5]...)
+	c.WaitUntil(func(t *assert.CollectT) { requireDataShardCount(t, 3, c.listBatchLayouts()) })
 }
 
 func TestAddingANodeRewritesNoFileWhileTwoNodesHaveNoReserve(t *testing.T) {
@@ -90,8 +89,8 @@ func TestAddingANodeRewritesNoFileWhileTwoNodesHaveNoReserve(t *testing.T) {
 	added := c.startNewNode()
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
 	require.ElementsMatch(t, attempts, c.listBatchAttempts())
-	for _, node := range c.nodes[:3] {
-		node.stop()
+	for _, node := range c.Storage[:3] {
+		node.Stop()
 	}
 	c.requireAllFiles(added)
 }
@@ -99,22 +98,22 @@ func TestAddingANodeRewritesNoFileWhileTwoNodesHaveNoReserve(t *testing.T) {
 // The files of a cluster's last days have no shard on the nodes that were full first.
 func TestFullNodesWriteNothingWhileAnAddedNodeIsNotRunning(t *testing.T) {
 	c := startCluster(t, 6)
-	c.limitFreeSpace(fullFreeBytes, c.nodes[4:]...)
-	c.publishBatches(c.nodes[0], 3)
-	c.setDiskCapacity(fullFreeBytes, c.nodes[:4]...)
+	c.limitFreeSpace(fullFreeBytes, c.Storage[4:]...)
+	c.publishBatches(c.Storage[0], 3)
+	c.setDiskCapacity(fullFreeBytes, c.Storage[:4]...)
 	c.waitForBackgroundPasses()
 	attempts := c.listBatchAttempts()
 	added := c.startNewNode()
-	added.stop()
+	added.Stop()
 	change := protocol.StorageChange{Add: []protocol.Node{added.Node}}
-	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	c.startChange(change)
 	c.waitForBackgroundPasses()
 
-	c.restartNode(added)
-	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	added.Restart()
+	c.waitForMigration()
 	require.ElementsMatch(t, attempts, c.listBatchAttempts())
-	for _, node := range c.nodes[:3] {
-		node.stop()
+	for _, node := range c.Storage[:3] {
+		node.Stop()
 	}
 	c.requireAllFiles(added)
 }
@@ -122,36 +121,36 @@ func TestFullNodesWriteNothingWhileAnAddedNodeIsNotRunning(t *testing.T) {
 func TestRemovalWritesNoOversizedShardToAFullNode(t *testing.T) {
 	c := startCluster(t, 6)
 	c.fillNodes(2)
-	change := protocol.StorageChange{Remove: []string{c.nodes[0].Name}}
-	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	change := protocol.StorageChange{Remove: []string{c.Storage[0].Name}}
+	c.startChange(change)
 	c.waitForBackgroundPasses()
 	requireDataShardCount(t, 3, c.listBatchLayouts())
 
-	c.setDiskCapacity(fullFreeBytes, c.nodes[4])
-	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	c.setDiskCapacity(fullFreeBytes, c.Storage[4])
+	c.waitForMigration()
 	requireDataShardCount(t, 2, c.listBatchLayouts())
 }
 
 func TestRemovalFromAFullClusterProceedsWithOneNodeDown(t *testing.T) {
 	c := startCluster(t, 7)
 	c.fillNodes(0)
-	c.nodes[1].stop()
-	change := protocol.StorageChange{Remove: []string{c.nodes[0].Name}}
-	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
-	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
-	c.nodes[0].stop()
-	c.nodes[2].stop()
-	c.requireAllFiles(c.nodes[6])
+	c.Storage[1].Stop()
+	change := protocol.StorageChange{Remove: []string{c.Storage[0].Name}}
+	c.startChange(change)
+	c.waitForMigration()
+	c.Storage[0].Stop()
+	c.Storage[2].Stop()
+	c.requireAllFiles(c.Storage[6])
 }
 
-// startRemovalWithoutSpaceForLargerShards removes one of seven nodes while c.nodes[1] is down.
+// startRemovalWithoutSpaceForLargerShards removes one of seven nodes while c.Storage[1] is down.
 func startRemovalWithoutSpaceForLargerShards(t *testing.T) *testCluster {
 	c := startCluster(t, 7)
-	c.publishBatches(c.nodes[0], 3)
-	c.limitFreeSpace(100<<20, c.nodes...)
-	c.nodes[1].stop()
-	change := protocol.StorageChange{Remove: []string{c.nodes[0].Name}}
-	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	c.publishBatches(c.Storage[0], 3)
+	c.limitFreeSpace(100<<20, c.Storage...)
+	c.Storage[1].Stop()
+	change := protocol.StorageChange{Remove: []string{c.Storage[0].Name}}
+	c.startChange(change)
 	c.waitForBackgroundPasses()
 	return c
 }
@@ -159,21 +158,21 @@ func startRemovalWithoutSpaceForLargerShards(t *testing.T) *testCluster {
 func TestLargerShardsLeavePartOfTheReserve(t *testing.T) {
 	c := startRemovalWithoutSpaceForLargerShards(t)
 	requireDataShardCount(t, 3, c.listBatchLayouts())
-	c.restartNode(c.nodes[1])
-	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	c.Storage[1].Restart()
+	c.waitForMigration()
 }
 
 // Fewer holders need larger shards, so the removal cannot proceed.
 func TestRemovalWithoutSpaceForLargerShardsNamesTheMissingBytes(t *testing.T) {
 	c := startRemovalWithoutSpaceForLargerShards(t)
-	err := c.removeNode(c.nodes[0], nil)
+	err := c.removeNode(c.Storage[0], nil)
 	require.Error(t, err)
 	match := regexp.MustCompile(`lacks up to (\d+) bytes`).FindStringSubmatch(err.Error())
 	require.NotNil(t, match, "%v", err)
 	missingBytes, err := strconv.ParseInt(match[1], 10, 64)
 	require.NoError(t, err)
-	for _, node := range c.nodes[2:] {
-		c.setDiskCapacity(node.diskCapacity+missingBytes, node)
+	for _, node := range c.Storage[2:] {
+		c.setDiskCapacity(node.Options.DiskCapacity+missingBytes, node)
 	}
 	c.waitForMigration()
 }
@@ -182,50 +181,50 @@ func TestRemovalWithoutSpaceForLargerShardsNamesTheMissingBytes(t *testing.T) {
 // last one lacks the newest files.
 func replaceNodeOfFullCluster(t *testing.T, exhaustedCount int) *testCluster {
 	c := startCluster(t, 6)
-	c.limitFreeSpace(exhaustedFreeBytes, c.nodes[5])
-	c.publishBatches(c.nodes[0], 3)
-	c.setDiskCapacity(fullFreeBytes, c.nodes[:6-exhaustedCount]...)
-	c.setDiskCapacity(exhaustedFreeBytes, c.nodes[6-exhaustedCount:5]...)
-	c.waitUntil(func(t *assert.CollectT) {
-		for _, observer := range c.nodes {
-			for _, node := range c.nodes {
-				require.True(t, observer.server.ReportsFullDisk(node.Name))
+	c.limitFreeSpace(exhaustedFreeBytes, c.Storage[5])
+	c.publishBatches(c.Storage[0], 3)
+	c.setDiskCapacity(fullFreeBytes, c.Storage[:6-exhaustedCount]...)
+	c.setDiskCapacity(exhaustedFreeBytes, c.Storage[6-exhaustedCount:5]...)
+	c.WaitUntil(func(t *assert.CollectT) {
+		for _, observer := range c.Storage {
+			for _, node := range c.Storage {
+				require.True(t, observer.Server.ReportsFullDisk(node.Name))
 			}
 		}
 	})
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{c.startNewNode().Node}})
-	change := protocol.StorageChange{Remove: []string{c.nodes[0].Name}}
-	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
-	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	change := protocol.StorageChange{Remove: []string{c.Storage[0].Name}}
+	c.startChange(change)
+	c.waitForMigration()
 	return c
 }
 
 func TestReplacementInAFullClusterFinishesWhileOneNodeHasNoReserve(t *testing.T) {
 	c := replaceNodeOfFullCluster(t, 1)
 	// The new membership tolerates fewer faults, so the rewritten files regain their data shard count.
-	c.waitUntil(func(t *assert.CollectT) { requireDataShardCount(t, 3, c.listBatchLayouts()) })
-	for _, node := range c.nodes[:3] {
-		node.stop()
+	c.WaitUntil(func(t *assert.CollectT) { requireDataShardCount(t, 3, c.listBatchLayouts()) })
+	for _, node := range c.Storage[:3] {
+		node.Stop()
 	}
-	c.requireAllFiles(c.nodes[6])
+	c.requireAllFiles(c.Storage[6])
 }
 
 func TestReplacementInAFullClusterFinishesWhileTwoNodesHaveNoReserve(t *testing.T) {
 	c := replaceNodeOfFullCluster(t, 2)
-	for _, node := range c.nodes[:3] {
-		node.stop()
+	for _, node := range c.Storage[:3] {
+		node.Stop()
 	}
-	c.requireAllFiles(c.nodes[6])
+	c.requireAllFiles(c.Storage[6])
 }
 
 func TestOneAddedNodeFreesSpaceWhileTwoNodesHaveNoReserve(t *testing.T) {
 	c := startCluster(t, 5)
 	c.fillNodes(2)
-	c.setDiskCapacity(shrinkingFreeBytes, c.nodes[3:]...)
+	c.setDiskCapacity(shrinkingFreeBytes, c.Storage[3:]...)
 	added := c.startNewNode()
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
-	c.waitUntil(func(t *assert.CollectT) { requireDataShardCount(t, 3, c.listBatchLayouts()) })
-	c.nodes[0].stop()
-	c.nodes[1].stop()
+	c.WaitUntil(func(t *assert.CollectT) { requireDataShardCount(t, 3, c.listBatchLayouts()) })
+	c.Storage[0].Stop()
+	c.Storage[1].Stop()
 	c.requireAllFiles(added)
 }

@@ -25,7 +25,7 @@ func queryWithHeader(pool *client.Client, name, value string) *httptest.Response
 
 func TestListingBehindATLSProxyHasNoPlaintextURL(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], 1)
+	c.publishBatches(c.Storage[0], 1)
 	response := queryWithHeader(c.openPool(), "X-Forwarded-Proto", "https")
 	require.Equal(t, http.StatusOK, response.Code)
 	require.NotContains(t, response.Body.String(), `"url":"http://`)
@@ -34,7 +34,7 @@ func TestListingBehindATLSProxyHasNoPlaintextURL(t *testing.T) {
 
 func TestQueryForOnlyTheDeltaFormatIsRefused(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], 1)
+	c.publishBatches(c.Storage[0], 1)
 	pool := c.openPool()
 	const header = "Delta-Sharing-Capabilities"
 	require.Equal(t, http.StatusOK, queryWithHeader(pool, header, "responseformat=delta,parquet").Code)

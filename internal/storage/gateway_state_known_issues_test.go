@@ -12,7 +12,7 @@ import (
 // No read waits for the state file. See journal/bugs/readers/gateway-forgets-versions.md.
 func TestGatewaySavesAVersionBeforeItServesIt(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], 1)
+	c.publishBatches(c.Storage[0], 1)
 	require.Equal(t, http.StatusOK, callGateway(c.openPool(), publishedQueryPath, `{"version": 1}`).Code)
 
 	// The first client is not closed, as after a kill. Without a leader, the second has only the saved version.

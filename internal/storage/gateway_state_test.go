@@ -15,7 +15,7 @@ import (
 
 func TestGatewaySavesAVersionThatItHasServed(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], 1)
+	c.publishBatches(c.Storage[0], 1)
 	pool, err := client.Open(c.GetProfileDirectory("reader"), client.WithStateSynchronization())
 	require.NoError(t, err)
 	defer pool.Close()

@@ -73,7 +73,7 @@ func TestNamesThatDeltaSharingConfusesAreRefused(t *testing.T) {
 func TestSharedPinnedVersionNeedsNoLaterViewAndNoCoordinator(t *testing.T) {
 	const table = "/shares/cirrus/schemas/consensus/tables/labs"
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], minPublisherCount)
+	c.publishBatches(c.Storage[0], minPublisherCount)
 	pool := c.openPool()
 	view, _ := c.openView(pool, client.Selection{})
 	number := fmt.Sprint(view.Version.Number)
@@ -92,7 +92,7 @@ func TestSharedPinnedVersionNeedsNoLaterViewAndNoCoordinator(t *testing.T) {
 			time.UnixMilli(line.File.ExpirationTimestamp), time.Hour)
 	}
 	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension,
-		protocol.Suspension{Name: c.sites[0].Name, IsSuspended: true, Reason: "test"})
+		protocol.Suspension{Name: c.Sites[0].Name, IsSuspended: true, Reason: "test"})
 	require.Equal(t, http.StatusConflict, callGateway(pool, table+"/query", "{}").Code)
 	requireReadable()
 	c.StopCoordinator(0)
@@ -101,7 +101,7 @@ func TestSharedPinnedVersionNeedsNoLaterViewAndNoCoordinator(t *testing.T) {
 
 func TestSignedURLServesNoOtherPoolsRows(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], 1)
+	c.publishBatches(c.Storage[0], 1)
 	pool := c.openPool()
 	view, batches := c.openView(pool, client.Selection{Kind: client.ViewPublished})
 	signer := gateway.Signer{Token: gatewayToken, Expiry: time.Now().Add(time.Hour)}

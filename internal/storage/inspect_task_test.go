@@ -14,11 +14,11 @@ type panickingInspector struct{ screen.Inspector }
 
 func TestInspectionPanicRefusesOnlyItsUpload(t *testing.T) {
 	c := startCluster(t, 1)
-	node := c.nodes[0]
-	upload := c.newUpload(c.sites[0])
-	node.server.ReplaceInspector(upload.Manifest, panickingInspector{})
-	_, err := c.sendUpload(node, upload)
+	node := c.Storage[0]
+	upload := c.NewUpload(c.Sites[0])
+	node.Server.ReplaceInspector(upload.Manifest, panickingInspector{})
+	_, err := upload.Send(c.t.Context(), node.Address)
 	requireCode(t, protocol.CodeInvalid, err)
 	require.ErrorContains(t, err, "failed to inspect")
-	require.Equal(t, protocol.StateAccepted, c.publishUpload(node, c.newUpload(c.sites[1])).State)
+	require.Equal(t, protocol.StateAccepted, c.publishUpload(node, c.NewUpload(c.Sites[1])).State)
 }

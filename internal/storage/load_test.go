@@ -43,19 +43,19 @@ func TestOneSiteCannotTakeAllUploadMemory(t *testing.T) {
 	var uploads sync.WaitGroup
 	defer uploads.Wait()
 	defer cancel()
-	u := c.newUpload(c.sites[0])
-	manifest := rpc.EncodeHeader(protocol.Sign(u.site.SigningKey, u.Manifest))
+	u := c.NewUpload(c.Sites[0])
+	manifest := rpc.EncodeHeader(protocol.Sign(u.Publisher.SigningKey, u.Manifest))
 	var refusal error
 	for count := 0; refusal == nil; count++ {
 		require.Less(t, count, 256)
 		outcomes := make(chan error, 2)
 		uploads.Go(func() {
 			header := http.Header{protocol.ManifestHeader: {manifest}, "Expect": {"100-continue"}}
-			body := io.NewSectionReader(stalledBody{ctx, outcomes}, 0, int64(len(u.content)))
-			_, err := u.site.Client.Send(
+			body := io.NewSectionReader(stalledBody{ctx, outcomes}, 0, int64(len(u.Content)))
+			_, err := u.Publisher.Client.Send(
 				ctx,
 				http.MethodPost,
-				c.nodes[0].Address,
+				c.Storage[0].Address,
 				protocol.UploadRoute.Path,
 				header,
 				body,
@@ -66,7 +66,7 @@ func TestOneSiteCannotTakeAllUploadMemory(t *testing.T) {
 	}
 	requireCode(t, protocol.CodeOverloaded, refusal)
 	require.Positive(t, protocol.ConvertError(refusal).RetryAfterMs)
-	_, err := c.sendUploadOnce(c.nodes[0], c.newUpload(c.sites[1]))
+	_, err := c.NewUpload(c.Sites[1]).SendOnce(c.t.Context(), c.Storage[0].Address)
 	require.NoError(t, err)
 }
 
@@ -80,7 +80,7 @@ func TestUploadsAndReadsWaitForAFullWindow(t *testing.T) {
 	})
 	t.Run("32 uploads of one site", func(t *testing.T) {
 		c := startCluster(t, 1)
-		c.requireWaitBehindUploads(slices.Repeat([]string{c.sites[0].Name}, 32))
+		c.requireWaitBehindUploads(slices.Repeat([]string{c.Sites[0].Name}, 32))
 	})
 }
 
@@ -88,9 +88,9 @@ func TestUploadsAndReadsWaitForAFullWindow(t *testing.T) {
 // cluster must then wait for one of them, and a read for more.
 func (c *testCluster) requireWaitBehindUploads(sites []string) {
 	t := c.t
-	node := c.nodes[0]
+	node := c.Storage[0]
 	fileDigest := c.publishBatches(node, 1).FileDigest
-	controller := node.server.GetAdmission()
+	controller := node.Server.GetAdmission()
 	// A smaller window must fail the set-up, and not block it.
 	setupContext, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
@@ -112,9 +112,9 @@ func (c *testCluster) requireWaitBehindUploads(sites []string) {
 
 	uploaded := make(chan error, 1)
 	downloaded := make(chan error, 1)
-	u := c.newUpload(c.sites[0])
+	u := c.NewUpload(c.Sites[0])
 	go func() {
-		_, err := c.sendUploadOnce(node, u)
+		_, err := u.SendOnce(c.t.Context(), node.Address)
 		uploaded <- err
 	}()
 	interimResponses := make(chan struct{}, 1000)
@@ -126,7 +126,7 @@ func (c *testCluster) requireWaitBehindUploads(sites []string) {
 		}},
 	)
 	go func() {
-		_, err := downloadPath(ctx, c.reader, node.Address, rpc.ExpandPath(protocol.FileRoute, fileDigest), "")
+		_, err := downloadPath(ctx, c.Reader, node.Address, rpc.ExpandPath(protocol.FileRoute, fileDigest), "")
 		downloaded <- err
 	}()
 	for range 4 {
@@ -186,17 +186,17 @@ func (c *testCluster) findLayout(release protocol.Release) (found protocol.Layou
 func TestWriteDoesNotWaitForTwoSlowNodes(t *testing.T) {
 	c := startCluster(t, 5)
 	var isHolding atomic.Bool
-	for _, node := range c.nodes[3:] {
-		node.stop()
-		c.runNode(node, slowShardListener{c.openListener(node.Address), &isHolding})
+	for _, node := range c.Storage[3:] {
+		node.Stop()
+		node.Serve(slowShardListener{c.OpenListener(node.Address), &isHolding})
 	}
-	c.waitForFullRedundancy(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
 	// The first node must have noticed that the others are back.
-	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, 5, c.nodes[0].server.CountWritableNodes()) })
+	c.WaitUntil(func(t *assert.CollectT) { require.Equal(t, 5, c.Storage[0].Server.CountWritableNodes()) })
 	isHolding.Store(true)
 	defer isHolding.Store(false)
 	var layout protocol.Layout
-	err := c.nodes[0].server.StoreFile(
+	err := c.Storage[0].Server.StoreFile(
 		t.Context(),
 		filecache.NewFile(make([]byte, 200_000)),
 		func(_ context.Context, written protocol.Layout) error {
@@ -206,18 +206,18 @@ func TestWriteDoesNotWaitForTwoSlowNodes(t *testing.T) {
 	)
 	require.NoError(t, err)
 	require.Equal(t, 1, layout.DataShardCount, "two data shards need a slow node for their quorum")
-	for _, node := range c.nodes[3:] {
-		require.True(t, c.nodes[0].server.WasLate(node.Name), "the hedge, and not a timeout, ended the wait")
+	for _, node := range c.Storage[3:] {
+		require.True(t, c.Storage[0].Server.WasLate(node.Name), "the hedge, and not a timeout, ended the wait")
 	}
 }
 
 func TestShardStreamStoresOnlyIntactShardsForThisNode(t *testing.T) {
 	c := startCluster(t, 3)
-	node := c.nodes[0]
+	node := c.Storage[0]
 	shard := []byte("shard")
-	_, err := c.reader.OpenStream(t.Context(), node.Address, protocol.ShardStreamRoute)
+	_, err := c.Reader.OpenStream(t.Context(), node.Address, protocol.ShardStreamRoute)
 	requireCode(t, protocol.CodeForbidden, err)
-	stream, err := c.OpenClient(c.nodes[1].Name).OpenStream(t.Context(), node.Address, protocol.ShardStreamRoute)
+	stream, err := c.OpenClient(c.Storage[1].Name).OpenStream(t.Context(), node.Address, protocol.ShardStreamRoute)
 	require.NoError(t, err)
 	defer stream.Close()
 	shardDigest := erasure.ComputeShardDigest(shard)
@@ -225,7 +225,7 @@ func TestShardStreamStoresOnlyIntactShardsForThisNode(t *testing.T) {
 		receiver    string
 		shardDigest uint64
 		isStored    bool
-	}{{c.nodes[2].Name, shardDigest, false}, {node.Name, shardDigest + 1, false}, {node.Name, shardDigest, true}} {
+	}{{c.Storage[2].Name, shardDigest, false}, {node.Name, shardDigest + 1, false}, {node.Name, shardDigest, true}} {
 		frame := protocol.ShardFrame{
 			ID:     uint64(index + 1),
 			Size:   len(shard),

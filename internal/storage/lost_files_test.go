@@ -33,7 +33,7 @@ func (c *testCluster) recallSite(site *coordinatortest.Site) {
 // waitForLostFiles waits until reporter lists expectedCount files that the operator can abandon.
 func (c *testCluster) waitForLostFiles(reporter *testNode, expectedCount int) {
 	c.t.Helper()
-	c.waitUntil(func(t *assert.CollectT) {
+	c.WaitUntil(func(t *assert.CollectT) {
 		files, err := rpc.CallNode(
 			c.t.Context(), c.OperatorClient, reporter.Node, protocol.ListLostFiles, protocol.Empty{})
 		require.NoError(t, err)
@@ -72,27 +72,27 @@ func isAbandoned(layout protocol.Layout) bool { return layout.Options.IsAbandone
 // detachDisks restarts nodes with empty disks, and keeps their data for attachDisk.
 func (c *testCluster) detachDisks(nodes ...*testNode) {
 	for _, node := range nodes {
-		node.stop()
-		shards := filepath.Join(node.dataDirectory, "shards")
+		node.Stop()
+		shards := filepath.Join(node.DataDirectory, "shards")
 		require.NoError(c.t, os.Rename(shards, shards+".detached"))
 	}
 	for _, node := range nodes {
-		c.restartNode(node)
+		node.Restart()
 	}
 }
 
 func (c *testCluster) attachDisk(node *testNode) {
-	node.stop()
-	shards := filepath.Join(node.dataDirectory, "shards")
+	node.Stop()
+	shards := filepath.Join(node.DataDirectory, "shards")
 	require.NoError(c.t, os.RemoveAll(shards))
 	require.NoError(c.t, os.Rename(shards+".detached", shards))
-	c.restartNode(node)
+	node.Restart()
 }
 
 // corruptShardsOfFile flips one bit in each shard of fileDigest on node, whose records begin with that digest.
 func corruptShardsOfFile(t *testing.T, node *testNode, fileDigest digest.Digest) {
 	const payloadOffset = 300
-	paths, err := filepath.Glob(filepath.Join(node.dataDirectory, "shards", "*.segment"))
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "shards", "*.segment"))
 	require.NoError(t, err)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
@@ -112,17 +112,17 @@ func corruptShardsOfFile(t *testing.T, node *testNode, fileDigest digest.Digest)
 // startClusterWithSoleHolder has three nodes, of which only the first has shards. It is stopped.
 func startClusterWithSoleHolder(t *testing.T) (c *testCluster, holder *testNode, release protocol.Release) {
 	c = startCluster(t, 3)
-	release = c.publishBatches(c.nodes[0], 1)
-	c.waitForFullRedundancy(c.nodes...)
-	c.nodes[0].stop()
-	c.detachDisks(c.nodes[1:]...)
-	return c, c.nodes[0], release
+	release = c.publishBatches(c.Storage[0], 1)
+	c.waitForFullRedundancy(c.Storage...)
+	c.Storage[0].Stop()
+	c.detachDisks(c.Storage[1:]...)
+	return c, c.Storage[0], release
 }
 
 func TestRemovalListsTheFilesOfAStoppedNodeAndKeepsThemUntilItReturns(t *testing.T) {
 	c, holder, release := startClusterWithSoleHolder(t)
 	c.startRemoval(holder)
-	c.waitForLostFiles(c.nodes[1], calibrationCount+1)
+	c.waitForLostFiles(c.Storage[1], calibrationCount+1)
 	err := c.removeNode(holder, nil)
 	require.ErrorContains(t, err, "--abandon-lost-files")
 	require.ErrorContains(t, err, release.ReleaseID+" of "+release.Site)
@@ -131,16 +131,16 @@ func TestRemovalListsTheFilesOfAStoppedNodeAndKeepsThemUntilItReturns(t *testing
 	}
 
 	// Neither a restart nor a recall gives up shards that may exist.
-	c.recallSite(c.sites[0])
-	c.restartNode(c.nodes[1])
-	c.restartNode(c.nodes[2])
-	c.waitForLostFiles(c.nodes[1], calibrationCount+1)
+	c.recallSite(c.Sites[0])
+	c.Storage[1].Restart()
+	c.Storage[2].Restart()
+	c.waitForLostFiles(c.Storage[1], calibrationCount+1)
 	c.requireUnfinishedMigration()
 
-	c.restartNode(holder)
+	holder.Restart()
 	c.waitForMigration()
-	holder.stop()
-	c.requireAllFiles(c.nodes[1])
+	holder.Stop()
+	c.requireAllFiles(c.Storage[1])
 }
 
 func TestRemovalAbandonsAndRecallsLostFilesOnRequest(t *testing.T) {
@@ -150,31 +150,31 @@ func TestRemovalAbandonsAndRecallsLostFilesOnRequest(t *testing.T) {
 		abandoned = append(abandoned, file.FileDigest)
 	}))
 	require.ElementsMatch(t, c.acknowledged, abandoned)
-	c.waitForFullRedundancy(c.nodes[1:]...)
+	c.waitForFullRedundancy(c.Storage[1:]...)
 	changes := coordinatortest.Call(
-		t, c.OpenClient(c.nodes[1].Name), protocol.GetCatalogChanges, protocol.CatalogRequest{})
+		t, c.OpenClient(c.Storage[1].Name), protocol.GetCatalogChanges, protocol.CatalogRequest{})
 	require.Contains(t, changes.Leaves[len(changes.Leaves)-1], "its file was lost")
 	require.Contains(t, changes.Leaves[len(changes.Leaves)-1], release.ReleaseID)
 
 	// The decision also holds for later migrations, and for nodes that have left.
 	added := c.startNewNode()
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
-	c.changeNodes(protocol.StorageChange{Remove: []string{c.nodes[1].Name}})
-	c.waitForFullRedundancy(c.nodes[2:]...)
+	c.changeNodes(protocol.StorageChange{Remove: []string{c.Storage[1].Name}})
+	c.waitForFullRedundancy(c.Storage[2:]...)
 }
 
 func TestRecallGivesUpOnlyItsOwnLostBatch(t *testing.T) {
 	c := startCluster(t, 5)
-	release := c.publishBatches(c.nodes[0], 1)
-	c.waitForFullRedundancy(c.nodes...)
-	c.detachDisks(c.nodes[1:]...)
-	remaining := c.nodes[:4]
-	c.startRemoval(c.nodes[4])
+	release := c.publishBatches(c.Storage[0], 1)
+	c.waitForFullRedundancy(c.Storage...)
+	c.detachDisks(c.Storage[1:]...)
+	remaining := c.Storage[:4]
+	c.startRemoval(c.Storage[4])
 	c.waitForLostFiles(remaining[1], calibrationCount+1)
 	require.Contains(t, c.getStatus(t, remaining[1]).LostBatches[0], "--release-id "+release.ReleaseID)
 
-	c.recallSite(c.sites[0])
-	c.waitUntil(func(t *assert.CollectT) {
+	c.recallSite(c.Sites[0])
+	c.WaitUntil(func(t *assert.CollectT) {
 		for _, layout := range c.listLayouts() {
 			require.Equal(t, layout.FileDigest == release.FileDigest, isAbandoned(layout))
 		}
@@ -186,68 +186,68 @@ func TestRecallGivesUpOnlyItsOwnLostBatch(t *testing.T) {
 
 	// Nothing was deleted, so one returning disk restores the files, and their redundancy.
 	for _, node := range remaining {
-		c.restartNode(node)
+		node.Restart()
 	}
 	c.attachDisk(remaining[1])
-	c.waitUntil(func(t *assert.CollectT) { require.False(t, slices.ContainsFunc(c.listLayouts(), isAbandoned)) })
+	c.WaitUntil(func(t *assert.CollectT) { require.False(t, slices.ContainsFunc(c.listLayouts(), isAbandoned)) })
 	c.waitForFullRedundancy(remaining...)
-	remaining[0].stop()
-	remaining[1].stop()
+	remaining[0].Stop()
+	remaining[1].Stop()
 	c.requireAllFiles(remaining[2])
 }
 
 func TestFilesThatAnEarlierReleaseSkippedRegainTheirRedundancy(t *testing.T) {
 	c := startCluster(t, 3)
-	c.waitForFullRedundancy(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
 	attempts := c.listBatchAttempts()
 	added := []*testNode{c.startNewNode(), c.startNewNode()}
-	added[0].stop()
-	added[1].stop()
+	added[0].Stop()
+	added[1].Stop()
 	c.startChange(protocol.StorageChange{Add: []protocol.Node{added[0].Node, added[1].Node}})
 	// A node of release 0.6.0 sends this for files that it could not read.
-	coordinatortest.Call(t, c.OpenClient(c.nodes[0].Name), protocol.SkipLostFiles, attempts)
+	coordinatortest.Call(t, c.OpenClient(c.Storage[0].Name), protocol.SkipLostFiles, attempts)
 	c.waitForMigration()
-	c.restartNode(added[0])
-	c.restartNode(added[1])
-	c.waitUntil(func(t *assert.CollectT) {
+	added[0].Restart()
+	added[1].Restart()
+	c.WaitUntil(func(t *assert.CollectT) {
 		for _, layout := range c.listLayouts() {
-			require.Len(t, layout.ListHolders(), len(c.nodes))
+			require.Len(t, layout.ListHolders(), len(c.Storage))
 		}
 	})
-	c.waitForFullRedundancy(c.nodes...)
-	for _, node := range c.nodes[:3] {
-		node.stop()
+	c.waitForFullRedundancy(c.Storage...)
+	for _, node := range c.Storage[:3] {
+		node.Stop()
 	}
 	c.requireAllFiles(added[0])
 }
 
 func TestAbandonedFilesBlockNoReadableBatchAtAReusedAddress(t *testing.T) {
 	c := startCluster(t, 3)
-	c.waitForFullRedundancy(c.nodes...)
-	c.detachDisks(c.nodes...)
-	c.abandonFiles(c.nodes[0], calibrationCount)
-	release := c.publishBatches(c.nodes[0], 1)
-	c.waitForFullRedundancy(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
+	c.detachDisks(c.Storage...)
+	c.abandonFiles(c.Storage[0], calibrationCount)
+	release := c.publishBatches(c.Storage[0], 1)
+	c.waitForFullRedundancy(c.Storage...)
 
-	removed, added := c.nodes[2], c.startNewNode()
-	removed.stop()
+	removed, added := c.Storage[2], c.startNewNode()
+	removed.Stop()
 	host, port, err := net.SplitHostPort(removed.Address)
 	require.NoError(t, err)
 	// The IPv4-mapped address is an alias, as a host name would be.
 	added.Address = net.JoinHostPort("::ffff:"+host, port)
-	c.restartNode(added)
+	added.Restart()
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}, Remove: []string{removed.Name}})
-	require.NoError(t, c.downloadFile(c.reader, added.Address, release.FileDigest, ""))
+	require.NoError(t, c.downloadFile(c.Reader, added.Address, release.FileDigest, ""))
 }
 
 // startRemovalWithStoppedHolder leaves each file with the two shards that it needs: one on leaving, which
 // runs, and one on holder, which is stopped.
 func startRemovalWithStoppedHolder(t *testing.T) (c *testCluster, leaving, holder *testNode) {
 	c = startCluster(t, 5)
-	c.waitForFullRedundancy(c.nodes...)
-	leaving, holder = c.nodes[0], c.nodes[1]
-	holder.stop()
-	c.detachDisks(c.nodes[2:]...)
+	c.waitForFullRedundancy(c.Storage...)
+	leaving, holder = c.Storage[0], c.Storage[1]
+	holder.Stop()
+	c.detachDisks(c.Storage[2:]...)
 	c.startRemoval(leaving)
 	err := c.removeNode(leaving, func(file protocol.LostFile) { t.Errorf("%s was abandoned", file.Description) })
 	require.ErrorContains(t, err, "["+holder.Name+"]; start those nodes")
@@ -257,15 +257,15 @@ func startRemovalWithStoppedHolder(t *testing.T) (c *testCluster, leaving, holde
 
 func TestRemovalWaitsForBothStoppedHoldersOfAFile(t *testing.T) {
 	c, leaving, holder := startRemovalWithStoppedHolder(t)
-	leaving.stop()
-	c.waitForLostFiles(c.nodes[2], calibrationCount)
+	leaving.Stop()
+	c.waitForLostFiles(c.Storage[2], calibrationCount)
 	c.requireUnfinishedMigration()
-	c.restartNode(holder)
-	c.restartNode(leaving)
+	holder.Restart()
+	leaving.Restart()
 	c.waitForMigration()
-	leaving.stop()
-	holder.stop()
-	c.requireAllFiles(c.nodes[2])
+	leaving.Stop()
+	holder.Stop()
+	c.requireAllFiles(c.Storage[2])
 }
 
 func TestDeadHolderOfAnUnreadableFileIsRemovable(t *testing.T) {
@@ -277,36 +277,36 @@ func TestDeadHolderOfAnUnreadableFileIsRemovable(t *testing.T) {
 func TestCorruptCalibrationDoesNotSilentlyBlockARemoval(t *testing.T) {
 	c := startCluster(t, 3)
 	calibration := c.listLayouts()[0]
-	c.publishBatches(c.nodes[0], 1)
-	c.waitForFullRedundancy(c.nodes...)
-	c.nodes[0].stop()
-	corruptShardsOfFile(t, c.nodes[1], calibration.FileDigest)
-	corruptShardsOfFile(t, c.nodes[2], calibration.FileDigest)
+	c.publishBatches(c.Storage[0], 1)
+	c.waitForFullRedundancy(c.Storage...)
+	c.Storage[0].Stop()
+	corruptShardsOfFile(t, c.Storage[1], calibration.FileDigest)
+	corruptShardsOfFile(t, c.Storage[2], calibration.FileDigest)
 	// Each node detects its corrupt shard by the scrub of its start.
-	c.restartNode(c.nodes[1])
-	c.restartNode(c.nodes[2])
-	c.waitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, c.nodes[1]).CorruptShardCount) })
-	require.ErrorContains(t, c.removeNode(c.nodes[0], nil), calibration.FileDigest.String())
+	c.Storage[1].Restart()
+	c.Storage[2].Restart()
+	c.WaitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, c.Storage[1]).CorruptShardCount) })
+	require.ErrorContains(t, c.removeNode(c.Storage[0], nil), calibration.FileDigest.String())
 }
 
 func TestFullNodesListTheFilesThatAreLostDuringAMigration(t *testing.T) {
 	c, holder, _ := startClusterWithSoleHolder(t)
-	c.setDiskCapacity(8<<20, c.nodes[1:]...)
+	c.setDiskCapacity(8<<20, c.Storage[1:]...)
 	c.startRemoval(holder)
-	c.waitForLostFiles(c.nodes[1], calibrationCount+1)
-	c.waitForLostFiles(c.nodes[2], calibrationCount+1)
+	c.waitForLostFiles(c.Storage[1], calibrationCount+1)
+	c.waitForLostFiles(c.Storage[2], calibrationCount+1)
 }
 
 func TestNoFileIsAbandonedWhileItsLeavingHolderAnswersTheOperator(t *testing.T) {
 	c, holder, _ := startClusterWithSoleHolder(t)
 	c.startRemoval(holder)
-	remaining := c.nodes[1:]
+	remaining := c.Storage[1:]
 	for _, node := range remaining {
 		c.blockConnections(node.Name, holder)
-		c.restartNode(node)
+		node.Restart()
 	}
 	c.blockConnections(holder.Name, remaining...)
-	c.restartNode(holder)
+	holder.Restart()
 	c.waitForLostFiles(remaining[0], calibrationCount+1)
 	c.waitForLostFiles(remaining[1], calibrationCount+1)
 	c.requireAllFiles(holder)
@@ -320,39 +320,39 @@ func TestNoFileIsAbandonedWhileItsLeavingHolderAnswersTheOperator(t *testing.T) 
 	c.requireUnfinishedMigration()
 
 	c.blockConnections(remaining[0].Name)
-	c.restartNode(remaining[0])
+	remaining[0].Restart()
 	c.waitForMigration()
-	holder.stop()
+	holder.Stop()
 	c.requireAllFiles(remaining[1])
 }
 
 func TestLeavingHolderIsAwaitedWhileItIsKnownToRun(t *testing.T) {
 	for name, restoreLink := range map[string]func(c *testCluster, holder *testNode){
-		"it sends heartbeats": func(c *testCluster, holder *testNode) { c.restartNode(holder) },
+		"it sends heartbeats": func(c *testCluster, holder *testNode) { holder.Restart() },
 		"another node reaches it": func(c *testCluster, holder *testNode) {
-			c.blockConnections(holder.Name, c.nodes[1:]...)
-			c.restartNode(holder)
+			c.blockConnections(holder.Name, c.Storage[1:]...)
+			holder.Restart()
 			// With a full disk, this node migrates no file.
-			c.blockConnections(c.nodes[2].Name)
-			c.setDiskCapacity(1, c.nodes[2])
+			c.blockConnections(c.Storage[2].Name)
+			c.setDiskCapacity(1, c.Storage[2])
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, holder, _ := startClusterWithSoleHolder(t)
-			for _, node := range c.nodes[1:] {
+			for _, node := range c.Storage[1:] {
 				c.blockConnections(node.Name, holder)
-				c.restartNode(node)
+				node.Restart()
 			}
 			c.startRemoval(holder)
-			c.waitForLostFiles(c.nodes[1], calibrationCount+1)
+			c.waitForLostFiles(c.Storage[1], calibrationCount+1)
 			restoreLink(c, holder)
-			c.waitForLostFiles(c.nodes[1], 0)
+			c.waitForLostFiles(c.Storage[1], 0)
 			c.waitForBackgroundPasses()
-			status := c.getStatus(t, c.nodes[1])
+			status := c.getStatus(t, c.Storage[1])
 			require.Empty(t, status.LostBatches)
 			require.Contains(t, fmt.Sprint(status.MigrationProblems), holder.Name)
-			holder.stop()
-			c.waitForLostFiles(c.nodes[1], calibrationCount+1)
+			holder.Stop()
+			c.waitForLostFiles(c.Storage[1], calibrationCount+1)
 		})
 	}
 }
@@ -360,24 +360,24 @@ func TestLeavingHolderIsAwaitedWhileItIsKnownToRun(t *testing.T) {
 func TestFileIsNotReportedAsLostOnceItsHolderIsReachable(t *testing.T) {
 	c, holder, _ := startClusterWithSoleHolder(t)
 	c.startRemoval(holder)
-	c.waitForLostFiles(c.nodes[1], calibrationCount+1)
+	c.waitForLostFiles(c.Storage[1], calibrationCount+1)
 	// Without a leader, no node checks its lost files again.
 	c.StopCoordinator(0)
-	c.restartNode(holder)
-	c.waitUntil(func(t *assert.CollectT) {
-		require.Contains(t, c.getStatus(t, c.nodes[1]).ReachableNodes, holder.Name)
+	holder.Restart()
+	c.WaitUntil(func(t *assert.CollectT) {
+		require.Contains(t, c.getStatus(t, c.Storage[1]).ReachableNodes, holder.Name)
 	})
-	require.Empty(t, c.getStatus(t, c.nodes[1]).LostBatches)
+	require.Empty(t, c.getStatus(t, c.Storage[1]).LostBatches)
 }
 
 func TestStatusRecoversOnceLostTilesAreAbandoned(t *testing.T) {
 	c := startSealedCluster(t, 3)
-	c.waitForFullRedundancy(c.nodes...)
-	c.detachDisks(c.nodes...)
-	c.waitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, c.nodes[0]).LostTileCount) })
-	c.waitUntil(func(t *assert.CollectT) {
+	c.waitForFullRedundancy(c.Storage...)
+	c.detachDisks(c.Storage...)
+	c.WaitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, c.Storage[0]).LostTileCount) })
+	c.WaitUntil(func(t *assert.CollectT) {
 		require.NoError(t, operator.AbandonLostFiles(c.t.Context(), c.OperatorClient, func(protocol.LostFile) {}))
-		for _, node := range c.nodes {
+		for _, node := range c.Storage {
 			status := c.getStatus(t, node)
 			require.True(t, status.IsFullyRedundant && status.LostTileCount == 0, "%+v", status)
 			require.Empty(t, status.LostBatches)

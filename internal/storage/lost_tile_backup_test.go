@@ -11,7 +11,7 @@ import (
 
 func TestBackupSavesTheTilesBehindLostOnes(t *testing.T) {
 	c := startSealedCluster(t, 3)
-	c.deleteData("shards", c.nodes...)
+	c.deleteData("shards", c.Storage...)
 	lostTiles := c.listTiles()
 	require.GreaterOrEqual(t, len(lostTiles), 4)
 	c.publishAndSeal()

@@ -13,96 +13,96 @@ import (
 
 func TestHalfOfTheNodesAcknowledgeNoWrite(t *testing.T) {
 	c := startCluster(t, 4)
-	c.nodes[2].stop()
-	c.nodes[3].stop()
-	_, err := c.sendUploadOnce(c.nodes[0], c.newUpload(c.sites[0]))
+	c.Storage[2].Stop()
+	c.Storage[3].Stop()
+	_, err := c.NewUpload(c.Sites[0]).SendOnce(c.t.Context(), c.Storage[0].Address)
 	requireCode(t, protocol.CodeUnavailable, err)
-	c.waitUntil(func(t *assert.CollectT) {
+	c.WaitUntil(func(t *assert.CollectT) {
 		problem, err := rpc.Call(
-			c.t.Context(), c.sites[0].Client, c.nodes[0].Address, protocol.GetWriteProblem, protocol.Empty{})
+			c.t.Context(), c.Sites[0].Client, c.Storage[0].Address, protocol.GetWriteProblem, protocol.Empty{})
 		require.NoError(t, err)
 		require.Contains(t, problem, "2 of 4 storage nodes are writable, and a batch needs 3")
 	})
-	_, err = c.sendUploadOnce(c.nodes[0], c.newUpload(c.sites[0]))
+	_, err = c.NewUpload(c.Sites[0]).SendOnce(c.t.Context(), c.Storage[0].Address)
 	requireCode(t, protocol.CodeUnavailable, err)
 
-	c.restartNode(c.nodes[2])
-	c.publishBatches(c.nodes[0], 1)
+	c.Storage[2].Restart()
+	c.publishBatches(c.Storage[0], 1)
 }
 
 func TestAddingANodeBeforeItRunsRewritesNoFile(t *testing.T) {
 	c := startCluster(t, 5)
-	c.publishBatches(c.nodes[0], 3)
-	c.waitForFullRedundancy(c.nodes...)
+	c.publishBatches(c.Storage[0], 3)
+	c.waitForFullRedundancy(c.Storage...)
 	attempts := c.listAttempts()
 	added := c.startNewNode()
-	added.stop()
+	added.Stop()
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
-	c.restartNode(added)
-	c.waitForFullRedundancy(c.nodes...)
+	added.Restart()
+	c.waitForFullRedundancy(c.Storage...)
 	require.ElementsMatch(t, attempts, c.listAttempts())
 
-	for _, node := range c.nodes[1:5] {
-		node.stop()
+	for _, node := range c.Storage[1:5] {
+		node.Stop()
 	}
 	c.requireAllFiles(added)
 }
 
 func TestRemovalNeverMakesEveryRemainingNodeNecessary(t *testing.T) {
 	c := startCluster(t, 5)
-	change := protocol.StorageChange{Remove: []string{c.nodes[3].Name, c.nodes[4].Name}}
-	c.waitForFullRedundancy(c.nodes...)
+	change := protocol.StorageChange{Remove: []string{c.Storage[3].Name, c.Storage[4].Name}}
+	c.waitForFullRedundancy(c.Storage...)
 	_, err := rpc.CallLeader(t.Context(), c.OperatorClient, protocol.ChangeStorageNodes, change)
 	requireCode(t, protocol.CodeConflict, err)
 	require.ErrorContains(t, err, "one node at a time")
 
-	c.nodes[2].stop()
+	c.Storage[2].Stop()
 	for _, name := range change.Remove {
 		c.changeNodes(protocol.StorageChange{Remove: []string{name}})
-		c.publishBatches(c.nodes[0], 1)
+		c.publishBatches(c.Storage[0], 1)
 	}
 }
 
 func TestReplacingADeadNodeBeforeTheNewOneRunsRewritesNoFile(t *testing.T) {
 	c := startCluster(t, 5)
-	c.waitForFullRedundancy(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
 	attempts := c.listAttempts()
-	dead := c.nodes[4]
-	dead.stop()
+	dead := c.Storage[4]
+	dead.Stop()
 	added := c.startNewNode()
-	added.stop()
+	added.Stop()
 	// A third stopped node keeps the first migration from moving any file.
-	c.nodes[3].stop()
+	c.Storage[3].Stop()
 	c.startChange(protocol.StorageChange{Add: []protocol.Node{added.Node}})
 	c.startRemoval(dead)
-	c.restartNode(c.nodes[3])
+	c.Storage[3].Restart()
 	c.waitForMigration()
 	require.ElementsMatch(t, attempts, c.listAttempts())
 
-	c.restartNode(added)
+	added.Restart()
 	c.waitForFullRedundancy(added)
-	for _, node := range c.nodes[:3] {
-		node.stop()
+	for _, node := range c.Storage[:3] {
+		node.Stop()
 	}
 	c.requireAllFiles(added)
 }
 
 func TestFilesOfInterruptedMigrationsAreNoMissingShardsAfterARestart(t *testing.T) {
 	c := startCluster(t, 5)
-	running := slices.Clone(c.nodes)
+	running := slices.Clone(c.Storage)
 	// With two or three added nodes down, no file is moved, so each of three epochs keeps its files.
 	for _, addedCount := range []int{2, 1} {
 		var change protocol.StorageChange
 		for range addedCount {
 			added := c.startNewNode()
-			added.stop()
+			added.Stop()
 			change.Add = append(change.Add, added.Node)
 		}
 		c.startChange(change)
 		c.publishBatches(running[0], 1)
 	}
-	c.restartNode(running[1])
-	c.waitUntil(func(t *assert.CollectT) {
+	running[1].Restart()
+	c.WaitUntil(func(t *assert.CollectT) {
 		status := c.getStatus(t, running[1])
 		require.EqualValues(t, len(c.acknowledged), status.FileCount)
 		require.Positive(t, status.OutdatedLayoutCount)

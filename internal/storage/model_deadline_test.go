@@ -12,9 +12,9 @@ import (
 // See journal/bugs/storage/model-deadline-not-unavailable.md.
 func TestDeadlineDuringAModelDownloadIsUnavailable(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], minPublisherCount)
+	c.publishBatches(c.Storage[0], minPublisherCount)
 	view, batches := c.openView(c.openPool(), client.Selection{})
-	c.nodes[0].stop()
+	c.Storage[0].Stop()
 	ctx, cancel := context.WithTimeout(t.Context(), 0)
 	defer cancel()
 	_, err := view.ReadBatch(ctx, batches[0], nil)

@@ -25,8 +25,8 @@ import (
 // registerModelCopy registers model again, as a node of another release would have fitted it.
 func (c *testCluster) registerModelCopy(model *protocol.Entry, fitVersion int) {
 	ctx := c.t.Context()
-	node := c.nodes[0]
-	content, err := downloadPath(ctx, c.reader, node.Address, rpc.ExpandPath(protocol.FileRoute, model.FileDigest), "")
+	node := c.Storage[0]
+	content, err := downloadPath(ctx, c.Reader, node.Address, rpc.ExpandPath(protocol.FileRoute, model.FileDigest), "")
 	require.NoError(c.t, err)
 	content, err = aggregate.AddFitVersion(content, fitVersion)
 	require.NoError(c.t, err)
@@ -35,10 +35,10 @@ func (c *testCluster) registerModelCopy(model *protocol.Entry, fitVersion int) {
 
 // registerModelFile registers file as the successor of model, with the same sources.
 func (c *testCluster) registerModelFile(model *protocol.Entry, file filecache.File) {
-	node := c.nodes[0]
+	node := c.Storage[0]
 	require.NoError(
 		c.t,
-		node.server.StoreFile(c.t.Context(), file, func(ctx context.Context, layout protocol.Layout) error {
+		node.Server.StoreFile(c.t.Context(), file, func(ctx context.Context, layout protocol.Layout) error {
 			_, err := rpc.CallLeader(ctx, c.OpenClient(node.Name), protocol.RegisterModel, protocol.ModelRegistration{
 				Table:              model.Table,
 				Layout:             layout,
@@ -53,25 +53,25 @@ func (c *testCluster) registerModelFile(model *protocol.Entry, file filecache.Fi
 
 func TestOnlyModelsOfEarlierReleasesAreRefitted(t *testing.T) {
 	c := startCluster(t, 3)
-	c.publishBatches(c.nodes[0], minPublisherCount)
+	c.publishBatches(c.Storage[0], minPublisherCount)
 	first := c.waitForModel(minPublisherCount)
 	c.registerModelCopy(first, aggregate.FitVersion-1)
-	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, first.Index+3, c.getStatus(t, c.nodes[0]).Version) })
+	c.WaitUntil(func(t *assert.CollectT) { require.Equal(t, first.Index+3, c.getStatus(t, c.Storage[0]).Version) })
 	refitted := c.waitForModel(minPublisherCount)
 	require.Equal(t, first.FileDigest, refitted.FileDigest)
 
 	c.registerModelCopy(refitted, aggregate.FitVersion+1)
-	time.Sleep(2 * time.Second) // Every node checks its models several times.
+	c.waitForBackgroundPasses()
 	require.Equal(t, refitted.Index+1, c.waitForModel(minPublisherCount).Index)
 }
 
 func TestModelIsCompressedOnlyForAClientThatAsks(t *testing.T) {
 	c := startCluster(t, 3)
-	c.publishBatches(c.nodes[0], minPublisherCount)
+	c.publishBatches(c.Storage[0], minPublisherCount)
 	model := c.waitForModel(minPublisherCount)
 	path := rpc.ExpandPath(protocol.FileRoute, model.FileDigest)
 	getSize := func(header http.Header) int64 {
-		response, err := c.reader.Send(t.Context(), http.MethodGet, c.nodes[1].Address, path, header, nil)
+		response, err := c.Reader.Send(t.Context(), http.MethodGet, c.Storage[1].Address, path, header, nil)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, header.Get("Accept-Encoding"), response.Header.Get("Content-Encoding"))
@@ -84,7 +84,7 @@ func TestModelIsCompressedOnlyForAClientThatAsks(t *testing.T) {
 
 func TestWaitingReaderGetsAModelOfTheCurrentPublishers(t *testing.T) {
 	c := startCluster(t, 3)
-	c.publishBatches(c.nodes[0], minPublisherCount+1)
+	c.publishBatches(c.Storage[0], minPublisherCount+1)
 	pool, err := client.Open(c.GetProfileDirectory("reader"))
 	require.NoError(t, err)
 	defer pool.Close()
@@ -96,7 +96,7 @@ func TestWaitingReaderGetsAModelOfTheCurrentPublishers(t *testing.T) {
 			t,
 			c.OperatorClient,
 			protocol.SetSuspension,
-			protocol.Suspension{Name: c.sites[0].Name, IsSuspended: index%2 == 1, Reason: "test"},
+			protocol.Suspension{Name: c.Sites[0].Name, IsSuspended: index%2 == 1, Reason: "test"},
 		)
 		isUpToDate, err := pool.WaitForModel(ctx, testSchema.Name)
 		require.NoError(t, err)
@@ -111,7 +111,7 @@ func TestWaitingReaderGetsAModelOfTheCurrentPublishers(t *testing.T) {
 
 func (c *testCluster) listPendingModels(node *testNode, request protocol.PendingModelsRequest) protocol.PendingModels {
 	pending, err := rpc.RetryTransient(c.t.Context(), func(ctx context.Context) (protocol.PendingModels, error) {
-		return rpc.Call(ctx, c.reader, node.Address, protocol.ListPendingModels, request)
+		return rpc.Call(ctx, c.Reader, node.Address, protocol.ListPendingModels, request)
 	})
 	require.NoError(c.t, err)
 	return pending
@@ -136,9 +136,9 @@ func (c *testCluster) checkFunctions() error {
 func TestViewIsRefusedWhileItHasTooFewPublishers(t *testing.T) {
 	c := startClusterWithSites(t, 1, 7)
 	require.NoError(t, c.checkFunctions(), "a table without a batch needs no view")
-	c.publishBatches(c.nodes[0], 1)
+	c.publishBatches(c.Storage[0], 1)
 	require.ErrorContains(t, c.checkFunctions(), "has those of 1")
-	c.publishBatches(c.nodes[0], minPublisherCount-1)
+	c.publishBatches(c.Storage[0], minPublisherCount-1)
 	requireCode(t, protocol.CodeNotReady, c.openLatestView())
 	require.ErrorContains(
 		t,
@@ -146,11 +146,11 @@ func TestViewIsRefusedWhileItHasTooFewPublishers(t *testing.T) {
 		"batches of 5 active sites at a colluder count of 1, and has those of 4",
 	)
 
-	c.publishUpload(c.nodes[0], c.newUpload(c.sites[minPublisherCount-1]))
+	c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[minPublisherCount-1]))
 	require.NoError(t, c.checkFunctions(), "the status waits for the fit")
 	require.NoError(t, c.openLatestView())
 
-	suspension := protocol.Suspension{Name: c.sites[0].Name, IsSuspended: true, Reason: "test"}
+	suspension := protocol.Suspension{Name: c.Sites[0].Name, IsSuspended: true, Reason: "test"}
 	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension, suspension)
 	requireCode(t, protocol.CodeNotReady, c.openLatestView())
 	require.ErrorContains(t, c.checkFunctions(), "the suspended site "+suspension.Name)
@@ -158,24 +158,24 @@ func TestViewIsRefusedWhileItHasTooFewPublishers(t *testing.T) {
 
 func TestFailingFitStopsNoNodeAndIsReported(t *testing.T) {
 	c := startCluster(t, 3)
-	for _, node := range c.nodes {
-		node.fitMemoryLimit = 1 << 20
-		c.restartNode(node)
+	for _, node := range c.Storage {
+		node.Options.FitMemoryLimit = 1 << 20
+		node.Restart()
 	}
-	c.publishBatches(c.nodes[0], minPublisherCount)
-	for _, node := range c.nodes {
-		c.waitUntil(func(t *assert.CollectT) {
+	c.publishBatches(c.Storage[0], minPublisherCount)
+	for _, node := range c.Storage {
+		c.WaitUntil(func(t *assert.CollectT) {
 			pending := c.listPendingModels(node, protocol.PendingModelsRequest{})
 			require.Contains(t, pending.Problems[testSchema.Name], "raise --fit-memory-mib")
 			require.Empty(t, pending.Tables, "readers do not wait for a failing fit")
 		})
 	}
 	require.ErrorContains(t, c.checkFunctions(), "its fit fails at storage-")
-	c.requireAllFiles(c.nodes...)
+	c.requireAllFiles(c.Storage...)
 
-	for _, node := range c.nodes {
-		node.fitMemoryLimit = 0
-		c.restartNode(node)
+	for _, node := range c.Storage {
+		node.Options.FitMemoryLimit = 0
+		node.Restart()
 	}
 	c.waitForModel(minPublisherCount)
 }
@@ -183,53 +183,53 @@ func TestFailingFitStopsNoNodeAndIsReported(t *testing.T) {
 // One more publisher leaves the coverage of nine at its limit, so the view stays served.
 func TestLaterPublishersDoNotExtendAWait(t *testing.T) {
 	c := startClusterWithSites(t, 1, 10)
-	c.publishBatches(c.nodes[0], 9)
+	c.publishBatches(c.Storage[0], 9)
 	request := protocol.PendingModelsRequest{Table: testSchema.Name, Version: c.waitForModel(9).Index + 1}
-	c.publishUpload(c.nodes[0], c.newUpload(c.sites[9]))
-	require.Empty(t, c.listPendingModels(c.nodes[0], request).Tables)
+	c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[9]))
+	require.Empty(t, c.listPendingModels(c.Storage[0], request).Tables)
 }
 
 func TestLongPollEndsWithTheRefit(t *testing.T) {
 	c := startCluster(t, 3)
-	c.publishBatches(c.nodes[0], minPublisherCount+1)
+	c.publishBatches(c.Storage[0], minPublisherCount+1)
 	c.waitForModel(minPublisherCount + 1)
 	coordinatortest.Call(
 		t,
 		c.OperatorClient,
 		protocol.Recall,
-		protocol.RecallRequest{RequestID: "recall", Site: c.sites[0].Name, Reason: "test"},
+		protocol.RecallRequest{RequestID: "recall", Site: c.Sites[0].Name, Reason: "test"},
 	)
 	request := protocol.PendingModelsRequest{Table: testSchema.Name, Wait: true}
 	for {
 		start := time.Now()
-		pending := c.listPendingModels(c.nodes[1], request)
+		pending := c.listPendingModels(c.Storage[1], request)
 		if len(pending.Tables) == 0 {
 			break
 		}
 		require.GreaterOrEqual(t, time.Since(start), protocol.PollTimeout, "a pending table holds the call")
 		request.Version = pending.Version
 	}
-	logIndex := coordinatortest.Call(t, c.reader, protocol.GetLogIndex, protocol.LogIndexRequest{
-		Table: testSchema.Name, Version: c.getStatus(t, c.nodes[1]).Version,
+	logIndex := coordinatortest.Call(t, c.Reader, protocol.GetLogIndex, protocol.LogIndexRequest{
+		Table: testSchema.Name, Version: c.getStatus(t, c.Storage[1]).Version,
 	})
 	require.Empty(t, logIndex.Refusal)
 }
 
 func TestBoundAndDeviationsReachReadersOperatorsAndAuditors(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], minPublisherCount)
+	c.publishBatches(c.Storage[0], minPublisherCount)
 	c.waitForModel(minPublisherCount)
 	// This site gives half of the patients of 80 years or more the second label.
-	poisoned := c.newUpload(c.sites[minPublisherCount])
-	rows, err := batch.Parse(testSchema, poisoned.content)
+	poisoned := c.NewUpload(c.Sites[minPublisherCount])
+	rows, err := batch.Parse(testSchema, poisoned.Content)
 	require.NoError(t, err)
 	for row, age := range rows.Columns[0] {
 		if age >= 80 && row%2 == 0 {
 			rows.Labels()[row] = 1
 		}
 	}
-	poisoned.ContentDigest = digest.Sum(poisoned.content)
-	require.Equal(t, protocol.StateAccepted, c.publishUpload(c.nodes[0], poisoned).State)
+	poisoned.ContentDigest = digest.Sum(poisoned.Content)
+	require.Equal(t, protocol.StateAccepted, c.publishUpload(c.Storage[0], poisoned).State)
 	model := c.waitForModel(minPublisherCount + 1)
 	require.NotEmpty(t, model.ShiftBounds)
 
@@ -241,9 +241,9 @@ func TestBoundAndDeviationsReachReadersOperatorsAndAuditors(t *testing.T) {
 	require.Contains(t, largest.DescribeValues(), "age")
 
 	var export bytes.Buffer
-	_, err = audit.Export(t.Context(), c.auditor, &export)
+	_, err = audit.Export(t.Context(), c.Auditor, &export)
 	require.NoError(t, err)
-	report, err := audit.Verify(&export, c.auditor.Identity.PoolVerifier, nil)
+	report, err := audit.Verify(&export, c.Auditor.Identity.PoolVerifier, nil)
 	require.NoError(t, err)
 	scores := map[string]float64{}
 	for _, site := range report.Sites {

@@ -17,50 +17,50 @@ import (
 
 func TestRevocationSpreadsWithoutALeader(t *testing.T) {
 	c := startCluster(t, 3)
-	file := c.publishBatches(c.nodes[0], 1).FileDigest
-	c.waitForFullRedundancy(c.nodes...)
+	file := c.publishBatches(c.Storage[0], 1).FileDigest
+	c.waitForFullRedundancy(c.Storage...)
 	c.JoinMember("cache", protocol.RoleCache)
-	cacheReader := rpc.NewCacheClient(c.reader.Identity)
+	cacheReader := rpc.NewCacheClient(c.Reader.Identity)
 	defer cacheReader.Close()
 	cacheAddress, stopCache := c.startCache(1 << 20)
 	require.NoError(t, c.downloadFile(cacheReader, cacheAddress, file, ""))
-	informed := c.nodes[0]
-	isolated := c.nodes[1]
-	restarted := c.nodes[2]
+	informed := c.Storage[0]
+	isolated := c.Storage[1]
+	restarted := c.Storage[2]
 	stopCache()
-	isolated.stop()
-	restarted.stop()
+	isolated.Stop()
+	restarted.Stop()
 
 	coordinatortest.Call(
 		t,
 		c.OperatorClient,
 		protocol.ReplaceKey,
-		protocol.InviteRequest{Peer: c.reader.Identity.Peer, TokenDigest: digest.Sum(nil)},
+		protocol.InviteRequest{Peer: c.Reader.Identity.Peer, TokenDigest: digest.Sum(nil)},
 	)
-	c.waitUntil(func(t *assert.CollectT) {
-		requireCode(t, protocol.CodeForbidden, c.downloadFile(c.reader, informed.Address, file, ""))
+	c.WaitUntil(func(t *assert.CollectT) {
+		requireCode(t, protocol.CodeForbidden, c.downloadFile(c.Reader, informed.Address, file, ""))
 	})
-	informed.stop()
+	informed.Stop()
 	c.StopCoordinator(0)
-	c.restartNode(isolated)
+	isolated.Restart()
 	cacheAddress, _ = c.startCache(1 << 20)
 	require.NoError(
 		t,
-		c.downloadFile(c.reader, isolated.Address, file, ""),
+		c.downloadFile(c.Reader, isolated.Address, file, ""),
 		"no running process knows of the revocation",
 	)
 	require.NoError(t, c.downloadFile(cacheReader, cacheAddress, file, ""))
 
-	c.restartNode(informed)
-	c.waitUntil(func(t *assert.CollectT) {
-		require.Error(t, c.downloadFile(c.reader, isolated.Address, file, ""))
+	informed.Restart()
+	c.WaitUntil(func(t *assert.CollectT) {
+		require.Error(t, c.downloadFile(c.Reader, isolated.Address, file, ""))
 		require.Error(t, c.downloadFile(cacheReader, cacheAddress, file, ""))
 	})
-	informed.stop()
-	c.restartNode(isolated)
+	informed.Stop()
+	isolated.Restart()
 	c.requireAllFiles(isolated)
-	c.restartNode(restarted)
-	require.Error(t, c.downloadFile(c.reader, restarted.Address, file, ""), "the first request after a restart")
+	restarted.Restart()
+	require.Error(t, c.downloadFile(c.Reader, restarted.Address, file, ""), "the first request after a restart")
 	c.requireAllFiles(restarted)
 }
 
@@ -75,9 +75,9 @@ func (c *testCluster) serveEndlessCatalog() {
 		},
 	)
 	identity := c.OpenClient(c.Coordinators[0].Name).Identity
-	c.startServer(func(ctx context.Context, listener net.Listener) error {
+	c.StartServer(func(ctx context.Context, listener net.Listener) error {
 		return rpc.Serve(ctx, listener, identity.NewServerTLSConfig(), router)
-	}, c.openListener(identity.Address))
+	}, c.OpenListener(identity.Address))
 }
 
 func TestLaggingNodeDoesNotHoldAReadForItsSyncTimeout(t *testing.T) {
@@ -88,13 +88,13 @@ func TestLaggingNodeDoesNotHoldAReadForItsSyncTimeout(t *testing.T) {
 			if hasLeader {
 				c.serveEndlessCatalog()
 			}
-			c.waitUntil(func(collect *assert.CollectT) {
+			c.WaitUntil(func(collect *assert.CollectT) {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
 				defer cancel()
 				_, err := rpc.Call(
 					ctx,
-					c.reader,
-					c.nodes[0].Address,
+					c.Reader,
+					c.Storage[0].Address,
 					protocol.GetPage,
 					protocol.PageRequest{Version: 1000},
 				)

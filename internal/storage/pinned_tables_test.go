@@ -25,16 +25,16 @@ import (
 // A node follows the log and the directory separately, so either can be the older one.
 func TestNodeRefusesADirectoryThatLacksATableOfTheVersion(t *testing.T) {
 	c := startCluster(t, 1)
-	node := c.nodes[0]
+	node := c.Storage[0]
 	number := c.publishBatches(node, 1).Version
 	getDirectory := func(minVersion int64) (protocol.Directory, error) {
 		request := protocol.ReaderDirectoryRequest{MinVersion: minVersion}
-		return rpc.Call(t.Context(), c.reader, node.Address, protocol.GetReaderDirectory, request)
+		return rpc.Call(t.Context(), c.Reader, node.Address, protocol.GetReaderDirectory, request)
 	}
 	directory, err := getDirectory(number)
 	require.NoError(t, err)
 	require.Len(t, directory.Tables, 1)
-	node.stop()
+	node.Stop()
 
 	// The node restarts with a saved directory without the table, and reaches no other node.
 	profileDirectory := c.GetProfileDirectory(node.Name)
@@ -50,9 +50,9 @@ func TestNodeRefusesADirectoryThatLacksATableOfTheVersion(t *testing.T) {
 	require.NoError(t, err)
 	profile.Proxy = "http://" + proxy.Addr().String()
 	require.NoError(t, pki.SaveProfile(profileDirectory, profile))
-	c.restartNode(node)
+	node.Restart()
 
-	c.waitUntil(func(t *assert.CollectT) {
+	c.WaitUntil(func(t *assert.CollectT) {
 		directory, err := getDirectory(0)
 		require.NoError(t, err)
 		require.Empty(t, directory.Tables)
@@ -63,11 +63,11 @@ func TestNodeRefusesADirectoryThatLacksATableOfTheVersion(t *testing.T) {
 
 func TestLatestVersionInPythonHasATableThatWasAddedWhileItOpened(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], 1)
+	c.publishBatches(c.Storage[0], 1)
 	// The reader learns of the table only after it has pinned the version.
 	var directory atomic.Pointer[protocol.Directory]
 	var isPinned atomic.Bool
-	address := c.startProxy(c.OpenClient(c.nodes[0].Name), func(path string, body []byte) []byte {
+	address := c.startProxy(c.OpenClient(c.Storage[0].Name), func(path string, body []byte) []byte {
 		if path == protocol.GetLatest.Path {
 			isPinned.Store(true)
 		}
@@ -82,7 +82,7 @@ func TestLatestVersionInPythonHasATableThatWasAddedWhileItOpened(t *testing.T) {
 		return codec.Marshal(edited)
 	})
 	c.openPoolWithDirectory(func(saved *protocol.Directory) {
-		saved.StorageNodes = []protocol.Node{{Name: c.nodes[0].Name, Address: address}}
+		saved.StorageNodes = []protocol.Node{{Name: c.Storage[0].Name, Address: address}}
 		directory.Store(new(*saved))
 		saved.Revision--
 		saved.Tables = nil

@@ -20,11 +20,11 @@ import (
 
 func TestFullDiskServesEntriesThatThePoolIndexLacks(t *testing.T) {
 	c := startCluster(t, 1)
-	node := c.nodes[0]
+	node := c.Storage[0]
 	version := c.publishBatches(node, 2).Version
 	c.waitForFullRedundancy(node)
-	node.stop()
-	directory := filepath.Join(node.dataDirectory, "catalog")
+	node.Stop()
+	directory := filepath.Join(node.DataDirectory, "catalog")
 	index, err := catalog.OpenIndex(directory)
 	require.NoError(t, err)
 	require.NoError(t, index.Update(func(store kv.ReadWriter) error {
@@ -37,14 +37,14 @@ func TestFullDiskServesEntriesThatThePoolIndexLacks(t *testing.T) {
 	// An index that cannot write its probe file stays read-only, as on a full disk.
 	require.NoError(t, os.Remove(filepath.Join(directory, "probe")))
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "probe"), 0o700))
-	c.restartNode(node)
-	c.waitUntil(func(t *assert.CollectT) {
-		_, err := rpc.Call(c.t.Context(), c.reader, node.Address, protocol.GetLogIndex,
+	node.Restart()
+	c.WaitUntil(func(t *assert.CollectT) {
+		_, err := rpc.Call(c.t.Context(), c.Reader, node.Address, protocol.GetLogIndex,
 			protocol.LogIndexRequest{Version: version, Table: testSchema.Name})
 		require.NoError(t, err)
 	})
 
-	description, err := rpc.Call(t.Context(), c.reader, node.Address, protocol.DescribeBatches,
+	description, err := rpc.Call(t.Context(), c.Reader, node.Address, protocol.DescribeBatches,
 		protocol.DescriptionRequest{BatchSelection: protocol.BatchSelection{Version: version, Table: testSchema.Name}})
 	require.NoError(t, err)
 	require.EqualValues(t, 2, description.BatchCount)
@@ -52,14 +52,14 @@ func TestFullDiskServesEntriesThatThePoolIndexLacks(t *testing.T) {
 
 func TestPinnedViewStopsWaitingForTheLatestRecallsBeforeItsDeadline(t *testing.T) {
 	c := startCluster(t, 1)
-	node := c.nodes[0]
+	node := c.Storage[0]
 	number := c.publishBatches(node, 1).Version
 	version, err := c.openPool().OpenVersion(t.Context(), number)
 	require.NoError(t, err)
-	entries, err := rpc.Call(t.Context(), c.reader, node.Address, protocol.GetEntries,
+	entries, err := rpc.Call(t.Context(), c.Reader, node.Address, protocol.GetEntries,
 		protocol.EntriesRequest{Version: number, Indexes: []int64{number - 1}})
 	require.NoError(t, err)
-	node.stop()
+	node.Stop()
 	nodeClient := c.OpenClient(node.Name)
 	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
 	rpc.Handle(router, protocol.GetLatest,
@@ -78,9 +78,9 @@ func TestPinnedViewStopsWaitingForTheLatestRecallsBeforeItsDeadline(t *testing.T
 		}
 		return description, protocol.NewError(protocol.CodeInvalid, "answer without min_log_size")
 	})
-	c.startServer(func(ctx context.Context, listener net.Listener) error {
+	c.StartServer(func(ctx context.Context, listener net.Listener) error {
 		return rpc.Serve(ctx, listener, nodeClient.Identity.NewServerTLSConfig(), router)
-	}, c.openListener(node.Address))
+	}, c.OpenListener(node.Address))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()

@@ -35,21 +35,21 @@ func (c *testCluster) openPoolWithDirectory(edit func(*protocol.Directory)) *cli
 	edit(&directory)
 	state, err := json.Marshal(map[string]any{"format_version": 1, "directory": directory})
 	require.NoError(c.t, err)
-	name := filepath.Base(c.reader.Identity.PoolVerifier.Name()) + ".state.json"
+	name := filepath.Base(c.Reader.Identity.PoolVerifier.Name()) + ".state.json"
 	require.NoError(c.t, os.WriteFile(filepath.Join(c.GetProfileDirectory("reader"), name), state, 0o600))
 	return c.openPool()
 }
 
 // openPoolThroughNode returns a client whose only storage node edits each response of the first one.
 func (c *testCluster) openPoolThroughNode(edit editFunc) *client.Client {
-	address := c.startProxy(c.OpenClient(c.nodes[0].Name), edit)
+	address := c.startProxy(c.OpenClient(c.Storage[0].Name), edit)
 	return c.openPoolWithDirectory(func(directory *protocol.Directory) {
-		directory.StorageNodes = []protocol.Node{{Name: c.nodes[0].Name, Address: address}}
+		directory.StorageNodes = []protocol.Node{{Name: c.Storage[0].Name, Address: address}}
 	})
 }
 
 func (c *testCluster) recallFirstSite() {
-	request := protocol.RecallRequest{RequestID: "recall", Site: c.sites[0].Name, Reason: "backdoor"}
+	request := protocol.RecallRequest{RequestID: "recall", Site: c.Sites[0].Name, Reason: "backdoor"}
 	coordinatortest.Call(c.t, c.OperatorClient, protocol.Recall, request)
 }
 
@@ -68,9 +68,9 @@ func openPinnedView(
 
 func TestCacheCannotChooseTheModelTheBatchesOrTheRecalls(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], minPublisherCount)
+	c.publishBatches(c.Storage[0], minPublisherCount)
 	earlier, _ := c.openView(c.openPool(), client.Selection{})
-	c.publishUpload(c.nodes[0], c.newUpload(c.sites[minPublisherCount]))
+	c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[minPublisherCount]))
 	expected, _ := c.openView(c.openPool(), client.Selection{})
 	require.NotEqual(t, earlier.Model.Index, expected.Model.Index)
 	c.recallFirstSite()
@@ -106,7 +106,7 @@ func TestCacheCannotChooseTheModelTheBatchesOrTheRecalls(t *testing.T) {
 
 func TestReaderDetectsAForgedVersionOrLocationFromANode(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], 1)
+	c.publishBatches(c.Storage[0], 1)
 	_, batches := c.openView(c.openPool(), client.Selection{Kind: client.ViewPublished})
 	encodeLocation := func(rowCount int) []byte {
 		return codec.Marshal(protocol.BatchLocation{Index: batches[0].Index, RowCount: int64(rowCount)})
@@ -129,26 +129,26 @@ func TestReaderDetectsAForgedVersionOrLocationFromANode(t *testing.T) {
 
 func TestNodeThatIsCutOffHidesNoRecall(t *testing.T) {
 	c := startCluster(t, 3)
-	number := c.publishBatches(c.nodes[0], 2).Version
-	stale := c.nodes[2]
+	number := c.publishBatches(c.Storage[0], 2).Version
+	stale := c.Storage[2]
 	request := protocol.DescriptionRequest{
 		BatchSelection: protocol.BatchSelection{Version: number, Table: testSchema.Name},
 	}
 	describeBatches := func() error {
-		_, err := rpc.Call(t.Context(), c.reader, stale.Address, protocol.DescribeBatches, request)
+		_, err := rpc.Call(t.Context(), c.Reader, stale.Address, protocol.DescribeBatches, request)
 		return err
 	}
-	c.waitUntil(func(t *assert.CollectT) { require.NoError(t, describeBatches()) })
+	c.WaitUntil(func(t *assert.CollectT) { require.NoError(t, describeBatches()) })
 	// Each connection that the node opens goes to a proxy that never answers.
 	proxy, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer func() { require.NoError(t, proxy.Close()) }()
-	stale.stop()
+	stale.Stop()
 	profile, err := pki.LoadProfile(c.GetProfileDirectory(stale.Name))
 	require.NoError(t, err)
 	profile.Proxy = "http://" + proxy.Addr().String()
 	require.NoError(t, pki.SaveProfile(c.GetProfileDirectory(stale.Name), profile))
-	c.restartNode(stale)
+	stale.Restart()
 
 	// Each client prefers a random node, and has already verified the version.
 	var versions []*client.Version
@@ -158,7 +158,7 @@ func TestNodeThatIsCutOffHidesNoRecall(t *testing.T) {
 		versions = append(versions, version)
 	}
 	c.recallFirstSite()
-	c.waitUntil(func(t *assert.CollectT) { require.NoError(t, describeBatches()) })
+	c.WaitUntil(func(t *assert.CollectT) { require.NoError(t, describeBatches()) })
 	request.MinLogSize = number + 1
 	requireCode(t, protocol.CodeUnavailable, describeBatches())
 	for _, version := range versions {
@@ -174,7 +174,7 @@ func TestNodeThatIsCutOffHidesNoRecall(t *testing.T) {
 
 func TestUnsignedLaterRecallWarnsAndBlocksNoPinnedVersion(t *testing.T) {
 	c := startCluster(t, 1)
-	number := c.publishBatches(c.nodes[0], 2).Version
+	number := c.publishBatches(c.Storage[0], 2).Version
 	c.recallFirstSite()
 	pool := c.openPoolThroughNode(func(_ string, body []byte) []byte {
 		var response protocol.CheckpointResponse
@@ -186,21 +186,21 @@ func TestUnsignedLaterRecallWarnsAndBlocksNoPinnedVersion(t *testing.T) {
 		}
 		return body
 	})
-	c.waitUntil(func(collect *assert.CollectT) {
+	c.WaitUntil(func(collect *assert.CollectT) {
 		view, err := openPinnedView(t.Context(), pool, number, client.ViewPublished)
 		require.NoError(collect, err)
-		require.Equal(collect, []string{`1 of these batches are recalled: ["` + c.sites[0].Name + `: backdoor"]`},
+		require.Equal(collect, []string{`1 of these batches are recalled: ["` + c.Sites[0].Name + `: backdoor"]`},
 			view.ListWarnings())
 	})
 }
 
 func TestReaderIsToldThatAFailingFitLeavesAnOutdatedModel(t *testing.T) {
 	c := startClusterWithSites(t, 1, 10)
-	c.publishBatches(c.nodes[0], 9)
+	c.publishBatches(c.Storage[0], 9)
 	c.waitForModel(9)
-	c.nodes[0].fitMemoryLimit = 1 << 20
-	c.restartNode(c.nodes[0])
-	c.publishUpload(c.nodes[0], c.newUpload(c.sites[9]))
+	c.Storage[0].Options.FitMemoryLimit = 1 << 20
+	c.Storage[0].Restart()
+	c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[9]))
 	version, pendingTables, err := c.openPool().WaitForLatest(t.Context(), []string{testSchema.Name})
 	require.NoError(t, err)
 	require.True(t, slices.Contains(pendingTables, testSchema.Name))

@@ -39,10 +39,10 @@ func (c *testCluster) openView(pool *client.Client, selection client.Selection) 
 
 func TestReaderCacheAndNodeRenderAlikeAndTheReaderNeedsOnlyTheModel(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], minPublisherCount)
+	c.publishBatches(c.Storage[0], minPublisherCount)
 	c.JoinMember("cache", protocol.RoleCache)
 	cacheAddress, _ := c.startCache(1 << 20)
-	cacheClient := rpc.NewCacheClient(c.reader.Identity)
+	cacheClient := rpc.NewCacheClient(c.Reader.Identity)
 	defer cacheClient.Close()
 	pool := c.openPool()
 	view, batches := c.openView(pool, client.Selection{})
@@ -53,7 +53,7 @@ func TestReaderCacheAndNodeRenderAlikeAndTheReaderNeedsOnlyTheModel(t *testing.T
 	}
 	var expected [][]byte
 	for _, batch := range batches {
-		fromNode, err := downloadPath(t.Context(), c.reader, c.nodes[0].Address, getPath(batch), "")
+		fromNode, err := downloadPath(t.Context(), c.Reader, c.Storage[0].Address, getPath(batch), "")
 		require.NoError(t, err)
 		fromCache, err := downloadPath(t.Context(), cacheClient, cacheAddress, getPath(batch), "")
 		require.NoError(t, err)
@@ -63,7 +63,7 @@ func TestReaderCacheAndNodeRenderAlikeAndTheReaderNeedsOnlyTheModel(t *testing.T
 	_, err := view.ReadBatch(t.Context(), batches[0], nil)
 	require.NoError(t, err)
 
-	c.nodes[0].stop()
+	c.Storage[0].Stop()
 	var buffer []byte
 	for index, batch := range batches {
 		buffer, err = view.ReadBatch(t.Context(), batch, buffer)
@@ -87,15 +87,15 @@ func TestLatestIncludesEveryAcceptedBatchAtEveryNode(t *testing.T) {
 	c := startCluster(t, 3)
 	pool := c.openPool()
 	for index := range 12 {
-		release := c.publishUpload(c.nodes[0], c.newUpload(c.sites[0]))
+		release := c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[0]))
 		response, err := rpc.RetryTransient(
 			t.Context(),
 			func(ctx context.Context) (protocol.CheckpointResponse, error) {
-				return rpc.Call(ctx, c.reader, c.nodes[index%3].Address, protocol.GetLatest, protocol.LatestRequest{})
+				return rpc.Call(ctx, c.Reader, c.Storage[index%3].Address, protocol.GetLatest, protocol.LatestRequest{})
 			},
 		)
 		require.NoError(t, err)
-		tree, err := poollog.OpenCheckpoint(response.Note, c.reader.Identity.PoolVerifier)
+		tree, err := poollog.OpenCheckpoint(response.Note, c.Reader.Identity.PoolVerifier)
 		require.NoError(t, err)
 		require.Equal(t, release.Version, tree.N)
 	}
@@ -117,12 +117,12 @@ func TestLatestIncludesEveryAcceptedBatchAtEveryNode(t *testing.T) {
 
 func TestListingSkipsLongGapsAndErrorsHaveNames(t *testing.T) {
 	c := startCluster(t, 1)
-	first := c.publishUpload(c.nodes[0], c.newUpload(c.sites[1]))
+	first := c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[1]))
 	for range protocol.PageSize + 2 {
-		c.publishUpload(c.nodes[0], c.newUpload(c.sites[0]))
+		c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[0]))
 	}
-	last := c.publishUpload(c.nodes[0], c.newUpload(c.sites[1]))
-	recall := protocol.RecallRequest{RequestID: "recall", Site: c.sites[0].Name, Reason: "test"}
+	last := c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[1]))
+	recall := protocol.RecallRequest{RequestID: "recall", Site: c.Sites[0].Name, Reason: "test"}
 	coordinatortest.Call(t, c.OperatorClient, protocol.Recall, recall)
 	pool := c.openPool()
 	view, batches := c.openView(pool, client.Selection{Kind: client.ViewPublished})

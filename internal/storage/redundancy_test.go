@@ -17,7 +17,7 @@ import (
 
 // corruptSegments changes every byte of the node's shards, and leaves the index intact.
 func corruptSegments(t *testing.T, node *testNode) {
-	paths, err := filepath.Glob(filepath.Join(node.dataDirectory, "shards", "*.segment"))
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "shards", "*.segment"))
 	require.NoError(t, err)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
@@ -34,14 +34,14 @@ func corruptSegments(t *testing.T, node *testNode) {
 
 func TestFullNodeRepairsACorruptShard(t *testing.T) {
 	c := startCluster(t, 5)
-	c.publishBatches(c.nodes[0], 2)
-	c.waitForFullRedundancy(c.nodes...)
-	full := c.nodes[4]
-	full.diskCapacity = filestore.ReservedSpace
-	full.stop()
+	c.publishBatches(c.Storage[0], 2)
+	c.waitForFullRedundancy(c.Storage...)
+	full := c.Storage[4]
+	full.Options.DiskCapacity = filestore.ReservedSpace
+	full.Stop()
 	corruptSegments(t, full)
-	c.restartNode(full)
-	c.waitUntil(func(t *assert.CollectT) {
+	full.Restart()
+	c.WaitUntil(func(t *assert.CollectT) {
 		status := c.getStatus(t, full)
 		require.False(t, status.IsWritable)
 		require.Positive(t, status.RepairedShardCount)
@@ -51,21 +51,21 @@ func TestFullNodeRepairsACorruptShard(t *testing.T) {
 
 func TestNodesAreHealthyAfterTheRecallOfALostDegradedBatch(t *testing.T) {
 	c := startCluster(t, 5)
-	c.waitForFullRedundancy(c.nodes...)
-	c.nodes[3].stop()
-	c.nodes[4].stop()
-	release := c.publishBatches(c.nodes[0], 1)
+	c.waitForFullRedundancy(c.Storage...)
+	c.Storage[3].Stop()
+	c.Storage[4].Stop()
+	release := c.publishBatches(c.Storage[0], 1)
 	require.Equal(t, 1, c.findLayout(release).DataShardCount)
-	for _, node := range c.nodes[:3] {
-		node.stop()
-		require.NoError(t, os.RemoveAll(node.dataDirectory))
+	for _, node := range c.Storage[:3] {
+		node.Stop()
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
 	}
-	for _, node := range c.nodes {
-		c.restartNode(node)
+	for _, node := range c.Storage {
+		node.Restart()
 	}
 	// A node first waits a minute for the file to be re-encoded.
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		for _, node := range c.nodes {
+		for _, node := range c.Storage {
 			require.Len(t, c.getStatus(t, node).LostBatches, 1)
 		}
 	}, 5*time.Minute, time.Second)
@@ -76,50 +76,50 @@ func TestNodesAreHealthyAfterTheRecallOfALostDegradedBatch(t *testing.T) {
 		Reason:    "lost",
 	}
 	coordinatortest.Call(t, c.OperatorClient, protocol.Recall, recall)
-	c.waitForFullRedundancy(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
 
 	// The lost file keeps its layout, in which an added node has no shard.
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{c.startNewNode().Node}})
-	c.waitForFullRedundancy(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
 }
 
 func TestRestartedNodeRemembersACorruptShard(t *testing.T) {
 	c := startCluster(t, 3)
-	release := c.publishBatches(c.nodes[0], 1)
-	c.waitForFullRedundancy(c.nodes...)
+	release := c.publishBatches(c.Storage[0], 1)
+	c.waitForFullRedundancy(c.Storage...)
 	// Without the ledger there is no scrub, and without the other nodes no repair.
-	node := c.nodes[0]
+	node := c.Storage[0]
 	c.StopCoordinator(0)
-	c.nodes[1].stop()
-	c.nodes[2].stop()
+	c.Storage[1].Stop()
+	c.Storage[2].Stop()
 	corruptSegments(t, node)
-	require.Error(t, c.downloadFile(c.reader, node.Address, release.FileDigest, ""))
+	require.Error(t, c.downloadFile(c.Reader, node.Address, release.FileDigest, ""))
 	expected := c.getStatus(t, node).MissingShardCount
 	require.Positive(t, expected)
 
-	c.restartNode(node)
+	node.Restart()
 	require.Equal(t, expected, c.getStatus(t, node).MissingShardCount)
 	c.RestartCoordinator(0)
-	c.restartNode(c.nodes[1])
-	c.restartNode(c.nodes[2])
-	c.waitForFullRedundancy(c.nodes...)
+	c.Storage[1].Restart()
+	c.Storage[2].Restart()
+	c.waitForFullRedundancy(c.Storage...)
 }
 
 func TestOutageOfTheLedgerOnlyDelaysTheReencodingThatFreesSpace(t *testing.T) {
 	c := startCluster(t, 5)
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{c.startNewNode().Node}})
-	c.waitForFullRedundancy(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
 	c.StopCoordinator(0)
-	for _, node := range c.nodes {
-		c.waitUntil(func(t *assert.CollectT) { require.True(t, c.getStatus(t, node).IsLagging) })
+	for _, node := range c.Storage {
+		c.WaitUntil(func(t *assert.CollectT) { require.True(t, c.getStatus(t, node).IsLagging) })
 	}
-	c.nodes[0].diskCapacity = 200 << 20
-	c.restartNode(c.nodes[0])
+	c.Storage[0].Options.DiskCapacity = 200 << 20
+	c.Storage[0].Restart()
 	// Each node makes several passes in which no node is responsible for any file.
-	time.Sleep(5 * time.Second)
+	c.waitForBackgroundPasses()
 
 	c.RestartCoordinator(0)
-	c.waitUntil(func(t *assert.CollectT) {
+	c.WaitUntil(func(t *assert.CollectT) {
 		for _, layout := range c.listLayouts() {
 			require.Equal(t, 3, layout.DataShardCount)
 		}

@@ -11,10 +11,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
@@ -58,14 +56,14 @@ func TestMigrationFinishesDespiteOneRefusedLink(t *testing.T) {
 	c := startCluster(t, 1)
 	// With 39 files, each of three nodes is responsible for some.
 	for range 6 {
-		c.publishBatches(c.nodes[0], 6)
+		c.publishBatches(c.Storage[0], 6)
 	}
 	blocked, connected := c.startNewNode(), c.startNewNode()
-	blocked.stop()
-	c.blockConnections(blocked.Name, c.nodes[0])
-	c.restartNode(blocked)
+	blocked.Stop()
+	c.blockConnections(blocked.Name, c.Storage[0])
+	blocked.Restart()
 	change := protocol.StorageChange{Add: []protocol.Node{blocked.Node, connected.Node}}
-	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	c.startChange(change)
 
-	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	c.waitForMigration()
 }

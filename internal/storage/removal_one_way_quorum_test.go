@@ -14,19 +14,19 @@ import (
 // Only the last two nodes would keep a write quorum. The firewall that blocks their peers may block the sites too.
 func TestRemovalDoesNotRelyOnWritersThatMostNodesCannotDial(t *testing.T) {
 	c := startCluster(t, 5)
-	for _, node := range c.nodes[:3] {
-		node.stop()
-		c.blockConnections(node.Name, c.nodes[3:]...)
-		c.restartNode(node)
+	for _, node := range c.Storage[:3] {
+		node.Stop()
+		c.blockConnections(node.Name, c.Storage[3:]...)
+		node.Restart()
 	}
-	c.waitUntil(func(t *assert.CollectT) {
+	c.WaitUntil(func(t *assert.CollectT) {
 		for index, expectedCount := range []int{2, 2, 2, 0, 0} {
-			require.Len(t, c.getStatus(t, c.nodes[index]).UnwritableNodes, expectedCount)
+			require.Len(t, c.getStatus(t, c.Storage[index]).UnwritableNodes, expectedCount)
 		}
 	})
-	c.publishBatches(c.nodes[0], 1)
+	c.publishBatches(c.Storage[0], 1)
 
-	change := protocol.StorageChange{Remove: []string{c.nodes[0].Name}}
+	change := protocol.StorageChange{Remove: []string{c.Storage[0].Name}}
 	_, err := rpc.CallLeader(t.Context(), c.OperatorClient, protocol.ChangeStorageNodes, change)
 	knownissue.ExpectFailure(t, func(t require.TestingT) { requireCode(t, protocol.CodeConflict, err) })
 }

@@ -14,9 +14,9 @@ import (
 
 func TestNodeThatMissedANewSigningKeyGivesNoFinalRefusal(t *testing.T) {
 	c := startCluster(t, 1)
-	node, site := c.nodes[0], *c.sites[0]
-	c.publishUpload(node, c.newUpload(&site))
-	node.stop()
+	node, site := c.Storage[0], *c.Sites[0]
+	c.publishUpload(node, c.NewUpload(&site))
+	node.Stop()
 
 	invitation := c.OperatorClient.Identity.NewInvitation(site.Client.Identity.Peer, c.OperatorClient.GetCoordinators())
 	invitation.IsRenewal, invitation.ReplacesKey = true, true
@@ -26,8 +26,8 @@ func TestNodeThatMissedANewSigningKeyGivesNoFinalRefusal(t *testing.T) {
 	require.NoError(t, rpc.JoinAlliance(t.Context(), c.GetProfileDirectory("rebuilt"), invitation, publicKey))
 	site.Client, site.SigningKey = c.OpenClient("rebuilt"), signingKey
 	c.StopCoordinator(0)
-	c.restartNode(node)
+	node.Restart()
 
-	_, err = c.sendUploadOnce(node, c.newUpload(&site))
+	_, err = c.NewUpload(&site).SendOnce(c.t.Context(), node.Address)
 	requireCode(t, protocol.CodeUnavailable, err)
 }

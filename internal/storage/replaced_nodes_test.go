@@ -15,12 +15,12 @@ import (
 // A reader that waited for a timer would take over two seconds. The median ignores a stall of the test's host.
 func TestReaderFindsReplacedStorageNodesWithinTwoSeconds(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], 1)
+	c.publishBatches(c.Storage[0], 1)
 	require.NoError(t, client.SaveAddresses(t.Context(), c.GetProfileDirectory("reader")))
 	added := c.startNewNode()
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
-	c.changeNodes(protocol.StorageChange{Remove: []string{c.nodes[0].Name}})
-	c.nodes[0].stop()
+	c.changeNodes(protocol.StorageChange{Remove: []string{c.Storage[0].Name}})
+	c.Storage[0].Stop()
 
 	durations := make([]time.Duration, 5)
 	for index := range durations {

@@ -30,7 +30,7 @@ func TestCacheServesNoPageOfAnEarlierPoolID(t *testing.T) {
 	c := startCluster(t, 1)
 	c.JoinMember("cache", protocol.RoleCache)
 	cacheAddress, _ := c.startCache(1 << 20)
-	cacheClient := rpc.NewCacheClient(c.reader.Identity)
+	cacheClient := rpc.NewCacheClient(c.Reader.Identity)
 	defer cacheClient.Close()
 	getLeaves := func(caller *rpc.Client, address string) []string {
 		leaves, err := rpc.RetryTransient(t.Context(), func(ctx context.Context) ([]string, error) {
@@ -42,20 +42,20 @@ func TestCacheServesNoPageOfAnEarlierPoolID(t *testing.T) {
 	}
 	backup := new(bytes.Buffer)
 	require.NoError(t, coordinator.DownloadBackup(t.Context(), c.OperatorClient, backup))
-	c.publishBatches(c.nodes[0], 1)
+	c.publishBatches(c.Storage[0], 1)
 	lostLeaves := getLeaves(cacheClient, cacheAddress)
 
 	c.StopCoordinator(0)
-	c.nodes[0].stop()
+	c.Storage[0].Stop()
 	directory := c.GetProfileDirectory(c.Coordinators[0].Name)
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, pki.DataDirectory)))
 	require.NoError(t, coordinator.RestoreLedger(t.Context(), directory, backup))
 	c.RestartCoordinator(0)
 	coordinatortest.Call(t, c.OperatorClient, protocol.Resume, protocol.ResumeRequest{AllowsNewPoolID: true})
-	expected := getLeaves(c.reader, c.Coordinators[0].Address)
+	expected := getLeaves(c.Reader, c.Coordinators[0].Address)
 	require.NotEqual(t, lostLeaves, expected)
-	require.NoError(t, os.RemoveAll(c.nodes[0].dataDirectory))
-	c.restartNode(c.nodes[0])
+	require.NoError(t, os.RemoveAll(c.Storage[0].DataDirectory))
+	c.Storage[0].Restart()
 
 	// The cache must refresh its directory to admit this member.
 	laterClient := rpc.NewCacheClient(c.JoinMember("later", protocol.RoleReader).Identity)

@@ -2,7 +2,6 @@ package storage_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,11 +14,11 @@ import (
 
 func TestRejectedBatchIsCollected(t *testing.T) {
 	c := startCluster(t, 1)
-	c.stopValidators()
-	c.StartValidators(c.sites, func(*coordinatortest.Site, protocol.Assignment) bool { return false })
-	release := c.publishUpload(c.nodes[0], c.newUpload(c.sites[0]))
+	c.StopValidators()
+	c.StartValidators(c.Sites, func(*coordinatortest.Site, protocol.Assignment) bool { return false })
+	release := c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[0]))
 	require.Equal(t, protocol.StateRejected, release.State)
-	time.Sleep(3 * time.Second) // The node's collection delay is one second.
+	c.waitForBackgroundPasses()
 
 	layout := c.findLayout(release)
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, layout.FileSize) })
@@ -29,22 +28,22 @@ func TestRejectedBatchIsCollected(t *testing.T) {
 func TestOneSiteWithinTheDefaultQuotaCannotFillTheStorage(t *testing.T) {
 	const reservedSpace, freeSpace = 256 << 20, 1 << 20
 	c := startCluster(t, 1)
-	node := c.nodes[0]
-	node.diskCapacity = reservedSpace + c.getStatus(t, node).StoredBytes + freeSpace
-	c.restartNode(node)
-	c.rowCount = 50_000
+	node := c.Storage[0]
+	node.Options.DiskCapacity = reservedSpace + c.getStatus(t, node).StoredBytes + freeSpace
+	node.Restart()
+	c.RowCount = 50_000
 	c.publishBatches(node, 1)
-	c.waitUntil(func(t *assert.CollectT) {
-		_, err := c.sendUploadOnce(node, c.newUpload(c.sites[0]))
+	c.WaitUntil(func(t *assert.CollectT) {
+		_, err := c.NewUpload(c.Sites[0]).SendOnce(c.t.Context(), node.Address)
 		require.Contains(t, []protocol.Code{protocol.CodeStorageFull, protocol.CodeOverQuota}, protocol.GetCode(err))
 	})
 
 	for index, hasProblem := range []bool{true, false} {
 		problem, err := rpc.Call(
-			t.Context(), c.sites[index].Client, node.Address, protocol.GetWriteProblem, protocol.Empty{})
+			t.Context(), c.Sites[index].Client, node.Address, protocol.GetWriteProblem, protocol.Empty{})
 		require.NoError(t, err)
 		require.Equal(t, hasProblem, problem != "", problem)
 	}
-	_, err := c.sendUpload(node, c.newUpload(c.sites[1]))
+	_, err := c.NewUpload(c.Sites[1]).Send(c.t.Context(), node.Address)
 	require.NoError(t, err)
 }

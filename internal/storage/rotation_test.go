@@ -18,17 +18,17 @@ import (
 
 func TestNodesWithoutAPoolKeyServePinnedVersionsWithoutCoordinators(t *testing.T) {
 	c := startCluster(t, 3)
-	early := c.publishBatches(c.nodes[0], 2)
+	early := c.publishBatches(c.Storage[0], 2)
 	require.NoError(t, c.OperatorClient.RotateKeys(t.Context()))
-	c.waitUntil(func(collect *assert.CollectT) {
+	c.WaitUntil(func(collect *assert.CollectT) {
 		outdated := coordinatortest.Call(t, c.OperatorClient, protocol.GetKeyStatus, protocol.Empty{}).
 			ListOutdatedMembers()
-		for _, node := range c.nodes {
+		for _, node := range c.Storage {
 			require.NotContains(collect, outdated, node.Name)
 		}
 	})
 	require.NoError(t, c.OperatorClient.RetireKeys(t.Context(), true))
-	late := c.publishBatches(c.nodes[0], 2)
+	late := c.publishBatches(c.Storage[0], 2)
 	pool, err := client.Open(c.GetProfileDirectory("reader"))
 	require.NoError(t, err)
 	defer pool.Close()
@@ -44,27 +44,27 @@ func TestNodesWithoutAPoolKeyServePinnedVersionsWithoutCoordinators(t *testing.T
 		require.NoError(t, err)
 		require.Equal(t, version, tree.N)
 	}
-	c.waitUntil(func(t *assert.CollectT) { requireVersion(t, c.nodes[1], late.Version) })
+	c.WaitUntil(func(t *assert.CollectT) { requireVersion(t, c.Storage[1], late.Version) })
 
 	c.StopCoordinator(0)
-	c.nodes[0].stop()
-	require.NoError(t, os.RemoveAll(filepath.Join(c.nodes[0].dataDirectory, "catalog")))
-	for _, node := range c.nodes {
-		c.restartNode(node)
+	c.Storage[0].Stop()
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Storage[0].DataDirectory, "catalog")))
+	for _, node := range c.Storage {
+		node.Restart()
 		identity, err := pki.LoadIdentity(c.GetProfileDirectory(node.Name))
 		require.NoError(t, err)
 		require.False(t, identity.GetExchangeKey().CanSign())
 	}
-	for _, node := range c.nodes {
+	for _, node := range c.Storage {
 		for _, version := range []int64{0, early.Version, late.Version} {
-			c.waitUntil(func(t *assert.CollectT) { requireVersion(t, node, version) })
+			c.WaitUntil(func(t *assert.CollectT) { requireVersion(t, node, version) })
 		}
 	}
 	// The stored checkpoint stays usable at the next introduction, although only the previous key signed it.
 	next, err := c.OperatorClient.Identity.CreateGeneration()
 	require.NoError(t, err)
 	require.NoError(t, c.OperatorClient.Identity.AppendKeyChanges([]protocol.KeyChange{next.Introduction}))
-	for _, node := range c.nodes {
+	for _, node := range c.Storage {
 		require.NoError(t, c.OperatorClient.ExchangeKeyHistory(t.Context(), node.Address))
 	}
 	pinned, err := pool.OpenVersion(t.Context(), early.Version)

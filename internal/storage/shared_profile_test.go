@@ -15,7 +15,7 @@ import (
 // See journal/bugs/readers/shared-profile-blocks-pinned-reads.md.
 func TestPinnedVersionNeedsNoNodeWithAnotherClientsVersion(t *testing.T) {
 	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], 1)
+	c.publishBatches(c.Storage[0], 1)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var isStale atomic.Bool
@@ -31,7 +31,7 @@ func TestPinnedVersionNeedsNoNodeWithAnotherClientsVersion(t *testing.T) {
 	})
 	_, err := pool.OpenVersion(ctx, 1)
 	require.NoError(t, err)
-	c.publishUpload(c.nodes[0], c.newUpload(c.sites[1]))
+	c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[1]))
 	isStale.Store(true)
 	_, err = pool.OpenVersion(ctx, 1)
 	require.NoError(t, err)

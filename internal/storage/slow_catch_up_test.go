@@ -34,8 +34,8 @@ func (c *testCluster) commitLargeRefusal() {
 // See journal/bugs/storage/storage-catch-up-over-a-slow-link.md.
 func TestStorageNodeCatchesUpOverASlowLink(t *testing.T) {
 	c := startCluster(t, 3)
-	c.waitForFullRedundancy(c.nodes...)
-	slow := c.nodes[2]
+	c.waitForFullRedundancy(c.Storage...)
+	slow := c.Storage[2]
 	network := netfault.NewNetwork()
 	t.Cleanup(network.Close)
 	for _, member := range slices.Concat(c.Coordinators, c.StorageNodes) {
@@ -46,14 +46,14 @@ func TestStorageNodeCatchesUpOverASlowLink(t *testing.T) {
 	require.NoError(t, err)
 	profile.Proxy, err = network.StartProxy(netfault.NewHost(netfault.Link{MbitS: 1}))
 	require.NoError(t, err)
-	slow.stop()
+	slow.Stop()
 	require.NoError(t, pki.SaveProfile(directory, profile))
-	c.restartNode(slow)
+	slow.Restart()
 	c.waitForFullRedundancy(slow)
 
-	slow.stop()
+	slow.Stop()
 	c.commitLargeRefusal()
-	c.restartNode(slow)
+	slow.Restart()
 	client := c.OpenClient(c.Coordinators[0].Name)
 	isCaughtUp := func() bool {
 		status, err := rpc.Call(t.Context(), client, slow.Address, protocol.GetStorageStatus, protocol.Empty{})

@@ -15,12 +15,12 @@ import (
 
 func TestRepairFinishesOnALinkThatIsTooSlowForTheShardTimeout(t *testing.T) {
 	c := startCluster(t, 3)
-	c.rowCount = 100_000
+	c.RowCount = 100_000
 	for range 3 {
-		c.publishBatches(c.nodes[0], 4)
+		c.publishBatches(c.Storage[0], 4)
 	}
-	c.waitForFullRedundancy(c.nodes...)
-	slow := c.nodes[2]
+	c.waitForFullRedundancy(c.Storage...)
+	slow := c.Storage[2]
 	storedBytes := c.getStatus(t, slow).StoredBytes
 
 	// All shards together take 1.2 times the timeout.
@@ -35,13 +35,13 @@ func TestRepairFinishesOnALinkThatIsTooSlowForTheShardTimeout(t *testing.T) {
 	require.NoError(t, err)
 	profile.Proxy, err = network.StartProxy(netfault.NewHost(link))
 	require.NoError(t, err)
-	slow.stop()
+	slow.Stop()
 	require.NoError(t, pki.SaveProfile(directory, profile))
-	require.NoError(t, os.RemoveAll(slow.dataDirectory))
-	c.restartNode(slow)
+	require.NoError(t, os.RemoveAll(slow.DataDirectory))
+	slow.Restart()
 
-	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, storedBytes, c.getStatus(t, slow).StoredBytes) })
-	c.nodes[0].stop()
-	c.nodes[1].stop()
+	c.WaitUntil(func(t *assert.CollectT) { require.Equal(t, storedBytes, c.getStatus(t, slow).StoredBytes) })
+	c.Storage[0].Stop()
+	c.Storage[1].Stop()
 	c.requireAllFiles(slow)
 }

@@ -35,13 +35,13 @@ func (i blockingInspector) Inspect(*batch.Batch) check.Statistics {
 // A site hedges an upload as soon as the reports end.
 func TestSlowNodeStopsReportingProgressWhileItsPeersAreIdle(t *testing.T) {
 	c := startCluster(t, 3)
-	slow := c.nodes[0]
+	slow := c.Storage[0]
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	waiting := c.newUpload(c.sites[0])
-	slow.server.ReplaceInspector(waiting.Manifest, blockingInspector{ctx: ctx})
+	waiting := c.NewUpload(c.Sites[0])
+	slow.Server.ReplaceInspector(waiting.Manifest, blockingInspector{ctx: ctx})
 
 	// registrationCount is that of the other uploads since the last report.
 	var reportCount, registrationCount atomic.Int64
@@ -54,17 +54,17 @@ func TestSlowNodeStopsReportingProgressWhileItsPeersAreIdle(t *testing.T) {
 	}}
 	background.Go(func() {
 		header := http.Header{
-			protocol.ManifestHeader: {rpc.EncodeHeader(protocol.Sign(waiting.site.SigningKey, waiting.Manifest))},
+			protocol.ManifestHeader: {rpc.EncodeHeader(protocol.Sign(waiting.Publisher.SigningKey, waiting.Manifest))},
 		}
-		response, err := waiting.site.Client.Send(httptrace.WithClientTrace(ctx, trace), http.MethodPost, slow.Address,
-			protocol.UploadRoute.Path, header, bytes.NewReader(waiting.content))
+		response, err := waiting.Publisher.Client.Send(httptrace.WithClientTrace(ctx, trace), http.MethodPost, slow.Address,
+			protocol.UploadRoute.Path, header, bytes.NewReader(waiting.Content))
 		if !assert.ErrorIs(t, ctx.Err(), context.Canceled, "the upload ended early: %v", err) && err == nil {
 			assert.NoError(t, response.Body.Close())
 		}
 	})
 	for deadline := time.Now().Add(waitTimeout); registrationCount.Load() < 10; time.Sleep(2 * waitInterval) {
 		require.True(t, time.Now().Before(deadline), "the node still reports progress, %d times", reportCount.Load())
-		_, err := c.sendUpload(slow, c.newUpload(c.sites[1+c.uploadCount%2]))
+		_, err := c.NewUpload(c.Sites[1+registrationCount.Load()%2]).Send(c.t.Context(), slow.Address)
 		require.NoError(t, err)
 		registrationCount.Add(1)
 	}

@@ -14,10 +14,10 @@ import (
 // Opening a named pipe without a reader blocks, as any write to a stalled disk does.
 func TestStalledDiskIsReportedWithoutAShardWrite(t *testing.T) {
 	c := startCluster(t, 3)
-	c.waitForFullRedundancy(c.nodes...)
-	stalled := c.nodes[1]
-	pipePath := filepath.Join(stalled.dataDirectory, "pipe")
-	probePath := filepath.Join(stalled.dataDirectory, "shards", "stall-probe")
+	c.waitForFullRedundancy(c.Storage...)
+	stalled := c.Storage[1]
+	pipePath := filepath.Join(stalled.DataDirectory, "pipe")
+	probePath := filepath.Join(stalled.DataDirectory, "shards", "stall-probe")
 	require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
 	require.NoError(t, os.Rename(pipePath, probePath))
 	resumeDisk := sync.OnceFunc(func() {
@@ -29,11 +29,11 @@ func TestStalledDiskIsReportedWithoutAShardWrite(t *testing.T) {
 	defer resumeDisk()
 
 	// A node that its peers find unwritable is responsible for no fit.
-	c.waitUntil(func(t *assert.CollectT) {
+	c.WaitUntil(func(t *assert.CollectT) {
 		require.False(t, c.getStatus(t, stalled).IsWritable)
-		require.Contains(t, c.getStatus(t, c.nodes[0]).UnwritableNodes, stalled.Name)
+		require.Contains(t, c.getStatus(t, c.Storage[0]).UnwritableNodes, stalled.Name)
 	})
 	c.requireAllFiles(stalled)
 	resumeDisk()
-	c.waitUntil(func(t *assert.CollectT) { require.True(t, c.getStatus(t, stalled).IsWritable) })
+	c.WaitUntil(func(t *assert.CollectT) { require.True(t, c.getStatus(t, stalled).IsWritable) })
 }

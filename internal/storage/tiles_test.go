@@ -26,7 +26,7 @@ import (
 // sealedCluster has accepted releases whose records of every kind are in tiles.
 type sealedCluster struct {
 	*testCluster
-	uploads  []*upload
+	uploads  []*coordinatortest.Upload
 	releases []protocol.Release
 	// oldBackup predates every release and every seal.
 	oldBackup bytes.Buffer
@@ -45,11 +45,11 @@ func startSealedCluster(t *testing.T, nodeCount int) *sealedCluster {
 func (c *sealedCluster) publishAndSeal() {
 	firstIndex := len(c.releases)
 	for index := range 10 {
-		c.uploads = append(c.uploads, c.newUpload(c.sites[index%3]))
-		c.releases = append(c.releases, c.publishUpload(c.nodes[0], c.uploads[firstIndex+index]))
+		c.uploads = append(c.uploads, c.NewUpload(c.Sites[index%3]))
+		c.releases = append(c.releases, c.publishUpload(c.Storage[0], c.uploads[firstIndex+index]))
 	}
 	sealedRelease := c.releases[firstIndex+3]
-	c.waitUntil(func(t *assert.CollectT) {
+	c.WaitUntil(func(t *assert.CollectT) {
 		ends := map[protocol.TileKind]uint64{}
 		for _, descriptor := range c.listTiles() {
 			ends[descriptor.Kind] = descriptor.End
@@ -63,8 +63,8 @@ func (c *sealedCluster) publishAndSeal() {
 }
 
 func (c *sealedCluster) countEvents() uint64 {
-	signed := coordinatortest.Call(c.t, c.auditor, protocol.GetTrailHead, protocol.Empty{})
-	head, err := audit.OpenHead(signed, c.auditor.Identity.PoolVerifier)
+	signed := coordinatortest.Call(c.t, c.Auditor, protocol.GetTrailHead, protocol.Empty{})
+	head, err := audit.OpenHead(signed, c.Auditor.Identity.PoolVerifier)
 	require.NoError(c.t, err)
 	return head.EventCount
 }
@@ -80,7 +80,7 @@ func (c *sealedCluster) requireHistory() {
 	c.t.Helper()
 	c.RestartCoordinator(0)
 	for index, expected := range c.releases {
-		site := c.uploads[index].site.Client
+		site := c.uploads[index].Publisher.Client
 		actual := coordinatortest.Call(
 			c.t,
 			site,
@@ -95,32 +95,32 @@ func (c *sealedCluster) requireHistory() {
 		)
 	}
 	var export bytes.Buffer
-	_, err := audit.Export(c.t.Context(), c.auditor, &export)
+	_, err := audit.Export(c.t.Context(), c.Auditor, &export)
 	require.NoError(c.t, err)
-	_, err = audit.Verify(&export, c.auditor.Identity.PoolVerifier, nil)
+	_, err = audit.Verify(&export, c.Auditor.Identity.PoolVerifier, nil)
 	require.NoError(c.t, err)
 }
 
 // requireCatalog compares the pool log of node with the coordinator's.
 func (c *sealedCluster) requireCatalog(node *testNode) {
 	request := protocol.PageRequest{Version: c.releases[len(c.releases)-1].Version}
-	expected := coordinatortest.Call(c.t, c.reader, protocol.GetPage, request)
+	expected := coordinatortest.Call(c.t, c.Reader, protocol.GetPage, request)
 	require.Len(c.t, expected.Leaves, int(request.Version))
-	c.waitUntil(func(t *assert.CollectT) {
-		actual, err := rpc.Call(c.t.Context(), c.reader, node.Address, protocol.GetPage, request)
+	c.WaitUntil(func(t *assert.CollectT) {
+		actual, err := rpc.Call(c.t.Context(), c.Reader, node.Address, protocol.GetPage, request)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	})
 }
 
 // deleteData restarts nodes at once, each without the named part of its data directory.
-func (c *sealedCluster) deleteData(part string, nodes ...*testNode) {
+func (c *testCluster) deleteData(part string, nodes ...*testNode) {
 	for _, node := range nodes {
-		node.stop()
-		require.NoError(c.t, os.RemoveAll(filepath.Join(node.dataDirectory, part)))
+		node.Stop()
+		require.NoError(c.t, os.RemoveAll(filepath.Join(node.DataDirectory, part)))
 	}
 	for _, node := range nodes {
-		c.restartNode(node)
+		node.Restart()
 	}
 }
 
@@ -128,7 +128,7 @@ func (c *sealedCluster) deleteData(part string, nodes ...*testNode) {
 func (c *sealedCluster) restoreLedger(backup io.Reader, lostParts ...string) {
 	c.StopCoordinator(0)
 	for _, part := range lostParts {
-		c.deleteData(part, c.nodes...)
+		c.deleteData(part, c.Storage...)
 	}
 	directory := c.GetProfileDirectory(c.Coordinators[0].Name)
 	require.NoError(c.t, os.RemoveAll(filepath.Join(directory, pki.DataDirectory)))
@@ -146,9 +146,9 @@ func (c *sealedCluster) restoreLedger(backup io.Reader, lostParts ...string) {
 	if needsNewPoolID {
 		verifier, err := pki.NewPoolVerifier(poolKey)
 		require.NoError(c.t, err)
-		c.auditor.Identity.PoolVerifier = verifier
+		c.Auditor.Identity.PoolVerifier = verifier
 	}
-	for _, site := range c.sites {
+	for _, site := range c.Sites {
 		account := coordinatortest.Call(c.t, site.Client, protocol.GetAccount, protocol.Empty{})
 		coordinatortest.Call(
 			c.t,
@@ -161,28 +161,28 @@ func (c *sealedCluster) restoreLedger(backup io.Reader, lostParts ...string) {
 
 func TestSealedReleaseKeepsItsOutcome(t *testing.T) {
 	c := startSealedCluster(t, 3)
-	repeated, err := c.sendUpload(c.nodes[1], c.uploads[0])
+	repeated, err := c.uploads[0].Send(c.t.Context(), c.Storage[1].Address)
 	require.NoError(t, err)
 	require.Equal(t, c.releases[0], repeated)
 
-	reusedID := c.newUpload(c.sites[0])
+	reusedID := c.NewUpload(c.Sites[0])
 	reusedID.ReleaseID = c.uploads[0].ReleaseID
 	renamed := *c.uploads[0]
 	renamed.ReleaseID = "renamed"
-	for _, conflicting := range []*upload{reusedID, &renamed} {
-		_, err = c.sendUpload(c.nodes[1], conflicting)
+	for _, conflicting := range []*coordinatortest.Upload{reusedID, &renamed} {
+		_, err = conflicting.Send(c.t.Context(), c.Storage[1].Address)
 		requireCode(t, protocol.CodeConflict, err)
 	}
 	coordinatortest.Call(t, c.OperatorClient, protocol.Recall, protocol.RecallRequest{
-		RequestID: "recall", Site: c.sites[0].Name, ReleaseID: c.uploads[0].ReleaseID, Reason: "test",
+		RequestID: "recall", Site: c.Sites[0].Name, ReleaseID: c.uploads[0].ReleaseID, Reason: "test",
 	})
 	c.requireHistory()
 
 	tileDigest := c.listTiles()[0].Digest
-	for _, client := range []*rpc.Client{c.sites[0].Client, c.reader} {
+	for _, client := range []*rpc.Client{c.Sites[0].Client, c.Reader} {
 		// The node is unavailable until it has reconnected to the restarted coordinator.
 		_, err := rpc.RetryTransient(t.Context(), func(context.Context) (any, error) {
-			return nil, c.downloadFile(client, c.nodes[0].Address, tileDigest, "")
+			return nil, c.downloadFile(client, c.Storage[0].Address, tileDigest, "")
 		})
 		requireCode(t, protocol.CodeForbidden, err)
 	}
@@ -190,26 +190,26 @@ func TestSealedReleaseKeepsItsOutcome(t *testing.T) {
 
 func TestSealedHistorySurvivesEachMinorityInTurn(t *testing.T) {
 	c := startSealedCluster(t, 5)
-	for _, minority := range [][]*testNode{c.nodes[:2], c.nodes[2:4], c.nodes[3:]} {
+	for _, minority := range [][]*testNode{c.Storage[:2], c.Storage[2:4], c.Storage[3:]} {
 		for _, node := range minority {
-			node.stop()
+			node.Stop()
 		}
 		c.requireHistory()
 		c.deleteData("", minority...)
-		c.waitForFullRedundancy(c.nodes...)
+		c.waitForFullRedundancy(c.Storage...)
 		c.requireCatalog(minority[0])
 	}
-	c.requireAllFiles(c.nodes[0])
+	c.requireAllFiles(c.Storage[0])
 }
 
 func TestEveryCatalogIsRebuiltFromTiles(t *testing.T) {
 	c := startSealedCluster(t, 3)
 	c.StopCoordinator(0)
-	c.deleteData("catalog", c.nodes...)
+	c.deleteData("catalog", c.Storage...)
 	c.RestartCoordinator(0)
-	c.waitForFullRedundancy(c.nodes...)
-	c.requireCatalog(c.nodes[2])
-	c.requireAllFiles(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
+	c.requireCatalog(c.Storage[2])
+	c.requireAllFiles(c.Storage...)
 	c.requireHistory()
 }
 
@@ -217,16 +217,16 @@ func TestUncommittedTileIsCollected(t *testing.T) {
 	c := startSealedCluster(t, 3)
 	leader := c.OpenClient(c.Coordinators[0].Name)
 	file := (&tile.Tile{Kind: protocol.TileEvents}).Encode()
-	layout, err := rpc.Call(t.Context(), leader, c.nodes[0].Address, protocol.StoreTile, file)
+	layout, err := rpc.Call(t.Context(), leader, c.Storage[0].Address, protocol.StoreTile, file)
 	require.NoError(t, err)
 	require.Equal(t, digest.Sum(file), layout.FileDigest)
 	c.RestartCoordinator(0)
-	c.waitUntil(func(t *assert.CollectT) {
-		_, err := rpc.Call(c.t.Context(), leader, c.nodes[0].Address, protocol.ReadTile, layout)
+	c.WaitUntil(func(t *assert.CollectT) {
+		_, err := rpc.Call(c.t.Context(), leader, c.Storage[0].Address, protocol.ReadTile, layout)
 		requireCode(t, protocol.CodeUnavailable, err)
 	})
 	// The failed read must not have queued a repair, which could never finish.
-	c.waitForFullRedundancy(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
 	c.publishAndSeal()
 	c.requireHistory()
 }
@@ -235,8 +235,8 @@ func TestTilesMoveWithTheMembership(t *testing.T) {
 	c := startSealedCluster(t, 1)
 	added := []*testNode{c.startNewNode(), c.startNewNode()}
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added[0].Node, added[1].Node}})
-	c.changeNodes(protocol.StorageChange{Remove: []string{c.nodes[0].Name}})
-	c.nodes[0].stop()
+	c.changeNodes(protocol.StorageChange{Remove: []string{c.Storage[0].Name}})
+	c.Storage[0].Stop()
 	c.requireHistory()
 	c.deleteData("catalog", added...)
 	c.requireCatalog(added[0])
@@ -253,7 +253,7 @@ func TestRestoreKeepsSealedHistory(t *testing.T) {
 		c.publishAndSeal()
 		c.requireHistory()
 	}
-	c.requireAllFiles(c.nodes[0])
+	c.requireAllFiles(c.Storage[0])
 }
 
 func TestBackupAloneRestoresSealedHistory(t *testing.T) {
@@ -269,33 +269,33 @@ func TestBackupAloneRestoresSealedHistory(t *testing.T) {
 	require.NoError(t, err)
 	require.Positive(t, counts.CopiedCount)
 	c.requireHistory()
-	c.requireCatalog(c.nodes[0])
+	c.requireCatalog(c.Storage[0])
 	c.publishAndSeal()
 }
 
 // Only the catalogs then know the layouts that replaced the sealed ones of the backup.
 func TestRestoreWithoutArchivesFollowsReplacedLayouts(t *testing.T) {
 	c := startSealedCluster(t, 3)
-	c.nodes[2].stop()
+	c.Storage[2].Stop()
 	c.publishAndSeal()
 	var backup bytes.Buffer
 	require.NoError(t, coordinator.DownloadBackup(t.Context(), c.OperatorClient, &backup))
-	c.restartNode(c.nodes[2])
-	c.waitForFullRedundancy(c.nodes...)
+	c.Storage[2].Restart()
+	c.waitForFullRedundancy(c.Storage...)
 
 	c.restoreLedger(&backup, "archive")
 	c.requireHistory()
-	c.deleteData("catalog", c.nodes...)
-	c.waitForFullRedundancy(c.nodes...)
-	c.requireAllFiles(c.nodes[0])
+	c.deleteData("catalog", c.Storage...)
+	c.waitForFullRedundancy(c.Storage...)
+	c.requireAllFiles(c.Storage[0])
 }
 
 // waitForArchives returns once the first node has archived every committed command.
 func (c *sealedCluster) waitForArchives() {
 	leader := c.OpenClient(c.Coordinators[0].Name)
-	node := c.OpenClient(c.nodes[0].Name)
-	c.waitUntil(func(t *assert.CollectT) {
-		end, err := rpc.Call(c.t.Context(), leader, c.nodes[0].Address, protocol.GetArchivePosition, protocol.Empty{})
+	node := c.OpenClient(c.Storage[0].Name)
+	c.WaitUntil(func(t *assert.CollectT) {
+		end, err := rpc.Call(c.t.Context(), leader, c.Storage[0].Address, protocol.GetArchivePosition, protocol.Empty{})
 		require.NoError(t, err)
 		response, err := rpc.CallLeader(
 			c.t.Context(),
@@ -344,24 +344,24 @@ func TestBackupCopiesOnlyNewTilesAndRestoresLostOnes(t *testing.T) {
 	counts, err := coordinator.RestoreTiles(t.Context(), c.OperatorClient, directory)
 	require.NoError(t, err)
 	require.Equal(t, coordinator.TileCounts{TotalCount: second.TotalCount}, counts)
-	c.deleteData("", c.nodes...)
+	c.deleteData("", c.Storage...)
 	counts, err = coordinator.RestoreTiles(t.Context(), c.OperatorClient, directory)
 	require.NoError(t, err)
 	require.Equal(t, second.TotalCount, counts.CopiedCount)
 	c.requireHistory()
-	c.requireCatalog(c.nodes[0])
+	c.requireCatalog(c.Storage[0])
 }
 
 func TestLostTilesAreReportedAndBlockNoRecallOrMigration(t *testing.T) {
 	c := startSealedCluster(t, 5)
-	c.waitForFullRedundancy(c.nodes...)
-	remaining := c.nodes[:4]
-	removed := c.nodes[4]
-	removed.stop()
+	c.waitForFullRedundancy(c.Storage...)
+	remaining := c.Storage[:4]
+	removed := c.Storage[4]
+	removed.Stop()
 	c.StopCoordinator(0)
 	c.deleteData("", remaining[1:]...)
 	c.RestartCoordinator(0)
-	c.waitUntil(func(t *assert.CollectT) { require.NotZero(t, c.getStatus(t, remaining[1]).Version) })
+	c.WaitUntil(func(t *assert.CollectT) { require.NotZero(t, c.getStatus(t, remaining[1]).Version) })
 	for _, release := range c.releases {
 		recall := protocol.RecallRequest{
 			RequestID: release.ReleaseID,
@@ -372,7 +372,7 @@ func TestLostTilesAreReportedAndBlockNoRecallOrMigration(t *testing.T) {
 		coordinatortest.Call(t, c.OperatorClient, protocol.Recall, recall)
 	}
 	c.changeNodes(protocol.StorageChange{Remove: []string{removed.Name}})
-	c.waitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, remaining[1]).LostTileCount) })
+	c.WaitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, remaining[1]).LostTileCount) })
 
 	// A repeat whose outcome is unreadable must not be admitted.
 	node := c.OpenClient(remaining[0].Name)

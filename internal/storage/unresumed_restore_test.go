@@ -2,7 +2,6 @@ package storage_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,9 +14,9 @@ import (
 // startUnresumedCluster returns six nodes with a model of minPublisherCount + 1 sites, and a restored ledger.
 func startUnresumedCluster(t *testing.T) *testCluster {
 	c := startCluster(t, 6)
-	c.publishBatches(c.nodes[0], minPublisherCount+1)
+	c.publishBatches(c.Storage[0], minPublisherCount+1)
 	c.waitForModel(minPublisherCount + 1)
-	c.waitForFullRedundancy(c.nodes...)
+	c.waitForFullRedundancy(c.Storage...)
 	c.StopCoordinator(0)
 	require.NoError(t, coordinator.RestoreLedger(t.Context(), c.GetProfileDirectory(c.Coordinators[0].Name), nil))
 	c.RestartCoordinator(0)
@@ -29,27 +28,27 @@ func startUnresumedCluster(t *testing.T) *testCluster {
 
 func TestUnresumedRestoreAccumulatesNoShards(t *testing.T) {
 	c := startUnresumedCluster(t)
-	initialBytes := c.getStatus(t, c.nodes[0]).StoredBytes
-	change := protocol.StorageChange{Remove: []string{c.nodes[1].Name}}
-	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
-	time.Sleep(reencodingPassTime)
-	require.LessOrEqual(t, c.getStatus(t, c.nodes[0]).StoredBytes, initialBytes)
+	initialBytes := c.getStatus(t, c.Storage[0]).StoredBytes
+	change := protocol.StorageChange{Remove: []string{c.Storage[1].Name}}
+	c.startChange(change)
+	c.waitForBackgroundPasses()
+	require.LessOrEqual(t, c.getStatus(t, c.Storage[0]).StoredBytes, initialBytes)
 
 	coordinatortest.Call(t, c.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
-	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	c.waitForMigration()
 	requireDataShardCount(t, 2, c.listBatchLayouts())
 }
 
 func TestUnresumedRestoreAccumulatesNoModelShards(t *testing.T) {
 	c := startUnresumedCluster(t)
-	initialBytes := c.getStatus(t, c.nodes[0]).StoredBytes
-	suspension := protocol.Suspension{Name: c.sites[0].Name, IsSuspended: true, Reason: "test"}
+	initialBytes := c.getStatus(t, c.Storage[0]).StoredBytes
+	suspension := protocol.Suspension{Name: c.Sites[0].Name, IsSuspended: true, Reason: "test"}
 	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension, suspension)
-	c.waitUntil(func(t *assert.CollectT) {
-		pending := c.listPendingModels(c.nodes[0], protocol.PendingModelsRequest{})
+	c.WaitUntil(func(t *assert.CollectT) {
+		pending := c.listPendingModels(c.Storage[0], protocol.PendingModelsRequest{})
 		require.Contains(t, pending.Problems[testSchema.Name], "cirrus alliance resume")
 	})
-	require.LessOrEqual(t, c.getStatus(t, c.nodes[0]).StoredBytes, initialBytes)
+	require.LessOrEqual(t, c.getStatus(t, c.Storage[0]).StoredBytes, initialBytes)
 
 	coordinatortest.Call(t, c.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
 	c.waitForModel(minPublisherCount)

@@ -17,8 +17,8 @@ import (
 
 // waitForModel returns the last entry of the pool log, once that is a model of sourceCount batches.
 func (c *testCluster) waitForModel(sourceCount int) (model *protocol.Entry) {
-	client := c.OpenClient(c.nodes[0].Name)
-	c.waitUntil(func(t *assert.CollectT) {
+	client := c.OpenClient(c.Storage[0].Name)
+	c.WaitUntil(func(t *assert.CollectT) {
 		changes, err := rpc.CallLeader(c.t.Context(), client, protocol.GetCatalogChanges, protocol.CatalogRequest{})
 		require.NoError(t, err)
 		model, err = poollog.ParseLeaf(changes.Leaves[changes.Tree.N-1], changes.Tree.N-1)
@@ -30,11 +30,11 @@ func (c *testCluster) waitForModel(sourceCount int) (model *protocol.Entry) {
 
 func TestModelsFollowPublishersAndRecalls(t *testing.T) {
 	c := startCluster(t, 3)
-	release := c.publishBatches(c.nodes[0], minPublisherCount)
+	release := c.publishBatches(c.Storage[0], minPublisherCount)
 	downloadView := func(node *testNode, model *protocol.Entry) []byte {
 		view, err := downloadPath(
 			t.Context(),
-			c.reader,
+			c.Reader,
 			node.Address,
 			rpc.ExpandPath(protocol.ViewRoute, model.FileDigest, release.FileDigest),
 			"",
@@ -43,30 +43,30 @@ func TestModelsFollowPublishersAndRecalls(t *testing.T) {
 		return view
 	}
 	first := c.waitForModel(minPublisherCount)
-	firstView := downloadView(c.nodes[0], first)
+	firstView := downloadView(c.Storage[0], first)
 	rows, err := batchfile.Decode(testSchema, firstView)
 	require.NoError(t, err)
 	require.Equal(t, release.RowCount, rows.RowCount)
 
-	c.publishUpload(c.nodes[1], c.newUpload(c.sites[minPublisherCount]))
+	c.publishUpload(c.Storage[1], c.NewUpload(c.Sites[minPublisherCount]))
 	second := c.waitForModel(minPublisherCount + 1)
 	coordinatortest.Call(
 		t,
 		c.OperatorClient,
 		protocol.Recall,
-		protocol.RecallRequest{RequestID: "recall", Site: c.sites[0].Name, Reason: "test"},
+		protocol.RecallRequest{RequestID: "recall", Site: c.Sites[0].Name, Reason: "test"},
 	)
 	third := c.waitForModel(minPublisherCount)
 	require.Equal(t, second.SourceIndexes[1:], third.SourceIndexes)
-	require.NotEqual(t, firstView, downloadView(c.nodes[0], third))
-	for _, node := range c.nodes {
+	require.NotEqual(t, firstView, downloadView(c.Storage[0], third))
+	for _, node := range c.Storage {
 		require.Equal(t, firstView, downloadView(node, first))
 	}
 
 	// A fit that overlapped the recall is refused.
 	_, err = rpc.CallLeader(
 		t.Context(),
-		c.OpenClient(c.nodes[0].Name),
+		c.OpenClient(c.Storage[0].Name),
 		protocol.RegisterModel,
 		protocol.ModelRegistration{
 			Table:              testSchema.Name,
@@ -79,21 +79,21 @@ func TestModelsFollowPublishersAndRecalls(t *testing.T) {
 	require.ErrorContains(t, err, "recalled")
 
 	var export bytes.Buffer
-	_, err = audit.Export(t.Context(), c.auditor, &export)
+	_, err = audit.Export(t.Context(), c.Auditor, &export)
 	require.NoError(t, err)
-	_, err = audit.Verify(&export, c.auditor.Identity.PoolVerifier, nil)
+	_, err = audit.Verify(&export, c.Auditor.Identity.PoolVerifier, nil)
 	require.NoError(t, err)
 }
 
 func TestSuspendedSiteHasNoWeightInLaterModels(t *testing.T) {
 	c := startCluster(t, 3)
-	c.publishBatches(c.nodes[0], minPublisherCount+1)
+	c.publishBatches(c.Storage[0], minPublisherCount+1)
 	first := c.waitForModel(minPublisherCount + 1)
 	coordinatortest.Call(
 		t,
 		c.OperatorClient,
 		protocol.SetSuspension,
-		protocol.Suspension{Name: c.sites[0].Name, IsSuspended: true, Reason: "test"},
+		protocol.Suspension{Name: c.Sites[0].Name, IsSuspended: true, Reason: "test"},
 	)
 	require.Greater(t, c.waitForModel(minPublisherCount).Index, first.Index)
 }

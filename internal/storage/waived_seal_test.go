@@ -29,7 +29,7 @@ func TestSealedBackupFromBeforeAWaiverAcceptsTheArchives(t *testing.T) {
 		c.RestartCoordinator(0)
 	}
 	c.StopCoordinator(0)
-	c.deleteData("", c.nodes...)
+	c.deleteData("", c.Storage...)
 	restoreBackup(&c.oldBackup)
 	coordinatortest.Call(t, c.OperatorClient, protocol.Resume, protocol.ResumeRequest{AllowsNewPoolID: true})
 

@@ -56,7 +56,11 @@ func BenchmarkStoreFile(b *testing.B) {
 	for _, node := range cluster.Storage {
 		nodes = append(nodes, node.Server)
 	}
-	time.Sleep(time.Second) // The nodes find each other.
+	cluster.WaitUntil(func(t *assert.CollectT) {
+		for _, node := range nodes {
+			require.Len(t, node.GetStore().GetHealth().ReachableNodes, len(nodes))
+		}
+	})
 	file := filecache.NewFile(encodeLabFile(b))
 
 	var startedCount, shardBytes atomic.Int64

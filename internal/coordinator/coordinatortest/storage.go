@@ -34,6 +34,7 @@ const (
 // StorageNode is a storage node of a Cluster.
 type StorageNode struct {
 	protocol.Node
+	DataDirectory string
 	// Mode and Options apply from the next start.
 	Mode    StorageMode
 	Options storage.Options
@@ -42,15 +43,17 @@ type StorageNode struct {
 	// IsPaused holds back the requests to the node while it is true.
 	IsPaused atomic.Bool
 
-	cluster *Cluster
-	stop    func()
+	cluster   *Cluster
+	stop      func()
+	isRunning bool
 }
 
 // AddStorageNode runs a node whose profile exists, with the settings of c.Config. It changes no membership.
 func (c *Cluster) AddStorageNode(member protocol.Node, listener net.Listener) *StorageNode {
 	node := &StorageNode{Node: member, Mode: c.Config.StorageMode, Options: c.Config.StorageOptions, cluster: c}
+	node.DataDirectory = c.GetDataDirectory(member.Name)
 	c.Storage = append(c.Storage, node)
-	node.run(listener)
+	node.Serve(listener)
 	return node
 }
 
@@ -64,15 +67,23 @@ func (c *Cluster) TakeStorageListener(index int) net.Listener {
 }
 
 // Stop stops the node, if it is running.
-func (n *StorageNode) Stop() { n.stop() }
+func (n *StorageNode) Stop() {
+	n.stop()
+	n.isRunning = false
+}
+
+// IsRunning reports that the node was started, and not stopped since.
+func (n *StorageNode) IsRunning() bool { return n.isRunning }
 
 // Restart starts the node again, with its data directory.
 func (n *StorageNode) Restart() {
 	n.Stop()
-	n.run(n.cluster.OpenListener(n.Address))
+	n.Serve(n.cluster.OpenListener(n.Address))
 }
 
-func (n *StorageNode) run(listener net.Listener) {
+// Serve starts the stopped node on listener.
+func (n *StorageNode) Serve(listener net.Listener) {
+	n.isRunning = true
 	c := n.cluster
 	listener = pausableListener{listener, &n.IsPaused}
 	switch n.Mode {
