@@ -43,7 +43,7 @@ var (
 		RoleCoordinator,
 		RoleStorage,
 	)
-	// ListPresentShards returns those of the attempts of which the node holds a shard.
+	// ListPresentShards returns those of the attempts of which the node holds a shard not known to be corrupt.
 	ListPresentShards = newEndpoint[[]Attempt, []Attempt]("list-present-shards", RoleStorage)
 	// GetStorageHealth is the heartbeat between storage nodes.
 	GetStorageHealth = newEndpoint[Empty, StorageHealth]("get-storage-health", RoleStorage)

@@ -126,7 +126,7 @@ func (c *testCluster) waitForFullRedundancy(nodes ...*testNode) {
 }
 
 func (c *testCluster) listLayouts() []protocol.Layout {
-	client := c.OpenClient(c.Storage[len(c.Storage)-1].Name)
+	client := c.OpenClient(c.Coordinators[0].Name)
 	return coordinatortest.Call(c.t, client, protocol.GetCatalogChanges, protocol.CatalogRequest{}).Layouts
 }
 

@@ -285,7 +285,9 @@ func TestCorruptCalibrationDoesNotSilentlyBlockARemoval(t *testing.T) {
 	// Each node detects its corrupt shard by the scrub of its start.
 	c.Storage[1].Restart()
 	c.Storage[2].Restart()
-	c.WaitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, c.Storage[1]).CorruptShardCount) })
+	for _, node := range c.Storage[1:] {
+		c.WaitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, node).CorruptShardCount) })
+	}
 	require.ErrorContains(t, c.removeNode(c.Storage[0], nil), calibration.FileDigest.String())
 }
 

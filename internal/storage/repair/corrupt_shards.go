@@ -40,7 +40,7 @@ func (s *Service) loadCorruptShards() error {
 		// A marker whose layout is unknown waits for the next start, or for the scrub.
 		layout, _ := s.catalog.GetLocalLayout(fileDigest)
 		if layout != nil && s.needsShard(layout) {
-			s.repairs.addTask(layout)
+			s.repairs.addTask(layout, true)
 		}
 	}
 	return err

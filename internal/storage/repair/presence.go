@@ -84,7 +84,7 @@ func (s *Service) checkNextPage() (hasMore bool, err error) {
 	layouts, err := s.catalog.ListLayouts(s.presence.revision, layoutPageSize)
 	for _, layout := range layouts {
 		if s.needsShard(layout) && !s.disk.Contains(layout.Attempt) {
-			s.repairs.addTask(layout)
+			s.repairs.addTask(layout, false)
 		}
 		s.presence.revision = layout.Revision
 	}

@@ -16,7 +16,7 @@ import (
 
 // shardSurvey holds the answers of the storage nodes about a page of layouts.
 type shardSurvey struct {
-	// holders lists, for each attempt, the nodes that have a shard of it, which may be corrupt.
+	// holders lists, for each attempt, the nodes that have a shard of it, which is not known to be corrupt.
 	holders     map[protocol.Attempt][]string
 	hasAnswered map[string]bool
 }
@@ -26,9 +26,9 @@ func (s *Service) listPresentShards(
 	_ context.Context, _ protocol.Peer, attempts []protocol.Attempt,
 ) (present []protocol.Attempt, _ error) {
 	for _, attempt := range attempts {
-		if err := s.disk.CheckPresence(attempt); err == nil {
+		if err := s.disk.CheckPresence(attempt); err == nil && !s.repairs.isCorrupt(attempt) {
 			present = append(present, attempt)
-		} else if !errors.Is(err, fs.ErrNotExist) {
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}

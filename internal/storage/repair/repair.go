@@ -39,6 +39,8 @@ const (
 type repairTask struct {
 	layout                *protocol.Layout
 	creationTime, dueTime time.Time
+	// isCorrupt means that the shard is present, but failed a read.
+	isCorrupt bool
 }
 
 // repairQueue holds the shards that belong on this node and are absent or corrupt. The presence
@@ -50,14 +52,20 @@ type repairQueue struct {
 
 func newRepairQueue() *repairQueue { return &repairQueue{tasks: map[protocol.Attempt]repairTask{}} }
 
-func (q *repairQueue) addTask(layout *protocol.Layout) (isNew bool) {
+func (q *repairQueue) addTask(layout *protocol.Layout, isCorrupt bool) (isNew bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if _, exists := q.tasks[layout.Attempt]; exists {
 		return false
 	}
-	q.tasks[layout.Attempt] = repairTask{layout, time.Now(), time.Now().Add(repairDelay)}
+	q.tasks[layout.Attempt] = repairTask{layout, time.Now(), time.Now().Add(repairDelay), isCorrupt}
 	return true
+}
+
+func (q *repairQueue) isCorrupt(attempt protocol.Attempt) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.tasks[attempt].isCorrupt
 }
 
 func (q *repairQueue) removeTask(attempt protocol.Attempt) {
@@ -96,7 +104,8 @@ func (q *repairQueue) startDueTasks() (layouts []*protocol.Layout) {
 	now := time.Now()
 	for attempt, task := range q.tasks {
 		if task.dueTime.Before(now) {
-			q.tasks[attempt] = repairTask{task.layout, task.creationTime, now.Add(repairDelay)}
+			task.dueTime = now.Add(repairDelay)
+			q.tasks[attempt] = task
 			layouts = append(layouts, task.layout)
 		}
 	}
@@ -116,7 +125,8 @@ func (s *Service) ReportUnreadableShard(layout *protocol.Layout, err error) {
 	if known == nil || known.Attempt != layout.Attempt || !s.needsShard(known) {
 		return
 	}
-	if s.repairs.countTasks() < maxQueuedRepairCount && s.repairs.addTask(known) && !errors.Is(err, fs.ErrNotExist) {
+	isCorrupt := !errors.Is(err, fs.ErrNotExist)
+	if s.repairs.countTasks() < maxQueuedRepairCount && s.repairs.addTask(known, isCorrupt) && isCorrupt {
 		s.counters.corruptShards.Add(1)
 		slog.Warn(
 			"a shard is corrupt and will be repaired",
