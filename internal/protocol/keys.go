@@ -14,8 +14,10 @@ var (
 	ExchangeKeyHistory = newEndpoint[KeyChanges, KeyChanges]("exchange-key-history", RoleAnonymous)
 	// StoreSecrets gives one coordinator the private keys of a generation.
 	StoreSecrets = newEndpoint[StoreSecretsRequest, Empty]("store-secrets", RoleOperator)
-	// GetSecretsGeneration returns the newest generation whose private keys one coordinator holds. It is new in 0.6.0.
+	// GetSecretsGeneration returns the newest generation whose private keys one coordinator holds.
 	GetSecretsGeneration = newEndpoint[Empty, int]("get-secrets-generation", RoleOperator)
+	// FetchNodeKey makes one coordinator connect to a storage node's address, and returns the digest of its key.
+	FetchNodeKey = newEndpoint[string, digest.Digest]("fetch-node-key", RoleCoordinator)
 	// ChangeKeys commits a KeyChange. It needs ClusterVersion3.
 	ChangeKeys = newOrderedEndpoint[ChangeKeysRequest, Empty]("change-keys")
 	// ReissueCertificate replaces a certificate of an earlier generation. It relies on the member's own

@@ -3,7 +3,9 @@ package health
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -191,4 +193,17 @@ func TestNewTableIsNoFailureWhileSitesTrain(t *testing.T) {
 		require.Len(t, report.Publishing.Warnings, 1)
 		require.Contains(t, report.Publishing.Warnings[0], "table labs takes no batch yet: "+expected)
 	}
+}
+
+func TestSlowNodeIsNamed(t *testing.T) {
+	o := newObservation()
+	latencies := slices.Repeat([]time.Duration{30 * time.Millisecond}, len(o.nodes))
+	latencies[1], latencies[2] = 400*time.Millisecond, 0
+	setStorageStates(o.nodes)
+	setSyncLatencies(o.nodes, latencies)
+	report := o.assess()
+	require.Len(t, report.Publishing.Warnings, 1)
+	require.Contains(t, report.Publishing.Warnings[0], "coordinator-1 is slow: its disk takes 400 ms")
+	require.Equal(t, "slow", report.Nodes[1].DescribeState())
+	require.NoError(t, report.CheckNodes())
 }

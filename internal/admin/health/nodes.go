@@ -35,6 +35,10 @@ type Node struct {
 	State string `json:"state"`
 	// Detail is a running coordinator's explanation of the missing leader.
 	Detail string `json:"detail,omitempty"`
+	// SyncLatencyMs is the median time of the disk's recent syncs, or zero if it is unknown.
+	SyncLatencyMs float64 `json:"sync_latency_ms,omitempty"`
+	// IsSlow marks a disk that is much slower than those of most nodes. The node still counts as healthy.
+	IsSlow bool `json:"is_slow,omitempty"`
 	// Storage is nil for a coordinator, and for a storage node that does not answer.
 	Storage *protocol.StorageStatus `json:"storage,omitempty"`
 }
@@ -44,9 +48,15 @@ func probeNodes(ctx context.Context, caller *rpc.Client, members membership, sta
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	nodes := members.listNodes(status)
+	latencies := make([]time.Duration, len(nodes))
 	var probes sync.WaitGroup
 	for index := range nodes {
 		node := &nodes[index]
+		probes.Go(func() {
+			// A failure leaves the latency unknown.
+			report, _ := rpc.CallNode(ctx, caller, node.Node, protocol.GetNodeReport, protocol.Empty{})
+			latencies[index] = report.SyncLatency
+		})
 		probes.Go(func() {
 			if node.Role == protocol.RoleCoordinator {
 				node.probeCoordinator(ctx, caller, status != nil)
@@ -60,7 +70,34 @@ func probeNodes(ctx context.Context, caller *rpc.Client, members membership, sta
 	}
 	probes.Wait()
 	setStorageStates(nodes)
+	setSyncLatencies(nodes, latencies)
 	return nodes
+}
+
+func setSyncLatencies(nodes []Node, latencies []time.Duration) {
+	for index, latency := range latencies {
+		nodes[index].SyncLatencyMs = float64(latency.Microseconds()) / 1000
+		nodes[index].IsSlow = protocol.IsSlowSync(latency, slices.Concat(latencies[:index], latencies[index+1:])...)
+	}
+}
+
+// DescribeState is State, except that it calls a healthy node with a slow disk slow.
+func (n *Node) DescribeState() string {
+	if n.IsSlow && n.State == StateHealthy {
+		return "slow"
+	}
+	return n.State
+}
+
+func (o *observation) listSlowNodes() (warnings []string) {
+	for _, node := range o.nodes {
+		if node.IsSlow {
+			warnings = append(warnings, fmt.Sprintf(
+				"%s is slow: its disk takes %.0f ms for a sync, far longer than the other nodes'; check or replace it",
+				node.Name, node.SyncLatencyMs))
+		}
+	}
+	return warnings
 }
 
 func (m membership) listNodes(status *protocol.Status) (nodes []Node) {

@@ -39,7 +39,7 @@ func (o *observation) assessPublishing() Function {
 				"reaches that many; start the others, and check their disks and links", o.getMinWritableCount()),
 		)
 	}
-	var warnings []string
+	warnings := o.listSlowNodes()
 	for _, table := range o.status.Tables {
 		switch problem := known.Tables[table.Name]; {
 		case problem == "":

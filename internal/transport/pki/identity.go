@@ -336,10 +336,10 @@ func (i *Identity) InstallCertificate(issued protocol.Certificate) error {
 		}
 		if !isValidNow(leaf) {
 			return protocol.NewError(protocol.CodeUnavailable,
-				"the issued certificate is valid from %s to %s, but the local time is %s; "+
-					"check the clocks of this machine and of the leading coordinator",
+				"the issued certificate is valid from %s to %s, but the local time is %s, which is %+.0f days from "+
+					"the issuer's; check the clocks of this machine and of the leading coordinator",
 				leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339),
-				time.Now().UTC().Format(time.RFC3339))
+				time.Now().UTC().Format(time.RFC3339), time.Since(leaf.NotBefore.Add(maxClockSkew)).Hours()/24)
 		}
 		return nil
 	})

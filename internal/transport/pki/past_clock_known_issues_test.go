@@ -2,17 +2,17 @@ package pki
 
 import (
 	"crypto"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // See journal/bugs/keys/past-clock-expires-certificates.md.
-func TestFirstJoinSucceedsAtALeaderWithAClockInThePast(t *testing.T) {
+func TestFirstJoinNamesTheOffsetOfTheIssuersClock(t *testing.T) {
 	loadProfile := createProfileLoader(t)
 	leader := loadProfile(t, "coordinator-1")
 	peer := protocol.Peer{Name: "reader", Role: protocol.RoleReader}
@@ -31,5 +31,5 @@ func TestFirstJoinSucceedsAtALeaderWithAClockInThePast(t *testing.T) {
 	require.NoError(t, installFirstCertificate(0))
 
 	err := installFirstCertificate(pastClockOffset)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.ErrorContains(t, err, fmt.Sprintf("%+.0f days from the issuer's", -pastClockOffset.Hours()/24))
 }

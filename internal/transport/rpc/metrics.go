@@ -20,3 +20,15 @@ func recordRequest(route protocol.Route, start time.Time, err error) {
 
 // GetResultLabel returns the value of a metric's code label.
 func GetResultLabel(err error) string { return string(cmp.Or(protocol.GetCode(err), "ok")) }
+
+var peerRoundTrips = promauto.NewHistogramVec(prometheus.HistogramOpts{
+	Name: "cirrus_peer_round_trip_seconds", Help: "Time of a storage node's heartbeat, or of the leader's check of a follower.",
+	Buckets: prometheus.ExponentialBuckets(0.001, 3, 9),
+}, []string{"peer"})
+
+// recordRoundTrip observes the periodic calls that a node answers from memory.
+func (c *Client) recordRoundTrip(path string, start time.Time) {
+	if c.nodeName != "" && (path == protocol.GetStorageHealth.Path || path == protocol.GetNodeReport.Path) {
+		peerRoundTrips.WithLabelValues(c.nodeName).Observe(time.Since(start).Seconds())
+	}
+}

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -48,10 +49,12 @@ func (c *Client) IsMisdirected(response *http.Response) bool {
 func (c *Client) roundTrip(request *http.Request) (*http.Response, error) {
 	_, wasMisdirected := c.misdirectedAddresses.Load(request.URL.Host)
 	request.Close = wasMisdirected
+	start := time.Now()
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
+	c.recordRoundTrip(request.URL.Path, start)
 	if c.IsMisdirected(response) {
 		c.misdirectedAddresses.Store(request.URL.Host, nil)
 	} else if wasMisdirected {
