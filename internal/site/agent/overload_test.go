@@ -14,7 +14,6 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/admission"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 const (
@@ -171,18 +170,62 @@ func TestMemoryBoundsAWideWindow(t *testing.T) {
 	})
 }
 
-// Release 0.4.0 kept 32 in progress, and so sustained four times the rate if an acknowledgement took over a second.
-func TestSiteKeeps32PublishesInProgressAtASilentNode(t *testing.T) {
+// delayedLink acknowledges each upload after its share of a link, and then a fixed latency.
+type delayedLink struct {
+	publishExchange
+	link                  chan struct{}
+	transferTime, latency time.Duration
+}
+
+func (l delayedLink) UploadBatch(context.Context, protocol.Manifest, batch.Upload) (protocol.Release, error) {
+	l.link <- struct{}{}
+	time.Sleep(l.transferTime)
+	<-l.link
+	time.Sleep(l.latency)
+	return protocol.Release{}, nil
+}
+
+func TestWindowCoversLatencyButFillsNoQueue(t *testing.T) {
+	for name, test := range map[string]struct {
+		transferTime, latency        time.Duration
+		minWindowSize, maxWindowSize float64
+	}{
+		"slow acknowledgements": {0, 2 * time.Second, 31, 32},
+		"slow link":             {300 * time.Millisecond, 0, 8, 14},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				link := delayedLink{link: make(chan struct{}, 1), transferTime: test.transferTime, latency: test.latency}
+				site := &simulatedSite{publisher: newTestPublisher(t, link, nil)}
+				site.requestPublishes(t, 100*50, time.Second/50)
+				time.Sleep(30 * time.Second)
+				var meanActiveCount float64
+				for range 64 {
+					time.Sleep(time.Second)
+					synctest.Wait()
+					meanActiveCount += float64(site.publisher.queue.activeCount) / 64
+				}
+				site.requests.Wait()
+				require.GreaterOrEqual(t, meanActiveCount, test.minWindowSize)
+				require.LessOrEqual(t, meanActiveCount, test.maxWindowSize)
+			})
+		})
+	}
+}
+
+func TestOutageIsNotReportedAsTheSitesOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newSimulatedNode()
-		sampled := make(chan struct{}, maxPublishCount)
-		site := &simulatedSite{publisher: newTestPublisher(t, simulatedLink{node: node, site: "site"}, sampled)}
+		site := newSimulatedSite(t, node, "site")
 		node.processor <- struct{}{}
-		site.requestPublishes(t, maxPublishCount, 0)
-		time.Sleep(time.Minute)
-		sampledCount := len(sampled)
+		site.requestPublishes(t, minWindowSize, 0)
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 29*time.Second)
+		defer cancel()
+		err := publishTestBatch(ctx, site.publisher, minWindowSize)
+		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
+		require.ErrorContains(t, err, "the exchange has not answered for 30s")
 		<-node.processor
 		site.requests.Wait()
-		knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 32, sampledCount) })
 	})
 }

@@ -132,7 +132,7 @@ func (p *publisher) submitBatch(
 	if err != nil {
 		return release, err
 	}
-	defer finishPublish()
+	defer func() { finishPublish(err == nil) }()
 
 	manifest := protocol.Manifest{ReleaseID: request.ReleaseID, GeneratorID: source.ID, IsCalibration: isCalibration}
 	upload := sampleUpload(source, request.ReleaseID, request.RowCount)

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,10 @@ const (
 	// at least minWindowSize. More would only wait in the exchange's queues.
 	windowDuration = time.Second
 	minWindowSize  = 8
+	// If a publish takes long even in the smallest window, that time is no queue, and extends windowDuration.
+	// These bound the extension, and the window that it allows.
+	maxBaseLatency        = 10 * time.Second
+	maxExtendedWindowSize = 32
 
 	// A request is refused once it has waited for burstTimeout while the exchange was answering, or for
 	// overloadTimeout if another one has just been refused.
@@ -37,23 +42,31 @@ type publishQueue struct {
 	waiting      []*queuedPublish
 	activeCount  int
 	activeMemory int
-	// acknowledgementTimes covers the last windowDuration.
+	// acknowledgementTimes covers the last windowDuration and baseLatency.
 	acknowledgementTimes []time.Time
+	// baseLatency is the duration of the last publish that started in the smallest window, or zero after an overload.
+	baseLatency time.Duration
+	// busySince is when activeCount last rose from zero.
+	busySince time.Time
 	// firstAnswerTime is that of the first answer since the last outage.
 	firstAnswerTime, lastAnswerTime time.Time
 	// lastOverloadTime is that of the last refusal outside an outage.
 	lastOverloadTime time.Time
+	// lastRefusalTime is when the exchange last answered that it is overloaded.
+	lastRefusalTime time.Time
 }
 
 type queuedPublish struct {
 	memory      int
 	arrivalTime time.Time
+	// sampleStartTime is set if the publish's duration is a sample of baseLatency.
+	sampleStartTime time.Time
 	// outcome receives nil when the publish starts, or its refusal.
 	outcome chan error
 }
 
 // admitPublish reserves memory for a batch of batchSize bytes until finish is called.
-func (q *publishQueue) admitPublish(ctx context.Context, batchSize int) (finish func(), err error) {
+func (q *publishQueue) admitPublish(ctx context.Context, batchSize int) (finish func(isAcknowledged bool), err error) {
 	publish := &queuedPublish{
 		memory: max(minBatchWeight, batchSize), arrivalTime: time.Now(), outcome: make(chan error, 1),
 	}
@@ -67,7 +80,7 @@ func (q *publishQueue) admitPublish(ctx context.Context, batchSize int) (finish 
 	if err != nil {
 		return nil, err
 	}
-	return func() { q.finishPublish(publish) }, nil
+	return func(isAcknowledged bool) { q.finishPublish(publish, isAcknowledged) }, nil
 }
 
 func (q *publishQueue) addPublish(publish *queuedPublish) {
@@ -92,9 +105,12 @@ func (q *publishQueue) cancelPublish(publish *queuedPublish) {
 	}
 }
 
-func (q *publishQueue) finishPublish(publish *queuedPublish) {
+func (q *publishQueue) finishPublish(publish *queuedPublish, isAcknowledged bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if isAcknowledged && publish.sampleStartTime.After(q.lastRefusalTime) {
+		q.baseLatency = min(time.Since(publish.sampleStartTime), maxBaseLatency)
+	}
 	q.activeCount--
 	q.activeMemory -= publish.memory
 	q.startPublishes()
@@ -107,6 +123,8 @@ func (q *publishQueue) recordAnswer(isAcknowledgement bool) {
 	now := time.Now()
 	if isAcknowledgement {
 		q.acknowledgementTimes = append(q.acknowledgementTimes, now)
+	} else {
+		q.baseLatency, q.lastRefusalTime = 0, now
 	}
 	if now.Sub(q.lastAnswerTime) > maxAnswerGap {
 		q.firstAnswerTime = now
@@ -124,20 +142,38 @@ func (q *publishQueue) recordAnswer(isAcknowledgement bool) {
 }
 
 func (q *publishQueue) refusePublish(index int, reason string) {
-	q.waiting[index].outcome <- protocol.NewOverloadError(queueRetryAfter, "%s", reason)
+	refusal := protocol.NewOverloadError(queueRetryAfter, "%s", reason)
+	if silence := min(time.Since(q.lastAnswerTime), time.Since(q.busySince)); silence > maxAnswerGap+q.baseLatency {
+		refusal.Code = protocol.CodeUnavailable
+		refusal.Message = fmt.Sprintf("the exchange has not answered for %v, so %s", silence.Round(time.Second), reason)
+	}
+	q.waiting[index].outcome <- refusal
 	q.waiting = slices.Delete(q.waiting, index, index+1)
 }
 
-func (q *publishQueue) startPublishes() {
-	for len(q.acknowledgementTimes) > 0 && time.Since(q.acknowledgementTimes[0]) > windowDuration {
-		q.acknowledgementTimes = q.acknowledgementTimes[1:]
+func (q *publishQueue) computeWindowSize() int {
+	findStart := func(duration time.Duration) int {
+		index, _ := slices.BinarySearchFunc(q.acknowledgementTimes, time.Now().Add(-duration), time.Time.Compare)
+		return index
 	}
-	for len(q.waiting) > 0 && q.activeCount < max(minWindowSize, len(q.acknowledgementTimes)) {
+	q.acknowledgementTimes = q.acknowledgementTimes[findStart(windowDuration+q.baseLatency):]
+	extendedCount := len(q.acknowledgementTimes)
+	return max(minWindowSize, extendedCount-findStart(windowDuration), min(extendedCount, maxExtendedWindowSize))
+}
+
+func (q *publishQueue) startPublishes() {
+	for windowSize := q.computeWindowSize(); len(q.waiting) > 0 && q.activeCount < windowSize; {
 		newest := q.waiting[len(q.waiting)-1]
 		if q.activeMemory+newest.memory > memoryLimit {
 			return
 		}
 		q.waiting = q.waiting[:len(q.waiting)-1]
+		if q.activeCount == 0 {
+			q.busySince = time.Now()
+		}
+		if q.activeCount < minWindowSize {
+			newest.sampleStartTime = time.Now()
+		}
 		q.activeCount++
 		q.activeMemory += newest.memory
 		newest.outcome <- nil

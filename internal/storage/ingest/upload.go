@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"io"
 	"net/http"
+	"time"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -22,7 +23,9 @@ import (
 // handleUpload makes every check that needs no body before it reads one, and every other check
 // before it writes anything.
 func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
-	ctx := request.Context()
+	// An abandoned upload would otherwise keep its memory for as long as the ledger is unreachable.
+	ctx, cancel := rpc.WithDisconnect(request.Context())
+	defer cancel()
 	var manifest protocol.Signed[protocol.Manifest]
 	if err := rpc.DecodeHeader(request.Header, protocol.ManifestHeader, &manifest); err != nil {
 		return err
@@ -35,7 +38,7 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 	decodedSize := batch.ComputeSize(tableSchema, manifest.Statement.RowCount)
 	upload, err := s.admission.Admit(ctx, caller.Name, int64(decodedSize))
 	if err != nil {
-		return err
+		return s.translateOverload(err)
 	}
 	defer upload.Release()
 
@@ -66,6 +69,17 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 	}
 	rpc.WriteResponse(writer, request, outcome.Release)
 	return nil
+}
+
+// translateOverload blames the outage, and not the site, if uploads fill this node because there is no leader.
+func (s *Service) translateOverload(refusal error) error {
+	if protocol.GetCode(refusal) != protocol.CodeOverloaded || s.client.HasLeader() {
+		return refusal
+	}
+	outage := protocol.NewError(protocol.CodeUnavailable, "%s cannot reach the ledger, and has no room to wait", s.name)
+	// Each attempt costs a TLS handshake.
+	outage.RetryAfterMs = time.Second.Milliseconds()
+	return outage
 }
 
 // translateRefusal sends the site to another node if the ledger refused this node, which has

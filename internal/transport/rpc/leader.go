@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -21,6 +23,9 @@ const (
 	watchTimeout   = protocol.PollTimeout + 500*time.Millisecond
 	// hedgeDelay spares a client the connections to further coordinators if the first one answers.
 	hedgeDelay = 200 * time.Millisecond
+	// maxOutageRetryCount bounds the concurrent retries while no leader is known. Each needs a connection, and the
+	// first success releases all the waiting calls.
+	maxOutageRetryCount = 4
 )
 
 // CallLeader makes a control call to the leading coordinator, and retries it across failovers.
@@ -50,14 +55,22 @@ func retryAtLeader[Response any](
 ) (_ Response, hasUnknownOutcome bool, _ error) {
 	tracker := client.leaders
 	var blockedRecovery *protocol.Error
-	response, err := RetryTransient(ctx, func(ctx context.Context) (Response, error) {
+	var lastError error
+	response, err := RetryTransient(ctx, func(ctx context.Context) (response Response, err error) {
 		target := tracker.startCall()
 		defer tracker.finishCall()
+		if lastError != nil && !tracker.hasRecentContact() {
+			if !tracker.outageRetries.TryAcquire(1) {
+				return response, lastError
+			}
+			defer tracker.outageRetries.Release(1)
+		}
 		attemptContext, cancel := idle.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		defer context.AfterFunc(target.ctx, cancel)()
 
-		response, err := call(attemptContext, target.address)
+		response, err = call(attemptContext, target.address)
+		lastError = err
 		hasUnknownOutcome = hasUnknownOutcome || protocol.GetCode(err) == protocol.CodeOutcomeUnknown
 		if !protocol.IsTransient(err) {
 			tracker.lastContactTime.Store(new(time.Now()))
@@ -89,6 +102,9 @@ func (c *Client) GetCoordinators() []string {
 	return slices.Clone(c.leaders.addresses)
 }
 
+// HasLeader reports that a leader has answered, or a coordinator has named one, within the last long poll.
+func (c *Client) HasLeader() bool { return c.leaders.hasRecentContact() }
+
 // SetCoordinators replaces the known coordinator addresses.
 func (c *Client) SetCoordinators(addresses []string) {
 	c.leaders.mutex.Lock()
@@ -115,6 +131,7 @@ type leaderTracker struct {
 	storageAddresses atomic.Pointer[[]string]
 	// lastContactTime is when a leader last answered, or a coordinator named one.
 	lastContactTime atomic.Pointer[time.Time]
+	outageRetries   *semaphore.Weighted
 
 	mutex      sync.Mutex
 	addresses  []string
@@ -132,9 +149,10 @@ type leaderTracker struct {
 
 func newLeaderTracker(client *Client) *leaderTracker {
 	tracker := &leaderTracker{
-		client:    client,
-		addresses: client.Identity.Coordinators,
-		targets:   map[string]*leaderTarget{},
+		client:        client,
+		addresses:     client.Identity.Coordinators,
+		targets:       map[string]*leaderTarget{},
+		outageRetries: semaphore.NewWeighted(maxOutageRetryCount),
 	}
 	tracker.ctx, tracker.stop = context.WithCancel(context.Background())
 	tracker.current = tracker.chooseOtherAddress()

@@ -8,10 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -122,4 +125,35 @@ func TestCallThatAProxyRefusesHasAKnownOutcome(t *testing.T) {
 	)
 	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
 	require.ErrorContains(t, err, "the proxy answered 404")
+}
+
+func TestRetriesDuringAnOutageNeedFewConnections(t *testing.T) {
+	const callCount, maxRetryCount = 64, 4
+	alliance := rpctest.StartAlliance(t, 1)
+	var requestCount, activeRetryCount atomic.Int64
+	var hasLeader, hasExcessRetries atomic.Bool
+	var attempted sync.Map
+	endpoint := protocol.Endpoint[int, protocol.Empty]{Route: getName.Route}
+	rpc.Handle(alliance.Coordinators[0].Router, endpoint,
+		func(_ context.Context, _ protocol.Peer, index int) (empty protocol.Empty, _ error) {
+			if hasLeader.Load() {
+				return empty, nil
+			}
+			if _, isRetry := attempted.LoadOrStore(index, nil); isRetry {
+				defer activeRetryCount.Add(-1)
+				hasExcessRetries.CompareAndSwap(false, activeRetryCount.Add(1) > maxRetryCount)
+				time.Sleep(10 * time.Millisecond) // Concurrent retries overlap here.
+			}
+			hasLeader.CompareAndSwap(false, requestCount.Add(1) >= 3*callCount)
+			return empty, protocol.NewError(protocol.CodeNotLeader, "no leader")
+		})
+	var calls errgroup.Group
+	for index := range callCount {
+		calls.Go(func() error {
+			_, err := rpc.CallLeader(t.Context(), alliance.Operator, endpoint, index)
+			return err
+		})
+	}
+	require.NoError(t, calls.Wait())
+	require.False(t, hasExcessRetries.Load())
 }

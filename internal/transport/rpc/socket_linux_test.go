@@ -103,3 +103,24 @@ func TestServerSkipsTheHandshakeOfAnAbandonedConnection(t *testing.T) {
 	require.Zero(t, size, "the server answered the abandoned ClientHello")
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 }
+
+func TestDisconnectEndsAHandlerThatHasNotReadItsBody(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	started, finished := make(chan struct{}), make(chan struct{})
+	handler := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		ctx, cancel := rpc.WithDisconnect(request.Context())
+		defer cancel()
+		close(started)
+		<-ctx.Done()
+		close(finished)
+	})
+	go func() { _ = rpc.Serve(t.Context(), listener, nil, handler) }()
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	_, err = io.WriteString(connection, "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: 1\r\n\r\n")
+	require.NoError(t, err)
+	<-started
+	require.NoError(t, connection.Close())
+	<-finished
+}
