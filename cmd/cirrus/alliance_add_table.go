@@ -48,18 +48,11 @@ func newAllianceAddTableCommand() *cobra.Command {
 func addTable(
 	ctx context.Context, operator *rpc.Client, name string, request protocol.AddTableRequest,
 ) (membership protocol.TableMembership, _ error) {
-	directory, err := operator.GetDirectory(ctx, 0)
-	if err != nil {
-		return membership, err
-	}
-	// A leader of an earlier release would ignore the list, and open the table to all sites.
-	if !request.MemberSet.IsOpen() && !directory.HasClusterVersion(protocol.ClusterVersion3) {
-		return membership, protocol.NewUpgradeError("--members", protocol.ClusterVersion3)
-	}
 	if _, err := rpc.CallLeader(ctx, operator, protocol.AddTable, request); err != nil {
 		return membership, err
 	}
-	if directory, err = operator.GetDirectory(ctx, 0); err != nil {
+	directory, err := operator.GetDirectory(ctx, 0)
+	if err != nil {
 		return membership, err
 	}
 	table, err := directory.FindTable(name)

@@ -71,7 +71,7 @@ func newRetireKeysCommand() *cobra.Command {
 	}
 	timeout := command.Flags().Duration("wait", 0, "longest wait for the members to move")
 	isForced := command.Flags().Bool("force", false,
-		"retire even if members have not moved by then; they move at their next connection, from release 0.5.0 on")
+		"retire even if members have not moved by then; they move at their next connection")
 	cli.AddJSONFlag(command)
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
 		if err := retireKeys(command.Context(), operator, *timeout, *isForced); err != nil {

@@ -36,7 +36,6 @@ type ReaderDirectoryRequest struct {
 	// IsCurrent makes a storage node ask the leader first.
 	IsCurrent bool `json:"is_current,omitempty"`
 	// MinVersion makes a storage node refuse unless it can list every table that has a batch in that version.
-	// Release 0.5.0 ignores it.
 	MinVersion int64 `json:"min_version,omitempty"`
 }
 

@@ -13,6 +13,6 @@ type PublishingProblems struct {
 	Exchange []string `json:"exchange,omitempty"`
 	// Tables maps a table to its problem.
 	Tables map[string]string `json:"tables,omitempty"`
-	// FreeQuotaBytes is the unused part of the caller's quota. A leader before release 0.6.0 omits it.
+	// FreeQuotaBytes is the unused part of the caller's quota.
 	FreeQuotaBytes *int64 `json:"free_quota_bytes,omitempty"`
 }

@@ -1,15 +1,21 @@
 package health
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
 
 // newObservation describes a healthy exchange of five hosts and eight sites.
@@ -206,4 +212,78 @@ func TestSlowNodeIsNamed(t *testing.T) {
 	require.Contains(t, report.Publishing.Warnings[0], "coordinator-1 is slow: its disk takes 400 ms")
 	require.Equal(t, "slow", report.Nodes[1].DescribeState())
 	require.NoError(t, report.CheckNodes())
+}
+
+func TestToleranceCoversTheFilesThatGrowthHasNotReached(t *testing.T) {
+	l := ledgertest.NewLedger(7, false)
+	addNodes := func(first, last int) {
+		for number := first; number <= last; number++ {
+			node := protocol.Node{Name: fmt.Sprint("storage-", number), Address: fmt.Sprint("storage.invalid:", number)}
+			ledgertest.MustExecute(l, ledgertest.Operator, ledger.ChangeStorageNodes{Add: []protocol.Node{node}})
+		}
+	}
+	addNodes(2, 5)
+	l.CalibrateTable()
+	addNodes(6, 9)
+
+	o := newObservation()
+	o.membership = newMembership(ledger.GetDirectory(l))
+	o.nodes = o.membership.listNodes(nil)
+	storageNodes := o.nodes[len(o.membership.Coordinators):]
+	for index, node := range storageNodes {
+		health := protocol.StorageHealth{Name: node.Name, IsWritable: true}
+		storageNodes[index].Storage = &protocol.StorageStatus{StorageHealth: health}
+	}
+	require.Equal(t, 3, o.assess().Tolerance.StorageNodeCount, "each file needs 2 of the first 5 nodes")
+	for index := range 4 {
+		storageNodes[index].Storage = nil
+	}
+	require.False(t, o.assess().Reading.IsWorking)
+}
+
+func TestReadingFailsWhileNoCatalogReachesTheLedger(t *testing.T) {
+	o := newObservation()
+	o.status.Version = 24
+	for index := range 5 {
+		o.getStorage(index).IsLagging = true
+	}
+	report := o.assess()
+	require.ErrorContains(t, report.CheckFunctions(), "restore-tiles")
+	require.False(t, report.Reading.IsWorking)
+	require.Zero(t, report.Tolerance.StorageNodeCount)
+
+	o.getStorage(0).Version = 24
+	require.True(t, o.assess().Reading.IsWorking)
+}
+
+func TestRefusalOfTheLeaderIsReported(t *testing.T) {
+	alliance := rpctest.StartAlliance(t, 3)
+	o := &observation{leaderError: errors.New("refused")}
+	for index, server := range alliance.Coordinators {
+		refusal := protocol.NewError(protocol.CodeNotLeader, "this follower is not the leading coordinator")
+		if index == 1 {
+			refusal = protocol.NewError(protocol.CodeNotReady, "run restore")
+		}
+		rpc.Handle(server.Router, protocol.GetStatus,
+			func(context.Context, protocol.Peer, protocol.Empty) (protocol.Status, error) {
+				return protocol.Status{}, refusal
+			})
+		var node Node
+		node.Address = server.Address
+		node.probeCoordinator(t.Context(), alliance.Operator, false)
+		o.nodes = append(o.nodes, node)
+	}
+	require.Equal(t, stateRefusing, o.nodes[1].State)
+	require.Contains(t, o.describeMissingLeader(), "run restore")
+}
+
+func TestGrowthWarningNamesWhatAnOpenTableLoses(t *testing.T) {
+	status := newObservation().status
+	status.Tables[0].View.PublisherCount = 8
+	require.Empty(t, ListGrowthWarnings(status, 2))
+	for newSiteCount, expected := range map[int]string{3: "labs has no consensus view", 23: "labs takes no batches"} {
+		require.Contains(t, strings.Join(ListGrowthWarnings(status, newSiteCount), "\n"), expected)
+	}
+	status.Tables[0].MemberSet = protocol.MemberSet{Members: status.Tables[0].Validators, ColluderCount: 1}
+	require.Empty(t, ListGrowthWarnings(status, 23))
 }

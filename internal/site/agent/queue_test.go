@@ -3,8 +3,11 @@ package agent
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/storage/admission"
 )
 
 // countingGenerator reports each batch that it allocates.
@@ -87,4 +91,253 @@ func TestPublisherBoundsItsBatchesAndRefusesTheExcessUnsampled(t *testing.T) {
 	}
 	require.Empty(t, sampled)
 	require.Empty(t, failures)
+}
+
+const (
+	simulatedCapacity = 100
+	serviceTime       = time.Second / simulatedCapacity
+)
+
+// simulatedNode has a storage node's admission, and completes simulatedCapacity uploads a second.
+type simulatedNode struct {
+	controller *admission.Controller
+	processor  chan struct{}
+}
+
+func newSimulatedNode() simulatedNode {
+	return simulatedNode{admission.NewController(), make(chan struct{}, 1)}
+}
+
+// simulatedLink connects one site to a simulatedNode.
+type simulatedLink struct {
+	publishExchange
+	node simulatedNode
+	site string
+}
+
+func (l simulatedLink) UploadBatch(ctx context.Context, _ protocol.Manifest, _ batch.Upload) (protocol.Release, error) {
+	upload, err := l.node.controller.Admit(ctx, l.site, 700_000)
+	if err != nil {
+		return protocol.Release{}, err
+	}
+	defer upload.Release()
+	if err := upload.EnterStage(admission.StageProcessing); err != nil {
+		return protocol.Release{}, err
+	}
+	l.node.processor <- struct{}{}
+	time.Sleep(serviceTime)
+	<-l.node.processor
+	return protocol.Release{}, nil
+}
+
+// simulatedSite records the simulated durations of one publisher's requests.
+type simulatedSite struct {
+	publisher *publisher
+	requests  sync.WaitGroup
+
+	mutex                  sync.Mutex
+	acknowledged, refusals []time.Duration
+}
+
+func newSimulatedSite(t *testing.T, node simulatedNode, name string) *simulatedSite {
+	return &simulatedSite{publisher: newTestPublisher(t, simulatedLink{node: node, site: name}, nil)}
+}
+
+// requestPublishes makes count requests, one in each interval, and does not wait for them.
+func (s *simulatedSite) requestPublishes(t *testing.T, count int, interval time.Duration) {
+	for index := range count {
+		s.requests.Go(func() {
+			time.Sleep(time.Duration(index) * interval)
+			startTime := time.Now()
+			err := publishTestBatch(t.Context(), s.publisher, index)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if err == nil {
+				s.acknowledged = append(s.acknowledged, time.Since(startTime))
+				return
+			}
+			refusal := protocol.ConvertError(err)
+			if refusal.Code != protocol.CodeOverloaded || refusal.RetryAfterMs == 0 {
+				t.Errorf("the refusal is %v; expected an overload with a retry time", err)
+			}
+			s.refusals = append(s.refusals, time.Since(startTime))
+		})
+	}
+}
+
+func getMedian(durations []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(durations))[len(durations)/2]
+}
+
+func TestOverloadRefusesBusySitesQuicklyAndKeepsTheGoodput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seconds, busySiteCount = 30, 3
+		node := newSimulatedNode()
+		startTime := time.Now()
+		var sites []*simulatedSite
+		for index, rate := range []int{150, 80, 60, 2, 2, 2, 2, 2} {
+			sites = append(sites, newSimulatedSite(t, node, fmt.Sprint(index)))
+			sites[index].requestPublishes(t, rate*seconds, time.Second/time.Duration(rate))
+		}
+		acknowledgedCount := 0
+		for index, site := range sites {
+			site.requests.Wait()
+			acknowledgedCount += len(site.acknowledged)
+			if index >= busySiteCount {
+				require.Empty(t, site.refusals)
+				require.Less(t, slices.Max(site.acknowledged), 500*time.Millisecond)
+				continue
+			}
+			require.Greater(t, len(site.acknowledged), seconds*simulatedCapacity/4)
+			require.Less(t, getMedian(site.acknowledged), 1200*time.Millisecond)
+			require.Less(t, getMedian(site.refusals), 2*overloadTimeout)
+			require.Less(t, slices.Max(slices.Concat(site.acknowledged, site.refusals)), burstTimeout+2*windowDuration)
+		}
+		require.Greater(t, float64(acknowledgedCount), 0.99*simulatedCapacity*time.Since(startTime).Seconds())
+	})
+}
+
+func TestBurstsAndOutagesAreQueued(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newSimulatedNode()
+		site := newSimulatedSite(t, node, "site")
+		site.requestPublishes(t, maxPublishCount, 0)
+		site.requests.Wait()
+
+		node.processor <- struct{}{}
+		site.requestPublishes(t, 100, time.Second/2)
+		time.Sleep(time.Minute)
+		<-node.processor
+		site.requests.Wait()
+		require.Empty(t, site.refusals)
+	})
+}
+
+// The requests that were sent to a paused agent arrive at once, and before any new one.
+func TestTheBacklogOfAPauseLeavesRoomForNewRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlogCount = 1000
+		site := newSimulatedSite(t, newSimulatedNode(), "site")
+		site.requestPublishes(t, backlogCount, 0)
+		synctest.Wait()
+		require.Len(t, site.refusals, backlogCount-maxPublishCount)
+
+		startTime := time.Now()
+		require.NoError(t, publishTestBatch(t.Context(), site.publisher, backlogCount))
+		require.LessOrEqual(t, time.Since(startTime), 10*serviceTime)
+		site.requests.Wait()
+		require.Len(t, site.acknowledged, maxPublishCount-1)
+	})
+}
+
+func TestMemoryBoundsAWideWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newSimulatedNode()
+		sampled := make(chan struct{}, 2*maxPublishCount)
+		site := &simulatedSite{publisher: newTestPublisher(t, simulatedLink{node: node, site: "site"}, sampled)}
+		site.requestPublishes(t, simulatedCapacity, 0)
+		site.requests.Wait()
+
+		node.processor <- struct{}{}
+		site.requestPublishes(t, simulatedCapacity, 0)
+		synctest.Wait()
+		require.Len(t, sampled, simulatedCapacity+64)
+		<-node.processor
+		site.requests.Wait()
+	})
+}
+
+// delayedLink acknowledges each upload after its share of a link, and then a fixed latency.
+type delayedLink struct {
+	publishExchange
+	link                  chan struct{}
+	transferTime, latency time.Duration
+}
+
+func (l delayedLink) UploadBatch(context.Context, protocol.Manifest, batch.Upload) (protocol.Release, error) {
+	l.link <- struct{}{}
+	time.Sleep(l.transferTime)
+	<-l.link
+	time.Sleep(l.latency)
+	return protocol.Release{}, nil
+}
+
+func TestWindowCoversLatencyButFillsNoQueue(t *testing.T) {
+	for name, test := range map[string]struct {
+		transferTime, latency        time.Duration
+		minWindowSize, maxWindowSize float64
+	}{
+		"slow acknowledgements": {0, 2 * time.Second, 31, 32},
+		"slow link":             {300 * time.Millisecond, 0, 8, 14},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				link := delayedLink{link: make(chan struct{}, 1), transferTime: test.transferTime, latency: test.latency}
+				site := &simulatedSite{publisher: newTestPublisher(t, link, nil)}
+				site.requestPublishes(t, 100*50, time.Second/50)
+				time.Sleep(30 * time.Second)
+				var meanActiveCount float64
+				for range 64 {
+					time.Sleep(time.Second)
+					synctest.Wait()
+					meanActiveCount += float64(site.publisher.queue.activeCount) / 64
+				}
+				site.requests.Wait()
+				require.GreaterOrEqual(t, meanActiveCount, test.minWindowSize)
+				require.LessOrEqual(t, meanActiveCount, test.maxWindowSize)
+			})
+		})
+	}
+}
+
+func TestOutageIsNotReportedAsTheSitesOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newSimulatedNode()
+		site := newSimulatedSite(t, node, "site")
+		node.processor <- struct{}{}
+		site.requestPublishes(t, minWindowSize, 0)
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 29*time.Second)
+		defer cancel()
+		err := publishTestBatch(ctx, site.publisher, minWindowSize)
+		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
+		require.ErrorContains(t, err, "the exchange has not answered for 30s")
+		<-node.processor
+		site.requests.Wait()
+	})
+}
+
+// refusingExchange refuses every upload with code, and holds one release.
+type refusingExchange struct {
+	code    protocol.Code
+	release protocol.Release
+}
+
+func (e refusingExchange) UploadBatch(context.Context, protocol.Manifest, batch.Upload) (protocol.Release, error) {
+	return protocol.Release{}, protocol.NewError(e.code, "scripted refusal")
+}
+
+func (e refusingExchange) GetRelease(_ context.Context, releaseID string) (protocol.Release, error) {
+	if releaseID != e.release.ReleaseID {
+		return protocol.Release{}, protocol.NewError(protocol.CodeNotFound, "no such release")
+	}
+	return e.release, nil
+}
+
+func TestRefusedRepeatReturnsTheFirstOutcomeAndSaysSo(t *testing.T) {
+	first := protocol.Release{State: protocol.StateAccepted, Manifest: protocol.Manifest{
+		ReleaseID: "monday", Table: testGenerator.Table, GeneratorID: testGenerator.ID, RowCount: 1,
+	}}
+	expected := Acknowledgement{Release: first, HasOtherContent: true}
+	for _, code := range []protocol.Code{protocol.CodeConflict, protocol.CodeForbidden, protocol.CodeOverQuota} {
+		p := newTestPublisher(t, refusingExchange{code, first}, nil)
+		request := PublishRequest{Table: first.Table, GeneratorID: first.GeneratorID, ReleaseID: "monday", RowCount: 1}
+		actual, err := p.requestAcknowledgement(t.Context(), request, false)
+		require.NoError(t, err, code)
+		require.Equal(t, expected, actual)
+
+		request.ReleaseID = "tuesday"
+		_, err = p.publishBatch(t.Context(), request, false)
+		require.Equal(t, code, protocol.GetCode(err))
+	}
 }

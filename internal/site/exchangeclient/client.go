@@ -86,18 +86,9 @@ func (c *Client) ChargeArtifact(ctx context.Context, charge protocol.Charge) (pr
 	return rpc.CallLeader(ctx, c.RPC, protocol.ChargeArtifact, charge)
 }
 
-// ChargeArtifactWithinCap registers a cost under the site's own cap too, which the exchange can
-// enforce once its coordinators are upgraded.
+// ChargeArtifactWithinCap registers a cost under the site's own cap too.
 func (c *Client) ChargeArtifactWithinCap(ctx context.Context, request protocol.CappedCharge) error {
-	directory, err := c.GetDirectory(ctx)
-	if err != nil {
-		return err
-	}
-	if directory.HasClusterVersion(protocol.ClusterVersion2) {
-		_, err = rpc.CallLeader(ctx, c.RPC, protocol.ChargeArtifactWithinCap, request)
-	} else {
-		_, err = c.ChargeArtifact(ctx, request.Charge)
-	}
+	_, err := rpc.CallLeader(ctx, c.RPC, protocol.ChargeArtifactWithinCap, request)
 	return err
 }
 

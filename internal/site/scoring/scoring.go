@@ -110,13 +110,7 @@ func (v *validator) maintainStream(ctx context.Context, address string) {
 		}
 		outage := time.Since(outageStart)
 		if outage > outageWarningDelay && !hasWarned && ctx.Err() == nil {
-			slog.Warn(
-				"a storage node takes no scores; it may be down, or run an older release",
-				"address",
-				address,
-				"error",
-				err,
-			)
+			slog.Warn("a storage node takes no scores", "address", address, "error", err)
 			hasWarned = true
 		}
 		delay := min(max(minReconnectDelay, outage), maxReconnectDelay)

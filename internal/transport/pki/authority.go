@@ -30,7 +30,6 @@ const (
 	// CertificateLifetime is the default time from the issue of a member's certificate to its expiry.
 	CertificateLifetime = 365 * 24 * time.Hour
 	// maxClockSkew backdates certificates, for an issuer whose clock is ahead and a verifier whose clock is behind.
-	// It must stay below CertificateLifetime: releases before 0.6.0 renew at the midpoint of the validity.
 	maxClockSkew = 300 * 24 * time.Hour
 )
 

@@ -15,7 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// allianceMarkerFile is in DataDirectory. Releases before 0.6.0 neither write nor read it.
+// allianceMarkerFile is in DataDirectory.
 const allianceMarkerFile = "alliance"
 
 var allianceMarkerFormat = codec.Format{Name: "cirrus alliance marker", Version: 1}

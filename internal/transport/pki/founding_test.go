@@ -11,7 +11,6 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // createTestAlliance returns a function that loads the named member of a new alliance.
@@ -60,7 +59,8 @@ func TestStorageNodeOfANewAllianceHoldsNoSigningKey(t *testing.T) {
 	}
 }
 
-func TestKeysCanBeRotatedAfterTheLossOfTheOperatorsProfile(t *testing.T) {
+// Without the operator's profile, its owner holds only what the thief of a coordinator does.
+func TestCoordinatorsProfileCannotChangeTheKeysAfterARotation(t *testing.T) {
 	_, loadMember := createTestAlliance(t)
 	operator, coordinator := loadMember(OperatorName), loadMember("coordinator-1")
 	generation, err := operator.CreateGeneration()
@@ -70,5 +70,29 @@ func TestKeysCanBeRotatedAfterTheLossOfTheOperatorsProfile(t *testing.T) {
 	require.NoError(t, os.RemoveAll(operator.Directory))
 
 	_, err = coordinator.CreateRetirement()
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.ErrorContains(t, err, "only the founding operator's current profile can rotate keys")
+}
+
+func TestGetPoolKeyUsesAMembersKeyOnlyAfterARetirement(t *testing.T) {
+	_, loadMember := createTestAlliance(t)
+	operator := loadMember(OperatorName)
+	getPoolKey := func(memberKey string) string {
+		poolKey, err := operator.GetExchangeKey().GetPoolKey("renamed", memberKey)
+		require.NoError(t, err)
+		return poolKey
+	}
+	firstKey := getPoolKey("")
+	generation, err := operator.CreateGeneration()
+	require.NoError(t, err)
+	require.NoError(t, operator.AppendKeyChanges([]protocol.KeyChange{generation.Introduction}))
+	secondKey := FormatPoolKey("renamed", generation.Introduction)
+	require.Equal(t, firstKey, getPoolKey(secondKey))
+
+	retirement, err := operator.CreateRetirement()
+	require.NoError(t, err)
+	require.NoError(t, operator.AppendKeyChanges([]protocol.KeyChange{retirement}))
+	require.Equal(t, firstKey, getPoolKey(firstKey))
+	for _, memberKey := range []string{"", "renamed+invalid", operator.PoolKey} {
+		require.Equal(t, secondKey, getPoolKey(memberKey))
+	}
 }

@@ -327,7 +327,7 @@ func (i *Identity) InstallCertificate(issued protocol.Certificate) error {
 			return err
 		}
 		leaf := next.certificate.Leaf
-		// Both clocks may be behind, and a leader before 0.6.0 does not keep the later expiry.
+		// Both clocks may be behind, and the certificate must still be valid after their correction.
 		if replaced != nil && i.HasFutureCertificate() && leaf.NotAfter.Before(replaced.NotAfter) {
 			return protocol.NewError(protocol.CodeUnavailable,
 				"the issued certificate expires at %s, before the current one, which is not valid until %s; "+

@@ -1,12 +1,16 @@
 package pki
 
 import (
+	"crypto"
 	"crypto/x509"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 func TestOnlyHoldersOfTheAuthorityKeyReplaceAnExpiredCertificate(t *testing.T) {
@@ -34,5 +38,105 @@ func TestOnlyHoldersOfTheAuthorityKeyReplaceAnExpiredCertificate(t *testing.T) {
 		require.Equal(t, isReplaced, err == nil, "%s: %v", name, err)
 		require.Equal(t, original.RawSubject, loaded.RawSubject)
 		require.Equal(t, original.DNSNames, loaded.DNSNames)
+	}
+}
+
+func TestConcurrentLoadKeepsTheSavedConfirmation(t *testing.T) {
+	_, loadMember := createTestAlliance(t)
+	operator := loadMember(OperatorName)
+	generation, err := operator.CreateGeneration()
+	require.NoError(t, err)
+	require.NoError(t, operator.AppendKeyChanges([]protocol.KeyChange{generation.Introduction}))
+
+	// The confirmation falls between the two steps of another process's LoadIdentity.
+	loader := loadMember(OperatorName)
+	require.True(t, loader.IsConfirmationDue())
+	confirmation := protocol.GenerationConfirmation{Generation: protocol.FoundingGeneration + 1}
+	require.NoError(t, operator.RecordConfirmation(confirmation))
+	require.NoError(t, loader.RefreshCredentials())
+
+	require.False(t, loadMember(OperatorName).IsConfirmationDue())
+}
+
+// See journal/bugs/keys/old-key-overwrites-certificate.md.
+func TestProcessWithAReplacedKeyKeepsTheSavedCertificate(t *testing.T) {
+	_, loadMember := createTestAlliance(t)
+	dashboard := loadMember(OperatorName)
+
+	invitation := dashboard.NewInvitation(dashboard.Peer, dashboard.Coordinators)
+	invitation.IsRenewal, invitation.ReplacesKey = true, true
+	joining, err := PrepareIdentity(dashboard.Directory, invitation)
+	require.NoError(t, err)
+	publicKey := joining.getKey().(crypto.Signer).Public()
+	coordinator := loadMember("coordinator-1")
+	issued, err := coordinator.IssueCertificate(protocol.FoundingGeneration, joining.Peer, "", publicKey)
+	require.NoError(t, err)
+	require.NoError(t, joining.InstallCertificate(issued))
+
+	operator := loadMember(OperatorName)
+	generation, err := operator.CreateGeneration()
+	require.NoError(t, err)
+	changes := []protocol.KeyChange{generation.Introduction}
+	require.NoError(t, operator.AppendKeyChanges(changes))
+	require.NoError(t, dashboard.AppendKeyChanges(changes))
+
+	_, err = LoadIdentity(operator.Directory)
+	require.NoError(t, err)
+}
+
+// See journal/bugs/keys/full-disk-leaves-a-retired-certificate.md.
+func TestCertificateIsSavedAfterAFailedWrite(t *testing.T) {
+	_, loadMember := createTestAlliance(t)
+	operator, node := loadMember(OperatorName), loadMember("storage-1")
+	generation, err := operator.CreateGeneration()
+	require.NoError(t, err)
+	require.NoError(t, operator.AppendKeyChanges([]protocol.KeyChange{generation.Introduction}))
+	publicKey := node.current.Load().certificate.Leaf.PublicKey
+	issued, err := operator.IssueCertificate(protocol.FoundingGeneration+1, node.Peer, node.Address, publicKey)
+	require.NoError(t, err)
+	// A directory at historyPath fails the save, as a full disk does.
+	historyPath := filepath.Join(node.Directory, keyHistoryFile)
+	require.NoError(t, os.Mkdir(historyPath, 0o700))
+	require.NoError(t, node.InstallCertificate(issued))
+	require.NoError(t, os.Remove(historyPath))
+	retirement, err := operator.CreateRetirement()
+	require.NoError(t, err)
+	require.NoError(t, node.AppendKeyChanges([]protocol.KeyChange{retirement}))
+	require.False(t, node.HasRetiredCertificate())
+
+	restarted := loadMember("storage-1")
+	require.False(t, restarted.HasRetiredCertificate())
+}
+
+func TestRetryOfAFailedSaveKeepsTheNewestCertificate(t *testing.T) {
+	for name, hasSecondRotation := range map[string]bool{"one process": false, "second process rotates": true} {
+		t.Run(name, func(t *testing.T) {
+			_, loadMember := createTestAlliance(t)
+			dashboard := loadMember(OperatorName)
+			generation, err := dashboard.CreateGeneration()
+			require.NoError(t, err)
+			previousPath := filepath.Join(dashboard.Directory, previousCertificateFile)
+			require.NoError(t, os.Mkdir(previousPath, 0o700))
+			require.NoError(t, dashboard.AppendKeyChanges([]protocol.KeyChange{generation.Introduction}))
+			require.Error(t, dashboard.RetryFailedSave())
+			require.NoError(t, os.Remove(previousPath))
+			expectedGeneration := protocol.FoundingGeneration + 1
+			if hasSecondRotation {
+				operator := loadMember(OperatorName)
+				retirement, err := operator.CreateRetirement()
+				require.NoError(t, err)
+				require.NoError(t, operator.AppendKeyChanges([]protocol.KeyChange{retirement}))
+				generation, err = operator.CreateGeneration()
+				require.NoError(t, err)
+				require.NoError(t, operator.AppendKeyChanges([]protocol.KeyChange{generation.Introduction}))
+				expectedGeneration++
+			}
+
+			require.NoError(t, dashboard.RetryFailedSave())
+
+			saved, err := loadCredentials(dashboard.Directory)
+			require.NoError(t, err)
+			require.Equal(t, expectedGeneration, saved.certificate.generation)
+		})
 	}
 }

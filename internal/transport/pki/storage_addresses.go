@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// storageAddressesFile is separate from profileFile, whose unknown fields earlier releases refuse.
+// storageAddressesFile is separate from profileFile, because it changes with every addition of a node.
 const storageAddressesFile = "storage-nodes.json"
 
 type storageAddresses struct {

@@ -206,9 +206,6 @@ func (c *Client) RotateKeys(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !directory.HasClusterVersion(protocol.ClusterVersion3) {
-		return protocol.NewUpgradeError("a key rotation", protocol.ClusterVersion3)
-	}
 	if err := c.Identity.CheckRotationKey(); err != nil {
 		return err
 	}

@@ -1,6 +1,9 @@
 package agent
 
 import (
+	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,7 +11,9 @@ import (
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -35,4 +40,41 @@ func TestStatusFailsIfTheQuotaHasNoRoomForABatch(t *testing.T) {
 		require.Equal(t, "table labs", status.Findings[0].Subject)
 		require.Equal(t, expected, status.Findings[0].Level, status.Findings[0].Detail)
 	}
+}
+
+func TestStatusFindsTheLeaderBesideTwoSilentCoordinators(t *testing.T) {
+	cluster := coordinatortest.Start(t, 1, 1)
+	directory := t.TempDir()
+	require.NoError(t, JoinAlliance(t.Context(), directory, cluster.InviteMember("site", protocol.RoleSite)))
+	site, err := state.Open(directory)
+	require.NoError(t, err)
+	profile, err := pki.LoadProfile(directory)
+	require.NoError(t, err)
+	for range 2 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0") // It accepts no connection.
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
+		profile.Coordinators = append(profile.Coordinators, listener.Addr().String())
+	}
+	require.NoError(t, pki.SaveProfile(directory, profile))
+	// Each client asks the coordinators in a random order. The first answer rewrites the profile.
+	clients := make([]*exchangeclient.Client, 64)
+	for index := range clients {
+		clients[index], err = exchangeclient.Open(site)
+		require.NoError(t, err)
+		t.Cleanup(clients[index].Close)
+	}
+
+	var failureCount atomic.Int64
+	var checks sync.WaitGroup
+	for _, client := range clients {
+		checks.Go(func() {
+			var status Status
+			if status.checkCoordinators(t.Context(), client, StatusRequest{ReleaseCount: 1}); status.HasFailure() {
+				failureCount.Add(1)
+			}
+		})
+	}
+	checks.Wait()
+	require.Zero(t, failureCount.Load())
 }

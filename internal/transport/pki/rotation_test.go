@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -72,4 +73,50 @@ func TestStalledSaveOfAnIntroductionNeitherDelaysNorRevertsARetirement(t *testin
 	require.NoError(t, node.CheckSecrets())
 	require.False(t, node.HasRetiredCertificate())
 	require.Len(t, loadMember("coordinator-1").GetKeyHistory(), len(changes))
+}
+
+// See journal/bugs/keys/profile-load-undoes-confirmation.md.
+func TestConcurrentWriterKeepsALongerKeyHistory(t *testing.T) {
+	_, loadMember := createTestAlliance(t)
+	operator, paused, other := loadMember(OperatorName), loadMember("storage-1"), loadMember("storage-1")
+	generation, err := operator.CreateGeneration()
+	require.NoError(t, err)
+	require.NoError(t, operator.AppendKeyChanges([]protocol.KeyChange{generation.Introduction}))
+	retirement, err := operator.CreateRetirement()
+	require.NoError(t, err)
+	changes := []protocol.KeyChange{generation.Introduction, retirement}
+	historyPath := filepath.Join(paused.Directory, keyHistoryFile)
+	require.NoError(t, syscall.Mkfifo(historyPath, 0o600))
+
+	appendError := make(chan error, 1)
+	go func() { appendError <- paused.AppendKeyChanges(changes[:1]) }()
+	// OpenFile returns once the save has opened keyHistoryFile to compare it. The save then blocks until Close.
+	pipe, err := os.OpenFile(historyPath, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(historyPath))
+	require.NoError(t, other.AppendKeyChanges(changes))
+	require.Len(t, loadMember("storage-1").GetKeyHistory(), len(changes))
+	require.NoError(t, pipe.Close())
+	require.NoError(t, <-appendError)
+
+	history := loadMember("storage-1").GetKeyHistory()
+	require.False(t, history.IsRotating(), "the saved history lacks the retirement")
+}
+
+func TestKeyHistoryIsSavedOnceAnotherWriterHasFinished(t *testing.T) {
+	_, loadMember := createTestAlliance(t)
+	operator := loadMember(OperatorName)
+	generation, err := operator.CreateGeneration()
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		member := loadMember("storage-1")
+		require.NoError(t, withKeyHistoryLock(member.Directory, func() error {
+			require.NoError(t, member.AppendKeyChanges([]protocol.KeyChange{generation.Introduction}))
+			require.Len(t, member.GetKeyHistory(), 1)
+			require.Empty(t, loadMember("storage-1").GetKeyHistory())
+			return nil
+		}))
+		require.NoError(t, member.RetryFailedSave())
+		require.Len(t, loadMember("storage-1").GetKeyHistory(), 1)
+	})
 }
