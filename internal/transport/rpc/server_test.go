@@ -120,7 +120,7 @@ func TestOnlyAHandlerPanicIsLoggedAsAnError(t *testing.T) {
 	require.NotContains(t, readLog(), "level=ERROR")
 
 	callWithPanic("planted bug")
-	require.Regexp(t, "level=ERROR.*planted bug.*panic_test.go", readLog())
+	require.Regexp(t, "level=ERROR.*planted bug.*server_test.go", readLog())
 }
 
 // An empty protocol.KeyChange has 1 to 3 bytes in a message, and 160 in memory.
