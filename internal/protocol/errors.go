@@ -48,6 +48,8 @@ type Error struct {
 	IsRecoveryBlocked bool `json:"is_recovery_blocked,omitempty"`
 	// IsShardMissing accompanies CodeUnavailable if the node's present disk lacks the shard.
 	IsShardMissing bool `json:"is_shard_missing,omitempty"`
+	// MinAttemptTimeMs accompanies CodeOutdatedLayout. The ledger commits no attempt with an earlier start time.
+	MinAttemptTimeMs int64 `json:"min_attempt_time_ms,omitempty"`
 	// OrderRevision accompanies CodeOutdatedRequest.
 	OrderRevision string `json:"order_revision,omitempty"`
 }

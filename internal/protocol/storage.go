@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"slices"
 
@@ -49,8 +51,19 @@ var (
 	GetStorageHealth = newEndpoint[Empty, StorageHealth]("get-storage-health", RoleStorage)
 )
 
-// AttemptID identifies one encoding of a file, so that the shards of two encodings never mix.
+// AttemptID identifies one encoding of a file, so that the shards of two encodings never mix. It is
+// a start time in Unix milliseconds, in six big-endian bytes, and ten random bytes.
 type AttemptID [16]byte
+
+// NewAttemptID returns a random ID with the given start time.
+func NewAttemptID(startTimeMs int64) (id AttemptID) {
+	binary.BigEndian.PutUint64(id[:], uint64(startTimeMs)<<16)
+	rand.Read(id[6:])
+	return id
+}
+
+// GetStartTimeMs returns the time in the ID.
+func (a AttemptID) GetStartTimeMs() int64 { return int64(binary.BigEndian.Uint64(a[:]) >> 16) }
 
 func (a AttemptID) String() string { return hex.EncodeToString(a[:]) }
 

@@ -1,27 +1,28 @@
 package storage_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/filecache"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
-func TestRejectedBatchIsCollected(t *testing.T) {
+// P2 covers every acknowledged batch, and auditors need the rejected ones as evidence.
+func TestRejectedBatchStaysReadable(t *testing.T) {
 	c := startCluster(t, 1)
 	c.StopValidators()
 	c.StartValidators(c.Sites, func(*coordinatortest.Site, protocol.Assignment) bool { return false })
 	release := c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[0]))
 	require.Equal(t, protocol.StateRejected, release.State)
 	c.waitForBackgroundPasses()
-
-	layout := c.findLayout(release)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, layout.FileSize) })
+	c.requireAllFiles(c.Storage[0])
 }
 
 // The default quota does not depend on the storage nodes' capacity.
@@ -46,4 +47,20 @@ func TestOneSiteWithinTheDefaultQuotaCannotFillTheStorage(t *testing.T) {
 	}
 	_, err := c.NewUpload(c.Sites[1]).Send(c.t.Context(), node.Address)
 	require.NoError(t, err)
+}
+
+func TestWritesContinueAfterTheLedgerHasExpiredAttempts(t *testing.T) {
+	c := startCluster(t, 1)
+	attemptCount := 0
+	minTimeMs := time.Now().Add(time.Hour).UnixMilli()
+	// The ledger answers so after its clock was far ahead, or if that of the node is far behind.
+	register := func(_ context.Context, layout protocol.Layout) error {
+		attemptCount++
+		if layout.AttemptID.GetStartTimeMs() >= minTimeMs {
+			return nil
+		}
+		return &protocol.Error{Code: protocol.CodeOutdatedLayout, MinAttemptTimeMs: minTimeMs}
+	}
+	require.NoError(t, c.Storage[0].Server.StoreFile(t.Context(), filecache.NewFile([]byte("file")), register))
+	require.Equal(t, 2, attemptCount)
 }

@@ -8,10 +8,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// abortedAttempts is keyed by attempt ID. Nodes delete only the shards of these attempts, and
-// none of them can be committed, so garbage collection cannot race with a delayed registration.
-var abortedAttempts = newCollection[bool]("aborted")
-
 func isCommitted(store kv.Reader, attempt protocol.Attempt) bool {
 	layout := layoutlog.FindLayout(store, attempt.FileDigest)
 	return layout != nil && layout.Attempt == attempt
@@ -27,8 +23,8 @@ func validateLayout(store kv.Reader, layout *protocol.Layout) error {
 			record.StorageEpoch,
 		)
 	}
-	if _, isAborted := abortedAttempts.get(store, string(layout.AttemptID[:])); isAborted {
-		return protocol.NewError(protocol.CodeOutdatedLayout, "attempt %s was aborted", layout.AttemptID)
+	if err := checkNotAborted(store, layout.Attempt); err != nil {
+		return err
 	}
 	expectedNames := slices.Sorted(slices.Values(protocol.ListNames(record.getTargetNodes())))
 	names := slices.Sorted(slices.Values(layout.Nodes))
@@ -79,17 +75,4 @@ func (c ReplaceLayouts) apply(tx *transaction) (protocol.Empty, error) {
 		}
 	}
 	return protocol.Empty{}, nil
-}
-
-// AbortAttempts permanently aborts each attempt that is not its file's committed layout.
-type AbortAttempts []protocol.Attempt
-
-func (c AbortAttempts) apply(tx *transaction) (response protocol.AbortResponse, err error) {
-	for _, attempt := range c {
-		if !isCommitted(tx, attempt) {
-			abortedAttempts.set(tx, string(attempt.AttemptID[:]), true)
-			response.Aborted = append(response.Aborted, attempt)
-		}
-	}
-	return response, nil
 }

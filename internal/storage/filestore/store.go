@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/catalog"
@@ -36,6 +37,8 @@ type Store struct {
 	onUnreadable func(*protocol.Layout, error)
 	// batchSizes maps a site to the int64 size of its last upload.
 	batchSizes sync.Map
+	// minAttemptTimeMs is from the ledger's last refusal, so that no wrong clock stops the writes.
+	minAttemptTimeMs atomic.Int64
 }
 
 // New returns a store. The caller must then call Run.

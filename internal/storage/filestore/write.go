@@ -231,6 +231,7 @@ func (s *Store) StoreCompressed(
 			if protocol.GetCode(err) != protocol.CodeOutdatedLayout {
 				return err
 			}
+			s.minAttemptTimeMs.Store(max(s.minAttemptTimeMs.Load(), protocol.ConvertError(err).MinAttemptTimeMs))
 			err = errors.Join(err, s.members.Refresh(ctx))
 		} else if plan.DataShardCount == 1 {
 			break

@@ -2,7 +2,6 @@ package filestore
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,7 +43,7 @@ func (s *Store) WriteAttempt(
 	if file.IsCompressed {
 		layout.Options.CompressedSize = int64(len(file.Content))
 	}
-	rand.Read(layout.AttemptID[:])
+	layout.AttemptID = protocol.NewAttemptID(max(time.Now().UnixMilli(), s.minAttemptTimeMs.Load()))
 	shards, releaseShards, err := erasure.EncodeShards(layout, file.Content)
 	if err != nil {
 		return nil, err
