@@ -49,23 +49,3 @@ func TestRestoreOfTilesFailsOnlyIfAnAbsentTileIsUnreadable(t *testing.T) {
 	_, err = coordinator.RestoreTiles(t.Context(), c.OperatorClient, t.TempDir())
 	require.ErrorContains(t, err, "has no intact copy")
 }
-
-// The migration waits for a recall, because the removed node may hold the last shards of the batch.
-func TestMigrationFinishesDespiteALostBatch(t *testing.T) {
-	c := startCluster(t, 3)
-	c.publishBatches(c.Storage[0], 1)
-	c.waitForFullRedundancy(c.Storage...)
-	remaining, removed := c.Storage[:2], c.Storage[2]
-	removed.Stop()
-	c.deleteData("", remaining...)
-	change := protocol.StorageChange{Remove: []string{removed.Name}}
-	c.startChange(change)
-	c.WaitUntil(func(t *assert.CollectT) {
-		status := c.getStatus(t, remaining[0])
-		require.Len(t, status.LostBatches, 1)
-		require.LessOrEqual(t, status.OutdatedLayoutCount, int64(1))
-	})
-
-	nextNodes := c.GetDirectory().NextStorageNodes
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, nextNodes) })
-}

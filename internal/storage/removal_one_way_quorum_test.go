@@ -8,7 +8,6 @@ import (
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // Only the last two nodes would keep a write quorum. The firewall that blocks their peers may block the sites too.
@@ -28,5 +27,5 @@ func TestRemovalDoesNotRelyOnWritersThatMostNodesCannotDial(t *testing.T) {
 
 	change := protocol.StorageChange{Remove: []string{c.Storage[0].Name}}
 	_, err := rpc.CallLeader(t.Context(), c.OperatorClient, protocol.ChangeStorageNodes, change)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { requireCode(t, protocol.CodeConflict, err) })
+	requireCode(t, protocol.CodeConflict, err)
 }

@@ -352,7 +352,7 @@ func TestBackupCopiesOnlyNewTilesAndRestoresLostOnes(t *testing.T) {
 	c.requireCatalog(c.Storage[0])
 }
 
-func TestLostTilesAreReportedAndBlockNoRecallOrMigration(t *testing.T) {
+func TestLostTilesAreReportedAndBlockNoRecallOrAbandonment(t *testing.T) {
 	c := startSealedCluster(t, 5)
 	c.waitForFullRedundancy(c.Storage...)
 	remaining := c.Storage[:4]
@@ -371,8 +371,9 @@ func TestLostTilesAreReportedAndBlockNoRecallOrMigration(t *testing.T) {
 		}
 		coordinatortest.Call(t, c.OperatorClient, protocol.Recall, recall)
 	}
-	c.changeNodes(protocol.StorageChange{Remove: []string{removed.Name}})
+	c.startRemoval(removed)
 	c.WaitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, remaining[1]).LostTileCount) })
+	require.NoError(t, c.removeNode(removed, func(protocol.LostFile) {}))
 
 	// A repeat whose outcome is unreadable must not be admitted.
 	node := c.OpenClient(remaining[0].Name)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -28,20 +27,8 @@ func callStorageNodes[Response any](
 ) map[string]Response {
 	ctx, cancel := context.WithTimeout(ctx, storageProbeTimeout)
 	defer cancel()
-	responses := map[string]Response{}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, node := range protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes) {
-		calls.Go(func() {
-			if response, err := rpc.CallNode(ctx, client, node, endpoint, protocol.Empty{}); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				responses[node.Name] = response
-			}
-		})
-	}
-	calls.Wait()
-	return responses
+	nodes := protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes)
+	return rpc.CallNodes(ctx, client, nodes, endpoint, protocol.Empty{})
 }
 
 // listLostFiles returns the files that some storage node cannot read. It fails if a node that answers the

@@ -109,7 +109,8 @@ func (s *Service) moveShards(
 	}
 	if len(addedIndexes) > 0 {
 		missedNodes, err := s.writeAddedShards(ctx, previous, &layout, addedIndexes)
-		if err != nil || durableCount+len(addedIndexes)-len(missedNodes) < quorum {
+		if err != nil || durableCount+len(addedIndexes)-len(missedNodes) < quorum ||
+			slices.ContainsFunc(missedNodes, s.mayHaveRefusedSlot) {
 			return nil, err
 		}
 	}
@@ -130,6 +131,13 @@ func (s *Service) verifyShard(ctx context.Context, layout *protocol.Layout, shar
 		return s.store.VerifyLocalShard(layout, shardIndex)
 	}
 	return s.readShard(ctx, layout, shardIndex) == nil
+}
+
+// mayHaveRefusedSlot reports whether the named node, which confirmed no shard, may hold another of the attempt.
+// It would count as a holder ever after.
+func (s *Service) mayHaveRefusedSlot(name string) bool {
+	return slices.Contains(protocol.ListNames(s.members.GetSnapshot().StorageNodes), name) &&
+		!s.store.GetPeer(name).IsUnreachable()
 }
 
 // writeAddedShards sets the shard digests of layout, and returns the added nodes that confirmed no shard.
