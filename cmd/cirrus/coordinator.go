@@ -31,6 +31,7 @@ func newCoordinatorCommand() *cobra.Command {
 			if err != nil {
 				return errors.Join(err, listener.Close())
 			}
+			setReadinessCheck(command, server.CheckReadiness)
 			server.SealPolicy = sealPolicy
 			err = server.Run(command.Context(), listener)
 			if errors.Is(err, replication.ErrOutdated) && command.Context().Err() == nil {

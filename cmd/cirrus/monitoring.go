@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/admin/monitor"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -39,7 +41,9 @@ func runMonitored(command *cobra.Command, address string, runServer func() error
 	if err != nil {
 		return err
 	}
-	handler := monitor.NewHandler(directory, func(ctx context.Context) error { return checkReadiness(ctx, directory) })
+	probe := new(readinessProbe)
+	command.SetContext(context.WithValue(command.Context(), readinessProbeKey{}, probe))
+	handler := monitor.NewHandler(directory, func(ctx context.Context) error { return probe.checkReadiness(ctx, directory) })
 	ctx, stopMonitor := context.WithCancel(command.Context())
 	monitorError := make(chan error, 1)
 	go func() { monitorError <- rpc.Serve(ctx, listener, nil, handler) }()
@@ -48,19 +52,34 @@ func runMonitored(command *cobra.Command, address string, runServer func() error
 	return errors.Join(err, <-monitorError)
 }
 
+// readinessProbe holds the check of a coordinator or storage node, once that has opened its data.
+type readinessProbe struct {
+	checkNode atomic.Pointer[func(context.Context) error]
+}
+
+type readinessProbeKey struct{}
+
+// setReadinessCheck makes checkNode answer /readyz, if command has --monitor-listen.
+func setReadinessCheck(command *cobra.Command, checkNode func(context.Context) error) {
+	if probe, isMonitored := command.Context().Value(readinessProbeKey{}).(*readinessProbe); isMonitored {
+		probe.checkNode.Store(&checkNode)
+	}
+}
+
 // checkReadiness reports a cache as always ready, because it has nothing to catch up with.
-func checkReadiness(ctx context.Context, directory string) error {
-	// Each probe loads the profile, because the server renews the certificate in it.
-	member, err := rpc.OpenClient(directory)
+func (p *readinessProbe) checkReadiness(ctx context.Context, directory string) error {
+	if checkNode := p.checkNode.Load(); checkNode != nil {
+		return (*checkNode)(ctx)
+	}
+	profile, err := pki.LoadProfile(directory)
 	if err != nil {
 		return err
 	}
-	defer member.Close()
-	switch identity := member.Identity; identity.Role {
+	switch profile.Role {
 	case protocol.RoleSite:
-		_, err = agent.Control{Directory: identity.Directory}.ApplyMode(ctx)
+		_, err = agent.Control{Directory: directory}.ApplyMode(ctx)
 	case protocol.RoleCoordinator, protocol.RoleStorage:
-		err = monitor.CheckNodeReadiness(ctx, member, identity.Role, identity.Address)
+		err = protocol.NewError(protocol.CodeUnavailable, "%s is still opening its data", profile.Name)
 	}
 	return err
 }

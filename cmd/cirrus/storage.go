@@ -33,6 +33,7 @@ func newStorageCommand() *cobra.Command {
 			if err != nil {
 				return errors.Join(err, listener.Close())
 			}
+			setReadinessCheck(command, node.CheckReadiness)
 			return node.Run(command.Context(), listener)
 		},
 	}

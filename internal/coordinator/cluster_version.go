@@ -45,6 +45,10 @@ func (s *Server) surveyNodes(ctx context.Context) *versionSurvey {
 	survey.storageVersions = make([]protocol.ClusterVersion, len(survey.storageNodes))
 	var calls sync.WaitGroup
 	for index, node := range survey.coordinators {
+		if node.Name == s.client.Identity.Name {
+			survey.coordinatorVersions[index] = protocol.LatestClusterVersion
+			continue
+		}
 		calls.Go(func() {
 			report, err := rpc.CallNode(ctx, s.client, node, protocol.GetReplicaReport, protocol.Empty{})
 			if err == nil && report.Name == node.Name {

@@ -77,6 +77,11 @@ func (s *Server) probeCoordinators(ctx context.Context) []protocol.NodeStatus {
 	statuses := make([]protocol.NodeStatus, len(nodes))
 	var probes sync.WaitGroup
 	for index, node := range nodes {
+		// Behind a NAT, a host may be unable to dial its own public address.
+		if node.Name == s.client.Identity.Name {
+			statuses[index] = protocol.NodeStatus{Node: node, Role: protocol.RoleCoordinator, IsOnline: true}
+			continue
+		}
 		probes.Go(func() {
 			leader, err := rpc.CallNode(ctx, s.client, node, protocol.WatchLeader, protocol.Leader{})
 			statuses[index] = protocol.NodeStatus{

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/http/httptrace"
 	"net/textproto"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -239,4 +240,26 @@ func TestShardStreamStoresOnlyIntactShardsForThisNode(t *testing.T) {
 	}
 	require.NoError(t, stream.Send(protocol.ShardFrame{ID: 4, Size: protocol.MaxStreamedShardSize + 1}))
 	require.Error(t, stream.Receive(new(protocol.ShardReceipt), 4096))
+}
+
+func TestUploadIsSpooledWhileSlowSendersHoldAllMemory(t *testing.T) {
+	c := startCluster(t, 1)
+	controller := c.Storage[0].Server.GetAdmission()
+	for index, size := 0, int64(64<<20); size > 0; index++ {
+		upload, err := controller.Admit(t.Context(), fmt.Sprint("colluder-", index), size)
+		require.NoError(t, err)
+		if upload.IsSpooled() {
+			size /= 2
+		}
+	}
+	c.RowCount = 100_000 // The body takes several chunks.
+	c.publishBatches(c.Storage[0], 2)
+	c.requireAllFiles(c.Storage[0])
+	damaged := c.NewUpload(c.Sites[0])
+	damaged.Content[len(damaged.Content)-1] ^= 1
+	_, err := damaged.SendOnce(t.Context(), c.Storage[0].Address)
+	requireCode(t, protocol.CodeInvalid, err)
+	leftovers, err := filepath.Glob(filepath.Join(c.Storage[0].DataDirectory, "shards", "spool-*"))
+	require.NoError(t, err)
+	require.Empty(t, leftovers)
 }

@@ -38,14 +38,18 @@ func (f fitterNode) CanStore() bool {
 	return f.node.store.PlanWrite().AllowsWrite()
 }
 
-func (f fitterNode) selectNode(table string) string {
-	return f.node.findNodeForTable(table, f.node.store.PlanWrite().GetMinWriteCount())
+func (f fitterNode) selectNode(table, excludedName string) string {
+	return f.node.findNodeForTable(table, excludedName, f.node.store.PlanWrite().GetMinWriteCount())
 }
 
-func (f fitterNode) IsResponsible(table string) bool { return f.selectNode(table) == f.node.name }
+func (f fitterNode) IsResponsible(table string) bool { return f.selectNode(table, "") == f.node.name }
+
+func (f fitterNode) IsNextResponsible(table string) bool {
+	return f.selectNode(table, f.selectNode(table, "")) == f.node.name
+}
 
 func (f fitterNode) FindFitFailure(table string) string {
-	name := f.selectNode(table)
+	name := f.selectNode(table, "")
 	if name == "" {
 		return ""
 	}

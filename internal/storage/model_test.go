@@ -258,3 +258,28 @@ func TestBoundAndDeviationsReachReadersOperatorsAndAuditors(t *testing.T) {
 		require.Equal(t, deviation.Score, scores[deviation.Site])
 	}
 }
+
+func TestSlowFitIsHedgedAtAnotherNode(t *testing.T) {
+	c := startCluster(t, 3)
+	for _, node := range c.Storage {
+		node.Options.FitHedgeDelay = 100 * time.Millisecond
+		node.Restart()
+	}
+	c.waitForFullRedundancy(c.Storage...)
+	c.WaitUntil(func(t *assert.CollectT) {
+		for _, node := range c.Storage {
+			status := c.getStatus(t, node)
+			require.False(t, status.IsLagging || len(status.UnwritableNodes) > 0)
+		}
+	})
+	c.waitForBackgroundPasses()
+	suspendedCount := 0
+	for _, node := range c.Storage {
+		if node.Server.SuspendFitsIfResponsible(t.Context(), testSchema.Name) {
+			suspendedCount++
+		}
+	}
+	require.Equal(t, 1, suspendedCount)
+	c.publishBatches(c.Storage[0], minPublisherCount)
+	c.waitForModel(minPublisherCount)
+}

@@ -54,6 +54,8 @@ type Options struct {
 	DiskCapacity int64
 	// FitMemoryLimit is the memory of each process that fits a consensus model, in bytes.
 	FitMemoryLimit int64
+	// FitHedgeDelay is fitter.Config.HedgeDelay. The default follows the duration of earlier fits.
+	FitHedgeDelay time.Duration
 }
 
 // Node is one storage node.
@@ -75,6 +77,8 @@ type Node struct {
 	panels *panels.Runner
 	repair *repair.Service
 	fitter *fitter.Fitter
+
+	readiness readiness
 }
 
 // Open loads the storage node whose profile is in directory. The caller must then call Run.
@@ -101,11 +105,12 @@ func Open(directory string, options Options) (*Node, error) {
 	n.panels = panels.NewRunner(client, n.members, client.Identity.GetExchangeKey())
 	n.fitter = fitter.New(fitter.Config{
 		Node: fitterNode{n}, Client: client, Members: n.members, Catalog: n.catalog,
-		MemoryLimit: cmp.Or(options.FitMemoryLimit, fitter.DefaultMemoryLimit),
+		MemoryLimit: cmp.Or(options.FitMemoryLimit, fitter.DefaultMemoryLimit), HedgeDelay: options.FitHedgeDelay,
 	})
 	files := filecache.New(cmp.Or(options.CacheSize, DefaultCacheSize))
 	n.ingest = ingest.New(ingest.Config{
-		Client: client, Members: n.members, Admission: n.admission, Store: n.store, Files: files, Panels: n.panels,
+		Client: client, Members: n.members, Admission: n.admission, Store: n.store, Disk: n.disk, Files: files,
+		Panels: n.panels,
 	})
 	n.registerRoutes(files)
 	return n, nil

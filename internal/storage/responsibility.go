@@ -68,11 +68,16 @@ func selectNodeForFile(
 	return cmp.Or(preferredName, selectNode(names, minWritableCount, findHealth))
 }
 
-// findNodeForTable returns "" if no node is capable.
-func (n *Node) findNodeForTable(table string, minWritableCount int) string {
+// findNodeForTable returns "" if no node but excludedName is capable.
+func (n *Node) findNodeForTable(table, excludedName string, minWritableCount int) string {
 	directory := n.members.GetSnapshot()
 	names := orderByRendezvous(protocol.ListNames(directory.GetTargetNodes()), digest.Sum([]byte(table)))
-	return selectNode(names, minWritableCount, n.findHealth)
+	return selectNode(names, minWritableCount, func(name string) *protocol.StorageHealth {
+		if name == excludedName {
+			return nil
+		}
+		return n.findHealth(name)
+	})
 }
 
 // orderByRing rotates names to the position of key.

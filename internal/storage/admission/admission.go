@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -20,9 +22,10 @@ const (
 	// site's only upload.
 	sharedMemory = 256 << 20
 	totalMemory  = 2 * sharedMemory
-	// guaranteedSiteCount sites can have an upload each, beyond totalMemory. Fewer colluders than that
-	// therefore cannot keep the others out with slow uploads.
-	guaranteedSiteCount = 16
+	// spoolMemory is for spooled uploads, whose bodies are complete. Slow senders therefore cannot hold it.
+	spoolMemory = sharedMemory
+	// maxProcessingMemory is the usage by complete uploads from which a refusal means overload.
+	maxProcessingMemory = sharedMemory / 2
 	// minUploadMemory makes the limits bound the length of the queue too.
 	minUploadMemory = 1 << 20
 	// busyMemory is the usage from which background work yields.
@@ -34,18 +37,21 @@ const (
 
 // Controller is safe for concurrent use.
 type Controller struct {
-	mutex         sync.Mutex
-	totalUsage    int64
-	usages        map[string]int64
-	lastAdmitTime time.Time
-	refusalCount  int64
+	mutex      sync.Mutex
+	totalUsage int64
+	// processingUsage is the memory of the uploads whose bodies have arrived.
+	processingUsage int64
+	spoolSlots      *semaphore.Weighted
+	usages          map[string]int64
+	lastAdmitTime   time.Time
+	refusalCount    int64
 	window
 }
 
 // NewController returns an idle controller.
 func NewController() *Controller {
 	return &Controller{
-		usages: map[string]int64{},
+		usages: map[string]int64{}, spoolSlots: semaphore.NewWeighted(spoolMemory),
 		window: window{
 			memberWeights: map[string]int{}, siteUploadWeights: map[string]int{}, startIndexes: map[string]uint64{},
 		},
@@ -56,7 +62,8 @@ func NewController() *Controller {
 // protocol.CodeOverloaded with a retry time.
 //
 // A site may hold only as much as is still free, as in a shared-buffer switch. A lone site thus
-// gets many uploads, busy sites get equal shares, and memory remains for a site that holds none.
+// gets many uploads, busy sites get equal shares, and memory remains for a site that holds none. If
+// incomplete uploads have taken that too, its upload is spooled.
 func (c *Controller) Admit(ctx context.Context, site string, size int64) (*Upload, error) {
 	upload := &Upload{controller: c, ctx: ctx, site: site, size: max(size, minUploadMemory)}
 	c.mutex.Lock()
@@ -65,15 +72,17 @@ func (c *Controller) Admit(ctx context.Context, site string, size int64) (*Uploa
 	if c.usages[site] == 0 {
 		limit = (totalMemory - c.totalUsage) / 2
 	}
-	isGuaranteed := c.usages[site] == 0 && len(c.usages) < guaranteedSiteCount
-	if c.usages[site]+upload.size > limit && !isGuaranteed {
+	upload.isSpooled = c.usages[site]+upload.size > limit
+	if upload.isSpooled && (c.usages[site] > 0 || c.processingUsage >= maxProcessingMemory) {
 		c.refusalCount++
 		retryAfter := minRetryAfter + rand.N(3*minRetryAfter)
 		return nil, protocol.NewOverloadError(retryAfter, "this storage node has no capacity for another upload of %s",
 			site)
 	}
 	c.lastAdmitTime = time.Now()
-	c.totalUsage += upload.size
+	if !upload.isSpooled {
+		c.totalUsage += upload.size
+	}
 	c.usages[site] += upload.size
 	return upload, nil
 }

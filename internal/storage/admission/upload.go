@@ -33,6 +33,18 @@ type Upload struct {
 	size       int64
 	transfer   *Transfer
 	queueTime  time.Duration
+
+	isSpooled, hasSpoolMemory, isProcessing bool
+}
+
+// IsSpooled reports that the upload has no memory. Its body must go to the disk, and WaitForMemory follows.
+func (u *Upload) IsSpooled() bool { return u.isSpooled }
+
+// WaitForMemory reserves the memory of a spooled upload. It fails only if the context of Admit ends first.
+func (u *Upload) WaitForMemory() error {
+	err := u.controller.spoolSlots.Acquire(u.ctx, min(u.size, spoolMemory))
+	u.hasSpoolMemory = err == nil
+	return err
 }
 
 // EnterStage records the upload's progress. StageProcessing waits for the site's turn in the
@@ -41,6 +53,12 @@ func (u *Upload) EnterStage(stage Stage) error {
 	u.leaveWindow()
 	if stage != StageProcessing {
 		return nil
+	}
+	if !u.isProcessing {
+		u.isProcessing = true
+		u.controller.mutex.Lock()
+		u.controller.processingUsage += u.size
+		u.controller.mutex.Unlock()
 	}
 	weight := int(min(minUploadLoad+(u.size-1)/(1<<20), maxUploadLoad)) * unitWeight
 	u.transfer = u.controller.addTransfer(&Transfer{class: classUpload, member: u.site, weight: weight})
@@ -68,7 +86,15 @@ func (u *Upload) Release() {
 	c := u.controller
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.totalUsage -= u.size
+	if !u.isSpooled {
+		c.totalUsage -= u.size
+	}
+	if u.hasSpoolMemory {
+		c.spoolSlots.Release(min(u.size, spoolMemory))
+	}
+	if u.isProcessing {
+		c.processingUsage -= u.size
+	}
 	c.usages[u.site] -= u.size
 	if c.usages[u.site] == 0 {
 		delete(c.usages, u.site)

@@ -206,6 +206,15 @@ func (d *Disk) CheckWritable() error {
 	return d.checkReserve()
 }
 
+// CheckScratchSpace fails unless temporary files can grow without making the disk full. It measures the disk.
+func (d *Disk) CheckScratchSpace() error {
+	usage, err := vfs.Default.GetDiskUsage(d.directory)
+	if err == nil && usage.AvailBytes < 2*ReservedSpace {
+		return fmt.Errorf("%s has under %d MiB free", d.directory, 2*ReservedSpace>>20)
+	}
+	return err
+}
+
 // checkReserve fails unless the disk takes the shards of re-encoded files.
 func (d *Disk) checkReserve() error {
 	if d.getSpace().FreeBytes < minFreeSpace {

@@ -15,7 +15,7 @@ import (
 
 var errPlanChanged = protocol.NewError(
 	protocol.CodeConflict,
-	"a recall, a suspension, a removal or a new colluder count preceded the end of the fit",
+	"another model, a recall, a suspension, a removal or a new colluder count preceded the end of the fit",
 )
 
 // publishModel fits a model and registers it.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -36,6 +37,8 @@ type Node interface {
 	CanStore() bool
 	// IsResponsible reports whether the fits of table fall to this node.
 	IsResponsible(table string) bool
+	// IsNextResponsible reports whether they would fall to this node without the responsible one.
+	IsNextResponsible(table string) bool
 	// FindFitFailure returns the failure that the responsible node reports for table, or "".
 	FindFitFailure(table string) string
 }
@@ -48,6 +51,8 @@ type Config struct {
 	Catalog *catalog.Catalog
 	// MemoryLimit is that of each fit, in bytes.
 	MemoryLimit int64
+	// HedgeDelay, if not zero, is the readers' wait after which the next node fits too.
+	HedgeDelay time.Duration
 }
 
 // Fitter is safe for concurrent use.
@@ -85,6 +90,7 @@ func (f *Fitter) Run(ctx context.Context) {
 			if !isMaintained[table.Name] {
 				isMaintained[table.Name] = true
 				m := &maintainer{Fitter: f, table: table.Name, schedule: newSchedule()}
+				m.hedge.fixedDelay = f.HedgeDelay
 				tasks.Go(func() { m.run(ctx) })
 			}
 		}
@@ -112,3 +118,8 @@ func (f *Fitter) GetFailures() map[string]string {
 // HasPlans is false while the node reads a long pool log, as at its first start. It then neither
 // fits nor answers waiting readers, so an upgrade must not go on to the next node.
 func (f *Fitter) HasPlans() bool { return f.planner.current.Load() != nil }
+
+// SuspendFits waits for the running fits, and starts no other. Tests use it to inject a slow node.
+func (f *Fitter) SuspendFits(ctx context.Context) error {
+	return f.fitSlots.Acquire(ctx, maxConcurrentFitCount)
+}

@@ -18,11 +18,12 @@ const (
 	modelCheckInterval = time.Minute
 )
 
-// maintainer refits the model of one table whenever this node is responsible for it.
+// maintainer refits the model of one table whenever this node is responsible for it, or hedges the fit.
 type maintainer struct {
 	*Fitter
 	table    string
 	schedule *schedule
+	hedge    hedgeTimer
 
 	// checkedIndex is the model that checkModel last read.
 	checkedIndex int64
@@ -33,8 +34,11 @@ type maintainer struct {
 func (m *maintainer) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := m.planner.changed.Subscribe()
-		if p := m.planner.current.Load().findPlan(m.table); p != nil && m.Node.IsResponsible(m.table) {
-			m.refitIfDue(ctx, p)
+		if p := m.planner.current.Load().findPlan(m.table); p != nil {
+			m.hedge.recordState(p.isAwaitedNow() && m.Node.FindFitFailure(m.table) == "", time.Now())
+			if m.shouldFit() {
+				m.refitIfDue(ctx, p)
+			}
 		}
 		select {
 		case <-changed:
@@ -42,6 +46,10 @@ func (m *maintainer) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (m *maintainer) shouldFit() bool {
+	return m.Node.IsResponsible(m.table) || (m.hedge.isDue(time.Now()) && m.Node.IsNextResponsible(m.table))
 }
 
 func (m *maintainer) refitIfDue(ctx context.Context, p *plan) {
@@ -58,7 +66,10 @@ func (m *maintainer) refitIfDue(ctx context.Context, p *plan) {
 		return
 	}
 	start := time.Now()
-	fitContext, stopFit := watchResponsibility(ctx, func() bool { return m.Node.IsResponsible(m.table) })
+	isHedge := m.hedge.isDue(start)
+	fitContext, stopFit := watchResponsibility(ctx, func() bool {
+		return m.Node.IsResponsible(m.table) || (isHedge && m.Node.IsNextResponsible(m.table))
+	})
 	err := m.publishModel(fitContext, selected)
 	stopFit()
 	if err != nil && errors.Is(context.Cause(fitContext), errNotResponsible) {
@@ -66,6 +77,7 @@ func (m *maintainer) refitIfDue(ctx context.Context, p *plan) {
 		return
 	}
 	if err == nil {
+		m.hedge.recordOwnFit(start)
 		m.schedule.recordFit(selected, start, time.Now())
 		slog.Info("consensus model registered",
 			"table", m.table, "publisher_count", len(p.publishers), "duration", time.Since(start))

@@ -173,7 +173,8 @@ func (p *plan) isAwaited(version int64) bool {
 
 // invalidates reports whether the ledger may refuse a model of the earlier plan.
 func (p *plan) invalidates(earlier *plan) bool {
-	if p.removalIndex != earlier.removalIndex || p.membership.ColluderCount != earlier.membership.ColluderCount {
+	if p.previous.Index != earlier.previous.Index || p.removalIndex != earlier.removalIndex ||
+		p.membership.ColluderCount != earlier.membership.ColluderCount {
 		return true
 	}
 	isPublisher := map[string]bool{}

@@ -25,6 +25,7 @@ type Config struct {
 	Members   *membership.Tracker
 	Admission *admission.Controller
 	Store     *filestore.Store
+	Disk      *filestore.Disk
 	Files     *filecache.Cache
 	Panels    *panels.Runner
 }
@@ -36,6 +37,7 @@ type Service struct {
 	members   *membership.Tracker
 	admission *admission.Controller
 	store     *filestore.Store
+	disk      *filestore.Disk
 	files     *filecache.Cache
 	panels    *panels.Runner
 
@@ -53,6 +55,7 @@ func New(config Config) *Service {
 		members:     config.Members,
 		admission:   config.Admission,
 		store:       config.Store,
+		disk:        config.Disk,
 		files:       config.Files,
 		panels:      config.Panels,
 		checker:     newUploadChecker(config.Client),

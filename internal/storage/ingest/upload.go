@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"io"
 	"net/http"
 	"time"
 
@@ -53,7 +52,7 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 	}
 	if err == nil && outcome.Release == nil {
 		var rows *batch.Batch
-		if rows, err = readBatch(writer, request, tableSchema, manifest.Statement.ContentDigest); err == nil {
+		if rows, err = s.readBatch(writer, request, upload, tableSchema, manifest.Statement.ContentDigest); err == nil {
 			defer bufferpool.Put(rows.Bytes())
 			stopReports = s.progress.startReports(writer)
 			defer stopReports() // A panic must not leave it running.
@@ -137,12 +136,13 @@ func validateSize(tableSchema *schema.Schema, rowCount int, bodySize int64) erro
 }
 
 // readBatch hashes the body as it arrives, while it is in the processor's cache.
-func readBatch(
-	writer http.ResponseWriter, request *http.Request, tableSchema *schema.Schema, expected digest.Digest,
+func (s *Service) readBatch(
+	writer http.ResponseWriter, request *http.Request, upload *admission.Upload,
+	tableSchema *schema.Schema, expected digest.Digest,
 ) (*batch.Batch, error) {
-	content := bufferpool.Get(int(request.ContentLength))
 	hash := sha256.New()
-	if err := filecache.ReadBody(writer, io.TeeReader(request.Body, hash), content); err != nil {
+	content, err := s.receiveBody(writer, request, upload, hash)
+	if err != nil {
 		return nil, err
 	}
 	if actual := digest.Digest(hash.Sum(nil)); actual != expected {

@@ -63,6 +63,12 @@ func (s *Service) getCompleteRevision() (revision uint64, lossCount int64) {
 	return min(s.presence.revision, s.repairs.getFirstRevision()-1), s.presence.lossCount
 }
 
+// HasShards reports whether the disk has its shard of each layout up to revision, after lossCount losses.
+func (s *Service) HasShards(revision uint64, lossCount int64) bool {
+	completeRevision, checkedLossCount := s.getCompleteRevision()
+	return completeRevision >= revision && checkedLossCount == lossCount
+}
+
 // checkPresence schedules the repair of every shard that new layouts assign to this node and
 // that it lacks. It stops early if ctx ends or the queue is full.
 func (s *Service) checkPresence(ctx context.Context) error {

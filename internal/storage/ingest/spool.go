@@ -1,0 +1,66 @@
+package ingest
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/admission"
+	"cirrus.example/cirrus/internal/storage/filecache"
+)
+
+// spoolChunkSize is the memory of an upload while its body goes to the disk.
+const spoolChunkSize = 128 << 10
+
+// receiveBody returns the body of request in a buffer from package bufferpool, and copies it to hash.
+func (s *Service) receiveBody(
+	writer http.ResponseWriter, request *http.Request, upload *admission.Upload, hash io.Writer,
+) ([]byte, error) {
+	body := io.TeeReader(request.Body, hash)
+	if !upload.IsSpooled() {
+		content := bufferpool.Get(int(request.ContentLength))
+		return content, filecache.ReadBody(writer, body, content)
+	}
+	content, err := s.spoolBody(writer, body, int(request.ContentLength), upload)
+	if err != nil {
+		return nil, protocol.NewError(protocol.CodeUnavailable, "%s cannot spool the upload: %v", s.name, err)
+	}
+	return content, nil
+}
+
+// spoolBody takes memory only once the whole body is on the disk.
+func (s *Service) spoolBody(
+	writer http.ResponseWriter, body io.Reader, size int, upload *admission.Upload,
+) (content []byte, err error) {
+	file, err := os.CreateTemp(s.disk.GetDirectory(), "spool-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	// Without a name, the file does not outlive a crash.
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, err
+	}
+	buffer := make([]byte, spoolChunkSize)
+	for offset := 0; offset < size; offset += spoolChunkSize {
+		chunk := buffer[:min(spoolChunkSize, size-offset)]
+		if err := filecache.ReadBody(writer, body, chunk); err != nil {
+			return nil, err
+		}
+		if err := s.disk.CheckScratchSpace(); err != nil {
+			return nil, err
+		}
+		if _, err := file.Write(chunk); err != nil {
+			return nil, err
+		}
+	}
+	if err := upload.WaitForMemory(); err != nil {
+		return nil, err
+	}
+	content = bufferpool.Get(size)
+	_, err = file.ReadAt(content, 0)
+	return content, err
+}
