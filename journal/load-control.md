@@ -110,3 +110,29 @@ by 4 s. Capping that at 16 s gave a p99 of 23 s, but raised the median of all si
 For 1,000 sites the window of uploads grew from 32 to 48 lab batches, and the site's overload test then failed: a quiet site waited
 530 ms against its bound of 500. A site's second and later uploads are now limited to 32, and first uploads may use all 48. The
 effect of that on 40 machines was not measured.
+
+## Outages and slow acknowledgements in 0.7.0
+
+**An outage looked like an overload.** Without a leader for 30 s, three quarters of the publishes of seven sites, at one a second,
+were refused as the site's own overload. A site abandons a silent upload after a second and tries another node. net/http notices a
+closed connection only once the handler has read the body, so each abandoned handler kept its memory and called the coordinators for 30 s.
+The node filled up and answered `overloaded`, which the site took for a working exchange.
+
+| Option | Outcome |
+|---|---|
+| Refuse at once while the node knows no leader | Not built. A refusal before the body closes the connection, so each retry costs a handshake, and a short election would refuse too. |
+| **End the handler when the kernel reports the connection closed** | Kept. If the node still fills up without a leader, it answers `unavailable` with a retry time. |
+| **Four retries at a time for each process, while no leader is known** | Kept. The others wait without a connection, and follow within 100 ms of the first success. |
+
+The two were measured only together, in one run: no publish was refused, a coordinator had 120 descriptors (before: 1,300), and a
+storage node 140 (770).
+
+**Slow acknowledgements kept the window at 8,** because it counted one second of acknowledgements, and with a latency above that it
+could never grow.
+
+| Option | Outcome |
+|---|---|
+| A least window of 32 | Failed earlier: a new request waits 330 ms after a pause. |
+| Widen to 32 whenever a publish takes over a second | Not built. It quadruples the connections of an outage, and the latency of a site whose link is the limit. |
+| Add the least recent latency to the second, as BBR does | Not built. On a saturated link every sample includes the queue, so the window creeps up as old samples expire. |
+| **Add the latency of the last publish that started among at most 8, up to a window of 32** | Kept. In simulation, the window is 32 at a latency of 2 s, 13 on a link that takes 0.3 s for a batch, and 8 at a silent node. |

@@ -189,7 +189,7 @@ func (i *Identity) saveCredentials(next *credentials, hasNewCertificate bool) er
 		return err
 	}
 	if hasNewCertificate || i.hasUnsavedCertificate && !i.hasNewerSavedCertificate(next.certificate) {
-		if err := i.saveCertificates(next); err != nil {
+		if err := withProfileLock(i.Directory, func() error { return i.saveCertificates(next) }); err != nil {
 			return err
 		}
 	}
@@ -219,7 +219,7 @@ func (i *Identity) saveNewerTrustStore(next *credentials) error {
 	if i.planTrustStoreSave(next) == nil {
 		return nil
 	}
-	return withKeyHistoryLock(i.Directory, func() error {
+	return withProfileLock(i.Directory, func() error {
 		if save := i.planTrustStoreSave(next); save != nil {
 			return save()
 		}

@@ -118,7 +118,7 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := withKeyHistoryLock(directory, func() (err error) {
+	if err := withProfileLock(directory, func() (err error) {
 		trust, err = saveInvitedTrustStore(directory, trust)
 		return err
 	}); err != nil {

@@ -14,16 +14,16 @@ import (
 )
 
 const (
-	keyHistoryLockFile = "key-history.lock"
+	lockFile = "profile.lock"
 	// lockTimeout bounds the wait for a paused writer. Identity.RetryFailedSave repeats the save.
 	lockTimeout       = 2 * time.Second
 	lockRetryInterval = 10 * time.Millisecond
 )
 
-// withKeyHistoryLock runs update while no other process replaces the key history in directory. update must
-// read the history itself. Readers need no lock, because each file is replaced atomically.
-func withKeyHistoryLock(directory string, update func() error) error {
-	path := filepath.Join(directory, keyHistoryLockFile)
+// withProfileLock runs update while no other process replaces the key history, key or certificate in directory.
+// update must read them itself. Readers need no lock, because each file is replaced atomically.
+func withProfileLock(directory string, update func() error) error {
+	path := filepath.Join(directory, lockFile)
 	if err := durable.CreateSharedFile(path, GetKeyPath(directory)); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}

@@ -110,7 +110,7 @@ func TestKeyHistoryIsSavedOnceAnotherWriterHasFinished(t *testing.T) {
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		member := loadMember("storage-1")
-		require.NoError(t, withKeyHistoryLock(member.Directory, func() error {
+		require.NoError(t, withProfileLock(member.Directory, func() error {
 			require.NoError(t, member.AppendKeyChanges([]protocol.KeyChange{generation.Introduction}))
 			require.Len(t, member.GetKeyHistory(), 1)
 			require.Empty(t, loadMember("storage-1").GetKeyHistory())

@@ -17,3 +17,6 @@ under the new ID.
 
 **Tests.** `TestExportDoesNotVerifyUnderAnotherPoolID`, and
 `TestLegacyExportOfTheFoundingPoolDoesNotVerifyUnderAnotherPoolID`, whose last assertion is an expected failure.
+
+**Later.** The refusal needs no record of the founding ID. Only a rotated key signs under several IDs, so with `--pool-key` alone, an
+export that has a rotation and names no ID is now refused, and needs `--profile`. Exports without a rotation still verify.

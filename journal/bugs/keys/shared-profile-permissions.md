@@ -24,3 +24,5 @@ saved the coordinators' addresses in it. Root's commands [keep that owner](root-
 
 **Test.** `TestNewProfileFilesAreReadableByTheUsersOfTheKey`, `TestOnlyPublicFilesOfASharedProfileAreReadableByOthers`.
 `TestSavedProfileStaysReadableByItsGroup` shows the limit, and is expected to fail.
+
+**Later.** `profile.json` now keeps its group and permissions, and that test passes.
