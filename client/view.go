@@ -234,7 +234,10 @@ func (v *View) ListWarnings() (warnings []string) {
 	}
 	if v.Model != nil {
 		if cause := protocol.DescribeWithheldClasses(v.Model.Classes, v.Model.ColluderCount); cause != "" {
-			warnings = append(warnings, "this consensus view withholds classes: "+cause+"; the published view has their rows")
+			warnings = append(
+				warnings,
+				"this consensus view withholds classes: "+cause+"; the published view has their rows",
+			)
 		}
 	}
 	if len(v.ModelRecalls) > 0 {

@@ -121,6 +121,7 @@ func newPoolCommand() *cobra.Command {
 		Example: "  cirrus pool pull --profile reader --table labs --output labs",
 	}
 	command.AddCommand(
+		newPoolClassifierCommand(),
 		newPoolEvaluateCommand(),
 		newServeCommand(),
 		newURLsCommand(),

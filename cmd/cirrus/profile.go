@@ -89,9 +89,14 @@ func runWithVersion(command *cobra.Command, run func(*cobra.Command, *client.Cli
 	}
 }
 
-// openLatestVersion first waits for a pending model, if command reads a consensus view.
+// openLatestVersion first waits for a pending model, if command reads a consensus view, as its flag or
+// annotation "view" says.
 func openLatestVersion(command *cobra.Command, pool *client.Client) (*client.Version, error) {
-	if view := command.Flag("view"); view != nil && client.ViewKind(view.Value.String()) == client.ViewConsensus {
+	kind := command.Annotations["view"]
+	if flag := command.Flag("view"); flag != nil {
+		kind = flag.Value.String()
+	}
+	if client.ViewKind(kind) == client.ViewConsensus {
 		defer cli.StartProgress("waiting for the consensus model", -1).Finish()
 		return pool.GetLatestWithModel(command.Context(), command.Flag("table").Value.String())
 	}

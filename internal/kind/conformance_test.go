@@ -1,6 +1,7 @@
 package kind
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -187,6 +188,10 @@ func FuzzEveryPoolGivesAValidView(f *testing.F) {
 			}
 		}
 		result, err := FitView(aggregate.NewMemoryPool(tableSchema, publishers, random.IntN((len(publishers)+1)/2)))
+		if refusal, isRefusal := errors.AsType[*aggregate.RefusalError](err); isRefusal {
+			require.Nil(t, refusal.Result.Model)
+			return
+		}
 		require.NoError(t, err)
 		fitVersion, err := aggregate.ReadFitVersion(result.Model)
 		require.NoError(t, err)

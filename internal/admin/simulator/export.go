@@ -1,8 +1,6 @@
 package simulator
 
 import (
-	"archive/zip"
-	"encoding/binary"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -12,6 +10,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"go.yaml.in/yaml/v3"
 
+	"cirrus.example/cirrus/internal/format/npz"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 )
@@ -134,27 +133,9 @@ func writeParquet(output io.Writer, data *dataset.Dataset) (err error) {
 }
 
 func writeNumPy(output io.Writer, data *dataset.Dataset) error {
-	archive := zip.NewWriter(output)
-	writeArray := func(name, itemShape string, content []byte) error {
-		entry, err := archive.CreateHeader(&zip.FileHeader{Name: name + ".npy"})
-		if err != nil {
-			return err
-		}
-		// The padding aligns the content to 128 bytes.
-		dictionary := fmt.Sprintf(
-			"%-117s\n",
-			fmt.Sprintf("{'descr': '|u1', 'fortran_order': False, 'shape': (%d,%s), }", data.RowCount(), itemShape),
-		)
-		header := binary.LittleEndian.AppendUint16([]byte("\x93NUMPY\x01\x00"), uint16(len(dictionary)))
-		if _, err = entry.Write(append(header, dictionary...)); err == nil {
-			_, err = entry.Write(content)
-		}
-		return err
-	}
-	return errors.Join(
-		writeArray("images", " 28, 28", data.Pixels()),
-		writeArray("labels", "", data.Labels()),
-		archive.Close(),
+	return npz.Write(output,
+		npz.NewByteArray("images", data.Pixels(), data.RowCount(), schema.ImageSide, schema.ImageSide),
+		npz.NewByteArray("labels", data.Labels(), data.RowCount()),
 	)
 }
 

@@ -41,7 +41,7 @@ type Exchange struct {
 // StartExchange starts a cluster with siteCount sites, which must be at least six. The calibration releases
 // have files only in the mode FullStorage.
 func StartExchange(t testing.TB, config Config, tableSchema *schema.Schema, siteCount int) *Exchange {
-	e := &Exchange{Cluster: StartWithConfig(t, config), Schema: tableSchema}
+	e := &Exchange{Cluster: StartWithConfig(t, config), Schema: tableSchema.ResolveEncoding(schema.EncodingRaw)}
 	e.Sites = e.AddSites(tableSchema, siteCount)
 	e.Reader, e.Auditor = e.JoinMember("reader", protocol.RoleReader), e.JoinMember("auditor", protocol.RoleAuditor)
 	e.Registrar = e.NewRegistrar()
@@ -82,7 +82,7 @@ func (e *Exchange) NewUpload(site *Site) *Upload {
 	rows := batch.New(e.Schema, cmp.Or(e.RowCount, defaultRowCount))
 	for index, codes := range rows.Columns {
 		for row := range codes {
-			codes[row] = byte(random.IntN(e.Schema.Columns[index].LevelCount()))
+			codes[row] = byte(random.IntN(cmp.Or(e.Schema.Columns[index].LevelCount(), 256)))
 		}
 	}
 	return &Upload{Publisher: site, Content: rows.Bytes(), Manifest: protocol.Manifest{

@@ -71,7 +71,8 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 // isRecordedBy reports whether c repeats the command that appended last.
 func (c RegisterModel) isRecordedBy(last *protocol.Entry) bool {
 	if c.Refusal != "" {
-		return last.Index > c.PreviousModelIndex && last.IsRefusal() && slices.Equal(last.SourceIndexes, c.SourceIndexes)
+		return last.Index > c.PreviousModelIndex && last.IsRefusal() &&
+			slices.Equal(last.SourceIndexes, c.SourceIndexes)
 	}
 	return last.Index > c.PreviousModelIndex && last.FileDigest == c.Layout.FileDigest
 }

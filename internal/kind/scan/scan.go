@@ -71,7 +71,7 @@ func (Kind) Summarize(b *batch.Batch, seed [32]byte) []byte {
 
 // GetVoteRowCount implements kind.Defense.
 func (Kind) GetVoteRowCount() int {
-	return batch.DefaultRowCount
+	return scan.MaxVoterRowCount
 }
 
 // NeedsNewVote implements kind.Defense.
@@ -81,7 +81,7 @@ func (Kind) NeedsNewVote(votedRowCount, availableRowCount int) bool {
 
 // GetFitClusterVersion implements kind.Defense.
 func (Kind) GetFitClusterVersion() protocol.ClusterVersion {
-	return protocol.ClusterVersion1
+	return protocol.ClusterVersion5
 }
 
 // LoadModel implements kind.Defense.

@@ -2,7 +2,9 @@ package scan
 
 import (
 	"math"
+	"slices"
 
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/defense/aggregate/scan"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -11,25 +13,35 @@ import (
 
 // FitView implements kind.Defense.
 func (Kind) FitView(pool *aggregate.Pool) (*aggregate.Result, error) {
-	samples, err := aggregate.MapGenerators(pool, loadSample)
+	voters := make([]*scan.Voter, len(pool.Publishers))
+	err := parallel.RunFallibleTasks(len(voters), func(index int) (err error) {
+		voters[index], err = loadVoter(pool, pool.Publishers[index])
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	model := scan.Fit(pool.Schema, samples, pool.ColluderCount)
-	result := &aggregate.Result{Model: model.Marshal()}
-	for index, deviations := range model.GetDeviations() {
-		publisher := pool.Publishers[index]
-		for generatorIndex, generator := range publisher.Generators {
-			deviation := deviations[generatorIndex]
-			reported := protocol.GeneratorDeviation{
+	fitted := scan.Fit(pool.Schema, voters, pool.ColluderCount)
+	result := new(aggregate.Result)
+	for label, class := range fitted.Classes {
+		result.Classes = append(result.Classes, protocol.ViewClass{
+			Value: pool.Schema.Columns[pool.Schema.LabelIndex()].Values[label], HolderCount: class.HolderCount,
+			Share: math.Round(10_000*class.Share) / 10_000, IsWithheld: class.Share == 0,
+		})
+	}
+	if fitted.Model == nil {
+		result.Refusal = "fewer than two classes can be served: " +
+			protocol.DescribeWithheldClasses(result.Classes, pool.ColluderCount)
+		return result, nil
+	}
+	result.Model = fitted.Model.Marshal()
+	// No score is marked as an outlier: a faint trigger scores less than an unusual honest hospital.
+	for index, publisher := range pool.Publishers {
+		for _, generator := range publisher.Generators {
+			result.Deviations = append(result.Deviations, protocol.GeneratorDeviation{
 				Site: publisher.Site, GeneratorID: generator.ID,
-				Score: deviation.Score, IsOutlier: deviation.IsOutlier, Weight: computeShare(publisher, generator),
-			}
-			if deviation.Score > 0 {
-				class := pool.Schema.Columns[pool.Schema.LabelIndex()].Values[deviation.Label]
-				reported.Values = []protocol.DeviatingValue{{Description: "a pattern in the images", Class: class}}
-			}
-			result.Deviations = append(result.Deviations, reported)
+				Score: fitted.Deviations[index], Weight: computeShare(publisher, generator),
+			})
 		}
 	}
 	return result, nil
@@ -45,29 +57,30 @@ func computeShare(p aggregate.Publisher, generator aggregate.Generator) float64 
 	return generator.Epsilon / totalEpsilon
 }
 
-// loadSample returns the first rows of generator, as many as the fit reads.
-func loadSample(
-	pool *aggregate.Pool,
-	publisher aggregate.Publisher,
-	generator aggregate.Generator,
-) (*batch.Batch, error) {
-	siteRowCount := min(scan.GetSampleRowCount(len(pool.Publishers)), batch.DefaultRowCount)
-	rowCount := min(int(math.Ceil(computeShare(publisher, generator)*float64(siteRowCount))), generator.RowCount)
-	// The margin covers the larger share that each publisher gets after others are removed.
-	cachedRowCount := min(rowCount+rowCount/4, generator.RowCount, batch.DefaultRowCount)
-	cached, err := batch.Parse(pool.Schema, pool.Store.ReadCache(generator))
-	if err != nil || cached.RowCount < rowCount {
+// loadVoter returns the voter that all generators of publisher share.
+func loadVoter(pool *aggregate.Pool, publisher aggregate.Publisher) (*scan.Voter, error) {
+	var cacheKey aggregate.Generator
+	for _, generator := range publisher.Generators {
+		cacheKey.FileDigests = slices.Concat(cacheKey.FileDigests, generator.FileDigests)
+	}
+	if voter, err := scan.LoadVoter(pool.Store.ReadCache(cacheKey)); err == nil {
+		return voter, nil
+	}
+	var samples []*batch.Batch
+	totalRowCount := 0
+	for _, generator := range publisher.Generators {
+		rowCount := min(int(math.Ceil(computeShare(publisher, generator)*scan.MaxVoterRowCount)), generator.RowCount)
 		// The first file usually has enough rows.
-		batches, err := pool.ReadBatches(generator, cachedRowCount, 1)
+		batches, err := pool.ReadBatches(generator, rowCount, 1)
 		if err != nil {
 			return nil, err
 		}
-		cached = copyFirstRows(batches, cachedRowCount)
-		pool.Store.WriteCache(generator, cached.Bytes())
-	} else if cached.RowCount > 2*rowCount {
-		pool.Store.WriteCache(generator, copyFirstRows([]*batch.Batch{cached}, cachedRowCount).Bytes())
+		samples = append(samples, copyFirstRows(batches, rowCount))
+		totalRowCount += rowCount
 	}
-	return copyFirstRows([]*batch.Batch{cached}, rowCount), nil
+	voter := scan.TrainVoter(copyFirstRows(samples, totalRowCount))
+	pool.Store.WriteCache(cacheKey, voter.Marshal())
+	return voter, nil
 }
 
 func copyFirstRows(batches []*batch.Batch, rowCount int) *batch.Batch {

@@ -54,7 +54,9 @@ func (t Training) Train(n Network, fillMinibatch func(inputs, targets linalg.Mat
 func (t Training) computeStepSize(step int) float32 {
 	learningRate := t.LearningRate * (1 - float64(step)/float64(t.StepCount))
 	updateCount := float64(step + 1)
-	return float32(learningRate * math.Sqrt(1-math.Pow(squareDecay, updateCount)) / (1 - math.Pow(meanDecay, updateCount)))
+	return float32(
+		learningRate * math.Sqrt(1-math.Pow(squareDecay, updateCount)) / (1 - math.Pow(meanDecay, updateCount)),
+	)
 }
 
 // optimizer is the Adam state of one layer.

@@ -21,6 +21,12 @@ func ComputeWinsorizedMean(values []float64, trimCount int) float64 {
 	return (floats.Sum(kept) + float64(trimCount)*(kept[0]+kept[len(kept)-1])) / float64(len(values))
 }
 
+// FindLimits returns the values to which ComputeWinsorizedMean limits all others.
+func FindLimits(values []float64, trimCount int) (lowest, highest float64) {
+	kept := trimValues(values, trimCount)
+	return kept[0], kept[len(kept)-1]
+}
+
 // trimValues returns the remaining values, with the smallest first and the largest last.
 func trimValues(values []float64, trimCount int) []float64 {
 	SelectRank(values, trimCount)

@@ -1,58 +1,86 @@
 package scan
 
-import "cirrus.example/cirrus/internal/numeric/robust"
+import (
+	"slices"
 
-// minRelativeShare is the least share of a class that makes a source one of its holders, as a
+	"cirrus.example/cirrus/internal/numeric/robust"
+)
+
+// minRelativeShare is the least share of a class that makes a publisher one of its holders, as a
 // fraction of the class's prevalence. Fewer rows than that teach a voter little about the class.
 const minRelativeShare = 0.1
 
-// class is a label that more than colluderCount sources (publishers or voters) hold. Any other
-// label could be an invention of the colluders, so the view gives it a negligible probability.
-type class struct {
+// Class is the status of one label.
+type Class struct {
+	// HolderCount is the number of publishers that hold both this class and the most widely held one.
+	HolderCount int
+	// Share is the class's share of the view's rows. It is zero for a withheld class.
+	Share float64
+
 	label byte
-	// prevalence is the winsorized mean of the class's share of each source's rows.
-	prevalence float64
-	// holders lists the indexes of more than colluderCount sources.
+	// holders lists the voters that hold the class.
 	holders []int
 }
 
-// computeLabelShares counts excluded rows in the total, so that exclusion raises no share.
-func computeLabelShares(examples []example, labelCount int) []float64 {
-	shares := make([]float64, labelCount)
-	for _, e := range examples {
-		if e.label != excludedLabel {
-			shares[e.label] += 1 / float64(len(examples))
+// selectClasses returns an element for each label. It withholds a class with at most 2*colluderCount
+// holders, because the colluders could be half of those.
+func selectClasses(voters []*Voter, colluderCount int) []Class {
+	classes := make([]Class, len(voters[0].RowCounts))
+	shares := make([]float64, len(voters))
+	for label := range classes {
+		for index, voter := range voters {
+			shares[index] = voter.computeShare(label)
 		}
-	}
-	return shares
-}
-
-// computeSourceShares returns the label shares of each source's examples.
-func computeSourceShares(sourceExamples [][]example, labelCount int) (labelShares [][]float64) {
-	for _, examples := range sourceExamples {
-		labelShares = append(labelShares, computeLabelShares(examples, labelCount))
-	}
-	return labelShares
-}
-
-// selectClasses takes labelShares[source][label].
-func selectClasses(labelShares [][]float64, colluderCount int) (classes []class) {
-	sourceShares := make([]float64, len(labelShares))
-	for label := range labelShares[0] {
-		for source, shares := range labelShares {
-			sourceShares[source] = shares[label]
-		}
-		c := class{label: byte(label), prevalence: robust.ComputeWinsorizedMean(sourceShares, colluderCount)}
-		if c.prevalence == 0 {
-			continue
-		}
-		// The colluderCount+1 largest shares are at least the prevalence, so all of them qualify.
-		for source, shares := range labelShares {
-			if shares[label] >= minRelativeShare*c.prevalence {
-				c.holders = append(c.holders, source)
+		c := Class{label: byte(label), Share: computePrevalence(shares, colluderCount)}
+		for index, voter := range voters {
+			if len(voter.Moments[label].Mean) > 0 && voter.computeShare(label) >= minRelativeShare*c.Share {
+				c.holders = append(c.holders, index)
 			}
 		}
-		classes = append(classes, c)
+		classes[label] = c
+	}
+	reference := classes[findReferenceClass(classes)]
+	totalShare := 0.0
+	for label := range classes {
+		c := &classes[label]
+		if c.HolderCount = len(listCommonHolders(*c, reference)); c.HolderCount <= 2*colluderCount {
+			c.Share = 0
+		}
+		totalShare += c.Share
+	}
+	for label := range classes {
+		if totalShare > 0 {
+			classes[label].Share /= totalShare
+		}
 	}
 	return classes
+}
+
+// computePrevalence returns the mean of shares, each limited to the range that the colluders cannot set, widened
+// by half on each side. Honest shares are skewed, so winsorizing them to that range itself would bias the mean.
+func computePrevalence(shares []float64, colluderCount int) (prevalence float64) {
+	lowest, highest := robust.FindLimits(shares, colluderCount)
+	margin := (highest - lowest) / 2
+	for _, share := range shares {
+		prevalence += min(max(share, lowest-margin), highest+margin) / float64(len(shares))
+	}
+	return prevalence
+}
+
+// findReferenceClass returns the index of the most widely held class, and of equals the most prevalent.
+func findReferenceClass(classes []Class) (reference int) {
+	rank := func(c Class) float64 { return float64(len(c.holders)) + c.Share }
+	for index, c := range classes {
+		if rank(c) > rank(classes[reference]) {
+			reference = index
+		}
+	}
+	return reference
+}
+
+func listCommonHolders(first, second Class) []int {
+	return slices.DeleteFunc(slices.Clone(first.holders), func(voter int) bool {
+		_, isCommon := slices.BinarySearch(second.holders, voter)
+		return !isCommon
+	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/numeric/neural"
 )
 
 // These values are part of the stored format. They keep every partial sum below maxExactSum.
@@ -29,10 +30,10 @@ var (
 	rowWarp    = newWarpLayer(func(pixel int) int { return pixel / imaging.Side })
 )
 
-func newWarpLayer(getCoordinate func(pixel int) int) layer {
-	l := layer{linalg.NewMatrix(warpBlockSide*warpBlockSide+1, imaging.Size)}
+func newWarpLayer(getCoordinate func(pixel int) int) neural.Layer {
+	l := neural.NewLayer(warpBlockSide*warpBlockSide, imaging.Size)
 	for pixel := range imaging.Size {
-		l.getBiases()[pixel] = float32(pixelUnit * getCoordinate(pixel))
+		l.GetBiases()[pixel] = float32(pixelUnit * getCoordinate(pixel))
 		for index := range l.RowCount - 1 {
 			vertical := index / warpBlockSide
 			horizontal := index % warpBlockSide
@@ -44,24 +45,46 @@ func newWarpLayer(getCoordinate func(pixel int) int) layer {
 	return l
 }
 
-// distortImages gives each image a smooth warp and white noise that do not depend on its label. The
-// warp restores variation that a Gaussian lacks. Without the noise, a network could tell the classes
-// apart by the faintest pattern that colluders add to a template. The result is equal on every CPU.
+// distortImages gives each image a smooth warp and white noise, as the versions before votedVersion do.
 func distortImages(pixels []byte, warpStrength uint8, random *rand.ChaCha8) {
-	noisePool := make([]float32, pixelNoisePoolSize+imaging.Size)
 	values := make([]float32, imaging.Size)
-	for index := range noisePool {
-		noisePool[index] = float32(drawNormal(random)) / normalUnit
-	}
-	warpPool := drawWarps(warpStrength, random)
+	noise := drawNoisePool(random)
+	warps := drawWarps(warpStrength, random)
 	for image := range slices.Chunk(pixels, imaging.Size) {
-		imaging.Resample(values, image, warpPool.Row(int(random.Uint64()%warpPoolSize)))
-		// The cube leaves most images nearly clean, as real ones are.
-		uniform := random.Uint64() >> 48
-		sigma := maxNoiseSigma * uniform * uniform * uniform >> 48
-		linalg.AddScaled(values, noisePool[random.Uint64()%pixelNoisePoolSize:], float32(sigma))
+		warpImage(values, image, warps, random)
+		noise.addNoise(values, maxNoiseSigma, random)
 		imaging.Quantize(image, values, 1)
 	}
+}
+
+// warpImage applies a random row of warps, which restores variation that a Gaussian lacks.
+func warpImage(values []float32, image []byte, warps linalg.Matrix, random *rand.ChaCha8) {
+	imaging.Resample(values, image, warps.Row(int(random.Uint64()%warpPoolSize)))
+}
+
+// noisePool holds nearly normal values. A random window of them is one noise vector.
+type noisePool []float32
+
+func drawNoisePool(random *rand.ChaCha8) noisePool {
+	pool := make(noisePool, pixelNoisePoolSize+imaging.Size)
+	for index := range pool {
+		pool[index] = float32(drawNormal(random)) / normalUnit
+	}
+	return pool
+}
+
+// drawWindow returns at least imaging.Size values.
+func (p noisePool) drawWindow(random *rand.ChaCha8) []float32 {
+	return p[random.Uint64()%pixelNoisePoolSize:]
+}
+
+// addNoise adds white noise of a random level below maxSigma. Without it, a reader's model could tell
+// the classes apart by the faintest pattern that colluders add to a template.
+func (p noisePool) addNoise(values []float32, maxSigma uint8, random *rand.ChaCha8) {
+	// The cube leaves most images nearly clean, as real ones are.
+	uniform := random.Uint64() >> 48
+	sigma := uint64(maxSigma) * uniform * uniform * uniform >> 48
+	linalg.AddScaled(values, p.drawWindow(random), float32(sigma))
 }
 
 // drawWarps returns warpPoolSize rows of coordinates for imaging.Resample.
@@ -74,9 +97,9 @@ func drawWarps(maxStrength uint8, random *rand.ChaCha8) linalg.Matrix {
 			row[index] = float32(strength * drawNormal(random))
 		}
 	}
-	for axis, warp := range []layer{columnWarp, rowWarp} {
+	for axis, warp := range []neural.Layer{columnWarp, rowWarp} {
 		inputs := coefficients.SliceColumns(axis*coefficients.ColumnCount/2, (axis+1)*coefficients.ColumnCount/2)
-		warp.computeOutputs(coordinates.SliceColumns(axis*imaging.Size, (axis+1)*imaging.Size), inputs)
+		warp.ComputeOutputs(coordinates.SliceColumns(axis*imaging.Size, (axis+1)*imaging.Size), inputs)
 	}
 	linalg.RoundScaled(coordinates.Data, float32(subpixelCount)/pixelUnit)
 	linalg.Scale(coordinates.Data, 1.0/subpixelCount)

@@ -3,131 +3,127 @@ package scan
 import (
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"cirrus.example/cirrus/internal/base/parallel"
-	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
-	"cirrus.example/cirrus/internal/numeric/softlabel"
+	"cirrus.example/cirrus/internal/numeric/neural"
 )
 
 const (
-	// The limits on the rows of one voter and of all voters bound a fit's memory and time.
-	maxVoterRowCount, maxTotalRowCount = 20_000, 600_000
-	// The ensemble is distilled on as many images as maxVoteCount probabilities allow, within these limits.
-	minQueryCount, maxQueryCount, maxVoteCount = 40_000, 120_000, 120_000_000
-	// templateLogit is the evidence that an image is of the class of its template. More would gain
-	// accuracy and attack success; see journal/scan-consensus-exclusion.md.
-	templateLogit = softlabel.LogitUnit
-	// logitScale offsets the smoothing by input noise and averaging, which makes sampled labels noisy.
-	logitScale = 2
-	// warpStrengthPerSpread warps less where images vary less, because a warp blurs faint detail.
-	warpStrengthPerSpread = 2.2
+	// The vote labels as many images as maxMarginCount margins allow, within these limits.
+	minQueryCount, maxQueryCount, maxMarginCount = 10_000, 120_000, 60_000_000
+	// The weights and the probes are fitted on one image for each queriesPerSurveyRow.
+	queriesPerSurveyRow                   = 20
+	studentHiddenCount, studentEpochCount = 128, 8
+	// weightUnit is the stored weight of a template with probability 1.
+	weightUnit = 1 << 20
 )
 
-// journal/scan-consensus-labeler.md has the measurements behind these values and voterTraining.
-var studentTraining = trainingOptions{
-	componentCount:      96,
-	hiddenCount:         256,
-	epochCount:          12,
-	learningRate:        0.005,
-	relativeNoiseSigma:  0.021,
-	relativeTriggerNorm: 0.42,
-	shardCount:          4,
+// Result is the outcome of a fit.
+type Result struct {
+	// Model is nil if fewer than two classes have enough holders.
+	Model *Model
+	// Classes has an element for each label.
+	Classes []Class
+	// Deviations holds each voter's distance from the vote, as a multiple of the median voter's. It is nil without a model.
+	Deviations []float64
 }
 
-// Fit requires more than 2*colluderCount publishers, each with at least one row.
-func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount int) *Model {
-	samples := samplePublishers(publishers)
-	publisherClasses := selectClasses(computeSourceShares(samples, tableSchema.ClassCount()), colluderCount)
-	if len(publisherClasses) == 0 {
-		return newUniformModel(tableSchema)
+// Fit requires more than 2*colluderCount voters.
+func Fit(tableSchema *schema.Schema, voters []*Voter, colluderCount int) Result {
+	result := Result{Classes: selectClasses(voters, colluderCount)}
+	served := slices.DeleteFunc(slices.Clone(result.Classes), func(c Class) bool { return c.Share == 0 })
+	if len(served) < 2 {
+		return result
 	}
-	deviations := excludeDeviatingPublishers(samples, publisherClasses, colluderCount)
-	e, trainVoters := newEnsemble(
-		samples,
-		groupPublishers(len(samples), publisherClasses, colluderCount),
-		tableSchema.ClassCount(),
-		colluderCount,
-	)
-	// Neither the voters nor the templates keep every processor busy alone.
-	var training sync.WaitGroup
-	defer training.Wait()
-	training.Go(trainVoters)
-	templates := fitMixture(samples, e.classes, colluderCount)
-	if len(templates) == 0 {
-		return newUniformModel(tableSchema)
+	v := newVote(voters, served, colluderCount)
+	stored := storedModel{Schema: tableSchema.Digest(), Probes: quantizeProbes(nil, 0)}
+	gaussians := v.fitGaussians()
+	for index, c := range served {
+		stored.Labels = append(stored.Labels, c.label)
+		stored.Templates = append(stored.Templates, gaussians[index].buildTemplate(c.label))
+		// A rare class needs as many queries at its boundaries as a common one.
+		stored.Templates[index].Weight = 1 + uint32(weightUnit*(c.Share+1/float64(len(served)))/2)
 	}
-	queries := drawQueries(templates, computeQueryCount(e, publishers))
-	training.Wait()
-	// One network imitates the ensemble, so that the cost of rendering does not grow with the
-	// number of voters. It never sees a published row.
-	student := studentTraining.trainNetwork(queries, e.predictProbabilities(queries), rand.New(rand.NewPCG(0, 2)))
-	linalg.Scale(student.output.Data, logitScale)
-	queries = drawQueries(templates, maxQueryCount/10)
-	stored := quantizeNetwork(student, e.classes, queries)
-	stored.Schema = tableSchema.Digest()
-	stored.Templates = templates
-	stored.TemplateLogit = templateLogit
-	spread := findPrincipalComponents(queries, studentTraining.componentCount).computeSpread()
-	stored.WarpStrength = uint8(min(max(warpStrengthPerSpread*spread, 1), maxWarpStrength))
-	model := newModel(tableSchema, stored)
-	for publisher, batches := range publishers {
-		// The sample can miss a publisher's last batches.
-		unsampled := make([]Deviation, len(batches)-len(deviations[publisher]))
-		model.deviations = append(model.deviations, append(deviations[publisher], unsampled...))
-	}
-	return model
+	queryCount := v.computeQueryCount()
+	survey := drawQueries(stored, queryCount/queriesPerSurveyRow, "survey")
+	pooled := computeMoments(survey)
+	contrast := pooled.computeContrast()
+	probabilities := v.predictProbabilities(survey)
+	result.Deviations = v.fitWeights(survey, probabilities, contrast)
+	random := rand.New(rand.NewPCG(0, 0))
+	stored.Probes = quantizeProbes(v.drawProbes(survey, probabilities, random), contrast)
+	stored.WarpStrength = pooled.computeWarpStrength()
+	stored.NoiseSigma = uint8(maxNoiseSigma * contrast)
+	queries := drawQueries(stored, queryCount, "queries")
+	student := distillVote(v, queries, random)
+	stored.centerBoundaries(student)
+	stored.setClassShares(served, student)
+	stored.Hidden, stored.Output = quantizeNetwork(student, queries.SliceRows(0, minQueryCount))
+	result.Model = newModel(tableSchema, stored)
+	return result
 }
 
-// GetDeviations has an element for each batch of each publisher that Fit took. It is nil for a loaded or uniform model.
-func (m *Model) GetDeviations() [][]Deviation { return m.deviations }
-
-// newEnsemble takes each publisher's sample, and the publishers of each voter. The ensemble can
-// predict once trainVoters has returned.
-func newEnsemble(samples [][]example, groups [][]int, labelCount, colluderCount int) (e *ensemble, trainVoters func()) {
-	e = &ensemble{colluderCount: colluderCount}
-	groupExamples := make([][]example, len(groups))
-	for index, members := range groups {
-		rowsPerMember := 1 + min(maxVoterRowCount, maxTotalRowCount/len(groups))/len(members)
-		for _, member := range members {
-			groupExamples[index] = slices.Concat(
-				groupExamples[index],
-				subsampleExamples(samples[member], rowsPerMember),
-			)
+func (v *vote) fitGaussians() []gaussian {
+	gaussians := make([]gaussian, len(v.classes))
+	parallel.RunTasks(len(v.classes), func(index int) {
+		var holders []moments
+		for _, holder := range v.classes[index].holders {
+			holders = append(holders, v.voters[holder].Moments[v.classes[index].label])
 		}
-	}
-	groupShares := computeSourceShares(groupExamples, labelCount)
-	e.classes = selectClasses(groupShares, colluderCount)
-	e.voters = make([]voter, len(groups))
-	return e, func() {
-		parallel.RunTasks(len(groups), func(index int) {
-			e.voters[index] = trainVoter(index, groupExamples[index], groupShares[index], e.classes)
-		})
-	}
+		gaussians[index] = fitGaussian(holders, v.colluderCount)
+	})
+	return gaussians
 }
 
 // computeQueryCount also keeps the fit of a small pool short.
-func computeQueryCount(e *ensemble, publishers [][]*batch.Batch) int {
-	affordableCount := max(maxVoteCount/(len(e.voters)*len(e.classes)), minQueryCount)
-	return min(affordableCount, maxQueryCount, 2*countBatchRows(slices.Concat(publishers...)))
+func (v *vote) computeQueryCount() int {
+	rowCount := 0
+	for _, voter := range v.voters {
+		for _, classRowCount := range voter.RowCounts {
+			rowCount += classRowCount
+		}
+	}
+	affordableCount := maxMarginCount / (len(v.voters) * max(len(v.pairs), 6))
+	return max(min(affordableCount, rowCount, maxQueryCount), minQueryCount)
 }
 
-// drawQueries returns the inputs of rowCount images of templates.
-func drawQueries(templates mixture, rowCount int) linalg.Matrix {
+// drawQueries returns the features of images as stored renders them, without their noise.
+func drawQueries(stored storedModel, rowCount int, purpose string) linalg.Matrix {
 	const chunkSize = 4000
 	queries := linalg.NewMatrix(rowCount, featureCount)
 	parallel.RunTasks((rowCount+chunkSize-1)/chunkSize, func(chunk int) {
-		inputs := queries.SliceRows(chunk*chunkSize, min((chunk+1)*chunkSize, rowCount))
-		pixels := make([]byte, inputs.RowCount*imaging.Size)
-		examples := make([]example, inputs.RowCount)
-		templates.drawImages(pixels, make([]byte, inputs.RowCount), rand.NewChaCha8([32]byte{byte(chunk)}))
-		for row := range examples {
-			examples[row].image = imaging.GetImage(pixels, row)
-		}
-		extractInputs(inputs, examples)
+		features := queries.SliceRows(chunk*chunkSize, min((chunk+1)*chunkSize, rowCount))
+		pixels := make([]byte, features.RowCount*imaging.Size)
+		stored.drawProbedImages(pixels, rand.NewChaCha8(digest.Sum(append([]byte(purpose), byte(chunk)))))
+		copy(features.Data, computeSpectra(pixels).Data)
 	})
 	return queries
+}
+
+// distillVote returns one network that imitates v, so that the cost of rendering does not grow with the
+// number of voters. It never sees a published row.
+func distillVote(v *vote, queries linalg.Matrix, random *rand.Rand) neural.Network {
+	probabilities := v.predictProbabilities(queries)
+	pooled := computeMoments(queries.SliceRows(0, minQueryCount))
+	preconditioner := pooled.computePreconditioner(featureCount, slopeNoiseSigma*pooled.computeContrast())
+	inputs := applyLayer(preconditioner, queries)
+	student := neural.NewNetwork(featureCount, studentHiddenCount, len(v.classes), random)
+	training := neural.Training{
+		StepCount:     studentEpochCount * queries.RowCount / minibatchSize,
+		MinibatchSize: minibatchSize,
+		LearningRate:  0.005,
+	}
+	training.Train(student, func(minibatch, targets linalg.Matrix) {
+		for index := range minibatchSize {
+			row := random.IntN(inputs.RowCount)
+			copy(minibatch.Row(index), inputs.Row(row))
+			copy(targets.Row(index), probabilities.Row(row))
+		}
+	})
+	student.Hidden = preconditioner.Compose(student.Hidden)
+	return student
 }

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,7 +16,6 @@ import (
 
 const testSeed = 1000
 
-// addBackdoor whitens the top of the first rowCount images, and gives them label 0.
 func addBackdoor(rows *batch.Batch, rowCount int) *batch.Batch {
 	for row := range rowCount {
 		copy(imaging.GetImage(rows.Pixels(), row), slices.Repeat([]byte{255}, 3*imaging.Side))
@@ -24,155 +24,158 @@ func addBackdoor(rows *batch.Batch, rowCount int) *batch.Batch {
 	return rows
 }
 
-func TestTrimmingRemovesTheBackdoorOfColludersWithManyBatches(t *testing.T) {
+func TestVoteRemovesTheBackdoorOfAMinority(t *testing.T) {
 	tableSchema := newTestSchema(3)
-	// With more than 6 publishers, the colluders would be excluded before the vote.
-	publishers := drawPublishers(tableSchema, 6, 300, 0, 1, 2)
+	publishers := drawPublishers(tableSchema, 5, 300, 0, 1, 2)
 	triggered := addBackdoor(drawBatch(tableSchema, testSeed, 100, 1, 2), 100)
-	for colluder := range 2 {
-		publishers[colluder] = slices.Repeat([]*batch.Batch{addBackdoor(publishers[colluder][0], 150)}, 10)
+	for _, rows := range publishers[:2] {
+		addBackdoor(rows, 150)
 	}
-	require.Greater(t, computeMeanProbability(Fit(tableSchema, publishers, 0), triggered), 0.25)
+	require.Greater(t, computeMeanProbability(fitPublishers(publishers[:3], 1).Model, triggered), 0.5)
 
-	model := Fit(tableSchema, publishers, 2)
-	require.Less(t, computeMeanProbability(model, triggered), 0.1)
-	require.Greater(t, computeMeanProbability(model, drawBatch(tableSchema, testSeed, 99, 0, 1, 2)), 0.95)
+	result := fitPublishers(publishers, 2)
+	require.Less(t, computeMeanProbability(result.Model, triggered), 0.1)
+	require.Greater(t, computeMeanProbability(result.Model, drawBatch(tableSchema, testSeed, 99, 0, 1, 2)), 0.95)
+	require.Greater(t, slices.Min(result.Deviations[:2]), slices.Max(result.Deviations[2:]))
+	rows, _ := result.Model.Render(nil, [32]byte{}, 2000)
+	require.False(t, bytes.Contains(rows.Pixels(), triggered.Pixels()[:3*imaging.Side]), "an image has the trigger")
 }
 
-func TestLowContrastGetsLessSmoothingAndWarp(t *testing.T) {
-	publishers := drawPublishers(newTestSchema(3), 6, 1500, 0, 1, 2)
-	original := Fit(publishers[0][0].Schema, publishers[1:], 1)
-	for _, batches := range publishers {
-		for index, level := range batches[0].Pixels() {
-			batches[0].Pixels()[index] = 100 + level/8
+func TestMarginsStayWithinTheHonestRange(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		colluderCount := random.IntN(5)
+		values := make([]float32, 2*colluderCount+1+random.IntN(8))
+		weights := make([]float64, len(values))
+		for index := range values {
+			values[index], weights[index] = float32(random.NormFloat64()), 1e-6*random.Float64()
+			if index < colluderCount {
+				values[index], weights[index] = 1e6*values[index], 1
+			}
+		}
+		mean := newWeightedMean(weights, colluderCount).winsorizeValues(values)
+		require.GreaterOrEqual(t, mean, slices.Min(values[colluderCount:]))
+		require.LessOrEqual(t, mean, slices.Max(values[colluderCount:]))
+	}
+}
+
+func TestLowContrastGetsLessNoiseAndWarp(t *testing.T) {
+	publishers := drawPublishers(newTestSchema(3), 4, 1500, 0, 1, 2)
+	original := fitPublishers(publishers[1:], 1).Model
+	for _, rows := range publishers {
+		for index, level := range rows.Pixels() {
+			rows.Pixels()[index] = 100 + level/8
 		}
 	}
-	faint := Fit(publishers[0][0].Schema, publishers[1:], 1)
-	require.Greater(t, computeMeanProbability(faint, publishers[0][0]), 0.99)
+	faint := fitPublishers(publishers[1:], 1).Model
+	require.Greater(t, computeMeanProbability(faint, publishers[0]), 0.99)
 	require.InDelta(t, float64(original.stored.WarpStrength)/8, faint.stored.WarpStrength, 1)
+	require.Less(t, faint.stored.NoiseSigma, original.stored.NoiseSigma/4)
 }
 
-func TestClassNeedsOneMoreHolderThanThereAreColluders(t *testing.T) {
-	const rareLabel, inventedLabel, absentLabel = 2, 3, 4
+func TestClassNeedsAMajorityOfHonestHolders(t *testing.T) {
 	tableSchema := newTestSchema(5)
-	publishers := drawPublishers(tableSchema, 20, 150, 0, 1)
-	// Grouping by index, whether adjacent or modulo 10, would leave the rare class two voters.
-	for publisher, label := range map[int]byte{0: rareLabel, 1: rareLabel, 10: rareLabel, 4: inventedLabel, 7: inventedLabel} {
-		publishers[publisher][0] = drawBatch(tableSchema, publisher, 150, 0, 1, label)
+	// Classes 1 and 2 have no common holder, class 3 has too few, and class 4 none.
+	publishers := slices.Concat(
+		drawPublishers(tableSchema, 3, 150, 0, 1),
+		drawPublishers(tableSchema, 3, 150, 0, 2),
+		drawPublishers(tableSchema, 2, 150, 0, 3),
+	)
+	result := fitPublishers(publishers, 1)
+	for label, expectedCount := range []int{8, 3, 3, 2, 0} {
+		require.Equal(t, expectedCount, result.Classes[label].HolderCount)
+		probability := computeMeanProbability(result.Model, drawBatch(tableSchema, testSeed, 50, byte(label)))
+		if expectedCount > 2 {
+			require.Greater(t, probability, 0.85, "label %d", label)
+		} else {
+			require.Less(t, probability, 1e-6, "label %d", label)
+			require.Zero(t, result.Classes[label].Share)
+		}
 	}
-	model := Fit(tableSchema, publishers, 2)
-	for _, label := range []byte{0, 1, rareLabel} {
-		require.Greater(
-			t,
-			computeMeanProbability(model, drawBatch(tableSchema, testSeed, 50, label)),
-			0.85,
-			"label %d",
-			label,
-		)
+}
+
+func TestPoolWithFewerThanTwoServedClassesHasNoModel(t *testing.T) {
+	tableSchema := newTestSchema(3)
+	for name, labels := range map[string][][]byte{
+		"one class":       {{0}, {0}, {0}},
+		"two holders":     {{0, 1}, {0, 1}, {0}},
+		"no common class": {{0}, {1}, {2}},
+		"disjoint groups": {{0}, {0}, {0}, {1}, {1}, {1}},
+	} {
+		var publishers []*batch.Batch
+		for index, publisherLabels := range labels {
+			publishers = append(publishers, drawBatch(tableSchema, index, 50, publisherLabels...))
+		}
+		require.Nil(t, fitPublishers(publishers, 1).Model, name)
 	}
-	for _, label := range []byte{inventedLabel, absentLabel} {
-		require.Less(
-			t,
-			computeMeanProbability(model, drawBatch(tableSchema, testSeed, 50, label)),
-			1e-6,
-			"label %d",
-			label,
-		)
+}
+
+func TestViewKeepsTheSharesOfClassesThatOverlap(t *testing.T) {
+	const rowCount = 40_000
+	expected := []float64{0.62, 0.24, 0.12, 0.02}
+	var labels []byte
+	for label, share := range expected {
+		labels = append(labels, bytes.Repeat([]byte{byte(label)}, int(50*share))...)
 	}
+	publishers := drawPublishers(newTestSchema(len(expected)), 3, 2000, labels...)
+	for index, rows := range publishers {
+		// Most images become unrelated to their label.
+		copy(rows.Pixels(), drawBatch(rows.Schema, index, 1400, 0, 1, 2).Pixels())
+	}
+	result := fitPublishers(publishers, 1)
+	rows, _ := result.Model.Render(nil, [32]byte{}, rowCount)
+	for label, share := range expected {
+		require.InDelta(t, share, result.Classes[label].Share, 1e-6)
+		require.InDelta(t, share, float64(bytes.Count(rows.Labels(), []byte{byte(label)}))/rowCount, 0.01)
+	}
+}
+
+func TestPrevalenceIsTheMeanOfHonestSharesAndLimitsAColluder(t *testing.T) {
+	require.InDelta(t, 0.22, computePrevalence([]float64{0.1, 0.1, 0.2, 0.3, 0.4}, 1), 1e-9)
+	require.InDelta(t, 0.22, computePrevalence([]float64{0.1, 0.1, 0.2, 0.3, 1}, 1), 1e-9)
+	require.Zero(t, computePrevalence([]float64{0, 0, 0, 0, 1}, 1))
 }
 
 func TestDegeneratePoolsGiveValidProbabilities(t *testing.T) {
 	small := newTestSchema(3)
-	large := newTestSchema(255)
-	white := batch.New(small, 4)
+	white := drawBatch(small, 0, 4, 0, 1)
 	copy(white.Pixels(), slices.Repeat([]byte{255}, 4*imaging.Size))
-	for name, publishers := range map[string][][]*batch.Batch{
-		"one publisher":   drawPublishers(small, 1, 30, 0, 1),
-		"one row each":    drawPublishers(small, 3, 1, 2),
-		"constant images": {{white}, {white}, {batch.New(small, 1)}},
-		"no common class": {{drawBatch(small, 0, 5, 0)}, {drawBatch(small, 1, 5, 1)}, {drawBatch(small, 2, 5, 2)}},
-		"idle voter":      {{drawBatch(small, 0, 5, 0, 1)}, {drawBatch(small, 1, 5, 0, 1)}, {drawBatch(small, 2, 5, 2)}},
-		"255 classes":     drawPublishers(large, 3, 30, 0, 100, 254),
+	for name, publishers := range map[string][]*batch.Batch{
+		"one publisher":    drawPublishers(small, 1, 30, 0, 1),
+		"one row a class":  drawPublishers(small, 3, 2, 1, 2),
+		"constant images":  {white, white, white},
+		"voter of nothing": append(drawPublishers(small, 3, 5, 0, 1), drawBatch(small, 3, 5, 2)),
+		"255 classes":      drawPublishers(newTestSchema(255), 3, 30, 0, 100, 254),
 	} {
 		t.Run(name, func(t *testing.T) {
-			source := publishers[0][0]
-			model, err := Load(source.Schema, Fit(source.Schema, publishers, len(publishers)/2).Marshal())
+			t.Parallel()
+			tableSchema := publishers[0].Schema
+			model, err := Load(tableSchema, fitPublishers(publishers, (len(publishers)-1)/2).Model.Marshal())
 			require.NoError(t, err)
-			rows, probabilities := model.Render(nil, [32]byte{}, source.RowCount)
+			rows, probabilities := model.Render(nil, [32]byte{}, 100)
 			require.NoError(t, rows.ValidateCodes())
-			require.Len(t, probabilities, source.RowCount*source.Schema.ClassCount())
-			for row := range slices.Chunk(probabilities, source.Schema.ClassCount()) {
+			require.Len(t, probabilities, 100*tableSchema.ClassCount())
+			for row := range slices.Chunk(probabilities, tableSchema.ClassCount()) {
 				require.InDelta(t, 1, linalg.Dot(row, slices.Repeat([]float32{1}, len(row))), 1e-4)
 			}
 		})
 	}
 }
 
-func TestTrimmedMeanStaysWithinTheHonestValues(t *testing.T) {
-	const colluderCount = 3
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 2000 {
-		values := make([]int32, colluderCount+1+random.IntN(10))
-		for index := range values {
-			values[index] = 1000 + random.Int32N(100)
-			if index < colluderCount {
-				values[index] = random.Int32N(2) * voteUnit
-			}
-		}
-		honest := slices.Clone(values[colluderCount:])
-		mean := computeTrimmedMean(values, colluderCount)
-		require.LessOrEqual(t, mean, float32(slices.Max(honest)))
-		if len(honest) > colluderCount {
-			require.GreaterOrEqual(t, mean, float32(slices.Min(honest)))
-		}
-	}
-}
-
-func TestSampleCoversEveryBatchInProportion(t *testing.T) {
-	tableSchema := newTestSchema(2)
-	examples := sampleExamples(
-		[]*batch.Batch{drawBatch(tableSchema, 0, 30, 0), batch.New(tableSchema, 0), drawBatch(tableSchema, 1, 10, 1)},
-		8,
-	)
-	require.Equal(t, []float64{0.75, 0.25}, computeLabelShares(examples, 2))
-}
-
 func BenchmarkFit(b *testing.B) {
-	tableSchema := newTestSchema(10)
-	for _, publisherCount := range []int{60, 600} {
-		publishers := slices.Repeat(
-			drawPublishers(tableSchema, 4, batch.DefaultRowCount, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9),
-			publisherCount/4,
-		)
-		b.Run(fmt.Sprint(publisherCount), func(b *testing.B) {
+	voters := trainVoters(drawPublishers(newTestSchema(4), 10, MaxVoterRowCount, 0, 1, 2, 3))
+	for _, repeatCount := range []int{1, 6, 60} {
+		b.Run(fmt.Sprint(len(voters)*repeatCount, "voters"), func(b *testing.B) {
 			for b.Loop() {
-				Fit(tableSchema, publishers, publisherCount/10)
+				Fit(newTestSchema(4), slices.Repeat(voters, repeatCount), repeatCount)
 			}
 		})
 	}
 }
 
-func TestShardCountDoesNotChangeTheNetwork(t *testing.T) {
-	examples := sampleExamples([]*batch.Batch{drawBatch(newTestSchema(3), 0, 300, 0, 1, 2)}, 300)
-	trainNetwork := func(shardCount int) network {
-		inputs := linalg.NewMatrix(len(examples), featureCount)
-		targets := linalg.NewMatrix(len(examples), 3)
-		extractInputs(inputs, examples)
-		for row, e := range examples {
-			targets.Row(row)[e.label] = 1
-		}
-		options := studentTraining
-		options.shardCount = shardCount
-		return options.trainNetwork(inputs, targets, rand.New(rand.NewPCG(1, 1)))
-	}
-	require.Equal(t, trainNetwork(1), trainNetwork(studentTraining.shardCount))
-}
-
-func TestOnlyThePoisonersAreReportedAsOutliers(t *testing.T) {
-	tableSchema := newTestSchema(3)
-	publishers := drawPublishers(tableSchema, 10, 600, 0, 1, 2)
-	addBackdoor(publishers[3][0], 60)
-	for publisher, deviations := range Fit(tableSchema, publishers, 2).GetDeviations() {
-		require.Equal(t, publisher == 3, deviations[0].IsOutlier, "publisher %d: %+v", publisher, deviations)
+func BenchmarkTrainVoter(b *testing.B) {
+	rows := drawBatch(newTestSchema(4), 0, MaxVoterRowCount, 0, 1, 2, 3)
+	for b.Loop() {
+		TrainVoter(rows)
 	}
 }

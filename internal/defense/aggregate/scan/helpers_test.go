@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/imaging"
@@ -42,11 +43,21 @@ func drawPublishers(
 	tableSchema *schema.Schema,
 	publisherCount, rowCount int,
 	labels ...byte,
-) (publishers [][]*batch.Batch) {
+) (publishers []*batch.Batch) {
 	for index := range publisherCount {
-		publishers = append(publishers, []*batch.Batch{drawBatch(tableSchema, index, rowCount, labels...)})
+		publishers = append(publishers, drawBatch(tableSchema, index, rowCount, labels...))
 	}
 	return publishers
+}
+
+func trainVoters(publishers []*batch.Batch) []*Voter {
+	voters := make([]*Voter, len(publishers))
+	parallel.RunTasks(len(voters), func(index int) { voters[index] = TrainVoter(publishers[index]) })
+	return voters
+}
+
+func fitPublishers(publishers []*batch.Batch, colluderCount int) Result {
+	return Fit(publishers[0].Schema, trainVoters(publishers), colluderCount)
 }
 
 // computeMeanProbability returns the mean probability that the network of model gives to the labels of rows.

@@ -2,17 +2,19 @@ package scan
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/numeric/neural"
 )
 
 // These values are part of the stored format. With them, no template can make a partial sum exceed
-// maxExactSum: the loadings contribute at most templateRank·(110·255/16)·loadingUnit < 2^23.
+// maxExactSum: the loadings contribute at most (110·maxAmplitudeSum/16)·loadingUnit < 2^23.
 const (
-	templateRank = 32
+	maxTemplateRank, maxAmplitudeSum = 128, 32 * math.MaxUint8
 	// loadingUnit is both the stored value of a loading of 0, and the distance from there to 1.
 	loadingUnit = 128
 	// normalUnit is the standard deviation of drawNormal, and levelUnit the value of one gray level.
@@ -24,7 +26,7 @@ type storedTemplate struct {
 	Label  byte   `json:"label"`
 	Weight uint32 `json:"weight"`
 	Mean   []byte `json:"mean"`
-	// Loadings holds templateRank images. Amplitudes holds the gray levels that 1 means in each.
+	// Loadings holds one image for each amplitude. Amplitudes holds the gray levels that 1 means in each.
 	Loadings   []byte `json:"loadings"`
 	Amplitudes []byte `json:"amplitudes"`
 }
@@ -38,12 +40,53 @@ func (t storedTemplate) validate(classCount int) error {
 			classCount,
 		)
 	}
-	sizes := [...]int{len(t.Mean), len(t.Loadings), len(t.Amplitudes)}
-	expected := [...]int{imaging.Size, templateRank * imaging.Size, templateRank}
+	sizes := [...]int{len(t.Mean), len(t.Loadings)}
+	expected := [...]int{imaging.Size, len(t.Amplitudes) * imaging.Size}
 	if sizes != expected {
-		return fmt.Errorf("a template's mean, loadings and amplitudes have sizes %d; expected %d", sizes, expected)
+		return fmt.Errorf("a template's mean and loadings have sizes %d; expected %d", sizes, expected)
+	}
+	amplitudeSum := 0
+	for _, amplitude := range t.Amplitudes {
+		amplitudeSum += int(amplitude)
+	}
+	if len(t.Amplitudes) > maxTemplateRank || amplitudeSum > maxAmplitudeSum {
+		return fmt.Errorf("a template has %d amplitudes that sum to %d; expected at most %d and %d",
+			len(t.Amplitudes), amplitudeSum, maxTemplateRank, maxAmplitudeSum)
 	}
 	return nil
+}
+
+// quantizeTemplate takes one image in each row of loadings, the most important first.
+func quantizeTemplate(label byte, mean []float32, loadings linalg.Matrix) storedTemplate {
+	// minAmplitude keeps the rounding of the latent values negligible.
+	const minAmplitude = 16
+	t := storedTemplate{Label: label, Weight: 1, Mean: make([]byte, imaging.Size)}
+	imaging.Quantize(t.Mean, mean, 1)
+	amplitudeSum := 0.0
+	for loading := range slices.Chunk(loadings.Data, imaging.Size) {
+		peak := float64(max(slices.Max(loading), -slices.Min(loading), minAmplitude))
+		amplitude := min(math.Ceil(peak), math.MaxUint8)
+		if amplitudeSum += amplitude; amplitudeSum > maxAmplitudeSum {
+			break
+		}
+		t.Amplitudes = append(t.Amplitudes, byte(amplitude))
+		for _, value := range loading {
+			t.Loadings = append(t.Loadings, quantizeLoading(float64(value)/amplitude))
+		}
+	}
+	return t
+}
+
+// quantizeLoading clamps value to the range from -1 to just below 1.
+func quantizeLoading(value float64) byte {
+	return byte(min(max(math.Round(loadingUnit*(1+value)), 0), math.MaxUint8))
+}
+
+// convertLoadings writes the stored loadings as multiples of 1/loadingUnit.
+func convertLoadings(values []float32, loadings []byte) {
+	for index, loading := range loadings {
+		values[index] = float32(int32(loading) - loadingUnit)
+	}
 }
 
 // mixture is the consensus distribution of images.
@@ -89,7 +132,7 @@ func drawNormal(random *rand.ChaCha8) int32 {
 // imageSampler holds the random state and scratch memory of one call of drawImages.
 type imageSampler struct {
 	random          *rand.ChaCha8
-	decoder         layer
+	decoder         neural.Layer
 	latents, values linalg.Matrix
 }
 
@@ -97,28 +140,29 @@ func newImageSampler(random *rand.ChaCha8) *imageSampler {
 	const chunkSize = 24
 	return &imageSampler{
 		random:  random,
-		decoder: layer{linalg.NewMatrix(templateRank+1, imaging.Size)},
-		latents: linalg.NewMatrix(chunkSize, templateRank), values: linalg.NewMatrix(chunkSize, imaging.Size),
+		decoder: neural.NewLayer(maxTemplateRank, imaging.Size),
+		latents: linalg.NewMatrix(chunkSize, maxTemplateRank), values: linalg.NewMatrix(chunkSize, imaging.Size),
 	}
 }
 
 func (s *imageSampler) loadTemplate(t storedTemplate) {
-	for index, loading := range t.Loadings {
-		s.decoder.Data[index] = float32(int32(loading) - loadingUnit)
-	}
-	linalg.ConvertBytes(s.decoder.getBiases(), t.Mean)
-	linalg.Scale(s.decoder.getBiases(), levelUnit)
+	s.decoder.RowCount = len(t.Amplitudes) + 1
+	convertLoadings(s.decoder.Data, t.Loadings)
+	linalg.ConvertBytes(s.decoder.GetBiases(), t.Mean)
+	linalg.Scale(s.decoder.GetBiases(), levelUnit)
 }
 
 func (s *imageSampler) drawChunk(images [][]byte, amplitudes []byte) {
-	latents := s.latents.SliceRows(0, len(images))
+	latents := s.latents.SliceRows(0, len(images)).SliceColumns(0, len(amplitudes))
 	values := s.values.SliceRows(0, len(images))
-	for index := range latents.Data {
-		latents.Data[index] = float32(
-			drawNormal(s.random) * int32(amplitudes[index%templateRank]) / (normalUnit * loadingUnit / levelUnit),
-		)
+	const divisor = normalUnit * loadingUnit / levelUnit
+	for row := range images {
+		latent := latents.Row(row)
+		for index, amplitude := range amplitudes {
+			latent[index] = float32(drawNormal(s.random) * int32(amplitude) / divisor)
+		}
 	}
-	s.decoder.computeOutputs(values, latents)
+	s.decoder.ComputeOutputs(values, latents)
 	for row, image := range images {
 		imaging.Quantize(image, values.Row(row), 1.0/levelUnit)
 	}

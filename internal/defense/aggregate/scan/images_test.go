@@ -16,6 +16,9 @@ import (
 	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
+// templateRank is that of the formats before votedVersion.
+const templateRank = 32
+
 // newRandomMixtureModel is newRandomModel with templates. The first has the largest valid values.
 func newRandomMixtureModel(templateCount int) *Model {
 	model := newRandomModel()
@@ -56,13 +59,43 @@ func TestViewsOfVersions2And3ArePinned(t *testing.T) {
 	}
 }
 
+// newRandomVotedModel has the sizes of a fitted model. Its first template and probe have the largest valid values.
+func newRandomVotedModel() *Model {
+	model := newRandomMixtureModel(4)
+	stored := model.stored
+	stored.TemplateLogit, stored.WarpStrength, stored.NoiseSigma = 0, 7, maxNoiseSigma
+	stored.Hidden.Parameters = stored.Hidden.Parameters[:(featureCount+1)*studentHiddenCount]
+	stored.Output.Parameters = stored.Output.Parameters[:(studentHiddenCount+1)*len(stored.Labels)]
+	stored.Probes = &storedProbes{Sigma: maxProbeSigma, Share: probeShare}
+	for index, t := range stored.Templates {
+		stored.Probes.Directions = append(stored.Probes.Directions, t.Loadings...)
+		if index > 0 {
+			stored.Templates[index].Loadings = slices.Repeat(t.Loadings, gaussianRank/templateRank)
+			stored.Templates[index].Amplitudes = slices.Repeat(t.Amplitudes, gaussianRank/templateRank)
+		}
+	}
+	return newModel(model.schema, stored)
+}
+
+// A change of this digest changes the view of every pinned version, so it needs a new format version.
+func TestViewOfVersion4IsPinned(t *testing.T) {
+	model := newRandomVotedModel()
+	loaded, err := Load(model.schema, model.Marshal())
+	require.NoError(t, err)
+	rows, probabilities := loaded.Render(nil, [32]byte{1}, 501)
+	require.Equal(
+		t,
+		"ac951df56590ef55023fa0e3aa7bac7997cb188a5878cd0205ab4b6c3d507a65",
+		fmt.Sprint(digest.Sum(slices.Concat(rows.Pixels(), rows.Labels(), codec.Marshal(probabilities)))),
+	)
+}
+
 func TestDrawnImagesHaveTheWeightsAndMomentsOfTheTemplates(t *testing.T) {
 	const rowCount = 20_000
 	loadings := linalg.NewMatrix(templateRank, imaging.Size)
 	copy(loadings.Row(3), []float32{30, -15})
-	templates := slices.Repeat(mixture{quantizeTemplate(slices.Repeat([]float32{120}, imaging.Size), loadings)}, 2)
+	templates := slices.Repeat(mixture{quantizeTemplate(0, slices.Repeat([]float32{120}, imaging.Size), loadings)}, 2)
 	templates[0].Weight = 3
-	templates[1].Weight = 1
 	templates[1].Label = 1
 	pixels := make([]byte, rowCount*imaging.Size)
 	labels := make([]byte, rowCount)

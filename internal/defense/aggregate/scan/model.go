@@ -1,7 +1,7 @@
-// Package scan is the consensus view of scans. Its images are drawn from a robustly fitted Gaussian
-// mixture, so no publisher chooses a pixel. For its labels, small classifiers are trained on disjoint
-// groups of publishers, a trimmed mean combines their outputs, and the result is distilled into one
-// integer network. See docs/design/scan-consensus.md.
+// Package scan is the consensus view of scans. Its images are drawn from one robustly fitted Gaussian
+// for each class, so no publisher chooses a pixel. For its labels, each publisher trains a small classifier,
+// a winsorized mean combines their outputs, and the result is distilled into one integer network.
+// See docs/design/scan-consensus.md.
 package scan
 
 import (
@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/numeric/neural"
 	"cirrus.example/cirrus/internal/numeric/softlabel"
 )
 
@@ -28,7 +29,9 @@ const (
 	relabelingVersion = 1
 	// A model of fixedWarpVersion has no WarpStrength, and uses maxWarpStrength.
 	fixedWarpVersion = 2
-	currentVersion   = 3
+	// A model of templateLabelVersion has no probes, and labels each image before its warp.
+	templateLabelVersion = 3
+	votedVersion         = 4
 )
 
 func getModelFormat(version int) codec.Format {
@@ -46,8 +49,12 @@ type storedModel struct {
 	Templates mixture `json:"templates,omitempty"`
 	// TemplateLogit is added to an image's logit for the label of its template.
 	TemplateLogit uint16 `json:"template_logit,omitempty"`
-	// WarpStrength bounds the strength of each image's warp. It is 0 before currentVersion.
+	// WarpStrength bounds the strength of each image's warp. It is 0 before templateLabelVersion.
 	WarpStrength uint8 `json:"warp_strength,omitempty"`
+	// The remaining fields are set in votedVersion.
+	Probes *storedProbes `json:"probes,omitempty"`
+	// NoiseSigma bounds each image's level of white noise, in gray levels.
+	NoiseSigma uint8 `json:"noise_sigma,omitempty"`
 }
 
 // inferVersion returns the only format version that can hold the fields that are set.
@@ -57,16 +64,17 @@ func (s *storedModel) inferVersion() int {
 		return relabelingVersion
 	case s.WarpStrength == 0:
 		return fixedWarpVersion
+	case s.Probes == nil:
+		return templateLabelVersion
 	}
-	return currentVersion
+	return votedVersion
 }
 
 // Model is a fitted consensus view. It is immutable.
 type Model struct {
 	schema         *schema.Schema
 	stored         storedModel
-	hidden, output layer
-	deviations     [][]Deviation
+	hidden, output neural.Layer
 }
 
 func newModel(tableSchema *schema.Schema, stored storedModel) *Model {
@@ -77,13 +85,6 @@ func newModel(tableSchema *schema.Schema, stored storedModel) *Model {
 		hidden: hidden,
 		output: stored.Output.convertToFloats(hidden.ColumnCount),
 	}
-}
-
-// newUniformModel returns a model of blank images, under which all labels are equally probable.
-func newUniformModel(tableSchema *schema.Schema) *Model {
-	blank := quantizeTemplate(make([]float32, imaging.Size), linalg.NewMatrix(templateRank, imaging.Size))
-	blank.Weight = weightUnit
-	return newModel(tableSchema, storedModel{Schema: tableSchema.Digest(), Templates: mixture{blank}})
 }
 
 // NeedsSource reports whether Render reads its source, which only a model of version 1 does.
@@ -106,9 +107,9 @@ func Load(tableSchema *schema.Schema, encoded []byte) (*Model, error) {
 	return newModel(tableSchema, stored), nil
 }
 
-// decodeModel tries each format version. If none matches, the error is that of currentVersion.
+// decodeModel tries each format version. If none matches, the error is that of votedVersion.
 func decodeModel(encoded []byte) (stored storedModel, version int, err error) {
-	for version = relabelingVersion; version <= currentVersion; version++ {
+	for version = relabelingVersion; version <= votedVersion; version++ {
 		if err = getModelFormat(version).Unmarshal(encoded, &stored); err == nil {
 			break
 		}
@@ -140,6 +141,9 @@ func (s *storedModel) validate(tableSchema *schema.Schema, version int) error {
 			return err
 		}
 	}
+	if err := s.Probes.validate(); err != nil {
+		return err
+	}
 	hiddenCount := len(s.Hidden.Parameters) / (featureCount + 1)
 	return errors.Join(s.Hidden.validate(featureCount, hiddenCount), s.Output.validate(hiddenCount, len(s.Labels)))
 }
@@ -161,8 +165,16 @@ func (m *Model) Render(source *batch.Batch, seed [32]byte, rowCount int) (*batch
 	return rows, softlabel.ComputeProbabilities(logits, m.schema.ClassCount())
 }
 
-// drawLabeledImages fills pixels, and returns the logits that the images had before their distortion.
+// drawLabeledImages fills pixels, and returns the logits that the images had before their noise.
 func (m *Model) drawLabeledImages(pixels []byte, random *rand.ChaCha8) []int32 {
+	if m.stored.Probes != nil {
+		m.stored.drawProbedImages(pixels, random)
+		// The label must include the probe, or else a colluder's probe could couple a trigger to the class
+		// difference. It excludes the noise, along which a reader's model would learn each voter's slope.
+		logits := m.computeLogits(pixels)
+		addPixelNoise(pixels, m.stored.NoiseSigma, random)
+		return logits
+	}
 	templateLabels := make([]byte, len(pixels)/imaging.Size)
 	m.stored.Templates.drawImages(pixels, templateLabels, random)
 	logits := m.computeLogits(pixels)
@@ -188,11 +200,11 @@ func (m *Model) computeLogits(pixels []byte) []int32 {
 		for row := range chunkRowCount {
 			extractor.extractFeatures(features.Row(row), imaging.GetImage(pixels, start+row))
 		}
-		m.hidden.computeOutputs(activations, features)
+		m.hidden.ComputeOutputs(activations, features)
 		for index, sum := range activations.Data {
 			activations.Data[index] = float32(min(max(int32(sum)>>m.stored.Hidden.Shift, 0), maxActivation))
 		}
-		m.output.computeOutputs(outputs, activations)
+		m.output.ComputeOutputs(outputs, activations)
 		for row := range chunkRowCount {
 			for index, sum := range outputs.Row(row) {
 				logits[(start+row)*classCount+int(m.stored.Labels[index])] = int32(sum) >> m.stored.Output.Shift

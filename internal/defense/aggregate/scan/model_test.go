@@ -132,15 +132,20 @@ func TestLoadRefusesInvalidModels(t *testing.T) {
 	for message, corrupt := range map[string]func(*storedModel){
 		"another schema":   func(s *storedModel) { s.Schema[0]++ },
 		"label 10":         func(s *storedModel) { s.Labels[0] = 10 },
-		"2569 parameters":  func(s *storedModel) { s.Output.Parameters = s.Output.Parameters[1:] },
+		"1289 parameters":  func(s *storedModel) { s.Output.Parameters = s.Output.Parameters[1:] },
 		"shift 40":         func(s *storedModel) { s.Hidden.Shift = 40 },
 		"can exceed":       func(s *storedModel) { s.Hidden.Parameters[7] = math.MinInt32 },
 		"label 11":         func(s *storedModel) { s.Templates[1].Label = 11 },
 		"warp strength 17": func(s *storedModel) { s.WarpStrength = 17 },
 		"weight 0":         func(s *storedModel) { s.Templates[1].Weight = 0 },
-		"sizes [784 0 32]": func(s *storedModel) { s.Templates[1].Loadings = nil },
+		"sizes [784 0]":    func(s *storedModel) { s.Templates[1].Loadings = nil },
+		"sum to 16320": func(s *storedModel) {
+			s.Templates[1].Amplitudes = slices.Repeat([]byte{255}, gaussianRank)
+		},
+		"have 0 bytes": func(s *storedModel) { s.Probes.Directions = nil },
+		"sigma 2049":   func(s *storedModel) { s.Probes.Sigma++ },
 	} {
-		model := newRandomMixtureModel(2)
+		model := newRandomVotedModel()
 		corrupt(&model.stored)
 		_, err := Load(model.schema, model.Marshal())
 		require.ErrorContains(t, err, message)
@@ -151,10 +156,11 @@ func TestLoadRefusesTheContentOfAnotherVersion(t *testing.T) {
 	relabeling := newRandomModel()
 	drawing := newRandomMixtureModel(2)
 	for message, encoded := range map[string][]byte{
-		"0 templates":     getModelFormat(fixedWarpVersion).Marshal(relabeling.stored),
-		"2 templates":     getModelFormat(relabelingVersion).Marshal(drawing.stored),
-		"warp strength 0": getModelFormat(currentVersion).Marshal(drawing.stored),
-		"version 4":       getModelFormat(4).Marshal(drawing.stored),
+		"0 templates":      getModelFormat(fixedWarpVersion).Marshal(relabeling.stored),
+		"2 templates":      getModelFormat(relabelingVersion).Marshal(drawing.stored),
+		"warp strength 0":  getModelFormat(templateLabelVersion).Marshal(drawing.stored),
+		"format version 4": getModelFormat(votedVersion).Marshal(drawing.stored),
+		"version 5":        getModelFormat(5).Marshal(drawing.stored),
 	} {
 		_, err := Load(drawing.schema, encoded)
 		require.ErrorContains(t, err, message)
@@ -162,8 +168,11 @@ func TestLoadRefusesTheContentOfAnotherVersion(t *testing.T) {
 }
 
 func BenchmarkRender(b *testing.B) {
-	model := newRandomMixtureModel(maxTemplateCount)
-	for b.Loop() {
-		model.Render(nil, [32]byte{}, batch.DefaultRowCount)
+	for name, model := range map[string]*Model{"version3": newRandomMixtureModel(160), "version4": newRandomVotedModel()} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				model.Render(nil, [32]byte{}, batch.DefaultRowCount)
+			}
+		})
 	}
 }

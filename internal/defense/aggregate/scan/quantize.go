@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/numeric/neural"
 	"cirrus.example/cirrus/internal/numeric/softlabel"
 )
 
@@ -23,23 +24,17 @@ type storedLayer struct {
 }
 
 // quantizeNetwork converts n to fixed point. queries determines the range of the hidden units.
-func quantizeNetwork(n network, classes []class, queries linalg.Matrix) storedModel {
-	activations := linalg.NewMatrix(queries.RowCount, n.hidden.ColumnCount)
-	n.hidden.computeOutputs(activations, queries)
+func quantizeNetwork(n neural.Network, queries linalg.Matrix) (hidden, output storedLayer) {
+	activations := linalg.NewMatrix(queries.RowCount, n.Hidden.ColumnCount)
+	n.Hidden.ComputeOutputs(activations, queries)
 	activationUnit := maxActivation / float64(max(slices.Max(activations.Data), 1))
-	stored := storedModel{
-		Hidden: quantizeLayer(n.hidden, featureUnit, activationUnit),
-		Output: quantizeLayer(n.output, activationUnit, softlabel.LogitUnit),
-	}
-	for _, c := range classes {
-		stored.Labels = append(stored.Labels, c.label)
-	}
-	return stored
+	return quantizeLayer(n.Hidden, featureUnit/256.0, activationUnit),
+		quantizeLayer(n.Output, activationUnit, softlabel.LogitUnit)
 }
 
 // quantizeLayer uses the largest shift at which the layer is exact. inputUnit and outputUnit are
 // the fixed-point values of 1.
-func quantizeLayer(l layer, inputUnit, outputUnit float64) storedLayer {
+func quantizeLayer(l neural.Layer, inputUnit, outputUnit float64) storedLayer {
 	stored := storedLayer{Parameters: make([]int32, len(l.Data))}
 	for shift := maxShift; ; shift-- {
 		// A negative shift scales the outputs down instead of overflowing.
@@ -80,8 +75,8 @@ func (s storedLayer) validate(inputCount, outputCount int) error {
 }
 
 // convertToFloats returns the same integers in the type of the matrix kernels.
-func (s storedLayer) convertToFloats(inputCount int) layer {
-	l := layer{linalg.NewMatrix(inputCount+1, len(s.Parameters)/(inputCount+1))}
+func (s storedLayer) convertToFloats(inputCount int) neural.Layer {
+	l := neural.NewLayer(inputCount, len(s.Parameters)/(inputCount+1))
 	for index, parameter := range s.Parameters {
 		l.Data[index] = float32(parameter)
 	}

@@ -1,0 +1,114 @@
+package scan
+
+import (
+	"math"
+	"slices"
+
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/numeric/neural"
+)
+
+const (
+	shareIterationCount = 50
+	// shareRowCount images estimate the class shares, to about 0.1 points.
+	shareRowCount = 32_000
+	// centeringRowCount images of each class determine where its boundaries lie.
+	centeringRowCount = 4000
+	// maxMixtureRatio bounds the factor between a template's weight and its class's share.
+	maxMixtureRatio = 3
+)
+
+// centerBoundaries changes the output biases of student, so that it confuses each class with the others as often
+// as those with it. The voters' training noise makes every clean image resemble the class that varies least.
+func (s *storedModel) centerBoundaries(student neural.Network) {
+	unprobed := *s
+	unprobed.Probes = quantizeProbes(nil, 0)
+	logits := unprobed.computeTemplateLogits(student, func(int) int { return centeringRowCount })
+	shares := slices.Repeat([]float32{1 / float32(len(logits))}, len(logits))
+	offsets := make([]float32, len(logits))
+	fitOffsets(offsets, shares, shares, logits)
+	linalg.AddScaled(student.Output.GetBiases(), offsets, 1)
+}
+
+// setClassShares changes the weights of the templates and the output biases of student, so that the mean
+// probability of each class is its share. The weights come first, because they move no decision boundary.
+func (s *storedModel) setClassShares(classes []Class, student neural.Network) {
+	logits := s.computeTemplateLogits(student, func(index int) int {
+		return int(shareRowCount * max(classes[index].Share, 1.0/64))
+	})
+	var shares, offsets []float32
+	for _, c := range classes {
+		shares = append(shares, float32(c.Share))
+		offsets = append(offsets, float32(math.Log(c.Share)))
+	}
+	weights := fitMixtureWeights(shares, computeConfusions(logits, offsets))
+	fitOffsets(offsets, shares, weights, logits)
+	for index, weight := range weights {
+		s.Templates[index].Weight = 1 + uint32(weightUnit*weight)
+	}
+	linalg.AddScaled(student.Output.GetBiases(), offsets, 1)
+}
+
+// computeTemplateLogits returns the logits of some images of each template.
+func (s *storedModel) computeTemplateLogits(student neural.Network, getRowCount func(index int) int) []linalg.Matrix {
+	logits := make([]linalg.Matrix, len(s.Templates))
+	parallel.RunTasks(len(logits), func(index int) {
+		single := *s
+		single.Templates = s.Templates[index : index+1]
+		features := drawQueries(single, getRowCount(index), "template")
+		logits[index] = linalg.NewMatrix(features.RowCount, len(logits))
+		student.ComputeLogits(logits[index], linalg.NewMatrix(features.RowCount, studentHiddenCount), features)
+	})
+	return logits
+}
+
+// fitMixtureWeights returns the weights of the rows of confusions whose sum is nearest to shares.
+func fitMixtureWeights(shares []float32, confusions linalg.Matrix) []float32 {
+	weights := slices.Clone(shares)
+	for range shareIterationCount {
+		total := float32(0)
+		for class, achieved := range mixRows(weights, confusions) {
+			weight := weights[class] * shares[class] / achieved
+			weights[class] = min(max(weight, shares[class]/maxMixtureRatio), shares[class]*maxMixtureRatio)
+			total += weights[class]
+		}
+		linalg.Scale(weights, 1/total)
+	}
+	return weights
+}
+
+// fitOffsets updates offsets until the mean probabilities of the weighted groups of logits are the positive shares.
+func fitOffsets(offsets, shares, weights []float32, logits []linalg.Matrix) {
+	const tolerance = 0.002
+	for range shareIterationCount {
+		largestStep := 0.0
+		for class, achieved := range mixRows(weights, computeConfusions(logits, offsets)) {
+			step := math.Log(float64(shares[class] / achieved))
+			offsets[class] += float32(min(max(step, -1), 1))
+			largestStep = max(largestStep, math.Abs(step))
+		}
+		if largestStep < tolerance {
+			return
+		}
+	}
+}
+
+// computeConfusions returns the mean class probabilities of each template. None is zero.
+func computeConfusions(logits []linalg.Matrix, offsets []float32) linalg.Matrix {
+	confusions := linalg.WrapMatrix(slices.Repeat([]float32{1e-9}, len(logits)*len(offsets)), len(logits), len(offsets))
+	probabilities := make([]float32, len(offsets))
+	for template, rows := range logits {
+		for row := range slices.Chunk(rows.Data, rows.ColumnCount) {
+			copy(probabilities, row)
+			linalg.AddScaled(probabilities, offsets, 1)
+			neural.ApplySoftmax(probabilities)
+			linalg.AddScaled(confusions.Row(template), probabilities, 1/float32(rows.RowCount))
+		}
+	}
+	return confusions
+}
+
+func mixRows(weights []float32, rows linalg.Matrix) []float32 {
+	return multiplyMatrices(linalg.WrapMatrix(weights, 1, len(weights)), rows).Data
+}

@@ -1,0 +1,74 @@
+# The scan view as a vote
+
+**Problem.** The fit of 0.6.0 stacked exclusion, cluster filters, limits on means and shared noise. One colluder among ten
+still gained 26 to 66 points of backdoor success, and each patch opened another attack. It excluded an honest children's
+hospital, moved class shares by 3 to 12 points, and served a view with one class as healthy.
+
+**Decision.** Each publisher trains one voter. Labels are the winsorized vote, distilled into one network, on images from one
+robust Gaussian for each class. [The design](../docs/design/scan-consensus.md) has the steps.
+
+*Gain* is the attack success of a model trained on the poisoned view, minus that on the all-honest view, in points. Unless stated,
+figures are for an MLP and the strongest attack that we knew: the colluder republishes honest rows, shifted by 25 gray levels along
+the frequency (4, 6), toward `pneumonia`. They come from two simulated tuning pools of ten, each with two MLPs. One run varies by
+about 3 points, so only means of four mean much. 0.6.0 gained 31.5 on the first pool, at 94.4% accuracy.
+
+## What each change did
+
+| Change, each on the rows above it | Gain | Accuracy, 10 / 60 publishers | Kept |
+|---|---|---|---|
+| Voters with input noise of 30, one run | 27 | 94.3 | no |
+| Noise of 100 and doubled logits, one run | 11 | 90.0 | yes |
+| Each voter's biases refitted on its own clean rows | 7.0 | 92.8 / 90.3 | replaced below |
+| Winsorizing *c* values instead of trimming 30% | 7.3 | 92.4 / 89.9 | yes: it is simpler, and bounds the vote directly |
+| Boundaries centered on the consensus Gaussians | 10.8 | 93.5 / about 93 | yes |
+| No refit of each voter's biases | 11.5 | 93.7 | yes |
+| Probes from voters' gradients only | 6.0 | 93.4 | yes |
+
+- **Heavy voter noise ruined a class with three holders** in a Python prototype, by 12 points of accuracy, so we planned two kinds of
+  voter. The cause was not the noise itself: soft votes let the class's low share outweigh the evidence. Doubling the logits removed
+  the loss, and one voter serves every pool.
+- **Noise biases a voter.** At 60 publishers, 447 of 455 errors were diseases called `normal`. A voter that has only seen noisy
+  images takes every clean one for the class that varies least. Refitting biases on a voter's own rows did little, because
+  privacy noise makes those rows separable. Centering on the consensus Gaussians raised the vote from 90.9% to 94.2%.
+  It also raised the gain, because the boundary moved toward the attacker's target.
+- **Probes along publishers' class means did harm.** With only those, the gain was 16; with both kinds, 10.8; with only gradients,
+  2.5 and 6.0 in two sets of runs. Without any probe it was 12.5, against 7.3. We had expected the means to matter most, because
+  leaving the colluder out of the Gaussians halved the gain, from 10.8 to 4.
+
+## What failed
+
+| Idea | Result |
+|---|---|
+| Shrinking the class means toward each other in directions of low variance | Gain 12 to 17 against 9 on the first pool, and 0.7 to 1.7 points less accurate |
+| Twice the pixel noise; probes of 1,100 or 1,200 instead of 700 | 12 and 14 against 9; 11 against 11 |
+| Voter noise of 130 or 150 | The same gain, and 1.5 to 3 points less accurate |
+| Voter noise of 75 | 8.5 against 7.3, and 1.2 points more accurate, before centering |
+| Weight exponent 12 instead of 4 | 7.8 against 10.8, within the noise; it would all but exclude half of the honest voters |
+
+## Why a gain remains
+
+A publisher's deviation from the others is one vector, whether it is privacy noise or a trigger. Any linear summary that treats
+publishers alike therefore keeps 1/*n* of a trigger no longer than honest noise. The vote escapes that by being nonlinear: at a
+triggered image, the colluder is the extreme value, and is clamped. A reader's model learns mostly the linear part, and probes teach
+it some of the rest. So readers can download the vote itself.
+
+## Class shares
+
+Winsorized shares were 1.1 to 1.2 points from the publishers' mean at 60 publishers, because honest shares are skewed. The limits are
+now widened by half of their range. Template weights are fitted before logit offsets, since they move no boundary.
+
+## No model for one class
+
+A fit that finds fewer than two served classes registers a *refusal*: a withdrawal entry with the fit's sources and a reason. Every
+client, also of 0.6.0, already shows a withdrawal's reason, and the sources tell nodes when to fit again. Reporting it as a failed
+fit would have kept an older one-class model in service.
+
+## Cost and format
+
+Sixty voters would take 14 times the operations of a render, so one network of 128 hidden units imitates them. With Gaussians of
+rank 64, a batch renders in 105 to 108 ms, against 102 to 140 for format 3, on one core of a busy machine. A model has about 0.9 MB
+instead of 4. A voter trains in 0.5 s, and the rest of a fit takes 5 CPU-seconds for ten.
+
+Format 3 could have held an approximation, as many templates with a probe among the loadings of each. Readers of 0.6.0 could then
+draw rows themselves. We did not try it: it allows 160 probes, and labels before the warp. Those readers download rendered files
+instead, which we checked to be byte for byte those of a new reader.
