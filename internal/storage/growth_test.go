@@ -12,6 +12,7 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
 
@@ -111,7 +112,6 @@ func TestAddedNodeThatHoldsAnotherShardStillGetsItsOwn(t *testing.T) {
 }
 
 func TestFullClusterNamesTheCauseAndGrowsByOneNode(t *testing.T) {
-	const reservedSpace = 256 << 20
 	c := startCluster(t, 5)
 	c.RowCount = 50_000 // Shards of several blocks shrink when they are re-encoded.
 	c.publishBatches(c.Storage[0], 4)
@@ -121,7 +121,7 @@ func TestFullClusterNamesTheCauseAndGrowsByOneNode(t *testing.T) {
 	require.NotNil(t, status.DaysUntilFull)
 	require.Positive(t, *status.DaysUntilFull)
 	for _, node := range c.Storage {
-		node.Options.DiskCapacity = reservedSpace + status.StoredBytes - 1
+		node.Options.DiskCapacity = filestore.ReservedSpace + status.StoredBytes - 1
 		node.Restart()
 	}
 	c.WaitUntil(func(t *assert.CollectT) {
@@ -154,7 +154,7 @@ func TestMovedFilesShrinkOnceSpaceIsLow(t *testing.T) {
 	c.waitForFullRedundancy(c.Storage...)
 	require.Equal(t, 2, c.listLayouts()[0].DataShardCount)
 
-	c.Storage[0].Options.DiskCapacity = 200 << 20
+	c.Storage[0].Options.DiskCapacity = fullFreeBytes
 	c.Storage[0].Restart()
 	c.WaitUntil(func(t *assert.CollectT) {
 		for _, layout := range c.listLayouts() {

@@ -113,7 +113,7 @@ func TestOutageOfTheLedgerOnlyDelaysTheReencodingThatFreesSpace(t *testing.T) {
 	for _, node := range c.Storage {
 		c.WaitUntil(func(t *assert.CollectT) { require.True(t, c.getStatus(t, node).IsLagging) })
 	}
-	c.Storage[0].Options.DiskCapacity = 200 << 20
+	c.Storage[0].Options.DiskCapacity = fullFreeBytes
 	c.Storage[0].Restart()
 	// Each node makes several passes in which no node is responsible for any file.
 	c.waitForBackgroundPasses()

@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -27,10 +28,10 @@ func TestRejectedBatchStaysReadable(t *testing.T) {
 
 // The default quota does not depend on the storage nodes' capacity.
 func TestOneSiteWithinTheDefaultQuotaCannotFillTheStorage(t *testing.T) {
-	const reservedSpace, freeSpace = 256 << 20, 1 << 20
+	const freeSpace = 1 << 20
 	c := startCluster(t, 1)
 	node := c.Storage[0]
-	node.Options.DiskCapacity = reservedSpace + c.getStatus(t, node).StoredBytes + freeSpace
+	node.Options.DiskCapacity = filestore.ReservedSpace + c.getStatus(t, node).StoredBytes + freeSpace
 	node.Restart()
 	c.RowCount = 50_000
 	c.publishBatches(node, 1)

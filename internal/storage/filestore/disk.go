@@ -23,8 +23,11 @@ import (
 const (
 	// ReservedSpace stays free of new files. Re-encoding may use it down to minFreeSpace, because
 	// it needs space before it frees more. The rest is for the indexes.
-	ReservedSpace = 256 << 20
+	// Together with the metadata reserve, it makes 256 MiB.
+	ReservedSpace = 256<<20 - reserveFileCount*reserveFileSize
 	minFreeSpace  = 64 << 20
+	// minScratchSpace stays free of temporary files.
+	minScratchSpace = 512 << 20
 	// indexSpace stays free after all admitted shards. Without its indexes, a node collects no garbage.
 	indexSpace = 32 << 20
 	// Free space is low below this fraction of the shards' size, which on a dedicated disk is 80% use.
@@ -209,8 +212,8 @@ func (d *Disk) CheckWritable() error {
 // CheckScratchSpace fails unless temporary files can grow without making the disk full. It measures the disk.
 func (d *Disk) CheckScratchSpace() error {
 	usage, err := vfs.Default.GetDiskUsage(d.directory)
-	if err == nil && usage.AvailBytes < 2*ReservedSpace {
-		return fmt.Errorf("%s has under %d MiB free", d.directory, 2*ReservedSpace>>20)
+	if err == nil && usage.AvailBytes < minScratchSpace {
+		return fmt.Errorf("%s has under %d MiB free", d.directory, minScratchSpace>>20)
 	}
 	return err
 }

@@ -52,7 +52,8 @@ func (s *Store) addShrinkingNodes(plan WritePlan, holders []string) WritePlan {
 	for _, name := range holders {
 		target := s.peers.getPeer(name)
 		health := target.GetHealth()
-		if health != nil && health.TakesSmallerShards && target.IsUnwritable() && !slices.Contains(plan.fullNodes, name) {
+		if health != nil && health.TakesSmallerShards && target.IsUnwritable() &&
+			!slices.Contains(plan.fullNodes, name) {
 			plan.shrinkingNodes = append(plan.shrinkingNodes, name)
 			plan.WritableCount++
 		}

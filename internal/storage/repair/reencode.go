@@ -123,9 +123,13 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 	if err := s.catalog.Synchronize(ctx); err != nil {
 		return err
 	}
-	survey := s.surveyShards(ctx, plan.Nodes, slices.DeleteFunc(slices.Clone(layouts), func(layout *protocol.Layout) bool {
-		return !s.canMoveShards(plan, layout) && !s.store.HasFullNodes()
-	}))
+	survey := s.surveyShards(
+		ctx,
+		plan.Nodes,
+		slices.DeleteFunc(slices.Clone(layouts), func(layout *protocol.Layout) bool {
+			return !s.canMoveShards(plan, layout) && !s.store.HasFullNodes()
+		}),
+	)
 	var mutex sync.Mutex
 	var replacements []protocol.LayoutReplacement
 	replace := func(ctx context.Context, previous *protocol.Layout) (err error) {

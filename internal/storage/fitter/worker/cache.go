@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/storage/fitter/checkedfile"
 )
 
-// cacheReservedSpace is twice the free space below which a node takes no new file.
+// cacheReservedSpace is well above the free space below which a node takes no new file.
 const cacheReservedSpace = 512 << 20
 
 // cache keeps what a fit derives from each generator's files, for the next fit. It is safe for
