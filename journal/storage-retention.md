@@ -30,8 +30,8 @@ archives, so would `add-node`. A node now preallocates eight files of 8 MiB, and
 - One file, truncated in steps, would have a length, so every copy of the directory would read it. ext4 cannot punch holes beyond
   the end of a file, so a file of length zero can only be released whole.
 - A release on `ENOSPC` needs a hook in the archive and in Pebble. The disk check runs every 500 ms, and both retry anyway.
-- We first took the reserve on top of the 256 MiB that stay free of new files. Two scenarios with disks of about 300 MiB then never
-  became healthy, and a real disk would have become full by the upgrade. It now comes out of those 256 MiB.
+- With a fixed 64 MiB, two scenarios with disks of about 300 MiB never became healthy. Taking it out of the 256 MiB that stay free of
+  new files left too little for the larger shards of a replacement with two exhausted nodes. It is now at most 1/32 of the disk.
 - A process that keeps filling the disk takes the reserve too, under either design. Only a separate file system prevents that.
 
 ## Uploads are spooled under pressure

@@ -15,7 +15,7 @@ import (
 const (
 	// A node with fullFreeBytes takes only re-encoded files, one with shrinkingFreeBytes only smaller shards,
 	// and one with exhaustedFreeBytes no shard.
-	fullFreeBytes      = 150 << 20
+	fullFreeBytes      = 200 << 20
 	shrinkingFreeBytes = 40 << 20
 	exhaustedFreeBytes = 20 << 20
 )

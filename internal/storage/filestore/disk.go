@@ -23,8 +23,7 @@ import (
 const (
 	// ReservedSpace stays free of new files. Re-encoding may use it down to minFreeSpace, because
 	// it needs space before it frees more. The rest is for the indexes.
-	// Together with the metadata reserve, it makes 256 MiB.
-	ReservedSpace = 256<<20 - reserveFileCount*reserveFileSize
+	ReservedSpace = 256 << 20
 	minFreeSpace  = 64 << 20
 	// minScratchSpace stays free of temporary files.
 	minScratchSpace = 512 << 20

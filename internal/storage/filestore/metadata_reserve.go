@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	reserveFileSize  = 8 << 20
-	reserveFileCount = 8
+	reserveFileSize     = 8 << 20
+	maxReserveFileCount = 8
+	// reserveDivisor bounds the share of a small disk.
+	reserveDivisor = 32
 	// minMetadataSpace exceeds the free space that an index needs, and is below indexSpace, which shards leave free.
 	minMetadataSpace = 20 << 20
 )
@@ -52,14 +54,15 @@ func (r *MetadataReserve) Run(ctx context.Context) {
 func (r *MetadataReserve) adjustSize() error {
 	for {
 		usage, err := r.fileSystem.GetDiskUsage(filepath.Dir(r.directory))
+		targetCount := int(min(maxReserveFileCount, usage.TotalBytes/reserveDivisor/reserveFileSize))
 		switch {
 		case err != nil:
 		case usage.AvailBytes < minMetadataSpace && r.fileCount > 0:
 			r.fileCount--
 			err = r.fileSystem.RemoveAll(r.getPath(r.fileCount))
-		case usage.AvailBytes >= indexSpace+reserveFileSize && r.fileCount < reserveFileCount:
+		case usage.AvailBytes >= indexSpace+reserveFileSize && r.fileCount < targetCount:
 			err = r.allocateFile()
-		case r.fileCount < reserveFileCount:
+		case r.fileCount < targetCount:
 			return fmt.Errorf("the disk of %s is full, and its reserve is in use; enlarge it, or delete other files",
 				r.directory)
 		default:

@@ -16,6 +16,7 @@ type limitedFS struct {
 	vfs.FS
 	reserveDirectory    string
 	spaceWithoutReserve int64
+	totalBytes          uint64
 }
 
 func (fs *limitedFS) getAllocatedBytes() (allocatedBytes int64) {
@@ -28,7 +29,8 @@ func (fs *limitedFS) getAllocatedBytes() (allocatedBytes int64) {
 }
 
 func (fs *limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: uint64(max(0, fs.spaceWithoutReserve-fs.getAllocatedBytes()))}, nil
+	freeBytes := max(0, fs.spaceWithoutReserve-fs.getAllocatedBytes())
+	return vfs.DiskUsage{AvailBytes: uint64(freeBytes), TotalBytes: fs.totalBytes}, nil
 }
 
 func TestMetadataReserveFollowsTheFreeSpace(t *testing.T) {
@@ -37,7 +39,10 @@ func TestMetadataReserveFollowsTheFreeSpace(t *testing.T) {
 	}
 	directory := filepath.Join(t.TempDir(), "reserve")
 	fileSystem := &limitedFS{FS: vfs.Default, reserveDirectory: directory, spaceWithoutReserve: 1 << 30}
+	fileSystem.totalBytes = 1 << 30
 	reserve := openMetadataReserve(fileSystem, directory)
+	require.EqualValues(t, 32<<20, fileSystem.getAllocatedBytes(), "a small disk")
+	fileSystem.totalBytes = 1 << 40
 	for _, step := range []struct {
 		name                   string
 		spaceMiB, allocatedMiB int64
