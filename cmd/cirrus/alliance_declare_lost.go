@@ -5,31 +5,29 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cirrus.example/cirrus/internal/admin/operator"
 	"cirrus.example/cirrus/internal/base/cli"
-	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 func newAllianceDeclareLostCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "declare-lost",
-		Short: "Let the coordinators recover from a power loss without one that is gone for good",
-		Long: "After a majority of the coordinators restarts at once, they wait for every other one. " +
-			"This command lets\n" +
-			"them go on without a minority that is gone for good, and removes it. The others keep their disks.\n" +
-			"Nothing acknowledged is lost, provided that the lost coordinators and those with old or empty disks are\n" +
-			"together a minority. It refuses a coordinator that answers, and a majority.",
-		Example: "  cirrus alliance declare-lost --profile operator --name coordinator-5",
+		Short: "Let the exchange recover from a power cut without the nodes that do not return",
+		Long: "After most coordinators and most storage nodes have restarted, the exchange waits for every node, because\n" +
+			"a silent one may have the only newer disk. This command continues without the named nodes, which\n" +
+			"'cirrus alliance status' lists. Nothing acknowledged is lost, provided that most coordinators or most\n" +
+			"storage nodes run with the disks that they had. No node is removed, and one that returns rejoins.",
+		Example: "  cirrus alliance declare-lost --profile operator --name coordinator-5,storage-5",
 	}
-	names := command.Flags().StringSlice("name", nil, "name of each lost coordinator")
+	names := command.Flags().StringSlice("name", nil, "name of each coordinator and storage node that does not answer")
 	cli.RequireFlags(command, "name")
-	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
-		if err := coordinator.DeclareLost(command.Context(), operator, *names); err != nil {
+	runWithProfile(command, func(command *cobra.Command, client *rpc.Client) error {
+		if err := operator.DeclareLost(command.Context(), client, *names); err != nil {
 			return err
 		}
 		return cli.PrintLine(command,
-			"The exchange runs again, without %s. Add a replacement with 'cirrus alliance add-node'.",
-			strings.Join(*names, " and "))
+			"The exchange runs. If %s will not return, run 'cirrus alliance remove-node'.", strings.Join(*names, " or "))
 	})
 	return command
 }

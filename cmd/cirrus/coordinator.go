@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +13,7 @@ import (
 )
 
 func newCoordinatorCommand() *cobra.Command {
-	var directory, listenAddress string
+	var directory, listenAddress, silentNodeTimeout string
 	sealPolicy := coordinator.DefaultSealPolicy
 	command := &cobra.Command{
 		Use:     "coordinator",
@@ -21,6 +22,10 @@ func newCoordinatorCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if sealPolicy.MinRecordCount < 2 {
 				return fmt.Errorf("--seal-records is %d; expected at least 2", sealPolicy.MinRecordCount)
+			}
+			timeout, err := parseSilentNodeTimeout(silentNodeTimeout)
+			if err != nil {
+				return err
 			}
 			tuneRuntime(coordinatorGCPercent)
 			listener, err := openListener(directory, listenAddress)
@@ -33,11 +38,8 @@ func newCoordinatorCommand() *cobra.Command {
 			}
 			setReadinessCheck(command, server.CheckReadiness)
 			server.SealPolicy = sealPolicy
-			err = server.Run(command.Context(), listener)
-			if errors.Is(err, replication.ErrOutdated) && command.Context().Err() == nil {
-				replication.RestartProcess(err)
-			}
-			return err
+			server.SilentNodeTimeout = timeout
+			return server.Run(command.Context(), listener)
 		},
 	}
 	command.Flags().StringVar(
@@ -54,6 +56,21 @@ func newCoordinatorCommand() *cobra.Command {
 	)
 	command.Flags().IntVar(&sealPolicy.MinRecordCount, "seal-records", sealPolicy.MinRecordCount,
 		"number of old records of one kind at which the leader moves them to a tile on the storage nodes")
+	command.Flags().StringVar(&silentNodeTimeout, "silent-node-timeout", "never",
+		"time after which a recovery from a power cut continues without a silent node, such as 30s; "+
+			"set it only if no disk is ever rolled back")
 	cli.RequireFlags(command, "dir")
 	return command
+}
+
+// parseSilentNodeTimeout returns zero for "never".
+func parseSilentNodeTimeout(text string) (time.Duration, error) {
+	if text == "never" {
+		return 0, nil
+	}
+	timeout, err := time.ParseDuration(text)
+	if err != nil || timeout <= 0 {
+		return 0, cli.NewUsageError("--silent-node-timeout is %.80q; expected never, or a positive duration such as 30s", text)
+	}
+	return timeout, nil
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/base/kv"
@@ -71,9 +72,6 @@ func proposeCommand[Value any](
 
 // commitFence takes the place of proposeCommand in an ordered call whose change is no ledger command.
 func (s *Server) commitFence(ctx context.Context, operator protocol.Peer) error {
-	if !s.loadDirectory().HasClusterVersion(protocol.ClusterVersion4) {
-		return nil
-	}
 	_, err := proposeCommand(ctx, s, operator, ledger.Fence{})
 	return err
 }
@@ -84,40 +82,22 @@ type commandTrial struct {
 	hasChanges bool
 }
 
-// commitCommand returns the result of an encoded command once a majority has computed the same state.
+// commitCommand returns the result of an encoded command once it is acknowledged.
 func (s *Server) commitCommand(ctx context.Context, encoded []byte) (*ledger.Result, error) {
-	if err := s.checkConfirmation(); err != nil {
-		return nil, err
-	}
 	result, err := s.replica.Propose(ctx, encoded)
 	if err != nil {
-		return nil, err
-	}
-	if err := s.waitForCommittedChange(ctx); err != nil {
 		return nil, err
 	}
 	return result.(*ledger.Result), nil
 }
 
-// waitForCommittedChange is waitForAgreement between the commit of a log entry and its acknowledgment.
-func (s *Server) waitForCommittedChange(ctx context.Context) error {
-	if err := s.waitForAgreement(ctx); err != nil {
-		return protocol.NewError(
-			protocol.CodeOutcomeUnknown,
-			"the command was committed, but %s",
-			protocol.ConvertError(err).Message,
-		)
-	}
-	return nil
-}
-
-// waitForAgreement returns nil once a majority has confirmed everything that this replica has read so far.
+// waitForAgreement returns nil once everything that this replica has read so far is acknowledged.
 func (s *Server) waitForAgreement(ctx context.Context) error {
 	return s.replica.ViewAgreed(ctx, func(kv.Reader) {})
 }
 
-// readAgreed reads this replica's state, which may be stale, and returns once a majority has computed
-// the same state. Whatever is signed or acknowledged must be read this way.
+// readAgreed reads this replica's state, which may be stale, and returns once that state is acknowledged.
+// Whatever is signed or disclosed must be read this way.
 func readAgreed[Value any](
 	ctx context.Context,
 	s *Server,
@@ -190,7 +170,9 @@ func (s *Server) checkMember(ctx context.Context, peer protocol.Peer, check func
 
 func (s *Server) newNotLeaderError() error {
 	status, _ := s.replica.GetStatus()
-	if refusal := s.describeBlockedRecovery(status); refusal != nil {
+	if status.Obstacle != "" {
+		refusal := protocol.NewError(protocol.CodeNotLeader, "there is no leader: %s", status.Obstacle)
+		refusal.IsRecoveryBlocked = true
 		return refusal
 	}
 	refusal := protocol.NewError(
@@ -200,4 +182,21 @@ func (s *Server) newNotLeaderError() error {
 	)
 	refusal.Leader = status.Leader.Address
 	return refusal
+}
+
+// callNodes makes one call to each node, concurrently.
+func callNodes[Request, Response any](
+	ctx context.Context, client *rpc.Client, nodes []protocol.Node,
+	endpoint protocol.Endpoint[Request, Response], request Request,
+) ([]Response, []error) {
+	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
+	defer cancel()
+	responses := make([]Response, len(nodes))
+	failures := make([]error, len(nodes))
+	var group sync.WaitGroup
+	for index, node := range nodes {
+		group.Go(func() { responses[index], failures[index] = rpc.CallNode(ctx, client, node, endpoint, request) })
+	}
+	group.Wait()
+	return responses, failures
 }

@@ -9,20 +9,14 @@ import (
 )
 
 // waitForArchivedVersion returns nil once version, which this replica has applied, may be disclosed to peer.
-// A restore gives other entries to a version that no archive has. Only the leader hears from the archives.
+// An epoch change may give other entries to a version that is not acknowledged.
 func (s *Server) waitForArchivedVersion(ctx context.Context, peer protocol.Peer, version int64) (err error) {
-	switch driver := s.driver.Load(); {
+	switch {
 	case version <= s.archivedVersion.Load():
 		return nil
-	case driver != nil:
+	case s.driver.Load() != nil:
 		version = readLocal(s, poollog.GetVersion)
-		// A deposed leader gets no polls, so its wait ends without the archives.
-		if err = s.waitForAgreement(ctx); err == nil {
-			err = s.replica.WaitForReadIndex(ctx)
-		}
-		if status, _ := s.replica.GetStatus(); status.Term != driver.term {
-			return s.newNotLeaderError()
-		}
+		err = s.waitForAgreement(ctx)
 	case peer.Role == protocol.RoleCoordinator:
 		return s.newNotLeaderError() // Two followers must not ask each other.
 	default:

@@ -18,9 +18,6 @@ func (s *Server) getTrailHead(
 	_ protocol.Empty,
 ) (protocol.SignedTrailHead, error) {
 	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.SignedTrailHead, error) {
-		if err := s.checkFounding(); err != nil {
-			return protocol.SignedTrailHead{}, err
-		}
 		tree, err := poollog.GetTree(store, poollog.GetVersion(store))
 		if err != nil {
 			return protocol.SignedTrailHead{}, err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -22,12 +23,12 @@ const (
 func (s *Server) getReplicaReport(context.Context, protocol.Peer, protocol.Empty) (protocol.ReplicaReport, error) {
 	return protocol.ReplicaReport{
 		Name: s.client.Identity.Name, LatestVersion: protocol.LatestClusterVersion,
-		CallingStorageNodes: s.listCallingStorageNodes(), StorageMemberships: new(s.loadNewestMemberships()),
+		CallingStorageNodes: s.listCallingStorageNodes(),
 	}, nil
 }
 
 // versionSurvey holds the latest cluster version of each node. That of a node which does not answer
-// is zero, and so is that of a coordinator whose release predates reports.
+// is zero.
 type versionSurvey struct {
 	coordinators, storageNodes           []protocol.Node
 	coordinatorVersions, storageVersions []protocol.ClusterVersion
@@ -100,13 +101,19 @@ func (s *Server) upgradeLedger(ctx context.Context) {
 		if current := readLocal(s, ledger.GetClusterVersion); current < protocol.LatestClusterVersion {
 			survey := s.surveyNodes(ctx)
 			version, isComplete := survey.findCommonVersion()
-			if version <= current {
+			status, _ := s.replica.GetStatus()
+			hasEpoch := recovery.GetEpoch(status.Term) > 0
+			if hasEpoch && current < protocol.MinClusterVersion {
+				version, isComplete = protocol.MinClusterVersion, true // The epoch change has shown every release.
+			}
+			switch {
+			case version <= current:
 				blockedTime = time.Now()
-			} else if isComplete || time.Since(blockedTime) > storageAbsenceTimeout {
-				command := ledger.RaiseClusterVersion{
-					Version:      version,
-					Coordinators: protocol.ListNames(survey.coordinators),
-				}
+			case !isComplete && time.Since(blockedTime) < storageAbsenceTimeout:
+			case !hasEpoch && version >= protocol.ClusterVersion5:
+				_ = s.replica.EndEpoch(ctx) // The leader of the first epoch raises the version.
+			default:
+				command := ledger.RaiseClusterVersion{Version: version, Coordinators: protocol.ListNames(survey.coordinators)}
 				_, err := proposeCommand(ctx, s, s.client.Identity.Peer, command)
 				slog.Info("proposed a cluster version", "version", version, "error", err)
 			}

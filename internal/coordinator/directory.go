@@ -31,6 +31,8 @@ type directoryCache struct {
 	generation atomic.Uint64
 	mutex      sync.Mutex
 	view       *directoryView
+	// acknowledged is the last view for which waitForDirectory has succeeded.
+	acknowledged atomic.Pointer[directoryView]
 }
 
 func (s *Server) invalidateDirectory() {
@@ -46,11 +48,8 @@ func (s *Server) loadDirectory() *directoryView {
 	if generation := cache.generation.Load(); cache.view == nil || cache.view.generation != generation {
 		directory := readLocal(s, ledger.GetDirectory)
 		view := &directoryView{
-			directory,
-			generation,
-			map[string]protocol.Member{},
-			map[string]string{},
-			sync.OnceValue(directory.ComputeDigest),
+			Directory: directory, generation: generation, getDigest: sync.OnceValue(directory.ComputeDigest),
+			members: map[string]protocol.Member{}, storageAddresses: map[string]string{},
 		}
 		for _, member := range view.Members {
 			view.members[member.Name] = member
@@ -90,23 +89,37 @@ func (s *Server) getDirectory(
 	if err := s.finishPoll(ctx, peer, err); err != nil || view.Revision == request.KnownRevision {
 		return directory, err
 	}
-	return s.signDirectory(view)
+	return s.signDirectory(ctx, view)
+}
+
+// waitForDirectory returns nil once view is acknowledged, and so may leave this process.
+func (s *Server) waitForDirectory(ctx context.Context, view *directoryView) error {
+	if s.directory.acknowledged.Load() != view {
+		if err := s.waitForAgreement(ctx); err != nil {
+			return err
+		}
+		s.directory.acknowledged.Store(view)
+	}
+	return nil
 }
 
 // signDirectory caches no signature, because the profile adopts a key change after the ledger does.
-func (s *Server) signDirectory(view *directoryView) (directory protocol.Directory, err error) {
+func (s *Server) signDirectory(ctx context.Context, view *directoryView) (directory protocol.Directory, err error) {
+	if err := s.waitForDirectory(ctx, view); err != nil {
+		return directory, err
+	}
 	directory = *view.Directory
 	directory.Signatures, err = s.client.Identity.SignDirectory(view.getDigest())
 	return directory, err
 }
 
 func (s *Server) copyDirectory(
-	_ context.Context,
+	ctx context.Context,
 	_ protocol.Peer,
 	request protocol.DirectoryRequest,
 ) (protocol.Directory, error) {
 	if view := s.loadDirectory(); view.Revision > request.KnownRevision {
-		return s.signDirectory(view)
+		return s.signDirectory(ctx, view)
 	}
 	return protocol.Directory{}, nil
 }

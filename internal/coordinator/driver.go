@@ -20,9 +20,6 @@ type driver struct {
 	// ctx ends with the leadership.
 	ctx  context.Context
 	stop context.CancelFunc
-	// archivePolls maps the name of a storage node to its last protocol.ArchiveRequest, if that reported a
-	// writable archive which the log continues. If isPollWithoutSyncReport, SyncedIndex is the written index.
-	archivePolls sync.Map
 
 	mutex sync.Mutex
 	// pending is keyed by sequence.
@@ -52,9 +49,6 @@ func (s *Server) followLeadership(ctx context.Context) {
 			s.driver.Store(nil)
 			old.stop()
 		}
-		if name := status.Leader.Name; name != "" && name != s.client.Identity.Name {
-			s.history.hasFollowed.Store(true)
-		}
 		if status.IsLeader && s.driver.Load() == nil {
 			s.startDriver(ctx, status.Term)
 		}
@@ -74,7 +68,6 @@ func (s *Server) startDriver(ctx context.Context, term uint64) {
 		siteContacts: map[string]time.Time{}, latencies: map[string]*scheduler.LatencyWindow{},
 	}
 	d.ctx, d.stop = context.WithCancel(ctx)
-	s.expectArchives()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	// Publishing the driver before the read means that every later result reaches it.
@@ -85,9 +78,8 @@ func (s *Server) startDriver(ctx context.Context, term uint64) {
 		d.addPending(&state, leaseEnd)
 	}
 	slog.Info("leading", "name", s.client.Identity.Name, "term", term, "pending_count", len(states))
-	s.background.Go(func() { s.confirmWithoutArchives(term) })
 	s.background.Go(func() { s.upgradeLedger(d.ctx) })
-	s.background.Go(func() { s.finishRemovals(d) })
+	s.background.Go(func() { s.finishRemovals(d.ctx) })
 	s.startSealers(d.ctx)
 }
 

@@ -37,21 +37,20 @@ func handleWithCertificate[Request, Response any](
 func (s *Server) followKeyHistory(ctx context.Context) {
 	logLimit := rate.Sometimes{Interval: time.Minute}
 	for ; ctx.Err() == nil; _ = rpc.Sleep(ctx, keyHistoryPollInterval) {
-		recorded := s.loadDirectory().KeyHistory
+		view := s.loadDirectory()
+		if s.waitForDirectory(ctx, view) != nil {
+			continue
+		}
+		recorded := view.KeyHistory
 		err := s.client.Identity.AppendKeyChanges(recorded)
-		if known := s.client.Identity.GetKeyHistory(); err == nil && len(known) > len(recorded) && s.canRecoverKeys() {
+		known := s.client.Identity.GetKeyHistory()
+		if status, _ := s.replica.GetStatus(); err == nil && len(known) > len(recorded) && status.IsLeader {
 			_, err = proposeCommand(ctx, s, s.client.Identity.Peer, ledger.RecoverKeyChange(known[len(recorded)]))
 		}
 		if err != nil && ctx.Err() == nil {
 			logLimit.Do(func() { slog.Warn("the key histories of the ledger and the profile differ", "error", err) })
 		}
 	}
-}
-
-// canRecoverKeys is false while an archive may still replace the ledger.
-func (s *Server) canRecoverKeys() bool {
-	status, _ := s.replica.GetStatus()
-	return status.IsLeader && status.Origin == nil && s.history.loss.Load() == nil
 }
 
 func (s *Server) storeSecrets(
@@ -118,9 +117,6 @@ func (s *Server) reissueCertificate(
 	}
 	if peer.Role == protocol.RoleCoordinator || peer.Role == protocol.RoleAnonymous {
 		return issued, protocol.NewError(protocol.CodeForbidden, "role %s cannot request a certificate", peer.Role)
-	}
-	if err := s.checkReissue(peer); err != nil {
-		return issued, err
 	}
 	var expectedKey digest.Digest
 	address, err := readLinearizable(ctx, s, func(store kv.Reader) (string, error) {

@@ -28,10 +28,7 @@ func (s *Server) addCoordinator(
 	}); err != nil {
 		return empty, err
 	}
-	if err := s.replica.AddMember(ctx, node, operator.Name); err != nil {
-		return empty, err
-	}
-	return empty, s.waitForCommittedChange(ctx)
+	return empty, s.replica.AddMember(ctx, node, operator.Name)
 }
 
 // validateCoordinator checks node against the members that the replication group does not know.
@@ -67,10 +64,7 @@ func (s *Server) removeCoordinator(
 	if err := s.commitFence(ctx, operator); err != nil {
 		return protocol.Empty{}, err
 	}
-	if err := s.replica.RemoveMember(ctx, node.Name, operator.Name); err != nil {
-		return protocol.Empty{}, err
-	}
-	return protocol.Empty{}, s.waitForCommittedChange(ctx)
+	return protocol.Empty{}, s.replica.RemoveMember(ctx, node.Name, operator.Name)
 }
 
 func (s *Server) getCoordinators(

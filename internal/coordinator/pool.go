@@ -45,13 +45,6 @@ func (s *Server) getLatest(
 	if err != nil {
 		return protocol.CheckpointResponse{}, err
 	}
-	// The latest version of a restored ledger may be lower than one that a client has seen.
-	if readLocal(s, ledger.IsRestoring) {
-		return protocol.CheckpointResponse{}, ledger.ErrRestoring
-	}
-	if err := s.checkFounding(); err != nil {
-		return protocol.CheckpointResponse{}, err
-	}
 	var version int64
 	err = s.changes.waitUntil(ctx, driver, topicVersion, func() bool {
 		version = readLocal(s, poollog.GetVersion)
@@ -64,16 +57,17 @@ func (s *Server) getLatest(
 		ctx,
 		protocol.CheckpointRequest{Version: version, KnownVersion: request.KnownVersion},
 	)
+	if err != nil {
+		return response, err
+	}
 	response.DirectoryRevision = readLocal(s, ledger.GetRevision)
-	return response, err
+	return response, s.waitForArchivedVersion(ctx, peer, version)
 }
 
 type checkpointKey struct {
 	protocol.CheckpointRequest
 	newPoolID string
 	signers   pki.SignerSet
-	// leaderTerm is zero on a follower, which signs without waiting for the archives.
-	leaderTerm uint64
 }
 
 // getCheckpoint signs for a storage node without a leader too. Such a node asks for the version of its
@@ -88,26 +82,23 @@ func (s *Server) getCheckpoint(
 	return response, s.waitForArchivedVersion(ctx, peer, request.Version)
 }
 
-// signCheckpoint caches its answers, because readers that follow the log all ask the same.
+// signCheckpoint caches its answers, because readers that follow the log all ask the same. The caller must
+// wait until the version is acknowledged.
 func (s *Server) signCheckpoint(
 	ctx context.Context,
 	request protocol.CheckpointRequest,
 ) (response protocol.CheckpointResponse, err error) {
-	// Every history contains version 0.
-	if err := s.checkFounding(); err != nil && request.Version != 0 {
-		return response, err
-	}
-	key := checkpointKey{request, readLocal(s, poollog.GetNewPoolID), s.exchangeKey.GetSignerSet(), 0}
-	if driver := s.driver.Load(); driver != nil {
-		key.leaderTerm = driver.term
-	}
+	key := checkpointKey{request, readLocal(s, poollog.GetNewPoolID), s.exchangeKey.GetSignerSet()}
 	if cached, isCached := s.checkpoints.Get(key); isCached {
 		return cached, nil
 	}
-	response, err = readAgreed(ctx, s, withHistory(ctx, s, func(store kv.Reader) (protocol.CheckpointResponse, error) {
+	sign := withHistory(ctx, s, func(store kv.Reader) (protocol.CheckpointResponse, error) {
 		key.newPoolID = poollog.GetNewPoolID(store)
 		return poollog.GetCheckpoint(store, s.exchangeKey, request)
-	}))
+	})
+	if viewError := s.replica.ViewComputed(ctx, func(store kv.Reader) { response, err = sign(store) }); viewError != nil {
+		return protocol.CheckpointResponse{}, viewError
+	}
 	if err == nil {
 		s.checkpoints.Add(key, response)
 	}

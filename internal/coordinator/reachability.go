@@ -41,7 +41,7 @@ func (s *Server) monitorReachability(ctx context.Context) {
 func (s *Server) isUnreachableLeader(ctx context.Context) (successors []string, _ bool) {
 	status, _ := s.replica.GetStatus()
 	// A refused call is not recorded as a contact.
-	if !status.IsLeader || status.Origin != nil || s.history.loss.Load() != nil {
+	if !status.IsLeader || status.Witness != "" {
 		return nil, false
 	}
 	nodes := s.loadDirectory().GetTargetNodes()

@@ -8,9 +8,13 @@ import (
 
 // getReaderDirectory answers from this replica, so that a reader finds the storage nodes without a leader.
 func (s *Server) getReaderDirectory(
-	context.Context,
-	protocol.Peer,
-	protocol.ReaderDirectoryRequest,
+	ctx context.Context,
+	_ protocol.Peer,
+	_ protocol.ReaderDirectoryRequest,
 ) (protocol.Directory, error) {
-	return s.loadDirectory().SelectReaderFields(), nil
+	err := s.waitForDirectory(ctx, s.loadDirectory())
+	if view := s.directory.acknowledged.Load(); view != nil {
+		return view.SelectReaderFields(), nil
+	}
+	return protocol.Directory{}, err
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"net/http"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
@@ -26,7 +27,7 @@ func (s *Server) registerRoutes() {
 	// blocks.go
 	rpc.Handle(s.router, protocol.SubmitBlock, s.submitBlock)
 
-	// charges.go
+	// Commands of sites.
 	handleCommand(
 		s,
 		protocol.ChargeArtifactWithinCap,
@@ -43,12 +44,6 @@ func (s *Server) registerRoutes() {
 	rpc.Handle(s.router, protocol.GetDirectory, s.getDirectory)
 	rpc.Handle(s.router, protocol.CopyDirectory, s.copyDirectory)
 
-	// history.go
-	rpc.Handle(s.router, protocol.PollArchive, s.pollArchive)
-	rpc.Handle(s.router, protocol.GetArchiveFrame, s.getArchiveFrame)
-	rpc.Handle(s.router, protocol.ConfirmArchives, s.confirmArchives)
-	s.router.HandleRoute(http.MethodGet, protocol.ArchiveSnapshotRoute, s.serveArchiveSnapshot)
-
 	// keys.go
 	rpc.ServeKeyHistory(s.router, s.client.Identity)
 	rpc.Handle(s.router, protocol.StoreSecrets, s.storeSecrets)
@@ -64,9 +59,6 @@ func (s *Server) registerRoutes() {
 
 	// lost_tiles.go
 	rpc.Handle(s.router, protocol.CountTiles, s.countTiles)
-
-	// lost_voter.go
-	s.router.Handle(protocol.DeclareLost.Path, s.newDeclareLostRouter())
 
 	// member_list.go
 	handleLimited(s, protocol.ListMembers, s.listMembers)
@@ -129,6 +121,12 @@ func (s *Server) registerRoutes() {
 	// readers.go
 	rpc.Handle(s.router, protocol.GetReaderDirectory, s.getReaderDirectory)
 
+	// recovery.go
+	rpc.Handle(s.router, protocol.PollArchive, s.pollArchive)
+	leaderless := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
+	leaderless.HandleRoute(http.MethodPost, protocol.DeclareLost.Route, s.serveDeclareLost)
+	s.router.Handle(protocol.DeclareLost.Path, leaderless)
+
 	// releases.go
 	handleCommand(
 		s,
@@ -144,9 +142,6 @@ func (s *Server) registerRoutes() {
 	rpc.Handle(s.router, protocol.GetRelease, s.getRelease)
 	handleLimited(s, protocol.ListReleases, s.listReleases)
 
-	// resume.go
-	rpc.Handle(s.router, protocol.CatchUp, s.catchUp)
-	rpc.Handle(s.router, protocol.Resume, s.resumeExchange)
 	handleCommand(
 		s,
 		protocol.ConfirmCharges,

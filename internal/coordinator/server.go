@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
@@ -32,6 +33,9 @@ const checkpointCacheSize = 1024
 type Server struct {
 	// SealPolicy may be changed before Run.
 	SealPolicy SealPolicy
+	// SilentNodeTimeout, if not zero, is the silence after which an epoch change takes a voter's disk for failed. It
+	// may be changed before Run.
+	SilentNodeTimeout time.Duration
 
 	client      *rpc.Client
 	exchangeKey pki.ExchangeKey
@@ -58,11 +62,7 @@ type Server struct {
 	// storageChangeMutex keeps two removals from each counting on the other's node.
 	storageChangeMutex sync.Mutex
 
-	tiles   *tileStore
-	history historyGuard
-	// rollForwardRequests starts an attempt at once, and receives its problems.
-	rollForwardRequests chan chan<- nodeFailures
-	rollForwardDone     chan struct{}
+	tiles *tileStore
 }
 
 type topic int
@@ -84,12 +84,7 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 	if role := client.Identity.Role; role != protocol.RoleCoordinator {
 		return nil, fmt.Errorf("%s holds the profile of a %s, not of a coordinator", directory, role)
 	}
-	s := &Server{
-		client:              client,
-		rollForwardRequests: make(chan chan<- nodeFailures),
-		rollForwardDone:     make(chan struct{}),
-	}
-	s.SealPolicy = DefaultSealPolicy
+	s := &Server{client: client, SealPolicy: DefaultSealPolicy}
 	s.tiles = newTileStore(s)
 	s.blocks = s.newBlockBatcher()
 	s.exchangeKey = client.Identity.GetExchangeKey()
@@ -98,9 +93,6 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 		return nil, err
 	}
 	if s.checkpoints, err = lru.New[checkpointKey, protocol.CheckpointResponse](checkpointCacheSize); err != nil {
-		return nil, err
-	}
-	if err := s.detectRebuiltFounder(); err != nil {
 		return nil, err
 	}
 	if err := s.openReplica(filepath.Join(directory, pki.DataDirectory), onFatal); err != nil {
@@ -122,14 +114,13 @@ func (s *Server) openReplica(directory string, onFatal func(error)) (err error) 
 		Directory: directory,
 		Client:    s.client,
 		Machine: replication.StateMachine{
-			Initialize:   func(store kv.ReadWriter) { ledger.Initialize(store, s.client.Identity.Genesis) },
-			Apply:        func(store kv.ReadWriter, command []byte) any { return prefetcher.Apply(store, command) },
-			Prefetch:     prefetcher.Prefetch,
-			SetMembers:   ledger.SetCoordinators,
-			CheckFormat:  ledger.CheckFormat,
-			GetStateHash: ledger.GetStateHash,
-			LoadBase:     ledger.LoadRestoreBase,
-			SaveBase:     ledger.SaveRestoreBase,
+			Initialize:       func(store kv.ReadWriter) { ledger.Initialize(store, s.client.Identity.Genesis) },
+			Apply:            func(store kv.ReadWriter, command []byte) any { return prefetcher.Apply(store, command) },
+			Prefetch:         prefetcher.Prefetch,
+			SetMembers:       ledger.SetCoordinators,
+			CheckFormat:      ledger.CheckFormat,
+			GetStateHash:     ledger.GetStateHash,
+			ListStorageNodes: ledger.ListStorageNodes,
 		},
 		CheckState: func(store kv.Reader) error {
 			if err := ledger.CheckFormat(store); err != nil {
@@ -137,9 +128,8 @@ func (s *Server) openReplica(directory string, onFatal func(error)) (err error) 
 			}
 			return s.client.Identity.BindDataDirectory(ledger.GetDirectory(store))
 		},
-		NeedsSync:  hasNewDirectory,
 		OnApplied:  s.handleResults,
-		OnSnapshot: s.invalidateDirectory,
+		OnSnapshot: s.invalidateCaches,
 		OnFatal:    onFatal,
 	})
 	if err != nil {
@@ -158,6 +148,7 @@ func (s *Server) GetAddress() string { return s.client.Identity.Address }
 // Run serves on listener until ctx ends, hands over leadership, and closes the server.
 func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	slog.Info("coordinator started", "name", s.client.Identity.Name, "address", listener.Addr().String())
+	s.replica.SetSilentNodeTimeout(s.SilentNodeTimeout)
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { s.isStopping.Store(true) })
 	// The handover needs the HTTP server, so that stops last.
@@ -176,7 +167,6 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	})
 	s.background.Go(func() { s.blocks.Run(serveContext) })
 	s.background.Go(func() { s.followLeadership(serveContext) })
-	s.background.Go(func() { s.rollForward(ctx) })
 	s.background.Go(func() { s.followKeyHistory(ctx) })
 	s.background.Go(func() { s.followCoordinators(ctx) })
 	s.background.Go(func() { s.monitorReachability(ctx) })
@@ -186,6 +176,12 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	s.background.Wait()
 	s.client.Close()
 	return errors.Join(err, s.replica.Close())
+}
+
+// invalidateCaches follows a replacement of the state, which may have discarded unacknowledged changes.
+func (s *Server) invalidateCaches() {
+	s.checkpoints.Purge()
+	s.invalidateDirectory()
 }
 
 // handleResults runs on every replica after it has applied commands.

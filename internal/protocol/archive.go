@@ -1,5 +1,7 @@
 package protocol
 
+import "cmp"
+
 // Every storage node keeps an archive of the ledger: a snapshot, and the commands committed since.
 var (
 	// PollArchive is a long poll, served by the leader, for the commands after the caller's archive.
@@ -12,21 +14,14 @@ var (
 	GetArchivePosition = newEndpoint[Empty, ArchivePosition]("get-archive-position", RoleCoordinator)
 	// ArchiveRoute streams a storage node's archive, by GET.
 	ArchiveRoute = newRoute("/v1/archive", RoleCoordinator)
-	// FindArchiveLeader returns the leader that a storage node's archive follows, or the zero value if
-	// that one no longer serves.
-	FindArchiveLeader = newEndpoint[Empty, Leader]("find-archive-leader", RoleCoordinator)
-	// ConfirmArchives succeeds once every majority of the storage nodes includes an archive that has synced the
-	// commands committed before the call. Below ClusterVersion4, it suffices that a node of a release before 0.6.0
-	// has written them. A coordinator of such a release lacks the route.
-	ConfirmArchives = newEndpoint[Empty, Empty]("confirm-archives", RoleOperator)
 )
 
-// ArchivePosition identifies a committed entry of the replicated log. The zero value precedes all.
+// ArchivePosition identifies an entry of the replicated log. The zero value precedes all.
 type ArchivePosition struct {
-	// Epoch increases with each restore.
-	Epoch uint64 `json:"epoch"`
-	Term  uint64 `json:"term"`
-	Index uint64 `json:"index"`
+	// Lineage increases when a restore abandons the earlier log. Logs of different lineages are unrelated.
+	Lineage uint64 `json:"epoch"`
+	Term    uint64 `json:"term"`
+	Index   uint64 `json:"index"`
 	// Checksum distinguishes the entries of two histories. It is zero if the entry was compacted.
 	Checksum uint64 `json:"checksum"`
 	// CommandIndex and CommandChecksum identify the last entry through Index that is not empty, because
@@ -38,7 +33,14 @@ type ArchivePosition struct {
 // IsZero reports that the position names no entry.
 func (p ArchivePosition) IsZero() bool { return p == ArchivePosition{} }
 
-// ConflictsWith reports that p belongs to another history than a log of the same epoch. getChecksum
+// IsBefore reports that a log which ends at p is less up to date than one which ends at other.
+func (p ArchivePosition) IsBefore(other ArchivePosition) bool {
+	return cmp.Or(
+		cmp.Compare(p.Lineage, other.Lineage), cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index),
+	) < 0
+}
+
+// ConflictsWith reports that p belongs to another history than a log of the same lineage. getChecksum
 // returns the checksum of that log's entry at index, or zero if it is unknown.
 func (p ArchivePosition) ConflictsWith(getChecksum func(index uint64) uint64) bool {
 	isDifferent := func(index, expected uint64) bool {
@@ -56,8 +58,14 @@ type ArchiveRequest struct {
 	SyncedIndex uint64 `json:"synced_index,omitempty"`
 	// IsImmediate asks for an answer without a wait for new commands.
 	IsImmediate bool `json:"is_immediate,omitempty"`
-	// Address is the caller's, for a coordinator whose ledger is too old to list it.
+	// Address is the caller's. A leader of cluster version 4 needs it.
 	Address string `json:"address,omitempty"`
+
+	// These are the fields of the caller's LogReport.
+	Incarnation  uint64          `json:"incarnation,omitempty"`
+	Promise      uint64          `json:"promise,omitempty"`
+	Acknowledged ArchivePosition `json:"acknowledged,omitzero"`
+	IsRecovered  bool            `json:"is_recovered,omitempty"`
 }
 
 // ArchiveResponse continues an archive.
@@ -66,6 +74,14 @@ type ArchiveResponse struct {
 	Frame []byte `json:"frame,omitempty"`
 	// NeedsSnapshot reports that the log does not continue the archive.
 	NeedsSnapshot bool `json:"needs_snapshot,omitempty"`
+	// HasConflict accompanies NeedsSnapshot if the archive holds entries that the log lacks.
+	HasConflict bool `json:"has_conflict,omitempty"`
+	// Epoch is the leader's.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// Acknowledged is the last entry that a majority of both tiers has synced.
+	Acknowledged ArchivePosition `json:"acknowledged,omitzero"`
+	// IsRecovered reports that the incarnation of the request has caught up.
+	IsRecovered bool `json:"is_recovered,omitempty"`
 	// NeedsSync asks the node to sync its archive and poll again at once, because answers wait for that.
 	NeedsSync bool `json:"needs_sync,omitempty"`
 	// HasMore reports that Frame reached its size limit.

@@ -17,12 +17,13 @@ const (
 	// ClusterVersion5 is the behavior of release 0.7.0.
 	ClusterVersion5 ClusterVersion = 5
 
+	// MinClusterVersion is the lowest version at which this release serves. A leader raises a lower one at once.
+	MinClusterVersion = ClusterVersion4
 	// LatestClusterVersion is the highest version that this release supports.
 	LatestClusterVersion = ClusterVersion5
 )
 
-// GetReplicaReport is answered by any coordinator, from its own state. Releases of ClusterVersion1
-// do not serve it.
+// GetReplicaReport is answered by any coordinator, from its own state.
 var GetReplicaReport = newEndpoint[Empty, ReplicaReport]("get-replica-report", RoleCoordinator)
 
 // ReplicaReport is what one coordinator tells the leader about itself.
@@ -31,8 +32,6 @@ type ReplicaReport struct {
 	LatestVersion ClusterVersion `json:"latest_version"`
 	// CallingStorageNodes names the storage nodes that have called this coordinator in the last seconds.
 	CallingStorageNodes []string `json:"calling_storage_nodes,omitempty"`
-	// StorageMemberships are the newest that this coordinator knows of. They may be newer than its ledger.
-	StorageMemberships *StorageMemberships `json:"storage_memberships,omitempty"`
 }
 
 // HasClusterVersion reports whether the cluster version is at least version.

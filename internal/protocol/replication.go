@@ -14,13 +14,6 @@ var (
 	GetCoordinators = newEndpoint[Empty, Coordinators]("get-coordinators", RoleOperator, RoleCoordinator)
 )
 
-// DeclareLost is served by any coordinator that waits for the named voters in its recovery. They
-// count as destroyed, and are removed once the others have elected a leader.
-var DeclareLost = newEndpoint[[]string, Empty]("declare-lost", RoleOperator)
-
-// DryRunHeader makes a call to DeclareLost return its answer without taking effect. Releases before 0.6.0 ignore it.
-const DryRunHeader = "Cirrus-Dry-Run"
-
 // Coordinators is the membership of the replication group.
 type Coordinators struct {
 	Leader  Node   `json:"leader"`

@@ -78,27 +78,11 @@ func RemoveNode(ctx context.Context, client *rpc.Client, name string, options Re
 			options.OnProgress()
 		}
 	}
-	if err != nil {
-		return err
-	}
-	// Unlike GetDirectory, GetKeyStatus waits for the archives.
-	if _, err := rpc.CallLeader(ctx, client, protocol.GetKeyStatus, protocol.Empty{}); err != nil {
-		return fmt.Errorf("%s is drained, but a restore can undo that until this command succeeds: %w", name, err)
-	}
-	return confirmRemainingArchives(ctx, client, name)
-}
-
-// confirmRemainingArchives fails while a restore may need the archive of the removed storage node name.
-func confirmRemainingArchives(ctx context.Context, client *rpc.Client, name string) error {
-	if _, err := rpc.CallLeader(ctx, client, protocol.ConfirmArchives, protocol.Empty{}); err != nil {
-		return fmt.Errorf("%s is removed, but keep its disk until a repeat of this command succeeds: %w", name, err)
-	}
-	return nil
+	return err
 }
 
 // isNodeRemoved reports that name, which the directory lacks, belongs to a removed node. It returns false
 // while a restore waits for archives, because the leader then refuses GetStatus.
-// For a storage node, it also returns the error of confirmRemainingArchives.
 func isNodeRemoved(ctx context.Context, client *rpc.Client, name string, isRestoring bool) (bool, error) {
 	statusContext := ctx
 	if isRestoring {
@@ -113,10 +97,7 @@ func isNodeRemoved(ctx context.Context, client *rpc.Client, name string, isResto
 	case err != nil:
 		return false, err
 	case slices.Contains(status.RemovedStorageNodes, name):
-		if isRestoring {
-			return true, nil // Resume waits for the archives.
-		}
-		return true, confirmRemainingArchives(ctx, client, name)
+		return true, nil
 	}
 	// The replication group keeps the removed coordinators' names, and accepts a repeat for those only.
 	_, err = rpc.CallLeader(ctx, client, protocol.RemoveCoordinator, protocol.Node{Name: name})

@@ -2,67 +2,43 @@ package replication
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"io"
 	"iter"
+	"log/slog"
+	"net/http"
+	"time"
 
-	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/replication/archive"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// Errors of ReadArchiveFrame, ForceQuorum and RollForward.
-var (
-	ErrNeedsSnapshot = core.ErrNeedsSnapshot
-	ErrArchiveAhead  = core.ErrArchiveAhead
-	ErrNoState       = core.ErrNoState
-	ErrLaterEpoch    = core.ErrLaterEpoch
+// This file is the leader's side of package archive.
+
+const (
+	// syncRequestTimeout ends the poll of a node that may have to sync in place of a slow one.
+	syncRequestTimeout = 50 * time.Millisecond
+	// noticeTimeout ends the poll of a node that does not know its last entry to be acknowledged.
+	noticeTimeout = 250 * time.Millisecond
 )
-
-// Base describes the history that a restore continues.
-type Base = core.Base
-
-// DecodeBase decodes the result of StateMachine.LoadBase. It returns nil if that is empty.
-func DecodeBase(encoded []byte) *Base { return core.DecodeBase(encoded) }
 
 func encodeArchiveChunk(chunk *core.ArchiveChunk) []byte {
 	frame := archive.Frame{End: chunk.End, Payload: codec.Marshal(chunk)}
 	return frame.Encode()
 }
 
-// WriteArchiveSnapshot writes the frames that begin an archive of the applied state.
-func (r *Replica) WriteArchiveSnapshot(output io.Writer) error {
-	snapshot := r.store.NewSnapshot()
-	defer snapshot.Close()
-	for chunk := range core.ReadArchiveSnapshot(snapshot, chunkSize) {
+func writeArchive(output io.Writer, chunks iter.Seq[*core.ArchiveChunk]) error {
+	for chunk := range chunks {
 		if _, err := output.Write(encodeArchiveChunk(chunk)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
-
-// ReadArchiveFrame returns the frame that follows an archive's end. If there is none yet, it
-// returns nil, and applied is closed when there may be one. The caller must not modify the frame.
-func (r *Replica) ReadArchiveFrame(end protocol.ArchivePosition) (frame []byte, applied <-chan struct{}, err error) {
-	applied = r.applied.Subscribe()
-	if frame := r.recentFrames.findFrame(end); frame != nil {
-		return frame, applied, nil
-	}
-	snapshot := r.store.NewSnapshot()
-	defer snapshot.Close()
-	chunk, err := core.ReadArchiveEntries(snapshot, end, chunkSize)
-	if chunk == nil {
-		return nil, applied, err
-	}
-	frame = encodeArchiveChunk(chunk)
-	r.recentFrames.addFrame(end, frame)
-	return frame, applied, nil
-}
-
-// IsFrameFull reports that more entries may follow a result of ReadArchiveFrame.
-func IsFrameFull(frame []byte) bool { return len(frame) >= chunkSize }
 
 func readArchive(input io.Reader) iter.Seq2[*core.ArchiveChunk, error] {
 	return func(yield func(*core.ArchiveChunk, error) bool) {
@@ -78,49 +54,99 @@ func readArchive(input io.Reader) iter.Seq2[*core.ArchiveChunk, error] {
 	}
 }
 
-// ForceQuorumFromArchive is ForceQuorum with the state of an archive.
-func (r *Replica) ForceQuorumFromArchive(input io.Reader, prepare func(kv.ReadWriter) []protocol.Node) error {
-	override := newOverride(readArchive(input), prepare)
-	override.IsArchive = true
-	return r.node.ForceQuorum(override)
+func (r *Replica) serveArchiveSnapshot(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+	if err := r.WaitForReadIndex(request.Context()); err != nil {
+		return err
+	}
+	snapshot := r.store.NewSnapshot()
+	defer snapshot.Close()
+	if err := writeArchive(rpc.NewStreamWriter(writer), core.ReadArchiveSnapshot(snapshot, chunkSize)); err != nil {
+		slog.Warn("a snapshot for a storage node was interrupted", "error", err)
+	}
+	return nil
 }
 
-// RollForward replaces the state of a running replica whose Status has an Origin by that of a
-// newer archive. For prepare, see ForceQuorum. The replica serves nothing else meanwhile.
-func (r *Replica) RollForward(input io.Reader, prepare func(kv.ReadWriter) []protocol.Node) error {
-	return r.runOnNode(func() error {
-		return r.node.RollForward(newOverride(readArchive(input), prepare))
-	})
+// readArchiveFrame returns the frame that follows end in the log of term, or nil if there is none yet.
+func (r *Replica) readArchiveFrame(term uint64, end protocol.ArchivePosition) ([]byte, error) {
+	key := frameKey{term, end}
+	if frame := r.recentFrames.findFrame(key); frame != nil {
+		return frame, nil
+	}
+	snapshot := r.store.NewSnapshot()
+	defer snapshot.Close()
+	chunk, err := core.ReadArchiveEntries(snapshot, end, chunkSize)
+	if chunk == nil {
+		return nil, err
+	}
+	frame := encodeArchiveChunk(chunk)
+	r.recentFrames.addFrame(key, frame)
+	return frame, nil
 }
 
-// FinishRollForward makes the restored state final, and lets the other members copy it.
-func (r *Replica) FinishRollForward() error { return r.updateNode(r.node.FinishRollForward) }
-
-// AmendRestore changes the restored state durably, unless that is final. For prepare, see ForceQuorum.
-func (r *Replica) AmendRestore(prepare func(kv.ReadWriter) []protocol.Node) error {
-	return r.updateNode(func() { r.node.AmendRestore(prepare) })
+func (r *Replica) getArchiveFrame(
+	_ context.Context, _ protocol.Peer, end protocol.ArchivePosition,
+) (protocol.ArchiveResponse, error) {
+	status, _ := r.GetStatus()
+	frame, err := r.readArchiveFrame(status.Term, end)
+	if err != nil {
+		return protocol.ArchiveResponse{}, protocol.NewError(protocol.CodeConflict, "%v", err)
+	}
+	return protocol.ArchiveResponse{Frame: frame, HasMore: len(frame) >= chunkSize}, nil
 }
 
-// WaiveArchives is FinishRollForward without some archives, which the ledger may then replace.
-// It first changes the state with prepare; see ForceQuorum.
-func (r *Replica) WaiveArchives(prepare func(kv.ReadWriter) []protocol.Node) error {
-	return r.updateNode(func() {
-		r.node.AmendRestore(prepare)
-		r.node.WaiveArchives()
-	})
+// hasAcknowledged reports that the log of the leader of term contains position.
+func (r *Replica) hasAcknowledged(term uint64, position protocol.ArchivePosition) bool {
+	if position.Term == term && position.Index <= r.acknowledged.get() {
+		return true
+	}
+	snapshot := r.store.NewSnapshot()
+	defer snapshot.Close()
+	return core.HasCommittedEntry(snapshot, position)
 }
 
-// AbandonRestore makes Run return ErrAbandoned, now and until the next ForceQuorum.
-func (r *Replica) AbandonRestore() error { return r.updateNode(func() { r.node.AbandonRestore(0) }) }
-
-// ConfirmHistory sets Status.IsConfirmed, if this replica still leads term.
-func (r *Replica) ConfirmHistory(term uint64) error {
-	return r.updateNode(func() { r.node.ConfirmHistory(term) })
+// PollArchive serves protocol.PollArchive. hasLostChange reports other evidence that the node has seen an
+// acknowledged change which the ledger lacks.
+func (r *Replica) PollArchive(
+	ctx context.Context, name string, request protocol.ArchiveRequest, hasLostChange bool,
+) (response protocol.ArchiveResponse, _ error) {
+	status, changed := r.GetStatus()
+	if !status.IsLeader {
+		return response, core.NewNotLeaderError(r.self, status.Leader)
+	}
+	applied := r.applied.Subscribe()
+	frame, readError := r.readArchiveFrame(status.Term, request.Archive)
+	hasAcknowledged := !hasLostChange && r.hasAcknowledged(status.Term, request.Acknowledged)
+	if err := core.AdmitPoll(status.Archives, status.Term, name, request, readError, hasAcknowledged); err != nil {
+		return response, err
+	}
+	if frame == nil && readError == nil && !request.IsImmediate {
+		ctx, cancel := context.WithTimeout(ctx, r.getPollTimeout(status, request))
+		defer cancel()
+		for frame == nil && readError == nil && ctx.Err() == nil {
+			select {
+			case <-applied:
+				applied = r.applied.Subscribe()
+				frame, readError = r.readArchiveFrame(status.Term, request.Archive)
+			case <-changed:
+				cancel()
+			case <-ctx.Done():
+			}
+		}
+	}
+	response = status.Archives.MakeResponse(name, request, readError == nil, frame != nil)
+	response.Address, response.Frame, response.HasMore = r.self.Address, frame, len(frame) >= chunkSize
+	response.NeedsSnapshot, response.HasConflict = readError != nil, errors.Is(readError, core.ErrArchiveConflict)
+	return response, nil
 }
 
-func (r *Replica) updateNode(update func()) error {
-	return r.runOnNode(func() error {
-		update()
-		return nil
-	})
+func (r *Replica) getPollTimeout(status Status, request protocol.ArchiveRequest) time.Duration {
+	switch {
+	case status.ArchiveVoters != nil && !request.IsRecovered && request.Incarnation != 0:
+		return core.TickInterval
+	case request.SyncedIndex > 0 && request.Archive.Index > max(request.SyncedIndex, r.acknowledged.get()):
+		return syncRequestTimeout
+	case request.Incarnation != 0 && request.Acknowledged.Index < request.Archive.Index:
+		return noticeTimeout
+	}
+	return protocol.PollTimeout
 }

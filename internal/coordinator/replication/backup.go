@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 
-	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
@@ -102,22 +100,4 @@ func readBackupChunk(input io.Reader) (chunk backupChunk, err error) {
 		_, err = io.Copy(io.Discard, input) // The checksum is verified at the end of the stream.
 	}
 	return chunk, err
-}
-
-// ForceQuorum makes this replica, on which Run was not called, the only voter of a new epoch.
-// Its state is that of backup, or its own if backup is nil; prepare updates that state and returns
-// the members that it lists. The replica then ignores the others until FinishRollForward. After
-// an error, its membership is unchanged.
-func (r *Replica) ForceQuorum(backup io.Reader, allianceID string, prepare func(kv.ReadWriter) []protocol.Node) error {
-	if backup == nil {
-		return r.node.ForceQuorum(newOverride(nil, prepare))
-	}
-	return r.node.ForceQuorum(newOverride(readBackup(backup, allianceID), prepare))
-}
-
-func newOverride(
-	state iter.Seq2[*core.ArchiveChunk, error], prepare func(kv.ReadWriter) []protocol.Node,
-) core.Override {
-	// A backup may predate an earlier override, so only the clock orders the epochs.
-	return core.Override{MinEpoch: uint64(time.Now().UnixMilli()), State: state, Prepare: prepare}
 }

@@ -14,9 +14,14 @@ const frameLifetime = 100 * time.Millisecond
 // frameCache lets the storage nodes, which all copy the same entries, share one encoding of them.
 // A hit is equivalent to a response that the network delayed. The zero value is ready for use.
 type frameCache struct {
-	mutex sync.Mutex
-	// frames is keyed by the position that a frame follows.
-	frames map[protocol.ArchivePosition]cachedFrame
+	mutex  sync.Mutex
+	frames map[frameKey]cachedFrame
+}
+
+// frameKey holds the position that a frame follows, in the log of term.
+type frameKey struct {
+	term  uint64
+	start protocol.ArchivePosition
 }
 
 type cachedFrame struct {
@@ -24,25 +29,25 @@ type cachedFrame struct {
 	expiry  time.Time
 }
 
-func (c *frameCache) findFrame(start protocol.ArchivePosition) []byte {
+func (c *frameCache) findFrame(key frameKey) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if frame := c.frames[start]; time.Now().Before(frame.expiry) {
+	if frame := c.frames[key]; time.Now().Before(frame.expiry) {
 		return frame.encoded
 	}
 	return nil
 }
 
-func (c *frameCache) addFrame(start protocol.ArchivePosition, encoded []byte) {
+func (c *frameCache) addFrame(key frameKey, encoded []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.frames == nil {
-		c.frames = map[protocol.ArchivePosition]cachedFrame{}
+		c.frames = map[frameKey]cachedFrame{}
 	}
 	now := time.Now()
 	maps.DeleteFunc(
 		c.frames,
-		func(_ protocol.ArchivePosition, frame cachedFrame) bool { return now.After(frame.expiry) },
+		func(_ frameKey, frame cachedFrame) bool { return now.After(frame.expiry) },
 	)
-	c.frames[start] = cachedFrame{encoded, now.Add(frameLifetime)}
+	c.frames[key] = cachedFrame{encoded, now.Add(frameLifetime)}
 }

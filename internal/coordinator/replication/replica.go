@@ -1,5 +1,5 @@
 // Package replication replicates a deterministic state machine with Raft, and stays safe when
-// a minority of the replicas restart with an old, empty or corrupt disk.
+// replicas restart with an old, empty or corrupt disk.
 //
 // It is the real-time driver of package core: it supplies the clock, the network and the disk.
 package replication
@@ -7,6 +7,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/coordinator/replication/pebblestore"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -55,8 +57,6 @@ type Config struct {
 	Machine StateMachine
 	// CheckState, if set, can refuse the stored state before the replica changes it or sends a message.
 	CheckState func(state kv.Reader) error
-	// NeedsSync, if set, reports whether the writes of the command with this result are synced when it is applied.
-	NeedsSync func(result any) bool
 	// OnApplied, if set, receives the results of commands on every replica, in log order, after
 	// View shows their writes and before Propose returns. The result of a membership change is nil.
 	// It must not block.
@@ -82,16 +82,19 @@ type Replica struct {
 	proposals chan core.Proposal
 	stopped   chan struct{}
 	// iterationCount lets the watchdog see that Run is blocked.
-	iterationCount atomic.Uint64
-	published      atomic.Pointer[publication]
-	agreed         atomic.Pointer[agreedIndex]
+	iterationCount       atomic.Uint64
+	published            atomic.Pointer[publication]
+	agreed, acknowledged sharedIndex
+	// snapshotCount counts the replacements of the state, after which an index may name another entry.
+	snapshotCount atomic.Uint64
 	// openReads is the group that a new read joins, or nil.
 	openReads *readGroup
 	readMutex sync.Mutex
 	applied   coalesce.Signal
 
 	recentFrames frameCache
-	archiveSync  archiveSync
+	// promiseCalls is the set of the promiseCall values in progress.
+	promiseCalls sync.Map
 }
 
 // Open opens the replica's database. The replica takes part in the group while Run executes.
@@ -116,28 +119,41 @@ func Open(config Config) (*Replica, error) {
 		proposals:  make(chan core.Proposal, queueLength),
 		stopped:    make(chan struct{}),
 	}
-	replica.setAgreedIndex(0)
+	storageAddresses, _ := pki.LoadStorageAddresses(identity.Directory) // Without the file, the log names the nodes.
 	_, markerError := os.Stat(replica.markerPath)
 	nodeConfig := core.Config{
-		Self:               replica.self,
-		SeedAddresses:      identity.Coordinators,
-		HasRunBefore:       markerError == nil,
-		RetainedEntryCount: config.RetainedEntryCount,
-		RetainedSize:       retainedSize,
-		OnAgreed:           replica.setAgreedIndex,
-		ChunkSize:          chunkSize,
-		Machine:            config.Machine,
-		NeedsSync:          config.NeedsSync,
-		Store:              store,
-		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Logger:             slog.With("replica", identity.Name),
-		Send:               replica.transport.sendMessage,
-		GetTimeMs:          func() int64 { return time.Now().UnixMilli() },
+		Self:                 replica.self,
+		SeedAddresses:        identity.Coordinators,
+		HasRunBefore:         markerError == nil,
+		RetainedEntryCount:   config.RetainedEntryCount,
+		RetainedSize:         retainedSize,
+		SeedStorageAddresses: storageAddresses,
+		OnAgreed: func(index uint64) {
+			replica.agreed.set(index)
+			replica.applied.Broadcast() // An empty entry has no result, but is archived too.
+		},
+		OnAcknowledged: replica.acknowledged.raise,
+		ChunkSize:      chunkSize,
+		Machine:        config.Machine,
+		SendPromise:    replica.sendPromise,
+		FetchArchive:   replica.fetchArchive,
+		SaveDiscardedLog: func(end protocol.ArchivePosition, chunks iter.Seq[*core.ArchiveChunk]) error {
+			return saveDiscardedLog(config.Directory, end, chunks)
+		},
+		Store:     store,
+		Random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Logger:    slog.With("replica", identity.Name),
+		Send:      replica.transport.sendMessage,
+		GetTimeMs: func() int64 { return time.Now().UnixMilli() },
 		OnApplied: func(results []any) {
 			config.OnApplied(results)
 			replica.applied.Broadcast()
 		},
-		OnSnapshot: config.OnSnapshot,
+		OnSnapshot: func() {
+			replica.snapshotCount.Add(1)
+			replica.acknowledged.set(0)
+			config.OnSnapshot()
+		},
 	}
 	if identity.Genesis != nil {
 		nodeConfig.Genesis = identity.Genesis.Coordinators
@@ -187,8 +203,8 @@ type response struct {
 	err    error
 }
 
-// Propose replicates command and returns the result of applying it. Only an error with
-// protocol.CodeOutcomeUnknown leaves it open whether the command is applied.
+// Propose replicates command and returns the result of applying it, once that is acknowledged. Only an
+// error with protocol.CodeOutcomeUnknown leaves it open whether the command is applied.
 func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
 	if len(command) > MaxCommandSize {
 		return nil, protocol.NewError(
@@ -200,12 +216,12 @@ func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
 	}
 	done := make(chan response, 1)
 	proposal := core.Proposal{Command: command, Finish: func(result any, err error) { done <- response{result, err} }}
-	return submitRequest(ctx, r, r.proposals, proposal, done, protocol.CodeOutcomeUnknown)
+	return submitRequest(ctx, r, r.proposals, proposal, done)
 }
 
 // AddMember adds a learner, which becomes a voter once it runs and has caught up. It is idempotent.
 func (r *Replica) AddMember(ctx context.Context, member protocol.Node, operator string) error {
-	return r.callNode(ctx, protocol.CodeOutcomeUnknown, func(finish func(error)) {
+	return r.callNode(ctx, func(finish func(error)) {
 		r.node.AddMember(member, operator, finish)
 	})
 }
@@ -213,62 +229,60 @@ func (r *Replica) AddMember(ctx context.Context, member protocol.Node, operator 
 // RemoveMember removes a member for good. It is idempotent. A leader that is asked to remove
 // itself transfers its leadership and answers protocol.CodeNotLeader.
 func (r *Replica) RemoveMember(ctx context.Context, name, operator string) error {
-	return r.callNode(ctx, protocol.CodeOutcomeUnknown, func(finish func(error)) {
+	return r.callNode(ctx, func(finish func(error)) {
 		r.node.RemoveMember(name, operator, finish)
 	})
 }
 
-// DeclareLost lets a recovering replica finish without the named voters, which must not answer.
-// The declaration spreads to the others, and their leader removes the voters.
-func (r *Replica) DeclareLost(names []string, operator string) error {
-	return r.runOnNode(func() error { return r.node.DeclareLost(names, operator) })
+// runOnNode is queryNode without a result.
+func (r *Replica) runOnNode(ctx context.Context, action func() error) error {
+	_, err := queryNode(ctx, r, func() (any, error) { return nil, action() })
+	return err
 }
 
-// CheckDeclaration returns what DeclareLost would, and changes nothing.
-func (r *Replica) CheckDeclaration(names []string) error {
-	return r.runOnNode(func() error { return r.node.CheckDeclaration(names) })
-}
-
-// runOnNode calls action on the goroutine of Run, leader or not, and publishes the resulting status.
-func (r *Replica) runOnNode(action func() error) error {
+// queryNode calls query on the goroutine of Run, leader or not, and publishes the resulting status.
+func queryNode[Result any](ctx context.Context, r *Replica, query func() (Result, error)) (empty Result, _ error) {
+	var result Result
 	done := make(chan error, 1)
-	events := r.events
 	event := func() {
-		err := action()
+		var err error
+		result, err = query()
 		r.publishStatus()
 		done <- err
 	}
-	for {
+	for events := r.events; ; {
 		select {
 		case events <- event:
 			events = nil
 		case err := <-done:
-			return err
+			return result, err
+		case <-ctx.Done():
+			return empty, protocol.NewError(protocol.CodeUnavailable, "%s is blocked: %v", r.self.Name, ctx.Err())
 		case <-r.stopped:
-			return protocol.NewError(protocol.CodeUnavailable, "%s has stopped", r.self.Name)
+			return empty, protocol.NewError(protocol.CodeUnavailable, "%s has stopped", r.self.Name)
 		}
 	}
 }
 
-func (r *Replica) callNode(ctx context.Context, timeoutCode protocol.Code, call func(finish func(error))) error {
+func (r *Replica) callNode(ctx context.Context, call func(finish func(error))) error {
 	done := make(chan response, 1)
 	event := func() { call(func(err error) { done <- response{err: err} }) }
-	_, err := submitRequest(ctx, r, r.events, event, done, timeoutCode)
+	_, err := submitRequest(ctx, r, r.events, event, done)
 	return err
 }
 
-// submitRequest queues a request that only the leader serves, and waits for its response.
+// submitRequest queues a request that only the leader serves, and waits until its effect is acknowledged.
 func submitRequest[Request any](
 	ctx context.Context,
 	r *Replica,
 	queue chan<- Request,
 	request Request,
 	done <-chan response,
-	timeoutCode protocol.Code,
 ) (any, error) {
 	if status, _ := r.GetStatus(); !status.IsLeader {
 		return nil, core.NewNotLeaderError(r.self, status.Leader)
 	}
+	snapshotCount := r.snapshotCount.Load()
 	select {
 	case queue <- request:
 	default:
@@ -276,10 +290,19 @@ func submitRequest[Request any](
 	}
 	select {
 	case response := <-done:
-		return response.result, response.err
+		if response.err != nil {
+			return nil, response.err
+		}
+		if err := r.waitForAcknowledgment(ctx, r.viewAtIndex(func(kv.Reader) {}), snapshotCount); err != nil {
+			unknown := protocol.NewError(protocol.CodeOutcomeUnknown,
+				"the command was committed, but %s", protocol.ConvertError(err).Message)
+			unknown.IsRecoveryBlocked = protocol.ConvertError(err).IsRecoveryBlocked
+			return nil, unknown
+		}
+		return response.result, nil
 	case <-ctx.Done():
-		return nil, protocol.NewError(timeoutCode, "wait for a quorum of coordinators: %v", ctx.Err())
+		return nil, protocol.NewError(protocol.CodeOutcomeUnknown, "wait for a quorum of coordinators: %v", ctx.Err())
 	case <-r.stopped:
-		return nil, protocol.NewError(timeoutCode, "%s has stopped", r.self.Name)
+		return nil, protocol.NewError(protocol.CodeOutcomeUnknown, "%s has stopped", r.self.Name)
 	}
 }

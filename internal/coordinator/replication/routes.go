@@ -13,10 +13,14 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// RegisterRoutes serves the peers' streams. The router must admit every coordinator without
+// RegisterRoutes serves the peers and the archives, except for protocol.PollArchive.
+// The router must admit every coordinator without
 // consulting the replicated state, which may be old. The replica itself ignores removed members.
 func (r *Replica) RegisterRoutes(router *rpc.Router) {
 	router.HandleRoute(http.MethodPost, protocol.ReplicationStream, r.serveStream)
+	rpc.Handle(router, protocol.Promise, r.servePromise)
+	rpc.Handle(router, protocol.GetArchiveFrame, r.getArchiveFrame)
+	router.HandleRoute(http.MethodGet, protocol.ArchiveSnapshotRoute, r.serveArchiveSnapshot)
 }
 
 func (r *Replica) serveStream(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {

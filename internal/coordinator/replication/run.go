@@ -25,18 +25,6 @@ const (
 	scrubInterval       = 24 * time.Hour
 )
 
-// ErrSuperseded is the error of Run on a replica that an operator's override left out.
-var ErrSuperseded = errors.New("the exchange was restored without this coordinator; " +
-	"move its data directory elsewhere and start it again, and it will copy the restored ledger")
-
-// ErrAbandoned is the error of Run on a replica whose restore found that the exchange went on without it.
-var ErrAbandoned = errors.New("the restore on this coordinator is abandoned, because another coordinator " +
-	"leads or was restored later; move its data directory elsewhere and start it again, or, if every other " +
-	"coordinator is stopped and lost, repeat 'cirrus alliance restore --force-quorum'")
-
-// ErrOutdated is the error of Run on a replica that must be opened again, and will then copy the ledger.
-var ErrOutdated = errors.New("this coordinator's disk predates the addition of the other coordinators")
-
 // Run takes part in the group until ctx ends. A leader then transfers its leadership, so the
 // routes must be served until Run returns.
 func (r *Replica) Run(ctx context.Context) error {
@@ -53,6 +41,9 @@ func (r *Replica) Run(ctx context.Context) error {
 		group.Wait()
 	}()
 
+	if r.node.HasUnfinishedRestore() {
+		return errors.New("this coordinator holds an unfinished restore; run 'cirrus alliance restore' on it again")
+	}
 	if err := r.driveNode(ctx, func() bool { return false }); err != nil || !r.node.TransferLeadership() {
 		return err
 	}
@@ -80,7 +71,6 @@ func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
 			return nil
 		case <-ticker.C:
 			r.node.Tick()
-			r.archiveSync.advanceClock()
 		case <-unfinished:
 		case event := <-r.events:
 			event()
@@ -89,15 +79,6 @@ func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
 		}
 		for range len(r.events) {
 			(<-r.events)()
-		}
-		if r.node.IsSuperseded() {
-			return ErrSuperseded
-		}
-		if r.node.IsOutdated() {
-			return ErrOutdated
-		}
-		if r.node.IsAbandoned() {
-			return ErrAbandoned
 		}
 		if err := r.node.GetDivergence(); err != nil {
 			return err

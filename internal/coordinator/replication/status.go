@@ -37,12 +37,8 @@ func (r *Replica) publishStatus() {
 	if status.IsRecovered == previous.IsRecovered && status.IsLeader == previous.IsLeader &&
 		status.Term == previous.Term && status.Leader == previous.Leader &&
 		slices.Equal(status.Members, previous.Members) && slices.Equal(status.Learners, previous.Learners) &&
-		slices.Equal(
-			status.MissingVoters,
-			previous.MissingVoters,
-		) && status.IsMajorityLost == previous.IsMajorityLost &&
-		status.Origin == previous.Origin && status.Base == previous.Base &&
-		status.Epoch == previous.Epoch && status.IsConfirmed == previous.IsConfirmed {
+		slices.Equal(status.ArchiveVoters, previous.ArchiveVoters) && status.Archives == previous.Archives &&
+		status.Obstacle == previous.Obstacle && status.Witness == previous.Witness {
 		return
 	}
 	close(r.published.Swap(&publication{status, r.node.MakeKeepalives(), make(chan struct{})}).changed)
@@ -62,7 +58,7 @@ func (r *Replica) watchForStalls(ctx context.Context) {
 				r.transport.sendMessage(receiver, message)
 			}
 		} else if status := current.status; status.Leader.Name != "" {
-			status.IsLeader = false
+			status.IsLeader, status.Archives = false, nil
 			status.Leader = protocol.Node{}
 			if r.published.CompareAndSwap(current, &publication{status: status, changed: make(chan struct{})}) {
 				close(current.changed)

@@ -279,13 +279,6 @@ func Call[Request, Response any](
 	return callWithHeader(ctx, client, address, endpoint, http.Header{}, request)
 }
 
-// CallDryRun is Call with protocol.DryRunHeader.
-func CallDryRun[Request, Response any](
-	ctx context.Context, client *Client, address string, endpoint protocol.Endpoint[Request, Response], request Request,
-) (Response, error) {
-	return callWithHeader(ctx, client, address, endpoint, http.Header{protocol.DryRunHeader: {"1"}}, request)
-}
-
 func callWithHeader[Request, Response any](
 	ctx context.Context, client *Client, address string, endpoint protocol.Endpoint[Request, Response],
 	header http.Header, request Request,

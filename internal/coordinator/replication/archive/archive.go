@@ -1,18 +1,22 @@
 // Package archive keeps a copy of the ledger on a storage node, as one file: a snapshot, and every
-// command that was committed since. A restored coordinator replays it, so that a restore undoes
-// nothing that is newer than the backup. The node stores the frames without interpreting them.
+// command that was committed since. Nothing is acknowledged until a majority of the archives have synced it, so
+// they preserve the ledger even if every coordinator loses its disk.
+// The node does not interpret the frames.
 package archive
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
 
+	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -27,8 +31,9 @@ const (
 	// a disk which is too small does not keep the leader sending snapshots.
 	snapshotBackoffFactor = 4
 	maxSnapshotBackoff    = 10 * time.Minute
-	// reservedSpace is twice the free space below which a node refuses shards.
-	reservedSpace = 512 << 20
+	// A compaction must leave compactionReserve bytes free. A snapshot that the archive needs may leave snapshotReserve.
+	compactionReserve = 512 << 20
+	snapshotReserve   = 32 << 20
 	// minCommandBytes is the size that the commands must reach, and the snapshot's size too, before
 	// a new snapshot replaces both. Snapshots thus cost at most as many bytes as the commands.
 	minCommandBytes = 1 << 30
@@ -42,7 +47,11 @@ const (
 type Archive struct {
 	client             *rpc.Client
 	getCatalogPosition func() (protocol.CatalogPosition, error)
+	acceptor           *recovery.Acceptor
 	// These belong to the goroutine of Run.
+	hasIncarnation     bool
+	acknowledged       protocol.ArchivePosition
+	acknowledgedTime   time.Time
 	file               file
 	nextSnapshotTime   time.Time
 	snapshotError      error
@@ -56,17 +65,18 @@ type Archive struct {
 	isFailing atomic.Bool
 	// currentTime is nil unless the last poll reached the end of the leader's log.
 	currentTime atomic.Pointer[time.Time]
-	// leaderAddress answered the last successful poll.
-	leaderAddress atomic.Pointer[string]
 }
 
 // New returns the archive in directory, which it owns. The caller must then call Run.
 func New(directory string, client *rpc.Client, getCatalogPosition func() (protocol.CatalogPosition, error)) *Archive {
 	path := filepath.Join(directory, "ledger")
-	return &Archive{
-		client: client, getCatalogPosition: getCatalogPosition, file: file{path: path, reserve: reservedSpace},
+	a := &Archive{
+		client: client, getCatalogPosition: getCatalogPosition, file: file{path: path, reserve: snapshotReserve},
 		minCommandBytes: minCommandBytes,
 	}
+	self := protocol.Node{Name: client.Identity.Name, Address: client.Identity.Address}
+	a.acceptor = recovery.NewAcceptor(self, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), a.saveState)
+	return a
 }
 
 // IsFailing reports that the last update of the file failed.
@@ -100,14 +110,9 @@ func (a *Archive) Run(ctx context.Context) {
 // copyChanges makes one poll and returns the delay before the next. An absent leader is no error.
 func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	if a.published.Load() == nil || a.file.isChanged() {
-		a.cancelTask()
-		a.published.Store(nil)
-		a.currentTime.Store(nil)
-		if err := a.file.load(); err != nil {
+		if err := a.loadFile(); err != nil {
 			return retryInterval, err
 		}
-		a.published.Store(new(a.file.extent))
-		a.nextScrubTime = time.Now().Add(scrubInterval)
 	}
 	defer func() { a.published.Store(new(a.file.extent)) }()
 	catalogPosition, err := a.getCatalogPosition()
@@ -115,20 +120,21 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 		return retryInterval, err
 	}
 	startTime := time.Now()
-	// The leader's wait for this node runs from the start of a poll, so a long poll leaves no time for more.
-	isMaintenanceDue := a.isMaintenanceDue()
-	request := protocol.ArchiveRequest{
-		Archive: a.file.end, Catalog: catalogPosition, IsImmediate: !a.IsCurrent() || isMaintenanceDue,
-		Address: a.client.Identity.Address,
-	}
+	var syncedIndex uint64
 	if !a.isFailing.Load() && !a.file.isSyncFailing {
-		request.SyncedIndex = a.file.synced.end.Index
+		syncedIndex = a.file.synced.end.Index
 	}
+	isMaintenanceDue := a.isMaintenanceDue()
+	request := a.acceptor.MakePoll(a.file.end, syncedIndex)
+	request.Catalog, request.IsImmediate = catalogPosition, !a.IsCurrent() || isMaintenanceDue
 	response, err := rpc.CallLeaderWithIdleTimeout(ctx, a.client, protocol.PollArchive, request, idleTimeout)
 	if err != nil {
 		return retryInterval, a.file.appendFrame(nil)
 	}
-	a.leaderAddress.Store(&response.Address)
+	if isAccepted, err := a.acceptor.AcceptResponse(request, response); !isAccepted {
+		return pollInterval, err
+	}
+	a.saveAcknowledged(response)
 	// The log may have grown during a slow transfer.
 	if response.NeedsSnapshot || response.HasMore || time.Since(startTime) > idleTimeout {
 		a.currentTime.Store(nil)
@@ -140,7 +146,7 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 		a.file.lastSyncTime, delay = time.Time{}, 0
 	}
 	if response.NeedsSnapshot {
-		return a.replaceFile(ctx, response.Address)
+		return a.replaceFile(ctx, response)
 	}
 	if err := a.file.appendFrame(response.Frame); err != nil {
 		return retryInterval, err
@@ -151,19 +157,51 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	return delay, nil
 }
 
+// loadFile verifies the file. If that has lost synced entries, the node must recover as after a restart.
+func (a *Archive) loadFile() error {
+	a.cancelTask()
+	a.published.Store(nil)
+	a.currentTime.Store(nil)
+	syncedEnd := a.file.synced.end
+	err := a.file.load()
+	if a.file.end.IsBefore(syncedEnd) {
+		a.hasIncarnation = false
+	}
+	if err == nil && !a.hasIncarnation {
+		err = a.restartAcceptor()
+	}
+	if err != nil {
+		return err
+	}
+	a.hasIncarnation = true
+	a.published.Store(new(a.file.extent))
+	a.nextScrubTime = time.Now().Add(scrubInterval)
+	return nil
+}
+
 // replaceFile downloads a snapshot for an archive that the leader's log does not continue.
-func (a *Archive) replaceFile(ctx context.Context, leaderAddress string) (time.Duration, error) {
+func (a *Archive) replaceFile(ctx context.Context, response protocol.ArchiveResponse) (time.Duration, error) {
 	a.cancelTask()
 	if time.Now().Before(a.nextSnapshotTime) {
 		return retryInterval, a.snapshotError
 	}
 	startTime := time.Now()
-	err := a.client.ReadStream(ctx, leaderAddress, protocol.ArchiveSnapshotRoute, a.file.replace)
+	err := a.client.ReadStream(ctx, response.Address, protocol.ArchiveSnapshotRoute, func(snapshot io.Reader) error {
+		return a.file.replace(snapshot, func(end protocol.ArchivePosition) error {
+			if !recovery.CanReplace(a.file.end, end) {
+				return errors.New("the snapshot is older than the archive")
+			}
+			if response.HasConflict {
+				return a.moveAside()
+			}
+			return nil
+		})
+	})
 	if err != nil {
 		a.nextSnapshotTime = getSnapshotRetryTime(startTime)
 	}
 	a.snapshotError = err
-	return pollInterval, err
+	return 0, err
 }
 
 func getSnapshotRetryTime(startTime time.Time) time.Time {
@@ -171,34 +209,22 @@ func getSnapshotRetryTime(startTime time.Time) time.Time {
 }
 
 // RegisterRoutes serves the archive to coordinators. It checks their certificates only: the
-// directory may be unavailable during a restore, and a coordinator can issue any certificate.
+// directory may be unavailable during a recovery, and a coordinator can issue any certificate.
 func (a *Archive) RegisterRoutes(router *rpc.Router) {
 	routes := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
 	rpc.Handle(routes, protocol.GetArchivePosition, a.getPosition)
-	rpc.Handle(routes, protocol.FindArchiveLeader, a.findLeader)
+	rpc.Handle(routes, protocol.Promise, a.answerPromise)
 	routes.HandleRoute(http.MethodGet, protocol.ArchiveRoute, a.serveFile)
 	router.Handle(protocol.GetArchivePosition.Path, routes)
-	router.Handle(protocol.FindArchiveLeader.Path, routes)
+	router.Handle(protocol.Promise.Path, routes)
 	router.Handle(protocol.ArchiveRoute.Path, routes)
-}
-
-// findLeader lets a restore see a leader from which only its own host is cut off.
-func (a *Archive) findLeader(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (leader protocol.Leader, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	if address := a.leaderAddress.Load(); address != nil {
-		if _, err := rpc.Call(ctx, a.client, *address, protocol.GetDirectory, protocol.DirectoryRequest{}); err == nil {
-			leader.Address = *address
-		}
-	}
-	return leader, nil
 }
 
 func (a *Archive) getExtent() (*extent, error) {
 	if current := a.published.Load(); current != nil {
 		return current, nil
 	}
-	return nil, protocol.NewError(protocol.CodeUnavailable, "the ledger archive is still being verified")
+	return new(extent), protocol.NewError(protocol.CodeUnavailable, "the ledger archive is still being verified")
 }
 
 func (a *Archive) getPosition(

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -129,7 +130,7 @@ func (f *file) prepareDirectory() error {
 	}
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if entry.Name() != filepath.Base(f.path) {
+		if !slices.Contains([]string{filepath.Base(f.path), stateName, acknowledgedName}, entry.Name()) {
 			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
 		}
 	}
@@ -172,14 +173,16 @@ func (w *reserveWriter) Write(data []byte) (int, error) {
 	return w.output.Write(data)
 }
 
-// replace makes the frames of snapshot the whole file, if they are complete.
-func (f *file) replace(snapshot io.Reader) error {
+// replace makes the frames of snapshot the whole file, if they are complete and prepare accepts their end.
+func (f *file) replace(snapshot io.Reader, prepare func(end protocol.ArchivePosition) error) error {
 	var scanned extent
 	err := durable.WriteStream(f.path, func(output io.Writer) (err error) {
 		writer := &reserveWriter{output: output, directory: filepath.Dir(f.path), reserve: f.reserve}
 		scanned, err = scanFrames(io.TeeReader(snapshot, writer))
 		if err == nil && scanned.end.IsZero() {
 			return errDamaged
+		} else if err == nil && prepare != nil {
+			return prepare(scanned.end)
 		}
 		return err
 	})

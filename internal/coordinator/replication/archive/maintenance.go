@@ -14,11 +14,11 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// compactionPauseTimeout limits the copying between two polls. The leader waits 3 s for the next one.
+// compactionPauseTimeout limits the copying between two polls.
 const compactionPauseTimeout = 2 * time.Second
 
 // maintenanceTask is a scrub or a compaction. It runs beside the polls, because it falls due on every node
-// at once, and the leader acknowledges commands without the archives that have stopped polling.
+// at once, and no command is acknowledged while most archives do not poll.
 type maintenanceTask struct {
 	cancel context.CancelFunc
 	// done is closed when the background step has ended with err.
@@ -116,8 +116,8 @@ func (a *Archive) startScrub(ctx context.Context) {
 
 // startCompaction builds a second file from a new snapshot, and replaces the first once that holds nothing more.
 func (a *Archive) startCompaction(ctx context.Context, leaderAddress string) {
-	next := &file{path: a.file.path + ".next", reserve: a.file.reserve}
-	startTime, end := time.Now(), a.file.end
+	next := &file{path: a.file.path + ".next", reserve: compactionReserve}
+	startTime := time.Now()
 	a.startTask(ctx, &maintenanceTask{
 		finish: func(ctx context.Context, leaderAddress string, err error) bool {
 			if previousEnd := next.end; err == nil {
@@ -128,9 +128,7 @@ func (a *Archive) startCompaction(ctx context.Context, leaderAddress string) {
 					return false
 				}
 			}
-			if errors.Is(err, rpc.ErrUnknownRoute) {
-				a.nextCompactionTime = time.Now().Add(maxSnapshotBackoff)
-			} else if err != nil && ctx.Err() == nil {
+			if err != nil && ctx.Err() == nil {
 				slog.Warn("the ledger archive cannot be compacted", "path", a.file.path, "error", err)
 				a.nextCompactionTime = getSnapshotRetryTime(startTime)
 			}
@@ -138,12 +136,8 @@ func (a *Archive) startCompaction(ctx context.Context, leaderAddress string) {
 		},
 		release: func() { _ = os.Remove(next.path) }, // The next load deletes a leftover.
 	}, func(ctx context.Context) error {
-		// A leader of release 0.5.0 sends a snapshot, but not the frames that follow it.
-		_, err := rpc.CallWithIdleTimeout(ctx, a.client, leaderAddress, protocol.GetArchiveFrame, end, idleTimeout)
-		if err != nil {
-			return err
-		}
-		if err := a.client.ReadStream(ctx, leaderAddress, protocol.ArchiveSnapshotRoute, next.replace); err != nil {
+		replace := func(snapshot io.Reader) error { return next.replace(snapshot, nil) }
+		if err := a.client.ReadStream(ctx, leaderAddress, protocol.ArchiveSnapshotRoute, replace); err != nil {
 			return err
 		}
 		for {
@@ -154,7 +148,7 @@ func (a *Archive) startCompaction(ctx context.Context, leaderAddress string) {
 	})
 }
 
-// copyFrame extends next. It must not poll, because a poll confirms that the log contains this node's archive.
+// copyFrame extends next. It must not poll, because a poll reports on the node's archive.
 func (a *Archive) copyFrame(ctx context.Context, address string, next *file) (protocol.ArchiveResponse, error) {
 	response, err := rpc.CallWithIdleTimeout(ctx, a.client, address, protocol.GetArchiveFrame, next.end, idleTimeout)
 	if err != nil {
@@ -170,7 +164,7 @@ func (a *Archive) finishCompaction(ctx context.Context, leaderAddress string, ne
 		if err != nil {
 			return err
 		}
-		isComplete = next.end.Epoch == a.file.end.Epoch && next.end.Index >= a.file.end.Index
+		isComplete = !next.end.IsBefore(a.file.end)
 		if !isComplete && len(response.Frame) == 0 {
 			return errors.New("the leader's log ends before the archive")
 		}

@@ -37,10 +37,8 @@ type agreement struct {
 
 // GetAppliedIndex returns the index of the last entry whose writes a view of a Store shows.
 func GetAppliedIndex(store kv.Reader) uint64 {
-	var stored metadata
-	if encoded := store.Get(metadataKey); encoded != nil {
-		assertNoError(metadataFormat.Unmarshal(encoded, &stored))
-	}
+	stored, err := readMetadata(store)
+	assertNoError(err)
 	return stored.Applied.Index
 }
 
@@ -88,6 +86,12 @@ func (n *Node) addStateReports(message *Message) *Message {
 		message.Applied = applied
 		message.Agreed = n.agreement.agreed
 	}
+	if n.leadership != nil {
+		message.Acknowledged = &Position{}
+		if n.acknowledged.Lineage == n.log.metadata.Lineage {
+			message.Acknowledged = &Position{Term: n.acknowledged.Term, Index: n.acknowledged.Index}
+		}
+	}
 	return message
 }
 
@@ -102,9 +106,6 @@ func (n *Node) reportState() {
 }
 
 func (n *Node) receiveStateReports(message *Message) {
-	if n.raft == nil {
-		return
-	}
 	a := &n.agreement
 	if isKnown, isEqual := a.compareReport(message.Applied); isKnown {
 		a.isDifferent[message.From.Name] = !isEqual

@@ -22,7 +22,7 @@ func (n *Node) prefetchEntries(entries []*raftpb.Entry) {
 }
 
 // applyEntries executes committed entries in one transaction. The log can repeat it after a crash,
-// so it needs no sync. A membership change is synced because it decides whom recovery polls.
+// so it needs no sync. A membership change is synced because it decides whom a restarted node asks.
 func (n *Node) applyEntries(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
@@ -53,8 +53,8 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 		stored.Applied = getPosition(entries[len(entries)-1])
 		stored.Commit = max(stored.Commit, stored.Applied.Index)
 	})
-	if n.config.NeedsSync != nil && slices.ContainsFunc(results, n.config.NeedsSync) {
-		n.log.update(true, func(Transaction) {})
+	if n.leadership != nil {
+		n.trackArchives(entries)
 	}
 	n.advanceAgreement()
 	if len(results) > 0 {

@@ -7,9 +7,10 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -26,38 +27,20 @@ type ArchiveChunk struct {
 
 // Errors of ReadArchiveEntries.
 var (
-	ErrNeedsSnapshot = errors.New("the log does not reach back to the end of the archive")
-	ErrArchiveAhead  = errors.New("the archive holds committed entries that the log lacks")
+	ErrNeedsSnapshot   = errors.New("the log does not reach back to the end of the archive")
+	ErrArchiveConflict = errors.New("the archive holds committed entries that the log lacks")
 )
-
-// originKey exists from ForceQuorum until FinishRollForward. Its value is the position, in the
-// lost epoch, of the state that the override started from.
-var originKey = []byte("o")
-
-func readOrigin(store kv.Reader) *protocol.ArchivePosition {
-	encoded := store.Get(originKey)
-	if encoded == nil {
-		return nil
-	}
-	origin := new(protocol.ArchivePosition)
-	assertNoError(codec.Unmarshal(encoded, origin))
-	return origin
-}
 
 // ReadAppliedPosition returns the position of the state in a view of a Store.
 func ReadAppliedPosition(store kv.Reader) protocol.ArchivePosition {
-	if origin := readOrigin(store); origin != nil {
-		return *origin
-	}
-	stored, _, err := readMetadata(store)
+	stored, err := readMetadata(store)
 	assertNoError(err)
-	return readPosition(store, stored.Epoch, stored.Applied)
+	return readPosition(store, stored.Lineage, stored.Applied)
 }
 
-func readPosition(store kv.Reader, epoch uint64, entry Position) protocol.ArchivePosition {
-	position := protocol.ArchivePosition{
-		Epoch: epoch, Term: entry.Term, Index: entry.Index, Checksum: readChecksum(store, entry.Index),
-	}
+func readPosition(store kv.Reader, lineage uint64, entry Position) protocol.ArchivePosition {
+	position := entry.withLineage(lineage)
+	position.Checksum = readChecksum(store, entry.Index)
 	for index := entry.Index; ; index-- {
 		encoded := store.Get(makeEntryKey(index))
 		if encoded == nil {
@@ -85,8 +68,7 @@ func ReadArchiveSnapshot(store kv.Reader, chunkSize int) iter.Seq[*ArchiveChunk]
 		for {
 			pairs, isLast := ReadPairs(NewStateReader(store), start, chunkSize)
 			if isLast {
-				_, membership, err := readMetadata(store)
-				assertNoError(err)
+				membership := readRecord[Membership](store, membershipKey)
 				yield(&ArchiveChunk{Pairs: pairs, Membership: &membership, End: ReadAppliedPosition(store)})
 				return
 			}
@@ -101,18 +83,15 @@ func ReadArchiveSnapshot(store kv.Reader, chunkSize int) iter.Seq[*ArchiveChunk]
 // ReadArchiveEntries returns about chunkSize bytes of the applied entries that follow end in a
 // view of a Store, or nil if there are none.
 func ReadArchiveEntries(store kv.Reader, end protocol.ArchivePosition, chunkSize int) (*ArchiveChunk, error) {
-	stored, _, err := readMetadata(store)
+	stored, err := readMetadata(store)
 	assertNoError(err)
 	switch {
-	case end.IsZero() || end.Epoch < stored.Epoch:
+	case end.IsZero():
 		return nil, ErrNeedsSnapshot
-	case end.Epoch > stored.Epoch || end.Index > stored.Applied.Index:
-		return nil, ErrArchiveAhead
+	case end.Lineage != stored.Lineage || end.Index > stored.Applied.Index || !HasCommittedEntry(store, end):
+		return nil, ErrArchiveConflict
 	case end.Index < stored.Compacted.Index:
 		return nil, ErrNeedsSnapshot
-	}
-	if end.ConflictsWith(func(index uint64) uint64 { return readChecksum(store, index) }) {
-		return nil, ErrArchiveAhead
 	}
 	chunk := new(ArchiveChunk)
 	for _, encoded := range store.Scan(makeEntryKey(end.Index+1), makeEntryKey(stored.Applied.Index+1)) {
@@ -126,46 +105,38 @@ func ReadArchiveEntries(store kv.Reader, end protocol.ArchivePosition, chunkSize
 		return nil, nil
 	}
 	last := decodeEntry(end.Index+uint64(len(chunk.Entries)), chunk.Entries[len(chunk.Entries)-1])
-	chunk.End = readPosition(store, stored.Epoch, getPosition(last))
+	chunk.End = readPosition(store, stored.Lineage, getPosition(last))
 	return chunk, nil
 }
 
-// stageArchive builds the state of an archive in the inactive generation, and returns its position
-// and its last membership.
-func (n *Node) stageArchive(
-	chunks iter.Seq2[*ArchiveChunk, error],
-) (end protocol.ArchivePosition, membership Membership, _ error) {
-	store := n.log.store
-	stagePairs(store, nil, true)
-	for chunk, err := range chunks {
-		if err != nil {
-			return end, membership, err
-		}
-		if chunk.Membership != nil {
-			membership = *chunk.Membership
-		}
-		stagePairs(store, chunk.Pairs, false)
-		store.Update(false, func(transaction Transaction) {
-			state := newStateWriter(transaction, 1-getGeneration(transaction))
-			for _, encoded := range chunk.Entries {
-				membership = n.replayEntry(state, encoded, membership)
-			}
-		})
-		end = chunk.End
-	}
-	if n.config.Machine.CheckFormat == nil {
-		return end, membership, nil
-	}
-	return end, membership, n.config.Machine.CheckFormat(newStagedStateReader(store))
+// HasCommittedEntry is Node.hasCommittedEntry for a view of a Store.
+func HasCommittedEntry(store kv.Reader, position protocol.ArchivePosition) bool {
+	stored, err := readMetadata(store)
+	assertNoError(err)
+	getMembership := func() Membership { return readRecord[Membership](store, membershipKey) }
+	return hasCommittedEntry(store, stored, getMembership, position)
 }
 
-func newStagedStateReader(store kv.Reader) kv.Reader {
-	return stateReader{store, statePrefix + 1 - getGeneration(store)}
+// AdmitPoll reports a poll to the leader's tracker. readError is the error of ReadArchiveEntries for the archive, and
+// hasAcknowledged the result of HasCommittedEntry for request.Acknowledged. After nil, the leader may extend the
+// archive, or replace it if readError is set.
+func AdmitPoll(
+	tracker *recovery.Tracker, term uint64, name string, request protocol.ArchiveRequest, readError error,
+	hasAcknowledged bool,
+) error {
+	if !tracker.CheckNode(name, request.Promise, request.Acknowledged, hasAcknowledged) {
+		return protocol.NewError(protocol.CodeUnavailable, "%s knows of a later log than this leader", name)
+	}
+	// Within an epoch, only a deposed leader lacks a committed entry. Epoch 0 gives no such guarantee.
+	if errors.Is(readError, ErrArchiveConflict) && recovery.GetEpoch(request.Archive.Term) >= recovery.GetEpoch(term) {
+		return protocol.NewError(protocol.CodeUnavailable, "%v, and is kept until the next epoch change", readError)
+	}
+	tracker.RecordPoll(name, request, readError == nil)
+	return nil
 }
 
 // replayEntry has the effect of applyEntries on state, and returns the membership after the entry.
-func (n *Node) replayEntry(state kv.ReadWriter, encoded []byte, previous Membership) Membership {
-	entry := decodeEntry(0, encoded)
+func (n *Node) replayEntry(state kv.ReadWriter, entry *raftpb.Entry, previous Membership) Membership {
 	if isMembershipEntry(entry) {
 		change, membership := decodeMembership(entry)
 		if !slices.Equal(membership.Members, previous.Members) {
@@ -177,71 +148,4 @@ func (n *Node) replayEntry(state kv.ReadWriter, encoded []byte, previous Members
 		n.config.Machine.Apply(state, entry.Data[sequenceSize:])
 	}
 	return previous
-}
-
-// RollForward replaces the state that ForceQuorum chose by that of the archive override.State, which
-// it lacks. It discards the commands that were committed since. ErrLaterEpoch abandons the restore;
-// after any other error, nothing has changed.
-func (n *Node) RollForward(override Override) error {
-	if n.origin == nil || n.isAbandoned {
-		return errors.New("the restore has ended, so its state can no longer be replaced")
-	}
-	end, membership, err := n.stageArchive(override.State)
-	if err != nil {
-		return err
-	}
-	if end.Epoch >= n.log.metadata.Epoch {
-		n.AbandonRestore(end.Epoch)
-		return ErrLaterEpoch
-	}
-	if !n.base.Lacks(end) {
-		return errors.New("the archive is not newer than the restored state")
-	}
-	previous := n.loadPreviousBase(newStagedStateReader(n.log.store))
-	base := &Base{End: end, IsArchive: true, Previous: previous, Superseded: n.base.Superseded}
-	if end.Epoch < n.base.End.Epoch {
-		base.Superseded = n.base
-	}
-	n.restartEpoch(override, base, membership.Removed)
-	return nil
-}
-
-// AmendRestore changes the restored state durably, unless that is final. For prepare, see Override.
-func (n *Node) AmendRestore(prepare func(kv.ReadWriter) []protocol.Node) {
-	if n.origin != nil && !n.isAbandoned {
-		// The new epoch discards the log, whose acknowledged entries may be unapplied after a crash.
-		n.Flush()
-		n.stopRaft()
-		n.log.metadata.Commit = n.log.metadata.Last.Index
-		n.applyCommittedEntries()
-		n.restartEpoch(Override{Prepare: prepare}, n.base, nil)
-	}
-}
-
-// restartEpoch is startEpoch on a running node.
-func (n *Node) restartEpoch(override Override, base *Base, removed []string) {
-	n.stopRaft()
-	n.startEpoch(override, base, removed)
-	n.config.OnSnapshot()
-	n.startPoll()
-}
-
-// FinishRollForward makes the restored state final, and lets the other members copy it.
-func (n *Node) FinishRollForward() {
-	if n.origin == nil || n.isAbandoned {
-		return
-	}
-	n.log.update(true, func(transaction Transaction) { transaction.Delete(originKey) })
-	n.origin = nil
-	n.isConfirmed = true
-}
-
-// WaiveArchives is FinishRollForward without some archives, which the ledger may then replace.
-func (n *Node) WaiveArchives() {
-	if n.isAbandoned {
-		return
-	}
-	n.log.update(true, func(transaction Transaction) { transaction.Delete(baseKey) })
-	n.base = nil
-	n.FinishRollForward()
 }

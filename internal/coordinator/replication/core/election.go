@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"slices"
 
-	"cirrus.example/cirrus/internal/protocol"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 // Timeouts, in units of TickInterval.
@@ -37,8 +38,10 @@ func (n *Node) tickRaft() {
 	if n.leadership != nil {
 		n.raft.Tick()
 		n.observeRole()
-		n.removeLostMember()
-		n.promoteLearner()
+		if n.isServing() {
+			n.tickArchives()
+			n.promoteLearner()
+		}
 		return
 	}
 	n.election.elapsedTicks++
@@ -151,7 +154,7 @@ func (n *Node) MakeKeepalives() map[protocol.Node]*Message {
 		if n.leadership != nil {
 			kind = raftpb.MsgHeartbeat
 		}
-		if id != n.id && n.origin == nil && (n.leadership != nil || id == n.election.leaderID) {
+		if id != n.id && (n.leadership != nil || id == n.election.leaderID) {
 			message := &raftpb.Message{Type: &kind, From: new(n.id), To: &id, Term: new(n.election.term)}
 			keepalives[member] = n.addSender(&Message{Raft: message})
 		}

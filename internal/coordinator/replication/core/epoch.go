@@ -1,129 +1,293 @@
 package core
 
 import (
-	"errors"
-	"iter"
+	"encoding/binary"
 	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// checkEpoch reports whether message belongs to this node's epoch. A blank node follows a later
-// epoch. Any other holds data that the later epoch may lack, so it stops and keeps its disk.
-func (n *Node) checkEpoch(message *Message) bool {
-	switch stored := &n.log.metadata; {
-	case message.Epoch == stored.Epoch:
-		return true
-	case message.Epoch < stored.Epoch:
-		n.sendMessage(message.From, &Message{})
-	case n.isRemoved(message.From.Name) || n.isLost(message.From.Name):
-		// The group went on without the sender, so the sender's restore is the stale one.
-	case stored.HasRecovered:
-		n.isSuperseded = true
-	default:
-		n.clearLog(metadata{Epoch: message.Epoch})
-		n.recordPeer(message.From)
-		n.startPoll()
+// This file connects a Node to package recovery.
+
+const (
+	// maxLeaderlessTicks is the time that a group gets to elect a leader before an epoch change replaces it.
+	maxLeaderlessTicks = 100
+	// maintenanceTicks is the interval of the work that no commit waits for.
+	maintenanceTicks = 5
+	// maxEpochEndCount bounds Membership.EpochEnds.
+	maxEpochEndCount = 100
+)
+
+// getPromise needs no record of its own, because a promise raises the term.
+func (n *Node) getPromise() uint64 { return recovery.GetEpoch(n.log.metadata.Term) }
+
+func (n *Node) getEnd() protocol.ArchivePosition {
+	return n.log.metadata.Last.withLineage(n.log.metadata.Lineage)
+}
+
+// AnswerPromise serves protocol.Promise.
+func (n *Node) AnswerPromise(request protocol.PromiseRequest) protocol.LogReport {
+	report := n.grantPromise(request)
+	if report.IsGranted && n.candidate != nil {
+		n.candidate.Yield()
 	}
-	return false
+	return report
 }
 
-// clearLog removes the entries and the membership, and replaces the metadata with blank.
-func (n *Node) clearLog(blank metadata) {
-	n.log.update(true, func(transaction Transaction) {
-		n.log.metadata = blank
-		n.log.resetTo(transaction, Position{})
-		n.log.setMembership(transaction, Membership{})
-	})
-	n.removed = nil
+func (n *Node) grantPromise(request protocol.PromiseRequest) protocol.LogReport {
+	isGranted := n.grant.Record(request, n.getPromise())
+	if isGranted && request.Epoch > n.getPromise() {
+		n.stopRaft()
+		n.log.update(true, func(Transaction) { n.adoptTerm(recovery.GetFirstTerm(request.Epoch)) })
+		n.leaveGroup()
+	}
+	return protocol.LogReport{
+		Node: n.config.Self, Role: protocol.RoleCoordinator, Incarnation: n.incarnation, Promise: n.getPromise(),
+		IsGranted: isGranted, End: n.getEnd(), Acknowledged: n.acknowledged,
+		IsRecovered: n.isRecovered, IsBlank: !n.log.metadata.HasRecovered, HasRunBefore: n.config.HasRunBefore,
+		HasLeader: n.raft != nil && n.leaderlessTicks < maxLeaderlessTicks || n.copier != nil && n.copier.isJoining(),
+	}
 }
 
-// IsSuperseded reports that a quorum was forced without this node. The driver must stop it.
-func (n *Node) IsSuperseded() bool { return n.isSuperseded }
-
-// ErrNoState is the error of ForceQuorum on an empty Store, without an Override.State.
-var ErrNoState = errors.New("this coordinator holds no ledger")
-
-// Override is an operator's decision to continue without a majority.
-type Override struct {
-	// MinEpoch must exceed every epoch that this Store has not seen.
-	MinEpoch uint64
-	// State yields the chunks of a backup or an archive. If it is nil, the node's own state and
-	// log are used.
-	State iter.Seq2[*ArchiveChunk, error]
-	// IsArchive tells ForceQuorum that State is no backup.
-	IsArchive bool
-	// Prepare updates the chosen state, and returns the members that it lists.
-	Prepare func(state kv.ReadWriter) []protocol.Node
+// ReceiveReport handles the answer to a request that Config.SendPromise has sent.
+func (n *Node) ReceiveReport(request protocol.PromiseRequest, report protocol.LogReport) {
+	if n.candidate != nil && report.Node.Name != n.config.Self.Name {
+		n.candidate.Receive(request, report)
+	}
 }
 
-// ForceQuorum makes a node that has not run yet the only voter of a new epoch, atomically. The
-// other members become learners, and are ignored until FinishRollForward. Entries that were
-// committed without this node are lost, unless RollForward replays them.
-func (n *Node) ForceQuorum(override Override) error {
-	stored := &n.log.metadata
+// tickCandidate runs an epoch change for as long as the node has a reason for one.
+func (n *Node) tickCandidate() {
+	n.leaderlessTicks++
+	if n.election.leaderID != 0 {
+		n.leaderlessTicks = 0
+	}
+	var motive recovery.Motive
 	switch {
-	case override.State != nil && stored.HasRecovered:
-		return errors.New("this coordinator holds a ledger, which may be newer than the backup; " +
-			"force a quorum with it, or move its data directory elsewhere")
-	case override.State != nil:
-		end, membership, err := n.stageArchive(override.State)
-		if err != nil {
-			return err
-		}
-		previous := n.loadPreviousBase(newStagedStateReader(n.log.store))
-		n.startEpoch(override, &Base{End: end, IsArchive: override.IsArchive, Previous: previous}, membership.Removed)
-	case stored.HasRecovered:
-		// The lost majority may have committed any entry of the log.
-		stored.Commit = stored.Last.Index
-		n.applyCommittedEntries()
-		n.startEpoch(override, n.describeOwnLog(), nil)
+	case n.raft == nil:
+		motive = recovery.MotiveOutside
+	case n.leaderlessTicks >= maxLeaderlessTicks:
+		motive = recovery.MotiveLeaderless
+	case n.isServing() && (n.leadership.isEpochEnding || n.leadership.archives.NeedsEpochChange()):
+		motive = recovery.MotiveForced
 	default:
-		return ErrNoState
+		n.candidate = nil
+		return
 	}
-	return nil
+	if n.candidate == nil {
+		n.candidate = recovery.NewCandidate(recovery.Host{
+			AnswerPromise: n.grantPromise, SendPromise: n.config.SendPromise, DescribeLog: n.describeLog,
+			HasEntry: n.hasCommittedEntry, CopyLog: n.copyNewerLog, BeginEpoch: n.beginEpoch,
+			SilentNodeTicks: int(n.silentNodeTimeout / TickInterval), Random: n.config.Random, Logger: n.config.Logger,
+		})
+	}
+	n.candidate.Tick(motive)
 }
 
-// startEpoch installs the staged state if override has one. The chosen state is that of base,
-// whose history removed the members named in removed.
-func (n *Node) startEpoch(override Override, base *Base, removed []string) {
-	origin := base.End
-	n.log.update(true, func(transaction Transaction) {
-		if override.State != nil {
-			activateStagedState(transaction)
-		}
-		state := newStateWriter(transaction, getGeneration(transaction))
-		if n.config.Machine.SaveBase != nil {
-			n.config.Machine.SaveBase(state, codec.Marshal(base.dropChecksums()))
-		}
-		membership := n.makeSoleVoterMembership(override.Prepare(state), removed)
-		n.config.Machine.SetMembers(state, slices.Clone(membership.Members), n.newAttribution(""))
-		n.log.setMembership(transaction, membership)
-		epoch := max(n.log.metadata.Epoch+1, origin.Epoch+1, readAbandonedEpoch(transaction)+1, override.MinEpoch)
-		n.log.metadata = metadata{Epoch: epoch, HasRecovered: true, Term: 1}
-		n.log.resetTo(transaction, Position{Term: 1, Index: 1})
-		transaction.Set(originKey, codec.Marshal(origin))
-		transaction.Set(baseKey, codec.Marshal(base))
-		transaction.Delete(abandonedKey)
-	})
-	n.origin, n.base, n.isAbandoned = &origin, base, false
-	n.removed = nil
-	n.recordMembers()
+// SetSilentNodeTimeout sets the silence after which an epoch change continues without a voter. Zero means never.
+func (n *Node) SetSilentNodeTimeout(timeout time.Duration) {
+	if timeout > 0 {
+		n.silentNodeTimeout = max(timeout, TickInterval)
+	}
 }
 
-func (n *Node) makeSoleVoterMembership(members []protocol.Node, removed []string) Membership {
-	self := n.config.Self
-	membership := Membership{Revision: 1, Members: []protocol.Node{self}}
-	for _, member := range members {
-		if member.Name != self.Name && member.Address != self.Address {
-			membership.Members = append(membership.Members, member)
-			membership.Learners = append(membership.Learners, member.Name)
+// EndEpoch makes a leader start an epoch change as soon as enough nodes answer.
+func (n *Node) EndEpoch() {
+	if n.leadership != nil {
+		n.leadership.isEpochEnding = true
+	}
+}
+
+// getLastMembership returns the membership at the end of the log, with the archives that epoch 0 implies.
+func (n *Node) getLastMembership() Membership {
+	membership := n.log.membership
+	for entry := range n.log.scanUnappliedEntries() {
+		if isMembershipEntry(entry) {
+			_, membership = decodeMembership(entry)
 		}
 	}
-	removed = slices.Concat(n.log.membership.Removed, removed)
-	slices.Sort(removed)
-	membership.Removed = slices.DeleteFunc(slices.Compact(removed), membership.hasMember)
+	if membership.Archives == nil && n.log.metadata.Applied.Index > 0 {
+		membership.Archives, _ = n.config.Machine.ListStorageNodes(NewStateReader(n.log.store))
+	}
 	return membership
+}
+
+func (n *Node) describeLog() recovery.Log {
+	last := n.getLastMembership()
+	log := recovery.Log{
+		Voters: recovery.Voters{
+			Coordinators: last.listVoters(), AppliedCoordinators: n.log.membership.listVoters(),
+			Archives: protocol.ListNames(last.Archives),
+		},
+		Nodes:    protocol.MergeNodes(slices.Concat(last.Members, last.Archives), n.log.membership.Members),
+		Removed:  n.log.membership.Removed,
+		IsUnused: n.log.metadata.Lineage == 0 && n.log.metadata.Last.Index == 1+uint64(len(last.EpochEnds)),
+	}
+	// The profile may know nodes that have replaced those of an old log.
+	for _, address := range slices.Concat(n.listCoordinatorAddresses(), n.config.SeedStorageAddresses) {
+		if !slices.ContainsFunc(log.Nodes, func(node protocol.Node) bool { return node.Address == address }) {
+			log.Nodes = append(log.Nodes, protocol.Node{Address: address})
+		}
+	}
+	log.Nodes = slices.DeleteFunc(log.Nodes, func(node protocol.Node) bool { return node.Name == n.config.Self.Name })
+	return log
+}
+
+func (n *Node) copyNewerLog(source protocol.LogReport) {
+	n.config.Logger.Info("copying a newer log", "source", source.Node.Name, "last_index", source.End.Index)
+	if source.Role == protocol.RoleCoordinator {
+		n.startCopy(source.Node, source.End, 0)
+	} else {
+		n.config.FetchArchive(source.Node, n.startInstall())
+	}
+}
+
+// beginEpoch appends the first entry of epoch, which this node has promised, and founds its Raft group. The group
+// has the voters of the log, and commits the entry like any other.
+func (n *Node) beginEpoch(epoch uint64, admitted []uint64) {
+	last, next := n.log.metadata.Last, n.getLastMembership()
+	next.Revision++
+	next.Admitted = admitted
+	next.EpochEnds = append(slices.Clone(next.EpochEnds[max(0, len(next.EpochEnds)+1-maxEpochEndCount):]), last)
+	entry := makeMembershipEntry(0, raftpb.ConfChangeUpdateNode, 0, membershipContext{Membership: next})
+	entry.Term, entry.Index = new(recovery.GetFirstTerm(epoch)), new(last.Index+1)
+	n.log.update(true, func(transaction Transaction) { n.log.appendEntries(transaction, []*raftpb.Entry{entry}) })
+	n.config.Logger.Info("began an epoch", "epoch", epoch, "index", entry.GetIndex())
+	n.startRaft(entry.GetTerm())
+	for _, member := range n.log.membership.Members {
+		if peer := n.recordPeer(member); slices.Contains(admitted, peer.pollingIncarnation) {
+			n.sendAdmission(member, peer.pollingIncarnation)
+		}
+	}
+}
+
+// DeclareLost serves protocol.DeclareLost. authorize receives the state after the last entry of the newest log.
+func (n *Node) DeclareLost(request protocol.Declaration, authorize func(kv.Reader) error) (protocol.Declaration, error) {
+	if n.candidate == nil || n.candidate.GetObstacle() == "" {
+		return protocol.Declaration{}, protocol.NewError(protocol.CodeUnavailable, "%s waits for no node", n.config.Self.Name)
+	}
+	// Without a leader, the node cannot tell which entries are committed, and an epoch change keeps them all.
+	state, membership := kv.NewOverlay(NewStateReader(n.log.store)), n.log.membership
+	for entry := range n.log.scanUnappliedEntries() {
+		membership = n.replayEntry(state, entry, membership)
+	}
+	if err := authorize(state); err != nil {
+		return protocol.Declaration{}, err
+	}
+	return n.candidate.DeclareLost(request)
+}
+
+// trackArchives follows the application of entries on a leader.
+func (n *Node) trackArchives(entries []*raftpb.Entry) {
+	leader := n.leadership
+	for _, entry := range entries {
+		isFirst := leader.archives == nil && entry.GetTerm() == leader.term
+		if isFirst {
+			first := getPosition(entry).withLineage(n.log.metadata.Lineage)
+			leader.archives = recovery.NewTracker(first, n.admitted, func(position protocol.ArchivePosition) {
+				n.config.OnAcknowledged(position.Index)
+			})
+		}
+		if leader.archives != nil && (isFirst || isMembershipEntry(entry)) {
+			leader.changeIndex = entry.GetIndex()
+			n.updateArchiveVoters()
+		}
+	}
+}
+
+func (n *Node) updateArchiveVoters() {
+	if voters := n.log.membership.Archives; voters != nil {
+		n.leadership.archives.SetVoters(protocol.ListNames(voters))
+		return
+	}
+	current, targets := n.config.Machine.ListStorageNodes(NewStateReader(n.log.store))
+	n.leadership.archives.SetVoters(protocol.ListNames(current), protocol.ListNames(targets))
+}
+
+// tickArchives proposes the barriers and the changes of voters that the storage nodes need.
+func (n *Node) tickArchives() {
+	leader := n.leadership
+	leader.archives.Tick()
+	n.recordAcknowledged(leader.archives.GetAcknowledged())
+	if finish := leader.archives.StartBarrier(); finish != nil {
+		n.Propose(Proposal{Finish: func(_ any, err error) {
+			if err != nil {
+				finish(0)
+			} else {
+				finish(n.log.metadata.Applied.Index)
+			}
+		}})
+	}
+	next := n.log.membership
+	switch {
+	case n.tickCount%maintenanceTicks != 0:
+	case recovery.IsExhausted(leader.term):
+		n.EndEpoch()
+	case next.Archives == nil:
+		n.updateArchiveVoters()
+	case n.canChangeMembership():
+		_, targets := n.config.Machine.ListStorageNodes(NewStateReader(n.log.store))
+		if next.Archives = leader.archives.FindNextVoters(next.Archives, targets); next.Archives != nil {
+			n.proposeMembership(raftpb.ConfChangeUpdateNode, 0, next, "", func(error) {})
+		}
+	}
+}
+
+// acknowledgedKey holds Node.acknowledged. It is evidence of a loss, and so needs no sync.
+var acknowledgedKey = []byte("k")
+
+func (n *Node) recordAcknowledged(position protocol.ArchivePosition) {
+	if n.acknowledged.IsBefore(position) {
+		n.acknowledged, n.isAcknowledgedStored = position, false
+	}
+}
+
+func (n *Node) storeAcknowledged() {
+	if !n.isAcknowledgedStored && n.tickCount%maintenanceTicks == 0 {
+		n.isAcknowledgedStored = true
+		n.log.store.Update(false, func(transaction Transaction) {
+			transaction.Set(acknowledgedKey, codec.Marshal(n.acknowledged))
+		})
+	}
+}
+
+func (n *Node) hasCommittedEntry(position protocol.ArchivePosition) bool {
+	return hasCommittedEntry(n.log.store, n.log.metadata, func() Membership { return n.log.membership }, position)
+}
+
+// hasCommittedEntry reports that a log contains an entry which was committed in some epoch. It is also true for an
+// abandoned lineage, and for an epoch that is too old to judge.
+func hasCommittedEntry(
+	store kv.Reader, stored metadata, getMembership func() Membership, position protocol.ArchivePosition,
+) bool {
+	epoch := recovery.GetEpoch(position.Term)
+	switch {
+	case position.IsZero() || position.Lineage != stored.Lineage:
+		return position.Lineage <= stored.Lineage
+	case position.Index > stored.Last.Index:
+		return false
+	case position.Index >= stored.Compacted.Index:
+		term := stored.Compacted.Term
+		if position.Index > stored.Compacted.Index {
+			term = binary.BigEndian.Uint64(store.Get(makeEntryKey(position.Index)))
+		}
+		// Only in epoch 0 can two logs have different entries of one term and index.
+		return term == position.Term &&
+			(epoch > 0 || !position.ConflictsWith(func(index uint64) uint64 { return readChecksum(store, index) }))
+	case epoch == recovery.GetEpoch(stored.Applied.Term):
+		return true
+	}
+	ends := getMembership().EpochEnds
+	for _, end := range ends {
+		if recovery.GetEpoch(end.Term) == epoch {
+			return position.Term <= end.Term && position.Index <= end.Index
+		}
+	}
+	return len(ends) == maxEpochEndCount && position.Term < ends[0].Term
 }

@@ -35,12 +35,22 @@ func (n *Node) answerCopyRequest(receiver protocol.Node, request *CopyRequest) {
 	n.sendMessage(receiver, &Message{CopyChunk: current.readChunk(request, n.config.ChunkSize)})
 }
 
+func (e *export) lacksEntry(position Position) bool {
+	getMembership := func() Membership { return e.membership }
+	return position.Index > 0 &&
+		!hasCommittedEntry(e.snapshot, e.metadata, getMembership, position.withLineage(e.metadata.Lineage))
+}
+
 func (e *export) readChunk(request *CopyRequest, chunkSize int) *CopyChunk {
+	if request.MaxSize > 0 {
+		chunkSize = min(chunkSize, request.MaxSize)
+	}
 	chunk := &CopyChunk{
 		CopyID: e.copyID, Sequence: request.Sequence, SnapshotID: e.snapshotID,
 		Term: e.metadata.Term, Commit: e.metadata.Commit, Last: e.metadata.Last,
+		LacksApplied: e.lacksEntry(request.Applied), LacksLast: e.lacksEntry(request.Last),
 	}
-	if request.NextIndex <= e.metadata.Compacted.Index {
+	if request.NextIndex <= e.metadata.Compacted.Index || chunk.LacksApplied {
 		chunk.State = &StateChunk{Applied: e.metadata.Applied, Membership: e.membership}
 		chunk.State.Pairs, chunk.State.IsLast = ReadPairs(NewStateReader(e.snapshot), request.NextKey, chunkSize)
 		return chunk

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -36,8 +37,13 @@ type leadership struct {
 	proposals    map[uint64]Proposal
 	pendingSize  int
 	// barriers holds the latest barrier of each recovering peer.
-	barriers          map[string]*barrier
+	barriers map[string]*barrier
+	// archives is set once the first entry of the term is applied.
+	archives *recovery.Tracker
+	// changeIndex is the index of that entry, or of the last change of the membership.
+	changeIndex       uint64
 	isChangingMembers bool
+	isEpochEnding     bool
 	queuedReads       []func(error)
 	readRounds        []readRound
 }
@@ -52,7 +58,6 @@ type readRound struct {
 
 func (n *Node) startLeadership() {
 	n.leadership = &leadership{term: n.election.term, proposals: map[uint64]Proposal{}, barriers: map[string]*barrier{}}
-	n.isConfirmed = n.hasConfirmedQuorum()
 	n.config.Logger.Info("replica became leader", "term", n.election.term)
 }
 
@@ -62,6 +67,9 @@ func (n *Node) endLeadership() {
 		return
 	}
 	n.leadership = nil
+	if ended.archives != nil {
+		ended.archives.Close()
+	}
 	n.config.Logger.Info("replica stopped leading", "term", ended.term)
 	unknown := protocol.NewError(
 		protocol.CodeOutcomeUnknown,
@@ -79,7 +87,7 @@ func (n *Node) endLeadership() {
 }
 
 func (n *Node) isServing() bool {
-	return n.leadership != nil && n.log.metadata.Applied.Term == n.leadership.term
+	return n.leadership != nil && n.leadership.archives != nil
 }
 
 // NewNotLeaderError returns the refusal of the replica self, with leader as a hint if that is

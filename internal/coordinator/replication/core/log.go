@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"iter"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 // Position identifies a log entry.
@@ -17,9 +19,8 @@ type Position struct {
 	Term, Index uint64
 }
 
-// isBefore is Raft's order of logs: a log that ends at p is less up to date than one that ends at other.
-func (p Position) isBefore(other Position) bool {
-	return p.Term < other.Term || (p.Term == other.Term && p.Index < other.Index)
+func (p Position) withLineage(lineage uint64) protocol.ArchivePosition {
+	return protocol.ArchivePosition{Lineage: lineage, Term: p.Term, Index: p.Index}
 }
 
 func getPosition(entry *raftpb.Entry) Position {
@@ -102,6 +103,16 @@ func (l *raftLog) hasEntry(position Position) bool {
 	return err == nil && term == position.Term
 }
 
+func (l *raftLog) scanUnappliedEntries() iter.Seq[*raftpb.Entry] {
+	return func(yield func(*raftpb.Entry) bool) {
+		for key, value := range l.store.Scan(makeEntryKey(l.metadata.Applied.Index+1), []byte{entryPrefix + 1}) {
+			if !yield(decodeEntry(binary.BigEndian.Uint64(key[1:]), value)) {
+				return
+			}
+		}
+	}
+}
+
 // InitialState implements raft.Storage.
 func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	stored := l.metadata
@@ -163,7 +174,7 @@ func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
 // DiscardAppliedEntries must follow writes through NewStateWriter. An empty replica then copies the
 // state, which the log no longer produces.
 func DiscardAppliedEntries(store Store) error {
-	stored, _, err := readMetadata(store)
+	stored, err := readMetadata(store)
 	if err == nil {
 		log := raftLog{store: store, metadata: stored}
 		log.update(true, func(transaction Transaction) { log.compactThrough(transaction, stored.Applied) })

@@ -25,9 +25,15 @@ type Membership struct {
 	Learners []string
 	// Removed names the former members. A name is never reused.
 	Removed []string
+	// Archives lists the storage nodes that vote. It is nil in epoch 0, in which the state machine's do.
+	Archives []protocol.Node `cbor:",omitempty"`
+	// Admitted lists the incarnations that took part in the change to this epoch.
+	Admitted []uint64 `cbor:",omitempty"`
+	// EpochEnds holds the last entry of each recent earlier epoch.
+	EpochEnds []Position `cbor:",omitempty"`
 }
 
-// membershipContext is the Context of a membership entry. Releases before 0.6.0 decode it as a Membership.
+// membershipContext is the Context of a membership entry.
 type membershipContext struct {
 	Membership
 	Attribution protocol.Attribution `cbor:",omitzero"`
@@ -105,7 +111,7 @@ func (n *Node) AddMember(member protocol.Node, operator string, finish func(erro
 	default:
 		next.Members = append(slices.Clone(next.Members), member)
 		next.Learners = append(slices.Clone(next.Learners), member.Name)
-		n.proposeMembership(raftpb.ConfChangeAddLearnerNode, member.Name, next, operator, finish)
+		n.proposeMembership(raftpb.ConfChangeAddLearnerNode, computeID(member.Name), next, operator, finish)
 	}
 }
 
@@ -113,14 +119,10 @@ func (n *Node) AddMember(member protocol.Node, operator string, finish func(erro
 // A leader that is asked to remove itself transfers its leadership and refuses.
 func (n *Node) RemoveMember(name, operator string, finish func(error)) {
 	current := n.log.membership
-	next := Membership{
-		Members: slices.DeleteFunc(
-			slices.Clone(current.Members),
-			func(member protocol.Node) bool { return member.Name == name },
-		),
-		Learners: excludeName(current.Learners, name),
-		Removed:  append(slices.Clone(current.Removed), name),
-	}
+	next := current
+	next.Members = slices.DeleteFunc(slices.Clone(current.Members), func(m protocol.Node) bool { return m.Name == name })
+	next.Learners = excludeName(current.Learners, name)
+	next.Removed = append(slices.Clone(current.Removed), name)
 	switch {
 	case !n.isServing() || slices.Contains(current.Removed, name):
 		n.RequestReadIndex(finish)
@@ -141,13 +143,13 @@ func (n *Node) RemoveMember(name, operator string, finish func(error)) {
 		n.TransferLeadership()
 		finish(n.newNotLeaderError())
 	default:
-		n.proposeMembership(raftpb.ConfChangeRemoveNode, name, next, operator, finish)
+		n.proposeMembership(raftpb.ConfChangeRemoveNode, computeID(name), next, operator, finish)
 	}
 }
 
 func (n *Node) promoteLearner() {
 	next := n.log.membership
-	if len(next.Learners) == 0 || !n.isServing() || n.leadership.isChangingMembers {
+	if len(next.Learners) == 0 || !n.canChangeMembership() {
 		return
 	}
 	var name string
@@ -160,18 +162,26 @@ func (n *Node) promoteLearner() {
 	})
 	if name != "" {
 		next.Learners = excludeName(next.Learners, name)
-		n.proposeMembership(raftpb.ConfChangeAddNode, name, next, "", func(error) {})
+		n.proposeMembership(raftpb.ConfChangeAddNode, computeID(name), next, "", func(error) {})
 	}
 }
 
+// canChangeMembership reports that the previous change, in either tier, and the first entry of the term are
+// acknowledged. The voters of any two logs that an epoch change may adopt then differ by one node at most.
+func (n *Node) canChangeMembership() bool {
+	leader := n.leadership
+	return !leader.isChangingMembers && leader.archives.GetAcknowledged().Index >= leader.changeIndex
+}
+
 // proposeMembership appends an entry that holds both the library's single change and the whole
-// resulting membership, so that recovery can read and apply it without Raft.
+// resulting membership, so that recovery can read and apply it without Raft. id is zero if no
+// coordinator changes.
 func (n *Node) proposeMembership(
-	kind raftpb.ConfChangeType, name string, next Membership, operator string, finish func(error),
+	kind raftpb.ConfChangeType, id uint64, next Membership, operator string, finish func(error),
 ) {
 	leader := n.leadership
-	if leader.isChangingMembers {
-		finish(protocol.NewError(protocol.CodeUnavailable, "another change of the coordinators is in progress"))
+	if !n.canChangeMembership() {
+		finish(protocol.NewError(protocol.CodeUnavailable, "another change of the voters is in progress"))
 		return
 	}
 	leader.isChangingMembers = true
@@ -180,12 +190,14 @@ func (n *Node) proposeMembership(
 		leader.isChangingMembers = false
 		finish(err)
 	}})
-	context := codec.Marshal(membershipContext{next, n.newAttribution(operator)})
-	data, err := proto.Marshal(
-		&raftpb.ConfChange{Id: &sequence, Type: &kind, NodeId: new(computeID(name)), Context: context},
-	)
+	context := membershipContext{next, n.newAttribution(operator)}
+	n.proposeEntries([]*raftpb.Entry{makeMembershipEntry(sequence, kind, id, context)})
+}
+
+func makeMembershipEntry(sequence uint64, kind raftpb.ConfChangeType, id uint64, context membershipContext) *raftpb.Entry {
+	data, err := proto.Marshal(&raftpb.ConfChange{Id: &sequence, Type: &kind, NodeId: &id, Context: codec.Marshal(context)})
 	assertNoError(err)
-	n.proposeEntries([]*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Data: data}})
+	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}
 }
 
 func (n *Node) newAttribution(operator string) protocol.Attribution {
@@ -223,42 +235,15 @@ func (n *Node) applyMembership(transaction Transaction, state kv.ReadWriter, ent
 	if n.leadership != nil {
 		n.leadership.requeueReads()
 	}
-	n.config.Logger.Info("coordinators changed", "voters", membership.listVoters(), "learners", membership.Learners)
+	n.config.Logger.Info("the membership changed", "voters", membership.listVoters(), "learners", membership.Learners,
+		"archives", protocol.ListNames(membership.Archives))
 	return change.GetId()
-}
-
-// listMemberships returns the applied membership, and then those of the unapplied entries.
-func (n *Node) listMemberships() []Membership {
-	stored := &n.log.metadata
-	memberships := []Membership{n.log.membership}
-	for index := stored.Applied.Index + 1; index <= stored.Last.Index; {
-		entries, err := n.log.Entries(index, stored.Last.Index+1, maxInflightSize)
-		assertNoError(err)
-		index += uint64(len(entries))
-		for _, entry := range entries {
-			if isMembershipEntry(entry) {
-				_, membership := decodeMembership(entry)
-				memberships = append(memberships, membership)
-			}
-		}
-	}
-	return memberships
 }
 
 func (n *Node) recordMembers() {
 	for _, member := range n.log.membership.Members {
 		n.recordPeer(member).Node = member
 	}
-	n.recordRemoved(n.log.membership.Removed)
 }
 
-// recordRemoved notes committed removals.
-func (n *Node) recordRemoved(names []string) {
-	for _, name := range names {
-		if !n.isRemoved(name) {
-			n.removed = append(n.removed, name)
-		}
-	}
-}
-
-func (n *Node) isRemoved(name string) bool { return slices.Contains(n.removed, name) }
+func (n *Node) isRemoved(name string) bool { return slices.Contains(n.log.membership.Removed, name) }

@@ -9,8 +9,10 @@ import (
 // Message passes between replicas, and may be lost, delayed or duplicated. At most one of its
 // pointer fields is set. It is immutable once sent.
 type Message struct {
-	From  protocol.Node `cbor:"1,keyasint"`
-	Epoch uint64        `cbor:"2,keyasint,omitempty"`
+	From    protocol.Node `cbor:"1,keyasint"`
+	Lineage uint64        `cbor:"2,keyasint,omitempty"`
+	// Epoch is the sender's promise, and so that of its Raft group if it has one.
+	Epoch uint64 `cbor:"10,keyasint,omitempty"`
 	// Incarnation is a nonce that the sender drew when it started.
 	Incarnation uint64 `cbor:"3,keyasint"`
 	// ReplyTo is the Incarnation that requested this vote or PollReply. Any other ignores it.
@@ -28,40 +30,24 @@ type Message struct {
 	// Applied is the sender's newest state, and Agreed its newest agreed one. See agreement.go.
 	Applied StateReport `cbor:"20,keyasint,omitzero"`
 	Agreed  StateReport `cbor:"21,keyasint,omitzero"`
-	// IsUnconfirmed negates the sender's Status.IsConfirmed, which releases before 0.6.0 assume.
-	IsUnconfirmed bool `cbor:"22,keyasint,omitempty"`
+	// Acknowledged is the leader's last acknowledged entry. A leader of cluster version 4 may send none.
+	Acknowledged *Position `cbor:"23,keyasint,omitempty"`
 }
 
-// Poll asks for a peer's log position and, if the peer leads, for a barrier.
+// Poll asks for admission to a Raft group. Its fields are those of the sender's protocol.LogReport.
 type Poll struct {
-	Round uint64
-	// Removed names the former members that the sender does not poll.
-	Removed []string
-	// Lost names the voters that an operator declared lost.
-	Lost []string `cbor:",omitempty"`
-	// LostBy names the operator who declared each element of Lost. Releases before 0.6.0 send none.
-	LostBy []string `cbor:",omitempty"`
-	// Revision is that of the sender's applied membership. Releases before 0.6.0 send none.
-	Revision uint64 `cbor:",omitempty"`
+	Promise      uint64
+	Acknowledged protocol.ArchivePosition
 }
 
-// PollReply describes the sender's disk.
+// PollReply describes the sender's log.
 type PollReply struct {
-	Round uint64
-	Term  uint64
-	Last  Position
-	// HasBarrier reports that the log holds a committed entry which was proposed after the
-	// polling incarnation started.
+	Term uint64
+	Last Position
+	// HasBarrier admits the receiver, once it has copied that log.
 	HasBarrier bool
-	// IsBlank reports that no recovery has finished on this disk, and HasRunBefore that one has
-	// finished on this node.
-	IsBlank, HasRunBefore bool
-	// Memberships holds the applied membership, and then those of the unapplied entries.
+	// Memberships holds the applied membership, which a replica of cluster version 4 requires.
 	Memberships []Membership
-	// Lost names the voters whose messages the sender ignores.
-	Lost []string `cbor:",omitempty"`
-	// LostBy names the operator who declared each element of Lost. Releases before 0.6.0 send none.
-	LostBy []string `cbor:",omitempty"`
 }
 
 // CopyRequest asks for the next chunk of a peer's log, or of its state if NextIndex is compacted.
@@ -69,6 +55,10 @@ type CopyRequest struct {
 	CopyID, Sequence uint64
 	NextIndex        uint64
 	NextKey          []byte
+	// Applied and Last describe the sender's log. If the peer lacks Applied, it sends its state.
+	Applied, Last Position
+	// MaxSize, if not zero, lowers the peer's limit on the chunk's size in bytes.
+	MaxSize int
 }
 
 // CopyChunk answers a CopyRequest. All chunks with one SnapshotID come from the same Snapshot.
@@ -76,6 +66,8 @@ type CopyChunk struct {
 	CopyID, Sequence, SnapshotID uint64
 	Term, Commit                 uint64
 	Last                         Position
+	// LacksApplied and LacksLast refer to the CopyRequest.
+	LacksApplied, LacksLast bool
 	// Entries are stored entries from NextIndex on, if State is nil.
 	Entries [][]byte
 	State   *StateChunk

@@ -6,14 +6,15 @@
 package core
 
 import (
+	"iter"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -36,11 +37,8 @@ type StateMachine struct {
 	// GetStateHash, if set, returns the hash that replicas compare. A state whose hash is zero is
 	// not compared.
 	GetStateHash func(state kv.Reader) uint64
-	// SaveBase, if set, stores the encoded Base of a restore in its state, before Override.Prepare.
-	SaveBase func(state kv.ReadWriter, encoded []byte)
-	// LoadBase, if set, returns what SaveBase stored, for as long as a longer history of that Base may
-	// replace the state, and nil afterwards.
-	LoadBase func(state kv.Reader) []byte
+	// ListStorageNodes returns the storage nodes, and those that remain after the migration in progress.
+	ListStorageNodes func(state kv.Reader) (current, targets []protocol.Node)
 }
 
 // Config holds the parameters and the environment of a Node. No callback may call the Node.
@@ -48,8 +46,8 @@ type Config struct {
 	Self protocol.Node
 	// Genesis is the founding membership, or nil on a member that was added later.
 	Genesis []protocol.Node
-	// SeedAddresses are polled during recovery, besides the members that Store lists.
-	SeedAddresses []string
+	// SeedAddresses and SeedStorageAddresses are asked during recovery, besides the nodes that Store lists.
+	SeedAddresses, SeedStorageAddresses []string
 	// HasRunBefore is evidence from outside Store that an empty Store is a loss, not a first start.
 	HasRunBefore bool
 	// RetainedEntryCount is the number of applied entries kept for followers that lag.
@@ -66,10 +64,14 @@ type Config struct {
 	Logger *slog.Logger
 	// Send delivers to any coordinator at the address if receiver has no name.
 	Send func(receiver protocol.Node, message *Message)
+	// SendPromise calls protocol.Promise, and passes the answer to ReceiveReport.
+	SendPromise func(receiver protocol.Node, request protocol.PromiseRequest)
+	// FetchArchive passes the archive of a storage node to StageChunk, and then calls FinishInstall.
+	FetchArchive func(source protocol.Node, installID uint64)
+	// SaveDiscardedLog durably saves the part of the log that ends at end which a newer log lacks.
+	SaveDiscardedLog func(end protocol.ArchivePosition, chunks iter.Seq[*ArchiveChunk]) error
 	// GetTimeMs, if set, returns the Unix time for a protocol.Attribution. No decision depends on it.
 	GetTimeMs func() int64
-	// NeedsSync, if set, reports whether the writes of the command with this result are synced when it is applied.
-	NeedsSync func(result any) bool
 	// OnApplied receives the results of commands, in log order, once Store shows their writes.
 	// The result of a membership change is nil.
 	OnApplied func(results []any)
@@ -77,6 +79,8 @@ type Config struct {
 	OnSnapshot func()
 	// OnAgreed, if set, receives the agreed index whenever it changes. It restarts at zero with Raft.
 	OnAgreed func(index uint64)
+	// OnAcknowledged receives an index that a majority of both tiers has synced. Any goroutine may call it.
+	OnAcknowledged func(index uint64)
 }
 
 // Status is a replica's view of the group.
@@ -91,17 +95,14 @@ type Status struct {
 	// Members includes the Learners, which do not vote until they have caught up.
 	Members  []protocol.Node
 	Learners []string
-	// MissingVoters names the voters whose silence has kept recovery from finishing.
-	MissingVoters []string
-	// IsMajorityLost reports that recovery cannot finish, because too many disks are empty.
-	IsMajorityLost bool
-	// Origin is set from ForceQuorum until FinishRollForward, to the position of the chosen state.
-	Origin *protocol.ArchivePosition
-	// Base is set from ForceQuorum on, unless the operator waived an archive.
-	Base  *Base
-	Epoch uint64
-	// IsConfirmed reports that the log is known to contain the archives; see restore.go.
-	IsConfirmed bool
+	// ArchiveVoters lists the storage nodes that vote. It is nil in epoch 0.
+	ArchiveVoters []protocol.Node
+	// Archives is set exactly if IsLeader.
+	Archives *recovery.Tracker
+	// Obstacle, if not empty, says why an epoch change waits, and what the operator can do.
+	Obstacle string
+	// Witness, if not empty, names a node that knows of an acknowledged entry which this leader lacks.
+	Witness string
 }
 
 // peer is what a Node remembers about another.
@@ -111,10 +112,11 @@ type peer struct {
 	nextProbeTick   uint64
 	// candidateIncarnation sent the peer's latest vote request.
 	candidateIncarnation uint64
-	isConfirmed          bool
+	// pollingIncarnation sent its latest Poll.
+	pollingIncarnation uint64
 }
 
-// Node is one replica. At any time exactly one of poll, copier and raft is set.
+// Node is one replica. At most one of copier, installer and raft is set. Without one, it polls for admission.
 type Node struct {
 	config      Config
 	id          uint64
@@ -122,28 +124,24 @@ type Node struct {
 	log         raftLog
 	tickCount   uint64
 	peers       map[uint64]*peer
-	// removed names the former members, which get no vote. It includes removals that only a peer
-	// has applied; until this node applies one, it may still need the former member's vote.
-	removed []string
-	// lost names the voters that an operator declared lost. All their messages are ignored.
-	lost []string
-	// lostBy names the operator who declared each element of lost.
-	lostBy []string
-	// missingVoters and isMajorityLost outlast the rounds of a poll, and end with it.
-	missingVoters  []string
-	isMajorityLost bool
-	origin         *protocol.ArchivePosition
-	base           *Base
-	exports        map[string]*export
-	isConfirmed    bool
-	isAbandoned    bool
-	isRecovered    bool
-	isSuperseded   bool
-	isOutdated     bool
+	exports     map[string]*export
+	isRecovered bool
+	// heardLineage is the highest lineage of any peer.
+	heardLineage uint64
 
-	poll   *poll
-	copier *copier
-	raft   *raft.RawNode
+	grant             recovery.Grant
+	candidate         *recovery.Candidate
+	leaderlessTicks   int
+	silentNodeTimeout time.Duration
+	// admitted is Membership.Admitted of the epoch in which Raft runs.
+	admitted []uint64
+	// acknowledged is the last entry that this node knows to be acknowledged.
+	acknowledged         protocol.ArchivePosition
+	isAcknowledgedStored bool
+
+	copier    *copier
+	installer *installer
+	raft      *raft.RawNode
 
 	election   election
 	leadership *leadership
@@ -151,30 +149,34 @@ type Node struct {
 	divergence error
 }
 
-// NewNode loads config.Store and starts recovery.
+// NewNode loads config.Store. The node starts its recovery with the first Tick.
 func NewNode(config Config) (*Node, error) {
-	stored, membership, err := readMetadata(config.Store)
+	stored, err := readMetadata(config.Store)
 	if err != nil {
 		return nil, err
 	}
 	node := &Node{
-		config:      config,
-		id:          computeID(config.Self.Name),
-		incarnation: config.Random.Uint64() | 1,
-		log:         raftLog{store: config.Store, metadata: stored, membership: membership},
-		peers:       map[uint64]*peer{},
-		exports:     map[string]*export{},
-		origin:      readOrigin(config.Store),
-		base:        readBase(config.Store),
-		isAbandoned: config.Store.Get(abandonedKey) != nil,
+		config:               config,
+		id:                   computeID(config.Self.Name),
+		incarnation:          config.Random.Uint64() | 1,
+		log:                  raftLog{store: config.Store, metadata: stored, membership: readRecord[Membership](config.Store, membershipKey)},
+		peers:                map[uint64]*peer{},
+		exports:              map[string]*export{},
+		acknowledged:         readRecord[protocol.ArchivePosition](config.Store, acknowledgedKey),
+		isAcknowledgedStored: true,
 	}
 	if stored == (metadata{}) && config.Genesis != nil {
 		node.writeGenesis()
 	}
 	node.recordMembers()
-	node.startPoll()
 	return node, nil
 }
+
+// originKey marks the log of a restore that a release before 0.7.0 has not finished.
+var originKey = []byte("o")
+
+// HasUnfinishedRestore reports that the node must not run until a restore has finished.
+func (n *Node) HasUnfinishedRestore() bool { return n.log.store.Get(originKey) != nil }
 
 func (n *Node) writeGenesis() {
 	n.log.update(true, func(transaction Transaction) {
@@ -189,54 +191,60 @@ func (n *Node) writeGenesis() {
 func (n *Node) Tick() {
 	n.tickCount++
 	n.expireExports()
+	n.storeAcknowledged()
 	switch {
-	case n.poll != nil:
-		n.tickPoll()
 	case n.copier != nil:
 		n.tickCopy()
-	default:
+		return
+	case n.raft != nil:
 		n.tickRaft()
 		n.compactLog()
+	case n.tickCount%pollRetryTicks == 1:
+		n.sendPolls()
+	}
+	if n.installer == nil {
+		n.tickCandidate()
 	}
 }
 
 // Receive handles a message from a peer.
 func (n *Node) Receive(message *Message) {
-	if !n.admitMessage(message) {
+	if message.From.Name == n.config.Self.Name || n.isRemoved(message.From.Name) ||
+		(message.ReplyTo != 0 && message.ReplyTo != n.incarnation) {
 		return
 	}
 	sender := n.recordPeer(message.From)
-	if n.provesGrowth(message) {
-		n.discardOutdatedLog()
-		return
-	}
-	sender.isConfirmed = !message.IsUnconfirmed
-	n.receiveStateReports(message)
+	n.heardLineage = max(n.heardLineage, message.Lineage)
 	switch {
-	case message.Raft != nil && n.raft != nil:
-		n.receiveRaft(sender, message)
-	case message.Committed != nil && n.raft != nil:
-		n.commitThrough(*message.Committed)
 	case message.Poll != nil:
+		sender.pollingIncarnation = message.Incarnation
 		n.answerPoll(message)
-	case message.PollReply != nil && n.poll != nil:
-		n.receivePollReply(message)
+	case message.PollReply != nil:
+		if n.raft == nil && (n.copier == nil || !n.copier.isJoining()) {
+			n.receivePollReply(message)
+		}
 	case message.CopyRequest != nil:
 		n.answerCopyRequest(message.From, message.CopyRequest)
-	case message.CopyChunk != nil && n.copier != nil:
-		n.receiveChunk(message.CopyChunk)
+	case message.CopyChunk != nil:
+		if n.copier != nil {
+			n.receiveChunk(message)
+		}
+	case n.raft != nil && n.checkEpoch(message):
+		n.receiveStateReports(message)
+		if message.Raft != nil {
+			n.receiveRaft(sender, message)
+		} else if message.Committed != nil {
+			n.commitThrough(*message.Committed)
+		}
 	}
 }
 
-func (n *Node) admitMessage(message *Message) bool {
-	if message.From.Name == n.config.Self.Name || (message.ReplyTo != 0 && message.ReplyTo != n.incarnation) {
-		return false
+// checkEpoch reports whether message comes from this node's Raft group. The node leaves that for a later one.
+func (n *Node) checkEpoch(message *Message) bool {
+	if message.Epoch > n.getPromise() {
+		n.leaveGroup()
 	}
-	// A copy of a state that RollForward may replace would stop its holder as superseded.
-	if !n.checkEpoch(message) || n.origin != nil {
-		return false
-	}
-	return !slices.Contains(n.log.membership.Removed, message.From.Name) && !n.isLost(message.From.Name)
+	return message.Epoch == n.getPromise() && message.Lineage == n.log.metadata.Lineage
 }
 
 func (n *Node) recordPeer(node protocol.Node) *peer {
@@ -249,36 +257,36 @@ func (n *Node) recordPeer(node protocol.Node) *peer {
 
 func (n *Node) addSender(message *Message) *Message {
 	message.From = n.config.Self
-	message.Epoch = n.log.metadata.Epoch
+	message.Lineage = n.log.metadata.Lineage
+	if message.Poll != nil || message.CopyRequest != nil {
+		message.Lineage = max(message.Lineage, n.heardLineage) // A leader of cluster version 4 answers no other.
+	}
+	message.Epoch = n.getPromise()
 	message.Incarnation = n.incarnation
-	message.IsUnconfirmed = !n.isConfirmed
 	return message
 }
 
 func (n *Node) sendMessage(receiver protocol.Node, message *Message) {
-	// The epoch of a restore that may yet be abandoned would stop the receiver.
-	if n.origin == nil {
-		n.config.Send(receiver, n.addSender(message))
-	}
+	n.config.Send(receiver, n.addSender(message))
 }
 
 // GetStatus returns the status as of the last Flush. The caller must not modify its slices.
 func (n *Node) GetStatus() Status {
 	status := Status{
-		IsRecovered: n.isRecovered,
-		IsLeader:    n.isServing(),
-		Term:        n.log.metadata.Term,
-		Leader:      n.getLeader(),
-		Members:     n.log.membership.Members,
-		Learners:    n.log.membership.Learners,
-		Origin:      n.origin,
-		Base:        n.base,
-		Epoch:       n.log.metadata.Epoch,
-		IsConfirmed: n.isConfirmed,
+		IsRecovered:   n.isRecovered,
+		IsLeader:      n.isServing(),
+		Term:          n.log.metadata.Term,
+		Leader:        n.getLeader(),
+		Members:       n.log.membership.Members,
+		Learners:      n.log.membership.Learners,
+		ArchiveVoters: n.log.membership.Archives,
 	}
-	if n.poll != nil {
-		status.MissingVoters = n.missingVoters
-		status.IsMajorityLost = n.isMajorityLost
+	if n.isServing() {
+		status.Archives = n.leadership.archives
+		status.Witness = status.Archives.GetWitness()
+	}
+	if n.candidate != nil {
+		status.Obstacle = n.candidate.GetObstacle()
 	}
 	return status
 }

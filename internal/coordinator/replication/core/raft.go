@@ -44,11 +44,11 @@ func (n *Node) startRaft(term uint64) {
 		Logger:                    raftLogger,
 	})
 	assertNoError(err)
-	n.poll = nil
-	n.copier = nil
+	n.copier, n.installer, n.candidate = nil, nil, nil
 	n.raft = rawNode
 	n.isRecovered = true
-	n.missingVoters = nil
+	n.leaderlessTicks = 0
+	n.admitted = n.getLastMembership().Admitted
 	n.election = election{term: n.log.metadata.Term, timeoutTicks: n.computeStaggerTicks()}
 	n.resetAgreement()
 	n.config.Logger.Info(
@@ -79,9 +79,6 @@ func (n *Node) receiveRaft(sender *peer, envelope *Message) {
 	sender.lastMessageTick = n.tickCount
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if n.isRemoved(sender.Name) {
-			return
-		}
 		sender.candidateIncarnation = envelope.Incarnation
 		if n.isRemoved(n.config.Self.Name) {
 			n.sendMessage(sender.Node, &Message{Committed: new(n.log.metadata.Applied)})
@@ -94,7 +91,8 @@ func (n *Node) receiveRaft(sender *peer, envelope *Message) {
 		n.Flush()
 		if start := message.GetSnapshot().GetMetadata(); start.GetIndex() > n.log.metadata.Commit {
 			if message.GetTerm() >= n.log.metadata.Term {
-				n.startCopy(sender.Node, Position{Term: start.GetTerm(), Index: start.GetIndex()}, message.GetTerm())
+				first := Position{Term: start.GetTerm(), Index: start.GetIndex()}
+				n.startCopy(sender.Node, first.withLineage(envelope.Lineage), message.GetTerm())
 			}
 			return
 		}
@@ -104,7 +102,12 @@ func (n *Node) receiveRaft(sender *peer, envelope *Message) {
 	n.observeRole()
 	if message.GetFrom() == n.election.leaderID && message.GetTerm() == n.election.term && isLeaderMessage(message) {
 		n.election.elapsedTicks = 0
-		n.isConfirmed = n.isConfirmed || sender.isConfirmed
+		if envelope.Acknowledged == nil {
+			n.config.OnAcknowledged(envelope.Agreed.Index) // That leader may acknowledge without the archives.
+		} else if envelope.Acknowledged.Index > 0 {
+			n.recordAcknowledged(envelope.Acknowledged.withLineage(envelope.Lineage))
+			n.config.OnAcknowledged(envelope.Acknowledged.Index)
+		}
 	}
 }
 

@@ -52,8 +52,8 @@ var metadataFormat = codec.Format{Name: "replica", Version: 1}
 // metadata describes the log and the state of a Store.
 type metadata struct {
 	_ struct{} `cbor:",toarray"`
-	// Epoch increases when an operator forces a quorum. Logs of different epochs are unrelated.
-	Epoch uint64
+	// Lineage is that of protocol.ArchivePosition.
+	Lineage uint64
 	// HasRecovered is false until the first recovery on this Store has finished.
 	HasRecovered       bool
 	Term, Vote, Commit uint64
@@ -61,19 +61,19 @@ type metadata struct {
 	Compacted, Applied, Last Position
 }
 
-func readMetadata(store kv.Reader) (stored metadata, membership Membership, err error) {
-	encoded := store.Get(metadataKey)
-	if encoded == nil {
-		return stored, membership, nil
+func readMetadata(store kv.Reader) (stored metadata, err error) {
+	if encoded := store.Get(metadataKey); encoded != nil {
+		err = metadataFormat.Unmarshal(encoded, &stored)
 	}
-	if err := metadataFormat.Unmarshal(encoded, &stored); err != nil {
-		return stored, membership, err
+	return stored, err
+}
+
+// readRecord returns the zero value if key is absent.
+func readRecord[Record any](store kv.Reader, key []byte) (record Record) {
+	if encoded := store.Get(key); encoded != nil {
+		assertNoError(codec.Unmarshal(encoded, &record))
 	}
-	encoded = store.Get(membershipKey)
-	if encoded != nil {
-		err = codec.Unmarshal(encoded, &membership)
-	}
-	return stored, membership, err
+	return record
 }
 
 func makeEntryKey(index uint64) []byte {

@@ -1,0 +1,110 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/coordinator/recovery"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+// Each of these files holds one frame, for its checksum.
+const (
+	stateName        = "promise"
+	acknowledgedName = "acknowledged"
+)
+
+// GetDiscardedPath returns the file for the part of a log that ends at end which a newer log lacks.
+func GetDiscardedPath(dataDirectory string, end protocol.ArchivePosition) string {
+	return filepath.Join(dataDirectory, "discarded", fmt.Sprintf("ledger-%d-%d-%d", end.Lineage, end.Term, end.Index))
+}
+
+func (a *Archive) getPath(name string) string { return filepath.Join(filepath.Dir(a.file.path), name) }
+
+// readSmallFile returns an empty frame for a missing or damaged file, which is then like an empty disk.
+func (a *Archive) readSmallFile(name string) (*Frame, error) {
+	encoded, err := os.ReadFile(a.getPath(name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if frame, err := readFrame(bytes.NewReader(encoded)); err == nil {
+		return frame, nil
+	}
+	return new(Frame), nil
+}
+
+// restartAcceptor begins an incarnation with what the disk holds.
+func (a *Archive) restartAcceptor() error {
+	state, stateError := a.readSmallFile(stateName)
+	acknowledged, err := a.readSmallFile(acknowledgedName)
+	if err = errors.Join(stateError, err); err != nil {
+		return err
+	}
+	var stored recovery.AcceptorState
+	if len(state.Payload) > 0 {
+		if err := codec.Unmarshal(state.Payload, &stored); err != nil {
+			return err
+		}
+	}
+	return a.acceptor.Restart(stored, a.file.end, acknowledged.End)
+}
+
+func (a *Archive) saveState(state recovery.AcceptorState) error {
+	frame := Frame{Payload: codec.Marshal(state)}
+	return durable.WriteFile(a.getPath(stateName), frame.Encode())
+}
+
+// saveAcknowledged overwrites the file in place, and without a sync. It is only evidence of a loss.
+func (a *Archive) saveAcknowledged(response protocol.ArchiveResponse) {
+	isDue := len(response.Frame) == 0 || time.Since(a.acknowledgedTime) > syncInterval
+	if !isDue || !a.acknowledged.IsBefore(response.Acknowledged) {
+		return
+	}
+	a.acknowledged, a.acknowledgedTime = response.Acknowledged, time.Now()
+	output, err := os.OpenFile(a.getPath(acknowledgedName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		_, err = output.Write((&Frame{End: response.Acknowledged}).Encode())
+		err = errors.Join(err, output.Close())
+	}
+	if err != nil {
+		slog.Debug("the acknowledged position was not saved", "error", err)
+	}
+}
+
+func (a *Archive) answerPromise(
+	ctx context.Context, _ protocol.Peer, request protocol.PromiseRequest,
+) (protocol.LogReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	return rpc.RetryTransient(ctx, func(context.Context) (protocol.LogReport, error) {
+		return a.acceptor.AnswerPromise(request, func() (protocol.ArchivePosition, error) {
+			current, err := a.getExtent()
+			return current.end, err
+		})
+	})
+}
+
+// moveAside keeps the file under another name, before a snapshot replaces it.
+func (a *Archive) moveAside() error {
+	path := GetDiscardedPath(filepath.Dir(filepath.Dir(a.file.path)), a.file.end)
+	if err := durable.MakeDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Link(a.file.path, path); errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	slog.Warn("moving the ledger archive aside, because the leader's log lacks its end", "path", path)
+	return durable.SyncDirectory(filepath.Dir(path))
+}

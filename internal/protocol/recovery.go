@@ -1,0 +1,50 @@
+package protocol
+
+// The calls of an epoch change.
+var (
+	// Promise is served by every coordinator and storage node, from its own state. It checks only the caller's
+	// certificate, because no directory may be available.
+	Promise = newEndpoint[PromiseRequest, LogReport]("promise", RoleCoordinator)
+	// DeclareLost lets a waiting epoch change continue without the named voters. It removes no node.
+	DeclareLost = newEndpoint[Declaration, Declaration]("continue-without", RoleOperator)
+)
+
+// PromiseRequest asks a node to refuse the leaders of all epochs below Epoch.
+type PromiseRequest struct {
+	// Epoch is zero in a probe, which changes nothing.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// Candidate is a nonce. A node grants an epoch to one Candidate only.
+	Candidate uint64 `json:"candidate,omitempty"`
+	// Round lets the candidate match an answer to its request.
+	Round int `json:"round,omitempty"`
+}
+
+// LogReport describes a node's copy of the ledger's log.
+type LogReport struct {
+	Node Node `json:"node"`
+	Role Role `json:"role"`
+	// Incarnation is a nonce that the node drew at its start, or when it found its copy damaged.
+	Incarnation uint64 `json:"incarnation"`
+	// Promise is the highest epoch that the node has promised or followed.
+	Promise   uint64          `json:"promise"`
+	IsGranted bool            `json:"is_granted,omitempty"`
+	End       ArchivePosition `json:"end"`
+	// Acknowledged is the last entry that the node knows to be acknowledged.
+	Acknowledged ArchivePosition `json:"acknowledged,omitzero"`
+	// IsRecovered reports that this incarnation has caught up, so that its disk has lost nothing.
+	IsRecovered bool `json:"is_recovered,omitempty"`
+	// IsBlank reports that no incarnation has recovered on this disk.
+	IsBlank bool `json:"is_blank,omitempty"`
+	// HasRunBefore reports that a coordinator has recovered on some disk.
+	HasRunBefore bool `json:"has_run_before,omitempty"`
+	// HasLeader reports that a coordinator has recently had a leader, or is joining a Raft group.
+	HasLeader bool `json:"has_leader,omitempty"`
+}
+
+// Declaration names the voters whose disks count as failed in one epoch change.
+type Declaration struct {
+	Names []string `json:"names"`
+	// WaitID identifies the coordinator's wait, so that a delayed request cannot affect a later one. A request with
+	// another WaitID changes nothing, and its answer has the current one.
+	WaitID uint64 `json:"wait_id,omitempty"`
+}
