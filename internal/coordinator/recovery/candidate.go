@@ -168,6 +168,7 @@ func (c *Candidate) evaluateProbes(own protocol.LogReport, motive Motive) {
 	case mayCopy && own.End.IsBefore(newest.End):
 		if isDue {
 			c.readyTicks = 0
+			delete(c.probes, newest.Node.Name) // The copy may fail, or show that the source was removed.
 			c.host.CopyLog(newest)
 		}
 		return

@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -14,15 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
-	"cirrus.example/cirrus/internal/protocol"
 )
 
 var stateMiB = flag.Int("state-mib", 4096, "the size of the state in BenchmarkLargeState")
 
 // generateState yields incompressible pairs of 256 bytes.
-func generateState(yield func(*core.ArchiveChunk, error) bool) {
+func generateState(yield func(*core.ArchiveChunk) bool) {
 	const keySize, valueSize, pairsPerMiB = 16, 240, 4096
 	random := rand.NewChaCha8([32]byte{})
 	for chunkIndex := range *stateMiB {
@@ -34,7 +31,7 @@ func generateState(yield func(*core.ArchiveChunk, error) bool) {
 			}
 			_, _ = random.Read(pairs[index].Value)
 		}
-		if !yield(&core.ArchiveChunk{Pairs: pairs}, nil) {
+		if !yield(&core.ArchiveChunk{Pairs: pairs}) {
 			return
 		}
 	}
@@ -44,20 +41,22 @@ func generateState(yield func(*core.ArchiveChunk, error) bool) {
 func BenchmarkLargeState(b *testing.B) {
 	group := newTestGroup(b, 1, 0)
 	founder := group.members[0]
+	group.commitCommands(0, 1)
 	founder.stop()
-	require.NoError(b, os.RemoveAll(founder.getDataDirectory()))
 	replica, err := Open(group.makeConfig(founder))
 	require.NoError(b, err)
-	require.NoError(
-		b,
-		replica.node.ForceQuorum(
-			core.Override{State: generateState, Prepare: func(kv.ReadWriter) []protocol.Node { return nil }},
-		),
-	)
-	replica.node.FinishRollForward()
+	for chunk := range generateState {
+		replica.store.Update(false, func(transaction core.Transaction) {
+			state := core.NewStateWriter(transaction)
+			for _, pair := range chunk.Pairs {
+				state.Set(pair.Key, pair.Value)
+			}
+		})
+	}
+	require.NoError(b, core.DiscardAppliedEntries(replica.store))
 	require.NoError(b, replica.Close())
 	group.startMember(founder)
-	group.commitCommands(0, 1)
+	group.waitForLeader()
 
 	start := time.Now()
 	added := group.startNewMember()

@@ -3,11 +3,14 @@ package replication
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 func FuzzReadFrame(f *testing.F) {
@@ -32,5 +35,21 @@ func FuzzReadFrame(f *testing.F) {
 		actual, err := appendFrame(nil, message)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
+	})
+}
+
+func TestFrameIsSharedOnlyAtItsPositionAndUntilItExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cache frameCache
+		start := frameKey{1, protocol.ArchivePosition{Term: 1, Index: 7, Checksum: 1}}
+		forkedStart := frameKey{1, protocol.ArchivePosition{Term: 1, Index: 7, Checksum: 2}}
+		cache.addFrame(start, []byte("frame"))
+		require.Equal(t, []byte("frame"), cache.findFrame(start))
+		require.Nil(t, cache.findFrame(forkedStart))
+
+		time.Sleep(2 * frameLifetime)
+		require.Nil(t, cache.findFrame(start))
+		cache.addFrame(forkedStart, []byte("other frame"))
+		require.Len(t, cache.frames, 1)
 	})
 }

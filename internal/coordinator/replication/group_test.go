@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/replication/archive"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -59,6 +60,8 @@ type testGroup struct {
 	directory          string
 	members            []*testMember
 	retainedEntryCount uint64
+	storageNode        protocol.Node
+	archiveClient      *rpc.Client
 }
 
 func newTestGroup(t testing.TB, size int, retainedEntryCount uint64) *testGroup {
@@ -67,12 +70,36 @@ func newTestGroup(t testing.TB, size int, retainedEntryCount uint64) *testGroup 
 	for range size {
 		addresses = append(addresses, group.createMember().socket.Addr().String())
 	}
-	_, err := pki.CreateAlliance(group.directory, addresses, []string{"storage.invalid:1"})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	genesis, err := pki.CreateAlliance(group.directory, addresses, []string{listener.Addr().String()})
+	require.NoError(t, err)
+	group.storageNode = genesis.StorageNodes[0]
+	group.startArchive(listener)
 	for _, member := range group.members {
 		group.startMember(member)
 	}
 	return group
+}
+
+func (g *testGroup) startArchive(listener net.Listener) {
+	directory := filepath.Join(g.directory, g.storageNode.Name)
+	client, err := rpc.OpenClient(directory)
+	require.NoError(g.t, err)
+	g.archiveClient = client
+	getCatalogPosition := func() (position protocol.CatalogPosition, _ error) { return position, nil }
+	follower := archive.New(filepath.Join(directory, "archive"), client, getCatalogPosition)
+	router := rpc.NewRouter(nil)
+	follower.RegisterRoutes(router)
+	ctx, cancel := context.WithCancel(context.Background())
+	var goroutines sync.WaitGroup
+	goroutines.Go(func() { follower.Run(ctx) })
+	goroutines.Go(func() { assert.NoError(g.t, rpc.Serve(ctx, listener, client.Identity.NewServerTLSConfig(), router)) })
+	g.t.Cleanup(func() {
+		cancel()
+		goroutines.Wait()
+		client.Close()
+	})
 }
 
 func (g *testGroup) createMember() *testMember {
@@ -98,6 +125,7 @@ func (g *testGroup) startNewMember() *testMember {
 	profile.Name, profile.Address, profile.Genesis = filepath.Base(member.directory), member.socket.Addr().String(), nil
 	require.NoError(g.t, issuer.CreateProfile(member.directory, profile))
 	g.startMember(member)
+	g.archiveClient.SetCoordinators(append(g.archiveClient.GetCoordinators(), profile.Address))
 	return member
 }
 
@@ -112,6 +140,9 @@ func (g *testGroup) makeConfig(member *testMember) Config {
 		Machine: StateMachine{
 			Initialize: func(kv.ReadWriter) {},
 			SetMembers: func(kv.ReadWriter, []protocol.Node, protocol.Attribution) {},
+			ListStorageNodes: func(kv.Reader) (current, targets []protocol.Node) {
+				return []protocol.Node{g.storageNode}, []protocol.Node{g.storageNode}
+			},
 			Apply: func(state kv.ReadWriter, command []byte) any {
 				member.applyGate.RLock()
 				defer member.applyGate.RUnlock()
@@ -127,6 +158,10 @@ func (g *testGroup) startMember(member *testMember) {
 	require.NoError(g.t, err)
 	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
 	replica.RegisterRoutes(router)
+	rpc.Handle(router, protocol.PollArchive,
+		func(ctx context.Context, peer protocol.Peer, request protocol.ArchiveRequest) (protocol.ArchiveResponse, error) {
+			return replica.PollArchive(ctx, peer.Name, request, false)
+		})
 	file, err := member.socket.File()
 	require.NoError(g.t, err)
 	listener, err := net.FileListener(file)

@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,7 +22,7 @@ func encodeFrame(index uint64) []byte {
 
 func writeArchive(t *testing.T) *file {
 	f := &file{path: filepath.Join(t.TempDir(), "ledger")}
-	require.NoError(t, f.replace(bytes.NewReader(slices.Concat(encodeFrame(0), encodeFrame(1)))))
+	require.NoError(t, f.replace(bytes.NewReader(slices.Concat(encodeFrame(0), encodeFrame(1))), nil))
 	require.NoError(t, f.appendFrame(encodeFrame(2)))
 	require.NoError(t, f.appendFrame(encodeFrame(3)))
 	return f
@@ -47,7 +49,7 @@ func TestDamageKeepsExactlyTheFramesBeforeIt(t *testing.T) {
 func TestIncompleteSnapshotKeepsTheOldArchive(t *testing.T) {
 	f := writeArchive(t)
 	expected := f.extent
-	require.Error(t, f.replace(bytes.NewReader(encodeFrame(0))))
+	require.Error(t, f.replace(bytes.NewReader(encodeFrame(0)), nil))
 	require.NoError(t, f.load())
 	require.Equal(t, expected, f.extent)
 }
@@ -66,7 +68,23 @@ func TestSnapshotLeavesTheReserveFree(t *testing.T) {
 	expected := f.extent
 	f.reserve = math.MaxUint64
 	frame := Frame{End: protocol.ArchivePosition{Index: 9}, Payload: make([]byte, 20<<20)}
-	require.ErrorContains(t, f.replace(bytes.NewReader(frame.Encode())), "enlarge the disk")
+	require.ErrorContains(t, f.replace(bytes.NewReader(frame.Encode()), nil), "enlarge the disk")
+	require.NoError(t, f.load())
+	require.Equal(t, expected, f.extent)
+}
+
+func TestFailedSyncDiscardsTheUnsyncedFrames(t *testing.T) {
+	f := writeArchive(t)
+	f.lastSyncTime = time.Time{}
+	require.NoError(t, f.appendFrame(encodeFrame(4)))
+	expected := f.extent
+
+	f.lastSyncTime = time.Now().Add(time.Hour)
+	require.NoError(t, f.appendFrame(encodeFrame(5)))
+	f.lastSyncTime = time.Time{}
+	f.syncFile = func(*os.File) error { return syscall.EIO }
+	require.ErrorIs(t, f.appendFrame(encodeFrame(6)), syscall.EIO)
+	require.Equal(t, expected, f.extent, "the next poll must fetch the frames again")
 	require.NoError(t, f.load())
 	require.Equal(t, expected, f.extent)
 }

@@ -24,8 +24,6 @@ type fakeLeader struct {
 	hasRegressed atomic.Bool
 	// beforeSnapshot runs once the position of a snapshot is fixed.
 	beforeSnapshot func(context.Context)
-	// isRelease050 omits the route of GetArchiveFrame.
-	isRelease050 bool
 }
 
 // startLeader returns an archive that follows leader, whose file ends at index 3.
@@ -43,12 +41,8 @@ func startLeader(t *testing.T, leader *fakeLeader) *Archive {
 			frame := encodeFrame(request.Archive.Index + 1)
 			return protocol.ArchiveResponse{Address: server.Address, Frame: frame, NeedsSync: true}, nil
 		})
-	frameRouter := server.Router
-	if leader.isRelease050 {
-		frameRouter = rpc.NewRouter(nil)
-	}
 	rpc.Handle(
-		frameRouter,
+		server.Router,
 		protocol.GetArchiveFrame,
 		func(_ context.Context, _ protocol.Peer, end protocol.ArchivePosition) (response protocol.ArchiveResponse, _ error) {
 			if end.Index < leader.lastIndex.Load() {
@@ -133,20 +127,6 @@ func TestArchiveSyncsCommandsWhileItDownloadsASnapshot(t *testing.T) {
 	expected := a.file.extent
 	require.NoError(t, a.file.load())
 	require.Equal(t, expected, a.file.extent)
-}
-
-func TestCompactionDownloadsNoSnapshotFromALeaderOfRelease050(t *testing.T) {
-	t.Parallel()
-	var hasDownloaded atomic.Bool
-	a := startLeader(t, &fakeLeader{
-		isRelease050: true, beforeSnapshot: func(context.Context) { hasDownloaded.Store(true) },
-	})
-	a.startCompaction(t.Context(), *a.leaderAddress.Load())
-	<-a.task.done
-	a.advanceMaintenance(t.Context(), *a.leaderAddress.Load())
-	require.False(t, hasDownloaded.Load())
-	require.Nil(t, a.task)
-	require.False(t, a.nextCompactionTime.IsZero())
 }
 
 func TestArchiveSyncsCommandsDuringAScrub(t *testing.T) {

@@ -86,7 +86,8 @@ func (n *Node) addStateReports(message *Message) *Message {
 		message.Applied = applied
 		message.Agreed = n.agreement.agreed
 	}
-	if n.leadership != nil {
+	// A message of a leader may leave after its leadership has ended.
+	if isLeaderMessage(message.Raft) {
 		message.Acknowledged = &Position{}
 		if n.acknowledged.Lineage == n.log.metadata.Lineage {
 			message.Acknowledged = &Position{Term: n.acknowledged.Term, Index: n.acknowledged.Index}

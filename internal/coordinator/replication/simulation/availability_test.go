@@ -7,29 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // recoveryTickCount is two minutes.
 const recoveryTickCount = 6000
-
-// Host 1 may be the only one to know that the other disks are old, so they wait for an operator.
-func TestRestartedMajorityServesWhileOneHostIsDead(t *testing.T) {
-	runScript(t, 5, func(s script) {
-		s.proposeAt(1)
-		s.runTicks(10, 1, 2, 3, 4, 5)
-		s.crashHost(s.hosts[0])
-		s.dropPackets()
-		s.restartHosts(2, 3, 4, 5)
-		s.runTicks(recoveryTickCount, 2, 3, 4, 5)
-		hasLeader := func() bool { return s.isLeader(2) || s.isLeader(3) || s.isLeader(4) || s.isLeader(5) }
-		knownissue.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasLeader()) })
-
-		_ = s.declareLostAt(2, 1) // It is refused if there is a leader.
-		s.runTicks(100, 2, 3, 4, 5)
-		require.True(t, hasLeader())
-	})
-}
 
 func countCopiedBytes(message *core.Message) (byteCount int) {
 	if chunk := message.CopyChunk; chunk != nil {
@@ -46,8 +27,9 @@ func countCopiedBytes(message *core.Message) (byteCount int) {
 }
 
 // recoverOverSlowLink restarts host 3 without a disk, behind a link that carries one full chunk in
-// chunkTickCount ticks, and other messages at no cost.
-func recoverOverSlowLink(t *testing.T, chunkTickCount int) (isRecovered bool) {
+// chunkTickCount ticks, and other messages at no cost. As after a lost TCP segment, the host sees no progress in the
+// first stallTickCount ticks of each chunk.
+func recoverOverSlowLink(t *testing.T, chunkTickCount, stallTickCount int) (isRecovered bool) {
 	const progressTickCount = 13 // The transport reports an incomplete message every 250 ms.
 	runScript(t, 3, func(s script) {
 		for range 200 {
@@ -56,9 +38,10 @@ func recoverOverSlowLink(t *testing.T, chunkTickCount int) (isRecovered bool) {
 		}
 		s.dropPackets()
 		s.restartEmpty(3)
+		maxTickCount := max(recoveryTickCount, 5*recoveryTickCount*(chunkTickCount/420))
 		var queue []packet
 		elapsedTicks := 0
-		for tick := 0; tick < recoveryTickCount && !s.isRecovered(3); tick++ {
+		for tick := 0; tick < maxTickCount && !s.isRecovered(3); tick++ {
 			s.runTicks(1, 3)
 			s.deliverFrom(3, 1, 2)
 			s.runTicks(1, 1, 2)
@@ -68,7 +51,7 @@ func recoverOverSlowLink(t *testing.T, chunkTickCount int) (isRecovered bool) {
 				s.deliverPackets(queue[:1])
 				queue, elapsedTicks = queue[1:], 0
 			}
-			if len(queue) > 0 && elapsedTicks > 0 && elapsedTicks%progressTickCount == 0 {
+			if len(queue) > 0 && elapsedTicks > stallTickCount && elapsedTicks%progressTickCount == 0 {
 				s.hosts[2].node.ReportProgress(queue[0].message.From.Name)
 			}
 		}
@@ -79,8 +62,13 @@ func recoverOverSlowLink(t *testing.T, chunkTickCount int) (isRecovered bool) {
 
 // A chunk of 1 MiB takes 21 ticks at 20 Mbit/s, and 210 at 2 Mbit/s.
 func TestCoordinatorRecoversOverASlowLink(t *testing.T) {
-	require.True(t, recoverOverSlowLink(t, 21))
-	require.True(t, recoverOverSlowLink(t, 210))
+	require.True(t, recoverOverSlowLink(t, 21, 0))
+	require.True(t, recoverOverSlowLink(t, 210, 0))
+}
+
+func TestCoordinatorRecoversOverASlowLinkThatStallsForASecond(t *testing.T) {
+	require.True(t, recoverOverSlowLink(t, 420, 0))
+	require.True(t, recoverOverSlowLink(t, 420, 50))
 }
 
 // Host 1 keeps sending heartbeats, which hold off an election until its quorum check fails.
@@ -101,4 +89,97 @@ func TestLeaderThatCannotReceiveIsReplaced(t *testing.T) {
 			require.False(t, s.isLeader(1))
 		})
 	}
+}
+
+// commitWithLaggingFollower partitions host 3 during commandCount commands, and then crashes host 2. Host 3
+// returns behind a link that carries one full chunk of entries in chunkTickCount ticks.
+func commitWithLaggingFollower(t *testing.T, commandCount, chunkTickCount int) (isCommitted bool) {
+	const progressTickCount = 13 // The transport reports an incomplete message every 250 ms.
+	countEntryBytes := func(sent packet) int {
+		byteCount := countCopiedBytes(sent.message)
+		for _, entry := range sent.message.Raft.GetEntries() {
+			byteCount += len(entry.GetData())
+		}
+		return byteCount
+	}
+	runScript(t, 3, func(s script) {
+		s.retainedEntryCount = 1000
+		s.restartHosts(1, 2, 3)
+		s.runTicks(100, 1, 2, 3)
+		require.True(t, s.isLeader(1))
+		for range commandCount {
+			s.proposeAt(1)
+			s.runTicks(1, 1, 2)
+		}
+		s.crashHost(s.hosts[1])
+		s.dropPackets()
+		stepCount := s.history.maxStepCount
+		var queue []packet
+		elapsedTicks := 0
+		for tick := 0; tick < recoveryTickCount && !isCommitted; tick++ {
+			s.runTicks(1, 3)
+			s.deliverFrom(3, 1)
+			s.runTicks(1, 1)
+			queue = append(queue, s.takePackets([]int{1}, []int{3})...)
+			elapsedTicks++
+			for len(queue) > 0 && elapsedTicks*s.chunkSize >= countEntryBytes(queue[0])*chunkTickCount {
+				s.deliverPackets(queue[:1])
+				queue, elapsedTicks = queue[1:], 0
+			}
+			if len(queue) > 0 && elapsedTicks > 0 && elapsedTicks%progressTickCount == 0 {
+				s.hosts[2].node.ReportProgress(queue[0].message.From.Name)
+			}
+			for _, number := range []int{1, 3} {
+				if s.isLeader(number) && s.hasEveryCommand(3) {
+					s.proposeAt(number)
+				}
+			}
+			isCommitted = s.history.maxStepCount > stepCount
+		}
+	})
+	return isCommitted
+}
+
+// A chunk of 1 MiB takes 21 ticks at 20 Mbit/s, and 420 at 1 Mbit/s.
+func TestLaggingFollowerCompletesAQuorumOverASlowLink(t *testing.T) {
+	require.True(t, commitWithLaggingFollower(t, 10, 21))
+	require.True(t, commitWithLaggingFollower(t, 10, 420))
+}
+
+// Each leader that no storage node reaches transfers its leadership. See journal/bugs/recovery/leadership-alternates.md.
+func TestRepeatedLeadershipTransfersLeaveAMinority(t *testing.T) {
+	const transferCount = 20
+	runScript(t, 5, func(s script) {
+		numbers := []int{1, 2, 3, 4, 5}
+		s.proposeAt(1)
+		var leaderIndexes []int
+		for range transferCount {
+			s.runTicks(100, numbers...)
+			leaderIndex := slices.IndexFunc(numbers, s.isLeader)
+			require.GreaterOrEqual(t, leaderIndex, 0)
+			leaderIndexes = append(leaderIndexes, leaderIndex)
+			leader := s.hosts[leaderIndex]
+			s.runOnHost(leader, func() { require.True(t, leader.node.TransferLeadership()) })
+		}
+		lastLeaders := slices.Compact(slices.Sorted(slices.Values(leaderIndexes[transferCount/2:])))
+		require.Greater(t, len(lastLeaders), 2, "the leaders had the indexes %v", leaderIndexes)
+	})
+}
+
+func TestLeadershipGoesToAPreferredVoter(t *testing.T) {
+	runScript(t, 5, func(s script) {
+		numbers := []int{1, 2, 3, 4, 5}
+		s.proposeAt(1)
+		s.runTicks(100, numbers...)
+		leader := s.hosts[0]
+		for _, index := range []int{3, 1, 3, 4, 2, 0} {
+			s.runOnHost(leader, func() { require.True(t, leader.node.TransferLeadership(s.hosts[index].self.Name)) })
+			s.runTicks(100, numbers...)
+			require.True(t, s.isLeader(numbers[index]))
+			leader = s.hosts[index]
+		}
+		s.runOnHost(leader, func() { require.True(t, leader.node.TransferLeadership("removed")) })
+		s.runTicks(100, numbers...)
+		require.True(t, slices.ContainsFunc(numbers[1:], s.isLeader))
+	})
 }

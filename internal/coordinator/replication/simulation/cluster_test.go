@@ -4,17 +4,24 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
 var isTracing = flag.Bool("trace-events", false, "log every fault, election and recovery")
+
+const fetchTimeoutTicks = 100
 
 // host is a simulated machine. Its address equals its name.
 type host struct {
@@ -29,17 +36,34 @@ type host struct {
 	backups []*kv.Memory
 	// agreedIndex is the last index that the running process reported as agreed.
 	agreedIndex uint64
+	// acknowledgedIndex is the last one that it reported as acknowledged, and views holds the later states.
+	acknowledgedIndex uint64
+	views             []view
+	// failFetch ends its download of an archive, which began fetchTicks ago.
+	failFetch  func()
+	fetchTicks int
 	// editMachine, if set, makes the host run another release than the others.
 	editMachine func(*core.StateMachine)
-	// needsSync is the answer of core.Config.NeedsSync for every command.
-	needsSync bool
 	// mayDiverge exempts the host from the check that replicas agree.
 	mayDiverge bool
 }
 
+// view is a state that a host has read, and discloses once index is acknowledged.
+type view struct {
+	index uint64
+	state progress
+	// minStepCount is set for a linearizable read.
+	minStepCount uint64
+}
+
+// packet holds a message between replicas, or a call or its response.
 type packet struct {
 	to      string
 	message *core.Message
+	// call, if set, runs on the receiver. message then has only a sender.
+	call func()
+	// promise is set if the call is that request, or its answer.
+	promise protocol.PromiseRequest
 }
 
 // cluster is the hosts and the checks that apply to every schedule, random or scripted.
@@ -53,10 +77,14 @@ type cluster struct {
 	interruptsFlushes bool
 	logger            *slog.Logger
 
-	hosts   []*host
-	byName  map[string]*host
-	outbox  []packet
-	history history
+	silentNodeTimeout time.Duration
+
+	foundingArchives []protocol.Node
+	archives         []*archiveHost
+	hosts            []*host
+	byName           map[string]*host
+	outbox           []packet
+	history          history
 	// commandCount is also the ID of the latest command.
 	commandCount uint64
 	eventCounts  map[string]int
@@ -69,7 +97,7 @@ func makeMember(number int) protocol.Node {
 	return protocol.Node{Name: name, Address: name}
 }
 
-func newCluster(seed uint64, size int, newWorkload func(seed uint64) workload) *cluster {
+func newCluster(seed uint64, size, archiveCount int, newWorkload func(seed uint64) workload) *cluster {
 	var genesis []protocol.Node
 	for index := range size {
 		genesis = append(genesis, makeMember(index+1))
@@ -84,7 +112,9 @@ func newCluster(seed uint64, size int, newWorkload func(seed uint64) workload) *
 		eventCounts:        map[string]int{},
 		history: history{
 			members:            genesis,
-			appliedIDs:         map[uint64]bool{},
+			steps:              map[progress]*step{},
+			committed:          map[[2]uint64]progress{},
+			appliedIDs:         map[uint64]progress{},
 			refusedIDs:         map[uint64]bool{},
 			leaderIncarnations: map[uint64]uint64{},
 		},
@@ -94,6 +124,9 @@ func newCluster(seed uint64, size int, newWorkload func(seed uint64) workload) *
 	}
 	for range size {
 		c.addHost().genesis = genesis
+	}
+	for range archiveCount {
+		c.foundingArchives = append(c.foundingArchives, c.addArchive().self)
 	}
 	return c
 }
@@ -105,34 +138,45 @@ func (c *cluster) addHost() *host {
 	return added
 }
 
-func (c *cluster) recordEvent(event string, h *host) {
+func (c *cluster) recordEvent(event string, node protocol.Node) {
 	c.eventCounts[event]++
-	c.logger.Info(event, "replica", h.self.Name)
+	c.logger.Info(event, "node", node.Name)
 }
 
 func (h *host) getState() kv.Reader { return core.NewStateReader(h.disk) }
 
 func (c *cluster) startHost(h *host) {
 	config := core.Config{
-		Self: h.self, Genesis: h.genesis, HasRunBefore: h.hasRunBefore,
+		SeedAddresses: protocol.ListNames(c.history.members),
+		Self:          h.self, Genesis: h.genesis, HasRunBefore: h.hasRunBefore,
 		RetainedEntryCount: c.retainedEntryCount, RetainedSize: c.retainedSize, ChunkSize: c.chunkSize,
 		Store: h.disk, Random: c.random, Logger: c.logger.With("replica", h.self.Name),
-		Machine:   wrapMachine(c.workload.machine, c.history.recordStep),
-		Send:      c.sendMessage,
-		NeedsSync: func(any) bool { return h.needsSync },
-		OnApplied: func([]any) {},
-		OnAgreed:  func(index uint64) { h.agreedIndex = index },
+		Machine:      wrapMachine(c.workload.machine, c.foundingArchives, c.history.recordStep),
+		Send:         c.sendMessage,
+		SendPromise:  func(receiver protocol.Node, request protocol.PromiseRequest) { c.sendPromise(h, receiver, request) },
+		FetchArchive: func(source protocol.Node, installID uint64) { c.fetchArchive(h, source, installID) },
+		SaveDiscardedLog: func(_ protocol.ArchivePosition, chunks iter.Seq[*core.ArchiveChunk]) error {
+			c.recordEvent("log moved aside", h.self)
+			assertTrue(len(slices.Collect(chunks)) > 0, "%s moved nothing aside", h.self.Name)
+			return nil
+		},
+		OnAcknowledged: func(index uint64) { h.acknowledgedIndex = max(h.acknowledgedIndex, index) },
+		OnApplied:      func([]any) {},
+		OnAgreed:       func(index uint64) { h.agreedIndex = index },
 		OnSnapshot: func() {
-			c.recordEvent("snapshot installed", h)
+			c.recordEvent("snapshot installed", h.self)
+			h.views, h.acknowledgedIndex = nil, 0
 			c.history.checkState(h.getState())
 		},
 	}
 	if h.editMachine != nil {
 		h.editMachine(&config.Machine)
 	}
+	h.views, h.acknowledgedIndex, h.failFetch = nil, 0, nil
 	c.runOnHost(h, func() {
 		node, err := core.NewNode(config)
 		assertTrue(err == nil, "start %s: %v", h.self.Name, err)
+		node.SetSilentNodeTimeout(c.silentNodeTimeout)
 		h.node = node
 	})
 }
@@ -141,7 +185,51 @@ func (c *cluster) sendMessage(receiver protocol.Node, message *core.Message) {
 	if message.Raft.GetType() == raftpb.MsgApp {
 		c.history.recordLeader(message.Raft.GetTerm(), message.Incarnation)
 	}
-	c.outbox = append(c.outbox, packet{receiver.Address, message})
+	c.outbox = append(c.outbox, packet{to: receiver.Address, message: message})
+}
+
+func (c *cluster) sendCall(sender, receiver protocol.Node, call func()) {
+	c.outbox = append(c.outbox, packet{to: receiver.Address, message: &core.Message{From: sender}, call: call})
+}
+
+// receivePacket must run in the receiver's process.
+func (c *cluster) receivePacket(received packet) {
+	if received.call != nil {
+		received.call()
+	} else {
+		c.byName[received.to].node.Receive(received.message)
+	}
+}
+
+func (h *host) tickNode() {
+	if h.fetchTicks++; h.failFetch != nil && h.fetchTicks == fetchTimeoutTicks {
+		h.failFetch()
+	}
+	h.node.Tick()
+}
+
+func (h *host) readView() view {
+	return view{index: core.GetAppliedIndex(h.disk), state: readProgress(h.getState())}
+}
+
+// discloseViews does what the product's ViewAgreed permits.
+func (c *cluster) discloseViews(h *host) {
+	current := h.readView()
+	if status := h.node.GetStatus(); status.Leader.Name != "" {
+		c.history.recordCommitted(recovery.GetEpoch(status.Term), current.index, current.state)
+	}
+	if !slices.Contains(h.views, current) {
+		h.views = append(h.views, current)
+	}
+	h.views = slices.DeleteFunc(h.views, func(read view) bool {
+		if read.index > h.acknowledgedIndex {
+			return false
+		}
+		c.history.recordAcknowledged(read.state)
+		assertTrue(read.state.stepCount >= read.minStepCount,
+			"stale read: step %d was returned after step %d was acknowledged", read.state.stepCount, read.minStepCount)
+		return true
+	})
 }
 
 // runOnHost executes action and a Flush in the host's process, which a failed write ends.
@@ -149,7 +237,7 @@ func (c *cluster) runOnHost(h *host, action func()) {
 	defer func() {
 		if cause := recover(); cause == (writeFailure{}) {
 			if c.crashHost(h) == 0 {
-				c.recordEvent("failed write landed", h)
+				c.recordEvent("failed write landed", h.self)
 			}
 		} else if cause != nil {
 			panic(cause)
@@ -159,6 +247,9 @@ func (c *cluster) runOnHost(h *host, action func()) {
 	for h.node.FlushPart() && (!c.interruptsFlushes || c.random.IntN(2) == 0) {
 	}
 	assertTrue(h.mayDiverge || h.node.GetDivergence() == nil, "a correct replica stopped: %v", h.node.GetDivergence())
+	if !h.mayDiverge {
+		c.discloseViews(h)
+	}
 	if h.node.GetStatus().IsRecovered {
 		h.isStale = false
 		h.hasRunBefore = true
@@ -167,26 +258,34 @@ func (c *cluster) runOnHost(h *host, action func()) {
 
 func (c *cluster) crashHost(h *host) (lostUpdateCount int) {
 	h.node = nil
-	c.recordEvent("crash", h)
+	c.recordEvent("crash", h.self)
 	lostUpdateCount = h.disk.loseUnsyncedUpdates(c.random)
 	if lostUpdateCount > 0 {
-		c.recordEvent("unsynced writes lost", h)
+		c.recordEvent("unsynced writes lost", h.self)
 	}
 	return lostUpdateCount
 }
 
 func (c *cluster) replaceDisk(h *host, content *kv.Memory) {
-	c.recordEvent("old or empty disk", h)
+	c.recordEvent("old or empty disk", h.self)
 	h.node = nil
 	h.disk = &disk{Memory: content}
 	h.isStale = true
 }
 
 func (c *cluster) proposeCommand(h *host) {
-	c.commandCount++
-	id := c.commandCount
 	c.proposer = h
-	command := append(binary.BigEndian.AppendUint64(nil, id), c.workload.nextCommand(h.getState())...)
+	c.proposeBody(h, 0, c.workload.nextCommand(h.getState()))
+}
+
+func (c *cluster) proposeStorageNodes(h *host, nodes []protocol.Node) {
+	c.proposeBody(h, storageChangeBit, codec.Marshal(nodes))
+}
+
+func (c *cluster) proposeBody(h *host, flags uint64, body []byte) {
+	c.commandCount++
+	id := c.commandCount | flags
+	command := append(binary.BigEndian.AppendUint64(nil, id), body...)
 	h.node.Propose(
 		core.Proposal{
 			Command: command,
@@ -196,17 +295,13 @@ func (c *cluster) proposeCommand(h *host) {
 }
 
 func (c *cluster) requestRead(h *host) {
-	minStepCount := c.history.getStepCount()
+	minStepCount := uint64(len(c.history.acknowledged))
 	h.node.RequestReadIndex(func(err error) {
 		if err == nil {
 			c.eventCounts["linearizable read"]++
-			stepCount := readProgress(h.getState()).stepCount
-			assertTrue(
-				stepCount >= minStepCount,
-				"stale read: step %d was returned after step %d was applied",
-				stepCount,
-				minStepCount,
-			)
+			read := h.readView()
+			read.minStepCount = minStepCount
+			h.views = append(h.views, read)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -32,9 +33,21 @@ type progress struct {
 	commandID uint64
 	// stateHash is the sum of the hashes of the application's pairs.
 	stateHash uint64
+	// historyHash identifies the sequence of steps.
+	historyHash uint64
 }
 
-const progressKey = "\xff\xffprogress"
+const (
+	progressKey = "\xff\xffprogress"
+	// storageKey holds the storage nodes. A command whose ID has storageChangeBit replaces it.
+	storageKey       = "\xff\xfestorage"
+	storageChangeBit = 1 << 63
+)
+
+func listStorageNodes(state kv.Reader) (nodes []protocol.Node) {
+	assertTrue(codec.Unmarshal(state.Get([]byte(storageKey)), &nodes) == nil, "the state lists no storage nodes")
+	return nodes
+}
 
 func readProgress(state kv.Reader) progress {
 	value := state.Get([]byte(progressKey))
@@ -45,6 +58,7 @@ func readProgress(state kv.Reader) progress {
 		binary.BigEndian.Uint64(value),
 		binary.BigEndian.Uint64(value[8:]),
 		binary.BigEndian.Uint64(value[16:]),
+		binary.BigEndian.Uint64(value[24:]),
 	}
 }
 
@@ -59,8 +73,8 @@ func hashPair(key, value []byte) uint64 {
 type step struct {
 	kv.ReadWriter
 	progress
+	previous progress
 	members  []protocol.Node
-	operator string
 }
 
 func (s *step) Set(key, value []byte) {
@@ -75,11 +89,13 @@ func (s *step) Delete(key []byte) {
 
 func executeStep(state kv.ReadWriter, commandID uint64, execute func(kv.ReadWriter)) *step {
 	current := &step{ReadWriter: state, progress: readProgress(state)}
+	current.previous = current.progress
 	execute(current)
 	current.stepCount = current.stepCount + 1
 	current.commandID = commandID
+	current.historyHash = xxhash.Sum64(fmt.Append(nil, current.progress))
 	var value []byte
-	for _, field := range []uint64{current.stepCount, current.commandID, current.stateHash} {
+	for _, field := range []uint64{current.stepCount, current.commandID, current.stateHash, current.historyHash} {
 		value = binary.BigEndian.AppendUint64(value, field)
 	}
 	state.Set([]byte(progressKey), value)
@@ -87,91 +103,114 @@ func executeStep(state kv.ReadWriter, commandID uint64, execute func(kv.ReadWrit
 }
 
 // wrapMachine reports each step of machine. Commands begin with a unique 8-byte ID.
-func wrapMachine(machine core.StateMachine, report func(*step)) core.StateMachine {
+func wrapMachine(machine core.StateMachine, storageNodes []protocol.Node, report func(*step)) core.StateMachine {
 	getStateHash := machine.GetStateHash
 	if getStateHash == nil {
 		getStateHash = func(state kv.Reader) uint64 { return readProgress(state).stateHash | 1 }
 	}
 	return core.StateMachine{
 		GetStateHash: getStateHash,
-		Initialize:   func(state kv.ReadWriter) { executeStep(state, 0, machine.Initialize) },
+		ListStorageNodes: func(state kv.Reader) (current, targets []protocol.Node) {
+			return listStorageNodes(state), listStorageNodes(state)
+		},
+		Initialize: func(state kv.ReadWriter) {
+			report(executeStep(state, 0, func(state kv.ReadWriter) {
+				machine.Initialize(state)
+				state.Set([]byte(storageKey), codec.Marshal(storageNodes))
+			}))
+		},
 		Apply: func(state kv.ReadWriter, command []byte) any {
-			executed := executeStep(
-				state,
-				binary.BigEndian.Uint64(command),
-				func(state kv.ReadWriter) { machine.Apply(state, command[8:]) },
-			)
-			report(executed)
-			return executed.commandID
+			id := binary.BigEndian.Uint64(command)
+			report(executeStep(state, id, func(state kv.ReadWriter) {
+				if id&storageChangeBit != 0 {
+					state.Set([]byte(storageKey), command[8:])
+				} else {
+					machine.Apply(state, command[8:])
+				}
+			}))
+			return id
 		},
 		SetMembers: func(state kv.ReadWriter, members []protocol.Node, attribution protocol.Attribution) {
 			executed := executeStep(state, 0, func(state kv.ReadWriter) {
+				state.Set([]byte("\xff\xfemembers"), codec.Marshal(members))
 				machine.SetMembers(state, members, attribution)
 			})
-			executed.members, executed.operator = members, attribution.Operator
+			executed.members = members
 			report(executed)
 		},
 	}
 }
 
-// history is the one sequence of states that every replica must follow.
+// history holds the tree of all applied states. The acknowledged ones must lie on one path.
 type history struct {
-	// states begins after genesis, which is step 1.
-	states     []progress
-	members    []protocol.Node
-	operator   string // It requested the last change of members.
-	appliedIDs map[uint64]bool
+	steps map[progress]*step
+	// acknowledged holds the path to the newest acknowledged state, and members the coordinators of that.
+	acknowledged []progress
+	members      []protocol.Node
+	// committed holds the state at each epoch and index, on which the epoch's Raft group must agree.
+	committed    map[[2]uint64]progress
+	maxStepCount uint64
+	// appliedIDs holds the state after each command.
+	appliedIDs map[uint64]progress
 	refusedIDs map[uint64]bool
 	// leaderIncarnations holds the incarnation that led each term.
 	leaderIncarnations map[uint64]uint64
 }
 
-func (h *history) getStepCount() uint64 { return uint64(len(h.states)) + 1 }
-
 func (h *history) recordStep(executed *step) {
-	if executed.stepCount <= h.getStepCount() {
-		h.checkProgress(executed.progress)
-		return
-	}
-	h.states = append(h.states, executed.progress)
-	if executed.members != nil {
-		h.members, h.operator = executed.members, executed.operator
-		return
-	}
-	assertTrue(!h.appliedIDs[executed.commandID], "command %d was applied twice", executed.commandID)
-	assertTrue(!h.refusedIDs[executed.commandID], "command %d was refused and then applied", executed.commandID)
-	h.appliedIDs[executed.commandID] = true
-}
-
-func (h *history) checkProgress(actual progress) {
-	if actual.stepCount > 1 {
-		expected := h.states[actual.stepCount-2]
-		assertTrue(actual == expected, "replicas diverged: %+v was committed, then %+v", expected, actual)
+	h.steps[executed.progress] = &step{previous: executed.previous, members: executed.members}
+	h.maxStepCount = max(h.maxStepCount, executed.stepCount)
+	if id := executed.commandID; id != 0 {
+		first, isRepeat := h.appliedIDs[id]
+		assertTrue(!isRepeat || first == executed.progress, "command %d gave %+v, then %+v", id, first, executed.progress)
+		assertTrue(!h.refusedIDs[id], "command %d was refused and then applied", id)
+		h.appliedIDs[id] = executed.progress
 	}
 }
 
-// checkState verifies that every pair of state is that of one committed step.
+func (h *history) recordCommitted(epoch, index uint64, actual progress) {
+	expected, isKnown := h.committed[[2]uint64{epoch, index}]
+	assertTrue(!isKnown || actual == expected, "replicas diverged: %+v was committed, then %+v", expected, actual)
+	h.committed[[2]uint64{epoch, index}] = actual
+}
+
+// recordAcknowledged stands for the disclosure of a state to a client.
+func (h *history) recordAcknowledged(state progress) {
+	if state.stepCount > uint64(len(h.acknowledged)) {
+		executed := h.steps[state]
+		h.recordAcknowledged(executed.previous)
+		h.acknowledged = append(h.acknowledged, state)
+		if executed.members != nil {
+			h.members = executed.members
+		}
+	} else if state.stepCount > 0 {
+		expected := h.acknowledged[state.stepCount-1]
+		assertTrue(state == expected, "an acknowledged step was lost: %+v, then %+v", expected, state)
+	}
+}
+
+// checkState verifies that every pair of state is that of one applied step.
 func (h *history) checkState(state kv.Reader) {
 	actual := readProgress(state)
 	actual.stateHash = 0
 	for key, value := range state.Scan(nil, []byte(progressKey)) {
 		actual.stateHash += hashPair(key, value)
 	}
-	h.checkProgress(actual)
+	assertTrue(actual == progress{} || h.steps[actual] != nil, "no replica has computed the state %+v", actual)
 }
 
 func (h *history) recordResponse(commandID uint64, result any, err error) {
 	switch protocol.GetCode(err) {
 	case "":
 		assertTrue(
-			h.appliedIDs[commandID] && result == commandID,
+			result == commandID,
 			"command %d was acknowledged with the result of %v",
 			commandID,
 			result,
 		)
 	case protocol.CodeOutcomeUnknown:
 	default:
-		assertTrue(!h.appliedIDs[commandID], "command %d was applied and then refused", commandID)
+		assertTrue(h.appliedIDs[commandID] == progress{}, "command %d was applied and then refused", commandID)
 		h.refusedIDs[commandID] = true
 	}
 }

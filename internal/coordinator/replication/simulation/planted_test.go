@@ -18,33 +18,53 @@ var plantsBugs = flag.Bool(
 	"compile package core with each planted bug, and expect the tests to fail",
 )
 
-// plantedBugs are edits to the files of package core. They are compiled through an overlay, so
+const (
+	acceptor  = "../../recovery/acceptor.go"
+	candidate = "../../recovery/candidate.go"
+	obstacle  = "../../recovery/obstacle.go"
+	reports   = "../../recovery/epoch.go"
+	tracker   = "../../recovery/tracker.go"
+)
+
+// plantedBugs are edits to files, whose paths are relative to package core.
+// They are compiled through an overlay, so
 // the product holds no switch that disables a safeguard.
 var plantedBugs = []struct{ name, file, original, replacement string }{
+	// The mutants of the model, under its names.
+	{"waive-archives", "epoch.go", "leader.archives.Tick()", "leader.archives.Tick(); n.config.OnAcknowledged(n.log.metadata.Applied.Index)"},
+	{"count-earlier-epoch", tracker, " && request.SyncedIndex >= t.first.Index {", " {"},
+	{"ignore-promise", acceptor, "return max(a.stored.Promise, GetEpoch(end.Term))", "return GetEpoch(end.Term)"},
 	{
-		"no recovery",
-		"node.go",
-		"node.startPoll()",
-		"if node.log.metadata.Last.Index > 0 { node.startRaft(0) } else { node.startPoll() }",
+		"delete-before-copy", "copy.go", "	stagePairs(n.log.store, state.Pairs, chunk.Sequence == 0)",
+		"if stored := n.log.metadata; stored.Last != stored.Applied { n.log.update(true, func(t Transaction) { n.log.resetTo(t, stored.Applied) }) }\n" +
+			"stagePairs(n.log.store, state.Pairs, chunk.Sequence == 0)",
 	},
-	{"poll of a majority", "recovery.go", "len(summary.missing) > 0", "len(summary.missing) >= len(n.poll.replies)"},
-	{"one poll round", "recovery.go", "case !summary.isStable:", "case false:"},
+	{"one-round", candidate, "case c.request.Round == 1:", "case false:"},
 	{
-		"polled log not copied",
-		"recovery.go",
-		"case n.log.metadata.Last.isBefore(best.Last):",
-		"case n.log.metadata.Last.Index == 0:",
+		"longest-log", "../../../protocol/archive.go", "cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index),",
+		"cmp.Compare(p.Index, other.Index), cmp.Compare(p.Term, other.Term),",
 	},
-	{"barrier not awaited", "recovery.go", "sendReply(current.isCommitted)", "sendReply(true)"},
-	{"lost majority ignored", "recovery.go", " || summary.isMajorityLost:", ":"},
-	{"lost voter still heard", "node.go", " && !n.isLost(message.From.Name)", ""},
+	{"count-blank-disks", reports, "{ return !report.IsBlank }", "{ return true }"},
 	{
-		"lost voter not counted as an empty disk",
-		"recovery.go",
-		"if !isPresent(name) {\n\t\t\treturn true",
-		"if !isPresent(name) {\n\t\t\treturn false",
+		"no-coordinator-majority", reports, "HasQuorum: reports.hasMajority(voters.Coordinators, hasAnswered) &&",
+		"HasQuorum: reports.hasMajority(voters.Archives, hasAnswered) ||",
 	},
-	{"removal in a poll ignored", "recovery.go", "n.recordRemoved(request.Poll.Removed)", ""},
+	{"outdated-voters", "epoch.go", "	last := n.getLastMembership()", "last := n.getLastMembership(); if n.log.metadata.Applied.Index > 0 { last.Archives = n.config.Genesis[:0:0]; for _, name := range []string{\"storage-1\", \"storage-2\", \"storage-3\"} { last.Archives = append(last.Archives, protocol.Node{Name: name, Address: name}) } }"},
+	{"no-barrier", tracker, "case slices.Contains(t.admitted, node.incarnation):", "case true:"},
+	{
+		"old-disks-continue", "node.go", "	node.recordMembers()\n",
+		"node.recordMembers(); if stored.HasRecovered { node.startRaft(0) }\n",
+	},
+	{"overlapping-changes", "epoch.go", "(isFirst || isMembershipEntry(entry)) {\n\t\t\tleader.changeIndex = entry.GetIndex()", "(isFirst || isMembershipEntry(entry)) {\nif isFirst { leader.changeIndex = entry.GetIndex() }"},
+	{"change-before-first-entry", "epoch.go", "leader.changeIndex = entry.GetIndex()", "if !isFirst { leader.changeIndex = entry.GetIndex() }"},
+	{"no-fault-assumption", obstacle, "return tally.IsRecovered ||", "return true ||"},
+
+	{"coordinator ignores its promise", "barrier.go", " && recovery.GetEpoch(reply.Term) >= n.getPromise()", " && recovery.GetEpoch(reply.Term) >= 0"},
+	{"newer log not adopted", candidate, "case own.End.IsBefore(c.answers.FindNewest().End):", "case false:"},
+	{"barrier not awaited", "barrier.go", "	if current.isCommitted {\n\t\tn.sendAdmission", "if true {\nn.sendAdmission"},
+	{"conflicting state kept", "export.go", " || chunk.LacksApplied {", " {"},
+	{"deposed leader sends no acknowledgment", "agreement.go", "if isLeaderMessage(message.Raft) {", "if n.leadership != nil {"},
+	{"witness ignored", tracker, "t.witnesses[name] = true", "isLogComplete = true"},
 	{"no vote for self", "raft.go", "metadata.Vote = n.id", "metadata.Vote = raft.None"},
 	{"vote counts for any incarnation", "raft.go", "envelope.ReplyTo = receiver.candidateIncarnation", ""},
 	{"former member's commit ignored", "node.go", "n.commitThrough(*message.Committed)", ""},
@@ -59,15 +79,15 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	{"staged state not cleared", "store.go", "if isFirst {", "if false {"},
 	{
 		"snapshot installed in two writes",
-		"copy.go",
+		"install.go",
 		"n.log.update(true, func(transaction Transaction) {\n\t\tactivateStagedState(transaction)",
 		"n.log.store.Update(true, activateStagedState)\nn.log.update(true, func(transaction Transaction) {",
 	},
 	{
 		"chunks of different snapshots",
 		"copy.go",
-		" || (chunk.Sequence > 0 && chunk.SnapshotID != copier.snapshotID)",
-		"",
+		"chunk.SnapshotID != copier.snapshotID",
+		"false",
 	},
 	{"state agreed without a majority", "agreement.go", "if applied.Hash == 0 {", "if true {"},
 	{"diverged replica keeps running", "agreement.go", "if (isKnown && !isEqual) ||", "if (false && isKnown) ||"},
@@ -78,11 +98,7 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 		"if err := checkRequiredVersion(version, command); err != nil {",
 		"if err := error(nil); err != nil {",
 	},
-	{"membership not copied with the state", "copy.go", "n.log.setMembership(transaction, state.Membership)", ""},
-	{"old disks serve unconfirmed", "leader.go", "n.isConfirmed = n.hasConfirmedQuorum()", "n.isConfirmed = true"},
-	{"containment by term and index", "restore.go", " || end.ConflictsWith(b.getChecksum)", ""},
-	{"unfinished restore sends messages", "node.go", "if n.origin == nil {", "if true {"},
-	{"restore amended without its log", "archive.go", "n.log.metadata.Commit = n.log.metadata.Last.Index", ""},
+	{"membership not copied with the state", "install.go", "n.log.setMembership(transaction, membership)", ""},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

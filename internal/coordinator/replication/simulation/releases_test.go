@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -24,6 +25,9 @@ func runVersion1(machine *core.StateMachine) {
 	apply := machine.Apply
 	machine.GetStateHash = nil
 	machine.Apply = func(state kv.ReadWriter, command []byte) any {
+		if binary.BigEndian.Uint64(command)&storageChangeBit != 0 {
+			return apply(state, command)
+		}
 		var fields []any
 		err := codec.Format{Name: "cirrus command", Version: 1}.Unmarshal(command[8:], &fields)
 		assertTrue(
@@ -92,7 +96,7 @@ func (s script) restartDiverging(number int) {
 			state.Set([]byte("extra"), command)
 			return s.workload.machine.Apply(state, command)
 		}
-		*machine = wrapMachine(faulty, func(*step) {})
+		*machine = wrapMachine(faulty, s.foundingArchives, func(*step) {})
 	}
 	s.startHost(h)
 }
@@ -150,13 +154,14 @@ func TestDivergedLeaderStopsAndTheOthersContinue(t *testing.T) {
 
 func TestLogIsCompactedByItsSize(t *testing.T) {
 	const retainedSize, commandSize = 64 << 10, 4 << 10
-	c := newCluster(1, 1, newRegisterWorkload)
+	c := newCluster(1, 1, 1, newRegisterWorkload)
 	c.retainedSize = retainedSize
 	c.workload.nextCommand = func(kv.Reader) []byte { return make([]byte, commandSize) }
-	s := script{cluster: c, t: t}
+	s := script{cluster: c, t: t, reachableArchives: []int{101}}
+	s.startArchive(s.archives[0])
 	for range 10 {
 		s.startHost(s.hosts[0])
-		s.runTicks(10, 1)
+		s.runTicks(20, 1)
 		for range 20 {
 			s.proposeAt(1)
 		}

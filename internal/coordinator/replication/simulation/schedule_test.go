@@ -5,13 +5,16 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
+	"strings"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/recovery"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
 const (
-	faultyRoundCount = 400
+	faultyRoundCount = 800
 	// maxHealthyRoundCount bounds the time to converge once the faults end.
 	maxHealthyRoundCount = 2000
 	maxHostCount         = 9
@@ -25,13 +28,16 @@ type schedule struct {
 	lossRate, delayRate, crashRate, partitionRate         float64
 	rollbackRate, membershipRate, commandRate, returnRate float64
 	maxDelay                                              int
+	// protectedTier keeps a majority of intact disks. Without one, or with a timeout, a faulty disk is always empty.
+	protectedTier protocol.Role
+	hasOldDisks   bool
 
 	round    int
 	isFaulty bool
 	inFlight map[int][]packet
 	// blockedLinks holds sender and receiver names.
 	blockedLinks map[[2]string]bool
-	pausedUntil  map[*host]int
+	pausedUntil  map[string]int
 	// beforeRound, if set, adds events to each round.
 	beforeRound func()
 }
@@ -42,7 +48,7 @@ func newSchedule(seed uint64, newWorkload func(seed uint64) workload) *schedule 
 	random := rand.New(rand.NewPCG(seed, 0))
 	size := chooseFrom(random, 1, 3, 3, 3, 3, 5, 5, 5, 5)
 	s := &schedule{
-		cluster: newCluster(seed, size, newWorkload),
+		cluster: newCluster(seed, size, chooseFrom(random, 1, 2, 3, 3, 3, 3, 5, 5), newWorkload),
 		size:    size,
 		lossRate: chooseFrom(
 			random,
@@ -60,11 +66,16 @@ func newSchedule(seed uint64, newWorkload func(seed uint64) workload) *schedule 
 		returnRate:     chooseFrom(random, 0.05, 0.5),
 		inFlight:       map[int][]packet{},
 		blockedLinks:   map[[2]string]bool{},
-		pausedUntil:    map[*host]int{},
+		pausedUntil:    map[string]int{},
 	}
 	s.interruptsFlushes = random.IntN(2) == 0
 	s.retainedEntryCount, s.chunkSize = chooseFrom[uint64](random, 1, 8, 1000), chooseFrom(random, 2<<10, 8<<10, 1<<20)
 	s.retainedSize = chooseFrom[uint64](random, 0, 4<<10, 64<<10)
+	s.protectedTier = chooseFrom(random, protocol.RoleCoordinator, protocol.RoleStorage, protocol.RoleStorage, "")
+	s.hasOldDisks = s.protectedTier != "" && random.IntN(3) > 0
+	if !s.hasOldDisks {
+		s.silentNodeTimeout = chooseFrom(random, 0, 10*core.TickInterval)
+	}
 	return s
 }
 
@@ -92,18 +103,20 @@ func (s *schedule) runToConvergence() {
 	for _, h := range s.hosts {
 		h.disk.writesUntilFailure = 0
 	}
-	minStepCount := s.history.getStepCount() + 3
+	minStepCount := s.history.maxStepCount + 3
 	isBehind := func(member protocol.Node) bool {
 		h := s.byName[member.Name]
 		return h.node == nil || !h.node.GetStatus().IsRecovered ||
 			readProgress(h.getState()).stepCount < minStepCount ||
 			(h.node.GetStatus().Leader.Name != "" && h.agreedIndex < minStepCount)
 	}
-	for slices.ContainsFunc(s.history.members, isBehind) {
-		assertTrue(
-			s.round < faultyRoundCount+maxHealthyRoundCount,
-			"the members did not converge after the faults ended",
-		)
+	for uint64(len(s.history.acknowledged)) < minStepCount || slices.ContainsFunc(s.history.members, isBehind) ||
+		slices.ContainsFunc(s.archives, func(a *archiveHost) bool { return a.isStale }) {
+		if s.protectedTier == "" && s.round == faultyRoundCount+maxHealthyRoundCount/10 {
+			s.eventCounts["restore needed"]++
+			break
+		}
+		assertTrue(s.round < faultyRoundCount+maxHealthyRoundCount, "the members did not converge after the faults ended")
 		s.runRound()
 	}
 	s.checkFinalStates()
@@ -121,9 +134,17 @@ func (s *schedule) checkFinalStates() {
 			assertTrue(h.disk.openSnapshotCount == 0, "%s leaked %d snapshots", h.self.Name, h.disk.openSnapshotCount)
 		}
 	}
-	err := s.workload.checkInvariants(newest)
-	assertTrue(err == nil, "invariant violated: %v", err)
+	if readProgress(newest).stepCount > 0 {
+		err := s.workload.checkInvariants(newest)
+		assertTrue(err == nil, "invariant violated: %v", err)
+	}
 	s.eventCounts["command committed"] = len(s.history.appliedIDs)
+	epochs := map[uint64]bool{}
+	for term := range s.history.leaderIncarnations {
+		epochs[recovery.GetEpoch(term)] = true
+	}
+	s.eventCounts["epoch led"] = len(epochs)
+	s.eventCounts["step acknowledged"] = len(s.history.acknowledged)
 	s.eventCounts["leader elected"] = len(s.history.leaderIncarnations)
 }
 
@@ -142,8 +163,19 @@ func (s *schedule) runRound() {
 		if h.node == nil && s.drawEvent(s.returnRate) {
 			s.startHost(h)
 		}
-		if h.node != nil && s.round >= s.pausedUntil[h] {
+		if h.node != nil && s.round >= s.pausedUntil[h.self.Name] {
 			s.runOnHost(h, func() { s.runProcess(h, arrived) })
+		}
+	}
+	for _, a := range s.archives {
+		if a.acceptor == nil && s.drawEvent(s.returnRate) {
+			s.startArchive(a)
+		}
+		if a.acceptor != nil && s.round >= s.pausedUntil[a.self.Name] {
+			for _, received := range s.filterPackets(arrived, a.self) {
+				received.call()
+			}
+			s.tickArchive(a, s.hosts)
 		}
 	}
 	for _, sent := range s.outbox {
@@ -158,7 +190,7 @@ func (s *schedule) runRound() {
 }
 
 func (s *schedule) schedulePacket(sent packet) {
-	round := max(s.round+1, s.pausedUntil[s.byName[sent.to]])
+	round := max(s.round+1, s.pausedUntil[sent.to])
 	if s.drawFault(s.delayRate) {
 		round += s.random.IntN(s.maxDelay)
 	}
@@ -169,23 +201,31 @@ func (s *schedule) runProcess(h *host, arrived []packet) {
 	if h.node.GetStatus().IsLeader {
 		s.submitRequests(h)
 	}
-	for _, received := range arrived {
-		if received.to == h.self.Address && !s.blockedLinks[[2]string{received.message.From.Name, received.to}] {
-			s.deliverPacket(h, received)
-		}
+	for _, received := range s.filterPackets(arrived, h.self) {
+		s.deliverPacket(h, received)
 	}
 	for range 1 + s.random.IntN(4) {
-		h.node.Tick()
+		h.tickNode()
 	}
+	assertTrue(h.node.GetStatus().Witness == "", "%s lacks an acknowledged entry", h.self.Name)
+}
+
+func (s *schedule) filterPackets(arrived []packet, receiver protocol.Node) (packets []packet) {
+	for _, received := range arrived {
+		if received.to == receiver.Address && !s.blockedLinks[[2]string{received.message.From.Name, received.to}] {
+			packets = append(packets, received)
+		}
+	}
+	return packets
 }
 
 func (s *schedule) deliverPacket(h *host, received packet) {
 	chunk := received.message.CopyChunk
 	if chunk != nil && chunk.State != nil && chunk.State.IsLast && s.drawFault(0.2) {
-		s.recordEvent("write failure during snapshot installation", h)
+		s.recordEvent("write failure during snapshot installation", h.self)
 		h.disk.writesUntilFailure = 1 + s.random.IntN(2)
 	}
-	h.node.Receive(received.message)
+	s.receivePacket(received)
 	if s.drawEvent(0.2) {
 		h.node.Flush()
 	}
@@ -201,6 +241,27 @@ func (s *schedule) submitRequests(leader *host) {
 	if s.drawFault(s.membershipRate) {
 		s.changeMembership(leader)
 	}
+	if s.drawFault(s.membershipRate / 2) {
+		s.changeStorageNodes(leader)
+	}
+}
+
+// changeStorageNodes adds, removes or replaces one, once the voters have followed the last change.
+func (s *schedule) changeStorageNodes(leader *host) {
+	nodes := listStorageNodes(leader.getState())
+	if !slices.Equal(nodes, leader.node.GetStatus().ArchiveVoters) || len(s.archives) == maxHostCount {
+		return
+	}
+	count := len(nodes)
+	if count == len(s.foundingArchives) {
+		nodes = append(nodes, s.addArchive().self)
+	}
+	if count > len(s.foundingArchives) || s.drawEvent(0.5) && s.protectedTier != protocol.RoleStorage {
+		index := s.random.IntN(count)
+		nodes = slices.Delete(nodes, index, index+1)
+	}
+	s.recordEvent("storage nodes changed", leader.self)
+	s.proposeStorageNodes(leader, nodes)
 }
 
 // changeMembership keeps between size and size+1 voters.
@@ -209,7 +270,7 @@ func (s *schedule) changeMembership(leader *host) {
 	recordSuccess := func(event string) func(error) {
 		return func(err error) {
 			if err == nil {
-				s.recordEvent(event, leader)
+				s.recordEvent(event, leader.self)
 			}
 		}
 	}
@@ -221,24 +282,35 @@ func (s *schedule) changeMembership(leader *host) {
 }
 
 func (s *schedule) injectFaults() {
-	h := chooseFrom(s.random, s.hosts...)
+	h, a := chooseFrom(s.random, s.hosts...), chooseFrom(s.random, s.archives...)
 	switch {
 	case s.drawEvent(s.partitionRate):
 		s.drawPartition()
 	case s.drawEvent(s.crashRate / 20):
-		s.recordEvent("power loss on every host", h)
+		s.recordEvent("power loss on every host", h.self)
 		for _, h := range s.hosts {
 			s.crashAndRollBack(h)
 		}
-	case s.drawEvent(s.crashRate):
+		for _, a := range s.archives {
+			s.crashAndRollBackArchive(a)
+		}
+	case s.drawEvent(s.crashRate / 10):
+		s.recordEvent("power loss on every coordinator", h.self)
+		for _, h := range s.hosts {
+			s.crashAndRollBack(h)
+		}
+	case s.drawEvent(s.crashRate / 2):
+		s.crashAndRollBackArchive(a)
+	case s.drawEvent(s.crashRate / 2):
 		s.crashAndRollBack(h)
 	case s.drawEvent(s.crashRate / 2):
 		h.disk.writesUntilFailure = 1 + s.random.IntN(6)
 	case s.drawEvent(s.crashRate):
-		s.recordEvent("pause", h)
-		s.pausedUntil[h] = s.round + s.random.IntN(40)
+		s.recordEvent("pause", h.self)
+		s.pausedUntil[chooseFrom(s.random, h.self, a.self).Name] = s.round + s.random.IntN(60)
 	case s.drawEvent(0.05):
 		h.backups = append(h.backups, h.disk.Clone())
+		a.backups = append(a.backups, a.disk)
 	case h.node != nil && s.drawEvent(0.1):
 		s.runOnHost(h, func() { s.imitateDriver(h) })
 	}
@@ -246,7 +318,15 @@ func (s *schedule) injectFaults() {
 
 // imitateDriver makes one of the calls that the product's driver makes on its own.
 func (s *schedule) imitateDriver(h *host) {
-	switch s.random.IntN(3) {
+	switch s.random.IntN(5) {
+	case 3:
+		if s.drawEvent(0.3) {
+			h.node.EndEpoch()
+		}
+	case 4:
+		if !s.hasOldDisks && declareSilentNodesLost(h) == nil {
+			s.recordEvent("nodes declared lost", h.self)
+		}
 	case 0:
 		h.node.TransferLeadership()
 	case 1:
@@ -264,31 +344,81 @@ func (s *schedule) drawPartition() {
 	clear(s.blockedLinks)
 	probability := chooseFrom(s.random, 0, 0, 0.1, 0.3)
 	isSymmetric := s.drawEvent(0.5)
-	for _, from := range s.hosts {
-		for _, to := range s.hosts {
-			if s.drawEvent(probability) {
-				s.blockedLinks[[2]string{from.self.Name, to.self.Name}] = true
-				s.blockedLinks[[2]string{to.self.Name, from.self.Name}] = isSymmetric
+	var names []string
+	for _, h := range s.hosts {
+		names = append(names, h.self.Name)
+	}
+	for _, a := range s.archives {
+		names = append(names, a.self.Name)
+	}
+	// Two sides let an old epoch run beside a new one.
+	isLeft := map[string]bool{}
+	if s.drawEvent(0.3) {
+		for _, name := range names {
+			isLeft[name] = s.drawEvent(0.3)
+		}
+	}
+	for _, from := range names {
+		for _, to := range names {
+			if isLeft[from] != isLeft[to] || s.drawEvent(probability) {
+				s.blockedLinks[[2]string{from, to}] = true
+				s.blockedLinks[[2]string{to, from}] = isSymmetric || isLeft[from] != isLeft[to]
 			}
 		}
 	}
 }
 
-// crashAndRollBack keeps the protocol's one assumption: at most a minority of disks are stale.
-func (s *schedule) crashAndRollBack(h *host) {
-	s.crashHost(h)
-	staleCount := 1
-	for _, member := range s.history.members {
-		if member != h.self && s.byName[member.Name].isStale {
-			staleCount++
+// declareSilentNodesLost runs the command that the host's status gives.
+func declareSilentNodesLost(h *host) error {
+	_, names, _ := strings.Cut(strings.TrimSuffix(h.node.GetStatus().Obstacle, "'"), "--name ")
+	request := protocol.Declaration{Names: strings.Split(names, ",")}
+	authorize := func(kv.Reader) error { return nil }
+	request, err := h.node.DeclareLost(request, authorize)
+	if err == nil {
+		_, err = h.node.DeclareLost(request, authorize)
+	}
+	return err
+}
+
+// drawDiskFault keeps the protocol's one assumption: in one tier, at most a minority of the disks are stale.
+func (s *schedule) drawDiskFault(node protocol.Node) bool {
+	staleCount, size := 0, s.size
+	switch s.protectedTier {
+	case protocol.RoleCoordinator:
+		for _, member := range s.history.members {
+			if member == node || s.byName[member.Name].isStale {
+				staleCount++
+			}
+		}
+	case protocol.RoleStorage:
+		size = len(s.foundingArchives)
+		for _, a := range s.archives {
+			if a.self == node || a.isStale {
+				staleCount++
+			}
 		}
 	}
-	if 2*staleCount >= s.size || !slices.Contains(s.history.members, h.self) || !s.drawEvent(s.rollbackRate) {
-		return
-	}
-	if len(h.backups) > 0 && s.drawEvent(0.6) {
+	return 2*staleCount < size && len(s.history.acknowledged) > 0 && s.drawEvent(s.rollbackRate)
+}
+
+func (s *schedule) crashAndRollBack(h *host) {
+	s.crashHost(h)
+	switch {
+	case !slices.Contains(s.history.members, h.self) || !s.drawDiskFault(h.self):
+	case s.hasOldDisks && len(h.backups) > 0 && s.drawEvent(0.6):
 		s.replaceDisk(h, chooseFrom(s.random, h.backups...).Clone())
-	} else {
+	default:
 		s.replaceDisk(h, kv.NewMemory())
+	}
+}
+
+func (s *schedule) crashAndRollBackArchive(a *archiveHost) {
+	s.crashArchive(a)
+	switch {
+	case !s.drawDiskFault(a.self):
+	case s.hasOldDisks && len(a.backups) > 0 && s.drawEvent(0.6):
+		s.replaceArchiveDisk(a, chooseFrom(s.random, a.backups...))
+	default:
+		s.replaceArchiveDisk(a, archiveDisk{})
 	}
 }

@@ -11,17 +11,20 @@ import (
 )
 
 // script delivers messages by hand, for interleavings that random schedules seldom produce.
-// Hosts are numbered from 1, and a message stays in the outbox until it is delivered or dropped.
+// Hosts are numbered from 1, and archives from 101.
+// A message stays in the outbox until it is delivered or dropped.
 type script struct {
 	*cluster
 	t *testing.T
 	// dropsCommitted loses every Message.Committed.
 	dropsCommitted bool
+	// reachableArchives holds the archives that take part in each deliverAmong and runTicks.
+	reachableArchives []int
 }
 
 // runScript runs steps on a recovered group that host 1 leads.
 func runScript(t *testing.T, size int, steps func(s script)) {
-	s := script{cluster: newCluster(1, size, newRegisterWorkload), t: t}
+	s := script{cluster: newCluster(1, size, 3, newRegisterWorkload), t: t, reachableArchives: []int{101, 102, 103}}
 	s.retainedEntryCount = 4
 	s.chunkSize = 512
 	require.NoError(t, catchViolation(func() {
@@ -30,8 +33,10 @@ func runScript(t *testing.T, size int, steps func(s script)) {
 			s.startHost(h)
 			numbers = append(numbers, index+1)
 		}
-		s.deliverAmong(numbers...)
-		s.runTicks(10, numbers...)
+		for _, a := range s.archives {
+			s.startArchive(a)
+		}
+		s.runTicks(20, numbers...)
 		require.True(t, s.isLeader(1))
 		steps(s)
 	}))
@@ -42,10 +47,33 @@ func (s script) isLeader(number int) bool { return s.hosts[number-1].node.GetSta
 func (s script) isRecovered(number int) bool { return s.hosts[number-1].node.GetStatus().IsRecovered }
 
 func (s script) hasEveryCommand(number int) bool {
-	return readProgress(s.hosts[number-1].getState()).stepCount == s.history.getStepCount()
+	return readProgress(s.hosts[number-1].getState()).stepCount == s.history.maxStepCount
 }
 
-func (s script) getNumber(name string) int { return slices.Index(s.hosts, s.byName[name]) + 1 }
+func (s script) getNumber(name string) int {
+	if a := s.findArchive(name); a != nil {
+		return slices.Index(s.archives, a) + 101
+	}
+	return slices.Index(s.hosts, s.byName[name]) + 1
+}
+
+// withArchives returns a script in which only the given archives are reachable.
+func (s script) withArchives(numbers ...int) script {
+	s.reachableArchives = numbers
+	return s
+}
+
+func (s script) restartHosts(numbers ...int) {
+	for _, number := range numbers {
+		if number > 100 {
+			s.crashArchive(s.archives[number-101])
+			s.startArchive(s.archives[number-101])
+		} else {
+			s.crashHost(s.hosts[number-1])
+			s.startHost(s.hosts[number-1])
+		}
+	}
+}
 
 func (s script) takePackets(senders, receivers []int) (taken []packet) {
 	s.outbox = slices.DeleteFunc(s.outbox, func(sent packet) bool {
@@ -61,8 +89,10 @@ func (s script) takePackets(senders, receivers []int) (taken []packet) {
 
 func (s script) deliverPackets(packets []packet) {
 	for _, received := range packets {
-		if h := s.byName[received.to]; !s.dropsCommitted || received.message.Committed == nil {
-			s.runOnHost(h, func() { h.node.Receive(received.message) })
+		if h := s.byName[received.to]; h == nil {
+			received.call()
+		} else if h.node != nil && (!s.dropsCommitted || received.message.Committed == nil) {
+			s.runOnHost(h, func() { s.receivePacket(received) })
 		}
 	}
 }
@@ -79,6 +109,7 @@ func (s script) deliverRoundTrip(sender int, receivers ...int) {
 
 // deliverAmong delivers messages between the given hosts until there are no more.
 func (s script) deliverAmong(numbers ...int) {
+	numbers = slices.Concat(numbers, s.reachableArchives)
 	for packets := s.takePackets(numbers, numbers); len(packets) > 0; packets = s.takePackets(numbers, numbers) {
 		s.deliverPackets(packets)
 	}
@@ -87,12 +118,24 @@ func (s script) deliverAmong(numbers ...int) {
 // runTicks lets time pass on the given hosts, which reach only each other.
 func (s script) runTicks(tickCount int, numbers ...int) {
 	for range tickCount {
-		for _, number := range numbers {
-			s.runOnHost(s.hosts[number-1], s.hosts[number-1].node.Tick)
-		}
+		s.tickHosts(numbers...)
 		s.deliverAmong(numbers...)
 	}
 }
+
+func (s script) tickHosts(numbers ...int) {
+	var hosts []*host
+	for _, number := range numbers {
+		hosts = append(hosts, s.hosts[number-1])
+		s.runOnHost(s.hosts[number-1], s.hosts[number-1].tickNode)
+	}
+	for _, number := range s.reachableArchives {
+		s.tickArchive(s.archives[number-101], hosts)
+	}
+}
+
+// expireExports lets the hosts compact what they have kept for the copies at the start.
+func (s script) expireExports(numbers ...int) { s.runTicks(1001, numbers...) }
 
 func (s script) dropPackets() { s.outbox = nil }
 
@@ -101,8 +144,15 @@ func (s script) proposeAt(number int) {
 }
 
 func (s script) restartEmpty(number int) {
-	s.replaceDisk(s.hosts[number-1], kv.NewMemory())
-	s.startHost(s.hosts[number-1])
+	if number > 100 {
+		s.replaceArchiveDisk(s.archives[number-101], archiveDisk{})
+	} else {
+		s.replaceDisk(s.hosts[number-1], kv.NewMemory())
+	}
+	s.restartHosts(number)
+	if number < 100 {
+		s.runOnHost(s.hosts[number-1], s.hosts[number-1].tickNode) // It sends its first polls.
+	}
 }
 
 // winPreVote leaves the vote requests of candidate in the outbox.
@@ -150,10 +200,12 @@ func TestForgottenVoteIsNotCastAgain(t *testing.T) {
 		s.dropPackets()
 		s.restartEmpty(3)
 		s.deliverAmong(1, 2, 3, 4, 5)
-		require.True(t, s.isRecovered(3))
+		require.False(t, s.isRecovered(3))
 		s.deliverPackets(delayed)
 		s.deliverAmong(1, 2, 3, 4, 5)
 		require.True(t, s.isLeader(2))
+		s.runTicks(10, 1, 2, 3, 4, 5)
+		require.True(t, s.isRecovered(3))
 	})
 }
 
@@ -178,22 +230,18 @@ func TestDelayedVoteForAnEarlierIncarnationIsIgnored(t *testing.T) {
 	})
 }
 
-// A command is committed with host 2's forgotten acknowledgement. It reaches host 5 after 5 has
-// answered 2's poll, and the leader loses it before answering, so no reply of that round shows it.
-func TestPollSeesACommitBetweenItsReplies(t *testing.T) {
+// A command is committed with host 2's forgotten acknowledgement, and the leader then loses it too.
+func TestCommitWithAForgottenAcknowledgementSurvives(t *testing.T) {
 	runScript(t, 5, func(s script) {
 		s.proposeAt(1)
 		s.deliverRoundTrip(1, 2)
 		s.restartEmpty(2)
-		s.deliverRoundTrip(2, 3, 4, 5)
 		s.deliverRoundTrip(1, 5)
 		require.Len(t, s.history.appliedIDs, 1)
-		delayedPoll := s.takePackets([]int{2}, []int{1})
 		s.dropPackets()
 		s.restartEmpty(1)
-		s.deliverPackets(delayedPoll)
 		s.deliverAmong(1, 2, 3, 4, 5)
-		s.runTicks(100, 2, 3, 4)
+		s.runTicks(500, 1, 2, 3, 4, 5)
 		require.True(t, s.hasEveryCommand(2))
 	})
 }
@@ -249,6 +297,7 @@ func TestDeposedLeaderServesNoRead(t *testing.T) {
 // No barrier can be committed without host 3, so it must catch up without one.
 func TestLaggingFollowerCopiesTheStateWhileTheQuorumNeedsIt(t *testing.T) {
 	runScript(t, 3, func(s script) {
+		s.expireExports(1, 2, 3)
 		for range 50 {
 			s.proposeAt(1)
 			s.runTicks(1, 1, 2)
@@ -273,7 +322,7 @@ func TestSoleSurvivorLearnsOfTheRemovalFromTheFormerMember(t *testing.T) {
 		s.winPreVote(2, 1)
 		s.deliverRoundTrip(2, 1)
 		s.deliverRoundTrip(2, 1)
-		require.Len(t, s.history.members, 1)
+		require.Len(t, s.hosts[1].node.GetStatus().Members, 1)
 		s.dropPackets()
 
 		s.dropsCommitted = true
@@ -287,24 +336,8 @@ func TestSoleSurvivorLearnsOfTheRemovalFromTheFormerMember(t *testing.T) {
 		s.deliverAmong(1, 2)
 		s.deliverPackets(delayedEntry)
 		s.dropsCommitted = false
-		s.runTicks(100, 1, 2)
-		require.True(t, s.isLeader(1))
+		require.True(t, s.tryService(1, 2))
 	})
-}
-
-func TestEmptyDisksOnAMajorityAreNotAFreshStart(t *testing.T) {
-	for _, wiped := range [][]int{{1, 2}, {1, 2, 3}} {
-		runScript(t, 3, func(s script) {
-			s.proposeAt(1)
-			s.deliverAmong(1, 2)
-			s.dropPackets()
-			for _, number := range wiped {
-				s.restartEmpty(number)
-			}
-			s.runTicks(600, 1, 2, 3)
-			require.False(t, s.isRecovered(1) || s.isRecovered(2))
-		})
-	}
 }
 
 func TestReadsFinishAfterTheOnlyFollowerIsRemoved(t *testing.T) {

@@ -67,6 +67,11 @@ func TestSchedules(t *testing.T) {
 			"snapshot installed",
 			"write failure during snapshot installation",
 			"member added",
+			"storage nodes changed",
+			"old or empty archive",
+			"archive adopted",
+			"log moved aside",
+			"nodes declared lost",
 			"member removed",
 		})
 	}
