@@ -16,3 +16,8 @@ benchmark-replication:
 	go test ./internal/coordinator/replication -run '^$$' -timeout 0 -bench Propose -benchtime 3s -count 3
 	go test ./internal/coordinator -run '^$$' -timeout 0 -bench Failover -benchtime 10x
 	go test ./internal/coordinator/replication -run '^$$' -timeout 0 -bench LargeState -benchtime 1x
+
+# Searches every scenario of the recovery model, which needs 4 GiB of memory.
+.PHONY: check-model
+check-model:
+	go test ./internal/coordinator/recovery/model -v -timeout 0 -all-scenarios

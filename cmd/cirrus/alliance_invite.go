@@ -1,8 +1,11 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
+	"cirrus.example/cirrus/internal/admin/operator"
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
@@ -12,9 +15,10 @@ import (
 
 func newAllianceInviteCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "invite",
-		Short:   "Write a one-time invitation for a new member",
-		Example: "  cirrus alliance invite --profile operator --name st-marys --output st-marys.invitation",
+		Use:   "invite",
+		Short: "Write a one-time invitation for a new member",
+		Example: "  cirrus alliance invite --profile operator --name st-marys --output st-marys.invitation\n" +
+			"  cirrus alliance invite --profile operator --all --output invitations",
 	}
 	name := command.Flags().String("name", "", "name of the new member")
 	role := command.Flags().String("role", string(protocol.RoleSite), "site, reader, cache, auditor or operator")
@@ -37,8 +41,17 @@ func newAllianceInviteCommand() *cobra.Command {
 	)
 	command.MarkFlagsMutuallyExclusive("renew", "new-key", "epsilon-cap")
 	command.MarkFlagsMutuallyExclusive("renew", "new-key", "delta-cap")
-	cli.RequireFlags(command, "name", "output")
+	invitesAll := command.Flags().Bool("all", false,
+		"after a new pool ID: like --new-key, for every member whose key is revoked; --output is then a directory")
+	for _, flag := range []string{"name", "role", "renew", "new-key", "epsilon-cap", "delta-cap"} {
+		command.MarkFlagsMutuallyExclusive("all", flag)
+	}
+	command.MarkFlagsOneRequired("all", "name")
+	cli.RequireFlags(command, "output")
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
+		if *invitesAll {
+			return inviteRevokedMembers(command, operator, *outputPath)
+		}
 		budgetCap, err := budget.New(*epsilonCap, *deltaCap)
 		if err != nil {
 			return cli.NewUsageError("invalid cap: %w", err)
@@ -80,4 +93,19 @@ func newAllianceInviteCommand() *cobra.Command {
 		)
 	})
 	return command
+}
+
+func inviteRevokedMembers(command *cobra.Command, client *rpc.Client, outputDirectory string) error {
+	progress := cli.StartProgress("inviting", -1)
+	counts, err := operator.InviteRevokedMembers(command.Context(), client, outputDirectory, progress.AddStep)
+	progress.Finish()
+	if err != nil {
+		return err
+	}
+	message := fmt.Sprintf("Wrote %d invitations to %s, and kept %d. Send each to its member over a confidential channel.",
+		counts.WrittenCount, outputDirectory, counts.KeptCount)
+	if len(counts.SuspendedNames) > 0 {
+		message += fmt.Sprintf("\nThese members are suspended, and got none: %v", counts.SuspendedNames)
+	}
+	return cli.PrintLine(command, "%s", message)
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"slices"
 
 	"cirrus.example/cirrus/internal/admin/operator"
@@ -64,10 +63,6 @@ func newRemoveNodeCommand() *cobra.Command {
 		}
 		err := operator.RemoveNode(command.Context(), client, *name, options)
 		progress.Finish()
-		if errors.Is(err, operator.ErrDrainFollowsResume) {
-			return cli.PrintLine(command, "%s will be drained after 'cirrus alliance resume'. "+
-				"If it still runs, repeat this command then, before you shut it down.", *name)
-		}
 		if err != nil {
 			return err
 		}

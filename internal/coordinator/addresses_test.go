@@ -16,6 +16,7 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/coordinator/restore"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -79,14 +80,11 @@ func TestAddedCoordinatorKnowsItsSuccessors(t *testing.T) {
 	require.NoError(t, e.OperatorClient.RotateKeys(t.Context()))
 	require.NoError(t, e.OpenClient("first").FollowRotation(t.Context()))
 
-	backup := e.downloadBackup()
 	stopFirst()
-	require.NoError(t, os.RemoveAll(e.getDataDirectory("first")))
-	require.ErrorContains(
-		t,
-		coordinator.RestoreLedger(t.Context(), e.GetProfileDirectory("first"), backup),
-		"is running",
-	)
+	e.EraseDisk("first")
+	report, err := coordinator.RestoreLedger(t.Context(), e.GetProfileDirectory("first"), restore.Options{})
+	require.NoError(t, err)
+	require.Empty(t, report.SilentCoordinators)
 }
 
 func TestIdleMembersFindReplacedCoordinators(t *testing.T) {
@@ -108,34 +106,11 @@ func TestIdleMembersFindReplacedCoordinators(t *testing.T) {
 	requireConnection("retired")
 }
 
-func TestRebuiltSoleFounderDoesNotFoundTheAllianceAgain(t *testing.T) {
-	e := startExchange(t, 1, 7)
-	e.runStorageNode()
-	e.waitForArchive()
-	e.wipeCoordinators()
-	markerPath := filepath.Join(e.GetProfileDirectory(e.Coordinators[0].Name), "replica-started")
-	require.NoError(t, os.Remove(markerPath))
-	// On a loaded machine, the storage node may miss one probe.
-	require.Eventually(t, func() bool {
-		server, err := coordinator.Open(filepath.Dir(markerPath), nil)
-		require.NoError(t, err)
-		_, markerError := os.Stat(markerPath)
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		ctx, cancel := context.WithCancel(t.Context())
-		cancel()
-		require.NoError(t, server.Run(ctx, listener))
-		e.wipeCoordinators()
-		return markerError == nil
-	}, time.Minute, 10*time.Millisecond)
-	e.RestartCoordinator(0)
-	e.waitForRefusal("alliance restore")
-}
-
 func TestLeaderThatNoStorageNodeReachesStepsDown(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.StartWithoutStorage(t, 3, 1)
+	cluster := coordinatortest.Start(t, 3, 1)
 	leader := cluster.Coordinators[cluster.FindLeader()]
+	cluster.Storage[0].Stop()
 	storageNode := cluster.OpenClient(cluster.StorageNodes[0].Name)
 	follower := slices.DeleteFunc(slices.Clone(cluster.Coordinators), func(n protocol.Node) bool { return n == leader })[0]
 	require.Eventually(t, func() bool {
@@ -176,7 +151,7 @@ func TestLeaderThatCompletesNoHandshakeStepsDown(t *testing.T) {
 	require.Eventually(t, func() bool {
 		leader, err := rpc.Call(
 			t.Context(),
-			e.auditor,
+			e.Auditor,
 			e.Coordinators[0].Address,
 			protocol.WatchLeader,
 			protocol.Leader{},
@@ -185,19 +160,85 @@ func TestLeaderThatCompletesNoHandshakeStepsDown(t *testing.T) {
 	}, time.Minute, 100*time.Millisecond)
 }
 
-func TestResumeAfterTheLossOfEveryDiskRequiresANewPoolID(t *testing.T) {
+func TestInvitationOutlivesItsCoordinators(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	stopStorageNode := e.runStorageNode()
-	backup := e.downloadBackup()
-	e.makeLaterChanges()
-	stopStorageNode()
-	require.NoError(t, os.RemoveAll(e.getDataDirectory(e.StorageNodes[0].Name)))
-	e.loseAndRestore(backup)
 	e.runStorageNode()
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		_, err := rpc.CallLeader(t.Context(), e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
-		require.ErrorContains(c, err, "disk is empty")
-	}, time.Minute, 10*time.Millisecond)
-	request := protocol.ResumeRequest{AllowsNewPoolID: true}
-	require.NotEmpty(t, coordinatortest.Call(t, e.OperatorClient, protocol.Resume, request).NewPoolKey)
+	invitation := e.InviteMember("late", protocol.RoleReader)
+	e.replaceFounder("replacement")
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	err := rpc.JoinAlliance(ctx, e.GetProfileDirectory("late"), invitation, nil)
+	require.NoError(t, err)
+	require.Equal(t, e.OperatorClient.GetCoordinators(), e.OpenClient("late").GetCoordinators())
+}
+
+func TestIdleOperatorInvitesToTheCurrentCoordinators(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	e.runStorageNode()
+	e.JoinMember("idle", protocol.RoleOperator).Close()
+	e.replaceFounder("replacement")
+	peer := protocol.Peer{Name: "late", Role: protocol.RoleReader}
+	invitation, err := e.OpenClient("idle").PrepareInvitation(t.Context(), peer)
+	require.NoError(t, err)
+	require.Equal(t, e.OperatorClient.GetCoordinators(), invitation.Profile.Coordinators)
+	require.Equal(t, rpc.ListAddresses(e.StorageNodes), invitation.StorageAddresses)
+}
+
+func TestUnusedProfilesFindReplacedCoordinators(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	issuer, err := pki.LoadIssuer(e.GetProfileDirectory(e.Operator))
+	require.NoError(t, err)
+	profile := e.OperatorClient.Identity.Profile
+	require.NoError(t, issuer.CreateProfile(e.GetProfileDirectory("issued"), profile))
+	founding := os.DirFS(e.GetProfileDirectory(e.StorageNodes[0].Name))
+	require.NoError(t, os.CopyFS(e.GetProfileDirectory("founding"), founding))
+	e.runStorageNode()
+	e.replaceFounder("replacement")
+	addresses, err := pki.LoadStorageAddresses(e.GetProfileDirectory("founding"))
+	require.NoError(t, err)
+	require.Equal(t, rpc.ListAddresses(e.StorageNodes), addresses)
+	_, err = e.OpenClient("issued").GetDirectory(t.Context(), 0)
+	require.NoError(t, err)
+}
+
+func TestAddedCoordinatorRestoresFromAnArchive(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	e.runStorageNode()
+	stopReplacement := e.replaceFounder("replacement")
+	stopReplacement()
+	directory := e.GetProfileDirectory("replacement")
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, pki.DataDirectory)))
+
+	_, err := coordinator.RestoreLedger(t.Context(), directory, restore.Options{})
+	require.NoError(t, err)
+}
+
+func TestMemberFindsCoordinatorsDespiteAnOutdatedStorageNode(t *testing.T) {
+	const trialCount = 100
+	cluster := coordinatortest.Start(t, 1, 3)
+	operator := cluster.JoinMember("deputy", protocol.RoleOperator)
+	removedAddresses := []string{coordinatortest.DrawAddress()}
+	for index, node := range cluster.StorageNodes {
+		client := cluster.OpenClient(node.Name)
+		if index == 0 {
+			client.SetCoordinators(removedAddresses)
+		}
+		router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
+		rpc.ServeCoordinatorAddresses(router, client)
+		listener := cluster.TakeStorageListener(index)
+		serveError := make(chan error, 1)
+		go func() { serveError <- rpc.Serve(t.Context(), listener, client.Identity.NewServerTLSConfig(), router) }()
+		t.Cleanup(func() { require.NoError(t, <-serveError) })
+	}
+	operator.RecordStorageNodes(cluster.StorageNodes)
+	operator.SetCoordinators(removedAddresses)
+
+	successCount := 0
+	for range trialCount {
+		if slices.Contains(operator.FindCoordinators(t.Context()), cluster.Coordinators[0].Address) {
+			successCount++
+		}
+	}
+	require.Positive(t, successCount)
+	require.Equal(t, trialCount, successCount)
 }

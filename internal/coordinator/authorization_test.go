@@ -44,7 +44,7 @@ func listOpenRoutes(t *testing.T, client *rpc.Client) (names []string) {
 
 func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
+	cluster := coordinatortest.Start(t, 1, 1)
 	memberRoutes := []string{
 		"watch-leader",
 		"get-directory",
@@ -67,7 +67,6 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 			"get-account-page",
 			"get-release",
 			"list-releases",
-			"poll-assignments",
 			"confirm-charges",
 		},
 		protocol.RoleAuditor: {"get-status", "list-members", "get-key-status", "get-trail-head", "list-events"},
@@ -83,9 +82,9 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 		)
 		require.Empty(t, listOpenRoutes(t, member), "suspended %s", role)
 	}
-	for name, ownRoute := range map[string]string{cluster.Operator: "invite", cluster.StorageNodes[0].Name: "register-release", cluster.Coordinators[0].Name: "replication-stream"} {
+	for name, ownRoute := range map[string]string{cluster.Operator: "invite", cluster.StorageNodes[0].Name: "submit-block", cluster.Coordinators[0].Name: "replication-stream"} {
 		open := listOpenRoutes(t, cluster.OpenClient(name))
-		for _, route := range append(roleRoutes[protocol.RoleSite], "list-events", "invite", "register-release", "replication-stream") {
+		for _, route := range append(roleRoutes[protocol.RoleSite], "list-events", "invite", "submit-block", "replication-stream") {
 			isOwnRoute := route == ownRoute || (route == "get-account-page" && name == cluster.Operator)
 			require.Equal(t, isOwnRoute, slices.Contains(open, route), "%s calls %s", name, route)
 		}
@@ -104,7 +103,7 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 
 func TestCertificateWithoutMembershipIsRefused(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
+	cluster := coordinatortest.Start(t, 1, 1)
 	cluster.JoinMember("reader", protocol.RoleReader)
 	issuer, err := pki.LoadIssuer(cluster.GetProfileDirectory(cluster.Operator))
 	require.NoError(t, err)
@@ -112,23 +111,24 @@ func TestCertificateWithoutMembershipIsRefused(t *testing.T) {
 		profile := cluster.OperatorClient.Identity.Profile
 		profile.Name = name
 		require.NoError(t, issuer.CreateProfile(cluster.GetProfileDirectory(name+"-operator"), profile))
-		require.Empty(t, listOpenRoutes(t, cluster.OpenClient(name+"-operator")))
+		// A leader waits for no node, so that route refuses everyone before it looks up the caller.
+		require.Equal(t, []string{"continue-without"}, listOpenRoutes(t, cluster.OpenClient(name+"-operator")))
 	}
 }
 
 func TestSiteCannotReadAnotherSitesRelease(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	e.registerRelease(e.sites[0], "batch")
+	e.registerRelease(e.Sites[0], "batch")
 	require.Equal(
 		t,
 		protocol.CodeNotFound,
-		getRefusal(t, e.sites[1].Client, protocol.GetRelease, protocol.ReleaseRequest{ReleaseID: "batch"}),
+		getRefusal(t, e.Sites[1].Client, protocol.GetRelease, protocol.ReleaseRequest{ReleaseID: "batch"}),
 	)
 }
 
 func TestEveryOperatorActionIsInTheTrail(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	site := e.sites[0].Name
+	site := e.Sites[0].Name
 	coordinatortest.Call(t, e.OperatorClient, protocol.SetLimits, protocol.Limits{Site: site, QuotaBytes: 12345})
 	coordinatortest.Call(t, e.OperatorClient, protocol.SetColluderCount, protocol.Tolerance{ColluderCount: 2})
 	coordinatortest.Call(
@@ -149,7 +149,7 @@ func TestEveryOperatorActionIsInTheTrail(t *testing.T) {
 		protocol.ChangeStorageNodes,
 		protocol.StorageChange{Add: []protocol.Node{{Name: "storage-2", Address: "storage.invalid:7200"}}},
 	)
-	report, _ := e.verifyTrail()
+	report, _ := e.VerifyTrail()
 	var descriptions []string
 	for _, action := range report.Actions {
 		if action.Actor == e.Operator {

@@ -16,7 +16,7 @@ import (
 func TestConcurrentRegistrationsStayWithinThePendingLimit(t *testing.T) {
 	const pendingLimit, blockCount, blockSize = 1024, 12, 100
 	e := startExchange(t, 1, 7)
-	site := e.sites[0]
+	site := e.Sites[0]
 	directory := e.GetDirectory()
 	submitBlock := func(name string) error {
 		items := make([]protocol.BlockItem, blockSize)
@@ -26,7 +26,7 @@ func TestConcurrentRegistrationsStayWithinThePendingLimit(t *testing.T) {
 				ledgertest.NewRegistration(directory, protocol.Sign(site.SigningKey, manifest)),
 			)
 		}
-		outcomes, err := rpc.CallLeader(t.Context(), e.registrar.Client, protocol.SubmitBlock, items)
+		outcomes, err := rpc.CallLeader(t.Context(), e.Registrar.Client, protocol.SubmitBlock, items)
 		for index, outcome := range outcomes {
 			isRefused := outcome.Refusal != nil && outcome.Refusal.Code == protocol.CodeOverloaded
 			if !isRefused &&

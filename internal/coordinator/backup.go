@@ -18,7 +18,7 @@ func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request, 
 	if err := s.replica.WaitForReadIndex(request.Context()); err != nil {
 		return err
 	}
-	if err := s.replica.WriteBackup(rpc.NewStreamWriter(writer), s.exchangeKey.GetFoundingPoolID()); err != nil {
+	if err := s.replica.WriteBackup(request.Context(), rpc.NewStreamWriter(writer), s.exchangeKey.GetFoundingPoolID()); err != nil {
 		slog.Warn("a backup was interrupted", "error", err)
 	}
 	return nil
@@ -50,6 +50,3 @@ func DownloadBackup(ctx context.Context, operator *rpc.Client, output io.Writer)
 	}
 	return errors.Join(err, downloadError)
 }
-
-// RestoreLedger is replaced by the offline restore.
-func RestoreLedger(context.Context, string, io.Reader) error { return errors.ErrUnsupported }

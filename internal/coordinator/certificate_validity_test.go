@@ -35,7 +35,7 @@ func (e *exchange) writeCertificate(t *testing.T, identity *pki.Identity, offset
 
 func TestMemberReplacesAFutureCertificate(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	site := e.sites[0]
+	site := e.Sites[0]
 	e.writeCertificate(t, site.Client.Identity, 2*pki.CertificateLifetime)
 	restarted := e.OpenClient(site.Name)
 	require.NoError(t, restarted.RenewCertificateIfDue(t.Context()))
@@ -45,7 +45,7 @@ func TestMemberReplacesAFutureCertificate(t *testing.T) {
 // The leader cannot tell these certificates from correct ones that it sees with a clock that is behind.
 func TestReplacementKeepsALaterExpiry(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	site := e.sites[0]
+	site := e.Sites[0]
 
 	e.writeCertificate(t, site.Client.Identity, 2*pki.CertificateLifetime)
 	restarted := e.OpenClient(site.Name)
@@ -64,7 +64,7 @@ func TestReplacementKeepsALaterExpiry(t *testing.T) {
 
 func TestExpiredCertificateGetsAFinalRefusal(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	site := e.sites[0]
+	site := e.Sites[0]
 	e.writeCertificate(t, site.Client.Identity, -pki.CertificateLifetime-time.Hour)
 	restarted := e.OpenClient(site.Name)
 	require.Equal(t, protocol.CodeForbidden, protocol.GetCode(restarted.RenewCertificateIfDue(t.Context())))

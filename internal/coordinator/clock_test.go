@@ -65,7 +65,7 @@ func TestLeaderWithAWrongClockStepsDown(t *testing.T) {
 			target.Store(new(followerClock.Listener.Addr().String()))
 			founder := e.Coordinators[0].Address
 			require.Eventually(t, func() bool {
-				leader, err := rpc.Call(t.Context(), e.auditor, founder, protocol.WatchLeader, protocol.Leader{})
+				leader, err := rpc.Call(t.Context(), e.Auditor, founder, protocol.WatchLeader, protocol.Leader{})
 				return err == nil && leader.Address != "" && leader.Address != founder
 			}, time.Minute, 100*time.Millisecond)
 		})

@@ -58,9 +58,9 @@ func TestNewKeyAtAStorageAddressIsAuditedAndFollowsARotation(t *testing.T) {
 	e.waitForStorageConfirmation()
 
 	var export bytes.Buffer
-	_, err = audit.Export(t.Context(), e.auditor, &export)
+	_, err = audit.Export(t.Context(), e.Auditor, &export)
 	require.NoError(t, err)
-	report, err := audit.Verify(&export, e.auditor.Identity.PoolVerifier, nil)
+	report, err := audit.Verify(&export, e.Auditor.Identity.PoolVerifier, nil)
 	require.NoError(t, err)
 	action := report.Actions[len(report.Actions)-1]
 	require.Equal(t, profile.Name, action.Actor)
@@ -70,7 +70,7 @@ func TestNewKeyAtAStorageAddressIsAuditedAndFollowsARotation(t *testing.T) {
 }
 
 func TestJoinWithANewKeyResumesAfterEachWrite(t *testing.T) {
-	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
+	cluster := coordinatortest.Start(t, 1, 1)
 	operator, reader := cluster.OperatorClient, cluster.JoinMember("reader", protocol.RoleReader).Identity
 	revokedKey, err := os.ReadFile(filepath.Join(reader.Directory, "key.pem"))
 	require.NoError(t, err)
@@ -103,7 +103,8 @@ func TestJoinWithANewKeyResumesAfterEachWrite(t *testing.T) {
 }
 
 func TestStolenAuthorityCannotReplaceTheKeyOfAStorageNode(t *testing.T) {
-	e := startExchange(t, 1, 7)
+	t.Parallel()
+	e := &exchange{&coordinatortest.Exchange{Cluster: coordinatortest.Start(t, 1, 3)}, t}
 	stopStorageNode := e.runStorageNode()
 	rotateAndRetire(t, e.OperatorClient)
 	peer := protocol.Peer{Name: e.StorageNodes[0].Name, Role: protocol.RoleStorage}

@@ -13,7 +13,7 @@ import (
 
 func TestRotationIsRefusedAfterARemovalDuringItsDelivery(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.StartWithoutStorage(t, 3, 1)
+	cluster := coordinatortest.Start(t, 3, 1)
 	operator := cluster.OperatorClient
 	secrets, err := operator.Identity.CreateGeneration()
 	require.NoError(t, err)

@@ -3,7 +3,6 @@ package coordinator_test
 import (
 	"bytes"
 	"context"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/coordinator/restore"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -73,11 +73,11 @@ func TestOldAuthorityKeyGainsNoCertificateOfTheNewOne(t *testing.T) {
 	require.NoError(t, err)
 	var impostors []*rpc.Client
 	for _, member := range e.GetDirectory().Members {
-		if member.Role != protocol.RoleSite || member.Name == e.sites[0].Name {
+		if member.Role != protocol.RoleSite || member.Name == e.Sites[0].Name {
 			impostors = append(impostors, openImpostor(t, e.Cluster, issuer, member.Peer))
 		}
 	}
-	require.Len(t, impostors, 5)
+	require.Len(t, impostors, 6)
 	require.NoError(t, e.OperatorClient.RotateKeys(t.Context()))
 
 	for _, impostor := range impostors {
@@ -116,7 +116,7 @@ func TestOldAuthorityKeyGainsNoCertificateOfTheNewOne(t *testing.T) {
 		require.Error(t, callOnce(t, e.Cluster, impostor))
 		require.Regexp(t, "does not list this key|lacks the private keys", callOnce(t, e.Cluster, impostor))
 	}
-	coordinatortest.Call(t, e.sites[0].Client, protocol.GetAccount, protocol.Empty{})
+	coordinatortest.Call(t, e.Sites[0].Client, protocol.GetAccount, protocol.Empty{})
 }
 
 func openAnonymousClient(t *testing.T, cluster *coordinatortest.Cluster) *rpc.Client {
@@ -146,7 +146,7 @@ func TestRetiredPoolKeyIsRefused(t *testing.T) {
 	_, err = poollog.OpenCheckpoint(signed.Note, operator.PoolVerifier)
 	require.NoError(t, err)
 	require.NoError(t, operator.GetExchangeKey().VerifyTicket("holder", "file", ticket))
-	cosigned := coordinatortest.Call(t, e.auditor, protocol.GetCheckpoint, protocol.CheckpointRequest{}).Note
+	cosigned := coordinatortest.Call(t, e.Auditor, protocol.GetCheckpoint, protocol.CheckpointRequest{}).Note
 	_, err = poollog.OpenCheckpoint(cosigned, foundingVerifier)
 	require.NoError(t, err)
 
@@ -157,7 +157,7 @@ func TestRetiredPoolKeyIsRefused(t *testing.T) {
 	_, err = poollog.OpenCheckpoint(cosigned, operator.PoolVerifier)
 	require.NoError(t, err)
 	_, err = poollog.OpenCheckpoint(
-		coordinatortest.Call(t, e.auditor, protocol.GetCheckpoint, protocol.CheckpointRequest{}).Note,
+		coordinatortest.Call(t, e.Auditor, protocol.GetCheckpoint, protocol.CheckpointRequest{}).Note,
 		foundingVerifier,
 	)
 	require.Error(t, err)
@@ -165,7 +165,7 @@ func TestRetiredPoolKeyIsRefused(t *testing.T) {
 
 func TestOnlyTheOperatorCanRotateAfterTheFirstRotation(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
+	cluster := coordinatortest.Start(t, 1, 1)
 	copyProfile(t, cluster, cluster.Operator, "earlier")
 	rotateAndRetire(t, cluster.OperatorClient)
 	copyProfile(t, cluster, cluster.Coordinators[0].Name, "copy")
@@ -195,7 +195,7 @@ func TestOnlyTheOperatorCanRotateAfterTheFirstRotation(t *testing.T) {
 
 func TestMemberWithAForkedHistoryIsRepairedByAnInvitation(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
+	cluster := coordinatortest.Start(t, 1, 1)
 	reader := cluster.JoinMember("reader", protocol.RoleReader)
 	copyProfile(t, cluster, cluster.Operator, "earlier")
 	fork, err := cluster.OpenClient("earlier").Identity.CreateGeneration()
@@ -213,7 +213,7 @@ func TestMemberWithAForkedHistoryIsRepairedByAnInvitation(t *testing.T) {
 
 func TestSuspendedAndRevokedMembersDoNotMove(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
+	cluster := coordinatortest.Start(t, 1, 1)
 	cluster.JoinMember("suspended", protocol.RoleReader)
 	revoked := cluster.JoinMember("revoked", protocol.RoleReader).Identity
 	suspension := protocol.Suspension{Name: "suspended", IsSuspended: true, Reason: "test"}
@@ -233,10 +233,10 @@ func TestSuspendedAndRevokedMembersDoNotMove(t *testing.T) {
 
 func TestRestoreWithoutArchivesKeepsTheRetirement(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	e.StartValidators(e.sites, nil)
-	kept := e.publishRelease(e.sites[0], "kept")
+	e.StartValidators(e.Sites, nil)
+	kept := e.PublishRelease(e.Sites[0], "kept")
 	checkpoint := e.getLatestCheckpoint()
-	backup := e.downloadBackup()
+	options := restore.Options{BackupPath: e.SaveBackup(), Checkpoints: []string{checkpoint}}
 	copyProfile(t, e.Cluster, e.Coordinators[0].Name, "earlier")
 	rotateAndRetire(t, e.OperatorClient)
 
@@ -261,10 +261,9 @@ func TestRestoreWithoutArchivesKeepsTheRetirement(t *testing.T) {
 
 	secrets, err := e.OperatorClient.Identity.GetNewestSecrets()
 	require.NoError(t, err)
-	decompressor, err := zstd.NewReader(e.downloadBackup())
+	backup, err := os.ReadFile(e.SaveBackup())
 	require.NoError(t, err)
-	defer decompressor.Close()
-	ledgerBytes, err := io.ReadAll(decompressor)
+	ledgerBytes, err := zstd.DecodeTo(nil, backup)
 	require.NoError(t, err)
 	require.True(t, bytes.Contains(ledgerBytes, secrets.Introduction.PoolKey), "the search must find a stored key")
 	private := secrets.Secrets
@@ -272,9 +271,11 @@ func TestRestoreWithoutArchivesKeepsTheRetirement(t *testing.T) {
 		require.False(t, bytes.Contains(ledgerBytes, secret))
 	}
 
-	e.loseAndRestore(backup)
-	request := protocol.ResumeRequest{Checkpoints: []string{checkpoint}, AllowsNewPoolID: true}
-	poolKey := coordinatortest.Call(t, e.OperatorClient, protocol.Resume, request).NewPoolKey
+	e.EraseCoordinators()
+	e.Storage[0].Stop()
+	e.EraseDisk(e.Storage[0].Name)
+	e.Storage[0].Restart()
+	poolKey := e.RestoreAsNewPool(options).NewPoolKey
 	_, err = rpc.RetryTransient(t.Context(), func(context.Context) (protocol.Empty, error) {
 		if len(e.GetDirectory().KeyHistory) < 2 {
 			return protocol.Empty{}, protocol.NewError(protocol.CodeUnavailable, "the ledger lacks the rotation")
@@ -286,15 +287,15 @@ func TestRestoreWithoutArchivesKeepsTheRetirement(t *testing.T) {
 	// The same key now signs for another pool ID.
 	signed := coordinatortest.Call(
 		t,
-		e.auditor,
+		e.OperatorClient,
 		protocol.GetCheckpoint,
 		protocol.CheckpointRequest{Version: kept.Version},
 	).Note
-	verifier, err := e.auditor.Identity.PoolVerifier.WithPoolKey(poolKey)
+	verifier, err := e.Auditor.Identity.PoolVerifier.WithPoolKey(poolKey)
 	require.NoError(t, err)
 	_, err = poollog.OpenCheckpoint(signed, verifier)
 	require.NoError(t, err)
-	_, err = poollog.OpenCheckpoint(signed, e.auditor.Identity.PoolVerifier)
+	_, err = poollog.OpenCheckpoint(signed, e.Auditor.Identity.PoolVerifier)
 	require.ErrorContains(t, err, "new pool ID")
 	require.True(t, strings.HasPrefix(signed, verifier.Name()))
 }

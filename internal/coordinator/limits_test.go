@@ -32,7 +32,7 @@ func getProposedSize(t *testing.T, member string) float64 {
 
 func TestRefusedAndRepeatedCommandsTakeNoLogEntry(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
+	cluster := coordinatortest.Start(t, 1, 1)
 	cluster.AddTable(simulator.LabSchema())
 	const name = "repeating-site"
 	site := cluster.JoinMember(name, protocol.RoleSite)
@@ -53,7 +53,7 @@ func TestRefusedAndRepeatedCommandsTakeNoLogEntry(t *testing.T) {
 
 func TestOneSiteCannotExhaustTheLedgerOrStarveTheOperator(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
+	cluster := coordinatortest.Start(t, 1, 1)
 	table := simulator.LabSchema()
 	cluster.AddTable(table)
 	const name = "flooding-site"

@@ -93,7 +93,7 @@ func openRandomVersion(ctx context.Context, reader *rpc.Client) error {
 func BenchmarkReleases(b *testing.B) {
 	var cluster *coordinatortest.Cluster
 	if *allianceDirectory == "" {
-		cluster = coordinatortest.StartWithoutStorage(b, 3, 5)
+		cluster = coordinatortest.Start(b, 3, 5)
 	} else {
 		cluster = coordinatortest.Connect(b, *allianceDirectory)
 	}

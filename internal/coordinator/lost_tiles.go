@@ -59,7 +59,7 @@ func (t *tileStore) copyLayouts(
 	// A negative version asks for no leaves.
 	position := protocol.CatalogPosition{LayoutRevision: max(descriptor.Start, 1) - 1, Version: -1}
 	for {
-		request := protocol.CatalogRequest{CatalogPosition: position}
+		request := protocol.CatalogRequest{CatalogPosition: position, Lineage: t.getLineage()}
 		changes, err := rpc.Call(ctx, t.client, address, protocol.GetCatalogChanges, request)
 		if err != nil {
 			return nil, err

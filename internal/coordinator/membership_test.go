@@ -12,7 +12,7 @@ import (
 
 func TestCoordinatorChangesAreValidatedAndPublished(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.StartWithoutStorage(t, 1, 1)
+	cluster := coordinatortest.Start(t, 1, 1)
 	operator := cluster.OperatorClient
 	added := protocol.Node{Name: "added", Address: "added.invalid:1"}
 	for node, expected := range map[protocol.Node]protocol.Code{

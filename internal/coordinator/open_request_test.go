@@ -46,7 +46,7 @@ func (e *exchange) openRequest(client *rpc.Client, route protocol.Route, request
 
 func TestRequestThatWasOpenAtARevocationHasNoEffect(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	site := e.sites[0]
+	site := e.Sites[0]
 	deputy := e.JoinMember("deputy", protocol.RoleOperator)
 	learner := protocol.Node{Name: "learner", Address: "127.0.0.1:1"}
 	coordinatortest.Call(t, e.OperatorClient, protocol.AddCoordinator, learner)

@@ -63,17 +63,16 @@ func (e *exchange) completeRequest(request *orderedRequest) {
 
 // requireNoEffect relies on the audit trail, which every change by an operator enters.
 func (e *exchange) requireNoEffect(request *orderedRequest) (body []byte, _ error) {
-	head := coordinatortest.Call(e.t, e.auditor, protocol.GetTrailHead, protocol.Empty{})
+	head := coordinatortest.Call(e.t, e.Auditor, protocol.GetTrailHead, protocol.Empty{})
 	body, err := e.sendAttempt(request)
-	require.Equal(e.t, head, coordinatortest.Call(e.t, e.auditor, protocol.GetTrailHead, protocol.Empty{}),
+	require.Equal(e.t, head, coordinatortest.Call(e.t, e.Auditor, protocol.GetTrailHead, protocol.Empty{}),
 		"a delayed copy of %s took effect", request.path)
 	return body, err
 }
 
 // listOrderedRequests returns, for each ordered route, a request and a later one that it could undo.
 func (e *exchange) listOrderedRequests() [][2]*orderedRequest {
-	site := e.sites[0]
-	e.JoinMember("reader", protocol.RoleReader)
+	site := e.Sites[0]
 	e.InviteMember("invited", protocol.RoleReader)
 	invite := func(endpoint protocol.Endpoint[protocol.InviteRequest, protocol.Empty], name string) *orderedRequest {
 		return newOrderedRequest(endpoint, protocol.InviteRequest{
@@ -91,7 +90,7 @@ func (e *exchange) listOrderedRequests() [][2]*orderedRequest {
 		return newOrderedRequest(protocol.SetColluderCount, protocol.Tolerance{ColluderCount: count})
 	}
 	var siteNames []string
-	for _, member := range e.sites {
+	for _, member := range e.Sites {
 		siteNames = append(siteNames, member.Name)
 	}
 	setTable := func(request protocol.TableMembershipRequest) *orderedRequest {
@@ -130,7 +129,6 @@ func (e *exchange) listOrderedRequests() [][2]*orderedRequest {
 			setQuota(1 << 32),
 		},
 		{newOrderedRequest(protocol.ChangeKeys, e.newKeyIntroduction()), setQuota(1 << 33)},
-		{newOrderedRequest(protocol.Resume, protocol.ResumeRequest{}), setQuota(1 << 34)},
 	}
 }
 
@@ -147,7 +145,7 @@ func TestEveryOperatorRouteIsOrderedOrCannotUndoAnother(t *testing.T) {
 		"catch-up", "restore-tile",
 		// The first is filed under its own digest. The second is valid only while the named voters are silent.
 		"store-secrets", "declare-lost",
-		"backup", "count-tiles", "confirm-archives",
+		"backup", "count-tiles", "verify-pool", "continue-without",
 	}
 	for _, route := range protocol.ListRoutes() {
 		name := strings.TrimPrefix(route.Path, "/v1/")
@@ -182,7 +180,7 @@ func TestDelayedCopyOfCompletedRequestHasNoEffect(t *testing.T) {
 
 func TestAbandonedRequestHasNoEffectAfterItsSuccessor(t *testing.T) {
 	e := startExchange(t, 1, 10)
-	quota := protocol.Limits{Site: e.sites[0].Name, QuotaBytes: 1 << 29}
+	quota := protocol.Limits{Site: e.Sites[0].Name, QuotaBytes: 1 << 29}
 	successors := []func(){
 		func() { coordinatortest.Call(t, e.OperatorClient, protocol.SetLimits, quota) },
 		func() {
@@ -222,7 +220,7 @@ func TestDelayedCopyOfRefusedRequestHasNoEffect(t *testing.T) {
 
 func TestConcurrentOperatorsAllSucceed(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.StartWithoutStorage(t, 3, 1)
+	cluster := coordinatortest.Start(t, 3, 1)
 	const clientCount = 8
 	group, ctx := errgroup.WithContext(context.Background())
 	for range clientCount {

@@ -13,7 +13,7 @@ import (
 func TestOvertakenExportReportsNoRestore(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	directory := t.TempDir()
-	openTrail := func() (audit.Trail, error) { return audit.OpenTrail(t.Context(), e.auditor) }
+	openTrail := func() (audit.Trail, error) { return audit.OpenTrail(t.Context(), e.Auditor) }
 	_, err := audit.WritePart(directory, func() (audit.Trail, error) {
 		earlier, err := openTrail()
 		e.InviteMember("guest", protocol.RoleReader)

@@ -1,7 +1,6 @@
 package coordinator_test
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -12,8 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/admin/audit"
-	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/format/poollog"
@@ -22,74 +19,18 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// exchange is a cluster with a calibrated table, whose validators are stopped.
-type exchange struct {
-	*coordinatortest.Cluster
-	t         *testing.T
-	sites     []*coordinatortest.Site
-	registrar *coordinatortest.Registrar
-	auditor   *rpc.Client
-}
-
-func startExchange(t *testing.T, coordinatorCount, siteCount int) *exchange {
-	t.Parallel()
-	cluster := coordinatortest.StartWithoutStorage(t, coordinatorCount, 1)
-	sites := cluster.AddSites(simulator.LabSchema(), siteCount)
-	stopValidators := cluster.StartValidators(sites, nil)
-	cluster.CalibrateTable(sites)
-	stopValidators()
-	return &exchange{cluster, t, sites, cluster.NewRegistrar(), cluster.JoinMember("auditor", protocol.RoleAuditor)}
-}
-
-func (e *exchange) registerRelease(site *coordinatortest.Site, releaseID string) protocol.Release {
-	release, err := e.registrar.RegisterRelease(e.t.Context(), ledgertest.NewManifest(site.Name, site.Table, releaseID))
-	require.NoError(e.t, err)
-	return release
-}
-
-func (e *exchange) publishRelease(site *coordinatortest.Site, releaseID string) protocol.Release {
-	e.registerRelease(site, releaseID)
-	release, err := site.WaitForVerdict(e.t.Context(), releaseID)
-	require.NoError(e.t, err)
-	return release
-}
-
-func (e *exchange) verifyTrail() (*audit.Report, map[string]*audit.Release) {
-	var export bytes.Buffer
-	_, err := audit.Export(e.t.Context(), e.auditor, &export)
-	require.NoError(e.t, err)
-	releases := map[string]*audit.Release{}
-	report, err := audit.Verify(
-		&export,
-		e.auditor.Identity.PoolVerifier,
-		func(release *audit.Release) { releases[release.Manifest.ReleaseID] = release },
-	)
-	require.NoError(e.t, err)
-	return report, releases
-}
-
-func getRefusal[Request, Response any](
-	t *testing.T,
-	client *rpc.Client,
-	endpoint protocol.Endpoint[Request, Response],
-	request Request,
-) protocol.Code {
-	_, err := rpc.CallLeader(t.Context(), client, endpoint, request)
-	return protocol.GetCode(err)
-}
-
 func TestOnlyAcceptedReleasesEnterThePool(t *testing.T) {
 	e := startExchange(t, 3, 8)
-	e.StartValidators(e.sites, func(_ *coordinatortest.Site, assignment protocol.Assignment) bool {
-		return assignment.Publisher != e.sites[1].Name
+	e.StartValidators(e.Sites, func(_ *coordinatortest.Site, assignment protocol.Assignment) bool {
+		return assignment.Publisher != e.Sites[1].Name
 	})
-	rejected := e.publishRelease(e.sites[1], "poisoned")
-	accepted := e.publishRelease(e.sites[0], "honest")
+	rejected := e.PublishRelease(e.Sites[1], "poisoned")
+	accepted := e.PublishRelease(e.Sites[0], "honest")
 	require.Equal(t, protocol.StateRejected, rejected.State)
 	require.Contains(t, rejected.Reason, e.GetDirectory().Tables[0].ReferenceChecks[0].Advice)
 	require.Equal(t, protocol.StateAccepted, accepted.State)
 
-	reader := e.JoinMember("reader", protocol.RoleReader)
+	reader := e.Reader
 	latest := coordinatortest.Call(t, reader, protocol.GetLatest, protocol.LatestRequest{})
 	tree, err := poollog.OpenCheckpoint(latest.Note, reader.Identity.PoolVerifier)
 	require.NoError(t, err)
@@ -98,7 +39,7 @@ func TestOnlyAcceptedReleasesEnterThePool(t *testing.T) {
 	require.Len(t, page.Leaves, 1)
 	require.Contains(t, page.Leaves[0], accepted.FileDigest.String())
 
-	status := coordinatortest.Call(t, e.auditor, protocol.GetStatus, protocol.Empty{})
+	status := coordinatortest.Call(t, e.Auditor, protocol.GetStatus, protocol.Empty{})
 	require.Equal(t, []protocol.Release{rejected}, status.RecentRejections)
 	require.Equal(
 		t,
@@ -111,7 +52,7 @@ func TestOnlyAcceptedReleasesEnterThePool(t *testing.T) {
 
 func TestConcurrentRetriesAcrossFailoversAcceptOnce(t *testing.T) {
 	e := startExchange(t, 3, 7)
-	e.StartValidators(e.sites, nil)
+	e.StartValidators(e.Sites, nil)
 	var isFinished atomic.Bool
 	var attemptCount atomic.Int64
 	var publishers errgroup.Group
@@ -120,9 +61,9 @@ func TestConcurrentRetriesAcrossFailoversAcceptOnce(t *testing.T) {
 		publishers.Go(func() (err error) {
 			for err == nil && !isFinished.Load() {
 				index := (attemptCount.Add(1) - 1) / attemptsPerRelease
-				site := e.sites[index%7]
+				site := e.Sites[index%7]
 				releaseID := fmt.Sprint(index)
-				_, err = e.registrar.RegisterRelease(
+				_, err = e.Registrar.RegisterRelease(
 					t.Context(),
 					ledgertest.NewManifest(site.Name, site.Table, releaseID),
 				)
@@ -135,18 +76,18 @@ func TestConcurrentRetriesAcrossFailoversAcceptOnce(t *testing.T) {
 	}
 	const failoverCount = 3
 	for index := range failoverCount {
-		e.publishRelease(e.sites[0], fmt.Sprint("before-failover-", index))
+		e.PublishRelease(e.Sites[0], fmt.Sprint("before-failover-", index))
 		e.RestartCoordinator(e.FindLeader())
 	}
 	isFinished.Store(true)
 	require.NoError(t, publishers.Wait())
-	report, _ := e.verifyTrail()
+	report, _ := e.VerifyTrail()
 	require.Equal(t, failoverCount+(attemptCount.Load()+attemptsPerRelease-1)/attemptsPerRelease, report.Version)
 }
 
 func TestLaggingCoordinatorNeverRefusesAMember(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.StartWithoutStorage(t, 3, 1)
+	cluster := coordinatortest.Start(t, 3, 1)
 	index := (cluster.FindLeader() + 1) % 3
 	follower := cluster.Coordinators[index]
 	for _, node := range cluster.Coordinators {

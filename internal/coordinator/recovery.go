@@ -20,7 +20,7 @@ const removalPollInterval = 50 * time.Millisecond
 // replicationPaths are served whatever the ledger holds.
 var replicationPaths = []string{
 	protocol.ReplicationStream.Path, protocol.Promise.Path, protocol.DeclareLost.Path, protocol.PollArchive.Path,
-	protocol.ArchiveSnapshotRoute.Path, protocol.GetReplicaReport.Path, protocol.WatchLeader.Path,
+	protocol.ArchiveSnapshotRoute.Path, protocol.ArchiveRoute.Path, protocol.GetReplicaReport.Path, protocol.WatchLeader.Path,
 	protocol.GetCoordinators.Path, protocol.ExchangeKeyHistory.Path,
 }
 

@@ -16,7 +16,7 @@ import (
 
 func TestExpiredSiteRejoinsAndKeepsItsAccount(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	site := e.sites[0]
+	site := e.Sites[0]
 	expected := coordinatortest.Call(t, site.Client, protocol.GetAccount, protocol.Empty{})
 	e.writeCertificate(t, site.Client.Identity, -pki.CertificateLifetime-time.Hour)
 
@@ -36,22 +36,22 @@ func TestExpiredSiteRejoinsAndKeepsItsAccount(t *testing.T) {
 	signingKey := site.SigningKey.Public().(ed25519.PublicKey)
 	require.ErrorContains(
 		t,
-		rpc.JoinAlliance(t.Context(), e.GetProfileDirectory(e.sites[1].Name), invitation, signingKey),
+		rpc.JoinAlliance(t.Context(), e.GetProfileDirectory(e.Sites[1].Name), invitation, signingKey),
 		"already holds a profile",
 	)
 	require.NoError(t, rpc.JoinAlliance(t.Context(), e.GetProfileDirectory(site.Name), invitation, signingKey))
 	require.ErrorContains(t, rpc.JoinAlliance(t.Context(), t.TempDir(), invitation, signingKey), "already redeemed")
 
 	require.Equal(t, expected, coordinatortest.Call(t, e.OpenClient(site.Name), protocol.GetAccount, protocol.Empty{}))
-	e.verifyTrail()
+	e.VerifyTrail()
 }
 
 func TestSiteThatLostItsKeysKeepsItsAccount(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	e.StartValidators(e.sites[1:], nil)
-	site := e.sites[0]
+	e.StartValidators(e.Sites[1:], nil)
+	site := e.Sites[0]
 	directory := t.TempDir()
-	e.publishRelease(site, "before")
+	e.PublishRelease(site, "before")
 	expected := coordinatortest.Call(t, site.Client, protocol.GetAccount, protocol.Empty{})
 
 	invitation := e.OperatorClient.Identity.NewInvitation(site.Client.Identity.Peer, e.OperatorClient.GetCoordinators())
@@ -66,9 +66,46 @@ func TestSiteThatLostItsKeysKeepsItsAccount(t *testing.T) {
 	require.Equal(t, expected, coordinatortest.Call(t, client, protocol.GetAccount, protocol.Empty{}))
 
 	manifest := protocol.Sign(ledgertest.GetSigningKey("new"), ledgertest.NewManifest(site.Name, site.Table, "after"))
-	_, err = e.registrar.SubmitRegistration(t.Context(), ledgertest.NewRegistration(e.GetDirectory(), manifest))
+	_, err = e.Registrar.SubmitRegistration(t.Context(), ledgertest.NewRegistration(e.GetDirectory(), manifest))
 	require.NoError(t, err)
-	e.publishRelease(site, "admitted-under-the-old-key")
-	_, releases := e.verifyTrail()
+	e.PublishRelease(site, "admitted-under-the-old-key")
+	_, releases := e.VerifyTrail()
 	require.Contains(t, releases, "before")
+}
+
+func TestMemberCannotRenewItsCertificateForAnotherKey(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.Start(t, 1, 1)
+	clients := []*rpc.Client{cluster.OperatorClient, cluster.JoinMember("auditor", protocol.RoleAuditor)}
+	for index, client := range clients {
+		certificateRequest, err := clients[1-index].Identity.CreateCertificateRequest()
+		require.NoError(t, err)
+		request := protocol.RenewRequest{CertificateRequest: certificateRequest}
+		_, err = rpc.CallLeader(t.Context(), client, protocol.RenewCertificate, request)
+		require.ErrorContains(t, err, "another key")
+	}
+}
+
+func generatePoolKey() string {
+	return pki.FormatPoolKey(pki.GeneratePoolID(), protocol.KeyChange{PoolKey: make([]byte, ed25519.PublicKeySize)})
+}
+
+// getRenewedPoolKey returns the pool_key that a renewal with invitationKey selects for a profile with profileKey.
+func (e *exchange) getRenewedPoolKey(name, profileKey, invitationKey string) string {
+	member := e.JoinMember(name, protocol.RoleReader).Identity
+	invitation := e.OperatorClient.Identity.NewInvitation(member.Peer, e.OperatorClient.GetCoordinators())
+	profile := member.Profile
+	invitation.IsRenewal, invitation.Profile.PoolKey, profile.PoolKey = true, invitationKey, profileKey
+	require.NoError(e.t, pki.SaveProfile(member.Directory, profile))
+	renewed, err := pki.PrepareIdentity(member.Directory, invitation)
+	require.NoError(e.t, err)
+	return renewed.PoolKey
+}
+
+func TestRenewalCorrectsAnOutdatedOrDamagedPoolKey(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	foundingKey, secondKey, thirdKey := e.OperatorClient.Identity.PoolKey, generatePoolKey(), generatePoolKey()
+	require.Equal(t, secondKey, e.getRenewedPoolKey("first", foundingKey, secondKey))
+	require.Equal(t, thirdKey, e.getRenewedPoolKey("second", secondKey, thirdKey))
+	require.Equal(t, foundingKey, e.getRenewedPoolKey("damaged", secondKey[1:], foundingKey))
 }

@@ -154,6 +154,9 @@ func (s *Server) registerRoutes() {
 	// status.go
 	rpc.Handle(s.router, protocol.GetStatus, s.getStatus)
 
+	// restore.go
+	rpc.Handle(s.router, protocol.VerifyPool, s.verifyPool)
+
 	// storage.go
 	handleCommand(
 		s,

@@ -18,7 +18,7 @@ func TestLeaderThatNoSiteReachesStepsDown(t *testing.T) {
 	t.Parallel()
 	// A leader that no storage node reaches steps down after 8 s.
 	const failoverTimeout = 12 * time.Second
-	cluster := coordinatortest.StartWithoutStorage(t, 3, 1)
+	cluster := coordinatortest.Start(t, 3, 1)
 	site := cluster.JoinMember("site", protocol.RoleSite)
 	storageNode := cluster.OpenClient(cluster.StorageNodes[0].Name)
 	waitForFailover := func() (isServed bool) {

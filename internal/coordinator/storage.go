@@ -16,6 +16,9 @@ func (s *Server) getCatalogChanges(
 	request protocol.CatalogRequest,
 ) (changes layoutlog.Changes, err error) {
 	readChanges := withHistory(ctx, s, func(store kv.Reader) (layoutlog.Changes, error) {
+		if err := request.CheckLineage(ledger.GetLineage(store)); err != nil {
+			return layoutlog.Changes{}, err
+		}
 		return readCatalogChanges(store, request.CatalogPosition)
 	})
 	if request.WaitForChange {

@@ -30,8 +30,9 @@ const (
 
 // tileStore reads and writes tiles through the storage nodes.
 type tileStore struct {
-	client    *rpc.Client
-	listNodes func() []protocol.Node
+	client     *rpc.Client
+	listNodes  func() []protocol.Node
+	getLineage func() uint64
 	// preferredIndex is the node that answered last, so that a paused node delays few calls.
 	preferredIndex atomic.Int64
 
@@ -45,7 +46,8 @@ type tileStore struct {
 func newTileStore(s *Server) *tileStore {
 	return &tileStore{
 		client: s.client, cache: newTileCache(), loadSlots: semaphore.NewWeighted(maxTileLoadCount),
-		listNodes: func() []protocol.Node { return s.loadDirectory().GetTargetNodes() },
+		listNodes:  func() []protocol.Node { return s.loadDirectory().GetTargetNodes() },
+		getLineage: func() uint64 { return s.loadDirectory().PoolOrigin.GetLineage() },
 	}
 }
 

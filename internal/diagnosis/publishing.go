@@ -17,12 +17,6 @@ const maxVerdictDelay = time.Minute
 // FindPublishingProblems returns the causes that the leader's status shows, without those of the storage nodes.
 func FindPublishingProblems(status *protocol.Status) protocol.PublishingProblems {
 	problems := protocol.PublishingProblems{Tables: map[string]string{}}
-	if status.IsRestoring {
-		problems.Exchange = append(
-			problems.Exchange,
-			"the exchange was restored, and is read-only until 'cirrus alliance resume'",
-		)
-	}
 	if age := time.Duration(status.OldestPendingAgeMs) * time.Millisecond; age > maxVerdictDelay {
 		problems.Exchange = append(
 			problems.Exchange,

@@ -77,7 +77,9 @@ type Directory struct {
 	EarlierStorageSets [][]Node `json:"earlier_storage_sets,omitempty"`
 	// RestoreID identifies the last restore of the ledger, or is zero.
 	RestoreID int64 `json:"restore_id,omitempty"`
-	// IsRestoring reports that the ledger is read-only until it is resumed.
+	// PoolOrigin is set once a restore at cluster version 5 has changed the pool ID.
+	PoolOrigin *PoolOrigin `json:"pool_origin,omitempty"`
+	// IsRestoring occurs only in directories that were saved below cluster version 5. Their digests cover it.
 	IsRestoring bool       `json:"is_restoring,omitempty"`
 	KeyHistory  KeyHistory `json:"key_history,omitempty"`
 	// ClusterVersion is zero if the sender's release predates cluster versions; see HasClusterVersion.

@@ -15,8 +15,6 @@ type Status struct {
 	// OutdatedNodes keep the cluster version below the leader's latest: each runs an older release,
 	// or is down.
 	OutdatedNodes []string `json:"outdated_nodes,omitempty"`
-	// IsRestoring means that the ledger was restored, and is read-only until it is resumed.
-	IsRestoring bool `json:"is_restoring,omitempty"`
 	// PendingCount is the backlog: acknowledged releases without a verdict.
 	PendingCount       int           `json:"pending_count"`
 	OldestPendingAgeMs int64         `json:"oldest_pending_age_ms"`

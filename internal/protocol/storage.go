@@ -149,6 +149,8 @@ type CatalogPosition struct {
 // CatalogRequest names the caller's position.
 type CatalogRequest struct {
 	CatalogPosition
+	// Lineage is that of the PoolOrigin which the catalog follows. A source of another pool refuses the call.
+	Lineage uint64 `json:"lineage,omitempty"`
 	// WaitForChange makes the call a long poll.
 	WaitForChange bool `json:"wait_for_change,omitempty"`
 }

@@ -26,11 +26,6 @@ func (f fitterNode) ReadFile(ctx context.Context, fileDigest digest.Digest, cons
 func (f fitterNode) StoreFile(
 	ctx context.Context, content []byte, register func(context.Context, protocol.Layout) error,
 ) error {
-	// A restored ledger would neither register the model nor abort its attempt, so each retry would leave shards.
-	if f.node.members.GetSnapshot().IsRestoring {
-		return protocol.NewError(protocol.CodeNotReady,
-			"the exchange was restored, and stores no model until its operator runs 'cirrus alliance resume'")
-	}
 	return f.node.StoreFile(ctx, filecache.NewFile(content), register)
 }
 

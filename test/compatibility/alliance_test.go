@@ -58,6 +58,7 @@ type alliance struct {
 	sealPolicy coordinator.SealPolicy
 	// listenAddresses maps a node's recorded address to the one that it listens on.
 	listenAddresses sync.Map
+	stopFunctions   map[string]func()
 
 	ctx   context.Context
 	stop  func()
@@ -67,6 +68,7 @@ type alliance struct {
 func openAlliance(t *testing.T, directory string) *alliance {
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	a := &alliance{t: t, directory: directory, ctx: ctx, sealPolicy: coordinator.DefaultSealPolicy}
+	a.stopFunctions = map[string]func(){}
 	proxy := httptest.NewServer(http.HandlerFunc(a.serveTunnel))
 	a.proxyURL, a.stop = proxy.URL, func() {
 		cancel()
@@ -149,7 +151,22 @@ func (a *alliance) startServer(address string, run func(context.Context, net.Lis
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(a.t, err)
 	a.listenAddresses.Store(address, listener.Addr().String())
-	a.tasks.Go(func() { assert.NoError(a.t, run(a.ctx, listener)) })
+	ctx, cancel := context.WithCancel(a.ctx)
+	stopped := make(chan struct{})
+	a.stopFunctions[address] = func() {
+		cancel()
+		<-stopped
+	}
+	a.tasks.Go(func() {
+		defer close(stopped)
+		assert.NoError(a.t, run(ctx, listener))
+	})
+}
+
+func (a *alliance) stopStorageNodes(names []string) {
+	for _, name := range names {
+		a.stopFunctions[name+".invalid:7400"]()
+	}
 }
 
 // startNodes starts the coordinator and the named storage nodes.

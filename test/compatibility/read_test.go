@@ -18,7 +18,6 @@ import (
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/admin/localcluster"
-	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/format/check"
@@ -37,22 +36,29 @@ func runOnEachRelease(t *testing.T, run func(t *testing.T, a *alliance, expected
 	require.NotEmpty(t, archivePaths)
 	for _, archivePath := range archivePaths {
 		t.Run(filepath.Base(archivePath), func(t *testing.T) {
-			archive, err := zip.OpenReader(archivePath)
-			require.NoError(t, err)
-			directory := t.TempDir()
-			require.NoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
-			document, err := os.ReadFile(strings.TrimSuffix(archivePath, ".zip") + ".json")
-			require.NoError(t, err)
-			var expected storedContent
-			require.NoError(t, json.Unmarshal(document, &expected))
-			run(t, openAlliance(t, directory), expected)
+			a, expected := openRelease(t, archivePath)
+			run(t, a, expected)
 		})
 	}
 }
 
+func openRelease(t *testing.T, archivePath string) (_ *alliance, expected storedContent) {
+	archive, err := zip.OpenReader(archivePath)
+	require.NoError(t, err)
+	directory := t.TempDir()
+	require.NoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+	document, err := os.ReadFile(strings.TrimSuffix(archivePath, ".zip") + ".json")
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(document, &expected))
+	return openAlliance(t, directory), expected
+}
+
 func TestStoredAllianceServesItsPoolAndAcceptsReleases(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
-		a.startNodes(storageNames[:3]) // Without the other two, files are decoded from parity shards.
+		// The first start of this release waits for every voter.
+		a.startNodes(storageNames)
+		coordinatortest.Call(t, a.openClient(pki.OperatorName), protocol.VerifyPool, protocol.VerifyPoolRequest{})
+		a.stopStorageNodes(storageNames[3:]) // Files are then decoded from parity shards.
 		actual := storedContent{Pool: a.readPool(expected.Pool.Version), AuditHead: expected.AuditHead}
 		a.readSite(&actual)
 		require.Equal(t, expected, actual)
@@ -142,34 +148,6 @@ func findLastModel(ctx context.Context, t require.TestingT, pool *client.Client,
 		}
 	}
 	return model
-}
-
-func TestStoredBackupRestoresThePool(t *testing.T) {
-	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
-		backup, err := os.ReadFile(a.getPath(backupFile))
-		require.NoError(t, err)
-		require.NoError(t, os.RemoveAll(filepath.Join(a.getPath(coordinatorName), pki.DataDirectory)))
-		require.NoError(t, coordinator.RestoreLedger(a.ctx, a.getPath(coordinatorName), bytes.NewReader(backup)))
-		// The storage nodes must rebuild these from the restored ledger and from their segments.
-		for _, path := range append(a.listPaths("*/data/catalog"), a.listPaths("*/data/shards/index")...) {
-			require.NoError(t, os.RemoveAll(path))
-		}
-		a.startNodes(storageNames)
-		require.Equal(t, expected.Pool, a.readPool(expected.Pool.Version))
-		resumed := coordinatortest.Call(t, a.openClient(pki.OperatorName), protocol.Resume, protocol.ResumeRequest{})
-		require.Empty(t, resumed.NewPoolKey)
-		require.GreaterOrEqual(t, resumed.Version, expected.Pool.Version)
-		// Only a withdrawal or a refitted model can follow the stored version.
-		for index := expected.Pool.Version; index < resumed.Version; index++ {
-			page := coordinatortest.Call(
-				t,
-				a.openClient(pki.OperatorName),
-				protocol.GetPage,
-				protocol.PageRequest{Version: index + 1, Start: index},
-			)
-			require.Contains(t, page.Leaves[0], `"kind":"model"`)
-		}
-	})
 }
 
 func TestStoredAuditExportVerifies(t *testing.T) {

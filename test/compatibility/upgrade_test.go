@@ -11,7 +11,6 @@ import (
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/coordinator"
-	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
@@ -21,16 +20,8 @@ import (
 
 func TestStoredAllianceGetsTheLatestClusterVersionAndChecks(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, a *alliance, _ storedContent) {
-		a.startNodes(storageNames[:2])
-		// The restarted ledger needs the confirmation of a third node, which must not answer the survey.
-		coordinatortest.Call(t, a.openClient(storageNames[2]), protocol.PollArchive, protocol.ArchiveRequest{})
+		a.startNodes(storageNames)
 		operator := a.openClient(pki.OperatorName)
-		status := coordinatortest.Call(t, operator, protocol.GetStatus, protocol.Empty{})
-		if status.ClusterVersion < protocol.LatestClusterVersion {
-			require.Subset(t, status.OutdatedNodes, storageNames[2:])
-			require.NotContains(t, status.OutdatedNodes, coordinatorName)
-		}
-		a.startStorageNodes(storageNames[2:])
 		a.waitUntil(func(t *assert.CollectT) {
 			directory, err := operator.GetDirectory(a.ctx, 0)
 			require.NoError(t, err)

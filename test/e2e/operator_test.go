@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -69,7 +68,6 @@ func chooseAddress(t *testing.T) string {
 
 func TestMaintenanceLosesNoRelease(t *testing.T) {
 	a := startTrainedAlliance(t)
-	backupPath := a.getPath("ledger.backup")
 
 	t.Run("rolling restart", func(t *testing.T) {
 		a.publishDuring(t, func() {
@@ -118,42 +116,6 @@ func TestMaintenanceLosesNoRelease(t *testing.T) {
 		added, err := pki.LoadProfile(a.getPath("coordinator-4"))
 		require.NoError(t, err)
 		require.Contains(t, auditor.Coordinators, added.Address)
-	})
-
-	t.Run("restore from a backup", func(t *testing.T) {
-		a.runAsOperator(t, "backup", "--output", backupPath)
-		release := a.publishBatch(t, "site-2", "after-backup")
-		a.waitUntilHealthy(t)
-		expectedFiles := a.pullVersion(t, release.Version, "published")
-		for _, name := range []string{"coordinator-2", "coordinator-3", "coordinator-4"} {
-			killProcess(t, a.directory, name)
-			require.NoError(t, os.RemoveAll(a.getPath(name+"/data")))
-		}
-		runCommand(
-			"cirrus",
-			"alliance",
-			"restore",
-			"--dir",
-			a.getPath("coordinator-4"),
-			"--backup",
-			backupPath,
-		).requireExitStatus(
-			t,
-			0,
-		)
-		local, err := localcluster.Open(a.directory)
-		require.NoError(t, err)
-		local.Executable = filepath.Join(binaryDirectory, "cirrus")
-		local.IsDetached = true
-		require.NoError(
-			t,
-			localcluster.ApplyToProcesses(local.ListProcesses(protocol.RoleCoordinator), (*localcluster.Process).Start),
-		)
-		a.runAsOperator(t, "resume")
-		a.waitUntilHealthy(t)
-		require.Equal(t, expectedFiles, a.pullVersion(t, release.Version, "published"))
-		require.Equal(t, release.Version, a.publishBatch(t, "site-2", "after-backup").Version)
-		a.publishBatch(t, "site-2", "after-restore")
 	})
 }
 

@@ -135,10 +135,6 @@ func TestAssessment(t *testing.T) {
 			change: func(o *observation) { o.getStorage(2).LostBatches = []string{"release 7 is lost"} },
 		},
 		{
-			name: "restored", publishing: "alliance resume", tolerance: Tolerance{2, 2},
-			change: func(o *observation) { o.status.IsRestoring = true },
-		},
-		{
 			name: "uncalibrated", publishing: "table labs: 8 sites have calibrated", tolerance: Tolerance{2, 2},
 			change: func(o *observation) { o.status.Tables[0].IsCalibrated = false },
 		},

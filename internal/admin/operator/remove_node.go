@@ -14,12 +14,7 @@ import (
 const (
 	// storageProbeTimeout exceeds the time for which a storage node waits for the ledger before it reports.
 	storageProbeTimeout = 2 * protocol.PollTimeout
-	// restoreStatusTimeout exceeds the time for which GetStatus probes silent nodes.
-	restoreStatusTimeout = 5 * time.Second
 )
-
-// ErrDrainFollowsResume reports a committed removal in a restored exchange, which moves no shard yet.
-var ErrDrainFollowsResume = errors.New("the drain starts when the exchange is resumed")
 
 // ErrNotANode reports a name that belongs to no present or removed node.
 var ErrNotANode = errors.New("not a node")
@@ -46,8 +41,7 @@ func RemoveNode(ctx context.Context, client *rpc.Client, name string, options Re
 	})
 	switch {
 	case errors.Is(err, ErrNotANode):
-		if isRemoved, callError := isNodeRemoved(ctx, client, name, directory.IsRestoring); isRemoved ||
-			callError != nil {
+		if isRemoved, callError := isNodeRemoved(ctx, client, name); isRemoved || callError != nil {
 			return callError
 		}
 		return err
@@ -61,13 +55,6 @@ func RemoveNode(ctx context.Context, client *rpc.Client, name string, options Re
 	detector := stallDetector{client: client, options: options}
 	// The ledger lists the node until no layout counts on it.
 	for err == nil && directory.HasStorageNode(name) {
-		if directory.IsRestoring {
-			if isStorageNodeRunning(ctx, client, directory, name) {
-				return fmt.Errorf("%s will be drained after 'cirrus alliance resume'; "+
-					"keep it running until a repeat of this command then succeeds", name)
-			}
-			return ErrDrainFollowsResume
-		}
 		if err = rpc.Sleep(ctx, drainPollInterval); err == nil {
 			directory, err = client.GetDirectory(ctx, 0)
 		}
@@ -81,19 +68,10 @@ func RemoveNode(ctx context.Context, client *rpc.Client, name string, options Re
 	return err
 }
 
-// isNodeRemoved reports that name, which the directory lacks, belongs to a removed node. It returns false
-// while a restore waits for archives, because the leader then refuses GetStatus.
-func isNodeRemoved(ctx context.Context, client *rpc.Client, name string, isRestoring bool) (bool, error) {
-	statusContext := ctx
-	if isRestoring {
-		var cancel context.CancelFunc
-		statusContext, cancel = context.WithTimeout(ctx, restoreStatusTimeout)
-		defer cancel()
-	}
-	status, err := rpc.CallLeader(statusContext, client, protocol.GetStatus, protocol.Empty{})
+// isNodeRemoved reports that name, which the directory lacks, belongs to a removed node.
+func isNodeRemoved(ctx context.Context, client *rpc.Client, name string) (bool, error) {
+	status, err := rpc.CallLeader(ctx, client, protocol.GetStatus, protocol.Empty{})
 	switch {
-	case err != nil && isRestoring:
-		return false, ctx.Err()
 	case err != nil:
 		return false, err
 	case slices.Contains(status.RemovedStorageNodes, name):
@@ -105,16 +83,4 @@ func isNodeRemoved(ctx context.Context, client *rpc.Client, name string, isResto
 		return false, nil
 	}
 	return err == nil, err
-}
-
-// isStorageNodeRunning reports that the node name, which directory must list, answers within storageProbeTimeout.
-func isStorageNodeRunning(ctx context.Context, client *rpc.Client, directory *protocol.Directory, name string) bool {
-	nodes := slices.Concat(directory.StorageNodes, directory.NextStorageNodes)
-	address := nodes[slices.Index(protocol.ListNames(nodes), name)].Address
-	ctx, cancel := context.WithTimeout(ctx, storageProbeTimeout)
-	defer cancel()
-	_, err := rpc.RetryTransient(ctx, func(ctx context.Context) (protocol.StorageStatus, error) {
-		return rpc.Call(ctx, client, address, protocol.GetStorageStatus, protocol.Empty{})
-	})
-	return err == nil
 }

@@ -8,18 +8,18 @@ import (
 )
 
 // InheritTreeOwner gives the entry name of directory, and everything under it, the owner of its parent directory if
-// root owns it. It follows no symbolic link under directory. It ignores errors, because some file systems have no owners.
+// root owns it, and below name also the parent's group permissions. It follows no symbolic link under directory. It ignores errors, because some file systems have no owners.
 func InheritTreeOwner(directory, name string) {
 	if os.Geteuid() != 0 {
 		return
 	}
 	if parent, err := os.OpenRoot(directory); err == nil {
-		inheritTreeOwner(parent, name)
+		inheritTreeOwner(parent, name, false)
 		_ = parent.Close()
 	}
 }
 
-func inheritTreeOwner(parent *os.Root, name string) {
+func inheritTreeOwner(parent *os.Root, name string, inheritsGroupAccess bool) {
 	parentInfo, err := parent.Stat(".")
 	if err != nil {
 		return
@@ -45,6 +45,13 @@ func inheritTreeOwner(parent *os.Root, name string) {
 			// Another group may be what gives a user access.
 			_ = file.Chown(int(parentInfo.Sys().(*syscall.Stat_t).Uid), -1)
 		}
+		// A user that owns neither directory has access only through the group of a volume.
+		if groupBits := parentInfo.Mode().Perm() & 0o070; inheritsGroupAccess && groupBits&0o020 != 0 {
+			if !info.IsDir() {
+				groupBits &^= 0o010
+			}
+			_ = file.Chmod(info.Mode() | groupBits)
+		}
 		_ = file.Sync()
 	}
 	if !info.IsDir() {
@@ -58,7 +65,7 @@ func inheritTreeOwner(parent *os.Root, name string) {
 	if opened, err := directory.Stat("."); err == nil && os.SameFile(info, opened) {
 		childNames, _ := file.Readdirnames(0)
 		for _, childName := range childNames {
-			inheritTreeOwner(directory, childName)
+			inheritTreeOwner(directory, childName, true)
 		}
 	}
 }

@@ -4,7 +4,6 @@ package coordinatortest
 
 import (
 	"context"
-	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -67,18 +66,6 @@ type Cluster struct {
 // Start founds an alliance, and runs its coordinators and the archives of its storage nodes.
 func Start(t testing.TB, coordinatorCount, storageCount int) *Cluster {
 	return StartWithConfig(t, Config{CoordinatorCount: coordinatorCount, StorageCount: storageCount})
-}
-
-// StartWithoutStorage is Start for a test that serves the storage nodes' addresses itself.
-func StartWithoutStorage(t testing.TB, coordinatorCount, storageCount int) *Cluster {
-	return StartAtVersion(t, protocol.LatestClusterVersion, coordinatorCount, storageCount)
-}
-
-// StartAtVersion is StartWithoutStorage with a founding cluster version.
-func StartAtVersion(t testing.TB, version protocol.ClusterVersion, coordinatorCount, storageCount int) *Cluster {
-	return StartWithConfig(t, Config{
-		CoordinatorCount: coordinatorCount, StorageCount: storageCount, Version: version, StorageMode: NoStorage,
-	})
 }
 
 // StartWithConfig founds an alliance and starts its nodes.
@@ -233,17 +220,9 @@ func (c *Cluster) InviteMember(name string, role protocol.Role) pki.Invitation {
 	return invitation
 }
 
-// JoinMember invites and joins a member. A site gets the key ledgertest.GetSigningKey(name).
+// JoinMember invites and joins a member.
 func (c *Cluster) JoinMember(name string, role protocol.Role) *rpc.Client {
-	var signingKey ed25519.PublicKey
-	if role == protocol.RoleSite {
-		signingKey = ledgertest.GetPublicKey(name)
-	}
-	require.NoError(
-		c.t,
-		rpc.JoinAlliance(c.t.Context(), c.GetProfileDirectory(name), c.InviteMember(name, role), signingKey),
-	)
-	return c.OpenClient(name)
+	return c.RedeemInvitation(c.InviteMember(name, role))
 }
 
 // AddTable registers a schema, for batches of any size.

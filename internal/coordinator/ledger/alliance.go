@@ -86,6 +86,7 @@ func GetDirectory(store kv.Reader) *protocol.Directory {
 		ColluderCount:      record.ColluderCount,
 		RestoreID:          record.RestoreID,
 		IsRestoring:        IsRestoring(store),
+		PoolOrigin:         poolOrigin.get(store),
 		StorageNodes:       record.StorageNodes,
 		NextStorageNodes:   record.NextStorageNodes,
 		EarlierStorageSets: record.EarlierStorageSets,

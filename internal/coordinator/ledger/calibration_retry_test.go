@@ -17,12 +17,11 @@ func TestCancelledCalibrationCanBeRepeatedAtOnce(t *testing.T) {
 			ledgertest.MustExecute(l, ledgertest.Operator, suspension)
 		}
 	}
-	restoreAndResume := func(l *ledgertest.Ledger) {
-		ledger.BeginRestore(l, l.TimeMs, "a backup")
-		ledgertest.MustExecute(l, ledgertest.Operator, ledger.Resume{})
-		ledgertest.MustExecute(l, publisher, ledger.ConfirmCharges{RestoreID: l.TimeMs})
+	restore := func(l *ledgertest.Ledger) {
+		beginPool(l)
+		ledgertest.MustExecute(l, publisher, ledger.ConfirmCharges{RestoreID: testLineage})
 	}
-	for _, cancel := range []func(*ledgertest.Ledger){suspendAndLift, restoreAndResume} {
+	for _, cancel := range []func(*ledgertest.Ledger){suspendAndLift, restore} {
 		l := ledgertest.NewLedger(7, false)
 		first := newManifest("first")
 		second := newManifest("second")

@@ -1,6 +1,9 @@
 package ledger
 
-import "cirrus.example/cirrus/internal/protocol"
+import (
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/protocol"
+)
 
 // HasKnownEnvelope reports whether Apply would decode encoded, instead of stopping the replica.
 func HasKnownEnvelope(encoded []byte) bool {
@@ -8,3 +11,6 @@ func HasKnownEnvelope(encoded []byte) bool {
 	raise, isRaise := decoded.value.(RaiseClusterVersion)
 	return decoded.err == nil && (!isRaise || raise.Version <= protocol.LatestClusterVersion)
 }
+
+// BeginOpenPhase makes store read-only until Resume, as the restores of releases before 0.7.0 did.
+func BeginOpenPhase(store kv.ReadWriter) { isRestoring.set(store, true) }

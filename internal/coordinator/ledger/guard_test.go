@@ -24,7 +24,9 @@ func TestRestoreEndsTheOrderRevision(t *testing.T) {
 	guard := ledger.Guard{Order: &protocol.RequestOrder{RequestID: "1"}}
 	guard.Order.Revision = protocol.ConvertError(applyGuarded(t, l, ledgertest.Operator, guard, command)).OrderRevision
 	// The ledger stands for a backup that lacks the request and its successors.
-	ledger.BeginRestore(l, l.TimeMs+1, "a backup")
+	beginPool(l)
+	guard.KeyDigest = newOperatorJoin().KeyDigest
+	ledgertest.MustExecute(l, ledgertest.Anonymous, newOperatorJoin())
 	refusal := protocol.ConvertError(applyGuarded(t, l, ledgertest.Operator, guard, command))
 	require.Equal(t, protocol.CodeOutdatedRequest, refusal.Code)
 	guard.Order.Revision = refusal.OrderRevision

@@ -256,7 +256,8 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 	}
 	member := protocol.Member{Peer: invitation.Peer, SigningKey: c.SigningKey}
 	_, isLost := lostMembers.get(tx, c.Name) // Only cluster version 4 records any.
-	if isLost || hasSupersededJoin(tx, c.Name) {
+	// After a new pool, the name may belong to a lost member, whose earlier keys must stay invalid.
+	if isLost || hasSupersededJoin(tx, c.Name) || GetLineage(tx) != 0 {
 		member.KeyDigest = c.KeyDigest
 	} else if mayReplaceLostJoin(tx, c.Name) {
 		member.KeyDigest = c.KeyDigest

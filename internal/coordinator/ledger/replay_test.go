@@ -249,29 +249,6 @@ func (r *logRecorder) recordNodeRemoval(t *testing.T) {
 	require.Equal(t, []string{"storage-2"}, ledger.ListRemovedStorageNodes(r))
 }
 
-// recordRestore covers the commands that have rules of their own before Resume.
-func (r *logRecorder) recordRestore(t *testing.T) {
-	site := ledgertest.GetSitePeer(ledgertest.GetSiteName(8))
-	reader := protocol.Peer{Name: "reader", Role: protocol.RoleReader}
-	token := ledgertest.MakeDigest("restored key")
-	recordOrderedCommand(t, r, ledger.RecoverRevocation(site.Name))
-	recordOrderedCommand(t, r, ledger.RecoverRevocation(reader.Name))
-	recordOrderedCommand(t, r, ledger.ReplaceKey{Peer: site, TokenDigest: token})
-	recordCommand(r, ledgertest.Anonymous, ledger.Join{
-		Name: site.Name, TokenDigest: token, KeyDigest: token, SigningKey: token[:],
-		PreviousKeyDigest: ledgertest.MakeDigest(8),
-	})
-	recordOrderedCommand(t, r, ledger.Invite{Peer: reader, TokenDigest: ledgertest.MakeDigest(reader.Name)})
-	recordOrderedCommand(t, r, ledger.CancelInvitation(reader.Name))
-	recordOrderedCommand(t, r, ledger.NewLostSuspension(site.Name))
-	recordOrderedCommand(t, r, ledger.SetSuspension{Name: site.Name, Reason: "reviewed"})
-	recordOrderedCommand(t, r, ledger.SetLimits{Site: site.Name, QuotaBytes: 1 << 30})
-	confirmation := ledger.ConfirmGeneration{Generation: protocol.FoundingGeneration, KeyDigest: token}
-	recordCommand(r, ledgertest.StorageNode, confirmation)
-	recordOrderedCommand(t, r, ledger.Resume{NewPoolID: "new-pool", NewPoolKey: "new-pool+key"})
-	r.requireSuccessSince(t, 0)
-}
-
 func (r *logRecorder) writeLog(t *testing.T, name string) {
 	r.Steps[len(r.Steps)-1].StateDigest = computeStateDigest(r)
 	compressed := zstd.EncodeTo(nil, codec.Marshal(r.commandLog))
@@ -294,11 +271,6 @@ func TestWriteCommandLog(t *testing.T) {
 	}
 	recorder.recordAdministration()
 	recorder.recordNodeRemoval(t)
+	recordCommand(recorder, ledgertest.Coordinator, newPoolRestore())
 	recorder.writeLog(t, *releaseName)
-
-	// BeginRestore is no command, so its state starts another log.
-	ledger.BeginRestore(recorder, 1_900_000_000_000, "a backup")
-	recorder.commandLog = commandLog{InitialPairs: listPairs(recorder)}
-	recorder.recordRestore(t)
-	recorder.writeLog(t, *releaseName+"-restore")
 }

@@ -32,12 +32,9 @@ func validateReason(reason string) error {
 // SetSuspension suspends or reinstates a member.
 type SetSuspension protocol.Suspension
 
-func (c SetSuspension) apply(tx *transaction) (protocol.Empty, error) {
+func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, _ error) {
 	// A restore may still recover the acceptance of a pending release, and Resume rejects the others.
-	return c.applySuspension(tx, !IsRestoring(tx) || !HasClusterVersion(tx, protocol.ClusterVersion4))
-}
-
-func (c SetSuspension) applySuspension(tx *transaction, rejectsPendingReleases bool) (empty protocol.Empty, err error) {
+	rejectsPendingReleases := !IsRestoring(tx) || !HasClusterVersion(tx, protocol.ClusterVersion4)
 	member, isFound := members.get(tx, c.Name)
 	switch {
 	case !isFound:

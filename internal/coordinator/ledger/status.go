@@ -14,7 +14,6 @@ func GetStatus(store kv.Reader) protocol.Status {
 	status := protocol.Status{
 		Version:       poollog.GetVersion(store),
 		ColluderCount: alliance.get(store).ColluderCount,
-		IsRestoring:   IsRestoring(store),
 		RecentRejections: listIndexedReleases(
 			store,
 			rejectedReleases,

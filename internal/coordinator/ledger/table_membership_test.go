@@ -125,8 +125,7 @@ func TestOnlyMembersChargePublishAndScore(t *testing.T) {
 	requireNoChange(t, l, protocol.CodeForbidden, outsider, cappedCharge)
 
 	// A former member must be able to repeat a charge that a restore lost, but makes no new one.
-	ledger.BeginRestore(l, l.TimeMs, "a backup")
-	ledgertest.MustExecute(l, ledgertest.Operator, ledger.Resume{})
+	beginPool(l)
 	requireNoChange(t, l, protocol.CodeForbidden, outsider, cappedCharge)
 	ledgertest.MustExecute(l, outsider, ledger.ChargeArtifact(charge))
 
@@ -136,6 +135,8 @@ func TestOnlyMembersChargePublishAndScore(t *testing.T) {
 	ledgertest.MustExecute(l, outsider, ledger.ChargeArtifact(charge))
 	ledgertest.MustExecute(l, outsider, ledger.ConfirmCharges{RestoreID: ledger.GetDirectory(l).RestoreID})
 	requireRefusedManifest(t, l, protocol.CodeForbidden, newSiteManifest(6, "second"))
+	charge.ArtifactID[0]++
+	requireNoChange(t, l, protocol.CodeForbidden, outsider, ledger.ChargeArtifact(charge))
 	require.Equal(t, listSiteNames(0, 6), ledger.GetStatus(l).Tables[0].Validators)
 }
 

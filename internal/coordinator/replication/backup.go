@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -26,19 +28,25 @@ type backupChunk struct {
 	Position protocol.ArchivePosition `cbor:",omitzero"`
 	// Removed accompanies the last pairs, and names the former coordinators.
 	Removed []string `cbor:",omitempty"`
+	// Membership accompanies them too, except in the backups of releases before 0.7.0.
+	Membership *core.Membership `cbor:",omitempty"`
 }
 
-// WriteBackup writes a consistent snapshot of the applied state to output.
-func (r *Replica) WriteBackup(output io.Writer, allianceID string) error {
+// WriteBackup writes a consistent snapshot of the applied state to output, once that is acknowledged.
+func (r *Replica) WriteBackup(ctx context.Context, output io.Writer, allianceID string) error {
+	snapshotCount, snapshot := r.snapshotCount.Load(), r.store.NewSnapshot()
+	defer snapshot.Close()
+	if err := r.waitForAcknowledgment(ctx, core.ReadAppliedPosition(snapshot).Index, snapshotCount); err != nil {
+		return err
+	}
 	compressor, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return err
 	}
-	snapshot := r.store.NewSnapshot()
-	defer snapshot.Close()
 	for part := range core.ReadArchiveSnapshot(snapshot, chunkSize) {
 		chunk := backupChunk{
 			AllianceID: allianceID, Pairs: part.Pairs, IsLast: part.Membership != nil, Position: part.End,
+			Membership: part.Membership,
 		}
 		if chunk.IsLast {
 			chunk.Removed = part.Membership.Removed
@@ -78,7 +86,7 @@ func readBackup(input io.Reader, allianceID string) iter.Seq2[*core.ArchiveChunk
 			} else if allianceID != "" && chunk.AllianceID != allianceID {
 				err = fmt.Errorf("the backup belongs to %.80q, not to %s", chunk.AllianceID, allianceID)
 			}
-			membership := &core.Membership{Removed: chunk.Removed}
+			membership := cmp.Or(chunk.Membership, &core.Membership{Removed: chunk.Removed})
 			part := &core.ArchiveChunk{Pairs: chunk.Pairs, Membership: membership, End: chunk.Position}
 			if !yield(part, err) || err != nil || chunk.IsLast {
 				return

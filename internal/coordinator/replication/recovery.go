@@ -61,14 +61,6 @@ func (r *Replica) servePromise(
 	return queryNode(ctx, r, func() (protocol.LogReport, error) { return r.node.AnswerPromise(request), nil })
 }
 
-// AnswerPromise answers for a replica on which Run was not called.
-func (r *Replica) AnswerPromise(request protocol.PromiseRequest) protocol.LogReport {
-	return r.node.AnswerPromise(request)
-}
-
-// InstallArchive replaces the log of a replica on which Run was not called.
-func (r *Replica) InstallArchive(input io.Reader) error { return r.node.InstallLog(readArchive(input)) }
-
 func (r *Replica) fetchArchive(source protocol.Node, installID uint64) {
 	r.transport.group.Go(func() {
 		ctx, client := r.transport.ctx, r.transport.client.ForNode(source.Name)

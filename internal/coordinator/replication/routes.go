@@ -21,6 +21,7 @@ func (r *Replica) RegisterRoutes(router *rpc.Router) {
 	rpc.Handle(router, protocol.Promise, r.servePromise)
 	rpc.Handle(router, protocol.GetArchiveFrame, r.getArchiveFrame)
 	router.HandleRoute(http.MethodGet, protocol.ArchiveSnapshotRoute, r.serveArchiveSnapshot)
+	router.HandleRoute(http.MethodGet, protocol.ArchiveRoute, r.serveWholeLog)
 }
 
 func (r *Replica) serveStream(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {

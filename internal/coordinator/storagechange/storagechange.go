@@ -46,7 +46,7 @@ func checkRemoval(ctx context.Context, client *rpc.Client, ledger Ledger, change
 		return err
 	}
 	// Before a restore ends, the nodes may follow another membership, and so omit a dead node from their reports.
-	if !directory.IsRestoring && checkWriteQuorums(directory, change, reports) != nil {
+	if checkWriteQuorums(directory, change, reports) != nil {
 		// A second report decides, because heartbeats lag behind a node's stop or start. It omits the
 		// silent nodes, because further timeouts would outlast the caller's attempt.
 		_ = rpc.Sleep(ctx, time.Until(recheckTime)) // Both returns check ctx.

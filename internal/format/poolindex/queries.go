@@ -42,6 +42,14 @@ func NewQueries() *Queries {
 	return &Queries{spans: spans, modelRecalls: modelRecalls}
 }
 
+// Purge empties the caches, for the index of another log.
+func (q *Queries) Purge() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.spans.Purge()
+	q.modelRecalls.Purge()
+}
+
 // computeOnce returns the cached result of compute, which gets every indexed recall.
 func computeOnce[Result any](
 	q *Queries,

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/layoutlog"
+	"cirrus.example/cirrus/internal/format/poolindex"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/index"
@@ -40,6 +42,9 @@ type Catalog struct {
 	members     *membership.Tracker
 	onReplaced  func(protocol.Attempt)
 	checkpoints *checkpointRelay
+	queries     *poolindex.Queries
+	// poolMutex orders the calls of followPool.
+	poolMutex sync.Mutex
 
 	changed       coalesce.Signal
 	leaderBarrier coalesce.Barrier
@@ -56,7 +61,7 @@ func Open(
 	onReplaced func(protocol.Attempt),
 ) (*Catalog, error) {
 	store, err := index.Open(directory, formatLabel)
-	catalog := &Catalog{index: store, client: client, members: members, onReplaced: onReplaced}
+	catalog := &Catalog{index: store, client: client, members: members, onReplaced: onReplaced, queries: poolindex.NewQueries()}
 	catalog.checkpoints = &checkpointRelay{catalog: catalog}
 	return catalog, err
 }
@@ -206,9 +211,16 @@ func (c *Catalog) RegisterRoutes(router *rpc.Router) {
 }
 
 func (c *Catalog) getChanges(
-	ctx context.Context, _ protocol.Peer, request protocol.CatalogRequest,
+	ctx context.Context, peer protocol.Peer, request protocol.CatalogRequest,
 ) (layoutlog.Changes, error) {
 	return readCurrent(ctx, c, func(store kv.Reader) (layoutlog.Changes, error) {
+		if peer.Role == protocol.RoleStorage && store.Get([]byte(comparedKey)) == nil {
+			return layoutlog.Changes{}, protocol.NewError(protocol.CodeUnavailable,
+				"no leader has continued the catalog of %s, which may be another alliance's", c.client.Identity.Name)
+		}
+		if err := request.CheckLineage(getLineage(store)); err != nil {
+			return layoutlog.Changes{}, err
+		}
 		return layoutlog.GetChanges(store, request.CatalogPosition)
 	})
 }

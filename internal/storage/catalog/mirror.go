@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -38,6 +39,13 @@ func (c *Catalog) Run(ctx context.Context) {
 	for delay := time.Duration(0); rpc.Sleep(ctx, delay) == nil; {
 		err := c.copyFromLeader(ctx, followTimeout, true)
 		delay = pollInterval
+		if err == nil {
+			c.recordComparison()
+		}
+		// A restore has chosen between two histories, and this copy has the other one.
+		if errors.Is(err, errDiverged) && c.members.GetSnapshot().PoolOrigin != nil {
+			c.discardContent()
+		}
 		if err != nil && ctx.Err() == nil {
 			if !isFailing {
 				slog.Warn("the catalog cannot follow the ledger", "error", err)
@@ -141,13 +149,13 @@ func (c *Catalog) copyChanges(
 	fetch func(context.Context, protocol.CatalogRequest) (protocol.CatalogChanges, error),
 ) error {
 	for {
-		position, err := c.GetPosition()
+		request, err := c.followPool()
 		if err != nil {
 			return err
 		}
-		changes, err := fetch(ctx, protocol.CatalogRequest{CatalogPosition: position})
+		changes, err := fetch(ctx, request)
 		if err == nil {
-			err = c.applyChanges(position, &changes)
+			err = c.applyChanges(request, &changes)
 		}
 		if err != nil || !changes.HasMore {
 			return err
@@ -156,11 +164,12 @@ func (c *Catalog) copyChanges(
 }
 
 // applyChanges appends the part of changes that a concurrent copy has not appended already.
-func (c *Catalog) applyChanges(start protocol.CatalogPosition, changes *protocol.CatalogChanges) error {
+func (c *Catalog) applyChanges(start protocol.CatalogRequest, changes *protocol.CatalogChanges) error {
 	defer c.changed.Broadcast()
 	return c.index.Update(func(store kv.ReadWriter) error {
 		current := layoutlog.GetPosition(store)
-		if current.LayoutRevision < start.LayoutRevision || current.Version < start.Version {
+		if current.LayoutRevision < start.LayoutRevision || current.Version < start.Version ||
+			getLineage(store) != start.Lineage {
 			return fmt.Errorf("the catalog was reset while it copied from %+v", start)
 		}
 		for _, layout := range changes.Layouts {
@@ -187,7 +196,7 @@ func appendLeaves(store kv.ReadWriter, leaves []string, expected tlog.Tree) erro
 		IndexEntry(store, entry)
 	}
 	if actual, err := poollog.GetTree(store, expected.N); err != nil || actual != expected {
-		return fmt.Errorf("version %d of the ledger does not extend this node's pool log", expected.N)
+		return fmt.Errorf("%w at version %d", errDiverged, expected.N)
 	}
 	return nil
 }

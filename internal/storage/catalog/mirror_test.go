@@ -92,7 +92,7 @@ func TestCatalogAbandonsASlowPeerOnceAnotherSourceAdvancesIt(t *testing.T) {
 	catalog, alliance := openTestCatalog(t)
 	serveSlowPage(alliance.StorageNodes[0], 1000, time.Hour)
 	changes := protocol.CatalogChanges{Layouts: []protocol.Layout{{Revision: 1, DataShardCount: 1}}}
-	require.NoError(t, catalog.applyChanges(protocol.CatalogPosition{}, &changes))
+	require.NoError(t, catalog.applyChanges(protocol.CatalogRequest{}, &changes))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	_, err := catalog.fetchFromPeer(ctx, alliance.StorageNodes[0].Address, protocol.CatalogRequest{})

@@ -36,7 +36,6 @@ const (
 // readerService answers the calls with which readers open versions and views.
 type readerService struct {
 	catalog *Catalog
-	queries *poolindex.Queries
 
 	latestBarrier coalesce.Barrier
 	leaderLimit   *rate.Limiter
@@ -47,16 +46,15 @@ type readerService struct {
 func registerReaderRoutes(catalog *Catalog, router *rpc.Router) {
 	s := &readerService{
 		catalog:     catalog,
-		queries:     poolindex.NewQueries(),
 		leaderLimit: rate.NewLimiter(rate.Every(minLeaderInterval), 1),
 	}
 	router.HandleRoute(http.MethodPost, protocol.GetLatest.Route, s.serveLatest)
 	rpc.Handle(router, protocol.GetReaderDirectory, s.getDirectory)
 	rpc.Handle(router, protocol.FindEntry, s.findEntry)
 	handleQuery(catalog, router, protocol.GetEntries, poollog.ProveEntries)
-	handleIndexQuery(s, router, protocol.DescribeBatches, s.queries.DescribeBatches)
-	handleIndexQuery(s, router, protocol.LocateBatches, s.queries.LocateBatches)
-	handleIndexQuery(s, router, protocol.SummarizeTable, s.queries.SummarizeTable)
+	handleIndexQuery(s, router, protocol.DescribeBatches, catalog.queries.DescribeBatches)
+	handleIndexQuery(s, router, protocol.LocateBatches, catalog.queries.LocateBatches)
+	handleIndexQuery(s, router, protocol.SummarizeTable, catalog.queries.SummarizeTable)
 }
 
 // maintainPoolIndex keeps the pool index up to date until ctx ends. After an upgrade, it first indexes the whole log.

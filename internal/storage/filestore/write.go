@@ -33,8 +33,6 @@ type WritePlan struct {
 	FaultCount int
 	// exhaustedCount is the number of nodes that answer, but have used up their reserve.
 	exhaustedCount int
-	// isRestoring means that the ledger neither commits nor aborts attempts, until it is resumed.
-	isRestoring bool
 }
 
 // PlanWrite plans a new file.
@@ -141,7 +139,6 @@ func (s *Store) planWithout(fullNodes []string) WritePlan {
 	nodes := directory.GetTargetNodes()
 	plan := WritePlan{
 		Epoch: directory.StorageEpoch, Nodes: protocol.ListNames(nodes), fullNodes: fullNodes,
-		isRestoring: directory.IsRestoring,
 	}
 	for _, name := range s.peers.listWritable(nodes) {
 		if !slices.Contains(fullNodes, name) {
@@ -185,7 +182,7 @@ func (p WritePlan) GetMinReencodingCount() int {
 
 // AllowsReencoding reports whether enough nodes are writable to re-encode files, and the ledger can commit them.
 func (p WritePlan) AllowsReencoding() bool {
-	return !p.isRestoring && p.WritableCount >= p.GetMinReencodingCount()
+	return p.WritableCount >= p.GetMinReencodingCount()
 }
 
 // excludeLateNodes shrinks the data shard count until the quorum needs no node that was recently

@@ -200,3 +200,6 @@ func (i *Index) Close() error {
 	}
 	return database.Close()
 }
+
+// Discard empties the index before its next use.
+func (i *Index) Discard() { i.isCorrupt.Store(true) }

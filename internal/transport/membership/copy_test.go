@@ -43,7 +43,7 @@ func startCopyingNode(t *testing.T, version protocol.ClusterVersion) *copyingNod
 	path := filepath.Join(t.TempDir(), "directory")
 	saved := n.signDirectory(5, false)
 	saved.ClusterVersion = version
-	require.NoError(t, NewTracker(client, path).saveSnapshot(newSnapshot(saved, nil)))
+	require.NoError(t, NewTracker(client, path).saveSnapshot(newSnapshot(saved)))
 	n.Tracker = NewTracker(client, path)
 	return n
 }

@@ -15,7 +15,7 @@ func TestFailedSaveOfTheDirectoryIsRetried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dataDirectory := filepath.Join(t.TempDir(), "data")
 		tracker := NewTracker(nil, filepath.Join(dataDirectory, "directory"))
-		tracker.snapshot.Store(newSnapshot(newDirectory(1, false), nil))
+		tracker.snapshot.Store(newSnapshot(newDirectory(1, false)))
 		require.NoError(t, os.WriteFile(dataDirectory, nil, 0o600))
 		polls := make(chan struct{})
 		defer close(polls)

@@ -47,7 +47,6 @@ func (t *Tracker) followDirectory(ctx context.Context, save func(*Snapshot) erro
 		}
 	}
 	defer t.copiers.Wait()
-	previous := t.GetSnapshot()
 	for knownRevision, isFailing := uint64(0), false; ctx.Err() == nil; {
 		pollContext, finishPoll := context.WithCancel(ctx)
 		// A leader that sends slowly must not delay a suspension that the other nodes have.
@@ -67,13 +66,6 @@ func (t *Tracker) followDirectory(ctx context.Context, save func(*Snapshot) erro
 			t.copyFromNodes(ctx)
 		}
 		isFailing = err != nil
-		// A slow copy can also arrive during a successful poll.
-		snapshot := t.GetSnapshot()
-		needsOrdering := len(snapshot.unorderedCopies) > 0 && (isFailing || snapshot != previous)
-		if snapshot.RestoreID != previous.RestoreID || needsOrdering {
-			knownRevision = 0 // The leader's unchanged directory may have to replace the copy.
-		}
-		previous = snapshot
 		requestSave()
 	}
 }
@@ -104,14 +96,11 @@ func (t *Tracker) saveChanges(changes <-chan struct{}, save func(*Snapshot) erro
 }
 
 func (t *Tracker) pollLeader(ctx context.Context, knownRevision uint64) (revision uint64, _ error) {
-	requestSnapshot := t.GetSnapshot()
 	directory, err := t.fetchDirectory(ctx, knownRevision)
 	if err != nil || directory.Revision == knownRevision {
 		return knownRevision, err
 	}
-	if needsRepeat := t.installDirectory(directory, requestSnapshot); needsRepeat {
-		return 0, nil
-	}
+	t.installDirectory(directory)
 	return directory.Revision, nil
 }
 
@@ -147,9 +136,6 @@ func (t *Tracker) copyFromNodes(ctx context.Context) {
 	var calls sync.WaitGroup
 	known := t.GetSnapshot()
 	request := protocol.DirectoryRequest{KnownRevision: known.Revision}
-	if known.IsRestoring {
-		request.KnownRevision = 0 // A later restore may have a lower revision.
-	}
 	for _, node := range slices.Concat(known.Coordinators, protocol.MergeNodes(known.StorageNodes, known.NextStorageNodes)) {
 		if node.Name == t.client.Identity.Name {
 			continue
@@ -194,12 +180,4 @@ func (t *Tracker) CopyDirectory(
 	request protocol.DirectoryRequest,
 ) (protocol.Directory, error) {
 	return t.GetSnapshot().CopyIfNewer(request), nil
-}
-
-// RegisterRestoreRoute serves protocol.GetNodeDirectory. Like the archive's routes, it checks the certificate
-// only, because the directory may be empty or lack the restored coordinator.
-func (t *Tracker) RegisterRestoreRoute(router *rpc.Router) {
-	routes := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
-	rpc.Handle(routes, protocol.GetNodeDirectory, t.CopyDirectory)
-	router.Handle(protocol.GetNodeDirectory.Path, routes)
 }

@@ -47,7 +47,7 @@ func followUntilSuspensionIsSaved(t *testing.T, alliance rpctest.Alliance) {
 		{Name: "storage-2", Address: alliance.StorageNodes[1].Address},
 		{Name: "storage-3", Address: alliance.StorageNodes[2].Address},
 	}
-	tracker.installDirectory(known, tracker.GetSnapshot())
+	tracker.installDirectory(known)
 	ctx, cancel := context.WithCancel(t.Context())
 	var follower sync.WaitGroup
 	defer follower.Wait()

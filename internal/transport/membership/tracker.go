@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,23 +29,15 @@ const refreshTimeout = time.Second
 var savedFormat = codec.Format{Name: "cirrus saved directory", Version: 1}
 
 type savedDirectory struct {
-	Directory     *protocol.Directory
-	Digest        digest.Digest
-	LostDecisions []protocol.LostDecision `cbor:",omitempty"`
-	// LostSuspensions is what releases before 0.6.0 saved instead.
-	LostSuspensions []string        `cbor:",omitempty"`
-	UnorderedCopies []unorderedCopy `cbor:",omitempty"`
+	Directory *protocol.Directory
+	Digest    digest.Digest
 }
 
 // Snapshot is one immutable revision of the directory, indexed for lookups.
 type Snapshot struct {
 	*protocol.Directory
-	// lostDecisions may be missing from the directory only because the ledger was restored.
-	lostDecisions []protocol.LostDecision
-	// unorderedCopies has at most one element for each restore, and none after a leader's answer.
-	unorderedCopies []unorderedCopy
-	members         map[string]protocol.Member
-	schemas         map[string]func() (*schema.Schema, error)
+	members map[string]protocol.Member
+	schemas map[string]func() (*schema.Schema, error)
 }
 
 // Tracker holds the newest known directory. It saves each revision, so that a server which
@@ -64,15 +55,11 @@ type Tracker struct {
 	installMutex sync.Mutex
 	// liveRevision is the last revision received from another node.
 	liveRevision uint64
-	// leaderRestoreID is the RestoreID of the last snapshot that a leader confirmed, or else of the saved one.
-	leaderRestoreID int64
-	// earlierRestoreIDs has the RestoreID of each snapshot that one of another restore replaced.
-	earlierRestoreIDs map[int64]bool
 }
 
 // NewTracker returns a tracker that starts from the directory saved at path, if that is intact.
 func NewTracker(client *rpc.Client, path string) *Tracker {
-	tracker := &Tracker{client: client, path: path, earlierRestoreIDs: map[int64]bool{}}
+	tracker := &Tracker{client: client, path: path}
 	saved, err := loadDirectory(path)
 	if err != nil {
 		saved = savedDirectory{Directory: new(protocol.Directory)}
@@ -80,12 +67,7 @@ func NewTracker(client *rpc.Client, path string) *Tracker {
 			slog.Warn("the saved directory is unusable", "path", path, "error", err)
 		}
 	}
-	for _, name := range saved.LostSuspensions {
-		decision := protocol.LostDecision{Name: name, Revision: saved.Directory.Revision}
-		saved.LostDecisions = append(saved.LostDecisions, decision)
-	}
-	tracker.leaderRestoreID = saved.Directory.RestoreID
-	tracker.snapshot.Store(newSnapshot(saved.Directory, saved.LostDecisions).replaceCopies(saved.UnorderedCopies))
+	tracker.snapshot.Store(newSnapshot(saved.Directory))
 	return tracker
 }
 
@@ -100,14 +82,8 @@ func loadDirectory(path string) (saved savedDirectory, _ error) {
 	return saved, err
 }
 
-func newSnapshot(directory *protocol.Directory, lostDecisions []protocol.LostDecision) *Snapshot {
-	snapshot := &Snapshot{
-		directory,
-		lostDecisions,
-		nil,
-		map[string]protocol.Member{},
-		map[string]func() (*schema.Schema, error){},
-	}
+func newSnapshot(directory *protocol.Directory) *Snapshot {
+	snapshot := &Snapshot{directory, map[string]protocol.Member{}, map[string]func() (*schema.Schema, error){}}
 	for _, member := range directory.Members {
 		snapshot.members[member.Name] = member
 	}
@@ -119,62 +95,25 @@ func newSnapshot(directory *protocol.Directory, lostDecisions []protocol.LostDec
 	return snapshot
 }
 
-// installDirectory takes a leader's answer to a request that was sent while requestSnapshot was the newest. It
-// reports that the request must be repeated, because a directory of another restore arrived meanwhile.
-func (t *Tracker) installDirectory(directory *protocol.Directory, requestSnapshot *Snapshot) (needsRepeat bool) {
+// installDirectory takes a leader's answer. Revisions only grow, also across restores, because a directory is
+// disclosed only once it is acknowledged. The first answer after a restart replaces any saved directory.
+func (t *Tracker) installDirectory(directory *protocol.Directory) {
 	updateProfile(func() { t.client.RecordKeyHistory(directory.KeyHistory) })
 	t.installMutex.Lock()
 	defer t.installMutex.Unlock()
-	known := t.GetSnapshot()
-	isNewer := directory.Revision > t.liveRevision
-	if directory.RestoreID != known.RestoreID {
-		isReplaced := t.isReplacedRestore(directory.RestoreID)
-		if known != requestSnapshot && (isReplaced || !isNewer) {
-			return true
-		}
-		// A restore can miss an unresumed one, and then only the clocks of their hosts order their revisions.
-		isNewer = isNewer || (known.IsRestoring && directory.RestoreID != 0 && !isReplaced)
-	}
-	if isNewer {
+	if directory.Revision > t.liveRevision {
 		t.replaceSnapshot(directory)
 	}
-	if directory.RestoreID == t.GetSnapshot().RestoreID {
-		t.leaderRestoreID = directory.RestoreID
-		if snapshot := t.GetSnapshot(); len(snapshot.unorderedCopies) > 0 {
-			if known != requestSnapshot {
-				return true
-			}
-			t.snapshot.Store(snapshot.replaceCopies(nil))
-		}
-	}
-	return false
-}
-
-// isReplacedRestore reports that the tracker has left that restore. A copy alone does not replace the leader's.
-// The caller holds installMutex.
-func (t *Tracker) isReplacedRestore(restoreID int64) bool {
-	return t.earlierRestoreIDs[restoreID] && restoreID != t.leaderRestoreID
 }
 
 // replaceSnapshot requires installMutex.
 func (t *Tracker) replaceSnapshot(directory *protocol.Directory) {
-	known := t.GetSnapshot()
-	// The first answer after a restart replaces any saved directory, even that of a later, resumed restore.
-	if directory.RestoreID != known.RestoreID && (known.IsRestoring || directory.Revision > known.Revision) {
-		t.earlierRestoreIDs[known.RestoreID] = true
-	}
 	t.liveRevision = directory.Revision
-	copies := slices.DeleteFunc(slices.Clone(known.unorderedCopies), func(copied unorderedCopy) bool {
-		return !directory.IsUnorderedWith(&copied.Header)
-	})
-	t.snapshot.Store(newSnapshot(directory, known.findLostDecisions(directory)).replaceCopies(copies))
+	t.snapshot.Store(newSnapshot(directory))
 }
 
 func (t *Tracker) saveSnapshot(snapshot *Snapshot) error {
-	saved := savedDirectory{
-		Directory: snapshot.Directory, Digest: digest.Sum(codec.Marshal(snapshot.Directory)),
-		LostDecisions: snapshot.lostDecisions, UnorderedCopies: snapshot.unorderedCopies,
-	}
+	saved := savedDirectory{Directory: snapshot.Directory, Digest: digest.Sum(codec.Marshal(snapshot.Directory))}
 	if err := durable.WriteFile(t.path, savedFormat.Marshal(saved)); err != nil {
 		// An outdated copy could admit a suspended member after a restart.
 		return errors.Join(err, os.RemoveAll(t.path))
@@ -190,16 +129,11 @@ func (t *Tracker) Refresh(ctx context.Context) error {
 	err := t.barrier.Run(ctx, func() error {
 		ctx, cancel := idle.WithTimeout(context.WithoutCancel(ctx), refreshTimeout)
 		defer cancel()
-		for {
-			requestSnapshot := t.GetSnapshot()
-			directory, err := t.fetchDirectory(ctx, 0)
-			if err != nil {
-				return err
-			}
-			if needsRepeat := t.installDirectory(directory, requestSnapshot); !needsRepeat {
-				return nil
-			}
+		directory, err := t.fetchDirectory(ctx, 0)
+		if err == nil {
+			t.installDirectory(directory)
 		}
+		return err
 	})
 	if err != nil {
 		return protocol.NewError(
@@ -243,20 +177,15 @@ func (t *Tracker) checkMember(
 	name string,
 	check func(protocol.Member) error,
 ) (protocol.Member, error) {
-	snapshot := t.GetSnapshot()
-	member := snapshot.members[name]
-	if check(member) == nil && snapshot.checkCopies(name, check) == nil {
+	member := t.GetSnapshot().members[name]
+	if check(member) == nil {
 		return member, nil
 	}
 	if err := t.Refresh(ctx); err != nil {
 		return member, err
 	}
-	snapshot = t.GetSnapshot()
-	member = snapshot.members[name]
-	if err := check(member); err != nil {
-		return member, err
-	}
-	return member, snapshot.checkCopies(name, check)
+	member = t.GetSnapshot().members[name]
+	return member, check(member)
 }
 
 // FindSchema returns the schema of a table, and refreshes the directory for an unknown name.

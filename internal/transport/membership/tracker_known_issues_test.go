@@ -7,23 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
-	"cirrus.example/cirrus/test/knownissue"
 )
-
-// See journal/bugs/recovery/repeated-restore-accepts-an-unauthorized-certificate.md.
-func TestNodeReportsARefusedKeyThatARestoreLost(t *testing.T) {
-	listLostDecisions := func(member protocol.Member) []protocol.LostDecision {
-		require.Error(t, member.CheckKey(digest.Digest{1}))
-		restored := &protocol.Directory{RestoreID: 1, IsRestoring: true, Members: []protocol.Member{{Peer: reader}}}
-		return newSnapshot(&protocol.Directory{Members: []protocol.Member{member}}, nil).findLostDecisions(restored)
-	}
-	require.NotEmpty(t, listLostDecisions(protocol.Member{Peer: reader, KeyDigest: digest.Digest{2}}))
-	decisions := listLostDecisions(protocol.Member{Peer: reader, RefusedKeyDigests: []digest.Digest{{1}}})
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, decisions) })
-}
 
 // See journal/bugs/recovery/large-directory-over-a-slow-link.md.
 func TestTrackerRefreshesTheDirectoryOverASlowLink(t *testing.T) {

@@ -41,7 +41,7 @@ func TestTrackerDoesNotCopyASlowDirectoryFromEveryNode(t *testing.T) {
 		})
 	}
 	tracker := NewTracker(client, filepath.Join(t.TempDir(), "directory"))
-	tracker.installDirectory(known, tracker.GetSnapshot())
+	tracker.installDirectory(known)
 	for attempt := 0; tracker.GetSnapshot().Revision == 1; attempt++ {
 		require.Less(t, attempt, 20, "the tracker has not copied revision 2")
 		tracker.copyFromNodes(t.Context())

@@ -66,7 +66,7 @@ func TestDataDirectoryOpensAfterRetirementAndNewPoolID(t *testing.T) {
 	require.NoError(t, err)
 	oldDirectory := newSignedDirectory(t, identity)
 	require.NoError(t, identity.BindDataDirectory(oldDirectory))
-	identity.PoolKey, err = identity.GetExchangeKey().GetPoolKey(GeneratePoolID(), "")
+	identity.PoolKey, err = identity.GetExchangeKey().GetPoolKey(GeneratePoolID())
 	require.NoError(t, err)
 	require.NoError(t, SaveProfile(identity.Directory, identity.Profile))
 	identity, err = LoadIdentity(identity.Directory)

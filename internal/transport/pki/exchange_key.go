@@ -79,14 +79,7 @@ func (k ExchangeKey) ListSigners(newPoolID string) (signers []note.Signer, err e
 }
 
 // GetPoolKey returns the pool_key for members' profiles after a restore has changed the pool's ID.
-// A node cannot derive the founding generation's key after its retirement, so it then prefers memberKey,
-// the pool_key of a member's profile, if that is for newPoolID.
-func (k ExchangeKey) GetPoolKey(newPoolID, memberKey string) (string, error) {
-	if !k.identity.current.Load().isTrusted(protocol.FoundingGeneration) {
-		if verifier, err := note.NewVerifier(memberKey); err == nil && verifier.Name() == newPoolID {
-			return memberKey, nil
-		}
-	}
+func (k ExchangeKey) GetPoolKey(newPoolID string) (string, error) {
 	for _, held := range k.listSecrets() {
 		if held.signer != nil {
 			_, poolKey, err := held.derivePoolKey(newPoolID)

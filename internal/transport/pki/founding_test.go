@@ -73,26 +73,23 @@ func TestCoordinatorsProfileCannotChangeTheKeysAfterARotation(t *testing.T) {
 	require.ErrorContains(t, err, "only the founding operator's current profile can rotate keys")
 }
 
-func TestGetPoolKeyUsesAMembersKeyOnlyAfterARetirement(t *testing.T) {
+func TestGetPoolKeyUsesTheOldestTrustedGeneration(t *testing.T) {
 	_, loadMember := createTestAlliance(t)
 	operator := loadMember(OperatorName)
-	getPoolKey := func(memberKey string) string {
-		poolKey, err := operator.GetExchangeKey().GetPoolKey("renamed", memberKey)
+	getPoolKey := func() string {
+		poolKey, err := operator.GetExchangeKey().GetPoolKey("renamed")
 		require.NoError(t, err)
 		return poolKey
 	}
-	firstKey := getPoolKey("")
+	firstKey := getPoolKey()
 	generation, err := operator.CreateGeneration()
 	require.NoError(t, err)
 	require.NoError(t, operator.AppendKeyChanges([]protocol.KeyChange{generation.Introduction}))
 	secondKey := FormatPoolKey("renamed", generation.Introduction)
-	require.Equal(t, firstKey, getPoolKey(secondKey))
+	require.Equal(t, firstKey, getPoolKey())
 
 	retirement, err := operator.CreateRetirement()
 	require.NoError(t, err)
 	require.NoError(t, operator.AppendKeyChanges([]protocol.KeyChange{retirement}))
-	require.Equal(t, firstKey, getPoolKey(firstKey))
-	for _, memberKey := range []string{"", "renamed+invalid", operator.PoolKey} {
-		require.Equal(t, secondKey, getPoolKey(memberKey))
-	}
+	require.Equal(t, secondKey, getPoolKey())
 }

@@ -99,7 +99,9 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 	stored, _, err := loadTrustStore(directory)
 	isSameAlliance := err == nil && stored.authorities[0].Equal(trust.authorities[0])
 	existing, err := LoadProfile(directory)
-	if err == nil && isSameAlliance && invitation.IsRenewal && existing.Peer == invitation.Profile.Peer {
+	// A member that a new pool has lost gets an ordinary invitation.
+	isRejoin := invitation.IsRenewal || existing.PoolKey != invitation.Profile.PoolKey
+	if err == nil && isSameAlliance && isRejoin && existing.Peer == invitation.Profile.Peer {
 		invitation.Profile.Proxy = cmp.Or(invitation.Profile.Proxy, existing.Proxy)
 		invitation.Profile.Cache = cmp.Or(invitation.Profile.Cache, existing.Cache)
 		if isPoolKeyOutdated(invitation.Profile.PoolKey, existing.PoolKey, trust.authorities[0].Subject.CommonName) {

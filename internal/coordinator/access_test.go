@@ -1,0 +1,139 @@
+package coordinator_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+func TestAcknowledgedCommandIsInAMajorityOfTheArchives(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.Start(t, 1, 7)
+	client := cluster.OpenClient(cluster.Coordinators[0].Name)
+	getEnd := func(node protocol.Node) protocol.ArchivePosition {
+		return callWithRetries(t, client, node, protocol.Promise, protocol.PromiseRequest{}).End
+	}
+	for index := range 40 {
+		cluster.GetDirectory()
+		previous := getEnd(cluster.Coordinators[0])
+		cluster.InviteMember(fmt.Sprint("reader-", index), protocol.RoleReader)
+		holderCount := 0
+		for _, node := range cluster.StorageNodes {
+			if getEnd(node).CommandIndex > previous.Index {
+				holderCount++
+			}
+		}
+		require.Greater(t, 2*holderCount, len(cluster.StorageNodes))
+	}
+}
+
+// With no other node running, the profile is indistinguishable from that of a new alliance.
+func TestIsolatedFounderFromAnUnusedProfileAcknowledgesNothing(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	expected := e.GetDirectory().Members
+	e.StopAll()
+	e.EraseCoordinators()
+	require.NoError(t, os.Remove(filepath.Join(e.GetProfileDirectory(e.Coordinators[0].Name), "replica-started")))
+	e.RestartCoordinator(0)
+	invitation := e.OperatorClient.Identity.NewInvitation(protocol.Peer{Name: "late", Role: protocol.RoleSite}, nil)
+	e.WaitUntil(func(collector *assert.CollectT) {
+		request := invitation.NewRequest(ledgertest.SiteCap)
+		_, err := rpc.CallNode(t.Context(), e.OperatorClient, e.Coordinators[0], protocol.Invite, request)
+		require.Error(t, err)
+		require.ErrorContains(collector, err, "no answer from storage-1")
+	})
+	e.Storage[0].Restart()
+	require.Equal(t, expected, e.GetDirectory().Members)
+}
+
+func TestNoCoordinatorSignsAVersionThatTheArchivesLack(t *testing.T) {
+	e := startExchange(t, 3, 7)
+	leaderIndex := e.FindLeader()
+	client := e.OpenClient(e.Coordinators[0].Name)
+	probe := func(node protocol.Node) protocol.LogReport {
+		return callWithRetries(t, client, node, protocol.Promise, protocol.PromiseRequest{})
+	}
+	e.Storage[0].Stop()
+	previous := probe(e.Coordinators[leaderIndex]).End
+	var calls sync.WaitGroup
+	t.Cleanup(calls.Wait)
+	calls.Go(func() {
+		// The recall becomes version 1. The leader neither acknowledges nor signs it.
+		recall := protocol.RecallRequest{RequestID: "1", Site: e.Sites[0].Name, Reason: "test"}
+		_, _ = rpc.CallLeader(t.Context(), e.OperatorClient, protocol.Recall, recall)
+	})
+	checkpointRequest := protocol.CheckpointRequest{Version: 1}
+	pageRequest := protocol.PageRequest{Version: 1}
+	indexRequest := protocol.LogIndexRequest{Table: "labs"} // The index of version 0 lists later recalls.
+	for _, node := range e.Coordinators {
+		e.WaitUntil(func(t *assert.CollectT) { require.Greater(t, probe(node).End.Index, previous.Index) })
+	}
+	requireRefusals := func() {
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		for _, node := range e.Coordinators {
+			reads.Go(func() { assertTransientError(t, e.Auditor, node, protocol.GetCheckpoint, checkpointRequest) })
+			reads.Go(func() { assertTransientError(t, e.Auditor, node, protocol.GetPage, pageRequest) })
+			reads.Go(func() { assertTransientError(t, e.Auditor, node, protocol.GetLatest, protocol.LatestRequest{}) })
+			reads.Go(func() {
+				index, _ := rpc.CallNode(t.Context(), e.Auditor, node, protocol.GetLogIndex, indexRequest)
+				assert.Empty(t, index.RecallIndexes)
+			})
+		}
+	}
+	requireRefusals()
+	// The next leader must not serve what it cached as a follower.
+	e.RestartCoordinator(leaderIndex)
+	requireRefusals()
+
+	e.Storage[0].Restart()
+	for _, node := range e.Coordinators {
+		require.NotEmpty(t, callWithRetries(t, e.Auditor, node, protocol.GetCheckpoint, checkpointRequest).Note)
+		require.Len(t, callWithRetries(t, e.Auditor, node, protocol.GetPage, pageRequest).Leaves, 1)
+		require.Len(t, callWithRetries(t, e.Auditor, node, protocol.GetLogIndex, indexRequest).RecallIndexes, 1)
+	}
+}
+
+func callWithRetries[Request, Response any](
+	t *testing.T, client *rpc.Client, node protocol.Node,
+	endpoint protocol.Endpoint[Request, Response], request Request,
+) Response {
+	t.Helper()
+	response, err := rpc.RetryTransient(t.Context(), func(ctx context.Context) (Response, error) {
+		return rpc.Call(ctx, client, node.Address, endpoint, request)
+	})
+	require.NoError(t, err)
+	return response
+}
+
+func assertTransientError[Request, Response any](
+	t *testing.T, client *rpc.Client, node protocol.Node,
+	endpoint protocol.Endpoint[Request, Response], request Request,
+) {
+	t.Helper()
+	for range 2 { // A refusal must not let its repeat succeed.
+		_, err := rpc.Call(t.Context(), client, node.Address, endpoint, request)
+		assert.True(t, protocol.IsTransient(err), "%s at %s returned error %v", endpoint.Path, node.Name, err)
+	}
+}
+
+func TestChangeOfCoordinatorsWaitsForTheArchives(t *testing.T) {
+	e := startExchange(t, 3, 7)
+	leaderIndex := e.FindLeader()
+	leader, removed := e.Coordinators[leaderIndex], e.Coordinators[(leaderIndex+1)%len(e.Coordinators)]
+	e.Storage[0].Stop()
+	assertTransientError(t, e.OperatorClient, leader, protocol.RemoveCoordinator, removed)
+	added := protocol.Node{Name: "added", Address: "127.0.0.1:1"}
+	assertTransientError(t, e.OperatorClient, leader, protocol.AddCoordinator, added)
+}

@@ -1,0 +1,241 @@
+package restore
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/recovery"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+// lineageGap separates two lineages by more than the directory revisions of the earlier one, which start at its
+// lineage. So revisions grow across pools, whatever the clock says.
+const lineageGap = 1 << 28
+
+// plan is what follows the staged log.
+type plan struct {
+	next    core.Continuation
+	command ledger.Restore
+	// invitation is set with command.NewPool.
+	invitation *pki.Invitation
+	report     Report
+	actor      protocol.Peer
+	timeMs     int64
+}
+
+// makePlan refuses to continue the staged log unless the answers and the options justify that.
+func (r *restorer) makePlan(answers survey) (*plan, error) {
+	log, identity := r.staged, r.client.Identity
+	if slices.Contains(log.Membership.Removed, identity.Name) {
+		return nil, fmt.Errorf("%s was removed from the alliance; restore on another coordinator", identity.Name)
+	}
+	if err := r.checkBackup(); err != nil {
+		return nil, err
+	}
+	p := &plan{
+		next:    core.Continuation{Lineage: log.End.Lineage, Coordinators: r.listCoordinators()},
+		command: ledger.Restore{Source: log.source.describe(), RemovedStorageNodes: r.RemovedNames},
+		actor:   identity.Peer, timeMs: time.Now().UnixMilli(),
+	}
+	reason, err := r.findLossReason(answers)
+	if err == nil {
+		err = r.checkRemovedNames(answers.reports)
+	}
+	if err == nil && reason == "" {
+		err = r.planSamePool(p, answers.reports)
+	} else if err == nil {
+		err = r.planNewPool(p, answers.reports, reason)
+	}
+	if err != nil {
+		return nil, err
+	}
+	state := kv.NewOverlay(log.State)
+	if err := p.updateState(state); err != nil {
+		return nil, err
+	}
+	p.report.Source, p.report.Version = p.command.Source, poollog.GetVersion(state)
+	p.report.RemovedStorageNodes = p.command.RemovedStorageNodes
+	p.report.SilentCoordinators = listSilent(protocol.ListNames(p.next.Coordinators), answers.reports)
+	return p, nil
+}
+
+// listCoordinators includes this one, which may be newer than the log.
+func (r *restorer) listCoordinators() []protocol.Node {
+	members := r.staged.Membership.Members
+	self := protocol.Node{Name: r.client.Identity.Name, Address: r.client.Identity.Address}
+	if slices.Contains(members, self) {
+		return members
+	}
+	isReplaced := func(node protocol.Node) bool { return node.Name == self.Name || node.Address == self.Address }
+	return append(slices.DeleteFunc(slices.Clone(members), isReplaced), self)
+}
+
+func (r *restorer) getVoters() recovery.Voters {
+	membership := r.staged.Membership
+	return recovery.Voters{
+		Coordinators: excludeNames(protocol.ListNames(membership.Members), membership.Learners),
+		Archives:     protocol.ListNames(membership.Archives),
+	}
+}
+
+func excludeNames(names, excluded []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
+}
+
+func listSilent(names []string, reports recovery.Reports) []string {
+	return excludeNames(names, slices.Collect(maps.Keys(reports)))
+}
+
+// findLossReason returns "" if the staged log holds everything that was acknowledged.
+func (r *restorer) findLossReason(answers survey) (string, error) {
+	log, counted := r.staged, recovery.Reports{}
+	for _, name := range slices.Sorted(maps.Keys(answers.reports)) {
+		report := answers.reports[name]
+		isStorage := report.Role == protocol.RoleStorage
+		switch {
+		case !report.End.IsZero() && report.End.Lineage != log.End.Lineage:
+			report.IsBlank = true
+		case !report.Acknowledged.IsZero() && report.Acknowledged.Lineage == log.End.Lineage &&
+			!log.Contains(report.Acknowledged):
+			return name + " knows of an acknowledged command that the log lacks", nil
+		case recovery.GetEpoch(report.End.Term) == 0 && !report.End.IsZero() && !log.Contains(report.End):
+			// The data may be another alliance's. A coordinator's may also end with uncommitted entries.
+			report.IsBlank = report.IsBlank || isStorage
+		case lacksTree(log.State, answers.trees[report.Node.Address]):
+			return "the catalog of " + name + " has versions that the log lacks", nil
+		case isStorage && recovery.GetEpoch(report.End.Term) == 0:
+			report.IsBlank = report.End.IsZero()
+		}
+		counted[name] = report
+	}
+	if ledger.IsRestoring(log.State) {
+		return "an earlier release has restored this ledger, and not resumed it", nil
+	}
+	if !recovery.CountVotes(r.getVoters(), counted).HasData {
+		return "neither most coordinators nor most storage nodes have answered with their data", nil
+	}
+	if ledger.GetLineage(log.State) != 0 && !ledger.HasActiveOperator(log.State) && r.AllowsNewPoolID {
+		return "no operator has redeemed the invitation of the last restore", nil
+	}
+	return r.findLostCheckpoint()
+}
+
+func (r *restorer) listStorageNames() []string {
+	return protocol.ListNames(protocol.MergeNodes(ledger.ListStorageNodes(r.staged.State)))
+}
+
+func (r *restorer) checkRemovedNames(reports recovery.Reports) error {
+	names := r.listStorageNames()
+	for _, name := range r.RemovedNames {
+		if _, hasAnswered := reports[name]; hasAnswered {
+			return fmt.Errorf("%s answers, so it is not destroyed; omit it from --remove", name)
+		}
+		if !slices.Contains(names, name) {
+			return fmt.Errorf("--remove names %.80q; the storage nodes are %s", name, strings.Join(names, ","))
+		}
+	}
+	return nil
+}
+
+// planSamePool keeps the votes of the silent storage nodes that were not removed, so that every later majority meets
+// one which old coordinators could gather.
+func (r *restorer) planSamePool(p *plan, reports recovery.Reports) error {
+	voters := r.getVoters()
+	if silent := listSilent(voters.Coordinators, reports); 2*len(silent) >= len(voters.Coordinators) &&
+		!r.ForcesQuorum && r.BackupPath == "" {
+		return fmt.Errorf("the coordinators %s do not answer; start them, or, if they are destroyed or stopped, "+
+			"use --force-quorum", strings.Join(silent, ","))
+	}
+	p.next.Archives = slices.DeleteFunc(slices.Clone(r.staged.Membership.Archives), func(node protocol.Node) bool {
+		return slices.Contains(r.RemovedNames, node.Name)
+	})
+	if len(p.next.Archives) == 0 {
+		return r.assignAnsweringArchives(p, reports)
+	}
+	// The coordinator's first epoch change would wait for the same nodes.
+	remaining := protocol.ListNames(p.next.Archives)
+	if tally := recovery.CountVotes(recovery.Voters{Archives: remaining}, reports); len(tally.Silent) > 0 &&
+		!tally.IsRecovered {
+		return fmt.Errorf("the storage nodes %s do not answer; start them, or, if they are destroyed, name them in "+
+			"--remove", strings.Join(tally.Silent, ","))
+	}
+	return nil
+}
+
+func (r *restorer) assignAnsweringArchives(p *plan, reports recovery.Reports) error {
+	_, targets := ledger.ListStorageNodes(r.staged.State)
+	p.next.Archives = slices.DeleteFunc(slices.Clone(targets), func(node protocol.Node) bool {
+		return reports[node.Name].Role != protocol.RoleStorage
+	})
+	if len(p.next.Archives) == 0 {
+		return fmt.Errorf("none of the storage nodes %v answers; start at least one, if need be with an empty disk",
+			targets)
+	}
+	return nil
+}
+
+func (r *restorer) planNewPool(p *plan, reports recovery.Reports, reason string) error {
+	silentNames := listSilent(r.listStorageNames(), reports)
+	if !r.AllowsNewPoolID {
+		if silent := recovery.CountVotes(r.getVoters(), reports).Silent; len(silent) > 0 {
+			reason += "; there is no answer from " + strings.Join(silent, ",")
+		}
+		return fmt.Errorf("the ledger may lack acknowledged commands, because %s; start every node that has its disk, "+
+			"or use --allow-new-pool-id, after which every member must join again", reason)
+	}
+	lineage := uint64(p.timeMs)
+	for name, report := range reports {
+		if report.HasLeader {
+			return fmt.Errorf("%s has a leader; stop every coordinator before the pool ID changes", name)
+		}
+		lineage = max(lineage, report.End.Lineage+lineageGap)
+	}
+	p.next.Lineage = max(lineage, r.staged.End.Lineage+lineageGap, ledger.GetRevision(r.staged.State)+lineageGap)
+	p.command.RemovedStorageNodes = silentNames
+	if err := r.assignAnsweringArchives(p, reports); err != nil {
+		return err
+	}
+	poolID, identity := pki.GeneratePoolID(), r.client.Identity
+	poolKey, err := identity.GetExchangeKey().GetPoolKey(poolID)
+	if err != nil {
+		return err
+	}
+	operator := protocol.Peer{Name: r.OperatorName, Role: protocol.RoleOperator}
+	p.invitation = new(identity.NewInvitation(operator, rpc.ListAddresses(p.next.Coordinators)))
+	p.invitation.Profile.PoolKey, p.invitation.IsRenewal, p.invitation.ReplacesKey = poolKey, true, true
+	p.invitation.StorageAddresses = rpc.ListAddresses(p.next.Archives)
+	p.command.NewPool = &ledger.NewPool{
+		ID: poolID, Key: poolKey, Lineage: p.next.Lineage, Reason: reason,
+		Operator: operator.Name, TokenDigest: p.invitation.NewRequest(budget.Budget{}).TokenDigest,
+	}
+	p.report.Reason, p.report.NewPoolKey = reason, poolKey
+	for _, state := range ledger.ListPanels(r.staged.State) {
+		p.report.RejectedReleases = append(p.report.RejectedReleases, state.Manifest.Site+"/"+state.Manifest.ReleaseID)
+	}
+	p.report.TileCount = len(listTiles(r.staged.State))
+	return nil
+}
+
+// updateState raises the cluster version, because only nodes that support it take part in epochs.
+func (p *plan) updateState(state kv.ReadWriter) error {
+	if !slices.Equal(ledger.GetDirectory(state).Coordinators, p.next.Coordinators) {
+		ledger.SetCoordinators(state, p.next.Coordinators, protocol.Attribution{})
+	}
+	raise := ledger.RaiseClusterVersion{
+		Version: protocol.ClusterVersion5, Coordinators: protocol.ListNames(p.next.Coordinators),
+	}
+	if err := ledger.Apply(state, ledger.EncodeCommand(p.actor, p.timeMs, raise)).Err; err != nil {
+		return err
+	}
+	return ledger.Apply(state, ledger.EncodeCommand(p.actor, p.timeMs, p.command)).Err
+}
