@@ -55,7 +55,9 @@ func readArchive(input io.Reader) iter.Seq2[*core.ArchiveChunk, error] {
 }
 
 func (r *Replica) serveArchiveSnapshot(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
-	if err := r.WaitForReadIndex(request.Context()); err != nil {
+	ctx, cancel := context.WithTimeout(request.Context(), protocol.PollTimeout)
+	defer cancel()
+	if err := r.WaitForReadIndex(ctx); err != nil {
 		return err
 	}
 	snapshot := r.store.NewSnapshot()

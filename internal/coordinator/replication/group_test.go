@@ -79,6 +79,9 @@ func newTestGroup(t testing.TB, size int, retainedEntryCount uint64) *testGroup 
 	for _, member := range group.members {
 		group.startMember(member)
 	}
+	require.NoError(t, group.callLeader(func(ctx context.Context, leader *Replica) error {
+		return leader.ViewAgreed(ctx, func(kv.Reader) {})
+	}))
 	return group
 }
 

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -27,7 +28,7 @@ const (
 	retryInterval = 200 * time.Millisecond
 	// idleTimeout ends a request for a frame whose response does not begin, or stalls.
 	idleTimeout = 2 * protocol.PollTimeout
-	// After a failed snapshot, a node waits snapshotBackoffFactor times as long as it took, so that
+	// After its disk has failed a snapshot, a node waits snapshotBackoffFactor times as long as it took, so that
 	// a disk which is too small does not keep the leader sending snapshots.
 	snapshotBackoffFactor = 4
 	maxSnapshotBackoff    = 10 * time.Minute
@@ -197,11 +198,14 @@ func (a *Archive) replaceFile(ctx context.Context, response protocol.ArchiveResp
 			return nil
 		})
 	})
-	if err != nil {
+	if a.snapshotError = err; err == nil {
+		return 0, nil
+	}
+	// Commands may wait for this node, so a failure of the leader causes no backoff.
+	if errors.Is(err, errNoReserve) || errors.As(err, new(*fs.PathError)) {
 		a.nextSnapshotTime = getSnapshotRetryTime(startTime)
 	}
-	a.snapshotError = err
-	return 0, err
+	return retryInterval, err
 }
 
 func getSnapshotRetryTime(startTime time.Time) time.Time {

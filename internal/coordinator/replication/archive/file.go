@@ -146,6 +146,8 @@ func (f *file) isChanged() bool {
 	return info.Size() != f.size
 }
 
+var errNoReserve = errors.New("a snapshot of the ledger does not fit")
+
 // reserveWriter fails instead of leaving less than reserve bytes free for the node's shards.
 type reserveWriter struct {
 	output    io.Writer
@@ -166,8 +168,7 @@ func (w *reserveWriter) Write(data []byte) (int, error) {
 			return 0, err
 		}
 		if usage.AvailBytes < w.reserve {
-			return 0, fmt.Errorf("a snapshot of the ledger leaves %s under %d MiB free; enlarge the disk",
-				w.directory, w.reserve>>20)
+			return 0, fmt.Errorf("%w: %s must keep %d MiB free; enlarge the disk", errNoReserve, w.directory, w.reserve>>20)
 		}
 	}
 	return w.output.Write(data)
