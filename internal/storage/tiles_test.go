@@ -3,10 +3,8 @@ package storage_test
 import (
 	"bytes"
 	"context"
-	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -14,12 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/audit"
+	"cirrus.example/cirrus/internal/admin/health"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/coordinator/restore"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/tile"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -28,13 +27,13 @@ type sealedCluster struct {
 	*testCluster
 	uploads  []*coordinatortest.Upload
 	releases []protocol.Release
-	// oldBackup predates every release and every seal.
-	oldBackup bytes.Buffer
+	// oldBackupPath predates every release and every seal.
+	oldBackupPath string
 }
 
 func startSealedCluster(t *testing.T, nodeCount int) *sealedCluster {
 	c := &sealedCluster{testCluster: startCluster(t, nodeCount)}
-	require.NoError(t, coordinator.DownloadBackup(t.Context(), c.OperatorClient, &c.oldBackup))
+	c.oldBackupPath = c.SaveBackup()
 	c.SealPolicy = coordinator.SealPolicy{MinRecordCount: 4, Delay: 50 * time.Millisecond}
 	c.RestartCoordinator(0)
 	c.publishAndSeal()
@@ -124,39 +123,24 @@ func (c *testCluster) deleteData(part string, nodes ...*testNode) {
 	}
 }
 
-// restoreLedger also deletes the named parts of every storage node's data directory.
-func (c *sealedCluster) restoreLedger(backup io.Reader, lostParts ...string) {
-	c.StopCoordinator(0)
-	for _, part := range lostParts {
-		c.deleteData(part, c.Storage...)
-	}
-	directory := c.GetProfileDirectory(c.Coordinators[0].Name)
-	require.NoError(c.t, os.RemoveAll(filepath.Join(directory, pki.DataDirectory)))
-	require.NoError(c.t, coordinator.RestoreLedger(c.t.Context(), directory, backup))
-	c.RestartCoordinator(0)
-	// Empty disks do not show which versions were signed.
-	needsNewPoolID := slices.Contains(lostParts, "")
-	for hasMore := true; hasMore; {
-		request := protocol.CatchUpRequest{AllowsNewPoolID: needsNewPoolID}
-		hasMore = coordinatortest.Call(c.t, c.OperatorClient, protocol.CatchUp, request).HasMore
-	}
-	request := protocol.ResumeRequest{AllowsNewPoolID: needsNewPoolID}
-	poolKey := coordinatortest.Call(c.t, c.OperatorClient, protocol.Resume, request).NewPoolKey
-	require.Equal(c.t, needsNewPoolID, poolKey != "")
-	if needsNewPoolID {
-		verifier, err := pki.NewPoolVerifier(poolKey)
-		require.NoError(c.t, err)
-		c.Auditor.Identity.PoolVerifier = verifier
-	}
-	for _, site := range c.Sites {
-		account := coordinatortest.Call(c.t, site.Client, protocol.GetAccount, protocol.Empty{})
-		coordinatortest.Call(
-			c.t,
-			site.Client,
-			protocol.ConfirmCharges,
-			protocol.ChargeConfirmation{RestoreID: account.RestoreID},
-		)
-	}
+// eraseLedger stops the coordinator, and deletes its data and the named part of every storage node's.
+func (c *sealedCluster) eraseLedger(storagePart string) {
+	c.EraseCoordinators()
+	c.deleteData(storagePart, c.Storage...)
+}
+
+// restoreAsNewPool also lets every member rejoin.
+func (c *sealedCluster) restoreAsNewPool(options restore.Options) {
+	c.StopValidators()
+	c.RestoreAsNewPool(options)
+	c.RejoinMembers()
+}
+
+func (c *sealedCluster) saveTiles() (directory string) {
+	directory = filepath.Join(c.t.TempDir(), "tiles")
+	_, err := coordinator.DownloadTiles(c.t.Context(), c.OperatorClient, directory)
+	require.NoError(c.t, err)
+	return directory
 }
 
 func TestSealedReleaseKeepsItsOutcome(t *testing.T) {
@@ -245,11 +229,9 @@ func TestTilesMoveWithTheMembership(t *testing.T) {
 
 func TestRestoreKeepsSealedHistory(t *testing.T) {
 	c := startSealedCluster(t, 3)
-	var newBackup bytes.Buffer
-	require.NoError(t, coordinator.DownloadBackup(t.Context(), c.OperatorClient, &newBackup))
-	for _, backup := range []io.Reader{&c.oldBackup, &newBackup, nil} {
-		c.waitForArchives()
-		c.restoreLedger(backup)
+	for _, backupPath := range []string{c.oldBackupPath, c.SaveBackup(), ""} {
+		c.EraseCoordinators()
+		c.Restore(restore.Options{BackupPath: backupPath})
 		c.publishAndSeal()
 		c.requireHistory()
 	}
@@ -258,54 +240,103 @@ func TestRestoreKeepsSealedHistory(t *testing.T) {
 
 func TestBackupAloneRestoresSealedHistory(t *testing.T) {
 	c := startSealedCluster(t, 3)
-	var backup bytes.Buffer
-	require.NoError(t, coordinator.DownloadBackup(t.Context(), c.OperatorClient, &backup))
-	directory := filepath.Join(t.TempDir(), "tiles")
-	_, err := coordinator.DownloadTiles(t.Context(), c.OperatorClient, directory)
-	require.NoError(t, err)
-
-	c.restoreLedger(&backup, "")
-	counts, err := coordinator.RestoreTiles(t.Context(), c.OperatorClient, directory)
+	options := restore.Options{BackupPath: c.SaveBackup(), TileDirectory: c.saveTiles()}
+	c.eraseLedger("")
+	c.restoreAsNewPool(options)
+	counts, err := coordinator.RestoreTiles(t.Context(), c.OperatorClient, options.TileDirectory)
 	require.NoError(t, err)
 	require.Positive(t, counts.CopiedCount)
 	c.requireHistory()
 	c.requireCatalog(c.Storage[0])
+	c.StartValidators(c.Sites, nil)
 	c.publishAndSeal()
 }
 
-// Only the catalogs then know the layouts that replaced the sealed ones of the backup.
+func TestBackupWithoutItsTilesNeedsTheOperatorsConsent(t *testing.T) {
+	c := startSealedCluster(t, 1)
+	options := restore.Options{BackupPath: c.SaveBackup(), TileDirectory: t.TempDir()}
+	c.eraseLedger("")
+	refused := options
+	refused.AllowsNewPoolID, refused.OperatorName, refused.InvitationPath = true, c.Operator, filepath.Join(t.TempDir(), "i")
+	_, err := c.TryRestore(refused)
+	require.ErrorContains(t, err, "--allow-missing-tiles")
+	require.NoFileExists(t, refused.InvitationPath)
+
+	options.AllowsMissingTiles = true
+	c.restoreAsNewPool(options)
+	c.WaitUntil(func(t *assert.CollectT) {
+		report, err := health.Probe(c.t.Context(), c.OperatorClient, 0)
+		require.NoError(t, err)
+		require.ErrorContains(t, report.CheckFunctions(), "restore-tiles")
+	})
+	counts, err := coordinator.RestoreTiles(t.Context(), c.OperatorClient, options.TileDirectory)
+	require.ErrorContains(t, err, "has no intact copy")
+	require.Positive(t, counts.MissingCount)
+}
+
+// The coordinator's ledger has the layouts that replaced the sealed ones of the backup.
 func TestRestoreWithoutArchivesFollowsReplacedLayouts(t *testing.T) {
 	c := startSealedCluster(t, 3)
 	c.Storage[2].Stop()
 	c.publishAndSeal()
-	var backup bytes.Buffer
-	require.NoError(t, coordinator.DownloadBackup(t.Context(), c.OperatorClient, &backup))
+	backupPath := c.SaveBackup()
 	c.Storage[2].Restart()
 	c.waitForFullRedundancy(c.Storage...)
 
-	c.restoreLedger(&backup, "archive")
+	c.StopCoordinator(0)
+	c.deleteData("archive", c.Storage...)
+	c.Restore(restore.Options{BackupPath: backupPath})
 	c.requireHistory()
 	c.deleteData("catalog", c.Storage...)
 	c.waitForFullRedundancy(c.Storage...)
 	c.requireAllFiles(c.Storage[0])
 }
 
-// waitForArchives returns once the first node has archived every committed command.
-func (c *sealedCluster) waitForArchives() {
-	leader := c.OpenClient(c.Coordinators[0].Name)
-	node := c.OpenClient(c.Storage[0].Name)
-	c.WaitUntil(func(t *assert.CollectT) {
-		end, err := rpc.Call(c.t.Context(), leader, c.Storage[0].Address, protocol.GetArchivePosition, protocol.Empty{})
+// A second disaster follows the first restore, and the operator takes a backup of the abandoned pool.
+func TestArchivesOfANewPoolOutrankALongerBackupOfTheEarlierOne(t *testing.T) {
+	c := startSealedCluster(t, 3)
+	sealedBackupPath := c.SaveBackup()
+	c.SealPolicy = coordinator.DefaultSealPolicy
+	c.eraseLedger("")
+	c.restoreAsNewPool(restore.Options{BackupPath: c.oldBackupPath})
+	expected := coordinatortest.Call(t, c.OperatorClient, protocol.GetStatus, protocol.Empty{}).Version
+
+	c.EraseCoordinators()
+	require.Equal(t, expected, c.Restore(restore.Options{BackupPath: sealedBackupPath}).Version)
+}
+
+func TestCacheServesNoPageOfAnEarlierPoolID(t *testing.T) {
+	c := startCluster(t, 1)
+	cache := c.JoinMember("cache", protocol.RoleCache)
+	cacheAddress, stopCache := c.startCache(1 << 20)
+	getLeaves := func(caller *rpc.Client, address string) []string {
+		leaves, err := rpc.RetryTransient(t.Context(), func(ctx context.Context) ([]string, error) {
+			page, err := rpc.Call(ctx, caller, address, protocol.GetPage, protocol.PageRequest{Version: 1})
+			return page.Leaves, err
+		})
 		require.NoError(t, err)
-		response, err := rpc.CallLeader(
-			c.t.Context(),
-			node,
-			protocol.PollArchive,
-			protocol.ArchiveRequest{Archive: end},
-		)
-		require.NoError(t, err)
-		require.True(t, !response.NeedsSnapshot && response.Frame == nil)
-	})
+		return leaves
+	}
+	getCachedLeaves := func() []string {
+		client := rpc.NewCacheClient(c.Reader.Identity)
+		defer client.Close()
+		return getLeaves(client, cacheAddress)
+	}
+	backupPath := c.SaveBackup()
+	c.publishBatches(c.Storage[0], 1)
+	lostLeaves := getCachedLeaves()
+
+	c.StopValidators()
+	c.EraseCoordinators()
+	c.deleteData("", c.Storage...)
+	c.RestoreAsNewPool(restore.Options{BackupPath: backupPath})
+	c.RejoinMembers()
+	stopCache()
+	c.RejoinMember(cache.Identity.Peer)
+	cacheAddress, _ = c.startCache(1 << 20)
+	expected := getLeaves(c.Reader, c.Coordinators[0].Address)
+	require.NotEqual(t, lostLeaves, expected)
+	require.Equal(t, expected, getCachedLeaves())
 }
 
 func TestBackupReplacesACorruptTile(t *testing.T) {
@@ -380,4 +411,15 @@ func TestLostTilesAreReportedAndBlockNoRecallOrAbandonment(t *testing.T) {
 	_, err := rpc.Call(t.Context(), node, c.Coordinators[0].Address, protocol.CheckUpload, c.uploads[0].Manifest)
 	requireCode(t, protocol.CodeUnavailable, err)
 	c.publishBatches(remaining[0], 1)
+}
+
+func TestRestoreOfTilesFailsOnlyIfAnAbsentTileIsUnreadable(t *testing.T) {
+	c := startSealedCluster(t, 1)
+	counts, err := coordinator.RestoreTiles(t.Context(), c.OperatorClient, t.TempDir())
+	require.NoError(t, err)
+	require.Zero(t, counts.MissingCount)
+
+	c.deleteData("shards", c.Storage...)
+	_, err = coordinator.RestoreTiles(t.Context(), c.OperatorClient, t.TempDir())
+	require.ErrorContains(t, err, "has no intact copy")
 }
