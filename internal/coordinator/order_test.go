@@ -129,6 +129,7 @@ func (e *exchange) listOrderedRequests() [][2]*orderedRequest {
 			setQuota(1 << 32),
 		},
 		{newOrderedRequest(protocol.ChangeKeys, e.newKeyIntroduction()), setQuota(1 << 33)},
+		{newOrderedRequest(protocol.AbandonFiles, []protocol.Attempt{}), setQuota(1 << 34)},
 	}
 }
 
@@ -204,16 +205,16 @@ func TestAbandonedRequestHasNoEffectAfterItsSuccessor(t *testing.T) {
 
 func TestDelayedCopyOfRefusedRequestHasNoEffect(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	invitation := e.InviteMember("reader", protocol.RoleReader)
+	invitation := e.InviteMember("invited", protocol.RoleReader)
 	request := e.fetchRevision(
 		newOrderedRequest(
 			protocol.SetSuspension,
-			protocol.Suspension{Name: "reader", IsSuspended: true, Reason: "test"},
+			protocol.Suspension{Name: "invited", IsSuspended: true, Reason: "test"},
 		),
 	)
 	_, err := e.sendAttempt(request)
 	require.Equal(t, protocol.CodeNotFound, protocol.GetCode(err))
-	require.NoError(t, rpc.JoinAlliance(t.Context(), e.GetProfileDirectory("reader"), invitation, nil))
+	require.NoError(t, rpc.JoinAlliance(t.Context(), e.GetProfileDirectory("invited"), invitation, nil))
 	_, err = e.requireNoEffect(request)
 	require.Equal(t, protocol.CodeOutdatedRequest, protocol.GetCode(err))
 }
