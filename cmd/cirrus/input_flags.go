@@ -48,8 +48,12 @@ func (f *inputFlags) loadMapping() (records.Mapping, error) {
 }
 
 func readRecords(
-	tableSchema *schema.Schema, paths []string, mapping records.Mapping,
+	tableSchema *schema.Schema, patterns []string, mapping records.Mapping,
 ) (*dataset.Dataset, *records.Report, error) {
+	paths, err := mapping.ListFiles(patterns)
+	if err != nil {
+		return nil, nil, err
+	}
 	defer cli.StartProgress(readProgressLabel, -1).Finish()
 	return records.ReadFiles(tableSchema, paths, records.Options{Mapping: mapping})
 }

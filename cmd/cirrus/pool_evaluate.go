@@ -90,11 +90,10 @@ func (e *evaluation) downloadView(
 
 func (e *evaluation) evaluateRecords(command *cobra.Command) error {
 	cli.RestoreSignals(command, nil)
-	data, inputReport, err := readRecords(e.schema, records.ExpandPatterns(e.input.inputPatterns), e.mapping)
+	data, inputReport, err := readRecords(e.schema, e.input.inputPatterns, e.mapping)
 	if err != nil {
 		return err
 	}
-	inputReport.AddUnreadFiles(e.input.inputPatterns, e.mapping.Joins)
 	if len(inputReport.Issues) > 0 {
 		command.PrintErrln("warning: some records were not used as written; 'cirrus site check' lists them.",
 			summarizeInput(inputReport))

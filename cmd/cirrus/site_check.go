@@ -77,13 +77,12 @@ func (f *fitFlags) checkInput(command *cobra.Command, site *state.Site, tableSch
 		result.Spent, result.Cap, refusal = &status.Spent, &status.Cap, status.CheckCost(result.ComputeTotalCost())
 		refusal = cmp.Or(refusal, training.CheckAttempts(site, result.Options))
 	}
-	data, input, err := f.readInput(tableSchema)
+	input, err := f.readInput(site, tableSchema, result.Options)
 	if err != nil {
 		return err
 	}
-	result.Report, result.Columns = input, quality.SummarizeColumns(data)
-	result.Findings = training.ListFindings(input, result.Options)
-	training.MarkCertainRefusals(result.Findings, input, tableSchema)
+	result.Report, result.Columns = input.report, quality.SummarizeColumns(input.data)
+	result.Findings = input.check.ListFindings()
 	refusal = cmp.Or(f.explainRefusal(result), refusal)
 	return errors.Join(cli.PrintReport(command, result, result.formatText), refusal)
 }
@@ -101,7 +100,9 @@ func (f *fitFlags) explainRefusal(result checkResult) error {
 	case result.RowCount == 0 && len(result.Issues) == 0:
 		return errors.New("the input has no usable row: it has no record below its header")
 	case result.RowCount == 0:
-		return errors.New("the input has no usable row; fix the issues listed")
+		return errors.New(
+			strings.Join(append([]string{"the input has no usable row; fix the issues listed"}, causes...), "; "),
+		)
 	case causes == nil || f.acceptsIssues:
 		return nil
 	}

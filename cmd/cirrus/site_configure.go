@@ -12,15 +12,15 @@ import (
 )
 
 type configureFlags struct {
-	directory, mirrorPath string
-	epsilonCap, deltaCap  float64
+	directory, mirrorPath, announceAt string
+	epsilonCap, deltaCap              float64
 }
 
 func newSiteConfigureCommand() *cobra.Command {
 	var flags configureFlags
 	command := &cobra.Command{
 		Use:   "configure",
-		Short: "Set this site's own privacy cap and the mirror of its budget ledger",
+		Short: "Set this site's own privacy cap, the mirror of its budget ledger, and its announcement time",
 		Long: "Set this site's own privacy cap, which the exchange cannot raise, and the mirror of its budget ledger.\n" +
 			"A mirror on a second disk remembers charges and the cap when the site directory is restored from a backup.\n" +
 			"Naming an existing mirror merges its charges, which also recovers a lost ledger.",
@@ -46,6 +46,8 @@ func newSiteConfigureCommand() *cobra.Command {
 		"",
 		`file for a second copy of the ledger, or "" for none (default unchanged)`,
 	)
+	command.Flags().StringVar(&flags.announceAt, "announce-at", "",
+		`local time of day, as HH:MM, at which each new artifact is first used, or "" for at once (default unchanged)`)
 	cli.RequireFlags(command, "dir")
 	cli.AddJSONFlag(command)
 	return command
@@ -79,6 +81,11 @@ func (f configureFlags) configureSite(command *cobra.Command) error {
 	if err != nil {
 		return cli.NewUsageError("invalid cap: %w", err)
 	}
+	if command.Flags().Changed("announce-at") {
+		if err := site.SetAnnounceAt(f.announceAt); err != nil {
+			return fmt.Errorf("--announce-at: %w", err)
+		}
+	}
 	if command.Flags().Changed("mirror") {
 		if err := site.SetMirror(f.mirrorPath); err != nil {
 			return err
@@ -93,9 +100,17 @@ func (f configureFlags) configureSite(command *cobra.Command) error {
 	if err != nil {
 		return fmt.Errorf("the settings are saved, but the budget is unreadable: %w", err)
 	}
-	return cli.PrintReport(command, status, func(text *cli.Text) {
+	report := struct {
+		state.BudgetStatus
+		AnnounceAt string `json:"announce_at,omitempty"`
+	}{BudgetStatus: status}
+	if report.AnnounceAt, err = site.GetAnnounceAt(); err != nil {
+		return err
+	}
+	return cli.PrintReport(command, report, func(text *cli.Text) {
 		text.AddLine("Local cap:\t%v", status.Cap)
 		text.AddLine("Spent:\t%v", status.Spent)
 		text.AddLine("Mirror:\t%s", cmp.Or(status.MirrorPath, "none"))
+		text.AddLine("New artifacts are announced:\t%s", cmp.Or(report.AnnounceAt, "at once"))
 	})
 }

@@ -20,9 +20,9 @@ import (
 // fitFlags holds the flags that `site train` and its dry run, `site check`, share.
 type fitFlags struct {
 	inputFlags
-	directory, table, fit, patientID   string
-	hasOneRowPerPatient, acceptsIssues bool
-	epsilon, delta                     float64
+	directory, table, fit, patientID, reportDirectory string
+	hasOneRowPerPatient, acceptsIssues                bool
+	epsilon, delta                                    float64
 }
 
 func (f *fitFlags) addFlags(command *cobra.Command) {
@@ -51,6 +51,8 @@ func (f *fitFlags) addFlags(command *cobra.Command) {
 	)
 	flags.Float64Var(&f.epsilon, "epsilon", 1, "epsilon of each artifact")
 	flags.Float64Var(&f.delta, "delta", budget.DefaultDelta, "delta of each artifact")
+	flags.StringVar(&f.reportDirectory, "report-dir", "",
+		"directory for the quality report, which holds exact statistics (default: --dir with the suffix -reports)")
 	f.addInputFlags(command)
 	cli.AddJSONFlag(command)
 }
@@ -93,23 +95,41 @@ func (f *fitFlags) openTable(ctx context.Context) (*state.Site, *schema.Schema, 
 	return site, tableSchema, err
 }
 
-// readInput reads the records once the hospital has said which rows belong to one patient.
-func (f *fitFlags) readInput(tableSchema *schema.Schema) (*dataset.Dataset, *records.Report, error) {
+// fitInput is an export as a fit would read it.
+type fitInput struct {
+	data   *dataset.Dataset
+	report *records.Report
+	check  *training.InputCheck
+}
+
+// readInput reads the records once the hospital has said which rows belong to one patient. site may be nil.
+func (f *fitFlags) readInput(
+	site *state.Site,
+	tableSchema *schema.Schema,
+	options training.Options,
+) (input fitInput, _ error) {
 	mapping, err := f.loadMapping()
 	if err != nil {
-		return nil, nil, err
+		return input, err
 	}
 	mapping.PatientID = cmp.Or(f.patientID, mapping.PatientID)
-	paths := records.ExpandPatterns(f.inputPatterns)
+	paths, err := mapping.ListFiles(f.inputPatterns)
+	if err != nil {
+		return input, err
+	}
 	// A schema file that is given without --dir is the operator's own, and nothing is trained on it.
 	if err := mapping.CheckPatientID(tableSchema, paths[0]); err != nil && !f.hasOneRowPerPatient && f.directory != "" {
-		return nil, nil, cli.NewUsageError("%w; name the field that identifies a person with --patient-id, "+
+		return input, cli.NewUsageError("%w; name the field that identifies a person with --patient-id, "+
 			"or pass --one-row-per-patient if no person has two rows", err)
 	}
 	defer cli.StartProgress(readProgressLabel, -1).Finish()
-	data, report, err := records.ReadUsableFiles(tableSchema, paths, records.Options{Mapping: mapping})
+	input.data, input.report, err = records.ReadFiles(
+		tableSchema,
+		paths,
+		records.Options{Mapping: mapping, OmitsSharedImages: true},
+	)
 	if err == nil {
-		report.AddUnreadFiles(f.inputPatterns, mapping.Joins)
+		input.check, err = training.NewInputCheck(site, tableSchema.Name, input.report, mapping, options)
 	}
-	return data, report, err
+	return input, err
 }

@@ -11,11 +11,10 @@ import (
 	"golang.org/x/term"
 
 	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/format/budget"
-	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/quality"
-	"cirrus.example/cirrus/internal/site/records"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/site/training"
 )
@@ -78,32 +77,28 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	data, input, err := f.readInput(tableSchema)
+	reportDirectory := cmp.Or(f.reportDirectory, training.GetDefaultReportDirectory(site))
+	if err := durable.MakeDirectoryAsParentOwner(reportDirectory); err != nil {
+		return fmt.Errorf("create the directory of the quality report: %w; name another with --report-dir", err)
+	}
+	input, err := f.readInput(site, tableSchema, options)
 	if err != nil {
 		return err
 	}
 	if !f.acceptsIssues {
-		if err := training.CheckUnreadFiles(input, tableSchema); err != nil {
-			return err
+		if err := input.check.DrawVerdict(); err != nil {
+			return fmt.Errorf("%w; nothing was charged, and 'cirrus site check' with the same flags shows the cause "+
+				"and the fix", err)
 		}
-		if err := training.RecordAttempt(site, options); err != nil {
-			return err
-		}
-	}
-	if err := training.CheckInput(input, options, f.acceptsIssues); err != nil {
-		return fmt.Errorf(
-			"%w; nothing was charged, and 'cirrus site check' with the same flags shows the cause and the fix",
-			err,
-		)
 	}
 	// Counts go only to a person at a terminal, because logs are often shipped off site.
 	if term.IsTerminal(int(os.Stderr.Fd())) {
-		command.PrintErrln(summarizeInput(input))
-		for _, finding := range training.ListFindings(input, options) {
+		command.PrintErrln(summarizeInput(input.report))
+		for _, finding := range input.check.ListFindings() {
 			command.PrintErrf("WARNING: %s.\n", finding.Message)
 		}
 	}
-	result, err := fitArtifacts(site, data, input, options)
+	result, err := fitArtifacts(site, reportDirectory, input, options)
 	if err != nil {
 		return err
 	}
@@ -120,21 +115,22 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 
 func fitArtifacts(
 	site *state.Site,
-	data *dataset.Dataset,
-	input *records.Report,
+	reportDirectory string,
+	input fitInput,
 	options training.Options,
 ) (result trainResult, err error) {
 	defer cli.StartProgress("Fitting", -1).Finish()
 	// Most of the heap is the dataset, which the collector need not scan. The default would double it.
 	defer debug.SetGCPercent(debug.SetGCPercent(10))
-	result.Artifacts, err = training.Train(site, data, options)
+	result.Artifacts, err = training.Train(site, input.data, options)
 	if errors.Is(err, training.ErrNoiseRecordNotSaved) {
 		result.laterErrors = append(result.laterErrors, err)
 	} else if err != nil {
 		return result, err
 	}
 	if first := result.Artifacts[0]; first.Kind == protocol.ArtifactGenerator {
-		if path, verdict, err := training.SaveQualityReport(site, first.ID, data, input); err != nil {
+		path, verdict, err := training.SaveQualityReport(site, reportDirectory, first.ID, input.data, input.report)
+		if err != nil {
 			result.laterErrors = append(result.laterErrors, fmt.Errorf("save the quality report: %w", err))
 		} else {
 			result.QualityReport, result.verdict = path, verdict

@@ -15,7 +15,7 @@ func TestTrainReportsArtifactsThatItSavedWithoutTheMirror(t *testing.T) {
 	require.NoError(t, site.SetMirror(mirrorPath))
 	options, err := flags.planFit(site, trainingSchema)
 	require.NoError(t, err)
-	data, input, err := flags.readInput(trainingSchema)
+	input, err := flags.readInput(site, trainingSchema, options)
 	require.NoError(t, err)
 
 	// The mirror resolves through the local ledger, which the charge replaces by a regular file.
@@ -27,7 +27,7 @@ func TestTrainReportsArtifactsThatItSavedWithoutTheMirror(t *testing.T) {
 	require.NoError(t, os.Symlink(ledgerPath, mirrorPath))
 	require.NoError(t, os.Mkdir(ledgerPath+".lock", 0o700))
 
-	result, err := fitArtifacts(site, data, input, options)
+	result, err := fitArtifacts(site, t.TempDir(), input, options)
 	require.NoError(t, err)
 	artifacts, err := site.ListArtifacts()
 	require.NoError(t, err)
@@ -45,7 +45,7 @@ func TestTrainSucceedsIfOnlyItsReportsAreNotSaved(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(flags.directory, "private-reports"), nil, 0o600))
 	require.NoError(t, flags.trainSite(command))
 	requireSpentEpsilon(t, site, 6)
-	for _, expected := range []string{"Fitted generator", "Fitted reference", "noise record", "quality report"} {
+	for _, expected := range []string{"Fitted generator", "Fitted reference", "noise record"} {
 		require.Contains(t, output.String(), expected)
 	}
 }

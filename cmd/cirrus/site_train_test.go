@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -63,7 +64,7 @@ func TestTrainSpendsNothingOnUnusableInput(t *testing.T) {
 
 func TestTrainOutputDoesNotDependOnPatients(t *testing.T) {
 	var outputs []string
-	for _, rows := range []string{"1,50,a\n", "1,50,a\nplanted,117,a\nplanted,1e308,unique diagnosis\n\"unclosed\n"} {
+	for _, rows := range []string{"1,50,a\n", "1,50,a\nplanted,117,a\nplanted,1e308,unique diagnosis\n"} {
 		_, flags, command, output := prepareFit(t, formatPatients(1000, "50,a")+rows)
 		require.NoError(t, flags.trainSite(command))
 		randomText := regexp.MustCompile(regexp.QuoteMeta(flags.directory) + `|[0-9a-f]{8,}`)
@@ -89,9 +90,9 @@ func TestSchemaAloneCannotChooseThePrivacyUnit(t *testing.T) {
 		requireSpentEpsilon(t, site, 0)
 
 		flags.patientID = "person"
-		data, _, err := flags.readInput(rowSchema)
+		input, err := flags.readInput(site, rowSchema, training.Options{})
 		require.NoError(t, err)
-		require.Equal(t, 1, data.PatientCount)
+		require.Equal(t, 1, input.data.PatientCount)
 		flags.patientID = ""
 		flags.hasOneRowPerPatient = true
 		flags.acceptsIssues = true // Three patients are too few.
@@ -108,9 +109,9 @@ func TestRepeatedInputFlagReadsEveryFile(t *testing.T) {
 		t,
 		command.ParseFlags([]string{"--input", first.inputPatterns[0], "--input", second.inputPatterns[0]}),
 	)
-	data, _, err := flags.readInput(trainingSchema)
+	input, err := flags.readInput(nil, trainingSchema, training.Options{})
 	require.NoError(t, err)
-	require.Equal(t, []uint32{0, 0, 1}, data.Patients)
+	require.Equal(t, []uint32{0, 0, 1}, input.data.Patients)
 }
 
 // formatPatients returns one CSV row with the given cells for each of count patients.
@@ -132,7 +133,6 @@ func TestTrainSpendsNothingOnMisreadInput(t *testing.T) {
 		"no feature":                  formatPatients(2000, ",a"),
 		"rare column in a wrong unit": formatPatients(400, "600,a") + formatPatients(20_000, ",a"),
 		"rounded to zero":             formatPatients(2000, "0.05,a"),
-		"unquoted decimal mark":       formatPatients(100, "50,a") + formatPatients(2000, "50,5,a"),
 	} {
 		site, flags, command, _ := prepareFit(t, rows)
 		require.ErrorIs(t, flags.trainSite(command), training.ErrInputRefused, name)
@@ -162,7 +162,9 @@ func TestIssuesThatTheMappingHandlesDoNotRefuseTraining(t *testing.T) {
 	}{
 		{">89,a", "", nil},
 		{"600,a", "age: {out_of_range: clamp}", nil},
-		{"old,a", "age: {default: 80}", nil},
+		{",a", "age: {default: 80}", nil},
+		{"old,a", "age: {values: {old: 80}}", nil},
+		{"old,a", "age: {default: 80}", training.ErrInputRefused},
 		{"50,positive", "y: {default: a}", training.ErrInputRefused},
 	} {
 		_, flags, command, _ := prepareFit(t, formatPatients(2000, test.cells)+formatPatients(1000, "51,b"))
@@ -224,12 +226,103 @@ func TestFilesAfterTheInputFlagAreInputs(t *testing.T) {
 // The input check passes a file without a usable row at random, and a failure would then reveal it.
 func TestFitSucceedsWithoutAUsableRow(t *testing.T) {
 	site, flags, _, _ := prepareFit(t, "1,50,positive\n")
-	data, input, err := flags.readInput(trainingSchema)
-	require.NoError(t, err)
-	require.Zero(t, input.RowCount)
 	options, err := flags.planFit(site, trainingSchema)
 	require.NoError(t, err)
-	result, err := fitArtifacts(site, data, input, options)
+	input, err := flags.readInput(site, trainingSchema, options)
+	require.NoError(t, err)
+	require.Zero(t, input.report.RowCount)
+	result, err := fitArtifacts(site, t.TempDir(), input, options)
 	require.NoError(t, err)
 	require.Len(t, result.Artifacts, 2)
+}
+
+func TestAcceptedIssuesNeedNoUsableRow(t *testing.T) {
+	for _, rows := range []string{"", "1,50,positive\n"} {
+		site, flags, command, _ := prepareFit(t, rows)
+		flags.acceptsIssues = true
+		require.NoError(t, flags.trainSite(command))
+		requireSpentEpsilon(t, site, 6)
+	}
+}
+
+func TestFitPaysForRefusalsAtAHigherEpsilon(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	site, flags, command, _ := prepareFit(t, formatPatients(2000, "600,a"))
+	flags.fit = "generator"
+	for range 20 {
+		require.ErrorIs(t, flags.trainSite(command), training.ErrInputRefused)
+	}
+	require.NoError(t, os.WriteFile(flags.inputPatterns[0], []byte("mrn,age,y\n"+formatPatients(3000, "50,a")), 0o600))
+	flags.epsilon = 0.5
+	require.ErrorContains(t, flags.checkInput(command, site, trainingSchema), "--epsilon 3")
+	require.ErrorContains(t, flags.trainSite(command), "--epsilon 3")
+	requireSpentEpsilon(t, site, 0)
+	for _, flags.epsilon = range []float64{3, 0.5} {
+		require.NoError(t, flags.trainSite(command))
+	}
+	requireSpentEpsilon(t, site, 3.5)
+}
+
+func TestMalformedRecordsOfOnePatientRefuseOnlyAFirstFit(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	site, flags, command, _ := prepareFit(t, formatPatients(1000, "50,a")+strings.Repeat("extra,50,5,a\n", 5000))
+	require.ErrorContains(t, flags.checkInput(command, site, trainingSchema), "5000 records are malformed")
+	err := flags.trainSite(command)
+	require.ErrorIs(t, err, training.ErrUnattributedRecords)
+	require.NotContains(t, err.Error(), "5000")
+	requireSpentEpsilon(t, site, 0)
+
+	flags.mappingPath = filepath.Join(t.TempDir(), "mapping.yaml")
+	require.NoError(t, os.WriteFile(flags.mappingPath, []byte("unattributed_records: drop"), 0o600))
+	require.NoError(t, flags.trainSite(command))
+	flags.mappingPath = ""
+	require.NoError(t, flags.checkInput(command, site, trainingSchema))
+	require.NoError(t, flags.trainSite(command))
+}
+
+func TestCheckAndTrainAgreeOnASecondFile(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	for name, test := range map[string]struct{ name, content, expectedError string }{
+		"column that one patient lacks": {"extra.csv", "mrn,y\n" + strings.Repeat("extra,a\n", 5000), ""},
+		"column that many lack":         {"extra.csv", "mrn,y\n" + formatPatients(1000, "a"), "absent_field"},
+		"repeated column":               {"extra.csv", "mrn,age,age,y\nextra,1,2,a\n", "both match"},
+		"empty":                         {"extra.csv", "", "empty_file"},
+		"underscore":                    {"_2023.csv", "mrn,age,y\n", `exclude: ["_2023.csv"]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			site, flags, command, _ := prepareFit(t, formatPatients(1000, "50,a"))
+			directory := filepath.Dir(flags.inputPatterns[0])
+			require.NoError(t, os.WriteFile(filepath.Join(directory, test.name), []byte(test.content), 0o600))
+			flags.inputPatterns = []string{filepath.Join(directory, "*.csv")}
+			checkError, trainError := flags.checkInput(command, site, trainingSchema), flags.trainSite(command)
+			if test.expectedError == "" {
+				require.NoError(t, errors.Join(checkError, trainError))
+				return
+			}
+			require.ErrorContains(t, checkError, test.expectedError)
+			require.Error(t, trainError)
+			requireSpentEpsilon(t, site, 0)
+		})
+	}
+}
+
+func TestQualityReportIsOutsideTheDirectoryOfTheNetworkedProcess(t *testing.T) {
+	site, flags, command, _ := prepareFit(t, formatPatients(1000, "50,a"))
+	flags.fit, flags.acceptsIssues = "generator", true
+	flags.reportDirectory = filepath.Join(flags.inputPatterns[0], "reports")
+	require.ErrorContains(t, flags.trainSite(command), "--report-dir")
+	requireSpentEpsilon(t, site, 0)
+	t.Chdir(flags.directory)
+	defaultDirectory, otherDirectory := flags.directory+"-reports", t.TempDir()
+	flags.directory = "."
+	for directory, flag := range map[string]string{defaultDirectory: "", otherDirectory: otherDirectory} {
+		flags.reportDirectory = flag
+		require.NoError(t, flags.trainSite(command))
+		paths, err := filepath.Glob(filepath.Join(directory, "*.html"))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+	}
+	paths, err := filepath.Glob("*/*.html")
+	require.NoError(t, err)
+	require.Empty(t, paths)
 }

@@ -76,7 +76,7 @@ def readme_directory(tmp_path_factory):
     ("page", "expected_output"),
     [
         ("reading", "training/*.parquet"),
-        ("hospital", "st-marys/private-reports/*.html"),
+        ("hospital", "st-marys-reports/*.html"),
         ("input", "labs.csv"),
         ("audit", "trail/*.jsonl"),
         ("operations", "ledger.backup"),

@@ -70,6 +70,11 @@ func (r *chargeRegistry) ensureCharged(ctx context.Context, artifact state.Artif
 // reconcileLedgers copies missing charges in both directions. It then charges each of artifacts
 // at the exchange, if the local cap covers it.
 func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...state.ArtifactInfo) error {
+	for _, artifact := range artifacts {
+		if err := checkAnnounced(r.site, artifact); err != nil {
+			return err
+		}
+	}
 	if err := r.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func newActivation(artifact state.ArtifactInfo, earlier map[digest.Digest]*activ
 func (s *session) maintainArtifacts(ctx context.Context) {
 	activations := map[digest.Digest]*activation{}
 	for {
-		artifacts, err := s.site.ListArtifacts()
+		artifacts, err := listAnnouncedArtifacts(s.site)
 		interval := artifactScanInterval
 		if err != nil {
 			slog.Warn("listing artifacts failed", "error", err)

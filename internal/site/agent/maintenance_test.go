@@ -15,7 +15,6 @@ import (
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestAnnouncementOfAReplacementHidesTheFitDuration(t *testing.T) {
@@ -56,12 +55,36 @@ func TestActiveArtifactIsMaintainedUntilItsReplacementIsAnnounced(t *testing.T) 
 }
 
 func TestAnnouncementTimeIsIndependentOfTheFitDuration(t *testing.T) {
-	start := time.Date(2027, 1, 8, 2, 0, 0, 0, time.UTC)
-	labs := state.ArtifactInfo{Table: "labs", Kind: protocol.ArtifactGenerator}
-	for _, earlier := range []map[digest.Digest]*activation{nil, {{1}: {artifact: labs, isCharged: true}}} {
-		short := newActivation(labs, earlier, start.Add(22*time.Second))
-		long := newActivation(labs, earlier, start.Add(220*time.Second))
-		knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, short.nextAttempt, long.nextAttempt) })
+	for _, duration := range []time.Duration{22 * time.Second, 220 * time.Second, 5 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			site, err := state.Create(t.TempDir(), state.GetDefaultCap())
+			require.NoError(t, err)
+			announcement := time.Now().Add(6 * time.Hour)
+			require.ErrorContains(t, site.SetAnnounceAt("6 am"), "expected HH:MM")
+			require.NoError(t, site.SetAnnounceAt(announcement.Local().Format("15:04")))
+			time.Sleep(duration)
+			artifact := createEmptyArtifact(t, site, protocol.ArtifactReference, smallCost)
+			// The file system does not use the simulated clock.
+			headerPath := filepath.Join(site.Directory(), "artifacts", artifact.ID.String()+".header")
+			require.NoError(t, os.Chtimes(headerPath, time.Now(), time.Now()))
+			references := newModelCache(t.Context(), nil, protocol.ArtifactReference, kind.LoadReference)
+			references.models.Add(artifact.ID, &chargedModel[screen.Reference]{ArtifactInfo: artifact})
+
+			time.Sleep(time.Until(announcement) - time.Second)
+			// An explicit use sends no request either, for which this registry has no exchange.
+			require.ErrorContains(
+				t,
+				(&chargeRegistry{site: site}).reconcileLedgers(t.Context(), artifact),
+				"--announce-at",
+			)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			go (&session{site: site, validator: &validator{references: references}}).maintainArtifacts(ctx)
+			time.Sleep(time.Second - time.Millisecond)
+			require.Zero(t, references.getActiveID("labs"))
+			time.Sleep(artifactScanInterval)
+			require.Equal(t, artifact.ID, references.getActiveID("labs"))
+		})
 	}
 }
 

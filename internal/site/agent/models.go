@@ -126,7 +126,7 @@ func newUnreadableError(cause error) error {
 
 // listNewestArtifacts returns each table's newest artifact of the given kind.
 func listNewestArtifacts(site *state.Site, kind protocol.ArtifactKind) (map[string]state.ArtifactInfo, error) {
-	artifacts, err := site.ListArtifacts()
+	artifacts, err := listAnnouncedArtifacts(site)
 	newest := map[string]state.ArtifactInfo{}
 	for _, artifact := range slices.DeleteFunc(artifacts, func(a state.ArtifactInfo) bool { return a.Kind != kind }) {
 		newest[artifact.Table] = artifact

@@ -99,6 +99,8 @@ func (s *Status) checkTable(
 	for _, artifact := range artifacts {
 		if artifact.Table == table && artifact.HeaderError != nil {
 			s.addFinding(LevelWarning, subject, "a %s is unusable: %v", artifact.Kind, artifact.HeaderError)
+		} else if err := checkAnnounced(site, artifact); err != nil && artifact.Table == table {
+			s.addFinding(LevelWarning, subject, "%s", protocol.ConvertError(err).Message)
 		}
 	}
 	localCap, err := site.GetCap()

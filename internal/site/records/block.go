@@ -1,7 +1,6 @@
 package records
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
 	"slices"
@@ -14,298 +13,441 @@ import (
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
-// encodedBlock holds the codes of a run of records.
+// cellState is a set of the faults of one cell.
+type cellState uint8
+
+const (
+	// stateLost marks a value that was omitted, and stateAltered one that was clamped or could not be ordered.
+	stateLost cellState = 1 << iota
+	stateAltered
+	// stateErased marks a number that the grid rounds to 0.
+	stateErased
+	// stateBlankEvent marks an outcome's result without a value. It is lost unless another result has one.
+	stateBlankEvent
+	// stateVaried marks a cell whose records have different values.
+	stateVaried
+	// stateConflicting marks a cell that is lost whatever its records have.
+	stateConflicting
+)
+
+// encodedCell is one record's candidate for a cell of its row.
+type encodedCell struct {
+	column, code byte
+	state        cellState
+}
+
+// recordKind is the effect of a record on its row. The zero value is an ordinary record.
+type recordKind uint8
+
+const (
+	// recordContinuation has the row and the fields of the previous record, so it holds only results.
+	recordContinuation recordKind = iota + 1
+	// recordOmitted has a patient, but a doubtful key.
+	recordOmitted
+	recordWithdrawal
+)
+
+// encodedRecord owns the cells of its block from the previous record's cellEnd to its own.
+type encodedRecord struct {
+	patientID, groupKey string
+	line                int
+	// The lowest rank is first. testIndex identifies the code of a long record.
+	rank, testIndex, cellEnd int32
+	matchedJoins             joinSet
+	kind                     recordKind
+}
+
+// encodedBlock holds the usable records of a block. Each recordIndex is an index of records, in ascending order.
 type encodedBlock struct {
-	lines     []int
-	columns   [][]byte
-	isSkipped []bool
-	// imagelessRecords lists the records that were skipped for an unreadable image or a rounded join key.
-	imagelessRecords []int
-	flags            []recordFlags
-	// patientIDs, groupKeys and ranks are nil unless the mapping uses them. The lowest rank is first.
-	patientIDs, groupKeys []string
-	ranks                 []int32
-	issues                issueLog
-	// hasAssumedID marks the records whose patient ID has a period that is read as a thousands separator.
-	hasAssumedID []bool
-	subjects     []packedSubject
-	// unitCells is reported once every column is encoded.
-	unitCells []unitCell
-	// units covers only the columns that convert no unit.
-	units unitLog
-	codes codeLog
-	// keyColumns holds the keys that may be binary.
-	keyColumns []keyColumn
-	// results is nil unless a record may withdraw another.
-	results []resultRecord
-	// visits is nil unless a record is grouped by a FHIR Encounter that is contained or an entry of its Bundle.
-	visits []*visitRecord
-	// imageKeys holds the result of computeImageKey for each record, if the schema has an image.
-	imageKeys []string
-	// filesByField holds the file of each row, for the fields of joins that have several files.
-	filesByField map[string][]*inputFile
+	records []encodedRecord
+	cells   []encodedCell
+	// pixels holds the image of each record, if the schema has one.
+	pixels        []byte
+	claims        []claim
+	variants      []variant
+	recordNumbers []source.RecordNumber
+	issues        issueLog
+	// err is the refusal of a row of units, which belongs to the header.
+	err error
 }
 
-func newEncodedBlock(block *source.Block) *encodedBlock {
-	rowCount := len(block.Lines)
-	return &encodedBlock{
-		lines: block.Lines, isSkipped: make([]bool, rowCount), flags: make([]recordFlags, rowCount), issues: issueLog{},
-		filesByField: map[string][]*inputFile{},
-	}
-}
-
-// blockEncoder encodes each record independently of all others. It is immutable.
-type blockEncoder struct {
-	*input
-	cellEncoders  []*cellEncoder
+// columnEncoder reads one column from its fields. Any of them may be nil.
+type columnEncoder struct {
+	*cellEncoder
+	index                              int
+	isOutcome                          bool
+	value, startDate, unit, comparator *field
+	// constantStart replaces startDate.
+	constantStart time.Time
 	dates         dateParser
-	columnsByCode map[string][]int
-	// columnsBySpelling is columnsByCode without case folding.
-	columnsBySpelling map[string][]int
+}
+
+// fileEncoder encodes each record of a file independently of all others. It is immutable.
+type fileEncoder struct {
+	*input
+	columns []*columnEncoder
+	// fieldColumns holds the columns that read a field of every record, and no test code.
+	fieldColumns        []*columnEncoder
+	dates               dateParser
+	patient, order      *field
+	groupKeys, joinKeys []*field
+	long                *longLayout
+	// contextIndexes locates the main file's fields that select a record's row, joined rows and fieldColumns.
+	contextIndexes []int
 	// decoderSlots is a semaphore that bounds the full-size images in memory.
 	decoderSlots chan struct{}
 }
 
-func newBlockEncoder(tableSchema *schema.Schema, in *input) (_ *blockEncoder, err error) {
-	e := &blockEncoder{input: in, columnsByCode: map[string][]int{}, columnsBySpelling: map[string][]int{}}
+func newFileEncoder(in *input) (_ *fileEncoder, err error) {
+	mapping := in.mapping
+	e := &fileEncoder{input: in, patient: in.getField(mapping.PatientID), order: in.getField(mapping.OrderBy)}
 	e.decoderSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
-	if e.dates, err = newDateParser(in.mapping.DateFormat, in.mapping.TimeZone); err != nil {
+	if e.dates, err = newDateParser(mapping.DateFormat, mapping.TimeZone); err != nil {
 		return nil, err
 	}
-	e.dates = e.dates.withMissing(in.mapping.Missing)
-	for index := range tableSchema.Columns {
-		column := &tableSchema.Columns[index]
-		rule := in.mapping.Columns[column.Name]
-		origin := in.fieldsByName[rule.Source]
-		for _, code := range rule.Codes {
-			key, spelling := normalizeCode(code), cleanCode(code)
-			e.columnsBySpelling[spelling] = append(e.columnsBySpelling[spelling], index)
-			e.columnsByCode[key], origin = append(
-				e.columnsByCode[key],
-				index,
-			), in.fieldsByName[in.mapping.Long.Value[0]]
+	e.dates = e.dates.withMissing(mapping.Missing)
+	for _, name := range mapping.GroupBy {
+		if name != mapping.PatientID {
+			e.groupKeys = append(e.groupKeys, in.getField(name))
 		}
-		encoder, err := newCellEncoder(column, in.mapping, origin)
+	}
+	for _, join := range mapping.Joins {
+		e.joinKeys = append(e.joinKeys, in.getField(join.Key))
+	}
+	context := slices.Concat([]*field{e.patient}, e.groupKeys, e.joinKeys)
+	for index := range in.schema.Columns {
+		column, err := e.newColumnEncoder(index)
 		if err != nil {
-			return nil, fmt.Errorf("column %q: %w", column.Name, err)
+			return nil, fmt.Errorf("column %q: %w", in.schema.Columns[index].Name, err)
 		}
-		e.cellEncoders = append(e.cellEncoders, encoder)
+		e.columns = append(e.columns, column)
+		if column.rule.Source != "" {
+			e.fieldColumns = append(e.fieldColumns, column)
+			context = append(context, column.value, column.startDate, column.unit, column.comparator)
+		}
+	}
+	for _, located := range context {
+		if located != nil && located.fileIndex == 0 && !slices.Contains(e.contextIndexes, located.index) {
+			e.contextIndexes = append(e.contextIndexes, located.index)
+		}
+	}
+	if mapping.Long != nil {
+		e.long = e.newLongLayout()
 	}
 	return e, nil
 }
 
-func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
-	rowCount := len(block.Lines)
-	encoded := newEncodedBlock(block)
-	encoded.units.indexesByUnit = map[statedUnit]int{}
-	encoded.subjects = packSubjects(e.normalizeSubjects(block.Subjects))
-	for kind, records := range map[IssueKind][]source.SkippedRecord{
-		IssueMalformedRecord: block.Malformed, IssueIgnoredResource: block.Ignored, IssueQuotedRecords: block.QuotedRecords,
-		IssueUncalculatedFormula: block.Uncalculated, IssueUnorderedRevision: block.Unordered,
-		IssueObsoleteResult: block.Obsolete,
-	} {
-		for _, record := range records {
-			encoded.issues.addIssue(kind, "", record.Line, record.Cause)
+func (e *fileEncoder) newColumnEncoder(index int) (_ *columnEncoder, err error) {
+	column := &e.schema.Columns[index]
+	rule := e.mapping.Columns[column.Name]
+	var shared LongLayout
+	valueName := rule.Source
+	if rule.Codes != nil {
+		shared, valueName = *e.mapping.Long, e.mapping.Long.Value[0]
+	}
+	encoder := &columnEncoder{index: index, isOutcome: e.schema.IsOutcome(index), value: e.getField(valueName)}
+	if start := rule.getStartDate(); start != "" {
+		encoder.startDate, encoder.dates = e.getField(
+			start,
+		), e.dates.withMissing(
+			slices.Concat(e.mapping.Missing, rule.Missing),
+		)
+		encoder.constantStart, _ = parseConstantDate(start)
+	} else if column.IsNumeric() {
+		encoder.unit = e.getField(rule.UnitSource, shared.Unit, unitKind.getImpliedName(valueName))
+		encoder.comparator = e.getField(
+			rule.ComparatorSource,
+			shared.Comparator,
+			comparatorKind.getImpliedName(valueName),
+		)
+	}
+	if encoder.cellEncoder, err = newCellEncoder(column, e.mapping, encoder.value); err != nil {
+		return nil, err
+	}
+	// The unit field of a long file serves every test, so it says nothing about this column.
+	if encoder.unit != nil && encoder.acceptsAnyUnit() && (rule.Codes == nil || rule.UnitSource != "") {
+		return nil, encoder.newUndeclaredUnitError("the unit that the alliance expects")
+	}
+	return encoder, nil
+}
+
+// recordEncoder encodes the records of one block in order. What it remembers only saves time.
+type recordEncoder struct {
+	*fileEncoder
+	block   *source.Block
+	encoded *encodedBlock
+	row     int
+	// matches holds the record's row in each joined file, or nil. keyIssue is set if one of its keys is doubtful.
+	matches  []*joinedRow
+	keyIssue Issue
+	// context is the last ordinary record, if the next one with the same context may continue it.
+	context    *encodedRecord
+	issueCount int
+	lastTime   parsedTime
+	tests      memo[testKey, *test]
+	statuses   memo[string, resultStatus]
+	units      memo[unitKey, cellUnit]
+	// imageCells holds the image of each record in encoded.
+	imageCells []imageCell
+}
+
+// memo remembers the results of a pure function.
+type memo[Key comparable, Value any] map[Key]Value
+
+func (m memo[Key, Value]) getValue(key Key, compute func() Value) Value {
+	value, exists := m[key]
+	if !exists {
+		value = compute()
+		m[key] = value
+	}
+	return value
+}
+
+func (e *fileEncoder) encodeBlock(block *source.Block, isFirst bool) *encodedBlock {
+	cellCount := len(e.fieldColumns)
+	if e.long != nil {
+		cellCount = 2
+	}
+	encoded := &encodedBlock{
+		records: make([]encodedRecord, 0, len(block.Lines)), cells: make([]encodedCell, 0, cellCount*len(block.Lines)),
+		recordNumbers: e.normalizeRecordNumbers(block.RecordNumbers, e.files[0].origin), issues: issueLog{},
+	}
+	encoded.issues.addSkippedRecords(block, "")
+	for _, record := range block.Ignored {
+		encoded.issues.addIssue(IssueIgnoredResource, "", record.Line, record.Cause)
+	}
+	r := &recordEncoder{
+		fileEncoder: e, block: block, encoded: encoded, matches: make([]*joinedRow, len(e.joinKeys)),
+		tests: memo[testKey, *test]{}, statuses: memo[string, resultStatus]{}, units: memo[unitKey, cellUnit]{},
+	}
+	firstRow := 0
+	if isFirst {
+		firstRow, encoded.err = r.countUnitRows()
+	}
+	for r.row = firstRow; r.row < len(block.Lines); r.row++ {
+		if r.row == firstRow || r.long == nil || !r.hasPreviousContext() {
+			r.context = nil
+			r.matchJoins()
 		}
+		r.encodeRecord()
 	}
-	e.joinBlock(block, encoded)
-	e.encodeKeys(block, encoded)
-	encoded.keyColumns = e.listKeyColumns(block, encoded)
-	for index, encoder := range e.cellEncoders {
-		encoded.columns = append(encoded.columns, slices.Repeat([]byte{encoder.missingCode},
-			rowCount*encoder.column.CellSize()))
-		switch cells := e.getCells(block, encoder.rule.Source); {
-		case encoder.column.Type == schema.TypeImage:
-			e.encodeImages(cells, index, encoded)
-		case encoder.rule.getStartDate() != "":
-			e.encodeCells(e.computeDurations(block, index, encoded), qualifiers{}, index, encoded)
-		default:
-			e.encodeCells(
-				cells,
-				e.getQualifiers(block, encoder.rule.Source, encoder.rule.UnitSource, ""),
-				index,
-				encoded,
-			)
-		}
-	}
-	if e.mapping.Long != nil {
-		e.encodeResults(block, encoded)
-	}
-	e.reportUnitCells(encoded)
+	r.encodeImages()
 	return encoded
 }
 
-func (b *encodedBlock) skipRow(row int, kind IssueKind, column, example string) {
-	if !b.isSkipped[row] {
-		b.isSkipped[row] = true
-		b.issues.addIssue(kind, column, b.lines[row], example)
-		if kind == IssueUnreadableImage || kind == IssueRoundedKey {
-			b.imagelessRecords = append(b.imagelessRecords, row)
+func (r *recordEncoder) hasPreviousContext() bool {
+	for _, index := range r.contextIndexes {
+		if cells := r.block.Columns[index]; cells[r.row] != cells[r.row-1] {
+			return false
 		}
 	}
-}
-
-func (e *blockEncoder) addCellIssue(encoded *encodedBlock, kind IssueKind, row, columnIndex int, example string) {
-	encoder := e.cellEncoders[columnIndex]
-	if !utf8.ValidString(example) {
-		kind = IssueInvalidEncoding
-	}
-	encoded.issues.addIssue(kind, encoder.column.Name, encoded.lines[row], example)
-	switch {
-	case encoder.rule.expectsIssue(kind, columnIndex == e.schema.LabelIndex()):
-	case kind == IssueRoundedToZero:
-		encoded.flags[row].erasedColumns.addColumn(columnIndex)
-	default:
-		encoded.flags[row].misreadColumns.addColumn(columnIndex)
-	}
-}
-
-func (e *blockEncoder) encodeCells(cells []source.Cell, qualifiers qualifiers, columnIndex int, encoded *encodedBlock) {
-	files := encoded.filesByField[e.cellEncoders[columnIndex].rule.Source]
-	for row := range cells {
-		e.encodeCell(&cells[row], files, &qualifiers, row, columnIndex, encoded)
-	}
-}
-
-// encodeCell reports whether the cell holds anything, readable or not. Unless files is nil, files[row] selects
-// the notation.
-func (e *blockEncoder) encodeCell(
-	cell *source.Cell, files []*inputFile, qualifiers *qualifiers, row, columnIndex int, encoded *encodedBlock,
-) (isPresent bool) {
-	encoder := e.cellEncoders[columnIndex]
-	if files != nil {
-		encoder = encoder.withNotation(selectNotation(e.mapping, files[row]))
-	}
-	if cell.HasAlternatives {
-		cell = encoder.selectAlternative(cell)
-	}
-	if cell.IsBoolean || cell.IsClassIndex {
-		cell = encoder.mapped.selectSpelling(cell)
-	}
-	unit, unitIssue, otherUnit := e.getUnit(qualifiers, row, encoder)
-	censoring, isComparatorKnown := quantity.Measured, true
-	if qualifiers.comparators != nil {
-		censoring, isComparatorKnown = e.parseComparator(qualifiers.comparators[row])
-	}
-	code, issue := encoder.encodeCell(cell, unit, censoring)
-	if code == encoder.missingCode && issue == "" {
-		return false
-	}
-	if unitIssue != "" && code != encoder.missingCode && encoder.dependsOnUnit(cell) {
-		e.addCellIssue(encoded, unitIssue, row, columnIndex, otherUnit)
-		if unitIssue == IssueAmbiguousUnit {
-			return true
-		}
-	}
-	if qualifiers.mayHoldInitials && encoder.column.IsNumeric() {
-		if kind := e.classifyOperator(qualifiers.comparators[row]); kind != "" {
-			encoded.issues.addIssue(kind, encoder.column.Name, encoded.lines[row], qualifiers.comparators[row].String())
-			isComparatorKnown = isComparatorKnown || kind == IssueStaffInitials
-		}
-	}
-	switch {
-	case qualifiers.statuses != nil && e.parseStatus(qualifiers.statuses[row]) == source.StatusUnknown:
-		e.addCellIssue(encoded, IssueUnknownStatus, row, columnIndex, qualifiers.statuses[row].String())
-		return true
-	case !isComparatorKnown && encoder.column.IsNumeric():
-		e.addCellIssue(encoded, IssueUnknownComparator, row, columnIndex, qualifiers.comparators[row].String())
-		return true
-	case issue == IssueUnitRow:
-		encoded.unitCells = append(encoded.unitCells, unitCell{row, columnIndex, strings.TrimSpace(cell.String())})
-	case issue != "":
-		e.addCellIssue(encoded, issue, row, columnIndex, strings.TrimSpace(cell.String()+" "+unit))
-	case encoder.ambiguousLetters != nil && slices.Contains(encoder.impliedLetters, cell.Text):
-		// The column loses one of its two values, which may be too rare for the input check, so both letters count.
-		// The exception is a column whose default accepts any spelling, and which may correctly hold only this letter.
-		if !encoder.rule.expectsIssue(IssueUnknownCategory, columnIndex == e.schema.LabelIndex()) {
-			e.addCellIssue(encoded, IssueAmbiguousBoolean, row, columnIndex, cell.Text)
-		}
-	}
-	if code != encoder.missingCode && unitIssue == "" {
-		e.logStatedUnit(qualifiers, unit, row, columnIndex, encoded)
-	}
-	encoded.columns[columnIndex][row] = code
 	return true
 }
 
-// encodeResults writes the result of each long record to the columns that list its code.
-func (e *blockEncoder) encodeResults(block *source.Block, encoded *encodedBlock) {
-	layout := e.mapping.Long
-	qualifiersByColumn := make([]qualifiers, len(e.cellEncoders))
-	for index, encoder := range e.cellEncoders {
-		unitName := cmp.Or(encoder.rule.UnitSource, layout.Unit)
-		qualifiersByColumn[index] = e.getQualifiers(block, layout.Value[0], unitName, layout.Comparator)
-		qualifiersByColumn[index].statuses = e.getCells(block, layout.Status)
+var blankCell source.Cell
+
+// getCell returns the current record's cell, which must not be changed.
+func (r *recordEncoder) getCell(located *field) *source.Cell {
+	switch {
+	case located.fileIndex == 0:
+		return &r.block.Columns[located.index][r.row]
+	case located.fileIndex < 0:
+		return &located.absentCell
+	case r.matches[located.fileIndex-1] == nil:
+		return &blankCell
 	}
-	files := encoded.filesByField[layout.Value[0]] // As in newBlockEncoder, the first value field selects the notation.
-	encoded.codes.indexesByVariant = map[codeVariant]int{}
-	for row, code := range e.getCells(block, layout.Code) {
-		columnIndexes := e.columnsByCode[normalizeCode(code.String())]
-		if columnIndexes == nil {
-			encoded.skipRow(row, IssueUnmappedCode, layout.Code, code.String())
-			continue
-		}
-		variant := codeVariant{cleanCode(code.String()), block.GetCodeSystem(layout.Code, row)}
-		e.logCodeVariant(variant, row, columnIndexes[0], encoded)
-		for _, index := range columnIndexes {
-			for position, name := range layout.Value {
-				value := &e.getCells(block, name)[row]
-				// A later field takes precedence over a spelling such as None, even if that is a category.
-				if position < len(layout.Value)-1 && isMissingCell(*value) {
-					continue
-				}
-				if e.encodeCell(value, files, &qualifiersByColumn[index], row, index, encoded) {
-					if encoded.results != nil {
-						encoded.results[row].hasValue = true
-						if encoded.columns[index][row] == e.cellEncoders[index].missingCode {
-							encoded.results[row].valueText = strings.Clone(cleanText(value.String()))
-						}
-					}
-					break
-				}
-			}
-		}
-	}
+	return &r.matches[located.fileIndex-1].cells[located.index]
 }
 
-// computeDurations returns the years or days from each start date to the column's source date.
-func (e *blockEncoder) computeDurations(block *source.Block, columnIndex int, encoded *encodedBlock) []source.Cell {
-	rule := e.cellEncoders[columnIndex].rule
-	dates := e.dates.withMissing(slices.Concat(e.mapping.Missing, rule.Missing))
-	parseField := func(name string, row int) time.Time {
-		cell := e.getCells(block, name)[row]
-		if date, isPartial := parsePartialDate(
-			cell,
-		); isPartial && rule.YearsSince != "" &&
-			!dates.missingSet.hasCell(cell) {
-			return date
+// getOrigin describes the file that supplies getCell.
+func (r *recordEncoder) getOrigin(located *field) *origin {
+	if located.fileIndex > 0 && r.matches[located.fileIndex-1] != nil {
+		return r.matches[located.fileIndex-1].origin
+	}
+	return r.files[0].origin
+}
+
+func (r *recordEncoder) addIssue(kind IssueKind, column, example string) {
+	r.issueCount++
+	r.encoded.issues.addIssue(kind, column, r.block.Lines[r.row], example)
+}
+
+func (r *recordEncoder) encodeRecord() {
+	record := encodedRecord{line: r.block.Lines[r.row]}
+	var measured *test
+	var status resultStatus
+	if r.long != nil {
+		if measured, status = r.findTest(); measured == nil {
+			return
 		}
-		date, issue := dates.parseDate(cell, e.getCellFile(encoded, name, row))
-		if cell.IsZoneUnknown && e.dates.zone == nil {
-			issue = cmp.Or(issue, IssueUnknownTimeZone)
+		record.testIndex = measured.index
+	}
+	recordTime := r.parseOrder()
+	record.rank = computeRank(recordTime.Time, status.Status)
+	firstCell := len(r.encoded.cells)
+	if r.context != nil && record.rank >= r.context.rank && status.Status != source.StatusRetracted {
+		record.kind = recordContinuation
+	} else if !r.encodeContext(&record, recordTime.Time, status.Status) {
+		return
+	}
+	for index, match := range r.matches {
+		if joined := r.files[index+1].joined; match == nil && joined != nil && record.kind != recordOmitted {
+			r.addIssue(IssueUnmatchedKey, joined.name, r.getCell(r.joinKeys[index]).String())
 		}
+	}
+	if measured != nil && record.kind != recordOmitted {
+		r.encodeResults(measured, status)
+	}
+	if recordTime.issue != "" {
+		r.addIssue(recordTime.issue, r.order.name, recordTime.cell.String())
+		for index := firstCell; index < len(r.encoded.cells); index++ {
+			r.encoded.cells[index].state |= stateAltered // It may not be the first value of its row.
+		}
+	}
+	record.cellEnd = int32(len(r.encoded.cells))
+	r.encoded.records = append(r.encoded.records, record)
+}
+
+// encodeContext finds the row of record and encodes fieldColumns. It reports whether the record has a patient.
+func (r *recordEncoder) encodeContext(record *encodedRecord, recordTime time.Time, status source.Status) bool {
+	r.context = nil
+	issueCount := r.issueCount
+	if !r.encodeKeys(record, recordTime) {
+		return false
+	}
+	if r.schema.HasImages() {
+		located := r.columns[r.schema.ImageIndex()].value
+		r.imageCells = append(r.imageCells, imageCell{*r.getCell(located), r.getOrigin(located), -1})
+	}
+	if record.kind == recordOmitted {
+		return true
+	} else if status == source.StatusRetracted {
+		record.kind = recordWithdrawal
+		return true
+	}
+	for index, match := range r.matches {
+		if match == nil {
+			continue
+		}
+		match.isMatched.Store(true)
+		record.matchedJoins |= 1 << index
+		if match.ownership != nil {
+			r.encoded.claims = append(r.encoded.claims, claim{len(r.encoded.records), match.ownership})
+		}
+	}
+	for _, column := range r.fieldColumns {
+		switch {
+		case column.column.Type == schema.TypeImage:
+			r.imageCells[len(r.imageCells)-1].cellIndex = len(r.encoded.cells)
+			r.encoded.cells = append(r.encoded.cells, encodedCell{column: byte(column.index)})
+		case column.rule.getStartDate() != "":
+			r.encodeDuration(column)
+		default:
+			r.encodeValue(column, column.value)
+		}
+	}
+	if r.long != nil && r.issueCount == issueCount {
+		r.context = new(*record)
+	}
+	return true
+}
+
+// addCell adds a cell that has a value or an issue.
+func (r *recordEncoder) addCell(column *columnEncoder, code byte, kind IssueKind, example string) {
+	cell := encodedCell{column: byte(column.index), code: code}
+	if kind != "" {
+		if !utf8.ValidString(example) {
+			kind = IssueInvalidEncoding
+		}
+		r.addIssue(kind, column.column.Name, example)
+		switch isDeclared := column.rule.OutOfRange != ""; {
+		case kind == IssueCensored || kind == IssueLimitOffGrid:
+		case isDeclared && (kind == IssueOutOfRange || kind == IssueRoundedToZero):
+		case kind == IssueRoundedToZero:
+			cell.state = stateErased
+		case kind == IssueOutOfRange:
+			cell.state = stateAltered
+		default:
+			cell.state = stateLost
+		}
+	}
+	r.encoded.cells = append(r.encoded.cells, cell)
+}
+
+// encodeValue reports whether the field holds anything, readable or not.
+func (r *recordEncoder) encodeValue(column *columnEncoder, located *field) (isPresent bool) {
+	cell := r.getCell(located)
+	if cell.Text == "" && !cell.IsNumber {
+		return false
+	}
+	unit := column.defaultUnit
+	if column.unit != nil {
+		unit = r.resolveUnit(column)
+	}
+	censoring, isComparatorKnown := quantity.Measured, true
+	if column.comparator != nil {
+		censoring, isComparatorKnown = r.parseComparator(column.comparator)
+	}
+	code, issue := column.encodeCell(cell, cellContext{r.getOrigin(located).notation, &unit, censoring})
+	switch {
+	case code == column.missingCode && issue == "":
+		return false
+	case !isComparatorKnown:
+		r.addCell(column, column.missingCode, IssueUnknownComparator, r.getCell(column.comparator).String())
+	case issue != "":
+		r.addCell(column, code, issue, strings.TrimSpace(cell.String()+" "+unit.text))
+	default:
+		r.addCell(column, code, "", "")
+	}
+	if unit.variant != "" && code != column.missingCode {
+		r.addVariant(variantKey{column.index, IssueMixedUnits, 0}, unit.variant, unit.text)
+	}
+	return true
+}
+
+// parseComparator reads a missing cell as no comparator.
+func (r *recordEncoder) parseComparator(located *field) (_ quantity.Censoring, isKnown bool) {
+	cell := r.getCell(located)
+	if *cell == blankCell {
+		return quantity.Measured, true
+	}
+	text := foldCode(cell.String())
+	if censoring, isKnown := quantity.ParseComparator(text); isKnown &&
+		(!located.mayHoldInitials || !initialsPattern.MatchString(text)) {
+		return censoring, true
+	}
+	return quantity.Measured, r.mapping.missingSet.hasCell(*cell)
+}
+
+// encodeDuration encodes the years or days from the start date to the column's source date.
+func (r *recordEncoder) encodeDuration(column *columnEncoder) {
+	parseField := func(located *field) time.Time {
+		cell := r.getCell(located)
+		if column.rule.YearsSince != "" {
+			if date, isPartial := parsePartialDate(*cell); isPartial && !column.dates.missingSet.hasCell(*cell) {
+				return date
+			}
+		}
+		date, issue := column.dates.parseDate(*cell, r.getOrigin(located).format)
 		if issue != "" {
-			e.addCellIssue(encoded, issue, row, columnIndex, cell.String())
+			r.addCell(column, column.missingCode, issue, cell.String())
 		}
 		return date
 	}
-	countUnits := countDays
-	if rule.YearsSince != "" {
+	start, countUnits := column.constantStart, countDays
+	if column.startDate != nil {
+		start = parseField(column.startDate)
+	}
+	if column.rule.YearsSince != "" {
 		countUnits = countYears
 	}
-	start, isConstant := parseConstantDate(rule.getStartDate())
-	durations := make([]source.Cell, len(block.Lines))
-	for row := range durations {
-		if !isConstant {
-			start = parseField(rule.getStartDate(), row)
-		}
-		switch end := parseField(rule.Source, row); {
-		case start.IsZero() || end.IsZero():
-		case !isConstant && countDays(start, end) < 0:
-			e.addCellIssue(encoded, IssueDateOrder, row, columnIndex, "")
-		default:
-			durations[row] = source.Cell{Number: float64(countUnits(start, end)), IsNumber: true}
-		}
+	switch end := parseField(column.value); {
+	case start.IsZero() || end.IsZero():
+	case column.startDate != nil && countDays(start, end) < 0:
+		r.addCell(column, column.missingCode, IssueDateOrder, "")
+	default:
+		duration := source.Cell{Number: float64(countUnits(start, end)), IsNumber: true}
+		code, issue := column.encodeCell(&duration, cellContext{unit: &column.defaultUnit})
+		r.addCell(column, code, issue, duration.String())
 	}
-	return durations
 }

@@ -24,39 +24,42 @@ var synonyms = [][]string{{"true", "yes", "1"}, {"false", "no", "0"}, {"female",
 // cellEncoder converts cells to the codes of one column. A code depends on the cell, the schema
 // and the mapping alone. It is immutable.
 type cellEncoder struct {
-	column      *schema.Column
-	rule        ColumnMapping
-	notation    quantity.Notation
-	missingCode byte
-	defaultCode byte
+	column *schema.Column
+	rule   ColumnMapping
+	// defaultCode and eventCode are missingCode unless the mapping sets them.
+	missingCode, defaultCode, eventCode byte
 	// exactCodes and normalizedCodes hold categories, replaced values and declared missing values.
 	exactCodes, normalizedCodes map[string]byte
+	// classCodes is exactCodes without the mapping's entries.
+	classCodes map[string]byte
 	// numberCodes holds the entries of normalizedCodes that are numbers.
-	numberCodes       map[float64]byte
-	factors           []unitFactor
-	schemaFactor      unitFactor
-	defaultConversion quantity.Conversion
-	// hasDeclaredUnit is set if defaultConversion is from the mapping or the header.
-	hasDeclaredUnit bool
-	// declaredUnit is the unit of defaultConversion if hasDeclaredUnit is set.
-	declaredUnit string
-	// ageUnit is the result of inferAgeUnit.
-	ageUnit string
-	mapped  mappedSpellings
-	// ambiguousLetters holds t or f if it is both a boolean and a missing token for all columns.
-	ambiguousLetters []string
-	// impliedLetters holds t or f if it is read as a boolean although neither the schema nor the mapping spells it.
-	impliedLetters []string
+	numberCodes map[float64]byte
+	// codesByStoredNumber is nil unless the cells are class indexes.
+	codesByStoredNumber map[float64]byte
+	booleanSpellings    map[bool]string
+	factors             []unitFactor
+	// targetUnit is the column's unit, and declaredUnit that of defaultUnit, from the mapping or the header.
+	targetUnit, declaredUnit string
+	hasHeaderUnit            bool
+	defaultUnit              cellUnit
 }
 
-func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cellEncoder, error) {
+// cellContext is what the file and the other fields of a record say about a cell.
+type cellContext struct {
+	notation  quantity.Notation
+	unit      *cellUnit
+	censoring quantity.Censoring
+}
+
+// newCellEncoder takes the field that supplies the column, or nil.
+func newCellEncoder(column *schema.Column, mapping Mapping, value *field) (*cellEncoder, error) {
 	e := &cellEncoder{
-		column: column, rule: mapping.Columns[column.Name], notation: selectNotation(mapping, origin.file),
-		missingCode: column.MissingCode(), defaultConversion: quantity.Identity,
+		column: column, rule: mapping.Columns[column.Name], missingCode: column.MissingCode(),
 		exactCodes: map[string]byte{}, normalizedCodes: map[string]byte{}, numberCodes: map[float64]byte{},
-		schemaFactor: newUnitFactor(column.Unit, 1), ageUnit: inferAgeUnit(column),
 	}
+	value = cmp.Or(value, &field{})
 	e.addCategories()
+	e.classCodes = maps.Clone(e.exactCodes)
 	missingTokens := slices.Concat(mapping.Missing, e.rule.Missing)
 	if e.rule.getStartDate() != "" {
 		missingTokens = nil // They apply to the dates, not to the duration.
@@ -64,50 +67,14 @@ func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cell
 	if err := e.addReplacements(missingTokens); err != nil {
 		return nil, err
 	}
-	e.indexMappedSpellings(mapping.Missing)
-	if origin.file != nil && origin.file.HasClassIndexes {
-		if err := e.resolveClassOrder(); err != nil {
+	e.indexBooleanSpellings(mapping.Missing)
+	isBoolean := value.fieldType == source.TypeBooleanArray
+	if column.Values != nil && (isBoolean || value.fieldType == source.TypeNumberArray) {
+		if err := e.indexClasses(isBoolean, mapping.Missing); err != nil {
 			return nil, err
 		}
-		if origin.file.HasBooleanLabels {
-			e.markAmbiguousBooleans()
-		}
 	}
-	for unit, factor := range e.rule.Factors {
-		e.factors = append(e.factors, newUnitFactor(unit, factor))
-	}
-	if unit := e.selectDefaultUnit(origin.headerUnit); unit != "" && column.IsNumeric() && e.rule.getStartDate() == "" {
-		e.hasDeclaredUnit, e.declaredUnit = true, unit
-		var isKnown bool
-		e.defaultConversion, isKnown = e.findConversion(unit)
-		if !isKnown {
-			return nil, fmt.Errorf("unit %q has no known conversion to %q; in the mapping, "+
-				"set the column's factors or unit", unit, cmp.Or(column.Unit, e.ageUnit))
-		}
-	}
-	return e, nil
-}
-
-func selectNotation(mapping Mapping, file *inputFile) quantity.Notation {
-	switch {
-	case mapping.Decimal == ".":
-		return quantity.NotationPoint
-	case mapping.Decimal == ",":
-		return quantity.NotationComma
-	case file != nil && file.Separator == ';':
-		return quantity.NotationUnknown
-	}
-	return quantity.NotationLikelyPoint
-}
-
-// withNotation returns e, or a copy of it if its notation differs.
-func (e *cellEncoder) withNotation(notation quantity.Notation) *cellEncoder {
-	if notation == e.notation {
-		return e
-	}
-	copied := *e
-	copied.notation = notation
-	return &copied
+	return e, e.setUnits(value.headerUnit)
 }
 
 func (e *cellEncoder) addSpelling(text string, code byte) {
@@ -185,11 +152,13 @@ func (e *cellEncoder) addReplacements(missingTokens []string) (err error) {
 		e.addSpelling(text, code)
 	}
 	e.replaceBooleanWords()
-	e.addBooleanLetters()
+	if e.eventCode, err = e.encodeConstant(e.rule.EventValue); err != nil {
+		return fmt.Errorf("event_value: %w", err)
+	}
 	if e.defaultCode, err = e.encodeConstant(e.rule.Default); err != nil {
 		return fmt.Errorf("default: %w", err)
 	}
-	return nil
+	return e.addBooleanLetters()
 }
 
 // replaceBooleanWords applies an entry such as TRUE to true, which is how Parquet and FHIR booleans are read and
@@ -207,7 +176,7 @@ func (e *cellEncoder) replaceBooleanWords() {
 
 // addBooleanLetters reads PostgreSQL's t and f as true and false, unless the schema or the mapping spells them.
 // They are no synonyms, because F is also female.
-func (e *cellEncoder) addBooleanLetters() {
+func (e *cellEncoder) addBooleanLetters() error {
 	columnSpellings := slices.Concat(e.rule.Missing, slices.Collect(maps.Keys(e.rule.Values)))
 	for letter, word := range map[string]string{"t": "true", "f": "false"} {
 		_, hasExactCode := e.exactCodes[letter]
@@ -217,11 +186,25 @@ func (e *cellEncoder) addBooleanLetters() {
 		case !isBoolean:
 		case !hasExactCode && !hasNormalizedCode:
 			e.exactCodes[letter] = code
-			e.impliedLetters = append(e.impliedLetters, letter)
 		case letterCode == e.missingCode && code != e.missingCode && !slices.ContainsFunc(columnSpellings, isLetter):
-			e.ambiguousLetters = append(e.ambiguousLetters, letter)
+			return fmt.Errorf(
+				"the missing for all columns lists %q, which may be PostgreSQL's %s here; add to the mapping: "+
+					"columns: {%s: {values: {%[1]s: %[4]q}}}, or list it under the column's own missing",
+				letter,
+				word,
+				e.column.Name,
+				e.formatCode(code),
+			)
 		}
 	}
+	return nil
+}
+
+func (e *cellEncoder) formatCode(code byte) string {
+	if e.column.IsNumeric() {
+		return fmt.Sprint(e.column.Levels()[code])
+	}
+	return e.column.Values[code]
 }
 
 // encodeConstant encodes a value from the mapping, which is in the schema's terms and unit.
@@ -243,53 +226,59 @@ func (e *cellEncoder) encodeConstant(text string) (byte, error) {
 	return code, nil
 }
 
-// encodeCell returns the code of cell, and any issue. unit and censoring come from the other
-// fields of the record.
-func (e *cellEncoder) encodeCell(cell *source.Cell, unit string, censoring quantity.Censoring) (byte, IssueKind) {
-	number := cell.Number
-	isNumber := cell.IsNumber
-	if !isNumber && cell.Text == "" {
-		return e.missingCode, ""
+// encodeCell returns the code of cell, and any issue.
+func (e *cellEncoder) encodeCell(cell *source.Cell, context cellContext) (byte, IssueKind) {
+	switch {
+	case cell.Doubt != 0:
+		return e.missingCode, issuesByDoubt[cell.Doubt]
+	case e.codesByStoredNumber != nil:
+		if code, exists := e.codesByStoredNumber[cell.Number]; exists && cell.IsNumber {
+			return code, ""
+		}
+		return e.missingCode, IssueUnknownCategory
+	case cell.HasAlternatives:
+		cell = e.selectAlternative(cell)
+	case cell.IsBoolean:
+		cell = e.spellBoolean(cell)
 	}
-	if cell.HasDecimalPoint && e.column.IsNumeric() {
+	number, isNumber, isNumeric := cell.Number, cell.IsNumber, e.column.IsNumeric()
+	if cell.HasDecimalPoint && isNumeric {
 		number, _ = strconv.ParseFloat(cell.Text, 64) // The workbook's reader has checked the syntax.
 		isNumber = true
 	}
-	if !isNumber && e.column.IsNumeric() {
-		number, isNumber = quantity.ParsePlain(cell.Text, e.notation)
+	if !isNumber && isNumeric {
+		number, isNumber = quantity.ParsePlain(cell.Text, context.notation)
 	}
 	if !isNumber {
-		return e.encodeText(cell.Text, unit, censoring)
+		return e.encodeText(cell.Text, context)
 	}
 	if len(e.numberCodes) > 0 {
 		if code, exists := e.numberCodes[number]; exists {
 			return code, ""
 		}
 	}
-	if !e.column.IsNumeric() {
-		return e.encodeText(cell.String(), unit, censoring)
+	if !isNumeric {
+		return e.encodeText(cell.String(), context)
 	}
-	conversion, isKnown := e.findConversion(unit)
-	if !isKnown {
-		return e.missingCode, IssueUnexpectedUnit
+	if context.unit.issue != "" {
+		return e.missingCode, context.unit.issue
 	}
-	return e.encodeNumber(conversion.Apply(number), censoring)
+	return e.encodeNumber(context.unit.Apply(number), context.censoring)
+}
+
+func (e *cellEncoder) isReadable(cell *source.Cell) bool {
+	code, _ := e.encodeCell(cell, cellContext{unit: &e.defaultUnit})
+	return code != e.missingCode
 }
 
 // selectAlternative returns the first of a cell's codes that the column knows, or else the first.
 func (e *cellEncoder) selectAlternative(cell *source.Cell) *source.Cell {
 	codes := strings.Split(cell.Text, source.AlternativeSeparator)
-	index := slices.IndexFunc(codes, func(text string) bool {
-		code, issue := e.encodeCell(&source.Cell{Text: text}, "", quantity.Measured)
-		return code != e.missingCode && issue == ""
-	})
+	index := slices.IndexFunc(codes, func(text string) bool { return e.isReadable(&source.Cell{Text: text}) })
 	return &source.Cell{Text: codes[max(index, 0)]}
 }
 
-func (e *cellEncoder) encodeText(text, unit string, censoring quantity.Censoring) (byte, IssueKind) {
-	if slices.Contains(e.ambiguousLetters, text) {
-		return e.missingCode, IssueAmbiguousBoolean
-	}
+func (e *cellEncoder) encodeText(text string, context cellContext) (byte, IssueKind) {
 	if code, exists := e.exactCodes[text]; exists {
 		return code, ""
 	}
@@ -306,46 +295,34 @@ func (e *cellEncoder) encodeText(text, unit string, censoring quantity.Censoring
 	case !e.column.IsNumeric():
 		return e.missingCode, IssueUnknownCategory
 	}
-	result := quantity.Parse(cleanText(text), e.notation)
-	conversion, isKnown := e.findConversion(cmp.Or(result.Unit, unit))
+	result, unit := quantity.Parse(cleanText(text), context.notation), *context.unit
+	if result.Unit != "" {
+		var isKnown bool
+		if unit.Conversion, isKnown = e.findConversion(result.Unit); isKnown {
+			unit.issue = ""
+		} else {
+			unit.issue = IssueUnexpectedUnit
+		}
+	}
+	censoring := cmp.Or(result.Censoring, context.censoring)
+	// A file has semicolons because its decimal mark is the comma, unless the range admits the other reading too.
+	if len(result.Values) > 1 && context.notation == quantity.NotationUnknown && strings.Contains(text, ",") &&
+		censoring != quantity.AboveLimit && !e.isMissingNumber(result.Values[0]) && !e.isInRange(unit.Apply(result.Values[0])) {
+		result.Values = result.Values[1:]
+	}
 	switch {
 	case result.HasPeriodGroups:
 		return e.missingCode, IssueLocaleDamage
-	case result.Values == nil && unit == "" && e.isOtherUnit(text):
-		return e.missingCode, IssueUnitRow
 	case len(result.Values) == 1 && result.Censoring == quantity.Measured && e.isMissingNumber(result.Values[0]):
 		return e.missingCode, ""
-	case result.Values == nil || (result.Unit != "" && e.column.Unit == "" && len(e.factors) == 0):
+	case result.Values == nil || (result.Unit != "" && e.acceptsAnyUnit()):
 		return e.missingCode, IssueUnreadableNumber
-	case !isKnown:
-		return e.missingCode, IssueUnexpectedUnit
-	}
-	censoring = cmp.Or(result.Censoring, censoring)
-	if len(result.Values) > 1 {
-		return e.encodeReadings(result.Values, conversion, censoring)
-	}
-	return e.encodeNumber(conversion.Apply(result.Values[0]), censoring)
-}
-
-// encodeReadings encodes a number such as 1,234 if the public range excludes one of its readings. Other
-// records must not: see journal/record-isolation.md.
-func (e *cellEncoder) encodeReadings(
-	readings []float64, conversion quantity.Conversion, censoring quantity.Censoring,
-) (byte, IssueKind) {
-	if slices.ContainsFunc(readings, e.isMissingNumber) && censoring == quantity.Measured {
+	case unit.issue != "":
+		return e.missingCode, unit.issue
+	case len(result.Values) > 1:
 		return e.missingCode, IssueAmbiguousNumber
 	}
-	readings = slices.DeleteFunc(readings, func(reading float64) bool {
-		// A detection limit may well lie beyond the range on its own side.
-		value := conversion.Apply(reading)
-		return !e.isInRange(value) && (censoring != quantity.AboveLimit || value < e.column.Max) &&
-			(censoring != quantity.BelowLimit || value > e.column.Min)
-	})
-	if len(readings) != 1 {
-		return e.missingCode, IssueAmbiguousNumber
-	}
-	code, issue := e.encodeNumber(conversion.Apply(readings[0]), censoring)
-	return code, cmp.Or(issue, IssueAssumedDecimal)
+	return e.encodeNumber(unit.Apply(result.Values[0]), censoring)
 }
 
 func (e *cellEncoder) isMissingNumber(number float64) bool {

@@ -1,30 +1,10 @@
 package records
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/internal/format/schema"
 )
-
-// newColumnFixture returns a file with one row for each cell of a column named x.
-func newColumnFixture(definition, mapping string, cells ...string) fixture {
-	return fixture{
-		schema: schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, label: y,
-			columns: [{name: x, ` + definition + `}, {name: y, type: category, values: [a, b]}]}`),
-		content: "x;y\n" + strings.Join(cells, ";a\n") + ";a\n",
-		mapping: mapping,
-	}
-}
-
-func listRows(values string) (rows []string) {
-	for value := range strings.FieldsSeq(values) {
-		rows = append(rows, value+" a")
-	}
-	return rows
-}
 
 const crpColumn = "type: float, min: 0, max: 25.4, unit: mg/L"
 
@@ -97,24 +77,6 @@ func TestUnreadableCellsAreReportedNotGuessed(t *testing.T) {
 	require.Equal(t, []string{"#NAME?", "NEG", "1+"}, report.Issues[1].Examples)
 }
 
-func TestAmbiguousMarkNeedsTheRangeOrTheMapping(t *testing.T) {
-	const wide = "type: integer, min: 0, max: 2540"
-	newColumnFixture(crpColumn, "", "1.200", "1,200").requireResult(t, listRows("1.2 1.2"), "assumed_decimal x 2")
-	newColumnFixture(
-		wide,
-		"",
-		"1.200",
-		"1,200",
-		"1.200,0",
-	).requireResult(
-		t,
-		listRows("_ _ 1200"),
-		"ambiguous_number x 2",
-	)
-	newColumnFixture(wide, `decimal: ","`, "1.200", "1,200").requireResult(t, listRows("1200 0"), "rounded_to_zero x 1")
-	newColumnFixture(wide, `decimal: "."`, "1.200", "1,200").requireResult(t, listRows("0 1200"), "rounded_to_zero x 1")
-}
-
 func TestUnitsAndReplacements(t *testing.T) {
 	newColumnFixture(
 		crpColumn,
@@ -152,39 +114,6 @@ func TestCategoriesComeOnlyFromTheSchema(t *testing.T) {
 		)
 }
 
-func TestDatesUseOnlyTheDeclaredFormat(t *testing.T) {
-	const column, rule = "type: integer, min: 0, max: 250", "\ncolumns: {x: {days_since: 2023-01-01}}"
-	for format, expected := range map[string]string{"YYYYMMDD": "173 _ _", "YYYY-MM-DD": "_ 173 _", "DD/MM/YYYY": "_ _ 92", "MM/DD/YYYY": "_ _ 62"} {
-		newColumnFixture(
-			column,
-			"date_format: "+format+rule,
-			"20230623",
-			"2023-06-23T23:30:00-0500",
-			"03/04/2023 9:30",
-		).
-			requireResult(
-				t,
-				listRows(expected),
-				"unreadable_date x 2",
-			)
-	}
-}
-
-func TestDurationNeedsBothDatesInOrder(t *testing.T) {
-	input := newColumnFixture(
-		"type: integer, min: 0, max: 250",
-		"columns: {x: {source: discharged, days_since: admitted}}",
-	)
-	input.content = "admitted,discharged,y\n2023-02-27,2023-03-02,a\n2023-02-27,,a\n,2023-03-02,a\n2023-03-02,2023-02-27,a\n"
-	input.requireResult(t, listRows("3 _ _ _"), "date_order x 1")
-}
-
-func TestOneRowPerPatientIsEnforcedWhenIDsAreMapped(t *testing.T) {
-	input := newColumnFixture(crpColumn, "patient_id: mrn")
-	input.content = "mrn,x,y\n7,1,\n007,2,a\n7.0,3,a\nAb,4,b\nab,5,b\n"
-	input.requireResult(t, []string{"7 2 a", "ab 4 b"}, "no_label y 1", "repeated_patient 2")
-}
-
 func TestCodesThatAreEqualAsNumbersStayApart(t *testing.T) {
 	const column = `type: category, values: ["042", "486", "401.1", "272.0"]`
 	newColumnFixture(column, "", "042", `="042"`, "42", "0486", "486.0", "401.10", "272").
@@ -201,26 +130,7 @@ func TestCodesThatAreEqualAsNumbersStayApart(t *testing.T) {
 		`{patient_id: id, long: {code: test, value: result}, columns: {x: {codes: "071"}}}`,
 	)
 	input.content = "id,test,result,y\n1,71,1,a\n1,071,2,a\n"
-	input.requireResult(t, []string{"1 2 a"}, "unmapped_code test 1")
-}
-
-func TestUnitAndComparatorFields(t *testing.T) {
-	for header, mapping := range map[string]string{
-		"X Units,x,x_operator": "", "x_comparator,x,Unit.1": "", "measure,x,operator_x": "columns: {x: {unit_source: measure}}",
-	} {
-		input := newColumnFixture(crpColumn, mapping)
-		input.content = header + ",y\nmg/dL,0.5,,a\n,3,<,a\nmmol/L,1,,a\n"
-		if strings.HasSuffix(header, "Unit.1") {
-			input.content = header + ",y\n,0.5,mg/dL,a\n<,3,,a\n,1,mmol/L,a\n"
-		}
-		input.requireResult(t, listRows("5 2.9 _"), "censored x 1", "unexpected_unit x 1")
-	}
-	careUnit := newColumnFixture(crpColumn, "columns: {x: {unit: mg/L}}")
-	careUnit.content = "x,unit,y\n1,ICU,a\n"
-	careUnit.requireResult(t, listRows("1"))
-	long := newColumnFixture(crpColumn, "{patient_id: id, long: {code: test, value: result}, columns: {x: {codes: c}}}")
-	long.content = "id,uom,test,result,y\n1,mg/dL,c,1,a\n"
-	long.requireResult(t, []string{"1 10 a"})
+	input.requireResult(t, []string{"1 2 a"}, "ambiguous_code x 1")
 }
 
 func TestColumnsThatLoseAllValuesAreReported(t *testing.T) {
@@ -228,4 +138,132 @@ func TestColumnsThatLoseAllValuesAreReported(t *testing.T) {
 	newColumnFixture(crpColumn, "", "", "NA").requireResult(t, listRows("_ _"), "empty_column x 2")
 	newColumnFixture(crpColumn, "columns: {x: {default: 1}}", "").requireResult(t, listRows("1"), "empty_column x 1")
 	newColumnFixture(crpColumn, "", "1 \xb5g/mL").requireResult(t, listRows("_"), "invalid_encoding x 1")
+}
+
+func TestMissingAppliesToEveryFieldAndNoDuration(t *testing.T) {
+	const long = "long: {code: code, value: [number, text]}\n"
+	runReadCases(t, map[string]readCase{
+		"duration": {
+			content: "id,start,crp,y\n1,2024-03-01,2024-03-01,1\n2,0,2024-03-01,1\n",
+			mapping: "missing: 0\ncolumns: {crp: {days_since: start}}", rows: []string{"1 0 1", "2 _ 1"},
+		},
+		"dates": {
+			content: "id,born,crp,y\n1,01.01.1970,01.03.2024,0\n2,1.1.1970 00:00,01.03.2024,0\n3,1900,01.03.2024,0\n" +
+				"4,02.01.1970,01.03.2024,0\n",
+			mapping: "missing: 1970-01-01\ndate_format: DD.MM.YYYY\ncolumns: {crp: {years_since: born, missing: 1900}}",
+			rows:    []string{"1 _ 0", "2 _ 0", "3 _ 0", "4 54 0"},
+		},
+		"order_by": {
+			content: "id,time,crp,y\n1,1900-01-01,9,0\n1,2024-03-01,5,0\n",
+			mapping: "missing: 1900-01-01\ngroup_by: id\norder_by: time",
+			rows:    []string{"1 5 0"},
+		},
+		"keys": {
+			content: "id,visit,crp,y\n1,-1,5,0\n1,-1.0,6,1\nUNK,1,7,0\n",
+			mapping: "missing: [-1, unk]\ngroup_by: visit",
+			rows:    []string{"1 5 0", "1 6 1"},
+			issues:  []string{"blank_group_key visit 2", "no_patient_id id 1"},
+		},
+		"list of values": {
+			content: "id,code,number,text,y\n1,C,-1,12,0\n2,C,-2,13,0\n",
+			mapping: long + "missing: -1\ncolumns: {crp: {codes: C, missing: -2}}", rows: []string{"1 12 0", "2 13 0"},
+		},
+		"formatted numbers": {
+			content: "id,crp,crp_unit,y\n1,\"9,999\",,1\n2,0 mg/L,,1\n3,9 999,,1\n4,5,UNK,1\n",
+			mapping: "missing: [9999, 0, UNK]",
+			rows:    []string{"1 _ 1", "2 _ 1", "3 _ 1", "4 5 1"},
+			issues:  []string{"ambiguous_number crp 1"},
+		},
+	})
+}
+
+func TestPostgreSQLBooleansAreRead(t *testing.T) {
+	fixture{content: labHeader + "1,60,1,f,t\n2,60,1,no,f\n"}.
+		requireResult(t, []string{"1 60 1 F 1", "2 60 1 _ 0"}, "unknown_category sex 1")
+}
+
+func TestMappedBooleanWordsIgnoreCase(t *testing.T) {
+	const definition = `type: category, values: ["0", "1"]`
+	newColumnFixture(definition, `columns: {x: {values: {Yes: 0, No: 1}}}`, "Yes", "yes", "YES", "no").
+		requireResult(t, listRows("0 0 0 1"))
+	newColumnFixture(definition, `columns: {x: {values: {TRUE: 0, true: 1}}}`, "TRUE", "true").
+		requireResult(t, listRows("0 1"))
+	newColumnFixture(`type: category, values: ["no", "yes"]`, `columns: {x: {values: {NO: yes}}}`, "NO", "no").
+		requireResult(t, listRows("yes no"))
+}
+
+// See journal/bugs/input/postgresql-booleans-ignore-values.md.
+func TestPostgreSQLBooleansFollowTheMappedValues(t *testing.T) {
+	const definition, mapping = `type: category, values: ["0", "1"]`, `columns: {x: {values: {TRUE: 0, FALSE: 1}}}`
+	newColumnFixture(definition, mapping, "true", "false").requireResult(t, listRows("0 1"))
+
+	rows, _ := readFormattedRows(t, newColumnFixture(definition, mapping, "t", "f"))
+	require.Equal(t, listRows("0 1"), rows)
+}
+
+func TestMappedLettersTakePrecedenceOverPostgreSQLBooleans(t *testing.T) {
+	for _, test := range []struct{ classes, rule, expected string }{
+		{"'0', '1'", "values: {T: 0, F: 1}", "0 1"},
+		{"'0', '1'", "values: {TRUE: 0, FALSE: 1, t: 1}", "1 1"},
+		{"'0', '1'", "missing: FALSE", "1 _"},
+		{"alive, dead", "values: {TRUE: alive, FALSE: dead}", "alive dead"},
+		{"F, M", "values: {TRUE: M, FALSE: M}", "M F"},
+	} {
+		newColumnFixture("type: category, values: ["+test.classes+"]", "columns: {x: {"+test.rule+"}}", "t", "f").
+			requireResult(t, listRows(test.expected))
+	}
+}
+
+func TestParquetAndFHIRBooleansFollowTheMappedValues(t *testing.T) {
+	type row struct {
+		X bool
+		Y string
+	}
+	input := newColumnFixture(`type: category, values: ["0", "1"]`, `columns: {x: {values: {TRUE: 0, FALSE: 1}}}`)
+	input.content = encodeParquet(t, row{true, "a"}, row{false, "a"})
+	input.requireResult(t, listRows("0 1"))
+
+	input = newResultFixture(formatResult("1", "a", "final", `"valueBoolean":true`))
+	input.mapping = `columns: {crp: {codes: C, values: {TRUE: 5}}, y: {codes: C, values: {TRUE: 0}}}`
+	input.requireResult(t, []string{"1 5 0"})
+}
+
+func TestAmbiguousMarkNeedsTheMapping(t *testing.T) {
+	fixture{schema: newValueSchema("")}.runTable(t, map[string]tableCase{
+		"commas": {
+			"id,crp,y\n1,\"1,200\",0\n2,\">1,000\",0\n3,\"<5,000\",0\n4,1.200,0\n5,\"1,5\",0\n", "",
+			"1 _ 0, 2 _ 0, 3 _ 0, 4 1 0, 5 2 0 | ambiguous_number crp 3",
+		},
+		"semicolons": {
+			"id;crp;y\n1;1,200;0\n2;>1,000;0\n3;1.200;0\n4;0,200;0\n", "",
+			"1 1 0, 2 _ 0, 3 _ 0, 4 0 0 | ambiguous_number crp 2, rounded_to_zero crp 1",
+		},
+		"point": {"id;crp;y\n1;1.200;0\n2;1,200;0\n", `decimal: "."`, "1 1 0, 2 250 0 | out_of_range crp 1"},
+		"comma": {"id;crp;y\n1;1.200;0\n2;1,200;0\n", `decimal: ","`, "1 250 0, 2 1 0 | out_of_range crp 1"},
+		"default": {
+			"id,crp,y\n1,\"1,200\",0\n2,old,0\n3,,0\n",
+			formatSettings("default: 7"),
+			"1 _ 0, 2 _ 0, 3 7 0 | ambiguous_number crp 1, unreadable_number crp 1",
+		},
+		"default label": {
+			"id,crp,y\n1,5,positive\n2,5,\n",
+			"columns: {y: {default: 0}}",
+			"2 5 0 | no_label y 1, unknown_category y 1",
+		},
+	})
+	newColumnFixture("type: integer, min: 0, max: 2540", "", "1.200", "1,200", "1.200,0").
+		requireResult(t, listRows("_ _ 1200"), "ambiguous_number x 2")
+}
+
+// See journal/bugs/input/missing-letter-hides-booleans.md.
+func TestGlobalMissingLetterIsRefusedInABooleanColumn(t *testing.T) {
+	const refusal = `error: columns: {x: {values: {t: "1"}}}`
+	newColumnFixture(`type: category, values: ["0", "1"]`, "", "t", "f", "true").runTable(t, map[string]tableCase{
+		"capital": {"", "missing: [T]", refusal},
+		"default": {"", "{missing: [t], columns: {x: {default: 0}}}", refusal},
+		"false":   {"", "missing: [F]", `error: values: {f: "0"}`},
+		"values":  {"", "{missing: [T], columns: {x: {values: {t: 1}}}}", "1 a, 0 a, 1 a"},
+		"missing": {"", "{missing: [T], columns: {x: {missing: T}}}", "_ a, 0 a, 1 a"},
+	})
+	newColumnFixture("type: integer, min: 0, max: 9", "missing: [T]", "t", "1").requireResult(t, listRows("_ 1"))
 }

@@ -1,6 +1,10 @@
 package records
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -14,60 +18,49 @@ type groupKey struct {
 	fields  string
 }
 
-// collector assembles encoded blocks, in file order, into a dataset. It is the only step that
-// relates one record to another, and it relates only records of the same patient.
+// collector assembles encoded blocks, in file order, into a dataset. It is the only step that relates one record to
+// another. Those belong to one patient, except in ownerLog and removeRepeatedFile.
 type collector struct {
-	identities   identityChecker
-	data         *dataset.Dataset
-	encoders     []*cellEncoder
-	issues       issueLog
-	patientsByID map[string]uint32
-	rowsByGroup  map[groupKey]int
+	data      *dataset.Dataset
+	columns   []*columnEncoder
+	isGrouped bool
+	// hasRanks is set if a later record may precede an earlier one, and hasWithdrawals if it may remove one.
+	hasRanks, hasWithdrawals bool
+	// hasLinkedImages is set if the images come from a manifest or a joined file.
+	hasLinkedImages bool
+	issues          issueLog
+	joins           joinCache
+	patientsByID    map[string]uint32
+	rowsByGroup     map[groupKey]int32
+	joinsByPatient  []joinSet
 	// lines holds the line of each row's first record.
-	lines []int
-	// imageKeys holds the result of computeImageKey for each row, if the schema has an image.
-	imageKeys []string
-	// ranks holds the rank of each cell's record, row by row, if records have ranks.
-	ranks      []int32
-	fileStarts []fileStart
-	losses     lossCounter
-
-	withdrawalLog withdrawalLog
-	// consistentUnits holds the units that reportMixedUnits has accepted. Only the local report depends on it.
-	consistentUnits map[issueKey][]statedUnit
-	visits          visitIndex
-	binaryKeys      binaryKeyChecker
-	// firstUsagesByCode holds each code's first spelling, system and exactColumns. Only the local report depends on it.
-	firstUsagesByCode map[string]codeUsage
+	lines     []int
+	isOmitted []bool
+	// statesByRow holds the state of each column, for the rows that have any.
+	statesByRow map[int][]cellState
+	// ranks holds the rank of each cell's record, row by row.
+	ranks       []int32
+	fileStarts  []fileStart
+	pathsByHash map[[sha256.Size]byte]string
+	variants    map[variantKey]*variantLog
+	owners      ownerLog
+	withdrawals withdrawalLog
 }
 
-// fileStart is the first row of one of several input files.
+// fileStart is the first row of one of several input files, and the number of patients before it.
 type fileStart struct {
-	path string
-	row  int
+	path              string
+	row, patientCount int
 }
 
 func newCollector(tableSchema *schema.Schema) *collector {
 	return &collector{
 		data:   &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(tableSchema.Columns))},
-		issues: issueLog{}, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int{},
-		consistentUnits: map[issueKey][]statedUnit{}, firstUsagesByCode: map[string]codeUsage{},
-		binaryKeys: binaryKeyChecker{historiesByClass: map[keyClass]*keyHistory{}},
-		identities: identityChecker{
-			historiesByPatient: map[string]*entryHistory{}, laterSubjects: map[packedSubject]struct{}{},
-			replacedPatientIDs: map[string]struct{}{}, onlyEntriesByPatient: map[string]*packedEntry{},
-		},
-		withdrawalLog: withdrawalLog{
-			indexesByTestCode: map[string]int32{}, indexesByFieldCodes: map[string]int32{},
-			valueTextsByPosition: map[int]string{},
-		},
-		visits: visitIndex{rowsByAlias: map[visitAlias]int32{}},
-		losses: lossCounter{flagsByRow: map[int]recordFlags{}, imagelessPatientIDs: map[string]struct{}{}},
+		issues: issueLog{}, joins: joinCache{}, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int32{},
+		statesByRow: map[int][]cellState{}, pathsByHash: map[[sha256.Size]byte]string{},
+		variants: map[variantKey]*variantLog{},
+		owners:   ownerLog{patientIDsByRecordNumber: map[string]string{}, sharedNumbersByID: map[string]string{}},
 	}
-}
-
-func (c *collector) startFile(path string) {
-	c.fileStarts = append(c.fileStarts, fileStart{path, c.data.RowCount()})
 }
 
 // findFile returns the file in which row starts, or "" if there is only one.
@@ -79,163 +72,214 @@ func (c *collector) findFile(row int) string {
 	return ""
 }
 
-// prepareColumns reserves memory for rowCount further rows.
-func (c *collector) prepareColumns(encoders []*cellEncoder, rowCount int) {
-	c.encoders = encoders
-	c.withdrawalLog.fieldColumns = listFieldColumns(encoders)
-	for index, encoder := range encoders {
-		c.data.Columns[index] = slices.Grow(c.data.Columns[index], rowCount*encoder.column.CellSize())
+// startFile reserves memory for rowCount further rows.
+func (c *collector) startFile(encoder *fileEncoder, rowCount int) {
+	if encoder.hasSiblings {
+		c.fileStarts = append(
+			c.fileStarts,
+			fileStart{encoder.files[0].origin.path, c.data.RowCount(), c.data.PatientCount},
+		)
+	}
+	c.columns, c.isGrouped = encoder.columns, encoder.mapping.isGrouped()
+	hasStatus := encoder.long != nil && encoder.long.status != nil
+	c.hasRanks, c.hasWithdrawals = hasStatus || encoder.order != nil, hasStatus && !encoder.isFHIR()
+	for index, column := range c.columns {
+		if column.column.Type == schema.TypeImage &&
+			(column.value.fileIndex > 0 || encoder.files[0].origin.isManifest()) {
+			c.hasLinkedImages = true
+		}
+		c.data.Columns[index] = slices.Grow(c.data.Columns[index], rowCount*column.column.CellSize())
 	}
 }
 
-func (c *collector) addBlock(block *encodedBlock) {
-	for _, subject := range block.subjects {
-		c.identities.checkSubject(subject, c.findFile(c.data.RowCount()), block.issues)
+// removeRepeatedFile removes the rows of the last file if an earlier one has the same, in whatever format. Merged
+// records need no such step. One row does not count, because two patients may well be equal.
+func (c *collector) removeRepeatedFile() {
+	start := c.fileStarts[len(c.fileStarts)-1]
+	if c.isGrouped || c.data.RowCount()-start.row < 2 {
+		return
 	}
-	c.reportBinaryKeys(block)
+	hash := sha256.New()
+	for index, column := range c.columns {
+		hash.Write(c.data.Columns[index][start.row*column.column.CellSize():])
+	}
+	if c.data.PatientIDs != nil {
+		_ = binary.Write(hash, binary.LittleEndian, c.data.Patients[start.row:]) // A hash never returns an error.
+	}
+	earlierPath, isRepeated := c.pathsByHash[[sha256.Size]byte(hash.Sum(nil))]
+	if !isRepeated {
+		c.pathsByHash[[sha256.Size]byte(hash.Sum(nil))] = start.path
+		return
+	}
+	c.issues.addIssue(IssueRepeatedFile, "", 0, fmt.Sprintf("%s repeats %s", start.path, earlierPath))
+	for index, column := range c.columns {
+		c.data.Columns[index] = c.data.Columns[index][:start.row*column.column.CellSize()]
+	}
+	for row := start.row; row < c.data.RowCount(); row++ {
+		delete(c.statesByRow, row)
+	}
+	c.data.Patients, c.lines, c.isOmitted = c.data.Patients[:start.row], c.lines[:start.row], c.isOmitted[:start.row]
+	c.data.PatientCount, c.joinsByPatient = start.patientCount, c.joinsByPatient[:start.patientCount]
+	c.owners.claims = slices.DeleteFunc(c.owners.claims, func(used claim) bool { return used.index >= start.row })
+}
+
+func (c *collector) addBlock(block *encodedBlock) {
 	for _, issue := range block.issues {
 		issue.FirstFile = c.findFile(c.data.RowCount())
 		c.issues.mergeIssue(issue)
 	}
-	c.reportCodeVariants(block)
-	c.losses.addBlock(block)
-	file := c.findFile(c.data.RowCount())
-	for start := 0; start < len(block.lines); start++ {
-		if block.groupKeys != nil {
-			if !block.isSkipped[start] {
-				c.mergeRecord(block, start)
-			} else if block.results != nil && block.results[start].isWithdrawal {
-				c.logResult(block, start, 0)
-			}
+	c.owners.addRecordNumbers(block.recordNumbers)
+	claims, variants := block.claims, block.variants
+	row, cellStart := 0, int32(0)
+	for index := range block.records {
+		record := &block.records[index]
+		cells := block.cells[cellStart:record.cellEnd]
+		cellStart = record.cellEnd
+		if record.kind == recordWithdrawal {
+			c.logWithdrawal(record, cells)
 			continue
 		}
-		end := start
-		for end < len(block.lines) && !block.isSkipped[end] {
-			end++
+		if record.kind != recordContinuation {
+			row = c.assignRow(record)
 		}
-		c.appendRecords(block, start, end)
-		start = end
-	}
-	c.addUnitUsages(block, file)
-}
-
-func (c *collector) appendRecords(block *encodedBlock, start, end int) {
-	for record := start; record < end; record++ {
-		patient := c.findPatient(block, record)
-		c.losses.addRecord(c.data.RowCount(), patient, block.flags[record])
-		c.data.Patients = append(c.data.Patients, patient)
-	}
-	c.lines = append(c.lines, block.lines[start:end]...)
-	if block.imageKeys != nil {
-		c.imageKeys = append(c.imageKeys, block.imageKeys[start:end]...)
-	}
-	for index, codes := range block.columns {
-		size := c.encoders[index].column.CellSize()
-		c.data.Columns[index] = append(c.data.Columns[index], codes[start*size:end*size]...)
-	}
-}
-
-// findPatient returns the index of a record's patient, whom it adds if necessary.
-func (c *collector) findPatient(block *encodedBlock, record int) uint32 {
-	if block.patientIDs != nil {
-		if patient, exists := c.patientsByID[block.patientIDs[record]]; exists {
-			if c.identities.hasAssumedID[patient] != block.hasAssumedID[record] {
-				c.issues.mergeIssue(&Issue{
-					Kind:      IssueAmbiguousPatientID,
-					Count:     1,
-					FirstLine: block.lines[record],
-					FirstFile: c.findFile(c.data.RowCount()),
-				})
+		if block.pixels != nil {
+			copy(c.data.Pixels()[row*schema.ImageSize:], block.pixels[index*schema.ImageSize:][:schema.ImageSize])
+		}
+		for _, cell := range cells {
+			c.mergeCell(row, record.rank, cell)
+			if c.hasWithdrawals && c.columns[cell.column].rule.Codes != nil {
+				c.withdrawals.results = append(
+					c.withdrawals.results,
+					loggedResult{int32(row), record.testIndex, record.rank, cell},
+				)
 			}
-			return patient
 		}
-		c.identities.hasAssumedID = append(c.identities.hasAssumedID, block.hasAssumedID[record])
-		id := strings.Clone(block.patientIDs[record]) // Releases the rest of the line.
-		c.patientsByID[id], c.data.PatientIDs = uint32(c.data.PatientCount), append(c.data.PatientIDs, id)
+		for ; len(claims) > 0 && claims[0].index == index; claims = claims[1:] {
+			c.addClaim(claims[0].ownership, row)
+		}
+		for ; len(variants) > 0 && variants[0].recordIndex <= index; variants = variants[1:] {
+			if variants[0].recordIndex == index {
+				c.addVariant(variants[0], row)
+			}
+		}
 	}
-	c.data.PatientCount++
-	return uint32(c.data.PatientCount - 1)
 }
 
-// assignRow returns the row of a record with key. That is c.data.RowCount() if the record starts a row.
-func (c *collector) assignRow(key groupKey, block *encodedBlock, record int) int {
-	if block.visits != nil && block.visits[record] != nil && key.fields != ungroupedKey {
-		return c.assignVisitRow(key, block.visits[record], block.lines[record])
+// assignRow returns the row of record, which it adds if necessary, with its patient.
+func (c *collector) assignRow(record *encodedRecord) int {
+	patient, exists := c.patientsByID[record.patientID]
+	if !exists {
+		patient = uint32(c.data.PatientCount)
+		c.data.PatientCount++
+		c.joinsByPatient = append(c.joinsByPatient, 0)
+		if record.patientID != "" {
+			id := strings.Clone(record.patientID) // Releases the rest of the line.
+			c.patientsByID[id], c.data.PatientIDs = patient, append(c.data.PatientIDs, id)
+		}
 	}
-	row, exists := c.rowsByGroup[key]
-	if !exists || key.fields == ungroupedKey {
-		row = c.data.RowCount()
-		c.rowsByGroup[key] = row
+	c.joinsByPatient[patient] |= record.matchedJoins
+	if c.isGrouped && record.groupKey != ungroupedKey {
+		if row, exists := c.rowsByGroup[groupKey{patient, record.groupKey}]; exists {
+			return int(row)
+		}
+		c.rowsByGroup[groupKey{patient, strings.Clone(record.groupKey)}] = int32(c.data.RowCount())
 	}
-	return row
+	c.data.Patients, c.lines = append(c.data.Patients, patient), append(c.lines, record.line)
+	c.isOmitted = append(c.isOmitted, record.kind == recordOmitted)
+	for index, column := range c.columns {
+		if column.column.Type == schema.TypeImage {
+			c.data.Columns[index] = append(c.data.Columns[index], make([]byte, schema.ImageSize)...)
+		} else {
+			c.data.Columns[index] = append(c.data.Columns[index], column.missingCode)
+		}
+	}
+	if c.hasRanks {
+		c.ranks = append(c.ranks, make([]int32, len(c.columns))...)
+	}
+	return c.data.RowCount() - 1
 }
 
-// mergeRecord keeps, for each column of the record's group, the earliest value that is not missing.
-func (c *collector) mergeRecord(block *encodedBlock, record int) {
-	key := groupKey{c.findPatient(block, record), block.groupKeys[record]}
-	row := c.assignRow(key, block, record)
-	if row == c.data.RowCount() {
-		c.logResult(block, record, c.data.RowCount())
-		c.appendRecords(block, record, record+1)
-		for index := 0; block.ranks != nil && index < len(block.columns); index++ {
-			c.ranks = append(c.ranks, block.ranks[record])
-		}
+// mergeCell keeps, for each column of a row, the earliest value that is not missing.
+func (c *collector) mergeCell(row int, rank int32, cell encodedCell) {
+	column := c.columns[cell.column]
+	if cell.state != 0 {
+		c.addState(row, column.index, cell.state)
+	}
+	if cell.code == column.missingCode || column.column.Type == schema.TypeImage {
 		return
 	}
-	c.logResult(block, record, row)
-	c.losses.addRecord(row, key.patient, block.flags[record])
-	for index, encoder := range c.encoders {
-		code := block.columns[index][record]
-		cellIndex := row*len(c.encoders) + index
-		if code == encoder.missingCode {
-			continue
+	code := &c.data.Columns[cell.column][row]
+	if c.hasWithdrawals && *code != column.missingCode && *code != cell.code && column.rule.Codes == nil {
+		c.addState(row, column.index, stateVaried)
+	}
+	if c.hasRanks {
+		if keptRank := &c.ranks[row*len(c.columns)+column.index]; *code == column.missingCode || rank < *keptRank {
+			*code, *keptRank = cell.code, rank
 		}
-		if c.data.Columns[index][row] == encoder.missingCode ||
-			(block.ranks != nil && block.ranks[record] < c.ranks[cellIndex]) {
-			c.data.Columns[index][row] = code
-			if block.ranks != nil {
-				c.ranks[cellIndex] = block.ranks[record]
-			}
-		}
+	} else if *code == column.missingCode {
+		*code = cell.code
 	}
 }
 
-// finishDataset applies default values and removes unusable rows.
-func (c *collector) finishDataset(joins joinCache) (*dataset.Dataset, *Report) {
-	c.visits = visitIndex{} // Releases its memory.
-	c.reportSplitUUIDs()
-	c.applyWithdrawals()
-	c.reportRemainingUnits()
-	c.withdrawalLog = withdrawalLog{} // Releases its memory.
-	losses := c.losses.countLosses(c.data, c.encoders, joins, c.issues)
-	for _, table := range joins {
-		table.reportFilledKeys(c.issues)
+func (c *collector) addState(row, columnIndex int, state cellState) {
+	states := c.statesByRow[row]
+	if states == nil {
+		states = make([]cellState, len(c.columns))
+		c.statesByRow[row] = states
 	}
-	c.identities.checkJoinedSubjects(joins, c.patientsByID, c.issues)
-	losses.Split = c.identities.countSplitPatients(c.patientsByID, c.issues)
-	losses.Replaced = c.identities.countReplacedPatients(c.patientsByID)
-	for _, column := range losses.Columns {
-		if c.data.RowCount() > 0 && column == (ColumnLosses{Name: column.Name}) {
-			c.issues.mergeIssue(&Issue{Kind: IssueEmptyColumn, Column: column.Name, Count: c.data.RowCount()})
+	states[columnIndex] |= state
+}
+
+func (c *collector) getState(row, columnIndex int) cellState {
+	if states := c.statesByRow[row]; states != nil {
+		return states[columnIndex]
+	}
+	return 0
+}
+
+// finishDataset omits what is doubtful, applies default values and removes unusable rows.
+func (c *collector) finishDataset(options Options) (*dataset.Dataset, *Report) {
+	c.applyWithdrawals()
+	c.ranks, c.rowsByGroup, c.withdrawals = nil, nil, withdrawalLog{} // Releases their memory.
+	c.resolveStates()
+	c.omitSharedKeys()
+	if options.OmitsSharedImages && c.data.Schema.HasImages() {
+		c.omitSharedImages()
+	}
+	isKept := c.findUsableRows()
+	losses := c.countLosses(isKept)
+	for _, column := range c.columns {
+		for row := 0; column.defaultCode != column.missingCode && row < c.data.RowCount(); row++ {
+			if code := &c.data.Columns[column.index][row]; *code == column.missingCode &&
+				c.getState(row, column.index)&stateLost == 0 {
+				*code = column.defaultCode
+			}
 		}
 	}
-	c.applyDefaultCodes()
-	isKept := c.findUsableRows()
-	losses.SharedImagePatientCount = c.reportSharedImages(isKept)
 	c.data.KeepRows(isKept)
-	losses.UnusablePatientCount = losses.PatientCount - c.data.PatientCount
 	report := c.issues.buildReport()
-	report.RowCount = c.data.RowCount()
-	report.PatientCount = c.data.PatientCount
-	report.Losses = losses
+	losses.UnusablePatientCount = losses.PatientCount - c.data.PatientCount
+	report.RowCount, report.PatientCount, report.Losses = c.data.RowCount(), c.data.PatientCount, losses
 	return c.data, report
 }
 
-func (c *collector) applyDefaultCodes() {
-	for index, encoder := range c.encoders {
-		for row := 0; encoder.defaultCode != encoder.missingCode && row < c.data.RowCount(); row++ {
-			if c.data.Columns[index][row] == encoder.missingCode {
-				c.data.Columns[index][row] = encoder.defaultCode
+// resolveStates reduces each state to stateLost, stateAltered and stateErased. A lost outcome omits its row.
+func (c *collector) resolveStates() {
+	for _, row := range slices.Sorted(maps.Keys(c.statesByRow)) {
+		for index, state := range c.statesByRow[row] {
+			if state == 0 {
+				continue
+			}
+			column, code := c.columns[index], &c.data.Columns[index][row*c.columns[index].column.CellSize()]
+			if state&stateConflicting != 0 {
+				*code, state = column.missingCode, state|stateLost
+			} else if state&stateBlankEvent != 0 && *code == column.missingCode && column.defaultCode != *code {
+				c.addRowIssue(IssueBlankEvent, column.column.Name, row, "")
+				state |= stateLost
+			}
+			c.statesByRow[row][index] = state & (stateLost | stateAltered | stateErased)
+			if column.isOutcome && state&stateLost != 0 {
+				c.omitRow(row, IssueNoLabel, column.column.Name, "")
 			}
 		}
 	}
@@ -244,24 +288,31 @@ func (c *collector) applyDefaultCodes() {
 // findUsableRows reports the other rows.
 func (c *collector) findUsableRows() []bool {
 	tableSchema := c.data.Schema
-	isKept := make([]bool, c.data.RowCount())
-	hasRow := make([]bool, c.data.PatientCount)
-	for row, label := range c.data.Labels() {
-		switch patient := c.data.Patients[row]; {
-		case int(label) == tableSchema.ClassCount():
-			c.addRowIssue(IssueNoLabel, tableSchema.Label, row)
+	isKept, hasRow := make([]bool, c.data.RowCount()), make([]bool, c.data.PatientCount)
+	required := slices.DeleteFunc(slices.Clone(c.columns), func(column *columnEncoder) bool {
+		return !column.isOutcome || column.defaultCode != column.missingCode
+	})
+	imageIndex := tableSchema.ImageIndex()
+	for row, patient := range c.data.Patients {
+		missingIndex := slices.IndexFunc(required, func(column *columnEncoder) bool {
+			return c.data.Columns[column.index][row] == column.missingCode
+		})
+		switch {
+		case c.isOmitted[row] || (imageIndex >= 0 && c.getState(row, imageIndex) != 0):
+		case missingIndex >= 0:
+			c.addRowIssue(IssueNoLabel, required[missingIndex].column.Name, row, "")
 		case tableSchema.OneRowPerPatient && hasRow[patient]:
-			c.addRowIssue(IssueRepeatedPatient, "", row)
+			c.addRowIssue(IssueRepeatedPatient, "", row, "")
 		default:
-			isKept[row] = true
-			hasRow[patient] = true
+			isKept[row], hasRow[patient] = true, true
 		}
 	}
 	return isKept
 }
 
-func (c *collector) addRowIssue(kind IssueKind, column string, row int) {
-	c.issues.mergeIssue(
-		&Issue{Kind: kind, Column: column, Count: 1, FirstLine: c.lines[row], FirstFile: c.findFile(row)},
-	)
+func (c *collector) addRowIssue(kind IssueKind, column string, row int, example string) {
+	c.issues.mergeIssue(&Issue{
+		Kind: kind, Column: column, Count: 1, FirstLine: c.lines[row], FirstFile: c.findFile(row),
+		Examples: []string{example},
+	})
 }

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
+const noteHeader = "id,heart_rate,crp,sex,sepsis,note\n"
+
 func compressText(t *testing.T, text string) string {
 	var compressed bytes.Buffer
 	writer := gzip.NewWriter(&compressed)
@@ -79,6 +81,16 @@ func TestOversizedLineChangesNoOther(t *testing.T) {
 	requireIsolation(t, "9,80,1,F,"+strings.Repeat("0", 3<<20))
 }
 
+func TestFirstRecordOfAHeaderlessFileChangesNoOther(t *testing.T) {
+	for _, first := range []string{"", "PAR17,70,2,M,1\n", "7,70,2,\"M\rF\",1\n"} {
+		data, _, err := fixture{
+			content: first + "1,60,1,F,0\n2,80,3,M,1\n", mapping: "header: [id, heart_rate, crp, sex, sepsis]",
+		}.readInput(t)
+		require.NoError(t, err, first)
+		require.Subset(t, formatRows(data), []string{"1 60 1 F 0", "2 80 3 M 1"}, first)
+	}
+}
+
 func TestDroppedRecordsAreCounted(t *testing.T) {
 	report := fixture{
 		content: labHeader + "1,80,1,F,0\n2,80,1,5,F,0\n,80,1,F,0\n1.23457E+11,80,1,F,0\n3,80,1,F,\n4,80,1,F,maybe\n5,\"80,1,F,0\n",
@@ -111,37 +123,67 @@ func TestFillDownCrossesBlocksButNotPatients(t *testing.T) {
 		requireResult(t, append(expected, "2 70 _ _ 1"), "malformed_record 1", "no_patient_id id 1")
 }
 
-func TestUnusableFileOrMappingNamesTheCause(t *testing.T) {
-	const row = "SECRET,80,1,F,0\n"
-	truncated := compressText(t, labHeader+strings.Repeat(row, 100))
-	for expected, input := range map[string]fixture{
-		"is empty":                                   {},
-		`["crp"] are missing`:                        {content: "id,heart_rate,sex,sepsis\n"},
-		"no header line was found:":                  {content: row},
-		"encoding to utf-16le":                       {content: "i\x00d\x00,\x00"},
-		"holds HTML or XML":                          {name: "input.xls", content: "<table><tr><td>SECRET"},
-		`time zone is "CST6"`:                        {content: labHeader, mapping: "time_zone: CST6"},
-		`found "yes please"; expected true or false`: {mapping: "row_names: yes please"},
-		"found a list; expected a mapping":           {mapping: "columns: [crp]"},
-		"set the mapping's encoding":                 {content: "id,gr\xf6\xdfe\n"},
-		`both match "crp"`:                           {content: "crp," + labHeader},
-		`unit "nmol/L" has no known`:                 {content: strings.Replace(labHeader, "crp", "crp (nmol/L)", 1)},
-		"truncated or corrupt":                       {content: truncated[:len(truncated)-9]},
-		"not a complete Parquet file":                {content: "PAR1" + row},
-		".xz files are not supported":                {name: "input.csv.xz"},
-		"read as FHIR Observations":                  {name: "input.jsonl"},
-		"legacy .xls":                                {content: "\xd0\xcf\x11\xe0"},
-		"field colums not found":                     {mapping: "colums: {}"},
-		"not a column of table":                      {mapping: "columns: {pulse: {source: x}}"},
-		"cannot be absent":                           {mapping: "columns: {sepsis: {absent: true}}"},
-		"codes requires the long":                    {mapping: "columns: {crp: {codes: 1}}"},
-		"long requires code and value":               {mapping: "long: {code: x}"},
-		`"W" is not one of`:                          {content: labHeader, mapping: "columns: {sex: {values: {1: W}}}"},
-		`date_format is "DD/MM/YY"`:                  {content: labHeader, mapping: "date_format: DD/MM/YY"},
-		"larger than the limit":                      {mapping: strings.Repeat("# comment\n", 1<<19)},
+func TestSeparatorAtEndOfRecordIsNamed(t *testing.T) {
+	report := fixture{content: labHeader + "1,60,1,F,0,\n"}.requireResult(t, nil, "malformed_record 1")
+	require.Contains(t, report.Issues[0].Examples[0], "add one to the header line")
+	fixture{content: "id,heart_rate,crp,sex,sepsis,\n1,60,1,F,0,\n"}.requireResult(t, []string{"1 60 1 F 0"})
+}
+
+func TestLinesOfAQuotedFieldAreNotRecords(t *testing.T) {
+	const pasted = "8,99,9,M,1,x\n"
+	longLine := strings.Repeat("x", 2<<20)
+	for name, test := range map[string]struct {
+		record    string
+		isDropped bool
+	}{
+		"pasted rows":        {record: `9,70,2,M,1,"see` + "\n" + strings.Repeat(pasted, 250) + `end"`},
+		"5,000 lines":        {record: `9,70,2,M,1,"` + strings.Repeat(pasted, 5000) + `"`},
+		"two quoted fields":  {record: "9,70,2,\"M\n\",1,\"\n" + pasted + `"`},
+		"doubled quotes":     {record: `9,70,2,M,1,"C:\""` + "\n" + `8,99,9,M,1,""` + "\n" + pasted + `"`},
+		"backslash escapes":  {record: `9,70,2,M,1,"said \"ok\", then` + "\n" + pasted + `\"left\""`},
+		"long first line":    {`9,70,2,M,1,"` + longLine + "\n" + pasted + `"`, true},
+		"long inner line":    {"9,70,2,M,1,\"\n" + longLine + "\n" + pasted + `"`, true},
+		"one field too many": {"9,70,2,5,M,1,\"\n" + pasted + `"`, true},
 	} {
-		_, _, err := input.readInput(t)
-		require.ErrorContains(t, err, expected)
-		require.NotContains(t, err.Error(), "SECRET")
+		data, report, err := fixture{
+			content: noteHeader + "1,60,1,F,0,\n" + test.record + "\n2,80,3,M,1,\"a,b\"\n",
+		}.readInput(t)
+		require.NoError(t, err, name)
+		expected := []string{"1 60 1 F 0", "9 70 2 M 1", "2 80 3 M 1"}
+		if test.isDropped {
+			expected = []string{"1 60 1 F 0", "2 80 3 M 1"}
+		}
+		require.Equal(t, expected, formatRows(data), name)
+		require.Equal(t, 3-len(expected), report.UnattributedRecordCount, name)
 	}
+}
+
+// Two stray quotes form a valid field, so only the operator can tell that the lines between are records.
+func TestRecordsInsideAQuotedFieldAreReported(t *testing.T) {
+	fixture{content: noteHeader + "1,60,1,F,0,\"tall\n2,70,2,M,1,\n3,80,3,M,1,5'9\"\n"}.
+		requireResult(t, []string{"1 60 1 F 0"}, "quoted_records 2")
+}
+
+func TestUnclosedQuoteDropsOnlyItsOwnLine(t *testing.T) {
+	for _, following := range []string{"", `""`, `"a"`, `",a"`, "\"a\nb\"", `"""a"""`} {
+		fixture{content: noteHeader + "9,70,2,M,1,\"open\n1,60,1,F,0,\n2,80,3,M,1," + following}.
+			requireResult(t, []string{"1 60 1 F 0", "2 80 3 M 1"}, "malformed_record 1")
+	}
+}
+
+func newStrayQuoteFixture(lineCount int, closingLine string) fixture {
+	return fixture{content: noteHeader + "1,60,1,F,0,\"\n" + strings.Repeat("2,70,2,M,1,x\n", lineCount) + closingLine}
+}
+
+func TestRecordsInsideADroppedRecordAreCounted(t *testing.T) {
+	newStrayQuoteFixture(100_000, `3,80,3,M,1,"`).requireResult(t, nil, "malformed_record 1", "quoted_records 100001")
+	newStrayQuoteFixture(3, `3,80,3,M,",x`).requireResult(t, nil, "malformed_record 1", "quoted_records 4")
+}
+
+func TestOnlyALastLineWithoutASeparatorIsAFooter(t *testing.T) {
+	fixture{content: labHeader + "1,60,1,F,0\n"}.runTable(t, map[string]tableCase{
+		"sqlcmd":       {"\n(1 rows affected)\n\n", "", "1 60 1 F 0 | ignored_resource 1"},
+		"inner line":   {"2;70;2;M;1\n3,80,3,M,1\n", "", "1 60 1 F 0, 3 80 3 M 1 | malformed_record 1"},
+		"short record": {"2,70\n", "", "1 60 1 F 0 | malformed_record 1"},
+	})
 }

@@ -43,6 +43,8 @@ var (
 		"Mon, 2 Jan 2006",
 		"2006年1月2日",
 	}
+	// commonLayoutsByLength holds the forms of ISO 8601 without a time zone.
+	commonLayoutsByLength = map[int]string{10: time.DateOnly, 16: "2006-01-02 15:04", 19: time.DateTime}
 	// partialDatePattern matches a year of birth, with its month or as a float.
 	partialDatePattern = regexp.MustCompile(`^((?:18|19|20)\d\d)(?:-(0[1-9]|1[0-2])|[.,]0+)?$`)
 	// textReplacer follows strings.ToUpper. Go reads a month's name in any case, but not AM and PM.
@@ -128,11 +130,14 @@ func parsePartialDate(cell source.Cell) (time.Time, bool) {
 }
 
 // parseDate returns the zero time for a missing or unreadable cell.
-func (p dateParser) parseDate(cell source.Cell, file *inputFile) (time.Time, IssueKind) {
+func (p dateParser) parseDate(cell source.Cell, format source.Format) (time.Time, IssueKind) {
+	if cell.Doubt != 0 {
+		return time.Time{}, issuesByDoubt[cell.Doubt]
+	}
 	if p.missingSet.hasCell(cell) {
 		return time.Time{}, ""
 	}
-	if cell.IsTime || file.Format == source.FormatFHIR {
+	if cell.IsTime || format == source.FormatFHIR {
 		p.layouts = []string{time.DateOnly}
 	} else if cell.Epoch != source.EpochNone {
 		p.layouts = append(slices.Clip(p.layouts), time.DateOnly) // A workbook may store a typed date in ISO 8601.
@@ -152,6 +157,13 @@ func (p dateParser) parseDate(cell source.Cell, file *inputFile) (time.Time, Iss
 }
 
 func (p dateParser) parseText(text string) (time.Time, bool) {
+	if p.layouts[0] == unambiguousLayouts[0] || p.layouts[0] == time.DateOnly { // Only saves time.
+		if layout, exists := commonLayoutsByLength[len(text)]; exists {
+			if date, err := time.Parse(layout, text); err == nil {
+				return date, true
+			}
+		}
+	}
 	text = textReplacer.Replace(strings.ToUpper(removeZeroFraction(cleanText(text))))
 	if len(text) == 7 && isDigits(text) && (p.layouts[0] == "02012006" || p.layouts[0] == "01022006") {
 		text = "0" + text // A numeric type has dropped the leading zero.

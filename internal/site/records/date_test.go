@@ -4,25 +4,23 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"cirrus.example/cirrus/internal/site/records/source"
+	"github.com/stretchr/testify/require"
 )
 
 func TestOnlyUnambiguousDatesNeedNoFormat(t *testing.T) {
 	parser, err := newDateParser("", "")
 	require.NoError(t, err)
-	file := &inputFile{Table: &source.Table{Format: source.FormatCSV}}
 	for _, text := range []string{
 		"2024-03-02", "2024/3/2 10:30", "02MAR2024", "02-Mar-2024", "2 March 2024", "Mar 2, 2024",
 		"02MAR2024:23:59:59.123", "02mar2024:8:05", "20240302", "20240302.0", "202403022359", "20240302235959.5-0800", "20240302T235959Z",
 		"2024-03-02 11:59 pm", "02-MAR-2024 11.59.59.000000 PM", "2024-03-02 23:59:59 -0800", "Saturday, March 2, 2024", "2024年3月2日",
 	} {
-		date, _ := parser.parseDate(source.Cell{Text: text}, file)
+		date, _ := parser.parseDate(source.Cell{Text: text}, source.FormatCSV)
 		require.Equal(t, "2024-03-02", date.Format(time.DateOnly), text)
 	}
 	for _, text := range []string{"02/03/2024", "02.03.2024", "02-Mar-24", "45353", "02032024", "2024", "2024-02-30", "2024-03-02 25:00"} {
-		_, issue := parser.parseDate(source.Cell{Text: text}, file)
+		_, issue := parser.parseDate(source.Cell{Text: text}, source.FormatCSV)
 		require.Equal(t, IssueUnreadableDate, issue, text)
 	}
 }
@@ -42,4 +40,31 @@ func TestAgeFromYearOfBirth(t *testing.T) {
 		[]any{time.Date(2020, 3, 1, 0, 0, 0, 0, time.UTC), 1950, "a"},
 	)
 	input.requireResult(t, listRows("70"))
+}
+
+func TestDatesUseOnlyTheDeclaredFormat(t *testing.T) {
+	const column, rule = "type: integer, min: 0, max: 250", "\ncolumns: {x: {days_since: 2023-01-01}}"
+	for format, expected := range map[string]string{"YYYYMMDD": "173 _ _", "YYYY-MM-DD": "_ 173 _", "DD/MM/YYYY": "_ _ 92", "MM/DD/YYYY": "_ _ 62"} {
+		newColumnFixture(
+			column,
+			"date_format: "+format+rule,
+			"20230623",
+			"2023-06-23T23:30:00-0500",
+			"03/04/2023 9:30",
+		).
+			requireResult(
+				t,
+				listRows(expected),
+				"unreadable_date x 2",
+			)
+	}
+}
+
+func TestDurationNeedsBothDatesInOrder(t *testing.T) {
+	input := newColumnFixture(
+		"type: integer, min: 0, max: 250",
+		"columns: {x: {source: discharged, days_since: admitted}}",
+	)
+	input.content = "admitted,discharged,y\n2023-02-27,2023-03-02,a\n2023-02-27,,a\n,2023-03-02,a\n2023-03-02,2023-02-27,a\n"
+	input.requireResult(t, listRows("3 _ _ _"), "date_order x 1")
 }

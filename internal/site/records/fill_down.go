@@ -18,13 +18,13 @@ func (f *cellFiller) fillBlock(block *source.Block) {
 			clear(f.carried)
 		}
 		if cell := block.Columns[patientField.index][row]; !cell.IsBlank() {
-			if patientID := f.parsePatientID(cell, patientField.file.Table); patientID != f.patientID {
+			if patientID, _ := f.parseKey(patientField.name, &cell, f.files[0].origin); patientID != f.patientID {
 				f.patientID = patientID
 				clear(f.carried)
 			}
 		}
 		for index, name := range f.mapping.FillDown {
-			cell := &f.getCells(block, name)[row]
+			cell := &block.Columns[f.getField(name).index][row]
 			if cell.IsBlank() {
 				*cell = f.carried[index]
 			}

@@ -26,40 +26,46 @@ var (
 	commaKeyPattern  = regexp.MustCompile(`^[1-9]\d{0,2},000$`)
 )
 
-// parsePatientID returns the identity of the patient whom a cell of file names, or "" if the cell does
-// not determine one. It is the only source of identities, for records, fill_down and joins in every format.
-func (in *input) parsePatientID(cell source.Cell, file *source.Table) string {
-	if isRounded(cell) || isMisencoded(cell, file) {
-		return ""
+// parseKey returns the canonical form of a cell that is matched with the field name. That is "" if the cell is missing,
+// or has an issue. It is the only source of identities, for records, fill_down and joins in every format.
+func (in *input) parseKey(name string, cell *source.Cell, file *origin) (string, IssueKind) {
+	if cell.Doubt != 0 {
+		return "", issuesByDoubt[cell.Doubt]
 	}
 	text := cell.String()
-	if !in.hasUndeclaredPeriod(text) {
-		return in.parseKey(cell)
+	if name == in.mapping.PatientID && in.mapping.PatientKey != "" {
+		text = strings.TrimPrefix(text, in.mapping.PatientKey+"|")
 	}
-	// An ID is no fraction, so 12.345 is 12345. But 12.000 is 12 or 12000.
-	thousands, units, _ := strings.Cut(cleanText(text), ".")
+	key := text
+	if !isCanonicalKey(text) {
+		key = in.normalizeLocalKey(text, cell.IsNumber)
+	}
 	switch {
-	case in.mapping.missingSet[thousands+units]:
-		return ""
-	case units != "000":
-		return thousands + units
-	case selectNotation(in.mapping, &inputFile{Table: file}) == quantity.NotationUnknown:
-		return ""
+	case in.mapping.missingSet[key] || (key == "" && isMissingCell(*cell)):
+		return "", ""
+	case strings.ContainsRune(text, utf8.RuneError):
+		return "", IssueInvalidEncoding
+	case key == "" || isRounded(*cell) || isSpreadsheetError(text):
+		return "", IssueUnreadableKey
+	case name != in.mapping.PatientID || in.mapping.Decimal != "" || cell.IsNumber || !strings.Contains(text, "."):
+	// 1.001 may be the patient 1001 or another. 12.000 is what a decimal type makes of 12, unless periods group digits.
+	case periodKeyPattern.MatchString(cleanText(text)) && (strings.Contains(key, ".") || file.notation == quantity.NotationUnknown):
+		return "", IssueUnreadableKey
 	}
-	return thousands
+	return key, ""
 }
 
-// hasUndeclaredPeriod reports whether text is an ID such as 12.345, and the mapping has no decimal mark.
-func (in *input) hasUndeclaredPeriod(text string) bool {
-	return in.mapping.Decimal == "" && strings.Contains(text, ".") && periodKeyPattern.MatchString(cleanText(text))
-}
-
-// parseKey returns the canonical form of an identifier, or "" if it is unusable or declared missing.
-func (in *input) parseKey(cell source.Cell) string {
-	if key := in.normalizeLocalKey(cell); !in.mapping.missingSet[key] && !isSpreadsheetError(cell) && !isRounded(cell) {
-		return key
+// isCanonicalKey recognizes the usual keys that normalizeKey does not change, to save its time.
+func isCanonicalKey(text string) bool {
+	hasDigit := false
+	for _, character := range []byte(text) {
+		if '0' <= character && character <= '9' {
+			hasDigit = true
+		} else if (character < 'a' || character > 'z') && character != '-' {
+			return false
+		}
 	}
-	return ""
+	return hasDigit && text[0] != '0'
 }
 
 // isRounded reports whether cell is a number whose floating-point type represents several integers by it.
@@ -68,30 +74,25 @@ func isRounded(cell source.Cell) bool {
 }
 
 // isSpreadsheetError reports whether a formula gave no value, which would merge all records that it was meant to identify.
-func isSpreadsheetError(cell source.Cell) bool {
-	switch cell.Text {
-	case source.UncalculatedFormula, "#REF!", "#VALUE!", "#NAME?", "#NUM!", "#NULL!", "#DIV/0!", "#SPILL!", "#CALC!":
+func isSpreadsheetError(text string) bool {
+	switch text {
+	case "#REF!", "#VALUE!", "#NAME?", "#NUM!", "#NULL!", "#DIV/0!", "#SPILL!", "#CALC!":
 		return true
 	}
 	return false
 }
 
 // normalizeLocalKey is normalizeKey under the mapping's decimal mark.
-func (in *input) normalizeLocalKey(cell source.Cell) string {
-	if in.mapping.Decimal == "," {
-		switch text := cleanText(cell.String()); {
+func (in *input) normalizeLocalKey(text string, isNumber bool) string {
+	if in.mapping.Decimal == "," && !isNumber {
+		switch text := cleanText(text); {
 		case periodKeyPattern.MatchString(text):
 			return strings.Replace(text, ".", "", 1)
 		case commaKeyPattern.MatchString(text):
 			return removeZeroFraction(text)
 		}
 	}
-	return normalizeKey(cell)
-}
-
-// isMisencoded reports whether a cell of a text file has bytes that are not UTF-8, or their replacement.
-func isMisencoded(cell source.Cell, file *source.Table) bool {
-	return !mayHoldBytes(file) && strings.ContainsRune(cell.Text, utf8.RuneError)
+	return normalizeKey(text)
 }
 
 // expandExponent returns the digits of an identifier in scientific notation, or "" if some may be lost.

@@ -26,67 +26,81 @@ type loadedImage struct {
 	err  error
 }
 
-func (e *blockEncoder) encodeImages(cells []source.Cell, columnIndex int, encoded *encodedBlock) {
-	encoder := e.cellEncoders[columnIndex]
-	images := make([]loadedImage, len(cells))
-	encoded.imageKeys = make([]string, len(cells))
+// imageCell is the image of one encoded record.
+type imageCell struct {
+	source.Cell
+	origin *origin
+	// cellIndex locates its encodedCell, or is -1 if the record is omitted.
+	cellIndex int
+}
+
+// encodeImages decodes imageCells in parallel.
+func (r *recordEncoder) encodeImages() {
+	if r.imageCells == nil {
+		return
+	}
+	column, encoded := r.columns[r.schema.ImageIndex()], r.encoded
+	images := make([]loadedImage, len(r.imageCells))
+	encoded.pixels = make([]byte, len(images)*schema.ImageSize)
 	isMissingPath := map[string]bool{}
-	for _, token := range slices.Concat(e.mapping.Missing, encoder.rule.Missing) {
+	for _, token := range slices.Concat(r.mapping.Missing, column.rule.Missing) {
 		isMissingPath[foldImagePath(token)] = true
 	}
 	var loads sync.WaitGroup
-	for row, cell := range cells {
-		file := e.getCellFile(encoded, encoder.rule.Source, row)
-		pixels := encoded.columns[columnIndex][row*schema.ImageSize:][:schema.ImageSize]
-		if !file.isManifest() && len(cell.Text) == schema.ImageSize && !imagefile.HasSignature(cell.Text) {
+	for index, cell := range r.imageCells {
+		switch pixels := encoded.pixels[index*schema.ImageSize:][:schema.ImageSize]; {
+		case cell.cellIndex < 0:
+		case cell.Doubt != 0:
+			images[index].err = fmt.Errorf("%s: %s", issuesByDoubt[cell.Doubt], cell.Text)
+		case !cell.origin.isManifest() && len(cell.Text) == schema.ImageSize && !imagefile.HasSignature(cell.Text):
 			copy(pixels, cell.Text)
-			encoded.imageKeys[row] = e.computeEmbeddedImageKey(file, cell)
-			continue
+		case cell.origin.isImagePath(cell.Cell) && isMissingPath[foldImagePath(cell.String())]:
+			images[index] = loadedImage{name: strings.TrimSpace(cell.String()), err: errMissingImagePath}
+		default:
+			r.decoderSlots <- struct{}{}
+			loads.Go(func() {
+				images[index] = cell.origin.loadImage(cell.Cell)
+				copy(pixels, images[index].Pixels)
+				<-r.decoderSlots
+			})
 		}
-		if file.isImagePath(cell) && isMissingPath[foldImagePath(cell.String())] {
-			images[row] = loadedImage{name: strings.TrimSpace(cell.String()), err: errMissingImagePath}
-			continue
-		}
-		e.decoderSlots <- struct{}{}
-		loads.Go(func() {
-			images[row] = file.loadImage(cell)
-			copy(pixels, images[row].Pixels)
-			if images[row].err == nil {
-				encoded.imageKeys[row] = e.computeImageKey(file, cell)
-			}
-			<-e.decoderSlots
-		})
 	}
 	loads.Wait()
-	for row, image := range images {
-		formatExample := func(detail string) string {
-			return cmp.Or(image.name, fmt.Sprint("row ", encoded.lines[row])) + ": " + detail
+	for index, image := range images {
+		line := encoded.records[index].line
+		addIssue := func(kind IssueKind, detail string) {
+			encoded.issues.addIssue(
+				kind,
+				column.column.Name,
+				line,
+				cmp.Or(image.name, fmt.Sprint("row ", line))+": "+detail,
+			)
 		}
 		if image.err != nil {
-			encoded.skipRow(row, IssueUnreadableImage, encoder.column.Name, formatExample(image.err.Error()))
+			encoded.cells[r.imageCells[index].cellIndex].state = stateLost
+			addIssue(IssueUnreadableImage, image.err.Error())
 		} else if image.Conversions != nil {
-			example := formatExample(strings.Join(image.Conversions, ", "))
-			encoded.issues.addIssue(IssueConvertedImage, encoder.column.Name, encoded.lines[row], example)
+			addIssue(IssueConvertedImage, strings.Join(image.Conversions, ", "))
 		}
 	}
 }
 
 // isManifest reports whether the file's image cells can only be paths.
-func (f *inputFile) isManifest() bool {
-	return f.Format == source.FormatCSV || f.Format == source.FormatExcel
+func (f *origin) isManifest() bool {
+	return f.format == source.FormatCSV || f.format == source.FormatExcel
 }
 
 // foldImagePath is foldText for either path separator. It keeps every digit, because 7 and 007 are different files.
 func foldImagePath(path string) string { return foldText(strings.ReplaceAll(path, `\`, "/")) }
 
 // isImagePath reports whether an image cell holds a path, and not the image itself.
-func (f *inputFile) isImagePath(cell source.Cell) bool {
+func (f *origin) isImagePath(cell source.Cell) bool {
 	isText := cell.Text != "" && utf8.ValidString(cell.Text) && !strings.ContainsFunc(cell.Text, unicode.IsControl)
 	return f.isManifest() || (isText && !imagefile.HasSignature(cell.Text))
 }
 
 // resolveImagePath returns the path of the file that an image cell names, if it names one.
-func (f *inputFile) resolveImagePath(cell source.Cell) (_ string, isPath bool) {
+func (f *origin) resolveImagePath(cell source.Cell) (_ string, isPath bool) {
 	if !f.isImagePath(cell) {
 		return "", false
 	}
@@ -94,7 +108,7 @@ func (f *inputFile) resolveImagePath(cell source.Cell) (_ string, isPath bool) {
 }
 
 // loadImage decodes a cell that holds an image file or its path.
-func (f *inputFile) loadImage(cell source.Cell) (image loadedImage) {
+func (f *origin) loadImage(cell source.Cell) (image loadedImage) {
 	switch path, isPath := f.resolveImagePath(cell); {
 	case isPath:
 		image.name = strings.TrimSpace(cell.String())

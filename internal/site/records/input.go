@@ -2,146 +2,115 @@ package records
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
 
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/site/records/quantity"
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
-// inputFile is the main file, or the first file of a join. That of a joinedRow has only path, Format and Separator.
+// origin holds what the reading of a cell needs to know about its file.
+type origin struct {
+	path     string
+	format   source.Format
+	notation quantity.Notation
+}
+
+// inputFile is the main file, or the first file of a join.
 type inputFile struct {
 	*source.Table
-	path string
+	origin *origin
 	// names holds the mapping's names that the file supplies. fields also has their qualifiers.
 	names  []string
-	fields []locatedField
+	fields []*field
 	// parts holds every file of a join, and joined their rows.
 	parts  []Join
 	joined *joinedTable
 }
 
-// locatedField is a named field in a file's header.
-type locatedField struct {
-	name        string
-	headerIndex int
-	headerUnit  string
-}
-
-// field locates a named field in a joined block.
+// field locates a named field.
 type field struct {
-	index      int
-	headerUnit string
-	file       *inputFile
+	name string
+	// fileIndex is an index of input.files, or -1 if no file has the field. Every cell is then absentCell.
+	fileIndex  int
+	absentCell source.Cell
+	// index is the position among the fields that are read from the file.
+	index, headerIndex int
+	headerUnit         string
+	fieldType          source.FieldType
+	// mayHoldInitials marks an implied comparator field named operator, which may name a member of staff.
+	mayHoldInitials bool
 }
 
-// input is a main file and its joins. A joined block has the fields of each file in order.
+// input is a main file and its joins.
 type input struct {
 	schema       *schema.Schema
 	mapping      Mapping
 	files        []*inputFile
-	fieldsByName map[string]field
-	// isSkipped marks a file whose patients are only counted, so the first of several equal field names suffices.
-	isSkipped bool
-	// binaryKeys is the collector's. loadJoins uses it before the main file is read.
-	binaryKeys *binaryKeyChecker
-	// fallbackSources holds the sources that name neither their column nor a field of a NumPy file or its joins.
-	fallbackSources []string
-	tableLogs       *source.TableLogCache
+	fieldsByName map[string]*field
+	// options holds the settings that all files share.
+	options source.Options
+	// hasSiblings is set if the export has other main files, which may have a field that this one lacks.
+	hasSiblings bool
 }
 
-func (in *input) getMainOptions(required []string) source.Options {
-	mapping := in.mapping
+func (m Mapping) newSourceOptions(tableSchema *schema.Schema) source.Options {
 	options := source.Options{
-		Required: required, Encoding: mapping.Encoding, Sheet: mapping.Sheet, Header: mapping.Header,
-		Separator: mapping.Separator, HasRowNames: mapping.HasRowNames, HasDecimalComma: mapping.Decimal == ",",
-		TableLogs: in.tableLogs,
+		Encoding: m.Encoding, HasDecimalComma: m.Decimal == ",", TrustsFormulas: m.Formulas != "",
+		FHIRKeys:  source.FHIRKeys{Patient: m.PatientKey, Visit: m.VisitKey},
+		TableLogs: &source.TableLogs{IsDeclaredPlain: m.IsPlainParquet}, ArrayNames: map[string]string{},
 	}
-	if tableSchema := in.schema; tableSchema.HasImages() {
-		options.ImageField = mapping.Columns[tableSchema.Columns[tableSchema.ImageIndex()].Name].Source
-		options.LabelField = mapping.Columns[tableSchema.Label].Source
-		options.ClassNames = tableSchema.Columns[tableSchema.LabelIndex()].Values
-		options.AllowsDefaultArray = in.allowsDefaultArray
+	if tableSchema.HasImages() {
+		image := tableSchema.Columns[tableSchema.ImageIndex()].Name
+		options.ImageField = m.Columns[image].Source
+		for name, arrayName := range map[string]string{image: "images", tableSchema.Label: "labels"} {
+			if m.Columns[name].hasDefaultSource {
+				options.ArrayNames[name] = arrayName
+			}
+		}
 	}
 	return options
 }
 
-// allowsDefaultArray implements source.Options.AllowsDefaultArray from headers alone. It refuses an explicit source
-// that names another field, or that may be misspelled because an array, a partition or a whole join is unmapped.
-// The other fields of a join decide nothing, because its first file may hold a single patient.
-func (in *input) allowsDefaultArray(name string, otherFields source.Header) bool {
-	if in.mapping.Columns[name].hasDefaultSource {
-		return true
+func (in *input) newOrigin(path string, table *source.Table) *origin {
+	described := &origin{path, table.Format, quantity.NotationLikelyPoint}
+	switch {
+	case in.mapping.Decimal == ".":
+		described.notation = quantity.NotationPoint
+	case in.mapping.Decimal == ",":
+		described.notation = quantity.NotationComma
+	case table.Separator == ';':
+		described.notation = quantity.NotationUnknown
 	}
-	hasUnusedInput := slices.ContainsFunc(otherFields, func(other string) bool { return !in.isMappedField(other) })
-	for _, join := range in.mapping.Joins {
-		header, isReadable := in.readJoinedHeader(join, ExpandPatterns([]string{join.File})[0])
-		if header.Find(name) != nil {
-			return false
-		}
-		hasUnusedInput = hasUnusedInput || (isReadable && !slices.ContainsFunc(header, in.isMappedField))
-	}
-	if otherFields.Find(name) != nil {
-		return false
-	}
-	isColumnName := slices.ContainsFunc(in.schema.Columns, func(column schema.Column) bool {
-		return in.mapping.Columns[column.Name].Source == name && source.Header{column.Name}.Find(name) != nil
-	})
-	if !isColumnName {
-		in.fallbackSources = append(in.fallbackSources, name)
-	}
-	return isColumnName || !hasUnusedInput
-}
-
-func (in *input) isMappedField(fieldName string) bool {
-	isMatch := func(name string) bool { return source.Header{fieldName}.Find(name) != nil }
-	return slices.ContainsFunc(in.mapping.listFields(in.schema), isMatch)
-}
-
-// readJoinedHeader returns the header of one file of join, without its key. openFiles and loadJoins return any error.
-func (in *input) readJoinedHeader(join Join, path string) (_ source.Header, isReadable bool) {
-	table, err := source.Open(path, in.getJoinOptions(join))
-	if err != nil {
-		return nil, false
-	}
-	defer table.Close()
-	keyIndex := table.Header.Find(cmp.Or(join.FileKey, join.Key))[0]
-	return slices.Concat(table.Header[:keyIndex], table.Header[keyIndex+1:]), true
-}
-
-// findUnmappedJoinedField describes the first field of any joined file that the mapping does not name, or returns "".
-func (in *input) findUnmappedJoinedField() string {
-	for _, join := range in.mapping.Joins {
-		for _, path := range ExpandPatterns([]string{join.File}) {
-			header, _ := in.readJoinedHeader(join, path)
-			for _, fieldName := range header {
-				if fieldName != "" && !in.isMappedField(fieldName) {
-					return fieldName + " in " + path
-				}
-			}
-		}
-	}
-	return ""
+	return described
 }
 
 // openFiles finds each of the mapping's fields in the first file that has it.
-func (in *input) openFiles(path string, revisions source.Revisions) error {
-	mapping := in.mapping
-	unresolved := mapping.listFields(in.schema)
-	options := in.getMainOptions(unresolved)
-	options.Revisions = revisions
+func (in *input) openFiles(path string) error {
+	mapping, options := in.mapping, in.options
+	options.Sheet, options.Header, options.Separator = mapping.Sheet, mapping.Header, mapping.Separator
+	options.HasRowNames = mapping.HasRowNames
+	names := mapping.listFields(in.schema)
+	options.Required = slices.DeleteFunc(slices.Clone(names), mapping.isOptionalField)
 	if len(mapping.Joins) > 0 {
 		options.Required = []string{mapping.Joins[0].Key}
 		if mapping.FillDown != nil {
 			options.Required = append(append(options.Required, mapping.PatientID), mapping.FillDown...)
 		}
 	}
-	unresolved, err := in.addFile(path, options, unresolved)
-	if missing, isMissing := errors.AsType[*source.MissingColumnsError](err); isMissing &&
-		slices.Contains(missing.Names, mapping.PatientID) {
-		return fmt.Errorf("%w; %q is the patient ID, which --patient-id or the mapping's patient_id renames", err,
-			mapping.PatientID)
+	unresolved, err := in.addFile(path, options, names)
+	if missing, isMissing := errors.AsType[*source.MissingColumnsError](err); isMissing {
+		if slices.Contains(missing.Names, mapping.PatientID) {
+			return fmt.Errorf("%w; %q is the patient ID, which --patient-id or the mapping's patient_id renames", err,
+				mapping.PatientID)
+		}
+		options.Required = slices.DeleteFunc(options.Required, func(name string) bool {
+			return in.hasSiblings && slices.Contains(missing.Names, name) && !mapping.isStructuralField(name)
+		})
+		unresolved, err = in.addFile(path, options, names)
 	}
 	if err != nil {
 		return err
@@ -154,6 +123,14 @@ func (in *input) openFiles(path string, revisions source.Revisions) error {
 			return err
 		}
 	}
+	unresolved = slices.DeleteFunc(unresolved, func(name string) bool {
+		absent := &field{name: name, fileIndex: -1}
+		if !mapping.isOptionalField(name) {
+			absent.absentCell = source.Cell{Text: path, Doubt: source.DoubtAbsent}
+		}
+		in.fieldsByName[name] = absent
+		return mapping.isOptionalField(name) || (in.hasSiblings && !mapping.isStructuralField(name))
+	})
 	if len(unresolved) > 0 {
 		return fmt.Errorf("%s and its joins: %w", path, &source.MissingColumnsError{Names: unresolved})
 	}
@@ -166,16 +143,14 @@ func (in *input) addFile(path string, options source.Options, names []string) (u
 	if err != nil {
 		return nil, err
 	}
-	file := &inputFile{Table: table, path: path}
+	file := &inputFile{Table: table, origin: in.newOrigin(path, table)}
 	in.files = append(in.files, file)
-	if file.fields, unresolved, err = in.locateFields(table.Header, names); err != nil {
+	if file.fields, unresolved, err = in.locateFields(table, names); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if err := table.CheckFields(listHeaderIndexes(file.fields)); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	for _, located := range file.fields {
-		in.fieldsByName[located.name] = field{len(in.fieldsByName), located.headerUnit, file}
+	for index, located := range file.fields {
+		located.fileIndex, located.index = len(in.files)-1, index
+		in.fieldsByName[located.name] = located
 		if slices.Contains(names, located.name) {
 			file.names = append(file.names, located.name)
 		}
@@ -183,26 +158,54 @@ func (in *input) addFile(path string, options source.Options, names []string) (u
 	return unresolved, nil
 }
 
-// locateFields returns the fields of header that have one of names, each followed by its qualifiers.
-func (in *input) locateFields(
-	header source.Header, names []string,
-) (fields []locatedField, unresolved []string, _ error) {
+// locateFields returns the fields of table that have one of names, and then their qualifiers.
+func (in *input) locateFields(table *source.Table, names []string) (fields []*field, unresolved []string, err error) {
 	for _, name := range names {
-		switch matches := header.Find(name); {
-		case len(matches) == 0:
+		switch matches := table.Header.Find(name); len(matches) {
+		case 0:
 			unresolved = append(unresolved, name)
-		case len(matches) == 1 || in.isSkipped:
-			located := locatedField{name, matches[0], header.GetUnit(matches[0])}
-			fields = slices.Concat(fields, []locatedField{located}, in.locateQualifiers(header, located))
+		case 1:
+			fields = append(
+				fields,
+				&field{name: name, headerIndex: matches[0], headerUnit: table.Header.GetUnit(matches[0])},
+			)
 		default:
 			return nil, nil, fmt.Errorf("columns %d and %d both match %q; rename one, or set source to its exact name",
 				matches[0]+1, matches[1]+1, name)
 		}
 	}
-	return fields, unresolved, nil
+	qualifiers, err := in.locateQualifiers(table, fields)
+	if err != nil {
+		return nil, nil, err
+	}
+	fields = append(fields, qualifiers...)
+	return fields, unresolved, in.checkTypes(table, fields)
 }
 
-func listHeaderIndexes(fields []locatedField) (indexes []int) {
+// checkTypes sets the fieldType of fields, and refuses those whose type needs a setting.
+func (in *input) checkTypes(table *source.Table, fields []*field) error {
+	if err := table.CheckFields(listHeaderIndexes(fields)); err != nil {
+		return err
+	}
+	for _, located := range fields {
+		located.fieldType = table.Types[located.headerIndex]
+		if in.isBinaryKey(located) && in.mapping.BinaryKeys == "" {
+			return fmt.Errorf("the key %q is binary, without a logical type; add to the mapping: binary_keys: text, "+
+				"or binary_keys: bytes for UUIDs, hashes and counters", located.name)
+		}
+		if located.fieldType == source.TypeInstant && in.mapping.TimeZone == "" && in.mapping.countsDays(located.name) {
+			return fmt.Errorf("%q holds timestamps without a time zone, so their calendar days are unknown; "+
+				"add to the mapping: time_zone: UTC, or the site's zone, such as America/Chicago", located.name)
+		}
+	}
+	return nil
+}
+
+func (in *input) isBinaryKey(located *field) bool {
+	return located.fieldType == source.TypeBinary && in.mapping.isKeyField(located.name)
+}
+
+func listHeaderIndexes(fields []*field) (indexes []int) {
 	for _, located := range fields {
 		indexes = append(indexes, located.headerIndex)
 	}
@@ -215,38 +218,31 @@ func (in *input) closeFiles() {
 	}
 }
 
-// getCellFile returns the file that supplies the named field of a row, after joinBlock.
-func (in *input) getCellFile(encoded *encodedBlock, name string, row int) *inputFile {
-	if files := encoded.filesByField[name]; files != nil {
-		return files[row]
-	}
-	return in.fieldsByName[name].file
-}
-
-// getPatientFile is getCellFile for the patient ID. The mapping must have one.
-func (in *input) getPatientFile(encoded *encodedBlock, row int) *source.Table {
-	return in.getCellFile(encoded, in.mapping.PatientID, row).Table
-}
-
-// getCells returns the cells of the named field, or nil if name is not a field.
-func (in *input) getCells(block *source.Block, name string) []source.Cell {
-	if located, exists := in.fieldsByName[name]; exists {
-		return block.Columns[located.index]
-	}
-	return nil
-}
-
-// readBlocks reads the main file. With fill_down, a block depends on the one before, so it is
-// decoded here.
-func (in *input) readBlocks(submit source.SubmitFunc) error {
-	file := in.files[0]
-	if in.mapping.FillDown == nil {
-		return file.ReadBlocks(listHeaderIndexes(file.fields), submit)
-	}
-	filler := cellFiller{input: in, carried: make([]source.Cell, len(in.mapping.FillDown))}
-	return file.ReadBlocks(listHeaderIndexes(file.fields), func(decode func() *source.Block) error {
-		block := decode()
-		filler.fillBlock(block)
-		return submit(func() *source.Block { return block })
+// readBlocks is table.ReadBlocks, with the keys that are bytes as text.
+func (in *input) readBlocks(table *source.Table, fields []*field, submit source.SubmitFunc) error {
+	return table.ReadBlocks(listHeaderIndexes(fields), func(decode func() *source.Block) error {
+		return submit(func() *source.Block {
+			block := decode()
+			for index, located := range fields {
+				if in.isBinaryKey(located) && in.mapping.BinaryKeys == "bytes" {
+					formatBinaryKeys(block.Columns[index])
+				}
+			}
+			return block
+		})
 	})
 }
+
+// formatBinaryKeys gives 16 bytes the text of a UUID, which other files may have.
+func formatBinaryKeys(cells []source.Cell) {
+	for row, cell := range cells {
+		if cells[row].Text = source.FormatUUID(cell.Text); cell.Text != "" && cells[row].Text == cell.Text {
+			cells[row].Text = "0x" + hex.EncodeToString([]byte(cell.Text))
+		}
+	}
+}
+
+func (in *input) isFHIR() bool { return in.files[0].Format == source.FormatFHIR }
+
+// getField returns the field with the first of names that is not empty, or nil.
+func (in *input) getField(names ...string) *field { return in.fieldsByName[cmp.Or(names...)] }

@@ -3,7 +3,6 @@ package records
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,41 +25,19 @@ type joinedTable struct {
 	rowsByKey map[joinKey]*joinedRow
 	// hasPatientIDs is true if every file has the patient ID.
 	hasPatientIDs bool
-	// subjects describes the Patients of FHIR files that are joined to FHIR records by the patient ID.
-	subjects []packedSubject
-	// filledKeys holds the key values of the rows whose patient ID comes from fill_down.
-	filledKeys map[string]*filledKey
-}
-
-type filledKey struct {
-	line                                 int
-	hasMatchedRecord, hasUnmatchedRecord atomic.Bool
 }
 
 // joinKey has the patient, so that a row can neither match nor displace those of another patient. patientID
 // is empty if the file has no such column, or if the records get theirs from this join.
 type joinKey struct{ patientID, value string }
 
-// joinPart describes the blocks of one joined file, whose columns start with the key and fieldCount fields.
-type joinPart struct {
-	*input
-	file       *inputFile
-	name, key  string
-	fieldCount int
-	// imageField is the index of the image among the fields, or -1.
-	imageField int
-	// patientColumn is the column of the patient ID, or -1.
-	patientColumn     int
-	suppliesPatientID bool
-}
-
 type joinedRow struct {
 	cells     []source.Cell
-	file      *inputFile
+	origin    *origin
 	patientID string
 	isMatched atomic.Bool
-	// isAmbiguous marks a key that several patients have in the join that supplies the patient ID.
-	isAmbiguous bool
+	// ownership is nil if the row names its patient, or belongs to a lookup table. Only the collector changes it.
+	ownership *ownership
 }
 
 // joinCache holds the joined tables, so that several input files load each once. The key is the
@@ -68,20 +45,18 @@ type joinedRow struct {
 type joinCache map[string]*joinedTable
 
 func (in *input) getJoinOptions(join Join) source.Options {
-	return source.Options{
-		Required: []string{cmp.Or(join.FileKey, join.Key)}, Encoding: in.mapping.Encoding, Sheet: join.Sheet,
-		HasDecimalComma: in.mapping.Decimal == ",", IsLookup: true, ImageField: in.getMainOptions(nil).ImageField,
-		TableLogs: in.tableLogs,
-	}
+	options := in.options
+	options.Required, options.Sheet, options.IsJoined = []string{cmp.Or(join.FileKey, join.Key)}, join.Sheet, true
+	return options
 }
 
 // openJoin opens the first file of join, and returns the names that it lacks. A join that only repeats
 // the key and the fields of an earlier one adds its files to that one.
 func (in *input) openJoin(join Join, names []string) (unresolved []string, err error) {
-	if err := checkNotRecursive(join.File); err != nil {
+	paths, err := in.mapping.ListFiles([]string{join.File})
+	if err != nil {
 		return nil, err
 	}
-	paths := ExpandPatterns([]string{join.File})
 	if unresolved, err = in.addFile(paths[0], in.getJoinOptions(join), names); err != nil {
 		return nil, err
 	}
@@ -96,310 +71,195 @@ func (in *input) openJoin(join Join, names []string) (unresolved []string, err e
 			}
 		}
 	}
-	for _, path := range paths {
-		join.File = path
+	for _, join.File = range paths {
 		file.parts = append(file.parts, join)
 	}
 	return unresolved, nil
 }
 
 // loadJoins reads the needed fields of every joined file into memory.
-func (in *input) loadJoins(cache joinCache, issues issueLog) error {
+func (in *input) loadJoins(rows *collector) error {
 	for index, join := range in.mapping.Joins {
-		file := in.files[index+1]
-		name := filepath.Base(join.File)
+		file, name := in.files[index+1], filepath.Base(join.File)
 		if len(file.fields) == 0 {
 			if file.parts != nil {
-				issues.addIssue(IssueUnusedJoin, name, 0, "")
+				rows.issues.addIssue(IssueUnusedJoin, name, 0, "")
 			}
 			continue
 		}
-		cacheKey := fmt.Sprint(index, file.fields, file.parts)
-		if cache[cacheKey] == nil {
-			cache[cacheKey] = &joinedTable{
-				joinIndex: index, name: name, rowsByKey: map[joinKey]*joinedRow{}, hasPatientIDs: true,
-				filledKeys: map[string]*filledKey{},
-			}
+		cacheKey := fmt.Sprint(index, file.names, file.parts)
+		if rows.joins[cacheKey] == nil {
+			rows.joins[cacheKey] = &joinedTable{index, name, map[joinKey]*joinedRow{}, true}
 			for _, part := range file.parts {
-				if err := in.loadPart(part, file, cache[cacheKey], issues); err != nil {
+				if err := in.loadPart(part, file, rows.joins[cacheKey], rows); err != nil {
 					return err
 				}
 			}
 		}
-		file.joined = cache[cacheKey]
+		file.joined = rows.joins[cacheKey]
 	}
 	return nil
 }
 
+// joinPart describes the blocks of one joined file, whose columns are its fields, the key and any patient ID.
+type joinPart struct {
+	*input
+	Join
+	origin                          *origin
+	fields                          []*field
+	hasPatientID, suppliesPatientID bool
+}
+
 // loadPart adds the rows of one file, which must have the fields of its join's first file.
-func (in *input) loadPart(part Join, first *inputFile, joined *joinedTable, issues issueLog) error {
-	table, err := source.Open(part.File, in.getJoinOptions(part))
+func (in *input) loadPart(join Join, first *inputFile, joined *joinedTable, rows *collector) error {
+	table, err := source.Open(join.File, in.getJoinOptions(join))
 	if err != nil {
 		return err
 	}
 	defer table.Close()
-	fields, _, err := in.locateFields(table.Header, first.names)
-	if err != nil {
-		return fmt.Errorf("%s: %w", part.File, err)
+	part := joinPart{input: in, Join: join, origin: in.newOrigin(join.File, table)}
+	if part.fields, _, err = in.locateFields(table, first.names); err != nil {
+		return fmt.Errorf("%s: %w", join.File, err)
 	}
-	isSame := func(a, b locatedField) bool { return a.name == b.name && a.headerUnit == b.headerUnit }
-	if !slices.EqualFunc(fields, first.fields, isSame) {
-		return fmt.Errorf("%s: expected the fields %q with the same units as in %s", part.File, first.names, first.path)
+	isSame := func(a, b *field) bool { return a.name == b.name && a.headerUnit == b.headerUnit }
+	if !slices.EqualFunc(part.fields, first.fields, isSame) {
+		return fmt.Errorf("%s: expected the fields %q with the same units as in %s", join.File, first.names,
+			first.origin.path)
 	}
-	keyIndex := table.Header.Find(cmp.Or(part.FileKey, part.Key))[0]
-	headerIndexes := append([]int{keyIndex}, listHeaderIndexes(fields)...)
-	patientColumn := -1
-	if patientIndex := in.findPatientField(table, part, keyIndex); patientIndex >= 0 {
-		if !slices.Contains(headerIndexes, patientIndex) {
-			headerIndexes = append(headerIndexes, patientIndex)
-		}
-		patientColumn = slices.Index(headerIndexes, patientIndex)
+	keys := []*field{{name: join.Key, headerIndex: table.Header.Find(cmp.Or(join.FileKey, join.Key))[0]}}
+	// A file_key that has the patient ID's name, such as id, holds the values of another field.
+	if matches := table.Header.Find(in.mapping.PatientID); join.Key == in.mapping.PatientID {
+		keys = append(keys, keys[0])
+	} else if in.mapping.PatientID != "" && matches != nil && matches[0] != keys[0].headerIndex {
+		keys = append(keys, &field{name: in.mapping.PatientID, headerIndex: matches[0]})
 	}
-	joined.hasPatientIDs = joined.hasPatientIDs && patientColumn >= 0
-	// The rows outlive table, and must not retain its buffers.
-	file := &inputFile{Table: &source.Table{Format: table.Format, Separator: table.Separator}, path: part.File}
-	isImage := func(located locatedField) bool { return located.name == in.getJoinOptions(part).ImageField }
-	layout := joinPart{
-		input: in, file: file, name: filepath.Base(part.File), key: part.Key, fieldCount: len(fields),
-		patientColumn: patientColumn, suppliesPatientID: slices.Contains(first.names, in.mapping.PatientID),
-		imageField: slices.IndexFunc(fields, isImage),
-	}
-	// Filling a patient ID that is the key, in column 0, would only repeat that key.
-	fillsPatientIDs := patientColumn > 0 && slices.Contains(in.mapping.FillDown, in.mapping.PatientID)
-	var carriedID source.Cell
-	err = table.ReadBlocks(headerIndexes,
-		func(decode func() *source.Block) error {
+	part.hasPatientID, part.suppliesPatientID = len(keys) > 1, slices.Contains(first.names, in.mapping.PatientID)
+	joined.hasPatientIDs = joined.hasPatientIDs && part.hasPatientID
+	if err = in.checkTypes(table, keys); err == nil {
+		err = in.readBlocks(table, slices.Concat(part.fields, keys), func(decode func() *source.Block) error {
 			block := decode()
-			if fillsPatientIDs {
-				joined.addFilledKeys(block, layout)
-				carriedID = fillColumn(block, patientColumn, carriedID)
+			rows.issues.addSkippedRecords(block, filepath.Base(join.File))
+			if join.Key == in.mapping.PatientID {
+				rows.owners.addRecordNumbers(in.normalizeRecordNumbers(block.RecordNumbers, part.origin))
 			}
-			joined.indexBlock(block, layout, issues)
+			for row := range block.Lines {
+				part.indexRow(block, row, joined, rows.issues)
+			}
 			return checkRowCount(len(joined.rowsByKey), maxRowCount)
 		})
+	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", part.File, err)
+		return fmt.Errorf("%s: %w", join.File, err)
 	}
 	return nil
 }
 
-// addFilledKeys must precede fillColumn.
-func (t *joinedTable) addFilledKeys(block *source.Block, part joinPart) {
-	for row, cell := range block.Columns[part.patientColumn] {
-		if !cell.IsBlank() {
-			continue
+func (p *joinPart) indexRow(block *source.Block, row int, joined *joinedTable, issues issueLog) {
+	keyCell := &block.Columns[len(p.fields)][row]
+	value, _ := p.parseKey(p.Key, keyCell, p.origin)
+	added := &joinedRow{cells: make([]source.Cell, len(p.fields)), origin: p.origin}
+	key := joinKey{value: strings.Clone(value)} // The copy releases the rest of the line.
+	if p.Key == p.mapping.PatientID {
+		added.patientID = key.value
+	} else if p.hasPatientID {
+		id, _ := p.parseKey(p.mapping.PatientID, &block.Columns[len(p.fields)+1][row], p.origin)
+		added.patientID = strings.Clone(id)
+	} else if !p.IsLookup {
+		added.ownership = &ownership{key: key.value, joinName: joined.name}
+	}
+	if value == "" || (p.hasPatientID && added.patientID == "") {
+		if !p.IsLookup {
+			issues.addIssue(IssueUnattributedJoinedRow, filepath.Base(p.File), block.Lines[row], keyCell.String())
 		}
-		if value := part.parseJoinKey(part.key, block.Columns[0][row], part.file.Table); value != "" {
-			t.filledKeys[strings.Clone(value)] = &filledKey{line: block.Lines[row]}
-		}
-	}
-}
-
-// reportFilledKeys reports each filled row whose key only other patients' records have, all of them unmatched.
-// Its blank ID was probably unknown, and not that of the row above.
-func (t *joinedTable) reportFilledKeys(issues issueLog) {
-	for _, value := range slices.Sorted(maps.Keys(t.filledKeys)) {
-		if key := t.filledKeys[value]; key.hasUnmatchedRecord.Load() && !key.hasMatchedRecord.Load() {
-			issues.addIssue(IssueBlankJoinedID, t.name, key.line, value)
-		}
-	}
-}
-
-// fillColumn applies fill_down to one column, starting with carried, and returns the cell to carry into the next
-// block. Like cellFiller, it carries no cell past a malformed record.
-func fillColumn(block *source.Block, column int, carried source.Cell) source.Cell {
-	malformed := block.Malformed
-	for row, line := range block.Lines {
-		for ; len(malformed) > 0 && malformed[0].Line < line; malformed = malformed[1:] {
-			carried = source.Cell{}
-		}
-		if cell := block.Columns[column][row]; !cell.IsBlank() {
-			carried = cell
-		}
-		block.Columns[column][row] = carried
-	}
-	if len(malformed) > 0 {
-		return source.Cell{}
-	}
-	return carried
-}
-
-// findPatientField returns the index of the patient ID in a joined file's header, or -1.
-func (in *input) findPatientField(table *source.Table, part Join, keyIndex int) int {
-	// A FHIR Patient has a row for each of its IDs, so those would count it twice.
-	if in.mapping.PatientID == "" || table.Format == source.FormatFHIR {
-		return -1
-	}
-	if part.Key == in.mapping.PatientID {
-		return keyIndex
-	}
-	// A file_key that has the patient ID's name, such as id, holds the values of another field.
-	if matches := table.Header.Find(in.mapping.PatientID); len(matches) > 0 && matches[0] != keyIndex {
-		return matches[0]
-	}
-	return -1
-}
-
-// parseJoinKey returns the canonical form of a cell of file that is matched with the field name.
-func (in *input) parseJoinKey(name string, cell source.Cell, file *source.Table) string {
-	if name == in.mapping.PatientID {
-		return in.parsePatientID(cell, file)
-	}
-	return in.parseKey(cell)
-}
-
-// isRoundedJoinKey reports whether a cell that is matched with the field name is rounded and not declared missing.
-// It is false for the patient ID, which has its own issues.
-func (in *input) isRoundedJoinKey(name string, cell source.Cell) bool {
-	return isRounded(cell) && name != in.mapping.PatientID && !in.mapping.missingSet[normalizeKey(cell)]
-}
-
-func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issueLog) {
-	for _, record := range block.Malformed {
-		issues.addIssue(IssueMalformedRecord, part.name, record.Line, record.Cause)
-	}
-	for _, record := range block.QuotedRecords {
-		issues.addIssue(IssueQuotedRecords, part.name, record.Line, record.Cause)
-	}
-	for _, record := range block.Uncalculated {
-		issues.addIssue(IssueUncalculatedFormula, part.name, record.Line, record.Cause)
-	}
-	if part.key == part.mapping.PatientID && part.files[0].Format == source.FormatFHIR {
-		t.subjects = append(t.subjects, packSubjects(part.normalizeSubjects(block.Subjects))...)
-	}
-	for row, line := range block.Lines {
-		if cell := block.Columns[0][row]; part.isRoundedJoinKey(part.key, cell) {
-			issues.addIssue(IssueRoundedKey, part.name, line, cell.String())
-		}
-		added := &joinedRow{cells: make([]source.Cell, part.fieldCount), file: part.file}
-		for index := range added.cells {
-			added.cells[index] = block.Columns[index+1][row]
-			added.cells[index].Text = strings.Clone(added.cells[index].Text) // Releases the rest of the line.
-		}
-		key := joinKey{value: strings.Clone(part.parseJoinKey(part.key, block.Columns[0][row], part.file.Table))}
-		if part.patientColumn >= 0 {
-			cell := block.Columns[part.patientColumn][row]
-			added.patientID = strings.Clone(part.parsePatientID(cell, part.file.Table))
-			// The row belongs to one patient, so it must not match like a row of a lookup table.
-			if added.patientID == "" && key.value != "" && !part.suppliesPatientID &&
-				(isMissingCell(cell) || part.mapping.missingSet[normalizeKey(cell)]) {
-				issues.addIssue(IssueBlankJoinedID, part.name, line, key.value)
-				continue
-			}
-			if added.patientID == "" && !isMissingCell(cell) {
-				issues.addIssue(IssueMalformedRecord, part.name, line, "an unreadable patient ID")
-				continue
-			}
-		}
-		if !part.suppliesPatientID {
-			key.patientID = added.patientID
-		}
-		part.reportBinaryKeys(block, row, key.patientID, issues)
-		switch known := t.rowsByKey[key]; {
-		case known == nil && key.value != "":
-			t.rowsByKey[key] = added
-		case known != nil && !part.haveSameValues(known, added):
-			if known.patientID == added.patientID {
-				issues.addIssue(IssueConflictingKey, part.name, line, "")
-			} else {
-				known.isAmbiguous = true
-				issues.addIssue(IssueSharedKey, part.name, line, key.value)
-			}
-		}
-	}
-}
-
-// reportBinaryKeys checks the key and the patient ID of one row. patientID is that of its joinKey.
-func (p joinPart) reportBinaryKeys(block *source.Block, row int, patientID string, issues issueLog) {
-	if !mayHoldBytes(p.file.Table) {
 		return
 	}
-	checkField := func(name string, column int) {
-		if cell := block.Columns[column][row]; p.binaryKeys.checkCollision(name, patientID, cell) {
-			issues.addIssue(IssueAmbiguousBinaryID, p.name, block.Lines[row], formatBytes(cell))
+	for index := range added.cells {
+		added.cells[index] = block.Columns[index][row]
+		added.cells[index].Text = strings.Clone(added.cells[index].Text)
+	}
+	if !p.suppliesPatientID {
+		key.patientID = added.patientID
+	}
+	switch known := joined.rowsByKey[key]; {
+	case known == nil:
+		joined.rowsByKey[key] = added
+	case known.patientID != added.patientID:
+		// The records with this key get no patient.
+		known.cells[p.getField(p.mapping.PatientID).index] = source.Cell{Text: key.value, Doubt: source.DoubtConflict}
+		issues.addIssue(IssueSharedKey, joined.name, block.Lines[row], key.value)
+	case p.Keep == "last":
+		joined.rowsByKey[key] = added
+	case p.Keep == "":
+		p.mergeRows(known, added, joined.name)
+	}
+}
+
+// mergeRows keeps the cells in which two rows of one key do not contradict each other.
+func (p *joinPart) mergeRows(known, added *joinedRow, joinName string) {
+	for index, cell := range added.cells {
+		kept := &known.cells[index]
+		if p.mapping.missingSet.hasCell(*kept) && known.origin.notation == added.origin.notation &&
+			p.fields[index].name != p.options.ImageField {
+			*kept = cell
+		}
+		isSame := p.mapping.missingSet.hasCell(cell) || p.fields[index].name == p.mapping.PatientID ||
+			foldCode(kept.String()) == foldCode(cell.String())
+		// Equal text in the manifests of two directories can name two files.
+		if p.fields[index].name == p.options.ImageField {
+			knownPath, isPath := known.origin.resolveImagePath(*kept)
+			addedPath, _ := added.origin.resolveImagePath(cell)
+			isSame = (!isPath && *kept == cell) || (isPath && filepaths.IsSameFile(knownPath, addedPath))
+		}
+		if !isSame && kept.Doubt == 0 {
+			text := fmt.Sprintf("%.40s and %.40s in %s", kept, cell, joinName)
+			*kept = source.Cell{Text: text, Doubt: source.DoubtConflict}
 		}
 	}
-	checkField(p.key, 0)
-	if p.patientColumn > 0 {
-		checkField(p.mapping.PatientID, p.patientColumn)
-	}
 }
-
-// haveSameValues resolves image paths, because equal text in the manifests of two directories can name two files.
-func (p joinPart) haveSameValues(first, second *joinedRow) bool {
-	isEqual := slices.EqualFunc(first.cells, second.cells, hasSameText)
-	if !isEqual || p.imageField < 0 || first.file == second.file {
-		return isEqual
-	}
-	firstPath, _ := first.file.resolveImagePath(first.cells[p.imageField])
-	secondPath, _ := second.file.resolveImagePath(second.cells[p.imageField])
-	return firstPath == secondPath || filepaths.IsSameFile(firstPath, secondPath)
-}
-
-func hasSameText(first, second source.Cell) bool { return first.String() == second.String() }
 
 // countUnmatchedPatients counts patients and not keys, of which one patient may have any number.
-func countUnmatchedPatients(tables []*joinedTable) (count int) {
-	isMatchedByID := map[string]bool{}
-	for _, table := range tables {
-		for _, row := range table.rowsByKey {
-			isMatchedByID[row.patientID] = isMatchedByID[row.patientID] || row.isMatched.Load()
+func countUnmatchedPatients(tables []*joinedTable) int {
+	unmatchedIDs := map[string]struct{}{}
+	for _, isMatched := range []bool{false, true} {
+		for _, table := range tables {
+			for _, row := range table.rowsByKey {
+				if row.isMatched.Load() != isMatched {
+					continue
+				} else if isMatched {
+					delete(unmatchedIDs, row.patientID)
+				} else {
+					unmatchedIDs[row.patientID] = struct{}{}
+				}
+			}
+		}
+		if len(unmatchedIDs) == 0 {
+			break
 		}
 	}
-	for id, isMatched := range isMatchedByID {
-		if id != "" && !isMatched {
-			count++
-		}
-	}
-	return count
+	return len(unmatchedIDs)
 }
 
-// joinBlock appends the fields of the joined files to a block of the main file.
-func (in *input) joinBlock(block *source.Block, encoded *encodedBlock) {
-	for index, join := range in.mapping.Joins {
-		file := in.files[index+1]
-		firstColumn := len(block.Columns)
-		if file.joined == nil {
+// matchJoins finds the current record's row in each joined file.
+func (r *recordEncoder) matchJoins() {
+	r.keyIssue = Issue{}
+	clear(r.matches)
+	for index, key := range r.joinKeys {
+		joined := r.files[index+1].joined
+		if joined == nil {
 			continue
 		}
-		rowFiles := slices.Repeat([]*inputFile{file}, len(block.Lines))
-		for _, located := range file.fields {
-			block.Columns = append(block.Columns, make([]source.Cell, len(block.Lines)))
-			if len(file.parts) > 1 {
-				encoded.filesByField[located.name] = rowFiles
+		value := r.parseKeyField(key)
+		patientID := value
+		if key != r.patient {
+			patientID = ""
+			if r.patient != nil && r.patient.fileIndex <= index {
+				patientID = r.parseKeyField(r.patient)
 			}
 		}
-		var patientCells []source.Cell
-		if located, exists := in.fieldsByName[in.mapping.PatientID]; exists && located.index < firstColumn {
-			patientCells = block.Columns[located.index]
+		match := joined.rowsByKey[joinKey{patientID, value}]
+		if match == nil && patientID != "" && !joined.hasPatientIDs {
+			match = joined.rowsByKey[joinKey{value: value}]
 		}
-		for row, key := range in.getCells(block, join.Key) {
-			if in.isRoundedJoinKey(join.Key, key) {
-				// An unmatched record would get the label's default, although the file may have its label.
-				encoded.skipRow(row, IssueRoundedKey, join.Key, key.String())
-				continue
-			}
-			value := in.parseJoinKey(join.Key, key, in.getCellFile(encoded, join.Key, row).Table)
-			match := file.joined.rowsByKey[joinKey{value: value}]
-			if patientCells != nil {
-				patientID := in.parsePatientID(patientCells[row], in.getPatientFile(encoded, row))
-				match = cmp.Or(file.joined.rowsByKey[joinKey{patientID, value}], match)
-			}
-			if filled := file.joined.filledKeys[value]; filled != nil && match == nil {
-				filled.hasUnmatchedRecord.Store(true)
-			} else if filled != nil {
-				filled.hasMatchedRecord.Store(true)
-			}
-			if match == nil || match.isAmbiguous {
-				encoded.issues.addIssue(IssueUnmatchedKey, file.joined.name, block.Lines[row], key.String())
-				continue
-			}
-			match.isMatched.Store(true)
-			rowFiles[row] = match.file
-			encoded.flags[row].matchedJoins |= 1 << index
-			for offset, cell := range match.cells {
-				block.Columns[firstColumn+offset][row] = cell
-			}
-		}
+		r.matches[index] = match
 	}
 }

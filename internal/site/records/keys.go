@@ -15,86 +15,79 @@ const (
 	unknownMinute = math.MaxInt32/ranksPerMinute - 1
 	// ungroupedKey is the group key of a record that merges with no other.
 	ungroupedKey = "\x01"
+	// omittedKey is the group key of a patient's omitted records.
+	omittedKey = "\x02"
 )
 
-// encodeKeys finds the patient of each record and, if records merge, its group and its rank in it.
-func (e *blockEncoder) encodeKeys(block *source.Block, encoded *encodedBlock) {
-	for row, cell := range e.getCells(block, e.mapping.PatientID) {
-		file := e.getPatientFile(encoded, row)
-		encoded.patientIDs = append(encoded.patientIDs, e.parsePatientID(cell, file))
-		encoded.hasAssumedID = append(encoded.hasAssumedID, e.hasUndeclaredPeriod(cell.String()))
-		if encoded.patientIDs[row] == "" {
-			encoded.skipRow(row, IssueNoPatientID, e.mapping.PatientID, "")
-		}
-		if isMisencoded(cell, file) {
-			encoded.issues.addIssue(IssueInvalidEncoding, e.mapping.PatientID, block.Lines[row], "")
-		}
+// parsedTime is the result of parseDate for cell in the file origin.
+type parsedTime struct {
+	time.Time
+	issue  IssueKind
+	cell   source.Cell
+	origin *origin
+}
+
+// parseOrder returns the current record's order_by time.
+func (r *recordEncoder) parseOrder() *parsedTime {
+	if r.order == nil {
+		return &r.lastTime
 	}
-	if !e.mapping.isGrouped() {
-		return
+	if cell, file := r.getCell(r.order), r.getOrigin(r.order); *cell != r.lastTime.cell || file != r.lastTime.origin {
+		r.lastTime.cell, r.lastTime.origin = *cell, file
+		r.lastTime.Time, r.lastTime.issue = r.dates.parseDate(*cell, file.format)
 	}
-	times := make([]time.Time, len(block.Lines))
-	for row, cell := range e.getCells(block, e.mapping.OrderBy) {
-		var issue IssueKind
-		times[row], issue = e.dates.parseDate(cell, e.getCellFile(encoded, e.mapping.OrderBy, row))
-		if issue != "" {
-			encoded.issues.addIssue(issue, e.mapping.OrderBy, block.Lines[row], cell.String())
-		}
+	return &r.lastTime
+}
+
+// parseKeyField is parseKey for the current record. It keeps the first issue in keyIssue.
+func (r *recordEncoder) parseKeyField(located *field) string {
+	key, kind := r.parseKey(located.name, r.getCell(located), r.getOrigin(located))
+	if kind != "" && r.keyIssue.Kind == "" {
+		r.keyIssue = Issue{Kind: kind, Column: located.name, Examples: []string{r.getCell(located).String()}}
 	}
-	for row := range times {
-		encoded.groupKeys = append(encoded.groupKeys, e.buildGroupKey(block, row, times[row], encoded.issues))
-	}
-	encoded.visits = e.describeVisits(block, times)
-	var statuses []source.Cell
-	if e.mapping.Long != nil {
-		statuses = e.getCells(block, e.mapping.Long.Status)
-	}
-	if statuses == nil && e.mapping.OrderBy == "" {
-		return
-	}
-	encoded.results = e.describeResults(block, statuses)
-	for row := range times {
-		status := source.StatusFinal
-		if statuses != nil {
-			status = e.parseStatus(statuses[row])
-		}
-		if status == source.StatusRetracted {
-			encoded.isSkipped[row] = true
-			if encoded.results != nil {
-				encoded.results[row].isWithdrawal = !source.IsCancellation(cleanText(statuses[row].String()))
-				encoded.results[row].mayLackTimeOfDay = isMidnight(times[row]) || isMidnight(times[row].UTC())
+	return key
+}
+
+// encodeKeys finds the patient of record and, if records merge, its group. It reports whether it has a patient.
+func (r *recordEncoder) encodeKeys(record *encodedRecord, recordTime time.Time) bool {
+	if r.patient != nil {
+		if record.patientID = r.parseKeyField(r.patient); record.patientID == "" {
+			if r.keyIssue.Kind == IssueInvalidEncoding {
+				r.addIssue(IssueInvalidEncoding, r.patient.name, "")
 			}
+			r.addIssue(IssueNoPatientID, r.patient.name, r.getCell(r.patient).String())
+			return false
 		}
-		encoded.ranks = append(encoded.ranks, computeRank(times[row], status))
 	}
+	record.groupKey = r.buildGroupKey(recordTime)
+	if issue := r.keyIssue; issue.Kind != "" {
+		record.kind, record.groupKey = recordOmitted, omittedKey
+		if issue.Kind != IssueUnknownVisit {
+			issue.Kind = IssueUnreadableKey
+		}
+		r.addIssue(issue.Kind, issue.Column, issue.Examples[0])
+	}
+	return true
 }
 
 // buildGroupKey never takes a blank for a visit, which would merge the results of many years. It falls
 // back to the record's day, then to the other fields, then to a row of its own.
-func (e *blockEncoder) buildGroupKey(block *source.Block, row int, recordTime time.Time, issues issueLog) (key string) {
-	hasBlank := false
-	hasOtherKey := false
-	for _, name := range e.mapping.GroupBy {
-		if name == e.mapping.PatientID {
-			continue
+func (r *recordEncoder) buildGroupKey(recordTime time.Time) (key string) {
+	blankCount := 0
+	for index, located := range r.groupKeys {
+		part := r.parseKeyField(located)
+		if index > 0 {
+			key += "\x00"
 		}
-		part := e.parseKey(e.getCells(block, name)[row])
-		if encounter := block.GetEncounter(name, row); encounter != nil && encounter.IsContained && part != "" {
-			key += part + "\x00" // The local id stays in the key, so GetKey can only split a group.
-			part = encounter.GetKey()
-		}
-		key += part + "\x00"
-		if part == "" {
-			hasBlank = true
-			issues.addIssue(IssueBlankGroupKey, name, block.Lines[row], "")
-		} else {
-			hasOtherKey = true
+		if key += part; part == "" && r.keyIssue.Kind == "" {
+			blankCount++
+			r.addIssue(IssueBlankGroupKey, located.name, "")
 		}
 	}
 	switch {
-	case hasBlank && !recordTime.IsZero():
-		return key + strconv.Itoa(countDays(time.Time{}, recordTime))
-	case hasBlank && !hasOtherKey:
+	case blankCount > 0 && !recordTime.IsZero():
+		return key + "\x00" + strconv.Itoa(countDays(time.Time{}, recordTime))
+	case blankCount > 0 && blankCount == len(r.groupKeys):
 		return ungroupedKey
 	}
 	return key

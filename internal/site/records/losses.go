@@ -3,31 +3,24 @@ package records
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"cirrus.example/cirrus/internal/format/schema"
-	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
-// Losses measures how much of an export the schema and the mapping failed to read. One patient adds
-// at most 1 to each count of patients.
+// Losses measures how much of an export the schema and the mapping failed to read. A patient who shares nothing
+// with another adds at most 1 to each count, and a record without a patient adds to none.
 type Losses struct {
 	// PatientCount includes the UnusablePatientCount patients who have no usable row.
 	PatientCount, UnusablePatientCount int
-	// InformativePatientCount is the number of patients who have a row with a label and another value.
+	// InformativePatientCount is the number of patients who have a usable row with a value besides its outcomes.
 	InformativePatientCount int
-	// RecordCount includes the UnidentifiedRecordCount records that were malformed or lacked a patient
-	// ID. One patient can add any number to both, so they must not decide whether a fit runs.
-	RecordCount, UnidentifiedRecordCount int
-	// SkippedPatientCount is the number of patients in the files that ReadUsableFiles skipped.
-	SkippedPatientCount int
-	// SharedImagePatientCount is a lower bound on the patients who have the image of another; see reportSharedImages.
-	SharedImagePatientCount int
-	// Split counts the people who may have several FHIR patient IDs, and Replaced those with IssueAmbiguousRevision.
-	Split, Replaced IdentityLosses
-	// Columns omits the image, and the columns that the mapping declares absent.
+	// OmittedPatientCount is the number of patients who lost a row to a doubtful outcome, key or identity.
+	OmittedPatientCount int
+	// Columns omits the columns that the mapping declares absent.
 	Columns []ColumnLosses
 	Joins   []JoinLosses
+	// Classes is in the order of the label's values.
+	Classes []ClassLosses
 }
 
 // ColumnLosses counts patients by their cells in one column.
@@ -38,6 +31,10 @@ type ColumnLosses struct {
 	// A patient who has a cell that is not blank is in one of these, by the first such cell. An erased
 	// cell is a number that the grid rounds to 0.
 	ReadCount, MisreadCount, ErasedCount int
+	// MixedCount counts the patients whose unit or code system is not the most common one, and is not converted.
+	MixedCount int
+	// HasDefaultOutcome marks an outcome that every row has, whether or not the export holds it.
+	HasDefaultOutcome bool
 }
 
 // JoinLosses describes how well the keys of a joined file match the records.
@@ -50,6 +47,12 @@ type JoinLosses struct {
 	HasPatientIDs         bool
 }
 
+// ClassLosses counts the patients who have a usable row of one class, and those who lose all of theirs.
+type ClassLosses struct {
+	Name                    string
+	KeptCount, DroppedCount int
+}
+
 // columnSet is a set of column indexes.
 type columnSet [schema.MaxColumnCount / 64]uint64
 
@@ -57,153 +60,105 @@ func (s *columnSet) addColumn(index int) { s[index/64] |= 1 << (index % 64) }
 
 func (s *columnSet) hasColumn(index int) bool { return s[index/64]>>(index%64)&1 == 1 }
 
-// recordFlags describes a record, or all records of a row.
-type recordFlags struct {
-	misreadColumns, erasedColumns columnSet
-	matchedJoins                  joinSet
-}
-
-// expectsIssue reports whether a cell with this issue was read as the mapping intends. A label's
-// default is meant for blank cells: on an unknown spelling, it would assign the wrong class.
-func (r ColumnMapping) expectsIssue(kind IssueKind, isLabel bool) bool {
-	switch kind {
-	case IssueCensored, IssueLimitOffGrid, IssueUnknownTimeZone, IssueAssumedDecimal, IssueIgnoredUnit,
-		IssueOverriddenUnit:
-		return true
-	case IssueUndeclaredUnit, IssueAmbiguousUnit, IssueAmbiguousBoolean:
-		return false
-	case IssueOutOfRange, IssueRoundedToZero:
-		return r.OutOfRange != ""
+// countLosses reads the rows before default values are applied and those that are not isKept are removed.
+func (c *collector) countLosses(isKept []bool) Losses {
+	isInformative := func(row int) bool {
+		return isKept[row] && slices.ContainsFunc(c.columns, func(column *columnEncoder) bool {
+			return column.column.Type == schema.TypeImage ||
+				(!column.isOutcome && c.data.Columns[column.index][row] != column.missingCode)
+		})
 	}
-	return r.Default != "" && !isLabel
-}
-
-// lossCounter accumulates Losses.
-type lossCounter struct {
-	wellFormedRecordCount int
-	// A record with an unreadable image or a rounded join key is counted by its patient's ID, if the input has IDs.
-	imagelessPatientIDs     map[string]struct{}
-	anonymousImagelessCount int
-	// flagsByRow omits the rows that have no misread or erased cell.
-	flagsByRow     map[int]recordFlags
-	joinsByPatient []joinSet
-}
-
-func (c *lossCounter) addBlock(block *encodedBlock) {
-	c.wellFormedRecordCount += len(block.lines)
-	for _, record := range block.imagelessRecords {
-		if block.patientIDs == nil {
-			c.anonymousImagelessCount++
-		} else if block.patientIDs[record] != "" { // Counting "" would let one patient add 2.
-			c.imagelessPatientIDs[strings.Clone(block.patientIDs[record])] = struct{}{}
-		}
+	return Losses{
+		PatientCount: c.data.PatientCount, InformativePatientCount: c.countPatients(isInformative),
+		OmittedPatientCount: c.countPatients(func(row int) bool { return c.isOmitted[row] }),
+		Columns:             c.countColumnLosses(), Joins: c.countJoinLosses(), Classes: c.countClassLosses(isKept),
 	}
 }
 
-func (c *lossCounter) addRecord(row int, patient uint32, flags recordFlags) {
-	if int(patient) == len(c.joinsByPatient) {
-		c.joinsByPatient = append(c.joinsByPatient, 0)
-	}
-	c.joinsByPatient[patient] |= flags.matchedJoins
-	if flags.misreadColumns == (columnSet{}) && flags.erasedColumns == (columnSet{}) {
-		return
-	}
-	earlier := c.flagsByRow[row]
-	for index := range flags.misreadColumns {
-		flags.misreadColumns[index] |= earlier.misreadColumns[index]
-		flags.erasedColumns[index] |= earlier.erasedColumns[index]
-	}
-	c.flagsByRow[row] = flags
-}
-
-// countLosses reads data before default values are applied and unusable rows are removed.
-func (c *lossCounter) countLosses(
-	data *dataset.Dataset, encoders []*cellEncoder, joins joinCache, issues issueLog,
-) Losses {
-	for _, id := range data.PatientIDs {
-		delete(c.imagelessPatientIDs, id)
-	}
-	losses := Losses{
-		PatientCount:            data.PatientCount + len(c.imagelessPatientIDs) + c.anonymousImagelessCount,
-		InformativePatientCount: countInformativePatients(data, encoders),
-		RecordCount:             c.wellFormedRecordCount,
-		Columns:                 c.countColumnLosses(data, encoders),
-		Joins:                   c.countJoinLosses(joins),
-	}
-	for key, issue := range issues {
-		// A malformed record that names a column is one of a joined file.
-		if key == (issueKey{kind: IssueMalformedRecord}) {
-			losses.RecordCount += issue.Count
-			losses.UnidentifiedRecordCount += issue.Count
-		} else if key.kind == IssueNoPatientID {
-			losses.UnidentifiedRecordCount += issue.Count
-		}
-	}
-	return losses
-}
-
-func countInformativePatients(data *dataset.Dataset, encoders []*cellEncoder) (count int) {
-	labelIndex := data.Schema.LabelIndex()
-	label := encoders[labelIndex]
-	isInformative := make([]bool, data.PatientCount)
-	for row, patient := range data.Patients {
-		if data.Labels()[row] == label.missingCode && label.defaultCode == label.missingCode {
-			continue
-		}
-		for index := 0; index < len(encoders) && !isInformative[patient]; index++ {
-			isImage := encoders[index].column.Type == schema.TypeImage
-			if isImage || (index != labelIndex && data.Columns[index][row] != encoders[index].missingCode) {
-				isInformative[patient] = true
-				count++
-			}
+// countPatients counts those who have a row for which isCounted.
+func (c *collector) countPatients(isCounted func(row int) bool) (count int) {
+	hasRow := make([]bool, c.data.PatientCount)
+	for row, patient := range c.data.Patients {
+		if !hasRow[patient] && isCounted(row) {
+			hasRow[patient] = true
+			count++
 		}
 	}
 	return count
 }
 
-func (c *lossCounter) countColumnLosses(data *dataset.Dataset, encoders []*cellEncoder) (columns []ColumnLosses) {
-	var indexes []int
-	for index, encoder := range encoders {
-		if encoder.column.Type != schema.TypeImage && !encoder.rule.Absent {
-			indexes = append(indexes, index)
-			columns = append(columns, ColumnLosses{Name: encoder.column.Name})
-		}
+func (c *collector) countClassLosses(isKept []bool) (classes []ClassLosses) {
+	if c.data.Schema.LabelIndex() < 0 {
+		return nil
 	}
-	countedColumns := make([]columnSet, data.PatientCount)
+	label, labels := c.columns[c.data.Schema.LabelIndex()], c.data.Labels()
+	for code, name := range label.column.Values {
+		hasClass := func(row int) bool {
+			return labels[row] == byte(code) || (labels[row] == label.missingCode && label.defaultCode == byte(code))
+		}
+		keptCount := c.countPatients(func(row int) bool { return isKept[row] && hasClass(row) })
+		// A later row of a table with one row per patient is dropped on purpose.
+		isReadable := func(row int) bool {
+			return !c.data.Schema.HasImages() || c.getState(row, c.data.Schema.ImageIndex()) == 0
+		}
+		droppedCount := c.countPatients(func(row int) bool {
+			return hasClass(row) && (isKept[row] || c.isOmitted[row] || !isReadable(row))
+		}) - keptCount
+		classes = append(classes, ClassLosses{name, keptCount, droppedCount})
+	}
+	return classes
+}
+
+func (c *collector) countColumnLosses() (columns []ColumnLosses) {
+	mixedCounts := c.countMixedPatients()
+	for _, column := range c.columns {
+		columns = append(columns, ColumnLosses{Name: column.column.Name, MixedCount: mixedCounts[column.index]})
+	}
+	countedColumns, noStates := make([]columnSet, c.data.PatientCount), make([]cellState, len(c.columns))
 	nextPatient := uint32(0)
-	for row, patient := range data.Patients {
+	for row, patient := range c.data.Patients {
 		isFirstRow := patient == nextPatient // Patients are numbered in the order of their first rows.
 		if isFirstRow {
 			nextPatient++
 		}
-		flags := c.flagsByRow[row]
-		for position, index := range indexes {
-			column := &columns[position]
-			switch {
+		states := c.statesByRow[row]
+		if states == nil {
+			states = noStates
+		}
+		for index, column := range c.columns {
+			switch losses := &columns[index]; {
 			case countedColumns[patient].hasColumn(index):
 				continue
-			case flags.misreadColumns.hasColumn(index):
-				column.MisreadCount++
+			case states[index]&(stateLost|stateAltered) != 0:
+				losses.MisreadCount++
 				if isFirstRow {
-					column.FirstRowMisreadCount++
+					losses.FirstRowMisreadCount++
 				}
-			case flags.erasedColumns.hasColumn(index):
-				column.ErasedCount++
-			case data.Columns[index][row] != encoders[index].missingCode:
-				column.ReadCount++
+			case states[index] != 0:
+				losses.ErasedCount++
+			case column.column.Type == schema.TypeImage || c.data.Columns[index][row] != column.missingCode:
+				losses.ReadCount++
 			default:
 				continue
 			}
 			countedColumns[patient].addColumn(index)
 		}
 	}
-	return columns
+	for index, column := range c.columns {
+		if c.data.RowCount() > 0 && !column.rule.Absent && columns[index] == (ColumnLosses{Name: column.column.Name}) {
+			c.issues.mergeIssue(&Issue{Kind: IssueEmptyColumn, Column: column.column.Name, Count: c.data.RowCount()})
+		}
+		columns[index].HasDefaultOutcome = column.isOutcome && column.defaultCode != column.missingCode
+	}
+	return slices.DeleteFunc(columns, func(losses ColumnLosses) bool {
+		return c.columns[c.data.Schema.FindColumn(losses.Name)].rule.Absent
+	})
 }
 
 // countJoinLosses describes each join once, although input files with different headers load it separately.
-func (c *lossCounter) countJoinLosses(joins joinCache) (losses []JoinLosses) {
+func (c *collector) countJoinLosses() (losses []JoinLosses) {
 	tablesByJoin := map[int][]*joinedTable{}
-	for _, table := range joins {
+	for _, table := range c.joins {
 		tablesByJoin[table.joinIndex] = append(tablesByJoin[table.joinIndex], table)
 	}
 	for _, index := range slices.Sorted(maps.Keys(tablesByJoin)) {

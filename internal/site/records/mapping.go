@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	"go.yaml.in/yaml/v3"
@@ -43,6 +44,22 @@ type Mapping struct {
 	Long    *LongLayout              `yaml:"long"`
 	Joins   []Join                   `yaml:"joins"`
 	Columns map[string]ColumnMapping `yaml:"columns"`
+	// Exclude holds patterns of the files and directories that are no input, and Ignore the fields that qualify no value.
+	Exclude stringList `yaml:"exclude"`
+	Ignore  stringList `yaml:"ignore"`
+	// IsPlainParquet declares that no file belongs to a lakehouse table whose log cannot be recognized.
+	IsPlainParquet bool `yaml:"plain_parquet"`
+	// Formulas is "stored" if every stored result of a formula was calculated.
+	Formulas string `yaml:"formulas"`
+	// BinaryKeys is "text" or "bytes".
+	BinaryKeys string `yaml:"binary_keys"`
+	// PatientKey and VisitKey are those of source.FHIRKeys.
+	PatientKey string `yaml:"patient_key"`
+	VisitKey   string `yaml:"visit_key"`
+	// UnattributedRecords is "drop" if a first fit may omit the records that name no patient.
+	UnattributedRecords string `yaml:"unattributed_records"`
+	// MinPatientCount is the number of usable patients below which a fit is refused.
+	MinPatientCount int `yaml:"min_patients"`
 	// missingSet is derived from Missing by applyDefaults.
 	missingSet missingSet
 }
@@ -67,24 +84,34 @@ type Join struct {
 	// FileKey is the matching field of File. The default is Key.
 	FileKey string `yaml:"file_key"`
 	Sheet   string `yaml:"sheet"`
+	// IsLookup marks a file whose rows belong to no patient, so that several patients may use one.
+	IsLookup bool `yaml:"lookup"`
+	// Keep is "first" or "last" to select one of the rows of a key, although they disagree.
+	Keep string `yaml:"keep"`
 }
 
 // ColumnMapping describes the origin of one schema column.
 type ColumnMapping struct {
 	Source string     `yaml:"source"`
 	Codes  stringList `yaml:"codes"`
-	Absent bool       `yaml:"absent"`
+	// OtherCodes holds the codes of other tests that resemble one of Codes.
+	OtherCodes stringList `yaml:"other_codes"`
+	Absent     bool       `yaml:"absent"`
+	// IsOptional reads a Source that no file has as blank.
+	IsOptional bool `yaml:"optional"`
 	// Unit applies to cells that name none.
 	Unit string `yaml:"unit"`
-	// UnitSource is the field that holds each cell's unit.
-	UnitSource string `yaml:"unit_source"`
+	// UnitSource and ComparatorSource are the fields that hold each cell's unit and comparator.
+	UnitSource       string `yaml:"unit_source"`
+	ComparatorSource string `yaml:"comparator_source"`
 	// Factors maps a unit to the multiplier that converts it to the schema's unit.
 	Factors map[string]float64 `yaml:"factors"`
 	// Values replaces whole cells before they are parsed.
 	Values  map[string]string `yaml:"values"`
 	Missing stringList        `yaml:"missing"`
-	// Default replaces every cell that would be missing.
+	// Default replaces a missing cell, but none that has a fault. EventValue is the value of a result without one.
 	Default    string `yaml:"default"`
+	EventValue string `yaml:"event_value"`
 	OutOfRange string `yaml:"out_of_range"`
 	// YearsSince and DaysSince make the value the time from another date field, or from a constant
 	// YYYY-MM-DD date, to the date in Source.
@@ -158,9 +185,24 @@ func (m Mapping) applyDefaults(tableSchema *schema.Schema, path string) Mapping 
 func (m Mapping) isGrouped() bool { return m.Long != nil || m.GroupBy != nil }
 
 func (m Mapping) validate(tableSchema *schema.Schema) error {
+	err := cmp.Or(checkChoice("decimal", m.Decimal, ".", ","), checkChoice("formulas", m.Formulas, "stored"),
+		checkChoice("binary_keys", m.BinaryKeys, "text", "bytes"),
+		checkChoice("unattributed_records", m.UnattributedRecords, "refuse", "drop"))
+	for _, join := range m.Joins {
+		err = cmp.Or(err, checkChoice("keep", join.Keep, "first", "last"))
+	}
+	for _, pattern := range m.Exclude {
+		if _, matchError := filepath.Match(pattern, ""); matchError != nil {
+			err = fmt.Errorf("exclude has %q: %w", pattern, matchError)
+		}
+	}
 	switch {
-	case m.Decimal != "" && m.Decimal != "." && m.Decimal != ",":
-		return fmt.Errorf(`decimal is %q; expected "." or ","`, m.Decimal)
+	case err != nil:
+		return err
+	case m.MinPatientCount < 0:
+		return fmt.Errorf("min_patients is %d; expected a positive number", m.MinPatientCount)
+	case m.PatientKey == "day":
+		return errors.New(`patient_key is "day"; expected id, urn or an identifier system`)
 	case m.Separator != "" && (len(m.Separator) > 1 || m.Header == nil):
 		return fmt.Errorf("separator is %q; expected one character, and only together with header", m.Separator)
 	case len(m.Joins) > maxJoinCount:
@@ -185,10 +227,17 @@ func (m Mapping) validate(tableSchema *schema.Schema) error {
 		if index < 0 {
 			return fmt.Errorf("columns has %q, which is not a column of table %q", name, tableSchema.Name)
 		}
-		isRequired := index == tableSchema.LabelIndex() || index == tableSchema.ImageIndex()
+		isRequired := tableSchema.IsOutcome(index) || index == tableSchema.ImageIndex()
 		if err := m.Columns[name].validate(&tableSchema.Columns[index], isRequired, m.Long != nil); err != nil {
 			return fmt.Errorf("column %q: %w", name, err)
 		}
+	}
+	return nil
+}
+
+func checkChoice(setting, value string, choices ...string) error {
+	if value != "" && !slices.Contains(choices, value) {
+		return fmt.Errorf("%s is %q; expected one of %q", setting, value, choices)
 	}
 	return nil
 }
@@ -197,21 +246,20 @@ func (r ColumnMapping) getStartDate() string { return cmp.Or(r.YearsSince, r.Day
 
 func (r ColumnMapping) validate(column *schema.Column, isRequired, isLong bool) error {
 	switch {
-	case r.Absent && isRequired:
-		return errors.New("a label or image cannot be absent")
+	case (r.Absent || r.IsOptional) && isRequired:
+		return errors.New("a label or image cannot be absent or optional")
+	case r.Codes == nil && (r.OtherCodes != nil || r.EventValue != ""):
+		return errors.New("other_codes and event_value require codes")
 	case (r.Source != "" && r.Codes != nil) || (r.Absent && (r.Source != "" || r.Codes != nil)):
 		return errors.New("set only one of source, codes and absent")
 	case r.Codes != nil && !isLong:
 		return errors.New("codes requires the long setting, which names the code and value fields")
 	case (r.YearsSince != "" && r.DaysSince != "") || (r.getStartDate() != "" && r.Source == ""):
 		return errors.New("set only one of years_since, days_since, codes and absent")
-	case r.OutOfRange != "" && r.OutOfRange != "clamp" && r.OutOfRange != "missing":
-		return fmt.Errorf("out_of_range is %q; expected clamp or missing", r.OutOfRange)
-	case !column.IsNumeric() && (r.Unit != "" || r.UnitSource != "" || r.Factors != nil || r.OutOfRange != "" ||
-		r.getStartDate() != ""):
-		return errors.New(
-			"unit, unit_source, factors, out_of_range, years_since and days_since require a numeric column",
-		)
+	case !column.IsNumeric() && (r.Factors != nil ||
+		cmp.Or(r.Unit, r.UnitSource, r.ComparatorSource, r.OutOfRange, r.getStartDate()) != ""):
+		return errors.New("unit, unit_source, comparator_source, factors, out_of_range, years_since and days_since " +
+			"require a numeric column")
 	case column.Type == schema.TypeImage && (r.Values != nil || r.Default != ""):
 		return errors.New("values and default do not apply to an image")
 	}
@@ -220,11 +268,11 @@ func (r ColumnMapping) validate(column *schema.Column, isRequired, isLong bool) 
 			return fmt.Errorf("the factor of %q is %g; expected a positive number", unit, factor)
 		}
 	}
-	return nil
+	return checkChoice("out_of_range", r.OutOfRange, "clamp", "missing")
 }
 
-// listFields returns the name of every input field that the mapping reads.
-func (m Mapping) listFields(tableSchema *schema.Schema) []string {
+// listStructuralFields returns the fields that every input file needs, and possibly "".
+func (m Mapping) listStructuralFields() []string {
 	names := slices.Concat([]string{m.PatientID, m.OrderBy}, m.GroupBy, m.FillDown)
 	if m.Long != nil {
 		names = append(append(names, m.Long.Code, m.Long.Unit, m.Long.Comparator, m.Long.Status), m.Long.Value...)
@@ -232,12 +280,47 @@ func (m Mapping) listFields(tableSchema *schema.Schema) []string {
 	for _, join := range m.Joins {
 		names = append(names, join.Key)
 	}
+	return names
+}
+
+func (m Mapping) isStructuralField(name string) bool {
+	return slices.Contains(m.listStructuralFields(), name)
+}
+
+func (m Mapping) isKeyField(name string) bool {
+	return name == m.PatientID || slices.Contains(m.GroupBy, name) ||
+		slices.ContainsFunc(m.Joins, func(join Join) bool { return join.Key == name })
+}
+
+// isOptionalField reports whether only optional columns read the field.
+func (m Mapping) isOptionalField(name string) bool {
+	return !m.isStructuralField(name) && !m.hasRule(func(rule ColumnMapping) bool {
+		return !rule.IsOptional && slices.Contains(rule.listFields(), name)
+	})
+}
+
+func (m Mapping) countsDays(name string) bool {
+	return m.hasRule(func(rule ColumnMapping) bool {
+		return rule.DaysSince != "" && (rule.Source == name || rule.DaysSince == name)
+	})
+}
+
+func (m Mapping) hasRule(isMatch func(ColumnMapping) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(m.Columns)), isMatch)
+}
+
+func (r ColumnMapping) listFields() []string {
+	if _, isConstant := parseConstantDate(r.getStartDate()); isConstant {
+		return []string{r.Source}
+	}
+	return []string{r.Source, r.UnitSource, r.ComparatorSource, r.getStartDate()}
+}
+
+// listFields returns the name of every input field that the mapping reads.
+func (m Mapping) listFields(tableSchema *schema.Schema) []string {
+	names := m.listStructuralFields()
 	for _, column := range tableSchema.Columns {
-		rule := m.Columns[column.Name]
-		names = append(names, rule.Source, rule.UnitSource)
-		if _, isConstant := parseConstantDate(rule.getStartDate()); !isConstant {
-			names = append(names, rule.getStartDate())
-		}
+		names = append(names, m.Columns[column.Name].listFields()...)
 	}
 	var distinct []string
 	for _, name := range names {

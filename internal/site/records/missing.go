@@ -13,7 +13,7 @@ type missingSet map[string]bool
 func newMissingSet(tokens []string) missingSet {
 	set := missingSet{}
 	for _, token := range tokens {
-		set[normalizeKey(source.Cell{Text: token})] = true
+		set[normalizeKey(token)] = true
 	}
 	delete(set, "")
 	return set
@@ -21,7 +21,7 @@ func newMissingSet(tokens []string) missingSet {
 
 // hasCell also accepts the built-in spellings.
 func (s missingSet) hasCell(cell source.Cell) bool {
-	return isMissingCell(cell) || (len(s) > 0 && s[normalizeKey(cell)])
+	return isMissingCell(cell) || (len(s) > 0 && cell.Doubt == 0 && s[normalizeKey(cell.String())])
 }
 
 // withMissing returns a parser for which tokens are missing, and so are the dates that they spell in any format.

@@ -2,273 +2,156 @@ package records
 
 import (
 	"cmp"
+	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
-	"cirrus.example/cirrus/internal/site/records/quantity"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
-// A qualifier that the header implies is read under its value field's name with one of these suffixes.
-const (
-	unitSuffix       = "\x00unit"
-	comparatorSuffix = "\x00comparator"
-	// possibleUnitSuffix is for a field named Unit after a value that has a unit setting. It may hold a ward.
-	possibleUnitSuffix = "\x00possible unit"
-	// secondUnitSuffix is for such a field if the value's header has a unit. It is never applied.
-	secondUnitSuffix = "\x00second unit"
-	// sharedUnitSuffix is for the value's unit field if another field may own it, or the header has a unit.
-	sharedUnitSuffix = "\x00shared unit"
-	// ignoredUnitSuffix is for a unit field that may belong to another value. It is never applied.
-	ignoredUnitSuffix = "\x00ignored unit"
-	// likelyUnitSuffix is for such a field that follows the value and has its stem, which a unit setting does not rule out.
-	likelyUnitSuffix = "\x00likely unit"
-	// namedUnitSuffix is for an unapplied field such as age_unit if nothing shows that it belongs to another value.
-	namedUnitSuffix = "\x00named unit"
-	// adjacentUnitSuffix is for an unapplied field named Unit after the value. It may hold a ward.
-	adjacentUnitSuffix = "\x00adjacent unit"
-	// operatorSuffix is for a comparator field such as crp_operator, which may hold a member of staff.
-	operatorSuffix = "\x00operator"
-)
+// qualifierKind describes the fields that give the unit or the comparator of a value.
+type qualifierKind struct {
+	// name is also the key under long. An implied field is read as its value's name, a NUL and name.
+	name string
+	// pattern matches a name in snake case, and captures what precedes and follows the qualifying word.
+	pattern   *regexp.Regexp
+	getSource func(ColumnMapping) string
+	getShared func(*LongLayout) string
+}
 
 var (
-	initialsPattern = regexp.MustCompile(`^(\pL\.?){2,3}$`)
-	// letterComparatorPattern matches the initials that also abbreviate a comparison, or one of PCORnet's null values.
-	letterComparatorPattern = regexp.MustCompile(`^([lg](te?|eq?)|neq?|ca\.?|ni|unk?|ot)$`)
+	unitKind = qualifierKind{
+		"unit",
+		regexp.MustCompile(`^(?:(.*)_)?(?:units?|einheit|unit[eé]|unidad|uom)(?:_source_value)?(?:_(.*))?$|^(.*)uom$`),
+		func(rule ColumnMapping) string { return rule.UnitSource },
+		func(long *LongLayout) string { return long.Unit },
+	}
+	comparatorKind = qualifierKind{
+		"comparator", regexp.MustCompile(`^(?:(.*)_)?(?:comparator|operator(?:_concept_id)?)(?:_(.*))?$`),
+		func(rule ColumnMapping) string { return rule.ComparatorSource },
+		func(long *LongLayout) string { return long.Comparator },
+	}
+	wordBoundaryPattern = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\pL)(\d)|[^\pL\d]+`)
+	// otherStemPattern matches the rest of a name that means a ward or an identifier, as in care_unit or unit_concept_id.
+	otherStemPattern = regexp.MustCompile(`care|nursing|hospital|ward|icu|admi[st]|discharge|stay|id$`)
+	// plainValuePattern matches the names of a long file's only result, to which a field named unit belongs.
+	plainValuePattern = regexp.MustCompile(`^(lab|numeric|result)?(value|result|wert)(num|asnumber|numeric)?$`)
 )
 
-// qualifiers holds the cells that give the unit and the comparator of each value. Any may be nil.
-type qualifiers struct {
-	units, ignoredUnits, comparators []source.Cell
-	// impliedSuffix is the suffix under which units are read, or "" if the mapping names that field.
-	impliedSuffix string
-	// ignoredSuffix is the suffix under which ignoredUnits are read.
-	ignoredSuffix string
-	// mayHoldInitials marks comparators that are read under operatorSuffix.
-	mayHoldInitials bool
-	// statuses is set for the results of a long file.
-	statuses []source.Cell
+func (k qualifierKind) getImpliedName(valueName string) string { return valueName + "\x00" + k.name }
+
+// findStem returns the normalized name of a qualifier without its qualifying word.
+func (k qualifierKind) findStem(name string) (stem string, isQualifier bool) {
+	name = strings.Trim(strings.ToLower(wordBoundaryPattern.ReplaceAllString(name, "${1}${3}_${2}${4}")), "_")
+	if parts := k.pattern.FindStringSubmatch(name); parts != nil {
+		return source.NormalizeName(strings.Join(parts[1:], "")), true
+	}
+	return "", false
 }
 
-// getQualifiers prefers the fields that the mapping names to those that the header implies.
-func (in *input) getQualifiers(block *source.Block, valueName, unitName, comparatorName string) qualifiers {
-	fields := qualifiers{
-		units:       in.getCells(block, unitName),
-		comparators: in.getCells(block, cmp.Or(comparatorName, valueName+comparatorSuffix)),
+// numericValue is a field that holds numbers, for which the mapping names no qualifier of some kind.
+type numericValue struct {
+	*field
+	// names holds the normalized names of the field and of its column.
+	names  []string
+	isLong bool
+	// setting is the mapping line that names its qualifier, with a verb for that.
+	setting string
+}
+
+func (in *input) listUnqualifiedValues(fields []*field, kind qualifierKind) (values []numericValue) {
+	for _, located := range fields {
+		index := slices.IndexFunc(in.schema.Columns, func(column schema.Column) bool {
+			rule := in.mapping.Columns[column.Name]
+			isLong := rule.Codes != nil && in.mapping.Long.Value[0] == located.name &&
+				kind.getShared(in.mapping.Long) == ""
+			return column.IsNumeric() && rule.getStartDate() == "" && kind.getSource(rule) == "" &&
+				(rule.Source == located.name || isLong)
+		})
+		if index < 0 {
+			continue
+		}
+		name := in.schema.Columns[index].Name
+		value := numericValue{located, []string{source.NormalizeName(located.name), source.NormalizeName(name)},
+			in.mapping.Columns[name].Codes != nil, "columns: {" + name + ": {" + kind.name + "_source: %q}}"}
+		if value.isLong {
+			value.setting = "long: {" + kind.name + ": %q}"
+		}
+		values = append(values, value)
 	}
-	if unitName == "" {
-		for _, suffix := range []string{ignoredUnitSuffix, adjacentUnitSuffix, namedUnitSuffix, likelyUnitSuffix} {
-			if units := in.getCells(block, valueName+suffix); units != nil {
-				fields.ignoredUnits, fields.ignoredSuffix = units, suffix
+	return values
+}
+
+// locateQualifiers returns the fields such as crp_unit whose name says which of fields they qualify. It refuses any
+// other that may qualify one of them, because only the site knows whether it does.
+func (in *input) locateQualifiers(table *source.Table, fields []*field) (qualifiers []*field, _ error) {
+	isClaimed := map[int]bool{}
+	for _, name := range slices.Concat(in.mapping.listFields(in.schema), in.mapping.Ignore) {
+		for _, index := range table.Header.Find(name) {
+			isClaimed[index] = true
+		}
+	}
+	for _, kind := range []qualifierKind{unitKind, comparatorKind} {
+		values := in.listUnqualifiedValues(fields, kind)
+		// A second qualifier of one value is refused too.
+		for index, name := range table.Header {
+			stem, isQualifier := kind.findStem(name)
+			if !isQualifier || isClaimed[index] || len(values) == 0 {
+				continue
 			}
-		}
-		for _, suffix := range []string{unitSuffix, possibleUnitSuffix, secondUnitSuffix, sharedUnitSuffix} {
-			if units := in.getCells(block, valueName+suffix); units != nil {
-				fields.units, fields.impliedSuffix = units, suffix
+			owner, isImplied := findOwner(table.Header, index, stem, values)
+			if owner == nil {
+				continue
 			}
-		}
-	}
-	if operators := in.getCells(block, valueName+operatorSuffix); operators != nil && comparatorName == "" {
-		fields.comparators, fields.mayHoldInitials = operators, true
-	}
-	return fields
-}
-
-// locateQualifiers finds the fields that give the unit and the comparator of a numeric field, such as
-// crp_unit, or a field named Unit that follows it.
-func (in *input) locateQualifiers(header source.Header, value locatedField) (fields []locatedField) {
-	isLongValue := in.mapping.Long != nil && in.mapping.Long.Value[0] == value.name
-	isNumeric := isLongValue
-	lacksUnit := isLongValue
-	needsUnit := false
-	hasHeaderUnit := quantity.IsRatio(value.headerUnit)
-	stem := source.RemoveValueWord(value.name)
-	names := []string{value.name, stem}
-	for _, column := range in.schema.Columns {
-		rule := in.mapping.Columns[column.Name]
-		if column.IsNumeric() && rule.Source == value.name && rule.getStartDate() == "" {
-			isNumeric = true
-			lacksUnit = lacksUnit || (column.Unit != "" && rule.Unit == "" && value.headerUnit == "")
-			needsUnit = needsUnit || column.Unit != "" || rule.Factors != nil
-			_, isConvertible := quantity.FindConversion(value.headerUnit, column.Unit)
-			hasHeaderUnit = hasHeaderUnit || (value.headerUnit != "" && isConvertible)
-			// If another field has the column's name, the qualifiers of that name are its own.
-			if !header.HasOtherField(column.Name, value.headerIndex) {
-				names = append(names, column.Name)
+			implied := &field{name: kind.getImpliedName(owner.name), headerIndex: index}
+			isRepeated := slices.ContainsFunc(qualifiers, func(other *field) bool { return other.name == implied.name })
+			if !isImplied || isRepeated {
+				return nil, fmt.Errorf(
+					"the field %q may hold the %s of %q; if it does, add to the mapping: "+owner.setting+
+						". Otherwise add: ignore: [%[1]q]",
+					name,
+					kind.name,
+					owner.name,
+					name,
+				)
 			}
+			implied.mayHoldInitials = strings.Contains(strings.ToLower(name), "operator")
+			qualifiers = append(qualifiers, implied)
 		}
 	}
-	if !isNumeric {
-		return nil
-	}
-	// A field that the schema reads under its own name, such as a care unit, is no qualifier.
-	isUnread := func(index int) bool {
-		isMatch := func(name string) bool { return slices.Contains(header.Find(name), index) }
-		return index >= 0 && !slices.ContainsFunc(in.mapping.listFields(in.schema), isMatch)
-	}
-	search := unitSearch{header, value, names, isLongValue, lacksUnit, needsUnit, hasHeaderUnit}
-	unitIndex, suffix := search.findAppliedField()
-	if isUnread(unitIndex) {
-		fields = append(fields, locatedField{name: value.name + suffix, headerIndex: unitIndex})
-	}
-	if index, suffix := search.findIgnoredField(unitIndex); isUnread(index) {
-		fields = append(fields, locatedField{name: value.name + suffix, headerIndex: index})
-	}
-	// A comparator that has only the schema column's name may belong to another field, such as crp_original.
-	isColumnName := func(name string) bool { return name != value.name && name != stem }
-	comparatorIndex, owner := findFirstQualifier(header, names, source.ComparatorWords)
-	if isColumnName(owner) && header.FollowsOtherField(comparatorIndex, owner, value.headerIndex) {
-		comparatorIndex = -1
-	}
-	suffix = comparatorSuffix
-	if comparatorIndex >= 0 && comparatorIndex == header.FindQualifier(owner, []string{"operator"}) {
-		suffix = operatorSuffix
-	}
-	if comparatorIndex < 0 && isLongValue {
-		// A field named operator alone may hold a member of staff.
-		comparatorIndex = header.FindQualifier("", []string{"comparator", "operator_concept_id"})
-	}
-	if isUnread(comparatorIndex) {
-		fields = append(fields, locatedField{name: value.name + suffix, headerIndex: comparatorIndex})
-	}
-	return fields
+	return qualifiers, nil
 }
 
-// unitSearch finds the unit fields that a header implies for one value.
-type unitSearch struct {
-	header source.Header
-	value  locatedField
-	// names holds the value's name, its stem, and the names of the schema columns that read it.
-	names                                            []string
-	isLongValue, lacksUnit, needsUnit, hasHeaderUnit bool
-}
-
-// findAppliedField returns the index of the value's own unit field, or -1, and the suffix under which it is read.
-func (s unitSearch) findAppliedField() (int, string) {
-	header, valueIndex, stem := s.header, s.value.headerIndex, s.names[1]
-	selectSuffix := func(index int, names ...string) (int, string) {
-		if s.hasHeaderUnit || (index != valueIndex+1 && header.HasRelatedField(names, valueIndex, index)) {
-			return index, sharedUnitSuffix
+// findOwner returns the value that the qualifier at index may belong to, or nil, and whether its stem says so.
+func findOwner(header source.Header, index int, stem string, values []numericValue) (_ *numericValue, isImplied bool) {
+	var related, preceding, long *numericValue
+	for position := range values {
+		value := &values[position]
+		isPlain := value.isLong && plainValuePattern.MatchString(value.names[0]) &&
+			(stem == "" || plainValuePattern.MatchString(stem))
+		if stem == value.names[0] || isPlain {
+			return value, true
 		}
-		return index, unitSuffix
-	}
-	if index := header.FindQualifier(s.value.name, source.UnitWords); index >= 0 {
-		return selectSuffix(index, s.value.name)
-	}
-	if index := header.FindQualifier(stem, source.UnitWords); index >= 0 && !s.hasHeaderUnit &&
-		!header.HasRelatedField([]string{stem}, valueIndex, index) {
-		return index, unitSuffix
-	}
-	switch isAdjacent := header.HasUnitAfter(valueIndex); {
-	case isAdjacent && s.lacksUnit:
-		return selectSuffix(valueIndex + 1)
-	case isAdjacent && s.needsUnit && s.hasHeaderUnit:
-		return valueIndex + 1, secondUnitSuffix
-	case isAdjacent && s.needsUnit:
-		return valueIndex + 1, possibleUnitSuffix
-	case s.isLongValue:
-		return selectSuffix(header.FindQualifier("", source.UnitWords), stem, "unit")
-	}
-	return -1, ""
-}
-
-// findIgnoredField is findAppliedField for another field that may hold the value's unit.
-func (s unitSearch) findIgnoredField(appliedIndex int) (int, string) {
-	nextIndex := s.value.headerIndex + 1
-	index, owner := findFirstQualifier(s.header, s.names, source.UnitWords)
-	hasValueName := owner == s.names[0] || owner == s.names[1]
-	switch {
-	case (index == appliedIndex && hasValueName) || appliedIndex == nextIndex:
-	case index >= nextIndex && hasValueName && !s.hasHeaderUnit:
-		return index, likelyUnitSuffix
-	case index >= 0 && index != appliedIndex:
-		if s.header.HasOtherField(owner, s.value.headerIndex) || hasAgeUnitInName(s.value.name) {
-			return index, ignoredUnitSuffix
+		isRelated := func(name string) bool { return strings.Contains(name, stem) || strings.Contains(stem, name) }
+		if stem != "" && !isDigits(stem) && slices.ContainsFunc(value.names, isRelated) {
+			related = cmp.Or(related, value)
 		}
-		return index, namedUnitSuffix
-	case s.header.HasUnitAfter(s.value.headerIndex):
-		return nextIndex, adjacentUnitSuffix
-	case s.isLongValue && s.header.StartsWithUnitWord(nextIndex):
-		return nextIndex, ignoredUnitSuffix
-	}
-	return -1, ""
-}
-
-// findFirstQualifier returns the index of the qualifier of the first of names that has one, or -1, and that name.
-func findFirstQualifier(header source.Header, names, words []string) (int, string) {
-	for _, name := range names {
-		if index := header.FindQualifier(name, words); index >= 0 {
-			return index, name
+		if value.headerIndex == index-1 {
+			preceding = value
 		}
-	}
-	return -1, ""
-}
-
-// getUnitText returns "" if cells is nil or the cell at row is missing.
-func (in *input) getUnitText(cells []source.Cell, row int) string {
-	if cells == nil || in.mapping.missingSet.hasCell(cells[row]) {
-		return ""
-	}
-	return cleanText(cells[row].String())
-}
-
-// getUnit returns the unit that the record's other fields give to a value of encoder's column. If an implied field
-// disagrees with the unit that applies otherwise, it also returns the kind of issue and that field's text.
-func (in *input) getUnit(fields *qualifiers, row int, encoder *cellEncoder) (unit string, _ IssueKind, other string) {
-	unit, other = in.getUnitText(fields.units, row), in.getUnitText(fields.ignoredUnits, row)
-	isLikely := fields.ignoredSuffix == likelyUnitSuffix
-	// A field such as age_unit holds no ward, so M and Mos are units.
-	isAgeUnit := unit == "" && (isLikely || fields.ignoredSuffix == namedUnitSuffix) &&
-		encoder.isUnexpectedAgeUnit(other)
-	switch suffix := fields.impliedSuffix; {
-	case unit == "" || (suffix != possibleUnitSuffix && suffix != secondUnitSuffix):
-	case !encoder.isUnit(unit) || encoder.mayBeWard(unit):
-		unit, other = "", unit
-	case suffix == secondUnitSuffix:
-		unit, other, isLikely = "", unit, true
+		if value.isLong {
+			long = value
+		}
 	}
 	switch {
-	case unit == "" && !isAgeUnit && (other == "" || !encoder.isOtherUnit(other)):
-	case unit == "" && !isLikely && (encoder.hasDeclaredUnit || (!isAgeUnit && encoder.isAgeUnitOrWard(other))):
-		return "", IssueIgnoredUnit, other
-	case unit == "":
-		return "", IssueUndeclaredUnit, other
-	case fields.impliedSuffix == "":
-	case encoder.hasDeclaredUnit && encoder.haveDifferentConversions(unit, ""):
-		if fields.impliedSuffix == sharedUnitSuffix {
-			return unit, IssueAmbiguousUnit, unit
-		}
-		return unit, IssueOverriddenUnit, unit
-	case other != "" && encoder.haveDifferentConversions(unit, other):
-		return unit, IssueAmbiguousUnit, unit + " or " + other
+	case otherStemPattern.MatchString(stem) && (related == nil || strings.HasSuffix(stem, "id")):
+		return nil, false
+	case isDigits(stem): // Unit.2 repeats a name, but Unit2 may be a ward.
+		return cmp.Or(preceding, long), false
+	case stem != "" && header.Find(stem) != nil: // It belongs to that field, unless a value was derived from it.
+		return cmp.Or(related, long), false
 	}
-	return unit, "", ""
-}
-
-// classifyOperator returns the issue of a cell that may hold the initials of a member of staff, or "".
-func (in *input) classifyOperator(cell source.Cell) IssueKind {
-	text := normalizeCode(cell.String())
-	censoring, isKnown := in.parseComparator(cell)
-	switch {
-	case (isKnown && censoring == quantity.Measured) || !initialsPattern.MatchString(text):
-		return ""
-	case letterComparatorPattern.MatchString(text):
-		return IssueAmbiguousComparator
-	}
-	return IssueStaffInitials
-}
-
-// parseComparator reads a missing cell as no comparator.
-func (in *input) parseComparator(cell source.Cell) (_ quantity.Censoring, isKnown bool) {
-	censoring, isKnown := quantity.ParseComparator(normalizeCode(cell.String()))
-	return censoring, isKnown || in.mapping.missingSet.hasCell(cell)
-}
-
-// parseStatus reads a missing cell as final.
-func (in *input) parseStatus(cell source.Cell) source.Status {
-	status := source.ParseStatus(cleanText(cell.String()))
-	if status == source.StatusUnknown && in.mapping.missingSet.hasCell(cell) {
-		return source.StatusFinal
-	}
-	return status
+	return cmp.Or(related, preceding, long, &values[0]), false
 }

@@ -1,9 +1,10 @@
 // Package records reads a hospital's files onto the grid of a public schema. It is the only
 // package that opens patient records, and it has no network code.
 //
-// Differential privacy assumes that one patient affects only that patient's rows. So a row depends
-// only on the schema, the mapping, the header and the records of its own patient; and a bad record
-// is counted in the local Report, never returned as an error.
+// Differential privacy assumes that one patient affects only that patient's rows. So a row depends only on the
+// schema, the mapping, the headers and the records of its own patient, unless that patient shares a key or an image
+// with another. A doubt about headers, names or types is an error. A doubt about a record is never an error or a
+// guess: its cell or row is omitted, and counted in the local Report. See journal/declared-input.md.
 package records
 
 import (
@@ -32,6 +33,8 @@ const (
 // Options configures Read. The zero value reads a file whose columns have the schema's names.
 type Options struct {
 	Mapping Mapping
+	// OmitsSharedImages omits the rows whose image another patient has, which a fit could not protect.
+	OmitsSharedImages bool
 }
 
 // Read reads the CSV, Parquet, Excel, NumPy or FHIR file at path. An error means that the mapping,
@@ -40,134 +43,86 @@ func Read(tableSchema *schema.Schema, path string, options Options) (*dataset.Da
 	return ReadFiles(tableSchema, []string{path}, options)
 }
 
-// ReadFiles is Read for an export that is split into several files. Each has its own header, and a
-// patient may appear in any of them.
+// ReadFiles is Read for the result of Mapping.ListFiles. Each file has its own header, and a patient may appear in any.
 func ReadFiles(tableSchema *schema.Schema, paths []string, options Options) (*dataset.Dataset, *Report, error) {
-	return readExport(tableSchema, paths, options, false)
-}
-
-// ReadUsableFiles is ReadFiles, except that it skips and reports the files whose header does not fit the
-// mapping, unless all are such. A file may hold one patient, who must not decide whether a fit runs.
-func ReadUsableFiles(tableSchema *schema.Schema, paths []string, options Options) (*dataset.Dataset, *Report, error) {
-	return readExport(tableSchema, paths, options, true)
-}
-
-func readExport(
-	tableSchema *schema.Schema, paths []string, options Options, skipsFiles bool,
-) (*dataset.Dataset, *Report, error) {
-	if err := validatePaths(paths); err != nil {
+	export := input{
+		schema:      tableSchema,
+		mapping:     options.Mapping.applyDefaults(tableSchema, paths[0]),
+		hasSiblings: len(paths) > 1,
+	}
+	if err := export.mapping.validate(tableSchema); err != nil {
+		return nil, nil, fmt.Errorf("invalid mapping: %w", err)
+	}
+	export.options = export.mapping.newSourceOptions(tableSchema)
+	if err := export.indexRevisions(paths); err != nil {
 		return nil, nil, err
 	}
-	reader := &exportReader{mapping: options.Mapping, joins: joinCache{}, rows: newCollector(tableSchema)}
-	if source.IsFHIR(paths[0]) {
-		in := &input{schema: tableSchema, mapping: options.Mapping.applyDefaults(tableSchema, paths[0])}
-		file := &source.Table{Format: source.FormatFHIR}
-		normalizePatient := func(id string) string {
-			return cmp.Or(in.parseJoinKey(source.FHIRPatient, source.Cell{Text: id}, file), id)
-		}
-		var err error
-		if reader.revisions, err = source.IndexRevisions(paths, normalizePatient); err != nil {
+	rows := newCollector(tableSchema)
+	var format source.Format
+	absentNames := export.mapping.listFields(tableSchema)
+	for index, path := range paths {
+		in := export
+		in.fieldsByName = map[string]*field{}
+		err := in.readFile(path, rows)
+		if errors.Is(err, source.ErrEmptyFile) && in.files == nil && (format != "" || index < len(paths)-1) {
+			rows.issues.addIssue(IssueEmptyFile, "", 0, path)
+			continue
+		} else if err != nil {
 			return nil, nil, err
 		}
+		format = cmp.Or(format, in.files[0].Format)
+		absentNames = slices.DeleteFunc(
+			absentNames,
+			func(name string) bool { return in.getField(name).absentCell.Doubt == 0 },
+		)
 	}
-	for _, path := range paths {
-		if len(paths) > 1 {
-			reader.rows.startFile(path)
-		}
-		if err := reader.readFile(path); err != nil {
-			return nil, nil, err
-		}
-		if len(reader.skipped) == len(paths) || (reader.skipped != nil && !skipsFiles) {
-			return nil, nil, reader.skipped[0].cause
-		}
+	if len(absentNames) > 0 {
+		return nil, nil, fmt.Errorf(
+			"in each of the %d files, %w",
+			len(paths),
+			&source.MissingColumnsError{Names: absentNames},
+		)
 	}
-	skippedPatientCount, err := countSkippedPatients(reader.skipped)
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, file := range reader.skipped {
-		reader.rows.issues.addIssue(IssueSkippedFile, "", 0, file.cause.Error())
-	}
-	data, report := reader.rows.finishDataset(reader.joins)
-	report.Losses.SkippedPatientCount = skippedPatientCount
-	report.Format = reader.format
+	data, report := rows.finishDataset(options)
+	report.Format = format
 	return data, report, nil
 }
 
-// exportReader holds what the files of one export share.
-type exportReader struct {
-	mapping   Mapping
-	joins     joinCache
-	revisions source.Revisions
-	rows      *collector
-	skipped   []skippedFile
-	// format is that of the first file.
-	format source.Format
-	// checkedSources holds the names that reportAmbiguousSources has checked.
-	checkedSources []string
-	tableLogs      source.TableLogCache
+// indexRevisions finds the latest copy of each Observation, if the files at paths are FHIR.
+func (in *input) indexRevisions(paths []string) (err error) {
+	for _, path := range paths {
+		if source.IsFHIR(path) != source.IsFHIR(paths[0]) {
+			return fmt.Errorf("only one of %s and %s is FHIR; add the other with the mapping's joins", paths[0], path)
+		}
+	}
+	if source.IsFHIR(paths[0]) {
+		in.options.Revisions, err = source.IndexRevisions(paths, in.options.FHIRKeys, func(id string) string {
+			key, _ := in.parseKey(source.FHIRPatient, &source.Cell{Text: id}, &origin{})
+			return cmp.Or(key, id)
+		})
+	}
+	return err
 }
 
-func (r *exportReader) readFile(path string) error {
-	tableSchema := r.rows.data.Schema
-	in := &input{schema: tableSchema, mapping: r.mapping.applyDefaults(tableSchema, path),
-		fieldsByName: map[string]field{}, tableLogs: &r.tableLogs}
-	if err := in.mapping.validate(tableSchema); err != nil {
-		return fmt.Errorf("invalid mapping: %w", err)
-	}
+func (in *input) readFile(path string, rows *collector) error {
 	defer in.closeFiles()
-	encoder, err := in.openEncoder(path, r.revisions)
-	if err != nil {
-		r.skipped = append(
-			r.skipped,
-			skippedFile{&input{schema: tableSchema, mapping: in.mapping, isSkipped: true}, path, err},
-		)
-		return nil
-	}
-	encoder.reportHeaderUnits(r.rows.issues)
-	encoder.reportAmbiguousClassIndexes(r.rows.issues)
-	r.reportAmbiguousSources(in)
-	in.binaryKeys = &r.rows.binaryKeys
-	in.binaryKeys.patientField = in.mapping.PatientID
-	if err := in.loadJoins(r.joins, r.rows.issues); err != nil {
+	if err := in.openFiles(path); err != nil {
 		return err
 	}
-	if err := collectRows(encoder, r.rows); err != nil {
+	encoder, err := newFileEncoder(in)
+	if err != nil {
+		return fmt.Errorf("map %s to table %q: %w", path, in.schema.Name, err)
+	}
+	if err := in.loadJoins(rows); err != nil {
+		return err
+	}
+	if err := collectRows(encoder, rows); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	r.format = cmp.Or(r.format, in.files[0].Format)
+	if in.hasSiblings {
+		rows.removeRepeatedFile()
+	}
 	return nil
-}
-
-// reportAmbiguousSources reports each source that selects a default array, but may be a misspelled joined field. One
-// patient's file can cause the issue, so it must change neither a row nor Losses.
-func (r *exportReader) reportAmbiguousSources(in *input) {
-	for _, name := range in.fallbackSources {
-		if slices.Contains(r.checkedSources, name) {
-			continue
-		}
-		r.checkedSources = append(r.checkedSources, name)
-		if unmapped := in.findUnmappedJoinedField(); unmapped != "" {
-			r.rows.issues.addIssue(IssueAmbiguousSource, name, 0, unmapped)
-		}
-	}
-}
-
-// openEncoder reads only headers.
-func (in *input) openEncoder(path string, revisions source.Revisions) (*blockEncoder, error) {
-	if err := in.openFiles(path, revisions); err != nil {
-		isFallback := func(name string) bool { return slices.Contains(in.fallbackSources, name) }
-		if missing, isMissing := errors.AsType[*source.MissingColumnsError](err); isMissing &&
-			slices.ContainsFunc(missing.Names, isFallback) {
-			return nil, fmt.Errorf("%w; to read the array images or labels, set source to that name", err)
-		}
-		return nil, err
-	}
-	encoder, err := newBlockEncoder(in.schema, in)
-	if err != nil {
-		return nil, fmt.Errorf("map %s to table %q: %w", path, in.schema.Name, err)
-	}
-	return encoder, nil
 }
 
 // maxQueuedCellBytes bounds the image files of a Parquet input in memory, whatever the number of cores.
@@ -175,7 +130,7 @@ const maxQueuedCellBytes = 128 << 20
 
 // collectRows encodes blocks on all cores and collects them in file order. The capacity of the
 // queue bounds the blocks in memory.
-func collectRows(encoder *blockEncoder, rows *collector) error {
+func collectRows(encoder *fileEncoder, rows *collector) error {
 	rowLimit := maxRowCount
 	declaredRowCount := encoder.files[0].RowCount
 	if encoder.schema.HasImages() {
@@ -187,37 +142,49 @@ func collectRows(encoder *blockEncoder, rows *collector) error {
 	if err := checkRowCount(rows.data.RowCount()+min(declaredRowCount, rowLimit+1), rowLimit); err != nil {
 		return err
 	}
-	rows.prepareColumns(encoder.cellEncoders, declaredRowCount)
+	rows.startFile(encoder, declaredRowCount)
 	queue := make(chan chan *encodedBlock, runtime.GOMAXPROCS(0))
 	cellMemory := semaphore.NewWeighted(maxQueuedCellBytes)
 	group, ctx := errgroup.WithContext(context.Background())
 	group.Go(func() error {
 		defer close(queue)
-		return encoder.readBlocks(func(decode func() *source.Block) error {
-			var size int64
-			if encoder.schema.HasImages() && encoder.files[0].Format == source.FormatParquet {
-				decode = sync.OnceValue(decode) // The block's images are already in memory.
-				size = min(decode().CountTextBytes(), maxQueuedCellBytes)
-			}
-			if err := cellMemory.Acquire(ctx, size); err != nil {
-				return err
-			}
-			result := make(chan *encodedBlock, 1)
-			select {
-			case queue <- result:
-				go func() {
-					defer cellMemory.Release(size)
-					result <- encoder.encodeBlock(decode())
-				}()
-			case <-ctx.Done():
-			}
-			return ctx.Err()
-		})
+		filler := cellFiller{input: encoder.input, carried: make([]source.Cell, len(encoder.mapping.FillDown))}
+		blockCount := 0
+		return encoder.readBlocks(
+			encoder.files[0].Table,
+			encoder.files[0].fields,
+			func(decode func() *source.Block) error {
+				blockCount++
+				isFirst, size := blockCount == 1, int64(0)
+				if encoder.mapping.FillDown != nil { // A block then depends on the one before.
+					decode = sync.OnceValue(decode)
+					filler.fillBlock(decode())
+				}
+				if encoder.schema.HasImages() && encoder.files[0].Format == source.FormatParquet {
+					decode = sync.OnceValue(decode) // The block's images are already in memory.
+					size = min(decode().CountTextBytes(), maxQueuedCellBytes)
+				}
+				if err := cellMemory.Acquire(ctx, size); err != nil {
+					return err
+				}
+				result := make(chan *encodedBlock, 1)
+				select {
+				case queue <- result:
+					go func() {
+						defer cellMemory.Release(size)
+						result <- encoder.encodeBlock(decode(), isFirst)
+					}()
+				case <-ctx.Done():
+				}
+				return ctx.Err()
+			},
+		)
 	})
 	group.Go(func() error {
 		for result := range queue {
-			rows.addBlock(<-result)
-			if err := checkRowCount(rows.data.RowCount(), rowLimit); err != nil {
+			block := <-result
+			rows.addBlock(block)
+			if err := cmp.Or(block.err, checkRowCount(rows.data.RowCount(), rowLimit)); err != nil {
 				return err
 			}
 		}

@@ -22,12 +22,13 @@ var groupedKeyPattern = regexp.MustCompile(
 )
 
 var (
-	// referencePattern matches a lowercase FHIR reference, which is relative or has an HTTP base URL.
+	// referencePattern matches a FHIR reference, which is relative or has an HTTP base URL. Only the case of the type
+	// tells such a URL from a path such as P17/encounter/1.
 	referencePattern = regexp.MustCompile(
-		`^(https?://.*/|/)?(patient|encounter)(/[^/]*(/_history/.*)?|\?identifier=.*)$`,
+		`^((?i:https?)://.*/(Patient|Encounter)|/?(?i:patient|encounter))(/[^/]*(/_history/.*)?|\?identifier=.*)$`,
 	)
 	// nestedEncounterPattern matches a URL whose encounter ID may be unique only for its patient.
-	nestedEncounterPattern = regexp.MustCompile(`^https?://.*/patients?/[^/]+/encounter/`)
+	nestedEncounterPattern = regexp.MustCompile(`/(Patient|(?i:patients))/[^/]+/Encounter/`)
 )
 
 // isMissingToken reports whether lowercase text is a common spelling of a missing value.
@@ -40,7 +41,10 @@ func isMissingToken(text string) bool {
 }
 
 func isMissingCell(cell source.Cell) bool {
-	return !cell.IsNumber && isMissingToken(strings.ToLower(cleanText(cell.Text)))
+	if cell.IsNumber || cell.Doubt != 0 || (cell.Text != "" && '0' <= cell.Text[0] && cell.Text[0] <= '9') {
+		return false
+	}
+	return isMissingToken(strings.ToLower(cleanText(cell.Text)))
 }
 
 // foldText returns a form in which differences of case and spacing vanish.
@@ -59,12 +63,8 @@ func normalizeNumber(text string) string {
 
 // normalizeKey returns the canonical form of an identifier, or "" if it is unusable. Exports disagree on
 // "007", 7 and "7.0", and a patient who counted as two would lose protection.
-func normalizeKey(cell source.Cell) string {
-	key := cell.String()
-	if !utf8.ValidString(key) || isBinaryUUID(key) {
-		return source.FormatUUID(key) // A binary identifier.
-	}
-	key = strings.ToLower(expandExponent(cleanText(key)))
+func normalizeKey(text string) string {
+	key := strings.ToLower(removeReferencePrefix(expandExponent(cleanText(text))))
 	if !isDigits(key) {
 		if isMissingToken(key) {
 			return ""
@@ -77,9 +77,9 @@ func normalizeKey(cell source.Cell) string {
 	return key
 }
 
-// removeKeyFormat removes the type of a FHIR reference, the braces of a GUID, and a number's format.
+// removeKeyFormat removes the prefix of a URN, the braces of a GUID, and a number's format.
 func removeKeyFormat(key string) string {
-	key = strings.TrimPrefix(removeReferencePrefix(key), "urn:uuid:")
+	key = strings.TrimPrefix(key, "urn:uuid:")
 	key = removeEnclosure(key, "{", "}")
 	if !strings.ContainsAny(key, ",. '’\u00a0\u202f") {
 		return key
@@ -93,23 +93,17 @@ func removeKeyFormat(key string) string {
 	return strings.Join(strings.FieldsFunc(key, func(character rune) bool { return !unicode.IsDigit(character) }), "")
 }
 
-// removeReferencePrefix returns the ID in a lowercase reference to a Patient or an Encounter. It returns any other
-// key unchanged, because the prefix of one such as "p17/encounter/1" distinguishes patients.
+// removeReferencePrefix returns the ID in a reference to a Patient or an Encounter. It returns any other
+// key unchanged, because the prefix of one such as "P17/encounter/1" distinguishes patients.
 func removeReferencePrefix(key string) string {
-	resourceType, id := source.ParseReference(key)
-	if (resourceType == "patient" || resourceType == "encounter") &&
-		referencePattern.MatchString(key) && !nestedEncounterPattern.MatchString(key) {
-		return id
+	if strings.ContainsAny(key, "/?") && referencePattern.MatchString(key) && !nestedEncounterPattern.MatchString(key) {
+		_, key = source.ParseReference(key)
 	}
 	return key
 }
 
-// normalizeCode returns the canonical form of a test code. Unlike in a key, "Na" is sodium and
-// leading zeros count.
-func normalizeCode(code string) string { return strings.ToLower(cleanCode(code)) }
-
-// cleanCode is normalizeCode without case folding.
-func cleanCode(code string) string { return removeZeroFraction(cleanText(code)) }
+// foldCode removes the differences of case, padding and a zero fraction. Unlike in a key, leading zeros count.
+func foldCode(code string) string { return strings.ToLower(removeZeroFraction(cleanText(code))) }
 
 // removeZeroFraction returns "7" for "7.0" and "7,00", as which exports write an integer column that has nulls.
 func removeZeroFraction(text string) string {

@@ -2,20 +2,21 @@ package records
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/site/records/quantity"
-	"cirrus.example/cirrus/internal/site/records/source"
 )
 
-// unknownUnit has no conversion to any unit.
-const unknownUnit = "\x00"
+// maxUnitRowCount is the number of lines below the header that may belong to it.
+const maxUnitRowCount = 2
+
+// agePattern matches the names of a patient's age, whose unit is years if its maximum is a human lifespan.
+var agePattern = regexp.MustCompile(`(?i)^(patient_)?age(_at_[a-z]+)?$`)
 
 // unitFactor converts one unit, in its normalized form, to the schema's.
 type unitFactor struct {
@@ -27,19 +28,73 @@ func newUnitFactor(unit string, factor float64) unitFactor {
 	return unitFactor{quantity.NormalizeUnit(unit), quantity.GetSubstance(unit), factor}
 }
 
-// findConversion accepts any unit if neither the schema nor the mapping names one, except that an age needs a
-// factor for a unit other than ageUnit.
+// cellUnit is the unit of a number that names none itself. It is unusable if it has an issue.
+type cellUnit struct {
+	quantity.Conversion
+	text  string
+	issue IssueKind
+	// variant is the canonical name of a unit that the column has nothing to convert to.
+	variant string
+}
+
+type unitKey struct {
+	columnIndex int
+	text        string
+}
+
+// setUnits selects the unit of the column, and that of the cells that name none.
+func (e *cellEncoder) setUnits(headerUnit string) error {
+	e.targetUnit, e.defaultUnit = e.column.Unit, cellUnit{Conversion: quantity.Identity}
+	if e.targetUnit == "" && agePattern.MatchString(e.column.Name) && 60 <= e.column.Max && e.column.Max <= 150 {
+		e.targetUnit = "years"
+	} else if e.targetUnit == "" && e.rule.Factors == nil {
+		e.targetUnit = e.rule.Unit
+	}
+	for unit, factor := range e.rule.Factors {
+		e.factors = append(e.factors, newUnitFactor(unit, factor))
+	}
+	if !e.column.IsNumeric() || e.rule.getStartDate() != "" {
+		return nil
+	}
+	headerUnit = strings.TrimPrefix(strings.TrimSpace(headerUnit), "in ")
+	if e.acceptsAnyUnit() && isEvidentUnit(headerUnit) {
+		return e.newUndeclaredUnitError(headerUnit)
+	}
+	// Other text in brackets is a remark, unless the schema's unit needs a conversion.
+	if _, isKnown := e.findConversion(headerUnit); e.column.Unit == "" && !isEvidentUnit(headerUnit) &&
+		(!isKnown || e.acceptsAnyUnit()) {
+		headerUnit = ""
+	}
+	e.declaredUnit = cmp.Or(e.rule.Unit, headerUnit)
+	conversion, isKnown := e.findConversion(e.declaredUnit)
+	if !isKnown {
+		return fmt.Errorf("unit %q has no known conversion to %q; in the mapping, set the column's factors or unit",
+			e.declaredUnit, e.targetUnit)
+	}
+	e.defaultUnit.Conversion, e.hasHeaderUnit = conversion, e.rule.Unit == "" && headerUnit != ""
+	if stated, isKnown := e.findConversion(headerUnit); (isKnown && !isSameConversion(stated, conversion)) ||
+		(!isKnown && quantity.IsKnownUnit(headerUnit) && quantity.IsRatio(headerUnit)) {
+		return fmt.Errorf("the header says %q, but the mapping says unit: %s; if the header is right, remove that "+
+			"setting. Otherwise replace it by factors: {%[1]q: MULTIPLIER}", headerUnit, e.rule.Unit)
+	}
+	return nil
+}
+
+func isEvidentUnit(text string) bool { return quantity.IsKnownUnit(text) || quantity.IsRatio(text) }
+
+// acceptsAnyUnit reports whether neither the schema nor the mapping says which unit the column has.
+func (e *cellEncoder) acceptsAnyUnit() bool { return e.targetUnit == "" && len(e.factors) == 0 }
+
+func (e *cellEncoder) newUndeclaredUnitError(unit string) error {
+	return fmt.Errorf("the export states a unit, but the schema has none to convert it to; add to the mapping: "+
+		"columns: {%s: {unit: %q}} if the column is meant to have that unit, or else the column's factors",
+		e.column.Name, unit)
+}
+
+// findConversion returns the default conversion for "".
 func (e *cellEncoder) findConversion(unit string) (quantity.Conversion, bool) {
-	if unit == "" {
-		return e.defaultConversion, true
-	}
-	if e.ageUnit != "" && len(e.factors) == 0 {
-		if ageUnit := parseAgeUnit(unit); ageUnit != "" || unit == unknownUnit {
-			return quantity.Identity, ageUnit == e.ageUnit || (ageUnit == "years" && mayEndInEventName(e.column))
-		}
-	}
-	if len(e.factors) == 0 && (e.column.Unit == "" || e.column.Unit == unit) {
-		return quantity.Identity, true
+	if unit == "" || e.acceptsAnyUnit() {
+		return e.defaultUnit.Conversion, true
 	}
 	if factor, exists := e.rule.Factors[unit]; exists {
 		return quantity.Conversion{Factor: factor}, true
@@ -47,7 +102,7 @@ func (e *cellEncoder) findConversion(unit string) (quantity.Conversion, bool) {
 	if factors := e.listFactors(unit); len(factors) > 0 {
 		return quantity.Conversion{Factor: factors[0]}, slices.Min(factors) == slices.Max(factors)
 	}
-	return quantity.FindConversion(unit, e.column.Unit)
+	return quantity.FindConversion(unit, e.targetUnit)
 }
 
 // listFactors returns the factors of the units with the same name and annotation, or else of all that unit may mean.
@@ -56,7 +111,7 @@ func (e *cellEncoder) listFactors(unit string) []float64 {
 		return nil
 	}
 	var equal, similar []float64
-	given := newUnitFactor(unit, 0)
+	given, target := newUnitFactor(unit, 0), newUnitFactor(e.targetUnit, 1)
 	for _, listed := range e.factors {
 		if listed.name == given.name && listed.substance == given.substance {
 			equal = append(equal, listed.factor)
@@ -64,7 +119,6 @@ func (e *cellEncoder) listFactors(unit string) []float64 {
 			similar = append(similar, listed.factor)
 		}
 	}
-	target := e.schemaFactor
 	switch {
 	case equal != nil:
 		return equal
@@ -76,108 +130,73 @@ func (e *cellEncoder) listFactors(unit string) []float64 {
 	return append(similar, target.factor)
 }
 
-// isUnit tells a unit from other text in its position, such as a specimen or a ward.
-func (e *cellEncoder) isUnit(text string) bool {
-	_, isKnown := e.findConversion(text)
-	return text != "" && (isKnown || quantity.IsRatio(text) || e.isEvidentAgeUnit(text))
-}
-
-// wardPattern matches names of wards such as F and L/D, but no concentration such as G/L.
-var wardPattern = regexp.MustCompile(`^(?i)[a-z](/[a-km-z])?$`)
-
-// mayBeWard reports whether a unit in a field named Unit may as well be the name of a ward. So may any capitalized
-// text, such as DAY or CC/ICU, except a quotient of two known units.
-func (e *cellEncoder) mayBeWard(unit string) bool {
-	_, hasFactor := e.rule.Factors[unit]
-	initial, _ := utf8.DecodeRuneInString(unit)
-	return !hasFactor && (wardPattern.MatchString(unit) || (unicode.IsUpper(initial) && !quantity.IsKnownRatio(unit)))
-}
-
-// haveDifferentConversions reports whether both units are known, and give different values. "" is the default unit.
-func (e *cellEncoder) haveDifferentConversions(firstUnit, secondUnit string) bool {
-	first, isFirstKnown := e.findConversion(firstUnit)
-	second, isSecondKnown := e.findConversion(secondUnit)
-	return isFirstKnown && isSecondKnown && !isSameConversion(first, second)
-}
-
-// dependsOnUnit reports whether a readable cell is a number without a unit of its own, and has no replacement.
-func (e *cellEncoder) dependsOnUnit(cell *source.Cell) bool {
-	_, issue := e.encodeCell(cell, unknownUnit, quantity.Measured)
-	return issue == IssueUnexpectedUnit
-}
-
-// selectDefaultUnit returns the unit of the cells that name none.
-func (e *cellEncoder) selectDefaultUnit(headerUnit string) string {
-	return cmp.Or(e.rule.Unit, headerUnit)
-}
-
-// reportHeaderUnits adds an issue for each header whose unit the mapping overrides.
-func (e *blockEncoder) reportHeaderUnits(issues issueLog) {
-	for _, encoder := range e.cellEncoders {
-		name := encoder.rule.Source
-		if len(encoder.rule.Codes) > 0 {
-			name = e.mapping.Long.Value[0]
-		}
-		origin := e.fieldsByName[name]
-		if !encoder.column.IsNumeric() || encoder.rule.getStartDate() != "" || !encoder.isOtherUnit(origin.headerUnit) {
-			continue
-		}
-		kind := IssueIgnoredUnit
-		if _, isKnown := encoder.findConversion(origin.headerUnit); isKnown {
-			kind = IssueConflictingUnit
-		}
-		issues.addIssue(kind, encoder.column.Name, 0, origin.headerUnit+" in "+origin.file.path)
-	}
-}
-
-// isOtherUnit reports whether a whole cell is a unit other than the default, as in a second header row. That
-// row cannot set the unit, because it may be one patient's record.
-func (e *cellEncoder) isOtherUnit(text string) bool {
-	unit := removeEnclosure(strings.TrimPrefix(cleanText(text), "in "), "(", ")")
-	conversion, isKnown := e.findConversion(unit)
-	return e.isUnit(unit) && (!isKnown || !isSameConversion(conversion, e.defaultConversion))
-}
-
-// unitCell is a cell of a numeric column that holds only a unit.
-type unitCell struct {
-	row, columnIndex int
-	text             string
-}
-
-// reportUnitCells tells a row of units from a patient's text such as s/d. Such a row has no readable cell, and
-// precedes the records that have one or lacks a patient ID. Only the local report depends on the difference.
-func (e *blockEncoder) reportUnitCells(encoded *encodedBlock) {
-	if encoded.unitCells == nil {
-		return
-	}
-	isReadable := func(row int) bool {
-		for index, encoder := range e.cellEncoders {
-			if encoder.column.Type != schema.TypeImage && encoded.columns[index][row] != encoder.missingCode {
-				return true
-			}
-		}
-		return false
-	}
-	firstReadableRow := 0
-	for firstReadableRow < len(encoded.lines) && !isReadable(firstReadableRow) {
-		firstReadableRow++
-	}
-	for _, cell := range encoded.unitCells {
-		kind := IssueUnreadableNumber
-		lacksID := encoded.patientIDs != nil && encoded.patientIDs[cell.row] == ""
-		if cell.row < firstReadableRow || (lacksID && !isReadable(cell.row)) {
-			kind = IssueUnitRow
-		}
-		e.addCellIssue(encoded, kind, cell.row, cell.columnIndex, cell.text)
-		// Later lines may have added the issue already.
-		if issue := encoded.issues[issueKey{kind, e.cellEncoders[cell.columnIndex].column.Name}]; issue != nil {
-			issue.FirstLine = min(issue.FirstLine, encoded.lines[cell.row])
-		}
-	}
-}
-
 // isSameConversion ignores the rounding by which the factors of equal units, such as ug/mL and mg/L, differ.
 func isSameConversion(first, second quantity.Conversion) bool {
 	return first.Offset == second.Offset &&
 		math.Abs(first.Factor-second.Factor) <= rangeTolerance*math.Abs(first.Factor)
+}
+
+// resolveUnit reads the current record's unit field. One that the mapping does not name must agree with the header.
+// In a long file it must also agree with the unit setting, because it may describe the result before a conversion.
+func (r *recordEncoder) resolveUnit(column *columnEncoder) cellUnit {
+	cell := r.getCell(column.unit)
+	if *cell == blankCell {
+		return column.defaultUnit
+	}
+	return r.units.getValue(unitKey{column.index, cell.String()}, func() cellUnit {
+		if r.mapping.missingSet.hasCell(*cell) {
+			return column.defaultUnit
+		}
+		unit := cellUnit{text: cleanText(cell.String())}
+		conversion, isKnown := column.findConversion(unit.text)
+		isImplied := column.unit.name == unitKind.getImpliedName(column.value.name)
+		hasDefaultUnit := column.declaredUnit != "" && column.column.Unit != "" && column.rule.Codes != nil
+		mustAgree := isImplied && (column.hasHeaderUnit || hasDefaultUnit)
+		switch unit.Conversion = conversion; {
+		case !isKnown:
+			unit.issue = IssueUnexpectedUnit
+		case column.acceptsAnyUnit():
+			unit.variant = quantity.Canonicalize(unit.text)
+		case mustAgree && !isSameConversion(conversion, column.defaultUnit.Conversion):
+			unit.issue = IssueAmbiguousUnit
+		}
+		return unit
+	})
+}
+
+// countUnitRows returns the number of leading rows that belong to the header, because the last of them holds units
+// and none holds a number or a category. It refuses a unit that does not apply to the column.
+func (r *recordEncoder) countUnitRows() (rowCount int, err error) {
+	for r.row = 0; r.row < min(maxUnitRowCount, len(r.block.Lines)) && err == nil; r.row++ {
+		hasUnit := false
+		for _, column := range r.fieldColumns {
+			cell := r.getCell(column.value)
+			unit := removeEnclosure(
+				removeEnclosure(strings.TrimPrefix(cleanText(cell.Text), "in "), "(", ")"),
+				"[",
+				"]",
+			)
+			if !column.column.IsNumeric() || column.rule.getStartDate() != "" || isMissingCell(*cell) ||
+				!isEvidentUnit(unit) {
+				if column.column.Type == schema.TypeImage || column.isReadable(cell) {
+					return rowCount, nil
+				}
+				continue
+			}
+			hasUnit = true
+			conversion, isKnown := column.findConversion(unit)
+			if column.acceptsAnyUnit() || !isKnown || !isSameConversion(conversion, column.defaultUnit.Conversion) {
+				err = fmt.Errorf(
+					"line %d holds units; add to the mapping: columns: {%s: {unit: %q}}",
+					r.block.Lines[r.row],
+					column.column.Name,
+					unit,
+				)
+			}
+		}
+		if hasUnit {
+			rowCount = r.row + 1
+		}
+	}
+	return rowCount, err
 }

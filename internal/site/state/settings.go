@@ -15,6 +15,8 @@ type settings struct {
 	Cap        budget.Budget
 	MirrorPath string
 	JoinCount  int `cbor:",omitempty"`
+	// AnnounceAt is a local time of day in the layout announceLayout, or "".
+	AnnounceAt string `cbor:",omitempty"`
 }
 
 // GetDefaultCap returns the cap of a site whose operator has not chosen one.

@@ -132,11 +132,10 @@ func generateSecret() (value [32]byte) {
 	return value
 }
 
-// SaveReport writes a file that only the site's operator reads, and returns its path.
-func (s *Site) SaveReport(name string, content []byte) (string, error) {
+// SaveNoiseRecord writes a file that holds no patient data.
+func (s *Site) SaveNoiseRecord(name string, content []byte) error {
 	if err := durable.MakeDirectoryAsParentOwner(s.getPath(reportDirectory)); err != nil {
-		return "", err
+		return err
 	}
-	path := s.getPath(reportDirectory, name)
-	return path, durable.WriteFileAsDirectoryOwner(path, content)
+	return durable.WriteFileAsDirectoryOwner(s.getPath(reportDirectory, name), content)
 }

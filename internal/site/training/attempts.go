@@ -24,9 +24,8 @@ type unpaidAttempts struct {
 	costs []budget.Budget
 }
 
-// RecordAttempt makes the next fit pay for a call of CheckInput with options. Call it first, so that
-// its failure does not depend on the outcome.
-func RecordAttempt(site *state.Site, options Options) error {
+// recordAttempt makes the next fit pay for a draw of the input check with options.
+func recordAttempt(site *state.Site, options Options) error {
 	directory := filepath.Join(site.Directory(), attemptDirectory)
 	content, err := json.Marshal(options.getGatedCost())
 	if err == nil {

@@ -1,92 +1,278 @@
 package training
 
 import (
-	"math/rand/v2"
+	"bytes"
+	"cmp"
+	"fmt"
+	"image"
+	"image/png"
+	"os"
+	"slices"
+	"strings"
 	"testing"
 	"testing/cryptotest"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/format/budget"
-	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/site/records"
+	"cirrus.example/cirrus/internal/site/state"
 )
 
-func TestOnePatientChangesTheGateScoreByAtMostOne(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	scale := dp.NewGate(budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000}).Scale
-	for range 50_000 {
-		patientCount := random.IntN(4000<<random.IntN(8)) >> random.IntN(4)
-		drawCount := func() int { return random.IntN(patientCount+1) >> random.IntN(12) }
-		losses := records.Losses{
-			PatientCount:            patientCount,
-			RecordCount:             patientCount,
-			UnusablePatientCount:    drawCount(),
-			InformativePatientCount: patientCount - drawCount(),
-			Columns: []records.ColumnLosses{
-				{
-					FirstRowMisreadCount: drawCount(),
-					ReadCount:            drawCount(),
-					MisreadCount:         drawCount(),
-					ErasedCount:          drawCount(),
-				},
-			},
-			Joins: []records.JoinLosses{
-				{
-					MatchedPatientCount:   drawCount(),
-					UnmatchedPatientCount: drawCount(),
-					HasPatientIDs:         random.IntN(2) == 0,
-				},
-			},
-		}
-		neighbor := losses
-		column := losses.Columns[0]
-		join := losses.Joins[0]
-		neighbor.PatientCount++
-		neighbor.RecordCount += 1 + random.IntN(9000)
-		neighbor.UnidentifiedRecordCount += neighbor.RecordCount - losses.RecordCount
-		neighbor.UnusablePatientCount += random.IntN(2)
-		neighbor.InformativePatientCount += random.IntN(2)
-		column.FirstRowMisreadCount += random.IntN(2)
-		*[]*int{&column.ReadCount, &column.MisreadCount, &column.ErasedCount, new(0)}[random.IntN(4)]++
-		join.MatchedPatientCount += random.IntN(2)
-		join.UnmatchedPatientCount += random.IntN(2)
-		neighbor.Columns = []records.ColumnLosses{column}
-		neighbor.Joins = []records.JoinLosses{join}
-		neighborLimits := listLimits(neighbor, scale)
-		for index, limit := range listLimits(losses, scale) {
-			require.InDelta(
-				t,
-				limit.score,
-				neighborLimits[index].score,
-				1,
-				"%s: %+v and %+v",
-				limit.message,
-				losses,
-				neighbor,
-			)
-		}
+var (
+	gateOptions = Options{GeneratorCost: budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000}}
+	gateSchema  = schema.MustParse(`{name: t, kind: table, patient_id: id, max_rows_per_patient: 1, label: y,
+columns: [{name: x, type: integer, min: 0, max: 99}, {name: y, type: category, values: ["0", "1"]}]}`)
+)
+
+// formatPatients repeats lines, in which # is the patient's number, for the patients from start to end.
+func formatPatients(start, end int, lines string) string {
+	var content strings.Builder
+	for patient := start; patient < end; patient++ {
+		content.WriteString(strings.ReplaceAll(lines, "#", fmt.Sprint(patient)) + "\n")
+	}
+	return content.String()
+}
+
+// formatCohort gives caseLines to the first 2,000 of 10,000 patients.
+func formatCohort(header, caseLines, otherLines string) string {
+	return header + "\n" + formatPatients(0, 2000, caseLines) + formatPatients(2000, 10_000, otherLines)
+}
+
+// export is a main file, a mapping and an optional joined.csv.
+type export struct {
+	schema                         *schema.Schema
+	name, content, mapping, joined string
+}
+
+func createSite(t *testing.T) *state.Site {
+	site, err := state.Create(t.TempDir(), state.GetDefaultCap())
+	require.NoError(t, err)
+	return site
+}
+
+func (e export) newCheck(t *testing.T, site *state.Site, options Options) (*InputCheck, *dataset.Dataset) {
+	path := cmp.Or(e.name, "input.csv")
+	for path, content := range map[string]string{path: e.content, "mapping.yaml": e.mapping, "joined.csv": e.joined} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	}
+	mapping, err := records.LoadMapping("mapping.yaml")
+	require.NoError(t, err)
+	data, report, err := records.Read(
+		cmp.Or(e.schema, gateSchema),
+		path,
+		records.Options{Mapping: mapping, OmitsSharedImages: true},
+	)
+	require.NoError(t, err)
+	check, err := NewInputCheck(site, "t", report, mapping, options)
+	require.NoError(t, err)
+	return check, data
+}
+
+// requireVerdict expects that both commands refuse check with a finding that has expectedText, or else accept it.
+func requireVerdict(t *testing.T, check *InputCheck, expectedText string) {
+	t.Helper()
+	failures := slices.DeleteFunc(check.ListFindings(), func(finding Finding) bool { return !finding.IsFailure })
+	if expectedText == "" {
+		require.Empty(t, failures)
+		require.NoError(t, check.DrawVerdict())
+		return
+	}
+	require.Contains(t, fmt.Sprint(failures), expectedText)
+	require.Error(t, check.DrawVerdict())
+}
+
+// Each fault is refused with the mapping line that settles it, after which every case has its label.
+func TestFaultThatLosesAClassIsRefusedUntilItIsSettled(t *testing.T) {
+	const long = "long: {code: code, value: value}\ncolumns: {x: {codes: X}, y: {default: 0, "
+	const join = "columns: {y: {default: 0}}\njoins: [{file: joined.csv, "
+	wide, visits := formatCohort("id,x", "#,5", "#,5"), formatCohort("id,visit,x", "#,#,5", "#,#,5")
+	for name, test := range map[string]struct {
+		export
+		expectedText, settledMapping string
+	}{
+		"renamed code": {
+			export{content: formatCohort("id,code,value", "#,X,5\n#,DEATH,1", "#,X,5"), mapping: long + "codes: died}}"},
+			`holds the label "y" for 0 patients`, long + "codes: DEATH}}",
+		},
+		"code in another case": {
+			export{content: formatCohort("id,code,value", "#,X,5\n#,DIED,1", "#,X,5\n#,died,0"), mapping: long + "codes: died}}"},
+			"Add it to the column's codes", long + "codes: [died, DIED]}}",
+		},
+		"event without a value": {
+			export{content: formatCohort("id,code,value", "#,X,5\n#,died,", "#,X,5\n#,died,0"), mapping: long + "codes: died}}"},
+			"event_value", long + "codes: died, event_value: 1}}",
+		},
+		"unknown class": {
+			export{content: formatCohort("id,x,y", "#,5,dead", "#,5,0"), mapping: "columns: {y: {default: 0}}"},
+			"values setting", "columns: {y: {values: {dead: 1}}}",
+		},
+		"contradictory joined rows": {
+			export{content: wide, joined: formatCohort("id,y", "#,0\n#,1", "#,0"), mapping: join + "key: id}]"},
+			"keep: last", join + "key: id, keep: last}]",
+		},
+		"shared joined row": {
+			export{content: formatCohort("id,visit,x", "#,a,5", "#,#,5"), joined: "visit,y\na,1\n", mapping: join + "key: visit}]"},
+			"lookup: true", join + "key: visit, lookup: true}]",
+		},
+		"ID with a period": {
+			export{content: "id,x,y\n" + formatPatients(1, 1000, "#.001,5,1\n#.002,5,1") + "a,5,1\nb,5,1\n" + formatPatients(2000, 9000, "#,5,0")},
+			"needs the mapping's decimal", `decimal: "."`,
+		},
+		"unquoted commas": {export{content: formatCohort("id,x,y", "#,5,5,1", "#,5,0")}, "unattributed_records: drop", ""},
+		"blank joined IDs": {
+			export{content: visits, joined: formatCohort("id,visit,y", ",#,1", "#,#,0"), mapping: "fill_down: id\n" + join + "key: visit}]"},
+			"unattributed_joined_row", "",
+		},
+		"unreadable keys": {
+			export{content: formatCohort("id,visit,x", "#,1.2E+11,5", "#,#,5"), joined: formatCohort("visit,y", "#,1", "#,0"), mapping: join + "key: visit}]"},
+			"unreadable_key", "",
+		},
+		"join without a match": {export{content: wide, joined: "id,y\n" + formatPatients(0, 2000, "P#,1"), mapping: join + "key: id}]"}, "matches 0 patients", ""},
+		"mixed units": {
+			export{content: formatCohort("id,code,value,unit,y", "#,X,1,dL,1", "#,X,90,mL,0"), mapping: "{long: {code: code, value: value}, columns: {x: {codes: X}}}"},
+			"mixed_units", "{long: {code: code, value: value}, columns: {x: {codes: X, unit: dL}}}",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			cryptotest.SetGlobalRandom(t, 1)
+			check, _ := test.newCheck(t, createSite(t), gateOptions)
+			requireVerdict(t, check, test.expectedText)
+			if test.mapping = test.settledMapping; test.mapping != "" {
+				check, _ = test.newCheck(t, createSite(t), gateOptions)
+				requireVerdict(t, check, "")
+				require.Equal(t, 2000, check.input.Losses.Classes[1].KeptCount)
+			}
+		})
 	}
 }
 
-func TestSmallFileWithoutAUsableRowPassesAsOftenAsItsNeighbor(t *testing.T) {
+func TestFewFaultsAreOnlyAWarning(t *testing.T) {
+	t.Chdir(t.TempDir())
 	cryptotest.SetGlobalRandom(t, 1)
-	options := Options{GeneratorCost: budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000}}
-	countPasses := func(rowCount, unusableCount int) (passCount int) {
-		patientCount := rowCount + unusableCount
-		input := &records.Report{RowCount: rowCount, Losses: records.Losses{
-			PatientCount: patientCount, RecordCount: patientCount,
-			InformativePatientCount: rowCount, UnusablePatientCount: unusableCount,
-		}}
-		for range 20_000 {
-			if CheckInput(input, options, false) == nil {
-				passCount++
+	check, _ := export{content: formatCohort("id,x,y", "#,5,1", "#,5,0") + formatPatients(0, 100, "p#,old,dead")}.
+		newCheck(t, createSite(t), gateOptions)
+	requireVerdict(t, check, "")
+	require.Contains(t, fmt.Sprint(check.ListFindings()), "100 patients lose a row to a doubtful label")
+}
+
+func TestOnlyAFirstFitRefusesUnattributedRecords(t *testing.T) {
+	t.Chdir(t.TempDir())
+	cryptotest.SetGlobalRandom(t, 1)
+	site, clean := createSite(t), export{content: formatCohort("id,x,y", "#,5,1", "#,5,0")}
+	for _, lineCount := range []int{1, 9000} {
+		input := export{content: clean.content + strings.Repeat("extra,5,5,1\n", lineCount)}
+		check, _ := input.newCheck(t, site, gateOptions)
+		require.ErrorIs(t, check.DrawVerdict(), ErrUnattributedRecords)
+		require.InDelta(t, 1, check.ListFindings()[0].RefusalProbability, 0)
+		input.mapping = "unattributed_records: drop"
+		check, _ = input.newCheck(t, site, gateOptions)
+		requireVerdict(t, check, "")
+	}
+	cleanCheck, data := clean.newCheck(t, site, gateOptions)
+	_, err := Train(site, data, gateOptions)
+	require.NoError(t, err)
+	check, _ := export{content: clean.content + strings.Repeat("extra,5,5,1\n", 9000)}.newCheck(t, site, gateOptions)
+	requireVerdict(t, check, "")
+	require.Contains(t, fmt.Sprint(check.ListFindings()), "9000 records are malformed")
+	cleanCheck.previous = check.previous
+	require.Equal(t, cleanCheck.listLimits(71), check.listLimits(71))
+}
+
+func TestRefreshRefusesALargeFall(t *testing.T) {
+	t.Chdir(t.TempDir())
+	cryptotest.SetGlobalRandom(t, 1)
+	formatCounts := func(caseCount, otherCount int) string {
+		return "id,x,y\n" + formatPatients(0, caseCount, "#,5,1") + formatPatients(0, otherCount, "p#,5,0")
+	}
+	site := createSite(t)
+	_, data := export{content: formatCounts(2000, 8000)}.newCheck(t, site, gateOptions)
+	_, err := Train(site, data, gateOptions)
+	require.NoError(t, err)
+	for _, test := range []struct{ content, mapping, expectedText string }{
+		{formatCounts(2000, 8000), "", ""},
+		{formatCounts(1800, 7000), "", ""},
+		{formatCounts(2000, 30_000), "", ""},
+		{formatCohort("id,x,y", "#,5,5,1", "#,5,0"), "", `0 patients have the class "1", and the previous fit had about`},
+		{formatCounts(0, 10_000), "min_patients: 3000", `0 patients have the class "1"`},
+		{formatCounts(1000, 4000), "", "set the mapping's min_patients"},
+		{formatCounts(1000, 4000), "min_patients: 4000", ""},
+		{formatCounts(2000, 8000), "min_patients: 11000", "min_patients is 11000"},
+	} {
+		check, _ := export{content: test.content, mapping: test.mapping}.newCheck(t, site, gateOptions)
+		requireVerdict(t, check, test.expectedText)
+	}
+
+	require.NoError(t, os.WriteFile(getCountPath(site, "t"), []byte("{"), 0o600))
+	_, err = NewInputCheck(site, "t", &records.Report{}, records.Mapping{}, gateOptions)
+	require.ErrorContains(t, err, "delete it to skip the comparison")
+	require.NoError(t, os.Remove(getCountPath(site, "t")))
+	check, _ := export{content: formatCounts(2000, 8000)}.newCheck(t, site, gateOptions)
+	requireVerdict(t, check, "")
+	require.Contains(t, fmt.Sprint(check.ListFindings()), "left no counts")
+}
+
+func TestSharedOrUnreadableImagesOfManyPatientsAreRefused(t *testing.T) {
+	const patientCount = 1000
+	t.Chdir(t.TempDir())
+	cryptotest.SetGlobalRandom(t, 1)
+	for index := range patientCount {
+		var content bytes.Buffer
+		scan := image.NewGray(image.Rect(0, 0, 28, 28))
+		scan.Pix[0], scan.Pix[1] = byte(index), byte(index>>8)
+		require.NoError(t, png.Encode(&content, scan))
+		require.NoError(t, os.WriteFile(fmt.Sprint(index, ".png"), content.Bytes(), 0o600))
+	}
+	for name, test := range map[string]struct {
+		lines, expectedText string
+		affectedCount       int
+	}{
+		"own file twice":      {"#,#.png,b\n#,#.png,b", "", 400},
+		"also an absent file": {"#,#.png,b\n#,absent.png,b", "", 400},
+		"placeholder for few": {"#,0.png,a", "", 10},
+		"placeholder":         {"#,0.png,a", "shared_image", 400},
+		"shared second scan":  {"#,#.png,a\n#,0.png,a", "shared_image", 400},
+		"unreadable class":    {"#,absent.png,b", `of class "b" have no usable row`, 150},
+	} {
+		t.Run(name, func(t *testing.T) {
+			content := "patient,image,label\n" + formatPatients(0, test.affectedCount, test.lines) +
+				formatPatients(test.affectedCount, patientCount, "#,#.png,a")
+			options := Options{GeneratorCost: budget.Budget{MicroEpsilon: 8e6, PicoDelta: 1000}}
+			check, _ := export{schema: isolationScans, content: content}.newCheck(t, createSite(t), options)
+			requireVerdict(t, check, test.expectedText)
+		})
+	}
+}
+
+// A private test errs either way near a limit, so the finding states the probability.
+func TestRefusalProbabilityIsThatOfTheDraw(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	gate := gateOptions.newGate()
+	for _, test := range []struct {
+		losses              records.Losses
+		expectedProbability float64
+	}{
+		{records.Losses{}, 0.999},
+		{records.Losses{PatientCount: 301, UnusablePatientCount: 300, InformativePatientCount: 1}, 0.999},
+		{records.Losses{PatientCount: 20_000, InformativePatientCount: 20_000, Joins: []records.JoinLosses{{MatchedPatientCount: 355}}}, 0.5},
+		{records.Losses{PatientCount: 20_000, InformativePatientCount: 20_000, OmittedPatientCount: 15*gate.Scale - gate.Scale}, 0.269},
+		{records.Losses{PatientCount: 20_000, InformativePatientCount: 20_000, Columns: []records.ColumnLosses{
+			{FirstRowMisreadCount: 1500, MisreadCount: 1500, ReadCount: 18_500},
+		}}, 0},
+	} {
+		check := InputCheck{options: gateOptions, input: &records.Report{Losses: test.losses}}
+		require.InDelta(t, test.expectedProbability, check.ListFindings()[0].RefusalProbability, 0.001)
+		const drawCount = 20_000
+		refusalCount, score := 0, check.computeScore(gate.Scale)
+		for range drawCount {
+			if gate.DrawRefusal(score) {
+				refusalCount++
 			}
 		}
-		return passCount
+		require.InDelta(t, test.expectedProbability, float64(refusalCount)/drawCount, 0.015)
+		require.Less(t, refusalCount, drawCount, "no input may be refused for certain")
 	}
-	// About 15 passes are expected of each.
-	require.InDelta(t, 15, countPasses(1, 300), 12)
-	require.InDelta(t, 15, countPasses(0, 300), 12)
-	require.InDelta(t, 15, countPasses(0, 0), 12)
 }

@@ -4,7 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path/filepath"
 
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/base/filepaths"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dataset"
@@ -17,10 +20,19 @@ import (
 // ErrNoiseRecordNotSaved means that Train stored every artifact, and failed only afterwards.
 var ErrNoiseRecordNotSaved = errors.New("save the noise record")
 
+// GetDefaultReportDirectory is beside the site's directory, to which the networked 'site run' needs access.
+func GetDefaultReportDirectory(site *state.Site) string {
+	directory := filepaths.ResolveParents(site.Directory())
+	if name := filepath.Base(directory); name == "." || name == ".." {
+		directory, _ = filepaths.MakeAbsolute(directory) // Creating the result reports a lost working directory.
+	}
+	return filepath.Clean(directory) + "-reports"
+}
+
 // SaveQualityReport compares data with a sample of a stored generator, and returns the path of the
-// HTML report and its verdict, which are private.
+// HTML report in directory and its verdict, which are private.
 func SaveQualityReport(
-	site *state.Site, generatorID digest.Digest, data *dataset.Dataset, input *records.Report,
+	site *state.Site, directory string, generatorID digest.Digest, data *dataset.Dataset, input *records.Report,
 ) (string, quality.Verdict, error) {
 	artifact, err := site.LoadArtifact(generatorID)
 	if err != nil {
@@ -35,15 +47,15 @@ func SaveQualityReport(
 	if err != nil {
 		return "", verdict, err
 	}
-	path, err := site.SaveReport(formatReportName(artifact.ArtifactInfo, "html"), page)
-	return path, verdict, err
+	path := filepath.Join(directory, formatReportName(artifact.ArtifactInfo, "html"))
+	return path, verdict, durable.WriteFileAsDirectoryOwner(path, page)
 }
 
 // saveNoiseRecords lets a privacy officer recompute an artifact's cost with another accountant.
 func saveNoiseRecords(site *state.Site, artifact state.ArtifactInfo, accountant *dp.Accountant) error {
 	content, err := json.Marshal(map[string]any{"version": 1, "artifact": artifact, "records": accountant.Records()})
 	if err == nil {
-		_, err = site.SaveReport(formatReportName(artifact, "noise.json"), content)
+		err = site.SaveNoiseRecord(formatReportName(artifact, "noise.json"), content)
 	}
 	if err != nil {
 		return fmt.Errorf("%w of the %s: %w", ErrNoiseRecordNotSaved, artifact.Kind, err)

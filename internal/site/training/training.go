@@ -3,6 +3,7 @@
 package training
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,6 +56,7 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 	isHeldOut := findHeldOutRows(data, site.SplitKey())
 	var fits []state.Fit
 	var accountants []*dp.Accountant
+	var counts noisyCounts
 	for _, fit := range []state.Fit{
 		{Kind: protocol.ArtifactGenerator, Cost: options.GeneratorCost},
 		{Kind: protocol.ArtifactReference, Cost: options.ReferenceCost},
@@ -64,18 +66,26 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 		}
 		accountant, err := dp.NewAccountant(fit.Cost)
 		if len(fits) == 0 {
-			accountant, err = dp.NewGatedAccountant(fit.Cost, attempts.costs...) // The first fit pays for CheckInput.
+			accountant, err = dp.NewGatedAccountant(fit.Cost, attempts.costs...) // The first fit pays for InputCheck.
 		}
 		if err != nil {
 			return nil, fmt.Errorf("invalid %s cost: %w", fit.Kind, err)
 		}
-		fit.BuildModel = func() ([]byte, error) { return fitModel(fit.Kind, data, isHeldOut, accountant) }
+		isFirst := len(fits) == 0
+		fit.BuildModel = func() ([]byte, error) {
+			if !isFirst {
+				return fitModel(fit.Kind, data, isHeldOut, accountant)
+			}
+			counts = releaseCounts(data, accountant)
+			return fitModel(fit.Kind, data, isHeldOut, accountant.Split("model", 1-countShare))
+		}
 		fits = append(fits, fit)
 		accountants = append(accountants, accountant)
 	}
 	artifacts, err := site.CreateArtifacts(data.Schema, fits...)
 	if len(artifacts) > 0 {
 		attempts.removeFiles()
+		err = cmp.Or(err, saveCounts(site, data.Schema.Name, counts))
 	}
 	for index := 0; err == nil && index < len(artifacts); index++ {
 		err = saveNoiseRecords(site, artifacts[index], accountants[index])

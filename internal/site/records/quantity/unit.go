@@ -2,6 +2,7 @@ package quantity
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"regexp"
 	"strconv"
@@ -70,9 +71,11 @@ func listSimpleUnits() map[string]unit {
 	}
 	addUnits("s", 1, 0, "s sec seconds")
 	addUnits("s", 60, 0, "min minute minutes")
-	addUnits("s", 3600, 0, "h hr hour hours")
-	addUnits("s", 86400, 0, "d day days")
-	addUnits("s", 365.25*86400, 0, "a y yr yrs year years")
+	addUnits("s", 3600, 0, "h hr hrs hour hours stunden heures horas")
+	addUnits("s", 86400, 0, "d day days tage jours días dias")
+	addUnits("s", 7*86400, 0, "wk wks week weeks wochen semaines semanas")
+	addUnits("s", 365.25*86400/12, 0, "mo mos mth mths month months monate mois meses")
+	addUnits("s", 365.25*86400, 0, "a y yr yrs year years jahre ans años")
 	addUnits("count/s", 1.0/60, 0, "bpm")
 	addUnits("pa", 133.322, 0, "mmhg torr")
 	addUnits("pa", 1e3, 0, "kpa")
@@ -117,17 +120,16 @@ func IsRatio(name string) bool {
 	return isRatio && (isKnown || isEvident(numerator) || isEvident(denominator))
 }
 
-// IsKnownRatio reports whether name is a quotient of two known units.
-func IsKnownRatio(name string) bool {
-	name = NormalizeUnit(name)
-	_, isKnown := parseUnit(name)
-	return isKnown && strings.Contains(name, "/")
-}
+// IsKnownUnit reports whether name is a known unit or a quotient of two, and no plain count.
+func IsKnownUnit(name string) bool { return Canonicalize(name) != "" }
 
-// IsKnownUnit reports whether name is a known unit or a quotient of two.
-func IsKnownUnit(name string) bool {
-	_, isKnown := parseUnit(NormalizeUnit(expandCountPrefix(name)))
-	return isKnown
+// Canonicalize returns the same text for all spellings of a unit, or "" unless IsKnownUnit.
+func Canonicalize(name string) string {
+	parsed, isKnown := parseUnit(NormalizeUnit(expandCountPrefix(name)))
+	if !isKnown || parsed == simpleUnits["1"] {
+		return ""
+	}
+	return fmt.Sprintf("%s %.6g", parsed.dimension, parsed.Factor)
 }
 
 func parseUnit(name string) (unit, bool) {

@@ -88,6 +88,9 @@ func (r *csvReader) readRecord() (line, bool) {
 	if continuationCount > 0 {
 		record.quotedRecordCount = r.countQuotedRecords(text)
 	}
+	if r.minFieldCount > 1 && text != "" && strings.IndexByte(text, r.separator) < 0 {
+		record.isFooter = r.lines.hasOnlyEmptyLines()
+	}
 	if len(text) > maxLineSize {
 		record.text, record.isOversized = "", true
 	}
@@ -104,7 +107,7 @@ func (r *csvReader) decodeBlock(records []line, fields []int) *Block {
 	for _, record := range records {
 		if count := record.quotedRecordCount; count > 0 {
 			quoted := []SkippedRecord{{record.number, fmt.Sprint(count, " lines")}}
-			block.QuotedRecords = append(block.QuotedRecords, slices.Repeat(quoted, count)...)
+			block.Quoted = append(block.Quoted, slices.Repeat(quoted, count)...)
 		}
 		values, quoting := r.parseRecord(record.text, buffer)
 		switch {
@@ -113,6 +116,8 @@ func (r *csvReader) decodeBlock(records []line, fields []int) *Block {
 		case quoting == quotingOpen:
 			block.Malformed = append(block.Malformed, SkippedRecord{record.number, "an unclosed quote"})
 		case isBlankRow(values):
+		case record.isFooter:
+			block.Ignored = append(block.Ignored, SkippedRecord{record.number, "a footer"})
 		case r.hasFieldCount(values):
 			block.appendRow(record.number, values, fields)
 		default:

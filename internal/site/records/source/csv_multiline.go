@@ -99,14 +99,21 @@ func (r *csvReader) isWholeRecord(text string) bool {
 	return quoting == quotingStrict && r.hasFieldCount(values)
 }
 
-// countQuotedRecords counts the later lines of a record that would be records by themselves.
+// countQuotedRecords counts the later lines of a record that would be records if its quotes were stray ones. It is 0
+// unless the first and the last line would be records too, because the quoted field is then the only valid reading.
 func (r *csvReader) countQuotedRecords(text string) (count int) {
-	_, continuation, _ := strings.Cut(text, "\n")
-	for part := range strings.Lines(continuation) {
-		if values, quoting := r.splitFields(strings.TrimSuffix(part, "\n"), nil); quoting == quotingStrict &&
-			r.hasFieldCount(values) {
+	isRecord := func(part string) bool {
+		values, _ := r.splitFields(strings.ReplaceAll(part, `"`, ""), nil)
+		return r.hasFieldCount(values) || r.isWholeRecord(part+`"`) || r.isWholeRecord(strings.TrimSuffix(part, `"`))
+	}
+	parts := strings.Split(text, "\n")
+	if !isRecord(parts[0]) || !isRecord(parts[len(parts)-1]) {
+		return 0
+	}
+	for _, part := range parts[1 : len(parts)-1] {
+		if r.isWholeRecord(part) {
 			count++
 		}
 	}
-	return count
+	return count + min(count, 1)
 }

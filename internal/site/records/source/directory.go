@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,13 +11,13 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
-
-	"github.com/parquet-go/parquet-go"
 
 	"cirrus.example/cirrus/internal/base/filepaths"
 )
+
+const versionedTableFormat = "belongs to the %s table whose log is %s, " +
+	"so the files also hold deleted and replaced rows; %s"
 
 // hiveNullPartition is the directory name of the rows whose partition value is null.
 const hiveNullPartition = "__HIVE_DEFAULT_PARTITION__"
@@ -25,16 +26,14 @@ const hiveNullPartition = "__HIVE_DEFAULT_PARTITION__"
 type tableLog struct {
 	format, directory string
 	// isLog recognizes the entries of the log. If it is nil, the directory's name alone identifies the format.
-	isLog func(directory string, entries []fs.DirEntry) bool
-	// footerKey is the Parquet metadata that identifies the format if the directory is unreadable.
-	footerKey string
+	isLog func(entries []fs.DirEntry) bool
 }
 
 var tableLogs = []tableLog{
-	{"Delta", "_delta_log", nil, ""},
-	{"Iceberg", "metadata", isIcebergLog, "iceberg.schema"},
-	{"Hudi", ".hoodie", nil, ""},
-	{"Paimon", "snapshot", isPaimonLog, ""},
+	{"Delta", "_delta_log", nil},
+	{"Iceberg", "metadata", isIcebergLog},
+	{"Hudi", ".hoodie", nil},
+	{"Paimon", "snapshot", isPaimonLog},
 }
 
 var (
@@ -46,107 +45,87 @@ var (
 )
 
 // isIcebergLog accepts metadata with another name only beside a manifest, because a patient's file may have that name.
-func isIcebergLog(_ string, entries []fs.DirEntry) bool {
+func isIcebergLog(entries []fs.DirEntry) bool {
 	hasMatch := func(pattern *regexp.Regexp) bool {
 		return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return pattern.MatchString(entry.Name()) })
 	}
 	return hasMatch(icebergVersionPattern) || (hasMatch(icebergMetadataPattern) && hasMatch(icebergManifestPattern))
 }
 
-func isPaimonLog(directory string, entries []fs.DirEntry) bool {
+func isPaimonLog(entries []fs.DirEntry) bool {
 	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
-		if !paimonSnapshotPattern.MatchString(entry.Name()) {
-			return false
-		}
-		info, err := os.Stat(filepath.Join(directory, entry.Name()))
-		return err != nil || !info.IsDir()
+		return paimonSnapshotPattern.MatchString(entry.Name()) && !entry.IsDir()
 	})
 }
 
-// TableLogCache remembers the readable directories that hold no table log, so that the parts of one export do not each
-// list them. A nil cache remembers nothing.
-type TableLogCache struct{ plainDirectories sync.Map }
-
-func (c *TableLogCache) detectLog(log tableLog, directory string) (isLog bool, _ error) {
-	if c != nil {
-		if _, isPlain := c.plainDirectories.Load(directory); isPlain {
-			return false, nil
-		}
-	}
-	entries, err := os.ReadDir(directory)
-	isLog = len(entries) > 0 && (log.isLog == nil || log.isLog(directory, entries))
-	if c != nil && err == nil && !isLog {
-		c.plainDirectories.Store(directory, nil)
-	}
-	return isLog, err
+// TableLogs refuses the data files of lakehouse tables. Only a table's log says which of its files and rows were
+// deleted or replaced. It is not safe for concurrent use.
+type TableLogs struct {
+	// IsDeclaredPlain accepts a failed search, and a directory such as metadata, whose name an unrelated one may have.
+	IsDeclaredPlain bool
+	isVisited       map[string]bool
 }
 
-// checkNotVersioned refuses a data file of a lakehouse table. Only the table's log says which of its
-// files and rows were deleted or replaced.
-func checkNotVersioned(file *os.File, size int64, cache *TableLogCache) error {
-	directories, err := listParentDirectories(file.Name())
+// CheckFile searches above path, also under the name by which the working directory was entered.
+func (l *TableLogs) CheckFile(path string) error {
+	if l == nil {
+		return nil
+	}
+	path = filepaths.ResolveParents(path)
+	physicalPath, err := filepaths.MakeAbsolute(path)
 	if err != nil {
 		return err
 	}
-	for _, directory := range directories {
-		for _, log := range tableLogs {
-			logDirectory := filepath.Join(directory, log.directory)
-			isLog, err := cache.detectLog(log, logDirectory)
-			isUnreadable := err != nil && !errors.Is(err, syscall.ENOTDIR) && hasDirectoryEntry(logDirectory)
-			if isLog || (isUnreadable && (log.isLog == nil || hasFooterKey(file, size, log.footerKey))) {
-				return fmt.Errorf(
-					"belongs to the %s table whose log is %s, so the files also hold deleted and replaced rows; "+
-						"export the table's current version to plain Parquet in another directory",
-					log.format,
-					logDirectory,
-				)
-			}
+	if err := l.checkAncestors(physicalPath); err != nil || !filepath.IsLocal(path) {
+		return err
+	}
+	logicalPath, err := filepath.Abs(path)
+	return cmp.Or(err, l.checkAncestors(logicalPath), l.checkAncestors(path))
+}
+
+// checkAncestors searches path, each of its parents, and those of the target of each symbolic link among them.
+func (l *TableLogs) checkAncestors(path string) error {
+	if l.isVisited == nil {
+		l.isVisited = map[string]bool{}
+	}
+	for ; !l.isVisited[path]; path = filepath.Dir(path) {
+		l.isVisited[path] = true
+		err := l.checkDirectory(path)
+		if target, linkError := os.Readlink(path); err == nil && linkError == nil {
+			err = l.checkAncestors(filepaths.ResolvePath(path, target))
+		}
+		if err != nil {
+			l.isVisited = nil // A later call must fail too.
+			return err
 		}
 	}
 	return nil
 }
 
-// listParentDirectories returns the directories above path, and above the target of each symbolic link in it.
-func listParentDirectories(path string) (directories []string, err error) {
-	for path = filepaths.ResolveParents(path); ; path = filepath.Dir(path) {
-		resolved, err := filepath.EvalSymlinks(path)
-		if err == nil {
-			resolved, err = filepaths.MakeAbsolute(resolved)
+func (l *TableLogs) checkDirectory(directory string) error {
+	for _, log := range tableLogs {
+		path := filepath.Join(directory, log.directory)
+		entries, err := os.ReadDir(path)
+		_, entryError := os.Lstat(path) // It succeeds for a broken link.
+		hasFailed := err != nil && !errors.Is(err, syscall.ENOTDIR) && !errors.Is(entryError, fs.ErrNotExist)
+		advice := "export the table's current version to plain Parquet in another directory"
+		if log.isLog == nil && entryError == nil && (hasFailed || len(entries) > 0) {
+			return fmt.Errorf(versionedTableFormat, log.format, path, advice)
 		}
-		if err != nil {
-			return nil, err
-		}
-		if directories == nil { // The first path is the file.
-			resolved = filepath.Dir(resolved)
-		}
-		for ; !slices.Contains(directories, resolved); resolved = filepath.Dir(resolved) {
-			directories = append(directories, resolved)
-		}
-		if !filepath.IsAbs(path) { // Its absolute form may pass through an unsearchable directory.
-			directories = append(directories, path)
-		}
-		if path == filepath.Dir(path) || filepath.Base(path) == ".." { // filepath.Dir("..") is no parent.
-			return directories, nil
+		advice += ", or set the mapping's plain_parquet: true if the file belongs to no such table"
+		switch {
+		case l.IsDeclaredPlain:
+		case hasFailed:
+			return fmt.Errorf(
+				"may belong to a lakehouse table, whose log could not be searched for (%w); %s",
+				err,
+				advice,
+			)
+		case log.isLog != nil && log.isLog(entries):
+			return fmt.Errorf(versionedTableFormat, log.format, path, advice)
 		}
 	}
-}
-
-// hasDirectoryEntry is also true for a broken link.
-func hasDirectoryEntry(path string) bool {
-	_, err := os.Lstat(path)
-	return err == nil
-}
-
-func hasFooterKey(file *os.File, size int64, key string) bool {
-	if key == "" {
-		return false
-	}
-	footer, err := parquet.OpenFile(file, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
-	if err != nil {
-		return false // openParquet reports it.
-	}
-	_, hasKey := footer.Lookup(key)
-	return hasKey
+	return nil
 }
 
 // virtualField is a field that a file's path or metadata defines, not its records.

@@ -78,12 +78,11 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 			if options.HasDecimalComma {
 				submit = markNumbers(workbook, sheet, fields, submit)
 			}
-			booleans := findBooleanCells(workbook, sheet, fields)
-			uncalculated, err := findUncalculatedCells(workbook, sheet, fields, booleans)
+			marks, err := findCellMarks(workbook, sheet, fields, options.TrustsFormulas)
 			if err != nil {
 				return cmp.Or(validation.Wait(), err)
 			}
-			reader := sheetReader{rows, epoch, uncalculated, booleans}
+			reader := sheetReader{rows, epoch, marks}
 			return cmp.Or(reader.readSheet(headerLine+1, fields, submit), validation.Wait())
 		}
 	}
@@ -132,10 +131,9 @@ func findSheetHeader(rows *excelize.Rows, search *headerSearch) (Header, int) {
 
 // sheetReader reads the rows below a header.
 type sheetReader struct {
-	rows         *excelize.Rows
-	epoch        Epoch
-	uncalculated uncalculatedCells
-	booleans     booleanCells
+	rows  *excelize.Rows
+	epoch Epoch
+	marks cellMarks
 }
 
 func (r sheetReader) readSheet(lineNumber int, fields []int, submit SubmitFunc) error {
@@ -145,7 +143,7 @@ func (r sheetReader) readSheet(lineNumber int, fields []int, submit SubmitFunc) 
 		for ; len(block.Lines) < blockRowCount && rows.Next(); lineNumber++ {
 			if values, err := rows.Columns(excelOptions); err != nil {
 				block.Malformed = append(block.Malformed, SkippedRecord{lineNumber, "invalid row"})
-			} else if !isBlankRow(values) || r.uncalculated[lineNumber] != nil {
+			} else if !isBlankRow(values) || r.marks.hasLine(lineNumber) {
 				block.appendRow(lineNumber, values, fields)
 			}
 		}
@@ -154,8 +152,7 @@ func (r sheetReader) readSheet(lineNumber int, fields []int, submit SubmitFunc) 
 				cells[row] = Cell{Text: shortenNumber(cells[row].Text), Epoch: r.epoch}
 			}
 		}
-		r.uncalculated.markCells(block, fields)
-		r.booleans.markCells(block, fields)
+		r.marks.markCells(block, fields)
 		isLast := len(block.Lines) < blockRowCount
 		if err := submit(func() *Block { return block }); err != nil {
 			return err

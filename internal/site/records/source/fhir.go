@@ -3,7 +3,6 @@ package source
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -24,8 +23,15 @@ const (
 	FHIRStatus = "observation_status"
 )
 
-// maxBundleDepth bounds the nesting of Bundles, each level of which is parsed again.
-const maxBundleDepth = 4
+const (
+	// maxBundleDepth bounds the nesting of Bundles, each level of which is parsed again.
+	maxBundleDepth = 4
+	// maxComparedCodings keeps the comparison of a result's codings linear.
+	maxComparedCodings = 16
+	// deletedObservation is the ResourceType given to a Bundle entry that deletes an Observation.
+	deletedObservation = "DELETE Observation"
+	invalidResource    = "invalid resource"
+)
 
 type fhirCoding struct {
 	Code string
@@ -37,9 +43,6 @@ type codeableConcept struct {
 	Coding []fhirCoding
 	Text   string
 }
-
-// deletedObservation is the ResourceType given to a Bundle entry that deletes an Observation.
-const deletedObservation = "DELETE Observation"
 
 type fhirQuantity struct {
 	Value                  json.Number
@@ -64,9 +67,8 @@ type result struct {
 type resource struct {
 	result
 	ResourceType, ID, Status            string
-	Subject                             reference
-	Encounter                           struct{ Reference string }
-	Contained, Identifier, Period       json.RawMessage
+	Subject, Encounter                  reference
+	Contained, Identifier               json.RawMessage
 	EffectiveDateTime, EffectiveInstant string
 	EffectivePeriod                     struct{ Start string }
 	Component                           []result
@@ -82,22 +84,10 @@ type resource struct {
 		Resource json.RawMessage
 		Request  struct{ Method, URL string }
 	}
-	// entryID is the ID by which the other entries of a Bundle refer to this one.
-	entryID string
-	// patientID identifies the subject of an Observation, unless that is no patient.
-	patientID       string
-	hasOtherSubject bool
-	// urnSubject is set if the subject is a URN or contained. The Observations of one Bundle entry share it.
-	urnSubject *Subject
-	// isURNSubject and referencedID are set if a subject in the Bundle names this entry by its URN, or by that ID.
-	isURNSubject bool
-	referencedID string
-	// encounterKey distinguishes contained Encounters that share a local id. It is empty if no element does.
-	encounterKey string
-	// encounter is nil unless the Observation's Encounter is contained or an entry of its Bundle.
-	encounter *Encounter
-	// isNested is set once the resource's own Bundle is parsed. The Encounters of an enclosing one do not apply to it.
-	isNested bool
+	// urn is the ID in the fullUrl of a Bundle entry, if that is a URN.
+	urn string
+	// subject and encounter are the resources that an Observation contains or refers to in its Bundle, if any.
+	subject, encounter *resource
 }
 
 func newResourceReader(file io.Reader) (*lineReader, error) {
@@ -109,13 +99,6 @@ func newResourceReader(file io.Reader) (*lineReader, error) {
 	return lines, err
 }
 
-// resourceDecoder flattens the resources of one type.
-type resourceDecoder struct {
-	resourceType string
-	flatten      func(*resource) [][]Cell
-	revisions    Revisions
-}
-
 func (t *Table) openFHIR(file io.Reader, options Options) error {
 	lines, err := newResourceReader(file)
 	if err != nil {
@@ -125,111 +108,103 @@ func (t *Table) openFHIR(file io.Reader, options Options) error {
 	t.Header = Header{
 		FHIRPatient, FHIREncounter, FHIREffective, "date", FHIRCode, FHIRValue, FHIRUnit, FHIRComparator, FHIRStatus,
 	}
-	decoder := resourceDecoder{"Observation", (*resource).flattenObservation, options.Revisions}
-	if options.IsLookup {
+	if options.IsJoined {
 		t.Header = Header{FHIRPatient, "gender", "birthDate", "deceased"}
-		decoder = resourceDecoder{"Patient", (*resource).flattenPatient, Revisions{}}
 	}
 	t.ReadBlocks = func(fields []int, submit SubmitFunc) error {
-		decode := func(records []line) *Block { return decoder.decodeBlock(records, fields) }
+		decode := func(records []line) *Block { return decodeResources(records, fields, options) }
 		return lines.submitRecords(lines.readLine, decode, submit)
 	}
 	return nil
 }
 
-func (d resourceDecoder) decodeBlock(records []line, fields []int) *Block {
+func decodeResources(records []line, fields []int, options Options) *Block {
 	block := newBlock(len(fields), len(records))
 	for _, record := range records {
 		if strings.TrimSpace(record.text) == "" {
 			continue
 		}
-		resources, err := parseResources([]byte(record.text), 0)
-		if err != nil {
-			block.Malformed = append(block.Malformed, SkippedRecord{record.number, err.Error()})
-			continue
-		}
-		for _, parsed := range resources {
-			d.appendResource(block, record.number, parsed, fields)
+		for _, parsed := range parseResources([]byte(record.text), 0) {
+			if parsed.ResourceType == invalidResource {
+				block.Malformed = append(block.Malformed, SkippedRecord{record.number, parsed.Status})
+				continue
+			}
+			for _, cells := range block.flattenResource(parsed, record.number, options) {
+				block.Lines = append(block.Lines, record.number)
+				for index, field := range fields {
+					block.Columns[index] = append(block.Columns[index], cells[field])
+				}
+			}
 		}
 	}
 	return block
 }
 
-func (d resourceDecoder) appendResource(block *Block, line int, parsed *resource, fields []int) {
-	block.addSubject(parsed.describePatient(), line)
-	if !parsed.hasType(d.resourceType) {
-		block.Ignored = append(block.Ignored, SkippedRecord{line, parsed.ResourceType})
-		return
-	}
-	if parsed.hasOtherSubject {
-		block.Ignored = append(block.Ignored, SkippedRecord{line, parsed.ResourceType + " whose subject is no Patient"})
-		return
-	}
-	if !d.revisions.checkRevision(parsed, block, line, fields) {
-		return
-	}
-	block.addSubject(parsed.urnSubject, line)
-	rows := d.flatten(parsed)
-	if rows == nil {
-		block.Ignored = append(block.Ignored, SkippedRecord{line, parsed.ResourceType + " without a coded test"})
-	}
-	block.codeSystems = parsed.appendCodeSystems(block.codeSystems)
-	for _, cells := range rows {
-		block.addEncounter(parsed)
-		block.Lines = append(block.Lines, line)
-		for index, field := range fields {
-			block.Columns[index] = append(block.Columns[index], cells[field])
+// flattenResource returns the rows of parsed, and adds everything else that it holds to b.
+func (b *Block) flattenResource(parsed *resource, line int, options Options) (rows [][]Cell) {
+	keys := options.FHIRKeys
+	b.RecordNumbers = keys.appendRecordNumbers(b.RecordNumbers, cmp.Or(parsed.subject, parsed))
+	cause := parsed.ResourceType
+	switch {
+	case options.IsJoined && parsed.hasType("Patient"):
+		isDeceased := strconv.FormatBool(parsed.DeceasedBoolean || parsed.DeceasedDateTime != "")
+		return [][]Cell{newTextCells(keys.getPatientID(parsed), parsed.Gender, parsed.BirthDate, isDeceased)}
+	case options.IsJoined || !parsed.hasType("Observation"):
+	case parsed.hasOtherSubject():
+		cause += " whose subject is no Patient"
+	default:
+		doubt, isSuperseded := options.Revisions.checkObservation(parsed)
+		if isSuperseded {
+			return nil
 		}
+		if rows, b.CodeSystems = parsed.flattenObservation(keys, doubt, b.CodeSystems); rows != nil {
+			return rows
+		}
+		cause += " without a coded test"
 	}
+	b.Ignored = append(b.Ignored, SkippedRecord{line, cause})
+	return nil
 }
 
-// parseResources returns the resource in content, or the entries of a Bundle.
-func parseResources(content []byte, depth int) (resources []*resource, _ error) {
+// parseResources returns the resource in content, or the entries of a Bundle. An invalid one has the type
+// invalidResource, and the cause as its Status.
+func parseResources(content []byte, depth int) (resources []*resource) {
 	// encoding/json refuses nesting deeper than 10,000 levels.
 	parsed := new(resource)
 	err := json.Unmarshal(content, parsed)
 	switch {
 	case parsed.ResourceType == "":
-		return nil, errors.New("not a JSON object with a resourceType, on one line")
+		return []*resource{
+			{ResourceType: invalidResource, Status: "not a JSON object with a resourceType, on one line"},
+		}
 	case !parsed.hasType("Observation") && !parsed.hasType("Patient") && !parsed.hasType("Bundle"):
 		// Other resources use the same element names with other types.
-		return []*resource{parsed}, nil
+		return []*resource{parsed}
 	case (err != nil && !parsed.hasType("Bundle")) || depth > maxBundleDepth:
 		// In a Bundle, err is an element of the wrong type, which leaves the other entries intact.
-		return nil, fmt.Errorf("not a valid %s", parsed.ResourceType)
+		return []*resource{{ResourceType: invalidResource, Status: "not a valid " + parsed.ResourceType}}
 	case !parsed.hasType("Bundle"):
-		parsed.resolveSubject()
-		parsed.resolveEncounter()
-		return []*resource{parsed}, nil
+		parsed.resolveContained()
+		return []*resource{parsed}
 	}
-	entriesByURN := map[string]*resource{}
-	encounters := encounterEntries{}
+	entries := bundleEntries{}
 	for _, entry := range parsed.Entry {
 		if strings.EqualFold(entry.Request.Method, "DELETE") {
 			resourceType, id := ParseReference(entry.Request.URL)
-			resources = append(resources, &resource{ResourceType: "DELETE " + resourceType, ID: id, Status: "deleted"})
+			resources = append(resources, &resource{ResourceType: "DELETE " + resourceType, ID: id})
 		}
 		if entry.Resource == nil {
 			continue
 		}
 		// A Bundle may hold several patients, so an invalid entry does not drop the others.
-		entries, err := parseResources(entry.Resource, depth+1)
-		if err != nil {
-			entries = []*resource{{ResourceType: "invalid Bundle entry"}}
+		added := parseResources(entry.Resource, depth+1)
+		if len(added) == 1 {
+			entries.addEntry(entry.FullURL, added[0])
 		}
-		if len(entries) == 1 && entries[0].entryID == "" &&
-			(entries[0].ID == "" || strings.HasPrefix(entry.FullURL, "urn:")) {
-			entries[0].entryID = getReferencedID(entry.FullURL)
-		}
-		if err == nil && len(entries) == 1 && strings.HasPrefix(entry.FullURL, "urn:") {
-			entriesByURN[entry.FullURL] = entries[0]
-			encounters.addEntry(entry.FullURL, entries[0])
-		}
-		resources = append(resources, entries...)
+		resources = append(resources, added...)
 	}
-	encounters.resolveReferences(resources) // It compares the subject references, which resolveEntries clears.
-	resolveEntries(resources, entriesByURN)
-	return resources, nil
+	entries.resolveReferences(resources)
+	return resources
 }
 
 func (r *resource) hasType(name string) bool {
@@ -244,57 +219,39 @@ func newTextCells(texts ...string) []Cell {
 	return cells
 }
 
-// flattenPatient returns a row for each ID by which an Observation may refer to the patient.
-func (r *resource) flattenPatient() (rows [][]Cell) {
-	isDeceased := strconv.FormatBool(r.DeceasedBoolean || r.DeceasedDateTime != "")
-	for _, id := range slices.Compact([]string{r.getEntryIdentity(), cmp.Or(r.entryID, r.getEntryIdentity())}) {
-		rows = append(rows, newTextCells(id, r.Gender, r.BirthDate, isDeceased))
-	}
-	return rows
+func (r *resource) getEffective() string {
+	return cmp.Or(r.EffectiveDateTime, r.EffectiveInstant, r.EffectivePeriod.Start)
 }
 
-// flattenObservation returns a row for each coding of the observation and of its components.
-func (r *resource) flattenObservation() (rows [][]Cell) {
-	effective := cmp.Or(r.EffectiveDateTime, r.EffectiveInstant, r.EffectivePeriod.Start)
-	date, _, _ := strings.Cut(effective, "T")
-	encounter := getReferencedID(r.Encounter.Reference)
+// flattenObservation returns a row for each coding of the observation and of its components, and appends the system
+// of each to systems. Every value gets doubt.
+func (r *resource) flattenObservation(keys FHIRKeys, doubt Doubt, systems []string) (rows [][]Cell, _ []string) {
+	date, _, _ := strings.Cut(r.getEffective(), "T")
+	patient, encounter := Cell{Text: keys.getSubjectID(r)}, keys.getVisit(r, date)
 	for _, measured := range append(r.Component, r.result) {
 		quantity := measured.getQuantity()
 		value := Cell{Text: measured.getValue(), HasAlternatives: len(measured.ValueCodeableConcept.Coding) > 1}
 		if number, err := quantity.Value.Float64(); err == nil {
 			value = newFloatCell(number)
 		}
-		for _, coding := range measured.Code.Coding {
-			rows = append(
-				rows,
-				slices.Concat(newTextCells(r.patientID, encounter, effective, date, coding.Code), []Cell{value},
-					newTextCells(cmp.Or(quantity.Code, quantity.Unit), quantity.Comparator, r.Status)),
-			)
+		if doubt != 0 {
+			value = Cell{Text: "Observation/" + r.ID, Doubt: doubt}
 		}
-	}
-	return rows
-}
-
-// appendCodeSystems appends the system of each row of flattenObservation.
-func (r *resource) appendCodeSystems(systems []string) []string {
-	for _, measured := range append(r.Component, r.result) {
-		// The codings of one result name one test, so a repeated code keeps its first system.
-		systemsByCode := map[string]string{}
-		for _, coding := range measured.Code.Coding {
+		// The codings of one result name one test, so a repeated code counts once.
+		for index, coding := range measured.Code.Coding {
+			isRepeated := func(other fhirCoding) bool { return other.Code == coding.Code }
+			if slices.ContainsFunc(measured.Code.Coding[:min(index, maxComparedCodings)], isRepeated) {
+				continue
+			}
 			system, _ := coding.System.(string)
-			systemsByCode[coding.Code] = cmp.Or(systemsByCode[coding.Code], strings.TrimSpace(system))
-			systems = append(systems, systemsByCode[coding.Code])
+			systems = append(systems, strings.TrimSpace(system))
+			rows = append(rows, []Cell{
+				patient, encounter, {Text: r.getEffective()}, {Text: date}, {Text: coding.Code}, value,
+				{Text: cmp.Or(quantity.Code, quantity.Unit)}, {Text: quantity.Comparator}, {Text: r.Status},
+			})
 		}
 	}
-	return systems
-}
-
-// GetCodeSystem returns the system of row's coding if name is the code field of a FHIR file, or else "".
-func (b *Block) GetCodeSystem(name string, row int) string {
-	if row >= len(b.codeSystems) || !strings.EqualFold(name, FHIRCode) {
-		return ""
-	}
-	return b.codeSystems[row]
+	return rows, systems
 }
 
 // getQuantity reads a range that has one bound as a detection limit.

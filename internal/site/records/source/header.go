@@ -22,9 +22,6 @@ const (
 
 var unitSuffixPattern = regexp.MustCompile(`(?s)^(.+?)[(\[](.+)[)\]]\s*$`)
 
-// valueWordPattern matches a normalized name such as crpvalue or resultnum.
-var valueWordPattern = regexp.MustCompile(`^(.+?)(?:value|val|result|numeric|number|num|wert)$`)
-
 // ErrEmptyFile is the error of a file that has only blank lines.
 var ErrEmptyFile = errors.New("the file is empty; expected a header and rows")
 
@@ -34,13 +31,13 @@ type Header []string
 // Find returns the indexes of the fields that match name best: exactly; or ignoring case, spaces
 // and punctuation; or also ignoring a unit in brackets.
 func (h Header) Find(name string) []int {
-	normalized := normalizeName(name)
+	normalized := NormalizeName(name)
 	for _, isMatch := range []func(string) bool{
 		func(field string) bool { return field == name },
-		func(field string) bool { return normalizeName(field) == normalized },
+		func(field string) bool { return NormalizeName(field) == normalized },
 		func(field string) bool {
 			parts := unitSuffixPattern.FindStringSubmatch(field)
-			return parts != nil && normalizeName(parts[1]) == normalized
+			return parts != nil && NormalizeName(parts[1]) == normalized
 		},
 	} {
 		var indexes []int
@@ -64,76 +61,8 @@ func (h Header) GetUnit(index int) string {
 	return ""
 }
 
-// The words that name a field's unit or comparator, as in crp_unit.
-var (
-	UnitWords       = []string{"unit", "units", "uom", "unit_source_value", "einheit", "unite", "unité", "unidad"}
-	ComparatorWords = []string{"comparator", "operator"}
-)
-
-// FindQualifier returns the index of the field that qualifies the named one by one of words, or -1.
-func (h Header) FindQualifier(name string, words []string) int {
-	for _, word := range words {
-		for _, candidate := range []string{name + word, word + name} {
-			if matches := h.Find(candidate); len(matches) == 1 {
-				return matches[0]
-			}
-		}
-	}
-	return -1
-}
-
-// HasOtherField reports whether name matches a field, and not the one at index.
-func (h Header) HasOtherField(name string, index int) bool {
-	matches := h.Find(name)
-	return matches != nil && !slices.Contains(matches, index)
-}
-
-// FollowsOtherField reports whether a field whose name starts with prefix precedes the qualifier at qualifierIndex
-// more closely than the field at valueIndex does. Other qualifiers do not count.
-func (h Header) FollowsOtherField(qualifierIndex int, prefix string, valueIndex int) bool {
-	for index := qualifierIndex - 1; index >= 0 && index != valueIndex; index-- {
-		word, hasPrefix := strings.CutPrefix(normalizeName(h[index]), normalizeName(prefix))
-		if hasPrefix && !slices.Contains(UnitWords, word) && !slices.Contains(ComparatorWords, word) {
-			return true
-		}
-	}
-	return false
-}
-
-// HasRelatedField reports whether the name of a field contains one of names. The value at valueIndex, its unit
-// field at unitIndex and comparator fields do not count.
-func (h Header) HasRelatedField(names []string, valueIndex, unitIndex int) bool {
-	for index, field := range h {
-		field = normalizeName(field)
-		isContained := func(word string) bool { return strings.Contains(field, normalizeName(word)) }
-		if index != valueIndex && index != unitIndex && slices.ContainsFunc(names, isContained) &&
-			!slices.ContainsFunc(ComparatorWords, isContained) {
-			return true
-		}
-	}
-	return false
-}
-
-// StartsWithUnitWord reports whether the header has a field at index that is named like unit_si.
-func (h Header) StartsWithUnitWord(index int) bool {
-	return index < len(h) &&
-		slices.ContainsFunc(
-			UnitWords,
-			func(word string) bool { return strings.HasPrefix(normalizeName(h[index]), word) },
-		)
-}
-
-// RemoveValueWord returns the part of a name such as crp_value that it shares with crp_unit.
-func RemoveValueWord(name string) string {
-	return valueWordPattern.ReplaceAllString(normalizeName(name), "$1")
-}
-
-// HasUnitAfter reports whether the field after index is named like "Unit" or "unit.2".
-func (h Header) HasUnitAfter(index int) bool {
-	return index+1 < len(h) && slices.Contains(UnitWords, strings.TrimRight(normalizeName(h[index+1]), "0123456789"))
-}
-
-func normalizeName(name string) string {
+// NormalizeName returns a form in which differences of case, spacing and punctuation vanish.
+func NormalizeName(name string) string {
 	return strings.Map(func(character rune) rune {
 		if unicode.IsSpace(character) || unicode.Is(unicode.Cf, character) || strings.ContainsRune("_-.", character) {
 			return -1

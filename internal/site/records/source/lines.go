@@ -31,7 +31,9 @@ type line struct {
 	text        string
 	number      int
 	isOversized bool
-	// quotedRecordCount is the number of later lines of a CSV record that would be records by themselves.
+	// isFooter marks a last line without a separator, such as "(20 rows affected)".
+	isFooter bool
+	// quotedRecordCount is the result of countQuotedRecords.
 	quotedRecordCount int
 }
 
@@ -113,6 +115,16 @@ func (r *lineReader) peekLine(offset int) (line, bool) {
 		r.lookahead = append(r.lookahead, next)
 	}
 	return r.lookahead[offset], true
+}
+
+// hasOnlyEmptyLines reports whether at most maxHeaderLine lines remain, all of them empty.
+func (r *lineReader) hasOnlyEmptyLines() bool {
+	for offset := range maxHeaderLine {
+		if next, exists := r.peekLine(offset); !exists || next.text != "" {
+			return !exists
+		}
+	}
+	return false
 }
 
 // skipLines discards lineCount lines that peekLine returned.

@@ -16,12 +16,8 @@ import (
 	"github.com/klauspost/compress/flate"
 )
 
-const (
-	imagesArray = "images"
-	labelsArray = "labels"
-	// maxArrayHeaderSize bounds the dictionary at the start of an .npy entry.
-	maxArrayHeaderSize = 1 << 16
-)
+// maxArrayHeaderSize bounds the dictionary at the start of an .npy entry.
+const maxArrayHeaderSize = 1 << 16
 
 var (
 	dataTypePattern   = regexp.MustCompile(`'descr': *'([<>|=])(b1|[iu][1248]|f[48]|[SU]\d{1,3})'`)
@@ -45,90 +41,50 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 	archive.RegisterDecompressor(zip.Deflate, func(compressed io.Reader) io.ReadCloser {
 		return flate.NewReader(bufio.NewReaderSize(compressed, 1<<16))
 	})
-	var names []string
-	for _, entry := range archive.File {
-		names = append(names, strings.TrimSuffix(entry.Name, ".npy"))
-	}
-	imagesIndex := findArray(names, options.ImageField, imagesArray)
-	labelsIndex := findArray(names, options.LabelField, labelsArray)
-	lacksLabels := labelsIndex < 0 && slices.Contains(options.Required, options.LabelField)
-	if imagesIndex < 0 || lacksLabels || options.ImageField == "" {
-		// The file's own names may be patient IDs.
-		return fmt.Errorf("has other arrays (%d in total); expected %q and %q, or the mapping's source for each, "+
-			"and a schema of kind scan",
-			len(names), imagesArray, labelsArray)
-	}
-	imagesName := names[imagesIndex]
-	images, err := t.openArray(archive.File[imagesIndex], true)
-	if err != nil {
-		return fmt.Errorf("array %q %w", imagesName, err)
-	}
 	t.Format = FormatNumPy
-	t.Header = slices.Clone(names)
-	if suppliesField(names, options.ImageField, options) {
-		t.Header[imagesIndex] = options.ImageField
+	for _, entry := range archive.File {
+		t.Header = append(t.Header, strings.TrimSuffix(entry.Name, ".npy"))
 	}
-	suppliesLabels := labelsIndex >= 0 && suppliesField(names, options.LabelField, options)
-	if suppliesLabels {
-		t.Header[labelsIndex] = options.LabelField
-		// ReadBlocks returns the error when it opens the array.
-		if labels, err := t.openArray(archive.File[labelsIndex], false); err == nil {
-			t.HasClassIndexes = labels.kind != 'S' && labels.kind != 'U'
-			t.HasBooleanLabels = labels.kind == 'b'
+	for name, arrayName := range options.ArrayNames {
+		if matches := t.Header.Find(arrayName); matches != nil && t.Header.Find(name) == nil {
+			t.Header[matches[0]] = name
 		}
+	}
+	imageIndexes := t.Header.Find(options.ImageField)
+	if imageIndexes == nil || options.ImageField == "" {
+		// The file's own names may be patient IDs.
+		return fmt.Errorf(`has other arrays (%d in total); expected "images" and "labels", `+
+			"or the mapping's source for each, and a schema of kind scan", len(t.Header))
+	}
+	images, err := t.openArray(archive.File[imageIndexes[0]], true)
+	if err != nil {
+		return fmt.Errorf("array %q %w", options.ImageField, err)
 	}
 	t.RowCount = images.rowCount
 	openColumn := func(field int) (columnReader, error) {
-		opened, err := t.openArray(archive.File[field], field == imagesIndex)
+		opened, err := t.openArray(archive.File[field], field == imageIndexes[0])
 		switch {
 		case err != nil:
 			return nil, err
 		case opened.rowCount != t.RowCount:
-			return nil, fmt.Errorf("its length differs from that of array %q", imagesName)
-		case field == imagesIndex:
+			return nil, fmt.Errorf("its length differs from that of array %q", options.ImageField)
+		case field == imageIndexes[0]:
 			return opened.newReader(func(item []byte) Cell { return Cell{Text: string(item)} }), nil
-		case field == labelsIndex && suppliesLabels:
-			return opened.newReader(
-				func(item []byte) Cell { return opened.convertLabel(item, options.ClassNames) },
-			), nil
+		case opened.kind == 'b':
+			t.Types[field] = TypeBooleanArray
+		case opened.kind != 'S' && opened.kind != 'U':
+			t.Types[field] = TypeNumberArray
 		}
 		return opened.newReader(opened.convertItem), nil
 	}
+	t.checkField = func(field int) (err error) {
+		if field < len(archive.File) && t.RowCount <= math.MaxInt32 { // Another is virtual, or beyond the row limit.
+			_, err = openColumn(field)
+		}
+		return err
+	}
 	t.ReadBlocks = func(fields []int, submit SubmitFunc) error { return t.readColumns(fields, openColumn, submit) }
 	return nil
-}
-
-// findArray returns the index of the array that a column's source names, or else of defaultName.
-func findArray(names Header, sourceName, defaultName string) int {
-	if matches := slices.Concat(names.Find(sourceName), names.Find(defaultName)); len(matches) > 0 {
-		return matches[0]
-	}
-	return -1
-}
-
-// suppliesField reports whether the array that findArray returns for sourceName is read as that field.
-func suppliesField(names Header, sourceName string, options Options) bool {
-	if names.Find(sourceName) != nil || options.AllowsDefaultArray == nil {
-		return true
-	}
-	otherArrays := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return Header{imagesArray, labelsArray}.Find(name) != nil
-	})
-	return options.AllowsDefaultArray(sourceName, append(otherArrays, options.partitionNames...))
-}
-
-func (a *array) convertLabel(item []byte, classNames []string) Cell {
-	label := a.convertItem(item)
-	if !label.IsNumber {
-		return label
-	}
-	cell := Cell{Number: label.Number, IsClassIndex: true, IsBoolean: a.kind == 'b'}
-	if index := int(label.Number); float64(index) == label.Number && 0 <= index && index < len(classNames) {
-		cell.Text = classNames[index]
-	} else {
-		cell.Text = "index " + label.String()
-	}
-	return cell
 }
 
 func (t *Table) openArray(entry *zip.File, isImage bool) (*array, error) {
@@ -153,7 +109,7 @@ func parseArray(reader io.Reader, isImage bool) (*array, error) {
 	parsed := &array{reader: reader, kind: dataType[2][0], isBigEndian: dataType[1] == ">"}
 	parsed.rowCount, _ = strconv.Atoi(shape[1]) // The patterns admit only short runs of digits.
 	parsed.itemSize, _ = strconv.Atoi(dataType[2][1:])
-	switch itemShape := strings.ReplaceAll(shape[2], " ", ""); {
+	switch itemShape := strings.TrimSuffix(strings.ReplaceAll(shape[2], " ", ""), ","); {
 	case isImage && dataType[2] != "u1":
 		return nil, fmt.Errorf("has dtype %s; expected uint8 pixels from 0 to 255", dataType[2])
 	case isImage && !imageShapePattern.MatchString(itemShape):
@@ -220,6 +176,8 @@ func (a *array) convertItem(item []byte) Cell {
 		return newNarrowFloatCell(math.Float32frombits(uint32(a.decodeBits(item))), float32Precision)
 	case a.kind == 'f':
 		return newFloatCell(math.Float64frombits(a.decodeBits(item)))
+	case a.kind == 'b':
+		return Cell{Number: float64(item[0]), IsNumber: true, IsBoolean: true}
 	case a.kind == 'i':
 		return newIntegerCell(int64(a.decodeBits(item)) << unusedBitCount >> unusedBitCount)
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"math/big"
-	"os"
 	"slices"
 	"time"
 
@@ -34,19 +33,6 @@ func (c emptyInputCodec) Decode(destination, compressed []byte) ([]byte, error) 
 	return c.Codec.Decode(destination, compressed)
 }
 
-// HasParquetSignature reports whether path is a regular file that starts like a Parquet file.
-func HasParquetSignature(path string) bool {
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return false
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer func() { _ = file.Close() }() // It was only read.
-	return hasSignature(file, "PAR1")
-}
-
 func (t *Table) openParquet(reader io.ReaderAt, size int64, imageField string) error {
 	codecs := parquet.FileCompressionCodecs(emptyInputCodec{&parquet.Snappy}, emptyInputCodec{&parquet.Gzip},
 		emptyInputCodec{&parquet.Brotli}, emptyInputCodec{&parquet.Lz4Raw})
@@ -61,8 +47,17 @@ func (t *Table) openParquet(reader io.ReaderAt, size int64, imageField string) e
 	installPaddingTypes(file.Root())
 	columns := file.Root().Columns()
 	zoneNames := readZoneNames(file)
-	for _, column := range columns {
+	for index, column := range columns {
 		t.Header = append(t.Header, column.Name())
+		if !column.Leaf() {
+			continue
+		}
+		kind := column.Type().Kind()
+		if (kind == parquet.ByteArray || kind == parquet.FixedLenByteArray) && column.Type().LogicalType() == nil {
+			t.Types[index] = TypeBinary
+		} else if zoneNames[column.Name()] == "" && isInstant(column, zoneNames) {
+			t.Types[index] = TypeInstant
+		}
 	}
 	t.imageFields = t.Header.Find(imageField)
 	openColumn := func(field int) (columnReader, error) {
@@ -208,21 +203,24 @@ func (c *parquetColumn) readLists(cells []Cell, rowCount int) ([]Cell, error) {
 	return cells, nil
 }
 
-// selectTimeConverter returns the function that gives a timestamp of column its time zone.
-func selectTimeConverter(column *parquet.Column, zoneNames map[string]string) (func(unixSeconds int64) Cell, error) {
-	zoneName, hasArrowType := zoneNames[column.Name()]
-	isInstant := column.Type().Kind() == parquet.Int96 && !hasArrowType
+// isInstant tells a timestamp in UTC from a local time.
+func isInstant(column *parquet.Column, zoneNames map[string]string) bool {
 	if logical := column.Type().LogicalType(); logical != nil {
 		timestamp, isTimestamp := logical.Value.(*format.TimestampType)
-		isInstant = isTimestamp && timestamp.IsAdjustedToUTC
+		return isTimestamp && timestamp.IsAdjustedToUTC
 	}
-	if zoneName == "" && !isInstant {
+	_, hasArrowType := zoneNames[column.Name()]
+	return column.Type().Kind() == parquet.Int96 && !hasArrowType
+}
+
+// selectTimeConverter returns the function that gives a timestamp of column its time zone.
+func selectTimeConverter(column *parquet.Column, zoneNames map[string]string) (func(unixSeconds int64) Cell, error) {
+	if zoneNames[column.Name()] == "" && !isInstant(column, zoneNames) {
 		return newTimeCell, nil
 	}
-	zone, err := ParseTimeZone(zoneName) // The empty name is UTC.
+	zone, err := ParseTimeZone(zoneNames[column.Name()]) // The empty name is UTC.
 	return func(unixSeconds int64) Cell {
-		return Cell{Text: time.Unix(unixSeconds, 0).In(zone).Format(time.RFC3339), IsTime: true,
-			IsZoneUnknown: zoneName == ""}
+		return Cell{Text: time.Unix(unixSeconds, 0).In(zone).Format(time.RFC3339), IsTime: true}
 	}, err
 }
 

@@ -53,21 +53,38 @@ type Cell struct {
 	IsNumber bool
 	// IsTime marks a typed date or timestamp, whose Text is in ISO 8601.
 	IsTime bool
-	// IsZoneUnknown marks a timestamp that is in UTC because the file does not name its time zone.
-	IsZoneUnknown bool
 	// IsRounded marks a number so large that its narrow type cannot tell it from the next integer.
 	IsRounded bool
 	// HasAlternatives marks a Text that joins several codes of one concept with AlternativeSeparator.
 	HasAlternatives bool
 	// HasDecimalPoint marks a workbook's Text such as 1.50: a number with that decimal mark, or a code with its zeros.
 	HasDecimalPoint bool
-	// IsBoolean marks a boolean of a workbook or a NumPy label array. Number is 1 or 0, although IsNumber is false.
+	// IsBoolean marks a boolean of a workbook or a NumPy array. Number is 1 or 0.
 	IsBoolean bool
-	// IsClassIndex marks a NumPy label that is stored as Number. Text is the class name at that index.
-	IsClassIndex bool
 	// Epoch is set in the cells of a workbook.
 	Epoch Epoch
+	// Doubt is set if the cell's value is unknown, although it is not missing. Text may then describe the cause.
+	Doubt Doubt
 }
+
+// Doubt is the reason why a cell has no usable value.
+type Doubt uint8
+
+// The doubts. The zero value is none.
+const (
+	// DoubtFormula marks a formula whose stored result is absent or may be a placeholder.
+	DoubtFormula Doubt = iota + 1
+	// DoubtVisit marks a FHIR reference that does not identify its Encounter.
+	DoubtVisit
+	// DoubtObsolete marks a FHIR Observation that was deleted or moved to another subject.
+	DoubtObsolete
+	// DoubtRevision marks a FHIR Observation whose latest copies disagree.
+	DoubtRevision
+	// DoubtConflict marks a field in which the joined rows of one key disagree.
+	DoubtConflict
+	// DoubtAbsent marks a field that only other input files have.
+	DoubtAbsent
+)
 
 // AlternativeSeparator is a tab, which a FHIR code cannot contain.
 const AlternativeSeparator = "\t"
@@ -80,7 +97,7 @@ func (c Cell) String() string {
 }
 
 // IsBlank reports whether the cell holds nothing but white space.
-func (c Cell) IsBlank() bool { return !c.IsNumber && strings.TrimSpace(c.Text) == "" }
+func (c Cell) IsBlank() bool { return !c.IsNumber && c.Doubt == 0 && strings.TrimSpace(c.Text) == "" }
 
 func newFloatCell(value float64) Cell {
 	if math.IsNaN(value) {
@@ -118,21 +135,14 @@ type Block struct {
 	Columns [][]Cell
 	// Lines holds each row's one-based line or row number in the file.
 	Lines []int
-	// Malformed holds the records that could not be parsed, and Ignored the FHIR resources that give no row.
+	// Malformed holds the records that could not be parsed, and Ignored the lines and FHIR resources that hold none.
 	Malformed, Ignored []SkippedRecord
-	// QuotedRecords holds a CSV record once for each line of its quoted fields that looks like a record.
-	QuotedRecords []SkippedRecord
-	// Uncalculated holds the workbook cells that are read as UncalculatedFormula.
-	Uncalculated []SkippedRecord
-	// Unordered holds the FHIR Observations that only a copy's position in the input supersedes. Obsolete holds
-	// those that give rows although a record without their subject supersedes them.
-	Unordered, Obsolete []SkippedRecord
-	// Subjects holds the patients whom FHIR Observations name by a URN or contain.
-	Subjects []Subject
-	// encountersByRow holds the FHIR Encounter of each row, if it is contained or an entry of the row's Bundle.
-	encountersByRow map[int]*Encounter
-	// codeSystems holds the system of each FHIR Observation row's coding.
-	codeSystems []string
+	// Quoted holds a CSV record once for each line that its stray quotes may have made part of a field.
+	Quoted []SkippedRecord
+	// RecordNumbers holds the medical record numbers of FHIR Patients.
+	RecordNumbers []RecordNumber
+	// CodeSystems holds the system of each row's coding, in a file of FHIR Observations.
+	CodeSystems []string
 }
 
 // CountTextBytes returns the total length of the cells' text.
@@ -187,31 +197,27 @@ type Options struct {
 	HasRowNames bool
 	// HasDecimalComma makes a workbook tell the number 1.234 from the text, at a cost in memory.
 	HasDecimalComma bool
-	// Revisions selects the latest copy of each FHIR Observation.
-	Revisions Revisions
-	// IsLookup selects the Patient resources of a FHIR file, not its Observations.
-	IsLookup bool
-	// ImageField, LabelField and ClassNames interpret the arrays of a NumPy file. In a Parquet file, only
-	// ImageField may hold lists.
-	ImageField, LabelField string
-	ClassNames             []string
-	// AllowsDefaultArray reports whether the array images or labels may supply the field name, which a NumPy file
-	// lacks. otherFields holds the file's other arrays and its partitions. A nil function allows it.
-	AllowsDefaultArray func(name string, otherFields Header) bool
-	// TableLogs is shared by the files of one export. It may be nil.
-	TableLogs *TableLogCache
-
-	partitionNames []string
+	// TrustsFormulas accepts every stored result of a workbook's formulas.
+	TrustsFormulas bool
+	// FHIRKeys resolves the references of a FHIR file, and Revisions selects the latest copy of each Observation.
+	FHIRKeys  FHIRKeys
+	Revisions *Revisions
+	// IsJoined selects the Patient resources of a FHIR file, not its Observations.
+	IsJoined bool
+	// ImageField is the only field that may hold a list or an array of pixels.
+	ImageField string
+	// ArrayNames maps a field to the array that supplies it, if a NumPy file has no array with the field's name.
+	ArrayNames map[string]string
+	// TableLogs is shared by the files of one export. If it is nil, no log is searched for.
+	TableLogs *TableLogs
 }
 
 // Table is an open file.
 type Table struct {
 	Format Format
 	Header Header
-	// HasClassIndexes is set if the label field is a NumPy array of numbers or booleans.
-	HasClassIndexes bool
-	// HasBooleanLabels is set if that array holds booleans.
-	HasBooleanLabels bool
+	// Types holds the type of each Header index that needs a setting or a translation.
+	Types map[int]FieldType
 	// Separator is the field separator of a CSV file.
 	Separator byte
 	// RowCount is the number of rows that the file declares, or zero.
@@ -231,6 +237,20 @@ type Table struct {
 	rowGroups []parquet.RowGroup
 }
 
+// FieldType is a type that does not determine the meaning of its values.
+type FieldType int
+
+// The field types. The zero value is any other.
+const (
+	// TypeBinary is Parquet's byte array without a logical type.
+	TypeBinary FieldType = iota + 1
+	// TypeInstant is a timestamp in UTC whose local time zone is unknown.
+	TypeInstant
+	// TypeNumberArray and TypeBooleanArray are NumPy arrays, which as labels hold class indexes.
+	TypeNumberArray
+	TypeBooleanArray
+)
+
 // SubmitFunc receives the decoder of one block. An error stops the read.
 type SubmitFunc func(decode func() *Block) error
 
@@ -240,12 +260,9 @@ func Open(path string, options Options) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	table := &Table{closers: []io.Closer{file}}
+	table := &Table{closers: []io.Closer{file}, Types: map[int]FieldType{}}
 	partitions := listPartitionFields(path)
 	storedOptions := options
-	for _, partition := range partitions {
-		storedOptions.partitionNames = append(storedOptions.partitionNames, partition.name)
-	}
 	storedOptions.Required = slices.DeleteFunc(slices.Clone(options.Required), func(name string) bool {
 		return slices.ContainsFunc(
 			partitions,
@@ -309,7 +326,7 @@ func (t *Table) openFormat(file *os.File, options Options) (err error) {
 		return t.openFHIR(file, options)
 	case extension == ".parquet" || (options.Header == nil && hasSignature(file, "PAR1")):
 		// A file without a header line starts with a record, whose ID may be PAR1.
-		if err := checkNotVersioned(file, info.Size(), options.TableLogs); err != nil {
+		if err := options.TableLogs.CheckFile(file.Name()); err != nil {
 			return err
 		}
 		return t.openParquet(file, info.Size(), options.ImageField)

@@ -1,0 +1,271 @@
+package records
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func formatSettings(settings string) string { return "columns: {crp: {" + settings + "}}" }
+
+func TestQualifierFieldsOfAWideFileAreImpliedNamedOrRefused(t *testing.T) {
+	const refusal = `error: may hold the unit of`
+	const original = "id,crp_value,crp_unit,crp_si,y\n1,2,mg/dL,20,0\n"
+	fixture{schema: newValueSchema("mg/L")}.runTable(t, map[string]tableCase{
+		"own fields": {
+			"CRP Units,crp,crp_comparator,id,y\nmg/dL,2,,1,0\n,3,LT,2,0\nmmol/L,1,,3,0\nUNK,5,k.A.,4,0\n,5,JS,5,0\n",
+			"missing: [UNK, k.A.]",
+			"1 20 0, 2 2 0, 3 _ 0, 4 5 0, 5 _ 0 | censored crp 1, unexpected_unit crp 1, unknown_comparator crp 1",
+		},
+		"prefixes": {"id,UnitCrp,crp,operator_crp,y\n1,mg/dL,2,<,0\n", "", "1 19 0 | censored crp 1"},
+		"own field, setting": {
+			"id,crp,flag,crp_unit,y\n1,2,H,mg/dL,0\n2,3,,,0\n",
+			formatSettings("unit: mg/L"),
+			"1 20 0, 2 3 0",
+		},
+		"own field, header": {
+			"id,y,crp (mg/L),crp_unit\n1,0,20,mg/dL\n2,0,30,mg/L\n",
+			"",
+			"1 _ 0, 2 30 0 | ambiguous_unit crp 1",
+		},
+		"named field, header": {
+			"id,y,crp (mg/L),crp_unit\n1,0,2,mg/dL\n",
+			formatSettings("unit_source: crp_unit"),
+			"1 20 0",
+		},
+		"operator with initials": {
+			"id,crp,crp_operator,y\n1,5,<,0\n2,5,LT,0\n3,5,m.k.,0\n4,5,4172703.0,0\n5,,approx,0\n", "",
+			"1 4 0, 2 _ 0, 3 _ 0, 4 5 0, 5 _ 0 | censored crp 1, unknown_comparator crp 2",
+		},
+		"ignored operator": {"id,crp,crp_operator,y\n1,5,LT,0\n", "ignore: crp_operator", "1 5 0"},
+		"named operator": {
+			"id,crp,crp_operator,y\n1,5,LT,0\n2,5,ge,0\n3,5,EQ,0\n4,5,approx,0\n",
+			formatSettings("comparator_source: crp_operator"),
+			"1 4 0, 2 6 0, 3 5 0, 4 _ 0 | censored crp 2, unknown_comparator crp 1",
+		},
+		"bare operator": {
+			"id,crp,Operator,y\n1,5,<,0\n",
+			"",
+			`error: columns: {crp: {comparator_source: "Operator"}}. Otherwise add: ignore: ["Operator"]`,
+		},
+		"bare unit":          {"id,crp,Unit,y\n1,2,mg/dL,0\n", "", `error: columns: {crp: {unit_source: "Unit"}}`},
+		"bare unit, setting": {"id,crp,Unit,y\n1,2,mg/dL,0\n", formatSettings("unit: mg/L"), refusal},
+		"bare unit, header":  {"id,crp (mg/L),Unit,y\n1,2,mg/dL,0\n", "", refusal},
+		"distant unit":       {"id,crp,y,result_unit\n1,2,0,mg/dL\n", "", refusal},
+		"numbered unit":      {"id,crp,Unit.1,y\n1,2,mg/dL,0\n", "", refusal},
+		"two own fields":     {"id,crp,crp_unit,crp_uom,y\n1,2,mg/dL,mg/L,0\n", "", refusal},
+		"ignored ward": {
+			"id,crp,Unit,y\n1,30,DAY,0\n2,30,L/D,0\n3,30,F,0\n",
+			"ignore: [unit]",
+			"1 30 0, 2 30 0, 3 30 0",
+		},
+		"wards and identifiers":  {"id,crp,care_unit,unit_id,y,Unit2\n1,30,ICU,7,0,1\n", "", "1 30 0"},
+		"unit of an unread test": {"id,crp,hgb,hgb_unit,y\n1,30,9,g/dL,0\n", "", "1 30 0"},
+		"converted result":       {original, formatSettings("source: crp_si, unit: mg/L"), refusal},
+		"converted, settled":     {original, "ignore: crp_unit\n" + formatSettings("source: crp_si"), "1 20 0"},
+		"stem":                   {original, formatSettings("source: crp_value"), refusal},
+		"stem, settled":          {original, formatSettings("source: crp_value, unit_source: crp_unit"), "1 20 0"},
+		"either result": {
+			"id,crp_day1,crp_unit,crp_day2,y\n1,2,mg/dL,3,0\n",
+			formatSettings("source: crp_day1"),
+			refusal,
+		},
+		"column's name": {"id,first,y,crp_unit\n1,2,0,mg/dL\n", formatSettings("source: first"), refusal},
+		"field of another value": {
+			"id,crp,crp_unit,crp_numeric,y\n1,2,mg/dL,2,0\n",
+			formatSettings("source: crp_numeric"),
+			refusal,
+		},
+		"comparator of a stem": {
+			"id,hs_value,y,hs_operator\n1,2,0,<\n",
+			formatSettings("source: hs_value"),
+			"error: may hold the comparator",
+		},
+	})
+}
+
+func TestQualifierFieldsOfALongFile(t *testing.T) {
+	const omop = "id,y,code,value_as_number,operator_concept_id,unit_concept_id,unit_source_value\n" +
+		"1,0,C,2,0,8751,mg/dL\n2,0,C,30,4171756,8751,mg/L\n"
+	const paired = "id,y,code,value,unit,value_si,unit_si\n1,0,C,2,mg/dL,20,mg/L\n"
+	formatLong := func(layout, settings string) string {
+		return "long: {code: code, " + layout + "}\n" + formatSettings("codes: C, "+settings)
+	}
+	fixture{schema: newValueSchema("mg/L")}.runTable(t, map[string]tableCase{
+		"OMOP": {omop, formatLong("value: value_as_number", ""), "1 20 0, 2 29 0 | censored crp 1"},
+		"OMOP, setting": {
+			omop,
+			formatLong("value: value_as_number", "unit: mg/L"),
+			"1 _ 0, 2 29 0 | ambiguous_unit crp 1, censored crp 1",
+		},
+		"MIMIC": {
+			"id,code,value,valuenum,y,valueuom,comparator\n1,C,2,2,0,mg/dL,<\n",
+			formatLong("value: valuenum", ""),
+			"1 19 0 | censored crp 1",
+		},
+		"uom":             {"id,uom,code,result,y\n1,mg/dL,C,1,0\n", formatLong("value: result", ""), "1 10 0"},
+		"two results":     {paired, formatLong("value: value_si", "unit: mg/L"), `error: long: {unit: "unit"}`},
+		"two unit fields": {paired, formatLong("value: value", ""), `error: long: {unit: "unit_si"}`},
+		"named field":     {paired, formatLong("value: value_si, unit: unit_si", ""), "1 20 0"},
+		"column's field": {
+			"id,code,value,y,reported\n1,C,2,0,mg/dL\n",
+			formatLong("value: value", "unit_source: reported"),
+			"1 20 0",
+		},
+		"setting for none": {
+			"id,y,code,unit,value\n1,0,C,mg/dL,2\n2,0,C,,30\n",
+			formatLong("value: value, unit: unit", "unit: mg/L"),
+			"1 20 0, 2 30 0",
+		},
+	})
+}
+
+func TestUnitsOfHeadersAndCells(t *testing.T) {
+	fixture{schema: newValueSchema("mg/L")}.runTable(t, map[string]tableCase{
+		"header against the setting": {
+			"id,crp (mg/dL),y\n1,2,0\n",
+			formatSettings("unit: mg/L"),
+			`error: the header says "mg/dL"`,
+		},
+		"molar header": {
+			"id,crp (nmol/L),y\n1,2,0\n",
+			formatSettings("unit: mg/L"),
+			`error: the header says "nmol/L"`,
+		},
+		"wrong header with a factor": {"id,crp (mg/L),y\n1,2,0\n", formatSettings("factors: {mg/L: 10}"), "1 20 0"},
+		"unknown header unit":        {"id,crp (mg/100mL),y\n1,2,0\n", formatSettings("unit: mg/dL"), "1 20 0"},
+		"remark":                     {"id,crp (S),y\n1,2,0\n", formatSettings("unit: mg/dL"), "1 20 0"},
+		"factors that differ in case": {
+			"id,crp,y\n1,5 G/L,0\n2,5 g/L,0\n",
+			formatSettings("factors: {G/L: 2, g/L: 3}"),
+			"1 10 0, 2 15 0",
+		},
+		"row of units": {
+			"id,crp,y\n,(mg/dL),\n1,2,0\n",
+			"",
+			`error: line 2 holds units; add to the mapping: columns: {crp: {unit: "mg/dL"}}`,
+		},
+		"row of units, settled":     {"id,crp,y\n,mg/dL,\n1,2,0\n", formatSettings("unit: mg/dL"), "1 20 0"},
+		"row of the schema's units": {"id,crp,y\n,[mg/L],\n1,2,0\n", "", "1 2 0"},
+		"third header line": {
+			"id,crp,y\nPatient,Protein,\ntext,mg/dL,\n1,5,0\n",
+			"",
+			"error: line 3 holds units",
+		},
+		"unit beside a label": {"id,crp,y\n1,D,0\n2,s/d,0\n", "", "1 _ 0, 2 _ 0 | unreadable_number crp 2"},
+		"unit below a patient": {
+			"id,crp,y\n1,5,0\n2,s/d,\n",
+			"",
+			"1 5 0 | no_label y 1, unreadable_number crp 1",
+		},
+		"appended export": {"id,crp,y\n1,5,0\n,mg/dL,\n", "", "1 5 0 | no_patient_id id 1"},
+	})
+	const dimers = "id,crp,crp_unit,y\n1,50,ng{DDU}/mL,0\n2,50,ng{FEU}/mL,0\n"
+	for unit, test := range map[string]tableCase{
+		"ng{FEU}/mL":  {dimers + "3,50,ng/mL,0\n", formatSettings(`factors: {"ng{DDU}/mL": 2}`), "1 100 0, 2 50 0, 3 _ 0 | unexpected_unit crp 1"},
+		"ng/mL":       {dimers, formatSettings(`factors: {"ng{ddu}/ml": 2, "ng{feu}/ml": 3}`), "1 100 0, 2 150 0"},
+		"ug{FEU}/L":   {dimers, "", "1 _ 0, 2 50 0 | unexpected_unit crp 1"},
+		"{beats}/min": {"id,crp,y\n1,70 {H.B.}/min,0\n", "", "1 70 0"},
+	} {
+		fixture{schema: newValueSchema(unit)}.runTable(t, map[string]tableCase{unit: test})
+	}
+}
+
+func TestStatedUnitNeedsOneToConvertTo(t *testing.T) {
+	const refusal = "error: the export states a unit, but the schema has none"
+	const weights = "id,crp,crp_unit,y\n1,70,kg,0\n2,154,Lbs,0\n3,5,mL,0\n"
+	fixture{schema: newValueSchema("")}.runTable(t, map[string]tableCase{
+		"header":          {"id,crp (months),y\n1,24,0\n", "", `error: columns: {crp: {unit: "months"}}`},
+		"header, settled": {"id,crp (months),y\n1,24,0\n", formatSettings("unit: mo"), "1 24 0"},
+		"other header":    {"id,crp (years),y\n1,24,0\n", formatSettings("unit: mo"), `error: the header says "years"`},
+		"remark":          {"id,crp (first),y (days)\n1,24,0\n", "", "1 24 0"},
+		"field":           {weights, "", refusal},
+		"named field":     {"id,crp,measure,y\n1,70,C,0\n", formatSettings("unit_source: measure"), refusal},
+		"field, unit":     {weights, formatSettings("unit: kg"), "1 70 0, 2 70 0, 3 _ 0 | unexpected_unit crp 1"},
+		"field, factors": {
+			weights,
+			formatSettings("factors: {kg: 1, lbs: 0.5}"),
+			"1 70 0, 2 77 0, 3 _ 0 | unexpected_unit crp 1",
+		},
+		"row of units": {"id,crp,y\n,kg,\n1,2,0\n", "", "error: holds units"},
+		"cell":         {"id,crp,y\n1,2 kg,0\n", "", "1 _ 0 | unreadable_number crp 1"},
+	})
+}
+
+func TestAgeIsInYears(t *testing.T) {
+	newAgeFixture("age", "110", "", "").runTable(t, map[string]tableCase{
+		"header": {"id,Age (yrs),y\n1,24,a\n", "", "1 24 a"},
+		"months": {"id,Age [in months],y\n1,24,a\n", "", "1 2 a"},
+		"remark": {"id,Age (day of admission),y\n1,24,a\n", "", "1 24 a"},
+		"field": {
+			"id,age,age_unit,y\n1,24,months,a\n2,2,Y,a\n3,9,M,a\n",
+			"",
+			"1 2 a, 2 2 a, 3 _ a | unexpected_unit age 1",
+		},
+		"factors":       {"id,age,age_unit,y\n1,24,M,a\n", "columns: {age: {factors: {M: 0.08333}}}", "1 2 a"},
+		"ward":          {"id,Age,Unit,y\n1,64,MO,a\n", "", "error: may hold the unit"},
+		"ward, ignored": {"id,Age,Unit,y\n1,64,MO,a\n", "ignore: Unit", "1 64 a"},
+	})
+	for _, name := range strings.Fields("pt_age age_value AgeAtYearEnd AgeYrs AgeInYearsAtVisit age_at_visit1_years") {
+		input := newAgeFixture(
+			"age",
+			"110",
+			"id,y,reported_age,AgeUnit,"+name+"\n1,a,24,M,2\n",
+			"columns: {age: {source: "+name+"}}",
+		)
+		input.requireOutcome(t, `error: ignore: ["AgeUnit"]`)
+		input.mapping += "\nignore: age_unit"
+		input.requireOutcome(t, "1 2 a")
+	}
+	// No other name or range says which unit an age has.
+	for name, maximum := range map[string]string{
+		"age": "216", "age_months": "110", "gestational_age": "45", "age_at_index_day": "110", "age_at_30_days": "110",
+	} {
+		for _, unit := range []string{"years", "days"} {
+			newAgeFixture(
+				name,
+				maximum,
+				"id,"+name+" ("+unit+"),y\n1,30,a\n",
+				"",
+			).requireOutcome(
+				t,
+				"error: has none to convert it to",
+			)
+		}
+	}
+}
+
+// The unit field of a long file serves every test, so its header cannot tell whether this column has a unit.
+func TestMixedUnitsOfALongFileAreCounted(t *testing.T) {
+	const mapping = "{long: {code: code, value: value, status: status}, columns: {crp: {codes: C}}}"
+	countMixed := func(units string) int {
+		content := "id,y,code,value,unit,status\n"
+		for index, unit := range strings.Split(units, ",") {
+			content += fmt.Sprintf("%d,0,C,2,%s,F\n%[1]d,0,C,,g,F\n%[1]d,0,C,4,L,X\n", index, unit)
+		}
+		_, report := readFormattedRows(t, fixture{schema: newValueSchema(""), content: content, mapping: mapping})
+		return report.Losses.Columns[0].MixedCount
+	}
+	for _, units := range []string{
+		"years,months", "Weeks,Days", "kg,kg,Lbs", "mg/dL,mg/L", "mg/dL,mmol/L", "points,1,,C,F,F", "DAY,HOURS",
+	} {
+		require.Equal(t, 1, countMixed(units), units)
+	}
+	for _, units := range []string{
+		"1,{score},points,#,{count},", "years,Yrs,a", "mo,months", "10*9/L,G/L,K/uL", "bpm,/min,{beats}/min", "ug/mL,mg/L",
+		"U/L,IU/L", "mL/min,mL/min/{1.73_m2}", "{INR},ratio,1", "Kg,kg,KG",
+	} {
+		require.Zero(t, countMixed(units), units)
+	}
+	fixture{
+		schema:  newValueSchema(""),
+		mapping: mapping,
+		content: "id,y,code,value,unit,status\n1,0,C,9,lb,P\n1,0,C,4,kg,F\n",
+	}.
+		requireOutcome(
+			t,
+			"1 _ 0 | mixed_units crp 1",
+		)
+}

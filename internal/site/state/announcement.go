@@ -1,0 +1,61 @@
+package state
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"cirrus.example/cirrus/internal/format/digest"
+)
+
+const announceLayout = "15:04"
+
+// SetAnnounceAt sets the local time of day, as HH:MM, until which a new artifact stays unused. "" removes it.
+func (s *Site) SetAnnounceAt(timeOfDay string) error {
+	if _, err := time.Parse(announceLayout, timeOfDay); err != nil && timeOfDay != "" {
+		return fmt.Errorf("the time of day is %q; expected HH:MM, such as 06:00", timeOfDay)
+	}
+	return s.updateSettings(func(configured *settings) error {
+		configured.AnnounceAt = timeOfDay
+		return nil
+	})
+}
+
+// GetAnnounceAt returns the argument of SetAnnounceAt.
+func (s *Site) GetAnnounceAt() (string, error) {
+	configured, err := s.readSettings()
+	return configured.AnnounceAt, err
+}
+
+// GetAnnouncementTime returns the first time of SetAnnounceAt after the artifact was stored, or the zero time.
+// Announcing it earlier would show how long its fit took, which depends on the true row count.
+func (s *Site) GetAnnouncementTime(id digest.Digest) (time.Time, error) {
+	timeOfDay, err := s.GetAnnounceAt()
+	if err != nil || timeOfDay == "" {
+		return time.Time{}, err
+	}
+	clock, err := time.Parse(announceLayout, timeOfDay)
+	if err != nil {
+		return time.Time{}, err
+	}
+	info, err := os.Stat(s.getPath(artifactDirectory, id.String()+headerSuffix))
+	if err != nil {
+		return time.Time{}, err
+	}
+	year, month, day := info.ModTime().Date()
+	if announcement := time.Date(
+		year,
+		month,
+		day,
+		clock.Hour(),
+		clock.Minute(),
+		0,
+		0,
+		time.Local,
+	); announcement.After(
+		info.ModTime(),
+	) {
+		return announcement, nil
+	}
+	return time.Date(year, month, day+1, clock.Hour(), clock.Minute(), 0, 0, time.Local), nil
+}

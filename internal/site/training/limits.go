@@ -1,0 +1,245 @@
+package training
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"cirrus.example/cirrus/internal/site/records"
+)
+
+// The limits of the input check. One in log odds is that many times the gate's scale in patients, which
+// is about 71/epsilon. See journal/input-gate.md.
+const (
+	maxMisreadPercent = 5
+	// cleanLogOdds is the margin beyond maxMisreadPercent, and the whole allowance for omitted rows.
+	cleanLogOdds = 15
+	// noiseLogOdds is the number of patients below which a fit's noise exceeds its signal.
+	noiseLogOdds = 7
+	// joinLogOdds is the margin by which a join's unmatched patients may exceed its matched ones.
+	joinLogOdds = 4
+	// anonymousJoinLogOdds is the number of patients that a joined file without patient IDs must match.
+	anonymousJoinLogOdds = 5
+	// explicitLogOdds is the number of patients for whom the export must hold a label that has a default.
+	explicitLogOdds = 3
+	// A refresh must keep minKeptPercent of the previous fit's patients and of each class, less fallLogOdds.
+	minKeptPercent = 75
+	fallLogOdds    = 4
+	// mentionedLogOdds is the margin within which a limit is reported: a refusal has a chance of 1%.
+	mentionedLogOdds = 4.6
+)
+
+// limit compares one count with its bound.
+type limit struct {
+	// score is positive beyond the bound. One patient changes it by at most 1.
+	score int
+	// isExceeded is the comparison without the margin for noise.
+	isExceeded, isAboutSize bool
+	message                 string
+}
+
+func isNear(score, scale int) bool { return float64(score) > -mentionedLogOdds*float64(scale) }
+
+// listLimits returns the same limits for all exports that have the same schema, mapping and headers.
+func (c *InputCheck) listLimits(scale int) []limit {
+	losses := c.input.Losses
+	droppedCount := losses.UnusablePatientCount
+	isRowFault := func(issue records.Issue) bool {
+		return issue.Effect == records.EffectDropped || issue.Effect == records.EffectOmitted
+	}
+	limits := []limit{newCohortLimit(losses, scale), c.newOmissionLimit(scale), {
+		score: 2*droppedCount - losses.PatientCount,
+		message: fmt.Sprintf("%d of %d patients have no usable row%s", droppedCount, losses.PatientCount,
+			c.explainIssues(isRowFault)),
+	}}
+	for _, class := range losses.Classes {
+		limits = append(limits, limit{
+			score:      class.DroppedCount - class.KeptCount - noiseLogOdds*scale,
+			isExceeded: class.DroppedCount > class.KeptCount,
+			message: fmt.Sprintf("%d of the %d patients of class %q have no usable row%s", class.DroppedCount,
+				class.DroppedCount+class.KeptCount, class.Name, c.explainIssues(isRowFault)),
+		})
+	}
+	for _, column := range losses.Columns {
+		limits = append(limits, c.listColumnLimits(column, scale)...)
+	}
+	for _, join := range losses.Joins {
+		limits = append(limits, newJoinLimit(join, scale))
+	}
+	return append(limits, c.listFallLimits(scale)...)
+}
+
+// scoreScarcity is positive if the good patients are within the noise, or few beside the bad ones.
+func scoreScarcity(goodCount, badCount, scale int) int {
+	return noiseLogOdds*scale - goodCount + badCount*maxMisreadPercent/100
+}
+
+func newCohortLimit(losses records.Losses, scale int) limit {
+	count := losses.InformativePatientCount
+	cohort := limit{score: scoreScarcity(count, losses.PatientCount-count, scale)}
+	cohort.isExceeded, cohort.isAboutSize = isNear(cohort.score, scale), 2*count >= losses.PatientCount && count > 0
+	cohort.message = fmt.Sprintf("only %d of %d patients have a label and another value", count, losses.PatientCount)
+	if cohort.isAboutSize || losses.PatientCount < noiseLogOdds*scale {
+		cohort.message = fmt.Sprintf("too few patients: %d, where a fit at this epsilon is mostly noise below %d; "+
+			"export at least %d, or raise --epsilon", count, noiseLogOdds*scale, 2*noiseLogOdds*scale)
+	}
+	return cohort
+}
+
+// newOmissionLimit has no allowance in percent, because the omitted rows may be a whole class. It is lower if a class
+// is small enough to have lost most of its patients.
+func (c *InputCheck) newOmissionLimit(scale int) limit {
+	losses, allowance := c.input.Losses, cleanLogOdds*scale
+	for _, class := range losses.Classes {
+		allowance = min(allowance, class.KeptCount+noiseLogOdds*scale)
+	}
+	isCause := func(issue records.Issue) bool {
+		return issue.Effect == records.EffectOmitted || (issue.Kind != records.IssueNoLabel &&
+			slices.ContainsFunc(c.input.Issues, func(other records.Issue) bool {
+				return other.Kind == records.IssueNoLabel && other.Column == issue.Column
+			}))
+	}
+	return limit{
+		score: losses.OmittedPatientCount - allowance, isExceeded: losses.OmittedPatientCount > 0,
+		message: fmt.Sprintf("%d patients lose a row to a doubtful label, key or image%s", losses.OmittedPatientCount,
+			c.explainIssues(isCause)),
+	}
+}
+
+func (c *InputCheck) listColumnLimits(column records.ColumnLosses, scale int) []limit {
+	presentCount := column.MisreadCount + column.ReadCount + column.ErasedCount
+	firstRowExcess := column.FirstRowMisreadCount - c.input.Losses.PatientCount*maxMisreadPercent/100
+	// A rarely ordered test is under maxMisreadPercent even if it is misread for all.
+	excess := column.MisreadCount - column.ReadCount - column.ErasedCount
+	explainIssues := func(isMixed bool) string {
+		return c.explainIssues(func(issue records.Issue) bool {
+			return issue.Column == column.Name && issue.Kind != records.IssueNoLabel &&
+				isMixed == (issue.Kind == records.IssueMixedUnits || issue.Kind == records.IssueMixedSystems)
+		})
+	}
+	limits := []limit{
+		{
+			score: max(
+				firstRowExcess-cleanLogOdds*scale,
+				excess-noiseLogOdds*scale,
+			),
+			isExceeded: max(firstRowExcess, excess) > 0,
+			message: fmt.Sprintf(
+				"column %q is unreadable, unknown or out of range for %d of the %d patients who have it%s",
+				column.Name,
+				column.MisreadCount,
+				presentCount,
+				explainIssues(false),
+			),
+		},
+		{
+			score: min(column.ErasedCount-column.ReadCount-noiseLogOdds*scale,
+				scoreScarcity(column.ReadCount, column.ErasedCount, scale)),
+			isExceeded: column.ErasedCount > column.ReadCount,
+			message: fmt.Sprintf("column %q rounds to 0 for %d of the %d patients who have it, as after a wrong unit",
+				column.Name, column.ErasedCount, presentCount),
+		},
+		{
+			score: column.MixedCount - noiseLogOdds*scale, isExceeded: column.MixedCount > 0,
+			message: fmt.Sprintf("column %q has another unit or code system for %d patients%s", column.Name,
+				column.MixedCount, explainIssues(true)),
+		},
+	}
+	if !column.HasDefaultOutcome {
+		return limits
+	}
+	score := explicitLogOdds*scale - column.ReadCount
+	return append(limits, limit{
+		score:       score,
+		isExceeded:  isNear(score, scale),
+		isAboutSize: column.ReadCount > 0,
+		message: fmt.Sprintf(
+			"the export holds the label %q for %d patients, where about %d are needed, and all others "+
+				"get its default; check the column's codes, source and joins",
+			column.Name,
+			column.ReadCount,
+			2*explicitLogOdds*scale,
+		),
+	})
+}
+
+// newJoinLimit accepts a file that lists only the positive cases, or many more patients than the export. Without
+// patient IDs it ignores the unmatched keys, because all of them may belong to one patient.
+func newJoinLimit(join records.JoinLosses, scale int) limit {
+	if !join.HasPatientIDs {
+		score := anonymousJoinLogOdds*scale - join.MatchedPatientCount
+		return limit{
+			score:       score,
+			isExceeded:  isNear(score, scale),
+			isAboutSize: join.MatchedPatientCount > 0,
+			message: fmt.Sprintf(
+				"the joined file %s matches %d patients, and one without patient IDs must match about %d; "+
+					"check that both files spell the key alike, and if they do, add the patient ID to the joined file",
+				join.Name,
+				join.MatchedPatientCount,
+				2*anonymousJoinLogOdds*scale,
+			),
+		}
+	}
+	excess := join.UnmatchedPatientCount - join.MatchedPatientCount
+	shortfall := noiseLogOdds*scale - join.MatchedPatientCount
+	return limit{
+		score:      min(excess-joinLogOdds*scale, shortfall),
+		isExceeded: join.MatchedPatientCount == 0 || min(excess, shortfall) > 0,
+		message: fmt.Sprintf("the joined file %s matches %d patients, and %d of its patients match no record; "+
+			"its fields are blank or default for the others, so check that both files spell the key alike",
+			join.Name, join.MatchedPatientCount, join.UnmatchedPatientCount),
+	}
+}
+
+// listFallLimits finds the patients whom no count of faults can: those of unattributed or absent records.
+// min_patients replaces the previous fit's total, so a class must fall both in number and as a share.
+func (c *InputCheck) listFallLimits(scale int) (limits []limit) {
+	count := c.input.PatientCount
+	if minCount := c.mapping.MinPatientCount; minCount > 0 {
+		limits = append(limits, limit{
+			score:      minCount - count,
+			isExceeded: isNear(minCount-count, scale),
+			message: fmt.Sprintf(
+				"%d patients have a usable row, and the mapping's min_patients is %d",
+				count,
+				minCount,
+			),
+		})
+	}
+	if c.previous == nil {
+		return limits
+	}
+	if minCount := c.previous.computeFloor(c.previous.PatientCount); minCount > 0 && c.mapping.MinPatientCount == 0 {
+		limits = append(limits, limit{
+			score:      minCount - count - fallLogOdds*scale,
+			isExceeded: count < minCount,
+			message: fmt.Sprintf(
+				"%d patients have a usable row, and the previous fit had about %d; if the export is meant "+
+					"to be smaller, set the mapping's min_patients",
+				count,
+				c.previous.PatientCount,
+			),
+		})
+	}
+	for _, class := range c.input.Losses.Classes {
+		previousCount := c.previous.CountsByClass[class.Name]
+		minCount := c.previous.computeFloor(previousCount)
+		if minCount <= 0 {
+			continue
+		}
+		// The factor is at most 1, so one patient adds at most 1 to the product.
+		minCount = min(minCount, int(int64(minCount)*int64(count)/int64(max(c.previous.PatientCount, minCount))))
+		limits = append(limits, limit{
+			score: minCount - class.KeptCount - fallLogOdds*scale, isExceeded: class.KeptCount < minCount,
+			message: fmt.Sprintf("%d patients have the class %q, and the previous fit had about %d", class.KeptCount,
+				class.Name, previousCount),
+		})
+	}
+	return limits
+}
+
+// computeFloor allows for the noise of a count.
+func (n *noisyCounts) computeFloor(count int) int {
+	return int(math.Floor((float64(count) - 2*n.Sigma) * minKeptPercent / 100))
+}
