@@ -4,6 +4,7 @@ go 1.26.8
 
 require (
 	filippo.io/edwards25519 v1.2.0
+	github.com/AfterShip/clickhouse-sql-parser v0.5.8
 	github.com/anishathalye/porcupine v1.3.1
 	github.com/bep/imagemeta v1.2.1
 	github.com/cespare/xxhash/v2 v2.3.0

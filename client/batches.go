@@ -18,6 +18,7 @@ const (
 )
 
 // Batch is an accepted batch of a view. A batch of drawn rows has no Site, and its Index is its position.
+// In a cohort, RowCount counts the selected rows.
 type Batch struct {
 	*Entry
 	// Recall is the first recall that covers the batch, or nil. It may postdate the version.
@@ -48,6 +49,13 @@ func (v *View) LocateBatches(ctx context.Context, positions []int64) ([]BatchLoc
 				FirstRow: firstRow,
 				RowCount: min(drawnBatchRowCount, v.RowCount-firstRow),
 			}
+		}
+		return locations, nil
+	}
+	if v.cohort != nil {
+		locations := make([]BatchLocation, len(positions))
+		for offset, position := range positions {
+			locations[offset] = v.cohort.batches[position].BatchLocation
 		}
 		return locations, nil
 	}
@@ -83,10 +91,7 @@ func (v *View) GetLocatedBatches(ctx context.Context, locations []BatchLocation)
 	}
 	if v.DrawnRowCount > 0 {
 		for offset, location := range locations {
-			batches[offset].Entry = &Entry{
-				Index: location.Index, Kind: EntryBatch, Table: v.Table, RowCount: int(location.RowCount),
-				FileDigest: digest.Sum(fmt.Appendf(nil, "drawn batch %d", location.Index)),
-			}
+			batches[offset].Entry = newDrawnEntry(v.Table, location.Index, int(location.RowCount))
 		}
 		return batches, nil
 	}
@@ -96,7 +101,7 @@ func (v *View) GetLocatedBatches(ctx context.Context, locations []BatchLocation)
 	}
 	for offset, entry := range entries {
 		selected, isSelected := v.selectBatch(entry)
-		if !isSelected || int64(entry.RowCount) != locations[offset].RowCount {
+		if !isSelected || int64(selected.RowCount) != locations[offset].RowCount {
 			return nil, newVerificationError(
 				fmt.Errorf("entry %d is not the batch that a storage node located", entry.Index),
 			)
@@ -104,6 +109,13 @@ func (v *View) GetLocatedBatches(ctx context.Context, locations []BatchLocation)
 		batches[offset] = selected
 	}
 	return batches, nil
+}
+
+func newDrawnEntry(table string, position int64, rowCount int) *Entry {
+	return &Entry{
+		Index: position, Kind: EntryBatch, Table: table, RowCount: rowCount,
+		FileDigest: digest.Sum(fmt.Appendf(nil, "drawn batch %d", position)),
+	}
 }
 
 // isDrawn reports whether entry stands for rows that Selection.DrawnRowCount asked for.
@@ -118,6 +130,14 @@ func (v *View) selectBatch(entry *Entry) (selected Batch, isSelected bool) {
 	selected.Entry = entry
 	if position := slices.IndexFunc(v.Recalls, entry.IsRecalledBy); position >= 0 {
 		selected.Recall = v.Recalls[position]
+	}
+	if v.cohort != nil {
+		found, err := v.cohort.findCohortBatch(entry.Index)
+		if err != nil {
+			return selected, false
+		}
+		selected.Entry = new(*entry)
+		selected.RowCount, selected.ClassCounts = int(found.RowCount), nil
 	}
 	isWithdrawn := v.batches.OmitsRecalled && selected.Recall != nil && selected.Recall.Index < v.Version.Number
 	return selected, !isWithdrawn
@@ -184,6 +204,12 @@ func (v *View) GetFileName(batch Batch) string {
 	}
 	if v.Kind == ViewConsensus {
 		name += fmt.Sprintf("-consensus-%.8s", v.Model.FileDigest)
+	}
+	if v.Seed != 0 {
+		name += fmt.Sprintf("-seed-%d", v.Seed)
+	}
+	if v.Where != "" {
+		name += fmt.Sprintf("-where-%.16s", digest.Sum([]byte(v.Where)))
 	}
 	return name + ".parquet"
 }

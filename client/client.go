@@ -10,7 +10,8 @@
 //	}
 //
 // Opening a view costs the same at any history. View.GetBatches reads batches in any order, and
-// Selection.DrawnRowCount draws any number of consensus rows.
+// Selection.DrawnRowCount draws any number of consensus rows. Selection.Seed gives an independent draw, and
+// Selection.Where a cohort.
 //
 // The client verifies checkpoint signatures, that each version extends the earlier ones, that
 // each entry belongs to its version, and every file digest. It computes consensus rows from their
@@ -23,7 +24,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -35,11 +35,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/filepaths"
+	"cirrus.example/cirrus/internal/defense/viewrender"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/reader/diskcache"
-	"cirrus.example/cirrus/internal/reader/viewrender"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/transfer"
 )
@@ -65,8 +65,6 @@ const (
 	cachedPageCount      = 256
 	// modelTimeout outlasts a scan fit in progress and the next one, on a slow node.
 	modelTimeout = 5 * time.Minute
-	// minModelPollInterval matters during an upgrade, when a node of release 0.3.0 answers a long poll at once.
-	minModelPollInterval = 200 * time.Millisecond
 )
 
 // Client is a connection to the pool.
@@ -75,19 +73,20 @@ type Client struct {
 	nodes    *transfer.Nodes
 	pages    *lru.Cache[int64, *page]
 	renderer *viewrender.Renderer
+	cohorts  *lru.Cache[string, *cohort]
 	// files is nil without WithDiskCache.
 	files *diskcache.Cache
 	// schemas maps a table's name to its *Schema.
 	schemas sync.Map
-	// synchronizesState is set by WithStateSynchronization.
-	synchronizesState bool
+	// defersSave is set by WithDeferredSave.
+	defersSave bool
 
-	stop                 context.CancelFunc
-	background           sync.WaitGroup
-	lookupRequests       chan struct{}
-	addressCalls         singleflight.Group
-	unknownModelWarning  sync.Once
-	unknownRecallWarning rate.Sometimes
+	stop                     context.CancelFunc
+	background               sync.WaitGroup
+	lookupRequests           chan struct{}
+	addressCalls, stateSaves singleflight.Group
+	unknownModelWarning      sync.Once
+	unknownRecallWarning     rate.Sometimes
 
 	mutex sync.Mutex
 	saved savedState
@@ -99,9 +98,10 @@ type Client struct {
 	lostRestoreID int64
 	// trusted is the newest verified version. Every other version must be consistent with it.
 	trusted tlog.Tree
-	// profileTree is a version from the state file that is proven consistent with trusted, or zero. If it is newer,
-	// it does not replace trusted, because reading an earlier version would then need a node that has profileTree.
+	// profileTree is a version from the state file that trusted is known to extend, or zero.
 	profileTree tlog.Tree
+	// committedNumber is the newest version that was compared with the state file, and saved if that is writable.
+	committedNumber int64
 	// forkError is set once a comparison with the state file has proven a fork. It refuses every later version.
 	forkError error
 }
@@ -115,10 +115,16 @@ func WithDiskCache(directory string, capacity int64) Option {
 	return func(c *Client) { c.files = diskcache.OpenShared(filepaths.ResolveParents(directory), capacity) }
 }
 
-// WithStateSynchronization is for a long-running server. Every second, in the background, the client saves its
-// newest version in the profile, and verifies one that another process has saved there.
+// WithDeferredSave compares and saves versions only in SaveState and Close. That spares a client that follows
+// every version a disk flush for each. It is off by default because a killed client then forgets versions, and
+// accepts a fork of them after a rollback of the whole exchange. See journal/saved-version.md.
+func WithDeferredSave() Option {
+	return func(c *Client) { c.defersSave = true }
+}
+
+// WithStateSynchronization restores the default, in which each new version is saved before it is returned.
 func WithStateSynchronization() Option {
-	return func(c *Client) { c.synchronizesState = true }
+	return func(c *Client) { c.defersSave = false }
 }
 
 func newClient(rpcClient *rpc.Client) *Client {
@@ -144,6 +150,9 @@ func Open(profileDirectory string, options ...Option) (*Client, error) {
 	if client.pages, err = lru.New[int64, *page](cachedPageCount); err != nil {
 		return nil, err
 	}
+	if client.cohorts, err = lru.New[string, *cohort](cachedCohortCount); err != nil {
+		return nil, err
+	}
 	if err := client.loadState(); err != nil {
 		return nil, err
 	}
@@ -152,9 +161,6 @@ func Open(profileDirectory string, options ...Option) (*Client, error) {
 	client.background.Go(func() { rpcClient.MaintainCertificate(ctx) })
 	client.background.Go(func() { client.maintainDirectory(ctx) })
 	client.background.Go(func() { client.runLookups(ctx) })
-	if client.synchronizesState {
-		client.background.Go(func() { client.maintainState(ctx) })
-	}
 	return client, nil
 }
 
@@ -190,7 +196,7 @@ func withOptionalTimeout(ctx context.Context, timeout time.Duration) (context.Co
 func (c *Client) getLatestIfAvailable(ctx context.Context) (*Version, error) {
 	ctx, cancel := withOptionalTimeout(ctx, optionalCallTimeout)
 	defer cancel()
-	return c.GetLatest(ctx)
+	return c.fetchLatest(ctx, 0)
 }
 
 // FindNewestNumber returns the number of the latest version or, if no leader answers within 2 seconds, of the
@@ -283,7 +289,6 @@ func (c *Client) waitForModel(ctx context.Context, table string, deadline time.T
 	}
 	request := protocol.PendingModelsRequest{Table: table, Wait: true}
 	for {
-		start := time.Now()
 		pending, err := callStorage(ctx, c, protocol.ListPendingModels, request)
 		if err != nil {
 			return pending, fmt.Errorf("find the latest model of table %q: %w", table, err)
@@ -292,14 +297,19 @@ func (c *Client) waitForModel(ctx context.Context, table string, deadline time.T
 			return pending, nil
 		}
 		request.Version = pending.Version
-		if err := rpc.Sleep(ctx, minModelPollInterval-time.Since(start)); err != nil {
-			return pending, err
-		}
 	}
 }
 
 // WaitForVersion pins the newest version, once its number is at least minNumber.
 func (c *Client) WaitForVersion(ctx context.Context, minNumber int64) (*Version, error) {
+	version, err := c.fetchLatest(ctx, minNumber)
+	if err != nil {
+		return nil, err
+	}
+	return c.commitVersion(ctx, version)
+}
+
+func (c *Client) fetchLatest(ctx context.Context, minNumber int64) (*Version, error) {
 	for {
 		fetch := func(knownVersion int64) (protocol.CheckpointResponse, error) {
 			request := protocol.LatestRequest{KnownVersion: knownVersion, MinVersion: minNumber}
@@ -309,7 +319,7 @@ func (c *Client) WaitForVersion(ctx context.Context, minNumber int64) (*Version,
 			}
 			return response, nil
 		}
-		version, err := c.fetchVersion(ctx, math.MaxInt64, fetch)
+		version, err := c.fetchVersion(ctx, fetch)
 		if err != nil || version.Number >= minNumber {
 			return version, err
 		}
@@ -330,12 +340,16 @@ func (c *Client) OpenVersion(ctx context.Context, number int64) (*Version, error
 			)
 		}
 	}
-	return c.openKnownVersion(ctx, number)
+	version, err := c.openKnownVersion(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	return c.commitVersion(ctx, version)
 }
 
 // openKnownVersion pins a version of which the caller knows that it exists.
 func (c *Client) openKnownVersion(ctx context.Context, number int64) (*Version, error) {
-	version, err := c.fetchVersion(ctx, number, func(knownVersion int64) (protocol.CheckpointResponse, error) {
+	version, err := c.fetchVersion(ctx, func(knownVersion int64) (protocol.CheckpointResponse, error) {
 		request := protocol.CheckpointRequest{Version: number, KnownVersion: knownVersion}
 		response, err := callCacheOrStorage(ctx, c, protocol.GetCheckpoint, request)
 		if err != nil {
@@ -350,17 +364,17 @@ func (c *Client) openKnownVersion(ctx context.Context, number int64) (*Version, 
 }
 
 // fetchVersion verifies the answer of fetch. It asks once more if the signature's key is unknown, because
-// a rotation can pass between a node's answer and its verification. For the latest version, number is math.MaxInt64.
+// a rotation can pass between a node's answer and its verification.
 func (c *Client) fetchVersion(
-	ctx context.Context, number int64, fetch func(knownVersion int64) (protocol.CheckpointResponse, error),
+	ctx context.Context, fetch func(knownVersion int64) (protocol.CheckpointResponse, error),
 ) (*Version, error) {
 	for isRepeat := false; ; isRepeat = true {
-		trusted := c.selectKnownTree(number)
+		trusted := c.getTrustedTree()
 		response, err := fetch(trusted.N)
 		if err != nil {
 			return nil, err
 		}
-		version, err := c.verifyCheckpoint(response, trusted)
+		version, err := c.verifyCheckpoint(ctx, response, trusted)
 		if isRepeat || !errors.As(err, new(*note.UnverifiedNoteError)) {
 			return version, err
 		}
@@ -376,18 +390,7 @@ func (c *Client) getTrustedTree() tlog.Tree {
 	return c.trusted
 }
 
-// selectKnownTree returns the tree against which version number is verified. That is profileTree if it is newer
-// than trusted, and every node with version number has it.
-func (c *Client) selectKnownTree(number int64) tlog.Tree {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.trusted.N < c.profileTree.N && c.profileTree.N <= number {
-		return c.profileTree
-	}
-	return c.trusted
-}
-
-func (c *Client) verifyCheckpoint(response protocol.CheckpointResponse, trusted tlog.Tree) (*Version, error) {
+func (c *Client) verifyCheckpoint(ctx context.Context, response protocol.CheckpointResponse, trusted tlog.Tree) (*Version, error) {
 	tree, err := poollog.OpenVersion(response.Note, response.Prefix, c.rpc.Identity.PoolVerifier)
 	if err == nil {
 		err = poollog.VerifyConsistency(trusted, tree, response.Proof)
@@ -395,17 +398,8 @@ func (c *Client) verifyCheckpoint(response protocol.CheckpointResponse, trusted 
 	if err != nil {
 		return nil, newVerificationError(err)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.forkError != nil {
-		return nil, c.forkError
-	}
-	if tree.N > c.trusted.N {
-		if trusted.N < c.profileTree.N {
-			c.profileTree = tlog.Tree{} // response.Proof does not cover it.
-		}
-		c.trusted = tree
-		c.saved.Checkpoint = response.Note
+	if err := c.trustTree(ctx, tree, response.Note, trusted); err != nil {
+		return nil, err
 	}
 	version := &Version{Number: tree.N, RootHash: tree.Hash.String(), Checkpoint: response.Note, client: c, tree: tree}
 	if response.Prefix != nil {
@@ -414,8 +408,29 @@ func (c *Client) verifyCheckpoint(response protocol.CheckpointResponse, trusted 
 	return version, nil
 }
 
+// trustTree raises c.trusted to tree, which is consistent with known. If a concurrent call has replaced known, its
+// tree may be on another branch, so that needs a proof too.
+func (c *Client) trustTree(ctx context.Context, tree tlog.Tree, signedNote string, known tlog.Tree) error {
+	for {
+		c.mutex.Lock()
+		current, forkError := c.trusted, c.forkError
+		isProven := current == known || tree.N <= known.N
+		if forkError == nil && isProven && tree.N > current.N {
+			c.trusted, c.saved.Checkpoint = tree, signedNote
+		}
+		c.mutex.Unlock()
+		if forkError != nil || isProven {
+			return forkError
+		}
+		if err := c.proveConsistency(ctx, tree, current); err != nil {
+			return err
+		}
+		known = current
+	}
+}
+
 // ReadFile returns the file of a batch or model entry, byte for byte as it was stored. To query
-// a batch, use View.ReadBatch: the files of releases 0.1.0 to 0.3.0 declare that they have no nulls.
+// a batch, use View.ReadBatch: a stored file may hold compact scans, or falsely declare that it has no nulls.
 // It reuses buffer, which may be nil, if that is large enough.
 func (c *Client) ReadFile(ctx context.Context, entry *Entry, buffer []byte) ([]byte, error) {
 	if entry.FileDigest.IsZero() {

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -80,7 +82,7 @@ func (c *Client) waitForAddresses(ctx context.Context) error {
 
 // askCache takes only addresses from the cache, because a storage node proves its role in the TLS handshake.
 func (c *Client) askCache(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
+	ctx, cancel := idle.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
 	directory, err := transfer.CallAny(ctx, c.nodes, protocol.GetReaderDirectory, protocol.ReaderDirectoryRequest{})
 	if err != nil {
@@ -108,7 +110,7 @@ func SaveAddresses(ctx context.Context, profileDirectory string) error {
 
 // askCoordinators installs the directory of the first coordinator that answers. It need not be the leader.
 func (c *Client) askCoordinators(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
+	ctx, cancel := idle.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
 	addresses := c.rpc.GetCoordinators()
 	results := make(chan error, len(addresses))
@@ -167,7 +169,7 @@ func (c *Client) maintainDirectory(ctx context.Context) {
 	for ctx.Err() == nil {
 		var err error
 		if len(c.getDirectory().StorageNodes) > 0 {
-			callContext, cancel := context.WithTimeout(ctx, directoryTimeout)
+			callContext, cancel := idle.WithTimeout(ctx, directoryTimeout)
 			err = c.refreshDirectory(callContext, protocol.ReaderDirectoryRequest{})
 			cancel()
 		}
@@ -204,7 +206,7 @@ func (c *Client) resolveDirectoryOrder(ctx context.Context) {
 	if !isNeeded {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
+	ctx, cancel := idle.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
 	if directory, err := rpc.CallLeader(ctx, c.rpc, protocol.GetDirectory, protocol.DirectoryRequest{}); err == nil {
 		c.installCurrentDirectory(directory.SelectReaderFields(), requestRevision)
@@ -246,8 +248,8 @@ func (c *Client) installCurrentDirectory(directory protocol.Directory, requestRe
 	c.addUnorderedTables(directory.Tables)
 }
 
-// addUnorderedTables does nothing if the saved directory belongs to a resumed restore. One without a RestoreID may
-// belong to a lost restore, because release 0.5.0 omits that field. The caller holds mutex.
+// addUnorderedTables does nothing if the saved directory belongs to a resumed restore. A saved one without a RestoreID
+// may belong to a lost restore. The caller holds mutex.
 func (c *Client) addUnorderedTables(tables []protocol.Table) {
 	if known := &c.saved.Directory; known.IsRestoring || known.RestoreID == 0 {
 		c.unorderedTables = mergeTables(mergeTables(known.Tables, tables)[len(known.Tables):], c.unorderedTables)
@@ -313,19 +315,40 @@ func (c *Client) listKnownTables() []string {
 	return names
 }
 
+// findTables returns the names that isMatch accepts. It refreshes the directory only while there is none.
+func (c *Client) findTables(ctx context.Context, isMatch func(name string) bool) ([]string, error) {
+	// Only the last refresh needs a leader.
+	for attempt := 0; ; attempt++ {
+		names := slices.DeleteFunc(c.listKnownTables(), func(name string) bool { return !isMatch(name) })
+		if len(names) > 0 || attempt == 2 {
+			return names, nil
+		}
+		if err := c.refreshDirectory(ctx, protocol.ReaderDirectoryRequest{IsCurrent: attempt == 1}); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// ResolveTableName returns the table with that name, or else the only one whose name differs from it in case.
+func (c *Client) ResolveTableName(ctx context.Context, name string) (string, error) {
+	names, err := c.findTables(ctx, func(candidate string) bool { return strings.EqualFold(candidate, name) })
+	switch {
+	case err != nil:
+		return "", fmt.Errorf("find table %.80q: %w", name, err)
+	case len(names) == 1:
+		return names[0], nil
+	}
+	_, err = c.getDirectory().FindTable(name)
+	return name, err
+}
+
 // GetSchema returns the schema of table that the alliance registered. A schema never changes.
 func (c *Client) GetSchema(ctx context.Context, table string) (*Schema, error) {
 	if cached, isCached := c.schemas.Load(table); isCached {
 		return cached.(*Schema), nil
 	}
-	// Only the last attempt needs a leader.
-	for _, isCurrent := range []bool{false, true} {
-		if _, err := c.getDirectory().FindTable(table); err == nil {
-			break
-		}
-		if err := c.refreshDirectory(ctx, protocol.ReaderDirectoryRequest{IsCurrent: isCurrent}); err != nil {
-			return nil, fmt.Errorf("get the schema of table %q: %w", table, err)
-		}
+	if _, err := c.findTables(ctx, func(name string) bool { return name == table }); err != nil {
+		return nil, fmt.Errorf("get the schema of table %q: %w", table, err)
 	}
 	found, err := c.getDirectory().FindTable(table)
 	if err != nil {

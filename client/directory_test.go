@@ -50,23 +50,17 @@ func TestRefusedConnectionsStartALookupWithoutATimer(t *testing.T) {
 	}
 }
 
-// The nodes ignore MinVersion, as those of release 0.5.0 do.
 func TestVersionListsItsTablesAtANodeThatHasIt(t *testing.T) {
 	alliance := rpctest.StartAlliance(t, 2)
 	var storageNodes []protocol.Node
 	for index, server := range alliance.StorageNodes {
 		isStale := index == 0
 		storageNodes = append(storageNodes, protocol.Node{Address: server.Address})
-		rpc.Handle(server.Router, protocol.GetEntries,
-			func(context.Context, protocol.Peer, protocol.EntriesRequest) ([]protocol.ProvenEntry, error) {
-				if isStale {
-					return nil, protocol.NewError(protocol.CodeUnavailable, "the node lacks the version")
-				}
-				return nil, nil
-			})
 		rpc.Handle(server.Router, protocol.GetReaderDirectory,
-			func(context.Context, protocol.Peer, protocol.ReaderDirectoryRequest) (protocol.Directory, error) {
-				if isStale {
+			func(_ context.Context, _ protocol.Peer, request protocol.ReaderDirectoryRequest) (protocol.Directory, error) {
+				if isStale && request.MinVersion > 0 {
+					return protocol.Directory{}, protocol.NewError(protocol.CodeUnavailable, "the node lacks the version")
+				} else if isStale {
 					return protocol.Directory{Revision: 1}, nil
 				}
 				return protocol.Directory{Revision: 2, Tables: []protocol.Table{{Name: "labs"}}}, nil
@@ -184,7 +178,7 @@ func TestStaleLeaderDoesNotLowerTheRevisionOfAReader(t *testing.T) {
 		"after resume":   {resumed, earlier, resumed.Revision},
 		"never restored": {unresumed, protocol.Directory{Revision: 5}, unresumed.Revision},
 		"delayed answer": {unresumed, earlier, earlier.Revision},
-		"release 0.5.0":  {protocol.Directory{Revision: 2002}, earlier, 2002},
+		"no restore ID":  {protocol.Directory{Revision: 2002}, earlier, 2002},
 	} {
 		client := newClient(alliance.Operator)
 		client.installDirectory(testCase.held)

@@ -8,9 +8,9 @@ import (
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/defense/viewrender"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/batchfile"
-	"cirrus.example/cirrus/internal/reader/viewrender"
 )
 
 // Rows holds the cells of one batch.
@@ -33,10 +33,18 @@ func (v *View) ReadRows(ctx context.Context, source Batch) (*Rows, error) {
 }
 
 func (v *View) readRows(ctx context.Context, source Batch) (*batch.Batch, []float32, error) {
-	if v.Kind == ViewConsensus {
-		return v.Version.client.renderRows(ctx, v.Schema, v.Model, source.Entry)
+	if v.cohort != nil {
+		return v.readCohortRows(ctx, source)
 	}
-	stored, err := v.Version.client.ReadFile(ctx, source.Entry, nil)
+	return v.readWholeBatch(ctx, source.Entry, 0)
+}
+
+// readWholeBatch ignores Where. In the consensus view, each attempt gives other rows.
+func (v *View) readWholeBatch(ctx context.Context, source *Entry, attempt uint64) (*batch.Batch, []float32, error) {
+	if v.Kind == ViewConsensus {
+		return v.Version.client.renderRows(ctx, v.Schema, v.Model, source, viewrender.Draw{Seed: v.Seed, Attempt: attempt})
+	}
+	stored, err := v.Version.client.ReadFile(ctx, source, nil)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -49,7 +57,7 @@ func (v *View) readRows(ctx context.Context, source Batch) (*batch.Batch, []floa
 // The first read of a consensus view downloads its model, and checks it against the signed log.
 // The client then computes each file on the calling goroutine.
 func (v *View) ReadBatch(ctx context.Context, source Batch, buffer []byte) (file []byte, err error) {
-	if v.Kind == ViewConsensus {
+	if v.Kind == ViewConsensus || v.cohort != nil {
 		file, err = v.renderFile(ctx, source, buffer)
 	} else if file, err = v.Version.client.ReadFile(ctx, source.Entry, buffer); err == nil {
 		file, err = batchfile.Export(v.Schema, file)
@@ -69,7 +77,12 @@ func (v *View) renderFile(ctx context.Context, source Batch, buffer []byte) ([]b
 	if err != nil {
 		return nil, err
 	}
-	file := batchfile.EncodeView(rows, probabilities)
+	var file []byte
+	if v.Kind == ViewConsensus {
+		file = batchfile.EncodeView(rows, probabilities)
+	} else {
+		file = batchfile.Encode(rows)
+	}
 	bufferpool.Put(rows.Bytes())
 	if cap(buffer) < len(file) {
 		return file, nil
@@ -83,9 +96,10 @@ func (c *Client) renderRows(
 	ctx context.Context,
 	tableSchema *Schema,
 	model, source *Entry,
+	draw viewrender.Draw,
 ) (*batch.Batch, []float32, error) {
-	rows, probabilities, err := c.renderer.RenderRows(ctx, tableSchema, model, source)
-	if !errors.Is(err, viewrender.ErrUnknownModel) || isDrawn(source) {
+	rows, probabilities, err := c.renderer.RenderRows(ctx, tableSchema, model, source, draw)
+	if !errors.Is(err, viewrender.ErrUnknownModel) || isDrawn(source) || draw != (viewrender.Draw{}) {
 		return rows, probabilities, classifyDeadline(err)
 	}
 	c.unknownModelWarning.Do(func() {
@@ -106,7 +120,7 @@ func (c *Client) renderRows(
 }
 
 // HasSiteRows reports whether each file holds rows of its batch's site. That is true of the published
-// view, and of a consensus view of scans that release 0.1.0 fitted.
+// view, and of a consensus view of scans whose model has format 1.
 func (v *View) HasSiteRows(ctx context.Context) (bool, error) {
 	if v.Kind == ViewPublished {
 		return true, nil
@@ -118,9 +132,9 @@ func (v *View) HasSiteRows(ctx context.Context) (bool, error) {
 	return err == nil && aggregate.NeedsSource(model), classifyDeadline(err)
 }
 
-// GetFileSize returns the size of the file that ReadBatch returns. For the consensus view, it renders the file.
+// GetFileSize returns the size of the file that ReadBatch returns. For the consensus view or a cohort, it renders the file.
 func (v *View) GetFileSize(ctx context.Context, source Batch) (int64, error) {
-	if v.Kind == ViewPublished {
+	if v.Kind == ViewPublished && v.cohort == nil {
 		return int64(batchfile.ComputeExportSize(v.Schema, source.RowCount, int(source.FileSize))), nil
 	}
 	file, err := v.ReadBatch(ctx, source, nil)

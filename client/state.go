@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"cirrus.example/cirrus/internal/base/durable"
@@ -22,10 +23,11 @@ import (
 )
 
 const (
-	stateFormatVersion           = 1
-	stateSynchronizationInterval = time.Second
-	// backgroundProofTimeout outlasts several failovers. No read waits for it.
-	backgroundProofTimeout = 15 * time.Second
+	stateFormatVersion = 1
+	// commitTimeout outlasts several failovers.
+	commitTimeout     = 15 * time.Second
+	stateLockTimeout  = time.Second
+	stateLockInterval = 5 * time.Millisecond
 )
 
 // savedState is what a client keeps between runs: enough to read without coordinators, and to
@@ -68,7 +70,7 @@ func (c *Client) loadState() error {
 	if err != nil {
 		return fmt.Errorf("load %s: %w", c.getStatePath(), err)
 	}
-	c.profileTree = c.trusted
+	c.profileTree, c.committedNumber = c.trusted, c.trusted.N
 	c.nodes.SetAddresses(rpc.ListAddresses(c.saved.Directory.StorageNodes))
 	c.rpc.RecordStorageNodes(c.saved.Directory.StorageNodes)
 	return nil
@@ -79,7 +81,7 @@ func (c *Client) loadState() error {
 func (c *Client) discardReplacedState(state *savedState) {
 	history := state.KeyHistory
 	if len(history) == 0 {
-		// Release 0.5.0 saves no key_history.
+		// Older state files have no key_history.
 		history = c.rpc.Identity.FindReplacedHistory(state.Checkpoint)
 	}
 	if !c.rpc.Identity.IsReplacedHistory(history) {
@@ -133,100 +135,133 @@ func (c *Client) readStateFile() (file stateFile) {
 	return file
 }
 
-// SaveState records the newest verified version and the nodes' addresses in the profile. If another process has
-// saved an older version meanwhile, it waits up to 2 seconds for a consistency proof, and keeps that version
-// without one. It tolerates failure, because jobs often mount their profile read-only.
-func (c *Client) SaveState() { c.saveState(context.Background(), optionalCallTimeout) }
-
-func (c *Client) saveState(ctx context.Context, proofTimeout time.Duration) {
-	c.mutex.Lock()
-	state, trusted, provenTree, lostRestoreID := c.saved, c.trusted, c.profileTree, c.lostRestoreID
-	c.mutex.Unlock()
-	file := c.readStateFile()
-	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+// commitVersion returns version once it is consistent with the profile's saved one, and is saved or older. Without
+// that, a client that is killed, or another one, could accept a fork of it. See journal/saved-version.md.
+func (c *Client) commitVersion(ctx context.Context, version *Version) (*Version, error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	for file.readError == nil && file.tree != provenTree && file.tree.N <= trusted.N &&
-		c.verifyProfileTree(ctx, file.tree, trusted) {
-		provenTree = file.tree
-		// Another process may have saved during the proof.
-		file = c.readStateFile()
+	for {
+		c.mutex.Lock()
+		isCommitted := c.defersSave || version.Number <= c.committedNumber
+		c.mutex.Unlock()
+		if isCommitted {
+			return version, nil
+		}
+		// Concurrent callers share one write, which a stalled disk can hold beyond any deadline.
+		results := c.stateSaves.DoChan("", func() (any, error) {
+			return nil, c.saveState(context.WithoutCancel(ctx), commitTimeout)
+		})
+		select {
+		case result := <-results:
+			if result.Err != nil {
+				return nil, result.Err
+			}
+		case <-ctx.Done():
+			return nil, errors.Join(protocol.NewError(protocol.CodeUnavailable,
+				"version %d was not compared with %s and saved in time; its disk may be stalled, "+
+					"or no storage node has the saved version", version.Number, c.getStatePath()), ctx.Err())
+		}
 	}
-	if file.readError != nil {
-		slog.Debug("client state was not saved", "error", file.readError)
-		return
+}
+
+// SaveState records the newest verified version and the nodes' addresses in the profile. If another process has
+// saved a version meanwhile, it waits up to 2 seconds for a consistency proof, and keeps that version
+// without one. It tolerates failure.
+func (c *Client) SaveState() {
+	if err := c.saveState(context.Background(), optionalCallTimeout); err != nil {
+		slog.Debug("client state was not saved", "error", err)
 	}
-	replacesCheckpoint := !file.isUnverified && file.tree == provenTree && file.tree.N <= trusted.N
+}
+
+// saveState compares the trusted version with the saved one, and saves the newer. A failed write is no error,
+// because jobs often mount their profile read-only.
+func (c *Client) saveState(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	c.mutex.Lock()
+	state, trusted, provenTree, isCommitted := c.saved, c.trusted, c.profileTree, c.trusted.N <= c.committedNumber
+	c.mutex.Unlock()
+	// All attempts share one wait for the lock.
+	lockContext, cancelLock := context.WithTimeout(ctx, stateLockTimeout)
+	defer cancelLock()
+	for {
+		file := c.readStateFile()
+		if file.readError != nil {
+			return fmt.Errorf("compare version %d with the saved one: %w", trusted.N, file.readError)
+		}
+		isNewer := file.tree.N > trusted.N
+		var proofError error
+		if file.tree != provenTree && (!isNewer || !isCommitted) {
+			proofError = c.verifyProfileTree(ctx, file.tree, trusted)
+		}
+		isExtended := proofError == nil && !isNewer
+		err := c.writeState(lockContext, state, file, isExtended && !file.isUnverified)
+		if errors.Is(err, errStateChanged) && isExtended {
+			provenTree = file.tree
+			continue
+		}
+		if err != nil {
+			slog.Debug("client state was not saved", "error", err)
+		}
+		if proofError != nil {
+			return proofError
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.committedNumber = max(c.committedNumber, trusted.N)
+		if isExtended && err == nil {
+			c.profileTree = trusted
+		} else if isExtended {
+			c.profileTree = file.tree
+		}
+		return nil
+	}
+}
+
+var errStateChanged = errors.New("another process has saved the state meanwhile")
+
+// writeState merges state into file, unless another process has replaced that.
+func (c *Client) writeState(lockContext context.Context, state savedState, file stateFile, replacesCheckpoint bool) error {
 	if !replacesCheckpoint {
 		state.Checkpoint = file.state.Checkpoint
 	}
-	isLost := file.state.Directory.IsRestoring && file.state.Directory.RestoreID == lostRestoreID
+	c.mutex.Lock()
+	isLost := file.state.Directory.IsRestoring && file.state.Directory.RestoreID == c.lostRestoreID
+	c.mutex.Unlock()
 	if file.state.Directory.Revision > state.Directory.Revision && !isLost {
 		state.Directory = file.state.Directory
 	}
 	state.KeyHistory = c.rpc.Identity.GetKeyHistory()
 	document, err := json.Marshal(state)
-	if err == nil && !bytes.Equal(file.document, document) {
-		err = durable.WriteSharedFile(c.getStatePath(), document, pki.GetKeyPath(c.rpc.Identity.Directory))
+	if err != nil || bytes.Equal(file.document, document) {
+		return err
 	}
-	if err != nil {
-		slog.Debug("client state was not saved", "error", err)
-	} else if replacesCheckpoint {
-		c.setProfileTree(trusted, trusted)
+	// The lock only narrows a race, so a suspended holder or a file system without locks stops no reader.
+	lock := flock.New(c.rpc.Identity.Directory, flock.SetFlag(os.O_RDONLY))
+	defer func() { _ = lock.Close() }()
+	if isLocked, _ := lock.TryLock(); !isLocked {
+		_, _ = lock.TryLockContext(lockContext, stateLockInterval)
 	}
+	if current := c.readStateFile(); current.readError != nil || !bytes.Equal(current.document, file.document) {
+		return errStateChanged
+	}
+	return durable.WriteSharedFile(c.getStatePath(), document, pki.GetKeyPath(c.rpc.Identity.Directory))
 }
 
-// maintainState calls synchronizeState until ctx ends.
-func (c *Client) maintainState(ctx context.Context) {
-	for rpc.Sleep(ctx, stateSynchronizationInterval) == nil {
-		c.synchronizeState(ctx)
-	}
-}
-
-// synchronizeState saves a version that is newer than the state file's, or else verifies the file's.
-// It holds no mutex of the client while it waits for the disk or a proof.
-func (c *Client) synchronizeState(ctx context.Context) {
-	file := c.readStateFile()
-	c.mutex.Lock()
-	trusted, provenTree, isForked := c.trusted, c.profileTree, c.forkError != nil
-	c.mutex.Unlock()
-	if isForked || file.isUnverified || file.readError != nil {
-		return
-	}
-	if file.tree.N < trusted.N {
-		c.saveState(ctx, backgroundProofTimeout)
-	} else if file.tree != provenTree {
-		ctx, cancel := context.WithTimeout(ctx, backgroundProofTimeout)
-		defer cancel()
-		c.verifyProfileTree(ctx, file.tree, trusted)
-	}
-}
-
-// verifyProfileTree reports whether stored is proven consistent with trusted. It records that result, or a fork.
-func (c *Client) verifyProfileTree(ctx context.Context, stored, trusted tlog.Tree) bool {
+// verifyProfileTree proves that stored is consistent with trusted, and records a fork.
+func (c *Client) verifyProfileTree(ctx context.Context, stored, trusted tlog.Tree) error {
 	err := c.proveConsistency(ctx, stored, trusted)
-	switch {
-	case err == nil:
-		c.setProfileTree(stored, trusted)
-	case errors.Is(err, ErrVerification):
-		err = fmt.Errorf("compare version %d with version %d in %s: %w", trusted.N, stored.N, c.getStatePath(), err)
+	if err == nil {
+		return nil
+	}
+	err = fmt.Errorf("compare version %d with version %d in %s: %w", trusted.N, stored.N, c.getStatePath(), err)
+	if errors.Is(err, ErrVerification) {
 		slog.Error("the pool has forked, so this client opens no further version", "error", err)
 		c.mutex.Lock()
 		c.forkError = err
 		c.mutex.Unlock()
-	default:
-		slog.Debug("the saved checkpoint has no consistency proof", "error", err)
 	}
-	return err == nil
-}
-
-// setProfileTree records that stored is consistent with trusted, a current or earlier value of c.trusted.
-func (c *Client) setProfileTree(stored, trusted tlog.Tree) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	// Two extensions of trusted need not be consistent with each other.
-	if stored.N <= trusted.N || c.trusted == trusted {
-		c.profileTree = stored
-	}
+	return err
 }
 
 // proveConsistency takes two signed trees in either order. It returns ErrVerification only if one version has two
@@ -258,7 +293,7 @@ func (c *Client) proveConsistency(ctx context.Context, older, newer tlog.Tree) e
 			return newForkError(expected, actual)
 		}
 	}
-	return proofError
+	return protocol.NewError(protocol.CodeUnavailable, "a node sent an invalid consistency proof: %v", proofError)
 }
 
 func newForkError(first, second tlog.Tree) error {

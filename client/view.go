@@ -35,8 +35,13 @@ type Selection struct {
 	// MaxBatchCount, if set, selects only the first batches.
 	MaxBatchCount int64 `json:"max_batch_count"`
 	// DrawnRowCount, if set, draws exactly this many rows from the consensus model, whatever the number
-	// of batches. They depend only on the model and on this count.
+	// of batches. They depend only on the model, this count, Seed and Where.
 	DrawnRowCount int64 `json:"row_count"`
+	// Seed selects an independent draw of the consensus view. With one seed, a smaller draw is part of a larger one.
+	Seed uint64 `json:"seed,omitempty"`
+	// Where, if set, is an SQL predicate that selects rows. DrawnRowCount counts those. Without that count,
+	// opening the view reads all its batches once. An empty cohort is ErrInvalid.
+	Where string `json:"where,omitempty"`
 }
 
 func (s *Selection) validate() error {
@@ -46,6 +51,8 @@ func (s *Selection) validate() error {
 		problem = fmt.Sprintf("view is %q; expected %q or %q", s.Kind, ViewConsensus, ViewPublished)
 	case s.IncludesRecalled && s.Kind != ViewPublished:
 		problem = "only the published view can include recalled batches"
+	case s.Seed != 0 && s.Kind != ViewConsensus:
+		problem = "a seed draws consensus rows, so it excludes the published view"
 	case s.MaxBatchCount < 0:
 		problem = fmt.Sprintf("the batch count is %d; expected 1 or more", s.MaxBatchCount)
 	case s.DrawnRowCount < 0 || s.DrawnRowCount > MaxDrawnRowCount:
@@ -67,6 +74,10 @@ type View struct {
 	Model      *Entry
 	BatchCount int64
 	RowCount   int64
+	// CohortShare is the part of the rows that Where selects. CohortWarning is set if they may be mostly privacy
+	// noise; show it to the user.
+	CohortShare   float64
+	CohortWarning string
 
 	// Recalls holds every known recall. Those whose Index is Version.Number or more came after
 	// the version, and do not change it.
@@ -78,6 +89,7 @@ type View struct {
 	// version, and concern every row of the view, whichever files are read.
 	ModelRecalls []*Entry
 
+	cohort      *cohort
 	batches     protocol.BatchSelection
 	description protocol.BatchDescription
 	// minLogSize is the latest version at the time of the description, or zero if that was unknown.
@@ -96,16 +108,30 @@ func (v *Version) OpenSelection(ctx context.Context, selection Selection) (*View
 		return nil, err
 	}
 	view := &View{Selection: selection, Version: v}
-	if err := view.loadDescription(ctx); err != nil {
+	if err := view.loadView(ctx); err != nil {
 		return nil, fmt.Errorf("open table %q of version %d: %w", selection.Table, v.Number, err)
 	}
 	return view, nil
 }
 
-func (v *View) loadDescription(ctx context.Context) (err error) {
+func (v *View) loadView(ctx context.Context) (err error) {
 	if v.Schema, err = v.Version.client.GetSchema(ctx, v.Table); err != nil {
 		return err
 	}
+	if v.Where == "" {
+		return v.loadDescription(ctx)
+	}
+	compiled, err := compileWhere(v.Schema, v.Where)
+	if err != nil {
+		return err
+	}
+	if err := v.loadDescription(ctx); err != nil {
+		return err
+	}
+	return v.applyCohort(ctx, compiled)
+}
+
+func (v *View) loadDescription(ctx context.Context) (err error) {
 	v.batches = protocol.BatchSelection{
 		Version:       v.Version.Number,
 		Table:         v.Table,
@@ -155,7 +181,8 @@ func (v *View) loadDescription(ctx context.Context) (err error) {
 
 // checkRowOrigin refuses to select the sites of drawn rows, and to draw from a model that only relabels batches.
 func (v *View) checkRowOrigin(ctx context.Context) error {
-	if len(v.Sites) == 0 && v.DrawnRowCount == 0 {
+	drawsRows := v.DrawnRowCount > 0 || v.Seed != 0
+	if len(v.Sites) == 0 && !drawsRows {
 		return nil
 	}
 	hasSiteRows, err := v.HasSiteRows(ctx)
@@ -167,10 +194,10 @@ func (v *View) checkRowOrigin(ctx context.Context) error {
 			protocol.CodeInvalid,
 			"consensus rows belong to no site; selecting sites requires the published view",
 		)
-	case v.DrawnRowCount > 0 && hasSiteRows:
+	case drawsRows && hasSiteRows:
 		return protocol.NewError(
 			protocol.CodeInvalid,
-			"a scan model of release 0.1.0 draws no rows; select batches, or a later version",
+			"its scan model relabels published scans and draws no rows, so it has no row count or seed; use a later version",
 		)
 	}
 	return nil

@@ -58,6 +58,7 @@ groups:
         annotations: {summary: "Batches of {{ $labels.site }} are being rejected."}
       - alert: CirrusValidatorOpposesVerdicts
         expr: increase(cirrus_exchange_site_dissents_total[6h]) > 20 + 0.25 * increase(cirrus_exchange_site_scores_total[6h])
+          and increase(cirrus_exchange_site_vouched_generators_total[30d]) + increase(cirrus_exchange_site_vetoed_generators_total[30d]) >= 3
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.site }} often votes against its panels."}
       - alert: CirrusBudgetNearlySpent

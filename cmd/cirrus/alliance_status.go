@@ -25,7 +25,8 @@ func newAllianceStatusCommand() *cobra.Command {
 		Short: "Show whether reading, publishing and the default view work, and each node, table and site",
 		Long: "Show whether reading, publishing and the default view work, and each node, table and site. The\n" +
 			"exit status is 0 only if all three work, every node has caught up and every file is fully redundant.\n" +
-			"Of a site's SCORES, VOUCHES passed a rejected batch and VETOES failed an accepted one.\n" +
+			"VOUCHES counts the generators of which a site passed a rejected batch, and VETOES those of which it\n" +
+			"failed an accepted one.\n" +
 			"A generator's DEVIATION from the consensus view is near 1 if it is typical; --json lists all.",
 		Example: "  cirrus alliance status --profile operator --wait 10m",
 	}
@@ -154,7 +155,7 @@ func (r allianceReport) formatSites(text *cli.Text) {
 			state += ", one batch per " + interval.String()
 		}
 		text.AddLine("%s\t%s\t%g of %g\t%d\t%d\t%d\t%d\t%d", site.Name, state, site.Spent.Epsilon(), site.Cap.Epsilon(),
-			site.AcceptedCount, site.RejectedCount, site.ScoreCount, site.DissentingPassCount, site.DissentingFailCount)
+			site.AcceptedCount, site.RejectedCount, site.ScoreCount, site.VouchedGeneratorCount, site.VetoedGeneratorCount)
 	}
 	text.AddLine("Epsilon counts the fits in use, against the exchange's cap. A site's own cap may be lower.")
 }

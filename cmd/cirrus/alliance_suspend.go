@@ -16,7 +16,7 @@ func newAllianceSuspendCommand() *cobra.Command {
 			"A suspended site's pending releases are rejected, and it joins no new panel.\n" +
 			"Its accepted batches stay in the pool until 'cirrus alliance recall' withdraws them.\n" +
 			"If its key may be stolen, revoke that with 'cirrus alliance invite --new-key' before --lift.",
-		Example: "  cirrus alliance suspend --profile operator --name st-marys --reason 'vouched for 40 rejected batches'\n" +
+		Example: "  cirrus alliance suspend --profile operator --name st-marys --reason 'vouched for 12 generators'\n" +
 			"  cirrus alliance suspend --profile operator --name st-marys --lift --reason 'false alarm'",
 	}
 	name := command.Flags().String("name", "", "name of the member")

@@ -28,6 +28,7 @@ type evaluationReport struct {
 	Version            int64           `json:"version"`
 	Citation           string          `json:"citation"`
 	View               client.ViewKind `json:"view"`
+	Target             string          `json:"target"`
 	TrainingBatchCount int             `json:"training_batch_count"`
 	TestRowCount       int             `json:"test_row_count"`
 	// Comparison is absent if the local records have too few rows outside their largest class.
@@ -36,17 +37,19 @@ type evaluationReport struct {
 
 // evaluation holds what the online phase of the command passes to its offline phase.
 type evaluation struct {
-	input    inputFlags
-	mapping  records.Mapping
-	schema   *schema.Schema
-	examples []learner.Examples
-	report   evaluationReport
+	input       inputFlags
+	mapping     records.Mapping
+	schema      *schema.Schema
+	targetName  string
+	targetIndex int
+	examples    []learner.Examples
+	report      evaluationReport
 }
 
 func newPoolEvaluateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "evaluate",
-		Short: "Test whether a version helps to predict the label of local records",
+		Short: "Test whether a version helps to predict a column of local records",
 		Long: "Train a small model on your records, on a version, and on both, " +
 			"and test each on patients that it did not see.\n" +
 			"Nothing about the records is sent. The result has no noise, so keep it as private as they are.",
@@ -55,6 +58,7 @@ func newPoolEvaluateCommand() *cobra.Command {
 	selection := addSelectionFlags(command)
 	var e evaluation
 	e.input.addInputFlags(command)
+	command.Flags().StringVar(&e.targetName, "target", "", "category or number to predict (default: the first outcome)")
 	cli.AddJSONFlag(command)
 	runWithVersion(command, func(command *cobra.Command, _ *client.Client, version *client.Version) error {
 		return e.downloadView(command, selection, version)
@@ -81,9 +85,13 @@ func (e *evaluation) downloadView(
 		return err
 	}
 	e.schema = view.Schema
+	if e.targetIndex, err = learner.FindTarget(e.schema, e.targetName); err != nil {
+		return cli.NewUsageError("--target: %v", err)
+	}
 	e.examples, err = readExamples(command.Context(), view)
 	e.report = evaluationReport{
 		Version: version.Number, Citation: version.GetCitation(), View: view.Kind, TrainingBatchCount: len(e.examples),
+		Target: e.schema.Columns[e.targetIndex].Name,
 	}
 	return err
 }
@@ -106,27 +114,38 @@ func (e *evaluation) evaluateRecords(command *cobra.Command) error {
 
 func (e *evaluation) compareModels(data *dataset.Dataset) error {
 	defer cli.StartProgress("Training", -1).Finish()
-	e.report.TestRowCount = data.RowCount()
+	task, err := learner.NewTask(data, e.examples, e.targetIndex)
+	if err != nil {
+		return err
+	}
+	e.report.TestRowCount = task.Data.RowCount()
 	seed := uint64(e.report.Version)
-	comparison, err := learner.Compare(data, e.examples,
-		learner.CompareOptions{FoldCount: evaluationFoldCount, Seed: seed})
+	comparison, err := learner.Compare(task.Data, task.Synthetic,
+		learner.CompareOptions{FoldCount: evaluationFoldCount, Seed: seed, Numbers: task.Numbers})
 	if !errors.Is(err, learner.ErrTooFewRows) {
 		e.report.Metrics = comparison.Synthetic
 		e.report.Comparison = &comparison
 		return err
 	}
-	model, err := learner.Train(e.schema, e.examples, seed)
+	model, err := learner.Train(task.Data.Schema, task.Synthetic, seed)
 	if err != nil {
 		return err
 	}
-	e.report.Metrics, err = model.Evaluate(data.Columns)
+	e.report.Metrics, err = model.EvaluateTask(task)
 	return err
 }
 
 func (r evaluationReport) formatText(text *cli.Text) {
-	text.AddLine("Trained on %d batches of the %s view of version %d.", r.TrainingBatchCount, r.View, r.Version)
+	text.AddLine("Trained on %d batches of the %s view of version %d, to predict %s.",
+		r.TrainingBatchCount, r.View, r.Version, r.Target)
 	text.AddLine("Cite it as %s", r.Citation)
-	text.AddLine("On %d local rows: AUC %.3f, accuracy %.1f%%", r.TestRowCount, r.AUC, 100*r.Accuracy)
+	scoreName := "AUC"
+	if r.RSquared != nil {
+		scoreName = "R²"
+		text.AddLine("On %d local rows: R² %.3f", r.TestRowCount, *r.RSquared)
+	} else {
+		text.AddLine("On %d local rows: AUC %.3f, accuracy %.1f%%", r.TestRowCount, r.AUC, 100*r.Accuracy)
+	}
 	c := r.Comparison
 	if c == nil {
 		text.AddLine("A comparison with your own rows needs %d of them outside the largest class.",
@@ -137,26 +156,24 @@ func (r evaluationReport) formatText(text *cli.Text) {
 		return fmt.Sprintf("%+.3f (%+.3f to %+.3f)", gain.Value, gain.Low, gain.High)
 	}
 	text.AddLine("")
-	text.AddLine("Trained on\tAUC\tGain over your rows (95%% interval)")
-	text.AddLine("Your rows\t%.3f\t", c.Own.AUC)
-	text.AddLine("The view\t%.3f\t%s", c.Synthetic.AUC, formatGain(c.SyntheticGain))
-	text.AddLine("Both\t%.3f\t%s", c.Combined.AUC, formatGain(c.CombinedGain))
+	text.AddLine("Trained on\t%s\tGain over your rows (95%% interval)", scoreName)
+	text.AddLine("Your rows\t%.3f\t", c.Own.GetScore())
+	text.AddLine("The view\t%.3f\t%s", c.Synthetic.GetScore(), formatGain(c.SyntheticGain))
+	text.AddLine("Both\t%.3f\t%s", c.Combined.GetScore(), formatGain(c.CombinedGain))
 	text.AddLine("")
-	text.AddLine("%s", describeComparison(c))
+	text.AddLine("The view alone %s.", describeGain(c.SyntheticGain, scoreName))
+	text.AddLine("The view together with your rows %s.", describeGain(c.CombinedGain, scoreName))
 	text.AddLine("This tests patients like yours. It cannot show what the pool adds at other hospitals.")
 }
 
-func describeComparison(c *learner.Comparison) string {
+func describeGain(gain learner.Estimate, scoreName string) string {
 	switch {
-	case c.SyntheticGain.Low > 0 && c.Synthetic.AUC > c.Combined.AUC:
-		return "The pool helps: the view alone gives the best model."
-	case c.CombinedGain.Low > 0:
-		return "The pool helps: train on your rows together with the view."
-	case c.CombinedGain.High < 0:
-		return "The pool does not help: your rows alone give the best model."
-	default:
-		return "The pool makes no measurable difference."
+	case gain.Low > 0:
+		return fmt.Sprintf("is better than your rows alone, by %.3f %s", gain.Value, scoreName)
+	case gain.High < 0:
+		return fmt.Sprintf("is worse than your rows alone, by %.3f %s", -gain.Value, scoreName)
 	}
+	return "cannot be told apart from your rows alone"
 }
 
 // readExamples reads evenly spaced batches of view.

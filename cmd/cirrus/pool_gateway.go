@@ -4,7 +4,10 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -18,7 +21,10 @@ import (
 	"cirrus.example/cirrus/internal/transport/webserver"
 )
 
-const defaultGatewayAddress = "127.0.0.1:7490"
+const (
+	defaultGatewayAddress = "127.0.0.1:7490"
+	sharingProfileFile    = "gateway.share"
+)
 
 func newServeCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -29,7 +35,7 @@ func newServeCommand() *cobra.Command {
 	directory := addProfileFlag(command)
 	config := addWebServerFlags(command, defaultGatewayAddress)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		pool, err := client.Open(*directory, client.WithStateSynchronization())
+		pool, err := client.Open(*directory)
 		if err != nil {
 			return err
 		}
@@ -42,7 +48,7 @@ func newServeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		sharePath := filepath.Join(*directory, "gateway.share")
+		sharePath := filepath.Join(*directory, sharingProfileFile)
 		if err := writeSharingProfile(sharePath, listener.URL, token); err != nil {
 			return err
 		}
@@ -67,6 +73,26 @@ func writeSharingProfile(path, url string, token webserver.Token) error {
 	return durable.WriteFileAsDirectoryOwner(path, document)
 }
 
+// loadGatewayURL returns the URL at which the profile's gateway last listened, or else will by default.
+func loadGatewayURL(directory string) (string, error) {
+	path := filepath.Join(directory, sharingProfileFile)
+	document, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "http://" + defaultGatewayAddress, nil
+	}
+	var profile struct{ Endpoint string }
+	if err == nil {
+		err = json.Unmarshal(document, &profile)
+	}
+	if err == nil && profile.Endpoint == "" {
+		err = errors.New("it has no endpoint")
+	}
+	if err != nil {
+		return "", fmt.Errorf("read %s: %w; pass --gateway", path, err)
+	}
+	return profile.Endpoint, nil
+}
+
 func newURLsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "urls",
@@ -74,11 +100,8 @@ func newURLsCommand() *cobra.Command {
 		Example: "  cirrus pool urls --profile reader --table labs > labs.urls",
 	}
 	selection := addSelectionFlags(command)
-	baseURL := command.Flags().String(
-		"gateway",
-		"http://"+defaultGatewayAddress,
-		"URL of 'pool serve' with this profile",
-	)
+	baseURL := command.Flags().String("gateway", "",
+		"URL of 'pool serve' with this profile (default: where it last listened, or http://"+defaultGatewayAddress+")")
 	lifetime := command.Flags().Duration("lifetime", gateway.DefaultURLLifetime, "time until the URLs expire")
 	cli.AddJSONFlag(command)
 	runWithVersion(command, func(command *cobra.Command, _ *client.Client, version *client.Version) error {
@@ -86,7 +109,13 @@ func newURLsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		token, err := webserver.LoadToken(filepath.Join(command.Flag("profile").Value.String(), gateway.TokenFile))
+		directory := command.Flag("profile").Value.String()
+		if *baseURL == "" {
+			if *baseURL, err = loadGatewayURL(directory); err != nil {
+				return err
+			}
+		}
+		token, err := webserver.LoadToken(filepath.Join(directory, gateway.TokenFile))
 		if err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ const outputLockInterval = 100 * time.Millisecond
 
 // pullView leaves exactly the files of view in outputDirectory, or fails.
 func pullView(ctx context.Context, view *client.View, outputDirectory string) (err error) {
-	if err := durable.MakeDirectory(outputDirectory); err != nil {
+	if err := durable.MakeUserDirectory(outputDirectory); err != nil {
 		return err
 	}
 	// The directory itself is locked, because a query of DIRECTORY/* would read a lock file.
@@ -64,7 +64,7 @@ func waitForLock(ctx context.Context, lock *flock.Flock) error {
 func removeUnfinishedFiles(directory string) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		// os.CreateTemp appends only digits, so a user's file such as .tmp-notes stays.
+		// A temporary name ends in digits, so a user's file such as .tmp-notes stays.
 		_, suffix, _ := strings.Cut(entry.Name(), "-")
 		if durable.IsTemporaryName(entry.Name()) && strings.Trim(suffix, "0123456789") == "" && !entry.IsDir() {
 			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))

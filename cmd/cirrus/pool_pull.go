@@ -25,11 +25,15 @@ import (
 const pullWorkerCount = 16
 
 type pullReport struct {
-	Version   int64           `json:"version"`
-	Citation  string          `json:"citation"`
-	View      client.ViewKind `json:"view"`
-	FileCount int64           `json:"file_count"`
-	RowCount  int64           `json:"row_count"`
+	Version       int64           `json:"version"`
+	Citation      string          `json:"citation"`
+	View          client.ViewKind `json:"view"`
+	FileCount     int64           `json:"file_count"`
+	RowCount      int64           `json:"row_count"`
+	Seed          uint64          `json:"seed,omitempty"`
+	Where         string          `json:"where,omitempty"`
+	CohortShare   float64         `json:"cohort_share,omitempty"`
+	CohortWarning string          `json:"cohort_warning,omitempty"`
 }
 
 func newPoolPullCommand() *cobra.Command {
@@ -40,9 +44,11 @@ func newPoolPullCommand() *cobra.Command {
 			"The default is the consensus view, which is the one to train on.\n" +
 			"A file that is already there is kept if it has the digest that the log lists.\n" +
 			"Consensus files and compact scans never do, and are written again.",
-		Example: "  cirrus pool pull --profile reader --table labs --output labs",
+		Example: "  cirrus pool pull --profile reader --table labs --output labs\n" +
+			`  cirrus pool pull --profile reader --table labs --where "age < 25 AND sex = 'F'" --rows 50000 --seed 2 --output cohort`,
 	}
 	selection := addSelectionFlags(command)
+	command.Flags().StringVar(&selection.Where, "where", "", "write only the rows for which this SQL predicate is true; --rows counts those")
 	outputDirectory := command.Flags().String("output", "", "output directory")
 	cli.RequireFlags(command, "output")
 	cli.AddJSONFlag(command)
@@ -54,10 +60,16 @@ func newPoolPullCommand() *cobra.Command {
 		if err := pullView(command.Context(), view, *outputDirectory); err != nil {
 			return err
 		}
-		report := pullReport{version.Number, version.GetCitation(), view.Kind, view.BatchCount, view.RowCount}
+		report := pullReport{
+			version.Number, version.GetCitation(), view.Kind, view.BatchCount, view.RowCount,
+			view.Seed, view.Where, view.CohortShare, view.CohortWarning,
+		}
 		return cli.PrintReport(command, report, func(text *cli.Text) {
 			text.AddLine("%s holds the %s view of version %d: %d rows in %d files.",
 				*outputDirectory, view.Kind, version.Number, report.RowCount, report.FileCount)
+			if view.Where != "" {
+				text.AddLine("The cohort is %.3g%% of the view.", 100*view.CohortShare)
+			}
 			text.AddLine("Cite it as %s", report.Citation)
 			if view.Kind == client.ViewPublished {
 				text.AddLine("For training, use --view consensus, which resists poison that passed screening.")
@@ -154,16 +166,16 @@ func pullBatch(
 	buffer []byte,
 ) ([]byte, error) {
 	path := filepath.Join(outputDirectory, view.GetFileName(batch))
-	if existing, err := os.ReadFile(path); err == nil && digest.Sum(existing) == batch.FileDigest {
+	if existing, err := os.ReadFile(path); err == nil && view.Where == "" && digest.Sum(existing) == batch.FileDigest {
 		exported, err := batchfile.Export(view.Schema, existing)
 		if err != nil || bytes.Equal(exported, existing) {
 			return buffer, err
 		}
-		return buffer, durable.WriteFile(path, exported)
+		return buffer, durable.WriteUserFile(path, exported)
 	}
 	file, err := view.ReadBatch(ctx, batch, buffer)
 	if err != nil {
 		return nil, err
 	}
-	return file, durable.WriteFile(path, file)
+	return file, durable.WriteUserFile(path, file)
 }

@@ -34,11 +34,15 @@ func addSelectionFlags(command *cobra.Command) *batchSelection {
 		0,
 		"draw exactly this many consensus rows (default: as many as were published)",
 	)
+	flags.Uint64Var(&selection.Seed, "seed", 0, "draw consensus rows that are independent of those of every other seed")
 	cli.RequireFlags(command, "table")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		// An empty shell variable would otherwise select every site.
 		if flags.Changed("site") && len(selection.Sites) == 0 {
 			return cli.NewUsageError("--site is empty; expected site names, separated by commas")
+		}
+		if flags.Changed("where") && selection.Where == "" {
+			return cli.NewUsageError("--where is empty; expected an SQL predicate")
 		}
 		return nil
 	}
@@ -47,8 +51,10 @@ func addSelectionFlags(command *cobra.Command) *batchSelection {
 
 // openView checks the selection and warns about recalls, before a command prints or downloads anything.
 func (s *batchSelection) openView(command *cobra.Command, version *client.Version) (*client.View, error) {
+	progress := cli.StartProgress("opening the view", -1)
 	view, err := version.OpenSelection(command.Context(), s.Selection)
-	needsPublishedView := s.Kind == client.ViewConsensus && s.DrawnRowCount == 0 &&
+	progress.Finish()
+	needsPublishedView := s.Kind == client.ViewConsensus && s.DrawnRowCount == 0 && s.Seed == 0 && s.Where == "" &&
 		(s.IncludesRecalled || len(s.Sites) > 0)
 	if errors.Is(err, client.ErrInvalid) && needsPublishedView {
 		return nil, cli.NewUsageError("%v; this requires --view published", err)
@@ -68,6 +74,9 @@ func (s *batchSelection) openView(command *cobra.Command, version *client.Versio
 	}
 	for _, warning := range view.ListWarnings() {
 		command.PrintErrln("warning:", warning)
+	}
+	if view.CohortWarning != "" {
+		command.PrintErrln("warning:", view.CohortWarning)
 	}
 	return view, nil
 }

@@ -30,6 +30,8 @@ type driver struct {
 	backlog      *scheduler.Backlog
 	// siteContacts holds the last time at which a storage node reported each site's stream.
 	siteContacts map[string]time.Time
+	// firstClaimTime is when a storage node first reported its sites in this term, or zero.
+	firstClaimTime time.Time
 	// claims is keyed by storage node.
 	claims map[string]claimHistory
 	// latencies holds, by table, the times from registration to verdict.

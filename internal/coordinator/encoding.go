@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"strings"
+
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/schema"
@@ -21,6 +23,12 @@ func resolveEncoding(store kv.Reader, requested *schema.Schema) (*schema.Schema,
 	}
 	resolved := requested.ResolveEncoding(schema.EncodingCompact)
 	if _, err := ledger.GetDirectory(store).FindTable(requested.Name); err != nil {
+		for _, table := range ledger.GetDirectory(store).Tables {
+			if strings.EqualFold(table.Name, requested.Name) {
+				return nil, protocol.NewError(protocol.CodeConflict,
+					"names %q and %q differ only in case, which Delta Sharing and SQL ignore", table.Name, requested.Name)
+			}
+		}
 		if err := requested.CheckNewNames(); err != nil {
 			return nil, protocol.NewError(protocol.CodeInvalid, "invalid schema: %v", err)
 		}

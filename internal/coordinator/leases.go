@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -88,6 +89,7 @@ func (d *driver) renewLeases(node string, claim *protocol.PanelClaim) (closedSeq
 		history.interval = now.Sub(last.time)
 	}
 	d.claims[node] = history
+	d.firstClaimTime = cmp.Or(d.firstClaimTime, now)
 	for _, site := range claim.ConnectedSites {
 		d.siteContacts[site] = now
 	}

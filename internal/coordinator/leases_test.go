@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/coordinator/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -42,4 +43,26 @@ func TestPanelMovesOnlyWhenItsNodeDoesNotRunIt(t *testing.T) {
 	require.Equal(t, 4*overloaded, measureTakeover(t, overloaded, nil))
 	require.Equal(t, leaseDuration+omissionDelay, measureTakeover(t, usual, &protocol.PanelClaim{}))
 	require.Equal(t, 2*usual, measureTakeover(t, usual, &protocol.PanelClaim{StalledSequences: []uint64{1}}))
+}
+
+func TestNewLeaderCallsNoSiteOfflineUntilTheNodesHaveReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &driver{
+			server: new(Server), siteContacts: map[string]time.Time{}, claims: map[string]claimHistory{},
+			backlog: scheduler.NewBacklog(),
+		}
+		describeSite := func() string {
+			status := &protocol.Status{Sites: []protocol.SiteStatus{{Name: "site"}}}
+			d.addStatus(status)
+			return status.DescribeSiteState(status.Sites[0])
+		}
+		time.Sleep(time.Minute)
+		require.Equal(t, "unknown", describeSite())
+		d.renewLeases("node", new(protocol.PanelClaim))
+		require.Equal(t, "unknown", describeSite())
+		time.Sleep(scheduler.OfflineTimeout)
+		require.Equal(t, "offline", describeSite())
+		d.renewLeases("node", &protocol.PanelClaim{ConnectedSites: []string{"site"}})
+		require.Equal(t, "online", describeSite())
+	})
 }

@@ -48,6 +48,7 @@ func (d *driver) addStatus(status *protocol.Status) {
 	now := time.Now()
 	status.TimeMs = now.UnixMilli()
 	status.PendingCount = len(d.pending)
+	status.IsAwaitingSiteReports = d.firstClaimTime.IsZero() || now.Sub(d.firstClaimTime) < scheduler.OfflineTimeout
 	for _, release := range d.pending {
 		status.OldestPendingAgeMs = max(status.OldestPendingAgeMs, status.TimeMs-release.timeMs)
 	}

@@ -61,12 +61,13 @@ func describeTableProblem(status *protocol.Status, table protocol.TableStatus) s
 		if status.AreAllStorageNodesOffline() {
 			return "no storage node reports to the leader, so no validator can score; start the storage nodes"
 		}
+		advice := "start 'cirrus site run' at the others"
+		if status.IsAwaitingSiteReports {
+			advice = "the leader is new, so wait a few seconds, and then " + advice
+		}
 		return fmt.Sprintf(
-			"%d of its %d validators are online, and a verdict needs %d with the publisher; "+
-				"start 'cirrus site run' at the others",
-			onlineCount,
-			table.ValidatorCount,
-			minCount,
+			"%d of its %d validators are online, and a verdict needs %d with the publisher; %s",
+			onlineCount, table.ValidatorCount, minCount, advice,
 		)
 	}
 	if !table.IsCalibrated {

@@ -23,6 +23,8 @@ type Status struct {
 	Nodes              []NodeStatus  `json:"nodes"`
 	// RemovedStorageNodes names those that have been drained, from ClusterVersion4 on.
 	RemovedStorageNodes []string `json:"removed_storage_nodes,omitempty"`
+	// IsAwaitingSiteReports means that the leader is too new to know which sites are offline.
+	IsAwaitingSiteReports bool `json:"is_awaiting_site_reports,omitempty"`
 	// RecentRejections is ordered newest first.
 	RecentRejections []Release `json:"recent_rejections"`
 }
@@ -47,7 +49,7 @@ func (s *Status) DescribeSiteState(site SiteStatus) string {
 		return "suspended"
 	case site.IsOnline:
 		return "online"
-	case s.AreAllStorageNodesOffline():
+	case s.IsAwaitingSiteReports || s.AreAllStorageNodesOffline():
 		return "unknown"
 	}
 	return "offline"
@@ -92,6 +94,13 @@ func (r *VotingRecord) AddScore(isPassing bool, state ReleaseState) {
 	}
 }
 
+// DissentRecord counts the generators about which a validator opposed a verdict, from ClusterVersion5 on. A
+// validator scores one generator's batches alike, so they are one piece of evidence, however many there are.
+type DissentRecord struct {
+	VouchedGeneratorCount int64 `json:"vouched_generator_count"`
+	VetoedGeneratorCount  int64 `json:"vetoed_generator_count"`
+}
+
 // TableStatus is the state of one table.
 type TableStatus struct {
 	Name                string `json:"name"`
@@ -130,6 +139,7 @@ type SiteStatus struct {
 	MinReleaseIntervalMs int64 `json:"min_release_interval_ms"`
 	ReleaseCounts
 	VotingRecord
+	DissentRecord
 }
 
 // NodeStatus is the state of a coordinator or a storage node, as the leader sees it.

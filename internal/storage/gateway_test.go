@@ -50,6 +50,10 @@ func TestNamesThatDeltaSharingConfusesAreRefused(t *testing.T) {
 		requireCode(t, protocol.CodeInvalid, err)
 	}
 
+	_, err := rpc.CallLeader(t.Context(), c.OperatorClient, protocol.AddTable,
+		protocol.AddTableRequest{Schema: makeSchemaWithNames(strings.ToUpper(testSchema.Name), "a", "b").Document()})
+	require.ErrorContains(t, err, "differ only in case")
+
 	// Earlier releases registered such tables.
 	pool := c.openPoolWithDirectory(func(directory *protocol.Directory) {
 		for _, registered := range []*schema.Schema{markers, probabilities} {
@@ -111,4 +115,46 @@ func TestSignedURLServesNoOtherPoolsRows(t *testing.T) {
 	lost := *batches[0].Entry
 	lost.FileDigest = c.acknowledged[0]
 	require.Equal(t, http.StatusNotFound, callGateway(pool, signer.SignURL(view, client.Batch{Entry: &lost}), "").Code)
+}
+
+func TestGatewaySavesAVersionBeforeItServesIt(t *testing.T) {
+	c := startCluster(t, 1)
+	c.publishBatches(c.Storage[0], 1)
+	require.Equal(t, http.StatusOK, callGateway(c.openPool(), publishedQueryPath, `{"version": 1}`).Code)
+
+	// The first client is not closed, as after a kill. Without a leader, the second has only the saved version.
+	c.StopCoordinator(0)
+	savedNumber, err := c.openPool().FindNewestNumber(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 1, savedNumber)
+}
+
+const publishedQueryPath = "/shares/cirrus/schemas/published/tables/labs/query"
+
+func queryWithHeader(pool *client.Client, name, value string) *httptest.ResponseRecorder {
+	request := httptest.NewRequest(http.MethodPost, publishedQueryPath, strings.NewReader(`{"version": 1}`))
+	request.Header.Set("Authorization", "Bearer "+gatewayToken)
+	request.Header.Set(name, value)
+	response := httptest.NewRecorder()
+	gateway.NewHandler(pool, gatewayToken).ServeHTTP(response, request)
+	return response
+}
+
+func TestListingBehindATLSProxyHasNoPlaintextURL(t *testing.T) {
+	c := startCluster(t, 1)
+	c.publishBatches(c.Storage[0], 1)
+	response := queryWithHeader(c.openPool(), "X-Forwarded-Proto", "https")
+	require.Equal(t, http.StatusOK, response.Code)
+	require.NotContains(t, response.Body.String(), `"url":"http://`)
+	require.Contains(t, response.Body.String(), `"url":"https://`)
+}
+
+func TestQueryForOnlyTheDeltaFormatIsRefused(t *testing.T) {
+	c := startCluster(t, 1)
+	c.publishBatches(c.Storage[0], 1)
+	pool := c.openPool()
+	const header = "Delta-Sharing-Capabilities"
+	require.Equal(t, http.StatusOK, queryWithHeader(pool, header, "responseformat=delta,parquet").Code)
+	response := queryWithHeader(pool, header, "responseformat=delta")
+	require.Equal(t, http.StatusBadRequest, response.Code)
 }

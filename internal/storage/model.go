@@ -6,7 +6,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/transport/filecache"
 )
 
 // fitterNode implements fitter.Node.

@@ -22,7 +22,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage"
-	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/transport/filecache"
 )
 
 var (

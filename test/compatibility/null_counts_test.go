@@ -5,15 +5,16 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/admin/localcluster"
-	"cirrus.example/cirrus/test/knownissue"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // The signed log holds the digest of each stored file, so only a client can correct one.
-func TestFilesOfRelease3AreServedWithTrueNullCounts(t *testing.T) {
+func TestClientCorrectsTheNullCountsOfRelease3(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
 		if !strings.HasSuffix(t.Name(), "/release-3.zip") {
 			return
@@ -32,8 +33,15 @@ func TestFilesOfRelease3AreServedWithTrueNullCounts(t *testing.T) {
 		require.NoError(t, err)
 		corrected, err := view.ReadBatch(a.ctx, batches[0], nil)
 		require.NoError(t, err)
-		knownissue.ExpectFailure(t, func(t require.TestingT) {
-			require.True(t, bytes.Equal(corrected, served), "the served file declares that it has no nulls")
-		})
+		require.Equal(t, batches[0].FileDigest, digest.Sum(served))
+		require.False(t, bytes.Equal(corrected, served))
+		file, err := parquet.OpenFile(bytes.NewReader(corrected), int64(len(corrected)))
+		require.NoError(t, err)
+		rows, err := view.ReadRows(a.ctx, batches[0])
+		require.NoError(t, err)
+		for index, codes := range rows.Columns {
+			nullCount := bytes.Count(codes, []byte{view.Schema.Columns[index].MissingCode()})
+			require.EqualValues(t, nullCount, file.Metadata().RowGroups[0].Columns[index].MetaData.Statistics.NullCount)
+		}
 	})
 }

@@ -55,7 +55,8 @@ func (r *recorder) runReader(ctx, loadContext context.Context, run *history.Run,
 	if r.SleepUntil(loadContext, group.StartS.Duration()) != nil {
 		return nil
 	}
-	pool, err := client.Open(assigned.ProfileDirectory)
+	// The simulated readers share one profile, and the storage nodes' disk.
+	pool, err := client.Open(assigned.ProfileDirectory, client.WithDeferredSave())
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 """Uses `cirrus dashboard` in a real browser."""
 
 import json
+import random
 import re
 import shutil
 import subprocess
@@ -96,11 +97,58 @@ def test_sites_are_sorted_and_filtered_and_a_refresh_keeps_scrolling(dashboard, 
         expect(page.locator("#sites td:first-child")).to_have_count(row_count)
         expect(page.get_by_label("Filter")).to_have_value(text)
 
-    page.evaluate("sites.scrollTo(80, 0); window.scrollTo(0, 700); sites.isOld = true")
-    expect(page.locator("#sites")).not_to_have_js_property(
-        "isOld", True, timeout=60_000
-    )
+    page.evaluate("sites.scrollTo(80, 0); window.scrollTo(0, 700)")
+    wait_for_refresh(page)
     assert page.evaluate("[sites.scrollLeft, window.scrollY]") == [80, 700]
+
+
+def wait_for_refresh(page):
+    time_label = page.locator("#time")
+    expect(time_label).not_to_have_text(time_label.inner_text(), timeout=60_000)
+
+
+def test_refresh_keeps_the_selection_the_focus_and_typed_text(dashboard, page):
+    sign_in(page, *dashboard)
+    page.get_by_label("Filter").fill("unsent")
+    page.get_by_role("link", name="Rejected").focus()
+    page.evaluate("getSelection().selectAllChildren(nodes.querySelector('td'))")
+    wait_for_refresh(page)
+    assert page.evaluate("getSelection().toString()").strip() == "coordinator-1"
+    expect(page.get_by_role("link", name="Rejected")).to_be_focused()
+    expect(page.get_by_label("Filter")).to_have_value("unsent")
+
+
+def test_updated_node_equals_the_next_one(dashboard, page):
+    sign_in(page, *dashboard)
+    pieces = ["a", " ", "<p>x</p>", "<p class='c'>y<b>z</b></p>", "<i></i>"]
+    pieces += [f"<p id='key-{number}'>{number}</p>" for number in range(4)]
+    generator = random.Random(0)
+    documents = [
+        "".join(generator.choices(pieces, k=generator.randrange(9))) for _ in range(300)
+    ]
+    actual, expected = page.evaluate(
+        """documents => {
+            const parse = (html) => Object.assign(document.createElement("div"), {innerHTML: html});
+            const node = parse("");
+            return [
+                documents.map((html) => { updateNode(node, parse(html)); return node.innerHTML; }),
+                documents.map((html) => parse(html).innerHTML),
+            ];
+        }""",
+        documents,
+    )
+    assert actual == expected
+
+
+def test_first_screen_of_a_phone_names_a_dead_node(alliance, dashboard, page):
+    url, token = dashboard
+    page.set_viewport_size({"width": 360, "height": 640})
+    sign_in(page, f"{url}/sign-in", f" {token} ")
+    with alliance.kill_processes("storage-2"):
+        alert = page.locator("#unhealthy")
+        expect(alert).to_contain_text("storage-2 is unavailable", timeout=60_000)
+        expect(alert).to_be_in_viewport(ratio=1)
+    expect(alert).to_be_hidden(timeout=180_000)
 
 
 def test_session_over_tls_is_secure_and_expires(alliance, dashboard, page):
@@ -157,6 +205,7 @@ def test_outage_replaces_every_figure_while_the_filter_has_the_focus(
         for outdated in ["works", "healthy", "online", "Pool version", "1970-"]:
             expect(page.locator("main")).not_to_contain_text(outdated)
     alliance.run_as("operator", "alliance", "status", "--wait=3m")
+    expect(page.get_by_label("Filter")).to_have_value("site", timeout=60_000)
 
 
 def test_failed_refresh_hides_the_health_until_the_next_answer(dashboard, page):

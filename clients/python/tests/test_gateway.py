@@ -12,17 +12,9 @@ import urllib3
 
 @pytest.fixture(scope="module")
 def list_urls(alliance, version):
-    with alliance.start_server("reader", "pool", "serve") as url:
-        command = [
-            "pool",
-            "urls",
-            "--table",
-            "labs",
-            "--version",
-            version.number,
-            "--gateway",
-            url,
-        ]
+    # The gateway has a random port, which `pool urls` finds in the profile.
+    with alliance.start_server("reader", "pool", "serve"):
+        command = ["pool", "urls", "--table", "labs", "--version", version.number]
         yield lambda *flags: alliance.run_as("reader", *command, *flags).split()
 
 
@@ -93,3 +85,26 @@ def test_delta_sharing_lists_only_the_files_of_a_limit(alliance, version):
     assert count_files(limitHint=batches[0]["row_count"] + 1) == 2
     assert count_files(limitHint=1, predicateHints=["age > 90"]) == len(batches)
     assert count_files(limitHint=1, jsonPredicateHints="{}") == len(batches)
+
+
+def test_seed_and_names_in_any_case_select_the_rows_of_python(
+    alliance, version, list_urls
+):
+    def list_ages(**options):
+        return version.open_view("labs", **options).to_arrow()["age"].to_pylist()
+
+    urls = list_urls("--rows=1000", "--seed=3")
+    expected = list_ages(row_count=1000, seed=3)
+    assert polars.read_parquet(urls)["age"].to_list() == expected
+    assert expected != list_ages(row_count=1000)
+    assert urllib3.request("GET", urls[0].replace("-seed-3/", "-seed-4/")).status == 403
+
+    share = alliance.directory / "reader" / "gateway.share"
+    for name, options in {
+        "CIRRUS.Rows-1000-Seed-3.LABS": {"row_count": 1000, "seed": 3},
+        "cirrus.consensus-seed-2.Labs": {"max_batch_count": 1, "seed": 2},
+    }.items():
+        frame = delta_sharing.load_as_pandas(
+            f"{share}#{name}", limit=1000, version=version.number
+        )
+        assert frame["age"].tolist() == list_ages(**options)[:1000]

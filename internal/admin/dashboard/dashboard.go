@@ -84,6 +84,8 @@ func (d *Dashboard) newHandler() http.Handler {
 	router.Handle("GET /style.css", http.FileServerFS(assets))
 	router.Handle("GET /refresh.js", http.FileServerFS(assets))
 	router.HandleFunc("GET /{$}", d.servePage)
+	router.Handle("GET /sign-in", http.RedirectHandler("/", http.StatusSeeOther))
+	router.Handle("GET /sign-out", http.RedirectHandler("/", http.StatusSeeOther))
 	router.Handle("POST /sign-in", http.MaxBytesHandler(http.HandlerFunc(d.signIn), maxFormSize))
 	router.HandleFunc("POST /sign-out", d.sessions.endSession)
 	router.HandleFunc("GET /metrics", func(writer http.ResponseWriter, request *http.Request) {
@@ -117,7 +119,7 @@ func (d *Dashboard) servePage(writer http.ResponseWriter, request *http.Request)
 }
 
 func (d *Dashboard) signIn(writer http.ResponseWriter, request *http.Request) {
-	if !d.token.Equal(request.PostFormValue("token")) {
+	if !d.token.Equal(strings.TrimSpace(request.PostFormValue("token"))) {
 		renderTemplate(writer, http.StatusUnauthorized, "sign-in", "The token is incorrect.")
 		return
 	}

@@ -65,6 +65,10 @@ func (c exchangeCollector) Collect(metrics chan<- prometheus.Metric) {
 		emitMetric("site_rejected_total", "Rejected releases of the site.", float64(site.RejectedCount))
 		emitMetric("site_scores_total", "Scores of the site that counted toward a verdict.", float64(site.ScoreCount))
 		emitMetric("site_dissents_total", "Scores of the site that opposed the verdict.", float64(site.CountDissents()))
+		emitMetric("site_vouched_generators_total", "Generators of which the site passed a rejected batch.",
+			float64(site.VouchedGeneratorCount))
+		emitMetric("site_vetoed_generators_total", "Generators of which the site failed an accepted batch.",
+			float64(site.VetoedGeneratorCount))
 	}
 	for _, node := range current.Health.Nodes {
 		labels = prometheus.Labels{"node": node.Name}

@@ -124,6 +124,13 @@ func (s *snapshot) ListRecentRecalls() []*client.Entry {
 	return s.Recalls[:min(len(s.Recalls), listedRecallCount)]
 }
 
+// ListUnhealthyNodes returns the nodes that the top of the page names, where a phone shows them.
+func (s *snapshot) ListUnhealthyNodes() []health.Node {
+	return slices.DeleteFunc(slices.Clone(s.Health.Nodes), func(node health.Node) bool {
+		return node.State == health.StateHealthy
+	})
+}
+
 func appendPoint(history []point, newest point) []point {
 	return append(slices.Clip(history[max(0, len(history)+1-historyLength):]), newest)
 }

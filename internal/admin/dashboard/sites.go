@@ -24,7 +24,8 @@ var siteColumns = []siteColumn{
 	{"accepted", "Accepted", func(site protocol.SiteStatus) float64 { return float64(site.AcceptedCount) }},
 	{"rejected", "Rejected", func(site protocol.SiteStatus) float64 { return float64(site.RejectedCount) }},
 	{"pending", "Pending", func(site protocol.SiteStatus) float64 { return float64(site.PendingCount) }},
-	{"dissents", "Against verdict", func(site protocol.SiteStatus) float64 { return float64(site.CountDissents()) }},
+	{"vouches", "Vouches", func(site protocol.SiteStatus) float64 { return float64(site.VouchedGeneratorCount) }},
+	{"vetoes", "Vetoes", func(site protocol.SiteStatus) float64 { return float64(site.VetoedGeneratorCount) }},
 }
 
 // siteStates is in increasing order of urgency.

@@ -31,31 +31,26 @@ func WriteStream(path string, write func(io.Writer) error) error {
 }
 
 func replaceFile(path string, write func(*os.File) error) error {
-	directory := filepath.Dir(path)
-	file, err := os.CreateTemp(directory, temporaryPrefix+"*")
+	file, err := os.CreateTemp(filepath.Dir(path), temporaryPrefix+"*")
 	if err != nil {
 		return err
 	}
 	keepOwner(file, path)
-	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return SyncDirectory(directory)
+	return commitFile(file, path, write(file))
 }
 
 // MakeDirectory creates path and its missing parents, and syncs each new directory entry.
-func MakeDirectory(path string) error {
+func MakeDirectory(path string) error { return makeDirectory(path, 0o700) }
+
+func makeDirectory(path string, mode fs.FileMode) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(filepath.Clean(path))
-	if err := MakeDirectory(parent); err != nil {
+	if err := makeDirectory(parent, mode); err != nil {
 		return err
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := os.Mkdir(path, mode); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return SyncDirectory(parent)

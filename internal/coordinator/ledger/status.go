@@ -34,11 +34,12 @@ func GetStatus(store kv.Reader) protocol.Status {
 	getVotingRecord := newVotingRecordReader(store)
 	for name, account := range accounts.scan(store, "") {
 		member, _ := members.getShared(store, name)
+		dissentRecord, _ := dissentRecords.get(store, name)
 		status.Sites = append(status.Sites, protocol.SiteStatus{
 			Name: name, IsSuspended: member.IsSuspended, Balance: account.Balance,
 			StoredBytes: account.StoredBytes, QuotaBytes: account.QuotaBytes,
 			MinReleaseIntervalMs: account.Penalty.getMinInterval().Milliseconds(),
-			ReleaseCounts:        account.ReleaseCounts, VotingRecord: getVotingRecord(name),
+			ReleaseCounts:        account.ReleaseCounts, VotingRecord: getVotingRecord(name), DissentRecord: dissentRecord,
 		})
 	}
 	return status

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/panel"
@@ -22,7 +23,10 @@ var (
 	// the validator's name as a varint, and the name.
 	votePages = newCollection[[]byte]("vote-page")
 	// voteLogLength counts the verdicts in votePages.
-	voteLogLength = newSingleton[uint64]("vote-log-length")
+	voteLogLength  = newSingleton[uint64]("vote-log-length")
+	dissentRecords = newCollection[protocol.DissentRecord]("dissents")
+	// dissents holds what dissentRecords has counted. It is keyed by validator, verdict and generator.
+	dissents = newCollection[bool]("dissent")
 )
 
 // The flags of a vote.
@@ -41,6 +45,9 @@ func (tx *transaction) recordVotes(state *panel.State, outcome protocol.ReleaseS
 		}
 		return
 	}
+	if HasClusterVersion(tx, protocol.ClusterVersion5) {
+		tx.recordDissents(state, outcome)
+	}
 	length := voteLogLength.get(tx)
 	votePages.update(tx, encodeAscending(length/verdictsPerVotePage), func(page *[]byte) {
 		for _, score := range state.Scores {
@@ -50,6 +57,28 @@ func (tx *transaction) recordVotes(state *panel.State, outcome protocol.ReleaseS
 	voteLogLength.set(tx, length+1)
 	if length+1 == maxVoteLogLength {
 		tx.compactVoteLog()
+	}
+}
+
+// recordDissents counts the first score of each validator that opposes this outcome for the release's generator.
+func (tx *transaction) recordDissents(state *panel.State, outcome protocol.ReleaseState) {
+	for _, score := range state.Scores {
+		isPassing := state.IsPassing(score)
+		if isPassing == (outcome == protocol.StateAccepted) {
+			continue
+		}
+		key := fmt.Sprintf("%s/%t/%s", score.Validator, isPassing, state.Manifest.GeneratorID)
+		if _, isCounted := dissents.get(tx, key); isCounted {
+			continue
+		}
+		dissents.set(tx, key, true)
+		dissentRecords.update(tx, score.Validator, func(record *protocol.DissentRecord) {
+			if isPassing {
+				record.VouchedGeneratorCount++
+			} else {
+				record.VetoedGeneratorCount++
+			}
+		})
 	}
 }
 

@@ -44,3 +44,34 @@ func TestVoteLogGivesTheRecordsOfTheEarlierClusterVersion(t *testing.T) {
 	}
 	require.Len(t, votePages.listKeys(logged), 2)
 }
+
+func TestDissentsCountEachGeneratorOnce(t *testing.T) {
+	tx := &transaction{ReadWriter: kv.NewMemory()}
+	recordVerdicts := func(generator byte, outcome protocol.ReleaseState) {
+		state := &panel.State{
+			Submission: new(protocol.Submission), Policy: &protocol.Policy{ReferenceThresholds: []float64{1}},
+			Scores: []protocol.ScoreRecord{
+				{Validator: "passing", Statistics: check.Statistics{0}},
+				{Validator: "failing", Statistics: check.Statistics{2}},
+			},
+		}
+		state.Manifest.GeneratorID[0] = generator
+		for range 11 {
+			tx.recordVotes(state, outcome)
+		}
+	}
+	clusterVersion.set(tx, protocol.ClusterVersion4)
+	recordVerdicts(1, protocol.StateRejected)
+	require.Empty(t, append(dissents.listKeys(tx), dissentRecords.listKeys(tx)...), "the state hash would change")
+
+	clusterVersion.set(tx, protocol.ClusterVersion5)
+	recordVerdicts(1, protocol.StateRejected)
+	recordVerdicts(1, protocol.StateAccepted)
+	recordVerdicts(2, protocol.StateRejected)
+	for validator, expected := range map[string]protocol.DissentRecord{
+		"passing": {VouchedGeneratorCount: 2}, "failing": {VetoedGeneratorCount: 1},
+	} {
+		actual, _ := dissentRecords.get(tx, validator)
+		require.Equal(t, expected, actual)
+	}
+}

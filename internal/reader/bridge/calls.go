@@ -46,10 +46,11 @@ type versionDescription struct {
 }
 
 type viewDescription struct {
-	BatchCount  int64    `json:"batch_count"`
-	RowCount    int64    `json:"row_count"`
-	ModelDigest string   `json:"model_digest,omitempty"`
-	Warnings    []string `json:"warnings"`
+	BatchCount    int64    `json:"batch_count"`
+	RowCount      int64    `json:"row_count"`
+	ModelDigest   string   `json:"model_digest,omitempty"`
+	Warnings      []string `json:"warnings"`
+	CohortWarning string   `json:"cohort_warning,omitempty"`
 }
 
 // handler answers the requests of one connection. A payload is valid until the next request.
@@ -95,9 +96,10 @@ func (h *handler) answerViewRequest(
 	switch r.Call {
 	case "open_view":
 		description := viewDescription{
-			BatchCount: view.BatchCount,
-			RowCount:   view.RowCount,
-			Warnings:   view.ListWarnings(),
+			BatchCount:    view.BatchCount,
+			RowCount:      view.RowCount,
+			Warnings:      view.ListWarnings(),
+			CohortWarning: view.CohortWarning,
 		}
 		if view.Model != nil {
 			description.ModelDigest = view.Model.FileDigest.String()
@@ -178,7 +180,7 @@ func (h *handler) openVersion(ctx context.Context, r *request) (description vers
 		}
 		description.Schemas[table] = json.RawMessage(tableSchema.Document())
 	}
-	// A job may be killed before its client is closed.
+	// A job may be killed before its client is closed, and the next one may need these tables and addresses.
 	pool.SaveState()
 	return description, nil
 }

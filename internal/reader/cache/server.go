@@ -17,11 +17,11 @@ import (
 	"github.com/hashicorp/golang-lru/v2/expirable"
 
 	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/defense/viewrender"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/reader/diskcache"
-	"cirrus.example/cirrus/internal/reader/viewrender"
-	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/transport/filecache"
 	"cirrus.example/cirrus/internal/transport/membership"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -96,7 +96,6 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	rpc.ServeKeyHistory(router, s.client.Identity)
 	// These are not stored, because a node that has missed a new pool ID answers for the earlier pool.
 	rpc.Handle(router, protocol.GetPage, newForwarder(s, protocol.GetPage))
-	rpc.Handle(router, protocol.DescribeModel, newForwarder(s, protocol.DescribeModel))
 	// These change: the signing key after a restore, the pending models, the directory and the recalls.
 	rpc.Handle(router, protocol.GetCheckpoint, newForwarder(s, protocol.GetCheckpoint))
 	rpc.Handle(router, protocol.ListPendingModels, newForwarder(s, protocol.ListPendingModels))

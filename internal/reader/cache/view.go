@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"net/http"
 
+	"cirrus.example/cirrus/internal/defense/viewrender"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/reader/viewrender"
-	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/transport/filecache"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/transfer"
 )
@@ -67,7 +67,7 @@ func (s *Server) renderView(ctx context.Context, modelDigest, fileDigest digest.
 	if err != nil {
 		return nil, err
 	}
-	rows, probabilities, err := s.renderer.RenderRows(ctx, tableSchema, model, source)
+	rows, probabilities, err := s.renderer.RenderRows(ctx, tableSchema, model, source, viewrender.Draw{})
 	if err != nil {
 		return nil, err
 	}

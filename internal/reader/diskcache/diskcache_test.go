@@ -36,3 +36,19 @@ func TestCacheEvictsOnlyItsLeastRecentlyUsedFiles(t *testing.T) {
 	require.NoError(t, os.Truncate(cache.getPath(digests[2]), fileSize-1))
 	require.False(t, isCached(2))
 }
+
+func TestClientsOfOneProcessStayWithinTheCapacity(t *testing.T) {
+	const fileSize, capacityFileCount, clientCount = 10, 100, 10
+	directory := t.TempDir()
+	var caches []*Cache
+	for range clientCount {
+		caches = append(caches, OpenShared(directory, capacityFileCount*fileSize))
+	}
+	for index := range 250 {
+		content := bytes.Repeat([]byte{byte(index)}, fileSize)
+		require.NoError(t, caches[index%clientCount].SaveFile(digest.Sum(content), content))
+		files, err := os.ReadDir(directory)
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(files), capacityFileCount)
+	}
+}

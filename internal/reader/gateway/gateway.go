@@ -39,6 +39,8 @@ const (
 
 	// drawnViewPrefix and a row count name the view of client.Selection.DrawnRowCount.
 	drawnViewPrefix = "rows-"
+	// seedInfix and a number follow the name of a consensus view with client.Selection.Seed.
+	seedInfix = "-seed-"
 	// paddedParameter asks for a file of the size that a Delta Sharing listing states.
 	paddedParameter = "padded"
 )
@@ -51,10 +53,14 @@ type Signer struct {
 }
 
 // SignURL returns the URL of one batch. It names the version and the file, so its content never changes.
+// The view must have no Where.
 func (s Signer) SignURL(view *client.View, batch client.Batch) string {
 	viewName := string(view.Kind)
 	if view.DrawnRowCount > 0 {
 		viewName = fmt.Sprint(drawnViewPrefix, view.DrawnRowCount)
+	}
+	if view.Seed != 0 {
+		viewName = fmt.Sprint(viewName, seedInfix, view.Seed)
 	}
 	resource := fmt.Sprintf("%d/%s/%s/%d", view.Version.Number, view.Table, viewName, batch.Index)
 	ticket := pki.TicketKey(s.Token).IssueTicket("", resource, s.Expiry)
@@ -220,21 +226,26 @@ func newViewKey(request *http.Request, number int64) viewKey {
 
 func parseSelection(request *http.Request) (selection client.Selection, err error) {
 	selection = client.Selection{Table: request.PathValue("table"), Kind: client.ViewConsensus}
-	switch name := request.PathValue("view"); name {
+	name, seed, hasSeed := strings.Cut(request.PathValue("view"), seedInfix)
+	isValid := true
+	if hasSeed {
+		selection.Seed, err = strconv.ParseUint(seed, 10, 64)
+		isValid = err == nil
+	}
+	switch name {
 	case string(client.ViewConsensus):
 	case string(client.ViewPublished), recalledSchemaName:
 		selection.Kind = client.ViewPublished
 		selection.IncludesRecalled = name == recalledSchemaName
 	default:
 		rowCount, isDrawn := strings.CutPrefix(name, drawnViewPrefix)
-		if selection.DrawnRowCount, err = strconv.ParseInt(rowCount, 10, 64); err != nil || !isDrawn {
-			return selection, protocol.NewError(
-				protocol.CodeInvalid,
-				"view is %.80q; expected one of %q",
-				name,
-				schemaNames,
-			)
-		}
+		selection.DrawnRowCount, err = strconv.ParseInt(rowCount, 10, 64)
+		isValid = isValid && isDrawn && err == nil && selection.DrawnRowCount > 0
+	}
+	if !isValid {
+		return selection, protocol.NewError(protocol.CodeInvalid,
+			"view is %.80q; expected one of %q, or a draw such as consensus-seed-2 or rows-1000-seed-2",
+			request.PathValue("view"), schemaNames)
 	}
 	return selection, nil
 }

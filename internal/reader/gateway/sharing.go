@@ -57,7 +57,8 @@ func (r *sharingResponse) writeLines(lines ...any) error {
 }
 
 func (g *gateway) addSharingRoutes(router *http.ServeMux) {
-	const share, table = "/shares/" + shareName, "/shares/" + shareName + "/schemas/{view}/tables/{table}"
+	const share = "/shares/{share}"
+	const table = share + "/schemas/{view}/tables/{table}"
 	for pattern, handler := range map[string]sharingHandler{
 		"GET /shares":                             listItems(object{"name": shareName}),
 		"GET " + share:                            describeShare,
@@ -83,10 +84,10 @@ func (g *gateway) adaptSharingHandler(handler sharingHandler) http.HandlerFunc {
 			return
 		}
 		writer.Header().Set("Content-Type", contentTypeJSON)
-		var err error
-		if request.ProtoAtLeast(1, 1) {
+		err := g.resolveNames(request)
+		if err == nil && request.ProtoAtLeast(1, 1) {
 			err = handler(response, request)
-		} else {
+		} else if err == nil {
 			err = serveWithLength(handler, response, request)
 		}
 		if err != nil && response.hasStarted {
@@ -97,6 +98,21 @@ func (g *gateway) adaptSharingHandler(handler sharingHandler) http.HandlerFunc {
 			response.writeError(rpc.GetHTTPStatus(err), err)
 		}
 	}
+}
+
+// resolveNames replaces the names in the request's path by their registered spelling, because the protocol ignores case.
+func (g *gateway) resolveNames(request *http.Request) error {
+	if share := request.PathValue("share"); share != "" && !strings.EqualFold(share, shareName) {
+		return protocol.NewError(protocol.CodeNotFound, "share is %.80q; expected %q", share, shareName)
+	}
+	request.SetPathValue("view", strings.ToLower(request.PathValue("view")))
+	name := request.PathValue("table")
+	if name == "" {
+		return nil
+	}
+	table, err := g.pool.ResolveTableName(request.Context(), name)
+	request.SetPathValue("table", table)
+	return err
 }
 
 func (r *sharingResponse) writeError(statusCode int, err error) {

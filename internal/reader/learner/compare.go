@@ -26,7 +26,7 @@ const (
 // ErrTooFewRows means that Compare cannot estimate anything.
 var ErrTooFewRows = errors.New("too few rows are outside the largest class")
 
-// Estimate is a difference of two AUCs, with its 95% interval over the choice of test patients.
+// Estimate is a difference of two scores, with its 95% interval over the choice of test patients.
 type Estimate struct {
 	Value float64 `json:"value"`
 	Low   float64 `json:"low"`
@@ -38,7 +38,7 @@ type Comparison struct {
 	Own       Metrics `json:"own"`
 	Synthetic Metrics `json:"synthetic"`
 	Combined  Metrics `json:"combined"`
-	// OwnSignal is Own.AUC minus 0.5. Each gain is an AUC minus Own.AUC.
+	// OwnSignal is the score of Own minus that of chance. Each gain is a score minus that of Own.
 	OwnSignal     Estimate `json:"own_signal"`
 	SyntheticGain Estimate `json:"synthetic_gain"`
 	CombinedGain  Estimate `json:"combined_gain"`
@@ -49,6 +49,8 @@ type CompareOptions struct {
 	FoldCount    int
 	SkipCombined bool
 	Seed         uint64
+	// Numbers is that of the Task, if there is one.
+	Numbers *Numbers
 }
 
 // Compare cross-validates, by patient, models that are trained on data, on synthetic, and on both.
@@ -70,7 +72,7 @@ func Compare(data *dataset.Dataset, synthetic []Examples, options CompareOptions
 	err := parallel.RunFallibleTasks(len(sources), func(index int) error {
 		probabilities, err := sources[index].predictFolds(data, folds, options.Seed)
 		if err == nil {
-			results[index], err = evaluateProbabilities(probabilities, data.Labels(), len(classCounts))
+			results[index], err = evaluatePredictions(probabilities, data, options.Numbers)
 		}
 		return err
 	})
@@ -79,6 +81,9 @@ func Compare(data *dataset.Dataset, synthetic []Examples, options CompareOptions
 	}
 	own := results[1]
 	chance := evaluation{Metrics{AUC: 0.5}, make([]float64, data.RowCount())}
+	if options.Numbers != nil {
+		chance.Metrics = Metrics{RSquared: new(0.0)}
+	}
 	comparison := Comparison{
 		Own: own.Metrics, OwnSignal: estimateGain(data, own, chance),
 		Synthetic: results[0].Metrics, SyntheticGain: estimateGain(data, results[0], own),
@@ -160,7 +165,7 @@ func estimateGain(data *dataset.Dataset, candidate, baseline evaluation) Estimat
 	for row, patient := range data.Patients {
 		influences[patient] += candidate.influences[row] - baseline.influences[row]
 	}
-	gain := candidate.AUC - baseline.AUC
+	gain := candidate.GetScore() - baseline.GetScore()
 	margin := confidenceFactor * floats.Norm(influences, 2)
 	return Estimate{Value: gain, Low: gain - margin, High: gain + margin}
 }

@@ -90,3 +90,67 @@ func TestCompareKeepsEachPatientInOneFold(t *testing.T) {
 	_, err = Compare(data, nil, CompareOptions{FoldCount: 5})
 	require.ErrorIs(t, err, ErrTooFewRows)
 }
+
+func TestTaskPredictsAnyColumnWithoutChangingItsInput(t *testing.T) {
+	tableSchema := schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, label: label, columns: [
+		{name: x, type: integer, min: 0, max: 99}, {name: y, type: integer, min: 0, max: 199},
+		{name: high, type: category, values: [a, b]}, {name: label, type: category, values: ["0", "1"]}]}`)
+	random := rand.New(rand.NewPCG(1, 1))
+	// x explains half the variance of y, and decides high. A tenth of both is missing.
+	drawData := func() *dataset.Dataset {
+		data := &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, 4), PatientCount: 5000}
+		for patient := range uint32(data.PatientCount) {
+			x := random.IntN(100)
+			row := []int{x, x + random.IntN(100), x / 50, random.IntN(2)}
+			if patient%10 == 0 {
+				row[1], row[2] = 200, 2
+			}
+			for column, code := range row {
+				data.Columns[column] = append(data.Columns[column], byte(code))
+			}
+			data.Patients = append(data.Patients, patient)
+		}
+		return data
+	}
+	data, synthetic, unrelated := drawData(), drawData(), drawData()
+	slices.Reverse(unrelated.Columns[1])
+	original := slices.Clone(synthetic.Columns[1])
+	compareModels := func(target string, source *dataset.Dataset) Comparison {
+		index, err := FindTarget(tableSchema, target)
+		require.NoError(t, err)
+		task, err := NewTask(data, []Examples{{Columns: source.Columns}}, index)
+		require.NoError(t, err)
+		require.Equal(t, 4500, task.Data.RowCount())
+		comparison, err := Compare(task.Data, task.Synthetic,
+			CompareOptions{FoldCount: 2, SkipCombined: true, Numbers: task.Numbers})
+		require.NoError(t, err)
+		return comparison
+	}
+	number := compareModels("y", synthetic)
+	require.InDelta(t, 0.5, *number.Own.RSquared, 0.04)
+	require.InDelta(t, 0.5, *number.Synthetic.RSquared, 0.04)
+	require.InDelta(t, 0.018, number.OwnSignal.High-number.OwnSignal.Value, 0.006)
+	require.Less(t, compareModels("y", unrelated).SyntheticGain.High, -0.4)
+	require.Greater(t, compareModels("high", synthetic).Synthetic.AUC, 0.99)
+	require.Equal(t, original, synthetic.Columns[1])
+
+	_, err := FindTarget(tableSchema, "z")
+	require.ErrorContains(t, err, `expected one of ["x" "y" "high" "label"]`)
+	clear(data.Columns[0])
+	_, err = NewTask(data, nil, 0)
+	require.ErrorContains(t, err, "fewer than 2 distinct values")
+}
+
+func TestFrequentNumberLeavesTheOtherClassesToOtherValues(t *testing.T) {
+	column := &simulator.LabSchema().Columns[0]
+	for frequent, expectedCount := range map[byte]int{0: 8, 40: 6} {
+		codes := slices.Repeat([]byte{frequent}, 1000)
+		for code := range byte(80) {
+			codes = append(codes, code)
+		}
+		_, names := assignClasses(column, codes)
+		require.GreaterOrEqual(t, len(names), expectedCount)
+	}
+	_, names := assignClasses(column, append(slices.Repeat([]byte{9}, 1000), 1))
+	require.Len(t, names, 2)
+}

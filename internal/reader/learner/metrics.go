@@ -6,16 +6,29 @@ import (
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
+	"gonum.org/v1/gonum/stat"
+
+	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
 // Metrics describes a model on test rows.
 type Metrics struct {
 	// AUC is the mean one-versus-rest area under the ROC curve, over the classes that occur.
-	AUC      float64 `json:"auc"`
-	Accuracy float64 `json:"accuracy"`
+	AUC      float64 `json:"auc,omitempty"`
+	Accuracy float64 `json:"accuracy,omitempty"`
+	// RSquared replaces both if the target is a number.
+	RSquared *float64 `json:"r_squared,omitempty"`
 }
 
-// evaluation adds each row's influence on the AUC. The variance of an AUC, or of the difference of
+// GetScore returns RSquared or else AUC.
+func (m Metrics) GetScore() float64 {
+	if m.RSquared != nil {
+		return *m.RSquared
+	}
+	return m.AUC
+}
+
+// evaluation adds each row's influence on the score. The variance of an AUC, or of the difference of
 // two, is the sum of the squares of these (DeLong, DeLong and Clarke-Pearson, 1988).
 type evaluation struct {
 	Metrics
@@ -27,6 +40,38 @@ func (m *Model) Evaluate(columns [][]byte) (Metrics, error) {
 	probabilities := m.predictProbabilities(Examples{Columns: columns}.listRows(m.schema))
 	result, err := evaluateProbabilities(probabilities, columns[m.schema.LabelIndex()], m.schema.ClassCount())
 	return result.Metrics, err
+}
+
+// EvaluateTask is Evaluate for the real rows of the task on whose schema the model was trained.
+func (m *Model) EvaluateTask(task *Task) (Metrics, error) {
+	probabilities := m.predictProbabilities(Examples{Columns: task.Data.Columns}.listRows(m.schema))
+	result, err := evaluatePredictions(probabilities, task.Data, task.Numbers)
+	return result.Metrics, err
+}
+
+func evaluatePredictions(probabilities []float32, data *dataset.Dataset, numbers *Numbers) (evaluation, error) {
+	if numbers != nil {
+		return numbers.evaluateMeans(probabilities), nil
+	}
+	return evaluateProbabilities(probabilities, data.Labels(), data.Schema.ClassCount())
+}
+
+// evaluateMeans gives R², with the influences of the delta method for a ratio of two sums.
+func (n *Numbers) evaluateMeans(probabilities []float32) evaluation {
+	mean := stat.Mean(n.values, nil)
+	errors, deviations := make([]float64, len(n.values)), make([]float64, len(n.values))
+	for row, value := range n.values {
+		var predicted float64
+		for class, classMean := range n.classMeans {
+			predicted += classMean * float64(probabilities[row*len(n.classMeans)+class])
+		}
+		errors[row], deviations[row] = (value-predicted)*(value-predicted), (value-mean)*(value-mean)
+	}
+	totalDeviation := floats.Sum(deviations)
+	unexplainedShare := floats.Sum(errors) / totalDeviation
+	floats.AddScaled(errors, -unexplainedShare, deviations)
+	floats.Scale(-1/totalDeviation, errors)
+	return evaluation{Metrics{RSquared: new(1 - unexplainedShare)}, errors}
 }
 
 func evaluateProbabilities(probabilities []float32, labels []byte, classCount int) (evaluation, error) {

@@ -24,6 +24,10 @@ const (
 	maxClassScanError    = 0.5
 	minComparedScanCount = 30
 
+	// A real correlation of at least minStrongCorrelation is lost if less than minKeptShare of it remains.
+	minStrongCorrelation = 0.1
+	minKeptShare         = 0.5
+
 	// maxComparisonSize bounds the bytes of the real rows on which models are trained.
 	maxComparisonSize = 16 << 20
 	foldCount         = 3
@@ -35,6 +39,8 @@ const (
 type Verdict struct {
 	// Warnings each name a cause and the next step. A usable generator has none.
 	Warnings []string
+	// Uses says what a generator without Warnings is usable for, and Exclusions what it is not, with the cause.
+	Uses, Exclusions []string
 	// Signal is nil if too few real rows are outside the largest class.
 	Signal *learner.Comparison
 	// ScanError is the measure that maxMeanScanError limits. It is zero for a table.
@@ -61,7 +67,39 @@ func judgeGenerator(data *dataset.Dataset, sample *batch.Batch, content *page) V
 			noiseAdvice,
 		)
 	}
+	if len(v.Warnings) == 0 {
+		v.listUses(data.Schema, content)
+	}
 	return v
+}
+
+func (v *Verdict) listUses(tableSchema *schema.Schema, content *page) {
+	v.Uses = append(v.Uses, fmt.Sprintf("predicting %q", tableSchema.Columns[tableSchema.LabelIndex()].Name))
+	if tableSchema.HasImages() {
+		return
+	}
+	v.Uses = append(v.Uses, "describing single columns")
+	v.judgeCorrelations("studying single columns' relations to the label", content.LabelPairs)
+	v.judgeCorrelations("studying or predicting relations among the other columns", content.OtherPairs)
+}
+
+// judgeCorrelations allows use if at most a fifth of the strong pairs is lost. Without any, it claims nothing.
+func (v *Verdict) judgeCorrelations(use string, pairs []bin) {
+	strongCount, lostCount := 0, 0
+	for _, pair := range pairs {
+		if math.Abs(pair.Real) >= minStrongCorrelation {
+			strongCount++
+			if pair.Synthetic/pair.Real < minKeptShare {
+				lostCount++
+			}
+		}
+	}
+	if 5*lostCount > strongCount {
+		v.Exclusions = append(v.Exclusions, fmt.Sprintf("%s: %d of the %d strongest correlations keep less than half "+
+			"their size", use, lostCount, strongCount))
+	} else if strongCount > 0 {
+		v.Uses = append(v.Uses, use)
+	}
 }
 
 func (v *Verdict) addWarning(format string, arguments ...any) {

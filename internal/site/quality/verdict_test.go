@@ -2,6 +2,8 @@ package quality
 
 import (
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -61,5 +63,111 @@ func TestVerdictNamesEachProblem(t *testing.T) {
 		}},
 	} {
 		require.Contains(t, collectWarnings(t, test.schema, test.damage), test.expected)
+	}
+}
+
+func TestVerdictSaysForWhatTheGeneratorIsUsable(t *testing.T) {
+	labs := simulator.LabSchema()
+	data := simulator.Simulate(labs, 1, 0, 4000)
+	sample := batch.New(labs, data.RowCount())
+	for index, cells := range data.Columns {
+		copy(sample.Columns[index], cells)
+	}
+	page, verdict, err := RenderReport(data, &records.Report{}, state.ArtifactInfo{}, sample)
+	require.NoError(t, err)
+	require.Empty(t, verdict.Exclusions)
+	require.Contains(t, string(page), `<li class="use">studying or predicting relations among the other columns`)
+
+	// A shuffle within each class keeps every column and its relation to the label.
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, cells := range sample.Columns {
+		for row, label := range data.Labels() {
+			if other := random.IntN(row + 1); data.Labels()[other] == label {
+				cells[row], cells[other] = cells[other], cells[row]
+			}
+		}
+	}
+	page, verdict, err = RenderReport(data, &records.Report{}, state.ArtifactInfo{}, sample)
+	require.NoError(t, err)
+	require.Contains(t, verdict.Uses, `predicting "sepsis"`)
+	require.Contains(t, string(page), "usable only for")
+	require.Contains(t, string(page), "not usable for studying or predicting relations among the other columns: 10 of the 10")
+}
+
+const effusionClass = 2
+
+func TestVerdictNamesOneClassOfNoise(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	warnings := collectWarnings(t, simulator.ScanSchema(), func(_ *dataset.Dataset, sample *batch.Batch) {
+		for row, label := range sample.Labels() {
+			if label == effusionClass {
+				scan := sample.Pixels()[row*schema.ImageSize:][:schema.ImageSize]
+				for index := range scan {
+					scan[index] = scan[index]/2 + byte(random.IntN(128))
+				}
+			}
+		}
+	})
+	require.Contains(t, warnings, `scans of class "effusion" are mostly noise`)
+	require.Equal(t, 1, strings.Count(warnings, "mostly noise"), "the error over all classes is within its limit")
+}
+
+func TestVerdictNamesAClassWithoutSyntheticRows(t *testing.T) {
+	const realRowCount = 20
+	warnings := collectWarnings(t, simulator.ScanSchema(), func(data *dataset.Dataset, sample *batch.Batch) {
+		for _, labels := range [][]byte{data.Labels()[realRowCount:], sample.Labels()} {
+			for row, label := range labels {
+				if label == effusionClass {
+					labels[row] = 0
+				}
+			}
+		}
+		data.Labels()[0] = effusionClass
+	})
+	require.Contains(t, warnings, `Class "effusion" has no synthetic row`)
+}
+
+func TestVerdictNamesOneColumnFarFromTheRealOne(t *testing.T) {
+	warnings := collectWarnings(t, simulator.LabSchema(), func(_ *dataset.Dataset, sample *batch.Batch) {
+		clear(sample.Columns[0])
+	})
+	require.Contains(t, warnings, `Column "age" is far from the real one`)
+}
+
+// The generator reproduces clamped values exactly, so only the input's report shows their loss.
+func TestVerdictNamesMisreadColumns(t *testing.T) {
+	tableSchema := schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, label: y, columns: [
+		{name: celsius, type: integer, min: 25, max: 45}, {name: pulse, type: integer, min: 20, max: 220},
+		{name: y, type: category, values: [a, b]}]}`)
+	for name, testCase := range map[string]struct {
+		cell      string
+		rowCount  int
+		isMisread bool
+	}{
+		"clamped":         {"99", 500, true},
+		"unreadable":      {"warm", 500, true},
+		"a few outliers":  {"99", 5, false},
+		"within the grid": {"38", 500, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "input.csv")
+			content := "celsius,pulse,y\n" + strings.Repeat("37,70,a\n37,120,b\n", 500-testCase.rowCount) +
+				strings.Repeat(testCase.cell+",70,a\n"+testCase.cell+",120,b\n", testCase.rowCount)
+			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+			data, input, err := records.Read(tableSchema, path, records.Options{})
+			require.NoError(t, err)
+			sample := batch.New(tableSchema, data.RowCount())
+			for index, cells := range data.Columns {
+				copy(sample.Columns[index], cells)
+			}
+			page, verdict, err := RenderReport(data, input, state.ArtifactInfo{}, sample)
+			require.NoError(t, err)
+			require.Equal(t, !testCase.isMisread, strings.Contains(string(page), "this generator is usable"))
+			require.Contains(t, string(page), "swapped labels")
+			if testCase.isMisread {
+				require.Len(t, verdict.Warnings, 1)
+				require.Contains(t, verdict.Warnings[0], `Column "celsius" was not read as written`)
+			}
+		})
 	}
 }

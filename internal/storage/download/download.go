@@ -13,8 +13,8 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/admission"
 	"cirrus.example/cirrus/internal/storage/catalog"
-	"cirrus.example/cirrus/internal/storage/filecache"
 	"cirrus.example/cirrus/internal/storage/filestore"
+	"cirrus.example/cirrus/internal/transport/filecache"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/admission"
-	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/transport/filecache"
 )
 
 // The constructor fails only for an invalid option.

@@ -5,7 +5,7 @@ import (
 	"context"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/transport/filecache"
 )
 
 // A tile of sealed history is an ordinary file outside the pool log. It is repaired, scrubbed and

@@ -12,9 +12,9 @@ import (
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/admission"
-	"cirrus.example/cirrus/internal/storage/filecache"
 	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/storage/panels"
+	"cirrus.example/cirrus/internal/transport/filecache"
 	"cirrus.example/cirrus/internal/transport/membership"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )

@@ -1,5 +1,5 @@
-// Package view renders the consensus view for the clients that do not render it themselves: those of
-// release 0.3.0, those in other languages, and those that do not know a model's format.
+// Package view renders the consensus view for the clients that do not render it themselves: those in
+// other languages, and those that do not know a model's format.
 package view
 
 import (
@@ -12,15 +12,14 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/defense/viewrender"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/reader/viewrender"
 	"cirrus.example/cirrus/internal/storage/admission"
 	"cirrus.example/cirrus/internal/storage/catalog"
 	"cirrus.example/cirrus/internal/storage/download"
-	"cirrus.example/cirrus/internal/storage/filecache"
 	"cirrus.example/cirrus/internal/storage/filestore"
+	"cirrus.example/cirrus/internal/transport/filecache"
 	"cirrus.example/cirrus/internal/transport/membership"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -72,10 +71,9 @@ func New(config Config) *Service {
 	}
 }
 
-// RegisterRoutes serves the files of the view, and the descriptions of models.
+// RegisterRoutes serves the files of the view.
 func (s *Service) RegisterRoutes(router *rpc.Router) {
 	router.HandleRoute(http.MethodGet, protocol.ViewRoute, s.serveView)
-	rpc.Handle(router, protocol.DescribeModel, s.describeModel)
 }
 
 // reserveRendering returns the time for which member's request of size bytes must wait.
@@ -128,7 +126,7 @@ func (s *Service) serveView(writer http.ResponseWriter, request *http.Request, c
 			return filecache.File{}, err
 		}
 		defer s.slots.Release(1)
-		rows, probabilities, err := s.renderer.RenderRows(ctx, tableSchema, model, source)
+		rows, probabilities, err := s.renderer.RenderRows(ctx, tableSchema, model, source, viewrender.Draw{})
 		if err != nil {
 			return filecache.File{}, err
 		}
@@ -143,28 +141,4 @@ func (s *Service) findPathEntry(request *http.Request, name string) (*protocol.E
 		return nil, err
 	}
 	return s.catalog.FindEntry(request.Context(), fileDigest)
-}
-
-func (s *Service) describeModel(
-	ctx context.Context,
-	_ protocol.Peer,
-	request protocol.ModelRequest,
-) (description protocol.ModelDescription, _ error) {
-	entry, err := s.catalog.FindEntry(ctx, request.FileDigest)
-	if err != nil {
-		return description, err
-	}
-	if entry.Kind != protocol.EntryModel {
-		return description, protocol.NewError(
-			protocol.CodeInvalid,
-			"file_digest names a %s; expected a model",
-			entry.Kind,
-		)
-	}
-	tableSchema, err := s.members.FindSchema(ctx, entry.Table)
-	if err != nil {
-		return description, err
-	}
-	model, err := s.renderer.LoadModel(ctx, tableSchema, entry)
-	return protocol.ModelDescription{HasSiteRows: err == nil && aggregate.NeedsSource(model)}, err
 }

@@ -4,12 +4,20 @@
 >>> frame = version.open_view("labs").to_pandas()
 """
 
-from .errors import CirrusError, RecallWarning, VerificationError
+from .errors import (
+    CirrusError,
+    CohortWarning,
+    PositionError,
+    RecallWarning,
+    VerificationError,
+)
 from .version import Version, open_version
 from .view import View
 
 __all__ = [
     "CirrusError",
+    "CohortWarning",
+    "PositionError",
     "RecallWarning",
     "VerificationError",
     "Version",

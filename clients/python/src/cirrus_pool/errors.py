@@ -13,6 +13,14 @@ class VerificationError(CirrusError):
     """A signature, proof or digest that does not match."""
 
 
+class PositionError(RuntimeError):
+    """A `PoolDataset` cannot know its position. The message says how to state it."""
+
+
+class CohortWarning(UserWarning):
+    """The rows that `where` selects may be mostly privacy noise."""
+
+
 class RecallWarning(UserWarning):
     """A view contains batches that the alliance has recalled, or rows of a model of them."""
 

@@ -1,111 +1,124 @@
-"""The position of a `PoolDataset`, which several iterators and worker processes use."""
+"""The position of a `PoolDataset`. See journal/dataset-position.md.
 
-import contextlib
+A plain pass is any iteration other than `iterate_epoch`. Training and evaluation make the
+same calls, so where the position depends on which of them a pass was, the dataset raises
+`PositionError`.
+"""
+
 import copy
-import multiprocessing
 import os
-import time
+import warnings
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+import numpy as np
 import torch
 from torch.utils.data import get_worker_info
 
+from .errors import PositionError
+
 MAX_WORKER_COUNT = 1024
-# The columns of a worker's row in shared memory: the loader ID and index of its last
-# resumed pass, its loader ID while it selects a start, the last revision it finished,
-# and the revision and process ID of its last resumed minibatch.
-_LOADER_ID, _PASS_INDEX, _PENDING_LOADER_ID, _FINISHED_REVISION = range(4)
-_READ_REVISION, _PROCESS_ID, _COLUMN_COUNT = range(4, 7)
+# The columns of a reader's row in shared memory: the revision that it describes, the
+# loader's worker count and the unread minibatches of the resumed pass, and those of the last pass.
+_REVISION, _RESUMED_WORKER_COUNT, _RESUMED_UNREAD_COUNT, _UNREAD_COUNT = range(4)
+_COLUMN_COUNT = 5
 
 Item = TypeVar("Item")
-# It yields the minibatches of an epoch at the given steps.
-StepReader = Callable[[int, range], Iterator[Item]]
+# It yields the minibatches of an epoch at the given steps, in the order of a segment count.
+StepReader = Callable[[int, int, range], Generator[Item, None, None]]
 
 
 @dataclass(eq=False)
-class _Loop:
-    """A plain loop, which has yielded the steps in `range(start, step)`."""
+class _Progress:
+    """What one plain pass of this process has read. It outlives the pass."""
 
-    start: int
-    step: int
+    steps: range
+    is_resumed: bool = False
+    # Whether another pass was under way when this one started.
+    is_nested: bool = False
+    read_count: int = 0
+    is_exhausted: bool = False
+    is_closed: bool = False
+
+    def get_next_step(self) -> int:
+        return min(
+            self.steps.start + self.read_count * self.steps.step, self.steps.stop
+        )
+
+    def is_complete(self) -> bool:
+        return self.read_count == len(self.steps)
 
     def is_sample(self) -> bool:
-        """Return whether the loop may be `next(iter(dataset))`, which leaves a resume intact."""
-        return self.step - self.start <= 1
+        """Return whether the pass was `next(iter(dataset))`, which has no effect."""
+        is_abandoned = self.is_closed and not self.is_exhausted
+        return is_abandoned and self.read_count <= 1 and len(self.steps) > 0
+
+    def close(self) -> None:
+        self.is_closed = True
 
 
 class Position:
-    """The epoch, and the number of its minibatches that have been consumed.
+    """The epoch, the step at which it continues, and the plain passes since they were set.
 
-    Any pass but `iterate_epoch` is a plain one. It may be training or an evaluation, so:
-
-    1. No plain pass changes `step`, at which `iterate_epoch` continues.
-    2. Plain loops have their own step. `iterate_epoch` sets that too, and a plain pass
-       that starts inside it does not count.
-    3. A checkpoint holds both steps, and each kind of loop resumes from its own.
-    4. A plain pass covers the whole epoch, except the first after `move_to`.
-
-    A `DataLoader` worker has a copy. Shared memory tells a persistent worker of each
-    `move_to`, and tells every copy that the resumed pass has reached its end. Workers never
-    advance a step, because the caller may not consume what they prefetch.
+    A `DataLoader` worker has a copy. Shared memory tells a persistent worker of each move,
+    and tells all copies what the workers have read.
     """
 
-    def __init__(self, segment_count: int) -> None:
+    def __init__(self, step_count: int, segment_count: int) -> None:
+        self.step_count = step_count
         # With the epoch, it selects the order. A checkpoint can change it.
         self.segment_count = segment_count
         self.epoch = 0
-        self.step = 0
-        # The start of the resumed plain pass, and the step of the last outermost plain loop.
-        self._loop_start = self._loop_step = 0
-        # Whether `iterate_epoch` made the last move, so that no plain pass resumes.
+        # The step at which `iterate_epoch` continues, and the start of the first plain pass.
+        self.step = self._plain_start = 0
+        # The last argument of `set_epoch`, or -1.
+        self._requested_epoch = -1
+        # Whether `iterate_epoch` made the last move.
         self._is_tracked = False
-        self._has_used_iterate_epoch = False
-        # Whether the last move loaded a checkpoint whose `step` is that of a plain loop.
-        self._is_loop_checkpoint = False
         self._open_epoch_count = 0
-        self._is_resume_finished = False
-        # The outermost loops. All but one are samples, unless the caller interleaves them.
-        self._open_loops: list[_Loop] = []
-        # The other open loops that have yielded since an outermost one did, the latest last.
-        self._inner_loops: list[_Loop] = []
-        # It counts the changes of a plain pass's start.
-        self._revision = 0
-        # It counts forks and pickles, of which a loader makes one for each worker.
-        self._copy_count = 0
-        self._worker_pass_count = 0
+        self._passes: list[_Progress] = []
+        # The pass whose own `state_dict` was called last.
+        self._checkpointed_pass: _Progress | None = None
+        self._revision = 1
+        # Only in a worker: whether it has made a pass, and the steps that it has loaded.
+        self._is_used_worker = False
+        self._loaded_worker_steps: range | None = None
         self._allocate_shared_memory()
 
     def _allocate_shared_memory(self) -> None:
         self._process_id = os.getpid()
-        # Row 0 holds the revision, epoch, start and segment count. Row 1 + N is worker N's.
-        self._shared = torch.full(
-            (1 + MAX_WORKER_COUNT, _COLUMN_COUNT), -1, dtype=torch.int64
-        )
-        self._shared.share_memory_()  # type: ignore[no-untyped-call]
-        self._publish_start()
+        # Row 0 holds the last move. Row 1 + N is worker N's.
+        with torch.inference_mode(False):
+            shape = (1 + MAX_WORKER_COUNT, _COLUMN_COUNT)
+            self._shared = torch.zeros(shape, dtype=torch.int64, device="cpu")
+            self._shared.share_memory_()  # type: ignore[no-untyped-call]
+        self._publish_move()
         _positions.add(self)
 
-    def _publish_start(self) -> None:
-        start = self._get_plain_start()
-        self._shared[0, :4] = torch.tensor(
-            [self._revision, self.epoch, start, self.segment_count]
-        )
-
-    def _detach_from_parent(self) -> None:
-        """Give a child process that is not a worker its own memory, before it moves or starts workers."""
+    def _get_shared_rows(self) -> np.ndarray:
+        # A child process that is not a worker has a position of its own.
         if self._process_id != os.getpid() and not get_worker_info():
             self._allocate_shared_memory()
+        return self._shared.numpy()
 
-    def _prepare_copy(self) -> None:
-        if not get_worker_info():
-            self._refresh_resume()
-            self._copy_count += 1
+    def _list_worker_rows(self) -> np.ndarray:
+        rows = self._get_shared_rows()[1:]
+        current_rows: np.ndarray = rows[rows[:, _REVISION] == self._revision]
+        return current_rows
+
+    def _publish_move(self) -> None:
+        self._get_shared_rows()[0] = (
+            self._revision,
+            self.epoch,
+            self._plain_start,
+            self.segment_count,
+            self._requested_epoch,
+        )
 
     def __getstate__(self) -> dict[str, Any]:
-        self._prepare_copy()
+        self._get_shared_rows()
         return vars(self)
 
     def __setstate__(self, state: dict[str, Any]) -> None:
@@ -113,260 +126,343 @@ class Position:
         _positions.add(self)
         # Only `multiprocessing` keeps the memory shared. Any other copy is independent.
         if not self._shared.is_shared():
-            self._open_loops, self._inner_loops, self._open_epoch_count = [], [], 0
+            worker_rows = self._shared.numpy()[1:]
             self._allocate_shared_memory()
+            self._shared.numpy()[1:] = worker_rows
+            self._open_epoch_count, self._checkpointed_pass = 0, None
+            self._passes = [copy.copy(progress) for progress in self._passes]
+            for progress in self._passes:
+                progress.close()
 
     def __deepcopy__(self, _: object) -> "Position":
         duplicate = copy.copy(self)
         duplicate.__setstate__({"_shared": self._shared.clone()})
         return duplicate
 
-    def move_to(
-        self,
-        epoch: int,
-        step: int,
-        *,
-        loop_step: int | None = None,
-        is_tracked: bool = False,
-    ) -> None:
-        """Set the position. Plain passes resume from `loop_step` or `step`, unless `is_tracked`."""
-        self._detach_from_parent()
-        self.epoch, self.step, self._is_tracked = epoch, step, is_tracked
-        self._loop_start = self._loop_step = step if loop_step is None else loop_step
-        self._open_loops, self._inner_loops = [], []
-        self._is_resume_finished = self._is_loop_checkpoint = False
+    def move_to(self, epoch: int, step: int, plain_start: int | None = None) -> None:
+        """Set the position, and forget all passes."""
+        if not 0 <= step <= self.step_count:
+            raise ValueError(f"step is {step}; expected 0 to {self.step_count}")
+        self.epoch, self.step, self._is_tracked = epoch, step, False
+        self._plain_start = step if plain_start is None else plain_start
+        self._passes, self._checkpointed_pass = [], None
         if not get_worker_info():
             self._revision += 1
-            self._publish_start()
+            self._publish_move()
 
-    def get_resume_step(self) -> int:
-        """Return `step`, or the start of a plain pass after loading a plain loop's checkpoint."""
-        if not self._is_loop_checkpoint:
-            return self.step
-        self._refresh_resume()
-        return 0 if self._is_resume_finished else self._loop_start
+    def request_epoch(self, epoch: int) -> int:
+        """Move to the start of `epoch`, unless it is about to resume. Return the discarded step."""
+        self._requested_epoch = epoch
+        is_pending = not (
+            self._is_tracked
+            or any(progress.read_count for progress in self._list_plain_passes())
+            or len(self._list_worker_rows())
+        )
+        if is_pending and epoch == self.epoch:
+            if not get_worker_info():
+                self._publish_move()
+            return 0
+        discarded_step = self.step % self.step_count if is_pending else 0
+        self.move_to(epoch, 0)
+        return discarded_step
 
-    def replace_epoch(self, epoch: int) -> None:
-        """Set the epoch and keep the step, unless a plain pass has finished the resume."""
-        self._refresh_resume()
-        if epoch != self.epoch:
-            step = 0 if self._is_resume_finished else self.get_resume_step()
-            self.move_to(epoch, step)
-
-    @contextlib.contextmanager
-    def track_epoch(self) -> Iterator[None]:
-        """Give the position to an `iterate_epoch`, which is open until the context exits."""
-        self.move_to(self.epoch, self.step, is_tracked=True)
-        self._has_used_iterate_epoch = True
+    def track_steps(
+        self, read_remainder: Callable[[int, int], Iterator[Item]]
+    ) -> Iterator[Item]:
+        """Yield `read_remainder(epoch, step)` for `iterate_epoch`, and then start the next epoch."""
+        self._check_tracked_start()
+        epoch, start = self.epoch, self.step
         self._open_epoch_count += 1
         try:
-            yield
+            self._track_step(epoch, start)
+            for step, minibatch in enumerate(read_remainder(epoch, start), start + 1):
+                self._track_step(epoch, step)
+                yield minibatch
         finally:
             self._open_epoch_count -= 1
+            if self._is_tracked:
+                # The plain passes inside the loop were not the training.
+                self._track_step(self.epoch, self.step)
+        self._track_step(epoch + 1, 0)
 
-    def track_step(self, epoch: int, step: int) -> None:
-        """Record that `iterate_epoch` has yielded `step` minibatches of `epoch`."""
-        if self._is_tracked and self.epoch == epoch:
-            self.step = self._loop_step = step
-        else:
-            self.move_to(epoch, step, is_tracked=True)
+    def _track_step(self, epoch: int, step: int) -> None:
+        self.move_to(epoch, step, plain_start=0)
+        self._is_tracked = True
+
+    def _check_tracked_start(self) -> None:
+        passes = self._list_plain_passes()
+        worker_rows = self._list_worker_rows()
+        stopped_steps = [
+            progress.get_next_step()
+            for progress in passes
+            if progress.read_count > 1 and not progress.is_complete()
+        ]
+        # The checkpoint may have been saved while a sample's iterator was open.
+        if not self._is_tracked and self._plain_start not in (
+            1,
+            self.step,
+            self.step + 1,
+        ):
+            stopped_steps.append(self._plain_start)
+        has_resumed = (
+            any(progress.is_resumed and progress.read_count > 1 for progress in passes)
+            or worker_rows[:, _RESUMED_WORKER_COUNT].any()
+        )
+        if stopped_steps or has_resumed or worker_rows[:, _UNREAD_COUNT].any():
+            plain_step = stopped_steps[-1] if stopped_steps else "its step count"
+            raise PositionError(
+                f"a plain pass has read part of epoch {self.epoch}; if it trained, set dataset.step "
+                f"to {plain_step}, or else to {self.step}, and then call iterate_epoch"
+            )
+
+    def _list_plain_passes(self) -> list[_Progress]:
+        self._passes = [
+            progress for progress in self._passes if not progress.is_sample()
+        ]
+        return self._passes
 
     def save_steps(self) -> dict[str, int]:
         """Return the position's entries of a checkpoint.
 
-        If the two steps differ, `step` is the likelier one to be the training's, for
-        callers and earlier releases that read it. The other has its own key.
+        If a plain pass has another step than `iterate_epoch`, the checkpoint holds both.
         """
-        if not get_worker_info():
-            self._refresh_resume()
-        loop_step = self._loop_step
-        if self._inner_loops and self._is_inside_loop():
-            # The outermost loop may be an iterator that the caller no longer uses.
-            loop_step = self._inner_loops[-1].step
+        if get_worker_info():
+            return self._save_worker_steps()
         state = {"epoch": self.epoch, "step": self.step}
-        if loop_step == self.step:
+        if self._is_tracked and self._open_epoch_count:
             return state
-        if self._has_used_iterate_epoch and not self._open_loops:
-            return state | {"loop_step": loop_step}
-        return state | {"step": loop_step, "iterate_epoch_step": self.step}
+        plain_step = self._find_plain_step()
+        if plain_step == self.step or (self._is_tracked and not plain_step):
+            return state
+        if self._is_tracked:
+            return state | {"loop_step": plain_step}
+        return state | {"step": plain_step, "iterate_epoch_step": self.step}
+
+    def _save_worker_steps(self) -> dict[str, int]:
+        if self._loaded_worker_steps is not None:
+            return _describe_steps(self.epoch, _Progress(self._loaded_worker_steps))
+        if self._is_used_worker and self._passes and not self._passes[-1].is_closed:
+            return _describe_steps(self.epoch, self._passes[-1])
+        # A caller's generator starts the next pass only when its first minibatch is requested.
+        self._follow_move()
+        return {"epoch": self.epoch, "step": self._plain_start}
+
+    def _find_plain_step(self) -> int:
+        """Return the step of the plain pass that a checkpoint follows, or 0 if that has ended."""
+        if self._checkpointed_pass and not self._checkpointed_pass.is_closed:
+            return self._checkpointed_pass.get_next_step()
+        rows = self._list_worker_rows()
+        # Workers that have read everything may still be ahead of the loop.
+        if rows[:, _UNREAD_COUNT].any() or (len(rows) and not self._is_tracked):
+            raise PositionError(
+                "the dataset cannot know how much of its workers' output a DataLoader has yielded; "
+                "use iterate_epoch(num_workers=N) or torchdata's StatefulDataLoader, "
+                "or between epochs call set_epoch before state_dict"
+            )
+        passes = [
+            other
+            for other in self._list_plain_passes()
+            if other.read_count or other.is_complete()
+        ]
+        finished = [
+            other for other in passes if other.is_closed and other.is_complete()
+        ]
+        unfinished = [other for other in passes if other not in finished]
+        if not unfinished:
+            return 0 if finished else self._plain_start
+        has_finished_loop = not all(other.is_nested for other in finished)
+        first = unfinished[0]
+        if (
+            len(unfinished) > 1
+            or first.is_nested
+            or (first.is_closed and has_finished_loop)
+        ):
+            raise PositionError(
+                f"several plain passes have read epoch {self.epoch}; set dataset.step to that of "
+                "the training, and evaluate on a second PoolDataset"
+            )
+        return first.get_next_step()
 
     def load_steps(self, state: dict[str, Any]) -> None:
-        """Move to the position of `save_steps`, or of an earlier release's checkpoint."""
+        """Move to the position of `save_steps`."""
         self.move_to(
             state["epoch"],
             state.get("iterate_epoch_step", state["step"]),
-            loop_step=state.get("loop_step", state["step"]),
+            state.get("loop_step", state["step"]),
         )
-        self._is_loop_checkpoint = "iterate_epoch_step" in state
-        self._has_used_iterate_epoch |= "loop_step" in state
+        if "worker_count" in state:
+            self._loaded_worker_steps = _list_saved_steps(state, self.step_count)
+        elif get_worker_info():
+            steps = select_worker_steps(self._plain_start, self.step_count)
+            self._loaded_worker_steps = steps
 
-    def start_pass(
-        self, read_steps: StepReader[Item], step_count: int
-    ) -> Iterator[Item]:
-        """Return this process's minibatches of a plain pass over `step_count` steps."""
-        worker = get_worker_info()
-        if worker:
-            start = self._find_worker_start(worker.id)
-        else:
-            self._refresh_resume()
-            start = self._get_plain_start()
-        if 0 < step_count <= start:
-            # A loop that counts its steps never advances an empty pass.
-            self._finish_resume(self._revision)
-            if not worker:
-                self._loop_step = 0
-            return iter(())
-        if not worker:
-            return self._follow_loop(read_steps, step_count)
-        steps = select_worker_steps(start, step_count)
-        minibatches = read_steps(self.epoch, steps)
-        if not start:
-            return minibatches
-        return self._follow_worker(
-            minibatches, steps, step_count, self._revision, worker.id
-        )
-
-    def _is_inside_loop(self) -> bool:
-        return not all(loop.is_sample() for loop in self._open_loops)
-
-    def _get_plain_start(self) -> int:
-        if self._is_tracked or self._is_resume_finished or self._is_inside_loop():
-            return 0
-        return self._loop_start
-
-    def _is_inside_resumed_loader(self) -> bool:
-        """Return whether a running worker has yielded a minibatch of the unfinished resume."""
-        if not self._get_plain_start():
-            return False
-        rows = self._shared[1:]
-        process_ids = rows[rows[:, _READ_REVISION] == self._revision, _PROCESS_ID]
-        children = multiprocessing.active_children()
-        return any(child.pid in process_ids.tolist() for child in children)
-
-    def _finish_resume(self, revision: int) -> None:
+    def start_pass(self, read_steps: StepReader[Item]) -> "PlainPass[Item]":
+        """Return this process's minibatches of a plain pass."""
         if worker := get_worker_info():
-            self._shared[1 + worker.id, _FINISHED_REVISION].clamp_(min=revision)
-        elif revision == self._revision:
-            self._is_resume_finished = True
-            self._revision += 1
-            self._publish_start()
-
-    def _has_finished_worker(self) -> bool:
-        return self._revision in self._shared[1:, _FINISHED_REVISION]
-
-    def _refresh_resume(self) -> None:
-        """Learn, outside a worker, whether this process's workers have finished the resume."""
-        self._detach_from_parent()
-        if not self._is_resume_finished and self._has_finished_worker():
-            self._is_resume_finished, self._loop_step = True, 0
-
-    def _find_worker_start(self, worker_id: int) -> int:
-        revision, epoch, start, segment_count = self._shared[0, :4].tolist()
-        # At their first pass, all workers have the same copy, whenever each of them starts.
-        if self._worker_pass_count and revision != self._revision:
-            self.move_to(epoch, start)
-            self._revision, self.segment_count = revision, segment_count
-        self._worker_pass_count += 1
-        if not self._loop_start or self._is_tracked:
-            return 0
-        return self._loop_start if self._vote_on_resume(worker_id) else 0
-
-    def _vote_on_resume(self, worker_id: int) -> bool:
-        """Return whether any worker started this pass before the resume was finished.
-
-        All workers of the pass get the same result, whenever each of them starts it.
-        """
-        loader_id, pass_index = self._copy_count - worker_id, self._worker_pass_count
-        rows = self._shared[1:]
-        rows[worker_id, _PENDING_LOADER_ID] = loader_id
-        is_resumed = self._get_plain_start() > 0 and not self._has_finished_worker()
-        if is_resumed:
-            rows[worker_id, _PASS_INDEX] = pass_index
-            rows[worker_id, _LOADER_ID] = loader_id
-        rows[worker_id, _PENDING_LOADER_ID] = -1
-        if is_resumed:
-            return True
-        # A pending worker may have seen the resume unfinished, and not yet recorded that.
-        while loader_id >= 0 and loader_id in rows[:, _PENDING_LOADER_ID]:
-            time.sleep(0.001)
-        resumed_indexes = rows[rows[:, _LOADER_ID] == loader_id, _PASS_INDEX]
-        return bool((resumed_indexes >= pass_index).any())
-
-    def _follow_worker(
-        self,
-        minibatches: Iterator[Item],
-        steps: range,
-        step_count: int,
-        revision: int,
-        worker_id: int,
-    ) -> Iterator[Item]:
-        row = self._shared[1 + worker_id]
-        for step, minibatch in zip(steps, minibatches, strict=True):
-            row[_PROCESS_ID], row[_READ_REVISION] = os.getpid(), revision
-            # The caller may stop iterating after the epoch's last minibatch.
-            if step == step_count - 1:
-                self._finish_resume(revision)
-            yield minibatch
-        # A loader asks its workers in turn, so it has requested that minibatch by now.
-        self._finish_resume(revision)
-
-    def _follow_loop(
-        self, read_steps: StepReader[Item], step_count: int
-    ) -> Iterator[Item]:
-        self._refresh_resume()
-        is_inside_epoch = self._is_tracked and self._open_epoch_count > 0
-        if is_inside_epoch or self._is_inside_resumed_loader():
-            yield from read_steps(self.epoch, range(step_count))
-        elif self._is_inside_loop():
-            yield from self._follow_inner_loop(read_steps, step_count)
+            progress = self._start_worker_pass(worker.id, worker.num_workers)
+            self._passes = [progress]
+            self.record_progress(progress, self._revision)
         else:
-            yield from self._follow_outermost_loop(read_steps, step_count)
+            passes = self._list_plain_passes()
+            is_resumed = self._plain_start > 0 and self._is_resume_pending(passes)
+            steps = range(self._plain_start if is_resumed else 0, self.step_count)
+            is_nested = any(
+                other.read_count and not other.is_closed for other in passes
+            )
+            progress = _Progress(steps, is_resumed, is_nested)
+            passes.append(progress)
+        return PlainPass(self, progress, read_steps, self._revision)
 
-    def _follow_inner_loop(
-        self, read_steps: StepReader[Item], step_count: int
-    ) -> Iterator[Item]:
-        loop, loops = _Loop(0, 0), self._inner_loops
-        try:
-            for minibatch in read_steps(self.epoch, range(step_count)):
-                loop.step += 1
-                loops[:] = [*(other for other in loops if other is not loop), loop]
-                yield minibatch
-        finally:
-            if loop in loops:
-                loops.remove(loop)
+    def _is_resume_pending(
+        self, passes: list[_Progress], worker_count: int = 0
+    ) -> bool:
+        """Return whether no pass has taken the loaded position, apart from sibling workers."""
+        rows = self._list_worker_rows()
+        rows = rows[rows[:, _RESUMED_WORKER_COUNT] > 0]
+        resumed = next((other for other in passes if other.is_resumed), None)
+        if resumed:
+            is_enclosing = not resumed.is_closed and resumed.read_count > 1
+            is_unfinished = not (resumed.is_complete() or is_enclosing)
+        elif (rows[:, _RESUMED_WORKER_COUNT] == worker_count).all():
+            return True
+        else:
+            is_unfinished = rows[:, _RESUMED_UNREAD_COUNT].any()
+        if is_unfinished:
+            raise PositionError(
+                f"an unfinished pass has taken the resume at step {self._plain_start}; set dataset.step "
+                "to where this one starts, or take samples and evaluate on a second PoolDataset"
+            )
+        return False
 
-    def _follow_outermost_loop(
-        self, read_steps: StepReader[Item], step_count: int
-    ) -> Iterator[Item]:
-        start, revision = self._get_plain_start(), self._revision
-        # `move_to` replaces the list, and a position that it set during the pass stays.
-        loop, loops = _Loop(start, start), self._open_loops
-        loops.append(loop)
-        try:
-            for minibatch in read_steps(self.epoch, range(start, step_count)):
-                loop.step += 1
-                if loops is self._open_loops:
-                    self._loop_step = loop.step
-                    self._inner_loops.clear()
-                if start and loop.step == step_count:
-                    self._finish_resume(revision)
-                yield minibatch
-        finally:
-            loops.remove(loop)
-        if loops is self._open_loops:
-            self._loop_step = 0
+    def _follow_move(self) -> None:
+        """In a persistent worker, adopt the last move. Until its first pass, it has its siblings' copy."""
+        if self._is_used_worker and self._loaded_worker_steps is None:
+            revision, epoch, start, segment_count, self._requested_epoch = (
+                self._get_shared_rows()[0].tolist()
+            )
+            if revision != self._revision:
+                self.move_to(epoch, start)
+                self._revision, self.segment_count = revision, segment_count
+
+    def _start_worker_pass(self, worker_id: int, worker_count: int) -> _Progress:
+        inherited_passes = [] if self._is_used_worker else self._list_plain_passes()
+        self._follow_move()
+        self._is_used_worker = True
+        if (steps := self._loaded_worker_steps) is not None:
+            self._loaded_worker_steps, self._plain_start = None, 0
+            return _Progress(steps)
+        row = self._get_shared_rows()[1 + worker_id]
+        has_resumed = row[_REVISION] == self._revision and row[_RESUMED_WORKER_COUNT]
+        is_resumed = self._plain_start > 0 and self._is_resume_pending(
+            inherited_passes, 0 if has_resumed else worker_count
+        )
+        if not is_resumed:
+            self._plain_start = 0
+        steps = select_worker_steps(self._plain_start, self.step_count)
+        return _Progress(steps, is_resumed)
+
+    def record_progress(self, progress: _Progress, revision: int) -> None:
+        """In a worker, tell the other copies of a pass that started at `revision`."""
+        worker = get_worker_info()
+        if not worker:
+            return
+        row = self._get_shared_rows()[1 + worker.id]
+        if row[_REVISION] < revision:
+            row[1:] = 0
+        elif row[_REVISION] > revision:
+            return
+        row[_UNREAD_COUNT] = len(progress.steps) - progress.read_count
+        if progress.is_resumed:
+            row[_RESUMED_UNREAD_COUNT] = row[_UNREAD_COUNT]
+            row[_RESUMED_WORKER_COUNT] = worker.num_workers
+        row[_REVISION] = revision
+
+    def select_checkpointed_pass(self, progress: _Progress) -> None:
+        """Make `save_steps` follow `progress`, whatever other passes there are."""
+        self._checkpointed_pass = progress
+
+    def hand_over(self, progress: _Progress) -> int:
+        """Undo a load, because the pass of `progress` has loaded its own position.
+
+        `StatefulDataLoader` loads when its iteration starts, which is after the loop's
+        `set_epoch`. The result is the epoch that the caller expects.
+        """
+        epoch = self.epoch if self._requested_epoch < 0 else self._requested_epoch
+        self.move_to(epoch, 0)
+        self._passes = [progress]
+        return epoch
 
 
 _positions: weakref.WeakSet[Position] = weakref.WeakSet()
 
 
 def _prepare_fork() -> None:
+    """Detach a child process's positions from its parent's, before it starts workers."""
     for position in list(_positions):
-        position._prepare_copy()
+        position._get_shared_rows()
 
 
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(before=_prepare_fork)
+
+
+class PlainPass(Iterator[Item]):
+    """One plain pass. Its `state_dict` and `load_state_dict` serve `StatefulDataLoader`."""
+
+    def __init__(
+        self,
+        position: Position,
+        progress: _Progress,
+        read_steps: StepReader[Item],
+        revision: int,
+    ) -> None:
+        self._position, self._progress, self._revision = position, progress, revision
+        self._epoch = self._expected_epoch = position.epoch
+        self._minibatches = read_steps(
+            position.epoch, position.segment_count, progress.steps
+        )
+        self._read_steps = read_steps
+        weakref.finalize(self, progress.close)
+
+    def __next__(self) -> Item:
+        if self._epoch != self._expected_epoch:
+            # It cannot be an error: a loader may replay the end of a finished epoch, and discard it.
+            warnings.warn(
+                f"the loader resumes inside epoch {self._epoch}, "
+                f"although the loop has called set_epoch({self._expected_epoch})",
+                stacklevel=2,
+            )
+            self._expected_epoch = self._epoch
+        try:
+            minibatch = next(self._minibatches)
+        except BaseException as error:
+            self._progress.is_exhausted = isinstance(error, StopIteration)
+            self._progress.close()
+            raise
+        self._progress.read_count += 1
+        self._position.record_progress(self._progress, self._revision)
+        return minibatch
+
+    def close(self) -> None:
+        """End the pass, and stop its threads."""
+        self._minibatches.close()
+        self._progress.close()
+
+    def state_dict(self) -> dict[str, int]:
+        """Return the position after the last minibatch of this iterator."""
+        self._position.select_checkpointed_pass(self._progress)
+        return _describe_steps(self._epoch, self._progress)
+
+    def load_state_dict(self, state: dict[str, int]) -> None:
+        """Continue from `state_dict`."""
+        position, progress = self._position, self._progress
+        self._minibatches.close()
+        progress.steps = _list_saved_steps(state, position.step_count)
+        progress.read_count, progress.is_resumed = 0, False
+        self._epoch, self._expected_epoch = state["epoch"], position.hand_over(progress)
+        self._minibatches = self._read_steps(
+            self._epoch, position.segment_count, progress.steps
+        )
 
 
 def select_worker_steps(start: int, stop: int) -> range:
@@ -374,3 +470,21 @@ def select_worker_steps(start: int, stop: int) -> range:
     worker = get_worker_info()
     steps = range(start, stop)
     return steps[worker.id :: worker.num_workers] if worker else steps
+
+
+def _describe_steps(epoch: int, progress: _Progress) -> dict[str, int]:
+    return {
+        "epoch": epoch,
+        "step": progress.get_next_step(),
+        "worker_count": progress.steps.step,
+    }
+
+
+def _list_saved_steps(state: dict[str, int], stop: int) -> range:
+    worker = get_worker_info()
+    worker_count = worker.num_workers if worker else 1
+    if state["worker_count"] != worker_count:
+        raise ValueError(
+            f"the checkpoint is that of one of {state['worker_count']} workers, but there are {worker_count}"
+        )
+    return range(state["step"], stop, worker_count)

@@ -3,7 +3,7 @@
 import copy
 import hashlib
 import warnings
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from typing import Any
 
 import torch
@@ -54,7 +54,6 @@ class PoolDataset(IterableDataset[Minibatch]):
             raise ValueError(
                 f"columns is {view.columns!r}; expected at least one feature"
             )
-        self._position = Position(SEGMENT_COUNT)
         self._batch_size, self._seed, self._world_size = batch_size, seed, world_size
         self._rows = range(
             rank * view.row_count // world_size,
@@ -65,6 +64,7 @@ class PoolDataset(IterableDataset[Minibatch]):
             raise ValueError(
                 f"{view.row_count} rows cannot fill equal steps at {world_size} ranks; raise batch_size"
             )
+        self._position = Position(self._step_count, SEGMENT_COUNT)
 
     def __len__(self) -> int:
         return self._step_count
@@ -81,12 +81,12 @@ class PoolDataset(IterableDataset[Minibatch]):
 
     @epoch.setter
     def epoch(self, epoch: int) -> None:
-        self._position.replace_epoch(epoch)
+        self._position.move_to(epoch, self.step)
 
     @property
     def step(self) -> int:
-        """The step at which `iterate_epoch` continues, or a plain loop after loading its checkpoint."""
-        return self._position.get_resume_step()
+        """The step at which `iterate_epoch` continues. Setting it also moves the next plain pass."""
+        return self._position.step
 
     @step.setter
     def step(self, step: int) -> None:
@@ -94,14 +94,16 @@ class PoolDataset(IterableDataset[Minibatch]):
 
     def __iter__(self) -> Iterator[Minibatch]:
         """Yield the whole epoch, or the rest of it in the first pass after a resume."""
-        return self._position.start_pass(self._read_steps, len(self))
+        return self._position.start_pass(self._read_steps)
 
-    def _read_steps(self, epoch: int, steps: range) -> Iterator[Minibatch]:
+    def _read_steps(
+        self, epoch: int, segment_count: int, steps: range
+    ) -> Generator[Minibatch, None, None]:
         if not steps:
             return
         self.view.warn_of_recalls()
         seed = [self._seed, epoch]
-        order = BatchOrder(self.view, seed, self._position.segment_count)
+        order = BatchOrder(self.view, seed, segment_count)
         plans = order.list_windows(self._find_position(steps.start))
         loader = WindowLoader(self.view, seed, is_shared=steps.step > 1)
         with ShuffledRows(loader, plans, self._rows.stop) as rows:
@@ -119,38 +121,31 @@ class PoolDataset(IterableDataset[Minibatch]):
         """
         if not loader_options.get("in_order", True):
             raise ValueError("in_order is False; a position requires the epoch's order")
-        epoch, start = self.epoch, self._position.step
-        # A difference of one minibatch may be `next(iter(dataset))`.
-        if self.step not in (start, start + 1):
-            warnings.warn(
-                f"the checkpoint has step {self.step} from a plain loop, which may have been an evaluation, "
-                f"so iterate_epoch starts at step {start}; if that loop trained, set dataset.step = {self.step} first",
-                stacklevel=2,
-            )
-        # A worker's warning does not reach the filters of this process.
-        if loader_options:
+
+        def read_remainder(epoch: int, start: int) -> Iterator[Minibatch]:
+            remainder = _EpochRemainder(self, epoch, start)
+            if not loader_options:
+                return iter(remainder)
+            # A worker's warning does not reach the filters of this process.
             self.view.warn_of_recalls()
-        remainder = _EpochRemainder(self, epoch, start)
-        loader = (
-            DataLoader(remainder, batch_size=None, **loader_options)
-            if loader_options
-            else remainder
-        )
-        with self._position.track_epoch():
-            for step, minibatch in enumerate(loader, start + 1):
-                self._position.track_step(epoch, step)
-                yield minibatch
-        self.set_epoch(epoch + 1)
+            return iter(DataLoader(remainder, batch_size=None, **loader_options))
+
+        yield from self._position.track_steps(read_remainder)
 
     def set_epoch(self, epoch: int) -> None:
-        """Move to the start of `epoch`, which selects the order."""
-        self._position.move_to(epoch, 0)
+        """Move to the start of `epoch`, which selects the order. A position loaded in that epoch stays."""
+        loaded_epoch = self.epoch
+        if discarded_step := self._position.request_epoch(epoch):
+            warnings.warn(
+                f"set_epoch({epoch}) discards the resume at step {discarded_step} of epoch {loaded_epoch}; "
+                "start the loop at dataset.epoch",
+                stacklevel=2,
+            )
 
     def state_dict(self) -> dict[str, Any]:
         """Return the position after the last minibatch that was consumed.
 
-        It cannot follow the workers of a caller's own `DataLoader`; pass `num_workers`
-        to `iterate_epoch` instead.
+        It raises `PositionError` if that is unknown, as with the workers of a caller's `DataLoader`.
         """
         return {
             **self._position.save_steps(),
@@ -162,7 +157,7 @@ class PoolDataset(IterableDataset[Minibatch]):
         """Resume from `state_dict`, which is the same at every rank."""
         expected = self._describe_order()
         if "segment_count" not in state:
-            # Release 0.3.0 permuted all batches at once, which is one segment for each.
+            # Such a checkpoint has one segment for each batch.
             expected["selection"] = _compute_listing_digest(self.view)
         for name, value in expected.items():
             if state[name] != value:
@@ -197,11 +192,12 @@ class _EpochRemainder(IterableDataset[Minibatch]):
 
     def __iter__(self) -> Iterator[Minibatch]:
         steps = select_worker_steps(self._start, len(self._dataset))
-        return self._dataset._read_steps(self._epoch, steps)
+        segment_count = self._dataset._position.segment_count
+        return self._dataset._read_steps(self._epoch, segment_count, steps)
 
 
 def _compute_listing_digest(view: View) -> str:
-    """Return the hash of the printed list of digests, which checkpoints of release 0.3.0 hold."""
+    """Return the hash of the printed list of digests, which a checkpoint without a segment count holds."""
     digest = hashlib.sha256(f"[{view.model_digest!r}".encode())
     for batch in PagedBatches(view):
         digest.update(f", {batch['file_digest']!r}".encode())

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Literal
 
 from .bridge import Message, call_reader
+from .errors import CohortWarning
 from .view import LISTING_SIZE, View
 
 DEFAULT_CACHE_BYTES = 20 << 30
@@ -43,12 +44,18 @@ class Version:
         max_batch_count: int | None = None,
         row_count: int | None = None,
         include_recalled: bool = False,
+        seed: int = 0,
+        where: str | None = None,
     ) -> View:
-        """Select rows of `table`. This takes the same time at any history.
+        """Select rows of `table`.
 
         The consensus view resists poison, and is the one to train on. It has as many rows
         as were published, or exactly `row_count`. The published view is the accepted
         batches, without the recalled ones unless `include_recalled`.
+
+        Each `seed` is an independent draw of the consensus view. `where` is an SQL predicate,
+        and `row_count` counts the rows for which it is true. Without a `row_count`, it reads
+        the view once to count them. Any other view opens in the same time at any history.
         """
         if table not in self.schemas:
             raise ValueError(
@@ -66,8 +73,19 @@ class Version:
             "row_count": _convert_count("row_count", row_count),
             "include_recalled": bool(include_recalled),
         }
+        # The defaults have no key, because checkpoints hold a digest of the selection.
+        if operator.index(seed):
+            if not 0 < seed < 1 << 64:
+                raise ValueError(f"seed is {seed}; expected 0 to 2**64 - 1")
+            selection["seed"] = operator.index(seed)
+        if where is not None:
+            if not isinstance(where, str) or not where:
+                raise ValueError(f"where is {where!r}; expected an SQL predicate")
+            selection["where"] = where
         context = self._context | {"selection": selection}
         description = call_reader(context | {"call": "open_view"})
+        if warning := description.get("cohort_warning"):
+            warnings.warn(warning, CohortWarning, stacklevel=2)
         return View(context, description, self.schemas[table], columns)
 
 

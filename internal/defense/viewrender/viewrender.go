@@ -51,6 +51,22 @@ func ComputeSeed(modelDigest, fileDigest digest.Digest) digest.Digest {
 	return digest.Sum(slices.Concat(modelDigest[:], fileDigest[:]))
 }
 
+// Draw selects one of the independent renderings of a batch. The zero value is the view itself.
+type Draw struct {
+	// Seed is the reader's.
+	Seed uint64
+	// Attempt counts the further rows that a cohort needs.
+	Attempt uint64
+}
+
+// mixSeed is a stored format too.
+func (d Draw) mixSeed(seed digest.Digest) digest.Digest {
+	if d == (Draw{}) {
+		return seed
+	}
+	return digest.Sum(fmt.Appendf(seed[:], "seed %d attempt %d", d.Seed, d.Attempt))
+}
+
 // LoadModel returns the model of entry. Concurrent callers share one download.
 func (r *Renderer) LoadModel(
 	ctx context.Context,
@@ -88,7 +104,7 @@ func (r *Renderer) LoadModel(
 
 // RenderRows returns the view of the batch source under modelEntry, and its row-major class probabilities.
 func (r *Renderer) RenderRows(
-	ctx context.Context, tableSchema *schema.Schema, modelEntry, source *protocol.Entry,
+	ctx context.Context, tableSchema *schema.Schema, modelEntry, source *protocol.Entry, draw Draw,
 ) (*batch.Batch, []float32, error) {
 	model, err := r.LoadModel(ctx, tableSchema, modelEntry)
 	if err != nil {
@@ -106,7 +122,7 @@ func (r *Renderer) RenderRows(
 	}
 	rows, probabilities := model.Render(
 		sourceRows,
-		ComputeSeed(modelEntry.FileDigest, source.FileDigest),
+		draw.mixSeed(ComputeSeed(modelEntry.FileDigest, source.FileDigest)),
 		source.RowCount,
 	)
 	return rows, probabilities, nil
