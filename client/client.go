@@ -390,7 +390,11 @@ func (c *Client) getTrustedTree() tlog.Tree {
 	return c.trusted
 }
 
-func (c *Client) verifyCheckpoint(ctx context.Context, response protocol.CheckpointResponse, trusted tlog.Tree) (*Version, error) {
+func (c *Client) verifyCheckpoint(
+	ctx context.Context,
+	response protocol.CheckpointResponse,
+	trusted tlog.Tree,
+) (*Version, error) {
 	tree, err := poollog.OpenVersion(response.Note, response.Prefix, c.rpc.Identity.PoolVerifier)
 	if err == nil {
 		err = poollog.VerifyConsistency(trusted, tree, response.Proof)

@@ -151,7 +151,11 @@ func (v *View) countCohort(ctx context.Context, found *cohort) error {
 		}
 	}
 	if rowCount == 0 {
-		return newCohortError("the cohort is empty: none of the view's %d rows satisfies %.200q", v.RowCount, found.predicate)
+		return newCohortError(
+			"the cohort is empty: none of the view's %d rows satisfies %.200q",
+			v.RowCount,
+			found.predicate,
+		)
 	}
 	found.share = cmp.Or(found.share, float64(rowCount)/float64(v.RowCount))
 	return nil

@@ -44,7 +44,11 @@ func (v *View) describeCohortNoise(ctx context.Context, found *cohort) string {
 func judgeCohortShare(share float64, siteShares []float64) string {
 	const advice = "so its size and its statistics may be far from the real ones; more rows do not help, a wider cohort does"
 	if share < minReliableShare {
-		return fmt.Sprintf("this cohort is within the privacy noise: it is only %.2g%% of the rows, %s", 100*share, advice)
+		return fmt.Sprintf(
+			"this cohort is within the privacy noise: it is only %.2g%% of the rows, %s",
+			100*share,
+			advice,
+		)
 	}
 	if len(siteShares) < minComparedSiteCount {
 		return ""
@@ -54,8 +58,14 @@ func judgeCohortShare(share float64, siteShares []float64) string {
 	if max(share, high) <= maxShareRatio*min(share, low) {
 		return ""
 	}
-	return fmt.Sprintf("this cohort is within the privacy noise, or differs between hospitals: it is %.2g%% of the view, "+
-		"and %.2g%% to %.2g%% of typical sites' rows, %s", 100*share, 100*low, 100*high, advice)
+	return fmt.Sprintf(
+		"this cohort is within the privacy noise, or differs between hospitals: it is %.2g%% of the view, "+
+			"and %.2g%% to %.2g%% of typical sites' rows, %s",
+		100*share,
+		100*low,
+		100*high,
+		advice,
+	)
 }
 
 // measureSiteShares returns the cohort's share of one batch of each of a few sites.

@@ -56,15 +56,21 @@ func TestVersionListsItsTablesAtANodeThatHasIt(t *testing.T) {
 	for index, server := range alliance.StorageNodes {
 		isStale := index == 0
 		storageNodes = append(storageNodes, protocol.Node{Address: server.Address})
-		rpc.Handle(server.Router, protocol.GetReaderDirectory,
+		rpc.Handle(
+			server.Router,
+			protocol.GetReaderDirectory,
 			func(_ context.Context, _ protocol.Peer, request protocol.ReaderDirectoryRequest) (protocol.Directory, error) {
 				if isStale && request.MinVersion > 0 {
-					return protocol.Directory{}, protocol.NewError(protocol.CodeUnavailable, "the node lacks the version")
+					return protocol.Directory{}, protocol.NewError(
+						protocol.CodeUnavailable,
+						"the node lacks the version",
+					)
 				} else if isStale {
 					return protocol.Directory{Revision: 1}, nil
 				}
 				return protocol.Directory{Revision: 2, Tables: []protocol.Table{{Name: "labs"}}}, nil
-			})
+			},
+		)
 	}
 	// Each client prefers a random node.
 	for range 32 {

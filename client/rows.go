@@ -42,7 +42,13 @@ func (v *View) readRows(ctx context.Context, source Batch) (*batch.Batch, []floa
 // readWholeBatch ignores Where. In the consensus view, each attempt gives other rows.
 func (v *View) readWholeBatch(ctx context.Context, source *Entry, attempt uint64) (*batch.Batch, []float32, error) {
 	if v.Kind == ViewConsensus {
-		return v.Version.client.renderRows(ctx, v.Schema, v.Model, source, viewrender.Draw{Seed: v.Seed, Attempt: attempt})
+		return v.Version.client.renderRows(
+			ctx,
+			v.Schema,
+			v.Model,
+			source,
+			viewrender.Draw{Seed: v.Seed, Attempt: attempt},
+		)
 	}
 	stored, err := v.Version.client.ReadFile(ctx, source, nil)
 	if err != nil {

@@ -221,7 +221,12 @@ func (c *Client) saveState(ctx context.Context, timeout time.Duration) error {
 var errStateChanged = errors.New("another process has saved the state meanwhile")
 
 // writeState merges state into file, unless another process has replaced that.
-func (c *Client) writeState(lockContext context.Context, state savedState, file stateFile, replacesCheckpoint bool) error {
+func (c *Client) writeState(
+	lockContext context.Context,
+	state savedState,
+	file stateFile,
+	replacesCheckpoint bool,
+) error {
 	if !replacesCheckpoint {
 		state.Checkpoint = file.state.Checkpoint
 	}

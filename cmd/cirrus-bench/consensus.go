@@ -77,8 +77,11 @@ func (o *consensusOptions) runConsensus() error {
 	if err != nil {
 		return err
 	}
-	view := batchfile.EncodeView(model.Render(nil, digest.Sum(model.Marshal()), o.rowCount))
-	return writeOutputFile(o.outputPath, view)
+	rows, predictions, err := aggregate.Render(tableSchema, model, nil, digest.Sum(model.Marshal()), o.rowCount)
+	if err != nil {
+		return err
+	}
+	return writeOutputFile(o.outputPath, batchfile.EncodeView(rows, predictions))
 }
 
 // readPublishers returns the batches of each subdirectory that has any rows.

@@ -91,7 +91,10 @@ func (o *generateOptions) generateFiles(command *cobra.Command) error {
 	for index := range report.FileCount {
 		var seed [32]byte
 		_, _ = rand.Read(seed[:]) // It never returns an error.
-		rows := fitted.Sample(seed, o.rowCount)
+		rows, err := generator.Sample(tableSchema, fitted, seed, o.rowCount)
+		if err != nil {
+			return err
+		}
 		rows.ApplyEncoding()
 		if err := writeOutputFile(o.getFilePath(index), batchfile.Encode(rows)); err != nil {
 			return fmt.Errorf("write samples: %w", err)

@@ -143,6 +143,9 @@ func readUploadableBatch(tableSchema *schema.Schema, path string) (*batch.Batch,
 			issue.Kind,
 		)
 	}
+	if err := rows.CheckConstraints(); err != nil {
+		return nil, err
+	}
 	return batch.Parse(tableSchema, rows.Bytes())
 }
 

@@ -154,8 +154,18 @@ func (r allianceReport) formatSites(text *cli.Text) {
 		if interval := time.Duration(site.MinReleaseIntervalMs) * time.Millisecond; interval > 0 {
 			state += ", one batch per " + interval.String()
 		}
-		text.AddLine("%s\t%s\t%g of %g\t%d\t%d\t%d\t%d\t%d", site.Name, state, site.Spent.Epsilon(), site.Cap.Epsilon(),
-			site.AcceptedCount, site.RejectedCount, site.ScoreCount, site.VouchedGeneratorCount, site.VetoedGeneratorCount)
+		text.AddLine(
+			"%s\t%s\t%g of %g\t%d\t%d\t%d\t%d\t%d",
+			site.Name,
+			state,
+			site.Spent.Epsilon(),
+			site.Cap.Epsilon(),
+			site.AcceptedCount,
+			site.RejectedCount,
+			site.ScoreCount,
+			site.VouchedGeneratorCount,
+			site.VetoedGeneratorCount,
+		)
 	}
 	text.AddLine("Epsilon counts the fits in use, against the exchange's cap. A site's own cap may be lower.")
 }

@@ -48,7 +48,12 @@ func newPoolPullCommand() *cobra.Command {
 			`  cirrus pool pull --profile reader --table labs --where "age < 25 AND sex = 'F'" --rows 50000 --seed 2 --output cohort`,
 	}
 	selection := addSelectionFlags(command)
-	command.Flags().StringVar(&selection.Where, "where", "", "write only the rows for which this SQL predicate is true; --rows counts those")
+	command.Flags().StringVar(
+		&selection.Where,
+		"where",
+		"",
+		"write only the rows for which this SQL predicate is true; --rows counts those",
+	)
 	outputDirectory := command.Flags().String("output", "", "output directory")
 	cli.RequireFlags(command, "output")
 	cli.AddJSONFlag(command)

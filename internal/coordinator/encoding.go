@@ -15,6 +15,9 @@ func resolveEncoding(store kv.Reader, requested *schema.Schema) (*schema.Schema,
 	if err := requested.CheckRegisteredSize(); err != nil {
 		return nil, protocol.NewError(protocol.CodeInvalid, "%v", err)
 	}
+	if len(requested.Constraints) > 0 && !ledger.HasClusterVersion(store, protocol.ClusterVersion5) {
+		return nil, protocol.NewUpgradeError("a table with constraints", protocol.ClusterVersion5)
+	}
 	raw := requested.ResolveEncoding(schema.EncodingRaw)
 	for _, table := range ledger.GetDirectory(store).Tables {
 		if table.Schema == raw.Document() {
@@ -25,8 +28,12 @@ func resolveEncoding(store kv.Reader, requested *schema.Schema) (*schema.Schema,
 	if _, err := ledger.GetDirectory(store).FindTable(requested.Name); err != nil {
 		for _, table := range ledger.GetDirectory(store).Tables {
 			if strings.EqualFold(table.Name, requested.Name) {
-				return nil, protocol.NewError(protocol.CodeConflict,
-					"names %q and %q differ only in case, which Delta Sharing and SQL ignore", table.Name, requested.Name)
+				return nil, protocol.NewError(
+					protocol.CodeConflict,
+					"names %q and %q differ only in case, which Delta Sharing and SQL ignore",
+					table.Name,
+					requested.Name,
+				)
 			}
 		}
 		if err := requested.CheckNewNames(); err != nil {

@@ -114,7 +114,9 @@ func TestStoredGeneratorRepeatsItsRowsThroughUploadAndFile(t *testing.T) {
 		require.Equal(t, fitted.Sample([32]byte{1}, 300).Bytes(), rows.Bytes())
 		require.NotEqual(t, rows.Bytes(), loaded.Sample([32]byte{2}, 300).Bytes())
 
-		uploaded, err := batch.ParseUpload(c.typical, generator.SampleUpload(loaded, [32]byte{1}, 300).Content)
+		upload, err := generator.SampleUpload(c.typical, loaded, [32]byte{1}, 300)
+		require.NoError(t, err)
+		uploaded, err := batch.ParseUpload(c.typical, upload.Content)
 		require.NoError(t, err)
 		stored, err := batchfile.Decode(c.typical, batchfile.Encode(uploaded))
 		require.NoError(t, err)

@@ -90,7 +90,23 @@ func FitView(pool *aggregate.Pool) (*aggregate.Result, error) {
 	if result.Refusal != "" {
 		return nil, &aggregate.RefusalError{Result: result}
 	}
+	if err := checkValidShare(pool.Schema, result.Model); err != nil {
+		return nil, err
+	}
 	result.AbridgeDeviations()
 	result.Model, err = aggregate.AddFitVersion(result.Model, aggregate.FitVersion)
 	return result, err
+}
+
+// checkValidShare keeps a model from being registered if a read of its pinned view could fail.
+func checkValidShare(tableSchema *schema.Schema, encoded []byte) error {
+	if len(tableSchema.Constraints) == 0 {
+		return nil
+	}
+	model, err := LoadModel(tableSchema, encoded)
+	if err != nil {
+		return err
+	}
+	rows, _ := model.Render(nil, [32]byte{}, batch.DefaultRowCount)
+	return rows.CheckValidShare()
 }

@@ -31,7 +31,10 @@ func TestSeedsAreIndependentDrawsOfEveryStoredModel(t *testing.T) {
 			const rowCount = 4000
 			var draws []*client.Rows
 			for seed := range uint64(3) {
-				view, err := version.OpenSelection(a.ctx, client.Selection{Table: table, DrawnRowCount: rowCount, Seed: seed})
+				view, err := version.OpenSelection(
+					a.ctx,
+					client.Selection{Table: table, DrawnRowCount: rowCount, Seed: seed},
+				)
 				require.NoError(t, err)
 				batches, err := view.GetBatches(a.ctx, []int64{0})
 				require.NoError(t, err)

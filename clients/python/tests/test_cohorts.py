@@ -22,7 +22,13 @@ def list_rows(table):
 
 def select_rows(table, predicate):
     """Return the rows that DuckDB selects. A division by zero is NULL, as in SQLite."""
-    connection = duckdb.connect(config={"threads": 1, "ieee_floating_point_ops": False})
+    connection = duckdb.connect(
+        config={
+            "threads": 1,
+            "ieee_floating_point_ops": False,
+            "error_on_division_by_zero": False,
+        }
+    )
     connection.register("source", table)
     query = f"SELECT coalesce({predicate}, false) FROM source"
     return table.filter(

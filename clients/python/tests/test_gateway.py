@@ -91,11 +91,16 @@ def test_seed_and_names_in_any_case_select_the_rows_of_python(
     alliance, version, list_urls
 ):
     def list_ages(**options):
-        return version.open_view("labs", **options).to_arrow()["age"].to_pylist()
+        return (
+            version.open_view("labs", **options)
+            .to_arrow()["age"]
+            .fill_null(-1)
+            .to_pylist()
+        )
 
     urls = list_urls("--rows=1000", "--seed=3")
     expected = list_ages(row_count=1000, seed=3)
-    assert polars.read_parquet(urls)["age"].to_list() == expected
+    assert polars.read_parquet(urls)["age"].fill_null(-1).to_list() == expected
     assert expected != list_ages(row_count=1000)
     assert urllib3.request("GET", urls[0].replace("-seed-3/", "-seed-4/")).status == 403
 
@@ -107,4 +112,4 @@ def test_seed_and_names_in_any_case_select_the_rows_of_python(
         frame = delta_sharing.load_as_pandas(
             f"{share}#{name}", limit=1000, version=version.number
         )
-        assert frame["age"].tolist() == list_ages(**options)[:1000]
+        assert frame["age"].fillna(-1).tolist() == list_ages(**options)[:1000]

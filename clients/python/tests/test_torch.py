@@ -60,7 +60,7 @@ def test_resume_is_exact_with_another_worker_count(alliance, version):
 def test_plain_loop_resumes_once_and_then_reads_whole_epochs(version):
     view = version.open_view("labs", max_batch_count=1)
     dataset, resumed = PoolDataset(view, 2000), PoolDataset(view, 2000)
-    expected = list_rows(dataset)
+    expected = list_rows(PoolDataset(view, 2000))
     consumed = list_rows(itertools.islice(dataset, 3))
     resumed.load_state_dict(dataset.state_dict())
     assert consumed + list_rows(resumed) == expected

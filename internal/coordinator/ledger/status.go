@@ -36,10 +36,15 @@ func GetStatus(store kv.Reader) protocol.Status {
 		member, _ := members.getShared(store, name)
 		dissentRecord, _ := dissentRecords.get(store, name)
 		status.Sites = append(status.Sites, protocol.SiteStatus{
-			Name: name, IsSuspended: member.IsSuspended, Balance: account.Balance,
-			StoredBytes: account.StoredBytes, QuotaBytes: account.QuotaBytes,
+			Name:                 name,
+			IsSuspended:          member.IsSuspended,
+			Balance:              account.Balance,
+			StoredBytes:          account.StoredBytes,
+			QuotaBytes:           account.QuotaBytes,
 			MinReleaseIntervalMs: account.Penalty.getMinInterval().Milliseconds(),
-			ReleaseCounts:        account.ReleaseCounts, VotingRecord: getVotingRecord(name), DissentRecord: dissentRecord,
+			ReleaseCounts:        account.ReleaseCounts,
+			VotingRecord:         getVotingRecord(name),
+			DissentRecord:        dissentRecord,
 		})
 	}
 	return status

@@ -120,12 +120,8 @@ func (r *Renderer) RenderRows(
 			return nil, nil, err
 		}
 	}
-	rows, probabilities := model.Render(
-		sourceRows,
-		draw.mixSeed(ComputeSeed(modelEntry.FileDigest, source.FileDigest)),
-		source.RowCount,
-	)
-	return rows, probabilities, nil
+	seed := draw.mixSeed(ComputeSeed(modelEntry.FileDigest, source.FileDigest))
+	return aggregate.Render(tableSchema, model, sourceRows, seed, source.RowCount)
 }
 
 // CheckEntries refuses a pair of entries that names no file of a view.

@@ -54,7 +54,14 @@ func (b *Batch) ApplyEncoding() {
 // ParseUpload validates the untrusted Content of an Upload, and returns a batch that aliases it.
 func ParseUpload(tableSchema *schema.Schema, content []byte) (*Batch, error) {
 	if !tableSchema.HasCompactImages() {
-		return Parse(tableSchema, content)
+		parsed, err := Parse(tableSchema, content)
+		if err != nil {
+			return nil, err
+		}
+		if err := parsed.CheckConstraints(); err != nil {
+			return nil, err
+		}
+		return parsed, nil
 	}
 	rowCount, err := parseHeader(tableSchema, content, ComputeUploadSize)
 	if err != nil {

@@ -29,7 +29,10 @@ func parseExpression(text string) (sql.Expr, error) {
 	}
 	query, isQuery := statements[0].(*sql.SelectQuery)
 	if len(statements) > 1 || !isQuery || query.Where == nil || !reflect.DeepEqual(*query, sql.SelectQuery{
-		SelectPos: query.SelectPos, StatementEnd: query.StatementEnd, SelectItems: query.SelectItems, Where: query.Where,
+		SelectPos:    query.SelectPos,
+		StatementEnd: query.StatementEnd,
+		SelectItems:  query.SelectItems,
+		Where:        query.Where,
 	}) {
 		return nil, errors.New("another SQL clause or statement follows the predicate")
 	}

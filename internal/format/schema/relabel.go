@@ -9,7 +9,13 @@ import (
 // with the given values.
 func (s *Schema) WithLabel(columnIndex int, values []string) (*Schema, error) {
 	name := s.Columns[columnIndex].Name
-	relabeled := Schema{Name: s.Name, Kind: s.Kind, OneRowPerPatient: true, Label: name, Columns: slices.Clone(s.Columns)}
+	relabeled := Schema{
+		Name:             s.Name,
+		Kind:             s.Kind,
+		OneRowPerPatient: true,
+		Label:            name,
+		Columns:          slices.Clone(s.Columns),
+	}
 	relabeled.Columns[columnIndex] = Column{Name: name, Type: TypeCategory, Values: values}
 	document, err := json.Marshal(&relabeled)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/base/yamlfile"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/predicate"
 )
 
 // Kind selects the generator, screen and consensus model of a table.
@@ -44,13 +45,16 @@ type Schema struct {
 	MaxRowsPerPatient int      `json:"max_rows_per_patient,omitempty" yaml:"max_rows_per_patient"`
 	Label             string   `json:"label" yaml:"label"`
 	Columns           []Column `json:"columns" yaml:"columns"`
+	// Constraints are SQL predicates that no published or consensus row makes false.
+	Constraints []string `json:"constraints,omitempty" yaml:"constraints"`
 	// TableEncoding is empty after Parse, which moves it to the image column.
 	TableEncoding Encoding `json:"-" yaml:"encoding"`
 
-	labelIndex int
-	outcomes   []Outcome
-	document   []byte
-	digest     digest.Digest
+	labelIndex  int
+	outcomes    []Outcome
+	constraints []*predicate.Predicate
+	document    []byte
+	digest      digest.Digest
 }
 
 // Load parses the schema file at path.
@@ -61,7 +65,7 @@ func Load(path string) (*Schema, error) {
 	}
 	parsed, err := Parse(document)
 	if err == nil {
-		err = parsed.checkDocument()
+		err = errors.Join(parsed.checkDocument(), parsed.checkSatisfiability())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -95,6 +99,9 @@ func Parse(document []byte) (*Schema, error) {
 		err = errors.New("the file is empty")
 	} else if err == nil {
 		err = errors.Join(s.validateHeader(), s.initializeColumns(), s.initializeEncoding())
+	}
+	if err == nil {
+		err = s.initializeConstraints()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("invalid schema: %w", err)

@@ -61,7 +61,11 @@ func (s *session) previewBatch(ctx context.Context, request PreviewRequest) ([]C
 	if err := s.refuseBlockedGenerator(ctx, source.ID); err != nil {
 		return nil, err
 	}
-	rows, err := batch.ParseUpload(source.schema, sampleUpload(source, rand.Text(), batch.DefaultRowCount).Content)
+	upload, err := sampleUpload(source, rand.Text(), batch.DefaultRowCount)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := batch.ParseUpload(source.schema, upload.Content)
 	if err != nil {
 		return nil, err
 	}

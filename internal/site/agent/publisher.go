@@ -65,10 +65,14 @@ type publishExchange interface {
 	GetRelease(ctx context.Context, releaseID string) (protocol.Release, error)
 }
 
-func sampleUpload(source *chargedModel[generator.Generator], releaseID string, rowCount int) batch.Upload {
+func sampleUpload(source *chargedModel[generator.Generator], releaseID string, rowCount int) (batch.Upload, error) {
 	mac := hmac.New(sha256.New, source.samplingSecret[:])
 	mac.Write([]byte(releaseID))
-	return generator.SampleUpload(source.model, [32]byte(mac.Sum(nil)), rowCount)
+	upload, err := generator.SampleUpload(source.schema, source.model, [32]byte(mac.Sum(nil)), rowCount)
+	if err != nil {
+		return upload, protocol.NewError(protocol.CodeInvalid, "%v", err)
+	}
+	return upload, nil
 }
 
 // publishBatch returns the acknowledged release, which is usually still pending.
@@ -135,7 +139,10 @@ func (p *publisher) submitBatch(
 	defer func() { finishPublish(err == nil) }()
 
 	manifest := protocol.Manifest{ReleaseID: request.ReleaseID, GeneratorID: source.ID, IsCalibration: isCalibration}
-	upload := sampleUpload(source, request.ReleaseID, request.RowCount)
+	upload, err := sampleUpload(source, request.ReleaseID, request.RowCount)
+	if err != nil {
+		return release, err
+	}
 	defer bufferpool.Put(upload.Content)
 	return p.uploadBatch(ctx, manifest, upload)
 }

@@ -91,7 +91,11 @@ func TestVerdictSaysForWhatTheGeneratorIsUsable(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, verdict.Uses, `predicting "sepsis"`)
 	require.Contains(t, string(page), "usable only for")
-	require.Contains(t, string(page), "not usable for studying or predicting relations among the other columns: 10 of the 10")
+	require.Contains(
+		t,
+		string(page),
+		"not usable for studying or predicting relations among the other columns: 10 of the 10",
+	)
 }
 
 const effusionClass = 2

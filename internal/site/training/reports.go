@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/site/quality"
 	"cirrus.example/cirrus/internal/site/records"
 	"cirrus.example/cirrus/internal/site/state"
@@ -42,7 +43,10 @@ func SaveQualityReport(
 	if err != nil {
 		return "", quality.Verdict{}, err
 	}
-	sample := model.Sample(generatorID, quality.ChooseSampleRowCount(data.Schema))
+	sample, err := generator.Sample(data.Schema, model, generatorID, quality.ChooseSampleRowCount(data.Schema))
+	if err != nil {
+		return "", quality.Verdict{}, err
+	}
 	page, verdict, err := quality.RenderReport(data, input, artifact.ArtifactInfo, sample)
 	if err != nil {
 		return "", verdict, err

@@ -264,8 +264,13 @@ class Position:
             for other in self._list_plain_passes()
             if other.read_count or other.is_complete()
         ]
+        last_loops = [other for other in passes if not other.is_nested][-1:]
+        # A loop that stops at the last minibatch is still in its epoch, until another one starts.
         finished = [
-            other for other in passes if other.is_closed and other.is_complete()
+            other
+            for other in passes
+            if other.is_exhausted
+            or (other.is_closed and other.is_complete() and other not in last_loops)
         ]
         unfinished = [other for other in passes if other not in finished]
         if not unfinished:
@@ -326,7 +331,7 @@ class Position:
         elif (rows[:, _RESUMED_WORKER_COUNT] == worker_count).all():
             return True
         else:
-            is_unfinished = rows[:, _RESUMED_UNREAD_COUNT].any()
+            is_unfinished = bool(rows[:, _RESUMED_UNREAD_COUNT].any())
         if is_unfinished:
             raise PositionError(
                 f"an unfinished pass has taken the resume at step {self._plain_start}; set dataset.step "
