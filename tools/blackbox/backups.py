@@ -5,7 +5,12 @@ from pathlib import Path
 
 from .alliance import Alliance
 from .api import CallError, retry_call
-from .sealing import list_tiles, read_without_tiles, restart_coordinators
+from .sealing import (
+    find_leader_address,
+    list_tiles,
+    read_without_tiles,
+    restart_coordinators,
+)
 
 
 def get_tile_directory(alliance: Alliance) -> Path:
@@ -51,22 +56,26 @@ def restore_lost_tiles(alliance: Alliance) -> None:
     servers = [alliance.servers[name] for name in sorted(alliance.storage_nodes)]
     directory = get_tile_directory(alliance)
 
-    def stop_after_complete_backup() -> None:
+    def complete_backup() -> None:
         back_up_incrementally(alliance, "last")
-        for server in servers:
-            server.kill_process()
         restart_coordinators(alliance)
         tiles = retry_call(lambda: list_tiles(alliance))
         if not all((directory / tile["digest"]).exists() for tile in tiles):
-            for server in servers:
-                server.start_process()
             raise CallError("not_ready", "a tile was sealed after the backup")
 
-    retry_call(stop_after_complete_backup)
+    retry_call(complete_backup)
+    for server in servers:
+        server.kill_process()
     for server in servers:
         server.delete_state()
         server.start_process()
-    read_without_tiles(alliance, "storage lost")
+    # This returns once the empty nodes have archived the ledger again.
+    retry_call(
+        lambda: alliance.binary.run_command(
+            "alliance resume", profile=alliance.operator
+        )
+    )
+    read_without_tiles(alliance, find_leader_address(alliance), "storage lost")
     retry_call(
         lambda: alliance.binary.run_command(
             "alliance restore-tiles", profile=alliance.operator, tiles=directory

@@ -3,7 +3,7 @@
 import random
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
 
 from . import final_reads, publishers
@@ -13,8 +13,6 @@ from .backups import back_up_incrementally
 from .faults import FaultInjector
 
 LINK_OUTAGE_S = 6
-# docs/guide/recovery.md allows a restore to lose what was committed in the last 0.1 s.
-ARCHIVE_DELAY_S = 2
 # The only coordinator whose profile is certain to list a current peer after the replacements.
 RESTORED_COORDINATOR = "coordinator-1"
 LINK_KINDS = (
@@ -87,40 +85,44 @@ def replace_nodes(alliance: Alliance) -> None:
     alliance.remove_node("coordinator-2")
 
 
-def kill_coordinators(alliance: Alliance) -> None:
-    for name in alliance.coordinators:
+def kill_nodes(alliance: Alliance, names: Collection[str]) -> None:
+    """Kill the nodes at once."""
+    for name in names:
         alliance.servers[name].send_signal(signal.SIGSTOP)
-    for name in alliance.coordinators:
+    for name in names:
         alliance.servers[name].kill_process()
 
 
+def start_nodes(alliance: Alliance, names: Iterable[str]) -> None:
+    for name in names:
+        alliance.servers[name].start_process()
+
+
+def declare_nodes_lost(alliance: Alliance, names: Iterable[str]) -> None:
+    retry_call(
+        lambda: alliance.binary.run_command(
+            "alliance declare-lost", profile=alliance.operator, name=",".join(names)
+        )
+    )
+
+
 def declare_coordinator_lost(alliance: Alliance) -> None:
-    """Kill all coordinators at once, and never restart one, the leader if possible."""
+    """Kill all nodes at once, and never restart one coordinator, the leader if possible."""
     lost = FaultInjector(alliance, "coordinator").find_leader()
     if lost == RESTORED_COORDINATOR:
         lost = "coordinator-3"
-    kill_coordinators(alliance)
-    alliance.discard_node(lost)
-    for name in alliance.coordinators:
-        alliance.servers[name].start_process()
-    retry_call(
-        lambda: alliance.binary.run_command(
-            "alliance declare-lost", profile=alliance.operator, name=lost
-        )
-    )
+    nodes = alliance.coordinators | alliance.storage_nodes
+    kill_nodes(alliance, nodes)
+    start_nodes(alliance, nodes.keys() - {lost})
+    declare_nodes_lost(alliance, [lost])
+    alliance.remove_node(lost)
     alliance.add_node("coordinator-7")
 
 
 def restore_ledger(alliance: Alliance, backup_name: str) -> None:
     """Destroy every coordinator's disk, and restore. The first backup precedes the load and any upgrade."""
-    sites = [alliance.servers[site.name] for site in alliance.sites]
-    for site in sites:
-        site.send_signal(signal.SIGSTOP)
-    time.sleep(ARCHIVE_DELAY_S)
     final_reads.export_audit_trail(alliance)
-    kill_coordinators(alliance)
-    for site in sites:
-        site.send_signal(signal.SIGCONT)
+    kill_nodes(alliance, alliance.coordinators)
     for name in alliance.coordinators:
         alliance.servers[name].delete_state()
     alliance.binary.run_command(
@@ -128,8 +130,7 @@ def restore_ledger(alliance: Alliance, backup_name: str) -> None:
         dir=alliance.node_profiles / RESTORED_COORDINATOR,
         backup=alliance.get_backup_path(backup_name),
     )
-    for name in alliance.coordinators:
-        alliance.servers[name].start_process()
+    start_nodes(alliance, alliance.coordinators)
     retry_call(
         lambda: alliance.binary.run_command(
             "alliance resume", profile=alliance.operator

@@ -23,7 +23,7 @@ from .readers import ReaderGroup, run_readers
 from .revocation import call_with_old_key, replace_key
 from .rotation import run_rotations
 from .table_members import change_scan_members
-from .upgrade import upgrade_members, upgrade_remaining_sites
+from .upgrade import upgrade_members
 
 READER_PROCESS_COUNT = 4
 LOAD_EXTENSION_S = 20
@@ -75,7 +75,6 @@ def run_scenario(
         final_reads.pull_version(
             alliance, Binary(alliance.previous_binary_path), entries
         )
-        upgrade_remaining_sites(alliance)
     logger.info("rotating keys, under load")
     run_phase("rotation", ROTATION_LOAD_S, [partial(run_rotations, alliance)])
     logger.info("keys rotated")

@@ -58,20 +58,21 @@ def repeat_first_releases(alliance: Alliance, delay_s: float) -> None:
 
 
 def restart_coordinators(alliance: Alliance) -> None:
-    """Empty the coordinators' caches of tiles, and wait for a leader.
-
-    They restart in turn: after a simultaneous restart, they serve nothing without storage nodes.
-    """
+    """Empty the coordinators' caches of tiles, and wait for a leader."""
     injector = FaultInjector(alliance, "coordinator")
     for name in alliance.coordinators:
         injector.restart_node(name)
     final_reads.get_latest_version(alliance)
 
 
-def read_without_tiles(alliance: Alliance, condition: str) -> None:
-    """Request sealed records while no tile is readable. A refusal shows that only tiles hold them."""
+def find_leader_address(alliance: Alliance) -> str:
     client = alliance.create_client(alliance.reader)
     retry_call(lambda: client.call_leader("get-latest", {}))
+    return client.leader
+
+
+def read_without_tiles(alliance: Alliance, leader: str, condition: str) -> None:
+    """Request sealed records while no tile is readable. A refusal shows that only tiles hold them."""
     reads: dict[str, tuple[Path, str, Json]] = {
         "releases": (
             alliance.sites[0].directory,
@@ -85,7 +86,7 @@ def read_without_tiles(alliance: Alliance, condition: str) -> None:
         code = "answered"
         try:
             alliance.create_client(profile, timeout_s=30).call_node(
-                client.leader, call, request
+                leader, call, request
             )
         except CallError as error:
             code = error.code
@@ -98,17 +99,24 @@ def run_storage_outage(alliance: Alliance) -> None:
     """Read sealed history through restarted coordinators: with no storage node, then with a majority."""
     names = sorted(alliance.storage_nodes)
     random.Random(f"{alliance.seed}/tiles").shuffle(names)
-    # Coordinators that have just restarted together need the storage nodes to confirm their disks.
-    final_reads.get_latest_version(alliance)
+    # Without the storage nodes, a new leader serves nothing.
+    restart_coordinators(alliance)
+    leader = find_leader_address(alliance)
     for name in names:
         alliance.servers[name].kill_process()
-    restart_coordinators(alliance)
-    read_without_tiles(alliance, "storage down")
-    # A bare majority of the storage nodes must suffice after a simultaneous restart without any.
+    read_without_tiles(alliance, leader, "storage down")
+    # A bare majority of the storage nodes must suffice after a restart of every node.
     for name in alliance.coordinators:
         alliance.servers[name].kill_process()
     for name in [*alliance.coordinators, *names[len(names) // 2 :]]:
         alliance.servers[name].start_process()
+    retry_call(
+        lambda: alliance.binary.run_command(
+            "alliance declare-lost",
+            profile=alliance.operator,
+            name=",".join(names[: len(names) // 2]),
+        )
+    )
     final_reads.get_latest_version(alliance)
     final_reads.export_audit_trail(alliance)
     coordinators = list(alliance.coordinators.values())

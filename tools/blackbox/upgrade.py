@@ -10,20 +10,13 @@ def sleep_until(deadline: float) -> None:
     time.sleep(max(0, deadline - time.monotonic()))
 
 
-def upgrade_remaining_sites(alliance: Alliance) -> None:
-    """An earlier release cannot follow a key rotation."""
-    for site in alliance.sites[-(len(alliance.sites) // 10) :]:
-        alliance.servers[site.name].restart_process()
-
-
 def upgrade_members(alliance: Alliance, duration_s: float) -> None:
     """Restart each node and all but a tenth of the sites, within about duration_s."""
     time.sleep(duration_s / 4)
     download_latest_views(alliance)
     start = time.monotonic()
     alliance.binary.path = alliance.current_binary_path
-    hosts = zip(sorted(alliance.storage_nodes), sorted(alliance.coordinators))
-    nodes = [name for host in hosts for name in host]
+    nodes = [*sorted(alliance.storage_nodes), *sorted(alliance.coordinators)]
     # The time that a restart takes counts toward its interval, or the load would end first.
     for count, name in enumerate(nodes, 1):
         alliance.servers[name].restart_process()
