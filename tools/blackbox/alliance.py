@@ -209,7 +209,6 @@ class Alliance:
             epsilon=epsilon,
             artifacts=artifacts,
             rhos=[read_rho(site.directory, artifact["id"]) for artifact in artifacts],
-            has_input_check=self.binary.path == self.current_binary_path,
             error=result.stderr[-400:] if result.returncode else "",
         )
         return artifacts

@@ -133,8 +133,7 @@ def check_budgets(history: History) -> Iterator[str]:
 def check_training(history: History) -> Iterator[str]:
     for event in history.events["train"]:
         for index, rho in enumerate(event["rhos"]):
-            is_paying = event["has_input_check"] and index == 0
-            factor = INPUT_CHECK_NOISE_FACTOR**2 if is_paying else 1
+            factor = INPUT_CHECK_NOISE_FACTOR**2 if index == 0 else 1
             epsilon = convert_rho(rho * factor, DEFAULT_DELTA)
             # The tolerance covers the grid of orders in convert_rho.
             if epsilon > event["epsilon"] * 1.00001:
@@ -261,14 +260,9 @@ def check_pinned_reads(history: History) -> Iterator[str]:
 
     for event in history.events["pull"]:
         entries = history.entries[: event["version"]]
-        # An earlier release keeps recalled batches, in its client and in its versions.
-        is_earlier_version = history.setup["is_upgrade"] and "format" not in entries[-1]
-        omits_recalled = event["is_current_client"] and not is_earlier_version
         # The scenario recalls single releases.
         recalled = [
-            (e["site"], e["release_id"])
-            for e in entries
-            if e["kind"] == "recall" and omits_recalled
+            (e["site"], e["release_id"]) for e in entries if e["kind"] == "recall"
         ]
         expected = [
             entry["file_digest"]

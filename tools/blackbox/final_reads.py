@@ -277,7 +277,6 @@ def pull_version(alliance: Alliance, binary: Binary, entries: list[Json]) -> Non
         table="labs",
         version=version,
         digests=digests,
-        is_current_client=binary is alliance.binary,
     )
 
 

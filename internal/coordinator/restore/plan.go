@@ -150,11 +150,8 @@ func (r *restorer) checkRemovedNames(reports recovery.Reports) error {
 // planSamePool keeps the votes of the silent storage nodes that were not removed, so that every later majority meets
 // one which old coordinators could gather.
 func (r *restorer) planSamePool(p *plan, reports recovery.Reports) error {
-	voters := r.getVoters()
-	if silent := listSilent(voters.Coordinators, reports); 2*len(silent) >= len(voters.Coordinators) &&
-		!r.ForcesQuorum && r.BackupPath == "" {
-		return fmt.Errorf("the coordinators %s do not answer; start them, or, if they are destroyed or stopped, "+
-			"use --force-quorum", strings.Join(silent, ","))
+	if err := r.assignCoordinatorVotes(p, reports); err != nil {
+		return err
 	}
 	p.next.Archives = slices.DeleteFunc(slices.Clone(r.staged.Membership.Archives), func(node protocol.Node) bool {
 		return slices.Contains(r.RemovedNames, node.Name)
@@ -169,6 +166,26 @@ func (r *restorer) planSamePool(p *plan, reports recovery.Reports) error {
 		return fmt.Errorf("the storage nodes %s do not answer; start them, or, if they are destroyed, name them in "+
 			"--remove", strings.Join(tally.Silent, ","))
 	}
+	return nil
+}
+
+// assignCoordinatorVotes keeps the vote of each coordinator that has answered with data. Otherwise those could
+// continue their own logs without the entries that this one commits meanwhile.
+func (r *restorer) assignCoordinatorVotes(p *plan, reports recovery.Reports) error {
+	self, voters := r.client.Identity.Name, r.getVoters().Coordinators
+	keptNames := slices.DeleteFunc(slices.Clone(voters), func(name string) bool {
+		report, hasAnswered := reports[name]
+		return name != self && (!hasAnswered || report.IsBlank || report.End.Lineage != p.next.Lineage)
+	})
+	switch silent := listSilent(voters, reports); {
+	case r.ForcesQuorum || r.BackupPath != "":
+	case 2*len(keptNames) > len(voters):
+		keptNames = voters
+	case len(silent) > 0:
+		return fmt.Errorf("the coordinators %s do not answer; start them, or, if they are destroyed, use --force-quorum",
+			strings.Join(silent, ","))
+	}
+	p.next.Learners = excludeNames(protocol.ListNames(p.next.Coordinators), append(keptNames, self))
 	return nil
 }
 
@@ -201,6 +218,7 @@ func (r *restorer) planNewPool(p *plan, reports recovery.Reports, reason string)
 		lineage = max(lineage, report.End.Lineage+lineageGap)
 	}
 	p.next.Lineage = max(lineage, r.staged.End.Lineage+lineageGap, ledger.GetRevision(r.staged.State)+lineageGap)
+	p.next.Learners = excludeNames(protocol.ListNames(p.next.Coordinators), []string{p.actor.Name})
 	p.command.RemovedStorageNodes = silentNames
 	if err := r.assignAnsweringArchives(p, reports); err != nil {
 		return err

@@ -111,6 +111,7 @@ func TestRestoreFencesARunningGroup(t *testing.T) {
 		require.False(t, e.probeNode(t, node).HasLeader)
 	}
 	e.RestartCoordinator(0)
+	require.Empty(t, coordinatortest.Call(t, e.OperatorClient, protocol.GetCoordinators, protocol.Empty{}).Learners)
 	e.requireHistory(h)
 }
 

@@ -146,7 +146,6 @@ def build_events():
             "epsilon": 1,
             "artifacts": [{"id": "generator"}],
             "rhos": [0.01478, 0.01497],
-            "has_input_check": True,
         },
         "misread_input": {
             "status": 1,
@@ -245,7 +244,6 @@ def build_events():
             "table": "labs",
             "version": 1,
             "digests": ["file-a"],
-            "is_current_client": True,
         },
         "full_read": {"condition": "final", "count": 3, "failures": {}},
         "egress": {"site": "site-0", "requests": [upload], "leaks": []},

@@ -25,7 +25,8 @@ const (
 	skipCoordinatorMajority
 	skipWait
 	countDeclaredNodes
-	restoreSilentArchivesAway
+	dropSilentArchives
+	restoreAsSoleVoter
 	restoreBesideDroppedCoordinators
 )
 
@@ -279,7 +280,7 @@ func (m *model) canAdopt(s *state, branchIndex int, configuration uint8) bool {
 
 func (m *model) isRestore(branchIndex int) bool { return m.hasRestore && branchIndex == 1 }
 
-// visitRestores makes any coordinator that has answered the only one that votes. The leader then adds the others.
+// visitRestores drops the votes of the silent and the blank coordinators. The leader then adds them again.
 func (m *model) visitRestores(s *state, branchIndex int, visit visitor) {
 	log := s.branches[branchIndex].base
 	configuration := s.getConfiguration(log)
@@ -296,8 +297,11 @@ func (m *model) visitRestores(s *state, branchIndex int, visit visitor) {
 		for index := range m.nodeCount {
 			n := &next.nodes[index]
 			isStorage, isSilent := m.getTier(index) == storageTier, n.answers[branchIndex]&hasConfirmed == 0
-			if index == selfIndex || isStorage && n.voterBits>>configuration&1 != 0 &&
-				(!isSilent || m.mutation != restoreSilentArchivesAway) {
+			keepsVote := n.answers[branchIndex]&hadData != 0 && m.mutation != restoreAsSoleVoter
+			if isStorage {
+				keepsVote = !isSilent || m.mutation != dropSilentArchives
+			}
+			if index == selfIndex || keepsVote && n.voterBits>>configuration&1 != 0 {
 				n.voterBits |= 1 << next.changeCount
 			} else if !isStorage && isSilent && !m.keepsDroppedDisks {
 				m.restartNode(&next, index)

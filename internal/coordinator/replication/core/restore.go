@@ -123,12 +123,13 @@ func (n *Node) DiscardStagedLog() {
 	stagePairs(n.log.store, nil, true)
 }
 
-// Continuation is the first entry after a restored log. The node becomes its only voting coordinator, and promotes
-// the others as they catch up.
+// Continuation is the first entry after a restored log.
 type Continuation struct {
 	// The node must have promised Epoch.
 	Epoch, Lineage         uint64
 	Coordinators, Archives []protocol.Node
+	// Learners are promoted as they catch up.
+	Learners []string
 	// UpdateState must not fail. The entry is compacted at once, so every other node copies the resulting state.
 	UpdateState func(kv.ReadWriter)
 }
@@ -146,7 +147,7 @@ func (n *Node) CommitRestore(log *StagedLog, next Continuation) error {
 	ends := log.Membership.EpochEnds
 	membership := Membership{
 		Revision: log.Membership.Revision + 1, Members: next.Coordinators, Removed: log.Membership.Removed,
-		Learners: excludeName(protocol.ListNames(next.Coordinators), n.config.Self.Name), Archives: next.Archives,
+		Learners: next.Learners, Archives: next.Archives,
 		EpochEnds: append(
 			slices.Clone(ends[max(0, len(ends)+1-maxEpochEndCount):]), Position{Term: log.End.Term, Index: log.End.Index}),
 	}
