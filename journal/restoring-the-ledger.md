@@ -1,6 +1,6 @@
 # Restoring the ledger after losing a majority
 
-Superseded by [a restore that undoes nothing](ledger-archive.md), except for storage nodes without an archive.
+Superseded by [a restore without an open phase](offline-restore.md).
 
 ## Problem
 

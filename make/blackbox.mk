@@ -5,12 +5,20 @@ BLACKBOX_COMMAND = python3 -m tools.blackbox --output "$$(mktemp -d)/blackbox"
 BLACKBOX_FOCUSED_TARGETS = verify-delayed-commands verify-node-changes verify-restores verify-open-requests \
 	verify-early-faults verify-full-disks
 
-.PHONY: verify verify-main $(BLACKBOX_FOCUSED_TARGETS) test-blackbox
+.PHONY: verify verify-main verify-upgrade $(BLACKBOX_FOCUSED_TARGETS) test-blackbox
 
 verify: verify-main $(BLACKBOX_FOCUSED_TARGETS)
 
 verify-main: build
 	$(BLACKBOX_COMMAND) $(BLACKBOX_FLAGS)
+
+# The main scenario, after a rolling upgrade under load from the commit of the previous release.
+PREVIOUS_RELEASE ?= 6ed328c7
+verify-upgrade: build
+	rm -rf $(TOOLS)/previous && mkdir -p $(TOOLS)/previous
+	git archive $(PREVIOUS_RELEASE) | tar -x -C $(TOOLS)/previous
+	go -C $(TOOLS)/previous build -o cirrus ./cmd/cirrus
+	$(BLACKBOX_COMMAND) --upgrade-from $(TOOLS)/previous/cirrus $(BLACKBOX_FLAGS)
 
 # In its own mount namespace, any user can mount a tmpfs.
 verify-full-disks: BLACKBOX_WRAPPER = unshare --map-root-user --mount

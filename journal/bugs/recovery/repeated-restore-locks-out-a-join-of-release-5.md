@@ -10,7 +10,7 @@ founding operator, who redeemed it in its own directory with 0.5.0. After the re
 **Fix.** Open. The ledger gets the same commands if the issuer redeems the invitation itself, so to admit the key would
 [give a revoked operator the alliance](repeated-restore-admits-a-revoked-operators-key.md).
 
-**Workaround.** The [guide](../../../docs/guide/recovery.md#no-operator-can-resume) has three, each of which led to a successful `resume`.
+**Workaround.** The guide has three, each of which led to a successful `resume`.
 None is known if the founder's key had been replaced before, it has no copy of that key, and no other operator has a usable invitation.
 
 **Test.** `TestRepeatedRestoreAdmitsTheKeyOfAJoinOfRelease5` is expected to fail.
