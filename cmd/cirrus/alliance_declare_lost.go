@@ -26,8 +26,11 @@ func newAllianceDeclareLostCommand() *cobra.Command {
 		if err := operator.DeclareLost(command.Context(), client, *names); err != nil {
 			return err
 		}
-		return cli.PrintLine(command,
-			"The exchange runs. If %s will not return, run 'cirrus alliance remove-node'.", strings.Join(*names, " or "))
+		return cli.PrintLine(
+			command,
+			"The exchange runs. If %s will not return, run 'cirrus alliance remove-node'.",
+			strings.Join(*names, " or "),
+		)
 	})
 	return command
 }

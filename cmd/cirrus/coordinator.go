@@ -70,7 +70,10 @@ func parseSilentNodeTimeout(text string) (time.Duration, error) {
 	}
 	timeout, err := time.ParseDuration(text)
 	if err != nil || timeout <= 0 {
-		return 0, cli.NewUsageError("--silent-node-timeout is %.80q; expected never, or a positive duration such as 30s", text)
+		return 0, cli.NewUsageError(
+			"--silent-node-timeout is %.80q; expected never, or a positive duration such as 30s",
+			text,
+		)
 	}
 	return timeout, nil
 }

@@ -113,7 +113,10 @@ func (s *Server) upgradeLedger(ctx context.Context) {
 			case !hasEpoch && version >= protocol.ClusterVersion5:
 				_ = s.replica.EndEpoch(ctx) // The leader of the first epoch raises the version.
 			default:
-				command := ledger.RaiseClusterVersion{Version: version, Coordinators: protocol.ListNames(survey.coordinators)}
+				command := ledger.RaiseClusterVersion{
+					Version:      version,
+					Coordinators: protocol.ListNames(survey.coordinators),
+				}
 				_, err := proposeCommand(ctx, s, s.client.Identity.Peer, command)
 				slog.Info("proposed a cluster version", "version", version, "error", err)
 			}

@@ -107,11 +107,16 @@ func (s *Server) getKeyStatus(ctx context.Context, _ protocol.Peer, _ protocol.E
 func (s *Server) reissueCertificate(
 	ctx context.Context, _ protocol.Peer, request protocol.ReissueRequest,
 ) (issued protocol.Certificate, _ error) {
-	if err := s.adoptKeyHistory(ctx); err != nil {
-		return issued, err
-	}
 	identity := s.client.Identity
 	peer, replaced, err := identity.ParseReissueRequest(request)
+	// Acknowledgments may wait for a storage node, which cannot poll with a retired certificate.
+	if err != nil || peer.Role != protocol.RoleStorage ||
+		identity.FindGeneration(replaced) >= identity.GetKeyHistory().GetOldestTrustedGeneration() {
+		if err := s.adoptKeyHistory(ctx); err != nil {
+			return issued, err
+		}
+		peer, replaced, err = identity.ParseReissueRequest(request)
+	}
 	if err != nil {
 		return issued, err
 	}
@@ -119,11 +124,13 @@ func (s *Server) reissueCertificate(
 		return issued, protocol.NewError(protocol.CodeForbidden, "role %s cannot request a certificate", peer.Role)
 	}
 	var expectedKey digest.Digest
-	address, err := readLinearizable(ctx, s, func(store kv.Reader) (string, error) {
+	var address string
+	// For other callers, adoptKeyHistory has just read an acknowledged state.
+	if err := s.replica.ViewNewest(ctx, func(store kv.Reader) (err error) {
 		expectedKey = ledger.GetCertificateKeyDigest(store, peer.Name)
-		return findNodeAddress(store, peer)
-	})
-	if err != nil {
+		address, err = findNodeAddress(store, peer)
+		return err
+	}); err != nil {
 		return issued, err
 	}
 	if peer.Role == protocol.RoleStorage && expectedKey.IsZero() {

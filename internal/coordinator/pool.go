@@ -96,7 +96,10 @@ func (s *Server) signCheckpoint(
 		key.newPoolID = poollog.GetNewPoolID(store)
 		return poollog.GetCheckpoint(store, s.exchangeKey, request)
 	})
-	if viewError := s.replica.ViewComputed(ctx, func(store kv.Reader) { response, err = sign(store) }); viewError != nil {
+	if viewError := s.replica.ViewComputed(
+		ctx,
+		func(store kv.Reader) { response, err = sign(store) },
+	); viewError != nil {
 		return protocol.CheckpointResponse{}, viewError
 	}
 	if err == nil {

@@ -19,9 +19,16 @@ const removalPollInterval = 50 * time.Millisecond
 
 // replicationPaths are served whatever the ledger holds.
 var replicationPaths = []string{
-	protocol.ReplicationStream.Path, protocol.Promise.Path, protocol.DeclareLost.Path, protocol.PollArchive.Path,
-	protocol.ArchiveSnapshotRoute.Path, protocol.ArchiveRoute.Path, protocol.GetReplicaReport.Path, protocol.WatchLeader.Path,
-	protocol.GetCoordinators.Path, protocol.ExchangeKeyHistory.Path,
+	protocol.ReplicationStream.Path,
+	protocol.Promise.Path,
+	protocol.DeclareLost.Path,
+	protocol.PollArchive.Path,
+	protocol.ArchiveSnapshotRoute.Path,
+	protocol.ArchiveRoute.Path,
+	protocol.GetReplicaReport.Path,
+	protocol.WatchLeader.Path,
+	protocol.GetCoordinators.Path,
+	protocol.ExchangeKeyHistory.Path,
 }
 
 // serveGuarded refuses requests at a leader whose ledger lacks history, or is too old for this release's clients.
@@ -87,7 +94,8 @@ func (s *Server) finishRemovals(ctx context.Context) {
 		status, _ := s.replica.GetStatus()
 		isDrained := func(node protocol.Node) bool { return slices.Contains(drainedNames, node.Name) }
 		// Epoch 0 has no voters, and acknowledges the drain only with a majority of the remaining nodes.
-		if len(drainedNames) > 0 && !slices.ContainsFunc(status.ArchiveVoters, isDrained) && s.waitForAgreement(ctx) == nil {
+		if len(drainedNames) > 0 && !slices.ContainsFunc(status.ArchiveVoters, isDrained) &&
+			s.waitForAgreement(ctx) == nil {
 			command := ledger.FinishRemoval{StorageEpoch: directory.StorageEpoch}
 			_, err := proposeCommand(ctx, s, s.client.Identity.Peer, command)
 			slog.Info("proposed the end of a removal", "storage_epoch", command.StorageEpoch, "error", err)

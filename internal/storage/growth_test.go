@@ -77,10 +77,8 @@ func TestAddedNodeThatHoldsAnotherShardStillGetsItsOwn(t *testing.T) {
 	c.waitForFullRedundancy(c.Storage...)
 	layouts := c.listLayouts()
 	added := c.startNewNode()
-	// Three stopped nodes keep the first migration from committing.
-	for _, node := range c.Storage[2:5] {
-		node.Stop()
-	}
+	// Three nodes that take no shard keep the first migration from committing.
+	c.keepOnlyArchives(c.Storage[2:5]...)
 	coordinatortest.Call(
 		t,
 		c.OperatorClient,

@@ -30,6 +30,9 @@ func TestRevocationSpreadsWithoutALeader(t *testing.T) {
 	stopCache()
 	isolated.Stop()
 	restarted.Stop()
+	// The revocation needs a majority, so one node misses it only by an old disk.
+	rollBack := c.SaveDisk(isolated.Name)
+	isolated.Restart()
 
 	coordinatortest.Call(
 		t,
@@ -40,8 +43,8 @@ func TestRevocationSpreadsWithoutALeader(t *testing.T) {
 	c.WaitUntil(func(t *assert.CollectT) {
 		requireCode(t, protocol.CodeForbidden, c.downloadFile(c.Reader, informed.Address, file, ""))
 	})
-	informed.Stop()
-	c.StopCoordinator(0)
+	c.StopAll()
+	rollBack()
 	isolated.Restart()
 	cacheAddress, _ = c.startCache(1 << 20)
 	require.NoError(

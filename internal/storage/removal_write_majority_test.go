@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -33,6 +34,7 @@ func TestRemovalMustLeaveAConnectedWritableMajority(t *testing.T) {
 			c.StopCoordinator(0)
 			c.blockConnections(c.Coordinators[0].Name, c.Storage[0])
 			c.RestartCoordinator(0)
+			c.GetDirectory()
 			c.stopLastTwoNodes()
 		},
 	} {
@@ -65,9 +67,19 @@ func (c *testCluster) stopLastTwoNodes() {
 	})
 }
 
+// keepOnlyArchives restarts nodes without their shards, so that commands are still acknowledged.
+func (c *testCluster) keepOnlyArchives(nodes ...*testNode) {
+	for _, node := range nodes {
+		node.Mode = coordinatortest.ArchiveOnly
+		node.Restart()
+		node.Mode = coordinatortest.FullStorage
+	}
+}
+
 func TestThirdDeadNodeIsRemovableBeforeItsHeartbeatFails(t *testing.T) {
 	c := startCluster(t, 5)
 	c.stopLastTwoNodes()
+	c.keepOnlyArchives(c.Storage[3:]...)
 	c.publishBatches(c.Storage[0], 1)
 	c.Storage[0].Stop()
 	change := protocol.StorageChange{Remove: []string{c.Storage[0].Name}}

@@ -13,7 +13,7 @@ import (
 )
 
 func TestNodeThatMissedANewSigningKeyGivesNoFinalRefusal(t *testing.T) {
-	c := startCluster(t, 1)
+	c := startCluster(t, 3)
 	node, site := c.Storage[0], *c.Sites[0]
 	c.publishUpload(node, c.NewUpload(&site))
 	node.Stop()
@@ -25,7 +25,7 @@ func TestNodeThatMissedANewSigningKeyGivesNoFinalRefusal(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, rpc.JoinAlliance(t.Context(), c.GetProfileDirectory("rebuilt"), invitation, publicKey))
 	site.Client, site.SigningKey = c.OpenClient("rebuilt"), signingKey
-	c.StopCoordinator(0)
+	c.StopAll()
 	node.Restart()
 
 	_, err = c.NewUpload(&site).SendOnce(c.t.Context(), node.Address)

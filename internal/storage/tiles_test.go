@@ -389,9 +389,9 @@ func TestLostTilesAreReportedAndBlockNoRecallOrAbandonment(t *testing.T) {
 	remaining := c.Storage[:4]
 	removed := c.Storage[4]
 	removed.Stop()
-	c.StopCoordinator(0)
+	c.RestartCoordinator(0) // It forgets its cached tiles.
+	c.GetDirectory()
 	c.deleteData("", remaining[1:]...)
-	c.RestartCoordinator(0)
 	c.WaitUntil(func(t *assert.CollectT) { require.NotZero(t, c.getStatus(t, remaining[1]).Version) })
 	for _, release := range c.releases {
 		recall := protocol.RecallRequest{

@@ -27,7 +27,14 @@ func DeclareLost(ctx context.Context, operator *rpc.Client, names []string) erro
 	var isAccepted atomic.Bool
 	declareAt := func(address string) {
 		for request := (protocol.Declaration{Names: names}); ctx.Err() == nil; _ = rpc.Sleep(ctx, declarationInterval) {
-			response, err := rpc.CallWithIdleTimeout(ctx, operator, address, protocol.DeclareLost, request, protocol.PollTimeout)
+			response, err := rpc.CallWithIdleTimeout(
+				ctx,
+				operator,
+				address,
+				protocol.DeclareLost,
+				request,
+				protocol.PollTimeout,
+			)
 			if err == nil {
 				isAccepted.Store(true)
 				request.WaitID = response.WaitID

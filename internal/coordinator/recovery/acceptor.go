@@ -43,7 +43,10 @@ func (a *Acceptor) Restart(stored AcceptorState, end, acknowledged protocol.Arch
 	defer a.mutex.Unlock()
 	a.incarnation, a.grant, a.isRecovered = a.random.Uint64()|1, Grant{}, false
 	a.recordAcknowledged(acknowledged)
-	next := AcceptorState{Promise: max(stored.Promise, a.stored.Promise), HasRecovered: stored.HasRecovered && !end.IsZero()}
+	next := AcceptorState{
+		Promise:      max(stored.Promise, a.stored.Promise),
+		HasRecovered: stored.HasRecovered && !end.IsZero(),
+	}
 	a.stored = stored
 	return a.updateState(next)
 }

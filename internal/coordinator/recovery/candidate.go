@@ -197,7 +197,10 @@ func (c *Candidate) checkLeaders(own protocol.LogReport, motive Motive) (isNeede
 		hasLeader = hasLeader || report.HasLeader
 	}
 	isNeeded = motive == MotiveForced ||
-		c.probes.hasMajority(c.log.Voters.Coordinators, func(report protocol.LogReport) bool { return !report.HasLeader })
+		c.probes.hasMajority(
+			c.log.Voters.Coordinators,
+			func(report protocol.LogReport) bool { return !report.HasLeader },
+		)
 	return isNeeded, isNeeded || motive == MotiveOutside && !hasLeader
 }
 

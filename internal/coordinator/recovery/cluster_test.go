@@ -31,6 +31,9 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T) *cluster {
+	if testing.Short() {
+		t.Skip("the restarts of a cluster take several seconds")
+	}
 	t.Parallel()
 	c := &cluster{Cluster: coordinatortest.Start(t, 3, 3), t: t}
 	c.waitUntilRecovered(0, 1, 2)
@@ -66,7 +69,10 @@ func (c *cluster) listHostNames(index int) []string {
 	return []string{c.Coordinators[index].Name, c.StorageNodes[index].Name}
 }
 
-func (c *cluster) waitForReport(node protocol.Node, isExpected func(protocol.LogReport) bool) (report protocol.LogReport) {
+func (c *cluster) waitForReport(
+	node protocol.Node,
+	isExpected func(protocol.LogReport) bool,
+) (report protocol.LogReport) {
 	client := c.OpenClient(c.Coordinators[0].Name)
 	c.WaitUntil(func(t *assert.CollectT) {
 		var err error
@@ -102,7 +108,9 @@ func (c *cluster) waitForRefusal(text string) {
 }
 
 func (c *cluster) getEpoch() uint64 {
-	return recovery.GetEpoch(coordinatortest.Call(c.t, c.OperatorClient, protocol.GetCoordinators, protocol.Empty{}).Term)
+	return recovery.GetEpoch(
+		coordinatortest.Call(c.t, c.OperatorClient, protocol.GetCoordinators, protocol.Empty{}).Term,
+	)
 }
 
 func (c *cluster) listDiscardedFiles(name string) []string {
@@ -234,7 +242,12 @@ func TestSuspendedOperatorCannotDeclareNodesLost(t *testing.T) {
 	c.StopAll()
 	rollbacks := []func(){c.SaveDisk(c.Coordinators[0].Name), c.SaveDisk(c.Coordinators[1].Name)}
 	c.startHosts(0, 1, 2)
-	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: "operator-2", IsSuspended: true, Reason: "stolen key"})
+	coordinatortest.Call(
+		t,
+		c.OperatorClient,
+		protocol.SetSuspension,
+		protocol.Suspension{Name: "operator-2", IsSuspended: true, Reason: "stolen key"},
+	)
 	c.StopAll()
 	for _, rollBack := range rollbacks {
 		rollBack()
@@ -306,9 +319,12 @@ func TestNodeWithALostAcknowledgedEntryStopsTheExchange(t *testing.T) {
 			stop()
 			c.EraseDisk(name)
 			start()
-			c.waitForReport([]protocol.Node{c.Coordinators[2], c.StorageNodes[2]}[tier], func(report protocol.LogReport) bool {
-				return report.IsRecovered
-			})
+			c.waitForReport(
+				[]protocol.Node{c.Coordinators[2], c.StorageNodes[2]}[tier],
+				func(report protocol.LogReport) bool {
+					return report.IsRecovered
+				},
+			)
 			c.requireService()
 		})
 	}
@@ -332,9 +348,6 @@ func TestDiscardedTailOfAnArchiveIsMovedAside(t *testing.T) {
 
 // The coordinators commit a command that no archive receives. Only one of them keeps its disk, and it returns late.
 func TestUnacknowledgedCommandIsNeitherDisclosedNorDeleted(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for several timeouts")
-	}
 	c := startCluster(t)
 	c.commitCommand()
 	c.waitUntilRecovered(0, 1, 2)
@@ -348,7 +361,10 @@ func TestUnacknowledgedCommandIsNeitherDisclosedNorDeleted(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	require.Error(t, rpc.JoinAlliance(ctx, c.GetProfileDirectory("unacknowledged"), invitation, nil))
-	c.waitForReport(c.Coordinators[2], func(report protocol.LogReport) bool { return report.Acknowledged.IsBefore(report.End) })
+	c.waitForReport(
+		c.Coordinators[2],
+		func(report protocol.LogReport) bool { return report.Acknowledged.IsBefore(report.End) },
+	)
 	_, err := rpc.CallNode(t.Context(), c.OperatorClient, leader, protocol.GetDirectory, protocol.DirectoryRequest{})
 	require.ErrorContains(t, err, "no majority of the storage nodes has synced the ledger; start storage-1")
 	_, err = rpc.CallNode(t.Context(), storageClient, c.Coordinators[2], protocol.CopyDirectory,
@@ -382,4 +398,36 @@ func TestFoundingNeedsAStorageMajority(t *testing.T) {
 		c.Storage[index].Restart()
 	}
 	c.requireService()
+}
+
+// Storage node 3 misses a rotation. It is then needed for a majority, first of a leader and then of an epoch change.
+func TestStorageNodeWithARetiredCertificateCompletesAMajority(t *testing.T) {
+	for _, hasLeader := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasLeader=", hasLeader), func(t *testing.T) {
+			c := startCluster(t)
+			c.Storage[2].Stop()
+			require.NoError(t, c.OperatorClient.RotateKeys(t.Context()))
+			c.WaitUntil(func(t *assert.CollectT) {
+				for _, node := range c.StorageNodes[:2] {
+					identity := c.OpenClient(node.Name).Identity
+					require.True(t, identity.GetKeyHistory().IsRotating() && !identity.HasOutdatedCertificate())
+				}
+			})
+			require.NoError(t, c.OperatorClient.RetireKeys(t.Context(), true))
+			c.commitCommand()
+			c.Storage[1].Stop()
+			if !hasLeader {
+				for index := range 3 {
+					c.RestartCoordinator(index)
+				}
+				c.waitForRefusal("no answer from")
+			}
+			c.Storage[2].Restart()
+			if !hasLeader {
+				c.waitForRefusal("declare-lost --name storage-2'")
+				require.NoError(t, operator.DeclareLost(t.Context(), c.OperatorClient, []string{"storage-2"}))
+			}
+			c.requireService()
+		})
+	}
 }

@@ -13,6 +13,8 @@ const (
 	pollingTicks = 150
 	// syncRequestTicks is the time after which another storage node is asked to sync.
 	syncRequestTicks = 3
+	// additionTicks is how long a running node keeps its vote for a replacement that has not recovered.
+	additionTicks = 250
 )
 
 // Tracker is the leader's record of the archives during one term. It decides what is acknowledged, which storage
@@ -36,6 +38,14 @@ type Tracker struct {
 	witnesses map[string]bool
 	// syncRequests holds the tick of each unanswered request for a sync.
 	syncRequests map[string]int
+	pending      pendingChange
+}
+
+// pendingChange holds the applied index and the tick at which the leader first saw targets with the present voters.
+type pendingChange struct {
+	targets []protocol.Node
+	index   uint64
+	tick    int
 }
 
 type follower struct {
@@ -43,6 +53,8 @@ type follower struct {
 	isRecovered bool
 	// countedIndex is the last index that a recovered incarnation has synced.
 	countedIndex uint64
+	// writtenIndex is the end of the archive in the last poll, or zero if the node cannot sync it.
+	writtenIndex uint64
 	// barrierIndex is that of an entry which was proposed after the leader heard the incarnation, or zero.
 	barrierIndex uint64
 	hasProposal  bool
@@ -65,7 +77,7 @@ func (t *Tracker) getEpoch() uint64 { return GetEpoch(t.first.Term) }
 func (t *Tracker) SetVoters(voterSets ...[]string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.voterSets = voterSets
+	t.voterSets, t.pending = voterSets, pendingChange{}
 	t.advanceAcknowledged()
 }
 
@@ -86,7 +98,12 @@ func (t *Tracker) Tick() {
 
 // CheckNode compares a node of either tier with the leader, and reports whether it may follow. isLogComplete is
 // false if the log lacks acknowledged, the last entry that the node knows to be acknowledged.
-func (t *Tracker) CheckNode(name string, promise uint64, acknowledged protocol.ArchivePosition, isLogComplete bool) bool {
+func (t *Tracker) CheckNode(
+	name string,
+	promise uint64,
+	acknowledged protocol.ArchivePosition,
+	isLogComplete bool,
+) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isFromLaterTerm := acknowledged.Lineage > t.first.Lineage ||
@@ -125,7 +142,10 @@ func (t *Tracker) RecordPoll(name string, request protocol.ArchiveRequest, isCon
 		}
 		current, t.followers[name] = next, next
 	}
-	current.pollTick = t.tickCount
+	current.pollTick, current.writtenIndex = t.tickCount, 0
+	if isContinued && request.SyncedIndex > 0 {
+		current.writtenIndex = request.Archive.Index
+	}
 	current.isRecovered = request.IsRecovered || t.getEpoch() == 0
 	if isContinued && current.isRecovered && request.SyncedIndex >= t.first.Index {
 		current.countedIndex = max(current.countedIndex, request.SyncedIndex)
@@ -180,7 +200,11 @@ func (t *Tracker) getRecoveryIndex(node *follower) uint64 {
 }
 
 // MakeResponse answers a poll after RecordPoll. hasFrame reports that the response will carry entries.
-func (t *Tracker) MakeResponse(name string, request protocol.ArchiveRequest, isContinued, hasFrame bool) protocol.ArchiveResponse {
+func (t *Tracker) MakeResponse(
+	name string,
+	request protocol.ArchiveRequest,
+	isContinued, hasFrame bool,
+) protocol.ArchiveResponse {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	response := protocol.ArchiveResponse{Epoch: t.getEpoch(), Acknowledged: t.getAcknowledged()}
@@ -195,11 +219,12 @@ func (t *Tracker) MakeResponse(name string, request protocol.ArchiveRequest, isC
 		return response
 	}
 	// One node more than a majority syncs at once, which hides a slow one.
-	maxRequestCount := 1
+	maxRequestCount, isVoter := 1, false
 	for _, voters := range t.voterSets {
 		maxRequestCount += len(voters)/2 + 1
+		isVoter = isVoter || slices.Contains(voters, name)
 	}
-	if (hasFrame || request.Archive.Index > max(request.SyncedIndex, t.acknowledgedIndex)) &&
+	if isVoter && (hasFrame || request.Archive.Index > max(request.SyncedIndex, t.acknowledgedIndex)) &&
 		len(t.syncRequests) < maxRequestCount {
 		response.NeedsSync, t.syncRequests[name] = true, t.tickCount
 	}
@@ -261,23 +286,37 @@ func (t *Tracker) NeedsEpochChange() bool {
 }
 
 // FindNextVoters returns voters with one change toward targets, or nil if none is possible. A node gets a vote once it
-// has recovered, and loses it if a majority of the others count.
-func (t *Tracker) FindNextVoters(voters, targets []protocol.Node) []protocol.Node {
+// has recovered. A majority of the new voters must have copied the request for the change, because a node that has
+// just failed still looks like one in a long poll, and no later change could undo a set without a majority.
+func (t *Tracker) FindNextVoters(voters, targets []protocol.Node, appliedIndex uint64) []protocol.Node {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var options [][]protocol.Node
+	if !slices.Equal(t.pending.targets, targets) {
+		t.pending = pendingChange{targets, appliedIndex, t.tickCount}
+	}
+	isCurrent := func(name string) bool { return t.isCounted(name) && t.followers[name].writtenIndex >= t.pending.index }
+	var additions, silentRemovals, removals [][]protocol.Node
+	isAdditionPending := false
 	for _, node := range targets {
-		if !slices.Contains(protocol.ListNames(voters), node.Name) && t.isCounted(node.Name) {
-			options = append(options, append(slices.Clone(voters), node))
+		if !slices.Contains(protocol.ListNames(voters), node.Name) {
+			isAdditionPending = t.tickCount-t.pending.tick < additionTicks
+			if isCurrent(node.Name) {
+				additions = append(additions, append(slices.Clone(voters), node))
+			}
 		}
 	}
 	for index, node := range voters {
-		if !slices.Contains(protocol.ListNames(targets), node.Name) {
-			options = append(options, slices.Delete(slices.Clone(voters), index, index+1))
+		option := slices.Delete(slices.Clone(voters), index, index+1)
+		switch {
+		case slices.Contains(protocol.ListNames(targets), node.Name):
+		case !isCurrent(node.Name):
+			silentRemovals = append(silentRemovals, option)
+		case !isAdditionPending:
+			removals = append(removals, option)
 		}
 	}
-	for _, option := range options {
-		if isMajority(protocol.ListNames(option), t.isCounted) {
+	for _, option := range slices.Concat(additions, silentRemovals, removals) {
+		if isMajority(protocol.ListNames(option), isCurrent) {
 			return option
 		}
 	}

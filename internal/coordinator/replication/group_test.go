@@ -97,7 +97,9 @@ func (g *testGroup) startArchive(listener net.Listener) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { follower.Run(ctx) })
-	goroutines.Go(func() { assert.NoError(g.t, rpc.Serve(ctx, listener, client.Identity.NewServerTLSConfig(), router)) })
+	goroutines.Go(
+		func() { assert.NoError(g.t, rpc.Serve(ctx, listener, client.Identity.NewServerTLSConfig(), router)) },
+	)
 	g.t.Cleanup(func() {
 		cancel()
 		goroutines.Wait()
@@ -161,10 +163,13 @@ func (g *testGroup) startMember(member *testMember) {
 	require.NoError(g.t, err)
 	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
 	replica.RegisterRoutes(router)
-	rpc.Handle(router, protocol.PollArchive,
+	rpc.Handle(
+		router,
+		protocol.PollArchive,
 		func(ctx context.Context, peer protocol.Peer, request protocol.ArchiveRequest) (protocol.ArchiveResponse, error) {
 			return replica.PollArchive(ctx, peer.Name, request, false)
-		})
+		},
+	)
 	file, err := member.socket.File()
 	require.NoError(g.t, err)
 	listener, err := net.FileListener(file)

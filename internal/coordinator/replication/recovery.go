@@ -91,7 +91,10 @@ func saveDiscardedLog(dataDirectory string, end protocol.ArchivePosition, chunks
 		return err
 	}
 	slog.Warn("moving entries aside that a newer log lacks", "path", path)
-	if err := durable.WriteStream(path, func(output io.Writer) error { return writeArchive(output, chunks) }); err != nil {
+	if err := durable.WriteStream(
+		path,
+		func(output io.Writer) error { return writeArchive(output, chunks) },
+	); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil
@@ -114,4 +117,17 @@ func (r *Replica) DeclareLost(
 	ctx context.Context, request protocol.Declaration, authorize func(kv.Reader) error,
 ) (protocol.Declaration, error) {
 	return queryNode(ctx, r, func() (protocol.Declaration, error) { return r.node.DeclareLost(request, authorize) })
+}
+
+// ViewNewest calls read with the newest state that a leader or a waiting epoch change knows. That may never be
+// acknowledged, so it serves only to readmit the storage nodes for which acknowledgments wait.
+func (r *Replica) ViewNewest(ctx context.Context, read func(kv.Reader) error) error {
+	if status, _ := r.GetStatus(); status.Obstacle != "" {
+		return r.runOnNode(ctx, func() error { return r.node.ViewNewestLog(read) })
+	}
+	err := r.WaitForReadIndex(ctx)
+	if err == nil {
+		r.View(func(state kv.Reader) { err = read(state) })
+	}
+	return err
 }

@@ -34,6 +34,9 @@ func TestCommandsSurviveARestartOfEveryMember(t *testing.T) {
 }
 
 func TestRollingRestartCopiesOnlyTheLog(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes several seconds")
+	}
 	t.Parallel()
 	group := newTestGroup(t, 3, 0)
 	var count uint64
@@ -181,6 +184,9 @@ func (c slowConnection) Read(buffer []byte) (int, error) {
 }
 
 func TestEmptyReplicaCopiesAFullChunkOverASlowLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes several seconds")
+	}
 	t.Parallel()
 	group := newTestGroup(t, 3, 0)
 	member := group.waitForFollower()

@@ -11,7 +11,11 @@ import (
 )
 
 func requestPromise(t *testing.T, a *Archive, epoch, candidate uint64) protocol.LogReport {
-	report, err := a.answerPromise(t.Context(), protocol.Peer{}, protocol.PromiseRequest{Epoch: epoch, Candidate: candidate})
+	report, err := a.answerPromise(
+		t.Context(),
+		protocol.Peer{},
+		protocol.PromiseRequest{Epoch: epoch, Candidate: candidate},
+	)
 	require.NoError(t, err)
 	return report
 }
@@ -23,7 +27,10 @@ func reopenArchive(t *testing.T, a *Archive) *Archive {
 }
 
 func markRecovered(t *testing.T, a *Archive) {
-	isAccepted, err := a.acceptor.AcceptResponse(a.acceptor.MakePoll(a.file.end, 0), protocol.ArchiveResponse{IsRecovered: true})
+	isAccepted, err := a.acceptor.AcceptResponse(
+		a.acceptor.MakePoll(a.file.end, 0),
+		protocol.ArchiveResponse{IsRecovered: true},
+	)
 	require.NoError(t, err)
 	require.True(t, isAccepted)
 }

@@ -168,7 +168,12 @@ func (w *reserveWriter) Write(data []byte) (int, error) {
 			return 0, err
 		}
 		if usage.AvailBytes < w.reserve {
-			return 0, fmt.Errorf("%w: %s must keep %d MiB free; enlarge the disk", errNoReserve, w.directory, w.reserve>>20)
+			return 0, fmt.Errorf(
+				"%w: %s must keep %d MiB free; enlarge the disk",
+				errNoReserve,
+				w.directory,
+				w.reserve>>20,
+			)
 		}
 	}
 	return w.output.Write(data)

@@ -87,7 +87,11 @@ func (n *Node) ReportProgress(peerName string) {
 		n.election.elapsedTicks = 0
 		// The library takes a stale rejection as a sign of life. A heartbeat response would make it repeat the append.
 		n.sendRaft(&raftpb.Message{
-			Type: raftpb.MsgAppResp.Enum(), From: new(n.id), To: &leaderID, Term: new(n.election.term), Reject: new(true),
+			Type:   raftpb.MsgAppResp.Enum(),
+			From:   new(n.id),
+			To:     &leaderID,
+			Term:   new(n.election.term),
+			Reject: new(true),
 		})
 	}
 }
@@ -184,7 +188,11 @@ func (n *Node) receiveEntries(chunk *CopyChunk) {
 		n.log.update(true, appendEntries)
 	case isComplete:
 		// The source's unapplied entries may be acknowledged, so the old log stays until they have arrived.
-		n.activateState(copier.state.Applied.withLineage(copier.minLast.Lineage), copier.state.Membership, appendEntries)
+		n.activateState(
+			copier.state.Applied.withLineage(copier.minLast.Lineage),
+			copier.state.Membership,
+			appendEntries,
+		)
 	default:
 		return
 	}

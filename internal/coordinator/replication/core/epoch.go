@@ -167,17 +167,25 @@ func (n *Node) beginEpoch(epoch uint64, admitted []uint64) {
 	}
 }
 
-// DeclareLost serves protocol.DeclareLost. authorize receives the state after the last entry of the newest log.
-func (n *Node) DeclareLost(request protocol.Declaration, authorize func(kv.Reader) error) (protocol.Declaration, error) {
+// ViewNewestLog calls read with the state after the last entry of the log, if an epoch change waits and has found no
+// newer log. Without a leader, the node cannot tell which entries are committed, and the change keeps them all.
+func (n *Node) ViewNewestLog(read func(kv.Reader) error) error {
 	if n.candidate == nil || n.candidate.GetObstacle() == "" {
-		return protocol.Declaration{}, protocol.NewError(protocol.CodeUnavailable, "%s waits for no node", n.config.Self.Name)
+		return protocol.NewError(protocol.CodeUnavailable, "%s waits for no node", n.config.Self.Name)
 	}
-	// Without a leader, the node cannot tell which entries are committed, and an epoch change keeps them all.
 	state, membership := kv.NewOverlay(NewStateReader(n.log.store)), n.log.membership
 	for entry := range n.log.scanUnappliedEntries() {
 		membership = n.replayEntry(state, entry, membership)
 	}
-	if err := authorize(state); err != nil {
+	return read(state)
+}
+
+// DeclareLost serves protocol.DeclareLost, if ViewNewestLog succeeds with authorize.
+func (n *Node) DeclareLost(
+	request protocol.Declaration,
+	authorize func(kv.Reader) error,
+) (protocol.Declaration, error) {
+	if err := n.ViewNewestLog(authorize); err != nil {
 		return protocol.Declaration{}, err
 	}
 	return n.candidate.DeclareLost(request)
@@ -233,7 +241,8 @@ func (n *Node) tickArchives() {
 		n.updateArchiveVoters()
 	case n.canChangeMembership():
 		_, targets := n.config.Machine.ListStorageNodes(NewStateReader(n.log.store))
-		if next.Archives = leader.archives.FindNextVoters(next.Archives, targets); next.Archives != nil {
+		next.Archives = leader.archives.FindNextVoters(next.Archives, targets, n.log.metadata.Applied.Index)
+		if next.Archives != nil {
 			n.proposeMembership(raftpb.ConfChangeUpdateNode, 0, next, "", func(error) {})
 		}
 	}

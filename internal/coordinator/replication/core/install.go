@@ -2,7 +2,6 @@ package core
 
 import (
 	"errors"
-	"iter"
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/recovery"
@@ -51,27 +50,11 @@ func (n *Node) FinishInstall(installID uint64, err error) error {
 	if n.installer == nil || n.installer.id != installID {
 		return errInstallCanceled
 	}
-	if err == nil && !n.getEnd().IsBefore(n.installer.end) {
-		err = errors.New("the archive is not newer than the log")
-	}
-	return n.activateInstall(err)
-}
-
-// InstallLog replaces the log of a node that has not run by an archive or a backup, atomically.
-func (n *Node) InstallLog(chunks iter.Seq2[*ArchiveChunk, error]) error {
-	installID := n.startInstall()
-	for chunk, err := range chunks {
-		if err != nil {
-			return n.activateInstall(err)
-		}
-		assertNoError(n.StageChunk(installID, chunk))
-	}
-	return n.activateInstall(nil)
-}
-
-func (n *Node) activateInstall(err error) error {
 	staged, store := n.installer, n.log.store
 	n.installer = nil
+	if err == nil && !n.getEnd().IsBefore(staged.end) {
+		err = errors.New("the archive is not newer than the log")
+	}
 	if err == nil && n.config.Machine.CheckFormat != nil {
 		err = n.config.Machine.CheckFormat(stateReader{store, statePrefix + 1 - getGeneration(store)})
 	}

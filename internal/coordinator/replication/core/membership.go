@@ -120,7 +120,10 @@ func (n *Node) AddMember(member protocol.Node, operator string, finish func(erro
 func (n *Node) RemoveMember(name, operator string, finish func(error)) {
 	current := n.log.membership
 	next := current
-	next.Members = slices.DeleteFunc(slices.Clone(current.Members), func(m protocol.Node) bool { return m.Name == name })
+	next.Members = slices.DeleteFunc(
+		slices.Clone(current.Members),
+		func(m protocol.Node) bool { return m.Name == name },
+	)
 	next.Learners = excludeName(current.Learners, name)
 	next.Removed = append(slices.Clone(current.Removed), name)
 	switch {
@@ -194,8 +197,15 @@ func (n *Node) proposeMembership(
 	n.proposeEntries([]*raftpb.Entry{makeMembershipEntry(sequence, kind, id, context)})
 }
 
-func makeMembershipEntry(sequence uint64, kind raftpb.ConfChangeType, id uint64, context membershipContext) *raftpb.Entry {
-	data, err := proto.Marshal(&raftpb.ConfChange{Id: &sequence, Type: &kind, NodeId: &id, Context: codec.Marshal(context)})
+func makeMembershipEntry(
+	sequence uint64,
+	kind raftpb.ConfChangeType,
+	id uint64,
+	context membershipContext,
+) *raftpb.Entry {
+	data, err := proto.Marshal(
+		&raftpb.ConfChange{Id: &sequence, Type: &kind, NodeId: &id, Context: codec.Marshal(context)},
+	)
 	assertNoError(err)
 	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}
 }

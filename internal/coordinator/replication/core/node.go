@@ -156,10 +156,14 @@ func NewNode(config Config) (*Node, error) {
 		return nil, err
 	}
 	node := &Node{
-		config:               config,
-		id:                   computeID(config.Self.Name),
-		incarnation:          config.Random.Uint64() | 1,
-		log:                  raftLog{store: config.Store, metadata: stored, membership: readRecord[Membership](config.Store, membershipKey)},
+		config:      config,
+		id:          computeID(config.Self.Name),
+		incarnation: config.Random.Uint64() | 1,
+		log: raftLog{
+			store:      config.Store,
+			metadata:   stored,
+			membership: readRecord[Membership](config.Store, membershipKey),
+		},
 		peers:                map[uint64]*peer{},
 		exports:              map[string]*export{},
 		acknowledged:         readRecord[protocol.ArchivePosition](config.Store, acknowledgedKey),

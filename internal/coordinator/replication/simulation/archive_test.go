@@ -150,7 +150,10 @@ func (c *cluster) sendPromise(sender *host, receiver protocol.Node, request prot
 	c.sendCall(sender.self, receiver, func() {
 		var report protocol.LogReport
 		if a := c.findArchive(receiver.Address); a != nil {
-			report, _ = a.acceptor.AnswerPromise(request, func() (protocol.ArchivePosition, error) { return a.getEnd(), nil })
+			report, _ = a.acceptor.AnswerPromise(
+				request,
+				func() (protocol.ArchivePosition, error) { return a.getEnd(), nil },
+			)
 		} else {
 			report = c.byName[receiver.Address].node.AnswerPromise(request)
 		}

@@ -147,14 +147,20 @@ func (h *host) getState() kv.Reader { return core.NewStateReader(h.disk) }
 
 func (c *cluster) startHost(h *host) {
 	config := core.Config{
-		SeedAddresses: protocol.ListNames(c.history.members),
-		Self:          h.self, Genesis: h.genesis, HasRunBefore: h.hasRunBefore,
-		RetainedEntryCount: c.retainedEntryCount, RetainedSize: c.retainedSize, ChunkSize: c.chunkSize,
-		Store: h.disk, Random: c.random, Logger: c.logger.With("replica", h.self.Name),
-		Machine:      wrapMachine(c.workload.machine, c.foundingArchives, c.history.recordStep),
-		Send:         c.sendMessage,
-		SendPromise:  func(receiver protocol.Node, request protocol.PromiseRequest) { c.sendPromise(h, receiver, request) },
-		FetchArchive: func(source protocol.Node, installID uint64) { c.fetchArchive(h, source, installID) },
+		SeedAddresses:      protocol.ListNames(c.history.members),
+		Self:               h.self,
+		Genesis:            h.genesis,
+		HasRunBefore:       h.hasRunBefore,
+		RetainedEntryCount: c.retainedEntryCount,
+		RetainedSize:       c.retainedSize,
+		ChunkSize:          c.chunkSize,
+		Store:              h.disk,
+		Random:             c.random,
+		Logger:             c.logger.With("replica", h.self.Name),
+		Machine:            wrapMachine(c.workload.machine, c.foundingArchives, c.history.recordStep),
+		Send:               c.sendMessage,
+		SendPromise:        func(receiver protocol.Node, request protocol.PromiseRequest) { c.sendPromise(h, receiver, request) },
+		FetchArchive:       func(source protocol.Node, installID uint64) { c.fetchArchive(h, source, installID) },
 		SaveDiscardedLog: func(_ protocol.ArchivePosition, chunks iter.Seq[*core.ArchiveChunk]) error {
 			c.recordEvent("log moved aside", h.self)
 			assertTrue(len(slices.Collect(chunks)) > 0, "%s moved nothing aside", h.self.Name)

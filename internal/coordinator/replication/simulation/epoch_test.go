@@ -152,6 +152,27 @@ func TestDeclarationIsAuthorizedAgainstTheWholeLog(t *testing.T) {
 	})
 }
 
+func TestDeclarationReplacesNoMajority(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		s.restartHosts(1, 2, 3, 103)
+		s.withArchives(103).runTicks(changeTickCount, 1, 2, 3)
+		request := protocol.Declaration{Names: []string{"storage-1", "storage-2"}}
+		_, err := s.hosts[0].node.DeclareLost(request, func(kv.Reader) error { return nil })
+		require.ErrorContains(t, err, "a majority of the coordinators and of the storage nodes must answer")
+	})
+}
+
+func TestCommandIsNotAcknowledgedWithoutTheArchives(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		require.False(t, s.withArchives(101).tryService(1, 2, 3))
+		s.dropPackets()
+		for _, number := range []int{1, 2, 3, 101} {
+			s.restartEmpty(number)
+		}
+		require.True(t, s.tryService(1, 2, 3))
+	})
+}
+
 func TestEmptyDisksInBothTiersAreNotAFreshStart(t *testing.T) {
 	for _, erased := range [][]int{{1, 2, 101, 102}, {1, 2, 3, 101, 102, 103}} {
 		runScript(t, 3, func(s script) {
@@ -330,15 +351,12 @@ func TestVotersAreThoseOfTheAdoptedLog(t *testing.T) {
 
 func TestChangeOfVotersWaitsUntilThePreviousOneIsAcknowledged(t *testing.T) {
 	runScript(t, 3, func(s script) {
-		added := s.replaceStorageNodes(2)
-		all := s.withArchives(append(added, 101, 102, 103)...)
-		for tickCount := 0; len(s.hosts[0].node.GetStatus().ArchiveVoters) == 3; tickCount++ {
-			require.Less(t, tickCount, 100)
-			all.runTicks(1, 1, 2, 3)
+		leader := s.hosts[0]
+		for range 2 {
+			s.runOnHost(leader, func() { leader.node.AddMember(s.addHost().self, "", func(error) {}) })
+			s.withArchives().runTicks(20, 1, 2, 3)
 		}
-		voters := s.hosts[0].node.GetStatus().ArchiveVoters
-		s.withArchives().runTicks(50, 1, 2, 3)
-		require.Equal(t, voters, s.hosts[0].node.GetStatus().ArchiveVoters)
+		require.Len(t, leader.node.GetStatus().Members, 4)
 	})
 }
 
@@ -392,5 +410,17 @@ func TestMessageThatOutlastsItsLeaderAcknowledgesNothing(t *testing.T) {
 		})
 		s.deliverFrom(1, 2)
 		require.Equal(t, leader.acknowledgedIndex, s.hosts[1].acknowledgedIndex)
+	})
+}
+
+// Storage node 3 has polled recently, so the voters 2 and 3 would look like a majority.
+func TestRemovalDoesNotRelyOnANodeThatHasJustFailed(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		s.runTicks(20, 1, 2, 3)
+		s = s.withArchives(101, 102)
+		s.runOnHost(s.hosts[0], func() { s.proposeStorageNodes(s.hosts[0], s.foundingArchives[1:]) })
+		require.True(t, s.tryService(1, 2, 3))
+		s.withArchives(101, 102, 103).runTicks(50, 1, 2, 3)
+		require.Equal(t, s.foundingArchives[1:], s.hosts[0].node.GetStatus().ArchiveVoters)
 	})
 }

@@ -162,7 +162,13 @@ func (h *history) recordStep(executed *step) {
 	h.maxStepCount = max(h.maxStepCount, executed.stepCount)
 	if id := executed.commandID; id != 0 {
 		first, isRepeat := h.appliedIDs[id]
-		assertTrue(!isRepeat || first == executed.progress, "command %d gave %+v, then %+v", id, first, executed.progress)
+		assertTrue(
+			!isRepeat || first == executed.progress,
+			"command %d gave %+v, then %+v",
+			id,
+			first,
+			executed.progress,
+		)
 		assertTrue(!h.refusedIDs[id], "command %d was refused and then applied", id)
 		h.appliedIDs[id] = executed.progress
 	}

@@ -26,44 +26,101 @@ const (
 	tracker   = "../../recovery/tracker.go"
 )
 
+// mutantTests names the script that must catch each mutant of the model. Any test may catch another bug.
+var mutantTests = map[string]string{
+	"waive-archives":             "TestCommandIsNotAcknowledgedWithoutTheArchives",
+	"count-declared-nodes":       "TestDeclarationReplacesNoMajority",
+	"count-earlier-epoch":        "TestEntryOfAnEarlierEpochIsNotAcknowledgedByItself",
+	"ignore-promise":             "TestArchivesThatHavePromisedDoNotCountForTheOldLeader",
+	"delete-before-copy":         "TestInterruptedCopyOfTheStateKeepsTheLog",
+	"one-round":                  "TestPromiseCountsOnlyIfOneIncarnationGivesItTwice",
+	"adopt-longest-log":          "TestLaterEpochOutranksALongerLog",
+	"count-blank-disks":          "TestEmptyDisksInBothTiersAreNotAFreshStart",
+	"skip-coordinator-majority":  "TestMinorityOfTheCoordinatorsBeginsNoEpoch",
+	"use-own-configuration":      "TestVotersAreThoseOfTheAdoptedLog",
+	"skip-barrier":               "TestRestartedArchiveCountsOnlyAfterABarrier",
+	"continue-epoch":             "TestOldDisksAfterAPowerCutWaitForTheSilentNodes",
+	"overlap-changes":            "TestChangeOfVotersWaitsUntilThePreviousOneIsAcknowledged",
+	"change-before-first-entry":  "TestChangeOfVotersWaitsUntilTheEpochIsAcknowledged",
+	"timeout-beside-an-old-disk": "TestOldDisksAfterAPowerCutWaitForTheSilentNodes",
+}
+
 // plantedBugs are edits to files, whose paths are relative to package core.
 // They are compiled through an overlay, so
 // the product holds no switch that disables a safeguard.
 var plantedBugs = []struct{ name, file, original, replacement string }{
 	// The mutants of the model, under its names.
-	{"waive-archives", "epoch.go", "leader.archives.Tick()", "leader.archives.Tick(); n.config.OnAcknowledged(n.log.metadata.Applied.Index)"},
+	{
+		"waive-archives",
+		"epoch.go",
+		"leader.archives.Tick()",
+		"leader.archives.Tick(); n.config.OnAcknowledged(n.log.metadata.Applied.Index)",
+	},
 	{"count-earlier-epoch", tracker, " && request.SyncedIndex >= t.first.Index {", " {"},
 	{"ignore-promise", acceptor, "return max(a.stored.Promise, GetEpoch(end.Term))", "return GetEpoch(end.Term)"},
 	{
-		"delete-before-copy", "copy.go", "	stagePairs(n.log.store, state.Pairs, chunk.Sequence == 0)",
+		"delete-before-copy",
+		"copy.go",
+		"	stagePairs(n.log.store, state.Pairs, chunk.Sequence == 0)",
 		"if stored := n.log.metadata; stored.Last != stored.Applied { n.log.update(true, func(t Transaction) { n.log.resetTo(t, stored.Applied) }) }\n" +
 			"stagePairs(n.log.store, state.Pairs, chunk.Sequence == 0)",
 	},
 	{"one-round", candidate, "case c.request.Round == 1:", "case false:"},
 	{
-		"longest-log", "../../../protocol/archive.go", "cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index),",
+		"adopt-longest-log",
+		"../../../protocol/archive.go",
+		"cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index),",
 		"cmp.Compare(p.Index, other.Index), cmp.Compare(p.Term, other.Term),",
 	},
 	{"count-blank-disks", reports, "{ return !report.IsBlank }", "{ return true }"},
 	{
-		"no-coordinator-majority", reports, "HasQuorum: reports.hasMajority(voters.Coordinators, hasAnswered) &&",
+		"skip-coordinator-majority", reports, "HasQuorum: reports.hasMajority(voters.Coordinators, hasAnswered) &&",
 		"HasQuorum: reports.hasMajority(voters.Archives, hasAnswered) ||",
 	},
-	{"outdated-voters", "epoch.go", "	last := n.getLastMembership()", "last := n.getLastMembership(); if n.log.metadata.Applied.Index > 0 { last.Archives = n.config.Genesis[:0:0]; for _, name := range []string{\"storage-1\", \"storage-2\", \"storage-3\"} { last.Archives = append(last.Archives, protocol.Node{Name: name, Address: name}) } }"},
-	{"no-barrier", tracker, "case slices.Contains(t.admitted, node.incarnation):", "case true:"},
 	{
-		"old-disks-continue", "node.go", "	node.recordMembers()\n",
+		"use-own-configuration", "epoch.go", "Archives: protocol.ListNames(last.Archives),",
+		`Archives: []string{"storage-1", "storage-2", "storage-3"},`,
+	},
+	{"skip-barrier", tracker, "case slices.Contains(t.admitted, node.incarnation):", "case true:"},
+	{
+		"continue-epoch", "node.go", "	node.recordMembers()\n",
 		"node.recordMembers(); if stored.HasRecovered { node.startRaft(0) }\n",
 	},
-	{"overlapping-changes", "epoch.go", "(isFirst || isMembershipEntry(entry)) {\n\t\t\tleader.changeIndex = entry.GetIndex()", "(isFirst || isMembershipEntry(entry)) {\nif isFirst { leader.changeIndex = entry.GetIndex() }"},
-	{"change-before-first-entry", "epoch.go", "leader.changeIndex = entry.GetIndex()", "if !isFirst { leader.changeIndex = entry.GetIndex() }"},
-	{"no-fault-assumption", obstacle, "return tally.IsRecovered ||", "return true ||"},
+	{
+		"overlap-changes",
+		"epoch.go",
+		"(isFirst || isMembershipEntry(entry)) {\n\t\t\tleader.changeIndex = entry.GetIndex()",
+		"(isFirst || isMembershipEntry(entry)) {\nif isFirst { leader.changeIndex = entry.GetIndex() }",
+	},
+	{
+		"change-before-first-entry",
+		"epoch.go",
+		"leader.changeIndex = entry.GetIndex()",
+		"if !isFirst { leader.changeIndex = entry.GetIndex() }",
+	},
+	{"count-declared-nodes", obstacle, "if !tally.HasQuorum {", "if false {"},
+	{"timeout-beside-an-old-disk", obstacle, "return tally.IsRecovered ||", "return true ||"},
 
-	{"coordinator ignores its promise", "barrier.go", " && recovery.GetEpoch(reply.Term) >= n.getPromise()", " && recovery.GetEpoch(reply.Term) >= 0"},
+	{
+		"coordinator ignores its promise",
+		"barrier.go",
+		" && recovery.GetEpoch(reply.Term) >= n.getPromise()",
+		" && recovery.GetEpoch(reply.Term) >= 0",
+	},
 	{"newer log not adopted", candidate, "case own.End.IsBefore(c.answers.FindNewest().End):", "case false:"},
-	{"barrier not awaited", "barrier.go", "	if current.isCommitted {\n\t\tn.sendAdmission", "if true {\nn.sendAdmission"},
+	{
+		"barrier not awaited",
+		"barrier.go",
+		"	if current.isCommitted {\n\t\tn.sendAdmission",
+		"if true {\nn.sendAdmission",
+	},
 	{"conflicting state kept", "export.go", " || chunk.LacksApplied {", " {"},
-	{"deposed leader sends no acknowledgment", "agreement.go", "if isLeaderMessage(message.Raft) {", "if n.leadership != nil {"},
+	{
+		"deposed leader sends no acknowledgment",
+		"agreement.go",
+		"if isLeaderMessage(message.Raft) {",
+		"if n.leadership != nil {",
+	},
 	{"witness ignored", tracker, "t.witnesses[name] = true", "isLogComplete = true"},
 	{"no vote for self", "raft.go", "metadata.Vote = n.id", "metadata.Vote = raft.None"},
 	{"vote counts for any incarnation", "raft.go", "envelope.ReplyTo = receiver.candidateIncarnation", ""},
@@ -109,7 +166,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if !*plantsBugs {
 				t.Skip("run with -planted-bugs")
 			}
-			output := runTestsWithOverlay(overlaytest.WriteOverlay(t, map[string]string{path: source}))
+			output := runTestsWithOverlay(
+				overlaytest.WriteOverlay(t, map[string]string{path: source}),
+				mutantTests[bug.name],
+			)
 			failures := regexp.MustCompile(`--- FAIL: \w+|\d+ of \d+ schedules failed`).FindAllString(output, -1)
 			require.NotEmpty(t, failures, output)
 			t.Log(failures)
@@ -117,7 +177,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-func runTestsWithOverlay(overlayPath string) (output string) {
+func runTestsWithOverlay(overlayPath, testName string) (output string) {
 	// The caller reads the outcome from the output, because a build error fails the command too.
 	combined, _ := exec.Command(
 		"go",
@@ -125,6 +185,8 @@ func runTestsWithOverlay(overlayPath string) (output string) {
 		"-overlay",
 		overlayPath,
 		"-vet=off",
+		"-run",
+		testName,
 		"-skip",
 		"Planted|SeedReproduces",
 		".",

@@ -116,7 +116,10 @@ func (s *schedule) runToConvergence() {
 			s.eventCounts["restore needed"]++
 			break
 		}
-		assertTrue(s.round < faultyRoundCount+maxHealthyRoundCount, "the members did not converge after the faults ended")
+		assertTrue(
+			s.round < faultyRoundCount+maxHealthyRoundCount,
+			"the members did not converge after the faults ended",
+		)
 		s.runRound()
 	}
 	s.checkFinalStates()
