@@ -90,12 +90,6 @@ type Client struct {
 
 	mutex sync.Mutex
 	saved savedState
-	// unorderedTables come from directories that may be newer than saved.Directory despite a lower revision.
-	unorderedTables []protocol.Table
-	// needsLeaderDirectory is set from an answer that is unordered with saved.Directory until a leader's answer.
-	needsLeaderDirectory bool
-	// lostRestoreID identifies the last unresumed restore that a leader's lower revision replaced.
-	lostRestoreID int64
 	// trusted is the newest verified version. Every other version must be consistent with it.
 	trusted tlog.Tree
 	// profileTree is a version from the state file that trusted is known to extend, or zero.

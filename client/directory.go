@@ -158,7 +158,6 @@ func (c *Client) runLookups(ctx context.Context) {
 			return
 		case <-c.lookupRequests:
 			_ = c.askCoordinators(ctx) // A transfer that still fails requests another lookup.
-			c.resolveDirectoryOrder(ctx)
 			_ = rpc.Sleep(ctx, minLookupInterval+rand.N(minLookupInterval))
 		}
 	}
@@ -184,80 +183,21 @@ func (c *Client) maintainDirectory(ctx context.Context) {
 }
 
 func (c *Client) refreshDirectory(ctx context.Context, request protocol.ReaderDirectoryRequest) error {
-	requestRevision := c.getDirectory().Revision
 	directory, err := callStorage(ctx, c, protocol.GetReaderDirectory, request)
-	if err != nil {
-		return err
-	}
-	if request.IsCurrent {
-		c.installCurrentDirectory(directory, requestRevision)
-	} else {
+	if err == nil {
 		c.installDirectory(directory)
 	}
-	return nil
+	return err
 }
 
-// resolveDirectoryOrder lets the leader decide between unordered directories. After a failure, the next
-// unordered answer requests another lookup.
-func (c *Client) resolveDirectoryOrder(ctx context.Context) {
-	c.mutex.Lock()
-	isNeeded, requestRevision := c.needsLeaderDirectory, c.saved.Directory.Revision
-	c.mutex.Unlock()
-	if !isNeeded {
-		return
-	}
-	ctx, cancel := idle.WithTimeout(ctx, directoryTimeout)
-	defer cancel()
-	if directory, err := rpc.CallLeader(ctx, c.rpc, protocol.GetDirectory, protocol.DirectoryRequest{}); err == nil {
-		c.installCurrentDirectory(directory.SelectReaderFields(), requestRevision)
-	}
-}
-
-// installDirectory ignores the older copy of a node that lags, or was removed. Of two unordered directories,
-// it keeps the one with the higher revision, and the tables of both.
+// installDirectory ignores the older copy of a node that lags, or was removed.
 func (c *Client) installDirectory(directory protocol.Directory) {
 	c.rpc.RecordKeyHistory(directory.KeyHistory)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isHigher := directory.Revision > c.saved.Directory.Revision
-	if directory.IsUnorderedWith(&c.saved.Directory) {
-		c.unorderedTables = mergeTables(mergeTables(directory.Tables, c.saved.Directory.Tables), c.unorderedTables)
-		c.needsLeaderDirectory = true
-		c.requestLookup()
-	} else if isHigher {
-		c.unorderedTables = nil
+	if directory.Revision <= c.saved.Directory.Revision {
+		return
 	}
-	if isHigher {
-		c.replaceDirectory(directory)
-	}
-}
-
-// installCurrentDirectory takes a directory that a leader confirmed during a call, at whose start the client
-// held requestRevision.
-func (c *Client) installCurrentDirectory(directory protocol.Directory, requestRevision uint64) {
-	c.installDirectory(directory)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if known := c.saved.Directory; known.Revision == requestRevision || known.Revision == directory.Revision {
-		c.unorderedTables, c.needsLeaderDirectory = nil, false
-		if directory.IsUnorderedWith(&known) {
-			c.lostRestoreID = known.RestoreID
-			c.replaceDirectory(directory)
-		}
-	}
-	c.addUnorderedTables(directory.Tables)
-}
-
-// addUnorderedTables does nothing if the saved directory belongs to a resumed restore. A saved one without a RestoreID
-// may belong to a lost restore. The caller holds mutex.
-func (c *Client) addUnorderedTables(tables []protocol.Table) {
-	if known := &c.saved.Directory; known.IsRestoring || known.RestoreID == 0 {
-		c.unorderedTables = mergeTables(mergeTables(known.Tables, tables)[len(known.Tables):], c.unorderedTables)
-	}
-}
-
-// replaceDirectory requires mutex.
-func (c *Client) replaceDirectory(directory protocol.Directory) {
 	directory.KeyHistory = nil // The profile holds it.
 	c.saved.Directory = directory
 	c.nodes.SetAddresses(rpc.ListAddresses(directory.StorageNodes))
@@ -265,23 +205,10 @@ func (c *Client) replaceDirectory(directory protocol.Directory) {
 	c.rpc.RecordStorageNodes(directory.StorageNodes)
 }
 
-// mergeTables returns tables, followed by the elements of additional that have other names. It modifies neither.
-func mergeTables(tables, additional []protocol.Table) []protocol.Table {
-	tables = slices.Clip(tables)
-	for _, table := range additional {
-		if !slices.ContainsFunc(tables, func(known protocol.Table) bool { return known.Name == table.Name }) {
-			tables = append(tables, table)
-		}
-	}
-	return tables
-}
-
 func (c *Client) getDirectory() *protocol.Directory {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	directory := c.saved.Directory
-	directory.Tables = mergeTables(directory.Tables, c.unorderedTables)
-	return &directory
+	return new(c.saved.Directory)
 }
 
 // ListTables returns the names of the registered tables. With an error, it returns those that it last knew.
@@ -301,9 +228,6 @@ func (v *Version) ListTables(ctx context.Context) ([]string, error) {
 		return nil, fmt.Errorf("list the tables of version %d: %w", v.Number, err)
 	}
 	v.client.installDirectory(directory)
-	v.client.mutex.Lock()
-	v.client.addUnorderedTables(directory.Tables)
-	v.client.mutex.Unlock()
 	return v.client.listKnownTables(), nil
 }
 

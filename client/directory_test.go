@@ -2,10 +2,11 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -83,112 +84,32 @@ func TestVersionListsItsTablesAtANodeThatHasIt(t *testing.T) {
 }
 
 // See journal/bugs/recovery/restore-on-another-host-lowers-directory-revision.md.
-func TestReaderFollowsALaterRestoreWithAnEarlierClock(t *testing.T) {
-	alliance := rpctest.StartAlliance(t, 1)
-	nodes := []protocol.Node{{Address: alliance.StorageNodes[0].Address}}
-	const correctTimeMs, fastTimeMs = 1_000_000, 1_120_000
-	resumed := protocol.Directory{
-		Revision:     correctTimeMs,
-		StorageNodes: nodes,
-		Tables:       []protocol.Table{{Name: "labs"}},
-	}
-	rpc.Handle(alliance.StorageNodes[0].Router, protocol.GetReaderDirectory,
-		func(context.Context, protocol.Peer, protocol.ReaderDirectoryRequest) (protocol.Directory, error) {
-			return resumed, nil
-		})
-	client := newClient(alliance.Operator)
-	client.installDirectory(protocol.Directory{Revision: fastTimeMs, StorageNodes: nodes})
-
-	tables, err := client.ListTables(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, []string{"labs"}, tables)
-}
-
-// startRestoredAlliance returns the directories of a lost restore whose clock was ahead, and of the next restore.
-// The storage node serves resumed, and no coordinator serves a directory.
-func startRestoredAlliance(t *testing.T) (_ rpctest.Alliance, lost, resumed protocol.Directory) {
+func TestAnyDirectoryReplacesASavedOneOfAnUnresumedRestore(t *testing.T) {
 	alliance := rpctest.StartAlliance(t, 1)
 	server := alliance.StorageNodes[0]
-	lost = protocol.Directory{
+	lost := protocol.Directory{
 		Revision: 2001, RestoreID: 2000, IsRestoring: true,
 		StorageNodes: []protocol.Node{{Name: "removed", Address: server.Address}},
 		Tables:       []protocol.Table{{Name: "lost"}},
 	}
-	resumed = protocol.Directory{
+	current := protocol.Directory{
 		Revision: 1003, RestoreID: 1000,
 		StorageNodes: []protocol.Node{{Name: "added", Address: server.Address}},
 		Tables:       []protocol.Table{{Name: "labs"}},
 	}
-	lost, resumed = lost.SelectReaderFields(), resumed.SelectReaderFields()
-	rpc.Handle(server.Router, protocol.GetEntries,
-		func(context.Context, protocol.Peer, protocol.EntriesRequest) ([]protocol.ProvenEntry, error) {
-			return nil, nil
-		})
 	rpc.Handle(server.Router, protocol.GetReaderDirectory,
 		func(context.Context, protocol.Peer, protocol.ReaderDirectoryRequest) (protocol.Directory, error) {
-			return resumed, nil
+			return current, nil
 		})
-	return alliance, lost, resumed
-}
-
-func TestCurrentDirectoryReplacesALostOneInTheStateFile(t *testing.T) {
-	alliance, lost, resumed := startRestoredAlliance(t)
 	client := newClient(alliance.Operator)
-	client.installDirectory(lost)
-	client.SaveState()
+	document, err := json.Marshal(savedState{FormatVersion: stateFormatVersion, Directory: lost})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(client.getStatePath(), document, 0o600))
+	require.NoError(t, client.loadState())
 
-	tables, err := client.ListTables(t.Context())
+	tables, err := (&Version{Number: 1, client: client}).ListTables(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []string{"labs"}, tables)
 	client.SaveState()
-	require.Equal(t, resumed, client.readStateFile().state.Directory)
-}
-
-func TestUnorderedAnswerStartsALookupAtTheLeader(t *testing.T) {
-	alliance, lost, resumed := startRestoredAlliance(t)
-	rpc.Handle(alliance.Coordinators[0].Router, protocol.GetDirectory,
-		func(context.Context, protocol.Peer, protocol.DirectoryRequest) (protocol.Directory, error) {
-			return resumed, nil
-		})
-	client := newClient(alliance.Operator)
-	client.background.Go(func() { client.runLookups(t.Context()) })
-	t.Cleanup(client.background.Wait)
-	client.installDirectory(lost)
-	require.Eventually(t, func() bool {
-		client.installDirectory(resumed)
-		return client.getDirectory().Revision == resumed.Revision
-	}, time.Minute, time.Millisecond)
-	require.Equal(t, &resumed, client.getDirectory())
-}
-
-func TestVersionListsItsTablesDespiteALostDirectory(t *testing.T) {
-	alliance, lost, _ := startRestoredAlliance(t)
-	withoutRestoreID := protocol.Directory{Revision: lost.Revision, StorageNodes: lost.StorageNodes}
-	for _, saved := range []protocol.Directory{lost, withoutRestoreID} {
-		client := newClient(alliance.Operator)
-		client.installDirectory(saved)
-		tables, err := (&Version{Number: 1, client: client}).ListTables(t.Context())
-		require.NoError(t, err)
-		require.Contains(t, tables, "labs")
-		require.Equal(t, lost.StorageNodes, client.getDirectory().StorageNodes, "no leader confirmed the answer")
-	}
-}
-
-func TestStaleLeaderDoesNotLowerTheRevisionOfAReader(t *testing.T) {
-	alliance, unresumed, earlier := startRestoredAlliance(t)
-	resumed := protocol.Directory{Revision: 2002, RestoreID: 2000}
-	for name, testCase := range map[string]struct {
-		held, answer    protocol.Directory
-		requestRevision uint64
-	}{
-		"after resume":   {resumed, earlier, resumed.Revision},
-		"never restored": {unresumed, protocol.Directory{Revision: 5}, unresumed.Revision},
-		"delayed answer": {unresumed, earlier, earlier.Revision},
-		"no restore ID":  {protocol.Directory{Revision: 2002}, earlier, 2002},
-	} {
-		client := newClient(alliance.Operator)
-		client.installDirectory(testCase.held)
-		client.installCurrentDirectory(testCase.answer, testCase.requestRevision)
-		require.Equal(t, testCase.held, client.saved.Directory, name)
-	}
+	require.Equal(t, current, client.readStateFile().state.Directory)
 }

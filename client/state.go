@@ -79,6 +79,10 @@ func (c *Client) loadState() error {
 // discardReplacedState clears state if a join has replaced its key history by another branch. It keeps a
 // checkpoint that a key of the current history signs, so a rollback behind that is still detected.
 func (c *Client) discardReplacedState(state *savedState) {
+	if state.Directory.IsRestoring {
+		// That restore may have been lost, and its revision may exceed those of the next one.
+		state.Directory.Revision = 0
+	}
 	history := state.KeyHistory
 	if len(history) == 0 {
 		// Older state files have no key_history.
@@ -230,10 +234,7 @@ func (c *Client) writeState(
 	if !replacesCheckpoint {
 		state.Checkpoint = file.state.Checkpoint
 	}
-	c.mutex.Lock()
-	isLost := file.state.Directory.IsRestoring && file.state.Directory.RestoreID == c.lostRestoreID
-	c.mutex.Unlock()
-	if file.state.Directory.Revision > state.Directory.Revision && !isLost {
+	if file.state.Directory.Revision > state.Directory.Revision {
 		state.Directory = file.state.Directory
 	}
 	state.KeyHistory = c.rpc.Identity.GetKeyHistory()

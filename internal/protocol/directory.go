@@ -104,15 +104,6 @@ func (d *Directory) CopyIfNewer(request DirectoryRequest) Directory {
 	return Directory{}
 }
 
-// IsUnorderedWith reports that the revisions do not tell which directory is newer: they belong to different restores,
-// and the higher one is unresumed. That restore may be a lost one, whose revision came from a fast clock.
-func (d *Directory) IsUnorderedWith(other *Directory) bool {
-	if d.RestoreID == other.RestoreID || d.RestoreID == 0 || other.RestoreID == 0 {
-		return false
-	}
-	return (d.IsRestoring && d.Revision >= other.Revision) || (other.IsRestoring && other.Revision >= d.Revision)
-}
-
 // FindTable returns the named table.
 func (d *Directory) FindTable(name string) (*Table, error) {
 	names := make([]string, len(d.Tables))
