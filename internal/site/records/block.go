@@ -147,11 +147,8 @@ func (e *fileEncoder) newColumnEncoder(index int) (_ *columnEncoder, err error) 
 	}
 	encoder := &columnEncoder{index: index, isOutcome: e.schema.IsOutcome(index), value: e.getField(valueName)}
 	if start := rule.getStartDate(); start != "" {
-		encoder.startDate, encoder.dates = e.getField(
-			start,
-		), e.dates.withMissing(
-			slices.Concat(e.mapping.Missing, rule.Missing),
-		)
+		encoder.startDate = e.getField(start)
+		encoder.dates = e.dates.withMissing(slices.Concat(e.mapping.Missing, rule.Missing))
 		encoder.constantStart, _ = parseConstantDate(start)
 	} else if column.IsNumeric() {
 		encoder.unit = e.getField(rule.UnitSource, shared.Unit, unitKind.getImpliedName(valueName))

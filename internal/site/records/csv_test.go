@@ -187,3 +187,8 @@ func TestOnlyALastLineWithoutASeparatorIsAFooter(t *testing.T) {
 		"short record": {"2,70\n", "", "1 60 1 F 0 | malformed_record 1"},
 	})
 }
+
+func TestLineWithoutAnyValueIsNoUnattributedRecord(t *testing.T) {
+	input := fixture{content: noteHeader + ",-,-,,,\n1,80,1,F,0,\n,,,,,exported on Monday\n"}
+	require.Zero(t, input.requireResult(t, []string{"1 80 1 F 0"}, "ignored_resource 2").UnattributedRecordCount)
+}

@@ -215,7 +215,7 @@ var descriptionsByKind = map[IssueKind]struct {
 		"Every field of the joined file that the mapping names is taken from an earlier file; the join " +
 			"has no effect. Rename the field, and set source."},
 	IssueIgnoredResource: {EffectNone,
-		"A footer, or a FHIR resource that is neither an Observation with a coded test and a Patient as " +
+		"A footer, a note, or a FHIR resource that is neither an Observation with a coded test and a Patient as " +
 			"its subject, nor a Patient in a joined file; it is ignored."},
 	IssueWithdrawnResult: {EffectNone,
 		"This record withdraws the earlier results of its row, test and time, which are not used."},

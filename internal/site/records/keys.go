@@ -2,6 +2,7 @@ package records
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -52,7 +53,11 @@ func (r *recordEncoder) parseKeyField(located *field) string {
 func (r *recordEncoder) encodeKeys(record *encodedRecord, recordTime time.Time) bool {
 	if r.patient != nil {
 		if record.patientID = r.parseKeyField(r.patient); record.patientID == "" {
-			if r.keyIssue.Kind == IssueInvalidEncoding {
+			hasValue := func(cells []source.Cell) bool { return !isMissingCell(cells[r.row]) }
+			if !slices.ContainsFunc(r.block.Columns, hasValue) {
+				r.addIssue(IssueIgnoredResource, "", "no value in a field that is read")
+				return false
+			} else if r.keyIssue.Kind == IssueInvalidEncoding {
 				r.addIssue(IssueInvalidEncoding, r.patient.name, "")
 			}
 			r.addIssue(IssueNoPatientID, r.patient.name, r.getCell(r.patient).String())

@@ -171,11 +171,8 @@ func (r *recordEncoder) countUnitRows() (rowCount int, err error) {
 		hasUnit := false
 		for _, column := range r.fieldColumns {
 			cell := r.getCell(column.value)
-			unit := removeEnclosure(
-				removeEnclosure(strings.TrimPrefix(cleanText(cell.Text), "in "), "(", ")"),
-				"[",
-				"]",
-			)
+			unit := strings.TrimPrefix(cleanText(cell.Text), "in ")
+			unit = removeEnclosure(removeEnclosure(unit, "(", ")"), "[", "]")
 			if !column.column.IsNumeric() || column.rule.getStartDate() != "" || isMissingCell(*cell) ||
 				!isEvidentUnit(unit) {
 				if column.column.Type == schema.TypeImage || column.isReadable(cell) {
