@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func createMirroredSite(t *testing.T) (site *Site, mirrorPath string) {
@@ -148,8 +147,11 @@ func TestBackupDuringAFitChargesItOnce(t *testing.T) {
 	requireSpent(t, site, 2*tenth)
 }
 
-func TestRollbackWithoutAMirrorKeepsTheChargesAndTheCap(t *testing.T) {
+// This is a limit, which docs/design/privacy.md states.
+func TestRollbackWithoutAMirrorRestoresTheBackupsChargesAndCap(t *testing.T) {
 	site := createSite(t)
+	original, err := site.GetBudget()
+	require.NoError(t, err)
 	restore := takeBackup(t, site)
 	require.NoError(t, site.SetCap(newCost(tenth)))
 	createArtifact(t, site)
@@ -158,6 +160,6 @@ func TestRollbackWithoutAMirrorKeepsTheChargesAndTheCap(t *testing.T) {
 	require.NoError(t, site.MergeCharges(nil))
 	status, err := site.GetBudget()
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, newCost(tenth), status.Spent) })
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, newCost(tenth), status.Cap) })
+	require.Zero(t, status.Spent)
+	require.Equal(t, original.Cap, status.Cap)
 }

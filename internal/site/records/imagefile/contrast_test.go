@@ -44,18 +44,8 @@ func TestFunctionalGroupsGiveRescaleAndWindow(t *testing.T) {
 }
 
 func TestPaddingRangeIsOutsideOwnRange(t *testing.T) {
-	w := startDICOM(
-		syntaxExplicit,
-		"MONOCHROME2",
-	).addValue(
-		tagPaddingValue,
-		"SS",
-		"\x00\x00",
-	).addValue(
-		0x00280121,
-		"SS",
-		"\x00\xff",
-	)
+	w := startDICOM(syntaxExplicit, "MONOCHROME2").addValue(tagPaddingValue, "SS", "\x00\x00")
+	w.addValue(0x00280121, "SS", "\x00\xff")
 	requireLevels(t, w.addSamples(), 0, 0, 0, 255)
 }
 
