@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"strings"
 )
 
 // Array is one member of an archive.
@@ -44,9 +45,9 @@ func Write(output io.Writer, arrays ...Array) error {
 }
 
 func (a Array) encodeHeader() []byte {
-	shape := ""
-	for _, length := range a.shape {
-		shape += fmt.Sprint(length, ",")
+	shape := strings.ReplaceAll(strings.Trim(fmt.Sprint(a.shape), "[]"), " ", ", ")
+	if len(a.shape) == 1 {
+		shape += ","
 	}
 	// The padding aligns the content to 128 bytes.
 	dictionary := fmt.Sprintf("%-117s\n",
