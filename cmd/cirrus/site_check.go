@@ -82,7 +82,7 @@ func (f *fitFlags) checkInput(command *cobra.Command, site *state.Site, tableSch
 		return err
 	}
 	result.Report, result.Columns = input.report, quality.SummarizeColumns(input.data)
-	result.Findings = input.check.ListFindings()
+	result.Findings = append(input.check.ListFindings(), training.ListSmallClasses(input.data, result.Options)...)
 	refusal = cmp.Or(f.explainRefusal(result), refusal)
 	return errors.Join(cli.PrintReport(command, result, result.formatText), refusal)
 }

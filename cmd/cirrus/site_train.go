@@ -94,9 +94,11 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 	// Counts go only to a person at a terminal, because logs are often shipped off site.
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		command.PrintErrln(summarizeInput(input.report))
-		for _, finding := range input.check.ListFindings() {
+		for _, finding := range append(input.check.ListFindings(), training.ListSmallClasses(input.data, options)...) {
 			command.PrintErrf("WARNING: %s.\n", finding.Message)
 		}
+	} else if limit := options.DescribeClassLimit(tableSchema); limit != "" {
+		command.PrintErrln(limit)
 	}
 	result, err := fitArtifacts(site, reportDirectory, input, options)
 	if err != nil {

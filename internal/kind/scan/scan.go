@@ -34,6 +34,11 @@ func (Kind) FitGenerator(data *dataset.Dataset, accountant *dp.Accountant) (gene
 	return scangenerator.Fit(data, accountant)
 }
 
+// ComputeMinClassSize implements kind.ClassDropper.
+func (Kind) ComputeMinClassSize(tableSchema *schema.Schema, largestRowCount, rho float64) float64 {
+	return scangenerator.ComputeMinClassSize(tableSchema, largestRowCount, rho)
+}
+
 // LoadGenerator implements kind.Trainer.
 func (Kind) LoadGenerator(tableSchema *schema.Schema, encoded []byte) (generator.Generator, error) {
 	return scangenerator.Load(tableSchema, encoded)

@@ -70,10 +70,11 @@ func (c *classifier) computeResponses(class *summarizedClass) linalg.Matrix {
 	return responses
 }
 
-// measureErrorRate classifies the features center + scale·residual, for each of the class's samples.
-func (c *classifier) measureErrorRate(class *summarizedClass, center []float32, scale float32) float64 {
-	responses := c.computeResponses(class)
-	offsets := c.computeScores(center)
+// measureErrorRate classifies the features referenceMean + scale·(shift + residual), for each of the class's samples.
+func (c *classifier) measureErrorRate(class *comparedClass, scale float32) float64 {
+	responses := c.computeResponses(class.summarizedClass)
+	offsets := c.computeScores(class.referenceMean)
+	linalg.AddScaled(offsets, c.computeShiftScores(class), scale)
 	errorCount := 0
 	for row := range responses.RowCount {
 		if findBestLabel(offsets, responses.Row(row), scale) != int(class.Label) {
@@ -81,6 +82,30 @@ func (c *classifier) measureErrorRate(class *summarizedClass, center []float32, 
 		}
 	}
 	return float64(errorCount) / float64(responses.RowCount)
+}
+
+// computeShiftScores returns how far the class's shift raises each label's score above that of its own, beyond
+// what the generator's privacy noise explains.
+func (c *classifier) computeShiftScores(class *comparedClass) []float32 {
+	scores := multiplyVector(class.getUnexplainedShift(), c.weights)
+	ownScore := scores[class.Label]
+	for label, allowance := range c.computeNoiseAllowances(class) {
+		margin := scores[label] - ownScore
+		scores[label] = min(margin, max(margin-allowance, 0))
+	}
+	return scores
+}
+
+// computeNoiseAllowances returns how far the generator's privacy noise may move each label's score against the class's own.
+func (c *classifier) computeNoiseAllowances(class *comparedClass) []float32 {
+	sigma := class.estimateGeneratorNoise()
+	directions := c.weights.Transpose()
+	allowances := make([]float32, len(c.biases))
+	for label := range allowances {
+		direction := subtractVectors(directions.Row(label), directions.Row(int(class.Label)))
+		allowances[label] = float32(noiseMargin * sigma * math.Sqrt(computeSquaredNorm(direction)))
+	}
+	return allowances
 }
 
 func (c *classifier) computeScores(features []float32) []float32 {

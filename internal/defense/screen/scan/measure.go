@@ -2,12 +2,12 @@ package scan
 
 import (
 	"math"
-	"slices"
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/numeric/robust"
 )
 
 const (
@@ -28,6 +28,20 @@ type comparedClass struct {
 	noiseVariance float64
 	// weight discounts a class that is rare in the batch, whose generator saw few patients.
 	weight float64
+}
+
+// estimateGeneratorNoise returns the standard deviation of the privacy noise in each coarse feature of the class's
+// mean. That noise moves a small site's mean in all directions, whereas wrong labels move it in a few, so the
+// median feature of shift measures the noise alone.
+func (c *comparedClass) estimateGeneratorNoise() float64 {
+	const medianSquare = 0.455 // That of a standard normal value.
+	coarse := make([]float32, coarseFeatureCount)
+	selectCoarseFeatures(coarse, c.shift)
+	squares := make([]float64, coarseFeatureCount)
+	for index, value := range coarse {
+		squares[index] = float64(value * value)
+	}
+	return math.Sqrt(max(robust.ComputeMedian(squares)/medianSquare-c.noiseVariance, 0))
 }
 
 // Measure returns the statistics of ListReferenceChecks. It is safe for concurrent use.
@@ -158,11 +172,8 @@ func (r *Reference) measureDisagreement(classes []*comparedClass, contrast float
 	p := &r.parameters
 	var rowCount, excessErrors, variance float64
 	for _, class := range classes {
-		// Without scanner differences, a row's features are center + residual/contrast.
-		center := slices.Clone(class.referenceMean)
-		linalg.AddScaled(center, class.getUnexplainedShift(), 1/contrast)
 		classRowCount := float64(class.RowCount)
-		excessErrors += classRowCount * r.classifier.measureErrorRate(class.summarizedClass, center, 1/contrast)
+		excessErrors += classRowCount * r.classifier.measureErrorRate(class, 1/contrast)
 		scale := classRowCount / p.Counts[class.Label]
 		excessErrors -= min(classRowCount, scale*p.ErrorCounts[class.Label])
 		// A binomial count's variance is at most a quarter of its trials.

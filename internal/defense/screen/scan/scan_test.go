@@ -17,7 +17,6 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	generator "cirrus.example/cirrus/internal/privacy/generator/scan"
-	scangenerator "cirrus.example/cirrus/internal/privacy/generator/scan"
 )
 
 const childrensHospital = 7
@@ -29,7 +28,7 @@ func newAccountant(t testing.TB, microEpsilon int64) *dp.Accountant {
 }
 
 func fitGenerator(t testing.TB, siteIndex int) *generator.Generator {
-	fitted, err := scangenerator.Fit(
+	fitted, err := generator.Fit(
 		simulator.Simulate(simulator.ScanSchema(), 1, siteIndex, 8000),
 		newAccountant(t, 1e6),
 	)
@@ -222,4 +221,25 @@ func TestNarrowGapFindsABlurredStamp(t *testing.T) {
 	histogram := []float32{2340, 572, 432, 393, 337, 291, 281, 222, 144, 94, 76, 45, 14, 11, 4, 204}
 	require.Less(t, wideGap.scoreDetachedBins(histogram, 5460), 12.0)
 	require.Greater(t, narrowGap.scoreDetachedBins(histogram, 5460), 24.0)
+}
+
+func TestHonestGeneratorsOfFewPatientsPass(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it fits 60 generators")
+	}
+	cryptotest.SetGlobalRandom(t, 33)
+	reference := fitReference(t, simulator.ScanSchema(), 10_000, 1e6)
+	for site := range 60 {
+		fitted, err := generator.Fit(
+			simulator.Simulate(simulator.ScanSchema(), 1, site, 800),
+			newAccountant(t, 1e6),
+		)
+		require.NoError(t, err)
+		require.Empty(
+			t,
+			listFailedChecks(t, NewInspector(), reference, fitted.Sample([32]byte{}, 10_000)),
+			"site %d",
+			site,
+		)
+	}
 }

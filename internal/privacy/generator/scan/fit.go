@@ -24,6 +24,9 @@ const (
 	radiusCount = 4
 )
 
+// roughCountShare pays for the choice between fitPooledComponents and a fit of each class.
+const roughCountShare = 0.002
+
 // Shares of one class's budget, after its count and radii. The covariances get the remainder.
 const (
 	classCountShare     = 0.01
@@ -39,6 +42,8 @@ const (
 	// signalPerComponent is the value of rows·√rho/RowBound that justifies one more component.
 	signalPerComponent = 250
 	rowsPerComponent   = 150
+	// minCountSigmas is the count below which a group is probably empty, in standard deviations of its noise.
+	minCountSigmas = 3
 	// dimensionFactor scales the number of DCT coefficients that the covariances cover.
 	dimensionFactor = 36
 	// The clipping norms of means and of texture statistics, in radii.
@@ -55,6 +60,11 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) (*Generator, error) {
 	images := &posedImages{pixels: data.Pixels(), poses: linalg.NewMatrix(data.RowCount(), poseSize)}
 	moments.RunTasks(classRows, func(_ int, rows []uint32) { images.estimateContrasts(rows) })
 
+	cohort := &classFit{images: images, rowBound: rowBound, groups: classRows}
+	roughCounts := cohort.getResiduals(0).ReleaseCounts(accountant, "rough class counts", roughCountShare)
+	if cohort.computeSignal(slices.Max(roughCounts.Values), accountant) < signalPerComponent {
+		return newGenerator(data.Schema, cohort.fitPooledComponents(accountant))
+	}
 	classComponents := make([][]component, classCount)
 	// A patient's rows may span classes. Every release declares the sensitivity of all RowBound
 	// rows, which is the condition under which Partition still gives each class the whole budget.
@@ -72,13 +82,15 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) (*Generator, error) {
 	return newGenerator(data.Schema, slices.Concat(classComponents...))
 }
 
-// classFit is the state of one class's fit.
+// classFit is the state of one class's fit, or that of all classes of a small cohort.
 type classFit struct {
 	// images and groups are private, and reach the model only through package moments.
 	images *posedImages
 	groups [][]uint32
 
-	rowBound                     int
+	rowBound int
+	// unshrunkCount is the number of appearance features in which correctMeans keeps the noise.
+	unshrunkCount                int
 	accountant, radiusAccountant *dp.Accountant
 
 	// Released values. counts and means have one entry for each group.
@@ -87,15 +99,15 @@ type classFit struct {
 	means    linalg.Matrix
 }
 
-func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) []component {
+func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) (components []component) {
 	classCount := f.getResiduals(0).ReleaseCounts(accountant, "class count", classCountShare)
 	f.counts = classCount.Values
 	f.rowCount = classCount.Values[0]
-	signal := f.rowCount * math.Sqrt(accountant.Rho()) / float64(f.rowBound)
+	signal := f.computeSignal(f.rowCount, accountant)
 	f.radiusAccountant = accountant.Split("radii", radiusCount*clamp(1500/(signal*signal), 0.002, 0.04))
 	f.accountant = accountant.Split("moments", accountant.RemainingShare())
 
-	f.fitClassMean()
+	f.fitClassMean(roughMeanShare, classMeanShare)
 	countSigma := classCount.Sigma
 	componentCount := int(
 		clamp(math.Round(min(signal/signalPerComponent, f.rowCount/rowsPerComponent)), 1, maxComponentCount),
@@ -107,20 +119,31 @@ func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) []compon
 		countSigma = counts.Sigma
 		f.images.alignToMeans(f.groups, f.means)
 	}
+	for _, c := range f.fitGroups(signal, componentMeanShare, meanClipFactor) {
+		if !isMostlyNoise(c.Weight, f.rowCount, countSigma, componentCount) {
+			c.Label = label
+			components = append(components, c)
+		}
+	}
+	return components
+}
+
+// computeSignal returns the size of rowCount rows relative to the noise of accountant's whole budget.
+func (f *classFit) computeSignal(rowCount float64, accountant *dp.Accountant) float64 {
+	return rowCount * math.Sqrt(accountant.Rho()) / float64(f.rowBound)
+}
+
+// fitGroups spends the remaining budget on one unlabeled component for each group.
+func (f *classFit) fitGroups(signal, meanShare, clipFactor float64) (components []component) {
 	radius := f.releaseRadius("component radius", featureCount)
-	f.correctMeans("component means", componentMeanShare, meanClipFactor*radius)
+	f.correctMeans("component means", meanShare, clipFactor*radius)
 	subspaces := f.fitSubspaces(poseSize + int(clamp(dimensionFactor*math.Pow(signal, 0.25), 64, 320)))
 	textures := f.getTextures(subspaces)
 	spectrum := f.fitTextureSpectrum(textures, textureClipFactor*radius)
 	amplitudes := f.fitTextureAmplitudes(textures, textureClipFactor*radius)
-
-	var components []component
 	for group, count := range f.counts {
-		if isMostlyNoise(count, f.rowCount, countSigma, componentCount) {
-			continue
-		}
 		components = append(components, component{
-			Label: label, Weight: count, Mean: decodeSharpened(f.means.Row(group)),
+			Weight: count, Mean: decodeSharpened(f.means.Row(group)),
 			Loadings: subspaces[group].computeLoadings(), WarpJitter: subspaces[group].computeWarpJitter(),
 			Spectrum: spectrum, Amplitudes: amplitudes.Row(group),
 		})
@@ -132,18 +155,19 @@ func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) []compon
 // the noise is probably an empty group. A slightly larger one gives outliers among the class's
 // well-fitted components, for which the screen would reject every batch of the generator.
 func isMostlyNoise(count, classCount, countSigma float64, componentCount int) bool {
-	return min(count, classCount) < 3*countSigma || count < min(8*countSigma, classCount/float64(4*componentCount))
+	return min(count, classCount) < minCountSigmas*countSigma ||
+		count < min(8*countSigma, classCount/float64(4*componentCount))
 }
 
 // fitClassMean alternates between releasing the mean and aligning the images to it.
-func (f *classFit) fitClassMean() {
+func (f *classFit) fitClassMean(roughShare, alignedShare float64) {
 	// Contrast normalization puts most appearances within this distance of typicalAppearance.
 	const roughRadius = 7
 	f.means = linalg.NewMatrix(1, featureCount)
 	f.means.Data[poseSize] = typicalAppearance * imaging.Side * coefficients[0].weight
-	f.correctMeans("rough mean", roughMeanShare, roughRadius)
+	f.correctMeans("rough mean", roughShare, roughRadius)
 	f.images.alignToMeans(f.groups, f.means)
-	f.correctMeans("class mean", classMeanShare, meanClipFactor*f.releaseRadius("class radius", featureCount))
+	f.correctMeans("class mean", alignedShare, meanClipFactor*f.releaseRadius("class radius", featureCount))
 	f.images.alignToMeans(f.groups, f.means)
 }
 
@@ -176,7 +200,9 @@ func (f *classFit) releaseRadius(name string, dimension int) float64 {
 func (f *classFit) correctMeans(name string, share, clipNorm float64) {
 	sums, sigma := f.getResiduals(featureCount).ReleaseSums(f.accountant, name, share, clipNorm)
 	for group, count := range f.counts {
+		unshrunk := slices.Clone(sums.Row(group)[poseSize:][:f.unshrunkCount])
 		shrinkBands(sums.Row(group), sigma)
+		copy(sums.Row(group)[poseSize:], unshrunk)
 		addClippedMean(f.means.Row(group), sums.Row(group), count, clipNorm)
 	}
 }

@@ -103,20 +103,36 @@ func collectSensitivities(records []dp.Record, sensitivities map[string]int64) m
 
 func TestEverySensitivityScalesWithTheRowBound(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 3)
-	listSensitivities := func(rowBound int) map[string]int64 {
+	listSensitivities := func(rowBound int, microEpsilon int64) map[string]int64 {
 		tableSchema := schema.MustParse(
 			fmt.Sprintf(`{name: scans, kind: scan, patient_id: id, max_rows_per_patient: %d, label: label,
 			columns: [{name: image, type: image, height: 28, width: 28}, {name: label, type: category, values: [a, b]}]}`, rowBound),
 		)
-		_, accountant := fitGenerator(t, simulator.Simulate(tableSchema, 1, 0, 600), 100e6)
+		_, accountant := fitGenerator(t, simulator.Simulate(tableSchema, 1, 0, 600), microEpsilon)
 		return collectSensitivities(accountant.Records(), map[string]int64{})
 	}
-	expected := listSensitivities(1)
-	require.Contains(t, expected, "cluster sums")
-	for name := range expected {
-		expected[name] *= 3
+	// The smaller budget selects fitPooledComponents.
+	for microEpsilon, distinctRelease := range map[int64]string{100e6: "cluster sums", 3e6: "class counts"} {
+		expected := listSensitivities(1, microEpsilon)
+		require.Contains(t, expected, distinctRelease)
+		for name := range expected {
+			expected[name] *= 3
+		}
+		require.Equal(t, expected, listSensitivities(3, microEpsilon))
 	}
-	require.Equal(t, expected, listSensitivities(3))
+}
+
+func TestClassOfTheMinimumSizeSurvivesAndOneOfAThirdDoesNot(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 4)
+	_, accountant := fitGenerator(t, simulator.Simulate(simulator.ScanSchema(), 1, 0, 0), 1e6)
+	for _, rowCount := range []int{900, 3500} {
+		data := simulator.Simulate(simulator.ScanSchema(), 1, 0, rowCount)
+		minSize := int(ComputeMinClassSize(data.Schema, float64(rowCount), accountant.Rho()))
+		clear(data.Labels())
+		copy(data.Labels(), slices.Concat(slices.Repeat([]byte{1}, minSize), slices.Repeat([]byte{2}, minSize/3)))
+		generator, _ := fitGenerator(t, data, 1e6)
+		require.Equal(t, byte(1), slices.Max(generator.Sample([32]byte{}, 2000).Labels()), "%d rows", rowCount)
+	}
 }
 
 func TestLoadRefusesInvalidComponents(t *testing.T) {
