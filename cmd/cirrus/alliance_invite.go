@@ -102,8 +102,12 @@ func inviteRevokedMembers(command *cobra.Command, client *rpc.Client, outputDire
 	if err != nil {
 		return err
 	}
-	message := fmt.Sprintf("Wrote %d invitations to %s, and kept %d. Send each to its member over a confidential channel.",
-		counts.WrittenCount, outputDirectory, counts.KeptCount)
+	message := fmt.Sprintf(
+		"Wrote %d invitations to %s, and kept %d. Send each to its member over a confidential channel.",
+		counts.WrittenCount,
+		outputDirectory,
+		counts.KeptCount,
+	)
 	if len(counts.SuspendedNames) > 0 {
 		message += fmt.Sprintf("\nThese members are suspended, and got none: %v", counts.SuspendedNames)
 	}

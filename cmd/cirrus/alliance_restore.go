@@ -55,7 +55,9 @@ func newAllianceRestoreCommand() *cobra.Command {
 func completeRestoreOptions(options *restore.Options, statePaths []string) (err error) {
 	switch {
 	case options.AllowsNewPoolID != (options.InvitationPath != ""):
-		return cli.NewUsageError("--allow-new-pool-id and --output, the file for the operator's invitation, need each other")
+		return cli.NewUsageError(
+			"--allow-new-pool-id and --output, the file for the operator's invitation, need each other",
+		)
 	case !options.ForcesQuorum && !options.AllowsNewPoolID && options.BackupPath == "" && len(options.RemovedNames) == 0:
 		return cli.NewUsageError("set at least one of --force-quorum, --remove, --backup and --allow-new-pool-id")
 	case options.AllowsNewPoolID:
@@ -87,7 +89,11 @@ func formatRestoreReport(text *cli.Text, report *restore.Report, options *restor
 		text.AddLine("  Start or remove %s.", strings.Join(report.SilentCoordinators, ", "))
 	}
 	if report.Reason != "" {
-		text.AddLine("  Run 'cirrus join --invitation %s --dir DIRECTORY' as %s.", options.InvitationPath, options.OperatorName)
+		text.AddLine(
+			"  Run 'cirrus join --invitation %s --dir DIRECTORY' as %s.",
+			options.InvitationPath,
+			options.OperatorName,
+		)
 		text.AddLine("  Repeat the suspensions, caps and recalls that the ledger lacks.")
 		text.AddLine("  Run 'cirrus alliance invite --all --output DIRECTORY', and send each member its file.")
 	}

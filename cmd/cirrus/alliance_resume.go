@@ -61,9 +61,15 @@ func loadCheckpoints(statePaths []string) (checkpoints []string, err error) {
 func formatPoolReport(text *cli.Text, report protocol.PoolReport) {
 	text.AddLine("The exchange is writable, at version %d.", report.Version)
 	if len(report.RevokedMembers) > 0 {
-		text.AddLine("These members must redeem an invitation from 'cirrus alliance invite --all': %v", report.RevokedMembers)
+		text.AddLine(
+			"These members must redeem an invitation from 'cirrus alliance invite --all': %v",
+			report.RevokedMembers,
+		)
 	}
 	if len(report.UnconfirmedSites) > 0 {
-		text.AddLine("These sites can publish once 'cirrus site run' has re-sent their charges: %v", report.UnconfirmedSites)
+		text.AddLine(
+			"These sites can publish once 'cirrus site run' has re-sent their charges: %v",
+			report.UnconfirmedSites,
+		)
 	}
 }

@@ -42,16 +42,6 @@ func (e *exchange) getLatestCheckpoint() string {
 	return coordinatortest.Call(e.t, e.Auditor, protocol.GetLatest, protocol.LatestRequest{}).Note
 }
 
-func (e *exchange) getRegistrationRefusal(site *coordinatortest.Site, releaseID string) protocol.Code {
-	_, err := e.Registrar.RegisterRelease(e.t.Context(), ledgertest.NewManifest(site.Name, site.Table, releaseID))
-	return protocol.GetCode(err)
-}
-
-func (e *exchange) setSuspension(name string, isSuspended bool) {
-	suspension := protocol.Suspension{Name: name, IsSuspended: isSuspended, Reason: "test"}
-	coordinatortest.Call(e.t, e.OperatorClient, protocol.SetSuspension, suspension)
-}
-
 func getRefusal[Request, Response any](
 	t *testing.T,
 	client *rpc.Client,

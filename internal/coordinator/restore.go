@@ -56,7 +56,11 @@ func checkCheckpoint(store kv.Reader, checkpoint string) error {
 	if err != nil {
 		return protocol.NewError(protocol.CodeInvalid, "%v", err)
 	}
-	if actual, err := poollog.GetTree(store, min(expected.N, poollog.GetVersion(store))); err != nil || actual == expected {
+	if actual, err := poollog.GetTree(
+		store,
+		min(expected.N, poollog.GetVersion(store)),
+	); err != nil ||
+		actual == expected {
 		return err
 	}
 	advice := "stop every coordinator, and run 'cirrus alliance restore' with that --checkpoint and --allow-new-pool-id"

@@ -39,7 +39,12 @@ func (a *alliance) requireSamePool(expected poolContent) {
 	pool := coordinatortest.Call(a.t, client, protocol.VerifyPool, protocol.VerifyPoolRequest{})
 	require.Empty(a.t, pool.UnconfirmedSites)
 	for index := expected.Version; index < pool.Version; index++ {
-		page := coordinatortest.Call(a.t, client, protocol.GetPage, protocol.PageRequest{Version: index + 1, Start: index})
+		page := coordinatortest.Call(
+			a.t,
+			client,
+			protocol.GetPage,
+			protocol.PageRequest{Version: index + 1, Start: index},
+		)
 		require.Contains(a.t, page.Leaves[0], `"kind":"model"`)
 	}
 }
@@ -101,7 +106,12 @@ func TestDataOfAnotherAllianceIsNeitherAdoptedNorCopied(t *testing.T) {
 					require.NotContains(t, report.Source, "storage-5")
 				}
 				a.startNodes(nil)
-				coordinatortest.Call(t, a.openClient(pki.OperatorName), protocol.VerifyPool, protocol.VerifyPoolRequest{})
+				coordinatortest.Call(
+					t,
+					a.openClient(pki.OperatorName),
+					protocol.VerifyPool,
+					protocol.VerifyPoolRequest{},
+				)
 				a.requireCatalog("storage-1", expected.Pool.Version)
 			})
 		}

@@ -104,7 +104,17 @@ func TestEachDisasterHasItsRecovery(t *testing.T) {
 			"--backup", backupPath, "--allow-new-pool-id", "--output", invitationPath, "--json"), 0)
 		a.startProcesses(t, coordinators...)
 		a.runAs("operator", "alliance", "resume").requireExitStatus(t, 1)
-		runCommand("cirrus", "join", "--invitation", invitationPath, "--dir", a.getPath("operator")).requireExitStatus(t, 0)
+		runCommand(
+			"cirrus",
+			"join",
+			"--invitation",
+			invitationPath,
+			"--dir",
+			a.getPath("operator"),
+		).requireExitStatus(
+			t,
+			0,
+		)
 
 		a.runAsOperator(t, "invite", "--all", "--output", invitations)
 		require.Contains(t, a.runAsOperator(t, "invite", "--all", "--output", invitations).stdout, "Wrote 0 ")
@@ -113,7 +123,9 @@ func TestEachDisasterHasItsRecovery(t *testing.T) {
 			runCommand("cirrus", "join", "--invitation", path, "--dir", a.getPath(name)).requireExitStatus(t, 0)
 		}
 		require.Eventually(t, func() bool {
-			return len(decodeOutput[protocol.PoolReport](t, a.runAsOperator(t, "resume", "--json"), 0).UnconfirmedSites) == 0
+			return len(
+				decodeOutput[protocol.PoolReport](t, a.runAsOperator(t, "resume", "--json"), 0).UnconfirmedSites,
+			) == 0
 		}, waitTimeout, pollInterval)
 		last = a.publishBatch(t, "site-2", "new-pool")
 		require.Greater(t, last.Version, report.Version)

@@ -44,14 +44,22 @@ func InviteRevokedMembers(
 			continue
 		}
 		path := filepath.Join(outputDirectory, member.Name+".invitation")
-		if existing, err := pki.LoadInvitation(path); err == nil && existing.Profile.PoolKey == client.Identity.PoolKey {
+		if existing, err := pki.LoadInvitation(
+			path,
+		); err == nil &&
+			existing.Profile.PoolKey == client.Identity.PoolKey {
 			counts.KeptCount++
 			continue
 		}
 		invitation := client.Identity.NewInvitation(member.Peer, rpc.ListAddresses(directory.Coordinators))
 		invitation.StorageAddresses = rpc.ListAddresses(directory.GetTargetNodes())
 		invitation.IsRenewal, invitation.ReplacesKey = true, true
-		if _, err := rpc.CallLeader(ctx, client, protocol.ReplaceKey, invitation.NewRequest(budget.Budget{})); err != nil {
+		if _, err := rpc.CallLeader(
+			ctx,
+			client,
+			protocol.ReplaceKey,
+			invitation.NewRequest(budget.Budget{}),
+		); err != nil {
 			return counts, err
 		}
 		if err := pki.SaveInvitation(path, invitation); err != nil {

@@ -107,7 +107,10 @@ func (u *Upload) SendOnce(ctx context.Context, address string) (release protocol
 
 // Send is SendOnce with retries.
 func (u *Upload) Send(ctx context.Context, address string) (protocol.Release, error) {
-	return rpc.RetryTransient(ctx, func(ctx context.Context) (protocol.Release, error) { return u.SendOnce(ctx, address) })
+	return rpc.RetryTransient(
+		ctx,
+		func(ctx context.Context) (protocol.Release, error) { return u.SendOnce(ctx, address) },
+	)
 }
 
 // PublishUpload sends u to node, and returns the release with its verdict.

@@ -85,7 +85,12 @@ func (r *Registrar) SubmitRegistration(
 	ctx context.Context,
 	registration protocol.ReleaseRegistration,
 ) (protocol.Release, error) {
-	outcomes, err := rpc.CallLeader(ctx, r.Client, protocol.SubmitBlock, []protocol.BlockItem{{Registration: &registration}})
+	outcomes, err := rpc.CallLeader(
+		ctx,
+		r.Client,
+		protocol.SubmitBlock,
+		[]protocol.BlockItem{{Registration: &registration}},
+	)
 	if err != nil {
 		return protocol.Release{}, err
 	}

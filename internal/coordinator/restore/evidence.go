@@ -55,7 +55,11 @@ func (r *restorer) findLostCheckpoint() (reason string, err error) {
 			continue
 		}
 		if _, err := poollog.OpenCheckpoint(checkpoint, verifier); err != nil {
-			return "", fmt.Errorf("the pool log lacks a checkpoint of version %d, but that may be forged: %w", tree.N, err)
+			return "", fmt.Errorf(
+				"the pool log lacks a checkpoint of version %d, but that may be forged: %w",
+				tree.N,
+				err,
+			)
 		}
 		return fmt.Sprintf("a member holds a checkpoint of version %d that the log lacks", tree.N), nil
 	}

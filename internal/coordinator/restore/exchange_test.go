@@ -107,13 +107,21 @@ func (e *exchange) makeHistory() history {
 	}
 	suspension := protocol.Suspension{Name: "suspended", IsSuspended: true, Reason: "test"}
 	coordinatortest.Call(t, operator, protocol.SetSuspension, suspension)
-	revocation := protocol.InviteRequest{Peer: h.revokedReader.Identity.Peer, TokenDigest: ledgertest.MakeDigest("token")}
+	revocation := protocol.InviteRequest{
+		Peer:        h.revokedReader.Identity.Peer,
+		TokenDigest: ledgertest.MakeDigest("token"),
+	}
 	coordinatortest.Call(t, operator, protocol.ReplaceKey, revocation)
 	limits := protocol.Limits{Site: e.Sites[0].Name, Cap: ledgertest.SiteCap.Add(ledgertest.SiteCap)}
 	coordinatortest.Call(t, operator, protocol.SetLimits, limits)
 	generator := ledgertest.NewCharge("late", testSchema.Name, protocol.ArtifactGenerator)
 	coordinatortest.Call(t, e.JoinMember("late", protocol.RoleSite), protocol.ChargeArtifact, generator)
-	recall := protocol.RecallRequest{RequestID: "recall", Site: "late", GeneratorID: generator.ArtifactID, Reason: "test"}
+	recall := protocol.RecallRequest{
+		RequestID:   "recall",
+		Site:        "late",
+		GeneratorID: generator.ArtifactID,
+		Reason:      "test",
+	}
 	coordinatortest.Call(t, operator, protocol.Recall, recall)
 
 	stopValidators := e.StartValidators(e.Sites, func(_ *coordinatortest.Site, assignment protocol.Assignment) bool {
@@ -122,7 +130,10 @@ func (e *exchange) makeHistory() history {
 	require.Equal(t, protocol.StateRejected, e.PublishRelease(e.Sites[1], "rejected").State)
 	h.version = e.PublishRelease(e.Sites[0], "accepted").Version
 	stopValidators()
-	_, err := e.Registrar.RegisterRelease(t.Context(), ledgertest.NewManifest(e.Sites[2].Name, testSchema.Name, "undecided"))
+	_, err := e.Registrar.RegisterRelease(
+		t.Context(),
+		ledgertest.NewManifest(e.Sites[2].Name, testSchema.Name, "undecided"),
+	)
 	require.NoError(t, err)
 	h.accounts, h.directory, h.checkpoint = e.listAccounts(), e.GetDirectory(), e.getLatestCheckpoint()
 	return h
@@ -146,7 +157,11 @@ func (e *exchange) requireHistory(h history) {
 	t.Helper()
 	request := protocol.VerifyPoolRequest{Checkpoints: []string{h.checkpoint}}
 	report := coordinatortest.Call(t, e.OperatorClient, protocol.VerifyPool, request)
-	expected := protocol.PoolReport{Version: h.version, UnconfirmedSites: []string{}, RevokedMembers: []string{"revoked"}}
+	expected := protocol.PoolReport{
+		Version:          h.version,
+		UnconfirmedSites: []string{},
+		RevokedMembers:   []string{"revoked"},
+	}
 	require.Equal(t, expected, report)
 	require.Equal(t, h.checkpoint, e.getLatestCheckpoint())
 	e.requireRefusal(h.suspendedReader, h.revokedReader)
@@ -174,6 +189,9 @@ func (e *exchange) requireVerdict(h history) {
 
 func (e *exchange) waitForVoters() {
 	e.WaitUntil(func(t *assert.CollectT) {
-		require.Empty(t, coordinatortest.Call(e.t, e.OperatorClient, protocol.GetCoordinators, protocol.Empty{}).Learners)
+		require.Empty(
+			t,
+			coordinatortest.Call(e.t, e.OperatorClient, protocol.GetCoordinators, protocol.Empty{}).Learners,
+		)
 	})
 }

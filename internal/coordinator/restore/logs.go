@@ -94,8 +94,11 @@ func (r *restorer) stageNewestLog(ctx context.Context, answers survey) error {
 			return nil
 		}
 		if balance >= 0 {
-			return fmt.Errorf("%s follows a restore that most storage nodes have not seen; if it is another alliance's, "+
-				"start that node with an empty disk, and otherwise stop those storage nodes", next.describe())
+			return fmt.Errorf(
+				"%s follows a restore that most storage nodes have not seen; if it is another alliance's, "+
+					"start that node with an empty disk, and otherwise stop those storage nodes",
+				next.describe(),
+			)
 		}
 		slog.Warn("skipping a log that most storage nodes contradict", "source", next.describe())
 	}

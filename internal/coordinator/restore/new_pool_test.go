@@ -27,7 +27,10 @@ func (e *exchange) openStolenCopy(name string) *rpc.Client {
 func TestLossOfEveryDiskNeedsANewPoolThatAdmitsNoEarlierKey(t *testing.T) {
 	e := startExchange(t, 3, 3)
 	openInvitation := e.InviteMember("invited", protocol.RoleOperator)
-	_, err := e.Registrar.RegisterRelease(t.Context(), ledgertest.NewManifest(e.Sites[3].Name, testSchema.Name, "pending"))
+	_, err := e.Registrar.RegisterRelease(
+		t.Context(),
+		ledgertest.NewManifest(e.Sites[3].Name, testSchema.Name, "pending"),
+	)
 	require.NoError(t, err)
 	options := restore.Options{BackupPath: e.SaveBackup()}
 	h := e.makeHistory()
@@ -104,7 +107,13 @@ func TestCatalogsFollowTheNewPool(t *testing.T) {
 		CoordinatorCount: 1, StorageCount: 3, StorageMode: coordinatortest.FullStorage,
 	})
 	getLeaves := func(t require.TestingT, node protocol.Node, version int64) []string {
-		page, err := rpc.CallNode(e.t.Context(), e.Auditor, node, protocol.GetPage, protocol.PageRequest{Version: version})
+		page, err := rpc.CallNode(
+			e.t.Context(),
+			e.Auditor,
+			node,
+			protocol.GetPage,
+			protocol.PageRequest{Version: version},
+		)
 		require.NoError(t, err)
 		return page.Leaves
 	}

@@ -182,8 +182,10 @@ func (r *restorer) assignCoordinatorVotes(p *plan, reports recovery.Reports) err
 	case 2*len(keptNames) > len(voters):
 		keptNames = voters
 	case len(silent) > 0:
-		return fmt.Errorf("the coordinators %s do not answer; start them, or, if they are destroyed, use --force-quorum",
-			strings.Join(silent, ","))
+		return fmt.Errorf(
+			"the coordinators %s do not answer; start them, or, if they are destroyed, use --force-quorum",
+			strings.Join(silent, ","),
+		)
 	}
 	p.next.Learners = excludeNames(protocol.ListNames(p.next.Coordinators), append(keptNames, self))
 	return nil

@@ -80,6 +80,17 @@ type survey struct {
 	reports recovery.Reports
 	// trees holds the pool log of the catalog at each address, from before the reports.
 	trees map[string]tlog.Tree
+	// failures holds an error for each node that runs, but has sent no report. Such a node is not destroyed.
+	failures map[string]error
+}
+
+func (s survey) checkFailures() error {
+	if len(s.failures) == 0 {
+		return nil
+	}
+	name := slices.Min(slices.Collect(maps.Keys(s.failures)))
+	return fmt.Errorf("%s runs, but does not report its log; let it start, upgrade it or stop it: %w",
+		name, s.failures[name])
 }
 
 // Run restores the ledger of the coordinator that owns client and node. A refusal changes no node.
@@ -106,13 +117,15 @@ func Run(ctx context.Context, client *rpc.Client, node replication.OfflineNode, 
 	known[""] = protocol.LogReport{Promise: recovery.GetEpoch(r.staged.End.Term)}
 	request := protocol.PromiseRequest{Epoch: known.DrawEpoch(random), Candidate: random.Uint64()}
 	promises := r.collectPromises(ctx, request)
+	// A node that has answered only the probe must not be taken for a destroyed one.
+	if names := listSilent(slices.Sorted(maps.Keys(probes.reports)), promises.reports); len(names) > 0 {
+		return nil, fmt.Errorf("%v did not promise a new epoch; see their logs, and repeat the restore", names)
+	}
 	nodeCount := len(r.nodes)
 	if err := r.stageNewestLog(ctx, promises); err != nil {
 		return nil, err
 	}
-	// A node that has answered only the probe must not be taken for a destroyed one.
-	if len(promises.reports) < len(probes.reports) || len(r.nodes) > nodeCount ||
-		recovery.GetEpoch(r.staged.End.Term) >= request.Epoch {
+	if len(r.nodes) > nodeCount || recovery.GetEpoch(r.staged.End.Term) >= request.Epoch {
 		return nil, errNodesChanged
 	}
 	final, err := r.makePlan(promises)
@@ -127,6 +140,9 @@ func (r *restorer) probeNodes(ctx context.Context) (survey, error) {
 	for {
 		nodeCount := len(r.nodes)
 		probes := r.surveyNodes(ctx, protocol.PromiseRequest{})
+		if err := probes.checkFailures(); err != nil {
+			return probes, err
+		}
 		if err := r.stageNewestLog(ctx, probes); err != nil || len(r.nodes) == nodeCount {
 			return probes, err
 		}
@@ -146,7 +162,7 @@ func (r *restorer) collectPromises(ctx context.Context, request protocol.Promise
 }
 
 func (r *restorer) surveyNodes(ctx context.Context, request protocol.PromiseRequest) survey {
-	answers := survey{reports: recovery.Reports{}, trees: map[string]tlog.Tree{}}
+	answers := survey{reports: recovery.Reports{}, trees: map[string]tlog.Tree{}, failures: map[string]error{}}
 	var mutex sync.Mutex
 	r.callNodes(ctx, func(ctx context.Context, node protocol.Node) {
 		// A coordinator refuses this call, and so does a storage node that has lost its catalog and directory.
@@ -157,11 +173,18 @@ func (r *restorer) surveyNodes(ctx context.Context, request protocol.PromiseRequ
 		}
 	})
 	r.callNodes(ctx, func(ctx context.Context, node protocol.Node) {
-		if report, err := rpc.CallNode(ctx, r.client, node, protocol.Promise, request); err == nil {
+		report, err := rpc.CallNode(ctx, r.client, node, protocol.Promise, request)
+		var server protocol.Peer
+		if err != nil {
+			server, _ = r.client.ProbeServer(ctx, node.Address)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil {
 			report.Node.Address = node.Address
-			mutex.Lock()
-			defer mutex.Unlock()
 			answers.reports[report.Node.Name] = report
+		} else if server.Name != "" && server.Name == node.Name {
+			answers.failures[node.Name] = err
 		}
 	})
 	own := r.node.AnswerPromise(request)

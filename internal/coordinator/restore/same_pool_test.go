@@ -2,7 +2,10 @@ package restore_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -140,6 +143,17 @@ func TestRestartedStorageNodesNeedEveryVoterOrItsRemoval(t *testing.T) {
 	e.requireHistory(h)
 }
 
+// Such a node may be verifying its archive, or run a release without epochs.
+func TestNodeThatRunsWithoutAReportIsNotDestroyed(t *testing.T) {
+	e := startExchange(t, 1, 3)
+	tlsConfig := e.OpenClient("storage-3").Identity.NewServerTLSConfig()
+	e.StartServer(func(ctx context.Context, listener net.Listener) error {
+		return rpc.Serve(ctx, listener, tlsConfig, http.NotFoundHandler())
+	}, e.TakeStorageListener(2))
+	_, err := e.TryRestore(restore.Options{RemovedNames: []string{"storage-3"}})
+	require.ErrorContains(t, err, "storage-3 runs, but does not report its log")
+}
+
 func TestRemovedNodesAreNoQuorum(t *testing.T) {
 	t.Parallel()
 	e := &exchange{&coordinatortest.Exchange{Cluster: coordinatortest.Start(t, 3, 3)}, t}
@@ -148,7 +162,12 @@ func TestRemovedNodesAreNoQuorum(t *testing.T) {
 	e.StopCoordinator(2)
 	coordinatortest.Call(t, e.OperatorClient, protocol.RemoveCoordinator, e.Coordinators[2])
 	for _, name := range []string{"storage-2", "storage-3"} {
-		coordinatortest.Call(t, e.OperatorClient, protocol.ChangeStorageNodes, protocol.StorageChange{Remove: []string{name}})
+		coordinatortest.Call(
+			t,
+			e.OperatorClient,
+			protocol.ChangeStorageNodes,
+			protocol.StorageChange{Remove: []string{name}},
+		)
 		e.WaitUntil(func(t *assert.CollectT) { require.False(t, e.GetDirectory().HasStorageNode(name)) })
 	}
 	e.JoinMember("late", protocol.RoleReader)

@@ -61,7 +61,13 @@ func Open(
 	onReplaced func(protocol.Attempt),
 ) (*Catalog, error) {
 	store, err := index.Open(directory, formatLabel)
-	catalog := &Catalog{index: store, client: client, members: members, onReplaced: onReplaced, queries: poolindex.NewQueries()}
+	catalog := &Catalog{
+		index:      store,
+		client:     client,
+		members:    members,
+		onReplaced: onReplaced,
+		queries:    poolindex.NewQueries(),
+	}
 	catalog.checkpoints = &checkpointRelay{catalog: catalog}
 	return catalog, err
 }

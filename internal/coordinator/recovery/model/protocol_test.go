@@ -161,7 +161,10 @@ func (m *model) visitCommit(s *state, branchIndex int, visit visitor) {
 		next := *s
 		next.branches[branchIndex].quorumCounts[coordinatorTier]++
 		m.advanceQuorums(&next, branchIndex)
-		visit(next, step{"leader %[1]d applies %[3]v", branchIndex, 0, makePosition(branchIndex, b.getAppliedCount()+1)})
+		visit(
+			next,
+			step{"leader %[1]d applies %[3]v", branchIndex, 0, makePosition(branchIndex, b.getAppliedCount()+1)},
+		)
 	}
 }
 
@@ -375,7 +378,10 @@ func (m *model) visitForks(s *state, branchIndex int, visit visitor) {
 		next := *s
 		next.branches[branchIndex].epoch = 1
 		m.startBranch(&next, branchIndex, makePosition(0, count), 0)
-		visit(next, step{"old disks continue epoch 1 after %[3]v, as log %[1]d", branchIndex, 0, makePosition(0, count)})
+		visit(
+			next,
+			step{"old disks continue epoch 1 after %[3]v, as log %[1]d", branchIndex, 0, makePosition(0, count)},
+		)
 	}
 }
 

@@ -169,7 +169,9 @@ func (m *model) computeFingerprint(s *state) uint64 {
 	}
 	for index := range m.epochCount {
 		b := &s.branches[index]
-		packed := packBytes([4]uint8{b.epoch<<2 | b.phase, uint8(b.base), b.count, b.quorumCounts[0]<<4 | b.quorumCounts[1]})
+		packed := packBytes(
+			[4]uint8{b.epoch<<2 | b.phase, uint8(b.base), b.count, b.quorumCounts[0]<<4 | b.quorumCounts[1]},
+		)
 		for _, configuration := range b.configurations {
 			packed = packed<<3 | uint64(configuration)
 		}

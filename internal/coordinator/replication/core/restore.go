@@ -149,7 +149,11 @@ func (n *Node) CommitRestore(log *StagedLog, next Continuation) error {
 		Revision: log.Membership.Revision + 1, Members: next.Coordinators, Removed: log.Membership.Removed,
 		Learners: next.Learners, Archives: next.Archives,
 		EpochEnds: append(
-			slices.Clone(ends[max(0, len(ends)+1-maxEpochEndCount):]), Position{Term: log.End.Term, Index: log.End.Index}),
+			slices.Clone(
+				ends[max(0, len(ends)+1-maxEpochEndCount):],
+			),
+			Position{Term: log.End.Term, Index: log.End.Index},
+		),
 	}
 	first := Position{Term: recovery.GetFirstTerm(next.Epoch), Index: log.End.Index + 1}
 	n.activateState(first.withLineage(next.Lineage), membership, func(transaction Transaction) {
