@@ -155,6 +155,10 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
 		defer stopServing()
+		// An epoch change would keep the earlier release from resuming.
+		if readLocal(s, ledger.IsRestoring) {
+			return ledger.ErrRestoring
+		}
 		return s.replica.Run(ctx)
 	})
 	group.Go(func() error {

@@ -30,7 +30,7 @@ var revocationsDuringRestore = []string{"cancel-invitation", "replace-key"}
 var ErrRestoring = protocol.NewError(
 	protocol.CodeNotReady,
 	"this ledger is in a restore that an earlier release began; resume it with that release, "+
-		"or run 'cirrus alliance restore'",
+		"or run 'cirrus alliance restore'; if another coordinator has finished it, start this one with an empty disk",
 )
 
 // isRestoring is apart from the alliance record because every command reads it.
