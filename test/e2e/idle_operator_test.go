@@ -21,8 +21,9 @@ func TestDeclareLostDiscoversReplacedCoordinators(t *testing.T) {
 	local.Executable = filepath.Join(binaryDirectory, "cirrus")
 	local.IsDetached = true
 	coordinators := local.ListProcesses(protocol.RoleCoordinator)
-	require.NoError(t, localcluster.ApplyToProcesses(coordinators, (*localcluster.Process).Kill))
-	require.NoError(t, localcluster.ApplyToProcesses(coordinators[:2], (*localcluster.Process).Start))
+	nodes := append(local.ListProcesses(protocol.RoleStorage), coordinators...)
+	require.NoError(t, localcluster.ApplyToProcesses(nodes, (*localcluster.Process).Kill))
+	require.NoError(t, localcluster.ApplyToProcesses(nodes[:len(nodes)-1], (*localcluster.Process).Start))
 	// A profile that was idle during the replacement of every coordinator lists only unused addresses.
 	profile, err := pki.LoadProfile(a.getPath("operator"))
 	require.NoError(t, err)
