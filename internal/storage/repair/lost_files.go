@@ -93,6 +93,8 @@ func (s *Service) checkLostFiles(ctx context.Context, candidates []lostFile) err
 	for index, file := range candidates {
 		layouts[index] = file.layout
 	}
+	// The members are at least as new, so none of this epoch counts as having left.
+	epoch := s.members.GetSnapshot().StorageEpoch
 	members := s.listMembers()
 	survey := s.surveyShards(ctx, members, layouts)
 	for index, layout := range layouts {
@@ -110,7 +112,7 @@ func (s *Service) checkLostFiles(ctx context.Context, candidates []lostFile) err
 	}
 	var skipped []protocol.Attempt
 	for _, file := range candidates {
-		if err := s.confirmLoss(&file, recalls); err != nil {
+		if err := s.confirmLoss(&file, epoch, recalls); err != nil {
 			return err
 		}
 		// An earlier recall does not give up shards that may exist: pinned versions still need the batch.
@@ -125,9 +127,8 @@ func (s *Service) checkLostFiles(ctx context.Context, candidates []lostFile) err
 }
 
 // confirmLoss sets file.isConfirmed if file is unreadable, and its layout is current and needs a decision.
-func (s *Service) confirmLoss(file *lostFile, recalls []*protocol.Entry) error {
+func (s *Service) confirmLoss(file *lostFile, epoch uint64, recalls []*protocol.Entry) error {
 	current, err := s.catalog.GetLocalLayout(file.layout.FileDigest)
-	epoch := s.members.GetSnapshot().StorageEpoch
 	if err != nil || current == nil || current.Revision != file.layout.Revision || current.Epoch > epoch ||
 		file.availableCount >= current.DataShardCount {
 		return err
