@@ -5,9 +5,10 @@ import (
 	"sync"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/repair"
 )
 
-// readiness records the catch-up that follows the start of a node, or a loss of shards.
+// readiness records the catch-up that follows the start of a node, a loss of shards, or a new pool ID.
 type readiness struct {
 	mutex sync.Mutex
 	// target is nil until the catalog has been current since then.
@@ -17,7 +18,7 @@ type readiness struct {
 type readinessTarget struct {
 	// layoutRevision stays fixed, so that a node under load reaches it.
 	layoutRevision uint64
-	lossCount      int64
+	generation     repair.Generation
 	isReached      bool
 }
 
@@ -27,7 +28,11 @@ type readinessTarget struct {
 func (n *Node) CheckReadiness(ctx context.Context) error {
 	n.readiness.mutex.Lock()
 	defer n.readiness.mutex.Unlock()
-	if lossCount := n.disk.GetLossCount(); n.readiness.target == nil || n.readiness.target.lossCount != lossCount {
+	generation, err := n.repair.GetGeneration()
+	if err != nil {
+		return err
+	}
+	if n.readiness.target == nil || n.readiness.target.generation != generation {
 		if err := n.catalog.Synchronize(ctx); err != nil {
 			return err
 		}
@@ -35,10 +40,10 @@ func (n *Node) CheckReadiness(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		n.readiness.target = &readinessTarget{layoutRevision: position.LayoutRevision, lossCount: lossCount}
+		n.readiness.target = &readinessTarget{layoutRevision: position.LayoutRevision, generation: generation}
 	}
 	target := n.readiness.target
-	if !target.isReached && (!n.archive.IsCurrent() || !n.repair.HasShards(target.layoutRevision, target.lossCount)) {
+	if !target.isReached && (!n.archive.IsCurrent() || !n.repair.HasShards(target.layoutRevision, generation)) {
 		return protocol.NewError(protocol.CodeNotReady, "%s is still repairing its shards or its archive", n.name)
 	}
 	target.isReached = true

@@ -423,3 +423,23 @@ func TestRestoreOfTilesFailsOnlyIfAnAbsentTileIsUnreadable(t *testing.T) {
 	_, err = coordinator.RestoreTiles(t.Context(), c.OperatorClient, t.TempDir())
 	require.ErrorContains(t, err, "has no intact copy")
 }
+
+func TestRunningNodeChecksItsShardsAgainUnderANewPoolID(t *testing.T) {
+	c := startCluster(t, 3)
+	backupPath := c.SaveBackup()
+	c.publishBatches(c.Storage[0], 3)
+	c.waitForFullRedundancy(c.Storage...)
+	c.StopValidators()
+	c.EraseCoordinators()
+	// The first node keeps its shards and its catalog, whose revision exceeds that of the new pool.
+	c.Storage[0].Options.DiskCapacity = 1 // It misses each later shard.
+	c.deleteData("archive", c.Storage[0])
+	c.deleteData("", c.Storage[1:]...)
+	c.RestoreAsNewPool(restore.Options{BackupPath: backupPath})
+	c.RejoinMembers()
+	c.StartValidators(c.Sites, nil)
+	c.waitForFullRedundancy(c.Storage[1:]...)
+
+	c.publishBatches(c.Storage[1], 1)
+	c.WaitUntil(func(t *assert.CollectT) { require.EqualValues(t, 1, c.getStatus(t, c.Storage[0]).MissingShardCount) })
+}

@@ -59,7 +59,7 @@ func (w *tileWriter) close() (err error) {
 // followed the ledger.
 func (w *tileWriter) markChecked(revision uint64) (err error) {
 	for _, store := range w.stores {
-		err = errors.Join(err, store.SetCheckedRevision(revision, store.GetLossCount()))
+		err = errors.Join(err, store.SetCheckedRevision(0, revision, store.GetLossCount()))
 	}
 	return err
 }

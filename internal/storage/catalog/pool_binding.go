@@ -73,3 +73,8 @@ func (c *Catalog) discardContent() {
 	c.index.Discard()
 	c.queries.Purge()
 }
+
+// GetLineage identifies the pool that the catalog follows. The layout revisions of two pools are not comparable.
+func (c *Catalog) GetLineage() (uint64, error) {
+	return Read(c, func(store kv.Reader) (uint64, error) { return getLineage(store), nil })
+}

@@ -84,8 +84,8 @@ func (s *Service) moveShards(
 	layout := *previous
 	layout.Epoch = plan.Epoch
 	directory := s.members.GetSnapshot()
-	if directory.StorageEpoch != plan.Epoch {
-		return nil, fmt.Errorf("storage epoch %d has ended", plan.Epoch)
+	if directory.StorageEpoch != plan.Epoch || len(directory.NextStorageNodes) == 0 {
+		return nil, fmt.Errorf("the migration to storage epoch %d has ended", plan.Epoch)
 	}
 	if layout.Nodes = planSlots(previous, directory.Directory); layout.Nodes == nil {
 		return nil, nil

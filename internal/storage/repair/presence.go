@@ -12,29 +12,42 @@ import (
 
 const checkpointInterval = 2 * time.Second
 
+// Generation changes when the node loses shards, or its catalog follows another pool. Layout revisions
+// that were checked before then prove nothing.
+type Generation struct {
+	lossCount int64
+	lineage   uint64
+}
+
 // presenceCursor is how far this node has compared the layouts with its shards.
 type presenceCursor struct {
-	mutex    sync.Mutex
-	revision uint64
-	// lossCount is that of the disk when the comparison began.
-	lossCount int64
+	mutex      sync.Mutex
+	revision   uint64
+	generation Generation
+}
+
+// GetGeneration returns the current generation.
+func (s *Service) GetGeneration() (Generation, error) {
+	lineage, err := s.catalog.GetLineage()
+	return Generation{s.disk.GetLossCount(), lineage}, err
 }
 
 // loadPresenceCursor lets a restart check only the newest layouts, whatever the size of the pool.
 func (s *Service) loadPresenceCursor() error {
-	s.presence.lossCount = s.disk.GetLossCount()
-	saved, err := s.disk.GetCheckedRevision()
+	generation, generationError := s.GetGeneration()
+	s.presence.generation = generation
+	saved, err := s.disk.GetCheckedRevision(generation.lineage)
 	if err != nil {
 		return err
 	}
 	position, err := s.catalog.GetPosition()
-	if err == nil && position.LayoutRevision >= saved {
+	if err == nil && generationError == nil && position.LayoutRevision >= saved {
 		s.presence.revision = saved
 		return nil
 	}
 	// The catalog was deleted, and after a restore its revisions may name other layouts.
 	// On a full disk, savePresenceCursor replaces the value later.
-	if err := s.disk.SetCheckedRevision(0, s.presence.lossCount); !errors.Is(err, index.ErrDiskFull) {
+	if err := s.disk.SetCheckedRevision(generation.lineage, 0, generation.lossCount); !errors.Is(err, index.ErrDiskFull) {
 		return err
 	}
 	return nil
@@ -43,30 +56,30 @@ func (s *Service) loadPresenceCursor() error {
 // savePresenceCursor saves each value one interval late, by when the catalog has synced its layouts.
 func (s *Service) savePresenceCursor(ctx context.Context) {
 	var saved uint64
-	revision, lossCount := s.getCompleteRevision()
+	revision, generation := s.getCompleteRevision()
 	periodic.Run(ctx, "saving the presence check", checkpointInterval, func(context.Context) error {
 		if revision != saved {
-			if err := s.disk.SetCheckedRevision(revision, lossCount); err != nil {
+			if err := s.disk.SetCheckedRevision(generation.lineage, revision, generation.lossCount); err != nil {
 				return err
 			}
 			saved = revision
 		}
-		revision, lossCount = s.getCompleteRevision()
+		revision, generation = s.getCompleteRevision()
 		return nil
 	})
 }
 
 // getCompleteRevision returns the last revision up to which no shard awaits repair.
-func (s *Service) getCompleteRevision() (revision uint64, lossCount int64) {
+func (s *Service) getCompleteRevision() (uint64, Generation) {
 	s.presence.mutex.Lock()
 	defer s.presence.mutex.Unlock()
-	return min(s.presence.revision, s.repairs.getFirstRevision()-1), s.presence.lossCount
+	return min(s.presence.revision, s.repairs.getFirstRevision()-1), s.presence.generation
 }
 
-// HasShards reports whether the disk has its shard of each layout up to revision, after lossCount losses.
-func (s *Service) HasShards(revision uint64, lossCount int64) bool {
-	completeRevision, checkedLossCount := s.getCompleteRevision()
-	return completeRevision >= revision && checkedLossCount == lossCount
+// HasShards reports whether the disk has its shard of each layout up to revision, in generation.
+func (s *Service) HasShards(revision uint64, generation Generation) bool {
+	completeRevision, checkedGeneration := s.getCompleteRevision()
+	return completeRevision >= revision && checkedGeneration == generation
 }
 
 // checkPresence schedules the repair of every shard that new layouts assign to this node and
@@ -83,9 +96,15 @@ func (s *Service) checkPresence(ctx context.Context) error {
 func (s *Service) checkNextPage() (hasMore bool, err error) {
 	s.presence.mutex.Lock()
 	defer s.presence.mutex.Unlock()
-	if lossCount := s.disk.GetLossCount(); lossCount != s.presence.lossCount {
-		s.presence.lossCount = lossCount
-		s.presence.revision = 0
+	generation, err := s.GetGeneration()
+	if err != nil {
+		return false, err
+	}
+	if generation.lineage != s.presence.generation.lineage {
+		s.repairs.clearTasks()
+	}
+	if generation != s.presence.generation {
+		s.presence.generation, s.presence.revision = generation, 0
 	}
 	layouts, err := s.catalog.ListLayouts(s.presence.revision, layoutPageSize)
 	for _, layout := range layouts {

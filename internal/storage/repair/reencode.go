@@ -43,7 +43,11 @@ func (s *Service) reencodeFiles(ctx context.Context) {
 		return time.Now().Before(resumeTime) && !s.store.IsSpaceLow()
 	}
 	// A plan's data shard count varies with the writable nodes, so each count has its own cursor.
-	compactedRevisions := map[int]uint64{}
+	type cursorKey struct {
+		dataShardCount int
+		lineage        uint64
+	}
+	compactedRevisions := map[cursorKey]uint64{}
 	periodic.Run(ctx, "re-encoding", reencodeInterval, func(ctx context.Context) error {
 		defer s.counters.reencodingPasses.Add(1)
 		listOutdated := func(afterRevision uint64, plan filestore.WritePlan) ([]*protocol.Layout, error) {
@@ -60,9 +64,11 @@ func (s *Service) reencodeFiles(ctx context.Context) {
 			}
 			return s.catalog.ListLayouts(afterRevision, getPageSize(plan))
 		}
-		revision, compactionError := s.reencodeRange(ctx, compactedRevisions[dataShardCount], shouldStop, listAll)
-		compactedRevisions[dataShardCount] = revision
-		return errors.Join(err, compactionError)
+		lineage, lineageError := s.catalog.GetLineage()
+		key := cursorKey{dataShardCount, lineage}
+		revision, compactionError := s.reencodeRange(ctx, compactedRevisions[key], shouldStop, listAll)
+		compactedRevisions[key] = revision
+		return errors.Join(err, lineageError, compactionError)
 	})
 }
 
@@ -123,6 +129,11 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 	if err := s.catalog.Synchronize(ctx); err != nil {
 		return err
 	}
+	// A layout that was listed from a lagging catalog may have been moved already, under the same attempt.
+	layouts = slices.DeleteFunc(slices.Clone(layouts), func(layout *protocol.Layout) bool {
+		current, err := s.catalog.GetLocalLayout(layout.FileDigest)
+		return err != nil || current == nil || current.Revision != layout.Revision
+	})
 	survey := s.surveyShards(
 		ctx,
 		plan.Nodes,

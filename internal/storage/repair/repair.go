@@ -74,6 +74,12 @@ func (q *repairQueue) removeTask(attempt protocol.Attempt) {
 	delete(q.tasks, attempt)
 }
 
+func (q *repairQueue) clearTasks() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	clear(q.tasks)
+}
+
 func (q *repairQueue) getTaskAge(attempt protocol.Attempt) time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -6,9 +6,15 @@ import "cirrus.example/cirrus/internal/base/kv"
 // old disk or corruption, also loses every later value of this key.
 const checkedRevisionKey = "r"
 
-// GetCheckedRevision returns the last value of SetCheckedRevision, or zero if shards were lost since.
-func (s *Store) GetCheckedRevision() (uint64, error) {
+// checkedLineageKey holds the pool lineage of the checked revision. Its default is zero.
+const checkedLineageKey = "p"
+
+// GetCheckedRevision returns the last value of SetCheckedRevision for lineage, or zero if shards were lost since.
+func (s *Store) GetCheckedRevision(lineage uint64) (uint64, error) {
 	return readIndex(s, func(store kv.Reader) (uint64, error) {
+		if stored, _ := decodeFixed[uint64](store.Get([]byte(checkedLineageKey))); stored != lineage {
+			return 0, nil
+		}
 		revision, _ := decodeFixed[uint64](store.Get([]byte(checkedRevisionKey)))
 		return revision, nil
 	})
@@ -16,7 +22,7 @@ func (s *Store) GetCheckedRevision() (uint64, error) {
 
 // SetCheckedRevision records that the store held the shard of every layout up to revision, as
 // checked while GetLossCount returned lossCount.
-func (s *Store) SetCheckedRevision(revision uint64, lossCount int64) error {
+func (s *Store) SetCheckedRevision(lineage, revision uint64, lossCount int64) error {
 	s.verifyMutex.Lock()
 	defer s.verifyMutex.Unlock()
 	s.writeMutex.Lock()
@@ -24,6 +30,7 @@ func (s *Store) SetCheckedRevision(revision uint64, lossCount int64) error {
 	return s.index.Update(func(store kv.ReadWriter) error {
 		if lossCount == s.lossCount.Load() && getSummary(store).End == *s.indexedEnd.Load() {
 			store.Set([]byte(checkedRevisionKey), encodeFixed(&revision))
+			store.Set([]byte(checkedLineageKey), encodeFixed(&lineage))
 		}
 		return nil
 	})

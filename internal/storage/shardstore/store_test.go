@@ -198,19 +198,22 @@ func TestCheckedRevisionSurvivesARestartButNoLoss(t *testing.T) {
 	store := openStore(t, t.TempDir())
 	requireRevision := func(expected uint64) {
 		t.Helper()
-		revision, err := store.GetCheckedRevision()
+		revision, err := store.GetCheckedRevision(2)
+		require.NoError(t, err)
+		require.Zero(t, revision, "another pool")
+		revision, err = store.GetCheckedRevision(1)
 		require.NoError(t, err)
 		require.Equal(t, expected, revision)
 	}
 	require.NoError(t, putShard(store, 0))
 	path := store.activeFile.Name()
-	require.NoError(t, errors.Join(store.SetCheckedRevision(7, store.GetLossCount()), store.Close()))
+	require.NoError(t, errors.Join(store.SetCheckedRevision(1, 7, store.GetLossCount()), store.Close()))
 	store = openStore(t, store.directory)
 	requireRevision(7)
 
 	lossCount := store.GetLossCount()
 	require.NoError(t, errors.Join(os.Remove(path), store.VerifySegments()))
 	requireRevision(0)
-	require.NoError(t, store.SetCheckedRevision(8, lossCount))
+	require.NoError(t, store.SetCheckedRevision(1, 8, lossCount))
 	requireRevision(0)
 }
