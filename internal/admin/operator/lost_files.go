@@ -38,7 +38,8 @@ func listLostFiles(
 ) ([]protocol.LostFile, error) {
 	reports := callStorageNodes(ctx, client, directory, protocol.ListLostFiles)
 	if len(reports) == 0 {
-		return nil, protocol.NewError(protocol.CodeUnavailable, "no storage node lists its lost files; start them")
+		return nil, protocol.NewError(protocol.CodeUnavailable,
+			"no storage node follows the ledger, so none can list the lost files; see 'cirrus alliance status'")
 	}
 	statuses := callStorageNodes(ctx, client, directory, protocol.GetStorageStatus)
 	files := map[protocol.Attempt]protocol.LostFile{}
@@ -68,7 +69,9 @@ func AbandonLostFiles(ctx context.Context, client *rpc.Client, onAbandoned func(
 		if err != nil {
 			return err
 		}
-		files, err := listLostFiles(ctx, client, directory)
+		files, err := rpc.RetryTransient(ctx, func(ctx context.Context) ([]protocol.LostFile, error) {
+			return listLostFiles(ctx, client, directory)
+		})
 		// A node lists a file until its next check.
 		files = slices.DeleteFunc(files, func(file protocol.LostFile) bool { return isAbandoned[file.Attempt] })
 		if err != nil || (len(files) == 0 && time.Since(abandonTime) > nextPageTimeout) {
