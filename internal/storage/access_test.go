@@ -1,9 +1,12 @@
 package storage_test
 
 import (
+	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -173,4 +177,51 @@ func TestFilesOutsideThePoolNeedATicket(t *testing.T) {
 	c.WaitUntil(func(t *assert.CollectT) {
 		requireCode(t, protocol.CodeForbidden, c.downloadFile(validator.Client, address, accepted.FileDigest, ""))
 	})
+}
+
+func TestBatchAboveTheQuotaIsRefusedBeforeItsShardsAreWritten(t *testing.T) {
+	c := startCluster(t, 3)
+	site := c.Sites[len(c.Sites)-1]
+	fileSize := c.publishUpload(c.Storage[0], c.NewUpload(site)).FileSize
+	limits := protocol.Limits{Site: site.Name, QuotaBytes: 2*fileSize + fileSize/2}
+	coordinatortest.Call(t, c.OperatorClient, protocol.SetLimits, limits)
+	require.Equal(t, protocol.StateAccepted, c.publishUpload(c.Storage[0], c.NewUpload(site)).State)
+
+	// No write can succeed now.
+	c.Storage[1].Stop()
+	c.Storage[2].Stop()
+	_, err := c.NewUpload(site).Send(c.t.Context(), c.Storage[0].Address)
+	requireCode(t, protocol.CodeOverQuota, err)
+}
+
+// See journal/bugs/readers/shared-profile-blocks-pinned-reads.md.
+func TestPinnedVersionNeedsNoNodeWithAnotherClientsVersion(t *testing.T) {
+	c := startCluster(t, 1)
+	c.publishBatches(c.Storage[0], 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var isStale atomic.Bool
+	pool := c.openPoolThroughNode(func(path string, body []byte) []byte {
+		var response protocol.CheckpointResponse
+		if isStale.Load() && strings.Contains(path, "get-checkpoint") &&
+			codec.Unmarshal(body, &response) == nil && len(response.Proof) > 0 {
+			// A node with only version 1 cannot supply this proof. The cancellation replaces the client's timeout.
+			cancel()
+			return nil
+		}
+		return body
+	})
+	_, err := pool.OpenVersion(ctx, 1)
+	require.NoError(t, err)
+	c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[1]))
+	isStale.Store(true)
+	_, err = pool.OpenVersion(ctx, 1)
+	require.NoError(t, err)
+
+	latest, err := c.openPool().GetLatest(ctx)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, latest.Number)
+
+	_, err = pool.OpenVersion(ctx, 1)
+	require.NoError(t, err)
 }

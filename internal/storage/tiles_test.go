@@ -257,7 +257,10 @@ func TestBackupWithoutItsTilesNeedsTheOperatorsConsent(t *testing.T) {
 	options := restore.Options{BackupPath: c.SaveBackup(), TileDirectory: t.TempDir()}
 	c.eraseLedger("")
 	refused := options
-	refused.AllowsNewPoolID, refused.OperatorName, refused.InvitationPath = true, c.Operator, filepath.Join(t.TempDir(), "i")
+	refused.AllowsNewPoolID, refused.OperatorName, refused.InvitationPath = true, c.Operator, filepath.Join(
+		t.TempDir(),
+		"i",
+	)
 	_, err := c.TryRestore(refused)
 	require.ErrorContains(t, err, "--allow-missing-tiles")
 	require.NoFileExists(t, refused.InvitationPath)
@@ -376,6 +379,8 @@ func TestBackupCopiesOnlyNewTilesAndRestoresLostOnes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, coordinator.TileCounts{TotalCount: second.TotalCount}, counts)
 	c.deleteData("", c.Storage...)
+	// A restore that is repeated across the epoch change would not count its tile.
+	c.JoinMember("later", protocol.RoleReader)
 	counts, err = coordinator.RestoreTiles(t.Context(), c.OperatorClient, directory)
 	require.NoError(t, err)
 	require.Equal(t, second.TotalCount, counts.CopiedCount)
@@ -442,4 +447,20 @@ func TestRunningNodeChecksItsShardsAgainUnderANewPoolID(t *testing.T) {
 
 	c.publishBatches(c.Storage[1], 1)
 	c.WaitUntil(func(t *assert.CollectT) { require.EqualValues(t, 1, c.getStatus(t, c.Storage[0]).MissingShardCount) })
+}
+
+func TestBackupSavesTheTilesBehindLostOnes(t *testing.T) {
+	c := startSealedCluster(t, 3)
+	c.deleteData("shards", c.Storage...)
+	lostTiles := c.listTiles()
+	require.GreaterOrEqual(t, len(lostTiles), 4)
+	c.publishAndSeal()
+	allTiles := c.listTiles()
+
+	directory := t.TempDir()
+	counts, err := coordinator.DownloadTiles(t.Context(), c.OperatorClient, directory)
+	require.ErrorContains(t, err, "tiles are unreadable")
+	require.Positive(t, counts.CopiedCount)
+	require.Equal(t, counts.TotalCount, counts.CopiedCount+counts.MissingCount)
+	require.FileExists(t, filepath.Join(directory, allTiles[len(allTiles)-1].Digest.String()))
 }

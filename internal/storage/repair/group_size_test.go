@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,17 @@ func TestReencodingGroupsAdaptToTheLinkSpeed(t *testing.T) {
 	fileCount, timeoutCount = runGroups(500_000)
 	require.Equal(t, 1, fileCount)
 	require.LessOrEqual(t, timeoutCount, 3)
+}
+
+func TestOnlyASlowFailureReportsSlowReencoding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := new(Service)
+		service.groupSizer.recordGroup(minGroupBytes, filestore.ShardTimeout, nil)
+		service.groupSizer.recordGroup(minGroupBytes, time.Millisecond, errTooFewNodes)
+		require.False(t, service.HasSlowReencoding())
+		service.groupSizer.recordGroup(minGroupBytes, filestore.ShardTimeout, context.DeadlineExceeded)
+		require.True(t, service.HasSlowReencoding())
+		time.Sleep(slowReencodingPeriod)
+		require.False(t, service.HasSlowReencoding())
+	})
 }

@@ -47,7 +47,14 @@ func (s *Service) loadPresenceCursor() error {
 	}
 	// The catalog was deleted, and after a restore its revisions may name other layouts.
 	// On a full disk, savePresenceCursor replaces the value later.
-	if err := s.disk.SetCheckedRevision(generation.lineage, 0, generation.lossCount); !errors.Is(err, index.ErrDiskFull) {
+	if err := s.disk.SetCheckedRevision(
+		generation.lineage,
+		0,
+		generation.lossCount,
+	); !errors.Is(
+		err,
+		index.ErrDiskFull,
+	) {
 		return err
 	}
 	return nil

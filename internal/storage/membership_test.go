@@ -1,19 +1,27 @@
 package storage_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // startNewNode runs a node that is not a member yet.
@@ -198,4 +206,182 @@ func (c *testCluster) waitForBackgroundPasses() {
 			}
 		}
 	})
+}
+
+func TestHalfOfTheNodesAcknowledgeNoWrite(t *testing.T) {
+	c := startCluster(t, 4)
+	c.Storage[2].Stop()
+	c.Storage[3].Stop()
+	_, err := c.NewUpload(c.Sites[0]).SendOnce(c.t.Context(), c.Storage[0].Address)
+	requireCode(t, protocol.CodeUnavailable, err)
+	c.WaitUntil(func(t *assert.CollectT) {
+		problem, err := rpc.Call(
+			c.t.Context(), c.Sites[0].Client, c.Storage[0].Address, protocol.GetWriteProblem, protocol.Empty{})
+		require.NoError(t, err)
+		require.Contains(t, problem, "2 of 4 storage nodes are writable, and a batch needs 3")
+	})
+	_, err = c.NewUpload(c.Sites[0]).SendOnce(c.t.Context(), c.Storage[0].Address)
+	requireCode(t, protocol.CodeUnavailable, err)
+
+	c.Storage[2].Restart()
+	c.publishBatches(c.Storage[0], 1)
+}
+
+func TestAddingANodeBeforeItRunsRewritesNoFile(t *testing.T) {
+	c := startCluster(t, 5)
+	c.publishBatches(c.Storage[0], 3)
+	c.waitForFullRedundancy(c.Storage...)
+	attempts := c.listAttempts()
+	added := c.startNewNode()
+	added.Stop()
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
+	added.Restart()
+	c.waitForFullRedundancy(c.Storage...)
+	require.ElementsMatch(t, attempts, c.listAttempts())
+
+	for _, node := range c.Storage[1:5] {
+		node.Stop()
+	}
+	c.requireAllFiles(added)
+}
+
+func TestRemovalNeverMakesEveryRemainingNodeNecessary(t *testing.T) {
+	c := startCluster(t, 5)
+	change := protocol.StorageChange{Remove: []string{c.Storage[3].Name, c.Storage[4].Name}}
+	c.waitForFullRedundancy(c.Storage...)
+	_, err := rpc.CallLeader(t.Context(), c.OperatorClient, protocol.ChangeStorageNodes, change)
+	requireCode(t, protocol.CodeConflict, err)
+	require.ErrorContains(t, err, "one node at a time")
+
+	c.Storage[2].Stop()
+	for _, name := range change.Remove {
+		c.changeNodes(protocol.StorageChange{Remove: []string{name}})
+		c.publishBatches(c.Storage[0], 1)
+	}
+}
+
+func TestReplacingADeadNodeBeforeTheNewOneRunsRewritesNoFile(t *testing.T) {
+	c := startCluster(t, 5)
+	c.waitForFullRedundancy(c.Storage...)
+	attempts := c.listAttempts()
+	dead := c.Storage[4]
+	dead.Stop()
+	added := c.startNewNode()
+	added.Stop()
+	// A third stopped node keeps the first migration from moving any file.
+	c.Storage[3].Stop()
+	c.startChange(protocol.StorageChange{Add: []protocol.Node{added.Node}})
+	c.startRemoval(dead)
+	c.Storage[3].Restart()
+	c.waitForMigration()
+	require.ElementsMatch(t, attempts, c.listAttempts())
+
+	added.Restart()
+	c.waitForFullRedundancy(added)
+	for _, node := range c.Storage[:3] {
+		node.Stop()
+	}
+	c.requireAllFiles(added)
+}
+
+func TestFilesOfInterruptedMigrationsAreNoMissingShardsAfterARestart(t *testing.T) {
+	c := startCluster(t, 5)
+	running := slices.Clone(c.Storage)
+	// With two or three added nodes down, no file is moved, so each of three epochs keeps its files.
+	for _, addedCount := range []int{2, 1} {
+		var change protocol.StorageChange
+		for range addedCount {
+			added := c.startNewNode()
+			added.Stop()
+			change.Add = append(change.Add, added.Node)
+		}
+		c.startChange(change)
+		c.publishBatches(running[0], 1)
+	}
+	running[1].Restart()
+	c.WaitUntil(func(t *assert.CollectT) {
+		status := c.getStatus(t, running[1])
+		require.EqualValues(t, len(c.acknowledged), status.FileCount)
+		require.Positive(t, status.OutdatedLayoutCount)
+		require.Positive(t, status.ScrubPassCount)
+		require.Zero(t, status.MissingShardCount)
+	})
+}
+
+// blockConnections makes the named member's connections to targets fail at once, from its next start on.
+func (c *testCluster) blockConnections(name string, targets ...*testNode) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if slices.ContainsFunc(targets, func(target *testNode) bool { return target.Address == request.Host }) {
+			writer.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		server, err := net.Dial("tcp", request.Host)
+		if err != nil {
+			writer.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		defer func() { _ = server.Close() }()
+		client, _, err := http.NewResponseController(writer).Hijack()
+		if err != nil {
+			return
+		}
+		defer func() { _ = client.Close() }()
+		_, _ = io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
+		go func() {
+			_, _ = io.Copy(server, client)
+			_ = server.Close()
+		}()
+		_, _ = io.Copy(client, server)
+	}))
+	c.t.Cleanup(proxy.Close)
+	directory := c.GetProfileDirectory(name)
+	profile, err := pki.LoadProfile(directory)
+	require.NoError(c.t, err)
+	profile.Proxy = proxy.URL
+	document, err := json.Marshal(profile)
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.WriteFile(filepath.Join(directory, "profile.json"), document, 0o600))
+}
+
+func TestMigrationFinishesDespiteOneRefusedLink(t *testing.T) {
+	c := startCluster(t, 1)
+	// With 39 files, each of three nodes is responsible for some.
+	for range 6 {
+		c.publishBatches(c.Storage[0], 6)
+	}
+	blocked, connected := c.startNewNode(), c.startNewNode()
+	blocked.Stop()
+	c.blockConnections(blocked.Name, c.Storage[0])
+	blocked.Restart()
+	change := protocol.StorageChange{Add: []protocol.Node{blocked.Node, connected.Node}}
+	c.startChange(change)
+
+	c.waitForMigration()
+}
+
+// A reader that waited for a timer would take over two seconds. The median ignores a stall of the test's host.
+func TestReaderFindsReplacedStorageNodesWithinTwoSeconds(t *testing.T) {
+	c := startCluster(t, 1)
+	c.publishBatches(c.Storage[0], 1)
+	require.NoError(t, client.SaveAddresses(t.Context(), c.GetProfileDirectory("reader")))
+	added := c.startNewNode()
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
+	c.changeNodes(protocol.StorageChange{Remove: []string{c.Storage[0].Name}})
+	c.Storage[0].Stop()
+
+	durations := make([]time.Duration, 5)
+	for index := range durations {
+		// Each copy of the profile knows only the removed node.
+		profileDirectory := t.TempDir()
+		require.NoError(t, os.CopyFS(profileDirectory, os.DirFS(c.GetProfileDirectory("reader"))))
+		start := time.Now()
+		pool, err := client.Open(profileDirectory)
+		require.NoError(t, err)
+		_, err = pool.GetLatest(t.Context())
+		durations[index] = time.Since(start)
+		pool.Close()
+		require.NoError(t, err)
+	}
+	slices.Sort(durations)
+	require.Less(t, durations[len(durations)/2], 2*time.Second, durations)
 }
