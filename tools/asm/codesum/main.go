@@ -23,6 +23,7 @@ func main() {
 	emitSumEntries()
 	emitLookUpLane()
 	emitSumSquares()
+	emitAddEntries()
 	Generate()
 }
 

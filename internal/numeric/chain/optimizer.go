@@ -1,0 +1,113 @@
+package chain
+
+import (
+	"math"
+	"slices"
+
+	"cirrus.example/cirrus/internal/numeric/linalg"
+)
+
+const (
+	// maxStepLength bounds the root mean square change of a node's log odds in one step.
+	maxStepLength = 1.2
+	// A step overshot if the slope along it reversed to more than maxOvershoot of what it was.
+	maxOvershoot                = 0.8
+	rateDecrease, rateIncrease  = 0.6, 1.4
+	minDamping, dampingDecrease = 0.01, 0.55
+)
+
+// Optimizer takes damped Newton steps on all nodes at once. It needs gradients only, never the likelihood.
+type Optimizer struct {
+	// Weights is the current point.
+	Weights linalg.Matrix
+
+	layout                 *Layout
+	prior, step, gradient  linalg.Matrix
+	rates, slopes          []float32
+	maxRate, excessDamping float32
+}
+
+// NewOptimizer starts from independent columns. maxRate is the largest fraction of a Newton step that it takes,
+// and initialDamping is relative to each node's curvature.
+func (l *Layout) NewOptimizer(maxRate, initialDamping float32) *Optimizer {
+	return &Optimizer{
+		Weights: l.NewIndependentWeights(), layout: l, prior: l.NewIndependentWeights(),
+		step: l.NewWeights(), gradient: l.NewWeights(), maxRate: maxRate, excessDamping: initialDamping,
+		rates: slices.Repeat([]float32{maxRate}, len(l.Nodes)), slopes: make([]float32, len(l.Nodes)),
+	}
+}
+
+// TakeStep takes the mean gradient of the log likelihood at Weights, which it overwrites. ridges holds
+// each node's prior precision, divided by the row count.
+func (o *Optimizer) TakeStep(gradient linalg.Matrix, hessian *Hessian, ridges []float32) {
+	shrinkage := cloneMatrix(o.prior)
+	linalg.AddScaled(shrinkage.Data, o.Weights.Data, -1)
+	addScaledNodes(gradient, shrinkage, ridges)
+	linalg.MultiplyElements(gradient.Data, o.layout.mask.Data)
+	o.revertOvershoots(gradient)
+
+	penalties := slices.Clone(ridges)
+	linalg.AddScaled(penalties, hessian.Curvatures, minDamping+o.excessDamping)
+	o.excessDamping *= dampingDecrease
+	direction := hessian.solveSystems(gradient, penalties)
+	clear(o.step.Data)
+	addScaledNodes(o.step, direction, o.limitRates(direction, hessian))
+	linalg.AddScaled(o.Weights.Data, o.step.Data, 1)
+	o.gradient = gradient
+	o.slopes = o.layout.dotBlocks(gradient, o.step)
+}
+
+// ResetSlopes must precede a step whose gradient is not comparable to the last, such as one of other rows.
+func (o *Optimizer) ResetSlopes() { clear(o.slopes) }
+
+// revertOvershoots interpolates Weights and gradient back to where the slope along the last step is zero.
+func (o *Optimizer) revertOvershoots(gradient linalg.Matrix) {
+	fractions := make([]float32, len(o.rates))
+	for node, ratio := range divideValues(o.layout.dotBlocks(gradient, o.step), o.slopes) {
+		if overshoot := -ratio; overshoot > maxOvershoot {
+			fractions[node] = -overshoot / (1 + overshoot)
+			o.rates[node] *= rateDecrease
+		} else {
+			o.rates[node] = min(o.rates[node]*rateIncrease, o.maxRate)
+		}
+	}
+	addScaledNodes(o.Weights, o.step, fractions)
+	linalg.Combine(o.gradient.Data, -1, gradient.Data, 1)
+	addScaledNodes(gradient, o.gradient, fractions)
+}
+
+// limitRates returns each node's fraction of direction. A weight's length counts even if few rows have its feature.
+func (o *Optimizer) limitRates(direction linalg.Matrix, hessian *Hessian) []float32 {
+	const minSquaredFeature = 0.5
+	squaredLengths := make([]float32, len(o.rates))
+	for feature := range direction.RowCount {
+		diagonal := hessian.Diagonal.Row(feature)
+		for node, value := range direction.Row(feature) {
+			squaredLengths[node] += value * value * (diagonal[node]/hessian.Curvatures[node] + minSquaredFeature)
+		}
+	}
+	rates := slices.Clone(o.rates)
+	for node, squaredLength := range squaredLengths {
+		length := hessian.Units[node] * float32(math.Sqrt(float64(squaredLength)))
+		rates[node] = min(rates[node], maxStepLength/(length+1e-9))
+	}
+	return rates
+}
+
+// FitWeights returns the most probable weights for columns, which have at least one row. It runs on one core.
+func (l *Layout) FitWeights(columns [][]byte, priorPrecision float64) linalg.Matrix {
+	// Most steps read a sample, and only the last few read every row.
+	const sampleStepCount, sampleRowCount, finalStepCount, hessianRowCount = 8, 12_000, 3, 8000
+	rowCount := len(columns[0])
+	o := l.NewOptimizer(1, 0.3)
+	runSteps := func(stepCount int, rows, hessianRows []uint32) {
+		ridges := slices.Repeat([]float32{float32(priorPrecision / float64(len(rows)))}, len(l.Nodes))
+		o.ResetSlopes()
+		for range stepCount {
+			o.TakeStep(l.ComputeGradient(o.Weights, columns, rows), l.NewHessian(o.Weights, columns, hessianRows), ridges)
+		}
+	}
+	runSteps(sampleStepCount, ListRows(rowCount, sampleRowCount), ListRows(rowCount, hessianRowCount/4))
+	runSteps(finalStepCount, ListRows(rowCount, rowCount), ListRows(rowCount, hessianRowCount))
+	return o.Weights
+}
