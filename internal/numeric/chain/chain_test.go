@@ -116,7 +116,11 @@ func TestGradientAndHessianAreDerivativesOfTheLikelihood(t *testing.T) {
 			continue
 		}
 		const step = 0.01
-		low, high, direction, product := cloneMatrix(weights), cloneMatrix(weights), layout.NewWeights(), layout.NewWeights()
+		low, high, direction, product := cloneMatrix(
+			weights,
+		), cloneMatrix(
+			weights,
+		), layout.NewWeights(), layout.NewWeights()
 		low.Data[index] -= step
 		high.Data[index] += step
 		direction.Data[index] = 1
@@ -126,7 +130,14 @@ func TestGradientAndHessianAreDerivativesOfTheLikelihood(t *testing.T) {
 		require.InDelta(t, hessian.Diagonal.Data[index], product.Data[index], 1e-3*float64(product.Data[index])+1e-6)
 		if layout.Nodes[index%len(layout.Nodes)].Kind != NodeScale {
 			change := layout.ComputeGradient(low, columns, rows).Data[index] - layout.ComputeGradient(high, columns, rows).Data[index]
-			require.InDelta(t, change/(2*step), product.Data[index], 0.02*float64(product.Data[index])+1e-3, "weight %d", index)
+			require.InDelta(
+				t,
+				change/(2*step),
+				product.Data[index],
+				0.02*float64(product.Data[index])+1e-3,
+				"weight %d",
+				index,
+			)
 		}
 	}
 }
@@ -176,7 +187,10 @@ func TestLargestSchemaHasBoundedNodesAndDrawsEveryLevel(t *testing.T) {
 		levels = append(levels, fmt.Sprint("v", index))
 	}
 	for index := range schema.MaxColumnCount - 1 {
-		columns = append(columns, fmt.Sprintf("{name: c%d, type: category, values: [%s]}", index, strings.Join(levels[:20], ",")))
+		columns = append(
+			columns,
+			fmt.Sprintf("{name: c%d, type: category, values: [%s]}", index, strings.Join(levels[:20], ",")),
+		)
 	}
 	wideSchema := schema.MustParse(fmt.Sprintf("{name: wide, kind: table, one_row_per_patient: true, label: y, "+
 		"columns: [%s, {name: y, type: category, values: [%s]}]}", strings.Join(columns, ","), strings.Join(levels, ",")))

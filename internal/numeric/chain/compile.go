@@ -7,66 +7,94 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"cirrus.example/cirrus/internal/numeric/codesum"
 	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // calibrationRowCount rows estimate the mean of a node's output to about 1% of its spread.
 const calibrationRowCount = 12_288
 
-// Compile returns the sampler of exactly the distribution that weights define.
+// Compile returns the sampler of the distribution that weights define.
 func (l *Layout) Compile(weights linalg.Matrix) *Sampler {
 	s := &Sampler{}
+	// inputs holds the layout's feature for each of the sampler's, or -1 for padding.
+	var inputs []int
 	for index := range l.Columns {
-		s.Steps = append(s.Steps, l.compileStep(&l.Columns[index], weights))
+		c := &l.Columns[index]
+		step := c.compileLevels()
+		for node := c.NodeOffset; node < c.NodeOffset+c.NodeCount; node++ {
+			if function := l.compileNode(weights, node, inputs); l.Nodes[node].Kind == NodeMissing {
+				step.Missing = &function
+			} else {
+				step.Values = append(step.Values, function)
+			}
+		}
+		for _, feature := range l.orderFeatures(c) {
+			values := make([]int16, len(c.Shares))
+			for code := 0; feature >= 0 && code < len(values); code++ {
+				values[code] = int16(c.Features.Row(code)[feature-c.FeatureOffset] * FeatureUnit)
+			}
+			step.Features = append(step.Features, values)
+			inputs = append(inputs, feature)
+		}
+		s.Steps = append(s.Steps, step)
 	}
 	return s
 }
 
-func (l *Layout) getOutputUnit(node int) float64 {
-	if l.Nodes[node].Kind == NodeLocation {
-		return locationUnit
+// orderFeatures puts the primary features first, so that a node which reads no others skips whole pairs.
+func (l *Layout) orderFeatures(c *Column) (features []int) {
+	for _, isPrimary := range []bool{true, false} {
+		for feature := c.FeatureOffset; feature < c.FeatureOffset+c.Features.ColumnCount; feature++ {
+			if l.IsPrimary[feature] == isPrimary {
+				features = append(features, feature)
+			}
+		}
 	}
-	return logitUnit
+	if len(features)%2 == 1 {
+		features = append(features, -1)
+	}
+	return features
 }
 
-func roundValue[Integer int16 | int32](value, limit float64) Integer {
-	return Integer(math.Round(min(max(value, -limit), limit)))
+func roundValue(value, limit float64) float64 { return math.Round(min(max(value, -limit), limit)) }
+
+func quantizeOutput(value float64) int32 { return int32(roundValue(value*outputUnit, math.MaxInt32/2)) }
+
+func (l *Layout) compileNode(weights linalg.Matrix, node int, inputs []int) Function {
+	factor := 1.0
+	if l.Nodes[node].Kind == NodeScale {
+		factor = math.Log2E
+	}
+	function := Function{
+		Intercept: quantizeOutput(factor * float64(weights.Row(0)[node]) * InterceptFeature),
+		Weights:   make([]int16, len(inputs)),
+	}
+	for index, feature := range inputs {
+		if feature >= 0 {
+			function.Weights[index] = int16(
+				roundValue(factor*float64(weights.Row(feature)[node])*weightUnit, math.MaxInt16),
+			)
+		}
+	}
+	return function
 }
 
-func (l *Layout) compileStep(c *Column, weights linalg.Matrix) Step {
-	step := Step{Column: c.Index, HasMissingNode: c.HasMissingNode, Levels: c.levels}
-	if !c.HasMissingNode {
-		step.MissingThreshold = uint32(math.Round(c.Shares[c.MissingCode()] * (1 << probabilityBits)))
-	}
-	endNode := c.NodeOffset + c.NodeCount
-	for node := c.NodeOffset; node < endNode; node++ {
-		intercept := float64(weights.Row(0)[node]) * InterceptFeature * l.getOutputUnit(node)
-		step.Intercepts = append(step.Intercepts, roundValue[int16](intercept, math.MaxInt16))
+// compileLevels returns the parts of a Step that the shares determine.
+func (c *Column) compileLevels() Step {
+	step := Step{Column: c.Index, Levels: c.levels}
+	if share := c.Shares[c.MissingCode()]; share > 0.5/noiseCount {
+		step.Missing = &Function{Intercept: quantizeOutput(computeLogit(min(share, 1-1e-9)))}
 	}
 	if c.IsNumber {
 		for _, cutPoint := range c.cutPoints[1:len(c.levelShares)] {
-			step.CutPoints = append(step.CutPoints, roundValue[int32](float64(cutPoint)*latentUnit, math.MaxInt32))
+			step.CutPoints = append(step.CutPoints, quantizeOutput(float64(cutPoint)))
 		}
-	} else {
-		lastGroup, cumulative := len(c.groupShares)-1, 0.0
-		for _, level := range c.levels[lastGroup : len(c.levels)-1] {
-			cumulative += c.levelShares[level] / c.groupShares[lastGroup]
-			step.RestThresholds = append(step.RestThresholds, int32(cumulative*(1<<probabilityBits)))
-		}
+		return step
 	}
-	for feature := range c.Features.ColumnCount {
-		values := make([]int16, len(c.Shares))
-		for code := range values {
-			values[code] = int16(c.Features.Row(code)[feature] * FeatureUnit)
-		}
-		integers := make([]int32, len(l.Nodes)-endNode)
-		for index, weight := range weights.Row(c.FeatureOffset + feature)[endNode:] {
-			unit := l.getOutputUnit(endNode+index) * (1 << weightShift) / FeatureUnit
-			integers[index] = roundValue[int32](float64(weight)*unit, math.MaxInt32)
-		}
-		step.Features = append(step.Features, values)
-		step.Weights = append(step.Weights, integers)
+	lastGroup, cumulative := len(c.groupShares)-1, 0.0
+	for _, level := range c.levels[lastGroup : len(c.levels)-1] {
+		cumulative += c.levelShares[level] / c.groupShares[lastGroup]
+		step.RestThresholds = append(step.RestThresholds, int32(cumulative*restThresholdUnit))
 	}
 	return step
 }
@@ -81,70 +109,54 @@ func (l *Layout) Calibrate(weights linalg.Matrix) *Sampler {
 		}
 	}
 	s := l.Compile(weights)
-	s.preparePrograms()
-	rowSlices := make([][]codesum.Block, calibrationRowCount/codesum.SliceSize)
-	for index := range rowSlices {
-		rowSlices[index] = make([]codesum.Block, len(s.intercepts))
-		s.resetSums(rowSlices[index])
+	random := rand.NewChaCha8([32]byte{})
+	groups := make([]*rowGroup, calibrationRowCount/groupRowCount)
+	for index := range groups {
+		groups[index] = s.newRowGroup(random)
 	}
-	source := rand.NewChaCha8([32]byte{})
-	codes := make([]byte, codesum.SliceSize)
-	for index := range l.Columns {
-		p := &s.programs[index]
-		shifts := l.calibrateStep(&l.Columns[index], p, rowSlices)
-		calibrated := newProgram(p.Step, p.firstLane)
-		for _, sums := range rowSlices {
-			addShifts(sums, p.firstLane, shifts)
-			calibrated.drawCodes(codes, sums, randomStream(source.Uint64()))
-			p.addEffects(sums, codes)
+	firstPair := 0
+	for index := range s.Steps {
+		step := &s.Steps[index]
+		l.Columns[index].calibrateStep(step, groups)
+		p := newProgram(step, firstPair)
+		for _, group := range groups {
+			p.drawCodes(group, &group.codes)
 		}
+		firstPair += len(step.Features) / 2
 	}
-	return &Sampler{Steps: s.Steps}
+	return s
 }
 
-func addShifts(sums []codesum.Block, firstLane int, shifts []int16) {
-	var entries [256]codesum.Entry
-	var codes [codesum.SliceSize]byte
-	for node, shift := range shifts {
-		entries[0] = codesum.Entry{}
-		codesum.AddLane(&entries[0], firstLane+node, shift)
-		sums[(firstLane+node)/codesum.BlockWidth].AddEntries(&entries, codes[:])
-	}
-}
-
-// calibrateStep changes the Step of p, and returns the change of each of its intercepts.
-func (l *Layout) calibrateStep(c *Column, p *program, rowSlices [][]codesum.Block) []int16 {
-	outputs := make([][]float32, c.NodeCount)
-	for node := range outputs {
-		lane, unit := p.firstLane+node, float32(l.getOutputUnit(c.NodeOffset+node))
-		for _, sums := range rowSlices {
-			for row := range codesum.SliceSize {
-				outputs[node] = append(outputs[node], float32(sums[lane/codesum.BlockWidth].GetSum(row, lane))/unit)
+// calibrateStep takes rows whose earlier columns are drawn.
+func (c *Column) calibrateStep(step *Step, groups []*rowGroup) {
+	terms := newProgram(step, 0).terms
+	outputs := make([][]float32, len(terms))
+	for index, function := range step.listFunctions() {
+		for _, group := range groups {
+			sumTerms(&group.outputs, group.features, terms[index], function.Intercept)
+			for _, output := range &group.outputs {
+				outputs[index] = append(outputs[index], float32(output)/outputUnit)
 			}
 		}
 	}
 	// rowWeights holds each row's probability of an observed cell.
 	rowWeights := slices.Repeat([]float32{1}, calibrationRowCount)
-	var shifts []float64
 	if missingShare := c.Shares[c.MissingCode()]; c.HasMissingNode {
-		shifts = fitShifts(outputs[:1], rowWeights, []float64{1 - missingShare, missingShare})
-		for row, logit := range outputs[0] {
-			rowWeights[row] = computeSigmoid(-logit - float32(shifts[0]))
+		logits := outputs[len(step.Values):]
+		shift := fitShifts(logits, rowWeights, []float64{1 - missingShare, missingShare})[0]
+		step.Missing.Intercept += quantizeOutput(shift)
+		for row, logit := range logits[0] {
+			rowWeights[row] = computeSigmoid(-logit - float32(shift))
 		}
-		outputs = outputs[1:]
 	}
 	if c.IsNumber {
-		p.CutPoints = fitCutPoints(outputs[0], outputs[1], rowWeights, c.levelShares)
-	} else if len(outputs) > 0 {
-		shifts = append(shifts, fitShifts(outputs, rowWeights, c.groupShares)...)
+		linalg.Scale(outputs[1], math.Ln2)
+		step.CutPoints = fitCutPoints(outputs[0], outputs[1], rowWeights, c.levelShares)
+		return
 	}
-	changes := make([]int16, len(shifts))
-	for node, shift := range shifts {
-		intercept := roundValue[int16](float64(p.Intercepts[node])+shift*logitUnit, math.MaxInt16/2)
-		changes[node] = intercept - p.Intercepts[node]
-		p.Intercepts[node] = intercept
+	for index, shift := range fitShifts(outputs[:len(step.Values)], rowWeights, c.groupShares) {
+		step.Values[index].Intercept += quantizeOutput(shift)
 	}
-	return changes
 }
 
 // fitShifts returns what must be added to each of logits so that the weighted mean probabilities equal shares.
@@ -212,7 +224,7 @@ func fitCutPoints(locations, logScales, rowWeights []float32, levelShares []floa
 		point = min(max(point, 1), pointCount-1)
 		fraction := (logit - logits[point-1]) / max(logits[point]-logits[point-1], 1e-9)
 		cutPoint := firstPoint + spacing*(float64(point-1)+fraction)
-		cutPoints[level] = roundValue[int32](cutPoint*latentUnit, math.MaxInt32/2)
+		cutPoints[level] = quantizeOutput(cutPoint)
 	}
 	slices.Sort(cutPoints)
 	return cutPoints

@@ -45,7 +45,11 @@ func NewConverter(source, target *Layout, weights linalg.Matrix) *Converter {
 	converter := &Converter{IsHeld: []bool{true}, target: target, weights: weights}
 	for index := range target.Columns {
 		from, to := &source.Columns[index], &target.Columns[index]
-		c := columnConverter{featureOffset: from.FeatureOffset, nodeOffset: from.NodeOffset, inputs: projectFeatures(from, to)}
+		c := columnConverter{
+			featureOffset: from.FeatureOffset,
+			nodeOffset:    from.NodeOffset,
+			inputs:        projectFeatures(from, to),
+		}
 		c.mapNodes(from, to)
 		converter.columns = append(converter.columns, c)
 		values := make([]float64, len(to.Shares))
@@ -135,7 +139,13 @@ func (c *columnConverter) mapNodes(from, to *Column) {
 func (c *Converter) ConvertColumn(index int) linalg.Matrix {
 	to, own := &c.target.Columns[index], &c.columns[index]
 	mapped := linalg.NewMatrix(own.featureOffset, to.NodeCount)
-	source := c.weights.SliceRows(0, own.featureOffset).SliceColumns(own.nodeOffset, own.nodeOffset+own.outputs.RowCount)
+	source := c.weights.SliceRows(
+		0,
+		own.featureOffset,
+	).SliceColumns(
+		own.nodeOffset,
+		own.nodeOffset+own.outputs.RowCount,
+	)
 	linalg.Multiply(mapped, source, own.outputs)
 	converted := linalg.NewMatrix(to.FeatureOffset, to.NodeCount)
 	copy(converted.Row(0), mapped.Row(0))
@@ -143,7 +153,11 @@ func (c *Converter) ConvertColumn(index int) linalg.Matrix {
 		weights := mapped.SliceRows(input.featureOffset, input.featureOffset+input.inputs.ColumnCount)
 		offset, featureCount := c.target.Columns[earlier].FeatureOffset, input.inputs.RowCount-1
 		linalg.AddProduct(converted.SliceRows(0, 1), input.inputs.SliceRows(0, 1), weights)
-		linalg.Multiply(converted.SliceRows(offset, offset+featureCount), input.inputs.SliceRows(1, 1+featureCount), weights)
+		linalg.Multiply(
+			converted.SliceRows(offset, offset+featureCount),
+			input.inputs.SliceRows(1, 1+featureCount),
+			weights,
+		)
 	}
 	if to.IsNumber {
 		converted.Row(0)[to.NodeCount-1] += own.logStretch / InterceptFeature

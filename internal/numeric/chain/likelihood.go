@@ -128,7 +128,12 @@ func (c *Column) differentiateNumber(residuals, curvatures, outputs []float32, l
 // ComputeGradient returns the mean gradient of the log likelihood of the given rows.
 func (l *Layout) ComputeGradient(weights linalg.Matrix, columns [][]byte, rows []uint32) linalg.Matrix {
 	gradient := l.NewWeights()
-	l.VisitChunks(weights, columns, rows, func(chunk *Chunk) { l.AddProducts(gradient, chunk.Features, chunk.Residuals) })
+	l.VisitChunks(
+		weights,
+		columns,
+		rows,
+		func(chunk *Chunk) { l.AddProducts(gradient, chunk.Features, chunk.Residuals) },
+	)
 	linalg.MultiplyElements(gradient.Data, l.mask.Data)
 	linalg.Scale(gradient.Data, 1/float32(len(rows)))
 	return gradient

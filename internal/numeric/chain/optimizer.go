@@ -104,7 +104,11 @@ func (l *Layout) FitWeights(columns [][]byte, priorPrecision float64) linalg.Mat
 		ridges := slices.Repeat([]float32{float32(priorPrecision / float64(len(rows)))}, len(l.Nodes))
 		o.ResetSlopes()
 		for range stepCount {
-			o.TakeStep(l.ComputeGradient(o.Weights, columns, rows), l.NewHessian(o.Weights, columns, hessianRows), ridges)
+			o.TakeStep(
+				l.ComputeGradient(o.Weights, columns, rows),
+				l.NewHessian(o.Weights, columns, hessianRows),
+				ridges,
+			)
 		}
 	}
 	runSteps(sampleStepCount, ListRows(rowCount, sampleRowCount), ListRows(rowCount, hessianRowCount/4))

@@ -7,20 +7,11 @@ import (
 	"slices"
 	"sync"
 
-	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/schema"
-	"cirrus.example/cirrus/internal/numeric/codesum"
 )
 
-const (
-	// The integer values of an output of 1, for a logit or a log scale, and for a location.
-	logitUnit    = 256
-	locationUnit = 1024
-	// weightShift is the number of bits by which the product of a feature and a weight exceeds an output.
-	weightShift = 10
-	// maxNodeCount bounds the memory of a Sampler. No Layout has more nodes.
-	maxNodeCount = maxTotalGroupCount + 3*schema.MaxColumnCount
-)
+// restThresholdUnit is the integer value of a probability of 1 within a category's last group.
+const restThresholdUnit = 1 << 24
 
 // Sampler draws rows from a chain. It holds only integers, so its rows are equal on every processor. It is
 // part of the formats of generators and consensus models. A decoded Sampler must pass Validate.
@@ -29,26 +20,29 @@ type Sampler struct {
 
 	prepareOnce sync.Once
 	programs    []program
-	intercepts  []codesum.Entry
 }
 
-// Step draws one column. Its nodes are a missing node if it has one, and then either a location and a log
-// scale, or the logits of its groups.
+// Step draws one column.
 type Step struct {
-	Column     int     `json:"column"`
-	Intercepts []int16 `json:"intercepts"`
-	// Without HasMissingNode, a cell is missing with the probability MissingThreshold/2^24.
-	HasMissingNode   bool   `json:"has_missing_node,omitempty"`
-	MissingThreshold uint32 `json:"missing_threshold,omitempty"`
-	// A number's level is the count of the CutPoints that its latent value reaches, in units of 1/latentUnit.
+	Column int `json:"column"`
+	// Missing is the logit of a missing cell, or nil if there is none.
+	Missing *Function `json:"missing,omitempty"`
+	// Values holds a number's location and base-2 log scale, or the logits of a category's last groups.
+	Values []Function `json:"values"`
+	// A number's level is the count of the CutPoints that its latent value reaches.
 	CutPoints []int32 `json:"cut_points,omitempty"`
 	// A category's group i is Levels[i], but the last group is all remaining Levels. Within it, the index
-	// is the count of the RestThresholds that a uniform value below 2^24 reaches.
+	// is the count of the RestThresholds that a uniform value reaches.
 	Levels         []byte  `json:"levels,omitempty"`
 	RestThresholds []int32 `json:"rest_thresholds,omitempty"`
-	// Features[feature][code] times Weights[feature][i] is added to node i of the later steps.
+	// Features[feature][code] has an even number of features.
 	Features [][]int16 `json:"features"`
-	Weights  [][]int32 `json:"weights"`
+}
+
+// Function is a node. Weights has an element for each feature of the earlier steps, or none.
+type Function struct {
+	Intercept int32   `json:"intercept"`
+	Weights   []int16 `json:"weights,omitempty"`
 }
 
 // Validate checks that the sampler draws valid codes for drawnColumns of tableSchema, in any order.
@@ -61,107 +55,79 @@ func (s *Sampler) Validate(tableSchema *schema.Schema, drawnColumns []int) error
 	if slices.Sort(columns); !slices.Equal(columns, expected) {
 		return fmt.Errorf("chain draws the columns %v; expected %v", columns, expected)
 	}
-	laterNodeCount := 0
-	for _, step := range slices.Backward(s.Steps) {
-		if err := step.validateShape(tableSchema, laterNodeCount); err != nil {
+	featureCount := 0
+	for _, step := range s.Steps {
+		if err := step.validateShape(tableSchema, featureCount); err != nil {
 			return fmt.Errorf("chain's step for column %q %w", tableSchema.Columns[step.Column].Name, err)
 		}
-		laterNodeCount += len(step.Intercepts)
-	}
-	if laterNodeCount > maxNodeCount {
-		return fmt.Errorf("chain has %d nodes; expected at most %d", laterNodeCount, maxNodeCount)
+		featureCount += len(step.Features)
 	}
 	return nil
 }
 
-func (s *Step) validateShape(tableSchema *schema.Schema, laterNodeCount int) error {
+func (s *Step) validateShape(tableSchema *schema.Schema, featureCount int) error {
 	levelCount := tableSchema.Columns[s.Column].LevelCount()
-	if tableSchema.IsOutcome(s.Column) && (s.HasMissingNode || s.MissingThreshold > 0) {
+	if tableSchema.IsOutcome(s.Column) && s.Missing != nil {
 		return errors.New("draws a missing outcome")
 	}
-	nodeCount := 2
+	functionCount := 2
 	if len(s.Levels) > 0 {
-		groupCount := s.countGroups()
-		if len(s.Levels) != levelCount || int(slices.Max(s.Levels)) >= levelCount ||
-			groupCount < 1 || groupCount > maxGroupCount || len(s.CutPoints) > 0 {
-			return fmt.Errorf("has the levels %v in %d groups; expected %d levels", s.Levels, groupCount, levelCount)
+		if len(s.Levels) != levelCount || int(slices.Max(s.Levels)) >= levelCount || s.countGroups() < 1 {
+			return fmt.Errorf(
+				"has the levels %v in %d groups; expected %d levels",
+				s.Levels,
+				s.countGroups(),
+				levelCount,
+			)
 		}
-		nodeCount = countLogits(groupCount)
+		functionCount = countLogits(s.countGroups())
 	} else if len(s.CutPoints) != levelCount-1 || !slices.IsSorted(s.CutPoints) {
 		return fmt.Errorf("has %d cut points; expected %d in increasing order", len(s.CutPoints), levelCount-1)
 	}
-	if s.HasMissingNode {
-		nodeCount++
+	hasOtherInputs := func(f Function) bool { return len(f.Weights) != 0 && len(f.Weights) != featureCount }
+	if len(s.Values) != functionCount || slices.ContainsFunc(s.listFunctions(), hasOtherInputs) {
+		return fmt.Errorf("does not have %d functions of %d features", functionCount, featureCount)
 	}
-	if len(s.Intercepts) != nodeCount {
-		return fmt.Errorf("has %d intercepts; expected %d", len(s.Intercepts), nodeCount)
-	}
-	if len(s.Features) != len(s.Weights) || len(s.Features) > maxGroupCount+1 ||
-		slices.ContainsFunc(s.Features, func(values []int16) bool { return len(values) != levelCount+1 }) ||
-		slices.ContainsFunc(s.Weights, func(values []int32) bool { return len(values) != laterNodeCount }) {
-		return fmt.Errorf("has features and weights that do not match %d codes and %d later nodes",
-			levelCount+1, laterNodeCount)
+	hasOtherCodes := func(values []int16) bool { return len(values) != levelCount+1 }
+	if len(s.Features)%2 != 0 || len(s.Features) > maxGroupCount+2 || slices.ContainsFunc(s.Features, hasOtherCodes) {
+		return fmt.Errorf("has %d features; expected an even number up to %d, each of %d codes",
+			len(s.Features), maxGroupCount+2, levelCount+1)
 	}
 	return nil
 }
 
 func (s *Step) countGroups() int { return len(s.Levels) - len(s.RestThresholds) }
 
-func (s *Step) countLevels() int { return max(len(s.Levels), len(s.CutPoints)+1) }
-
-// preparePrograms assigns each node a lane, and tabulates what each code adds to the later lanes.
-func (s *Sampler) preparePrograms() {
-	s.programs = make([]program, len(s.Steps))
-	var lanes []int
-	nextLane := 0
-	for index := range s.Steps {
-		nodeCount := len(s.Steps[index].Intercepts)
-		// Only a softmax may span two blocks.
-		if nodeCount <= maxScalarNodeCount && nextLane%codesum.BlockWidth+nodeCount > codesum.BlockWidth {
-			nextLane += codesum.BlockWidth - nextLane%codesum.BlockWidth
-		}
-		s.programs[index] = newProgram(&s.Steps[index], nextLane)
-		for range nodeCount {
-			lanes = append(lanes, nextLane)
-			nextLane++
-		}
+// listFunctions returns Values, followed by Missing if there is one.
+func (s *Step) listFunctions() []Function {
+	if s.Missing == nil {
+		return s.Values
 	}
-	s.intercepts = make([]codesum.Entry, max(nextLane-1, 0)/codesum.BlockWidth+1)
-	for index := range s.programs {
-		p := &s.programs[index]
-		for node, intercept := range p.Intercepts {
-			codesum.AddLane(&s.intercepts[lanes[node]/codesum.BlockWidth], lanes[node], intercept)
-		}
-		lanes = lanes[len(p.Intercepts):]
-		p.tabulateEntries(lanes)
-	}
+	return append(slices.Clone(s.Values), *s.Missing)
 }
 
-var blockPool bufferpool.Scratch[[]codesum.Block]
+func (s *Sampler) preparePrograms() {
+	firstPair := 0
+	for index := range s.Steps {
+		s.programs = append(s.programs, newProgram(&s.Steps[index], firstPair))
+		firstPair += len(s.Steps[index].Features) / 2
+	}
+}
 
 // Sample overwrites the chain's columns with independent rows. columns is in the schema's order. It is safe
 // for concurrent use.
 func (s *Sampler) Sample(seed [32]byte, columns [][]byte) {
 	s.prepareOnce.Do(s.preparePrograms)
-	scratch := blockPool.Get()
-	defer blockPool.Put(scratch)
-	sums := slices.Grow((*scratch)[:0], len(s.intercepts))[:len(s.intercepts)]
-	*scratch = sums
-	source := rand.NewChaCha8(seed)
-	for start := 0; start < len(columns[0]); start += codesum.SliceSize {
-		end := min(start+codesum.SliceSize, len(columns[0]))
-		s.resetSums(sums)
+	group := s.newRowGroup(rand.NewChaCha8(seed))
+	for start := 0; start < len(columns[0]); start += groupRowCount {
 		for index := range s.programs {
 			p := &s.programs[index]
-			codes := columns[p.Column][start:end]
-			p.drawCodes(codes, sums, randomStream(source.Uint64()))
-			p.addEffects(sums, codes)
+			if codes := columns[p.Column][start:]; len(codes) >= groupRowCount {
+				p.drawCodes(group, (*[groupRowCount]byte)(codes))
+			} else {
+				p.drawCodes(group, &group.codes)
+				copy(codes, group.codes[:])
+			}
 		}
-	}
-}
-
-func (s *Sampler) resetSums(sums []codesum.Block) {
-	for block := range sums {
-		sums[block].Fill(&s.intercepts[block])
 	}
 }

@@ -7,10 +7,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/stat"
 
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -30,7 +32,7 @@ func TestStoredSamplerDrawsTheSameBytesConcurrently(t *testing.T) {
 	s, _ := loadStoredSampler(t)
 	parallel.RunTasks(4, func(int) {
 		actual := sha256.Sum256(bytes.Join(sampleColumns(s, testSchema, 45_001), nil))
-		assert.Equal(t, "57ca65b4c1c0fb0c1977c981fd4aab02e5d880f9c7ed7c45eef54271b6d2549d", fmt.Sprintf("%x", actual))
+		assert.Equal(t, "7177b9fb8f0a54b17c8a0228e477c26f327a421f9c9e036f6adfe3f342c5efdd", fmt.Sprintf("%x", actual))
 	})
 }
 
@@ -57,11 +59,11 @@ func TestValidateRefusesMismatchedSteps(t *testing.T) {
 		"column":          func(steps []Step) { steps[0].Column = steps[1].Column },
 		"level":           func(steps []Step) { steps[0].Levels[0] = 5 },
 		"groups":          func(steps []Step) { steps[0].RestThresholds = make([]int32, 5) },
-		"intercepts":      func(steps []Step) { steps[0].Intercepts = nil },
-		"weights":         func(steps []Step) { steps[0].Weights[0] = nil },
+		"functions":       func(steps []Step) { steps[0].Values = nil },
+		"weights":         func(steps []Step) { steps[0].Values[0].Weights = make([]int16, 2) },
 		"features":        func(steps []Step) { steps[0].Features[0] = nil },
 		"cut points":      func(steps []Step) { steps[2].CutPoints[0] = math.MaxInt32 },
-		"missing outcome": func(steps []Step) { steps[5].MissingThreshold = 1 },
+		"missing outcome": func(steps []Step) { steps[5].Missing = &Function{} },
 	} {
 		s, _ := loadStoredSampler(t)
 		corrupt(s.Steps)
@@ -82,13 +84,82 @@ func TestExtremeWeightsDrawValidCodes(t *testing.T) {
 	}
 }
 
-func TestIntegerTablesMatchTheirFunctions(t *testing.T) {
-	for logit := int32(-12 * logitUnit); logit < 12*logitUnit; logit += 37 {
-		expected := math.Exp(float64(logit) / logitUnit)
-		require.InEpsilon(t, expected, float64(exponentials[findLogitStep(logit)])/exponentialUnit, 0.007)
+// Logarithms differ between processors by about 1e-12 of these units.
+func TestNoQuantileIsNearARoundingBoundary(t *testing.T) {
+	for index := range noiseCount {
+		rank := (float64(index) + 0.5) / noiseCount
+		for _, quantile := range []float64{computeLogit(rank), computeGumbelQuantile(rank)} {
+			_, fraction := math.Modf(math.Abs(quantile * noiseUnit))
+			require.Greater(t, math.Abs(fraction-0.5), 1e-7)
+		}
 	}
-	for index := 1; index < len(logisticQuantiles); index++ {
-		expected := computeLogit(float64(index) / float64(len(logisticQuantiles)))
-		require.InDelta(t, expected, float64(logisticQuantiles[index][0])/latentUnit, 0.001)
+}
+
+// Rows share their random offsets, which must neither correlate them nor change the variance of a count.
+func TestRowsAreUncorrelated(t *testing.T) {
+	const batchCount, rowCount = 2000, 1024
+	s, _ := loadStoredSampler(t)
+	counts := make([]float64, batchCount)
+	var values []float64
+	for index := range counts {
+		rows := batch.New(testSchema, rowCount)
+		s.Sample([32]byte{byte(index), byte(index >> 8)}, rows.Columns)
+		counts[index] = float64(bytes.Count(rows.Columns[wardColumn], []byte{0}))
+		for _, age := range rows.Columns[ageColumn][:128] {
+			values = append(values, float64(age))
+		}
+	}
+	mean, variance := stat.MeanVariance(counts, nil)
+	require.InEpsilon(t, mean*(1-mean/rowCount), variance, 0.12)
+	for _, lag := range []int{1, 2, 8, groupRowCount} {
+		require.InDelta(t, 0, stat.Correlation(values[lag:], values[:len(values)-lag], nil), 0.015, "lag %d", lag)
+	}
+}
+
+func TestSelectedKernelsEqualThePortableOnes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 500 {
+		shift := random.IntN(20)
+		drawValues := func(values []int32) {
+			for index := range values {
+				values[index] = int32(random.Uint32()) >> shift
+			}
+		}
+		features, terms := make([]vector, 5), make([]term, 2*random.IntN(4))
+		for index := range features {
+			drawValues(features[index][:])
+		}
+		for index := range terms {
+			terms[index] = term{random.Int32N(5), int32(random.Uint32())}
+		}
+		var expected, actual vector
+		sumTermsPortable(&expected, features, terms, 7)
+		sumTerms(&actual, features, terms, 7)
+		require.Equal(t, expected, actual)
+
+		noise := (*[groupRowCount]int16)(getLogisticNoise()[random.IntN(noiseCount):])
+		mask := []int32{-1, codeMask}[random.IntN(2)]
+		keepBestChoicePortable(&expected, &features[0], noise, 9, mask)
+		keepBestChoice(&actual, &features[0], noise, 9, mask)
+		require.Equal(t, expected, actual)
+
+		cutPoints := make([]int32, 254)
+		drawValues(cutPoints)
+		slices.Sort(cutPoints)
+		cells := tabulateCells(cutPoints)
+		drawNumbersPortable(&expected, &features[1], &features[2], noise, cells)
+		drawNumbers(&actual, &features[1], &features[2], noise, cells)
+		require.Equal(t, expected, actual)
+
+		var table featureTable
+		for code := range table {
+			drawValues(table[code][:])
+		}
+		var codes [2][groupRowCount]byte
+		var pairs [2][pairsPerLookup]vector
+		lookUpFeaturesPortable(&codes[0], &pairs[0], &features[3], &table)
+		lookUpFeatures(&codes[1], &pairs[1], &features[3], &table)
+		require.Equal(t, codes[0], codes[1])
+		require.Equal(t, pairs[0], pairs[1])
 	}
 }

@@ -37,8 +37,10 @@ type Table struct {
 	prepareOnce sync.Once
 	// columns lists those with values, and entries[block][i] belongs to columns[i].
 	columns []int
-	entries [][][256]Entry
+	entries [][][256]entry
 }
+
+type entry = [BlockWidth / lanesPerWord]uint64
 
 // NewTable returns a table of zeros.
 func NewTable(columnCount, width int) *Table {
@@ -76,14 +78,15 @@ func (t *Table) prepareEntries() {
 			t.columns = append(t.columns, column)
 		}
 	}
-	t.entries = make([][][256]Entry, (t.Width+BlockWidth-1)/BlockWidth)
+	t.entries = make([][][256]entry, (t.Width+BlockWidth-1)/BlockWidth)
 	for block := range t.entries {
-		t.entries[block] = make([][256]Entry, len(t.columns))
+		t.entries[block] = make([][256]entry, len(t.columns))
 	}
 	for index, column := range t.columns {
 		for position, value := range t.Values[column] {
 			lane := position % t.Width
-			AddLane(&t.entries[lane/BlockWidth][index][position/t.Width], lane, value)
+			word := &t.entries[lane/BlockWidth][index][position/t.Width][lane%BlockWidth/lanesPerWord]
+			*word += uint64(int64(value) << (16 * (lane % lanesPerWord)))
 		}
 	}
 }
@@ -135,7 +138,7 @@ func (t *Table) prefetchEntries() {
 var sumEntries = sumEntriesPortable
 
 // sumEntriesPortable adds four lanes with each 64-bit addition.
-func sumEntriesPortable(sums [][2 * BlockWidth]byte, entries [][256]Entry, codes [][SliceSize]byte) {
+func sumEntriesPortable(sums [][2 * BlockWidth]byte, entries [][256]entry, codes [][SliceSize]byte) {
 	codes = codes[:len(entries)]
 	for row := range sums {
 		var a, b, c, d, e, f, g, h uint64

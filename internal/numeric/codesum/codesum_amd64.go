@@ -7,7 +7,6 @@ import "golang.org/x/sys/cpu"
 func init() {
 	if cpu.X86.HasAVX2 {
 		sumEntries = sumEntriesAVX2
-		addEntries = addEntriesAVX2
 		lookUpLane = lookUpLaneVectorized
 		sumSquares = sumSquaresVectorized
 	}

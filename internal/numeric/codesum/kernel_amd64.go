@@ -20,8 +20,3 @@ func lookUpLaneAVX2(codes []byte, firstSum *byte, table *[8192]byte, keptCode ui
 //
 //go:noescape
 func sumSquaresAVX2(output []int64, rows [][64]byte, masks *[2][32]int16)
-
-// addEntriesAVX2 is addEntriesPortable for at least one row.
-//
-//go:noescape
-func addEntriesAVX2(rows [][64]byte, entries *[256][8]uint64, codes []byte)

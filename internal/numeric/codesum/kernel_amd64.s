@@ -276,27 +276,3 @@ rows:
 	JG           rows
 	VZEROUPPER
 	RET
-
-// func addEntriesAVX2(rows [][64]byte, entries *[256][8]uint64, codes []byte)
-// Requires: AVX, AVX2
-TEXT ·addEntriesAVX2(SB), NOSPLIT, $0-56
-	MOVQ rows_base+0(FP), AX
-	MOVQ entries+24(FP), CX
-	MOVQ codes_base+32(FP), DX
-	MOVQ codes_len+40(FP), BX
-
-rows:
-	MOVBLZX (DX), SI
-	SHLL    $0x06, SI
-	VMOVDQU (AX), Y0
-	VPADDQ  (CX)(SI*1), Y0, Y0
-	VMOVDQU Y0, (AX)
-	VMOVDQU 32(AX), Y0
-	VPADDQ  32(CX)(SI*1), Y0, Y0
-	VMOVDQU Y0, 32(AX)
-	ADDQ    $0x40, AX
-	INCQ    DX
-	DECQ    BX
-	JG      rows
-	VZEROUPPER
-	RET

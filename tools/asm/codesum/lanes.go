@@ -104,29 +104,3 @@ func addLanes(vector reg.VecVirtual) reg.VecVirtual {
 	VPADDQ(upper, sum, sum)
 	return sum
 }
-
-func emitAddEntries() {
-	TEXT("addEntriesAVX2", NOSPLIT, "func(rows [][64]byte, entries *[256][8]uint64, codes []byte)")
-	Pragma("noescape")
-	Doc("addEntriesAVX2 is addEntriesPortable for at least one row.")
-	rows := Load(Param("rows").Base(), GP64())
-	entries := Load(Param("entries"), GP64())
-	codes := Load(Param("codes").Base(), GP64())
-	rowCount := Load(Param("codes").Len(), GP64())
-	Label("rows")
-	offset := GP64()
-	MOVBLZX(Mem{Base: codes}, offset.As32())
-	SHLL(Imm(6), offset.As32())
-	for half := range entrySize / vectorSize {
-		lanes := YMM()
-		VMOVDQU(Mem{Base: rows, Disp: half * vectorSize}, lanes)
-		VPADDQ(Mem{Base: entries, Index: offset, Scale: 1, Disp: half * vectorSize}, lanes, lanes)
-		VMOVDQU(lanes, Mem{Base: rows, Disp: half * vectorSize})
-	}
-	ADDQ(Imm(entrySize), rows)
-	INCQ(codes)
-	DECQ(rowCount)
-	JG(LabelRef("rows"))
-	VZEROUPPER()
-	RET()
-}

@@ -23,7 +23,6 @@ func main() {
 	emitSumEntries()
 	emitLookUpLane()
 	emitSumSquares()
-	emitAddEntries()
 	Generate()
 }
 
