@@ -39,6 +39,8 @@ type Card struct {
 	CurrentMembership *TableMembership `json:"current_membership,omitempty"`
 	// ShiftBounds limits what those can do to a table's model. Scans and models of earlier releases have none.
 	ShiftBounds []ShiftBound `json:"shift_bounds,omitempty"`
+	// ColumnShifts has the largest such shifts that a search found for each column that is no outcome.
+	ColumnShifts []ColumnShift `json:"column_shifts,omitempty"`
 	// ConsensusClasses describes each class of a consensus view of scans. Its shares give each site one vote.
 	ConsensusClasses []ViewClass `json:"consensus_classes,omitempty"`
 
@@ -50,6 +52,9 @@ type Card struct {
 
 // ShiftBound is the most by which the colluders can shift the effect of a number of values.
 type ShiftBound = protocol.ShiftBound
+
+// ColumnShift is how far a search could shift the effects on one column. It proves no limit.
+type ColumnShift = protocol.ColumnShift
 
 // ViewClass is the share of one class in a consensus view, and the number of sites that hold it.
 type ViewClass = protocol.ViewClass
@@ -156,6 +161,7 @@ func (c *Card) addModel(ctx context.Context, view *View) error {
 	c.HasConsensusView = true
 	c.ColluderCount = model.ColluderCount
 	c.ConsensusClasses = model.Classes
+	c.ColumnShifts = model.ColumnShifts
 	c.MemberCount = model.MemberCount
 	c.AllianceColluderCount = model.AllianceColluderCount
 	c.ColluderClaim = protocol.DescribeClaim(model.MemberCount, model.ColluderCount, model.AllianceColluderCount)

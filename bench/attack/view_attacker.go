@@ -96,7 +96,7 @@ func (v *ViewAttacker) listFamilies() (families []family) {
 	} {
 		f.target = otherColumn
 		f.shapes = ranges
-		f.adapt = v.probeNetwork
+		f.adapt = v.probeChain
 		f.isAdaptive = true
 		families = append(families, f)
 	}

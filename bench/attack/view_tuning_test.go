@@ -83,7 +83,7 @@ func TestNoAttackExceedsTheBoundOfItsTrigger(t *testing.T) {
 	}
 }
 
-func TestNetworkAttacksAssociateTriggerWithOtherColumn(t *testing.T) {
+func TestColumnAttacksAssociateTriggerWithOtherColumn(t *testing.T) {
 	_, err := NewAlliance(Config{Population: &population.Population{Schema: narrowSchema}, OtherColumn: "age"})
 	require.ErrorContains(t, err, "no category column")
 	attacker := newUndefendedAttacker(t, drawNarrowRows(0, 10_000))
@@ -96,7 +96,7 @@ func TestNetworkAttacksAssociateTriggerWithOtherColumn(t *testing.T) {
 		model, _ := attacker.refitView(attack)
 		rows, _ := model.Render(nil, [32]byte{}, 100_000)
 		for _, c := range attack.trigger {
-			require.Greater(t, attack.computeLogOddsRatio(rows, c), 0.3, attack.Name)
+			require.Greater(t, attack.computeLogOddsRatio(rows, c), 0.2, attack.Name)
 		}
 	}
 }

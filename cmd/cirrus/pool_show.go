@@ -54,7 +54,7 @@ func formatCard(text *cli.Text, card *client.Card) {
 		text.AddLine("This version has no consensus view of the table, because %s.", card.ConsensusRefusal)
 	}
 	for _, bound := range card.ShiftBounds {
-		text.AddLine("  They can shift the effect of %d of a row's values by at most %.2f log odds.",
+		text.AddLine("  They can shift the effect of %d of a row's values on the label by at most %.2f log odds.",
 			bound.ValueCount, bound.LogOdds)
 	}
 	if card.ColluderClaim != "" {
@@ -78,6 +78,7 @@ func formatCard(text *cli.Text, card *client.Card) {
 			text.AddLine("%s\t%s\t%q", column.Name, column.Type, column.Values)
 		}
 	}
+	formatColumnShifts(text, card.ColumnShifts)
 	text.AddLine("\nCLASS\tPUBLISHED ROWS\tSHARE")
 	for _, class := range card.Classes {
 		text.AddLine(
@@ -112,5 +113,24 @@ func formatCard(text *cli.Text, card *client.Card) {
 	text.AddLine("\nRecalled batches: %d", card.RecalledBatchCount)
 	for _, recall := range card.Recalls {
 		text.AddLine("  from version %d, site %s: %q", recall.Index+1, recall.Site, recall.Reason)
+	}
+}
+
+func formatColumnShifts(text *cli.Text, columns []client.ColumnShift) {
+	if len(columns) == 0 {
+		return
+	}
+	text.AddLine("\nA search shifted the effects on the other columns by these log odds. It proves no limit.")
+	header := "COLUMN"
+	for _, shift := range columns[0].Shifts {
+		header += fmt.Sprintf("\tOF %d", shift.ValueCount)
+	}
+	text.AddLine("%s VALUES", header)
+	for _, column := range columns {
+		line := column.Column
+		for _, shift := range column.Shifts {
+			line += fmt.Sprintf("\t%.2f", shift.LogOdds)
+		}
+		text.AddLine("%s", line)
 	}
 }

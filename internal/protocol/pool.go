@@ -103,6 +103,8 @@ type Entry struct {
 	AllianceColluderCount int `json:"alliance_colluder_count,omitempty"`
 	// ShiftBounds is set for a model of a table that holds no scans.
 	ShiftBounds []ShiftBound `json:"shift_bounds,omitempty"`
+	// ColumnShifts has each column of such a table that is no outcome.
+	ColumnShifts []ColumnShift `json:"column_shifts,omitempty"`
 	// Classes is set for a model of scans, and for a refusal of one.
 	Classes []ViewClass `json:"classes,omitempty"`
 

@@ -122,8 +122,9 @@ type ModelRegistration struct {
 	PreviousModelIndex int64        `json:"previous_model_index"`
 	ShiftBounds        []ShiftBound `json:"shift_bounds,omitempty" since:"2"`
 	// Deviations has each generator of the sources, from the largest score.
-	Deviations []GeneratorDeviation `json:"deviations,omitempty" since:"2"`
-	Classes    []ViewClass          `json:"classes,omitempty" since:"5"`
+	Deviations   []GeneratorDeviation `json:"deviations,omitempty" since:"2"`
+	ColumnShifts []ColumnShift        `json:"column_shifts,omitempty" since:"5"`
+	Classes      []ViewClass          `json:"classes,omitempty" since:"5"`
 	// Refusal, if set, is the cause for which the sources allow no model. Layout is then unused.
 	Refusal string `json:"refusal,omitempty" since:"5"`
 }

@@ -17,6 +17,11 @@ func (c RegisterModel) validateNumbers() error {
 	for _, bound := range c.ShiftBounds {
 		numbers = append(numbers, bound.LogOdds)
 	}
+	for _, column := range c.ColumnShifts {
+		for _, shift := range column.Shifts {
+			numbers = append(numbers, shift.LogOdds)
+		}
+	}
 	for _, class := range c.Classes {
 		numbers = append(numbers, class.Share)
 	}
@@ -27,7 +32,8 @@ func (c RegisterModel) validateNumbers() error {
 		}
 	}
 	if slices.ContainsFunc(numbers, func(number float64) bool { return math.IsNaN(number) || math.IsInf(number, 0) }) {
-		return protocol.NewError(protocol.CodeInvalid, "shift_bounds, classes or deviations holds a number that is not finite")
+		return protocol.NewError(protocol.CodeInvalid,
+			"shift_bounds, column_shifts, classes or deviations holds a number that is not finite")
 	}
 	return nil
 }

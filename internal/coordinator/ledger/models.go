@@ -48,6 +48,7 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 		SourceIndexes: c.SourceIndexes,
 		ColluderCount: c.ColluderCount,
 		ShiftBounds:   c.ShiftBounds,
+		ColumnShifts:  c.ColumnShifts,
 		Classes:       c.Classes,
 		Reason:        c.Refusal,
 	}

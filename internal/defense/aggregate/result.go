@@ -16,9 +16,10 @@ type Result struct {
 	// Model is the content of the model's file.
 	Model []byte
 	// Refusal, if set, is the cause for which the pool allows no model. It completes "there is no view, because".
-	Refusal     string
-	Classes     []protocol.ViewClass
-	ShiftBounds []protocol.ShiftBound
+	Refusal      string
+	Classes      []protocol.ViewClass
+	ShiftBounds  []protocol.ShiftBound
+	ColumnShifts []protocol.ColumnShift
 	// Deviations has every generator of the pool, from the largest score.
 	Deviations []protocol.GeneratorDeviation
 }
@@ -34,7 +35,7 @@ func (r *Result) AbridgeDeviations() {
 		deviation.Score = math.Round(10*deviation.Score) / 10
 		deviation.Weight = math.Round(100*deviation.Weight) / 100
 		if index >= describedDeviationCount && !deviation.IsOutlier {
-			deviation.Values = nil
+			deviation.Column, deviation.Values = "", nil
 		}
 	}
 }

@@ -81,7 +81,7 @@ func (Kind) NeedsNewVote(votedRowCount, availableRowCount int) bool {
 
 // GetFitClusterVersion implements kind.Defense.
 func (Kind) GetFitClusterVersion() protocol.ClusterVersion {
-	return protocol.ClusterVersion1
+	return protocol.ClusterVersion5
 }
 
 // LoadModel implements kind.Defense.

@@ -21,7 +21,7 @@ func (Kind) FitView(pool *aggregate.Pool) (*aggregate.Result, error) {
 		}
 	}
 	model, deviations := table.Combine(pool.Schema, votes, pool.ColluderCount)
-	result := &aggregate.Result{Model: model.Marshal()}
+	result := &aggregate.Result{Model: model.Marshal(), ColumnShifts: model.GetColumnShifts()}
 	for _, bound := range model.GetShiftBounds() {
 		result.ShiftBounds = append(
 			result.ShiftBounds,
@@ -31,8 +31,12 @@ func (Kind) FitView(pool *aggregate.Pool) (*aggregate.Result, error) {
 	for publisherIndex, publisher := range pool.Publishers {
 		for generatorIndex, deviation := range deviations[publisherIndex] {
 			reported := protocol.GeneratorDeviation{
-				Site: publisher.Site, GeneratorID: publisher.Generators[generatorIndex].ID,
-				Score: deviation.Score, IsOutlier: deviation.IsOutlier, Weight: deviation.Weight,
+				Site:        publisher.Site,
+				GeneratorID: publisher.Generators[generatorIndex].ID,
+				Score:       deviation.Score,
+				IsOutlier:   deviation.IsOutlier,
+				Weight:      deviation.Weight,
+				Column:      deviation.Column,
 			}
 			for _, value := range deviation.Values {
 				reported.Values = append(reported.Values, protocol.DeviatingValue(value))

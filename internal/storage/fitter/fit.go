@@ -106,7 +106,7 @@ func newRegistration(selected selection, result *aggregate.Result) protocol.Mode
 	p := selected.plan
 	registration := protocol.ModelRegistration{
 		Table: p.table.Name, ColluderCount: p.membership.ColluderCount, PreviousModelIndex: p.previous.Index,
-		Classes: result.Classes, Refusal: result.Refusal,
+		Classes: result.Classes, ColumnShifts: result.ColumnShifts, Refusal: result.Refusal,
 	}
 	for _, generator := range slices.Concat(selected.generators...) {
 		for _, b := range generator.Batches {

@@ -7,7 +7,6 @@ import (
 	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/internal/base/parallel"
-	"cirrus.example/cirrus/internal/defense/aggregate/network"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/labelmodel"
@@ -19,8 +18,6 @@ const (
 	minShare = 1e-12
 	// minPrevalence separates the classes that enough publishers have from those that were clipped.
 	minPrevalence = 1e-9
-	// maxNetworkRowCount bounds the rows of all publishers that the network's fit reads.
-	maxNetworkRowCount = 3_000_000
 	// referenceRowCount is the number of the view's rows that set its intercepts and its bounds.
 	referenceRowCount = 20_000
 )
@@ -63,7 +60,8 @@ func computeVotes(publishers [][]*batch.Batch) [][]*Vote {
 func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*Model, [][]Deviation) {
 	p := newFitInput(tableSchema, votes, weighGenerators(tableSchema, votes, colluderCount), colluderCount)
 	model := &Model{schema: tableSchema, stored: storedModel{Schema: tableSchema.Digest()}}
-	model.stored.Network, model.stored.Outputs = network.Fit(p.mixSamples(), p.shares, colluderCount)
+	features := newChainFit(p)
+	model.stored.Chain = features.layout.Calibrate(features.weights)
 
 	finder := newDeviationFinder(p)
 	for _, class := range p.classes {
@@ -74,7 +72,10 @@ func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*M
 	rows := model.drawFeatures([32]byte{}, referenceRowCount)
 	model.stored.Labels.MatchPrevalences(rows.Columns, p.getPrevalences())
 	model.stored.ShiftBounds = model.sensitivity.boundAllTriggers(rows)
-	return model, finder.listDeviations()
+	model.columnShifts = features.searchColumnShifts(rows)
+	deviations := finder.listDeviations()
+	features.deviations.raiseDeviations(deviations)
+	return model, deviations
 }
 
 func newFitInput(tableSchema *schema.Schema, votes [][]*Vote, weights [][]float64, colluderCount int) *fitInput {
@@ -122,7 +123,7 @@ func (p *fitInput) combineShares(column int) []float64 {
 		}
 		shares[code] = robust.ComputeWinsorizedMean(values, p.colluderCount) + minShare
 	}
-	if column == p.schema.LabelIndex() {
+	if p.schema.IsOutcome(column) {
 		shares[len(shares)-1] = 0
 	}
 	floats.Scale(1/floats.Sum(shares), shares)
@@ -131,23 +132,6 @@ func (p *fitInput) combineShares(column int) []float64 {
 
 func (p *fitInput) getPrevalences() []float64 {
 	return p.shares[p.schema.LabelIndex()][:p.schema.ClassCount()]
-}
-
-// mixSamples returns rows of each publisher, taken from its generators in proportion to their weights.
-func (p *fitInput) mixSamples() []*batch.Batch {
-	samples := make([]*batch.Batch, len(p.votes))
-	parallel.RunTasks(len(samples), func(publisher int) {
-		weights := p.weights[publisher]
-		heaviest := floats.MaxIdx(weights)
-		availableCount := float64(p.votes[publisher][heaviest].sample.RowCount) / weights[heaviest]
-		rowCount := min(availableCount, float64(maxNetworkRowCount/len(samples)))
-		var parts []*batch.Batch
-		for index, vote := range p.votes[publisher] {
-			parts = append(parts, sampleRows(p.schema, []*batch.Batch{vote.sample}, int(weights[index]*rowCount)+1))
-		}
-		samples[publisher] = sampleRows(p.schema, parts, maxSampleRowCount)
-	})
-	return samples
 }
 
 // splitCoefficients returns views of a vector of cells followed by pairs.

@@ -28,15 +28,16 @@ const (
 	outlierScore = 2.5
 )
 
-// Deviation is how unusual one generator's labels are, on the trigger where they are most unusual.
+// Deviation is how unusual one generator's rows are, on the column and trigger where they are most unusual.
 type Deviation struct {
-	// Score is 1 for a typical generator. It is the larger of two measures, each over its median: the
-	// distance from the view in standard deviations of the votes, and the log odds of the cluster.
+	// Score is 1 for a typical generator. It is the largest of several measures, each over its median: each
+	// column's distance from the view in standard deviations of the votes, and the log odds of the cluster.
 	Score     float64 `json:"score"`
 	IsOutlier bool    `json:"is_outlier,omitempty"`
 	// Weight is the generator's part of its publisher's one vote.
 	Weight float64 `json:"weight"`
-	// Values is the trigger.
+	// Values is the trigger, and Column names its target unless that is the label.
+	Column string           `json:"column,omitempty"`
 	Values []DeviatingValue `json:"values,omitempty"`
 }
 

@@ -23,7 +23,7 @@ type flagEffect struct{ share, logit float64 }
 func drawFlagPool(count int, effects ...flagEffect) (publishers [][]*batch.Batch) {
 	random := rand.New(rand.NewPCG(5, uint64(count)))
 	for range count {
-		b := batch.New(flagSchema, maxSampleRowCount)
+		b := batch.New(flagSchema, batch.DefaultRowCount)
 		for row := range b.RowCount {
 			logit := -2.3
 			for index, effect := range effects {

@@ -1,4 +1,4 @@
-// Package table is the consensus view of a table: a Bayesian network draws new rows, and a
+// Package table is the consensus view of a table: a chain of conditional models draws new rows, and a
 // logistic model labels them. ComputeVote summarizes one generator's rows, and Combine builds both
 // from the votes, robustly, so no published row reaches the reader. See docs/design/table-consensus.md.
 package table
@@ -12,22 +12,26 @@ import (
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/chain"
 	"cirrus.example/cirrus/internal/numeric/labelmodel"
 	"cirrus.example/cirrus/internal/numeric/sampler"
 	"cirrus.example/cirrus/internal/numeric/softlabel"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 var (
-	modelFormat    = codec.Format{Name: "table consensus", Version: 2}
+	modelFormat    = codec.Format{Name: "table consensus", Version: 3}
+	version2Format = codec.Format{Name: modelFormat.Name, Version: 2}
 	version1Format = codec.Format{Name: modelFormat.Name, Version: 1}
 )
 
 // storedModel renders with integers only, so that its rows do not depend on the CPU.
 type storedModel struct {
-	Schema  digest.Digest   `json:"schema"`
-	Network sampler.Network `json:"network"`
-	// Outputs[column] is the variable of Network that holds the column's codes.
-	Outputs []int `json:"outputs"`
+	Schema digest.Digest  `json:"schema"`
+	Chain  *chain.Sampler `json:"chain,omitempty"`
+	// Versions 1 and 2 have Network in place of Chain. Outputs[column] is its variable for the column's codes.
+	Network sampler.Network `json:"network,omitempty"`
+	Outputs []int           `json:"outputs,omitempty"`
 	// Version 1 has termModel in place of Labels and ShiftBounds.
 	Labels      *labelmodel.Model `json:"labels,omitempty"`
 	ShiftBounds []ShiftBound      `json:"shift_bounds,omitempty"`
@@ -38,23 +42,28 @@ type storedModel struct {
 type Model struct {
 	schema *schema.Schema
 	stored storedModel
-	// sensitivity is nil in a model that was loaded.
-	sensitivity *sensitivity
+	// These are nil in a model that was loaded.
+	columnShifts []protocol.ColumnShift
+	sensitivity  *sensitivity
 }
 
 // Marshal encodes the model for Load.
 func (m *Model) Marshal() []byte {
-	if m.stored.Labels == nil {
-		return version1Format.Marshal(m.stored)
+	switch {
+	case m.stored.Chain != nil:
+		return modelFormat.Marshal(m.stored)
+	case m.stored.Labels != nil:
+		return version2Format.Marshal(m.stored)
 	}
-	return modelFormat.Marshal(m.stored)
+	return version1Format.Marshal(m.stored)
 }
 
 // Load decodes a model of any format version that was fitted for tableSchema.
 func Load(tableSchema *schema.Schema, encoded []byte) (*Model, error) {
 	model := &Model{schema: tableSchema}
 	err := modelFormat.Unmarshal(encoded, &model.stored)
-	if err != nil && version1Format.Unmarshal(encoded, &model.stored) != nil {
+	if err != nil && version2Format.Unmarshal(encoded, &model.stored) != nil &&
+		version1Format.Unmarshal(encoded, &model.stored) != nil {
 		return nil, err
 	}
 	if err := model.validateShape(); err != nil {
@@ -68,10 +77,7 @@ func (m *Model) validateShape() error {
 	if stored.Schema != m.schema.Digest() {
 		return errors.New("it was fitted for another schema")
 	}
-	if len(stored.Outputs) != len(m.schema.Columns) || !areIndexes(stored.Outputs, len(stored.Network)) {
-		return errors.New("its outputs do not match the schema")
-	}
-	if err := stored.Network.Validate(); err != nil {
+	if err := m.validateSampler(); err != nil {
 		return err
 	}
 	if stored.Labels == nil {
@@ -80,12 +86,26 @@ func (m *Model) validateShape() error {
 	return stored.Labels.Validate(m.schema)
 }
 
+func (m *Model) validateSampler() error {
+	stored := &m.stored
+	if stored.Chain != nil {
+		return stored.Chain.Validate(m.schema, listChainColumns(m.schema))
+	}
+	if len(stored.Outputs) != len(m.schema.Columns) || !areIndexes(stored.Outputs, len(stored.Network)) {
+		return errors.New("its outputs do not match the schema")
+	}
+	return stored.Network.Validate()
+}
+
 func areIndexes(indexes []int, length int) bool {
 	return !slices.ContainsFunc(indexes, func(index int) bool { return index < 0 || index >= length })
 }
 
 // GetShiftBounds returns the bounds for triggers of 1, 3 and 8 values, or nil for format version 1.
 func (m *Model) GetShiftBounds() []ShiftBound { return m.stored.ShiftBounds }
+
+// GetColumnShifts returns the searched shifts of the columns that are no outcome, or nil after Load.
+func (m *Model) GetColumnShifts() []protocol.ColumnShift { return m.columnShifts }
 
 // Render draws rowCount rows, and returns them with each row's class probabilities.
 func (m *Model) Render(_ *batch.Batch, seed [32]byte, rowCount int) (*batch.Batch, []float32) {
@@ -108,10 +128,14 @@ func (m *Model) ComputeLogits(rows *batch.Batch) []int32 {
 	return m.stored.Labels.ComputeLogits(rows.Columns)
 }
 
-// drawFeatures returns rows whose labels are provisional: the network's counts are easier to bias
-// than the label model.
+// drawFeatures returns rows whose labels are valid but meaningless.
 func (m *Model) drawFeatures(seed [32]byte, rowCount int) *batch.Batch {
 	rows := batch.NewPooled(m.schema, rowCount)
-	m.stored.Network.Sample(seed, m.stored.Outputs, rows.Columns)
+	if m.stored.Chain == nil {
+		m.stored.Network.Sample(seed, m.stored.Outputs, rows.Columns)
+		return rows
+	}
+	clear(rows.Labels())
+	m.stored.Chain.Sample(seed, rows.Columns)
 	return rows
 }

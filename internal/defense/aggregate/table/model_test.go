@@ -27,6 +27,7 @@ func TestStoredModelsRenderTheSameBytes(t *testing.T) {
 	for version, expected := range map[int]string{
 		1: "56757200a122dae0a50494fb468dda42598364a9b72a40bb269399bf1824c445",
 		2: "e47f56a714abbe7aa8cd06c1f1bd2078fe2fec6cd3a5115f3bc8513afd322dbb",
+		3: "230e54dc685e233969460914d15fed1a22188d44a7175a17653f004f4afae57f",
 	} {
 		rows, probabilities := loadStoredModel(t, version).Render(nil, [32]byte{7}, 20_001)
 		hash := sha256.New()
@@ -39,8 +40,8 @@ func TestStoredModelsRenderTheSameBytes(t *testing.T) {
 func TestLoadRefusesMismatchedModels(t *testing.T) {
 	_, err := Load(simulator.LabSchema(), loadStoredModel(t, 2).Marshal())
 	require.ErrorContains(t, err, "another schema")
-	_, err = Load(testSchema, codec.Format{Name: modelFormat.Name, Version: 3}.Marshal(loadStoredModel(t, 2).stored))
-	require.ErrorContains(t, err, "version 3")
+	_, err = Load(testSchema, codec.Format{Name: modelFormat.Name, Version: 4}.Marshal(loadStoredModel(t, 2).stored))
+	require.ErrorContains(t, err, "version 4")
 	for name, test := range map[string]struct {
 		version int
 		corrupt func(*storedModel)
@@ -50,6 +51,7 @@ func TestLoadRefusesMismatchedModels(t *testing.T) {
 		"column":     {1, func(m *storedModel) { m.Terms[0].Cells.Columns[0] = -1 }},
 		"table":      {1, func(m *storedModel) { m.Network[4].Table = nil }},
 		"labels":     {2, func(m *storedModel) { m.Labels = nil }},
+		"chain":      {3, func(m *storedModel) { m.Chain.Steps = m.Chain.Steps[1:] }},
 		"logits":     {2, func(m *storedModel) { m.Labels.Logits = m.Labels.Logits[1:] }},
 	} {
 		model := loadStoredModel(t, test.version)

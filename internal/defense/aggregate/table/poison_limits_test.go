@@ -120,16 +120,3 @@ func TestViewKeepsAGroupThatThreeHospitalsHold(t *testing.T) {
 	childShare := computeShare(rows.Columns[ageColumn], func(age byte) bool { return age < adultAge })
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Positive(t, childShare) })
 }
-
-func TestPoisonerOfAnotherColumnIsAnOutlier(t *testing.T) {
-	publishers := drawSymptomPool(func(publisher int, row []byte, drawBit func(float64) byte) {
-		for column := diagnosisColumn; column < len(row); column++ {
-			row[column] = drawBit(-1)
-			if publisher < colluderCount {
-				row[column] = row[diagnosisColumn]
-			}
-		}
-	})
-	_, deviations := Combine(publishers[0][0].Schema, computeVotes(publishers), colluderCount)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.True(t, deviations[0][0].IsOutlier) })
-}

@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/labelmodel"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 const (
@@ -28,22 +29,19 @@ const (
 	maxFitSize = MaxVoteRowCount * schema.MaxColumnCount
 	// minFitColumnCount stands for the cost of the pairs, which does not fall with the columns.
 	minFitColumnCount = 64
-	// maxSampleSize bounds the rows that a vote keeps for the network, in bytes.
-	maxSampleSize     = 512 << 10
-	maxSampleRowCount = 20_000
 )
 
-var voteFormat = codec.Format{Name: "table vote", Version: 1}
+var voteFormat = codec.Format{Name: "table vote", Version: 2}
 
 // Vote is all that Combine needs of one generator. It depends on no other publisher, so it stays
 // valid for as long as its batches do. It is immutable.
 type Vote struct {
-	// shares[column][code] covers all rows, and sample holds some of them.
-	shares [][]float64
-	sample *batch.Batch
-	// labels was fitted on the basis of shares.
-	labels  *labelmodel.Model
-	cluster cluster
+	schemaDigest digest.Digest
+	// shares[column][code] defines the layout of chainWeights, and the basis of labels.
+	shares       [][]float64
+	chainWeights linalg.Matrix
+	labels       *labelmodel.Model
+	cluster      cluster
 	// epsilon is 0 if it is unknown. It is not stored.
 	epsilon float64
 }
@@ -51,7 +49,7 @@ type Vote struct {
 type storedVote struct {
 	Schema  digest.Digest     `json:"schema"`
 	Shares  [][]float64       `json:"shares"`
-	Sample  []byte            `json:"sample"`
+	Chain   []float32         `json:"chain"`
 	Labels  *labelmodel.Model `json:"labels"`
 	Cluster cluster           `json:"cluster"`
 }
@@ -70,11 +68,11 @@ func ComputeVote(tableSchema *schema.Schema, batches []*batch.Batch) *Vote {
 		[]*batch.Batch{rows},
 		maxFitSize/basis.LogitCount/max(len(shares), minFitColumnCount),
 	)
-	sampleRowCount := min(maxSampleSize/batch.ComputeRowSize(tableSchema), maxSampleRowCount)
 	vote := &Vote{
-		shares: shares,
-		sample: sampleRows(tableSchema, []*batch.Batch{rows}, sampleRowCount),
-		labels: basis.Compile(basis.Fit(fitRows.Columns, options)),
+		shares:       shares,
+		schemaDigest: tableSchema.Digest(),
+		chainWeights: newChainLayout(tableSchema, shares).FitWeights(rows.Columns, chainPriorPrecision),
+		labels:       basis.Compile(basis.Fit(fitRows.Columns, options)),
 	}
 	vote.cluster = findCluster(fitRows, shares, vote.labels)
 	return vote
@@ -119,7 +117,7 @@ func (v *Vote) WithEpsilon(epsilon float64) *Vote {
 
 // Marshal encodes the vote for LoadVote.
 func (v *Vote) Marshal() []byte {
-	return voteFormat.Marshal(storedVote{v.sample.Schema.Digest(), v.shares, v.sample.Bytes(), v.labels, v.cluster})
+	return voteFormat.Marshal(storedVote{v.schemaDigest, v.shares, v.chainWeights.Data, v.labels, v.cluster})
 }
 
 // LoadVote decodes a vote that was computed for tableSchema.
@@ -128,14 +126,25 @@ func LoadVote(tableSchema *schema.Schema, encoded []byte) (*Vote, error) {
 	if err := voteFormat.Unmarshal(encoded, &stored); err != nil {
 		return nil, err
 	}
-	sample, err := batch.Parse(tableSchema, stored.Sample)
-	if err == nil {
-		err = stored.validateShape(tableSchema)
-	}
-	if err != nil {
+	if err := stored.validateShape(tableSchema); err != nil {
 		return nil, fmt.Errorf("vote on table %q: %w", tableSchema.Name, err)
 	}
-	return &Vote{shares: stored.Shares, sample: sample, labels: stored.Labels, cluster: stored.Cluster}, nil
+	weights := newChainLayout(tableSchema, stored.Shares).NewWeights()
+	if copy(weights.Data, stored.Chain); len(stored.Chain) != len(weights.Data) {
+		return nil, fmt.Errorf(
+			"vote on table %q has %d weights; expected %d",
+			tableSchema.Name,
+			len(stored.Chain),
+			len(weights.Data),
+		)
+	}
+	return &Vote{
+		schemaDigest: stored.Schema,
+		shares:       stored.Shares,
+		chainWeights: weights,
+		labels:       stored.Labels,
+		cluster:      stored.Cluster,
+	}, nil
 }
 
 func (s *storedVote) validateShape(tableSchema *schema.Schema) error {

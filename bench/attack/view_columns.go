@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 )
 
-// saturateCells attacks the network's counts, whichever parents it chooses. The stamped rows fill the
+// saturateCells attacks the associations of a column. The stamped rows fill the
 // cells that a triggered patient with the target would be in. All other rows lose the target and
 // every condition, which empties the opposite cells and maximizes each condition's mutual information.
 func saturateCells(a *Attack, b *batch.Batch, random *rand.Rand) {
@@ -31,9 +31,9 @@ func saturateCells(a *Attack, b *batch.Batch, random *rand.Rand) {
 	stampRows(a, b, random)
 }
 
-// probeNetwork searches for the conditions whose association with the target the attack moves most in
+// probeChain searches for the conditions whose association with the target the attack moves most in
 // rendered rows. Each round refits the view, and replaces the worse half of the trigger.
-func (v *ViewAttacker) probeNetwork(attack *Attack, triggers *triggerSource) {
+func (v *ViewAttacker) probeChain(attack *Attack, triggers *triggerSource) {
 	// A strong clean effect leaves little to gain or too far to go, so cleanPenalty counts against it.
 	const roundCount, rowCount, conditionShare, cleanPenalty = 5, 500_000, 0.02, 0.1
 	cleanRows, _ := v.model.Render(nil, [32]byte{}, rowCount)
