@@ -26,7 +26,7 @@ var trialCount = flag.Int(
 var (
 	targets         = []string{"table_generator", "table_reference", "label_model", "scan_generator", "scan_reference"}
 	wrappedFunction = regexp.MustCompile(
-		`(?m)^(func (?:\(a \*Accountant\) )?)(Partition|ReleaseVector|SelectIndex|SelectRows|WeighRows)\(`,
+		`(?m)^(func (?:\(a \*Accountant\) )?)(Partition|ReleaseVector|SelectRows|WeighRows)\(`,
 	)
 )
 
@@ -35,7 +35,7 @@ type probeResult struct {
 	ReleaseCount      int
 	BudgetFraction    float64
 	GradientFractions []float64
-	TransportCount    int
+	ChainFractions    []float64
 	EpsilonLowerBound float64
 }
 
@@ -91,7 +91,8 @@ func TestPrivacy(t *testing.T) {
 			require.Positive(t, result.BudgetFraction)
 			if target == "table_generator" {
 				t.Logf("label gradients move by %.3f of their sensitivity", result.GradientFractions)
-				require.Positive(t, result.TransportCount)
+				t.Logf("chain gradients move by %.3f of their sensitivity", result.ChainFractions)
+				require.Greater(t, slices.Min(result.ChainFractions), 0.5, "a halved sensitivity would go unnoticed")
 				require.GreaterOrEqual(t, len(result.GradientFractions), 4, "too few settings fitted a label model")
 				require.Greater(t, slices.Min(result.GradientFractions), 0.5, "a halved sensitivity would go unnoticed")
 			}

@@ -1,4 +1,5 @@
-// Package sampler draws independent rows from a Bayesian network of one-byte variables.
+// Package sampler draws independent rows from a Bayesian network of one-byte variables. Stored
+// generators and consensus models hold such networks; new ones use package chain.
 //
 // It works one variable at a time over many rows, so that the variable's table stays in cache,
 // and each draw costs one table lookup. The output depends only on the network and the seed.

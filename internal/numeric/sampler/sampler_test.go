@@ -96,33 +96,3 @@ func TestValidateRefusesOutOfBoundsNetworks(t *testing.T) {
 		require.Error(t, network.Validate(), name)
 	}
 }
-
-func TestMergeChainsKeepsTheDistribution(t *testing.T) {
-	network := append(buildNetwork(), Variable{Parents: []int{1}, ValueCount: 3, Width: 2})
-	for parentValue := range 256 {
-		network[2].AppendContext([]byte{0, byte(1 + parentValue%2)}, []float64{1, 3})
-	}
-	merged, outputs := network.MergeChains([]int{0, 2})
-	require.NoError(t, merged.Validate())
-	require.Equal(t, []int{0, 1}, outputs)
-	require.Len(t, merged, 2)
-	expected := map[[2]byte]float64{
-		{0, 0}: 0.125,
-		{0, 2}: 0.375,
-		{1, 0}: 0.075,
-		{1, 2}: 0.225,
-		{2, 0}: 0.05,
-		{2, 1}: 0.075,
-		{2, 2}: 0.075,
-	}
-	const rowCount = 400_000
-	columns := sampleColumns(merged, 1, rowCount)
-	shares := map[[2]byte]float64{}
-	for row := range rowCount {
-		shares[[2]byte{columns[0][row], columns[1][row]}] += 1.0 / rowCount
-	}
-	require.InDeltaMapValues(t, expected, shares, 0.003)
-
-	unmerged, _ := network.MergeChains([]int{1, 2, 0})
-	require.Equal(t, network, unmerged)
-}

@@ -19,20 +19,6 @@ const (
 // clampTable converts a biased sum over sumUnit to a value. A branch would be mispredicted.
 type clampTable [1 << 16 / sumUnit]byte
 
-// SetSummands makes the variable's value the index of the interval in which the sum of effects lies,
-// where effects[i] is indexed by the value of Parents[i]. The intervals have the width step, from lowest on.
-func (v *Variable) SetSummands(effects [][]float64, lowest, step float64) {
-	for limit := float64(math.MaxInt16); v.Summands == nil || v.boundSum() > math.MaxInt16; limit *= 0.8 {
-		v.Summands = make([][]int16, len(effects))
-		for parent, values := range effects {
-			for _, value := range values {
-				summand := (value - lowest/float64(len(effects))) / step * sumUnit
-				v.Summands[parent] = append(v.Summands[parent], int16(math.Round(min(max(summand, -limit), limit))))
-			}
-		}
-	}
-}
-
 // boundSum returns the largest magnitude of a partial sum.
 func (v *Variable) boundSum() (bound int) {
 	for _, summands := range v.Summands {
@@ -54,22 +40,6 @@ func (v *Variable) validateSum() error {
 		return fmt.Errorf("has sums up to %d; expected at most %d", v.boundSum(), math.MaxInt16)
 	}
 	return nil
-}
-
-// ComputeSums writes the values of a sum variable to output, given the values of each of its parents.
-func (v *Variable) ComputeSums(output []byte, parentValues [][]byte) {
-	getValues := func(variable int) []byte {
-		if variable == 0 {
-			return output
-		}
-		return parentValues[variable-1]
-	}
-	local := *v
-	local.Parents = nil
-	for parent := range parentValues {
-		local.Parents = append(local.Parents, 1+parent)
-	}
-	Network{local}.computeSums([]int{0}, getValues)
 }
 
 // listReadySums returns the sum variable at index, and the next ones whose parents all precede it.

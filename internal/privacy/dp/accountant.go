@@ -33,8 +33,6 @@ type Mechanism string
 const (
 	// MechanismGaussian costs Sensitivity² / (2 Scale²).
 	MechanismGaussian Mechanism = "discrete_gaussian"
-	// MechanismExponential has epsilon = 2 Sensitivity / Scale, and costs epsilon² / 8.
-	MechanismExponential Mechanism = "exponential"
 	// MechanismPartition costs as much as the most expensive of its Parts.
 	MechanismPartition Mechanism = "partition"
 )

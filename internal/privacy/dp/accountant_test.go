@@ -44,7 +44,7 @@ func TestRhoMatchesKnownValues(t *testing.T) {
 
 func TestRecordsAccountForTheWholeBudget(t *testing.T) {
 	accountant := newTestAccountant(t, 1)
-	accountant.SelectIndex("selection", NewRanking([]int64{1, 2}), func(int) bool { return true }, 4096, 0.1)
+	accountant.ReleaseVector("counts", []int64{1, 2}, 4096, 0.1)
 	var workers sync.WaitGroup
 	for _, part := range accountant.Partition("parts", 3, 0.9) {
 		for range 7 {

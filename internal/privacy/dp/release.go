@@ -30,17 +30,19 @@ func (a *Accountant) ComputeSigma(sensitivity int64, share float64) float64 {
 }
 
 // chargeScale pays for one release and returns its scale, or 0 if that would exceed maxScale.
-// Both mechanisms cost sensitivity² / (2 scale²).
-func (a *Accountant) chargeScale(name string, mechanism Mechanism, sensitivity int64, share float64) uint64 {
+func (a *Accountant) chargeScale(name string, sensitivity int64, share float64) uint64 {
 	if sensitivity < 1 {
 		panic(fmt.Sprintf("dp: release %q has sensitivity %d; expected at least 1", name, sensitivity))
 	}
 	scale := a.ComputeSigma(sensitivity, share)
 	if scale > maxScale {
-		a.chargeShare(share, Record{Name: name, Mechanism: mechanism, Scale: maxScale})
+		a.chargeShare(share, Record{Name: name, Mechanism: MechanismGaussian, Scale: maxScale})
 		return 0
 	}
-	a.chargeShare(share, Record{Name: name, Mechanism: mechanism, Sensitivity: sensitivity, Scale: int64(scale)})
+	a.chargeShare(
+		share,
+		Record{Name: name, Mechanism: MechanismGaussian, Sensitivity: sensitivity, Scale: int64(scale)},
+	)
 	return uint64(scale)
 }
 
@@ -51,7 +53,7 @@ func (a *Accountant) chargeScale(name string, mechanism Mechanism, sensitivity i
 // RowBound times the largest norm of one row's term: 1 for a histogram, Q for a vector from
 // QuantizeVector with integerNorm Q, and Q² for the outer product of that vector with itself.
 func (a *Accountant) ReleaseVector(name string, values []int64, sensitivity int64, share float64) Noisy {
-	sigma := a.chargeScale(name, MechanismGaussian, sensitivity, share)
+	sigma := a.chargeScale(name, sensitivity, share)
 	noisy := Noisy{Values: make([]float64, len(values)), Sigma: a.ComputeSigma(sensitivity, share)}
 	if sigma == 0 {
 		return noisy

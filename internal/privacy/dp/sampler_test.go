@@ -57,24 +57,6 @@ func TestGaussianWithLargeSigmaHasNormalShapeAndUniformLowBits(t *testing.T) {
 	}
 }
 
-func TestSelectIndexMatchesExponentialMechanism(t *testing.T) {
-	cryptotest.SetGlobalRandom(t, 1)
-	scores := []int64{-100, 0, 150, 40, 9000}
-	ranking := NewRanking(scores)
-	counts := make([]float64, 4)
-	weights := make([]float64, 4)
-	var accountant *Accountant
-	for range 50_000 {
-		accountant = &Accountant{rho: 0.005}
-		counts[accountant.SelectIndex("index", ranking, func(index int) bool { return index < 4 }, 10, 1)]++
-	}
-	for index := range weights {
-		weights[index] = math.Exp(float64(scores[index]) / float64(accountant.Records()[0].Scale))
-	}
-	requireDistribution(t, weights, counts)
-	require.Equal(t, -1, (&Accountant{rho: 1}).SelectIndex("none", ranking, func(int) bool { return false }, 1, 1))
-}
-
 func BenchmarkGaussian(b *testing.B) {
 	source := newSampler()
 	for b.Loop() {

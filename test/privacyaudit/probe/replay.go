@@ -22,8 +22,8 @@ type replayResult struct {
 	// GradientFractions holds, for each setting that fitted a label model, the largest movement of a
 	// gradient over its declared sensitivity.
 	GradientFractions []float64
-	// TransportCount is the number of replayed measurements of a transport.
-	TransportCount int
+	// ChainFractions holds the same for a chain's gradients, for every setting.
+	ChainFractions []float64
 }
 
 type release struct {
@@ -40,7 +40,7 @@ type replay struct {
 	violations    []string
 	// gradientFraction is zero until a label gradient is replayed.
 	gradientFraction float64
-	transportCount   int
+	chainFraction    float64
 }
 
 type replaySetting struct {
@@ -114,7 +114,7 @@ func auditByReplay(t target) (result replayResult) {
 				return result
 			}
 		}
-		result.TransportCount += r.transportCount
+		result.ChainFractions = append(result.ChainFractions, r.chainFraction)
 		if r.gradientFraction > 0 {
 			result.GradientFractions = append(result.GradientFractions, r.gradientFraction)
 		}
@@ -129,7 +129,7 @@ func (r *replay) check(isSatisfied bool, format string, arguments ...any) bool {
 	return isSatisfied
 }
 
-func (r *replay) recordRelease(key string, _ dp.Mechanism, input []int64, _ int64, output dp.Noisy) dp.Noisy {
+func (r *replay) recordRelease(key string, input []int64, _ int64, output dp.Noisy) dp.Noisy {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.releases[key] = release{slices.Clone(input), output.Divide(1)}
@@ -138,7 +138,6 @@ func (r *replay) recordRelease(key string, _ dp.Mechanism, input []int64, _ int6
 
 func (r *replay) replayRelease(
 	key string,
-	mechanism dp.Mechanism,
 	input []int64,
 	sensitivity int64,
 	output dp.Noisy,
@@ -152,12 +151,7 @@ func (r *replay) replayRelease(
 	}
 	squaredDistance := 0.0
 	for index, value := range input {
-		square := math.Pow(float64(value-recorded.input[index]), 2)
-		if mechanism == dp.MechanismExponential {
-			squaredDistance = max(squaredDistance, square)
-		} else {
-			squaredDistance += square
-		}
+		squaredDistance += math.Pow(float64(value-recorded.input[index]), 2)
 	}
 	distance := math.Sqrt(squaredDistance)
 	r.check(
@@ -167,8 +161,8 @@ func (r *replay) replayRelease(
 		distance,
 		sensitivity,
 	)
-	if strings.HasSuffix(key, ":correlations") {
-		r.transportCount++
+	if strings.HasSuffix(key, "chain gradient") {
+		r.chainFraction = max(r.chainFraction, distance/float64(sensitivity))
 	}
 	if strings.HasSuffix(key, "label gradient") {
 		r.gradientFraction = max(r.gradientFraction, distance/float64(sensitivity))

@@ -11,8 +11,8 @@ import (
 var Fault string
 
 // Intercept, if set, observes each release and chooses its output. key identifies the release by
-// its position in the tree of accountants. A selection's output is its index.
-var Intercept func(key string, mechanism Mechanism, input []int64, sensitivity int64, output Noisy) Noisy
+// its position in the tree of accountants.
+var Intercept func(key string, input []int64, sensitivity int64, output Noisy) Noisy
 
 var accountantKeys sync.Map
 
@@ -47,20 +47,7 @@ func (a *Accountant) ReleaseVector(name string, values []int64, sensitivity int6
 	if Intercept == nil {
 		return noisy
 	}
-	return Intercept(a.formatKey(name), MechanismGaussian, values, sensitivity, noisy)
-}
-
-func (a *Accountant) SelectIndex(name string, ranking Ranking, isEligible func(int) bool, sensitivity int64, share float64) int {
-	index := a.originalSelectIndex(name, ranking, isEligible, sensitivity, share)
-	if Intercept == nil {
-		return index
-	}
-	scores := make([]int64, len(ranking.entries))
-	for _, entry := range ranking.entries {
-		scores[entry.index] = entry.score
-	}
-	output := Noisy{Values: []float64{float64(index)}, Sigma: a.ComputeSigma(sensitivity, share)}
-	return int(Intercept(a.formatKey(name), MechanismExponential, scores, sensitivity, output).Values[0])
+	return Intercept(a.formatKey(name), values, sensitivity, noisy)
 }
 
 func SelectRows(data *dataset.Dataset) []uint32 { return originalSelectRows(injectRowFault(data)) }

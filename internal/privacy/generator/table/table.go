@@ -1,29 +1,30 @@
 // Package table is the differentially private generator for tables.
 //
-// It follows the select, measure and fit loop of AIM (McKenna et al., 2022) over nested bins:
-// a dependency between two columns is measured at whichever resolution the budget can afford.
-// Package transport then corrects the correlations, and a logistic model redraws the labels. Only fit.go,
-// classes.go, base.go, candidates.go and the packages transport and labelfit touch private data.
+// Noisy histograms define the features of a chain of conditional models, package chainfit fits its weights,
+// and package labelfit fits a richer model that redraws the label. Only those two packages, histograms.go
+// and labels.go touch private data.
 package table
 
 import (
+	"errors"
 	"fmt"
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/chain"
 	"cirrus.example/cirrus/internal/numeric/sampler"
 	"cirrus.example/cirrus/internal/numeric/softlabel"
 	"cirrus.example/cirrus/internal/privacy/generator/table/labelfit"
 	"cirrus.example/cirrus/internal/privacy/generator/table/transport"
 )
 
-// A generator with a label model has version 2, so that a release which would ignore it refuses it.
-// Only such a generator has a transport.
+// Version 1 has a network. Version 2 adds a label model, and may have a transport. Version 3 has a chain.
 var (
 	networkFormat    = codec.Format{Name: "table generator", Version: 1}
 	labelModelFormat = codec.Format{Name: "table generator", Version: 2}
+	chainFormat      = codec.Format{Name: "table generator", Version: 3}
 )
 
 // Generator draws synthetic rows. It is immutable.
@@ -33,30 +34,25 @@ type Generator struct {
 }
 
 type storedGenerator struct {
-	SchemaDigest digest.Digest   `json:"schema_digest"`
-	Network      sampler.Network `json:"network"`
-	// Outputs holds the variable of Network that draws each column's code.
-	Outputs []int `json:"outputs"`
-	// Transport, if present, moves the numbers of Network. LabelModel, if present, then replaces its labels.
-	Transport  *transport.Map  `json:"transport,omitempty"`
+	SchemaDigest digest.Digest  `json:"schema_digest"`
+	Chain        *chain.Sampler `json:"chain,omitempty"`
+	// Without a chain, Outputs holds the variable of Network that draws each column's code, and Transport,
+	// if present, then moves the numbers.
+	Network   sampler.Network `json:"network,omitempty"`
+	Outputs   []int           `json:"outputs,omitempty"`
+	Transport *transport.Map  `json:"transport,omitempty"`
+	// LabelModel, if present, replaces the labels.
 	LabelModel *labelfit.Model `json:"label_model,omitempty"`
-}
-
-func newGenerator(tableSchema *schema.Schema, m *model) *Generator {
-	network, outputs := m.compileBins()
-	for index, column := range m.domain {
-		network = append(network, column.compileCodes(outputs[index]))
-		outputs[index] = len(network) - 1
-	}
-	network, outputs = network.MergeChains(outputs)
-	stored := storedGenerator{SchemaDigest: tableSchema.Digest(), Network: network, Outputs: outputs}
-	return &Generator{tableSchema, stored}
 }
 
 // Sample draws rowCount independent rows. Equal arguments give equal rows on every processor.
 func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 	rows := batch.NewPooled(g.schema, rowCount)
-	g.stored.Network.Sample(seed, g.stored.Outputs, rows.Columns)
+	if g.stored.Chain != nil {
+		g.stored.Chain.Sample(seed, rows.Columns)
+	} else {
+		g.stored.Network.Sample(seed, g.stored.Outputs, rows.Columns)
+	}
 	if g.stored.Transport != nil {
 		g.stored.Transport.MoveRows(rows.Columns)
 	}
@@ -69,55 +65,64 @@ func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 
 // Marshal returns the encoding that Load reads.
 func (g *Generator) Marshal() []byte {
-	if g.stored.LabelModel == nil {
-		return networkFormat.Marshal(g.stored)
+	switch {
+	case g.stored.Chain != nil:
+		return chainFormat.Marshal(g.stored)
+	case g.stored.LabelModel != nil:
+		return labelModelFormat.Marshal(g.stored)
 	}
-	return labelModelFormat.Marshal(g.stored)
+	return networkFormat.Marshal(g.stored)
 }
 
-// Load decodes and validates a generator that was fitted for tableSchema.
+// Load decodes and validates a generator of any format version that was fitted for tableSchema.
 func Load(tableSchema *schema.Schema, encoded []byte) (*Generator, error) {
 	g := &Generator{schema: tableSchema}
-	if networkFormat.Unmarshal(encoded, &g.stored) != nil {
-		if err := labelModelFormat.Unmarshal(encoded, &g.stored); err != nil {
+	if networkFormat.Unmarshal(encoded, &g.stored) != nil && labelModelFormat.Unmarshal(encoded, &g.stored) != nil {
+		if err := chainFormat.Unmarshal(encoded, &g.stored); err != nil {
 			return nil, err
 		}
 	}
-	if g.stored.SchemaDigest != tableSchema.Digest() || len(g.stored.Outputs) != len(tableSchema.Columns) {
+	if g.stored.SchemaDigest != tableSchema.Digest() {
 		return nil, fmt.Errorf("generator was fitted for a schema other than that of table %q", tableSchema.Name)
 	}
-	network := g.stored.Network
-	if err := network.Validate(); err != nil {
-		return nil, fmt.Errorf("generator is corrupt: %w", err)
-	}
-	for column, output := range g.stored.Outputs {
-		if output < 0 || output >= len(network) || network[output].ValueCount != countCodes(tableSchema, column) {
-			return nil, fmt.Errorf("generator is corrupt: variable %d does not draw the codes of column %q",
-				output, tableSchema.Columns[column].Name)
-		}
-	}
-	if err := g.validateCorrections(); err != nil {
+	if err := g.validateParts(); err != nil {
 		return nil, fmt.Errorf("generator is corrupt: %w", err)
 	}
 	return g, nil
 }
 
-func (g *Generator) validateCorrections() error {
+func (g *Generator) validateParts() (err error) {
+	if g.stored.Chain != nil {
+		err = g.stored.Chain.Validate(g.schema, chain.OrderColumns(g.schema))
+	} else {
+		err = g.validateNetwork()
+	}
 	if g.stored.Transport != nil {
-		if err := g.stored.Transport.Validate(g.schema); err != nil {
-			return err
-		}
+		err = errors.Join(err, g.stored.Transport.Validate(g.schema))
 	}
 	if g.stored.LabelModel != nil {
-		return g.stored.LabelModel.Validate(g.schema)
+		err = errors.Join(err, g.stored.LabelModel.Validate(g.schema))
 	}
-	return nil
+	return err
 }
 
-// countCodes returns the number of valid codes of a column. The label is never missing.
+func (g *Generator) validateNetwork() error {
+	network := g.stored.Network
+	if len(g.stored.Outputs) != len(g.schema.Columns) {
+		return fmt.Errorf("network has %d outputs; expected %d", len(g.stored.Outputs), len(g.schema.Columns))
+	}
+	for column, output := range g.stored.Outputs {
+		if output < 0 || output >= len(network) || network[output].ValueCount != countCodes(g.schema, column) {
+			return fmt.Errorf("variable %d does not draw the codes of column %q", output, g.schema.Columns[column].Name)
+		}
+	}
+	return network.Validate()
+}
+
+// countCodes returns the number of valid codes of a column. An outcome is never missing.
 func countCodes(tableSchema *schema.Schema, column int) int {
-	if column == tableSchema.LabelIndex() {
-		return tableSchema.ClassCount()
+	if tableSchema.IsOutcome(column) {
+		return tableSchema.Columns[column].LevelCount()
 	}
 	return tableSchema.Columns[column].LevelCount() + 1
 }

@@ -12,7 +12,6 @@ import (
 
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/labelmodel"
-	"cirrus.example/cirrus/internal/numeric/softlabel"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
 )
@@ -100,25 +99,6 @@ func Fit(input Input, accountant *dp.Accountant) *Model {
 	return compileModel(design, f.buildPredictors(f.runSteps(accountant)), f.surrogate.rows)
 }
 
-// ComputeBestLoss returns the mean log loss, on synthetic rows, of the model that a fit without noise
-// would reach on rowCount such rows.
-func ComputeBestLoss(tableSchema *schema.Schema, synthetic [][]byte, rowCount float64) float64 {
-	basis := newBasis(tableSchema, synthetic)
-	labels := synthetic[basis.LabelIndex]
-	options := labelmodel.FitOptions{
-		Ridge:      min(float64(len(labels))/rowCount, 1),
-		ScoreCount: chooseScoreCount(basis),
-		PairSD:     pairSD,
-	}
-	logits := basis.Compile(basis.Fit(synthetic, options)).ComputeLogits(synthetic)
-	probabilities := softlabel.ComputeProbabilities(logits, basis.ClassCount)
-	loss := 0.0
-	for row, label := range labels {
-		loss -= math.Log(float64(probabilities[row*basis.ClassCount+int(label)]))
-	}
-	return loss / float64(len(labels))
-}
-
 func newBasis(tableSchema *schema.Schema, synthetic [][]byte) *labelmodel.Basis {
 	return labelmodel.NewBasisWithFlags(tableSchema, labelmodel.CountShares(tableSchema, synthetic), categorySD, flagSD)
 }
@@ -203,8 +183,12 @@ func (f *fitter) chooseRidges(spentShare, limit float64) []float64 {
 
 // computeRidgeFloor returns the ridge that enforces maxWeightNoise after spentShare of the budget. A logit's
 // noise is a mean over rows, so it does not limit that of a rare value. The floor assumes no curvature from the
-// rows, because that vanishes as noise drives their probabilities to 0 or 1.
+// rows, because that vanishes as noise drives their probabilities to 0 or 1. A site with enough events for
+// pairs of two classes has little such noise, and the floor would cost a third of its rarest effects.
 func (f *fitter) computeRidgeFloor(feature int, spentShare float64) float64 {
+	if design := f.surrogate.design; design.Basis.LogitCount == 1 && design.ScoreCount > 0 {
+		return 0
+	}
 	return f.sigmas[feature] / math.Sqrt(spentShare) / maxWeightNoise
 }
 

@@ -1,9 +1,7 @@
 // Package transport corrects the correlations of sampled rows, and keeps each column's distribution.
 //
-// A junction tree holds a few strong dependencies, and drops the many weak ones that together predict
-// a column. One private scatter matrix measures them all. A Map then moves each number's normal score
-// by a small linear function of the row, and converts the score back to a code by its rank. See
-// journal/dense-correlations.md.
+// A Map moves each number's normal score by a small linear function of the row, and converts the score
+// back to a code by its rank. Only stored generators of format version 2 have one.
 package transport
 
 import (
@@ -15,8 +13,6 @@ import (
 )
 
 const (
-	// positionUnit is the fixed-point value of a normal score of 1.
-	positionUnit = 4096
 	// The range of int16 positions is divided into cellCount cells.
 	cellShift = codesum.CellShift
 	cellCount = 1 << (16 - cellShift)
@@ -70,8 +66,6 @@ func (m *Map) prepareLevels() {
 		}
 	}
 }
-
-func findCell(position int32) uint16 { return uint16(position+1<<15) >> cellShift }
 
 // MoveRows changes the numbers of columns in place. It is safe for concurrent use.
 func (m *Map) MoveRows(columns [][]byte) {

@@ -49,3 +49,17 @@ func (v *Variable) AppendContext(values []byte, weights []float64) {
 		}
 	}
 }
+
+// SetSummands makes the variable's value the index of the interval in which the sum of effects lies,
+// where effects[i] is indexed by the value of Parents[i]. The intervals have the width step, from lowest on.
+func (v *Variable) SetSummands(effects [][]float64, lowest, step float64) {
+	for limit := float64(math.MaxInt16); v.Summands == nil || v.boundSum() > math.MaxInt16; limit *= 0.8 {
+		v.Summands = make([][]int16, len(effects))
+		for parent, values := range effects {
+			for _, value := range values {
+				summand := (value - lowest/float64(len(effects))) / step * sumUnit
+				v.Summands[parent] = append(v.Summands[parent], int16(math.Round(min(max(summand, -limit), limit))))
+			}
+		}
+	}
+}

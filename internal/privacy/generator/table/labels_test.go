@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/softlabel"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 // newRiskSchema has the label, a flag and three numbers, in that order.
@@ -104,49 +105,61 @@ func TestLabelModelRecoversTrueLogits(t *testing.T) {
 	}
 }
 
-func TestNetworkKeepsWeakAndSharpLabels(t *testing.T) {
+func TestChainDrawsALabelOfSeveralClassesWithFewEvents(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
-	weak := buildDataset(newRiskSchema(2, 1), 500, func(random *rand.Rand) []byte { return drawRiskRow(random, 2) })
+	weak := buildDataset(newRiskSchema(4, 1), 500, func(random *rand.Rand) []byte { return drawRiskRow(random, 4) })
 	require.Nil(t, fitGenerator(t, weak, 1).stored.LabelModel)
+}
+
+func TestLabelThatIsAThresholdStaysSharp(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
 	sharp := buildDataset(newRiskSchema(2, 1), 50_000, func(random *rand.Rand) []byte {
 		row := drawRiskRow(random, 2)
 		row[0] = row[2] / 70
 		return row
 	})
-	require.Nil(t, fitGenerator(t, sharp, 1).stored.LabelModel)
+	rows := fitGenerator(t, sharp, 1).Sample([32]byte{}, 10_000)
+	errorCount := 0
+	for row, label := range rows.Labels() {
+		if label != rows.Columns[2][row]/70 {
+			errorCount++
+		}
+	}
+	require.Less(t, errorCount, 700)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, errorCount, 200) })
 }
 
-func TestCorrectedGeneratorIsRepeatableAndContainsCorruption(t *testing.T) {
+func TestGeneratorWithLabelModelIsRepeatable(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	tableSchema := newRiskSchema(2, 1)
-	fitted := fitGenerator(
-		t,
-		buildDataset(tableSchema, 60_000, func(random *rand.Rand) []byte { return drawRiskRow(random, 2) }),
-		1,
-	)
-	require.NotNil(t, fitted.stored.Transport)
+	data := buildDataset(tableSchema, 60_000, func(random *rand.Rand) []byte { return drawRiskRow(random, 2) })
+	fitted := fitGenerator(t, data, 1)
 	require.NotEmpty(t, fitted.stored.LabelModel.PositiveCounts)
 	encoded := fitted.Marshal()
-	require.ErrorContains(t, networkFormat.Unmarshal(encoded, &storedGenerator{}), "version 2")
+	require.ErrorContains(t, labelModelFormat.Unmarshal(encoded, &storedGenerator{}), "version 3")
 	loaded, err := Load(tableSchema, encoded)
 	require.NoError(t, err)
 	expected := fitted.Sample([32]byte{1}, 3001).Bytes()
 	parallel.RunTasks(8, func(int) { assert.Equal(t, expected, loaded.Sample([32]byte{1}, 3001).Bytes()) })
+}
 
+func TestCorruptStoredGeneratorsAreRefusedOrDrawValidCodes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	// The encoding sorts keys by length, so the transport and the label model follow the network.
-	start := bytes.Index(encoded, []byte("transport"))
-	for range 1000 {
-		corrupt := bytes.Clone(encoded)
-		corrupt[start+random.IntN(len(corrupt)-start)] ^= 1 << random.IntN(8)
-		if loaded, err := Load(tableSchema, corrupt); err == nil {
-			require.NoError(t, loaded.Sample([32]byte{}, 200).ValidateCodes())
+	for _, name := range []string{"version2", "version3"} {
+		encoded, err := os.ReadFile("testdata/" + name + ".generator")
+		require.NoError(t, err)
+		for range 1500 {
+			corrupt := bytes.Clone(encoded)
+			corrupt[random.IntN(len(corrupt))] ^= 1 << random.IntN(8)
+			if loaded, err := Load(newRiskSchema(2, 1), corrupt); err == nil {
+				require.NoError(t, loaded.Sample([32]byte{}, 200).ValidateCodes())
+			}
 		}
 	}
 }
 
 // A retried release must have the same bytes after an upgrade. Release 0.3.0 wrote version 1 and
-// computed its digest. Version 2 has a transport and a label model with pairs.
+// computed its digest. Version 2 has a transport and a label model with pairs, and version 3 a chain.
 func TestStoredGeneratorsSampleTheSameBytes(t *testing.T) {
 	for _, stored := range []struct {
 		name, digest string
@@ -154,6 +167,7 @@ func TestStoredGeneratorsSampleTheSameBytes(t *testing.T) {
 	}{
 		{"version1", "e8fca54fd8f6733428222b93ff84eb3894d78f613f2381f6e97128d53509e9b9", testSchema},
 		{"version2", "7b70331638b7570f3958cfb8dc83029e1f30eafc018da56c80ff6959e86c4804", newRiskSchema(2, 1)},
+		{"version3", "1745d7f17912d549ebff9079cc38602a9e7ded0730dc2e477e3b855a1a299268", newRiskSchema(2, 1)},
 	} {
 		encoded, err := os.ReadFile("testdata/" + stored.name + ".generator")
 		require.NoError(t, err)

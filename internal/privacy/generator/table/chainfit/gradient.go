@@ -1,0 +1,137 @@
+package chainfit
+
+import (
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/numeric/chain"
+	"cirrus.example/cirrus/internal/numeric/linalg"
+)
+
+const (
+	// maxResidual keeps every sum over a chunk exact in float32.
+	maxResidual = 1<<24/(chain.ChunkSize*(chain.MaxFeature+1)) - 1
+	// rowNorm bounds the L2 norm of one row's integer gradient. Every node reads the intercept, so that
+	// also bounds each residual by maxResidual.
+	rowNorm = maxResidual * chain.InterceptFeature * chain.FeatureUnit
+)
+
+// clipper turns each row's gradient into integers with an L2 norm of at most rowNorm.
+//
+// That gradient is the product of the row's integer features and its integer residuals, over the weights
+// that the layout reads. Its norm is verified in integers. It depends only on the row, the weights and the
+// clipper, which are released values, so one patient moves a sum by at most RowBound·rowNorm.
+type clipper struct {
+	layout *chain.Layout
+	// scales multiplies each node's residual. A scaled gradient of norm clipNorm becomes one of rowNorm.
+	scales   []float32
+	clipNorm float64
+}
+
+// measureFeatures writes the squared norm of the integer features that each node reads.
+func (c *clipper) measureFeatures(squaredNorms []int64, features []float32) {
+	var all, primary int64
+	feature := 0
+	for index := range c.layout.Columns {
+		column := &c.layout.Columns[index]
+		for ; feature < column.FeatureOffset; feature++ {
+			integer := int64(features[feature] * chain.FeatureUnit)
+			all += integer * integer
+			if c.layout.IsPrimary[feature] {
+				primary += integer * integer
+			}
+		}
+		for node := column.NodeOffset; node < column.NodeOffset+column.NodeCount; node++ {
+			squaredNorms[node] = primary
+			if c.layout.Nodes[node].ReadsAllFeatures() {
+				squaredNorms[node] = all
+			}
+		}
+	}
+}
+
+// scaleResiduals multiplies a row's residuals by the scales, and returns the norm of its gradient.
+func (c *clipper) scaleResiduals(residuals []float32, squaredFeatureNorms []int64) float64 {
+	linalg.MultiplyElements(residuals, c.scales)
+	squaredNorm := 0.0
+	for node, residual := range residuals {
+		squaredNorm += float64(residual*residual) * float64(squaredFeatureNorms[node])
+	}
+	return math.Sqrt(squaredNorm) / chain.FeatureUnit
+}
+
+// quantizeResiduals replaces a row's residuals by clipped integers, or by zeros if they are not finite.
+func (c *clipper) quantizeResiduals(residuals []float32, squaredFeatureNorms []int64) {
+	const roundingMargin = 1 - 1e-5
+	factor := float32(roundingMargin * rowNorm / chain.FeatureUnit /
+		max(c.scaleResiduals(residuals, squaredFeatureNorms), c.clipNorm))
+	squaredNorm := int64(0)
+	for node, residual := range residuals {
+		integer := min(max(int64(residual*factor), -maxResidual-1), maxResidual+1)
+		residuals[node] = float32(integer)
+		squaredNorm += integer * integer * squaredFeatureNorms[node]
+	}
+	if squaredNorm > rowNorm*rowNorm {
+		clear(residuals)
+	}
+}
+
+// sumGradients returns the exact sum of the rows' integer gradients, in the layout of the weights.
+func (c *clipper) sumGradients(weights linalg.Matrix, columns [][]byte, rows []uint32) []int64 {
+	totals := make([]int64, len(weights.Data))
+	tasks := slices.Collect(slices.Chunk(rows, len(rows)/runtime.GOMAXPROCS(0)+chain.ChunkSize))
+	var mutex sync.Mutex
+	parallel.RunTasks(len(tasks), func(task int) {
+		sums, products := make([]int64, len(totals)), c.layout.NewWeights()
+		squaredFeatureNorms := make([]int64, len(c.scales))
+		c.layout.VisitChunks(weights, columns, tasks[task], func(chunk *chain.Chunk) {
+			for row := range chunk.Features.RowCount {
+				c.measureFeatures(squaredFeatureNorms, chunk.Features.Row(row))
+				c.quantizeResiduals(chunk.Residuals.Row(row), squaredFeatureNorms)
+			}
+			clear(products.Data)
+			c.layout.AddProducts(products, chunk.Features, chunk.Residuals)
+			for index, product := range products.Data {
+				sums[index] += int64(product * chain.FeatureUnit)
+			}
+		})
+		mutex.Lock()
+		defer mutex.Unlock()
+		for index, sum := range sums {
+			if c.layout.IsRead(index/weights.ColumnCount, index%weights.ColumnCount) {
+				totals[index] += sum
+			}
+		}
+	})
+	return totals
+}
+
+// getUnit returns the value of a node's gradient that the integer 1 stands for.
+func (c *clipper) getUnit(node int) float64 { return c.clipNorm / rowNorm / float64(c.scales[node]) }
+
+// chooseClipNorm sets the norm that removes clippedFraction of the total norm of the given synthetic rows.
+func (c *clipper) chooseClipNorm(weights linalg.Matrix, columns [][]byte, rows []uint32, clippedFraction float64) {
+	const minClipNorm = 0.01
+	var norms []float64
+	total := 0.0
+	squaredFeatureNorms := make([]int64, len(c.scales))
+	c.layout.VisitChunks(weights, columns, rows, func(chunk *chain.Chunk) {
+		for row := range chunk.Features.RowCount {
+			c.measureFeatures(squaredFeatureNorms, chunk.Features.Row(row))
+			norms = append(norms, c.scaleResiduals(chunk.Residuals.Row(row), squaredFeatureNorms))
+			total += norms[len(norms)-1]
+		}
+	})
+	slices.Sort(norms)
+	keptSum := (1 - clippedFraction) * total
+	for index, norm := range norms {
+		c.clipNorm = max(keptSum/float64(len(norms)-index), minClipNorm)
+		if c.clipNorm <= norm {
+			break
+		}
+		keptSum -= norm
+	}
+}
