@@ -1,6 +1,6 @@
 # A gateway can make its profile accept a forked pool
 
-**Found by** an independent tester (a model). 0.5.0 has it too. It is fixed, except for the windows below.
+**Found by** an independent tester (a model). 0.5.0 has it too. It is fixed, except for the windows below. [A later design](../../saved-version.md) replaced this fix.
 
 **Symptom.** A profile read version 9. Every node and site was then rolled back to a disk snapshot, and another batch became
 version 9. That exceeds the exchange's fault assumptions, but clients promise to refuse the second version. In two runs of two:

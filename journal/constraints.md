@@ -1,0 +1,33 @@
+# Enforcing constraints
+
+**Problem.** Noise fills impossible cells: 24% of one view's pregnant patients were male.
+
+| Option | For | Against |
+|---|---|---|
+| Mask cells inside each sampler | No draw is wasted | Every stored and future sampler needs it, and a predicate can span any columns |
+| Set a broken row's cells to missing | One pass | It invents missingness, fails `IS NOT NULL`, and outdates the row's probabilities |
+| Redraw the row (chosen) | It is the closest distribution to the model, in relative entropy, that keeps the constraints | Its cost is 1 over the passing share, and it lowers the share of values that take part in many violations |
+
+Only the last was built. After 100 times the requested rows it fails, and names the constraint that is broken most. A fallback to
+copies or to a fixed row would be a silent wrong answer. A pinned view must never fail, so a fit is refused below 2%.
+
+Rejection also conditions an outcome that a constraint names, so the forbidden classes' probabilities become 0 and the rest are
+scaled. That is skipped for a constraint with two outcomes, which would put one's value into the other's prediction.
+
+**Measured** once, with the Bayesian network, on six live sites of 10,000 simulated patients at epsilon 1. The rules were that only
+men have a PSA result, and that only women under 55 are pregnant. All 30 constrained batches were accepted.
+
+| Of 600,000 rows | Women with PSA | Pregnant men | Share with PSA | Share pregnant |
+|---|---|---|---|---|
+| One site's 10,000 real rows | 0 | 1 | 17.5% | 3.7% |
+| Published | 3,376 | 4,699 | 17.4% | 3.4% |
+| Consensus | 5,806 | 3,802 | 17.6% | 3.4% |
+| Published, constrained | 0 | 0 | 17.1% | 3.1% |
+| Consensus, constrained | 0 | 0 | 16.2% | 2.8% |
+
+So a rare constrained value loses share twice, at the site and in the view. A model that learns empty cells would lose less.
+
+**Poison.** Those 30 batches stood for 30 publishers, of which 3 gave the label to all women over 70 with glucose above 140. That
+moved the view's log odds there by 0.057 without constraints and 0.052 with them. Three that published only men with a PSA result
+moved the share of women by 0.000 and 0.002. Neither attack was adaptive. Rejection leaves the odds between two allowed classes of
+a row as they are, so an outcome's bound still holds; shares of the other columns have no such argument.
