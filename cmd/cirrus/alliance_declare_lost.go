@@ -1,8 +1,6 @@
 package main
 
 import (
-	"strings"
-
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/admin/operator"
@@ -28,8 +26,7 @@ func newAllianceDeclareLostCommand() *cobra.Command {
 		}
 		return cli.PrintLine(
 			command,
-			"The exchange runs. If %s will not return, run 'cirrus alliance remove-node'.",
-			strings.Join(*names, " or "),
+			"The exchange runs. Use 'cirrus alliance remove-node' for each node that will not return.",
 		)
 	})
 	return command

@@ -171,7 +171,7 @@ func (s *Server) checkMember(ctx context.Context, peer protocol.Peer, check func
 func (s *Server) newNotLeaderError() error {
 	status, _ := s.replica.GetStatus()
 	if status.Obstacle != "" {
-		refusal := protocol.NewError(protocol.CodeNotLeader, "there is no leader: %s", status.Obstacle)
+		refusal := protocol.NewError(protocol.CodeNotLeader, "%s", status.Obstacle)
 		refusal.IsRecoveryBlocked = true
 		return refusal
 	}

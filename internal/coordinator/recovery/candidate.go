@@ -178,7 +178,7 @@ func (c *Candidate) evaluateProbes(own protocol.LogReport, motive Motive) {
 	}
 	if c.obstacle = c.findObstacle(c.probes); c.obstacle.message != "" {
 		c.readyTicks = 0
-	} else if isDue || c.isDeclared() && c.failureCount == 0 {
+	} else if isDue {
 		c.request = protocol.PromiseRequest{Epoch: c.probes.DrawEpoch(c.host.Random), Candidate: c.host.Random.Uint64()}
 		c.host.Logger.Info("starting an epoch change", "epoch", c.request.Epoch,
 			"silent", CountVotes(c.log.Voters, c.probes).Silent)

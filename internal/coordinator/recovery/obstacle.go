@@ -150,7 +150,6 @@ func (c *Candidate) DeclareLost(request protocol.Declaration) (protocol.Declarat
 	}
 	if request.WaitID == c.waitID {
 		c.declaration = declaration{request.Names, c.logEnd, c.tickCount + declarationTicks}
-		c.failureCount = 0
 	}
 	return response, nil
 }

@@ -143,6 +143,9 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 		a.currentTime.Store(new(time.Now()))
 	}
 	delay := pollInterval
+	if len(response.Frame) == 0 && !request.IsImmediate {
+		delay = 0 // The leader has held this poll, and the next command must find another one.
+	}
 	if response.NeedsSync {
 		a.file.lastSyncTime, delay = time.Time{}, 0
 	}

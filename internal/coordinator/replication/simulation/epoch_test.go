@@ -424,3 +424,22 @@ func TestRemovalDoesNotRelyOnANodeThatHasJustFailed(t *testing.T) {
 		require.Equal(t, s.foundingArchives[1:], s.hosts[0].node.GetStatus().ArchiveVoters)
 	})
 }
+
+// The operator's command reaches every coordinator at once, and each message takes two ticks.
+func TestDeclarationAtEveryCoordinatorStartsOneEpochChange(t *testing.T) {
+	runScript(t, 5, func(s script) {
+		s.restartHosts(3, 4, 5, 102, 103)
+		s = s.withArchives(102, 103)
+		s.runTicks(changeTickCount, 3, 4, 5)
+		for _, h := range s.hosts[2:] {
+			s.runOnHost(h, func() { require.NoError(t, declareSilentNodesLost(h)) })
+		}
+		for tickCount := 0; s.findLeader(3, 4, 5) == 0; tickCount += 2 {
+			require.Less(t, tickCount, 100)
+			s.tickHosts(3, 4, 5)
+			s.tickHosts(3, 4, 5)
+			running := []int{3, 4, 5, 102, 103}
+			s.deliverPackets(s.takePackets(running, running))
+		}
+	})
+}
