@@ -8,10 +8,12 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -21,6 +23,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
@@ -173,5 +176,123 @@ func TestStoredReferencesPassTheStoredGenerators(t *testing.T) {
 			score, checkIndex := reference.Measure(rows).ComputeScore(check.CalibrateThresholds(checks, nil, 0))
 			require.LessOrEqual(t, score, 1.0, "%s: %s", table, checks[checkIndex].Name)
 		}
+	})
+}
+
+// The signed log holds the digest of each stored file, so only a client can correct one.
+func TestClientCorrectsTheNullCountsOfRelease3(t *testing.T) {
+	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
+		if !strings.HasSuffix(t.Name(), "/release-3.zip") {
+			return
+		}
+		a.startNodes(storageNames)
+		pool, err := client.Open(a.getPath(localcluster.ReaderName))
+		require.NoError(t, err)
+		defer pool.Close()
+		version, err := pool.OpenVersion(a.ctx, expected.Pool.Version)
+		require.NoError(t, err)
+		view, err := version.OpenView(a.ctx, labSchema.Name, client.ViewPublished)
+		require.NoError(t, err)
+		batches, err := view.GetBatches(a.ctx, []int64{0})
+		require.NoError(t, err)
+		served, err := pool.ReadFile(a.ctx, batches[0].Entry, nil)
+		require.NoError(t, err)
+		corrected, err := view.ReadBatch(a.ctx, batches[0], nil)
+		require.NoError(t, err)
+		require.Equal(t, batches[0].FileDigest, digest.Sum(served))
+		require.False(t, bytes.Equal(corrected, served))
+		file, err := parquet.OpenFile(bytes.NewReader(corrected), int64(len(corrected)))
+		require.NoError(t, err)
+		rows, err := view.ReadRows(a.ctx, batches[0])
+		require.NoError(t, err)
+		for index, codes := range rows.Columns {
+			nullCount := bytes.Count(codes, []byte{view.Schema.Columns[index].MissingCode()})
+			require.EqualValues(t, nullCount, file.Metadata().RowGroups[0].Columns[index].MetaData.Statistics.NullCount)
+		}
+	})
+}
+
+// Independent draws agree in a cell as often as neighboring rows of one draw do.
+func TestSeedsAreIndependentDrawsOfEveryStoredModel(t *testing.T) {
+	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
+		a.startNodes(storageNames)
+		pool, err := client.Open(a.getPath(localcluster.ReaderName))
+		require.NoError(t, err)
+		defer pool.Close()
+		version, err := pool.OpenVersion(a.ctx, expected.Pool.Version)
+		require.NoError(t, err)
+		for table := range rowCounts {
+			view, err := version.OpenView(a.ctx, table, client.ViewConsensus)
+			require.NoError(t, err)
+			hasSiteRows, err := view.HasSiteRows(a.ctx)
+			require.NoError(t, err)
+			if hasSiteRows {
+				_, err := version.OpenSelection(a.ctx, client.Selection{Table: table, Seed: 1})
+				require.ErrorContains(t, err, "draws no rows")
+				continue
+			}
+			const rowCount = 4000
+			var draws []*client.Rows
+			for seed := range uint64(3) {
+				view, err := version.OpenSelection(
+					a.ctx,
+					client.Selection{Table: table, DrawnRowCount: rowCount, Seed: seed},
+				)
+				require.NoError(t, err)
+				batches, err := view.GetBatches(a.ctx, []int64{0})
+				require.NoError(t, err)
+				rows, err := view.ReadRows(a.ctx, batches[0])
+				require.NoError(t, err)
+				draws = append(draws, rows)
+			}
+			for index, rows := range draws {
+				for column, cells := range rows.Columns {
+					other := draws[(index+1)%len(draws)].Columns[column]
+					chance := measureAgreement(cells[len(cells)/rowCount:], other)
+					require.InDelta(t, chance, measureAgreement(cells, other), 0.05, "%s, column %d", table, column)
+				}
+			}
+		}
+	})
+}
+
+func measureAgreement(first, second []byte) (share float64) {
+	for index, cell := range first {
+		if cell == second[index] {
+			share += 1 / float64(len(first))
+		}
+	}
+	return share
+}
+
+// Releases 0.4.0 and 0.5.0 stored bounds that colluders can exceed.
+func TestCardsOmitTheBoundsOfEarlierReleasesUntilTheRefit(t *testing.T) {
+	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
+		a.startNodes(storageNames)
+		pool, err := client.Open(a.getPath(localcluster.ReaderName))
+		require.NoError(t, err)
+		defer pool.Close()
+		var stored *client.Card
+		a.waitUntil(func(t *assert.CollectT) {
+			version, err := pool.OpenVersion(a.ctx, expected.Pool.Version)
+			require.NoError(t, err)
+			stored, err = version.BuildCard(a.ctx, "labs")
+			require.NoError(t, err)
+		})
+		if path.Base(t.Name()) >= "release-6.zip" {
+			require.Len(t, stored.ShiftBounds, 3)
+			return
+		}
+		require.Empty(t, stored.ShiftBounds)
+		if stored.ConsensusSiteCount < protocol.GetMinPublisherCount(1) {
+			return
+		}
+		a.waitUntil(func(t *assert.CollectT) {
+			latest, err := pool.GetLatest(a.ctx)
+			require.NoError(t, err)
+			card, err := latest.BuildCard(a.ctx, "labs")
+			require.NoError(t, err)
+			require.Len(t, card.ShiftBounds, 3)
+		})
 	})
 }

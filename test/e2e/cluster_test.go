@@ -4,16 +4,19 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/admin/demo"
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/egress"
 )
 
 func countProcessStates(t *testing.T, subcommand, directory string, arguments ...string) map[string]int {
@@ -94,4 +97,66 @@ func TestDemoRejectsPoisonAndTrainsAUsefulModel(t *testing.T) {
 	require.Greater(t, result.AcceptedCount, 10)
 	require.Greater(t, result.Real.AUC, 0.8)
 	require.InDelta(t, result.Real.AUC, result.Synthetic.AUC, 0.06)
+}
+
+func TestClusterDirectoryIsRelativeToTheTargetOfALinkedWorkingDirectory(t *testing.T) {
+	t.Parallel()
+	linkPath := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(filepath.Join(startCluster(t, "--sites", "1"), "logs"), linkPath))
+
+	command := newCommand("cirrus", "cluster", "down", "--dir", "..")
+	command.Dir = linkPath // This also sets PWD, as a shell does.
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func TestClusterUpReplacesALeaderThatIsShuttingDown(t *testing.T) {
+	// The command must reach the leader before its handover ends, which one round does not guarantee.
+	const maxRoundCount = 20
+	directory := startCluster(t, "--sites", "1")
+	local, err := localcluster.Open(directory)
+	require.NoError(t, err)
+
+	var stoppedNames []string
+	for round := 0; round < maxRoundCount && len(stoppedNames) == 0; round++ {
+		signaledPIDs := map[*localcluster.Process]int{}
+		for _, process := range local.ListProcesses(protocol.RoleCoordinator) {
+			signaledPIDs[process] = process.GetPID()
+			require.NoError(t, process.SendSignal(syscall.SIGTERM))
+		}
+		// A process answers as usual until it has handled its signal. The followers exit first.
+		require.Eventually(t, func() bool {
+			return slices.ContainsFunc(local.ListProcesses(protocol.RoleCoordinator),
+				func(process *localcluster.Process) bool { return process.GetPID() == 0 })
+		}, time.Minute, 50*time.Millisecond)
+		runCommand("cirrus", "cluster", "up", "--dir", directory).requireExitStatus(t, 0)
+		for process, pid := range signaledPIDs {
+			require.Eventually(t, func() bool { return process.GetPID() != pid }, time.Minute, 50*time.Millisecond)
+			if process.GetPID() == 0 {
+				stoppedNames = append(stoppedNames, process.Name)
+			}
+		}
+	}
+	require.Empty(t, stoppedNames)
+}
+
+// The working directory belongs to the process, so this test is not parallel.
+func TestClientObeysStoppedEgressAfterAChangeOfDirectory(t *testing.T) {
+	a := alliance{startCluster(t, "--sites", "1")}
+	t.Chdir(a.directory)
+	pool, err := client.Open("site-1")
+	require.NoError(t, err)
+	defer pool.Close()
+	_, err = pool.GetLatest(t.Context())
+	require.NoError(t, err)
+
+	t.Chdir(t.TempDir())
+	a.runAtSite("site-1", "stop-egress").requireExitStatus(t, 0)
+	time.Sleep(2 * egress.ModePollInterval)
+	_, err = pool.GetLatest(t.Context())
+	require.ErrorIs(t, err, client.ErrForbidden)
+
+	a.runAtSite("site-1", "resume").requireExitStatus(t, 0)
+	_, err = pool.GetLatest(t.Context())
+	require.NoError(t, err)
 }

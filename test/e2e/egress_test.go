@@ -11,15 +11,20 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
@@ -188,4 +193,61 @@ func TestNothingThatASiteSendsOrLogsHoldsARecordOrModel(t *testing.T) {
 			require.False(t, bytes.Contains(content, encoded), "the capture holds %q", encoded)
 		}
 	}
+}
+
+func TestPoolCommandsObeyStoppedEgress(t *testing.T) {
+	t.Parallel()
+	a := alliance{startCluster(t, "--sites", "1")}
+	a.runAs("site-1", "pool", "versions").requireExitStatus(t, 0)
+	pool, err := client.Open(a.getPath("site-1"))
+	require.NoError(t, err)
+	defer pool.Close()
+	a.runAtSite("site-1", "pause").requireExitStatus(t, 0)
+	_, err = pool.GetLatest(t.Context())
+	require.NoError(t, err)
+
+	a.runAtSite("site-1", "stop-egress").requireExitStatus(t, 0)
+	for _, command := range [][]string{{"pool", "versions"}, {"pool", "show"}, {"alliance", "status"}} {
+		result := a.runAs("site-1", command...)
+		result.requireExitStatus(t, 1)
+		require.Contains(t, result.stderr, "egress is stopped")
+	}
+	_, err = pool.GetLatest(t.Context())
+	require.ErrorIs(t, err, client.ErrForbidden)
+
+	a.runAtSite("site-1", "resume").requireExitStatus(t, 0)
+	_, err = pool.GetLatest(t.Context())
+	require.NoError(t, err)
+}
+
+func TestScheduleContinuesWithoutTheHeaderOfAGeneratorOverTheCap(t *testing.T) {
+	t.Parallel()
+	a := startTrainedAlliance(t)
+	first := a.publishBatch(t, "site-1", "first")
+	a.stopProcess(t, "site-1")
+	result := a.runAtSite("site-1", "train", "--table", "labs", "--input", a.getPath("site-1.csv"), "--json")
+	generator := decodeOutput[struct{ Artifacts []state.ArtifactInfo }](t, result, 0).Artifacts[0]
+	a.runAs("operator", "alliance", "set-cap", "--site", "site-1", "--epsilon-cap", "2").requireExitStatus(t, 0)
+	require.NoError(t, os.Remove(filepath.Join(a.getPath("site-1"), "artifacts", generator.ID.String()+".header")))
+
+	process := newCommand("cirrus", "site", "run", "--dir", a.getPath("site-1"), "--publish", "labs=1s")
+	require.NoError(t, process.Start())
+	t.Cleanup(func() {
+		_ = process.Process.Signal(syscall.SIGTERM)
+		_ = process.Wait()
+	})
+	var status agent.Status
+	hasNewRelease := false
+	for deadline := time.Now().Add(15 * time.Second); !hasNewRelease && time.Now().Before(deadline); {
+		time.Sleep(pollInterval)
+		result = a.runAtSite("site-1", "status", "--count", "1", "--json")
+		status = decodeOutput[agent.Status](t, result, result.exitStatus)
+		hasNewRelease = status.Releases[0].Sequence > first.Sequence
+	}
+	// The exit status is always 1 here, because the table has too few publishers for a view.
+	hasFailure := slices.ContainsFunc(status.Findings, func(finding agent.Finding) bool {
+		return finding.Subject == "table labs" && finding.Level == agent.LevelFailure
+	})
+	require.True(t, hasNewRelease, "the schedule is stopped")
+	require.False(t, hasFailure, "site status reports a failure")
 }

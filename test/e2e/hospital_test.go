@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -176,4 +178,130 @@ func TestFirstSignalEndsTraining(t *testing.T) {
 	defer time.AfterFunc(waitTimeout, func() { _ = process.Process.Kill() }).Stop()
 	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
 	require.EqualError(t, process.Wait(), "signal: terminated")
+}
+
+func TestScheduledPublishesContinueAfterRetrainingPastTheCap(t *testing.T) {
+	t.Parallel()
+	a := startTrainedAlliance(t)
+	startSchedule := func() (stop func()) {
+		process := newCommand("cirrus", "site", "run", "--dir", a.getPath("site-1"), "--publish", "labs=1s")
+		require.NoError(t, process.Start())
+		stop = func() {
+			_ = process.Process.Signal(syscall.SIGTERM)
+			_ = process.Wait()
+		}
+		t.Cleanup(stop)
+		return stop
+	}
+	getNewestRelease := func() protocol.Release {
+		result := a.runAtSite("site-1", "status", "--count", "1", "--json")
+		return decodeOutput[agent.Status](t, result, result.exitStatus).Releases[0]
+	}
+	first := a.publishBatch(t, "site-1", "first")
+	requireMoreReleases := func() {
+		// The second new release cannot have been in progress before this call.
+		for range 2 {
+			sequence := getNewestRelease().Sequence
+			require.Eventually(
+				t,
+				func() bool { return getNewestRelease().Sequence > sequence },
+				waitTimeout,
+				pollInterval,
+			)
+		}
+		require.Equal(t, first.GeneratorID, getNewestRelease().GeneratorID)
+	}
+	a.runAs("operator", "alliance", "set-cap", "--site", "site-1", "--epsilon-cap", "2").requireExitStatus(t, 0)
+	killProcess(t, a.directory, "site-1")
+	stop := startSchedule()
+	requireMoreReleases()
+
+	a.runAtSite("site-1", "train", "--table", "labs", "--input", a.getPath("site-1.csv")).requireExitStatus(t, 0)
+	requireMoreReleases()
+	stop()
+	startSchedule()
+	requireMoreReleases()
+}
+
+func TestSiteCommandsReportLocalFaultsBeforeAViewExists(t *testing.T) {
+	t.Parallel()
+	a := startTrainedAlliance(t)
+	requireFailedFinding := func(t *testing.T, expectedDetail string) {
+		t.Helper()
+		result := a.runAtSite("site-1", "status")
+		result.requireExitStatus(t, 1)
+		require.Regexp(t, `(?m)^failure .*`+expectedDetail, result.stdout)
+	}
+
+	t.Run("status fails at a paused site", func(t *testing.T) {
+		a.runAtSite("site-1", "pause").requireExitStatus(t, 0)
+		defer func() { a.runAtSite("site-1", "resume").requireExitStatus(t, 0) }()
+		requireFailedFinding(t, "paused")
+	})
+
+	site, err := state.Open(a.getPath("site-1"))
+	require.NoError(t, err)
+	artifacts, err := site.ListArtifacts()
+	require.NoError(t, err)
+	for name, relativePath := range map[string]string{
+		"generator": "artifacts/" + artifacts[0].ID.String() + ".model",
+		"reference": "artifacts/" + artifacts[1].ID.String() + ".model",
+		"schema":    "schemas/labs.schema",
+	} {
+		t.Run("status fails for a corrupt "+name, func(t *testing.T) {
+			path := filepath.Join(site.Directory(), relativePath)
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, content[1:], 0o600))
+			defer func() { require.NoError(t, os.WriteFile(path, content, 0o600)) }()
+			requireFailedFinding(t, name+".* is corrupt")
+		})
+	}
+
+	t.Run("score compares with the unrecalled batches", func(t *testing.T) {
+		requireComparison := func(expected bool) {
+			t.Helper()
+			result := a.runAtSite("site-2", "score", "--table", "labs", "--json")
+			require.Equal(t, expected, slices.ContainsFunc(decodeOutput[[]agent.CheckResult](t, result, 0),
+				func(check agent.CheckResult) bool { return check.PoolStatistic != nil }))
+			if !expected {
+				require.Contains(t, result.stderr, "is not checked")
+			}
+		}
+		a.publishBatch(t, "site-3", "first")
+		requireComparison(true)
+		a.runAs("operator", "alliance", "recall", "--site", "site-3", "--release-id", "first", "--reason", "test").
+			requireExitStatus(t, 0)
+		requireComparison(false)
+	})
+}
+
+func TestSiteStatusFailsWheneverPublishingOrTheViewCannotWork(t *testing.T) {
+	t.Parallel()
+	a := startTrainedAlliance(t)
+	waitForStatus := func(expectedExitStatus int, expectedText string) {
+		t.Helper()
+		require.Eventually(t, func() bool {
+			result := a.runAtSite("site-1", "status")
+			return result.exitStatus == expectedExitStatus && strings.Contains(result.stdout, expectedText)
+		}, waitTimeout, pollInterval, expectedText)
+	}
+	a.publishBatch(t, "site-1", "first")
+	waitForStatus(1, "view of labs")
+	for _, site := range localcluster.ListSiteNames(siteCount) {
+		a.publishBatch(t, site, "first")
+	}
+	waitForStatus(0, "ready to publish")
+
+	killProcess(t, a.directory, "site-2")
+	waitForStatus(1, "validators are online")
+	a.startStoppedProcesses(t)
+	waitForStatus(0, "ready to publish")
+
+	local, err := localcluster.Open(a.directory)
+	require.NoError(t, err)
+	for _, process := range local.ListProcesses("storage")[1:] {
+		require.NoError(t, process.Kill())
+	}
+	waitForStatus(1, "storage nodes are writable")
 }

@@ -270,3 +270,118 @@ func (a alliance) testKeyRotation(t *testing.T) {
 		require.Equal(t, consensus, a.pullVersion(t, pinnedNumber, "consensus"))
 	})
 }
+
+// See journal/bugs/keys/coordinator-added-during-rotation.md.
+func TestCoordinatorAddedDuringARotationHasTheNewKeys(t *testing.T) {
+	t.Parallel()
+	a := alliance{startCluster(t, "--sites", "1")}
+	outputDirectory := t.TempDir()
+	// add-node reads this file after it has loaded the operator's keys, and before it calls add-coordinator.
+	pipePath := filepath.Join(outputDirectory, "profile.json")
+	require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
+	results := make(chan commandResult, 1)
+	go func() {
+		results <- a.runAs("operator", "alliance", "add-node", "--role", "coordinator", "--name", "coordinator-4",
+			"--address", "127.0.0.1:1", "--output", outputDirectory)
+	}()
+	pipe, err := os.OpenFile(pipePath, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = pipe.Close() })
+	a.runAsOperator(t, "rotate-keys")
+	require.NoError(t, os.Remove(pipePath))
+	require.NoError(t, pipe.Close())
+	require.Regexp(t, "coordinator-4 is added, .*before a key rotation", (<-results).requireExitStatus(t, 1).stderr)
+
+	// The error's advice gives the listed coordinator a profile with the new keys.
+	outputDirectory = t.TempDir()
+	a.runAsOperator(t, "add-node", "--role", "coordinator", "--name", "coordinator-4",
+		"--address", "127.0.0.1:1", "--output", outputDirectory)
+	identity, err := pki.LoadIdentity(outputDirectory)
+	require.NoError(t, err)
+	require.Equal(t, 2, identity.GetSecretsGeneration())
+}
+
+func TestReaderWithAForkedKeyHistoryReadsAfterARenewal(t *testing.T) {
+	t.Parallel()
+	a := startTrainedAlliance(t)
+	a.publishBatch(t, "site-1", "first")
+	stopCluster := func() { runCommand("cirrus", "cluster", "down", "--dir", a.directory).requireExitStatus(t, 0) }
+	replaceKeys := func() {
+		a.startStoppedProcesses(t)
+		a.runAsOperator(t, "rotate-keys")
+		a.runAsOperator(t, "retire-keys", "--force")
+		a.waitUntilHealthy(t)
+	}
+	snapshotDirectory := t.TempDir()
+	stopCluster()
+	require.NoError(t, os.CopyFS(snapshotDirectory, os.DirFS(a.directory)))
+	replaceKeys()
+	a.runAs("reader", "pool", "versions").requireExitStatus(t, 0)
+	// Every member but the reader returns to the snapshot, and follows another rotation.
+	stopCluster()
+	require.NoError(t, os.RemoveAll(filepath.Join(snapshotDirectory, "reader")))
+	require.NoError(t, os.Rename(a.getPath("reader"), filepath.Join(snapshotDirectory, "reader")))
+	require.NoError(t, os.RemoveAll(a.directory))
+	require.NoError(t, os.Rename(snapshotDirectory, a.directory))
+	replaceKeys()
+	invitationPath := a.getPath("reader.invitation")
+	a.runAsOperator(t, "invite", "--name", "reader", "--role", "reader", "--renew", "--output", invitationPath)
+	runCommand("cirrus", "join", "--invitation", invitationPath, "--dir", a.getPath("reader")).requireExitStatus(t, 0)
+
+	result := a.runAs("reader", "pool", "versions")
+	require.Zero(t, result.exitStatus, result.stderr)
+}
+
+func TestRetirementWaitsForACoordinatorWhoseDiskPredatesTheRotation(t *testing.T) {
+	t.Parallel()
+	a := alliance{startCluster(t, "--sites", "1")}
+	profileDirectory, snapshotDirectory := a.getPath("coordinator-3"), t.TempDir()
+	killProcess(t, a.directory, "coordinator-3")
+	require.NoError(t, os.CopyFS(snapshotDirectory, os.DirFS(profileDirectory)))
+	a.startStoppedProcesses(t)
+	a.runAsOperator(t, "rotate-keys")
+	for _, member := range []string{"reader", "auditor"} {
+		a.runAs(member, "pool", "versions").requireExitStatus(t, 0)
+	}
+	a.waitForOutdatedMembers(t)
+	killProcess(t, a.directory, "coordinator-3")
+	require.NoError(t, os.RemoveAll(profileDirectory))
+	require.NoError(t, os.CopyFS(profileDirectory, os.DirFS(snapshotDirectory)))
+	a.startStoppedProcesses(t)
+
+	refusal := a.runAs("operator", "alliance", "retire-keys")
+	refusal.requireExitStatus(t, 1)
+	require.Contains(t, refusal.stderr, "coordinator-3 lacks the private keys of generation 2")
+
+	// An unreachable coordinator does not block the retirement.
+	killProcess(t, a.directory, "coordinator-3")
+	a.runAsOperator(t, "retire-keys")
+}
+
+func TestRotationAfterARemovalReplacesTheKeysOfAnUnfinishedRotation(t *testing.T) {
+	t.Parallel()
+	a := alliance{startCluster(t, "--sites", "1")}
+	exposed := decodeOutput[keyReport](t, a.runAsOperator(t, "rotate-keys", "--json"), 0)
+	a.runAsOperator(t, "remove-node", "--name", "coordinator-3")
+	killProcess(t, a.directory, "coordinator-3")
+
+	refusal := a.runAs("operator", "alliance", "rotate-keys").requireExitStatus(t, 1)
+	require.Contains(t, refusal.stderr, "run 'cirrus alliance retire-keys', then 'rotate-keys' and 'retire-keys' again")
+	require.True(t, decodeOutput[keyReport](t, a.runAsOperator(t, "keys", "--json"), 0).IsRotating)
+
+	a.runAsOperator(t, "retire-keys", "--force")
+	a.runAsOperator(t, "rotate-keys")
+	// A repeat succeeds, because the removal precedes this rotation.
+	a.runAsOperator(t, "rotate-keys")
+	current := decodeOutput[keyReport](t, a.runAsOperator(t, "retire-keys", "--force", "--json"), 0)
+	require.Equal(t, exposed.Generation+1, current.Generation)
+}
+
+func TestRepeatedRotationIsRefusedAfterAStorageNodeLeft(t *testing.T) {
+	t.Parallel()
+	a := alliance{startCluster(t, "--sites", "1")}
+	a.runAsOperator(t, "rotate-keys")
+	a.runAsOperator(t, "remove-node", "--name", "storage-3")
+	refusal := a.runAs("operator", "alliance", "rotate-keys").requireExitStatus(t, 1)
+	require.Contains(t, refusal.stderr, "no key was replaced")
+}

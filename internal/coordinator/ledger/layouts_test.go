@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -124,4 +126,79 @@ func TestInvalidStorageChangesAreRefused(t *testing.T) {
 		require.Error(t, err, "%+v", change)
 		require.Equal(t, expected, GetDirectory(tx))
 	}
+}
+
+func TestRecordsOfAbortedAttemptsExpireAndNoneIsCommitted(t *testing.T) {
+	const dayCount, dayMs = 100, int64(24 * time.Hour / time.Millisecond)
+	for version, expectedCount := range map[protocol.ClusterVersion]int{
+		protocol.ClusterVersion4: dayCount, protocol.ClusterVersion5: 8,
+	} {
+		tx := newStorageTransaction()
+		tx.setClusterVersion(version)
+		newLayout := func(file byte) protocol.Layout {
+			layout := newCurrentLayout(tx, file, 0)
+			layout.AttemptID = protocol.NewAttemptID(tx.timeMs)
+			return layout
+		}
+		tx.timeMs = 20_000 * dayMs
+		committed := newLayout(1)
+		require.NoError(t, tx.commitLayout(committed))
+		var aborted []protocol.Layout
+		for range dayCount {
+			tx.timeMs += dayMs
+			layout := newLayout(2)
+			response := applyStorageCommand(t, tx, AbortAttempts{layout.Attempt, committed.Attempt})
+			require.Equal(t, []protocol.Attempt{layout.Attempt}, response.Aborted)
+			aborted = append(aborted, layout)
+		}
+		require.Len(t, abortedAttempts.listKeys(tx), expectedCount)
+		for _, layout := range aborted {
+			require.Equal(t, protocol.CodeOutdatedLayout, protocol.GetCode(tx.commitLayout(layout)))
+		}
+		require.NoError(t, tx.commitLayout(committed), "a move keeps its attempt")
+
+		// Neither a random ID nor the leader's clock alone raises the minimum.
+		fresh := newLayout(3)
+		applyStorageCommand(t, tx, AbortAttempts{{AttemptID: protocol.AttemptID{0xf0}}})
+		tx.timeMs += 1000 * dayMs
+		applyStorageCommand(t, tx, AbortAttempts{aborted[dayCount-1].Attempt})
+		require.NoError(t, tx.commitLayout(fresh))
+	}
+}
+
+func TestResumeAcceptsASkippedLayoutWithARemovedNode(t *testing.T) {
+	tx := newStorageTransaction()
+	tx.setClusterVersion(protocol.ClusterVersion4)
+	layout := newCurrentLayout(tx, 1, 1)
+	require.NoError(t, tx.commitLayout(layout))
+	applyStorageCommand(t, tx, ChangeStorageNodes{Remove: []string{"a"}})
+	applyStorageCommand(t, tx, SkipLostFiles{layout.Attempt})
+	applyStorageCommand(t, tx, FinishRemoval{StorageEpoch: GetDirectory(tx).StorageEpoch})
+	isRestoring.set(tx, true)
+
+	applyStorageCommand(t, tx, Resume{})
+	require.False(t, IsRestoring(tx))
+	require.Equal(t, listStorageNodes("b", "c"), GetDirectory(tx).StorageNodes)
+}
+
+func TestAbandonedFileIsMarkedUntilItIsRewritten(t *testing.T) {
+	tx := newStorageTransaction()
+	tx.setClusterVersion(protocol.ClusterVersion4)
+	layout := newCurrentLayout(tx, 1, 1)
+	require.NoError(t, tx.commitLayout(layout))
+	countAbandoned := func() int { return len(slices.Collect(layoutlog.ScanAbandoned(tx, 0))) }
+	applyStorageCommand(t, tx, ChangeStorageNodes{Remove: []string{"a"}})
+	applyStorageCommand(t, tx, SkipLostFiles{layout.Attempt})
+	require.Zero(t, countAbandoned(), "cluster version 4 has no mark")
+
+	tx.setClusterVersion(protocol.ClusterVersion5)
+	applyStorageCommand(t, tx, AbandonFiles{newCurrentLayout(tx, 1, 2).Attempt})
+	require.Zero(t, countAbandoned(), "another attempt of the file")
+	for range 2 {
+		applyStorageCommand(t, tx, AbandonFiles{layout.Attempt})
+		require.Equal(t, 1, countAbandoned())
+		require.EqualValues(t, 3, layoutlog.GetTotals(tx).Revision)
+	}
+	applyStorageCommand(t, tx, ReplaceLayouts{{PreviousAttemptID: layout.AttemptID, Layout: newCurrentLayout(tx, 1, 2)}})
+	require.Zero(t, countAbandoned())
 }

@@ -143,3 +143,91 @@ func TestRecallAppendsOnceAndBlocksTheGenerator(t *testing.T) {
 	require.Equal(t, protocol.StateRejected, ledger.GetRelease(l, pending.Sequence).State)
 	require.Contains(t, registerRelease(l, "later").Reason, "backdoor")
 }
+
+func TestCoordinatorChangeIsAttributedFromClusterVersion4(t *testing.T) {
+	recordChange := func(version protocol.ClusterVersion, attribution protocol.Attribution) protocol.Attribution {
+		l := ledgertest.NewLedgerAtVersion(version, 1, false)
+		l.TimeMs = 1000
+		l.JoinSite("last")
+		ledger.SetCoordinators(l, []protocol.Node{{Name: "added", Address: "added.invalid:1"}}, attribution)
+		event := ledger.ListEvents(l, ledger.GetTrailHead(l).EventCount-1, 1)[0]
+		return protocol.Attribution{Operator: event.Actor, TimeMs: event.TimeMs}
+	}
+	attribution := protocol.Attribution{Operator: "deputy", TimeMs: 9000}
+	require.Equal(t, attribution, recordChange(protocol.ClusterVersion4, attribution))
+
+	unattributed := recordChange(protocol.ClusterVersion3, protocol.Attribution{})
+	require.GreaterOrEqual(t, unattributed.TimeMs, int64(1000))
+	require.Equal(t, unattributed, recordChange(protocol.ClusterVersion3, attribution))
+	require.Equal(t, unattributed, recordChange(protocol.ClusterVersion4, protocol.Attribution{}))
+}
+
+// newJoin returns the publisher's redemption of token, with the certificate key that keyName identifies.
+func newJoin(token, keyName string) ledger.Join {
+	return ledger.Join{
+		Name:        publisher.Name,
+		TokenDigest: ledgertest.MakeDigest(token),
+		KeyDigest:   ledgertest.MakeDigest("key", keyName),
+		SigningKey:  ledgertest.GetPublicKey(publisher.Name),
+	}
+}
+
+func newRenewal(token string) ledger.Invite {
+	return ledger.Invite{Peer: publisher, TokenDigest: ledgertest.MakeDigest(token), IsRenewal: true}
+}
+
+func revokePublisherKey(l *ledgertest.Ledger, token string) {
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.ReplaceKey(newRenewal(token)))
+}
+
+func TestNoInvitationMakesARevokedKeyValid(t *testing.T) {
+	l := ledgertest.NewLedger(1, true)
+	revokePublisherKey(l, "lost")
+	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.Operator, newRenewal("early"))
+
+	revokePublisherKey(l, "replacement")
+	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.Anonymous, newJoin("replacement", publisher.Name))
+	ledgertest.MustExecute(l, ledgertest.Anonymous, newJoin("replacement", "new"))
+
+	ledgertest.MustExecute(l, ledgertest.Operator, newRenewal("renewal"))
+	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.Anonymous, newJoin("renewal", publisher.Name))
+	ledgertest.MustExecute(l, ledgertest.Anonymous, newJoin("renewal", "new"))
+}
+
+func TestKeyThatWasRevokedBeforeTheUpgradeStaysRevoked(t *testing.T) {
+	l := ledgertest.NewLedgerAtVersion(protocol.ClusterVersion3, 1, true)
+	revokePublisherKey(l, "lost")
+	ledgertest.MustExecute(l, ledgertest.Operator, newRenewal("renewal"))
+	ledgertest.MustExecute(l, ledgertest.Coordinator, ledger.RaiseClusterVersion{
+		Version: protocol.ClusterVersion4, Coordinators: protocol.ListNames(ledger.GetDirectory(l).Coordinators),
+	})
+	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.Anonymous, newJoin("renewal", publisher.Name))
+}
+
+func TestUploadThatPrecedesARevocationIsNotRegisteredAfterIt(t *testing.T) {
+	l := newCalibratedLedger(7)
+	l.IsSigned = true
+	registered := l.NewRegisterCommand(newManifest("registered"))
+	release := ledgertest.MustExecute(l, ledgertest.StorageNode, registered)
+	delayed := l.NewRegisterCommand(newManifest("delayed"))
+	revokePublisherKey(l, "replacement")
+	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.StorageNode, delayed)
+
+	join := newJoin("replacement", "new")
+	join.SigningKey = ledgertest.GetPublicKey("new")
+	ledgertest.MustExecute(l, ledgertest.Anonymous, join)
+	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.StorageNode, delayed)
+	require.Equal(t, release, requireNoChange(t, l, "", ledgertest.StorageNode, registered))
+	delayed.Manifest = protocol.Sign(ledgertest.GetSigningKey("new"), delayed.Manifest.Statement)
+	ledgertest.MustExecute(l, ledgertest.StorageNode, delayed)
+}
+
+func TestUnredeemedRenewalKeepsTheRecordOfTheKey(t *testing.T) {
+	l := ledgertest.NewLedger(1, true)
+	expected := ledger.GetCertificateKeyDigest(l, publisher.Name)
+	for _, token := range []string{"first", "second"} {
+		ledgertest.MustExecute(l, ledgertest.Operator, newRenewal(token))
+		ledgertest.MustExecute(l, ledgertest.Operator, ledger.CancelInvitation(publisher.Name))
+		require.Equal(t, expected, ledger.GetCertificateKeyDigest(l, publisher.Name))
+	}
+}

@@ -1,11 +1,17 @@
 package e2e
 
 import (
+	"bufio"
 	"context"
+	"crypto/tls"
+	"fmt"
 	"net"
+	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -16,8 +22,85 @@ import (
 
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
+
+func TestLeakedConnectionsLeaveANodeItsDescriptors(t *testing.T) {
+	t.Parallel()
+	const descriptorLimit = 400
+	a := alliance{startCluster(t, "--coordinators", "1", "--storage-nodes", "1", "--sites", "1")}
+	local, err := localcluster.Open(a.directory)
+	require.NoError(t, err)
+	reader, err := pki.LoadIdentity(a.getPath("reader"))
+	require.NoError(t, err)
+	dialer := &net.Dialer{Timeout: 30 * time.Second}
+
+	for _, node := range local.ListProcesses(protocol.NodeRoles...) {
+		limit := unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}
+		require.NoError(t, unix.Prlimit(node.GetPID(), unix.RLIMIT_NOFILE, &limit, nil))
+		for index := range descriptorLimit {
+			silent, err := dialer.Dial("tcp", node.Address)
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = silent.Close() })
+
+			idle, err := tls.DialWithDialer(dialer, "tcp", node.Address, reader.NewClientTLSConfig(pki.NodeServerName))
+			require.NoError(t, err, "connection %d to %s", index, node.Name)
+			t.Cleanup(func() { _ = idle.Close() })
+			request, err := http.NewRequest(
+				http.MethodPost,
+				"https://node"+protocol.GetLatest.Path,
+				strings.NewReader("{}"),
+			)
+			require.NoError(t, err)
+			require.NoError(t, request.Write(idle))
+			_, err = http.ReadResponse(bufio.NewReader(idle), request)
+			require.NoError(t, err)
+		}
+	}
+	a.runAsOperator(t, "suspend", "--name", "reader", "--reason", "leaks connections")
+	a.waitUntilHealthy(t)
+}
+
+func countOpenSockets(t *testing.T, processID int) (socketCount int) {
+	descriptors, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", processID))
+	require.NoError(t, err)
+	require.NotEmpty(t, descriptors)
+	for _, descriptor := range descriptors {
+		// A descriptor that was closed meanwhile has no target.
+		target, _ := os.Readlink(descriptor)
+		if strings.HasPrefix(target, "socket:") {
+			socketCount++
+		}
+	}
+	return socketCount
+}
+
+// The input is a named pipe, so the command stops at its first open of the records.
+func TestEvaluateHasNoSocketWhenItOpensRecords(t *testing.T) {
+	t.Parallel()
+	a := startTrainedAlliance(t)
+	a.publishBatch(t, "site-1", "first")
+	inputPath := filepath.Join(t.TempDir(), "records.csv")
+	require.NoError(t, syscall.Mkfifo(inputPath, 0o600))
+	command := newCommand("cirrus", "pool", "evaluate", "--profile", a.getPath("reader"),
+		"--table", "labs", "--view", "published", "--input", inputPath)
+	require.NoError(t, command.Start())
+	defer func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	}()
+
+	// A nonblocking open for writing fails until the pipe has a reader.
+	var input *os.File
+	require.Eventually(t, func() bool {
+		var err error
+		input, err = os.OpenFile(inputPath, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+	defer func() { _ = input.Close() }()
+	require.Zero(t, countOpenSockets(t, command.Process.Pid))
+}
 
 // A file size limit of zero fails every write as a full disk does, and needs no privilege.
 func setFileSizeLimit(t *testing.T, pid int, isFull bool) {

@@ -1,0 +1,542 @@
+package coordinator_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"flag"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/coordinator/panel/scheduler"
+	"cirrus.example/cirrus/internal/coordinator/replication"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/coordinator/replication/pebblestore"
+	"cirrus.example/cirrus/internal/defense/screen/table"
+	"cirrus.example/cirrus/internal/format/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+// The load of workloads/scale_1000.json.
+const (
+	applySiteCount        = 1000
+	applyColluderCount    = 100
+	applyStorageNodeCount = 15
+	releasesPerBlock      = 24
+	// maxScoreDelayBlocks spreads the answers of a panel over several blocks.
+	maxScoreDelayBlocks = 2
+)
+
+// blockSource produces the blocks of a large alliance, with the product's scheduler. Its colluders fail
+// every batch.
+type blockSource struct {
+	fixtures  *ledgertest.Ledger
+	directory *protocol.Directory
+	random    *rand.Rand
+	panels    *scheduler.Scheduler
+	now       time.Time
+
+	block        ledger.Block
+	releaseCount int
+	// invited names the validators that may have a new assignment.
+	invited []string
+	// answers holds the scores that arrive during each of the next blocks.
+	answers [maxScoreDelayBlocks + 1][]func()
+}
+
+func newBlockSource() *blockSource {
+	fixtures := &ledgertest.Ledger{ReadWriter: kv.NewMemory(), TimeMs: 1_800_000_000_000}
+	genesis := &protocol.Genesis{Operator: ledgertest.Operator.Name, ClusterVersion: protocol.LatestClusterVersion}
+	for number := 1; number <= applyStorageNodeCount; number++ {
+		genesis.StorageNodes = append(genesis.StorageNodes, protocol.Node{Name: fmt.Sprint("storage-", number)})
+	}
+	ledger.Initialize(fixtures, genesis)
+	ledgertest.MustExecute(fixtures, ledgertest.Operator, ledger.AddTable{
+		Name: ledgertest.TableName, Schema: "{}",
+		ReferenceChecks: table.ListReferenceChecks(), InspectionChecks: table.ListInspectionChecks(),
+	})
+	for index := range applySiteCount {
+		fixtures.AddSite(ledgertest.GetSiteName(index), ledgertest.TableName)
+	}
+	fixtures.CalibrateTable()
+	fixtures.IsSigned = true
+	s := &blockSource{
+		fixtures: fixtures, directory: ledger.GetDirectory(fixtures),
+		random: rand.New(rand.NewPCG(1, 0)), now: time.UnixMilli(fixtures.TimeMs),
+	}
+	s.panels = scheduler.NewScheduler(scheduler.Hooks{
+		NotifyValidator: func(name string) { s.invited = append(s.invited, name) },
+		CommitScores:    s.addScores,
+	}, s.now)
+	return s
+}
+
+func (s *blockSource) addScores(set protocol.ScoreSet) {
+	release := ledger.GetRelease(s.fixtures, set.Sequence)
+	s.block = append(s.block, ledger.BlockEntry{
+		Node: ledgertest.StorageNode.Name, Scores: (*ledger.RecordScores)(&set), ContentDigest: &release.ContentDigest,
+	})
+}
+
+func (s *blockSource) addRegistration() {
+	s.releaseCount++
+	site := ledgertest.GetSiteName(s.random.IntN(applySiteCount))
+	manifest := ledgertest.NewManifest(site, ledgertest.TableName, fmt.Sprint(s.releaseCount))
+	registration := ledgertest.NewRegistration(s.directory, protocol.Sign(ledgertest.GetSigningKey(site), manifest))
+	s.block = append(s.block, ledger.BlockEntry{
+		Node:         ledgertest.StorageNode.Name,
+		Registration: &ledger.RegisterRelease{ReleaseRegistration: registration, Seed: manifest.ContentDigest},
+	})
+}
+
+func (s *blockSource) startScores(validator string) {
+	s.panels.RecordContact(validator, s.now)
+	var taken []uint64
+	isTaken := func(sequence uint64) bool { return slices.Contains(taken, sequence) }
+	for {
+		assignment := s.panels.TakeAssignment(validator, isTaken, s.now)
+		if assignment == nil {
+			return
+		}
+		taken = append(taken, assignment.Sequence)
+		isHonest := validator >= ledgertest.GetSiteName(applyColluderCount)
+		statistics := ledgertest.NewStatistics(len(assignment.Policy.ReferenceThresholds), isHonest)
+		for index := 1; index < len(statistics); index++ {
+			statistics[index] = s.random.Float64() / 2
+		}
+		delay := s.random.IntN(len(s.answers))
+		s.answers[delay] = append(s.answers[delay], func() {
+			if s.panels.NeedsScore(validator, assignment) {
+				score := s.fixtures.NewSummaryScore(&assignment.State, validator, statistics, assignment.Seed)
+				s.panels.AddScore(assignment.Sequence, score, s.now)
+			}
+		})
+	}
+}
+
+func (s *blockSource) makeBlock() ledger.Block {
+	s.now = s.now.Add(scheduler.TickInterval)
+	for range releasesPerBlock {
+		s.addRegistration()
+	}
+	invited := slices.Compact(slices.Sorted(slices.Values(s.invited)))
+	s.invited = nil
+	for _, validator := range invited {
+		s.startScores(validator)
+	}
+	for _, answer := range s.answers[0] {
+		answer()
+	}
+	copy(s.answers[:], s.answers[1:])
+	s.answers[maxScoreDelayBlocks] = nil
+	s.panels.CheckTimeouts(s.now)
+	block := s.block
+	s.block = nil
+	return block
+}
+
+func (s *blockSource) handleResults(b *testing.B, block ledger.Block, results []ledger.BlockResult) {
+	for index, result := range results {
+		require.NoError(b, result.Err)
+		if result.Panel != nil {
+			s.panels.UpdatePanel(*result.Panel, nil, s.now)
+		} else if scores := block[index].Scores; scores != nil {
+			s.panels.ClosePanel(scores.Sequence)
+		}
+	}
+}
+
+// recordBlocks returns the state at the start, and blockCount commands that follow it.
+func recordBlocks(b *testing.B, blockCount int) (start *kv.Memory, commands [][]byte) {
+	source := newBlockSource()
+	start = source.fixtures.ReadWriter.(*kv.Memory).Clone()
+	entryCount := 0
+	for range blockCount {
+		block := source.makeBlock()
+		entryCount += len(block)
+		command := ledger.EncodeCommand(ledgertest.Coordinator, source.now.UnixMilli(), block)
+		commands = append(commands, command)
+		source.handleResults(b, block, ledger.ApplyUnsigned(source.fixtures, command).Value.([]ledger.BlockResult))
+	}
+	b.ReportMetric(float64(entryCount)/float64(source.releaseCount), "entries/release")
+	return start, commands
+}
+
+func getProcessTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkApplyBlocks replays blocks on a replica's store. It reports, for each release, the time of the
+// one goroutine that applies them, and the CPU time of the process with signatures and garbage collection.
+// Set the number of blocks with -benchtime=500x.
+func BenchmarkApplyBlocks(b *testing.B) {
+	start, commands := recordBlocks(b, b.N)
+	store, err := pebblestore.Open(b.TempDir(), func(err error) { panic(err) })
+	require.NoError(b, err)
+	defer func() { require.NoError(b, store.Close()) }()
+	store.Update(true, func(transaction core.Transaction) {
+		state := core.NewStateWriter(transaction)
+		for key, value := range start.Scan(nil, []byte{math.MaxUint8}) {
+			state.Set(key, value)
+		}
+	})
+	keys := map[string]ed25519.PublicKey{}
+	for _, member := range ledger.GetDirectory(start).Members {
+		keys[member.Name] = member.SigningKey
+	}
+	signingKeys := ledger.SigningKeys{
+		Revision: ledger.GetRevision(start),
+		GetKey:   func(site string) ed25519.PublicKey { return keys[site] },
+	}
+	prefetcher := ledger.NewPrefetcher(func() ledger.SigningKeys { return signingKeys }, func(task func()) { task() })
+
+	var applyTime time.Duration
+	size := 0
+	startProcessTime := getProcessTime(b)
+	for _, command := range commands {
+		prefetcher.Prefetch(command)
+		startTime := time.Now()
+		var result *ledger.Result
+		store.Update(false, func(transaction core.Transaction) {
+			state := core.NewStateWriter(transaction)
+			result = prefetcher.Apply(state, command)
+			ledger.GetStateHash(state)
+		})
+		applyTime += time.Since(startTime)
+		size += len(command)
+		for _, entry := range result.Value.([]ledger.BlockResult) {
+			require.NoError(b, entry.Err)
+		}
+	}
+	releaseCount := float64(releasesPerBlock * len(commands))
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(applyTime.Microseconds())/releaseCount, "apply-us/release")
+	b.ReportMetric(float64((getProcessTime(b)-startProcessTime).Microseconds())/releaseCount, "cpu-us/release")
+	b.ReportMetric(float64(size)/releaseCount, "bytes/release")
+}
+
+// The environment variables of a coordinator process.
+const (
+	directoryVariable = "CIRRUS_TEST_COORDINATOR"
+	delayVariable     = "CIRRUS_TEST_DELAY"
+)
+
+// delayingListener delays every byte that a server receives.
+type delayingListener struct {
+	net.Listener
+	delay time.Duration
+}
+
+func (l delayingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil || l.delay == 0 {
+		return connection, err
+	}
+	serverSide, networkSide := net.Pipe()
+	deliveries := make(chan func(), 4096)
+	go func() {
+		defer close(deliveries)
+		for buffer := make([]byte, 1<<16); err == nil; {
+			var size int
+			size, err = connection.Read(buffer)
+			data := slices.Clone(buffer[:size])
+			due := time.After(l.delay)
+			deliveries <- func() {
+				<-due
+				_, _ = networkSide.Write(data)
+			}
+		}
+	}()
+	go func() {
+		for deliver := range deliveries {
+			deliver()
+		}
+		_ = networkSide.Close()
+	}()
+	go func() {
+		_, _ = io.Copy(connection, networkSide)
+		_ = connection.Close()
+	}()
+	return serverSide, nil
+}
+
+// TestCoordinatorProcess is the main function of the processes of a processGroup.
+func TestCoordinatorProcess(t *testing.T) {
+	delay, err := time.ParseDuration(os.Getenv(delayVariable))
+	if err != nil {
+		t.Skip("not a child process")
+	}
+	ctx, stop := signal.NotifyContext(t.Context(), syscall.SIGTERM)
+	defer stop()
+	server, err := coordinator.Open(os.Getenv(directoryVariable), replication.RestartProcess)
+	require.NoError(t, err)
+	listener, err := net.FileListener(os.NewFile(3, "listener"))
+	require.NoError(t, err)
+	require.NoError(t, server.Run(ctx, delayingListener{listener, delay}))
+}
+
+// processGroup is five coordinators, each in its own process.
+type processGroup struct {
+	b         *testing.B
+	directory string
+	delay     time.Duration
+	operator  *rpc.Client
+	addresses map[string]string
+	processes map[string]*exec.Cmd
+}
+
+func startProcessGroup(b *testing.B, delay time.Duration) *processGroup {
+	group := &processGroup{
+		b:         b,
+		directory: b.TempDir(),
+		delay:     delay,
+		addresses: map[string]string{},
+		processes: map[string]*exec.Cmd{},
+	}
+	listeners := make([]net.Listener, 5)
+	addresses := make([]string, 5)
+	for index := range listeners {
+		listeners[index] = group.openListener("127.0.0.1:0")
+		addresses[index] = listeners[index].Addr().String()
+	}
+	genesis, err := pki.CreateAlliance(group.directory, addresses, []string{"storage.invalid:1"})
+	require.NoError(b, err)
+	for index, node := range genesis.Coordinators {
+		group.addresses[node.Name] = node.Address
+		group.startProcess(node.Name, listeners[index])
+		b.Cleanup(func() { group.killProcess(node.Name) })
+	}
+	group.operator, err = rpc.OpenClient(filepath.Join(group.directory, genesis.Operator))
+	require.NoError(b, err)
+	b.Cleanup(group.operator.Close)
+	return group
+}
+
+func (g *processGroup) openListener(address string) net.Listener {
+	listener, err := rpc.RetryTransient(
+		g.b.Context(),
+		func(context.Context) (net.Listener, error) { return net.Listen("tcp", address) },
+	)
+	require.NoError(g.b, err)
+	return listener
+}
+
+func (g *processGroup) startProcess(name string, listener net.Listener) {
+	file, err := listener.(*net.TCPListener).File()
+	require.NoError(g.b, err)
+	process := exec.Command(os.Args[0], "-test.run=^TestCoordinatorProcess$")
+	process.Env = []string{
+		directoryVariable + "=" + filepath.Join(g.directory, name),
+		delayVariable + "=" + g.delay.String(),
+	}
+	process.ExtraFiles = []*os.File{file}
+	require.NoError(g.b, process.Start())
+	require.NoError(g.b, file.Close())
+	require.NoError(g.b, listener.Close())
+	g.processes[name] = process
+}
+
+func (g *processGroup) killProcess(name string) {
+	_ = g.processes[name].Process.Kill() // The process may have exited already.
+	_ = g.processes[name].Wait()
+}
+
+// commitFor commits commands back to back, and returns the longest latency.
+func (g *processGroup) commitFor(duration time.Duration) (maxLatency time.Duration) {
+	for end := time.Now().Add(duration); time.Now().Before(end); {
+		start := time.Now()
+		coordinatortest.Call(
+			g.b,
+			g.operator,
+			protocol.Invite,
+			protocol.InviteRequest{Peer: protocol.Peer{Name: fmt.Sprint("reader-", rand.Uint64()), Role: protocol.RoleReader}},
+		)
+		maxLatency = max(maxLatency, time.Since(start))
+	}
+	return maxLatency
+}
+
+// BenchmarkFailover measures the stall that a client sees when the leader receives a signal.
+// Each term beyond one for each fault is a split vote or a spurious election.
+func BenchmarkFailover(b *testing.B) {
+	for _, roundTrip := range []time.Duration{0, 80 * time.Millisecond} {
+		for _, fault := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL, syscall.SIGSTOP} {
+			b.Run(fault.String()+"/round_trip="+roundTrip.String(), func(b *testing.B) {
+				group := startProcessGroup(b, roundTrip/2)
+				getCoordinators := func() protocol.Coordinators {
+					return coordinatortest.Call(b, group.operator, protocol.GetCoordinators, protocol.Empty{})
+				}
+				group.commitFor(2 * time.Second)
+				firstTerm := getCoordinators().Term
+				var stalls []time.Duration
+				for b.Loop() {
+					leader := getCoordinators().Leader.Name
+					require.NoError(b, group.processes[leader].Process.Signal(fault))
+					stalls = append(stalls, group.commitFor(500*time.Millisecond))
+					group.killProcess(leader)
+					group.startProcess(leader, group.openListener(group.addresses[leader]))
+					group.commitFor(1500 * time.Millisecond)
+				}
+				slices.Sort(stalls)
+				b.ReportMetric(float64(stalls[len(stalls)/2].Milliseconds()), "median-stall-ms")
+				b.ReportMetric(float64(slices.Max(stalls).Milliseconds()), "max-stall-ms")
+				b.ReportMetric(float64(getCoordinators().Term-firstTerm)-float64(len(stalls)), "extra-terms")
+			})
+		}
+	}
+}
+
+var (
+	allianceDirectory = flag.String(
+		"alliance",
+		"",
+		"directory of a test alliance without sites whose coordinators are running (default: three in this process)",
+	)
+	loadSiteCount     = flag.Int("sites", 60, "number of sites")
+	loadReaderCount   = flag.Int("readers", 10, "number of readers, each of which opens a random version every 5 s")
+	releasesPerMinute = flag.Int("rate", 10_000, "releases per minute")
+)
+
+const (
+	readInterval        = 5 * time.Second
+	maxPendingPublishes = 512
+)
+
+type latencyLog struct {
+	mutex   sync.Mutex
+	samples []time.Duration
+}
+
+func (l *latencyLog) addSample(start time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.samples = append(l.samples, time.Since(start))
+}
+
+func (l *latencyLog) reportQuantiles(b *testing.B, name string) {
+	slices.Sort(l.samples)
+	for _, percentile := range []int{50, 99} {
+		b.ReportMetric(
+			l.samples[len(l.samples)*percentile/100].Seconds()*1000,
+			fmt.Sprintf("%s-p%d-ms", name, percentile),
+		)
+	}
+}
+
+// openRandomVersion makes the calls with which a client opens a version and lists one page.
+func openRandomVersion(ctx context.Context, reader *rpc.Client) error {
+	latest, err := rpc.CallLeader(ctx, reader, protocol.GetLatest, protocol.LatestRequest{})
+	if err != nil {
+		return err
+	}
+	tree, err := poollog.OpenCheckpoint(latest.Note, reader.Identity.PoolVerifier)
+	if err != nil || tree.N == 0 {
+		return err
+	}
+	version := 1 + rand.N(tree.N)
+	_, err = rpc.CallLeader(
+		ctx,
+		reader,
+		protocol.GetCheckpoint,
+		protocol.CheckpointRequest{Version: version, KnownVersion: tree.N},
+	)
+	if err != nil {
+		return err
+	}
+	_, err = rpc.CallLeader(
+		ctx,
+		reader,
+		protocol.GetPage,
+		protocol.PageRequest{Version: version, Start: rand.N(version) / protocol.PageSize * protocol.PageSize},
+	)
+	return err
+}
+
+// BenchmarkReleases loads the coordinators and the panels alone: no file is stored, and validators answer at
+// once. Latency runs from the scheduled start of a release to its verdict. Set the number of
+// releases with -benchtime=5000x.
+func BenchmarkReleases(b *testing.B) {
+	var cluster *coordinatortest.Cluster
+	if *allianceDirectory == "" {
+		cluster = coordinatortest.Start(b, 3, 5)
+	} else {
+		cluster = coordinatortest.Connect(b, *allianceDirectory)
+	}
+	sites := cluster.AddSites(simulator.LabSchema(), *loadSiteCount)
+	stopValidators := cluster.StartValidators(sites, nil)
+	cluster.CalibrateTable(sites)
+	stopValidators()
+	var nodes []*coordinatortest.PanelNode
+	var addresses []string
+	for index := range cluster.StorageNodes {
+		nodes = append(nodes, cluster.StartPanelNode(index))
+		addresses = append(addresses, nodes[index].Address)
+	}
+	cluster.ConnectValidators(sites, nil, func() []string { return addresses })
+
+	var publishLatencies, openLatencies latencyLog
+	var readers, publishers errgroup.Group
+	readContext, stopReaders := context.WithCancel(b.Context())
+	for index := range *loadReaderCount {
+		reader := rpc.NewClient(sites[index%len(sites)].Client.Identity)
+		readers.Go(func() (err error) {
+			defer reader.Close()
+			for err == nil && rpc.Sleep(readContext, rand.N(2*readInterval)) == nil {
+				start := time.Now()
+				err = openRandomVersion(b.Context(), reader)
+				openLatencies.addSample(start)
+			}
+			return err
+		})
+	}
+	publishers.SetLimit(maxPendingPublishes)
+	registrar := cluster.NewRegistrar()
+	start := time.Now()
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.1, 1, uint64(len(sites)-1))
+	for index := 0; b.Loop(); index++ {
+		site := sites[zipf.Uint64()]
+		scheduled := start.Add(time.Minute * time.Duration(index) / time.Duration(*releasesPerMinute))
+		time.Sleep(time.Until(scheduled))
+		publishers.Go(func() error {
+			defer publishLatencies.addSample(scheduled)
+			manifest := ledgertest.NewManifest(site.Name, site.Table, fmt.Sprint(index))
+			release, err := registrar.RegisterAtNode(b.Context(), nodes[index%len(nodes)], manifest)
+			if err == nil {
+				_, err = site.WaitForVerdict(b.Context(), release.ReleaseID)
+			}
+			return err
+		})
+	}
+	require.NoError(b, publishers.Wait())
+	b.ReportMetric(float64(b.N)/time.Since(start).Minutes(), "releases/min")
+	stopReaders()
+	require.NoError(b, readers.Wait())
+	tables := coordinatortest.Call(b, cluster.OperatorClient, protocol.GetStatus, protocol.Empty{}).Tables
+	require.EqualValues(b, b.N, tables[len(tables)-1].AcceptedCount)
+	publishLatencies.reportQuantiles(b, "publish")
+	openLatencies.reportQuantiles(b, "open")
+}
