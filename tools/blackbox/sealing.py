@@ -58,11 +58,10 @@ def repeat_first_releases(alliance: Alliance, delay_s: float) -> None:
 
 
 def restart_coordinators(alliance: Alliance) -> None:
-    """Empty the coordinators' caches of tiles, and wait for a leader."""
+    """Empty the coordinators' caches of tiles."""
     injector = FaultInjector(alliance, "coordinator")
     for name in alliance.coordinators:
         injector.restart_node(name)
-    final_reads.get_latest_version(alliance)
 
 
 def find_leader_address(alliance: Alliance) -> str:
@@ -99,12 +98,13 @@ def run_storage_outage(alliance: Alliance) -> None:
     """Read sealed history through restarted coordinators: with no storage node, then with a majority."""
     names = sorted(alliance.storage_nodes)
     random.Random(f"{alliance.seed}/tiles").shuffle(names)
-    # Without the storage nodes, a new leader serves nothing.
-    restart_coordinators(alliance)
-    leader = find_leader_address(alliance)
+    final_reads.get_latest_version(alliance)
     for name in names:
         alliance.servers[name].kill_process()
-    read_without_tiles(alliance, leader, "storage down")
+    restart_coordinators(alliance)
+    # No call can confirm a new leader without the storage nodes, so each coordinator is asked.
+    for address in alliance.coordinators.values():
+        read_without_tiles(alliance, address, "storage down")
     # A bare majority of the storage nodes must suffice after a restart of every node.
     for name in alliance.coordinators:
         alliance.servers[name].kill_process()
