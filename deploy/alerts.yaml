@@ -52,6 +52,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: Batches are waiting for scores. Check which sites are offline.}
+      - alert: CirrusDiskSlow
+        expr: histogram_quantile(0.5, rate(cirrus_disk_sync_duration_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} takes over 100 ms to sync."}
       - alert: CirrusSiteRejected
         expr: increase(cirrus_exchange_site_rejected_total[1h]) >= 5
         labels: {severity: warning}

@@ -83,7 +83,7 @@ func (r allianceReport) formatText(text *cli.Text) {
 	}
 	text.AddLine("\nNODE\tADDRESS\tSTATE\tFREE SPACE")
 	for _, node := range r.Nodes {
-		text.AddLine("%s\t%s\t%s\t%s", node.Name, node.Address, node.State, describeFreeSpace(node.Storage))
+		text.AddLine("%s\t%s\t%s\t%s", node.Name, node.Address, node.DescribeState(), describeFreeSpace(node.Storage))
 	}
 	if r.Status != nil {
 		r.formatLedger(text)

@@ -142,8 +142,8 @@ func readLinearizable[Value any](
 }
 
 func (s *Server) authorizeCaller(ctx context.Context, caller protocol.Caller) error {
-	if caller.Role == protocol.RoleStorage && !caller.IsReauthorization {
-		s.storageContacts.Store(caller.Name, time.Now())
+	if !caller.IsReauthorization {
+		s.handover.RecordCall(caller.Peer)
 	}
 	return s.checkMember(ctx, caller.Peer, func(member protocol.Member) error { return member.CheckCaller(caller) })
 }

@@ -106,19 +106,6 @@ func TestIdleMembersFindReplacedCoordinators(t *testing.T) {
 	requireConnection("retired")
 }
 
-func TestLeaderThatNoStorageNodeReachesStepsDown(t *testing.T) {
-	t.Parallel()
-	cluster := coordinatortest.Start(t, 3, 1)
-	leader := cluster.Coordinators[cluster.FindLeader()]
-	cluster.Storage[0].Stop()
-	storageNode := cluster.OpenClient(cluster.StorageNodes[0].Name)
-	follower := slices.DeleteFunc(slices.Clone(cluster.Coordinators), func(n protocol.Node) bool { return n == leader })[0]
-	require.Eventually(t, func() bool {
-		current, err := rpc.Call(t.Context(), storageNode, follower.Address, protocol.WatchLeader, protocol.Leader{})
-		return err == nil && current.Address != "" && current.Address != leader.Address
-	}, time.Minute, 100*time.Millisecond)
-}
-
 // stallingListener answers no new connection once isStalled is set.
 type stallingListener struct {
 	net.Listener
@@ -136,28 +123,6 @@ func (l *stallingListener) Accept() (net.Conn, error) {
 			_ = connection.Close()
 		}()
 	}
-}
-
-func TestLeaderThatCompletesNoHandshakeStepsDown(t *testing.T) {
-	e := startExchange(t, 1, 7)
-	socket, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	listener := &stallingListener{Listener: socket}
-	added, _ := e.addCoordinator("added", listener)
-	require.Eventually(t, func() bool {
-		return len(coordinatortest.Call(t, e.OperatorClient, protocol.GetCoordinators, protocol.Empty{}).Learners) == 0
-	}, time.Minute, 10*time.Millisecond)
-	listener.isStalled.Store(true)
-	require.Eventually(t, func() bool {
-		leader, err := rpc.Call(
-			t.Context(),
-			e.Auditor,
-			e.Coordinators[0].Address,
-			protocol.WatchLeader,
-			protocol.Leader{},
-		)
-		return err == nil && leader.Address == added.Address
-	}, time.Minute, 100*time.Millisecond)
 }
 
 func TestInvitationOutlivesItsCoordinators(t *testing.T) {

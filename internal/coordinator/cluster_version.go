@@ -21,10 +21,7 @@ const (
 )
 
 func (s *Server) getReplicaReport(context.Context, protocol.Peer, protocol.Empty) (protocol.ReplicaReport, error) {
-	return protocol.ReplicaReport{
-		Name: s.client.Identity.Name, LatestVersion: protocol.LatestClusterVersion,
-		CallingStorageNodes: s.listCallingStorageNodes(),
-	}, nil
+	return protocol.ReplicaReport{Name: s.client.Identity.Name, LatestVersion: protocol.LatestClusterVersion}, nil
 }
 
 // versionSurvey holds the latest cluster version of each node. That of a node which does not answer

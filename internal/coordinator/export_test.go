@@ -1,11 +1,6 @@
 package coordinator
 
-import (
-	"context"
-)
+import "cirrus.example/cirrus/internal/transport/pki"
 
-// IsLeaderWithWrongClock runs one check of monitorClock.
-func (s *Server) IsLeaderWithWrongClock(ctx context.Context) bool {
-	_, isWrong := s.isLeaderWithWrongClock(ctx)
-	return isWrong
-}
+// GetIdentity lets a test intercept the server's connections.
+func (s *Server) GetIdentity() *pki.Identity { return s.client.Identity }

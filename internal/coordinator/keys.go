@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"log/slog"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,7 +17,11 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-const keyHistoryPollInterval = 100 * time.Millisecond
+const (
+	keyHistoryPollInterval = 100 * time.Millisecond
+	// nodeKeyTimeout leaves time for a second attempt within the caller's timeout of 3 s.
+	nodeKeyTimeout = 1400 * time.Millisecond
+)
 
 // handleWithCertificate is rpc.Handle for a handler that needs the caller's verified certificate.
 func handleWithCertificate[Request, Response any](
@@ -142,17 +147,49 @@ func (s *Server) reissueCertificate(
 	if expectedKey != digest.Sum(replaced.RawSubjectPublicKeyInfo) {
 		return issued, newUnknownKeyError(peer, expectedKey)
 	}
+	if err := s.handover.CheckClock(); err != nil {
+		return issued, err
+	}
 	generation := identity.GetKeyHistory().GetNewestGeneration()
 	return identity.IssueReplacement(generation, peer, address, replaced.PublicKey, replaced.NotAfter)
 }
 
+// fetchNodeKeyDigest identifies the key of the server at address. If this leader cannot connect, it takes the first
+// answer of another coordinator, so that one broken link locks no node out of a rotation.
 func (s *Server) fetchNodeKeyDigest(ctx context.Context, node protocol.Peer, address string) (digest.Digest, error) {
-	keyDigest, err := s.client.GetServerKeyDigest(ctx, address)
-	if err != nil {
-		return keyDigest, protocol.NewError(protocol.CodeUnavailable,
-			"%s must answer at %s to prove its key: %v", node.Name, address, err)
+	keyDigest, ownError := s.fetchKeyForLeader(ctx, node, address)
+	if ownError == nil {
+		return keyDigest, nil
 	}
-	return keyDigest, nil
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	voters := s.getHandoverGroup().OtherVoters
+	answers := make(chan digest.Digest, len(voters))
+	for _, voter := range voters {
+		go func() {
+			// A failure leaves the digest zero.
+			answer, _ := rpc.CallNode(ctx, s.client, voter, protocol.FetchNodeKey, address)
+			answers <- answer
+		}()
+	}
+	for range voters {
+		if answer := <-answers; !answer.IsZero() {
+			return answer, nil
+		}
+	}
+	return keyDigest, protocol.NewError(protocol.CodeUnavailable,
+		"%s must answer a coordinator at %s to prove its key: %v", node.Name, address, ownError)
+}
+
+// fetchKeyForLeader answers protocol.FetchNodeKey. It connects only to the address of a storage node.
+func (s *Server) fetchKeyForLeader(ctx context.Context, _ protocol.Peer, address string) (digest.Digest, error) {
+	directory := s.loadDirectory()
+	if !slices.Contains(rpc.ListAddresses(slices.Concat(directory.StorageNodes, directory.NextStorageNodes)), address) {
+		return digest.Digest{}, protocol.NewError(protocol.CodeUnavailable, "no storage node has address %.80q", address)
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodeKeyTimeout)
+	defer cancel()
+	return s.client.GetServerKeyDigest(ctx, address)
 }
 
 // checkNodeKey refuses a key unless node serves with it. A certificate is no evidence, because a thief

@@ -3,20 +3,26 @@ package coordinator_test
 import (
 	"bytes"
 	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/coordinator/restore"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -298,4 +304,176 @@ func TestRestoreWithoutArchivesKeepsTheRetirement(t *testing.T) {
 	_, err = poollog.OpenCheckpoint(signed, e.Auditor.Identity.PoolVerifier)
 	require.ErrorContains(t, err, "new pool ID")
 	require.True(t, strings.HasPrefix(signed, verifier.Name()))
+}
+
+func TestStorageNodeThatTheLeaderCannotDialFollowsAForcedRetirement(t *testing.T) {
+	var blockedLink atomic.Pointer[[2]string]
+	cluster := coordinatortest.StartWithConfig(t, coordinatortest.Config{
+		CoordinatorCount: 3, StorageCount: 1, StorageMode: coordinatortest.FullStorage,
+		ConfigureCoordinator: func(server *coordinator.Server) {
+			server.GetIdentity().DialConnection = func(ctx context.Context, network, address string) (net.Conn, error) {
+				if link := blockedLink.Load(); link != nil && *link == [2]string{server.GetAddress(), address} {
+					return nil, syscall.ECONNREFUSED
+				}
+				return rpc.DialConnection(ctx, network, address)
+			}
+		},
+	})
+	node, operator := cluster.StorageNodes[0], cluster.OperatorClient
+	blockedLink.Store(&[2]string{cluster.Coordinators[cluster.FindLeader()].Address, node.Address})
+	require.NoError(t, operator.RotateKeys(t.Context()))
+	cluster.WaitUntil(func(collect *assert.CollectT) {
+		status, err := rpc.CallLeader(t.Context(), operator, protocol.GetKeyStatus, protocol.Empty{})
+		require.NoError(collect, err)
+		require.NotContains(collect, status.ListOutdatedMembers(), node.Name)
+	})
+	require.NoError(t, operator.RetireKeys(t.Context(), true))
+	cluster.WaitUntil(func(collect *assert.CollectT) {
+		_, err := rpc.CallNode(t.Context(), operator, node, protocol.GetStorageStatus, protocol.Empty{})
+		require.NoError(collect, err)
+	})
+}
+
+func (e *exchange) waitForStorageConfirmation() {
+	require.Eventually(e.t, func() bool {
+		identity, err := pki.LoadIdentity(e.GetProfileDirectory(e.StorageNodes[0].Name))
+		return err == nil && !identity.IsConfirmationDue() &&
+			len(identity.GetKeyHistory()) == len(e.OperatorClient.Identity.GetKeyHistory())
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestStorageNodeConfirmsOnlyTheKeyAtItsAddress(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	e.runStorageNode()
+	rotateAndRetire(t, e.OperatorClient)
+	e.waitForStorageConfirmation()
+	issuer, err := pki.LoadIssuer(e.GetProfileDirectory(e.Coordinators[0].Name))
+	require.NoError(t, err)
+	peer := protocol.Peer{Name: e.StorageNodes[0].Name, Role: protocol.RoleStorage}
+	impostor := openImpostor(t, e.Cluster, issuer, peer)
+	require.Equal(t, protocol.CodeForbidden, getRefusal(t, impostor, protocol.ConfirmGeneration, protocol.Empty{}))
+	rotateAndRetire(t, e.OperatorClient)
+	e.waitForStorageConfirmation()
+}
+
+// A repeated 'alliance add-node' with another --output creates such a profile.
+func TestNewKeyAtAStorageAddressIsAuditedAndFollowsARotation(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	stopStorageNode := e.runStorageNode()
+	rotateAndRetire(t, e.OperatorClient)
+	e.waitForStorageConfirmation()
+	stopStorageNode()
+
+	directory := e.GetProfileDirectory(e.StorageNodes[0].Name)
+	profile, err := pki.LoadProfile(directory)
+	require.NoError(t, err)
+	issuer, err := pki.LoadIssuer(e.OperatorClient.Identity.Directory)
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, issuer.CreateProfile(directory, profile))
+	e.runStorageNode()
+	e.waitForStorageConfirmation()
+
+	var export bytes.Buffer
+	_, err = audit.Export(t.Context(), e.Auditor, &export)
+	require.NoError(t, err)
+	report, err := audit.Verify(&export, e.Auditor.Identity.PoolVerifier, nil)
+	require.NoError(t, err)
+	action := report.Actions[len(report.Actions)-1]
+	require.Equal(t, profile.Name, action.Actor)
+	require.Contains(t, action.Description, "another certificate key")
+	rotateAndRetire(t, e.OperatorClient)
+	e.waitForStorageConfirmation()
+}
+
+func TestJoinWithANewKeyResumesAfterEachWrite(t *testing.T) {
+	cluster := coordinatortest.Start(t, 1, 1)
+	operator, reader := cluster.OperatorClient, cluster.JoinMember("reader", protocol.RoleReader).Identity
+	revokedKey, err := os.ReadFile(filepath.Join(reader.Directory, "key.pem"))
+	require.NoError(t, err)
+	invitation := operator.Identity.NewInvitation(reader.Peer, operator.GetCoordinators())
+	invitation.IsRenewal, invitation.ReplacesKey = true, true
+	coordinatortest.Call(t, operator, protocol.ReplaceKey, invitation.NewRequest(budget.Budget{}))
+
+	// The first attempt ends before its request, so key.pem still holds the revoked key.
+	_, err = pki.PrepareIdentity(reader.Directory, invitation)
+	require.NoError(t, err)
+	pendingPaths, err := filepath.Glob(filepath.Join(reader.Directory, "key-*.pem"))
+	require.NoError(t, err)
+	require.Len(t, pendingPaths, 1)
+	newKey, err := os.ReadFile(pendingPaths[0])
+	require.NoError(t, err)
+	repeatJoin := func() {
+		require.NoError(t, rpc.JoinAlliance(t.Context(), reader.Directory, invitation, nil))
+		require.NoError(t, callOnce(t, cluster, cluster.OpenClient("reader")))
+		require.NoFileExists(t, pendingPaths[0])
+	}
+	repeatJoin()
+
+	require.NoError(t, os.Remove(filepath.Join(reader.Directory, "profile.json")))
+	repeatJoin()
+	for _, installedKey := range [][]byte{revokedKey, newKey} {
+		require.NoError(t, os.WriteFile(pendingPaths[0], newKey, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(reader.Directory, "key.pem"), installedKey, 0o600))
+		repeatJoin()
+	}
+}
+
+func TestStolenAuthorityCannotReplaceTheKeyOfAStorageNode(t *testing.T) {
+	t.Parallel()
+	e := &exchange{&coordinatortest.Exchange{Cluster: coordinatortest.Start(t, 1, 3)}, t}
+	stopStorageNode := e.runStorageNode()
+	rotateAndRetire(t, e.OperatorClient)
+	peer := protocol.Peer{Name: e.StorageNodes[0].Name, Role: protocol.RoleStorage}
+	e.waitForStorageConfirmation()
+	stopStorageNode()
+
+	issuer, err := pki.LoadIssuer(e.GetProfileDirectory(e.Coordinators[0].Name))
+	require.NoError(t, err)
+	impostor := openImpostor(t, e.Cluster, issuer, peer)
+	_, err = rpc.Call(t.Context(), impostor, e.Coordinators[0].Address, protocol.ConfirmGeneration, protocol.Empty{})
+	require.ErrorContains(t, err, "must answer at")
+	rotateAndRetire(t, e.OperatorClient)
+
+	request, err := impostor.Identity.CreateReissueRequest()
+	require.NoError(t, err)
+	_, err = rpc.CallLeader(t.Context(), openAnonymousClient(t, e.Cluster), protocol.ReissueCertificate, request)
+	require.False(t, err != nil && protocol.IsTransient(err), "%v", err)
+	require.Equal(t, protocol.CodeForbidden, protocol.GetCode(err))
+}
+
+func TestJoinWithANewKeyCanBeRepeated(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	reader := e.JoinMember("rekeyed", protocol.RoleReader).Identity
+	invitation := e.OperatorClient.Identity.NewInvitation(reader.Peer, e.OperatorClient.GetCoordinators())
+	invitation.IsRenewal, invitation.ReplacesKey = true, true
+	coordinatortest.Call(t, e.OperatorClient, protocol.ReplaceKey, invitation.NewRequest(budget.Budget{}))
+	// The caller is interrupted after this call has saved the certificate.
+	require.NoError(t, rpc.JoinAlliance(t.Context(), reader.Directory, invitation, nil))
+	err := rpc.JoinAlliance(t.Context(), reader.Directory, invitation, nil)
+	require.NoError(t, err)
+}
+
+func TestRotationIsRefusedAfterARemovalDuringItsDelivery(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.Start(t, 3, 1)
+	operator := cluster.OperatorClient
+	secrets, err := operator.Identity.CreateGeneration()
+	require.NoError(t, err)
+	for _, node := range cluster.Coordinators {
+		_, err := rpc.RetryTransient(t.Context(), func(ctx context.Context) (protocol.Empty, error) {
+			return rpc.Call(ctx, operator, node.Address, protocol.StoreSecrets, secrets)
+		})
+		require.NoError(t, err)
+	}
+	change := protocol.ChangeKeysRequest{
+		Change: secrets.Introduction, Coordinators: protocol.ListNames(cluster.Coordinators),
+	}
+	coordinatortest.Call(t, operator, protocol.RemoveCoordinator, cluster.Coordinators[2])
+
+	// The leader must refuse either the introduction or its repeat.
+	if _, err = rpc.CallLeader(t.Context(), operator, protocol.ChangeKeys, change); err == nil {
+		err = operator.RotateKeys(t.Context())
+	}
+	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err))
 }

@@ -19,6 +19,9 @@ func (s *Server) joinAlliance(
 	caller protocol.Peer,
 	request protocol.JoinRequest,
 ) (protocol.Certificate, error) {
+	if err := s.handover.CheckClock(); err != nil {
+		return protocol.Certificate{}, err
+	}
 	certificateRequest, err := pki.ParseCertificateRequest(request.CertificateRequest)
 	if err != nil {
 		return protocol.Certificate{}, err
@@ -47,6 +50,9 @@ func (s *Server) joinAlliance(
 func (s *Server) renewCertificate(
 	ctx context.Context, peer protocol.Peer, certificate *x509.Certificate, request protocol.RenewRequest,
 ) (protocol.Certificate, error) {
+	if err := s.handover.CheckClock(); err != nil {
+		return protocol.Certificate{}, err
+	}
 	certificateRequest, err := pki.ParseCertificateRequest(request.CertificateRequest)
 	if err != nil {
 		return protocol.Certificate{}, err

@@ -19,7 +19,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/base/batcher"
+	"cirrus.example/cirrus/internal/base/diskprobe"
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/handover"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/replication"
 	"cirrus.example/cirrus/internal/protocol"
@@ -57,8 +59,8 @@ type Server struct {
 	checkpoints *lru.Cache[checkpointKey, protocol.CheckpointResponse]
 	// archivedVersion is the highest pool version for which a leader is known to have waited for the archives.
 	archivedVersion atomic.Int64
-	// storageContacts maps the name of a storage node to the time of its last call.
-	storageContacts sync.Map
+	handover        handover.Monitor
+	diskProbe       diskprobe.Probe
 	// storageChangeMutex keeps two removals from each counting on the other's node.
 	storageChangeMutex sync.Mutex
 
@@ -101,6 +103,7 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 	s.router = rpc.NewRouter(s.authorizeCaller)
 	s.replica.RegisterRoutes(s.router)
 	s.registerRoutes()
+	s.openHandover()
 	return s, nil
 }
 
@@ -173,8 +176,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	s.background.Go(func() { s.followLeadership(serveContext) })
 	s.background.Go(func() { s.followKeyHistory(ctx) })
 	s.background.Go(func() { s.followCoordinators(ctx) })
-	s.background.Go(func() { s.monitorReachability(ctx) })
-	s.background.Go(func() { s.monitorClock(ctx) })
+	s.background.Go(func() { s.runHandover(ctx) })
 	s.background.Go(func() { s.client.MaintainCertificate(serveContext) })
 	err := group.Wait()
 	s.background.Wait()

@@ -100,10 +100,10 @@ func (s *Server) probeCoordinators(ctx context.Context) []protocol.NodeStatus {
 func (s *Server) listStorageStatuses() (statuses []protocol.NodeStatus) {
 	addresses := s.loadDirectory().storageAddresses
 	for _, name := range slices.Sorted(maps.Keys(addresses)) {
-		contact, hasCalled := s.storageContacts.Load(name)
+		callTime := s.handover.GetCallTime(protocol.Peer{Name: name, Role: protocol.RoleStorage})
 		statuses = append(statuses, protocol.NodeStatus{
 			Node: protocol.Node{Name: name, Address: addresses[name]}, Role: protocol.RoleStorage,
-			IsOnline: hasCalled && time.Since(contact.(time.Time)) <= scheduler.OfflineTimeout,
+			IsOnline: time.Since(callTime) <= scheduler.OfflineTimeout,
 		})
 	}
 	return statuses

@@ -30,8 +30,6 @@ var GetReplicaReport = newEndpoint[Empty, ReplicaReport]("get-replica-report", R
 type ReplicaReport struct {
 	Name          string         `json:"name"`
 	LatestVersion ClusterVersion `json:"latest_version"`
-	// CallingStorageNodes names the storage nodes that have called this coordinator in the last seconds.
-	CallingStorageNodes []string `json:"calling_storage_nodes,omitempty"`
 }
 
 // HasClusterVersion reports whether the cluster version is at least version.

@@ -10,9 +10,6 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 )
 
-// NodeAddressHeader holds the address of a storage node that calls WatchLeader, as ArchiveRequest.Address does.
-const NodeAddressHeader = "Cirrus-Node-Address"
-
 // Membership endpoints, served by coordinators.
 var (
 	// WatchLeader is answered by any coordinator, as soon as it knows of a leader with another

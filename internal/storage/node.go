@@ -22,6 +22,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"cirrus.example/cirrus/internal/base/diskprobe"
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/coordinator/replication/archive"
 	"cirrus.example/cirrus/internal/protocol"
@@ -72,6 +73,7 @@ type Node struct {
 	disk      *filestore.Disk
 	store     *filestore.Store
 	admission *admission.Controller
+	diskProbe diskprobe.Probe
 
 	ingest *ingest.Service
 	panels *panels.Runner
@@ -172,6 +174,7 @@ func (n *Node) registerRoutes(files *filecache.Cache) {
 	rpc.Handle(n.router, protocol.CopyDirectory, n.members.CopyDirectory)
 	n.archive.RegisterRoutes(n.router)
 	n.catalog.RegisterRoutes(n.router)
+	rpc.Handle(n.router, protocol.GetNodeReport, n.getReport)
 	rpc.ServeKeyHistory(n.router, n.client.Identity)
 	rpc.ServeCoordinatorAddresses(n.router, n.client)
 }
@@ -196,7 +199,7 @@ func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 	var background sync.WaitGroup
 	background.Go(func() {
 		periodic.RunAll(ctx, n.client.MaintainCertificate, n.members.Run, n.catalog.Run, n.archive.Run,
-			n.reserve.Run, n.store.Run, n.repair.Run, n.ingest.Run, n.panels.Run, n.fitter.Run)
+			n.reserve.Run, n.store.Run, n.repair.Run, n.ingest.Run, n.panels.Run, n.fitter.Run, n.probeDisk)
 	})
 	err := rpc.Serve(ctx, listener, n.client.Identity.NewServerTLSConfig(), n.router)
 	cancel()

@@ -57,6 +57,13 @@ func (m *Monitor) RecordCall(peer protocol.Peer) {
 	}
 }
 
+// GetCallTime returns the time of the last RecordCall of peer, or the zero time.
+func (m *Monitor) GetCallTime(peer protocol.Peer) time.Time {
+	stored, _ := m.callTimes.Load(peer)
+	callTime, _ := stored.(time.Time)
+	return callTime
+}
+
 // GetReport answers protocol.GetNodeReport.
 func (m *Monitor) GetReport(_ context.Context, caller protocol.Peer, _ protocol.Empty) (protocol.NodeReport, error) {
 	report := m.createReport()

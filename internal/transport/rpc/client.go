@@ -35,9 +35,6 @@ const (
 	maxHandshakeCount = 3
 )
 
-// ErrUnknownRoute marks the answer of a server whose role or release lacks the route. It has no protocol.Code.
-var ErrUnknownRoute = errors.New("the server does not have this route")
-
 // Client calls servers as one member. It is safe for concurrent use.
 type Client struct {
 	Identity *pki.Identity
@@ -203,9 +200,6 @@ func readFailure(response *http.Response) error {
 	}
 	failure := new(protocol.Error)
 	if err := decodeResponse(response, json.Unmarshal, failure); err != nil || failure.Code == "" {
-		if response.StatusCode == http.StatusNotFound {
-			return fmt.Errorf("%s answered with status %s: %w", response.Request.URL, response.Status, ErrUnknownRoute)
-		}
 		return fmt.Errorf("%s answered with status %s", response.Request.URL, response.Status)
 	}
 	return failure

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -274,12 +273,7 @@ func (t *leaderTracker) watchElections() {
 func (t *leaderTracker) pollLeader(ctx context.Context, address, presumed string) string {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
-	header := http.Header{}
-	if identity := t.client.Identity; identity.Role == protocol.RoleStorage {
-		header.Set(protocol.NodeAddressHeader, identity.Address)
-	}
-	request := protocol.Leader{Address: presumed}
-	leader, err := callWithHeader(ctx, t.client, address, protocol.WatchLeader, header, request)
+	leader, err := Call(ctx, t.client, address, protocol.WatchLeader, protocol.Leader{Address: presumed})
 	if err != nil {
 		return ""
 	}
