@@ -169,6 +169,8 @@ type CatalogChanges struct {
 type StorageChange struct {
 	Add    []Node   `json:"add,omitempty"`
 	Remove []string `json:"remove,omitempty"`
+	// KeyDigest, if set, identifies the only certificate key of the nodes in Add.
+	KeyDigest digest.Digest `json:"key_digest,omitzero" since:"5"`
 }
 
 // StorageHealth tells whether a storage node takes shards.

@@ -71,13 +71,23 @@ func AddNode(ctx context.Context, client *rpc.Client, profile pki.Profile, outpu
 			err = fmt.Errorf("%s is added, but repeat this command before you start it: %w", node.Name, err)
 		}
 	} else {
-		_, err = rpc.CallLeader(
-			ctx,
-			client,
-			protocol.ChangeStorageNodes,
-			protocol.StorageChange{Add: []protocol.Node{node}},
-		)
+		err = addStorageNode(ctx, client, directory, node, outputDirectory)
 	}
+	return err
+}
+
+func addStorageNode(
+	ctx context.Context, client *rpc.Client, directory *protocol.Directory, node protocol.Node, profileDirectory string,
+) error {
+	identity, err := pki.LoadIdentity(profileDirectory)
+	if err != nil {
+		return err
+	}
+	change := protocol.StorageChange{Add: []protocol.Node{node}}
+	if directory.HasClusterVersion(protocol.ClusterVersion5) {
+		change.KeyDigest = identity.GetKeyDigest()
+	}
+	_, err = rpc.CallLeader(ctx, client, protocol.ChangeStorageNodes, change)
 	return err
 }
 

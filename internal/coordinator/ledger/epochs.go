@@ -60,6 +60,7 @@ func (c ChangeStorageNodes) apply(tx *transaction) (protocol.Empty, error) {
 		return protocol.Empty{}, nil
 	}
 	tx.replaceNodeMembers(protocol.RoleStorage, nil, allNodes[len(holders):])
+	c.recordKey(tx, allNodes[len(holders):])
 	tx.updateAlliance(func(record *allianceRecord) {
 		if len(record.NextStorageNodes) > 0 && HasClusterVersion(tx, protocol.ClusterVersion4) {
 			if len(record.EarlierStorageSets) == 0 {
@@ -79,6 +80,17 @@ func (c ChangeStorageNodes) apply(tx *transaction) (protocol.Empty, error) {
 		tx.finishMigrationIfDone()
 	}
 	return protocol.Empty{}, nil
+}
+
+// recordKey keeps the certificate of an earlier node with the same name invalid. The ledger has no record of the
+// names that were removed below ClusterVersion4.
+func (c ChangeStorageNodes) recordKey(tx *transaction, addedNodes []protocol.Node) {
+	for _, node := range addedNodes {
+		if member := GetMember(tx, node.Name); member.KeyDigest != c.KeyDigest {
+			member.KeyDigest = c.KeyDigest
+			members.set(tx, node.Name, member)
+		}
+	}
 }
 
 func (c ChangeStorageNodes) validateChange(tx *transaction, targets, allNodes []protocol.Node) error {
@@ -106,6 +118,9 @@ func (c ChangeStorageNodes) validateChange(tx *transaction, targets, allNodes []
 		switch member, exists := members.get(tx, added.Name); {
 		case exists && member.Role != protocol.RoleStorage:
 			return refuseExistingMember(tx, added.Name)
+		case !c.KeyDigest.IsZero() && member.CheckKey(c.KeyDigest) != nil:
+			return protocol.NewError(protocol.CodeConflict,
+				"%s was added with another key; use the profile of that command, or choose another name", added.Name)
 		case slices.Contains(c.Remove, added.Name):
 			return protocol.NewError(protocol.CodeInvalid, "%s is both added and removed", added.Name)
 		case addressError != nil:

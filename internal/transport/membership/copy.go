@@ -12,17 +12,13 @@ var refusalLogLimit = rate.Sometimes{Interval: time.Minute}
 
 // installCopy is installDirectory for the answer of a node that is not the leader, and may be stolen.
 func (t *Tracker) installCopy(directory *protocol.Directory) error {
-	known := t.GetSnapshot()
-	if directory.Revision <= known.Revision {
+	if directory.Revision <= t.GetSnapshot().Revision {
 		return nil
 	}
 	// Each key change has its own signature, and may introduce the authority that signed the directory.
 	updateProfile(func() { t.client.RecordKeyHistory(directory.KeyHistory) })
-	// Directories that were saved below cluster version 4 have no signatures.
-	if known.HasClusterVersion(protocol.ClusterVersion4) {
-		if err := t.client.Identity.VerifyDirectory(directory); err != nil {
-			return err
-		}
+	if err := t.client.Identity.VerifyDirectory(directory); err != nil {
+		return err
 	}
 	t.installMutex.Lock()
 	defer t.installMutex.Unlock()

@@ -24,7 +24,7 @@ type copyingNode struct {
 	offered atomic.Pointer[protocol.Directory]
 }
 
-func startCopyingNode(t *testing.T, version protocol.ClusterVersion) *copyingNode {
+func startCopyingNode(t *testing.T) *copyingNode {
 	t.Parallel()
 	alliance := rpctest.StartAlliance(t, 2)
 	n := &copyingNode{t: t, signer: alliance.Operator.Identity}
@@ -41,7 +41,6 @@ func startCopyingNode(t *testing.T, version protocol.ClusterVersion) *copyingNod
 	t.Cleanup(client.Close)
 	path := filepath.Join(t.TempDir(), "directory")
 	saved := n.signDirectory(5, false)
-	saved.ClusterVersion = version
 	require.NoError(t, NewTracker(client, path).saveSnapshot(newSnapshot(saved)))
 	n.Tracker = NewTracker(client, path)
 	return n
@@ -75,7 +74,7 @@ func (n *copyingNode) waitUntilCopied(offered *protocol.Directory) {
 }
 
 func TestForgedOrOutdatedDirectoryIsNotCopied(t *testing.T) {
-	n := startCopyingNode(t, protocol.ClusterVersion4)
+	n := startCopyingNode(t)
 	require.EqualValues(t, 5, n.copyDirectory(n.signDirectory(4, false)))
 	for _, forge := range []func(*protocol.Directory){
 		func(d *protocol.Directory) { d.Revision = math.MaxInt64 },
@@ -91,7 +90,7 @@ func TestForgedOrOutdatedDirectoryIsNotCopied(t *testing.T) {
 }
 
 func TestCopiedDirectoryNeedsAnAuthorityThatIsNotRetired(t *testing.T) {
-	n := startCopyingNode(t, protocol.ClusterVersion4)
+	n := startCopyingNode(t)
 	retired := n.signDirectory(7, false)
 	generation, err := n.signer.CreateGeneration()
 	require.NoError(t, err)
@@ -107,13 +106,6 @@ func TestCopiedDirectoryNeedsAnAuthorityThatIsNotRetired(t *testing.T) {
 	require.NoError(t, n.installCopy(current))
 	require.Error(t, n.installCopy(retired))
 	require.EqualValues(t, 6, n.GetSnapshot().Revision)
-}
-
-func TestUnsignedDirectoryIsCopiedDuringAnUpgrade(t *testing.T) {
-	n := startCopyingNode(t, protocol.ClusterVersion3)
-	unsigned := newDirectory(6, true)
-	unsigned.ClusterVersion = protocol.ClusterVersion3
-	n.waitUntilCopied(unsigned)
 }
 
 // Pinned reads must outlast every coordinator, so an isolated node cannot learn of a suspension.

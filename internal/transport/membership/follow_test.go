@@ -109,6 +109,15 @@ func TestTrackerFollowsTheDirectoryOverASlowLink(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// signSuspension returns revision 2, which suspends the reader.
+func signSuspension(t *testing.T, alliance rpctest.Alliance) *protocol.Directory {
+	directory := newDirectory(2, true)
+	var err error
+	directory.Signatures, err = alliance.Operator.Identity.SignDirectory(directory.ComputeDigest())
+	require.NoError(t, err)
+	return directory
+}
+
 // writeEndlessDirectory sends a byte about every 10 ms, for longer than any test runs.
 func writeEndlessDirectory(writer http.ResponseWriter, request *http.Request) {
 	directory := protocol.Directory{Tables: []protocol.Table{{Schema: strings.Repeat("x", 360_000)}}}
@@ -144,7 +153,7 @@ func TestTrackerCopiesTheDirectoryOverASlowLink(t *testing.T) {
 	alliance := rpctest.StartAlliance(t, 3)
 	alliance.StorageNodes[1].Router.HandleFunc(protocol.CopyDirectory.Path,
 		func(writer http.ResponseWriter, request *http.Request) {
-			rpctest.WriteSlowResponse(writer, request, newDirectory(2, true), 3*refreshTimeout)
+			rpctest.WriteSlowResponse(writer, request, signSuspension(t, alliance), 3*refreshTimeout)
 		})
 	followUntilSuspensionIsSaved(t, alliance)
 }
@@ -162,7 +171,7 @@ func TestSlowLeaderAndSlowPeerDoNotDelayASuspension(t *testing.T) {
 			if requestCount.Add(1) == 1 {
 				return protocol.Directory{}, nil // The suspension follows the start of both slow responses.
 			}
-			return *newDirectory(2, true), nil
+			return *signSuspension(t, alliance), nil
 		})
 	followUntilSuspensionIsSaved(t, alliance)
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/base/coalesce"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -288,6 +289,11 @@ func (i *Identity) Subscribe() <-chan struct{} { return i.changed.Subscribe() }
 
 // GetExpiry returns the end of the certificate's validity.
 func (i *Identity) GetExpiry() time.Time { return i.current.Load().certificate.Leaf.NotAfter }
+
+// GetKeyDigest identifies the key of the certificate.
+func (i *Identity) GetKeyDigest() digest.Digest {
+	return digest.Sum(i.current.Load().certificate.Leaf.RawSubjectPublicKeyInfo)
+}
 
 // GetAuthorityExpiry returns the end of the validity of the oldest authority that is not retired.
 func (i *Identity) GetAuthorityExpiry() time.Time {
