@@ -52,8 +52,10 @@ type Client struct {
 
 // sharedState is common to a client and the results of its ForNode.
 type sharedState struct {
-	leaders      *leaderTracker
-	keyCalls     singleflight.Group
+	leaders  *leaderTracker
+	keyCalls singleflight.Group
+	// keyCallLock is shared by the runs of keyCalls, which write to the profile. Close waits for them.
+	keyCallLock  sync.RWMutex
 	orderedCalls *semaphore.Weighted
 	// nodeClients maps a node's name to its *Client.
 	nodeClients sync.Map
@@ -105,6 +107,8 @@ func newTransport(identity *pki.Identity, config *tls.Config) *http.Transport {
 // Close releases idle connections and stops background work.
 func (c *Client) Close() {
 	c.leaders.stop()
+	c.keyCallLock.Lock()
+	defer c.keyCallLock.Unlock()
 	c.transport.CloseIdleConnections()
 	for _, client := range c.nodeClients.Range {
 		client.(*Client).transport.CloseIdleConnections()

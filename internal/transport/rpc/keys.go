@@ -91,6 +91,8 @@ func (c *Client) ExchangeKeyHistory(ctx context.Context, address string) error {
 // runShared lets concurrent callers share one run of call, which outlives a caller that gives up.
 func (c *Client) runShared(ctx context.Context, key string, call func(context.Context) error) error {
 	results := c.keyCalls.DoChan(key, func() (any, error) {
+		c.keyCallLock.RLock()
+		defer c.keyCallLock.RUnlock()
 		ctx, cancel := context.WithTimeout(c.leaders.ctx, keyCallTimeout)
 		defer cancel()
 		return nil, call(ctx)
