@@ -358,7 +358,10 @@ func TestStorageNodeConfirmsOnlyTheKeyAtItsAddress(t *testing.T) {
 
 // A repeated 'alliance add-node' with another --output creates such a profile.
 func TestNewKeyAtAStorageAddressIsAuditedAndFollowsARotation(t *testing.T) {
-	e := startExchange(t, 1, 7)
+	t.Parallel()
+	// The Registrar of startExchange would keep writing to the storage node's profile.
+	e := &exchange{&coordinatortest.Exchange{Cluster: coordinatortest.Start(t, 1, 1)}, t}
+	e.Auditor = e.JoinMember("auditor", protocol.RoleAuditor)
 	stopStorageNode := e.runStorageNode()
 	rotateAndRetire(t, e.OperatorClient)
 	e.waitForStorageConfirmation()
