@@ -61,7 +61,7 @@ func (o *consensusOptions) runConsensus() error {
 	if err != nil {
 		return err
 	}
-	rowSize := batch.ComputeRowSize(tableSchema) + 4*tableSchema.ClassCount()
+	rowSize := batch.ComputeRowSize(tableSchema) + 4*tableSchema.PredictionWidth()
 	if maxRowCount := maxConsensusOutputSize / rowSize; o.rowCount < 1 || o.rowCount > maxRowCount {
 		return cli.NewUsageError("--rows is %d; expected 1 to %d", o.rowCount, maxRowCount)
 	}

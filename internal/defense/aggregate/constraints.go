@@ -19,19 +19,17 @@ func Render(
 	if err != nil {
 		return nil, nil, err
 	}
-	offset := 0
 	for _, outcome := range tableSchema.Outcomes() {
 		if !outcome.Column.IsNumeric() {
-			conditionProbabilities(rows, outcome, predictions, offset)
+			conditionProbabilities(rows, outcome, predictions)
 		}
-		offset += max(1, len(outcome.Column.Values))
 	}
 	return rows, predictions, nil
 }
 
 // conditionProbabilities removes the classes of outcome that a row's other cells forbid, so that the probabilities
-// stay those with which valid rows have each class. They start at offset in each row of predictions.
-func conditionProbabilities(rows *batch.Batch, outcome schema.Outcome, predictions []float32, offset int) {
+// stay those with which valid rows have each class.
+func conditionProbabilities(rows *batch.Batch, outcome schema.Outcome, predictions []float32) {
 	// A constraint with a second outcome would reveal that one's value.
 	constraints := slices.DeleteFunc(
 		slices.Clone(rows.Schema.CompiledConstraints()),
@@ -45,7 +43,7 @@ func conditionProbabilities(rows *batch.Batch, outcome schema.Outcome, predictio
 	if len(constraints) == 0 || rows.RowCount == 0 {
 		return
 	}
-	width, classCount := len(predictions)/rows.RowCount, len(outcome.Column.Values)
+	width, offset, classCount := rows.Schema.PredictionWidth(), outcome.PredictionOffset, len(outcome.Column.Values)
 	cells := slices.Clone(rows.Columns)
 	isChanged := make([]bool, rows.RowCount)
 	for class := range classCount {

@@ -84,7 +84,7 @@ func readRowGroup(tableSchema *schema.Schema, file []byte) (*format.RowGroup, er
 	return rowGroup, nil
 }
 
-// maxRowsPerByte holds because every row has a label of at least one bit.
+// maxRowsPerByte holds because every cell has a code or a definition level of at least one bit.
 const maxRowsPerByte = 8
 
 // readDataPage returns the body of the page at offset. The capacity of the result extends over at

@@ -25,6 +25,9 @@ import (
 // recordColumnSuffix keeps a reader that does not know compact records from taking them for pixels.
 const recordColumnSuffix = "_compact_record"
 
+// metadataSize bounds the headers and metadata of one column, without its name.
+const metadataSize = 256
+
 // Encode returns the Parquet file of b, in a buffer from package bufferpool. If b has ImageRecords, the file
 // holds those and not the pixels, and only Decode and Export can read its images.
 func Encode(b *batch.Batch) []byte {
@@ -35,27 +38,36 @@ func Encode(b *batch.Batch) []byte {
 	return writeColumns(b, capacity).writeFooter(b)
 }
 
-// EncodeView returns the Parquet file of b with the additional schema.ProbabilitiesColumn.
-// probabilities is row-major, with one value for each row and class.
-func EncodeView(b *batch.Batch, probabilities []float32) []byte {
-	classCount := b.Schema.ClassCount()
-	if len(probabilities) != b.RowCount*classCount {
-		panic(fmt.Sprintf("got %d probabilities for %d rows of %d classes", len(probabilities), b.RowCount, classCount))
+// EncodeView returns the Parquet file of b with an additional column for each outcome. predictions is
+// row-major, with Schema.PredictionWidth values for each row.
+func EncodeView(b *batch.Batch, predictions []float32) []byte {
+	width := b.Schema.PredictionWidth()
+	if len(predictions) != b.RowCount*width {
+		panic(fmt.Sprintf("got %d predictions for %d rows of %d", len(predictions), b.RowCount, width))
 	}
 	writer := writeColumns(b, ComputeMaxViewSize(b.Schema, b.RowCount))
-	writer.writeProbabilities(probabilities, classCount)
+	for _, outcome := range b.Schema.Outcomes() {
+		writer.writePredictions(outcome, predictions, b.RowCount)
+	}
 	return writer.writeFooter(b)
 }
 
 // ComputeMaxViewSize returns an upper bound on the size of EncodeView's result.
 func ComputeMaxViewSize(tableSchema *schema.Schema, rowCount int) int {
-	valueCount := rowCount * tableSchema.ClassCount()
-	return computeMaxSize(tableSchema, rowCount) + 4*valueCount + countGroups(valueCount)
+	size := computeMaxSize(tableSchema, rowCount)
+	for _, outcome := range tableSchema.Outcomes() {
+		valueCount := rowCount * outcome.PredictionWidth()
+		size += 4*valueCount + countGroups(valueCount)
+		// computeMaxSize has room for the metadata of a label's prediction.
+		if tableSchema.Label == "" {
+			size += metadataSize + 2*len(outcome.PredictionName)
+		}
+	}
+	return size
 }
 
 // computeMaxSize returns an upper bound on the size of Encode's result.
 func computeMaxSize(tableSchema *schema.Schema, rowCount int) int {
-	const metadataSize = 256
 	size := 3 * metadataSize
 	for index := range tableSchema.Columns {
 		column := &tableSchema.Columns[index]
@@ -146,23 +158,37 @@ func (w *fileWriter) writeImages(element format.SchemaElement, pixels []byte) {
 	w.finishPlainChunk(dataOffset, element.Type.V, imageCount, element.Name)
 }
 
-func (w *fileWriter) writeProbabilities(probabilities []float32, classCount int) {
-	// A repetition level of 0 starts a row, and 1 continues it.
-	repetitions := make([]byte, countGroups(len(probabilities)))
-	for rowStart := 0; rowStart < len(probabilities); rowStart += classCount {
-		for index := rowStart + 1; index < rowStart+classCount; index++ {
-			repetitions[index/groupSize] |= 1 << (index % groupSize)
+// writePredictions writes a number's means as floats, and a category's probabilities as lists of floats.
+func (w *fileWriter) writePredictions(outcome schema.Outcome, predictions []float32, rowCount int) {
+	width := outcome.PredictionWidth()
+	valueCount := rowCount * width
+	elements := describePrediction(outcome)
+	var levels []byte
+	if !outcome.Column.IsNumeric() {
+		// A repetition level of 0 starts a row, and 1 continues it.
+		repetitions := make([]byte, countGroups(valueCount))
+		for rowStart := 0; rowStart < valueCount; rowStart += width {
+			for index := rowStart + 1; index < rowStart+width; index++ {
+				repetitions[index/groupSize] |= 1 << (index % groupSize)
+			}
+		}
+		levels = appendLevelRun(appendLevelBitmap(nil, repetitions), valueCount)
+	}
+	dataOffset := w.writeDataHeader(len(levels)+4*valueCount, valueCount, format.Plain)
+	file := append(w.file, levels...)
+	rowWidth := len(predictions) / max(rowCount, 1)
+	for row := range rowCount {
+		for _, value := range predictions[row*rowWidth+outcome.PredictionOffset:][:width] {
+			file = binary.LittleEndian.AppendUint32(file, math.Float32bits(value))
 		}
 	}
-	levels := appendLevelRun(appendLevelBitmap(nil, repetitions), len(probabilities))
-	dataOffset := w.writeDataHeader(len(levels)+4*len(probabilities), len(probabilities), format.Plain)
-	file := append(w.file, levels...)
-	for _, probability := range probabilities {
-		file = binary.LittleEndian.AppendUint32(file, math.Float32bits(probability))
-	}
 	w.file = file
-	w.elements = append(w.elements, probabilityElements...)
-	w.finishPlainChunk(dataOffset, format.Float, len(probabilities), schema.ProbabilitiesColumn, "list", "element")
+	w.elements = append(w.elements, elements...)
+	var path []string
+	for _, element := range elements {
+		path = append(path, element.Name)
+	}
+	w.finishPlainChunk(dataOffset, format.Float, valueCount, path...)
 }
 
 func (w *fileWriter) writeDataHeader(pageSize, valueCount int, encoding format.Encoding) (offset int) {

@@ -19,17 +19,23 @@ const (
 
 var compactProtocol = new(thrift.CompactProtocol)
 
-// probabilityElements is the standard three-level encoding of a list of floats.
-var probabilityElements = []format.SchemaElement{
-	{
-		Name:           schema.ProbabilitiesColumn,
-		RepetitionType: thrift.New(format.Required),
-		NumChildren:    thrift.New[int32](1),
-		ConvertedType:  thrift.New(deprecated.List),
-		LogicalType:    format.LogicalType{Value: &format.ListType{}},
-	},
-	{Name: "list", RepetitionType: thrift.New(format.Repeated), NumChildren: thrift.New[int32](1)},
-	{Name: "element", RepetitionType: thrift.New(format.Required), Type: thrift.New(format.Float)},
+// describePrediction returns a float for a number, or else the standard three-level encoding of a list of floats.
+func describePrediction(outcome schema.Outcome) []format.SchemaElement {
+	required, float := thrift.New(format.Required), thrift.New(format.Float)
+	if outcome.Column.IsNumeric() {
+		return []format.SchemaElement{{Name: outcome.PredictionName, RepetitionType: required, Type: float}}
+	}
+	return []format.SchemaElement{
+		{
+			Name:           outcome.PredictionName,
+			RepetitionType: required,
+			NumChildren:    thrift.New[int32](1),
+			ConvertedType:  thrift.New(deprecated.List),
+			LogicalType:    format.LogicalType{Value: &format.ListType{}},
+		},
+		{Name: "list", RepetitionType: thrift.New(format.Repeated), NumChildren: thrift.New[int32](1)},
+		{Name: "element", RepetitionType: required, Type: float},
+	}
 }
 
 func describeColumn(column *schema.Column) format.SchemaElement {

@@ -3,29 +3,42 @@ package batchfile
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"cirrus.example/cirrus/internal/format/schema"
 )
 
-// DecodeProbabilities returns the probabilities that EncodeView wrote to file.
+// DecodeProbabilities returns the predictions that EncodeView wrote to file.
 func DecodeProbabilities(tableSchema *schema.Schema, file []byte) ([]float32, error) {
 	rowGroup, err := readRowGroup(tableSchema, file)
 	if err != nil {
 		return nil, err
 	}
-	if len(rowGroup.Columns) == len(tableSchema.Columns) {
-		return nil, fmt.Errorf("the file has no column %s", schema.ProbabilitiesColumn)
+	var predictions []float32
+	rowCount, rowWidth := int(rowGroup.NumRows), tableSchema.PredictionWidth()
+	for index, outcome := range tableSchema.Outcomes() {
+		if len(rowGroup.Columns) <= len(tableSchema.Columns)+index {
+			return nil, fmt.Errorf("the file has no column %s", outcome.PredictionName)
+		}
+		page, err := readDataPage(file, rowGroup.Columns[len(tableSchema.Columns)+index].MetaData.DataPageOffset)
+		if err != nil {
+			return nil, err
+		}
+		// The values follow the repetition and definition levels.
+		width := outcome.PredictionWidth()
+		if len(page) < 4*rowCount*width {
+			return nil, fmt.Errorf("a page of %d bytes cannot hold %d probabilities", len(page), rowCount*width)
+		}
+		if predictions == nil {
+			predictions = make([]float32, rowCount*rowWidth)
+		}
+		values := page[len(page)-4*rowCount*width:]
+		for row := range rowCount {
+			for offset := range width {
+				bits := binary.LittleEndian.Uint32(values[4*(row*width+offset):])
+				predictions[row*rowWidth+outcome.PredictionOffset+offset] = math.Float32frombits(bits)
+			}
+		}
 	}
-	page, err := readDataPage(file, rowGroup.Columns[len(tableSchema.Columns)].MetaData.DataPageOffset)
-	if err != nil {
-		return nil, err
-	}
-	// The values follow the repetition and definition levels.
-	valueCount := int(rowGroup.NumRows) * tableSchema.ClassCount()
-	if len(page) < 4*valueCount {
-		return nil, fmt.Errorf("a page of %d bytes cannot hold %d probabilities", len(page), valueCount)
-	}
-	probabilities := make([]float32, valueCount)
-	_, err = binary.Decode(page[len(page)-4*valueCount:], binary.LittleEndian, probabilities)
-	return probabilities, err
+	return predictions, nil
 }

@@ -31,7 +31,7 @@ const (
 	maxDocumentSize = 1 << 20
 )
 
-// ProbabilitiesColumn is the column that the consensus view adds to a table.
+// ProbabilitiesColumn is the column that the consensus view adds to a table with a label.
 const ProbabilitiesColumn = "label_probabilities"
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
@@ -45,6 +45,8 @@ type Schema struct {
 	MaxRowsPerPatient int      `json:"max_rows_per_patient,omitempty" yaml:"max_rows_per_patient"`
 	Label             string   `json:"label" yaml:"label"`
 	Columns           []Column `json:"columns" yaml:"columns"`
+	// OutcomeNames replaces Label. A table may have neither.
+	OutcomeNames []string `json:"outcomes,omitempty" yaml:"outcomes"`
 	// Constraints are SQL predicates that no published or consensus row makes false.
 	Constraints []string `json:"constraints,omitempty" yaml:"constraints"`
 	// TableEncoding is empty after Parse, which moves it to the image column.
@@ -94,6 +96,10 @@ func Parse(document []byte) (*Schema, error) {
 	if len(document) > maxDocumentSize {
 		return nil, fmt.Errorf("schema has %d bytes; the limit is %d", len(document), maxDocumentSize)
 	}
+	return decodeSchema(document)
+}
+
+func decodeSchema(document []byte) (*Schema, error) {
 	s, err := yamlfile.Decode[*Schema](document)
 	if err == nil && s == nil {
 		err = errors.New("the file is empty")
@@ -152,21 +158,7 @@ func (s *Schema) initializeColumns() error {
 			return fmt.Errorf("column %q: %w", column.Name, err)
 		}
 	}
-	s.labelIndex = s.FindColumn(s.Label)
-	switch {
-	case s.labelIndex < 0:
-		return fmt.Errorf("label %q must name a category column, but no column has that name", s.Label)
-	case len(s.Columns[s.labelIndex].Values) < 2:
-		label := &s.Columns[s.labelIndex]
-		return fmt.Errorf(
-			"label %q must name a category column with at least 2 values, but it has type %s and %d values",
-			s.Label,
-			label.Type,
-			len(label.Values),
-		)
-	}
-	s.outcomes = []Outcome{{s.labelIndex, &s.Columns[s.labelIndex], ProbabilitiesColumn}}
-	return nil
+	return s.initializeOutcomes()
 }
 
 // FindColumn returns the index of the named column, or -1.
@@ -174,7 +166,7 @@ func (s *Schema) FindColumn(name string) int {
 	return slices.IndexFunc(s.Columns, func(c Column) bool { return c.Name == name })
 }
 
-// LabelIndex returns the index of the label column.
+// LabelIndex returns the index of the label column: the first outcome that is a category. It is -1 if none is.
 func (s *Schema) LabelIndex() int { return s.labelIndex }
 
 // ImageIndex returns the index of the image column, or -1.
@@ -185,8 +177,13 @@ func (s *Schema) ImageIndex() int {
 // HasImages reports whether a column has TypeImage.
 func (s *Schema) HasImages() bool { return s.ImageIndex() >= 0 }
 
-// ClassCount returns the number of label values.
-func (s *Schema) ClassCount() int { return len(s.Columns[s.labelIndex].Values) }
+// ClassCount returns the number of label values, or 0 without a label.
+func (s *Schema) ClassCount() int {
+	if s.labelIndex < 0 {
+		return 0
+	}
+	return len(s.Columns[s.labelIndex].Values)
+}
 
 // RowBound returns the number of rows that one patient may contribute at full weight.
 func (s *Schema) RowBound() int { return max(1, s.MaxRowsPerPatient) }

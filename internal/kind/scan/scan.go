@@ -23,7 +23,7 @@ type Kind struct{}
 
 // ValidateSchema implements kind.Layout.
 func (Kind) ValidateSchema(tableSchema *schema.Schema) error {
-	if !tableSchema.HasImages() || len(tableSchema.Columns) != 2 {
+	if !tableSchema.HasImages() || len(tableSchema.Columns) != 2 || tableSchema.Label == "" {
 		return errors.New("kind scan requires exactly one image column and the label")
 	}
 	return nil

@@ -26,6 +26,9 @@ func (Kind) ValidateSchema(tableSchema *schema.Schema) error {
 	if tableSchema.HasImages() {
 		return errors.New("an image column requires kind scan")
 	}
+	if tableSchema.Label == "" {
+		return errors.New("label must name a category column")
+	}
 	return nil
 }
 
