@@ -40,6 +40,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/reader/diskcache"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/transfer"
 )
@@ -152,7 +153,7 @@ func Open(profileDirectory string, options ...Option) (*Client, error) {
 	}
 	var ctx context.Context
 	ctx, client.stop = context.WithCancel(context.Background())
-	client.background.Go(func() { rpcClient.MaintainCertificate(ctx) })
+	client.background.Go(func() { enrollment.MaintainCertificate(ctx, rpcClient) })
 	client.background.Go(func() { client.maintainDirectory(ctx) })
 	client.background.Go(func() { client.runLookups(ctx) })
 	return client, nil
@@ -165,7 +166,7 @@ func (c *Client) Close() {
 	// A short job may end before its background renewal. The next job repeats one that fails.
 	ctx, cancel := context.WithTimeout(context.Background(), optionalCallTimeout)
 	defer cancel()
-	if err := c.rpc.RenewCertificateIfDue(ctx); err != nil && c.rpc.Identity.IsRenewalDue() {
+	if err := enrollment.RenewCertificateIfDue(ctx, c.rpc); err != nil && c.rpc.Identity.IsRenewalDue() {
 		slog.Warn("certificate renewal failed", "expiry", c.rpc.Identity.GetExpiry(), "error", err)
 	}
 	c.SaveState()

@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -251,7 +252,7 @@ func (c *Client) writeState(
 	if current := c.readStateFile(); current.readError != nil || !bytes.Equal(current.document, file.document) {
 		return errStateChanged
 	}
-	return durable.WriteSharedFile(c.getStatePath(), document, pki.GetKeyPath(c.rpc.Identity.Directory))
+	return durable.WriteSharedFile(c.getStatePath(), document, profilestore.GetKeyPath(c.rpc.Identity.Directory))
 }
 
 // verifyProfileTree proves that stored is consistent with trusted, and records a fork.

@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
@@ -263,8 +264,8 @@ func openWithoutState(t *testing.T, directory string) *Client {
 
 // verifyRotatedCheckpoint rotates and retires the keys, and gives pool a checkpoint that only the new key signs.
 func verifyRotatedCheckpoint(t *testing.T, operator *rpc.Client, pool *Client) {
-	require.NoError(t, operator.RotateKeys(t.Context()))
-	require.NoError(t, operator.RetireKeys(t.Context(), true))
+	require.NoError(t, enrollment.RotateKeys(t.Context(), operator))
+	require.NoError(t, enrollment.RetireKeys(t.Context(), operator, true))
 	require.NoError(t, pool.rpc.Identity.AppendKeyChanges(operator.Identity.GetKeyHistory()))
 	store := kv.NewMemory()
 	poollog.AppendEntry(store, &Entry{Kind: EntryBatch})

@@ -9,6 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -61,7 +62,7 @@ func newAllianceInviteCommand() *cobra.Command {
 			return err
 		}
 		peer := protocol.Peer{Name: *name, Role: protocol.Role(*role)}
-		invitation, err := operator.PrepareInvitation(command.Context(), peer)
+		invitation, err := enrollment.PrepareInvitation(command.Context(), operator, peer)
 		if err != nil {
 			return err
 		}

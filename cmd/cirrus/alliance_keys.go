@@ -12,6 +12,7 @@ import (
 	procedures "cirrus.example/cirrus/internal/admin/operator"
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -53,7 +54,7 @@ func newRotateKeysCommand() *cobra.Command {
 	}
 	cli.AddJSONFlag(command)
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
-		if err := operator.RotateKeys(command.Context()); err != nil {
+		if err := enrollment.RotateKeys(command.Context(), operator); err != nil {
 			return err
 		}
 		return printKeyReport(command, operator, fmt.Sprintf("The private keys went to the coordinators at %s.\n"+
@@ -97,13 +98,18 @@ func retireKeys(ctx context.Context, operator *rpc.Client, timeout time.Duration
 	isRetryable := func(err error) bool { return isWaiting(err) || protocol.IsTransient(err) }
 	_, err := retryUntilTimeout(ctx, timeout, isRetryable, func() (protocol.Empty, error) {
 		// Without a rotation, RetireKeys sends no request that would end a delayed rotate-keys.
-		if _, err := procedures.GetCheckedDirectory(ctx, operator, checkRotation); err != nil && !errors.Is(err, errNoRotation) {
+		if _, err := procedures.GetCheckedDirectory(
+			ctx,
+			operator,
+			checkRotation,
+		); err != nil &&
+			!errors.Is(err, errNoRotation) {
 			return protocol.Empty{}, err
 		}
-		return protocol.Empty{}, operator.RetireKeys(ctx, false)
+		return protocol.Empty{}, enrollment.RetireKeys(ctx, operator, false)
 	})
 	if isForced && isWaiting(err) {
-		return operator.RetireKeys(ctx, true)
+		return enrollment.RetireKeys(ctx, operator, true)
 	}
 	return err
 }

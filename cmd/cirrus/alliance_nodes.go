@@ -9,7 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -19,7 +19,7 @@ func newAddNodeCommand() *cobra.Command {
 		Short:   "Add a coordinator or storage node to the running exchange",
 		Example: "  cirrus alliance add-node --profile operator --role storage --name storage-6 --address f.example:7401 --output storage-6",
 	}
-	var profile pki.Profile
+	var profile profilestore.Profile
 	command.Flags().StringVar((*string)(&profile.Role), "role", "", "coordinator or storage")
 	command.Flags().StringVar(&profile.Name, "name", "", "name of the new node")
 	command.Flags().StringVar(&profile.Address, "address", "", "HOST:PORT at which members reach it")

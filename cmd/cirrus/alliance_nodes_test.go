@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -61,8 +61,15 @@ func TestRefusedAddNodeEndsADelayedRemoveNode(t *testing.T) {
 	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, addition)
 	sendRemoval := prepareDelayedChange(t, c, protocol.StorageChange{Remove: []string{node.Name}})
 
-	profile := pki.Profile{Peer: protocol.Peer{Name: node.Name, Role: protocol.RoleStorage}, Address: "127.0.0.1:2"}
-	require.ErrorContains(t, operator.AddNode(t.Context(), c.OperatorClient, profile, t.TempDir()), "is already the name")
+	profile := profilestore.Profile{
+		Peer:    protocol.Peer{Name: node.Name, Role: protocol.RoleStorage},
+		Address: "127.0.0.1:2",
+	}
+	require.ErrorContains(
+		t,
+		operator.AddNode(t.Context(), c.OperatorClient, profile, t.TempDir()),
+		"is already the name",
+	)
 
 	require.Equal(t, protocol.CodeOutdatedRequest, protocol.GetCode(sendRemoval()))
 	require.Contains(t, c.GetDirectory().GetTargetNodes(), node)

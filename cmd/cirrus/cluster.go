@@ -16,7 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 func addClusterFlags(command *cobra.Command) *cobra.Command {
@@ -53,7 +53,7 @@ func newClusterUpCommand() *cobra.Command {
 			if err := validateClusterSize(command, local); err != nil {
 				return err
 			}
-			_, profileError := pki.LoadProfile(local.GetProfileDirectory(localcluster.ReaderName))
+			_, profileError := profilestore.Load(local.GetProfileDirectory(localcluster.ReaderName))
 			if profileError != nil || command.Flag("sites").Changed {
 				config.SiteNames = localcluster.ListSiteNames(siteCount)
 			}

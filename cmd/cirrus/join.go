@@ -10,8 +10,8 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/transport/egress"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 func newJoinCommand(example string) *cobra.Command {
@@ -22,7 +22,11 @@ func newJoinCommand(example string) *cobra.Command {
 	}
 	invitationPath := command.Flags().String("invitation", "", "file from 'cirrus alliance invite'")
 	directory := command.Flags().String("dir", "", "profile directory to create")
-	proxy := command.Flags().String("proxy", "", "http:// or https:// URL of a CONNECT proxy for all connections to the exchange")
+	proxy := command.Flags().String(
+		"proxy",
+		"",
+		"http:// or https:// URL of a CONNECT proxy for all connections to the exchange",
+	)
 	cache := command.Flags().String("cache", "", "HOST:PORT of a cache to read from first")
 	cli.RequireFlags(command, "invitation", "dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -53,7 +57,7 @@ func redeemInvitation(ctx context.Context, directory string, invitation pki.Invi
 		}
 		return agent.JoinAlliance(ctx, directory, invitation)
 	}
-	if err := rpc.JoinAlliance(ctx, directory, invitation, nil); err != nil {
+	if err := enrollment.JoinAlliance(ctx, directory, invitation, nil); err != nil {
 		return err
 	}
 	if role := invitation.Profile.Role; role == protocol.RoleReader || role == protocol.RoleAuditor {

@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/admin/monitor"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -43,7 +43,10 @@ func runMonitored(command *cobra.Command, address string, runServer func() error
 	}
 	probe := new(readinessProbe)
 	command.SetContext(context.WithValue(command.Context(), readinessProbeKey{}, probe))
-	handler := monitor.NewHandler(directory, func(ctx context.Context) error { return probe.checkReadiness(ctx, directory) })
+	handler := monitor.NewHandler(
+		directory,
+		func(ctx context.Context) error { return probe.checkReadiness(ctx, directory) },
+	)
 	ctx, stopMonitor := context.WithCancel(command.Context())
 	monitorError := make(chan error, 1)
 	go func() { monitorError <- rpc.Serve(ctx, listener, nil, handler) }()
@@ -71,7 +74,7 @@ func (p *readinessProbe) checkReadiness(ctx context.Context, directory string) e
 	if checkNode := p.checkNode.Load(); checkNode != nil {
 		return (*checkNode)(ctx)
 	}
-	profile, err := pki.LoadProfile(directory)
+	profile, err := profilestore.Load(directory)
 	if err != nil {
 		return err
 	}

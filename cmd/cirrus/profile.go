@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -41,7 +42,7 @@ func runWithProfile(command *cobra.Command, run func(*cobra.Command, *rpc.Client
 			return err
 		}
 		defer member.Close()
-		if err := member.RenewCertificateIfDue(command.Context()); err != nil {
+		if err := enrollment.RenewCertificateIfDue(command.Context(), member); err != nil {
 			command.PrintErrf(
 				"warning: the certificate expires on %s and was not renewed: %v\n",
 				member.Identity.GetExpiry(),
@@ -62,7 +63,7 @@ func followDirectory(ctx context.Context, member *rpc.Client) {
 	defer cancel()
 	// The next command tries again after a failure.
 	if _, err := member.GetDirectory(ctx, 0); err == nil {
-		_ = member.FollowRotation(ctx)
+		_ = enrollment.FollowRotation(ctx, member)
 	}
 }
 

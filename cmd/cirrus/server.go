@@ -7,7 +7,7 @@ import (
 	"os"
 	"runtime/debug"
 
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 const (
@@ -27,7 +27,7 @@ func tuneRuntime(gcPercent int) {
 
 // openListener listens on listenAddress or, if that is empty, on the address in the profile.
 func openListener(profileDirectory, listenAddress string) (net.Listener, error) {
-	profile, err := pki.LoadProfile(profileDirectory)
+	profile, err := profilestore.Load(profileDirectory)
 	if err != nil {
 		return nil, err
 	}

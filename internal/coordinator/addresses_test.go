@@ -18,7 +18,9 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/restore"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -65,7 +67,7 @@ func (e *exchange) replaceFounder(names ...string) (stopFirst func()) {
 	require.NoError(e.t, err)
 	for _, name := range append(names, e.StorageNodes[0].Name) {
 		require.Eventually(e.t, func() bool {
-			profile, err := pki.LoadProfile(e.GetProfileDirectory(name))
+			profile, err := profilestore.Load(e.GetProfileDirectory(name))
 			return err == nil && slices.Equal(addresses, profile.Coordinators)
 		}, time.Minute, 10*time.Millisecond, "the profile of %s must list %v", name, addresses)
 	}
@@ -77,8 +79,8 @@ func TestAddedCoordinatorKnowsItsSuccessors(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	e.runStorageNode()
 	stopFirst := e.replaceFounder("first", "second", "third")
-	require.NoError(t, e.OperatorClient.RotateKeys(t.Context()))
-	require.NoError(t, e.OpenClient("first").FollowRotation(t.Context()))
+	require.NoError(t, enrollment.RotateKeys(t.Context(), e.OperatorClient))
+	require.NoError(t, enrollment.FollowRotation(t.Context(), e.OpenClient("first")))
 
 	stopFirst()
 	e.EraseDisk("first")
@@ -132,7 +134,7 @@ func TestInvitationOutlivesItsCoordinators(t *testing.T) {
 	e.replaceFounder("replacement")
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
-	err := rpc.JoinAlliance(ctx, e.GetProfileDirectory("late"), invitation, nil)
+	err := enrollment.JoinAlliance(ctx, e.GetProfileDirectory("late"), invitation, nil)
 	require.NoError(t, err)
 	require.Equal(t, e.OperatorClient.GetCoordinators(), e.OpenClient("late").GetCoordinators())
 }
@@ -143,7 +145,7 @@ func TestIdleOperatorInvitesToTheCurrentCoordinators(t *testing.T) {
 	e.JoinMember("idle", protocol.RoleOperator).Close()
 	e.replaceFounder("replacement")
 	peer := protocol.Peer{Name: "late", Role: protocol.RoleReader}
-	invitation, err := e.OpenClient("idle").PrepareInvitation(t.Context(), peer)
+	invitation, err := enrollment.PrepareInvitation(t.Context(), e.OpenClient("idle"), peer)
 	require.NoError(t, err)
 	require.Equal(t, e.OperatorClient.GetCoordinators(), invitation.Profile.Coordinators)
 	require.Equal(t, rpc.ListAddresses(e.StorageNodes), invitation.StorageAddresses)
@@ -159,7 +161,7 @@ func TestUnusedProfilesFindReplacedCoordinators(t *testing.T) {
 	require.NoError(t, os.CopyFS(e.GetProfileDirectory("founding"), founding))
 	e.runStorageNode()
 	e.replaceFounder("replacement")
-	addresses, err := pki.LoadStorageAddresses(e.GetProfileDirectory("founding"))
+	addresses, err := profilestore.LoadStorageAddresses(e.GetProfileDirectory("founding"))
 	require.NoError(t, err)
 	require.Equal(t, rpc.ListAddresses(e.StorageNodes), addresses)
 	_, err = e.OpenClient("issued").GetDirectory(t.Context(), 0)
@@ -172,7 +174,7 @@ func TestAddedCoordinatorRestoresFromAnArchive(t *testing.T) {
 	stopReplacement := e.replaceFounder("replacement")
 	stopReplacement()
 	directory := e.GetProfileDirectory("replacement")
-	require.NoError(t, os.RemoveAll(filepath.Join(directory, pki.DataDirectory)))
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, profilestore.DataDirectory)))
 
 	_, err := coordinator.RestoreLedger(t.Context(), directory, restore.Options{})
 	require.NoError(t, err)

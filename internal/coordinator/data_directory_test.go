@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/reader/cache"
 	"cirrus.example/cirrus/internal/storage"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 )
 
 func computeFileDigests(t *testing.T, directory string) map[string]digest.Digest {
@@ -70,7 +71,7 @@ func TestNodesRefuseForeignDataAndLeaveItUnchanged(t *testing.T) {
 func TestUnmarkedDataOpensOnlyInItsAlliance(t *testing.T) {
 	t.Parallel()
 	trial, e := startWithSavedDirectory(t), startWithSavedDirectory(t)
-	require.NoError(t, trial.OperatorClient.RotateKeys(t.Context()))
+	require.NoError(t, enrollment.RotateKeys(t.Context(), trial.OperatorClient))
 	trial.StopAll()
 	e.StopAll()
 	for _, name := range []string{"storage-1", "coordinator-1"} {

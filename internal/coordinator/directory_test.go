@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -50,9 +51,9 @@ func TestLeaderSignsTheDirectory(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	identity := e.OperatorClient.Identity
 	require.NoError(t, identity.VerifyDirectory(e.GetDirectory()))
-	require.NoError(t, e.OperatorClient.RotateKeys(t.Context()))
+	require.NoError(t, enrollment.RotateKeys(t.Context(), e.OperatorClient))
 	require.NoError(t, identity.VerifyDirectory(e.GetDirectory()))
-	require.NoError(t, e.OperatorClient.RetireKeys(t.Context(), true))
+	require.NoError(t, enrollment.RetireKeys(t.Context(), e.OperatorClient, true))
 	require.NoError(t, identity.VerifyDirectory(e.GetDirectory()))
 }
 

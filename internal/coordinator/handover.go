@@ -7,7 +7,7 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/handover"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -23,7 +23,9 @@ func (s *Server) openHandover() {
 }
 
 func (s *Server) runHandover(ctx context.Context) {
-	s.background.Go(func() { s.diskProbe.Run(ctx, filepath.Join(s.client.Identity.Directory, pki.DataDirectory)) })
+	s.background.Go(
+		func() { s.diskProbe.Run(ctx, filepath.Join(s.client.Identity.Directory, profilestore.DataDirectory)) },
+	)
 	s.handover.Run(ctx)
 }
 

@@ -25,7 +25,9 @@ import (
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -68,8 +70,8 @@ func callOnce(t *testing.T, cluster *coordinatortest.Cluster, caller *rpc.Client
 }
 
 func rotateAndRetire(t *testing.T, operator *rpc.Client) {
-	require.NoError(t, operator.RotateKeys(t.Context()))
-	require.NoError(t, operator.RetireKeys(t.Context(), true))
+	require.NoError(t, enrollment.RotateKeys(t.Context(), operator))
+	require.NoError(t, enrollment.RetireKeys(t.Context(), operator, true))
 }
 
 func TestOldAuthorityKeyGainsNoCertificateOfTheNewOne(t *testing.T) {
@@ -84,7 +86,7 @@ func TestOldAuthorityKeyGainsNoCertificateOfTheNewOne(t *testing.T) {
 		}
 	}
 	require.Len(t, impostors, 6)
-	require.NoError(t, e.OperatorClient.RotateKeys(t.Context()))
+	require.NoError(t, enrollment.RotateKeys(t.Context(), e.OperatorClient))
 
 	for _, impostor := range impostors {
 		identity := impostor.Identity
@@ -116,7 +118,7 @@ func TestOldAuthorityKeyGainsNoCertificateOfTheNewOne(t *testing.T) {
 		require.ErrorContains(t, err, "predates every rotation")
 	}
 
-	require.NoError(t, e.OperatorClient.RetireKeys(t.Context(), true))
+	require.NoError(t, enrollment.RetireKeys(t.Context(), e.OperatorClient, true))
 	for _, impostor := range impostors {
 		// The first call may fail on the connection that the retirement closed.
 		require.Error(t, callOnce(t, e.Cluster, impostor))
@@ -148,7 +150,7 @@ func TestRetiredPoolKeyIsRefused(t *testing.T) {
 	foundingVerifier, err := pki.NewPoolVerifier(operator.PoolKey)
 	require.NoError(t, err)
 
-	require.NoError(t, e.OperatorClient.RotateKeys(t.Context()))
+	require.NoError(t, enrollment.RotateKeys(t.Context(), e.OperatorClient))
 	_, err = poollog.OpenCheckpoint(signed.Note, operator.PoolVerifier)
 	require.NoError(t, err)
 	require.NoError(t, operator.GetExchangeKey().VerifyTicket("holder", "file", ticket))
@@ -156,7 +158,7 @@ func TestRetiredPoolKeyIsRefused(t *testing.T) {
 	_, err = poollog.OpenCheckpoint(cosigned, foundingVerifier)
 	require.NoError(t, err)
 
-	require.NoError(t, e.OperatorClient.RetireKeys(t.Context(), true))
+	require.NoError(t, enrollment.RetireKeys(t.Context(), e.OperatorClient, true))
 	_, err = poollog.OpenCheckpoint(signed.Note, operator.PoolVerifier)
 	require.ErrorContains(t, err, "still trusted")
 	require.Error(t, operator.GetExchangeKey().VerifyTicket("holder", "file", ticket))
@@ -179,7 +181,11 @@ func TestOnlyTheOperatorCanRotateAfterTheFirstRotation(t *testing.T) {
 	require.ErrorContains(t, err, "only the founding operator's current profile")
 
 	auditor := cluster.JoinMember("auditor", protocol.RoleAuditor)
-	require.ErrorContains(t, auditor.RotateKeys(t.Context()), "only the founding operator's current profile")
+	require.ErrorContains(
+		t,
+		enrollment.RotateKeys(t.Context(), auditor),
+		"only the founding operator's current profile",
+	)
 
 	fork, err := cluster.OpenClient("earlier").Identity.CreateGeneration()
 	require.NoError(t, err)
@@ -213,7 +219,7 @@ func TestMemberWithAForkedHistoryIsRepairedByAnInvitation(t *testing.T) {
 	invitation := cluster.OperatorClient.Identity.NewInvitation(reader.Identity.Peer, reader.GetCoordinators())
 	invitation.IsRenewal = true
 	coordinatortest.Call(t, cluster.OperatorClient, protocol.Invite, invitation.NewRequest(ledgertest.SiteCap))
-	require.NoError(t, rpc.JoinAlliance(t.Context(), cluster.GetProfileDirectory("reader"), invitation, nil))
+	require.NoError(t, enrollment.JoinAlliance(t.Context(), cluster.GetProfileDirectory("reader"), invitation, nil))
 	require.NoError(t, callOnce(t, cluster, cluster.OpenClient("reader")))
 }
 
@@ -321,13 +327,13 @@ func TestStorageNodeThatTheLeaderCannotDialFollowsAForcedRetirement(t *testing.T
 	})
 	node, operator := cluster.StorageNodes[0], cluster.OperatorClient
 	blockedLink.Store(&[2]string{cluster.Coordinators[cluster.FindLeader()].Address, node.Address})
-	require.NoError(t, operator.RotateKeys(t.Context()))
+	require.NoError(t, enrollment.RotateKeys(t.Context(), operator))
 	cluster.WaitUntil(func(collect *assert.CollectT) {
 		status, err := rpc.CallLeader(t.Context(), operator, protocol.GetKeyStatus, protocol.Empty{})
 		require.NoError(collect, err)
 		require.NotContains(collect, status.ListOutdatedMembers(), node.Name)
 	})
-	require.NoError(t, operator.RetireKeys(t.Context(), true))
+	require.NoError(t, enrollment.RetireKeys(t.Context(), operator, true))
 	cluster.WaitUntil(func(collect *assert.CollectT) {
 		_, err := rpc.CallNode(t.Context(), operator, node, protocol.GetStorageStatus, protocol.Empty{})
 		require.NoError(collect, err)
@@ -368,7 +374,7 @@ func TestNewKeyAtAStorageAddressIsAuditedAndFollowsARotation(t *testing.T) {
 	stopStorageNode()
 
 	directory := e.GetProfileDirectory(e.StorageNodes[0].Name)
-	profile, err := pki.LoadProfile(directory)
+	profile, err := profilestore.Load(directory)
 	require.NoError(t, err)
 	issuer, err := pki.LoadIssuer(e.OperatorClient.Identity.Directory)
 	require.NoError(t, err)
@@ -407,7 +413,7 @@ func TestJoinWithANewKeyResumesAfterEachWrite(t *testing.T) {
 	newKey, err := os.ReadFile(pendingPaths[0])
 	require.NoError(t, err)
 	repeatJoin := func() {
-		require.NoError(t, rpc.JoinAlliance(t.Context(), reader.Directory, invitation, nil))
+		require.NoError(t, enrollment.JoinAlliance(t.Context(), reader.Directory, invitation, nil))
 		require.NoError(t, callOnce(t, cluster, cluster.OpenClient("reader")))
 		require.NoFileExists(t, pendingPaths[0])
 	}
@@ -452,8 +458,8 @@ func TestJoinWithANewKeyCanBeRepeated(t *testing.T) {
 	invitation.IsRenewal, invitation.ReplacesKey = true, true
 	coordinatortest.Call(t, e.OperatorClient, protocol.ReplaceKey, invitation.NewRequest(budget.Budget{}))
 	// The caller is interrupted after this call has saved the certificate.
-	require.NoError(t, rpc.JoinAlliance(t.Context(), reader.Directory, invitation, nil))
-	err := rpc.JoinAlliance(t.Context(), reader.Directory, invitation, nil)
+	require.NoError(t, enrollment.JoinAlliance(t.Context(), reader.Directory, invitation, nil))
+	err := enrollment.JoinAlliance(t.Context(), reader.Directory, invitation, nil)
 	require.NoError(t, err)
 }
 
@@ -476,7 +482,7 @@ func TestRotationIsRefusedAfterARemovalDuringItsDelivery(t *testing.T) {
 
 	// The leader must refuse either the introduction or its repeat.
 	if _, err = rpc.CallLeader(t.Context(), operator, protocol.ChangeKeys, change); err == nil {
-		err = operator.RotateKeys(t.Context())
+		err = enrollment.RotateKeys(t.Context(), operator)
 	}
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err))
 }

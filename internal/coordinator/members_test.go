@@ -13,7 +13,9 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -33,17 +35,21 @@ func TestExpiredSiteRejoinsAndKeepsItsAccount(t *testing.T) {
 	)
 	require.ErrorContains(
 		t,
-		rpc.JoinAlliance(t.Context(), t.TempDir(), invitation, ledgertest.GetPublicKey("other")),
+		enrollment.JoinAlliance(t.Context(), t.TempDir(), invitation, ledgertest.GetPublicKey("other")),
 		"another signing key",
 	)
 	signingKey := site.SigningKey.Public().(ed25519.PublicKey)
 	require.ErrorContains(
 		t,
-		rpc.JoinAlliance(t.Context(), e.GetProfileDirectory(e.Sites[1].Name), invitation, signingKey),
+		enrollment.JoinAlliance(t.Context(), e.GetProfileDirectory(e.Sites[1].Name), invitation, signingKey),
 		"already holds a profile",
 	)
-	require.NoError(t, rpc.JoinAlliance(t.Context(), e.GetProfileDirectory(site.Name), invitation, signingKey))
-	require.ErrorContains(t, rpc.JoinAlliance(t.Context(), t.TempDir(), invitation, signingKey), "already redeemed")
+	require.NoError(t, enrollment.JoinAlliance(t.Context(), e.GetProfileDirectory(site.Name), invitation, signingKey))
+	require.ErrorContains(
+		t,
+		enrollment.JoinAlliance(t.Context(), t.TempDir(), invitation, signingKey),
+		"already redeemed",
+	)
 
 	require.Equal(t, expected, coordinatortest.Call(t, e.OpenClient(site.Name), protocol.GetAccount, protocol.Empty{}))
 	e.VerifyTrail()
@@ -62,7 +68,7 @@ func TestSiteThatLostItsKeysKeepsItsAccount(t *testing.T) {
 	request.IsRenewal = true
 	request.AllowsNewKey = true
 	coordinatortest.Call(t, e.OperatorClient, protocol.Invite, request)
-	require.NoError(t, rpc.JoinAlliance(t.Context(), directory, invitation, ledgertest.GetPublicKey("new")))
+	require.NoError(t, enrollment.JoinAlliance(t.Context(), directory, invitation, ledgertest.GetPublicKey("new")))
 	client, err := rpc.OpenClient(directory)
 	require.NoError(t, err)
 	defer client.Close()
@@ -99,7 +105,7 @@ func (e *exchange) getRenewedPoolKey(name, profileKey, invitationKey string) str
 	invitation := e.OperatorClient.Identity.NewInvitation(member.Peer, e.OperatorClient.GetCoordinators())
 	profile := member.Profile
 	invitation.IsRenewal, invitation.Profile.PoolKey, profile.PoolKey = true, invitationKey, profileKey
-	require.NoError(e.t, pki.SaveProfile(member.Directory, profile))
+	require.NoError(e.t, profilestore.Save(member.Directory, profile))
 	renewed, err := pki.PrepareIdentity(member.Directory, invitation)
 	require.NoError(e.t, err)
 	return renewed.PoolKey
@@ -136,7 +142,7 @@ func TestMemberReplacesAFutureCertificate(t *testing.T) {
 	site := e.Sites[0]
 	e.writeCertificate(t, site.Client.Identity, 2*pki.CertificateLifetime)
 	restarted := e.OpenClient(site.Name)
-	require.NoError(t, restarted.RenewCertificateIfDue(t.Context()))
+	require.NoError(t, enrollment.RenewCertificateIfDue(t.Context(), restarted))
 	coordinatortest.Call(t, restarted, protocol.GetAccount, protocol.Empty{})
 }
 
@@ -148,7 +154,7 @@ func TestReplacementKeepsALaterExpiry(t *testing.T) {
 	e.writeCertificate(t, site.Client.Identity, 2*pki.CertificateLifetime)
 	restarted := e.OpenClient(site.Name)
 	expected := restarted.Identity.GetExpiry()
-	require.NoError(t, restarted.RenewCertificateIfDue(t.Context()))
+	require.NoError(t, enrollment.RenewCertificateIfDue(t.Context(), restarted))
 	require.True(t, restarted.Identity.HasValidCertificate())
 	require.Equal(t, expected, restarted.Identity.GetExpiry(), "after reissue-certificate")
 
@@ -165,7 +171,7 @@ func TestExpiredCertificateGetsAFinalRefusal(t *testing.T) {
 	site := e.Sites[0]
 	e.writeCertificate(t, site.Client.Identity, -pki.CertificateLifetime-time.Hour)
 	restarted := e.OpenClient(site.Name)
-	require.Equal(t, protocol.CodeForbidden, protocol.GetCode(restarted.RenewCertificateIfDue(t.Context())))
+	require.Equal(t, protocol.CodeForbidden, protocol.GetCode(enrollment.RenewCertificateIfDue(t.Context(), restarted)))
 	_, err := rpc.CallLeader(t.Context(), restarted, protocol.GetAccount, protocol.Empty{})
 	require.Equal(t, protocol.CodeForbidden, protocol.GetCode(err))
 	require.ErrorContains(t, err, "expired certificate")

@@ -18,6 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -214,7 +215,7 @@ func TestDelayedCopyOfRefusedRequestHasNoEffect(t *testing.T) {
 	)
 	_, err := e.sendAttempt(request)
 	require.Equal(t, protocol.CodeNotFound, protocol.GetCode(err))
-	require.NoError(t, rpc.JoinAlliance(t.Context(), e.GetProfileDirectory("invited"), invitation, nil))
+	require.NoError(t, enrollment.JoinAlliance(t.Context(), e.GetProfileDirectory("invited"), invitation, nil))
 	_, err = e.requireNoEffect(request)
 	require.Equal(t, protocol.CodeOutdatedRequest, protocol.GetCode(err))
 }
@@ -229,7 +230,7 @@ func TestConcurrentOperatorsAllSucceed(t *testing.T) {
 		for range 2 {
 			group.Go(func() error {
 				peer := protocol.Peer{Name: rand.Text(), Role: protocol.RoleReader}
-				_, err := client.InviteMember(ctx, peer, ledgertest.SiteCap)
+				_, err := enrollment.InviteMember(ctx, client, peer, ledgertest.SiteCap)
 				return err
 			})
 		}

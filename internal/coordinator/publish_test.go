@@ -17,7 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -96,7 +96,10 @@ func TestLaggingCoordinatorNeverRefusesAMember(t *testing.T) {
 		require.NoError(t, readCheckpoint(t, cluster.OperatorClient, node))
 	}
 	cluster.StopCoordinator(index)
-	require.NoError(t, os.RemoveAll(filepath.Join(cluster.GetProfileDirectory(follower.Name), pki.DataDirectory)))
+	require.NoError(
+		t,
+		os.RemoveAll(filepath.Join(cluster.GetProfileDirectory(follower.Name), profilestore.DataDirectory)),
+	)
 	reader := cluster.JoinMember("reader", protocol.RoleReader)
 	cluster.RestartCoordinator(index)
 	require.NoError(t, readCheckpoint(t, reader, follower))

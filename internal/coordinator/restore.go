@@ -11,14 +11,14 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/restore"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // RestoreLedger runs a restore on the stopped coordinator in directory.
 func RestoreLedger(ctx context.Context, directory string, options restore.Options) (*restore.Report, error) {
 	// Root may restore for the coordinator's user. A failed restore creates files too.
-	if profile, err := pki.LoadProfile(directory); err == nil && profile.Role == protocol.RoleCoordinator {
-		defer durable.InheritTreeOwner(directory, pki.DataDirectory)
+	if profile, err := profilestore.Load(directory); err == nil && profile.Role == protocol.RoleCoordinator {
+		defer durable.InheritTreeOwner(directory, profilestore.DataDirectory)
 	}
 	s, err := Open(directory, nil)
 	if err != nil {

@@ -25,7 +25,9 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/replication"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -97,7 +99,7 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 	if s.checkpoints, err = lru.New[checkpointKey, protocol.CheckpointResponse](checkpointCacheSize); err != nil {
 		return nil, err
 	}
-	if err := s.openReplica(filepath.Join(directory, pki.DataDirectory), onFatal); err != nil {
+	if err := s.openReplica(filepath.Join(directory, profilestore.DataDirectory), onFatal); err != nil {
 		return nil, err
 	}
 	s.router = rpc.NewRouter(s.authorizeCaller)
@@ -177,7 +179,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	s.background.Go(func() { s.followKeyHistory(ctx) })
 	s.background.Go(func() { s.followCoordinators(ctx) })
 	s.background.Go(func() { s.runHandover(ctx) })
-	s.background.Go(func() { s.client.MaintainCertificate(serveContext) })
+	s.background.Go(func() { enrollment.MaintainCertificate(serveContext, s.client) })
 	err := group.Wait()
 	s.background.Wait()
 	s.client.Close()

@@ -20,7 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/reader/cache"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/transfer"
 )
@@ -38,7 +38,7 @@ func TestCacheServesPoolFilesWithoutStorageNodes(t *testing.T) {
 	file := c.publishBatches(c.Storage[0], 1).FileDigest
 	c.JoinMember("cache", protocol.RoleCache)
 	reader := rpc.NewCacheClient(c.Reader.Identity)
-	cacheDirectory := filepath.Join(c.GetProfileDirectory("cache"), pki.DataDirectory, "files-v2")
+	cacheDirectory := filepath.Join(c.GetProfileDirectory("cache"), profilestore.DataDirectory, "files-v2")
 	defer reader.Close()
 	address, stop := c.startCache(1 << 20)
 	require.NoError(t, c.downloadFile(reader, address, file, ""))

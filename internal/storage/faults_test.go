@@ -22,6 +22,7 @@ import (
 	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -59,10 +60,10 @@ func (c *testCluster) makePausable(nodes ...*testNode) (setPaused func(bool)) {
 	require.NoError(c.t, err)
 	for _, node := range nodes {
 		directory := c.GetProfileDirectory(node.Name)
-		profile, err := pki.LoadProfile(directory)
+		profile, err := profilestore.Load(directory)
 		require.NoError(c.t, err)
 		profile.Proxy = proxy
-		require.NoError(c.t, pki.SaveProfile(directory, profile))
+		require.NoError(c.t, profilestore.Save(directory, profile))
 		node.Restart()
 	}
 	c.waitForFullRedundancy(c.Storage...)

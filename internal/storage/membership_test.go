@@ -21,6 +21,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -335,7 +336,7 @@ func (c *testCluster) blockConnections(name string, targets ...*testNode) {
 	}))
 	c.t.Cleanup(proxy.Close)
 	directory := c.GetProfileDirectory(name)
-	profile, err := pki.LoadProfile(directory)
+	profile, err := profilestore.Load(directory)
 	require.NoError(c.t, err)
 	profile.Proxy = proxy.URL
 	document, err := json.Marshal(profile)

@@ -36,9 +36,10 @@ import (
 	"cirrus.example/cirrus/internal/storage/periodic"
 	"cirrus.example/cirrus/internal/storage/repair"
 	"cirrus.example/cirrus/internal/storage/view"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/filecache"
 	"cirrus.example/cirrus/internal/transport/membership"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -92,7 +93,7 @@ func Open(directory string, options Options) (*Node, error) {
 	if role := client.Identity.Role; role != protocol.RoleStorage {
 		return nil, fmt.Errorf("%s holds the profile of a %s, not of a storage node", directory, role)
 	}
-	dataDirectory := filepath.Join(directory, pki.DataDirectory)
+	dataDirectory := filepath.Join(directory, profilestore.DataDirectory)
 	n := &Node{
 		name:      client.Identity.Name,
 		client:    client,
@@ -198,8 +199,20 @@ func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	background.Go(func() {
-		periodic.RunAll(ctx, n.client.MaintainCertificate, n.members.Run, n.catalog.Run, n.archive.Run,
-			n.reserve.Run, n.store.Run, n.repair.Run, n.ingest.Run, n.panels.Run, n.fitter.Run, n.probeDisk)
+		periodic.RunAll(
+			ctx,
+			func(ctx context.Context) { enrollment.MaintainCertificate(ctx, n.client) },
+			n.members.Run,
+			n.catalog.Run,
+			n.archive.Run,
+			n.reserve.Run,
+			n.store.Run,
+			n.repair.Run,
+			n.ingest.Run,
+			n.panels.Run,
+			n.fitter.Run,
+			n.probeDisk,
+		)
 	})
 	err := rpc.Serve(ctx, listener, n.client.Identity.NewServerTLSConfig(), n.router)
 	cancel()

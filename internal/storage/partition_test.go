@@ -19,7 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/filestore"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -163,12 +163,12 @@ func TestStorageNodeCatchesUpOverASlowLink(t *testing.T) {
 		network.AddDestination(member.Address, netfault.NewHost(netfault.Link{}))
 	}
 	directory := c.GetProfileDirectory(slow.Name)
-	profile, err := pki.LoadProfile(directory)
+	profile, err := profilestore.Load(directory)
 	require.NoError(t, err)
 	profile.Proxy, err = network.StartProxy(netfault.NewHost(netfault.Link{MbitS: 1}))
 	require.NoError(t, err)
 	slow.Stop()
-	require.NoError(t, pki.SaveProfile(directory, profile))
+	require.NoError(t, profilestore.Save(directory, profile))
 	slow.Restart()
 	c.waitForFullRedundancy(slow)
 
@@ -201,12 +201,12 @@ func TestRepairFinishesOnALinkThatIsTooSlowForTheShardTimeout(t *testing.T) {
 	}
 	link := netfault.Link{MbitS: float64(storedBytes) * 8e-6 / (1.2 * filestore.ShardTimeout.Seconds())}
 	directory := c.GetProfileDirectory(slow.Name)
-	profile, err := pki.LoadProfile(directory)
+	profile, err := profilestore.Load(directory)
 	require.NoError(t, err)
 	profile.Proxy, err = network.StartProxy(netfault.NewHost(link))
 	require.NoError(t, err)
 	slow.Stop()
-	require.NoError(t, pki.SaveProfile(directory, profile))
+	require.NoError(t, profilestore.Save(directory, profile))
 	require.NoError(t, os.RemoveAll(slow.DataDirectory))
 	slow.Restart()
 

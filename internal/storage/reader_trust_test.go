@@ -30,7 +30,7 @@ import (
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/filecache"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -150,10 +150,10 @@ func TestNodeThatIsCutOffHidesNoRecall(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, proxy.Close()) }()
 	stale.Stop()
-	profile, err := pki.LoadProfile(c.GetProfileDirectory(stale.Name))
+	profile, err := profilestore.Load(c.GetProfileDirectory(stale.Name))
 	require.NoError(t, err)
 	profile.Proxy = "http://" + proxy.Addr().String()
-	require.NoError(t, pki.SaveProfile(c.GetProfileDirectory(stale.Name), profile))
+	require.NoError(t, profilestore.Save(c.GetProfileDirectory(stale.Name), profile))
 	stale.Restart()
 
 	// Each client prefers a random node, and has already verified the version.
@@ -228,7 +228,7 @@ func (c *testCluster) openPoolThroughCache(edit editFunc) *client.Client {
 func (c *testCluster) setReaderCache(address string) {
 	profile := c.Reader.Identity.Profile
 	profile.Cache = address
-	require.NoError(c.t, pki.SaveProfile(c.GetProfileDirectory("reader"), profile))
+	require.NoError(c.t, profilestore.Save(c.GetProfileDirectory("reader"), profile))
 }
 
 // startProxy returns the address of a server with the identity of member, which edits the first node's responses.

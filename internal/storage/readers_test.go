@@ -24,7 +24,7 @@ import (
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/reader/bridge"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -192,14 +192,17 @@ func TestNodeRefusesADirectoryThatLacksATableOfTheVersion(t *testing.T) {
 	outdated.Tables = nil
 	saved := codec.Format{Name: "cirrus saved directory", Version: 1}.Marshal(
 		map[string]any{"Directory": outdated, "Digest": digest.Sum(codec.Marshal(outdated))})
-	require.NoError(t, os.WriteFile(filepath.Join(profileDirectory, pki.DataDirectory, "directory"), saved, 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(filepath.Join(profileDirectory, profilestore.DataDirectory, "directory"), saved, 0o600),
+	)
 	proxy, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer func() { require.NoError(t, proxy.Close()) }()
-	profile, err := pki.LoadProfile(profileDirectory)
+	profile, err := profilestore.Load(profileDirectory)
 	require.NoError(t, err)
 	profile.Proxy = "http://" + proxy.Addr().String()
-	require.NoError(t, pki.SaveProfile(profileDirectory, profile))
+	require.NoError(t, profilestore.Save(profileDirectory, profile))
 	node.Restart()
 
 	c.WaitUntil(func(t *assert.CollectT) {

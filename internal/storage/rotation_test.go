@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -22,7 +23,7 @@ import (
 func TestNodesWithoutAPoolKeyServePinnedVersionsWithoutCoordinators(t *testing.T) {
 	c := startCluster(t, 3)
 	early := c.publishBatches(c.Storage[0], 2)
-	require.NoError(t, c.OperatorClient.RotateKeys(t.Context()))
+	require.NoError(t, enrollment.RotateKeys(t.Context(), c.OperatorClient))
 	c.WaitUntil(func(collect *assert.CollectT) {
 		outdated := coordinatortest.Call(t, c.OperatorClient, protocol.GetKeyStatus, protocol.Empty{}).
 			ListOutdatedMembers()
@@ -30,7 +31,7 @@ func TestNodesWithoutAPoolKeyServePinnedVersionsWithoutCoordinators(t *testing.T
 			require.NotContains(collect, outdated, node.Name)
 		}
 	})
-	require.NoError(t, c.OperatorClient.RetireKeys(t.Context(), true))
+	require.NoError(t, enrollment.RetireKeys(t.Context(), c.OperatorClient, true))
 	late := c.publishBatches(c.Storage[0], 2)
 	pool, err := client.Open(c.GetProfileDirectory("reader"))
 	require.NoError(t, err)
@@ -94,10 +95,10 @@ func TestFullDiskServesPinnedVersionsAfterARotation(t *testing.T) {
 		_, err := rpc.Call(c.t.Context(), c.Reader, node.Address, protocol.GetCheckpoint, request)
 		require.NoError(t, err)
 	}
-	require.NoError(t, c.OperatorClient.RotateKeys(t.Context()))
+	require.NoError(t, enrollment.RotateKeys(t.Context(), c.OperatorClient))
 	c.WaitUntil(requireCheckpoint)
 
-	require.NoError(t, c.OperatorClient.RetireKeys(t.Context(), true))
+	require.NoError(t, enrollment.RetireKeys(t.Context(), c.OperatorClient, true))
 	c.WaitUntil(func(t *assert.CollectT) {
 		require.NoError(t, c.OperatorClient.ExchangeKeyHistory(c.t.Context(), node.Address))
 		require.NoError(t, c.downloadFile(c.Reader, node.Address, release.FileDigest, ""))
@@ -116,7 +117,7 @@ func TestNodeThatMissedANewSigningKeyGivesNoFinalRefusal(t *testing.T) {
 	coordinatortest.Call(t, c.OperatorClient, protocol.ReplaceKey, invitation.NewRequest(budget.Budget{}))
 	publicKey, signingKey, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
-	require.NoError(t, rpc.JoinAlliance(t.Context(), c.GetProfileDirectory("rebuilt"), invitation, publicKey))
+	require.NoError(t, enrollment.JoinAlliance(t.Context(), c.GetProfileDirectory("rebuilt"), invitation, publicKey))
 	site.Client, site.SigningKey = c.OpenClient("rebuilt"), signingKey
 	c.StopAll()
 	node.Restart()
@@ -153,9 +154,9 @@ func TestOlderCheckpointDoesNotReplaceAnUnsavedOne(t *testing.T) {
 			require.NoError(t, fetchCheckpoint(node))
 		}
 	}
-	require.NoError(t, c.OperatorClient.RotateKeys(t.Context()))
+	require.NoError(t, enrollment.RotateKeys(t.Context(), c.OperatorClient))
 	c.WaitUntil(requireCheckpoints)
-	require.NoError(t, c.OperatorClient.RetireKeys(t.Context(), true))
+	require.NoError(t, enrollment.RetireKeys(t.Context(), c.OperatorClient, true))
 	c.WaitUntil(requireCheckpoints)
 
 	c.StopCoordinator(0)

@@ -42,6 +42,7 @@ import (
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/storage"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -118,7 +119,7 @@ func (a *alliance) issueCredentials() {
 	require.NoError(t, err)
 
 	for _, path := range a.listPaths("*/profile.json") {
-		profile, err := pki.LoadProfile(filepath.Dir(path))
+		profile, err := profilestore.Load(filepath.Dir(path))
 		require.NoError(t, errors.Join(err, os.Remove(path)))
 		if needsNewKeys {
 			profile.PoolKey = poolKey

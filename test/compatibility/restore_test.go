@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/restore"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -29,7 +30,7 @@ func (a *alliance) removePaths(patterns ...string) {
 func (a *alliance) redeemInvitation(name, path string) {
 	invitation, err := pki.LoadInvitation(path)
 	require.NoError(a.t, err)
-	require.NoError(a.t, rpc.JoinAlliance(a.ctx, a.getPath(name), invitation, nil))
+	require.NoError(a.t, enrollment.JoinAlliance(a.ctx, a.getPath(name), invitation, nil))
 }
 
 // requireSamePool checks that only a withdrawal or a refitted model follows the stored version.

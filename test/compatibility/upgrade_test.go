@@ -22,7 +22,9 @@ import (
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -97,10 +99,10 @@ func TestStoredLogReplaysToTheStoredLedger(t *testing.T) {
 	// A stored entry is its term, its type, the number of its proposal, and its command.
 	const commandOffset = 8 + 1 + 8
 	runOnEachRelease(t, func(t *testing.T, a *alliance, _ storedContent) {
-		profile, err := pki.LoadProfile(a.getPath(coordinatorName))
+		profile, err := profilestore.Load(a.getPath(coordinatorName))
 		require.NoError(t, err)
 		store, err := pebblestore.Open(
-			filepath.Join(a.getPath(coordinatorName), pki.DataDirectory),
+			filepath.Join(a.getPath(coordinatorName), profilestore.DataDirectory),
 			func(err error) { panic(err) },
 		)
 		require.NoError(t, err)
@@ -127,7 +129,7 @@ func (a *alliance) registerKey(operator *rpc.Client, name string) {
 	if member.Role == protocol.RoleSite {
 		require.NoError(a.t, agent.JoinAlliance(a.ctx, member.Directory, invitation))
 	} else {
-		require.NoError(a.t, rpc.JoinAlliance(a.ctx, member.Directory, invitation, nil))
+		require.NoError(a.t, enrollment.JoinAlliance(a.ctx, member.Directory, invitation, nil))
 	}
 }
 
@@ -138,8 +140,8 @@ func TestStoredAllianceRotatesItsKeys(t *testing.T) {
 		for _, name := range append([]string{localcluster.ReaderName, localcluster.AuditorName}, siteNames...) {
 			a.registerKey(operator, name)
 		}
-		a.waitUntil(func(t *assert.CollectT) { require.NoError(t, operator.RotateKeys(a.ctx)) })
-		require.NoError(t, operator.RetireKeys(a.ctx, true))
+		a.waitUntil(func(t *assert.CollectT) { require.NoError(t, enrollment.RotateKeys(a.ctx, operator)) })
+		require.NoError(t, enrollment.RetireKeys(a.ctx, operator, true))
 		require.Equal(t, expected.Pool, a.readPool(expected.Pool.Version))
 		a.startValidators(siteNames)
 		a.publishSamples("labs", siteNames[:1], protocol.Manifest{ReleaseID: "rotated"}, protocol.StateAccepted)
@@ -172,11 +174,11 @@ func TestRetirementDeletesTheExchangeKeyOfAnEarlierAlliance(t *testing.T) {
 		}
 		a.startNodes(storageNames)
 		operator := a.openClient(pki.OperatorName)
-		a.waitUntil(func(t *assert.CollectT) { require.NoError(t, operator.RotateKeys(a.ctx)) })
+		a.waitUntil(func(t *assert.CollectT) { require.NoError(t, enrollment.RotateKeys(a.ctx, operator)) })
 		for _, name := range storageNames {
 			require.FileExists(t, a.getPath(name+"/exchange.key"))
 		}
-		require.NoError(t, operator.RetireKeys(a.ctx, true))
+		require.NoError(t, enrollment.RetireKeys(a.ctx, operator, true))
 		a.waitUntil(func(t *assert.CollectT) {
 			for _, name := range append([]string{coordinatorName}, storageNames...) {
 				require.NoFileExists(t, a.getPath(name+"/exchange.key"))

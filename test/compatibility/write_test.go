@@ -28,6 +28,7 @@ import (
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/site/training"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -41,8 +42,8 @@ func TestWriteRelease(t *testing.T) {
 	a := foundAlliance(t)
 	a.publishTable(simulateLabs())
 	operator := a.openClient(pki.OperatorName)
-	require.NoError(t, operator.RotateKeys(a.ctx))
-	require.NoError(t, operator.RetireKeys(a.ctx, true))
+	require.NoError(t, enrollment.RotateKeys(a.ctx, operator))
+	require.NoError(t, enrollment.RetireKeys(a.ctx, operator, true))
 	members := protocol.TableMembershipRequest{Table: scanSchema.Name, Members: siteNames}
 	coordinatortest.Call(t, operator, protocol.SetTableMembership, members)
 	a.publishTable(simulateScans())
@@ -91,13 +92,18 @@ func foundAlliance(t *testing.T) *alliance {
 		)
 	}
 	inviteMember := func(name string, role protocol.Role) pki.Invitation {
-		invitation, err := operator.InviteMember(a.ctx, protocol.Peer{Name: name, Role: role}, state.GetDefaultCap())
+		invitation, err := enrollment.InviteMember(
+			a.ctx,
+			operator,
+			protocol.Peer{Name: name, Role: role},
+			state.GetDefaultCap(),
+		)
 		require.NoError(t, err)
 		invitation.Profile.Proxy = a.proxyURL
 		return invitation
 	}
 	for name, role := range map[string]protocol.Role{localcluster.ReaderName: protocol.RoleReader, localcluster.AuditorName: protocol.RoleAuditor} {
-		require.NoError(t, rpc.JoinAlliance(a.ctx, a.getPath(name), inviteMember(name, role), nil))
+		require.NoError(t, enrollment.JoinAlliance(a.ctx, a.getPath(name), inviteMember(name, role), nil))
 	}
 	for _, name := range siteNames {
 		require.NoError(t, agent.JoinAlliance(a.ctx, a.getPath(name), inviteMember(name, protocol.RoleSite)))

@@ -14,7 +14,9 @@ import (
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -45,7 +47,7 @@ func TestConnectionThatOutlivesItsCertificateIsReplaced(t *testing.T) {
 	require.NoError(t, err)
 	defer reader.Close()
 	oldExpiry := reader.Identity.GetExpiry()
-	require.NoError(t, reader.RenewCertificateIfDue(t.Context()))
+	require.NoError(t, enrollment.RenewCertificateIfDue(t.Context(), reader))
 	require.Greater(t, reader.Identity.GetExpiry(), oldExpiry)
 
 	time.Sleep(time.Until(oldExpiry))
@@ -103,7 +105,7 @@ func (a alliance) testRenewal(t *testing.T) {
 func TestNewKeyRevokesAStolenCopy(t *testing.T) {
 	a := alliance{startCluster(t, "--coordinators", "1", "--storage-nodes", "1", "--sites", "1")}
 	require.NoError(t, os.CopyFS(a.getPath("copy"), os.DirFS(a.getPath("site-1"))))
-	storageNode, err := pki.LoadProfile(a.getPath("storage-1"))
+	storageNode, err := profilestore.Load(a.getPath("storage-1"))
 	require.NoError(t, err)
 	waitForCode := func(member string, expected protocol.Code) {
 		t.Helper()

@@ -13,23 +13,23 @@ import (
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/reader/gateway"
 	"cirrus.example/cirrus/internal/site/state"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 const siteUserID = 61001
 
 // joinSiteOfAnotherUser returns an alliance with the stopped site "general", whose files belong to siteUserID.
-func joinSiteOfAnotherUser(t *testing.T, editProfile func(*pki.Profile)) alliance {
+func joinSiteOfAnotherUser(t *testing.T, editProfile func(*profilestore.Profile)) alliance {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can assign another owner")
 	}
 	a := alliance{startCluster(t, "--sites", "1")}
 	a.runAtSite("general", "join", "--invitation", a.inviteSite(t, "general")).requireExitStatus(t, 0)
 	directory := a.getPath("general")
-	profile, err := pki.LoadProfile(directory)
+	profile, err := profilestore.Load(directory)
 	require.NoError(t, err)
 	editProfile(&profile)
-	require.NoError(t, pki.SaveProfile(directory, profile))
+	require.NoError(t, profilestore.Save(directory, profile))
 	require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil {
 			return err
@@ -47,7 +47,7 @@ func getOwnerID(t *testing.T, path string) int {
 
 func TestBudgetCommandOfRootKeepsTheOwnerOfTheLedger(t *testing.T) {
 	t.Parallel()
-	a := joinSiteOfAnotherUser(t, func(*pki.Profile) {})
+	a := joinSiteOfAnotherUser(t, func(*profilestore.Profile) {})
 	a.runAtSite("general", "budget").requireExitStatus(t, 0)
 	ownerID := getOwnerID(t, a.getPath("general/budget.ledger"))
 	require.Equal(t, siteUserID, ownerID)
@@ -56,7 +56,7 @@ func TestBudgetCommandOfRootKeepsTheOwnerOfTheLedger(t *testing.T) {
 func TestSavedCoordinatorListKeepsTheOwnerOfTheProfile(t *testing.T) {
 	t.Parallel()
 	// A repeated address makes the list differ from the leader's, as after add-node.
-	a := joinSiteOfAnotherUser(t, func(profile *pki.Profile) {
+	a := joinSiteOfAnotherUser(t, func(profile *profilestore.Profile) {
 		profile.Coordinators = append(profile.Coordinators, profile.Coordinators[0])
 	})
 	a.runAs("general", "pool", "versions").requireExitStatus(t, 0)
@@ -66,7 +66,7 @@ func TestSavedCoordinatorListKeepsTheOwnerOfTheProfile(t *testing.T) {
 
 func TestMirrorThatRootCreatesBelongsToTheUserOfTheSite(t *testing.T) {
 	t.Parallel()
-	a := joinSiteOfAnotherUser(t, func(*pki.Profile) {})
+	a := joinSiteOfAnotherUser(t, func(*profilestore.Profile) {})
 	require.NoError(t, os.Mkdir(a.getPath("mirror"), 0o700))
 	require.NoError(t, os.Chown(a.getPath("mirror"), siteUserID, siteUserID))
 	a.runAtSite("general", "configure", "--mirror", a.getPath("mirror/ledger")).requireExitStatus(t, 0)
@@ -76,7 +76,7 @@ func TestMirrorThatRootCreatesBelongsToTheUserOfTheSite(t *testing.T) {
 
 func TestEveryFileThatRootCreatesInASiteBelongsToItsUser(t *testing.T) {
 	t.Parallel()
-	a := joinSiteOfAnotherUser(t, func(*pki.Profile) {})
+	a := joinSiteOfAnotherUser(t, func(*profilestore.Profile) {})
 	site, err := state.Open(a.getPath("general"))
 	require.NoError(t, err)
 	require.NoError(t, site.SaveSchema(simulator.LabSchema()))
@@ -100,7 +100,7 @@ func listFilesOfOtherUsers(t *testing.T, directory string) (paths []string) {
 
 func TestJoinOfRootGivesTheProfileToTheOwnerOfItsDirectory(t *testing.T) {
 	t.Parallel()
-	a := joinSiteOfAnotherUser(t, func(*pki.Profile) {})
+	a := joinSiteOfAnotherUser(t, func(*profilestore.Profile) {})
 	require.NoError(t, os.Mkdir(a.getPath("second"), 0o700))
 	require.NoError(t, os.Chown(a.getPath("second"), siteUserID, siteUserID))
 	a.runAtSite("second", "join", "--invitation", a.inviteSite(t, "second")).requireExitStatus(t, 0)
@@ -115,7 +115,7 @@ func TestGatewayTokenThatRootCreatesBelongsToTheOwnerOfTheProfile(t *testing.T) 
 	a := startTrainedAlliance(t)
 	a.publishBatch(t, "site-1", "first")
 	directory := a.getPath("reader")
-	for _, path := range []string{directory, pki.GetKeyPath(directory)} {
+	for _, path := range []string{directory, profilestore.GetKeyPath(directory)} {
 		require.NoError(t, os.Chown(path, siteUserID, siteUserID))
 	}
 	a.runAs("reader", "pool", "urls", "--table", "labs", "--view", "published").requireExitStatus(t, 0)

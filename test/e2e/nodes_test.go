@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -71,7 +71,7 @@ func TestAddNodeRefusesACoordinatorProfileFromBeforeARotation(t *testing.T) {
 			"--address", address, "--output", a.getPath(outputName))
 	}
 	// The refusal leaves the profile behind.
-	removed, err := pki.LoadProfile(a.getPath("storage-3"))
+	removed, err := profilestore.Load(a.getPath("storage-3"))
 	require.NoError(t, err)
 	addCoordinator(removed.Address, "unused/first").requireExitStatus(t, 1)
 	a.runAsOperator(t, "remove-node", "--name", "storage-3")

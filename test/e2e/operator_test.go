@@ -17,7 +17,7 @@ import (
 
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -111,9 +111,9 @@ func TestMaintenanceLosesNoRelease(t *testing.T) {
 			}
 		})
 		a.runAs("auditor", "audit", "export", "--output", a.getPath("ledger.jsonl")).requireExitStatus(t, 0)
-		auditor, err := pki.LoadProfile(a.getPath("auditor"))
+		auditor, err := profilestore.Load(a.getPath("auditor"))
 		require.NoError(t, err)
-		added, err := pki.LoadProfile(a.getPath("coordinator-4"))
+		added, err := profilestore.Load(a.getPath("coordinator-4"))
 		require.NoError(t, err)
 		require.Contains(t, auditor.Coordinators, added.Address)
 	})

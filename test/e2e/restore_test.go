@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/coordinator/restore"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 func (a alliance) startProcesses(t *testing.T, names ...string) {
@@ -167,11 +167,11 @@ func TestDeclareLostDiscoversReplacedCoordinators(t *testing.T) {
 	require.NoError(t, localcluster.ApplyToProcesses(nodes, (*localcluster.Process).Kill))
 	require.NoError(t, localcluster.ApplyToProcesses(nodes[:len(nodes)-1], (*localcluster.Process).Start))
 	// A profile that was idle during the replacement of every coordinator lists only unused addresses.
-	profile, err := pki.LoadProfile(a.getPath("operator"))
+	profile, err := profilestore.Load(a.getPath("operator"))
 	require.NoError(t, err)
 	profile.Coordinators, err = localcluster.ChooseAddresses(len(coordinators))
 	require.NoError(t, err)
-	require.NoError(t, pki.SaveProfile(a.getPath("operator"), profile))
+	require.NoError(t, profilestore.Save(a.getPath("operator"), profile))
 	require.Eventually(t, func() bool {
 		return strings.Contains(a.runAs("operator", "alliance", "status").stdout, "declare-lost --name coordinator-3")
 	}, waitTimeout, pollInterval)

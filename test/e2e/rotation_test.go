@@ -18,6 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -195,7 +196,7 @@ func (a alliance) testKeyRotation(t *testing.T) {
 		a.runAs("auditor", "audit", "export", "--dir", trail).requireExitStatus(t, 0)
 		a.runAs("auditor", "audit", "verify", trail).requireExitStatus(t, 0)
 		a.runAs("auditor", "audit", "verify", before, "--confirm-with", trail).requireExitStatus(t, 0)
-		profile, err := pki.LoadProfile(a.getPath("auditor"))
+		profile, err := profilestore.Load(a.getPath("auditor"))
 		require.NoError(t, err)
 		a.runAs("auditor", "audit", "verify", before, "--pool-key", profile.PoolKey).requireExitStatus(t, 0)
 		report := a.runAs("auditor", "audit", "report", after).requireExitStatus(t, 0).stdout

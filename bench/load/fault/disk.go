@@ -16,7 +16,7 @@ import (
 
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 const flippedBitCount = 64
@@ -26,7 +26,7 @@ func getDiskDirectory(process *localcluster.Process) string {
 	if process.Role == protocol.RoleSite {
 		return process.Directory
 	}
-	return filepath.Join(process.Directory, pki.DataDirectory)
+	return filepath.Join(process.Directory, profilestore.DataDirectory)
 }
 
 // listTree returns the directories and regular files under root by relative path. It tolerates

@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/bench/load/workload"
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // AddProcess makes process a possible victim; index is its position among the members of its
@@ -53,7 +53,7 @@ func (i *Injector) AddExternalNodes(nodes []protocol.Node) {
 }
 
 func (i *Injector) configureProxy(directory string, source *netfault.Host, isNeeded bool) error {
-	profile, err := pki.LoadProfile(directory)
+	profile, err := profilestore.Load(directory)
 	if err != nil || (!isNeeded && profile.Proxy == "") {
 		return err
 	}
@@ -63,5 +63,5 @@ func (i *Injector) configureProxy(directory string, source *netfault.Host, isNee
 			return err
 		}
 	}
-	return pki.SaveProfile(directory, profile)
+	return profilestore.Save(directory, profile)
 }

@@ -21,6 +21,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -198,7 +199,7 @@ func (m *measurement) addSize(name, path string) {
 
 func (m *measurement) addSizes() {
 	getDataPath := func(role protocol.Role, part string) string {
-		return filepath.Join(m.cluster.ListProcesses(role)[0].Directory, pki.DataDirectory, part)
+		return filepath.Join(m.cluster.ListProcesses(role)[0].Directory, profilestore.DataDirectory, part)
 	}
 	m.addSize("Coordinator state", getDataPath(protocol.RoleCoordinator, ""))
 	m.addSize("Archive of a node", getDataPath(protocol.RoleStorage, "archive"))
@@ -221,7 +222,7 @@ func (m *measurement) addOperations(ctx context.Context) {
 	m.addTime("Coordinator restart", restart(coordinators[0], keepData))
 	if len(coordinators) >= 3 {
 		m.addTime("Empty coordinator", restart(coordinators[1], func() error {
-			return os.RemoveAll(filepath.Join(coordinators[1].Directory, pki.DataDirectory))
+			return os.RemoveAll(filepath.Join(coordinators[1].Directory, profilestore.DataDirectory))
 		}))
 	}
 	backupPath := filepath.Join(m.cluster.Directory, "ledger.backup")

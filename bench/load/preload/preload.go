@@ -19,7 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/coordinator/replication/pebblestore"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // TableName is the table of the preloaded releases, and the prefix of their sites' names.
@@ -54,11 +54,11 @@ func AddReleases(ctx context.Context, profileDirectories []string, options Optio
 	var stores []core.Store
 	storageDirectories := map[string]string{}
 	for _, directory := range profileDirectories {
-		profile, loadError := pki.LoadProfile(directory)
+		profile, loadError := profilestore.Load(directory)
 		if loadError != nil {
 			return loadError
 		}
-		dataDirectory := filepath.Join(directory, pki.DataDirectory)
+		dataDirectory := filepath.Join(directory, profilestore.DataDirectory)
 		if profile.Role == protocol.RoleStorage {
 			storageDirectories[profile.Name] = dataDirectory
 			continue

@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/reader/cache"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // A runner's caches share the default memory and disk space of one 'cirrus cache'.
@@ -37,7 +37,7 @@ func (r *runner) startCaches(ctx context.Context) error {
 }
 
 func (r *runner) startCache(ctx context.Context, cacheDirectory, readerDirectory string) error {
-	profile, err := pki.LoadProfile(readerDirectory)
+	profile, err := profilestore.Load(readerDirectory)
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (r *runner) startCache(ctx context.Context, cacheDirectory, readerDirectory
 		return err
 	}
 	profile.Cache = listener.Addr().String()
-	if err := pki.SaveProfile(readerDirectory, profile); err != nil {
+	if err := profilestore.Save(readerDirectory, profile); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	r.caches.Go(func() error { return server.Run(ctx, listener) })

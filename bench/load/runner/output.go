@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/bench/load/history"
 	"cirrus.example/cirrus/bench/load/report"
 	"cirrus.example/cirrus/internal/admin/localcluster"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -69,11 +69,11 @@ func (r *runner) hasJoinedExternalCluster() bool {
 	if !r.isExternal() {
 		return false
 	}
-	operator, operatorError := pki.LoadProfile(r.OperatorProfile)
+	operator, operatorError := profilestore.Load(r.OperatorProfile)
 	previous, err := openMembers(r.OutputDirectory, r.RunnerIndex)
 	if operatorError != nil || err != nil {
 		return true // The run fails next, and must not delete keys because of a mistyped path.
 	}
-	reader, err := pki.LoadProfile(previous.cluster.GetProfileDirectory(previous.readerName))
+	reader, err := profilestore.Load(previous.cluster.GetProfileDirectory(previous.readerName))
 	return err != nil || reader.PoolKey == operator.PoolKey
 }

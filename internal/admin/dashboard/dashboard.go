@@ -18,6 +18,7 @@ import (
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/webserver"
 )
@@ -69,7 +70,7 @@ func Run(
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, task := range []func(context.Context){d.pollExchange, d.pollSamples, member.MaintainCertificate} {
+	for _, task := range []func(context.Context){d.pollExchange, d.pollSamples, func(ctx context.Context) { enrollment.MaintainCertificate(ctx, member) }} {
 		background.Go(func() { task(ctx) })
 	}
 	return listener.Serve(ctx, d.newHandler())

@@ -20,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/base/filepaths"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -68,7 +69,7 @@ func (c *Cluster) loadProcesses() error {
 		if !entry.IsDir() {
 			continue
 		}
-		profile, err := pki.LoadProfile(c.GetProfileDirectory(entry.Name()))
+		profile, err := profilestore.Load(c.GetProfileDirectory(entry.Name()))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

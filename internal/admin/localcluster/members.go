@@ -14,7 +14,8 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/site/state"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/enrollment"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -110,15 +111,15 @@ func (c *Cluster) JoinMember(
 	siteCap budget.Budget,
 ) error {
 	directory := c.GetProfileDirectory(peer.Name)
-	if _, err := pki.LoadProfile(directory); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := profilestore.Load(directory); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	invitation, err := operator.InviteMember(ctx, peer, siteCap)
+	invitation, err := enrollment.InviteMember(ctx, operator, peer, siteCap)
 	if err != nil {
 		return fmt.Errorf("invite %s: %w", peer.Name, err)
 	}
 	if peer.Role != protocol.RoleSite {
-		err = rpc.JoinAlliance(ctx, directory, invitation, nil)
+		err = enrollment.JoinAlliance(ctx, directory, invitation, nil)
 	} else if _, err = state.Create(directory, siteCap); err == nil || errors.Is(err, fs.ErrExist) {
 		err = agent.JoinAlliance(ctx, directory, invitation)
 	}

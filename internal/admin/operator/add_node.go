@@ -7,6 +7,7 @@ import (
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -34,7 +35,7 @@ func GetCheckedDirectory(
 }
 
 // AddNode reuses the profile of an interrupted call.
-func AddNode(ctx context.Context, client *rpc.Client, profile pki.Profile, outputDirectory string) error {
+func AddNode(ctx context.Context, client *rpc.Client, profile profilestore.Profile, outputDirectory string) error {
 	node := protocol.Node{Name: profile.Name, Address: profile.Address}
 	// This also saves the newest key history, which the issuer reads.
 	directory, err := GetCheckedDirectory(ctx, client, func(directory *protocol.Directory) error {
@@ -49,7 +50,7 @@ func AddNode(ctx context.Context, client *rpc.Client, profile pki.Profile, outpu
 		return fmt.Errorf("only the founding operator's profile can add nodes: %w", err)
 	}
 	profile.PoolKey, profile.Coordinators = client.Identity.PoolKey, rpc.ListAddresses(directory.Coordinators)
-	existing, err := pki.LoadProfile(outputDirectory)
+	existing, err := profilestore.Load(outputDirectory)
 	if err != nil || existing.Peer != profile.Peer || existing.Address != profile.Address ||
 		existing.PoolKey != profile.PoolKey {
 		if err := issuer.CreateProfile(outputDirectory, profile); err != nil {

@@ -22,7 +22,9 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -112,17 +114,17 @@ func (c *Cluster) StopAll() {
 func (c *Cluster) setFoundingVersion(version protocol.ClusterVersion) {
 	c.ClusterVersion = version
 	for _, node := range c.Coordinators {
-		profile, err := pki.LoadProfile(c.GetProfileDirectory(node.Name))
+		profile, err := profilestore.Load(c.GetProfileDirectory(node.Name))
 		require.NoError(c.t, err)
 		profile.Genesis.ClusterVersion = version
-		require.NoError(c.t, pki.SaveProfile(c.GetProfileDirectory(node.Name), profile))
+		require.NoError(c.t, profilestore.Save(c.GetProfileDirectory(node.Name), profile))
 	}
 }
 
 // Connect returns the alliance that 'cirrus alliance init' wrote to directory, whose coordinators
 // run as other processes. They cannot be stopped through the result.
 func Connect(t testing.TB, directory string) *Cluster {
-	profile, err := pki.LoadProfile(filepath.Join(directory, ledgertest.Coordinator.Name))
+	profile, err := profilestore.Load(filepath.Join(directory, ledgertest.Coordinator.Name))
 	require.NoError(t, err)
 	c := &Cluster{Genesis: profile.Genesis, Directory: directory, t: t}
 	c.OperatorClient = c.OpenClient(c.Operator)
@@ -211,8 +213,8 @@ func (c *Cluster) OpenClient(name string) *rpc.Client {
 
 // InviteMember returns an invitation. A site gets the cap ledgertest.SiteCap.
 func (c *Cluster) InviteMember(name string, role protocol.Role) pki.Invitation {
-	invitation, err := c.OperatorClient.InviteMember(
-		c.t.Context(),
+	invitation, err := enrollment.InviteMember(
+		c.t.Context(), c.OperatorClient,
 		protocol.Peer{Name: name, Role: role},
 		ledgertest.SiteCap,
 	)

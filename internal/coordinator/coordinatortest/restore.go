@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/coordinator/restore"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -62,7 +63,7 @@ func (c *Cluster) RestoreAsNewPool(options restore.Options) *restore.Report {
 
 // RejoinMember replaces the key of a member, as 'invite --new-key' and 'join' do.
 func (c *Cluster) RejoinMember(peer protocol.Peer) *rpc.Client {
-	invitation, err := c.OperatorClient.PrepareInvitation(c.t.Context(), peer)
+	invitation, err := enrollment.PrepareInvitation(c.t.Context(), c.OperatorClient, peer)
 	require.NoError(c.t, err)
 	invitation.IsRenewal, invitation.ReplacesKey = true, true
 	Call(c.t, c.OperatorClient, protocol.ReplaceKey, invitation.NewRequest(ledgertest.SiteCap))
@@ -76,7 +77,7 @@ func (c *Cluster) RedeemInvitation(invitation pki.Invitation) *rpc.Client {
 	if invitation.Profile.Role == protocol.RoleSite {
 		signingKey = ledgertest.GetPublicKey(name)
 	}
-	require.NoError(c.t, rpc.JoinAlliance(c.t.Context(), c.GetProfileDirectory(name), invitation, signingKey))
+	require.NoError(c.t, enrollment.JoinAlliance(c.t.Context(), c.GetProfileDirectory(name), invitation, signingKey))
 	return c.OpenClient(name)
 }
 

@@ -14,8 +14,9 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/replication/archive"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/membership"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -117,7 +118,7 @@ func (n *StorageNode) openArchive() (run func(context.Context, net.Listener) err
 		defer client.Close()
 		var tasks sync.WaitGroup
 		defer tasks.Wait()
-		tasks.Go(func() { client.MaintainCertificate(ctx) })
+		tasks.Go(func() { enrollment.MaintainCertificate(ctx, client) })
 		tasks.Go(func() { members.Run(ctx) })
 		tasks.Go(func() { follower.Run(ctx) })
 		return rpc.Serve(ctx, listener, client.Identity.NewServerTLSConfig(), router)
@@ -126,7 +127,7 @@ func (n *StorageNode) openArchive() (run func(context.Context, net.Listener) err
 
 // GetDataDirectory returns the data directory of the named node.
 func (c *Cluster) GetDataDirectory(name string) string {
-	return filepath.Join(c.GetProfileDirectory(name), pki.DataDirectory)
+	return filepath.Join(c.GetProfileDirectory(name), profilestore.DataDirectory)
 }
 
 // EraseDisk deletes the data of the named node, which must be stopped.

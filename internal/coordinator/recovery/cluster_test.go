@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -360,7 +361,7 @@ func TestUnacknowledgedCommandIsNeitherDisclosedNorDeleted(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	require.Error(t, rpc.JoinAlliance(ctx, c.GetProfileDirectory("unacknowledged"), invitation, nil))
+	require.Error(t, enrollment.JoinAlliance(ctx, c.GetProfileDirectory("unacknowledged"), invitation, nil))
 	c.waitForReport(
 		c.Coordinators[2],
 		func(report protocol.LogReport) bool { return report.Acknowledged.IsBefore(report.End) },
@@ -406,14 +407,14 @@ func TestStorageNodeWithARetiredCertificateCompletesAMajority(t *testing.T) {
 		t.Run(fmt.Sprint("hasLeader=", hasLeader), func(t *testing.T) {
 			c := startCluster(t)
 			c.Storage[2].Stop()
-			require.NoError(t, c.OperatorClient.RotateKeys(t.Context()))
+			require.NoError(t, enrollment.RotateKeys(t.Context(), c.OperatorClient))
 			c.WaitUntil(func(t *assert.CollectT) {
 				for _, node := range c.StorageNodes[:2] {
 					identity := c.OpenClient(node.Name).Identity
 					require.True(t, identity.GetKeyHistory().IsRotating() && !identity.HasOutdatedCertificate())
 				}
 			})
-			require.NoError(t, c.OperatorClient.RetireKeys(t.Context(), true))
+			require.NoError(t, enrollment.RetireKeys(t.Context(), c.OperatorClient, true))
 			c.commitCommand()
 			c.Storage[1].Stop()
 			if !hasLeader {

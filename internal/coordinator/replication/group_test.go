@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/replication/archive"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -125,7 +126,7 @@ func (g *testGroup) startNewMember() *testMember {
 	member := g.createMember()
 	issuer, err := pki.LoadIssuer(filepath.Join(g.directory, pki.OperatorName))
 	require.NoError(g.t, err)
-	profile, err := pki.LoadProfile(g.members[0].directory)
+	profile, err := profilestore.Load(g.members[0].directory)
 	require.NoError(g.t, err)
 	profile.Name, profile.Address, profile.Genesis = filepath.Base(member.directory), member.socket.Addr().String(), nil
 	require.NoError(g.t, issuer.CreateProfile(member.directory, profile))
@@ -134,7 +135,9 @@ func (g *testGroup) startNewMember() *testMember {
 	return member
 }
 
-func (m *testMember) getDataDirectory() string { return filepath.Join(m.directory, pki.DataDirectory) }
+func (m *testMember) getDataDirectory() string {
+	return filepath.Join(m.directory, profilestore.DataDirectory)
+}
 
 func (g *testGroup) makeConfig(member *testMember) Config {
 	client, err := rpc.OpenClient(member.directory)

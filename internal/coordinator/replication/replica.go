@@ -21,7 +21,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/coordinator/replication/pebblestore"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -119,7 +119,9 @@ func Open(config Config) (*Replica, error) {
 		proposals:  make(chan core.Proposal, queueLength),
 		stopped:    make(chan struct{}),
 	}
-	storageAddresses, _ := pki.LoadStorageAddresses(identity.Directory) // Without the file, the log names the nodes.
+	storageAddresses, _ := profilestore.LoadStorageAddresses(
+		identity.Directory,
+	) // Without the file, the log names the nodes.
 	_, markerError := os.Stat(replica.markerPath)
 	nodeConfig := core.Config{
 		Self:                 replica.self,

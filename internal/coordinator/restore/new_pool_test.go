@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/restore"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -52,7 +53,7 @@ func TestLossOfEveryDiskNeedsANewPoolThatAdmitsNoEarlierKey(t *testing.T) {
 	e.waitForVoters()
 
 	e.requireRefusal(stolenOperator, stolenSite, e.Reader, e.Auditor, h.suspendedReader, h.revokedReader)
-	err = rpc.JoinAlliance(t.Context(), e.GetProfileDirectory("invited"), openInvitation, nil)
+	err = enrollment.JoinAlliance(t.Context(), e.GetProfileDirectory("invited"), openInvitation, nil)
 	require.Equal(t, protocol.CodeForbidden, protocol.GetCode(err))
 	pool := coordinatortest.Call(t, e.OperatorClient, protocol.VerifyPool, protocol.VerifyPoolRequest{})
 	require.Len(t, pool.UnconfirmedSites, len(e.Sites))

@@ -21,9 +21,10 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/reader/diskcache"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/filecache"
 	"cirrus.example/cirrus/internal/transport/membership"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/transfer"
 )
@@ -62,7 +63,7 @@ func Open(directory string, options Options) (*Server, error) {
 	}
 	// A cache that named itself as its cache would wait for itself.
 	client.Identity.Cache = ""
-	dataDirectory := filepath.Join(directory, pki.DataDirectory)
+	dataDirectory := filepath.Join(directory, profilestore.DataDirectory)
 	if err := durable.MakeDirectory(dataDirectory); err != nil {
 		return nil, err
 	}
@@ -114,7 +115,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	background.Go(func() { s.members.Run(ctx) })
-	background.Go(func() { s.client.MaintainCertificate(ctx) })
+	background.Go(func() { enrollment.MaintainCertificate(ctx, s.client) })
 	err := rpc.Serve(ctx, listener, s.client.Identity.NewServerTLSConfig(), router)
 	cancel()
 	background.Wait()

@@ -12,8 +12,8 @@ import (
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/transport/egress"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // JoinAlliance creates a site with the default local cap in directory, redeems its invitation,
@@ -39,7 +39,12 @@ func JoinAlliance(ctx context.Context, directory string, invitation pki.Invitati
 	if err := site.RecordJoin(); err != nil {
 		return err
 	}
-	if err := rpc.JoinAlliance(ctx, directory, invitation, site.SigningKey().Public().(ed25519.PublicKey)); err != nil {
+	if err := enrollment.JoinAlliance(
+		ctx,
+		directory,
+		invitation,
+		site.SigningKey().Public().(ed25519.PublicKey),
+	); err != nil {
 		return err
 	}
 	client, err := exchangeclient.Open(site)

@@ -12,7 +12,8 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/enrollment"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // session owns all network activity of an active site, so ending it stops all egress.
@@ -52,7 +53,7 @@ func startSession(
 		cores:      semaphore.NewWeighted(int64(max(1, options.ValidatorCoreCount))),
 	}
 	for _, task := range []func(context.Context){
-		client.RPC.MaintainCertificate, s.followDirectory, s.maintainCharges, s.maintainArtifacts, s.validator.serveAssignments,
+		func(ctx context.Context) { enrollment.MaintainCertificate(ctx, client.RPC) }, s.followDirectory, s.maintainCharges, s.maintainArtifacts, s.validator.serveAssignments,
 	} {
 		s.tasks.Go(func() { task(s.ctx) })
 	}
@@ -66,7 +67,7 @@ func startSession(
 // profile, which is the one that GetStatus checks. An unreadable profile changes nothing.
 func (s *session) applyProfile() bool {
 	identity := s.exchange.RPC.Identity
-	saved, err := pki.LoadProfile(identity.Directory)
+	saved, err := profilestore.Load(identity.Directory)
 	if err != nil {
 		return true
 	}

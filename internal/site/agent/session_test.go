@@ -25,7 +25,7 @@ import (
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/transport/egress"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -176,14 +176,18 @@ func TestRemovalOfTheModeFileDoesNotResumeARunningSite(t *testing.T) {
 const closedAddress = "127.0.0.1:1"
 
 // startIdleAgent joins a site, applies edit to its profile, and starts a session. Only the caller applies the mode.
-func startIdleAgent(t *testing.T, cluster *coordinatortest.Cluster, edit func(*pki.Profile)) (*agent, pki.Profile) {
+func startIdleAgent(
+	t *testing.T,
+	cluster *coordinatortest.Cluster,
+	edit func(*profilestore.Profile),
+) (*agent, profilestore.Profile) {
 	directory := t.TempDir()
 	require.NoError(t, JoinAlliance(t.Context(), directory, cluster.InviteMember("site", protocol.RoleSite)))
-	original, err := pki.LoadProfile(directory)
+	original, err := profilestore.Load(directory)
 	require.NoError(t, err)
 	edited := original
 	edit(&edited)
-	require.NoError(t, pki.SaveProfile(directory, edited))
+	require.NoError(t, profilestore.Save(directory, edited))
 	site, err := state.Open(directory)
 	require.NoError(t, err)
 	running := &agent{ctx: t.Context(), site: site, chargeLock: semaphore.NewWeighted(1)}
@@ -204,14 +208,14 @@ func requireConnection(t *testing.T, running *agent) {
 }
 
 func TestAgentFollowsAnEditedProfile(t *testing.T) {
-	for name, edit := range map[string]func(*pki.Profile){
-		"proxy":        func(profile *pki.Profile) { profile.Proxy = "http://" + closedAddress },
-		"coordinators": func(profile *pki.Profile) { profile.Coordinators = []string{closedAddress} },
+	for name, edit := range map[string]func(*profilestore.Profile){
+		"proxy":        func(profile *profilestore.Profile) { profile.Proxy = "http://" + closedAddress },
+		"coordinators": func(profile *profilestore.Profile) { profile.Coordinators = []string{closedAddress} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			running, original := startIdleAgent(t, coordinatortest.Start(t, 1, 1), edit)
-			require.NoError(t, pki.SaveProfile(running.site.Directory(), original))
+			require.NoError(t, profilestore.Save(running.site.Directory(), original))
 			requireConnection(t, running)
 		})
 	}
@@ -219,7 +223,7 @@ func TestAgentFollowsAnEditedProfile(t *testing.T) {
 
 func TestAgentFollowsAJoinWithANewKey(t *testing.T) {
 	cluster := coordinatortest.Start(t, 1, 1)
-	running, profile := startIdleAgent(t, cluster, func(*pki.Profile) {})
+	running, profile := startIdleAgent(t, cluster, func(*profilestore.Profile) {})
 	operator := cluster.OperatorClient
 	invitation := operator.Identity.NewInvitation(profile.Peer, operator.GetCoordinators())
 	invitation.IsRenewal, invitation.ReplacesKey = true, true
@@ -238,7 +242,7 @@ func TestAgentFollowsAJoinWithANewKey(t *testing.T) {
 }
 
 func TestSessionOutlivesAnUnreadableProfile(t *testing.T) {
-	running, _ := startIdleAgent(t, coordinatortest.Start(t, 1, 1), func(*pki.Profile) {})
+	running, _ := startIdleAgent(t, coordinatortest.Start(t, 1, 1), func(*profilestore.Profile) {})
 	first := running.session
 	requireConnection(t, running)
 	for _, name := range []string{"certificate.pem", "profile.json"} {

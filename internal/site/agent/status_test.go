@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -48,7 +48,7 @@ func TestStatusFindsTheLeaderBesideTwoSilentCoordinators(t *testing.T) {
 	require.NoError(t, JoinAlliance(t.Context(), directory, cluster.InviteMember("site", protocol.RoleSite)))
 	site, err := state.Open(directory)
 	require.NoError(t, err)
-	profile, err := pki.LoadProfile(directory)
+	profile, err := profilestore.Load(directory)
 	require.NoError(t, err)
 	for range 2 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0") // It accepts no connection.
@@ -56,7 +56,7 @@ func TestStatusFindsTheLeaderBesideTwoSilentCoordinators(t *testing.T) {
 		t.Cleanup(func() { _ = listener.Close() })
 		profile.Coordinators = append(profile.Coordinators, listener.Addr().String())
 	}
-	require.NoError(t, pki.SaveProfile(directory, profile))
+	require.NoError(t, profilestore.Save(directory, profile))
 	// Each client asks the coordinators in a random order. The first answer rewrites the profile.
 	clients := make([]*exchangeclient.Client, 64)
 	for index := range clients {

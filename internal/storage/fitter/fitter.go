@@ -16,7 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/catalog"
 	"cirrus.example/cirrus/internal/transport/membership"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -72,7 +72,7 @@ type Fitter struct {
 
 // New returns a fitter. The caller must then call Run.
 func New(config Config) *Fitter {
-	directory := filepath.Join(config.Client.Identity.Directory, pki.DataDirectory, "fitter")
+	directory := filepath.Join(config.Client.Identity.Directory, profilestore.DataDirectory, "fitter")
 	return &Fitter{
 		Config: config, directory: directory, planner: newPlanner(config, filepath.Join(directory, "history")),
 		fitSlots: semaphore.NewWeighted(maxConcurrentFitCount), failures: map[string]string{},

@@ -14,7 +14,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"cirrus.example/cirrus/internal/base/durable"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 const (
@@ -67,7 +67,7 @@ func newModeLock(directory string, mode Mode) *flock.Flock {
 func createModeLock(directory string, mode Mode) *flock.Flock {
 	lock := newModeLock(directory, mode)
 	// Locking reports a file that is still missing.
-	_ = durable.CreateSharedFile(lock.Path(), pki.GetKeyPath(directory))
+	_ = durable.CreateSharedFile(lock.Path(), profilestore.GetKeyPath(directory))
 	return lock
 }
 

@@ -11,7 +11,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // Mode is a site's operating mode. It persists across restarts.
@@ -66,5 +66,9 @@ func LoadMode(directory string) (Mode, error) {
 
 // SaveMode records the mode of the site in directory.
 func SaveMode(directory string, mode Mode) error {
-	return durable.WriteSharedFile(filepath.Join(directory, modeFile), []byte(mode+"\n"), pki.GetKeyPath(directory))
+	return durable.WriteSharedFile(
+		filepath.Join(directory, modeFile),
+		[]byte(mode+"\n"),
+		profilestore.GetKeyPath(directory),
+	)
 }

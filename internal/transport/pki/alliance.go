@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // OperatorName is the name and the directory of the founding operator.
@@ -41,14 +42,18 @@ func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []s
 	}
 	held.authority = authority
 	genesis := &protocol.Genesis{Operator: OperatorName, ClusterVersion: protocol.LatestClusterVersion}
-	profiles := []Profile{{Peer: protocol.Peer{Name: OperatorName, Role: protocol.RoleOperator}}}
+	profiles := []profilestore.Profile{{Peer: protocol.Peer{Name: OperatorName, Role: protocol.RoleOperator}}}
 	addNodes := func(role protocol.Role, addresses []string, nodeGenesis *protocol.Genesis) (nodes []protocol.Node) {
 		for index, address := range addresses {
 			name := fmt.Sprintf("%s-%d", role, index+1)
 			nodes = append(nodes, protocol.Node{Name: name, Address: address})
 			profiles = append(
 				profiles,
-				Profile{Peer: protocol.Peer{Name: name, Role: role}, Address: address, Genesis: nodeGenesis},
+				profilestore.Profile{
+					Peer:    protocol.Peer{Name: name, Role: role},
+					Address: address,
+					Genesis: nodeGenesis,
+				},
 			)
 		}
 		return nodes

@@ -1,4 +1,4 @@
-// Package pki manages the alliance's certificate authority and each member's profile directory.
+// Package pki manages the alliance's certificate authority and each member's keys.
 package pki
 
 import (

@@ -1,7 +1,6 @@
 package pki
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -13,6 +12,7 @@ import (
 	"path/filepath"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 const keyHistoryFormatVersion = 1
@@ -42,7 +42,7 @@ type issuedCertificate struct {
 	generation int
 }
 
-// savedKeyHistory is the content of keyHistoryFile, which exists from the first rotation on.
+// savedKeyHistory is the content of KeyHistoryFile, which exists from the first rotation on.
 type savedKeyHistory struct {
 	FormatVersion       int                 `json:"format_version"`
 	Changes             protocol.KeyHistory `json:"changes"`
@@ -86,12 +86,15 @@ func loadCredentials(directory string) (*credentials, error) {
 		return nil, err
 	}
 	loaded := &credentials{trustStore: trust, confirmedGeneration: saved.ConfirmedGeneration}
-	keyPath := filepath.Join(directory, keyFile)
+	keyPath := filepath.Join(directory, profilestore.KeyFile)
 	// The previous certificate is optional, and does not match a key that was replaced since.
-	if previous, err := tls.LoadX509KeyPair(filepath.Join(directory, previousCertificateFile), keyPath); err == nil {
+	if previous, err := tls.LoadX509KeyPair(
+		filepath.Join(directory, profilestore.PreviousCertificateFile),
+		keyPath,
+	); err == nil {
 		loaded.setCertificate(&previous)
 	}
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateFile), keyPath)
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, profilestore.CertificateFile), keyPath)
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate in %s: %w", directory, err)
 	}
@@ -101,7 +104,7 @@ func loadCredentials(directory string) (*credentials, error) {
 
 func loadTrustStore(directory string) (*trustStore, savedKeyHistory, error) {
 	// ca.pem is written after the history, so it is read first.
-	authorityPEM, err := os.ReadFile(filepath.Join(directory, authorityFile))
+	authorityPEM, err := os.ReadFile(filepath.Join(directory, profilestore.AuthorityFile))
 	if err != nil {
 		return nil, savedKeyHistory{}, err
 	}
@@ -117,7 +120,7 @@ func loadTrustStore(directory string) (*trustStore, savedKeyHistory, error) {
 }
 
 func loadKeyHistory(directory string) (savedKeyHistory, error) {
-	return readKeyHistoryFile(filepath.Join(directory, keyHistoryFile))
+	return readKeyHistoryFile(filepath.Join(directory, profilestore.KeyHistoryFile))
 }
 
 func readKeyHistoryFile(path string) (saved savedKeyHistory, _ error) {
@@ -141,30 +144,9 @@ func readKeyHistoryFile(path string) (saved savedKeyHistory, _ error) {
 func saveTrustStore(directory string, trust *trustStore, confirmedGeneration int) error {
 	if len(trust.history) > 0 {
 		saved := savedKeyHistory{keyHistoryFormatVersion, trust.history, confirmedGeneration}
-		if err := writeJSONFile(directory, keyHistoryFile, saved); err != nil {
+		if err := profilestore.WriteJSONFile(directory, profilestore.KeyHistoryFile, saved); err != nil {
 			return err
 		}
 	}
-	return writeChangedFile(directory, authorityFile, trust.encodeRoots())
-}
-
-func writeJSONFile(directory, name string, value any) error {
-	document, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	return writeChangedFile(directory, name, append(document, '\n'))
-}
-
-// writeChangedFile succeeds in a read-only directory that is up to date.
-func writeChangedFile(directory, name string, content []byte) error {
-	if hasContent(directory, name, content) {
-		return nil
-	}
-	return writeFiles(directory, map[string][]byte{name: content})
-}
-
-func hasContent(directory, name string, content []byte) bool {
-	stored, err := os.ReadFile(filepath.Join(directory, name))
-	return err == nil && bytes.Equal(stored, content)
+	return profilestore.WriteChangedFile(directory, profilestore.AuthorityFile, trust.encodeRoots())
 }

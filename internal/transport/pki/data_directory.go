@@ -9,22 +9,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"cirrus.example/cirrus/internal/base/durable"
-	"cirrus.example/cirrus/internal/format/codec"
-	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
-
-// allianceMarkerFile is in DataDirectory.
-const allianceMarkerFile = "alliance"
-
-var allianceMarkerFormat = codec.Format{Name: "cirrus alliance marker", Version: 1}
-
-type allianceMarker struct {
-	AllianceID string
-	// Digest covers AllianceID, so that a corrupt marker does not name another alliance.
-	Digest digest.Digest
-}
 
 // parseAllianceID returns the founding pool ID, with which the name of every generation's authority starts.
 func parseAllianceID(authority *x509.Certificate) string {
@@ -36,26 +23,15 @@ func (i *Identity) getAllianceID() string {
 	return parseAllianceID(i.current.Load().getAuthority(protocol.FoundingGeneration))
 }
 
-// readAllianceMarker returns "" for a marker that is missing, unreadable or corrupt.
-func (i *Identity) readAllianceMarker() (allianceID string) {
-	var marker allianceMarker
-	encoded, err := os.ReadFile(filepath.Join(i.Directory, DataDirectory, allianceMarkerFile))
-	if err != nil || allianceMarkerFormat.Unmarshal(encoded, &marker) != nil ||
-		marker.Digest != digest.Sum([]byte(marker.AllianceID)) {
-		return ""
-	}
-	return marker.AllianceID
-}
-
 func (i *Identity) newForeignDataError(cause error) error {
 	return fmt.Errorf("%s holds the data of another alliance than this profile's, %s: %w; "+
 		"move it elsewhere, or use the profile that wrote it",
-		filepath.Join(i.Directory, DataDirectory), i.getAllianceID(), cause)
+		filepath.Join(i.Directory, profilestore.DataDirectory), i.getAllianceID(), cause)
 }
 
 // CheckAllianceMarker returns an error if the marker in DataDirectory names another alliance.
 func (i *Identity) CheckAllianceMarker() error {
-	if allianceID := i.readAllianceMarker(); allianceID != "" && allianceID != i.getAllianceID() {
+	if allianceID := profilestore.ReadAllianceMarker(i.Directory); allianceID != "" && allianceID != i.getAllianceID() {
 		return i.newForeignDataError(fmt.Errorf("its marker names %.80q", allianceID))
 	}
 	return nil
@@ -64,17 +40,15 @@ func (i *Identity) CheckAllianceMarker() error {
 // BindDataDirectory marks the existing DataDirectory as this alliance's, or returns an error if it is another's.
 // Without an intact marker it checks saved, the possibly empty directory of the node's tracker or ledger.
 func (i *Identity) BindDataDirectory(saved *protocol.Directory) error {
-	if i.readAllianceMarker() != "" {
+	if profilestore.ReadAllianceMarker(i.Directory) != "" {
 		return i.CheckAllianceMarker()
 	}
 	if err := i.checkUnmarkedDirectory(saved); err != nil {
 		return i.newForeignDataError(err)
 	}
-	allianceID, path := i.getAllianceID(), filepath.Join(i.Directory, DataDirectory, allianceMarkerFile)
-	encoded := allianceMarkerFormat.Marshal(allianceMarker{allianceID, digest.Sum([]byte(allianceID))})
-	if err := durable.WriteFileAsDirectoryOwner(path, encoded); err != nil {
+	if err := profilestore.WriteAllianceMarker(i.Directory, i.getAllianceID()); err != nil {
 		// A node with a full disk must still start and serve reads.
-		slog.Warn("the alliance marker was not saved; the next start retries", "path", path, "error", err)
+		slog.Warn("the alliance marker was not saved; the next start retries", "error", err)
 	}
 	return nil
 }
@@ -92,7 +66,7 @@ func (i *Identity) checkUnmarkedDirectory(saved *protocol.Directory) error {
 		}
 	case len(saved.Members) > 0 && saved.ClusterVersion < protocol.ClusterVersion4:
 		// Only an alliance that was founded at cluster version 4 or later has these files.
-		for _, name := range []string{poolKeyFile, ticketKeyFile} {
+		for _, name := range []string{profilestore.PoolKeyFile, profilestore.TicketKeyFile} {
 			if _, err := os.Stat(filepath.Join(i.Directory, name)); err == nil {
 				return errors.New("its cluster version is lower than the one at which this alliance was founded")
 			}

@@ -9,14 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // createDataOwner returns the operator of a new alliance, which can sign directories and key changes.
 func createDataOwner(t *testing.T) (identity *Identity, markerPath string) {
 	_, loadMember := createTestAlliance(t)
 	identity = loadMember(OperatorName)
-	require.NoError(t, os.Mkdir(filepath.Join(identity.Directory, DataDirectory), 0o700))
-	return identity, filepath.Join(identity.Directory, DataDirectory, allianceMarkerFile)
+	require.NoError(t, os.Mkdir(filepath.Join(identity.Directory, profilestore.DataDirectory), 0o700))
+	return identity, filepath.Join(identity.Directory, profilestore.DataDirectory, profilestore.AllianceMarkerFile)
 }
 
 func newSignedDirectory(t *testing.T, signer *Identity) *protocol.Directory {
@@ -51,7 +52,7 @@ func TestCorruptAllianceMarkerIsRewritten(t *testing.T) {
 		}
 	}
 	require.NoError(t, identity.BindDataDirectory(saved))
-	require.Equal(t, identity.PoolVerifier.Name(), identity.readAllianceMarker())
+	require.Equal(t, identity.PoolVerifier.Name(), profilestore.ReadAllianceMarker(identity.Directory))
 }
 
 func TestUnwritableAllianceMarkerIsNoError(t *testing.T) {
@@ -68,7 +69,7 @@ func TestDataDirectoryOpensAfterRetirementAndNewPoolID(t *testing.T) {
 	require.NoError(t, identity.BindDataDirectory(oldDirectory))
 	identity.PoolKey, err = identity.GetExchangeKey().GetPoolKey(GeneratePoolID())
 	require.NoError(t, err)
-	require.NoError(t, SaveProfile(identity.Directory, identity.Profile))
+	require.NoError(t, profilestore.Save(identity.Directory, identity.Profile))
 	identity, err = LoadIdentity(identity.Directory)
 	require.NoError(t, err)
 	retireFoundingGeneration(t, identity)
@@ -92,7 +93,7 @@ func TestUnmarkedDataDirectoryIsCheckedByContent(t *testing.T) {
 		require.ErrorContains(t, identity.BindDataDirectory(saved), "another alliance")
 		require.NoFileExists(t, markerPath)
 	}
-	// An alliance that an earlier release founded has no poolKeyFile.
-	require.NoError(t, os.Remove(filepath.Join(identity.Directory, poolKeyFile)))
+	// An alliance that an earlier release founded has no PoolKeyFile.
+	require.NoError(t, os.Remove(filepath.Join(identity.Directory, profilestore.PoolKeyFile)))
 	require.NoError(t, identity.BindDataDirectory(unsigned))
 }

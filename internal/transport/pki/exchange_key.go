@@ -52,7 +52,7 @@ func (k ExchangeKey) GetSignerSet() SignerSet {
 	return SignerSet{len(current.history), len(current.secrets)}
 }
 
-// CanSign is false for a storage node that holds no exchangeKeyFile, or has seen it retired.
+// CanSign is false for a storage node that holds no ExchangeKeyFile, or has seen it retired.
 func (k ExchangeKey) CanSign() bool {
 	return slices.ContainsFunc(k.listSecrets(), func(held *secrets) bool { return held.signer != nil })
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // IsReplacedHistory reports that history is validly signed, but forks from the profile's, as after a join with an
@@ -23,18 +24,18 @@ func (i *Identity) IsReplacedHistory(history protocol.KeyHistory) bool {
 	return errors.Is(err, ErrForkedHistory)
 }
 
-// saveReplacedHistory writes replacedHistoryFile if replacement forks from stored.
+// saveReplacedHistory writes ReplacedHistoryFile if replacement forks from stored.
 func saveReplacedHistory(directory string, stored, replacement *trustStore) error {
 	if _, err := stored.appendChanges(replacement.history); !errors.Is(err, ErrForkedHistory) {
 		return nil
 	}
 	saved := savedKeyHistory{FormatVersion: keyHistoryFormatVersion, Changes: stored.history}
-	return writeJSONFile(directory, replacedHistoryFile, saved)
+	return profilestore.WriteJSONFile(directory, profilestore.ReplacedHistoryFile, saved)
 }
 
 // FindReplacedHistory returns the key history that a join last replaced, or nil unless one of its keys signs checkpoint.
 func (i *Identity) FindReplacedHistory(checkpoint string) protocol.KeyHistory {
-	saved, err := readKeyHistoryFile(filepath.Join(i.Directory, replacedHistoryFile))
+	saved, err := readKeyHistoryFile(filepath.Join(i.Directory, profilestore.ReplacedHistoryFile))
 	if err != nil || len(saved.Changes) == 0 {
 		return nil
 	}

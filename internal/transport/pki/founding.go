@@ -13,9 +13,10 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
-// newFoundingSecrets returns the secrets of a holder of poolKeyFile, and the pool_key of every profile.
+// newFoundingSecrets returns the secrets of a holder of PoolKeyFile, and the pool_key of every profile.
 func newFoundingSecrets(poolKeySeed []byte, poolID string) (held *secrets, poolKey string, err error) {
 	held = &secrets{ticketKey: deriveTicketKey(poolKeySeed), poolKeySeed: poolKeySeed}
 	held.signer, poolKey, err = createSigner(poolKeySeed, poolID)
@@ -28,7 +29,7 @@ func loadFoundingSecrets(directory string, certificate *x509.Certificate) (*secr
 	if err != nil {
 		return nil, err
 	}
-	authorityKey, err := loadKey(filepath.Join(directory, authorityKeyFile))
+	authorityKey, err := loadKey(filepath.Join(directory, profilestore.AuthorityKeyFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return held, nil
 	} else if err != nil {
@@ -38,26 +39,26 @@ func loadFoundingSecrets(directory string, certificate *x509.Certificate) (*secr
 	return held, nil
 }
 
-// loadFoundingPoolKey reads whichever of exchangeKeyFile, poolKeyFile and ticketKeyFile the member holds.
+// loadFoundingPoolKey reads whichever of ExchangeKeyFile, PoolKeyFile and TicketKeyFile the member holds.
 func loadFoundingPoolKey(directory, poolID string) (*secrets, error) {
-	exchangeKey, err := os.ReadFile(filepath.Join(directory, exchangeKeyFile))
+	exchangeKey, err := os.ReadFile(filepath.Join(directory, profilestore.ExchangeKeyFile))
 	if err == nil {
 		signer, err := note.NewSigner(string(exchangeKey))
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", exchangeKeyFile, err)
+			return nil, fmt.Errorf("%s: %w", profilestore.ExchangeKeyFile, err)
 		}
 		return &secrets{ticketKey: exchangeKey, signer: signer}, nil
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	seed, err := loadHexKey(directory, poolKeyFile)
+	seed, err := loadHexKey(directory, profilestore.PoolKeyFile)
 	if err == nil {
 		held, _, err := newFoundingSecrets(seed, poolID)
 		return held, err
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	ticketKey, err := loadHexKey(directory, ticketKeyFile)
+	ticketKey, err := loadHexKey(directory, profilestore.TicketKeyFile)
 	return &secrets{ticketKey: ticketKey}, err
 }
 
@@ -76,16 +77,16 @@ func loadHexKey(directory, name string) (key []byte, _ error) {
 // saveFoundingSecrets writes the part of held that a member with role needs.
 func saveFoundingSecrets(directory string, role protocol.Role, held *secrets) error {
 	if role != protocol.RoleStorage {
-		if err := saveKey(directory, authorityKeyFile, held.authority.key); err != nil {
+		if err := saveKey(directory, profilestore.AuthorityKeyFile, held.authority.key); err != nil {
 			return err
 		}
 	}
 	if held.poolKeySeed == nil {
-		return writeFiles(directory, map[string][]byte{exchangeKeyFile: held.ticketKey})
+		return profilestore.WriteFiles(directory, map[string][]byte{profilestore.ExchangeKeyFile: held.ticketKey})
 	}
-	name, key := poolKeyFile, held.poolKeySeed
+	name, key := profilestore.PoolKeyFile, held.poolKeySeed
 	if role == protocol.RoleStorage {
-		name, key = ticketKeyFile, held.ticketKey
+		name, key = profilestore.TicketKeyFile, held.ticketKey
 	}
-	return writeFiles(directory, map[string][]byte{name: []byte(hex.EncodeToString(key) + "\n")})
+	return profilestore.WriteFiles(directory, map[string][]byte{name: []byte(hex.EncodeToString(key) + "\n")})
 }

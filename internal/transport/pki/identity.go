@@ -18,12 +18,13 @@ import (
 	"cirrus.example/cirrus/internal/base/coalesce"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // Identity is a loaded profile directory. Its certificate, and the keys that it trusts, can be
 // replaced while it is in use.
 type Identity struct {
-	Profile
+	profilestore.Profile
 	Directory    string
 	PoolVerifier *PoolVerifier
 	// DialConnection, if not nil, opens every connection of this identity. Set it before the first call.
@@ -44,7 +45,7 @@ type Identity struct {
 // LoadIdentity reads a profile directory. It replaces an invalid or outdated certificate if the
 // directory holds the authority's key.
 func LoadIdentity(directory string) (*Identity, error) {
-	profile, err := LoadProfile(directory)
+	profile, err := profilestore.Load(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +66,7 @@ func (i *Identity) RefreshCredentials() error {
 	return i.updateCredentials(func(*credentials) error { return nil })
 }
 
-func newIdentity(directory string, profile Profile, initial *credentials) (*Identity, error) {
+func newIdentity(directory string, profile profilestore.Profile, initial *credentials) (*Identity, error) {
 	identity := &Identity{Profile: profile, Directory: directory}
 	initial.trustPeriod, initial.endTrustPeriod = context.WithCancel(context.Background())
 	identity.current.Store(initial)
@@ -190,7 +191,7 @@ func (i *Identity) saveCredentials(next *credentials, hasNewCertificate bool) er
 		return err
 	}
 	if hasNewCertificate || i.hasUnsavedCertificate && !i.hasNewerSavedCertificate(next.certificate) {
-		if err := withProfileLock(i.Directory, func() error { return i.saveCertificates(next) }); err != nil {
+		if err := profilestore.WithLock(i.Directory, func() error { return i.saveCertificates(next) }); err != nil {
 			return err
 		}
 	}
@@ -220,7 +221,7 @@ func (i *Identity) saveNewerTrustStore(next *credentials) error {
 	if i.planTrustStoreSave(next) == nil {
 		return nil
 	}
-	return withProfileLock(i.Directory, func() error {
+	return profilestore.WithLock(i.Directory, func() error {
 		if save := i.planTrustStoreSave(next); save != nil {
 			return save()
 		}
@@ -236,16 +237,18 @@ func (i *Identity) planTrustStoreSave(next *credentials) (save func() error) {
 		return nil
 	case len(next.history) > len(saved.Changes) || next.confirmedGeneration > saved.ConfirmedGeneration:
 		return func() error { return saveTrustStore(i.Directory, next.trustStore, next.confirmedGeneration) }
-	case !hasContent(i.Directory, authorityFile, next.encodeRoots()):
-		// A crash after the history was written leaves authorityFile outdated.
-		return func() error { return writeProfileFile(i.Directory, authorityFile, next.encodeRoots()) }
+	case !profilestore.HasContent(i.Directory, profilestore.AuthorityFile, next.encodeRoots()):
+		// A crash after the history was written leaves AuthorityFile outdated.
+		return func() error {
+			return profilestore.WriteFile(i.Directory, profilestore.AuthorityFile, next.encodeRoots())
+		}
 	}
 	return nil
 }
 
-// hasReplacedKey reports whether keyFile holds another key than that of certificatePEM.
+// hasReplacedKey reports whether KeyFile holds another key than that of certificatePEM.
 func (i *Identity) hasReplacedKey(certificatePEM []byte) (bool, error) {
-	keyPEM, err := os.ReadFile(GetKeyPath(i.Directory))
+	keyPEM, err := os.ReadFile(profilestore.GetKeyPath(i.Directory))
 	if errors.Is(err, os.ErrNotExist) {
 		return false, nil
 	} else if err != nil {
@@ -265,18 +268,22 @@ func (i *Identity) saveCertificates(next *credentials) (err error) {
 	}
 	if next.canPresentPrevious() {
 		previousPEM := encodeCertificate(next.previousCertificate.Leaf.Raw)
-		if err := writeChangedFile(i.Directory, previousCertificateFile, previousPEM); err != nil {
+		if err := profilestore.WriteChangedFile(
+			i.Directory,
+			profilestore.PreviousCertificateFile,
+			previousPEM,
+		); err != nil {
 			return err
 		}
 	}
-	files := map[string][]byte{certificateFile: certificatePEM}
+	files := map[string][]byte{profilestore.CertificateFile: certificatePEM}
 	if i.pendingKeyPath == "" {
-		return writeFiles(i.Directory, files)
+		return profilestore.WriteFiles(i.Directory, files)
 	}
-	if files[keyFile], err = encodeKey(next.certificate.PrivateKey); err != nil {
+	if files[profilestore.KeyFile], err = encodeKey(next.certificate.PrivateKey); err != nil {
 		return err
 	}
-	if err := writeFiles(i.Directory, files); err != nil {
+	if err := profilestore.WriteFiles(i.Directory, files); err != nil {
 		return err
 	}
 	path := i.pendingKeyPath
@@ -389,8 +396,8 @@ func (i *Identity) CheckSecrets() error {
 
 func (i *Identity) newMissingSecretsError(current *credentials) error {
 	if len(current.history) == 0 {
-		return errors.New(i.Directory + " lacks " + authorityKeyFile + " or " + poolKeyFile +
-			" (" + exchangeKeyFile + " in an alliance founded before 0.6.0)")
+		return errors.New(i.Directory + " lacks " + profilestore.AuthorityKeyFile + " or " + profilestore.PoolKeyFile +
+			" (" + profilestore.ExchangeKeyFile + " in an alliance founded before 0.6.0)")
 	}
 	generation := current.history.GetNewestGeneration()
 	return protocol.NewError(protocol.CodeUnavailable,

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 func TestOnlyHoldersOfTheAuthorityKeyReplaceAnExpiredCertificate(t *testing.T) {
@@ -27,7 +28,13 @@ func TestOnlyHoldersOfTheAuthorityKeyReplaceAnExpiredCertificate(t *testing.T) {
 		original := identity.current.Load().certificate.Leaf
 		expired, err := authority.IssueCertificate(identity.Peer, identity.Address, original.PublicKey)
 		require.NoError(t, err)
-		require.NoError(t, writeFiles(identity.Directory, map[string][]byte{certificateFile: []byte(expired.PEM)}))
+		require.NoError(
+			t,
+			profilestore.WriteFiles(
+				identity.Directory,
+				map[string][]byte{profilestore.CertificateFile: []byte(expired.PEM)},
+			),
+		)
 
 		identity, err = LoadIdentity(identity.Directory)
 		require.NoError(t, err)
@@ -95,7 +102,7 @@ func TestCertificateIsSavedAfterAFailedWrite(t *testing.T) {
 	issued, err := operator.IssueCertificate(protocol.FoundingGeneration+1, node.Peer, node.Address, publicKey)
 	require.NoError(t, err)
 	// A directory at historyPath fails the save, as a full disk does.
-	historyPath := filepath.Join(node.Directory, keyHistoryFile)
+	historyPath := filepath.Join(node.Directory, profilestore.KeyHistoryFile)
 	require.NoError(t, os.Mkdir(historyPath, 0o700))
 	require.NoError(t, node.InstallCertificate(issued))
 	require.NoError(t, os.Remove(historyPath))
@@ -115,7 +122,7 @@ func TestRetryOfAFailedSaveKeepsTheNewestCertificate(t *testing.T) {
 			dashboard := loadMember(OperatorName)
 			generation, err := dashboard.CreateGeneration()
 			require.NoError(t, err)
-			previousPath := filepath.Join(dashboard.Directory, previousCertificateFile)
+			previousPath := filepath.Join(dashboard.Directory, profilestore.PreviousCertificateFile)
 			require.NoError(t, os.Mkdir(previousPath, 0o700))
 			require.NoError(t, dashboard.AppendKeyChanges([]protocol.KeyChange{generation.Introduction}))
 			require.Error(t, dashboard.RetryFailedSave())

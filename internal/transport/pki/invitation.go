@@ -21,12 +21,13 @@ import (
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // Invitation is everything that a new member needs in order to join. Its token is secret.
 type Invitation struct {
-	Profile   Profile `json:"profile"`
-	Authority string  `json:"authority"`
+	Profile   profilestore.Profile `json:"profile"`
+	Authority string               `json:"authority"`
 	// KeyHistory is empty until the alliance's first rotation.
 	KeyHistory protocol.KeyHistory `json:"key_history,omitempty"`
 	Token      string              `json:"token"`
@@ -41,10 +42,10 @@ type Invitation struct {
 // NewInvitation returns an invitation for peer, with a new token.
 func (i *Identity) NewInvitation(peer protocol.Peer, coordinators []string) Invitation {
 	current := i.current.Load()
-	storageAddresses, _ := LoadStorageAddresses(i.Directory) // The invitation is valid without them.
+	storageAddresses, _ := profilestore.LoadStorageAddresses(i.Directory) // The invitation is valid without them.
 	return Invitation{
-		Profile: Profile{
-			FormatVersion: profileFormatVersion,
+		Profile: profilestore.Profile{
+			FormatVersion: profilestore.FormatVersion,
 			Peer:          peer,
 			PoolKey:       i.PoolKey,
 			Coordinators:  coordinators,
@@ -98,7 +99,7 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 	}
 	stored, _, err := loadTrustStore(directory)
 	isSameAlliance := err == nil && stored.authorities[0].Equal(trust.authorities[0])
-	existing, err := LoadProfile(directory)
+	existing, err := profilestore.Load(directory)
 	// A member that a new pool has lost gets an ordinary invitation.
 	isRejoin := invitation.IsRenewal || existing.PoolKey != invitation.Profile.PoolKey
 	if err == nil && isSameAlliance && isRejoin && existing.Peer == invitation.Profile.Peer {
@@ -107,10 +108,10 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 		if isPoolKeyOutdated(invitation.Profile.PoolKey, existing.PoolKey, trust.authorities[0].Subject.CommonName) {
 			invitation.Profile.PoolKey = existing.PoolKey
 		}
-	} else if err := refuseExistingProfile(directory); err != nil {
+	} else if err := profilestore.RefuseExisting(directory); err != nil {
 		return nil, err
 	}
-	keyName := keyFile
+	keyName := profilestore.KeyFile
 	if invitation.ReplacesKey {
 		if keyName, err = prepareReplacementKey(directory, invitation.Token); err != nil {
 			return nil, err
@@ -120,13 +121,13 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := withProfileLock(directory, func() (err error) {
+	if err := profilestore.WithLock(directory, func() (err error) {
 		trust, err = saveInvitedTrustStore(directory, trust)
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	if err := addStorageAddresses(directory, invitation.StorageAddresses); err != nil {
+	if err := profilestore.AddStorageAddresses(directory, invitation.StorageAddresses); err != nil {
 		return nil, err
 	}
 	initial := &credentials{
@@ -134,7 +135,7 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 		certificate: issuedCertificate{Certificate: &tls.Certificate{PrivateKey: key}},
 	}
 	identity, err := newIdentity(directory, invitation.Profile, initial)
-	if err == nil && keyName != keyFile {
+	if err == nil && keyName != profilestore.KeyFile {
 		identity.pendingKeyPath = filepath.Join(directory, keyName)
 	}
 	return identity, err
@@ -163,15 +164,9 @@ func isPoolKeyOutdated(invitationKey, profileKey, foundingPoolID string) bool {
 	return err == nil && verifier.Name() != foundingPoolID && strings.HasPrefix(invitationKey, foundingPoolID+"+")
 }
 
-// HasPoolID reports whether PoolKey is a valid key for poolID.
-func (p Profile) HasPoolID(poolID string) bool {
-	verifier, err := NewPoolVerifier(p.PoolKey)
-	return err == nil && verifier.Name() == poolID
-}
-
 // prepareReplacementKey returns the name of the file with the new key for the invitation that has token.
-// The key in use stays in keyFile until the exchange has accepted the new one. The new key's digest outlasts
-// that move, so a repeated join can tell it from a revoked key in keyFile.
+// The key in use stays in KeyFile until the exchange has accepted the new one. The new key's digest outlasts
+// that move, so a repeated join can tell it from a revoked key in KeyFile.
 func prepareReplacementKey(directory, token string) (string, error) {
 	prefix := fmt.Sprintf("key-%.16s", digest.Sum([]byte(token)))
 	pendingName, digestName := prefix+".pem", prefix+".digest"
@@ -181,16 +176,16 @@ func prepareReplacementKey(directory, token string) (string, error) {
 	}
 	// While the pending file exists, the move is unfinished and must be repeated.
 	if _, err := os.Stat(filepath.Join(directory, pendingName)); errors.Is(err, fs.ErrNotExist) {
-		installed, err := loadKey(filepath.Join(directory, keyFile))
+		installed, err := loadKey(filepath.Join(directory, profilestore.KeyFile))
 		if err == nil && bytes.Equal(savedDigest, formatKeyDigest(installed)) {
-			return keyFile, nil
+			return profilestore.KeyFile, nil
 		}
 	}
 	pending, err := loadOrCreateKey(directory, pendingName)
 	if err != nil {
 		return "", err
 	}
-	return pendingName, writeChangedFile(directory, digestName, formatKeyDigest(pending))
+	return pendingName, profilestore.WriteChangedFile(directory, digestName, formatKeyDigest(pending))
 }
 
 func formatKeyDigest(key *ecdsa.PrivateKey) []byte {
@@ -231,5 +226,5 @@ func saveKey(directory, name string, key crypto.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	return writeFiles(directory, map[string][]byte{name: keyPEM})
+	return profilestore.WriteFiles(directory, map[string][]byte{name: keyPEM})
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // Issuer creates the profile directories of nodes, from the founding operator's keys.
@@ -22,7 +23,7 @@ func LoadIssuer(directory string) (*Issuer, error) {
 	}
 	current := identity.current.Load()
 	// Without an intact file, the node's first directory supplies the addresses.
-	storageAddresses, _ := LoadStorageAddresses(directory)
+	storageAddresses, _ := profilestore.LoadStorageAddresses(directory)
 	return &Issuer{current.trustStore, current.secrets, storageAddresses}, identity.CheckSecrets()
 }
 
@@ -35,11 +36,11 @@ func newFoundingIssuer(held *secrets, storageAddresses []string) *Issuer {
 }
 
 // CreateProfile writes the complete profile directory of a node or the founding operator.
-func (i *Issuer) CreateProfile(directory string, profile Profile) error {
-	if err := refuseExistingProfile(directory); err != nil {
+func (i *Issuer) CreateProfile(directory string, profile profilestore.Profile) error {
+	if err := profilestore.RefuseExisting(directory); err != nil {
 		return err
 	}
-	key, err := createKey(directory, keyFile)
+	key, err := createKey(directory, profilestore.KeyFile)
 	if err != nil {
 		return err
 	}
@@ -51,21 +52,21 @@ func (i *Issuer) CreateProfile(directory string, profile Profile) error {
 		if err != nil {
 			return err
 		}
-		name := certificateFile
+		name := profilestore.CertificateFile
 		if generation < i.history.GetNewestGeneration() {
-			name = previousCertificateFile
+			name = profilestore.PreviousCertificateFile
 		}
-		if err := writeFiles(directory, map[string][]byte{name: []byte(certificate.PEM)}); err != nil {
+		if err := profilestore.WriteFiles(directory, map[string][]byte{name: []byte(certificate.PEM)}); err != nil {
 			return err
 		}
 		if err := i.writeSecrets(directory, profile.Role, generation); err != nil {
 			return err
 		}
 	}
-	if err := SaveStorageAddresses(directory, i.storageAddresses); err != nil {
+	if err := profilestore.SaveStorageAddresses(directory, i.storageAddresses); err != nil {
 		return err
 	}
-	return SaveProfile(directory, profile)
+	return profilestore.Save(directory, profile)
 }
 
 func (i *Issuer) writeSecrets(directory string, role protocol.Role, generation int) error {

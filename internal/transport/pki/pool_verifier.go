@@ -11,6 +11,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // PoolVerifier is a note.Verifiers with the pool keys that a member trusts at the moment.
@@ -35,7 +36,7 @@ func NewPoolVerifier(poolKey string) (*PoolVerifier, error) {
 
 // LoadPoolVerifier reads only the public files of a profile directory, and writes nothing.
 func LoadPoolVerifier(directory string) (*PoolVerifier, error) {
-	profile, err := LoadProfile(directory)
+	profile, err := profilestore.Load(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +89,7 @@ func (v *PoolVerifier) GetFoundingPoolID() string {
 	return poolID
 }
 
-// WithPoolID returns a verifier for newPoolID unless that is empty. The key in exchangeKeyFile signs for one
+// WithPoolID returns a verifier for newPoolID unless that is empty. The key in ExchangeKeyFile signs for one
 // ID only.
 func (v *PoolVerifier) WithPoolID(newPoolID string) *PoolVerifier {
 	renamed := *v

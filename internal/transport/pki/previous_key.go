@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // CreatePreviousKeyProof returns protocol.JoinRequest.PreviousKeyProof for a result of PrepareIdentity.
@@ -17,7 +18,9 @@ func (i *Identity) CreatePreviousKeyProof() ([]byte, error) {
 	if !isSigner || i.Role != protocol.RoleOperator || i.pendingKeyPath == "" {
 		return nil, nil
 	}
-	previousKey, _ := loadKey(GetKeyPath(i.Directory)) // A missing or damaged key must not prevent its replacement.
+	previousKey, _ := loadKey(
+		profilestore.GetKeyPath(i.Directory),
+	) // A missing or damaged key must not prevent its replacement.
 	if previousKey == nil {
 		return nil, nil
 	}

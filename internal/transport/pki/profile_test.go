@@ -7,17 +7,19 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 func TestOnlyPublicFilesOfASharedProfileAreReadableByOthers(t *testing.T) {
 	directory := t.TempDir()
-	require.NoError(t, writeFiles(directory, map[string][]byte{keyFile: nil}))
-	require.NoError(t, os.Chmod(GetKeyPath(directory), 0o640))
+	require.NoError(t, profilestore.WriteFiles(directory, map[string][]byte{profilestore.KeyFile: nil}))
+	require.NoError(t, os.Chmod(profilestore.GetKeyPath(directory), 0o640))
 	for name, expected := range map[string]fs.FileMode{
-		certificateFile: 0o644, previousCertificateFile: 0o644, authorityFile: 0o644, keyHistoryFile: 0o644,
-		profileFile: 0o600, authorityKeyFile: 0o600, poolKeyFile: 0o600,
+		profilestore.CertificateFile: 0o644, profilestore.PreviousCertificateFile: 0o644, profilestore.AuthorityFile: 0o644, profilestore.KeyHistoryFile: 0o644,
+		profilestore.ProfileFile: 0o600, profilestore.AuthorityKeyFile: 0o600, profilestore.PoolKeyFile: 0o600,
 	} {
-		require.NoError(t, writeFiles(directory, map[string][]byte{name: nil}))
+		require.NoError(t, profilestore.WriteFiles(directory, map[string][]byte{name: nil}))
 		info, err := os.Stat(filepath.Join(directory, name))
 		require.NoError(t, err)
 		require.Equal(t, expected, info.Mode().Perm(), name)
@@ -28,11 +30,11 @@ func TestOnlyPublicFilesOfASharedProfileAreReadableByOthers(t *testing.T) {
 func TestSavedProfileStaysReadableByItsGroup(t *testing.T) {
 	_, loadMember := createTestAlliance(t)
 	member := loadMember(OperatorName)
-	path := filepath.Join(member.Directory, profileFile)
-	require.NoError(t, os.Chmod(GetKeyPath(member.Directory), 0o640))
+	path := filepath.Join(member.Directory, profilestore.ProfileFile)
+	require.NoError(t, os.Chmod(profilestore.GetKeyPath(member.Directory), 0o640))
 	require.NoError(t, os.Chmod(path, 0o640))
 
-	require.NoError(t, SaveProfile(member.Directory, member.Profile))
+	require.NoError(t, profilestore.Save(member.Directory, member.Profile))
 	info, err := os.Stat(path)
 	require.NoError(t, err)
 	require.Equal(t, "-rw-r-----", info.Mode().String())

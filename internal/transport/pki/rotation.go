@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // retirementSaveTimeout bounds how long the disk can delay a retirement that arrives with an introduction.
@@ -253,7 +254,7 @@ func (i *Identity) CheckRotationKey() error {
 
 // loadRotationKey returns the key that signs the next change.
 func (i *Identity) loadRotationKey(current *credentials) (*ecdsa.PrivateKey, error) {
-	name := authorityKeyFile
+	name := profilestore.AuthorityKeyFile
 	if generation := current.history.GetNewestGeneration(); generation > protocol.FoundingGeneration {
 		name = formatFileName(rotationKeyFileFormat, current.history.GetIntroduction(generation))
 	}

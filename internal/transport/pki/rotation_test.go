@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // See journal/bugs/keys/stalled-disk-ignores-retirement.md.
@@ -26,13 +27,13 @@ func TestStalledDiskDoesNotDelayARetirement(t *testing.T) {
 	}
 	retirement, err := operator.CreateRetirement()
 	require.NoError(t, err)
-	pipePath := filepath.Join(node.Directory, authorityFile)
+	pipePath := filepath.Join(node.Directory, profilestore.AuthorityFile)
 	require.NoError(t, os.Remove(pipePath))
 	require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
 
 	appendError := make(chan error, 1)
 	go func() { appendError <- node.AppendKeyChanges([]protocol.KeyChange{retirement}) }()
-	// OpenFile returns once the save has opened authorityFile. The save then blocks until Close.
+	// OpenFile returns once the save has opened AuthorityFile. The save then blocks until Close.
 	pipe, err := os.OpenFile(pipePath, os.O_WRONLY, 0)
 	require.NoError(t, err)
 	trustsPreviousGeneration := node.GetKeyHistory().IsRotating()
@@ -85,12 +86,12 @@ func TestConcurrentWriterKeepsALongerKeyHistory(t *testing.T) {
 	retirement, err := operator.CreateRetirement()
 	require.NoError(t, err)
 	changes := []protocol.KeyChange{generation.Introduction, retirement}
-	historyPath := filepath.Join(paused.Directory, keyHistoryFile)
+	historyPath := filepath.Join(paused.Directory, profilestore.KeyHistoryFile)
 	require.NoError(t, syscall.Mkfifo(historyPath, 0o600))
 
 	appendError := make(chan error, 1)
 	go func() { appendError <- paused.AppendKeyChanges(changes[:1]) }()
-	// OpenFile returns once the save has opened keyHistoryFile to compare it. The save then blocks until Close.
+	// OpenFile returns once the save has opened KeyHistoryFile to compare it. The save then blocks until Close.
 	pipe, err := os.OpenFile(historyPath, os.O_WRONLY, 0)
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(historyPath))
@@ -110,7 +111,7 @@ func TestKeyHistoryIsSavedOnceAnotherWriterHasFinished(t *testing.T) {
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		member := loadMember("storage-1")
-		require.NoError(t, withProfileLock(member.Directory, func() error {
+		require.NoError(t, profilestore.WithLock(member.Directory, func() error {
 			require.NoError(t, member.AppendKeyChanges([]protocol.KeyChange{generation.Introduction}))
 			require.Len(t, member.GetKeyHistory(), 1)
 			require.Empty(t, loadMember("storage-1").GetKeyHistory())

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // HasReplacedCredentials reports whether the profile directory holds usable credentials that this identity cannot
@@ -13,7 +15,7 @@ func (i *Identity) HasReplacedCredentials() bool {
 	i.updateMutex.Lock()
 	defer i.updateMutex.Unlock()
 	current := i.current.Load().certificate
-	savedPEM, err := os.ReadFile(filepath.Join(i.Directory, certificateFile))
+	savedPEM, err := os.ReadFile(filepath.Join(i.Directory, profilestore.CertificateFile))
 	if err != nil || bytes.Equal(savedPEM, encodeCertificate(current.Leaf.Raw)) {
 		return false
 	}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 const (
@@ -31,9 +32,9 @@ type secrets struct {
 	ticketKey TicketKey
 	// authority is nil on a storage node.
 	authority *Authority
-	// signer signs under the founding pool ID. It is nil on a storage node without exchangeKeyFile.
+	// signer signs under the founding pool ID. It is nil on a storage node without ExchangeKeyFile.
 	signer note.Signer
-	// poolKeySeed is nil on a storage node, and for exchangeKeyFile.
+	// poolKeySeed is nil on a storage node, and for ExchangeKeyFile.
 	poolKeySeed []byte
 	// stored is nil in the founding generation, whose files founding.go reads and writes.
 	stored *protocol.GenerationSecrets
@@ -129,7 +130,7 @@ func parseKey(encoded []byte) (*ecdsa.PrivateKey, error) {
 
 func saveSecrets(directory string, introduction protocol.KeyChange, stored protocol.GenerationSecrets) error {
 	name := formatFileName(secretsFileFormat, introduction)
-	return writeJSONFile(directory, name, savedSecrets{secretsFormatVersion, stored})
+	return profilestore.WriteJSONFile(directory, name, savedSecrets{secretsFormatVersion, stored})
 }
 
 // deleteRetiredSecrets also deletes the files of abandoned attempts. It spares later generations, whose
@@ -146,7 +147,15 @@ func deleteRetiredSecrets(directory string, history protocol.KeyHistory) error {
 	var failures []error
 	for _, entry := range entries {
 		name := entry.Name()
-		isRetired := slices.Contains([]string{authorityKeyFile, poolKeyFile, ticketKeyFile, exchangeKeyFile}, name)
+		isRetired := slices.Contains(
+			[]string{
+				profilestore.AuthorityKeyFile,
+				profilestore.PoolKeyFile,
+				profilestore.TicketKeyFile,
+				profilestore.ExchangeKeyFile,
+			},
+			name,
+		)
 		for _, format := range []string{secretsFileFormat, rotationKeyFileFormat} {
 			var generation int
 			// %s takes the rest of the name, so only the generation is checked.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 // A member that was idle while every coordinator was replaced asks the storage nodes for the new ones.
@@ -36,48 +36,16 @@ func (c *Client) RecordStorageNodes(nodes []protocol.Node) {
 		return
 	}
 	c.leaders.storageAddresses.Store(&addresses)
-	if err := pki.SaveStorageAddresses(c.Identity.Directory, addresses); err != nil {
+	if err := profilestore.SaveStorageAddresses(c.Identity.Directory, addresses); err != nil {
 		// A reader's profile may be read-only.
 		slog.Debug("the changed storage node list was not saved", "error", err)
 	}
 }
 
-// recordFirstStorageNodes serves a member that is idle from its joining on. Any later directory makes up
-// for a failure.
-func (c *Client) recordFirstStorageNodes(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, keyCallTimeout)
-	defer cancel()
-	// An open connection would show no certificate.
-	member := c.newSibling(c.Identity.NewClientTLSConfig(pki.NodeServerName))
-	defer member.Close()
-	directory, err := CallLeader(ctx, member, protocol.GetReaderDirectory, protocol.ReaderDirectoryRequest{})
-	if err != nil {
-		return
-	}
-	c.RecordStorageNodes(directory.StorageNodes)
-	if !slices.Equal(ListAddresses(directory.Coordinators), c.GetCoordinators()) {
-		// A follower may have answered, so only the leader's list replaces the invitation's.
-		_, _ = member.GetDirectory(ctx, 0)
-	}
-}
-
-// PrepareInvitation returns an invitation for peer that lists the current nodes, even if this profile was
-// idle during their replacement. The caller must record it at the exchange.
-func (c *Client) PrepareInvitation(ctx context.Context, peer protocol.Peer) (pki.Invitation, error) {
-	directory, err := c.GetDirectory(ctx, 0)
-	if err != nil {
-		return pki.Invitation{}, err
-	}
-	invitation := c.Identity.NewInvitation(peer, ListAddresses(directory.Coordinators))
-	// The saved list is outdated if the profile is read-only.
-	invitation.StorageAddresses = ListAddresses(directory.GetTargetNodes())
-	return invitation, nil
-}
-
 func (c *Client) getStorageAddresses() []string {
 	if c.leaders.storageAddresses.Load() == nil {
 		// Without an intact file, the next directory supplies the addresses.
-		saved, _ := pki.LoadStorageAddresses(c.Identity.Directory)
+		saved, _ := profilestore.LoadStorageAddresses(c.Identity.Directory)
 		c.leaders.storageAddresses.CompareAndSwap(nil, &saved)
 	}
 	return *c.leaders.storageAddresses.Load()

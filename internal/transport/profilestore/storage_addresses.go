@@ -1,4 +1,4 @@
-package pki
+package profilestore
 
 import (
 	"encoding/json"
@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// storageAddressesFile is separate from profileFile, because it changes with every addition of a node.
+// storageAddressesFile is separate from ProfileFile, because it changes with every addition of a node.
 const storageAddressesFile = "storage-nodes.json"
 
 type storageAddresses struct {
@@ -27,15 +27,15 @@ func LoadStorageAddresses(directory string) ([]string, error) {
 
 // SaveStorageAddresses records the storage nodes' addresses in a profile directory.
 func SaveStorageAddresses(directory string, addresses []string) error {
-	document, err := json.Marshal(storageAddresses{profileFormatVersion, addresses})
+	document, err := json.Marshal(storageAddresses{FormatVersion, addresses})
 	if err != nil {
 		return err
 	}
-	return writeFiles(directory, map[string][]byte{storageAddressesFile: append(document, '\n')})
+	return WriteFiles(directory, map[string][]byte{storageAddressesFile: append(document, '\n')})
 }
 
-// addStorageAddresses keeps the saved addresses, because either list may be the newer one.
-func addStorageAddresses(directory string, addresses []string) error {
+// AddStorageAddresses keeps the saved addresses, because either list may be the newer one.
+func AddStorageAddresses(directory string, addresses []string) error {
 	saved, _ := LoadStorageAddresses(directory) // A missing or damaged file is replaced.
 	merged := slices.Concat(saved, addresses)
 	slices.Sort(merged)

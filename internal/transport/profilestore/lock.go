@@ -1,4 +1,4 @@
-package pki
+package profilestore
 
 import (
 	"context"
@@ -20,9 +20,9 @@ const (
 	lockRetryInterval = 10 * time.Millisecond
 )
 
-// withProfileLock runs update while no other process replaces the key history, key or certificate in directory.
+// WithLock runs update while no other process replaces the key history, key or certificate in directory.
 // update must read them itself. Readers need no lock, because each file is replaced atomically.
-func withProfileLock(directory string, update func() error) error {
+func WithLock(directory string, update func() error) error {
 	path := filepath.Join(directory, lockFile)
 	if err := durable.CreateSharedFile(path, GetKeyPath(directory)); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err

@@ -1,4 +1,4 @@
-package rpc_test
+package enrollment_test
 
 import (
 	"os"
@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
 
@@ -27,7 +28,7 @@ func TestMaintainCertificateRetriesAFailedSave(t *testing.T) {
 	require.NoError(t, os.Remove(historyPath))
 
 	var background sync.WaitGroup
-	background.Go(func() { operator.MaintainCertificate(t.Context()) })
+	background.Go(func() { enrollment.MaintainCertificate(t.Context(), operator) })
 	t.Cleanup(background.Wait)
 
 	require.Eventually(t, func() bool {
