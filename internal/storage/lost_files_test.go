@@ -196,7 +196,7 @@ func TestRecallGivesUpOnlyItsOwnLostBatch(t *testing.T) {
 	c.requireAllFiles(remaining[2])
 }
 
-func TestFilesThatAnEarlierReleaseSkippedRegainTheirRedundancy(t *testing.T) {
+func TestSkippedFilesThatAreReadableRegainTheirRedundancy(t *testing.T) {
 	c := startCluster(t, 3)
 	c.waitForFullRedundancy(c.Storage...)
 	attempts := c.listBatchAttempts()
@@ -204,7 +204,6 @@ func TestFilesThatAnEarlierReleaseSkippedRegainTheirRedundancy(t *testing.T) {
 	added[0].Stop()
 	added[1].Stop()
 	c.startChange(protocol.StorageChange{Add: []protocol.Node{added[0].Node, added[1].Node}})
-	// A node of release 0.6.0 sends this for files that it could not read.
 	coordinatortest.Call(t, c.OpenClient(c.Storage[0].Name), protocol.SkipLostFiles, attempts)
 	c.waitForMigration()
 	added[0].Restart()

@@ -38,19 +38,14 @@ func (s *Service) recoverAbandonedFiles(ctx context.Context) {
 	})
 }
 
-// markSkippedFiles marks the files of layouts that a migration skipped below cluster version 5. They have
-// the current epoch, but the holders of an earlier one.
-func (s *Service) markSkippedFiles(ctx context.Context, layouts []*protocol.Layout) error {
-	directory := s.members.GetSnapshot()
-	if !directory.HasClusterVersion(protocol.ClusterVersion5) {
-		return nil
-	}
-	var attempts []protocol.Attempt
+// listUnmarkedFiles returns the attempts of layouts that a migration skipped below cluster version 5. They
+// have the current epoch, but the holders of an earlier one.
+func listUnmarkedFiles(layouts []*protocol.Layout, directory *protocol.Directory) (attempts []protocol.Attempt) {
 	for _, layout := range layouts {
-		if layout.Epoch == directory.StorageEpoch && !layout.Options.IsAbandoned &&
-			!hasHolders(layout, directory.GetTargetNodes()) {
+		if directory.HasClusterVersion(protocol.ClusterVersion5) && layout.Epoch == directory.StorageEpoch &&
+			!layout.Options.IsAbandoned && !hasHolders(layout, directory.GetTargetNodes()) {
 			attempts = append(attempts, layout.Attempt)
 		}
 	}
-	return s.skipFiles(ctx, attempts)
+	return attempts
 }

@@ -73,7 +73,7 @@ func (s *Service) scrubRange(ctx context.Context, limiter *rate.Limiter, afterRe
 		if err != nil || len(layouts) == 0 {
 			return err
 		}
-		if err := s.markSkippedFiles(ctx, layouts); err != nil {
+		if err := s.skipFiles(ctx, listUnmarkedFiles(layouts, s.members.GetSnapshot().Directory)); err != nil {
 			return err
 		}
 		for _, layout := range layouts {

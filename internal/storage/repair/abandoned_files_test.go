@@ -1,0 +1,28 @@
+package repair
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func TestOnlyFilesThatWereSkippedWithoutAMarkGetOne(t *testing.T) {
+	skipped := protocol.Attempt{AttemptID: protocol.AttemptID{1}}
+	layouts := []*protocol.Layout{
+		{Epoch: 2, Nodes: []string{"a", "removed"}, Attempt: skipped},
+		{Epoch: 2, Nodes: []string{"a", "removed"}, Options: protocol.LayoutOptions{IsAbandoned: true}},
+		{Epoch: 2, Nodes: []string{"b", protocol.VacantSlot, "a"}},
+		{Epoch: 1, Nodes: []string{"a", "removed"}},
+		{Epoch: 3, Nodes: []string{"a", "b", "added"}},
+	}
+	directory := &protocol.Directory{
+		ClusterVersion: protocol.ClusterVersion4,
+		StorageEpoch:   2,
+		StorageNodes:   []protocol.Node{{Name: "a"}, {Name: "b"}},
+	}
+	require.Empty(t, listUnmarkedFiles(layouts, directory))
+	directory.ClusterVersion = protocol.ClusterVersion5
+	require.Equal(t, []protocol.Attempt{skipped}, listUnmarkedFiles(layouts, directory))
+}
