@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cirrus.example/cirrus/internal/admin/ledgerbackup"
 	"cirrus.example/cirrus/internal/base/cli"
-	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -37,7 +37,7 @@ func newAllianceBackupCommand() *cobra.Command {
 		}
 		directory := cmp.Or(*tileDirectory, defaultDirectory)
 		progress := cli.StartProgress("downloading tiles", -1)
-		counts, err := coordinator.DownloadTiles(command.Context(), operator, directory)
+		counts, err := ledgerbackup.DownloadTiles(command.Context(), operator, directory)
 		progress.Finish()
 		if err != nil {
 			return fmt.Errorf("%s is complete, but %s is not: %w", *outputPath, directory, err)
@@ -65,9 +65,9 @@ func writeBackup(ctx context.Context, operator *rpc.Client, path string) error {
 	defer progress.Finish()
 	for attemptCount := 1; ; attemptCount++ {
 		err := writeOutputFile(path, func(output io.Writer) error {
-			return coordinator.DownloadBackup(ctx, operator, io.MultiWriter(output, progress))
+			return ledgerbackup.DownloadBackup(ctx, operator, io.MultiWriter(output, progress))
 		})
-		if !errors.Is(err, coordinator.ErrBackupInterrupted) || attemptCount == maxBackupAttemptCount {
+		if !errors.Is(err, ledgerbackup.ErrBackupInterrupted) || attemptCount == maxBackupAttemptCount {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/coordinator"
+	"cirrus.example/cirrus/internal/admin/ledgerbackup"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -20,7 +20,7 @@ import (
 
 func TestBackupStartsAgainAfterAStall(t *testing.T) {
 	var backup bytes.Buffer
-	require.NoError(t, coordinator.DownloadBackup(t.Context(), coordinatortest.Start(t, 1, 1).OperatorClient, &backup))
+	require.NoError(t, ledgerbackup.DownloadBackup(t.Context(), coordinatortest.Start(t, 1, 1).OperatorClient, &backup))
 	alliance := rpctest.StartAlliance(t, 1)
 	leader := alliance.Coordinators[0]
 	rpc.Handle(leader.Router, protocol.GetCoordinators,

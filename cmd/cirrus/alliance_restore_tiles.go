@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"cirrus.example/cirrus/internal/admin/ledgerbackup"
 	"cirrus.example/cirrus/internal/base/cli"
-	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -18,7 +18,7 @@ func newAllianceRestoreTilesCommand() *cobra.Command {
 	cli.RequireFlags(command, "tiles")
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
 		progress := cli.StartProgress("restoring tiles", -1)
-		counts, err := coordinator.RestoreTiles(command.Context(), operator, *tileDirectory)
+		counts, err := ledgerbackup.RestoreTiles(command.Context(), operator, *tileDirectory)
 		progress.Finish()
 		if err != nil {
 			return err

@@ -10,11 +10,12 @@ import (
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/replication"
+	"cirrus.example/cirrus/internal/coordinator/tiles"
 )
 
 func newCoordinatorCommand() *cobra.Command {
 	var directory, listenAddress, silentNodeTimeout string
-	sealPolicy := coordinator.DefaultSealPolicy
+	sealPolicy := tiles.DefaultSealPolicy
 	command := &cobra.Command{
 		Use:     "coordinator",
 		Short:   "Run one replica of the ledger",

@@ -42,7 +42,7 @@ func proposeCommand[Value any](
 		}
 		result, hasChanges := ledger.TryCommand(store, encoded)
 		if errors.Is(result.Err, ledger.ErrSealed) {
-			loadTile := s.tiles.newCommandLoader(ctx)
+			loadTile := s.tiles.NewCommandLoader(ctx)
 			encoded, err = ledger.AttachSealedRecords(store, loadTile, s.client.Identity.Peer, encoded)
 			if err != nil {
 				return commandTrial{result: &ledger.Result{Err: err}}, nil

@@ -14,7 +14,7 @@ func (s *Server) waitForArchivedVersion(ctx context.Context, peer protocol.Peer,
 	switch {
 	case version <= s.archivedVersion.Load():
 		return nil
-	case s.driver.Load() != nil:
+	case s.leadership.Load() != nil:
 		version = readLocal(s, poollog.GetVersion)
 		err = s.waitForAgreement(ctx)
 	case peer.Role == protocol.RoleCoordinator:

@@ -1,15 +1,9 @@
 package coordinator
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"io"
-	"io/fs"
 	"log/slog"
 	"net/http"
 
-	"cirrus.example/cirrus/internal/coordinator/replication"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -22,31 +16,4 @@ func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request, 
 		slog.Warn("a backup was interrupted", "error", err)
 	}
 	return nil
-}
-
-// ErrBackupInterrupted marks an error of DownloadBackup after which another attempt needs an empty output.
-var ErrBackupInterrupted = errors.New("the download of the backup stalled or was interrupted")
-
-// DownloadBackup writes a backup of the ledger to output, and verifies that it is complete.
-func DownloadBackup(ctx context.Context, operator *rpc.Client, output io.Writer) error {
-	var downloadError error
-	_, err := rpc.RetryTransient(ctx, func(ctx context.Context) (empty protocol.Empty, _ error) {
-		coordinators, err := rpc.CallLeader(ctx, operator, protocol.GetCoordinators, protocol.Empty{})
-		if err != nil {
-			return empty, err
-		}
-		return empty, operator.ReadStream(
-			ctx,
-			coordinators.Leader.Address,
-			protocol.BackupRoute,
-			func(body io.Reader) error {
-				downloadError = replication.VerifyBackup(io.TeeReader(body, output))
-				return nil // Output is no longer empty, so this call must not retry.
-			},
-		)
-	})
-	if downloadError != nil && !errors.As(downloadError, new(*fs.PathError)) {
-		return fmt.Errorf("%w: %w", ErrBackupInterrupted, downloadError)
-	}
-	return errors.Join(err, downloadError)
 }

@@ -27,8 +27,8 @@ const (
 // blockPart is one node's share of a block.
 type blockPart struct {
 	entries ledger.Block
-	// driver holds a reservation for each registration among entries.
-	driver *driver
+	// leadership holds a reservation for each registration among entries.
+	leadership *leadership
 	// results and err are set before done is closed.
 	results []ledger.BlockResult
 	err     error
@@ -47,7 +47,7 @@ func (s *Server) submitBlock(
 	node protocol.Peer,
 	items []protocol.BlockItem,
 ) ([]protocol.BlockOutcome, error) {
-	driver, err := s.getDriver()
+	current, err := s.getLeadership()
 	if err != nil {
 		return nil, err
 	}
@@ -56,14 +56,14 @@ func (s *Server) submitBlock(
 			return nil, protocol.NewError(protocol.CodeInvalid, "each item needs either a registration or scores")
 		}
 	}
-	part := &blockPart{driver: driver, done: make(chan struct{})}
+	part := &blockPart{leadership: current, done: make(chan struct{})}
 	outcomes := make([]protocol.BlockOutcome, len(items))
 	var itemIndexes []int
 	size := 0
 	for index, item := range items {
 		entry := ledger.BlockEntry{Node: node.Name, Scores: (*ledger.RecordScores)(item.Scores)}
 		if item.Registration != nil {
-			if err := driver.addReservation(&item.Registration.Manifest.Statement); err != nil {
+			if err := current.AddReservation(&item.Registration.Manifest.Statement); err != nil {
 				outcomes[index].Refusal = protocol.ConvertError(err)
 				continue
 			}
@@ -76,7 +76,7 @@ func (s *Server) submitBlock(
 	if len(part.entries) == 0 {
 		return outcomes, nil
 	}
-	driver.addContentDigests(part.entries)
+	current.AddContentDigests(part.entries)
 	s.blocks.Add(part, size)
 	select {
 	case <-part.done:
@@ -93,20 +93,6 @@ func (s *Server) submitBlock(
 		}
 	}
 	return outcomes, part.err
-}
-
-// addContentDigests sets the ContentDigest of each entry with scores for a pending release.
-func (d *driver) addContentDigests(entries ledger.Block) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for index, entry := range entries {
-		if entry.Scores == nil {
-			continue
-		}
-		if release := d.pending[entry.Scores.Sequence]; release != nil {
-			entries[index].ContentDigest = &release.contentDigest
-		}
-	}
 }
 
 // commitBlock makes no trial run: the nodes are trusted, and have called check-upload.
@@ -134,7 +120,7 @@ func (s *Server) commitBlock(ctx context.Context, parts []*blockPart) {
 		}
 		start += len(part.entries)
 		part.err = err
-		part.driver.removeReservations(part.entries)
+		part.leadership.RemoveReservations(part.entries)
 		close(part.done)
 	}
 }

@@ -58,7 +58,7 @@ func (s *Server) surveyNodes(ctx context.Context) *versionSurvey {
 		calls.Go(func() {
 			status, err := rpc.CallNode(ctx, s.client, node, protocol.GetStorageStatus, protocol.Empty{})
 			if err == nil {
-				survey.storageVersions[index] = max(status.LatestClusterVersion, protocol.ClusterVersion1)
+				survey.storageVersions[index] = status.LatestClusterVersion
 			}
 		})
 	}

@@ -73,7 +73,7 @@ func (s *Server) getDirectory(
 			return directory, err
 		}
 	}
-	driver, err := s.confirmLeadership(ctx)
+	current, err := s.confirmLeadership(ctx)
 	if err != nil {
 		return directory, err
 	}
@@ -82,7 +82,7 @@ func (s *Server) getDirectory(
 		s.invalidateDirectory()
 	}
 	var view *directoryView
-	err = s.changes.waitUntil(ctx, driver, topicDirectory, func() bool {
+	err = s.waitUntil(ctx, current, topicDirectory, func() bool {
 		view = s.loadDirectory()
 		return view.Revision != request.KnownRevision
 	})

@@ -43,9 +43,5 @@ func resolveEncoding(store kv.Reader, requested *schema.Schema) (*schema.Schema,
 			return nil, protocol.NewError(protocol.CodeInvalid, "invalid schema: %v", err)
 		}
 	}
-	if resolved.HasCompactImages() && !ledger.HasClusterVersion(store, protocol.ClusterVersion2) {
-		// A table cannot change later, so the state of an upgrade must not select its encoding.
-		return nil, protocol.NewUpgradeError("a scan table without encoding: raw", protocol.ClusterVersion2)
-	}
 	return resolved, nil
 }

@@ -30,9 +30,7 @@ func (s *Server) joinAlliance(
 		Name: request.Name, TokenDigest: digest.Sum([]byte(request.Token)),
 		KeyDigest: digest.Sum(certificateRequest.RawSubjectPublicKeyInfo), SigningKey: request.SigningKey,
 	}
-	if readLocal(s, ledger.GetClusterVersion) >= protocol.ClusterVersion4 {
-		command.PreviousKeyDigest = pki.VerifyPreviousKeyProof(request.PreviousKeyProof, command.KeyDigest)
-	}
+	command.PreviousKeyDigest = pki.VerifyPreviousKeyProof(request.PreviousKeyProof, command.KeyDigest)
 	member, err := proposeCommand(ctx, s, caller, command)
 	if err != nil {
 		return protocol.Certificate{}, err

@@ -49,20 +49,20 @@ func (n *notifier) removeWaiter(key topic, waiter chan struct{}) {
 }
 
 // waitUntil calls isReady at once and after each notification of key, until it returns true or
-// protocol.PollTimeout has passed. It fails if the request or the leadership of d ends first.
-func (n *notifier) waitUntil(ctx context.Context, d *driver, key topic, isReady func() bool) error {
-	return n.waitUntilTimeout(ctx, d, key, protocol.PollTimeout, isReady)
+// protocol.PollTimeout has passed. It fails if the request or the leadership ends first.
+func (s *Server) waitUntil(ctx context.Context, current *leadership, key topic, isReady func() bool) error {
+	return s.waitUntilTimeout(ctx, current, key, protocol.PollTimeout, isReady)
 }
 
-func (n *notifier) waitUntilTimeout(
+func (s *Server) waitUntilTimeout(
 	ctx context.Context,
-	d *driver,
+	current *leadership,
 	key topic,
 	duration time.Duration,
 	isReady func() bool,
 ) error {
-	waiter := n.addWaiter(key)
-	defer n.removeWaiter(key, waiter)
+	waiter := s.changes.addWaiter(key)
+	defer s.changes.removeWaiter(key, waiter)
 	timeout := time.NewTimer(duration)
 	defer timeout.Stop()
 	for !isReady() {
@@ -70,8 +70,8 @@ func (n *notifier) waitUntilTimeout(
 		case <-waiter:
 		case <-timeout.C:
 			return nil
-		case <-d.ctx.Done():
-			return d.server.newNotLeaderError()
+		case <-current.ctx.Done():
+			return s.newNotLeaderError()
 		case <-ctx.Done():
 			return protocol.NewError(protocol.CodeUnavailable, "the long poll was canceled")
 		}

@@ -29,7 +29,7 @@ func (s *Server) addTable(
 	if err != nil {
 		return protocol.Empty{}, err
 	}
-	return s.proposeTable(ctx, peer, ledger.AddTable{
+	return proposeCommand(ctx, s, peer, ledger.AddTable{
 		Name:             parsed.Name,
 		Schema:           parsed.Document(),
 		MinRowCount:      cmp.Or(request.MinRowCount, batch.DefaultMinRowCount),

@@ -21,14 +21,10 @@ func TestOnlyNewScanTablesAreCompact(t *testing.T) {
 	unnamed := schema.MustParse(document + "}")
 	raw := schema.MustParse(document + ", encoding: raw}")
 
-	upgrading := ledgertest.NewLedgerAtVersion(protocol.ClusterVersion1, 1, false)
-	_, err := resolveEncoding(upgrading, unnamed)
-	require.ErrorContains(t, err, "needs cluster version 2")
-	resolved, err := resolveEncoding(upgrading, raw)
-	require.NoError(t, err)
-	require.Equal(t, unnamed.Digest(), resolved.Digest(), "earlier releases can parse a raw table's schema")
-
 	current := ledgertest.NewLedger(1, false)
+	resolved, err := resolveEncoding(current, raw)
+	require.NoError(t, err)
+	require.Equal(t, unnamed.Digest(), resolved.Digest())
 	resolved, err = resolveEncoding(current, unnamed)
 	require.NoError(t, err)
 	require.True(t, resolved.HasCompactImages())

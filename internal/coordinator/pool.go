@@ -41,12 +41,12 @@ func (s *Server) getLatest(
 	peer protocol.Peer,
 	request protocol.LatestRequest,
 ) (protocol.CheckpointResponse, error) {
-	driver, err := s.confirmLeadership(ctx)
+	current, err := s.confirmLeadership(ctx)
 	if err != nil {
 		return protocol.CheckpointResponse{}, err
 	}
 	var version int64
-	err = s.changes.waitUntil(ctx, driver, topicVersion, func() bool {
+	err = s.waitUntil(ctx, current, topicVersion, func() bool {
 		version = readLocal(s, poollog.GetVersion)
 		return version >= request.MinVersion
 	})

@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/tiles"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -27,23 +28,23 @@ func (s *Server) checkUpload(
 	_ protocol.Peer,
 	manifest protocol.Manifest,
 ) (protocol.UploadCheck, error) {
-	driver, err := s.getDriver()
+	current, err := s.getLeadership()
 	if err != nil {
 		return protocol.UploadCheck{}, err
 	}
 	// Admitting a manifest promises nothing, so only the other answers need a read index.
-	if check, err := driver.checkManifest(ctx, &manifest); check == (protocol.UploadCheck{}) && err == nil {
+	if check, err := s.checkManifest(ctx, current, &manifest); check == (protocol.UploadCheck{}) && err == nil {
 		return check, nil
 	}
-	if driver, err = s.confirmLeadership(ctx); err != nil {
+	if current, err = s.confirmLeadership(ctx); err != nil {
 		return protocol.UploadCheck{}, err
 	}
-	return driver.checkManifest(ctx, &manifest)
+	return s.checkManifest(ctx, current, &manifest)
 }
 
 // admitUploads promises nothing, so it needs no read index. Nor does it wait for a sealed record.
 func (s *Server) admitUploads(_ context.Context, _ protocol.Peer, manifests []protocol.Manifest) ([]bool, error) {
-	driver, err := s.getDriver()
+	current, err := s.getLeadership()
 	if err != nil {
 		return nil, err
 	}
@@ -53,28 +54,28 @@ func (s *Server) admitUploads(_ context.Context, _ protocol.Peer, manifests []pr
 		for index := range manifests {
 			manifest := &manifests[index]
 			admitted[index] = ledger.IsAdmissible(store, manifest, timeMs) &&
-				ledger.FindMaxFileSize(store, manifest.Site) == 0 && driver.checkBacklog(manifest.Site) == nil
+				ledger.FindMaxFileSize(store, manifest.Site) == 0 && current.CheckBacklog(manifest.Site) == nil
 		}
 	})
 	return admitted, nil
 }
 
-func (d *driver) checkManifest(
-	ctx context.Context, manifest *protocol.Manifest,
+func (s *Server) checkManifest(
+	ctx context.Context, current *leadership, manifest *protocol.Manifest,
 ) (check protocol.UploadCheck, err error) {
-	ctx = withTileReader(ctx, manifest.Site)
-	check.Release, err = readLocalHistory(ctx, d.server, func(store kv.Reader) (*protocol.Release, error) {
+	ctx = tiles.WithReader(ctx, manifest.Site)
+	check.Release, err = readLocalHistory(ctx, s, func(store kv.Reader) (*protocol.Release, error) {
 		check.MaxFileSize = ledger.FindMaxFileSize(store, manifest.Site)
 		return ledger.CheckManifest(store, manifest, time.Now().UnixMilli())
 	})
 	if check.Release == nil && err == nil {
-		err = d.checkBacklog(manifest.Site)
+		err = current.CheckBacklog(manifest.Site)
 	}
 	return check, err
 }
 
 func (s *Server) getStoredBytes(_ context.Context, _ protocol.Peer, site string) (int64, error) {
-	if _, err := s.getDriver(); err != nil {
+	if _, err := s.getLeadership(); err != nil {
 		return 0, err
 	}
 	return readLocal(s, func(store kv.Reader) int64 { return ledger.GetStoredBytes(store, site) }), nil
@@ -112,12 +113,12 @@ func (s *Server) getRelease(
 	peer protocol.Peer,
 	request protocol.ReleaseRequest,
 ) (release protocol.Release, err error) {
-	driver, err := s.getDriver()
+	current, err := s.getLeadership()
 	if err != nil {
 		return release, err
 	}
-	if wait := driver.findVerdictWait(peer.Name, request.ReleaseID); wait != nil && request.WaitForVerdict {
-		return driver.waitForVerdict(ctx, wait)
+	if wait := current.FindVerdictWait(peer.Name, request.ReleaseID); wait != nil && request.WaitForVerdict {
+		return s.waitForVerdict(ctx, current, wait)
 	}
 	findRelease := func(store kv.Reader) (protocol.Release, error) {
 		return ledger.FindRelease(store, peer.Name, request.ReleaseID)
@@ -125,12 +126,12 @@ func (s *Server) getRelease(
 	release, err = readLocalHistory(ctx, s, findRelease)
 	// A verdict is final, so it needs no read index.
 	if err != nil || release.State == protocol.StatePending {
-		if driver, err = s.confirmLeadership(ctx); err != nil {
+		if current, err = s.confirmLeadership(ctx); err != nil {
 			return protocol.Release{}, err
 		}
 		// The release may have been registered since the first lookup.
-		if wait := driver.findVerdictWait(peer.Name, request.ReleaseID); wait != nil && request.WaitForVerdict {
-			return driver.waitForVerdict(ctx, wait)
+		if wait := current.FindVerdictWait(peer.Name, request.ReleaseID); wait != nil && request.WaitForVerdict {
+			return s.waitForVerdict(ctx, current, wait)
 		}
 		release, err = readLocalHistory(ctx, s, findRelease)
 	}

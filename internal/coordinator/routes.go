@@ -19,7 +19,7 @@ func (s *Server) registerRoutes() {
 	// backup.go
 	s.router.HandleRoute(http.MethodGet, protocol.BackupRoute, s.serveBackup)
 
-	// backup_tiles.go
+	// tiles.go
 	rpc.Handle(s.router, protocol.ListTiles, s.listTiles)
 	rpc.Handle(s.router, protocol.GetTile, s.getTile)
 	rpc.Handle(s.router, protocol.RestoreTile, s.restoreTile)
@@ -53,11 +53,9 @@ func (s *Server) registerRoutes() {
 	rpc.Handle(s.router, protocol.GetKeyStatus, s.getKeyStatus)
 	handleWithCertificate(s, protocol.ConfirmGeneration, s.confirmGeneration)
 
-	// leases.go
+	// panels.go
 	rpc.Handle(s.router, protocol.ClaimPanels, s.claimPanels)
 	rpc.Handle(s.router, protocol.GetPolicy, s.getPolicy)
-
-	// lost_tiles.go
 	rpc.Handle(s.router, protocol.CountTiles, s.countTiles)
 
 	// member_list.go

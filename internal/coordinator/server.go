@@ -24,6 +24,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/handover"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/replication"
+	"cirrus.example/cirrus/internal/coordinator/tiles"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -36,7 +37,7 @@ const checkpointCacheSize = 1024
 // Server is one coordinator.
 type Server struct {
 	// SealPolicy may be changed before Run.
-	SealPolicy SealPolicy
+	SealPolicy tiles.SealPolicy
 	// SilentNodeTimeout, if not zero, is the silence after which an epoch change takes a voter's disk for failed. It
 	// may be changed before Run.
 	SilentNodeTimeout time.Duration
@@ -49,8 +50,8 @@ type Server struct {
 	isStopping atomic.Bool
 	background sync.WaitGroup
 
-	// driver is set while this coordinator leads.
-	driver atomic.Pointer[driver]
+	// leadership is set while this coordinator leads.
+	leadership atomic.Pointer[leadership]
 	// changes wakes the long polls on a topic.
 	changes notifier
 
@@ -66,7 +67,7 @@ type Server struct {
 	// storageChangeMutex keeps two removals from each counting on the other's node.
 	storageChangeMutex sync.Mutex
 
-	tiles *tileStore
+	tiles *tiles.Store
 }
 
 type topic int
@@ -88,8 +89,8 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 	if role := client.Identity.Role; role != protocol.RoleCoordinator {
 		return nil, fmt.Errorf("%s holds the profile of a %s, not of a coordinator", directory, role)
 	}
-	s := &Server{client: client, SealPolicy: DefaultSealPolicy}
-	s.tiles = newTileStore(s)
+	s := &Server{client: client, SealPolicy: tiles.DefaultSealPolicy}
+	s.tiles = tiles.NewStore(client, func() *protocol.Directory { return s.loadDirectory().Directory })
 	s.blocks = s.newBlockBatcher()
 	s.exchangeKey = client.Identity.GetExchangeKey()
 	// During a rotation, the operator can still deliver the missing keys.
@@ -203,8 +204,8 @@ func (s *Server) handleResults(results []any) {
 		if result.HasNewDirectory {
 			s.invalidateDirectory()
 		}
-		if driver := s.driver.Load(); driver != nil && len(result.Panels)+len(result.Decided) > 0 {
-			driver.handleResult(result)
+		if current := s.leadership.Load(); current != nil && len(result.Panels)+len(result.Decided) > 0 {
+			current.HandleResult(result)
 		}
 		hasNewVersion = hasNewVersion || result.HasNewVersion
 	}

@@ -30,44 +30,16 @@ func (s *Server) getStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empt
 
 // getLedgerStatus asks no other node.
 func (s *Server) getLedgerStatus(ctx context.Context) (protocol.Status, error) {
-	driver, err := s.confirmLeadership(ctx)
+	current, err := s.confirmLeadership(ctx)
 	if err != nil {
 		return protocol.Status{}, err
 	}
 	status := readLocal(s, ledger.GetStatus)
 	status.Leader = s.client.Identity.Name
-	status.Term = driver.term
+	status.Term = current.term
 	status.ClusterVersion = readLocal(s, ledger.GetClusterVersion)
-	driver.addStatus(&status)
+	current.AddStatus(&status)
 	return status, nil
-}
-
-func (d *driver) addStatus(status *protocol.Status) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	now := time.Now()
-	status.TimeMs = now.UnixMilli()
-	status.PendingCount = len(d.pending)
-	status.IsAwaitingSiteReports = d.firstClaimTime.IsZero() || now.Sub(d.firstClaimTime) < scheduler.OfflineTimeout
-	for _, release := range d.pending {
-		status.OldestPendingAgeMs = max(status.OldestPendingAgeMs, status.TimeMs-release.timeMs)
-	}
-	for index, site := range status.Sites {
-		status.Sites[index].PendingCount = d.backlog.GetSiteCount(site.Name)
-		status.Sites[index].IsOnline = now.Sub(d.siteContacts[site.Name]) <= scheduler.OfflineTimeout
-	}
-	for index, table := range status.Tables {
-		status.Tables[index].VerdictLatency = summarizeLatencies(d.getLatencies(table.Name))
-	}
-}
-
-func summarizeLatencies(window *scheduler.LatencyWindow) protocol.LatencySummary {
-	return protocol.LatencySummary{
-		SampleCount: window.GetSampleCount(),
-		P50Ms:       window.GetQuantile(0.5).Milliseconds(),
-		P99Ms:       window.GetQuantile(0.99).Milliseconds(),
-		MaxMs:       window.GetQuantile(1).Milliseconds(),
-	}
 }
 
 // probeCoordinators reports a coordinator as online if it answers and follows this leader.

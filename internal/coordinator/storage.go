@@ -6,6 +6,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/tiles"
 	"cirrus.example/cirrus/internal/format/layoutlog"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -37,13 +38,13 @@ func (s *Server) getCatalogChanges(
 // waitForCatalogChange wakes for new versions only. Layouts alone are not urgent, because a node
 // asks for one that it needs.
 func (s *Server) waitForCatalogChange(ctx context.Context, known protocol.CatalogPosition) error {
-	driver, err := s.getDriver()
+	current, err := s.getLeadership()
 	if err != nil {
 		return err
 	}
-	return s.changes.waitUntil(
+	return s.waitUntil(
 		ctx,
-		driver,
+		current,
 		topicVersion,
 		func() bool { return readLocal(s, layoutlog.GetPosition) != known },
 	)
@@ -64,15 +65,11 @@ func readCatalogChanges(store kv.Reader, known protocol.CatalogPosition) (layout
 		getPageRecordLimit(store, protocol.TileLeaves, uint64(known.Version)))
 }
 
-// maxPageTileCount, for each kind, keeps a page within the tile cache. The retry of a call that has timed
-// out then continues where the first attempt stopped.
-const maxPageTileCount = 8
-
-// getPageRecordLimit returns the number of records from start on that lie in maxPageTileCount tiles.
+// getPageRecordLimit returns the number of records from start on that lie in tiles.MaxPageTileCount tiles.
 func getPageRecordLimit(store kv.Reader, kind protocol.TileKind, start uint64) int {
 	if start >= ledger.GetSealedEnd(store, kind) {
 		return math.MaxInt
 	}
-	descriptors := ledger.ListTiles(store, protocol.TileRequest{Kind: kind, Start: start}, maxPageTileCount)
+	descriptors := ledger.ListTiles(store, protocol.TileRequest{Kind: kind, Start: start}, tiles.MaxPageTileCount)
 	return int(descriptors[len(descriptors)-1].End - start)
 }

@@ -13,9 +13,10 @@ import (
 
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/admin/health"
-	"cirrus.example/cirrus/internal/coordinator"
+	"cirrus.example/cirrus/internal/admin/ledgerbackup"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/restore"
+	"cirrus.example/cirrus/internal/coordinator/tiles"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/tile"
 	"cirrus.example/cirrus/internal/protocol"
@@ -34,7 +35,7 @@ type sealedCluster struct {
 func startSealedCluster(t *testing.T, nodeCount int) *sealedCluster {
 	c := &sealedCluster{testCluster: startCluster(t, nodeCount)}
 	c.oldBackupPath = c.SaveBackup()
-	c.SealPolicy = coordinator.SealPolicy{MinRecordCount: 4, Delay: 50 * time.Millisecond}
+	c.SealPolicy = tiles.SealPolicy{MinRecordCount: 4, Delay: 50 * time.Millisecond}
 	c.RestartCoordinator(0)
 	c.publishAndSeal()
 	return c
@@ -69,7 +70,7 @@ func (c *sealedCluster) countEvents() uint64 {
 }
 
 func (c *sealedCluster) listTiles() []protocol.TileDescriptor {
-	descriptors, err := coordinator.ListAllTiles(c.t.Context(), c.OperatorClient)
+	descriptors, err := ledgerbackup.ListAllTiles(c.t.Context(), c.OperatorClient)
 	require.NoError(c.t, err)
 	return descriptors
 }
@@ -138,7 +139,7 @@ func (c *sealedCluster) restoreAsNewPool(options restore.Options) {
 
 func (c *sealedCluster) saveTiles() (directory string) {
 	directory = filepath.Join(c.t.TempDir(), "tiles")
-	_, err := coordinator.DownloadTiles(c.t.Context(), c.OperatorClient, directory)
+	_, err := ledgerbackup.DownloadTiles(c.t.Context(), c.OperatorClient, directory)
 	require.NoError(c.t, err)
 	return directory
 }
@@ -243,7 +244,7 @@ func TestBackupAloneRestoresSealedHistory(t *testing.T) {
 	options := restore.Options{BackupPath: c.SaveBackup(), TileDirectory: c.saveTiles()}
 	c.eraseLedger("")
 	c.restoreAsNewPool(options)
-	counts, err := coordinator.RestoreTiles(t.Context(), c.OperatorClient, options.TileDirectory)
+	counts, err := ledgerbackup.RestoreTiles(t.Context(), c.OperatorClient, options.TileDirectory)
 	require.NoError(t, err)
 	require.Positive(t, counts.CopiedCount)
 	c.requireHistory()
@@ -272,7 +273,7 @@ func TestBackupWithoutItsTilesNeedsTheOperatorsConsent(t *testing.T) {
 		require.NoError(t, err)
 		require.ErrorContains(t, report.CheckFunctions(), "restore-tiles")
 	})
-	counts, err := coordinator.RestoreTiles(t.Context(), c.OperatorClient, options.TileDirectory)
+	counts, err := ledgerbackup.RestoreTiles(t.Context(), c.OperatorClient, options.TileDirectory)
 	require.ErrorContains(t, err, "has no intact copy")
 	require.Positive(t, counts.MissingCount)
 }
@@ -299,7 +300,7 @@ func TestRestoreWithoutArchivesFollowsReplacedLayouts(t *testing.T) {
 func TestArchivesOfANewPoolOutrankALongerBackupOfTheEarlierOne(t *testing.T) {
 	c := startSealedCluster(t, 3)
 	sealedBackupPath := c.SaveBackup()
-	c.SealPolicy = coordinator.DefaultSealPolicy
+	c.SealPolicy = tiles.DefaultSealPolicy
 	c.eraseLedger("")
 	c.restoreAsNewPool(restore.Options{BackupPath: c.oldBackupPath})
 	expected := coordinatortest.Call(t, c.OperatorClient, protocol.GetStatus, protocol.Empty{}).Version
@@ -345,7 +346,7 @@ func TestCacheServesNoPageOfAnEarlierPoolID(t *testing.T) {
 func TestBackupReplacesACorruptTile(t *testing.T) {
 	c := startSealedCluster(t, 1)
 	directory := t.TempDir()
-	_, err := coordinator.DownloadTiles(t.Context(), c.OperatorClient, directory)
+	_, err := ledgerbackup.DownloadTiles(t.Context(), c.OperatorClient, directory)
 	require.NoError(t, err)
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
@@ -354,7 +355,7 @@ func TestBackupReplacesACorruptTile(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, make([]byte, len(expected)), 0o600))
 
-	_, err = coordinator.DownloadTiles(t.Context(), c.OperatorClient, directory)
+	_, err = ledgerbackup.DownloadTiles(t.Context(), c.OperatorClient, directory)
 	require.NoError(t, err)
 	actual, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -364,24 +365,24 @@ func TestBackupReplacesACorruptTile(t *testing.T) {
 func TestBackupCopiesOnlyNewTilesAndRestoresLostOnes(t *testing.T) {
 	c := startSealedCluster(t, 1)
 	directory := filepath.Join(t.TempDir(), "tiles")
-	first, err := coordinator.DownloadTiles(t.Context(), c.OperatorClient, directory)
+	first, err := ledgerbackup.DownloadTiles(t.Context(), c.OperatorClient, directory)
 	require.NoError(t, err)
 	require.Equal(t, first.TotalCount, first.CopiedCount)
 	c.publishAndSeal()
-	c.SealPolicy = coordinator.DefaultSealPolicy
+	c.SealPolicy = tiles.DefaultSealPolicy
 	c.RestartCoordinator(0)
-	second, err := coordinator.DownloadTiles(t.Context(), c.OperatorClient, directory)
+	second, err := ledgerbackup.DownloadTiles(t.Context(), c.OperatorClient, directory)
 	require.NoError(t, err)
 	require.Positive(t, second.CopiedCount)
 	require.Equal(t, second.TotalCount-first.TotalCount, second.CopiedCount)
 
-	counts, err := coordinator.RestoreTiles(t.Context(), c.OperatorClient, directory)
+	counts, err := ledgerbackup.RestoreTiles(t.Context(), c.OperatorClient, directory)
 	require.NoError(t, err)
-	require.Equal(t, coordinator.TileCounts{TotalCount: second.TotalCount}, counts)
+	require.Equal(t, ledgerbackup.TileCounts{TotalCount: second.TotalCount}, counts)
 	c.deleteData("", c.Storage...)
 	// A restore that is repeated across the epoch change would not count its tile.
 	c.JoinMember("later", protocol.RoleReader)
-	counts, err = coordinator.RestoreTiles(t.Context(), c.OperatorClient, directory)
+	counts, err = ledgerbackup.RestoreTiles(t.Context(), c.OperatorClient, directory)
 	require.NoError(t, err)
 	require.Equal(t, second.TotalCount, counts.CopiedCount)
 	c.requireHistory()
@@ -420,12 +421,12 @@ func TestLostTilesAreReportedAndBlockNoRecallOrAbandonment(t *testing.T) {
 
 func TestRestoreOfTilesFailsOnlyIfAnAbsentTileIsUnreadable(t *testing.T) {
 	c := startSealedCluster(t, 1)
-	counts, err := coordinator.RestoreTiles(t.Context(), c.OperatorClient, t.TempDir())
+	counts, err := ledgerbackup.RestoreTiles(t.Context(), c.OperatorClient, t.TempDir())
 	require.NoError(t, err)
 	require.Zero(t, counts.MissingCount)
 
 	c.deleteData("shards", c.Storage...)
-	_, err = coordinator.RestoreTiles(t.Context(), c.OperatorClient, t.TempDir())
+	_, err = ledgerbackup.RestoreTiles(t.Context(), c.OperatorClient, t.TempDir())
 	require.ErrorContains(t, err, "has no intact copy")
 }
 
@@ -458,7 +459,7 @@ func TestBackupSavesTheTilesBehindLostOnes(t *testing.T) {
 	allTiles := c.listTiles()
 
 	directory := t.TempDir()
-	counts, err := coordinator.DownloadTiles(t.Context(), c.OperatorClient, directory)
+	counts, err := ledgerbackup.DownloadTiles(t.Context(), c.OperatorClient, directory)
 	require.ErrorContains(t, err, "tiles are unreadable")
 	require.Positive(t, counts.CopiedCount)
 	require.Equal(t, counts.TotalCount, counts.CopiedCount+counts.MissingCount)

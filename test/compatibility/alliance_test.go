@@ -30,6 +30,7 @@ import (
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/coordinator"
+	"cirrus.example/cirrus/internal/coordinator/tiles"
 	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/batchfile/batchfiletest"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -68,7 +69,7 @@ type alliance struct {
 	t          *testing.T
 	directory  string
 	proxyURL   string
-	sealPolicy coordinator.SealPolicy
+	sealPolicy tiles.SealPolicy
 	// listenAddresses maps a node's recorded address to the one that it listens on.
 	listenAddresses sync.Map
 	stopFunctions   map[string]func()
@@ -80,7 +81,7 @@ type alliance struct {
 
 func openAlliance(t *testing.T, directory string) *alliance {
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	a := &alliance{t: t, directory: directory, ctx: ctx, sealPolicy: coordinator.DefaultSealPolicy}
+	a := &alliance{t: t, directory: directory, ctx: ctx, sealPolicy: tiles.DefaultSealPolicy}
 	a.stopFunctions = map[string]func(){}
 	proxy := httptest.NewServer(http.HandlerFunc(a.serveTunnel))
 	a.proxyURL, a.stop = proxy.URL, func() {

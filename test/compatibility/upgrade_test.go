@@ -10,13 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/audit"
+	"cirrus.example/cirrus/internal/admin/ledgerbackup"
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/coordinator/replication/pebblestore"
+	"cirrus.example/cirrus/internal/coordinator/tiles"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/kind"
@@ -45,12 +46,12 @@ func TestStoredAllianceGetsTheLatestClusterVersionAndChecks(t *testing.T) {
 	})
 }
 
-var smallSealPolicy = coordinator.SealPolicy{MinRecordCount: 4, Delay: pollInterval}
+var smallSealPolicy = tiles.SealPolicy{MinRecordCount: 4, Delay: pollInterval}
 
 // waitForTiles returns once every kind has a tile, and at least minLeafCount leaves are sealed.
 func (a *alliance) waitForTiles(operator *rpc.Client, minLeafCount int64) {
 	a.waitUntil(func(t *assert.CollectT) {
-		descriptors, err := coordinator.ListAllTiles(a.ctx, operator)
+		descriptors, err := ledgerbackup.ListAllTiles(a.ctx, operator)
 		require.NoError(t, err)
 		ends := map[protocol.TileKind]int64{}
 		for _, descriptor := range descriptors {

@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/audit"
+	"cirrus.example/cirrus/internal/admin/ledgerbackup"
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/base/durable"
-	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -63,7 +63,7 @@ func TestWriteRelease(t *testing.T) {
 		return err
 	}))
 	require.NoError(t, durable.WriteStream(a.getPath(backupFile), func(output io.Writer) error {
-		return coordinator.DownloadBackup(a.ctx, operator, output)
+		return ledgerbackup.DownloadBackup(a.ctx, operator, output)
 	}))
 	content.Pool = a.readPool(content.AuditHead.Version)
 	a.readSite(&content)

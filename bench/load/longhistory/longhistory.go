@@ -17,8 +17,8 @@ import (
 
 	"cirrus.example/cirrus/bench/load/preload"
 	"cirrus.example/cirrus/bench/load/workload"
+	"cirrus.example/cirrus/internal/admin/ledgerbackup"
 	"cirrus.example/cirrus/internal/admin/localcluster"
-	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/profilestore"
@@ -242,5 +242,5 @@ func (m *measurement) writeBackup(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(coordinator.DownloadBackup(ctx, operator, output), output.Close())
+	return errors.Join(ledgerbackup.DownloadBackup(ctx, operator, output), output.Close())
 }

@@ -19,6 +19,7 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/coordinator/tiles"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage"
@@ -55,7 +56,7 @@ type Cluster struct {
 	// OperatorClient calls as the founding operator.
 	OperatorClient *rpc.Client
 	// SealPolicy applies from a coordinator's next start.
-	SealPolicy coordinator.SealPolicy
+	SealPolicy tiles.SealPolicy
 	// Servers holds the last started server of each founding coordinator, by index.
 	Servers []*coordinator.Server
 	// Storage holds the founding storage nodes, and then those of AddStorageNode.
@@ -75,7 +76,7 @@ func StartWithConfig(t testing.TB, config Config) *Cluster {
 	coordinatorCount := config.CoordinatorCount
 	c := &Cluster{Config: config, Directory: t.TempDir(), t: t, stopFunctions: make([]func(), coordinatorCount)}
 	c.Servers = make([]*coordinator.Server, coordinatorCount)
-	c.SealPolicy = coordinator.DefaultSealPolicy
+	c.SealPolicy = tiles.DefaultSealPolicy
 	listeners := make([]net.Listener, coordinatorCount+config.StorageCount)
 	addresses := make([]string, len(listeners))
 	for index := range listeners {

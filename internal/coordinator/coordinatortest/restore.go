@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/admin/ledgerbackup"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/coordinator/restore"
@@ -20,7 +21,7 @@ import (
 // SaveBackup returns the path of a new backup, without its tiles.
 func (c *Cluster) SaveBackup() string {
 	var backup bytes.Buffer
-	require.NoError(c.t, coordinator.DownloadBackup(c.t.Context(), c.OperatorClient, &backup))
+	require.NoError(c.t, ledgerbackup.DownloadBackup(c.t.Context(), c.OperatorClient, &backup))
 	path := filepath.Join(c.t.TempDir(), "ledger.backup")
 	require.NoError(c.t, os.WriteFile(path, backup.Bytes(), 0o600))
 	return path

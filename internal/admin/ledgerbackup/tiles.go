@@ -1,4 +1,4 @@
-package coordinator
+package ledgerbackup
 
 import (
 	"context"
@@ -14,8 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/base/durable"
-	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -25,48 +23,11 @@ import (
 // change, so any number of backups share one directory.
 
 const (
-	tilePageSize = 4096
+	// maxTransferCount is the number of tiles that the leader loads at once.
+	maxTransferCount = 4
 	// tileRetryTimeout bounds the retries of a download before its last attempt.
 	tileRetryTimeout = 5 * time.Second
 )
-
-func (s *Server) listTiles(
-	ctx context.Context, _ protocol.Peer, request protocol.TileRequest,
-) ([]protocol.TileDescriptor, error) {
-	return readLinearizable(ctx, s, func(store kv.Reader) ([]protocol.TileDescriptor, error) {
-		return ledger.ListTiles(store, request, tilePageSize), nil
-	})
-}
-
-func (s *Server) findTileLayout(ctx context.Context, fileDigest digest.Digest) (*protocol.Layout, error) {
-	return readLinearizable(ctx, s, func(store kv.Reader) (*protocol.Layout, error) {
-		return ledger.FindTileLayout(store, fileDigest)
-	})
-}
-
-func (s *Server) getTile(ctx context.Context, _ protocol.Peer, fileDigest digest.Digest) ([]byte, error) {
-	layout, err := s.findTileLayout(ctx, fileDigest)
-	if err != nil {
-		return nil, err
-	}
-	return s.tiles.readFile(ctx, layout)
-}
-
-func (s *Server) restoreTile(ctx context.Context, operator protocol.Peer, file []byte) (isRestored bool, _ error) {
-	previous, err := s.findTileLayout(ctx, digest.Sum(file))
-	if err != nil {
-		return false, err
-	}
-	if _, err := s.tiles.readFile(ctx, previous); err == nil {
-		return false, nil
-	}
-	layout, err := s.tiles.writeFile(ctx, file)
-	if err != nil {
-		return false, err
-	}
-	_, err = proposeCommand(ctx, s, operator, ledger.RestoreTile{PreviousAttemptID: previous.AttemptID, Layout: layout})
-	return err == nil, err
-}
 
 // TileCounts summarizes a transfer between the exchange and a directory of tiles.
 type TileCounts struct {
@@ -210,7 +171,7 @@ func transferTiles(
 	counts.TotalCount = len(descriptors)
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxTileLoadCount)
+	group.SetLimit(maxTransferCount)
 	for _, descriptor := range descriptors {
 		group.Go(func() error {
 			outcome, err := transfer(ctx, descriptor, filepath.Join(directory, descriptor.Digest.String()))
@@ -233,12 +194,8 @@ func transferTiles(
 	return counts, err
 }
 
-// ListAllTiles returns the tiles of every kind. An exchange below cluster version 3 has none.
+// ListAllTiles returns the tiles of every kind.
 func ListAllTiles(ctx context.Context, operator *rpc.Client) (descriptors []protocol.TileDescriptor, _ error) {
-	directory, err := operator.GetDirectory(ctx, 0)
-	if err != nil || !directory.HasClusterVersion(protocol.ClusterVersion3) {
-		return nil, err
-	}
 	for _, kind := range protocol.TileKinds {
 		for request := (protocol.TileRequest{Kind: kind}); ; {
 			page, err := rpc.CallLeader(ctx, operator, protocol.ListTiles, request)

@@ -1,10 +1,7 @@
-package coordinator
+package leader
 
 import (
-	"context"
 	"fmt"
-	"net"
-	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,26 +12,25 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/coordinator/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 // measureTakeover returns the time until node "other" is granted the panel of node "holder", or zero
 // if a minute passes. Both claim every interval, and the holder sends holderClaim unless that is nil.
 func measureTakeover(t *testing.T, interval time.Duration, holderClaim *protocol.PanelClaim) (elapsed time.Duration) {
 	synctest.Test(t, func(*testing.T) {
-		d := &driver{server: new(Server), siteContacts: map[string]time.Time{}, claims: map[string]claimHistory{}}
+		s := NewState(func() {})
 		claim := &protocol.PanelClaim{ConnectedSites: []string{"site"}}
-		d.renewLeases("other", claim)
+		s.RenewLeases("other", claim)
 		start := time.Now()
-		d.pending = map[uint64]*pendingRelease{1: {holder: "holder", leaseEnd: start.Add(leaseDuration)}}
+		s.pending = map[uint64]*pendingRelease{1: {holder: "holder", leaseEnd: start.Add(leaseDuration)}}
 		for elapsed == 0 && time.Since(start) < time.Minute {
 			time.Sleep(interval)
-			d.renewLeases("other", claim)
-			if len(d.grantLeases("other", claim)) > 0 {
+			s.RenewLeases("other", claim)
+			if len(s.GrantLeases("other", claim)) > 0 {
 				elapsed = time.Since(start)
 			}
 			if holderClaim != nil {
-				d.renewLeases("holder", holderClaim)
+				s.RenewLeases("holder", holderClaim)
 			}
 		}
 	})
@@ -54,22 +50,19 @@ func TestPanelMovesOnlyWhenItsNodeDoesNotRunIt(t *testing.T) {
 
 func TestNewLeaderCallsNoSiteOfflineUntilTheNodesHaveReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := &driver{
-			server: new(Server), siteContacts: map[string]time.Time{}, claims: map[string]claimHistory{},
-			backlog: scheduler.NewBacklog(),
-		}
+		s := NewState(func() {})
 		describeSite := func() string {
 			status := &protocol.Status{Sites: []protocol.SiteStatus{{Name: "site"}}}
-			d.addStatus(status)
+			s.AddStatus(status)
 			return status.DescribeSiteState(status.Sites[0])
 		}
 		time.Sleep(time.Minute)
 		require.Equal(t, "unknown", describeSite())
-		d.renewLeases("node", new(protocol.PanelClaim))
+		s.RenewLeases("node", new(protocol.PanelClaim))
 		require.Equal(t, "unknown", describeSite())
 		time.Sleep(scheduler.OfflineTimeout)
 		require.Equal(t, "offline", describeSite())
-		d.renewLeases("node", &protocol.PanelClaim{ConnectedSites: []string{"site"}})
+		s.RenewLeases("node", &protocol.PanelClaim{ConnectedSites: []string{"site"}})
 		require.Equal(t, "online", describeSite())
 	})
 }
@@ -77,43 +70,15 @@ func TestNewLeaderCallsNoSiteOfflineUntilTheNodesHaveReported(t *testing.T) {
 // The leader applies a registration some time before the commit of its block returns.
 func TestAppliedRegistrationCountsOnceTowardThePendingLimit(t *testing.T) {
 	const pendingLimit = 1024
-	d := &driver{
-		backlog: scheduler.NewBacklog(), pending: map[uint64]*pendingRelease{},
-		verdictWaits: map[releaseKey]*verdictWait{}, reservations: map[releaseKey]int{},
-	}
+	s := NewState(func() {})
 	for index := range uint64(pendingLimit) {
 		manifest := ledgertest.NewManifest("site", "labs", fmt.Sprint(index))
-		require.NoError(t, d.addReservation(&manifest))
+		require.NoError(t, s.AddReservation(&manifest))
 		state := &panel.State{Submission: new(protocol.Submission)}
 		state.Sequence, state.Manifest = index+1, manifest
-		d.addPending(state, time.Time{})
+		s.addPending(state, time.Time{})
 	}
-	err := d.addReservation(new(ledgertest.NewManifest("site", "labs", "next")))
+	err := s.AddReservation(new(ledgertest.NewManifest("site", "labs", "next")))
 	require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(err))
-	require.NoError(t, d.addReservation(new(ledgertest.NewManifest("site", "labs", "0"))), "a repeat is no new release")
-}
-
-// A leader that was paused still has its driver, while another may have decided the release.
-func TestPollReportsPendingOnlyWithConfirmedLeadership(t *testing.T) {
-	t.Parallel()
-	var listeners []net.Listener
-	var addresses []string
-	for range 4 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = listener.Close() })
-		listeners, addresses = append(listeners, listener), append(addresses, listener.Addr().String())
-	}
-	directory := t.TempDir()
-	genesis, err := pki.CreateAlliance(directory, addresses[:3], addresses[3:])
-	require.NoError(t, err)
-	server, err := Open(filepath.Join(directory, genesis.Coordinators[0].Name), nil)
-	require.NoError(t, err)
-	runError := make(chan error, 1)
-	go func() { runError <- server.Run(t.Context(), listeners[0]) }()
-	t.Cleanup(func() { require.NoError(t, <-runError) })
-
-	deposed := &driver{server: server, ctx: context.Background()}
-	_, err = deposed.waitForVerdict(t.Context(), &verdictWait{pending: protocol.Release{State: protocol.StatePending}})
-	require.Equal(t, protocol.CodeNotLeader, protocol.GetCode(err))
+	require.NoError(t, s.AddReservation(new(ledgertest.NewManifest("site", "labs", "0"))), "a repeat is no new release")
 }

@@ -1,10 +1,9 @@
-package coordinator
+package tiles
 
 import (
 	"context"
 	"errors"
 
-	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -15,22 +14,11 @@ import (
 
 // The code in this file matters only after more failures than the storage tolerates.
 
-func (s *Server) countTiles(ctx context.Context, _ protocol.Peer, fileDigests []digest.Digest) (int, error) {
-	return readLinearizable(ctx, s, func(store kv.Reader) (count int, _ error) {
-		for _, fileDigest := range fileDigests {
-			if ledger.IsTile(store, fileDigest) {
-				count++
-			}
-		}
-		return count, nil
-	})
-}
-
-// newCommandLoader is newLoader, but takes the layouts of an unreadable tile from a node's catalog, so
+// NewCommandLoader is NewLoader, but takes the layouts of an unreadable tile from a node's catalog, so
 // that a migration can finish without the tile. A catalog omits replaced layouts, which no command reads.
 // A command that needs any other omitted one is refused.
-func (t *tileStore) newCommandLoader(ctx context.Context) ledger.TileLoader {
-	loadTile := t.newLoader(ctx)
+func (t *Store) NewCommandLoader(ctx context.Context) ledger.TileLoader {
+	loadTile := t.NewLoader(ctx)
 	// One command may read a tile once for each of its layouts.
 	substitutes := map[digest.Digest]*tile.Tile{}
 	return func(descriptor protocol.TileDescriptor, layout *protocol.Layout) (*tile.Tile, error) {
@@ -52,7 +40,7 @@ func (t *tileStore) newCommandLoader(ctx context.Context) ledger.TileLoader {
 	}
 }
 
-func (t *tileStore) copyLayouts(
+func (t *Store) copyLayouts(
 	ctx context.Context, address string, descriptor protocol.TileDescriptor,
 ) (*tile.Tile, error) {
 	copied := &tile.Tile{Kind: descriptor.Kind, Start: descriptor.Start, End: descriptor.End}

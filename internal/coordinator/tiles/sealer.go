@@ -1,8 +1,9 @@
-package coordinator
+package tiles
 
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,36 +42,49 @@ var unsealedRecords = promauto.NewGaugeVec(prometheus.GaugeOpts{
 	Name: "cirrus_unsealed_records", Help: "Records of the leader's ledger that no tile holds yet.",
 }, []string{"kind"})
 
-// startSealers seals each kind of record until ctx, which belongs to a leadership, ends.
-func (s *Server) startSealers(ctx context.Context) {
-	limiter := rate.NewLimiter(minSealRate, ledger.MaxTileRecordCount)
-	s.background.Go(func() { s.adjustSealRate(ctx, limiter) })
-	for _, kind := range protocol.TileKinds {
-		s.background.Go(func() { s.sealRecords(ctx, kind, limiter) })
-	}
+// Sealer moves old records of the ledger to tiles.
+type Sealer struct {
+	Policy     SealPolicy
+	Store      *Store
+	ViewLedger func(read func(kv.Reader))
+	Propose    func(context.Context, ledger.SealTile) error
 }
 
-func (s *Server) adjustSealRate(ctx context.Context, limiter *rate.Limiter) {
-	countRecords := func(store kv.Reader) (count uint64) {
-		for _, kind := range protocol.TileKinds {
+// Run seals each kind of record until ctx, which belongs to a leadership, ends.
+func (s *Sealer) Run(ctx context.Context) {
+	limiter := rate.NewLimiter(minSealRate, ledger.MaxTileRecordCount)
+	var group sync.WaitGroup
+	defer group.Wait()
+	for _, kind := range protocol.TileKinds {
+		group.Go(func() { s.sealRecords(ctx, kind, limiter) })
+	}
+	s.adjustSealRate(ctx, limiter)
+}
+
+func (s *Sealer) countRecords(kinds ...protocol.TileKind) (count uint64) {
+	s.ViewLedger(func(store kv.Reader) {
+		for _, kind := range kinds {
 			count += ledger.GetSealableEnd(store, kind)
 		}
-		return count
-	}
-	for previous := readLocal(s, countRecords); rpc.Sleep(ctx, sealRateInterval) == nil; {
-		current := readLocal(s, countRecords)
+	})
+	return count
+}
+
+func (s *Sealer) adjustSealRate(ctx context.Context, limiter *rate.Limiter) {
+	for previous := s.countRecords(protocol.TileKinds...); rpc.Sleep(ctx, sealRateInterval) == nil; {
+		current := s.countRecords(protocol.TileKinds...)
 		addedRate := (float64(current) - float64(previous)) / sealRateInterval.Seconds()
 		limiter.SetLimit(rate.Limit(max(minSealRate, sealRateFactor*addedRate)))
 		previous = current
 	}
 }
 
-func (s *Server) sealRecords(ctx context.Context, kind protocol.TileKind, limiter *rate.Limiter) {
+func (s *Sealer) sealRecords(ctx context.Context, kind protocol.TileKind, limiter *rate.Limiter) {
 	defer unsealedRecords.DeleteLabelValues(string(kind))
 	logLimit := rate.Sometimes{Interval: time.Minute}
 	for {
-		end := readLocal(s, func(store kv.Reader) uint64 { return ledger.GetSealableEnd(store, kind) })
-		if rpc.Sleep(ctx, s.SealPolicy.Delay) != nil {
+		end := s.countRecords(kind)
+		if rpc.Sleep(ctx, s.Policy.Delay) != nil {
 			return
 		}
 		for isSealed := true; isSealed; {
@@ -84,32 +98,32 @@ func (s *Server) sealRecords(ctx context.Context, kind protocol.TileKind, limite
 
 // sealTile seals the next tile before end, if one is due. After a failure at any step the ledger has
 // its records, and the storage nodes collect the shards.
-func (s *Server) sealTile(
+func (s *Sealer) sealTile(
 	ctx context.Context, kind protocol.TileKind, end uint64, limiter *rate.Limiter,
 ) (isSealed bool, err error) {
 	limits := ledger.SealLimits{
-		End: end, MinRecordCount: s.SealPolicy.MinRecordCount,
+		End: end, MinRecordCount: s.Policy.MinRecordCount,
 		MinPendingTimeMs: time.Now().Add(-maxPendingDelay).UnixMilli(),
 	}
 	var planned *tile.Tile
 	var command ledger.SealTile
-	s.replica.View(func(store kv.Reader) {
+	s.ViewLedger(func(store kv.Reader) {
 		unsealedCount := ledger.GetSealableEnd(store, kind) - ledger.GetSealedEnd(store, kind)
 		unsealedRecords.WithLabelValues(string(kind)).Set(float64(unsealedCount))
-		if ledger.HasClusterVersion(store, protocol.ClusterVersion3) && !ledger.IsRestoring(store) {
+		if !ledger.IsRestoring(store) {
 			planned, command = ledger.PlanSeal(store, kind, limits)
 		}
 	})
 	if planned == nil {
 		return false, nil
 	}
-	if command.Layout, err = s.tiles.writeFile(ctx, planned.Encode()); err != nil {
+	if command.Layout, err = s.Store.WriteFile(ctx, planned.Encode()); err != nil {
 		return false, err
 	}
 	// The wait comes last, so that the seals of different kinds reach the log apart.
 	if err := limiter.WaitN(ctx, len(planned.Records)); err != nil {
 		return false, err
 	}
-	_, err = proposeCommand(ctx, s, s.client.Identity.Peer, command)
+	err = s.Propose(ctx, command)
 	return err == nil, err
 }

@@ -1,4 +1,4 @@
-package coordinator
+package tiles
 
 import (
 	"cmp"
@@ -11,11 +11,15 @@ import (
 	"cirrus.example/cirrus/internal/format/tile"
 )
 
+// MaxPageTileCount, for each kind, keeps a page within the tile cache. The retry of a call that has timed
+// out then continues where the first attempt stopped.
+const MaxPageTileCount = 8
+
 const (
-	// tileCacheSize bounds the cache to about 128 MiB.
-	tileCacheSize = 64
+	// CacheSize bounds the cache to about 128 MiB.
+	CacheSize = 64
 	// maxWorkingSetSize is the most tiles that one request needs: a catalog page has two kinds.
-	maxWorkingSetSize = 2 * maxPageTileCount
+	maxWorkingSetSize = 2 * MaxPageTileCount
 )
 
 // tileCache evicts first from a member that loaded more than maxWorkingSetSize of its tiles, so that one
@@ -33,7 +37,7 @@ type cachedTile struct {
 }
 
 func newTileCache() *tileCache {
-	entries, _ := lru.New[digest.Digest, cachedTile](tileCacheSize) // It fails only for a size below 1.
+	entries, _ := lru.New[digest.Digest, cachedTile](CacheSize) // It fails only for a size below 1.
 	return &tileCache{entries: entries}
 }
 
@@ -45,7 +49,7 @@ func (c *tileCache) getTile(fileDigest digest.Digest) (_ *tile.Tile, isCached bo
 func (c *tileCache) addTile(member string, fileDigest digest.Digest, loaded *tile.Tile) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entries := c.entries.Values(); len(entries) == tileCacheSize {
+	if entries := c.entries.Values(); len(entries) == CacheSize {
 		tileCounts := map[string]int{member: 1}
 		for _, entry := range entries {
 			tileCounts[entry.member]++

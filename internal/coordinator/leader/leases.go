@@ -1,0 +1,111 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	// leaseDuration is how long a node may be silent before another resumes its panels. A lease only
+	// saves work: two nodes can safely run one panel.
+	leaseDuration = 4 * protocol.ClaimInterval
+	// omissionDelay extends the lease of a panel that its working node does not list. The node has
+	// lost the panel, or else has not received the outcome of its block yet.
+	omissionDelay = 2 * time.Second
+	// maxGrantCount spreads a backlog over the nodes.
+	maxGrantCount = 64
+)
+
+// pendingRelease is the leader's volatile record of a release without a verdict.
+type pendingRelease struct {
+	site          string
+	timeMs        int64
+	contentDigest digest.Digest
+	// holder names the storage node that runs the panel, until leaseEnd.
+	holder   string
+	leaseEnd time.Time
+}
+
+// claimHistory is the last claim of a storage node, and the time since the one before.
+type claimHistory struct {
+	time     time.Time
+	interval time.Duration
+}
+
+// RenewLeases returns the claimed sequences that are not pending.
+func (s *State) RenewLeases(node string, claim *protocol.PanelClaim) (closedSequences []uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	history := claimHistory{time: now}
+	if last, hasClaimed := s.claims[node]; hasClaimed {
+		history.interval = now.Sub(last.time)
+	}
+	s.claims[node] = history
+	s.firstClaimTime = cmp.Or(s.firstClaimTime, now)
+	for _, site := range claim.ConnectedSites {
+		s.siteContacts[site] = now
+	}
+	for _, sequence := range claim.RunningSequences {
+		if release := s.pending[sequence]; release == nil {
+			closedSequences = append(closedSequences, sequence)
+		} else {
+			release.holder = node
+			release.leaseEnd = now.Add(leaseDuration)
+		}
+	}
+	for _, sequence := range claim.StalledSequences {
+		if release := s.pending[sequence]; release == nil {
+			closedSequences = append(closedSequences, sequence)
+		} else if release.holder == node {
+			release.holder = ""
+			release.leaseEnd = now
+			s.onOrphan()
+		}
+	}
+	return closedSequences
+}
+
+// isOrphaned stretches the lease if the asking node's own claims arrive late. The leader is then
+// overloaded, and a resumed panel, which scores the whole file, would add to the load.
+func (s *State) isOrphaned(release *pendingRelease, asker string, now time.Time) bool {
+	if release.holder == "" {
+		return true
+	}
+	timeout := max(leaseDuration, s.claims[asker].interval*(leaseDuration/protocol.ClaimInterval))
+	extension := timeout - leaseDuration
+	if now.Sub(s.claims[release.holder].time) < timeout {
+		extension += omissionDelay
+	}
+	return now.Sub(release.leaseEnd) >= extension
+}
+
+// GrantLeases gives node the oldest panels that nobody runs, unless it has tried them already.
+func (s *State) GrantLeases(node string, claim *protocol.PanelClaim) (sequences []uint64) {
+	if len(claim.ConnectedSites) == 0 {
+		return nil
+	}
+	isStalled := map[uint64]bool{}
+	for _, sequence := range claim.StalledSequences {
+		isStalled[sequence] = true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	for sequence, release := range s.pending {
+		if !isStalled[sequence] && s.isOrphaned(release, node, now) {
+			sequences = append(sequences, sequence)
+		}
+	}
+	slices.Sort(sequences)
+	sequences = sequences[:min(len(sequences), maxGrantCount)]
+	for _, sequence := range sequences {
+		s.pending[sequence].holder = node
+		s.pending[sequence].leaseEnd = now.Add(leaseDuration)
+	}
+	return sequences
+}

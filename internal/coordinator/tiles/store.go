@@ -1,0 +1,160 @@
+// Package tiles seals the ledger's old records into files on the storage nodes, and reads them back.
+package tiles
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/tile"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+const (
+	// maxTileLoadCount bounds the cores and memory that reads of old history take from the leader.
+	maxTileLoadCount = 4
+	// maxMemberLoadCount bounds the loads of one member that hold or wait for one of those slots.
+	maxMemberLoadCount = maxTileLoadCount / 2
+	// tileCallTimeout applies to one storage node.
+	tileCallTimeout = 5 * time.Second
+)
+
+// Store reads and writes tiles through the storage nodes.
+type Store struct {
+	client     *rpc.Client
+	listNodes  func() []protocol.Node
+	getLineage func() uint64
+	// preferredIndex is the node that answered last, so that a paused node delays few calls.
+	preferredIndex atomic.Int64
+
+	cache     *tileCache
+	loads     singleflight.Group
+	loadSlots *semaphore.Weighted
+	// memberSlots maps a member's name to a *semaphore.Weighted.
+	memberSlots sync.Map
+}
+
+// NewStore returns a store on the storage nodes of the directory that getDirectory returns.
+func NewStore(client *rpc.Client, getDirectory func() *protocol.Directory) *Store {
+	return &Store{
+		client: client, cache: newTileCache(), loadSlots: semaphore.NewWeighted(maxTileLoadCount),
+		listNodes:  func() []protocol.Node { return getDirectory().GetTargetNodes() },
+		getLineage: func() uint64 { return getDirectory().PoolOrigin.GetLineage() },
+	}
+}
+
+// callAnyNode tries the storage nodes in turn, and returns the first node's error if all fail.
+func (t *Store) callAnyNode(ctx context.Context, call func(ctx context.Context, address string) error) error {
+	nodes := t.listNodes()
+	firstIndex := int(t.preferredIndex.Load())
+	failures := []error{}
+	for offset := 0; offset < len(nodes) && ctx.Err() == nil; offset++ {
+		index := (firstIndex + offset) % len(nodes)
+		callContext, cancel := context.WithTimeout(ctx, tileCallTimeout)
+		err := call(callContext, nodes[index].Address)
+		cancel()
+		if err == nil {
+			t.preferredIndex.Store(int64(index))
+			return nil
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", nodes[index].Name, err))
+	}
+	cause := errors.Join(append(failures[:min(1, len(failures))], ctx.Err())...)
+	return protocol.NewError(protocol.CodeUnavailable, "no storage node completed the transfer of a tile: %v", cause)
+}
+
+// ReadFile returns the verified file of a tile.
+func (t *Store) ReadFile(ctx context.Context, layout *protocol.Layout) (file []byte, _ error) {
+	err := t.callAnyNode(ctx, func(ctx context.Context, address string) (err error) {
+		file, err = rpc.Call(ctx, t.client, address, protocol.ReadTile, *layout)
+		if err == nil && digest.Sum(file) != layout.FileDigest {
+			return fmt.Errorf("tile %s was assembled with digest %s", layout.FileDigest, digest.Sum(file))
+		}
+		return err
+	})
+	return file, err
+}
+
+// WriteFile returns a layout of file whose shards are synced. It also reads the file back, because
+// the ledger is about to delete the only other copy.
+func (t *Store) WriteFile(ctx context.Context, file []byte) (layout protocol.Layout, _ error) {
+	err := t.callAnyNode(ctx, func(ctx context.Context, address string) (err error) {
+		layout, err = rpc.Call(ctx, t.client, address, protocol.StoreTile, file)
+		if err == nil && layout.FileDigest != digest.Sum(file) {
+			return fmt.Errorf("tile %s was stored with digest %s", digest.Sum(file), layout.FileDigest)
+		}
+		return err
+	})
+	if err == nil {
+		_, err = t.ReadFile(ctx, &layout)
+	}
+	return layout, err
+}
+
+type tileReaderKey struct{}
+
+// WithReader counts the loads of ctx against member, on whose behalf a storage node calls.
+func WithReader(ctx context.Context, member string) context.Context {
+	return context.WithValue(ctx, tileReaderKey{}, member)
+}
+
+func getTileReader(ctx context.Context) string {
+	if member, isSet := ctx.Value(tileReaderKey{}).(string); isSet {
+		return member
+	}
+	return rpc.GetAuthority(ctx).Name
+}
+
+// NewLoader returns a loader that waits until ctx ends. A load that has started continues, so that a
+// caller with a short timeout finds the tile in the cache when it retries.
+func (t *Store) NewLoader(ctx context.Context) ledger.TileLoader {
+	return func(_ protocol.TileDescriptor, layout *protocol.Layout) (*tile.Tile, error) {
+		if cached, isCached := t.cache.getTile(layout.FileDigest); isCached {
+			return cached, nil
+		}
+		// This wait precedes the shared load, so that no other member joins a load in this one's queue.
+		stored, _ := t.memberSlots.LoadOrStore(getTileReader(ctx), semaphore.NewWeighted(maxMemberLoadCount))
+		slots := stored.(*semaphore.Weighted)
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer slots.Release(1)
+		select {
+		case result := <-t.loads.DoChan(string(layout.FileDigest[:]), func() (any, error) {
+			return t.loadTile(ctx, layout)
+		}):
+			return result.Val.(*tile.Tile), result.Err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (t *Store) loadTile(ctx context.Context, layout *protocol.Layout) (*tile.Tile, error) {
+	// The tile may have arrived while the caller waited for its member's slots.
+	if cached, isCached := t.cache.getTile(layout.FileDigest); isCached {
+		return cached, nil
+	}
+	if err := t.loadSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer t.loadSlots.Release(1)
+	file, err := t.ReadFile(context.WithoutCancel(ctx), layout)
+	if err != nil {
+		return nil, err
+	}
+	loaded, err := tile.Decode(file)
+	if err == nil {
+		t.cache.addTile(getTileReader(ctx), layout.FileDigest, loaded)
+	}
+	return loaded, err
+}
