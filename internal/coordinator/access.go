@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/base/kv"
@@ -182,21 +181,4 @@ func (s *Server) newNotLeaderError() error {
 	)
 	refusal.Leader = status.Leader.Address
 	return refusal
-}
-
-// callNodes makes one call to each node, concurrently.
-func callNodes[Request, Response any](
-	ctx context.Context, client *rpc.Client, nodes []protocol.Node,
-	endpoint protocol.Endpoint[Request, Response], request Request,
-) ([]Response, []error) {
-	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
-	defer cancel()
-	responses := make([]Response, len(nodes))
-	failures := make([]error, len(nodes))
-	var group sync.WaitGroup
-	for index, node := range nodes {
-		group.Go(func() { responses[index], failures[index] = rpc.CallNode(ctx, client, node, endpoint, request) })
-	}
-	group.Wait()
-	return responses, failures
 }

@@ -27,7 +27,12 @@ func (s *Server) getTrailHead(
 		if err != nil {
 			return protocol.SignedTrailHead{}, err
 		}
-		head := trailhead.Head{EventCount: trail.EventCount, TrailHash: trail.Hash, Version: tree.N, RootHash: tree.Hash}
+		head := trailhead.Head{
+			EventCount: trail.EventCount,
+			TrailHash:  trail.Hash,
+			Version:    tree.N,
+			RootHash:   tree.Hash,
+		}
 		signed, err := trailhead.Sign(head, signers...)
 		return protocol.SignedTrailHead{Note: signed}, err
 	})

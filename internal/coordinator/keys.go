@@ -185,7 +185,11 @@ func (s *Server) fetchNodeKeyDigest(ctx context.Context, node protocol.Peer, add
 func (s *Server) fetchKeyForLeader(ctx context.Context, _ protocol.Peer, address string) (digest.Digest, error) {
 	directory := s.loadDirectory()
 	if !slices.Contains(rpc.ListAddresses(slices.Concat(directory.StorageNodes, directory.NextStorageNodes)), address) {
-		return digest.Digest{}, protocol.NewError(protocol.CodeUnavailable, "no storage node has address %.80q", address)
+		return digest.Digest{}, protocol.NewError(
+			protocol.CodeUnavailable,
+			"no storage node has address %.80q",
+			address,
+		)
 	}
 	ctx, cancel := context.WithTimeout(ctx, nodeKeyTimeout)
 	defer cancel()

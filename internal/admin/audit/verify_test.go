@@ -73,7 +73,11 @@ func (k poolKey) signTrail(t testing.TB, store kv.Reader, events []protocol.Even
 	listPage := func(selection protocol.EventRange) ([]protocol.Event, error) {
 		return events[selection.Start:min(selection.End, selection.Start+7)], nil
 	}
-	return audit.Trail{SignedHead: protocol.SignedTrailHead{Note: signed}, PoolVerifier: k.verifier, ListEvents: listPage}
+	return audit.Trail{
+		SignedHead:   protocol.SignedTrailHead{Note: signed},
+		PoolVerifier: k.verifier,
+		ListEvents:   listPage,
+	}
 }
 
 func (k poolKey) verifyExport(export []byte) error {

@@ -68,10 +68,15 @@ func (o *observation) listReports() []protocol.NodeReport {
 func (o *observation) checkStorageNodes() (successors []string, isFaulty bool) {
 	countCallers := func(reports ...protocol.NodeReport) int {
 		callers := collectCallers(protocol.RoleStorage, silenceTimeout, reports...)
-		return len(slices.DeleteFunc(protocol.ListNames(o.storageNodes), func(name string) bool { return !callers[name] }))
+		return len(
+			slices.DeleteFunc(protocol.ListNames(o.storageNodes), func(name string) bool { return !callers[name] }),
+		)
 	}
 	majority := len(o.storageNodes)/2 + 1
-	return o.listMostCalled(countCallers), countCallers(o.leader) < majority && countCallers(o.listReports()...) >= majority
+	return o.listMostCalled(
+			countCallers,
+		), countCallers(o.leader) < majority &&
+			countCallers(o.listReports()...) >= majority
 }
 
 // checkSites finds that most of the running sites call only followers. A lying tenth cannot outnumber the rest,

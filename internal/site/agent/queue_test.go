@@ -272,7 +272,11 @@ func TestWindowCoversLatencyButFillsNoQueue(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				link := delayedLink{link: make(chan struct{}, 1), transferTime: test.transferTime, latency: test.latency}
+				link := delayedLink{
+					link:         make(chan struct{}, 1),
+					transferTime: test.transferTime,
+					latency:      test.latency,
+				}
 				site := &simulatedSite{publisher: newTestPublisher(t, link, nil)}
 				site.requestPublishes(t, 100*50, time.Second/50)
 				time.Sleep(30 * time.Second)

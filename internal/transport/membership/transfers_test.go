@@ -34,7 +34,9 @@ func TestTrackerDoesNotCopyASlowDirectoryFromEveryNode(t *testing.T) {
 		node.Router.HandleFunc(protocol.CopyDirectory.Path, func(writer http.ResponseWriter, request *http.Request) {
 			var sender sync.WaitGroup
 			defer sender.Wait()
-			sender.Go(func() { rpctest.WriteSlowResponse(writer, request, signSuspension(t, alliance), transferDuration) })
+			sender.Go(
+				func() { rpctest.WriteSlowResponse(writer, request, signSuspension(t, alliance), transferDuration) },
+			)
 			if rpc.Sleep(request.Context(), transferDuration/2) == nil {
 				transferCount.Add(1)
 			}

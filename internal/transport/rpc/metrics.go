@@ -22,7 +22,8 @@ func recordRequest(route protocol.Route, start time.Time, err error) {
 func GetResultLabel(err error) string { return string(cmp.Or(protocol.GetCode(err), "ok")) }
 
 var peerRoundTrips = promauto.NewHistogramVec(prometheus.HistogramOpts{
-	Name: "cirrus_peer_round_trip_seconds", Help: "Time of a storage node's heartbeat, or of the leader's check of a follower.",
+	Name:    "cirrus_peer_round_trip_seconds",
+	Help:    "Time of a storage node's heartbeat, or of the leader's check of a follower.",
 	Buckets: prometheus.ExponentialBuckets(0.001, 3, 9),
 }, []string{"peer"})
 

@@ -133,7 +133,7 @@ func TestRetriesDuringAnOutageNeedFewConnections(t *testing.T) {
 	var requestCount, activeRetryCount atomic.Int64
 	var hasLeader, hasExcessRetries atomic.Bool
 	var attempted sync.Map
-	endpoint := protocol.Endpoint[int, protocol.Empty]{Route: getName.Route}
+	endpoint := protocol.Endpoint[int, protocol.Empty](getName)
 	rpc.Handle(alliance.Coordinators[0].Router, endpoint,
 		func(_ context.Context, _ protocol.Peer, index int) (empty protocol.Empty, _ error) {
 			if hasLeader.Load() {
