@@ -82,7 +82,7 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 	{"summary digest not signed", "../../protocol/release.go", "`json:\"summary_digest,omitzero\"`", "`json:\"-\"`"},
 	{
 		"lease never ends",
-		"../../coordinator/leases.go",
+		"../../coordinator/leader/leases.go",
 		"leaseDuration = 4 * protocol.ClaimInterval",
 		"leaseDuration = time.Hour",
 	},
