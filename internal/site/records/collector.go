@@ -13,11 +13,6 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
-type groupKey struct {
-	patient uint32
-	fields  string
-}
-
 // collector assembles encoded blocks, in file order, into a dataset. It is the only step that relates one record to
 // another. Those belong to one patient, except in ownerLog and removeRepeatedFile.
 type collector struct {
@@ -30,8 +25,8 @@ type collector struct {
 	hasLinkedImages bool
 	issues          issueLog
 	joins           joinCache
-	patientsByID    map[string]uint32
-	rowsByGroup     map[groupKey]int32
+	patientsByID    map[keyHash]uint32
+	rowsByGroup     map[keyHash]int32
 	joinsByPatient  []joinSet
 	// lines holds the line of each row's first record.
 	lines     []int
@@ -56,7 +51,7 @@ type fileStart struct {
 func newCollector(tableSchema *schema.Schema) *collector {
 	return &collector{
 		data:   &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(tableSchema.Columns))},
-		issues: issueLog{}, joins: joinCache{}, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int32{},
+		issues: issueLog{}, joins: joinCache{}, patientsByID: map[keyHash]uint32{}, rowsByGroup: map[keyHash]int32{},
 		statesByRow: map[int][]cellState{}, pathsByHash: map[[sha256.Size]byte]string{},
 		variants: map[variantKey]*variantLog{},
 		owners:   ownerLog{patientIDsByRecordNumber: map[string]string{}, sharedNumbersByID: map[string]string{}},
@@ -167,22 +162,24 @@ func (c *collector) addBlock(block *encodedBlock) {
 
 // assignRow returns the row of record, which it adds if necessary, with its patient.
 func (c *collector) assignRow(record *encodedRecord) int {
-	patient, exists := c.patientsByID[record.patientID]
+	patientKey := hashKey(record.patientID, "")
+	patient, exists := c.patientsByID[patientKey]
 	if !exists {
 		patient = uint32(c.data.PatientCount)
 		c.data.PatientCount++
 		c.joinsByPatient = append(c.joinsByPatient, 0)
 		if record.patientID != "" {
 			id := strings.Clone(record.patientID) // Releases the rest of the line.
-			c.patientsByID[id], c.data.PatientIDs = patient, append(c.data.PatientIDs, id)
+			c.patientsByID[patientKey], c.data.PatientIDs = patient, append(c.data.PatientIDs, id)
 		}
 	}
 	c.joinsByPatient[patient] |= record.matchedJoins
 	if c.isGrouped && record.groupKey != ungroupedKey {
-		if row, exists := c.rowsByGroup[groupKey{patient, record.groupKey}]; exists {
+		key := hashKey(record.patientID, record.groupKey)
+		if row, exists := c.rowsByGroup[key]; exists {
 			return int(row)
 		}
-		c.rowsByGroup[groupKey{patient, strings.Clone(record.groupKey)}] = int32(c.data.RowCount())
+		c.rowsByGroup[key] = int32(c.data.RowCount())
 	}
 	c.data.Patients, c.lines = append(c.data.Patients, patient), append(c.lines, record.line)
 	c.isOmitted = append(c.isOmitted, record.kind == recordOmitted)

@@ -22,14 +22,20 @@ type joinSet uint32
 type joinedTable struct {
 	joinIndex int
 	name      string
-	rowsByKey map[joinKey]*joinedRow
+	rows      []*joinedRow
+	// indexesByKey has the patient in its key, so that a row can neither match nor displace those of another patient.
+	// That ID is empty if the file has no such column, or if the records get theirs from this join.
+	indexesByKey map[keyHash]int32
 	// hasPatientIDs is true if every file has the patient ID.
 	hasPatientIDs bool
 }
 
-// joinKey has the patient, so that a row can neither match nor displace those of another patient. patientID
-// is empty if the file has no such column, or if the records get theirs from this join.
-type joinKey struct{ patientID, value string }
+func (t *joinedTable) findRow(key keyHash) *joinedRow {
+	if index, exists := t.indexesByKey[key]; exists {
+		return t.rows[index]
+	}
+	return nil
+}
 
 type joinedRow struct {
 	cells     []source.Cell
@@ -89,7 +95,7 @@ func (in *input) loadJoins(rows *collector) error {
 		}
 		cacheKey := fmt.Sprint(index, file.names, file.parts)
 		if rows.joins[cacheKey] == nil {
-			rows.joins[cacheKey] = &joinedTable{index, name, map[joinKey]*joinedRow{}, true}
+			rows.joins[cacheKey] = &joinedTable{index, name, nil, map[keyHash]int32{}, true}
 			for _, part := range file.parts {
 				if err := in.loadPart(part, file, rows.joins[cacheKey], rows); err != nil {
 					return err
@@ -145,7 +151,7 @@ func (in *input) loadPart(join Join, first *inputFile, joined *joinedTable, rows
 			for row := range block.Lines {
 				part.indexRow(block, row, joined, rows.issues)
 			}
-			return checkRowCount(len(joined.rowsByKey), maxRowCount)
+			return checkRowCount(len(joined.rows), maxRowCount)
 		})
 	}
 	if err != nil {
@@ -158,14 +164,13 @@ func (p *joinPart) indexRow(block *source.Block, row int, joined *joinedTable, i
 	keyCell := &block.Columns[len(p.fields)][row]
 	value, _ := p.parseKey(p.Key, keyCell, p.origin)
 	added := &joinedRow{cells: make([]source.Cell, len(p.fields)), origin: p.origin}
-	key := joinKey{value: strings.Clone(value)} // The copy releases the rest of the line.
 	if p.Key == p.mapping.PatientID {
-		added.patientID = key.value
+		added.patientID = strings.Clone(value) // The copy releases the rest of the line.
 	} else if p.hasPatientID {
 		id, _ := p.parseKey(p.mapping.PatientID, &block.Columns[len(p.fields)+1][row], p.origin)
 		added.patientID = strings.Clone(id)
 	} else if !p.IsLookup {
-		added.ownership = &ownership{key: key.value, joinName: joined.name}
+		added.ownership = &ownership{key: strings.Clone(value), joinName: joined.name}
 	}
 	if value == "" || (p.hasPatientID && added.patientID == "") {
 		if !p.IsLookup {
@@ -177,18 +182,19 @@ func (p *joinPart) indexRow(block *source.Block, row int, joined *joinedTable, i
 		added.cells[index] = block.Columns[index][row]
 		added.cells[index].Text = strings.Clone(added.cells[index].Text)
 	}
-	if !p.suppliesPatientID {
-		key.patientID = added.patientID
+	key := hashKey(added.patientID, value)
+	if p.suppliesPatientID {
+		key = hashKey("", value)
 	}
-	switch known := joined.rowsByKey[key]; {
+	switch known := joined.findRow(key); {
 	case known == nil:
-		joined.rowsByKey[key] = added
+		joined.indexesByKey[key], joined.rows = int32(len(joined.rows)), append(joined.rows, added)
 	case known.patientID != added.patientID:
 		// The records with this key get no patient.
-		known.cells[p.getField(p.mapping.PatientID).index] = source.Cell{Text: key.value, Doubt: source.DoubtConflict}
-		issues.addIssue(IssueSharedKey, joined.name, block.Lines[row], key.value)
+		known.cells[p.getField(p.mapping.PatientID).index] = source.Cell{Text: value, Doubt: source.DoubtConflict}
+		issues.addIssue(IssueSharedKey, joined.name, block.Lines[row], value)
 	case p.Keep == "last":
-		joined.rowsByKey[key] = added
+		joined.rows[joined.indexesByKey[key]] = added
 	case p.Keep == "":
 		p.mergeRows(known, added, joined.name)
 	}
@@ -222,7 +228,7 @@ func countUnmatchedPatients(tables []*joinedTable) int {
 	unmatchedIDs := map[string]struct{}{}
 	for _, isMatched := range []bool{false, true} {
 		for _, table := range tables {
-			for _, row := range table.rowsByKey {
+			for _, row := range table.rows {
 				if row.isMatched.Load() != isMatched {
 					continue
 				} else if isMatched {
@@ -256,9 +262,9 @@ func (r *recordEncoder) matchJoins() {
 				patientID = r.parseKeyField(r.patient)
 			}
 		}
-		match := joined.rowsByKey[joinKey{patientID, value}]
+		match := joined.findRow(hashKey(patientID, value))
 		if match == nil && patientID != "" && !joined.hasPatientIDs {
-			match = joined.rowsByKey[joinKey{value: value}]
+			match = joined.findRow(hashKey("", value))
 		}
 		r.matches[index] = match
 	}

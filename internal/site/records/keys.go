@@ -1,6 +1,7 @@
 package records
 
 import (
+	"hash/maphash"
 	"math"
 	"slices"
 	"strconv"
@@ -105,4 +106,16 @@ func computeRank(recordTime time.Time, status source.Status) int32 {
 		minute = max(min(recordTime.Unix()/60, unknownMinute), -unknownMinute)
 	}
 	return int32(minute)*ranksPerMinute - int32(status)
+}
+
+// keyHash stands for a patient ID and a key in the maps that have an entry for each patient. It has no pointer, so
+// the garbage collector skips those maps, where strings cost it 40% of the time of a large read. The seeds are random,
+// so no input can make a collision likely.
+type keyHash [2]uint64
+
+var keySeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+func hashKey(patientID, key string) keyHash {
+	pair := [2]string{patientID, key}
+	return keyHash{maphash.Comparable(keySeeds[0], pair), maphash.Comparable(keySeeds[1], pair)}
 }

@@ -1,8 +1,6 @@
 package records
 
 import (
-	"strings"
-
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
@@ -32,7 +30,8 @@ func (r loggedResult) getMatchKey() matchKey {
 // withdrawal is a record such as HL7's W or D. It adds no patient and no row, so its row is resolved last.
 type withdrawal struct {
 	loggedResult
-	patientID, groupKey, file string
+	group keyHash
+	file  string
 	// precedingCount is the number of logged results before the record.
 	line, precedingCount int
 }
@@ -46,8 +45,8 @@ type withdrawalLog struct {
 func (c *collector) logWithdrawal(record *encodedRecord, cells []encodedCell) {
 	for _, cell := range cells {
 		c.withdrawals.withdrawals = append(c.withdrawals.withdrawals, withdrawal{
-			loggedResult{0, record.testIndex, record.rank, cell}, strings.Clone(record.patientID),
-			strings.Clone(record.groupKey), c.findFile(c.data.RowCount()), record.line, len(c.withdrawals.results),
+			loggedResult{0, record.testIndex, record.rank, cell}, hashKey(record.patientID, record.groupKey),
+			c.findFile(c.data.RowCount()), record.line, len(c.withdrawals.results),
 		})
 	}
 }
@@ -59,8 +58,7 @@ func (c *collector) applyWithdrawals() {
 	lastByKey, isAffected := map[matchKey]int{}, map[cellPosition]bool{}
 	var withdrawals []withdrawal
 	for _, record := range c.withdrawals.withdrawals {
-		patient, hasPatient := c.patientsByID[record.patientID]
-		if row, hasRow := c.rowsByGroup[groupKey{patient, record.groupKey}]; hasPatient && hasRow {
+		if row, hasRow := c.rowsByGroup[record.group]; hasRow {
 			record.row = row
 			withdrawals = append(withdrawals, record)
 			lastByKey[record.getMatchKey()], isAffected[cellPosition{row, record.column}] = record.precedingCount, true
