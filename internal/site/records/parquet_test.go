@@ -246,3 +246,17 @@ func TestFinishedRowGroupsHoldNoMemory(t *testing.T) {
 	require.NoError(t, table.ReadBlocks([]int{0}, func(func() *source.Block) error { return nil }))
 	require.Less(t, measureLiveHeap()-initialSize, imageSize*imageCount/2)
 }
+
+func TestNarrowParquetTypes(t *testing.T) {
+	type row struct {
+		ID        uint32 `parquet:"id"`
+		HeartRate int32  `parquet:"heart_rate"`
+		Admitted  int32  `parquet:"admitted,date"`
+		Sex       string `parquet:"sex"`
+		Sepsis    bool   `parquet:"sepsis"`
+	}
+	fixture{
+		content: encodeParquet(t, row{1 << 31, 80, 12, "F", true}),
+		mapping: "{time_zone: '+08:00', columns: {crp: {source: admitted, days_since: 1970-01-03}}}",
+	}.requireResult(t, []string{"2147483648 80 10 F 1"})
+}

@@ -43,18 +43,8 @@ func (s *Site) GetAnnouncementTime(id digest.Digest) (time.Time, error) {
 		return time.Time{}, err
 	}
 	year, month, day := info.ModTime().Date()
-	if announcement := time.Date(
-		year,
-		month,
-		day,
-		clock.Hour(),
-		clock.Minute(),
-		0,
-		0,
-		time.Local,
-	); announcement.After(
-		info.ModTime(),
-	) {
+	announcement := time.Date(year, month, day, clock.Hour(), clock.Minute(), 0, 0, time.Local)
+	if announcement.After(info.ModTime()) {
 		return announcement, nil
 	}
 	return time.Date(year, month, day+1, clock.Hour(), clock.Minute(), 0, 0, time.Local), nil
