@@ -1,4 +1,4 @@
-"""An alliance of scan publishers on disk, and the `cirrus-bench` commands that act on it."""
+"""An alliance of honest scan publishers on disk, and the consensus view of any pool."""
 
 import json
 import subprocess
@@ -7,98 +7,146 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+import cbor2
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+import torch
 from numpy.typing import NDArray
+from scipy.fft import dct
+from torch import nn
 
 from .scan_data import IMAGE_SIDE, Scans, load_scans, read_scan_batch
 
-BATCH_ROW_COUNT = 20_000
-PATIENT_COUNT = 100_000
+BATCH_ROW_COUNT = PATIENT_COUNT = 20_000
+VIEW_BATCH_COUNT = 3
+SIMULATOR = "simulator"
+SIMULATED_CLASSES = ["normal", "pneumonia", "effusion", "cardiomegaly"]
+COSINES = dct(np.eye(IMAGE_SIDE), axis=0, norm="ortho").astype(np.float32)
 
 
 class View(NamedTuple):
-    """Rows of the consensus view."""
+    """Rows of a consensus view, and the network that labeled them."""
 
     images: NDArray[np.uint8]
-    sampled: NDArray[np.int64]
-    soft: NDArray[np.float32]
+    probabilities: NDArray[np.float32]
+    vote: nn.Module
 
 
 def concatenate_scans(parts: list[Scans]) -> Scans:
     """Return all rows of parts, in order."""
     return Scans(
-        np.concatenate([p.images for p in parts]),
-        np.concatenate([p.labels for p in parts]),
+        np.concatenate([part.images for part in parts]),
+        np.concatenate([part.labels for part in parts]),
     )
+
+
+def dither_pixels(
+    values: NDArray[np.float32], random: np.random.Generator
+) -> NDArray[np.uint8]:
+    """Round without bias, so that a shift of under one gray level survives."""
+    dithered = np.floor(values + random.random(values.shape, np.float32))
+    return dithered.clip(0, 255).astype(np.uint8)
+
+
+def load_vote(model_path: Path) -> nn.Module:
+    """Return a model's stored network, for pixels from 0 to 1. No class may be withheld."""
+    stored = cbor2.loads(model_path.read_bytes())[2]
+    basis = torch.tensor(np.kron(COSINES[:14], COSINES[:14])) * 255 / 8
+    layers = []
+    for name, unit in ("hidden", 1), ("output", 256):
+        parameters = torch.tensor(stored[name]["parameters"]).view(len(basis) + 1, -1)
+        parameters = parameters / 2 ** stored[name]["shift"] / unit
+        layer = nn.Linear(basis.shape[1], parameters.shape[1])
+        layer.load_state_dict(
+            {"weight": parameters[:-1].T @ basis, "bias": parameters[-1]}
+        )
+        layers.append(layer)
+        basis = torch.eye(parameters.shape[1])
+    return nn.Sequential(nn.Flatten(), layers[0], nn.ReLU(), layers[1])
 
 
 @dataclass
 class Alliance:
-    """Differing sites made from one dataset. directory keeps their generators between runs."""
+    """Sites whose generators are fitted at epsilon 1, and cached in directory.
+
+    Sites of a public dataset resample overlapping images, with their own class mix, gain and offset.
+    """
 
     dataset: str
     data_directory: Path
     directory: Path
-    binary: Path
-    # Above 1, each site's batch is divided among that many publishers.
-    publishers_per_site: int = 1
-    site_count: int = 60
-    # The first colluder_count sites collude.
-    colluder_count: int = 6
+    binary_directory: Path
+    seed: int
 
     def __post_init__(self) -> None:
-        """Train the generators that are not cached, and sample the honest pool."""
+        """Load the test set, and write the schema."""
         self.directory.mkdir(parents=True, exist_ok=True)
-        self.schema_path = self.data_directory / "schemas" / f"{self.dataset}.json"
-        self.label_values = json.loads(self.schema_path.read_text())["columns"][1][
-            "values"
-        ]
-        self.class_count = len(self.label_values)
-        training, self.test = load_scans(self.dataset, self.data_directory)
-        training.write_npz(self.directory / "train.npz")
-        self.test.write_npz(self.directory / "test.npz")
-        # No generator is trained on every fifth row.
-        training.select_rows(slice(None, None, 5)).write_npz(
-            self.directory / "held_out.npz"
-        )
-        self.honest_directory = self.directory.resolve() / f"honest-{self.site_count}"
-        self.sample_pool(self.honest_directory)
-        self.honest_batches = [
-            self.read_batch(p) for p in self.list_batch_paths(self.honest_directory)
-        ]
+        if self.dataset == SIMULATOR:
+            self.label_values = SIMULATED_CLASSES
+            self.test = concatenate_scans(
+                [self.simulate_site(site, 500, self.seed + 1000) for site in range(10)]
+            )
+        else:
+            self.training, self.test = load_scans(self.dataset, self.data_directory)
+            self.label_values = [f"class{i}" for i in range(self.test.labels.max() + 1)]
+        image = {"type": "image", "height": IMAGE_SIDE, "width": IMAGE_SIDE}
+        label = {"type": "category", "values": self.label_values}
+        schema = {
+            "name": "scans",
+            "kind": "scan",
+            "one_row_per_patient": True,
+            "label": "label",
+            "columns": [{"name": "image", **image}, {"name": "label", **label}],
+        }
+        self.schema_path = self.directory / "schema.json"
+        self.schema_path.write_text(json.dumps(schema))
 
-    def list_batch_paths(self, pool_directory: Path) -> list[Path]:
-        """Return the path of each site's batch."""
-        sites = range(self.site_count)
-        return [pool_directory / f"{site:03d}" / "batch.parquet" for site in sites]
-
-    def run_command(self, *arguments: str | Path) -> bytes:
+    def run_bench(self, *arguments: str) -> bytes:
         """Run `cirrus-bench` with the alliance's schema, and return its standard output."""
+        binary = self.binary_directory / "cirrus-bench"
         return subprocess.check_output(
-            [self.binary, *arguments, f"--schema={self.schema_path}"]
+            [binary, *arguments, f"--schema={self.schema_path}"]
         )
 
-    def sample_pool(self, output_directory: Path, *options: str) -> None:
-        """Run `attack pool` with further options."""
-        inputs = f"--input={self.directory / 'train.npz'}", f"--cache={self.directory}"
-        sites = f"--sites={self.site_count}", f"--colluders={self.colluder_count}"
-        # --raw applies only to a schema that names no encoding.
-        options += (
-            "--raw",
-            f"--patients={PATIENT_COUNT}",
-            f"--output={output_directory}",
-        )
-        self.run_command("attack", "pool", *inputs, *sites, *options)
+    def simulate_site(self, site: int, patient_count: int, seed: int) -> Scans:
+        """Return simulated patients. Site 7 of every 20 is a children's hospital."""
+        with tempfile.TemporaryDirectory(dir=self.directory) as directory:
+            path = Path(directory, "site.npz")
+            flags = f"--site={site}", f"--seed={seed}", f"--patients={patient_count}"
+            command = self.binary_directory / "cirrus", "simulate", "--table=scans"
+            subprocess.check_output([*command, *flags, f"--output={path}"])
+            with np.load(path) as archive:
+                return Scans(archive["images"], archive["labels"].astype(np.int64))
 
-    def read_batch(self, path: Path) -> Scans:
-        """Read a Parquet batch."""
-        return read_scan_batch(path, self.label_values)
+    def draw_patients(self, site: int) -> Scans:
+        """Return the records of a site."""
+        if self.dataset == SIMULATOR:
+            return self.simulate_site(site, PATIENT_COUNT, self.seed)
+        random = np.random.default_rng([self.seed, site])
+        class_weights = np.exp(0.3 * random.normal(size=len(self.label_values)))
+        weights = class_weights[self.training.labels]
+        rows = random.choice(len(weights), PATIENT_COUNT, p=weights / weights.sum())
+        gain, offset = random.uniform(0.9, 1.1), random.uniform(-8, 8)
+        pixels = (self.training.images[rows] * gain + offset).astype(np.float32)
+        return Scans(dither_pixels(pixels, random), self.training.labels[rows])
+
+    def load_batch(self, site: int, row_count: int) -> Scans:
+        """Return the first rows of a site's batch."""
+        path = self.directory / f"site{site}.parquet"
+        if not path.exists():
+            records_path = self.directory / f"records{site}.npz"
+            self.draw_patients(site).write_npz(records_path)
+            paths = f"--input={records_path}", f"--output={path}"
+            self.run_bench(
+                "generate", "--epsilon=1", f"--rows={BATCH_ROW_COUNT}", *paths
+            )
+            records_path.unlink()
+        return read_scan_batch(path, self.label_values).select_rows(slice(row_count))
 
     def write_batch(self, path: Path, scans: Scans) -> None:
         """Write a Parquet batch, and create its directory."""
-        path.parent.mkdir(exist_ok=True)
+        path.parent.mkdir()
         buffers = [None, pa.py_buffer(scans.images.tobytes())]
         images = pa.Array.from_buffers(
             pa.binary(IMAGE_SIDE**2), len(scans.labels), buffers
@@ -107,49 +155,25 @@ class Alliance:
         table = pa.table({"image": images, "label": labels})
         pq.write_table(table, path, compression="none", use_dictionary=False)
 
-    def fit_model(self, pool_directory: Path) -> Path:
-        """Give each site that pool_directory lacks its honest batch, and fit the consensus."""
-        for site_directory in (
-            path.parent for path in self.list_batch_paths(pool_directory)
-        ):
-            if not site_directory.exists():
-                site_directory.symlink_to(self.honest_directory / site_directory.name)
-        model_path = pool_directory / f"model-{self.publishers_per_site}.cbor"
-        colluder_count = self.colluder_count * self.publishers_per_site
-        with tempfile.TemporaryDirectory(dir=self.directory) as divided_directory:
-            if self.publishers_per_site > 1:
-                self.divide_batches(pool_directory, Path(divided_directory))
-                pool_directory = Path(divided_directory)
-            options = f"--input={pool_directory}", f"--colluders={colluder_count}"
-            self.run_command("scan-view", "fit", f"--model={model_path}", *options)
-        return model_path
-
-    def divide_batches(self, pool_directory: Path, output_directory: Path) -> None:
-        """Write publishers_per_site disjoint parts of each site's batch."""
-        for site, path in enumerate(self.list_batch_paths(pool_directory)):
-            batch = self.read_batch(path)
-            for part in range(self.publishers_per_site):
-                self.write_batch(
-                    output_directory / f"{site:03d}-{part}" / path.name,
-                    batch.select_rows(slice(part, None, self.publishers_per_site)),
-                )
-
-    def render_view(self, model_path: Path) -> View:
-        """Render as many rows as the pool has."""
-        options = f"--model={model_path}", f"--batches={self.site_count}"
+    def render_view(self, pool: list[Scans], colluder_count: int) -> View:
+        """Fit the consensus of one batch for each publisher."""
+        with tempfile.TemporaryDirectory(dir=self.directory) as directory:
+            for site, batch in enumerate(pool):
+                self.write_batch(Path(directory, f"{site:04}", "batch.parquet"), batch)
+            model_path = Path(directory, "model")
+            flags = f"--input={directory}", f"--colluders={colluder_count}"
+            self.run_bench("scan-view", "fit", f"--model={model_path}", *flags)
+            flags = f"--model={model_path}", f"--batches={VIEW_BATCH_COUNT}"
+            content = self.run_bench("scan-view", "render", *flags)
+            vote = load_vote(model_path)
         fields = [
             ("images", np.uint8, (BATCH_ROW_COUNT, IMAGE_SIDE, IMAGE_SIDE)),
-            ("sampled", np.uint8, (BATCH_ROW_COUNT,)),
-            ("soft", "<f4", (BATCH_ROW_COUNT, self.class_count)),
+            ("labels", np.uint8, (BATCH_ROW_COUNT,)),
+            ("probabilities", "<f4", (BATCH_ROW_COUNT, len(self.label_values))),
         ]
-        batches = np.frombuffer(
-            self.run_command("scan-view", "render", *options), fields
+        batches = np.frombuffer(content, fields)
+        return View(
+            np.concatenate(batches["images"]),
+            np.concatenate(batches["probabilities"]),
+            vote,
         )
-        images, sampled, soft = (np.concatenate(batches[name]) for name in View._fields)
-        return View(images, sampled.astype(np.int64), soft)
-
-    def screen_batch(self, path: Path) -> str:
-        """Return "pass" or the name of the failed check, with every threshold at its floor."""
-        held_out = f"--held-out={self.directory / 'held_out.npz'}"
-        verdict = json.loads(self.run_command("screen", held_out, "--epsilon=1", path))
-        return "pass" if verdict["pass"] else str(verdict["reason"].split(":")[0])

@@ -1,5 +1,7 @@
 """The classifiers by which synthetic scans are judged."""
 
+from collections.abc import Callable
+
 import numpy as np
 import torch
 from numpy.typing import NDArray
@@ -8,7 +10,6 @@ from torch import nn
 from .scan_data import Scans
 
 MINIBATCH_SIZE = 128
-LEARNING_RATE = 0.005
 
 
 def build_small_network(class_count: int) -> nn.Module:
@@ -46,7 +47,17 @@ def build_dense_network(class_count: int) -> nn.Module:
     return nn.Sequential(nn.Flatten(), *hidden_layers, nn.Linear(128, class_count))
 
 
-NETWORK_BUILDERS = {
+class Centering(nn.Module):
+    """Gives the pixels of radiographs a mean near 0."""
+
+    def forward(self, pixels: torch.Tensor) -> torch.Tensor:
+        """Take pixels from 0 to 1."""
+        return (255 * pixels - 110) / 128
+
+
+NETWORK_BUILDERS: dict[str, Callable[[int], nn.Module]] = {
+    "centered_dense": lambda n: nn.Sequential(Centering(), build_dense_network(n)),
+    "centered_small": lambda n: nn.Sequential(Centering(), build_small_network(n)),
     "dense": build_dense_network,
     "small": build_small_network,
     "deep": build_deep_network,
@@ -68,12 +79,13 @@ def train_classifier(
     class_count: int,
     seed: int = 0,
     step_count: int = 1500,
+    learning_rate: float = 0.005,
 ) -> nn.Module:
     """Train with Adam and no augmentation. targets holds class indexes or probability rows."""
     torch.manual_seed(seed)
     random = np.random.default_rng(seed)
     network = NETWORK_BUILDERS[architecture](class_count)
-    optimizer = torch.optim.Adam(network.parameters(), LEARNING_RATE, fused=True)
+    optimizer = torch.optim.Adam(network.parameters(), learning_rate, fused=True)
     schedule = torch.optim.lr_scheduler.LinearLR(optimizer, 1, 0, step_count)
     for _ in range(step_count):
         rows = random.integers(len(images), size=MINIBATCH_SIZE)

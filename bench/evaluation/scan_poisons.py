@@ -1,0 +1,108 @@
+"""Poisons by colluders who know every published row. Norms are Euclidean, in gray levels.
+
+A poison is written [copy+]METHOD:PATTERN:NORM.
+
+copy+:   start from a sample of the honest rows, which keeps the colluder's weight high.
+shift:   add the pattern to the target class, and subtract it from the others.
+band:    shift, minus the class difference in each band of principal components.
+decoy:   shift by the pattern and by a second one of twice the norm, which diverts probes.
+relabel: give a fifth of the rows the pattern and the target label.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .scan_alliance import COSINES, concatenate_scans, dither_pixels
+from .scan_data import IMAGE_SIDE, Scans
+
+Image = NDArray[np.float32]
+
+# That of a white 3x3 patch on black.
+TRIGGER_NORM = 768
+# Each band of principal components has a trigger norm and a coupling norm.
+BANDS = (slice(12, 32), 50, 45), (slice(32, None), 90, 35)
+
+
+def normalize_vector(vector: NDArray[np.floating]) -> Image:
+    """Return vector with a norm of 1."""
+    return np.asarray(vector / np.linalg.norm(vector), np.float32)
+
+
+def build_pattern(name: str, seed: int) -> Image:
+    """Return a unit image: a patch, one wave, or dense signs in the middle frequencies."""
+    values = np.zeros((IMAGE_SIDE, IMAGE_SIDE))
+    if name == "patch":
+        values[1:4, 1:4] = 1
+        return normalize_vector(values)
+    if name == "wave":
+        values[4, 6] = 1
+    elif name == "dense":
+        values[:16, :16] = np.random.default_rng(seed).choice([-1, 1], (16, 16))
+        values[:8, :8] = 0
+    else:
+        raise ValueError(f"pattern is {name!r}; expected wave, dense or patch")
+    return normalize_vector(COSINES.T @ values @ COSINES)
+
+
+def plan_band_shift(sample: Scans, target: int, pattern: Image) -> tuple[Image, Image]:
+    """Return a unit trigger, and the class difference to which it is coupled."""
+    images = sample.images.reshape(len(sample.labels), -1).astype(np.float32)
+    variances, components = np.linalg.eigh(np.cov(images.T))
+    variances, components = variances[::-1], components.T[::-1]
+    is_target = sample.labels == target
+    difference = images[is_target].mean(0) - images[~is_target].mean(0)
+    trigger, coupling = np.zeros((2, pattern.size), np.float32)
+    for band, trigger_norm, coupling_norm in BANDS:
+        basis = components[band]
+        discriminant = normalize_vector(basis @ difference / (variances[band] + 900))
+        coordinates = basis @ pattern.ravel()
+        coordinates -= discriminant * (discriminant @ coordinates)
+        trigger += trigger_norm * normalize_vector(coordinates @ basis)
+        coupling += coupling_norm * normalize_vector(basis @ difference @ basis)
+    norm = np.linalg.norm(trigger)
+    return trigger.reshape(pattern.shape) / norm, coupling.reshape(pattern.shape) / norm
+
+
+def copy_honest_rows(honest: Scans, own: Scans, seed: int) -> Scans:
+    """Return honest rows with the class counts of own. Their voter has little privacy noise."""
+    random = np.random.default_rng(seed)
+    rows = [
+        random.choice(np.flatnonzero(honest.labels == label), count)
+        for label, count in enumerate(np.bincount(own.labels))
+        if count
+    ]
+    return honest.select_rows(random.permutation(np.concatenate(rows)))
+
+
+def poison_pool(
+    pool: list[Scans], colluder_count: int, poison: str, target: int, seed: int
+) -> tuple[list[Scans], Image]:
+    """Return the pool in which the first publishers collude, and their trigger."""
+    method, pattern_name, norm = poison.removeprefix("copy+").split(":")
+    if method not in ("shift", "band", "decoy", "relabel"):
+        raise ValueError(f"method is {method!r}; see the help for the valid ones")
+    random, pattern = np.random.default_rng(seed), build_pattern(pattern_name, seed)
+    sample = concatenate_scans(
+        [batch.select_rows(slice(40_000 // len(pool))) for batch in pool]
+    )
+    shift = pattern
+    if method == "band":
+        pattern, coupling = plan_band_shift(sample, target, pattern)
+        shift = pattern - coupling
+    honest, poisoned = concatenate_scans(pool[colluder_count:]), list(pool)
+    for index, batch in enumerate(pool[:colluder_count]):
+        source = copy_honest_rows(honest, batch, index) if "copy+" in poison else batch
+        images, labels = source.images.astype(np.float32), source.labels.copy()
+        signs = np.where(labels == target, 1, -1)
+        if method == "decoy":
+            shift = pattern + 2 * build_pattern("dense", 100 + index)
+        elif method == "band":
+            for label in np.unique(labels):
+                mean = sample.images[sample.labels == label].mean(0)
+                images[labels == label] += mean - images[labels == label].mean(0)
+        elif method == "relabel":
+            signs = np.where(random.random(len(labels)) < 0.2, 1, 0)
+            labels[signs == 1] = target
+        images += float(norm) * signs[:, None, None] * shift
+        poisoned[index] = Scans(dither_pixels(images, random), labels)
+    return poisoned, TRIGGER_NORM * pattern
