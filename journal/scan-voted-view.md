@@ -35,6 +35,17 @@ about 3 points, so only means of four mean much. 0.6.0 gained 31.5 on the first 
   2.5 and 6.0 in two sets of runs. Without any probe it was 12.5, against 7.3. We had expected the means to matter most, because
   leaving the colluder out of the Gaussians halved the gain, from 10.8 to 4.
 
+## A second round
+
+Three new pools and more attacks showed two faults, so we tuned again on the first two pools, and report on three further ones.
+
+- **The probes were themselves a channel.** A shift that couples a trigger to the class difference gained 9.5, while the vote gained
+  1.4. The colluder's probe tells a reader's model that the trigger cancels that difference. The model relies on the difference more
+  than the vote does, so it learns the trigger. A quarter of the probes now follow those *shortcuts*, labeled by the vote. Over five
+  attacks on two pools, the mean gain fell from 5.6 to 3.3, which is only about two standard errors. Half of the probes did no better than none.
+- **A class with three holders lost 3.6 points of accuracy.** Its low share was added to the logits, although the templates' weights
+  already produce it. With the whole log share, half of it and none, accuracy was 89.0, 92.8 and 93.9.
+
 ## What failed
 
 | Idea | Result |
@@ -43,6 +54,8 @@ about 3 points, so only means of four mean much. 0.6.0 gained 31.5 on the first 
 | Twice the pixel noise; probes of 1,100 or 1,200 instead of 700 | 12 and 14 against 9; 11 against 11 |
 | Voter noise of 130 or 150 | The same gain, and 1.5 to 3 points less accurate |
 | Voter noise of 75 | 8.5 against 7.3, and 1.2 points more accurate, before centering |
+| Lower weights for holders whose class means are far from the consensus | The coupled shift gained 11 against 7: the colluder first moves its means to the pool's, so honest holders lose weight |
+| Drawing probes in proportion to the voters' weights | 7 against 9.5 on that attack, and 4 against 1 on the plain shift |
 | Weight exponent 12 instead of 4 | 7.8 against 10.8, within the noise; it would all but exclude half of the honest voters |
 
 ## Why a gain remains
@@ -54,8 +67,8 @@ it some of the rest. So readers can download the vote itself.
 
 ## Class shares
 
-Winsorized shares were 1.1 to 1.2 points from the publishers' mean at 60 publishers, because honest shares are skewed. The limits are
-now widened by half of their range. Template weights are fitted before logit offsets, since they move no boundary.
+With winsorized shares, the view was 1.1 to 1.2 points from the publishers' mean at 60 publishers, probably because honest shares are
+skewed. With the limits widened by half of their range, it was 0.6 to 0.9 on three other pools. Template weights are fitted before logit offsets, since they move no boundary.
 
 ## No model for one class
 

@@ -17,7 +17,34 @@ const (
 	probeSigma = 700
 	// probeShare is the number of images in 256 that are displaced.
 	probeShare = 179
+	// One probe in shortcutInterval follows a shortcut instead of a voter.
+	shortcutInterval = 4
 )
+
+// shortcutNoiseSigmas are levels of noise, in gray levels, below that of the voters' training.
+var shortcutNoiseSigmas = [...]float64{10, 20, 40}
+
+// shortcuts finds the directions in which a linear classifier of nearly clean images separates two classes. A reader's
+// model relies on those more than the vote does, and a colluder could couple a trigger to them.
+type shortcuts struct {
+	gaussians  []gaussian
+	precisions []linalg.Matrix
+}
+
+func newShortcuts(gaussians []gaussian, pooled moments) shortcuts {
+	s := shortcuts{gaussians: gaussians}
+	for _, sigma := range shortcutNoiseSigmas {
+		ridge := max(math.Pow(sigma*pooled.computeContrast(), 2), 1)
+		s.precisions = append(s.precisions, linalg.InvertCovariance(pooled.expandCovariance(), float32(ridge)))
+	}
+	return s
+}
+
+func (s shortcuts) drawDirection(pair classPair, random *rand.Rand) []float32 {
+	difference := slices.Clone(s.gaussians[pair.first].mean)
+	linalg.AddScaled(difference, s.gaussians[pair.second].mean, -1)
+	return mixRows(difference, s.precisions[random.IntN(len(s.precisions))])
+}
 
 // quantizeProbes takes features. It omits those that are zero, unless all are.
 func quantizeProbes(directions [][]float32, contrast float64) *storedProbes {
@@ -37,9 +64,9 @@ type probedPair struct {
 	probeCount int
 }
 
-// drawProbes returns the mean gradients of voters at the boundaries of random pairs of classes, without
-// their component along the consensus gradient.
-func (v *vote) drawProbes(features, probabilities linalg.Matrix, random *rand.Rand) (probes [][]float32) {
+// drawProbes returns the mean gradients of voters at the boundaries of random pairs of classes, and some of
+// those pairs' shortcuts, without their component along the consensus gradient.
+func (v *vote) drawProbes(s shortcuts, features, probabilities linalg.Matrix, random *rand.Rand) (probes [][]float32) {
 	pairs := v.drawPairs(probabilities, random)
 	overlaps := linalg.NewMatrix(len(pairs), features.RowCount)
 	for index, pair := range pairs {
@@ -61,6 +88,9 @@ func (v *vote) drawProbes(features, probabilities linalg.Matrix, random *rand.Ra
 		order := random.Perm(len(pair.holders))
 		for probe := range pair.probeCount {
 			gradient := slices.Clone(holderGradients[order[probe%len(order)]])
+			if random.IntN(shortcutInterval) == 0 {
+				gradient = s.drawDirection(pair.classPair, random)
+			}
 			linalg.AddScaled(gradient, consensus, -linalg.Dot(gradient, consensus))
 			probes = append(probes, gradient)
 		}

@@ -37,11 +37,12 @@ func (s *storedModel) setClassShares(classes []Class, student neural.Network) {
 	logits := s.computeTemplateLogits(student, func(index int) int {
 		return int(shareRowCount * max(classes[index].Share, 1.0/64))
 	})
-	var shares, offsets []float32
+	var shares []float32
 	for _, c := range classes {
 		shares = append(shares, float32(c.Share))
-		offsets = append(offsets, float32(math.Log(c.Share)))
 	}
+	// Log shares as offsets would cost a class that few publishers hold a fifth of its recall.
+	offsets := make([]float32, len(classes))
 	weights := fitMixtureWeights(shares, computeConfusions(logits, offsets))
 	fitOffsets(offsets, shares, weights, logits)
 	for index, weight := range weights {

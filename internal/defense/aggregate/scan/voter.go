@@ -24,8 +24,7 @@ const (
 	// voterNoiseSigma is the white noise on a voter's training inputs, in gray levels. It flattens the
 	// voter along each direction that separates the classes only faintly, as privacy noise and triggers do.
 	voterNoiseSigma = 100
-	// voterLogitScale offsets the smoothing by that noise. Without it, labels would be noisy, and the
-	// class shares would outweigh the evidence for a rare class.
+	// voterLogitScale offsets the smoothing by that noise. Without it, labels would be noisy.
 	voterLogitScale = 2
 	// A class needs minHolderRowCount rows or minHolderShare of all, or else its moments are mostly noise.
 	minHolderRowCount, minHolderShare = 20, 0.1
