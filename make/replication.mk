@@ -11,6 +11,7 @@ simulate:
 simulate-planted-bugs:
 	go test ./internal/coordinator/replication/simulation -v -timeout 0 -run TestPlantedBugsAreCaught -planted-bugs
 	go test ./internal/coordinator/ledger -v -timeout 0 -run TestPlantedSealingBugsAreCaught -planted-bugs
+	go test ./internal/coordinator/restore -v -timeout 0 -run TestPlantedBugsAreCaught -planted-bugs
 
 benchmark-replication:
 	go test ./internal/coordinator/replication -run '^$$' -timeout 0 -bench Propose -benchtime 3s -count 3

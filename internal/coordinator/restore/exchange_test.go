@@ -1,6 +1,8 @@
 package restore_test
 
 import (
+	"flag"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/overlaytest"
 )
 
 var testSchema = schema.MustParse(`{name: labs, kind: table, one_row_per_patient: true, label: label, columns: [
@@ -187,6 +190,13 @@ func (e *exchange) requireVerdict(h history) {
 	require.Equal(e.t, h.version+1, release.Version, release.Reason)
 }
 
+// verifyPoolOnce returns nil if the first coordinator acknowledges an entry.
+func (e *exchange) verifyPoolOnce() error {
+	request := protocol.VerifyPoolRequest{}
+	_, err := rpc.CallNode(e.t.Context(), e.OperatorClient, e.Coordinators[0], protocol.VerifyPool, request)
+	return err
+}
+
 func (e *exchange) waitForVoters() {
 	e.WaitUntil(func(t *assert.CollectT) {
 		require.Empty(
@@ -194,4 +204,44 @@ func (e *exchange) waitForVoters() {
 			coordinatortest.Call(e.t, e.OperatorClient, protocol.GetCoordinators, protocol.Empty{}).Learners,
 		)
 	})
+}
+
+var plantsBugs = flag.Bool("planted-bugs", false, "run the tests against each planted bug")
+
+// The first two bugs are mutants of package model.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for _, bug := range []struct{ name, original, replacement, test string }{
+		{
+			"restore-drops-silent-archives", "return slices.Contains(r.RemovedNames, node.Name)",
+			"return reports[node.Name].Incarnation == 0", "TestSilentStorageNodesKeepTheirVotes",
+		},
+		{
+			"restore-as-sole-voter", "append(keptNames, self)", "append(keptNames[:0], self)",
+			"TestCoordinatorsThatAnswerKeepTheirVotes",
+		},
+		{
+			"restore-counts-blank-disks", "counted).HasData {", "counted).HasQuorum {",
+			"TestNewPoolIDIsUsedOnlyIfNeeded",
+		},
+	} {
+		t.Run(bug.name, func(t *testing.T) {
+			source := overlaytest.EditSource(t, "plan.go", bug.original, bug.replacement)
+			if !*plantsBugs {
+				t.Skip("run with -planted-bugs")
+			}
+			overlayPath := overlaytest.WriteOverlay(t, map[string]string{"plan.go": source})
+			// A build error fails the command too, so the outcome is read from the output.
+			output, _ := exec.Command(
+				"go",
+				"test",
+				"-overlay",
+				overlayPath,
+				"-vet=off",
+				"-run",
+				bug.test,
+				".",
+			).CombinedOutput()
+			require.Contains(t, string(output), "--- FAIL: "+bug.test)
+		})
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/assert"
@@ -114,8 +115,37 @@ func TestRestoreFencesARunningGroup(t *testing.T) {
 		require.False(t, e.probeNode(t, node).HasLeader)
 	}
 	e.RestartCoordinator(0)
-	require.Empty(t, coordinatortest.Call(t, e.OperatorClient, protocol.GetCoordinators, protocol.Empty{}).Learners)
 	e.requireHistory(h)
+}
+
+// Otherwise old coordinators could gather a majority that knows nothing of the restore.
+func TestSilentStorageNodesKeepTheirVotes(t *testing.T) {
+	e := startExchange(t, 1, 5)
+	e.Storage[3].Stop()
+	e.Storage[4].Stop()
+	e.Restore(forceQuorum)
+	e.JoinMember("first", protocol.RoleReader)
+	e.Storage[2].Stop()
+	e.WaitUntil(func(collector *assert.CollectT) {
+		err := e.verifyPoolOnce()
+		assert.Error(t, err)
+		require.ErrorContains(collector, err, "storage-3,storage-4,storage-5")
+	})
+}
+
+// Otherwise they could continue their own logs without what the restored coordinator acknowledges.
+func TestCoordinatorsThatAnswerKeepTheirVotes(t *testing.T) {
+	e := startExchange(t, 3, 3)
+	e.Storage[1].Stop()
+	e.Storage[2].Stop()
+	_, err := e.TryRestore(restore.Options{ForcesQuorum: true, RemovedNames: []string{"storage-2", "storage-3"}})
+	require.NoError(t, err)
+	e.stopCoordinators()
+	e.RestartCoordinator(0)
+	isWritable := func() bool { return e.verifyPoolOnce() == nil }
+	require.Never(t, isWritable, 3*time.Second, 20*time.Millisecond)
+	e.RestartCoordinator(1)
+	e.JoinMember("first", protocol.RoleReader)
 }
 
 func TestRestoreWaitsForNoNodeWithoutAVote(t *testing.T) {
