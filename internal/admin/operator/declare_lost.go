@@ -13,6 +13,8 @@ import (
 
 const (
 	declarationInterval = 100 * time.Millisecond
+	// declarationTimeout includes a handshake over a slow link.
+	declarationTimeout = 3 * protocol.PollTimeout
 	// refusalDelay lets another coordinator accept what one with fewer answers has refused.
 	refusalDelay = 2 * time.Second
 )
@@ -33,7 +35,7 @@ func DeclareLost(ctx context.Context, operator *rpc.Client, names []string) erro
 				address,
 				protocol.DeclareLost,
 				request,
-				protocol.PollTimeout,
+				declarationTimeout,
 			)
 			if err == nil {
 				isAccepted.Store(true)

@@ -443,3 +443,94 @@ func TestDeclarationAtEveryCoordinatorStartsOneEpochChange(t *testing.T) {
 		}
 	})
 }
+
+// declareLostAt waits until the status of a host gives the command, and runs it there.
+func (s script) declareLostAt(number int, running ...int) {
+	s.runTicks(changeTickCount, running...)
+	s.runOnHost(s.hosts[number-1], func() { require.NoError(s.t, declareSilentNodesLost(s.hosts[number-1])) })
+}
+
+// Of the command's three copies in each tier, one is destroyed and one is rolled back.
+func TestDeclarationKeepsACommandThatOneGoodDiskHolds(t *testing.T) {
+	runScript(t, 5, func(s script) {
+		rollBack := s.saveDisks(2, 102)
+		require.True(t, s.withArchives(101, 102).tryService(1, 2, 3))
+		rollBack()
+		s.restartHosts(3, 4, 5, 103)
+		s = s.withArchives(102, 103)
+		s.declareLostAt(4, 2, 3, 4, 5)
+		require.True(t, s.tryService(2, 3, 4, 5))
+	})
+}
+
+func TestLeaderThatIsWronglyDeclaredLostAcknowledgesNothing(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		s.restartHosts(2, 3, 102, 103)
+		survivors := s.withArchives(102, 103)
+		survivors.declareLostAt(2, 2, 3)
+		require.True(t, survivors.tryService(2, 3))
+		require.True(t, s.isLeader(1))
+		s.proposeAt(1)
+		lostID := s.commandCount
+		s.runOnHost(s.hosts[0], func() { s.requestRead(s.hosts[0]) })
+		s.deliverAmong(1, 2, 3)
+		s.runPolls(1)
+		require.True(t, s.tryService(1, 2, 3))
+		require.NotContains(t, s.history.appliedIDs, lostID)
+		require.Zero(t, s.eventCounts["linearizable read"])
+		require.True(t, s.hasEveryCommand(1))
+	})
+}
+
+// Host 2 wins a term with the votes of hosts 3 and 4, which both forget them. sendMessage checks the terms.
+func TestSilentVotersTermGetsNoSecondLeader(t *testing.T) {
+	runScript(t, 5, func(s script) {
+		s.runTicks(70, 1) // The leader steps down.
+		s.dropPackets()
+		rollBack := s.saveDisks(3, 4)
+		s.winPreVote(2, 3, 4)
+		s.deliverRoundTrip(2, 3, 4)
+		require.Contains(t, s.history.leaderIncarnations, s.hosts[1].node.GetStatus().Term)
+		rollBack()
+		s.restartHosts(1, 5)
+		require.True(t, s.tryService(1, 3, 4, 5))
+	})
+}
+
+func TestFounderWithADiskFromBeforeTheGrowthOfItsGroupFormsNoFork(t *testing.T) {
+	runScript(t, 1, func(s script) {
+		rollBack := s.saveDisks(1)
+		for range 2 {
+			added := s.addHost()
+			s.startHost(added)
+			s.runOnHost(s.hosts[0], func() { s.hosts[0].node.AddMember(added.self, "", func(error) {}) })
+			s.runTicks(100, []int{1, 2, 3}[:len(s.hosts)]...)
+		}
+		require.Empty(t, s.hosts[0].node.GetStatus().Learners)
+		require.True(t, s.tryService(1, 2, 3))
+		rollBack()
+		require.False(t, s.withArchives().tryService(1))
+		require.False(t, s.tryService(1))
+		require.True(t, s.tryService(1, 2, 3))
+	})
+}
+
+// Each founding storage node is removed while it is down, and so never learns of that.
+func TestRemovedStorageNodesConfirmNoOldDisk(t *testing.T) {
+	runScript(t, 1, func(s script) {
+		rollBack := s.saveDisks(1)
+		running := []int{101, 102, 103}
+		for range 3 {
+			added := s.addArchive()
+			s.startArchive(added)
+			running = append(running[1:], s.getNumber(added.self.Name))
+			nodes := append(listStorageNodes(s.hosts[0].getState())[1:], added.self)
+			s.runOnHost(s.hosts[0], func() { s.proposeStorageNodes(s.hosts[0], nodes) })
+			require.True(t, s.withArchives(running...).tryService(1))
+			require.Equal(t, nodes, s.hosts[0].node.GetStatus().ArchiveVoters)
+		}
+		rollBack()
+		require.False(t, s.tryService(1))
+		require.True(t, s.withArchives(append(running, 101, 102, 103)...).tryService(1))
+	})
+}

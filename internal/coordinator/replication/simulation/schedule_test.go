@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
@@ -423,5 +424,33 @@ func (s *schedule) crashAndRollBackArchive(a *archiveHost) {
 		s.replaceArchiveDisk(a, chooseFrom(s.random, a.backups...))
 	default:
 		s.replaceArchiveDisk(a, archiveDisk{})
+	}
+}
+
+// runWithDestroyedZone ends the faults with a power cut, from which a minority of each tier never returns.
+func (s *schedule) runWithDestroyedZone() {
+	s.protectedTier, s.hasOldDisks, s.silentNodeTimeout, s.rollbackRate, s.membershipRate = protocol.RoleStorage, false, 0, 0, 0
+	s.runToConvergence()
+	for _, h := range s.hosts {
+		s.crashHost(h)
+	}
+	for _, a := range s.archives {
+		s.crashArchive(a)
+	}
+	for _, index := range s.random.Perm(s.size)[:(s.size-1)/2] {
+		s.pausedUntil[s.hosts[index].self.Name] = math.MaxInt
+	}
+	for _, index := range s.random.Perm(len(s.archives))[:(len(s.archives)-1)/2] {
+		s.pausedUntil[s.archives[index].self.Name] = math.MaxInt
+	}
+	minStepCount, maxRound := s.history.maxStepCount+3, s.round+maxHealthyRoundCount
+	for uint64(len(s.history.acknowledged)) < minStepCount {
+		assertTrue(s.round < maxRound, "the survivors did not serve after the declaration")
+		for _, h := range s.hosts {
+			if h.node != nil && declareSilentNodesLost(h) == nil {
+				s.recordEvent("nodes declared lost", h.self)
+			}
+		}
+		s.runRound()
 	}
 }

@@ -21,6 +21,9 @@ var (
 
 // runSchedules calls run with the schedule of each seed, and returns the sums of their event counts.
 func runSchedules(t *testing.T, run func(*schedule)) map[string]int {
+	if testing.Short() {
+		t.Skip("the schedules take several seconds")
+	}
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The live heap is tiny.
 	newWorkload := newLedgerWorkload
 	if *usesRegisters {
@@ -75,6 +78,11 @@ func TestSchedules(t *testing.T) {
 			"member removed",
 		})
 	}
+}
+
+func TestSchedulesWithDestroyedHosts(t *testing.T) {
+	eventCounts := runSchedules(t, (*schedule).runWithDestroyedZone)
+	require.True(t, *scheduleCount < 100 || eventCounts["nodes declared lost"] > 0)
 }
 
 func TestSeedReproducesTheSchedule(t *testing.T) {
