@@ -3,10 +3,12 @@ package tabular
 
 import (
 	"errors"
+	"fmt"
 
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/defense/aggregate/table"
 	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/defense/screen/outcomes"
 	tablescreen "cirrus.example/cirrus/internal/defense/screen/table"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
@@ -29,6 +31,9 @@ func (Kind) ValidateSchema(tableSchema *schema.Schema) error {
 	if tableSchema.Label == "" {
 		return errors.New("label must name a category column")
 	}
+	if len(tableSchema.Outcomes()) == 0 && len(tableSchema.Columns) == schema.MaxColumnCount {
+		return fmt.Errorf("a table without outcomes may have at most %d columns", schema.MaxColumnCount-1)
+	}
 	return nil
 }
 
@@ -44,11 +49,17 @@ func (Kind) LoadGenerator(tableSchema *schema.Schema, encoded []byte) (generator
 
 // FitReference implements kind.Trainer.
 func (Kind) FitReference(data *dataset.Dataset, accountant *dp.Accountant) (screen.Reference, error) {
+	if data.Schema.Label == "" {
+		return outcomes.FitReference(data, accountant), nil
+	}
 	return tablescreen.FitReference(data, accountant), nil
 }
 
 // LoadReference implements kind.Trainer.
 func (Kind) LoadReference(tableSchema *schema.Schema, encoded []byte) (screen.Reference, error) {
+	if tableSchema.Label == "" {
+		return outcomes.LoadReference(tableSchema, encoded)
+	}
 	return tablescreen.LoadReference(tableSchema, encoded)
 }
 
@@ -64,11 +75,17 @@ func (Kind) ListInspectionChecks(*schema.Schema) []check.Check {
 
 // NewInspector implements kind.Defense.
 func (Kind) NewInspector(tableSchema *schema.Schema) screen.Inspector {
+	if tableSchema.Label == "" {
+		return outcomes.NewInspector(tableSchema)
+	}
 	return tablescreen.NewInspector(tableSchema)
 }
 
 // Summarize implements kind.Defense.
 func (Kind) Summarize(b *batch.Batch, seed [32]byte) []byte {
+	if b.Schema.Label == "" {
+		return nil
+	}
 	return tablescreen.Summarize(b, seed)
 }
 

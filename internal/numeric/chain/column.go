@@ -52,14 +52,18 @@ type Column struct {
 	groupShares    []float64
 }
 
-// isNumber reports whether column is drawn by an ordered logit. Two levels need only a logit.
-func isNumber(column *schema.Column) bool { return column.IsNumeric() && column.LevelCount() > 2 }
+// isNumber reports whether a column is drawn by an ordered logit. Two levels need only a logit, but an
+// outcome's mean needs a location.
+func isNumber(tableSchema *schema.Schema, index int) bool {
+	column := &tableSchema.Columns[index]
+	return column.IsNumeric() && (column.LevelCount() > 2 || tableSchema.IsOutcome(index))
+}
 
 func newColumn(tableSchema *schema.Schema, index int, shares []float64, minShare float64, maxGroupCount int) Column {
 	levelCount := len(shares) - 1
 	missingShare := shares[levelCount]
 	c := Column{
-		Index: index, Shares: shares, IsNumber: isNumber(&tableSchema.Columns[index]),
+		Index: index, Shares: shares, IsNumber: isNumber(tableSchema, index),
 		HasMissingNode: min(missingShare, 1-missingShare) >= minShare,
 		levelShares:    slices.Clone(shares[:levelCount]),
 	}

@@ -8,8 +8,8 @@ import (
 
 // rowGroup is the state of the rows that are drawn together.
 type rowGroup struct {
-	choices, outputs, logScales vector
-	codes                       [groupRowCount]byte
+	choices, outputs, locations, logScales vector
+	codes                                  [groupRowCount]byte
 	// features holds the pairs of all steps.
 	features         []vector
 	logistic, gumbel *noiseTable
@@ -123,9 +123,9 @@ func (p *program) drawCodes(g *rowGroup, codes *[groupRowCount]byte) {
 	missingCode := len(p.Levels)
 	if p.cells != nil {
 		missingCode = len(p.CutPoints) + 1
-		sumTerms(&g.outputs, g.features, p.terms[0], p.Values[0].Intercept)
+		sumTerms(&g.locations, g.features, p.terms[0], p.Values[0].Intercept)
 		sumTerms(&g.logScales, g.features, p.terms[1], p.Values[1].Intercept)
-		drawNumbers(&g.choices, &g.outputs, &g.logScales, g.drawNoise(g.logistic), p.cells)
+		drawNumbers(&g.choices, &g.locations, &g.logScales, g.drawNoise(g.logistic), p.cells)
 	} else {
 		p.drawCategories(g)
 	}

@@ -65,14 +65,16 @@ type Layout struct {
 }
 
 // OrderColumns returns the order of a chain: categories by decreasing level count, numbers, columns of two
-// levels, and outcomes. A rare flag that came early would have a noisy weight in every later node.
+// levels, and outcomes, of which numbers come first. A rare flag that came early would have a noisy weight in every later node.
 func OrderColumns(tableSchema *schema.Schema) []int {
 	getRank := func(index int) int {
 		column := &tableSchema.Columns[index]
 		switch {
-		case tableSchema.IsOutcome(index):
+		case tableSchema.IsOutcome(index) && column.IsNumeric():
 			return 2
-		case isNumber(column):
+		case tableSchema.IsOutcome(index):
+			return 3 + slices.Index(tableSchema.ListCategoryOutcomes(), index)
+		case isNumber(tableSchema, index):
 			return 0
 		case column.LevelCount() <= 2:
 			return 1
@@ -110,7 +112,7 @@ func chooseGroupLimit(tableSchema *schema.Schema, order []int) int {
 	for limit := maxGroupCount; ; limit-- {
 		total := 0
 		for _, index := range order {
-			if column := &tableSchema.Columns[index]; !isNumber(column) {
+			if column := &tableSchema.Columns[index]; !isNumber(tableSchema, index) {
 				total += countLogits(min(column.LevelCount(), limit))
 			}
 		}

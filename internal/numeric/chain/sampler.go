@@ -116,7 +116,10 @@ func (s *Sampler) preparePrograms() {
 
 // Sample overwrites the chain's columns with independent rows. columns is in the schema's order. It is safe
 // for concurrent use.
-func (s *Sampler) Sample(seed [32]byte, columns [][]byte) {
+func (s *Sampler) Sample(seed [32]byte, columns [][]byte) { s.drawRows(seed, columns, nil) }
+
+// drawRows calls visit, if not nil, after it has drawn a column for each group of rows.
+func (s *Sampler) drawRows(seed [32]byte, columns [][]byte, visit func(column int, group *rowGroup, rowCount int)) {
 	s.prepareOnce.Do(s.preparePrograms)
 	group := s.newRowGroup(rand.NewChaCha8(seed))
 	for start := 0; start < len(columns[0]); start += groupRowCount {
@@ -127,6 +130,9 @@ func (s *Sampler) Sample(seed [32]byte, columns [][]byte) {
 			} else {
 				p.drawCodes(group, &group.codes)
 				copy(codes, group.codes[:])
+			}
+			if visit != nil {
+				visit(p.Column, group, min(groupRowCount, len(columns[0])-start))
 			}
 		}
 	}

@@ -40,6 +40,14 @@ func ComputeProbabilities(logits []int32, classCount int) []float32 {
 	return probabilities
 }
 
+// DeriveSeed returns an independent seed for each of a row's labels. The first has seed itself.
+func DeriveSeed(seed [32]byte, labelIndex int) [32]byte {
+	if labelIndex == 0 {
+		return seed
+	}
+	return sha256.Sum256(append(seed[:], byte(labelIndex)))
+}
+
 // DrawLabels samples each element of labels from the softmax of its row of classCount logits.
 func DrawLabels(labels []byte, logits []int32, classCount int, seed [32]byte) {
 	random := rand.NewChaCha8(sha256.Sum256(append(seed[:], "consensus labels"...)))

@@ -37,12 +37,11 @@ type Weights struct {
 // classPriorities is nil. It then scales down the rows of each patient whose total exceeds
 // RowWeight·Schema.RowBound(). A weight depends on its own patient's rows alone.
 func WeighRows(data *dataset.Dataset, classPriorities []uint8) *Weights {
-	labels := data.Labels()
 	getPriority := func(row int) int64 {
 		if classPriorities == nil {
 			return 1
 		}
-		return max(1, int64(classPriorities[labels[row]]))
+		return max(1, int64(classPriorities[data.Labels()[row]]))
 	}
 	prioritySums := make([]int64, data.PatientCount)
 	for row, patient := range data.Patients {

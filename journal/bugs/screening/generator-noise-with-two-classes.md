@@ -22,3 +22,9 @@ Rejections are by three of five validators at the floors, in four simulated data
 noise, so the means at 8,000 patients are uncertain by about 0.4.
 
 **Test.** `TestGeneratorNoiseWithTwoClassesPasses`.
+
+**Correction.** The one flag above hid a cost at large sites. With the floor, the view of 60 simulated sites of 200,000 patients kept 0.85 of
+a rare flag's effect and 0.58 of the rare diagnoses', against 0.95 and 0.84 without, and its AUC fell from 0.7895 to 0.7871. (The two pools
+also differed in their generator. On another seed, the chain without the floor equaled the old generator: 0.94, 0.83 and 0.7986, against 0.92,
+0.86 and 0.7986.) So two classes now have the floor only at sites that are too small for pair terms. With the chain, three validators at
+the floors rejected none of 60 generators each of 1,000, 8,000 and 24,000 patients.

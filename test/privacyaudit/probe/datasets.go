@@ -60,6 +60,18 @@ func addClass(data *dataset.Dataset) {
 	}
 }
 
+// addOutcomes makes the first two columns outcomes beside the label: a number and a category.
+func addOutcomes(data *dataset.Dataset) {
+	var definition schema.Schema
+	must(0, json.Unmarshal([]byte(data.Schema.Document()), &definition))
+	definition.OutcomeNames, definition.Label = []string{definition.Label}, ""
+	for index, column := range data.Schema.Columns[:2] {
+		definition.OutcomeNames = append(definition.OutcomeNames, column.Name)
+		data.Columns[index] = bytes.ReplaceAll(data.Columns[index], []byte{column.MissingCode()}, []byte{0})
+	}
+	data.Schema = must(kind.ParseSchema(must(json.Marshal(definition))))
+}
+
 // cellSource returns the cells of a planted patient's rows in one column.
 type cellSource func(data *dataset.Dataset, column int) []byte
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
 )
 
@@ -44,27 +45,31 @@ type replay struct {
 }
 
 type replaySetting struct {
-	epsilon       float64
-	rowBound      int
-	hasExtraClass bool
+	epsilon  float64
+	rowBound int
+	// changeTable may be nil.
+	changeTable func(data *dataset.Dataset)
 }
 
 // listReplaySettings has large epsilons to reach the code paths of large datasets, such as a label
 // model with pairs, and large row bounds to reach class priorities.
 func (t target) listReplaySettings() []replaySetting {
 	settings := []replaySetting{
-		{declaredEpsilon, 4, false},
-		{declaredEpsilon, 1, false},
-		{30, 4, false},
-		{10, 40, false},
+		{declaredEpsilon, 4, nil},
+		{declaredEpsilon, 1, nil},
+		{30, 4, nil},
+		{10, 40, nil},
 	}
 	if t.isGenerator && t.schema.Kind == schema.KindTable {
 		settings = append(
 			settings,
-			replaySetting{300, 1, false},
-			replaySetting{300, 40, false},
-			replaySetting{300, 4, true},
+			replaySetting{300, 1, nil},
+			replaySetting{300, 40, nil},
+			replaySetting{300, 4, addClass},
 		)
+	}
+	if !t.isLabelModel && t.schema.Kind == schema.KindTable {
+		settings = append(settings, replaySetting{declaredEpsilon, 1, addOutcomes}, replaySetting{300, 40, addOutcomes})
 	}
 	return settings
 }
@@ -88,8 +93,8 @@ func auditByReplay(t target) (result replayResult) {
 	for _, setting := range t.listReplaySettings() {
 		data := simulateBackground(t.schema, 3000, setting.rowBound)
 		r := &replay{releases: map[string]release{}}
-		if setting.hasExtraClass {
-			addClass(data)
+		if setting.changeTable != nil {
+			setting.changeTable(data)
 		}
 		dp.Intercept = r.recordRelease
 		expected := t.fitArtifact(data, newAccountant(setting.epsilon)).Marshal()

@@ -66,7 +66,7 @@ func TestStoredBoundsCoverEveryTrigger(t *testing.T) {
 	require.Equal(t, []int{1, 3, 8}, []int{bounds[0].ValueCount, bounds[1].ValueCount, bounds[2].ValueCount})
 
 	model = Fit(testSchema, drawPool(0)[:20], 2)
-	patients := model.drawFeatures([32]byte{}, referenceRowCount)
+	patients, _ := model.drawUnlabeledRows([32]byte{}, referenceRowCount)
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, bound := range bounds {
 		largest := 0.0

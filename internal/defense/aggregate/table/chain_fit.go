@@ -19,9 +19,13 @@ const (
 	extremeVote = 1e6
 )
 
-// listChainColumns returns the columns that the view's chain draws, in order. Label models draw the outcomes.
+// listChainColumns returns the columns that the view's chain draws, in order. Label models draw the others.
 func listChainColumns(tableSchema *schema.Schema) []int {
-	return slices.DeleteFunc(chain.OrderColumns(tableSchema), tableSchema.IsOutcome)
+	labels := tableSchema.ListCategoryOutcomes()
+	return slices.DeleteFunc(
+		chain.OrderColumns(tableSchema),
+		func(column int) bool { return slices.Contains(labels, column) },
+	)
 }
 
 func newChainLayout(tableSchema *schema.Schema, shares [][]float64) *chain.Layout {

@@ -16,7 +16,7 @@ const (
 	// rare pair of values gets sparsePairSpread over the root of its share, up to maxSparsePairSpread.
 	minEffectSpread     = 0.1
 	sparsePairSpread    = 0.01
-	maxSparsePairSpread = 1
+	maxSparsePairSpread = 3
 	// minTypicalColumnDistance is a floor of the median of all generators' distances on one column.
 	minTypicalColumnDistance = 3
 	// deviatingPartnerCount is the number of other columns that make up a column's deviation.

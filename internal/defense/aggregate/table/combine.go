@@ -58,33 +58,70 @@ func computeVotes(publishers [][]*batch.Batch) [][]*Vote {
 // Combine returns the view of votes[publisher][generator], and how far each generator is from it.
 // It requires more than 2*colluderCount publishers, each with at least one vote.
 func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*Model, [][]Deviation) {
-	p := newFitInput(tableSchema, votes, weighGenerators(tableSchema, votes, colluderCount), colluderCount)
-	model := &Model{schema: tableSchema, stored: storedModel{Schema: tableSchema.Digest()}}
-	features := newChainFit(p)
-	model.stored.Chain = features.layout.Calibrate(features.weights)
-
-	finder := newDeviationFinder(p)
-	for _, class := range p.classes {
-		converted := p.convertVotes(class)
-		finder.searchClass(class, converted, p.combineClass(class, converted))
+	model := newModel(tableSchema)
+	var weights [][]float64
+	if len(model.projections) > 0 {
+		weights = weighGenerators(
+			model.projections[0].Schema,
+			projectVotes(votes, model.projections[0], 0),
+			colluderCount,
+		)
+	} else {
+		weights = weighByEpsilon(votes)
 	}
-	model.stored.Labels, model.sensitivity = newLabelFit(p).combineLogits()
-	rows := model.drawFeatures([32]byte{}, referenceRowCount)
-	model.stored.Labels.MatchPrevalences(rows.Columns, p.getPrevalences())
-	model.stored.ShiftBounds = model.sensitivity.boundAllTriggers(rows)
+	features := newChainFit(newShareInput(tableSchema, votes, weights, colluderCount))
+	model.stored.Chain = features.layout.Calibrate(features.weights)
+	for _, outcome := range tableSchema.Outcomes() {
+		if outcome.Column.IsNumeric() {
+			model.stored.Means = append(
+				model.stored.Means,
+				model.stored.Chain.TabulateMeans(tableSchema, outcome.ColumnIndex),
+			)
+		}
+	}
+	rows, _ := model.drawUnlabeledRows([32]byte{}, referenceRowCount)
 	model.columnShifts = features.searchColumnShifts(rows)
-	deviations := finder.listDeviations()
+
+	deviations := newDeviations(weights)
+	for index, projection := range model.projections {
+		p := newFitInput(projection.Schema, projectVotes(votes, projection, index), weights, colluderCount)
+		model.addLabelModel(p, projectRows(projection, rows))
+		model.drawLabel(rows, index, [32]byte{})
+		raiseLabelDeviations(deviations, p, tableSchema.Label == "")
+	}
 	features.deviations.raiseDeviations(deviations)
 	return model, deviations
 }
 
-func newFitInput(tableSchema *schema.Schema, votes [][]*Vote, weights [][]float64, colluderCount int) *fitInput {
+// addLabelModel combines the votes on the next label. rows holds the view's rows, with the earlier labels.
+func (m *Model) addLabelModel(p *fitInput, rows *batch.Batch) {
+	labels, sensitivity := newLabelFit(p).combineLogits()
+	labels.MatchPrevalences(rows.Columns, p.getPrevalences())
+	bounds := sensitivity.boundAllTriggers(rows)
+	if m.stored.Labels == nil {
+		m.stored.Labels, m.sensitivity, m.stored.ShiftBounds = labels, sensitivity, bounds
+		return
+	}
+	m.stored.LaterLabels = append(m.stored.LaterLabels, labels)
+	for index, bound := range bounds {
+		m.stored.ShiftBounds[index].LogOdds = max(m.stored.ShiftBounds[index].LogOdds, bound.LogOdds)
+	}
+}
+
+// newShareInput returns an input that has only the votes and their shares.
+func newShareInput(tableSchema *schema.Schema, votes [][]*Vote, weights [][]float64, colluderCount int) *fitInput {
 	p := &fitInput{schema: tableSchema, colluderCount: colluderCount, votes: votes, weights: weights}
 	for publisher := range votes {
 		p.publisherShares = append(p.publisherShares, mixShares(votes[publisher], weights[publisher]))
 	}
 	p.shares = make([][]float64, len(tableSchema.Columns))
 	parallel.RunTasks(len(p.shares), func(column int) { p.shares[column] = p.combineShares(column) })
+	return p
+}
+
+// newFitInput takes a schema with a label, and votes on that label.
+func newFitInput(tableSchema *schema.Schema, votes [][]*Vote, weights [][]float64, colluderCount int) *fitInput {
+	p := newShareInput(tableSchema, votes, weights, colluderCount)
 	p.basis = labelmodel.NewBasis(tableSchema, p.shares, voteCategorySD)
 	p.converter = p.basis.NewConverter()
 	p.cellHolders = p.findCellHolders()

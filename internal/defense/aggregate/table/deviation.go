@@ -69,13 +69,38 @@ type deviationFinder struct {
 	deviations [][]Deviation
 }
 
-func newDeviationFinder(p *fitInput) *deviationFinder {
-	f := &deviationFinder{input: p, deviations: make([][]Deviation, len(p.votes))}
-	for publisher, weights := range p.weights {
-		for _, weight := range weights {
-			f.deviations[publisher] = append(f.deviations[publisher], Deviation{Weight: weight})
+func newDeviations(weights [][]float64) [][]Deviation {
+	deviations := make([][]Deviation, len(weights))
+	for publisher := range weights {
+		for _, weight := range weights[publisher] {
+			deviations[publisher] = append(deviations[publisher], Deviation{Weight: weight})
 		}
 	}
+	return deviations
+}
+
+// raiseLabelDeviations replaces each of deviations that the one on the label of p exceeds. With isNamed, it
+// names that label's column.
+func raiseLabelDeviations(deviations [][]Deviation, p *fitInput, isNamed bool) {
+	finder := newDeviationFinder(p)
+	for _, class := range p.classes {
+		converted := p.convertVotes(class)
+		finder.searchClass(class, converted, p.combineClass(class, converted))
+	}
+	for publisher, generators := range finder.listDeviations() {
+		for generator, deviation := range generators {
+			if isNamed {
+				deviation.Column = p.schema.Label
+			}
+			if deviation.Score > deviations[publisher][generator].Score {
+				deviations[publisher][generator] = deviation
+			}
+		}
+	}
+}
+
+func newDeviationFinder(p *fitInput) *deviationFinder {
+	f := &deviationFinder{input: p, deviations: newDeviations(p.weights)}
 	for index, column := range p.basis.Columns {
 		for cell := range column.CellCount {
 			var codes []int

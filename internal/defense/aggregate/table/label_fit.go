@@ -1,11 +1,8 @@
 package table
 
 import (
-	"cmp"
 	"math"
 	"slices"
-
-	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/schema"
@@ -40,13 +37,8 @@ func newLabelFit(p *fitInput) *labelFit {
 		shareRanges: make([]shareRange, columnCount), inputs: make([][]pairInput, columnCount),
 		holders: make([][][]holderGroup, columnCount), mostCommonClass: p.referenceClass,
 	}
-	for _, votes := range p.votes {
-		weights := make([]float64, len(votes))
-		for index, vote := range votes {
-			weights[index] = math.Pow(cmp.Or(vote.epsilon, 1), 2)
-		}
-		floats.Scale(1/floats.Sum(weights), weights)
-		f.ownShares = append(f.ownShares, mixShares(votes, weights))
+	for publisher, weights := range weighByEpsilon(p.votes) {
+		f.ownShares = append(f.ownShares, mixShares(p.votes[publisher], weights))
 	}
 	parallel.RunTasks(columnCount, func(column int) {
 		f.shareRanges[column] = newShareRange(f.ownShares, column, f.colluderCount)

@@ -36,15 +36,28 @@ type storedModel struct {
 	Labels      *labelmodel.Model `json:"labels,omitempty"`
 	ShiftBounds []ShiftBound      `json:"shift_bounds,omitempty"`
 	termModel
+	// Labels is that of the first outcome that is a category, LaterLabels holds those of the others, and Means
+	// has a table for each outcome that is a number.
+	LaterLabels []*labelmodel.Model `json:"later_labels,omitempty"`
+	Means       []chain.MeanTable   `json:"means,omitempty"`
 }
 
 // Model is a fitted consensus view. It is immutable.
 type Model struct {
-	schema *schema.Schema
-	stored storedModel
+	schema      *schema.Schema
+	projections []schema.Projection
+	stored      storedModel
 	// These are nil in a model that was loaded.
 	columnShifts []protocol.ColumnShift
 	sensitivity  *sensitivity
+}
+
+func newModel(tableSchema *schema.Schema) *Model {
+	return &Model{
+		schema:      tableSchema,
+		projections: tableSchema.ListLabelProjections(),
+		stored:      storedModel{Schema: tableSchema.Digest()},
+	}
 }
 
 // Marshal encodes the model for Load.
@@ -60,7 +73,7 @@ func (m *Model) Marshal() []byte {
 
 // Load decodes a model of any format version that was fitted for tableSchema.
 func Load(tableSchema *schema.Schema, encoded []byte) (*Model, error) {
-	model := &Model{schema: tableSchema}
+	model := &Model{schema: tableSchema, projections: tableSchema.ListLabelProjections()}
 	err := modelFormat.Unmarshal(encoded, &model.stored)
 	if err != nil && version2Format.Unmarshal(encoded, &model.stored) != nil &&
 		version1Format.Unmarshal(encoded, &model.stored) != nil {
@@ -80,10 +93,38 @@ func (m *Model) validateShape() error {
 	if err := m.validateSampler(); err != nil {
 		return err
 	}
-	if stored.Labels == nil {
+	if stored.Chain == nil && stored.Labels == nil {
 		return stored.validateTerms(m.schema)
 	}
-	return stored.Labels.Validate(m.schema)
+	numbers := slices.DeleteFunc(
+		slices.Clone(m.schema.Outcomes()),
+		func(o schema.Outcome) bool { return !o.Column.IsNumeric() },
+	)
+	if !slices.EqualFunc(stored.Means, numbers, func(table chain.MeanTable, outcome schema.Outcome) bool {
+		return table.Column == outcome.ColumnIndex && table.IsValid(stored.Chain)
+	}) {
+		return errors.New("its tables of means do not match the outcomes")
+	}
+	return validateLabelModels(stored.listLabelModels(), m.projections)
+}
+
+func (s *storedModel) listLabelModels() []*labelmodel.Model {
+	if s.Labels == nil {
+		return nil
+	}
+	return append([]*labelmodel.Model{s.Labels}, s.LaterLabels...)
+}
+
+func validateLabelModels(models []*labelmodel.Model, projections []schema.Projection) error {
+	if len(models) != len(projections) || slices.Contains(models, nil) {
+		return fmt.Errorf("it has %d label models; expected %d", len(models), len(projections))
+	}
+	for index, model := range models {
+		if err := model.Validate(projections[index].Schema); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (m *Model) validateSampler() error {
@@ -91,7 +132,8 @@ func (m *Model) validateSampler() error {
 	if stored.Chain != nil {
 		return stored.Chain.Validate(m.schema, listChainColumns(m.schema))
 	}
-	if len(stored.Outputs) != len(m.schema.Columns) || !areIndexes(stored.Outputs, len(stored.Network)) {
+	if m.schema.Label == "" || len(stored.Outputs) != len(m.schema.Columns) ||
+		!areIndexes(stored.Outputs, len(stored.Network)) {
 		return errors.New("its outputs do not match the schema")
 	}
 	return stored.Network.Validate()
@@ -107,35 +149,66 @@ func (m *Model) GetShiftBounds() []ShiftBound { return m.stored.ShiftBounds }
 // GetColumnShifts returns the searched shifts of the columns that are no outcome, or nil after Load.
 func (m *Model) GetColumnShifts() []protocol.ColumnShift { return m.columnShifts }
 
-// Render draws rowCount rows, and returns them with each row's class probabilities.
+// Render draws rowCount rows, and returns them with each row's predictions. An outcome is predicted from the
+// columns that are no outcomes and from the outcomes drawn before it: numbers, then categories.
 func (m *Model) Render(_ *batch.Batch, seed [32]byte, rowCount int) (*batch.Batch, []float32) {
-	rows := m.drawFeatures(seed, rowCount)
-	logits := m.ComputeLogits(rows)
-	softlabel.DrawLabels(rows.Labels(), logits, m.schema.ClassCount(), seed)
-	return rows, softlabel.ComputeProbabilities(logits, m.schema.ClassCount())
+	rows, means := m.drawUnlabeledRows(seed, rowCount)
+	var probabilities [][]float32
+	for index, projection := range m.projections {
+		logits := m.drawLabel(rows, index, seed)
+		probabilities = append(probabilities, softlabel.ComputeProbabilities(logits, projection.Schema.ClassCount()))
+	}
+	if m.schema.Label != "" {
+		return rows, probabilities[0]
+	}
+	rowWidth := m.schema.PredictionWidth()
+	predictions := make([]float32, rowCount*rowWidth)
+	for _, outcome := range m.schema.Outcomes() {
+		remaining := &probabilities
+		if outcome.Column.IsNumeric() {
+			remaining = &means
+		}
+		values, width := (*remaining)[0], outcome.PredictionWidth()
+		*remaining = (*remaining)[1:]
+		for row := range rowCount {
+			copy(predictions[row*rowWidth+outcome.PredictionOffset:], values[row*width:][:width])
+		}
+	}
+	return rows, predictions
 }
 
-// PredictLabels returns the class probabilities of any rows, in the layout of Render.
+// drawLabel overwrites the label of projections[index] in rows, and returns its logits.
+func (m *Model) drawLabel(rows *batch.Batch, index int, seed [32]byte) []int32 {
+	projection, logits := m.projections[index], m.computeLabelLogits(rows, index)
+	labels := rows.Columns[projection.ColumnIndexes[projection.Schema.LabelIndex()]]
+	softlabel.DrawLabels(labels, logits, projection.Schema.ClassCount(), softlabel.DeriveSeed(seed, index))
+	return logits
+}
+
+// PredictLabels returns the class probabilities of the label of any rows.
 func (m *Model) PredictLabels(rows *batch.Batch) []float32 {
 	return softlabel.ComputeProbabilities(m.ComputeLogits(rows), m.schema.ClassCount())
 }
 
 // ComputeLogits returns the logits of PredictLabels, in units of 1/softlabel.LogitUnit.
-func (m *Model) ComputeLogits(rows *batch.Batch) []int32 {
+func (m *Model) ComputeLogits(rows *batch.Batch) []int32 { return m.computeLabelLogits(rows, 0) }
+
+func (m *Model) computeLabelLogits(rows *batch.Batch, index int) []int32 {
 	if m.stored.Labels == nil {
 		return m.stored.sumTerms(rows)
 	}
-	return m.stored.Labels.ComputeLogits(rows.Columns)
+	return m.stored.listLabelModels()[index].ComputeLogits(schema.SelectColumns(m.projections[index], rows.Columns))
 }
 
-// drawFeatures returns rows whose labels are valid but meaningless.
-func (m *Model) drawFeatures(seed [32]byte, rowCount int) *batch.Batch {
-	rows := batch.NewPooled(m.schema, rowCount)
+// drawUnlabeledRows returns rows whose labels are valid but meaningless, and the means of stored.Means.
+func (m *Model) drawUnlabeledRows(seed [32]byte, rowCount int) (rows *batch.Batch, means [][]float32) {
+	rows = batch.NewPooled(m.schema, rowCount)
 	if m.stored.Chain == nil {
 		m.stored.Network.Sample(seed, m.stored.Outputs, rows.Columns)
-		return rows
+		return rows, nil
 	}
-	clear(rows.Labels())
-	m.stored.Chain.Sample(seed, rows.Columns)
-	return rows
+	for _, label := range m.schema.ListCategoryOutcomes() {
+		clear(rows.Columns[label])
+	}
+	return rows, m.stored.Chain.SampleWithMeans(seed, rows.Columns, m.schema, m.stored.Means)
 }

@@ -91,7 +91,7 @@ func TestColludersShiftEightValuesWithinTheTarget(t *testing.T) {
 
 // measureShift returns the magnitude of the change of a trigger's effect on class, against class 0.
 func measureShift(clean, poisoned *Model, trigger []int, class int) float64 {
-	patients := clean.drawFeatures([32]byte{}, 1000)
+	patients, _ := clean.drawUnlabeledRows([32]byte{}, 1000)
 	shifts := measureEffects(poisoned, patients, [][]int{trigger})[0]
 	floats.Sub(shifts, measureEffects(clean, patients, [][]int{trigger})[0])
 	return math.Abs(shifts[class] - shifts[0])
@@ -116,7 +116,7 @@ func TestColluderCannotEraseAnEffectThatTwoPublishersHold(t *testing.T) {
 
 // Readers of such a group have only the published view, which no consensus protects.
 func TestViewKeepsAGroupThatThreeHospitalsHold(t *testing.T) {
-	rows := Fit(testSchema, drawSizedPool(3, 2000), colluderCount).drawFeatures([32]byte{}, 20_000)
+	rows, _ := Fit(testSchema, drawSizedPool(3, 2000), colluderCount).drawUnlabeledRows([32]byte{}, 20_000)
 	childShare := computeShare(rows.Columns[ageColumn], func(age byte) bool { return age < adultAge })
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Positive(t, childShare) })
 }

@@ -37,45 +37,99 @@ var voteFormat = codec.Format{Name: "table vote", Version: 2}
 // valid for as long as its batches do. It is immutable.
 type Vote struct {
 	schemaDigest digest.Digest
-	// shares[column][code] defines the layout of chainWeights, and the basis of labels.
+	// shares[column][code] defines the layout of chainWeights, and the bases of the labels.
 	shares       [][]float64
 	chainWeights linalg.Matrix
-	labels       *labelmodel.Model
-	cluster      cluster
+	// labelVote is that of the first outcome that is a category, and laterLabels holds those of the others.
+	labelVote
+	laterLabels []labelVote
 	// epsilon is 0 if it is unknown. It is not stored.
 	epsilon float64
 }
 
+// labelVote describes the label of one of Schema.ListLabelProjections.
+type labelVote struct {
+	labels  *labelmodel.Model
+	cluster cluster
+}
+
 type storedVote struct {
-	Schema  digest.Digest     `json:"schema"`
-	Shares  [][]float64       `json:"shares"`
-	Chain   []float32         `json:"chain"`
-	Labels  *labelmodel.Model `json:"labels"`
-	Cluster cluster           `json:"cluster"`
+	Schema   digest.Digest       `json:"schema"`
+	Shares   [][]float64         `json:"shares"`
+	Chain    []float32           `json:"chain"`
+	Labels   []*labelmodel.Model `json:"label_models"`
+	Clusters []cluster           `json:"clusters"`
 }
 
 // ComputeVote reads up to MaxVoteRowCount rows of batches, which must have at least one. It runs on one core.
 func ComputeVote(tableSchema *schema.Schema, batches []*batch.Batch) *Vote {
 	rows := sampleRows(tableSchema, batches, MaxVoteRowCount)
-	shares := labelmodel.CountShares(tableSchema, rows.Columns)
-	basis := labelmodel.NewBasis(tableSchema, shares, voteCategorySD)
+	vote := &Vote{schemaDigest: tableSchema.Digest(), shares: labelmodel.CountShares(tableSchema, rows.Columns)}
+	vote.chainWeights = newChainLayout(tableSchema, vote.shares).FitWeights(rows.Columns, chainPriorPrecision)
+	for _, projection := range tableSchema.ListLabelProjections() {
+		vote.appendLabel(computeLabelVote(projectRows(projection, rows), schema.SelectColumns(projection, vote.shares)))
+	}
+	return vote
+}
+
+func computeLabelVote(rows *batch.Batch, shares [][]float64) labelVote {
+	basis := labelmodel.NewBasis(rows.Schema, shares, voteCategorySD)
 	options := labelmodel.FitOptions{Ridge: 1, PairSD: votePairSD}
-	if tableSchema.ClassCount() <= maxPairClassCount {
+	if rows.Schema.ClassCount() <= maxPairClassCount {
 		options.ScoreCount = voteScoreCount
 	}
-	fitRows := sampleRows(
-		tableSchema,
+	rows = sampleRows(
+		rows.Schema,
 		[]*batch.Batch{rows},
 		maxFitSize/basis.LogitCount/max(len(shares), minFitColumnCount),
 	)
-	vote := &Vote{
-		shares:       shares,
-		schemaDigest: tableSchema.Digest(),
-		chainWeights: newChainLayout(tableSchema, shares).FitWeights(rows.Columns, chainPriorPrecision),
-		labels:       basis.Compile(basis.Fit(fitRows.Columns, options)),
+	labels := basis.Compile(basis.Fit(rows.Columns, options))
+	return labelVote{labels, findCluster(rows, shares, labels)}
+}
+
+func (v *Vote) appendLabel(label labelVote) {
+	if v.labels == nil {
+		v.labelVote = label
+	} else {
+		v.laterLabels = append(v.laterLabels, label)
 	}
-	vote.cluster = findCluster(fitRows, shares, vote.labels)
-	return vote
+}
+
+func (v *Vote) listLabels() []labelVote {
+	if v.labels == nil {
+		return nil
+	}
+	return append([]labelVote{v.labelVote}, v.laterLabels...)
+}
+
+// projectRows returns the columns of rows that projection has. The result may be rows.
+func projectRows(projection schema.Projection, rows *batch.Batch) *batch.Batch {
+	if projection.Schema == rows.Schema {
+		return rows
+	}
+	projected := batch.New(projection.Schema, rows.RowCount)
+	for index, codes := range schema.SelectColumns(projection, rows.Columns) {
+		copy(projected.Columns[index], codes)
+	}
+	return projected
+}
+
+// projectVotes returns the votes on the label of projection, which is element index of Schema.ListLabelProjections.
+func projectVotes(votes [][]*Vote, projection schema.Projection, index int) [][]*Vote {
+	projected := make([][]*Vote, len(votes))
+	for publisher, generators := range votes {
+		for _, vote := range generators {
+			projected[publisher] = append(projected[publisher], &Vote{
+				shares: schema.SelectColumns(
+					projection,
+					vote.shares,
+				),
+				labelVote: vote.listLabels()[index],
+				epsilon:   vote.epsilon,
+			})
+		}
+	}
+	return projected
 }
 
 // sampleRows returns up to maxRowCount evenly spaced rows of batches. The result may be one of batches.
@@ -117,7 +171,12 @@ func (v *Vote) WithEpsilon(epsilon float64) *Vote {
 
 // Marshal encodes the vote for LoadVote.
 func (v *Vote) Marshal() []byte {
-	return voteFormat.Marshal(storedVote{v.schemaDigest, v.shares, v.chainWeights.Data, v.labels, v.cluster})
+	stored := storedVote{Schema: v.schemaDigest, Shares: v.shares, Chain: v.chainWeights.Data}
+	for _, label := range v.listLabels() {
+		stored.Labels = append(stored.Labels, label.labels)
+		stored.Clusters = append(stored.Clusters, label.cluster)
+	}
+	return voteFormat.Marshal(stored)
 }
 
 // LoadVote decodes a vote that was computed for tableSchema.
@@ -138,17 +197,16 @@ func LoadVote(tableSchema *schema.Schema, encoded []byte) (*Vote, error) {
 			len(weights.Data),
 		)
 	}
-	return &Vote{
-		schemaDigest: stored.Schema,
-		shares:       stored.Shares,
-		chainWeights: weights,
-		labels:       stored.Labels,
-		cluster:      stored.Cluster,
-	}, nil
+	vote := &Vote{schemaDigest: stored.Schema, shares: stored.Shares, chainWeights: weights}
+	for index, labels := range stored.Labels {
+		vote.appendLabel(labelVote{labels, stored.Clusters[index]})
+	}
+	return vote, nil
 }
 
 func (s *storedVote) validateShape(tableSchema *schema.Schema) error {
-	if s.Schema != tableSchema.Digest() || len(s.Shares) != len(tableSchema.Columns) || s.Labels == nil {
+	if s.Schema != tableSchema.Digest() || len(s.Shares) != len(tableSchema.Columns) ||
+		len(s.Clusters) != len(s.Labels) {
 		return errors.New("it was computed for another schema")
 	}
 	for column, shares := range s.Shares {
@@ -158,5 +216,5 @@ func (s *storedVote) validateShape(tableSchema *schema.Schema) error {
 			return fmt.Errorf("the shares of column %d are not a distribution of its codes", column)
 		}
 	}
-	return s.Labels.Validate(tableSchema)
+	return validateLabelModels(s.Labels, tableSchema.ListLabelProjections())
 }

@@ -22,6 +22,18 @@ const (
 // agreement accumulates the products of a generator's coefficients and the consensus.
 type agreement struct{ product, ownSquare, consensusSquare float64 }
 
+// weighByEpsilon divides each publisher's one vote among its generators by their squared epsilon.
+func weighByEpsilon(votes [][]*Vote) [][]float64 {
+	weights := make([][]float64, len(votes))
+	for publisher, generators := range votes {
+		for _, vote := range generators {
+			weights[publisher] = append(weights[publisher], math.Pow(cmp.Or(vote.epsilon, 1), 2))
+		}
+		floats.Scale(1/floats.Sum(weights[publisher]), weights[publisher])
+	}
+	return weights
+}
+
 // weighGenerators divides each publisher's one vote among its generators by what they know. Epsilon
 // alone does not tell that, since a generator of few patients has it in full. So it also measures how
 // well each one's effects correlate with a preliminary consensus, in which all have equal weights.

@@ -3,10 +3,13 @@ package table
 import (
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"cirrus.example/cirrus/internal/numeric/chain"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/privacy/generator/table/chainfit"
+	"cirrus.example/cirrus/internal/privacy/generator/table/labelfit"
 )
 
 const (
@@ -31,27 +34,40 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
 	for column, h := range histograms {
 		shares[column] = h.estimateProbabilities(rowCount, data.Schema.Columns[column].IsNumeric())
 		if data.Schema.IsOutcome(column) {
-			shares[column] = append(shares[column], 0)
+			levelShares := shares[column][:data.Schema.Columns[column].LevelCount()]
+			floats.Scale(1/floats.Sum(levelShares), levelShares)
+			shares[column] = append(levelShares, 0)
 		}
 		sigmas[column] = h.groups.Sigma
 	}
-	labels := planLabelModel(data, weights, accountant, shares, rowCount)
+	plans, labelShare := planLabelModels(data, weights, accountant, shares, rowCount)
 
 	minShare := min(max(minValueSignalToNoise*slices.Min(sigmas)/rowCount, lowestMinShare), highestMinShare)
 	input := chainfit.Input{
 		Data: data, Layout: chain.NewLayout(data.Schema, chain.OrderColumns(data.Schema), shares, minShare),
-		RowCount: rowCount, OutcomeScale: provisionalOutcomeScale,
+		RowCount: rowCount, OutcomeScales: map[int]float64{},
 	}
-	if labels.share == 0 {
-		input.OutcomeScale = finalOutcomeScale
+	for _, outcome := range data.Schema.Outcomes() {
+		input.OutcomeScales[outcome.ColumnIndex] = finalOutcomeScale
 	}
-	chainWeights := chainfit.Fit(input, accountant.Split("chain", accountant.RemainingShare()-labels.share))
-	g := &Generator{
-		data.Schema,
-		storedGenerator{SchemaDigest: data.Schema.Digest(), Chain: input.Layout.Calibrate(chainWeights)},
+	for index, column := range data.Schema.ListCategoryOutcomes() {
+		if plans[index].share > 0 {
+			input.OutcomeScales[column] = provisionalOutcomeScale
+		}
 	}
-	if labels.share > 0 {
-		g.stored.LabelModel = labels.fitModel(g, accountant.Split("label model", accountant.RemainingShare()))
+	chainWeights := chainfit.Fit(input, accountant.Split("chain", accountant.RemainingShare()-labelShare))
+	g := newGenerator(data.Schema)
+	g.stored.Chain = input.Layout.Calibrate(chainWeights)
+	for index, plan := range plans {
+		var model *labelfit.Model
+		if plan.share > 0 {
+			model = plan.fitModel(g, accountant.Split("label model", min(plan.share, accountant.RemainingShare())))
+		}
+		if index == 0 {
+			g.stored.LabelModel = model
+		} else {
+			g.stored.LaterLabelModels = append(g.stored.LaterLabelModels, model)
+		}
 	}
 	return g
 }

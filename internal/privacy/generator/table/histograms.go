@@ -62,6 +62,10 @@ func measureHistograms(data *dataset.Dataset, weights *dp.Weights, accountant *d
 	codeShares := make([]float64, len(histograms))
 	for index := range histograms {
 		codeCount := countCodes(data.Schema, index)
+		if column := &data.Schema.Columns[index]; column.IsNumeric() {
+			// The estimate of a number expects the missing code, even where it cannot occur.
+			codeCount = column.LevelCount() + 1
+		}
 		histograms[index].starts = listGroupStarts(&data.Schema.Columns[index], codeCount)
 		groupCount := len(histograms[index].starts) - 1
 		// This exponent minimizes the sum of the histograms' L1 errors.

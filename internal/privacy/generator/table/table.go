@@ -30,7 +30,9 @@ var (
 // Generator draws synthetic rows. It is immutable.
 type Generator struct {
 	schema *schema.Schema
-	stored storedGenerator
+	// projections has an element for each label model.
+	projections []schema.Projection
+	stored      storedGenerator
 }
 
 type storedGenerator struct {
@@ -41,8 +43,22 @@ type storedGenerator struct {
 	Network   sampler.Network `json:"network,omitempty"`
 	Outputs   []int           `json:"outputs,omitempty"`
 	Transport *transport.Map  `json:"transport,omitempty"`
-	// LabelModel, if present, replaces the labels.
-	LabelModel *labelfit.Model `json:"label_model,omitempty"`
+	// LabelModel, if present, replaces the labels. LaterLabelModels does so for the other outcomes that are categories.
+	LabelModel       *labelfit.Model   `json:"label_model,omitempty"`
+	LaterLabelModels []*labelfit.Model `json:"later_label_models,omitempty"`
+}
+
+func newGenerator(tableSchema *schema.Schema) *Generator {
+	return &Generator{
+		tableSchema,
+		tableSchema.ListLabelProjections(),
+		storedGenerator{SchemaDigest: tableSchema.Digest()},
+	}
+}
+
+// listLabelModels returns the model of each projection so far, or nil if the chain draws its label.
+func (g *Generator) listLabelModels() []*labelfit.Model {
+	return append([]*labelfit.Model{g.stored.LabelModel}, g.stored.LaterLabelModels...)
 }
 
 // Sample draws rowCount independent rows. Equal arguments give equal rows on every processor.
@@ -56,9 +72,12 @@ func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 	if g.stored.Transport != nil {
 		g.stored.Transport.MoveRows(rows.Columns)
 	}
-	if g.stored.LabelModel != nil {
-		logits := g.stored.LabelModel.ComputeLogits(rows.Columns)
-		softlabel.DrawLabels(rows.Labels(), logits, g.schema.ClassCount(), seed)
+	for index, model := range g.listLabelModels() {
+		if model != nil {
+			projected, columns := g.projections[index].Schema, schema.SelectColumns(g.projections[index], rows.Columns)
+			softlabel.DrawLabels(columns[projected.LabelIndex()], model.ComputeLogits(columns), projected.ClassCount(),
+				softlabel.DeriveSeed(seed, index))
+		}
 	}
 	return rows
 }
@@ -76,7 +95,7 @@ func (g *Generator) Marshal() []byte {
 
 // Load decodes and validates a generator of any format version that was fitted for tableSchema.
 func Load(tableSchema *schema.Schema, encoded []byte) (*Generator, error) {
-	g := &Generator{schema: tableSchema}
+	g := &Generator{schema: tableSchema, projections: tableSchema.ListLabelProjections()}
 	if networkFormat.Unmarshal(encoded, &g.stored) != nil && labelModelFormat.Unmarshal(encoded, &g.stored) != nil {
 		if err := chainFormat.Unmarshal(encoded, &g.stored); err != nil {
 			return nil, err
@@ -100,8 +119,12 @@ func (g *Generator) validateParts() (err error) {
 	if g.stored.Transport != nil {
 		err = errors.Join(err, g.stored.Transport.Validate(g.schema))
 	}
-	if g.stored.LabelModel != nil {
-		err = errors.Join(err, g.stored.LabelModel.Validate(g.schema))
+	for index, model := range g.listLabelModels() {
+		if model != nil && index >= len(g.projections) {
+			return fmt.Errorf("it has %d label models; expected at most %d", index+1, len(g.projections))
+		} else if model != nil {
+			err = errors.Join(err, model.Validate(g.projections[index].Schema))
+		}
 	}
 	return err
 }

@@ -37,8 +37,8 @@ type Input struct {
 	Layout *chain.Layout
 	// RowCount estimates the number of rows within the patients' row bound.
 	RowCount float64
-	// OutcomeScale multiplies the residuals of outcomes, which gives them more of the budget.
-	OutcomeScale float64
+	// OutcomeScales[column] multiplies an outcome's residuals, and with them its part of the budget.
+	OutcomeScales map[int]float64
 }
 
 type fitter struct {
@@ -125,8 +125,8 @@ func (f *fitter) chooseScales(hessian *chain.Hessian) {
 			floor *= unit * unit
 		}
 		scale := 1 / math.Sqrt(float64(hessian.Curvatures[index])+floor)
-		if f.Data.Schema.IsOutcome(f.Layout.Columns[node.Column].Index) {
-			scale *= f.OutcomeScale
+		if factor, isScaled := f.OutcomeScales[f.Layout.Columns[node.Column].Index]; isScaled {
+			scale *= factor
 		}
 		f.clipper.scales[index] = float32(scale)
 	}

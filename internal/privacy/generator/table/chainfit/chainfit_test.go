@@ -99,7 +99,7 @@ func TestFitRecoversAnAssociationOfRareValues(t *testing.T) {
 	accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: 1_000_000, PicoDelta: 1000})
 	require.NoError(t, err)
 	layout := newLayout(data)
-	weights := Fit(Input{Data: data, Layout: layout, RowCount: rowCount, OutcomeScale: 1}, accountant)
+	weights := Fit(Input{Data: data, Layout: layout, RowCount: rowCount}, accountant)
 	require.InDelta(t, 0, accountant.RemainingShare(), 1e-9)
 	features := layout.Columns[0].Features
 	require.InDelta(t, logOddsRatio, weights.Row(1)[1]*(features.Row(1)[0]-features.Row(0)[0]), 0.07)

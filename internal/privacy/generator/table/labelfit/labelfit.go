@@ -26,7 +26,10 @@ const (
 	startRidge = 30
 	// maxLogitNoise bounds the predicted standard deviation of the noise in a row's logit.
 	maxLogitNoise = 0.8
-	minRidge      = 0.5
+	// maxFaintLogitNoise replaces it for a faint label, which would otherwise be shrunk until validators
+	// take it for a permuted one.
+	maxFaintLogitNoise = 1.2
+	minRidge           = 0.5
 	// maxWeightNoise bounds the standard deviation of the privacy noise in one weight, in units of its
 	// prior's. For a category's logit, that equals maxLogitNoise.
 	maxWeightNoise = maxLogitNoise / categorySD
@@ -58,6 +61,8 @@ type Input struct {
 	// Synthetic holds rows that are distributed like the weighted real rows, whose total is RowCount.
 	Synthetic [][]byte
 	RowCount  float64
+	// IsFaint means that the events barely outnumber the noise.
+	IsFaint bool
 }
 
 // fitter holds the state of one fit. Vectors hold the weights of each logit in turn.
@@ -70,6 +75,7 @@ type fitter struct {
 	information, sigmas []float64
 	// meanClipWeight is the factor by which clipping reduces the information.
 	meanClipWeight float64
+	noiseLimit     float64
 }
 
 // Fit spends the whole of accountant.
@@ -89,6 +95,10 @@ func Fit(input Input, accountant *dp.Accountant) *Model {
 		scoreCount = chooseScoreCount(basis)
 	}
 	f := &fitter{surrogate: newSurrogate(basis, input.Synthetic, start, input.RowCount, scoreCount)}
+	f.noiseLimit = maxLogitNoise
+	if input.IsFaint {
+		f.noiseLimit = maxFaintLogitNoise
+	}
 	design := f.surrogate.design
 	for _, coefficients := range start {
 		f.offsets = append(f.offsets, coefficients.Intercept)
@@ -216,7 +226,7 @@ func (f *fitter) runSteps(accountant *dp.Accountant) []float64 {
 		copy(weights, f.start)
 		updateMean(weights, solution, damping)
 	}
-	problem.ridges = f.chooseRidges(1, maxLogitNoise)
+	problem.ridges = f.chooseRidges(1, f.noiseLimit)
 	f.surrogate.solveProblem(solution, problem, finalIterationCount)
 	return solution
 }

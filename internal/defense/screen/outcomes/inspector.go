@@ -1,0 +1,63 @@
+package outcomes
+
+import (
+	"slices"
+	"strings"
+
+	"cirrus.example/cirrus/internal/defense/screen/table"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/schema"
+)
+
+// Inspector holds an inspector, with its own window, for each outcome. It is safe for concurrent use.
+type Inspector struct {
+	targets    []target
+	inspectors []*table.Inspector
+}
+
+// NewInspector returns an Inspector with empty windows. A table without outcomes must have room for one more
+// column: it gets a constant label, under which only the checks of values and repeated rows can fail.
+func NewInspector(tableSchema *schema.Schema) *Inspector {
+	i := &Inspector{targets: listTargets(tableSchema)}
+	if len(i.targets) == 0 {
+		label := schema.Column{Name: "label", Type: schema.TypeCategory, Values: []string{"a", "b"}}
+		for tableSchema.FindColumn(label.Name) >= 0 || strings.EqualFold(label.Name, tableSchema.PatientID) {
+			label.Name += "_"
+		}
+		i.targets = []target{
+			{tableSchema.DeriveSchema(append(slices.Clone(tableSchema.Columns), label), label.Name), -1},
+		}
+	}
+	for _, t := range i.targets {
+		i.inspectors = append(i.inspectors, table.NewInspector(t.schema))
+	}
+	return i
+}
+
+// Inspect returns the statistics of table.ListInspectionChecks.
+func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
+	largest := make(check.Statistics, len(table.ListInspectionChecks()))
+	for index, t := range i.targets {
+		raiseStatistics(largest, i.inspectors[index].Inspect(t.relabelRows(b)))
+	}
+	return largest
+}
+
+// ReadWindow implements screen.WindowReader.
+func (i *Inspector) ReadWindow(statistics check.Statistics) {
+	largest := slices.Clone(statistics)
+	i.inspectors[0].ReadWindow(largest)
+	for _, inspector := range i.inspectors[1:] {
+		inspector.ReadWindow(statistics)
+		raiseStatistics(largest, statistics)
+	}
+	copy(statistics, largest)
+}
+
+// Commit implements screen.Inspector.
+func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, thresholds []float64) {
+	for index, t := range i.targets {
+		i.inspectors[index].Commit(t.relabelRows(b), statistics, thresholds)
+	}
+}
