@@ -28,6 +28,10 @@ const (
 	panelWidth = 48
 )
 
+// IsStrict selects the strict view. Without it, flags precede numbers and the view's weights are not shrunk.
+// journal/chain-view.md compares the two.
+var IsStrict = true
+
 // NodeKind is the meaning of a node's output.
 type NodeKind int
 
@@ -76,7 +80,7 @@ func OrderColumns(tableSchema *schema.Schema) []int {
 			return 3 + slices.Index(tableSchema.ListCategoryOutcomes(), index)
 		case isNumber(tableSchema, index):
 			return 0
-		case column.LevelCount() <= 2:
+		case column.LevelCount() <= 2 && IsStrict:
 			return 1
 		}
 		return -column.LevelCount()
