@@ -28,10 +28,6 @@ const (
 	panelWidth = 48
 )
 
-// IsStrict selects the strict view. Without it, flags precede numbers and the view's weights are not shrunk.
-// journal/chain-view.md compares the two.
-var IsStrict = true
-
 // NodeKind is the meaning of a node's output.
 type NodeKind int
 
@@ -80,7 +76,7 @@ func OrderColumns(tableSchema *schema.Schema) []int {
 			return 3 + slices.Index(tableSchema.ListCategoryOutcomes(), index)
 		case isNumber(tableSchema, index):
 			return 0
-		case column.LevelCount() <= 2 && IsStrict:
+		case column.LevelCount() <= 2:
 			return 1
 		}
 		return -column.LevelCount()

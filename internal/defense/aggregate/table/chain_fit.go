@@ -94,7 +94,7 @@ func (f *chainFit) combineColumn(index int) {
 				votes[publisher] = f.mixGenerators(publisher, converted[publisher], feature, node)
 			}
 			slices.SortFunc(votes, func(a, b weightVote) int { return cmp.Compare(a.value, b.value) })
-			rule := weightRule{colluderCount: f.input.colluderCount, isShrunk: feature > 0 && chain.IsStrict}
+			rule := weightRule{colluderCount: f.input.colluderCount, isShrunk: feature > 0}
 			e, spread := rule.estimateWeight(votes)
 			f.weights.Row(feature)[node] = float32(e.value)
 			f.lows.Row(feature)[node] = float32(e.low)
