@@ -62,7 +62,7 @@ type ViewClass = protocol.ViewClass
 // TableMembership is the sites that publish and score in a table, and the number of them that may collude.
 type TableMembership = protocol.TableMembership
 
-// ClassCount is the number of rows with one label value.
+// ClassCount is the number of rows with one value of the first outcome that is a category.
 type ClassCount struct {
 	Value    string `json:"value"`
 	RowCount int64  `json:"row_count"`
@@ -119,8 +119,9 @@ func (c *Card) addTotals(ctx context.Context, view *View) error {
 	c.BatchCount = int(summary.Totals.BatchCount)
 	c.RowCount = summary.Totals.RowCount
 	c.ByteCount = summary.Totals.ByteCount
-	for class, value := range c.Schema.Columns[c.Schema.LabelIndex()].Values {
-		c.Classes = append(c.Classes, ClassCount{Value: value})
+	c.Classes = make([]ClassCount, c.Schema.ClassCount())
+	for class := range c.Classes {
+		c.Classes[class].Value = c.Schema.Columns[c.Schema.LabelIndex()].Values[class]
 		if class < len(summary.Totals.ClassCounts) {
 			c.Classes[class].RowCount = summary.Totals.ClassCounts[class]
 		}

@@ -19,7 +19,8 @@ type Rows struct {
 	// an index into the column's Values or Levels, or its MissingCode.
 	Columns  [][]byte
 	RowCount int
-	// Probabilities is row-major, with one value for each class. It is nil in the published view.
+	// Probabilities is row-major. Each outcome has in turn a probability for each class, or a number's mean.
+	// It is nil in the published view.
 	Probabilities []float32
 }
 

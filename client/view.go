@@ -14,7 +14,7 @@ type ViewKind string
 
 const (
 	// ViewConsensus is the poison-resistant view, and the one to train on. Its files have the
-	// schema's columns and label_probabilities.
+	// schema's columns and each outcome's prediction, such as label_probabilities.
 	ViewConsensus ViewKind = "consensus"
 	// ViewPublished is the accepted batches, with the rows that their sites published.
 	ViewPublished ViewKind = "published"

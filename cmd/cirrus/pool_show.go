@@ -79,7 +79,14 @@ func formatCard(text *cli.Text, card *client.Card) {
 		}
 	}
 	formatColumnShifts(text, card.ColumnShifts)
-	text.AddLine("\nCLASS\tPUBLISHED ROWS\tSHARE")
+	if len(card.Schema.OutcomeNames) > 0 {
+		text.AddLine("\nOutcomes: %q", card.Schema.OutcomeNames)
+	}
+	if card.Schema.Label != "" {
+		text.AddLine("\nCLASS\tPUBLISHED ROWS\tSHARE")
+	} else if len(card.Classes) > 0 {
+		text.AddLine("\nCLASS OF %s\tPUBLISHED ROWS\tSHARE", card.Schema.Columns[card.Schema.LabelIndex()].Name)
+	}
 	for _, class := range card.Classes {
 		text.AddLine(
 			"%q\t%d\t%.1f%%",

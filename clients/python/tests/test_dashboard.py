@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import urllib3
-from conftest import SITE_COUNT, Alliance
+from conftest import SITE_COUNT, Alliance, run_cirrus
 from playwright.sync_api import expect, sync_playwright
 
 
@@ -166,6 +166,15 @@ def test_session_over_tls_is_secure_and_expires(alliance, dashboard, page):
 @pytest.mark.usefixtures("version")  # Other tests pin it, and expect no recall in it.
 def test_recall_and_rejection_are_shown_and_replace_the_sample(alliance, page):
     input_path = alliance.directory / "input.npz"
+    # Another site's class counts would be a fall against this site's last fit.
+    run_cirrus(
+        "simulate",
+        "--table=scans",
+        "--site=5",
+        "--patients=30000",
+        "--output",
+        input_path,
+    )
     flags = ["--table=scans", f"--input={input_path}", "--one-row-per-patient"]
     alliance.run_at_site(5, "train", *flags)
     flags = ["--table=scans", "--release-id=suspect", "--json"]

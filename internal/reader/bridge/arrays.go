@@ -17,8 +17,8 @@ const (
 	blockRowCount = 128
 )
 
-// readArrays returns three little-endian, row-major arrays: the int64 labels, the float32 class probabilities,
-// and the features. Those are uint8 pixels, or float32 cells with categories as indexes and NaN for a missing one.
+// readArrays returns little-endian, row-major arrays: each outcome's values and predictions, and then the features.
+// Those are uint8 pixels, or float32 cells with categories as indexes and NaN for a missing one.
 func (h *handler) readArrays(ctx context.Context, view *client.View, batch client.Batch, r *request) ([][]byte, error) {
 	var rows *client.Rows
 	var err error
@@ -30,7 +30,10 @@ func (h *handler) readArrays(ctx context.Context, view *client.View, batch clien
 	if err != nil {
 		return nil, err
 	}
-	h.buffer = appendLabels(h.buffer[:0], view.Schema, rows)
+	h.buffer = h.buffer[:0]
+	for _, outcome := range view.Schema.Outcomes() {
+		h.buffer = appendOutcome(h.buffer, view.Schema, rows, outcome)
+	}
 	if view.Schema.HasImages() {
 		return [][]byte{h.buffer, rows.Columns[view.Schema.ImageIndex()]}, nil
 	}
@@ -45,22 +48,31 @@ func (h *handler) readArrays(ctx context.Context, view *client.View, batch clien
 	return [][]byte{h.buffer}, nil
 }
 
-// appendLabels gives a published row the probability 1 for its label.
-func appendLabels(output []byte, tableSchema *schema.Schema, rows *client.Rows) []byte {
-	labels := rows.Columns[tableSchema.LabelIndex()]
-	for _, label := range labels {
-		output = binary.LittleEndian.AppendUint64(output, uint64(label))
-	}
-	probabilities := rows.Probabilities
-	if probabilities == nil {
-		classCount := tableSchema.ClassCount()
-		probabilities = make([]float32, len(labels)*classCount)
-		for row, label := range labels {
-			probabilities[row*classCount+int(label)] = 1
+// appendOutcome appends int64 classes or float32 numbers, and then their float32 predictions. A published row's
+// prediction is its own value.
+func appendOutcome(output []byte, tableSchema *schema.Schema, rows *client.Rows, outcome schema.Outcome) []byte {
+	codes := rows.Columns[outcome.ColumnIndex]
+	if outcome.Column.IsNumeric() {
+		output = appendFeatures(output, tableSchema, rows, []int{outcome.ColumnIndex})
+		if rows.Probabilities == nil {
+			return appendFeatures(output, tableSchema, rows, []int{outcome.ColumnIndex})
+		}
+	} else {
+		for _, code := range codes {
+			output = binary.LittleEndian.AppendUint64(output, uint64(code))
 		}
 	}
-	for _, probability := range probabilities {
-		output = binary.LittleEndian.AppendUint32(output, math.Float32bits(probability))
+	rowWidth, width := tableSchema.PredictionWidth(), outcome.PredictionWidth()
+	for row, code := range codes {
+		for index := range width {
+			var prediction float32
+			if rows.Probabilities != nil {
+				prediction = rows.Probabilities[row*rowWidth+outcome.PredictionOffset+index]
+			} else if index == int(code) {
+				prediction = 1
+			}
+			output = binary.LittleEndian.AppendUint32(output, math.Float32bits(prediction))
+		}
 	}
 	return output
 }

@@ -33,3 +33,23 @@ func TestFeaturesAreRowMajorValues(t *testing.T) {
 		require.EqualValues(t, 10+row%100, values[2*row+1])
 	}
 }
+
+func TestEachOutcomeHasItsValuesAndPredictions(t *testing.T) {
+	tableSchema := schema.MustParse(`{name: labs, kind: table, one_row_per_patient: true, outcomes: [days, died],
+		columns: [{name: sex, type: category, values: [F, M]}, {name: died, type: category, values: ["0", "1"]},
+			{name: days, type: integer, min: 10, max: 110}]}`)
+	encodeValues := func(arrays ...any) (encoded []byte) {
+		for _, array := range arrays {
+			encoded, _ = binary.Append(encoded, binary.LittleEndian, array)
+		}
+		return encoded
+	}
+	rows := &client.Rows{RowCount: 2, Columns: [][]byte{{0, 0}, {1, 0}, {3, 5}}}
+	days, died := tableSchema.Outcomes()[0], tableSchema.Outcomes()[1]
+	require.Equal(t, encodeValues([]float32{13, 15, 13, 15}), appendOutcome(nil, tableSchema, rows, days))
+	require.Equal(t, encodeValues([]int64{1, 0}, []float32{0, 1, 1, 0}), appendOutcome(nil, tableSchema, rows, died))
+	rows.Probabilities = []float32{12.5, 0.25, 0.75, 16, 0.5, 0.5}
+	require.Equal(t, encodeValues([]float32{13, 15, 12.5, 16}), appendOutcome(nil, tableSchema, rows, days))
+	require.Equal(t, encodeValues([]int64{1, 0}, []float32{0.25, 0.75, 0.5, 0.5}),
+		appendOutcome(nil, tableSchema, rows, died))
+}

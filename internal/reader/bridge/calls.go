@@ -45,12 +45,20 @@ type versionDescription struct {
 	PendingTables []string                   `json:"pending_tables"`
 }
 
+type outcomeDescription struct {
+	Name           string `json:"name"`
+	PredictionName string `json:"prediction_name"`
+	// ClassCount is zero for a number.
+	ClassCount int `json:"class_count"`
+}
+
 type viewDescription struct {
-	BatchCount    int64    `json:"batch_count"`
-	RowCount      int64    `json:"row_count"`
-	ModelDigest   string   `json:"model_digest,omitempty"`
-	Warnings      []string `json:"warnings"`
-	CohortWarning string   `json:"cohort_warning,omitempty"`
+	Outcomes      []outcomeDescription `json:"outcomes,omitempty"`
+	BatchCount    int64                `json:"batch_count"`
+	RowCount      int64                `json:"row_count"`
+	ModelDigest   string               `json:"model_digest,omitempty"`
+	Warnings      []string             `json:"warnings"`
+	CohortWarning string               `json:"cohort_warning,omitempty"`
 }
 
 // handler answers the requests of one connection. A payload is valid until the next request.
@@ -100,6 +108,10 @@ func (h *handler) answerViewRequest(
 			RowCount:      view.RowCount,
 			Warnings:      view.ListWarnings(),
 			CohortWarning: view.CohortWarning,
+		}
+		for _, outcome := range view.Schema.Outcomes() {
+			description.Outcomes = append(description.Outcomes,
+				outcomeDescription{outcome.Column.Name, outcome.PredictionName, len(outcome.Column.Values)})
 		}
 		if view.Model != nil {
 			description.ModelDigest = view.Model.FileDigest.String()

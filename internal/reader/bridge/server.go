@@ -27,7 +27,7 @@ import (
 
 const (
 	// protocolVersion must equal that of the Python package.
-	protocolVersion  = 1
+	protocolVersion  = 2
 	handshakeTimeout = 10 * time.Second
 )
 

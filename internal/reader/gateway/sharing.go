@@ -313,8 +313,14 @@ func convertSchema(tableSchema *schema.Schema, kind client.ViewKind) object {
 	for _, column := range tableSchema.Columns {
 		addField(column.Name, sparkTypes[column.Type])
 	}
-	if kind == client.ViewConsensus {
-		addField(schema.ProbabilitiesColumn, object{"type": "array", "elementType": "float", "containsNull": false})
+	for _, outcome := range tableSchema.Outcomes() {
+		switch {
+		case kind != client.ViewConsensus:
+		case outcome.Column.IsNumeric():
+			addField(outcome.PredictionName, "float")
+		default:
+			addField(outcome.PredictionName, object{"type": "array", "elementType": "float", "containsNull": false})
+		}
 	}
 	return object{"type": "struct", "fields": fields}
 }

@@ -97,7 +97,7 @@ func compareCorrelations(
 				continue
 			}
 			pairs := &otherPairs
-			if first == tableSchema.LabelIndex() || second == tableSchema.LabelIndex() {
+			if tableSchema.IsOutcome(first) || tableSchema.IsOutcome(second) {
 				pairs = &labelPairs
 			}
 			*pairs = append(*pairs, bin{

@@ -41,31 +41,32 @@ type Verdict struct {
 	Warnings []string
 	// Uses says what a generator without Warnings is usable for, and Exclusions what it is not, with the cause.
 	Uses, Exclusions []string
-	// Signal is nil if too few real rows are outside the largest class.
-	Signal *learner.Comparison
+	// Signals omits an outcome with too few real rows outside its largest class.
+	Signals []Signal
 	// ScanError is the measure that maxMeanScanError limits. It is zero for a table.
 	ScanError float64
+}
+
+// Signal compares models of one outcome, by AUC or R².
+type Signal struct {
+	Outcome, ScoreName string
+	learner.Comparison
 }
 
 func judgeGenerator(data *dataset.Dataset, sample *batch.Batch, content *page) Verdict {
 	var v Verdict
 	v.judgeInput(content.Input)
-	v.judgeLabelSignal(data, sample)
-	v.judgeClassPresence(data, sample)
+	limited := limitPatients(data)
+	for _, outcome := range data.Schema.Outcomes() {
+		v.judgeSignal(limited, sample, outcome)
+		if !outcome.Column.IsNumeric() {
+			v.judgeClasses(outcome.Column, data.Columns[outcome.ColumnIndex], sample.Columns[outcome.ColumnIndex])
+		}
+	}
 	if data.Schema.HasImages() {
 		v.judgeScans(data, sample)
 	} else {
 		v.judgeColumns(content)
-	}
-	label := data.Schema.LabelIndex()
-	distance := compareColumn(&data.Schema.Columns[label], data.Labels(), sample.Labels()).Distance
-	if distance > maxClassDistance {
-		v.addWarning(
-			"The shares of the classes are far from the real ones: their distance is %.2f; expected at most %.2f. %s",
-			distance,
-			maxClassDistance,
-			noiseAdvice,
-		)
 	}
 	if len(v.Warnings) == 0 {
 		v.listUses(data.Schema, content)
@@ -74,12 +75,14 @@ func judgeGenerator(data *dataset.Dataset, sample *batch.Batch, content *page) V
 }
 
 func (v *Verdict) listUses(tableSchema *schema.Schema, content *page) {
-	v.Uses = append(v.Uses, fmt.Sprintf("predicting %q", tableSchema.Columns[tableSchema.LabelIndex()].Name))
+	for _, outcome := range tableSchema.Outcomes() {
+		v.Uses = append(v.Uses, fmt.Sprintf("predicting %q", outcome.Column.Name))
+	}
 	if tableSchema.HasImages() {
 		return
 	}
 	v.Uses = append(v.Uses, "describing single columns")
-	v.judgeCorrelations("studying single columns' relations to the label", content.LabelPairs)
+	v.judgeCorrelations("studying single columns' relations to an outcome", content.LabelPairs)
 	v.judgeCorrelations("studying or predicting relations among the other columns", content.OtherPairs)
 }
 
@@ -106,34 +109,33 @@ func (v *Verdict) addWarning(format string, arguments ...any) {
 	v.Warnings = append(v.Warnings, fmt.Sprintf(format, arguments...))
 }
 
-func (v *Verdict) judgeLabelSignal(data *dataset.Dataset, sample *batch.Batch) {
-	options := learner.CompareOptions{FoldCount: foldCount, SkipCombined: true}
-	comparison, err := learner.Compare(limitPatients(data), []learner.Examples{{Columns: sample.Columns}}, options)
+func (v *Verdict) judgeSignal(data *dataset.Dataset, sample *batch.Batch, outcome schema.Outcome) {
+	signal := Signal{Outcome: outcome.Column.Name, ScoreName: "AUC"}
+	task, err := learner.NewTask(data, []learner.Examples{{Columns: sample.Columns}}, outcome.ColumnIndex)
+	if err == nil {
+		options := learner.CompareOptions{FoldCount: foldCount, SkipCombined: true, Numbers: task.Numbers}
+		signal.Comparison, err = learner.Compare(task.Data, task.Synthetic, options)
+	}
 	if err != nil {
-		v.addWarning(
-			"Fewer than %d real rows are outside the largest class, so the generator cannot have learned the label. "+
-				"Check the label's mapping with 'cirrus site check'.",
-			learner.MinMinorityRowCount,
-		)
+		v.addWarning("Fewer than %d real rows are outside the largest class of %q, so the generator cannot have "+
+			"learned it. Check its mapping with 'cirrus site check'.", learner.MinMinorityRowCount, signal.Outcome)
 		return
 	}
-	v.Signal = &comparison
+	if task.Numbers != nil {
+		signal.ScoreName = "R²"
+	}
+	v.Signals = append(v.Signals, signal)
+	own, synthetic := signal.Own.GetScore(), signal.Synthetic.GetScore()
+	chance := own - signal.OwnSignal.Value
 	switch {
-	case comparison.OwnSignal.Low <= 0:
-		v.addWarning(
-			"The real rows do not predict their own label (AUC %.2f; chance is 0.50), so the synthetic rows cannot. "+
-				"Check that the label is mapped and joined to the right patients.",
-			comparison.Own.AUC,
-		)
-	case comparison.Synthetic.AUC-0.5 < minSignalShare*comparison.OwnSignal.Value:
-		v.addWarning(
-			"The synthetic rows have little or no label signal: "+
-				"a model trained on them has AUC %.2f on the real rows, "+
-				"against %.2f from the real rows and 0.50 by chance. %s",
-			comparison.Synthetic.AUC,
-			comparison.Own.AUC,
-			noiseAdvice,
-		)
+	case signal.OwnSignal.Low <= 0:
+		v.addWarning("The real rows do not predict their own label %q (%s %.2f; chance is %.2f), so the synthetic "+
+			"rows cannot. Check that it is mapped and joined to the right patients.",
+			signal.Outcome, signal.ScoreName, own, chance)
+	case synthetic-chance < minSignalShare*signal.OwnSignal.Value:
+		v.addWarning("The synthetic rows have little or no label signal for %q: a model trained on them has %s %.2f "+
+			"on the real rows, against %.2f from the real rows and %.2f by chance. %s",
+			signal.Outcome, signal.ScoreName, synthetic, own, chance, noiseAdvice)
 	}
 }
 
@@ -164,12 +166,17 @@ func (v *Verdict) judgeColumns(content *page) {
 	}
 }
 
-func (v *Verdict) judgeClassPresence(data *dataset.Dataset, sample *batch.Batch) {
-	realCounts, syntheticCounts := countCodes(data.Labels()), countCodes(sample.Labels())
-	for class, name := range data.Schema.Columns[data.Schema.LabelIndex()].Values {
+func (v *Verdict) judgeClasses(column *schema.Column, realCodes, syntheticCodes []byte) {
+	realCounts, syntheticCounts := countCodes(realCodes), countCodes(syntheticCodes)
+	for class, name := range column.Values {
 		if realCounts[class] > 0 && syntheticCounts[class] == 0 {
-			v.addWarning("Class %q has no synthetic row, although real rows have it. %s", name, noiseAdvice)
+			v.addWarning("Class %q has no synthetic row, although real rows have it in %q. %s",
+				name, column.Name, noiseAdvice)
 		}
+	}
+	if distance := compareColumn(column, realCodes, syntheticCodes).Distance; distance > maxClassDistance {
+		v.addWarning("The shares of the classes of %q are far from the real ones: their distance is %.2f; "+
+			"expected at most %.2f. %s", column.Name, distance, maxClassDistance, noiseAdvice)
 	}
 }
 
@@ -183,7 +190,7 @@ func (v *Verdict) judgeScans(data *dataset.Dataset, sample *batch.Batch) {
 			continue
 		}
 		classSquaredError, classVariance := compareMeanScans(&actual, &synthetic[class])
-		if synthetic[class].scanCount > 0 { // judgeClassPresence reports the others.
+		if synthetic[class].scanCount > 0 { // judgeClasses reports the others.
 			classErrors[class] = math.Sqrt(classSquaredError / classVariance)
 		}
 		if actual.scanCount >= rareRowCount {

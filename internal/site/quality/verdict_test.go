@@ -175,3 +175,33 @@ func TestVerdictNamesMisreadColumns(t *testing.T) {
 		})
 	}
 }
+
+func TestVerdictJudgesEachOutcome(t *testing.T) {
+	labs := simulator.LabSchema()
+	ageIndex := labs.FindColumn("age")
+	for outcomes, expectedCount := range map[string]int{`["age", "sepsis"]`: 2, "[]": 0} {
+		tableSchema := schema.MustParse(strings.Replace(labs.Document(), `"label":"sepsis"`, `"outcomes":`+outcomes, 1))
+		data := simulator.Simulate(labs, 1, 0, 6000)
+		hasAge := make([]bool, data.RowCount())
+		for row, code := range data.Columns[ageIndex] {
+			hasAge[row] = code != labs.Columns[ageIndex].MissingCode()
+		}
+		data = data.CopyRows(hasAge)
+		data.Schema = tableSchema
+		sample := batch.New(tableSchema, data.RowCount())
+		for index, cells := range data.Columns {
+			copy(sample.Columns[index], cells)
+		}
+		slices.Reverse(sample.Columns[ageIndex])
+		page, verdict, err := RenderReport(data, &records.Report{}, state.ArtifactInfo{}, sample)
+		require.NoError(t, err)
+		require.Len(t, verdict.Signals, expectedCount)
+		if expectedCount == 0 {
+			require.Contains(t, verdict.Uses, "describing single columns")
+			continue
+		}
+		require.Len(t, verdict.Warnings, 1)
+		require.Contains(t, verdict.Warnings[0], `no label signal for "age": a model trained on them has R²`)
+		require.Contains(t, string(page), "A model of sepsis has AUC 0.")
+	}
+}

@@ -3,19 +3,18 @@
 import numpy as np
 
 from .bridge import Message
-from .view import PROBABILITIES_COLUMN, View
+from .view import View
 
 Arrays = dict[str, np.ndarray]
 
 
 def list_feature_columns(view: View) -> list[Message]:
-    """Return the selected columns other than the label, in the selected order."""
+    """Return the selected columns other than the outcomes, in the selected order."""
     columns = {column["name"]: column for column in view.schema["columns"]}
     names = columns if view.columns is None else view.columns
+    outcome_names = {outcome["name"] for outcome in view.outcomes}
     return [
-        columns[name]
-        for name in names
-        if name not in (view.schema["label"], PROBABILITIES_COLUMN)
+        columns[name] for name in names if name in columns and name not in outcome_names
     ]
 
 
@@ -27,25 +26,25 @@ def describe_row(view: View) -> dict[str, np.dtype]:
         features = np.dtype(("u1", (1, columns[0]["height"], columns[0]["width"])))
     else:
         features = np.dtype(("<f4", (len(columns),)))
-    (class_count,) = (
-        len(column["values"])
-        for column in view.schema["columns"]
-        if column["name"] == view.schema["label"]
-    )
-    return {
-        "label": np.dtype("<i8"),
-        PROBABILITIES_COLUMN: np.dtype(("<f4", (class_count,))),
-        "features": features,
-    }
+    row_types: dict[str, np.dtype] = {}
+    for outcome in view.outcomes:
+        name = "label" if view.schema["label"] else outcome["name"]
+        if name == "features":
+            raise ValueError(
+                "the outcome 'features' has the name of the features' array; use to_arrow()"
+            )
+        class_count = outcome["class_count"]
+        row_types[name] = np.dtype("<i8" if class_count else "<f4")
+        shape = (class_count,) if class_count else ()
+        row_types[outcome["prediction_name"]] = np.dtype(("<f4", shape))
+    return row_types | {"features": features}
 
 
 def allocate_arrays(view: View, row_count: int) -> Arrays:
     """Return uninitialized arrays with the layout of those of `read_arrays`."""
     row_types = describe_row(view)
-    return {
-        name: np.empty(row_count, row_types[name])
-        for name in ("features", "label", PROBABILITIES_COLUMN)
-    }
+    names = sorted(row_types, key=lambda name: name != "features")
+    return {name: np.empty(row_count, row_types[name]) for name in names}
 
 
 class ArrayReader:
@@ -60,7 +59,7 @@ class ArrayReader:
         self._buffer = np.empty(0, np.uint8)
 
     def read_arrays(self, batch: Message) -> Arrays:
-        """Return the `features`, `label` and `label_probabilities` of one batch."""
+        """Return the features of one batch, and its outcomes with their predictions."""
         self._view.call_reader(
             "read_arrays",
             self._allocate_payload,

@@ -20,7 +20,7 @@ from .errors import CirrusError, create_error
 
 Message = dict[str, Any]
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 PROGRAM_NAME = "cirrus-reader.exe" if os.name == "nt" else "cirrus-reader"
 HEADER = struct.Struct("<QQ")
 HANDSHAKE_TIMEOUT_SECONDS = 30

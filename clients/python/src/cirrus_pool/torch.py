@@ -22,7 +22,8 @@ Minibatch = dict[str, torch.Tensor]
 class PoolDataset(IterableDataset[Minibatch]):
     """Yields each row of `view` once per epoch, across all ranks and workers.
 
-    A minibatch holds `features`, `label` and `label_probabilities`. Table features are
+    A minibatch holds `features`, `label` and `label_probabilities`. If the schema has
+    `outcomes`, each has its own name and its prediction's instead. Table features are
     float32, with categories as indexes and NaN for missing cells. Scan features are
     uint8, of shape (rows, 1, 28, 28).
 

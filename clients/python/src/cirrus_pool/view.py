@@ -21,7 +21,6 @@ from .errors import RecallWarning
 if TYPE_CHECKING:
     import pandas as pd
 
-PROBABILITIES_COLUMN = "label_probabilities"
 # The number of entries that one call lists.
 LISTING_SIZE = 4096
 # A list of this many entries takes about 50 MiB.
@@ -64,11 +63,13 @@ class View:
         self.row_count: int = description["row_count"]
         # None for the published view.
         self.model_digest: str | None = description.get("model_digest")
+        # The `name`, `prediction_name` and `class_count` of each. A number has no classes.
+        self.outcomes: list[Message] = description.get("outcomes", [])
         self._context = context
 
         names = [column["name"] for column in schema["columns"]]
         if self.model_digest:
-            names.append(PROBABILITIES_COLUMN)
+            names += [outcome["prediction_name"] for outcome in self.outcomes]
         if columns is not None and not set(names).issuperset(columns):
             raise ValueError(f"columns is {columns!r}; expected a subset of {names}")
         if not self.batch_count:
