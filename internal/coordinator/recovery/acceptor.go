@@ -68,6 +68,13 @@ func (a *Acceptor) recordAcknowledged(position protocol.ArchivePosition) {
 	}
 }
 
+// GetAcknowledged returns the last entry that the node knows to be acknowledged.
+func (a *Acceptor) GetAcknowledged() protocol.ArchivePosition {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.acknowledged
+}
+
 // getPromise needs no write to follow a new leader, because the archive's end records its epoch.
 func (a *Acceptor) getPromise(end protocol.ArchivePosition) uint64 {
 	return max(a.stored.Promise, GetEpoch(end.Term))

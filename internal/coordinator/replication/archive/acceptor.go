@@ -64,21 +64,33 @@ func (a *Archive) saveState(state recovery.AcceptorState) error {
 	return durable.WriteFile(a.getPath(stateName), frame.Encode())
 }
 
-// saveAcknowledged overwrites the file in place, and without a sync. It is only evidence of a loss.
-func (a *Archive) saveAcknowledged(response protocol.ArchiveResponse) {
-	isDue := len(response.Frame) == 0 || time.Since(a.acknowledgedTime) > syncInterval
-	if !isDue || !a.acknowledged.IsBefore(response.Acknowledged) {
-		return
+// followAcknowledged saves the acceptor's acknowledged position until ctx ends. That is only evidence of a loss, so no
+// commit waits for it.
+func (a *Archive) followAcknowledged(ctx context.Context) {
+	var saved protocol.ArchivePosition
+	for isRunning := true; isRunning; {
+		isRunning = rpc.Sleep(ctx, syncInterval) == nil
+		if position := a.acceptor.GetAcknowledged(); position != saved {
+			if err := a.saveAcknowledged(position); err != nil {
+				slog.Debug("the acknowledged position was not saved", "error", err)
+			} else {
+				saved = position
+			}
+		}
 	}
-	a.acknowledged, a.acknowledgedTime = response.Acknowledged, time.Now()
-	output, err := os.OpenFile(a.getPath(acknowledgedName), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err == nil {
-		_, err = output.Write((&Frame{End: response.Acknowledged}).Encode())
-		err = errors.Join(err, output.Close())
+}
+
+// saveAcknowledged overwrites an existing file in place, which takes one sync and no free space.
+func (a *Archive) saveAcknowledged(position protocol.ArchivePosition) error {
+	path, encoded := a.getPath(acknowledgedName), (&Frame{End: position}).Encode()
+	output, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return durable.WriteFile(path, encoded)
+	} else if err != nil {
+		return err
 	}
-	if err != nil {
-		slog.Debug("the acknowledged position was not saved", "error", err)
-	}
+	_, err = output.Write(encoded)
+	return errors.Join(err, output.Sync(), output.Close())
 }
 
 func (a *Archive) answerPromise(

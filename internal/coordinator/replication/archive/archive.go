@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,8 +52,6 @@ type Archive struct {
 	acceptor           *recovery.Acceptor
 	// These belong to the goroutine of Run.
 	hasIncarnation     bool
-	acknowledged       protocol.ArchivePosition
-	acknowledgedTime   time.Time
 	file               file
 	nextSnapshotTime   time.Time
 	snapshotError      error
@@ -95,6 +94,9 @@ func (a *Archive) IsCurrent() bool {
 
 // Run follows the ledger until ctx ends.
 func (a *Archive) Run(ctx context.Context) {
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { a.followAcknowledged(ctx) })
 	defer a.cancelTask()
 	for {
 		delay, err := a.copyChanges(ctx)
@@ -135,7 +137,6 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	if isAccepted, err := a.acceptor.AcceptResponse(request, response); !isAccepted {
 		return pollInterval, err
 	}
-	a.saveAcknowledged(response)
 	// The log may have grown during a slow transfer.
 	if response.NeedsSnapshot || response.HasMore || time.Since(startTime) > idleTimeout {
 		a.currentTime.Store(nil)

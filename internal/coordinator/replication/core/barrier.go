@@ -34,7 +34,6 @@ type barrier struct {
 func (n *Node) leaveGroup() {
 	n.stopRaft()
 	n.copier, n.installer = nil, nil
-	n.sendPolls()
 }
 
 func (n *Node) sendPolls() {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ const (
 	maxLeaderlessTicks = 100
 	// maintenanceTicks is the interval of the work that no commit waits for.
 	maintenanceTicks = 5
+	// evidenceSyncTicks is how long acknowledgedKey waits for the sync of an entry, before it gets its own.
+	evidenceSyncTicks = 25
 	// maxEpochEndCount bounds Membership.EpochEnds.
 	maxEpochEndCount = 100
 )
@@ -43,9 +46,9 @@ func (n *Node) AnswerPromise(request protocol.PromiseRequest) protocol.LogReport
 func (n *Node) grantPromise(request protocol.PromiseRequest) protocol.LogReport {
 	isGranted := n.grant.Record(request, n.getPromise())
 	if isGranted && request.Epoch > n.getPromise() {
-		n.stopRaft()
-		n.log.update(true, func(Transaction) { n.adoptTerm(recovery.GetFirstTerm(request.Epoch)) })
 		n.leaveGroup()
+		n.log.update(true, func(Transaction) { n.adoptTerm(recovery.GetFirstTerm(request.Epoch)) })
+		n.sendPolls() // The candidate can then admit this node at once.
 	}
 	return protocol.LogReport{
 		Node: n.config.Self, Role: protocol.RoleCoordinator, Incarnation: n.incarnation, Promise: n.getPromise(),
@@ -248,7 +251,7 @@ func (n *Node) tickArchives() {
 	}
 }
 
-// acknowledgedKey holds Node.acknowledged. It is evidence of a loss, and so needs no sync.
+// acknowledgedKey holds Node.acknowledged. It is only evidence of a loss, so no commit waits for it.
 var acknowledgedKey = []byte("k")
 
 func (n *Node) recordAcknowledged(position protocol.ArchivePosition) {
@@ -260,9 +263,13 @@ func (n *Node) recordAcknowledged(position protocol.ArchivePosition) {
 func (n *Node) storeAcknowledged() {
 	if !n.isAcknowledgedStored && n.tickCount%maintenanceTicks == 0 {
 		n.isAcknowledgedStored = true
+		n.log.syncDueTick = cmp.Or(n.log.syncDueTick, n.tickCount+evidenceSyncTicks)
 		n.log.store.Update(false, func(transaction Transaction) {
 			transaction.Set(acknowledgedKey, codec.Marshal(n.acknowledged))
 		})
+	}
+	if n.log.syncDueTick == n.tickCount {
+		n.log.update(true, func(Transaction) {})
 	}
 }
 

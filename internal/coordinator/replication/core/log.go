@@ -52,10 +52,15 @@ type raftLog struct {
 	// sizeMarks is nil until getSizeMarks has loaded it.
 	sizeMarks    []uint64
 	unmarkedSize uint64
+	// syncDueTick, if not zero, is the tick at which a write needs a sync. Any sync resets it.
+	syncDueTick uint64
 }
 
 // update commits the writes of update together with the metadata.
 func (l *raftLog) update(isSynced bool, update func(Transaction)) {
+	if isSynced {
+		l.syncDueTick = 0
+	}
 	l.store.Update(isSynced, func(transaction Transaction) {
 		update(transaction)
 		transaction.Set(metadataKey, metadataFormat.Marshal(&l.metadata))

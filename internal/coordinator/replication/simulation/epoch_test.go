@@ -534,3 +534,15 @@ func TestRemovedStorageNodesConfirmNoOldDisk(t *testing.T) {
 		require.True(t, s.withArchives(append(running, 101, 102, 103)...).tryService(1))
 	})
 }
+
+func TestAcknowledgedPositionSurvivesAPowerCutOfAnIdleCoordinator(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		require.True(t, s.tryService(1, 2, 3))
+		s.runTicks(40, 1, 2, 3)
+		for index, h := range s.hosts {
+			require.Empty(t, h.disk.undoRecords, "%s has unsynced writes", h.self.Name)
+			s.restartHosts(index + 1)
+			require.Equal(t, s.getReport(index+1).End, s.getReport(index+1).Acknowledged)
+		}
+	})
+}

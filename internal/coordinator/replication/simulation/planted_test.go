@@ -185,6 +185,7 @@ func runTestsWithOverlay(overlayPath, testName string) (output string) {
 		"-overlay",
 		overlayPath,
 		"-vet=off",
+		"-timeout=10m",
 		"-run",
 		testName,
 		"-skip",
