@@ -35,14 +35,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/filepaths"
-	"cirrus.example/cirrus/internal/defense/viewrender"
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/reader/diskcache"
 	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/transfer"
+	"cirrus.example/cirrus/internal/viewrender"
 )
 
 // Entry is one record of the pool log: a batch, a recall or a consensus model.

@@ -11,10 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
-	"cirrus.example/cirrus/internal/defense/viewrender"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/predicate"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/viewrender"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"log/slog"
 	"slices"
 
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 )
 
 // describeSelection asks a storage node that has the latest version, because one that no longer follows the

@@ -8,9 +8,9 @@ import (
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/defense/aggregate"
-	"cirrus.example/cirrus/internal/defense/viewrender"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/viewrender"
 )
 
 // Rows holds the cells of one batch.

@@ -2,8 +2,8 @@
 
 # Ten million attacked panels, then simulated latency and work under load. About one CPU hour.
 evaluate-panels:
-	go test ./internal/coordinator/panel/scheduler -run ColludersNever -v -timeout 0 -panels 10000000
-	go test ./internal/coordinator/panel/scheduler -run '^$$' -bench SimulatedLoad -benchtime 10x
+	go test ./internal/panel/scheduler -run ColludersNever -v -timeout 0 -panels 10000000
+	go test ./internal/panel/scheduler -run '^$$' -bench SimulatedLoad -benchtime 10x
 
 # Shows that the tests fail when a step of the panel protocol is removed.
 check-panel-bugs:

@@ -9,10 +9,10 @@ import (
 	"cirrus.example/cirrus/bench/attack/population"
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/base/cli"
-	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/kind"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/site/records"
 )

@@ -11,8 +11,8 @@ import (
 
 	"cirrus.example/cirrus/bench/attack"
 	"cirrus.example/cirrus/internal/base/cli"
-	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/panel"
 )
 
 type attackScreenOptions struct {

@@ -10,11 +10,11 @@ import (
 
 	"cirrus.example/cirrus/bench/attack"
 	"cirrus.example/cirrus/internal/base/cli"
-	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/defense/aggregate/table"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/kind"
+	"cirrus.example/cirrus/internal/panel"
 )
 
 const maxVoteBatchCount = table.MaxVoteRowCount / batch.DefaultRowCount

@@ -7,8 +7,8 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/leader"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
-	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/coordinator/tiles"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

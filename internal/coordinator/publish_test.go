@@ -15,8 +15,8 @@ import (
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
-	"cirrus.example/cirrus/internal/coordinator/panel/scheduler"
+	"cirrus.example/cirrus/internal/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )

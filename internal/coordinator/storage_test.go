@@ -11,9 +11,9 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/tiles"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
-	"cirrus.example/cirrus/internal/format/layoutlog"
-	"cirrus.example/cirrus/internal/format/tile"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/layoutlog"
+	"cirrus.example/cirrus/internal/protocol/tile"
 )
 
 // A node that times out asks for the same page again, and progresses only if its tiles are still cached.

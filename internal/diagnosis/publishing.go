@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/bench/load/history"
-	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

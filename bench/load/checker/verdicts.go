@@ -11,7 +11,7 @@ import (
 
 	"cirrus.example/cirrus/bench/load/history"
 	"cirrus.example/cirrus/internal/base/parallel"
-	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -17,9 +17,9 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/format/codec"
-	"cirrus.example/cirrus/internal/format/layoutlog"
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/layoutlog"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 )
 
 const (

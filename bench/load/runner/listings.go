@@ -10,8 +10,8 @@ import (
 
 	"cirrus.example/cirrus/bench/load/history"
 	"cirrus.example/cirrus/bench/load/workload"
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 

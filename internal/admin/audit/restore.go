@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 	"runtime"
 
 	"cirrus.example/cirrus/internal/base/parallel"
-	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 )

@@ -3,7 +3,7 @@ package health
 import (
 	"fmt"
 
-	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"cirrus.example/cirrus/internal/diagnosis"
-	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
 )
 
 func (o *observation) assessPublishing() Function {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
 )
 
 func (o *observation) listReadingProblems() (problems []string) {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
-	"cirrus.example/cirrus/internal/coordinator/panel"
-	"cirrus.example/cirrus/internal/coordinator/panel/scheduler"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
-	"cirrus.example/cirrus/internal/coordinator/panel"
-	"cirrus.example/cirrus/internal/coordinator/panel/scheduler"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -2,7 +2,7 @@ package leader
 
 import (
 	"cirrus.example/cirrus/internal/coordinator/ledger"
-	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

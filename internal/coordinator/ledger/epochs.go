@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/format/erasure"
-	"cirrus.example/cirrus/internal/format/layoutlog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
+	"cirrus.example/cirrus/internal/protocol/layoutlog"
 )
 
 // removedStorageNodes is keyed by name. Nodes are authorized by name, so a reused one would make the

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/format/layoutlog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/layoutlog"
 )
 
 func isCommitted(store kv.Reader, attempt protocol.Attempt) bool {

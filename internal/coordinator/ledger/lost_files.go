@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"cirrus.example/cirrus/internal/format/layoutlog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/layoutlog"
 )
 
 // AbandonFiles lets migrations finish without files that cannot be read. Each keeps its shards, so it

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

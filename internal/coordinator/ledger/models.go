@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 )
 
 // RegisterModel appends a durable consensus model to the pool log, or the refusal of one. It fails for a

@@ -2,8 +2,8 @@ package ledger
 
 import (
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

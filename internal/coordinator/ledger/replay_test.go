@@ -16,9 +16,9 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
-	"cirrus.example/cirrus/internal/format/layoutlog"
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/layoutlog"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 )
 
 var releaseName = flag.String("write-release", "", "store a command log in testdata under this release number")

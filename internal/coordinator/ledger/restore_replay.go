@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/format/layoutlog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/layoutlog"
 )
 
 // Releases 0.3.0 to 0.6.0 restored a ledger in an open phase, which ended with Resume. No coordinator proposes

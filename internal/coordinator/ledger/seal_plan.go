@@ -8,9 +8,9 @@ import (
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/format/codec"
-	"cirrus.example/cirrus/internal/format/poollog"
-	"cirrus.example/cirrus/internal/format/tile"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
+	"cirrus.example/cirrus/internal/protocol/tile"
 )
 
 // A tile ends at either limit, so that its seal delays the commands after it by a few milliseconds, and

@@ -5,8 +5,8 @@ import (
 	"iter"
 
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/format/tile"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/tile"
 )
 
 // A sealed record must never look absent, or a repeated release would be accepted again and a

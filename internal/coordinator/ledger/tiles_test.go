@@ -16,10 +16,10 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/format/digest"
-	"cirrus.example/cirrus/internal/format/layoutlog"
-	"cirrus.example/cirrus/internal/format/poollog"
-	"cirrus.example/cirrus/internal/format/tile"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/layoutlog"
+	"cirrus.example/cirrus/internal/protocol/poollog"
+	"cirrus.example/cirrus/internal/protocol/tile"
 	"cirrus.example/cirrus/test/overlaytest"
 )
 

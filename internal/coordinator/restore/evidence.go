@@ -13,9 +13,9 @@ import (
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/digest"
-	"cirrus.example/cirrus/internal/format/poollog"
-	"cirrus.example/cirrus/internal/format/tile"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
+	"cirrus.example/cirrus/internal/protocol/tile"
 )
 
 // This file compares the staged log with what is held outside the logs: catalogs, checkpoints and backups.

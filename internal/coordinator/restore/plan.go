@@ -12,8 +12,8 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/format/budget"
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )

@@ -3,8 +3,8 @@ package storagechange
 import (
 	"slices"
 
-	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
 )
 
 // checkRemainingMajority refuses to remove a storage node that answers, unless most of the others do,

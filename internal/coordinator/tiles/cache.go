@@ -8,7 +8,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"cirrus.example/cirrus/internal/format/digest"
-	"cirrus.example/cirrus/internal/format/tile"
+	"cirrus.example/cirrus/internal/protocol/tile"
 )
 
 // MaxPageTileCount, for each kind, keeps a page within the tile cache. The retry of a call that has timed

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"cirrus.example/cirrus/internal/format/digest"
-	"cirrus.example/cirrus/internal/format/tile"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/tile"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )

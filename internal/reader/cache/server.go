@@ -17,7 +17,6 @@ import (
 	"github.com/hashicorp/golang-lru/v2/expirable"
 
 	"cirrus.example/cirrus/internal/base/durable"
-	"cirrus.example/cirrus/internal/defense/viewrender"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/reader/diskcache"
@@ -27,6 +26,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/transfer"
+	"cirrus.example/cirrus/internal/viewrender"
 )
 
 const (

@@ -6,14 +6,14 @@ import (
 	"fmt"
 	"net/http"
 
-	"cirrus.example/cirrus/internal/defense/viewrender"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/digest"
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/transport/filecache"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/transfer"
+	"cirrus.example/cirrus/internal/viewrender"
 )
 
 // serveView renders for the hospital's clients that do not render for themselves.

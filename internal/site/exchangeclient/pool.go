@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 

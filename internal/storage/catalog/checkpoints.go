@@ -12,8 +12,8 @@ import (
 
 	"cirrus.example/cirrus/internal/base/coalesce"
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 

@@ -13,9 +13,9 @@ import (
 
 	"cirrus.example/cirrus/internal/base/coalesce"
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/format/poolindex"
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poolindex"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/storage/index"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )

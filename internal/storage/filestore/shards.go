@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
-	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/transport/filecache"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )

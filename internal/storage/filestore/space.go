@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
 )
 
 // listDisks returns the names of the target nodes whose last reported disk space matches.

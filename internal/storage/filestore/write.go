@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/format/batchfile"
-	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/transport/filecache"
 )
 

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/base/parallel"
-	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
 )
 
 // A shard is late once it has taken minLateDelay, and lateFactor times as long as it took a bare

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 )
 
 // refillGenerators precedes addEntry of a recall. If that names the last batch that the history keeps of

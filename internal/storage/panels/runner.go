@@ -39,8 +39,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/batcher"
-	"cirrus.example/cirrus/internal/coordinator/panel"
-	"cirrus.example/cirrus/internal/coordinator/panel/scheduler"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/membership"
 	"cirrus.example/cirrus/internal/transport/pki"

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/coordinator/panel/scheduler"
+	"cirrus.example/cirrus/internal/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"

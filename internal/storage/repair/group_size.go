@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/storage/filestore"
 )
 

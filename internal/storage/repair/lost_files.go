@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/storage/catalog"
 	"cirrus.example/cirrus/internal/storage/periodic"
 	"cirrus.example/cirrus/internal/transport/rpc"

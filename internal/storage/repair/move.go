@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/storage/filestore"
 )
 

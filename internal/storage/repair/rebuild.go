@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
-	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )

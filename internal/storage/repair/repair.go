@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/storage/periodic"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/format/erasure"
+	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/storage/periodic"
 	"cirrus.example/cirrus/internal/transport/rpc"

@@ -9,8 +9,8 @@ import (
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/format/digest"
-	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/storage/index"
 )
 

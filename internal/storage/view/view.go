@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/defense/viewrender"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/admission"
@@ -22,6 +21,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/filecache"
 	"cirrus.example/cirrus/internal/transport/membership"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/viewrender"
 )
 
 // The limits on what one member may have this node render, in bytes. The rate costs up to two thirds of a core.

@@ -5,9 +5,9 @@ import (
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
-	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

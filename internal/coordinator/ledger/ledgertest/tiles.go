@@ -8,8 +8,8 @@ import (
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/digest"
-	"cirrus.example/cirrus/internal/format/tile"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/tile"
 )
 
 // Tiles stands in for the storage nodes. It is keyed by file digest.

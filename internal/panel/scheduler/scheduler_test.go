@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 )
 
 // span is the batches of one generator with log indexes from start to below end.
