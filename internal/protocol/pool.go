@@ -20,8 +20,22 @@ var (
 	GetLogIndex = newEndpoint[LogIndexRequest, LogIndex]("get-log-index", MemberRoles...)
 )
 
-// ListPendingModels is served by storage nodes and caches.
-var ListPendingModels = newEndpoint[PendingModelsRequest, PendingModels]("list-pending-models", MemberRoles...)
+// Consensus model endpoints, served by storage nodes and caches.
+var (
+	ListPendingModels = newEndpoint[PendingModelsRequest, PendingModels]("list-pending-models", MemberRoles...)
+	DescribeModel     = newEndpoint[ModelRequest, ModelDescription]("describe-model", MemberRoles...)
+)
+
+// ModelRequest names the file of an EntryModel.
+type ModelRequest struct {
+	FileDigest digest.Digest `json:"file_digest"`
+}
+
+// ModelDescription tells a client about a model, so that no client decodes the model formats.
+type ModelDescription struct {
+	// HasSiteRows means that each file of the view holds rows of its batch, and not drawn ones.
+	HasSiteRows bool `json:"has_site_rows"`
+}
 
 // PendingModelsRequest selects one table, or all if Table is empty.
 type PendingModelsRequest struct {

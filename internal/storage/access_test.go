@@ -118,6 +118,7 @@ func TestEveryRouteAdmitsOnlyItsRoles(t *testing.T) {
 		{http.MethodPost, protocol.GetPage.Path, protocol.MemberRoles},
 		{http.MethodPost, protocol.GetCheckpoint.Path, protocol.MemberRoles},
 		{http.MethodPost, protocol.ListPendingModels.Path, protocol.MemberRoles},
+		{http.MethodPost, protocol.DescribeModel.Path, protocol.MemberRoles},
 		{http.MethodPost, protocol.GetLogIndex.Path, protocol.MemberRoles},
 	} {
 		for role, client := range clients {

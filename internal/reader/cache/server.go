@@ -97,6 +97,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	rpc.ServeKeyHistory(router, s.client.Identity)
 	// These are not stored, because a node that has missed a new pool ID answers for the earlier pool.
 	rpc.Handle(router, protocol.GetPage, newForwarder(s, protocol.GetPage))
+	rpc.Handle(router, protocol.DescribeModel, newForwarder(s, protocol.DescribeModel))
 	// These change: the signing key after a restore, the pending models, the directory and the recalls.
 	rpc.Handle(router, protocol.GetCheckpoint, newForwarder(s, protocol.GetCheckpoint))
 	rpc.Handle(router, protocol.ListPendingModels, newForwarder(s, protocol.ListPendingModels))

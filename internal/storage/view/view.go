@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/admission"
@@ -71,9 +72,10 @@ func New(config Config) *Service {
 	}
 }
 
-// RegisterRoutes serves the files of the view.
+// RegisterRoutes serves the files of the view, and the descriptions of models.
 func (s *Service) RegisterRoutes(router *rpc.Router) {
 	router.HandleRoute(http.MethodGet, protocol.ViewRoute, s.serveView)
+	rpc.Handle(router, protocol.DescribeModel, s.describeModel)
 }
 
 // reserveRendering returns the time for which member's request of size bytes must wait.
@@ -141,4 +143,28 @@ func (s *Service) findPathEntry(request *http.Request, name string) (*protocol.E
 		return nil, err
 	}
 	return s.catalog.FindEntry(request.Context(), fileDigest)
+}
+
+func (s *Service) describeModel(
+	ctx context.Context,
+	_ protocol.Peer,
+	request protocol.ModelRequest,
+) (description protocol.ModelDescription, _ error) {
+	entry, err := s.catalog.FindEntry(ctx, request.FileDigest)
+	if err != nil {
+		return description, err
+	}
+	if entry.Kind != protocol.EntryModel {
+		return description, protocol.NewError(
+			protocol.CodeInvalid,
+			"file_digest names a %s; expected a model",
+			entry.Kind,
+		)
+	}
+	tableSchema, err := s.members.FindSchema(ctx, entry.Table)
+	if err != nil {
+		return description, err
+	}
+	model, err := s.renderer.LoadModel(ctx, tableSchema, entry)
+	return protocol.ModelDescription{HasSiteRows: err == nil && aggregate.NeedsSource(model)}, err
 }
