@@ -12,7 +12,7 @@ func newAllianceDeclareLostCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "declare-lost",
 		Short: "Let the exchange recover from a power cut without the nodes that do not return",
-		Long: "After most coordinators and most storage nodes have restarted, the exchange waits for every node, because\n" +
+		Long: "Once most nodes of both kinds are down or have restarted, the exchange waits for every node, because\n" +
 			"a silent one may have the only newer disk. This command continues without the named nodes, which\n" +
 			"'cirrus alliance status' lists. Nothing acknowledged is lost, provided that most coordinators or most\n" +
 			"storage nodes run with the disks that they had. No node is removed, and one that returns rejoins.",

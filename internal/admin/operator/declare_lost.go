@@ -15,8 +15,8 @@ const (
 	declarationInterval = 100 * time.Millisecond
 	// declarationTimeout includes a handshake over a slow link.
 	declarationTimeout = 3 * protocol.PollTimeout
-	// refusalDelay lets another coordinator accept what one with fewer answers has refused.
-	refusalDelay = 2 * time.Second
+	// refusalTimeout lets nodes that have just started answer, and another coordinator accept.
+	refusalTimeout = 5 * time.Second
 )
 
 // DeclareLost lets a waiting epoch change continue without the named voters, and returns once the exchange
@@ -27,6 +27,7 @@ func DeclareLost(ctx context.Context, operator *rpc.Client, names []string) erro
 	defer calls.Wait()
 	defer cancel(nil)
 	var isAccepted atomic.Bool
+	startTime := time.Now()
 	declareAt := func(address string) {
 		for request := (protocol.Declaration{Names: names}); ctx.Err() == nil; _ = rpc.Sleep(ctx, declarationInterval) {
 			response, err := rpc.CallWithIdleTimeout(
@@ -40,7 +41,7 @@ func DeclareLost(ctx context.Context, operator *rpc.Client, names []string) erro
 			if err == nil {
 				isAccepted.Store(true)
 				request.WaitID = response.WaitID
-			} else if !protocol.IsTransient(err) && rpc.Sleep(ctx, refusalDelay) == nil && !isAccepted.Load() {
+			} else if !protocol.IsTransient(err) && time.Since(startTime) > refusalTimeout && !isAccepted.Load() {
 				cancel(err)
 			}
 		}

@@ -23,12 +23,14 @@ type Acceptor struct {
 	random    *rand.Rand
 	saveState func(AcceptorState) error
 
-	mutex        sync.Mutex
-	stored       AcceptorState
-	incarnation  uint64
-	grant        Grant
-	isRecovered  bool
-	acknowledged protocol.ArchivePosition
+	mutex       sync.Mutex
+	stored      AcceptorState
+	incarnation uint64
+	grant       Grant
+	isRecovered bool
+	// hasFailedSave holds until the next successful saveState.
+	hasFailedSave bool
+	acknowledged  protocol.ArchivePosition
 }
 
 // NewAcceptor returns an acceptor that needs a call of Restart. saveState must sync.
@@ -52,11 +54,11 @@ func (a *Acceptor) Restart(stored AcceptorState, end, acknowledged protocol.Arch
 }
 
 func (a *Acceptor) updateState(next AcceptorState) error {
-	if next == a.stored {
+	if next == a.stored && !a.hasFailedSave {
 		return nil
 	}
 	err := a.saveState(next)
-	if err == nil {
+	if a.hasFailedSave = err != nil; err == nil {
 		a.stored = next
 	}
 	return err
@@ -90,6 +92,9 @@ func (a *Acceptor) AnswerPromise(
 	isGranted := err == nil && a.grant.Record(request, a.getPromise(end))
 	if isGranted {
 		err = a.updateState(AcceptorState{request.Epoch, a.stored.HasRecovered})
+	} else if err == nil {
+		// A node that cannot promise must look silent to probes too, so that a declaration or the timeout applies.
+		err = a.updateState(a.stored)
 	}
 	if err != nil {
 		return protocol.LogReport{}, err

@@ -89,9 +89,12 @@ func (c *Candidate) findObstacle(reports Reports) obstacle {
 		action = "start or upgrade them"
 	}
 	names := strings.Join(awaited, ",")
-	return obstacle{awaited: awaited, message: fmt.Sprintf("most nodes have restarted, so the exchange waits for %s, "+
-		"whose disks may be newer; %s, or, if no disk was rolled back, run 'cirrus alliance declare-lost --name %s'",
-		names, action, names)}
+	return obstacle{
+		awaited: awaited,
+		message: fmt.Sprintf("most nodes are down or have restarted, so the exchange waits for %s, "+
+			"whose disks may be newer; %s, or, if no disk was rolled back, run 'cirrus alliance declare-lost --name %s'",
+			names, action, names),
+	}
 }
 
 // findWitnessOfLoss names a node that knows of an acknowledged entry which the log lacks, or returns "".

@@ -74,3 +74,16 @@ func TestDamagedArchiveCountsAsARestart(t *testing.T) {
 	require.NoError(t, os.WriteFile(a.file.path, content, 0o600))
 	require.True(t, requestPromise(t, reopenArchive(t, a), 0, 0).IsBlank)
 }
+
+func TestNodeThatCannotSyncAPromiseAnswersNoProbeUntilItCan(t *testing.T) {
+	t.Parallel()
+	a := startLeader(t, new(fakeLeader))
+	require.NoError(t, os.Mkdir(a.getPath(stateName), 0o700)) // No file can replace a directory.
+	for _, epoch := range []uint64{7, 0} {
+		_, err := a.answerPromise(t.Context(), protocol.Peer{}, protocol.PromiseRequest{Epoch: epoch})
+		require.Error(t, err)
+	}
+	require.NoError(t, os.Remove(a.getPath(stateName)))
+	require.Zero(t, requestPromise(t, a, 0, 0).Promise)
+	require.True(t, requestPromise(t, a, 8, 1).IsGranted)
+}
