@@ -52,9 +52,9 @@ func (r *restorer) makePlan(answers survey) (*plan, error) {
 		err = r.checkRemovedNames(answers.reports)
 	}
 	if err == nil && reason == "" {
-		err = r.planSamePool(p, answers.reports)
+		err = r.planSamePool(p, answers)
 	} else if err == nil {
-		err = r.planNewPool(p, answers.reports, reason)
+		err = r.planNewPool(p, answers, reason)
 	}
 	if err != nil {
 		return nil, err
@@ -147,9 +147,24 @@ func (r *restorer) checkRemovedNames(reports recovery.Reports) error {
 	return nil
 }
 
+// listRetiredNames returns the running storage nodes that missed a retirement in the staged log. Their logs end before
+// it, so the restore needs no report from them. They keep their votes, and the restored coordinator reissues their
+// certificates before its first epoch change.
+func (r *restorer) listRetiredNames(answers survey) (names []string) {
+	status := ledger.GetKeyStatus(r.staged.State)
+	for _, member := range status.Members {
+		if member.Role == protocol.RoleStorage && slices.Contains(answers.untrustedNames, member.Name) &&
+			member.Generation < status.History.GetOldestTrustedGeneration() {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
 // planSamePool keeps the votes of the silent storage nodes that were not removed, so that every later majority meets
 // one which old coordinators could gather.
-func (r *restorer) planSamePool(p *plan, reports recovery.Reports) error {
+func (r *restorer) planSamePool(p *plan, answers survey) error {
+	reports := answers.reports
 	if err := r.assignCoordinatorVotes(p, reports); err != nil {
 		return err
 	}
@@ -160,11 +175,10 @@ func (r *restorer) planSamePool(p *plan, reports recovery.Reports) error {
 		return r.assignAnsweringArchives(p, reports)
 	}
 	// The coordinator's first epoch change would wait for the same nodes.
-	remaining := protocol.ListNames(p.next.Archives)
-	if tally := recovery.CountVotes(recovery.Voters{Archives: remaining}, reports); len(tally.Silent) > 0 &&
-		!tally.IsRecovered {
+	tally := recovery.CountVotes(recovery.Voters{Archives: protocol.ListNames(p.next.Archives)}, reports)
+	if silent := excludeNames(tally.Silent, r.listRetiredNames(answers)); len(silent) > 0 && !tally.IsRecovered {
 		return fmt.Errorf("the storage nodes %s do not answer; start them, or, if they are destroyed, name them in "+
-			"--remove", strings.Join(tally.Silent, ","))
+			"--remove", strings.Join(silent, ","))
 	}
 	return nil
 }
@@ -203,8 +217,8 @@ func (r *restorer) assignAnsweringArchives(p *plan, reports recovery.Reports) er
 	return nil
 }
 
-func (r *restorer) planNewPool(p *plan, reports recovery.Reports, reason string) error {
-	silentNames := listSilent(r.listStorageNames(), reports)
+func (r *restorer) planNewPool(p *plan, answers survey, reason string) error {
+	reports := answers.reports
 	if !r.AllowsNewPoolID {
 		if silent := recovery.CountVotes(r.getVoters(), reports).Silent; len(silent) > 0 {
 			reason += "; there is no answer from " + strings.Join(silent, ",")
@@ -221,7 +235,7 @@ func (r *restorer) planNewPool(p *plan, reports recovery.Reports, reason string)
 	}
 	p.next.Lineage = max(lineage, r.staged.End.Lineage+lineageGap, ledger.GetRevision(r.staged.State)+lineageGap)
 	p.next.Learners = excludeNames(protocol.ListNames(p.next.Coordinators), []string{p.actor.Name})
-	p.command.RemovedStorageNodes = silentNames
+	p.command.RemovedStorageNodes = excludeNames(listSilent(r.listStorageNames(), reports), r.listRetiredNames(answers))
 	if err := r.assignAnsweringArchives(p, reports); err != nil {
 		return err
 	}

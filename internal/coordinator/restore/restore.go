@@ -82,15 +82,17 @@ type survey struct {
 	trees map[string]tlog.Tree
 	// failures holds an error for each node that runs, but has sent no report. Such a node is not destroyed.
 	failures map[string]error
+	// untrustedNames are the failed nodes whose certificate this coordinator refuses.
+	untrustedNames []string
 }
 
-func (s survey) checkFailures() error {
-	if len(s.failures) == 0 {
+func (s survey) checkFailures(exemptNames []string) error {
+	names := excludeNames(slices.Sorted(maps.Keys(s.failures)), exemptNames)
+	if len(names) == 0 {
 		return nil
 	}
-	name := slices.Min(slices.Collect(maps.Keys(s.failures)))
 	return fmt.Errorf("%s runs, but does not report its log; let it start, upgrade it or stop it: %w",
-		name, s.failures[name])
+		names[0], s.failures[names[0]])
 }
 
 // Run restores the ledger of the coordinator that owns client and node. A refusal changes no node.
@@ -140,11 +142,14 @@ func (r *restorer) probeNodes(ctx context.Context) (survey, error) {
 	for {
 		nodeCount := len(r.nodes)
 		probes := r.surveyNodes(ctx, protocol.PromiseRequest{})
-		if err := probes.checkFailures(); err != nil {
+		if err := probes.checkFailures(probes.untrustedNames); err != nil {
 			return probes, err
 		}
-		if err := r.stageNewestLog(ctx, probes); err != nil || len(r.nodes) == nodeCount {
-			return probes, err
+		if err := r.stageNewestLog(ctx, probes); err != nil {
+			return probes, errors.Join(probes.checkFailures(nil), err)
+		}
+		if len(r.nodes) == nodeCount {
+			return probes, probes.checkFailures(r.listRetiredNames(probes))
 		}
 	}
 }
@@ -175,8 +180,9 @@ func (r *restorer) surveyNodes(ctx context.Context, request protocol.PromiseRequ
 	r.callNodes(ctx, func(ctx context.Context, node protocol.Node) {
 		report, err := rpc.CallNode(ctx, r.client, node, protocol.Promise, request)
 		var server protocol.Peer
+		var isTrusted bool
 		if err != nil {
-			server, _ = r.client.ProbeServer(ctx, node.Address)
+			server, isTrusted = r.client.ProbeServer(ctx, node.Address)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -185,6 +191,9 @@ func (r *restorer) surveyNodes(ctx context.Context, request protocol.PromiseRequ
 			answers.reports[report.Node.Name] = report
 		} else if server.Name != "" && server.Name == node.Name {
 			answers.failures[node.Name] = err
+			if !isTrusted {
+				answers.untrustedNames = append(answers.untrustedNames, node.Name)
+			}
 		}
 	})
 	own := r.node.AnswerPromise(request)

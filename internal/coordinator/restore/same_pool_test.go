@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/restore"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -182,6 +183,58 @@ func TestNodeThatRunsWithoutAReportIsNotDestroyed(t *testing.T) {
 	}, e.TakeStorageListener(2))
 	_, err := e.TryRestore(restore.Options{RemovedNames: []string{"storage-3"}})
 	require.ErrorContains(t, err, "storage-3 runs, but does not report its log")
+}
+
+// startWithRetiredCertificate returns an exchange after a power cut, whose third storage node missed a retirement.
+func startWithRetiredCertificate(t *testing.T) *exchange {
+	e := startWithConfig(t, coordinatortest.Config{
+		CoordinatorCount: 1, StorageCount: 3, StorageMode: coordinatortest.FullStorage,
+	})
+	e.Storage[2].Stop()
+	require.NoError(t, enrollment.RotateKeys(t.Context(), e.OperatorClient))
+	require.NoError(t, enrollment.RetireKeys(t.Context(), e.OperatorClient, true))
+	for _, node := range e.StorageNodes[:2] {
+		e.waitUntilRecovered(node)
+	}
+	e.StopAll()
+	e.EraseCoordinators()
+	for _, node := range e.Storage {
+		node.Restart()
+	}
+	return e
+}
+
+func TestRestoreReissuesTheRetiredCertificateOfAStorageNode(t *testing.T) {
+	e := startWithRetiredCertificate(t)
+	require.Empty(t, e.Restore(forceQuorum).RemovedStorageNodes)
+	e.waitUntilCaughtUp(e.StorageNodes...)
+}
+
+func TestNewPoolKeepsAStorageNodeWithARetiredCertificate(t *testing.T) {
+	e := startWithRetiredCertificate(t)
+	e.Storage[1].Stop()
+	require.Equal(t, []string{"storage-2"}, e.RestoreAsNewPool(restore.Options{}).RemovedStorageNodes)
+	e.waitUntilCaughtUp(e.StorageNodes[2])
+}
+
+func TestRestoreNamesANodeWhoseArchiveReadStalls(t *testing.T) {
+	e := startExchange(t, 1, 1)
+	report := e.probeNode(t, e.StorageNodes[0])
+	e.EraseCoordinators()
+
+	// A node with a stalled disk still answers a probe, from memory.
+	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
+	rpc.Handle(router, protocol.Promise,
+		func(context.Context, protocol.Peer, protocol.PromiseRequest) (protocol.LogReport, error) { return report, nil })
+	router.Handle(protocol.ArchiveRoute.Path, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		<-request.Context().Done()
+	}))
+	tlsConfig := e.OpenClient("storage-1").Identity.NewServerTLSConfig()
+	e.StartServer(func(ctx context.Context, listener net.Listener) error {
+		return rpc.Serve(ctx, listener, tlsConfig, router)
+	}, e.TakeStorageListener(0))
+	_, err := e.TryRestore(forceQuorum)
+	require.ErrorContains(t, err, "read the archive of storage-1")
 }
 
 func TestRemovedNodesAreNoQuorum(t *testing.T) {
