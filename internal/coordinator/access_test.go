@@ -58,6 +58,9 @@ func TestIsolatedFounderFromAnUnusedProfileAcknowledgesNothing(t *testing.T) {
 }
 
 func TestNoCoordinatorSignsAVersionThatTheArchivesLack(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for call timeouts")
+	}
 	e := startExchange(t, 3, 7)
 	leaderIndex := e.FindLeader()
 	client := e.OpenClient(e.Coordinators[0].Name)
@@ -129,6 +132,9 @@ func assertTransientError[Request, Response any](
 }
 
 func TestChangeOfCoordinatorsWaitsForTheArchives(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for call timeouts")
+	}
 	e := startExchange(t, 3, 7)
 	leaderIndex := e.FindLeader()
 	leader, removed := e.Coordinators[leaderIndex], e.Coordinators[(leaderIndex+1)%len(e.Coordinators)]

@@ -84,8 +84,13 @@ func TestAddedCoordinatorKnowsItsSuccessors(t *testing.T) {
 
 	stopFirst()
 	e.EraseDisk("first")
-	report, err := coordinator.RestoreLedger(t.Context(), e.GetProfileDirectory("first"), restore.Options{})
-	require.NoError(t, err)
+	// The other coordinators are a majority, and may begin their own epoch first.
+	var report *restore.Report
+	e.WaitUntil(func(collector *assert.CollectT) {
+		var err error
+		report, err = coordinator.RestoreLedger(t.Context(), e.GetProfileDirectory("first"), restore.Options{})
+		require.NoError(collector, err)
+	})
 	require.Empty(t, report.SilentCoordinators)
 }
 

@@ -72,7 +72,9 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 			"list-releases",
 			"confirm-charges",
 		},
-		protocol.RoleAuditor: {"get-status", "list-members", "get-key-status", "get-trail-head", "list-events"},
+		protocol.RoleAuditor: {
+			"get-status", "get-node-report", "list-members", "get-key-status", "get-trail-head", "list-events",
+		},
 	}
 	for role, routes := range roleRoutes {
 		member := cluster.JoinMember(string(role), role)

@@ -50,6 +50,9 @@ func TestLeaderThatNoSiteReachesStepsDown(t *testing.T) {
 }
 
 func TestLeaderThatNoStorageNodeReachesStepsDown(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a handover")
+	}
 	t.Parallel()
 	cluster := coordinatortest.Start(t, 3, 1)
 	leader := cluster.Coordinators[cluster.FindLeader()]
@@ -63,6 +66,9 @@ func TestLeaderThatNoStorageNodeReachesStepsDown(t *testing.T) {
 }
 
 func TestLeaderThatCompletesNoHandshakeStepsDown(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a handover")
+	}
 	e := startExchange(t, 1, 7)
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

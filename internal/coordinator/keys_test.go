@@ -441,7 +441,7 @@ func TestStolenAuthorityCannotReplaceTheKeyOfAStorageNode(t *testing.T) {
 	require.NoError(t, err)
 	impostor := openImpostor(t, e.Cluster, issuer, peer)
 	_, err = rpc.Call(t.Context(), impostor, e.Coordinators[0].Address, protocol.ConfirmGeneration, protocol.Empty{})
-	require.ErrorContains(t, err, "must answer at")
+	require.ErrorContains(t, err, "must answer a coordinator at")
 	rotateAndRetire(t, e.OperatorClient)
 
 	request, err := impostor.Identity.CreateReissueRequest()

@@ -52,6 +52,9 @@ func TestRefusedAndRepeatedCommandsTakeNoLogEntry(t *testing.T) {
 }
 
 func TestOneSiteCannotExhaustTheLedgerOrStarveTheOperator(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it saturates a coordinator")
+	}
 	t.Parallel()
 	cluster := coordinatortest.Start(t, 1, 1)
 	table := simulator.LabSchema()

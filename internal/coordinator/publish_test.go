@@ -53,6 +53,9 @@ func TestOnlyAcceptedReleasesEnterThePool(t *testing.T) {
 }
 
 func TestConcurrentRetriesAcrossFailoversAcceptOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it restarts the leader repeatedly")
+	}
 	e := startExchange(t, 3, 7)
 	e.StartValidators(e.Sites, nil)
 	var isFinished atomic.Bool
@@ -113,6 +116,9 @@ func readCheckpoint(t *testing.T, client *rpc.Client, node protocol.Node) error 
 }
 
 func TestConcurrentRegistrationsStayWithinThePendingLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it saturates a coordinator")
+	}
 	const pendingLimit, blockCount, blockSize = 1024, 12, 100
 	e := startExchange(t, 1, 7)
 	site := e.Sites[0]

@@ -121,7 +121,8 @@ func Run(ctx context.Context, client *rpc.Client, node replication.OfflineNode, 
 	promises := r.collectPromises(ctx, request)
 	// A node that has answered only the probe must not be taken for a destroyed one.
 	if names := listSilent(slices.Sorted(maps.Keys(probes.reports)), promises.reports); len(names) > 0 {
-		return nil, fmt.Errorf("%v did not promise a new epoch; see their logs, and repeat the restore", names)
+		return nil, fmt.Errorf("%v did not promise a new epoch; unless the exchange has recovered by itself, "+
+			"see their logs, and repeat the restore", names)
 	}
 	nodeCount := len(r.nodes)
 	if err := r.stageNewestLog(ctx, promises); err != nil {

@@ -225,7 +225,9 @@ func TestRestoreNamesANodeWhoseArchiveReadStalls(t *testing.T) {
 	// A node with a stalled disk still answers a probe, from memory.
 	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
 	rpc.Handle(router, protocol.Promise,
-		func(context.Context, protocol.Peer, protocol.PromiseRequest) (protocol.LogReport, error) { return report, nil })
+		func(context.Context, protocol.Peer, protocol.PromiseRequest) (protocol.LogReport, error) {
+			return report, nil
+		})
 	router.Handle(protocol.ArchiveRoute.Path, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		<-request.Context().Done()
 	}))

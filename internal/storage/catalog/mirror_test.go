@@ -72,6 +72,9 @@ func hasLayouts(catalog *Catalog) bool {
 }
 
 func TestCatalogCopiesASlowPageFromTheLeader(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits longer than syncTimeout")
+	}
 	catalog, alliance := openTestCatalog(t)
 	for _, server := range alliance.Coordinators {
 		serveSlowPage(server, 1, 2*followTimeout)
@@ -82,6 +85,9 @@ func TestCatalogCopiesASlowPageFromTheLeader(t *testing.T) {
 }
 
 func TestCatalogCopiesASlowPageFromAPeer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits longer than syncTimeout")
+	}
 	catalog, alliance := openTestCatalog(t)
 	serveSlowPage(alliance.StorageNodes[0], 1, 3*syncTimeout)
 	runCatalog(t, catalog)
