@@ -28,9 +28,6 @@ func (Kind) ValidateSchema(tableSchema *schema.Schema) error {
 	if tableSchema.HasImages() {
 		return errors.New("an image column requires kind scan")
 	}
-	if tableSchema.Label == "" {
-		return errors.New("label must name a category column")
-	}
 	if len(tableSchema.Outcomes()) == 0 && len(tableSchema.Columns) == schema.MaxColumnCount {
 		return fmt.Errorf("a table without outcomes may have at most %d columns", schema.MaxColumnCount-1)
 	}

@@ -37,9 +37,10 @@ func NewInspector(tableSchema *schema.Schema) *Inspector {
 
 // Inspect returns the statistics of table.ListInspectionChecks.
 func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
-	largest := make(check.Statistics, len(table.ListInspectionChecks()))
+	checks := table.ListInspectionChecks()
+	largest := make(check.Statistics, len(checks))
 	for index, t := range i.targets {
-		raiseStatistics(largest, i.inspectors[index].Inspect(t.relabelRows(b)))
+		t.raiseStatistics(largest, i.inspectors[index].Inspect(t.relabelRows(b)), checks)
 	}
 	return largest
 }
@@ -50,7 +51,9 @@ func (i *Inspector) ReadWindow(statistics check.Statistics) {
 	i.inspectors[0].ReadWindow(largest)
 	for _, inspector := range i.inspectors[1:] {
 		inspector.ReadWindow(statistics)
-		raiseStatistics(largest, statistics)
+		for index, value := range statistics {
+			largest[index] = max(largest[index], value)
+		}
 	}
 	copy(statistics, largest)
 }

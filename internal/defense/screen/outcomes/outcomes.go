@@ -90,9 +90,14 @@ func classifyLevels(codes []byte, counts []float64) {
 	}
 }
 
-// raiseStatistics raises each of largest to the same element of statistics.
-func raiseStatistics(largest, statistics check.Statistics) {
+// prevalenceChecks look for flipped labels by a class's prevalence, which a number's classes fix by definition.
+var prevalenceChecks = []string{"label_share", "label_noise", "label_floor"}
+
+// raiseStatistics raises each of largest to the same element of statistics, which the target got from checks.
+func (t target) raiseStatistics(largest, statistics check.Statistics, checks []check.Check) {
 	for index, value := range statistics {
-		largest[index] = max(largest[index], value)
+		if t.numberIndex < 0 || !slices.Contains(prevalenceChecks, checks[index].Name) {
+			largest[index] = max(largest[index], value)
+		}
 	}
 }

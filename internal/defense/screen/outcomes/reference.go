@@ -88,9 +88,10 @@ func LoadReference(tableSchema *schema.Schema, encoded []byte) (*Reference, erro
 
 // Measure returns the statistics of table.ListReferenceChecks. It is safe for concurrent use.
 func (r *Reference) Measure(b *batch.Batch) check.Statistics {
-	largest := make(check.Statistics, len(table.ListReferenceChecks()))
+	checks := table.ListReferenceChecks()
+	largest := make(check.Statistics, len(checks))
 	for index, t := range r.targets {
-		raiseStatistics(largest, r.references[index].Measure(t.relabelRows(b)))
+		t.raiseStatistics(largest, r.references[index].Measure(t.relabelRows(b)), checks)
 	}
 	return largest
 }

@@ -21,11 +21,12 @@ const (
 	maxRate, initialDamping    = 0.7, 2
 	// curvatureFloor limits how far a rare class's residual is scaled up.
 	curvatureFloor = 0.04
-	// maxWeightNoise bounds the standard deviation of the privacy noise in one weight, in log odds. It matters
+	// weightLimit bounds the standard deviation of the privacy noise in one weight, in log odds. It matters
 	// for values that few rows have.
 	maxWeightNoise = 0.5
-	// maxOutcomeNoise bounds that in an outcome's log odds, which validators compare with their own.
-	maxOutcomeNoise = 0.8
+	// These bound the noise in an outcome's log odds and in each of its weights. Validators reject a batch in
+	// which noise has tied a rare value to an outcome.
+	maxOutcomeNoise, maxOutcomeWeightNoise = 0.8, 0.15
 	// These limit the rows that one step draws.
 	minSyntheticRowCount, maxSyntheticRowCount = 2048, 100_000
 	maxHessianRowCount                         = 8192
@@ -173,11 +174,11 @@ func (f *fitter) chooseRidges(hessian *chain.Hessian, share float64) []float32 {
 			}
 			return sigma * float64(hessian.Units[node]) * math.Sqrt(variance/float64(hessian.Curvatures[node]))
 		}
-		limit := f.maxOutputNoise
+		limit, weightLimit := f.maxOutputNoise, maxWeightNoise
 		if f.Data.Schema.IsOutcome(f.Layout.Columns[f.Layout.Nodes[node].Column].Index) {
-			limit = maxOutcomeNoise
+			limit, weightLimit = maxOutcomeNoise, maxOutcomeWeightNoise
 		}
-		ridge := sigma * float64(hessian.Units[node]) / maxWeightNoise
+		ridge := sigma * float64(hessian.Units[node]) / weightLimit
 		for ridge < maxRidgeRatio*sigma && predictNoise(ridge) > limit {
 			ridge *= 1.15
 		}
