@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -271,6 +272,23 @@ func TestRefusalOfTheLeaderIsReported(t *testing.T) {
 	}
 	require.Equal(t, stateRefusing, o.nodes[1].State)
 	require.Contains(t, o.describeMissingLeader(), "run restore")
+}
+
+func TestCoordinatorsAreProbedWithoutASavedMembership(t *testing.T) {
+	alliance := rpctest.StartAlliance(t, 3)
+	for _, server := range alliance.Coordinators {
+		rpc.Handle(server.Router, protocol.GetStatus,
+			func(context.Context, protocol.Peer, protocol.Empty) (protocol.Status, error) {
+				return protocol.Status{}, protocol.NewError(protocol.CodeNotLeader, "no leader")
+			})
+	}
+	members := loadMembership(filepath.Join(t.TempDir(), membershipFile), alliance.Operator)
+	nodes := probeNodes(t.Context(), alliance.Operator, members, nil)
+	require.Len(t, nodes, 3)
+	for _, node := range nodes {
+		require.Equal(t, stateLeaderless, node.State)
+		require.Equal(t, node.Address, node.Name)
+	}
 }
 
 func TestGrowthWarningNamesWhatAnOpenTableLoses(t *testing.T) {

@@ -66,7 +66,7 @@ func loadMembership(path string, caller *rpc.Client) membership {
 	}
 	var coordinators []protocol.Node
 	for _, address := range caller.GetCoordinators() {
-		coordinators = append(coordinators, protocol.Node{Name: address, Address: address})
+		coordinators = append(coordinators, protocol.Node{Address: address})
 	}
 	return membership{Coordinators: coordinators}
 }

@@ -69,6 +69,10 @@ func probeNodes(ctx context.Context, caller *rpc.Client, members membership, sta
 		})
 	}
 	probes.Wait()
+	// This follows the calls, because each verifies the name of its node.
+	for index, node := range nodes {
+		nodes[index].Name = cmp.Or(node.Name, node.Address)
+	}
 	setStorageStates(nodes)
 	setSyncLatencies(nodes, latencies)
 	return nodes
