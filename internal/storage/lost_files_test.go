@@ -109,12 +109,18 @@ func corruptShardsOfFile(t *testing.T, node *testNode, fileDigest digest.Digest)
 	}
 }
 
+// stopFirstNode also stops the validators' panel node, which calls the leader under the same name.
+func (c *testCluster) stopFirstNode() {
+	c.StopValidators()
+	c.Storage[0].Stop()
+}
+
 // startClusterWithSoleHolder has three nodes, of which only the first has shards. It is stopped.
 func startClusterWithSoleHolder(t *testing.T) (c *testCluster, holder *testNode, release protocol.Release) {
 	c = startCluster(t, 3)
 	release = c.publishBatches(c.Storage[0], 1)
 	c.waitForFullRedundancy(c.Storage...)
-	c.Storage[0].Stop()
+	c.stopFirstNode()
 	c.detachDisks(c.Storage[1:]...)
 	return c, c.Storage[0], release
 }
@@ -278,7 +284,7 @@ func TestCorruptCalibrationDoesNotSilentlyBlockARemoval(t *testing.T) {
 	calibration := c.listLayouts()[0]
 	c.publishBatches(c.Storage[0], 1)
 	c.waitForFullRedundancy(c.Storage...)
-	c.Storage[0].Stop()
+	c.stopFirstNode()
 	corruptShardsOfFile(t, c.Storage[1], calibration.FileDigest)
 	corruptShardsOfFile(t, c.Storage[2], calibration.FileDigest)
 	// Each node detects its corrupt shard by the scrub of its start.
@@ -300,6 +306,19 @@ func TestFullNodesListTheFilesThatAreLostDuringAMigration(t *testing.T) {
 
 func TestNoFileIsAbandonedWhileItsLeavingHolderAnswersTheOperator(t *testing.T) {
 	c, holder, _ := startClusterWithSoleHolder(t)
+	c.requireIsolatedHolderIsAwaited(holder)
+}
+
+func TestNoFileIsAbandonedWhileItsLeavingHolderPollsTheLeader(t *testing.T) {
+	c, holder, _ := startClusterWithSoleHolder(t)
+	c.blockConnections(c.Operator, holder)
+	c.OperatorClient = c.OpenClient(c.Operator)
+	c.requireIsolatedHolderIsAwaited(holder)
+}
+
+// requireIsolatedHolderIsAwaited removes holder, and runs it without a link to the other storage nodes.
+func (c *testCluster) requireIsolatedHolderIsAwaited(holder *testNode) {
+	t := c.t
 	c.startRemoval(holder)
 	remaining := c.Storage[1:]
 	for _, node := range remaining {

@@ -18,6 +18,8 @@ const (
 	maxAbandonedFileCount = 1024
 	// nextPageTimeout covers the time in which the nodes list further files in place of the abandoned ones.
 	nextPageTimeout = 2500 * time.Millisecond
+	// silenceTimeout exceeds the time for which the leader still reports a stopped node as online.
+	silenceTimeout = 4 * protocol.PingInterval
 )
 
 // callStorageNodes returns the responses of the storage nodes that answer, by name.
@@ -31,8 +33,8 @@ func callStorageNodes[Response any](
 	return rpc.CallNodes(ctx, client, nodes, endpoint, protocol.Empty{})
 }
 
-// listLostFiles returns the files that some storage node cannot read. It fails if a node that answers the
-// operator may hold their shards, because only a link is broken then.
+// listLostFiles returns the files that some storage node cannot read. It fails if a running node may hold their
+// shards, because only a link is broken then.
 func listLostFiles(
 	ctx context.Context, client *rpc.Client, directory *protocol.Directory,
 ) ([]protocol.LostFile, error) {
@@ -41,28 +43,63 @@ func listLostFiles(
 		return nil, protocol.NewError(protocol.CodeUnavailable,
 			"no storage node follows the ledger, so none can list the lost files; see 'cirrus alliance status'")
 	}
-	statuses := callStorageNodes(ctx, client, directory, protocol.GetStorageStatus)
 	files := map[protocol.Attempt]protocol.LostFile{}
+	reportersByHolder := map[string]string{}
 	for reporter, report := range reports {
 		for _, file := range report {
 			for _, holder := range file.SilentHolders {
-				if _, isRunning := statuses[holder]; isRunning {
-					return nil, fmt.Errorf("some files are unreadable, and %s cannot reach %s, which is running and "+
-						"may hold their shards; repair that link", reporter, holder)
-				}
+				reportersByHolder[holder] = reporter
 			}
 			files[file.Attempt] = file
 		}
+	}
+	holder, err := findRunningNode(ctx, client, directory, slices.Sorted(maps.Keys(reportersByHolder)))
+	if err != nil {
+		return nil, err
+	}
+	if holder != "" {
+		return nil, protocol.NewError(protocol.CodeConflict, "some files are unreadable, and %s cannot reach %s, "+
+			"which is running and may hold their shards; repair that link", reportersByHolder[holder], holder)
 	}
 	return slices.SortedFunc(maps.Values(files), func(a, b protocol.LostFile) int {
 		return cmp.Compare(a.Description, b.Description)
 	}), nil
 }
 
+// findRunningNode returns one of names that answers the operator or keeps polling the leader, or "".
+func findRunningNode(
+	ctx context.Context, client *rpc.Client, directory *protocol.Directory, names []string,
+) (string, error) {
+	if len(names) == 0 {
+		return "", nil
+	}
+	statuses := callStorageNodes(ctx, client, directory, protocol.GetStorageStatus)
+	for _, name := range names {
+		if _, hasAnswered := statuses[name]; hasAnswered {
+			return name, nil
+		}
+	}
+	for deadline := time.Now().Add(silenceTimeout); ; {
+		isLastCheck := time.Now().After(deadline)
+		status, err := rpc.CallLeader(ctx, client, protocol.GetStatus, protocol.Empty{})
+		index := slices.IndexFunc(status.Nodes, func(node protocol.NodeStatus) bool {
+			return node.IsOnline && slices.Contains(names, node.Name)
+		})
+		if err != nil || index < 0 {
+			return "", err
+		}
+		if isLastCheck {
+			return status.Nodes[index].Name, nil
+		}
+		if err := rpc.Sleep(ctx, drainPollInterval); err != nil {
+			return "", err
+		}
+	}
+}
+
 // AbandonLostFiles gives up the files that the storage nodes list as lost, and calls onAbandoned for each.
 // It first recalls a batch of the pool, so that later versions are readable.
 func AbandonLostFiles(ctx context.Context, client *rpc.Client, onAbandoned func(protocol.LostFile)) error {
-	isAbandoned := map[protocol.Attempt]bool{}
 	var abandonTime time.Time
 	for {
 		directory, err := client.GetDirectory(ctx, 0)
@@ -72,8 +109,6 @@ func AbandonLostFiles(ctx context.Context, client *rpc.Client, onAbandoned func(
 		files, err := rpc.RetryTransient(ctx, func(ctx context.Context) ([]protocol.LostFile, error) {
 			return listLostFiles(ctx, client, directory)
 		})
-		// A node lists a file until its next check.
-		files = slices.DeleteFunc(files, func(file protocol.LostFile) bool { return isAbandoned[file.Attempt] })
 		if err != nil || (len(files) == 0 && time.Since(abandonTime) > nextPageTimeout) {
 			return err
 		}
@@ -86,7 +121,6 @@ func AbandonLostFiles(ctx context.Context, client *rpc.Client, onAbandoned func(
 			}
 			abandonTime = time.Now()
 			for _, file := range group {
-				isAbandoned[file.Attempt] = true
 				onAbandoned(file)
 			}
 		}

@@ -27,6 +27,14 @@ func (s *Service) listLostFiles(ctx context.Context, _ protocol.Peer, _ protocol
 		if !file.isConfirmed || len(s.listAwaitedHolders(file)) > 0 || len(files) == layoutPageSize {
 			continue
 		}
+		// The file may have been moved or abandoned since its check, and the operator would then recall it.
+		current, err := s.catalog.GetLocalLayout(file.layout.FileDigest)
+		if err != nil {
+			return nil, err
+		}
+		if current == nil || current.Revision != file.layout.Revision {
+			continue
+		}
 		listed := protocol.LostFile{Attempt: file.layout.Attempt, Description: file.describeContent()}
 		if file.isBatch() && !file.isRecalled {
 			listed.Site, listed.ReleaseID = file.entry.Site, file.entry.ReleaseID
