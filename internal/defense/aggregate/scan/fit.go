@@ -61,9 +61,14 @@ func Fit(tableSchema *schema.Schema, voters []*Voter, colluderCount int) Result 
 	stored.NoiseSigma = uint8(maxNoiseSigma * contrast)
 	queries := drawQueries(stored, queryCount, "queries")
 	student := distillVote(v, queries, random)
-	stored.centerBoundaries(student)
-	stored.setClassShares(served, student)
-	stored.Hidden, stored.Output = quantizeNetwork(student, queries.SliceRows(0, minQueryCount))
+	queries = queries.SliceRows(0, minQueryCount)
+	stored.Hidden, stored.Output = quantizeNetwork(student, queries)
+	weights, offsets := newModel(tableSchema, stored).fitClassShares(served)
+	for index, weight := range weights {
+		stored.Templates[index].Weight = 1 + uint32(weightUnit*weight)
+	}
+	linalg.AddScaled(student.Output.GetBiases(), offsets, 1)
+	stored.Hidden, stored.Output = quantizeNetwork(student, queries)
 	result.Model = newModel(tableSchema, stored)
 	return result
 }

@@ -2,64 +2,69 @@ package scan
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
 	"cirrus.example/cirrus/internal/numeric/neural"
+	"cirrus.example/cirrus/internal/numeric/softlabel"
 )
 
 const (
 	shareIterationCount = 50
 	// shareRowCount images estimate the class shares, to about 0.1 points.
-	shareRowCount = 32_000
+	shareRowCount = 64_000
 	// centeringRowCount images of each class determine where its boundaries lie.
 	centeringRowCount = 4000
 	// maxMixtureRatio bounds the factor between a template's weight and its class's share.
 	maxMixtureRatio = 3
 )
 
-// centerBoundaries changes the output biases of student, so that it confuses each class with the others as often
-// as those with it. The voters' training noise makes every clean image resemble the class that varies least.
-func (s *storedModel) centerBoundaries(student neural.Network) {
-	unprobed := *s
-	unprobed.Probes = quantizeProbes(nil, 0)
-	logits := unprobed.computeTemplateLogits(student, func(int) int { return centeringRowCount })
+// fitCenteringOffsets returns the logit offsets with which m confuses each class with the others as often as those
+// with it. The voters' training noise makes every clean image resemble the class that varies least.
+func (m *Model) fitCenteringOffsets() []float32 {
+	logits := m.computeTemplateLogits(quantizeProbes(nil, 0), func(int) int { return centeringRowCount })
 	shares := slices.Repeat([]float32{1 / float32(len(logits))}, len(logits))
 	offsets := make([]float32, len(logits))
 	fitOffsets(offsets, shares, shares, logits)
-	linalg.AddScaled(student.Output.GetBiases(), offsets, 1)
+	return offsets
 }
 
-// setClassShares changes the weights of the templates and the output biases of student, so that the mean
-// probability of each class is its share. The weights come first, because they move no decision boundary.
-func (s *storedModel) setClassShares(classes []Class, student neural.Network) {
-	logits := s.computeTemplateLogits(student, func(index int) int {
-		return int(shareRowCount * max(classes[index].Share, 1.0/64))
+// fitClassShares returns the template weights and logit offsets with which the mean probability of each class is
+// its share. The weights come first, because they move no boundary: log shares as offsets would cost a class that
+// few publishers hold a fifth of its recall.
+func (m *Model) fitClassShares(classes []Class) (weights, offsets []float32) {
+	logits := m.computeTemplateLogits(m.stored.Probes, func(index int) int {
+		return int(shareRowCount * max(classes[index].Share, 1.0/128))
 	})
 	var shares []float32
 	for _, c := range classes {
 		shares = append(shares, float32(c.Share))
 	}
-	// Log shares as offsets would cost a class that few publishers hold a fifth of its recall.
-	offsets := make([]float32, len(classes))
-	weights := fitMixtureWeights(shares, computeConfusions(logits, offsets))
+	offsets = m.fitCenteringOffsets()
+	weights = fitMixtureWeights(shares, computeConfusions(logits, offsets))
 	fitOffsets(offsets, shares, weights, logits)
-	for index, weight := range weights {
-		s.Templates[index].Weight = 1 + uint32(weightUnit*weight)
-	}
-	linalg.AddScaled(student.Output.GetBiases(), offsets, 1)
+	return weights, offsets
 }
 
-// computeTemplateLogits returns the logits of some images of each template.
-func (s *storedModel) computeTemplateLogits(student neural.Network, getRowCount func(index int) int) []linalg.Matrix {
-	logits := make([]linalg.Matrix, len(s.Templates))
+// computeTemplateLogits returns the served classes' logits for some images of each template. It uses the stored
+// network, whose rounding moves a share by about a point.
+func (m *Model) computeTemplateLogits(probes *storedProbes, getRowCount func(index int) int) []linalg.Matrix {
+	logits := make([]linalg.Matrix, len(m.stored.Templates))
 	parallel.RunTasks(len(logits), func(index int) {
-		single := *s
-		single.Templates = s.Templates[index : index+1]
-		features := drawQueries(single, getRowCount(index), "template")
-		logits[index] = linalg.NewMatrix(features.RowCount, len(logits))
-		student.ComputeLogits(logits[index], linalg.NewMatrix(features.RowCount, studentHiddenCount), features)
+		single := m.stored
+		single.Templates, single.Probes = single.Templates[index:index+1], probes
+		pixels := make([]byte, getRowCount(index)*imaging.Size)
+		single.drawProbedImages(pixels, rand.NewChaCha8([32]byte{2, byte(index)}))
+		var values []float32
+		for row := range slices.Chunk(m.computeLogits(pixels), m.schema.ClassCount()) {
+			for _, label := range m.stored.Labels {
+				values = append(values, float32(row[label])/softlabel.LogitUnit)
+			}
+		}
+		logits[index] = linalg.WrapMatrix(values, getRowCount(index), len(logits))
 	})
 	return logits
 }
