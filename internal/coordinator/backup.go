@@ -12,7 +12,11 @@ func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request, 
 	if err := s.replica.WaitForReadIndex(request.Context()); err != nil {
 		return err
 	}
-	if err := s.replica.WriteBackup(request.Context(), rpc.NewStreamWriter(writer), s.exchangeKey.GetFoundingPoolID()); err != nil {
+	if err := s.replica.WriteBackup(
+		request.Context(),
+		rpc.NewStreamWriter(writer),
+		s.exchangeKey.GetFoundingPoolID(),
+	); err != nil {
 		slog.Warn("a backup was interrupted", "error", err)
 	}
 	return nil

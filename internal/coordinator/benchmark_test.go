@@ -373,7 +373,9 @@ func (g *processGroup) commitFor(duration time.Duration) (maxLatency time.Durati
 			g.b,
 			g.operator,
 			protocol.Invite,
-			protocol.InviteRequest{Peer: protocol.Peer{Name: fmt.Sprint("reader-", rand.Uint64()), Role: protocol.RoleReader}},
+			protocol.InviteRequest{
+				Peer: protocol.Peer{Name: fmt.Sprint("reader-", rand.Uint64()), Role: protocol.RoleReader},
+			},
 		)
 		maxLatency = max(maxLatency, time.Since(start))
 	}

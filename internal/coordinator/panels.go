@@ -52,7 +52,11 @@ func (s *Server) claimPanels(
 
 // waitForVerdict returns the pending release after protocol.PollTimeout. A verdict is final, so it needs no
 // read index.
-func (s *Server) waitForVerdict(ctx context.Context, current *leadership, wait *leader.VerdictWait) (protocol.Release, error) {
+func (s *Server) waitForVerdict(
+	ctx context.Context,
+	current *leadership,
+	wait *leader.VerdictWait,
+) (protocol.Release, error) {
 	select {
 	case <-wait.IsDecided:
 		return wait.Decided, s.waitForAgreement(ctx)

@@ -34,6 +34,10 @@ func TestPollReportsPendingOnlyWithConfirmedLeadership(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, <-runError) })
 
 	deposed := &leadership{ctx: context.Background()}
-	_, err = server.waitForVerdict(t.Context(), deposed, &leader.VerdictWait{Pending: protocol.Release{State: protocol.StatePending}})
+	_, err = server.waitForVerdict(
+		t.Context(),
+		deposed,
+		&leader.VerdictWait{Pending: protocol.Release{State: protocol.StatePending}},
+	)
 	require.Equal(t, protocol.CodeNotLeader, protocol.GetCode(err))
 }

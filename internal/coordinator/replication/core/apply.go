@@ -73,17 +73,3 @@ func (n *Node) applyCommittedEntries() {
 		n.applyEntries(entries)
 	}
 }
-
-// commitThrough applies the entries that a former member reports as committed. A leader that
-// committed its own removal may be the only node that knows it, and Raft cannot spread that: the
-// former member cannot lead, and refuses its vote if its log is longer.
-func (n *Node) commitThrough(position Position) {
-	n.Flush()
-	if position.Index <= n.log.metadata.Commit || !n.log.hasEntry(position) {
-		return
-	}
-	n.stopRaft()
-	n.log.metadata.Commit = position.Index
-	n.applyCommittedEntries()
-	n.startRaft(position.Term)
-}

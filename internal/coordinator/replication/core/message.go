@@ -24,8 +24,6 @@ type Message struct {
 	PollReply   *PollReply      `cbor:"6,keyasint,omitempty"`
 	CopyRequest *CopyRequest    `cbor:"7,keyasint,omitempty"`
 	CopyChunk   *CopyChunk      `cbor:"8,keyasint,omitempty"`
-	// Committed is a former member's answer to a candidate that has not applied its removal.
-	Committed *Position `cbor:"9,keyasint,omitempty"`
 
 	// Applied is the sender's newest state, and Agreed its newest agreed one. See agreement.go.
 	Applied StateReport `cbor:"20,keyasint,omitzero"`

@@ -237,8 +237,6 @@ func (n *Node) Receive(message *Message) {
 		n.receiveStateReports(message)
 		if message.Raft != nil {
 			n.receiveRaft(sender, message)
-		} else if message.Committed != nil {
-			n.commitThrough(*message.Committed)
 		}
 	}
 }

@@ -80,9 +80,6 @@ func (n *Node) receiveRaft(sender *peer, envelope *Message) {
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		sender.candidateIncarnation = envelope.Incarnation
-		if n.isRemoved(n.config.Self.Name) {
-			n.sendMessage(sender.Node, &Message{Committed: new(n.log.metadata.Applied)})
-		}
 	case raftpb.MsgHeartbeatResp:
 		if !n.admitHeartbeatResponse(sender, message.GetFrom()) {
 			return

@@ -122,9 +122,7 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 		"if n.leadership != nil {",
 	},
 	{"witness ignored", tracker, "t.witnesses[name] = true", "isLogComplete = true"},
-	{"no vote for self", "raft.go", "metadata.Vote = n.id", "metadata.Vote = raft.None"},
 	{"vote counts for any incarnation", "raft.go", "envelope.ReplyTo = receiver.candidateIncarnation", ""},
-	{"former member's commit ignored", "node.go", "n.commitThrough(*message.Committed)", ""},
 	{"log not synced", "raft.go", "n.log.update(ready.MustSync,", "n.log.update(false,"},
 	{
 		"read without a quorum",

@@ -16,8 +16,6 @@ import (
 type script struct {
 	*cluster
 	t *testing.T
-	// dropsCommitted loses every Message.Committed.
-	dropsCommitted bool
 	// reachableArchives holds the archives that take part in each deliverAmong and runTicks.
 	reachableArchives []int
 }
@@ -91,7 +89,7 @@ func (s script) deliverPackets(packets []packet) {
 	for _, received := range packets {
 		if h := s.byName[received.to]; h == nil {
 			received.call()
-		} else if h.node != nil && (!s.dropsCommitted || received.message.Committed == nil) {
+		} else if h.node != nil {
 			s.runOnHost(h, func() { s.receivePacket(received) })
 		}
 	}
@@ -325,7 +323,6 @@ func TestSoleSurvivorLearnsOfTheRemovalFromTheFormerMember(t *testing.T) {
 		require.Len(t, s.hosts[1].node.GetStatus().Members, 1)
 		s.dropPackets()
 
-		s.dropsCommitted = true
 		s.winPreVote(1, 2)
 		s.deliverFrom(1, 2)
 		syncedContent := survivor.disk.Clone()
@@ -335,7 +332,6 @@ func TestSoleSurvivorLearnsOfTheRemovalFromTheFormerMember(t *testing.T) {
 		s.startHost(survivor)
 		s.deliverAmong(1, 2)
 		s.deliverPackets(delayedEntry)
-		s.dropsCommitted = false
 		require.True(t, s.tryService(1, 2))
 	})
 }
