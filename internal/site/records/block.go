@@ -158,14 +158,8 @@ func (e *fileEncoder) newColumnEncoder(index int) (_ *columnEncoder, err error) 
 			comparatorKind.getImpliedName(valueName),
 		)
 	}
-	if encoder.cellEncoder, err = newCellEncoder(column, e.mapping, encoder.value); err != nil {
-		return nil, err
-	}
-	// The unit field of a long file serves every test, so it says nothing about this column.
-	if encoder.unit != nil && encoder.acceptsAnyUnit() && (rule.Codes == nil || rule.UnitSource != "") {
-		return nil, encoder.newUndeclaredUnitError("the unit that the alliance expects")
-	}
-	return encoder, nil
+	encoder.cellEncoder, err = newCellEncoder(column, e.mapping, encoder.value)
+	return encoder, err
 }
 
 // recordEncoder encodes the records of one block in order. What it remembers only saves time.
@@ -219,7 +213,13 @@ func (e *fileEncoder) encodeBlock(block *source.Block, isFirst bool) *encodedBlo
 	}
 	firstRow := 0
 	if isFirst {
-		firstRow, encoded.err = r.countUnitRows()
+		var keys [][]source.Cell
+		for _, key := range slices.Concat([]*field{e.patient}, e.joinKeys) {
+			if key != nil && key.fileIndex == 0 {
+				keys = append(keys, block.Columns[key.index])
+			}
+		}
+		firstRow, encoded.err = e.countUnitRows(block, 0, keys)
 	}
 	for r.row = firstRow; r.row < len(block.Lines); r.row++ {
 		if r.row == firstRow || r.long == nil || !r.hasPreviousContext() {

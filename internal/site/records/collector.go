@@ -87,8 +87,9 @@ func (c *collector) startFile(encoder *fileEncoder, rowCount int) {
 	}
 }
 
-// removeRepeatedFile removes the rows of the last file if an earlier one has the same, in whatever format. Merged
-// records need no such step. One row does not count, because two patients may well be equal.
+// removeRepeatedFile reports the last file if an earlier one has the same rows, in whatever format. One row does not
+// count, because two patients may well be equal. Rows with a patient ID stay: they add no patient, and one more record
+// in either file must not decide whether all others count twice.
 func (c *collector) removeRepeatedFile() {
 	start := c.fileStarts[len(c.fileStarts)-1]
 	if c.isGrouped || c.data.RowCount()-start.row < 2 {
@@ -107,6 +108,12 @@ func (c *collector) removeRepeatedFile() {
 		return
 	}
 	c.issues.addIssue(IssueRepeatedFile, "", 0, fmt.Sprintf("%s repeats %s", start.path, earlierPath))
+	if c.data.PatientIDs != nil {
+		return
+	}
+	for _, log := range c.variants {
+		log.numbersByRow = log.numbersByRow[:min(len(log.numbersByRow), start.row)]
+	}
 	for index, column := range c.columns {
 		c.data.Columns[index] = c.data.Columns[index][:start.row*column.column.CellSize()]
 	}

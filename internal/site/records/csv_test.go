@@ -180,9 +180,19 @@ func TestRecordsInsideADroppedRecordAreCounted(t *testing.T) {
 	newStrayQuoteFixture(3, `3,80,3,M,",x`).requireResult(t, nil, "malformed_record 1", "quoted_records 4")
 }
 
-func TestOnlyALastLineWithoutASeparatorIsAFooter(t *testing.T) {
+func TestOnlyTwoLastLinesWithoutASeparatorAreAFooter(t *testing.T) {
 	fixture{content: labHeader + "1,60,1,F,0\n"}.runTable(t, map[string]tableCase{
-		"sqlcmd":       {"\n(1 rows affected)\n\n", "", "1 60 1 F 0 | ignored_resource 1"},
+		"sqlcmd": {"\n(1 rows affected)\n\n", "", "1 60 1 F 0 | ignored_resource 1"},
+		"SSMS": {
+			"\n(1 row affected)\n\nCompletion time: 2024-03-02T10:00:00\n",
+			"",
+			"1 60 1 F 0 | ignored_resource 2",
+		},
+		"appended file": {
+			"2;70;2;M;1\n3;70;2;M;1\n4;70;2;M;1\n",
+			"",
+			"1 60 1 F 0 | ignored_resource 2, malformed_record 1",
+		},
 		"inner line":   {"2;70;2;M;1\n3,80,3,M,1\n", "", "1 60 1 F 0, 3 80 3 M 1 | malformed_record 1"},
 		"short record": {"2,70\n", "", "1 60 1 F 0 | malformed_record 1"},
 	})

@@ -55,6 +55,7 @@ const (
 	IssueWithdrawnResult       IssueKind = "withdrawn_result"
 	IssueRepeatedImage         IssueKind = "repeated_image"
 	IssueRepeatedFile          IssueKind = "repeated_file"
+	IssueUnconvertedUnit       IssueKind = "unconverted_unit"
 )
 
 // Effect classifies the consequence of an issue.
@@ -222,5 +223,9 @@ var descriptionsByKind = map[IssueKind]struct {
 	IssueRepeatedImage: {EffectNone,
 		"Two patients have this image. If they are one person, that person has HALF THE PROTECTION: give them one ID."},
 	IssueRepeatedFile: {EffectNone,
-		"The file has the same rows as an earlier one, so it is read once."},
+		"The file has the same rows as an earlier one; list it under exclude. Without patient IDs it is read once, " +
+			"and with them each patient has these rows twice."},
+	IssueUnconvertedUnit: {EffectNone,
+		"The schema's column has no unit, so the values are not converted. If the alliance expects another, set the " +
+			"column's factors."},
 }

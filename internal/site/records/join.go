@@ -84,9 +84,9 @@ func (in *input) openJoin(join Join, names []string) (unresolved []string, err e
 }
 
 // loadJoins reads the needed fields of every joined file into memory.
-func (in *input) loadJoins(rows *collector) error {
-	for index, join := range in.mapping.Joins {
-		file, name := in.files[index+1], filepath.Base(join.File)
+func (e *fileEncoder) loadJoins(rows *collector) error {
+	for index, join := range e.mapping.Joins {
+		file, name := e.files[index+1], filepath.Base(join.File)
 		if len(file.fields) == 0 {
 			if file.parts != nil {
 				rows.issues.addIssue(IssueUnusedJoin, name, 0, "")
@@ -97,7 +97,7 @@ func (in *input) loadJoins(rows *collector) error {
 		if rows.joins[cacheKey] == nil {
 			rows.joins[cacheKey] = &joinedTable{index, name, nil, map[keyHash]int32{}, true}
 			for _, part := range file.parts {
-				if err := in.loadPart(part, file, rows.joins[cacheKey], rows); err != nil {
+				if err := e.loadPart(part, file, rows.joins[cacheKey], rows); err != nil {
 					return err
 				}
 			}
@@ -117,14 +117,14 @@ type joinPart struct {
 }
 
 // loadPart adds the rows of one file, which must have the fields of its join's first file.
-func (in *input) loadPart(join Join, first *inputFile, joined *joinedTable, rows *collector) error {
-	table, err := source.Open(join.File, in.getJoinOptions(join))
+func (e *fileEncoder) loadPart(join Join, first *inputFile, joined *joinedTable, rows *collector) error {
+	table, err := source.Open(join.File, e.getJoinOptions(join))
 	if err != nil {
 		return err
 	}
 	defer table.Close()
-	part := joinPart{input: in, Join: join, origin: in.newOrigin(join.File, table)}
-	if part.fields, _, err = in.locateFields(table, first.names); err != nil {
+	part := joinPart{input: e.input, Join: join, origin: e.newOrigin(join.File, table)}
+	if part.fields, _, err = e.locateFields(table, first.names); err != nil {
 		return fmt.Errorf("%s: %w", join.File, err)
 	}
 	isSame := func(a, b *field) bool { return a.name == b.name && a.headerUnit == b.headerUnit }
@@ -134,21 +134,33 @@ func (in *input) loadPart(join Join, first *inputFile, joined *joinedTable, rows
 	}
 	keys := []*field{{name: join.Key, headerIndex: table.Header.Find(cmp.Or(join.FileKey, join.Key))[0]}}
 	// A file_key that has the patient ID's name, such as id, holds the values of another field.
-	if matches := table.Header.Find(in.mapping.PatientID); join.Key == in.mapping.PatientID {
+	if matches := table.Header.Find(e.mapping.PatientID); join.Key == e.mapping.PatientID {
 		keys = append(keys, keys[0])
-	} else if in.mapping.PatientID != "" && matches != nil && matches[0] != keys[0].headerIndex {
-		keys = append(keys, &field{name: in.mapping.PatientID, headerIndex: matches[0]})
+	} else if e.mapping.PatientID != "" && matches != nil && matches[0] != keys[0].headerIndex {
+		keys = append(keys, &field{name: e.mapping.PatientID, headerIndex: matches[0]})
 	}
-	part.hasPatientID, part.suppliesPatientID = len(keys) > 1, slices.Contains(first.names, in.mapping.PatientID)
+	part.hasPatientID, part.suppliesPatientID = len(keys) > 1, slices.Contains(first.names, e.mapping.PatientID)
 	joined.hasPatientIDs = joined.hasPatientIDs && part.hasPatientID
-	if err = in.checkTypes(table, keys); err == nil {
-		err = in.readBlocks(table, slices.Concat(part.fields, keys), func(decode func() *source.Block) error {
-			block := decode()
-			rows.issues.addSkippedRecords(block, filepath.Base(join.File))
-			if join.Key == in.mapping.PatientID {
-				rows.owners.addRecordNumbers(in.normalizeRecordNumbers(block.RecordNumbers, part.origin))
+	if err = e.checkTypes(table, keys); err == nil {
+		isFirst := true
+		err = e.readBlocks(table, slices.Concat(part.fields, keys), func(decode func() *source.Block) error {
+			block, firstRow := decode(), 0
+			if isFirst {
+				var err error
+				if firstRow, err = e.countUnitRows(
+					block,
+					joined.joinIndex+1,
+					block.Columns[len(part.fields):],
+				); err != nil {
+					return err
+				}
 			}
-			for row := range block.Lines {
+			isFirst = false
+			rows.issues.addSkippedRecords(block, filepath.Base(join.File))
+			if join.Key == e.mapping.PatientID {
+				rows.owners.addRecordNumbers(e.normalizeRecordNumbers(block.RecordNumbers, part.origin))
+			}
+			for row := firstRow; row < len(block.Lines); row++ {
 				part.indexRow(block, row, joined, rows.issues)
 			}
 			return checkRowCount(len(joined.rows), maxRowCount)

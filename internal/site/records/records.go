@@ -113,7 +113,7 @@ func (in *input) readFile(path string, rows *collector) error {
 	if err != nil {
 		return fmt.Errorf("map %s to table %q: %w", path, in.schema.Name, err)
 	}
-	if err := in.loadJoins(rows); err != nil {
+	if err := encoder.loadJoins(rows); err != nil {
 		return err
 	}
 	if err := collectRows(encoder, rows); err != nil {

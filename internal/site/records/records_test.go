@@ -217,17 +217,19 @@ func TestFilesOfOneExport(t *testing.T) {
 	const rows, result = "1,5,0\n2,6,1\n", "1 5 0, 2 6 1"
 	const header = "id,crp,y\n"
 	for name, test := range map[string]struct{ first, second, mapping, expected string }{
-		"absent column":   {header + rows, "id,y\n3,0\n", formatSettings("default: 9"), result + ", 3 _ 0 | absent_field crp 1"},
-		"absent label":    {"id,crp\n3,7\n", header + rows, "columns: {y: {default: 0}}", result + " | absent_field y 1, no_label y 1"},
-		"absent from all": {"id,y\n1,0\n", "id,y\n3,0\n", "", `error: in each of the 2 files, columns ["crp"] are missing`},
-		"absent ID":       {header + rows, "crp,y\n3,0\n", "", `error: "id" is the patient ID`},
-		"optional":        {"id,y\n1,0\n", "id,y\n3,0\n", formatSettings("optional: true, default: 9"), "1 9 0, 3 9 0 | empty_column crp 2"},
-		"optional, one":   {"id,y\n3,0\n", header + rows, formatSettings("optional: true"), "3 _ 0, " + result},
-		"joined ID":       {"visit,crp,y\nv1,5,0\n", "visit,y\nv2,1\n", "joins: [{file: visits, key: visit}]", "1 5 0, 2 _ 1 | absent_field crp 1"},
-		"empty file":      {"", header + rows, "", result + " | empty_file 1"},
-		"only empty":      {"", "\n", "", "error: the file is empty"},
-		"copy":            {header + rows, header + rows, "", result + " | repeated_file 1"},
-		"other patients":  {header + rows, header + "3,5,0\n4,6,1\n", "", result + ", 3 5 0, 4 6 1"},
+		"absent column":      {header + rows, "id,y\n3,0\n", formatSettings("default: 9"), result + ", 3 _ 0 | absent_field crp 1"},
+		"absent label":       {"id,crp\n3,7\n", header + rows, "columns: {y: {default: 0}}", result + " | absent_field y 1, no_label y 1"},
+		"absent from all":    {"id,y\n1,0\n", "id,y\n3,0\n", "", `error: in each of the 2 files, columns ["crp"] are missing`},
+		"absent ID":          {header + rows, "crp,y\n3,0\n", "", `error: "id" is the patient ID`},
+		"optional":           {"id,y\n1,0\n", "id,y\n3,0\n", formatSettings("optional: true, default: 9"), "1 9 0, 3 9 0 | empty_column crp 2"},
+		"optional, one":      {"id,y\n3,0\n", header + rows, formatSettings("optional: true"), "3 _ 0, " + result},
+		"joined ID":          {"visit,crp,y\nv1,5,0\n", "visit,y\nv2,1\n", "joins: [{file: visits, key: visit}]", "1 5 0, 2 _ 1 | absent_field crp 1"},
+		"empty file":         {"", header + rows, "", result + " | empty_file 1"},
+		"only empty":         {"", "\n", "", "error: the file is empty"},
+		"copy":               {header + rows, header + rows, "", "1 5 0, 2 6 1, 1 5 0, 2 6 1 | repeated_file 1"},
+		"copy and one more":  {header + rows, header + rows + "3,7,0\n", "", "1 5 0, 2 6 1, 1 5 0, 2 6 1, 3 7 0"},
+		"mixed header units": {"id,crp (kg),y\n" + rows, "id,crp (lbs),y\n3,7,0\n", "", result + ", 3 7 0 | mixed_units crp 1"},
+		"other patients":     {header + rows, header + "3,5,0\n4,6,1\n", "", result + ", 3 5 0, 4 6 1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			writeFiles(

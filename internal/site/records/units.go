@@ -10,6 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/site/records/quantity"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 // maxUnitRowCount is the number of lines below the header that may belong to it.
@@ -58,7 +59,9 @@ func (e *cellEncoder) setUnits(headerUnit string) error {
 	}
 	headerUnit = strings.TrimPrefix(strings.TrimSpace(headerUnit), "in ")
 	if e.acceptsAnyUnit() && isEvidentUnit(headerUnit) {
-		return e.newUndeclaredUnitError(headerUnit)
+		e.defaultUnit.text = headerUnit
+		e.defaultUnit.variant = cmp.Or(quantity.Canonicalize(headerUnit), quantity.NormalizeUnit(headerUnit))
+		return nil
 	}
 	// Other text in brackets is a remark, unless the schema's unit needs a conversion.
 	if _, isKnown := e.findConversion(headerUnit); e.column.Unit == "" && !isEvidentUnit(headerUnit) &&
@@ -84,12 +87,6 @@ func isEvidentUnit(text string) bool { return quantity.IsKnownUnit(text) || quan
 
 // acceptsAnyUnit reports whether neither the schema nor the mapping says which unit the column has.
 func (e *cellEncoder) acceptsAnyUnit() bool { return e.targetUnit == "" && len(e.factors) == 0 }
-
-func (e *cellEncoder) newUndeclaredUnitError(unit string) error {
-	return fmt.Errorf("the export states a unit, but the schema has none to convert it to; add to the mapping: "+
-		"columns: {%s: {unit: %q}} if the column is meant to have that unit, or else the column's factors",
-		e.column.Name, unit)
-}
 
 // findConversion returns the default conversion for "".
 func (e *cellEncoder) findConversion(unit string) (quantity.Conversion, bool) {
@@ -165,12 +162,24 @@ func (r *recordEncoder) resolveUnit(column *columnEncoder) cellUnit {
 }
 
 // countUnitRows returns the number of leading rows that belong to the header, because the last of them holds units
-// and none holds a number or a category. It refuses a unit that does not apply to the column.
-func (r *recordEncoder) countUnitRows() (rowCount int, err error) {
-	for r.row = 0; r.row < min(maxUnitRowCount, len(r.block.Lines)) && err == nil; r.row++ {
+// and none holds a number, a category or one of keys with a digit. It refuses a unit that does not apply to its column.
+// block is the first of the file at fileIndex.
+func (e *fileEncoder) countUnitRows(
+	block *source.Block,
+	fileIndex int,
+	keys [][]source.Cell,
+) (rowCount int, err error) {
+	for row := 0; row < min(maxUnitRowCount, len(block.Lines)) && err == nil; row++ {
+		hasDigit := func(cells []source.Cell) bool { return strings.ContainsAny(cells[row].String(), "0123456789") }
+		if slices.ContainsFunc(keys, hasDigit) {
+			break
+		}
 		hasUnit := false
-		for _, column := range r.fieldColumns {
-			cell := r.getCell(column.value)
+		for _, column := range e.fieldColumns {
+			if column.value.fileIndex != fileIndex {
+				continue
+			}
+			cell := &block.Columns[column.value.index][row]
 			unit := strings.TrimPrefix(cleanText(cell.Text), "in ")
 			unit = removeEnclosure(removeEnclosure(unit, "(", ")"), "[", "]")
 			if !column.column.IsNumeric() || column.rule.getStartDate() != "" || isMissingCell(*cell) ||
@@ -183,16 +192,12 @@ func (r *recordEncoder) countUnitRows() (rowCount int, err error) {
 			hasUnit = true
 			conversion, isKnown := column.findConversion(unit)
 			if column.acceptsAnyUnit() || !isKnown || !isSameConversion(conversion, column.defaultUnit.Conversion) {
-				err = fmt.Errorf(
-					"line %d holds units; add to the mapping: columns: {%s: {unit: %q}}",
-					r.block.Lines[r.row],
-					column.column.Name,
-					unit,
-				)
+				err = fmt.Errorf("line %d holds units; add to the mapping: columns: {%s: {unit: %q}}", block.Lines[row],
+					column.column.Name, unit)
 			}
 		}
 		if hasUnit {
-			rowCount = r.row + 1
+			rowCount = row + 1
 		}
 	}
 	return rowCount, err

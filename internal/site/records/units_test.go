@@ -154,6 +154,11 @@ func TestUnitsOfHeadersAndCells(t *testing.T) {
 			"",
 			"error: line 3 holds units",
 		},
+		"unit of the first patient": {
+			"id,crp,y\n7,mg/dL,\n1,5,0\n",
+			"",
+			"1 5 0 | no_label y 1, unreadable_number crp 1",
+		},
 		"unit beside a label": {"id,crp,y\n1,D,0\n2,s/d,0\n", "", "1 _ 0, 2 _ 0 | unreadable_number crp 2"},
 		"unit below a patient": {
 			"id,crp,y\n1,5,0\n2,s/d,\n",
@@ -173,17 +178,37 @@ func TestUnitsOfHeadersAndCells(t *testing.T) {
 	}
 }
 
-func TestStatedUnitNeedsOneToConvertTo(t *testing.T) {
-	const refusal = "error: the export states a unit, but the schema has none"
+func TestRowOfUnitsInAJoinedFileBelongsToItsHeader(t *testing.T) {
+	for _, key := range []string{"", "Patient"} {
+		input := fixture{
+			schema: newValueSchema("mg/L"), content: "id,y\n1,0\n", mapping: "joins: [{file: labs.csv, key: id}]",
+			otherFiles: map[string]string{"labs.csv": "id,crp\n" + key + ",mg/dL\n1,2\n"},
+		}
+		input.requireOutcome(
+			t,
+			`error: labs.csv: line 2 holds units; add to the mapping: columns: {crp: {unit: "mg/dL"}}`,
+		)
+		input.mapping += "\n" + formatSettings("unit: mg/dL")
+		input.requireOutcome(t, "1 20 0")
+		input.otherFiles["labs.csv"] = "id,crp\n7,g/L\n1,2\n"
+		input.requireOutcome(t, "1 20 0")
+	}
+}
+
+func TestStatedUnitWithoutOneToConvertToIsReported(t *testing.T) {
 	const weights = "id,crp,crp_unit,y\n1,70,kg,0\n2,154,Lbs,0\n3,5,mL,0\n"
 	fixture{schema: newValueSchema("")}.runTable(t, map[string]tableCase{
-		"header":          {"id,crp (months),y\n1,24,0\n", "", `error: columns: {crp: {unit: "months"}}`},
+		"header":          {"id,crp (months),y\n1,24,0\n", "", "1 24 0 | unconverted_unit crp 1"},
 		"header, settled": {"id,crp (months),y\n1,24,0\n", formatSettings("unit: mo"), "1 24 0"},
 		"other header":    {"id,crp (years),y\n1,24,0\n", formatSettings("unit: mo"), `error: the header says "years"`},
 		"remark":          {"id,crp (first),y (days)\n1,24,0\n", "", "1 24 0"},
-		"field":           {weights, "", refusal},
-		"named field":     {"id,crp,measure,y\n1,70,C,0\n", formatSettings("unit_source: measure"), refusal},
-		"field, unit":     {weights, formatSettings("unit: kg"), "1 70 0, 2 70 0, 3 _ 0 | unexpected_unit crp 1"},
+		"field":           {weights, "", "1 70 0, 2 154 0, 3 5 0 | mixed_units crp 2"},
+		"named field": {
+			"id,crp,measure,y\n1,70,C,0\n",
+			formatSettings("unit_source: measure"),
+			"1 70 0 | unconverted_unit crp 1",
+		},
+		"field, unit": {weights, formatSettings("unit: kg"), "1 70 0, 2 70 0, 3 _ 0 | unexpected_unit crp 1"},
 		"field, factors": {
 			weights,
 			formatSettings("factors: {kg: 1, lbs: 0.5}"),
@@ -224,15 +249,10 @@ func TestAgeIsInYears(t *testing.T) {
 		"age": "216", "age_months": "110", "gestational_age": "45", "age_at_index_day": "110", "age_at_30_days": "110",
 	} {
 		for _, unit := range []string{"years", "days"} {
-			newAgeFixture(
-				name,
-				maximum,
-				"id,"+name+" ("+unit+"),y\n1,30,a\n",
-				"",
-			).requireOutcome(
-				t,
-				"error: has none to convert it to",
-			)
+			_, report := readFormattedRows(t, newAgeFixture(name, maximum, "id,"+name+" ("+unit+"),y\n1,30,a\n", ""))
+			require.Len(t, report.Issues, 1)
+			require.Equal(t, IssueUnconvertedUnit, report.Issues[0].Kind)
+			require.Equal(t, []string{unit}, report.Issues[0].Examples)
 		}
 	}
 }

@@ -54,12 +54,15 @@ func (c *collector) addVariant(added variant, row int) {
 func (c *collector) countMixedPatients() map[int]int {
 	mixedCounts := map[int]int{}
 	for key, log := range c.variants {
-		if len(log.spellings) < 2 {
+		if column := c.columns[key.columnIndex]; len(log.spellings) < 2 {
+			if column.rule.Codes == nil {
+				c.issues.addIssue(IssueUnconvertedUnit, column.column.Name, 0, log.spellings[0])
+			}
 			continue
 		}
 		counts, isCounted := make([]int, len(log.spellings)+1), make([]bool, c.data.PatientCount)
 		totalCount, maxCount := 0, 0
-		for row, number := range log.numbersByRow[:min(len(log.numbersByRow), c.data.RowCount())] {
+		for row, number := range log.numbersByRow {
 			if patient := c.data.Patients[row]; number != 0 && !isCounted[patient] {
 				isCounted[patient] = true
 				counts[number]++

@@ -89,7 +89,7 @@ func (r *csvReader) readRecord() (line, bool) {
 		record.quotedRecordCount = r.countQuotedRecords(text)
 	}
 	if r.minFieldCount > 1 && text != "" && strings.IndexByte(text, r.separator) < 0 {
-		record.isFooter = r.lines.hasOnlyEmptyLines()
+		record.isFooter = r.lines.isInFooter(r.separator)
 	}
 	if len(text) > maxLineSize {
 		record.text, record.isOversized = "", true

@@ -16,6 +16,8 @@ import (
 const (
 	// maxHeaderLine bounds the number of title lines above a header.
 	maxHeaderLine = 50
+	// maxFooterLineCount admits SQL Server's row count and completion time.
+	maxFooterLineCount = 2
 	// maxFieldCount is also the limit of an Excel worksheet.
 	maxFieldCount = 16384
 )

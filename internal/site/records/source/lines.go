@@ -117,10 +117,16 @@ func (r *lineReader) peekLine(offset int) (line, bool) {
 	return r.lookahead[offset], true
 }
 
-// hasOnlyEmptyLines reports whether at most maxHeaderLine lines remain, all of them empty.
-func (r *lineReader) hasOnlyEmptyLines() bool {
+// isInFooter reports whether the last line that was read is among the file's last maxFooterLineCount lines that are not
+// empty, and no later one has separator.
+func (r *lineReader) isInFooter(separator byte) bool {
+	lineCount := 1
 	for offset := range maxHeaderLine {
-		if next, exists := r.peekLine(offset); !exists || next.text != "" {
+		next, exists := r.peekLine(offset)
+		if next.text != "" {
+			lineCount++
+		}
+		if !exists || lineCount > maxFooterLineCount || strings.IndexByte(next.text, separator) >= 0 {
 			return !exists
 		}
 	}
