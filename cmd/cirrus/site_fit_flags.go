@@ -129,7 +129,7 @@ func (f *fitFlags) readInput(
 		records.Options{Mapping: mapping, OmitsSharedImages: true},
 	)
 	if err == nil {
-		input.check, err = training.NewInputCheck(site, tableSchema.Name, input.report, mapping, options)
+		input.check, err = training.NewInputCheck(site, tableSchema, input.report, mapping, options)
 	}
 	return input, err
 }

@@ -33,6 +33,8 @@ type collector struct {
 	isOmitted []bool
 	// statesByRow holds the state of each column, for the rows that have any.
 	statesByRow map[int][]cellState
+	// hasVariedOutcome holds the cells of outcomes whose records disagree.
+	hasVariedOutcome map[cellPosition]bool
 	// ranks holds the rank of each cell's record, row by row.
 	ranks       []int32
 	fileStarts  []fileStart
@@ -53,8 +55,8 @@ func newCollector(tableSchema *schema.Schema) *collector {
 		data:   &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(tableSchema.Columns))},
 		issues: issueLog{}, joins: joinCache{}, patientsByID: map[keyHash]uint32{}, rowsByGroup: map[keyHash]int32{},
 		statesByRow: map[int][]cellState{}, pathsByHash: map[[sha256.Size]byte]string{},
-		variants: map[variantKey]*variantLog{},
-		owners:   ownerLog{patientIDsByRecordNumber: map[string]string{}, sharedNumbersByID: map[string]string{}},
+		variants: map[variantKey]*variantLog{}, hasVariedOutcome: map[cellPosition]bool{},
+		owners: ownerLog{patientIDsByRecordNumber: map[string]string{}, sharedNumbersByID: map[string]string{}},
 	}
 }
 
@@ -213,8 +215,13 @@ func (c *collector) mergeCell(row int, rank int32, cell encodedCell) {
 		return
 	}
 	code := &c.data.Columns[cell.column][row]
-	if c.hasWithdrawals && *code != column.missingCode && *code != cell.code && column.rule.Codes == nil {
-		c.addState(row, column.index, stateVaried)
+	if *code != column.missingCode && *code != cell.code {
+		if c.hasWithdrawals && column.rule.Codes == nil {
+			c.addState(row, column.index, stateVaried)
+		}
+		if column.isOutcome && !column.column.IsNumeric() {
+			c.hasVariedOutcome[cellPosition{int32(row), cell.column}] = true
+		}
 	}
 	if c.hasRanks {
 		if keptRank := &c.ranks[row*len(c.columns)+column.index]; *code == column.missingCode || rank < *keptRank {

@@ -19,8 +19,8 @@ type Losses struct {
 	// Columns omits the columns that the mapping declares absent.
 	Columns []ColumnLosses
 	Joins   []JoinLosses
-	// Classes is in the order of the label's values.
-	Classes []ClassLosses
+	// Outcomes omits the outcomes that are numbers.
+	Outcomes []OutcomeLosses
 }
 
 // ColumnLosses counts patients by their cells in one column.
@@ -47,6 +47,16 @@ type JoinLosses struct {
 	HasPatientIDs         bool
 }
 
+// OutcomeLosses describes an outcome that is a category.
+type OutcomeLosses struct {
+	Name string
+	// UnlabeledCount counts the patients who have a row that is dropped, or whose outcome is blank or the default.
+	// VariedCount counts those who have a row whose records disagree, and UnsettledCount those who have either.
+	UnlabeledCount, VariedCount, UnsettledCount int
+	// Classes is in the order of the column's values.
+	Classes []ClassLosses
+}
+
 // ClassLosses counts the patients who have a usable row of one class, and those who lose all of theirs.
 type ClassLosses struct {
 	Name                    string
@@ -71,7 +81,7 @@ func (c *collector) countLosses(isKept []bool) Losses {
 	return Losses{
 		PatientCount: c.data.PatientCount, InformativePatientCount: c.countPatients(isInformative),
 		OmittedPatientCount: c.countPatients(func(row int) bool { return c.isOmitted[row] }),
-		Columns:             c.countColumnLosses(), Joins: c.countJoinLosses(), Classes: c.countClassLosses(isKept),
+		Columns:             c.countColumnLosses(), Joins: c.countJoinLosses(), Outcomes: c.countOutcomeLosses(isKept),
 	}
 }
 
@@ -87,11 +97,24 @@ func (c *collector) countPatients(isCounted func(row int) bool) (count int) {
 	return count
 }
 
-func (c *collector) countClassLosses(isKept []bool) (classes []ClassLosses) {
-	if c.data.Schema.LabelIndex() < 0 {
-		return nil
+func (c *collector) countOutcomeLosses(isKept []bool) (outcomes []OutcomeLosses) {
+	for _, label := range c.columns {
+		if !label.isOutcome || label.column.IsNumeric() {
+			continue
+		}
+		isUnlabeled := func(row int) bool { return !isKept[row] || c.data.Columns[label.index][row] == label.missingCode }
+		isVaried := func(row int) bool { return c.hasVariedOutcome[cellPosition{int32(row), byte(label.index)}] }
+		outcomes = append(outcomes, OutcomeLosses{
+			label.column.Name, c.countPatients(isUnlabeled), c.countPatients(isVaried),
+			c.countPatients(func(row int) bool { return isUnlabeled(row) || isVaried(row) }),
+			c.countClassLosses(label, isKept),
+		})
 	}
-	label, labels := c.columns[c.data.Schema.LabelIndex()], c.data.Labels()
+	return outcomes
+}
+
+func (c *collector) countClassLosses(label *columnEncoder, isKept []bool) (classes []ClassLosses) {
+	labels := c.data.Columns[label.index]
 	for code, name := range label.column.Values {
 		hasClass := func(row int) bool {
 			return labels[row] == byte(code) || (labels[row] == label.missingCode && label.defaultCode == byte(code))

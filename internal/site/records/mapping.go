@@ -117,6 +117,8 @@ type ColumnMapping struct {
 	// YYYY-MM-DD date, to the date in Source.
 	YearsSince string `yaml:"years_since"`
 	DaysSince  string `yaml:"days_since"`
+	// MinPatientCounts maps classes of an outcome to the number of patients below which a fit is refused.
+	MinPatientCounts map[string]int `yaml:"min_patients"`
 	// hasDefaultSource is set if applyDefaults supplied Source.
 	hasDefaultSource bool
 }
@@ -262,6 +264,15 @@ func (r ColumnMapping) validate(column *schema.Column, isRequired, isLong bool) 
 			"require a numeric column")
 	case column.Type == schema.TypeImage && (r.Values != nil || r.Default != ""):
 		return errors.New("values and default do not apply to an image")
+	}
+	for class, count := range r.MinPatientCounts {
+		if !isRequired || !slices.Contains(column.Values, class) || count < 0 {
+			return fmt.Errorf(
+				"min_patients has %q: %d; expected a class of an outcome, and a number from 0",
+				class,
+				count,
+			)
+		}
 	}
 	for unit, factor := range r.Factors {
 		if isInRange := 0 < factor && factor < 1e30; !isInRange {

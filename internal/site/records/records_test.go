@@ -171,7 +171,7 @@ func TestUnreadableImagesCountOncePerPatient(t *testing.T) {
 			{Name: "image", ReadCount: 1, MisreadCount: 1, FirstRowMisreadCount: 1},
 			{Name: "y", ReadCount: 2},
 		},
-		Classes: []ClassLosses{{"a", 1, 1}, {"b", 0, 0}},
+		Outcomes: []OutcomeLosses{{"y", 2, 0, 2, []ClassLosses{{"a", 1, 1}, {"b", 0, 0}}}},
 	}, report.Losses)
 	require.Equal(t, 2, report.UnattributedRecordCount)
 }
@@ -187,7 +187,8 @@ func TestLossesCountEachPatientOnce(t *testing.T) {
 	}.readInput(t)
 	require.NoError(t, err)
 	require.Equal(t, Losses{
-		PatientCount: 3, InformativePatientCount: 2, Classes: []ClassLosses{{"0", 2, 0}, {"1", 1, 0}},
+		PatientCount: 3, InformativePatientCount: 2,
+		Outcomes: []OutcomeLosses{{"sepsis", 2, 0, 2, []ClassLosses{{"0", 2, 0}, {"1", 1, 0}}}},
 		Columns: []ColumnLosses{
 			{
 				Name:                 "heart_rate",

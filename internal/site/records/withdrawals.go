@@ -63,6 +63,7 @@ func (c *collector) applyWithdrawals() {
 			withdrawals = append(withdrawals, record)
 			lastByKey[record.getMatchKey()], isAffected[cellPosition{row, record.column}] = record.precedingCount, true
 			c.data.Columns[record.column][row] = c.columns[record.column].missingCode
+			delete(c.hasVariedOutcome, cellPosition{row, record.column})
 			if states := c.statesByRow[int(row)]; states != nil {
 				states[record.column] &= stateConflicting
 			}

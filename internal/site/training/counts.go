@@ -1,17 +1,21 @@
 package training
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
 )
 
@@ -19,44 +23,81 @@ const (
 	countDirectory = "fit-counts"
 	// countShare is the part of the first artifact's budget that pays for noisyCounts.
 	countShare = 0.01
-	// A patient counts in the total and in their first maxCountedClassCount classes, which gives countSensitivity.
+	// A patient counts in the total and in their first maxCountedClassCount classes of each outcome.
 	maxCountedClassCount = 3
-	countSensitivity     = 2
+	shareSampleSize      = 10_000
 )
 
 // noisyCounts holds the patients of a table's latest fit. It is differentially private, so the next input check may
 // depend on it. Exact counts would let one patient change both sides of the comparison, in every later attempt.
 type noisyCounts struct {
-	PatientCount  int            `json:"patient_count"`
-	CountsByClass map[string]int `json:"counts_by_class"`
-	Sigma         float64        `json:"sigma"`
+	PatientCount    int                       `json:"patient_count"`
+	CountsByOutcome map[string]map[string]int `json:"counts_by_outcome"`
+	Sigma           float64                   `json:"sigma"`
+	// hasOnlyShares marks the counts of a generator's sample.
+	hasOnlyShares bool
 }
 
-// countPatients returns the total, and then the count of each class.
-func countPatients(data *dataset.Dataset) []int64 {
-	counts := []int64{int64(data.PatientCount)}
-	if data.Schema.LabelIndex() < 0 {
-		return counts
-	}
-	counts = append(counts, make([]int64, data.Schema.ClassCount())...)
-	countedClasses := make([][maxCountedClassCount]int16, data.PatientCount) // Each holds an index of counts, or 0.
-	for row, label := range data.Labels() {
-		counted, index := countedClasses[data.Patients[row]][:], int16(label)+1
-		if free := slices.Index(counted, 0); free >= 0 && !slices.Contains(counted, index) {
-			counted[free] = index
-			counts[index]++
+// countPatients returns the total, then the count of each class of each outcome, and their L2 sensitivity.
+func countPatients(data *dataset.Dataset) (counts []int64, sensitivity int64) {
+	counts, squaredNorm := []int64{int64(data.PatientCount)}, 1
+	for _, columnIndex := range data.Schema.ListCategoryOutcomes() {
+		start, classCount := len(counts), len(data.Schema.Columns[columnIndex].Values)
+		counts = append(counts, make([]int64, classCount)...)
+		squaredNorm += min(classCount, maxCountedClassCount)
+		// Each entry holds an index of counts, or 0.
+		countedClasses := make([][maxCountedClassCount]int16, data.PatientCount)
+		for row, class := range data.Columns[columnIndex] {
+			counted, index := countedClasses[data.Patients[row]][:], int16(start+int(class))
+			if free := slices.Index(counted, 0); free >= 0 && !slices.Contains(counted, index) {
+				counted[free] = index
+				counts[index]++
+			}
 		}
 	}
-	return counts
+	return counts, int64(math.Ceil(math.Sqrt(float64(squaredNorm))))
 }
 
 func releaseCounts(data *dataset.Dataset, accountant *dp.Accountant) noisyCounts {
-	noisy := accountant.ReleaseVector("patient counts", countPatients(data), countSensitivity, countShare)
-	counts := noisyCounts{int(noisy.Values[0]), map[string]int{}, noisy.Sigma}
-	for class, count := range noisy.Values[1:] {
-		counts.CountsByClass[data.Schema.Columns[data.Schema.LabelIndex()].Values[class]] = int(count)
-	}
+	values, sensitivity := countPatients(data)
+	noisy := accountant.ReleaseVector("patient counts", values, sensitivity, countShare)
+	counts, remaining := noisyCounts{PatientCount: int(noisy.Values[0]), Sigma: noisy.Sigma}, noisy.Values[1:]
+	counts.setClassCounts(data.Schema, func(int, byte) (count int) {
+		count, remaining = int(remaining[0]), remaining[1:]
+		return count
+	})
 	return counts
+}
+
+// setClassCounts calls getCount in the order of countPatients.
+func (n *noisyCounts) setClassCounts(tableSchema *schema.Schema, getCount func(columnIndex int, class byte) int) {
+	n.CountsByOutcome = map[string]map[string]int{}
+	for _, columnIndex := range tableSchema.ListCategoryOutcomes() {
+		column := tableSchema.Columns[columnIndex]
+		n.CountsByOutcome[column.Name] = map[string]int{}
+		for class, name := range column.Values {
+			n.CountsByOutcome[column.Name][name] = getCount(columnIndex, byte(class))
+		}
+	}
+}
+
+// estimateShares stands in for a fit that left no counts. The newest generator is differentially private too. The
+// result is nil if there is no usable one, because a refit is the remedy for that.
+func estimateShares(site *state.Site, tableSchema *schema.Schema) *noisyCounts {
+	artifacts, _ := site.ListArtifacts()
+	for _, artifact := range slices.Backward(artifacts) {
+		if artifact.Kind != protocol.ArtifactGenerator || artifact.SchemaDigest != tableSchema.Digest() {
+			continue
+		}
+		if _, sample, err := sampleGenerator(site, tableSchema, artifact.ID, shareSampleSize); err == nil {
+			shares := &noisyCounts{PatientCount: shareSampleSize, hasOnlyShares: true}
+			shares.setClassCounts(tableSchema, func(columnIndex int, class byte) int {
+				return bytes.Count(sample.Columns[columnIndex], []byte{class})
+			})
+			return shares
+		}
+	}
+	return nil
 }
 
 func getCountPath(site *state.Site, table string) string {
@@ -88,7 +129,7 @@ func loadCounts(site *state.Site, table string) (counts *noisyCounts, _ error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf(
-			"read the previous fit's counts: %w; restore %s, or delete it to skip the comparison",
+			"read the previous fit's counts: %w; restore %s, or delete it to compare with the generator",
 			err,
 			getCountPath(site, table),
 		)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/site/records"
 	"cirrus.example/cirrus/internal/site/state"
@@ -45,13 +46,13 @@ type InputCheck struct {
 	mapping records.Mapping
 	// isRefresh is set if the table has a charge. Others may then expect this fit, and notice that it does not come.
 	isRefresh bool
-	// previous is nil unless an earlier fit of the table released its counts.
+	// previous is nil unless an earlier fit of the table left its counts or a generator.
 	previous *noisyCounts
 }
 
-// NewInputCheck checks input, which was read with mapping, for a fit of table. Without a site, that is the first.
+// NewInputCheck checks input, which was read with mapping, for a fit. Without a site, that is the first.
 func NewInputCheck(
-	site *state.Site, table string, input *records.Report, mapping records.Mapping, options Options,
+	site *state.Site, tableSchema *schema.Schema, input *records.Report, mapping records.Mapping, options Options,
 ) (*InputCheck, error) {
 	check := &InputCheck{site: site, options: options, input: input, mapping: mapping}
 	if site == nil {
@@ -63,9 +64,11 @@ func NewInputCheck(
 	}
 	check.isRefresh = slices.ContainsFunc(
 		status.Charges,
-		func(charge state.Charge) bool { return charge.Table == table },
+		func(charge state.Charge) bool { return charge.Table == tableSchema.Name },
 	)
-	check.previous, err = loadCounts(site, table)
+	if check.previous, err = loadCounts(site, tableSchema.Name); check.previous == nil && err == nil {
+		check.previous = estimateShares(site, tableSchema)
+	}
 	return check, err
 }
 
@@ -106,7 +109,7 @@ func (c *InputCheck) ListFindings() (findings []Finding) {
 		}
 		findings = append(findings, finding)
 	}
-	if c.isRefresh && c.previous == nil && c.mapping.MinPatientCount == 0 {
+	if c.isRefresh && (c.previous == nil || c.previous.hasOnlyShares) && c.mapping.MinPatientCount == 0 {
 		findings = append(findings, Finding{Message: "the previous fit left no counts to compare this export with; " +
 			"set the mapping's min_patients to refuse a truncated one"})
 	}

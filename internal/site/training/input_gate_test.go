@@ -66,7 +66,7 @@ func (e export) newCheck(t *testing.T, site *state.Site, options Options) (*Inpu
 		records.Options{Mapping: mapping, OmitsSharedImages: true},
 	)
 	require.NoError(t, err)
-	check, err := NewInputCheck(site, "t", report, mapping, options)
+	check, err := NewInputCheck(site, cmp.Or(e.schema, gateSchema), report, mapping, options)
 	require.NoError(t, err)
 	return check, data
 }
@@ -88,6 +88,8 @@ func requireVerdict(t *testing.T, check *InputCheck, expectedText string) {
 func TestFaultThatLosesAClassIsRefusedUntilItIsSettled(t *testing.T) {
 	const long = "long: {code: code, value: value}\ncolumns: {x: {codes: X}, y: {default: 0, "
 	const join = "columns: {y: {default: 0}}\njoins: [{file: joined.csv, "
+	const strict = "long: {code: code, value: value}\ncolumns: {x: {codes: X}, y: {codes: died"
+	const lostClass = `only 0 patients have the second largest class "1" of "y", while 2000`
 	wide, visits := formatCohort("id,x", "#,5", "#,5"), formatCohort("id,visit,x", "#,#,5", "#,#,5")
 	for name, test := range map[string]struct {
 		export
@@ -104,6 +106,24 @@ func TestFaultThatLosesAClassIsRefusedUntilItIsSettled(t *testing.T) {
 		"event without a value": {
 			export{content: formatCohort("id,code,value", "#,X,5\n#,died,", "#,X,5\n#,died,0"), mapping: long + "codes: died}}"},
 			"event_value", long + "codes: died, event_value: 1}}",
+		},
+		"one of two codes renamed": {
+			export{content: formatCohort("id,code,value", "#,X,5\n#,DEATH,1", "#,X,5\n#,alive,0"), mapping: long + "codes: [died, alive]}}"},
+			lostClass, long + "codes: [DEATH, alive]}}",
+		},
+		"event without a value or a default": {
+			export{content: formatCohort("id,code,value", "#,X,5\n#,died,", "#,X,5\n#,died,0"), mapping: strict + "}}"},
+			lostClass, strict + ", event_value: 1}}",
+		},
+		"later record of another class": {
+			export{content: formatCohort("id,code,value", "#,X,5\n#,died,0\n#,died,1", "#,X,5\n#,died,0"), mapping: strict + "}}"},
+			"2000 one whose records disagree", "",
+		},
+		"blank label of a later row": {
+			export{content: formatCohort("id,x,y", "#,5,0\n#,5,", "#,5,0")}, lostClass, "columns: {y: {default: 1}}",
+		},
+		"cases with another key": {
+			export{content: wide, joined: formatCohort("id,y", "P#,1", "#,0"), mapping: join + "key: id}]"}, lostClass, "",
 		},
 		"unknown class": {
 			export{content: formatCohort("id,x,y", "#,5,dead", "#,5,0"), mapping: "columns: {y: {default: 0}}"},
@@ -144,7 +164,7 @@ func TestFaultThatLosesAClassIsRefusedUntilItIsSettled(t *testing.T) {
 			if test.mapping = test.settledMapping; test.mapping != "" {
 				check, _ = test.newCheck(t, createSite(t), gateOptions)
 				requireVerdict(t, check, "")
-				require.Equal(t, 2000, check.input.Losses.Classes[1].KeptCount)
+				require.Equal(t, 2000, check.input.Losses.Outcomes[0].Classes[1].KeptCount)
 			}
 		})
 	}
@@ -196,7 +216,10 @@ func TestRefreshRefusesALargeFall(t *testing.T) {
 		{formatCounts(2000, 8000), "", ""},
 		{formatCounts(1800, 7000), "", ""},
 		{formatCounts(2000, 30_000), "", ""},
-		{formatCohort("id,x,y", "#,5,5,1", "#,5,0"), "", `0 patients have the class "1", and the previous fit had about`},
+		{formatCohort("id,x,y", "#,5,5,1", "#,5,0"), "", `0 patients have the class "1" of "y", and the previous fit had about`},
+		{formatCounts(400, 10_000), "", `columns: {y: {min_patients: {"1": 0}}}`},
+		{formatCounts(400, 10_000), `columns: {y: {min_patients: {"1": 0}}}`, ""},
+		{formatCounts(2000, 8000), `columns: {y: {min_patients: {"1": 3000}}}`, "min_patients is 3000"},
 		{formatCounts(0, 10_000), "min_patients: 3000", `0 patients have the class "1"`},
 		{formatCounts(1000, 4000), "", "set the mapping's min_patients"},
 		{formatCounts(1000, 4000), "min_patients: 4000", ""},
@@ -207,12 +230,52 @@ func TestRefreshRefusesALargeFall(t *testing.T) {
 	}
 
 	require.NoError(t, os.WriteFile(getCountPath(site, "t"), []byte("{"), 0o600))
-	_, err = NewInputCheck(site, "t", &records.Report{}, records.Mapping{}, gateOptions)
-	require.ErrorContains(t, err, "delete it to skip the comparison")
+	_, err = NewInputCheck(site, gateSchema, &records.Report{}, records.Mapping{}, gateOptions)
+	require.ErrorContains(t, err, "delete it to compare with the generator")
 	require.NoError(t, os.Remove(getCountPath(site, "t")))
 	check, _ := export{content: formatCounts(2000, 8000)}.newCheck(t, site, gateOptions)
 	requireVerdict(t, check, "")
 	require.Contains(t, fmt.Sprint(check.ListFindings()), "left no counts")
+	check, _ = export{content: formatCohort("id,x,y", "#,5,5,1", "#,5,0")}.newCheck(t, site, gateOptions)
+	requireVerdict(t, check, `0 patients have the class "1" of "y", and the previous fit had about`)
+}
+
+func TestRefreshRefusesTheLossOfAClassOfAnyOutcome(t *testing.T) {
+	t.Chdir(t.TempDir())
+	cryptotest.SetGlobalRandom(t, 1)
+	site := createSite(t)
+	input := export{content: formatCohort("id,x,y,z", "#,5,0,b", "#,5,0,a"), schema: schema.MustParse(
+		`{name: t, kind: table, patient_id: id, max_rows_per_patient: 1, outcomes: [y, z], columns: [{name: x, type: integer, max: 99},
+{name: z, type: category, values: [a, b]}, {name: y, type: category, values: ["0", "1"]}]}`,
+	)}
+	_, data := input.newCheck(t, site, gateOptions)
+	_, err := Train(site, data, gateOptions)
+	require.NoError(t, err)
+	check, _ := input.newCheck(t, site, gateOptions)
+	requireVerdict(t, check, "")
+	input.content = strings.ReplaceAll(input.content, ",b", ",a")
+	check, _ = input.newCheck(t, site, gateOptions)
+	requireVerdict(t, check, `0 patients have the class "b" of "z"`)
+}
+
+func TestRareClassCanBeDeclared(t *testing.T) {
+	t.Chdir(t.TempDir())
+	cryptotest.SetGlobalRandom(t, 1)
+	input := export{
+		content: formatCohort("id,x,y", "#,5,", "#,5,") + "case,5,1\n",
+		mapping: "columns: {y: {default: 0}}",
+	}
+	check, _ := input.newCheck(t, createSite(t), gateOptions)
+	requireVerdict(t, check, `columns: {y: {min_patients: {"1": 0}}}`)
+	input.mapping = `columns: {y: {default: 0, min_patients: {"1": 0}}}`
+	check, _ = input.newCheck(t, createSite(t), gateOptions)
+	requireVerdict(t, check, "")
+
+	for name, class := range map[string]string{"y": "dead", "x": "5"} {
+		columns := map[string]records.ColumnMapping{name: {MinPatientCounts: map[string]int{class: 0}}}
+		_, _, err := records.Read(gateSchema, "input.csv", records.Options{Mapping: records.Mapping{Columns: columns}})
+		require.ErrorContains(t, err, "expected a class of an outcome")
+	}
 }
 
 func TestSharedOrUnreadableImagesOfManyPatientsAreRefused(t *testing.T) {

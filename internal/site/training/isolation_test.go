@@ -230,7 +230,7 @@ func requireIsolation(t *testing.T, format exportFormat, seed uint64) int {
 	neighborRows, neighborReport := format.readExport(t, neighborFiles[0], neighborFiles[1])
 	delete(neighborRows, "1000")
 	require.Equal(t, rows, neighborRows, "seed %d", seed)
-	previous := &noisyCounts{PatientCount: 9, CountsByClass: map[string]int{"a": 12, "b": 5}}
+	previous := &noisyCounts{PatientCount: 9, CountsByOutcome: map[string]map[string]int{"label": {"a": 12, "b": 5}}}
 	// At the scales 0 and 1, every term of a score decides it in some of these small exports.
 	for _, scale := range []int{0, 1, 71} {
 		requireCloseScores(t, InputCheck{input: report, previous: previous}, neighborReport, scale)
@@ -276,6 +276,8 @@ func TestOnePatientChangesEachScoreByAtMostOneAtAnySize(t *testing.T) {
 			HasPatientIDs:         random.IntN(2) == 0,
 		}
 		class := records.ClassLosses{KeptCount: drawCount(), DroppedCount: drawCount()}
+		other := records.ClassLosses{Name: "other", KeptCount: drawCount()}
+		outcome := records.OutcomeLosses{UnsettledCount: drawCount(), Classes: []records.ClassLosses{class, other}}
 		report := records.Report{PatientCount: patientCount - drawCount(), Losses: records.Losses{
 			PatientCount:            patientCount,
 			UnusablePatientCount:    drawCount(),
@@ -283,7 +285,7 @@ func TestOnePatientChangesEachScoreByAtMostOneAtAnySize(t *testing.T) {
 			OmittedPatientCount:     drawCount(),
 			Columns:                 []records.ColumnLosses{column},
 			Joins:                   []records.JoinLosses{join},
-			Classes:                 []records.ClassLosses{class},
+			Outcomes:                []records.OutcomeLosses{outcome},
 		}}
 		neighbor := report
 		neighbor.Losses.PatientCount++
@@ -291,31 +293,40 @@ func TestOnePatientChangesEachScoreByAtMostOneAtAnySize(t *testing.T) {
 		for _, count := range []*int{
 			&neighbor.PatientCount, &neighbor.Losses.UnusablePatientCount, &neighbor.Losses.InformativePatientCount,
 			&neighbor.Losses.OmittedPatientCount, &column.FirstRowMisreadCount, &column.MixedCount, &join.MatchedPatientCount,
-			&join.UnmatchedPatientCount, &class.KeptCount, &class.DroppedCount,
+			&join.UnmatchedPatientCount, &class.KeptCount, &class.DroppedCount, &other.KeptCount, &outcome.UnsettledCount,
 			[]*int{&column.ReadCount, &column.MisreadCount, &column.ErasedCount}[random.IntN(3)],
 		} {
 			*count += random.IntN(2)
 		}
 		neighbor.Losses.Columns, neighbor.Losses.Joins = []records.ColumnLosses{column}, []records.JoinLosses{join}
-		neighbor.Losses.Classes = []records.ClassLosses{class}
+		outcome.Classes = []records.ClassLosses{class, other}
+		neighbor.Losses.Outcomes = []records.OutcomeLosses{outcome}
 		requireCloseScores(t, InputCheck{
 			input: &report, mapping: records.Mapping{MinPatientCount: random.IntN(2) * drawCount()},
-			previous: &noisyCounts{drawCount() - 50, map[string]int{"": drawCount() - 50}, 20},
+			previous: &noisyCounts{
+				drawCount() - 50, map[string]map[string]int{"": {"": drawCount() - 50}}, 20, random.IntN(2) == 0,
+			},
 		}, &neighbor, 71)
 	}
 }
 
 func TestOnePatientMovesTheReleasedCountsWithinTheirSensitivity(t *testing.T) {
 	data := &dataset.Dataset{
-		Schema: schema.MustParse(`{name: t, kind: table, patient_id: id, max_rows_per_patient: 9, label: y,
-columns: [{name: x, type: category, values: [a, b]}, {name: y, type: category, values: [a, b, c, d, e]}]}`),
-		Columns: [][]byte{nil, {4, 4, 0, 4, 1, 2, 3}}, Patients: make([]uint32, 7), PatientCount: 1,
+		Schema: schema.MustParse(`{name: t, kind: table, patient_id: id, max_rows_per_patient: 9, outcomes: [y, x],
+columns: [{name: w, type: category, values: [a, b]}, {name: x, type: category, values: [a, b]}, {name: y, type: category, values: [a, b, c, d, e]}]}`),
+		Columns: [][]byte{
+			nil,
+			{0, 1, 0, 0, 0, 0, 0},
+			{4, 4, 0, 4, 1, 2, 3},
+		},
+		Patients:     make([]uint32, 7),
+		PatientCount: 1,
 	}
-	counts := countPatients(data)
-	require.Equal(t, []int64{1, 1, 1, 0, 0, 1}, counts)
+	counts, sensitivity := countPatients(data)
+	require.Equal(t, []int64{1, 1, 1, 0, 0, 1, 1, 1}, counts)
 	squaredNorm := int64(0)
 	for _, count := range counts {
 		squaredNorm += count * count
 	}
-	require.LessOrEqual(t, squaredNorm, int64(countSensitivity*countSensitivity))
+	require.LessOrEqual(t, squaredNorm, sensitivity*sensitivity)
 }

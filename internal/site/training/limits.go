@@ -20,11 +20,14 @@ const (
 	joinLogOdds = 4
 	// anonymousJoinLogOdds is the number of patients that a joined file without patient IDs must match.
 	anonymousJoinLogOdds = 5
-	// explicitLogOdds is the number of patients for whom the export must hold a label that has a default.
+	// explicitLogOdds is the number of patients for whom the export must hold a label that has a default, and that
+	// a second class must have if many labels are unsettled.
 	explicitLogOdds = 3
 	// A refresh must keep minKeptPercent of the previous fit's patients and of each class, less fallLogOdds.
 	minKeptPercent = 75
 	fallLogOdds    = 4
+	// minKeptSharePercent applies to a generator's shares. It is lower, because those are of rows and not of patients.
+	minKeptSharePercent = 50
 	// mentionedLogOdds is the margin within which a limit is reported: a refusal has a chance of 1%.
 	mentionedLogOdds = 4.6
 )
@@ -52,13 +55,19 @@ func (c *InputCheck) listLimits(scale int) []limit {
 		message: fmt.Sprintf("%d of %d patients have no usable row%s", droppedCount, losses.PatientCount,
 			c.explainIssues(isRowFault)),
 	}}
-	for _, class := range losses.Classes {
-		limits = append(limits, limit{
-			score:      class.DroppedCount - class.KeptCount - noiseLogOdds*scale,
-			isExceeded: class.DroppedCount > class.KeptCount,
-			message: fmt.Sprintf("%d of the %d patients of class %q have no usable row%s", class.DroppedCount,
-				class.DroppedCount+class.KeptCount, class.Name, c.explainIssues(isRowFault)),
-		})
+	for _, outcome := range losses.Outcomes {
+		for _, class := range outcome.Classes {
+			limits = append(limits, limit{
+				score:      class.DroppedCount - class.KeptCount - noiseLogOdds*scale,
+				isExceeded: class.DroppedCount > class.KeptCount,
+				message: fmt.Sprintf("%d of the %d patients of class %q have no usable row%s", class.DroppedCount,
+					class.DroppedCount+class.KeptCount, class.Name, c.explainIssues(isRowFault)),
+			})
+			limits = append(limits, c.listClassFallLimits(outcome.Name, class, scale)...)
+		}
+		if !c.hasClassMinimums(outcome.Name) {
+			limits = append(limits, newLostClassLimit(outcome, scale))
+		}
 	}
 	for _, column := range losses.Columns {
 		limits = append(limits, c.listColumnLimits(column, scale)...)
@@ -90,8 +99,10 @@ func newCohortLimit(losses records.Losses, scale int) limit {
 // is small enough to have lost most of its patients.
 func (c *InputCheck) newOmissionLimit(scale int) limit {
 	losses, allowance := c.input.Losses, cleanLogOdds*scale
-	for _, class := range losses.Classes {
-		allowance = min(allowance, class.KeptCount+noiseLogOdds*scale)
+	for _, outcome := range losses.Outcomes {
+		for _, class := range outcome.Classes {
+			allowance = min(allowance, class.KeptCount+noiseLogOdds*scale)
+		}
 	}
 	isCause := func(issue records.Issue) bool {
 		return issue.Effect == records.EffectOmitted || (issue.Kind != records.IssueNoLabel &&
@@ -145,7 +156,7 @@ func (c *InputCheck) listColumnLimits(column records.ColumnLosses, scale int) []
 				column.MixedCount, explainIssues(true)),
 		},
 	}
-	if !column.HasDefaultOutcome {
+	if !column.HasDefaultOutcome || c.hasClassMinimums(column.Name) {
 		return limits
 	}
 	score := explicitLogOdds*scale - column.ReadCount
@@ -161,6 +172,33 @@ func (c *InputCheck) listColumnLimits(column records.ColumnLosses, scale int) []
 			2*explicitLogOdds*scale,
 		),
 	})
+}
+
+func (c *InputCheck) hasClassMinimums(outcome string) bool {
+	return len(c.mapping.Columns[outcome].MinPatientCounts) > 0
+}
+
+func formatClassMinimum(outcome, class string) string {
+	return fmt.Sprintf("add to the mapping: columns: {%s: {min_patients: {%q: 0}}}, with a round number well below "+
+		"the class's size, or 0", outcome, class)
+}
+
+// newLostClassLimit finds an outcome that has hardly a second class, which the patients without a settled label may
+// have. A blank label is no fault by itself, because many are pending or mean the default.
+func newLostClassLimit(outcome records.OutcomeLosses, scale int) limit {
+	second := slices.SortedStableFunc(slices.Values(outcome.Classes), func(a, b records.ClassLosses) int {
+		return b.KeptCount - a.KeptCount
+	})[1]
+	score := min(outcome.UnsettledCount-second.KeptCount-noiseLogOdds*scale, explicitLogOdds*scale-second.KeptCount)
+	return limit{
+		score: score, isExceeded: isNear(score, scale) || (second.KeptCount == 0 && outcome.UnsettledCount > 0),
+		isAboutSize: second.KeptCount > 0,
+		message: fmt.Sprintf("only %d patients have the second largest class %q of %q, while %d have a row that is "+
+			"dropped or has no label, and %d one whose records disagree, of which the first is used; check the "+
+			"column's codes, event_value, default and joins, and export one label for each row. If the class is that rare, %s",
+			second.KeptCount, second.Name, outcome.Name, outcome.UnlabeledCount, outcome.VariedCount,
+			formatClassMinimum(outcome.Name, second.Name)),
+	}
 }
 
 // newJoinLimit accepts a file that lists only the positive cases, or many more patients than the export. Without
@@ -192,51 +230,74 @@ func newJoinLimit(join records.JoinLosses, scale int) limit {
 	}
 }
 
+func newMinimumLimit(count, minCount, scale int, subject string) limit {
+	return limit{
+		score: minCount - count, isExceeded: isNear(minCount-count, scale), isAboutSize: count > 0,
+		message: fmt.Sprintf("%d patients have %s, and the mapping's min_patients is %d", count, subject, minCount),
+	}
+}
+
 // listFallLimits finds the patients whom no count of faults can: those of unattributed or absent records.
-// min_patients replaces the previous fit's total, so a class must fall both in number and as a share.
-func (c *InputCheck) listFallLimits(scale int) (limits []limit) {
+func (c *InputCheck) listFallLimits(scale int) []limit {
 	count := c.input.PatientCount
 	if minCount := c.mapping.MinPatientCount; minCount > 0 {
-		limits = append(limits, limit{
-			score:      minCount - count,
-			isExceeded: isNear(minCount-count, scale),
-			message: fmt.Sprintf(
-				"%d patients have a usable row, and the mapping's min_patients is %d",
-				count,
-				minCount,
-			),
-		})
+		return []limit{newMinimumLimit(count, minCount, scale, "a usable row")}
+	} else if c.previous == nil || c.previous.hasOnlyShares {
+		return nil
 	}
-	if c.previous == nil {
-		return limits
+	minCount := c.previous.computeFloor(c.previous.PatientCount)
+	if minCount <= 0 {
+		return nil
 	}
-	if minCount := c.previous.computeFloor(c.previous.PatientCount); minCount > 0 && c.mapping.MinPatientCount == 0 {
-		limits = append(limits, limit{
+	return []limit{
+		{
 			score:      minCount - count - fallLogOdds*scale,
 			isExceeded: count < minCount,
 			message: fmt.Sprintf(
 				"%d patients have a usable row, and the previous fit had about %d; if the export is meant "+
-					"to be smaller, set the mapping's min_patients",
+					"to be smaller, set the mapping's min_patients to a round number well below its size",
 				count,
 				c.previous.PatientCount,
 			),
-		})
+		},
 	}
-	for _, class := range c.input.Losses.Classes {
-		previousCount := c.previous.CountsByClass[class.Name]
-		minCount := c.previous.computeFloor(previousCount)
-		if minCount <= 0 {
-			continue
-		}
-		// The factor is at most 1, so one patient adds at most 1 to the product.
-		minCount = min(minCount, int(int64(minCount)*int64(count)/int64(max(c.previous.PatientCount, minCount))))
-		limits = append(limits, limit{
-			score: minCount - class.KeptCount - fallLogOdds*scale, isExceeded: class.KeptCount < minCount,
-			message: fmt.Sprintf("%d patients have the class %q, and the previous fit had about %d", class.KeptCount,
-				class.Name, previousCount),
-		})
+}
+
+// listClassFallLimits requires a fall both in number and as a share, so that min_patients admits a smaller export.
+func (c *InputCheck) listClassFallLimits(outcome string, class records.ClassLosses, scale int) []limit {
+	subject := fmt.Sprintf("the class %q of %q", class.Name, outcome)
+	minCount, isDeclared := c.mapping.Columns[outcome].MinPatientCounts[class.Name]
+	if minCount > 0 {
+		return []limit{newMinimumLimit(class.KeptCount, minCount, scale, subject)}
+	} else if isDeclared || c.previous == nil {
+		return nil
 	}
-	return limits
+	count, previousCount := int64(c.input.PatientCount), c.previous.CountsByOutcome[outcome][class.Name]
+	if minCount = c.previous.computeFloor(previousCount); c.previous.hasOnlyShares {
+		minCount = previousCount * minKeptSharePercent / 100
+	}
+	if minCount <= 0 {
+		return nil
+	}
+	// The factor is at most 1, so one patient adds at most 1 to the product.
+	scaledCount := int(int64(minCount) * count / int64(max(c.previous.PatientCount, minCount)))
+	description := fmt.Sprint(previousCount)
+	if minCount = min(minCount, scaledCount); c.previous.hasOnlyShares {
+		minCount, description = scaledCount, fmt.Sprintf("%.1f%%", 100*float64(previousCount)/shareSampleSize)
+	}
+	return []limit{
+		{
+			score:      minCount - class.KeptCount - fallLogOdds*scale,
+			isExceeded: class.KeptCount < minCount,
+			message: fmt.Sprintf(
+				"%d patients have %s, and the previous fit had about %s; if the class has really shrunk, %s",
+				class.KeptCount,
+				subject,
+				description,
+				formatClassMinimum(outcome, class.Name),
+			),
+		},
+	}
 }
 
 // computeFloor allows for the noise of a count.

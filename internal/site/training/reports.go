@@ -8,7 +8,9 @@ import (
 
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/base/filepaths"
+	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
@@ -35,24 +37,32 @@ func GetDefaultReportDirectory(site *state.Site) string {
 func SaveQualityReport(
 	site *state.Site, directory string, generatorID digest.Digest, data *dataset.Dataset, input *records.Report,
 ) (string, quality.Verdict, error) {
-	artifact, err := site.LoadArtifact(generatorID)
+	artifact, sample, err := sampleGenerator(site, data.Schema, generatorID, quality.ChooseSampleRowCount(data.Schema))
 	if err != nil {
 		return "", quality.Verdict{}, err
 	}
-	model, err := kind.LoadGenerator(data.Schema, artifact.Model)
-	if err != nil {
-		return "", quality.Verdict{}, err
-	}
-	sample, err := generator.Sample(data.Schema, model, generatorID, quality.ChooseSampleRowCount(data.Schema))
-	if err != nil {
-		return "", quality.Verdict{}, err
-	}
-	page, verdict, err := quality.RenderReport(data, input, artifact.ArtifactInfo, sample)
+	page, verdict, err := quality.RenderReport(data, input, artifact, sample)
 	if err != nil {
 		return "", verdict, err
 	}
-	path := filepath.Join(directory, formatReportName(artifact.ArtifactInfo, "html"))
+	path := filepath.Join(directory, formatReportName(artifact, "html"))
 	return path, verdict, durable.WriteFileAsDirectoryOwner(path, page)
+}
+
+// sampleGenerator returns the same rows for each call.
+func sampleGenerator(
+	site *state.Site, tableSchema *schema.Schema, generatorID digest.Digest, rowCount int,
+) (state.ArtifactInfo, *batch.Batch, error) {
+	artifact, err := site.LoadArtifact(generatorID)
+	if err != nil {
+		return state.ArtifactInfo{}, nil, err
+	}
+	model, err := kind.LoadGenerator(tableSchema, artifact.Model)
+	if err != nil {
+		return state.ArtifactInfo{}, nil, err
+	}
+	sample, err := generator.Sample(tableSchema, model, generatorID, rowCount)
+	return artifact.ArtifactInfo, sample, err
 }
 
 // saveNoiseRecords lets a privacy officer recompute an artifact's cost with another accountant.
