@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
@@ -81,23 +82,28 @@ func (n *noisyCounts) setClassCounts(tableSchema *schema.Schema, getCount func(c
 	}
 }
 
-// estimateShares stands in for a fit that left no counts. The newest generator is differentially private too. The
-// result is nil if there is no usable one, because a refit is the remedy for that.
-func estimateShares(site *state.Site, tableSchema *schema.Schema) *noisyCounts {
+// samplePreviousFit returns rows of the newest generator, which is differentially private too. The result is nil if
+// there is no usable one, because a refit is the remedy for that.
+func samplePreviousFit(site *state.Site, tableSchema *schema.Schema) *batch.Batch {
 	artifacts, _ := site.ListArtifacts()
 	for _, artifact := range slices.Backward(artifacts) {
 		if artifact.Kind != protocol.ArtifactGenerator || artifact.SchemaDigest != tableSchema.Digest() {
 			continue
 		}
 		if _, sample, err := sampleGenerator(site, tableSchema, artifact.ID, shareSampleSize); err == nil {
-			shares := &noisyCounts{PatientCount: shareSampleSize, hasOnlyShares: true}
-			shares.setClassCounts(tableSchema, func(columnIndex int, class byte) int {
-				return bytes.Count(sample.Columns[columnIndex], []byte{class})
-			})
-			return shares
+			return sample
 		}
 	}
 	return nil
+}
+
+// estimateShares stands in for a fit that left no counts.
+func estimateShares(sample *batch.Batch) *noisyCounts {
+	shares := &noisyCounts{PatientCount: sample.RowCount, hasOnlyShares: true}
+	shares.setClassCounts(sample.Schema, func(columnIndex int, class byte) int {
+		return bytes.Count(sample.Columns[columnIndex], []byte{class})
+	})
+	return shares
 }
 
 func getCountPath(site *state.Site, table string) string {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dp"
@@ -48,6 +49,8 @@ type InputCheck struct {
 	isRefresh bool
 	// previous is nil unless an earlier fit of the table left its counts or a generator.
 	previous *noisyCounts
+	// previousSample is nil unless the table has a generator.
+	previousSample *batch.Batch
 }
 
 // NewInputCheck checks input, which was read with mapping, for a fit. Without a site, that is the first.
@@ -66,8 +69,9 @@ func NewInputCheck(
 		status.Charges,
 		func(charge state.Charge) bool { return charge.Table == tableSchema.Name },
 	)
-	if check.previous, err = loadCounts(site, tableSchema.Name); check.previous == nil && err == nil {
-		check.previous = estimateShares(site, tableSchema)
+	check.previousSample = samplePreviousFit(site, tableSchema)
+	if check.previous, err = loadCounts(site, tableSchema.Name); check.previous == nil && check.previousSample != nil {
+		check.previous = estimateShares(check.previousSample)
 	}
 	return check, err
 }

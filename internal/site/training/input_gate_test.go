@@ -198,7 +198,7 @@ func TestOnlyAFirstFitRefusesUnattributedRecords(t *testing.T) {
 	check, _ := export{content: clean.content + strings.Repeat("extra,5,5,1\n", 9000)}.newCheck(t, site, gateOptions)
 	requireVerdict(t, check, "")
 	require.Contains(t, fmt.Sprint(check.ListFindings()), "9000 records are malformed")
-	cleanCheck.previous = check.previous
+	cleanCheck.previous, cleanCheck.previousSample = check.previous, check.previousSample
 	require.Equal(t, cleanCheck.listLimits(71), check.listLimits(71))
 }
 
@@ -256,6 +256,35 @@ func TestRefreshRefusesTheLossOfAClassOfAnyOutcome(t *testing.T) {
 	input.content = strings.ReplaceAll(input.content, ",b", ",a")
 	check, _ = input.newCheck(t, site, gateOptions)
 	requireVerdict(t, check, `0 patients have the class "b" of "z"`)
+}
+
+func TestRefreshRefusesAColumnThatHasBecomeBlank(t *testing.T) {
+	t.Chdir(t.TempDir())
+	cryptotest.SetGlobalRandom(t, 1)
+	const mapping = "long: {code: code, value: value}\ncolumns: {x: {codes: X}, rare: {codes: R}, crp: {codes: C%s}}"
+	site := createSite(t)
+	input := export{
+		content: formatCohort(
+			"id,y,code,value",
+			"#,1,X,5\n#,1,C,7",
+			"#,0,X,5\n#,0,C,7",
+		),
+		mapping: fmt.Sprintf(mapping, ""),
+		schema: schema.MustParse(`{name: t, kind: table, patient_id: id, max_rows_per_patient: 1, label: y, columns: [
+{name: x, type: integer, max: 99}, {name: crp, type: integer, max: 99}, {name: rare, type: integer, max: 99},
+{name: y, type: category, values: ["0", "1"]}]}`),
+	}
+	_, data := input.newCheck(t, site, gateOptions)
+	_, err := Train(site, data, gateOptions)
+	require.NoError(t, err)
+	check, _ := input.newCheck(t, site, gateOptions)
+	requireVerdict(t, check, "")
+	input.content = strings.ReplaceAll(input.content, ",C,", ",CRP,")
+	check, _ = input.newCheck(t, site, gateOptions)
+	requireVerdict(t, check, `column "crp" has a value for 0 of 10000 patients`)
+	input.mapping = fmt.Sprintf(mapping, ", optional: true")
+	check, _ = input.newCheck(t, site, gateOptions)
+	requireVerdict(t, check, "")
 }
 
 func TestRareClassCanBeDeclared(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"testing"
 
+	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/site/records"
@@ -231,9 +232,15 @@ func requireIsolation(t *testing.T, format exportFormat, seed uint64) int {
 	delete(neighborRows, "1000")
 	require.Equal(t, rows, neighborRows, "seed %d", seed)
 	previous := &noisyCounts{PatientCount: 9, CountsByOutcome: map[string]map[string]int{"label": {"a": 12, "b": 5}}}
+	sample := batch.New(format.schema, 1)
 	// At the scales 0 and 1, every term of a score decides it in some of these small exports.
 	for _, scale := range []int{0, 1, 71} {
-		requireCloseScores(t, InputCheck{input: report, previous: previous}, neighborReport, scale)
+		requireCloseScores(
+			t,
+			InputCheck{input: report, previous: previous, previousSample: sample},
+			neighborReport,
+			scale,
+		)
 	}
 	return len(rows)
 }

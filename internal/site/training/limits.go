@@ -1,10 +1,12 @@
 package training
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
 
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/site/records"
 )
 
@@ -28,6 +30,8 @@ const (
 	fallLogOdds    = 4
 	// minKeptSharePercent applies to a generator's shares. It is lower, because those are of rows and not of patients.
 	minKeptSharePercent = 50
+	// minPresentSharePercent is lower still, because a generator's noise fills cells of a rare column.
+	minPresentSharePercent = 25
 	// mentionedLogOdds is the margin within which a limit is reported: a refusal has a chance of 1%.
 	mentionedLogOdds = 4.6
 )
@@ -71,6 +75,7 @@ func (c *InputCheck) listLimits(scale int) []limit {
 	}
 	for _, column := range losses.Columns {
 		limits = append(limits, c.listColumnLimits(column, scale)...)
+		limits = append(limits, c.listColumnFallLimits(column, scale)...)
 	}
 	for _, join := range losses.Joins {
 		limits = append(limits, newJoinLimit(join, scale))
@@ -295,6 +300,36 @@ func (c *InputCheck) listClassFallLimits(outcome string, class records.ClassLoss
 				subject,
 				description,
 				formatClassMinimum(outcome, class.Name),
+			),
+		},
+	}
+}
+
+// listColumnFallLimits finds a column that has become blank, as after a change of its test code.
+func (c *InputCheck) listColumnFallLimits(losses records.ColumnLosses, scale int) []limit {
+	sample, rule := c.previousSample, c.mapping.Columns[losses.Name]
+	if sample == nil || rule.IsOptional || rule.Default != "" {
+		return nil
+	}
+	index := sample.Schema.FindColumn(losses.Name)
+	column := &sample.Schema.Columns[index]
+	if column.Type == schema.TypeImage || sample.Schema.IsOutcome(index) {
+		return nil
+	}
+	percent := 100 - 100*bytes.Count(sample.Columns[index], []byte{column.MissingCode()})/sample.RowCount
+	minCount := int(int64(c.input.PatientCount) * int64(percent*minPresentSharePercent) / (100 * 100))
+	count := losses.ReadCount + losses.MisreadCount + losses.ErasedCount
+	return []limit{
+		{
+			score:      minCount - count - noiseLogOdds*scale,
+			isExceeded: count < minCount,
+			message: fmt.Sprintf(
+				"column %q has a value for %d of %d patients, and in the previous fit for about %d%%; check "+
+					"its source, codes and joins. If it has become that rare, add to the mapping: columns: {%[1]s: {optional: true}}",
+				losses.Name,
+				count,
+				c.input.PatientCount,
+				percent,
 			),
 		},
 	}
