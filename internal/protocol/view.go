@@ -32,7 +32,8 @@ func (e *Entry) IsRefusal() bool { return e.IsWithdrawal() && len(e.SourceIndexe
 // ViewClass is the status of one label value in a consensus view.
 type ViewClass struct {
 	Value string `json:"value"`
-	// HolderCount is the number of publishers that have enough rows of both this class and the most widely held one.
+	// HolderCount is the number of publishers that have enough rows of both this class and the one
+	// with which the most classes can be compared.
 	HolderCount int `json:"holder_count"`
 	// Share is the class's share of the view's rows.
 	Share float64 `json:"share"`

@@ -6,13 +6,9 @@ import (
 	"cirrus.example/cirrus/internal/numeric/robust"
 )
 
-// minRelativeShare is the least share of a class that makes a publisher one of its holders, as a
-// fraction of the class's prevalence. Fewer rows than that teach a voter little about the class.
-const minRelativeShare = 0.1
-
 // Class is the status of one label.
 type Class struct {
-	// HolderCount is the number of publishers that hold both this class and the most widely held one.
+	// HolderCount is the number of publishers that hold both this class and the reference class.
 	HolderCount int
 	// Share is the class's share of the view's rows. It is zero for a withheld class.
 	Share float64
@@ -33,13 +29,14 @@ func selectClasses(voters []*Voter, colluderCount int) []Class {
 		}
 		c := Class{label: byte(label), Share: computePrevalence(shares, colluderCount)}
 		for index, voter := range voters {
-			if len(voter.Moments[label].Mean) > 0 && voter.computeShare(label) >= minRelativeShare*c.Share {
+			// No other publisher affects this, or else a colluder could disqualify honest holders.
+			if len(voter.Moments[label].Mean) > 0 {
 				c.holders = append(c.holders, index)
 			}
 		}
 		classes[label] = c
 	}
-	reference := classes[findReferenceClass(classes)]
+	reference := classes[findReferenceClass(classes, colluderCount)]
 	totalShare := 0.0
 	for label := range classes {
 		c := &classes[label]
@@ -67,11 +64,20 @@ func computePrevalence(shares []float64, colluderCount int) (prevalence float64)
 	return prevalence
 }
 
-// findReferenceClass returns the index of the most widely held class, and of equals the most prevalent.
-func findReferenceClass(classes []Class) (reference int) {
-	rank := func(c Class) float64 { return float64(len(c.holders)) + c.Share }
-	for index, c := range classes {
-		if rank(c) > rank(classes[reference]) {
+// findReferenceClass returns the index of the class with which the most classes have enough common holders, so that
+// a further publisher never lowers the number of served classes. Of equals, it takes the most widely held.
+func findReferenceClass(classes []Class, colluderCount int) int {
+	ranks := make([][]float64, len(classes))
+	reference := 0
+	for index, candidate := range classes {
+		servedCount := 0.0
+		for _, other := range classes {
+			if len(listCommonHolders(candidate, other)) > 2*colluderCount {
+				servedCount++
+			}
+		}
+		ranks[index] = []float64{servedCount, float64(len(candidate.holders)), candidate.Share}
+		if slices.Compare(ranks[index], ranks[reference]) > 0 {
 			reference = index
 		}
 	}

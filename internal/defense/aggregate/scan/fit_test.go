@@ -110,6 +110,28 @@ func TestPoolWithFewerThanTwoServedClassesHasNoModel(t *testing.T) {
 	}
 }
 
+func TestFurtherPublisherNeverLowersTheNumberOfServedClasses(t *testing.T) {
+	const classCount = 4
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 300 {
+		var voters []*Voter
+		previousCount := 0
+		for range 12 {
+			voter := &Voter{RowCounts: make([]int, classCount), Moments: make([]moments, classCount)}
+			for _, label := range random.Perm(classCount)[:1+random.IntN(2)] {
+				voter.RowCounts[label] = minHolderRowCount << (6 * random.IntN(2))
+				voter.Moments[label].Mean = make([]float32, featureCount)
+			}
+			if voters = append(voters, voter); len(voters) < 3 {
+				continue
+			}
+			servedCount := len(slices.DeleteFunc(selectClasses(voters, 1), func(c Class) bool { return c.Share == 0 }))
+			require.GreaterOrEqual(t, servedCount, previousCount)
+			previousCount = servedCount
+		}
+	}
+}
+
 func TestViewKeepsTheSharesOfClassesThatOverlap(t *testing.T) {
 	const rowCount = 40_000
 	expected := []float64{0.62, 0.24, 0.12, 0.02}

@@ -38,7 +38,8 @@ type classPair struct {
 }
 
 func newVote(voters []*Voter, classes []Class, colluderCount int) *vote {
-	v := &vote{voters: voters, classes: classes, colluderCount: colluderCount, reference: findReferenceClass(classes)}
+	v := &vote{voters: voters, classes: classes, colluderCount: colluderCount}
+	v.reference = findReferenceClass(classes, colluderCount)
 	for second := range classes {
 		for first := range second {
 			if holders := listCommonHolders(classes[first], classes[second]); len(holders) > 2*colluderCount {
