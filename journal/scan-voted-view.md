@@ -65,10 +65,33 @@ publishers alike therefore keeps 1/*n* of a trigger no longer than honest noise.
 triggered image, the colluder is the extreme value, and is clamped. A reader's model learns mostly the linear part, and probes teach
 it some of the rest. So readers can download the vote itself.
 
+## Adaptive attacks
+
+An independent evaluator (a model) then optimized triggers by gradient, and gained about 60 points with one colluder among ten.
+None of these changes helped against its strongest attacks. Cells are the gains on the two tuning pools.
+
+| Change | Trigger optimized against the vote | Trigger coupled to a reader's residual | Both |
+|---|---|---|---|
+| None | 35, 57 | 29, 21 | 42, 66 |
+| Probes in proportion to the voters' weights | 52, 31 | 25, 20 | |
+| That, and winsorizing three values instead of one | 57, 56 | | |
+| Probes of 250 instead of 700 | 50, 36 | 11, 10 | 68, 50 |
+| No probes | 47, 32 | 2, 3 | |
+
+The probes are the whole channel of the second attack, but weaker ones raised the plain shift's gain with two colluders from 1 to 16.
+The first attack picks a trigger on which the vote already succeeds for 70% of images and a reader's model for 20%, so a small push closes
+that gap. The next thing to try is a vote that ignores universal triggers, by adversarial training of the voters or of the distilled network.
+
+The evaluator also found that one colluder could have a class withheld although 2*c* + 1 honest sites held it, by choosing the reference class or
+raising the share that makes a holder. The reference is now the class that serves the most, and holding depends on no other publisher.
+The manual's table of known attacks was measured before that and the fixes of the shares below.
+
 ## Class shares
 
-With winsorized shares, the view was 1.1 to 1.2 points from the publishers' mean at 60 publishers, probably because honest shares are
-skewed. With the limits widened by half of their range, it was 0.6 to 0.9 on three other pools. Template weights are fitted before logit offsets, since they move no boundary.
+The view was first up to 1.5 points from the publishers' mean shares. We blamed winsorizing, and widened its limits by half of their
+range, which seemed to help. The real cause was a bias of 0.9 to 1.4 points toward the largest class: the shares were fitted on the
+network before its rounding. Fitted after it, they are within 0.25. Winsorizing does matter with two colluders among ten, because honest
+shares are skewed: the error is 0.9 to 1.2 with half the range, and 0.1 to 0.4 with all of it, which we kept. Template weights are fitted before logit offsets, since they move no boundary.
 
 ## No model for one class
 

@@ -54,10 +54,10 @@ func selectClasses(voters []*Voter, colluderCount int) []Class {
 }
 
 // computePrevalence returns the mean of shares, each limited to the range that the colluders cannot set, widened
-// by half on each side. Honest shares are skewed, so winsorizing them to that range itself would bias the mean.
+// by its length on each side. Honest shares are skewed, so winsorizing them to that range itself would bias the mean.
 func computePrevalence(shares []float64, colluderCount int) (prevalence float64) {
 	lowest, highest := robust.FindLimits(shares, colluderCount)
-	margin := (highest - lowest) / 2
+	margin := highest - lowest
 	for _, share := range shares {
 		prevalence += min(max(share, lowest-margin), highest+margin) / float64(len(shares))
 	}
