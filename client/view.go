@@ -251,21 +251,30 @@ func selectEntries(entries []*Entry, indexes []int64) []*Entry {
 }
 
 // ListWarnings describes the withheld classes and the recalls that concern the view's rows. Show them to the user.
-func (v *View) ListWarnings() (warnings []string) {
+func (v *View) ListWarnings() []string {
+	return append(v.ListClassWarnings(), v.ListRecallWarnings()...)
+}
+
+// ListClassWarnings is the part of ListWarnings that names withheld classes.
+func (v *View) ListClassWarnings() []string {
+	if v.Model == nil {
+		return nil
+	}
+	cause := protocol.DescribeWithheldClasses(v.Model.Classes, v.Model.ColluderCount)
+	if cause == "" {
+		return nil
+	}
+	return []string{"this consensus view withholds classes: " + cause + "; the published view has their rows"}
+}
+
+// ListRecallWarnings is the part of ListWarnings that describes recalls.
+func (v *View) ListRecallWarnings() (warnings []string) {
 	listReasons := func(recalls []*Entry) (reasons []string) {
 		for _, recall := range recalls {
 			reasons = append(reasons, recall.Site+": "+recall.Reason)
 		}
 		slices.Sort(reasons)
 		return slices.Compact(reasons)
-	}
-	if v.Model != nil {
-		if cause := protocol.DescribeWithheldClasses(v.Model.Classes, v.Model.ColluderCount); cause != "" {
-			warnings = append(
-				warnings,
-				"this consensus view withholds classes: "+cause+"; the published view has their rows",
-			)
-		}
 	}
 	if len(v.ModelRecalls) > 0 {
 		warnings = append(

@@ -215,3 +215,15 @@ def test_recalled_model_source_warns_a_reader_of_other_batches(alliance, version
 def test_unknown_table_is_refused_before_the_wait(alliance):
     with pytest.raises(ValueError, match="expected a subset"):
         alliance.open_version(tables=["lab"])
+
+
+def test_withheld_class_is_no_recall():
+    description = {
+        "batch_count": 1,
+        "row_count": 1,
+        "warnings": None,
+        "class_warnings": ["it withholds a class"],
+    }
+    with pytest.warns(cirrus_pool.WithheldClassWarning, match="withholds") as caught:
+        cirrus_pool.View({"number": 1}, description, {"columns": []}, None)
+    assert len(caught) == 1

@@ -58,6 +58,7 @@ type viewDescription struct {
 	RowCount      int64                `json:"row_count"`
 	ModelDigest   string               `json:"model_digest,omitempty"`
 	Warnings      []string             `json:"warnings"`
+	ClassWarnings []string             `json:"class_warnings,omitempty"`
 	CohortWarning string               `json:"cohort_warning,omitempty"`
 }
 
@@ -106,7 +107,8 @@ func (h *handler) answerViewRequest(
 		description := viewDescription{
 			BatchCount:    view.BatchCount,
 			RowCount:      view.RowCount,
-			Warnings:      view.ListWarnings(),
+			Warnings:      view.ListRecallWarnings(),
+			ClassWarnings: view.ListClassWarnings(),
 			CohortWarning: view.CohortWarning,
 		}
 		for _, outcome := range view.Schema.Outcomes() {
@@ -118,7 +120,7 @@ func (h *handler) answerViewRequest(
 		}
 		result = description
 	case "list_warnings":
-		result = h.refreshView(ctx, view, r).ListWarnings()
+		result = h.refreshView(ctx, view, r).ListRecallWarnings()
 	case "list_batches":
 		result, err = collectFirst(view.ListBatchesFrom(ctx, r.Start), r.Count)
 	case "locate_batches":

@@ -10,6 +10,7 @@ from .errors import (
     PositionError,
     RecallWarning,
     VerificationError,
+    WithheldClassWarning,
 )
 from .version import Version, open_version
 from .view import View
@@ -22,5 +23,6 @@ __all__ = [
     "VerificationError",
     "Version",
     "View",
+    "WithheldClassWarning",
     "open_version",
 ]

@@ -25,6 +25,10 @@ class RecallWarning(UserWarning):
     """A view contains batches that the alliance has recalled, or rows of a model of them."""
 
 
+class WithheldClassWarning(UserWarning):
+    """A consensus view lacks a class, because too few sites publish it."""
+
+
 def create_error(message: str, code: str) -> Exception:
     """Return the exception for a failure that `cirrus-reader` reports."""
     if code in ("invalid", "not_found"):

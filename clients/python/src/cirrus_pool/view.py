@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 from tqdm.auto import tqdm
 
 from .bridge import Message, call_reader
-from .errors import RecallWarning
+from .errors import RecallWarning, WithheldClassWarning
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -76,6 +76,8 @@ class View:
             raise ValueError(
                 f"version {self.version_number} has no selected batch of table {schema['name']!r}"
             )
+        for message in description.get("class_warnings", ()):
+            warnings.warn(message, WithheldClassWarning, stacklevel=3)
         self._issue_warnings(description["warnings"])
 
     def __getstate__(self) -> dict[str, Any]:
