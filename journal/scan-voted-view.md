@@ -84,7 +84,8 @@ that gap. The next thing to try is a vote that ignores universal triggers, by ad
 
 The evaluator also found that one colluder could have a class withheld although 2*c* + 1 honest sites held it, by choosing the reference class or
 raising the share that makes a holder. The reference is now the class that serves the most, and holding depends on no other publisher.
-The manual's table of known attacks was measured before that and the fixes of the shares below.
+On the same pools, 0.6.0 was 0.1 to 1.7 points more accurate, moved shares by 1.0 to 5.5, and gave the plain shift 13 in an MLP and 8 in a CNN
+(24 in both on three other pools). The manual's table of known attacks was measured before that and the fixes of the shares below.
 
 ## Class shares
 
