@@ -52,7 +52,11 @@ func newAllianceRecallCommand() *cobra.Command {
 		})
 		if err != nil && !protocol.IsTransient(err) {
 			// Like the ledger's refusal, this one must end a delayed attempt of an earlier command.
-			_, err = procedures.GetCheckedDirectory(command.Context(), operator, func(*protocol.Directory) error { return err })
+			_, err = procedures.GetCheckedDirectory(
+				command.Context(),
+				operator,
+				func(*protocol.Directory) error { return err },
+			)
 		}
 		if err != nil {
 			return err

@@ -34,17 +34,19 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 	if err := c.validateNumbers(); err != nil {
 		return protocol.Empty{}, err
 	}
-	if c.Refusal != "" {
-		c.Layout = protocol.Layout{}
-	} else if err := tx.commitLayout(c.Layout); err != nil {
-		return protocol.Empty{}, err
+	var layout protocol.Layout
+	if c.Refusal == "" {
+		layout = c.Layout
+		if err := tx.commitLayout(layout); err != nil {
+			return protocol.Empty{}, err
+		}
 	}
 	entry := &protocol.Entry{
 		Kind:          protocol.EntryModel,
 		TimeMs:        tx.timeMs,
 		Table:         c.Table,
-		FileDigest:    c.Layout.FileDigest,
-		FileSize:      c.Layout.FileSize,
+		FileDigest:    layout.FileDigest,
+		FileSize:      layout.FileSize,
 		SourceIndexes: c.SourceIndexes,
 		ColluderCount: c.ColluderCount,
 		ShiftBounds:   c.ShiftBounds,

@@ -347,7 +347,7 @@ var plantedSealingBugs = []struct{ name, file, original, replacement string }{
 	{"recall deleted", "seal_plan.go", "retainIf(entry.Kind != protocol.EntryBatch)", "recordDeleted"},
 	{"last model deleted", "seal_plan.go", "== entry.Index)", "< 0)"},
 	{"unsealed model dropped", "seal_plan.go", " && uint64(index) < GetSealedEnd(tx, protocol.TileLeaves)", ""},
-	{"hash for appends deleted", "../../format/poollog/sealing.go", "(position+2)<<level", "(position+1)<<level"},
+	{"hash for appends deleted", "../../protocol/poollog/sealing.go", "(position+2)<<level", "(position+1)<<level"},
 	{"recall of a sealed batch ignored", "sealed_batches.go", "] = recall.ReleaseID", `] = ""`},
 }
 

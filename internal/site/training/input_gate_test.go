@@ -170,6 +170,16 @@ func TestFaultThatLosesAClassIsRefusedUntilItIsSettled(t *testing.T) {
 	}
 }
 
+// Every limit that a clean export approaches is a chance of refusal for each scheduled fit.
+func TestCleanExportIsAlmostNeverRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	check, _ := export{content: formatCohort("id,x,y", "#,5,1", "#,5,0")}.newCheck(t, createSite(t), gateOptions)
+	scale := gateOptions.newGate().Scale
+	for _, limit := range check.listLimits(scale) {
+		require.LessOrEqual(t, limit.score, -cleanLogOdds*scale, limit.message)
+	}
+}
+
 func TestFewFaultsAreOnlyAWarning(t *testing.T) {
 	t.Chdir(t.TempDir())
 	cryptotest.SetGlobalRandom(t, 1)

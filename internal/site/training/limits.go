@@ -156,7 +156,7 @@ func (c *InputCheck) listColumnLimits(column records.ColumnLosses, scale int) []
 				column.Name, column.ErasedCount, presentCount),
 		},
 		{
-			score: column.MixedCount - noiseLogOdds*scale, isExceeded: column.MixedCount > 0,
+			score: column.MixedCount - cleanLogOdds*scale, isExceeded: column.MixedCount > 0,
 			message: fmt.Sprintf("column %q has another unit or code system for %d patients%s", column.Name,
 				column.MixedCount, explainIssues(true)),
 		},

@@ -21,19 +21,19 @@ var plantsBugs = flag.Bool(
 var plantedBugs = []struct{ name, path, original, replacement string }{
 	{
 		"failing score not committed at once",
-		"../../coordinator/panel/scheduler/scheduler.go",
+		"../../panel/scheduler/scheduler.go",
 		"if p.isDecided || hasNewFailure {",
 		"if p.isDecided {",
 	},
 	{
 		"quorum ignores skipped validators",
-		"../../coordinator/panel/rules.go",
+		"../../panel/rules.go",
 		"otherColluders.getSafeCount(), r.getSkipFloor(invitedCount))",
 		"min(0, otherColluders.getSafeCount()))",
 	},
 	{
 		"committed scores not merged",
-		"../../coordinator/panel/state.go",
+		"../../panel/state.go",
 		"next.Scores = slices.Clone(s.Scores)",
 		"next.Scores = slices.Clone(set.Scores[:0])",
 	},
@@ -88,7 +88,7 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 	},
 	{
 		"stalled panel kept",
-		"../../coordinator/panel/scheduler/scheduler.go",
+		"../../panel/scheduler/scheduler.go",
 		"if p.isStalled && !p.isDecided {",
 		"if p.isStalled && false {",
 	},
@@ -118,7 +118,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				"-skip",
 				"Planted|Fuzz|Overload",
 				".",
-				"../../coordinator/panel/...",
+				"../../panel/...",
 				"../../coordinator/ledger",
 			).CombinedOutput()
 			failures := regexp.MustCompile(`--- FAIL: \w+`).FindAllString(string(output), -1)
