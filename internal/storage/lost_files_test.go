@@ -169,6 +169,30 @@ func TestRemovalAbandonsAndRecallsLostFilesOnRequest(t *testing.T) {
 	c.waitForFullRedundancy(c.Storage[2:]...)
 }
 
+// A recall is final, and each takes a ledger command, so a long list is outdated before its end.
+func TestAbandonmentStopsWhenTheHolderReturns(t *testing.T) {
+	c := startCluster(t, 3)
+	holder := c.Storage[0]
+	for range 6 {
+		c.publishBatches(holder, 4) // With five sites, a model would be another file.
+	}
+	c.waitForFullRedundancy(c.Storage...)
+	c.stopFirstNode()
+	c.detachDisks(c.Storage[1:]...)
+	c.startRemoval(holder)
+	c.waitForLostFiles(c.Storage[1], len(c.acknowledged))
+	abandonedCount := 0
+	err := operator.AbandonLostFiles(t.Context(), c.OperatorClient, func(protocol.LostFile) {
+		if abandonedCount++; abandonedCount == 1 {
+			holder.Restart()
+			c.waitForMigration()
+		}
+	})
+	require.NoError(t, err)
+	require.Positive(t, abandonedCount)
+	require.Less(t, abandonedCount, len(c.acknowledged))
+}
+
 func TestRecallGivesUpOnlyItsOwnLostBatch(t *testing.T) {
 	c := startCluster(t, 5)
 	release := c.publishBatches(c.Storage[0], 1)

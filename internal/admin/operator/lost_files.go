@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxAbandonedFileCount bounds one ledger command.
-	maxAbandonedFileCount = 1024
+	// abandonGroupSize bounds the files that are given up between two checks for a holder that has returned.
+	abandonGroupSize = 16
 	// nextPageTimeout covers the time in which the nodes list further files in place of the abandoned ones.
 	nextPageTimeout = 2500 * time.Millisecond
 	// silenceTimeout exceeds the time for which the leader still reports a stopped node as online.
@@ -81,20 +81,31 @@ func findRunningNode(
 	}
 	for deadline := time.Now().Add(silenceTimeout); ; {
 		isLastCheck := time.Now().After(deadline)
-		status, err := rpc.CallLeader(ctx, client, protocol.GetStatus, protocol.Empty{})
-		index := slices.IndexFunc(status.Nodes, func(node protocol.NodeStatus) bool {
-			return node.IsOnline && slices.Contains(names, node.Name)
-		})
-		if err != nil || index < 0 {
+		online, _, err := listNodesByState(ctx, client)
+		index := slices.IndexFunc(names, func(name string) bool { return slices.Contains(online, name) })
+		if index < 0 {
 			return "", err
 		}
 		if isLastCheck {
-			return status.Nodes[index].Name, nil
+			return names[index], nil
 		}
 		if err := rpc.Sleep(ctx, drainPollInterval); err != nil {
 			return "", err
 		}
 	}
+}
+
+// listNodesByState names the nodes that have recently called the leader, and those that have not.
+func listNodesByState(ctx context.Context, client *rpc.Client) (online, offline []string, _ error) {
+	status, err := rpc.CallLeader(ctx, client, protocol.GetStatus, protocol.Empty{})
+	for _, node := range status.Nodes {
+		if node.IsOnline {
+			online = append(online, node.Name)
+		} else {
+			offline = append(offline, node.Name)
+		}
+	}
+	return online, offline, err
 }
 
 // AbandonLostFiles gives up the files that the storage nodes list as lost, and calls onAbandoned for each.
@@ -115,19 +126,41 @@ func AbandonLostFiles(ctx context.Context, client *rpc.Client, onAbandoned func(
 		if !directory.HasClusterVersion(protocol.ClusterVersion5) {
 			return protocol.NewUpgradeError("abandoning a file", protocol.ClusterVersion5)
 		}
-		for group := range slices.Chunk(files, maxAbandonedFileCount) {
-			if err := abandonFiles(ctx, client, group); err != nil {
+		if len(files) > 0 {
+			if err := abandonPage(ctx, client, files, onAbandoned); err != nil {
 				return err
 			}
 			abandonTime = time.Now()
-			for _, file := range group {
-				onAbandoned(file)
-			}
 		}
 		if err := rpc.Sleep(ctx, drainPollInterval); err != nil {
 			return err
 		}
 	}
+}
+
+// abandonPage returns early once a holder of files has returned, because a recall is final and files is then outdated.
+func abandonPage(
+	ctx context.Context, client *rpc.Client, files []protocol.LostFile, onAbandoned func(protocol.LostFile),
+) error {
+	var holders []string
+	for _, file := range files {
+		holders = append(holders, file.SilentHolders...)
+	}
+	for group := range slices.Chunk(files, abandonGroupSize) {
+		if err := abandonFiles(ctx, client, group); err != nil {
+			return err
+		}
+		for _, file := range group {
+			onAbandoned(file)
+		}
+		// A holder that has returned may also have left already.
+		_, offline, err := listNodesByState(ctx, client)
+		hasReturned := func(name string) bool { return !slices.Contains(offline, name) }
+		if err != nil || slices.ContainsFunc(holders, hasReturned) {
+			return err
+		}
+	}
+	return nil
 }
 
 func abandonFiles(ctx context.Context, client *rpc.Client, files []protocol.LostFile) error {
