@@ -198,6 +198,13 @@ func TestOnlyTwoLastLinesWithoutASeparatorAreAFooter(t *testing.T) {
 	})
 }
 
+func TestSecondHeaderInAnotherOrderIsMalformed(t *testing.T) {
+	fixture{schema: newValueSchema(""), content: "id,crp,y\n1,5,0\n"}.runTable(t, map[string]tableCase{
+		"reordered": {"crp,id,y\n7,2,1\n", "", "1 5 0, 7 2 1 | malformed_record 1"},
+		"repeated":  {"id,crp,y\n2,7,1\n", "", "1 5 0, 2 7 1 | no_label y 1, unknown_category y 1, unreadable_number crp 1"},
+	})
+}
+
 func TestLineWithoutAnyValueIsNoUnattributedRecord(t *testing.T) {
 	input := fixture{content: noteHeader + ",-,-,,,\n1,80,1,F,0,\n,,,,,exported on Monday\n"}
 	require.Zero(t, input.requireResult(t, []string{"1 80 1 F 0"}, "ignored_resource 2").UnattributedRecordCount)

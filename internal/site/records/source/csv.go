@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // csvReader parses RFC 4180. It differs from encoding/csv in that a quote that is never closed
@@ -13,6 +14,7 @@ import (
 type csvReader struct {
 	lines     *lineReader
 	separator byte
+	header    Header
 	// A record may omit the fields under the unnamed columns at the end of the header.
 	minFieldCount, maxFieldCount int
 	// searchedLines holds the line at which the last search for a closing quote ended. A search from an
@@ -61,6 +63,7 @@ func (t *Table) startCSV(reader *csvReader, header Header, options Options) {
 	if options.HasRowNames {
 		header = slices.Concat(Header{""}, header)
 	}
+	reader.header = header
 	reader.minFieldCount = len(header)
 	reader.maxFieldCount = len(header)
 	for reader.minFieldCount > 1 && isBlankRow(header[reader.minFieldCount-1:]) {
@@ -101,6 +104,13 @@ func (r *csvReader) hasFieldCount(values []string) bool {
 	return r.minFieldCount <= len(values) && len(values) <= r.maxFieldCount
 }
 
+// isReorderedHeader finds where files were concatenated. That line must not change how other patients are read.
+func (r *csvReader) isReorderedHeader(values []string) bool {
+	return slices.Contains(r.header, values[0]) && strings.ContainsFunc(values[0], unicode.IsLetter) &&
+		!slices.Equal(values, r.header) &&
+		slices.Equal(slices.Sorted(slices.Values(values)), slices.Sorted(slices.Values(r.header)))
+}
+
 func (r *csvReader) decodeBlock(records []line, fields []int) *Block {
 	block := newBlock(len(fields), len(records))
 	buffer := make([]string, 0, r.maxFieldCount)
@@ -118,6 +128,9 @@ func (r *csvReader) decodeBlock(records []line, fields []int) *Block {
 		case isBlankRow(values):
 		case record.isFooter:
 			block.Ignored = append(block.Ignored, SkippedRecord{record.number, "a footer"})
+		case r.isReorderedHeader(values):
+			cause := "a second header, in another order, so the records below it are misread; give the files separately"
+			block.Malformed = append(block.Malformed, SkippedRecord{record.number, cause})
 		case r.hasFieldCount(values):
 			block.appendRow(record.number, values, fields)
 		default:
