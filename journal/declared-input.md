@@ -33,7 +33,7 @@ They cannot enter the gate, and ignoring them lost a whole class in one of the f
 The previous counts must be noisy: with exact ones, a patient moves both sides of the comparison, in every later attempt.
 They take 1% of the first artifact's rho, at sensitivity 2 (the total and a patient's first three classes). A class must
 fall in both number and share, or `min_patients` could not admit a smaller export. A site that upgrades has no counts
-for its first refresh, and gets a warning.
+for its first refresh, and gets a warning. [The review](input-boundary-review.md) added a baseline for it, and further terms.
 
 ## Where the strict rule lost
 
@@ -46,7 +46,7 @@ for its first refresh, and gets a warning.
 | Every repeated image is omitted | Medical MNIST repeats 788 of 58,954 images, and PneumoniaMNIST 56 of 5,856 | An embedded pair is reported and kept. 94 and 6 are omitted. |
 
 Of 22 combinations of public exports and schemas, 19 give the same columns and row counts as in 0.6.0, without a new
-setting. Two lose those images. One is refused: a header `Weight (Kg)` for a column without a unit.
+setting. Two lose those images. One was refused, for a header `Weight (Kg)` of a column without a unit; that is now only reported.
 
 ## Size
 
