@@ -62,6 +62,10 @@ of 1,000 patients with 100 cases, so it also needs 7 S more patients without a s
 
 A generator's shares are of rows, and noisy. So a class must fall to half of its share, and a column to a quarter.
 
+On simulated labs and scans of 4,000 to 20,000 patients, a clean first fit scores −12 log odds or less. A clean refresh scores
+−6 to −10 if a class has 600 to 1,400 patients, because 0 and 670 patients are only 9.4 log odds apart. Such a refusal costs
+nothing. Classes and columns too small ever to exceed their limits no longer add to it.
+
 ## Can a site refresh again?
 
 - **A class has really shrunk.** Only `--accept-issues` helped, which skips every other term. An outcome's `min_patients`

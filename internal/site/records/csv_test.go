@@ -201,7 +201,11 @@ func TestOnlyTwoLastLinesWithoutASeparatorAreAFooter(t *testing.T) {
 func TestSecondHeaderInAnotherOrderIsMalformed(t *testing.T) {
 	fixture{schema: newValueSchema(""), content: "id,crp,y\n1,5,0\n"}.runTable(t, map[string]tableCase{
 		"reordered": {"crp,id,y\n7,2,1\n", "", "1 5 0, 7 2 1 | malformed_record 1"},
-		"repeated":  {"id,crp,y\n2,7,1\n", "", "1 5 0, 2 7 1 | no_label y 1, unknown_category y 1, unreadable_number crp 1"},
+		"repeated": {
+			"id,crp,y\n2,7,1\n",
+			"",
+			"1 5 0, 2 7 1 | no_label y 1, unknown_category y 1, unreadable_number crp 1",
+		},
 	})
 }
 

@@ -289,6 +289,7 @@ func TestRefreshRefusesAColumnThatHasBecomeBlank(t *testing.T) {
 	require.NoError(t, err)
 	check, _ := input.newCheck(t, site, gateOptions)
 	requireVerdict(t, check, "")
+	require.Empty(t, check.listColumnFallLimits(records.ColumnLosses{Name: "rare"}, 71))
 	input.content = strings.ReplaceAll(input.content, ",C,", ",CRP,")
 	check, _ = input.newCheck(t, site, gateOptions)
 	requireVerdict(t, check, `column "crp" has a value for 0 of 10000 patients`)

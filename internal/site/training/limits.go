@@ -284,6 +284,11 @@ func (c *InputCheck) listClassFallLimits(outcome string, class records.ClassLoss
 	if minCount <= 0 {
 		return nil
 	}
+	// A small class could hardly exceed its limit, so its fall is only reported.
+	margin := fallLogOdds * scale
+	if !c.previous.hasOnlyShares && minCount < margin {
+		margin = cleanLogOdds * scale
+	}
 	// The factor is at most 1, so one patient adds at most 1 to the product.
 	scaledCount := int(int64(minCount) * count / int64(max(c.previous.PatientCount, minCount)))
 	description := fmt.Sprint(previousCount)
@@ -292,7 +297,7 @@ func (c *InputCheck) listClassFallLimits(outcome string, class records.ClassLoss
 	}
 	return []limit{
 		{
-			score:      minCount - class.KeptCount - fallLogOdds*scale,
+			score:      minCount - class.KeptCount - margin,
 			isExceeded: class.KeptCount < minCount,
 			message: fmt.Sprintf(
 				"%d patients have %s, and the previous fit had about %s; if the class has really shrunk, %s",
@@ -317,7 +322,12 @@ func (c *InputCheck) listColumnFallLimits(losses records.ColumnLosses, scale int
 		return nil
 	}
 	percent := 100 - 100*bytes.Count(sample.Columns[index], []byte{column.MissingCode()})/sample.RowCount
-	minCount := int(int64(c.input.PatientCount) * int64(percent*minPresentSharePercent) / (100 * 100))
+	computeMinCount := func(total int) int { return int(int64(total) * int64(percent*minPresentSharePercent) / (100 * 100)) }
+	// A column that was rare could hardly exceed its limit, which would only add refusals of correct exports.
+	if computeMinCount(c.previous.PatientCount) < noiseLogOdds*scale {
+		return nil
+	}
+	minCount := computeMinCount(c.input.PatientCount)
 	count := losses.ReadCount + losses.MisreadCount + losses.ErasedCount
 	return []limit{
 		{
