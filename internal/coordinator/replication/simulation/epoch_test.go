@@ -152,6 +152,25 @@ func TestDeclarationIsAuthorizedAgainstTheWholeLog(t *testing.T) {
 	})
 }
 
+func TestDelayedDeclarationDoesNotEndALaterWait(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		require.True(t, s.tryService(1, 2, 3))
+		s = s.withArchives(101, 102)
+		request := protocol.Declaration{Names: []string{s.hosts[2].self.Name, "storage-3"}}
+		for range 2 {
+			s.dropPackets()
+			s.restartHosts(1, 2, 101, 102)
+			s.runTicks(changeTickCount, 1, 2)
+			var err error
+			request, err = s.hosts[0].node.DeclareLost(request, func(kv.Reader) error { return nil })
+			require.NoError(t, err)
+			require.False(t, s.tryService(1, 2))
+		}
+		s.declareLostAt(1, 1, 2)
+		require.True(t, s.tryService(1, 2))
+	})
+}
+
 func TestDeclarationReplacesNoMajority(t *testing.T) {
 	runScript(t, 3, func(s script) {
 		s.restartHosts(1, 2, 3, 103)

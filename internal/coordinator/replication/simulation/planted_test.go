@@ -121,6 +121,7 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 		"if isLeaderMessage(message.Raft) {",
 		"if n.leadership != nil {",
 	},
+	{"declaration of an earlier wait", obstacle, "if request.WaitID == c.waitID {", "if true {"},
 	{"witness ignored", tracker, "t.witnesses[name] = true", "isLogComplete = true"},
 	{"vote counts for any incarnation", "raft.go", "envelope.ReplyTo = receiver.candidateIncarnation", ""},
 	{"log not synced", "raft.go", "n.log.update(ready.MustSync,", "n.log.update(false,"},
