@@ -99,6 +99,7 @@ func TestImportBoundaries(t *testing.T) {
 			"internal/site/training",
 			"internal/site/quality",
 			"internal/admin/demo",
+			"test/privacyaudit",
 			"bench",
 			"cmd",
 		)

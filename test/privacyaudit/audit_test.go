@@ -24,7 +24,9 @@ var trialCount = flag.Int(
 )
 
 var (
-	targets         = []string{"table_generator", "table_reference", "label_model", "scan_generator", "scan_reference"}
+	targets = []string{
+		"table_generator", "table_reference", "label_model", "training", "scan_generator", "scan_reference",
+	}
 	wrappedFunction = regexp.MustCompile(
 		`(?m)^(func (?:\(a \*Accountant\) )?)(Partition|ReleaseVector|SelectRows|WeighRows)\(`,
 	)
@@ -36,6 +38,7 @@ type probeResult struct {
 	BudgetFraction    float64
 	GradientFractions []float64
 	ChainFractions    []float64
+	CountFraction     float64
 	EpsilonLowerBound float64
 }
 
@@ -70,6 +73,7 @@ func buildProbe(t *testing.T) string {
 
 func runProbe(t *testing.T, probePath, target, fault string, trialCount int) (result probeResult) {
 	command := exec.Command(probePath, "-target", target, "-fault", fault, "-trials", strconv.Itoa(trialCount))
+	command.Env = append(os.Environ(), "TMPDIR="+t.TempDir())
 	command.Stderr = os.Stderr
 	output, err := command.Output()
 	require.NoError(t, err)
@@ -96,10 +100,16 @@ func TestPrivacy(t *testing.T) {
 				require.GreaterOrEqual(t, len(result.GradientFractions), 4, "too few settings fitted a label model")
 				require.Greater(t, slices.Min(result.GradientFractions), 0.5, "a halved sensitivity would go unnoticed")
 			}
+			if target == "training" {
+				require.InDelta(t, 1, result.CountFraction, 1e-9, "no planted patient attains the counts' sensitivity")
+			}
 			for _, fault := range []string{"halved_sensitivity", "unbounded_rows"} {
 				require.NotEmpty(t, runProbe(t, probePath, target, fault, 0).Violations, fault)
 			}
 		})
+		if target == "training" {
+			continue // Its models have their own membership audits, which could not detect a fault in 1% of the budget.
+		}
 		t.Run("membership/"+target, func(t *testing.T) {
 			if *trialCount == 0 && strings.HasPrefix(target, "scan_") {
 				t.Skip("scan fits are slow; run make audit-privacy")

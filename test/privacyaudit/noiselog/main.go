@@ -1,18 +1,20 @@
 // Command noiselog fits both generators and both references over a grid of budgets and dataset
-// sizes, and prints the noise parameters of each fit as one line of JSON.
+// sizes, and prints the noise record that the site saves for each fit as one line of JSON.
 package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"log"
 	"os"
+	"path/filepath"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
-	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dataset"
-	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/site/training"
 )
 
 func main() {
@@ -20,8 +22,9 @@ func main() {
 		for _, patientCount := range []int{10, 5000} {
 			data := simulator.Simulate(tableSchema, 1, 0, patientCount)
 			for _, cost := range listBudgets() {
-				for _, artifact := range []string{"generator", "reference"} {
-					if err := printNoiseLog(data, cost, artifact); err != nil {
+				// The first artifact also pays for the patient counts, so the reference runs in both positions.
+				for _, options := range []training.Options{{GeneratorCost: cost, ReferenceCost: cost}, {ReferenceCost: cost}} {
+					if err := printNoiseLogs(data, options); err != nil {
 						log.Fatal(err)
 					}
 				}
@@ -39,21 +42,40 @@ func listBudgets() (budgets []budget.Budget) {
 	return budgets
 }
 
-func printNoiseLog(data *dataset.Dataset, cost budget.Budget, artifact string) error {
-	accountant, err := dp.NewAccountant(cost)
+func printNoiseLogs(data *dataset.Dataset, options training.Options) error {
+	directory, err := os.MkdirTemp("", "site")
 	if err != nil {
 		return err
 	}
-	if artifact == "generator" {
-		_, err = kind.FitGenerator(data, accountant)
-	} else {
-		_, err = kind.FitReference(data, accountant)
-	}
+	defer func() { _ = os.RemoveAll(directory) }()
+	site, err := state.Create(directory, options.ComputeTotalCost())
 	if err != nil {
+		return err
+	}
+	artifacts, err := training.Train(site, data, options)
+	if err != nil {
+		return err
+	}
+	for _, artifact := range artifacts {
+		if err := printNoiseLog(directory, artifact); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func printNoiseLog(siteDirectory string, artifact state.ArtifactInfo) error {
+	name := fmt.Sprintf("%s-%s-%d-%.8s.noise.json", artifact.Table, artifact.Kind, artifact.Sequence, artifact.ID)
+	content, err := os.ReadFile(filepath.Join(siteDirectory, "private-reports", name))
+	if err != nil {
+		return err
+	}
+	var saved struct{ Records json.RawMessage }
+	if err := json.Unmarshal(content, &saved); err != nil {
 		return err
 	}
 	return json.NewEncoder(os.Stdout).Encode(map[string]any{
-		"target": data.Schema.Name + " " + artifact, "epsilon": cost.Epsilon(), "delta": cost.Delta(),
-		"records": accountant.Records(),
+		"target": fmt.Sprint(artifact.Table, " ", artifact.Kind), "records": saved.Records,
+		"epsilon": artifact.Cost.Epsilon(), "delta": artifact.Cost.Delta(),
 	})
 }

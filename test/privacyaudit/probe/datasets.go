@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"slices"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
@@ -33,6 +34,7 @@ func simulateBackground(source *schema.Schema, patientCount, rowBound int) *data
 	data := &dataset.Dataset{PatientCount: simulated.RowCount(), Columns: selectAudited(source, simulated.Columns)}
 	for row := range simulated.RowCount() {
 		data.Patients = append(data.Patients, uint32(row))
+		data.PatientIDs = append(data.PatientIDs, fmt.Sprint(row))
 	}
 	data.Schema = must(kind.ParseSchema(must(json.Marshal(definition))))
 	return data
@@ -48,15 +50,19 @@ func selectAudited[T any](source *schema.Schema, elements []T) (selected []T) {
 	return selected
 }
 
-// addClass moves every fifth row of data to a new class.
-func addClass(data *dataset.Dataset) {
-	var definition schema.Schema
-	must(0, json.Unmarshal([]byte(data.Schema.Document()), &definition))
-	label := &definition.Columns[data.Schema.LabelIndex()]
-	label.Values = append(label.Values, "added")
-	data.Schema = must(kind.ParseSchema(must(json.Marshal(definition))))
-	for row := 0; row < data.RowCount(); row += 5 {
-		data.Labels()[row] = byte(len(label.Values) - 1)
+// addClasses returns a function that moves a fifth of the rows to each of count new classes.
+func addClasses(count int) func(data *dataset.Dataset) {
+	return func(data *dataset.Dataset) {
+		var definition schema.Schema
+		must(0, json.Unmarshal([]byte(data.Schema.Document()), &definition))
+		label := &definition.Columns[data.Schema.LabelIndex()]
+		for offset := range count {
+			for row := offset; row < data.RowCount(); row += 5 {
+				data.Labels()[row] = byte(len(label.Values))
+			}
+			label.Values = append(label.Values, fmt.Sprint("added", offset))
+		}
+		data.Schema = must(kind.ParseSchema(must(json.Marshal(definition))))
 	}
 }
 
@@ -79,7 +85,8 @@ type cellSource func(data *dataset.Dataset, column int) []byte
 func plantPatient(data *dataset.Dataset, buildCells cellSource) *dataset.Dataset {
 	neighbor := &dataset.Dataset{
 		Schema: data.Schema, PatientCount: data.PatientCount + 1,
-		Patients: slices.Concat(slices.Repeat([]uint32{uint32(data.PatientCount)}, plantedRowCount), data.Patients),
+		PatientIDs: append(slices.Clone(data.PatientIDs), "planted"),
+		Patients:   slices.Concat(slices.Repeat([]uint32{uint32(data.PatientCount)}, plantedRowCount), data.Patients),
 	}
 	// The planted rows come first, to expose any dependence on the index of other patients' rows.
 	for column, cells := range data.Columns {

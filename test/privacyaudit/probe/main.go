@@ -26,12 +26,14 @@ type target struct {
 	schema       *schema.Schema
 	isGenerator  bool
 	isLabelModel bool
+	isTraining   bool
 }
 
 var targets = map[string]target{
 	"table_generator": {schema: simulator.LabSchema(), isGenerator: true},
 	"table_reference": {schema: simulator.LabSchema()},
 	"label_model":     {schema: simulator.LabSchema(), isLabelModel: true},
+	"training":        {schema: simulator.LabSchema(), isTraining: true},
 	"scan_generator":  {schema: simulator.ScanSchema(), isGenerator: true},
 	"scan_reference":  {schema: simulator.ScanSchema()},
 }
@@ -50,7 +52,11 @@ func main() {
 	must(os.Stdout.Write(must(json.Marshal(result))))
 }
 
-func (t target) fitArtifact(data *dataset.Dataset, accountant *dp.Accountant) artifact {
+func (t target) fitArtifact(data *dataset.Dataset, epsilon float64) artifact {
+	if t.isTraining {
+		return runTraining(data, newBudget(epsilon))
+	}
+	accountant := must(dp.NewAccountant(newBudget(epsilon)))
 	if t.isLabelModel {
 		return fitLabelModel(data, accountant)
 	}
@@ -60,9 +66,16 @@ func (t target) fitArtifact(data *dataset.Dataset, accountant *dp.Accountant) ar
 	return must(kind.FitReference(data, accountant))
 }
 
-func newAccountant(epsilon float64) *dp.Accountant {
-	return must(dp.NewAccountant(must(budget.New(epsilon, budget.DefaultDelta))))
+// computeRho returns the budget of fitArtifact. Training charges epsilon for each of two artifacts.
+func (t target) computeRho(epsilon float64) float64 {
+	rho := must(dp.NewAccountant(newBudget(epsilon))).Rho()
+	if t.isTraining {
+		return 2 * rho
+	}
+	return rho
 }
+
+func newBudget(epsilon float64) budget.Budget { return must(budget.New(epsilon, budget.DefaultDelta)) }
 
 func must[T any](value T, err error) T {
 	if err != nil {

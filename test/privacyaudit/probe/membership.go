@@ -42,7 +42,7 @@ func auditMembership(t target, trialCount int) membershipResult {
 	for index, data := range datasets {
 		trials := make([]features, trialCount)
 		parallel.RunTasks(trialCount, func(trial int) {
-			trials[trial] = extractFeatures(t.fitArtifact(data, newAccountant(declaredEpsilon)), datasets[1])
+			trials[trial] = extractFeatures(t.fitArtifact(data, declaredEpsilon), datasets[1])
 		})
 		training[index] = trials[:trialCount/2]
 		test[index] = trials[trialCount/2:]

@@ -25,6 +25,8 @@ type replayResult struct {
 	GradientFractions []float64
 	// ChainFractions holds the same for a chain's gradients, for every setting.
 	ChainFractions []float64
+	// CountFraction is the largest such movement of the patient counts in any setting.
+	CountFraction float64
 }
 
 type release struct {
@@ -42,6 +44,7 @@ type replay struct {
 	// gradientFraction is zero until a label gradient is replayed.
 	gradientFraction float64
 	chainFraction    float64
+	countFraction    float64
 }
 
 type replaySetting struct {
@@ -60,12 +63,16 @@ func (t target) listReplaySettings() []replaySetting {
 		{30, 4, nil},
 		{10, 40, nil},
 	}
+	if t.isTraining {
+		// The patient of typical cells then has more classes than the patient counts allow.
+		settings = append(settings, replaySetting{declaredEpsilon, 4, addClasses(3)})
+	}
 	if t.isGenerator && t.schema.Kind == schema.KindTable {
 		settings = append(
 			settings,
 			replaySetting{300, 1, nil},
 			replaySetting{300, 40, nil},
-			replaySetting{300, 4, addClass},
+			replaySetting{300, 4, addClasses(1)},
 		)
 	}
 	if !t.isLabelModel && t.schema.Kind == schema.KindTable {
@@ -97,29 +104,25 @@ func auditByReplay(t target) (result replayResult) {
 			setting.changeTable(data)
 		}
 		dp.Intercept = r.recordRelease
-		expected := t.fitArtifact(data, newAccountant(setting.epsilon)).Marshal()
+		expected := t.fitArtifact(data, setting.epsilon).Marshal()
 		dp.Intercept = r.replayRelease
+		budgetRho := t.computeRho(setting.epsilon)
 		for _, buildCells := range t.listPlantedPatients() {
 			r.replayedCount = 0
 			r.rho = 0
-			accountant := newAccountant(setting.epsilon)
-			actual := t.fitArtifact(plantPatient(data, buildCells), accountant).Marshal()
+			actual := t.fitArtifact(plantPatient(data, buildCells), setting.epsilon).Marshal()
 			r.check(bytes.Equal(expected, actual), "equal releases gave different artifacts")
 			r.check(r.replayedCount == len(r.releases), "replayed %d of %d releases", r.replayedCount, len(r.releases))
-			r.check(
-				r.rho <= accountant.Rho(),
-				"planted patient loses rho %g; the budget is %g",
-				r.rho,
-				accountant.Rho(),
-			)
+			r.check(r.rho <= budgetRho, "planted patient loses rho %g; the budget is %g", r.rho, budgetRho)
 			result.ReleaseCount += r.replayedCount
-			result.BudgetFraction = max(result.BudgetFraction, r.rho/accountant.Rho())
+			result.BudgetFraction = max(result.BudgetFraction, r.rho/budgetRho)
 			result.Violations = r.violations
 			if len(r.violations) > 0 {
 				return result
 			}
 		}
 		result.ChainFractions = append(result.ChainFractions, r.chainFraction)
+		result.CountFraction = max(result.CountFraction, r.countFraction)
 		if r.gradientFraction > 0 {
 			result.GradientFractions = append(result.GradientFractions, r.gradientFraction)
 		}
@@ -171,6 +174,9 @@ func (r *replay) replayRelease(
 	}
 	if strings.HasSuffix(key, "label gradient") {
 		r.gradientFraction = max(r.gradientFraction, distance/float64(sensitivity))
+	}
+	if strings.HasSuffix(key, "patient counts") {
+		r.countFraction = max(r.countFraction, distance/float64(sensitivity))
 	}
 	r.replayedCount++
 	r.rho += squaredDistance / (2 * output.Sigma * output.Sigma)
