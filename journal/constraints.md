@@ -31,3 +31,24 @@ So a rare constrained value loses share twice, at the site and in the view. A mo
 moved the view's log odds there by 0.057 without constraints and 0.052 with them. Three that published only men with a PSA result
 moved the share of women by 0.000 and 0.002. Neither attack was adaptive. Rejection leaves the odds between two allowed classes of
 a row as they are, so an outcome's bound still holds; shares of the other columns have no such argument.
+
+## Restoring the shares
+
+**Problem.** That loss was far larger at small sites, whose models barely learn which cells are empty. With NHANES (CDC) in ten sites of
+4,400 at epsilon 1, and the rule that only women up to 55 are pregnant, 2.83% of the patients were pregnant, 2.7% of the view's
+rows without the rule, and **0.34%** with it. At sites of 200,000 it was 2.15%. Declaring a true rule made a prevalence wrong, silently.
+
+**Choice.** After a fit, of a generator or of the view, the intercepts and cut points are set again, so that the *valid* rows have the
+released shares. That is iterative proportional fitting: each of 16 rounds draws 100,000 rows, and moves each value's share by half of its
+error in logarithms. It reads only released values, changes no weight, and needs no new format. All columns take part, because
+drawing more pregnant patients also draws more of their other values.
+
+| Attempt | Result |
+|---|---|
+| Half steps, halved again after an overshoot | Five flags that must be equal correct the same error five times: a share of 20% ended at 99.8%. A step that raises the divergence is now undone. |
+| Leaving out a value that has no valid row in this round | An overshoot then hides its own error. A value now counts once any round has had it. |
+| Keeping at least 20% of the rows valid | Those five flags need 8%, and stayed at 0.8%. The limit is 5%, above the 2% at which a model is refused. |
+
+**Result,** on live sites, once: pregnant patients are 3.3% of the small sites' view, which is within their noise, and 12.6% of the women
+under 35, against 1.6% before and 17.4% in truth. A value that no valid row can have is left alone. Where real rows break a constraint
+so often that no valid rows have their shares, the result is only near them. A site's fit took 4.7 s in place of 1.8, on a busy machine.

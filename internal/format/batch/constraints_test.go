@@ -1,12 +1,15 @@
 package batch
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/internal/format/schema"
 )
@@ -89,4 +92,52 @@ func TestUploadThatBreaksAConstraintIsRefused(t *testing.T) {
 
 	document := strings.Replace(tableSchema.Document(), `"constraints":["a \u003e= b"]`, `"constraints":[]`, 1)
 	require.NotEqual(t, tableSchema.Digest(), schema.MustParse(document).Digest())
+}
+
+// independentModel draws each column from its shares.
+type independentModel struct {
+	tableSchema *schema.Schema
+	shares      [][]float64
+}
+
+func (m *independentModel) SetShares(shares [][]float64) { m.shares = shares }
+
+func (m *independentModel) Sample(seed [32]byte, rowCount int) *Batch {
+	rows := New(m.tableSchema, rowCount)
+	random := rand.New(rand.NewChaCha8(seed))
+	for column, shares := range m.shares {
+		cumulative := floats.CumSum(make([]float64, len(shares)), shares)
+		for row := range rowCount {
+			code, _ := slices.BinarySearch(cumulative, random.Float64())
+			rows.Columns[column][row] = byte(min(code, len(shares)-1))
+		}
+	}
+	return rows
+}
+
+func TestCompensationRestoresFeasibleSharesAndKeepsRowsValid(t *testing.T) {
+	// The value 1 has a fifth of the rows in each of five flags. The label is never missing.
+	flagShares := []float64{0.8, 0.2, 0}
+	for constraint, expectedShare := range map[string]float64{
+		"a = 0 OR b = 0":                      0.2,
+		"a = b AND b = c AND c = d AND d = e": 0.2,
+		"a + b + c + d + e = 1":               0.2,
+		"a = 0":                               0,
+		// No valid rows have these shares, so the result is only near them.
+		"a + b = 1": 0.5,
+	} {
+		tableSchema := schema.MustParse(
+			strings.ReplaceAll(`{name: t, kind: table, one_row_per_patient: true, label: label,
+			columns: [{name: a, FLAG}, {name: b, FLAG}, {name: c, FLAG}, {name: d, FLAG}, {name: e, FLAG},
+			{name: label, type: category, values: ["0", "1"]}], constraints: ["`+constraint+`"]}`,
+				"FLAG", "type: integer, min: 0, max: 1"),
+		)
+		model := &independentModel{tableSchema, slices.Repeat([][]float64{flagShares}, 6)}
+		CompensateConstraints(tableSchema, model, model.shares)
+		require.NoError(t, model.Sample([32]byte{31: 1}, 10_000).CheckValidShare(), constraint)
+		rows, _, err := DrawValidRows(tableSchema, [32]byte{}, 50_000,
+			func(seed [32]byte, rowCount int) (*Batch, []float32) { return model.Sample(seed, rowCount), nil })
+		require.NoError(t, err, constraint)
+		require.InDelta(t, expectedShare, float64(bytes.Count(rows.Columns[0], []byte{1}))/50_000, 0.02, constraint)
+	}
 }

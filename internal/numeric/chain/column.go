@@ -63,12 +63,10 @@ func newColumn(tableSchema *schema.Schema, index int, shares []float64, minShare
 	levelCount := len(shares) - 1
 	missingShare := shares[levelCount]
 	c := Column{
-		Index: index, Shares: shares, IsNumber: isNumber(tableSchema, index),
+		Index: index, IsNumber: isNumber(tableSchema, index),
 		HasMissingNode: min(missingShare, 1-missingShare) >= minShare,
-		levelShares:    slices.Clone(shares[:levelCount]),
 	}
-	floats.AddConst(minLevelShare, c.levelShares)
-	floats.Scale(1/floats.Sum(c.levelShares), c.levelShares)
+	c.setShares(shares)
 	var functions [][]float64
 	if c.IsNumber {
 		functions = c.buildCurves()

@@ -9,6 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/chain"
 	"cirrus.example/cirrus/internal/numeric/labelmodel"
 	"cirrus.example/cirrus/internal/numeric/robust"
 )
@@ -70,15 +71,7 @@ func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*M
 		weights = weighByEpsilon(votes)
 	}
 	features := newChainFit(newShareInput(tableSchema, votes, weights, colluderCount))
-	model.stored.Chain = features.layout.Calibrate(features.weights)
-	for _, outcome := range tableSchema.Outcomes() {
-		if outcome.Column.IsNumeric() {
-			model.stored.Means = append(
-				model.stored.Means,
-				model.stored.Chain.TabulateMeans(tableSchema, outcome.ColumnIndex),
-			)
-		}
-	}
+	model.setChain(features.layout.Calibrate(features.weights))
 	rows, _ := model.drawUnlabeledRows([32]byte{}, referenceRowCount)
 	model.columnShifts = features.searchColumnShifts(rows)
 
@@ -90,7 +83,43 @@ func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*M
 		raiseLabelDeviations(deviations, p, tableSchema.Label == "")
 	}
 	features.deviations.raiseDeviations(deviations)
+	batch.CompensateConstraints(tableSchema, shareModel{model, features}, features.input.shares)
 	return model, deviations
+}
+
+func (m *Model) setChain(sampler *chain.Sampler) {
+	m.stored.Chain, m.stored.Means = sampler, nil
+	for _, outcome := range m.schema.Outcomes() {
+		if outcome.Column.IsNumeric() {
+			m.stored.Means = append(m.stored.Means, sampler.TabulateMeans(m.schema, outcome.ColumnIndex))
+		}
+	}
+}
+
+// shareModel is a fitted view as a batch.ShareModel. Only intercepts and cut points change, which no bound covers.
+type shareModel struct {
+	model    *Model
+	features *chainFit
+}
+
+func (s shareModel) SetShares(shares [][]float64) {
+	m := s.model
+	m.setChain(s.features.layout.CalibrateToShares(s.features.weights, shares))
+	rows, _ := m.drawUnlabeledRows([32]byte{}, referenceRowCount)
+	for index, labels := range m.stored.listLabelModels() {
+		projection := m.projections[index]
+		labelShares := schema.SelectColumns(projection, shares)[projection.Schema.LabelIndex()]
+		labels.MatchPrevalences(
+			schema.SelectColumns(projection, rows.Columns),
+			labelShares[:projection.Schema.ClassCount()],
+		)
+		m.drawLabel(rows, index, [32]byte{})
+	}
+}
+
+func (s shareModel) Sample(seed [32]byte, rowCount int) *batch.Batch {
+	rows, _ := s.model.Render(nil, seed, rowCount)
+	return rows
 }
 
 // addLabelModel combines the votes on the next label. rows holds the view's rows, with the earlier labels.

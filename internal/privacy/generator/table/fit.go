@@ -5,7 +5,10 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/chain"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/privacy/generator/table/chainfit"
@@ -69,5 +72,26 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
 			g.stored.LaterLabelModels = append(g.stored.LaterLabelModels, model)
 		}
 	}
+	batch.CompensateConstraints(data.Schema, shareModel{g, input.Layout, chainWeights}, shares)
 	return g
+}
+
+// shareModel is a fitted generator as a batch.ShareModel. It holds only released values.
+type shareModel struct {
+	*Generator
+
+	layout  *chain.Layout
+	weights linalg.Matrix
+}
+
+func (m shareModel) SetShares(shares [][]float64) {
+	m.stored.Chain = m.layout.CalibrateToShares(m.weights, shares)
+	for index, model := range m.listLabelModels() {
+		if model != nil {
+			projection := m.projections[index]
+			labelShares := schema.SelectColumns(projection, shares)[projection.Schema.LabelIndex()]
+			columns := schema.SelectColumns(projection, m.Sample([32]byte{}, calibrationRowCount).Columns)
+			model.MatchPrevalences(columns, labelShares[:projection.Schema.ClassCount()])
+		}
+	}
 }

@@ -1,0 +1,94 @@
+package tabular_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/defense/aggregate"
+	viewtable "cirrus.example/cirrus/internal/defense/aggregate/table"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/internal/privacy/generator"
+	"cirrus.example/cirrus/internal/privacy/generator/table"
+)
+
+// The constrained flag and label occur only for a few days of the month, which no smooth curve can learn.
+var constrainedSchema = schema.MustParse(`
+name: test
+kind: table
+one_row_per_patient: true
+label: event
+columns:
+  - {name: day, type: integer, min: 0, max: 29}
+  - {name: flag, type: category, values: ["0", "1"]}
+  - {name: correlate, type: category, values: ["0", "1"]}
+  - {name: event, type: category, values: ["0", "1"]}
+constraints:
+  - flag = '0' OR day IN (1, 6, 11, 16, 21, 26)
+  - event = '0' OR day IN (2, 7, 12, 17, 22, 27)
+`)
+
+func drawConstrainedRows(seed uint64, rowCount int) *batch.Batch {
+	random := rand.New(rand.NewPCG(seed, 1))
+	drawBit := func(probability float64) byte { return byte(random.Float64() + probability) }
+	rows := batch.New(constrainedSchema, rowCount)
+	for row := range rowCount {
+		var flag, event byte
+		day := byte(random.IntN(30))
+		switch day % 5 {
+		case 1:
+			flag = drawBit(0.3)
+		case 2:
+			event = drawBit(0.4)
+		}
+		for column, code := range []byte{day, flag, drawBit(0.1 + 0.8*float64(flag)), event} {
+			rows.Columns[column][row] = code
+		}
+	}
+	return rows
+}
+
+func requireSameShares(t *testing.T, expected, actual *batch.Batch) {
+	require.NoError(t, actual.CheckConstraints())
+	for column := range expected.Columns {
+		measureShare := func(rows *batch.Batch) float64 {
+			return float64(bytes.Count(rows.Columns[column], []byte{1})) / float64(rows.RowCount)
+		}
+		require.InEpsilon(t, measureShare(expected), measureShare(actual), 0.1, expected.Schema.Columns[column].Name)
+	}
+}
+
+func TestGeneratorKeepsTheSharesOfConstrainedValues(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	expected := drawConstrainedRows(0, 20_000)
+	data := &dataset.Dataset{Schema: constrainedSchema, Columns: expected.Columns, PatientCount: expected.RowCount}
+	for row := range uint32(expected.RowCount) {
+		data.Patients = append(data.Patients, row)
+	}
+	accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: 3e6, PicoDelta: 1000})
+	require.NoError(t, err)
+	fitted, err := table.Load(constrainedSchema, table.Fit(data, accountant).Marshal())
+	require.NoError(t, err)
+	actual, err := generator.Sample(constrainedSchema, fitted, [32]byte{31: 1}, 100_000)
+	require.NoError(t, err)
+	requireSameShares(t, expected, actual)
+}
+
+func TestViewKeepsTheSharesOfConstrainedValues(t *testing.T) {
+	var publishers [][]*batch.Batch
+	for publisher := range uint64(3) {
+		publishers = append(publishers, []*batch.Batch{drawConstrainedRows(publisher, 20_000)})
+	}
+	model, err := viewtable.Load(constrainedSchema, viewtable.Fit(constrainedSchema, publishers, 1).Marshal())
+	require.NoError(t, err)
+	actual, _, err := aggregate.Render(constrainedSchema, model, nil, [32]byte{31: 1}, 100_000)
+	require.NoError(t, err)
+	requireSameShares(t, drawConstrainedRows(3, 100_000), actual)
+}
