@@ -20,22 +20,27 @@ experiments that preceded this code. Add a line here for each new entry.
 | Entry | Subject | Superseded |
 |---|---|---|
 | [record-isolation](record-isolation.md) | Parsing so that one record affects one patient | |
-| [input-gate](input-gate.md) | Refusing misread input without a privacy leak | |
+| [input-gate](input-gate.md) | Refusing misread input without a privacy leak | In part, by [declared-input](declared-input.md) |
 | [schema-grid](schema-grid.md) | The 255 levels of a numeric column | |
+| [declared-input](declared-input.md) | Declared input and one verdict | |
+| [input-boundary-review](input-boundary-review.md) | Review of the input boundary | |
 
 ## Generators
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [table-generator](table-generator.md) | The network of noisy marginals | Its label, by [site-label-model](site-label-model.md) |
+| [table-generator](table-generator.md) | The network of noisy marginals | By [chain-generator](chain-generator.md) |
 | [site-label-model](site-label-model.md) | A private logistic model for the label | |
-| [dense-correlations](dense-correlations.md) | A transport that restores weak correlations | |
-| [table-sampling](table-sampling.md) | The speed of sampling a table | |
+| [dense-correlations](dense-correlations.md) | A transport that restores weak correlations | By [chain-generator](chain-generator.md) |
+| [table-sampling](table-sampling.md) | The speed of sampling a table | By [chain-sampler](chain-sampler.md) |
 | [scan-generator](scan-generator.md) | Deformable templates | |
 | [scan-kernels](scan-kernels.md) | Vector kernels for scans | |
 | [compact-scans](compact-scans.md) | An image in 112 bytes | |
 | [dashboard-trial](dashboard-trial.md) | The dashboard in outages, and the reports | |
 | [quality-verdict](quality-verdict.md) | The baseline of `pool evaluate`, and the quality report's warnings | |
+| [chain-generator](chain-generator.md) | The chain as the private generator | |
+| [chain-sampler](chain-sampler.md) | Sampling a chain | |
+| [scan-small-sites](scan-small-sites.md) | Scan generators of small sites | |
 
 ## Screening
 
@@ -55,6 +60,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | [scan-screen-triggers](scan-screen-triggers.md) | Unrelated rows that share a residual | |
 | [scan-screen-textures](scan-screen-textures.md) | Classes that differ by texture | |
 | [scan-screen-windows](scan-screen-windows.md) | How a publisher can evade inspection windows | |
+| [calibration-faulty-validator](calibration-faulty-validator.md) | A calibration that withstands the colluders and one faulty validator | |
+| [table-screen-flips](table-screen-flips.md) | Catching flipped labels where the outcome is common | |
 
 ## Panels
 
@@ -74,19 +81,23 @@ experiments that preceded this code. Add a line here for each new entry.
 | [table-consensus-sensitivity](table-consensus-sensitivity.md) | The label fit of 0.3.0 | By [table-view-votes](table-view-votes.md) |
 | [table-consensus-network](table-consensus-network.md) | The network of 0.3.0 | By [table-view-network-scores](table-view-network-scores.md) |
 | [table-view-votes](table-view-votes.md) | The label model from cached votes | |
-| [table-view-network-scores](table-view-network-scores.md) | The network from pairs and scores | |
-| [scan-consensus-labeler](scan-consensus-labeler.md) | Voters distilled into one network | Its published pixels, by [scan-consensus-images](scan-consensus-images.md) |
-| [scan-consensus-rare-classes](scan-consensus-rare-classes.md) | Voters abstain on classes that they lack | |
-| [scan-consensus-triggers](scan-consensus-triggers.md) | Adversarial training against optimized triggers | |
-| [scan-consensus-images](scan-consensus-images.md) | Images drawn from a filtered mixture | Its smoothing, by [scan-consensus-contrast](scan-consensus-contrast.md) |
-| [scan-consensus-contrast](scan-consensus-contrast.md) | Smoothing and warp in proportion to the data | |
-| [scan-consensus-exclusion](scan-consensus-exclusion.md) | Excluding publishers that deviate | |
+| [table-view-network-scores](table-view-network-scores.md) | The network from pairs and scores | By [chain-view](chain-view.md) |
+| [scan-consensus-labeler](scan-consensus-labeler.md) | Voters distilled into one network | By [scan-voted-view](scan-voted-view.md) |
+| [scan-consensus-rare-classes](scan-consensus-rare-classes.md) | Voters abstain on classes that they lack | By [scan-voted-view](scan-voted-view.md) |
+| [scan-consensus-triggers](scan-consensus-triggers.md) | Adversarial training against optimized triggers | By [scan-voted-view](scan-voted-view.md) |
+| [scan-consensus-images](scan-consensus-images.md) | Images drawn from a filtered mixture | By [scan-voted-view](scan-voted-view.md) |
+| [scan-consensus-contrast](scan-consensus-contrast.md) | Smoothing and warp in proportion to the data | By [scan-voted-view](scan-voted-view.md) |
+| [scan-consensus-exclusion](scan-consensus-exclusion.md) | Excluding publishers that deviate | By [scan-voted-view](scan-voted-view.md) |
 | [scan-consensus-harm](scan-consensus-harm.md) | The harm of each poison through the scan view | |
 | [scan-fit-speed](scan-fit-speed.md) | The wall time of a scan fit | |
 | [consensus-refits](consensus-refits.md) | When a model is refitted | Its first sections, by [its last](consensus-refits.md#incremental-refits) |
 | [view-conditions](view-conditions.md) | When a version has a consensus view | |
 | [table-members](table-members.md) | A table's own members and colluder count, and their safe default | |
 | [fit-isolation](fit-isolation.md) | Fits in a child process | |
+| [chain-view](chain-view.md) | The view as a voted chain | |
+| [constraints](constraints.md) | Enforcing constraints | |
+| [hedged-fits](hedged-fits.md) | Hedging a fit, and readiness | |
+| [scan-voted-view](scan-voted-view.md) | The scan view as a vote | |
 
 ## Ledger and replication
 
@@ -95,15 +106,19 @@ experiments that preceded this code. Add a line here for each new entry.
 | [control-protocol](control-protocol.md) | CBOR over HTTP/1.1; refused versus unknown | |
 | [audit-trail](audit-trail.md) | The trail as the ledger's storage | |
 | [incremental-audit](incremental-audit.md) | Exports in parts, and a checkpoint with bounded memory | |
-| [coordinator-recovery](coordinator-recovery.md) | A replica whose disk may be old | |
+| [coordinator-recovery](coordinator-recovery.md) | A replica whose disk may be old | Its poll of all peers, by [epoch-change](epoch-change.md) |
 | [leader-failover](leader-failover.md) | Failover in under a second | |
 | [cluster-version](cluster-version.md) | Replicas of different releases; state hashes | |
 | [restoring-the-ledger](restoring-the-ledger.md) | A restore from the storage nodes' catalogs | By [ledger-archive](ledger-archive.md) |
-| [ledger-archive](ledger-archive.md) | A restore that undoes nothing | |
+| [ledger-archive](ledger-archive.md) | A restore that undoes nothing | Its waiver and restore, by [epoch-change](epoch-change.md) |
 | [sealed-history](sealed-history.md) | Moving old records to tiles, and how commands still read them | |
 | [key-revocation](key-revocation.md) | Revoking a stolen key | |
 | [key-rotation](key-rotation.md) | Rotating the authority and the pool key | |
 | [member-limits](member-limits.md) | What one member can cost the coordinators | |
+| [epoch-change](epoch-change.md) | Recovery by epoch change | |
+| [node-identity](node-identity.md) | A connection verifies which node it reached | |
+| [offline-restore](offline-restore.md) | A restore without an open phase | |
+| [slow-nodes](slow-nodes.md) | Slow is a failure too | |
 
 ## Storage
 
@@ -120,6 +135,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | [parquet-writer](parquet-writer.md) | Parquet from dictionary indexes | Its rejection of a compact scan encoding, by [compact-scans](compact-scans.md) |
 | [parquet-null-counts](parquet-null-counts.md) | False null counts in files that cannot be rewritten | |
 | [publish-without-spool](publish-without-spool.md) | A retry samples the batch again | |
+| [lost-files](lost-files.md) | Only the operator gives up a file | |
+| [storage-retention](storage-retention.md) | What a storage node keeps, and the space that it holds back | |
 
 ## Load and speed
 
@@ -148,6 +165,9 @@ experiments that preceded this code. Add a line here for each new entry.
 | [loader-order](loader-order.md) | The order of rows in the PyTorch loader | Its permutation, by [python-over-go](python-over-go.md) |
 | [reader-gateway](reader-gateway.md) | Serving DuckDB, Polars and browsers | |
 | [recalls-in-the-published-view](recalls-in-the-published-view.md) | Leaving recalled batches out without changing old versions | |
+| [cohorts](cohorts.md) | Cohorts and their predicates | |
+| [dataset-position](dataset-position.md) | A dataset's position: right, or an error | |
+| [saved-version](saved-version.md) | Saving a version before it is served | |
 
 ## Testing and reviews
 
@@ -163,7 +183,10 @@ experiments that preceded this code. Add a line here for each new entry.
 | [maintainer-review](maintainer-review.md) | What the defaults do on an ordinary mistake | |
 | [new-user-trials](new-user-trials.md) | The four jobs, tried from the documentation | |
 | [sanctions-trial](sanctions-trial.md) | Suspension, recall and rate limits, tried as an operator | |
+| [kind-interfaces](kind-interfaces.md) | One seam for each kind of table | |
+| [transport-layers](transport-layers.md) | The packages of the transport layer | |
 
 ## Bugs
 
-Each entry says how a bug showed, its cause, the fix, and its test. By area: [input](bugs/input/README.md), [budget](bugs/budget/README.md), [recovery](bugs/recovery/README.md), [keys](bugs/keys/README.md), [storage](bugs/storage/README.md), [screening](bugs/screening/README.md), [readers](bugs/readers/README.md).
+Each entry says how a bug showed, its cause, the fix, and its test. One page for each area groups them by root cause:
+[a site's budget and egress](bugs/budget/README.md), [files and paths](bugs/files/README.md), [input](bugs/input/README.md), [keys and audits](bugs/keys/README.md), [operations](bugs/operations/README.md), [readers](bugs/readers/README.md), [recovery](bugs/recovery/README.md), [screening](bugs/screening/README.md), [storage](bugs/storage/README.md), [tests](bugs/testing/README.md).

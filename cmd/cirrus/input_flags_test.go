@@ -42,7 +42,7 @@ func TestInputFollowsTheParentOfALinkedDirectory(t *testing.T) {
 	require.Contains(t, actual, "min 30")
 }
 
-// See journal/bugs/input/link-target-read-as-pattern.md.
+// See journal/bugs/files/link-target-read-as-pattern.md.
 func TestLinkTargetWithBracketsIsNoPattern(t *testing.T) {
 	const document = `{name: labs, kind: table, patient_id: id, max_rows_per_patient: 1, label: sex,
   columns: [{name: age, type: integer, max: 110}, {name: sex, type: category, values: [F, M]}]}`

@@ -15,7 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 )
 
-// See journal/bugs/recovery/backup-replaces-a-symbolic-link.md.
+// See journal/bugs/files/backup-replaces-a-symbolic-link.md.
 func TestBackupIsWrittenThroughASymbolicLink(t *testing.T) {
 	targetPath, linkPath := filepath.Join(t.TempDir(), "ledger.backup"), filepath.Join(t.TempDir(), "ledger.backup")
 	require.NoError(t, os.WriteFile(targetPath, nil, 0o600))

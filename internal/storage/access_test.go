@@ -195,7 +195,7 @@ func TestBatchAboveTheQuotaIsRefusedBeforeItsShardsAreWritten(t *testing.T) {
 	requireCode(t, protocol.CodeOverQuota, err)
 }
 
-// See journal/bugs/readers/shared-profile-blocks-pinned-reads.md.
+// See journal/bugs/keys/shared-profile-blocks-pinned-reads.md.
 func TestPinnedVersionNeedsNoNodeWithAnotherClientsVersion(t *testing.T) {
 	c := startCluster(t, 1)
 	c.publishBatches(c.Storage[0], 1)

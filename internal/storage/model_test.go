@@ -284,7 +284,7 @@ func TestSlowFitIsHedgedAtAnotherNode(t *testing.T) {
 	c.waitForModel(minPublisherCount)
 }
 
-// See journal/bugs/storage/model-deadline-not-unavailable.md.
+// See journal/bugs/readers/model-deadline-not-unavailable.md.
 func TestDeadlineDuringAModelDownloadIsUnavailable(t *testing.T) {
 	c := startCluster(t, 1)
 	c.publishBatches(c.Storage[0], minPublisherCount)

@@ -152,7 +152,7 @@ func (c *testCluster) commitLargeRefusal() {
 	requireCode(c.t, protocol.CodeConflict, err)
 }
 
-// See journal/bugs/storage/storage-catch-up-over-a-slow-link.md.
+// See journal/bugs/operations/storage-catch-up-over-a-slow-link.md.
 func TestStorageNodeCatchesUpOverASlowLink(t *testing.T) {
 	c := startCluster(t, 3)
 	c.waitForFullRedundancy(c.Storage...)

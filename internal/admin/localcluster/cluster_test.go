@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/bugs/readers/directories-beside-a-link.md.
+// See journal/bugs/files/directories-beside-a-link.md.
 func TestClusterDirectoryIgnoresALinkToTheWorkingDirectory(t *testing.T) {
 	root, err := filepath.EvalSymlinks(t.TempDir())
 	require.NoError(t, err)

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/bugs/recovery/local-clusters-share-a-port.md. Independent draws would share six ports on average.
+// See journal/bugs/testing/local-clusters-share-a-port.md. Independent draws would share six ports on average.
 func TestClustersDoNotChooseEachOthersUnboundPorts(t *testing.T) {
 	first, err := ChooseAddresses(200)
 	require.NoError(t, err)

@@ -26,7 +26,7 @@ func TestRepeatOfAFinishedRemoveNodeSucceedsAfterARestore(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// See journal/bugs/recovery/repeated-remove-node-of-a-coordinator-fails.md.
+// See journal/bugs/operations/repeated-remove-node-of-a-coordinator-fails.md.
 func TestRepeatOfAFinishedCoordinatorRemovalSucceeds(t *testing.T) {
 	c := coordinatortest.Start(t, 3, 1)
 	removedName := c.Coordinators[2].Name

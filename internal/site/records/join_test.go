@@ -52,7 +52,7 @@ func TestJoinReadsEveryPart(t *testing.T) {
 	require.ErrorContains(t, err, "people-3.csv: expected the fields")
 }
 
-// See journal/bugs/input/join-beside-a-linked-mapping.md.
+// See journal/bugs/files/join-beside-a-linked-mapping.md.
 func TestJoinedFileFollowsTheParentOfALinkedDirectory(t *testing.T) {
 	writeFiles(t, map[string]string{
 		"labels.csv": "other", "disk/labels.csv": "expected",

@@ -96,7 +96,7 @@ func TestUnusableFileOrMappingNamesTheCause(t *testing.T) {
 	}
 }
 
-// See journal/bugs/input/train-logs-array-and-sheet-names.md.
+// See journal/bugs/budget/train-logs-array-and-sheet-names.md.
 func TestErrorsQuoteNoArrayOrSheetName(t *testing.T) {
 	const patientID = "MRN-7711000"
 	var arrays strings.Builder

@@ -96,7 +96,7 @@ func TestFailedSaveOfTheDirectoryIsRetried(t *testing.T) {
 	})
 }
 
-// See journal/bugs/recovery/large-directory-over-a-slow-link.md.
+// See journal/bugs/operations/large-directory-over-a-slow-link.md.
 func TestTrackerFollowsTheDirectoryOverASlowLink(t *testing.T) {
 	t.Parallel()
 	alliance := rpctest.StartAlliance(t, 1)
@@ -176,7 +176,7 @@ func TestSlowLeaderAndSlowPeerDoNotDelayASuspension(t *testing.T) {
 	followUntilSuspensionIsSaved(t, alliance)
 }
 
-// See journal/bugs/recovery/large-directory-over-a-slow-link.md.
+// See journal/bugs/operations/large-directory-over-a-slow-link.md.
 func TestTrackerRefreshesTheDirectoryOverASlowLink(t *testing.T) {
 	t.Parallel()
 	alliance := rpctest.StartAlliance(t, 1)

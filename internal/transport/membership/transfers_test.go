@@ -17,7 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
 
-// See journal/bugs/keys/parallel-directory-copies-delay-a-suspension.md.
+// See journal/bugs/operations/parallel-directory-copies-delay-a-suspension.md.
 func TestTrackerDoesNotCopyASlowDirectoryFromEveryNode(t *testing.T) {
 	t.Parallel()
 	const transferDuration = 3 * refreshTimeout

@@ -140,7 +140,7 @@ func TestCoordinatorHasAValidCertificateOnceItsClockIsCorrected(t *testing.T) {
 	require.NoError(t, verifyOwnCertificate(coordinator))
 }
 
-// See journal/bugs/keys/past-clock-expires-certificates.md.
+// See journal/bugs/operations/past-clock-expires-certificates.md.
 func TestFirstJoinNamesTheOffsetOfTheIssuersClock(t *testing.T) {
 	loadProfile := createProfileLoader(t)
 	leader := loadProfile(t, "coordinator-1")

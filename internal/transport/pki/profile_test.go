@@ -26,7 +26,7 @@ func TestOnlyPublicFilesOfASharedProfileAreReadableByOthers(t *testing.T) {
 	}
 }
 
-// See journal/bugs/keys/shared-profile-permissions.md.
+// See journal/bugs/files/shared-profile-permissions.md.
 func TestSavedProfileStaysReadableByItsGroup(t *testing.T) {
 	_, loadMember := createTestAlliance(t)
 	member := loadMember(OperatorName)

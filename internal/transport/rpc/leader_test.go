@@ -18,7 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
 
-// See journal/bugs/recovery/silent-coordinators-hide-unlisted-nodes.md.
+// See journal/bugs/operations/silent-coordinators-hide-unlisted-nodes.md.
 
 func TestShortCallsLeaveASilentCoordinatorWithoutWatchLeader(t *testing.T) {
 	alliance := rpctest.StartAlliance(t, 2)
@@ -136,7 +136,7 @@ func TestIdleTimeoutEndsACallWithoutProgress(t *testing.T) {
 	}
 }
 
-// See journal/bugs/keys/member-directory-over-a-slow-link.md.
+// See journal/bugs/operations/member-directory-over-a-slow-link.md.
 func TestMemberGetsTheDirectoryOverASlowLink(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the response takes 8 s")

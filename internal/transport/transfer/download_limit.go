@@ -19,7 +19,7 @@ const (
 
 // downloadLimit adapts the number of concurrent downloads to the client's link. Too many of them on a slow
 // link would each look like a stalled node. Its zero value has no limit, and it is safe for concurrent use.
-// See journal/bugs/readers/pull-fails-on-a-slow-link.md.
+// See journal/bugs/operations/pull-fails-on-a-slow-link.md.
 type downloadLimit struct {
 	mutex       sync.Mutex
 	activeCount int

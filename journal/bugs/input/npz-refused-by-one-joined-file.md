@@ -17,6 +17,6 @@ field at all. Every file of a join must already have the same mapped fields.
 turn a refusal into training.
 
 **Cost.** If a join supplies another mapped field, such as the patient ID, a misspelled `source` for one of its fields
-falls back to `labels` or `images` as in 0.5.0, and [fails `site check`](../keys/npz-misspelled-source-beside-id-join.md).
+falls back to `labels` or `images` as in 0.5.0, and [fails `site check`](npz-misspelled-source-beside-id-join.md).
 
 **Test.** `TestUnusedFieldOfOnePatientDoesNotRefuseANumPyFile`.

@@ -13,6 +13,6 @@ rule.
 field.
 
 **Cost.** A misspelled `source` for another field of a redundant join [fails only `site
-check`](../keys/npz-misspelled-source-beside-id-join.md).
+check`](npz-misspelled-source-beside-id-join.md).
 
 **Test.** `TestRedundantJoinDoesNotRefuseANumPyFile`.

@@ -1,6 +1,6 @@
 # One patient's unreadable image or document refuses a table
 
-**Found by** a review of [the refusal of unreadable paths](../budget/unreadable-year-spends-budget.md) (a model).
+**Found by** a review of [the refusal of unreadable paths](unreadable-year-spends-budget.md) (a model).
 
 **Symptom.** `export/0.parquet` shared its directory with patients' files, which the table does not use. With one broken
 link `images/7.png`, or one `fhir/7.ndjson` without read permission, `site train` refused without noise, and the exchange

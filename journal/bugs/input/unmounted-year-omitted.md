@@ -14,7 +14,7 @@ is certainly data: a name that ends in `.parquet` or `.parquet` and a codec, a `
 [link](broken-patient-partition-link-refused.md), or a
 directory that the user's pattern matches. Anything else is named in the issue `unreadable_path`, which fails
 `site check` and makes `pool evaluate` warn. With an image column it may be one patient's image, so it changes neither
-the decision nor the log of `site train`. [Without one](../budget/unreadable-year-spends-budget.md), `site train` refuses
+the decision nor the log of `site train`. [Without one](unreadable-year-spends-budget.md), `site train` refuses
 a path that [may hold parts](patient-file-refuses-table.md).
 
 **Failed attempts.** Three fixes guessed from [a missing extension](unreadable-directory-omitted.md), [a numeric

@@ -1,6 +1,6 @@
 # A member of 0.5.0 with a fast clock renews its certificate in a loop
 
-**Found by** an independent tester (a model). Not fixed. The [fix of future-dated certificates](future-dated-certificates.md)
+**Found by** an independent tester (a model). Not fixed. The [fix of future-dated certificates](../operations/future-dated-certificates.md)
 introduced it.
 
 **Symptom.** A site of 0.5.0 whose clock was 40 days ahead wrote over 400 certificates a second. That took half a core at the site,

@@ -8,7 +8,7 @@ signing key (forbidden)". A release ID is always routed to the same node, so a r
 
 **Cause.** The node's directory has no revocation, so it admits the new certificate. `validateManifest` then checks the
 signature against the old signing key, and refuses without a refresh. The fix in
-[reinstated-member-refused](reinstated-member-refused.md) covers only `checkMember`.
+[reinstated-member-refused](../operations/reinstated-member-refused.md) covers only `checkMember`.
 
 **Fix.** The signature is part of `checkMember`'s check, for manifests and for scores. After a mismatch the node refreshes its
 directory, and answers `unavailable` if that fails, so the site tries another node.

@@ -15,9 +15,9 @@ With `SIGTERM`, and with a gateway that started after the pull, every read of th
 compared only sizes, so it replaced a checkpoint that its own did not extend.
 
 **Tried and undone.** A client verified each version against the state file, and saved a newer one at once, under a file lock. That refused
-the fork, but [blocked](shared-profile-blocks-pinned-reads.md), [hung](stalled-profile-hangs-readers.md) and
-[delayed](../keys/state-lock-timeout-repeats.md) pinned reads. With timeouts and fewer comparisons, it still [hung Python](stalled-profile-hangs-save-state.md)
-and [lost a checkpoint](stall-loses-saved-checkpoint.md). Those take only an ordinary fault, so they are worse than this bug.
+the fork, but [blocked](../keys/shared-profile-blocks-pinned-reads.md), [hung](../keys/stalled-profile-hangs-readers.md) and
+[delayed](../keys/state-lock-timeout-repeats.md) pinned reads. With timeouts and fewer comparisons, it still [hung Python](../keys/stalled-profile-hangs-save-state.md)
+and [lost a checkpoint](../keys/stall-loses-saved-checkpoint.md). Those take only an ordinary fault, so they are worse than this bug.
 
 **Fix.** It takes no lock, and adds only comparisons in memory to the Go client's reads.
 

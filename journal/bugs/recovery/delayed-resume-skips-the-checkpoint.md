@@ -6,7 +6,7 @@
 node was down, but a proxy delayed its first attempt until that node ran. `resume --checkpoint`, with a reader's version 8, then
 exited with 0 at version 7. Version 8 got another batch under the same pool ID (2 of 2 runs). Without the delay, the command refused.
 
-**Cause.** `resume` was not an [ordered route](delayed-operator-commands.md), so the copy ended the restore. `resumeExchange` checked
+**Cause.** `resume` was not an [ordered route](../operations/delayed-operator-commands.md), so the copy ended the restore. `resumeExchange` checked
 checkpoints only while the ledger was restoring, and otherwise reported success without reading them.
 
 **Fix.** `resume` is ordered, and its refusal commits a fence. The commands of its catch-up carry no order, because the first

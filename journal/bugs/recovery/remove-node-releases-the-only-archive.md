@@ -10,7 +10,7 @@ version 407 to 8, and the cap rose again (2 of 2 runs). A run with 1,200 release
 Nothing was lost if the operator waited for `alliance status`, as the guide's example does, or in one run that replaced three nodes.
 
 **Cause.** The drain covers only shards. `waitForArchive` ignores a node that has never polled with an archive, so the removed node
-alone ends [the wait after the drain](../storage/end-of-drain-not-archived.md). For the same reason,
+alone ends [the wait after the drain](end-of-drain-not-archived.md). For the same reason,
 `TestRestoreFromABackupAsksTheStorageNodesOfTheProfile` failed in 11 of 72 runs without a wait that hid this.
 
 **Fix.** From cluster version 4, the last layout does not end a migration that removes a node. The leader commits `finish-removal`

@@ -10,7 +10,7 @@ did not mention the key (2 of 2 runs). If the invitation was not redeemed, the f
 **Cause.** `RepeatRestrictions` [skipped the replacement](repeated-restore-admits-a-suspended-operators-key.md) only if the archive
 suspended an operator who could act during the first restore. It did not check whether the archive revokes that operator's key.
 
-**Fix.** A replacement is repeated only if [the archive authorizes its issuer's key](../keys/unrelated-suspension-undoes-a-key-replacement.md).
+**Fix.** A replacement is repeated only if [the archive authorizes its issuer's key](unrelated-suspension-undoes-a-key-replacement.md).
 The founder keeps its key, and `resume` names it. If that key was never replaced,
 [a list of refused keys excludes the other certificate](repeated-restore-accepts-an-unauthorized-certificate.md).
 

@@ -12,7 +12,7 @@ were valid, and `resume` named the founder.
 
 **Cause.** `repeatKeyReplacement` does not check that the newer archive still admits the operator who replaced the key.
 
-**Fix.** The replacement is repeated only if [the archive authorizes its issuer](../keys/unrelated-suspension-undoes-a-key-replacement.md).
+**Fix.** The replacement is repeated only if [the archive authorizes its issuer](unrelated-suspension-undoes-a-key-replacement.md).
 Otherwise the last operator keeps its earlier key, and `resume` names it.
 
 **Test.** `TestRepeatedRestoreRepeatsNoKeyReplacementOfASuspendedOperator`.

@@ -7,7 +7,7 @@ only the newest archive revokes ran `invite --new-key` for the founder, who rede
 restore no operator had a valid key, so nobody could run `resume` (2 of 2 runs). The [guide](../../../docs/guide/recovery.md) says that
 such a key is not refused. Without the earlier replacement, `resume` succeeded.
 
-The same steps passed before [replacements needed an authorized issuer](../keys/unrelated-suspension-undoes-a-key-replacement.md). If the
+The same steps passed before [replacements needed an authorized issuer](unrelated-suspension-undoes-a-key-replacement.md). If the
 archive suspends the issuer instead, they failed before too.
 
 **Cause.** The proof of the previous key only keeps a key out of `RefusedKeyDigests`. An operator with a `KeyDigest` keeps the

@@ -7,7 +7,7 @@ another renewal, from an operator that only the newest archive suspends. Its key
 that key was revoked, and `resume` did not say so (2 of 2 runs). With the founding operator's invitation, it stayed valid.
 
 **Cause.** `listUnauthorizedKeys` takes only the key of a reader's last archived join as its own. This is a regression from
-[refusing the keys of every role](../keys/repeated-restore-keeps-an-unauthorized-renewal.md).
+[refusing the keys of every role](repeated-restore-keeps-an-unauthorized-renewal.md).
 
 **Fix.** From cluster version 4, a renewal with another key records the previous one in `earlierKeys`. Each of those that the archive
 admits counts as the member's own. `resume` names each member with a refused key.

@@ -6,7 +6,7 @@
 operator set the cap to 50. After the repeated restore the cap was 50, and `resume` did not mention it (2 of 2 runs). Without that
 command, it was 3. The site's local cap still applies.
 
-**Cause.** `RepeatLimitsRequests` did not check that the archive [authorizes the issuer](../keys/unrelated-suspension-undoes-a-key-replacement.md).
+**Cause.** `RepeatLimitsRequests` did not check that the archive [authorizes the issuer](unrelated-suspension-undoes-a-key-replacement.md).
 
 **Fix.** Each request records its issuer's name and key. If the archive does not authorize that key, the request raises no limit,
 and `resume` names the issuer and the site. It may still lower one, because a site cannot take back what it spends.

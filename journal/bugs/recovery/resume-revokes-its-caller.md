@@ -6,7 +6,7 @@
 its old directory and said to choose another, so it joined with a new key. Its `resume` revoked both keys, failed with `forbidden`,
 and left the exchange read-only. Another restore changed nothing (3 of 3 runs). Only the founding operator could resume, so the loss
 of that profile leaves no operator. With the first `key.pem`, `resume` succeeded. This is a regression from
-[the comparison of keys](../keys/used-invitation-redeemed-before-resume.md).
+[the comparison of keys](used-invitation-redeemed-before-resume.md).
 
 **Cause.** `revokeSecondRedemption` exempts only the last active operator. The founding operator counts as active even if its profile is lost.
 

@@ -1,6 +1,6 @@
 # Foreign data that names no alliance still stops the exchange
 
-**Found by** a developer (a model), while [binding data directories](../storage/data-directory-of-another-alliance.md).
+**Found by** a developer (a model), while [binding data directories](data-directory-of-another-alliance.md).
 
 **Symptom.** Release 0.5.0 founded both a trial and an alliance. After the upgrade, a storage node started with the trial's `data`,
 which 0.6.0 had never opened. The node accepted it, and the leader refused all requests and advised a restore. That restore kept

@@ -146,7 +146,7 @@ func TestLaggingFollowerCompletesAQuorumOverASlowLink(t *testing.T) {
 	require.True(t, commitWithLaggingFollower(t, 10, 420))
 }
 
-// Each leader that no storage node reaches transfers its leadership. See journal/bugs/recovery/leadership-alternates.md.
+// Each leader that no storage node reaches transfers its leadership. See journal/bugs/operations/leadership-alternates.md.
 func TestRepeatedLeadershipTransfersLeaveAMinority(t *testing.T) {
 	const transferCount = 20
 	runScript(t, 5, func(s script) {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/bugs/input/partition-of-a-linked-working-directory.md.
+// See journal/bugs/files/partition-of-a-linked-working-directory.md.
 func TestLinkedWorkingDirectoryKeepsItsPartitions(t *testing.T) {
 	root := t.TempDir()
 	partition, link := filepath.Join(root, "sex=F"), filepath.Join(root, "current")
