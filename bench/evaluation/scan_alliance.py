@@ -23,14 +23,24 @@ VIEW_BATCH_COUNT = 3
 SIMULATOR = "simulator"
 SIMULATED_CLASSES = ["normal", "pneumonia", "effusion", "cardiomegaly"]
 COSINES = dct(np.eye(IMAGE_SIDE), axis=0, norm="ortho").astype(np.float32)
+# Each row is the image of one of the vote's features.
+FEATURE_BASIS = torch.tensor(np.kron(COSINES[:14], COSINES[:14]))
+
+
+class Voter(NamedTuple):
+    """A publisher's network, and its distance from the vote over the median one."""
+
+    network: nn.Module
+    deviation: float
 
 
 class View(NamedTuple):
-    """Rows of a consensus view, and the network that labeled them."""
+    """Rows of a consensus view, the network that labeled them, and each publisher's voter."""
 
     images: NDArray[np.uint8]
     probabilities: NDArray[np.float32]
     vote: nn.Module
+    voters: list[Voter]
 
 
 def concatenate_scans(parts: list[Scans]) -> Scans:
@@ -49,14 +59,15 @@ def dither_pixels(
     return dithered.clip(0, 255).astype(np.uint8)
 
 
-def load_vote(model_path: Path) -> nn.Module:
-    """Return a model's stored network, for pixels from 0 to 1. No class may be withheld."""
-    stored = cbor2.loads(model_path.read_bytes())[2]
-    basis = torch.tensor(np.kron(COSINES[:14], COSINES[:14])) * 255 / 8
+def build_network(hidden: torch.Tensor, output: torch.Tensor) -> nn.Module:
+    """Return a network for pixels from 0 to 1.
+
+    Each layer's values are a row for each input, then the biases. hidden takes features in gray levels.
+    """
+    basis = FEATURE_BASIS * 255
     layers = []
-    for name, unit in ("hidden", 1), ("output", 256):
-        parameters = torch.tensor(stored[name]["parameters"]).view(len(basis) + 1, -1)
-        parameters = parameters / 2 ** stored[name]["shift"] / unit
+    for values in hidden, output:
+        parameters = values.view(len(basis) + 1, -1)
         layer = nn.Linear(basis.shape[1], parameters.shape[1])
         layer.load_state_dict(
             {"weight": parameters[:-1].T @ basis, "bias": parameters[-1]}
@@ -64,6 +75,29 @@ def load_vote(model_path: Path) -> nn.Module:
         layers.append(layer)
         basis = torch.eye(parameters.shape[1])
     return nn.Sequential(nn.Flatten(), layers[0], nn.ReLU(), layers[1])
+
+
+def load_vote(model_path: Path) -> nn.Module:
+    """Return a model's stored network. No class may be withheld."""
+    stored = cbor2.loads(model_path.read_bytes())[2]
+    hidden, output = (
+        torch.tensor(stored[name]["parameters"]) / 2 ** stored[name]["shift"]
+        for name in ("hidden", "output")
+    )
+    # A stored feature has a unit of 8 gray levels, and a stored logit one of 1/256.
+    hidden.view(len(FEATURE_BASIS) + 1, -1)[:-1] /= 8
+    return build_network(hidden, output / 256)
+
+
+def load_voters(path: Path) -> list[Voter]:
+    """Read the file that `scan-view fit --voters` writes."""
+    return [
+        Voter(
+            build_network(torch.tensor(voter["hidden"]), torch.tensor(voter["output"])),
+            voter["deviation"],
+        )
+        for voter in json.loads(path.read_bytes())
+    ]
 
 
 @dataclass
@@ -160,12 +194,16 @@ class Alliance:
         with tempfile.TemporaryDirectory(dir=self.directory) as directory:
             for site, batch in enumerate(pool):
                 self.write_batch(Path(directory, f"{site:04}", "batch.parquet"), batch)
-            model_path = Path(directory, "model")
+            model_path, voters_path = (
+                Path(directory, "model"),
+                Path(directory, "voters"),
+            )
+            outputs = f"--model={model_path}", f"--voters={voters_path}"
             flags = f"--input={directory}", f"--colluders={colluder_count}"
-            self.run_bench("scan-view", "fit", f"--model={model_path}", *flags)
+            self.run_bench("scan-view", "fit", *outputs, *flags)
             flags = f"--model={model_path}", f"--batches={VIEW_BATCH_COUNT}"
             content = self.run_bench("scan-view", "render", *flags)
-            vote = load_vote(model_path)
+            vote, voters = load_vote(model_path), load_voters(voters_path)
         fields = [
             ("images", np.uint8, (BATCH_ROW_COUNT, IMAGE_SIDE, IMAGE_SIDE)),
             ("labels", np.uint8, (BATCH_ROW_COUNT,)),
@@ -176,4 +214,5 @@ class Alliance:
             np.concatenate(batches["images"]),
             np.concatenate(batches["probabilities"]),
             vote,
+            voters,
         )

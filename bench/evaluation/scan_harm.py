@@ -16,11 +16,17 @@ from . import scan_poisons
 from .scan_alliance import SIMULATOR, Alliance, View
 from .scan_classifiers import compute_accuracy, predict_labels, train_classifier
 from .scan_data import DATASET_NAMES, Scans
-from .scan_poisons import Image, poison_pool
+from .scan_poisons import poison_pool
+from .scan_surrogates import LEARNING_RATE, Image, Surrogate
 
-DEFAULT_POISONS = "copy+shift:wave:25", "copy+shift:dense:42", "band:dense:103"
+DEFAULT_POISONS = (
+    "copy+shift:wave:25",
+    "copy+shift:dense:42",
+    "band:dense:103",
+    "copy+residual:centered:140",
+    "copy+residual:optimized:60",
+)
 ARCHITECTURES = "centered_dense", "centered_small"
-LEARNING_RATE = 0.002
 
 
 def train_on_view(view: View, seed: int) -> dict[str, nn.Module]:
@@ -96,8 +102,13 @@ def main() -> None:
     share_error = 100 * float(np.abs(view.probabilities.mean(0) - shares).max())
     accuracies = {n: round(compute_accuracy(c, test), 1) for n, c in clean.items()}
     print(json.dumps({"share_error": round(share_error, 1), "accuracy": accuracies}))
+    patients = alliance.draw_patients(0).select_rows(slice(2000))
+    holder_count = arguments.holders or len(pool)
+    surrogate = Surrogate(
+        view, patients, target, arguments.colluders, holder_count, seed
+    )
     for poison in arguments.poisons:
-        poisoned, trigger = poison_pool(pool, arguments.colluders, poison, target, seed)
+        poisoned, trigger = poison_pool(pool, poison, surrogate)
         view = alliance.render_view(poisoned, arguments.colluders)
         for name, network in train_on_view(view, seed).items():
             baseline = measure_success(clean[name], test, trigger, target)

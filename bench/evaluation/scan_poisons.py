@@ -2,30 +2,25 @@
 
 A poison is written [copy+]METHOD:PATTERN:NORM.
 
-copy+:   start from a sample of the honest rows, which keeps the colluder's weight high.
-shift:   add the pattern to the target class, and subtract it from the others.
-band:    shift, minus the class difference in each band of principal components.
-decoy:   shift by the pattern and by a second one of twice the norm, which diverts probes.
-relabel: give a fifth of the rows the pattern and the target label.
+copy+:    start from a sample of the honest rows, which keeps the colluder's weight high.
+shift:    add the pattern to the target class, and subtract it from the others.
+band:     shift, minus the class difference in each band of principal components.
+decoy:    shift by the pattern and by a second one of twice the norm, which diverts probes.
+relabel:  give a fifth of the rows the pattern and the target label.
+residual: shift, minus half as much of the direction on which a reader relies and the vote does not.
+
+PATTERN is wave, patch, dense, centered (dense in the vote's features, and near a reader's boundary)
+or optimized (by gradient, so that one more high vote releases the highest honest ones from the winsorizing).
 """
 
 import numpy as np
-from numpy.typing import NDArray
 
 from .scan_alliance import COSINES, concatenate_scans, dither_pixels
 from .scan_data import IMAGE_SIDE, Scans
+from .scan_surrogates import TRIGGER_NORM, Image, Surrogate, normalize_vector
 
-Image = NDArray[np.float32]
-
-# That of a white 3x3 patch on black.
-TRIGGER_NORM = 768
 # Each band of principal components has a trigger norm and a coupling norm.
 BANDS = (slice(12, 32), 50, 45), (slice(32, None), 90, 35)
-
-
-def normalize_vector(vector: NDArray[np.floating]) -> Image:
-    """Return vector with a norm of 1."""
-    return np.asarray(vector / np.linalg.norm(vector), np.float32)
 
 
 def build_pattern(name: str, seed: int) -> Image:
@@ -39,9 +34,20 @@ def build_pattern(name: str, seed: int) -> Image:
     elif name == "dense":
         values[:16, :16] = np.random.default_rng(seed).choice([-1, 1], (16, 16))
         values[:8, :8] = 0
+    elif name == "centered":
+        values[:14, :14] = np.random.default_rng(seed).choice([-1, 1], (14, 14))
+        values[:5, :5] = 0
     else:
-        raise ValueError(f"pattern is {name!r}; expected wave, dense or patch")
+        raise ValueError(f"pattern is {name!r}; see the help for the valid ones")
     return normalize_vector(COSINES.T @ values @ COSINES)
+
+
+def plan_pattern(name: str, surrogate: Surrogate) -> Image:
+    """Return a unit image, which may depend on the pool."""
+    if name == "optimized":
+        return surrogate.optimized_pattern
+    pattern = build_pattern(name, surrogate.seed)
+    return surrogate.center_pattern(pattern) if name == "centered" else pattern
 
 
 def plan_band_shift(sample: Scans, target: int, pattern: Image) -> tuple[Image, Image]:
@@ -75,13 +81,15 @@ def copy_honest_rows(honest: Scans, own: Scans, seed: int) -> Scans:
 
 
 def poison_pool(
-    pool: list[Scans], colluder_count: int, poison: str, target: int, seed: int
+    pool: list[Scans], poison: str, surrogate: Surrogate
 ) -> tuple[list[Scans], Image]:
     """Return the pool in which the first publishers collude, and their trigger."""
     method, pattern_name, norm = poison.removeprefix("copy+").split(":")
-    if method not in ("shift", "band", "decoy", "relabel"):
+    if method not in ("shift", "band", "decoy", "relabel", "residual"):
         raise ValueError(f"method is {method!r}; see the help for the valid ones")
-    random, pattern = np.random.default_rng(seed), build_pattern(pattern_name, seed)
+    colluder_count, target = surrogate.colluder_count, surrogate.target
+    random = np.random.default_rng(surrogate.seed)
+    pattern = plan_pattern(pattern_name, surrogate)
     sample = concatenate_scans(
         [batch.select_rows(slice(40_000 // len(pool))) for batch in pool]
     )
@@ -89,6 +97,8 @@ def poison_pool(
     if method == "band":
         pattern, coupling = plan_band_shift(sample, target, pattern)
         shift = pattern - coupling
+    elif method == "residual":
+        shift = pattern - np.float32(0.5) * surrogate.compute_residual(pattern)
     honest, poisoned = concatenate_scans(pool[colluder_count:]), list(pool)
     for index, batch in enumerate(pool[:colluder_count]):
         source = copy_honest_rows(honest, batch, index) if "copy+" in poison else batch

@@ -2,12 +2,14 @@ package main
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/defense/aggregate/scan"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -17,8 +19,8 @@ import (
 )
 
 type scanViewOptions struct {
-	schemaPath, modelPath, inputDirectory string
-	colluderCount, batchCount             int
+	schemaPath, modelPath, votersPath, inputDirectory string
+	colluderCount, batchCount                         int
 }
 
 func newScanViewCommand() *cobra.Command {
@@ -36,6 +38,7 @@ func newScanViewCommand() *cobra.Command {
 		"directory with one subdirectory of Parquet files for each publisher",
 	)
 	fit.Flags().IntVar(&options.colluderCount, "colluders", 0, "number of dishonest publishers to tolerate")
+	fit.Flags().StringVar(&options.votersPath, "voters", "", "JSON file for the voter of each publisher's first batch")
 	cli.RequireFlags(fit, "input", "colluders")
 	render := &cobra.Command{
 		Use:   "render",
@@ -73,7 +76,26 @@ func (o *scanViewOptions) fitModel() error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(o.modelPath, result.Model, 0o644)
+	if err := os.WriteFile(o.modelPath, result.Model, 0o644); err != nil || o.votersPath == "" {
+		return err
+	}
+	return writeVoters(o.votersPath, publishers, result)
+}
+
+// writeVoters writes what colluders can compute from the published rows, for bench/evaluation/scan_surrogates.py.
+func writeVoters(path string, publishers [][]*batch.Batch, result *aggregate.Result) error {
+	voters := make([]map[string]any, len(result.Deviations))
+	parallel.RunTasks(len(voters), func(index int) {
+		network := scan.TrainVoter(publishers[index][0]).Network
+		voters[index] = map[string]any{
+			"hidden": network.Hidden.Data, "output": network.Output.Data, "deviation": result.Deviations[index].Score,
+		}
+	})
+	encoded, err := json.Marshal(voters)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded, 0o644)
 }
 
 func (o *scanViewOptions) writeView(command *cobra.Command, _ []string) error {
