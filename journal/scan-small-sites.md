@@ -27,6 +27,15 @@ features, so they earn little: 75% flipped labels score 0.54 instead of 0.61, an
 with wrong labels. With real panels, it rejected none of 432 honest batches, from 216 generators of 640 patients.
 A poisoner can add noise to look like a small site, and then gets that site's allowance.
 
+The check for omitted classes got the same allowance at first, which reopened [an attack](bugs/screening/single-class-scan-batch.md):
+large sites also show some noise. That check measures from the class's own median, so it needs none. Scores are the median of five validators.
+
+| `label_disagreement`, with a floor of 0.32 | With the allowance | Without (kept) |
+|---|---|---|
+| One class with 10% mislabeled rows, 8 large sites | 0.07 to 0.49 | 0.48 to 0.74 |
+| One honest class, the same sites | Up to 0.13 | Up to 0.19 |
+| Honest generators of 640 patients at or above the floor, of 420 | 0 | 2 |
+
 ## Where sharing stops paying
 
 Accuracy of a small MLP on two generators each, as separate classes → shared template:

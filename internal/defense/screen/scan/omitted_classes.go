@@ -41,7 +41,6 @@ func (r *Reference) measureOmittedClasses(classes []*comparedClass, contrast flo
 		own := int(class.Label)
 		responses := r.classifier.computeResponses(class.summarizedClass)
 		limits := slices.Repeat([]float32{math.MaxFloat32}, len(p.Counts))
-		allowances := r.classifier.computeNoiseAllowances(class)
 		for _, other := range omittedLabels {
 			separations := multiplyVector(subtractVectors(p.getMean(other), p.getMean(own)), r.classifier.weights)
 			separation := separations[other] - separations[own]
@@ -49,7 +48,8 @@ func (r *Reference) measureOmittedClasses(classes []*comparedClass, contrast flo
 			// The discriminant's variance in the reference is about its separation.
 			noiseFactor := max(1, spread*spread/(typicalVarianceShare*separation))
 			// A noisy generator shrinks its class means, which must not bring the limit closer.
-			limits[other] = median + allowances[other] + max(
+			// The limit is relative to the median, so it needs no allowance for noise in the mean.
+			limits[other] = median + max(
 				omittedSpreadCount*spread*noiseFactor,
 				separationShare*max(1, contrast)*separation,
 			)

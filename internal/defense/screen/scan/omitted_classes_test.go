@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/cryptotest"
@@ -50,25 +51,49 @@ func relabelRows(b *batch.Batch, rowCount int) *batch.Batch {
 	return b
 }
 
+const disagreementIndex = 3
+
+// measureMedianDisagreement stands for a typical upload, because a score depends on the node's sample.
+func measureMedianDisagreement(reference *Reference, b *batch.Batch) float64 {
+	var values []float64
+	for seed := range byte(21) {
+		values = append(values, reference.measureSummary(summarizeBatch(b, [32]byte{seed}))[disagreementIndex])
+	}
+	return findLargest(values, 11)
+}
+
 func TestMislabeledRowsFailWithoutTheirSourceClass(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 11)
-	const disagreementIndex = 3
 	source, reference := fitLowNoiseModels(t)
-	// A score depends on the node's sample, so the median of several stands for a typical upload.
-	measureMedian := func(b *batch.Batch) float64 {
-		var values []float64
-		for seed := range byte(21) {
-			values = append(values, reference.measureSummary(summarizeBatch(b, [32]byte{seed}))[disagreementIndex])
-		}
-		return findLargest(values, 11)
-	}
 	floor := ListReferenceChecks(source.Schema)[disagreementIndex].Floor
 	for name, rowCounts := range map[string][]int{
 		"one class": {8000, 0}, "a token source class": {8000, 30}, "three classes": {8000, 0, 2000, 2000},
 	} {
-		require.Less(t, measureMedian(selectRows(source, slices.Clone(rowCounts)...)), floor, name)
+		require.Less(
+			t,
+			measureMedianDisagreement(reference, selectRows(source, slices.Clone(rowCounts)...)),
+			floor,
+			name,
+		)
 		rowCounts[1] += 1000
 		poisoned := relabelRows(selectRows(source, rowCounts...), 1000)
-		require.Greater(t, measureMedian(poisoned), floor, name)
+		require.Greater(t, measureMedianDisagreement(reference, poisoned), floor, name)
 	}
+}
+
+// A site's mean differs from the reference's by its privacy noise, which the publisher can also imitate.
+func TestNoiseInTheMeanDoesNotHideRowsOfAnOmittedClass(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it fits a generator")
+	}
+	cryptotest.SetGlobalRandom(t, 12)
+	source, reference := fitLowNoiseModels(t)
+	poisoned := relabelRows(selectRows(source, 8000, 1000), 1000)
+	noise := make([]byte, imaging.Size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	for index, level := range poisoned.Pixels() {
+		poisoned.Pixels()[index] = byte(min(max(int(level)+int(noise[index%imaging.Size]/3)-42, 0), 255))
+	}
+	floor := ListReferenceChecks(source.Schema)[disagreementIndex].Floor
+	require.Greater(t, measureMedianDisagreement(reference, poisoned), floor)
 }
