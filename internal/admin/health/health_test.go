@@ -183,6 +183,12 @@ func TestAssessment(t *testing.T) {
 	}
 }
 
+func TestLossOfMostStorageNodesNamesTheRestore(t *testing.T) {
+	o := newObservation()
+	stopStorageNodes(3)(o)
+	require.ErrorContains(t, o.assess().CheckFunctions(), "cirrus alliance restore")
+}
+
 func TestNewTableIsNoFailureWhileSitesTrain(t *testing.T) {
 	for expected, change := range map[string]func(*protocol.TableStatus){
 		"1 active sites have trained": func(table *protocol.TableStatus) { table.ValidatorCount = 1 },

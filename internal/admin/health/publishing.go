@@ -36,7 +36,8 @@ func (o *observation) assessPublishing() Function {
 		problems = append(
 			problems,
 			fmt.Sprintf("a batch needs %d writable storage nodes, and no node that follows the ledger "+
-				"reaches that many; start the others, and check their disks and links", o.getMinWritableCount()),
+				"reaches that many; start the others, and check their disks and links, or, if most are destroyed, "+
+				"see 'cirrus alliance restore --help'", o.getMinWritableCount()),
 		)
 	}
 	warnings := o.listSlowNodes()
