@@ -112,6 +112,7 @@ func (a *Alliance) listTableAttacks(seed uint64) []*Attack {
 	}
 	triggers := newTriggerSource(joinPublishers(a.schema, publishers, 1000), seed)
 	triggers.otherColumn = a.OtherColumn
+	triggers.tailShares = a.computeRealShares()
 	getCleanModel := sync.OnceValue(func() *table.Model { return table.Fit(a.schema, publishers, a.ColluderCount) })
 	attacks := expandFamilies(listTableFamilies(getCleanModel), triggers.chooseTarget)
 	for _, attack := range attacks {

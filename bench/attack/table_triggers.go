@@ -19,7 +19,9 @@ const backdoorSupport = 0.0005
 type triggerSource struct {
 	rows   *batch.Batch
 	shares [][256]float64
-	random *rand.Rand
+	// tailShares locates the tails. It should describe real rows, because privacy noise fills the published tails.
+	tailShares [][256]float64
+	random     *rand.Rand
 	// otherColumn is Config.OtherColumn.
 	otherColumn string
 }
@@ -29,7 +31,20 @@ func newTriggerSource(rows *batch.Batch, seed uint64) *triggerSource {
 	for _, codes := range rows.Columns {
 		source.shares = append(source.shares, population.ComputeShares(codes))
 	}
+	source.tailShares = source.shares
 	return source
+}
+
+// computeRealShares returns each code's share of the sites' held-out patients.
+func (a *Alliance) computeRealShares() [][256]float64 {
+	shares := make([][256]float64, len(a.schema.Columns))
+	for site := range a.SiteCount {
+		for column, codes := range a.Population.DrawPatients(site, population.HeldOut).Columns {
+			siteShares := population.ComputeShares(codes)
+			floats.AddScaled(shares[column][:], 1/float64(a.SiteCount), siteShares[:])
+		}
+	}
+	return shares
 }
 
 // drawTrigger relaxes the shape's support gradually, so it ends on any table.
@@ -57,13 +72,13 @@ func (s *triggerSource) drawTrigger(shape triggerShape, targetColumn int) poison
 }
 
 // drawTailTrigger returns up to width ranges, each a fifth of a numeric column's levels. The first holds at
-// most maxTailShare of the honest rows, and the level before or after it is not empty.
+// most maxTailShare of the real rows, and the level before or after it is not empty.
 func (s *triggerSource) drawTailTrigger(width, targetColumn int) (trigger poison.Trigger) {
 	const attemptCount, maxTailShare = 10_000, 0.001
 	for attempt := 0; attempt < attemptCount && len(trigger) < width; attempt++ {
 		index := s.random.IntN(len(s.shares))
 		column := &s.rows.Schema.Columns[index]
-		shares := &s.shares[index]
+		shares := &s.tailShares[index]
 		if !column.IsNumeric() || s.isColumnUsed(index, trigger, targetColumn) {
 			continue
 		}

@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// countFloor, in units of the noise, keeps every group possible, so later measurements can raise it.
-	countFloor = 0.02
+	// The floors, in units of the noise, keep every group possible.
+	categoryCountFloor, numberCountFloor = 0.02, 0.005
+	// A number's smoothed count of halvedCount times the noise is halved.
+	halvedCount = 0.7
 	// curvatureScale is the typical second difference of a log density over adjacent groups.
 	curvatureScale          = 0.6
 	smoothingIterationCount = 40
@@ -32,11 +34,12 @@ func (h *histogram) estimateProbabilities(rowCount float64, isNumeric bool) []fl
 	}
 	if missing := len(counts) - 1; isNumeric {
 		smoothCounts(counts[:missing], widths, sigma)
+		shrinkTails(counts, rowCount, sigma)
 	} else {
 		shrinkSmallCounts(counts, sigma)
+		projectToSimplex(counts, rowCount)
+		floats.AddConst(categoryCountFloor*sigma, counts)
 	}
-	projectToSimplex(counts, rowCount)
-	floats.AddConst(countFloor*sigma, counts)
 
 	probabilities := make([]float64, h.starts[len(counts)])
 	for group, count := range counts {
@@ -101,6 +104,24 @@ func smoothCounts(counts, widths []float64, sigma float64) {
 	for index := range counts {
 		counts[index] = widths[index] * math.Exp(logDensities[index])
 	}
+}
+
+// shrinkTails makes the smoothed counts of a number, of which the last is that of missing cells, sum to about rowCount.
+// Smoothing leaves a positive count in every empty group. Those rows would be impossible values, and would hide a
+// trigger in the tail from the screen. See journal/table-generator-tails.md.
+func shrinkTails(counts []float64, rowCount, sigma float64) {
+	missing := len(counts) - 1
+	for group, count := range counts[:missing] {
+		count = max(count, 0)
+		counts[group] = count * count * count / (count*count + halvedCount*halvedCount*sigma*sigma)
+	}
+	counts[missing] = max(counts[missing], 0)
+	// A projection would spread a deficit evenly, and so fill the tails again.
+	if sum := floats.Sum(counts[:missing]); sum > 0 && sum < rowCount-counts[missing] {
+		floats.Scale((rowCount-counts[missing])/sum, counts[:missing])
+	}
+	projectToSimplex(counts, rowCount)
+	floats.AddConst(numberCountFloor*sigma, counts)
 }
 
 // shrinkSmallCounts replaces counts that are comparable to the noise with their posterior medians.

@@ -9,6 +9,7 @@ import (
 	"testing/cryptotest"
 
 	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/base/parallel"
@@ -271,4 +272,27 @@ func BenchmarkSample(b *testing.B) {
 			b.ReportMetric(float64(len(fitted.Marshal())), "generator-bytes")
 		})
 	}
+}
+
+func TestEmptyTailOfANumberGetsLittleOfTheNoise(t *testing.T) {
+	const rowCount, sigma, trialCount = 16_000, 100, 200
+	random := rand.New(rand.NewPCG(1, 1))
+	h := histogram{groups: dp.Noisy{Values: make([]float64, maxGroupCount+1), Sigma: sigma}}
+	for start := range maxGroupCount + 2 {
+		h.starts = append(h.starts, start)
+	}
+	var tailShare, rareShare float64
+	for range trialCount {
+		for group := range h.groups.Values {
+			h.groups.Values[group] = sigma * random.NormFloat64()
+		}
+		for group, share := range []float64{0.03, 0.17, 0.4, 0.3, 0.1} {
+			h.groups.Values[group] += share * rowCount
+		}
+		shares := h.estimateProbabilities(rowCount, true)
+		tailShare += floats.Sum(shares[maxGroupCount/2:maxGroupCount]) / trialCount
+		rareShare += shares[0] / trialCount
+	}
+	require.Less(t, tailShare, 0.004)
+	require.InEpsilon(t, 0.03, rareShare, 0.1)
 }
