@@ -236,6 +236,8 @@ func (c *testCluster) startProxy(member *rpc.Client, edit editFunc) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
 	forward := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// edit needs the plain body: whether a string survives compression depends on the model's noise.
+		request.Header.Del("Accept-Encoding")
 		var body []byte
 		response, err := member.Send(
 			request.Context(),
