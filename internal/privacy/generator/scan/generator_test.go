@@ -5,6 +5,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"testing/cryptotest"
 
@@ -19,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/numeric/linalg"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func fitGenerator(t testing.TB, data *dataset.Dataset, microEpsilon int64) (*Generator, *dp.Accountant) {
@@ -122,16 +124,47 @@ func TestEverySensitivityScalesWithTheRowBound(t *testing.T) {
 	}
 }
 
+// A class of the minimum size survives with probability 0.95, and one of a third with 0.074. Fit draws the noise of
+// the classes concurrently, so no seed fixes it. Each bound on 100 classes fails with a probability under 1e-6.
 func TestClassOfTheMinimumSizeSurvivesAndOneOfAThirdDoesNot(t *testing.T) {
-	cryptotest.SetGlobalRandom(t, 4)
-	_, accountant := fitGenerator(t, simulator.Simulate(simulator.ScanSchema(), 1, 0, 0), 1e6)
-	for _, rowCount := range []int{900, 3500} {
-		data := simulator.Simulate(simulator.ScanSchema(), 1, 0, rowCount)
-		minSize := int(ComputeMinClassSize(data.Schema, float64(rowCount), accountant.Rho()))
-		clear(data.Labels())
-		copy(data.Labels(), slices.Concat(slices.Repeat([]byte{1}, minSize), slices.Repeat([]byte{2}, minSize/3)))
-		generator, _ := fitGenerator(t, data, 1e6)
-		require.Equal(t, byte(1), slices.Max(generator.Sample([32]byte{}, 2000).Labels()), "%d rows", rowCount)
+	slowtest.SkipIfShort(t)
+	const fitCount, pairCount = 5, 20
+	labelNames := make([]string, 2*pairCount+1)
+	for label := range labelNames {
+		labelNames[label] = fmt.Sprint("class", label)
+	}
+	tableSchema := schema.MustParse(
+		fmt.Sprintf(`{name: scans, kind: scan, one_row_per_patient: true, label: label, columns: [
+		{name: image, type: image, height: 28, width: 28}, {name: label, type: category, values: [%s]}]}`,
+			strings.Join(labelNames, ", ")),
+	)
+	_, accountant := fitGenerator(t, simulator.Simulate(tableSchema, 1, 0, 0), 1e6)
+	// The smaller size of class 0 selects fitPooledComponents.
+	for _, largestSize := range []int{900, 3500} {
+		minSize := int(ComputeMinClassSize(tableSchema, float64(largestSize), accountant.Rho()))
+		labels := make([]byte, largestSize)
+		for pair := range byte(pairCount) {
+			labels = append(labels, slices.Repeat([]byte{2*pair + 1}, minSize)...)
+			labels = append(labels, slices.Repeat([]byte{2*pair + 2}, minSize/3)...)
+		}
+		data := simulator.Simulate(tableSchema, 1, 0, len(labels))
+		require.Len(t, data.Labels(), len(labels))
+		copy(data.Labels(), labels)
+		var minSizeCount, thirdSizeCount int
+		for range fitCount {
+			generator, _ := fitGenerator(t, data, 1e6)
+			sampled := generator.Sample([32]byte{}, 2000).Labels()
+			for pair := range byte(pairCount) {
+				if slices.Contains(sampled, 2*pair+1) {
+					minSizeCount++
+				}
+				if slices.Contains(sampled, 2*pair+2) {
+					thirdSizeCount++
+				}
+			}
+		}
+		require.GreaterOrEqual(t, minSizeCount, 82, "classes of %d rows", minSize)
+		require.LessOrEqual(t, thirdSizeCount, 22, "classes of %d rows", minSize/3)
 	}
 }
 
