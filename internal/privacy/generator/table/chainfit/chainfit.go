@@ -80,7 +80,8 @@ func Fit(input Input, accountant *dp.Accountant) linalg.Matrix {
 		f.chooseScales(hessian)
 		f.clipper.chooseClipNorm(f.optimizer.Weights, synthetic, rows, f.clippedFraction)
 		gradient := f.releaseGradient(synthetic, weight*averagedShare/averagedCount)
-		f.optimizer.TakeStep(gradient, hessian, f.chooseRidges(hessian, averagedShare))
+		stepHessian := f.Layout.NewHessian(f.halveLogitWeights(), synthetic, rows)
+		f.optimizer.TakeStep(gradient, stepHessian, f.chooseRidges(hessian, averagedShare))
 		if step >= warmUpStepCount {
 			linalg.AddScaled(average.Data, f.optimizer.Weights.Data, float32(1/averagedCount))
 		}
@@ -116,6 +117,23 @@ func (f *fitter) sampleRows(step int, weight float64) [][]byte {
 	}
 	f.Layout.Compile(f.optimizer.Weights).Sample([32]byte{byte(step)}, columns)
 	return columns
+}
+
+// halveLogitWeights returns the point whose Hessian scales a step. A rare pair's curvature is exponential in
+// its weight. So at the current weights, a step back from noise would be long after negative noise and short
+// after positive noise, which biases the average upward. At zero, it is biased downward by about as much.
+// Only the part of a weight that can be noise is halved, or a sharp rule would converge slowly.
+func (f *fitter) halveLogitWeights() linalg.Matrix {
+	halved := f.Layout.NewWeights()
+	copy(halved.Data, f.optimizer.Weights.Data)
+	for feature := 1; feature < halved.RowCount; feature++ {
+		for index, node := range f.Layout.Nodes {
+			if node.Kind == chain.NodeClass || node.Kind == chain.NodeMissing {
+				halved.Row(feature)[index] -= min(max(halved.Row(feature)[index], -maxWeightNoise), maxWeightNoise) / 2
+			}
+		}
+	}
+	return halved
 }
 
 // chooseScales gives the nodes' residuals about equal variances.

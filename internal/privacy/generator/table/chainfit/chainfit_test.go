@@ -1,6 +1,7 @@
 package chainfit
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -8,6 +9,7 @@ import (
 	"testing/cryptotest"
 
 	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/stat"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -103,4 +105,41 @@ func TestFitRecoversAnAssociationOfRareValues(t *testing.T) {
 	require.InDelta(t, 0, accountant.RemainingShare(), 1e-9)
 	features := layout.Columns[0].Features
 	require.InDelta(t, logOddsRatio, weights.Row(1)[1]*(features.Row(1)[0]-features.Row(0)[0]), 0.07)
+}
+
+// At this size the noise in one pair's log odds ratio is about 0.5, and it must average out over sites.
+func TestNoiseDoesNotBiasAssociationsOfRareValues(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	const rowCount, flagCount, fitCount = 25_000, 16, 6
+	columns := ""
+	for index := range flagCount {
+		columns += fmt.Sprintf("{name: c%d, type: category, values: [a, b]},", index)
+	}
+	tableSchema := schema.MustParse("{name: test, kind: table, one_row_per_patient: true, columns: [" + columns + "]}")
+	random := rand.New(rand.NewPCG(1, 1))
+	var effects []float64
+	for range fitCount {
+		data := &dataset.Dataset{
+			Schema: tableSchema, Columns: batch.New(tableSchema, rowCount).Columns,
+			Patients: chain.ListRows(rowCount, rowCount), PatientCount: rowCount,
+		}
+		for _, codes := range data.Columns {
+			for row := range codes {
+				codes[row] = byte(random.Float64() + 0.04)
+			}
+		}
+		accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: 400_000, PicoDelta: 1000})
+		require.NoError(t, err)
+		layout := newLayout(data)
+		weights := Fit(Input{Data: data, Layout: layout, RowCount: rowCount}, accountant)
+		for node := range flagCount {
+			for _, c := range layout.Columns[:node] {
+				effects = append(
+					effects,
+					float64(weights.Row(c.FeatureOffset)[node]*(c.Features.Row(1)[0]-c.Features.Row(0)[0])),
+				)
+			}
+		}
+	}
+	require.InDelta(t, 0, stat.Mean(effects, nil), 0.15)
 }
