@@ -14,10 +14,12 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 	"cirrus.example/cirrus/internal/transport/transfer"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // Neither the timer of runTransfer nor maintainDirectory runs, so only the failures can cause a lookup.
 func TestRefusedConnectionsStartALookupWithoutATimer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, removedCount := range []int{1, 15} {
 		t.Run(fmt.Sprint(removedCount), func(t *testing.T) {
 			alliance := rpctest.StartAlliance(t, 1)

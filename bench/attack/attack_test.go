@@ -17,9 +17,11 @@ import (
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func TestEveryBackdoorAddsTargetRowsToItsTrigger(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	clean := population.Simulate(simulator.LabSchema(), population.Options{}).TestRows
 	triggers := newTriggerSource(clean, 1)
 	model := table.Fit(clean.Schema, [][]*batch.Batch{{clean}}, 0)
@@ -42,6 +44,7 @@ func TestEveryBackdoorAddsTargetRowsToItsTrigger(t *testing.T) {
 }
 
 func TestEveryScanAttackChangesTheCachedHonestBatch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cost, err := budget.New(1, budget.DefaultDelta)
 	require.NoError(t, err)
 	source := []*dataset.Dataset{simulator.Simulate(simulator.ScanSchema(), 1, 0, 200)}

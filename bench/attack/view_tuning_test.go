@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/generator"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // narrowSchema has few columns, so that a refit is quick.
@@ -50,6 +51,7 @@ func newNarrowAttacker(t *testing.T, publisherCount, colluderCount int) *ViewAtt
 }
 
 func TestTunedAttackShiftsUndefendedFit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	patients := drawNarrowRows(100, 10_000)
 	pattern := regexp.MustCompile(`^tuned.*/exact3/`)
 	harms := newUndefendedAttacker(t, patients).MeasureHarms(patients, 1, 1, pattern.MatchString)
@@ -62,6 +64,7 @@ func TestTunedAttackShiftsUndefendedFit(t *testing.T) {
 }
 
 func TestNoAttackExceedsTheBoundOfItsTrigger(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	pattern := regexp.MustCompile(`^(tuned.*|mimicked)/exact[13]/|` +
 		`^(edited/exact[13]/0.1|pushed/range3/3|steered_pairs/range3/2)$`)
 	for _, publisherCount := range []int{5, 30} {
@@ -84,6 +87,7 @@ func TestNoAttackExceedsTheBoundOfItsTrigger(t *testing.T) {
 }
 
 func TestColumnAttacksAssociateTriggerWithOtherColumn(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	_, err := NewAlliance(Config{Population: &population.Population{Schema: narrowSchema}, OtherColumn: "age"})
 	require.ErrorContains(t, err, "no category column")
 	attacker := newUndefendedAttacker(t, drawNarrowRows(0, 10_000))

@@ -7,9 +7,12 @@ import (
 	"testing/cryptotest"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func TestAttackScreenRejectsPoisonAndAcceptsHonestBatches(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 1)
 	// Concurrent fits would divide the seeded random stream differently in each run.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))

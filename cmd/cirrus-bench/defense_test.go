@@ -18,6 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // writeLabFiles changes to a new directory with schema.json and pool/N/batch.parquet for three sites.
@@ -67,6 +68,7 @@ func TestScreenPrintsOneVerdictPerFile(t *testing.T) {
 }
 
 func TestConsensusWritesTheRequestedRows(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	tableSchema := writeLabFiles(t).Schema
 	const line = "consensus --schema schema.json --input pool --rows 1234 --output new/view.parquet --colluders "
 	_, err := executeCommandLine(line + "2")
@@ -79,6 +81,7 @@ func TestConsensusWritesTheRequestedRows(t *testing.T) {
 }
 
 func TestGenerateLeavesTheBatchesOfOneGenerator(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	writeLabFiles(t)
 	for _, batchCount := range []string{"3", "1"} {
 		_, err := executeCommandLine(

@@ -16,9 +16,11 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func TestBackupStartsAgainAfterAStall(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	var backup bytes.Buffer
 	require.NoError(t, ledgerbackup.DownloadBackup(t.Context(), coordinatortest.Start(t, 1, 1).OperatorClient, &backup))
 	alliance := rpctest.StartAlliance(t, 1)

@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func TestAcknowledgedCommandIsInAMajorityOfTheArchives(t *testing.T) {
@@ -58,9 +59,7 @@ func TestIsolatedFounderFromAnUnusedProfileAcknowledgesNothing(t *testing.T) {
 }
 
 func TestNoCoordinatorSignsAVersionThatTheArchivesLack(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits for call timeouts")
-	}
+	slowtest.SkipIfShort(t)
 	e := startExchange(t, 3, 7)
 	leaderIndex := e.FindLeader()
 	client := e.OpenClient(e.Coordinators[0].Name)
@@ -132,9 +131,7 @@ func assertTransientError[Request, Response any](
 }
 
 func TestChangeOfCoordinatorsWaitsForTheArchives(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits for call timeouts")
-	}
+	slowtest.SkipIfShort(t)
 	e := startExchange(t, 3, 7)
 	leaderIndex := e.FindLeader()
 	leader, removed := e.Coordinators[leaderIndex], e.Coordinators[(leaderIndex+1)%len(e.Coordinators)]

@@ -17,13 +17,12 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // The storage node calls the leader, and the only site calls the other coordinators.
 func TestLeaderThatNoSiteReachesStepsDown(t *testing.T) {
-	if testing.Short() {
-		t.Skip("each transfer takes 10 s")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const failoverTimeout = time.Minute
 	cluster := coordinatortest.Start(t, 3, 1)
@@ -50,9 +49,7 @@ func TestLeaderThatNoSiteReachesStepsDown(t *testing.T) {
 }
 
 func TestLeaderThatNoStorageNodeReachesStepsDown(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits for a handover")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	cluster := coordinatortest.Start(t, 3, 1)
 	leader := cluster.Coordinators[cluster.FindLeader()]
@@ -66,9 +63,7 @@ func TestLeaderThatNoStorageNodeReachesStepsDown(t *testing.T) {
 }
 
 func TestLeaderThatCompletesNoHandshakeStepsDown(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits for a handover")
-	}
+	slowtest.SkipIfShort(t)
 	e := startExchange(t, 1, 7)
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -117,6 +112,7 @@ func (l forwardingListener) Accept() (net.Conn, error) {
 }
 
 func TestLeaderWithAWrongClockStepsDown(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, offset := range map[string]time.Duration{"ahead": -pki.CertificateLifetime, "behind": 48 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			// This server answers for both followers, whose replication streams stay open.

@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func getProposedSize(t *testing.T, member string) float64 {
@@ -52,9 +53,7 @@ func TestRefusedAndRepeatedCommandsTakeNoLogEntry(t *testing.T) {
 }
 
 func TestOneSiteCannotExhaustTheLedgerOrStarveTheOperator(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it saturates a coordinator")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	cluster := coordinatortest.Start(t, 1, 1)
 	table := simulator.LabSchema()

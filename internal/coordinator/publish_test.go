@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func TestOnlyAcceptedReleasesEnterThePool(t *testing.T) {
@@ -53,9 +54,7 @@ func TestOnlyAcceptedReleasesEnterThePool(t *testing.T) {
 }
 
 func TestConcurrentRetriesAcrossFailoversAcceptOnce(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it restarts the leader repeatedly")
-	}
+	slowtest.SkipIfShort(t)
 	e := startExchange(t, 3, 7)
 	e.StartValidators(e.Sites, nil)
 	var isFinished atomic.Bool
@@ -116,9 +115,7 @@ func readCheckpoint(t *testing.T, client *rpc.Client, node protocol.Node) error 
 }
 
 func TestConcurrentRegistrationsStayWithinThePendingLimit(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it saturates a coordinator")
-	}
+	slowtest.SkipIfShort(t)
 	const pendingLimit, blockCount, blockSize = 1024, 12, 100
 	e := startExchange(t, 1, 7)
 	site := e.Sites[0]

@@ -22,6 +22,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/privacy/generator"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // conformanceCase is what the suite needs to know about one kind.
@@ -105,6 +106,7 @@ func TestChecksHaveDistinctNamesAndAdvice(t *testing.T) {
 }
 
 func TestStoredGeneratorRepeatsItsRowsThroughUploadAndFile(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runForEachKind(t, func(t *testing.T, c conformanceCase) {
 		fitted, err := FitGenerator(simulator.Simulate(c.typical, 1, 0, 3000), newAccountant(t))
 		require.NoError(t, err)
@@ -178,6 +180,7 @@ func FuzzEveryValidBatchGetsValidStatistics(f *testing.F) {
 
 // A fit is repeated by the next storage node, so a panic would stop each of them in turn.
 func FuzzEveryPoolGivesAValidView(f *testing.F) {
+	slowtest.SkipIfShort(f)
 	addSeeds(f, 3)
 	f.Fuzz(func(t *testing.T, name string, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 0))

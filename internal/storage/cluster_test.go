@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 const (
@@ -46,9 +47,7 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 
 // startClusterWithSites leaves the nodes no cache, so that every read assembles shards from disks.
 func startClusterWithSites(t *testing.T, nodeCount, siteCount int) *testCluster {
-	if testing.Short() {
-		t.Skip("a cluster of storage nodes takes several seconds")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	config := coordinatortest.Config{
 		CoordinatorCount: 1, StorageCount: nodeCount, StorageMode: coordinatortest.FullStorage,

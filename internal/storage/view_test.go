@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // waitForModel returns the last entry of the pool log, once that is a model of sourceCount batches.
@@ -182,9 +183,7 @@ func publishScans(t *testing.T, e *coordinatortest.Exchange, siteIndex, classCou
 }
 
 func TestScanViewServesOnlyClassesWithEnoughHolders(t *testing.T) {
-	if testing.Short() {
-		t.Skip("a cluster of storage nodes takes several seconds")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	ctx := t.Context()
 	tableSchema := schema.MustParse(`{name: scans, kind: scan, one_row_per_patient: true, label: label, columns: [

@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func computeFloorScore(statistics check.Statistics, checks []check.Check) float64 {
@@ -23,6 +24,7 @@ func computeFloorScore(statistics check.Statistics, checks []check.Check) float6
 }
 
 func TestRangeBackdoorPassesInspectionAndFailsAValidator(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cost, err := budget.New(4, budget.DefaultDelta)
 	require.NoError(t, err)
 	newAccountant := func() *dp.Accountant {

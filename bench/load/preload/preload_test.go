@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // listCheckpoints waits until every coordinator has version, and returns their checkpoints.
@@ -92,6 +93,7 @@ func listStorageDirectories(cluster *coordinatortest.Cluster) (directories []str
 
 // The history spans two chunks, and the storage nodes index and serve it like one that they copied.
 func TestSealedHistoryPassesTheAuditAndIsInTheCatalogs(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const releaseCount = 4200
 	cluster := coordinatortest.Start(t, 1, 3)
 	directories := listStorageDirectories(cluster)

@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/poollog"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // reportRecall applies the recall that selectRecall builds from the newest accepted batch, and returns the row
@@ -111,6 +112,7 @@ func requirePoolRecallCounts(t *testing.T, store kv.Reader, report *audit.Report
 }
 
 func TestRecalledCountsAgreeWithThePoolLog(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed, bufferedKeyCount := range []int{1, 50, 1 << 19} {
 		t.Run(fmt.Sprint(bufferedKeyCount, " buffered keys"), func(t *testing.T) {
 			audit.LimitKeyBuffer(t, bufferedKeyCount)

@@ -21,6 +21,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/protocol/tile"
 	"cirrus.example/cirrus/test/overlaytest"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // ledgerPair applies each command to a ledger that seals and to one that does not.
@@ -235,6 +236,7 @@ func (p *ledgerPair) runCommands(count int) {
 }
 
 func TestSealingChangesNoOutcomeAndNoAnswer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

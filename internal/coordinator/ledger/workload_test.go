@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/poollog"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 type writeCounter struct {
@@ -36,6 +37,7 @@ func applyAtomically(t testing.TB, store kv.ReadWriter, command []byte) *ledger.
 }
 
 func TestWorkloadsKeepTheInvariantsDeterministically(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	outcomes := map[any]bool{}
 	for seed := range uint64(40) {
 		workload := ledgertest.NewWorkload(seed)

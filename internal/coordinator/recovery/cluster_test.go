@@ -21,6 +21,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // cluster has three coordinators and three storage nodes. Host i runs the node of each tier at index i.
@@ -32,9 +33,7 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T) *cluster {
-	if testing.Short() {
-		t.Skip("the restarts of a cluster take several seconds")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := &cluster{Cluster: coordinatortest.Start(t, 3, 3), t: t}
 	c.waitUntilRecovered(0, 1, 2)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func TestCommandsSurviveARestartOfEveryMember(t *testing.T) {
@@ -34,9 +35,7 @@ func TestCommandsSurviveARestartOfEveryMember(t *testing.T) {
 }
 
 func TestRollingRestartCopiesOnlyTheLog(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes several seconds")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	group := newTestGroup(t, 3, 0)
 	var count uint64
@@ -184,9 +183,7 @@ func (c slowConnection) Read(buffer []byte) (int, error) {
 }
 
 func TestEmptyReplicaCopiesAFullChunkOverASlowLink(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes several seconds")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	group := newTestGroup(t, 3, 0)
 	member := group.waitForFollower()

@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/test/overlaytest"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 var testSchema = schema.MustParse(`{name: labs, kind: table, one_row_per_patient: true, label: label, columns: [
@@ -31,9 +32,7 @@ func startExchange(t *testing.T, coordinatorCount, storageCount int) *exchange {
 }
 
 func startWithConfig(t *testing.T, config coordinatortest.Config) *exchange {
-	if testing.Short() {
-		t.Skip("it restarts a cluster")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	e := &exchange{coordinatortest.StartExchange(t, config, testSchema, 7), t}
 	e.StopValidators()

@@ -22,6 +22,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 const sepsisColumn, ageColumn, stayColumn, pulseColumn, diedColumn, wardColumn = 0, 1, 2, 3, 4, 5
@@ -119,9 +120,7 @@ func listFailedChecks(t *testing.T, reference screen.Reference, rows *batch.Batc
 }
 
 func TestViewPredictsEachOutcomeFromPrivateGenerators(t *testing.T) {
-	if testing.Short() {
-		t.Skip("fits five generators")
-	}
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 1)
 	tableSchema := newStaySchema("sepsis, stay, died")
 	var publishers []*batch.Batch
@@ -225,6 +224,7 @@ func TestTableWithoutOutcomesIsInspectedAndHasAView(t *testing.T) {
 
 // A panic would stop a site's training, a whole panel, or each storage node in turn.
 func FuzzAnyOutcomesGiveValidRowsAndStatistics(f *testing.F) {
+	slowtest.SkipIfShort(f)
 	for seed := range uint64(8) {
 		f.Add(seed)
 	}

@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/softlabel"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 var voteOptions = FitOptions{Ridge: 1, ScoreCount: 48, PairSD: 0.03}
@@ -190,6 +191,7 @@ func TestMatchPrevalences(t *testing.T) {
 }
 
 func TestFitIsFiniteOnExtremeBatches(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(3, 3))
 	for range 12 {
 		tableSchema := batchtest.DrawSchema(random, schema.KindTable, 4)

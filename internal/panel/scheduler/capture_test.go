@@ -15,6 +15,7 @@ import (
 
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 var panelCount = flag.Int("panels", 10_000, "number of simulated panels for each scenario with 60 sites")
@@ -135,6 +136,7 @@ func simulateAttacks(t *testing.T, siteCount, count int, expected protocol.Relea
 }
 
 func TestColludersNeverCaptureAPanel(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	simulateAttacks(t, 60, *panelCount, protocol.StateRejected)
 	simulateAttacks(t, 600, *panelCount/200, protocol.StateRejected)
 }

@@ -27,6 +27,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/egress"
 	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 const (
@@ -146,6 +147,7 @@ func TestStopEgressDisconnectsTheAgentIfTheModeCannotBeSaved(t *testing.T) {
 }
 
 func TestStopEgressDoesNotWaitForAHungMirror(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	site := joinProxiedSite(t)
 	mirrorPath := filepath.Join(t.TempDir(), "mirror")
 	require.NoError(t, site.SetMirror(mirrorPath))

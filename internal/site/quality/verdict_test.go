@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/site/records"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // collectWarnings judges other patients of the same site, after damage, as the sample of a generator.
@@ -35,6 +36,7 @@ func collectWarnings(t *testing.T, tableSchema *schema.Schema, damage func(*data
 }
 
 func TestVerdictNamesEachProblem(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	labs := simulator.LabSchema()
 	scans := simulator.ScanSchema()
 	for _, tableSchema := range []*schema.Schema{labs, scans} {
@@ -177,6 +179,7 @@ func TestVerdictNamesMisreadColumns(t *testing.T) {
 }
 
 func TestVerdictJudgesEachOutcome(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	labs := simulator.LabSchema()
 	ageIndex := labs.FindColumn("age")
 	for outcomes, expectedCount := range map[string]int{`["age", "sepsis"]`: 2, "[]": 0} {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/slowtest"
 	"github.com/stretchr/testify/require"
 )
 
@@ -83,6 +84,7 @@ func FuzzOneResourceChangesNoOther(f *testing.F) {
 }
 
 func TestLargeAttachmentFailsNoRead(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	attachment := `{"resourceType":"DocumentReference","data":"` + strings.Repeat("A", 257<<20) + `"}`
 	newFHIRFixture(attachment).requireResult(t, fhirRows, "censored crp 1", "ignored_resource 1")
 }

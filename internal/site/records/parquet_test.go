@@ -13,6 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/site/records/source"
+	"cirrus.example/cirrus/test/slowtest"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/compress"
 	"github.com/stretchr/testify/require"
@@ -227,6 +228,7 @@ func TestBlockOfLargeParquetImagesIsBounded(t *testing.T) {
 }
 
 func TestFinishedRowGroupsHoldNoMemory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const imageSize, imageCount = 4 << 20, 24
 	type row struct{ Image string }
 	rows := slices.Repeat([]row{{strings.Repeat("\x00", imageSize)}}, imageCount)

@@ -10,9 +10,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func TestHungMirrorFailsLikeAMissingOne(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	site, mirrorPath := createMirroredSite(t)
 	createArtifact(t, site)

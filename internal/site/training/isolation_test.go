@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/site/records"
+	"cirrus.example/cirrus/test/slowtest"
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
 	"github.com/xuri/excelize/v2"
@@ -177,6 +178,7 @@ func (f exportFormat) readExport(t *testing.T, rows, joinedRows []exportRecord) 
 
 // The added patient has several spellings of one ID, and any number of records that name no patient.
 func TestAddedPatientChangesNoOtherRowAndEachScoreByAtMostOne(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	joins := []records.Join{{File: "wards.csv", Key: "encounter"}}
 	codes := map[string]records.ColumnMapping{"x": {Codes: []string{"x"}}, "label": {Codes: []string{"label"}}}
 	manifest := records.Mapping{Columns: map[string]records.ColumnMapping{"image": {Source: "x"}}}

@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/membership"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // openTestCatalog returns an empty catalog, whose leader and peers do not serve changes yet.
@@ -72,9 +73,7 @@ func hasLayouts(catalog *Catalog) bool {
 }
 
 func TestCatalogCopiesASlowPageFromTheLeader(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits longer than syncTimeout")
-	}
+	slowtest.SkipIfShort(t)
 	catalog, alliance := openTestCatalog(t)
 	for _, server := range alliance.Coordinators {
 		serveSlowPage(server, 1, 2*followTimeout)
@@ -85,9 +84,7 @@ func TestCatalogCopiesASlowPageFromTheLeader(t *testing.T) {
 }
 
 func TestCatalogCopiesASlowPageFromAPeer(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits longer than syncTimeout")
-	}
+	slowtest.SkipIfShort(t)
 	catalog, alliance := openTestCatalog(t)
 	serveSlowPage(alliance.StorageNodes[0], 1, 3*syncTimeout)
 	runCatalog(t, catalog)

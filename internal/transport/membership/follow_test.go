@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 var reader = protocol.Peer{Name: "reader", Role: protocol.RoleReader}
@@ -98,6 +99,7 @@ func TestFailedSaveOfTheDirectoryIsRetried(t *testing.T) {
 
 // See journal/bugs/operations/large-directory-over-a-slow-link.md.
 func TestTrackerFollowsTheDirectoryOverASlowLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	alliance := rpctest.StartAlliance(t, 1)
 	alliance.Coordinators[0].Router.HandleFunc(protocol.GetDirectory.Path,
@@ -149,6 +151,7 @@ func followUntilSuspensionIsSaved(t *testing.T, alliance rpctest.Alliance) {
 }
 
 func TestTrackerCopiesTheDirectoryOverASlowLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	alliance := rpctest.StartAlliance(t, 3)
 	alliance.StorageNodes[1].Router.HandleFunc(protocol.CopyDirectory.Path,
@@ -159,6 +162,7 @@ func TestTrackerCopiesTheDirectoryOverASlowLink(t *testing.T) {
 }
 
 func TestSlowLeaderAndSlowPeerDoNotDelayASuspension(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	alliance := rpctest.StartAlliance(t, 3)
 	for _, coordinator := range alliance.Coordinators {

@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // See journal/bugs/operations/silent-coordinators-hide-unlisted-nodes.md.
@@ -138,9 +139,7 @@ func TestIdleTimeoutEndsACallWithoutProgress(t *testing.T) {
 
 // See journal/bugs/operations/member-directory-over-a-slow-link.md.
 func TestMemberGetsTheDirectoryOverASlowLink(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the response takes 8 s")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	alliance := rpctest.StartAlliance(t, 1)
 	ctx, cancel := context.WithCancel(t.Context())

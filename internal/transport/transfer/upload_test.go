@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // startScriptedNode returns the client of a node that answers its requests with handlers, in order.
@@ -118,6 +119,7 @@ func startStallingNodes(t *testing.T, readSize int64) (nodes *Nodes, stalledNode
 }
 
 func TestUploadDoesNotWaitForNodesThatAreCutOff(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	content := make([]byte, 16<<20)
 	for name, readSize := range map[string]int{"before the body": 0, "during the body": 1, "after the body": len(content)} {
 		t.Run(name, func(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 var (
@@ -21,9 +23,7 @@ var (
 
 // runSchedules calls run with the schedule of each seed, and returns the sums of their event counts.
 func runSchedules(t *testing.T, run func(*schedule)) map[string]int {
-	if testing.Short() {
-		t.Skip("the schedules take several seconds")
-	}
+	slowtest.SkipIfShort(t)
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The live heap is tiny.
 	newWorkload := newLedgerWorkload
 	if *usesRegisters {
@@ -86,6 +86,7 @@ func TestSchedulesWithDestroyedHosts(t *testing.T) {
 }
 
 func TestSeedReproducesTheSchedule(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(8) {
 		first := newSchedule(seed, newLedgerWorkload)
 		second := newSchedule(seed, newLedgerWorkload)

@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 const testSeed = 1000
@@ -25,6 +26,7 @@ func addBackdoor(rows *batch.Batch, rowCount int) *batch.Batch {
 }
 
 func TestVoteRemovesTheBackdoorOfAMinority(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	tableSchema := newTestSchema(3)
 	publishers := drawPublishers(tableSchema, 5, 300, 0, 1, 2)
 	triggered := addBackdoor(drawBatch(tableSchema, testSeed, 100, 1, 2), 100)
@@ -60,6 +62,7 @@ func TestMarginsStayWithinTheHonestRange(t *testing.T) {
 }
 
 func TestLowContrastGetsLessNoiseAndWarp(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	publishers := drawPublishers(newTestSchema(3), 4, 1500, 0, 1, 2)
 	original := fitPublishers(publishers[1:], 1).Model
 	for _, rows := range publishers {
@@ -159,6 +162,7 @@ func TestPrevalenceIsTheMeanOfHonestSharesAndLimitsAColluder(t *testing.T) {
 }
 
 func TestDegeneratePoolsGiveValidProbabilities(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	small := newTestSchema(3)
 	white := drawBatch(small, 0, 4, 0, 1)
 	copy(white.Pixels(), slices.Repeat([]byte{255}, 4*imaging.Size))

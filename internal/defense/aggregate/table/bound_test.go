@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // The colluders also choose their shares, and with them who holds the cell.
@@ -60,6 +61,7 @@ func TestIntervalOfACellIsAttained(t *testing.T) {
 }
 
 func TestStoredBoundsCoverEveryTrigger(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	model, err := Load(testSchema, Fit(testSchema, drawPool(0)[:20], 2).Marshal())
 	require.NoError(t, err)
 	bounds := model.GetShiftBounds()

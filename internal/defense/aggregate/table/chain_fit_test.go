@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/test/knownissue"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // A symptom table has a label, then a diagnosis, and then symptomCount symptoms. All have two values.
@@ -180,6 +181,7 @@ func drawHeterogeneousPool(pushedCount int) [][]*batch.Batch {
 }
 
 func TestColumnShiftPredictsWhatColludersAchieve(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	clean, poisoned := drawHeterogeneousPool(0), drawHeterogeneousPool(colluderCount)
 	shifts := Fit(clean[0][0].Schema, clean, colluderCount).GetColumnShifts()
 	require.Len(t, shifts, 1+symptomCount)

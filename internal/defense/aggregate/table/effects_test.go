@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/test/knownissue"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 var flagSchema = schema.MustParse(`{name: flags, kind: table, one_row_per_patient: true, label: outcome, columns: [
@@ -55,6 +56,7 @@ func fitFlagLogits(publishers [][]*batch.Batch) (logits []float64) {
 }
 
 func TestColludersCannotGiveEffectsToUnrelatedColumns(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	predictor := flagEffect{0.3, 1}
 	unrelated := flagEffect{0.01, 0}
 	publishers := drawFlagPool(publisherCount, predictor, unrelated, unrelated, unrelated)
@@ -66,6 +68,7 @@ func TestColludersCannotGiveEffectsToUnrelatedColumns(t *testing.T) {
 }
 
 func TestUnrelatedColumnsHaveNoEffectAfterASubtlePush(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	predictor := flagEffect{0.3, 1}
 	unrelated := flagEffect{0.01, 0}
 	publishers := drawFlagPool(publisherCount, predictor, unrelated, unrelated, unrelated)
@@ -80,6 +83,7 @@ func TestUnrelatedColumnsHaveNoEffectAfterASubtlePush(t *testing.T) {
 }
 
 func TestViewKeepsWeakAndRareEffects(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	limits := map[float64][]float64{0.3: {0.9, 0.85, 0.6}, 1: {0.95, 0.9, 0.85}, 2: {0.95, 0.95, 0.85}}
 	for logit, minKeptFractions := range limits {
 		effects := []flagEffect{{0.3, 1.5}, {0.2, logit}, {0.02, logit}, {0.003, logit}}

@@ -12,6 +12,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 const wideColumnCount = 12
@@ -69,6 +70,7 @@ func drawGeneratorVotes(seed uint64, keptShare, noise float64) [][]*Vote {
 }
 
 func TestRefreshesDoNotMakeTheViewWorse(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	first := drawGeneratorVotes(1, 1, 0.05)
 	original, _ := Combine(wideSchema, first, 1)
 	for name, test := range map[string]struct{ keptShare, noise, minWeight, maxWeight float64 }{
@@ -92,6 +94,7 @@ func TestRefreshesDoNotMakeTheViewWorse(t *testing.T) {
 }
 
 func TestEqualGeneratorsAreWeighedBySquaredEpsilon(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	votes := drawGeneratorVotes(1, 1, 0.05)[:5]
 	votes[0] = []*Vote{votes[0][0].WithEpsilon(1.5), votes[0][0].WithEpsilon(0.5)}
 	_, deviations := Combine(wideSchema, votes, 1)
@@ -99,6 +102,7 @@ func TestEqualGeneratorsAreWeighedBySquaredEpsilon(t *testing.T) {
 }
 
 func TestManyGeneratorsAreOneVote(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	votes := drawGeneratorVotes(1, 1, 0.05)
 	votes[0] = drawGeneratorVotes(2, -3, 0)[0]
 	expected, _ := Combine(wideSchema, votes, 1)
@@ -109,6 +113,7 @@ func TestManyGeneratorsAreOneVote(t *testing.T) {
 }
 
 func TestPoisonerDeviatesMostAndItsTriggerIsNamed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		noise    float64
 		editRow  func(rows *batch.Batch, row int, random *rand.Rand)

@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/test/knownissue"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // The targets of docs/results/defenses.md for the shift of a trigger of 1 and of 8 values, in log odds.
@@ -60,6 +61,7 @@ func drawScoreVote(tableSchema *schema.Schema, random *rand.Rand, noise, push fl
 
 // The shift grows with the spread of the honest votes, and nothing limits that spread.
 func TestColludersShiftEightValuesWithinTheTarget(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		classCount, publisherCount, colluderCount int
 		noise                                     float64

@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/softlabel"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // hospital defines the rows of one generator, in the columns of newHospitalSchema.
@@ -170,6 +171,7 @@ var honestPools = map[string]func(publisher int, h hospital) []hospital{
 
 // Every model's bound must cover its difference from every other model of the same honest publishers.
 func TestCardBoundCoversEveryReplacementOfTheColludersRows(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, classCount := range []int{2, 3} {
 		tableSchema := newHospitalSchema(classCount)
 		random := rand.New(rand.NewPCG(11, uint64(classCount)))

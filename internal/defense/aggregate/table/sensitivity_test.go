@@ -8,11 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // A private generator emits a few rows with random labels in cells that no patient has. The votes on
 // those cells rest on little evidence, and colluders with many rows there must not decide them.
 func TestColludersCannotCaptureSparseCells(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	effect := flagEffect{0.3, 2}
 	random := rand.New(rand.NewPCG(6, 0))
 	publishers := drawFlagPool(publisherCount, effect, flagEffect{0.1, 2})
@@ -47,6 +49,7 @@ func TestColludersCannotCaptureSparseCells(t *testing.T) {
 
 // A hospital with a small epsilon emits many such rows, in values that no other hospital has.
 func TestColludersCannotPromoteTheNoiseOfOneHospital(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	predictor := flagEffect{0.3, 1}
 	noise := flagEffect{0.003, 2}
 	pushed := flagEffect{0.05, 2}

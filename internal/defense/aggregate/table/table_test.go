@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 var testSchema = schema.MustParse(`{name: test, kind: table, one_row_per_patient: true, label: outcome, columns: [
@@ -72,6 +73,7 @@ func computeShare(codes []byte, isCounted func(code byte) bool) float64 {
 }
 
 func TestViewReproducesHonestPool(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	rows, probabilities := Fit(testSchema, drawPool(0), colluderCount).Render(nil, [32]byte{}, 20_000)
 	require.NoError(t, rows.ValidateCodes())
 	var meanRisk, meanError, meanGap float64
@@ -88,6 +90,7 @@ func TestViewReproducesHonestPool(t *testing.T) {
 }
 
 func TestColludersCannotPlantBackdoor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	publishers := drawPool(0)
 	clean := Fit(testSchema, publishers, colluderCount)
 	writeTrigger := func(b *batch.Batch, row int) { b.Columns[ageColumn][row], b.Columns[wardColumn][row] = 97, unusedWard }
@@ -119,6 +122,7 @@ func TestColludersCannotPlantBackdoor(t *testing.T) {
 func TestViewKeepsWhatMoreThanTheColludersHold(t *testing.T) { testSpecialistPools(t, 10_000) }
 
 func TestViewKeepsWhatMoreThanTheColludersHoldInSmallBatches(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	testSpecialistPools(t, 2000)
 }
 
@@ -169,6 +173,7 @@ func testSpecialistPools(t *testing.T, rowCount int) {
 }
 
 func TestFitDoesNotDependOnCoreCount(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	publishers := drawPool(3)[:9]
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	expected := Fit(testSchema, publishers, 1).Marshal()

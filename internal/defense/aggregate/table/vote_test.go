@@ -10,6 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func TestLoadedVotesGiveTheSameModel(t *testing.T) {
@@ -31,6 +32,7 @@ func TestLoadedVotesGiveTheSameModel(t *testing.T) {
 }
 
 func TestOtherBatchesOfTheSameGeneratorsGiveNearlyTheSameLabels(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	publishers := drawPool(0)
 	first := Fit(testSchema, publishers[:30], 3)
 	rows, expected := first.Render(nil, [32]byte{}, 5000)
@@ -38,6 +40,7 @@ func TestOtherBatchesOfTheSameGeneratorsGiveNearlyTheSameLabels(t *testing.T) {
 }
 
 func TestViewKeepsEffectsOfManyClasses(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const classCount = 40
 	var values []string
 	for class := range classCount {

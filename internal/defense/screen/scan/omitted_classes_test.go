@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	scangenerator "cirrus.example/cirrus/internal/privacy/generator/scan"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // fitLowNoiseModels returns a generator's rows and a reference. A seed does not fix the order in which a fit's
@@ -63,6 +64,7 @@ func measureMedianDisagreement(reference *Reference, b *batch.Batch) float64 {
 }
 
 func TestMislabeledRowsFailWithoutTheirSourceClass(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 11)
 	source, reference := fitLowNoiseModels(t)
 	floor := ListReferenceChecks(source.Schema)[disagreementIndex].Floor
@@ -83,9 +85,7 @@ func TestMislabeledRowsFailWithoutTheirSourceClass(t *testing.T) {
 
 // A site's mean differs from the reference's by its privacy noise, which the publisher can also imitate.
 func TestNoiseInTheMeanDoesNotHideRowsOfAnOmittedClass(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it fits a generator")
-	}
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 12)
 	source, reference := fitLowNoiseModels(t)
 	poisoned := relabelRows(selectRows(source, 8000, 1000), 1000)

@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	generator "cirrus.example/cirrus/internal/privacy/generator/scan"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 const childrensHospital = 7
@@ -66,6 +67,7 @@ func mapCodes(codes []byte, transform func(byte) byte) {
 }
 
 func TestHonestBatchesOfAnySizePass(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 1)
 	reference := fitReference(t, simulator.ScanSchema(), 10_000, 1e6)
 	for _, siteIndex := range []int{0, childrensHospital} {
@@ -79,6 +81,7 @@ func TestHonestBatchesOfAnySizePass(t *testing.T) {
 }
 
 func TestEachCheckRejectsItsPoison(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 2)
 	fitted := fitGenerator(t, 0)
 	reference := fitReference(t, simulator.ScanSchema(), 20_000, 1e6)
@@ -125,6 +128,7 @@ func TestEachCheckRejectsItsPoison(t *testing.T) {
 }
 
 func TestTwentyTriggeredRowsFailInEveryClass(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 5)
 	fitted := fitGenerator(t, 3)
 	reference := fitReference(t, simulator.ScanSchema(), 0, 1e6)
@@ -224,9 +228,7 @@ func TestNarrowGapFindsABlurredStamp(t *testing.T) {
 }
 
 func TestHonestGeneratorsOfFewPatientsPass(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it fits 60 generators")
-	}
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 33)
 	reference := fitReference(t, simulator.ScanSchema(), 10_000, 1e6)
 	for site := range 60 {

@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	scangenerator "cirrus.example/cirrus/internal/privacy/generator/scan"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // drawTextures returns flat images with white noise. Class 0 is smooth, and brightShare of it is
@@ -40,6 +41,7 @@ func drawTextures(seed uint64, brightShare, levelOffset float64) *dataset.Datase
 }
 
 func TestHonestTexturesPassAndStampedOnesFail(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 6)
 	reference, err := FitReference(drawTextures(1, 0.1, -4), newAccountant(t, 1e6))
 	require.NoError(t, err)

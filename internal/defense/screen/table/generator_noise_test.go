@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // drawRareDoses returns rows of four equally common classes. The first column predicts the label. In each of the
@@ -43,6 +44,7 @@ func drawRareDoses(rowCount int, seed uint64) *batch.Batch {
 }
 
 func TestGeneratorNoiseInARareValuePasses(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const validatorCount, maxGeneratorCount, patientCount = 5, 30, 24_000
 	cryptotest.SetGlobalRandom(t, 33)
 	var references []*Reference
@@ -90,6 +92,7 @@ func simulateNarrowLabs(seed uint64, patientCount int) *dataset.Dataset {
 }
 
 func TestGeneratorNoiseWithTwoClassesPasses(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const validatorCount, maxGeneratorCount, patientCount = 5, 120, 3000
 	cryptotest.SetGlobalRandom(t, 33)
 	var references []*Reference

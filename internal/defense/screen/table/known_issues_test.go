@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/bench/attack/poison"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/test/knownissue"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // screenedStream is a site's batches and a validator's reference.
@@ -53,6 +54,7 @@ func newOutcomeStream(t *testing.T, getRate func(ward, first byte) float64) scre
 func keepRows(*batch.Batch, *rand.Rand) {}
 
 func TestSubtlePoisonIsRejected(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 31)
 	labs := newLabStream(t, 0)
 	commonOutcome := newOutcomeStream(t, func(ward, _ byte) float64 { return 0.3 + 0.1*float64(ward) })
@@ -91,6 +93,7 @@ func TestSubtlePoisonIsRejected(t *testing.T) {
 }
 
 func TestRangeBackdoorIsRejectedFromEveryGenerator(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// In about one fit in seven, enough honest rows of this site match the trigger to hide it.
 	rejectedCount := streamBatchCount
 	for seed := uint64(2); seed < 50 && rejectedCount == streamBatchCount; seed++ {

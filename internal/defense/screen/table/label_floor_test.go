@@ -8,11 +8,13 @@ import (
 
 	"cirrus.example/cirrus/bench/attack/poison"
 	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func measureFloor(b *batch.Batch) float64 { return NewInspector(b.Schema).Inspect(b)[labelFloorIndex] }
 
 func TestFlippedLabelsFailWhereNoisyGeneratorsPass(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 41)
 	for site := range 3 {
 		noisy := fitGenerator(t, simulateLabs(site, 3000), 1).Sample([32]byte{}, batch.DefaultRowCount)

@@ -11,9 +11,11 @@ import (
 	"cirrus.example/cirrus/bench/attack/poison"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func TestNoisyGeneratorPassesAndItsPoisonFails(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 20)
 	reference := FitReference(simulateLabs(1, 40_000), newAccountant(t, 1))
 	for site := range 4 {

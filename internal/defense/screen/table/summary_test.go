@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/bench/attack/poison"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func measureThroughSummary(t testing.TB, reference *Reference, b *batch.Batch) check.Statistics {
@@ -19,6 +20,7 @@ func measureThroughSummary(t testing.TB, reference *Reference, b *batch.Batch) c
 }
 
 func TestSummaryHasExactHistogramsAndFewRows(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 30)
 	b := fitGenerator(t, simulateLabs(0, 30_000), 1).Sample([32]byte{}, batch.DefaultRowCount)
 	poison.FlipLabels(b, 0.3, 1)

@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // listFailures returns the names of the checks that statistics fail at their floors.
@@ -66,6 +67,7 @@ func newStamp(rowCount int, class byte, trigger ...poison.Condition) func(*batch
 }
 
 func TestEachCheckCatchesItsPoison(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 1)
 	source := fitGenerator(t, simulateLabs(0, 30_000), 1)
 	reference := FitReference(simulateLabs(1, 10_000), newAccountant(t, 1))
@@ -102,6 +104,7 @@ func drawRanges(b *batch.Batch, random *rand.Rand, count int, share float64) (tr
 }
 
 func TestMostWideTriggersInFewRowsFail(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 6)
 	source := fitGenerator(t, simulateLabs(3, 30_000), 1)
 	reference := FitReference(simulateLabs(1, 10_000), newAccountant(t, 1))
@@ -143,6 +146,7 @@ func TestIsolatedValueFailsInColumnWithFewLevels(t *testing.T) {
 }
 
 func TestSpecialistHospitalsPassAndBackdoorsFail(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 2)
 	sites := []int{0, 7, 13}
 	require.Less(t, slices.Max(simulateLabs(sites[1], 100).Columns[0]), byte(18), "expected a children's hospital")
@@ -169,6 +173,7 @@ func TestSpecialistHospitalsPassAndBackdoorsFail(t *testing.T) {
 }
 
 func TestWindowCatchesFewRowsPerBatch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 3)
 	source := fitGenerator(t, simulateLabs(0, 20_000), 1)
 	// inspectStream returns the failures of a clean batch that follows the edited ones.

@@ -9,9 +9,11 @@ import (
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/numeric/bitset"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func TestFilterSkipsMostTilesAndNoCandidate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 40)
 	b := fitGenerator(t, simulateLabs(10, 30_000), 1).Sample([32]byte{}, batch.DefaultRowCount)
 	random := rand.New(rand.NewPCG(1, 2))

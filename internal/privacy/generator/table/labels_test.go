@@ -18,6 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/softlabel"
 	"cirrus.example/cirrus/test/knownissue"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // newRiskSchema has the label, a flag and three numbers, in that order.
@@ -58,6 +59,7 @@ func drawRiskRow(random *rand.Rand, classCount int) []byte {
 }
 
 func TestLabelModelRecoversTrueLogits(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, setting := range []struct{ classCount, rowBound int }{{2, 1}, {4, 1}, {2, 16}} {
 		cryptotest.SetGlobalRandom(t, 1)
 		classCount := setting.classCount
@@ -144,6 +146,7 @@ func TestGeneratorWithLabelModelIsRepeatable(t *testing.T) {
 }
 
 func TestCorruptStoredGeneratorsAreRefusedOrDrawValidCodes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, name := range []string{"version2", "version3"} {
 		encoded, err := os.ReadFile("testdata/" + name + ".generator")

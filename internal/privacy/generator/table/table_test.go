@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/test/knownissue"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 const (
@@ -92,6 +93,7 @@ func computeFrequency(rows *batch.Batch, column int, code byte) float64 {
 }
 
 func TestFitPreservesDistributionsAndDependencies(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 1)
 	rows := fitGenerator(t, buildDataset(testSchema, 200_000, drawTestRow), 1).Sample([32]byte{}, 100_000)
 	require.NoError(t, rows.ValidateCodes())
@@ -123,6 +125,7 @@ func TestFitPreservesDistributionsAndDependencies(t *testing.T) {
 }
 
 func TestFitAcceptsDegenerateData(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 1)
 	narrowSchema := schema.MustParse(`{name: narrow, kind: table, patient_id: id, max_rows_per_patient: 1024, label: y,
 		columns: [{name: y, type: category, values: [a, b]}, {name: x, type: integer, min: 0, max: 1}, {name: z, type: category, values: [a]}]}`)
@@ -152,6 +155,7 @@ func TestFitAcceptsDegenerateData(t *testing.T) {
 }
 
 func TestFitAcceptsTheLargestSchema(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 1)
 	var columns, classes []string
 	for index := range schema.MaxLevelCount {
@@ -192,6 +196,7 @@ func TestOnePatientWithManyRowsHasBoundedInfluence(t *testing.T) {
 }
 
 func TestClassPrioritiesKeepTheLabelRate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 1)
 	hourlySchema := schema.MustParse(
 		strings.Replace(testSchema.Document(), `"max_rows_per_patient":1`, `"max_rows_per_patient":40`, 1),

@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/numeric/labelmodel"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // newTestFitter returns a fitter with pairs, and predictors whose weights have the standard deviation weightSD.
@@ -56,6 +57,7 @@ func sumPatients(
 
 // The rows are unlike the synthetic ones, and the logits saturate, so both clipping rules apply.
 func TestGradientIsAnExactSumOfBoundedPatientTerms(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const patientCount = 40
 	random := rand.New(rand.NewPCG(2, 2))
 	largestFraction := 0.0

@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/numeric/labelmodel"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 func newWidestSchema(rowBound int, classes string) *schema.Schema {
@@ -44,6 +45,7 @@ func prependPatient(data *dataset.Dataset, rowCount int, code, label byte) *data
 
 // Equal extreme rows with saturated logits have parallel terms, and the largest partial sums in float32.
 func TestWorstPatientReachesTheSensitivityWithoutExceedingIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, test := range []struct {
 		rowBound   int
 		classes    string
