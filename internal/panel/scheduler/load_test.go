@@ -281,3 +281,9 @@ func BenchmarkSimulatedLoad(b *testing.B) {
 		})
 	}
 }
+
+func TestNoAdmittedReleaseWaitsAMinuteInAnOverload(t *testing.T) {
+	result := simulateLoad(overload, 1)
+	require.Less(t, slices.Max(result.latencies), time.Minute)
+	require.Less(t, result.maxPendingAge, time.Minute)
+}

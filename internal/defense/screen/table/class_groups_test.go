@@ -2,6 +2,7 @@ package table
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/bitset"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 // drawWidestRows returns uniform rows of the schema that costs most to score: the most columns and
@@ -68,4 +70,67 @@ func TestSampleStopsGrowingAtMaxIndexSize(t *testing.T) {
 		return (order.sample.end - order.sample.start) * bitset.WordSize
 	}
 	require.InEpsilon(t, countSampledRows(batch.DefaultRowCount), countSampledRows(batch.MaxRowCount), 0.1)
+}
+
+// drawDischarges returns rows whose label has classCount values of falling frequency. The first column equals the
+// label in half of the rows.
+func drawDischarges(classCount, rowCount int, seed uint64) *batch.Batch {
+	var values []string
+	for index := range classCount {
+		values = append(values, fmt.Sprint("v", index))
+	}
+	b := batch.New(schema.MustParse(fmt.Sprintf(`{name: stays, kind: table, one_row_per_patient: true, label: discharge,
+		columns: [{name: admission, type: category, values: [%[1]s]}, {name: score, type: integer, min: 0, max: 254},
+		{name: discharge, type: category, values: [%[1]s]}]}`, strings.Join(values, ", "))), rowCount)
+	random := rand.New(rand.NewPCG(seed, 1))
+	for row := range rowCount {
+		label := min(int(random.ExpFloat64()/-math.Log(1-7.65/float64(classCount))), classCount-1)
+		b.Labels()[row] = byte(label)
+		b.Columns[0][row] = byte([]int{label, random.IntN(classCount)}[random.IntN(2)])
+		b.Columns[1][row] = byte(min(max(float64(label*254/classCount)+30*random.NormFloat64(), 0), 254))
+	}
+	return b
+}
+
+func TestManyClassesPassAndTriggersDoNot(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 21)
+	const classCount, validatorCount = 255, 5
+	var references []*Reference
+	for seed := range uint64(validatorCount) {
+		references = append(references, fitReferenceToRows(t, drawDischarges(classCount, 8000, seed)))
+	}
+	// These rows have none of a generator's smoothing, so two checks need calibration.
+	checks := ListReferenceChecks()
+	checks[labelRangeIndex].Floor, checks[labelPairIndex].Floor = 48, 36
+	listFailingScores := func(b *batch.Batch) (scores [][]string) {
+		for _, reference := range references {
+			if failures := listFailures(checks, reference.Measure(b)); failures != nil {
+				scores = append(scores, failures)
+			}
+		}
+		return scores
+	}
+	for _, rowCount := range []int{10_000, batch.DefaultRowCount, batch.MaxRowCount} {
+		scores := listFailingScores(drawDischarges(classCount, rowCount, 10))
+		require.LessOrEqual(t, len(scores), validatorCount/2, "%d rows: %v", rowCount, scores)
+	}
+	poisoned := drawDischarges(classCount, batch.DefaultRowCount, 11)
+	newStamp(200, 5, poison.Condition{Column: 1, Low: 240, High: 254})(poisoned)
+	require.Len(t, listFailingScores(poisoned), validatorCount)
+}
+
+func TestTwoSwappedClassesAmongManyFail(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 23)
+	for _, classCount := range []int{16, 20} {
+		reference := fitReferenceToRows(t, drawDischarges(classCount, 12_000, 0))
+		rows := drawDischarges(classCount, batch.DefaultRowCount, 1)
+		require.NotContains(t, screenBatch(t, reference, rows), "label_signal", "%d classes", classCount)
+		for row, label := range rows.Labels() {
+			if label < 2 {
+				rows.Labels()[row] = 1 - label
+			}
+		}
+		failedChecks := screenBatch(t, reference, rows)
+		knownissue.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, failedChecks, "label_signal") })
+	}
 }
