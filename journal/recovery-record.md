@@ -49,11 +49,15 @@ Seconds from the start of the processes, or of `declare-lost`, to the first ackn
 **A whole host that reboots during a zone outage misses the first target.** Both tiers then lack a recovered majority, so
 the default waits for `declare-lost`.
 
+A tenth run, after the last fix, has 1,933 operations and no violation. It killed `restore --force-quorum` 17 times at random
+points, each followed by a power cut, and five times let the dropped coordinators return with their disks.
+
 These cases ran once each, with direct assertions and no history:
 
 | Case | Result |
 |---|---|
 | Most disks of both tiers are lost | `restore` demands a new pool ID. No earlier key is served, and the versions keep their entries. |
+| The same, with that `restore` killed 7 times and repeated 6 times | Members rejoin, and publish. |
 | `add-node`, `rotate-keys`, `retire-keys`, then `restore`, also from the founding profile | It serves again. |
 | Power cut with one of three coordinators upgraded | It waits until the others are upgraded, and loses nothing. |
 | 21 files that 0.6.0 skipped, and disks that return after the upgrade | A removal finishes, and the batches regain their redundancy. |
