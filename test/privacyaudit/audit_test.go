@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/test/overlaytest"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 var trialCount = flag.Int(
@@ -82,6 +83,7 @@ func runProbe(t *testing.T, probePath, target, fault string, trialCount int) (re
 }
 
 func TestPrivacy(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	probePath := buildProbe(t)
 	for _, target := range targets {
 		t.Run("replay/"+target, func(t *testing.T) {

@@ -122,11 +122,11 @@ func TestColludersCannotPlantBackdoor(t *testing.T) {
 func TestViewKeepsWhatMoreThanTheColludersHold(t *testing.T) { testSpecialistPools(t, 10_000) }
 
 func TestViewKeepsWhatMoreThanTheColludersHoldInSmallBatches(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	testSpecialistPools(t, 2000)
 }
 
 func testSpecialistPools(t *testing.T, rowCount int) {
+	slowtest.SkipIfShort(t)
 	for _, specialistCount := range []int{colluderCount, colluderCount + 1, 2 * colluderCount} {
 		t.Run(fmt.Sprint(specialistCount), func(t *testing.T) {
 			rows, probabilities := Fit(
