@@ -46,6 +46,24 @@ I expected less noise to pass more often. But `label_signal` excuses a lost sign
 permuted. With `cirrus-bench attack screen`, 20 sites and four tables, 0 of 1,080 honest batches were rejected, and 224 of 224 with an edited
 trigger in 0.3% to 10% of their rows. The other poisons were not run again.
 
+## A bias in rare pairs
+
+An independent tester (a model) found that an odds ratio of 0.88 between two rare values became 1.52 in the view of ten sites of 25,600. I had
+seen such errors, and taken them for noise. The table has the log odds ratios among 16 independent flags, whose noise is about 0.5.
+
+| Variant | Mean | Median |
+|---|---|---|
+| As first built | 0.27 | 0.36 |
+| Less clipping; no ridge on intercepts; more synthetic rows; a decaying rate | 0.26 to 0.27 | 0.34 to 0.36 |
+| Without noise | 0.00 | −0.01 |
+| The Hessian fixed after the warm-up | 0.14 | 0.24 |
+| The Hessian of independent columns | −0.24 | −0.18 |
+| The Hessian at half of each logit's weights | 0.08 | 0.16 |
+
+A rare pair's curvature is exponential in its weight, so Newton steps undo negative noise faster than positive noise. Halving whole weights slowed
+sharp rules: women got 3.6% of a test that only men have, against 1.6%. So only the part that can be noise is halved, which gives 1.9%.
+Some bias remains: at 60 sites of 4,300, a log odds ratio of −0.4 between two rare values still comes out as 0.1 to 0.2.
+
 ## What got worse
 
 - **Pairs of columns in one generator.** The two-way error rose from 0.030 to 0.040 on Adult, from 0.058 to 0.073 on the sepsis patients,

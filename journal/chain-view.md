@@ -29,24 +29,27 @@ their error at large sites from 0.037 to 0.041.
 ## Results
 
 Seed 11 tuned the settings. A column's AUC is LightGBM's, trained on 300,000 rows of the view, and tested at 20 sites that are not among the
-two whose own rows it is compared with. Seed 12's generators predate two small changes: fewer synthetic rows, and the limits on an outcome's noise.
+two whose own rows it is compared with. These pools predate the fix of the [bias in rare pairs](chain-generator.md#a-bias-in-rare-pairs) and the
+last limits on an outcome's noise, and were not generated again. Seed 11's also had the ridge floor for two classes.
 
-| Simulated alliance | Seed 11 | 12 | 13 | 14 |
-|---|---|---|---|---|
-| Mean AUC minus own rows': the network, in generator and view | −0.010 | −0.016 | | |
-| The chain's view of those generators | −0.009 | | | |
-| The chain in both | +0.001 | −0.007 | −0.013 | |
-| The same without the 8 rare flags | +0.006 | −0.003 | −0.004 | |
-| The label's AUC at other hospitals: before; now; one site's rows | | 0.7986; 0.7986; 0.7978 | ; 0.7880; 0.7874 | |
-| Kept of a rare effect: before; now | | 0.92; 0.94 | ; 0.88 | |
-| Searched shift of 8 values, worst column | 2.3 | 2.5 | | |
+| Simulated alliance | Seed 11 | 12 | 13 |
+|---|---|---|---|
+| Mean AUC minus own rows': the network, in generator and view | −0.010 | −0.016 | |
+| The chain's view of those generators | −0.009 | | |
+| The chain in both | +0.001 | −0.007 | −0.013 |
+| The same without the 8 rare flags | +0.006 | −0.003 | −0.004 |
+| The label's AUC at other hospitals: the network | | 0.7986 | |
+| The chain; one site's rows | | 0.7986; 0.7978 | 0.7880; 0.7874 |
+| Kept of a rare effect: the network | | 0.92 | |
+| The chain | | 0.94 | 0.88 |
+| Searched shift of 8 values, worst column | 2.3 | 2.5 | |
 
-| BRFSS, on splits 12 to 14 | Before, on split 11 | Now |
-|---|---|---|
-| 60 sites of 4,300: mean AUC | 0.615 | 0.708, 0.707, 0.707 |
-| Size kept by 32 adjusted log odds | 41% | 73%, 66%, 66% |
-| Ten sites of 200,000: their mean error | 0.128 | 0.038, 0.033, 0.038 |
-| Their largest error | 0.41 | 0.16, 0.11, 0.24 |
+| BRFSS | The network, split 11 | The chain, splits 12 to 14 | With the fix of that bias |
+|---|---|---|---|
+| 60 sites of 4,300: mean AUC | 0.615 | 0.708, 0.707, 0.707 | 0.710, 0.711, 0.711 |
+| Size kept by 32 adjusted log odds | 41% | 73%, 66%, 66% | 68%, 65%, 67% |
+| Ten sites of 200,000: their mean error | 0.128 | 0.038, 0.033, 0.038 | 0.035, 0.034, 0.036 |
+| Their largest error | 0.41 | 0.16, 0.11, 0.24 | 0.18, 0.13, 0.13 |
 
 The adaptive attack on the label shifted eight values by 1.16 and 1.37 on seed 12, in the two directions.
 
@@ -55,7 +58,7 @@ The adaptive attack on the label shifted eight values by 1.16 and 1.37 on seed 1
 - The mean AUC should be within 0.005 of own rows. Most of the gap is the flags in 0.05% to 2% of patients. A site limits the noise in such a node,
   which has 200 weights, by shrinking all of them, and shrinkage does not average out. Not tried: letting a rare flag read only each number's first
   curve, and scaling its residual further at large sites.
-- The largest error should be at most 0.15. It belongs to a pair of values that about 65 patients at each site have. By my estimate the privacy
+- The largest error should be at most 0.15, and one run of three exceeds it. It belongs to a pair of values that about 65 patients at each site have. By my estimate the privacy
   noise alone leaves 0.09 there.
 
 ## Deviations

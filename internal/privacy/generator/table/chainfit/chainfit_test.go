@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"testing/cryptotest"
 
@@ -20,6 +21,7 @@ import (
 	"cirrus.example/cirrus/internal/numeric/linalg"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 func newLayout(data *dataset.Dataset) *chain.Layout {
@@ -142,4 +144,6 @@ func TestNoiseDoesNotBiasAssociationsOfRareValues(t *testing.T) {
 		}
 	}
 	require.InDelta(t, 0, stat.Mean(effects, nil), 0.15)
+	slices.Sort(effects)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, 0, effects[len(effects)/2], 0.05) })
 }
