@@ -185,6 +185,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | [sanctions-trial](sanctions-trial.md) | Suspension, recall and rate limits, tried as an operator | |
 | [kind-interfaces](kind-interfaces.md) | One seam for each kind of table | |
 | [transport-layers](transport-layers.md) | The packages of the transport layer | |
+| [recovery-record](recovery-record.md) | An independent record of the recovery design | |
+| [table-generator-tails](table-generator-tails.md) | Noise in the empty tails of a number | |
 
 ## Bugs
 

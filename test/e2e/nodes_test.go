@@ -31,15 +31,15 @@ func (a alliance) listStorageNames(t require.TestingT) []string {
 func TestRemoveNodeWaitsForTheDrainOfAnUnfinishedAddition(t *testing.T) {
 	t.Parallel()
 	a := startTrainedAlliance(t)
-	// Two stopped nodes keep both migrations from finishing.
+	// The addition cannot finish with two of four nodes, and the removal cannot start with one of three.
 	a.stopProcess(t, "storage-1")
-	a.stopProcess(t, "storage-2")
 	a.addStorageNode(t, "storage-4", "unused/storage-4").requireExitStatus(t, 0)
-	results := make(chan commandResult, 1)
-	go func() { results <- a.runAs("operator", "alliance", "remove-node", "--name", "storage-4") }()
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		require.Contains(collect, a.listStorageNames(collect), "storage-4")
 	}, waitTimeout, pollInterval)
+	a.stopProcess(t, "storage-2")
+	results := make(chan commandResult, 1)
+	go func() { results <- a.runAs("operator", "alliance", "remove-node", "--name", "storage-4") }()
 	require.Never(t, func() bool { return len(results) > 0 }, 10*pollInterval, pollInterval,
 		"remove-node returned while the ledger lists the node")
 

@@ -145,7 +145,11 @@ func TestStorageNodesServeAfterARestartOnFullDisks(t *testing.T) {
 	a.runAs("reader", "pool", "pull", "--table", "labs", "--view", "published", "--version", version,
 		"--output", t.TempDir()).requireExitStatus(t, 0)
 
-	// The catalogs cannot take the recall, so each node must refuse a read of the latest version.
+	// A command needs a majority of the archives. The first node's catalog cannot take the recall, so it must refuse a
+	// read of the latest version.
+	for _, pid := range pids[1:] {
+		setFileSizeLimit(t, pid, false)
+	}
 	a.runAsOperator(t, "recall", "--site", "site-1", "--release-id", "before", "--reason", "test")
 	reader, err := rpc.OpenClient(a.getPath("reader"))
 	require.NoError(t, err)
@@ -158,9 +162,7 @@ func TestStorageNodesServeAfterARestartOnFullDisks(t *testing.T) {
 		require.ErrorContains(collect, err, "has not caught up")
 	}, time.Minute, 100*time.Millisecond)
 
-	for _, pid := range pids {
-		setFileSizeLimit(t, pid, false)
-	}
+	setFileSizeLimit(t, pids[0], false)
 	a.waitUntilHealthy(t)
 	a.publishBatch(t, "site-2", "after")
 }

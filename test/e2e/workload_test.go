@@ -144,9 +144,9 @@ var mutations = []mutation{
 		"rejectedReleases.set(",
 		"tx.appendEntry(state.NewEntry(artifactRecord{}.Cost, tx.timeMs)); rejectedReleases.set(",
 	},
-	{checker.PromiseQuorum, "quorum one score short", "coordinator/panel/rules.go",
+	{checker.PromiseQuorum, "quorum one score short", "panel/rules.go",
 		"r.GetQuorum(t.InvitedCount)-", "r.GetQuorum(t.InvitedCount)-1-"},
-	{checker.PromiseQuorum, "failing scores ignored", "coordinator/panel/rules.go",
+	{checker.PromiseQuorum, "failing scores ignored", "panel/rules.go",
 		"return value <= threshold", "return value >= 0"},
 }
 
