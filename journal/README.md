@@ -98,6 +98,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [constraints](constraints.md) | Enforcing constraints | |
 | [hedged-fits](hedged-fits.md) | Hedging a fit, and readiness | |
 | [scan-voted-view](scan-voted-view.md) | The scan view as a vote | |
+| [scan-view-adaptive-evaluation](scan-view-adaptive-evaluation.md) | An adaptive evaluation of the voted scan view | |
 
 ## Ledger and replication
 

@@ -199,6 +199,10 @@ func TestAbandonedFileIsMarkedUntilItIsRewritten(t *testing.T) {
 		require.Equal(t, 1, countAbandoned())
 		require.EqualValues(t, 3, layoutlog.GetTotals(tx).Revision)
 	}
-	applyStorageCommand(t, tx, ReplaceLayouts{{PreviousAttemptID: layout.AttemptID, Layout: newCurrentLayout(tx, 1, 2)}})
+	applyStorageCommand(
+		t,
+		tx,
+		ReplaceLayouts{{PreviousAttemptID: layout.AttemptID, Layout: newCurrentLayout(tx, 1, 2)}},
+	)
 	require.Zero(t, countAbandoned())
 }
