@@ -52,3 +52,7 @@ drawing more pregnant patients also draws more of their other values.
 **Result,** on live sites, once: pregnant patients are 3.3% of the small sites' view, which is within their noise, and 12.6% of the women
 under 35, against 1.6% before and 17.4% in truth. A value that no valid row can have is left alone. Where real rows break a constraint
 so often that no valid rows have their shares, the result is only near them. A site's fit took 4.7 s in place of 1.8, on a busy machine.
+At sites of 200,000, with the further rule that the exit follows the entry, pregnant patients went from 2.3% to 3.0%, and deaths from 8.8% to
+11.2%, against 11.4% in truth.
+
+The mean of a numeric outcome is still that of the draw before rejection, so it is biased where a constraint names that outcome.

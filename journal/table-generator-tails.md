@@ -24,19 +24,28 @@ Eight simulated sites of 16,000 patients at epsilon 1. Each row includes those a
 We chose *k* = 0.7. Scaling the missing code too gave it most of the deficit of a column that is rarely measured, and raised the largest
 error of the distribution function at 4,000 patients from 0.112 to 0.122. Only the levels are scaled, which gives 0.115.
 
+That was wrong for a wide, thin tail, which the simulator lacks. On live sites of 20,000 NHANES patients (CDC), the 7.0% who left the study
+early became 5.0%. So a count is now judged by the larger of its own ratio to the noise and that of the sum within four groups.
+
+| True share of 19 groups, with noise of 170 rows in 16,000 | 0 | 3% | 7% | 15% |
+|---|---|---|---|---|
+| The projection | 2.0% | 4.0% | 7.2% | 14.2% |
+| Each count by itself | 1.0% | 2.1% | 4.2% | 10.1% |
+| **With the sum within four groups** | 1.2% | 2.8% | 5.7% | 12.8% |
+
 ## Result
 
-On eight other sites, an empty fifth fell from 2.7% to 1.9% of the rows at 4,000 patients, from 0.73% to 0.47% at 16,000, and from 0.078% to
-0.036% at 160,000. The total variation fell by 2% to 4%. A real tail that is within the noise shrinks as well.
+On eight simulated sites, an empty fifth fell from 2.7% to 1.8% of the rows at 4,000 patients, and from 0.73% to 0.42% at 16,000. The total
+variation fell by 5% to 6%. The cost is in the table above: a real tail that is within the noise loses up to a fifth.
 
 `cirrus-bench attack screen --sites 41 --patients 16000 --site-seed 4242 --seed 910 --triggers 8`, with one fit of each site:
 
 | Rejected | Batches | The network | The chain before | After |
 |---|---|---|---|---|
-| `tail` in 0.3% | 80 | 44 | 38 | 67 |
+| `tail` in 0.3% | 80 | 44 | 38 | 65 |
 | `tail` in 1% | 80 | 75 | 68 | 77 |
-| `diluted` in 0.3% | 120 | 50 | 35 | 48 |
-| `diluted` in 1% | 120 | 98 | 84 | 84 |
-| `diluted` in 3% | 120 | 113 | 111 | 115 |
+| `diluted` in 0.3% | 120 | 50 | 35 | 34 |
+| `diluted` in 1% | 120 | 98 | 84 | 95 |
+| `diluted` in 3% | 120 | 113 | 111 | 107 |
 
-The triggers of `diluted` still depend on the generators, so its columns do not compare the same poisons.
+None of 540 honest batches was rejected after the change. The triggers of `diluted` still depend on the generators, so its columns do not compare the same poisons.

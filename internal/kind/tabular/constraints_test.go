@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/privacy/generator/table"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 // The constrained flag and label occur only for a few days of the month, which no smooth curve can learn.
@@ -91,4 +92,24 @@ func TestViewKeepsTheSharesOfConstrainedValues(t *testing.T) {
 	actual, _, err := aggregate.Render(constrainedSchema, model, nil, [32]byte{31: 1}, 100_000)
 	require.NoError(t, err)
 	requireSameShares(t, drawConstrainedRows(3, 100_000), actual)
+}
+
+func TestMeanOfANumericOutcomeIsThatOfTheValidRows(t *testing.T) {
+	tableSchema := schema.MustParse(`{name: test, kind: table, one_row_per_patient: true, outcomes: [exit],
+		columns: [{name: entry, type: integer, min: 0, max: 99}, {name: exit, type: integer, min: 0, max: 99}],
+		constraints: ["exit >= entry"]}`)
+	random := rand.New(rand.NewPCG(1, 1))
+	rows := batch.New(tableSchema, 20_000)
+	for row := range rows.RowCount {
+		entry := random.IntN(100)
+		rows.Columns[0][row], rows.Columns[1][row] = byte(entry), byte(entry+random.IntN(100-entry))
+	}
+	model := viewtable.Fit(tableSchema, [][]*batch.Batch{{rows}}, 0)
+	drawn, means, err := aggregate.Render(tableSchema, model, nil, [32]byte{}, 100_000)
+	require.NoError(t, err)
+	bias := 0.0
+	for row, mean := range means {
+		bias += (float64(mean) - float64(drawn.Columns[1][row])) / float64(len(means))
+	}
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, 0, bias, 0.3) })
 }

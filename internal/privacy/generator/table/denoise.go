@@ -11,8 +11,10 @@ import (
 const (
 	// The floors, in units of the noise, keep every group possible.
 	categoryCountFloor, numberCountFloor = 0.02, 0.005
-	// A number's smoothed count of halvedCount times the noise is halved.
-	halvedCount = 0.7
+	// A number's smoothed count is halved if it and the sum within tailWindowRadius groups have at most this
+	// ratio to their noise.
+	halvedSignalToNoise = 0.7
+	tailWindowRadius    = 4
 	// curvatureScale is the typical second difference of a log density over adjacent groups.
 	curvatureScale          = 0.6
 	smoothingIterationCount = 40
@@ -111,9 +113,12 @@ func smoothCounts(counts, widths []float64, sigma float64) {
 // trigger in the tail from the screen. See journal/table-generator-tails.md.
 func shrinkTails(counts []float64, rowCount, sigma float64) {
 	missing := len(counts) - 1
-	for group, count := range counts[:missing] {
-		count = max(count, 0)
-		counts[group] = count * count * count / (count*count + halvedCount*halvedCount*sigma*sigma)
+	smoothed := slices.Clone(counts[:missing])
+	for group, count := range smoothed {
+		// A wide, thin tail stands clear of the noise only in the sum of its groups.
+		window := smoothed[max(group-tailWindowRadius, 0):min(group+tailWindowRadius+1, missing)]
+		ratio := max(count, floats.Sum(window)/math.Sqrt(float64(len(window))), 0) / sigma
+		counts[group] = max(count, 0) * ratio * ratio / (ratio*ratio + halvedSignalToNoise*halvedSignalToNoise)
 	}
 	counts[missing] = max(counts[missing], 0)
 	// A projection would spread a deficit evenly, and so fill the tails again.

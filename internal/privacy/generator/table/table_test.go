@@ -279,25 +279,26 @@ func BenchmarkSample(b *testing.B) {
 	}
 }
 
-func TestEmptyTailOfANumberGetsLittleOfTheNoise(t *testing.T) {
-	const rowCount, sigma, trialCount = 16_000, 100, 200
+func TestEstimateEmptiesAFalseTailAndKeepsAThinOne(t *testing.T) {
+	const rowCount, sigma, trialCount, tailGroupCount = 16_000, 100, 200, maxGroupCount / 2
 	random := rand.New(rand.NewPCG(1, 1))
 	h := histogram{groups: dp.Noisy{Values: make([]float64, maxGroupCount+1), Sigma: sigma}}
 	for start := range maxGroupCount + 2 {
 		h.starts = append(h.starts, start)
 	}
-	var tailShare, rareShare float64
-	for range trialCount {
-		for group := range h.groups.Values {
-			h.groups.Values[group] = sigma * random.NormFloat64()
+	// The upper half of the range has trueShare of the rows, spread evenly.
+	estimateTailShare := func(trueShare float64) (mean float64) {
+		for range trialCount {
+			for group := range h.groups.Values {
+				h.groups.Values[group] = sigma * random.NormFloat64()
+			}
+			floats.AddScaled(h.groups.Values[:5], (1-trueShare)*rowCount, []float64{0.03, 0.17, 0.4, 0.3, 0.1})
+			floats.AddConst(trueShare*rowCount/tailGroupCount, h.groups.Values[tailGroupCount:maxGroupCount])
+			mean += floats.Sum(h.estimateProbabilities(rowCount, true)[tailGroupCount:maxGroupCount]) / trialCount
 		}
-		for group, share := range []float64{0.03, 0.17, 0.4, 0.3, 0.1} {
-			h.groups.Values[group] += share * rowCount
-		}
-		shares := h.estimateProbabilities(rowCount, true)
-		tailShare += floats.Sum(shares[maxGroupCount/2:maxGroupCount]) / trialCount
-		rareShare += shares[0] / trialCount
+		return mean
 	}
-	require.Less(t, tailShare, 0.004)
-	require.InEpsilon(t, 0.03, rareShare, 0.1)
+	require.Less(t, estimateTailShare(0), 0.0045)
+	// Each of these groups has only as many rows as the noise.
+	require.InEpsilon(t, 0.1, estimateTailShare(0.1), 0.2)
 }
