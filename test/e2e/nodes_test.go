@@ -31,19 +31,35 @@ func (a alliance) listStorageNames(t require.TestingT) []string {
 func TestRemoveNodeWaitsForTheDrainOfAnUnfinishedAddition(t *testing.T) {
 	t.Parallel()
 	a := startTrainedAlliance(t)
-	// The addition cannot finish with two of four nodes, and the removal cannot start with one of three.
+	operator, err := rpc.OpenClient(a.getPath("operator"))
+	require.NoError(t, err)
+	defer operator.Close()
+	requireNodes := func(t require.TestingT, holders, targets []string) {
+		directory, err := operator.GetDirectory(context.Background(), 0)
+		require.NoError(t, err)
+		require.ElementsMatch(t, holders, protocol.ListNames(directory.StorageNodes))
+		require.ElementsMatch(t, targets, protocol.ListNames(directory.NextStorageNodes))
+	}
+	// Two of the three archives acknowledge commands. No migration finishes while storage-1 is stopped and
+	// storage-5 has never started.
 	a.stopProcess(t, "storage-1")
+	a.addStorageNode(t, "storage-5", "unused/storage-5").requireExitStatus(t, 0)
 	a.addStorageNode(t, "storage-4", "unused/storage-4").requireExitStatus(t, 0)
-	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		require.Contains(collect, a.listStorageNames(collect), "storage-4")
-	}, waitTimeout, pollInterval)
-	a.stopProcess(t, "storage-2")
+	remaining := []string{"storage-1", "storage-2", "storage-3", "storage-5"}
+	all := append([]string{"storage-4"}, remaining...)
+	requireNodes(t, remaining, all)
+
 	results := make(chan commandResult, 1)
 	go func() { results <- a.runAs("operator", "alliance", "remove-node", "--name", "storage-4") }()
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		requireNodes(collect, all, remaining)
+	}, waitTimeout, pollInterval)
 	require.Never(t, func() bool { return len(results) > 0 }, 10*pollInterval, pollInterval,
 		"remove-node returned while the ledger lists the node")
+	requireNodes(t, all, remaining)
 
 	a.startStoppedProcesses(t)
+	a.runAsOperator(t, "remove-node", "--name", "storage-5")
 	(<-results).requireExitStatus(t, 0)
 	require.NotContains(t, a.listStorageNames(t), "storage-4")
 }
