@@ -21,6 +21,7 @@ import (
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/storage/admission"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 // countingGenerator reports each batch that it allocates.
@@ -75,6 +76,7 @@ func TestPublisherBoundsItsBatchesAndRefusesTheExcessUnsampled(t *testing.T) {
 	defer publishes.Wait()
 	defer cancel()
 	failures := make(chan error, maxPublishCount+excessCount)
+	startTime := time.Now()
 	for index := range maxPublishCount + excessCount {
 		publishes.Go(func() {
 			failures <- publishTestBatch(ctx, p, index)
@@ -83,6 +85,10 @@ func TestPublisherBoundsItsBatchesAndRefusesTheExcessUnsampled(t *testing.T) {
 	for range excessCount {
 		refusal := protocol.ConvertError(<-failures)
 		// On a loaded machine, the excess may arrive when the node's silence already counts as an outage.
+		// TestExcessAtASilentNodeIsAnOverloadAndThenAnOutage checks both codes in simulated time.
+		if refusal.Code != protocol.CodeUnavailable || time.Since(startTime) <= maxAnswerGap {
+			require.Equal(t, protocol.CodeOverloaded, refusal.Code)
+		}
 		require.Contains(t, refusal.Message, "too many publishes in progress")
 		require.Positive(t, refusal.RetryAfterMs)
 	}
@@ -244,6 +250,54 @@ func TestMemoryBoundsAWideWindow(t *testing.T) {
 		require.Len(t, sampled, simulatedCapacity+64)
 		<-node.processor
 		site.requests.Wait()
+	})
+}
+
+func TestExcessAtASilentNodeIsAnOverloadAndThenAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const excessCount = 10
+		node := newSimulatedNode()
+		sampled := make(chan struct{}, maxPublishCount+3*excessCount)
+		p := newTestPublisher(t, simulatedLink{node: node, site: "site"}, sampled)
+		failures := make(chan error, cap(sampled))
+		var publishes sync.WaitGroup
+		defer publishes.Wait()
+		node.processor <- struct{}{}
+		defer func() { <-node.processor }()
+		requireRefusals := func(publishCount int, expected protocol.Code) {
+			for index := range publishCount {
+				publishes.Go(func() { failures <- publishTestBatch(t.Context(), p, index) })
+			}
+			synctest.Wait()
+			require.Len(t, sampled, minWindowSize)
+			require.Len(t, failures, excessCount)
+			for range excessCount {
+				refusal := protocol.ConvertError(<-failures)
+				require.Equal(t, expected, refusal.Code)
+				require.Positive(t, refusal.RetryAfterMs)
+			}
+		}
+		requireRefusals(maxPublishCount+excessCount, protocol.CodeOverloaded)
+		time.Sleep(maxAnswerGap)
+		requireRefusals(excessCount, protocol.CodeOverloaded)
+		time.Sleep(time.Millisecond)
+		requireRefusals(excessCount, protocol.CodeUnavailable)
+	})
+}
+
+// The window grows only with acknowledgements, so it stays at minWindowSize until the first one.
+func TestSiteKeeps32PublishesInProgressAtASilentNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newSimulatedNode()
+		sampled := make(chan struct{}, maxPublishCount)
+		site := &simulatedSite{publisher: newTestPublisher(t, simulatedLink{node: node, site: "site"}, sampled)}
+		node.processor <- struct{}{}
+		site.requestPublishes(t, maxPublishCount, 0)
+		time.Sleep(time.Minute)
+		sampledCount := len(sampled)
+		<-node.processor
+		site.requests.Wait()
+		knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 32, sampledCount) })
 	})
 }
 
