@@ -24,7 +24,7 @@ import (
 func TestLeaderThatNoSiteReachesStepsDown(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	const failoverTimeout = time.Minute
+	const failoverTimeout = 12 * time.Second
 	cluster := coordinatortest.Start(t, 3, 1)
 	site := cluster.JoinMember("site", protocol.RoleSite)
 	waitForFailover := func() (isServed bool) {
@@ -43,7 +43,7 @@ func TestLeaderThatNoSiteReachesStepsDown(t *testing.T) {
 	}
 	coordinatortest.Call(t, site, protocol.GetAccount, protocol.Empty{})
 	// A loaded machine can cause an election, so one failover proves nothing.
-	for range 3 {
+	for range 10 {
 		require.True(t, waitForFailover())
 	}
 }

@@ -186,7 +186,7 @@ func TestTrackerRefreshesTheDirectoryOverASlowLink(t *testing.T) {
 	alliance := rpctest.StartAlliance(t, 1)
 	alliance.Coordinators[0].Router.HandleFunc(protocol.GetDirectory.Path,
 		func(writer http.ResponseWriter, request *http.Request) {
-			rpctest.WriteSlowResponse(writer, request, newDirectory(1, false), 2*refreshTimeout)
+			rpctest.WriteSlowResponse(writer, request, newDirectory(1, false), 10*refreshTimeout)
 		})
 	err := NewTracker(alliance.Operator, filepath.Join(t.TempDir(), "directory")).Refresh(t.Context())
 	require.NoError(t, err)
