@@ -32,6 +32,9 @@ type schedule struct {
 	// protectedTier keeps a majority of intact disks. Without one, or with a timeout, a faulty disk is always empty.
 	protectedTier protocol.Role
 	hasOldDisks   bool
+	// hasLostBothTiers is set once a disk fault leaves neither tier a majority of intact disks. Only then may the
+	// schedule end without converging.
+	hasLostBothTiers bool
 
 	round    int
 	isFaulty bool
@@ -113,7 +116,7 @@ func (s *schedule) runToConvergence() {
 	}
 	for uint64(len(s.history.acknowledged)) < minStepCount || slices.ContainsFunc(s.history.members, isBehind) ||
 		slices.ContainsFunc(s.archives, func(a *archiveHost) bool { return a.isStale }) {
-		if s.protectedTier == "" && s.round == faultyRoundCount+maxHealthyRoundCount/10 {
+		if s.hasLostBothTiers && s.round == faultyRoundCount+maxHealthyRoundCount/10 {
 			s.eventCounts["restore needed"]++
 			break
 		}
@@ -384,10 +387,10 @@ func declareSilentNodesLost(h *host) error {
 	return err
 }
 
-// drawDiskFault keeps the protocol's one assumption: in one tier, at most a minority of the disks are stale.
-func (s *schedule) drawDiskFault(node protocol.Node) bool {
+// keepsIntactMajority reports that a minority of the disks of tier are stale after a disk fault of node.
+func (s *schedule) keepsIntactMajority(tier protocol.Role, node protocol.Node) bool {
 	staleCount, size := 0, s.size
-	switch s.protectedTier {
+	switch tier {
 	case protocol.RoleCoordinator:
 		for _, member := range s.history.members {
 			if member == node || s.byName[member.Name].isStale {
@@ -402,7 +405,19 @@ func (s *schedule) drawDiskFault(node protocol.Node) bool {
 			}
 		}
 	}
-	return 2*staleCount < size && len(s.history.acknowledged) > 0 && s.drawEvent(s.rollbackRate)
+	return 2*staleCount < size
+}
+
+// drawDiskFault keeps the protocol's one assumption: in one tier, at most a minority of the disks are stale.
+func (s *schedule) drawDiskFault(node protocol.Node) bool {
+	if !s.keepsIntactMajority(s.protectedTier, node) || len(s.history.acknowledged) == 0 ||
+		!s.drawEvent(s.rollbackRate) {
+		return false
+	}
+	if !s.keepsIntactMajority(protocol.RoleCoordinator, node) && !s.keepsIntactMajority(protocol.RoleStorage, node) {
+		s.hasLostBothTiers = true
+	}
+	return true
 }
 
 func (s *schedule) crashAndRollBack(h *host) {
