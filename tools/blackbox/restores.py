@@ -8,7 +8,7 @@ from functools import partial
 
 from . import publishers
 from .alliance import Alliance
-from .api import retry_call
+from .api import Client, retry_call
 from .backups import back_up_ledger
 from .maintenance import declare_nodes_lost, kill_nodes, record_procedure, start_nodes
 from .settings import read_settings, run_operator_command, set_epsilon_cap
@@ -119,12 +119,12 @@ def restore_and_resume(alliance: Alliance, rng: random.Random, **flags: object) 
     for name in alliance.coordinators:
         if name != restored or "backup" in flags:
             alliance.servers[name].delete_state()
-    # A storage node that has just started may not answer yet.
-    retry_call(
-        lambda: alliance.binary.run_command(
-            "alliance restore", dir=alliance.node_profiles / restored, **flags
-        )
-    )
+    profile = alliance.node_profiles / restored
+    # A storage node that has just started may not answer yet. An empty request promises nothing.
+    client = Client(profile, list(alliance.coordinators.values()))
+    for address in alliance.storage_nodes.values():
+        retry_call(partial(client.call_node, address, "promise", {}))
+    alliance.binary.run_command("alliance restore", dir=profile, **flags)
     start_nodes(alliance, alliance.coordinators)
     run_operator_command(alliance, "resume")
     read_settings(alliance)
