@@ -329,17 +329,40 @@ func TestCacheServesNoPageOfAnEarlierPoolID(t *testing.T) {
 	backupPath := c.SaveBackup()
 	c.publishBatches(c.Storage[0], 1)
 	lostLeaves := getCachedLeaves()
+	earlierClient := rpc.NewCacheClient(c.Reader.Identity)
+	defer earlierClient.Close()
+	require.Equal(t, lostLeaves, getLeaves(earlierClient, cacheAddress))
 
 	c.StopValidators()
+	c.Storage[0].Stop()
+	rollBackNode := c.SaveDisk(c.Storage[0].Name)
 	c.EraseCoordinators()
 	c.deleteData("", c.Storage...)
 	c.RestoreAsNewPool(restore.Options{BackupPath: backupPath})
 	c.RejoinMembers()
+	// The new pool revokes the cache's key, so until its restart the cache could answer only from a stored page.
+	request := protocol.PageRequest{Version: 1}
+	_, err := rpc.Call(t.Context(), earlierClient, cacheAddress, protocol.GetPage, request)
+	require.Error(t, err)
 	stopCache()
 	c.RejoinMember(cache.Identity.Peer)
 	cacheAddress, _ = c.startCache(1 << 20)
 	expected := getLeaves(c.Reader, c.Coordinators[0].Address)
 	require.NotEqual(t, lostLeaves, expected)
+
+	// The node reaches no leader, and so holds the earlier pool. The cache may pass its page on, or refuse it.
+	c.StopCoordinator(0)
+	c.Storage[0].Stop()
+	rollBackNode()
+	c.Storage[0].Restart()
+	require.Equal(t, lostLeaves, getLeaves(c.Reader, c.Storage[0].Address))
+	laterClient := rpc.NewCacheClient(c.Reader.Identity)
+	defer laterClient.Close()
+	_, _ = rpc.Call(t.Context(), laterClient, cacheAddress, protocol.GetPage, request)
+
+	c.deleteData("", c.Storage...)
+	c.RestartCoordinator(0)
+	require.Equal(t, expected, getLeaves(c.Reader, c.Storage[0].Address))
 	require.Equal(t, expected, getCachedLeaves())
 }
 
