@@ -4,6 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +24,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/enrollment"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/test/slowtest"
 )
@@ -224,6 +229,74 @@ func TestPowerCutThatDestroysAZoneWaitsForTheDeclaration(t *testing.T) {
 	c.startHosts(2)
 	c.waitUntilRecovered(2)
 	require.NoError(t, operator.DeclareLost(t.Context(), c.OperatorClient, names))
+}
+
+// copyWithDelay writes each chunk of source to destination after delay, until source ends.
+func copyWithDelay(destination, source net.Conn, delay time.Duration) {
+	type chunk struct {
+		data    []byte
+		dueTime time.Time
+	}
+	chunks := make(chan chunk, 1024)
+	go func() {
+		defer close(chunks)
+		for {
+			buffer := make([]byte, 16<<10)
+			size, err := source.Read(buffer)
+			if err != nil {
+				return
+			}
+			chunks <- chunk{buffer[:size], time.Now().Add(delay)}
+		}
+	}()
+	for next := range chunks {
+		time.Sleep(time.Until(next.dueTime))
+		_, _ = destination.Write(next.data) // The caller closes source once destination fails.
+	}
+}
+
+// startLatencyProxy returns the URL of an HTTP CONNECT proxy that simulates a link with roundTripTime.
+func startLatencyProxy(t *testing.T, roundTripTime time.Duration) string {
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		time.Sleep(roundTripTime) // The TCP handshake.
+		server, err := net.Dial("tcp", request.Host)
+		if err != nil {
+			writer.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		defer func() { _ = server.Close() }()
+		client, _, err := http.NewResponseController(writer).Hijack()
+		if err != nil {
+			return
+		}
+		defer func() { _ = client.Close() }()
+		_, _ = io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
+		go func() {
+			_, _ = io.Copy(server, client)
+			_ = server.Close()
+		}()
+		copyWithDelay(client, server, roundTripTime)
+	}))
+	t.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
+func TestDeclarationIsAcceptedOverALinkWithHighLatency(t *testing.T) {
+	c := startCluster(t)
+	c.commitCommand()
+	c.StopAll()
+	proxyURL := startLatencyProxy(t, 350*time.Millisecond)
+	for _, name := range slices.Concat(c.listHostNames(0), c.listHostNames(1)) {
+		profile, err := profilestore.Load(c.GetProfileDirectory(name))
+		require.NoError(t, err)
+		profile.Proxy = proxyURL
+		require.NoError(t, profilestore.Save(c.GetProfileDirectory(name), profile))
+	}
+	c.startHosts(0, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	require.NoError(t, operator.DeclareLost(ctx, c.OperatorClient, c.listHostNames(2)))
+	c.requireService()
 }
 
 func TestSilentNodeTimeoutReplacesTheDeclaration(t *testing.T) {
