@@ -182,6 +182,7 @@ func TestSlowLeaderAndSlowPeerDoNotDelayASuspension(t *testing.T) {
 
 // See journal/bugs/operations/large-directory-over-a-slow-link.md.
 func TestTrackerRefreshesTheDirectoryOverASlowLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	alliance := rpctest.StartAlliance(t, 1)
 	alliance.Coordinators[0].Router.HandleFunc(protocol.GetDirectory.Path,
