@@ -14,6 +14,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [patient-split](patient-split.md) | Dividing patients between generator and reference; the site's ledger | |
 | [two-budget-ledgers](two-budget-ledgers.md) | Reconciling the site's charges with the exchange's | |
 | [site-charge-races](site-charge-races.md) | Two copies of a site, corrupt receipts, and the schedule's generator | |
+| [privacy-review-chain](privacy-review-chain.md) | Independent privacy review of the chain generator | |
 
 ## Input
 
