@@ -88,9 +88,9 @@ func (s *peerSet) sendHeartbeat(ctx context.Context, target *Peer, address strin
 }
 
 func (s *peerSet) recordHealth(target *Peer, health protocol.StorageHealth) {
-	target.health.Store(&health)
 	target.isUnreachable.Store(health.Name != target.name)
 	target.isUnwritable.Store(health.Name != target.name || (!health.IsWritable && !health.HasReserve))
+	target.health.Store(&health) // Last, so that a health that is not nil implies measured flags.
 	if target.isUnwritable.Load() {
 		s.heartbeatFailed.Broadcast()
 	}

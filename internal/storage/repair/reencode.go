@@ -81,7 +81,7 @@ func (s *Service) reencodeRange(
 	hasPendingFile := false
 	for ctx.Err() == nil && !shouldStop() {
 		plan := s.store.PlanReencoding()
-		if !plan.AllowsReencoding() {
+		if !plan.AllowsReencoding() || slices.ContainsFunc(plan.Nodes, s.awaitsFirstHeartbeat) {
 			break
 		}
 		layouts, err := listLayouts(afterRevision, plan)
@@ -116,6 +116,12 @@ func (s *Service) reencodeRange(
 		}
 	}
 	return doneRevision, failure
+}
+
+// awaitsFirstHeartbeat reports whether the named node is only presumed to be reachable. An added node that is down
+// would then seem to refuse its shard, and a file that can be moved would be rewritten.
+func (s *Service) awaitsFirstHeartbeat(name string) bool {
+	return s.store.GetPeer(name).GetHealth() == nil
 }
 
 // getPageSize returns the number of layouts of which about one group falls to each node.
