@@ -106,3 +106,18 @@ grew without end. The retry interval now doubles with each duplicate, and chunks
 A lagging follower's heartbeats were queued behind one large append, so the leader lost its quorum. Smaller appends, as first
 planned, do not help with one large command. The follower now takes the progress of a message for a heartbeat, and answers with
 a stale rejection. A heartbeat response would make the library send the append again.
+
+## Latency at the peak load
+
+`main_job_peak` on 32 idle cores, alternating `6ed328c7` with `e3292034`, which also has the new generator and views. No run had a violation.
+
+| Three runs | 0.6.0 | With strict acknowledgement |
+|---|---|---|
+| Labs p50, ms | 71.8, 67.6, 70.2 | 71.4, 72.1, 69.6 |
+| Labs p99, ms | 418, 448, 411 | 395, 400, 337 |
+| Scans p50, ms | 175, 162, 172 | 171, 176, 169 |
+| Labs view lag p50, s | 8.2, 7.7, 8.6 | 9.6, 9.9, 10.3 |
+| Scans view lag p50, s | 7.3, 7.2, 7.2 | 5.0, 4.9, 5.1 |
+
+The simulated readers of the second column [defer the save of each version](saved-version.md), and their runner used 14% less CPU time,
+which may favor its latency. We did not look for the cause of the longer lag of the tabular view.
