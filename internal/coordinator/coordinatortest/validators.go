@@ -62,10 +62,11 @@ func (c *Cluster) StartValidators(sites []*Site, vote Vote) (stop func()) {
 	var mutex sync.Mutex
 	addresses := []string{node.Address}
 	ctx, cancel := context.WithCancel(context.Background())
+	operator := c.OperatorClient // A restore replaces the field.
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		for ; ctx.Err() == nil; _ = rpc.Sleep(ctx, 100*time.Millisecond) {
-			if directory, err := c.OperatorClient.GetDirectory(ctx, 0); err == nil {
+			if directory, err := operator.GetDirectory(ctx, 0); err == nil {
 				mutex.Lock()
 				addresses = append(
 					rpc.ListAddresses(protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes)),

@@ -338,7 +338,9 @@ func TestWindowCoversLatencyButFillsNoQueue(t *testing.T) {
 				for range 64 {
 					time.Sleep(time.Second)
 					synctest.Wait()
+					site.publisher.queue.mutex.Lock()
 					meanActiveCount += float64(site.publisher.queue.activeCount) / 64
+					site.publisher.queue.mutex.Unlock()
 				}
 				site.requests.Wait()
 				require.GreaterOrEqual(t, meanActiveCount, test.minWindowSize)
