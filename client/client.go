@@ -79,8 +79,6 @@ type Client struct {
 	files *diskcache.Cache
 	// schemas maps a table's name to its *Schema.
 	schemas sync.Map
-	// defersSave is set by WithDeferredSave.
-	defersSave bool
 
 	stop                     context.CancelFunc
 	background               sync.WaitGroup
@@ -110,17 +108,8 @@ func WithDiskCache(directory string, capacity int64) Option {
 	return func(c *Client) { c.files = diskcache.OpenShared(filepaths.ResolveParents(directory), capacity) }
 }
 
-// WithDeferredSave compares and saves versions only in SaveState and Close. That spares a client that follows
-// every version a disk flush for each. It is off by default because a killed client then forgets versions, and
-// accepts a fork of them after a rollback of the whole exchange. See journal/saved-version.md.
-func WithDeferredSave() Option {
-	return func(c *Client) { c.defersSave = true }
-}
-
-// WithStateSynchronization restores the default, in which each new version is saved before it is returned.
-func WithStateSynchronization() Option {
-	return func(c *Client) { c.defersSave = false }
-}
+// WithStateSynchronization has no effect: every client saves each new version before it returns it.
+func WithStateSynchronization() Option { return func(*Client) {} }
 
 func newClient(rpcClient *rpc.Client) *Client {
 	client := &Client{rpc: rpcClient, nodes: transfer.NewNodes(rpcClient), lookupRequests: make(chan struct{}, 1)}

@@ -147,7 +147,7 @@ func (c *Client) commitVersion(ctx context.Context, version *Version) (*Version,
 	defer cancel()
 	for {
 		c.mutex.Lock()
-		isCommitted := c.defersSave || version.Number <= c.committedNumber
+		isCommitted := version.Number <= c.committedNumber
 		c.mutex.Unlock()
 		if isCommitted {
 			return version, nil

@@ -88,11 +88,8 @@ func startSharedProfile(t *testing.T) *sharedProfile {
 	return profile
 }
 
-func (p *sharedProfile) openClient(options ...Option) *Client {
+func (p *sharedProfile) openClient() *Client {
 	pool := openWithoutState(p.t, p.alliance.Operator.Identity.Directory)
-	for _, option := range options {
-		option(pool)
-	}
 	require.NoError(p.t, pool.loadState())
 	nodes := []protocol.Node{{Address: p.alliance.StorageNodes[0].Address}}
 	pool.installDirectory(protocol.Directory{Revision: 1, StorageNodes: nodes})
@@ -107,6 +104,14 @@ func (p *sharedProfile) readLog(pool *Client, sites string) tlog.Tree {
 	return version.tree
 }
 
+// verifyLog is readLog without the save, as when a client looks for recalls.
+func (p *sharedProfile) verifyLog(pool *Client, sites string) tlog.Tree {
+	p.sites.Store(&sites)
+	version, err := pool.fetchLatest(p.t.Context(), 0)
+	require.NoError(p.t, err)
+	return version.tree
+}
+
 // saveLog is readLog and SaveState with a new client.
 func (p *sharedProfile) saveLog(sites string) tlog.Tree {
 	pool := p.openClient()
@@ -116,7 +121,7 @@ func (p *sharedProfile) saveLog(sites string) tlog.Tree {
 
 func (p *sharedProfile) loadSavedTree() tlog.Tree { return p.openClient().getTrustedTree() }
 
-func TestDeferredSaveDoesNotReplaceTheSavedCheckpointByAFork(t *testing.T) {
+func TestSaveStateDoesNotReplaceTheSavedCheckpointByAFork(t *testing.T) {
 	for name, test := range map[string]struct{ fork, servedLog string }{
 		"same version":                  {"ax", "ax"},
 		"later version":                 {"axy", "axy"},
@@ -124,9 +129,9 @@ func TestDeferredSaveDoesNotReplaceTheSavedCheckpointByAFork(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			profile := startSharedProfile(t)
-			pool := profile.openClient(WithDeferredSave())
+			pool := profile.openClient()
 			expected := profile.saveLog("ab")
-			profile.readLog(pool, test.fork)
+			profile.verifyLog(pool, test.fork)
 			profile.sites.Store(&test.servedLog)
 			pool.SaveState()
 
@@ -140,26 +145,26 @@ func TestDeferredSaveDoesNotReplaceTheSavedCheckpointByAFork(t *testing.T) {
 
 func TestInvalidProofNeitherReplacesTheSavedCheckpointNorProvesAFork(t *testing.T) {
 	profile := startSharedProfile(t)
-	pool := profile.openClient(WithDeferredSave())
+	pool := profile.openClient()
 	older := profile.saveLog("ab")
-	profile.readLog(pool, "abc")
+	profile.verifyLog(pool, "abc")
 	profile.editResponse.Store(new(func(response *protocol.CheckpointResponse) { response.Proof = nil }))
 	pool.SaveState()
 	require.Equal(t, older, profile.loadSavedTree())
 
 	profile.editResponse.Store(nil)
-	newer := profile.readLog(pool, "abcd")
+	newer := profile.verifyLog(pool, "abcd")
 	pool.SaveState()
 	require.Equal(t, newer, profile.loadSavedTree())
 }
 
 func TestSaveStateKeepsAVersionThatIsSavedDuringItsProof(t *testing.T) {
 	profile := startSharedProfile(t)
-	pool := profile.openClient(WithDeferredSave())
+	pool := profile.openClient()
 	profile.saveLog("a")
-	profile.readLog(pool, "ab")
-	other := profile.openClient(WithDeferredSave())
-	expected := profile.readLog(other, "abc")
+	profile.verifyLog(pool, "ab")
+	other := profile.openClient()
+	expected := profile.verifyLog(other, "abc")
 	profile.editResponse.Store(new(func(*protocol.CheckpointResponse) { other.SaveState() }))
 	require.NoError(t, pool.saveState(t.Context(), time.Minute))
 	require.Equal(t, expected, profile.loadSavedTree())
@@ -168,9 +173,9 @@ func TestSaveStateKeepsAVersionThatIsSavedDuringItsProof(t *testing.T) {
 func TestOnlyClientOfAProfileSavesWithoutAProof(t *testing.T) {
 	profile := startSharedProfile(t)
 	profile.saveLog("a")
-	pool := profile.openClient(WithDeferredSave())
+	pool := profile.openClient()
 	for _, sites := range []string{"ab", "abc"} {
-		expected := profile.readLog(pool, sites)
+		expected := profile.verifyLog(pool, sites)
 		profile.sites.Store(new(""))
 		pool.SaveState()
 		require.Equal(t, expected, profile.loadSavedTree())
@@ -240,13 +245,13 @@ func TestNewVersionBelowTheSavedOneNeedsAProof(t *testing.T) {
 
 func TestConcurrentCallsCannotAcceptTwoBranches(t *testing.T) {
 	profile := startSharedProfile(t)
-	pool := profile.openClient(WithDeferredSave())
-	known := profile.readLog(pool, "a")
+	pool := profile.openClient()
+	known := profile.verifyLog(pool, "a")
 	profile.sites.Store(new("axy"))
 	request := protocol.CheckpointRequest{Version: 3, KnownVersion: 1}
 	delayed, err := callStorage(t.Context(), pool, protocol.GetCheckpoint, request)
 	require.NoError(t, err)
-	profile.readLog(pool, "ab")
+	profile.verifyLog(pool, "ab")
 	profile.sites.Store(new("axy"))
 	_, err = pool.verifyCheckpoint(t.Context(), delayed, known)
 	require.ErrorIs(t, err, ErrVerification)

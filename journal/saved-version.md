@@ -16,7 +16,7 @@ It is not: each of those failures came from saving or comparing more than the pr
 
 **Cost.** One synced write for each new version, which concurrent callers share. On a stalled disk, new versions fail and known
 ones are served. A new version below another process's needs a node with that one, as a newly opened client always did. The load
-generator's readers share a profile and the servers' disk, so they use `WithDeferredSave`. The time of the write was not measured.
+generator's readers first opted out with `WithDeferredSave`. Each now has its own copy of the profile, and the option is deleted.
 
 **Also found.** Two concurrent calls were each verified against the same older tree, so they could accept two branches. The second
 now proves itself against the first.

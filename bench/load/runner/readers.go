@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"cirrus.example/cirrus/bench/load/history"
@@ -52,11 +53,19 @@ type reader struct {
 func (r *recorder) runReader(ctx, loadContext context.Context, run *history.Run, assigned readerJob) error {
 	group := assigned.Group
 	index := assigned.Index
+	// Each job saves its versions in a profile of its own, as a job on another machine does.
+	profileDirectory, err := os.MkdirTemp("", "cirrus-reader")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(profileDirectory) }()
+	if err := os.CopyFS(profileDirectory, os.DirFS(assigned.ProfileDirectory)); err != nil {
+		return err
+	}
 	if r.SleepUntil(loadContext, group.StartS.Duration()) != nil {
 		return nil
 	}
-	// The simulated readers share one profile, and the storage nodes' disk.
-	pool, err := client.Open(assigned.ProfileDirectory, client.WithDeferredSave())
+	pool, err := client.Open(profileDirectory)
 	if err != nil {
 		return err
 	}
