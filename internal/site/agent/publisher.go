@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/base/trace"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/privacy/generator"
@@ -103,6 +104,7 @@ func (p *publisher) requestAcknowledgement(
 	if err := protocol.ValidateIdentifier("release_id", request.ReleaseID); err != nil {
 		return acknowledgement, err
 	}
+	trace.RecordRelease(trace.Requested, request.ReleaseID)
 	acknowledgement.Release, err = p.submitBatch(ctx, request, isCalibration)
 	if slices.Contains(generatorRefusals, protocol.GetCode(err)) {
 		// A retry after retraining or an upgrade has other rows, or a generator that it cannot
@@ -137,6 +139,7 @@ func (p *publisher) submitBatch(
 		return release, err
 	}
 	defer func() { finishPublish(err == nil) }()
+	trace.RecordRelease(trace.Dequeued, request.ReleaseID)
 
 	manifest := protocol.Manifest{ReleaseID: request.ReleaseID, GeneratorID: source.ID, IsCalibration: isCalibration}
 	upload, err := sampleUpload(source, request.ReleaseID, request.RowCount)
@@ -144,6 +147,7 @@ func (p *publisher) submitBatch(
 		return release, err
 	}
 	defer bufferpool.Put(upload.Content)
+	trace.RecordRelease(trace.Sampled, request.ReleaseID)
 	return p.uploadBatch(ctx, manifest, upload)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/base/trace"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/check"
@@ -29,6 +30,7 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 	if err := rpc.DecodeHeader(request.Header, protocol.ManifestHeader, &manifest); err != nil {
 		return err
 	}
+	trace.RecordRelease(trace.Arrived, manifest.Statement.ReleaseID)
 	tableSchema, err := s.validateManifest(ctx, caller, manifest, request.ContentLength)
 	if err != nil {
 		return err
@@ -40,6 +42,7 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 		return s.translateOverload(err)
 	}
 	defer upload.Release()
+	trace.RecordRelease(trace.Admitted, manifest.Statement.ReleaseID)
 
 	stopReports := s.progress.startReports(writer)
 	outcome, err := s.checker.checkUpload(ctx, manifest.Statement)
@@ -51,6 +54,7 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 		return protocol.NewError(protocol.CodeUnavailable, "%s cannot reach the ledger: %v", s.name, err)
 	}
 	if err == nil && outcome.Release == nil {
+		trace.RecordRelease(trace.Checked, manifest.Statement.ReleaseID)
 		var rows *batch.Batch
 		if rows, err = s.readBatch(writer, request, upload, tableSchema, manifest.Statement.ContentDigest); err == nil {
 			defer bufferpool.Put(rows.Bytes())
@@ -162,6 +166,7 @@ func (s *Service) publishBatch(
 	ctx context.Context, upload *admission.Upload, manifest protocol.Signed[protocol.Manifest], rows *batch.Batch,
 	maxFileSize int64,
 ) (*protocol.Release, error) {
+	trace.RecordRelease(trace.Received, manifest.Statement.ReleaseID)
 	table, err := s.members.GetSnapshot().FindTable(manifest.Statement.Table)
 	if err != nil {
 		return nil, err
@@ -169,9 +174,11 @@ func (s *Service) publishBatch(
 	if err := upload.EnterStage(admission.StageProcessing); err != nil {
 		return nil, err
 	}
+	trace.RecordRelease(trace.Started, manifest.Statement.ReleaseID)
 	var inspected inspection
 	waitForInspection := startInspection(&manifest.Statement, func() {
 		inspected = s.inspections.inspectBatch(&manifest.Statement, rows)
+		trace.RecordRelease(trace.Inspected, manifest.Statement.ReleaseID)
 	})
 	defer func() { _ = waitForInspection() }() // The caller recycles rows.
 
@@ -180,6 +187,7 @@ func (s *Service) publishBatch(
 		registration.ClassCounts[class] = bytes.Count(rows.Labels(), []byte{byte(class)})
 	}
 	encoded := batchfile.Encode(rows)
+	trace.RecordRelease(trace.Encoded, manifest.Statement.ReleaseID)
 	file := filecache.NewFile(encoded)
 	defer file.Release()
 	if maxFileSize > 0 && int64(len(encoded)) > maxFileSize {
@@ -192,6 +200,7 @@ func (s *Service) publishBatch(
 	var release protocol.Release
 	compressor := s.getCompressor(&manifest.Statement)
 	register := func(ctx context.Context, layout protocol.Layout) error {
+		trace.RecordRelease(trace.Stored, manifest.Statement.ReleaseID)
 		if err := waitForInspection(); err != nil {
 			return err
 		}
@@ -206,6 +215,7 @@ func (s *Service) publishBatch(
 			release, err = s.panels.RegisterRelease(ctx, registration, inspected.summary)
 			if err == nil {
 				s.progress.recordRegistration()
+				trace.RecordRelease(trace.Registered, manifest.Statement.ReleaseID)
 			}
 			return err
 		})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/base/batcher"
+	"cirrus.example/cirrus/internal/base/trace"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -65,6 +66,7 @@ func (r *Runner) RegisterRelease(
 
 // submitScores is called by the scheduler, with the mutex held.
 func (r *Runner) submitScores(scores protocol.ScoreSet) {
+	trace.RecordPanel(trace.Scored, scores.Sequence)
 	item := protocol.BlockItem{Scores: &scores}
 	r.submissions.Add(&submission{item: item}, item.EstimateSize())
 }
@@ -113,6 +115,9 @@ func (r *Runner) finishSubmission(ctx context.Context, finished *submission, out
 		return
 	}
 	sequence := finished.item.Scores.Sequence
+	if outcome.Panel == nil {
+		trace.RecordPanel(trace.Decided, sequence)
+	}
 	r.mutex.Lock()
 	isOpen := r.scheduler.HasPanel(sequence)
 	r.mutex.Unlock()
