@@ -22,13 +22,13 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "check HISTORY...",
 		Short:   "Merge the histories of a run, check the promises and write the report",
-		Example: "  cirrus-bench check --output out/merged out/runner-*/history.jsonl",
+		Example: "  cirrus-bench check --output out/merged out/machine-*/history.jsonl",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			return checkHistories(command, paths, outputDirectory, clockSkew)
 		},
 	}
-	command.Flags().StringVar(&outputDirectory, "output", "", "directory for report.json")
+	command.Flags().StringVar(&outputDirectory, "output", "", "directory for report.json and time-table.md")
 	command.Flags().DurationVar(
 		&clockSkew,
 		"clock-skew",
@@ -69,6 +69,10 @@ func checkHistories(command *cobra.Command, paths []string, outputDirectory stri
 		return err
 	}
 	if err := writeOutputFile(reportPath, append(document, '\n')); err != nil {
+		return err
+	}
+	err = writeOutputFile(filepath.Join(outputDirectory, report.TimeTableFileName), result.FormatTimeTables())
+	if err != nil {
 		return err
 	}
 	err = cli.PrintReport(command, result, func(text *cli.Text) { formatRunReport(text, result) })

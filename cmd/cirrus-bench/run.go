@@ -31,8 +31,8 @@ func newRunCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "run",
 		Short: "Play a workload against real processes and check the promises",
-		Long: "Start a cluster, play the workload, and write history.jsonl, report.json and the processes'\n" +
-			"logs to the output directory. The exit status is 1 on any violation. See docs/reference/workloads.md.",
+		Long: "Start a cluster, play the workload, and write history.jsonl, report.json, time-table.md and\n" +
+			"the logs to the output directory. The exit status is 1 on any violation. See docs/reference/workloads.md.",
 		Example: "  cirrus-bench run --workload workloads/smoke.json --output out/smoke",
 		RunE:    func(command *cobra.Command, _ []string) error { return runWorkload(command, options) },
 	}
@@ -49,12 +49,6 @@ func newRunCommand() *cobra.Command {
 		"cache",
 		"",
 		"directory of trained models (default: cirrus-bench in the user's cache directory)",
-	)
-	flags.DurationVar(
-		&options.DrainTimeout,
-		"drain-timeout",
-		defaultDrainTimeout,
-		"time after the load in which publishes may still finish",
 	)
 	flags.BoolVar(
 		&options.shouldKeepCluster,
@@ -80,12 +74,18 @@ func (f *runFlags) addCommonFlags(command *cobra.Command) {
 	flags.StringVar(&f.OutputDirectory, "output", "", "output directory")
 	flags.Uint64Var(&f.seed, "seed", 0, "seed to use instead of the workload's")
 	flags.StringVar(&f.Executable, "cirrus", "", "cirrus binary (default: beside this program, or on PATH)")
-	flags.BoolVar(&f.IsProfiling, "cpu-profile", false, "write a CPU profile of each process to OUTPUT/profiles")
+	flags.BoolVar(&f.IsProfiling, "cpu-profile", false, "write a CPU profile of each process under load to OUTPUT/profiles")
 	flags.IntVar(
 		&f.RunnerCount,
 		"runner-count",
 		1,
 		"on separate machines: number of runners that share the sites and readers",
+	)
+	flags.DurationVar(
+		&f.DrainTimeout,
+		"drain-timeout",
+		defaultDrainTimeout,
+		"time after the load in which publishes may still finish",
 	)
 	cli.RequireFlags(command, "workload", "output")
 }
@@ -142,7 +142,7 @@ func playWorkload(command *cobra.Command, options runFlags) error {
 	}
 	historyPath := filepath.Join(options.OutputDirectory, history.FileName)
 	if options.RunnerCount > 1 {
-		command.PrintErrf("Wrote %s. Pass the histories of all runners to 'cirrus-bench check'.\n", historyPath)
+		command.PrintErrf("Wrote %s. Pass the histories of all machines to 'cirrus-bench check'.\n", historyPath)
 		return nil
 	}
 	err := checkHistories(command, []string{historyPath}, options.OutputDirectory, 0)

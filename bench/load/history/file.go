@@ -75,7 +75,7 @@ func (r *Recorder) Flush() error {
 	return errors.Join(r.err, r.writer.Flush())
 }
 
-// Load merges the histories of all runners of one run. A name that ends in .gz is decompressed.
+// Load merges the histories of all runners and hosts of one run. A name that ends in .gz is decompressed.
 func Load(paths ...string) (*History, error) {
 	parts := make([]History, len(paths))
 	readErrors := make([]error, len(paths))
@@ -87,11 +87,15 @@ func Load(paths ...string) (*History, error) {
 		}
 		h.appendHistory(&parts[index])
 	}
-	if len(h.Runs) != len(paths) {
-		return nil, fmt.Errorf("%d files hold %d run events; expected one each", len(paths), len(h.Runs))
+	if len(h.Runs) == 0 {
+		return nil, fmt.Errorf("%d files hold no run event; expected the history of a runner", len(paths))
 	}
-	isLoaded := map[int]bool{}
-	for index, run := range h.Runs {
+	isLoaded := map[string]bool{}
+	for index, part := range parts {
+		if count := len(part.Runs) + len(part.Hosts); count != 1 {
+			return nil, fmt.Errorf("%s holds %d run or host events; expected 1", paths[index], count)
+		}
+		run, machine := part.describeOrigin()
 		switch {
 		case run.FormatVersion != FormatVersion:
 			return nil, fmt.Errorf(
@@ -101,13 +105,21 @@ func Load(paths ...string) (*History, error) {
 				FormatVersion,
 			)
 		case !run.StartTime.Equal(h.Runs[0].StartTime):
-			return nil, fmt.Errorf("%s and %s belong to different runs", paths[0], paths[index])
-		case isLoaded[run.Runner]:
-			return nil, fmt.Errorf("%s repeats the history of runner %d", paths[index], run.Runner)
+			return nil, fmt.Errorf("%s and the first runner's history belong to different runs", paths[index])
+		case isLoaded[machine]:
+			return nil, fmt.Errorf("%s repeats the history of %s", paths[index], machine)
 		}
-		isLoaded[run.Runner] = true
+		isLoaded[machine] = true
 	}
 	return h, nil
+}
+
+// describeOrigin requires a history with one run or host event.
+func (h *History) describeOrigin() (run Run, machine string) {
+	if len(h.Hosts) > 0 {
+		return Run{FormatVersion: FormatVersion, StartTime: h.Hosts[0].StartTime}, h.Hosts[0].Node
+	}
+	return h.Runs[0], FormatRunnerName(h.Runs[0].Runner)
 }
 
 func (h *History) appendHistory(other *History) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/bench/load/workload"
+	"cirrus.example/cirrus/internal/base/trace"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -17,6 +18,7 @@ const FormatVersion = 1
 // History holds the events of one run.
 type History struct {
 	Runs          []Run          `event:"run"`
+	Hosts         []Host         `event:"host"`
 	Sites         []Site         `event:"site"`
 	Publishes     []Publish      `event:"publish"`
 	Statuses      []Status       `event:"status"`
@@ -29,6 +31,8 @@ type History struct {
 	Repairs       []Repair       `event:"repair"`
 	Crashes       []Crash        `event:"crash"`
 	Usages        []Usage        `event:"usage"`
+	MachineUsages []MachineUsage `event:"machine"`
+	Traces        []Trace        `event:"trace"`
 	Listings      []Listing      `event:"listing"`
 	Policies      []Policy       `event:"policy"`
 	Panels        []Panel        `event:"panel"`
@@ -75,6 +79,15 @@ type Run struct {
 	// Directory holds the signing keys and the colluder count before the run.
 	Directory *protocol.Directory `json:"directory"`
 }
+
+// Host is the first event of the history of a node's own machine, which holds its faults, usage and trace.
+type Host struct {
+	Node      string    `json:"node"`
+	StartTime time.Time `json:"start_time"`
+}
+
+// FormatRunnerName returns the name of a runner's machine. A node's own machine has the node's name.
+func FormatRunnerName(runnerIndex int) string { return "runner-" + strconv.Itoa(runnerIndex) }
 
 // FormatReleaseID returns the release ID of the publish at index of the schedule.
 func (r *Run) FormatReleaseID(index int) string {
@@ -178,15 +191,57 @@ type Crash struct {
 	Message string        `json:"message"`
 }
 
-// RoleRunner is the Usage.Role of the runner itself, which hosts the readers and colluders.
-const RoleRunner = "runner"
+// The Usage.Role of the runner itself, which hosts the colluders, and of its readers.
+const (
+	RoleRunner = "runner"
+	RoleReader = "reader"
+)
 
-// Usage is the resource use of one role's processes in a sampling interval.
+// The counters of a machine, in seconds or bytes. The first six are means over its processors, and sum to the
+// elapsed time. A pressure is the time in which some thread waited for a processor, or for a disk.
+const (
+	CounterUser          = "user"
+	CounterKernel        = "kernel"
+	CounterInterrupt     = "interrupt"
+	CounterStolen        = "stolen"
+	CounterDiskWait      = "disk_wait"
+	CounterIdle          = "idle"
+	CounterCPUPressure   = "cpu_pressure"
+	CounterIOPressure    = "io_pressure"
+	CounterSentBytes     = "sent_bytes"
+	CounterReceivedBytes = "received_bytes"
+)
+
+// MachineUsage is the increase of a machine's counters in a sampling interval.
+type MachineUsage struct {
+	Interval
+	Machine   string             `json:"machine"`
+	Increases map[string]float64 `json:"increases"`
+}
+
+// Trace lists the stages that releases reached in one process, in order.
+type Trace struct {
+	Process protocol.Peer `json:"process"`
+	Marks   []Mark        `json:"marks"`
+}
+
+// Mark is the time, on its machine's clock, at which the release or panel with Key reached Stage.
+type Mark struct {
+	Time  time.Duration `json:"time_ns"`
+	Stage trace.Stage   `json:"stage"`
+	Key   string        `json:"key"`
+}
+
+// Usage is the resource use of one node, or of a machine's processes of another role, in a sampling interval.
 type Usage struct {
 	Interval
-	Role string `json:"role"`
-	// CPU is the sum over the processes, and PeakRSSBytes is the maximum.
+	Machine string `json:"machine,omitempty"`
+	Role    string `json:"role"`
+	Node    string `json:"node,omitempty"`
+	// CPU includes KernelCPU. PeakRSSBytes is the maximum over the processes, and the others are sums.
 	CPU          time.Duration `json:"cpu_ns"`
+	KernelCPU    time.Duration `json:"kernel_cpu_ns,omitempty"`
+	WrittenBytes uint64        `json:"written_bytes,omitempty"`
 	PeakRSSBytes uint64        `json:"peak_rss_bytes"`
 }
 

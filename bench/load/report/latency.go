@@ -28,6 +28,7 @@ func convertToMilliseconds(duration time.Duration) Number {
 // Latency holds nearest-rank percentiles in milliseconds. They are zero without samples.
 type Latency struct {
 	P50         Number `json:"p50"`
+	P90         Number `json:"p90"`
 	P99         Number `json:"p99"`
 	Max         Number `json:"max"`
 	SampleCount int    `json:"count"`
@@ -39,5 +40,5 @@ func summarizeLatency(samples []time.Duration) Latency {
 	}
 	slices.Sort(samples)
 	getPercentile := func(percent int) Number { return convertToMilliseconds(samples[(len(samples)*percent+99)/100-1]) }
-	return Latency{getPercentile(50), getPercentile(99), getPercentile(100), len(samples)}
+	return Latency{getPercentile(50), getPercentile(90), getPercentile(99), getPercentile(100), len(samples)}
 }

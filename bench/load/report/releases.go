@@ -17,7 +17,10 @@ const infinity = time.Duration(math.MaxInt64)
 // release is the result of one scheduled publish, over all attempts.
 type release struct {
 	workload.ScheduledPublish
-	runner int
+	runner    int
+	releaseID string
+	// sequence is zero without an acknowledgement.
+	sequence uint64
 	// state is empty if the release was never registered.
 	state protocol.ReleaseState
 	// lastCode is the error code of the attempt with the original content that ended last.
@@ -47,13 +50,14 @@ func buildReleases(h *history.History) []*release {
 		}
 		r := &release{
 			ScheduledPublish: scheduled,
+			releaseID:        key.ReleaseID,
 			startTime:        infinity,
 			acknowledgedTime: infinity,
 			finalTime:        infinity,
 			readableTime:     infinity,
 		}
 		if publish := acknowledgements[key]; publish != nil {
-			r.runner = publish.Runner
+			r.runner, r.sequence = publish.Runner, publish.Release.Sequence
 			r.acknowledgedTime = publish.End
 		}
 		for _, observed := range entries[key] {

@@ -31,7 +31,7 @@ type Report struct {
 	PeakRSSMiB              map[string]Number  `json:"peak_rss_mib"`
 	StoredBytesPerBatchByte Number             `json:"stored_bytes_per_batch_byte"`
 	FullRedundancy          []Redundancy       `json:"full_redundancy"`
-	// SkippedFaults lists the node faults of a run against an external cluster.
+	// SkippedFaults lists the node faults of a run against an external cluster, without its hosts' histories.
 	SkippedFaults []workload.Fault `json:"skipped_faults,omitempty"`
 	// Attempts counts all publish calls by error code, with "ok" for success.
 	Attempts map[protocol.Code]int `json:"attempts"`
@@ -73,6 +73,7 @@ type ReadFigures struct {
 type Phase struct {
 	workload.Phase
 	Figures
+	TimeTable TimeTable `json:"time_table"`
 }
 
 // Redundancy is the time from the return of storage nodes until no repair remained.
@@ -113,10 +114,12 @@ func Build(h *history.History, clockSkew time.Duration) *Report {
 		PeakRSSMiB:       map[string]Number{},
 		Attempts:         map[protocol.Code]int{},
 	}
+	timelines := buildTimelines(h, honest)
 	for index, phase := range w.Publish.Phases {
+		start, end := phase.AtS.Duration(), w.GetPhaseEnd(index).Duration()
 		report.Phases = append(
 			report.Phases,
-			Phase{phase, computeFigures(h, releases, phase.AtS.Duration(), w.GetPhaseEnd(index).Duration())},
+			Phase{phase, computeFigures(h, releases, start, end), buildTimeTable(h, timelines, start, end)},
 		)
 	}
 	for _, usage := range h.Usages {
@@ -126,7 +129,7 @@ func Build(h *history.History, clockSkew time.Duration) *Report {
 		report.Attempts[cmp.Or(publish.Code, "ok")]++
 	}
 	for _, fault := range w.Faults {
-		if h.Runs[0].IsExternal && fault.Target != workload.TargetSite {
+		if h.Runs[0].IsExternal && len(h.Hosts) == 0 && fault.Target != workload.TargetSite {
 			report.SkippedFaults = append(report.SkippedFaults, fault)
 		}
 	}
@@ -216,7 +219,7 @@ func computeFigures(h *history.History, releases []*release, start, end time.Dur
 		cpuMs := convertToMilliseconds(usage.CPU) * computeOverlap(usage.Interval, start, end)
 		figures.BusyCoreCount += cpuMs / convertToMilliseconds(end-start)
 		figures.CPUMsPerBatchByRole[usage.Role] += cpuMs / screenedCount
-		if usage.Role != history.RoleRunner {
+		if usage.Role != history.RoleRunner && usage.Role != history.RoleReader {
 			figures.CPUMsPerBatch += cpuMs / screenedCount
 		}
 	}
@@ -256,7 +259,6 @@ func computeHonestFigures(releases []*release) HonestFigures {
 }
 
 func computeReadFigures(reads []history.Read, start, end time.Duration) (figures ReadFigures) {
-	var firstBatchLatencies []time.Duration
 	for _, read := range reads {
 		figures.MbitS += Number(
 			read.ByteCount,
@@ -274,10 +276,16 @@ func computeReadFigures(reads []history.Read, start, end time.Duration) (figures
 		if read.Code != "" {
 			figures.FailedCount++
 		}
-		if read.FirstBatch > 0 {
-			firstBatchLatencies = append(firstBatchLatencies, read.FirstBatch)
+	}
+	figures.FirstBatchP99Ms = summarizeLatency(listFirstBatchLatencies(reads, start, end)).P99
+	return figures
+}
+
+func listFirstBatchLatencies(reads []history.Read, start, end time.Duration) (latencies []time.Duration) {
+	for _, read := range reads {
+		if start <= read.Start && read.Start < end && read.FirstBatch > 0 {
+			latencies = append(latencies, read.FirstBatch)
 		}
 	}
-	figures.FirstBatchP99Ms = summarizeLatency(firstBatchLatencies).P99
-	return figures
+	return latencies
 }

@@ -11,6 +11,7 @@ import (
 
 	"cirrus.example/cirrus/bench/load/history"
 	"cirrus.example/cirrus/bench/load/workload"
+	"cirrus.example/cirrus/internal/base/trace"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -89,7 +90,7 @@ func TestMissingPublishesCountAsInfiniteLatency(t *testing.T) {
 
 	encoded, err := json.Marshal(result)
 	require.NoError(t, err)
-	require.Contains(t, string(encoded), `"labs":{"p50":80,"p99":null,"max":null,"count":99}`)
+	require.Contains(t, string(encoded), `"labs":{"p50":80,"p90":80,"p99":null,"max":null,"count":99}`)
 }
 
 func TestStallExcludesTimeInWhichNothingWaits(t *testing.T) {
@@ -118,4 +119,56 @@ func TestOnlyPublishesDuringTheirSitesFaultAreSetApart(t *testing.T) {
 	result := Build(f.History, 0)
 	require.Equal(t, Counts{Published: 1, Accepted: 1}, result.FaultySites)
 	require.Equal(t, 99, result.Honest.Published)
+}
+
+// recordTracedAcceptance records a release in which each of the 15 steps takes 10 ms, and the shard writes
+// extraDelay more. The clock of its node is clockOffset ahead of the runner's.
+func (f fixture) recordTracedAcceptance(index int, node string, clockOffset, extraDelay time.Duration) {
+	const stepDuration = 10 * time.Millisecond
+	f.recordAcceptance(index, time.Duration(len(steps))*stepDuration+extraDelay)
+	publish := &f.Publishes[len(f.Publishes)-1]
+	publish.Release.Sequence = uint64(index + 1)
+	site := history.Trace{Process: protocol.Peer{Name: publish.Site, Role: protocol.RoleSite}}
+	storage := history.Trace{Process: protocol.Peer{Name: node, Role: protocol.RoleStorage}}
+	mark := history.Mark{Time: f.schedule[index].Time, Key: publish.ReleaseID}
+	for _, current := range steps[:len(steps)-1] {
+		mark.Time, mark.Stage = mark.Time+stepDuration, current.end
+		switch current.end {
+		case trace.Stored:
+			mark.Time += extraDelay
+		case trace.Registered:
+			publish.End = mark.Time + stepDuration
+		case trace.Scored:
+			mark.Key = strconv.Itoa(index + 1)
+		}
+		if current.isAtSite && current.end != trace.Arrived {
+			site.Marks = append(site.Marks, mark)
+		} else {
+			storage.Marks = append(
+				storage.Marks,
+				history.Mark{Time: mark.Time + clockOffset, Stage: mark.Stage, Key: mark.Key},
+			)
+		}
+	}
+	f.Traces = append(f.Traces, site, storage)
+}
+
+func TestTimeTableCorrectsClocksAndAttributesTheSlowestRelease(t *testing.T) {
+	f := newFixture(t)
+	f.recordTracedAcceptance(0, "slow", -3*time.Second, time.Second)
+	for index := 1; index < len(f.schedule); index++ {
+		f.recordTracedAcceptance(index, "fast", 7*time.Second, 0)
+	}
+	table := Build(f.History, 0).Phases[0].TimeTable
+	require.Equal(t, 100, table.TracedCount)
+	for _, figures := range table.Steps {
+		expectedMean := map[bool]float64{false: 10, true: 20}[figures.Name == "shard_writes"]
+		require.InDelta(t, expectedMean, float64(figures.MeanDelayMs), 1e-6, figures.Name)
+		// The inspection starts with the encoding.
+		require.Equal(t, map[bool]Number{false: 10, true: 30}[figures.Name == "inspection"], figures.DurationMs.P50)
+	}
+	require.Equal(t, []SlowGroup{{CauseSlowerMachine, "shard_writes", 1, map[string]int{"slow": 1}}}, table.Slowest)
+
+	f.Faults = []history.Fault{{Interval: f.Publishes[0].Interval, Victim: protocol.Peer{Role: protocol.RoleStorage}}}
+	require.Equal(t, CauseFault, Build(f.History, 0).Phases[0].TimeTable.Slowest[0].Cause)
 }

@@ -26,12 +26,18 @@ func TestViewLagEndsAtTheFirstModelThatCoversAGenerator(t *testing.T) {
 	appendEntry(5, protocol.Entry{Kind: protocol.EntryModel, SourceIndexes: []int64{0, 2}})
 	require.Equal(
 		t,
-		Latency{3000, convertToMilliseconds(infinity), convertToMilliseconds(infinity), 2},
+		Latency{
+			3000,
+			convertToMilliseconds(infinity),
+			convertToMilliseconds(infinity),
+			convertToMilliseconds(infinity),
+			2,
+		},
 		MeasureViewLag(f.History)["labs"],
 	)
 
 	appendEntry(9, protocol.Entry{Kind: protocol.EntryModel, SourceIndexes: []int64{1, 2}})
-	require.Equal(t, Latency{3000, 8000, 8000, 2}, MeasureViewLag(f.History)["labs"])
+	require.Equal(t, Latency{3000, 8000, 8000, 8000, 2}, MeasureViewLag(f.History)["labs"])
 }
 
 func TestServedShareCountsOnlyCappedSamplingReaders(t *testing.T) {

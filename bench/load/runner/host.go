@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/bench/load/fault"
 	"cirrus.example/cirrus/bench/load/history"
@@ -15,7 +18,8 @@ import (
 )
 
 // HostNode runs one node of a new alliance until ctx ends, and applies the workload's faults to it
-// on the clock of the alliance's first run. It returns an error if the node crashed.
+// on the clock of the alliance's first run. It writes the node's history of that run, and returns an error if
+// the node crashed after it.
 func HostNode(ctx context.Context, options Options, allianceDirectory, name string) (err error) {
 	if slices.ContainsFunc(
 		options.Workload.Faults,
@@ -27,6 +31,9 @@ func HostNode(ctx context.Context, options Options, allianceDirectory, name stri
 		Options:    options,
 		stopVoting: func() {},
 		injector:   fault.NewInjector(options.Workload, allianceDirectory),
+	}
+	if err := os.RemoveAll(filepath.Join(r.OutputDirectory, history.FileName)); err != nil {
+		return err
 	}
 	if r.cluster, err = localcluster.Open(allianceDirectory); err != nil {
 		return err
@@ -48,34 +55,31 @@ func HostNode(ctx context.Context, options Options, allianceDirectory, name stri
 	if err := r.startProcesses(ctx, []*localcluster.Process{process}); err != nil {
 		return err
 	}
-	if err := r.injectNodeFaults(ctx); err != nil {
+	startTime, err := r.waitForProposals(ctx, 0)
+	if err != nil {
+		return err
+	}
+	r.run = &history.Run{StartTime: startTime}
+	if r.recorder, err = openRecorder(r.OutputDirectory, r.run); err != nil {
+		return err
+	}
+	r.RecordEvent(history.Host{Node: name, StartTime: startTime})
+	if err := errors.Join(r.hostLoad(ctx, name), r.Close()); err != nil {
 		return err
 	}
 	<-ctx.Done()
 	return nil
 }
 
-func (r *runner) injectNodeFaults(ctx context.Context) error {
-	startTime, err := r.waitForProposals(ctx, 0)
-	if err != nil {
-		return err
-	}
-	return r.injector.InjectFaults(
-		ctx,
-		history.NewClock(&history.Run{StartTime: startTime}),
-		r.operator,
-		func(ended history.Fault) {
-			slog.Info(
-				"fault ended",
-				"action",
-				ended.Action,
-				"node",
-				ended.Victim.Name,
-				"start",
-				ended.Start,
-				"end",
-				ended.End,
-			)
-		},
-	)
+// hostLoad applies the node's faults, and records its history until the drain timeout or the end of ctx.
+func (r *runner) hostLoad(ctx context.Context, name string) error {
+	monitorContext, cancel := context.WithDeadline(ctx, r.GetDeadline(r.getDrainEnd()))
+	defer cancel()
+	var group errgroup.Group
+	group.Go(func() error { return r.monitorProcesses(monitorContext, name) })
+	group.Go(func() error { r.limitProfiles(ctx); return nil })
+	group.Go(func() error {
+		return r.injector.InjectFaults(ctx, r.Clock, r.operator, func(ended history.Fault) { r.RecordEvent(ended) })
+	})
+	return errors.Join(group.Wait(), r.recordTraces())
 }

@@ -2,12 +2,8 @@ package runner
 
 import (
 	"context"
-	"maps"
-	"os"
 	"slices"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"cirrus.example/cirrus/bench/load/fault"
 	"cirrus.example/cirrus/bench/load/history"
@@ -25,21 +21,25 @@ const (
 )
 
 // monitorProcesses records resource use and crashes until ctx ends. Resource use requires Linux.
-func (r *runner) monitorProcesses(ctx context.Context) error {
+func (r *runner) monitorProcesses(ctx context.Context, machine string) error {
 	if r.SleepUntil(ctx, 0) != nil {
 		return nil
 	}
-	cpuTimes := map[int]time.Duration{}
+	totals, counters := map[int]history.Usage{}, readMachineCounters()
 	start := r.GetTime()
-	r.sampleUsage(cpuTimes)
+	r.sampleUsage(totals)
 	for isRunning := true; isRunning; {
 		isRunning = rpc.Sleep(ctx, usageInterval) == nil
 		interval := r.EndInterval(start)
-		for role, usage := range r.sampleUsage(cpuTimes) {
-			usage.Interval = interval
-			usage.Role = role
+		for group, usage := range r.sampleUsage(totals) {
+			usage.Interval, usage.Machine, usage.Role, usage.Node = interval, machine, group.role, group.node
 			r.RecordEvent(usage)
 		}
+		increases := map[string]float64{}
+		for name, total := range readMachineCounters() {
+			increases[name], counters[name] = total-counters[name], total
+		}
+		r.RecordEvent(history.MachineUsage{Interval: interval, Machine: machine, Increases: increases})
 		start = interval.End
 		r.recordCrashes()
 	}
@@ -50,35 +50,6 @@ func (r *runner) recordCrashes() {
 	for _, crash := range r.injector.DetectCrashes() {
 		r.RecordEvent(history.Crash{Time: r.GetTime(), Message: crash.Error()})
 	}
-}
-
-// sampleUsage returns each role's use since the CPU times by PID in cpuTimes, which it updates.
-func (r *runner) sampleUsage(cpuTimes map[int]time.Duration) map[string]history.Usage {
-	roles := map[int]string{os.Getpid(): history.RoleRunner}
-	for pid := range r.readerPIDs.Range {
-		roles[pid.(int)] = history.RoleRunner
-	}
-	for _, process := range r.cluster.ListProcesses(localcluster.ProcessRoles...) {
-		roles[process.GetPID()] = string(process.Role)
-	}
-	maps.DeleteFunc(cpuTimes, func(pid int, _ time.Duration) bool { return roles[pid] == "" })
-	usages := map[string]history.Usage{}
-	for pid, role := range roles {
-		process, err := procfs.NewProc(pid)
-		if err != nil {
-			continue
-		}
-		stat, statError := process.Stat()
-		if status, err := process.NewStatus(); err == nil && statError == nil {
-			cpuTime := workload.Seconds(stat.CPUTime()).Duration()
-			usages[role] = history.Usage{
-				CPU:          usages[role].CPU + cpuTime - cpuTimes[pid],
-				PeakRSSBytes: max(usages[role].PeakRSSBytes, status.VmHWM),
-			}
-			cpuTimes[pid] = cpuTime
-		}
-	}
-	return usages
 }
 
 // listStorageStatuses returns the status of each storage node that answers, by name.

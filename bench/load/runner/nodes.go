@@ -85,14 +85,25 @@ func (r *runner) startNodes(ctx context.Context, operatorProfile string) error {
 }
 
 func (r *runner) startProcesses(ctx context.Context, processes []*localcluster.Process) error {
+	traceDirectory := filepath.Join(r.OutputDirectory, traceDirectoryName)
+	err := os.MkdirAll(traceDirectory, 0o755)
 	if r.IsProfiling {
-		directory := filepath.Join(r.OutputDirectory, "profiles")
-		if err := os.MkdirAll(directory, 0o755); err != nil {
-			return err
-		}
-		for _, process := range processes {
-			process.CPUProfilePath = filepath.Join(directory, process.Name+".pprof")
-		}
+		err = errors.Join(err, os.MkdirAll(filepath.Dir(r.getProfilePath("runner")), 0o755))
+	}
+	if err != nil {
+		return err
+	}
+	for _, process := range processes {
+		process.CPUProfilePath = r.getProfilePath(process.Name)
+		process.TracePath = filepath.Join(traceDirectory, process.Name)
 	}
 	return r.cluster.StartProcesses(ctx, processes)
+}
+
+// getProfilePath returns the file for the CPU profile of a process, or "" without IsProfiling.
+func (r *runner) getProfilePath(processName string) string {
+	if !r.IsProfiling {
+		return ""
+	}
+	return filepath.Join(r.OutputDirectory, "profiles", processName+".pprof")
 }

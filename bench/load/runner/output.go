@@ -54,7 +54,7 @@ func (r *runner) prepareOutput() (*flock.Flock, error) {
 	}
 	logs, _ := fs.Glob(os.DirFS(r.OutputDirectory), "logs/*-[0-9]*.log") // The pattern is valid.
 	var err error
-	for _, name := range append(logs, history.FileName, report.FileName) {
+	for _, name := range append(logs, history.FileName, report.FileName, report.TimeTableFileName, traceDirectoryName) {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(r.OutputDirectory, name)))
 	}
 	if !r.hasJoinedExternalCluster() {

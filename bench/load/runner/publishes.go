@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"sync"
+	"time"
 
 	"cirrus.example/cirrus/bench/load/history"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -11,13 +12,18 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// runPublishes starts each publish at its scheduled time, however many are still in progress.
-func (r *runner) runPublishes(ctx context.Context) error {
+// getDrainEnd returns the time after which no publish may finish.
+func (r *runner) getDrainEnd() time.Duration {
 	end := r.Workload.DurationS
 	for _, scheduled := range r.Workload.Faults {
 		end = max(end, scheduled.AtS+scheduled.ForS)
 	}
-	ctx, cancel := context.WithDeadline(ctx, r.GetDeadline(end.Duration()+r.DrainTimeout))
+	return end.Duration() + r.DrainTimeout
+}
+
+// runPublishes starts each publish at its scheduled time, however many are still in progress.
+func (r *runner) runPublishes(ctx context.Context) error {
+	ctx, cancel := context.WithDeadline(ctx, r.GetDeadline(r.getDrainEnd()))
 	defer cancel()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

@@ -88,7 +88,7 @@ func (r *runner) runReaderProcess(ctx context.Context, jobs []readerJob) (err er
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(task.OutputDirectory)) }()
-	command, err := startReaderProcess(ctx, task)
+	command, err := startReaderProcess(ctx, task, r.getProfilePath(fmt.Sprintf("reader-%d", jobs[0].Index)))
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (r *runner) runReaderProcess(ctx context.Context, jobs []readerJob) (err er
 	return r.mergeReaderHistory(filepath.Join(task.OutputDirectory, history.FileName))
 }
 
-func startReaderProcess(ctx context.Context, task ReaderTask) (*exec.Cmd, error) {
+func startReaderProcess(ctx context.Context, task ReaderTask, cpuProfilePath string) (*exec.Cmd, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -112,7 +112,7 @@ func startReaderProcess(ctx context.Context, task ReaderTask) (*exec.Cmd, error)
 	command := exec.CommandContext(ctx, executable, ReaderCommand)
 	command.Stdin = bytes.NewReader(input)
 	command.Stderr = os.Stderr
-	command.Env = append(os.Environ(), "CIRRUS_CPU_PROFILE=")
+	command.Env = append(os.Environ(), "CIRRUS_CPU_PROFILE="+cpuProfilePath)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	localcluster.BindToParent(command.SysProcAttr)
 	return command, command.Start()

@@ -143,7 +143,8 @@ func (r *runner) applyLoad(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var monitors errgroup.Group
 	monitors.Go(func() error { return r.observeLog(ctx) })
-	monitors.Go(func() error { return r.monitorProcesses(ctx) })
+	monitors.Go(func() error { return r.monitorProcesses(ctx, history.FormatRunnerName(r.RunnerIndex)) })
+	group.Go(func() error { r.limitProfiles(ctx); return nil })
 	group.Go(func() error {
 		if err := r.runPublishes(ctx); err != nil {
 			return err
@@ -159,7 +160,7 @@ func (r *runner) applyLoad(ctx context.Context) error {
 			}
 		})
 	})
-	return errors.Join(group.Wait(), monitors.Wait())
+	return errors.Join(group.Wait(), monitors.Wait(), r.recordTraces())
 }
 
 func (r *runner) releaseResources() (err error) {

@@ -69,9 +69,6 @@ func (r *runner) stopStorageMinority(ctx context.Context) error {
 	nodes := r.injector.ListStorageNodes()
 	err := localcluster.ApplyToProcesses(nodes, func(process *localcluster.Process) error {
 		process.CPUProfilePath = ""
-		if r.IsProfiling {
-			return process.Stop() // A killed process writes no profile.
-		}
 		return process.Kill()
 	})
 	return errors.Join(err, r.cluster.StartProcesses(ctx, nodes[max(0, len(nodes)-1)/2:]))

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/trace"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -37,6 +38,8 @@ type Process struct {
 	Address string
 	// CPUProfilePath, if set before Start, receives a CPU profile when the process shuts down.
 	CPUProfilePath string
+	// TracePath, if set before Start, receives the stages of each release.
+	TracePath string
 
 	cluster *Cluster
 	// mutex hides the interval in which the PID file is locked but still empty.
@@ -120,7 +123,7 @@ func (p *Process) buildCommand(logFile, pidFile *os.File) *exec.Cmd {
 		environment = append(environment, siteProcessorLimit)
 	}
 	command := exec.Command(p.cluster.Executable, append(arguments, "--dir", p.Directory)...)
-	command.Env = append(environment, "CIRRUS_CPU_PROFILE="+p.CPUProfilePath)
+	command.Env = append(environment, "CIRRUS_CPU_PROFILE="+p.CPUProfilePath, trace.PathVariable+"="+p.TracePath)
 	command.ExtraFiles = []*os.File{pidFile}
 	command.SysProcAttr = newSessionAttributes()
 	var output io.Writer = logFile

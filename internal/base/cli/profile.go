@@ -3,10 +3,11 @@ package cli
 import (
 	"errors"
 	"os"
+	"os/signal"
 	"runtime/pprof"
 )
 
-// cpuProfileVariable names the file to which a command writes its CPU profile when it exits.
+// cpuProfileVariable names the file to which a command writes its CPU profile, at StopProfileSignal or when it exits.
 const cpuProfileVariable = "CIRRUS_CPU_PROFILE"
 
 func runWithCPUProfile(run func() error) error {
@@ -14,13 +15,37 @@ func runWithCPUProfile(run func() error) error {
 	if path == "" {
 		return run()
 	}
-	file, err := os.Create(path)
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, RestartProfileSignal, StopProfileSignal)
+	defer signal.Stop(signals)
+	stopProfile, err := startCPUProfile(path)
 	if err != nil {
 		return err
 	}
-	if err = pprof.StartCPUProfile(file); err == nil {
-		err = run()
-		pprof.StopCPUProfile()
+	result := make(chan error)
+	go func() { result <- run() }()
+	for {
+		select {
+		case runError := <-result:
+			return errors.Join(runError, err, stopProfile())
+		case received := <-signals:
+			err = stopProfile()
+			stopProfile = func() error { return nil }
+			if received == RestartProfileSignal {
+				stopProfile, err = startCPUProfile(path)
+			}
+		}
 	}
-	return errors.Join(err, file.Close())
+}
+
+// startCPUProfile replaces the file at path. Its stop function is valid even with an error.
+func startCPUProfile(path string) (stop func() error, err error) {
+	file, err := os.Create(path)
+	if err == nil {
+		err = pprof.StartCPUProfile(file)
+	}
+	return func() error {
+		pprof.StopCPUProfile()
+		return file.Close()
+	}, err
 }

@@ -14,8 +14,8 @@ import (
 // PathVariable names the file to which a process appends one line, "UNIX_NS STAGE KEY", for each call.
 const PathVariable = "CIRRUS_TRACE"
 
-// flushDelay bounds the lines that are lost when the process ends.
-const flushDelay = 250 * time.Millisecond
+// FlushDelay bounds the lines that are lost when the process ends.
+const FlushDelay = 250 * time.Millisecond
 
 // Stage is a point on the path of a release.
 type Stage string
@@ -62,7 +62,7 @@ func RecordRelease(stage Stage, releaseID string) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	if pending == nil {
-		time.AfterFunc(flushDelay, flushLines)
+		time.AfterFunc(FlushDelay, flushLines)
 	}
 	// A node records an ID before the ledger has validated it.
 	pending = fmt.Appendf(pending, "%d %s %.200q\n", now.UnixNano(), stage, releaseID)
