@@ -1,6 +1,8 @@
 package attack
 
 import (
+	"slices"
+
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/kind"
@@ -30,6 +32,7 @@ func (s *Screening) calibrateThresholds(calibration Calibration) error {
 	}
 	medians := make([]check.Statistics, siteCount)
 	inspections := make([]check.Statistics, siteCount)
+	effects := make([][]check.Effect, siteCount)
 	rules := s.getPanelRules()
 	rules.IsCalibration = true
 	err := parallel.RunFallibleTasks(siteCount, func(publisher int) error {
@@ -38,6 +41,9 @@ func (s *Screening) calibrateThresholds(calibration Calibration) error {
 			return err
 		}
 		u := s.newUpload(getBatch(-1), "node")
+		if !s.isColluder(publisher) || calibration != CalibrationLowest {
+			effects[publisher] = kind.ListEffects(u.rows)
+		}
 		var scores []protocol.ScoreRecord
 		runPanel(rules, s.drawPanel(publisher, -1), func(validator int) bool {
 			statistics := s.falsifyStatistics(calibration, validator, s.measureUpload(u, validator))
@@ -55,6 +61,10 @@ func (s *Screening) calibrateThresholds(calibration Calibration) error {
 	if err != nil {
 		return err
 	}
+	if calibration == CalibrationHighest {
+		exaggerateEffects(effects, s.ColluderCount)
+	}
+	s.exemptions = check.FindSharedEffects(effects, s.ColluderCount)
 	s.referenceThresholds = check.CalibrateThresholds(s.referenceChecks, medians, s.ColluderCount)
 	s.inspectionThresholds = check.CalibrateThresholds(s.inspectionChecks, inspections, s.ColluderCount)
 	return nil
@@ -70,4 +80,20 @@ func (a *Alliance) falsifyStatistics(calibration Calibration, site int, statisti
 		}
 	}
 	return statistics
+}
+
+// exaggerateEffects has each colluder show every effect of any site at the largest strength. That is more than a
+// calibration batch can hold, so it bounds what colluders gain by poisoning theirs.
+func exaggerateEffects(sites [][]check.Effect, colluderCount int) {
+	isListed := make(map[check.Association]bool)
+	var exaggerated []check.Effect
+	for _, effect := range slices.Concat(sites...) {
+		if !isListed[effect.Association] {
+			isListed[effect.Association] = true
+			exaggerated = append(exaggerated, check.Effect{Association: effect.Association, Strength: check.MaxStrength})
+		}
+	}
+	for colluder := range colluderCount {
+		sites[colluder] = exaggerated
+	}
 }

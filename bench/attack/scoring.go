@@ -3,6 +3,7 @@ package attack
 import (
 	"math"
 
+	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -26,10 +27,11 @@ func (s *Screening) newUpload(b *batch.Batch, searcher string) upload {
 }
 
 func (s *Screening) measureUpload(u upload, validator int) check.Statistics {
+	reference := screen.ApplyExemptions(s.references[validator], s.exemptions)
 	if u.summary == nil {
-		return s.references[validator].Measure(u.rows)
+		return reference.Measure(u.rows)
 	}
-	statistics, err := s.references[validator].MeasureSummary(u.summary)
+	statistics, err := reference.MeasureSummary(u.summary)
 	if err != nil {
 		panic(err) // Summarize wrote the summary.
 	}

@@ -30,6 +30,8 @@ type Screening struct {
 	references                                []screen.Reference
 	referenceChecks, inspectionChecks         []check.Check
 	referenceThresholds, inspectionThresholds []float64
+	// exemptions is nil until the calibration has ended.
+	exemptions []check.Effect
 }
 
 // Outcome counts the verdicts on the batches of one site under one attack.

@@ -68,6 +68,10 @@ func (s *Server) submitBlock(
 				continue
 			}
 			entry.Registration = new(drawSeed(*item.Registration))
+			// A node's directory may be stale, so it always sends effects. The field would void the whole block.
+			if item.Registration.Effects != nil && readLocal(s, ledger.GetClusterVersion) < protocol.ClusterVersion5 {
+				entry.Registration.Effects = nil
+			}
 		}
 		part.entries = append(part.entries, entry)
 		itemIndexes = append(itemIndexes, index)

@@ -29,12 +29,19 @@ func (s *Server) addTable(
 	if err != nil {
 		return protocol.Empty{}, err
 	}
-	return proposeCommand(ctx, s, peer, ledger.AddTable{
+	version := readLocal(s, ledger.GetClusterVersion)
+	_, err = proposeCommand(ctx, s, peer, ledger.AddTable{
 		Name:             parsed.Name,
 		Schema:           parsed.Document(),
 		MinRowCount:      cmp.Or(request.MinRowCount, batch.DefaultMinRowCount),
 		ReferenceChecks:  kind.ListReferenceChecks(parsed),
-		InspectionChecks: kind.ListInspectionChecks(parsed),
+		InspectionChecks: listInspectionChecks(parsed, version),
 		MemberSet:        request.MemberSet,
 	})
+	// If the version has risen meanwhile, upgradeLedger may have ended without seeing the table.
+	if err == nil && version < protocol.LatestClusterVersion &&
+		readLocal(s, ledger.GetClusterVersion) == protocol.LatestClusterVersion && !s.updateChecks(ctx) {
+		err = protocol.NewError(protocol.CodeUnavailable, "table %s was added, but its checks were not updated", parsed.Name)
+	}
+	return protocol.Empty{}, err
 }

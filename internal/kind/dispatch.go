@@ -67,6 +67,14 @@ func InspectAndSummarize(inspector screen.Inspector, b *batch.Batch, seed [32]by
 	return statistics, summary
 }
 
+// ListEffects returns the effects of a calibration batch, from which check.FindSharedEffects derives exemptions.
+func ListEffects(b *batch.Batch) []check.Effect {
+	if lister, hasEffects := Get(b.Schema).(EffectLister); hasEffects {
+		return lister.ListEffects(b)
+	}
+	return nil
+}
+
 // LoadModel decodes a consensus model that was fitted for tableSchema.
 func LoadModel(tableSchema *schema.Schema, encoded []byte) (aggregate.Model, error) {
 	return Get(tableSchema).LoadModel(tableSchema, encoded)

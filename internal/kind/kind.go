@@ -45,6 +45,12 @@ type Defense interface {
 	LoadModel(tableSchema *schema.Schema, encoded []byte) (aggregate.Model, error)
 }
 
+// EffectLister is a Kind whose references implement screen.ExemptingReference.
+type EffectLister interface {
+	// ListEffects returns the effects of rare values in a calibration batch, which check.ValidateEffects accepts.
+	ListEffects(b *batch.Batch) []check.Effect
+}
+
 // Trainer is what a site derives from its records. Each fit spends the accountant's remaining budget.
 type Trainer interface {
 	FitGenerator(data *dataset.Dataset, accountant *dp.Accountant) (generator.Generator, error)

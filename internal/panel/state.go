@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -11,6 +12,8 @@ import (
 type State struct {
 	*protocol.Submission
 	Policy *protocol.Policy
+	// Effects is that of the registration event. A storage node's State lacks it.
+	Effects []check.Effect
 	// Source is the name of the storage node that took the upload.
 	Source string
 	// TimeMs is the time of the registration, in Unix milliseconds.
@@ -21,7 +24,13 @@ type State struct {
 
 // NewState returns the panel that a registration event opens.
 func NewState(event *protocol.Event, policy *protocol.Policy) State {
-	return State{Submission: event.Submission, Policy: policy, Source: event.Actor, TimeMs: event.TimeMs}
+	return State{
+		Submission: event.Submission,
+		Policy:     policy,
+		Effects:    event.Effects,
+		Source:     event.Actor,
+		TimeMs:     event.TimeMs,
+	}
 }
 
 // GetRules returns the rules that the release froze.
@@ -35,6 +44,22 @@ func (s *State) ListValidators(count int) []string {
 // IsPassing reports whether score is within the frozen thresholds. A calibration cannot fail.
 func (s *State) IsPassing(score protocol.ScoreRecord) bool {
 	return s.Manifest.IsCalibration || IsPassing(score.Statistics, s.Policy.ReferenceThresholds)
+}
+
+// GetExemptions returns the effects that validators expect. A calibration has none, so that thresholds do not
+// depend on the order in which sites calibrate.
+func (s *State) GetExemptions() []check.Effect {
+	if s.Manifest.IsCalibration {
+		return nil
+	}
+	return s.Policy.Exemptions
+}
+
+// ComputeCalibration returns the result of a calibration batch whose panel has ended.
+func (s *State) ComputeCalibration() protocol.Calibration {
+	return protocol.Calibration{
+		Reference: s.GetRules().ComputeCalibration(s.Scores), Inspection: s.Inspection, Effects: s.Effects,
+	}
 }
 
 // ComputeTally counts the scores.

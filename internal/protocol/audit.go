@@ -55,6 +55,8 @@ type Event struct {
 	Charge     *Charge     `json:"charge,omitempty" cbor:"10,keyasint,omitempty"`
 	Policy     *Policy     `json:"policy,omitempty" cbor:"11,keyasint,omitempty"`
 	Submission *Submission `json:"submission,omitempty" cbor:"12,keyasint,omitempty"`
+	// Effects accompanies the Submission of a calibration batch.
+	Effects []check.Effect `json:"effects,omitempty" cbor:"70,keyasint,omitempty"`
 	// Scores holds only scores that no earlier event has.
 	Scores  *ScoreSet `json:"scores,omitempty" cbor:"13,keyasint,omitempty"`
 	Verdict *Verdict  `json:"verdict,omitempty" cbor:"14,keyasint,omitempty"`
@@ -85,6 +87,8 @@ type Policy struct {
 	// ToleratesFaultyValidator makes a calibration withstand one wrong score besides the colluders'. It is set from
 	// ClusterVersion5 on.
 	ToleratesFaultyValidator bool `json:"tolerates_faulty_validator,omitempty"`
+	// Exemptions is that of the Table.
+	Exemptions []check.Effect `json:"exemptions,omitempty"`
 }
 
 // Submission is the immutable record of an acknowledged release.

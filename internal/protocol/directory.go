@@ -184,16 +184,36 @@ type Table struct {
 	ReferenceThresholds  []float64     `json:"reference_thresholds"`
 	InspectionChecks     []check.Check `json:"inspection_checks"`
 	InspectionThresholds []float64     `json:"inspection_thresholds"`
+	// Exemptions holds the effects that enough calibration batches share. Validators expect them in every other batch.
+	Exemptions []check.Effect `json:"exemptions,omitempty"`
 	// CalibrationRound rises when a check that needs calibration is added. Every site then calibrates again.
 	CalibrationRound int `json:"calibration_round,omitempty"`
 	// MemberSet is as the operator set it. Directory.GetMembership returns the figures that apply.
 	MemberSet MemberSet `json:"member_set,omitzero"`
 }
 
-// CalibrateThresholds sets the thresholds and IsCalibrated from the statistics of each site's
-// calibration batch.
-func (t *Table) CalibrateThresholds(reference, inspection []check.Statistics, colluderCount int) {
-	t.IsCalibrated = len(reference) > 2*colluderCount
+// Calibration is what one site's calibration batch has shown.
+type Calibration struct {
+	Reference, Inspection check.Statistics
+	Effects               []check.Effect `cbor:",omitempty"`
+	// IsIgnored counts the statistics as zero, and the effects as none. Dropping the site could leave the table
+	// uncalibrated.
+	IsIgnored bool `cbor:",omitempty"`
+}
+
+// CalibrateThresholds sets the thresholds, Exemptions and IsCalibrated from each member's calibration.
+func (t *Table) CalibrateThresholds(sites []Calibration, colluderCount int) {
+	var reference, inspection []check.Statistics
+	var effects [][]check.Effect
+	for _, site := range sites {
+		if site.IsIgnored {
+			site = Calibration{Reference: site.Reference.MakeZeros(), Inspection: site.Inspection.MakeZeros()}
+		}
+		reference, inspection = append(reference, site.Reference), append(inspection, site.Inspection)
+		effects = append(effects, site.Effects)
+	}
+	t.IsCalibrated = len(sites) > 2*colluderCount
+	t.Exemptions = check.FindSharedEffects(effects, colluderCount)
 	t.ReferenceThresholds = calibrateChecks(t.ReferenceChecks, reference, colluderCount)
 	t.InspectionThresholds = calibrateChecks(t.InspectionChecks, inspection, colluderCount)
 }

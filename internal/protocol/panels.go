@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
 )
 
@@ -37,11 +38,11 @@ type BlockItem struct {
 
 // EstimateSize returns about the number of bytes that the item takes in a block.
 func (b BlockItem) EstimateSize() int {
-	const registrationSize, shardSize, scoreSize = 1024, 32, 256
+	const registrationSize, shardSize, effectSize, scoreSize = 1024, 32, 16, 256
 	if b.Scores != nil {
 		return scoreSize * (1 + len(b.Scores.Scores))
 	}
-	return registrationSize + shardSize*len(b.Registration.Layout.Nodes)
+	return registrationSize + shardSize*len(b.Registration.Layout.Nodes) + effectSize*len(b.Registration.Effects)
 }
 
 // BlockOutcome is the committed outcome of a BlockItem.
@@ -98,6 +99,9 @@ type Assignment struct {
 	Source string
 	// Ticket lets the validator read the pending file. See pki.TicketKey.
 	Ticket string
+	// Exemptions is that of the release's Policy, and empty for a calibration batch. It is sent in the
+	// AssignmentFrame, because the sites of Cirrus 0.6.0 refuse a longer array.
+	Exemptions []check.Effect `cbor:"-"`
 }
 
 // AssignmentFrame is a message from a storage node to a validator. An empty one is a ping.
@@ -105,6 +109,8 @@ type AssignmentFrame struct {
 	Assignment *Assignment `cbor:"1,keyasint,omitempty"`
 	// CanceledSequences lists unanswered assignments that need no score any more.
 	CanceledSequences []uint64 `cbor:"2,keyasint,omitempty"`
+	// Exemptions belongs to Assignment.
+	Exemptions []check.Effect `cbor:"3,keyasint,omitempty"`
 }
 
 // ScoreFrame answers the assignment with Sequence. An empty one is a ping.

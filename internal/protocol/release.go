@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"fmt"
+
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/codec"
@@ -136,3 +138,11 @@ type Score struct {
 }
 
 func (Score) getFormat() codec.Format { return codec.Format{Name: "cirrus score", Version: 1} }
+
+// ValidateEffects checks the effects that a storage node reports for the manifest's batch.
+func (m *Manifest) ValidateEffects(effects []check.Effect) error {
+	if !m.IsCalibration && len(effects) > 0 {
+		return fmt.Errorf("got %d effects; expected none, because the batch is no calibration", len(effects))
+	}
+	return check.ValidateEffects(effects)
+}

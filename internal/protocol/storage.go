@@ -107,6 +107,8 @@ type ReleaseRegistration struct {
 	ClassCounts []int            `json:"class_counts"`
 	// Inspection holds one value for each of Table.InspectionChecks.
 	Inspection check.Statistics `json:"inspection"`
+	// Effects belongs to a calibration batch. The leader drops it below ClusterVersion5.
+	Effects []check.Effect `json:"effects,omitempty" since:"5"`
 	// Source is unused. The commands of cluster version 1 have it.
 	Source string `json:"source"`
 }

@@ -3,6 +3,8 @@ package storage_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,9 +13,12 @@ import (
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/admin/health"
+	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
@@ -236,4 +241,62 @@ func TestScanViewServesOnlyClassesWithEnoughHolders(t *testing.T) {
 	_, err = version.OpenView(ctx, tableSchema.Name, client.ViewConsensus)
 	assert.NoError(t, err, "a pinned version keeps its view")
 	e.VerifyTrail()
+}
+
+func TestValidatorsGetTheEffectsThatCalibrationBatchesShare(t *testing.T) {
+	tableSchema := schema.MustParse(`{name: visits, kind: table, one_row_per_patient: true, label: label,
+		columns: [{name: score, type: integer, min: 0, max: 29}, {name: label, type: category, values: ["0", "1"]}]}`)
+	config := coordinatortest.Config{CoordinatorCount: 1, StorageCount: 1, StorageMode: coordinatortest.FullStorage}
+	c := &coordinatortest.Exchange{Cluster: coordinatortest.StartWithConfig(t, config), Schema: tableSchema}
+	sites := c.AddSites(tableSchema, 7)
+	c.Auditor = c.JoinMember("auditor", protocol.RoleAuditor)
+	const decisiveCode = 9
+	var isCalibrating atomic.Bool
+	c.StartValidators(sites, func(_ *coordinatortest.Site, assignment protocol.Assignment) bool {
+		isDecisive := func(e check.Effect) bool { return e.FirstCode == decisiveCode }
+		return isCalibrating.Load() || slices.ContainsFunc(assignment.Exemptions, isDecisive)
+	})
+	calibrateSite := func(site *coordinatortest.Site) {
+		isCalibrating.Store(true)
+		defer isCalibrating.Store(false)
+		upload := c.NewUpload(site)
+		rows, err := batch.Parse(tableSchema, upload.Content)
+		require.NoError(t, err)
+		for row, code := range rows.Columns[0] {
+			if code == decisiveCode {
+				rows.Labels()[row] = 1
+			}
+		}
+		upload.Content, upload.ContentDigest, upload.IsCalibration = rows.Bytes(), digest.Sum(rows.Bytes()), true
+		require.Equal(t, protocol.StateCalibrated, c.PublishUpload(c.Storage[0], upload).State)
+	}
+	for _, site := range sites[:3] {
+		calibrateSite(site)
+	}
+	require.Equal(t, protocol.StateRejected, c.PublishUpload(c.Storage[0], c.NewUpload(sites[6])).State)
+	calibrateSite(sites[3])
+	require.Equal(t, protocol.StateAccepted, c.PublishUpload(c.Storage[0], c.NewUpload(sites[6])).State)
+	c.VerifyTrail()
+}
+
+func TestTableGetsNewChecksAndEffectsOnlyAtTheirClusterVersion(t *testing.T) {
+	// A storage node that answers no survey holds the version.
+	config := coordinatortest.Config{CoordinatorCount: 1, StorageCount: 1, Version: protocol.ClusterVersion4}
+	c := coordinatortest.StartWithConfig(t, config)
+	sites := c.AddSites(simulator.LabSchema(), 7)
+	hasLabelFloor := func() bool {
+		return slices.ContainsFunc(c.GetDirectory().Tables[0].InspectionChecks,
+			func(c check.Check) bool { return c.Name == "label_floor" })
+	}
+	require.False(t, hasLabelFloor())
+	manifest := ledgertest.NewManifest(sites[0].Name, sites[0].Table, "calibration")
+	manifest.IsCalibration = true
+	registration := ledgertest.NewRegistration(c.GetDirectory(), protocol.Sign(sites[0].SigningKey, manifest))
+	registration.Effects = []check.Effect{{Strength: 1}}
+	_, err := c.NewRegistrar().SubmitRegistration(t.Context(), registration)
+	require.NoError(t, err)
+
+	c.Storage[0].Mode = coordinatortest.FullStorage
+	c.Storage[0].Restart()
+	c.WaitUntil(func(t *assert.CollectT) { assert.True(t, hasLabelFloor()) })
 }

@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -163,4 +164,61 @@ func TestRejectionForALostQuorumIsRecomputed(t *testing.T) {
 	events[index-1], events[index] = events[index], events[index-1]
 	events[index-1].Index, events[index].Index = events[index].Index, events[index-1].Index
 	require.ErrorContains(t, key.verifyExport(key.signExport(t, l, events)), "gets a verdict without scores")
+}
+
+func TestExemptionsNeedSitesBeyondTheColluders(t *testing.T) {
+	l := ledgertest.NewLedger(8, true)
+	association := check.Association{Class: 1, Column: 2, FirstCode: 7, LastCode: 7}
+	releaseCount := 0
+	newCommand := func(siteIndex int, isCalibration bool, effects ...check.Effect) ledger.RegisterRelease {
+		releaseCount++
+		l.TimeMs += ledger.RecalibrationInterval.Milliseconds()
+		manifest := ledgertest.NewManifest(
+			ledgertest.GetSiteName(siteIndex), ledgertest.TableName, fmt.Sprint("release-", releaseCount))
+		manifest.IsCalibration = isCalibration
+		command := l.NewRegisterCommand(manifest)
+		command.Effects = effects
+		return command
+	}
+	calibrateSite := func(siteIndex, strength int) {
+		command := newCommand(siteIndex, true, check.Effect{Association: association, Strength: strength})
+		l.DecideRelease(ledgertest.MustExecute(l, ledgertest.StorageNode, command).Sequence, check.Statistics{0, 0})
+	}
+	registerBatch := func() uint64 {
+		return ledgertest.MustExecute(l, ledgertest.StorageNode, newCommand(7, false)).Sequence
+	}
+	getExemptions := func(sequence uint64) []check.Effect {
+		state, _ := ledger.GetPanel(l, sequence)
+		return state.GetExemptions()
+	}
+
+	// Site 0 colludes. It calibrates first, and again with a rising strength.
+	for strength := 10; strength <= 40; strength += 10 {
+		calibrateSite(0, strength)
+	}
+	calibrateSite(1, 8)
+	calibrateSite(2, 6)
+	early := registerBatch()
+	require.Empty(t, getExemptions(early))
+	calibrateSite(3, 7)
+	calibrateSite(0, check.MaxStrength)
+	require.Equal(t, []check.Effect{{Association: association, Strength: 6}}, getExemptions(registerBatch()))
+	require.Empty(t, getExemptions(early), "a pending release keeps its policy")
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetSuspension{
+		Name: ledgertest.GetSiteName(0), IsSuspended: true, IgnoresCalibrations: true, Reason: "review",
+	})
+	require.Empty(t, getExemptions(registerBatch()))
+
+	effect := check.Effect{Association: association, Strength: 9}
+	_, err := ledgertest.Execute(l, ledgertest.StorageNode, newCommand(4, true, effect, effect))
+	require.ErrorContains(t, err, "repeated")
+	_, err = ledgertest.Execute(l, ledgertest.StorageNode, newCommand(4, false, effect))
+	require.ErrorContains(t, err, "no calibration")
+
+	key := newPoolKey(t)
+	events := listEvents(l)
+	require.NoError(t, key.verifyExport(key.signExport(t, l, events)))
+	index := slices.IndexFunc(events, func(e protocol.Event) bool { return e.Policy != nil && e.Policy.Exemptions != nil })
+	events[index].Policy.Exemptions[0].Strength++
+	require.ErrorContains(t, key.verifyExport(key.signExport(t, l, events)), "exemptions differ")
 }

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -22,9 +21,8 @@ type tableState struct {
 }
 
 type calibration struct {
-	Sequence              uint64
-	Reference, Inspection check.Statistics
-	IsIgnored             bool
+	Sequence uint64
+	protocol.Calibration
 }
 
 func (v *verifier) findTable(name string) (*tableState, error) {
@@ -76,11 +74,7 @@ func (v *verifier) invalidatePolicies() {
 
 func (t *tableState) addCalibration(release *Release) {
 	if site := release.Manifest.Site; release.Sequence > t.Calibrations[site].Sequence {
-		t.Calibrations[site] = calibration{
-			Sequence:   release.Sequence,
-			Reference:  release.GetRules().ComputeCalibration(release.Scores),
-			Inspection: release.Inspection,
-		}
+		t.Calibrations[site] = calibration{release.Sequence, release.ComputeCalibration()}
 		t.isPolicyChecked = false
 	}
 }
@@ -94,8 +88,8 @@ func (v *verifier) setCalibrationsIgnored(site string, isIgnored bool) {
 	}
 }
 
-// checkPolicy checks that a new release froze the validator set, colluder count and thresholds that
-// the earlier events imply.
+// checkPolicy checks that a new release froze the validator set, colluder count, thresholds and exemptions
+// that the earlier events imply.
 func (v *verifier) checkPolicy(table *tableState, policyIndex uint64) error {
 	if table.PolicyEvent == nil || table.PolicyEvent.Index != policyIndex {
 		return fmt.Errorf("event %d is not the current policy of table %q", policyIndex, table.Name)
@@ -124,19 +118,17 @@ func (v *verifier) checkPolicy(table *tableState, policyIndex uint64) error {
 	if !slices.Equal(policy.Validators, validators) {
 		return fmt.Errorf("the policy has the validator set %q; expected %q", policy.Validators, validators)
 	}
-	var reference, inspection []check.Statistics
+	var calibrations []protocol.Calibration
 	for site, calibrated := range table.Calibrations {
-		if !membership.HasMember(site) {
-			continue
+		if membership.HasMember(site) {
+			calibrations = append(calibrations, calibrated.Calibration)
 		}
-		if calibrated.IsIgnored {
-			calibrated.Reference = calibrated.Reference.MakeZeros()
-			calibrated.Inspection = calibrated.Inspection.MakeZeros()
-		}
-		reference = append(reference, calibrated.Reference)
-		inspection = append(inspection, calibrated.Inspection)
 	}
-	table.CalibrateThresholds(reference, inspection, membership.ColluderCount)
+	table.CalibrateThresholds(calibrations, membership.ColluderCount)
+	if !slices.Equal(policy.Exemptions, table.Exemptions) {
+		return fmt.Errorf("the policy's exemptions differ from the effects that the calibration batches of table %q share",
+			table.Name)
+	}
 	if !slices.Equal(policy.ReferenceThresholds, table.ReferenceThresholds) ||
 		!slices.Equal(policy.InspectionThresholds, table.InspectionThresholds) {
 		return fmt.Errorf(

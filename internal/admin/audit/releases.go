@@ -49,6 +49,7 @@ func (v *verifier) checkSubmission(event *protocol.Event) error {
 	if err = cmp.Or(
 		err,
 		v.checkUniqueness(submission),
+		manifest.ValidateEffects(event.Effects),
 		v.checkPolicy(table, submission.PolicyIndex),
 		submission.Inspection.Validate(
 			table.InspectionChecks,

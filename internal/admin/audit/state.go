@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/panel"
@@ -72,6 +73,7 @@ type savedRelease struct {
 	TimeMs       int64
 	InvitedCount int
 	Scores       []protocol.ScoreRecord
+	Effects      []check.Effect `cbor:",omitempty"`
 }
 
 func encodeState(state *verifierState) []byte {
@@ -79,7 +81,7 @@ func encodeState(state *verifierState) []byte {
 	for _, release := range state.pending {
 		saved.Policies[release.PolicyIndex] = release.Policy
 		saved.Pending = append(saved.Pending, savedRelease{
-			release.Submission, release.Source, release.TimeMs, release.InvitedCount, release.Scores,
+			release.Submission, release.Source, release.TimeMs, release.InvitedCount, release.Scores, release.Effects,
 		})
 	}
 	return stateFormat.Marshal(saved)
@@ -100,6 +102,7 @@ func decodeState(encoded []byte) (verifierState, error) {
 		saved.State.pending[release.Submission.Sequence] = newPendingRelease(panel.State{
 			Submission: release.Submission, Policy: saved.Policies[release.Submission.PolicyIndex],
 			Source: release.Source, TimeMs: release.TimeMs, InvitedCount: release.InvitedCount, Scores: release.Scores,
+			Effects: release.Effects,
 		})
 	}
 	return saved.State, nil

@@ -45,8 +45,7 @@ func (c UpdateChecks) apply(tx *transaction) (empty protocol.Empty, _ error) {
 	}
 	table.ReferenceChecks = c.ReferenceChecks
 	table.InspectionChecks = c.InspectionChecks
-	reference, inspection := listCalibrations(tx, c.Table)
-	table.CalibrateThresholds(reference, inspection, getMembership(tx, c.Table).ColluderCount)
+	table.CalibrateThresholds(listCalibrations(tx, c.Table), getMembership(tx, c.Table).ColluderCount)
 	tables.set(tx, c.Table, table)
 	tx.invalidatePolicy(c.Table)
 	tx.incrementRevision()

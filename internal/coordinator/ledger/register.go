@@ -231,6 +231,9 @@ func (c RegisterRelease) apply(tx *transaction) (protocol.Release, error) {
 	if err := c.Inspection.Validate(admitted.table.InspectionChecks); err != nil {
 		return protocol.Release{}, protocol.NewError(protocol.CodeInvalid, "inspection: %v", err)
 	}
+	if err := manifest.ValidateEffects(c.Effects); err != nil {
+		return protocol.Release{}, protocol.NewError(protocol.CodeInvalid, "effects: %v", err)
+	}
 	if err := tx.commitLayout(c.Layout); err != nil {
 		return protocol.Release{}, err
 	}
@@ -244,7 +247,7 @@ func (tx *transaction) openRelease(command *RegisterRelease, admitted *admission
 		FileDigest: command.Layout.FileDigest, FileSize: command.Layout.FileSize,
 		ClassCounts: command.ClassCounts, Inspection: command.Inspection,
 		PolicyIndex: admitted.policyEvent.Index, Seed: command.Seed,
-	}}
+	}, Effects: command.Effects}
 	state := panel.NewState(event, admitted.policyEvent.Policy)
 	verdict := protocol.Verdict{Sequence: state.Sequence, State: protocol.StatePending}
 	tx.indexRelease(&state.Manifest, releaseRecord{EventIndex: trailHead.get(tx).EventCount, Verdict: verdict})

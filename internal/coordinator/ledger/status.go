@@ -22,7 +22,7 @@ func GetStatus(store kv.Reader) protocol.Status {
 	}
 	for name, table := range tables.scan(store, "") {
 		state, _ := tableStates.get(store, name)
-		calibrated, _ := listCalibrations(store, name)
+		calibrated := listCalibrations(store, name)
 		view, _ := viewStatuses.get(store, name)
 		validatorNames := listValidators(store, name)
 		status.Tables = append(status.Tables, protocol.TableStatus{

@@ -36,10 +36,8 @@ type calibrationRecord struct {
 	// RegistrationTimeMs belongs to the site's last calibration batch, which may be pending.
 	RegistrationTimeMs int64
 	// Sequence is the release that the statistics come from, or zero.
-	Sequence              uint64
-	Reference, Inspection check.Statistics
-	// IsIgnored counts the statistics as zero. Dropping them could leave the table uncalibrated.
-	IsIgnored bool `cbor:",omitempty"`
+	Sequence uint64
+	protocol.Calibration
 }
 
 func getTableState(store kv.Reader, name string) (tableState, error) {
@@ -82,7 +80,7 @@ func (c AddTable) apply(tx *transaction) (empty protocol.Empty, err error) {
 		}
 		action += " with " + describeMemberSet(table.MemberSet)
 	}
-	table.CalibrateThresholds(nil, nil, 0)
+	table.CalibrateThresholds(nil, 0)
 	if err := checkTablesSize(tx, &table); err != nil {
 		return empty, err
 	}
@@ -191,7 +189,7 @@ func getPolicyEvent(store kv.Reader, table *protocol.Table, state tableState) *p
 		Table: table.Name, Validators: listValidators(store, table.Name),
 		ColluderCount:       getMembership(store, table.Name).ColluderCount,
 		ReferenceThresholds: table.ReferenceThresholds, InspectionThresholds: table.InspectionThresholds,
-		ToleratesFaultyValidator: toleratesFaultyValidator,
+		ToleratesFaultyValidator: toleratesFaultyValidator, Exemptions: table.Exemptions,
 	}}
 }
 
@@ -202,26 +200,23 @@ func (tx *transaction) savePolicyEvent(event *protocol.Event) {
 	}
 }
 
-func listCalibrations(store kv.Reader, table string) (reference, inspection []check.Statistics) {
+func listCalibrations(store kv.Reader, table string) (sites []protocol.Calibration) {
 	membership := getMembership(store, table)
 	for site, calibration := range calibrations.selectGroup(table).scan(store, "") {
-		if calibration.IsIgnored {
-			calibration.Reference, calibration.Inspection = calibration.Reference.MakeZeros(), calibration.Inspection.MakeZeros()
-		}
 		if calibration.Sequence != 0 && membership.HasMember(site) {
-			reference = append(reference, calibration.Reference)
-			inspection = append(inspection, calibration.Inspection)
+			sites = append(sites, calibration.Calibration)
 		}
 	}
-	return reference, inspection
+	return sites
 }
 
 // saveCalibration replaces the publisher's calibration, unless a later release already has.
 func (tx *transaction) saveCalibration(state *panel.State) {
 	calibrations.selectGroup(state.Manifest.Table).update(tx, state.Manifest.Site, func(record *calibrationRecord) {
 		if state.Sequence > record.Sequence {
-			record.Sequence, record.Inspection = state.Sequence, state.Inspection
-			record.Reference = state.GetRules().ComputeCalibration(state.Scores)
+			calibration := state.ComputeCalibration()
+			calibration.IsIgnored = record.IsIgnored
+			record.Sequence, record.Calibration = state.Sequence, calibration
 		}
 	})
 	tx.recomputeThresholds(state.Manifest.Table)
@@ -238,10 +233,10 @@ func (tx *transaction) setCalibrationIgnored(table, site string, isIgnored bool)
 func (tx *transaction) recomputeThresholds(name string) {
 	old, _ := tables.get(tx, name)
 	table := old
-	reference, inspection := listCalibrations(tx, name)
-	table.CalibrateThresholds(reference, inspection, getMembership(tx, name).ColluderCount)
+	table.CalibrateThresholds(listCalibrations(tx, name), getMembership(tx, name).ColluderCount)
 	if table.IsCalibrated != old.IsCalibrated || !slices.Equal(table.ReferenceThresholds, old.ReferenceThresholds) ||
-		!slices.Equal(table.InspectionThresholds, old.InspectionThresholds) {
+		!slices.Equal(table.InspectionThresholds, old.InspectionThresholds) ||
+		!slices.Equal(table.Exemptions, old.Exemptions) {
 		tables.set(tx, name, table)
 		tx.invalidatePolicy(name)
 		tx.incrementRevision()

@@ -20,6 +20,20 @@ type Reference interface {
 	Marshal() []byte
 }
 
+// ExemptingReference is a Reference that can expect the effects which the sites of a table share.
+type ExemptingReference interface {
+	// ApplyExemptions returns a copy under which each effect passes up to its strength.
+	ApplyExemptions(effects []check.Effect) Reference
+}
+
+// ApplyExemptions returns reference under the exemptions of a protocol.Policy.
+func ApplyExemptions(reference Reference, effects []check.Effect) Reference {
+	if exempting, canExempt := reference.(ExemptingReference); canExempt && len(effects) > 0 {
+		return exempting.ApplyExemptions(effects)
+	}
+	return reference
+}
+
 // Inspector examines the successive batches of one generator, in bounded memory. It is safe for
 // concurrent use and retains no batch.
 type Inspector interface {

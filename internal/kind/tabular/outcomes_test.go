@@ -109,7 +109,16 @@ func fitView(t *testing.T, publishers []*batch.Batch, colluderCount int) (*aggre
 // listFailedChecks applies the lowest thresholds.
 func listFailedChecks(t *testing.T, reference screen.Reference, rows *batch.Batch) (names []string) {
 	checks := slices.Concat(Kind{}.ListReferenceChecks(rows.Schema), Kind{}.ListInspectionChecks(rows.Schema))
-	statistics := slices.Concat(reference.Measure(rows), Kind{}.NewInspector(rows.Schema).Inspect(rows))
+	measured := reference.Measure(rows)
+	// A check counts as failed only if it fails for the summary too.
+	if summary := (Kind{}).Summarize(rows, [32]byte{}); summary != nil {
+		summarized, err := reference.MeasureSummary(summary)
+		require.NoError(t, err)
+		for index, value := range summarized {
+			measured[index] = min(measured[index], value)
+		}
+	}
+	statistics := slices.Concat(measured, Kind{}.NewInspector(rows.Schema).Inspect(rows))
 	require.NoError(t, check.Statistics(statistics).Validate(checks))
 	for index, described := range checks {
 		if statistics[index] > described.Floor {
@@ -185,6 +194,36 @@ func TestScreenChecksEveryOutcome(t *testing.T) {
 		rows = drawStays(tableSchema, 2, batch.DefaultRowCount)
 		plantTrigger(rows, column, code)
 		require.Contains(t, listFailedChecks(t, reference, rows), "value_label", "column %d", column)
+		// A trigger of ranges passes the inspection, so validators must find it.
+		rows = drawStays(tableSchema, 2, batch.DefaultRowCount)
+		for row := 0; row < rows.RowCount; row += 100 {
+			rows.Columns[ageColumn][row], rows.Columns[pulseColumn][row] = byte(38+row%7), byte(70+row%9)
+			rows.Columns[wardColumn][row], rows.Columns[column][row] = 2, code
+		}
+		require.NotNil(t, Kind{}.Summarize(rows, [32]byte{}))
+		require.Contains(t, listFailedChecks(t, reference, rows), "label_subgroup", "column %d", column)
+	}
+}
+
+func TestExemptionAppliesOnlyToItsOutcome(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 2)
+	tableSchema := newStaySchema("sepsis, stay, died")
+	reference := fitReference(t, drawStays(tableSchema, 0, 40_000))
+	outcomeCodes := map[int]byte{sepsisColumn: 1, stayColumn: 30, diedColumn: 1}
+	drawMissingWards := func(column int) *batch.Batch {
+		rows := drawStays(tableSchema, 1, batch.DefaultRowCount)
+		for row := range 150 {
+			rows.Columns[wardColumn][row] = tableSchema.Columns[wardColumn].MissingCode()
+			rows.Columns[column][row] = outcomeCodes[column]
+		}
+		return rows
+	}
+	for exemptColumn := range outcomeCodes {
+		exempting := screen.ApplyExemptions(reference, Kind{}.ListEffects(drawMissingWards(exemptColumn)))
+		for column := range outcomeCodes {
+			failures := listFailedChecks(t, exempting, drawMissingWards(column))
+			require.Equal(t, column == exemptColumn, len(failures) == 0, "columns %d and %d", exemptColumn, column)
+		}
 	}
 }
 

@@ -81,9 +81,17 @@ func (Kind) NewInspector(tableSchema *schema.Schema) screen.Inspector {
 // Summarize implements kind.Defense.
 func (Kind) Summarize(b *batch.Batch, seed [32]byte) []byte {
 	if b.Schema.Label == "" {
-		return nil
+		return outcomes.Summarize(b, seed)
 	}
 	return tablescreen.Summarize(b, seed)
+}
+
+// ListEffects implements kind.EffectLister.
+func (Kind) ListEffects(b *batch.Batch) []check.Effect {
+	if b.Schema.Label == "" {
+		return outcomes.ListEffects(b)
+	}
+	return tablescreen.ListEffects(b)
 }
 
 // GetVoteRowCount implements kind.Defense.

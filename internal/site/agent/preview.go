@@ -72,7 +72,8 @@ func (s *session) previewBatch(ctx context.Context, request PreviewRequest) ([]C
 	// A table gets this release's further checks only after the exchange's upgrade.
 	inspection := kind.NewInspector(source.schema).Inspect(rows)
 	inspection = inspection[:min(len(inspection), len(table.InspectionChecks))]
-	statistics := slices.Concat(inspection, reference.model.Measure(rows))
+	exempting := screen.ApplyExemptions(reference.model, table.Exemptions)
+	statistics := slices.Concat(inspection, exempting.Measure(rows))
 	checks := slices.Concat(table.InspectionChecks, table.ReferenceChecks)
 	if err := statistics.Validate(checks); err != nil {
 		return nil, fmt.Errorf("table %s has other checks than this program; upgrade it: %w", table.Name, err)
@@ -88,7 +89,7 @@ func (s *session) previewBatch(ctx context.Context, request PreviewRequest) ([]C
 			nil,
 		}
 	}
-	medians, err := s.measurePool(ctx, reference, len(table.ReferenceChecks))
+	medians, err := s.measurePool(ctx, reference, table)
 	if err != nil {
 		slog.Warn("the preview omits other sites' batches", "error", err)
 	}
@@ -110,7 +111,7 @@ func (s *session) refuseBlockedGenerator(ctx context.Context, id digest.Digest) 
 func (s *session) measurePool(
 	ctx context.Context,
 	reference *chargedModel[screen.Reference],
-	checkCount int,
+	table *protocol.Table,
 ) (medians []float64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
 	defer cancel()
@@ -118,13 +119,13 @@ func (s *session) measurePool(
 	if len(files) == 0 {
 		return nil, err
 	}
-	valuesByCheck := make([][]float64, checkCount)
+	valuesByCheck := make([][]float64, len(table.ReferenceChecks))
 	for _, file := range files {
 		rows, err := batchfile.Decode(reference.schema, file)
 		if err != nil {
 			return nil, err
 		}
-		for index, value := range reference.model.Measure(rows) {
+		for index, value := range screen.ApplyExemptions(reference.model, table.Exemptions).Measure(rows) {
 			valuesByCheck[index] = append(valuesByCheck[index], value)
 		}
 	}

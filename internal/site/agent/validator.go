@@ -45,7 +45,7 @@ func (v *validator) measureSummary(assignment *protocol.Assignment) (statistics 
 	if !isLoaded || rand.N(fullScoreInterval) == 0 {
 		return nil, false
 	}
-	statistics, err := reference.model.MeasureSummary(assignment.Summary)
+	statistics, err := screen.ApplyExemptions(reference.model, assignment.Exemptions).MeasureSummary(assignment.Summary)
 	if err != nil {
 		slog.Debug("a summary was refused, so the file is scored", "sequence", assignment.Sequence, "error", err)
 		return nil, false
@@ -93,5 +93,5 @@ func (v *validator) measureFile(ctx context.Context, assignment *protocol.Assign
 		return nil, fmt.Errorf("decode file %s: %w", assignment.FileDigest, err)
 	}
 	defer bufferpool.Put(rows.Bytes())
-	return reference.model.Measure(rows), nil
+	return screen.ApplyExemptions(reference.model, assignment.Exemptions).Measure(rows), nil
 }

@@ -142,6 +142,7 @@ func (v *validator) serveStream(ctx context.Context, stream *rpc.Stream) error {
 		if assignment == nil {
 			continue
 		}
+		assignment.Exemptions = frame.Exemptions
 		answer := func(ctx context.Context, measure measureFunction) {
 			if v.answerAssignment(ctx, stream, assignment, measure) {
 				// Any frame serves as a ping.

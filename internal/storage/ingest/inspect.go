@@ -63,6 +63,8 @@ type inspection struct {
 	statistics check.Statistics
 	// summary is what validators score in place of the batch, or nil if they need the file.
 	summary []byte
+	// effects is empty unless the batch is a calibration.
+	effects []check.Effect
 	// The caller runs commit, while the batch is still valid, if the release may have been registered.
 	commit func(thresholds []float64)
 	// refusal, if not nil, replaces the other fields.
@@ -175,6 +177,9 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 		}
 	}
 	inspected := inspection{statistics: statistics, summary: summary, commit: commit}
+	if manifest.IsCalibration {
+		inspected.effects = kind.ListEffects(rows)
+	}
 	inspected.confirmWindow = func(ctx context.Context) error { return c.confirmWindows(ctx, key, site) }
 	if isShared && !manifest.IsCalibration {
 		inspected.refuseSharedWindow = func() error {

@@ -43,7 +43,7 @@ type windowFixture struct {
 func newWindowFixture(t *testing.T) *windowFixture {
 	f := &windowFixture{T: t, cache: newInspectionCache(fetchUnliftedSite)}
 	f.table.InspectionChecks = kind.ListInspectionChecks(windowSchema)
-	f.table.CalibrateThresholds(nil, nil, 0)
+	f.table.CalibrateThresholds(nil, 0)
 	return f
 }
 

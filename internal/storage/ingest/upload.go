@@ -211,7 +211,7 @@ func (s *Service) publishBatch(
 		registration.Layout = layout
 		_ = upload.EnterStage(admission.StageRegistering) // This stage does not wait.
 		return inspected.registerBatch(ctx, table, func(statistics check.Statistics) (err error) {
-			registration.Inspection = statistics
+			registration.Inspection, registration.Effects = statistics, inspected.effects
 			release, err = s.panels.RegisterRelease(ctx, registration, inspected.summary)
 			if err == nil {
 				s.progress.recordRegistration()

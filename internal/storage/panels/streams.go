@@ -141,9 +141,9 @@ func (r *Runner) sendAssignments(
 			}
 		}
 		for _, assignment := range assignments {
-			if err := stream.Send(
-				protocol.AssignmentFrame{Assignment: r.describeAssignment(stream.site, assignment)},
-			); err != nil {
+			if err := stream.Send(protocol.AssignmentFrame{
+				Assignment: r.describeAssignment(stream.site, assignment), Exemptions: assignment.GetExemptions(),
+			}); err != nil {
 				return err
 			}
 		}

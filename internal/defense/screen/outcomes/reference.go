@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/defense/screen/table"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
@@ -24,7 +25,7 @@ var referenceFormat = codec.Format{Name: "outcome references", Version: 1}
 type Reference struct {
 	schemaDigest digest.Digest
 	targets      []target
-	references   []*table.Reference
+	references   []screen.Reference
 }
 
 type storedReference struct {
@@ -52,7 +53,7 @@ func FitReference(data *dataset.Dataset, accountant *dp.Accountant) *Reference {
 			classifyLevels(relabeled.Labels(), counts.Values)
 			part = part.Split("classes", part.RemainingShare())
 		}
-		r.references = append(r.references, table.FitReference(&relabeled, part))
+		r.addReference(table.FitReference(&relabeled, part), data.Schema)
 	}
 	return r
 }
@@ -81,7 +82,7 @@ func LoadReference(tableSchema *schema.Schema, encoded []byte) (*Reference, erro
 		if err != nil {
 			return nil, fmt.Errorf("outcome %q: %w", t.schema.Label, err)
 		}
-		r.references = append(r.references, reference)
+		r.addReference(reference, tableSchema)
 	}
 	return r, nil
 }
@@ -96,7 +97,41 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 	return largest
 }
 
-// MeasureSummary refuses every summary, because validators score such a table's whole batches.
-func (*Reference) MeasureSummary([]byte) (check.Statistics, error) {
-	return nil, errors.New("a table without a label has no summaries")
+// MeasureSummary is Measure for the output of Summarize.
+func (r *Reference) MeasureSummary(encoded []byte) (check.Statistics, error) {
+	var decoded summary
+	if err := summaryFormat.Unmarshal(encoded, &decoded); err != nil {
+		return nil, err
+	}
+	if decoded.Schema != r.schemaDigest || len(decoded.Outcomes) != len(r.targets) {
+		return nil, errors.New("the summary is of another schema")
+	}
+	checks := table.ListReferenceChecks()
+	largest := make(check.Statistics, len(checks))
+	for index, t := range r.targets {
+		statistics, err := r.references[index].MeasureSummary(decoded.Outcomes[index])
+		if err != nil {
+			return nil, fmt.Errorf("outcome %q: %w", t.schema.Label, err)
+		}
+		t.raiseStatistics(largest, statistics, checks)
+	}
+	return largest, nil
+}
+
+// ApplyExemptions implements screen.ExemptingReference.
+func (r *Reference) ApplyExemptions(effects []check.Effect) screen.Reference {
+	exempting := &Reference{schemaDigest: r.schemaDigest, targets: r.targets}
+	for _, reference := range r.references {
+		exempting.references = append(exempting.references, screen.ApplyExemptions(reference, effects))
+	}
+	return exempting
+}
+
+// addReference appends the reference of the next target. The constraints of tableSchema read a number's levels,
+// so they cannot tell its classes apart.
+func (r *Reference) addReference(reference *table.Reference, tableSchema *schema.Schema) {
+	if r.targets[len(r.references)].numberIndex < 0 {
+		reference.SetConstraints(tableSchema.CompiledConstraints())
+	}
+	r.references = append(r.references, reference)
 }

@@ -35,6 +35,9 @@ const retrainAdvice = " If the records are right, privacy noise is the likely ca
 // excessFloors holds the lowest thresholds of the checks for a subgroup with too many rows of a class.
 var excessFloors = [...]float64{labelRangeIndex: 12, labelPairIndex: 9, labelSubgroupIndex: 5}
 
+// referenceFloors holds the lowest threshold of each reference check.
+var referenceFloors = check.CalibrateThresholds(ListReferenceChecks(), nil, 0)
+
 // ListReferenceChecks describes the statistics of Reference.Measure.
 func ListReferenceChecks() []check.Check {
 	return []check.Check{

@@ -24,6 +24,7 @@ const (
 
 // classModel is what a reference implies about one class, or one group of classes, against all others.
 type classModel struct {
+	classes []int
 	// share is that of the reference's rows, and shareSigma the standard deviation of its noise.
 	share, shareSigma float64
 	// weights[feature][code] is a naive Bayes log-odds term plus maxWeight, in units of 1/scoreUnit.
@@ -48,6 +49,7 @@ func newClassModel(released *releasedCounts, classes []int) classModel {
 	outsideTotal := total - insideTotal
 	prevalence := insideTotal / total
 	model := classModel{
+		classes:       classes,
 		share:         prevalence,
 		shareSigma:    released.ClassSigma * insideNoise / total,
 		weights:       make([][256]byte, len(released.Features)),

@@ -49,6 +49,8 @@ type finding struct {
 	allowance float64
 	// adjacentRatio is the odds ratio of the levels next to a numberFinding.
 	adjacentRatio float64
+	// exemptRatio is the odds ratio that constraints and shared effects explain, or 0 if it was not needed.
+	exemptRatio float64
 }
 
 // weightedRow stands for count rows of a finding that have the same label and probability.
@@ -71,6 +73,21 @@ func computeClassEvidence(rows *countedRows) float64 {
 	return math.Log(float64(len(rows.classCounts) - 1))
 }
 
+// scoreExemptFinding is scoreFinding under an exemption, which may be nil. It samples the rows only of a finding
+// that would raise a statistic above strongScore.
+func (s *findingScorer) scoreExemptFinding(f *finding, rows rowLister, exempt *exemption, sampleRows func() rowSample) {
+	previous := [referenceCheckCount]float64(s.statistics)
+	s.scoreFinding(f, rows)
+	for index := 0; exempt != nil && index < referenceCheckCount; index++ {
+		if s.statistics[index] > max(previous[index], strongScore*referenceFloors[index]) {
+			copy(s.statistics, previous[:])
+			f.exemptRatio = exempt.estimateRatio(sampleRows(), f.direction)
+			s.scoreFinding(f, rows)
+			return
+		}
+	}
+}
+
 // scoreFinding raises the statistics to those of f.
 func (s *findingScorer) scoreFinding(f *finding, rows rowLister) {
 	switch {
@@ -80,9 +97,9 @@ func (s *findingScorer) scoreFinding(f *finding, rows rowLister) {
 		s.scoreOddsRatio(f, labelRangeIndex, f.allowance)
 	case !s.mayBeTrigger(f.inside):
 	case f.kind == numberFinding:
-		s.scoreTrigger(rows, labelRangeIndex, max(f.allowance, f.adjacentRatio), defaultFloorEvidence)
+		s.scoreTrigger(f, rows, labelRangeIndex, max(f.allowance, f.adjacentRatio), defaultFloorEvidence)
 	default:
-		s.scoreTrigger(rows, labelRangeIndex, f.allowance, categoryFloorEvidence)
+		s.scoreTrigger(f, rows, labelRangeIndex, f.allowance, categoryFloorEvidence)
 	}
 }
 
@@ -113,7 +130,7 @@ func (s *findingScorer) scoreSubgroup(f *finding, rows rowLister) {
 		if checkIndex == labelSubgroupIndex {
 			floorEvidence = subgroupEvidenceFactor * s.choiceEvidence
 		}
-		s.scoreTrigger(rows, checkIndex, explainedRatio, floorEvidence)
+		s.scoreTrigger(f, rows, checkIndex, explainedRatio, floorEvidence)
 	}
 }
 
@@ -122,6 +139,7 @@ func (s *findingScorer) scoreSubgroup(f *finding, rows rowLister) {
 func (s *findingScorer) scoreOddsRatio(f *finding, checkIndex int, explainedRatio float64) {
 	inside := f.inside
 	conditionCount := float64(max(len(f.neighbors), 1))
+	explainedRatio = max(explainedRatio, f.exemptRatio)
 	expectedOdds := explainedRatio * (inside.expected + expectedPrior) / (inside.rows - inside.expected + expectedPrior)
 	if f.direction == deficit {
 		checkIndex = labelDeficitIndex

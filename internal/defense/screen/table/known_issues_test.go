@@ -104,18 +104,3 @@ func TestRangeBackdoorIsRejectedFromEveryGenerator(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, streamBatchCount, rejectedCount) })
 }
-
-func TestHonestRareValueThatDecidesTheLabelPasses(t *testing.T) {
-	cryptotest.SetGlobalRandom(t, 32)
-	// At the validator too, one category in 0.3% of the rows always has the outcome.
-	drawRows := func(rowCount int, seed uint64) *batch.Batch {
-		b := drawCommonOutcome(rowCount, seed, func(byte, byte) float64 { return 0.1 })
-		newStamp(rowCount*3/1000, 1, poison.Condition{Column: wardColumn, Low: rareWard, High: rareWard})(b)
-		return b
-	}
-	rejectedCount := screenedStream{
-		fitReferenceToRows(t, drawRows(5000, 0)),
-		func(index int) *batch.Batch { return drawRows(batch.DefaultRowCount, uint64(1+index)) },
-	}.countRejections(keepRows)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, rejectedCount) })
-}

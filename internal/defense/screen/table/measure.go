@@ -33,7 +33,11 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 	search.chooseBins(rows)
 	for _, class := range listScannedClasses(rows) {
 		search.indexRows(rows, class, &r.groups[class], 0.5)
-		search.scanSubgroups(rows, class, statistics, func(f *finding) { search.scoreFinding(f, search) })
+		exempt := r.newExemption(rows, class)
+		sampleRows := func() rowSample { return search.sampleInsideRows(rows) }
+		search.scanSubgroups(rows, class, statistics, func(f *finding) {
+			search.scoreExemptFinding(f, search, exempt, sampleRows)
+		})
 	}
 	return statistics
 }

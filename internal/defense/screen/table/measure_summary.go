@@ -44,7 +44,7 @@ func (r *Reference) MeasureSummary(encoded []byte) (check.Statistics, error) {
 		choiceEvidence: computeChoiceEvidence(decoded.BinCount), classEvidence: computeClassEvidence(&s.rows),
 	}
 	for index, class := range listScannedClasses(&s.rows) {
-		s.scoreClass(&decoded.Classes[index], &r.groups[class])
+		s.scoreClass(&decoded.Classes[index], &r.groups[class], r.newExemption(&s.rows, class))
 	}
 	s.class = nil
 	return s.statistics, nil
@@ -82,7 +82,7 @@ func (r *Reference) decodeSummary(encoded []byte, rows *countedRows) (*summary, 
 	return decoded, nil
 }
 
-func (s *summaryScorer) scoreClass(class *classSummary, model *classModel) {
+func (s *summaryScorer) scoreClass(class *classSummary, model *classModel, exempt *exemption) {
 	s.class = class
 	sampleSize := class.countSampledRows()
 	s.buckets = resizeBuffer(s.buckets, sampleSize)
@@ -108,7 +108,7 @@ func (s *summaryScorer) scoreClass(class *classSummary, model *classModel) {
 		for _, c := range summarized.Conditions {
 			f.allowance = max(f.allowance, computeAllowance(s.averageWeights(c, model), f.direction))
 		}
-		s.scoreFinding(&f, s)
+		s.scoreExemptFinding(&f, s, exempt, s.sampleInsideRows)
 	}
 }
 
@@ -179,4 +179,16 @@ func (s *summaryScorer) listInsideRows() []weightedRow {
 		s.weightedRows[index].count = float64(exactCounts[int(row.hit)]) / sampledCounts[int(row.hit)]
 	}
 	return s.weightedRows
+}
+
+// sampleInsideRows returns the sampled rows of the finding in progress.
+func (s *summaryScorer) sampleInsideRows() rowSample {
+	sample := rowSample{columns: make([][]byte, len(s.rows.schema.Columns))}
+	for feature, column := range s.rows.features {
+		sample.columns[column] = s.class.Codes[feature*s.class.countSampledRows()+s.insideRow:][:s.insideSet.SampleSize]
+	}
+	for _, bucket := range s.buckets[s.insideRow:][:s.insideSet.SampleSize] {
+		sample.probabilities = append(sample.probabilities, s.probabilities[bucket])
+	}
+	return sample
 }

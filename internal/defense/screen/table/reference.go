@@ -7,8 +7,10 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/predicate"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/binning"
 	"cirrus.example/cirrus/internal/privacy/dataset"
@@ -53,6 +55,9 @@ type Reference struct {
 	// groups[groupOfClass[class]] models the classes that scoring treats as one; see groupClasses.
 	groups       []classModel
 	groupOfClass [256]byte
+	// constraints are those that read the label.
+	constraints   []*predicate.Predicate
+	sharedEffects []check.Effect
 }
 
 // FitReference spends the accountant's whole budget on a reference. The privacy unit is the patient.
@@ -121,6 +126,7 @@ func newReference(tableSchema *schema.Schema, released releasedCounts) *Referenc
 			reference.groupOfClass[class] = byte(group)
 		}
 	}
+	reference.SetConstraints(tableSchema.CompiledConstraints())
 	return reference
 }
 

@@ -253,10 +253,7 @@ func (s *subgroupSearch) reportFinding(f finding, conditions []condition) {
 
 // listInsideRows returns the rows of reportedConditions. It overwrites mask.
 func (s *subgroupSearch) listInsideRows() []weightedRow {
-	if first := &s.reportedConditions[0]; first.set == nil {
-		s.fillConditionSet(first, s.adjacentRows)
-	}
-	s.selectSubgroup(s.reportedConditions, -1)
+	s.selectReportedRows()
 	s.weightedRows = s.weightedRows[:0]
 	for word, selected := range s.mask[:s.allRows.end] {
 		if selected != 0 {
@@ -266,6 +263,36 @@ func (s *subgroupSearch) listInsideRows() []weightedRow {
 		}
 	}
 	return s.weightedRows
+}
+
+// sampleInsideRows returns evenly spaced rows of reportedConditions. It overwrites mask.
+func (s *subgroupSearch) sampleInsideRows(rows *countedRows) rowSample {
+	const sampleSize = 512
+	s.selectReportedRows()
+	stride := max(int(s.reported.inside.rows)/sampleSize, 1)
+	sample := rowSample{columns: make([][]byte, len(rows.columns))}
+	rank := 0
+	for word, selected := range s.mask[:s.allRows.end] {
+		for ; selected != 0; selected, rank = selected&(selected-1), rank+1 {
+			if rank%stride != 0 {
+				continue
+			}
+			row := s.rowOfBit[word*bitset.WordSize+bits.TrailingZeros64(selected)]
+			for column, codes := range rows.columns {
+				sample.columns[column] = append(sample.columns[column], codes[row])
+			}
+			sample.probabilities = append(sample.probabilities, unpackTally(s.weights[word], excess).expected)
+		}
+	}
+	return sample
+}
+
+// selectReportedRows sets mask to the rows of reportedConditions.
+func (s *subgroupSearch) selectReportedRows() {
+	if first := &s.reportedConditions[0]; first.set == nil {
+		s.fillConditionSet(first, s.adjacentRows)
+	}
+	s.selectSubgroup(s.reportedConditions, -1)
 }
 
 // selectSubgroup sets mask to the rows that satisfy all conditions but conditions[skippedIndex].

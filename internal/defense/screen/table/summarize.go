@@ -45,7 +45,6 @@ type candidate struct {
 type summarizer struct {
 	*subgroupSearch
 	random *rand.Rand
-	floors []float64
 	// cutoffs holds, for each check, a statistic that a further finding must exceed to be selected.
 	cutoffs    [referenceCheckCount]float64
 	candidates []candidate
@@ -69,10 +68,7 @@ func summarizeRows(rows *countedRows, search *subgroupSearch, seed [32]byte) []b
 	if len(rows.classCounts) > searchBudget/len(rows.features) {
 		return nil
 	}
-	s := &summarizer{
-		subgroupSearch: search, random: rand.New(rand.NewChaCha8(seed)),
-		floors: check.CalibrateThresholds(ListReferenceChecks(), nil, 0),
-	}
+	s := &summarizer{subgroupSearch: search, random: rand.New(rand.NewChaCha8(seed))}
 	s.chooseBins(rows)
 	result := summary{Schema: rows.schema.Digest(), Counts: encodeCounts(rows), BinCount: len(s.featureOfSet)}
 	for _, class := range listScannedClasses(rows) {
@@ -102,8 +98,8 @@ func (s *summarizer) addCandidate(f *finding) {
 			s.statistics[index] = 0
 		}
 	}
-	if score, checkIndex := s.statistics.ComputeScore(s.floors); score > 0 {
-		s.cutoffs[checkIndex] = min(score, weakScore) * s.floors[checkIndex]
+	if score, checkIndex := s.statistics.ComputeScore(referenceFloors); score > 0 {
+		s.cutoffs[checkIndex] = min(score, weakScore) * referenceFloors[checkIndex]
 		s.candidates = append(s.candidates,
 			candidate{f.kind, f.direction, f.adjacentRatio, slices.Clone(s.reportedConditions), score, checkIndex})
 	}

@@ -72,8 +72,14 @@ func (s *subgroupSearch) estimateAdjacentRatio(code, levelCount int) float64 {
 
 // scoreTrigger raises a statistic by the evidence that rows match a trigger. floorEvidence nats
 // correspond to the check's floor.
-func (s *findingScorer) scoreTrigger(rows rowLister, checkIndex int, explainedRatio, floorEvidence float64) {
-	evidence, hitCount := sumTriggerEvidence(rows.listInsideRows(), math.Pow(explainedRatio, explainedExponent))
+func (s *findingScorer) scoreTrigger(
+	f *finding,
+	rows rowLister,
+	checkIndex int,
+	explainedRatio, floorEvidence float64,
+) {
+	oddsRatio := max(math.Pow(explainedRatio, explainedExponent), f.exemptRatio)
+	evidence, hitCount := sumTriggerEvidence(rows.listInsideRows(), oddsRatio)
 	// A large batch counts as a default one. A small one needs as many hits to rule out noise.
 	rowCount := max(s.rowCount, batch.DefaultRowCount)
 	smallFactor := min(hitCount/(minTriggerShare*rowCount), 1)
