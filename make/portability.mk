@@ -20,8 +20,10 @@ check-generated:
 		go -C "$$directory/tools/asm" generate ./... && diff -r internal "$$directory/internal"
 
 # The Go fallbacks of the vector kernels must give the same rows, so the pinned views are read with them too.
+# The second command tests the AVX2 kernels on a processor that has AVX-512.
 test-portable:
 	go test -tags purego $(KERNEL_PACKAGES) ./test/compatibility
+	GODEBUG=cpu.avx512bw=off go test -short $(KERNEL_PACKAGES)
 
 # Each test of package storage runs a whole cluster in the process, at a tenth of its speed here.
 test-race:

@@ -118,9 +118,9 @@ func (l *Layout) Calibrate(weights linalg.Matrix) *Sampler {
 	for index := range s.Steps {
 		step := &s.Steps[index]
 		l.Columns[index].calibrateStep(step, groups)
-		p := newProgram(step, firstPair)
+		drawer := newCodeDrawer(step, firstPair)
 		for _, group := range groups {
-			p.drawCodes(group, &group.codes)
+			drawer.drawCodes(group, &group.codes)
 		}
 		firstPair += len(step.Features) / 2
 	}
@@ -133,8 +133,8 @@ func (c *Column) calibrateStep(step *Step, groups []*rowGroup) {
 	outputs := make([][]float32, len(terms))
 	for index, function := range step.listFunctions() {
 		for _, group := range groups {
-			sumTerms(&group.outputs, group.features, terms[index], function.Intercept)
-			for _, output := range &group.outputs {
+			sumTerms(&group.outputs[0], group.features, terms[index], function.Intercept)
+			for _, output := range &group.outputs[0] {
 				outputs[index] = append(outputs[index], float32(output)/outputUnit)
 			}
 		}

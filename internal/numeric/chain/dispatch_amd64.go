@@ -2,7 +2,11 @@
 
 package chain
 
-import "golang.org/x/sys/cpu"
+import (
+	"golang.org/x/sys/cpu"
+
+	"cirrus.example/cirrus/internal/base/simd"
+)
 
 func init() {
 	if cpu.X86.HasAVX2 {
@@ -14,4 +18,87 @@ func init() {
 	if cpu.X86.HasAVX512VNNI {
 		sumTerms = sumTermsAVX512
 	}
+	if simd.HasAVX512 {
+		newNumberDrawer = newNumberProgramAVX512
+	}
+}
+
+// numberProgramAVX512 draws a number without a scalar load: it searches the cut points, and looks up the
+// features, by permutations. See journal/batch-kernels.md.
+type numberProgramAVX512 struct {
+	// sharedTerms holds a pair's index and its weights in each node. locationTerms has an even length, and
+	// holds the pairs that only the location reads.
+	sharedTerms   [][1 + numberNodeCount]int32
+	locationTerms []term
+	intercepts    [numberNodeCount]int32
+	// tree is a binary search tree, in which node i has the children 2i and 2i+1. Each holds the last
+	// position of its left subtree.
+	tree        *[256]int32
+	pairTables  [][2]simd.WordTable
+	firstPair   int
+	missingCode int32
+	hasMissing  bool
+}
+
+func newNumberProgramAVX512(p *program) codeDrawer {
+	// No noise outweighs this logit.
+	const neverMissingLogit = -1 << 24
+	number := &numberProgramAVX512{
+		intercepts: [numberNodeCount]int32{missingNode: neverMissingLogit}, tree: buildSearchTree(p.cells),
+		firstPair: p.firstPair, missingCode: int32(len(p.CutPoints) + 1), hasMissing: p.Missing != nil,
+	}
+	weights := make([][numberNodeCount]int32, p.firstPair)
+	for node, function := range p.listFunctions() {
+		number.intercepts[node] = function.Intercept
+		for pair := range len(function.Weights) / 2 {
+			weights[pair][node] = joinPair(function.Weights[2*pair], function.Weights[2*pair+1])
+		}
+	}
+	for pair, w := range weights {
+		if w[scaleNode] != 0 || w[missingNode] != 0 {
+			number.sharedTerms = append(number.sharedTerms, [...]int32{int32(pair), w[0], w[1], w[2]})
+		} else if w[locationNode] != 0 {
+			number.locationTerms = append(number.locationTerms, term{int32(pair), w[locationNode]})
+		}
+	}
+	number.locationTerms = append(number.locationTerms, make([]term, len(number.locationTerms)%2)...)
+	number.pairTables = make([][2]simd.WordTable, len(p.Features)/2)
+	for feature, values := range p.Features {
+		number.pairTables[feature/2][feature%2] = simd.NewWordTable(values)
+	}
+	return number
+}
+
+// buildSearchTree returns the tree that gives every position the level that cells gives it.
+func buildSearchTree(cells *cellTable) *[256]int32 {
+	// starts[level] is the first position with at least that level.
+	starts := make([]int32, 0, 256)
+	extendStarts := func(level, position int32) {
+		for int32(len(starts)) <= level {
+			starts = append(starts, position)
+		}
+	}
+	for index, cell := range cells {
+		extendStarts(cell&codeMask, int32(index)<<cellBits)
+		extendStarts(cell>>codeBits&codeMask, int32(index)<<cellBits+cell>>16)
+	}
+	extendStarts(codeMask, cellCount<<cellBits)
+	tree := new([256]int32)
+	for nodeCount := 1; nodeCount < len(tree); nodeCount *= 2 {
+		for index := range nodeCount {
+			tree[nodeCount+index] = starts[(2*index+1)*len(tree)/(2*nodeCount)] - 1
+		}
+	}
+	return tree
+}
+
+func (p *numberProgramAVX512) drawCodes(g *rowGroup, codes *[groupRowCount]byte) {
+	sumNodesAVX512(&g.outputs, g.features, p.locationTerms, p.sharedTerms, &p.intercepts)
+	noise := g.drawNoise(g.logistic)
+	missingNoise := noise
+	if p.hasMissing {
+		missingNoise = g.drawNoise(g.logistic)
+	}
+	drawCodesAVX512(codes, &g.outputs, noise, missingNoise, p.tree, p.missingCode)
+	lookUpPairsAVX512(&g.features[p.firstPair], codes, p.pairTables)
 }

@@ -6,10 +6,35 @@ import (
 	"slices"
 )
 
+// These index the outputs of a number's nodes, in the order of listFunctions.
+const (
+	locationNode = iota
+	scaleNode
+	missingNode
+	numberNodeCount
+)
+
+// codeDrawer writes one step's codes and features.
+type codeDrawer interface {
+	drawCodes(g *rowGroup, codes *[groupRowCount]byte)
+}
+
+// newNumberDrawer converts the program of a number to the fastest equivalent that the processor supports.
+var newNumberDrawer = func(p *program) codeDrawer { return p }
+
+func newCodeDrawer(step *Step, firstPair int) codeDrawer {
+	p := newProgram(step, firstPair)
+	if p.cells != nil {
+		return newNumberDrawer(&p)
+	}
+	return &p
+}
+
 // rowGroup is the state of the rows that are drawn together.
 type rowGroup struct {
-	choices, outputs, locations, logScales vector
-	codes                                  [groupRowCount]byte
+	outputs [numberNodeCount]vector
+	choices vector
+	codes   [groupRowCount]byte
 	// features holds the pairs of all steps.
 	features         []vector
 	logistic, gumbel *noiseTable
@@ -118,21 +143,20 @@ func tabulateCells(cutPoints []int32) *cellTable {
 	return cells
 }
 
-// drawCodes writes the step's codes and features.
 func (p *program) drawCodes(g *rowGroup, codes *[groupRowCount]byte) {
 	missingCode := len(p.Levels)
 	if p.cells != nil {
 		missingCode = len(p.CutPoints) + 1
-		sumTerms(&g.locations, g.features, p.terms[0], p.Values[0].Intercept)
-		sumTerms(&g.logScales, g.features, p.terms[1], p.Values[1].Intercept)
-		drawNumbers(&g.choices, &g.locations, &g.logScales, g.drawNoise(g.logistic), p.cells)
+		sumTerms(&g.outputs[locationNode], g.features, p.terms[0], p.Values[0].Intercept)
+		sumTerms(&g.outputs[scaleNode], g.features, p.terms[1], p.Values[1].Intercept)
+		drawNumbers(&g.choices, &g.outputs[locationNode], &g.outputs[scaleNode], g.drawNoise(g.logistic), p.cells)
 	} else {
 		p.drawCategories(g)
 	}
 	if p.Missing != nil {
 		// The mask gives the drawn level the score zero.
-		sumTerms(&g.outputs, g.features, p.terms[len(p.Values)], p.Missing.Intercept)
-		keepBestChoice(&g.choices, &g.outputs, g.drawNoise(g.logistic), int32(missingCode), codeMask)
+		sumTerms(&g.outputs[missingNode], g.features, p.terms[len(p.Values)], p.Missing.Intercept)
+		keepBestChoice(&g.choices, &g.outputs[missingNode], g.drawNoise(g.logistic), int32(missingCode), codeMask)
 	}
 	for index := range p.featureTables {
 		features := (*[pairsPerLookup]vector)(g.features[p.firstPair+index*pairsPerLookup:])
@@ -149,8 +173,8 @@ func (p *program) drawCategories(g *rowGroup) {
 	}
 	levels := p.Levels[p.countGroups()-len(p.Values):]
 	for index, function := range p.Values {
-		sumTerms(&g.outputs, g.features, p.terms[index], function.Intercept)
-		keepBestChoice(&g.choices, &g.outputs, g.drawNoise(noise), int32(levels[index]), -1)
+		sumTerms(&g.outputs[0], g.features, p.terms[index], function.Intercept)
+		keepBestChoice(&g.choices, &g.outputs[0], g.drawNoise(noise), int32(levels[index]), -1)
 	}
 	if len(p.RestThresholds) == 0 {
 		return

@@ -80,7 +80,7 @@ func (s *Sampler) SampleWithMeans(
 			levels := tableSchema.Columns[column].Levels()
 			for row := range rowCount {
 				fraction := float64(
-					tables[index].interpolateMean(group.locations[row], group.logScales[row]),
+					tables[index].interpolateMean(group.outputs[locationNode][row], group.outputs[scaleNode][row]),
 				) / meanUnit
 				// The conversion keeps the compiler from fusing the product with the sum.
 				means[index] = append(

@@ -19,7 +19,7 @@ type Sampler struct {
 	Steps []Step `json:"steps"`
 
 	prepareOnce sync.Once
-	programs    []program
+	drawers     []codeDrawer
 }
 
 // Step draws one column.
@@ -106,10 +106,10 @@ func (s *Step) listFunctions() []Function {
 	return append(slices.Clone(s.Values), *s.Missing)
 }
 
-func (s *Sampler) preparePrograms() {
+func (s *Sampler) prepareDrawers() {
 	firstPair := 0
 	for index := range s.Steps {
-		s.programs = append(s.programs, newProgram(&s.Steps[index], firstPair))
+		s.drawers = append(s.drawers, newCodeDrawer(&s.Steps[index], firstPair))
 		firstPair += len(s.Steps[index].Features) / 2
 	}
 }
@@ -120,19 +120,19 @@ func (s *Sampler) Sample(seed [32]byte, columns [][]byte) { s.drawRows(seed, col
 
 // drawRows calls visit, if not nil, after it has drawn a column for each group of rows.
 func (s *Sampler) drawRows(seed [32]byte, columns [][]byte, visit func(column int, group *rowGroup, rowCount int)) {
-	s.prepareOnce.Do(s.preparePrograms)
+	s.prepareOnce.Do(s.prepareDrawers)
 	group := s.newRowGroup(rand.NewChaCha8(seed))
 	for start := 0; start < len(columns[0]); start += groupRowCount {
-		for index := range s.programs {
-			p := &s.programs[index]
-			if codes := columns[p.Column][start:]; len(codes) >= groupRowCount {
-				p.drawCodes(group, (*[groupRowCount]byte)(codes))
+		for index, drawer := range s.drawers {
+			column := s.Steps[index].Column
+			if codes := columns[column][start:]; len(codes) >= groupRowCount {
+				drawer.drawCodes(group, (*[groupRowCount]byte)(codes))
 			} else {
-				p.drawCodes(group, &group.codes)
+				drawer.drawCodes(group, &group.codes)
 				copy(codes, group.codes[:])
 			}
 			if visit != nil {
-				visit(p.Column, group, min(groupRowCount, len(columns[0])-start))
+				visit(column, group, min(groupRowCount, len(columns[0])-start))
 			}
 		}
 	}

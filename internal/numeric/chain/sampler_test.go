@@ -116,6 +116,52 @@ func TestRowsAreUncorrelated(t *testing.T) {
 	}
 }
 
+func TestSelectedDrawerEqualsTheProgram(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	drawValues := func(count, shift int) []int16 {
+		values := make([]int16, count)
+		for index := range values {
+			values[index] = int16(random.Uint32()) >> shift * int16(random.IntN(2))
+		}
+		return values
+	}
+	for trial := range 500 {
+		firstPair, levelCount, shift := random.IntN(8), min(1+random.IntN(400), 255), random.IntN(16)
+		drawFunction := func() Function {
+			return Function{int32(random.Uint32()) >> (8 + shift), drawValues(2*firstPair, shift)}
+		}
+		step := Step{Values: []Function{drawFunction(), drawFunction()}}
+		if trial%2 == 0 {
+			step.Missing = new(drawFunction())
+		}
+		for _, cutPoint := range drawValues(levelCount-1, 0) {
+			step.CutPoints = append(step.CutPoints, int32(cutPoint)<<(trial%6)+random.Int32N(300))
+		}
+		slices.Sort(step.CutPoints)
+		for range 2 * random.IntN(6) {
+			step.Features = append(step.Features, drawValues(levelCount+1, 0))
+		}
+		p := newProgram(&step, firstPair)
+		sampler := Sampler{Steps: []Step{step, {Features: make([][]int16, 2*firstPair)}}}
+		expected := sampler.newRowGroup(rand.NewChaCha8([32]byte{byte(trial)}))
+		actual := sampler.newRowGroup(rand.NewChaCha8([32]byte{byte(trial)}))
+		drawer := newCodeDrawer(&step, firstPair)
+		for range 20 {
+			for pair := range firstPair {
+				for row := range groupRowCount {
+					expected.features[pair][row] = joinPair(int16(random.IntN(511)-255), int16(random.IntN(511)-255))
+				}
+			}
+			copy(actual.features, expected.features)
+			p.drawCodes(expected, &expected.codes)
+			drawer.drawCodes(actual, &actual.codes)
+			require.Equal(t, expected.codes, actual.codes)
+			require.True(t, slices.Equal(expected.outputs[:missingNode], actual.outputs[:missingNode]))
+			require.True(t, slices.Equal(expected.features, actual.features))
+		}
+	}
+}
+
 func TestSelectedKernelsEqualThePortableOnes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 500 {

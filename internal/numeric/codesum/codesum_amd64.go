@@ -2,13 +2,20 @@
 
 package codesum
 
-import "golang.org/x/sys/cpu"
+import (
+	"golang.org/x/sys/cpu"
+
+	"cirrus.example/cirrus/internal/base/simd"
+)
 
 func init() {
 	if cpu.X86.HasAVX2 {
 		sumEntries = sumEntriesAVX2
 		lookUpLane = lookUpLaneVectorized
 		sumSquares = sumSquaresVectorized
+	}
+	if simd.HasAVX512 {
+		sumEntries = sumEntriesAVX512
 	}
 }
 

@@ -4,11 +4,17 @@
 
 package codesum
 
-// sumEntriesAVX2 is sumEntriesPortable without bounds checks. It rounds the rows up to a multiple of 4,
+// sumEntriesAVX2 is sumEntriesPortable without bounds checks. It rounds the rows up to whole groups,
 // so sums must be a nonempty prefix of a Block.
 //
 //go:noescape
 func sumEntriesAVX2(sums [][64]byte, entries [][256][8]uint64, codes [][256]byte)
+
+// sumEntriesAVX512 is sumEntriesPortable without bounds checks. It rounds the rows up to whole groups,
+// so sums must be a nonempty prefix of a Block.
+//
+//go:noescape
+func sumEntriesAVX512(sums [][64]byte, entries [][256][8]uint64, codes [][256]byte)
 
 // lookUpLaneAVX2 is lookUpLanePortable for a positive multiple of 32 rows of one Block.
 //

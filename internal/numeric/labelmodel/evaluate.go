@@ -2,6 +2,7 @@ package labelmodel
 
 import (
 	"math"
+	"slices"
 
 	"cirrus.example/cirrus/internal/numeric/softlabel"
 )
@@ -10,36 +11,61 @@ import (
 const maxPairLogit = 1 << 24
 
 // evaluator computes a Model's logits in integers, whose partial sums stay within maxExactInteger.
-type evaluator struct {
-	inputs integerInputs
-	logits []logitTables
+type evaluator interface {
+	// addLogits adds the row's logit i, without its intercept, to logits[row*stride+i].
+	addLogits(logits []int32, stride int, columns [][]byte)
 }
 
-type logitTables struct {
-	codes [][256]int16
-	// panels is empty if all pair weights are zero.
-	panels []pairPanel
+// newEvaluator returns the fastest evaluator that the processor supports. All give identical output.
+var newEvaluator = newPanelEvaluator
+
+// pairScales keeps a quadratic form within the integers that float32 holds.
+type pairScales struct {
 	// productScale is the power of two that makes inputs·pairs small enough for an exact dot product
 	// with the inputs. logitScale converts that dot product to units of 1/softlabel.LogitUnit.
 	productScale float32
 	logitScale   float64
 }
 
-func (m *Model) prepareEvaluator() {
-	m.evaluator = &evaluator{inputs: newIntegerInputs(m.Inputs)}
+func (m *Model) choosePairScales(logit *Logit) pairScales {
+	shift := chooseProductShift(m.boundInputs(), m.boundProducts(logit.Pairs))
+	return pairScales{
+		float32(math.Ldexp(1, -shift)),
+		math.Ldexp(float64(softlabel.LogitUnit)/(InputUnit*InputUnit), shift-logit.PairExponent),
+	}
+}
+
+func (s *pairScales) convertSum(sum int32) int32 {
+	return int32(min(max(int64(float64(sum)*s.logitScale), -maxPairLogit), maxPairLogit))
+}
+
+// panelEvaluator has a row's inputs in the lanes.
+type panelEvaluator struct {
+	inputs integerInputs
+	logits []logitTables
+}
+
+type logitTables struct {
+	pairScales
+	codes [][256]int16
+	// panels is empty if all pair weights are zero.
+	panels []pairPanel
+}
+
+func newPanelEvaluator(m *Model) evaluator {
+	e := &panelEvaluator{inputs: newIntegerInputs(m.Inputs)}
 	for _, logit := range m.Logits {
 		tables := logitTables{codes: make([][256]int16, len(logit.Codes))}
 		for column, codes := range logit.Codes {
 			copy(tables.codes[column][:], codes)
 		}
 		if len(logit.Pairs) > 0 {
-			tables.panels = m.evaluator.inputs.buildPanels(logit.Pairs, m.countInputs())
-			shift := chooseProductShift(m.boundInputs(), m.boundProducts(logit.Pairs))
-			tables.productScale = float32(math.Ldexp(1, -shift))
-			tables.logitScale = math.Ldexp(float64(softlabel.LogitUnit)/(InputUnit*InputUnit), shift-logit.PairExponent)
+			tables.panels = e.inputs.buildPanels(logit.Pairs, m.countInputs())
+			tables.pairScales = m.choosePairScales(&logit)
 		}
-		m.evaluator.logits = append(m.evaluator.logits, tables)
+		e.logits = append(e.logits, tables)
 	}
+	return e
 }
 
 // chooseProductShift terminates because maxInputCount·maxInputMagnitude is below maxExactInteger.
@@ -58,31 +84,37 @@ func chooseProductShift(inputBounds, productBounds []int64) int {
 // ComputeLogits returns one logit for each class of each row, row by row, in the units of softlabel.
 // It ignores the label's column, and is safe for concurrent use.
 func (m *Model) ComputeLogits(columns [][]byte) []int32 {
-	m.prepareOnce.Do(m.prepareEvaluator)
-	rowCount := len(columns[0])
-	classCount := len(m.Logits)
-	if classCount == 1 {
-		classCount = 2
+	m.prepareOnce.Do(func() { m.evaluator = newEvaluator(m) })
+	intercepts := make([]int32, max(len(m.Logits), 2))
+	firstClass := len(intercepts) - len(m.Logits)
+	for index, logit := range m.Logits {
+		intercepts[firstClass+index] = int32(logit.Intercept)
 	}
-	firstClass := classCount - len(m.Logits)
-	logits := make([]int32, rowCount*classCount)
-	inputs := make([]int16, evaluationChunkSize*m.evaluator.inputs.getStride())
+	logits := slices.Repeat(intercepts, len(columns[0]))
+	if len(logits) > 0 {
+		m.evaluator.addLogits(logits[firstClass:], len(intercepts), columns)
+	}
+	return logits
+}
+
+func (e *panelEvaluator) addLogits(logits []int32, stride int, columns [][]byte) {
+	rowCount := len(columns[0])
+	inputs := make([]int16, evaluationChunkSize*e.inputs.getStride())
 	pairSums := make([]partialSums, evaluationChunkSize)
 	var sumBuffer [evaluationChunkSize]int32
 	for start := 0; start < rowCount; start += evaluationChunkSize {
 		end := min(start+evaluationChunkSize, rowCount)
-		m.evaluator.inputs.gatherInputs(inputs, columns, start, end)
-		for index := range m.Logits {
-			tables := &m.evaluator.logits[index]
+		e.inputs.gatherInputs(inputs, columns, start, end)
+		for index := range e.logits {
+			tables := &e.logits[index]
 			sums := sumBuffer[:end-start]
 			tables.sumCodes(sums, columns, start)
-			tables.addPairs(sums, &m.evaluator.inputs, inputs, pairSums)
+			tables.addPairs(sums, &e.inputs, inputs, pairSums)
 			for row, sum := range sums {
-				logits[(start+row)*classCount+firstClass+index] = sum + int32(m.Logits[index].Intercept)
+				logits[(start+row)*stride+index] += sum
 			}
 		}
 	}
-	return logits
 }
 
 // sumCodes writes the main effects of the rows from start on. It takes four columns in each pass over sums.
@@ -119,7 +151,6 @@ func (t *logitTables) addPairs(sums []int32, layout *integerInputs, inputs []int
 	for row := range sums {
 		lanes := &pairSums[row]
 		total := lanes[0] + lanes[1] + lanes[2] + lanes[3] + lanes[4] + lanes[5] + lanes[6] + lanes[7]
-		logit := float64(total) * t.logitScale
-		sums[row] += int32(min(max(int64(logit), -maxPairLogit), maxPairLogit))
+		sums[row] += t.convertSum(total)
 	}
 }

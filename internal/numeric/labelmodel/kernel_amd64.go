@@ -14,3 +14,18 @@ func copyGroupsAVX2(output []int16, stride int, codes []byte, values *[256][4]in
 //
 //go:noescape
 func addPanelAVX2(sums [][8]int32, inputs []int16, stride int, weights [][16][2]int16, firstInput int, scale float32)
+
+// lookUpPairsAVX512 sets half i of pairs to the entries of tables[i] for codes[columns[i]].
+//
+//go:noescape
+func lookUpPairsAVX512(pairs [][64]int32, codes [][64]byte, columns []int32, tables [][2][256]byte)
+
+// sumPairsAVX512 sums both halves of all pairs.
+//
+//go:noescape
+func sumPairsAVX512(sums *[64]int32, pairs [][64]int32)
+
+// sumProductsAVX512 computes the quadratic form of addPanelPortable. len(inputs) must be even and positive.
+//
+//go:noescape
+func sumProductsAVX512(sums *[64]int32, inputs [][64]int32, weights [][4][2]int16, scale float32)

@@ -27,7 +27,7 @@ type Model struct {
 	Logits []Logit `json:"logits"`
 
 	prepareOnce sync.Once
-	evaluator   *evaluator
+	evaluator   evaluator
 }
 
 // Logit is the integer form of Coefficients.

@@ -29,6 +29,9 @@ var exponentials = func() (table [maxLogitGap + 1]uint32) {
 // ComputeProbabilities returns the softmax of each row of classCount logits. Its only
 // floating-point operations are conversion and division, which IEEE 754 defines exactly.
 func ComputeProbabilities(logits []int32, classCount int) []float32 {
+	if classCount == 2 {
+		return computeBinaryProbabilities(logits)
+	}
 	probabilities := make([]float32, 0, len(logits))
 	weights := make([]uint32, classCount)
 	for row := range slices.Chunk(logits, classCount) {
@@ -36,6 +39,25 @@ func ComputeProbabilities(logits []int32, classCount int) []float32 {
 		for _, weight := range weights {
 			probabilities = append(probabilities, float32(float64(weight)/sum))
 		}
+	}
+	return probabilities
+}
+
+// binaryProbabilities[maxLogitGap+d] holds the probabilities of two classes whose logits differ by d.
+var binaryProbabilities = func() (table [2*maxLogitGap + 1][2]float32) {
+	for index := range table {
+		var weights [2]uint32
+		sum := float64(exponentiate(weights[:], []int32{maxLogitGap, int32(index)}))
+		table[index] = [2]float32{float32(float64(weights[0]) / sum), float32(float64(weights[1]) / sum)}
+	}
+	return table
+}()
+
+func computeBinaryProbabilities(logits []int32) []float32 {
+	probabilities := make([]float32, len(logits))
+	for index := 0; index+1 < len(logits); index += 2 {
+		difference := min(max(logits[index+1]-logits[index], -maxLogitGap), maxLogitGap)
+		*(*[2]float32)(probabilities[index:]) = binaryProbabilities[maxLogitGap+difference]
 	}
 	return probabilities
 }

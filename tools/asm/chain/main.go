@@ -5,6 +5,8 @@ import (
 	. "github.com/mmcloughlin/avo/build"   //nolint:staticcheck // avo is designed for dot imports.
 	. "github.com/mmcloughlin/avo/operand" //nolint:staticcheck // As above.
 	"github.com/mmcloughlin/avo/reg"
+
+	"cirrus.example/cirrus/tools/asm/internal/emit"
 )
 
 //go:generate go run . -out ../../../internal/numeric/chain/kernels_amd64.s -stubs ../../../internal/numeric/chain/kernels_amd64.go -pkg chain
@@ -32,6 +34,10 @@ func main() {
 	emitKeepBestChoice()
 	emitDrawNumbers()
 	emitLookUpFeatures()
+	transposition := emit.DeclareTransposition()
+	emitSumNodes()
+	emitDrawCodes(transposition)
+	emitLookUpPairs(transposition)
 	Generate()
 }
 

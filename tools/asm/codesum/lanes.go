@@ -63,7 +63,7 @@ func emitSumSquares() {
 	rowCount := Load(Param("output").Len(), GP64())
 	rows := Load(Param("rows").Base(), GP64())
 	masks := Load(Param("masks"), GP64())
-	bias := broadcastBias()
+	bias := broadcastBias(YMM())
 	zero := YMM()
 	VPXOR(zero, zero, zero)
 

@@ -1,4 +1,4 @@
-// Command codesum generates the AVX2 kernels of internal/numeric/codesum.
+// Command codesum generates the vector kernels of internal/numeric/codesum.
 package main
 
 import (
@@ -14,34 +14,36 @@ const (
 	entryShift = 6
 	vectorSize = 32
 	sliceSize  = 256
-	// groupSize rows share each iteration over the columns. It divides sliceSize.
-	groupSize = 4
 )
 
 func main() {
 	ConstraintExpr("!purego")
-	emitSumEntries()
+	emitSumEntries("AVX2", YMM, 4)
+	emitSumEntries("AVX512", ZMM, 8)
 	emitLookUpLane()
 	emitSumSquares()
 	Generate()
 }
 
-func emitSumEntries() {
-	TEXT("sumEntriesAVX2", NOSPLIT, "func(sums [][64]byte, entries [][256][8]uint64, codes [][256]byte)")
+// groupSize rows share each iteration over the columns. It divides sliceSize.
+func emitSumEntries(suffix string, newVector func() reg.VecVirtual, groupSize int) {
+	TEXT("sumEntries"+suffix, NOSPLIT, "func(sums [][64]byte, entries [][256][8]uint64, codes [][256]byte)")
 	Pragma("noescape")
-	Doc("sumEntriesAVX2 is sumEntriesPortable without bounds checks. It rounds the rows up to a multiple of 4,",
+	Doc("sumEntries"+suffix+" is sumEntriesPortable without bounds checks. It rounds the rows up to whole groups,",
 		"so sums must be a nonempty prefix of a Block.")
 	sums := Load(Param("sums").Base(), GP64())
 	rowCount := Load(Param("sums").Len(), GP64())
 	firstCodes := Load(Param("codes").Base(), GP64())
-	bias := broadcastBias()
+	bias := broadcastBias(newVector())
+	size := int(bias.Size())
 
 	Label("rows")
-	var totals [groupSize][entrySize / vectorSize]reg.VecVirtual
+	totals := make([][]reg.VecVirtual, groupSize)
 	for row := range totals {
+		totals[row] = make([]reg.VecVirtual, entrySize/size)
 		for half := range totals[row] {
-			totals[row][half] = YMM()
-			VMOVDQA(bias, totals[row][half])
+			totals[row][half] = newVector()
+			VMOVAPS(bias, totals[row][half])
 		}
 	}
 	entries := Load(Param("entries").Base(), GP64())
@@ -55,7 +57,7 @@ func emitSumEntries() {
 		MOVBLZX(Mem{Base: codes, Disp: row}, offset.As32())
 		SHLL(Imm(entryShift), offset.As32())
 		for half, total := range totals[row] {
-			VPADDQ(Mem{Base: entries, Index: offset, Scale: 1, Disp: half * vectorSize}, total, total)
+			VPADDQ(Mem{Base: entries, Index: offset, Scale: 1, Disp: half * size}, total, total)
 		}
 	}
 	ADDQ(U32(256*entrySize), entries)
@@ -66,22 +68,21 @@ func emitSumEntries() {
 
 	for row := range totals {
 		for half, total := range totals[row] {
-			VMOVDQU(total, Mem{Base: sums, Disp: row*entrySize + half*vectorSize})
+			VMOVUPS(total, Mem{Base: sums, Disp: row*entrySize + half*size})
 		}
 	}
 	ADDQ(U32(groupSize*entrySize), sums)
-	ADDQ(Imm(groupSize), firstCodes)
-	SUBQ(Imm(groupSize), rowCount)
+	ADDQ(U8(groupSize), firstCodes)
+	SUBQ(U8(groupSize), rowCount)
 	JG(LabelRef("rows"))
 	VZEROUPPER()
 	RET()
 }
 
 // broadcastBias returns 2^15 in every lane.
-func broadcastBias() reg.VecVirtual {
+func broadcastBias(bias reg.VecVirtual) reg.VecVirtual {
 	scalar := GP32()
 	low := XMM()
-	bias := YMM()
 	MOVL(U32(0x8000_8000), scalar)
 	VMOVD(scalar, low)
 	VPBROADCASTD(low, bias)

@@ -1,4 +1,4 @@
-// Command labelmodel generates the AVX2 kernels of internal/numeric/labelmodel.
+// Command labelmodel generates the vector kernels of internal/numeric/labelmodel.
 package main
 
 import (
@@ -22,6 +22,9 @@ func main() {
 	ConstraintExpr("!purego")
 	emitCopyGroups()
 	emitAddPanel()
+	emitLookUpPairs()
+	emitSumPairs()
+	emitSumProducts()
 	Generate()
 }
 

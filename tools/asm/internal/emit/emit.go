@@ -8,12 +8,14 @@ import (
 
 // BroadcastParameter fills a 256-bit register with the named float32 parameter. It reads the
 // stack directly, because build.Load emits a legacy SSE move, which stalls between AVX instructions.
-func BroadcastParameter(name string) reg.VecVirtual {
+func BroadcastParameter(name string) reg.VecVirtual { return BroadcastParameterTo(name, build.YMM()) }
+
+// BroadcastParameterTo is BroadcastParameter for a register of any size.
+func BroadcastParameterTo(name string, vector reg.VecVirtual) reg.VecVirtual {
 	parameter, err := build.Param(name).Resolve()
 	if err != nil {
 		panic(err)
 	}
-	vector := build.YMM()
 	build.VBROADCASTSS(parameter.Addr, vector)
 	return vector
 }
