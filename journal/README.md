@@ -12,6 +12,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [privacy-review](privacy-review.md) | Each sensitivity derived again, and the unsafe defaults found | |
 | [privacy-review-label-model](privacy-review-label-model.md) | Sensitivities of the label model and correlations, and five faults in reading and checking input | |
 | [patient-split](patient-split.md) | Dividing patients between generator and reference; the site's ledger | |
+| [renyi-accounting](renyi-accounting.md) | Ninety fits within one cap, and what the input check costs at the cap's order | |
 | [two-budget-ledgers](two-budget-ledgers.md) | Reconciling the site's charges with the exchange's | |
 | [site-charge-races](site-charge-races.md) | Two copies of a site, corrupt receipts, and the schedule's generator | |
 | [privacy-review-chain](privacy-review-chain.md) | Independent privacy review of the chain generator | |
@@ -21,7 +22,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | Entry | Subject | Superseded |
 |---|---|---|
 | [record-isolation](record-isolation.md) | Parsing so that one record affects one patient | |
-| [input-gate](input-gate.md) | Refusing misread input without a privacy leak | In part, by [declared-input](declared-input.md) |
+| [input-gate](input-gate.md) | Refusing misread input without a privacy leak | In part, by [declared-input](declared-input.md) and [renyi-accounting](renyi-accounting.md) |
 | [schema-grid](schema-grid.md) | The 255 levels of a numeric column | |
 | [declared-input](declared-input.md) | Declared input and one verdict | |
 | [input-boundary-review](input-boundary-review.md) | Review of the input boundary | |

@@ -24,12 +24,14 @@ def compute_release_rho(mechanism: str, sensitivity: int, scale: int) -> float:
         measurement = dp.m.make_gaussian(
             INTEGER_VECTORS, dp.l2_distance(T="i64"), float(scale)
         )
-    elif mechanism == "exponential":
+    elif mechanism == "gate":
+        # Log odds of s / scale are a selection between -s and s at twice the scale.
+        sensitivity = 1
         measurement = dp.m.make_noisy_max(
             INTEGER_VECTORS,
             dp.linf_distance(T="i64"),
             dp.zero_concentrated_divergence(),
-            float(scale),
+            2.0 * scale,
         )
     else:
         raise ValueError(f"mechanism {mechanism!r} is unknown")
@@ -41,7 +43,8 @@ def compute_rho(records: list[dict[str, Any]]) -> float:
     return math.fsum(
         max(map(compute_rho, record["parts"]))
         if record["mechanism"] == "partition"
-        else compute_release_rho(
+        else record.get("count", 1)
+        * compute_release_rho(
             record["mechanism"], record.get("sensitivity", 0), record["scale"]
         )
         for record in records
@@ -67,7 +70,7 @@ def main() -> None:
         ratios[fit["target"]].append(epsilon / fit["epsilon"])
     for target, values in ratios.items():
         print(
-            f"{target}: {len(values)} fits; recomputed over charged epsilon is "
+            f"{target}: {len(values)} totals; recomputed over charged epsilon is "
             f"{min(values):.6f} to {max(values):.9f}"
         )
     if not ratios:

@@ -17,7 +17,7 @@ func newAllianceSetCapCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "set-cap",
 		Short: "Change a site's privacy cap or storage quota",
-		Long: "Change a site's privacy cap or storage quota at the exchange. Omitted limits stay as they are.\n" +
+		Long: "Change a site's privacy cap, its accounting rule or its storage quota at the exchange. Omitted ones stay as they are.\n" +
 			"The site also enforces its own cap, which this command cannot raise.",
 		Example: "  cirrus alliance set-cap --profile operator --site st-marys --epsilon-cap 12",
 	}
@@ -25,8 +25,9 @@ func newAllianceSetCapCommand() *cobra.Command {
 	epsilonCap := command.Flags().Float64("epsilon-cap", 0, "total epsilon")
 	deltaCap := command.Flags().Float64("delta-cap", 0, "total delta")
 	quotaGibibytes := command.Flags().Uint32("quota-gib", 0, "total size of the site's batches, in GiB")
+	accounting := addAccountingFlag(command)
 	limitFlags := []string{"epsilon-cap", "delta-cap", "quota-gib"}
-	command.MarkFlagsOneRequired(limitFlags...)
+	command.MarkFlagsOneRequired(append(limitFlags, "accounting")...)
 	cli.RequireFlags(command, "site")
 	cli.AddJSONFlag(command)
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
@@ -35,7 +36,7 @@ func newAllianceSetCapCommand() *cobra.Command {
 				return cli.NewUsageError("--%s must be positive; to stop a site, use 'cirrus alliance suspend'", name)
 			}
 		}
-		budgetCap, err := newPartialBudget(*epsilonCap, *deltaCap)
+		budgetCap, err := newPartialCap(*epsilonCap, *deltaCap, *accounting)
 		if err != nil {
 			return cli.NewUsageError("invalid cap: %w", err)
 		}
@@ -56,9 +57,16 @@ func newAllianceSetCapCommand() *cobra.Command {
 	return command
 }
 
-// newPartialBudget is budget.New, except that a component may be zero.
-func newPartialBudget(epsilon, delta float64) (budget.Budget, error) {
-	partial, err := budget.New(cmp.Or(epsilon, budget.DefaultEpsilonCap), cmp.Or(delta, budget.DefaultDeltaCap))
+func addAccountingFlag(command *cobra.Command) *string {
+	return command.Flags().String("accounting", "",
+		"how the cap totals its fits: sum, or renyi, which allows more under the same guarantee (default unchanged)")
+}
+
+// newPartialCap validates the fields that are not zero.
+func newPartialCap(epsilon, delta float64, accounting string) (budget.Cap, error) {
+	limits, err := budget.New(cmp.Or(epsilon, budget.DefaultEpsilonCap), cmp.Or(delta, budget.DefaultDeltaCap))
+	partial := budget.Cap{Budget: limits, Accounting: budget.Accounting(accounting)}
+	err = cmp.Or(err, partial.Validate())
 	if epsilon == 0 {
 		partial.MicroEpsilon = 0
 	}

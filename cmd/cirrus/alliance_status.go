@@ -158,7 +158,7 @@ func (r allianceReport) formatSites(text *cli.Text) {
 			"%s\t%s\t%g of %g\t%d\t%d\t%d\t%d\t%d",
 			site.Name,
 			state,
-			site.Spent.Epsilon(),
+			site.ComputeSpentEpsilon(),
 			site.Cap.Epsilon(),
 			site.AcceptedCount,
 			site.RejectedCount,

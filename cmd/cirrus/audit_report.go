@@ -67,11 +67,12 @@ func formatSiteAudit(text *cli.Text, site *audit.SiteReport) {
 	}
 	text.AddLine(
 		"  Privacy budget: spent epsilon %g of %g, and delta %g of %g. These caps are the exchange's.",
-		site.Spent.Epsilon(),
+		site.ComputeSpentEpsilon(),
 		site.Cap.Epsilon(),
-		site.Spent.Delta(),
+		site.Cap.ComputeSpent(site.Spent).Delta(),
 		site.Cap.Delta(),
 	)
+	text.AddLine("  Totals: %v.", site.Usage)
 	text.AddLine("  'cirrus site budget' at the site shows its own cap, and the unused fits that are not counted here.")
 	text.AddLine(
 		"  Batches: %d accepted (%d synthetic rows), %d rejected.",

@@ -16,7 +16,8 @@ import (
 // budgetReport relates the local ledger to the exchange's, which an audit report shows.
 type budgetReport struct {
 	state.BudgetStatus
-	// Registered is the part of Spent that the exchange has confirmed.
+	Usage budget.Usage `json:"usage"`
+	// Registered is the sum of the charges that the exchange has confirmed.
 	Registered budget.Budget `json:"registered"`
 	// UnknownArtifactIDs lists the artifacts without a receipt that the site may have used.
 	UnknownArtifactIDs []digest.Digest `json:"unknown_artifact_ids,omitempty"`
@@ -35,6 +36,7 @@ func newSiteBudgetCommand() *cobra.Command {
 		if report.BudgetStatus, err = site.GetBudget(); err != nil {
 			return err
 		}
+		report.Usage = report.ComputeUsage()
 		if err := report.loadRegistrations(site); err != nil {
 			return err
 		}
@@ -68,8 +70,9 @@ func (r *budgetReport) loadRegistrations(site *state.Site) error {
 }
 
 func (r *budgetReport) formatText(text *cli.Text) {
-	text.AddLine("Local cap:\t%v\nSpent:\t%v\nRegistered at the exchange:\t%v", r.Cap, r.Spent, r.Registered)
-	if r.Spent != r.Registered {
+	text.AddLine("Local cap:\t%v\nSpent:\t%v\nTotals:\t%v\nRegistered at the exchange:\t%v",
+		r.Cap, r.Cap.ComputeSpent(r.Spent), r.Usage, r.Registered)
+	if r.Spent.Budget != r.Registered {
 		text.AddLine("The exchange and its audit report count a fit only from its first use. " +
 			"After a restore, REGISTERED is out of date until 'cirrus site run' reaches the exchange.")
 	}

@@ -30,7 +30,7 @@ func TestConcurrentConfigureCommandsKeepBothLimits(t *testing.T) {
 	expected, err := budget.New(4, 1e-8)
 	require.NoError(t, err)
 	for range 20 {
-		require.NoError(t, site.SetCap(state.GetDefaultCap()))
+		require.NoError(t, site.SetCap(budget.Cap{Budget: state.GetDefaultCap()}))
 		var commands errgroup.Group
 		for _, argument := range []string{"--epsilon-cap=4", "--delta-cap=1e-8"} {
 			command := newSiteConfigureCommand()
@@ -42,7 +42,7 @@ func TestConcurrentConfigureCommandsKeepBothLimits(t *testing.T) {
 		require.NoError(t, commands.Wait())
 		localCap, err := site.GetCap()
 		require.NoError(t, err)
-		require.Equal(t, expected, localCap)
+		require.Equal(t, expected, localCap.Budget)
 	}
 }
 

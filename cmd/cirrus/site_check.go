@@ -24,8 +24,8 @@ type checkResult struct {
 	Findings []training.Finding      `json:"findings,omitempty"`
 	training.Options
 	// Spent and Cap are nil without a site directory.
-	Spent *budget.Budget `json:"spent,omitempty"`
-	Cap   *budget.Budget `json:"cap,omitempty"`
+	Spent *budget.Total `json:"spent,omitempty"`
+	Cap   *budget.Cap   `json:"cap,omitempty"`
 }
 
 func newSiteCheckCommand() *cobra.Command {
@@ -74,8 +74,8 @@ func (f *fitFlags) checkInput(command *cobra.Command, site *state.Site, tableSch
 		if err != nil {
 			return err
 		}
-		result.Spent, result.Cap, refusal = &status.Spent, &status.Cap, status.CheckCost(result.ComputeTotalCost())
-		refusal = cmp.Or(refusal, training.CheckAttempts(site, result.Options))
+		result.Spent, result.Cap = &status.Spent, &status.Cap
+		refusal = training.CheckBudget(site, result.Options)
 	}
 	input, err := f.readInput(site, tableSchema, result.Options)
 	if err != nil {
@@ -140,6 +140,6 @@ func (r checkResult) formatText(text *cli.Text) {
 	text.AddLine("Training would cost %v (generator %g, reference %g). This check cost nothing.",
 		r.ComputeTotalCost(), r.GeneratorCost.Epsilon(), r.ReferenceCost.Epsilon())
 	if r.Cap != nil {
-		text.AddLine("Spent so far: epsilon %g of the local cap of %g.", r.Spent.Epsilon(), r.Cap.Epsilon())
+		text.AddLine("Spent so far: epsilon %g of the local cap of %g.", r.Cap.ComputeSpent(*r.Spent).Epsilon(), r.Cap.Epsilon())
 	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 type configureFlags struct {
 	directory, mirrorPath, announceAt string
 	epsilonCap, deltaCap              float64
+	accounting                        *string
 }
 
 func newSiteConfigureCommand() *cobra.Command {
@@ -40,6 +42,7 @@ func newSiteConfigureCommand() *cobra.Command {
 		0,
 		"limit on the total delta of all fits (default unchanged)",
 	)
+	flags.accounting = addAccountingFlag(command)
 	command.Flags().StringVar(
 		&flags.mirrorPath,
 		"mirror",
@@ -54,22 +57,11 @@ func newSiteConfigureCommand() *cobra.Command {
 }
 
 // parseLimits returns zero for each omitted limit, which SetCap then keeps under its lock.
-func (f configureFlags) parseLimits(isSet func(name string) bool) (limits budget.Budget, _ error) {
-	if isSet("epsilon-cap") {
-		parsed, err := budget.New(f.epsilonCap, budget.DefaultDeltaCap)
-		if err != nil {
-			return limits, err
-		}
-		limits.MicroEpsilon = parsed.MicroEpsilon
+func (f configureFlags) parseLimits(isSet func(name string) bool) (budget.Cap, error) {
+	if (isSet("epsilon-cap") && f.epsilonCap == 0) || (isSet("delta-cap") && f.deltaCap == 0) {
+		return budget.Cap{}, errors.New("epsilon and delta must be positive")
 	}
-	if isSet("delta-cap") {
-		parsed, err := budget.New(budget.DefaultEpsilonCap, f.deltaCap)
-		if err != nil {
-			return limits, err
-		}
-		limits.PicoDelta = parsed.PicoDelta
-	}
-	return limits, nil
+	return newPartialCap(f.epsilonCap, f.deltaCap, *f.accounting)
 }
 
 func (f configureFlags) configureSite(command *cobra.Command) error {
@@ -91,7 +83,7 @@ func (f configureFlags) configureSite(command *cobra.Command) error {
 			return err
 		}
 	}
-	if limits != (budget.Budget{}) {
+	if limits != (budget.Cap{}) {
 		if err := site.SetCap(limits); err != nil {
 			return err
 		}
@@ -102,14 +94,15 @@ func (f configureFlags) configureSite(command *cobra.Command) error {
 	}
 	report := struct {
 		state.BudgetStatus
-		AnnounceAt string `json:"announce_at,omitempty"`
-	}{BudgetStatus: status}
+		Usage      budget.Usage `json:"usage"`
+		AnnounceAt string       `json:"announce_at,omitempty"`
+	}{BudgetStatus: status, Usage: status.ComputeUsage()}
 	if report.AnnounceAt, err = site.GetAnnounceAt(); err != nil {
 		return err
 	}
 	return cli.PrintReport(command, report, func(text *cli.Text) {
 		text.AddLine("Local cap:\t%v", status.Cap)
-		text.AddLine("Spent:\t%v", status.Spent)
+		text.AddLine("Spent:\t%v\nTotals:\t%v", status.Cap.ComputeSpent(status.Spent), report.Usage)
 		text.AddLine("Mirror:\t%s", cmp.Or(status.MirrorPath, "none"))
 		text.AddLine("New artifacts are announced:\t%s", cmp.Or(report.AnnounceAt, "at once"))
 	})

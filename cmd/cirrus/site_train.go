@@ -22,8 +22,8 @@ import (
 // trainResult is safe to log: nothing in it depends on a patient.
 type trainResult struct {
 	Artifacts     []state.ArtifactInfo `json:"artifacts"`
-	Spent         budget.Budget        `json:"spent,omitzero"`
-	Cap           budget.Budget        `json:"cap,omitzero"`
+	Spent         budget.Total         `json:"spent,omitzero"`
+	Cap           budget.Cap           `json:"cap,omitzero"`
 	QualityReport string               `json:"quality_report,omitempty"`
 	// verdict depends on the records without noise, so it is in neither format of the report.
 	verdict quality.Verdict
@@ -70,11 +70,7 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 		unlock()
 	}
 	// Train checks again under the lock. This check only refuses before a long read.
-	status, err := site.GetBudget()
-	if err == nil {
-		err = cmp.Or(status.CheckCost(options.ComputeTotalCost()), training.CheckAttempts(site, options))
-	}
-	if err != nil {
+	if err := training.CheckBudget(site, options); err != nil {
 		return err
 	}
 	reportDirectory := cmp.Or(f.reportDirectory, training.GetDefaultReportDirectory(site))
@@ -150,8 +146,8 @@ func (r trainResult) formatText(text *cli.Text) {
 	for _, artifact := range r.Artifacts {
 		text.AddLine("Fitted %s:\t%.12s (%v)", artifact.Kind, artifact.ID, artifact.Cost)
 	}
-	if r.Spent != (budget.Budget{}) {
-		text.AddLine("Spent:\tepsilon %g of the local cap of %g", r.Spent.Epsilon(), r.Cap.Epsilon())
+	if r.Spent != (budget.Total{}) {
+		text.AddLine("Spent:\tepsilon %g of the local cap of %g", r.Cap.ComputeSpent(r.Spent).Epsilon(), r.Cap.Epsilon())
 	}
 	if r.QualityReport != "" {
 		text.AddLine("Quality and input issues:\t%s (private)", r.QualityReport)

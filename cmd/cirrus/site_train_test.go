@@ -255,13 +255,48 @@ func TestFitPaysForRefusalsAtAHigherEpsilon(t *testing.T) {
 	}
 	require.NoError(t, os.WriteFile(flags.inputPatterns[0], []byte("mrn,age,y\n"+formatPatients(3000, "50,a")), 0o600))
 	flags.epsilon = 0.5
-	require.ErrorContains(t, flags.checkInput(command, site, trainingSchema), "--epsilon 3")
-	require.ErrorContains(t, flags.trainSite(command), "--epsilon 3")
+	require.ErrorContains(t, flags.checkInput(command, site, trainingSchema), "--epsilon 1,")
+	require.ErrorContains(t, flags.trainSite(command), "--epsilon 1,")
 	requireSpentEpsilon(t, site, 0)
-	for _, flags.epsilon = range []float64{3, 0.5} {
+	for _, flags.epsilon = range []float64{1, 0.5} {
 		require.NoError(t, flags.trainSite(command))
 	}
-	requireSpentEpsilon(t, site, 3.5)
+	requireSpentEpsilon(t, site, 1.5)
+}
+
+func TestRenyiAccountingAllowsTheFitThatTheSumRefuses(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	site, flags, command, _ := prepareFit(t, formatPatients(3000, "50,a"))
+	flags.fit, flags.epsilon = "generator", 3
+	for range 3 {
+		require.NoError(t, flags.trainSite(command))
+	}
+	require.ErrorContains(t, flags.trainSite(command), "--accounting renyi', the same cap allows 8 more fits at epsilon 3")
+	_, err := executeSiteCommand(newSiteConfigureCommand(), site, "--accounting=exact")
+	require.ErrorContains(t, err, `expected "sum" or "renyi"`)
+	_, err = executeSiteCommand(newSiteConfigureCommand(), site, "--accounting=renyi")
+	require.NoError(t, err)
+	require.NoError(t, flags.trainSite(command))
+	output, err := executeSiteCommand(newSiteBudgetCommand(), site)
+	require.NoError(t, err)
+	require.Contains(t, output, "by renyi, which the cap limits (12 by sum); fits that remain at epsilon 1: 58")
+
+	output, err = executeSiteCommand(newSiteConfigureCommand(), site, "--accounting=sum")
+	require.NoError(t, err)
+	require.Contains(t, output, "ABOVE THE CAP")
+	require.ErrorIs(t, flags.trainSite(command), state.ErrOverBudget)
+}
+
+func TestFitPaysForTheUnpaidChecksOfTheLastRelease(t *testing.T) {
+	site, flags, command, _ := prepareFit(t, formatPatients(3000, "50,a"))
+	directory := filepath.Join(site.Directory(), "unpaid-checks")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	content := []byte(`{"micro_epsilon":10000000,"pico_delta":1000}`)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "check.json"), content, 0o600))
+	flags.epsilon = 0.1
+	for range 2 {
+		require.ErrorContains(t, flags.trainSite(command), "cannot pay for the 2 input checks")
+	}
 }
 
 func TestMalformedRecordsOfOnePatientRefuseOnlyAFirstFit(t *testing.T) {
@@ -340,8 +375,8 @@ func TestTrainReportsArtifactsThatItSavedWithoutTheMirror(t *testing.T) {
 	// The mirror resolves through the local ledger, which the charge replaces by a regular file.
 	// From then on, the path of the mirror's lock is a directory, and every update fails.
 	ledgerPath := filepath.Join(flags.directory, "budget.ledger")
-	require.NoError(t, os.Rename(mirrorPath, mirrorPath+".target"))
-	require.NoError(t, os.Remove(ledgerPath))
+	require.NoError(t, os.Rename(ledgerPath, mirrorPath+".target"))
+	require.NoError(t, os.Remove(mirrorPath))
 	require.NoError(t, os.Symlink(mirrorPath+".target", ledgerPath))
 	require.NoError(t, os.Symlink(ledgerPath, mirrorPath))
 	require.NoError(t, os.Mkdir(ledgerPath+".lock", 0o700))

@@ -20,11 +20,11 @@ var (
 // GetSiteAccount is GetAccount for the site with the given name.
 var GetSiteAccount = newEndpoint[string, Account]("get-site-account", RoleOperator)
 
-// Limits bound what one site may spend and store. In a request, a zero number is left unchanged.
+// Limits bound what one site may spend and store. In a request, a zero field is left unchanged.
 type Limits struct {
-	Site       string        `json:"site"`
-	Cap        budget.Budget `json:"cap"`
-	QuotaBytes int64         `json:"quota_bytes"`
+	Site       string     `json:"site"`
+	Cap        budget.Cap `json:"cap"`
+	QuotaBytes int64      `json:"quota_bytes"`
 }
 
 // Suspension locks a member out and rejects its pending releases. With IsSuspended false, it

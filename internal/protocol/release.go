@@ -41,10 +41,10 @@ type Charge struct {
 	Cost       budget.Budget `json:"cost"`
 }
 
-// Balance is a site's cap and the sum of its charges.
+// Balance is a site's cap and the total of its charges.
 type Balance struct {
-	Cap   budget.Budget `json:"cap"`
-	Spent budget.Budget `json:"spent"`
+	Cap   budget.Cap   `json:"cap"`
+	Spent budget.Total `json:"spent"`
 }
 
 // Account is a site's record in the ledger.

@@ -126,7 +126,7 @@ var mutations = []mutation{
 	{checker.PromiseDurability, "repair that writes nothing", "storage/repair/repair.go",
 		"if !isReplaced && ", "if isReplaced && "},
 	{checker.PromiseBudget, "cap checked without the new cost", "coordinator/ledger/accounts.go",
-		"balance.Spent.Add(c.Cost).Exceeds(", "balance.Spent.Exceeds("},
+		"addCharge(store, balance.Spent, protocol.Charge(c)).Exceeds(", "balance.Spent.Exceeds("},
 	{checker.PromiseBudget, "retried charge applied twice", "coordinator/ledger/accounts.go",
 		"getArtifact(tx, site, c.ArtifactID)", `getArtifact(tx, "none", c.ArtifactID)`},
 	{checker.PromiseReleaseID, "retried release registered twice", "coordinator/ledger/register.go",

@@ -18,7 +18,7 @@ type accountState struct {
 	artifacts string
 }
 
-func newAccountState(budgetCap budget.Budget, charges []protocol.Charge) accountState {
+func newAccountState(budgetCap budget.Cap, charges []protocol.Charge) accountState {
 	state := accountState{Balance: protocol.Balance{Cap: budgetCap}}
 	for _, charge := range charges {
 		state = state.addCharge(charge)
@@ -30,9 +30,14 @@ func (s accountState) addCharge(charge protocol.Charge) accountState {
 	artifacts := strings.Fields(s.artifacts)
 	id := charge.ArtifactID.String()
 	if index, isCharged := slices.BinarySearch(artifacts, id); !isCharged {
-		s.Spent, s.artifacts = s.Spent.Add(charge.Cost), strings.Join(slices.Insert(artifacts, index, id), " ")
+		s.Spent, s.artifacts = s.Spent.Add(protocol.SumCharges(charge)), strings.Join(slices.Insert(artifacts, index, id), " ")
 	}
 	return s
+}
+
+// hasBalance accepts a bare sum, which is all that a ledger below cluster version 5 keeps.
+func (s accountState) hasBalance(balance protocol.Balance) bool {
+	return s.Cap == balance.Cap && (s.Spent == balance.Spent || budget.Total{Budget: s.Spent.Budget} == balance.Spent)
 }
 
 // applyCharge returns the state after a request for charge, and whether the request succeeds.
@@ -69,7 +74,7 @@ func (c *checker) checkBudgets() {
 		operations := buildChargeOperations(publishes[site.Name], charges[site.Name])
 		for _, read := range accounts[site.Name] {
 			observed := newAccountState(read.Account.Cap, read.Account.Charges)
-			if observed.Balance != read.Account.Balance {
+			if !observed.hasBalance(read.Account.Balance) {
 				c.addViolation(
 					PromiseBudget,
 					"%s has spent (%v), but its artifacts cost (%v)",
@@ -125,7 +130,7 @@ func buildChargeOperations(publishes []*history.Publish, charges []*history.Char
 			operations = append(
 				operations,
 				newOperation(charge.Interval, func(state accountState) (accountState, bool) {
-					return state, state.Balance == charge.Balance && state.addCharge(charge.Generator) == state
+					return state, state.hasBalance(charge.Balance) && state.addCharge(charge.Generator) == state
 				}),
 			)
 		}

@@ -50,7 +50,7 @@ func newValidHistory() *history.History {
 			protocol.Member{Peer: protocol.Peer{Name: name}, SigningKey: deriveKey(name).Public().(ed25519.PublicKey)},
 		)
 	}
-	account := protocol.Account{Balance: protocol.Balance{Cap: testCost.Add(testCost)}}
+	account := protocol.Account{Balance: protocol.Balance{Cap: budget.Cap{Budget: testCost.Add(testCost)}}}
 	h := &history.History{
 		Runs:          []history.Run{{RunnerCount: 1, Directory: directory}},
 		Sites:         []history.Site{{Name: publisher, Account: account}},
@@ -58,12 +58,8 @@ func newValidHistory() *history.History {
 		Verifications: []history.Verification{{}},
 	}
 	for index := range int64(2) {
-		account.Charges, account.Spent = append(
-			account.Charges,
-			addAcceptedRelease(h, index),
-		), account.Spent.Add(
-			testCost,
-		)
+		account.Charges = append(account.Charges, addAcceptedRelease(h, index))
+		account.Spent = protocol.SumCharges(account.Charges...)
 	}
 	h.Accounts = []history.Account{{Interval: newInterval(900), Site: publisher, Account: account}}
 	return h

@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"runtime"
@@ -113,6 +114,12 @@ func (r *runner) joinSites(ctx context.Context) (processes []*localcluster.Proce
 		return nil, err
 	}
 	for _, name := range config.SiteNames {
+		if rule := r.Workload.Cluster.Accounting; rule != "" {
+			limits := protocol.Limits{Site: name, Cap: budget.Cap{Accounting: rule}}
+			if _, err := rpc.CallLeader(ctx, r.operator, protocol.SetLimits, limits); err != nil {
+				return nil, fmt.Errorf("set cluster.accounting: %w", err)
+			}
+		}
 		index := slices.Index(r.siteNames, name)
 		process := r.cluster.FindProcess(name)
 		if r.Workload.IsColluder(index) {
@@ -148,7 +155,7 @@ func (r *runner) installArtifacts(ctx context.Context, cache *models.Cache, site
 	local := r.sites[siteIndex]
 	// Without a local cap, the site keeps trying past its cap at the exchange.
 	unlimitedCap, _ := budget.New(1e6, 0.1) // The constants are in range.
-	if err := local.state.SetCap(unlimitedCap); err != nil {
+	if err := local.state.SetCap(budget.Cap{Budget: unlimitedCap}); err != nil {
 		return err
 	}
 	for _, table := range r.Workload.ListTables() {

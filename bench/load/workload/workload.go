@@ -83,13 +83,14 @@ type Workload struct {
 
 // Cluster sizes the alliance.
 type Cluster struct {
-	CoordinatorCount    int     `json:"coordinators"`
-	StorageNodeCount    int     `json:"storage_nodes"`
-	SiteCount           int     `json:"sites"`
-	EpsilonCap          float64 `json:"epsilon_cap"`
-	SiteMbitS           float64 `json:"site_mbit_s,omitempty"`
-	SiteRoundTripMs     float64 `json:"site_round_trip_ms,omitempty"`
-	PreloadedBatchCount int     `json:"preloaded_batches,omitempty"`
+	CoordinatorCount    int               `json:"coordinators"`
+	StorageNodeCount    int               `json:"storage_nodes"`
+	SiteCount           int               `json:"sites"`
+	EpsilonCap          float64           `json:"epsilon_cap"`
+	Accounting          budget.Accounting `json:"accounting,omitempty"`
+	SiteMbitS           float64           `json:"site_mbit_s,omitempty"`
+	SiteRoundTripMs     float64           `json:"site_round_trip_ms,omitempty"`
+	PreloadedBatchCount int               `json:"preloaded_batches,omitempty"`
 }
 
 // Publish describes the open-loop publish traffic.

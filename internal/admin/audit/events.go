@@ -87,13 +87,17 @@ func (v *verifier) setLimits(limits *protocol.Limits) error {
 	if err != nil {
 		return err
 	}
+	if err := limits.Cap.Validate(); err != nil {
+		return fmt.Errorf("the cap of site %q is invalid: %w", site.Name, err)
+	}
 	site.Cap = limits.Cap
 	return site.checkBalance()
 }
 
 func (s *SiteReport) checkBalance() error {
+	s.Usage = s.ComputeUsage()
 	if s.Spent.Exceeds(s.Cap) {
-		return fmt.Errorf("site %q has spent %s, which exceeds its cap of %s", s.Name, s.Spent, s.Cap)
+		return fmt.Errorf("site %q has spent %s, which exceeds its cap of %s", s.Name, s.Cap.ComputeSpent(s.Spent), s.Cap)
 	}
 	return nil
 }
@@ -117,7 +121,7 @@ func (v *verifier) addCharge(event *protocol.Event) error {
 	artifact := &ArtifactReport{Charge: *charge, TimeMs: event.TimeMs}
 	site.artifactsByID[charge.ArtifactID] = artifact
 	site.Artifacts = append(site.Artifacts, artifact)
-	site.Spent = site.Spent.Add(charge.Cost)
+	site.Spent = site.Spent.Add(protocol.SumCharges(*charge))
 	if charge.Kind == protocol.ArtifactReference {
 		table.Validators[site.Name] = true
 		table.isPolicyChecked = false

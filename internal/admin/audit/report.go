@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -36,6 +37,7 @@ type SiteReport struct {
 	Name        string `json:"name"`
 	IsSuspended bool   `json:"is_suspended"`
 	protocol.Balance
+	Usage budget.Usage `json:"usage"`
 	protocol.ReleaseCounts
 	protocol.VotingRecord
 	// Artifacts lists the site's charges, oldest first.

@@ -20,7 +20,7 @@ var siteColumns = []siteColumn{
 	{"state", "State", func(site protocol.SiteStatus) float64 {
 		return float64(slices.Index(siteStates, getSiteState(site)))
 	}},
-	{"epsilon", "Epsilon used", func(site protocol.SiteStatus) float64 { return site.Spent.Epsilon() }},
+	{"epsilon", "Epsilon used", func(site protocol.SiteStatus) float64 { return site.ComputeSpentEpsilon() }},
 	{"accepted", "Accepted", func(site protocol.SiteStatus) float64 { return float64(site.AcceptedCount) }},
 	{"rejected", "Rejected", func(site protocol.SiteStatus) float64 { return float64(site.RejectedCount) }},
 	{"pending", "Pending", func(site protocol.SiteStatus) float64 { return float64(site.PendingCount) }},

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"strings"
 
 	"cirrus.example/cirrus/internal/base/kv"
@@ -140,7 +142,7 @@ func (c ChargeArtifact) apply(tx *transaction) (protocol.Balance, error) {
 		}
 		account.ArtifactCount++
 	}
-	account.Spent = account.Spent.Add(c.Cost)
+	account.Spent = addCharge(tx, account.Spent, charge)
 	accounts.set(tx, site, account)
 	tx.setArtifact(site, artifactRecord{Charge: charge})
 	tx.appendEvent(&protocol.Event{Charge: &charge})
@@ -165,16 +167,45 @@ func (c ChargeArtifact) validateCharge(store kv.Reader, balance protocol.Balance
 	if _, err := getTableState(store, c.Table); err != nil {
 		return err
 	}
-	if balance.Spent.Add(c.Cost).Exceeds(balance.Cap) {
+	if addCharge(store, balance.Spent, protocol.Charge(c)).Exceeds(balance.Cap) {
+		advice := ""
+		if HasClusterVersion(store, protocol.ClusterVersion5) {
+			advice = balance.Cap.SuggestRenyi(balance.Spent, c.Cost, "cirrus alliance set-cap")
+		}
 		return protocol.NewError(
 			protocol.CodeOverBudget,
-			"the cost (%s) and the amount spent (%s) exceed the cap (%s); only the alliance operator can raise it",
+			"the cost (%s) and the amount spent (%s) exceed the cap (%s); only the alliance operator can raise it%s",
 			c.Cost,
-			balance.Spent,
+			balance.Cap.ComputeSpent(balance.Spent),
 			balance.Cap,
+			advice,
 		)
 	}
 	return nil
+}
+
+// addCharge returns spent plus charge, whose cost must be valid.
+func addCharge(store kv.Reader, spent budget.Total, charge protocol.Charge) budget.Total {
+	if !HasClusterVersion(store, protocol.ClusterVersion5) {
+		return budget.Total{Budget: spent.Budget.Add(charge.Cost)}
+	}
+	return spent.Add(protocol.SumCharges(charge))
+}
+
+// recomputeTotals adds to each account what a newly raised cluster version keeps of its charges.
+func (tx *transaction) recomputeTotals() {
+	if !HasClusterVersion(tx, protocol.ClusterVersion5) {
+		return
+	}
+	totals := map[string]budget.Total{}
+	for site := range accounts.scan(tx, "") {
+		for _, artifact := range artifacts.selectGroup(site).scan(tx, "") {
+			totals[site] = addCharge(tx, totals[site], artifact.Charge)
+		}
+	}
+	for _, site := range slices.Sorted(maps.Keys(totals)) {
+		accounts.update(tx, site, func(account *accountRecord) { account.Spent = totals[site] })
+	}
 }
 
 // SetLimits changes the limits that are not zero, and returns all of them.
@@ -185,10 +216,9 @@ func (c SetLimits) apply(tx *transaction) (protocol.Limits, error) {
 	if err != nil {
 		return protocol.Limits{}, err
 	}
-	limits := protocol.Limits{Site: c.Site, QuotaBytes: cmp.Or(c.QuotaBytes, account.QuotaBytes), Cap: budget.Budget{
-		MicroEpsilon: cmp.Or(c.Cap.MicroEpsilon, account.Cap.MicroEpsilon),
-		PicoDelta:    cmp.Or(c.Cap.PicoDelta, account.Cap.PicoDelta),
-	}}
+	limits := protocol.Limits{
+		Site: c.Site, QuotaBytes: cmp.Or(c.QuotaBytes, account.QuotaBytes), Cap: account.Cap.Replace(c.Cap),
+	}
 	switch err := limits.Cap.Validate(); {
 	case err != nil:
 		return limits, protocol.NewError(protocol.CodeInvalid, "cap: %v", err)
@@ -200,7 +230,7 @@ func (c SetLimits) apply(tx *transaction) (protocol.Limits, error) {
 			"the cap (%s) is below what %s has already spent (%s)",
 			limits.Cap,
 			c.Site,
-			account.Spent,
+			limits.Cap.ComputeSpent(account.Spent),
 		)
 	case limits.Cap != account.Cap || limits.QuotaBytes != account.QuotaBytes:
 		tx.setLimits(limits)

@@ -68,6 +68,7 @@ func (c RaiseClusterVersion) apply(tx *transaction) (empty protocol.Empty, _ err
 	}
 	tx.setClusterVersion(c.Version)
 	tx.recordAction(protocol.Event{ClusterVersion: c.Version}, "raised the cluster version to %d", c.Version)
+	tx.recomputeTotals()
 	tx.adoptViews()
 	tx.rejectReleasesWithoutQuorum()
 	return empty, nil

@@ -12,12 +12,17 @@ func (c ChargeArtifactWithinCap) apply(tx *transaction) (protocol.Balance, error
 	}
 	account, _ := accounts.get(tx, tx.actor.Name)
 	_, isCharged := getArtifact(tx, tx.actor.Name, c.Charge.ArtifactID)
-	if !isCharged && c.Charge.Cost.Validate() == nil && account.Spent.Add(c.Charge.Cost).Exceeds(c.LocalCap) {
+	if c.LocalCap.Accounting != "" {
+		if err := c.LocalCap.Validate(); err != nil {
+			return protocol.Balance{}, protocol.NewError(protocol.CodeInvalid, "local_cap: %v", err)
+		}
+	}
+	if !isCharged && c.Charge.Cost.Validate() == nil && addCharge(tx, account.Spent, c.Charge).Exceeds(c.LocalCap) {
 		return protocol.Balance{}, protocol.NewError(
 			protocol.CodeOverBudget,
 			"the cost (%s) and the amount spent (%s) exceed the site's local cap (%s)",
 			c.Charge.Cost,
-			account.Spent,
+			c.LocalCap.ComputeSpent(account.Spent),
 			c.LocalCap,
 		)
 	}

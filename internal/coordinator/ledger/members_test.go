@@ -54,7 +54,7 @@ func TestBudgetIsExactAndChargedOnce(t *testing.T) {
 	ledgertest.MustExecute(
 		l,
 		ledgertest.Operator,
-		ledger.SetLimits{Site: publisher.Name, Cap: budget.Budget{MicroEpsilon: 300_000}},
+		ledger.SetLimits{Site: publisher.Name, Cap: budget.Cap{Budget: budget.Budget{MicroEpsilon: 300_000}}},
 	)
 	newCharge := func(index int, microEpsilon, picoDelta int64) ledger.ChargeArtifact {
 		cost := budget.Budget{MicroEpsilon: microEpsilon, PicoDelta: picoDelta}
@@ -80,15 +80,58 @@ func TestBudgetIsExactAndChargedOnce(t *testing.T) {
 		l,
 		protocol.CodeInvalid,
 		ledgertest.Operator,
-		ledger.SetLimits{Site: publisher.Name, Cap: budget.Budget{MicroEpsilon: 299_999}},
+		ledger.SetLimits{Site: publisher.Name, Cap: budget.Cap{Budget: budget.Budget{MicroEpsilon: 299_999}}},
 	)
 	requireNoChange(
 		t,
 		l,
 		protocol.CodeForbidden,
 		publisher,
-		ledger.SetLimits{Site: publisher.Name, Cap: ledgertest.SiteCap},
+		ledger.SetLimits{Site: publisher.Name, Cap: budget.Cap{Budget: ledgertest.SiteCap}},
 	)
+}
+
+func TestRenyiCapConvertsEarlierChargesAndHidesNoExcess(t *testing.T) {
+	l := ledgertest.NewLedgerAtVersion(protocol.ClusterVersion4, 0, true)
+	l.JoinSite(publisher.Name)
+	newCharge := func(index int, tag string) ledger.ChargeArtifact {
+		id := ledgertest.MakeDigest(index)
+		copy(id[protocol.ConcentratedTagOffset:], tag)
+		return ledger.ChargeArtifact{
+			ArtifactID: id, Kind: protocol.ArtifactGenerator, Table: ledgertest.TableName, Cost: budget.DefaultCost,
+		}
+	}
+	newLimits := func(limit budget.Cap) ledger.SetLimits { return ledger.SetLimits{Site: publisher.Name, Cap: limit} }
+	renyi, sum := budget.Cap{Accounting: budget.AccountingRenyi}, budget.Cap{Accounting: budget.AccountingSum}
+	for index := range 9 {
+		ledgertest.MustExecute(l, publisher, newCharge(index, ""))
+	}
+	balance := ledgertest.MustExecute(l, publisher, newCharge(9, protocol.ConcentratedTag))
+	require.Equal(t, budget.Total{Budget: budget.Budget{MicroEpsilon: 10e6, PicoDelta: 10_000}}, balance.Spent)
+	_, err := ledgertest.Execute(l, ledgertest.Operator, newLimits(renyi))
+	require.ErrorContains(t, err, "cluster version 5")
+
+	ledgertest.MustExecute(l, ledgertest.Coordinator, ledger.RaiseClusterVersion{
+		Version: protocol.ClusterVersion5, Coordinators: []string{ledgertest.Coordinator.Name},
+	})
+	_, err = ledgertest.Execute(l, publisher, newCharge(10, protocol.ConcentratedTag))
+	require.ErrorContains(t, err, "--accounting renyi', the same cap allows 45 more fits")
+	requireNoChange(t, l, protocol.CodeInvalid, ledgertest.Operator, newLimits(budget.Cap{Accounting: "exact"}))
+	ledgertest.MustExecute(l, ledgertest.Operator, newLimits(renyi))
+	// The exchange's rule does not loosen the site's own.
+	capped := ledger.ChargeArtifactWithinCap{
+		Charge: protocol.Charge(newCharge(10, protocol.ConcentratedTag)), LocalCap: budget.Cap{Budget: ledgertest.SiteCap},
+	}
+	requireNoChange(t, l, protocol.CodeOverBudget, publisher, capped)
+	capped.LocalCap = renyi
+	requireNoChange(t, l, protocol.CodeInvalid, publisher, capped)
+	for index := range 45 {
+		ledgertest.MustExecute(l, publisher, newCharge(10+index, protocol.ConcentratedTag))
+	}
+	requireNoChange(t, l, protocol.CodeOverBudget, publisher, newCharge(55, protocol.ConcentratedTag))
+	requireNoChange(t, l, protocol.CodeInvalid, ledgertest.Operator, newLimits(sum))
+	lower := budget.Cap{Budget: budget.Budget{PicoDelta: 1000}}
+	requireNoChange(t, l, protocol.CodeInvalid, ledgertest.Operator, newLimits(lower))
 }
 
 func TestSuspensionRejectsPendingReleasesAndKeepsTheColluderCount(t *testing.T) {

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/layoutlog"
@@ -94,26 +93,16 @@ func (tx *transaction) recoverCharge(entry *protocol.Entry) {
 	if _, isCharged := getArtifact(tx, entry.Site, entry.GeneratorID); isCharged || !hasJoined {
 		return
 	}
-	if spent := account.Spent.Add(entry.GeneratorCost); spent.Exceeds(account.Cap) {
-		tx.setLimits(protocol.Limits{Site: entry.Site, QuotaBytes: account.QuotaBytes, Cap: budget.Budget{
-			MicroEpsilon: max(
-				spent.MicroEpsilon,
-				account.Cap.MicroEpsilon,
-			),
-			PicoDelta: max(spent.PicoDelta, account.Cap.PicoDelta),
-		}})
+	charge := protocol.Charge{
+		ArtifactID: entry.GeneratorID, Kind: protocol.ArtifactGenerator, Table: entry.Table, Cost: entry.GeneratorCost,
+	}
+	if spent := addCharge(tx, account.Spent, charge); spent.Exceeds(account.Cap) {
+		tx.setLimits(protocol.Limits{Site: entry.Site, QuotaBytes: account.QuotaBytes, Cap: account.Cap.RaiseToCover(spent)})
 	}
 	asSite := *tx
 	asSite.actor = protocol.Peer{Name: entry.Site, Role: protocol.RoleSite}
 	// This fails if the table is not registered again yet. The site then re-sends the charge.
-	_, _ = ChargeArtifact{
-		ArtifactID: entry.GeneratorID,
-		Kind:       protocol.ArtifactGenerator,
-		Table:      entry.Table,
-		Cost:       entry.GeneratorCost,
-	}.apply(
-		&asSite,
-	)
+	_, _ = ChargeArtifact(charge).apply(&asSite)
 }
 
 // recoverAcceptance returns the verdict of a release that the ledger holds as pending, or nil.

@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/poollog"
@@ -120,7 +121,7 @@ func TestOnlyMembersChargePublishAndScore(t *testing.T) {
 	charge := ledgertest.NewCharge(outsider.Name, ledgertest.TableName, protocol.ArtifactGenerator)
 	requireNoChange(t, l, "", outsider, ledger.ChargeArtifact(charge))
 	charge.ArtifactID[0]++
-	cappedCharge := ledger.ChargeArtifactWithinCap{Charge: charge, LocalCap: ledgertest.SiteCap}
+	cappedCharge := ledger.ChargeArtifactWithinCap{Charge: charge, LocalCap: budget.Cap{Budget: ledgertest.SiteCap}}
 	requireNoChange(t, l, protocol.CodeForbidden, outsider, ledger.ChargeArtifact(charge))
 	requireNoChange(t, l, protocol.CodeForbidden, outsider, cappedCharge)
 

@@ -10,6 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -114,7 +115,7 @@ func (e *exchange) makeHistory() history {
 		TokenDigest: ledgertest.MakeDigest("token"),
 	}
 	coordinatortest.Call(t, operator, protocol.ReplaceKey, revocation)
-	limits := protocol.Limits{Site: e.Sites[0].Name, Cap: ledgertest.SiteCap.Add(ledgertest.SiteCap)}
+	limits := protocol.Limits{Site: e.Sites[0].Name, Cap: budget.Cap{Budget: ledgertest.SiteCap.Add(ledgertest.SiteCap)}}
 	coordinatortest.Call(t, operator, protocol.SetLimits, limits)
 	generator := ledgertest.NewCharge("late", testSchema.Name, protocol.ArtifactGenerator)
 	coordinatortest.Call(t, e.JoinMember("late", protocol.RoleSite), protocol.ChargeArtifact, generator)

@@ -1,4 +1,4 @@
-// Package budget defines privacy budgets as integers, so that every ledger sums them identically.
+// Package budget defines privacy budgets as integers, so that every ledger totals them identically.
 package budget
 
 import (
@@ -9,7 +9,7 @@ import (
 const (
 	// DefaultDelta is the delta of one fit.
 	DefaultDelta = 1e-9
-	// DefaultEpsilonCap and DefaultDeltaCap limit the sum over all fits of one site.
+	// DefaultEpsilonCap and DefaultDeltaCap limit the total over all fits of one site.
 	DefaultEpsilonCap = 10
 	DefaultDeltaCap   = 1e-7
 
@@ -19,7 +19,10 @@ const (
 	maxEpsilon = 1e6
 )
 
-// Budget is an (epsilon, delta) pair: a cost, a total or a cap.
+// DefaultCost is the budget of one fit.
+var DefaultCost = Budget{microPerUnit, DefaultDelta * picoPerUnit}
+
+// Budget is an (epsilon, delta) pair.
 type Budget struct {
 	MicroEpsilon int64 `json:"micro_epsilon"`
 	PicoDelta    int64 `json:"pico_delta"`

@@ -33,6 +33,8 @@ type Mechanism string
 const (
 	// MechanismGaussian costs Sensitivity² / (2 Scale²).
 	MechanismGaussian Mechanism = "discrete_gaussian"
+	// MechanismGate is Count draws of a Gate, each of which costs 1 / (8 Scale²).
+	MechanismGate Mechanism = "gate"
 	// MechanismPartition costs as much as the most expensive of its Parts.
 	MechanismPartition Mechanism = "partition"
 )
@@ -43,6 +45,7 @@ type Record struct {
 	Mechanism   Mechanism  `json:"mechanism"`
 	Sensitivity int64      `json:"sensitivity,omitempty"`
 	Scale       int64      `json:"scale,omitempty"`
+	Count       int        `json:"count,omitempty"`
 	Parts       [][]Record `json:"parts,omitempty"`
 
 	children []*Accountant
@@ -62,30 +65,15 @@ type Accountant struct {
 }
 
 // NewAccountant returns an accountant whose releases together satisfy (epsilon, delta)-DP.
-func NewAccountant(b budget.Budget) (*Accountant, error) { return newAccountant(b, 1) }
-
-func newAccountant(b budget.Budget, deltaDivisor float64) (*Accountant, error) {
+func NewAccountant(b budget.Budget) (*Accountant, error) {
 	if err := b.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid privacy budget: %w", err)
 	}
-	rho, _ := computeRho(b.Epsilon(), b.Delta()/deltaDivisor)
-	return &Accountant{rho: rho}, nil
+	rho, _ := b.ComputeRho()
+	return &Accountant{rho: rho * roundingMargin}, nil
 }
 
-// computeRho inverts the conversion from zCDP of Canonne, Kamath and Steinke (2020). Every Rényi
-// order gives a valid rho, so the grid affects only tightness.
-func computeRho(epsilon, delta float64) (rho, bestOrder float64) {
-	for excess := 1e-4; excess < 1e10; excess *= 1.01 {
-		order := 1 + excess
-		if candidate := (epsilon - math.Log1p(-1/order) + math.Log(delta*order)/excess) / order; candidate > rho {
-			rho = candidate
-			bestOrder = order
-		}
-	}
-	return rho * roundingMargin, bestOrder
-}
-
-// Rho returns the accountant's whole zCDP budget.
+// Rho returns the accountant's whole zCDP budget, without what NewGatedAccountant has paid.
 func (a *Accountant) Rho() float64 { return a.rho }
 
 // RemainingShare returns the fraction of the budget that is unspent.

@@ -23,7 +23,9 @@ func newTestAccountant(t *testing.T, epsilon float64) *Accountant {
 func sumRecordedRho(records []Record) (rho float64) {
 	for _, record := range records {
 		cost := 0.0
-		if record.Mechanism != MechanismPartition {
+		if record.Mechanism == MechanismGate {
+			cost = float64(record.Count) / math.Pow(float64(record.Scale), 2) / 8
+		} else if record.Mechanism == MechanismGaussian {
 			cost = math.Pow(float64(record.Sensitivity)/float64(record.Scale), 2) / 2
 		}
 		for _, part := range record.Parts {

@@ -2,7 +2,6 @@ package dp
 
 import (
 	"math"
-	"slices"
 	"testing"
 	"testing/cryptotest"
 
@@ -34,57 +33,39 @@ func TestGateHasLogisticProbabilities(t *testing.T) {
 	}
 }
 
-// computeRunMoment returns Σ P^order Q^(1−order) over the number of refusals before a pass, where
-// logOdds and neighborLogOdds are those of a refusal under P and Q.
-func computeRunMoment(order, logOdds, neighborLogOdds float64) float64 {
-	computeLogTerm := func(sign float64) float64 {
-		return (order-1)*math.Log1p(math.Exp(sign*neighborLogOdds)) - order*math.Log1p(math.Exp(sign*logOdds))
-	}
-	return math.Exp(computeLogTerm(1)) / max(0, -math.Expm1(computeLogTerm(-1)))
-}
-
-func TestGatedFitPaysForEveryAttempt(t *testing.T) {
-	for _, epsilon := range []float64{0.001, 0.1, 1, 10, 100} {
-		for _, delta := range []float64{1e-12, 1e-9, 1e-5} {
-			cost, err := budget.New(epsilon, delta)
-			require.NoError(t, err)
-			accountant, err := NewGatedAccountant(cost)
-			require.NoError(t, err)
-			_, order := computeRho(epsilon, delta/gateMoment)
-			moment := 0.0
-			scale := float64(NewGate(cost).Scale)
-			for logOdds := -30.0; logOdds <= 30; logOdds += 0.05 {
-				for _, shift := range []float64{-1, -0.5, 0.5, 1} {
-					moment = max(moment, computeRunMoment(order, logOdds, logOdds+shift/scale))
-				}
-			}
-			totalDelta := moment * math.Exp(
-				(order-1)*(order*accountant.Rho()-epsilon),
-			) * math.Pow(
-				1-1/order,
-				order,
-			) / (order - 1)
-			require.LessOrEqual(t, totalDelta, delta, cost)
-			require.Greater(t, totalDelta, delta/gateMoment, cost)
-		}
-	}
-}
-
-func TestGatedFitPaysForLessNoisyGates(t *testing.T) {
-	cost := budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000}
-	higher := budget.Budget{MicroEpsilon: 3e6, PicoDelta: 1000}
-	lower := budget.Budget{MicroEpsilon: 1e5, PicoDelta: 1000}
-	_, order := computeRho(cost.Epsilon(), cost.Delta()/gateMoment)
-	for refusalCount := range 6 {
-		accountant, err := NewGatedAccountant(
-			cost,
-			append(slices.Repeat([]budget.Budget{higher}, refusalCount), cost, lower)...)
+// The loss of a draw is largest near even odds, and its bound must hold at every order that a cap can have.
+func TestDrawCostBoundsTheDivergenceAtEveryOrder(t *testing.T) {
+	for _, scale := range []int{3, 11, 70, 592} {
+		accountant, err := NewGatedAccountant(budget.Budget{MicroEpsilon: 10e6, PicoDelta: 1000}, GateDraws{scale: 1})
 		require.NoError(t, err)
-		divergence := order*accountant.Rho() + float64(refusalCount)/float64(NewGate(higher).Scale)
-		delta := gateMoment * math.Exp((order-1)*(divergence-cost.Epsilon())) * math.Pow(1-1/order, order) / (order - 1)
-		require.LessOrEqual(t, delta, cost.Delta())
-		require.Greater(t, delta, 0.99*cost.Delta())
+		paidRho, largestRho := newTestAccountant(t, 10).Rho()-accountant.Rho(), 0.0
+		for _, order := range []float64{1.01, 2, 4.4, 35, 300} {
+			for logOdds := -20.0; logOdds <= 20; logOdds += 0.05 {
+				moment := 0.0
+				for _, sign := range []float64{-1, 1} {
+					neighborLogOdds := logOdds + 1/float64(scale)
+					moment += math.Exp(
+						(order-1)*math.Log1p(math.Exp(sign*neighborLogOdds)) - order*math.Log1p(math.Exp(sign*logOdds)))
+				}
+				largestRho = max(largestRho, math.Log(moment)/(order-1)/order)
+			}
+		}
+		require.LessOrEqual(t, largestRho, paidRho, scale)
+		require.Greater(t, largestRho, 0.95*paidRho, scale)
 	}
-	_, err := NewGatedAccountant(cost, slices.Repeat([]budget.Budget{higher}, 50)...)
-	require.ErrorContains(t, err, "--epsilon 3 --delta 1e-09")
+}
+
+func TestGatedFitPaysForEveryDraw(t *testing.T) {
+	cost := budget.DefaultCost
+	scale := NewGate(cost).Scale
+	for _, draws := range []GateDraws{{scale: 1}, {scale: 250}, {scale: 3, 25: 6, 600: 1000}} {
+		accountant, err := NewGatedAccountant(cost, draws)
+		require.NoError(t, err)
+		accountant.ReleaseVector("sum", []int64{1}, 1<<20, 1)
+		rho := sumRecordedRho(accountant.Records())
+		require.LessOrEqual(t, rho, newTestAccountant(t, 1).Rho())
+		require.InEpsilon(t, newTestAccountant(t, 1).Rho(), rho, 1e-4)
+	}
+	_, err := NewGatedAccountant(cost, GateDraws{scale: 400})
+	require.ErrorContains(t, err, "400 input checks since the last fit; fit once with --epsilon 2,")
 }

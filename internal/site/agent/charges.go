@@ -195,21 +195,21 @@ func (r *chargeRegistry) resendCharges(
 // addUnconfirmedCharges adds all of them to receipts if both caps cover all, and otherwise none,
 // because it is unknown which of their artifacts were used.
 func (r *chargeRegistry) addUnconfirmedCharges(
-	receipts []protocol.Charge, exchangeCap budget.Budget,
+	receipts []protocol.Charge, exchangeCap budget.Cap,
 ) ([]protocol.Charge, error) {
 	unconfirmed, err := r.site.LoadUnconfirmedCharges(receipts)
 	if err != nil {
 		return nil, err
 	}
 	localCap, err := r.site.GetCap()
-	if all := slices.Concat(receipts, unconfirmed); !sumCosts(all).Exceeds(localCap.Min(exchangeCap)) {
+	if all := slices.Concat(receipts, unconfirmed); !exceedsEitherCap(all, localCap, exchangeCap) {
 		return all, err
 	}
 	return receipts, err
 }
 
 // checkCaps counts the unconfirmed charges too. The exchange lacks those, so it cannot check its own cap.
-func (r *chargeRegistry) checkCaps(receipts []protocol.Charge, localCap, exchangeCap budget.Budget) error {
+func (r *chargeRegistry) checkCaps(receipts []protocol.Charge, localCap, exchangeCap budget.Cap) error {
 	unconfirmed, err := r.site.LoadUnconfirmedCharges(receipts)
 	if err != nil {
 		return err
@@ -217,27 +217,24 @@ func (r *chargeRegistry) checkCaps(receipts []protocol.Charge, localCap, exchang
 	if err := checkLocalCap(receipts, localCap); err != nil {
 		return err
 	}
-	total, lowerCap := sumCosts(slices.Concat(receipts, unconfirmed)), localCap.Min(exchangeCap)
-	if len(unconfirmed) > 0 && total.Exceeds(lowerCap) {
+	if all := slices.Concat(receipts, unconfirmed); len(unconfirmed) > 0 && exceedsEitherCap(all, localCap, exchangeCap) {
 		return protocol.NewError(protocol.CodeOverBudget, "this artifact and those that may have been used before "+
-			"the receipts were lost total (%v), above the lower cap (%v); "+
-			"publish from an earlier generator with --generator", total, lowerCap)
+			"the receipts were lost sum to (%v), above the local cap (%v) or the exchange's (%v); "+
+			"publish from an earlier generator with --generator", protocol.SumCharges(all...), localCap, exchangeCap)
 	}
 	return nil
 }
 
-func sumCosts(charges []protocol.Charge) (total budget.Budget) {
-	for _, charge := range charges {
-		total = total.Add(charge.Cost)
-	}
-	return total
+func exceedsEitherCap(charges []protocol.Charge, localCap, exchangeCap budget.Cap) bool {
+	total := protocol.SumCharges(charges...)
+	return total.Exceeds(localCap) || total.Exceeds(exchangeCap)
 }
 
 // checkLocalCap refuses an artifact that was trained while an old disk hid earlier charges.
-func checkLocalCap(charges []protocol.Charge, localCap budget.Budget) error {
-	if total := sumCosts(charges); total.Exceeds(localCap) {
+func checkLocalCap(charges []protocol.Charge, localCap budget.Cap) error {
+	if total := protocol.SumCharges(charges...); total.Exceeds(localCap) {
 		return protocol.NewError(protocol.CodeOverBudget, "using this artifact would bring the site's total to (%v), "+
-			"above its local cap (%v); publish from an earlier generator with --generator", total, localCap)
+			"above its local cap (%v); publish from an earlier generator with --generator", localCap.ComputeSpent(total), localCap)
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ func TestCopiesOfOneSiteShareItsLocalCap(t *testing.T) {
 		require.NoError(t, os.CopyFS(directory, os.DirFS(original)))
 		site, err := state.Open(directory)
 		require.NoError(t, err)
-		require.NoError(t, site.SetCap(cost))
+		require.NoError(t, site.SetCap(budget.Cap{Budget: cost}))
 		created, err := site.CreateArtifacts(simulator.LabSchema(), state.Fit{
 			Kind: protocol.ArtifactGenerator, Cost: cost, BuildModel: func() ([]byte, error) { return nil, nil },
 		})
@@ -60,7 +60,7 @@ func TestCopiesOfOneSiteShareItsLocalCap(t *testing.T) {
 	)
 	account, err := registries[0].exchange.GetAccount(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, cost, account.Spent)
+	require.Equal(t, cost, account.Spent.Budget)
 }
 
 var smallCost = budget.Budget{MicroEpsilon: 100_000, PicoDelta: 1}
@@ -73,7 +73,7 @@ func joinRegistry(t *testing.T) *chargeRegistry {
 	require.NoError(t, JoinAlliance(t.Context(), directory, cluster.InviteMember("site", protocol.RoleSite)))
 	site, err := state.Open(directory)
 	require.NoError(t, err)
-	require.NoError(t, site.SetCap(ledgertest.SiteCap.Add(ledgertest.SiteCap)))
+	require.NoError(t, site.SetCap(budget.Cap{Budget: ledgertest.SiteCap.Add(ledgertest.SiteCap)}))
 	client, err := exchangeclient.Open(site)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
@@ -108,7 +108,7 @@ func TestCorruptReceiptsDuringARestoreBypassNoCap(t *testing.T) {
 			used := createEmptyArtifact(t, registry.site, protocol.ArtifactGenerator, smallCost)
 			require.NoError(t, registry.reconcileLedgers(t.Context(), used))
 			unconfirmed := createEmptyArtifact(t, registry.site, protocol.ArtifactGenerator, testCase.cost)
-			require.NoError(t, registry.site.SetCap(testCase.localCap))
+			require.NoError(t, registry.site.SetCap(budget.Cap{Budget: testCase.localCap}))
 			require.NoError(t, os.WriteFile(filepath.Join(registry.site.Directory(), "budget.receipts"), nil, 0o600))
 			account, err := registry.exchange.GetAccount(t.Context())
 			require.NoError(t, err)
@@ -119,7 +119,7 @@ func TestCorruptReceiptsDuringARestoreBypassNoCap(t *testing.T) {
 			require.NoError(t, registry.reconcileLedgers(t.Context(), used))
 			account, err = registry.exchange.GetAccount(t.Context())
 			require.NoError(t, err)
-			require.Equal(t, testCase.expectedSpent, account.Spent)
+			require.Equal(t, testCase.expectedSpent, account.Spent.Budget)
 			require.Equal(
 				t,
 				testCase.expectedCode,
@@ -223,7 +223,7 @@ func TestOldBackupWithoutTheMirrorChargesNothingUnderItsOutdatedCap(t *testing.T
 			settingsPath := filepath.Join(site.Directory(), "budget.settings")
 			oldSettings, err := os.ReadFile(settingsPath)
 			require.NoError(t, err)
-			require.NoError(t, site.SetCap(smallCost))
+			require.NoError(t, site.SetCap(budget.Cap{Budget: smallCost}))
 			require.NoError(t, os.WriteFile(settingsPath, oldSettings, 0o600))
 			require.NoError(t, os.Rename(mirrorPath, mirrorPath+".saved"))
 			account, err := registry.exchange.GetAccount(t.Context())
@@ -240,7 +240,7 @@ func TestOldBackupWithoutTheMirrorChargesNothingUnderItsOutdatedCap(t *testing.T
 			require.Equal(t, protocol.CodeOverBudget, protocol.GetCode(registry.ensureCharged(t.Context(), unused)))
 			account, err = registry.exchange.GetAccount(t.Context())
 			require.NoError(t, err)
-			require.Equal(t, smallCost, account.Spent)
+			require.Equal(t, smallCost, account.Spent.Budget)
 		})
 	}
 }

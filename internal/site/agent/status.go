@@ -85,7 +85,7 @@ func (s *Status) checkLocalState(ctx context.Context, site *state.Site) {
 	if local, err := site.GetBudget(); err != nil {
 		s.addFinding(LevelFailure, "local budget", "%v", err)
 	} else {
-		s.addFinding(LevelOK, "local budget", "spent epsilon %g of %g", local.Spent.Epsilon(), local.Cap.Epsilon())
+		s.addFinding(LevelOK, "local budget", "spent epsilon %g of %g", local.ComputeSpentEpsilon(), local.Cap.Epsilon())
 	}
 }
 
@@ -116,7 +116,7 @@ func (s *Status) checkCoordinators(
 	}
 	if err == nil {
 		s.addFinding(LevelOK, "exchange budget", "spent epsilon %g of %g; it counts a fit from its first use",
-			account.Spent.Epsilon(), account.Cap.Epsilon())
+			account.ComputeSpentEpsilon(), account.Cap.Epsilon())
 		err = s.loadReleases(ctx, client, request)
 		s.checkSanctions(account)
 	}

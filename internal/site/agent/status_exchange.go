@@ -122,8 +122,8 @@ func (s *Status) checkTable(
 	newest := generators[len(generators)-1]
 	if len(usable) == 0 {
 		s.addFinding(LevelFailure, subject,
-			"no generator fits under the caps (%v); ask the operator to raise the exchange's, "+
-				"or raise the local one with 'cirrus site configure'", account.Cap.Min(localCap))
+			"no generator fits under the exchange's cap (%v) and the local one (%v); ask the operator to raise the exchange's, "+
+				"or raise the local one with 'cirrus site configure'", account.Cap, localCap)
 		return
 	}
 	active := usable[len(usable)-1]
@@ -153,21 +153,22 @@ func (s *Status) checkTable(
 // selectArtifacts returns the artifacts of one table and kind, and those of them that both caps cover.
 func selectArtifacts(
 	site *state.Site, artifacts []state.ArtifactInfo, table string, kind protocol.ArtifactKind,
-	account protocol.Account, localCap budget.Budget,
+	account protocol.Account, localCap budget.Cap,
 ) (selected, usable []state.ArtifactInfo) {
 	// An unreadable file fails the agent's reconciliation too, which reports it.
 	unconfirmed, _ := site.LoadUnconfirmedCharges(account.Charges)
+	spent := protocol.SumCharges(slices.Concat(account.Charges, unconfirmed)...)
 	for _, artifact := range artifacts {
 		if artifact.Kind != kind || artifact.Table != table {
 			continue
 		}
 		selected = append(selected, artifact)
 		isOwnCharge := func(charge protocol.Charge) bool { return charge.ArtifactID == artifact.ID }
-		total := account.Spent.Add(sumCosts(unconfirmed))
+		total := spent
 		if !slices.ContainsFunc(unconfirmed, isOwnCharge) {
-			total = total.Add(artifact.Cost)
+			total = total.Add(protocol.SumCharges(newCharge(artifact)))
 		}
-		if slices.ContainsFunc(account.Charges, isOwnCharge) || !total.Exceeds(account.Cap.Min(localCap)) {
+		if slices.ContainsFunc(account.Charges, isOwnCharge) || (!total.Exceeds(account.Cap) && !total.Exceeds(localCap)) {
 			usable = append(usable, artifact)
 		}
 	}

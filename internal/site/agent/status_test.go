@@ -10,6 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
@@ -35,7 +36,7 @@ func TestStatusFailsIfTheQuotaHasNoRoomForABatch(t *testing.T) {
 		coordinatortest.Call(t, cluster.OperatorClient, protocol.SetLimits,
 			protocol.Limits{Site: "site", QuotaBytes: quotaBytes})
 		var status Status
-		account := protocol.Account{Balance: protocol.Balance{Cap: smallCost}}
+		account := protocol.Account{Balance: protocol.Balance{Cap: budget.Cap{Budget: smallCost}}}
 		status.checkTables(t.Context(), client, site, allianceDirectory, account)
 		require.Equal(t, "table labs", status.Findings[0].Subject)
 		require.Equal(t, expected, status.Findings[0].Level, status.Findings[0].Detail)

@@ -88,7 +88,14 @@ func (c *Client) ChargeArtifact(ctx context.Context, charge protocol.Charge) (pr
 
 // ChargeArtifactWithinCap registers a cost under the site's own cap too.
 func (c *Client) ChargeArtifactWithinCap(ctx context.Context, request protocol.CappedCharge) error {
-	_, err := rpc.CallLeader(ctx, c.RPC, protocol.ChargeArtifactWithinCap, request)
+	directory, err := c.GetDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	if !directory.HasClusterVersion(protocol.ClusterVersion5) {
+		request.LocalCap.Accounting = "" // The ledger can only sum, which the caller's own check complements.
+	}
+	_, err = rpc.CallLeader(ctx, c.RPC, protocol.ChargeArtifactWithinCap, request)
 	return err
 }
 

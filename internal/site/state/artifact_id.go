@@ -7,10 +7,11 @@ import (
 
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
-// An artifact ID is a hash of its header, then a hash of its charge's random ID, and then a MAC
-// of both and of the charge. An ID from before release 0.6.0 is only a hash of the header.
+// An artifact ID is a hash of its header, protocol.ConcentratedTag, a hash of its charge's random ID, and a MAC of
+// those and of the charge. An ID from release 0.6.0 lacks the tag, and an earlier one is only a hash of the header.
 const (
 	chargeHashOffset = 16
 	macOffset        = 24
@@ -20,16 +21,17 @@ const (
 func (s *Site) newIDSuffix(h header) []byte {
 	charge := h.Charge
 	charge.ArtifactID = digest.Sum(headerFormat.Marshal(h))
+	copy(charge.ArtifactID[protocol.ConcentratedTagOffset:], protocol.ConcentratedTag)
 	copy(charge.ArtifactID[chargeHashOffset:], hashChargeID(charge.ID))
 	copy(charge.ArtifactID[macOffset:], s.computeChargeMAC(charge))
-	return charge.ArtifactID[chargeHashOffset:]
+	return charge.ArtifactID[protocol.ConcentratedTagOffset:]
 }
 
 func (h *header) computeID() digest.Digest {
 	hashed := *h
 	hashed.IDSuffix = nil
 	id := digest.Sum(headerFormat.Marshal(hashed))
-	copy(id[chargeHashOffset:], h.IDSuffix)
+	copy(id[len(id)-len(h.IDSuffix):], h.IDSuffix)
 	return id
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -69,7 +70,7 @@ func TestCorruptHeaderIsMatchedToAChargeWithoutAnArtifactID(t *testing.T) {
 
 func TestCorruptHeaderStaysNewestInARenumberedLedger(t *testing.T) {
 	site := createSite(t)
-	require.NoError(t, site.SetCap(GetDefaultCap()))
+	require.NoError(t, site.SetCap(budget.Cap{Budget: GetDefaultCap()}))
 	for range 2 {
 		_, err := site.chargeFits("labs", []Fit{newFit(tenth)})
 		require.NoError(t, err)

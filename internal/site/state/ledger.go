@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,6 +35,15 @@ type Charge struct {
 	Cost       budget.Budget         `json:"cost"`
 	Sequence   int                   `json:"sequence"`
 	UnixTime   int64                 `json:"unix_time"`
+	// IsConcentrated means what protocol.ConcentratedTag does, also for a fit without an artifact.
+	IsConcentrated bool `json:"is_concentrated,omitempty"`
+}
+
+func (c Charge) computeTotal() budget.Total {
+	if c.IsConcentrated {
+		return budget.NewTotal(c.Cost)
+	}
+	return protocol.SumCharges(c.GetReceipt())
 }
 
 type budgetLedger struct {
@@ -42,7 +52,8 @@ type budgetLedger struct {
 	MemberID string `cbor:",omitempty"`
 	Charges  []Charge
 	// Cap is set only in the mirror, so that a restore of the settings cannot raise the cap.
-	Cap budget.Budget `cbor:",omitzero"`
+	Cap         budget.Cap  `cbor:",omitzero"`
+	InputChecks InputChecks `cbor:",omitempty"`
 	// ImportedJoinCount is set only in the local ledger, once it holds the exchange's charges from
 	// before the last join. It is then settings.JoinCount plus 1.
 	ImportedJoinCount int `cbor:",omitempty"`
@@ -50,10 +61,10 @@ type budgetLedger struct {
 
 // BudgetStatus is a snapshot of the local ledger.
 type BudgetStatus struct {
-	Cap        budget.Budget `json:"cap"`
-	Spent      budget.Budget `json:"spent"`
-	Charges    []Charge      `json:"charges"`
-	MirrorPath string        `json:"mirror_path,omitempty"`
+	protocol.Balance
+	InputChecks InputChecks `json:"-"`
+	Charges     []Charge    `json:"charges"`
+	MirrorPath  string      `json:"mirror_path,omitempty"`
 }
 
 // mergedLedger is the union of all copies of the ledger.
@@ -64,12 +75,16 @@ type mergedLedger struct {
 	maxArtifactSequence int
 }
 
-// CheckCost returns an error that matches ErrOverBudget if cost does not fit under the cap.
-func (b BudgetStatus) CheckCost(cost budget.Budget) error {
-	if b.Spent.Add(cost).Exceeds(b.Cap) {
+// CheckCosts returns an error that matches ErrOverBudget unless the cap covers a new fit for each of the valid costs.
+func (b BudgetStatus) CheckCosts(costs ...budget.Budget) error {
+	var added budget.Total
+	for _, cost := range costs {
+		added = added.Add(budget.NewTotal(cost))
+	}
+	if len(costs) > 0 && b.Spent.Add(added).Exceeds(b.Cap) {
 		return fmt.Errorf("%w: cost (%v) plus spent (%v) is above the local cap (%v); "+
-			"lower --epsilon or --delta, or keep publishing from an existing generator, which costs nothing",
-			ErrOverBudget, cost, b.Spent, b.Cap)
+			"lower --epsilon or --delta, or keep publishing from an existing generator, which costs nothing%s",
+			ErrOverBudget, added, b.Cap.ComputeSpent(b.Spent), b.Cap, b.Cap.SuggestRenyi(b.Spent, costs[0], "cirrus site configure"))
 	}
 	return nil
 }
@@ -91,7 +106,7 @@ func (b *BudgetStatus) addCharges(charges ...Charge) {
 			if len(b.Charges) > 0 {
 				charge.Sequence = max(charge.Sequence, b.Charges[len(b.Charges)-1].Sequence+1)
 			}
-			b.Charges, b.Spent = append(b.Charges, charge), b.Spent.Add(charge.Cost)
+			b.Charges, b.Spent = append(b.Charges, charge), b.Spent.Add(charge.computeTotal())
 		} else if b.Charges[index].ArtifactID.IsZero() {
 			b.Charges[index].ArtifactID = charge.ArtifactID
 		}
@@ -166,19 +181,19 @@ func (s *Site) MergeAccount(account protocol.Account) (recognized []protocol.Cha
 }
 
 func newCharge(kind protocol.ArtifactKind, table string, cost budget.Budget) Charge {
-	return Charge{ID: generateSecret(), Kind: kind, Table: table, Cost: cost, UnixTime: time.Now().Unix()}
+	return Charge{ID: generateSecret(), Kind: kind, Table: table, Cost: cost, UnixTime: time.Now().Unix(), IsConcentrated: true}
 }
 
 func (s *Site) chargeFits(table string, fits []Fit) (charges []Charge, err error) {
-	var total budget.Budget
+	var costs []budget.Budget
 	for _, fit := range fits {
 		if err := fit.Cost.Validate(); err != nil {
 			return nil, fmt.Errorf("invalid %s cost: %w", fit.Kind, err)
 		}
-		total = total.Add(fit.Cost)
+		costs = append(costs, fit.Cost)
 	}
 	err = s.updateLedger(func(status *mergedLedger) error {
-		if err := status.CheckCost(total); err != nil {
+		if err := status.CheckCosts(costs...); err != nil {
 			return err
 		}
 		for _, fit := range fits {
@@ -228,13 +243,17 @@ type ledgerCopy struct {
 // mergeLedgerCopies takes the lower cap, because either the settings or the mirror may be restored.
 func (s *Site) mergeLedgerCopies(configured settings, copies []ledgerCopy) (mergedLedger, error) {
 	status := mergedLedger{
-		BudgetStatus: BudgetStatus{Cap: configured.Cap, MirrorPath: configured.MirrorPath, Charges: []Charge{}},
+		BudgetStatus: BudgetStatus{
+			Balance: protocol.Balance{Cap: configured.Cap}, MirrorPath: configured.MirrorPath,
+			Charges: []Charge{}, InputChecks: InputChecks{},
+		},
 	}
 	for _, stored := range copies {
 		status.addCharges(stored.Charges...)
+		status.InputChecks.merge(stored.InputChecks)
 		if !stored.isMirror {
 			status.isImported = stored.ImportedJoinCount == configured.JoinCount+1
-		} else if stored.Cap != (budget.Budget{}) {
+		} else if stored.Cap != (budget.Cap{}) {
 			status.Cap = status.Cap.Min(stored.Cap)
 		}
 	}
@@ -258,14 +277,15 @@ func (s *Site) mergeLedgerCopies(configured settings, copies []ledgerCopy) (merg
 func (s *Site) writeLedgerCopies(configured settings, copies []ledgerCopy, status mergedLedger) error {
 	memberID := s.readMemberID()
 	for _, stored := range copies {
-		updated := budgetLedger{Charges: status.Charges}
+		updated := budgetLedger{Charges: status.Charges, InputChecks: status.InputChecks}
 		if stored.isMirror {
 			updated.Cap = status.Cap
 		} else if status.isImported {
 			updated.ImportedJoinCount = configured.JoinCount + 1
 		}
 		if stored.isMissing || !slices.Equal(stored.Charges, updated.Charges) || stored.Cap != updated.Cap ||
-			stored.ImportedJoinCount != updated.ImportedJoinCount || stored.MemberID != memberID {
+			stored.ImportedJoinCount != updated.ImportedJoinCount || stored.MemberID != memberID ||
+			!maps.Equal(stored.InputChecks, updated.InputChecks) {
 			if err := s.writeLedger(stored.path, updated); err != nil {
 				return err
 			}

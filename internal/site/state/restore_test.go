@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/format/budget"
 )
 
 func createMirroredSite(t *testing.T) (site *Site, mirrorPath string) {
@@ -37,12 +38,12 @@ func TestRestoreOfTheSettingsOrTheMirrorDoesNotRaiseTheCap(t *testing.T) {
 	restore := takeBackup(t, site)
 	oldMirror, err := os.ReadFile(mirrorPath)
 	require.NoError(t, err)
-	require.NoError(t, site.SetCap(newCost(tenth)))
+	require.NoError(t, site.SetCap(budget.Cap{Budget: newCost(tenth)}))
 	restore()
 	require.ErrorIs(t, tryFits(site, newFit(2*tenth)), ErrOverBudget)
 	require.NoError(t, os.WriteFile(mirrorPath, oldMirror, 0o600))
 	require.ErrorIs(t, tryFits(site, newFit(2*tenth)), ErrOverBudget)
-	require.NoError(t, site.SetCap(newCost(2*tenth)))
+	require.NoError(t, site.SetCap(budget.Cap{Budget: newCost(2 * tenth)}))
 	require.NoError(t, tryFits(site, newFit(2*tenth)))
 }
 
@@ -153,7 +154,7 @@ func TestRollbackWithoutAMirrorRestoresTheBackupsChargesAndCap(t *testing.T) {
 	original, err := site.GetBudget()
 	require.NoError(t, err)
 	restore := takeBackup(t, site)
-	require.NoError(t, site.SetCap(newCost(tenth)))
+	require.NoError(t, site.SetCap(budget.Cap{Budget: newCost(tenth)}))
 	createArtifact(t, site)
 	restore()
 	// The exchange was rolled back too, so its account is empty.
@@ -162,4 +163,24 @@ func TestRollbackWithoutAMirrorRestoresTheBackupsChargesAndCap(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, status.Spent)
 	require.Equal(t, original.Cap, status.Cap)
+}
+
+func TestMirrorKeepsTheRuleAndTheInputChecksAcrossARollback(t *testing.T) {
+	site := createSite(t)
+	require.NoError(t, site.SetMirror(filepath.Join(t.TempDir(), "mirror")))
+	require.NoError(t, site.SetCap(budget.Cap{Accounting: budget.AccountingRenyi}))
+	restore := takeBackup(t, site)
+	require.NoError(t, site.SetCap(budget.Cap{Accounting: budget.AccountingSum}))
+	accept := func(BudgetStatus) error { return nil }
+	require.NoError(t, site.RecordInputCheck(70, accept))
+	paid, err := site.GetBudget()
+	require.NoError(t, err)
+	require.NoError(t, site.RecordInputCheck(70, accept))
+	require.NoError(t, site.MarkInputChecksPaid(paid.InputChecks))
+	require.ErrorIs(t, site.RecordInputCheck(11, func(BudgetStatus) error { return ErrOverBudget }), ErrOverBudget)
+	restore()
+	status, err := site.GetBudget()
+	require.NoError(t, err)
+	require.Equal(t, budget.AccountingSum, status.Cap.GetAccounting())
+	require.Equal(t, map[int]int{70: 1}, status.InputChecks.CountUnpaid())
 }

@@ -12,7 +12,7 @@ var settingsFormat = codec.Format{Name: "site budget settings", Version: 1}
 
 // settings is stored apart from the ledger, so that the mirror of a lost ledger can be found.
 type settings struct {
-	Cap        budget.Budget
+	Cap        budget.Cap
 	MirrorPath string
 	JoinCount  int `cbor:",omitempty"`
 	// AnnounceAt is a local time of day in the layout announceLayout, or "".
@@ -26,20 +26,20 @@ func GetDefaultCap() budget.Budget {
 }
 
 // GetCap returns the local cap, even if the ledger is missing.
-func (s *Site) GetCap() (budget.Budget, error) {
+func (s *Site) GetCap() (budget.Cap, error) {
 	configured, err := s.readSettings()
 	return configured.Cap, err
 }
 
-// SetCap replaces the limits of the local cap that are not zero in limits, here and in the mirror.
+// SetCap replaces the fields of the local cap that are not zero in limits, here and in the mirror.
 // A cap below the spent total refuses every further fit.
-func (s *Site) SetCap(limits budget.Budget) error {
+func (s *Site) SetCap(limits budget.Cap) error {
 	return s.runLocked(func() error {
 		configured, err := s.readSettings()
 		if err != nil {
 			return err
 		}
-		requested := replaceLimits(configured.Cap, limits)
+		requested := configured.Cap.Replace(limits)
 		if err := requested.Validate(); err != nil {
 			return fmt.Errorf("invalid cap: %w", err)
 		}
@@ -58,25 +58,15 @@ func (s *Site) SetCap(limits budget.Budget) error {
 	})
 }
 
-func (s *Site) setMirrorCap(configured settings, limits budget.Budget) error {
+func (s *Site) setMirrorCap(configured settings, limits budget.Cap) error {
 	return runWithMirror(configured.MirrorPath, func(path string) error {
 		mirror, err := s.readLedger(path)
 		if err != nil {
 			return newMirrorError(err)
 		}
-		mirror.Cap = replaceLimits(cmp.Or(mirror.Cap, configured.Cap), limits)
+		mirror.Cap = cmp.Or(mirror.Cap, configured.Cap).Replace(limits)
 		return s.writeLedger(path, mirror)
 	})
-}
-
-func replaceLimits(current, limits budget.Budget) budget.Budget {
-	return budget.Budget{
-		MicroEpsilon: cmp.Or(
-			limits.MicroEpsilon,
-			current.MicroEpsilon,
-		),
-		PicoDelta: cmp.Or(limits.PicoDelta, current.PicoDelta),
-	}
 }
 
 // RecordJoin makes MergeAccount trust the next account, which can hold charges made under another key.

@@ -13,15 +13,15 @@ import (
 
 func TestSetCapWithoutTheMirrorOnlyLowersLimits(t *testing.T) {
 	site, mirrorPath := createMirroredSite(t)
-	require.NoError(t, site.SetCap(budget.Budget{MicroEpsilon: 2000, PicoDelta: 2000}))
+	require.NoError(t, site.SetCap(budget.Cap{Budget: budget.Budget{MicroEpsilon: 2000, PicoDelta: 2000}}))
 	require.NoError(t, os.RemoveAll(filepath.Dir(mirrorPath)))
 
-	setError := site.SetCap(budget.Budget{MicroEpsilon: 9000, PicoDelta: 1000})
+	setError := site.SetCap(budget.Cap{Budget: budget.Budget{MicroEpsilon: 9000, PicoDelta: 1000}})
 	require.NoError(t, site.SetMirror(filepath.Join(t.TempDir(), "mirror")))
 	status, err := site.GetBudget()
 	require.NoError(t, err)
 	expected := budget.Budget{MicroEpsilon: 2000, PicoDelta: 1000}
-	require.Equal(t, expected, status.Cap)
+	require.Equal(t, expected, status.Cap.Budget)
 	require.ErrorContains(t, setError, expected.String())
 }
 

@@ -58,7 +58,7 @@ func Create(directory string, budgetCap budget.Budget) (*Site, error) {
 			return fmt.Errorf("%s already holds a site secret or budget ledger: %w", directory, fs.ErrExist)
 		}
 		// The secret is written last, so that an interrupted Create can be repeated.
-		if err := site.writeSettings(settings{Cap: budgetCap}); err != nil {
+		if err := site.writeSettings(settings{Cap: budget.Cap{Budget: budgetCap}}); err != nil {
 			return err
 		}
 		if err := site.writeCharges(site.getPath(ledgerFile), nil); err != nil {

@@ -77,7 +77,7 @@ func TestCapIsExactAndSharedByTables(t *testing.T) {
 	require.NoError(t, tryFits(site, newFit(tenth)))
 	require.ErrorIs(t, tryFits(site, newFit(1)), ErrOverBudget)
 	requireSpent(t, site, 3*tenth)
-	require.NoError(t, site.SetCap(GetDefaultCap()))
+	require.NoError(t, site.SetCap(budget.Cap{Budget: GetDefaultCap()}))
 	require.NoError(t, tryFits(site, newFit(1)))
 }
 

@@ -1,7 +1,6 @@
 package training
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,68 +14,73 @@ import (
 	"cirrus.example/cirrus/internal/site/state"
 )
 
-// attemptDirectory has one file for each input check that no fit has paid for. Separate files need no lock.
-const attemptDirectory = "unpaid-checks"
+// legacyAttemptDirectory has a file for each input check of release 0.6.0 that no fit has paid for.
+const legacyAttemptDirectory = "unpaid-checks"
 
-// unpaidAttempts holds the files of attemptDirectory, and the cost of the fit that each one checked.
-type unpaidAttempts struct {
-	paths []string
-	costs []budget.Budget
-}
-
-// recordAttempt makes the next fit pay for a draw of the input check with options.
+// recordAttempt makes the next fit pay for a draw of the input check. It refuses a draw that a fit with options could
+// not pay for, so the cap also covers the draws that no fit follows.
 func recordAttempt(site *state.Site, options Options) error {
-	directory := filepath.Join(site.Directory(), attemptDirectory)
-	content, err := json.Marshal(options.getGatedCost())
-	if err == nil {
-		err = durable.MakeDirectoryAsParentOwner(directory)
+	if err := importLegacyAttempts(site); err != nil {
+		return err
 	}
-	if err == nil {
-		err = durable.WriteFileAsDirectoryOwner(filepath.Join(directory, rand.Text()+".json"), content)
-	}
-	if err != nil {
-		return fmt.Errorf("record the input check: %w", err)
-	}
-	return nil
+	return site.RecordInputCheck(options.newGate().Scale, func(status state.BudgetStatus) error {
+		return checkFit(status, options, status.InputChecks.CountUnpaid())
+	})
 }
 
-// CheckAttempts returns an error if a fit with options cannot pay for the earlier input checks.
-func CheckAttempts(site *state.Site, options Options) error {
-	attempts, err := loadAttempts(site)
+// CheckBudget returns an error unless the cap covers a fit with options, and that fit can pay for its own input check
+// and the earlier ones.
+func CheckBudget(site *state.Site, options Options) error {
+	status, err := loadBudget(site)
+	if err != nil {
+		return err
+	}
+	draws := status.InputChecks.CountUnpaid()
+	draws[options.newGate().Scale]++
+	return checkFit(status, options, draws)
+}
+
+func checkFit(status state.BudgetStatus, options Options, draws dp.GateDraws) error {
+	err := status.CheckCosts(options.listCosts()...)
 	if err == nil {
-		_, err = dp.NewGatedAccountant(options.getGatedCost(), attempts.costs...)
+		_, err = dp.NewGatedAccountant(options.getGatedCost(), draws)
 	}
 	return err
 }
 
-func loadAttempts(site *state.Site) (attempts unpaidAttempts, _ error) {
-	directory := filepath.Join(site.Directory(), attemptDirectory)
+func loadBudget(site *state.Site) (state.BudgetStatus, error) {
+	if err := importLegacyAttempts(site); err != nil {
+		return state.BudgetStatus{}, err
+	}
+	return site.GetBudget()
+}
+
+// importLegacyAttempts removes each file after the ledger has its draw, so an interruption only counts that twice.
+func importLegacyAttempts(site *state.Site) error {
+	directory := filepath.Join(site.Directory(), legacyAttemptDirectory)
 	entries, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return attempts, err
+		return err
 	}
 	for _, entry := range entries {
 		path := filepath.Join(directory, entry.Name())
 		content, err := os.ReadFile(path)
 		if durable.IsTemporaryName(entry.Name()) || errors.Is(err, fs.ErrNotExist) {
-			continue // Its check has not run yet, or a concurrent fit has paid for it.
+			continue // Its check never ran, or a concurrent fit has imported it.
 		}
 		var cost budget.Budget
 		if err == nil {
 			err = errors.Join(json.Unmarshal(content, &cost), cost.Validate())
 		}
-		if err != nil {
-			return attempts, fmt.Errorf("read the unpaid input check %s: %w", path, err)
+		if err == nil {
+			err = site.RecordInputCheck(dp.NewGate(cost).Scale, func(state.BudgetStatus) error { return nil })
 		}
-		attempts.paths = append(attempts.paths, path)
-		attempts.costs = append(attempts.costs, cost)
+		if err == nil {
+			err = os.RemoveAll(path)
+		}
+		if err != nil {
+			return fmt.Errorf("import the unpaid input check %s: %w", path, err)
+		}
 	}
-	return attempts, nil
-}
-
-// removeFiles ignores errors, because a file that remains only makes the next fit pay again.
-func (a unpaidAttempts) removeFiles() {
-	for _, path := range a.paths {
-		_ = os.Remove(path)
-	}
+	return nil
 }

@@ -17,7 +17,7 @@ const trainingShare = 1 - HeldOutFraction
 // the rows of the whole input.
 func (o Options) computeMinClassSize(tableSchema *schema.Schema, largestRowCount float64) float64 {
 	dropper, isDropper := kind.Get(tableSchema).(kind.ClassDropper)
-	accountant, err := dp.NewGatedAccountant(o.GeneratorCost)
+	accountant, err := dp.NewAccountant(o.GeneratorCost)
 	if !isDropper || err != nil {
 		return 0
 	}

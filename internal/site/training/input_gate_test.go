@@ -360,7 +360,7 @@ func TestRefusalProbabilityIsThatOfTheDraw(t *testing.T) {
 	}{
 		{records.Losses{}, 0.999},
 		{records.Losses{PatientCount: 301, UnusablePatientCount: 300, InformativePatientCount: 1}, 0.999},
-		{records.Losses{PatientCount: 20_000, InformativePatientCount: 20_000, Joins: []records.JoinLosses{{MatchedPatientCount: 355}}}, 0.5},
+		{records.Losses{PatientCount: 20_000, InformativePatientCount: 20_000, Joins: []records.JoinLosses{{MatchedPatientCount: 5 * gate.Scale}}}, 0.5},
 		{records.Losses{PatientCount: 20_000, InformativePatientCount: 20_000, OmittedPatientCount: 15*gate.Scale - gate.Scale}, 0.269},
 		{records.Losses{PatientCount: 20_000, InformativePatientCount: 20_000, Columns: []records.ColumnLosses{
 			{FirstRowMisreadCount: 1500, MisreadCount: 1500, ReadCount: 18_500},

@@ -26,6 +26,11 @@ type Options struct {
 // ComputeTotalCost returns what Train would charge.
 func (o Options) ComputeTotalCost() budget.Budget { return o.GeneratorCost.Add(o.ReferenceCost) }
 
+func (o Options) listCosts() []budget.Budget {
+	costs := []budget.Budget{o.GeneratorCost, o.ReferenceCost}
+	return slices.DeleteFunc(costs, func(cost budget.Budget) bool { return cost == budget.Budget{} })
+}
+
 // HasReference reports whether site holds a reference for tableSchema, and the newest one is intact.
 func HasReference(site *state.Site, tableSchema *schema.Schema) (bool, error) {
 	artifacts, err := site.ListArtifacts()
@@ -49,7 +54,7 @@ func HasReference(site *state.Site, tableSchema *schema.Schema) (bool, error) {
 // The two costs add up although the parts are disjoint, so the guarantee does not depend on
 // patient IDs staying the same from one extract to the next.
 func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.ArtifactInfo, error) {
-	attempts, err := loadAttempts(site)
+	status, err := loadBudget(site)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +71,8 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 		}
 		accountant, err := dp.NewAccountant(fit.Cost)
 		if len(fits) == 0 {
-			accountant, err = dp.NewGatedAccountant(fit.Cost, attempts.costs...) // The first fit pays for InputCheck.
+			// The first fit pays for InputCheck.
+			accountant, err = dp.NewGatedAccountant(fit.Cost, status.InputChecks.CountUnpaid())
 		}
 		if err != nil {
 			return nil, fmt.Errorf("invalid %s cost: %w", fit.Kind, err)
@@ -84,7 +90,7 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 	}
 	artifacts, err := site.CreateArtifacts(data.Schema, fits...)
 	if len(artifacts) > 0 {
-		attempts.removeFiles()
+		_ = site.MarkInputChecksPaid(status.InputChecks) // A failure only makes the next fit pay again.
 		err = cmp.Or(err, saveCounts(site, data.Schema.Name, counts))
 	}
 	for index := 0; err == nil && index < len(artifacts); index++ {

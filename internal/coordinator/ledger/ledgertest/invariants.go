@@ -44,9 +44,11 @@ func (w *Workload) checkBudgets(store kv.Reader, releases []protocol.Release) er
 	for index := range w.siteCount {
 		site := GetSiteName(index)
 		account, err := ledger.GetAccountPage(store, protocol.AccountPageRequest{Site: site})
-		var total budget.Budget
+		total := protocol.SumCharges(account.Charges...)
+		if !ledger.HasClusterVersion(store, protocol.ClusterVersion5) {
+			total = budget.Total{Budget: total.Budget}
+		}
 		for _, charge := range account.Charges {
-			total = total.Add(charge.Cost)
 			payers[charge.ArtifactID] = site
 		}
 		if err != nil || total != account.Spent || total.Exceeds(account.Cap) {
