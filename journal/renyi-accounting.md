@@ -56,7 +56,7 @@ and the privacy loss L of the checks satisfied E[exp((α' − 1)(L − α' u))] 
 
 That is 0.32 at the defaults, against 0.066 for a new fit, and it also covers an old fit without a check. The code adds 2%
 for the old floating-point search, and `TestLegacyTotalBoundsGatedAndUngatedFits` compares the two. Nine old fits leave
-room for 46 new ones. Above α' nothing is proven, so the charge's epsilon and delta are added on top; that happens only if
+room for 45 new ones. Above α' nothing is proven, so the charge's epsilon and delta are added on top; that happens only if
 one fit is about as large as the cap. The input checks of releases before 0.5.0, and some of 0.5.0, were never paid for
 under any rule, and no conversion can recover their number.
 

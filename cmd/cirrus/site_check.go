@@ -140,6 +140,10 @@ func (r checkResult) formatText(text *cli.Text) {
 	text.AddLine("Training would cost %v (generator %g, reference %g). This check cost nothing.",
 		r.ComputeTotalCost(), r.GeneratorCost.Epsilon(), r.ReferenceCost.Epsilon())
 	if r.Cap != nil {
-		text.AddLine("Spent so far: epsilon %g of the local cap of %g.", r.Cap.ComputeSpent(*r.Spent).Epsilon(), r.Cap.Epsilon())
+		text.AddLine(
+			"Spent so far: epsilon %g of the local cap of %g.",
+			r.Cap.ComputeSpent(*r.Spent).Epsilon(),
+			r.Cap.Epsilon(),
+		)
 	}
 }

@@ -147,7 +147,11 @@ func (r trainResult) formatText(text *cli.Text) {
 		text.AddLine("Fitted %s:\t%.12s (%v)", artifact.Kind, artifact.ID, artifact.Cost)
 	}
 	if r.Spent != (budget.Total{}) {
-		text.AddLine("Spent:\tepsilon %g of the local cap of %g", r.Cap.ComputeSpent(r.Spent).Epsilon(), r.Cap.Epsilon())
+		text.AddLine(
+			"Spent:\tepsilon %g of the local cap of %g",
+			r.Cap.ComputeSpent(r.Spent).Epsilon(),
+			r.Cap.Epsilon(),
+		)
 	}
 	if r.QualityReport != "" {
 		text.AddLine("Quality and input issues:\t%s (private)", r.QualityReport)

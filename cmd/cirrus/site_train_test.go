@@ -271,7 +271,11 @@ func TestRenyiAccountingAllowsTheFitThatTheSumRefuses(t *testing.T) {
 	for range 3 {
 		require.NoError(t, flags.trainSite(command))
 	}
-	require.ErrorContains(t, flags.trainSite(command), "--accounting renyi', the same cap allows 8 more fits at epsilon 3")
+	require.ErrorContains(
+		t,
+		flags.trainSite(command),
+		"--accounting renyi', the same cap allows 8 more fits at epsilon 3",
+	)
 	_, err := executeSiteCommand(newSiteConfigureCommand(), site, "--accounting=exact")
 	require.ErrorContains(t, err, `expected "sum" or "renyi"`)
 	_, err = executeSiteCommand(newSiteConfigureCommand(), site, "--accounting=renyi")

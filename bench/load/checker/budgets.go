@@ -30,7 +30,12 @@ func (s accountState) addCharge(charge protocol.Charge) accountState {
 	artifacts := strings.Fields(s.artifacts)
 	id := charge.ArtifactID.String()
 	if index, isCharged := slices.BinarySearch(artifacts, id); !isCharged {
-		s.Spent, s.artifacts = s.Spent.Add(protocol.SumCharges(charge)), strings.Join(slices.Insert(artifacts, index, id), " ")
+		s.Spent, s.artifacts = s.Spent.Add(
+			protocol.SumCharges(charge),
+		), strings.Join(
+			slices.Insert(artifacts, index, id),
+			" ",
+		)
 	}
 	return s
 }

@@ -97,7 +97,12 @@ func (v *verifier) setLimits(limits *protocol.Limits) error {
 func (s *SiteReport) checkBalance() error {
 	s.Usage = s.ComputeUsage()
 	if s.Spent.Exceeds(s.Cap) {
-		return fmt.Errorf("site %q has spent %s, which exceeds its cap of %s", s.Name, s.Cap.ComputeSpent(s.Spent), s.Cap)
+		return fmt.Errorf(
+			"site %q has spent %s, which exceeds its cap of %s",
+			s.Name,
+			s.Cap.ComputeSpent(s.Spent),
+			s.Cap,
+		)
 	}
 	return nil
 }

@@ -59,8 +59,16 @@ func (c exchangeCollector) Collect(metrics chan<- prometheus.Metric) {
 	for _, site := range current.Sites {
 		labels = prometheus.Labels{"site": site.Name}
 		emitMetric("site_online", "Whether the site polls for batches to score.", convertBool(site.IsOnline))
-		emitMetric("site_spent_epsilon", "Epsilon charged to the site, by the rule of its cap.", site.ComputeSpentEpsilon())
-		emitMetric("site_remaining_fits", "Fits at epsilon 1 that the cap allows.", float64(site.ComputeUsage().RemainingFitCount))
+		emitMetric(
+			"site_spent_epsilon",
+			"Epsilon charged to the site, by the rule of its cap.",
+			site.ComputeSpentEpsilon(),
+		)
+		emitMetric(
+			"site_remaining_fits",
+			"Fits at epsilon 1 that the cap allows.",
+			float64(site.ComputeUsage().RemainingFitCount),
+		)
 		emitMetric("site_cap_epsilon", "The exchange's epsilon cap for the site.", site.Cap.Epsilon())
 		emitMetric("site_accepted_total", "Accepted releases of the site.", float64(site.AcceptedCount))
 		emitMetric("site_rejected_total", "Rejected releases of the site.", float64(site.RejectedCount))

@@ -270,7 +270,9 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 	tx.recordAction(protocol.Event{Member: &member}, "joined as %s", member.Role)
 	if member.Role == protocol.RoleSite {
 		tx.actor = protocol.Peer{}
-		tx.setLimits(protocol.Limits{Site: c.Name, Cap: budget.Cap{Budget: invitation.Cap}, QuotaBytes: DefaultQuotaBytes})
+		tx.setLimits(
+			protocol.Limits{Site: c.Name, Cap: budget.Cap{Budget: invitation.Cap}, QuotaBytes: DefaultQuotaBytes},
+		)
 		tx.raiseColluderCount()
 	}
 	return member.Peer, nil

@@ -115,17 +115,20 @@ func TestRenyiCapConvertsEarlierChargesAndHidesNoExcess(t *testing.T) {
 		Version: protocol.ClusterVersion5, Coordinators: []string{ledgertest.Coordinator.Name},
 	})
 	_, err = ledgertest.Execute(l, publisher, newCharge(10, protocol.ConcentratedTag))
-	require.ErrorContains(t, err, "--accounting renyi', the same cap allows 45 more fits")
+	require.ErrorContains(t, err, "--accounting renyi', the same cap allows 44 more fits")
 	requireNoChange(t, l, protocol.CodeInvalid, ledgertest.Operator, newLimits(budget.Cap{Accounting: "exact"}))
 	ledgertest.MustExecute(l, ledgertest.Operator, newLimits(renyi))
 	// The exchange's rule does not loosen the site's own.
 	capped := ledger.ChargeArtifactWithinCap{
-		Charge: protocol.Charge(newCharge(10, protocol.ConcentratedTag)), LocalCap: budget.Cap{Budget: ledgertest.SiteCap},
+		Charge: protocol.Charge(
+			newCharge(10, protocol.ConcentratedTag),
+		),
+		LocalCap: budget.Cap{Budget: ledgertest.SiteCap},
 	}
 	requireNoChange(t, l, protocol.CodeOverBudget, publisher, capped)
 	capped.LocalCap = renyi
 	requireNoChange(t, l, protocol.CodeInvalid, publisher, capped)
-	for index := range 45 {
+	for index := range 44 {
 		ledgertest.MustExecute(l, publisher, newCharge(10+index, protocol.ConcentratedTag))
 	}
 	requireNoChange(t, l, protocol.CodeOverBudget, publisher, newCharge(55, protocol.ConcentratedTag))

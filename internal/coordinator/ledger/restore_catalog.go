@@ -97,7 +97,9 @@ func (tx *transaction) recoverCharge(entry *protocol.Entry) {
 		ArtifactID: entry.GeneratorID, Kind: protocol.ArtifactGenerator, Table: entry.Table, Cost: entry.GeneratorCost,
 	}
 	if spent := addCharge(tx, account.Spent, charge); spent.Exceeds(account.Cap) {
-		tx.setLimits(protocol.Limits{Site: entry.Site, QuotaBytes: account.QuotaBytes, Cap: account.Cap.RaiseToCover(spent)})
+		tx.setLimits(
+			protocol.Limits{Site: entry.Site, QuotaBytes: account.QuotaBytes, Cap: account.Cap.RaiseToCover(spent)},
+		)
 	}
 	asSite := *tx
 	asSite.actor = protocol.Peer{Name: entry.Site, Role: protocol.RoleSite}

@@ -115,7 +115,10 @@ func (e *exchange) makeHistory() history {
 		TokenDigest: ledgertest.MakeDigest("token"),
 	}
 	coordinatortest.Call(t, operator, protocol.ReplaceKey, revocation)
-	limits := protocol.Limits{Site: e.Sites[0].Name, Cap: budget.Cap{Budget: ledgertest.SiteCap.Add(ledgertest.SiteCap)}}
+	limits := protocol.Limits{
+		Site: e.Sites[0].Name,
+		Cap:  budget.Cap{Budget: ledgertest.SiteCap.Add(ledgertest.SiteCap)},
+	}
 	coordinatortest.Call(t, operator, protocol.SetLimits, limits)
 	generator := ledgertest.NewCharge("late", testSchema.Name, protocol.ArtifactGenerator)
 	coordinatortest.Call(t, e.JoinMember("late", protocol.RoleSite), protocol.ChargeArtifact, generator)

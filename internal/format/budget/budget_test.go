@@ -77,7 +77,7 @@ func TestTotalsOfDefaultFits(t *testing.T) {
 		[]int64{fit.PicoRho, legacyFit.Legacy.PicoRho, legacyFit.Legacy.PicoOffset, legacyFit.Legacy.MaxMicroOrder})
 	require.Equal(t, Budget{6_833_351, 100_000}, renyiCap.ComputeSpent(repeatTotal(fit, 41)))
 	require.Zero(t, renyiCap.ComputeSpent(Total{}))
-	require.Equal(t, []int{10, 90, 1, 47}, []int{
+	require.Equal(t, []int{10, 90, 1, 45}, []int{
 		sumCap.CountRemainingFits(Total{}, DefaultCost), renyiCap.CountRemainingFits(Total{}, DefaultCost),
 		sumCap.CountRemainingFits(repeatTotal(legacyFit, 9), DefaultCost),
 		renyiCap.CountRemainingFits(repeatTotal(legacyFit, 9), DefaultCost),
@@ -99,7 +99,10 @@ func TestCapCountsAndCoversAnyTotal(t *testing.T) {
 		}
 	}
 	largest := Budget{1e12, 1e11}
-	require.True(t, repeatTotal(NewTotal(largest).Add(NewLegacyTotal(largest)), 4096).Exceeds(Cap{largest, AccountingRenyi}))
+	require.True(
+		t,
+		repeatTotal(NewTotal(largest).Add(NewLegacyTotal(largest)), 4096).Exceeds(Cap{largest, AccountingRenyi}),
+	)
 }
 
 func TestLegacyFitOfALowerOrderIsAddedOnTop(t *testing.T) {

@@ -123,8 +123,11 @@ func (c Cap) ComputeUsage(total Total) Usage {
 		return Usage{}
 	}
 	return Usage{
-		Accounting: c.GetAccounting(), SumEpsilon: total.Epsilon(), RenyiEpsilon: total.computeRenyiTotal(c.Budget).Epsilon(),
-		RemainingFitCount: c.CountRemainingFits(total, DefaultCost), IsExceeded: total.Exceeds(c),
+		Accounting:        c.GetAccounting(),
+		SumEpsilon:        total.Epsilon(),
+		RenyiEpsilon:      total.computeRenyiTotal(c.Budget).Epsilon(),
+		RemainingFitCount: c.CountRemainingFits(total, DefaultCost),
+		IsExceeded:        total.Exceeds(c),
 	}
 }
 

@@ -43,7 +43,13 @@ func NewLegacyTotal(cost Budget) Total {
 	return Total{Budget: cost, Legacy: legacyTotal{
 		Budget: cost, PicoRho: halfRho, MaxMicroOrder: microPerUnit + microExcess - microExcess/50,
 		PicoOffset: addSaturated(
-			scaleUp(halfRho, highestOrder+highestOrder/50, microPerUnit), scaleUp(picoLogOfMoment, microPerUnit, microExcess)),
+			scaleUp(
+				halfRho,
+				highestOrder+highestOrder/50,
+				microPerUnit,
+			),
+			scaleUp(picoLogOfMoment, microPerUnit, microExcess),
+		),
 	}}
 }
 

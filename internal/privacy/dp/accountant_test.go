@@ -23,9 +23,10 @@ func newTestAccountant(t *testing.T, epsilon float64) *Accountant {
 func sumRecordedRho(records []Record) (rho float64) {
 	for _, record := range records {
 		cost := 0.0
-		if record.Mechanism == MechanismGate {
+		switch record.Mechanism {
+		case MechanismGate:
 			cost = float64(record.Count) / math.Pow(float64(record.Scale), 2) / 8
-		} else if record.Mechanism == MechanismGaussian {
+		case MechanismGaussian:
 			cost = math.Pow(float64(record.Sensitivity)/float64(record.Scale), 2) / 2
 		}
 		for _, part := range record.Parts {

@@ -217,7 +217,11 @@ func (r *chargeRegistry) checkCaps(receipts []protocol.Charge, localCap, exchang
 	if err := checkLocalCap(receipts, localCap); err != nil {
 		return err
 	}
-	if all := slices.Concat(receipts, unconfirmed); len(unconfirmed) > 0 && exceedsEitherCap(all, localCap, exchangeCap) {
+	if all := slices.Concat(
+		receipts,
+		unconfirmed,
+	); len(unconfirmed) > 0 &&
+		exceedsEitherCap(all, localCap, exchangeCap) {
 		return protocol.NewError(protocol.CodeOverBudget, "this artifact and those that may have been used before "+
 			"the receipts were lost sum to (%v), above the local cap (%v) or the exchange's (%v); "+
 			"publish from an earlier generator with --generator", protocol.SumCharges(all...), localCap, exchangeCap)

@@ -85,7 +85,13 @@ func (s *Status) checkLocalState(ctx context.Context, site *state.Site) {
 	if local, err := site.GetBudget(); err != nil {
 		s.addFinding(LevelFailure, "local budget", "%v", err)
 	} else {
-		s.addFinding(LevelOK, "local budget", "spent epsilon %g of %g", local.ComputeSpentEpsilon(), local.Cap.Epsilon())
+		s.addFinding(
+			LevelOK,
+			"local budget",
+			"spent epsilon %g of %g",
+			local.ComputeSpentEpsilon(),
+			local.Cap.Epsilon(),
+		)
 	}
 }
 

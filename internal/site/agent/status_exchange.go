@@ -121,9 +121,14 @@ func (s *Status) checkTable(
 	}
 	newest := generators[len(generators)-1]
 	if len(usable) == 0 {
-		s.addFinding(LevelFailure, subject,
+		s.addFinding(
+			LevelFailure,
+			subject,
 			"no generator fits under the exchange's cap (%v) and the local one (%v); ask the operator to raise the exchange's, "+
-				"or raise the local one with 'cirrus site configure'", account.Cap, localCap)
+				"or raise the local one with 'cirrus site configure'",
+			account.Cap,
+			localCap,
+		)
 		return
 	}
 	active := usable[len(usable)-1]
@@ -168,7 +173,8 @@ func selectArtifacts(
 		if !slices.ContainsFunc(unconfirmed, isOwnCharge) {
 			total = total.Add(protocol.SumCharges(newCharge(artifact)))
 		}
-		if slices.ContainsFunc(account.Charges, isOwnCharge) || (!total.Exceeds(account.Cap) && !total.Exceeds(localCap)) {
+		if slices.ContainsFunc(account.Charges, isOwnCharge) ||
+			(!total.Exceeds(account.Cap) && !total.Exceeds(localCap)) {
 			usable = append(usable, artifact)
 		}
 	}

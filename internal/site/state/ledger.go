@@ -82,9 +82,15 @@ func (b BudgetStatus) CheckCosts(costs ...budget.Budget) error {
 		added = added.Add(budget.NewTotal(cost))
 	}
 	if len(costs) > 0 && b.Spent.Add(added).Exceeds(b.Cap) {
-		return fmt.Errorf("%w: cost (%v) plus spent (%v) is above the local cap (%v); "+
-			"lower --epsilon or --delta, or keep publishing from an existing generator, which costs nothing%s",
-			ErrOverBudget, added, b.Cap.ComputeSpent(b.Spent), b.Cap, b.Cap.SuggestRenyi(b.Spent, costs[0], "cirrus site configure"))
+		return fmt.Errorf(
+			"%w: cost (%v) plus spent (%v) is above the local cap (%v); "+
+				"lower --epsilon or --delta, or keep publishing from an existing generator, which costs nothing%s",
+			ErrOverBudget,
+			added,
+			b.Cap.ComputeSpent(b.Spent),
+			b.Cap,
+			b.Cap.SuggestRenyi(b.Spent, costs[0], "cirrus site configure"),
+		)
 	}
 	return nil
 }
@@ -181,7 +187,14 @@ func (s *Site) MergeAccount(account protocol.Account) (recognized []protocol.Cha
 }
 
 func newCharge(kind protocol.ArtifactKind, table string, cost budget.Budget) Charge {
-	return Charge{ID: generateSecret(), Kind: kind, Table: table, Cost: cost, UnixTime: time.Now().Unix(), IsConcentrated: true}
+	return Charge{
+		ID:             generateSecret(),
+		Kind:           kind,
+		Table:          table,
+		Cost:           cost,
+		UnixTime:       time.Now().Unix(),
+		IsConcentrated: true,
+	}
 }
 
 func (s *Site) chargeFits(table string, fits []Fit) (charges []Charge, err error) {

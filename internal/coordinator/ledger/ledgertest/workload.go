@@ -190,7 +190,10 @@ func (w *Workload) drawOperatorAction() func() []byte {
 		return bindCommand(
 			w,
 			Operator,
-			ledger.SetLimits{Site: site, Cap: budget.Cap{Budget: budget.Budget{MicroEpsilon: w.random.Int64N(SiteCap.MicroEpsilon)}}},
+			ledger.SetLimits{
+				Site: site,
+				Cap:  budget.Cap{Budget: budget.Budget{MicroEpsilon: w.random.Int64N(SiteCap.MicroEpsilon)}},
+			},
 		)
 	case 1:
 		recall := ledger.Recall{RequestID: fmt.Sprint(len(w.history)), Site: site, Reason: "poison"}
