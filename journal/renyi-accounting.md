@@ -5,7 +5,7 @@
 The ledgers added epsilons, so the default cap refused a table's tenth fit: two and a half years of quarterly refreshes.
 A fit's noise is zCDP, and those costs compose to the same cap after 90 fits. Three things stood in the way.
 
-- The input check was bounded only at the fit's own Rényi order, about 35. The default cap's order is 4.4.
+- The input check was bounded only at the fit's own Rényi order, about 35. The default cap's order is 4.3.
 - A stored charge has only an epsilon and a delta, and does not say which mechanism it paid for.
 - Every replica must reach the same verdict, and `math.Log` differs between architectures.
 
@@ -14,7 +14,7 @@ A fit's noise is zCDP, and those costs compose to the same cap after 90 fits. Th
 A cap fixes the order α at which zCDP converts best to its epsilon and delta. A fit is allowed if the sum of the
 divergences at α, plus the conversion's overhead, stays within the cap. That is the Rényi filter of Feldman and Zrnic
 (2021), which holds when each fit's cost is chosen after the earlier results. Choosing the best order for each total would
-show 1.0 after one fit, where this shows 4.2, but has no such proof. Accepting whatever either rule accepts has none
+show 1.0 after one fit, where this shows 4.3, but has no such proof. Accepting whatever either rule accepts has none
 either: it is a union of two filters.
 
 ## The input check
@@ -54,7 +54,7 @@ and the privacy loss L of the checks satisfied E[exp((α' − 1)(L − α' u))] 
 
     D_α ≤ (α + α') ρ/2 + ln 1.25 / (α' − 1)
 
-That is 0.32 at the defaults, against 0.066 for a new fit, and it also covers an old fit without a check. The code adds 2%
+That is 0.32 at the defaults, against 0.064 for a new fit, and it also covers an old fit without a check. The code adds 2%
 for the old floating-point search, and `TestLegacyTotalBoundsGatedAndUngatedFits` compares the two. Nine old fits leave
 room for 45 new ones. Above α' nothing is proven, so the charge's epsilon and delta are added on top; that happens only if
 one fit is about as large as the cap. The input checks of releases before 0.5.0, and some of 0.5.0, were never paid for
