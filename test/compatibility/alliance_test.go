@@ -33,6 +33,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/tiles"
 	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/batchfile/batchfiletest"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/generator"
@@ -319,6 +320,14 @@ func (a *alliance) readSite(content *storedContent) {
 	content.SiteBudget, budgetError = site.GetBudget()
 	content.Artifacts, artifactError = site.ListArtifacts()
 	require.NoError(a.t, errors.Join(accountError, budgetError, artifactError))
+	// The stored expectations have only the sums, from whose charges the Rényi costs follow.
+	if sum := (budget.Total{Budget: content.Account.Spent.Budget}); content.Account.Spent != sum {
+		require.Equal(a.t, protocol.SumCharges(content.Account.Charges...), content.Account.Spent)
+		content.Account.Spent = sum
+	}
+	content.SiteBudget.Spent, content.SiteBudget.InputChecks = budget.Total{
+		Budget: content.SiteBudget.Spent.Budget,
+	}, nil
 	content.Releases = nil
 	for _, table := range slices.Sorted(maps.Keys(rowCounts)) {
 		release, err := siteClient.GetRelease(a.ctx, table)
