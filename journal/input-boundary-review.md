@@ -34,7 +34,7 @@ small scan classes is exact only in `site check` and on a terminal. Its logged f
 | Input | Result | Now |
 |---|---|---|
 | Two equal files, and one more patient in either | 10,000 rows against 20,001: one patient doubled all others. Cumulative snapshots are such files. | Rows with a patient ID stay, and the copy is reported. |
-| The first patient's record is `7,,,kg,,` | Refused exactly as a row of units, also in a refresh | A line whose ID or key has a digit is a record. |
+| The first patient's record is `7,,,kg,,` | Refused exactly as a row of units, also in a refresh | No line below a header causes an error. |
 
 The property test missed both, because it has one input file and no cell that is a unit.
 
@@ -80,8 +80,22 @@ nothing. Classes and columns too small ever to exceed their limits no longer add
   It also accepts a join that matches half of the patients, and the loss of one class among three or more to blank labels.
   Correct exports look the same, and `min_patients` declares the difference.
 - Without IDs, files that overlap or differ in order count patients twice. Distinct patients can have equal rows.
-- A patient whose ID has no digit, and whose first record holds only units, is taken for a header.
 - A refusal that no fit follows is in no ledger. Each draw is 1/S-private, and the next fit pays for all of them.
-- `site check` still refuses some exports that 0.6.0 read correctly, each with its mapping line: fields such as `Unit`,
-  `dose_unit` or `units_transfused`; a join to a dictionary; a stray file in a Parquet directory; a row of totals; and `75,300`.
-  Accepting a field whose name is unrelated to any value would also accept `hb_unit` for `haemoglobin`.
+- `1,200` in a range up to 250 needs `decimal`. It may be an outlier, which 0.6.0 read as 1.2.
+
+## A second review
+
+The first fix for a row of units exempted IDs with a digit, so the patient `smith` still decided whether a refresh ran. The kind of
+fault was that the encoder of records could return an error. It no longer can. A line of units is judged by itself, anywhere in
+a file, and is an unattributed record. The errors that remain after a header are damage to a file and the limit on rows.
+
+These were refused, although 0.6.0 read them correctly:
+
+| Export | Rule now | Option that lost |
+|---|---|---|
+| `Unit`, `dose_unit`, `units_transfused` | Each record's own cell decides whether the field could change its value, which is then a fault. | Ignoring unrelated names would also ignore `hb_unit` for `haemoglobin`. |
+| A join to a dictionary | A key that is a code needs no `lookup`. | Any key that is unique in the joined file: the placeholder visit `0` is too. |
+| `README` beside Parquet files | Documents are skipped. | Skipping all that is not Parquet hides a truncated part. |
+| A row of totals | One record without an ID or label in each file loses no row. | Any number of them hides a missing `fill_down`. |
+| `75,300` kg | A reading 100 times beyond the range is impossible. | Any reading out of range, as in 0.6.0, turns a ferritin of `12,000` into 12. |
+| The ID `1.001` | It is the patient 1001, who is omitted if both spellings occur. | Two patients would halve the protection if they are one. |

@@ -55,6 +55,7 @@ type encodedRecord struct {
 	rank, testIndex, cellEnd int32
 	matchedJoins             joinSet
 	kind                     recordKind
+	hasPeriodID              bool
 }
 
 // encodedBlock holds the usable records of a block. Each recordIndex is an index of records, in ascending order.
@@ -67,8 +68,6 @@ type encodedBlock struct {
 	variants      []variant
 	recordNumbers []source.RecordNumber
 	issues        issueLog
-	// err is the refusal of a row of units, which belongs to the header.
-	err error
 }
 
 // columnEncoder reads one column from its fields. Any of them may be nil.
@@ -77,6 +76,7 @@ type columnEncoder struct {
 	index                              int
 	isOutcome                          bool
 	value, startDate, unit, comparator *field
+	candidates                         []candidate
 	// constantStart replaces startDate.
 	constantStart time.Time
 	dates         dateParser
@@ -124,6 +124,9 @@ func newFileEncoder(in *input) (_ *fileEncoder, err error) {
 		if column.rule.Source != "" {
 			e.fieldColumns = append(e.fieldColumns, column)
 			context = append(context, column.value, column.startDate, column.unit, column.comparator)
+			for _, other := range column.candidates {
+				context = append(context, other.field)
+			}
 		}
 	}
 	for _, located := range context {
@@ -150,13 +153,11 @@ func (e *fileEncoder) newColumnEncoder(index int) (_ *columnEncoder, err error) 
 		encoder.startDate = e.getField(start)
 		encoder.dates = e.dates.withMissing(slices.Concat(e.mapping.Missing, rule.Missing))
 		encoder.constantStart, _ = parseConstantDate(start)
-	} else if column.IsNumeric() {
+	} else if column.IsNumeric() && encoder.value != nil {
 		encoder.unit = e.getField(rule.UnitSource, shared.Unit, unitKind.getImpliedName(valueName))
-		encoder.comparator = e.getField(
-			rule.ComparatorSource,
-			shared.Comparator,
-			comparatorKind.getImpliedName(valueName),
-		)
+		impliedComparator := comparatorKind.getImpliedName(valueName)
+		encoder.comparator = e.getField(rule.ComparatorSource, shared.Comparator, impliedComparator)
+		encoder.candidates = encoder.selectCandidates()
 	}
 	encoder.cellEncoder, err = newCellEncoder(column, e.mapping, encoder.value)
 	return encoder, err
@@ -194,7 +195,8 @@ func (m memo[Key, Value]) getValue(key Key, compute func() Value) Value {
 	return value
 }
 
-func (e *fileEncoder) encodeBlock(block *source.Block, isFirst bool) *encodedBlock {
+// encodeBlock returns no error, because one record would then decide visibly whether a fit happens.
+func (e *fileEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	cellCount := len(e.fieldColumns)
 	if e.long != nil {
 		cellCount = 2
@@ -211,18 +213,17 @@ func (e *fileEncoder) encodeBlock(block *source.Block, isFirst bool) *encodedBlo
 		fileEncoder: e, block: block, encoded: encoded, matches: make([]*joinedRow, len(e.joinKeys)),
 		tests: memo[testKey, *test]{}, statuses: memo[string, resultStatus]{}, units: memo[unitKey, cellUnit]{},
 	}
-	firstRow := 0
-	if isFirst {
-		var keys [][]source.Cell
-		for _, key := range slices.Concat([]*field{e.patient}, e.joinKeys) {
-			if key != nil && key.fileIndex == 0 {
-				keys = append(keys, block.Columns[key.index])
-			}
+	var keys [][]source.Cell
+	for _, key := range slices.Concat([]*field{e.patient}, e.joinKeys) {
+		if key != nil && key.fileIndex == 0 {
+			keys = append(keys, block.Columns[key.index])
 		}
-		firstRow, encoded.err = e.countUnitRows(block, 0, keys)
 	}
-	for r.row = firstRow; r.row < len(block.Lines); r.row++ {
-		if r.row == firstRow || r.long == nil || !r.hasPreviousContext() {
+	for r.row = range block.Lines {
+		if e.skipUnitRow(block, r.row, 0, keys, encoded.issues) {
+			continue
+		}
+		if r.row == 0 || r.long == nil || !r.hasPreviousContext() {
 			r.context = nil
 			r.matchJoins()
 		}
@@ -385,10 +386,13 @@ func (r *recordEncoder) encodeValue(column *columnEncoder, located *field) (isPr
 	if column.comparator != nil {
 		censoring, isComparatorKnown = r.parseComparator(column.comparator)
 	}
+	doubt := r.applyCandidates(column, &unit, censoring)
 	code, issue := column.encodeCell(cell, cellContext{r.getOrigin(located).notation, &unit, censoring})
 	switch {
 	case code == column.missingCode && issue == "":
 		return false
+	case doubt != "":
+		r.addCell(column, column.missingCode, IssueAmbiguousQualifier, doubt)
 	case !isComparatorKnown:
 		r.addCell(column, column.missingCode, IssueUnknownComparator, r.getCell(column.comparator).String())
 	case issue != "":

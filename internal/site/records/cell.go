@@ -17,6 +17,9 @@ import (
 // rangeTolerance keeps a bound that was stored as a float32 or converted from counting as outside.
 const rangeTolerance = 1e-6
 
+// maxOutlierFactor bounds the ratio of a real measurement to the nearest end of its range.
+const maxOutlierFactor = 100
+
 // synonyms lists spellings that mean the same category.
 var synonyms = [][]string{{"true", "yes", "1"}, {"false", "no", "0"}, {"female", "f"}, {"male", "m"},
 	{"yes", "y"}, {"no", "n"}}
@@ -187,14 +190,9 @@ func (e *cellEncoder) addBooleanLetters() error {
 		case !hasExactCode && !hasNormalizedCode:
 			e.exactCodes[letter] = code
 		case letterCode == e.missingCode && code != e.missingCode && !slices.ContainsFunc(columnSpellings, isLetter):
-			return fmt.Errorf(
-				"the missing for all columns lists %q, which may be PostgreSQL's %s here; add to the mapping: "+
-					"columns: {%s: {values: {%[1]s: %[4]q}}}, or list it under the column's own missing",
-				letter,
-				word,
-				e.column.Name,
-				e.formatCode(code),
-			)
+			return fmt.Errorf("the missing for all columns lists %q, which may be PostgreSQL's %s here; add to the "+
+				"mapping: columns: {%s: {values: {%[1]s: %[4]q}}}, or list it under the column's own missing",
+				letter, word, e.column.Name, e.formatCode(code))
 		}
 	}
 	return nil
@@ -305,10 +303,8 @@ func (e *cellEncoder) encodeText(text string, context cellContext) (byte, IssueK
 		}
 	}
 	censoring := cmp.Or(result.Censoring, context.censoring)
-	// A file has semicolons because its decimal mark is the comma, unless the range admits the other reading too.
-	if len(result.Values) > 1 && context.notation == quantity.NotationUnknown && strings.Contains(text, ",") &&
-		censoring != quantity.AboveLimit && !e.isMissingNumber(result.Values[0]) && !e.isInRange(unit.Apply(result.Values[0])) {
-		result.Values = result.Values[1:]
+	if len(result.Values) > 1 && !slices.ContainsFunc(result.Values, e.isMissingNumber) {
+		result.Values = e.excludeReading(result.Values, context.notation, unit.Conversion, censoring)
 	}
 	switch {
 	case result.HasPeriodGroups:
@@ -323,6 +319,30 @@ func (e *cellEncoder) encodeText(text string, context cellContext) (byte, IssueK
 		return e.missingCode, IssueAmbiguousNumber
 	}
 	return e.encodeNumber(unit.Apply(result.Values[0]), censoring)
+}
+
+// excludeReading takes the readings of a number such as 1,234 with a decimal point and with a decimal comma, which
+// semicolons imply. The implied one stands if the other is out of range, and the other only if the implied one is
+// beyond any outlier.
+func (e *cellEncoder) excludeReading(
+	readings []float64, notation quantity.Notation, conversion quantity.Conversion, censoring quantity.Censoring,
+) []float64 {
+	implied, other := readings[0], readings[1]
+	if notation == quantity.NotationUnknown {
+		implied, other = other, implied
+	}
+	// A detection limit may well lie beyond the range on its own side.
+	isBeyond := func(reading, factor float64) bool {
+		value := conversion.Apply(reading)
+		return (censoring != quantity.AboveLimit && value > max(e.column.Max, e.column.Max*factor)) ||
+			(censoring != quantity.BelowLimit && value < min(e.column.Min, e.column.Min*factor, e.column.Min/factor))
+	}
+	if isBeyond(other, 1) {
+		return []float64{implied}
+	} else if isBeyond(implied, maxOutlierFactor) {
+		return []float64{other}
+	}
+	return readings
 }
 
 func (e *cellEncoder) isMissingNumber(number float64) bool {

@@ -238,8 +238,21 @@ func TestAmbiguousMarkNeedsTheMapping(t *testing.T) {
 			"id;crp;y\n1;1,200;0\n2;>1,000;0\n3;1.200;0\n4;0,200;0\n", "",
 			"1 1 0, 2 _ 0, 3 _ 0, 4 0 0 | ambiguous_number crp 2, rounded_to_zero crp 1",
 		},
-		"point": {"id;crp;y\n1;1.200;0\n2;1,200;0\n", `decimal: "."`, "1 1 0, 2 250 0 | out_of_range crp 1"},
-		"comma": {"id;crp;y\n1;1.200;0\n2;1,200;0\n", `decimal: ","`, "1 250 0, 2 1 0 | out_of_range crp 1"},
+		"beyond any outlier": {
+			"id,crp,y\n1,\"75,300\",0\n2,\">75,300\",0\n",
+			"",
+			"1 75 0, 2 _ 0 | ambiguous_number crp 1",
+		},
+		"point": {
+			"id;crp;y\n1;1.200;0\n2;1,200;0\n",
+			`decimal: "."`,
+			"1 1 0, 2 250 0 | out_of_range crp 1",
+		},
+		"comma": {
+			"id;crp;y\n1;1.200;0\n2;1,200;0\n",
+			`decimal: ","`,
+			"1 250 0, 2 1 0 | out_of_range crp 1",
+		},
 		"default": {
 			"id,crp,y\n1,\"1,200\",0\n2,old,0\n3,,0\n",
 			formatSettings("default: 7"),
@@ -253,6 +266,9 @@ func TestAmbiguousMarkNeedsTheMapping(t *testing.T) {
 	})
 	newColumnFixture("type: integer, min: 0, max: 2540", "", "1.200", "1,200", "1.200,0").
 		requireResult(t, listRows("_ _ 1200"), "ambiguous_number x 2")
+	fixture{schema: newAgeFixture("x", "2540", "", "").schema, content: "id,x,y\n1,\"1,200\",a\n"}.
+		requireOutcome(t, "1 _ a | ambiguous_number x 1")
+	newColumnFixture("type: integer, min: 10, max: 2550", "", "1.200").requireResult(t, listRows("1200"))
 }
 
 // See journal/bugs/input/missing-letter-hides-booleans.md.

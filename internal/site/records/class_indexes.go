@@ -41,15 +41,9 @@ func (e *cellEncoder) indexClasses(isBoolean bool, globalMissing []string) error
 		// A stored number may then be a class name, as 1 may be for the classes 1 and 2.
 		if code, exists := e.classCodes[spelling]; exists && int(code) != index {
 			if !hasListedClass {
-				return fmt.Errorf(
-					"the stored label %s may be the class %q, or the index of %q; list every stored number "+
-						"in the mapping, as in columns: {%s: {values: {%d: %[2]q}}}",
-					spelling,
-					classNames[code],
-					classNames[index],
-					e.column.Name,
-					index,
-				)
+				return fmt.Errorf("the stored label %s may be the class %q, or the index of %q; list every stored "+
+					"number in the mapping, as in columns: {%s: {values: {%d: %[2]q}}}", spelling, classNames[code],
+					classNames[index], e.column.Name, index)
 			}
 			hasClassOrder = false
 		}

@@ -28,6 +28,7 @@ type collector struct {
 	patientsByID    map[keyHash]uint32
 	rowsByGroup     map[keyHash]int32
 	joinsByPatient  []joinSet
+	hasPeriodID     []bool
 	// lines holds the line of each row's first record.
 	lines     []int
 	isOmitted []bool
@@ -72,10 +73,8 @@ func (c *collector) findFile(row int) string {
 // startFile reserves memory for rowCount further rows.
 func (c *collector) startFile(encoder *fileEncoder, rowCount int) {
 	if encoder.hasSiblings {
-		c.fileStarts = append(
-			c.fileStarts,
-			fileStart{encoder.files[0].origin.path, c.data.RowCount(), c.data.PatientCount},
-		)
+		c.fileStarts = append(c.fileStarts,
+			fileStart{encoder.files[0].origin.path, c.data.RowCount(), c.data.PatientCount})
 	}
 	c.columns, c.isGrouped = encoder.columns, encoder.mapping.isGrouped()
 	hasStatus := encoder.long != nil && encoder.long.status != nil
@@ -152,10 +151,8 @@ func (c *collector) addBlock(block *encodedBlock) {
 		for _, cell := range cells {
 			c.mergeCell(row, record.rank, cell)
 			if c.hasWithdrawals && c.columns[cell.column].rule.Codes != nil {
-				c.withdrawals.results = append(
-					c.withdrawals.results,
-					loggedResult{int32(row), record.testIndex, record.rank, cell},
-				)
+				c.withdrawals.results = append(c.withdrawals.results,
+					loggedResult{int32(row), record.testIndex, record.rank, cell})
 			}
 		}
 		for ; len(claims) > 0 && claims[0].index == index; claims = claims[1:] {
@@ -176,11 +173,20 @@ func (c *collector) assignRow(record *encodedRecord) int {
 	if !exists {
 		patient = uint32(c.data.PatientCount)
 		c.data.PatientCount++
-		c.joinsByPatient = append(c.joinsByPatient, 0)
+		c.joinsByPatient, c.hasPeriodID = append(
+			c.joinsByPatient,
+			0,
+		), append(
+			c.hasPeriodID[:patient],
+			record.hasPeriodID,
+		)
 		if record.patientID != "" {
 			id := strings.Clone(record.patientID) // Releases the rest of the line.
 			c.patientsByID[patientKey], c.data.PatientIDs = patient, append(c.data.PatientIDs, id)
 		}
+	}
+	if c.hasPeriodID[patient] != record.hasPeriodID { // 1.001 and 1001 may be one person or two.
+		c.owners.sharedNumbersByID[record.patientID] = record.patientID
 	}
 	c.joinsByPatient[patient] |= record.matchedJoins
 	if c.isGrouped && record.groupKey != ungroupedKey {
@@ -268,7 +274,7 @@ func (c *collector) finishDataset(options Options) (*dataset.Dataset, *Report) {
 		}
 	}
 	c.data.KeepRows(isKept)
-	report := c.issues.buildReport()
+	report := c.issues.buildReport(max(len(c.fileStarts), 1))
 	losses.UnusablePatientCount = losses.PatientCount - c.data.PatientCount
 	report.RowCount, report.PatientCount, report.Losses = c.data.RowCount(), c.data.PatientCount, losses
 	return c.data, report

@@ -23,25 +23,9 @@ var (
 	timeLayouts = listTimeLayouts()
 	// unambiguousLayouts apply without a date_format. No text has two readings among them.
 	unambiguousLayouts = []string{
-		"2006-1-2",
-		"2006/1/2",
-		"2006.1.2",
-		"20060102",
-		"2 Jan 2006",
-		"2-Jan-2006",
-		"2Jan2006",
-		"2/Jan/2006",
-		"2006-Jan-2",
-		"Jan 2, 2006",
-		"Jan 2 2006",
-		"2 January 2006",
-		"2-January-2006",
-		"January 2, 2006",
-		"January 2 2006",
-		"Monday, January 2, 2006",
-		"Monday, 2 January 2006",
-		"Mon, 2 Jan 2006",
-		"2006年1月2日",
+		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2 Jan 2006", "2-Jan-2006", "2Jan2006", "2/Jan/2006",
+		"2006-Jan-2", "Jan 2, 2006", "Jan 2 2006", "2 January 2006", "2-January-2006", "January 2, 2006",
+		"January 2 2006", "Monday, January 2, 2006", "Monday, 2 January 2006", "Mon, 2 Jan 2006", "2006年1月2日",
 	}
 	// commonLayoutsByLength holds the forms of ISO 8601 without a time zone.
 	commonLayoutsByLength = map[int]string{10: time.DateOnly, 16: "2006-01-02 15:04", 19: time.DateTime}
@@ -53,28 +37,9 @@ var (
 
 func listTimeLayouts() (layouts []string) {
 	clocks := []string{
-		" 15:04:05",
-		"T15:04:05",
-		":15:04:05",
-		"150405",
-		" 15:04",
-		"T15:04",
-		":15:04",
-		"1504",
-		"15",
-		"T150405",
-		" 150405",
-		" 3:04:05 PM",
-		" 3:04 PM",
-		" 3:04:05PM",
-		" 3:04PM",
-		" 3.04.05 PM",
-		":3:04:05 PM",
-		" 15.04.05",
-		", 15:04:05",
-		", 15:04",
-		", 3:04:05 PM",
-		", 3:04 PM",
+		" 15:04:05", "T15:04:05", ":15:04:05", "150405", " 15:04", "T15:04", ":15:04", "1504", "15", "T150405",
+		" 150405", " 3:04:05 PM", " 3:04 PM", " 3:04:05PM", " 3:04PM", " 3.04.05 PM", ":3:04:05 PM", " 15.04.05",
+		", 15:04:05", ", 15:04", ", 3:04:05 PM", ", 3:04 PM",
 	}
 	for _, clock := range clocks {
 		layouts = append(layouts, clock, clock+"Z07:00")

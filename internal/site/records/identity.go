@@ -3,6 +3,7 @@ package records
 import (
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -47,9 +48,12 @@ func (in *input) parseKey(name string, cell *source.Cell, file *origin) (string,
 		return "", IssueInvalidEncoding
 	case key == "" || isRounded(*cell) || isSpreadsheetError(text):
 		return "", IssueUnreadableKey
-	case name != in.mapping.PatientID || in.mapping.Decimal != "" || cell.IsNumber || !strings.Contains(text, "."):
-	// 1.001 may be the patient 1001 or another. 12.000 is what a decimal type makes of 12, unless periods group digits.
-	case periodKeyPattern.MatchString(cleanText(text)) && (strings.Contains(key, ".") || file.notation == quantity.NotationUnknown):
+	case name != in.mapping.PatientID || in.mapping.Decimal != "" || !strings.Contains(text, "."):
+	// As for 1,001, a patient who counted as two would lose protection.
+	case periodKeyPattern.MatchString(key):
+		return strings.Replace(key, ".", "", 1), ""
+	// 12.000 is what a decimal type makes of 12, unless periods group digits.
+	case file.notation == quantity.NotationUnknown && periodKeyPattern.MatchString(cleanText(text)):
 		return "", IssueUnreadableKey
 	}
 	return key, ""
@@ -75,11 +79,8 @@ func isRounded(cell source.Cell) bool {
 
 // isSpreadsheetError reports whether a formula gave no value, which would merge all records that it was meant to identify.
 func isSpreadsheetError(text string) bool {
-	switch text {
-	case "#REF!", "#VALUE!", "#NAME?", "#NUM!", "#NULL!", "#DIV/0!", "#SPILL!", "#CALC!":
-		return true
-	}
-	return false
+	errorTexts := []string{"#REF!", "#VALUE!", "#NAME?", "#NUM!", "#NULL!", "#DIV/0!", "#SPILL!", "#CALC!"}
+	return strings.HasPrefix(text, "#") && slices.Contains(errorTexts, text)
 }
 
 // normalizeLocalKey is normalizeKey under the mapping's decimal mark.

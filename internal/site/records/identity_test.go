@@ -76,7 +76,7 @@ func TestPatientIDsInText(t *testing.T) {
 		{spelling: "1.23457e+06", issue: "no_patient_id"},
 		{spelling: "1.23457e+11", issue: "no_patient_id"},
 		{spelling: "1.2345678901234568E17", issue: "no_patient_id"},
-		{spelling: "12.345", issue: "no_patient_id"},
+		{spelling: "12.345", expected: "12345"},
 		{spelling: "12.345", decimal: ",", expected: "12345"},
 		{spelling: "12.345", decimal: ".", expected: "12.345"},
 		{spelling: "12.345,00", decimal: ",", expected: "12345"},
@@ -189,6 +189,20 @@ func TestBinaryKeysNeedTheMapping(t *testing.T) {
 				encodeKeys("AB1\x00", "\x02ab1", "007", "M\xdc1"), "binary_keys: text",
 				"ab1 1 0, ab1 1 0, 7 1 0 | invalid_encoding id 1, no_patient_id id 1",
 			},
+		},
+	)
+}
+
+func TestIDsThatDifferOnlyByAPeriodAreOmitted(t *testing.T) {
+	fixture{
+		schema:  newValueSchema(""),
+		content: "id,crp,y\n1.001,5,0\n1.002,6,0\n1001,7,0\n",
+	}.runTable(
+		t,
+		map[string]tableCase{
+			"default": {"", "", "1002 6 0 | conflicting_identity 2"},
+			"point":   {"", `decimal: "."`, "1.001 5 0, 1.002 6 0, 1001 7 0"},
+			"comma":   {"", `decimal: ","`, "1001 5 0, 1002 6 0, 1001 7 0"},
 		},
 	)
 }

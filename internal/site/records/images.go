@@ -69,12 +69,8 @@ func (r *recordEncoder) encodeImages() {
 	for index, image := range images {
 		line := encoded.records[index].line
 		addIssue := func(kind IssueKind, detail string) {
-			encoded.issues.addIssue(
-				kind,
-				column.column.Name,
-				line,
-				cmp.Or(image.name, fmt.Sprint("row ", line))+": "+detail,
-			)
+			encoded.issues.addIssue(kind, column.column.Name, line,
+				cmp.Or(image.name, fmt.Sprint("row ", line))+": "+detail)
 		}
 		if image.err != nil {
 			encoded.cells[r.imageCells[index].cellIndex].state = stateLost

@@ -43,6 +43,8 @@ type field struct {
 	fieldType          source.FieldType
 	// mayHoldInitials marks an implied comparator field named operator, which may name a member of staff.
 	mayHoldInitials bool
+	// candidates holds the fields that may qualify this one.
+	candidates []candidate
 }
 
 // input is a main file and its joins.
@@ -165,20 +167,14 @@ func (in *input) locateFields(table *source.Table, names []string) (fields []*fi
 		case 0:
 			unresolved = append(unresolved, name)
 		case 1:
-			fields = append(
-				fields,
-				&field{name: name, headerIndex: matches[0], headerUnit: table.Header.GetUnit(matches[0])},
-			)
+			index := matches[0]
+			fields = append(fields, &field{name: name, headerIndex: index, headerUnit: table.Header.GetUnit(index)})
 		default:
 			return nil, nil, fmt.Errorf("columns %d and %d both match %q; rename one, or set source to its exact name",
 				matches[0]+1, matches[1]+1, name)
 		}
 	}
-	qualifiers, err := in.locateQualifiers(table, fields)
-	if err != nil {
-		return nil, nil, err
-	}
-	fields = append(fields, qualifiers...)
+	fields = append(fields, in.locateQualifiers(table, fields)...)
 	return fields, unresolved, in.checkTypes(table, fields)
 }
 

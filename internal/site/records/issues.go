@@ -12,6 +12,7 @@ const (
 	IssueLocaleDamage          IssueKind = "locale_damage"
 	IssueUnexpectedUnit        IssueKind = "unexpected_unit"
 	IssueAmbiguousUnit         IssueKind = "ambiguous_unit"
+	IssueAmbiguousQualifier    IssueKind = "ambiguous_qualifier"
 	IssueMixedUnits            IssueKind = "mixed_units"
 	IssueMixedSystems          IssueKind = "mixed_systems"
 	IssueAmbiguousCode         IssueKind = "ambiguous_code"
@@ -41,7 +42,9 @@ const (
 	IssueQuotedRecords         IssueKind = "quoted_records"
 	IssueNoPatientID           IssueKind = "no_patient_id"
 	IssueUnattributedJoinedRow IssueKind = "unattributed_joined_row"
+	IssueUnitRow               IssueKind = "unit_row"
 	IssueEmptyFile             IssueKind = "empty_file"
+	IssueTotalsRow             IssueKind = "totals_row"
 	IssueCensored              IssueKind = "censored"
 	IssueLimitOffGrid          IssueKind = "limit_off_grid"
 	IssueRoundedToZero         IssueKind = "rounded_to_zero"
@@ -96,11 +99,13 @@ var descriptionsByKind = map[IssueKind]struct {
 			"removed the decimal marks, so OTHER VALUES IN THIS FILE MAY BE WRONG TOO: export it again. If " +
 			`periods do group thousands here, set decimal: ",".`},
 	IssueUnexpectedUnit: {EffectCell,
-		"The unit has no known conversion to the column's; read as missing. Add it to the column's " +
-			"factors."},
+		"The unit has no known conversion to the column's; read as missing. Add it to the column's factors."},
 	IssueAmbiguousUnit: {EffectCell,
 		"A unit field that the mapping does not name disagrees with the header or the unit setting; read " +
 			"as missing. Name the field in the column's unit_source, or list it under ignore."},
+	IssueAmbiguousQualifier: {EffectCell,
+		"Another field may hold this value's unit or comparator, which would change it; read as missing. Add one of " +
+			"the example's two lines to the mapping."},
 	IssueMixedUnits: {EffectCell,
 		"The results have different units, and ARE NOT CONVERTED, because the schema's column has none. " +
 			"Set the column's unit to the one that the alliance expects, or list each in its factors."},
@@ -171,8 +176,8 @@ var descriptionsByKind = map[IssueKind]struct {
 		"Several patients have this key; their records with it are dropped. Give both files the patient " +
 			"ID. If the joined rows belong to no patient, add lookup: true to the join."},
 	IssueConflictingIdentity: {EffectOmitted,
-		"Several patient IDs have this medical record number; their rows are dropped. If each number is " +
-			"one person, set the mapping's patient_key to its system."},
+		"Several patient IDs have this medical record number, or differ only by a period; their rows are dropped. " +
+			`If each is one person, set the mapping's patient_key to its system, or decimal: ",". If not, decimal: ".".`},
 	IssueSharedImage: {EffectOmitted,
 		"Several patients have this image, which a batch could reproduce; their rows are dropped. Check " +
 			"the paths and join keys, remove repeated lines, and give each person one ID."},
@@ -184,13 +189,18 @@ var descriptionsByKind = map[IssueKind]struct {
 			"read. Remove stray quotes."},
 	IssueNoPatientID: {EffectUnattributed,
 		"The patient ID is blank, listed under missing, not UTF-8, rounded (1.2E+11), or needs the " +
-			"mapping's decimal (1.001) or, in FHIR, patient_key: id, urn or an identifier system; the record " +
+			"mapping's decimal (12.000) or, in FHIR, patient_key: id, urn or an identifier system; the record " +
 			"is dropped. If only a patient's first row has it, set fill_down."},
 	IssueUnattributedJoinedRow: {EffectUnattributed,
 		"This row of a joined file has no usable key or patient ID, so it matches no record. Export both " +
 			"in every row, as integers or text."},
+	IssueUnitRow: {EffectUnattributed,
+		"This line holds units, which ARE NOT APPLIED to the other lines. If they should be, add the example to the " +
+			"mapping, or each unit to its column's factors."},
 	IssueEmptyFile: {EffectUnattributed,
 		"The file has no header and no record. Export it again, or list it under exclude."},
+	IssueTotalsRow: {EffectNone,
+		"The record has neither a patient ID nor a label, like a row of totals; it is ignored."},
 	IssueCensored: {EffectNone,
 		"A detection limit; read as the adjacent level beyond the limit. No action is needed."},
 	IssueLimitOffGrid: {EffectNone,

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
 
 	"cirrus.example/cirrus/internal/base/filepaths"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
@@ -107,6 +109,19 @@ func (e *fileEncoder) loadJoins(rows *collector) error {
 	return nil
 }
 
+// codeKeyPattern matches the normalized names of the keys of vocabularies and of wards.
+var codeKeyPattern = regexp.MustCompile(
+	`(concept|type|^item)id$|^(icd\d*|loinc|snomed|test|dx|diagnosis)code$|^(ward|department|caresite)(id|code)?$`)
+
+// isCodeKey reports whether the key of join is a code that patients share by definition.
+func (in *input) isCodeKey(join Join) bool {
+	isCategory := func(column schema.Column) bool {
+		return column.Values != nil && in.mapping.Columns[column.Name].Source == join.Key
+	}
+	return codeKeyPattern.MatchString(source.NormalizeName(join.Key)) ||
+		(in.mapping.Long != nil && in.mapping.Long.Code == join.Key) || slices.ContainsFunc(in.schema.Columns, isCategory)
+}
+
 // joinPart describes the blocks of one joined file, whose columns are its fields, the key and any patient ID.
 type joinPart struct {
 	*input
@@ -123,6 +138,7 @@ func (e *fileEncoder) loadPart(join Join, first *inputFile, joined *joinedTable,
 		return err
 	}
 	defer table.Close()
+	join.IsLookup = join.IsLookup || e.isCodeKey(join)
 	part := joinPart{input: e.input, Join: join, origin: e.newOrigin(join.File, table)}
 	if part.fields, _, err = e.locateFields(table, first.names); err != nil {
 		return fmt.Errorf("%s: %w", join.File, err)
@@ -142,26 +158,16 @@ func (e *fileEncoder) loadPart(join Join, first *inputFile, joined *joinedTable,
 	part.hasPatientID, part.suppliesPatientID = len(keys) > 1, slices.Contains(first.names, e.mapping.PatientID)
 	joined.hasPatientIDs = joined.hasPatientIDs && part.hasPatientID
 	if err = e.checkTypes(table, keys); err == nil {
-		isFirst := true
 		err = e.readBlocks(table, slices.Concat(part.fields, keys), func(decode func() *source.Block) error {
-			block, firstRow := decode(), 0
-			if isFirst {
-				var err error
-				if firstRow, err = e.countUnitRows(
-					block,
-					joined.joinIndex+1,
-					block.Columns[len(part.fields):],
-				); err != nil {
-					return err
-				}
-			}
-			isFirst = false
+			block := decode()
 			rows.issues.addSkippedRecords(block, filepath.Base(join.File))
 			if join.Key == e.mapping.PatientID {
 				rows.owners.addRecordNumbers(e.normalizeRecordNumbers(block.RecordNumbers, part.origin))
 			}
-			for row := firstRow; row < len(block.Lines); row++ {
-				part.indexRow(block, row, joined, rows.issues)
+			for row := range block.Lines {
+				if !e.skipUnitRow(block, row, joined.joinIndex+1, block.Columns[len(part.fields):], rows.issues) {
+					part.indexRow(block, row, joined, rows.issues)
+				}
 			}
 			return checkRowCount(len(joined.rows), maxRowCount)
 		})

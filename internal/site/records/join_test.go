@@ -362,3 +362,18 @@ func checkRoundedKeys[Key float32 | float64](t *testing.T, limit int64) {
 		[]int{losses.PatientCount, losses.UnusablePatientCount, losses.OmittedPatientCount},
 	)
 }
+
+func TestJoinByACodeIsALookup(t *testing.T) {
+	for key, expected := range map[string]string{
+		"itemid": "1 5 1, 2 6 1", "condition_concept_id": "1 5 1, 2 6 1", "visit_code": "shared_key names.csv 2",
+	} {
+		fixture{
+			schema:  newValueSchema(""),
+			content: "id,crp," + key + "\n1,5,7\n2,6,7\n",
+			otherFiles: map[string]string{
+				"names.csv": key + ",y\n7,1\n",
+			},
+			mapping: "joins: [{file: names.csv, key: " + key + "}]",
+		}.requireOutcome(t, expected)
+	}
+}

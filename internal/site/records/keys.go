@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"cirrus.example/cirrus/internal/site/records/source"
@@ -58,12 +59,18 @@ func (r *recordEncoder) encodeKeys(record *encodedRecord, recordTime time.Time) 
 			if !slices.ContainsFunc(r.block.Columns, hasValue) {
 				r.addIssue(IssueIgnoredResource, "", "no value in a field that is read")
 				return false
+			} else if r.mayBeTotals() {
+				r.addIssue(IssueTotalsRow, r.patient.name, "")
+				return false
 			} else if r.keyIssue.Kind == IssueInvalidEncoding {
 				r.addIssue(IssueInvalidEncoding, r.patient.name, "")
 			}
 			r.addIssue(IssueNoPatientID, r.patient.name, r.getCell(r.patient).String())
 			return false
 		}
+		cell := r.getCell(r.patient)
+		record.hasPeriodID = r.mapping.Decimal == "" && (cell.Number != math.Trunc(cell.Number) ||
+			(strings.Contains(cell.Text, ".") && strings.Replace(cleanText(cell.Text), ".", "", 1) == record.patientID))
 	}
 	record.groupKey = r.buildGroupKey(recordTime)
 	if issue := r.keyIssue; issue.Kind != "" {
@@ -74,6 +81,14 @@ func (r *recordEncoder) encodeKeys(record *encodedRecord, recordTime time.Time) 
 		r.addIssue(issue.Kind, issue.Column, issue.Examples[0])
 	}
 	return true
+}
+
+// mayBeTotals reports whether the current record, which has no patient ID, has no label either.
+func (r *recordEncoder) mayBeTotals() bool {
+	return r.long == nil && r.keyIssue.Kind == "" &&
+		!slices.ContainsFunc(r.fieldColumns, func(column *columnEncoder) bool {
+			return column.column.Name == r.schema.Label && column.isReadable(r.getCell(column.value))
+		})
 }
 
 // buildGroupKey never takes a blank for a visit, which would merge the results of many years. It falls

@@ -267,11 +267,8 @@ func (r ColumnMapping) validate(column *schema.Column, isRequired, isLong bool) 
 	}
 	for class, count := range r.MinPatientCounts {
 		if !isRequired || !slices.Contains(column.Values, class) || count < 0 {
-			return fmt.Errorf(
-				"min_patients has %q: %d; expected a class of an outcome, and a number from 0",
-				class,
-				count,
-			)
+			return fmt.Errorf("min_patients has %q: %d; expected a class of an outcome, and a number from 0", class,
+				count)
 		}
 	}
 	for unit, factor := range r.Factors {

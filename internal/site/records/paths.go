@@ -24,6 +24,9 @@ var (
 			`(SUCCESS|temporary|logs|metadata|common_metadata|spark_metadata|impala_insert_staging|delta_log|delta_index|` +
 			`change_data|symlink_format_manifest|orc_acid_version|metadata_acid|checkpoints?|\$folder\$)$))`,
 	)
+	// documentPattern matches the files that describe an export, in formats that hold no part of a Parquet table.
+	documentPattern = regexp.MustCompile(`(?i)^_?(readme|license|manifest|thumbs\.db)$|` +
+		`\.(txt|ini|md|pdf|html?|docx?|json|ya?ml|log|sql|py|r|sh|crc|md5|sha\d+)$`)
 	partPattern = regexp.MustCompile(`(?i)\.parquet(\.(gz|gzip|snappy|zst|zstd|lz4|br|brotli))?$`)
 )
 
@@ -33,6 +36,7 @@ var (
 func (m Mapping) ListFiles(patterns []string) ([]string, error) {
 	lister := fileLister{
 		exclude:       m.Exclude,
+		joins:         m.Joins,
 		logs:          source.TableLogs{IsDeclaredPlain: m.IsPlainParquet},
 		pathsByTarget: map[string]string{},
 	}
@@ -40,11 +44,9 @@ func (m Mapping) ListFiles(patterns []string) ([]string, error) {
 		matches := []string{pattern}
 		if _, err := os.Stat(pattern); err != nil {
 			if strings.Contains(pattern, "**") {
-				return nil, fmt.Errorf(
-					"%s: ** is not supported; name the directory to read every Parquet file below it, "+
-						"or give one pattern for each depth, such as 'DIRECTORY/*.csv' and 'DIRECTORY/*/*.csv'",
-					pattern,
-				)
+				return nil, fmt.Errorf("%s: ** is not supported; name the directory to read every Parquet file below "+
+					"it, or give one pattern for each depth, such as 'DIRECTORY/*.csv' and 'DIRECTORY/*/*.csv'",
+					pattern)
 			}
 			var matchError error
 			if matches, matchError = lister.matchPattern(filepath.Clean(pattern)); matchError != nil {
@@ -68,6 +70,7 @@ func (m Mapping) ListFiles(patterns []string) ([]string, error) {
 
 type fileLister struct {
 	exclude, paths []string
+	joins          []Join
 	logs           source.TableLogs
 	// pathsByTarget holds the path under which each file or directory was reached.
 	pathsByTarget map[string]string
@@ -82,6 +85,12 @@ func (l *fileLister) isExcluded(path string) bool {
 		isMatch, _ := filepath.Match(pattern, strings.Join(suffix, string(filepath.Separator))) // validate checks it.
 		return isMatch
 	})
+}
+
+// isJoined reports whether path is no Parquet file, and a join names it.
+func (l *fileLister) isJoined(path string) bool {
+	isNamed := func(join Join) bool { return filepaths.IsSameFile(join.File, path) }
+	return !partPattern.MatchString(path) && slices.ContainsFunc(l.joins, isNamed)
 }
 
 func newEntryError(path string, cause error) error {
@@ -183,6 +192,7 @@ func (l *fileLister) addEntry(path string, isMatch bool, links *[]string) error 
 	for _, entry := range entries {
 		switch child := filepath.Join(filepaths.ResolveParents(path), entry.Name()); {
 		case markerPattern.MatchString(entry.Name()) || l.isExcluded(child):
+		case entry.Type().IsRegular() && (documentPattern.MatchString(entry.Name()) || l.isJoined(child)):
 		case entry.Name()[0] == '_':
 			return newEntryError(child, errUnderscoreName)
 		case entry.Type() == fs.ModeSymlink:

@@ -71,7 +71,7 @@ func TestPatternsAndDirectoriesListTheirFiles(t *testing.T) {
 func TestEveryOtherEntryIsRefusedUntilItIsExcluded(t *testing.T) {
 	for pattern, entries := range map[string]string{
 		"t": "000001_0 part-00000-c000 2023/0 0.parquet.bak 0.parquet_old a_copy 8e4c_data.0.parq year=2019/data.orc order7 " +
-			"README masks/7.raw images/7.png 2023.json _2023/0.parquet _labels.parquet _status=withdrawn/0.parquet " +
+			"2023.csv masks/7.raw images/7.png 2023.ndjson _2023/0.parquet _labels.parquet _status=withdrawn/0.parquet " +
 			"_year=2023/0.parquet _withdrawn_QUJDRQ==/0.parquet _2023>unmounted 2023>unmounted year=2024/month=1>unmounted " +
 			"1.parquet>unmounted images/patient_id=7>deleted IM000007>deleted",
 		"t/*/*.parquet": "2023>unmounted 7.txt>deleted _2023/0.parquet x=1/_x3Qa.parquet x=1/1.parquet>unmounted",
@@ -87,8 +87,10 @@ func TestEveryOtherEntryIsRefusedUntilItIsExcluded(t *testing.T) {
 			})
 		}
 	}
-	writeTree(t, "t/0.parquet t/a/images/7.png t/b/images/0.parquet t/7.pdf")
-	requireListing(t, "t/0.parquet t/b/images/0.parquet", "exclude: [a/images/, '*.pdf']", "t")
+	writeTree(t, "t/0.parquet t/a/images/7.png t/b/images/0.parquet t/7.png")
+	requireListing(t, "t/0.parquet t/b/images/0.parquet", "exclude: [a/images/, '*.png']", "t")
+	writeTree(t, "t/0.parquet t/README t/notes.md t/_manifest.json t/a/query.sql t/labels.csv")
+	requireListing(t, "t/0.parquet", "joins: [{file: t/labels.csv, key: id}]", "t")
 }
 
 func TestListedFileMustOpen(t *testing.T) {

@@ -1,15 +1,18 @@
 package records
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/site/records/quantity"
 	"cirrus.example/cirrus/internal/site/records/source"
 )
+
+// maxDistantFactor admits grams as the unit of a weight in kilograms, but not milligrams.
+const maxDistantFactor = 2000
 
 // qualifierKind describes the fields that give the unit or the comparator of a value.
 type qualifierKind struct {
@@ -84,9 +87,32 @@ func (in *input) listUnqualifiedValues(fields []*field, kind qualifierKind) (val
 	return values
 }
 
-// locateQualifiers returns the fields such as crp_unit whose name says which of fields they qualify. It refuses any
-// other that may qualify one of them, because only the site knows whether it does.
-func (in *input) locateQualifiers(table *source.Table, fields []*field) (qualifiers []*field, _ error) {
+// relation is the evidence in a header that a field qualifies a value.
+type relation int
+
+const (
+	relationNone relation = iota
+	// relationBare is a field such as Unit elsewhere in the header, and relationDistant one such as dose_unit.
+	relationBare
+	relationDistant
+	// relationAdjacent is a bare field after the value, or any in a long file. relationTrailing precedes no value.
+	relationAdjacent
+	relationTrailing
+	// relationNamed has a part of the value's name, and relationImplied leaves no doubt.
+	relationNamed
+	relationImplied
+)
+
+// candidate is a field that may qualify a value. Its cell in each record decides whether that matters.
+type candidate struct {
+	*field
+	relation relation
+	// settings holds the two mapping lines that settle it.
+	kindName, settings string
+}
+
+// locateQualifiers returns the fields such as crp_unit whose name says which of fields they qualify, and the candidates.
+func (in *input) locateQualifiers(table *source.Table, fields []*field) (qualifiers []*field) {
 	isClaimed := map[int]bool{}
 	for _, name := range slices.Concat(in.mapping.listFields(in.schema), in.mapping.Ignore) {
 		for _, index := range table.Header.Find(name) {
@@ -95,63 +121,141 @@ func (in *input) locateQualifiers(table *source.Table, fields []*field) (qualifi
 	}
 	for _, kind := range []qualifierKind{unitKind, comparatorKind} {
 		values := in.listUnqualifiedValues(fields, kind)
-		// A second qualifier of one value is refused too.
 		for index, name := range table.Header {
-			stem, isQualifier := kind.findStem(name)
-			if !isQualifier || isClaimed[index] || len(values) == 0 {
+			if _, isQualifier := kind.findStem(name); !isQualifier || isClaimed[index] || values == nil {
 				continue
 			}
-			owner, isImplied := findOwner(table.Header, index, stem, values)
-			if owner == nil {
-				continue
+			located := &field{name: "\x00" + name, headerIndex: index}
+			located.mayHoldInitials = strings.Contains(strings.ToLower(name), "operator")
+			relations := kind.listRelations(table.Header, index, values)
+			closest := slices.Max(relations)
+			for position, relation := range relations {
+				value := values[position]
+				isImplied := func(other *field) bool { return other.name == kind.getImpliedName(value.name) }
+				if relation == relationImplied && !slices.ContainsFunc(qualifiers, isImplied) {
+					located.name = kind.getImpliedName(value.name)
+				} else if relation != relationNone && (relation == closest || closest < relationTrailing) {
+					added := candidate{
+						located,
+						relation,
+						kind.name,
+						fmt.Sprintf(value.setting+" or ignore: [%[1]q]", name),
+					}
+					value.candidates = append(value.candidates, added)
+				}
 			}
-			implied := &field{name: kind.getImpliedName(owner.name), headerIndex: index}
-			isRepeated := slices.ContainsFunc(qualifiers, func(other *field) bool { return other.name == implied.name })
-			if !isImplied || isRepeated {
-				return nil, fmt.Errorf(
-					"the field %q may hold the %s of %q; if it does, add to the mapping: "+owner.setting+
-						". Otherwise add: ignore: [%[1]q]",
-					name,
-					kind.name,
-					owner.name,
-					name,
-				)
+			if closest != relationNone {
+				qualifiers = append(qualifiers, located)
 			}
-			implied.mayHoldInitials = strings.Contains(strings.ToLower(name), "operator")
-			qualifiers = append(qualifiers, implied)
 		}
 	}
-	return qualifiers, nil
+	return qualifiers
 }
 
-// findOwner returns the value that the qualifier at index may belong to, or nil, and whether its stem says so.
-func findOwner(header source.Header, index int, stem string, values []numericValue) (_ *numericValue, isImplied bool) {
-	var related, preceding, long *numericValue
-	for position := range values {
-		value := &values[position]
-		isPlain := value.isLong && plainValuePattern.MatchString(value.names[0]) &&
-			(stem == "" || plainValuePattern.MatchString(stem))
-		if stem == value.names[0] || isPlain {
-			return value, true
-		}
-		isRelated := func(name string) bool { return strings.Contains(name, stem) || strings.Contains(stem, name) }
-		if stem != "" && !isDigits(stem) && slices.ContainsFunc(value.names, isRelated) {
-			related = cmp.Or(related, value)
-		}
-		if value.headerIndex == index-1 {
-			preceding = value
-		}
-		if value.isLong {
-			long = value
+// listRelations returns the relation of the qualifier at index to each of values.
+func (k qualifierKind) listRelations(header source.Header, index int, values []numericValue) []relation {
+	stem, _ := k.findStem(header[index])
+	isBare := isBareStem(stem)
+	isRelated := func(name string) bool { return strings.Contains(name, stem) || strings.HasPrefix(stem, name) }
+	hasOtherOwner, hasPlainValue, lastBareIndex, bareCount := false, false, index, 0
+	for position, name := range header {
+		if other, isQualifier := k.findStem(name); !isQualifier {
+			hasOtherOwner = hasOtherOwner || strings.HasPrefix(source.NormalizeName(name), stem)
+			hasPlainValue = hasPlainValue || plainValuePattern.MatchString(source.NormalizeName(name))
+		} else if isBareStem(other) {
+			lastBareIndex, bareCount = position, bareCount+1
 		}
 	}
+	// If a value follows the last bare field, each may precede its value.
+	mayLead := slices.ContainsFunc(values,
+		func(value numericValue) bool { return value.headerIndex == lastBareIndex+1 })
+	relations := make([]relation, len(values))
+	for position, value := range values {
+		isOnlyResult := plainValuePattern.MatchString(value.names[0]) || (!hasPlainValue && bareCount == 1)
+		rest, hasStem := strings.CutPrefix(value.names[0], stem)
+		switch isAdjacent := value.headerIndex == index-1; {
+		case stem == value.names[0] || (value.isLong && isOnlyResult && (stem == "" || plainValuePattern.MatchString(stem))),
+			!isBare && hasStem && plainValuePattern.MatchString(rest) && header.Find(stem) == nil:
+			relations[position] = relationImplied
+		case strings.HasSuffix(stem, "id"):
+		case !isBare && slices.ContainsFunc(value.names, isRelated):
+			relations[position] = relationNamed
+		case otherStemPattern.MatchString(stem):
+		case isAdjacent && isBare && !mayLead && !value.isLong:
+			relations[position] = relationTrailing
+		case value.isLong || (isAdjacent && isBare):
+			relations[position] = relationAdjacent
+		case isBare:
+			relations[position] = relationBare
+		case !hasOtherOwner || (isAdjacent && header.Find(stem) == nil):
+			relations[position] = relationDistant
+		}
+	}
+	return relations
+}
+
+// isBareStem reports whether a qualifier's name has no other word. A reader renames a second Unit to Unit.2.
+func isBareStem(stem string) bool { return stem == "" || isDigits(stem) }
+
+// selectCandidates omits the weak candidates of a value that has a field of its own.
+func (e *columnEncoder) selectCandidates() []candidate {
+	hasOwn := map[string]bool{unitKind.name: e.unit != nil, comparatorKind.name: e.comparator != nil}
+	for _, other := range e.value.candidates {
+		hasOwn[other.kindName] = hasOwn[other.kindName] || other.relation == relationTrailing
+	}
+	isWeak := func(other candidate) bool { return hasOwn[other.kindName] && other.relation < relationTrailing }
+	return slices.DeleteFunc(slices.Clone(e.value.candidates), isWeak)
+}
+
+// applyCandidates returns the settings of the first candidate whose cell would change the current record's value, or "".
+// It sets unit where a candidate's cell can be nothing else.
+func (r *recordEncoder) applyCandidates(column *columnEncoder, unit *cellUnit, censoring quantity.Censoring) string {
+	for _, other := range column.candidates {
+		cell := r.getCell(other.field)
+		if *cell == blankCell {
+			continue
+		} else if other.kindName == comparatorKind.name {
+			stated, _ := quantity.ParseComparator(foldCode(cell.String()))
+			mayBeInitials := other.relation < relationAdjacent && initialsPattern.MatchString(cell.Text)
+			if stated != quantity.Measured && stated != censoring && !mayBeInitials {
+				return other.settings
+			}
+			continue
+		}
+		stated := r.units.getValue(unitKey{column.index, other.field, cell.String()},
+			func() cellUnit { return column.readCandidate(other.relation, cell, r.mapping.missingSet) })
+		isSame := stated.issue == "" && stated.variant == "" && isSameConversion(stated.Conversion, unit.Conversion)
+		isOwn := other.relation == relationTrailing && column.unit == nil && !column.hasHeaderUnit
+		switch {
+		case stated.text == "" || isSame:
+		case stated.variant != "" || (isOwn && stated.issue == "" && quantity.IsRatio(stated.text)):
+			*unit = stated
+		default:
+			return other.settings
+		}
+	}
+	return ""
+}
+
+// readCandidate returns the zero value unless cell may be a unit of the column. The weaker the relation, the more
+// the cell itself must show that: a ward may be named F or DAY, and a dose is in mg, but neither is in mg/dL.
+func (e *cellEncoder) readCandidate(relation relation, cell *source.Cell, missing missingSet) cellUnit {
+	unit, isKnown := cellUnit{text: cleanText(cell.String())}, false
+	unit.Conversion, isKnown = e.findConversion(unit.text)
+	isRatio := quantity.IsRatio(unit.text)
 	switch {
-	case otherStemPattern.MatchString(stem) && (related == nil || strings.HasSuffix(stem, "id")):
-		return nil, false
-	case isDigits(stem): // Unit.2 repeats a name, but Unit2 may be a ward.
-		return cmp.Or(preceding, long), false
-	case stem != "" && header.Find(stem) != nil: // It belongs to that field, unless a value was derived from it.
-		return cmp.Or(related, long), false
+	case missing.hasCell(*cell) || strings.Trim(unit.text, "0123456789.,") == "":
+	case e.acceptsAnyUnit():
+		if relation >= relationNamed || (relation == relationTrailing && isRatio) {
+			unit.variant = quantity.Canonicalize(unit.text)
+			return unit
+		}
+	case !isKnown && (relation >= relationNamed || quantity.HaveSameDenominator(unit.text, e.targetUnit)):
+		unit.issue = IssueUnexpectedUnit
+		return unit
+	case isKnown && (isRatio || relation >= relationAdjacent ||
+		(relation == relationDistant && max(unit.Factor, 1/unit.Factor) <= maxDistantFactor)):
+		return unit
 	}
-	return cmp.Or(related, preceding, long, &values[0]), false
+	return cellUnit{}
 }

@@ -71,17 +71,12 @@ func ReadFiles(tableSchema *schema.Schema, paths []string, options Options) (*da
 			return nil, nil, err
 		}
 		format = cmp.Or(format, in.files[0].Format)
-		absentNames = slices.DeleteFunc(
-			absentNames,
-			func(name string) bool { return in.getField(name).absentCell.Doubt == 0 },
-		)
+		absentNames = slices.DeleteFunc(absentNames,
+			func(name string) bool { return in.getField(name).absentCell.Doubt == 0 })
 	}
 	if len(absentNames) > 0 {
-		return nil, nil, fmt.Errorf(
-			"in each of the %d files, %w",
-			len(paths),
-			&source.MissingColumnsError{Names: absentNames},
-		)
+		return nil, nil, fmt.Errorf("in each of the %d files, %w", len(paths),
+			&source.MissingColumnsError{Names: absentNames})
 	}
 	data, report := rows.finishDataset(options)
 	report.Format = format
@@ -149,42 +144,36 @@ func collectRows(encoder *fileEncoder, rows *collector) error {
 	group.Go(func() error {
 		defer close(queue)
 		filler := cellFiller{input: encoder.input, carried: make([]source.Cell, len(encoder.mapping.FillDown))}
-		blockCount := 0
-		return encoder.readBlocks(
-			encoder.files[0].Table,
-			encoder.files[0].fields,
-			func(decode func() *source.Block) error {
-				blockCount++
-				isFirst, size := blockCount == 1, int64(0)
-				if encoder.mapping.FillDown != nil { // A block then depends on the one before.
-					decode = sync.OnceValue(decode)
-					filler.fillBlock(decode())
-				}
-				if encoder.schema.HasImages() && encoder.files[0].Format == source.FormatParquet {
-					decode = sync.OnceValue(decode) // The block's images are already in memory.
-					size = min(decode().CountTextBytes(), maxQueuedCellBytes)
-				}
-				if err := cellMemory.Acquire(ctx, size); err != nil {
-					return err
-				}
-				result := make(chan *encodedBlock, 1)
-				select {
-				case queue <- result:
-					go func() {
-						defer cellMemory.Release(size)
-						result <- encoder.encodeBlock(decode(), isFirst)
-					}()
-				case <-ctx.Done():
-				}
-				return ctx.Err()
-			},
-		)
+		main := encoder.files[0]
+		return encoder.readBlocks(main.Table, main.fields, func(decode func() *source.Block) error {
+			size := int64(0)
+			if encoder.mapping.FillDown != nil { // A block then depends on the one before.
+				decode = sync.OnceValue(decode)
+				filler.fillBlock(decode())
+			}
+			if encoder.schema.HasImages() && encoder.files[0].Format == source.FormatParquet {
+				decode = sync.OnceValue(decode) // The block's images are already in memory.
+				size = min(decode().CountTextBytes(), maxQueuedCellBytes)
+			}
+			if err := cellMemory.Acquire(ctx, size); err != nil {
+				return err
+			}
+			result := make(chan *encodedBlock, 1)
+			select {
+			case queue <- result:
+				go func() {
+					defer cellMemory.Release(size)
+					result <- encoder.encodeBlock(decode())
+				}()
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
 	})
 	group.Go(func() error {
 		for result := range queue {
-			block := <-result
-			rows.addBlock(block)
-			if err := cmp.Or(block.err, checkRowCount(rows.data.RowCount(), rowLimit)); err != nil {
+			rows.addBlock(<-result)
+			if err := checkRowCount(rows.data.RowCount(), rowLimit); err != nil {
 				return err
 			}
 		}

@@ -98,21 +98,23 @@ func (l issueLog) mergeIssue(added *Issue) {
 		if example == "" || len(issue.Examples) == exampleLimit || slices.Contains(issue.Examples, example) {
 			continue
 		}
-		if example = fmt.Sprintf(
-			"%.300s",
-			strings.ToValidUTF8(example, "\ufffd"),
-		); !slices.Contains(
-			issue.Examples,
-			example,
-		) {
+		example = fmt.Sprintf("%.300s", strings.ToValidUTF8(example, "\ufffd"))
+		if !slices.Contains(issue.Examples, example) {
 			issue.Examples = append(issue.Examples, example)
 		}
 	}
 }
 
-func (l issueLog) buildReport() *Report {
-	report := &Report{Issues: []Issue{}}
-	countsByEffect := map[Effect]int{}
+// buildReport admits one row of totals for each file.
+func (l issueLog) buildReport(fileCount int) *Report {
+	for key, issue := range l {
+		if key.kind == IssueTotalsRow && issue.Count > fileCount {
+			issue.Kind = IssueNoPatientID
+			delete(l, key)
+			l.mergeIssue(issue)
+		}
+	}
+	report, countsByEffect := &Report{Issues: []Issue{}}, map[Effect]int{}
 	for _, issue := range l {
 		issue.Effect, issue.Advice = descriptionsByKind[issue.Kind].effect, descriptionsByKind[issue.Kind].advice
 		report.Issues = append(report.Issues, *issue)

@@ -159,10 +159,8 @@ func (r *recordEncoder) encodeResults(measured *test, status resultStatus) {
 			}
 			r.encoded.cells = append(r.encoded.cells, blank)
 		}
-		if last := len(
-			r.encoded.cells,
-		) - 1; status.Status == source.StatusUnknown &&
-			r.encoded.cells[last].code != column.missingCode {
+		last := len(r.encoded.cells) - 1
+		if status.Status == source.StatusUnknown && r.encoded.cells[last].code != column.missingCode {
 			r.encoded.cells = r.encoded.cells[:last]
 			r.addCell(column, column.missingCode, IssueUnknownStatus, status.text)
 		}

@@ -13,9 +13,6 @@ import (
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
-// maxUnitRowCount is the number of lines below the header that may belong to it.
-const maxUnitRowCount = 2
-
 // agePattern matches the names of a patient's age, whose unit is years if its maximum is a human lifespan.
 var agePattern = regexp.MustCompile(`(?i)^(patient_)?age(_at_[a-z]+)?$`)
 
@@ -40,7 +37,8 @@ type cellUnit struct {
 
 type unitKey struct {
 	columnIndex int
-	text        string
+	*field
+	text string
 }
 
 // setUnits selects the unit of the column, and that of the cells that name none.
@@ -140,7 +138,7 @@ func (r *recordEncoder) resolveUnit(column *columnEncoder) cellUnit {
 	if *cell == blankCell {
 		return column.defaultUnit
 	}
-	return r.units.getValue(unitKey{column.index, cell.String()}, func() cellUnit {
+	return r.units.getValue(unitKey{column.index, column.unit, cell.String()}, func() cellUnit {
 		if r.mapping.missingSet.hasCell(*cell) {
 			return column.defaultUnit
 		}
@@ -161,44 +159,36 @@ func (r *recordEncoder) resolveUnit(column *columnEncoder) cellUnit {
 	})
 }
 
-// countUnitRows returns the number of leading rows that belong to the header, because the last of them holds units
-// and none holds a number, a category or one of keys with a digit. It refuses a unit that does not apply to its column.
-// block is the first of the file at fileIndex.
-func (e *fileEncoder) countUnitRows(
-	block *source.Block,
-	fileIndex int,
-	keys [][]source.Cell,
-) (rowCount int, err error) {
-	for row := 0; row < min(maxUnitRowCount, len(block.Lines)) && err == nil; row++ {
-		hasDigit := func(cells []source.Cell) bool { return strings.ContainsAny(cells[row].String(), "0123456789") }
-		if slices.ContainsFunc(keys, hasDigit) {
-			break
+// skipUnitRow reports whether a row of block holds units, and no number, category or key with a digit. It may also be
+// one patient's record, so a unit that does not apply is an issue and never an error. fileIndex is that of block.
+func (e *fileEncoder) skipUnitRow(block *source.Block, row, fileIndex int, keys [][]source.Cell, issues issueLog) bool {
+	if slices.ContainsFunc(keys, func(cells []source.Cell) bool {
+		return cells[row].IsNumber || strings.ContainsAny(cells[row].Text, "0123456789")
+	}) {
+		return false
+	}
+	hasUnit, settings := false, []string(nil)
+	for _, column := range e.fieldColumns {
+		if column.value.fileIndex != fileIndex {
+			continue
 		}
-		hasUnit := false
-		for _, column := range e.fieldColumns {
-			if column.value.fileIndex != fileIndex {
-				continue
-			}
-			cell := &block.Columns[column.value.index][row]
-			unit := strings.TrimPrefix(cleanText(cell.Text), "in ")
-			unit = removeEnclosure(removeEnclosure(unit, "(", ")"), "[", "]")
-			if !column.column.IsNumeric() || column.rule.getStartDate() != "" || isMissingCell(*cell) ||
-				!isEvidentUnit(unit) {
-				if column.column.Type == schema.TypeImage || column.isReadable(cell) {
-					return rowCount, nil
-				}
-				continue
-			}
+		cell := &block.Columns[column.value.index][row]
+		if column.column.Type == schema.TypeImage || column.isReadable(cell) {
+			return false
+		}
+		unit := strings.TrimPrefix(cleanText(cell.Text), "in ")
+		unit = removeEnclosure(removeEnclosure(unit, "(", ")"), "[", "]")
+		if column.column.IsNumeric() && column.rule.getStartDate() == "" && !isMissingCell(*cell) &&
+			isEvidentUnit(unit) {
 			hasUnit = true
 			conversion, isKnown := column.findConversion(unit)
 			if column.acceptsAnyUnit() || !isKnown || !isSameConversion(conversion, column.defaultUnit.Conversion) {
-				err = fmt.Errorf("line %d holds units; add to the mapping: columns: {%s: {unit: %q}}", block.Lines[row],
-					column.column.Name, unit)
+				settings = append(settings, fmt.Sprintf("%s: {unit: %q}", column.column.Name, unit))
 			}
 		}
-		if hasUnit {
-			rowCount = row + 1
-		}
 	}
-	return rowCount, err
+	if settings != nil {
+		issues.addIssue(IssueUnitRow, "", block.Lines[row], "columns: {"+strings.Join(settings, ", ")+"}")
+	}
+	return hasUnit
 }

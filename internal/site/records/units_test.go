@@ -10,8 +10,8 @@ import (
 
 func formatSettings(settings string) string { return "columns: {crp: {" + settings + "}}" }
 
-func TestQualifierFieldsOfAWideFileAreImpliedNamedOrRefused(t *testing.T) {
-	const refusal = `error: may hold the unit of`
+func TestQualifierFieldsOfAWideFileAreImpliedNamedOrDoubted(t *testing.T) {
+	const doubted, converted = "1 _ 0 | ambiguous_qualifier crp 1", "1 20 0"
 	const original = "id,crp_value,crp_unit,crp_si,y\n1,2,mg/dL,20,0\n"
 	fixture{schema: newValueSchema("mg/L")}.runTable(t, map[string]tableCase{
 		"own fields": {
@@ -48,14 +48,30 @@ func TestQualifierFieldsOfAWideFileAreImpliedNamedOrRefused(t *testing.T) {
 		"bare operator": {
 			"id,crp,Operator,y\n1,5,<,0\n",
 			"",
-			`error: columns: {crp: {comparator_source: "Operator"}}. Otherwise add: ignore: ["Operator"]`,
+			doubted,
 		},
-		"bare unit":          {"id,crp,Unit,y\n1,2,mg/dL,0\n", "", `error: columns: {crp: {unit_source: "Unit"}}`},
-		"bare unit, setting": {"id,crp,Unit,y\n1,2,mg/dL,0\n", formatSettings("unit: mg/L"), refusal},
-		"bare unit, header":  {"id,crp (mg/L),Unit,y\n1,2,mg/dL,0\n", "", refusal},
-		"distant unit":       {"id,crp,y,result_unit\n1,2,0,mg/dL\n", "", refusal},
-		"numbered unit":      {"id,crp,Unit.1,y\n1,2,mg/dL,0\n", "", refusal},
-		"two own fields":     {"id,crp,crp_unit,crp_uom,y\n1,2,mg/dL,mg/L,0\n", "", refusal},
+		"bare unit": {"id,crp,Unit,y\n1,2,mg/dL,0\n", "", converted},
+		"ward": {
+			"id,crp,Unit,y\n1,30,DAY,0\n2,30,L/D,0\n3,30,F,0\n4,30,ICU,0\n",
+			"",
+			"1 30 0, 2 30 0, 3 30 0, 4 30 0",
+		},
+		"dose and transfusions": {
+			"id,crp,dose_unit,y,units_transfused\n1,30,mg,0,2\n2,30,mL/h,0,\n",
+			"",
+			"1 30 0, 2 30 0",
+		},
+		"staff":              {"id,crp,y,Operator\n1,5,0,LT\n2,5,0,Smith\n", "", "1 5 0, 2 5 0"},
+		"leading unit":       {"id,Unit,crp,y\n1,mg/dL,2,0\n", "", doubted},
+		"agreeing unit":      {"id,Unit,crp,y\n1,ug/mL,2,0\n", "", "1 2 0"},
+		"molar unit":         {"id,crp,Unit,y\n1,2,nmol/L,0\n", "", doubted},
+		"abbreviation":       {"id,crp,y,cp_unit\n1,2,0,mg/100mL\n", "", doubted},
+		"a unit for each":    {"id,hb,Unit,crp,Unit.1,y\n1,9,g/dL,2,mg/dL,0\n", "", converted},
+		"bare unit, setting": {"id,crp,Unit,y\n1,2,mg/dL,0\n", formatSettings("unit: mg/L"), converted},
+		"bare unit, header":  {"id,crp (mg/L),Unit,y\n1,2,mg/dL,0\n", "", doubted},
+		"distant unit":       {"id,crp,y,result_unit\n1,2,0,mg/dL\n", "", doubted},
+		"numbered unit":      {"id,crp,Unit.1,y\n1,2,mg/dL,0\n", "", converted},
+		"two own fields":     {"id,crp,crp_unit,crp_uom,y\n1,2,mg/dL,mg/L,0\n", "", doubted},
 		"ignored ward": {
 			"id,crp,Unit,y\n1,30,DAY,0\n2,30,L/D,0\n3,30,F,0\n",
 			"ignore: [unit]",
@@ -63,26 +79,45 @@ func TestQualifierFieldsOfAWideFileAreImpliedNamedOrRefused(t *testing.T) {
 		},
 		"wards and identifiers":  {"id,crp,care_unit,unit_id,y,Unit2\n1,30,ICU,7,0,1\n", "", "1 30 0"},
 		"unit of an unread test": {"id,crp,hgb,hgb_unit,y\n1,30,9,g/dL,0\n", "", "1 30 0"},
-		"converted result":       {original, formatSettings("source: crp_si, unit: mg/L"), refusal},
+		"converted result":       {original, formatSettings("source: crp_si, unit: mg/L"), doubted},
 		"converted, settled":     {original, "ignore: crp_unit\n" + formatSettings("source: crp_si"), "1 20 0"},
-		"stem":                   {original, formatSettings("source: crp_value"), refusal},
+		"stem":                   {original, formatSettings("source: crp_value"), converted},
 		"stem, settled":          {original, formatSettings("source: crp_value, unit_source: crp_unit"), "1 20 0"},
 		"either result": {
 			"id,crp_day1,crp_unit,crp_day2,y\n1,2,mg/dL,3,0\n",
 			formatSettings("source: crp_day1"),
-			refusal,
+			doubted,
 		},
-		"column's name": {"id,first,y,crp_unit\n1,2,0,mg/dL\n", formatSettings("source: first"), refusal},
+		"column's name": {"id,first,y,crp_unit\n1,2,0,mg/dL\n", formatSettings("source: first"), doubted},
 		"field of another value": {
 			"id,crp,crp_unit,crp_numeric,y\n1,2,mg/dL,2,0\n",
 			formatSettings("source: crp_numeric"),
-			refusal,
+			doubted,
 		},
 		"comparator of a stem": {
 			"id,hs_value,y,hs_operator\n1,2,0,<\n",
 			formatSettings("source: hs_value"),
-			"error: may hold the comparator",
+			"1 1 0 | censored crp 1",
 		},
+	})
+}
+
+func TestDistantUnitFieldCountsOnlyIfItsUnitIsPlausible(t *testing.T) {
+	const content = "id,crp,dose_unit,y\n1,70,mg,0\n2,154,lb,0\n"
+	input := fixture{schema: newValueSchema("kg"), content: content}
+	report := input.requireResult(t, []string{"1 70 0", "2 _ 0"}, "ambiguous_qualifier crp 1")
+	require.Equal(
+		t,
+		[]string{`columns: {crp: {unit_source: "dose_unit"}} or ignore: ["dose_unit"]`},
+		report.Issues[0].Examples,
+	)
+}
+
+func TestOneRowOfTotalsIsIgnored(t *testing.T) {
+	fixture{schema: newValueSchema(""), content: "id,crp,y\n1,5,0\n"}.runTable(t, map[string]tableCase{
+		"totals":     {",900,35\n", "", "1 5 0 | totals_row id 1"},
+		"label":      {",9,1\n", "", "1 5 0 | no_patient_id id 1"},
+		"two visits": {",6,\n,7,\n", "", "1 5 0 | no_patient_id id 2"},
 	})
 }
 
@@ -106,8 +141,10 @@ func TestQualifierFieldsOfALongFile(t *testing.T) {
 			"1 19 0 | censored crp 1",
 		},
 		"uom":             {"id,uom,code,result,y\n1,mg/dL,C,1,0\n", formatLong("value: result", ""), "1 10 0"},
-		"two results":     {paired, formatLong("value: value_si", "unit: mg/L"), `error: long: {unit: "unit"}`},
-		"two unit fields": {paired, formatLong("value: value", ""), `error: long: {unit: "unit_si"}`},
+		"two results":     {paired, formatLong("value: value_si", "unit: mg/L"), "1 _ 0 | ambiguous_qualifier crp 1"},
+		"two unit fields": {paired, formatLong("value: value", ""), "1 20 0"},
+		"only result":     {"id,y,code,messung,einheit\n1,0,C,2,mg/dL\n", formatLong("value: messung", ""), "1 20 0"},
+		"dose":            {"id,y,code,value,dose_unit\n1,0,C,2,mg\n", formatLong("value: value", ""), "1 2 0"},
 		"named field":     {paired, formatLong("value: value_si, unit: unit_si", ""), "1 20 0"},
 		"column's field": {
 			"id,code,value,y,reported\n1,C,2,0,mg/dL\n",
@@ -145,14 +182,14 @@ func TestUnitsOfHeadersAndCells(t *testing.T) {
 		"row of units": {
 			"id,crp,y\n,(mg/dL),\n1,2,0\n",
 			"",
-			`error: line 2 holds units; add to the mapping: columns: {crp: {unit: "mg/dL"}}`,
+			"1 2 0 | unit_row 1",
 		},
 		"row of units, settled":     {"id,crp,y\n,mg/dL,\n1,2,0\n", formatSettings("unit: mg/dL"), "1 20 0"},
 		"row of the schema's units": {"id,crp,y\n,[mg/L],\n1,2,0\n", "", "1 2 0"},
 		"third header line": {
 			"id,crp,y\nPatient,Protein,\ntext,mg/dL,\n1,5,0\n",
 			"",
-			"error: line 3 holds units",
+			"1 5 0 | no_label y 1, unit_row 1, unreadable_number crp 1",
 		},
 		"unit of the first patient": {
 			"id,crp,y\n7,mg/dL,\n1,5,0\n",
@@ -165,7 +202,7 @@ func TestUnitsOfHeadersAndCells(t *testing.T) {
 			"",
 			"1 5 0 | no_label y 1, unreadable_number crp 1",
 		},
-		"appended export": {"id,crp,y\n1,5,0\n,mg/dL,\n", "", "1 5 0 | no_patient_id id 1"},
+		"appended export": {"id,crp,y\n1,5,0\n,mg/dL,\n", "", "1 5 0 | unit_row 1"},
 	})
 	const dimers = "id,crp,crp_unit,y\n1,50,ng{DDU}/mL,0\n2,50,ng{FEU}/mL,0\n"
 	for unit, test := range map[string]tableCase{
@@ -178,16 +215,15 @@ func TestUnitsOfHeadersAndCells(t *testing.T) {
 	}
 }
 
-func TestRowOfUnitsInAJoinedFileBelongsToItsHeader(t *testing.T) {
+func TestRowOfUnitsInAJoinedFileIsUnattributed(t *testing.T) {
 	for _, key := range []string{"", "Patient"} {
 		input := fixture{
 			schema: newValueSchema("mg/L"), content: "id,y\n1,0\n", mapping: "joins: [{file: labs.csv, key: id}]",
 			otherFiles: map[string]string{"labs.csv": "id,crp\n" + key + ",mg/dL\n1,2\n"},
 		}
-		input.requireOutcome(
-			t,
-			`error: labs.csv: line 2 holds units; add to the mapping: columns: {crp: {unit: "mg/dL"}}`,
-		)
+		report := input.requireResult(t, []string{"1 2 0"}, "unit_row 1")
+		require.Equal(t, []string{`columns: {crp: {unit: "mg/dL"}}`}, report.Issues[0].Examples)
+		require.Equal(t, 1, report.UnattributedRecordCount)
 		input.mapping += "\n" + formatSettings("unit: mg/dL")
 		input.requireOutcome(t, "1 20 0")
 		input.otherFiles["labs.csv"] = "id,crp\n7,g/L\n1,2\n"
@@ -214,7 +250,7 @@ func TestStatedUnitWithoutOneToConvertToIsReported(t *testing.T) {
 			formatSettings("factors: {kg: 1, lbs: 0.5}"),
 			"1 70 0, 2 77 0, 3 _ 0 | unexpected_unit crp 1",
 		},
-		"row of units": {"id,crp,y\n,kg,\n1,2,0\n", "", "error: holds units"},
+		"row of units": {"id,crp,y\n,kg,\n1,2,0\n", "", "1 2 0 | unit_row 1"},
 		"cell":         {"id,crp,y\n1,2 kg,0\n", "", "1 _ 0 | unreadable_number crp 1"},
 	})
 }
@@ -230,7 +266,8 @@ func TestAgeIsInYears(t *testing.T) {
 			"1 2 a, 2 2 a, 3 _ a | unexpected_unit age 1",
 		},
 		"factors":       {"id,age,age_unit,y\n1,24,M,a\n", "columns: {age: {factors: {M: 0.08333}}}", "1 2 a"},
-		"ward":          {"id,Age,Unit,y\n1,64,MO,a\n", "", "error: may hold the unit"},
+		"ward":          {"id,Age,Unit,y\n1,64,MO,a\n", "", "1 _ a | ambiguous_qualifier age 1"},
+		"distant ward":  {"id,Age,y,Unit\n1,64,a,MO\n", "", "1 64 a"},
 		"ward, ignored": {"id,Age,Unit,y\n1,64,MO,a\n", "ignore: Unit", "1 64 a"},
 	})
 	for _, name := range strings.Fields("pt_age age_value AgeAtYearEnd AgeYrs AgeInYearsAtVisit age_at_visit1_years") {
@@ -240,7 +277,8 @@ func TestAgeIsInYears(t *testing.T) {
 			"id,y,reported_age,AgeUnit,"+name+"\n1,a,24,M,2\n",
 			"columns: {age: {source: "+name+"}}",
 		)
-		input.requireOutcome(t, `error: ignore: ["AgeUnit"]`)
+		_, report := readFormattedRows(t, input)
+		require.Equal(t, 1, report.UnreadableCellCount, name)
 		input.mapping += "\nignore: age_unit"
 		input.requireOutcome(t, "1 2 a")
 	}

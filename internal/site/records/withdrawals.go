@@ -87,7 +87,7 @@ func (c *collector) applyWithdrawals() {
 		}
 	}
 	for _, record := range withdrawals {
-		kind := IssueWithdrawnResult
+		kind, name := IssueWithdrawnResult, c.columns[record.column].column.Name
 		if isApplied[record.getMatchKey()] {
 			c.omitVariedFields(int(record.row))
 		} else if kind = IssueAmbiguousWithdrawal; isRemaining[record.describeValue(record.code)] {
@@ -96,11 +96,7 @@ func (c *collector) applyWithdrawals() {
 			continue
 		}
 		c.issues.mergeIssue(&Issue{
-			Kind:      kind,
-			Column:    c.columns[record.column].column.Name,
-			Count:     1,
-			FirstLine: record.line,
-			FirstFile: record.file,
+			Kind: kind, Column: name, Count: 1, FirstLine: record.line, FirstFile: record.file,
 		})
 	}
 }

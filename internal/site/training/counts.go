@@ -134,11 +134,8 @@ func loadCounts(site *state.Site, table string) (counts *noisyCounts, _ error) {
 		err = json.Unmarshal(content, &counts)
 	}
 	if err != nil {
-		return nil, fmt.Errorf(
-			"read the previous fit's counts: %w; restore %s, or delete it to compare with the generator",
-			err,
-			getCountPath(site, table),
-		)
+		return nil, fmt.Errorf("read the previous fit's counts: %w; restore %s, or delete it to compare with the "+
+			"generator", err, getCountPath(site, table))
 	}
 	return counts, nil
 }

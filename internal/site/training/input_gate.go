@@ -65,10 +65,8 @@ func NewInputCheck(
 	if err != nil {
 		return nil, err
 	}
-	check.isRefresh = slices.ContainsFunc(
-		status.Charges,
-		func(charge state.Charge) bool { return charge.Table == tableSchema.Name },
-	)
+	isOfTable := func(charge state.Charge) bool { return charge.Table == tableSchema.Name }
+	check.isRefresh = slices.ContainsFunc(status.Charges, isOfTable)
 	check.previousSample = samplePreviousFit(site, tableSchema)
 	if check.previous, err = loadCounts(site, tableSchema.Name); check.previous == nil && check.previousSample != nil {
 		check.previous = estimateShares(check.previousSample)

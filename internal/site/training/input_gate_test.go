@@ -89,7 +89,7 @@ func TestFaultThatLosesAClassIsRefusedUntilItIsSettled(t *testing.T) {
 	const long = "long: {code: code, value: value}\ncolumns: {x: {codes: X}, y: {default: 0, "
 	const join = "columns: {y: {default: 0}}\njoins: [{file: joined.csv, "
 	const strict = "long: {code: code, value: value}\ncolumns: {x: {codes: X}, y: {codes: died"
-	const lostClass = `only 0 patients have the second largest class "1" of "y", while 2000`
+	const lostClass = `only 0 patients have the class "1" of "y", while 2000`
 	wide, visits := formatCohort("id,x", "#,5", "#,5"), formatCohort("id,visit,x", "#,#,5", "#,#,5")
 	for name, test := range map[string]struct {
 		export
@@ -137,9 +137,9 @@ func TestFaultThatLosesAClassIsRefusedUntilItIsSettled(t *testing.T) {
 			export{content: formatCohort("id,visit,x", "#,a,5", "#,#,5"), joined: "visit,y\na,1\n", mapping: join + "key: visit}]"},
 			"lookup: true", join + "key: visit, lookup: true}]",
 		},
-		"ID with a period": {
-			export{content: "id,x,y\n" + formatPatients(1, 1000, "#.001,5,1\n#.002,5,1") + "a,5,1\nb,5,1\n" + formatPatients(2000, 9000, "#,5,0")},
-			"needs the mapping's decimal", `decimal: "."`,
+		"row of units": {
+			export{content: strings.Replace(formatCohort("id,x,y", "#,5,1", "#,5,0"), "\n", "\nsmith,kg,\n", 1)},
+			"unit_row", "columns: {x: {unit: kg}}",
 		},
 		"unquoted commas": {export{content: formatCohort("id,x,y", "#,5,5,1", "#,5,0")}, "unattributed_records: drop", ""},
 		"blank joined IDs": {

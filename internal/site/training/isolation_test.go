@@ -176,7 +176,7 @@ func (f exportFormat) readExport(t *testing.T, rows, joinedRows []exportRecord) 
 	return rowsByID, report
 }
 
-// The added patient has several spellings of one ID, and any number of records that name no patient.
+// The added patient has several spellings of one ID, and any number of records that name no patient. None causes an error.
 func TestAddedPatientChangesNoOtherRowAndEachScoreByAtMostOne(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	joins := []records.Join{{File: "wards.csv", Key: "encounter"}}
@@ -217,7 +217,10 @@ func TestAddedPatientChangesNoOtherRowAndEachScoreByAtMostOne(t *testing.T) {
 // requireIsolation compares a random export with its neighbor, and returns its number of usable patients.
 func requireIsolation(t *testing.T, format exportFormat, seed uint64) int {
 	random := rand.New(rand.NewPCG(seed, 1))
-	spellings := []string{"1000", "01000", "1000.0", "1,000", "1.0E3", "Patient/1000", "", "1.001", "#REF!"}
+	spellings := []string{"1001", "01001", "1001.0", "1,001", "1.001E3", "Patient/1001", "", "1.001", "#REF!"}
+	if seed%4 == 0 {
+		spellings = []string{"smith", "Smith", ""}
+	}
 	var files, neighborFiles [2][]exportRecord
 	for index := range files {
 		for range 20 {
@@ -228,10 +231,13 @@ func requireIsolation(t *testing.T, format exportFormat, seed uint64) int {
 			added := drawRecord(random, spellings[random.IntN(len(spellings))])
 			neighborFiles[index] = slices.Insert(neighborFiles[index], random.IntN(len(neighborFiles[index])+1), added)
 		}
+		// The first record is the one that could be taken for a part of the header.
+		first := exportRecord{Patient: spellings[0], X: []string{"kg", "(mg/dL)", "x"}[random.IntN(3)]}
+		neighborFiles[index] = slices.Insert(neighborFiles[index], 0, first)
 	}
 	rows, report := format.readExport(t, files[0], files[1])
 	neighborRows, neighborReport := format.readExport(t, neighborFiles[0], neighborFiles[1])
-	delete(neighborRows, "1000")
+	delete(neighborRows, spellings[0])
 	require.Equal(t, rows, neighborRows, "seed %d", seed)
 	previous := &noisyCounts{PatientCount: 9, CountsByOutcome: map[string]map[string]int{"label": {"a": 12, "b": 5}}}
 	sample := batch.New(format.schema, 1)

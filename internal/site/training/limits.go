@@ -135,18 +135,10 @@ func (c *InputCheck) listColumnLimits(column records.ColumnLosses, scale int) []
 	}
 	limits := []limit{
 		{
-			score: max(
-				firstRowExcess-cleanLogOdds*scale,
-				excess-noiseLogOdds*scale,
-			),
+			score:      max(firstRowExcess-cleanLogOdds*scale, excess-noiseLogOdds*scale),
 			isExceeded: max(firstRowExcess, excess) > 0,
-			message: fmt.Sprintf(
-				"column %q is unreadable, unknown or out of range for %d of the %d patients who have it%s",
-				column.Name,
-				column.MisreadCount,
-				presentCount,
-				explainIssues(false),
-			),
+			message: fmt.Sprintf("column %q is unreadable, unknown or out of range for %d of the %d patients who "+
+				"have it%s", column.Name, column.MisreadCount, presentCount, explainIssues(false)),
 		},
 		{
 			score: min(column.ErasedCount-column.ReadCount-noiseLogOdds*scale,
@@ -169,13 +161,9 @@ func (c *InputCheck) listColumnLimits(column records.ColumnLosses, scale int) []
 		score:       score,
 		isExceeded:  isNear(score, scale),
 		isAboutSize: column.ReadCount > 0,
-		message: fmt.Sprintf(
-			"the export holds the label %q for %d patients, where about %d are needed, and all others "+
-				"get its default; check the column's codes, source and joins",
-			column.Name,
-			column.ReadCount,
-			2*explicitLogOdds*scale,
-		),
+		message: fmt.Sprintf("the export holds the label %q for %d patients, where about %d are needed, and all "+
+			"others get its default; check the column's codes, source and joins", column.Name, column.ReadCount,
+			2*explicitLogOdds*scale),
 	})
 }
 
@@ -191,18 +179,22 @@ func formatClassMinimum(outcome, class string) string {
 // newLostClassLimit finds an outcome that has hardly a second class, which the patients without a settled label may
 // have. A blank label is no fault by itself, because many are pending or mean the default.
 func newLostClassLimit(outcome records.OutcomeLosses, scale int) limit {
-	second := slices.SortedStableFunc(slices.Values(outcome.Classes), func(a, b records.ClassLosses) int {
+	classes := slices.SortedStableFunc(slices.Values(outcome.Classes), func(a, b records.ClassLosses) int {
 		return b.KeptCount - a.KeptCount
-	})[1]
-	score := min(outcome.UnsettledCount-second.KeptCount-noiseLogOdds*scale, explicitLogOdds*scale-second.KeptCount)
+	})
+	rare := classes[1]
+	score := min(outcome.UnsettledCount-rare.KeptCount-noiseLogOdds*scale, explicitLogOdds*scale-rare.KeptCount)
+	if !isNear(score, scale) {
+		rare = classes[len(classes)-1] // A correct export may lack a third class, so that is only reported.
+	}
 	return limit{
-		score: score, isExceeded: isNear(score, scale) || (second.KeptCount == 0 && outcome.UnsettledCount > 0),
-		isAboutSize: second.KeptCount > 0,
-		message: fmt.Sprintf("only %d patients have the second largest class %q of %q, while %d have a row that is "+
+		score: score, isExceeded: isNear(score, scale) || (rare.KeptCount == 0 && outcome.UnsettledCount > 0),
+		isAboutSize: rare.KeptCount > 0,
+		message: fmt.Sprintf("only %d patients have the class %q of %q, while %d have a row that is "+
 			"dropped or has no label, and %d one whose records disagree, of which the first is used; check the "+
 			"column's codes, event_value, default and joins, and export one label for each row. If the class is that rare, %s",
-			second.KeptCount, second.Name, outcome.Name, outcome.UnlabeledCount, outcome.VariedCount,
-			formatClassMinimum(outcome.Name, second.Name)),
+			rare.KeptCount, rare.Name, outcome.Name, outcome.UnlabeledCount, outcome.VariedCount,
+			formatClassMinimum(outcome.Name, rare.Name)),
 	}
 }
 
@@ -215,13 +207,9 @@ func newJoinLimit(join records.JoinLosses, scale int) limit {
 			score:       score,
 			isExceeded:  isNear(score, scale),
 			isAboutSize: join.MatchedPatientCount > 0,
-			message: fmt.Sprintf(
-				"the joined file %s matches %d patients, and one without patient IDs must match about %d; "+
-					"check that both files spell the key alike, and if they do, add the patient ID to the joined file",
-				join.Name,
-				join.MatchedPatientCount,
-				2*anonymousJoinLogOdds*scale,
-			),
+			message: fmt.Sprintf("the joined file %s matches %d patients, and one without patient IDs must match "+
+				"about %d; check that both files spell the key alike, and if they do, add the patient ID to the "+
+				"joined file", join.Name, join.MatchedPatientCount, 2*anonymousJoinLogOdds*scale),
 		}
 	}
 	excess := join.UnmatchedPatientCount - join.MatchedPatientCount
@@ -254,18 +242,13 @@ func (c *InputCheck) listFallLimits(scale int) []limit {
 	if minCount <= 0 {
 		return nil
 	}
-	return []limit{
-		{
-			score:      minCount - count - fallLogOdds*scale,
-			isExceeded: count < minCount,
-			message: fmt.Sprintf(
-				"%d patients have a usable row, and the previous fit had about %d; if the export is meant "+
-					"to be smaller, set the mapping's min_patients to a round number well below its size",
-				count,
-				c.previous.PatientCount,
-			),
-		},
-	}
+	return []limit{{
+		score:      minCount - count - fallLogOdds*scale,
+		isExceeded: count < minCount,
+		message: fmt.Sprintf("%d patients have a usable row, and the previous fit had about %d; if the export is "+
+			"meant to be smaller, set the mapping's min_patients to a round number well below its size", count,
+			c.previous.PatientCount),
+	}}
 }
 
 // listClassFallLimits requires a fall both in number and as a share, so that min_patients admits a smaller export.
@@ -295,19 +278,12 @@ func (c *InputCheck) listClassFallLimits(outcome string, class records.ClassLoss
 	if minCount = min(minCount, scaledCount); c.previous.hasOnlyShares {
 		minCount, description = scaledCount, fmt.Sprintf("%.1f%%", 100*float64(previousCount)/shareSampleSize)
 	}
-	return []limit{
-		{
-			score:      minCount - class.KeptCount - margin,
-			isExceeded: class.KeptCount < minCount,
-			message: fmt.Sprintf(
-				"%d patients have %s, and the previous fit had about %s; if the class has really shrunk, %s",
-				class.KeptCount,
-				subject,
-				description,
-				formatClassMinimum(outcome, class.Name),
-			),
-		},
-	}
+	return []limit{{
+		score:      minCount - class.KeptCount - margin,
+		isExceeded: class.KeptCount < minCount,
+		message: fmt.Sprintf("%d patients have %s, and the previous fit had about %s; if the class has really "+
+			"shrunk, %s", class.KeptCount, subject, description, formatClassMinimum(outcome, class.Name)),
+	}}
 }
 
 // listColumnFallLimits finds a column that has become blank, as after a change of its test code.
@@ -329,20 +305,13 @@ func (c *InputCheck) listColumnFallLimits(losses records.ColumnLosses, scale int
 	}
 	minCount := computeMinCount(c.input.PatientCount)
 	count := losses.ReadCount + losses.MisreadCount + losses.ErasedCount
-	return []limit{
-		{
-			score:      minCount - count - noiseLogOdds*scale,
-			isExceeded: count < minCount,
-			message: fmt.Sprintf(
-				"column %q has a value for %d of %d patients, and in the previous fit for about %d%%; check "+
-					"its source, codes and joins. If it has become that rare, add to the mapping: columns: {%[1]s: {optional: true}}",
-				losses.Name,
-				count,
-				c.input.PatientCount,
-				percent,
-			),
-		},
-	}
+	return []limit{{
+		score:      minCount - count - noiseLogOdds*scale,
+		isExceeded: count < minCount,
+		message: fmt.Sprintf("column %q has a value for %d of %d patients, and in the previous fit for about %d%%; "+
+			"check its source, codes and joins. If it has become that rare, add to the mapping: "+
+			"columns: {%[1]s: {optional: true}}", losses.Name, count, c.input.PatientCount, percent),
+	}}
 }
 
 // computeFloor allows for the noise of a count.

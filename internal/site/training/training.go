@@ -100,10 +100,7 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 }
 
 func fitModel(
-	artifactKind protocol.ArtifactKind,
-	data *dataset.Dataset,
-	isHeldOut []bool,
-	accountant *dp.Accountant,
+	artifactKind protocol.ArtifactKind, data *dataset.Dataset, isHeldOut []bool, accountant *dp.Accountant,
 ) (_ []byte, err error) {
 	var model interface{ Marshal() []byte }
 	if artifactKind == protocol.ArtifactReference {

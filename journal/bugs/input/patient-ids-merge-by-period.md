@@ -6,10 +6,6 @@
 
 **Cause.** Without `decimal`, the period is a thousands separator, so that one person never counts as two.
 
-**Fix.** If both spellings occur in the input, `site check` fails with `ambiguous_patient_id` until `decimal` selects a
-reading.
+**Fix.** If both spellings occur in the input, their rows are omitted and counted until `decimal` selects a reading.
 
-**Not fixed.** The default still merges them, because a wrong split would double a person's epsilon.
-`TestAmbiguousExportKeepsEveryRow` shows it.
-
-**Tests.** `TestPatientIDsThatDifferByAPeriodNeedTheDecimalMark`.
+**Tests.** `TestIDsThatDifferOnlyByAPeriodAreOmitted`.

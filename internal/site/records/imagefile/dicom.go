@@ -221,9 +221,7 @@ func (a attributes) readLookupTable(sequenceTag uint32, hasSignedInput bool) (*l
 		}
 	}
 	// Some devices declare 16 bits for narrower entries, or 8 for wider ones.
-	if largest := slices.Max(
-		table.entries,
-	); largest > table.maxEntry ||
+	if largest := slices.Max(table.entries); largest > table.maxEntry ||
 		(bitCount == 16 && largest <= maxDetectorValue) {
 		table.maxEntry = float64(int(1)<<max(bits.Len(uint(largest)), 8) - 1)
 	}

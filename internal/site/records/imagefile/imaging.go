@@ -78,9 +78,8 @@ func Decode(content []byte) (_ Scan, err error) {
 		return decodeDICOM(content)
 	}
 	if lacksPreamble(content) {
-		return Scan{}, errors.New(
-			"DICOM data without the preamble and meta header; convert the file with 'gdcmconv --raw'",
-		)
+		return Scan{}, errors.New("DICOM data without the preamble and meta header; convert the file with 'gdcmconv " +
+			"--raw'")
 	}
 	defer reserveDecoderMemory(content)()
 	decoded, formatName, err := decodeImage(content)
@@ -205,9 +204,7 @@ func resizeImage(width, height int, getIntensity func(index int) float64) []byte
 		sum := 0.0
 		for y := outputY * height / side; y*side < (outputY+1)*height; y++ {
 			for x := outputX * width / side; x*side < (outputX+1)*width; x++ {
-				sum += getIntensity(
-					y*width+x,
-				) * float64(
+				sum += getIntensity(y*width+x) * float64(
 					computeOverlap(x, outputX, width)*computeOverlap(y, outputY, height),
 				)
 			}

@@ -120,6 +120,15 @@ func IsRatio(name string) bool {
 	return isRatio && (isKnown || isEvident(numerator) || isEvident(denominator))
 }
 
+// HaveSameDenominator reports whether both units are quotients by one dimension, as mmol/L and mg/100mL are.
+func HaveSameDenominator(first, second string) bool {
+	getDimension := func(name string) string {
+		_, denominator, _ := strings.Cut(NormalizeUnit(name), "/")
+		return simpleUnits[strings.TrimLeft(denominator, "0123456789")].dimension
+	}
+	return IsRatio(first) && IsRatio(second) && getDimension(first) == getDimension(second)
+}
+
 // IsKnownUnit reports whether name is a known unit or a quotient of two, and no plain count.
 func IsKnownUnit(name string) bool { return Canonicalize(name) != "" }
 

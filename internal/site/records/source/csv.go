@@ -76,11 +76,8 @@ func (t *Table) startCSV(reader *csvReader, header Header, options Options) {
 }
 
 func (r *csvReader) readBlocks(fields []int, submit SubmitFunc) error {
-	return r.lines.submitRecords(
-		r.readRecord,
-		func(records []line) *Block { return r.decodeBlock(records, fields) },
-		submit,
-	)
+	return r.lines.submitRecords(r.readRecord, func(records []line) *Block { return r.decodeBlock(records, fields) },
+		submit)
 }
 
 func (r *csvReader) readRecord() (line, bool) {

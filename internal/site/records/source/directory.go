@@ -116,11 +116,8 @@ func (l *TableLogs) checkDirectory(directory string) error {
 		switch {
 		case l.IsDeclaredPlain:
 		case hasFailed:
-			return fmt.Errorf(
-				"may belong to a lakehouse table, whose log could not be searched for (%w); %s",
-				err,
-				advice,
-			)
+			return fmt.Errorf("may belong to a lakehouse table, whose log could not be searched for (%w); %s", err,
+				advice)
 		case log.isLog != nil && log.isLog(entries):
 			return fmt.Errorf(versionedTableFormat, log.format, path, advice)
 		}

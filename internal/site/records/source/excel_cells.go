@@ -145,11 +145,8 @@ func removeMergedRanges(workbook *excelize.File, sheet string) {
 
 // readSheetPart follows the relationships from the package to the workbook, and from that to the sheet.
 func readSheetPart(workbook *excelize.File, sheet string) (name string, content []byte, _ error) {
-	workbookPart := findRelatedPart(
-		workbook,
-		"",
-		func(_, kind string) bool { return path.Base(kind) == "officeDocument" },
-	)
+	workbookPart := findRelatedPart(workbook, "",
+		func(_, kind string) bool { return path.Base(kind) == "officeDocument" })
 	for _, entry := range workbook.WorkBook.Sheets.Sheet {
 		if entry.Name != sheet {
 			continue

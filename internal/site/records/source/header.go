@@ -132,9 +132,8 @@ func (s *headerSearch) explainFailure() error {
 		return errors.New("no header line was found, and the file holds HTML or XML; " +
 			"open it in a spreadsheet and save it as .xlsx or CSV")
 	case strings.HasPrefix(firstLine, "{") || strings.HasPrefix(firstLine, "["):
-		return errors.New(
-			"no header line was found, and the file holds JSON; FHIR resources need the extension .ndjson",
-		)
+		return errors.New("no header line was found, and the file holds JSON; FHIR resources need the extension " +
+			".ndjson")
 	}
 	return fmt.Errorf("no header line was found: none of the first %d lines has any of the columns %q; "+
 		"in a --mapping file, "+

@@ -55,10 +55,8 @@ func newLineReader(file io.Reader, encodingName string) (_ *lineReader, err erro
 	characterSet := encoding.Nop
 	if encodingName != "" {
 		if characterSet, err = htmlindex.Get(encodingName); err != nil {
-			return nil, fmt.Errorf(
-				"encoding is %q; expected a name such as utf-8, utf-16le or windows-1252",
-				encodingName,
-			)
+			return nil, fmt.Errorf("encoding is %q; expected a name such as utf-8, utf-16le or windows-1252",
+				encodingName)
 		}
 	}
 	buffered := bufio.NewReaderSize(file, 1<<16)

@@ -86,9 +86,7 @@ type parquetColumn struct {
 }
 
 func (t *Table) openParquetColumn(
-	column *parquet.Column,
-	zoneNames map[string]string,
-	isImage bool,
+	column *parquet.Column, zoneNames map[string]string, isImage bool,
 ) (columnReader, error) {
 	if column.Column("bytes") != nil && column.Column("path") != nil {
 		return t.openImageStruct(column)
@@ -245,10 +243,8 @@ func selectConverter(columnType parquet.Type, convertTime func(unixSeconds int64
 		return func(value parquet.Value) Cell { return convertTime(value.Int64() / ticksPerSecond) }
 	case *format.Float16Type:
 		return func(value parquet.Value) Cell {
-			return newNarrowFloatCell(
-				float16.Frombits(binary.LittleEndian.Uint16(value.ByteArray())).Float32(),
-				float16Precision,
-			)
+			return newNarrowFloatCell(float16.Frombits(binary.LittleEndian.Uint16(value.ByteArray())).Float32(),
+				float16Precision)
 		}
 	case *format.UUIDType:
 		return func(value parquet.Value) Cell { return Cell{Text: FormatUUID(string(value.ByteArray()))} }

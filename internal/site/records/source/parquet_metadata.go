@@ -55,10 +55,8 @@ func readZoneNames(file *parquet.File) map[string]string {
 		position := arrowSchema.Vector(fieldsOffset) + flatbuffers.UOffsetT(index*flatbuffers.SizeUOffsetT)
 		field := flatbuffers.Table{Bytes: message, Pos: arrowSchema.Indirect(position)}
 		if field.GetByteSlot(arrowFieldTypeTag, 0) == arrowTimestampTag {
-			zoneNames[getString(field, arrowFieldName)] = getString(
-				getChildTable(field, arrowFieldType),
-				arrowTimestampZone,
-			)
+			zoneNames[getString(field, arrowFieldName)] = getString(getChildTable(field, arrowFieldType),
+				arrowTimestampZone)
 		}
 	}
 	return zoneNames

@@ -264,10 +264,8 @@ func Open(path string, options Options) (*Table, error) {
 	partitions := listPartitionFields(path)
 	storedOptions := options
 	storedOptions.Required = slices.DeleteFunc(slices.Clone(options.Required), func(name string) bool {
-		return slices.ContainsFunc(
-			partitions,
-			func(field virtualField) bool { return Header{field.name}.Find(name) != nil },
-		)
+		return slices.ContainsFunc(partitions,
+			func(field virtualField) bool { return Header{field.name}.Find(name) != nil })
 	})
 	if err = table.openFormat(file, storedOptions); err == nil {
 		for _, partition := range partitions {
@@ -318,10 +316,9 @@ func (t *Table) openFormat(file *os.File, options Options) (err error) {
 	}
 	switch extension := getExtension(file.Name()); {
 	case info.IsDir():
-		return errors.New(
-			"is a directory without Parquet files; expected a file, a pattern such as 'DIRECTORY/*.csv', " +
-				"or for scans a CSV manifest that lists the image files",
-		)
+		return errors.New("is a directory without Parquet files; expected a file, a pattern such as " +
+			"'DIRECTORY/*.csv', " +
+			"or for scans a CSV manifest that lists the image files")
 	case IsFHIR(file.Name()):
 		return t.openFHIR(file, options)
 	case extension == ".parquet" || (options.Header == nil && hasSignature(file, "PAR1")):
@@ -341,9 +338,8 @@ func (t *Table) openFormat(file *os.File, options Options) (err error) {
 	case hasSignature(file, "PK\x03\x04"):
 		return t.openExcel(file, info.Size(), options)
 	case hasSignature(file, "\xd0\xcf\x11\xe0"):
-		return errors.New(
-			"is a legacy .xls or password-protected workbook; save it as an unprotected .xlsx or CSV file",
-		)
+		return errors.New("is a legacy .xls or password-protected workbook; save it as an unprotected .xlsx or CSV " +
+			"file")
 	}
 	return t.openCSV(file, options)
 }
