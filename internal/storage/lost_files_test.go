@@ -269,6 +269,74 @@ func TestAbandonedFilesBlockNoReadableBatchAtAReusedAddress(t *testing.T) {
 	require.NoError(t, c.downloadFile(c.Reader, added.Address, release.FileDigest, ""))
 }
 
+func TestAbandonedFilesOfStoppedNodesBlockNoReadableBatch(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitForFullRedundancy(c.Storage...)
+	c.detachDisks(c.Storage...)
+	c.abandonFiles(c.Storage[0], calibrationCount)
+	release := c.publishBatches(c.Storage[0], 1)
+	c.waitForFullRedundancy(c.Storage...)
+
+	// With two of five target nodes taking no shard, the migration moves no readable file.
+	change := protocol.StorageChange{Remove: []string{c.Storage[1].Name, c.Storage[2].Name}}
+	for range 4 {
+		change.Add = append(change.Add, c.startNewNode().Node)
+	}
+	c.keepOnlyArchives(c.Storage[5:]...)
+	c.startChange(change)
+	c.WaitUntil(func(t *assert.CollectT) {
+		for _, layout := range c.listLayouts() {
+			require.Equal(t, layout.FileDigest != release.FileDigest, layout.Epoch == c.GetDirectory().StorageEpoch)
+		}
+	})
+
+	c.keepOnlyArchives(c.Storage[1:3]...)
+	c.Storage[5].Restart()
+	c.Storage[6].Restart()
+	require.NoError(t, c.downloadFile(c.Reader, c.Storage[0].Address, release.FileDigest, ""))
+	c.waitForMigration()
+	c.Storage[0].Stop()
+	require.NoError(t, c.downloadFile(c.Reader, c.Storage[3].Address, release.FileDigest, ""))
+}
+
+func TestReturnedFileIsReportedUntilItIsRedundantAfterARestartDuringALaterMigration(t *testing.T) {
+	c := startCluster(t, 5)
+	c.waitForFullRedundancy(c.Storage...)
+	c.detachDisks(c.Storage[1:]...)
+	c.abandonFiles(c.Storage[1], calibrationCount)
+	added := c.startNewNode()
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
+	c.waitForFullRedundancy(c.Storage...)
+
+	// One disk returns. With three of seven nodes taking no shard, the second migration rewrites no file.
+	last := c.startNewNode()
+	c.keepOnlyArchives(c.Storage[3], c.Storage[4], last)
+	c.startChange(protocol.StorageChange{Add: []protocol.Node{last.Node}})
+	c.attachDisk(c.Storage[1])
+	added.Restart()
+	c.requireAllFiles(added)
+	c.WaitUntil(func(t *assert.CollectT) {
+		status := c.getStatus(t, added)
+		require.Positive(t, status.ScrubPassCount)
+		require.False(t, status.IsFullyRedundant)
+		require.Positive(t, status.MissingShardCount, "%+v", status)
+	})
+
+	for _, node := range []*testNode{c.Storage[3], c.Storage[4], last} {
+		node.Restart()
+	}
+	c.WaitUntil(func(t *assert.CollectT) {
+		for _, layout := range c.listLayouts() {
+			require.False(t, isAbandoned(layout))
+			require.Len(t, layout.ListHolders(), len(c.Storage))
+		}
+	})
+	c.waitForFullRedundancy(c.Storage...)
+	c.Storage[0].Stop()
+	c.Storage[1].Stop()
+	c.requireAllFiles(added)
+}
+
 // startRemovalWithStoppedHolder leaves each file with the two shards that it needs: one on leaving, which
 // runs, and one on holder, which is stopped.
 func startRemovalWithStoppedHolder(t *testing.T) (c *testCluster, leaving, holder *testNode) {
@@ -318,6 +386,11 @@ func TestCorruptCalibrationDoesNotSilentlyBlockARemoval(t *testing.T) {
 		c.WaitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, node).CorruptShardCount) })
 	}
 	require.ErrorContains(t, c.removeNode(c.Storage[0], nil), calibration.FileDigest.String())
+
+	// Its shards are present, but it has not returned.
+	require.NoError(t, c.removeNode(c.Storage[0], func(protocol.LostFile) {}))
+	c.waitForBackgroundPasses()
+	c.waitForFullRedundancy(c.Storage[1:]...)
 }
 
 func TestFullNodesListTheFilesThatAreLostDuringAMigration(t *testing.T) {

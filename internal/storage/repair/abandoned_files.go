@@ -11,23 +11,29 @@ import (
 
 const abandonedFileCheckInterval = 2 * time.Second
 
-// recoverAbandonedFiles rewrites each abandoned file whose shards have returned, which clears its mark.
+// recoverAbandonedFiles rewrites each abandoned file whose shards have returned, which clears its mark. Until then,
+// every node counts it as a missing shard, so that status overstates no tolerance.
 func (s *Service) recoverAbandonedFiles(ctx context.Context) {
 	var revision uint64
+	var returnedCount int64
 	periodic.Run(ctx, "the recovery of abandoned files", abandonedFileCheckInterval, func(ctx context.Context) error {
 		layouts, err := s.catalog.ListAbandonedLayouts(revision, layoutPageSize)
-		plan := s.store.PlanReencoding()
-		if err != nil || !plan.AllowsReencoding() {
+		if err != nil {
 			return err
 		}
 		revision = getNextPageStart(layouts)
-		layouts = slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
-			return layout.Epoch != plan.Epoch || !s.isResponsible(layout, plan.GetMinReencodingCount())
-		})
-		members := s.listMembers()
+		members, plan := s.listMembers(), s.store.PlanReencoding()
 		survey := s.surveyShards(ctx, members, layouts)
 		layouts = slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
 			return s.countIntactShards(ctx, survey, layout, members).availableCount < layout.DataShardCount
+		})
+		if returnedCount += int64(len(layouts)); revision == 0 {
+			s.counters.returnedFiles.Store(returnedCount)
+			returnedCount = 0
+		}
+		layouts = slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
+			return !plan.AllowsReencoding() || layout.Epoch != plan.Epoch ||
+				!s.isResponsible(layout, plan.GetMinReencodingCount())
 		})
 		for group := range slices.Chunk(layouts, reencodeGroupSize) {
 			if err := s.replaceLayouts(ctx, plan, group); err != nil {

@@ -59,6 +59,8 @@ type Service struct {
 type counters struct {
 	scrubPasses, corruptShards, repairedShards, collectedShards atomic.Int64
 	reencodingPasses, lostFileChecks, collectionPasses          atomic.Int64
+	// returnedFiles counts the abandoned files that have enough shards again.
+	returnedFiles atomic.Int64
 }
 
 // New returns a service. The caller must then call Run.
@@ -105,7 +107,7 @@ func (s *Service) FindMissingShards(ctx context.Context) error {
 func (s *Service) FillStatus(ctx context.Context, status *protocol.StorageStatus) {
 	// Read first, so that the backlog includes what the counted passes found.
 	status.ScrubPassCount = s.counters.scrubPasses.Load()
-	status.MissingShardCount = int64(s.repairs.countTasks())
+	status.MissingShardCount = int64(s.repairs.countTasks()) + s.counters.returnedFiles.Load()
 	s.fillLostFiles(ctx, status)
 	status.CorruptShardCount = s.counters.corruptShards.Load()
 	status.RepairedShardCount = s.counters.repairedShards.Load()
