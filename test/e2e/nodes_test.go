@@ -79,7 +79,7 @@ func TestAddNodeRefusesAUsedName(t *testing.T) {
 	require.Contains(t, result.stderr, "choose another name")
 }
 
-func TestAddNodeRefusesACoordinatorProfileFromBeforeARotation(t *testing.T) {
+func TestAddNodeReplacesAnUnusedCoordinatorProfileFromBeforeARotation(t *testing.T) {
 	t.Parallel()
 	a := alliance{startCluster(t, "--sites", "1")}
 	addCoordinator := func(address, outputName string) commandResult {
@@ -93,9 +93,12 @@ func TestAddNodeRefusesACoordinatorProfileFromBeforeARotation(t *testing.T) {
 	a.runAsOperator(t, "remove-node", "--name", "storage-3")
 	a.runAsOperator(t, "rotate-keys")
 
+	require.NoError(t, os.Mkdir(a.getPath("unused/first/data"), 0o700))
 	result := addCoordinator(removed.Address, "unused/first").requireExitStatus(t, 1)
 	require.Contains(t, result.stderr, "before a key rotation")
-	addCoordinator(removed.Address, "unused/second").requireExitStatus(t, 0)
+	require.NoError(t, os.Remove(a.getPath("unused/first/data")))
+	addCoordinator(removed.Address, "unused/first").requireExitStatus(t, 0)
+	require.DirExists(t, a.getPath("unused/first.before-rotation-2"))
 }
 
 func TestRepeatOfAFinishedRemovalOfACoordinatorSucceeds(t *testing.T) {

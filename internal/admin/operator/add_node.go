@@ -3,7 +3,11 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -51,8 +55,14 @@ func AddNode(ctx context.Context, client *rpc.Client, profile profilestore.Profi
 	}
 	profile.PoolKey, profile.Coordinators = client.Identity.PoolKey, rpc.ListAddresses(directory.Coordinators)
 	existing, err := profilestore.Load(outputDirectory)
-	if err != nil || existing.Peer != profile.Peer || existing.Address != profile.Address ||
-		existing.PoolKey != profile.PoolKey {
+	isReused := err == nil && existing.Peer == profile.Peer && existing.Address == profile.Address &&
+		existing.PoolKey == profile.PoolKey
+	if isReused && profile.Role == protocol.RoleCoordinator {
+		if isReused, err = moveOutdatedProfile(outputDirectory, directory.KeyHistory); err != nil {
+			return err
+		}
+	}
+	if !isReused {
 		if err := issuer.CreateProfile(outputDirectory, profile); err != nil {
 			return err
 		}
@@ -90,6 +100,16 @@ func addStorageNode(
 	}
 	_, err = rpc.CallLeader(ctx, client, protocol.ChangeStorageNodes, change)
 	return err
+}
+
+// moveOutdatedProfile renames a profile from before a rotation, unless a coordinator has run in it.
+func moveOutdatedProfile(profileDirectory string, history protocol.KeyHistory) (isKept bool, _ error) {
+	_, err := os.Lstat(filepath.Join(profileDirectory, profilestore.DataDirectory))
+	if !errors.Is(err, fs.ErrNotExist) || checkProfileGeneration(profileDirectory, history) == nil {
+		return true, nil
+	}
+	path := filepath.Clean(profileDirectory)
+	return false, os.Rename(path, fmt.Sprintf("%s.before-rotation-%d", path, history.GetNewestGeneration()))
 }
 
 // checkProfileGeneration refuses a coordinator's profile from before a rotation. Unlike a storage node, a
