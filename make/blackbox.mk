@@ -3,7 +3,7 @@ BLACKBOX_FLAGS ?=
 BLACKBOX_FOCUSED_FLAGS ?=
 BLACKBOX_COMMAND = python3 -m tools.blackbox --output "$$(mktemp -d)/blackbox"
 BLACKBOX_FOCUSED_TARGETS = verify-delayed-commands verify-node-changes verify-restores verify-open-requests \
-	verify-early-faults verify-full-disks
+	verify-early-faults verify-full-disks verify-new-pool
 
 .PHONY: verify verify-main verify-upgrade $(BLACKBOX_FOCUSED_TARGETS) test-blackbox
 
@@ -18,7 +18,9 @@ verify-upgrade: build
 	rm -rf $(TOOLS)/previous && mkdir -p $(TOOLS)/previous
 	git archive $(PREVIOUS_RELEASE) | tar -x -C $(TOOLS)/previous
 	go -C $(TOOLS)/previous build -o cirrus ./cmd/cirrus
-	$(BLACKBOX_COMMAND) --upgrade-from $(TOOLS)/previous/cirrus $(BLACKBOX_FLAGS)
+	for order in tiers hosts; do \
+		$(BLACKBOX_COMMAND) --upgrade-from $(TOOLS)/previous/cirrus --upgrade-order $$order $(BLACKBOX_FLAGS) || exit; \
+	done
 
 # In its own mount namespace, any user can mount a tmpfs.
 verify-full-disks: BLACKBOX_WRAPPER = unshare --map-root-user --mount

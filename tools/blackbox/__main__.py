@@ -37,6 +37,12 @@ def parse_arguments() -> argparse.Namespace:
         help="run this instead of the main scenario; it ignores --duration",
     )
     add_flag(
+        "--upgrade-order",
+        choices=("tiers", "hosts"),
+        default="tiers",
+        help="all storage nodes first, or both nodes of each host in turn",
+    )
+    add_flag(
         "--seed", type=int, default=random.randrange(10**6), help="default: random"
     )
     add_flag("--sites", type=int, default=60, choices=range(16, 61), metavar="16..60")
@@ -61,6 +67,7 @@ def record_history(arguments: argparse.Namespace, recorder: Recorder) -> None:
         arguments.sites,
         arguments.operator,
     )
+    alliance.upgrade_order = arguments.upgrade_order
     try:
         load = arguments.batches_per_minute, arguments.readers
         if arguments.scenario:

@@ -120,6 +120,7 @@ class Alliance:
         self.storage_nodes: dict[str, str] = {}
         self._spare_nodes: dict[str, str] = {}
         self.seal_record_count = SEAL_RECORD_COUNT
+        self.upgrade_order = "tiers"
         self.network: Network
         self.founding_pool_key: str
 

@@ -99,8 +99,11 @@ class Client:
             address, http.client.HTTPConnection(address)
         )
         try:
-            if connection.sock is None:
-                connection.sock = get_client_context(self._profile).wrap_socket(
+            context = get_client_context(self._profile)
+            # A member that has joined again stops using its connections with the old key.
+            if getattr(connection.sock, "context", None) is not context:
+                connection.close()
+                connection.sock = context.wrap_socket(
                     open_socket(address, self._timeout_s), server_hostname=NODE_NAME
                 )
             if request is None:

@@ -12,6 +12,7 @@ from .merkle import PAGE_SIZE
 from .notes import parse_checkpoint, verify_note
 from .operation_checks import (
     check_backups,
+    check_new_pools,
     check_open_requests,
     check_recalls,
     check_rotation,
@@ -163,7 +164,7 @@ def check_release_ids(history: History) -> Iterator[str]:
             if is_pending and decided and decided[0]["end"] < event["start"]:
                 yield f"release {key} was pending again after its verdict"
     requested_rows = defaultdict(set)
-    for event in history.events["publish"]:
+    for event in history.publishes:
         requested_rows[get_release_key(event)].add(event["rows"])
     for event in history.events["publish"]:
         key = get_release_key(event)
@@ -557,6 +558,7 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "backups": check_backups,
     "recalls": check_recalls,
     "key rotation": check_rotation,
+    "new pool": check_new_pools,
     "screening": check_screening,
     "scan views": check_scan_views,
     "served models": check_served_models,

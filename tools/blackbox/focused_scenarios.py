@@ -10,6 +10,7 @@ from . import (
     early_faults,
     final_reads,
     full_disks,
+    new_pool,
     node_changes,
     open_requests,
     publishers,
@@ -51,6 +52,7 @@ FOCUSED_SCENARIOS = {
         node_changes.run_node_changes, node_changes.REQUIRED_EVIDENCE
     ),
     "restores": FocusedScenario(restores.run_restores, restores.REQUIRED_EVIDENCE),
+    "new-pool": FocusedScenario(new_pool.run_new_pools, new_pool.REQUIRED_EVIDENCE),
     "open-requests": FocusedScenario(
         open_requests.run_open_requests, open_requests.REQUIRED_EVIDENCE
     ),

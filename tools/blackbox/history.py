@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from .merkle import Tree
+from .notes import parse_checkpoint
 
 Json = dict[str, Any]
 ReleaseKey = tuple[str, str]
@@ -33,11 +34,42 @@ class Recorder:
         return event
 
 
+def is_binding(event: Json, restore: Json) -> bool:
+    """Return whether the new pool of `restore` must agree with event.
+
+    It must keep the restored versions and what preceded its backup. Members are refused until they rejoin.
+    """
+    if event["kind"] == "read_error" or event.get("code") == "forbidden":
+        return not (restore["start"] < event["end"] and event["start"] < restore["end"])
+    if (
+        event["start"] > restore["restore_end"]
+        or event["end"] < restore["backup_start"]
+    ):
+        return True
+    if event["kind"] == "checkpoint":
+        version = parse_checkpoint(event["note"])[0]
+        known_version = event["request"].get("known_version", 0)
+        return max(version, known_version) <= restore["version"]
+    if event["kind"] in ("page", "log_index"):
+        return event["version"] <= restore["version"]
+    if event["kind"] == "view":
+        return max(event["model_index"], event["batch_index"]) < restore["version"]
+    if release := event.get("release"):
+        return 0 < release.get("version", 0) <= restore["version"]
+    # The read of a file does not say to which version it belongs.
+    return event["kind"] != "file"
+
+
 class History:
     """Recorded events, indexed for the checks."""
 
     def __init__(self, events: Iterable[Json]) -> None:
         self.events: defaultdict[str, list[Json]] = defaultdict(list)
+        events = list(events)
+        # It includes those whose answer a new pool may have lost.
+        self.publishes = [event for event in events if event["kind"] == "publish"]
+        for restore in [event for event in events if event["kind"] == "new_pool"]:
+            events = [event for event in events if is_binding(event, restore)]
         for event in events:
             self.events[event["kind"]].append(event)
 
@@ -48,7 +80,8 @@ class History:
     @cached_property
     def pool_keys(self) -> list[str]:
         """The pool key of each generation."""
-        return [e["pool_key"] for e in [self.setup, *self.events["rotation"]]]
+        changes = self.events["rotation"] + self.events["new_pool"]
+        return [event["pool_key"] for event in [self.setup, *changes]]
 
     @cached_property
     def leaves(self) -> list[str]:

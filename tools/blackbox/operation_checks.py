@@ -47,6 +47,22 @@ def check_rotation(history: History) -> Iterator[str]:
             yield "a revoked key followed the rotation"
 
 
+def check_new_pools(history: History) -> Iterator[str]:
+    """No signed note belongs to both pools. The other checks cover what the new one keeps."""
+    for restore in history.events["new_pool"]:
+        pool_id = restore["pool_key"].partition("+")[0]
+        index = history.pool_keys.index(restore["pool_key"])
+        old_keys = history.pool_keys[:index]
+        if index == 0 or any(key.startswith(f"{pool_id}+") for key in old_keys):
+            yield f"the restore kept the pool ID {pool_id}"
+        if restore["version"] < restore["backup_version"]:
+            yield f"the restore lost version {restore['backup_version']} of its backup"
+        for event in history.events["checkpoint"]:
+            is_old = any(verify_note(event["note"], key) for key in old_keys)
+            if is_old and event["start"] > restore["end"]:
+                yield f"{event['node']} served a note of the old pool"
+
+
 def check_table_removals(history: History) -> Iterator[str]:
     """This check of a member list does not depend on the audit trail."""
     for removal in history.events["table_removal"]:

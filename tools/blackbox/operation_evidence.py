@@ -30,7 +30,7 @@ REQUIRED_LOCAL_OPERATION_EVIDENCE = [
     "sealed.procedures.restore_incremental",
     *(
         f"read_without_tiles.{condition}.{kind}.unavailable"
-        for condition in ("storage down", "storage lost")
+        for condition in ("storage unreachable", "storage down", "storage lost")
         for kind in ("releases", "leaves", "events")
     ),
     "events.restored_tiles",
@@ -128,6 +128,11 @@ def count_focused_evidence(history: History) -> Counter[str]:
             counts[f"open_requests.revoked_key.{event['path']}"] += 1
         elif event["code"] == "answered":
             counts[f"open_requests.valid_key_answered.{event['path']}"] += 1
+    for event in history.events["new_pool"]:
+        counts["new_pool.lost_versions"] += event["version"] < event["old_version"]
+        counts["new_pool.versions_after_backup"] += (
+            event["version"] >= event["old_version"] > event["backup_version"]
+        )
     unsealed_until = max(
         (
             e["end"]

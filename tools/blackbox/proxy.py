@@ -9,7 +9,7 @@ import re
 import socket
 import ssl
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -49,6 +49,7 @@ class Network:
         self._blocked_counts = multiprocessing.RawArray("i", len(members))
         # Set for the two ends of the one link that is cut.
         self._is_link_end = multiprocessing.RawArray("b", len(members))
+        self._is_storage_refused = multiprocessing.RawValue("b")
 
     def start_partition(self, side: list[str]) -> None:
         """Delay all bytes between side and the other members until heal_partition."""
@@ -74,6 +75,17 @@ class Network:
         for name in ends:
             self._is_link_end[self._indexes[name]] = False
         return self._blocked_counts[self._indexes[ends[0]]]
+
+    @contextlib.contextmanager
+    def refuse_storage_calls(self) -> Iterator[None]:
+        """Refuse the coordinators' new connections to storage nodes, which can still poll the leader."""
+        self._is_storage_refused.value = True
+        yield
+        self._is_storage_refused.value = False
+
+    def is_refused(self, source: str, destination: str) -> bool:
+        roles = source.partition("-")[0], destination.partition("-")[0]
+        return self._is_storage_refused.value and roles == ("coordinator", "storage")
 
     def _is_blocked(self, first: int, second: int) -> bool:
         is_cut = self._is_link_end[first] and self._is_link_end[second]
@@ -122,7 +134,7 @@ class Proxy:
             stack.callback(to_client.close)
             address = (await from_client.readuntil(b"\r\n\r\n")).split()[1].decode()
             node = self.network.node_names.get(address)
-            if node is None:
+            if node is None or self.network.is_refused(self.member, node):
                 to_client.write(b"HTTP/1.1 403 Forbidden\r\n\r\n")
                 return
             await self.network.wait_for_link(self.member, node)

@@ -5,6 +5,7 @@ import shutil
 import time
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 from . import publishers
 from .alliance import Alliance
@@ -113,6 +114,13 @@ def restore_backup_twice(alliance: Alliance, rng: random.Random) -> None:
         restore_and_resume(alliance, rng, backup=alliance.get_backup_path("first"))
 
 
+def wait_for_storage_nodes(alliance: Alliance, coordinator_profile: Path) -> None:
+    """A storage node that has just started may not answer yet. An empty request promises nothing."""
+    client = Client(coordinator_profile, list(alliance.coordinators.values()))
+    for address in alliance.storage_nodes.values():
+        retry_call(partial(client.call_node, address, "promise", {}))
+
+
 def restore_and_resume(alliance: Alliance, rng: random.Random, **flags: object) -> None:
     """Restore on a random coordinator, as docs/guide/recovery.md says."""
     restored = rng.choice(sorted(alliance.coordinators))
@@ -120,10 +128,7 @@ def restore_and_resume(alliance: Alliance, rng: random.Random, **flags: object) 
         if name != restored or "backup" in flags:
             alliance.servers[name].delete_state()
     profile = alliance.node_profiles / restored
-    # A storage node that has just started may not answer yet. An empty request promises nothing.
-    client = Client(profile, list(alliance.coordinators.values()))
-    for address in alliance.storage_nodes.values():
-        retry_call(partial(client.call_node, address, "promise", {}))
+    wait_for_storage_nodes(alliance, profile)
     alliance.binary.run_command("alliance restore", dir=profile, **flags)
     start_nodes(alliance, alliance.coordinators)
     run_operator_command(alliance, "resume")

@@ -99,10 +99,16 @@ def run_storage_outage(alliance: Alliance) -> None:
     names = sorted(alliance.storage_nodes)
     random.Random(f"{alliance.seed}/tiles").shuffle(names)
     final_reads.get_latest_version(alliance)
+    # A leader needs the storage nodes' polls, so only the direction of tile reads can fail under one.
+    with alliance.network.refuse_storage_calls():
+        restart_coordinators(alliance)
+        leader = find_leader_address(alliance)
+        read_without_tiles(alliance, leader, "storage unreachable")
+        # The refusals are evidence only if that node still leads.
+        alliance.create_client(alliance.reader).call_node(leader, "get-latest", {})
     for name in names:
         alliance.servers[name].kill_process()
     restart_coordinators(alliance)
-    # No call can confirm a new leader without the storage nodes, so each coordinator is asked.
     for address in alliance.coordinators.values():
         read_without_tiles(alliance, address, "storage down")
     # A bare majority of the storage nodes must suffice after a restart of every node.

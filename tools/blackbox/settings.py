@@ -45,6 +45,7 @@ def read_settings(alliance: Alliance) -> None:
             values[f"table_member.{table['name']}.{site}"] = True
     for site in call_leader("get-status")["sites"]:
         values[f"cap.{site['name']}"] = site["cap"]["micro_epsilon"] / 1e6
+        values[f"spent.{site['name']}"] = site["spent"]["micro_epsilon"] / 1e6
     member_list = call_leader("list-members")
     for member in member_list["members"]:
         values[f"suspension.{member['name']}"] = member.get("is_suspended", False)

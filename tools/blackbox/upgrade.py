@@ -16,7 +16,9 @@ def upgrade_members(alliance: Alliance, duration_s: float) -> None:
     download_latest_views(alliance)
     start = time.monotonic()
     alliance.binary.path = alliance.current_binary_path
-    nodes = [*sorted(alliance.storage_nodes), *sorted(alliance.coordinators)]
+    tiers = sorted(alliance.storage_nodes), sorted(alliance.coordinators)
+    groups = zip(*tiers) if alliance.upgrade_order == "hosts" else tiers
+    nodes = [name for group in groups for name in group]
     # The time that a restart takes counts toward its interval, or the load would end first.
     for count, name in enumerate(nodes, 1):
         alliance.servers[name].restart_process()

@@ -7,6 +7,7 @@ from ..report import build_report
 from .example_history import (
     LEAVES,
     NOTE,
+    POOL_KEY,
     ROTATED_SCALAR,
     VALIDATORS,
     build_events,
@@ -23,6 +24,14 @@ MODEL_LEAF = build_leaf(
 )
 RECALL_LEAF = build_leaf(3, "a", kind="recall", format=2)
 UPLOAD = build_events()["egress"]["requests"][0]
+OTHER_POOL_KEY = f"other{POOL_KEY}"
+NEW_POOL = {
+    "kind": "new_pool",
+    "pool_key": POOL_KEY,
+    "version": 2,
+    "backup_version": 2,
+    "old_version": 2,
+} | dict.fromkeys(("backup_start", "start", "restore_end", "end"), 0)
 
 # For each check: the path of a field, its new value, and part of the expected message.
 MUTATIONS = {
@@ -153,6 +162,11 @@ MUTATIONS = {
         ("old_key.code", "answered", "answered get-latest"),
         ("old_key_at_storage.phase", "propagated", "answered get-checkpoint"),
     ],
+    "new pool": [
+        ("new_pool", NEW_POOL, "kept the pool ID"),
+        ("new_pool", NEW_POOL | {"backup_version": 3}, "lost version 3"),
+        ("new_pool", NEW_POOL | {"pool_key": OTHER_POOL_KEY}, "note of the old pool"),
+    ],
     "open requests": [("open_request.code", "answered", "after its key's revocation")],
     "settings": [
         ("settings_read.values.cap", 9, "cap is 9"),
@@ -225,6 +239,23 @@ def test_read_concurrent_with_a_verdict_may_be_older():
         "proof": None,
     }
     assert find_violations(History(events.values())) == []
+
+
+@pytest.mark.parametrize(
+    ("version", "backup_start", "is_violation"),
+    [(1, 0, False), (2, 0, True), (1, 999, True)],
+)
+def test_new_pool_may_lose_only_later_versions(version, backup_start, is_violation):
+    events = build_events()
+    events = {name: event for name, event in events.items() if event["kind"] != "view"}
+    events["log"]["leaves"] = LEAVES[:1]
+    events["new_pool"] = NEW_POOL | {
+        "version": version,
+        "backup_start": backup_start,
+        "restore_end": 1000,
+    }
+    violations = find_violations(History(events.values()))
+    assert any("is not at version 2" in text for text in violations) == is_violation
 
 
 def test_history_without_faults_lacks_evidence():
