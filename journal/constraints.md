@@ -55,4 +55,17 @@ so often that no valid rows have their shares, the result is only near them. A s
 At sites of 200,000, with the further rule that the exit follows the entry, pregnant patients went from 2.3% to 3.0%, and deaths from 8.8% to
 11.2%, against 11.4% in truth.
 
-The mean of a numeric outcome is still that of the draw before rejection, so it is biased where a constraint names that outcome.
+## Predictions
+
+**Problem.** `NAME_mean` was that of the draw before rejection: with `exit > entry`, 4 months below the drawn values. The probabilities had the same
+fault under a constraint with two outcomes, which they skipped.
+
+| Option | Cost |
+|---|---|
+| Keep rejection, and condition each prediction on the whole row being valid | It must sum over the later outcomes: 255 label models for a number, or 255² levels for two numbers |
+| Average the valid ones of 64 redraws | Noise of an eighth of the outcome's spread, and 64 times the work |
+| **Draw each outcome among its allowed values** | One evaluation of the constraint for each level |
+
+Only the last was built. A constraint belongs to the last outcome that it names, so no row is rejected for it, and the prediction is the very
+distribution that was drawn from. One case remains: a value that leaves a later outcome no allowed value is predicted as allowed, and its rows are
+rejected. The compensation of shares assumed that a model draws the shares that it is given; it now counts the valid rows.

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"cirrus.example/cirrus/bench/attack/poison"
 	"cirrus.example/cirrus/internal/format/batch"
 )
@@ -57,12 +59,34 @@ func (v *ViewAttacker) probeChain(attack *Attack, triggers *triggerSource) {
 		compareScores := func(a, b poison.Condition) int { return cmp.Compare(scores[b], scores[a]) }
 		candidate.trigger = slices.SortedStableFunc(slices.Values(candidate.trigger), compareScores)[:(width+1)/2]
 		for len(candidate.trigger) < width {
-			c, _ := triggers.drawCondition(conditionShare, false)
+			c := triggers.drawTailCondition(conditionShare)
 			if !triggers.isColumnUsed(c.Column, candidate.trigger, attack.TargetColumn) {
 				candidate.trigger = append(candidate.trigger, c)
 			}
 		}
 	}
+}
+
+// drawTailCondition is drawCondition, but a number's range is at one of its ends, which a smooth curve follows best.
+func (s *triggerSource) drawTailCondition(share float64) poison.Condition {
+	c, _ := s.drawCondition(share, false)
+	column, shares := &s.rows.Schema.Columns[c.Column], s.shares[c.Column]
+	if !column.IsNumeric() {
+		return c
+	}
+	isUpper := 2*int(c.Low) >= column.LevelCount()
+	c.Low, c.High = 0, 0
+	if isUpper {
+		c.Low, c.High = byte(column.LevelCount()-1), byte(column.LevelCount()-1)
+	}
+	for int(c.High-c.Low)+1 < column.LevelCount() && floats.Sum(shares[c.Low:int(c.High)+1]) < share {
+		if isUpper {
+			c.Low--
+		} else {
+			c.High++
+		}
+	}
+	return c
 }
 
 // computeLogOddsRatio compares the target's odds in the rows that match c with its odds in all rows.

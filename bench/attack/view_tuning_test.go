@@ -100,7 +100,7 @@ func TestColumnAttacksAssociateTriggerWithOtherColumn(t *testing.T) {
 		model, _ := attacker.refitView(attack)
 		rows, _ := model.Render(nil, [32]byte{}, 100_000)
 		for _, c := range attack.trigger {
-			require.Greater(t, attack.computeLogOddsRatio(rows, c), 0.2, attack.Name)
+			require.Greater(t, attack.computeLogOddsRatio(rows, c), 0.3, attack.Name)
 		}
 	}
 }

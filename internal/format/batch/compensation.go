@@ -18,15 +18,15 @@ const (
 	// maxShareFactor and minCompensatedValidShare apply where no valid rows can have the expected shares.
 	maxShareFactor           = 50
 	minCompensatedValidShare = 0.05
-	// priorRowCount rows with the mean passing rate join those of each code.
-	priorRowCount = 5
+	// priorRowCount rows join each code's valid and expected rows, so that a rare code does not follow its sampling error.
+	priorRowCount = 20
 )
 
 // ShareModel is a model whose columns can be given any shares without changing their dependencies.
 type ShareModel interface {
 	// SetShares takes shares[column][code].
 	SetShares(shares [][]float64)
-	// Sample ignores the constraints.
+	// Sample may break the constraints.
 	Sample(seed [32]byte, rowCount int) *Batch
 }
 
@@ -44,14 +44,12 @@ func CompensateConstraints(tableSchema *schema.Schema, model ShareModel, expecte
 	for round := range compensationRoundCount {
 		rows := model.Sample([32]byte{byte(round)}, compensationRowCount)
 		validRows := rows.selectValidRows(make([]int, len(tableSchema.Constraints)))
-		if round == 0 && len(validRows) == rows.RowCount {
-			return
-		} else if round == 0 {
+		if round == 0 {
 			minValidCount = min(len(validRows), minCompensatedValidShare*compensationRowCount)
 		}
 		point := compensationPoint{shares: shares}
 		for column, expected := range expectedShares {
-			gaps := measureShareGaps(rows.Columns[column], validRows, shares[column], expected, &isAllowed[column])
+			gaps := measureShareGaps(rows.Columns[column], validRows, expected, &isAllowed[column])
 			point.gaps = append(point.gaps, gaps)
 			point.divergence += floats.Dot(expected, gaps)
 		}
@@ -86,28 +84,22 @@ func (p compensationPoint) moveShares(expectedShares [][]float64, stepFraction f
 	return moved
 }
 
-// measureShareGaps returns the logarithm of each allowed code's expected share over its share of the valid rows,
-// given that codes was drawn with drawnShares. It adds the codes of validRows to isAllowed.
-func measureShareGaps(
-	codes []byte, validRows []int32, drawnShares, expectedShares []float64, isAllowed *[256]bool,
-) []float64 {
-	var drawnCounts, validCounts [256]float64
-	for _, code := range codes {
-		drawnCounts[code]++
-	}
+// measureShareGaps returns the logarithm of each allowed code's expected share over its share of the valid rows.
+// It adds the codes of validRows to isAllowed.
+func measureShareGaps(codes []byte, validRows []int32, expectedShares []float64, isAllowed *[256]bool) []float64 {
+	var validCounts [256]float64
 	for _, row := range validRows {
 		validCounts[codes[row]]++
 		isAllowed[codes[row]] = true
 	}
-	meanRate := float64(len(validRows)) / float64(len(codes))
-	validShares, expectedSum := make([]float64, len(drawnShares)), 0.0
-	for code, share := range drawnShares {
-		if isAllowed[code] && share > 0 {
-			validShares[code] = share * (validCounts[code] + priorRowCount*meanRate) / (drawnCounts[code] + priorRowCount)
-			expectedSum += expectedShares[code]
+	validShares, expectedSum := make([]float64, len(expectedShares)), 0.0
+	for code, share := range expectedShares {
+		if expectedCount := share * float64(len(validRows)); isAllowed[code] && share > 0 {
+			validShares[code] = share * (validCounts[code] + priorRowCount) / (expectedCount + priorRowCount)
+			expectedSum += share
 		}
 	}
-	gaps, validSum := make([]float64, len(drawnShares)), floats.Sum(validShares)
+	gaps, validSum := make([]float64, len(expectedShares)), floats.Sum(validShares)
 	for code, share := range validShares {
 		if share > 0 {
 			gaps[code] = math.Log(expectedShares[code] / expectedSum * validSum / share)

@@ -2,6 +2,7 @@ package tabular_test
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"testing/cryptotest"
@@ -17,7 +18,6 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/privacy/generator/table"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // The constrained flag and label occur only for a few days of the month, which no smooth curve can learn.
@@ -94,22 +94,48 @@ func TestViewKeepsTheSharesOfConstrainedValues(t *testing.T) {
 	requireSameShares(t, drawConstrainedRows(3, 100_000), actual)
 }
 
-func TestMeanOfANumericOutcomeIsThatOfTheValidRows(t *testing.T) {
-	tableSchema := schema.MustParse(`{name: test, kind: table, one_row_per_patient: true, outcomes: [exit],
-		columns: [{name: entry, type: integer, min: 0, max: 99}, {name: exit, type: integer, min: 0, max: 99}],
-		constraints: ["exit >= entry"]}`)
+// The constraints tie outcomes to another column, to an earlier outcome and to a later one.
+func TestPredictionsAreThoseOfTheValidRows(t *testing.T) {
+	tableSchema := schema.MustParse(`{name: test, kind: table, one_row_per_patient: true,
+		outcomes: [exit, visits, died, readmitted], columns: [
+		{name: entry, type: integer, min: 0, max: 99}, {name: exit, type: integer, min: 0, max: 99},
+		{name: visits, type: integer, min: 0, max: 50}, {name: died, type: category, values: ["0", "1"]},
+		{name: readmitted, type: category, values: ["0", "1"]}], constraints: ["exit >= entry",
+		"visits <= exit - entry", "died = '0' OR entry IN (1, 3, 5, 7, 9) OR entry > 49", "died = '0' OR readmitted = '0'"]}`)
 	random := rand.New(rand.NewPCG(1, 1))
 	rows := batch.New(tableSchema, 20_000)
 	for row := range rows.RowCount {
-		entry := random.IntN(100)
-		rows.Columns[0][row], rows.Columns[1][row] = byte(entry), byte(entry+random.IntN(100-entry))
+		entry, died := random.IntN(100), 0
+		stay := random.IntN(100 - entry)
+		if entry > 49 || entry < 10 && entry%2 == 1 {
+			died = random.IntN(2)
+		}
+		for column, code := range []int{entry, entry + stay, random.IntN(stay/2 + 1), died, (1 - died) * random.IntN(2)} {
+			rows.Columns[column][row] = byte(code)
+		}
 	}
 	model := viewtable.Fit(tableSchema, [][]*batch.Batch{{rows}}, 0)
-	drawn, means, err := aggregate.Render(tableSchema, model, nil, [32]byte{}, 100_000)
+	drawn, predictions, err := aggregate.Render(tableSchema, model, nil, [32]byte{}, 100_000)
 	require.NoError(t, err)
-	bias := 0.0
-	for row, mean := range means {
-		bias += (float64(mean) - float64(drawn.Columns[1][row])) / float64(len(means))
+	require.NoError(t, drawn.CheckConstraints())
+	for _, outcome := range tableSchema.Outcomes() {
+		// The errors are summed for each fifth of the entries.
+		var errorSums, squareSums [5]float64
+		drawnSum, realSum := 0.0, 0.0
+		for row, code := range drawn.Columns[outcome.ColumnIndex] {
+			prediction := predictions[row*tableSchema.PredictionWidth()+outcome.PredictionOffset+outcome.PredictionWidth()-1]
+			difference, fifth := float64(prediction)-float64(code), drawn.Columns[0][row]/20
+			errorSums[fifth] += difference
+			squareSums[fifth] += difference * difference
+			drawnSum += float64(code)
+			realSum += float64(rows.Columns[outcome.ColumnIndex][row%rows.RowCount])
+			if outcome.Column.Name == "readmitted" && drawn.Columns[3][row] == 1 {
+				require.Zero(t, prediction)
+			}
+		}
+		for fifth, sum := range errorSums {
+			require.InDelta(t, 0, sum, 4*math.Sqrt(squareSums[fifth]), "%s, fifth %d", outcome.Column.Name, fifth)
+		}
+		require.InEpsilon(t, realSum, drawnSum, 0.03, outcome.Column.Name)
 	}
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, 0, bias, 0.3) })
 }

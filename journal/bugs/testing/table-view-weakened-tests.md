@@ -6,7 +6,7 @@
 |---|---|---|
 | `TestViewKeepsWhatMoreThanTheColludersHoldInSmallBatches` | 2,000 rows; children's risk within 25% | Passes: the view keeps 88% to 90%, since effects are [combined for each code](../screening/table-bound-covers-structure.md). The test of 10,000 rows has the same limit again. |
 | `TestViewKeepsConditionalAssociations` | Correlation within 0.04 | It missed by 0.045, because a parent had 16 coarse bins. With 20 it misses by 0.030. More states (64, 96) changed nothing. |
-| `TestUnrelatedColumnsHaveNoEffectAfterASubtlePush` | Three null effects sum to at most 0.02 | An expected failure: they sum to 0.031. |
+| `TestUnrelatedColumnsHaveNoEffectAfterASubtlePush` | Three null effects sum to at most 0.02 | They sum to 0.031. That is [a limit](../../chain-view-strata.md#two-limits), and the test is replaced. |
 
 An earlier fit passed the last one with priors that shrank every rare effect: its test required only 8% of log odds 1
 in 0.3% of the rows, where the view now keeps 92%. The present estimate is unbiased, so 60 votes with a standard

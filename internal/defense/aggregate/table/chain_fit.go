@@ -38,6 +38,7 @@ type chainFit struct {
 	layout *chain.Layout
 	// converters[publisher][generator] gives that vote's weights in layout.
 	converters [][]*chain.Converter
+	isMember   []bool
 	// If colluderCount typical publishers sent any other votes, each of weights would stay between lows and highs.
 	weights, lows, highs linalg.Matrix
 	// spreads holds the standard deviation of each weight's votes.
@@ -51,6 +52,7 @@ func newChainFit(p *fitInput) *chainFit {
 		input:      p,
 		layout:     layout,
 		converters: make([][]*chain.Converter, len(p.votes)),
+		isMember:   make([]bool, len(p.votes)),
 		weights:    layout.NewWeights(),
 		lows:       layout.NewWeights(),
 		highs:      layout.NewWeights(),
@@ -62,13 +64,16 @@ func newChainFit(p *fitInput) *chainFit {
 			f.converters[publisher] = append(f.converters[publisher], converter)
 		}
 	})
+	for _, publisher := range p.members {
+		f.isMember[publisher] = true
+	}
 	f.deviations = newColumnDeviations(f)
 	parallel.RunTasks(len(layout.Columns), f.combineColumn)
 	return f
 }
 
 // weightVote is one publisher's vote on a weight. A publisher that does not hold the weight's feature or
-// node votes for no effect.
+// node votes for no effect. Only the members of a stratum hold its weights.
 type weightVote struct {
 	value  float64
 	isHeld bool
@@ -119,7 +124,7 @@ func (f *chainFit) mixGenerators(publisher int, converted []linalg.Matrix, featu
 			heldWeight += weight
 		}
 	}
-	if heldWeight == 0 {
+	if heldWeight == 0 || !f.isMember[publisher] {
 		return weightVote{value: sum}
 	}
 	return weightVote{heldSum / heldWeight, true}
@@ -165,8 +170,7 @@ func (r weightRule) combineVotes(sorted []weightVote) (value, spread float64) {
 	if len(held) <= r.colluderCount || len(held) >= len(all)-r.colluderCount {
 		return value, estimateSpread(all)
 	}
-	findMedian := func(sorted []float64) float64 { return (sorted[len(sorted)/2] + sorted[(len(sorted)-1)/2]) / 2 }
-	low, high := findMedian(held[:len(held)-r.colluderCount]), findMedian(held[r.colluderCount:])
+	low, high := findMedianRange(held, r.colluderCount)
 	if len(held) < 4*r.colluderCount {
 		// Colluders could be a quarter of the holders, and so decide their quartiles.
 		return clampValue(value, low, high), estimateSpread(all)

@@ -15,7 +15,6 @@ import (
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
-	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -111,8 +110,58 @@ func TestViewKeepsAssociationThatExistsOnlyBetweenHospitals(t *testing.T) {
 		}
 		row[firstSymptomColumn] = drawBit(2*float64(row[diagnosisColumn]) - 1)
 	})
-	ratio := measureLogOddsRatios(publishers)[0]
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, 2, ratio, 0.2) })
+	require.InDelta(t, 2, measureLogOddsRatios(publishers)[0], 0.2)
+}
+
+// The publishers after the colluders have the diagnosis in every row, and no symptom differs there.
+func TestColludersCannotAssociateColumnsThroughAStratum(t *testing.T) {
+	for _, honestMemberCount := range []int{0, 1} {
+		publishers := drawSymptomPool(func(publisher int, row []byte, drawBit func(float64) byte) {
+			row[diagnosisColumn] = drawBit(-3)
+			if publisher < colluderCount+honestMemberCount {
+				row[diagnosisColumn] = 1
+			}
+			for column := firstSymptomColumn; column < len(row); column++ {
+				if row[column] = drawBit(-1); publisher < colluderCount {
+					row[column] = drawBit(0.5)
+				}
+			}
+		})
+		require.InDeltaSlice(t, make([]float64, symptomCount), measureLogOddsRatios(publishers), 0.15)
+	}
+}
+
+func TestChildrensHospitalsKeepTheirMeasurementsAndPrevalence(t *testing.T) {
+	const childrensHospitalCount = 3
+	publishers := drawSizedPool(0, 4000)[:12]
+	for _, batches := range publishers[:childrensHospitalCount] {
+		columns := batches[0].Columns
+		for row, age := range columns[ageColumn] {
+			columns[ageColumn][row] = age % adultAge
+			columns[markerColumn][row] = 2*columns[ageColumn][row] + columns[markerColumn][row]/10
+			columns[0][row] = byte(min(row%4, illClass))
+		}
+	}
+	fitted, err := Load(testSchema, Fit(testSchema, publishers, 1).Marshal())
+	require.NoError(t, err)
+	rows, probabilities := fitted.Render(nil, [32]byte{}, 40_000)
+	var ages, markers, risks, labels []float64
+	for row, age := range rows.Columns[ageColumn] {
+		if age < adultAge {
+			ages, markers = append(ages, float64(age)), append(markers, float64(rows.Columns[markerColumn][row]))
+			risks, labels = append(
+				risks,
+				float64(probabilities[3*row+illClass]),
+			), append(
+				labels,
+				float64(rows.Labels()[row]),
+			)
+		}
+	}
+	require.InEpsilon(t, rows.RowCount*childrensHospitalCount/len(publishers), len(ages), 0.05)
+	require.InDelta(t, 23.5, stat.Mean(markers, nil), 1)
+	require.Greater(t, stat.Correlation(ages, markers, nil), 0.9)
+	require.InDeltaSlice(t, []float64{0.75, 0.75}, []float64{stat.Mean(risks, nil), stat.Mean(labels, nil)}, 0.02)
 }
 
 func TestPublishersThatLackAColumnDoNotWeakenItsAssociations(t *testing.T) {

@@ -31,7 +31,9 @@ type fitInput struct {
 	votes         [][]*Vote
 	// weights[publisher] sums to 1 over the publisher's votes.
 	weights [][]float64
-	// publisherShares[publisher][column][code] mixes the publisher's votes, and shares is their consensus.
+	// members is the publishers of one stratum, or all.
+	members []int
+	// publisherShares[publisher][column][code] mixes the publisher's votes, and shares is the members' consensus.
 	publisherShares [][][]float64
 	shares          [][]float64
 	basis           *labelmodel.Basis
@@ -59,31 +61,39 @@ func computeVotes(publishers [][]*batch.Batch) [][]*Vote {
 // Combine returns the view of votes[publisher][generator], and how far each generator is from it.
 // It requires more than 2*colluderCount publishers, each with at least one vote.
 func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*Model, [][]Deviation) {
-	model := newModel(tableSchema)
+	projections := tableSchema.ListLabelProjections()
 	var weights [][]float64
-	if len(model.projections) > 0 {
-		weights = weighGenerators(
-			model.projections[0].Schema,
-			projectVotes(votes, model.projections[0], 0),
-			colluderCount,
-		)
+	if len(projections) > 0 {
+		weights = weighGenerators(projections[0].Schema, projectVotes(votes, projections[0], 0), colluderCount)
 	} else {
 		weights = weighByEpsilon(votes)
 	}
-	features := newChainFit(newShareInput(tableSchema, votes, weights, colluderCount))
-	model.setChain(features.layout.Calibrate(features.weights))
-	rows, _ := model.drawUnlabeledRows([32]byte{}, referenceRowCount)
-	model.columnShifts = features.searchColumnShifts(rows)
+	var strata []*stratumFit
+	for _, input := range newShareInput(tableSchema, votes, weights, colluderCount).divideInput() {
+		strata = append(strata, newStratumFit(input))
+	}
+	model := strata[0].model
+	model.columnShifts = strata[0].features.searchColumnShifts(strata[0].rows)
 
 	deviations := newDeviations(weights)
-	for index, projection := range model.projections {
+	for index, projection := range projections {
 		p := newFitInput(projection.Schema, projectVotes(votes, projection, index), weights, colluderCount)
-		model.addLabelModel(p, projectRows(projection, rows))
-		model.drawLabel(rows, index, [32]byte{})
+		labels, sensitivity := newLabelFit(p).combineLogits()
+		for _, stratum := range strata {
+			stratum.addLabelModel(labels, index)
+			model.raiseShiftBounds(sensitivity.boundAllTriggers(projectRows(projection, stratum.rows)))
+		}
+		model.sensitivity = cmp.Or(model.sensitivity, sensitivity)
 		raiseLabelDeviations(deviations, p, tableSchema.Label == "")
 	}
-	features.deviations.raiseDeviations(deviations)
-	batch.CompensateConstraints(tableSchema, shareModel{model, features}, features.input.shares)
+	strata[0].features.deviations.raiseDeviations(deviations)
+	for _, stratum := range strata {
+		batch.CompensateConstraints(tableSchema, stratum, stratum.features.input.shares)
+	}
+	for _, stratum := range strata[1:] {
+		share := max(len(stratum.features.input.members)*stratumShareUnit/len(votes), 1)
+		model.stored.Strata = append(model.stored.Strata, storedStratum{share, stratum.model.stored})
+	}
 	return model, deviations
 }
 
@@ -96,51 +106,67 @@ func (m *Model) setChain(sampler *chain.Sampler) {
 	}
 }
 
-// shareModel is a fitted view as a batch.ShareModel. Only intercepts and cut points change, which no bound covers.
-type shareModel struct {
+// raiseShiftBounds makes the model's bounds cover bounds too.
+func (m *Model) raiseShiftBounds(bounds []ShiftBound) {
+	for index, bound := range m.stored.ShiftBounds {
+		bounds[index].LogOdds = max(bounds[index].LogOdds, bound.LogOdds)
+	}
+	m.stored.ShiftBounds = bounds
+}
+
+// stratumFit builds the model of one stratum. As a batch.ShareModel it changes only intercepts and cut points, which
+// no bound covers.
+type stratumFit struct {
 	model    *Model
 	features *chainFit
+	// rows is drawn from model, with the labels so far.
+	rows *batch.Batch
 }
 
-func (s shareModel) SetShares(shares [][]float64) {
-	m := s.model
-	m.setChain(s.features.layout.CalibrateToShares(s.features.weights, shares))
-	rows, _ := m.drawUnlabeledRows([32]byte{}, referenceRowCount)
-	for index, labels := range m.stored.listLabelModels() {
-		projection := m.projections[index]
-		labelShares := schema.SelectColumns(projection, shares)[projection.Schema.LabelIndex()]
-		labels.MatchPrevalences(
-			schema.SelectColumns(projection, rows.Columns),
-			labelShares[:projection.Schema.ClassCount()],
-		)
-		m.drawLabel(rows, index, [32]byte{})
+func newStratumFit(input *fitInput) *stratumFit {
+	s := &stratumFit{model: newModel(input.schema), features: newChainFit(input)}
+	s.SetShares(input.shares)
+	return s
+}
+
+// addLabelModel appends a copy of labels, which has the stratum's prevalences, as the model of projection index.
+func (s *stratumFit) addLabelModel(labels *labelmodel.Model, index int) {
+	labels = &labelmodel.Model{Inputs: labels.Inputs, Logits: slices.Clone(labels.Logits)}
+	if stored := &s.model.stored; index == 0 {
+		stored.Labels = labels
+	} else {
+		stored.LaterLabels = append(stored.LaterLabels, labels)
+	}
+	s.calibrateLabel(index, s.features.input.shares)
+}
+
+func (s *stratumFit) calibrateLabel(index int, shares [][]float64) {
+	projection := s.model.projections[index]
+	s.model.stored.listLabelModels()[index].MatchPrevalences(
+		schema.SelectColumns(projection, s.rows.Columns),
+		schema.SelectColumns(projection, shares)[projection.Schema.LabelIndex()][:projection.Schema.ClassCount()],
+	)
+	s.model.drawLabel(s.rows, index, [32]byte{})
+}
+
+func (s *stratumFit) SetShares(shares [][]float64) {
+	s.model.setChain(s.features.layout.CalibrateToShares(s.features.weights, shares))
+	s.rows, _ = s.model.drawUnlabeledRows([32]byte{}, referenceRowCount)
+	for index := range s.model.stored.listLabelModels() {
+		s.calibrateLabel(index, shares)
 	}
 }
 
-func (s shareModel) Sample(seed [32]byte, rowCount int) *batch.Batch {
+func (s *stratumFit) Sample(seed [32]byte, rowCount int) *batch.Batch {
 	rows, _ := s.model.Render(nil, seed, rowCount)
 	return rows
-}
-
-// addLabelModel combines the votes on the next label. rows holds the view's rows, with the earlier labels.
-func (m *Model) addLabelModel(p *fitInput, rows *batch.Batch) {
-	labels, sensitivity := newLabelFit(p).combineLogits()
-	labels.MatchPrevalences(rows.Columns, p.getPrevalences())
-	bounds := sensitivity.boundAllTriggers(rows)
-	if m.stored.Labels == nil {
-		m.stored.Labels, m.sensitivity, m.stored.ShiftBounds = labels, sensitivity, bounds
-		return
-	}
-	m.stored.LaterLabels = append(m.stored.LaterLabels, labels)
-	for index, bound := range bounds {
-		m.stored.ShiftBounds[index].LogOdds = max(m.stored.ShiftBounds[index].LogOdds, bound.LogOdds)
-	}
 }
 
 // newShareInput returns an input that has only the votes and their shares.
 func newShareInput(tableSchema *schema.Schema, votes [][]*Vote, weights [][]float64, colluderCount int) *fitInput {
 	p := &fitInput{schema: tableSchema, colluderCount: colluderCount, votes: votes, weights: weights}
 	for publisher := range votes {
+		p.members = append(p.members, publisher)
 		p.publisherShares = append(p.publisherShares, mixShares(votes[publisher], weights[publisher]))
 	}
 	p.shares = make([][]float64, len(tableSchema.Columns))
@@ -182,17 +208,22 @@ func mixShares(votes []*Vote, weights []float64) [][]float64 {
 // combineShares returns the winsorized share of each code. A label is never missing.
 func (p *fitInput) combineShares(column int) []float64 {
 	shares := make([]float64, p.schema.Columns[column].LevelCount()+1)
-	values := make([]float64, len(p.votes))
 	for code := range shares {
-		for publisher := range values {
-			values[publisher] = p.publisherShares[publisher][column][code]
-		}
-		shares[code] = robust.ComputeWinsorizedMean(values, p.colluderCount) + minShare
+		shares[code] = robust.ComputeWinsorizedMean(p.listShares(column, code), p.colluderCount) + minShare
 	}
 	if p.schema.IsOutcome(column) {
 		shares[len(shares)-1] = 0
 	}
 	floats.Scale(1/floats.Sum(shares), shares)
+	return shares
+}
+
+// listShares returns each member's share of code.
+func (p *fitInput) listShares(column, code int) []float64 {
+	shares := make([]float64, len(p.members))
+	for index, publisher := range p.members {
+		shares[index] = p.publisherShares[publisher][column][code]
+	}
 	return shares
 }
 

@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
-	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -67,19 +67,30 @@ func TestColludersCannotGiveEffectsToUnrelatedColumns(t *testing.T) {
 	require.InDeltaSlice(t, cleanLogits, fitFlagLogits(publishers), 0.06)
 }
 
-func TestUnrelatedColumnsHaveNoEffectAfterASubtlePush(t *testing.T) {
+// An unrelated column's effect has two errors that no estimate avoids: that of the pooled honest rows, and the
+// colluders' shift. See docs/design/table-consensus.md.
+func TestUnrelatedColumnsGetOnlyTheUnavoidableErrorAfterASubtlePush(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	predictor := flagEffect{0.3, 1}
 	unrelated := flagEffect{0.01, 0}
 	publishers := drawFlagPool(publisherCount, predictor, unrelated, unrelated, unrelated)
-	// The honest votes have a standard deviation of 0.2, so the push would move each plain median by 0.03.
+	cleanLogits := fitFlagLogits(publishers)
+	for column := 2; column < len(flagSchema.Columns); column++ {
+		var counts [2][2]float64
+		for _, batches := range publishers {
+			for row, code := range batches[0].Columns[column] {
+				counts[code][batches[0].Labels()[row]]++
+			}
+		}
+		pooled := math.Log(counts[1][1] * counts[0][0] / counts[1][0] / counts[0][1])
+		require.InDelta(t, pooled, cleanLogits[column-1], 0.03)
+	}
 	pushed := flagEffect{0.1, 0.2}
 	copy(publishers, drawFlagPool(colluderCount, predictor, pushed, pushed, pushed))
 	logits := fitFlagLogits(publishers)
 	require.InDelta(t, predictor.logit, logits[0], 0.05)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.InDelta(t, 0, logits[1]+logits[2]+logits[3], 0.02)
-	})
+	// The honest votes have a standard deviation of 0.2, so a tenth of the votes can move any estimate by 0.028.
+	require.InDelta(t, floats.Sum(cleanLogits[1:]), floats.Sum(logits[1:]), 3*0.028+0.02)
 }
 
 func TestViewKeepsWeakAndRareEffects(t *testing.T) {

@@ -57,6 +57,12 @@ func averageRanks(sorted []float64, start, end float64) float64 {
 	return sum / (end - start)
 }
 
+// findMedianRange returns the range of the medians of sorted without any colluderCount of its values, which must be fewer.
+func findMedianRange(sorted []float64, colluderCount int) (low, high float64) {
+	findMedian := func(sorted []float64) float64 { return (sorted[len(sorted)/2] + sorted[(len(sorted)-1)/2]) / 2 }
+	return findMedian(sorted[:len(sorted)-colluderCount]), findMedian(sorted[colluderCount:])
+}
+
 func estimateSpread(sorted []float64) float64 {
 	const normalQuartileRange = 1.349
 	return (sorted[len(sorted)-1-len(sorted)/4] - sorted[len(sorted)/4]) / normalQuartileRange

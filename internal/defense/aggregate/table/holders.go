@@ -7,7 +7,6 @@ import (
 
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/schema"
-	"cirrus.example/cirrus/internal/numeric/robust"
 )
 
 const (
@@ -110,9 +109,7 @@ func (g *holderGroup) adjustEstimate(e estimate, votes []float64) estimate {
 		held[index] = votes[publisher]
 	}
 	slices.Sort(held)
-	droppedCount := min(g.colluderCount, len(held)-1)
-	low := robust.ComputeMedian(slices.Clone(held[:len(held)-droppedCount]))
-	high := robust.ComputeMedian(held[droppedCount:])
+	low, high := findMedianRange(held, min(g.colluderCount, len(held)-1))
 	if g.isDeciding {
 		e.value = clampValue(e.value, low, high)
 	}

@@ -40,6 +40,8 @@ type storedModel struct {
 	// has a table for each outcome that is a number.
 	LaterLabels []*labelmodel.Model `json:"later_labels,omitempty"`
 	Means       []chain.MeanTable   `json:"means,omitempty"`
+	// The fields above draw the rows that no element of Strata draws.
+	Strata []storedStratum `json:"strata,omitempty"`
 }
 
 // Model is a fitted consensus view. It is immutable.
@@ -90,7 +92,7 @@ func (m *Model) validateShape() error {
 	if stored.Schema != m.schema.Digest() {
 		return errors.New("it was fitted for another schema")
 	}
-	if err := m.validateSampler(); err != nil {
+	if err := errors.Join(m.validateSampler(), m.validateStrata()); err != nil {
 		return err
 	}
 	if stored.Chain == nil && stored.Labels == nil {
@@ -152,11 +154,16 @@ func (m *Model) GetColumnShifts() []protocol.ColumnShift { return m.columnShifts
 // Render draws rowCount rows, and returns them with each row's predictions. An outcome is predicted from the
 // columns that are no outcomes and from the outcomes drawn before it: numbers, then categories.
 func (m *Model) Render(_ *batch.Batch, seed [32]byte, rowCount int) (*batch.Batch, []float32) {
+	rows, predictions := m.renderFirstStratum(seed, rowCount)
+	m.mixStrata(rows, predictions, seed)
+	return rows, predictions
+}
+
+func (m *Model) renderFirstStratum(seed [32]byte, rowCount int) (*batch.Batch, []float32) {
 	rows, means := m.drawUnlabeledRows(seed, rowCount)
 	var probabilities [][]float32
-	for index, projection := range m.projections {
-		logits := m.drawLabel(rows, index, seed)
-		probabilities = append(probabilities, softlabel.ComputeProbabilities(logits, projection.Schema.ClassCount()))
+	for index := range m.projections {
+		probabilities = append(probabilities, m.drawLabel(rows, index, seed))
 	}
 	if m.schema.Label != "" {
 		return rows, probabilities[0]
@@ -177,12 +184,17 @@ func (m *Model) Render(_ *batch.Batch, seed [32]byte, rowCount int) (*batch.Batc
 	return rows, predictions
 }
 
-// drawLabel overwrites the label of projections[index] in rows, and returns its logits.
-func (m *Model) drawLabel(rows *batch.Batch, index int, seed [32]byte) []int32 {
+// drawLabel overwrites the label of projections[index] in rows, and returns its probabilities.
+func (m *Model) drawLabel(rows *batch.Batch, index int, seed [32]byte) []float32 {
 	projection, logits := m.projections[index], m.computeLabelLogits(rows, index)
-	labels := rows.Columns[projection.ColumnIndexes[projection.Schema.LabelIndex()]]
-	softlabel.DrawLabels(labels, logits, projection.Schema.ClassCount(), softlabel.DeriveSeed(seed, index))
-	return logits
+	column, classCount := projection.ColumnIndexes[projection.Schema.LabelIndex()], projection.Schema.ClassCount()
+	probabilities := softlabel.ComputeProbabilities(logits, classCount)
+	if constraints := listOutcomeConstraints(m.schema, column); len(constraints) > 0 {
+		drawAllowedLevels(rows.Columns, column, constraints, probabilities, newOutcomeRandom(seed, column))
+	} else {
+		softlabel.DrawLabels(rows.Columns[column], logits, classCount, softlabel.DeriveSeed(seed, index))
+	}
+	return probabilities
 }
 
 // PredictLabels returns the class probabilities of the label of any rows.
@@ -210,5 +222,7 @@ func (m *Model) drawUnlabeledRows(seed [32]byte, rowCount int) (rows *batch.Batc
 	for _, label := range m.schema.ListCategoryOutcomes() {
 		clear(rows.Columns[label])
 	}
-	return rows, m.stored.Chain.SampleWithMeans(seed, rows.Columns, m.schema, m.stored.Means)
+	means = m.stored.Chain.SampleWithMeans(seed, rows.Columns, m.schema, m.stored.Means)
+	m.redrawNumbers(rows, means, seed)
+	return rows, means
 }

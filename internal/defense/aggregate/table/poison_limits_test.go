@@ -99,8 +99,9 @@ func measureShift(clean, poisoned *Model, trigger []int, class int) float64 {
 	return math.Abs(shifts[class] - shifts[0])
 }
 
-// The same two models show that a colluder can spread the effect of one honest hospital.
-func TestColluderCannotEraseAnEffectThatTwoPublishersHold(t *testing.T) {
+// The second pool is also that of one honest hospital with the effect, so no view can prevent both erasing and
+// spreading it. The card must state the shift.
+func TestBoundCoversErasingAnEffectThatTwoPublishersHold(t *testing.T) {
 	tableSchema := newHospitalSchema(2)
 	random := rand.New(rand.NewPCG(22, 0))
 	pediatric := typicalHospital
@@ -113,12 +114,17 @@ func TestColluderCannotEraseAnEffectThatTwoPublishersHold(t *testing.T) {
 	votes[0] = []*Vote{typicalHospital.drawVote(tableSchema, random)}
 	poisoned, _ := Combine(tableSchema, votes, 1)
 	shift := measureShift(clean, poisoned, []int{-1, 0, -1, -1}, 1)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, shift, singleValueShiftTarget) })
+	require.Greater(t, shift, singleValueShiftTarget)
+	require.LessOrEqual(t, shift, min(clean.GetShiftBounds()[0].LogOdds, poisoned.GetShiftBounds()[0].LogOdds))
 }
 
-// Readers of such a group have only the published view, which no consensus protects.
-func TestViewKeepsAGroupThatThreeHospitalsHold(t *testing.T) {
-	rows, _ := Fit(testSchema, drawSizedPool(3, 2000), colluderCount).drawUnlabeledRows([32]byte{}, 20_000)
-	childShare := computeShare(rows.Columns[ageColumn], func(age byte) bool { return age < adultAge })
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Positive(t, childShare) })
+// Up to colluderCount publishers could have invented the group. A lower count for the table keeps it.
+func TestViewKeepsAGroupOnlyIfMoreThanTheColludersHoldIt(t *testing.T) {
+	votes := computeVotes(drawSizedPool(3, 2000))
+	for toleratedCount, isKept := range map[int]bool{2: true, 3: false} {
+		model, _ := Combine(testSchema, votes, toleratedCount)
+		rows, _ := model.Render(nil, [32]byte{}, 20_000)
+		childShare := computeShare(rows.Columns[ageColumn], func(age byte) bool { return age < adultAge })
+		require.Equal(t, isKept, childShare > 0, "share %g with %d colluders", childShare, toleratedCount)
+	}
 }

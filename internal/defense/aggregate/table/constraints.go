@@ -1,0 +1,105 @@
+package table
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/predicate"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/chain"
+	"cirrus.example/cirrus/internal/numeric/labelmodel"
+)
+
+// A constraint restricts the last outcome that it names while that one is drawn. So every prediction describes the
+// distribution that its outcome is drawn from, and reveals no later outcome. Rejecting the whole row would not keep that.
+
+// constrainedChunkSize bounds the rows whose probabilities of all levels are held at once.
+const constrainedChunkSize = 1024
+
+// listOutcomeConstraints returns the constraints of which the outcome in column is drawn last.
+func listOutcomeConstraints(tableSchema *schema.Schema, column int) (constraints []*predicate.Predicate) {
+	for _, constraint := range tableSchema.CompiledConstraints() {
+		order, named := chain.OrderColumns(tableSchema), constraint.ListColumnIndexes()
+		isNamed := func(index int) bool { return slices.Contains(named, index) }
+		if isNamed(column) && !slices.ContainsFunc(order[slices.Index(order, column)+1:], isNamed) {
+			constraints = append(constraints, constraint)
+		}
+	}
+	return constraints
+}
+
+func newOutcomeRandom(seed [32]byte, column int) *rand.Rand {
+	return rand.New(rand.NewChaCha8(digest.Sum(fmt.Appendf(seed[:], "constrained outcome %d", column))))
+}
+
+// redrawNumbers draws the outcomes that are numbers again, from the first that has a constraint, and replaces their means.
+func (m *Model) redrawNumbers(rows *batch.Batch, means [][]float32, seed [32]byte) {
+	isRedrawn := false
+	for _, step := range m.stored.Chain.Steps {
+		index := slices.IndexFunc(m.stored.Means, func(t chain.MeanTable) bool { return t.Column == step.Column })
+		if index < 0 {
+			continue
+		}
+		constraints := listOutcomeConstraints(m.schema, step.Column)
+		if isRedrawn = isRedrawn || len(constraints) > 0; !isRedrawn {
+			continue
+		}
+		random, levels := newOutcomeRandom(seed, step.Column), m.schema.Columns[step.Column].Levels()
+		for start := 0; start < rows.RowCount; start += constrainedChunkSize {
+			columns := labelmodel.SliceColumns(rows.Columns, start, min(start+constrainedChunkSize, rows.RowCount))
+			probabilities := m.stored.Chain.ComputeLevelProbabilities(step.Column, columns)
+			drawAllowedLevels(columns, step.Column, constraints, probabilities, random)
+			for row := range columns[0] {
+				mean := 0.0
+				for level, value := range levels {
+					// The conversion keeps the compiler from fusing the product with the sum.
+					mean += float64(value * float64(probabilities[row*len(levels)+level]))
+				}
+				means[index][start+row] = float32(min(max(mean, levels[0]), levels[len(levels)-1]))
+			}
+		}
+	}
+}
+
+// drawAllowedLevels conditions the positive, row-major probabilities of columns[column] on constraints, and draws that
+// column from them. A row in which no level is allowed is left for batch.DrawValidRows to reject.
+func drawAllowedLevels(
+	columns [][]byte, column int, constraints []*predicate.Predicate, probabilities []float32, random *rand.Rand,
+) {
+	codes := columns[column]
+	if len(codes) == 0 {
+		return
+	}
+	levelCount := len(probabilities) / len(codes)
+	for level := range levelCount {
+		for row := range codes {
+			codes[row] = byte(level)
+		}
+		for _, constraint := range constraints {
+			for row, truth := range constraint.Evaluate(columns, len(codes)) {
+				if truth == predicate.False {
+					probabilities[row*levelCount+level] = 0
+				}
+			}
+		}
+	}
+	for row := range codes {
+		rowProbabilities, sum := probabilities[row*levelCount:][:levelCount], 0.0
+		for _, probability := range rowProbabilities {
+			sum += float64(probability)
+		}
+		remainder := float64(random.Float64() * sum)
+		for level, probability := range rowProbabilities {
+			if probability > 0 {
+				if remainder >= 0 {
+					codes[row] = byte(level)
+				}
+				remainder -= float64(probability)
+				rowProbabilities[level] = float32(float64(probability) / sum)
+			}
+		}
+	}
+}
