@@ -40,7 +40,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | [compact-scans](compact-scans.md) | An image in 112 bytes | |
 | [dashboard-trial](dashboard-trial.md) | The dashboard in outages, and the reports | |
 | [quality-verdict](quality-verdict.md) | The baseline of `pool evaluate`, and the quality report's warnings | |
-| [chain-generator](chain-generator.md) | The chain as the private generator | |
+| [chain-generator](chain-generator.md) | The chain as the private generator | Its optimizer, by [chain-indirect-inference](chain-indirect-inference.md) |
+| [chain-indirect-inference](chain-indirect-inference.md) | Unbiased rare pairs, and sharp rules | |
 | [chain-sampler](chain-sampler.md) | Sampling a chain | |
 | [scan-small-sites](scan-small-sites.md) | Scan generators of small sites | |
 
@@ -100,6 +101,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [chain-view](chain-view.md) | The view as a voted chain | |
 | [constraints](constraints.md) | Enforcing constraints | |
 | [hedged-fits](hedged-fits.md) | Hedging a fit, and readiness | |
+| [chain-view-strata](chain-view-strata.md) | Associations between hospitals, and two limits of any view | |
 | [scan-voted-view](scan-voted-view.md) | The scan view as a vote | |
 | [scan-view-adaptive-evaluation](scan-view-adaptive-evaluation.md) | An adaptive evaluation of the voted scan view | |
 

@@ -109,7 +109,7 @@ func TestGradientAndHessianAreDerivativesOfTheLikelihood(t *testing.T) {
 	columns := drawRows(2000, 0, 0)
 	layout, rows := newTestLayout(columns), listAllRows(columns)
 	weights := layout.FitWeights(columns, 500)
-	gradient, hessian := layout.ComputeGradient(weights, columns, rows), layout.NewHessian(weights, columns, rows)
+	gradient, hessian := layout.ComputeGradient(weights, columns, rows), layout.NewHessian(weights, columns, rows, nil)
 	for index, isRead := range layout.mask.Data {
 		if isRead == 0 {
 			require.Zero(t, weights.Data[index])
@@ -148,7 +148,7 @@ func TestCompiledSamplerDrawsTheDistributionOfItsWeights(t *testing.T) {
 	layout := newTestLayout(columns)
 	weights := layout.FitWeights(columns, 1)
 	sampled := sampleColumns(layout.Compile(weights), testSchema, 200_000)
-	hessian := layout.NewHessian(weights, sampled, ListRows(200_000, 20_000))
+	hessian := layout.NewHessian(weights, sampled, ListRows(200_000, 20_000), nil)
 	for index, slope := range layout.ComputeGradient(weights, sampled, listAllRows(sampled)).Data {
 		standardError := math.Sqrt(float64(hessian.Diagonal.Data[index]) / 200_000)
 		require.LessOrEqual(t, math.Abs(float64(slope)), 5*standardError, "weight %d", index)

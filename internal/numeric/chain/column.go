@@ -18,6 +18,9 @@ const (
 	MaxFeature  = 255
 	// varianceFloor limits the magnitude of a rare value's feature, and with it a row's gradient.
 	varianceFloor = 0.02
+	// higherCurveScale multiplies a number's curves but the first. Their effects are smaller, so they get less of a
+	// row's clipped gradient, and more shrinkage.
+	higherCurveScale = 0.5
 	// minObservedShare limits the scaling of the features of a column that is mostly missing.
 	minObservedShare = 0.25
 	maxScore         = 3
@@ -131,6 +134,9 @@ func (c *Column) buildCurves() [][]float64 {
 			floats.AddScaled(curve, -floats.Dot(weighted, curve)/(floats.Dot(weighted, earlier)+1e-6), earlier)
 		}
 		standardizeFunction(curve, c.levelShares)
+	}
+	for _, curve := range curves[min(len(curves), 1):] {
+		floats.Scale(higherCurveScale, curve)
 	}
 	return curves
 }

@@ -28,7 +28,7 @@ func (l *Layout) Compile(weights linalg.Matrix) *Sampler {
 				step.Values = append(step.Values, function)
 			}
 		}
-		for _, feature := range l.orderFeatures(c) {
+		for _, feature := range c.orderFeatures() {
 			values := make([]int16, len(c.Shares))
 			for code := 0; feature >= 0 && code < len(values); code++ {
 				values[code] = int16(c.Features.Row(code)[feature-c.FeatureOffset] * FeatureUnit)
@@ -41,14 +41,14 @@ func (l *Layout) Compile(weights linalg.Matrix) *Sampler {
 	return s
 }
 
-// orderFeatures puts the primary features first, so that a node which reads no others skips whole pairs.
-func (l *Layout) orderFeatures(c *Column) (features []int) {
-	for _, isPrimary := range []bool{true, false} {
-		for feature := c.FeatureOffset; feature < c.FeatureOffset+c.Features.ColumnCount; feature++ {
-			if l.IsPrimary[feature] == isPrimary {
-				features = append(features, feature)
-			}
-		}
+// orderFeatures pairs a number's missing indicator with its first curve, because most missing and scale nodes read
+// only those, and so skip the other pairs.
+func (c *Column) orderFeatures() (features []int) {
+	for feature := range c.Features.ColumnCount {
+		features = append(features, c.FeatureOffset+feature)
+	}
+	if last := len(features) - 1; c.IsNumber && c.HasMissingNode && last > 0 {
+		features = slices.Insert(features[:last], 1, features[last])
 	}
 	if len(features)%2 == 1 {
 		features = append(features, -1)
@@ -108,6 +108,7 @@ func (l *Layout) Calibrate(weights linalg.Matrix) *Sampler {
 			weights.Row(0)[node] = intercept
 		}
 	}
+	l.pruneSecondCurves(weights)
 	s := l.Compile(weights)
 	random := rand.NewChaCha8([32]byte{})
 	groups := make([]*rowGroup, calibrationRowCount/groupRowCount)
@@ -125,6 +126,21 @@ func (l *Layout) Calibrate(weights linalg.Matrix) *Sampler {
 		firstPair += len(step.Features) / 2
 	}
 	return s
+}
+
+// pruneSecondCurves zeroes the weak effects of second curves on missing and scale nodes. Few of those effects are
+// real, and each costs the sampler a term.
+func (l *Layout) pruneSecondCurves(weights linalg.Matrix) {
+	const minWeight = 0.1 / higherCurveScale
+	for index := range l.Columns {
+		if c := &l.Columns[index]; c.IsNumber && len(c.levelShares) > primaryCurveCount {
+			for node, weight := range weights.Row(c.FeatureOffset + 1) {
+				if !l.Nodes[node].ReadsAllFeatures() && max(weight, -weight) < minWeight {
+					weights.Row(c.FeatureOffset + 1)[node] = 0
+				}
+			}
+		}
+	}
 }
 
 // calibrateStep takes rows whose earlier columns are drawn.

@@ -29,8 +29,9 @@ type Hessian struct {
 	softmaxes [][2]int
 }
 
-// NewHessian evaluates the given rows, of which there must be at least one.
-func (l *Layout) NewHessian(weights linalg.Matrix, columns [][]byte, rows []uint32) *Hessian {
+// NewHessian evaluates the given rows, of which there must be at least one. weighChunk, if not nil, may scale
+// each of a chunk's Curvatures by a positive weight.
+func (l *Layout) NewHessian(weights linalg.Matrix, columns [][]byte, rows []uint32, weighChunk func(*Chunk)) *Hessian {
 	h := &Hessian{
 		layout: l, Diagonal: l.NewWeights(), buffer: linalg.NewMatrix(ChunkSize, len(l.Nodes)),
 		features:      linalg.NewMatrix(len(rows), len(l.IsPrimary)),
@@ -43,19 +44,23 @@ func (l *Layout) NewHessian(weights linalg.Matrix, columns [][]byte, rows []uint
 	}
 	position := 0
 	l.VisitChunks(weights, columns, rows, func(chunk *Chunk) {
+		if weighChunk != nil {
+			weighChunk(chunk)
+		}
 		copy(h.features.Data[position*h.features.Stride:], chunk.Features.Data)
-		copy(h.rowCurvatures.Data[position*h.rowCurvatures.Stride:], chunk.curvatures.Data)
+		copy(h.rowCurvatures.Data[position*h.rowCurvatures.Stride:], chunk.Curvatures.Data)
 		position += chunk.Features.RowCount
 		for row := range chunk.Features.RowCount {
 			for _, nodes := range h.softmaxes {
-				probabilities := chunk.curvatures.Row(row)[nodes[0]:nodes[1]]
+				probabilities := chunk.Curvatures.Row(row)[nodes[0]:nodes[1]]
+				sum := sumValues(probabilities) + minCurvature
 				for index, probability := range probabilities {
-					probabilities[index] *= 1 - probability
+					probabilities[index] *= 1 - probability/sum
 				}
 			}
 		}
 		linalg.MultiplyElements(chunk.Features.Data, chunk.Features.Data)
-		l.AddProducts(h.Diagonal, chunk.Features, chunk.curvatures)
+		l.AddProducts(h.Diagonal, chunk.Features, chunk.Curvatures)
 	})
 	linalg.MultiplyElements(h.Diagonal.Data, l.mask.Data)
 	linalg.Scale(h.Diagonal.Data, 1/float32(len(rows)))
@@ -86,11 +91,12 @@ func (h *Hessian) multiplyDirection(product, direction linalg.Matrix) {
 		for _, nodes := range h.softmaxes {
 			for row := range changes.RowCount {
 				classChanges := changes.Row(row)[nodes[0]:nodes[1]]
-				meanChange := float32(0)
-				for _, change := range classChanges {
-					meanChange += change
-				}
-				linalg.AddScaled(classChanges, curvatures.Row(row)[nodes[0]:], -meanChange)
+				probabilities := curvatures.Row(row)[nodes[0]:nodes[1]]
+				linalg.AddScaled(
+					classChanges,
+					probabilities,
+					-sumValues(classChanges)/(sumValues(probabilities)+minCurvature),
+				)
 			}
 		}
 		h.layout.AddProducts(product, features, changes)
@@ -136,6 +142,13 @@ func (h *Hessian) solveSystems(gradient linalg.Matrix, penalties []float32) lina
 		addScaledNodes(residual, product, lengths)
 	}
 	return solution
+}
+
+func sumValues(values []float32) (sum float32) {
+	for _, value := range values {
+		sum += value
+	}
+	return sum
 }
 
 func cloneMatrix(m linalg.Matrix) linalg.Matrix {

@@ -24,6 +24,8 @@ const (
 	// The logistic distribution with initialScale is close to the standard normal distribution.
 	initialScale             = 0.57
 	minLogScale, maxLogScale = -3.5, 0.5
+	// primaryCurveCount curves of a number are read by every later node.
+	primaryCurveCount = 2
 	// panelWidth is the number of nodes in one matrix product. Each reads only the features that they need.
 	panelWidth = 48
 )
@@ -127,7 +129,10 @@ func (l *Layout) appendColumn(c Column) {
 	c.NodeOffset = len(l.Nodes)
 	featureCount := c.Features.ColumnCount
 	for feature := range featureCount {
-		l.IsPrimary = append(l.IsPrimary, feature == 0 || !c.IsNumber || c.HasMissingNode && feature == featureCount-1)
+		l.IsPrimary = append(
+			l.IsPrimary,
+			feature < primaryCurveCount || !c.IsNumber || c.HasMissingNode && feature == featureCount-1,
+		)
 	}
 	appendNode := func(kind NodeKind, feature, block int) {
 		l.Nodes = append(l.Nodes, Node{kind, len(l.Columns), c.FeatureOffset + feature, block})

@@ -20,24 +20,26 @@ const (
 type Chunk struct {
 	// A row's gradient of the log likelihood is the outer product of its Features and its Residuals.
 	Features, Residuals linalg.Matrix
-	// curvatures holds each node's second derivative, but the probability of a class in a softmax.
-	curvatures, outputs linalg.Matrix
+	// Curvatures holds each node's second derivative, but the probability of a class in a softmax.
+	Curvatures linalg.Matrix
+
+	outputs linalg.Matrix
 }
 
 // VisitChunks evaluates the given rows of columns, which are in the schema's order. visit may modify the chunk.
 func (l *Layout) VisitChunks(weights linalg.Matrix, columns [][]byte, rows []uint32, visit func(chunk *Chunk)) {
 	c := &Chunk{Features: linalg.NewMatrix(ChunkSize, len(l.IsPrimary))}
-	for _, m := range []*linalg.Matrix{&c.Residuals, &c.curvatures, &c.outputs} {
+	for _, m := range []*linalg.Matrix{&c.Residuals, &c.Curvatures, &c.outputs} {
 		*m = linalg.NewMatrix(ChunkSize, len(l.Nodes))
 	}
 	for chunkRows := range slices.Chunk(rows, ChunkSize) {
-		for _, m := range []*linalg.Matrix{&c.Features, &c.Residuals, &c.curvatures, &c.outputs} {
+		for _, m := range []*linalg.Matrix{&c.Features, &c.Residuals, &c.Curvatures, &c.outputs} {
 			*m = m.SliceRows(0, len(chunkRows))
 		}
 		l.encodeRows(c.Features, columns, chunkRows)
 		l.computeOutputs(c.outputs, c.Features, weights)
 		clear(c.Residuals.Data)
-		clear(c.curvatures.Data)
+		clear(c.Curvatures.Data)
 		for index := range l.Columns {
 			l.Columns[index].differentiateCells(c, columns[l.Columns[index].Index], chunkRows)
 		}
@@ -69,7 +71,7 @@ func (l *Layout) encodeRows(features linalg.Matrix, columns [][]byte, rows []uin
 
 func (c *Column) differentiateCells(chunk *Chunk, codes []byte, rows []uint32) {
 	start, end := c.getValueNodes()
-	outputs, residuals, curvatures := chunk.outputs.Data, chunk.Residuals.Data, chunk.curvatures.Data
+	outputs, residuals, curvatures := chunk.outputs.Data, chunk.Residuals.Data, chunk.Curvatures.Data
 	for position, row := range rows {
 		code := codes[row]
 		offset := position * chunk.outputs.Stride

@@ -106,7 +106,7 @@ func (l *Layout) FitWeights(columns [][]byte, priorPrecision float64) linalg.Mat
 		for range stepCount {
 			o.TakeStep(
 				l.ComputeGradient(o.Weights, columns, rows),
-				l.NewHessian(o.Weights, columns, hessianRows),
+				l.NewHessian(o.Weights, columns, hessianRows, nil),
 				ridges,
 			)
 		}

@@ -17,7 +17,6 @@ import (
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/softlabel"
-	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -127,8 +126,7 @@ func TestLabelThatIsAThresholdStaysSharp(t *testing.T) {
 			errorCount++
 		}
 	}
-	require.Less(t, errorCount, 700)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, errorCount, 200) })
+	require.Less(t, errorCount, 200)
 }
 
 func TestGeneratorWithLabelModelIsRepeatable(t *testing.T) {

@@ -18,7 +18,6 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
-	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -116,12 +115,8 @@ func TestFitPreservesDistributionsAndDependencies(t *testing.T) {
 		}
 	}
 	// Independent columns would match in 20% and 32% of rows.
-	require.Greater(t, classMatchCount, 70_000)
-	require.Greater(t, pressureMatchCount, 80_000)
-	// The models are smooth, so they blur both rules.
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Greater(t, min(classMatchCount, pressureMatchCount), 90_000)
-	})
+	require.Greater(t, classMatchCount, 90_000)
+	require.Greater(t, pressureMatchCount, 90_000)
 }
 
 func TestFitAcceptsDegenerateData(t *testing.T) {

@@ -1,7 +1,8 @@
-// Package chainfit fits a chain's weights privately, by Newton steps on clipped, noisy gradients.
+// Package chainfit fits a chain's weights privately, by indirect inference: it releases the real rows' mean clipped
+// gradient at some point, and moves the weights until the chain's own samples have the same.
 //
-// Everything but the gradients comes from the chain's own samples, at no cost in privacy: the Hessian, the
-// clipping norm, the ridges, and the bias that clipping causes. See journal/chain-generator.md.
+// Those samples cost no privacy, so each release gets many Newton steps. The result is monotonic in the noise, which
+// keeps the median over sites unbiased. See journal/chain-indirect-inference.md.
 package chainfit
 
 import (
@@ -14,21 +15,15 @@ import (
 )
 
 const (
-	// The iterates after the first warmUpStepCount steps are averaged. Each of those first steps gets
-	// warmUpWeight of a later step's budget.
-	stepCount, warmUpStepCount = 14, 6
-	warmUpWeight               = 0.2
-	maxRate, initialDamping    = 0.7, 2
-	// curvatureFloor limits how far a rare class's residual is scaled up.
-	curvatureFloor = 0.04
-	// weightLimit bounds the standard deviation of the privacy noise in one weight, in log odds. It matters
-	// for values that few rows have.
-	maxWeightNoise = 0.5
+	maxRate, initialDamping = 1, 1
+	// maxOutputNoise bounds the predicted standard deviation of the privacy noise in a node's log odds. More would
+	// keep more of a rare value's effects, but widen the spread of the votes, and so what colluders can shift.
+	maxOutputNoise = 1.1
 	// These bound the noise in an outcome's log odds and in each of its weights. Validators reject a batch in
 	// which noise has tied a rare value to an outcome.
 	maxOutcomeNoise, maxOutcomeWeightNoise = 0.8, 0.15
 	// These limit the rows that one step draws.
-	minSyntheticRowCount, maxSyntheticRowCount = 2048, 100_000
+	minSyntheticRowCount, maxSyntheticRowCount = 2048, 80_000
 	maxHessianRowCount                         = 8192
 )
 
@@ -48,51 +43,75 @@ type fitter struct {
 	accountant *dp.Accountant
 	// rows is private.
 	rows      []uint32
-	clipper   clipper
 	optimizer *chain.Optimizer
+	// sampleCount is the seed of the last sample.
+	sampleCount byte
 	// clippedFraction is the part of the rows' total gradient norm that clipping removes.
 	clippedFraction float64
-	// maxOutputNoise bounds the predicted standard deviation of the privacy noise in a node's log odds.
-	maxOutputNoise float64
-	// syntheticRowCount rows have a quarter of the privacy noise of one step as their sampling error.
+	// curvatureFloor limits how far a rare class's residual is scaled up.
+	curvatureFloor float64
+	// maxWeightNoise bounds the standard deviation of the privacy noise in one weight, in log odds. It matters
+	// for values that few rows have.
+	maxWeightNoise float64
+	// The sampling error of syntheticRowCount rows has half the variance of the privacy noise.
 	syntheticRowCount float64
+}
+
+// stage is one release, and the Newton steps that match the chain's samples to it.
+type stage struct {
+	share float64
+	// The last averagedCount of stepCount iterates are averaged.
+	stepCount, averagedCount int
+}
+
+// The early stages only find a point at which the last release is informative.
+var stages = []stage{{0.02, 2, 1}, {0.04, 2, 1}, {0.1, 3, 1}, {0.84, 9, 6}}
+
+// statistic is the mean clipped gradient at point, as a function of the rows.
+type statistic struct {
+	clipper
+
+	point linalg.Matrix
+	// target estimates the statistic of the real rows, from spentShare of the budget.
+	target     linalg.Matrix
+	spentShare float64
 }
 
 // Fit spends the whole of accountant, and returns the weights.
 func Fit(input Input, accountant *dp.Accountant) linalg.Matrix {
 	f := &fitter{
 		Input: input, accountant: accountant, rows: dp.SelectRows(input.Data),
-		clipper:   clipper{layout: input.Layout, scales: make([]float32, len(input.Layout.Nodes))},
 		optimizer: input.Layout.NewOptimizer(maxRate, initialDamping),
 	}
 	f.chooseLimits()
-	averagedCount := float64(stepCount - warmUpStepCount)
-	averagedShare := averagedCount / (averagedCount + warmUpWeight*float64(warmUpStepCount))
-	average := input.Layout.NewWeights()
-	for step := range stepCount {
-		weight := 1.0
-		if step < warmUpStepCount {
-			weight = warmUpWeight
+	var s *statistic
+	for _, stage := range stages {
+		synthetic := f.sampleRows(stage.share)
+		s = f.releaseStatistic(s, synthetic, stage.share)
+		f.optimizer.ResetSlopes()
+		average := input.Layout.NewWeights()
+		for step := range stage.stepCount {
+			if step > 0 {
+				synthetic = f.sampleRows(stage.share)
+			}
+			rows := chain.ListRows(len(synthetic[0]), maxHessianRowCount)
+			hessian := f.Layout.NewHessian(f.optimizer.Weights, synthetic, rows, s.weighCurvatures)
+			f.optimizer.TakeStep(s.measureGap(synthetic), hessian, f.chooseRidges(s, hessian))
+			if step >= stage.stepCount-stage.averagedCount {
+				linalg.AddScaled(average.Data, f.optimizer.Weights.Data, 1/float32(stage.averagedCount))
+			}
 		}
-		synthetic := f.sampleRows(step, weight)
-		rows := chain.ListRows(len(synthetic[0]), maxHessianRowCount)
-		hessian := f.Layout.NewHessian(f.optimizer.Weights, synthetic, rows)
-		f.chooseScales(hessian)
-		f.clipper.chooseClipNorm(f.optimizer.Weights, synthetic, rows, f.clippedFraction)
-		gradient := f.releaseGradient(synthetic, weight*averagedShare/averagedCount)
-		stepHessian := f.Layout.NewHessian(f.halveLogitWeights(), synthetic, rows)
-		f.optimizer.TakeStep(gradient, stepHessian, f.chooseRidges(hessian, averagedShare))
-		if step >= warmUpStepCount {
-			linalg.AddScaled(average.Data, f.optimizer.Weights.Data, float32(1/averagedCount))
-		}
+		f.optimizer.Weights = average
 	}
-	return average
+	return f.optimizer.Weights
 }
 
-// chooseLimits clips harder and tolerates more noise at a small site, whose effects would otherwise be lost.
+// chooseLimits clips harder at a small site, whose effects would otherwise be lost, and spends less there on classes
+// that are too rare to learn.
 func (f *fitter) chooseLimits() {
 	const clipFactor, minClippedFraction, maxClippedFraction = 1.2, 0.01, 0.3
-	const noiseFactor, lowestNoiseLimit, highestNoiseLimit = 5, 0.5, 1.3
+	const minCurvatureFloor, maxCurvatureFloor = 0.005, 0.04
+	const weightNoiseFactor, lowestWeightNoise, highestWeightNoise = 3, 0.3, 0.5
 	weightCount := 0.0
 	for node := range f.Layout.Nodes {
 		for feature := range f.Layout.IsPrimary {
@@ -104,42 +123,27 @@ func (f *fitter) chooseLimits() {
 	// A row's scaled gradient has a norm of about the root of weightCount, so this is the noise in one weight.
 	noise := math.Sqrt(weightCount) * f.accountant.ComputeSigma(f.getSensitivity(), 1) / rowNorm / f.RowCount
 	f.clippedFraction = min(max(clipFactor*math.Sqrt(noise), minClippedFraction), maxClippedFraction)
-	f.maxOutputNoise = min(max(noiseFactor*math.Sqrt(noise), lowestNoiseLimit), highestNoiseLimit)
+	f.curvatureFloor = min(max(noise, minCurvatureFloor), maxCurvatureFloor)
+	f.maxWeightNoise = max(highestWeightNoise-weightNoiseFactor*noise, lowestWeightNoise)
 	f.syntheticRowCount = min(max(2/(noise*noise), 2*minSyntheticRowCount), maxSyntheticRowCount)
 }
 
-// sampleRows draws from the current weights. A step with less budget has more noise, and needs fewer rows.
-func (f *fitter) sampleRows(step int, weight float64) [][]byte {
-	rowCount := max(weight*f.syntheticRowCount, minSyntheticRowCount)
+// sampleRows draws from the current weights. A stage with less budget has more noise, and needs fewer rows.
+func (f *fitter) sampleRows(share float64) [][]byte {
+	rowCount := max(math.Sqrt(share)*f.syntheticRowCount, minSyntheticRowCount)
 	columns := make([][]byte, len(f.Data.Schema.Columns))
 	for index := range columns {
 		columns[index] = make([]byte, int(rowCount))
 	}
-	f.Layout.Compile(f.optimizer.Weights).Sample([32]byte{byte(step)}, columns)
+	f.sampleCount++
+	f.Layout.Compile(f.optimizer.Weights).Sample([32]byte{f.sampleCount}, columns)
 	return columns
 }
 
-// halveLogitWeights returns the point whose Hessian scales a step. A rare pair's curvature is exponential in
-// its weight. So at the current weights, a step back from noise would be long after negative noise and short
-// after positive noise, which biases the average upward. At zero, it is biased downward by about as much.
-// Only the part of a weight that can be noise is halved, or a sharp rule would converge slowly.
-func (f *fitter) halveLogitWeights() linalg.Matrix {
-	halved := f.Layout.NewWeights()
-	copy(halved.Data, f.optimizer.Weights.Data)
-	for feature := 1; feature < halved.RowCount; feature++ {
-		for index, node := range f.Layout.Nodes {
-			if node.Kind == chain.NodeClass || node.Kind == chain.NodeMissing {
-				halved.Row(feature)[index] -= min(max(halved.Row(feature)[index], -maxWeightNoise), maxWeightNoise) / 2
-			}
-		}
-	}
-	return halved
-}
-
 // chooseScales gives the nodes' residuals about equal variances.
-func (f *fitter) chooseScales(hessian *chain.Hessian) {
+func (f *fitter) chooseScales(hessian *chain.Hessian) (scales []float32) {
 	for index, node := range f.Layout.Nodes {
-		floor := curvatureFloor
+		floor := f.curvatureFloor
 		if unit := float64(hessian.Units[index]); node.Kind == chain.NodeLocation {
 			floor *= unit * unit
 		}
@@ -147,44 +151,63 @@ func (f *fitter) chooseScales(hessian *chain.Hessian) {
 		if factor, isScaled := f.OutcomeScales[f.Layout.Columns[node.Column].Index]; isScaled {
 			scale *= factor
 		}
-		f.clipper.scales[index] = float32(scale)
+		scales = append(scales, float32(scale))
 	}
+	return scales
 }
 
 func (f *fitter) getSensitivity() int64 { return int64(f.Data.Schema.RowBound()) * rowNorm }
 
-// releaseGradient returns the noisy mean gradient of the real rows, minus that of the synthetic rows. Without
-// clipping the latter would be zero. So the difference vanishes at the true weights, although clipping
-// removes more from rows with rare values.
-func (f *fitter) releaseGradient(synthetic [][]byte, share float64) linalg.Matrix {
-	weights := f.optimizer.Weights
+// releaseStatistic measures the real rows at the current weights, from which synthetic was drawn. previous, if
+// not nil, contributes its own estimate of the gap between the real and the synthetic rows.
+func (f *fitter) releaseStatistic(previous *statistic, synthetic [][]byte, share float64) *statistic {
+	s := &statistic{point: f.Layout.NewWeights(), target: f.Layout.NewWeights(), spentShare: share}
+	copy(s.point.Data, f.optimizer.Weights.Data)
+	rows := chain.ListRows(len(synthetic[0]), maxHessianRowCount)
+	s.clipper = clipper{layout: f.Layout, scales: f.chooseScales(f.Layout.NewHessian(s.point, synthetic, rows, nil))}
+	s.chooseClipNorm(s.point, synthetic, rows, f.clippedFraction)
+
 	var indexes []int
 	var sums []int64
-	for index, sum := range f.clipper.sumGradients(weights, f.Data.Columns, f.rows) {
-		if f.Layout.IsRead(index/weights.ColumnCount, index%weights.ColumnCount) {
+	for index, sum := range s.sumGradients(s.point, f.Data.Columns, f.rows) {
+		if f.Layout.IsRead(index/s.point.ColumnCount, index%s.point.ColumnCount) {
 			indexes = append(indexes, index)
 			sums = append(sums, sum)
 		}
 	}
-	released := f.accountant.ReleaseVector("chain gradient", sums, f.getSensitivity(), share).Values
-	syntheticCount := len(synthetic[0])
-	expected := f.clipper.sumGradients(weights, synthetic, chain.ListRows(syntheticCount, syntheticCount))
-	gradient := f.Layout.NewWeights()
-	for position, index := range indexes {
-		mean := released[position]/f.RowCount - float64(expected[index])/float64(syntheticCount)
-		gradient.Data[index] = float32(mean * f.clipper.getUnit(index%weights.ColumnCount))
+	for position, sum := range f.accountant.ReleaseVector("chain gradient", sums, f.getSensitivity(), share).Values {
+		s.target.Data[indexes[position]] = float32(sum / f.RowCount * s.getUnit(indexes[position]%s.point.ColumnCount))
 	}
-	return gradient
+	if previous != nil {
+		s.spentShare += previous.spentShare
+		fraction := float32(previous.spentShare / s.spentShare)
+		gap := s.measureGap(synthetic)
+		linalg.AddScaled(s.target.Data, previous.measureGap(synthetic).Data, fraction)
+		linalg.AddScaled(s.target.Data, gap.Data, -fraction)
+	}
+	return s
+}
+
+// measureGap returns target minus the statistic of synthetic. Its mean is zero if those rows are drawn from the true
+// weights, whatever the point and the clipping are.
+func (s *statistic) measureGap(synthetic [][]byte) linalg.Matrix {
+	gap, rowCount := s.layout.NewWeights(), len(synthetic[0])
+	for index, sum := range s.sumGradients(s.point, synthetic, chain.ListRows(rowCount, rowCount)) {
+		gap.Data[index] = s.target.Data[index] - float32(
+			float64(sum)/float64(rowCount)*s.getUnit(index%gap.ColumnCount),
+		)
+	}
+	return gap
 }
 
 // chooseRidges shrinks each node just enough that its noise is within the limits after share of the budget.
 // Noise averages out over the sites of a pool, and shrinkage does not.
-func (f *fitter) chooseRidges(hessian *chain.Hessian, share float64) []float32 {
+func (f *fitter) chooseRidges(s *statistic, hessian *chain.Hessian) []float32 {
 	const maxRidgeRatio = 1e4
 	ridges := make([]float32, len(f.Layout.Nodes))
 	diagonals := hessian.Diagonal.Transpose()
 	for node := range ridges {
-		sigma := f.accountant.ComputeSigma(f.getSensitivity(), share) * f.clipper.getUnit(node) / f.RowCount
+		sigma := f.accountant.ComputeSigma(f.getSensitivity(), s.spentShare) * s.getUnit(node) / f.RowCount
 		predictNoise := func(ridge float64) float64 {
 			variance := 0.0
 			for _, value := range diagonals.Row(node) {
@@ -192,7 +215,7 @@ func (f *fitter) chooseRidges(hessian *chain.Hessian, share float64) []float32 {
 			}
 			return sigma * float64(hessian.Units[node]) * math.Sqrt(variance/float64(hessian.Curvatures[node]))
 		}
-		limit, weightLimit := f.maxOutputNoise, maxWeightNoise
+		limit, weightLimit := maxOutputNoise, f.maxWeightNoise
 		if f.Data.Schema.IsOutcome(f.Layout.Columns[f.Layout.Nodes[node].Column].Index) {
 			limit, weightLimit = maxOutcomeNoise, maxOutcomeWeightNoise
 		}

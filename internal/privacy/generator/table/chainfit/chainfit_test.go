@@ -21,7 +21,6 @@ import (
 	"cirrus.example/cirrus/internal/numeric/linalg"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func newLayout(data *dataset.Dataset) *chain.Layout {
@@ -145,5 +144,5 @@ func TestNoiseDoesNotBiasAssociationsOfRareValues(t *testing.T) {
 	}
 	require.InDelta(t, 0, stat.Mean(effects, nil), 0.15)
 	slices.Sort(effects)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, 0, effects[len(effects)/2], 0.05) })
+	require.InDelta(t, 0, effects[len(effects)/2], 0.05)
 }

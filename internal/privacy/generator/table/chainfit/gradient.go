@@ -31,6 +31,24 @@ type clipper struct {
 	clipNorm float64
 }
 
+// visitChunks is Layout.VisitChunks, with a scale's residual close to the squared error. The likelihood's own would
+// overstate the variance of any error with lighter tails than the logistic's, and so weaken strong correlations.
+func (c *clipper) visitChunks(weights linalg.Matrix, columns [][]byte, rows []uint32, visit func(*chain.Chunk)) {
+	// With these, the residual keeps the mean zero and its slope in the log scale.
+	const linearFactor, quadraticFactor = 0.71, 0.133
+	c.layout.VisitChunks(weights, columns, rows, func(chunk *chain.Chunk) {
+		for index, node := range c.layout.Nodes {
+			for row := 0; node.Kind == chain.NodeScale && row < chunk.Residuals.RowCount; row++ {
+				position := row*chunk.Residuals.Stride + index
+				residual := chunk.Residuals.Data[position]
+				chunk.Residuals.Data[position] = linearFactor*residual +
+					quadraticFactor*(residual*residual-chunk.Curvatures.Data[position])
+			}
+		}
+		visit(chunk)
+	})
+}
+
 // measureFeatures writes the squared norm of the integer features that each node reads.
 func (c *clipper) measureFeatures(squaredNorms []int64, features []float32) {
 	var all, primary int64
@@ -87,7 +105,7 @@ func (c *clipper) sumGradients(weights linalg.Matrix, columns [][]byte, rows []u
 	parallel.RunTasks(len(tasks), func(task int) {
 		sums, products := make([]int64, len(totals)), c.layout.NewWeights()
 		squaredFeatureNorms := make([]int64, len(c.scales))
-		c.layout.VisitChunks(weights, columns, tasks[task], func(chunk *chain.Chunk) {
+		c.visitChunks(weights, columns, tasks[task], func(chunk *chain.Chunk) {
 			for row := range chunk.Features.RowCount {
 				c.measureFeatures(squaredFeatureNorms, chunk.Features.Row(row))
 				c.quantizeResiduals(chunk.Residuals.Row(row), squaredFeatureNorms)
@@ -109,6 +127,28 @@ func (c *clipper) sumGradients(weights linalg.Matrix, columns [][]byte, rows []u
 	return totals
 }
 
+// weighCurvatures scales a chunk's curvatures by the factor with which clipping reduces each node's gradient.
+// A logit's gradient comes mostly from the rows that have its rarer value, so that value decides the factor.
+func (c *clipper) weighCurvatures(chunk *chain.Chunk) {
+	squaredFeatureNorms := make([]int64, len(c.scales))
+	for row := range chunk.Features.RowCount {
+		c.measureFeatures(squaredFeatureNorms, chunk.Features.Row(row))
+		residuals, curvatures := chunk.Residuals.Row(row), chunk.Curvatures.Row(row)
+		norm := c.scaleResiduals(residuals, squaredFeatureNorms)
+		for index, node := range c.layout.Nodes {
+			squaredNorm := norm * norm
+			if node.Kind == chain.NodeClass || node.Kind == chain.NodeMissing {
+				residual := (1 - curvatures[index]) * c.scales[index]
+				squaredNorm += float64(residual*residual-residuals[index]*residuals[index]) *
+					float64(squaredFeatureNorms[index]) / (chain.FeatureUnit * chain.FeatureUnit)
+			}
+			if squaredNorm > c.clipNorm*c.clipNorm {
+				curvatures[index] *= float32(c.clipNorm / math.Sqrt(squaredNorm))
+			}
+		}
+	}
+}
+
 // getUnit returns the value of a node's gradient that the integer 1 stands for.
 func (c *clipper) getUnit(node int) float64 { return c.clipNorm / rowNorm / float64(c.scales[node]) }
 
@@ -118,7 +158,7 @@ func (c *clipper) chooseClipNorm(weights linalg.Matrix, columns [][]byte, rows [
 	var norms []float64
 	total := 0.0
 	squaredFeatureNorms := make([]int64, len(c.scales))
-	c.layout.VisitChunks(weights, columns, rows, func(chunk *chain.Chunk) {
+	c.visitChunks(weights, columns, rows, func(chunk *chain.Chunk) {
 		for row := range chunk.Features.RowCount {
 			c.measureFeatures(squaredFeatureNorms, chunk.Features.Row(row))
 			norms = append(norms, c.scaleResiduals(chunk.Residuals.Row(row), squaredFeatureNorms))

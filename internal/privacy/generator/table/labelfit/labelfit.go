@@ -105,8 +105,13 @@ func Fit(input Input, accountant *dp.Accountant) *Model {
 		f.start = append(f.start, design.ConvertMainEffects(coefficients)...)
 	}
 	f.prepareRows(input, sigma)
-	f.sigmas = f.private.computeSigmas(accountant)
-	return compileModel(design, f.buildPredictors(f.runSteps(accountant)), f.surrogate.rows)
+	stepAccountant := accountant.Split("label steps", 1-errorCountShare)
+	f.sigmas = f.private.computeSigmas(stepAccountant)
+	weights := f.runSteps(stepAccountant)
+	gain := chooseGain(compileModel(design, f.buildPredictors(weights), f.surrogate.rows), input, accountant)
+	floats.Scale(gain, weights)
+	floats.Scale(gain, f.offsets)
+	return compileModel(design, f.buildPredictors(weights), f.surrogate.rows)
 }
 
 func newBasis(tableSchema *schema.Schema, synthetic [][]byte) *labelmodel.Basis {
