@@ -2,7 +2,10 @@
 // of sets is stored contiguously.
 package bitset
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 const (
 	// WordSize is the number of rows in one word.
@@ -46,36 +49,26 @@ func partitionPortable(sets []uint64, codes []byte, binOfCode *[256]byte) {
 }
 
 // SelectRange overwrites set with the rows whose code is in [low, high], which must not be empty.
+// set must have a bit for each of codes.
 func SelectRange(set []uint64, codes []byte, low, high byte) {
-	codes = codes[:len(set)*WordSize]
-	if selectRangeVector(set, codes, low, high) {
-		return
-	}
-	clear(set)
-	for row, code := range codes {
-		if code-low <= high-low {
+	wordCount := selectRangeVector(set[:len(codes)/WordSize], codes, low, high)
+	clear(set[wordCount:])
+	for row := wordCount * WordSize; row < len(codes); row++ {
+		if codes[row]-low <= high-low {
 			set[row/WordSize] |= 1 << (row % WordSize)
 		}
 	}
 }
 
-// AppendRowsInRange appends the rows whose code is in [low, high], which must not be empty.
-func AppendRowsInRange(rows []uint32, codes []byte, low, high byte) []uint32 {
-	var buffer [64]uint64
-	start := 0
-	for len(codes)-start >= WordSize {
-		set := buffer[:min(len(buffer), (len(codes)-start)/WordSize)]
-		SelectRange(set, codes[start:], low, high)
-		for _, word := range set {
-			for ; word != 0; word &= word - 1 {
-				rows = append(rows, uint32(start+bits.TrailingZeros64(word)))
-			}
-			start += WordSize
-		}
+// ListRows returns the rows of set in increasing order, in the memory of buffer if it is large enough.
+func ListRows(buffer []uint32, set []uint64) []uint32 {
+	rows := slices.Grow(buffer[:0], len(set)*WordSize)
+	if rowCount, isDone := listRowsVector(rows[:len(set)*WordSize], set); isDone {
+		return rows[:rowCount]
 	}
-	for row := start; row < len(codes); row++ {
-		if codes[row]-low <= high-low {
-			rows = append(rows, uint32(row))
+	for index, word := range set {
+		for ; word != 0; word &= word - 1 {
+			rows = append(rows, uint32(index*WordSize+bits.TrailingZeros64(word)))
 		}
 	}
 	return rows

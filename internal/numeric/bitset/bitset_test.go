@@ -204,29 +204,39 @@ func TestDrainLargeSharesFindsEveryOutlyingCount(t *testing.T) {
 	}
 }
 
-func TestAppendRowsInRangeListsEveryMatch(t *testing.T) {
+func TestSelectedRowsAndCodesMatchTheRange(t *testing.T) {
 	random := rand.New(rand.NewPCG(13, 14))
 	for _, rowCount := range []int{0, 63, 64, 65, 4096, 10_001} {
-		codes := make([]byte, rowCount)
-		expected := []uint32{7}
-		for row := range codes {
-			codes[row] = byte(random.IntN(256))
-			if codes[row] >= 100 && codes[row] <= 200 {
-				expected = append(expected, uint32(row))
+		for _, high := range []byte{100, 160, 255} {
+			columns, expectedColumns := [][]byte{{}, {}}, [][]byte{{}, {}}
+			expected := []uint32{}
+			for row := range rowCount {
+				code := byte(90 + random.IntN(166))
+				columns[0], columns[1] = append(columns[0], code), append(columns[1], byte(row))
+				if code >= 100 && code <= high {
+					expected = append(expected, uint32(row))
+					expectedColumns[0] = append(expectedColumns[0], code)
+					expectedColumns[1] = append(expectedColumns[1], byte(row))
+				}
 			}
+			set := drawWords(random, ComputeWordCount(rowCount))
+			SelectRange(set, columns[0], 100, high)
+			require.Equal(t, expected, ListRows(nil, set))
+			output := make([]byte, 2*len(expected)+WordSize)
+			require.Equal(t, expectedColumns, CompressColumns(output, columns, set, expected))
 		}
-		require.Equal(t, expected, AppendRowsInRange([]uint32{7}, codes, 100, 200))
 	}
 }
 
 func TestFindRepeatsReportsTheColumnsAboveALimit(t *testing.T) {
 	random := rand.New(rand.NewPCG(17, 18))
-	wideRows := make([]WideRow, 500)
-	for row := range wideRows {
+	const matrixRowCount, stride = 500, 40
+	tile := &WideTile{make([]byte, matrixRowCount*stride), make([]byte, matrixRowCount*stride), stride}
+	for row := range matrixRowCount {
 		for column := range WideColumnCount {
 			code := byte(255 - random.IntN(1+column))
-			wideRows[row].Codes[column] = code
-			wideRows[row].LimitIndexes[column] = code % LimitCount
+			tile.Codes[row*stride+column] = code
+			tile.LimitIndexes[row*stride+column] = code % LimitCount
 		}
 	}
 	var limits [LimitCount]byte
@@ -238,17 +248,17 @@ func TestFindRepeatsReportsTheColumnsAboveALimit(t *testing.T) {
 		var counts [WideColumnCount][256]int
 		var expected uint32
 		for index := range rows {
-			rows[index] = random.Uint32N(uint32(len(wideRows)))
-			for column, code := range wideRows[rows[index]].Codes {
+			rows[index] = random.Uint32N(matrixRowCount)
+			for column, code := range tile.Codes[rows[index]*stride:][:WideColumnCount] {
 				counts[column][code]++
 				if counts[column][code] > int(limits[code%LimitCount]) {
 					expected |= 1 << column
 				}
 			}
 		}
-		require.Equal(t, expected, FindRepeats(wideRows, rows, &limits), "%d rows", rowCount)
+		require.Equal(t, expected, FindRepeats(tile, rows, &limits), "%d rows", rowCount)
 	}
-	require.Panics(t, func() { FindRepeats(wideRows[:1], slices.Repeat([]uint32{1}, MaxRepeatRowCount), &limits) })
+	require.Panics(t, func() { FindRepeats(tile, slices.Repeat([]uint32{matrixRowCount}, MaxRepeatRowCount), &limits) })
 }
 
 func TestHistogramsMatchCellByCellCounts(t *testing.T) {
@@ -273,7 +283,7 @@ func TestHistogramsMatchCellByCellCounts(t *testing.T) {
 			}
 		}
 		CountByClass(byClass[:], labels, &columns)
-		InterleaveColumns(interleaved, &columns)
+		InterleaveColumns(interleaved, TileSize, &columns)
 		CountInterleaved(&counts, interleaved, classRows)
 		require.Equal(t, expected, byClass)
 		require.Equal(t, expectedCounts, counts)

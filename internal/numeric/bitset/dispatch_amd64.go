@@ -6,10 +6,12 @@ import (
 	"encoding/binary"
 
 	"golang.org/x/sys/cpu"
+
+	"cirrus.example/cirrus/internal/base/simd"
 )
 
 var (
-	hasAVX512 = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VPOPCNTDQ
+	hasAVX512 = simd.HasAVX512
 	hasAVX2   = cpu.X86.HasAVX2
 	hasBMI1   = cpu.X86.HasBMI1
 )
@@ -30,6 +32,10 @@ func addLookupsVector(sums []uint16, codes []byte, table *[256]byte) int {
 	const blockSize = 128
 	if !hasAVX2 || len(codes) < blockSize {
 		return 0
+	}
+	if hasAVX512 {
+		addLookupsAVX512(&sums[0], &codes[0], table, len(codes)/WordSize)
+		return len(codes) / WordSize * WordSize
 	}
 	steps := appendLookupSteps(make([][3]uint64, 0, 16), table)
 	codeCount := len(codes) / blockSize * blockSize
@@ -90,22 +96,61 @@ func clearSmallSharesVector(counts, totals []uint16, share, margin uint16) (star
 	return start, isLarge, hasAVX2
 }
 
-func findRepeatsVector(wideRows []WideRow, rows []uint32, startCount int, limits *[LimitCount]byte) (uint32, bool) {
+func findRepeatsVector(tile *WideTile, rows []uint32, startCount int, limits *[LimitCount]byte) (uint32, bool) {
 	if !hasAVX2 {
 		return 0, false
 	}
-	return findRepeatsAVX2(&wideRows[0].Codes[0], &rows[0], len(rows), startCount, limits), true
+	return findRepeatsAVX2(
+		&tile.Codes[0],
+		&tile.LimitIndexes[0],
+		tile.Stride,
+		&rows[0],
+		len(rows),
+		startCount,
+		limits,
+	), true
 }
 
-func selectRangeVector(set []uint64, codes []byte, low, high byte) bool {
-	if hasAVX2 {
+// selectRangeVector returns the number of leading words that it wrote.
+func selectRangeVector(set []uint64, codes []byte, low, high byte) int {
+	switch {
+	case len(set) == 0 || !hasAVX2:
+		return 0
+	case hasAVX512:
+		selectRangeAVX512(&set[0], &codes[0], &[2]byte{low, high - low}, len(set))
+	default:
 		selectRangeAVX2(&set[0], &codes[0], &[2]byte{low, high - low}, len(set))
 	}
-	return hasAVX2
+	return len(set)
+}
+
+func listRowsVector(rows []uint32, set []uint64) (rowCount int, isDone bool) {
+	if !hasAVX512 || len(set) == 0 {
+		return 0, false
+	}
+	return listRowsAVX512(&rows[0], &set[0], len(set)), true
+}
+
+func compressCodesVector(output, codes []byte, set []uint64) bool {
+	if hasAVX512 {
+		compressCodesAVX512(&output[0], &codes[0], &set[0], (len(codes)+WordSize-1)/WordSize)
+	}
+	return hasAVX512
 }
 
 func sumByCodeKernel(sums *[256]uint64, codes []byte, mask, weights []uint64) bool {
-	if hasBMI1 {
+	if hasAVX512 {
+		// Listing the rows first avoids a mispredicted branch in each word.
+		const chunkWordCount = 32
+		var rows [chunkWordCount * WordSize]uint32
+		var chunkWeights [chunkWordCount]uint64
+		for start := 0; start < len(mask); start += chunkWordCount {
+			wordCount, chunk := copy(chunkWeights[:], weights[start:]), codes[start*WordSize:]
+			for _, row := range rows[:listRowsAVX512(&rows[0], &mask[start], wordCount)] {
+				sums[chunk[row]] += chunkWeights[row/WordSize%chunkWordCount]
+			}
+		}
+	} else if hasBMI1 {
 		sumByCodeBMI1(sums, &codes[0], &mask[0], &weights[0], len(mask))
 	}
 	return hasBMI1
@@ -154,13 +199,14 @@ func getColumnPointers(columns *[TileSize][]byte, rowCount int) (pointers [TileS
 func hasTileKernels() bool { return hasAVX2 }
 
 // interleaveTiles returns the number of leading rows that it interleaved.
-func interleaveTiles(interleaved []byte, columns *[TileSize][]byte) int {
+func interleaveTiles(interleaved []byte, stride int, columns *[TileSize][]byte) int {
 	rowCount := len(columns[0]) / TileSize * TileSize
 	if !hasAVX2 || rowCount == 0 {
 		return 0
 	}
 	pointers := getColumnPointers(columns, rowCount)
-	interleaveColumnsAVX2(&interleaved[0], &pointers, rowCount)
+	_ = interleaved[(rowCount-1)*stride+TileSize-1] // The kernel checks no bounds.
+	interleaveColumnsAVX2(&interleaved[0], stride, &pointers, rowCount)
 	return rowCount
 }
 

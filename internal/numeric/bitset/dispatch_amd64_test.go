@@ -8,7 +8,10 @@ func TestAVX2KernelsMatchRowByRowSums(t *testing.T) {
 	defer func(original bool) { hasAVX512 = original }(hasAVX512)
 	hasAVX512 = false
 	TestKernelsMatchRowByRowSums(t)
+	TestSetOperationsMatchRowByRowSums(t)
+	TestAddLookupsMatchesIndexing(t)
 	TestPairCountsMatchWordByWordCounts(t)
+	TestSelectedRowsAndCodesMatchTheRange(t)
 }
 
 func TestFallbacksMatchDefinitions(t *testing.T) {
@@ -21,6 +24,7 @@ func TestFallbacksMatchDefinitions(t *testing.T) {
 	hasAVX2 = false
 	hasBMI1 = false
 	TestPairCountsMatchWordByWordCounts(t)
+	TestSelectedRowsAndCodesMatchTheRange(t)
 	TestSetOperationsMatchRowByRowSums(t)
 	TestFindExcessFindsEveryOutlyingSum(t)
 }

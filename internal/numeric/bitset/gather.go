@@ -19,13 +19,25 @@ func GatherCodes(output, codes []byte, rows []uint32) {
 	}
 }
 
-// InterleaveColumns sets interleaved[row*TileSize+c] to columns[c][row]. The columns have equal lengths.
-func InterleaveColumns(interleaved []byte, columns *[TileSize][]byte) {
-	interleaved = interleaved[:TileSize*len(columns[0])]
-	firstRow := interleaveTiles(interleaved, columns)
+// CompressColumns returns each column's codes in set, for which ListRows returned rows.
+// The results are views of output, which needs WordSize bytes more than they have.
+func CompressColumns(output []byte, columns [][]byte, set []uint64, rows []uint32) [][]byte {
+	compressed := make([][]byte, len(columns))
+	for index, codes := range columns {
+		compressed[index] = output[index*len(rows):][:len(rows)+WordSize][:len(rows)]
+		if len(rows) > 0 && !compressCodesVector(compressed[index], codes[:rows[len(rows)-1]+1], set) {
+			GatherCodes(compressed[index], codes, rows)
+		}
+	}
+	return compressed
+}
+
+// InterleaveColumns sets interleaved[row*stride+c] to columns[c][row]. The columns have equal lengths.
+func InterleaveColumns(interleaved []byte, stride int, columns *[TileSize][]byte) {
+	firstRow := interleaveTiles(interleaved, stride, columns)
 	for index, codes := range columns {
 		for row := firstRow; row < len(codes); row++ {
-			interleaved[row*TileSize+index] = codes[row]
+			interleaved[row*stride+index] = codes[row]
 		}
 	}
 }
@@ -45,7 +57,7 @@ func GatherColumns(output []byte, columns [][]byte, rows []uint32) {
 	defer bufferpool.Put(interleaved)
 	for start := 0; start < len(columns); start += TileSize {
 		first := min(start, len(columns)-TileSize) // The last group overlaps its predecessor.
-		InterleaveColumns(interleaved, (*[TileSize][]byte)(columns[first:]))
+		InterleaveColumns(interleaved, TileSize, (*[TileSize][]byte)(columns[first:]))
 		gatherTiles(output[first*len(rows):][:TileSize*len(rows)], interleaved, rows)
 	}
 }

@@ -12,7 +12,7 @@ func CountByClass(byClass [][TileSize][256]uint32, labels []byte, columns *[Tile
 }
 
 // CountInterleaved increments counts[256*c+code] for the code of each of rows in each column c of
-// a result of InterleaveColumns.
+// a result of InterleaveColumns, whose stride is TileSize.
 func CountInterleaved(counts *[TileSize * 256]uint16, interleaved []byte, rows []uint32) {
 	for _, row := range rows[countInterleavedKernel(counts, interleaved, rows):] {
 		for index, code := range (*[TileSize]byte)(interleaved[int(row)*TileSize:]) {

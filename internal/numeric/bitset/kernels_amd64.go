@@ -53,10 +53,25 @@ func findExcessAVX2(hits *uint16, misses *uint16, odds *float32, scale float32, 
 func clearSmallSharesAVX2(counts *uint16, totals *uint16, shareAndMargin *[2]uint16, count int) (index int, isLarge uint64)
 
 //go:noescape
-func findRepeatsAVX2(wideRows *byte, rows *uint32, count int, startCount int, limits *[16]byte) uint32
+func findRepeatsAVX2(codes *byte, limitIndexes *byte, stride int, rows *uint32, count int, startCount int, limits *[16]byte) uint32
 
 //go:noescape
-func interleaveColumnsAVX2(interleaved *byte, columns *[8]*byte, rowCount int)
+func interleaveColumnsAVX2(interleaved *byte, stride int, columns *[8]*byte, rowCount int)
 
 //go:noescape
 func gatherRowsAVX2(columns *[8]*byte, interleaved *byte, rows *uint32, rowCount int)
+
+//go:noescape
+func selectRangeAVX512(set *uint64, codes *byte, bounds *[2]byte, wordCount int)
+
+//go:noescape
+func listRowsAVX512(rows *uint32, set *uint64, wordCount int) int
+
+//go:noescape
+func compressCodesAVX512(output *byte, codes *byte, set *uint64, wordCount int)
+
+//go:noescape
+func addLookupsAVX512(sums *uint16, codes *byte, table *[256]byte, wordCount int)
+
+//go:noescape
+func countTileAVX512(counts *uint16, stride int, sets *uint64, panel *[32]uint64, wordCount int)

@@ -1737,48 +1737,50 @@ done:
 	VZEROUPPER
 	RET
 
-// func findRepeatsAVX2(wideRows *byte, rows *uint32, count int, startCount int, limits *[16]byte) uint32
+// func findRepeatsAVX2(codes *byte, limitIndexes *byte, stride int, rows *uint32, count int, startCount int, limits *[16]byte) uint32
 // Requires: AVX, AVX2
-TEXT ·findRepeatsAVX2(SB), NOSPLIT, $0-44
-	MOVQ  wideRows+0(FP), AX
-	MOVQ  rows+8(FP), CX
-	MOVQ  limits+32(FP), DX
-	MOVQ  count+16(FP), BX
-	MOVQ  startCount+24(FP), SI
+TEXT ·findRepeatsAVX2(SB), NOSPLIT, $0-60
+	MOVQ  codes+0(FP), AX
+	MOVQ  limitIndexes+8(FP), CX
+	MOVQ  stride+16(FP), DX
+	MOVQ  rows+24(FP), BX
+	MOVQ  limits+48(FP), SI
+	MOVQ  count+32(FP), DI
+	MOVQ  startCount+40(FP), R8
 	VPXOR Y0, Y0, Y0
-	XORQ  DI, DI
+	XORQ  R9, R9
 
 block:
 	VPXOR   Y2, Y2, Y2
-	MOVLQZX (CX)(DI*4), R8
-	SHLQ    $0x06, R8
-	VMOVDQU (AX)(R8*1), Y1
+	MOVLQZX (BX)(R9*4), R10
+	IMULQ   DX, R10
+	VMOVDQU (AX)(R10*1), Y1
 	VPXOR   Y4, Y4, Y4
-	MOVLQZX 4(CX)(DI*4), R8
-	SHLQ    $0x06, R8
-	VMOVDQU (AX)(R8*1), Y3
+	MOVLQZX 4(BX)(R9*4), R10
+	IMULQ   DX, R10
+	VMOVDQU (AX)(R10*1), Y3
 	VPXOR   Y6, Y6, Y6
-	MOVLQZX 8(CX)(DI*4), R8
-	SHLQ    $0x06, R8
-	VMOVDQU (AX)(R8*1), Y5
+	MOVLQZX 8(BX)(R9*4), R10
+	IMULQ   DX, R10
+	VMOVDQU (AX)(R10*1), Y5
 	VPXOR   Y8, Y8, Y8
-	MOVLQZX 12(CX)(DI*4), R8
-	SHLQ    $0x06, R8
-	VMOVDQU (AX)(R8*1), Y7
+	MOVLQZX 12(BX)(R9*4), R10
+	IMULQ   DX, R10
+	VMOVDQU (AX)(R10*1), Y7
 	VPXOR   Y10, Y10, Y10
-	MOVLQZX 16(CX)(DI*4), R8
-	SHLQ    $0x06, R8
-	VMOVDQU (AX)(R8*1), Y9
+	MOVLQZX 16(BX)(R9*4), R10
+	IMULQ   DX, R10
+	VMOVDQU (AX)(R10*1), Y9
 	VPXOR   Y12, Y12, Y12
-	MOVLQZX 20(CX)(DI*4), R8
-	SHLQ    $0x06, R8
-	VMOVDQU (AX)(R8*1), Y11
-	MOVQ    DI, R8
+	MOVLQZX 20(BX)(R9*4), R10
+	IMULQ   DX, R10
+	VMOVDQU (AX)(R10*1), Y11
+	MOVQ    R9, R10
 
 row:
-	MOVLQZX        (CX)(R8*4), R9
-	SHLQ           $0x06, R9
-	VMOVDQU        (AX)(R9*1), Y13
+	MOVLQZX        (BX)(R10*4), R11
+	IMULQ          DX, R11
+	VMOVDQU        (AX)(R11*1), Y13
 	VPCMPEQB       Y13, Y1, Y14
 	VPSUBB         Y14, Y2, Y2
 	VPCMPEQB       Y13, Y3, Y14
@@ -1791,98 +1793,108 @@ row:
 	VPSUBB         Y14, Y10, Y10
 	VPCMPEQB       Y13, Y11, Y13
 	VPSUBB         Y13, Y12, Y12
-	INCQ           R8
-	CMPQ           R8, BX
+	INCQ           R10
+	CMPQ           R10, DI
 	JLT            row
-	VBROADCASTI128 (DX), Y1
-	MOVLQZX        (CX)(DI*4), R8
-	SHLQ           $0x06, R8
-	VPSHUFB        32(AX)(R8*1), Y1, Y3
+	VBROADCASTI128 (SI), Y1
+	MOVLQZX        (BX)(R9*4), R10
+	IMULQ          DX, R10
+	VPSHUFB        (CX)(R10*1), Y1, Y3
 	VPSUBUSB       Y3, Y2, Y3
 	VPOR           Y3, Y0, Y0
-	MOVLQZX        4(CX)(DI*4), R8
-	SHLQ           $0x06, R8
-	VPSHUFB        32(AX)(R8*1), Y1, Y2
+	MOVLQZX        4(BX)(R9*4), R10
+	IMULQ          DX, R10
+	VPSHUFB        (CX)(R10*1), Y1, Y2
 	VPSUBUSB       Y2, Y4, Y2
 	VPOR           Y2, Y0, Y0
-	MOVLQZX        8(CX)(DI*4), R8
-	SHLQ           $0x06, R8
-	VPSHUFB        32(AX)(R8*1), Y1, Y2
+	MOVLQZX        8(BX)(R9*4), R10
+	IMULQ          DX, R10
+	VPSHUFB        (CX)(R10*1), Y1, Y2
 	VPSUBUSB       Y2, Y6, Y2
 	VPOR           Y2, Y0, Y0
-	MOVLQZX        12(CX)(DI*4), R8
-	SHLQ           $0x06, R8
-	VPSHUFB        32(AX)(R8*1), Y1, Y2
+	MOVLQZX        12(BX)(R9*4), R10
+	IMULQ          DX, R10
+	VPSHUFB        (CX)(R10*1), Y1, Y2
 	VPSUBUSB       Y2, Y8, Y2
 	VPOR           Y2, Y0, Y0
-	MOVLQZX        16(CX)(DI*4), R8
-	SHLQ           $0x06, R8
-	VPSHUFB        32(AX)(R8*1), Y1, Y2
+	MOVLQZX        16(BX)(R9*4), R10
+	IMULQ          DX, R10
+	VPSHUFB        (CX)(R10*1), Y1, Y2
 	VPSUBUSB       Y2, Y10, Y2
 	VPOR           Y2, Y0, Y0
-	MOVLQZX        20(CX)(DI*4), R8
-	SHLQ           $0x06, R8
-	VPSHUFB        32(AX)(R8*1), Y1, Y1
+	MOVLQZX        20(BX)(R9*4), R10
+	IMULQ          DX, R10
+	VPSHUFB        (CX)(R10*1), Y1, Y1
 	VPSUBUSB       Y1, Y12, Y1
 	VPOR           Y1, Y0, Y0
-	ADDQ           $0x06, DI
-	CMPQ           DI, SI
+	ADDQ           $0x06, R9
+	CMPQ           R9, R8
 	JLT            block
 	VPXOR          Y1, Y1, Y1
 	VPCMPEQB       Y1, Y0, Y0
 	VPMOVMSKB      Y0, AX
 	NOTL           AX
-	MOVL           AX, ret+40(FP)
+	MOVL           AX, ret+56(FP)
 	VZEROUPPER
 	RET
 
-// func interleaveColumnsAVX2(interleaved *byte, columns *[8]*byte, rowCount int)
+// func interleaveColumnsAVX2(interleaved *byte, stride int, columns *[8]*byte, rowCount int)
 // Requires: AVX
-TEXT ·interleaveColumnsAVX2(SB), NOSPLIT, $0-24
+TEXT ·interleaveColumnsAVX2(SB), NOSPLIT, $0-32
 	MOVQ interleaved+0(FP), AX
-	MOVQ columns+8(FP), CX
-	MOVQ (CX), DX
-	MOVQ 8(CX), BX
-	MOVQ 16(CX), SI
-	MOVQ 24(CX), DI
-	MOVQ 32(CX), R8
-	MOVQ 40(CX), R9
-	MOVQ 48(CX), R10
-	MOVQ 56(CX), CX
-	MOVQ rowCount+16(FP), R12
-	XORQ R11, R11
+	MOVQ stride+8(FP), CX
+	SUBQ CX, AX
+	MOVQ columns+16(FP), DX
+	MOVQ (DX), BX
+	MOVQ 8(DX), SI
+	MOVQ 16(DX), DI
+	MOVQ 24(DX), R8
+	MOVQ 32(DX), R9
+	MOVQ 40(DX), R10
+	MOVQ 48(DX), R11
+	MOVQ 56(DX), DX
+	MOVQ rowCount+24(FP), R13
+	XORQ R12, R12
 
 tile:
-	VMOVQ      (DX)(R11*1), X0
-	VMOVQ      (BX)(R11*1), X1
+	VMOVQ      (BX)(R12*1), X0
+	VMOVQ      (SI)(R12*1), X1
 	VPUNPCKLBW X1, X0, X0
-	VMOVQ      (SI)(R11*1), X1
-	VMOVQ      (DI)(R11*1), X2
+	VMOVQ      (DI)(R12*1), X1
+	VMOVQ      (R8)(R12*1), X2
 	VPUNPCKLBW X2, X1, X1
-	VMOVQ      (R8)(R11*1), X2
-	VMOVQ      (R9)(R11*1), X3
+	VMOVQ      (R9)(R12*1), X2
+	VMOVQ      (R10)(R12*1), X3
 	VPUNPCKLBW X3, X2, X2
-	VMOVQ      (R10)(R11*1), X3
-	VMOVQ      (CX)(R11*1), X4
+	VMOVQ      (R11)(R12*1), X3
+	VMOVQ      (DX)(R12*1), X4
 	VPUNPCKLBW X4, X3, X3
 	VPUNPCKLWD X1, X0, X4
 	VPUNPCKLWD X3, X2, X5
 	VPUNPCKLDQ X5, X4, X6
-	VMOVQ      X6, (AX)(R11*8)
-	VMOVHPS    X6, 8(AX)(R11*8)
+	ADDQ       CX, AX
+	VMOVQ      X6, (AX)
+	ADDQ       CX, AX
+	VMOVHPS    X6, (AX)
 	VPUNPCKHDQ X5, X4, X4
-	VMOVQ      X4, 16(AX)(R11*8)
-	VMOVHPS    X4, 24(AX)(R11*8)
+	ADDQ       CX, AX
+	VMOVQ      X4, (AX)
+	ADDQ       CX, AX
+	VMOVHPS    X4, (AX)
 	VPUNPCKHWD X1, X0, X0
 	VPUNPCKHWD X3, X2, X1
 	VPUNPCKLDQ X1, X0, X2
-	VMOVQ      X2, 32(AX)(R11*8)
-	VMOVHPS    X2, 40(AX)(R11*8)
+	ADDQ       CX, AX
+	VMOVQ      X2, (AX)
+	ADDQ       CX, AX
+	VMOVHPS    X2, (AX)
 	VPUNPCKHDQ X1, X0, X0
-	VMOVQ      X0, 48(AX)(R11*8)
-	VMOVHPS    X0, 56(AX)(R11*8)
-	ADDQ       $0x08, R11
-	CMPQ       R11, R12
+	ADDQ       CX, AX
+	VMOVQ      X0, (AX)
+	ADDQ       CX, AX
+	VMOVHPS    X0, (AX)
+	ADDQ       $0x08, R12
+	CMPQ       R12, R13
 	JLT        tile
 	RET
 
@@ -1943,4 +1955,261 @@ tile:
 	ADDQ       $0x08, R12
 	CMPQ       R12, R13
 	JLT        tile
+	RET
+
+// func selectRangeAVX512(set *uint64, codes *byte, bounds *[2]byte, wordCount int)
+// Requires: AVX, AVX512BW, AVX512F
+TEXT ·selectRangeAVX512(SB), NOSPLIT, $0-32
+	MOVQ         set+0(FP), AX
+	MOVQ         codes+8(FP), CX
+	MOVQ         bounds+16(FP), DX
+	VPBROADCASTB (DX), Z0
+	VPBROADCASTB 1(DX), Z1
+	MOVQ         wordCount+24(FP), BX
+	XORQ         DX, DX
+
+word:
+	VMOVDQU64 (CX), Z2
+	VPSUBB    Z0, Z2, Z2
+	VPCMPUB   $0x02, Z1, Z2, K1
+	KMOVQ     K1, (AX)(DX*8)
+	ADDQ      $0x40, CX
+	INCQ      DX
+	CMPQ      DX, BX
+	JLT       word
+	VZEROUPPER
+	RET
+
+DATA byteOffsets<>+0(SB)/8, $0x0706050403020100
+DATA byteOffsets<>+8(SB)/8, $0x0f0e0d0c0b0a0908
+DATA byteOffsets<>+16(SB)/8, $0x1716151413121110
+DATA byteOffsets<>+24(SB)/8, $0x1f1e1d1c1b1a1918
+DATA byteOffsets<>+32(SB)/8, $0x2726252423222120
+DATA byteOffsets<>+40(SB)/8, $0x2f2e2d2c2b2a2928
+DATA byteOffsets<>+48(SB)/8, $0x3736353433323130
+DATA byteOffsets<>+56(SB)/8, $0x3f3e3d3c3b3a3938
+GLOBL byteOffsets<>(SB), RODATA|NOPTR, $64
+
+// func listRowsAVX512(rows *uint32, set *uint64, wordCount int) int
+// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI2, POPCNT
+TEXT ·listRowsAVX512(SB), NOSPLIT, $0-32
+	MOVQ         rows+0(FP), AX
+	MOVQ         set+8(FP), CX
+	VMOVDQU64    byteOffsets<>+0(SB), Z0
+	VPXORQ       Z1, Z1, Z1
+	MOVL         $0x00000040, DX
+	VPBROADCASTD DX, Z2
+	XORQ         DX, DX
+	MOVQ         wordCount+16(FP), SI
+	XORQ         BX, BX
+
+word:
+	KMOVQ       (CX)(BX*8), K1
+	POPCNTQ     (CX)(BX*8), DI
+	VMOVDQU64   Z0, Z3
+	VPCOMPRESSB Z0, K1, Z3
+	VPMOVZXBD   X3, Z4
+	VPADDD      Z1, Z4, Z4
+	VMOVDQU32   Z4, (AX)(DX*4)
+	CMPQ        DI, $0x10
+	JLE         next
+	VALIGND     $0x04, Z3, Z3, Z3
+	VPMOVZXBD   X3, Z4
+	VPADDD      Z1, Z4, Z4
+	VMOVDQU32   Z4, 64(AX)(DX*4)
+	VALIGND     $0x04, Z3, Z3, Z3
+	VPMOVZXBD   X3, Z4
+	VPADDD      Z1, Z4, Z4
+	VMOVDQU32   Z4, 128(AX)(DX*4)
+	VALIGND     $0x04, Z3, Z3, Z3
+	VPMOVZXBD   X3, Z3
+	VPADDD      Z1, Z3, Z3
+	VMOVDQU32   Z3, 192(AX)(DX*4)
+
+next:
+	ADDQ   DI, DX
+	VPADDD Z2, Z1, Z1
+	INCQ   BX
+	CMPQ   BX, SI
+	JLT    word
+	MOVQ   DX, ret+24(FP)
+	VZEROUPPER
+	RET
+
+// func compressCodesAVX512(output *byte, codes *byte, set *uint64, wordCount int)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI2, POPCNT
+TEXT ·compressCodesAVX512(SB), NOSPLIT, $0-32
+	MOVQ output+0(FP), AX
+	MOVQ codes+8(FP), CX
+	MOVQ set+16(FP), DX
+	MOVQ wordCount+24(FP), SI
+	XORQ BX, BX
+
+word:
+	KMOVQ       (DX)(BX*8), K1
+	POPCNTQ     (DX)(BX*8), DI
+	VMOVDQU8.Z  (CX), K1, Z0
+	VPCOMPRESSB Z0, K1, Z0
+	VMOVDQU64   Z0, (AX)
+	ADDQ        DI, AX
+	ADDQ        $0x40, CX
+	INCQ        BX
+	CMPQ        BX, SI
+	JLT         word
+	VZEROUPPER
+	RET
+
+DATA unpackOrder<>+0(SB)/8, $0x0706050403020100
+DATA unpackOrder<>+8(SB)/8, $0x2726252423222120
+DATA unpackOrder<>+16(SB)/8, $0x0f0e0d0c0b0a0908
+DATA unpackOrder<>+24(SB)/8, $0x2f2e2d2c2b2a2928
+DATA unpackOrder<>+32(SB)/8, $0x1716151413121110
+DATA unpackOrder<>+40(SB)/8, $0x3736353433323130
+DATA unpackOrder<>+48(SB)/8, $0x1f1e1d1c1b1a1918
+DATA unpackOrder<>+56(SB)/8, $0x3f3e3d3c3b3a3938
+GLOBL unpackOrder<>(SB), RODATA|NOPTR, $64
+
+// func addLookupsAVX512(sums *uint16, codes *byte, table *[256]byte, wordCount int)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI
+TEXT ·addLookupsAVX512(SB), NOSPLIT, $0-32
+	MOVQ      sums+0(FP), AX
+	MOVQ      codes+8(FP), CX
+	MOVQ      table+16(FP), DX
+	VMOVDQU64 unpackOrder<>+0(SB), Z0
+	VPXORQ    Z1, Z1, Z1
+	MOVQ      wordCount+24(FP), SI
+	XORQ      BX, BX
+
+word:
+	VPERMB     (CX), Z0, Z2
+	VPMOVB2M   Z2, K2
+	KNOTQ      K2, K1
+	VMOVDQU64  Z2, Z2
+	VMOVDQU64  (DX), Z3
+	VPERMI2B   64(DX), Z3, K1, Z2
+	VMOVDQU64  128(DX), Z3
+	VPERMI2B   192(DX), Z3, K2, Z2
+	VPUNPCKLBW Z1, Z2, Z3
+	VPADDW     (AX), Z3, Z3
+	VMOVDQU64  Z3, (AX)
+	VPUNPCKHBW Z1, Z2, Z2
+	VPADDW     64(AX), Z2, Z2
+	VMOVDQU64  Z2, 64(AX)
+	ADDQ       $0x00000080, AX
+	ADDQ       $0x40, CX
+	INCQ       BX
+	CMPQ       BX, SI
+	JLT        word
+	VZEROUPPER
+	RET
+
+// func countTileAVX512(counts *uint16, stride int, sets *uint64, panel *[32]uint64, wordCount int)
+// Requires: AVX, AVX512F, AVX512VPOPCNTDQ
+TEXT ·countTileAVX512(SB), NOSPLIT, $0-40
+	MOVQ   sets+16(FP), AX
+	MOVQ   panel+24(FP), CX
+	VPXORQ Z0, Z0, Z0
+	VPXORQ Z1, Z1, Z1
+	VPXORQ Z2, Z2, Z2
+	VPXORQ Z3, Z3, Z3
+	VPXORQ Z4, Z4, Z4
+	VPXORQ Z5, Z5, Z5
+	VPXORQ Z6, Z6, Z6
+	VPXORQ Z7, Z7, Z7
+	VPXORQ Z8, Z8, Z8
+	VPXORQ Z9, Z9, Z9
+	VPXORQ Z10, Z10, Z10
+	VPXORQ Z11, Z11, Z11
+	VPXORQ Z12, Z12, Z12
+	VPXORQ Z13, Z13, Z13
+	VPXORQ Z14, Z14, Z14
+	VPXORQ Z15, Z15, Z15
+	MOVQ   wordCount+32(FP), BX
+	XORQ   DX, DX
+
+word:
+	VMOVDQU64    (CX), Z16
+	VMOVDQU64    64(CX), Z17
+	VMOVDQU64    128(CX), Z18
+	VMOVDQU64    192(CX), Z19
+	VPBROADCASTQ (AX), Z20
+	VPANDQ       Z16, Z20, Z21
+	VPOPCNTQ     Z21, Z21
+	VPADDQ       Z21, Z0, Z0
+	VPANDQ       Z17, Z20, Z21
+	VPOPCNTQ     Z21, Z21
+	VPADDQ       Z21, Z1, Z1
+	VPANDQ       Z18, Z20, Z21
+	VPOPCNTQ     Z21, Z21
+	VPADDQ       Z21, Z2, Z2
+	VPANDQ       Z19, Z20, Z20
+	VPOPCNTQ     Z20, Z20
+	VPADDQ       Z20, Z3, Z3
+	VPBROADCASTQ 8(AX), Z20
+	VPANDQ       Z16, Z20, Z21
+	VPOPCNTQ     Z21, Z21
+	VPADDQ       Z21, Z4, Z4
+	VPANDQ       Z17, Z20, Z21
+	VPOPCNTQ     Z21, Z21
+	VPADDQ       Z21, Z5, Z5
+	VPANDQ       Z18, Z20, Z21
+	VPOPCNTQ     Z21, Z21
+	VPADDQ       Z21, Z6, Z6
+	VPANDQ       Z19, Z20, Z20
+	VPOPCNTQ     Z20, Z20
+	VPADDQ       Z20, Z7, Z7
+	VPBROADCASTQ 16(AX), Z20
+	VPANDQ       Z16, Z20, Z21
+	VPOPCNTQ     Z21, Z21
+	VPADDQ       Z21, Z8, Z8
+	VPANDQ       Z17, Z20, Z21
+	VPOPCNTQ     Z21, Z21
+	VPADDQ       Z21, Z9, Z9
+	VPANDQ       Z18, Z20, Z21
+	VPOPCNTQ     Z21, Z21
+	VPADDQ       Z21, Z10, Z10
+	VPANDQ       Z19, Z20, Z20
+	VPOPCNTQ     Z20, Z20
+	VPADDQ       Z20, Z11, Z11
+	VPBROADCASTQ 24(AX), Z20
+	VPANDQ       Z16, Z20, Z16
+	VPOPCNTQ     Z16, Z16
+	VPADDQ       Z16, Z12, Z12
+	VPANDQ       Z17, Z20, Z16
+	VPOPCNTQ     Z16, Z16
+	VPADDQ       Z16, Z13, Z13
+	VPANDQ       Z18, Z20, Z16
+	VPOPCNTQ     Z16, Z16
+	VPADDQ       Z16, Z14, Z14
+	VPANDQ       Z19, Z20, Z16
+	VPOPCNTQ     Z16, Z16
+	VPADDQ       Z16, Z15, Z15
+	ADDQ         $0x00000100, AX
+	ADDQ         $0x00000100, CX
+	INCQ         DX
+	CMPQ         DX, BX
+	JLT          word
+	MOVQ         counts+0(FP), AX
+	MOVQ         stride+8(FP), CX
+	VPMOVQW      Z0, (AX)
+	VPMOVQW      Z1, 16(AX)
+	VPMOVQW      Z2, 32(AX)
+	VPMOVQW      Z3, 48(AX)
+	LEAQ         (AX)(CX*2), AX
+	VPMOVQW      Z4, (AX)
+	VPMOVQW      Z5, 16(AX)
+	VPMOVQW      Z6, 32(AX)
+	VPMOVQW      Z7, 48(AX)
+	LEAQ         (AX)(CX*2), AX
+	VPMOVQW      Z8, (AX)
+	VPMOVQW      Z9, 16(AX)
+	VPMOVQW      Z10, 32(AX)
+	VPMOVQW      Z11, 48(AX)
+	LEAQ         (AX)(CX*2), AX
+	VPMOVQW      Z12, (AX)
+	VPMOVQW      Z13, 16(AX)
+	VPMOVQW      Z14, 32(AX)
+	VPMOVQW      Z15, 48(AX)
+	LEAQ         (AX)(CX*2), AX
+	VZEROUPPER
 	RET

@@ -8,7 +8,7 @@ import (
 const (
 	// MaxPairCount is the largest intersection that a PairCounter can count.
 	MaxPairCount = math.MaxUint16
-	// panelSetCount is the number of sets in one vector of the AVX2 kernel.
+	// panelSetCount is the number of sets that a kernel intersects with another set at once.
 	panelSetCount = 32
 )
 

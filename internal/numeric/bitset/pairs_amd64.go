@@ -4,7 +4,7 @@ package bitset
 
 import "math/bits"
 
-// The kernel uses the method of Four Russians, which beats even the population count of AVX-512. A step
+// The AVX2 kernel uses the method of Four Russians, because it has no population count. A step
 // covers four rows. One vector holds those rows' bits of 32 sets, a nibble in each byte, and one byte
 // shuffle looks up their intersections with two other sets.
 const (
@@ -33,6 +33,10 @@ func (c *PairCounter) countPairsVector(sets []uint64, wordCount, startWord, endW
 	if !hasAVX2 {
 		return false
 	}
+	if hasAVX512 {
+		c.countPairsAVX512(sets, wordCount, startWord, endWord)
+		return true
+	}
 	setCount := len(sets) / wordCount
 	selectorWordCount := c.paddedSetCount * panelWordCount
 	c.scratch = resetBuffer(c.scratch, selectorWordCount+c.paddedSetCount*panelStepCount/TileSize)
@@ -52,6 +56,31 @@ func (c *PairCounter) countPairsVector(sets []uint64, wordCount, startWord, endW
 		}
 	}
 	return true
+}
+
+// countPairsAVX512 is a matrix product. A panel holds the first word of panelSetCount sets, then the second, and so on.
+func (c *PairCounter) countPairsAVX512(sets []uint64, wordCount, startWord, endWord int) {
+	const tileSetCount = 4
+	setCount, length := len(sets)/wordCount, endWord-startWord
+	if length == 0 {
+		return
+	}
+	c.scratch = resetBuffer(c.scratch, c.paddedSetCount*length)
+	getColumn := func(set int) []uint64 {
+		return c.scratch[set/panelSetCount*panelSetCount*length+set%panelSetCount:]
+	}
+	for set := range setCount {
+		column := getColumn(set)
+		for index, word := range sets[set*wordCount:][startWord:endWord] {
+			column[index*panelSetCount] = word
+		}
+	}
+	for first := 0; first < setCount; first += panelSetCount {
+		panel := (*[panelSetCount]uint64)(getColumn(first))
+		for set := first; set < setCount; set += tileSetCount {
+			countTileAVX512(&c.counts[set*c.paddedSetCount+first], c.paddedSetCount, &getColumn(set)[0], panel, length)
+		}
+	}
 }
 
 // packWord writes one word's steps of every set, and its indexes into nibbleCounts for each two

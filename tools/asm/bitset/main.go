@@ -37,6 +37,11 @@ func main() {
 	generateFindRepeats()
 	generateInterleaveColumns()
 	generateGatherRows()
+	generateSelectRangeAVX512()
+	generateListRows()
+	generateCompressCodes()
+	generateAddLookupsAVX512()
+	generateCountTile()
 	build.Generate()
 }
 

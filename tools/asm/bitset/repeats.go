@@ -9,20 +9,22 @@ import (
 // generateFindRepeats implements bitset.FindRepeats. It compares pivotCount rows at a time with all
 // later rows, so it may read up to pivotCount-1 rows beyond the first startCount.
 func generateFindRepeats() {
-	const pivotCount, rowShift, indexSize = 6, 6, 4
+	const pivotCount, indexSize = 6, 4
 	build.TEXT("findRepeatsAVX2", build.NOSPLIT,
-		"func(wideRows *byte, rows *uint32, count, startCount int, limits *[16]byte) uint32")
+		"func(codes, limitIndexes *byte, stride int, rows *uint32, count, startCount int, limits *[16]byte) uint32")
 	build.Pragma("noescape")
-	wideRows := loadParameter("wideRows")
+	matrix := loadParameter("codes")
+	limitIndexes := loadParameter("limitIndexes")
+	stride := loadParameter("stride")
 	rows := loadParameter("rows")
 	limits := loadParameter("limits")
 	count := loadParameter("count")
 	startCount := loadParameter("startCount")
-	addressRow := func(index reg.Register, offset int) operand.Mem {
+	addressRow := func(base, index reg.Register, offset int) operand.Mem {
 		row := build.GP64()
 		build.MOVLQZX(operand.Mem{Base: rows, Index: index, Scale: indexSize, Disp: offset * indexSize}, row)
-		build.SHLQ(operand.U8(rowShift), row)
-		return operand.Mem{Base: wideRows, Index: row, Scale: 1}
+		build.IMULQ(stride, row)
+		return operand.Mem{Base: base, Index: row, Scale: 1}
 	}
 	start := build.GP64()
 	index := build.GP64()
@@ -33,12 +35,12 @@ func generateFindRepeats() {
 	var pivots, counts [pivotCount]reg.VecVirtual
 	for offset := range pivots {
 		pivots[offset], counts[offset] = build.YMM(), newZeroVector()
-		build.VMOVDQU(addressRow(start, offset), pivots[offset])
+		build.VMOVDQU(addressRow(matrix, start, offset), pivots[offset])
 	}
 	build.MOVQ(start, index)
 	build.Label("row")
 	codes := build.YMM()
-	build.VMOVDQU(addressRow(index, 0), codes)
+	build.VMOVDQU(addressRow(matrix, index, 0), codes)
 	for offset := range pivots {
 		isEqual := build.YMM()
 		build.VPCMPEQB(codes, pivots[offset], isEqual)
@@ -52,7 +54,7 @@ func generateFindRepeats() {
 	build.VBROADCASTI128(operand.Mem{Base: limits}, table)
 	for offset := range pivots {
 		limit := build.YMM()
-		build.VPSHUFB(addressRow(start, offset).Offset(avx2VectorSize), table, limit)
+		build.VPSHUFB(addressRow(limitIndexes, start, offset), table, limit)
 		build.VPSUBUSB(limit, counts[offset], limit)
 		build.VPOR(limit, isRepeated, isRepeated)
 	}

@@ -63,11 +63,15 @@ func addressColumns() func(reg.Register, int) operand.Mem {
 }
 
 func generateInterleaveColumns() {
-	build.TEXT("interleaveColumnsAVX2", build.NOSPLIT, "func(interleaved *byte, columns *[8]*byte, rowCount int)")
+	build.TEXT("interleaveColumnsAVX2", build.NOSPLIT, "func(interleaved *byte, stride int, columns *[8]*byte, rowCount int)")
 	build.Pragma("noescape")
 	interleaved := loadParameter("interleaved")
-	emitTileLoop(addressColumns(), func(row reg.Register, line int) operand.Mem {
-		return operand.Mem{Base: interleaved, Index: row, Scale: tileSize, Disp: line * tileSize}
+	stride := loadParameter("stride")
+	build.SUBQ(stride, interleaved)
+	// The lines are stored in order.
+	emitTileLoop(addressColumns(), func(reg.Register, int) operand.Mem {
+		build.ADDQ(stride, interleaved)
+		return operand.Mem{Base: interleaved}
 	})
 }
 

@@ -60,12 +60,14 @@ func (i *Inspector) InspectAndSummarize(b *batch.Batch, seed [32]byte) (check.St
 	defer measurePool.Put(buffers)
 	scan.countColumns(i.schema, b.Columns, i.schema.ClassCount())
 	defer scan.releaseColumns()
-	return i.inspectRows(scan, &buffers.search), summarizeRows(&scan.countedRows, &buffers.search, seed)
+	// The summary goes first, because it sets ownRisks.
+	summary := summarizeRows(&scan.countedRows, &buffers.search, seed)
+	return i.inspectRows(scan, &buffers.search), summary
 }
 
 func (i *Inspector) inspectRows(scan *valueScan, search *subgroupSearch) check.Statistics {
 	result := scan.measureValues(batchEffort, noClass)
-	repeatRatio := scan.repeats.measureRepeats(&scan.countedRows, scan.pairs.index.tiles)
+	repeatRatio := scan.repeats.measureRepeats(&scan.countedRows, &scan.pairs.index)
 	// Only a batch has meaningful clusters, because a window lacks most rows of the majority class.
 	statistics := check.Statistics{max(result.label, result.cluster), result.pair, repeatedRowsIndex: repeatRatio,
 		labelFloorIndex: search.measureLabelFloor(&scan.countedRows),
@@ -98,13 +100,17 @@ func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, threshol
 	if score, _ := statistics[:windowLabelIndex].ComputeScore(thresholds); score > 1 {
 		return
 	}
-	for rows, majorityClass := selectWindowRows(b); len(rows) > 0; {
+	selected, majorityClass := selectWindowRows(b)
+	rows := bitset.ListRows(nil, selected)
+	buffer := bufferpool.Get(len(b.Columns)*len(rows) + bitset.WordSize)
+	defer bufferpool.Put(buffer)
+	for columns := bitset.CompressColumns(buffer, b.Columns, selected, rows); len(columns[0]) > 0; {
 		if i.window == nil || len(i.window[0]) == 0 {
 			i.thinnedClass = majorityClass
 		} else if i.thinnedClass != majorityClass {
 			i.thinnedClass = noClass
 		}
-		rows = i.extendWindow(b, rows)
+		i.extendWindow(columns)
 		if len(i.window[0]) == windowRowCount {
 			i.flushWindow(thresholds)
 		}
@@ -112,7 +118,7 @@ func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, threshol
 }
 
 // selectWindowRows thins the majority class from an offset that the publisher cannot predict.
-func selectWindowRows(b *batch.Batch) (rows []uint32, majorityClass int) {
+func selectWindowRows(b *batch.Batch) (selected []uint64, majorityClass int) {
 	labels := b.Labels()
 	majorityCount := 0
 	for class := range b.Schema.ClassCount() {
@@ -123,29 +129,27 @@ func selectWindowRows(b *batch.Batch) (rows []uint32, majorityClass int) {
 	}
 	var offset [1]byte
 	_, _ = rand.Read(offset[:]) // It never fails.
-	rows = make([]uint32, 0, len(labels)-majorityCount+len(labels)/majorityStride+1)
-	for row, class := range labels {
-		if int(class) != majorityClass || (row+int(offset[0]))%majorityStride == 0 {
-			rows = append(rows, uint32(row))
-		}
+	selected = selectCodes(nil, labels, majorityClass, majorityClass)
+	// This has a bit for every majorityStride rows, which must divide the size of a word.
+	const strideBits uint64 = (1<<bitset.WordSize - 1) / (1<<majorityStride - 1)
+	for word, isMajority := range selected {
+		isOccupied := uint64(1)<<max(len(labels)-word*bitset.WordSize, 0) - 1
+		selected[word] = (^isMajority | strideBits<<(-offset[0]%majorityStride)) & isOccupied
 	}
-	return rows, majorityClass
+	return selected, majorityClass
 }
 
-// extendWindow appends rows of b until the window is full, and returns the remaining rows.
-func (i *Inspector) extendWindow(b *batch.Batch, rows []uint32) []uint32 {
+// extendWindow moves rows from the start of columns to the window, until it is full.
+func (i *Inspector) extendWindow(columns [][]byte) {
 	if i.window == nil {
-		for range b.Columns {
+		for range columns {
 			i.window = append(i.window, make([]byte, 0, windowRowCount))
 		}
 	}
-	start := len(i.window[0])
-	end := min(start+len(rows), windowRowCount)
-	for column, codes := range b.Columns {
-		i.window[column] = i.window[column][:end]
-		bitset.GatherCodes(i.window[column][start:], codes, rows[:end-start])
+	rowCount := min(len(columns[0]), windowRowCount-len(i.window[0]))
+	for column, codes := range columns {
+		i.window[column], columns[column] = append(i.window[column], codes[:rowCount]...), codes[rowCount:]
 	}
-	return rows[end-start:]
 }
 
 func (i *Inspector) flushWindow(thresholds []float64) {

@@ -32,8 +32,11 @@ func (s *subgroupSearch) measureLabelFloor(rows *countedRows) float64 {
 	if share := float64(rows.classCounts[class]) / rowCount; share < labelFloorFloor || share > maxFloorClassShare {
 		return 0
 	}
-	s.chooseBins(rows)
-	counts := s.countBuckets(rows, class, s.fitBatchModel(rows, class))
+	counts := rows.ownRisks[class]
+	if counts == nil {
+		s.chooseBins(rows)
+		counts = new(s.countBuckets(rows, class, s.fitBatchModel(rows, class)))
+	}
 	var lowRisk tally
 	for bucket := 0; lowRisk.rows < lowRiskShare*rowCount; bucket++ {
 		lowRisk.hits += float64(counts[1][bucket])
@@ -45,7 +48,7 @@ func (s *subgroupSearch) measureLabelFloor(rows *countedRows) float64 {
 	}
 	// A large batch counts as a default one, because the risk score is only approximately a logit.
 	evidence := floorEvidence * max(rowCount/batch.DefaultRowCount, 1)
-	return min(rate, floorBoundWeight*boundFloor(&counts, evidence))
+	return min(rate, floorBoundWeight*boundFloor(counts, evidence))
 }
 
 // boundFloor returns the lowest share of flipped labels that counts do not contradict by more than evidence nats.

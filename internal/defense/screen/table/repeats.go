@@ -25,7 +25,7 @@ type repeatScan struct {
 // measureRepeats returns the entropy that rows would have if their features were independent, over
 // the entropy that they have. Counting equal rows would instead reject every narrow table.
 // It returns 1 in place of a ratio that is too low to affect a verdict or a threshold.
-func (s *repeatScan) measureRepeats(rows *countedRows, tiles []columnTile) float64 {
+func (s *repeatScan) measureRepeats(rows *countedRows, index *tileIndex) float64 {
 	if rows.rowCount < minClusterSize {
 		return 0
 	}
@@ -40,7 +40,7 @@ func (s *repeatScan) measureRepeats(rows *countedRows, tiles []columnTile) float
 		}
 		entropySum += entropy
 	}
-	rowEntropy := s.computeRowEntropy(rows.rowCount, tiles)
+	rowEntropy := s.computeRowEntropy(rows, index)
 	return (min(entropySum, maxEntropy) + columnEntropyPrior) / (rowEntropy + rowEntropyPrior)
 }
 
@@ -55,12 +55,13 @@ func computeEntropy[Count float64 | uint32](counts []Count, rowCount int) float6
 	return max(math.Log(float64(rowCount))-sum/float64(rowCount), 0)
 }
 
-func (s *repeatScan) computeRowEntropy(rowCount int, tiles []columnTile) float64 {
+func (s *repeatScan) computeRowEntropy(rows *countedRows, index *tileIndex) float64 {
 	const multiplier = 0x9e3779b97f4a7c15
-	s.hashes = resizeBuffer(s.hashes, rowCount)
+	s.hashes = resizeBuffer(s.hashes, rows.rowCount)
 	clear(s.hashes)
-	for index := range tiles {
-		codes := tiles[index].codes
+	for tileNumber := range index.countTiles() {
+		index.loadCodes(rows.columns, tileNumber)
+		codes := index.codes
 		for row, hash := range s.hashes {
 			hash = (hash ^ binary.LittleEndian.Uint64(codes[row*bitset.TileSize:])) * multiplier
 			s.hashes[row] = hash ^ hash>>32
@@ -70,5 +71,5 @@ func (s *repeatScan) computeRowEntropy(rowCount int, tiles []columnTile) float64
 	for _, hash := range s.hashes {
 		s.counts[hash*multiplier>>(64-hashBitCount)]++
 	}
-	return computeEntropy(s.counts[:], rowCount)
+	return computeEntropy(s.counts[:], rows.rowCount)
 }

@@ -26,6 +26,7 @@ type riskOrder struct {
 	// sampleOdds is the expected odds of the class in any part of the sample.
 	sampleOdds float64
 	scores     []uint16
+	buckets    bucketCounts
 }
 
 // wordRange is the words [start, end) of a set.
@@ -64,11 +65,11 @@ func (o *riskOrder) countBuckets(rows *countedRows, class int, model *classModel
 }
 
 func (o *riskOrder) sortRows(rows *countedRows, class int, model *classModel) {
-	counts := o.countBuckets(rows, class, model)
+	o.buckets = o.countBuckets(rows, class, model)
 	scores, labels := o.scores, rows.labels[:len(o.scores)]
 	var sideOfLabel [256]byte
 	sideOfLabel[class] = 1
-	next := o.assignWords(&counts, len(labels))
+	next := o.assignWords(&o.buckets, len(labels))
 	o.rowOfBit = resizeBuffer(o.rowOfBit, len(o.occupied)*bitset.WordSize)
 	clear(o.rowOfBit)
 	for row, bucket := range scores {

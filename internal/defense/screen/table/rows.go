@@ -22,6 +22,8 @@ type countedRows struct {
 	// byClass[column*len(classCounts)+class] and totals[column] are unspecified for the label column.
 	byClass []codeCounts
 	totals  []binning.Histogram
+	// ownRisks[class] is nil until a search has scored the rows by their own model of that class.
+	ownRisks []*bucketCounts
 	// groupCounts is scratch space.
 	groupCounts [][bitset.TileSize][256]uint32
 }
@@ -56,6 +58,7 @@ func (r *countedRows) resetCounts(tableSchema *schema.Schema, classCount int) {
 	r.features = listFeatures(tableSchema)
 	r.rowCount = 0
 	r.classCounts = make([]int, classCount)
+	r.ownRisks = make([]*bucketCounts, classCount)
 	r.byClass = resizeBuffer(r.byClass, len(tableSchema.Columns)*classCount)
 	r.totals = resizeBuffer(r.totals, len(tableSchema.Columns))
 	clear(r.totals)

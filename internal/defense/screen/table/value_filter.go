@@ -16,21 +16,15 @@ const (
 	// A code has the limit index i if it is in at least (i/limitIndexScale)² of the class's rows. No
 	// pair reaches minCandidateRatio at the last index.
 	limitIndexScale = 19
-	// wideTileCount is the number of tiles in one bitset.WideRow.
-	wideTileCount = bitset.WideColumnCount / bitset.TileSize
 )
 
 // pairFilter rules out the tiles in which a value of few rows has no candidate pair. It changes no result.
 type pairFilter struct {
 	isEnabled bool
-	// wideRows[g] holds the class's rows in the g-th wideTileCount tiles from the end, which are the
-	// ones that an exhaustive search reads most.
-	wideRows [][]bitset.WideRow
-	// positions[row] is the index of a row of the class in wideRows[g].
-	positions []uint32
-	limits    [maxFilteredRowCount + 1][bitset.LimitCount]byte
-	// selected is scratch space.
-	selected []uint32
+	// codes and limitIndexes are results of interleaveAllTiles. indexColumns holds the columns of the second.
+	codes, limitIndexes []byte
+	indexColumns        [][]byte
+	limits              [maxFilteredRowCount + 1][bitset.LimitCount]byte
 }
 
 // prepareFilter enables the filter for values if that saves time.
@@ -46,47 +40,33 @@ func (s *pairScan) prepareFilter(values []classValue) {
 	if !f.isEnabled {
 		return
 	}
-	f.positions = resizeBuffer(f.positions, len(s.labels))
-	for position, row := range s.classRows {
-		f.positions[row] = uint32(position)
+	f.indexColumns = resizeBuffer(f.indexColumns, len(s.columns))
+	for _, column := range s.features {
+		f.indexColumns[column] = s.findLimitIndexes(f.indexColumns[column], column)
 	}
-	f.wideRows = resizeBuffer(f.wideRows, (len(s.index.tiles)+wideTileCount-1)/wideTileCount)
-	for group := range f.wideRows {
-		f.wideRows[group] = resizeBuffer(f.wideRows[group], len(s.classRows))
-	}
-	for tileNumber := range s.index.tiles {
-		s.copyTile(tileNumber)
-	}
+	f.codes = s.index.interleaveAllTiles(f.codes, s.classColumns)
+	f.limitIndexes = s.index.interleaveAllTiles(f.limitIndexes, f.indexColumns)
 	for rowCount := minClusterSize; rowCount <= maxFilteredRowCount; rowCount++ {
 		s.fillLimits(&f.limits[rowCount], rowCount)
 	}
 }
 
-// locateTile returns the index of a tile in wideRows, and that of its first column in a bitset.WideRow.
-func (s *pairScan) locateTile(tileNumber int) (group, firstColumn int) {
-	reversed := len(s.index.tiles) - 1 - tileNumber
-	return reversed / wideTileCount, reversed % wideTileCount * bitset.TileSize
-}
-
-func (s *pairScan) copyTile(tileNumber int) {
-	tile := &s.index.tiles[tileNumber]
-	var limitIndexes [bitset.TileSize * 256]byte
+// findLimitIndexes returns the limit index of each of the class's cells in column, in the memory of buffer.
+func (s *pairScan) findLimitIndexes(buffer []byte, column int) []byte {
+	var indexOfCode [256]byte
 	scale := limitIndexScale * limitIndexScale / float64(len(s.classRows))
-	for index, count := range &tile.classCounts {
+	for code, count := range s.getCounts(column, s.class) {
 		if count > 0 {
-			limitIndexes[index] = byte(min(int(math.Sqrt(scale*float64(count))), bitset.LimitCount-1))
+			saturated := float64(min(count, math.MaxUint16))
+			indexOfCode[code] = byte(min(int(math.Sqrt(scale*saturated)), bitset.LimitCount-1))
 		}
 	}
-	group, firstColumn := s.locateTile(tileNumber)
-	wideRows := s.filter.wideRows[group]
-	for position, row := range s.classRows {
-		codes := (*[bitset.TileSize]byte)(tile.codes[int(row)*bitset.TileSize:])
-		*(*[bitset.TileSize]byte)(wideRows[position].Codes[firstColumn:]) = *codes
-		indexes := (*[bitset.TileSize]byte)(wideRows[position].LimitIndexes[firstColumn:])
-		for column, code := range codes {
-			indexes[column] = limitIndexes[256*column+int(code)]
-		}
+	codes := s.classColumns[column]
+	buffer = resizeBuffer(buffer, len(codes))
+	for row, code := range codes {
+		buffer[row] = indexOfCode[code]
 	}
+	return buffer
 }
 
 // fillLimits sets each limit to a count that is too low for considerPair, among rowCount rows.
@@ -106,22 +86,20 @@ func (s *pairScan) selectTiles(first classValue, rows []uint32, firstRank int) (
 	f := &s.filter
 	firstTile := firstRank / bitset.TileSize
 	if !f.isEnabled || len(rows) > maxFilteredRowCount {
-		return 1<<len(s.index.tiles) - 1<<firstTile
+		return 1<<s.index.countTiles() - 1<<firstTile
 	}
-	f.selected = resizeBuffer(f.selected, len(rows))
-	for index, row := range rows {
-		f.selected[index] = f.positions[row]
-	}
-	var repeats uint32
-	for tileNumber := len(s.index.tiles) - 1; tileNumber >= firstTile; tileNumber-- {
-		group, firstColumn := s.locateTile(tileNumber)
-		if firstColumn == 0 {
-			repeats = bitset.FindRepeats(f.wideRows[group], f.selected, &f.limits[len(rows)])
+	// The wide tiles are aligned with the last rank, which an exhaustive search reads most.
+	stride := len(s.index.columns)
+	for start := stride - bitset.WideColumnCount; start+bitset.WideColumnCount > firstRank; start -= bitset.WideColumnCount {
+		tile := bitset.WideTile{
+			Codes: f.codes[matrixPadding+start:], LimitIndexes: f.limitIndexes[matrixPadding+start:], Stride: stride,
 		}
-		for columns := uint8(repeats >> firstColumn); columns != 0; columns &= columns - 1 {
-			rank := tileNumber*bitset.TileSize + bits.TrailingZeros8(columns)
-			if rank >= firstRank && s.index.columns[rank] != first.column {
-				tiles |= 1 << tileNumber
+		for columns := bitset.FindRepeats(&tile, rows, &f.limits[len(rows)]); columns != 0; columns &= columns - 1 {
+			if rank := start + bits.TrailingZeros32(
+				columns,
+			); rank >= firstRank &&
+				s.index.columns[rank] != first.column {
+				tiles |= 1 << (rank / bitset.TileSize)
 			}
 		}
 	}

@@ -39,15 +39,18 @@ func TestFilterSkipsMostTilesAndNoCandidate(t *testing.T) {
 
 	skippedCount := 0
 	candidateCount := 0
-	for _, value := range scan.values {
-		rows := make([]uint32, value.rowCount)
-		pairs.findRows(rows, value)
-		tiles := pairs.selectTiles(value, rows, pairs.index.firstRank)
-		for tileNumber := range pairs.index.tiles {
+	for tileNumber := range pairs.index.countTiles() {
+		pairs.index.loadCodes(pairs.classColumns, tileNumber)
+		pairs.index.loadClassCounts(pairs.countedRows, pairs.class)
+		for _, value := range scan.values {
+			rows := pairs.findRows(value)
 			pairs.candidates = nil
-			pairs.collectCandidates(value, rows, tileNumber, pairs.index.firstRank)
+			for _, large := range pairs.findLargeShares(&valueVisit{classValue: value, firstRank: pairs.index.firstRank}, rows) {
+				column := pairs.index.columns[tileNumber*bitset.TileSize+large.Index/256]
+				pairs.considerPair(value, column, large.Index%256, float64(large.Count))
+			}
 			candidateCount += len(pairs.candidates)
-			if tiles>>tileNumber&1 == 0 {
+			if pairs.selectTiles(value, rows, pairs.index.firstRank)>>tileNumber&1 == 0 {
 				skippedCount++
 				require.Empty(t, pairs.candidates, "tile %d of %+v", tileNumber, value)
 			}

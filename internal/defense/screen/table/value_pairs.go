@@ -37,13 +37,32 @@ type pairScan struct {
 	class  int
 	index  tileIndex
 	filter pairFilter
-	// classRows lists the class's rows, and groupedRows lists some of them by their code of one column.
-	classRows, groupedRows []uint32
-	candidates             []valuePair
+	// classColumns holds the class's rows, which classSet and classRows select. A small class is copied to
+	// classCodes, so its rows have other indexes than in columns.
+	classColumns [][]byte
+	classSet     []uint64
+	classRows    []uint32
+	classCodes   []byte
+	// visits holds the first values that the filter has left, and visitedRows their rows.
+	visits      []valueVisit
+	visitedRows []uint32
+	partners    []partner
+	candidates  []valuePair
 	// The remaining fields are scratch space.
-	rowsInRange, sampledRows []uint32
+	groupedRows, sampledRows []uint32
+	selected, targetRows     []uint64
 	largeShares              []bitset.LargeShare
 }
+
+// valueVisit is a first value, with one bit for each tile in which to count its rows, from firstRank on.
+type valueVisit struct {
+	classValue
+	firstRow, firstRank int
+	tiles               uint
+}
+
+// partner is a code that may reach minCandidateRatio in the rows of a visit.
+type partner struct{ visit, column, code, count int }
 
 // measurePairs returns the largest ratio of a pair or triple that includes one of values, which
 // must be grouped by column and which it consumes. If they have more than maxVisitCount rows, it
@@ -57,8 +76,8 @@ func (s *pairScan) measurePairs(
 	s.countedRows = rows
 	s.class = class
 	s.candidates = s.candidates[:0]
-	s.listClassRows()
-	s.index.loadClassCounts(rows, class)
+	s.loadClassRows()
+	s.visits, s.visitedRows = s.visits[:0], s.visitedRows[:0]
 	isExhaustive := countVisits(values) <= maxVisitCount
 	if !isExhaustive {
 		values = selectValues(values, selectedVisitCount)
@@ -66,10 +85,11 @@ func (s *pairScan) measurePairs(
 	s.prepareFilter(values)
 	for start, end := 0, 1; start < len(values); end++ {
 		if end == len(values) || values[end].column != values[start].column {
-			s.scanColumn(values[start:end], isExhaustive)
+			s.listVisits(values[start:end], isExhaustive)
 			start = end
 		}
 	}
+	s.collectCandidates(isExhaustive)
 	largest := 0.0
 	for _, pair := range s.candidates {
 		ratio := s.verifyPair(pair)
@@ -112,57 +132,63 @@ func selectValues(values []classValue, visitCount int) []classValue {
 	return selected
 }
 
-func (s *pairScan) listClassRows() {
-	var isInClass [256]int
-	isInClass[s.class] = 1
-	rows := resizeBuffer(s.classRows, len(s.labels))
-	rowCount := 0
-	for row, class := range s.labels {
-		rows[rowCount] = uint32(row)
-		rowCount += isInClass[class]
+func (s *pairScan) loadClassRows() {
+	selectClass := func(columns [][]byte) {
+		s.classColumns = columns
+		s.classSet = selectCodes(s.classSet, columns[s.schema.LabelIndex()], s.class, s.class)
+		s.classRows = bitset.ListRows(s.classRows, s.classSet)
 	}
-	s.classRows = rows[:rowCount]
+	if selectClass(s.columns); 2*len(s.classRows) < s.rowCount {
+		s.classCodes = resizeBuffer(s.classCodes, len(s.columns)*len(s.classRows)+bitset.WordSize)
+		selectClass(bitset.CompressColumns(s.classCodes, s.columns, s.classSet, s.classRows))
+	}
 }
 
-// scanColumn pairs the values of one column with all other columns or, if isExhaustive, with those
+// selectCodes returns the set of the rows whose code is in [low, high], in the memory of buffer.
+func selectCodes(buffer []uint64, codes []byte, low, high int) []uint64 {
+	buffer = resizeBuffer(buffer, bitset.ComputeWordCount(len(codes)))
+	bitset.SelectRange(buffer, codes, byte(low), byte(high))
+	return buffer
+}
+
+// listVisits pairs the values of one column with all other columns or, if isExhaustive, with those
 // of a higher rank.
-func (s *pairScan) scanColumn(values []classValue, isExhaustive bool) {
-	ends := s.groupRows(values)
+func (s *pairScan) listVisits(values []classValue, isExhaustive bool) {
+	// maxSearchedValueCount is the number of vectorized searches that cost as much as one sort.
+	const maxSearchedValueCount = 16
+	isSorted := len(values) > maxSearchedValueCount
+	var ends codeCounts
+	if isSorted {
+		ends = s.groupRows(values[0].column)
+	}
 	firstRank := s.index.firstRank
 	if isExhaustive {
 		firstRank += slices.Index(s.index.columns[firstRank:], values[0].column) + 1
 	}
 	for _, value := range values {
-		end := int(ends[value.code])
-		rows := s.groupedRows[end-value.rowCount : end]
-		for tiles := s.selectTiles(value, rows, firstRank); tiles != 0; tiles &= tiles - 1 {
-			if tileNumber := bits.TrailingZeros(tiles); isExhaustive || s.hasSampledPair(value, rows, tileNumber) {
-				s.collectCandidates(value, rows, tileNumber, firstRank)
-			}
+		var rows []uint32
+		if end := int(ends[value.code]); isSorted {
+			rows = s.groupedRows[end-value.rowCount : end]
+		} else {
+			rows = s.findRows(value)
+		}
+		if tiles := s.selectTiles(value, rows, firstRank); tiles != 0 {
+			s.visits = append(s.visits, valueVisit{value, len(s.visitedRows), firstRank, tiles})
+			s.visitedRows = append(s.visitedRows, rows...)
 		}
 	}
 }
 
-// groupRows is a counting sort of the class into groupedRows, which may skip the rows without one
-// of values. It returns the end of each value's run.
-func (s *pairScan) groupRows(values []classValue) (next codeCounts) {
-	// maxSearchedValueCount is the number of vectorized searches that cost as much as one sort.
-	const maxSearchedValueCount = 6
+// groupRows is a counting sort of the class into groupedRows. It returns the end of each code's run.
+func (s *pairScan) groupRows(column int) (next codeCounts) {
 	s.groupedRows = resizeBuffer(s.groupedRows, len(s.classRows))
 	start := uint32(0)
-	codes := s.columns[values[0].column]
 	grouped := s.groupedRows
-	for code, count := range s.getCounts(values[0].column, s.class) {
+	for code, count := range s.getCounts(column, s.class) {
 		next[code] = start
 		start = start + count
 	}
-	if len(values) <= maxSearchedValueCount {
-		for _, value := range values {
-			s.findRows(grouped[next[value.code]:][:value.rowCount], value)
-			next[value.code] += uint32(value.rowCount)
-		}
-		return next
-	}
+	codes := s.classColumns[column]
 	for _, row := range s.classRows {
 		code := codes[row]
 		grouped[next[code]] = row
@@ -171,21 +197,42 @@ func (s *pairScan) groupRows(values []classValue) (next codeCounts) {
 	return next
 }
 
-// findRows fills rows with the rows of value.
-func (s *pairScan) findRows(rows []uint32, value classValue) {
-	s.rowsInRange = bitset.AppendRowsInRange(s.rowsInRange[:0], s.columns[value.column], byte(value.code),
-		byte(value.code))
-	rows = rows[:0]
-	for _, row := range s.rowsInRange {
-		if int(s.labels[row]) == s.class {
-			rows = append(rows, row)
+// findRows returns the rows of value. The result is valid until the next call.
+func (s *pairScan) findRows(value classValue) []uint32 {
+	s.selected = selectCodes(s.selected, s.classColumns[value.column], value.code, value.code)
+	bitset.Intersect(s.selected, s.selected, s.classSet)
+	s.groupedRows = bitset.ListRows(s.groupedRows, s.selected)
+	return s.groupedRows
+}
+
+// collectCandidates counts the visits, one tile after another.
+func (s *pairScan) collectCandidates(isExhaustive bool) {
+	s.partners = s.partners[:0]
+	for tileNumber := range s.index.countTiles() {
+		s.index.loadCodes(s.classColumns, tileNumber)
+		s.index.loadClassCounts(s.countedRows, s.class)
+		for index := range s.visits {
+			visit := &s.visits[index]
+			rows := s.visitedRows[visit.firstRow:][:visit.rowCount]
+			if visit.tiles>>tileNumber&1 == 0 || (!isExhaustive && !s.hasSampledPair(visit, rows)) {
+				continue
+			}
+			for _, large := range s.findLargeShares(visit, rows) {
+				column := s.index.columns[tileNumber*bitset.TileSize+large.Index/256]
+				s.partners = append(s.partners, partner{index, column, large.Index % 256, int(large.Count)})
+			}
 		}
+	}
+	// The last digits of a ratio depend on the candidates before it.
+	slices.SortStableFunc(s.partners, func(a, b partner) int { return a.visit - b.visit })
+	for _, p := range s.partners {
+		s.considerPair(s.visits[p.visit].classValue, p.column, p.code, float64(p.count))
 	}
 }
 
-// hasSampledPair reports whether a sample of rows, which are those of first, has a frequent code in a tile.
+// hasSampledPair reports whether a sample of rows, which are those of visit, has a frequent code in the loaded tile.
 // The rows that a pair needs to reach valuePairFloor grow with the class, so 11 of them remain in the sample.
-func (s *pairScan) hasSampledPair(first classValue, rows []uint32, tileNumber int) bool {
+func (s *pairScan) hasSampledPair(visit *valueVisit, rows []uint32) bool {
 	stride := 1 + len(s.classRows)/sampledClassRowCount
 	if stride == 1 {
 		return true
@@ -194,29 +241,20 @@ func (s *pairScan) hasSampledPair(first classValue, rows []uint32, tileNumber in
 	for index := 0; index < len(rows); index += stride {
 		s.sampledRows = append(s.sampledRows, rows[index])
 	}
-	return len(s.findLargeShares(first, s.sampledRows, tileNumber, s.index.firstRank)) > 0
+	return len(s.findLargeShares(visit, s.sampledRows)) > 0
 }
 
-// collectCandidates considers the codes of one tile's columns, from firstRank on, in the rows of first.
-func (s *pairScan) collectCandidates(first classValue, rows []uint32, tileNumber, firstRank int) {
-	for _, large := range s.findLargeShares(first, rows, tileNumber, firstRank) {
-		column := s.index.columns[tileNumber*bitset.TileSize+large.Index/256]
-		s.considerPair(first, column, large.Index%256, float64(large.Count))
-	}
-}
-
-// findLargeShares returns the codes of a tile that may reach minCandidateRatio in rows. It leaves out the
-// column of first, and those before firstRank. The result is valid until the next call.
-func (s *pairScan) findLargeShares(first classValue, rows []uint32, tileNumber, firstRank int) []bitset.LargeShare {
-	tile := &s.index.tiles[tileNumber]
-	counts := &s.index.counts
-	bitset.CountInterleaved(counts, tile.codes, rows)
+// findLargeShares returns the codes of the loaded tile that may reach minCandidateRatio in rows. It leaves out the
+// column of visit, and those before its firstRank. The result is valid until the next call.
+func (s *pairScan) findLargeShares(visit *valueVisit, rows []uint32) []bitset.LargeShare {
+	x := &s.index
+	bitset.CountInterleaved(&x.counts, x.codes, rows)
 	share := s.computeCandidateShare(len(rows))
-	s.largeShares = bitset.DrainLargeShares(s.largeShares[:0], counts, &tile.classCounts,
+	s.largeShares = bitset.DrainLargeShares(s.largeShares[:0], &x.counts, &x.classCounts,
 		uint16(share*bitset.ShareUnit), uint16(minSurplus*(1-share)))
 	return slices.DeleteFunc(s.largeShares, func(large bitset.LargeShare) bool {
-		rank := tileNumber*bitset.TileSize + large.Index/256
-		return rank < firstRank || s.index.columns[rank] == first.column || large.Count < minClusterSize
+		rank := x.tileNumber*bitset.TileSize + large.Index/256
+		return rank < visit.firstRank || x.columns[rank] == visit.column || large.Count < minClusterSize
 	})
 }
 
@@ -268,23 +306,23 @@ func (s *pairScan) verifyPair(pair valuePair) float64 {
 func (s *pairScan) measureContext(
 	first classValue, targetColumn, targetCode int,
 ) (adjacentShare, otherClassShare float64) {
-	var adjacent, otherClass tally
-	codes := s.columns[first.column]
-	s.rowsInRange = bitset.AppendRowsInRange(s.rowsInRange[:0], codes, byte(first.low), byte(first.high))
-	for _, row := range s.rowsInRange {
-		isFirst := int(codes[row]) == first.code
-		if isFirst == (int(s.labels[row]) == s.class) {
-			continue
+	// countPairs counts the rows of columns whose first code is in [low, high], and as hits those with targetCode.
+	countPairs := func(columns [][]byte, isInClass bool, low, high int) (counts tally) {
+		s.selected = selectCodes(s.selected, columns[first.column], low, high)
+		if isInClass {
+			bitset.Intersect(s.selected, s.selected, s.classSet)
 		}
-		context := &adjacent
-		if isFirst {
-			context = &otherClass
+		s.targetRows = selectCodes(s.targetRows, columns[targetColumn], targetCode, targetCode)
+		for word, selected := range s.selected {
+			counts.rows += float64(bits.OnesCount64(selected))
+			counts.hits += float64(bits.OnesCount64(selected & s.targetRows[word]))
 		}
-		context.rows++
-		if int(s.columns[targetColumn][row]) == targetCode {
-			context.hits++
-		}
+		return counts
 	}
+	inside := countPairs(s.classColumns, true, first.code, first.code)
+	subtractInside := func(t tally) tally { return tally{rows: t.rows - inside.rows, hits: t.hits - inside.hits} }
+	adjacent := subtractInside(countPairs(s.classColumns, true, first.low, first.high))
+	otherClass := subtractInside(countPairs(s.columns, false, first.code, first.code))
 	// If first decides the label, the other classes lack it, and its rows resemble theirs.
 	const priorRowCount = 10
 	otherCount := s.totals[targetColumn][targetCode] - float64(s.getCounts(targetColumn, s.class)[targetCode])

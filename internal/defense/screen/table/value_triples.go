@@ -15,8 +15,8 @@ const minTripleShare = 0.4
 func (s *pairScan) measureTriples(pair valuePair) (largest float64) {
 	const onlyFirst, onlySecond, both = 0, 1, 2
 	var groups [3][]uint32
-	firstCodes := s.columns[pair.first.column]
-	secondCodes := s.columns[pair.column]
+	firstCodes := s.classColumns[pair.first.column]
+	secondCodes := s.classColumns[pair.column]
 	for _, row := range s.classRows {
 		switch hasFirst, hasSecond := int(firstCodes[row]) == pair.first.code, int(secondCodes[row]) == pair.code; {
 		case hasFirst && hasSecond:
@@ -30,7 +30,7 @@ func (s *pairScan) measureTriples(pair valuePair) (largest float64) {
 	rowCount := float64(len(groups[both]))
 	for _, column := range s.features {
 		var counts codeCounts
-		codes := s.columns[column]
+		codes := s.classColumns[column]
 		for _, row := range groups[both] {
 			counts[codes[row]]++
 		}

@@ -67,7 +67,6 @@ type valueScan struct {
 // than one batch, and often far fewer.
 func (s *valueScan) measureValues(minorityEffort pairEffort, thinnedClass int) valueStatistics {
 	rankedColumns := s.pairs.index.rankColumns(&s.countedRows)
-	s.pairs.index.interleaveColumns(&s.countedRows)
 	var result valueStatistics
 	for class, rowCount := range s.classCounts {
 		if rowCount < minClusterSize || class == thinnedClass {

@@ -1,0 +1,167 @@
+package main
+
+import (
+	"github.com/mmcloughlin/avo/build"
+	"github.com/mmcloughlin/avo/operand"
+	"github.com/mmcloughlin/avo/reg"
+
+	"cirrus.example/cirrus/tools/asm/internal/emit"
+)
+
+// emitWordLoop runs emitBody for each index below the parameter "wordCount", which must be positive.
+func emitWordLoop(emitBody func(word reg.Register)) {
+	word, wordCount := build.GP64(), loadParameter("wordCount")
+	build.XORQ(word, word)
+	build.Label("word")
+	emitBody(word)
+	build.INCQ(word)
+	build.CMPQ(word, wordCount)
+	build.JLT(operand.LabelRef("word"))
+}
+
+// loadWord returns one word of a set as a mask, and the number of its rows.
+func loadWord(set, word reg.Register) (isSelected reg.OpmaskVirtual, rowCount reg.GPVirtual) {
+	address := operand.Mem{Base: set, Index: word, Scale: wordSize}
+	isSelected, rowCount = build.K(), build.GP64()
+	build.KMOVQ(address, isSelected)
+	build.POPCNTQ(address, rowCount)
+	return isSelected, rowCount
+}
+
+func generateSelectRangeAVX512() {
+	const isLessOrEqual = 2
+	build.TEXT("selectRangeAVX512", build.NOSPLIT, "func(set *uint64, codes *byte, bounds *[2]byte, wordCount int)")
+	build.Pragma("noescape")
+	set, codes, bounds := loadParameter("set"), loadParameter("codes"), loadParameter("bounds")
+	low, maxOffset := build.ZMM(), build.ZMM()
+	build.VPBROADCASTB(operand.Mem{Base: bounds}, low)
+	build.VPBROADCASTB(operand.Mem{Base: bounds, Disp: 1}, maxOffset)
+	emitWordLoop(func(word reg.Register) {
+		offsets, isInside := emit.LoadZMM(operand.Mem{Base: codes}), build.K()
+		build.VPSUBB(low, offsets, offsets)
+		build.VPCMPUB(operand.U8(isLessOrEqual), maxOffset, offsets, isInside)
+		build.KMOVQ(isInside, operand.Mem{Base: set, Index: word, Scale: wordSize})
+		build.ADDQ(operand.U8(vectorSize), codes)
+	})
+	build.VZEROUPPER()
+	build.RET()
+}
+
+// generateListRows has no branch for a word of up to 16 rows. It may write 64 entries beyond those that it counts.
+func generateListRows() {
+	const laneCount, rowSize = 16, 4
+	offsets := emit.DeclareBytes("byteOffsets", func(index int) int { return index })
+	build.TEXT("listRowsAVX512", build.NOSPLIT, "func(rows *uint32, set *uint64, wordCount int) int")
+	build.Pragma("noescape")
+	rows, set, count := loadParameter("rows"), loadParameter("set"), build.GP64()
+	allOffsets, firstRow, step := emit.LoadZMM(offsets), emit.NewZeroZMM(), emit.BroadcastConstantZMM(vectorSize)
+	build.XORQ(count, count)
+	emitWordLoop(func(word reg.Register) {
+		isSelected, rowCount := loadWord(set, word)
+		selected := emit.LoadZMM(allOffsets)
+		build.VPCOMPRESSB(allOffsets, isSelected, selected)
+		for lane := range vectorSize / laneCount {
+			widened := build.ZMM()
+			if lane > 0 {
+				build.VALIGND(operand.U8(laneCount/rowSize), selected, selected, selected)
+			}
+			build.VPMOVZXBD(selected.AsX(), widened)
+			build.VPADDD(firstRow, widened, widened)
+			build.VMOVDQU32(widened, operand.Mem{Base: rows, Index: count, Scale: rowSize, Disp: lane * vectorSize})
+			if lane == 0 {
+				build.CMPQ(rowCount, operand.U8(laneCount))
+				build.JLE(operand.LabelRef("next"))
+			}
+		}
+		build.Label("next")
+		build.ADDQ(rowCount, count)
+		build.VPADDD(step, firstRow, firstRow)
+	})
+	build.Store(count, build.ReturnIndex(0))
+	build.VZEROUPPER()
+	build.RET()
+}
+
+// generateCompressCodes reads only the selected codes, and may write 64 bytes beyond them.
+func generateCompressCodes() {
+	build.TEXT("compressCodesAVX512", build.NOSPLIT, "func(output, codes *byte, set *uint64, wordCount int)")
+	build.Pragma("noescape")
+	output, codes, set := loadParameter("output"), loadParameter("codes"), loadParameter("set")
+	emitWordLoop(func(word reg.Register) {
+		isSelected, rowCount := loadWord(set, word)
+		selected := build.ZMM()
+		build.VMOVDQU8_Z(operand.Mem{Base: codes}, isSelected, selected)
+		build.VPCOMPRESSB(selected, isSelected, selected)
+		build.VMOVDQU64(selected, operand.Mem{Base: output})
+		build.ADDQ(rowCount, output)
+		build.ADDQ(operand.U8(vectorSize), codes)
+	})
+	build.VZEROUPPER()
+	build.RET()
+}
+
+func generateAddLookupsAVX512() {
+	// The unpacks stay within lanes, so each lane gets 8 codes of each half.
+	order := emit.DeclareBytes("unpackOrder", func(index int) int { return index/16*8 + index/8%2*32 + index%8 })
+	build.TEXT("addLookupsAVX512", build.NOSPLIT, "func(sums *uint16, codes *byte, table *[256]byte, wordCount int)")
+	build.Pragma("noescape")
+	sums, codes, table := loadParameter("sums"), loadParameter("codes"), loadParameter("table")
+	indexes, zero := emit.LoadZMM(order), emit.NewZeroZMM()
+	emitWordLoop(func(reg.Register) {
+		ordered := build.ZMM()
+		build.VPERMB(operand.Mem{Base: codes}, indexes, ordered)
+		entries := emit.NewCodes(ordered).LookUpBytes(operand.Mem{Base: table})
+		for half, unpackBytes := range []func(...operand.Op){build.VPUNPCKLBW, build.VPUNPCKHBW} {
+			words, address := build.ZMM(), operand.Mem{Base: sums, Disp: half * vectorSize}
+			unpackBytes(zero, entries, words)
+			build.VPADDW(address, words, words)
+			build.VMOVDQU64(words, address)
+		}
+		build.ADDQ(operand.U32(2*vectorSize), sums)
+		build.ADDQ(operand.U8(vectorSize), codes)
+	})
+	build.VZEROUPPER()
+	build.RET()
+}
+
+// generateCountTile intersects 4 sets with 32. A vector holds one word of 8 sets, so no horizontal sum is needed.
+func generateCountTile() {
+	const setCount, vectorCount, countSize = 4, 4, 2
+	build.TEXT("countTileAVX512", build.NOSPLIT,
+		"func(counts *uint16, stride int, sets *uint64, panel *[32]uint64, wordCount int)")
+	build.Pragma("noescape")
+	sets, panel := loadParameter("sets"), loadParameter("panel")
+	var totals [setCount][vectorCount]reg.VecVirtual
+	for set := range totals {
+		for vector := range totals[set] {
+			totals[set][vector] = emit.NewZeroZMM()
+		}
+	}
+	emitWordLoop(func(reg.Register) {
+		var others [vectorCount]reg.VecVirtual
+		for vector := range others {
+			others[vector] = emit.LoadZMM(operand.Mem{Base: panel, Disp: vector * vectorSize})
+		}
+		for set := range totals {
+			word := build.ZMM()
+			build.VPBROADCASTQ(operand.Mem{Base: sets, Disp: set * wordSize}, word)
+			for vector, total := range totals[set] {
+				counts := build.ZMM()
+				build.VPANDQ(others[vector], word, counts)
+				build.VPOPCNTQ(counts, counts)
+				build.VPADDQ(counts, total, total)
+			}
+		}
+		build.ADDQ(operand.U32(vectorCount*vectorSize), sets)
+		build.ADDQ(operand.U32(vectorCount*vectorSize), panel)
+	})
+	counts, stride := loadParameter("counts"), loadParameter("stride")
+	for set := range totals {
+		for vector, total := range totals[set] {
+			build.VPMOVQW(total, operand.Mem{Base: counts, Disp: vector * blockWordCount * countSize})
+		}
+		build.LEAQ(operand.Mem{Base: counts, Index: stride, Scale: countSize}, counts)
+	}
+	build.VZEROUPPER()
+	build.RET()
+}
