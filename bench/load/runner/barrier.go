@@ -28,7 +28,8 @@ func (r *runner) agreeOnStartTime(ctx context.Context) (time.Time, error) {
 	previousRunCount := len(listProposals(r.run.Directory)[r.RunnerIndex])
 	startMs := max(time.Now().Add(barrierDelay).UnixMilli(), r.EarliestStart.UnixMilli())
 	marker := protocol.Peer{Name: fmt.Sprintf(barrierNameFormat, r.RunnerIndex, startMs), Role: protocol.RoleReader}
-	if err := r.cluster.JoinMember(ctx, r.operator, marker, budget.Budget{}); err != nil {
+	joinMarker := func() error { return r.cluster.JoinMember(ctx, r.operator, marker, budget.Budget{}) }
+	if err := repeatWhileContended(ctx, joinMarker); err != nil {
 		return time.Time{}, err
 	}
 	slog.Info("waiting for the other runners", "runner_count", r.RunnerCount)

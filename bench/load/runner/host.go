@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,8 +18,8 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// HostNode runs one node of a new alliance until ctx ends, and applies the workload's faults to it
-// on the clock of the alliance's first run. It writes the node's history of that run, and returns an error if
+// HostNode runs one node of an alliance until ctx ends, and applies the workload's faults to it
+// on the clock of the alliance's next run. It writes the node's history of that run, and returns an error if
 // the node crashed after it.
 func HostNode(ctx context.Context, options Options, allianceDirectory, name string) (err error) {
 	if slices.ContainsFunc(
@@ -27,6 +28,7 @@ func HostNode(ctx context.Context, options Options, allianceDirectory, name stri
 	) {
 		return errors.New("a partition or a delay of a node needs all processes on one machine")
 	}
+	hostStartTime := time.Now()
 	r := &runner{
 		Options:    options,
 		stopVoting: func() {},
@@ -55,9 +57,11 @@ func HostNode(ctx context.Context, options Options, allianceDirectory, name stri
 	if err := r.startProcesses(ctx, []*localcluster.Process{process}); err != nil {
 		return err
 	}
-	startTime, err := r.waitForProposals(ctx, 0)
-	if err != nil {
-		return err
+	var startTime time.Time
+	for previousRunCount := 0; startTime.Before(hostStartTime); previousRunCount++ {
+		if startTime, err = r.waitForProposals(ctx, previousRunCount); err != nil {
+			return err
+		}
 	}
 	r.run = &history.Run{StartTime: startTime}
 	if r.recorder, err = openRecorder(r.OutputDirectory, r.run); err != nil {

@@ -110,7 +110,9 @@ func (r *runner) joinSites(ctx context.Context) (processes []*localcluster.Proce
 	for index := r.RunnerIndex; index < len(r.siteNames); index += r.RunnerCount {
 		config.SiteNames = append(config.SiteNames, r.siteNames[index])
 	}
-	if err := r.cluster.AddMembers(ctx, r.operator, config, r.readerName, r.auditorName); err != nil {
+	if err := repeatWhileContended(ctx, func() error {
+		return r.cluster.AddMembers(ctx, r.operator, config, r.readerName, r.auditorName)
+	}); err != nil {
 		return nil, err
 	}
 	for _, name := range config.SiteNames {
@@ -134,6 +136,16 @@ func (r *runner) joinSites(ctx context.Context) (processes []*localcluster.Proce
 		r.sites[index] = local
 	}
 	return processes, r.injector.AddClient(r.cluster.GetProfileDirectory(r.readerName))
+}
+
+// repeatWhileContended repeats operator commands that lost their turn to those of other runners.
+func repeatWhileContended(ctx context.Context, runCommands func() error) error {
+	return localcluster.WaitUntil(ctx, setupTimeout, "the other runners' operator commands", func() (bool, error) {
+		if err := runCommands(); !protocol.IsTransient(err) {
+			return err == nil, err
+		}
+		return false, nil
+	})
 }
 
 func openSite(process *localcluster.Process, isColluder bool) (opened *site, err error) {
