@@ -160,7 +160,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [thousand-sites](thousand-sites.md) | What limits 1,000 sites | Its results, by [leader-cost](leader-cost.md) |
 | [leader-cost](leader-cost.md) | Applying blocks, signatures and calls at the coordinators | |
 | [thousand-sites-latency](thousand-sites-latency.md) | The queues that remained with 1,000 sites | |
-| [Time table](time-table.md) | Where the time of the main job goes, on one machine and on forty |
+| [time-table](time-table.md) | Where the time of the main job goes, on one machine and on forty | |
 | [command-speed](command-speed.md) | The time and memory of each command | Its listings, by [constant-time-views](constant-time-views.md) |
 
 ## Reading
