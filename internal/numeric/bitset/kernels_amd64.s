@@ -1991,12 +1991,12 @@ DATA byteOffsets<>+56(SB)/8, $0x3f3e3d3c3b3a3938
 GLOBL byteOffsets<>(SB), RODATA|NOPTR, $64
 
 // func listRowsAVX512(rows *uint32, set *uint64, wordCount int) int
-// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI2, POPCNT
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI2, POPCNT
 TEXT ·listRowsAVX512(SB), NOSPLIT, $0-32
 	MOVQ         rows+0(FP), AX
 	MOVQ         set+8(FP), CX
 	VMOVDQU64    byteOffsets<>+0(SB), Z0
-	VPXORQ       Z1, Z1, Z1
+	VXORPS       Z1, Z1, Z1
 	MOVL         $0x00000040, DX
 	VPBROADCASTD DX, Z2
 	XORQ         DX, DX
@@ -2070,13 +2070,13 @@ DATA unpackOrder<>+56(SB)/8, $0x3f3e3d3c3b3a3938
 GLOBL unpackOrder<>(SB), RODATA|NOPTR, $64
 
 // func addLookupsAVX512(sums *uint16, codes *byte, table *[256]byte, wordCount int)
-// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI
 TEXT ·addLookupsAVX512(SB), NOSPLIT, $0-32
 	MOVQ      sums+0(FP), AX
 	MOVQ      codes+8(FP), CX
 	MOVQ      table+16(FP), DX
 	VMOVDQU64 unpackOrder<>+0(SB), Z0
-	VPXORQ    Z1, Z1, Z1
+	VXORPS    Z1, Z1, Z1
 	MOVQ      wordCount+24(FP), SI
 	XORQ      BX, BX
 
@@ -2104,26 +2104,26 @@ word:
 	RET
 
 // func countTileAVX512(counts *uint16, stride int, sets *uint64, panel *[32]uint64, wordCount int)
-// Requires: AVX, AVX512F, AVX512VPOPCNTDQ
+// Requires: AVX, AVX512DQ, AVX512F, AVX512VPOPCNTDQ
 TEXT ·countTileAVX512(SB), NOSPLIT, $0-40
 	MOVQ   sets+16(FP), AX
 	MOVQ   panel+24(FP), CX
-	VPXORQ Z0, Z0, Z0
-	VPXORQ Z1, Z1, Z1
-	VPXORQ Z2, Z2, Z2
-	VPXORQ Z3, Z3, Z3
-	VPXORQ Z4, Z4, Z4
-	VPXORQ Z5, Z5, Z5
-	VPXORQ Z6, Z6, Z6
-	VPXORQ Z7, Z7, Z7
-	VPXORQ Z8, Z8, Z8
-	VPXORQ Z9, Z9, Z9
-	VPXORQ Z10, Z10, Z10
-	VPXORQ Z11, Z11, Z11
-	VPXORQ Z12, Z12, Z12
-	VPXORQ Z13, Z13, Z13
-	VPXORQ Z14, Z14, Z14
-	VPXORQ Z15, Z15, Z15
+	VXORPS Z0, Z0, Z0
+	VXORPS Z1, Z1, Z1
+	VXORPS Z2, Z2, Z2
+	VXORPS Z3, Z3, Z3
+	VXORPS Z4, Z4, Z4
+	VXORPS Z5, Z5, Z5
+	VXORPS Z6, Z6, Z6
+	VXORPS Z7, Z7, Z7
+	VXORPS Z8, Z8, Z8
+	VXORPS Z9, Z9, Z9
+	VXORPS Z10, Z10, Z10
+	VXORPS Z11, Z11, Z11
+	VXORPS Z12, Z12, Z12
+	VXORPS Z13, Z13, Z13
+	VXORPS Z14, Z14, Z14
+	VXORPS Z15, Z15, Z15
 	MOVQ   wordCount+32(FP), BX
 	XORQ   DX, DX
 

@@ -15,10 +15,8 @@ func init() {
 		drawNumbers = drawNumbersAVX2
 		lookUpFeatures = lookUpFeaturesAVX2
 	}
-	if cpu.X86.HasAVX512VNNI {
-		sumTerms = sumTermsAVX512
-	}
 	if simd.HasAVX512 {
+		sumTerms = sumTermsAVX512
 		newNumberDrawer = newNumberProgramAVX512
 	}
 }

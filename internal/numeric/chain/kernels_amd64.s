@@ -350,7 +350,7 @@ DATA transposition<>+56(SB)/8, $0x3f3e3d3c2f2e2d2c
 GLOBL transposition<>(SB), RODATA|NOPTR, $64
 
 // func sumNodesAVX512(outputs *[3][64]int32, features [][64]int32, locationTerms [][2]int32, sharedTerms [][4]int32, intercepts *[3]int32)
-// Requires: AVX, AVX512F, AVX512VNNI
+// Requires: AVX, AVX512DQ, AVX512F, AVX512VNNI
 TEXT ·sumNodesAVX512(SB), NOSPLIT, $0-88
 	MOVQ         features_base+8(FP), AX
 	MOVQ         intercepts+80(FP), CX
@@ -366,10 +366,10 @@ TEXT ·sumNodesAVX512(SB), NOSPLIT, $0-88
 	VPBROADCASTD 8(CX), Z9
 	VPBROADCASTD 8(CX), Z10
 	VPBROADCASTD 8(CX), Z11
-	VPXORQ       Z12, Z12, Z12
-	VPXORQ       Z13, Z13, Z13
-	VPXORQ       Z14, Z14, Z14
-	VPXORQ       Z15, Z15, Z15
+	VXORPS       Z12, Z12, Z12
+	VXORPS       Z13, Z13, Z13
+	VXORPS       Z14, Z14, Z14
+	VXORPS       Z15, Z15, Z15
 	MOVQ         locationTerms_base+32(FP), CX
 	MOVQ         locationTerms_len+40(FP), DX
 	JMP          locationTerms_next
@@ -463,7 +463,7 @@ TEXT ·drawCodesAVX512(SB), NOSPLIT, $0-44
 	VPBROADCASTD DX, Z3
 	MOVL         $0x00002b85, DX
 	VPBROADCASTD DX, Z4
-	VPXORQ       Z5, Z5, Z5
+	VXORPS       Z5, Z5, Z5
 	MOVL         $0x00040000, DX
 	VPBROADCASTD DX, Z6
 	MOVL         $0x0007ffff, DX

@@ -127,8 +127,15 @@ type RecordCodec struct {
 
 // Decode writes the image of record. Its result is the same on every processor.
 func (c *RecordCodec) Decode(image, record []byte) {
-	dequantizeBands(&c.dequantized, (*[RecordSize]byte)(record))
+	if record := (*[RecordSize]byte)(record); !dequantizeBlockVector(&c.decoded, record) {
+		c.dequantizeBlock(record)
+	}
 	c.decoded[0] = meanStep * int16(record[RecordSize-1])
+	invertBlock((*[Size]byte)(image), &c.decoded)
+}
+
+func (c *RecordCodec) dequantizeBlock(record *[RecordSize]byte) {
+	dequantizeBands(&c.dequantized, record)
 	for band := range blockIndexes {
 		values := &c.dequantized[band]
 		indexes := &blockIndexes[band]
@@ -140,21 +147,26 @@ func (c *RecordCodec) Decode(image, record []byte) {
 			c.decoded[indexes[word+3]] = int16(values[word+3])
 		}
 	}
-	invertBlock((*[Size]byte)(image), &c.decoded)
 }
 
 // Encode writes the record of image. Its result is the same on every processor.
 func (c *RecordCodec) Encode(record, image []byte) {
 	c.dct.TransformBytes(c.encoded[:], image, RecordBlockSide)
+	if record := (*[RecordSize]byte)(record); !quantizeBlockVector(record, &c.encoded) {
+		c.quantizeBlock(record)
+	}
+	constantGain := integerBasis.Data[0] / basisScale
+	record[RecordSize-1] = byte(c.encoded[0]/Side/(meanStep*constantGain*constantGain) + 0.5)
+}
+
+func (c *RecordCodec) quantizeBlock(record *[RecordSize]byte) {
 	for index := range bandPositions {
 		values := &c.ordered[index]
 		for word, position := range &bandPositions[index] {
 			values[word] = c.encoded[position]
 		}
 	}
-	quantizeBands((*[RecordSize]byte)(record), &c.ordered)
-	constantGain := integerBasis.Data[0] / basisScale
-	record[RecordSize-1] = byte(c.encoded[0]/Side/(meanStep*constantGain*constantGain) + 0.5)
+	quantizeBands(record, &c.ordered)
 }
 
 // dequantizeBandsPortable gives a code q of b bits, in a band of scale s, the integer nearest to
@@ -214,7 +226,10 @@ func EncodeRecords(records, pixels []byte) {
 // DecodeRecords writes the image of each of the concatenated records.
 func DecodeRecords(pixels, records []byte) {
 	codec := new(RecordCodec)
-	for row := range len(records) / RecordSize {
+	const prefetchDistance = 2
+	rowCount := len(records) / RecordSize
+	for row := range rowCount {
+		Prefetch(GetImage(pixels, min(row+prefetchDistance, rowCount-1)))
 		codec.Decode(GetImage(pixels, row), records[row*RecordSize:])
 	}
 }

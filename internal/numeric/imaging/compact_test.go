@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -155,6 +156,36 @@ func TestBandKernelsMatchPortableCode(t *testing.T) {
 		}
 	}
 	require.Less(t, differenceCount, 10, "only a value on the boundary of two codes may round differently")
+}
+
+func TestCodecAndTransformsAreEqualOnAllKernels(t *testing.T) {
+	hasAVX2, hasAVX512 := linalg.HasAVX2, linalg.HasAVX512
+	defer func() { linalg.HasAVX2, linalg.HasAVX512 = hasAVX2, hasAVX512 }()
+	computeResults := func() (encoded []byte, transformed []float32) {
+		random := rand.New(rand.NewPCG(3, 3))
+		codec, dct := new(RecordCodec), new(DCT)
+		for trial := range 200 {
+			noise := drawImage(random)
+			image := [][]byte{drawSmoothImage(random), noise[:], make([]byte, Size)}[trial%3]
+			record, decoded := make([]byte, RecordSize), make([]byte, Size)
+			codec.Encode(record, image)
+			codec.Decode(decoded, noise[:RecordSize])
+			encoded = append(append(encoded, record...), decoded...)
+			values, blockSide := make([]float32, Size), 12+trial%2*4
+			dct.TransformBytes(values, image, blockSide)
+			transformed = append(transformed, values...)
+			dct.Invert(values, values, blockSide)
+			transformed = append(transformed, values...)
+		}
+		return encoded, transformed
+	}
+	expectedBytes, expectedValues := computeResults()
+	linalg.HasAVX512 = false
+	for _, linalg.HasAVX2 = range []bool{hasAVX2, false} {
+		actualBytes, actualValues := computeResults()
+		require.True(t, slices.Equal(expectedBytes, actualBytes))
+		require.True(t, slices.Equal(expectedValues, actualValues))
+	}
 }
 
 func BenchmarkRecord(b *testing.B) {

@@ -59,12 +59,18 @@ func (d *DCT) Transform(coefficients, values []float32, blockSide int) {
 
 // TransformBytes is Transform for an image of bytes, taken as values from 0 to 255.
 func (d *DCT) TransformBytes(coefficients []float32, image []byte, blockSide int) {
+	if transformBytesVector(coefficients[:blockSide*blockSide], (*[Size]byte)(image), blockSide) {
+		return
+	}
 	linalg.ConvertBytes(d.values[:], image[:Size])
 	d.Transform(coefficients, d.values[:], blockSide)
 }
 
 // Invert writes the image whose only nonzero frequencies are the given block of coefficients.
 func (d *DCT) Invert(values, coefficients []float32, blockSide int) {
+	if invertVector((*[Size]float32)(values[:Size]), coefficients[:blockSide*blockSide], blockSide) {
+		return
+	}
 	partial := linalg.WrapMatrix(d.partial[:], blockSide, Side)
 	linalg.Multiply(partial, linalg.WrapMatrix(coefficients, blockSide, blockSide), cosines.SliceRows(0, blockSide))
 	linalg.Multiply(linalg.WrapMatrix(values, Side, Side), transposedCosines.SliceColumns(0, blockSide), partial)

@@ -3,14 +3,41 @@
 package imaging
 
 import (
-	"golang.org/x/sys/cpu"
-
+	"cirrus.example/cirrus/internal/base/simd"
 	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
+func hasAVX512() bool { return linalg.HasAVX2 && linalg.HasAVX512 && simd.HasAVX512 }
+
+// transformBytesVector reports whether it has a kernel for blockSide.
+func transformBytesVector(coefficients []float32, image *[Size]byte, blockSide int) bool {
+	switch {
+	case hasAVX512() && blockSide == 12:
+		transformBytes12AVX512(&coefficients[0], &image[0], &cosines.Data[0], &transposedCosines.Data[0])
+	case hasAVX512() && blockSide == 16:
+		transformBytes16AVX512(&coefficients[0], &image[0], &cosines.Data[0], &transposedCosines.Data[0])
+	default:
+		return false
+	}
+	return true
+}
+
+// invertVector reports whether it has a kernel for blockSide.
+func invertVector(values *[Size]float32, coefficients []float32, blockSide int) bool {
+	switch {
+	case hasAVX512() && blockSide == 12:
+		invert12AVX512(&values[0], &coefficients[0], &cosines.Data[0], &transposedCosines.Data[0])
+	case hasAVX512() && blockSide == 16:
+		invert16AVX512(&values[0], &coefficients[0], &cosines.Data[0], &transposedCosines.Data[0])
+	default:
+		return false
+	}
+	return true
+}
+
 func resample(output *[Size]float32, image *[Size]byte, x, y *[Size]float32) {
 	switch {
-	case linalg.HasAVX512 && cpu.X86.HasAVX512VBMI:
+	case hasAVX512():
 		resampleAVX512(&output[0], &image[0], &x[0], &y[0])
 	case linalg.HasAVX2:
 		resampleAVX2(&output[0], &image[0], &x[0], &y[0])
@@ -27,6 +54,14 @@ func countBins(counts *[BinCount * Size]byte, pixels []byte, rows []int) {
 	for _, row := range rows {
 		_ = GetImage(pixels, row) // The kernel has no bounds checks of its own.
 	}
+	if hasAVX512() {
+		const stripSize = 64
+		for start := 0; start < Size; start += stripSize {
+			start := min(start, Size-stripSize)
+			countBinsAVX512(&counts[start], &pixels[start], &rows[0], len(rows))
+		}
+		return
+	}
 	const stripSize = 32
 	for start := 0; start < Size; start += stripSize {
 		start := min(start, Size-stripSize)
@@ -35,17 +70,23 @@ func countBins(counts *[BinCount * Size]byte, pixels []byte, rows []int) {
 }
 
 func quantize(image *[Size]byte, values *[Size]float32, gain float32) {
-	if linalg.HasAVX2 {
+	switch {
+	case hasAVX512():
+		quantizeAVX512(&image[0], &values[0], gain)
+	case linalg.HasAVX2:
 		quantizeAVX2(&image[0], &values[0], gain)
-	} else {
+	default:
 		quantizePortable(image, values, gain)
 	}
 }
 
 func addTexture(values, amplitudes, noise *[Size]float32, gateSlope, blackLevel float32) {
-	if linalg.HasAVX2 {
+	switch {
+	case hasAVX512():
+		addTextureAVX512(&values[0], &amplitudes[0], &noise[0], gateSlope, blackLevel)
+	case linalg.HasAVX2:
 		addTextureAVX2(&values[0], &amplitudes[0], &noise[0], gateSlope, blackLevel)
-	} else {
+	default:
 		addTexturePortable(values, amplitudes, noise, gateSlope, blackLevel)
 	}
 }
@@ -76,9 +117,12 @@ func dequantizeBands(values *bandIntegers, record *[RecordSize]byte) {
 }
 
 func invertBlock(image *[Size]byte, block *integerBlock) {
-	if linalg.HasAVX2 {
+	switch {
+	case hasAVX512():
+		invertBlockAVX512(&image[0], &block[0], &pairedBasis[0][0][0])
+	case linalg.HasAVX2:
 		invertBlockAVX2(&image[0], &block[0], &pairedBasis[0][0][0])
-	} else {
+	default:
 		invertBlockPortable(image, block)
 	}
 }

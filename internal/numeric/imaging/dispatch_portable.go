@@ -14,3 +14,8 @@ var (
 )
 
 func prefetch([]byte) {}
+
+func transformBytesVector([]float32, *[Size]byte, int) bool                 { return false }
+func invertVector(*[Size]float32, []float32, int) bool                      { return false }
+func quantizeBlockVector(*[RecordSize]byte, *[recordBlockSize]float32) bool { return false }
+func dequantizeBlockVector(*integerBlock, *[RecordSize]byte) bool           { return false }

@@ -7,22 +7,28 @@ import (
 	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
-// BinCount is the number of equal ranges into which CountPixelValues divides the gray levels.
+// BinCount is the number of equal ranges into which a PixelHistogram divides the gray levels.
 const BinCount = 16
 
-// CountPixelValues returns each pixel's histogram over the given images, one pixel in each row.
-func CountPixelValues(pixels []byte, rows []int) linalg.Matrix {
-	totals := linalg.NewMatrix(BinCount, Size)
+// PixelHistogram holds, for each bin and pixel, a number of images.
+type PixelHistogram [BinCount * Size]float32
+
+// AddImages counts the given images of pixels.
+func (h *PixelHistogram) AddImages(pixels []byte, rows []int) {
 	var counts [BinCount * Size]byte
 	var converted [Size]float32
 	for chunk := range slices.Chunk(rows, math.MaxUint8) {
 		countBins(&counts, pixels, chunk)
 		for bin := range BinCount {
 			linalg.ConvertBytes(converted[:], counts[bin*Size:][:Size])
-			linalg.AddScaled(totals.Row(bin), converted[:], 1)
+			linalg.AddScaled(h[bin*Size:][:Size], converted[:], 1)
 		}
 	}
-	return totals.Transpose()
+}
+
+// GroupByPixel returns one pixel's counts in each row.
+func (h *PixelHistogram) GroupByPixel() linalg.Matrix {
+	return linalg.WrapMatrix(h[:], BinCount, Size).Transpose()
 }
 
 func countBinsPortable(counts *[BinCount * Size]byte, pixels []byte, rows []int) {

@@ -66,7 +66,7 @@ func TestKernelsMatchPortableCode(t *testing.T) {
 	}
 }
 
-func TestCountPixelValuesMatchesDirectCounting(t *testing.T) {
+func TestPixelHistogramMatchesDirectCounting(t *testing.T) {
 	hasAVX2 := linalg.HasAVX2
 	defer func() { linalg.HasAVX2 = hasAVX2 }()
 	random := rand.New(rand.NewPCG(5, 6))
@@ -84,7 +84,9 @@ func TestCountPixelValuesMatchesDirectCounting(t *testing.T) {
 		}
 	}
 	for _, linalg.HasAVX2 = range []bool{hasAVX2, false} {
-		require.Equal(t, expected, CountPixelValues(pixels, rows))
+		histogram := new(PixelHistogram)
+		histogram.AddImages(pixels, rows)
+		require.Equal(t, expected, histogram.GroupByPixel())
 	}
 }
 

@@ -26,10 +26,40 @@ func dequantizeBandsAVX2(planes *byte, scales *byte, values *int32, bands *uint3
 func invertBlockAVX2(image *byte, block *int16, basis *int16)
 
 //go:noescape
-func prefetch(image []byte)
+func prefetch(content []byte)
 
 //go:noescape
 func quantizeAVX2(image *byte, values *float32, gain float32)
 
 //go:noescape
 func addTextureAVX2(values *float32, amplitudes *float32, noise *float32, gateSlope float32, blackLevel float32)
+
+//go:noescape
+func transformBytes12AVX512(coefficients *float32, image *byte, cosines *float32, transposedCosines *float32)
+
+//go:noescape
+func invert12AVX512(values *float32, coefficients *float32, cosines *float32, transposedCosines *float32)
+
+//go:noescape
+func transformBytes16AVX512(coefficients *float32, image *byte, cosines *float32, transposedCosines *float32)
+
+//go:noescape
+func invert16AVX512(values *float32, coefficients *float32, cosines *float32, transposedCosines *float32)
+
+//go:noescape
+func invertBlockAVX512(image *byte, block *int16, basis *int16)
+
+//go:noescape
+func dequantizeBlockAVX512(block *int16, record *byte, tables *int32)
+
+//go:noescape
+func quantizeBlockAVX512(record *byte, block *float32, tables *uint32)
+
+//go:noescape
+func quantizeAVX512(image *byte, values *float32, gain float32)
+
+//go:noescape
+func addTextureAVX512(values *float32, amplitudes *float32, noise *float32, gateSlope float32, blackLevel float32)
+
+//go:noescape
+func countBinsAVX512(counts *byte, strip *byte, rows *int, rowCount int)

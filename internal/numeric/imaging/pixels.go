@@ -18,8 +18,8 @@ func Resample(output []float32, image []byte, coordinates []float32) {
 	)
 }
 
-// PrefetchImage starts to load image into the processor's cache.
-func PrefetchImage(image []byte) { prefetch(image) }
+// Prefetch starts to load an image or a record into the processor's cache.
+func Prefetch(content []byte) { prefetch(content) }
 
 // Quantize writes gain·values to image, rounded and clamped to [0, 255].
 func Quantize(image []byte, values []float32, gain float32) {

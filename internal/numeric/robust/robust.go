@@ -2,7 +2,11 @@
 // Each function reorders its values, and takes linear time on average.
 package robust
 
-import "gonum.org/v1/gonum/floats"
+import (
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+)
 
 // ComputeTrimmedMean drops the trimCount largest and smallest values.
 func ComputeTrimmedMean(values []float64, trimCount int) float64 {
@@ -40,7 +44,13 @@ func trimValues(values []float64, trimCount int) []float64 {
 // SelectRank returns the value that sorting would put at rank, and partitions values around it.
 // This is Hoare's quickselect; values must not hold NaN.
 func SelectRank(values []float64, rank int) float64 {
-	for start, end := 0, len(values)-1; start < end; {
+	// An adversary who orders values could otherwise cause quadratic time.
+	const maxPassCount = 64
+	for start, end, pass := 0, len(values)-1, 0; start < end; pass++ {
+		if pass == maxPassCount {
+			slices.Sort(values[start : end+1])
+			break
+		}
 		pivot := values[rank]
 		left := start
 		right := end

@@ -27,3 +27,13 @@ func TestMeansEqualThoseOfSortedValues(t *testing.T) {
 		require.InDelta(t, stat.Mean(sorted, nil), ComputeWinsorizedMean(values, trimCount), 1e-9)
 	}
 }
+
+// For rank 0, each pass over these values removes only one of them.
+func TestSelectRankSortsAfterManyPoorPivots(t *testing.T) {
+	values := []float64{999}
+	for value := range 999 {
+		values = append(values, float64(value))
+	}
+	require.Zero(t, SelectRank(values, 0))
+	require.True(t, slices.IsSorted(values))
+}

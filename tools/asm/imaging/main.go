@@ -30,6 +30,16 @@ func main() {
 	generatePrefetch()
 	generateQuantize()
 	generateAddTexture()
+	for _, blockSide := range []int{12, 16} {
+		generateTransformBytes(blockSide)
+		generateInvert(blockSide)
+	}
+	generateInvertBlockAVX512()
+	generateDequantizeBlock()
+	generateQuantizeBlock()
+	generateQuantizeAVX512()
+	generateAddTextureAVX512()
+	generateCountBinsAVX512()
 	Generate()
 }
 
@@ -55,6 +65,10 @@ func loadPointer(name string) Mem { return Mem{Base: Load(Param(name), GP64())} 
 func broadcastBits(bits uint32, vector reg.VecVirtual) reg.VecVirtual {
 	scalar := GP32()
 	MOVL(U32(bits), scalar)
+	if vector.Size() == emit.ZMMSize {
+		VPBROADCASTD(scalar, vector)
+		return vector
+	}
 	VMOVD(scalar, vector.AsX())
 	VPBROADCASTD(vector.AsX(), vector)
 	return vector
@@ -255,12 +269,16 @@ func generateCountBins() {
 
 func generatePrefetch() {
 	const cacheLineSize = 64
-	TEXT("prefetch", NOSPLIT, "func(image []byte)")
+	TEXT("prefetch", NOSPLIT, "func(content []byte)")
 	Pragma("noescape")
-	image := Mem{Base: Load(Param("image").Base(), GP64())}
-	for offset := 0; offset < imageSize+cacheLineSize; offset += cacheLineSize {
-		PREFETCHT0(image.Offset(min(offset, imageSize-1)))
-	}
+	content, end := Load(Param("content").Base(), GP64()), Load(Param("content").Len(), GP64())
+	ADDQ(content, end)
+	ANDQ(I8(-cacheLineSize), content)
+	Label("lines")
+	PREFETCHT0(Mem{Base: content})
+	ADDQ(Imm(cacheLineSize), content)
+	CMPQ(content, end)
+	JB(LabelRef("lines"))
 	RET()
 }
 

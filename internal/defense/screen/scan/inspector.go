@@ -6,6 +6,7 @@ import (
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/numeric/robust"
 )
 
 const (
@@ -28,7 +29,7 @@ func NewInspector() *Inspector { return new(Inspector) }
 // Inspect returns the statistics of ListInspectionChecks, and adds b to the window. It uses several cores,
 // because a publisher waits for it.
 func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
-	classes, release := summarizeClasses(b)
+	classes, imageHashes, release := summarizeClasses(b)
 	defer release()
 	classes = slices.DeleteFunc(classes, func(class *classSummary) bool { return len(class.rows) < minInspectedRows })
 	// Ranks grow with a large batch, so that they stay the quantiles that were calibrated.
@@ -48,7 +49,7 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 			mislabeledShare = measureMislabeledShare(classes, discriminantScores)
 		},
 		func() { stampScore = measureStampedPixels(b, classes) },
-		func() { contentHash, copyCount = hashImages(b) },
+		func() { contentHash, copyCount = hashRows(b.Labels(), imageHashes) },
 	)
 	tailScore := findLargest(outlierScores, rankScale*outlierRank)
 	// One calibration batch cannot calibrate a window, so its score is relative to the batch's own tail.
@@ -67,7 +68,5 @@ func findLargest(values []float64, rank int) float64 {
 	if len(values) < rank {
 		return 0
 	}
-	sorted := slices.Clone(values)
-	slices.Sort(sorted)
-	return sorted[len(sorted)-rank]
+	return robust.SelectRank(slices.Clone(values), len(values)-rank)
 }

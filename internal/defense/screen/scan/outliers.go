@@ -60,10 +60,7 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 	linalg.AddScaled(covariance.Data, class.scatter.Data, 1/float32(rowCount))
 	distances := computeSquaredDistances(class.residuals, make([]float32, featureCount),
 		linalg.ComputeWhitener(covariance, outlierRidge))
-	sorted := slices.Clone(distances)
-	slices.Sort(sorted)
-
-	distantCount := int(distantShare * float64(rowCount))
+	distanceLimit := findLargest(distances, 1+int(distantShare*float64(rowCount)))
 	marginLimit := findLargest(foreignMargins, 1+int(foreignShare*float64(rowCount)))
 	core := classCore{
 		mean:      class.mean,
@@ -71,7 +68,7 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 		isTexture: class.isTexture,
 	}
 	core.tailRows = moveRowsToFront(class.residuals, func(row int) bool {
-		return distances[row] > sorted[rowCount-1-distantCount] || foreignMargins[row] > marginLimit
+		return distances[row] > distanceLimit || foreignMargins[row] > marginLimit
 	})
 	core.rowCount = rowCount - core.tailRows.RowCount
 	linalg.AddLowerScatter(core.scatter, core.tailRows)
@@ -84,7 +81,7 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 	}
 	core.volume = math.Exp(volumeWeight * logVariance / featureCount)
 	// The Sherman-Morrison formula gives a row's distance under a fit that leaves it out.
-	median := sorted[rowCount/2]
+	median := findLargest(distances, rowCount-rowCount/2)
 	core.typicalDistance = median / max(1-median/float64(rowCount), 0.01)
 	core.samples = selectSpacedRows(class.residuals, minInspectedRows)
 	core.tailMisfits = core.computeMisfits(core.tailRows, core.mean)

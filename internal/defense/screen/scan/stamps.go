@@ -28,7 +28,7 @@ var (
 // share a value that is detached from the other rows' values. It returns about their number.
 func measureStampedPixels(b *batch.Batch, classes []*classSummary) (largest float64) {
 	for _, class := range classes {
-		histograms := imaging.CountPixelValues(b.Pixels(), class.rows)
+		histograms := class.histogram.GroupByPixel()
 		largest = max(largest, wideGap.scorePixels(histograms, len(class.rows)))
 		if b.Schema.HasCompactImages() {
 			largest = max(largest, narrowGap.scorePixels(histograms, len(class.rows)))

@@ -29,6 +29,8 @@ type classSummary struct {
 	// summed outer products.
 	residuals, scatter linalg.Matrix
 	isTexture          bool
+	// Only summarizeClasses sets histogram.
+	histogram *imaging.PixelHistogram
 }
 
 var featureBuffers bufferpool.Scratch[[]float32]
@@ -69,24 +71,29 @@ type classBlock struct {
 	class      *classSummary
 	start, end int
 	mean       []float32
+	histogram  *imaging.PixelHistogram
 	scatter    linalg.Matrix
 }
 
-// summarizeClasses returns the classes that occur in b. Their residuals are valid until release.
-func summarizeClasses(b *batch.Batch) (classes []*classSummary, release func()) {
+// summarizeClasses returns the classes that occur in b, and a hash of each image. Their residuals are valid until
+// release. It reads each image from memory once.
+func summarizeClasses(b *batch.Batch) (classes []*classSummary, imageHashes []uint64, release func()) {
+	imageHashes = make([]uint64, b.RowCount)
 	features, release := borrowMatrix(&featureBuffers, b.RowCount, featureCount)
 	classes = groupClasses(b)
 	var blocks []classBlock
 	for _, class := range classes {
 		rowCount := len(class.rows)
+		class.histogram = new(imaging.PixelHistogram)
 		class.residuals, features = features.SliceRows(0, rowCount), features.SliceRows(rowCount, features.RowCount)
 		for start := 0; start < rowCount; start += taskRowCount {
 			blocks = append(blocks, classBlock{class: class, start: start, end: min(start+taskRowCount, rowCount)})
 		}
 	}
-	parallel.RunTasks(len(blocks), func(index int) { blocks[index].transformImages(b.Pixels()) })
+	parallel.RunTasks(len(blocks), func(index int) { blocks[index].readImages(b.Pixels(), imageHashes) })
 	for _, block := range blocks {
 		linalg.AddScaled(block.class.mean, block.mean, 1)
+		linalg.AddScaled(block.class.histogram[:], block.histogram[:], 1)
 	}
 	parallel.RunTasks(len(blocks), func(index int) {
 		block := &blocks[index]
@@ -99,17 +106,27 @@ func summarizeClasses(b *batch.Batch) (classes []*classSummary, release func()) 
 	for _, class := range classes {
 		class.isTexture = class.hasFlatMean()
 	}
-	return classes, release
+	return classes, imageHashes, release
 }
 
-// transformImages writes the features of the block's rows, and sets mean to their part of the class's mean.
-func (b *classBlock) transformImages(pixels []byte) {
+// readImages writes the features and hashes of the block's rows, and sets mean and histogram to their part of
+// the class's.
+func (b *classBlock) readImages(pixels []byte, imageHashes []uint64) {
+	// A chunk of images stays in the second-level cache for the histogram.
+	const chunkSize, prefetchDistance = 255, 2
 	dct := new(imaging.DCT)
-	b.mean = make([]float32, featureCount)
-	for index := b.start; index < b.end; index++ {
-		features := b.class.residuals.Row(index)
-		dct.TransformBytes(features, imaging.GetImage(pixels, b.class.rows[index]), blockSide)
-		linalg.AddScaled(b.mean, features, 1/float32(len(b.class.rows)))
+	b.mean, b.histogram = make([]float32, featureCount), new(imaging.PixelHistogram)
+	rows := b.class.rows
+	for start := b.start; start < b.end; start += chunkSize {
+		end := min(start+chunkSize, b.end)
+		for index := start; index < end; index++ {
+			imaging.Prefetch(imaging.GetImage(pixels, rows[min(index+prefetchDistance, len(rows)-1)]))
+			image, features := imaging.GetImage(pixels, rows[index]), b.class.residuals.Row(index)
+			dct.TransformBytes(features, image, blockSide)
+			linalg.AddScaled(b.mean, features, 1/float32(len(rows)))
+			imageHashes[rows[index]] = hashImage(image)
+		}
+		b.histogram.AddImages(pixels, rows[start:end])
 	}
 }
 
@@ -152,6 +169,7 @@ func computeSquaredDistances(rows linalg.Matrix, offset []float32, whitener lina
 func fillSquaredDistances(distances []float64, rows linalg.Matrix, whitenedOffset []float32, whitener linalg.Matrix) {
 	const chunkSize, panelWidth = 48, 48
 	buffer := linalg.NewMatrix(chunkSize, featureCount)
+	hasOffset := slices.ContainsFunc(whitenedOffset, func(value float32) bool { return value != 0 })
 	for start := 0; start < rows.RowCount; start += chunkSize {
 		chunk := rows.SliceRows(start, min(start+chunkSize, rows.RowCount))
 		whitened := buffer.SliceRows(0, chunk.RowCount)
@@ -161,7 +179,9 @@ func fillSquaredDistances(distances []float64, rows linalg.Matrix, whitenedOffse
 			linalg.Multiply(whitened.SliceColumns(end-panelWidth, end), chunk.SliceColumns(0, end), panel)
 		}
 		for row := range chunk.RowCount {
-			linalg.AddScaled(whitened.Row(row), whitenedOffset, 1)
+			if hasOffset {
+				linalg.AddScaled(whitened.Row(row), whitenedOffset, 1)
+			}
 			distances[start+row] = computeSquaredNorm(whitened.Row(row))
 		}
 	}

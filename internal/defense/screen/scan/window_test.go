@@ -26,7 +26,9 @@ func TestOnlyCommittedRowsExpireAnOutlier(t *testing.T) {
 		addBatch := func(rowCount int, score float64, isCommitted bool) float64 {
 			rows := batch.New(simulator.ScanSchema(), rowCount)
 			rows.Pixels()[0], batchIndex = batchIndex, batchIndex+1
-			contentHash, _ := hashImages(rows)
+			_, imageHashes, release := summarizeClasses(rows)
+			release()
+			contentHash, _ := hashRows(rows.Labels(), imageHashes)
 			statistic := window.addBatch(contentHash, rowCount, score)
 			require.Equal(t, statistic, window.addBatch(contentHash, rowCount, score), "a retry must count once")
 			if isCommitted {

@@ -46,7 +46,7 @@ func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 	getImage := func(row int) []byte {
 		// A component's rows are scattered over the batch, so their memory is not cached.
 		image := imaging.GetImage(pixels, row)
-		imaging.PrefetchImage(image)
+		imaging.Prefetch(image)
 		return image
 	}
 	g.renderRows(seed, output.Labels(), func() imageSink { return imageSink{getImage, func(int) {}} })
@@ -64,7 +64,10 @@ func (g *Generator) SampleUpload(seed [32]byte, rowCount int) batch.Upload {
 		codec := new(imaging.RecordCodec)
 		image := make([]byte, imaging.Size)
 		return imageSink{
-			getImage:    func(int) []byte { return image },
+			getImage: func(row int) []byte {
+				imaging.Prefetch(records[row*imaging.RecordSize:][:imaging.RecordSize])
+				return image
+			},
 			finishImage: func(row int) { codec.Encode(records[row*imaging.RecordSize:], image) },
 		}
 	})

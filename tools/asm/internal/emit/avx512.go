@@ -23,7 +23,7 @@ func LoadZMM(source operand.Op) reg.VecVirtual {
 // NewZeroZMM returns a register of zeros.
 func NewZeroZMM() reg.VecVirtual {
 	vector := build.ZMM()
-	build.VPXORQ(vector, vector, vector)
+	build.VXORPS(vector, vector, vector) // avo takes VPXORQ to read its inputs.
 	return vector
 }
 
