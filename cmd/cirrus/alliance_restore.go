@@ -2,10 +2,16 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"cirrus.example/cirrus/internal/admin/objectstore"
+	"cirrus.example/cirrus/internal/admin/poolbackup"
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/restore"
@@ -29,7 +35,7 @@ func newAllianceRestoreCommand() *cobra.Command {
 	flags.BoolVar(&options.ForcesQuorum, "force-quorum", false, "continue without the coordinators that do not answer")
 	flags.StringSliceVar(&options.RemovedNames, "remove", nil, "destroyed storage nodes; they must never run again")
 	flags.StringVar(&options.BackupPath, "backup", "",
-		"output of 'cirrus alliance backup', for use if no node has a newer log; implies --force-quorum")
+		"--to or --output of 'cirrus alliance backup', for use if no node has a newer log; implies --force-quorum")
 	flags.StringVar(&options.TileDirectory, "tiles", "", "the backup's tiles (default: ledger-tiles, beside --backup)")
 	flags.BoolVar(&options.AllowsMissingTiles, "allow-missing-tiles", false, "use a backup without all of its tiles")
 	statePaths := addCheckpointFlag(command)
@@ -37,19 +43,58 @@ func newAllianceRestoreCommand() *cobra.Command {
 		"if acknowledged commands may be lost, change the pool ID and revoke every member's key")
 	flags.StringVar(&options.InvitationPath, "output", "", "file for the operator's invitation to the new pool")
 	flags.StringVar(&options.OperatorName, "operator", pki.OperatorName, "operator who gets that invitation")
+	openStore := addStoreFlags(command)
 	cli.RequireFlags(command, "dir")
 	cli.AddJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if err := completeRestoreOptions(&options, *statePaths); err != nil {
 			return err
 		}
+		info, err := os.Stat(options.BackupPath)
+		hasFiles := objectstore.IsS3Location(options.BackupPath) || (err == nil && info.IsDir())
+		if hasFiles {
+			store, err := openStore(options.BackupPath)
+			if err != nil {
+				return err
+			}
+			deleteCopy, err := copyBackupLedger(command.Context(), store, &options)
+			if err != nil {
+				return err
+			}
+			defer deleteCopy()
+		}
 		report, err := coordinator.RestoreLedger(command.Context(), *directory, options)
 		if err != nil {
 			return err
 		}
-		return cli.PrintReport(command, report, func(text *cli.Text) { formatRestoreReport(text, report, &options) })
+		return cli.PrintReport(command, report, func(text *cli.Text) {
+			formatRestoreReport(text, report, &options, hasFiles)
+		})
 	}
 	return command
+}
+
+// copyBackupLedger points options to a temporary copy of the ledger in store.
+func copyBackupLedger(
+	ctx context.Context, store objectstore.Store, options *restore.Options,
+) (deleteCopy func(), _ error) {
+	file, err := os.CreateTemp("", "cirrus-ledger-")
+	if err != nil {
+		return nil, err
+	}
+	deleteCopy = func() { _ = os.Remove(file.Name()) }
+	missingNames, err := poolbackup.DownloadLedger(ctx, store, file)
+	if err == nil && len(missingNames) > 0 && !options.AllowsMissingTiles {
+		err = fmt.Errorf("the backup lacks %d packs of tiles, such as %s; to continue, use --allow-missing-tiles",
+			len(missingNames), missingNames[0])
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		deleteCopy()
+		return nil, fmt.Errorf("%s: %w", options.BackupPath, err)
+	}
+	// The tiles are in packs, and not in a directory.
+	options.BackupPath, options.AllowsMissingTiles = file.Name(), true
+	return deleteCopy, nil
 }
 
 func completeRestoreOptions(options *restore.Options, statePaths []string) (err error) {
@@ -74,7 +119,7 @@ func completeRestoreOptions(options *restore.Options, statePaths []string) (err 
 	return err
 }
 
-func formatRestoreReport(text *cli.Text, report *restore.Report, options *restore.Options) {
+func formatRestoreReport(text *cli.Text, report *restore.Report, options *restore.Options, hasFiles bool) {
 	text.AddLine("Restored the ledger from %s, at version %d.", report.Source, report.Version)
 	if report.Reason == "" {
 		text.AddLine("It holds everything that was acknowledged, and the pool keeps its ID.")
@@ -97,7 +142,9 @@ func formatRestoreReport(text *cli.Text, report *restore.Report, options *restor
 		text.AddLine("  Repeat the suspensions, caps and recalls that the ledger lacks.")
 		text.AddLine("  Run 'cirrus alliance invite --all --output DIRECTORY', and send each member its file.")
 	}
-	if report.TileCount > 0 {
+	if hasFiles {
+		text.AddLine("  Run 'cirrus alliance restore-files'.")
+	} else if report.TileCount > 0 {
 		text.AddLine("  Run 'cirrus alliance restore-tiles'.")
 	}
 	if len(report.RemovedStorageNodes) > 0 {

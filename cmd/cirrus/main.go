@@ -77,6 +77,8 @@ func newAllianceCommand() *cobra.Command {
 		newAllianceRecallCommand(),
 		newAllianceRestoreCommand(),
 		newAllianceRestoreTilesCommand(),
+		newAllianceRestoreFilesCommand(),
+		newAllianceVerifyBackupCommand(),
 		newAllianceResumeCommand(),
 		newAllianceSetCapCommand(),
 		newAllianceSetColludersCommand(),

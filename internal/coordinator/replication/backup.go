@@ -62,7 +62,15 @@ func (r *Replica) WriteBackup(ctx context.Context, output io.Writer, allianceID 
 
 // VerifyBackup reads a backup of any alliance to its end.
 func VerifyBackup(input io.Reader) error {
-	for _, err := range readBackup(input, "") {
+	return VisitBackup(input, func([]core.Pair) error { return nil })
+}
+
+// VisitBackup is VerifyBackup, and passes each chunk of the ledger's state to visit.
+func VisitBackup(input io.Reader, visit func([]core.Pair) error) error {
+	for chunk, err := range readBackup(input, "") {
+		if err == nil {
+			err = visit(chunk.Pairs)
+		}
 		if err != nil {
 			return err
 		}

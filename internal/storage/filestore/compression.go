@@ -43,3 +43,10 @@ func (f StoredFile) Decompress() (filecache.File, error) {
 	}
 	return filecache.File{Digest: f.Digest, Content: content, ReferenceCount: bufferpool.Share(content)}, nil
 }
+
+// NewStoredFile returns the file of layout, given the content of an earlier StoredFile in a buffer from package
+// bufferpool. The caller must release the result.
+func NewStoredFile(layout *protocol.Layout, content []byte, isCompressed bool) StoredFile {
+	file := filecache.File{Digest: layout.FileDigest, Content: content, ReferenceCount: bufferpool.Share(content)}
+	return StoredFile{File: file, size: layout.FileSize, IsCompressed: isCompressed}
+}

@@ -175,6 +175,9 @@ func processLayouts(
 }
 
 func (s *Service) repairShard(ctx context.Context, layout *protocol.Layout) error {
+	if s.isImporting() {
+		return nil
+	}
 	current, err := s.catalog.GetLocalLayout(layout.FileDigest)
 	if err != nil || s.disk.IsWriting(layout.Attempt) {
 		return err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -52,6 +53,8 @@ type Service struct {
 	readLimiter *rate.Limiter
 	// spaceShortage is nil unless full disks block a migration.
 	spaceShortage atomic.Pointer[string]
+	// importTime is when a restore last sent a file.
+	importTime atomic.Pointer[time.Time]
 	// groupSizer is changed only by the goroutine of reencodeFiles.
 	groupSizer groupSizer
 }
@@ -82,11 +85,14 @@ func New(config Config) (*Service, error) {
 	return s, errors.Join(s.loadPresenceCursor(), s.loadCorruptShards())
 }
 
-// RegisterRoutes serves the repairs and moves of other nodes.
+// RegisterRoutes serves the repairs and moves of other nodes, and backups.
 func (s *Service) RegisterRoutes(router *rpc.Router) {
 	router.HandleRoute(http.MethodGet, protocol.RebuiltShardRoute, s.serveRebuiltShard)
 	rpc.Handle(router, protocol.ListPresentShards, s.listPresentShards)
 	rpc.Handle(router, protocol.ListLostFiles, s.listLostFiles)
+	router.HandleRoute(http.MethodPost, protocol.ExportFilesRoute, s.exportFiles)
+	router.HandleRoute(http.MethodPost, protocol.ImportFilesRoute, s.importFiles)
+	rpc.Handle(router, protocol.ListUnreadableFiles, s.listUnreadableFiles)
 }
 
 // Run does the background work until ctx ends.

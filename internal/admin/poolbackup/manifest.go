@@ -1,0 +1,160 @@
+// Package poolbackup copies the ledger and every file that it names to an object store, and back.
+//
+// A backup is a manifest, which names a snapshot of the ledger and the packs of that snapshot's files. Objects never
+// change, and the manifest is written last, so no interruption affects an earlier backup. Backups share their packs.
+// See journal/pool-backup.md.
+package poolbackup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"cirrus.example/cirrus/internal/admin/objectstore"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
+)
+
+const (
+	manifestDirectory = "manifests"
+	ledgerDirectory   = "ledgers"
+	packDirectory     = "packs"
+)
+
+var (
+	manifestFormat = codec.Format{Name: "cirrus pool backup", Version: 1}
+	// backupIDPattern is a sequence number and a random suffix, with which concurrent backups need no lock.
+	backupIDPattern = regexp.MustCompile(`/([0-9]{10}-[0-9A-Z]{8})$`)
+
+	errNoBackup = errors.New("the location holds no complete backup")
+)
+
+// manifest is stored with its SHA-256 digest appended.
+type manifest struct {
+	ID     string
+	Number int64
+	TimeMs int64
+	// Checkpoint is the signed note of the ledger's version.
+	Checkpoint string
+	// Log lets the next backup verify only the entries that follow.
+	Log          logFrontier
+	LedgerDigest digest.Digest
+	LedgerSize   int64
+	// Packs covers each stream from index 0, in order.
+	Packs map[stream][]pack
+}
+
+// logFrontier holds the roots of the complete subtrees of a pool log, by their tlog.StoredHashIndex.
+type logFrontier struct {
+	Version int64
+	Hashes  map[int64]tlog.Hash
+}
+
+func (m *manifest) getLedgerName() string { return ledgerDirectory + "/" + m.ID }
+
+// listBackupIDs returns the IDs of the objects in directory, oldest first.
+func listBackupIDs(ctx context.Context, store objectstore.Store, directory string) (ids []string, _ error) {
+	sizes, err := store.ListObjects(ctx, directory)
+	for _, name := range slices.Sorted(maps.Keys(sizes)) {
+		if match := backupIDPattern.FindStringSubmatch(name); match != nil {
+			ids = append(ids, match[1])
+		}
+	}
+	return ids, err
+}
+
+// loadManifest returns that of the newest backup, or errNoBackup.
+func loadManifest(ctx context.Context, store objectstore.Store) (*manifest, error) {
+	ids, err := listBackupIDs(ctx, store, manifestDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if len(ids) == 0 {
+		return nil, errNoBackup
+	}
+	name := manifestDirectory + "/" + ids[len(ids)-1]
+	object, err := store.OpenObject(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(object)
+	if err := errors.Join(err, object.Close()); err != nil {
+		return nil, err
+	}
+	size := len(content) - len(digest.Digest{})
+	if size < 0 || digest.Sum(content[:size]) != digest.Digest(content[size:]) {
+		return nil, fmt.Errorf("%s is corrupt; delete it to use the backup before it", name)
+	}
+	loaded := new(manifest)
+	return loaded, manifestFormat.Unmarshal(content[:size], loaded)
+}
+
+func saveManifest(ctx context.Context, store objectstore.Store, saved *manifest) error {
+	content := manifestFormat.Marshal(saved)
+	checksum := digest.Sum(content)
+	return putBytes(ctx, store, manifestDirectory+"/"+saved.ID, append(content, checksum[:]...))
+}
+
+func putBytes(ctx context.Context, store objectstore.Store, name string, content []byte) error {
+	return store.PutObject(ctx, name, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))))
+}
+
+// deleteOldBackups deletes no pack, because the newest backup needs nearly all of them.
+func deleteOldBackups(ctx context.Context, store objectstore.Store, keptCount int) error {
+	ids, err := listBackupIDs(ctx, store, manifestDirectory)
+	if err != nil || len(ids) == 0 {
+		return err
+	}
+	oldestKeptID := ids[max(0, len(ids)-keptCount)]
+	for _, directory := range []string{manifestDirectory, ledgerDirectory} {
+		if ids, err = listBackupIDs(ctx, store, directory); err != nil {
+			return err
+		}
+		for _, id := range ids {
+			// The ledger of a concurrent backup has the same number, and may have no manifest yet.
+			if isOlder := id[:10] < oldestKeptID[:10]; isOlder {
+				if err := store.DeleteObject(ctx, directory+"/"+id); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// Report describes a backup, and what a command did with it.
+type Report struct {
+	ID      string `json:"id"`
+	TimeMs  int64  `json:"time_ms"`
+	Version int64  `json:"version"`
+	// FileCount and PackBytes cover the whole backup. A batch that an earlier backup found pending counts twice.
+	FileCount   int64 `json:"file_count"`
+	PackBytes   int64 `json:"pack_bytes"`
+	LedgerBytes int64 `json:"ledger_bytes"`
+	// CopiedFileCount and CopiedBytes cover what this run transferred or verified.
+	CopiedFileCount int64 `json:"copied_file_count"`
+	CopiedBytes     int64 `json:"copied_bytes"`
+	// AbandonedFileCount counts the files that this run found to have been given up before their backup.
+	AbandonedFileCount int64 `json:"abandoned_file_count,omitempty"`
+	// Problems describes the first 1,000 of ProblemCount missing or corrupt objects and files.
+	ProblemCount int64    `json:"problem_count"`
+	Problems     []string `json:"problems,omitempty"`
+}
+
+func (m *manifest) fillReport(report *Report) *Report {
+	report.ID, report.TimeMs, report.Version, report.LedgerBytes = m.ID, m.TimeMs, m.Log.Version, m.LedgerSize
+	for _, packs := range m.Packs {
+		for _, stored := range packs {
+			report.FileCount += int64(stored.FileCount)
+			report.PackBytes += stored.Size
+		}
+	}
+	return report
+}
