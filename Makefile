@@ -5,11 +5,12 @@ GOLANGCI_LINT_VERSION := v2.15.0
 TOOLS := $(CURDIR)/.tools
 GOLANGCI_LINT ?= $(TOOLS)/golangci-lint
 PYTHON ?= $(TOOLS)/venv/bin/python
+WEED := $(TOOLS)/seaweedfs/bin/weed
 EVAL_PYTHON ?= $(PYTHON)
 # The public data sets that the evaluations read; see docs/guide/development.md.
 DATA_DIRECTORY ?= data
 
-.PHONY: build demo test test-go test-python lint
+.PHONY: build demo test test-go test-python lint seaweedfs
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -20,8 +21,9 @@ demo: build
 # The two longest suites come first, so that parallel jobs start them at once.
 test: test-go test-python lint
 
+# Without SeaweedFS, the tests of backups to S3 are skipped.
 test-go:
-	go test -timeout 30m ./...
+	CIRRUS_WEED=$(or $(CIRRUS_WEED),$(wildcard $(WEED))) go test -timeout 30m ./...
 
 # PyTorch's threads spin for each other, which takes minutes beside the other suites.
 test-python: $(PYTHON)
@@ -34,6 +36,11 @@ lint: $(GOLANGCI_LINT) $(PYTHON)
 	$(PYTHON) -m ruff check .
 	$(PYTHON) -m ruff format --check .
 	$(PYTHON) -m mypy
+
+seaweedfs: $(WEED)
+
+$(WEED):
+	micromamba create --yes --quiet --prefix $(TOOLS)/seaweedfs --override-channels --channel conda-forge seaweedfs=4.18
 
 $(TOOLS)/golangci-lint:
 	GOBIN=$(TOOLS) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

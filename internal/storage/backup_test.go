@@ -1,0 +1,241 @@
+package storage_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/admin/objectstore"
+	"cirrus.example/cirrus/internal/admin/poolbackup"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/coordinator/restore"
+	"cirrus.example/cirrus/internal/coordinator/tiles"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// backupLocation is a directory that refuses the objects whose names start with refusedPrefix, unless that is empty.
+type backupLocation struct {
+	objectstore.Store
+	directory, refusedPrefix string
+}
+
+var errRefusedObject = errors.New("the test refuses this object")
+
+func newBackupLocation(t *testing.T) *backupLocation {
+	directory := t.TempDir()
+	store, err := objectstore.Open(directory, objectstore.S3Options{})
+	require.NoError(t, err)
+	return &backupLocation{Store: store, directory: directory}
+}
+
+func (l *backupLocation) PutObject(ctx context.Context, name string, content *io.SectionReader) error {
+	if l.refusedPrefix != "" && strings.HasPrefix(name, l.refusedPrefix) {
+		return errRefusedObject
+	}
+	return l.Store.PutObject(ctx, name, content)
+}
+
+func (l *backupLocation) listPaths(t *testing.T, directory string) []string {
+	paths, err := filepath.Glob(filepath.Join(l.directory, directory, "*"))
+	require.NoError(t, err)
+	return paths
+}
+
+func (c *testCluster) tryBackup(location *backupLocation) (*poolbackup.Report, error) {
+	return poolbackup.Create(c.t.Context(), c.OperatorClient, location, poolbackup.CreateOptions{
+		DownloadLedger:   func(path string) error { return os.Rename(c.SaveBackup(), path) },
+		ScratchDirectory: c.t.TempDir(), KeptCount: 2,
+	})
+}
+
+// createBackup also verifies it.
+func (c *testCluster) createBackup(location *backupLocation) *poolbackup.Report {
+	c.t.Helper()
+	report, err := c.tryBackup(location)
+	require.NoError(c.t, err)
+	require.Empty(c.t, c.verifyBackup(location).Problems)
+	return report
+}
+
+func (c *testCluster) verifyBackup(location *backupLocation) *poolbackup.Report {
+	report, err := poolbackup.Verify(c.t.Context(), location, c.Reader.Identity.PoolVerifier, c.t.TempDir(), nil)
+	require.NoError(c.t, err)
+	return report
+}
+
+func (c *testCluster) restoreFiles(location *backupLocation) *poolbackup.Report {
+	c.t.Helper()
+	report, err := poolbackup.RestoreFiles(c.t.Context(), c.OperatorClient, location, nil)
+	require.NoError(c.t, err)
+	return report
+}
+
+func (c *sealedCluster) stopSealing() {
+	c.SealPolicy = tiles.DefaultSealPolicy
+	c.RestartCoordinator(0)
+}
+
+func TestPoolBackupAloneRestoresEveryFile(t *testing.T) {
+	c, location := startSealedCluster(t, 5), newBackupLocation(t)
+	c.createBackup(location)
+	c.publishAndSeal()
+	c.StopValidators()
+	sendPending := func(site *coordinatortest.Site) {
+		release, err := c.NewUpload(site).Send(t.Context(), c.Storage[0].Address)
+		require.NoError(t, err)
+		require.Equal(t, protocol.StatePending, release.State)
+		c.acknowledged = append(c.acknowledged, release.FileDigest)
+	}
+	// The recall rejects the first of these, and covers the site's accepted batches.
+	sendPending(c.Sites[0])
+	c.recallSite(c.Sites[0])
+	sendPending(c.Sites[1])
+	c.createBackup(location)
+
+	c.eraseLedger("")
+	var ledger bytes.Buffer
+	missingNames, err := poolbackup.DownloadLedger(t.Context(), location, &ledger)
+	require.NoError(t, err)
+	require.Empty(t, missingNames)
+	options := restore.Options{BackupPath: filepath.Join(t.TempDir(), "ledger"), AllowsMissingTiles: true}
+	require.NoError(t, os.WriteFile(options.BackupPath, ledger.Bytes(), 0o600))
+	c.restoreAsNewPool(options)
+	report := c.restoreFiles(location)
+	require.Empty(t, report.Problems)
+	require.GreaterOrEqual(t, report.CopiedFileCount, int64(len(c.acknowledged)))
+	require.Zero(t, c.restoreFiles(location).CopiedFileCount)
+	c.requireAllFiles(c.Storage[4])
+	c.waitForFullRedundancy(c.Storage...)
+	c.requireHistory()
+	c.requireCatalog(c.Storage[0])
+
+	// The new pool continues in the same location, without another copy of its batches.
+	poolPacks := location.listPaths(t, "packs/pool")
+	c.createBackup(location)
+	require.Equal(t, poolPacks, location.listPaths(t, "packs/pool"))
+	c.StartValidators(c.Sites, nil)
+	require.Equal(t, protocol.StateAccepted, c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[1])).State)
+}
+
+func TestPoolBackupCopiesEachFileOnce(t *testing.T) {
+	c, location := startSealedCluster(t, 3), newBackupLocation(t)
+	c.stopSealing()
+	first := c.createBackup(location)
+	require.Equal(t, int64(len(c.acknowledged)+len(c.listTiles())), first.CopiedFileCount)
+
+	c.publishBatches(c.Storage[0], 3)
+	for _, location.refusedPrefix = range []string{"packs/", "ledgers/", "manifests/"} {
+		_, err := c.tryBackup(location)
+		require.ErrorIs(t, err, errRefusedObject)
+		report := c.verifyBackup(location)
+		require.Empty(t, report.Problems)
+		require.Equal(t, first.ID, report.ID)
+	}
+	location.refusedPrefix = ""
+	resumed := c.createBackup(location)
+	require.Zero(t, resumed.CopiedFileCount)
+	require.Equal(t, first.FileCount+3, resumed.FileCount)
+
+	// A migration replaces every layout.
+	c.changeNodes(protocol.StorageChange{Remove: []string{c.Storage[2].Name}})
+	c.publishBatches(c.Storage[0], 2)
+	require.Equal(t, int64(2), c.createBackup(location).CopiedFileCount)
+	require.Zero(t, c.createBackup(location).CopiedFileCount)
+	require.Len(t, location.listPaths(t, "manifests"), 2)
+	require.Len(t, location.listPaths(t, "ledgers"), 2)
+}
+
+func flipByte(t *testing.T, path string, offsetFromEnd int) (undo func()) {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	flip := func() {
+		content[len(content)-offsetFromEnd] ^= 1
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	flip()
+	return flip
+}
+
+func TestPoolBackupNamesItsDamage(t *testing.T) {
+	c, location := startSealedCluster(t, 1), newBackupLocation(t)
+	c.stopSealing()
+	c.createBackup(location)
+	last := c.publishBatches(c.Storage[0], 1)
+	c.createBackup(location)
+	requireProblem := func(report *poolbackup.Report, parts ...string) {
+		t.Helper()
+		for _, part := range parts {
+			require.Contains(t, strings.Join(report.Problems, "\n"), part)
+		}
+	}
+	for directory, expected := range map[string]string{"ledgers": "ledgers/", "packs/tiles-leaves": "tile of the leaves"} {
+		paths := location.listPaths(t, directory)
+		undo := flipByte(t, paths[len(paths)-1], 1)
+		requireProblem(c.verifyBackup(location), expected)
+		undo()
+	}
+	undo := flipByte(t, location.listPaths(t, "manifests")[1], 100)
+	_, err := poolbackup.Verify(t.Context(), location, c.Reader.Identity.PoolVerifier, t.TempDir(), nil)
+	require.ErrorContains(t, err, "is corrupt")
+	undo()
+
+	packPath := location.listPaths(t, "packs/pool")[1]
+	require.NoError(t, os.Remove(packPath))
+	requireProblem(c.verifyBackup(location), last.ReleaseID, "is missing")
+	require.Equal(t, int64(1), c.createBackup(location).CopiedFileCount)
+
+	flipByte(t, packPath, 1)
+	requireProblem(c.verifyBackup(location), last.ReleaseID, last.FileDigest.String(), "is corrupt")
+	c.deleteData("shards", c.Storage...)
+	report := c.restoreFiles(location)
+	requireProblem(report, last.FileDigest.String(), "is corrupt")
+	require.Len(t, report.Problems, 1)
+	c.acknowledged = c.acknowledged[:len(c.acknowledged)-1]
+	c.requireAllFiles(c.Storage...)
+}
+
+func TestPoolBackupRefusesAnotherAlliance(t *testing.T) {
+	c, location := startCluster(t, 1), newBackupLocation(t)
+	c.publishBatches(c.Storage[0], 1)
+	c.createBackup(location)
+	config := coordinatortest.Config{CoordinatorCount: 1, StorageCount: 1, StorageMode: coordinatortest.FullStorage}
+	other := &testCluster{Exchange: coordinatortest.StartExchange(t, config, testSchema, 6), t: t}
+	require.Contains(t, other.restoreFiles(location).Problems[0], "the ledger has no file")
+	other.publishBatches(other.Storage[0], 2)
+	_, err := other.tryBackup(location)
+	require.ErrorContains(t, err, "does not extend")
+	_, err = poolbackup.Verify(t.Context(), location, other.Reader.Identity.PoolVerifier, t.TempDir(), nil)
+	require.ErrorContains(t, err, "not signed")
+}
+
+// The ledger survives, and the files that it has abandoned meanwhile need new layouts on other nodes.
+func TestPoolBackupRestoresAbandonedFiles(t *testing.T) {
+	c, location := startCluster(t, 3), newBackupLocation(t)
+	c.publishBatches(c.Storage[0], 3)
+	c.createBackup(location)
+	savedCount := len(c.acknowledged)
+	newer := c.publishUpload(c.Storage[0], c.NewUpload(c.Sites[0]))
+	c.deleteData("shards", c.Storage...)
+	c.abandonFiles(c.Storage[0], savedCount+1)
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{c.startNewNode().Node}})
+	report := c.restoreFiles(location)
+	require.Empty(t, report.Problems)
+	require.Equal(t, int64(savedCount), report.CopiedFileCount)
+	c.acknowledged = c.acknowledged[:savedCount]
+	c.requireAllFiles(c.Storage[3])
+	c.WaitUntil(func(t *assert.CollectT) {
+		abandoned := slices.DeleteFunc(c.listLayouts(), func(layout protocol.Layout) bool { return !isAbandoned(layout) })
+		require.Len(t, abandoned, 1)
+		require.Equal(t, newer.FileDigest, abandoned[0].FileDigest)
+	})
+	require.Equal(t, int64(1), c.createBackup(location).AbandonedFileCount)
+}
