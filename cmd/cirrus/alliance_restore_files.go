@@ -25,9 +25,13 @@ func newAllianceRestoreFilesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return runBackupTask(command, "restored", func(_ string, progress poolbackup.Progress) (*poolbackup.Report, error) {
-			return poolbackup.RestoreFiles(command.Context(), operator, store, progress)
-		})
+		return runBackupTask(
+			command,
+			"restored",
+			func(_ string, progress poolbackup.Progress) (*poolbackup.Report, error) {
+				return poolbackup.RestoreFiles(command.Context(), operator, store, progress)
+			},
+		)
 	})
 	return command
 }

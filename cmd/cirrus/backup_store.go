@@ -77,7 +77,12 @@ func formatBackupReport(text *cli.Text, report *poolbackup.Report, pastTense str
 	text.AddLine("Backup %s of %s covers version %d: %d files (%s) and the ledger (%s).",
 		report.ID, time.UnixMilli(report.TimeMs).UTC().Format(time.RFC3339), report.Version, report.FileCount,
 		humanize.Bytes(uint64(report.PackBytes)), humanize.Bytes(uint64(report.LedgerBytes)))
-	text.AddLine("%d files (%s) were %s.", report.CopiedFileCount, humanize.Bytes(uint64(report.CopiedBytes)), pastTense)
+	text.AddLine(
+		"%d files (%s) were %s.",
+		report.CopiedFileCount,
+		humanize.Bytes(uint64(report.CopiedBytes)),
+		pastTense,
+	)
 	if report.AbandonedFileCount > 0 {
 		text.AddLine("It lacks %d files that had been abandoned.", report.AbandonedFileCount)
 	}

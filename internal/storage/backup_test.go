@@ -233,7 +233,10 @@ func TestPoolBackupRestoresAbandonedFiles(t *testing.T) {
 	c.acknowledged = c.acknowledged[:savedCount]
 	c.requireAllFiles(c.Storage[3])
 	c.WaitUntil(func(t *assert.CollectT) {
-		abandoned := slices.DeleteFunc(c.listLayouts(), func(layout protocol.Layout) bool { return !isAbandoned(layout) })
+		abandoned := slices.DeleteFunc(
+			c.listLayouts(),
+			func(layout protocol.Layout) bool { return !isAbandoned(layout) },
+		)
 		require.Len(t, abandoned, 1)
 		require.Equal(t, newer.FileDigest, abandoned[0].FileDigest)
 	})

@@ -48,7 +48,10 @@ func startPausingProxy(t *testing.T, endpoint string, parts ...string) (proxyURL
 }
 
 // pullEveryVersion returns the files of each version in both views.
-func (a alliance) pullEveryVersion(t *testing.T, lastVersion, firstModelVersion int64) (pulls []map[string]digest.Digest) {
+func (a alliance) pullEveryVersion(
+	t *testing.T,
+	lastVersion, firstModelVersion int64,
+) (pulls []map[string]digest.Digest) {
 	for version := int64(1); version <= lastVersion; version++ {
 		pulls = append(pulls, a.pullVersion(t, version, "published"))
 		if version >= firstModelVersion {
@@ -74,7 +77,11 @@ func TestBackupInABucketSurvivesTheLossOfEveryDisk(t *testing.T) {
 	}
 	var firstModelVersion int64
 	require.Eventually(t, func() bool {
-		entries := decodeOutput[struct{ Entries []protocol.Entry }](t, a.runAs("reader", "pool", "versions", "--json"), 0).Entries
+		entries := decodeOutput[struct{ Entries []protocol.Entry }](
+			t,
+			a.runAs("reader", "pool", "versions", "--json"),
+			0,
+		).Entries
 		index := slices.IndexFunc(entries, func(entry protocol.Entry) bool { return entry.HasModel() })
 		if index >= 0 {
 			firstModelVersion = entries[index].Index + 1
@@ -102,7 +109,11 @@ func TestBackupInABucketSurvivesTheLossOfEveryDisk(t *testing.T) {
 			return resume
 		}
 		resume := waitForPause()
-		status := decodeOutput[localcluster.Status](t, runCommand("cirrus", "cluster", "status", "--dir", a.directory, "--json"), 0)
+		status := decodeOutput[localcluster.Status](
+			t,
+			runCommand("cirrus", "cluster", "status", "--dir", a.directory, "--json"),
+			0,
+		)
 		killProcess(t, a.directory, status.Leader)
 		killProcess(t, a.directory, "storage-2")
 		resume()

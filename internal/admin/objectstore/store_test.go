@@ -71,7 +71,10 @@ func TestOnlyExplicitConfigurationIsUsed(t *testing.T) {
 	t.Setenv("AWS_PROFILE", "")
 	t.Setenv("AWS_ACCESS_KEY_ID", "")
 	markerPath, credentialsPath := filepath.Join(t.TempDir(), "marker"), filepath.Join(t.TempDir(), "credentials")
-	require.NoError(t, os.WriteFile(credentialsPath, []byte("[default]\ncredential_process = touch "+markerPath), 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(credentialsPath, []byte("[default]\ncredential_process = touch "+markerPath), 0o600),
+	)
 	for expected, options := range map[string]objectstore.S3Options{
 		"set --s3-endpoint":     {},
 		"the environment lacks": {Endpoint: endpoint.URL},

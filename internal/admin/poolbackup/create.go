@@ -45,7 +45,12 @@ type creator struct {
 }
 
 // Create adds a backup of the current version to store. It copies only the files of which store has no pack.
-func Create(ctx context.Context, operator *rpc.Client, store objectstore.Store, options CreateOptions) (*Report, error) {
+func Create(
+	ctx context.Context,
+	operator *rpc.Client,
+	store objectstore.Store,
+	options CreateOptions,
+) (*Report, error) {
 	previous, err := loadManifest(ctx, store)
 	if errors.Is(err, errNoBackup) {
 		previous = new(manifest)
@@ -81,7 +86,12 @@ func Create(ctx context.Context, operator *rpc.Client, store objectstore.Store, 
 }
 
 // copySnapshot stores everything but the manifest.
-func (c *creator) copySnapshot(ctx context.Context, ledgerFile *os.File, directory string, previous *manifest) (err error) {
+func (c *creator) copySnapshot(
+	ctx context.Context,
+	ledgerFile *os.File,
+	directory string,
+	previous *manifest,
+) (err error) {
 	hash := sha256.New()
 	readTile := func(descriptor protocol.TileDescriptor) ([]byte, error) { return c.downloadTile(ctx, descriptor) }
 	if c.inventory, err = loadInventory(io.TeeReader(ledgerFile, hash), directory, readTile); err != nil {

@@ -86,7 +86,10 @@ func RestoreFiles(
 }
 
 func restoreStreams(
-	ctx context.Context, backup *manifest, selected []stream, restore func(context.Context, stream, pack, *[]byte) error,
+	ctx context.Context,
+	backup *manifest,
+	selected []stream,
+	restore func(context.Context, stream, pack, *[]byte) error,
 ) (err error) {
 	workers := newWorkerPool(ctx)
 	for _, s := range selected {
@@ -140,7 +143,13 @@ func (r *restorer) waitForCatalogs(ctx context.Context) error {
 	positions := map[string]protocol.CatalogPosition{}
 	for advanceTime := time.Now(); ; {
 		callContext, cancel := context.WithTimeout(ctx, idleTimeout)
-		statuses := rpc.CallNodes(callContext, r.nodes.operator, r.nodes.listNodes(), protocol.GetStorageStatus, protocol.Empty{})
+		statuses := rpc.CallNodes(
+			callContext,
+			r.nodes.operator,
+			r.nodes.listNodes(),
+			protocol.GetStorageStatus,
+			protocol.Empty{},
+		)
 		cancel()
 		laggingCount := 0
 		for name, status := range statuses {
@@ -254,7 +263,11 @@ func (r *restorer) importFiles(
 		// Unless the copy is corrupt, the nodes are at fault, and every other pack would fail too.
 		err := records[fileDigest].Verify()
 		if err == nil {
-			return fmt.Errorf("file %s was not stored; repeat the command to continue: %s", fileDigest, reasons[fileDigest])
+			return fmt.Errorf(
+				"file %s was not stored; repeat the command to continue: %s",
+				fileDigest,
+				reasons[fileDigest],
+			)
 		}
 		r.addProblem("%s: file %s is corrupt: %v", name, fileDigest, err)
 	}

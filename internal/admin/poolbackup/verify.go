@@ -42,7 +42,12 @@ func Verify(
 	if err != nil {
 		return nil, fmt.Errorf("backup %s of pool %.80q: %w", newest.ID, getPoolID(newest.Checkpoint), err)
 	}
-	v := &verifier{store: store, manifest: newest, tally: newTally(newest, progress), tilePacks: map[stream]*loadedPack{}}
+	v := &verifier{
+		store:     store,
+		manifest:  newest,
+		tally:     newTally(newest, progress),
+		tilePacks: map[stream]*loadedPack{},
+	}
 	var files *inventory
 	err = readLedger(ctx, store, newest, func(input io.Reader) (err error) {
 		readTile := func(descriptor protocol.TileDescriptor) ([]byte, error) { return v.readTile(ctx, descriptor) }

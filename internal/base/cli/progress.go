@@ -27,7 +27,9 @@ func StartProgress(description string, stepCount int) Progress {
 func (p Progress) AddStep() { _ = p.bar.Add(1) }
 
 // SetFraction shows the completed part of the work, from 0 to 1.
-func (p Progress) SetFraction(fraction float64) { _ = p.bar.Set(int(fraction * float64(p.bar.GetMax()))) }
+func (p Progress) SetFraction(fraction float64) {
+	_ = p.bar.Set(int(fraction * float64(p.bar.GetMax())))
+}
 
 // Write records one step for each call, so that a spinner can follow a stream.
 func (p Progress) Write(data []byte) (int, error) {

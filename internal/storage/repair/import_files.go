@@ -183,7 +183,9 @@ func (s *Service) writeCommittedShards(ctx context.Context, layout *protocol.Lay
 	var writes errgroup.Group
 	for shardIndex, name := range layout.Nodes {
 		if name != protocol.VacantSlot {
-			writes.Go(func() error { return s.store.GetPeer(name).PutShard(ctx, layout, shardIndex, shards[shardIndex]) })
+			writes.Go(
+				func() error { return s.store.GetPeer(name).PutShard(ctx, layout, shardIndex, shards[shardIndex]) },
+			)
 		}
 	}
 	if err := writes.Wait(); err != nil {
