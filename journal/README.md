@@ -117,6 +117,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [cluster-version](cluster-version.md) | Replicas of different releases; state hashes | |
 | [restoring-the-ledger](restoring-the-ledger.md) | A restore from the storage nodes' catalogs | By [ledger-archive](ledger-archive.md) |
 | [ledger-archive](ledger-archive.md) | A restore that undoes nothing | Its waiver and restore, by [epoch-change](epoch-change.md) |
+| [pool-backup](pool-backup.md) | Backing up every file in packs, and restoring shards without ledger commands | |
 | [sealed-history](sealed-history.md) | Moving old records to tiles, and how commands still read them | |
 | [key-revocation](key-revocation.md) | Revoking a stolen key | |
 | [key-rotation](key-rotation.md) | Rotating the authority and the pool key | |

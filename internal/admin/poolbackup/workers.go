@@ -3,16 +3,17 @@ package poolbackup
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
 
-const (
-	// workerCount is the number of packs in memory. They overlap the nodes' reads, the hashing and the store's syncs.
-	workerCount     = 8
-	maxProblemCount = 1000
-)
+const maxProblemCount = 1000
+
+// workerCount is the number of packs in memory. They overlap the nodes' reads and the store's syncs, and each takes one
+// core to decompress and hash its files.
+var workerCount = min(16, max(8, runtime.GOMAXPROCS(0)))
 
 // Progress receives the completed fraction of a command's work, and the bytes that it has copied. Calls do not overlap.
 type Progress func(fraction float64, byteCount int64)

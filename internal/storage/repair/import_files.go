@@ -134,9 +134,6 @@ func (f *fileImport) storeRecord(ctx context.Context, record filerecord.Record) 
 		return err
 	}
 	defer transfer.Finish()
-	if err := record.Verify(); err != nil {
-		return fmt.Errorf("the backup's copy is corrupt: %w", err)
-	}
 	previous, err := f.catalog.FindLayout(ctx, record.FileDigest)
 	if err != nil {
 		return err
@@ -149,6 +146,10 @@ func (f *fileImport) storeRecord(ctx context.Context, record filerecord.Record) 
 	if isCurrent && plan.WritableCount == len(plan.Nodes) && f.writeCommittedShards(ctx, previous, file) == nil {
 		file.Release()
 		return nil
+	}
+	// New shard digests are computed from these bytes, so nothing later could detect an error.
+	if err := record.Verify(); err != nil {
+		return fmt.Errorf("the backup's copy is corrupt: %w", err)
 	}
 	// The buffer is not recycled after a failed transfer, which may still be reading it.
 	if !plan.AllowsWrite() {
@@ -165,8 +166,8 @@ func (f *fileImport) storeRecord(ctx context.Context, record filerecord.Record) 
 	return nil
 }
 
-// writeCommittedShards needs no ledger command, because coding is deterministic. It fails if the file has been
-// compressed differently since its backup, or if a holder refuses its shard.
+// writeCommittedShards needs no ledger command, because coding is deterministic. It fails if the file is corrupt
+// or has been compressed differently since its backup, or if a holder refuses its shard.
 func (s *Service) writeCommittedShards(ctx context.Context, layout *protocol.Layout, file filestore.StoredFile) error {
 	if int64(len(file.Content)) != layout.GetStoredSize() {
 		return erasure.ErrCorruptShard
