@@ -39,7 +39,7 @@ parsed here, and the transport has no proxy and refuses any other host. It follo
 
 ## Measurements
 
-RATES
+See `tools/measure-backup`.
 
 ## What does not scale yet
 
