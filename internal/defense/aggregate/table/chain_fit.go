@@ -88,6 +88,7 @@ func (f *chainFit) combineColumn(index int) {
 			converted[publisher] = append(converted[publisher], converter.ConvertColumn(index))
 		}
 	}
+	weights := discountEffects(f.input.weights, converted, func(m linalg.Matrix) []float32 { return m.Data })
 	votes := make([]weightVote, len(converted))
 	for feature := range column.FeatureOffset {
 		for offset := range column.NodeCount {
@@ -96,7 +97,7 @@ func (f *chainFit) combineColumn(index int) {
 				continue
 			}
 			for publisher := range votes {
-				votes[publisher] = f.mixGenerators(publisher, converted[publisher], feature, node)
+				votes[publisher] = f.mixGenerators(publisher, converted[publisher], weights[publisher], feature, node)
 			}
 			slices.SortFunc(votes, func(a, b weightVote) int { return cmp.Compare(a.value, b.value) })
 			rule := weightRule{colluderCount: f.input.colluderCount, isShrunk: feature > 0}
@@ -111,12 +112,12 @@ func (f *chainFit) combineColumn(index int) {
 }
 
 // mixGenerators averages those of a publisher's generators that hold the weight.
-func (f *chainFit) mixGenerators(publisher int, converted []linalg.Matrix, feature, node int) weightVote {
+func (f *chainFit) mixGenerators(publisher int, converted []linalg.Matrix, weights []float64, feature, node int) weightVote {
 	description := f.layout.Nodes[node]
 	offset := node - f.layout.Columns[description.Column].NodeOffset
 	var sum, heldSum, heldWeight float64
 	for generator, converter := range f.converters[publisher] {
-		weight := f.input.weights[publisher][generator]
+		weight := weights[generator]
 		value := weight * float64(converted[generator].Row(feature)[offset])
 		sum += value
 		if converter.IsHeld[feature] && converter.IsHeld[description.Feature] {

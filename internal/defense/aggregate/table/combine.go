@@ -167,8 +167,8 @@ func newShareInput(tableSchema *schema.Schema, votes [][]*Vote, weights [][]floa
 	p := &fitInput{schema: tableSchema, colluderCount: colluderCount, votes: votes, weights: weights}
 	for publisher := range votes {
 		p.members = append(p.members, publisher)
-		p.publisherShares = append(p.publisherShares, mixShares(votes[publisher], weights[publisher]))
 	}
+	p.publisherShares = mixPresentShares(votes, weights, colluderCount)
 	p.shares = make([][]float64, len(tableSchema.Columns))
 	parallel.RunTasks(len(p.shares), func(column int) { p.shares[column] = p.combineShares(column) })
 	return p

@@ -79,7 +79,10 @@ func (f *labelFit) combineLogit(converters [][]*voteConverter, logitIndex int) [
 		for _, converter := range converters[publisher] {
 			converted[publisher] = append(converted[publisher], converter.convertLogit(logitIndex))
 		}
-		votes[publisher] = mixVectors(converted[publisher], f.weights[publisher])
+	})
+	weights := discountEffects(f.weights, converted, func(values []float32) []float32 { return values[:f.basis.CellCount] })
+	parallel.RunTasks(len(votes), func(publisher int) {
+		votes[publisher] = mixVectors(converted[publisher], weights[publisher])
 	})
 	classHolders := f.holders[f.schema.LabelIndex()][logitIndex]
 	if f.basis.LogitCount == 1 {
