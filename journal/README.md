@@ -84,6 +84,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [table-poisons](table-poisons.md) | Adaptive poisons that broke that fit, and their null control | The fit that they attack, by [table-view-votes](table-view-votes.md) |
 | [table-consensus-sensitivity](table-consensus-sensitivity.md) | The label fit of 0.3.0 | By [table-view-votes](table-view-votes.md) |
 | [table-consensus-network](table-consensus-network.md) | The network of 0.3.0 | By [table-view-network-scores](table-view-network-scores.md) |
+| [view-drift](view-drift.md) | Discounting outdated generators | |
 | [table-view-votes](table-view-votes.md) | The label model from cached votes | |
 | [table-view-network-scores](table-view-network-scores.md) | The network from pairs and scores | By [chain-view](chain-view.md) |
 | [scan-consensus-labeler](scan-consensus-labeler.md) | Voters distilled into one network | By [scan-voted-view](scan-voted-view.md) |

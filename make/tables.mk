@@ -1,4 +1,8 @@
-.PHONY: evaluate-tables evaluate-table-peers
+.PHONY: evaluate-tables evaluate-table-peers evaluate-ten-years
+
+# Forty quarterly refreshes with drift on a live alliance. It takes about 40 minutes.
+evaluate-ten-years: build $(EVAL_PYTHON)
+	$(EVAL_PYTHON) -m bench.evaluation.ten_years --work-directory out/ten-years
 
 # Quality and single-core fit time of the table generator.
 evaluate-tables: build $(EVAL_PYTHON)

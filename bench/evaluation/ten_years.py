@@ -36,17 +36,20 @@ SCHEMA = {
 }
 
 
-def simulate_patients(seed: int, site: int, quarter: int, count: int) -> pd.DataFrame:
+def simulate_patients(
+    arguments: argparse.Namespace, site: int, quarter: int, count: int
+) -> pd.DataFrame:
     """Return new patients of one site in one quarter."""
+    seed, drift = arguments.seed, 0 if arguments.stationary else quarter / QUARTER_COUNT
     first, last = np.random.default_rng(seed).normal(0, 0.4, (2, len(FEATURES)))
-    angle = np.pi / 2 * quarter / QUARTER_COUNT
+    angle = np.pi / 2 * drift
     random = np.random.default_rng([seed, site, quarter, count])
     values = random.normal(size=(count, len(FEATURES)))
     values += 0.5 * random.normal(size=(count, 1))
     values += np.random.default_rng([seed, site]).normal(0, 0.2, len(FEATURES))
-    values[:, :2] += quarter / QUARTER_COUNT
+    values[:, :2] += drift
     logits = values @ (np.cos(angle) * first + np.sin(angle) * last)
-    rate = 0.38 if quarter > QUARTER_COUNT - 3 else 0.11
+    rate = 0.38 if drift and quarter > QUARTER_COUNT - 3 else 0.11
     intercept = brentq(lambda value: expit(logits + value).mean() - rate, -20, 20)
     outcomes = random.random(count) < expit(logits + intercept)
     return pd.DataFrame(values, columns=FEATURES).assign(outcome=outcomes.astype(int))
@@ -100,8 +103,9 @@ class Alliance:
         """Return the ID of the quarter's generator."""
         path = self.directory / f"input-{site}.parquet"
         count = self.arguments.patients
-        simulate_patients(self.arguments.seed, site, quarter, count).to_parquet(path)
-        result = self.run_site_command(site, "train", "--table=labs", "--input", path)
+        simulate_patients(self.arguments, site, quarter, count).to_parquet(path)
+        flags = ["--table=labs", "--one-row-per-patient", "--input", path]
+        result = self.run_site_command(site, "train", *flags)
         return str(result["artifacts"][0]["id"])
 
     def publish_generators(self, site: int, generators: list[str]) -> None:
@@ -144,9 +148,8 @@ def run_year(alliance: Alliance, year: int) -> pd.DataFrame:
     time.sleep(61 - time.time() % 60)  # Sites announce refreshes at the full minute.
     with ThreadPoolExecutor(len(SITES)) as pool:
         list(pool.map(alliance.publish_generators, SITES, generators))
-    seed = alliance.arguments.seed
     patients = pd.concat(
-        simulate_patients(seed, site, 4 * year, 9999) for site in SITES
+        simulate_patients(alliance.arguments, site, 4 * year, 9999) for site in SITES
     )
     print(
         f"year {year}: {seconds / 4 / len(SITES):.2f} CPU s a fit;",
@@ -163,6 +166,7 @@ def main() -> None:
     parser.add_argument("--work-directory", type=Path, required=True)
     parser.add_argument("--patients", type=int, default=10_000, help="for each fit")
     parser.add_argument("--settle-seconds", type=int, default=100)
+    parser.add_argument("--stationary", action="store_true", help="no drift")
     parser.add_argument("--seed", type=int, default=1)
     alliance = Alliance(parser.parse_args())
     alliance.directory.mkdir(parents=True)

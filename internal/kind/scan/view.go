@@ -47,14 +47,20 @@ func (Kind) FitView(pool *aggregate.Pool) (*aggregate.Result, error) {
 	return result, nil
 }
 
-// computeShare divides a site's rows by epsilon, so that a cheap refresh does not displace a
-// better generator. A site that misstates its epsilon changes only its own vote.
+// computeShare divides a site's rows by epsilon. A generator's part fades with the epsilon of the later ones, so that
+// the view follows the present, and yet a cheap refresh does not displace a better generator. A site that misstates
+// its epsilon changes only its own vote.
 func computeShare(p aggregate.Publisher, generator aggregate.Generator) float64 {
-	var totalEpsilon float64
-	for _, other := range p.Generators {
-		totalEpsilon += other.Epsilon
+	const keptSharePerRefresh = 0.4
+	var ownWeight, totalWeight, laterEpsilon float64
+	for _, other := range slices.Backward(p.Generators) {
+		weight := other.Epsilon * math.Pow(keptSharePerRefresh, laterEpsilon/other.Epsilon)
+		if other.ID == generator.ID {
+			ownWeight = weight
+		}
+		totalWeight, laterEpsilon = totalWeight+weight, laterEpsilon+other.Epsilon
 	}
-	return generator.Epsilon / totalEpsilon
+	return ownWeight / totalWeight
 }
 
 // loadVoter returns the voter that all generators of publisher share.

@@ -88,7 +88,7 @@ func (f *chainFit) combineColumn(index int) {
 			converted[publisher] = append(converted[publisher], converter.ConvertColumn(index))
 		}
 	}
-	weights := discountEffects(f.input.weights, converted, func(m linalg.Matrix) []float32 { return m.Data })
+	weights := f.discountColumn(index, converted)
 	votes := make([]weightVote, len(converted))
 	for feature := range column.FeatureOffset {
 		for offset := range column.NodeCount {
@@ -112,7 +112,12 @@ func (f *chainFit) combineColumn(index int) {
 }
 
 // mixGenerators averages those of a publisher's generators that hold the weight.
-func (f *chainFit) mixGenerators(publisher int, converted []linalg.Matrix, weights []float64, feature, node int) weightVote {
+func (f *chainFit) mixGenerators(
+	publisher int,
+	converted []linalg.Matrix,
+	weights []float64,
+	feature, node int,
+) weightVote {
 	description := f.layout.Nodes[node]
 	offset := node - f.layout.Columns[description.Column].NodeOffset
 	var sum, heldSum, heldWeight float64

@@ -168,7 +168,7 @@ func newShareInput(tableSchema *schema.Schema, votes [][]*Vote, weights [][]floa
 	for publisher := range votes {
 		p.members = append(p.members, publisher)
 	}
-	p.publisherShares = mixPresentShares(votes, weights, colluderCount)
+	p.publisherShares = mixPresentShares(tableSchema, votes, weights, colluderCount)
 	p.shares = make([][]float64, len(tableSchema.Columns))
 	parallel.RunTasks(len(p.shares), func(column int) { p.shares[column] = p.combineShares(column) })
 	return p

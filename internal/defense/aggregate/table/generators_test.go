@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/stat"
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
@@ -30,7 +31,9 @@ var wideSchema = func() *schema.Schema {
 // drawGeneratorRows imitates a private generator, which keeps a share of each true effect and adds noise to it.
 func drawGeneratorRows(random *rand.Rand, keptShare, noise float64) *batch.Batch {
 	rows := batch.New(wideSchema, 10_000)
-	logits := slices.Repeat([]float64{-1.5}, rows.RowCount)
+	// It also keeps the label's share, which falls with the intercept over the root of 1 + 0.127 Σ slope².
+	intercept := -1.5 * math.Sqrt((1+0.394*keptShare*keptShare+1.52*noise*noise)/1.398)
+	logits := slices.Repeat([]float64{intercept}, rows.RowCount)
 	for index, codes := range rows.Columns[1:] {
 		slope := keptShare*computeTrueSlope(index) + noise*random.NormFloat64()
 		for row := range codes {
@@ -91,6 +94,42 @@ func TestRefreshesDoNotMakeTheViewWorse(t *testing.T) {
 		}
 		require.InDelta(t, clampValue(meanWeight, test.minWeight, test.maxWeight), meanWeight, 1e-9, name)
 	}
+}
+
+func TestViewFollowsDriftDespiteAColluder(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	random := rand.New(rand.NewPCG(4, 0))
+	drawVote := func(isPresent bool) *Vote {
+		rows := drawGeneratorRows(random, 1, 0.05)
+		for row := 0; isPresent && row < rows.RowCount; row++ {
+			rows.Columns[1][row] = 19 - rows.Columns[1][row] // This reverses the strongest effect.
+			rows.Columns[3][row] = byte(min(max(int(rows.Columns[2][row])+random.IntN(9)-4, 0), 19))
+			rows.Labels()[row] |= byte(random.Float64() + 0.25)
+		}
+		return ComputeVote(wideSchema, []*batch.Batch{rows})
+	}
+	var votes, presentVotes [][]*Vote
+	for publisher := range 8 {
+		// The old generators have the higher epsilon. The colluder's drift is the opposite of the others'.
+		old, present := drawVote(publisher == 0).WithEpsilon(3), drawVote(publisher != 0)
+		votes, presentVotes = append(votes, []*Vote{old, old, old, present}), append(presentVotes, []*Vote{present})
+	}
+	summarize := func(votes [][]*Vote) []float64 {
+		model, _ := Combine(wideSchema, votes, 1)
+		rows, _ := model.Render(nil, [32]byte{}, 40_000)
+		columns := make([][]float64, 4)
+		for index := range columns {
+			for _, code := range rows.Columns[index] {
+				columns[index] = append(columns[index], float64(code))
+			}
+		}
+		return []float64{
+			stat.Mean(columns[0], nil),
+			stat.Correlation(columns[0], columns[1], nil),
+			stat.Correlation(columns[2], columns[3], nil),
+		}
+	}
+	require.InDeltaSlice(t, summarize(presentVotes), summarize(votes), 0.02)
 }
 
 func TestEqualGeneratorsAreWeighedBySquaredEpsilon(t *testing.T) {

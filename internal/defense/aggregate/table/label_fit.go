@@ -80,7 +80,9 @@ func (f *labelFit) combineLogit(converters [][]*voteConverter, logitIndex int) [
 			converted[publisher] = append(converted[publisher], converter.convertLogit(logitIndex))
 		}
 	})
-	weights := discountEffects(f.weights, converted, func(values []float32) []float32 { return values[:f.basis.CellCount] })
+	weights := discountEffects(f.weights, f.colluderCount, func(publisher, generator int) []float32 {
+		return converted[publisher][generator][:f.basis.CellCount]
+	})
 	parallel.RunTasks(len(votes), func(publisher int) {
 		votes[publisher] = mixVectors(converted[publisher], weights[publisher])
 	})

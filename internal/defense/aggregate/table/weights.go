@@ -36,7 +36,7 @@ func weighByEpsilon(votes [][]*Vote) [][]float64 {
 
 // weighGenerators divides each publisher's one vote among its generators by what they know. Epsilon
 // alone does not tell that, since a generator of few patients has it in full. So it also measures how
-// well each one's effects correlate with a preliminary consensus, in which all have equal weights unless outdated.
+// well each one's effects correlate with a preliminary consensus, in which all have equal weights.
 func weighGenerators(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) [][]float64 {
 	weights := make([][]float64, len(votes))
 	agreements := make([][]agreement, len(votes))
@@ -50,7 +50,6 @@ func weighGenerators(tableSchema *schema.Schema, votes [][]*Vote, colluderCount 
 	p := newFitInput(tableSchema, votes, weights, colluderCount)
 	for _, class := range p.classes[:min(len(p.classes), maxWeighedClassCount)] {
 		converted := p.convertVotes(class)
-		p.weights = discountEffects(weights, converted, func(values []float64) []float64 { return values[:p.basis.CellCount] })
 		consensus := p.combineClass(class, converted)
 		for publisher, generators := range converted {
 			for generator, values := range generators {

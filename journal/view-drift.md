@@ -1,0 +1,50 @@
+# A view that follows the present
+
+## Problem
+
+A site's vote mixes its newest three generators and its three costliest, by epsilon and signal. An outcome rose from 11%
+to 38%, and after three such quarters the view said 26%. If the first generator covered a long history, its weight was
+thousands of times the others', and the view stayed at 13%. A reversed association kept its old sign.
+
+## Options
+
+The figures are of real generators at epsilon 1 on a simulated table of 11 columns, with 30 sites, in one run. A quarter has
+5,000 patients, a history 60,000, and a tiny refresh 1,500. The error is that of the label's log odds.
+
+| Case | Before | Signs of the changes | Largest change, all coefficients | **Chosen** |
+|---|---|---|---|---|
+| Share of the outcome (38%), one quarter after its rise | 22% | 38% | 38% | 38% |
+| The same after three quarters, with a history | 13% | 38% | 38% | 38% |
+| Slope (−0.30, or −0.23 in a fresh view), three quarters after it reversed | 0.19 | 0.01 | −0.22 | −0.22 |
+| The same, with a history | 0.30 | 0.28 | −0.24 | −0.24 |
+| No drift: error with one generator; with six | 0.80; 0.74 | 0.80; 0.74 | 0.80; 0.75 | 0.80; 0.74 |
+| No drift: error with a history (0.27), and three tiny refreshes | 0.28 | **0.64** | **0.48** | 0.28 |
+
+- **A fixed decay by age** was not built for tables. To be within 3 points after three quarters it must keep under half of the
+  weight for each refresh, so it would discard a history without any drift.
+- **Signs of the changes** (the commit "Discount outdated generators by their shares and the agreement of signs") measured how
+  much the publishers agree on all coefficients of a column. One reversed association vanished among the others, and a weak
+  generator's shrinkage, which all publishers share, looked like drift.
+- **The largest significant change** finds the one association. A change toward zero counts only beyond what the newer
+  generator's lower weight explains. I expected that to be enough, but a tiny generator also fills empty tails and missing
+  cells with noise, alike at every site. That moved its curves by up to 0.85, and its cumulative shares by 3 points.
+- **Chosen:** the same, on main effects only, and for a number's shares only between its quartiles.
+
+## The rule
+
+For each age, each column's shares, each column's effects and each label's effects are compared apart, so a change of
+prevalence discards no effect. The change is the winsorized mean over the publishers, less its error margin, and the weight
+of that age falls by exp(−(change / tolerance)²). Colluders can move that mean only within the honest range, and it decides
+only the weights among one publisher's own generators, for which the card's bound already allows.
+
+## What it misses
+
+- A drift of the label's effects that is below the noise. With quarters of 5,000 patients, a rotation by 34 degrees left an
+  error of 0.76, against 0.69 in a fresh view. Shrinkage, not noise, is most of both, which is also why six generators gain so
+  little over one; with ten sites they lost (0.73 to 0.79), as before.
+- An outdated generator deviates from the new consensus: up to 5 of 180 were marked for review, against 1.
+
+## Scans
+
+A scan voter is trained on a mixture of rows, and depends on no other publisher, so it cannot measure common drift. Each
+generator's part falls to 0.4 for as much later epsilon as it had itself. Three equal refreshes leave the older ones 6%.
