@@ -7,14 +7,17 @@ from pathlib import Path
 from .history import Json
 
 
+def compute_rho(record: Json) -> float:
+    """Return the zCDP parameter of one record. A partition's parts are disjoint."""
+    if record["mechanism"] == "partition":
+        return max(map(sum_rho, record["parts"]), default=0)
+    if record["mechanism"] == "gate":
+        return float(record["count"] / record["scale"] ** 2 / 8)
+    return float((record["sensitivity"] / record["scale"]) ** 2 / 2)
+
+
 def sum_rho(records: list[Json]) -> float:
-    """Return the zCDP parameter of records. The parts of a partition are disjoint."""
-    return sum(
-        max(map(sum_rho, record["parts"]), default=0)
-        if record["mechanism"] == "partition"
-        else (record["sensitivity"] / record["scale"]) ** 2 / 2
-        for record in records or []
-    )
+    return sum(map(compute_rho, records or []))
 
 
 def read_rho(site_directory: Path, artifact_id: str) -> float:
