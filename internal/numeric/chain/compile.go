@@ -135,7 +135,7 @@ func (l *Layout) pruneSecondCurves(weights linalg.Matrix) {
 	for index := range l.Columns {
 		if c := &l.Columns[index]; c.IsNumber && len(c.levelShares) > primaryCurveCount {
 			for node, weight := range weights.Row(c.FeatureOffset + 1) {
-				if !l.Nodes[node].ReadsAllFeatures() && max(weight, -weight) < minWeight {
+				if !l.Nodes[node].Kind.ReadsAllFeatures() && max(weight, -weight) < minWeight {
 					weights.Row(c.FeatureOffset + 1)[node] = 0
 				}
 			}

@@ -106,16 +106,14 @@ func (h *Hessian) multiplyDirection(product, direction linalg.Matrix) {
 }
 
 // solveSystems solves (Hessian + penalty)·x = gradient for all blocks of nodes at once, by conjugate
-// gradients. penalties holds a multiple of the identity for each node.
-func (h *Hessian) solveSystems(gradient linalg.Matrix, penalties []float32) linalg.Matrix {
+// gradients. penalties is the diagonal of the penalty, in the shape of the weights.
+func (h *Hessian) solveSystems(gradient, penalties linalg.Matrix) linalg.Matrix {
 	const maxIterationCount, squaredTolerance = 12, 0.01
 	l := h.layout
 	solution, residual, direction, product := l.NewWeights(), cloneMatrix(gradient), l.NewWeights(), l.NewWeights()
 	preconditioner := cloneMatrix(h.Diagonal)
-	for feature := range preconditioner.RowCount {
-		for node, penalty := range penalties {
-			preconditioner.Row(feature)[node] = 1 / (h.Diagonal.Row(feature)[node] + penalty)
-		}
+	for index, penalty := range penalties.Data {
+		preconditioner.Data[index] = 1 / (h.Diagonal.Data[index] + penalty)
 	}
 	var initialNorms, previousNorms []float32
 	for iteration := range maxIterationCount {
@@ -135,7 +133,9 @@ func (h *Hessian) solveSystems(gradient linalg.Matrix, penalties []float32) lina
 		addScaledNodes(next, direction, divideValues(norms, previousNorms))
 		direction, previousNorms = next, norms
 		h.multiplyDirection(product, direction)
-		addScaledNodes(product, direction, penalties)
+		for index, penalty := range penalties.Data {
+			product.Data[index] += penalty * direction.Data[index]
+		}
 		lengths := divideValues(norms, l.dotBlocks(direction, product))
 		addScaledNodes(solution, direction, lengths)
 		linalg.Scale(lengths, -1)

@@ -53,7 +53,7 @@ type Node struct {
 }
 
 // ReadsAllFeatures is false for the nodes that read only the primary features of earlier columns.
-func (n Node) ReadsAllFeatures() bool { return n.Kind == NodeClass || n.Kind == NodeLocation }
+func (k NodeKind) ReadsAllFeatures() bool { return k == NodeClass || k == NodeLocation }
 
 // Layout is the features and nodes of a chain. Weights are a matrix with a row for each feature and a
 // column for each node. A Layout is immutable.
@@ -102,7 +102,7 @@ func NewLayout(tableSchema *schema.Schema, order []int, shares [][]float64, minS
 	l.mask = l.NewWeights()
 	for index, node := range l.Nodes {
 		for feature, isPrimary := range l.IsPrimary[:l.Columns[node.Column].FeatureOffset] {
-			if isPrimary || node.ReadsAllFeatures() {
+			if isPrimary || node.Kind.ReadsAllFeatures() {
 				l.mask.Row(feature)[index] = 1
 			}
 		}

@@ -191,13 +191,23 @@ func clampValue(value, low, high float32) float32 {
 	return value
 }
 
-// computeExp clamps x to ±30, and has a relative error below 1e-4. It takes a third of the time of math.Exp.
+// fractionalPowers holds the bits of 2^(index/256).
+var fractionalPowers = func() (table [256]uint32) {
+	for index := range table {
+		table[index] = math.Float32bits(float32(math.Exp2(float64(index) / 256)))
+	}
+	return table
+}()
+
+// computeExp clamps x to ±30, and has a relative error below 1e-5. Adding roundingOffset leaves the nearest
+// integer in the low bits, without the latency of a conversion.
 func computeExp(x float32) float32 {
-	const exponentBias, mantissaBits = 127, 23
-	x = clampValue(x, -30, 30)
-	exponent := int32(x*math.Log2E + exponentBias + 0.5)
-	r := x - float32(exponent-exponentBias)*math.Ln2
-	return (1 + r + r*r*(1.0/2+r*(1.0/6+r*(1.0/24)))) * math.Float32frombits(uint32(exponent)<<mantissaBits)
+	const roundingOffset, mantissaBits = 3 << 22, 23
+	steps := float32(clampValue(x, -30, 30) * (256 * math.Log2E))
+	rounded := steps + roundingOffset
+	integer := math.Float32bits(rounded)
+	return math.Float32frombits(fractionalPowers[byte(integer)]+integer>>8<<mantissaBits) *
+		(1 + (steps-(rounded-roundingOffset))*(math.Ln2/256))
 }
 
 func computeSigmoid(x float32) float32 { return 1 / (1 + computeExp(-x)) }

@@ -38,16 +38,26 @@ func (l *Layout) NewOptimizer(maxRate, initialDamping float32) *Optimizer {
 }
 
 // TakeStep takes the mean gradient of the log likelihood at Weights, which it overwrites. ridges holds
-// each node's prior precision, divided by the row count.
-func (o *Optimizer) TakeStep(gradient linalg.Matrix, hessian *Hessian, ridges []float32) {
-	shrinkage := cloneMatrix(o.prior)
-	linalg.AddScaled(shrinkage.Data, o.Weights.Data, -1)
-	addScaledNodes(gradient, shrinkage, ridges)
+// each node's prior precision, divided by the row count. The prior is linear beyond each node's element of
+// thresholds, if that is not nil, so it barely shrinks a strong effect. That of a missing node even flattens
+// there, because tests that are ordered together have nearly unbounded weights.
+func (o *Optimizer) TakeStep(gradient linalg.Matrix, hessian *Hessian, ridges, thresholds []float32) {
+	penalties := o.layout.NewWeights()
+	for index, weight := range o.Weights.Data {
+		node, distance := index%len(ridges), weight-o.prior.Data[index]
+		precision := ridges[node]
+		if magnitude := max(distance, -distance); thresholds != nil && magnitude > thresholds[node] {
+			precision *= thresholds[node] / magnitude
+			if o.layout.Nodes[node].Kind == NodeMissing {
+				precision *= thresholds[node] / magnitude
+			}
+		}
+		gradient.Data[index] -= precision * distance
+		penalties.Data[index] = precision + hessian.Curvatures[node]*(minDamping+o.excessDamping)
+	}
 	linalg.MultiplyElements(gradient.Data, o.layout.mask.Data)
 	o.revertOvershoots(gradient)
 
-	penalties := slices.Clone(ridges)
-	linalg.AddScaled(penalties, hessian.Curvatures, minDamping+o.excessDamping)
 	o.excessDamping *= dampingDecrease
 	direction := hessian.solveSystems(gradient, penalties)
 	clear(o.step.Data)
@@ -108,6 +118,7 @@ func (l *Layout) FitWeights(columns [][]byte, priorPrecision float64) linalg.Mat
 				l.ComputeGradient(o.Weights, columns, rows),
 				l.NewHessian(o.Weights, columns, hessianRows, nil),
 				ridges,
+				nil,
 			)
 		}
 	}

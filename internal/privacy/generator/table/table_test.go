@@ -297,3 +297,34 @@ func TestEstimateEmptiesAFalseTailAndKeepsAThinOne(t *testing.T) {
 	// Each of these groups has only as many rows as the noise.
 	require.InEpsilon(t, 0.1, estimateTailShare(0.1), 0.2)
 }
+
+func TestTestsThatAreOrderedTogetherStayMissingTogether(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	const panelCount, panelSize = 4, 4
+	columns := ""
+	for index := range panelCount * panelSize {
+		columns += fmt.Sprintf("{name: c%d, type: integer, min: 0, max: 29},", index)
+	}
+	tableSchema := schema.MustParse("{name: test, kind: table, one_row_per_patient: true, columns: [" + columns + "]}")
+	missing := tableSchema.Columns[0].MissingCode()
+	rows := fitGenerator(t, buildDataset(tableSchema, 8000, func(random *rand.Rand) (row []byte) {
+		for range panelCount {
+			isOrdered := random.IntN(2) == 0
+			for range panelSize {
+				if row = append(row, missing); isOrdered {
+					row[len(row)-1] = byte(random.IntN(int(missing)))
+				}
+			}
+		}
+		return row
+	}), 1).Sample([32]byte{}, 10_000)
+	mismatchShare := 0.0
+	for first := 0; first < len(rows.Columns); first += panelSize {
+		for row, code := range rows.Columns[first] {
+			if (code == missing) != (rows.Columns[first+panelSize-1][row] == missing) {
+				mismatchShare += 1 / float64(panelCount*rows.RowCount)
+			}
+		}
+	}
+	require.Less(t, mismatchShare, 0.03)
+}

@@ -16,9 +16,11 @@ import (
 
 const (
 	maxRate, initialDamping = 1, 1
-	// maxOutputNoise bounds the predicted standard deviation of the privacy noise in a node's log odds. More would
-	// keep more of a rare value's effects, but widen the spread of the votes, and so what colluders can shift.
-	maxOutputNoise = 1.1
+	// maxSparseNoise replaces maxOutputNoise for missing and scale nodes. They have a few strong effects, such as
+	// those of tests that are ordered together, which noise would dilute.
+	maxSparseNoise = 0.25
+	// The prior's slope is at most maxShrinkage standard deviations of a gradient's noise.
+	maxShrinkage = 2
 	// These bound the noise in an outcome's log odds and in each of its weights. Validators reject a batch in
 	// which noise has tied a rare value to an outcome.
 	maxOutcomeNoise, maxOutcomeWeightNoise = 0.8, 0.15
@@ -50,6 +52,9 @@ type fitter struct {
 	clippedFraction float64
 	// curvatureFloor limits how far a rare class's residual is scaled up.
 	curvatureFloor float64
+	// maxOutputNoise bounds the predicted standard deviation of the privacy noise in a node's log odds. More would
+	// keep more of a rare value's effects, but widen the spread of the votes, and so what colluders can shift.
+	maxOutputNoise float64
 	// maxWeightNoise bounds the standard deviation of the privacy noise in one weight, in log odds. It matters
 	// for values that few rows have.
 	maxWeightNoise float64
@@ -96,7 +101,8 @@ func Fit(input Input, accountant *dp.Accountant) linalg.Matrix {
 			}
 			rows := chain.ListRows(len(synthetic[0]), maxHessianRowCount)
 			hessian := f.Layout.NewHessian(f.optimizer.Weights, synthetic, rows, s.weighCurvatures)
-			f.optimizer.TakeStep(s.measureGap(synthetic), hessian, f.chooseRidges(s, hessian))
+			ridges, thresholds := f.chooseRidges(s, hessian)
+			f.optimizer.TakeStep(s.measureGap(synthetic), hessian, ridges, thresholds)
 			if step >= stage.stepCount-stage.averagedCount {
 				linalg.AddScaled(average.Data, f.optimizer.Weights.Data, 1/float32(stage.averagedCount))
 			}
@@ -110,8 +116,9 @@ func Fit(input Input, accountant *dp.Accountant) linalg.Matrix {
 // that are too rare to learn.
 func (f *fitter) chooseLimits() {
 	const clipFactor, minClippedFraction, maxClippedFraction = 1.2, 0.01, 0.3
-	const minCurvatureFloor, maxCurvatureFloor = 0.005, 0.04
+	const minCurvatureFloor, maxCurvatureFloor = 0.005, 0.02
 	const weightNoiseFactor, lowestWeightNoise, highestWeightNoise = 3, 0.3, 0.5
+	const outputNoiseFactor, lowestOutputNoise, highestOutputNoise = 5, 0.9, 1.3
 	weightCount := 0.0
 	for node := range f.Layout.Nodes {
 		for feature := range f.Layout.IsPrimary {
@@ -124,6 +131,7 @@ func (f *fitter) chooseLimits() {
 	noise := math.Sqrt(weightCount) * f.accountant.ComputeSigma(f.getSensitivity(), 1) / rowNorm / f.RowCount
 	f.clippedFraction = min(max(clipFactor*math.Sqrt(noise), minClippedFraction), maxClippedFraction)
 	f.curvatureFloor = min(max(noise, minCurvatureFloor), maxCurvatureFloor)
+	f.maxOutputNoise = min(max(outputNoiseFactor*math.Sqrt(noise), lowestOutputNoise), highestOutputNoise)
 	f.maxWeightNoise = max(highestWeightNoise-weightNoiseFactor*noise, lowestWeightNoise)
 	f.syntheticRowCount = min(max(2/(noise*noise), 2*minSyntheticRowCount), maxSyntheticRowCount)
 }
@@ -200,11 +208,12 @@ func (s *statistic) measureGap(synthetic [][]byte) linalg.Matrix {
 	return gap
 }
 
-// chooseRidges shrinks each node just enough that its noise is within the limits after share of the budget.
-// Noise averages out over the sites of a pool, and shrinkage does not.
-func (f *fitter) chooseRidges(s *statistic, hessian *chain.Hessian) []float32 {
+// chooseRidges shrinks each node just enough that its noise is within the limits.
+// Noise averages out over the sites of a pool, and shrinkage does not. thresholds spares the weights that stand
+// clear of the noise.
+func (f *fitter) chooseRidges(s *statistic, hessian *chain.Hessian) (ridges, thresholds []float32) {
 	const maxRidgeRatio = 1e4
-	ridges := make([]float32, len(f.Layout.Nodes))
+	ridges, thresholds = make([]float32, len(f.Layout.Nodes)), make([]float32, len(f.Layout.Nodes))
 	diagonals := hessian.Diagonal.Transpose()
 	for node := range ridges {
 		sigma := f.accountant.ComputeSigma(f.getSensitivity(), s.spentShare) * s.getUnit(node) / f.RowCount
@@ -215,15 +224,17 @@ func (f *fitter) chooseRidges(s *statistic, hessian *chain.Hessian) []float32 {
 			}
 			return sigma * float64(hessian.Units[node]) * math.Sqrt(variance/float64(hessian.Curvatures[node]))
 		}
-		limit, weightLimit := maxOutputNoise, f.maxWeightNoise
+		limit, weightLimit := f.maxOutputNoise, f.maxWeightNoise
 		if f.Data.Schema.IsOutcome(f.Layout.Columns[f.Layout.Nodes[node].Column].Index) {
 			limit, weightLimit = maxOutcomeNoise, maxOutcomeWeightNoise
+		} else if !f.Layout.Nodes[node].Kind.ReadsAllFeatures() {
+			limit = maxSparseNoise
 		}
 		ridge := sigma * float64(hessian.Units[node]) / weightLimit
 		for ridge < maxRidgeRatio*sigma && predictNoise(ridge) > limit {
 			ridge *= 1.15
 		}
-		ridges[node] = float32(ridge)
+		ridges[node], thresholds[node] = float32(ridge), float32(maxShrinkage*sigma/ridge)
 	}
-	return ridges
+	return ridges, thresholds
 }

@@ -52,21 +52,23 @@ func (c *clipper) visitChunks(weights linalg.Matrix, columns [][]byte, rows []ui
 // measureFeatures writes the squared norm of the integer features that each node reads.
 func (c *clipper) measureFeatures(squaredNorms []int64, features []float32) {
 	var all, primary int64
+	columns, nodes, isPrimary := c.layout.Columns, c.layout.Nodes, c.layout.IsPrimary[:len(features)]
 	feature := 0
-	for index := range c.layout.Columns {
-		column := &c.layout.Columns[index]
-		for ; feature < column.FeatureOffset; feature++ {
+	for index := range columns {
+		column := &columns[index]
+		for end := column.FeatureOffset; feature < end; feature++ {
 			integer := int64(features[feature] * chain.FeatureUnit)
 			all += integer * integer
-			if c.layout.IsPrimary[feature] {
+			if isPrimary[feature] {
 				primary += integer * integer
 			}
 		}
-		for node := column.NodeOffset; node < column.NodeOffset+column.NodeCount; node++ {
-			squaredNorms[node] = primary
-			if c.layout.Nodes[node].ReadsAllFeatures() {
-				squaredNorms[node] = all
+		for node, end := column.NodeOffset, column.NodeOffset+column.NodeCount; node < end; node++ {
+			squaredNorm := primary
+			if nodes[node].Kind.ReadsAllFeatures() {
+				squaredNorm = all
 			}
+			squaredNorms[node] = squaredNorm
 		}
 	}
 }
