@@ -1,4 +1,4 @@
-.PHONY: evaluate-tables evaluate-table-peers evaluate-ten-years
+.PHONY: evaluate-tables evaluate-table-views evaluate-table-peers evaluate-ten-years
 
 # Forty quarterly refreshes with drift on a live alliance. It takes about 40 minutes.
 evaluate-ten-years: build $(EVAL_PYTHON)
@@ -7,6 +7,10 @@ evaluate-ten-years: build $(EVAL_PYTHON)
 # Quality and single-core fit time of the table generator.
 evaluate-tables: build $(EVAL_PYTHON)
 	GOMAXPROCS=1 $(EVAL_PYTHON) -m bench.evaluation.table_quality $(DATA_DIRECTORY)
+
+# The consensus view of BRFSS sites, on columns other than the label.
+evaluate-table-views: build $(EVAL_PYTHON)
+	$(EVAL_PYTHON) -m bench.evaluation.table_views $(DATA_DIRECTORY)
 
 # dpmm pins old releases of NumPy and pandas, so it needs its own environment.
 evaluate-table-peers:
