@@ -148,6 +148,8 @@ func TestEveryOperatorRouteIsOrderedOrCannotUndoAnother(t *testing.T) {
 		// The first is filed under its own digest. The second is valid only while the named voters are silent.
 		"store-secrets", "declare-lost",
 		"backup", "count-tiles", "verify-pool", "continue-without",
+		// The first only reads. The second stores files that the ledger has, and that never change.
+		"export-files", "import-files",
 	}
 	for _, route := range protocol.ListRoutes() {
 		name := strings.TrimPrefix(route.Path, "/v1/")
