@@ -62,7 +62,7 @@ def score_rows(path: Path, patients: pd.DataFrame) -> dict[str, float]:
     model = LogisticRegression().fit(rows[FEATURES].fillna(0), outcomes)
     scores = model.decision_function(patients[FEATURES])
     auc = roc_auc_score(patients["outcome"], scores)
-    return {"auc": round(auc, 4), "outcome_share": round(outcomes.mean(), 4)}
+    return {"auc": round(auc, 4), "outcome_share": round(float(outcomes.mean()), 4)}
 
 
 class Alliance:

@@ -20,9 +20,17 @@ def sum_rho(records: list[Json]) -> float:
     return sum(map(compute_rho, records or []))
 
 
-def read_rho(site_directory: Path, artifact_id: str) -> float:
+def read_records(site_directory: Path, artifact_id: str) -> list[Json]:
     (path,) = site_directory.glob(f"private-reports/*-{artifact_id[:8]}.noise.json")
-    return sum_rho(json.loads(path.read_text())["records"])
+    records: list[Json] = json.loads(path.read_text())["records"]
+    return records
+
+
+def describe_noise(site_directory: Path, artifacts: list[Json]) -> Json:
+    """Return each artifact's rho, and whether the first includes the input check."""
+    records = [read_records(site_directory, artifact["id"]) for artifact in artifacts]
+    mechanisms = {record["mechanism"] for first in records[:1] for record in first}
+    return {"rhos": list(map(sum_rho, records)), "has_gate": "gate" in mechanisms}
 
 
 def convert_rho(rho: float, delta: float) -> float:

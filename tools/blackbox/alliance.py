@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from .accounting import read_rho
+from .accounting import describe_noise
 from .api import Client, get_client_context, read_profile, retry_call
 from .history import Json, Recorder
 from .processes import Binary, Server
@@ -209,7 +209,7 @@ class Alliance:
             site=site.name,
             epsilon=epsilon,
             artifacts=artifacts,
-            rhos=[read_rho(site.directory, artifact["id"]) for artifact in artifacts],
+            **describe_noise(site.directory, artifacts),
             error=result.stderr[-400:] if result.returncode else "",
         )
         return artifacts

@@ -24,7 +24,7 @@ from .operation_checks import (
 MIN_SCORE_COUNT = 5
 PUBLISHERS_PER_COLLUDER = 5
 DEFAULT_DELTA = 1e-9
-# The first fit of `site train` pays for the input check with this much more noise.
+# A first fit that records no input check pays for it with this much more noise.
 INPUT_CHECK_NOISE_FACTOR = 1.006
 # Smaller than the smallest model file, which has about 11 KB.
 MAX_METADATA_SIZE = 4096
@@ -134,7 +134,8 @@ def check_budgets(history: History) -> Iterator[str]:
 def check_training(history: History) -> Iterator[str]:
     for event in history.events["train"]:
         for index, rho in enumerate(event["rhos"]):
-            factor = INPUT_CHECK_NOISE_FACTOR**2 if index == 0 else 1
+            is_complete = index > 0 or event.get("has_gate")
+            factor = 1 if is_complete else INPUT_CHECK_NOISE_FACTOR**2
             epsilon = convert_rho(rho * factor, DEFAULT_DELTA)
             # The tolerance covers the grid of orders in convert_rho.
             if epsilon > event["epsilon"] * 1.00001:
