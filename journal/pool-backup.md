@@ -39,7 +39,26 @@ parsed here, and the transport has no proxy and refuses any other host. It follo
 
 ## Measurements
 
-See `tools/measure-backup`.
+`tools/measure-backup`, with 3 coordinators, 5 storage nodes and the backup on one virtual disk, and a cold page cache. "Disk" is a
+direct sequential write of as many bytes, after each run. A restore's rate counts its shards, 2.5 times the backup's bytes. In MB/s:
+
+| Machine and pool | Backup / disk | Share | Restore / disk | Share |
+|---|---|---|---|---|
+| 32 idle cores, 4,024 files of labs, 1.6 GB | 630/1,579, 745/1,685, 848/2,064 | 40 to 44% | Failed; see below | |
+| 32 idle cores, 163 files of scans, 365 MB | 700/4,084, 805/4,510, 806/4,495 | 17 to 18% | 1,654/2,023, 1,098/2,198, 1,175/2,304 | 50 to 82% |
+| Overloaded, 3 cores a process, 2,355 files | 295/1,328 | 22% | 1,149/680 | 169% |
+| The same, 4,231 files | 270/455 | 59% | 822/400 | 205% |
+
+The goal of 60% is missed for backups. One disk both reads and writes here, and the runs last 0.5 to 6 s. A backup also
+decompresses and hashes each file: verification, which does only that, ran at 0.7 to 1.7 GB/s on 32 cores, and at 0.5 GB/s on 3.
+The check stays, because no later run copies a file again. A restore first did the same, and wrote 518 to 618 MB/s of shards on the
+overloaded machine. An increment without new files takes 0.1 to 0.2 s.
+
+The three failed restores lost their error messages. The tool deletes every catalog but keeps the ledger, and a tile that is sealed
+after the backup then blocks the catalogs. With a wait for sealing, the same workload was restored on the other machine.
+
+At 3,000 batches a minute, 21 full backups in a row changed the accepted rate from 2,984 to 2,980, and the p99 latency from 106 to
+134 ms (one run each).
 
 ## What does not scale yet
 
@@ -47,3 +66,5 @@ See `tools/measure-backup`.
   digest, so no chunk of a snapshot repeats. The archives' commands since the last snapshot could be copied instead.
 - The manifest and the listing of the packs grow by one entry for each 32 MiB, in memory too.
 - No run had more than a few thousand files.
+- If the ledger survives, but every catalog and a tile newer than the backup are lost, no catalog can be rebuilt. The ledger must
+  then be restored from the backup too, under a new pool ID.
