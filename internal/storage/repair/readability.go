@@ -21,6 +21,16 @@ type shardSurvey struct {
 	hasAnswered map[string]bool
 }
 
+// hasFewerAnswers reports whether the survey has asked any node, and fewer than minCount have answered.
+func (survey shardSurvey) hasFewerAnswers(minCount int) bool {
+	for _, hasAnswered := range survey.hasAnswered {
+		if hasAnswered {
+			minCount--
+		}
+	}
+	return len(survey.hasAnswered) > 0 && minCount > 0
+}
+
 // listPresentShards serves protocol.ListPresentShards. It fails instead of denying a shard that it cannot look up.
 func (s *Service) listPresentShards(
 	_ context.Context, _ protocol.Peer, attempts []protocol.Attempt,

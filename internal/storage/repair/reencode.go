@@ -147,6 +147,9 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 			return !s.canMoveShards(plan, layout) && !s.store.HasFullNodes()
 		}),
 	)
+	if survey.hasFewerAnswers(plan.GetMinReencodingCount()) {
+		return errTooFewNodes // After a brief stall, the silent nodes' shards would seem lost, and be rewritten.
+	}
 	var mutex sync.Mutex
 	var replacements []protocol.LayoutReplacement
 	replace := func(ctx context.Context, previous *protocol.Layout) (err error) {
