@@ -84,6 +84,16 @@ func requireVerdict(t *testing.T, check *InputCheck, expectedText string) {
 	require.Error(t, check.DrawVerdict())
 }
 
+func TestThirdClassThatMayBeBlankIsReportedButNotRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	threeClasses := schema.MustParse(`{name: t, kind: table, patient_id: id, max_rows_per_patient: 1, label: y,
+columns: [{name: x, type: integer, min: 0, max: 99}, {name: y, type: category, values: [a, b, c]}]}`)
+	content := formatCohort("id,x,y", "#,5,a", "#,5,b") + formatPatients(10_000, 11_000, "#,5,")
+	check, _ := export{schema: threeClasses, content: content}.newCheck(t, createSite(t), gateOptions)
+	require.Contains(t, fmt.Sprint(check.ListFindings()), `only 0 patients have the class "c"`)
+	requireVerdict(t, check, "")
+}
+
 // Each fault is refused with the mapping line that settles it, after which every case has its label.
 func TestFaultThatLosesAClassIsRefusedUntilItIsSettled(t *testing.T) {
 	const long = "long: {code: code, value: value}\ncolumns: {x: {codes: X}, y: {default: 0, "
