@@ -98,6 +98,23 @@ That predates the sync of the acknowledged position, once a second beside the co
 - **A stale probe.** A candidate kept copying from a coordinator whose removal the copy had just applied, because its clock
   stands still during a copy, and so the answer never expired.
 
+## A host that reboots during a zone outage
+
+If that host has both kinds of node, neither tier keeps a recovered majority, and the default waits for `declare-lost`. With three
+hosts, the model's `continue-after-a-host-reboot` is the proof: 1 and 2 acknowledge an entry while 3 is cut off, 2 falls silent, and 1
+reboots with an old disk. Hosts 1 and 3 then hold what they would after a harmless reboot, so whatever continues there loses the entry here.
+
+| Option, by argument | Why not |
+|---|---|
+| Take the votes of a silent zone, so that host 3 knows that nothing was acknowledged without it | If the zone returns while host 3 fails, a running majority needs an operator. That only moves the limit to two overlapping outages, which need no reboot. |
+| Trust a disk after a clean shutdown | An image of a stopped host has that mark too. |
+| Trust host 3 if it led until the reboot | It cannot exclude a later leader without a clock. |
+
+`--silent-node-timeout 30s` accepts that risk. With the tiers on separate hosts, one reboot leaves the other tier's majority recovered.
+
+Three mutants of the model are not in the simulation, which has no restore: that uses RPC and the ledger's state. Two are planted in
+the restore's own tests. The third removes an assumption, so there is no code to mutate.
+
 ## Slow links
 
 At 1 Mbit/s, a chunk of 1 MiB takes 8 s. A stall of 1 s in each made the receiver request a duplicate, which stalled too, and the queue

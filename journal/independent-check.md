@@ -367,3 +367,54 @@ three restarts, two hosts' disks were wiped. Before another, one host's were, an
 | `make simulate-planted-bugs` | 22 of 22 bugs are caught. "Polled log not copied" was shown with 100 schedules; with the target's 1,000, that mutant had not finished after 4 minutes. |
 | `make check-panel-bugs` | 12 of 12 bugs are caught. |
 | `make check-mutations` | 11 of 11 bugs are reported. |
+
+## Each check, and the test beside it
+
+| Promise | What `make verify` checks | Also in `make test` |
+|---|---|---|
+| P1 | Two sites' decrypted traffic and logs hold no planted ID, record or model fragment. | `TestNothingThatASiteSendsOrLogsHoldsARecordOrModel` |
+| P2 | Three restarted storage nodes return every acknowledged file. | `TestAcknowledgedFilesSurviveEveryMinority` |
+| P3 | The epsilon passed to `site train` stays within both caps. | `TestBudgetIsExactAndChargedOnce` |
+| P4 | All responses for a release ID agree, also once it is sealed. | `TestReleaseIDKeepsItsFirstOutcome` |
+| P5 | Every checkpoint, proof and view matches the final log. | `TestCheckpointsExposeForksAndForgeries` |
+| P6 | The log holds exactly the acceptances. | `TestOnlyAcceptedReleasesEnterThePool` |
+| P7 | Nothing is accepted while only four validators run. | `TestLedgerChecksEveryScore` |
+| Sealing changes no answer. | Repeats, pages, proofs, recalls and exports run on records that tiles hold, also after wipes and a node's replacement. | `TestSealingChangesNoOutcomeAndNoAnswer` |
+| Tiles survive a minority, and never look absent. | Restarted coordinators answer `unavailable` without storage nodes, and export the whole trail with three. | `TestSealedHistorySurvivesEachMinorityInTurn` |
+| Backups are incremental and complete. | Each holds every listed tile and rewrites none. `restore-tiles` recovers the trail after all storage disks are deleted. | `TestBackupAloneRestoresSealedHistory` |
+| Restores, replacements and `declare-lost` keep every acknowledged release and verdict. | Every other check spans them. One backup precedes the load and the rotations, and in an upgrade every seal; the other is incremental. | `TestEachDisasterHasItsRecovery` |
+| Members follow a key rotation, and retired keys are refused. | Two rotations, with an offline site and node. No node accepts an old certificate, and later notes have the new key. | `TestRetiredPoolKeyIsRefused` |
+| A revoked key stays refused. | The leader never answers it again, and it cannot follow a rotation. | `TestNewKeyRevokesAStolenCopy` |
+| Only a table's members take part. | No other site publishes, scores or votes. A removed site is refused, but its repeats keep their outcome. | `TestOnlyMembersChargePublishAndScore` |
+| The audit trail is append-only. | Complete and incremental exports verify, and are prefixes of the last. | `TestEditedExportIsCaught` |
+| An upgrade keeps data, pinned views and service. | Every honest publish is acknowledged while nodes restart, and earlier views keep their rows. | `TestStoredAllianceServesItsPoolAndAcceptsReleases` |
+| Pinned versions need no coordinator. | The log, its files and `pool pull` work without any, after the rotations. | `TestPinnedVersionSurvivesGrowthRecallAndOutage` |
+| One broken link does not stop the exchange. | A release is accepted during each of five cuts. | `TestACapableNodeIsResponsibleUnderEverySetOfBrokenLinks` |
+| Nodes recover without an operator. | Within 90 s of a disk fault. No release stays pending. | `TestEveryFaultActionKeepsThePromises` |
+| Reads wait but do not fail, and overload gives a retry time. | A burst of 188 publishes and 300 readers. | `TestOverloadRefusesBusySitesQuicklyAndKeepsTheGoodput` |
+| A view has enough publishers, and no recalled source or published image. | Every model entry, and 50 fragments of a scan batch. | `TestUnsafeModelIsWithdrawnFromLaterVersionsOnly` |
+| Misread input is refused at no cost. | The budget is unchanged, and each fit's noise pays for the check. | `TestDrawCostBoundsTheDivergenceAtEveryOrder` |
+| Swapped labels are rejected. | No batch of the mislabeled site is in the log. | `TestDemoRejectsPoisonAndTrainsAUsefulModel` |
+
+## Runs before the epoch change
+
+The runs below are of `4b21db0`, on AMD EPYC virtual machines. None had a violation or lacked evidence.
+
+| Run | Sites | Publishes | Accepted | Faults | Answers about sealed records |
+|---|---|---|---|---|---|
+| `make verify-main`, on 8 cores | 60 | 3,030 | 2,156 | 42 | 8,466 |
+| The same, upgrading from 0.4.0 | 30 | 4,027 | 2,941 | 44 | 11,789 |
+| The same, upgrading from 0.3.0, at half the rate | 30 | 2,181 | 1,576 | 42 | 11,056 |
+| Five hosts of 2 cores, with `--operator` | 24 | 2,236 | 1,619 | 33 | 6,370 |
+
+The hosts had two partitions and ten power losses. Seven of those hit all five at once: two with two wiped hosts, and
+four in the phase of key rotations.
+
+| Command | Result |
+|---|---|
+| The [workloads](../docs/reference/workloads.md) `budget_race`, `peak_failover` and `node_faults`, with seed 11 | No violation; 2 of 1,959 honest batches rejected, and none refused |
+| `make simulate`: the ledger, seals, Raft, recovery and panels under seeded faults | 100,000 schedules pass at `77786b9` |
+| `make simulate-planted-bugs` | 27 of 27 replication bugs and 15 of 15 sealing bugs are caught at `77786b9` |
+| `make check-panel-bugs` | 14 of 14 at `f679010` |
+| `make check-mutations` | 11 of 11 at `f679010` |
+| `make test-blackbox` | Each check of `make verify` fails on a mutated history |

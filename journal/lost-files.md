@@ -36,6 +36,10 @@ about one page of unmigrated layouts a second, but only while their number does 
 - Replacing a dead node before the new one ran rewrote every file, because an interrupted migration might have given the new node
   another slot's shard. Slots are now assigned through each interrupted membership in turn, so that cannot happen. We first dropped
   the old check altogether; `TestAddedNodeThatHoldsAnotherShardStillGetsItsOwn` failed, and it stays for a node that answers and refuses.
+- `TestAddingAndRemovingANodeRewritesNoFile` failed once, and not in 124 repeats. A holder that missed one survey counted as having lost
+  its shard, so a stall of all heartbeats made a file unmovable. With every third survey unanswered, the test failed 3 of 3 times; now
+  such a pass is repeated, and it passes 3 of 3 times.
+- An abandoned file whose shards had returned was no missing shard, so status overstated the tolerance until its rewrite.
 
 The tests of this area took 37 s and more each, because they waited for the timeout. They now take 3 to 15 s.
 

@@ -84,3 +84,12 @@ The random faults found nothing. These came from directed cases, and from readin
 
 - Two runs seemed to stay down. The harness had stopped a voter for its removal and then cut the power, which needs `declare-lost`.
 - One checkpoint seemed to be outside the final log. A model had been appended after the checker read that log; it now checks the prefix.
+
+## A new pool ID
+
+`make verify-new-pool` adds the history that was missing. Under load, it twice destroys every coordinator's disk, one storage disk and
+most other archives, restores, and rejoins every member. The new pool must agree with every answer about a restored version or from before
+the backup, refuse each old key, serve no old note, and regain a charge that the backup lacks.
+
+Its first two runs reported faults of the checker. The restore's version includes the entry that names the new pool, and the readers
+kept connections that they had opened with the revoked key. The third run, with the second's seed, had 947 publishes and no violation.
