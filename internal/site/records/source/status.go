@@ -21,32 +21,12 @@ const (
 // Case, punctuation and the word "result" are ignored.
 func ParseStatus(text string) Status {
 	switch normalizeStatus(text) {
-	case "",
-		"final",
-		"finalized",
-		"verified",
-		"authverified",
-		"validated",
-		"complete",
-		"completed",
-		"resulted",
-		"f",
-		"u",
-		"v":
+	case "", "final", "finalized", "verified", "authverified", "validated", "complete", "completed", "resulted",
+		"f", "u", "v":
 		return StatusFinal
 	// The status "unknown" of FHIR does not withdraw a result.
-	case "preliminary",
-		"prelim",
-		"registered",
-		"partial",
-		"pending",
-		"inprocess",
-		"inprogress",
-		"unknown",
-		"p",
-		"i",
-		"r",
-		"s":
+	case "preliminary", "prelim", "registered", "partial", "pending", "inprocess", "inprogress", "unknown", "p",
+		"i", "r", "s":
 		return StatusPreliminary
 	case "corrected", "amended", "appended", "modified", "edited", "editedresultfinal", "c", "a", "b":
 		return StatusCorrected
