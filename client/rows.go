@@ -22,6 +22,14 @@ type Rows struct {
 	// Probabilities is row-major. Each outcome has in turn a probability for each class, or a number's mean.
 	// It is nil in the published view.
 	Probabilities []float32
+
+	buffer []byte
+}
+
+// Release lets a later read reuse the memory of Columns, which the caller must no longer use. It is optional.
+func (r *Rows) Release() {
+	bufferpool.Put(r.buffer)
+	r.Columns, r.buffer = nil, nil
 }
 
 // ReadRows returns the rows of ReadBatch's file, without encoding them.
@@ -30,7 +38,12 @@ func (v *View) ReadRows(ctx context.Context, source Batch) (*Rows, error) {
 	if err != nil {
 		return nil, v.describeReadError(source, err)
 	}
-	return &Rows{Columns: rows.Columns, RowCount: rows.RowCount, Probabilities: probabilities}, nil
+	return &Rows{
+		Columns:       rows.Columns,
+		RowCount:      rows.RowCount,
+		Probabilities: probabilities,
+		buffer:        rows.Bytes(),
+	}, nil
 }
 
 func (v *View) readRows(ctx context.Context, source Batch) (*batch.Batch, []float32, error) {

@@ -9,6 +9,7 @@
 package batchfile
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -166,11 +167,15 @@ func (w *fileWriter) writePredictions(outcome schema.Outcome, predictions []floa
 	var levels []byte
 	if !outcome.Column.IsNumeric() {
 		// A repetition level of 0 starts a row, and 1 continues it.
-		repetitions := make([]byte, countGroups(valueCount))
-		for rowStart := 0; rowStart < valueCount; rowStart += width {
-			for index := rowStart + 1; index < rowStart+width; index++ {
-				repetitions[index/groupSize] |= 1 << (index % groupSize)
+		period := make([]byte, width)
+		for index := range groupSize * width {
+			if index%width != 0 {
+				period[index/groupSize] |= 1 << (index % groupSize)
 			}
+		}
+		repetitions := bytes.Repeat(period, countGroups(rowCount))[:countGroups(valueCount)]
+		if usedCount := valueCount % groupSize; usedCount > 0 {
+			repetitions[len(repetitions)-1] &= 1<<usedCount - 1
 		}
 		levels = appendLevelRun(appendLevelBitmap(nil, repetitions), valueCount)
 	}

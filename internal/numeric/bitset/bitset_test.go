@@ -282,14 +282,17 @@ func TestHistogramsMatchCellByCellCounts(t *testing.T) {
 				expectedCounts[256*index+code] += uint16(labels[row])
 			}
 		}
-		CountByClass(byClass[:], labels, &columns)
+		CountByClass(byClass[:], labels, columns[:])
 		InterleaveColumns(interleaved, TileSize, &columns)
 		CountInterleaved(&counts, interleaved, classRows)
 		require.Equal(t, expected, byClass)
+		columnCount, narrow := 1+rowCount%TileSize, make([][TileSize][256]uint32, 2)
+		CountByClass(narrow, labels, columns[:columnCount])
+		require.Equal(t, expected[1][:columnCount], narrow[1][:columnCount])
 		require.Equal(t, expectedCounts, counts)
 
 		labels[rowCount-1] = 2
-		require.Panics(t, func() { CountByClass(byClass[:], labels, &columns) })
+		require.Panics(t, func() { CountByClass(byClass[:], labels, columns[:]) })
 		require.Panics(t, func() { CountInterleaved(&counts, interleaved, []uint32{uint32(rowCount)}) })
 	}
 }

@@ -13,7 +13,7 @@ import (
 var (
 	hasAVX512 = simd.HasAVX512
 	hasAVX2   = cpu.X86.HasAVX2
-	hasBMI1   = cpu.X86.HasBMI1
+	hasBMI1   = cpu.X86.HasBMI1 && cpu.X86.HasPOPCNT
 )
 
 func partitionVector(sets []uint64, codes []byte, binOfCode *[256]byte) bool {
@@ -125,10 +125,13 @@ func selectRangeVector(set []uint64, codes []byte, low, high byte) int {
 }
 
 func listRowsVector(rows []uint32, set []uint64) (rowCount int, isDone bool) {
-	if !hasAVX512 || len(set) == 0 {
+	switch {
+	case len(set) == 0 || !hasBMI1:
 		return 0, false
+	case hasAVX512:
+		return listRowsAVX512(&rows[0], &set[0], len(set)), true
 	}
-	return listRowsAVX512(&rows[0], &set[0], len(set)), true
+	return listRowsBMI1(&rows[0], &set[0], len(set)), true
 }
 
 func compressCodesVector(output, codes []byte, set []uint64) bool {
@@ -136,24 +139,6 @@ func compressCodesVector(output, codes []byte, set []uint64) bool {
 		compressCodesAVX512(&output[0], &codes[0], &set[0], (len(codes)+WordSize-1)/WordSize)
 	}
 	return hasAVX512
-}
-
-func sumByCodeKernel(sums *[256]uint64, codes []byte, mask, weights []uint64) bool {
-	if hasAVX512 {
-		// Listing the rows first avoids a mispredicted branch in each word.
-		const chunkWordCount = 32
-		var rows [chunkWordCount * WordSize]uint32
-		var chunkWeights [chunkWordCount]uint64
-		for start := 0; start < len(mask); start += chunkWordCount {
-			wordCount, chunk := copy(chunkWeights[:], weights[start:]), codes[start*WordSize:]
-			for _, row := range rows[:listRowsAVX512(&rows[0], &mask[start], wordCount)] {
-				sums[chunk[row]] += chunkWeights[row/WordSize%chunkWordCount]
-			}
-		}
-	} else if hasBMI1 {
-		sumByCodeBMI1(sums, &codes[0], &mask[0], &weights[0], len(mask))
-	}
-	return hasBMI1
 }
 
 func intersectVector(output, first, second []uint64) bool {
@@ -171,12 +156,19 @@ func uniteVector(output, first, second []uint64) bool {
 }
 
 // countByClassKernel returns the number of leading rows that it counted.
-func countByClassKernel(byClass [][TileSize][256]uint32, labels []byte, columns *[TileSize][]byte) int {
+func countByClassKernel(byClass [][TileSize][256]uint32, labels []byte, columns [][]byte) int {
 	if len(labels) == 0 {
 		return 0
 	}
-	pointers := getColumnPointers(columns, len(labels))
-	return countByClassAMD64(&byClass[0], &labels[0], &pointers, len(labels), len(byClass))
+	var padded [TileSize][]byte
+	for index := range padded {
+		padded[index] = columns[min(index, len(columns)-1)]
+	}
+	pointers := getColumnPointers(&padded, len(labels))
+	if len(columns) <= 2 {
+		return countByClass2AMD64(&byClass[0], &labels[0], &pointers, len(labels), len(byClass))
+	}
+	return countByClass8AMD64(&byClass[0], &labels[0], &pointers, len(labels), len(byClass))
 }
 
 // countInterleavedKernel returns the number of leading rows that it counted.

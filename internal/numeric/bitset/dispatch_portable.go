@@ -11,7 +11,6 @@ func skipToExcessVector(_, _ []uint16, _ []float32, _, _ float32) int { return 0
 func selectRangeVector(_ []uint64, _ []byte, _, _ byte) int           { return 0 }
 func listRowsVector([]uint32, []uint64) (int, bool)                   { return 0, false }
 func compressCodesVector(_, _ []byte, _ []uint64) bool                { return false }
-func sumByCodeKernel(_ *[256]uint64, _ []byte, _, _ []uint64) bool    { return false }
 func intersectVector(_, _, _ []uint64) bool                           { return false }
 func uniteVector(_, _, _ []uint64) bool                               { return false }
 func hasTileKernels() bool                                            { return false }
@@ -22,5 +21,5 @@ func clearSmallSharesVector(_, _ []uint16, _, _ uint16) (int, uint64, bool) { re
 
 func findRepeatsVector(*WideTile, []uint32, int, *[LimitCount]byte) (uint32, bool) { return 0, false }
 
-func countByClassKernel([][TileSize][256]uint32, []byte, *[TileSize][]byte) int { return 0 }
-func countInterleavedKernel(*[TileSize * 256]uint16, []byte, []uint32) int      { return 0 }
+func countByClassKernel([][TileSize][256]uint32, []byte, [][]byte) int     { return 0 }
+func countInterleavedKernel(*[TileSize * 256]uint16, []byte, []uint32) int { return 0 }

@@ -1,8 +1,9 @@
 package bitset
 
-// CountByClass increments byClass[labels[row]][c][columns[c][row]] for every row and column c.
+// CountByClass increments byClass[labels[row]][c][columns[c][row]] for every row and column c. There are 1 to
+// TileSize columns, and the counts of any further c are unspecified.
 // Alternating the columns matters, because equal codes make each increment wait for the last.
-func CountByClass(byClass [][TileSize][256]uint32, labels []byte, columns *[TileSize][]byte) {
+func CountByClass(byClass [][TileSize][256]uint32, labels []byte, columns [][]byte) {
 	for row := countByClassKernel(byClass, labels, columns); row < len(labels); row++ {
 		counts := &byClass[labels[row]]
 		for index, codes := range columns {

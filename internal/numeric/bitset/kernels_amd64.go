@@ -23,10 +23,13 @@ func addLookupsAVX2(sums *uint16, codes *byte, steps *[3]uint64, stepCount int, 
 func selectRangeAVX2(set *uint64, codes *byte, bounds *[2]byte, wordCount int)
 
 //go:noescape
-func sumByCodeBMI1(sums *[256]uint64, codes *byte, mask *uint64, weights *uint64, wordCount int)
+func listRowsBMI1(rows *uint32, set *uint64, wordCount int) int
 
 //go:noescape
-func countByClassAMD64(byClass *[8][256]uint32, labels *byte, columns *[8]*byte, count int, keyCount int) int
+func countByClass8AMD64(byClass *[8][256]uint32, labels *byte, columns *[8]*byte, count int, keyCount int) int
+
+//go:noescape
+func countByClass2AMD64(byClass *[8][256]uint32, labels *byte, columns *[8]*byte, count int, keyCount int) int
 
 //go:noescape
 func countInterleavedAMD64(counts *[2048]uint16, interleaved *byte, rows *uint32, count int, keyCount int) int

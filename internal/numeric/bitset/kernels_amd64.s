@@ -909,38 +909,51 @@ word:
 	VZEROUPPER
 	RET
 
-// func sumByCodeBMI1(sums *[256]uint64, codes *byte, mask *uint64, weights *uint64, wordCount int)
-// Requires: BMI
-TEXT ·sumByCodeBMI1(SB), NOSPLIT, $0-40
-	MOVQ sums+0(FP), AX
-	MOVQ codes+8(FP), CX
-	MOVQ mask+16(FP), DX
-	MOVQ weights+24(FP), BX
-	MOVQ wordCount+32(FP), SI
-	XORQ DI, DI
+// func listRowsBMI1(rows *uint32, set *uint64, wordCount int) int
+// Requires: BMI, POPCNT
+TEXT ·listRowsBMI1(SB), NOSPLIT, $0-32
+	MOVQ rows+0(FP), AX
+	MOVQ set+8(FP), CX
+	XORQ DX, DX
+	XORQ BX, BX
+	MOVQ wordCount+16(FP), DI
+	XORQ SI, SI
 
 word:
-	MOVQ  (DX)(DI*8), R8
-	TESTQ R8, R8
-	JZ    next
-	MOVQ  (BX)(DI*8), R9
+	MOVQ    (CX)(SI*8), R8
+	LEAQ    (AX)(DX*4), R10
+	POPCNTQ R8, R9
+	ADDQ    R9, DX
 
-row:
-	TZCNTQ  R8, R10
-	MOVBQZX (CX)(R10*1), R10
-	ADDQ    R9, (AX)(R10*8)
-	BLSRQ   R8, R8
-	JNZ     row
-
-next:
-	ADDQ $0x40, CX
-	INCQ DI
-	CMPQ DI, SI
-	JLT  word
+rows:
+	TZCNTQ R8, R11
+	BLSRQ  R8, R8
+	ADDQ   BX, R11
+	MOVL   R11, (R10)
+	TZCNTQ R8, R11
+	BLSRQ  R8, R8
+	ADDQ   BX, R11
+	MOVL   R11, 4(R10)
+	TZCNTQ R8, R11
+	BLSRQ  R8, R8
+	ADDQ   BX, R11
+	MOVL   R11, 8(R10)
+	TZCNTQ R8, R11
+	BLSRQ  R8, R8
+	ADDQ   BX, R11
+	MOVL   R11, 12(R10)
+	ADDQ   $0x10, R10
+	SUBQ   $0x04, R9
+	JGT    rows
+	ADDQ   $0x40, BX
+	INCQ   SI
+	CMPQ   SI, DI
+	JLT    word
+	MOVQ   DX, ret+24(FP)
 	RET
 
-// func countByClassAMD64(byClass *[8][256]uint32, labels *byte, columns *[8]*byte, count int, keyCount int) int
-TEXT ·countByClassAMD64(SB), NOSPLIT, $8-48
+// func countByClass8AMD64(byClass *[8][256]uint32, labels *byte, columns *[8]*byte, count int, keyCount int) int
+TEXT ·countByClass8AMD64(SB), NOSPLIT, $8-48
 	MOVQ columns+16(FP), AX
 	MOVQ (AX), CX
 	MOVQ 8(AX), DX
@@ -985,6 +998,42 @@ row:
 
 done:
 	MOVQ R12, ret+40(FP)
+	RET
+
+// func countByClass2AMD64(byClass *[8][256]uint32, labels *byte, columns *[8]*byte, count int, keyCount int) int
+TEXT ·countByClass2AMD64(SB), NOSPLIT, $8-48
+	MOVQ columns+16(FP), AX
+	MOVQ (AX), CX
+	MOVQ 8(AX), DX
+	MOVQ 16(AX), BX
+	MOVQ 24(AX), BX
+	MOVQ 32(AX), BX
+	MOVQ 40(AX), BX
+	MOVQ 48(AX), BX
+	MOVQ 56(AX), AX
+	MOVQ byClass+0(FP), AX
+	MOVQ labels+8(FP), BX
+	MOVQ count+24(FP), R8
+	MOVQ keyCount+32(FP), DI
+	MOVQ DI, (SP)
+	XORQ SI, SI
+
+row:
+	MOVBQZX (BX)(SI*1), DI
+	CMPQ    DI, (SP)
+	JGE     done
+	SHLQ    $0x0d, DI
+	ADDQ    AX, DI
+	MOVBQZX (CX)(SI*1), R9
+	INCL    (DI)(R9*4)
+	MOVBQZX (DX)(SI*1), R9
+	INCL    1024(DI)(R9*4)
+	INCQ    SI
+	CMPQ    SI, R8
+	JLT     row
+
+done:
+	MOVQ SI, ret+40(FP)
 	RET
 
 // func countInterleavedAMD64(counts *[2048]uint16, interleaved *byte, rows *uint32, count int, keyCount int) int

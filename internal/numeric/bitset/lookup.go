@@ -1,7 +1,5 @@
 package bitset
 
-import "math/bits"
-
 // AddLookups adds table[codes[i]] to each sums[i].
 func AddLookups(sums []uint16, codes []byte, table *[256]byte) {
 	codes = codes[:len(sums)]
@@ -13,14 +11,14 @@ func AddLookups(sums []uint16, codes []byte, table *[256]byte) {
 // SumByCode adds the weight of each row of mask to the sum of its code. All rows of word w have the
 // weight weights[w].
 func SumByCode(sums *[256]uint64, codes []byte, mask, weights []uint64) {
-	codes = codes[:len(mask)*WordSize]
-	weights = weights[:len(mask)]
-	if sumByCodeKernel(sums, codes, mask, weights) {
-		return
-	}
-	for word, remaining := range mask {
-		for ; remaining != 0; remaining &= remaining - 1 {
-			sums[codes[word*WordSize+bits.TrailingZeros64(remaining)]] += weights[word]
+	// Listing the rows first avoids a mispredicted branch in each word.
+	const chunkWordCount = 32
+	var buffer [chunkWordCount * WordSize]uint32
+	var chunkWeights [chunkWordCount]uint64
+	for start := 0; start < len(mask); start += chunkWordCount {
+		wordCount, chunk := copy(chunkWeights[:], weights[start:len(mask)]), codes[start*WordSize:]
+		for _, row := range ListRows(buffer[:], mask[start:][:wordCount]) {
+			sums[chunk[row]] += chunkWeights[row/WordSize%chunkWordCount]
 		}
 	}
 }

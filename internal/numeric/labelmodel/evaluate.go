@@ -10,6 +10,11 @@ import (
 // maxPairLogit keeps a sum of logits within int32.
 const maxPairLogit = 1 << 24
 
+// effectGroupSize columns share each pass over the sums of main effects.
+const effectGroupSize = 8
+
+func countPaddingColumns(columnCount int) int { return -columnCount & (effectGroupSize - 1) }
+
 // evaluator computes a Model's logits in integers, whose partial sums stay within maxExactInteger.
 type evaluator interface {
 	// addLogits adds the row's logit i, without its intercept, to logits[row*stride+i].
@@ -47,7 +52,7 @@ type panelEvaluator struct {
 
 type logitTables struct {
 	pairScales
-	codes [][256]int16
+	codes [][256]int32
 	// panels is empty if all pair weights are zero.
 	panels []pairPanel
 }
@@ -55,9 +60,11 @@ type logitTables struct {
 func newPanelEvaluator(m *Model) evaluator {
 	e := &panelEvaluator{inputs: newIntegerInputs(m.Inputs)}
 	for _, logit := range m.Logits {
-		tables := logitTables{codes: make([][256]int16, len(logit.Codes))}
+		tables := logitTables{codes: make([][256]int32, len(logit.Codes)+countPaddingColumns(len(logit.Codes)))}
 		for column, codes := range logit.Codes {
-			copy(tables.codes[column][:], codes)
+			for code, effect := range codes {
+				tables.codes[column][code] = int32(effect)
+			}
 		}
 		if len(logit.Pairs) > 0 {
 			tables.panels = e.inputs.buildPanels(logit.Pairs, m.countInputs())
@@ -99,6 +106,11 @@ func (m *Model) ComputeLogits(columns [][]byte) []int32 {
 
 func (e *panelEvaluator) addLogits(logits []int32, stride int, columns [][]byte) {
 	rowCount := len(columns[0])
+	// The tables of the padding are zero.
+	columns = slices.Concat(columns, slices.Repeat(columns[:1], countPaddingColumns(len(columns))))
+	for _, codes := range columns {
+		_ = codes[rowCount-1] // The kernels check no bounds.
+	}
 	inputs := make([]int16, evaluationChunkSize*e.inputs.getStride())
 	pairSums := make([]partialSums, evaluationChunkSize)
 	var sumBuffer [evaluationChunkSize]int32
@@ -117,24 +129,28 @@ func (e *panelEvaluator) addLogits(logits []int32, stride int, columns [][]byte)
 	}
 }
 
-// sumCodes writes the main effects of the rows from start on. It takes four columns in each pass over sums.
+// sumCodes writes the main effects of the rows from start on. columns has a multiple of effectGroupSize elements.
 func (t *logitTables) sumCodes(sums []int32, columns [][]byte, start int) {
 	clear(sums)
-	column := 0
-	for ; column+4 <= len(columns); column += 4 {
-		tables := (*[4][256]int16)(t.codes[column:])
-		first := columns[column][start:][:len(sums)]
-		second := columns[column+1][start:][:len(sums)]
-		third := columns[column+2][start:][:len(sums)]
-		fourth := columns[column+3][start:][:len(sums)]
-		for row := range sums {
-			sums[row] += int32(tables[0][first[row]]) + int32(tables[1][second[row]]) +
-				int32(tables[2][third[row]]) + int32(tables[3][fourth[row]])
-		}
+	for column := 0; column < len(columns); column += effectGroupSize {
+		addEffects(
+			sums,
+			(*[effectGroupSize][]byte)(columns[column:]),
+			start,
+			(*[effectGroupSize][256]int32)(t.codes[column:]),
+		)
 	}
-	for ; column < len(columns); column++ {
-		for row, code := range columns[column][start:][:len(sums)] {
-			sums[row] += int32(t.codes[column][code])
+}
+
+func addEffectsPortable(
+	sums []int32,
+	columns *[effectGroupSize][]byte,
+	start int,
+	tables *[effectGroupSize][256]int32,
+) {
+	for index, codes := range columns {
+		for row, code := range codes[start:][:len(sums)] {
+			sums[row] += tables[index][code]
 		}
 	}
 }

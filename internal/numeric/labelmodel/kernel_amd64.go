@@ -4,10 +4,15 @@
 
 package labelmodel
 
-// copyGroupsAVX2 is copyGroupsPortable without bounds checks. codes must not be empty.
+// copyGroupsAVX2 is copyGroupsPortable without bounds checks. len(codes) must be a positive multiple of 8.
 //
 //go:noescape
 func copyGroupsAVX2(output []int16, stride int, codes []byte, values *[256][4]int16)
+
+// addEffectsAMD64 is addEffectsPortable without bounds checks. sums must not be empty.
+//
+//go:noescape
+func addEffectsAMD64(sums []int32, columns *[8][]byte, start int, tables *[8][256]int32)
 
 // addPanelAVX2 is addPanelPortable without bounds checks. It rounds the rows up to a multiple of 6.
 // Neither sums nor weights may be empty.

@@ -20,7 +20,82 @@ rows:
 	MOVQ    (SI)(DI*8), DI
 	MOVQ    DI, (AX)
 	ADDQ    CX, AX
-	INCQ    BX
+	MOVBLZX 1(DX)(BX*1), DI
+	MOVQ    (SI)(DI*8), DI
+	MOVQ    DI, (AX)
+	ADDQ    CX, AX
+	MOVBLZX 2(DX)(BX*1), DI
+	MOVQ    (SI)(DI*8), DI
+	MOVQ    DI, (AX)
+	ADDQ    CX, AX
+	MOVBLZX 3(DX)(BX*1), DI
+	MOVQ    (SI)(DI*8), DI
+	MOVQ    DI, (AX)
+	ADDQ    CX, AX
+	MOVBLZX 4(DX)(BX*1), DI
+	MOVQ    (SI)(DI*8), DI
+	MOVQ    DI, (AX)
+	ADDQ    CX, AX
+	MOVBLZX 5(DX)(BX*1), DI
+	MOVQ    (SI)(DI*8), DI
+	MOVQ    DI, (AX)
+	ADDQ    CX, AX
+	MOVBLZX 6(DX)(BX*1), DI
+	MOVQ    (SI)(DI*8), DI
+	MOVQ    DI, (AX)
+	ADDQ    CX, AX
+	MOVBLZX 7(DX)(BX*1), DI
+	MOVQ    (SI)(DI*8), DI
+	MOVQ    DI, (AX)
+	ADDQ    CX, AX
+	ADDQ    $0x08, BX
+	JNZ     rows
+	RET
+
+// func addEffectsAMD64(sums []int32, columns *[8][]byte, start int, tables *[8][256]int32)
+TEXT ·addEffectsAMD64(SB), NOSPLIT, $0-48
+	MOVQ columns+24(FP), AX
+	MOVQ sums_len+8(FP), CX
+	MOVQ start+32(FP), DX
+	MOVQ (AX), BX
+	ADDQ DX, BX
+	MOVQ 24(AX), SI
+	ADDQ DX, SI
+	MOVQ 48(AX), DI
+	ADDQ DX, DI
+	MOVQ 72(AX), R8
+	ADDQ DX, R8
+	MOVQ 96(AX), R9
+	ADDQ DX, R9
+	MOVQ 120(AX), R10
+	ADDQ DX, R10
+	MOVQ 144(AX), R11
+	ADDQ DX, R11
+	MOVQ 168(AX), AX
+	ADDQ DX, AX
+	MOVQ sums_base+0(FP), DX
+	MOVQ tables+40(FP), R12
+
+rows:
+	MOVL    -4(DX)(CX*4), R13
+	MOVBLZX -1(BX)(CX*1), R14
+	ADDL    (R12)(R14*4), R13
+	MOVBLZX -1(SI)(CX*1), R14
+	ADDL    1024(R12)(R14*4), R13
+	MOVBLZX -1(DI)(CX*1), R14
+	ADDL    2048(R12)(R14*4), R13
+	MOVBLZX -1(R8)(CX*1), R14
+	ADDL    3072(R12)(R14*4), R13
+	MOVBLZX -1(R9)(CX*1), R14
+	ADDL    4096(R12)(R14*4), R13
+	MOVBLZX -1(R10)(CX*1), R14
+	ADDL    5120(R12)(R14*4), R13
+	MOVBLZX -1(R11)(CX*1), R14
+	ADDL    6144(R12)(R14*4), R13
+	MOVBLZX -1(AX)(CX*1), R14
+	ADDL    7168(R12)(R14*4), R13
+	MOVL    R13, -4(DX)(CX*4)
+	DECQ    CX
 	JNZ     rows
 	RET
 

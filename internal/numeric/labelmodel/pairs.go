@@ -12,6 +12,7 @@ const (
 // These are the fastest kernels that the processor supports. All give identical output.
 var (
 	copyGroups = copyGroupsPortable
+	addEffects = addEffectsPortable
 	addPanel   = addPanelPortable
 )
 

@@ -10,11 +10,23 @@ import (
 
 func init() {
 	if cpu.X86.HasAVX2 {
-		copyGroups = copyGroupsAVX2
+		copyGroups = copyGroupsVectorized
+		addEffects = addEffectsAMD64
 		addPanel = addPanelAVX2
 	}
 	if simd.HasAVX512 {
 		newEvaluator = newEvaluatorAVX512
+	}
+}
+
+// copyGroupsVectorized leaves the rows beyond a multiple of 8 to the portable kernel.
+func copyGroupsVectorized(output []int16, stride int, codes []byte, values *[256][groupSize]int16) {
+	prefixLength := len(codes) &^ 7
+	if prefixLength > 0 {
+		copyGroupsAVX2(output, stride, codes[:prefixLength], values)
+	}
+	if prefixLength < len(codes) {
+		copyGroupsPortable(output[prefixLength*stride:], stride, codes[prefixLength:], values)
 	}
 }
 

@@ -14,18 +14,23 @@ import (
 const (
 	float32Size = 4
 	// blockRowCount keeps the rows that are being transposed in the first-level cache.
-	blockRowCount = 128
+	blockRowCount   = 128
+	columnGroupSize = 4
 )
 
 // readArrays returns little-endian, row-major arrays: each outcome's values and predictions, and then the features.
 // Those are uint8 pixels, or float32 cells with categories as indexes and NaN for a missing one.
 func (h *handler) readArrays(ctx context.Context, view *client.View, batch client.Batch, r *request) ([][]byte, error) {
+	if h.sentRows != nil {
+		h.sentRows.Release()
+	}
 	var rows *client.Rows
 	var err error
 	if r.IsShared {
 		rows, err = h.readSharedRows(ctx, view, batch)
 	} else {
 		rows, err = view.ReadRows(ctx, batch)
+		h.sentRows = rows
 	}
 	if err != nil {
 		return nil, err
@@ -98,14 +103,37 @@ func appendFeatures(output []byte, tableSchema *schema.Schema, rows *client.Rows
 	start := len(output)
 	output = slices.Grow(output, rows.RowCount*rowSize)[:start+rows.RowCount*rowSize]
 	for firstRow := 0; firstRow < rows.RowCount; firstRow += blockRowCount {
-		for position, index := range columnIndexes {
-			bits := &valueBits[position]
-			offset := start + firstRow*rowSize + float32Size*position
-			for _, code := range rows.Columns[index][firstRow:min(firstRow+blockRowCount, rows.RowCount)] {
-				binary.LittleEndian.PutUint32(output[offset:offset+float32Size], bits[code])
-				offset += rowSize
+		endRow := min(firstRow+blockRowCount, rows.RowCount)
+		getCodes := func(position int) []byte { return rows.Columns[columnIndexes[position]][firstRow:endRow] }
+		block, position := output[start+firstRow*rowSize:], 0
+		for ; position+columnGroupSize <= len(columnIndexes); position += columnGroupSize {
+			writeColumnGroup(
+				block[float32Size*position:],
+				rowSize,
+				(*[columnGroupSize][256]uint32)(valueBits[position:]),
+				getCodes(position),
+				getCodes(position+1),
+				getCodes(position+2),
+				getCodes(position+3),
+			)
+		}
+		for ; position < len(columnIndexes); position++ {
+			for row, code := range getCodes(position) {
+				binary.LittleEndian.PutUint32(block[row*rowSize+float32Size*position:], valueBits[position][code])
 			}
 		}
 	}
 	return output
+}
+
+// writeColumnGroup writes adjacent cells of each row, with one bounds check.
+func writeColumnGroup(output []byte, rowSize int, bits *[columnGroupSize][256]uint32, a, b, c, d []byte) {
+	b, c, d = b[:len(a)], c[:len(a)], d[:len(a)]
+	for row := range a {
+		cells := (*[columnGroupSize * float32Size]byte)(output[row*rowSize:])
+		binary.LittleEndian.PutUint32(cells[0:], bits[0][a[row]])
+		binary.LittleEndian.PutUint32(cells[4:], bits[1][b[row]])
+		binary.LittleEndian.PutUint32(cells[8:], bits[2][c[row]])
+		binary.LittleEndian.PutUint32(cells[12:], bits[3][d[row]])
+	}
 }

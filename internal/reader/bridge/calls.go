@@ -66,6 +66,8 @@ type viewDescription struct {
 type handler struct {
 	*state
 	buffer []byte
+	// sentRows is nil, or the rows of which the last payload may be a view.
+	sentRows *client.Rows
 }
 
 func (h *handler) answerRequest(ctx context.Context, document []byte) (result any, payload [][]byte, err error) {

@@ -28,43 +28,6 @@ func generateElementwise(name, elementType string, operation func(first, second,
 	build.RET()
 }
 
-// generateSumByCode uses TZCNT. The Go compiler emits BSF, which is microcoded on AMD processors.
-func generateSumByCode() {
-	build.TEXT(
-		"sumByCodeBMI1",
-		build.NOSPLIT,
-		"func(sums *[256]uint64, codes *byte, mask, weights *uint64, wordCount int)",
-	)
-	build.Pragma("noescape")
-	sums := loadParameter("sums")
-	codes := loadParameter("codes")
-	mask := loadParameter("mask")
-	weights := loadParameter("weights")
-	wordCount := loadParameter("wordCount")
-	word := build.GP64()
-	remaining := build.GP64()
-	weight := build.GP64()
-	code := build.GP64()
-	build.XORQ(word, word)
-	build.Label("word")
-	build.MOVQ(operand.Mem{Base: mask, Index: word, Scale: wordSize}, remaining)
-	build.TESTQ(remaining, remaining)
-	build.JZ(operand.LabelRef("next"))
-	build.MOVQ(operand.Mem{Base: weights, Index: word, Scale: wordSize}, weight)
-	build.Label("row")
-	build.TZCNTQ(remaining, code)
-	build.MOVBQZX(operand.Mem{Base: codes, Index: code, Scale: 1}, code)
-	build.ADDQ(weight, operand.Mem{Base: sums, Index: code, Scale: wordSize})
-	build.BLSRQ(remaining, remaining)
-	build.JNZ(operand.LabelRef("row"))
-	build.Label("next")
-	build.ADDQ(operand.U8(8*wordSize), codes)
-	build.INCQ(word)
-	build.CMPQ(word, wordCount)
-	build.JLT(operand.LabelRef("word"))
-	build.RET()
-}
-
 // generateFindExcess implements bitset.FindExcess for a count that is a positive multiple of 8.
 func generateFindExcess() {
 	const laneCount, isGreater = 8, 0x1e

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
@@ -29,10 +31,10 @@ func emitCheckedLoop(loadKey, emitBody func(index, key reg.Register)) {
 }
 
 // generateCountByClass needs 3 instructions for a cell, where the Go compiler emits 9.
-func generateCountByClass() {
+func generateCountByClass(columnCount int) {
 	const counterSize, classShift = 4, 13
 	build.TEXT(
-		"countByClassAMD64",
+		fmt.Sprintf("countByClass%dAMD64", columnCount),
 		build.NOSPLIT,
 		"func(byClass *[8][256]uint32, labels *byte, columns *[8]*byte, count, keyCount int) int",
 	)
@@ -44,7 +46,7 @@ func generateCountByClass() {
 	emitCheckedLoop(loadClass, func(row, counts reg.Register) {
 		build.SHLQ(operand.U8(classShift), counts)
 		build.ADDQ(byClass, counts)
-		for line := range tileSize {
+		for line := range columnCount {
 			code := build.GP64()
 			build.MOVBQZX(getCell(row, line), code)
 			build.INCL(operand.Mem{Base: counts, Index: code, Scale: counterSize, Disp: line * 256 * counterSize})

@@ -165,3 +165,34 @@ func generateCountTile() {
 	build.VZEROUPPER()
 	build.RET()
 }
+
+// generateListRowsBMI1 has no branch for a word of up to 4 rows. rows must have 64 entries for each word.
+func generateListRowsBMI1() {
+	const rowsPerPass, rowSize = 4, 4
+	build.TEXT("listRowsBMI1", build.NOSPLIT, "func(rows *uint32, set *uint64, wordCount int) int")
+	build.Pragma("noescape")
+	rows, set, count, firstRow := loadParameter("rows"), loadParameter("set"), build.GP64(), build.GP64()
+	build.XORQ(count, count)
+	build.XORQ(firstRow, firstRow)
+	emitWordLoop(func(word reg.Register) {
+		remaining, rowCount, output := build.GP64(), build.GP64(), build.GP64()
+		build.MOVQ(operand.Mem{Base: set, Index: word, Scale: wordSize}, remaining)
+		build.LEAQ(operand.Mem{Base: rows, Index: count, Scale: rowSize}, output)
+		build.POPCNTQ(remaining, rowCount)
+		build.ADDQ(rowCount, count)
+		build.Label("rows")
+		for index := range rowsPerPass {
+			row := build.GP64()
+			build.TZCNTQ(remaining, row)
+			build.BLSRQ(remaining, remaining)
+			build.ADDQ(firstRow, row)
+			build.MOVL(row.As32(), operand.Mem{Base: output, Disp: index * rowSize})
+		}
+		build.ADDQ(operand.U8(rowsPerPass*rowSize), output)
+		build.SUBQ(operand.U8(rowsPerPass), rowCount)
+		build.JGT(operand.LabelRef("rows"))
+		build.ADDQ(operand.U8(8*wordSize), firstRow)
+	})
+	build.Store(count, build.ReturnIndex(0))
+	build.RET()
+}

@@ -16,11 +16,13 @@ const (
 	// A tile of 6 rows and 2 vectors leaves four registers for its operands.
 	tileRowCount    = 6
 	tileVectorCount = 2
+	rowsPerPass     = 8
 )
 
 func main() {
 	ConstraintExpr("!purego")
 	emitCopyGroups()
+	emitAddEffects()
 	emitAddPanel()
 	emitLookUpPairs()
 	emitSumPairs()
@@ -31,7 +33,7 @@ func main() {
 func emitCopyGroups() {
 	TEXT("copyGroupsAVX2", NOSPLIT, "func(output []int16, stride int, codes []byte, values *[256][4]int16)")
 	Pragma("noescape")
-	Doc("copyGroupsAVX2 is copyGroupsPortable without bounds checks. codes must not be empty.")
+	Doc("copyGroupsAVX2 is copyGroupsPortable without bounds checks. len(codes) must be a positive multiple of 8.")
 	output := Load(Param("output").Base(), GP64())
 	stride := Load(Param("stride"), GP64())
 	codes := Load(Param("codes").Base(), GP64())
@@ -41,12 +43,44 @@ func emitCopyGroups() {
 	ADDQ(index, codes)
 	NEGQ(index)
 	Label("rows")
-	value := GP64()
-	MOVBLZX(Mem{Base: codes, Index: index, Scale: 1}, value.As32())
-	MOVQ(Mem{Base: values, Index: value, Scale: 8}, value)
-	MOVQ(value, Mem{Base: output})
-	ADDQ(stride, output)
-	INCQ(index)
+	for row := range rowsPerPass {
+		value := GP64()
+		MOVBLZX(Mem{Base: codes, Index: index, Scale: 1, Disp: row}, value.As32())
+		MOVQ(Mem{Base: values, Index: value, Scale: 8}, value)
+		MOVQ(value, Mem{Base: output})
+		ADDQ(stride, output)
+	}
+	ADDQ(Imm(rowsPerPass), index)
+	JNZ(LabelRef("rows"))
+	RET()
+}
+
+// emitAddEffects needs 2 instructions for a cell, where the Go compiler emits 5.
+func emitAddEffects() {
+	const columnCount, tableSize = 8, 256 * 4
+	TEXT("addEffectsAMD64", NOSPLIT, "func(sums []int32, columns *[8][]byte, start int, tables *[8][256]int32)")
+	Pragma("noescape")
+	Doc("addEffectsAMD64 is addEffectsPortable without bounds checks. sums must not be empty.")
+	const sliceSize = 24
+	array, row := Load(Param("columns"), GP64()), Load(Param("sums").Len(), GP64())
+	start := Load(Param("start"), GP64())
+	var columns [columnCount]reg.Register
+	for index := range columns {
+		columns[index] = GP64()
+		MOVQ(Mem{Base: array, Disp: index * sliceSize}, columns[index])
+		ADDQ(start, columns[index])
+	}
+	sums, tables := Load(Param("sums").Base(), GP64()), Load(Param("tables"), GP64())
+	Label("rows")
+	sum, address := GP32(), Mem{Base: sums, Index: row, Scale: 4, Disp: -4}
+	MOVL(address, sum)
+	for index, codes := range columns {
+		code := GP64()
+		MOVBLZX(Mem{Base: codes, Index: row, Scale: 1, Disp: -1}, code.As32())
+		ADDL(Mem{Base: tables, Index: code, Scale: 4, Disp: index * tableSize}, sum)
+	}
+	MOVL(sum, address)
+	DECQ(row)
 	JNZ(LabelRef("rows"))
 	RET()
 }

@@ -66,12 +66,12 @@ func (r *countedRows) resetCounts(tableSchema *schema.Schema, classCount int) {
 
 func (r *countedRows) countGroup(group []int) {
 	var columns [bitset.TileSize][]byte
-	for index := range columns {
-		columns[index] = r.columns[group[min(index, len(group)-1)]]
+	for index, column := range group {
+		columns[index] = r.columns[column]
 	}
 	r.groupCounts = resizeBuffer(r.groupCounts, len(r.classCounts))
 	clear(r.groupCounts)
-	bitset.CountByClass(r.groupCounts, r.labels, &columns)
+	bitset.CountByClass(r.groupCounts, r.labels, columns[:len(group)])
 	for class := range r.classCounts {
 		for index, column := range group {
 			counts := r.getCounts(column, class)
