@@ -145,11 +145,11 @@ func (l *Layout) pruneSecondCurves(weights linalg.Matrix) {
 
 // calibrateStep takes rows whose earlier columns are drawn.
 func (c *Column) calibrateStep(step *Step, groups []*rowGroup) {
-	terms := newProgram(step, 0).terms
-	outputs := make([][]float32, len(terms))
+	outputs := make([][]float32, len(step.listFunctions()))
 	for index, function := range step.listFunctions() {
+		terms := listTerms(function)
 		for _, group := range groups {
-			sumTerms(&group.outputs[0], group.features, terms[index], function.Intercept)
+			sumTerms(&group.outputs[0], group.features, terms, function.Intercept)
 			for _, output := range &group.outputs[0] {
 				outputs[index] = append(outputs[index], float32(output)/outputUnit)
 			}

@@ -16,19 +16,53 @@ func init() {
 		lookUpFeatures = lookUpFeaturesAVX2
 	}
 	if simd.HasAVX512 {
-		sumTerms = sumTermsAVX512
+		newNodeSummer = newFusedNodes
 		newNumberDrawer = newNumberProgramAVX512
 	}
+}
+
+// fusedNodes loads each pair of features once for all of its nodes.
+type fusedNodes struct {
+	// sharedTerms holds a pair's index and its weights in each node. firstTerms has an even length, and
+	// holds the pairs that only the first node reads.
+	sharedTerms [][1 + numberNodeCount]int32
+	firstTerms  []term
+	intercepts  [numberNodeCount]int32
+}
+
+func newFusedNodes(functions []Function) nodeSummer {
+	// A number without a missing node reads this logit, which no noise outweighs.
+	const neverMissingLogit = -1 << 24
+	nodes := &fusedNodes{intercepts: [numberNodeCount]int32{missingNode: neverMissingLogit}}
+	var weights [][numberNodeCount]int32
+	for node, function := range functions {
+		nodes.intercepts[node] = function.Intercept
+		for pair := range len(function.Weights) / 2 {
+			if pair == len(weights) {
+				weights = append(weights, [numberNodeCount]int32{})
+			}
+			weights[pair][node] = joinPair(function.Weights[2*pair], function.Weights[2*pair+1])
+		}
+	}
+	for pair, w := range weights {
+		if w[1] != 0 || w[2] != 0 {
+			nodes.sharedTerms = append(nodes.sharedTerms, [...]int32{int32(pair), w[0], w[1], w[2]})
+		} else if w[0] != 0 {
+			nodes.firstTerms = append(nodes.firstTerms, term{int32(pair), w[0]})
+		}
+	}
+	nodes.firstTerms = append(nodes.firstTerms, make([]term, len(nodes.firstTerms)%2)...)
+	return nodes
+}
+
+func (n *fusedNodes) sumNodes(g *rowGroup) {
+	sumNodesAVX512(&g.outputs, g.features, n.firstTerms, n.sharedTerms, &n.intercepts)
 }
 
 // numberProgramAVX512 draws a number without a scalar load: it searches the cut points, and looks up the
 // features, by permutations. See journal/batch-kernels.md.
 type numberProgramAVX512 struct {
-	// sharedTerms holds a pair's index and its weights in each node. locationTerms has an even length, and
-	// holds the pairs that only the location reads.
-	sharedTerms   [][1 + numberNodeCount]int32
-	locationTerms []term
-	intercepts    [numberNodeCount]int32
+	summer nodeSummer
 	// tree is a binary search tree, in which node i has the children 2i and 2i+1. Each holds the last
 	// position of its left subtree.
 	tree        *[256]int32
@@ -39,27 +73,10 @@ type numberProgramAVX512 struct {
 }
 
 func newNumberProgramAVX512(p *program) codeDrawer {
-	// No noise outweighs this logit.
-	const neverMissingLogit = -1 << 24
 	number := &numberProgramAVX512{
-		intercepts: [numberNodeCount]int32{missingNode: neverMissingLogit}, tree: buildSearchTree(p.cells),
+		summer: p.summers[0], tree: buildSearchTree(p.cells),
 		firstPair: p.firstPair, missingCode: int32(len(p.CutPoints) + 1), hasMissing: p.Missing != nil,
 	}
-	weights := make([][numberNodeCount]int32, p.firstPair)
-	for node, function := range p.listFunctions() {
-		number.intercepts[node] = function.Intercept
-		for pair := range len(function.Weights) / 2 {
-			weights[pair][node] = joinPair(function.Weights[2*pair], function.Weights[2*pair+1])
-		}
-	}
-	for pair, w := range weights {
-		if w[scaleNode] != 0 || w[missingNode] != 0 {
-			number.sharedTerms = append(number.sharedTerms, [...]int32{int32(pair), w[0], w[1], w[2]})
-		} else if w[locationNode] != 0 {
-			number.locationTerms = append(number.locationTerms, term{int32(pair), w[locationNode]})
-		}
-	}
-	number.locationTerms = append(number.locationTerms, make([]term, len(number.locationTerms)%2)...)
 	number.pairTables = make([][2]simd.WordTable, len(p.Features)/2)
 	for feature, values := range p.Features {
 		number.pairTables[feature/2][feature%2] = simd.NewWordTable(values)
@@ -91,7 +108,7 @@ func buildSearchTree(cells *cellTable) *[256]int32 {
 }
 
 func (p *numberProgramAVX512) drawCodes(g *rowGroup, codes *[groupRowCount]byte) {
-	sumNodesAVX512(&g.outputs, g.features, p.locationTerms, p.sharedTerms, &p.intercepts)
+	p.summer.sumNodes(g)
 	noise := g.drawNoise(g.logistic)
 	missingNoise := noise
 	if p.hasMissing {

@@ -22,6 +22,41 @@ type codeDrawer interface {
 // newNumberDrawer converts the program of a number to the fastest equivalent that the processor supports.
 var newNumberDrawer = func(p *program) codeDrawer { return p }
 
+// nodeSummer writes the outputs of up to numberNodeCount adjacent nodes of a step.
+type nodeSummer interface{ sumNodes(g *rowGroup) }
+
+// newNodeSummer returns the fastest summer that the processor supports.
+var newNodeSummer = func(functions []Function) nodeSummer {
+	var nodes separateNodes
+	for _, function := range functions {
+		nodes = append(nodes, sparseNode{listTerms(function), function.Intercept})
+	}
+	return nodes
+}
+
+type sparseNode struct {
+	terms     []term
+	intercept int32
+}
+
+type separateNodes []sparseNode
+
+func (nodes separateNodes) sumNodes(g *rowGroup) {
+	for index, node := range nodes {
+		sumTerms(&g.outputs[index], g.features, node.terms, node.intercept)
+	}
+}
+
+// listTerms returns an even number of terms, without the zero weights.
+func listTerms(function Function) (terms []term) {
+	for pair := range len(function.Weights) / 2 {
+		if weights := joinPair(function.Weights[2*pair], function.Weights[2*pair+1]); weights != 0 {
+			terms = append(terms, term{int32(pair), weights})
+		}
+	}
+	return append(terms, make([]term, len(terms)%2)...)
+}
+
 func newCodeDrawer(step *Step, firstPair int) codeDrawer {
 	p := newProgram(step, firstPair)
 	if p.cells != nil {
@@ -69,8 +104,8 @@ func (g *rowGroup) drawNoise(table *noiseTable) *[groupRowCount]int16 {
 type program struct {
 	*Step
 
-	// terms has an element for each of listFunctions, without the zero weights.
-	terms         [][]term
+	// summers has an element for each numberNodeCount of listFunctions.
+	summers       []nodeSummer
 	cells         *cellTable
 	featureTables []featureTable
 	firstPair     int
@@ -80,14 +115,8 @@ type program struct {
 
 func newProgram(step *Step, firstPair int) program {
 	p := program{Step: step, firstPair: firstPair}
-	for _, function := range step.listFunctions() {
-		var terms []term
-		for pair := range len(function.Weights) / 2 {
-			if weights := joinPair(function.Weights[2*pair], function.Weights[2*pair+1]); weights != 0 {
-				terms = append(terms, term{int32(pair), weights})
-			}
-		}
-		p.terms = append(p.terms, append(terms, make([]term, len(terms)%2)...))
+	for functions := range slices.Chunk(step.listFunctions(), numberNodeCount) {
+		p.summers = append(p.summers, newNodeSummer(functions))
 	}
 	p.featureTables = make([]featureTable, max(len(step.Features)/2-1, 0)/pairsPerLookup+1)
 	for pair := range len(step.Features) / 2 {
@@ -147,21 +176,33 @@ func (p *program) drawCodes(g *rowGroup, codes *[groupRowCount]byte) {
 	missingCode := len(p.Levels)
 	if p.cells != nil {
 		missingCode = len(p.CutPoints) + 1
-		sumTerms(&g.outputs[locationNode], g.features, p.terms[0], p.Values[0].Intercept)
-		sumTerms(&g.outputs[scaleNode], g.features, p.terms[1], p.Values[1].Intercept)
+		p.summers[0].sumNodes(g)
 		drawNumbers(&g.choices, &g.outputs[locationNode], &g.outputs[scaleNode], g.drawNoise(g.logistic), p.cells)
 	} else {
 		p.drawCategories(g)
 	}
 	if p.Missing != nil {
 		// The mask gives the drawn level the score zero.
-		sumTerms(&g.outputs[missingNode], g.features, p.terms[len(p.Values)], p.Missing.Intercept)
-		keepBestChoice(&g.choices, &g.outputs[missingNode], g.drawNoise(g.logistic), int32(missingCode), codeMask)
+		keepBestChoice(
+			&g.choices,
+			p.computeOutput(g, len(p.Values)),
+			g.drawNoise(g.logistic),
+			int32(missingCode),
+			codeMask,
+		)
 	}
 	for index := range p.featureTables {
 		features := (*[pairsPerLookup]vector)(g.features[p.firstPair+index*pairsPerLookup:])
 		lookUpFeatures(codes, features, &g.choices, &p.featureTables[index])
 	}
+}
+
+// computeOutput returns the output of a node. A step must request its nodes in order.
+func (p *program) computeOutput(g *rowGroup, node int) *vector {
+	if node%numberNodeCount == 0 {
+		p.summers[node/numberNodeCount].sumNodes(g)
+	}
+	return &g.outputs[node%numberNodeCount]
 }
 
 // drawCategories takes the largest of the logits plus Gumbel noise, which is a draw from their softmax.
@@ -172,9 +213,8 @@ func (p *program) drawCategories(g *rowGroup) {
 		noise = g.logistic
 	}
 	levels := p.Levels[p.countGroups()-len(p.Values):]
-	for index, function := range p.Values {
-		sumTerms(&g.outputs[0], g.features, p.terms[index], function.Intercept)
-		keepBestChoice(&g.choices, &g.outputs[0], g.drawNoise(noise), int32(levels[index]), -1)
+	for index := range p.Values {
+		keepBestChoice(&g.choices, p.computeOutput(g, index), g.drawNoise(noise), int32(levels[index]), -1)
 	}
 	if len(p.RestThresholds) == 0 {
 		return

@@ -8,9 +8,6 @@ package chain
 func sumTermsAVX2(outputs *[64]int32, features [][64]int32, terms [][2]int32, intercept int32)
 
 //go:noescape
-func sumTermsAVX512(outputs *[64]int32, features [][64]int32, terms [][2]int32, intercept int32)
-
-//go:noescape
 func keepBestChoiceAVX2(choices *[64]int32, logits *[64]int32, noise *[64]int16, code int32, mask int32)
 
 //go:noescape
@@ -20,7 +17,7 @@ func drawNumbersAVX2(choices *[64]int32, locations *[64]int32, logScales *[64]in
 func lookUpFeaturesAVX2(codes *[64]byte, features *[4][64]int32, choices *[64]int32, table *[256][4]int32)
 
 //go:noescape
-func sumNodesAVX512(outputs *[3][64]int32, features [][64]int32, locationTerms [][2]int32, sharedTerms [][4]int32, intercepts *[3]int32)
+func sumNodesAVX512(outputs *[3][64]int32, features [][64]int32, firstTerms [][2]int32, sharedTerms [][4]int32, intercepts *[3]int32)
 
 //go:noescape
 func drawCodesAVX512(codes *[64]byte, outputs *[3][64]int32, noise *[64]int16, missingNoise *[64]int16, tree *[256]int32, missingCode int32)

@@ -14,20 +14,13 @@ TEXT ·sumTermsAVX2(SB), NOSPLIT, $0-60
 	MOVL         intercept+56(FP), SI
 	VMOVD        SI, X0
 	VPBROADCASTD X0, Y0
-	VMOVD        SI, X1
-	VPBROADCASTD X1, Y1
-	VMOVD        SI, X2
-	VPBROADCASTD X2, Y2
-	VMOVD        SI, X3
-	VPBROADCASTD X3, Y3
-	VMOVD        SI, X4
-	VPBROADCASTD X4, Y4
-	VMOVD        SI, X5
-	VPBROADCASTD X5, Y5
-	VMOVD        SI, X6
-	VPBROADCASTD X6, Y6
-	VMOVD        SI, X7
-	VPBROADCASTD X7, Y7
+	VMOVDQA      Y0, Y1
+	VMOVDQA      Y0, Y2
+	VMOVDQA      Y0, Y3
+	VMOVDQA      Y0, Y4
+	VMOVDQA      Y0, Y5
+	VMOVDQA      Y0, Y6
+	VMOVDQA      Y0, Y7
 	TESTQ        BX, BX
 	JE           store
 
@@ -85,67 +78,6 @@ store:
 	VMOVUPS Y5, 160(AX)
 	VMOVUPS Y6, 192(AX)
 	VMOVUPS Y7, 224(AX)
-	VZEROUPPER
-	RET
-
-// func sumTermsAVX512(outputs *[64]int32, features [][64]int32, terms [][2]int32, intercept int32)
-// Requires: AVX, AVX512F, AVX512VNNI
-TEXT ·sumTermsAVX512(SB), NOSPLIT, $0-60
-	MOVQ         outputs+0(FP), AX
-	MOVQ         features_base+8(FP), CX
-	MOVQ         terms_base+32(FP), DX
-	MOVQ         terms_len+40(FP), BX
-	MOVL         intercept+56(FP), SI
-	VMOVD        SI, X0
-	VPBROADCASTD X0, Z0
-	VMOVD        SI, X1
-	VPBROADCASTD X1, Z1
-	VMOVD        SI, X2
-	VPBROADCASTD X2, Z2
-	VMOVD        SI, X3
-	VPBROADCASTD X3, Z3
-	XORL         SI, SI
-	VMOVD        SI, X4
-	VPBROADCASTD X4, Z4
-	VMOVD        SI, X5
-	VPBROADCASTD X5, Z5
-	VMOVD        SI, X6
-	VPBROADCASTD X6, Z6
-	VMOVD        SI, X7
-	VPBROADCASTD X7, Z7
-	TESTQ        BX, BX
-	JE           store
-
-terms:
-	MOVL         (DX), SI
-	SHLQ         $0x08, SI
-	ADDQ         CX, SI
-	VPBROADCASTD 4(DX), Z8
-	VPDPWSSD     (SI), Z8, Z0
-	VPDPWSSD     64(SI), Z8, Z1
-	VPDPWSSD     128(SI), Z8, Z2
-	VPDPWSSD     192(SI), Z8, Z3
-	MOVL         8(DX), SI
-	SHLQ         $0x08, SI
-	ADDQ         CX, SI
-	VPBROADCASTD 12(DX), Z8
-	VPDPWSSD     (SI), Z8, Z4
-	VPDPWSSD     64(SI), Z8, Z5
-	VPDPWSSD     128(SI), Z8, Z6
-	VPDPWSSD     192(SI), Z8, Z7
-	ADDQ         $0x10, DX
-	SUBQ         $0x02, BX
-	JG           terms
-
-store:
-	VPADDD  Z4, Z0, Z0
-	VMOVUPS Z0, (AX)
-	VPADDD  Z5, Z1, Z1
-	VMOVUPS Z1, 64(AX)
-	VPADDD  Z6, Z2, Z2
-	VMOVUPS Z2, 128(AX)
-	VPADDD  Z7, Z3, Z3
-	VMOVUPS Z3, 192(AX)
 	VZEROUPPER
 	RET
 
@@ -349,7 +281,7 @@ DATA transposition<>+48(SB)/8, $0x1f1e1d1c0f0e0d0c
 DATA transposition<>+56(SB)/8, $0x3f3e3d3c2f2e2d2c
 GLOBL transposition<>(SB), RODATA|NOPTR, $64
 
-// func sumNodesAVX512(outputs *[3][64]int32, features [][64]int32, locationTerms [][2]int32, sharedTerms [][4]int32, intercepts *[3]int32)
+// func sumNodesAVX512(outputs *[3][64]int32, features [][64]int32, firstTerms [][2]int32, sharedTerms [][4]int32, intercepts *[3]int32)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512VNNI
 TEXT ·sumNodesAVX512(SB), NOSPLIT, $0-88
 	MOVQ         features_base+8(FP), AX
@@ -370,11 +302,11 @@ TEXT ·sumNodesAVX512(SB), NOSPLIT, $0-88
 	VXORPS       Z13, Z13, Z13
 	VXORPS       Z14, Z14, Z14
 	VXORPS       Z15, Z15, Z15
-	MOVQ         locationTerms_base+32(FP), CX
-	MOVQ         locationTerms_len+40(FP), DX
-	JMP          locationTerms_next
+	MOVQ         firstTerms_base+32(FP), CX
+	MOVQ         firstTerms_len+40(FP), DX
+	JMP          firstTerms_next
 
-locationTerms_loop:
+firstTerms_loop:
 	MOVL         (CX), BX
 	SHLQ         $0x08, BX
 	ADDQ         AX, BX
@@ -393,9 +325,9 @@ locationTerms_loop:
 	VPDPWSSD     192(BX), Z16, Z15
 	ADDQ         $0x10, CX
 
-locationTerms_next:
+firstTerms_next:
 	SUBQ   $0x02, DX
-	JGE    locationTerms_loop
+	JGE    firstTerms_loop
 	VPADDD Z12, Z0, Z0
 	VPADDD Z13, Z1, Z1
 	VPADDD Z14, Z2, Z2

@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 func loadStoredSampler(t *testing.T) (s *Sampler, encoded []byte) {
@@ -162,6 +163,30 @@ func TestSelectedDrawerEqualsTheProgram(t *testing.T) {
 	}
 }
 
+func TestSelectedSummerEqualsSeparateSums(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	for range 300 {
+		group := &rowGroup{features: make([]vector, 1+random.IntN(9))}
+		for index := range groupRowCount * len(group.features) {
+			group.features[index/groupRowCount][index%groupRowCount] = int32(random.Uint32())
+		}
+		functions := make([]Function, 1+random.IntN(numberNodeCount))
+		for node := range functions {
+			functions[node].Intercept = int32(random.Uint32())
+			for range 2 * len(group.features) * min(random.IntN(5), 1) {
+				weight := int16(random.Uint32()) * int16(random.IntN(2))
+				functions[node].Weights = append(functions[node].Weights, weight)
+			}
+		}
+		newNodeSummer(functions).sumNodes(group)
+		for node, function := range functions {
+			var expected vector
+			sumTermsPortable(&expected, group.features, listTerms(function), function.Intercept)
+			require.Equal(t, expected, group.outputs[node])
+		}
+	}
+}
+
 func TestSelectedKernelsEqualThePortableOnes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 500 {
@@ -207,5 +232,36 @@ func TestSelectedKernelsEqualThePortableOnes(t *testing.T) {
 		lookUpFeatures(&codes[1], &pairs[1], &features[3], &table)
 		require.Equal(t, codes[0], codes[1])
 		require.Equal(t, pairs[0], pairs[1])
+	}
+}
+
+func BenchmarkSample(b *testing.B) {
+	for _, shape := range []struct {
+		name, column string
+		columnCount  int
+	}{
+		{"numbers", "type: integer, min: 0, max: 254", 4},
+		{"numbers", "type: integer, min: 0, max: 254", schema.MaxColumnCount - 1},
+		{"categories", "type: category, values: [a, b, c, d, e, f, g, h]", 40},
+	} {
+		text := "{name: t, kind: table, one_row_per_patient: true, label: y, columns: [{name: y, type: category, values: [a, b]}"
+		for index := range shape.columnCount {
+			text += fmt.Sprintf(", {name: c%d, %s}", index, shape.column)
+		}
+		tableSchema, shares := schema.MustParse(text+"]}"), [][]float64{{0.5, 0.5, 0}}
+		for _, column := range tableSchema.Columns[1:] {
+			codeCount := column.LevelCount() + 1
+			shares = append(shares, slices.Repeat([]float64{1 / float64(codeCount)}, codeCount))
+		}
+		layout := NewLayout(tableSchema, OrderColumns(tableSchema), shares, 1e-4)
+		s := layout.Compile(drawWeights(layout, 0.05))
+		for _, rowCount := range []int{100, batch.DefaultRowCount, 200_000} {
+			b.Run(fmt.Sprintf("%s=%d/rows=%d", shape.name, shape.columnCount, rowCount), func(b *testing.B) {
+				columns := sampleColumns(s, tableSchema, rowCount)
+				for b.Loop() {
+					s.Sample([32]byte{}, columns)
+				}
+			})
+		}
 	}
 }

@@ -21,16 +21,21 @@ func TestFeaturesAreRowMajorValues(t *testing.T) {
 		rows.Columns[0][row] = byte(row % 100)
 		rows.Columns[1][row] = byte(row % 3)
 	}
-	values := make([]float32, 2*rowCount)
-	_, err := binary.Decode(appendFeatures([]byte{7}, tableSchema, rows, []int{1, 0})[1:], binary.LittleEndian, values)
+	// These make one group of columns, and one single column.
+	columnIndexes := []int{1, 0, 0, 1, 0}
+	values := make([]float32, len(columnIndexes)*rowCount)
+	encoded := appendFeatures([]byte{7}, tableSchema, rows, columnIndexes)
+	_, err := binary.Decode(encoded[1:], binary.LittleEndian, values)
 	require.NoError(t, err)
-	for row := range rowCount {
-		if row%3 == 2 {
-			require.True(t, math.IsNaN(float64(values[2*row])))
-		} else {
-			require.EqualValues(t, row%3, values[2*row])
+	for index, value := range values {
+		switch row := index / len(columnIndexes); {
+		case columnIndexes[index%len(columnIndexes)] == 0:
+			require.EqualValues(t, 10+row%100, value)
+		case row%3 == 2:
+			require.True(t, math.IsNaN(float64(value)))
+		default:
+			require.EqualValues(t, row%3, value)
 		}
-		require.EqualValues(t, 10+row%100, values[2*row+1])
 	}
 }
 

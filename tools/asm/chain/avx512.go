@@ -26,7 +26,7 @@ func mapQuarters(emitQuarter func(quarter int) reg.VecVirtual) (registers groupR
 
 func emitSumNodes() {
 	TEXT("sumNodesAVX512", NOSPLIT,
-		"func(outputs *[3][64]int32, features [][64]int32, locationTerms [][2]int32, sharedTerms [][4]int32, intercepts *[3]int32)")
+		"func(outputs *[3][64]int32, features [][64]int32, firstTerms [][2]int32, sharedTerms [][4]int32, intercepts *[3]int32)")
 	Pragma("noescape")
 	features := Load(Param("features").Base(), GP64())
 	intercepts := Load(Param("intercepts"), GP64())
@@ -55,15 +55,15 @@ func emitSumNodes() {
 		SUBQ(Imm(uint64(termsPerPass)), termCount)
 		JGE(LabelRef(parameter + "_loop"))
 	}
-	locations := [2]groupRegisters{sums[0], mapQuarters(func(int) reg.VecVirtual { return emit.NewZeroZMM() })}
-	emitTermLoop("locationTerms", len(locations), 8, func(index int, term Mem) {
+	firstSums := [2]groupRegisters{sums[0], mapQuarters(func(int) reg.VecVirtual { return emit.NewZeroZMM() })}
+	emitTermLoop("firstTerms", len(firstSums), 8, func(index int, term Mem) {
 		pairs, weights := addressPairs(term), emit.BroadcastZMM(term.Offset(4))
-		for quarter, sum := range locations[index] {
+		for quarter, sum := range firstSums[index] {
 			VPDPWSSD(pairs.Offset(quarter*emit.ZMMSize), weights, sum)
 		}
 	})
 	for quarter, sum := range sums[0] {
-		VPADDD(locations[1][quarter], sum, sum)
+		VPADDD(firstSums[1][quarter], sum, sum)
 	}
 	emitTermLoop("sharedTerms", 1, 4+4*nodeCount, func(_ int, term Mem) {
 		address := addressPairs(term)

@@ -25,12 +25,7 @@ const (
 
 func main() {
 	ConstraintExpr("!purego")
-	emitSumTerms("AVX2", YMM, func(operands ...Op) {
-		products := YMM()
-		VPMADDWD(operands[0], operands[1], products)
-		VPADDD(products, operands[2], operands[2])
-	})
-	emitSumTerms("AVX512", ZMM, VPDPWSSD)
+	emitSumTerms()
 	emitKeepBestChoice()
 	emitDrawNumbers()
 	emitLookUpFeatures()
@@ -53,38 +48,37 @@ func broadcastConstant(value int32) reg.VecVirtual {
 	return broadcastRegister(scalar, YMM())
 }
 
-func emitSumTerms(suffix string, newVector func() reg.VecVirtual, addProducts func(...Op)) {
-	TEXT("sumTerms"+suffix, NOSPLIT, "func(outputs *[64]int32, features [][64]int32, terms [][2]int32, intercept int32)")
+func emitSumTerms() {
+	TEXT("sumTermsAVX2", NOSPLIT, "func(outputs *[64]int32, features [][64]int32, terms [][2]int32, intercept int32)")
 	Pragma("noescape")
 	outputs := Load(Param("outputs"), GP64())
 	features := Load(Param("features").Base(), GP64())
 	terms := Load(Param("terms").Base(), GP64())
 	termCount := Load(Param("terms").Len(), GP64())
 	intercept := Load(Param("intercept"), GP32())
-	size := int(newVector().Size())
-	// With fewer than sumCount sums, the latency of an addition would limit the loop. So wide registers
-	// keep one set of sums for the even terms, and one for the odd.
-	const sumCount, termsPerPass = 8, 2
-	width := 4 * groupRowCount / size
-	sums := make([]reg.VecVirtual, sumCount)
+	const size, termsPerPass = 4 * laneCount, 2
+	sums := make([]reg.VecVirtual, groupRowCount/laneCount)
 	for index := range sums {
-		if index == width {
-			XORL(intercept, intercept)
+		if sums[index] = YMM(); index == 0 {
+			broadcastRegister(intercept, sums[0])
+		} else {
+			VMOVDQA(sums[0], sums[index])
 		}
-		sums[index] = broadcastRegister(intercept, newVector())
 	}
 	TESTQ(termCount, termCount)
 	JE(LabelRef("store"))
 
 	Label("terms")
 	for term := range termsPerPass {
-		pairs, weights := GP64(), newVector()
+		pairs, weights := GP64(), YMM()
 		MOVL(Mem{Base: terms, Disp: 8 * term}, pairs.As32())
 		SHLQ(Imm(vectorShift), pairs)
 		ADDQ(features, pairs)
 		VPBROADCASTD(Mem{Base: terms, Disp: 8*term + 4}, weights)
-		for index := range width {
-			addProducts(Mem{Base: pairs, Disp: index * size}, weights, sums[(term*width+index)%sumCount])
+		for index, sum := range sums {
+			products := YMM()
+			VPMADDWD(Mem{Base: pairs, Disp: index * size}, weights, products)
+			VPADDD(products, sum, sum)
 		}
 	}
 	ADDQ(Imm(8*termsPerPass), terms)
@@ -92,10 +86,7 @@ func emitSumTerms(suffix string, newVector func() reg.VecVirtual, addProducts fu
 	JG(LabelRef("terms"))
 
 	Label("store")
-	for index, sum := range sums[:width] {
-		if width < sumCount {
-			VPADDD(sums[width+index], sum, sum)
-		}
+	for index, sum := range sums {
 		VMOVUPS(sum, Mem{Base: outputs, Disp: index * size})
 	}
 	emitReturn()

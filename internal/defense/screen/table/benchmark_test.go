@@ -1,6 +1,8 @@
 package table
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/privacy/generator"
@@ -82,4 +85,48 @@ func BenchmarkMeasureSummary(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+// BenchmarkInspectShapes includes the summary and the window.
+func BenchmarkInspectShapes(b *testing.B) {
+	for _, shape := range []struct{ columnCount, classCount int }{{4, 2}, {35, 2}, {128, 2}, {35, 32}} {
+		for _, rowCount := range []int{100, batch.DefaultRowCount, batch.MaxRowCount} {
+			b.Run(
+				fmt.Sprintf("columns=%d/classes=%d/rows=%d", shape.columnCount, shape.classCount, rowCount),
+				func(b *testing.B) {
+					rows := drawNumberRows(shape.columnCount, shape.classCount, rowCount)
+					for b.Loop() {
+						inspector := NewInspector(rows.Schema)
+						statistics, _ := inspector.InspectAndSummarize(rows, [32]byte{})
+						inspector.Commit(rows, statistics, nil)
+					}
+				},
+			)
+		}
+	}
+}
+
+// drawNumberRows returns correlated numbers, of which a fifth are missing, and labels that are mostly class 0.
+func drawNumberRows(columnCount, classCount, rowCount int) *batch.Batch {
+	text := "{name: numbers, kind: table, one_row_per_patient: true, label: y, columns: [{name: y, type: category, values: ["
+	for class := range classCount {
+		text += fmt.Sprintf("v%d,", class)
+	}
+	text += "]}"
+	for column := range columnCount - 1 {
+		text += fmt.Sprintf(", {name: c%d, type: integer, min: 0, max: 254}", column)
+	}
+	rows, random := batch.New(schema.MustParse(text+"]}"), rowCount), rand.New(rand.NewPCG(1, 1))
+	for row := range rowCount {
+		severity := random.NormFloat64()
+		if severity+random.NormFloat64() > 1.5 {
+			rows.Labels()[row] = byte(1 + random.IntN(classCount-1))
+		}
+		for _, codes := range rows.Columns[1:] {
+			if codes[row] = 255; random.IntN(5) > 0 {
+				codes[row] = byte(min(max(128+8*severity+24*random.NormFloat64(), 0), 254))
+			}
+		}
+	}
+	return rows
 }

@@ -65,11 +65,13 @@ func maximizeSurplus(prefixes []uint64, d direction, rate float64) (start, end i
 	}
 	// The low bits of a surplus hold its level, which avoids unpredictable branches.
 	const levelBits, levelMask = 9, 1<<9 - 1
-	var lowest, best int64 = math.MaxInt64, 0
+	hitWeight, rowWeight = hitWeight<<(2*levelBits), rowWeight<<(2*levelBits)
+	var lowest, best, endBits int64 = math.MaxInt64, 0, levelMask << levelBits
 	for level, packed := range prefixes {
-		surplus := (hitWeight*int64(packed/hitUnit) + rowWeight*int64(packed&countMask)) << (2 * levelBits)
+		surplus := hitWeight*int64(countHits(packed)) + rowWeight*int64(packed&countMask)
 		lowest = min(lowest, surplus-int64(level))
-		best = max(best, surplus+int64(levelMask-level)<<levelBits-lowest)
+		best = max(best, surplus+endBits-lowest)
+		endBits -= 1 << levelBits
 	}
 	return int(best & levelMask), levelMask - int(best>>levelBits&levelMask)
 }

@@ -7,21 +7,31 @@ type riskCurve struct{ intercept, slope float64 }
 
 // fitCounts continues Fisher scoring for labels of which flippedShare are flipped, and returns the log-likelihood.
 func (c *riskCurve) fitCounts(counts *bucketCounts, flippedShare float64) (likelihood float64) {
-	const ridge, minStep, minProbability, maxIterationCount = 0.1, 1e-3, 1e-9, 30
+	const ridge, minStep, maxIterationCount = 0.1, 1e-3, 30
+	// Only the last iteration needs logarithms.
+	var probabilities [bucketCount]float64
 	for range maxIterationCount {
-		likelihood = 0
 		system := newNewtonSystem(ridge)
 		for bucket := range bucketCount {
 			hits, misses, x := float64(counts[1][bucket]), float64(counts[0][bucket]), getBucketPosition(bucket)
+			if hits+misses == 0 {
+				continue
+			}
+			const minProbability = 1e-9
 			risk := min(max(1/(1+math.Exp(-c.intercept-c.slope*x)), minProbability), 1-minProbability)
 			probability := flippedShare + (1-2*flippedShare)*risk
 			derivative := (1 - 2*flippedShare) * risk * (1 - risk)
-			likelihood += hits*math.Log(probability) + misses*math.Log(1-probability)
+			probabilities[bucket] = probability
 			system.addBucket(x, (hits/probability-misses/(1-probability))*derivative,
 				(hits+misses)*derivative*derivative/(probability*(1-probability)))
 		}
 		if !c.takeStep(&system, minStep) {
 			break
+		}
+	}
+	for bucket, probability := range probabilities {
+		if hits, misses := float64(counts[1][bucket]), float64(counts[0][bucket]); hits+misses > 0 {
+			likelihood += hits*math.Log(probability) + misses*math.Log(1-probability)
 		}
 	}
 	return likelihood

@@ -15,7 +15,8 @@ const (
 	countMask       = 1<<countBits - 1
 	probabilityUnit = 1 << 12
 	// hitUnit is not a power of two, because none satisfies both bounds below.
-	hitUnit = 7 << 43
+	hitFactor, hitShift = 7, 43
+	hitUnit             = hitFactor << hitShift
 	// These constants overflow, and compilation fails, if a batch can exceed a field.
 	_ = uint(countMask - batch.MaxRowCount)
 	_ = uint64(hitUnit - (batch.MaxRowCount*probabilityUnit+1)<<countBits)
@@ -27,6 +28,9 @@ func packRow(side int, probability float64) uint64 {
 	units := min(max(math.Round(probability*probabilityUnit), 2), probabilityUnit-2)
 	return 1 + uint64(units)<<countBits + uint64(side)*hitUnit
 }
+
+// countHits is packed / hitUnit, with a cheaper multiplication than the compiler's.
+func countHits(packed uint64) uint64 { return packed >> hitShift * (1<<32/hitFactor + 1) >> 32 }
 
 func sumTallies(tallies []uint64) (sum uint64) {
 	for _, packed := range tallies {
@@ -49,8 +53,8 @@ type tally struct{ rows, hits, expected float64 }
 func unpackTally(packed uint64, d direction) tally {
 	t := tally{
 		rows:     float64(int64(packed & countMask)),
-		hits:     float64(int64(packed / hitUnit)),
-		expected: float64(int64(packed%hitUnit>>countBits)) / probabilityUnit,
+		hits:     float64(int64(countHits(packed))),
+		expected: float64(int64((packed-countHits(packed)*hitUnit)>>countBits)) / probabilityUnit,
 	}
 	return t.orientTally(d)
 }
