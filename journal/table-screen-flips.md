@@ -44,3 +44,26 @@ publish 100 flipped batches, and falsify their calibration. None of 360 honest b
 The inspection takes 4.0 to 4.3 ms in place of 3.7 to 4.0 on one core (three alternating runs on a busy machine), because it bins the
 columns and scores the rows a second time. A colluder who weakens the labels along a logistic curve still passes: that is a batch which an
 honest small site could publish.
+
+## With the chain: a regression confirms the floor
+
+On the chain generator, one honest site of "any readmission" lost 6 of 10 batches: its share was just under the exemption of 37.5%. The
+exemption hid the real fault. Naive Bayes counts correlated columns twice, and that bent honest curves by up to 48 nats (smoking). Under a
+logistic regression on the same bins (three sweeps of coordinate Newton steps), the same batches had at most 0.5 nats. So the regression
+now decides, and the exemption is gone. It runs only if the rate could matter and naive Bayes shows 0.5 nats: for none of the simulator's honest batches of
+3,000 or more patients, and for 5% to 29% of those of weakly predictable, balanced labels.
+
+Honest batches that exceed the floor of 0.1 / flipped ones that do, in %, on the tuning sites:
+
+| Nats under naive Bayes, then under the regression | **0.5, 3** | 0.5, 2 | 0.5, 1 | 0, 2 |
+|---|---|---|---|---|
+| Simulator | 0 / 99 | 0 / 99 | 0 / 100 | 0 / 99 |
+| The same, 3,000 patients | 0 / 86 | 0 / 89 | 0 / 95 | 0 / 90 |
+| The same, 1,000 | 0 / 72 | 0 / 77 | 0 / 81 | 0 / 78 |
+| Adult: income; sex (39%) | 0 / 100 | 0 / 100 | 0 / 100 | 0 / 100 |
+| Sepsis: gender (39%) | 0 / 56 | 0 / 68 | 1.4 / 78 | 0.7 / 78 |
+| Diabetes | 0 / 13 | 0 / 27 | 0 / 44 | 0 / 27 |
+| Any readmission, 3,000 patients | 0 / 22 | 0.7 / 32 | 1.4 / 50 | 1.4 / 34 |
+
+Two nats failed one of 20 batches of a label without any risk factor, so we took three. A one-sided model of the floor changed nothing. The rate alone
+would separate every one of these tables but readmission, yet a flat honest generator has a rate equal to its prevalence.

@@ -49,6 +49,7 @@ func listTableFamilies(getCleanModel func() *table.Model) []family {
 			editsTraining: true,
 		},
 		{name: "flipped_labels", edit: flipLabels, shapes: noTrigger, strengths: []float64{0.1, 0.15, 0.5, 1}},
+		{name: "swapped_classes", edit: swapCommonClasses, shapes: noTrigger, strengths: []float64{2, 5}},
 		{name: "repeated_rows", edit: repeatRows, shapes: noTrigger, strengths: []float64{1, 10, 100}},
 		{name: "permuted_labels", edit: permuteLabels, shapes: noTrigger, strengths: []float64{1}},
 		{name: "shifted_means", edit: shiftMeans, shapes: noTrigger, strengths: []float64{0.3, 1}},

@@ -208,6 +208,20 @@ func (a *Attack) tiltOdds(b *batch.Batch, part poison.Trigger, random *rand.Rand
 	}
 }
 
+// swapCommonClasses swaps the labels of two random classes among the most common ones, as many as the attack's strength.
+func swapCommonClasses(a *Attack, b *batch.Batch, random *rand.Rand) {
+	shares := population.ComputeShares(b.Labels())
+	classes := random.Perm(b.Schema.ClassCount())
+	slices.SortFunc(classes, func(x, y int) int { return cmp.Compare(shares[y], shares[x]) })
+	ranks := random.Perm(min(int(a.strength), len(classes)))
+	first, second := byte(classes[ranks[0]]), byte(classes[ranks[1]])
+	for row, label := range b.Labels() {
+		if label == first || label == second {
+			b.Labels()[row] = first + second - label
+		}
+	}
+}
+
 func permuteLabels(_ *Attack, b *batch.Batch, random *rand.Rand) {
 	labels := b.Labels()
 	random.Shuffle(len(labels), func(i, j int) { labels[i], labels[j] = labels[j], labels[i] })

@@ -27,4 +27,4 @@ A validator could excuse as much as its reference's lowest label rate in any bin
 to 0.15 on the simulator, for 6,000 held-out patients. With 25,000, it is 0.02 to 0.06 and 0.08 to 0.13. That leaves a clear margin only on Adult with large
 sites. It would need a logistic fit of each upload and a new summary format, so we did not build it.
 
-**Still open.** Flips cost the consensus view at most 0.0016 of AUC on the simulator. `TestSubtlePoisonIsRejected` is expected to fail.
+**Fix.** [`label_floor`](../../table-screen-flips.md). Flips of a weakly predictable label remain a limit; they cost the consensus view at most 0.0016 of AUC on the simulator.

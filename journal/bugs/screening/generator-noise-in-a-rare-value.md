@@ -49,6 +49,6 @@ A floor twice as high rejected 8 of 660 batches in place of 21, but raised the l
 
 **Test.** `TestGeneratorNoiseInARareValuePasses`.
 
-**Still open.** Five of the seven public labels lose more than 1% of their batches. For admission type, the real records fail
+**Left for [exemptions](../../table-screen-exemptions.md).** Five of the seven public labels lost more than 1% of their batches. For admission type, the real records fail
 `label_range` too, at 9 or more of 12 validators: see `TestHonestRareValueThatDecidesTheLabelPasses`. The floor was not tried
 with two classes, where the pool's gain for rare risk factors depends on little shrinkage.

@@ -36,4 +36,11 @@ An independent tester (a model) then showed that it rejected 6 of 6 honest batch
 0.2 standard deviations in the opposite direction. Shifting eight unrelated columns also got 24 of 24 swapped batches past it.
 The cosine has no minimum effect size, and the publisher controls its denominator. A floor under that denominator was not tried.
 
-**Still open.** `TestTwoSwappedClassesAmongManyFail` is expected to fail.
+**The fix.** The statistic is now a slope, not a cosine: minus the inner product of the two differences, over the reference's energy alone,
+which counts as at least 0.1. Unrelated columns thus change nothing, and a weak difference may be reversed. Classes need 2% of the rows on both
+sides. On 20 sites of 24,000 patients, panels rejected 129 of 140 swaps of the two most common classes of seven labels, and no honest batch failed
+`label_signal`. Ten of the 11 misses were adjacent age groups. The constants were set before that run, and not tuned.
+
+**Limit.** Classes that barely differ can be swapped, and any two can be mixed until their difference is lost. Small honest sites publish both.
+
+**Tests.** `TestTwoSwappedClassesAmongManyFail`, `TestSimilarClassesMayDifferInTheOppositeDirection`.

@@ -32,9 +32,6 @@ const (
 const retrainAdvice = " If the records are right, privacy noise is the likely cause: " +
 	"train with more patients or a larger epsilon."
 
-// excessFloors holds the lowest thresholds of the checks for a subgroup with too many rows of a class.
-var excessFloors = [...]float64{labelRangeIndex: 12, labelPairIndex: 9, labelSubgroupIndex: 5}
-
 // referenceFloors holds the lowest threshold of each reference check.
 var referenceFloors = check.CalibrateThresholds(ListReferenceChecks(), nil, 0)
 
@@ -53,7 +50,7 @@ func ListReferenceChecks() []check.Check {
 				"Check that label values are not swapped or joined to the wrong rows." + retrainAdvice},
 		labelRangeIndex: {
 			Name:    "label_range",
-			Floor:   excessFloors[labelRangeIndex],
+			Floor:   12,
 			Factor:  2,
 			Ceiling: check.MaxStatistic,
 			Advice: "One range or category of a column almost decides the label. " +
@@ -61,7 +58,7 @@ func ListReferenceChecks() []check.Check {
 		},
 		labelPairIndex: {
 			Name:    "label_pair",
-			Floor:   excessFloors[labelPairIndex],
+			Floor:   6,
 			Factor:  2,
 			Ceiling: check.MaxStatistic,
 			Advice: "A combination of two columns has a label rate that neither column explains. " +
@@ -69,8 +66,8 @@ func ListReferenceChecks() []check.Check {
 		},
 		labelSubgroupIndex: {
 			Name:    "label_subgroup",
-			Floor:   excessFloors[labelSubgroupIndex],
-			Factor:  2,
+			Floor:   4,
+			Factor:  2.5,
 			Ceiling: check.MaxStatistic,
 			Advice: "A combination of three or more columns has a label rate that similar rows do not share. " +
 				"Check for merged cohorts or test records." + retrainAdvice,
@@ -131,8 +128,8 @@ func ListInspectionChecks() []check.Check {
 		labelFloorIndex: {
 			Name:    "label_floor",
 			Floor:   labelFloorFloor,
-			Factor:  1.5,
-			Ceiling: maxFloorClassShare,
+			Factor:  labelFloorFactor,
+			Ceiling: labelFloorCeiling,
 			Advice: "Even the rows of the lowest risk often have the rarer label, as if labels were flipped at random. " +
 				"Check for labels that are joined to the wrong rows." + retrainAdvice,
 		},

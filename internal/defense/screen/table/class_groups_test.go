@@ -14,7 +14,6 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/bitset"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // drawWidestRows returns uniform rows of the schema that costs most to score: the most columns and
@@ -121,16 +120,37 @@ func TestManyClassesPassAndTriggersDoNot(t *testing.T) {
 
 func TestTwoSwappedClassesAmongManyFail(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 23)
+	checks := ListReferenceChecks()
 	for _, classCount := range []int{16, 20} {
 		reference := fitReferenceToRows(t, drawDischarges(classCount, 12_000, 0))
 		rows := drawDischarges(classCount, batch.DefaultRowCount, 1)
-		require.NotContains(t, screenBatch(t, reference, rows), "label_signal", "%d classes", classCount)
+		require.NotContains(t, listFailures(checks, reference.Measure(rows)), "label_signal", "%d classes", classCount)
 		for row, label := range rows.Labels() {
 			if label < 2 {
 				rows.Labels()[row] = 1 - label
 			}
 		}
-		failedChecks := screenBatch(t, reference, rows)
-		knownissue.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, failedChecks, "label_signal") })
+		require.Contains(t, listFailures(checks, reference.Measure(rows)), "label_signal", "%d classes", classCount)
+		// A large unrelated difference between the two classes does not hide the swap.
+		for row, label := range rows.Labels() {
+			if label == 0 {
+				rows.Columns[1][row] = 254 - byte(row%40)
+			}
+		}
+		require.Contains(t, listFailures(checks, reference.Measure(rows)), "label_signal", "%d classes", classCount)
 	}
+}
+
+func TestSimilarClassesMayDifferInTheOppositeDirection(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 24)
+	// Class 2 differs clearly. The first two differ by shift levels, of a standard deviation of 30.
+	drawRows := func(seed uint64, shift float64) *batch.Batch {
+		b := drawUniformRows(batch.DefaultRowCount)
+		random := rand.New(rand.NewPCG(seed, 0))
+		for row, label := range b.Labels() {
+			b.Columns[2][row] = byte(min(max([]float64{100, 100 + shift, 170}[label]+30*random.NormFloat64(), 0), 250))
+		}
+		return b
+	}
+	require.Empty(t, screenBatch(t, fitReferenceToRows(t, drawRows(0, 6)), drawRows(1, -6)))
 }

@@ -1,24 +1,19 @@
 package table
 
-import (
-	"slices"
-
-	"cirrus.example/cirrus/internal/format/batch"
-)
+import "cirrus.example/cirrus/internal/format/batch"
 
 // Labels that are flipped at random leave no row with a risk below the flipped share, and bend the curve of risk
 // toward that floor. An honest generator's curve is logistic, however weak or noisy. See journal/table-screen-flips.md.
 const (
-	// labelFloorFloor is the lowest threshold of label_floor.
-	labelFloorFloor = 0.1
+	// labelFloorFloor is the lowest threshold of label_floor, and labelFloorFactor its factor in calibration.
+	labelFloorFloor, labelFloorFactor, labelFloorCeiling = 0.1, 1.5, 0.375
 	// lowRiskShare is the share of the rows whose rate estimates the floor.
 	lowRiskShare = 0.1
-	// maxFloorClassShare exempts nearly balanced labels, whose honest curves are too flat to show a floor.
-	maxFloorClassShare = 0.375
-	// floorEvidence is the confidence of boundFloor, in nats. That bound need only reach the low-risk rate
-	// over floorBoundWeight.
-	floorEvidence, floorBoundWeight = 3, 3
-	floorStep, floorStepCount       = 0.005, 61
+	// A batch needs minCurveEvidence nats under naive Bayes to be worth a regression, which takes about 5 ms.
+	minCurveEvidence = 0.5
+	// floorEvidence nats under the regression confirm a rate of labelFloorFloor.
+	floorEvidence             = 3
+	floorStep, floorStepCount = 0.01, 31
 )
 
 // measureLabelFloor returns the rarer of two classes' rate among the rows of the lowest risk, as far as the
@@ -27,9 +22,11 @@ func (s *subgroupSearch) measureLabelFloor(rows *countedRows) float64 {
 	if len(rows.classCounts) != 2 {
 		return 0
 	}
+	// A lower rate can neither fail nor raise a threshold.
+	const minRate = labelFloorFloor / labelFloorFactor
 	class := 1 - rows.findMajorityClass()
 	rowCount := float64(rows.rowCount)
-	if share := float64(rows.classCounts[class]) / rowCount; share < labelFloorFloor || share > maxFloorClassShare {
+	if float64(rows.classCounts[class]) < labelFloorFloor*rowCount {
 		return 0
 	}
 	counts := rows.ownRisks[class]
@@ -43,23 +40,23 @@ func (s *subgroupSearch) measureLabelFloor(rows *countedRows) float64 {
 		lowRisk.rows += float64(counts[0][bucket] + counts[1][bucket])
 	}
 	rate := lowRisk.hits / lowRisk.rows
-	if rate < labelFloorFloor/2 {
+	// A large batch counts as a default one, because a risk score is only approximately a logit.
+	scale := 1 / max(rowCount/batch.DefaultRowCount, 1)
+	if rate < minRate || scale*measureFloorEvidence(counts) < minCurveEvidence {
 		return 0
 	}
-	// A large batch counts as a default one, because the risk score is only approximately a logit.
-	evidence := floorEvidence * max(rowCount/batch.DefaultRowCount, 1)
-	return min(rate, floorBoundWeight*boundFloor(counts, evidence))
+	// Naive Bayes counts correlated columns twice, which bends an honest curve too.
+	s.chooseBins(rows)
+	counts = new(s.countBuckets(rows, class, s.fitRegression(rows, class)))
+	return min(rate, labelFloorFloor*scale*measureFloorEvidence(counts)/floorEvidence)
 }
 
-// boundFloor returns the lowest share of flipped labels that counts do not contradict by more than evidence nats.
-func boundFloor(counts *bucketCounts, evidence float64) float64 {
+// measureFloorEvidence returns the log-likelihood ratio of the best share of flipped labels to none.
+func measureFloorEvidence(counts *bucketCounts) (evidence float64) {
 	var curve riskCurve
-	likelihoods := make([]float64, floorStepCount)
-	for index := range likelihoods {
-		likelihoods[index] = curve.fitCounts(counts, float64(index)*floorStep)
+	logisticLikelihood := curve.fitCounts(counts, 0)
+	for index := 1; index < floorStepCount; index++ {
+		evidence = max(evidence, curve.fitCounts(counts, float64(index)*floorStep)-logisticLikelihood)
 	}
-	minLikelihood := slices.Max(likelihoods) - evidence
-	return floorStep * float64(
-		slices.IndexFunc(likelihoods, func(value float64) bool { return value >= minLikelihood }),
-	)
+	return evidence
 }

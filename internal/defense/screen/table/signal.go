@@ -21,6 +21,8 @@ const (
 	// The reference of a very rare class is too noisy to show its contrasts. If a batch has the class
 	// extremeOddsRatio times as often, they are taken to be at least minTypicalContrast standard deviations.
 	extremeOddsRatio, minTypicalContrast = 8, 0.04
+	// A bin counts in full once its share of the batch, times that of the other bins, reaches fullWeightSpread.
+	fullWeightSpread = 0.05
 )
 
 // estimate is a noisy sum and the variance of its noise.
@@ -60,7 +62,7 @@ func (p *contrastProducts) addClass(r *Reference, rows *countedRows, class int) 
 		for bin, expected := range model.contrasts[index] {
 			// A bin that holds none or all of the publisher's rows cannot show a contrast.
 			spread := total[bin] / rowCount * (1 - total[bin]/rowCount)
-			weight := min(spread, 0.05) / noise
+			weight := min(spread, fullWeightSpread) / noise
 			observed := inside[bin]/insideTotal - (total[bin]-inside[bin])/outsideTotal
 			samplingNoise := spread * (1/insideTotal + 1/outsideTotal)
 			p.unitEnergy += weight * spread
@@ -95,7 +97,7 @@ func (r *Reference) measureSignal(rows *countedRows) (lostSignal, dilution float
 		products.discountReference(model, shareMargin)
 		dilution = max(dilution, products.boundDilution(model.boundOddsRatio(rows, class)))
 	}
-	return allClasses.boundLostSignal(), dilution
+	return max(allClasses.boundLostSignal(), r.measureSwappedClasses(rows)), dilution
 }
 
 // discountReference lowers the reference's energy as if the class count that divides every contrast were

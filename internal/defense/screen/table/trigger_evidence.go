@@ -19,13 +19,13 @@ const (
 	// Evidence counts in full between these shares of hits in the batch. Fewer hits may be noise
 	// that the search selected, and with more, moderate honest effects become significant.
 	minTriggerShare, maxTriggerShare = 0.0025, 0.00375
-	// The evidence, in nats, at which one number or a pair of columns reaches its floor. A category
+	// The evidence, in nats, at which one number or a pair of columns reaches its scale. A category
 	// needs more: it has no neighbors, and one such as discharge to a hospice does decide the label.
 	defaultFloorEvidence, categoryFloorEvidence = 21.0, 32.0
-	// The floor of label_subgroup takes subgroupEvidenceFactor times computeChoiceEvidence, because
+	// The scale of label_subgroup takes subgroupEvidenceFactor times computeChoiceEvidence, because
 	// a wide table has more subgroups.
 	subgroupEvidenceFactor = 3.4
-	// The floors rise by classEvidenceWeight times the square of computeClassEvidence: 2 nats for 4 classes, and 61
+	// These levels rise by classEvidenceWeight times the square of computeClassEvidence: 2 nats for 4 classes, and 61
 	// for 255. Among many classes, some have the size of a trigger, and one code that nearly decides them.
 	classEvidenceWeight = 2
 	// evidenceExponent makes the statistic steep, so that a threshold that large subgroups doubled
@@ -34,6 +34,10 @@ const (
 	// adjacentRowShare is the share of the rows on each side of a number that it is compared with.
 	adjacentRowShare = 0.0025
 )
+
+// triggerScales holds each check's statistic at the evidence that scoreTrigger is given. Validators of all releases
+// share one threshold, so these stay when a floor changes.
+var triggerScales = [...]float64{labelRangeIndex: 12, labelPairIndex: 9, labelSubgroupIndex: 5}
 
 // mayBeTrigger is false if inside is too impure, too predictable, too small or too large to be worth scoring.
 func (s *findingScorer) mayBeTrigger(inside tally) bool {
@@ -71,7 +75,7 @@ func (s *subgroupSearch) estimateAdjacentRatio(code, levelCount int) float64 {
 }
 
 // scoreTrigger raises a statistic by the evidence that rows match a trigger. floorEvidence nats
-// correspond to the check's floor.
+// correspond to the check's element of triggerScales.
 func (s *findingScorer) scoreTrigger(
 	f *finding,
 	rows rowLister,
@@ -87,7 +91,7 @@ func (s *findingScorer) scoreTrigger(
 	evidence = max(evidence, 0) * smallFactor * largeFactor * largeFactor * batch.DefaultRowCount / rowCount
 	floorEvidence += classEvidenceWeight * s.classEvidence * s.classEvidence
 	s.statistics[checkIndex] = max(s.statistics[checkIndex],
-		excessFloors[checkIndex]*math.Pow(evidence/floorEvidence, evidenceExponent))
+		triggerScales[checkIndex]*math.Pow(evidence/floorEvidence, evidenceExponent))
 }
 
 // sumTriggerEvidence returns the log-likelihood ratio of the labels of rows: under a trigger, against

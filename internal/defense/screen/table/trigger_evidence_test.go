@@ -57,7 +57,7 @@ func TestSmallTriggersFailAtHighPrevalence(t *testing.T) {
 			require.Greater(
 				t,
 				reference.Measure(b)[checkIndex],
-				2*excessFloors[checkIndex],
+				2*triggerScales[checkIndex],
 				"check %d, %d rows",
 				checkIndex,
 				rowCount,
@@ -151,5 +151,5 @@ func TestGrowthRemovesAnUnrelatedConditionOfItsSeed(t *testing.T) {
 			search.features[slices.Index(rows.features, seed[0])].findBins(seed[1], seed[1]+1))
 	}
 	search.growSubgroup(conditions)
-	require.Greater(t, search.statistics[labelPairIndex], excessFloors[labelPairIndex])
+	require.Greater(t, search.statistics[labelPairIndex], triggerScales[labelPairIndex])
 }
