@@ -47,7 +47,7 @@ func (s *subgroupSearch) measureLabelFloor(rows *countedRows) float64 {
 	}
 	// Naive Bayes counts correlated columns twice, which bends an honest curve too.
 	s.chooseBins(rows)
-	counts = new(s.countBuckets(rows, class, s.fitRegression(rows, class)))
+	counts = new(s.countRegressionBuckets(rows, class))
 	return min(rate, labelFloorFloor*scale*measureFloorEvidence(counts)/floorEvidence)
 }
 
