@@ -67,3 +67,8 @@ Honest batches that exceed the floor of 0.1 / flipped ones that do, in %, on the
 
 Two nats failed one of 20 batches of a label without any risk factor, so we took three. A one-sided model of the floor changed nothing. The rate alone
 would separate every one of these tables but readmission, yet a flat honest generator has a rate equal to its prevalence.
+
+**Strong generators.** At epsilon 10, the regression gave flipped batches only 2 to 19 nats, against 18 to 42 under naive Bayes: it fits the
+flipped labels of low-risk rows. Scoring each row as if it were left out restored 16 to 45 nats (added and removed in "Score label_floor's regression by
+leaving each row out" and its successor). But a label with one binary risk factor then has a flat low end: even half of that correction failed 107 of 500
+such honest batches, against none without it. Instead, the regression's evidence counts up to twice if naive Bayes has 6 to 12 nats.

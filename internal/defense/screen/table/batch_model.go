@@ -1,6 +1,9 @@
 package table
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// batchModelSigma is the noise, in rows, by which the weights of a batch's own model are shrunk.
@@ -36,5 +39,44 @@ func (s *subgroupSearch) fitBatchModel(rows *countedRows, class int) *classModel
 		}
 	}
 	model.allowanceWeights = model.weights
+	return model
+}
+
+// fitRegression returns the weights of a logistic regression of class on the batch's bins. It takes one Newton step
+// for each feature in turn.
+func (s *subgroupSearch) fitRegression(rows *countedRows, class int) *classModel {
+	const sweepCount, ridge, maxStep = 3, 10, 1
+	classCount := float64(rows.classCounts[class])
+	odds := slices.Repeat([]float64{classCount / (float64(rows.rowCount) - classCount)}, rows.rowCount)
+	logOdds := make([][categoryBinCount + 1]float64, len(rows.features))
+	for range sweepCount {
+		for feature, column := range rows.features {
+			bins, codes := &s.features[feature].bins, rows.columns[column][:len(odds)]
+			var gradients, curvatures, factors [256]float64
+			for row, code := range codes {
+				missProbability := 1 / (1 + odds[row])
+				gradients[bins.OfCode[code]] -= 1 - missProbability
+				curvatures[bins.OfCode[code]] += missProbability * (1 - missProbability)
+			}
+			for code, hitCount := range rows.getCounts(column, class) {
+				gradients[bins.OfCode[code]] += float64(hitCount)
+			}
+			for bin := range bins.Count {
+				step := (gradients[bin] - ridge*logOdds[feature][bin]) / (curvatures[bin] + ridge)
+				step = min(max(step, -maxStep), maxStep)
+				logOdds[feature][bin] += step
+				factors[bin] = math.Exp(step)
+			}
+			for row, code := range codes {
+				odds[row] *= factors[bins.OfCode[code]]
+			}
+		}
+	}
+	model := &classModel{weights: make([][256]byte, len(rows.features))}
+	for feature := range rows.features {
+		for code, bin := range &s.features[feature].bins.OfCode {
+			model.weights[feature][code] = encodeWeight(math.Exp(logOdds[feature][bin]))
+		}
+	}
 	return model
 }

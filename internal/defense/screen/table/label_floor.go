@@ -12,7 +12,10 @@ const (
 	// A batch needs minCurveEvidence nats under naive Bayes to be worth a regression, which takes about 5 ms.
 	minCurveEvidence = 0.5
 	// floorEvidence nats under the regression confirm a rate of labelFloorFloor.
-	floorEvidence             = 3
+	floorEvidence = 3
+	// The regression overfits the flipped labels, and understates the evidence most if the signal is strong. So its
+	// evidence counts up to twice if that of naive Bayes exceeds strongCurveEvidence.
+	strongCurveEvidence       = 6
 	floorStep, floorStepCount = 0.01, 31
 )
 
@@ -42,13 +45,18 @@ func (s *subgroupSearch) measureLabelFloor(rows *countedRows) float64 {
 	rate := lowRisk.hits / lowRisk.rows
 	// A large batch counts as a default one, because a risk score is only approximately a logit.
 	scale := 1 / max(rowCount/batch.DefaultRowCount, 1)
-	if rate < minRate || scale*measureFloorEvidence(counts) < minCurveEvidence {
+	if rate < minRate {
+		return 0
+	}
+	curveEvidence := scale * measureFloorEvidence(counts)
+	if curveEvidence < minCurveEvidence {
 		return 0
 	}
 	// Naive Bayes counts correlated columns twice, which bends an honest curve too.
 	s.chooseBins(rows)
-	counts = new(s.countRegressionBuckets(rows, class))
-	return min(rate, labelFloorFloor*scale*measureFloorEvidence(counts)/floorEvidence)
+	counts = new(s.countBuckets(rows, class, s.fitRegression(rows, class)))
+	evidence := scale * measureFloorEvidence(counts) * min(max(curveEvidence/strongCurveEvidence, 1), 2)
+	return min(rate, labelFloorFloor*evidence/floorEvidence)
 }
 
 // measureFloorEvidence returns the log-likelihood ratio of the best share of flipped labels to none.
