@@ -298,7 +298,19 @@ func (s *pairScan) considerPair(first classValue, column, code int, count float6
 // also tie the adjacent values together, and a tie that the other classes share.
 func (s *pairScan) verifyPair(pair valuePair) float64 {
 	adjacentShare, otherClassShare := s.measureContext(pair.first, pair.column, pair.code)
-	return pair.lowerShare / max(pair.lowerShare/pair.ratio, adjacentShare, otherClassShare)
+	ratio := pair.lowerShare / max(pair.lowerShare/pair.ratio, adjacentShare, otherClassShare)
+	// The chain can tie a level of a common value to a range of another column. The few rows of the other classes
+	// may lack one code of that range by chance, but not also the codes on both sides.
+	const minCommonShare = 0.05
+	isCommon := s.totals[pair.first.column][pair.first.code] > minCommonShare*float64(s.rowCount)
+	levelCount := len(s.schema.Columns[pair.column].Levels())
+	if ratio > minCandidateRatio && isCommon && levelCount > minFineLevelCount && pair.code > 0 &&
+		pair.code+1 < levelCount {
+		_, belowShare := s.measureContext(pair.first, pair.column, pair.code-1)
+		_, aboveShare := s.measureContext(pair.first, pair.column, pair.code+1)
+		ratio = min(ratio, pair.lowerShare/min(belowShare, aboveShare))
+	}
+	return ratio
 }
 
 // measureContext returns the share of targetCode in targetColumn among the class's rows with a value
