@@ -92,13 +92,13 @@ func emitSumTerms() {
 	emitReturn()
 }
 
-// emitRowLoop emits body for each registerCount registers of a group. row is the index of their first row.
-func emitRowLoop(label string, registerCount int, body func(row reg.Register)) {
+// emitRowLoop emits body for each register of a group. row is the index of its first row.
+func emitRowLoop(label string, body func(row reg.Register)) {
 	row := GP64()
 	XORQ(row, row)
 	Label(label)
 	body(row)
-	ADDQ(U8(registerCount*laneCount), row)
+	ADDQ(Imm(laneCount), row)
 	CMPQ(row, Imm(groupRowCount))
 	JL(LabelRef(label))
 }
@@ -116,7 +116,7 @@ func emitKeepBestChoice() {
 	noise := Load(Param("noise"), GP64())
 	code := broadcastRegister(Load(Param("code"), GP32()), YMM())
 	mask := broadcastRegister(Load(Param("mask"), GP32()), YMM())
-	emitRowLoop("rows", 1, func(row reg.Register) {
+	emitRowLoop("rows", func(row reg.Register) {
 		score, other := YMM(), YMM()
 		VMOVDQU(Mem{Base: logits, Index: row, Scale: 4}, score)
 		VPSRAD(Imm(noiseShift), score, score)
@@ -141,80 +141,50 @@ func emitDrawNumbers() {
 	noise := Load(Param("noise"), GP64())
 	cells := Load(Param("cells"), GP64())
 	minScale, maxScale := broadcastConstant(minScaleOutput), broadcastConstant(maxScaleOutput)
-	one, correction := broadcastConstant(1<<outputBits), broadcastConstant(2*mantissaCorrection)
-	fractionMask := broadcastConstant(1<<outputBits - 1)
+	one, correction := broadcastConstant(1<<outputBits), broadcastConstant(mantissaCorrection)
 	center, lastPosition := broadcastConstant(cellCount<<cellBits/2), broadcastConstant(cellCount<<cellBits-1)
 	zero := broadcastConstant(0)
 	keepLowBits := func(bitCount uint64, source, destination reg.Register) {
 		VPSLLD(Imm(32-bitCount), source, destination)
 		VPSRLD(Imm(32-bitCount), destination, destination)
 	}
-	// The steps of several registers alternate, because each waits for the one before it.
-	const registerCount = 2
-	emitRowLoop("positions", registerCount, func(row reg.Register) {
-		type registers struct {
-			logScale, fraction, value, other reg.VecVirtual
-			address                          func(base reg.Register, size uint8) Mem
+	emitRowLoop("positions", func(row reg.Register) {
+		logScale, fraction, value, other := YMM(), YMM(), YMM(), YMM()
+		VPMAXSD(Mem{Base: logScales, Index: row, Scale: 4}, minScale, logScale)
+		VPMINSD(maxScale, logScale, logScale)
+		keepLowBits(outputBits, logScale, fraction)
+		VPSUBD(fraction, one, value)
+		for _, factor := range []reg.Register{fraction, correction} {
+			VPMULLD(factor, value, value)
+			VPSRAD(Imm(outputBits), value, value)
 		}
-		var all [registerCount]registers
-		for index := range all {
-			all[index] = registers{YMM(), YMM(), YMM(), YMM(), func(base reg.Register, size uint8) Mem {
-				return Mem{Base: base, Index: row, Scale: size, Disp: index * laneCount * int(size)}
-			}}
-		}
-		for _, emitStep := range []func(r registers){
-			func(r registers) {
-				VPMAXSD(r.address(logScales, 4), minScale, r.logScale)
-				VPMINSD(maxScale, r.logScale, r.logScale)
-				VPAND(fractionMask, r.logScale, r.fraction)
-			},
-			func(r registers) {
-				// f·(1-f) is f - f², and the factors of both products have 15 bits.
-				VPMADDWD(r.fraction, r.fraction, r.other)
-				VPSLLD(Imm(outputBits), r.fraction, r.value)
-				VPSUBD(r.other, r.value, r.value)
-				VPSRAD(Imm(outputBits), r.value, r.value)
-				VPMULHUW(correction, r.value, r.value)
-			},
-			func(r registers) {
-				VPADDD(one, r.fraction, r.fraction)
-				VPSUBD(r.value, r.fraction, r.value)
-				VPSRAD(Imm(outputBits), r.logScale, r.logScale)
-				VPABSD(r.logScale, r.logScale)
-				VPSRLVD(r.logScale, r.value, r.value)
-			},
-			func(r registers) {
-				VPMOVSXWD(r.address(noise, 2), r.other)
-				VPMULLD(r.other, r.value, r.value)
-				VPSRAD(Imm(outputBits-noiseShift), r.value, r.value)
-				VPADDD(r.address(locations, 4), center, r.other)
-				VPADDD(r.other, r.value, r.value)
-				VPMAXSD(zero, r.value, r.value)
-				VPMINSD(lastPosition, r.value, r.value)
-				VMOVDQU(r.value, r.address(choices, 4))
-			},
-		} {
-			for _, r := range all {
-				emitStep(r)
-			}
-		}
+		VPSUBD(value, fraction, value)
+		VPADDD(one, value, value)
+		VPSRAD(Imm(outputBits), logScale, logScale)
+		VPSUBD(logScale, zero, logScale)
+		VPSRLVD(logScale, value, value)
+		VPMOVSXWD(Mem{Base: noise, Index: row, Scale: 2}, other)
+		VPMULLD(other, value, value)
+		VPSRAD(Imm(outputBits-noiseShift), value, value)
+		VPADDD(Mem{Base: locations, Index: row, Scale: 4}, value, value)
+		VPADDD(center, value, value)
+		VPMAXSD(zero, value, value)
+		VPMINSD(lastPosition, value, value)
+		VMOVDQU(value, Mem{Base: choices, Index: row, Scale: 4})
 	})
 	Comment("Scalar loads are faster than a gather.")
-	emitRowLoop("cells", 1, func(row reg.Register) {
-		position, start, upper := YMM(), YMM(), YMM()
-		var loadCells func(first, count int) reg.VecVirtual
-		loadCells = func(first, count int) reg.VecVirtual {
-			if count > 1 {
-				lower, upper := loadCells(first, count/2), loadCells(first+count/2, count/2)
-				VPBLENDD(U8((1<<(count/2)-1)<<(first+count/2)), upper, lower, lower)
-				return lower
-			}
+	emitRowLoop("cells", func(row reg.Register) {
+		cell, position, start, upper := YMM(), YMM(), YMM(), YMM()
+		for lane := range laneCount {
 			index, loaded := GP64(), YMM()
-			MOVWLZX(Mem{Base: choices, Index: row, Scale: 4, Disp: 4*first + cellBits/8}, index.As32())
+			MOVWLZX(Mem{Base: choices, Index: row, Scale: 4, Disp: 4*lane + cellBits/8}, index.As32())
+			if lane == 0 {
+				VPBROADCASTD(Mem{Base: cells, Index: index, Scale: 4}, cell)
+				continue
+			}
 			VPBROADCASTD(Mem{Base: cells, Index: index, Scale: 4}, loaded)
-			return loaded
+			VPBLENDD(Imm(1<<lane), loaded, cell, cell)
 		}
-		cell := loadCells(0, laneCount)
 		VMOVDQU(Mem{Base: choices, Index: row, Scale: 4}, position)
 		keepLowBits(cellBits, position, position)
 		VPSRAD(Imm(16), cell, start)
@@ -234,7 +204,7 @@ func emitLookUpFeatures() {
 	features := Load(Param("features"), GP64())
 	choices := Load(Param("choices"), GP64())
 	table := Load(Param("table"), GP64())
-	emitRowLoop("rows", 1, func(row reg.Register) {
+	emitRowLoop("rows", func(row reg.Register) {
 		findEntry := func(offset int) Mem {
 			code := GP64()
 			MOVBLZX(Mem{Base: choices, Index: row, Scale: 4, Disp: 4 * offset}, code.As32())
