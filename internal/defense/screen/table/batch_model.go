@@ -46,8 +46,7 @@ func (s *subgroupSearch) fitBatchModel(rows *countedRows, class int) *classModel
 // for each feature in turn.
 func (s *subgroupSearch) fitRegression(rows *countedRows, class int) *classModel {
 	const sweepCount, ridge, maxStep = 3, 10, 1
-	classCount := float64(rows.classCounts[class])
-	odds := slices.Repeat([]float64{classCount / (float64(rows.rowCount) - classCount)}, rows.rowCount)
+	odds := slices.Repeat([]float64{rows.computeOdds(class)}, rows.rowCount)
 	logOdds := make([][categoryBinCount + 1]float64, len(rows.features))
 	for range sweepCount {
 		for feature, column := range rows.features {

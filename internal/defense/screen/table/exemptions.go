@@ -40,8 +40,7 @@ func (r *Reference) newExemption(rows *countedRows, group int) *exemption {
 	if len(r.sharedEffects)+len(r.constraints) == 0 {
 		return nil
 	}
-	count := float64(rows.classCounts[group])
-	return &exemption{r, group, count / (float64(rows.rowCount) - count)}
+	return &exemption{r, group, rows.computeOdds(group)}
 }
 
 // rowSample holds some rows of a finding.

@@ -66,6 +66,8 @@ type findingScorer struct {
 	// choiceEvidence is the evidence, in nats, that offsets the choice of one bin among all.
 	choiceEvidence float64
 	classEvidence  float64
+	// classOdds are those of the scanned class in the batch.
+	classOdds float64
 }
 
 // computeClassEvidence returns the evidence, in nats, that offsets the choice of the worst class. It is 0 for two classes.
@@ -130,7 +132,7 @@ func (s *findingScorer) scoreSubgroup(f *finding, rows rowLister) {
 		if checkIndex == labelSubgroupIndex {
 			floorEvidence = subgroupEvidenceFactor * s.choiceEvidence
 		}
-		s.scoreTrigger(f, rows, checkIndex, explainedRatio, floorEvidence)
+		s.scoreTrigger(f, rows, checkIndex, explainedRatio*s.estimateRiskMargin(f.inside), floorEvidence)
 	}
 }
 

@@ -15,7 +15,9 @@ const (
 	floorEvidence = 3
 	// The regression overfits the flipped labels, and understates the evidence most if the signal is strong. So its
 	// evidence counts up to twice if that of naive Bayes exceeds strongCurveEvidence.
-	strongCurveEvidence       = 6
+	strongCurveEvidence = 6
+	// Above balancedShare, most honest rates exceed the floor, so the evidence counts half.
+	balancedShare             = 0.375
 	floorStep, floorStepCount = 0.01, 31
 )
 
@@ -56,6 +58,9 @@ func (s *subgroupSearch) measureLabelFloor(rows *countedRows) float64 {
 	s.chooseBins(rows)
 	counts = new(s.countBuckets(rows, class, s.fitRegression(rows, class)))
 	evidence := scale * measureFloorEvidence(counts) * min(max(curveEvidence/strongCurveEvidence, 1), 2)
+	if float64(rows.classCounts[class]) > balancedShare*rowCount {
+		evidence /= 2
+	}
 	return min(rate, labelFloorFloor*evidence/floorEvidence)
 }
 

@@ -44,6 +44,7 @@ func (r *Reference) MeasureSummary(encoded []byte) (check.Statistics, error) {
 		choiceEvidence: computeChoiceEvidence(decoded.BinCount), classEvidence: computeClassEvidence(&s.rows),
 	}
 	for index, class := range listScannedClasses(&s.rows) {
+		s.classOdds = s.rows.computeOdds(class)
 		s.scoreClass(&decoded.Classes[index], &r.groups[class], r.newExemption(&s.rows, class))
 	}
 	s.class = nil

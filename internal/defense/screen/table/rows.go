@@ -100,3 +100,7 @@ func (r *countedRows) countCodes(column int) int { return r.schema.Columns[colum
 func (r *countedRows) findMajorityClass() int {
 	return slices.Index(r.classCounts, slices.Max(r.classCounts))
 }
+
+func (r *countedRows) computeOdds(class int) float64 {
+	return float64(r.classCounts[class]) / float64(r.rowCount-r.classCounts[class])
+}

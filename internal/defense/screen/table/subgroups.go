@@ -69,6 +69,7 @@ func (s *subgroupSearch) scanSubgroups(
 ) {
 	s.findingScorer = findingScorer{
 		statistics, float64(rows.rowCount), computeChoiceEvidence(len(s.featureOfSet)), computeClassEvidence(rows),
+		rows.computeOdds(class),
 	}
 	s.handleFinding = handleFinding
 	s.resizeBuffers()

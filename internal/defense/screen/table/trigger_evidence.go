@@ -46,6 +46,14 @@ func (s *findingScorer) mayBeTrigger(inside tally) bool {
 		inside.hits < maxShare*s.rowCount
 }
 
+// estimateRiskMargin returns the odds ratio by which the reference may understate a subgroup of a high risk. One
+// slope scales its weights, so several extreme risk factors together make an honest subgroup purer than it expects.
+func (s *findingScorer) estimateRiskMargin(inside tally) float64 {
+	const minRiskRatio = 3
+	riskRatio := inside.expected / (inside.rows - inside.expected) / s.classOdds
+	return math.Sqrt(max(riskRatio/minRiskRatio, 1))
+}
+
 // scanValueTriggers reports each single code of a feature from prefixes. Wider ranges are left to
 // the odds ratio, because honest ones are often as small and as pure as a trigger.
 func (s *subgroupSearch) scanValueTriggers(index int) {
