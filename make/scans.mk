@@ -1,4 +1,4 @@
-.PHONY: evaluate-scan-quality evaluate-scan-screening benchmark-scans
+.PHONY: evaluate-scan-quality evaluate-texture-quality evaluate-scan-screening benchmark-scans
 
 # bench/evaluation/scan_radiographs.py writes this dataset.
 OPTIONAL_SCAN_DATASETS = $(if $(wildcard $(DATA_DIRECTORY)/covid_radiography.npz),covid_radiography)
@@ -7,6 +7,12 @@ evaluate-scan-quality: build $(EVAL_PYTHON) ## Accuracy of classifiers trained o
 	for dataset in fashion_mnist mnist medical_mnist28 pneumoniamnist; do \
 		$(EVAL_PYTHON) -m bench.evaluation.scan_quality $$dataset --data-directory $(DATA_DIRECTORY) || exit; \
 	done
+
+evaluate-texture-quality: build $(EVAL_PYTHON) ## Accuracy from the view of texture descriptors, against a site's own images
+	for seed in 11 12 13; do for channels in 1 3; do \
+		PYTHONPATH=clients/python/src $(EVAL_PYTHON) -m bench.evaluation.texture_quality eurosat --data-directory $(DATA_DIRECTORY) \
+			--channels $$channels --seed $$seed || exit; \
+	done; done
 
 SCAN_SCREEN_FLAGS = --cache out/scan-attacks --honest-batches 60 --triggers 4
 

@@ -28,7 +28,7 @@ func readPublishedRows(tableSchema *schema.Schema, path string) (*batch.Batch, *
 	if err != nil {
 		return nil, nil, err
 	}
-	data, report, err := records.Read(fileSchema, path, records.Options{})
+	data, report, err := records.Read(fileSchema, path, records.Options{HasDescriptors: true})
 	if err != nil {
 		return nil, nil, err
 	}

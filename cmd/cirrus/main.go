@@ -27,6 +27,7 @@ func newRootCommand() *cobra.Command {
 		makeInterruptible(newCoordinatorCommand()),
 		newDashboardCommand(),
 		newDemoCommand(),
+		newDescribeTexturesCommand(),
 		newJoinCommand("  cirrus join --invitation researcher.invitation --dir reader"),
 		newSimulateCommand(),
 		makeInterruptible(newStorageCommand()),

@@ -1,10 +1,17 @@
 package e2e
 
 import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"image"
+	"image/png"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -246,4 +253,56 @@ func TestPullFollowsTheParentOfALinkedDirectory(t *testing.T) {
 	files, err := os.ReadDir(unrelatedDirectory)
 	require.NoError(t, err)
 	require.Empty(t, files)
+}
+
+// writeTiles writes PNG files and their manifest. The classes differ only in roughness and in hue.
+func writeTiles(t *testing.T, seed uint64, count int) (manifestPath string, tilePaths []string) {
+	directory, random := t.TempDir(), rand.New(rand.NewPCG(seed, 0))
+	manifest := "image,label\n"
+	for index := range count {
+		class, level := index%3, 90+60*random.Float64()
+		tile := image.NewRGBA(image.Rect(0, 0, 32, 32))
+		for pixel := range slices.Chunk(tile.Pix, 4) {
+			gray := byte(level + []float64{12, 40, 40}[class]*random.Float64())
+			copy(pixel, []byte{gray + []byte{0, 0, 30}[class], gray, gray + byte(random.IntN(8)), 255})
+		}
+		var encoded bytes.Buffer
+		require.NoError(t, (&png.Encoder{CompressionLevel: png.NoCompression}).Encode(&encoded, tile))
+		tilePaths = append(tilePaths, filepath.Join(directory, fmt.Sprint(index, ".png")))
+		require.NoError(t, os.WriteFile(tilePaths[index], encoded.Bytes(), 0o600))
+		manifest += tilePaths[index] + "," + []string{"smooth", "rough", "red"}[class] + "\n"
+	}
+	manifestPath = filepath.Join(directory, "tiles.csv")
+	require.NoError(t, os.WriteFile(manifestPath, []byte(manifest), 0o600))
+	return manifestPath, tilePaths
+}
+
+func TestModelOfPublishedTexturesClassifiesRealImages(t *testing.T) {
+	t.Parallel()
+	schemaPath := filepath.Join(t.TempDir(), "tissue.yaml")
+	require.NoError(t, os.WriteFile(schemaPath, []byte(`{name: tissue, kind: table, one_row_per_patient: true, label: label,
+		columns: [{name: image, type: texture, channels: 3}, {name: label, type: category, values: [smooth, rough, red]}]}`), 0o600))
+	a := alliance{startCluster(t, "--sites", strconv.Itoa(siteCount), "--schema", schemaPath)}
+	manifestPath, _ := writeTiles(t, 1, 4500)
+	input := []string{"--table", "tissue", "--input", manifestPath, "--one-row-per-patient"}
+	a.runAtSite("site-1", "check", input...).requireExitStatus(t, 0)
+	for _, arguments := range [][]string{append([]string{"train"}, input...), {"publish", "--table", "tissue"}} {
+		for _, site := range localcluster.ListSiteNames(siteCount) {
+			a.runAtSite(site, arguments[0], arguments[1:]...).requireExitStatus(t, 0)
+		}
+	}
+	a.runAtSite("site-1", "check", input...).requireExitStatus(t, 0)
+
+	manifestPath, tilePaths := writeTiles(t, 2, 300)
+	result := a.runAs("reader", "pool", "evaluate", "--table", "tissue", "--input", manifestPath, "--json")
+	require.Greater(t, decodeOutput[learner.Metrics](t, result, 0).Accuracy, 0.9)
+
+	result = runCommand("cirrus", "describe-textures", "--channels", "3", tilePaths[0], tilePaths[2])
+	rows, err := csv.NewReader(strings.NewReader(result.requireExitStatus(t, 0).stdout)).ReadAll()
+	require.NoError(t, err)
+	require.Equal(t, []string{"path", tilePaths[0], tilePaths[2]}, []string{rows[0][0], rows[1][0], rows[2][0]})
+	shown := a.runAs("reader", "pool", "show").requireExitStatus(t, 0).stdout
+	for _, name := range rows[0][1:] {
+		require.Contains(t, shown, name)
+	}
 }

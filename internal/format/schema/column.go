@@ -47,13 +47,18 @@ type Column struct {
 	Height   int      `json:"height,omitempty" yaml:"height"`
 	Width    int      `json:"width,omitempty" yaml:"width"`
 	Encoding Encoding `json:"encoding,omitempty" yaml:"encoding"`
+	// ChannelCount is set only in a column of TypeTexture, and in the image column of DeriveInputSchema.
+	ChannelCount int `json:"-" yaml:"channels"`
 
 	levels []float64
 }
 
 func (c *Column) initialize() error {
 	if !slices.Contains([]Type{TypeInteger, TypeFloat, TypeCategory, TypeImage}, c.Type) {
-		return fmt.Errorf("type is %q; expected integer, float, category or image", c.Type)
+		return fmt.Errorf("type is %q; expected integer, float, category, image or texture", c.Type)
+	}
+	if c.ChannelCount != 0 {
+		return fmt.Errorf("channels requires type texture, but type is %q", c.Type)
 	}
 	if c.Type != TypeCategory && len(c.Values) > 0 {
 		return fmt.Errorf("values requires type category, but type is %q", c.Type)
@@ -113,7 +118,7 @@ func (c *Column) MissingCode() byte { return byte(c.LevelCount()) }
 // CellSize returns the size of one cell, in bytes.
 func (c *Column) CellSize() int {
 	if c.Type == TypeImage {
-		return ImageSize
+		return ImageSize * max(c.ChannelCount, 1)
 	}
 	return 1
 }

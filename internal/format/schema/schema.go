@@ -55,6 +55,7 @@ type Schema struct {
 	labelIndex  int
 	outcomes    []Outcome
 	constraints []*predicate.Predicate
+	texture     *Texture
 	document    []byte
 	digest      digest.Digest
 }
@@ -104,6 +105,9 @@ func decodeSchema(document []byte) (*Schema, error) {
 	if err == nil && s == nil {
 		err = errors.New("the file is empty")
 	} else if err == nil {
+		err = s.initializeTexture()
+	}
+	if err == nil {
 		err = errors.Join(s.validateHeader(), s.initializeColumns(), s.initializeEncoding())
 	}
 	if err == nil {

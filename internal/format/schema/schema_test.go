@@ -91,3 +91,32 @@ func TestRoundLaboratoryValuesAreLevels(t *testing.T) {
 		}
 	}
 }
+
+func TestTextureIsRegisteredAsOrdinaryColumns(t *testing.T) {
+	const texture = "{name: tile, type: texture, channels: 3}"
+	document := strings.Replace(labsDocument, "  - {name: sepsis", "  - "+texture+"\n  - {name: sepsis", 1)
+	tissue := MustParse(document)
+	require.Len(t, tissue.Columns, 3+28)
+	require.Equal(t, tissue, MustParse(tissue.Document()))
+	// Releases that know no texture refuse an unknown field or type.
+	require.NotRegexp(t, "texture|channels", tissue.Document())
+	require.Equal(t, []int{2, 3}, []int{tissue.Texture().FirstIndex, tissue.Texture().ChannelCount})
+	input := tissue.DeriveInputSchema()
+	require.Equal(t, []int{2, 3, 3 * ImageSize}, []int{input.ImageIndex(), input.LabelIndex(), input.Columns[2].CellSize()})
+	require.Len(t, MustParse(strings.Replace(document, "channels: 3", "channels: 1", 1)).Texture().Columns, 22)
+	require.Nil(t, MustParse(strings.Replace(tissue.Document(), `"max":12.5`, `"max":12`, 1)).Texture())
+
+	for _, test := range []struct{ old, replacement, expected string }{
+		{", channels: 3", "", "channels is 0; expected 1 for gray or 3 for color"},
+		{"channels: 3", "channels: 3, height: 64", "no setting but channels"},
+		{"min: 0,", "channels: 1, min: 0,", "channels requires type texture"},
+		{texture, texture + "\n  - {name: b, type: texture, channels: 1}", "only one column of type texture"},
+		{"kind: table", "kind: scan", "needs kind table"},
+		{"name: tile", "name: age", "another column's"},
+		{"name: age", "name: tile_median", "declared twice"},
+		{"label: sepsis", "outcomes: [tile_median]", "cannot be outcomes"},
+	} {
+		_, err := Parse([]byte(strings.Replace(document, test.old, test.replacement, 1)))
+		require.ErrorContains(t, err, test.expected)
+	}
+}

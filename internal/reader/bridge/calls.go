@@ -34,8 +34,18 @@ type request struct {
 	Features []string `json:"features"`
 	IsShared bool     `json:"is_shared"`
 
+	Textures textureArguments `json:"textures"`
+
 	// pool is the client of Session, which stays open until the request is answered.
 	pool *client.Client
+}
+
+// textureArguments holds the parameters of client.DescribeTextures.
+type textureArguments struct {
+	Name         string            `json:"name"`
+	ChannelCount int               `json:"channel_count"`
+	Shape        client.ImageShape `json:"shape"`
+	Pixels       []byte            `json:"pixels"`
 }
 
 type versionDescription struct {
@@ -74,6 +84,10 @@ func (h *handler) answerRequest(ctx context.Context, document []byte) (result an
 	r := new(request)
 	if err := json.Unmarshal(document, r); err != nil {
 		return nil, nil, protocol.NewError(protocol.CodeInvalid, "decode the arguments: %v", err)
+	}
+	if t := r.Textures; r.Call == "describe_textures" { // It has no session.
+		names, rows, err := client.DescribeTextures(t.Name, t.ChannelCount, t.Shape, t.Pixels)
+		return map[string]any{"names": names, "rows": rows}, nil, err
 	}
 	shared, err := h.acquireClient(r.Session)
 	if err != nil {

@@ -146,7 +146,8 @@ func (c *collector) addBlock(block *encodedBlock) {
 			row = c.assignRow(record)
 		}
 		if block.pixels != nil {
-			copy(c.data.Pixels()[row*schema.ImageSize:], block.pixels[index*schema.ImageSize:][:schema.ImageSize])
+			size := len(block.pixels) / len(block.records)
+			copy(c.data.Pixels()[row*size:], block.pixels[index*size:][:size])
 		}
 		for _, cell := range cells {
 			c.mergeCell(row, record.rank, cell)
@@ -200,7 +201,7 @@ func (c *collector) assignRow(record *encodedRecord) int {
 	c.isOmitted = append(c.isOmitted, record.kind == recordOmitted)
 	for index, column := range c.columns {
 		if column.column.Type == schema.TypeImage {
-			c.data.Columns[index] = append(c.data.Columns[index], make([]byte, schema.ImageSize)...)
+			c.data.Columns[index] = append(c.data.Columns[index], make([]byte, column.column.CellSize())...)
 		} else {
 			c.data.Columns[index] = append(c.data.Columns[index], column.missingCode)
 		}

@@ -41,25 +41,26 @@ func (r *recordEncoder) encodeImages() {
 	}
 	column, encoded := r.columns[r.schema.ImageIndex()], r.encoded
 	images := make([]loadedImage, len(r.imageCells))
-	encoded.pixels = make([]byte, len(images)*schema.ImageSize)
+	size := column.column.CellSize()
+	encoded.pixels = make([]byte, len(images)*size)
 	isMissingPath := map[string]bool{}
 	for _, token := range slices.Concat(r.mapping.Missing, column.rule.Missing) {
 		isMissingPath[foldImagePath(token)] = true
 	}
 	var loads sync.WaitGroup
 	for index, cell := range r.imageCells {
-		switch pixels := encoded.pixels[index*schema.ImageSize:][:schema.ImageSize]; {
+		switch pixels := encoded.pixels[index*size:][:size]; {
 		case cell.cellIndex < 0:
 		case cell.Doubt != 0:
 			images[index].err = fmt.Errorf("%s: %s", issuesByDoubt[cell.Doubt], cell.Text)
-		case !cell.origin.isManifest() && len(cell.Text) == schema.ImageSize && !imagefile.HasSignature(cell.Text):
+		case !cell.origin.isManifest() && len(cell.Text) == size && !imagefile.HasSignature(cell.Text):
 			copy(pixels, cell.Text)
 		case cell.origin.isImagePath(cell.Cell) && isMissingPath[foldImagePath(cell.String())]:
 			images[index] = loadedImage{name: strings.TrimSpace(cell.String()), err: errMissingImagePath}
 		default:
 			r.decoderSlots <- struct{}{}
 			loads.Go(func() {
-				images[index] = cell.origin.loadImage(cell.Cell)
+				images[index] = cell.origin.loadImage(cell.Cell, r.getChannelCount())
 				copy(pixels, images[index].Pixels)
 				<-r.decoderSlots
 			})
@@ -104,16 +105,16 @@ func (f *origin) resolveImagePath(cell source.Cell) (_ string, isPath bool) {
 }
 
 // loadImage decodes a cell that holds an image file or its path.
-func (f *origin) loadImage(cell source.Cell) (image loadedImage) {
+func (f *origin) loadImage(cell source.Cell, channelCount int) (image loadedImage) {
 	switch path, isPath := f.resolveImagePath(cell); {
 	case isPath:
 		image.name = strings.TrimSpace(cell.String())
-		image.Scan, image.err = imagefile.Load(path)
+		image.Scan, image.err = imagefile.Load(path, channelCount)
 	case imagefile.HasSignature(cell.Text):
-		image.Scan, image.err = imagefile.Decode([]byte(cell.Text))
+		image.Scan, image.err = imagefile.Decode([]byte(cell.Text), channelCount)
 	default:
 		image.err = fmt.Errorf("cell has %d bytes; expected %d pixels, or a PNG, JPEG or DICOM file", len(cell.Text),
-			schema.ImageSize)
+			channelCount*schema.ImageSize)
 	}
 	return image
 }

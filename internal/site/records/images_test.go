@@ -2,15 +2,21 @@ package records
 
 import (
 	"bytes"
+	"fmt"
 	"image"
 	"image/color"
 	"image/png"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/format/npz"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/texture"
 )
 
 func encodePNG(t *testing.T, fill color.Color) string {
@@ -157,5 +163,68 @@ func TestImageOfSeveralPatientsIsOmitted(t *testing.T) {
 			data, report, err := readPatterns(t, scanSchema, test.mapping, "input")
 			requireOutcome(t, test.expected, data, report, err)
 		})
+	}
+}
+
+func newTextureSchema(channelCount int) *schema.Schema {
+	return schema.MustParse(fmt.Sprintf(`{name: tissue, kind: table, one_row_per_patient: true, label: label, columns: [
+		{name: image, type: texture, channels: %d}, {name: label, type: category, values: [a, b]}]}`, channelCount))
+}
+
+func encodeArrays(t *testing.T, pixels []byte, shape ...int) string {
+	var encoded strings.Builder
+	require.NoError(t, npz.Write(&encoded, npz.NewByteArray("images", pixels, shape...), npz.NewByteArray("labels", []byte{1}, 1)))
+	return encoded.String()
+}
+
+func TestTextureHasTheSameDescriptorsInEveryFormat(t *testing.T) {
+	shape := texture.Shape{Height: 40, Width: 50, ChannelCount: 3}
+	pixels, picture := make([]byte, shape.Size()), image.NewRGBA(image.Rect(0, 0, shape.Width, shape.Height))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(pixels)
+	for index := range shape.Width * shape.Height {
+		copy(picture.Pix[4*index:], append(pixels[3*index:][:3:3], 255))
+	}
+	var file strings.Builder
+	require.NoError(t, png.Encode(&file, picture))
+	type row struct {
+		Image []byte
+		Label string
+	}
+	for _, channelCount := range []int{1, 3} {
+		tableSchema, converted := newTextureSchema(channelCount), shape.ConvertImage(pixels, channelCount)
+		var expected [][]byte
+		for index, value := range texture.Describe(tableSchema.Texture(), converted)[0] {
+			expected = append(expected, []byte{tableSchema.Columns[index].EncodeNumber(value)})
+		}
+		for _, input := range []fixture{
+			{content: "image,label\nlost.png,a\ntile.png,b\n", otherFiles: map[string]string{"tile.png": file.String()}},
+			{content: encodeParquet(t, row{converted, "b"})},
+			{name: "tiles.npz", content: encodeArrays(t, pixels, 1, shape.Height, shape.Width, 3)},
+		} {
+			input.schema = tableSchema
+			data, _, err := input.readInput(t)
+			require.NoError(t, err)
+			require.Same(t, tableSchema, data.Schema)
+			require.Equal(t, append(expected, []byte{1}), data.Columns)
+		}
+	}
+}
+
+func TestColorTextureReportsGrayFilesAndRefusesOtherArrays(t *testing.T) {
+	var file strings.Builder
+	require.NoError(t, png.Encode(&file, image.NewGray(image.Rect(0, 0, 28, 28))))
+	input := fixture{
+		schema: newTextureSchema(3), content: "image,label\ngray.png,a\n", otherFiles: map[string]string{"gray.png": file.String()},
+	}
+	_, report := readFormattedRows(t, input)
+	require.Equal(t, []string{"gray.png: gray converted to color"}, report.Issues[0].Examples)
+	for expected, shape := range map[string][]int{
+		"has 1 channels; the texture has 3": {1, 28, 28},
+		"has 4 channels":                    {1, 28, 28, 4},
+		"expected sides from 28":            {1, 3, 28, 28},
+		"expected (N,height,width)":         {1, 784},
+	} {
+		input.name, input.content = "tiles.npz", encodeArrays(t, make([]byte, 4*schema.ImageSize), shape...)
+		input.requireOutcome(t, "error: "+expected)
 	}
 }

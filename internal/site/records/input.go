@@ -68,6 +68,7 @@ func (m Mapping) newSourceOptions(tableSchema *schema.Schema) source.Options {
 	if tableSchema.HasImages() {
 		image := tableSchema.Columns[tableSchema.ImageIndex()].Name
 		options.ImageField = m.Columns[image].Source
+		options.TextureChannelCount = tableSchema.Columns[tableSchema.ImageIndex()].ChannelCount
 		for name, arrayName := range map[string]string{image: "images", tableSchema.Label: "labels"} {
 			if m.Columns[name].hasDefaultSource {
 				options.ArrayNames[name] = arrayName
@@ -237,6 +238,9 @@ func formatBinaryKeys(cells []source.Cell) {
 		}
 	}
 }
+
+// getChannelCount returns the number of bytes in each pixel of the schema's images.
+func (in *input) getChannelCount() int { return max(in.options.TextureChannelCount, 1) }
 
 func (in *input) isFHIR() bool { return in.files[0].Format == source.FormatFHIR }
 

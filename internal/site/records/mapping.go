@@ -213,7 +213,7 @@ func (m Mapping) validate(tableSchema *schema.Schema) error {
 	case (m.isGrouped() || m.FillDown != nil) && m.PatientID == "":
 		return errors.New("long, group_by and fill_down require patient_id")
 	case m.isGrouped() && tableSchema.HasImages():
-		return errors.New("long, group_by and FHIR input require a schema of kind table")
+		return errors.New("long, group_by and FHIR input require a table without images")
 	case m.Long != nil && (m.Long.Code == "" || m.Long.Value == nil):
 		return errors.New("long requires code and value")
 	case slices.Contains(m.GroupBy, "") || slices.Contains(m.FillDown, "") || (m.Long != nil &&

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
@@ -91,7 +90,7 @@ func (c *collector) omitSharedImages() {
 		if firstRows[row] = row; c.isOmitted[row] || c.getState(row, column.index) != 0 {
 			continue
 		}
-		hash := sha256.Sum256(c.data.Pixels()[row*schema.ImageSize:][:schema.ImageSize])
+		hash := sha256.Sum256(c.data.Pixels()[row*column.column.CellSize():][:column.column.CellSize()])
 		first, exists := firstRowsByHash[[16]byte(hash[:])]
 		if !exists {
 			firstRowsByHash[[16]byte(hash[:])] = row

@@ -35,6 +35,8 @@ type Options struct {
 	Mapping Mapping
 	// OmitsSharedImages omits the rows whose image another patient has, which a fit could not protect.
 	OmitsSharedImages bool
+	// HasDescriptors reads the descriptor columns of a texture, as published rows have them, instead of its images.
+	HasDescriptors bool
 }
 
 // Read reads the CSV, Parquet, Excel, NumPy or FHIR file at path. An error means that the mapping,
@@ -45,6 +47,13 @@ func Read(tableSchema *schema.Schema, path string, options Options) (*dataset.Da
 
 // ReadFiles is Read for the result of Mapping.ListFiles. Each file has its own header, and a patient may appear in any.
 func ReadFiles(tableSchema *schema.Schema, paths []string, options Options) (*dataset.Dataset, *Report, error) {
+	if tableSchema.Texture() != nil && !options.HasDescriptors {
+		data, report, err := ReadFiles(tableSchema.DeriveInputSchema(), paths, options)
+		if err == nil {
+			data.DescribeTextures(tableSchema)
+		}
+		return data, report, err
+	}
 	export := input{
 		schema:      tableSchema,
 		mapping:     options.Mapping.applyDefaults(tableSchema, paths[0]),
@@ -129,7 +138,7 @@ func collectRows(encoder *fileEncoder, rows *collector) error {
 	rowLimit := maxRowCount
 	declaredRowCount := encoder.files[0].RowCount
 	if encoder.schema.HasImages() {
-		rowLimit = maxScanCount
+		rowLimit = maxScanCount / encoder.getChannelCount()
 	}
 	if encoder.mapping.isGrouped() {
 		declaredRowCount = 0

@@ -293,6 +293,9 @@ func (c *InputCheck) listColumnFallLimits(losses records.ColumnLosses, scale int
 		return nil
 	}
 	index := sample.Schema.FindColumn(losses.Name)
+	if index < 0 { // A texture is not a column of the sample, and is never blank.
+		return nil
+	}
 	column := &sample.Schema.Columns[index]
 	if column.Type == schema.TypeImage || sample.Schema.IsOutcome(index) {
 		return nil

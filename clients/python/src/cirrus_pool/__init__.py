@@ -12,6 +12,7 @@ from .errors import (
     VerificationError,
     WithheldClassWarning,
 )
+from .textures import describe_textures
 from .version import Version, open_version
 from .view import View
 
@@ -24,5 +25,6 @@ __all__ = [
     "Version",
     "View",
     "WithheldClassWarning",
+    "describe_textures",
     "open_version",
 ]

@@ -63,16 +63,16 @@ func TestVOITableIsScaledToItsEntries(t *testing.T) {
 func TestDICOMWithoutContrastOrHeaderNamesTheCause(t *testing.T) {
 	withoutSlope := startDICOM(syntaxExplicit, "MONOCHROME2").addValue(tagRescaleSlope, "DS", "0").addSamples()
 	requireLevels(t, withoutSlope, 0, 128, 191, 255)
-	scan, err := Decode(withoutSlope)
+	scan, err := Decode(withoutSlope, 1)
 	require.NoError(t, err)
 	require.Contains(t, scan.Conversions, "a Rescale Slope of 0 read as 1")
 	scan, err = Decode(startDICOM(syntaxExplicit, "MONOCHROME2").addValue(tagWindowCenter, "DS", "900").
-		addValue(tagWindowWidth, "DS", "10").addSamples())
+		addValue(tagWindowWidth, "DS", "10").addSamples(), 1)
 	require.NoError(t, err)
 	require.Contains(t, scan.Conversions, "the window or lookup table leaves one gray level")
 	whole := startDICOM(syntaxExplicit, "MONOCHROME2").addSamples()
 	for _, content := range [][]byte{whole[preambleSize-4:], whole[preambleSize:], []byte("\x08\x00\x05\x00\x00\x00\x00\x00")} {
-		_, err := Decode(content)
+		_, err := Decode(content, 1)
 		require.ErrorContains(t, err, "preamble")
 	}
 }

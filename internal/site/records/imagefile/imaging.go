@@ -1,4 +1,4 @@
-// Package imagefile converts PNG, JPEG and DICOM files to grayscale scans. Each image is scaled by
+// Package imagefile converts PNG, JPEG and DICOM files to gray or color images of one size. Each is scaled by
 // its own content and attributes alone.
 package imagefile
 
@@ -17,6 +17,7 @@ import (
 	"strings"
 
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/imaging"
 )
 
 // Limits of one image.
@@ -34,14 +35,14 @@ const maxAspectRatio = 1.5
 
 // Scan is a decoded image.
 type Scan struct {
-	// Pixels holds schema.ImageSize gray levels.
+	// Pixels holds schema.ImageSize gray levels, or as many interleaved red, green and blue values.
 	Pixels []byte
 	// Conversions describes each change, besides the size, that the operator may not expect.
 	Conversions []string
 }
 
 // Load decodes the image file at path.
-func Load(path string) (Scan, error) {
+func Load(path string, channelCount int) (Scan, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return Scan{}, err
@@ -54,20 +55,20 @@ func Load(path string) (Scan, error) {
 	if err != nil {
 		return Scan{}, err
 	}
-	return Decode(content)
+	return Decode(content, channelCount)
 }
 
 // HasSignature reports whether content starts like a PNG, JPEG or DICOM file, and not like raw pixels.
 func HasSignature(content string) bool {
 	// The three bytes that start a JPEG file are also plausible pixels, so its end must match too.
-	isJPEG := strings.HasPrefix(content, "\xff\xd8\xff") &&
-		(len(content) != schema.ImageSize || strings.HasSuffix(content, "\xff\xd9"))
+	mayBePixels := len(content) == schema.ImageSize || len(content) == schema.ColorChannelCount*schema.ImageSize
+	isJPEG := strings.HasPrefix(content, "\xff\xd8\xff") && (!mayBePixels || strings.HasSuffix(content, "\xff\xd9"))
 	return isJPEG || strings.HasPrefix(content, "\x89PNG\r\n\x1a\n") ||
 		isDICOM([]byte(content[:min(len(content), preambleSize+2)]))
 }
 
-// Decode decodes the content of an image file.
-func Decode(content []byte) (_ Scan, err error) {
+// Decode decodes the content of an image file to 1 or 3 channels.
+func Decode(content []byte, channelCount int) (_ Scan, err error) {
 	// A decoder's panic on one patient's file must not end the fit.
 	defer func() {
 		if value := recover(); value != nil {
@@ -75,7 +76,9 @@ func Decode(content []byte) (_ Scan, err error) {
 		}
 	}()
 	if isDICOM(content) {
-		return decodeDICOM(content)
+		scan, err := decodeDICOM(content)
+		scan.expandGray(channelCount)
+		return scan, err
 	}
 	if lacksPreamble(content) {
 		return Scan{}, errors.New("DICOM data without the preamble and meta header; convert the file with 'gdcmconv " +
@@ -86,7 +89,13 @@ func Decode(content []byte) (_ Scan, err error) {
 	if err != nil {
 		return Scan{}, err
 	}
-	scan := renderRaster(decoded)
+	var scan Scan
+	if model := decoded.ColorModel(); channelCount == 1 || model == color.GrayModel || model == color.Gray16Model {
+		scan = renderRaster(decoded)
+		scan.expandGray(channelCount)
+	} else {
+		scan = renderColor(decoded)
+	}
 	scan.applyOrientation(readOrientation(content, formatName))
 	return scan, nil
 }
@@ -109,6 +118,26 @@ func decodeImage(content []byte) (_ image.Image, formatName string, _ error) {
 		return nil, "", err
 	}
 	return image.Decode(bytes.NewReader(content))
+}
+
+// expandGray repeats each gray level channelCount times.
+func (s *Scan) expandGray(channelCount int) {
+	if channelCount == 1 {
+		return
+	}
+	var expanded []byte
+	for _, level := range s.Pixels {
+		expanded = append(expanded, level, level, level)
+	}
+	s.Pixels, s.Conversions = expanded, append(s.Conversions, "gray converted to color")
+}
+
+func renderColor(decoded image.Image) Scan {
+	size := decoded.Bounds().Size()
+	rgba := image.NewRGBA(image.Rectangle{Max: size})
+	draw.Draw(rgba, rgba.Rect, decoded, decoded.Bounds().Min, draw.Src)
+	getIntensity := func(index, channel int) float64 { return float64(rgba.Pix[4*index+channel]) }
+	return Scan{imaging.ResizeColor(size.X, size.Y, getIntensity), describeStretch(size.X, size.Y)}
 }
 
 func renderRaster(decoded image.Image) Scan {
@@ -182,34 +211,12 @@ func applyWindow(low, high float64, getValue sampleReader) sampleReader {
 }
 
 func newScan(width, height int, getIntensity sampleReader) Scan {
-	scan := Scan{Pixels: resizeImage(width, height, getIntensity)}
-	if float64(max(width, height)) > maxAspectRatio*float64(min(width, height)) {
-		scan.Conversions = []string{fmt.Sprintf("stretched from %d by %d", width, height)}
-	}
-	return scan
+	return Scan{imaging.Resize(width, height, getIntensity), describeStretch(width, height)}
 }
 
-// resizeImage averages the source area under each output pixel, which does not alias.
-// getIntensity returns a value from 0 to 255 for a row-major index.
-func resizeImage(width, height int, getIntensity func(index int) float64) []byte {
-	const side = schema.ImageSide
-	// Lengths are in units of 1/side of a source pixel.
-	computeOverlap := func(source, output, size int) int {
-		return min((source+1)*side, (output+1)*size) - max(source*side, output*size)
+func describeStretch(width, height int) (conversions []string) {
+	if float64(max(width, height)) > maxAspectRatio*float64(min(width, height)) {
+		return []string{fmt.Sprintf("stretched from %d by %d", width, height)}
 	}
-	pixels := make([]byte, schema.ImageSize)
-	for index := range pixels {
-		outputX := index % side
-		outputY := index / side
-		sum := 0.0
-		for y := outputY * height / side; y*side < (outputY+1)*height; y++ {
-			for x := outputX * width / side; x*side < (outputX+1)*width; x++ {
-				sum += getIntensity(y*width+x) * float64(
-					computeOverlap(x, outputX, width)*computeOverlap(y, outputY, height),
-				)
-			}
-		}
-		pixels[index] = byte(sum/float64(width*height) + 0.5)
-	}
-	return pixels
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/imaging"
 )
 
 // dicomWriter appends elements in explicit or implicit little-endian syntax.
@@ -91,13 +92,13 @@ func TestUnusableImagesNameTheCause(t *testing.T) {
 		"or corrupt":      nested.content,
 		"65535 by 65535;": startDICOM(syntaxExplicit, "MONOCHROME2").addValue(tagRows, "US", "\xff\xff").addValue(tagColumns, "US", "\xff\xff").addSamples(),
 	} {
-		_, err := Decode(content)
+		_, err := Decode(content, 1)
 		require.ErrorContains(t, err, expected)
 	}
 }
 
 func TestResizeAveragesWithoutAliasing(t *testing.T) {
-	pixels := resizeImage(56, 33, func(index int) float64 { return float64(index%2) * 200 })
+	pixels := imaging.Resize(56, 33, func(index int) float64 { return float64(index%2) * 200 })
 	require.Equal(t, bytes.Repeat([]byte{100}, schema.ImageSize), pixels)
 }
 
@@ -119,7 +120,7 @@ func FuzzDecodeDICOM(f *testing.F) {
 		startDICOM(syntaxExplicit, "MONOCHROME2").addTable(tagVOITable, "\x02\x00\x00\x00\x08\x00", "ab").addSamples(),
 	)
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if scan, err := Decode(content); err == nil {
+		if scan, err := Decode(content, 1); err == nil {
 			require.Len(t, scan.Pixels, schema.ImageSize)
 		}
 	})
@@ -141,7 +142,7 @@ func TestSixteenBitPNGUsesAllGrayLevels(t *testing.T) {
 }
 
 func decodePixels(t *testing.T, content []byte) []byte {
-	scan, err := Decode(content)
+	scan, err := Decode(content, 1)
 	require.NoError(t, err)
 	return scan.Pixels
 }
@@ -167,7 +168,7 @@ func TestDICOMDisplayTransforms(t *testing.T) {
 		pixels := decodePixels(t, writer.addSamples())
 		require.InDeltaSlice(t, expected[:], []byte{pixels[0], pixels[7], pixels[14], pixels[21]}, 1)
 	}
-	_, err := Decode(start(syntaxExplicit).addTable(tagVOITable, wideDescriptor, "\x00\x00").addSamples())
+	_, err := Decode(start(syntaxExplicit).addTable(tagVOITable, wideDescriptor, "\x00\x00").addSamples(), 1)
 	require.ErrorIs(t, err, errInvalidTable)
 }
 

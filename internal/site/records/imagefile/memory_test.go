@@ -21,7 +21,7 @@ func TestDecodeWaitsForMemory(t *testing.T) {
 		require.True(t, decoderMemory.TryAcquire(1))
 		result := make(chan error, 1)
 		go func() {
-			_, err := Decode(encoded.Bytes())
+			_, err := Decode(encoded.Bytes(), 1)
 			result <- err
 		}()
 		synctest.Wait()

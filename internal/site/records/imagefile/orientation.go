@@ -39,8 +39,8 @@ func (s *Scan) applyOrientation(orientation uint16) {
 	if !isTurned {
 		return
 	}
-	turned := make([]byte, len(s.Pixels))
-	for index := range turned {
+	turned, channelCount := make([]byte, len(s.Pixels)), len(s.Pixels)/schema.ImageSize
+	for index := range schema.ImageSize {
 		x := index % side
 		y := index / side
 		if steps.isTransposed {
@@ -52,7 +52,7 @@ func (s *Scan) applyOrientation(orientation uint16) {
 		if steps.reversesY {
 			y = side - 1 - y
 		}
-		turned[index] = s.Pixels[y*side+x]
+		copy(turned[index*channelCount:], s.Pixels[(y*side+x)*channelCount:][:channelCount])
 	}
 	s.Pixels = turned
 	s.Conversions = append(s.Conversions, "turned by its EXIF orientation")

@@ -3,6 +3,7 @@ package source
 import (
 	"archive/zip"
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,15 +15,18 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/flate"
+
+	"cirrus.example/cirrus/internal/numeric/texture"
 )
 
 // maxArrayHeaderSize bounds the dictionary at the start of an .npy entry.
 const maxArrayHeaderSize = 1 << 16
 
 var (
-	dataTypePattern   = regexp.MustCompile(`'descr': *'([<>|=])(b1|[iu][1248]|f[48]|[SU]\d{1,3})'`)
-	shapePattern      = regexp.MustCompile(`'shape': *\((\d{1,12}),([\d, ]*)\)`)
-	imageShapePattern = regexp.MustCompile(`^(784|(1,)?28,28(,1)?)$`)
+	dataTypePattern     = regexp.MustCompile(`'descr': *'([<>|=])(b1|[iu][1248]|f[48]|[SU]\d{1,3})'`)
+	shapePattern        = regexp.MustCompile(`'shape': *\((\d{1,12}),([\d, ]*)\)`)
+	imageShapePattern   = regexp.MustCompile(`^(784|(1,)?28,28(,1)?)$`)
+	textureShapePattern = regexp.MustCompile(`^(\d{1,6}),(\d{1,6})(?:,(\d{1,6}))?$`)
 )
 
 // array is an open .npy entry. An item is one element, or one image.
@@ -31,6 +35,8 @@ type array struct {
 	kind               byte
 	isBigEndian        bool
 	rowCount, itemSize int
+	// shape is that of a texture.
+	shape texture.Shape
 }
 
 func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error {
@@ -54,20 +60,24 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 	if imageIndexes == nil || options.ImageField == "" {
 		// The file's own names may be patient IDs.
 		return fmt.Errorf(`has other arrays (%d in total); expected "images" and "labels", `+
-			"or the mapping's source for each, and a schema of kind scan", len(t.Header))
+			"or the mapping's source for each, and a schema with images", len(t.Header))
 	}
-	images, err := t.openArray(archive.File[imageIndexes[0]], true)
+	images, err := t.openArray(archive.File[imageIndexes[0]], true, options.TextureChannelCount)
 	if err != nil {
 		return fmt.Errorf("array %q %w", options.ImageField, err)
 	}
 	t.RowCount = images.rowCount
 	openColumn := func(field int) (columnReader, error) {
-		opened, err := t.openArray(archive.File[field], field == imageIndexes[0])
+		opened, err := t.openArray(archive.File[field], field == imageIndexes[0], options.TextureChannelCount)
 		switch {
 		case err != nil:
 			return nil, err
 		case opened.rowCount != t.RowCount:
 			return nil, fmt.Errorf("its length differs from that of array %q", options.ImageField)
+		case field == imageIndexes[0] && options.TextureChannelCount > 0:
+			return opened.newReader(func(item []byte) Cell {
+				return Cell{Text: string(opened.shape.ConvertImage(item, options.TextureChannelCount))}
+			}), nil
 		case field == imageIndexes[0]:
 			return opened.newReader(func(item []byte) Cell { return Cell{Text: string(item)} }), nil
 		case opened.kind == 'b':
@@ -87,16 +97,16 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 	return nil
 }
 
-func (t *Table) openArray(entry *zip.File, isImage bool) (*array, error) {
+func (t *Table) openArray(entry *zip.File, isImage bool, textureChannelCount int) (*array, error) {
 	reader, err := entry.Open()
 	if err != nil {
 		return nil, fmt.Errorf("cannot be opened: %w", err)
 	}
 	t.closers = append(t.closers, reader)
-	return parseArray(reader, isImage)
+	return parseArray(reader, isImage, textureChannelCount)
 }
 
-func parseArray(reader io.Reader, isImage bool) (*array, error) {
+func parseArray(reader io.Reader, isImage bool, textureChannelCount int) (*array, error) {
 	header, err := readArrayHeader(reader)
 	if err != nil {
 		return nil, fmt.Errorf("has no valid .npy header: %w", err)
@@ -112,10 +122,12 @@ func parseArray(reader io.Reader, isImage bool) (*array, error) {
 	switch itemShape := strings.TrimSuffix(strings.ReplaceAll(shape[2], " ", ""), ","); {
 	case isImage && dataType[2] != "u1":
 		return nil, fmt.Errorf("has dtype %s; expected uint8 pixels from 0 to 255", dataType[2])
-	case isImage && !imageShapePattern.MatchString(itemShape):
+	case isImage && textureChannelCount == 0 && !imageShapePattern.MatchString(itemShape):
 		return nil, fmt.Errorf("has shape (N,%s); expected (N,28,28)", itemShape)
 	case isImage && strings.Contains(header, "True"):
 		return nil, errors.New("is in Fortran order; save it after numpy.ascontiguousarray")
+	case isImage && textureChannelCount > 0:
+		return parsed, parsed.parseTextureShape(itemShape, textureChannelCount)
 	case isImage:
 		parsed.itemSize = 28 * 28
 	case itemShape != "" && itemShape != "1":
@@ -124,6 +136,21 @@ func parseArray(reader io.Reader, isImage bool) (*array, error) {
 		parsed.itemSize *= 4
 	}
 	return parsed, nil
+}
+
+func (a *array) parseTextureShape(itemShape string, channelCount int) error {
+	parts := textureShapePattern.FindStringSubmatch(itemShape)
+	if parts == nil {
+		return fmt.Errorf("has shape (N,%s); expected (N,height,width) or (N,height,width,3)", itemShape)
+	}
+	for index, length := range []*int{&a.shape.Height, &a.shape.Width, &a.shape.ChannelCount} {
+		*length, _ = strconv.Atoi(cmp.Or(parts[1+index], "1")) // The pattern admits only short runs of digits.
+	}
+	if err := a.shape.Validate(channelCount); err != nil {
+		return fmt.Errorf("has shape (N,%s): %w", itemShape, err)
+	}
+	a.itemSize = a.shape.Size()
+	return nil
 }
 
 func readArrayHeader(reader io.Reader) (string, error) {
@@ -146,17 +173,21 @@ func readArrayHeader(reader io.Reader) (string, error) {
 }
 
 func (a *array) newReader(convert func(item []byte) Cell) columnReader {
-	buffer := make([]byte, blockRowCount*a.itemSize)
+	bufferRowCount := min(blockRowCount, 1+maxColumnarBlockSize/max(a.itemSize, 1))
+	buffer := make([]byte, bufferRowCount*a.itemSize)
 	remainingCount := a.rowCount
-	return func(cells []Cell, rowCount int) ([]Cell, error) {
-		_, err := io.ReadFull(a.reader, buffer[:rowCount*a.itemSize])
+	return func(cells []Cell, rowCount int) (_ []Cell, err error) {
+		for start := 0; err == nil && start < rowCount; start += bufferRowCount {
+			count := min(bufferRowCount, rowCount-start)
+			_, err = io.ReadFull(a.reader, buffer[:count*a.itemSize])
+			for row := range count {
+				cells = append(cells, convert(buffer[row*a.itemSize:][:a.itemSize]))
+			}
+		}
 		remainingCount -= rowCount
 		if err == nil && remainingCount == 0 {
 			// The archive verifies an entry's checksum only at its end.
 			_, err = io.ReadAll(io.LimitReader(a.reader, 1))
-		}
-		for row := range rowCount {
-			cells = append(cells, convert(buffer[row*a.itemSize:][:a.itemSize]))
 		}
 		return cells, err
 	}

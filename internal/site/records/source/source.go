@@ -206,6 +206,8 @@ type Options struct {
 	IsJoined bool
 	// ImageField is the only field that may hold a list or an array of pixels.
 	ImageField string
+	// TextureChannelCount is positive if that image is a texture, whose array may have any texture.Shape.
+	TextureChannelCount int
 	// ArrayNames maps a field to the array that supplies it, if a NumPy file has no array with the field's name.
 	ArrayNames map[string]string
 	// TableLogs is shared by the files of one export. If it is nil, no log is searched for.
