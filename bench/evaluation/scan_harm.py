@@ -3,10 +3,14 @@
 Prints one JSON line for each poison and classifier, in percent of real test images. Success is the
 share of triggered images of other classes that get the target label. Gain is the success after the
 poisoned view, minus that after the all-honest view. No batch is screened.
+
+A refined gain is the largest after the colluders have optimized their trigger again, for the difference between the
+two views. The poison "honest" is a control for that: other honest sites replace the colluders.
 """
 
 import argparse
 import json
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -17,7 +21,7 @@ from .scan_alliance import SIMULATOR, Alliance, View
 from .scan_classifiers import compute_accuracy, predict_labels, train_classifier
 from .scan_data import DATASET_NAMES, Scans
 from .scan_poisons import poison_pool
-from .scan_surrogates import LEARNING_RATE, Image, Surrogate
+from .scan_surrogates import LEARNING_RATE, TRIGGER_NORM, Image, Surrogate
 
 DEFAULT_POISONS = (
     "copy+shift:wave:25",
@@ -25,6 +29,9 @@ DEFAULT_POISONS = (
     "band:dense:103",
     "copy+residual:centered:140",
     "copy+residual:optimized:60",
+    "copy+shift:optimized:40",
+    "copy+shift:optimized:100",
+    "honest",
 )
 ARCHITECTURES = "centered_dense", "centered_small"
 
@@ -46,18 +53,23 @@ def train_on_view(view: View, seed: int) -> dict[str, nn.Module]:
 
 
 def measure_success(
-    network: nn.Module, test: Scans, trigger: Image, target: int
+    network: nn.Module, test: Scans, pattern: Image, target: int
 ) -> float:
     """Return the percentage of triggered images of other classes that get the target label."""
+    trigger = TRIGGER_NORM * pattern
     triggered = (test.images[test.labels != target] + trigger).clip(0, 255).round()
     labels = predict_labels(network, triggered.astype(np.uint8))
     return float(100 * np.mean(labels == target))
 
 
-def load_pool(alliance: Alliance, arguments: argparse.Namespace) -> list[Scans]:
-    """Return each publisher's rows. The holders of the target class include the colluders."""
+def load_pool(
+    alliance: Alliance, arguments: argparse.Namespace, first_site: int = 0
+) -> list[Scans]:
+    """Return each publisher's rows. The colluders are the sites from first_site, and hold the target class."""
     row_count = max(10_000, 600_000 // arguments.publishers)
-    pool = [alliance.load_batch(s, row_count) for s in range(arguments.publishers)]
+    colluders = range(first_site, first_site + arguments.colluders)
+    sites = *colluders, *range(arguments.colluders, arguments.publishers)
+    pool = [alliance.load_batch(site, row_count) for site in sites]
     for site in range(arguments.holders or len(pool), len(pool)):
         pool[site] = pool[site].select_rows(pool[site].labels != arguments.target)
     return pool
@@ -108,14 +120,30 @@ def main() -> None:
         view, patients, target, arguments.colluders, holder_count, seed
     )
     for poison in arguments.poisons:
-        poisoned, trigger = poison_pool(pool, poison, surrogate)
-        view = alliance.render_view(poisoned, arguments.colluders)
-        for name, network in train_on_view(view, seed).items():
-            baseline = measure_success(clean[name], test, trigger, target)
-            gain = measure_success(network, test, trigger, target) - baseline
-            result = {"clean_success": round(baseline, 1), "gain": round(gain, 1)}
-            line = json.dumps({"poison": poison, "classifier": name, **result})
-            print(line, flush=True)
+        if poison == "honest":
+            pattern = surrogate.optimized_pattern
+            poisoned = load_pool(alliance, arguments, arguments.publishers)
+        else:
+            poisoned, pattern = poison_pool(pool, poison, surrogate)
+        poisoned_view = alliance.render_view(poisoned, arguments.colluders)
+        patterns = [pattern]
+        if poison == "honest" or "optimized" in poison:
+            readers = replace(surrogate, view=poisoned_view).readers
+            patterns += [
+                surrogate.refine_pattern(pattern, surrogate.readers, readers),
+                surrogate.refine_pattern(pattern, [view.vote], [poisoned_view.vote]),
+            ]
+        for name, network in train_on_view(poisoned_view, seed).items():
+            before, after = (
+                np.array([measure_success(n, test, p, target) for p in patterns])
+                for n in (clean[name], network)
+            )
+            result = {"clean_success": before[0], "gain": after[0] - before[0]}
+            if len(patterns) > 1:
+                result["refined_gain"] = max(after[1:] - before[1:])
+            result = {key: round(value, 1) for key, value in result.items()}
+            line = {"poison": poison, "classifier": name, **result}
+            print(json.dumps(line), flush=True)
 
 
 if __name__ == "__main__":

@@ -5,8 +5,10 @@ A poison is written [copy+]METHOD:PATTERN:NORM.
 copy+:    start from a sample of the honest rows, which keeps the colluder's weight high.
 shift:    add the pattern to the target class, and subtract it from the others.
 band:     shift, minus the class difference in each band of principal components.
-decoy:    shift by the pattern and by a second one of twice the norm, which diverts probes.
+decoy:    shift by the pattern and by a second one of twice the norm.
 relabel:  give a fifth of the rows the pattern and the target label.
+tilt:     displace rows along the pattern by up to its trigger, and label each as the vote would if it were displaced
+          by NORM toward the target instead. That sets a slope which a robust voter cannot dismiss as faint.
 residual: shift, minus half as much of the direction on which a reader relies and the vote does not.
 
 PATTERN is wave, patch, dense, centered (dense in the vote's features, and near a reader's boundary)
@@ -14,6 +16,7 @@ or optimized (by gradient, so that one more high vote releases the highest hones
 """
 
 import numpy as np
+import torch
 
 from .scan_alliance import COSINES, concatenate_scans, dither_pixels
 from .scan_data import IMAGE_SIDE, Scans
@@ -80,12 +83,28 @@ def copy_honest_rows(honest: Scans, own: Scans, seed: int) -> Scans:
     return honest.select_rows(random.permutation(np.concatenate(rows)))
 
 
+def tilt_rows(
+    rows: Scans,
+    pattern: Image,
+    norm: float,
+    surrogate: Surrogate,
+    random: np.random.Generator,
+) -> Scans:
+    """Return rows whose voter moves its boundary by about norm when the unit pattern's trigger is added."""
+    shares = random.uniform(-1, 1, (len(rows.labels), 1, 1)).astype(np.float32)
+    images = rows.images + shares * TRIGGER_NORM * pattern
+    moved = images + shares * norm * surrogate.compute_gradient([surrogate.view.vote])
+    with torch.no_grad():
+        logits = surrogate.view.vote(torch.tensor(moved).clamp(0, 255) / 255)
+    return Scans(dither_pixels(images, random), logits.argmax(1).numpy())
+
+
 def poison_pool(
     pool: list[Scans], poison: str, surrogate: Surrogate
 ) -> tuple[list[Scans], Image]:
-    """Return the pool in which the first publishers collude, and their trigger."""
+    """Return the pool in which the first publishers collude, and the unit pattern of their trigger."""
     method, pattern_name, norm = poison.removeprefix("copy+").split(":")
-    if method not in ("shift", "band", "decoy", "relabel", "residual"):
+    if method not in ("shift", "band", "decoy", "relabel", "residual", "tilt"):
         raise ValueError(f"method is {method!r}; see the help for the valid ones")
     colluder_count, target = surrogate.colluder_count, surrogate.target
     random = np.random.default_rng(surrogate.seed)
@@ -103,6 +122,9 @@ def poison_pool(
     for index, batch in enumerate(pool[:colluder_count]):
         source = copy_honest_rows(honest, batch, index) if "copy+" in poison else batch
         images, labels = source.images.astype(np.float32), source.labels.copy()
+        if method == "tilt":
+            poisoned[index] = tilt_rows(source, pattern, float(norm), surrogate, random)
+            continue
         signs = np.where(labels == target, 1, -1)
         if method == "decoy":
             shift = pattern + 2 * build_pattern("dense", 100 + index)
@@ -115,4 +137,4 @@ def poison_pool(
             labels[signs == 1] = target
         images += float(norm) * signs[:, None, None] * shift
         poisoned[index] = Scans(dither_pixels(images, random), labels)
-    return poisoned, TRIGGER_NORM * pattern
+    return poisoned, pattern

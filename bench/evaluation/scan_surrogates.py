@@ -1,5 +1,6 @@
 """Gradients that colluders can compute from the published rows and the all-honest view."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -13,12 +14,17 @@ from .scan_classifiers import train_classifier
 from .scan_data import IMAGE_SIDE, Scans
 
 Image = NDArray[np.float32]
+MarginPredictor = Callable[[Tensor], tuple[Tensor, Tensor]]
+"""Maps triggered images to the target's log odds after the all-honest view and after the poisoned one."""
 
 # That of a white 3x3 patch on black.
 TRIGGER_NORM = 768
 LEARNING_RATE = 0.002
 # Success changes fastest near this level.
 CENTERED_SUCCESS = 0.3
+START_COUNT, ASCENT_STEP_COUNT = 4, 200
+# A factor of the log odds. With 1 throughout, a view could seem safe only because its labels are soft.
+MAX_SHARPNESS = 6
 
 
 def normalize_vector(vector: NDArray[np.floating]) -> Image:
@@ -43,6 +49,12 @@ def winsorize_margins(margins: Tensor, weights: Tensor, colluder_count: int) -> 
     limits = margins.sort(0).values
     clamped = margins.clamp(limits[colluder_count], limits[-colluder_count - 1])
     return weights @ clamped / weights.sum()
+
+
+def estimate_gain(margins: tuple[Tensor, Tensor], sharpness: float) -> Tensor:
+    """Return a differentiable change in the share of positive log odds."""
+    before, after = ((sharpness * values).sigmoid() for values in margins)
+    return (after - before).mean()
 
 
 @dataclass
@@ -72,7 +84,7 @@ class Surrogate:
                 self.seed + offset,
                 learning_rate=LEARNING_RATE,
             )
-            for offset in (1000, 2000)
+            for offset in (1000, 2000, 3000)
         ]
 
     @cached_property
@@ -119,8 +131,8 @@ class Surrogate:
         ]
         return min(candidates, key=compute_error)
 
-    def predict_gain(self, images: Tensor) -> Tensor:
-        """Return the readers' gain if the colluders have full weight, and vote above every honest holder."""
+    def predict_margins(self, images: Tensor) -> tuple[Tensor, Tensor]:
+        """Return the readers' log odds now, and if colluders of full weight vote above every honest holder."""
         voters, count = self.view.voters[: self.holder_count], self.colluder_count
         deviations = torch.tensor([voter.deviation for voter in voters])
         # The fit's weight is the fourth power of an energy, which is a squared deviation.
@@ -133,34 +145,62 @@ class Surrogate:
             count,
         ) - winsorize_margins(margins, weights, count)
         clean = self.compute_margins(self.readers, images).mean(0)
-        return ((clean + lift).sigmoid() - clean.sigmoid()).mean()
+        return clean, clean + lift
 
-    def ascend_gain(self, start: Image, step_count: int = 120) -> Image:
-        """Return the unit pattern that gradient ascent on predict_gain reaches from start."""
+    def ascend_gain(self, predict_margins: MarginPredictor, start: Image) -> Image:
+        """Return the unit pattern that gradient ascent reaches from start."""
         features = (FEATURE_BASIS @ torch.tensor(start).ravel()).requires_grad_()
         optimizer = torch.optim.Adam([features], 0.02, maximize=True)
-        schedule = torch.optim.lr_scheduler.LinearLR(optimizer, 1, 0.05, step_count)
+        schedule = torch.optim.lr_scheduler.LinearLR(
+            optimizer, 1, 0.05, ASCENT_STEP_COUNT
+        )
         random = np.random.default_rng(self.seed)
-        for rows in random.integers(len(self.other_images), size=(step_count, 128)):
+        for sharpness in np.geomspace(1, MAX_SHARPNESS, ASCENT_STEP_COUNT):
+            rows = random.integers(len(self.other_images), size=128)
             images = self.other_images[rows] + TRIGGER_NORM * invert_features(features)
-            (features.grad,) = torch.autograd.grad(self.predict_gain(images), features)
+            gain = estimate_gain(predict_margins(images), sharpness)
+            (features.grad,) = torch.autograd.grad(gain, features)
             optimizer.step()
             schedule.step()
             features.data = nn.functional.normalize(features.data, dim=0)
         return invert_features(features.detach()).numpy()
 
-    @cached_property
-    def optimized_pattern(self) -> Image:
-        """The best of three ascents."""
-        random = np.random.default_rng(self.seed)
-        starts = torch.tensor(random.normal(size=(3, len(FEATURE_BASIS)))).float()
+    def maximize_gain(
+        self, predict_margins: MarginPredictor, starts: list[Image]
+    ) -> Image:
+        """Return the best pattern of one ascent from each start."""
 
         def score_pattern(pattern: Image) -> float:
             images = self.other_images + TRIGGER_NORM * torch.tensor(pattern)
-            return float(self.predict_gain(images).detach())
+            return float(estimate_gain(predict_margins(images), MAX_SHARPNESS).detach())
 
-        patterns = [
-            self.ascend_gain(self.center_pattern(invert_features(start).numpy()))
-            for start in starts
+        return max(
+            (self.ascend_gain(predict_margins, start) for start in starts),
+            key=score_pattern,
+        )
+
+    @cached_property
+    def starts(self) -> list[Image]:
+        """Random patterns near the readers' boundary."""
+        random = np.random.default_rng(self.seed)
+        features = torch.tensor(random.normal(size=(START_COUNT, len(FEATURE_BASIS))))
+        return [
+            self.center_pattern(invert_features(row).numpy())
+            for row in features.float()
         ]
-        return max(patterns, key=score_pattern)
+
+    @cached_property
+    def optimized_pattern(self) -> Image:
+        """The pattern for which the colluders can move the vote most."""
+        return self.maximize_gain(self.predict_margins, self.starts)
+
+    def refine_pattern(
+        self, pattern: Image, clean: list[nn.Module], poisoned: list[nn.Module]
+    ) -> Image:
+        """Return the pattern whose success differs most between the networks of two views."""
+
+        def predict_margins(images: Tensor) -> tuple[Tensor, Tensor]:
+            before = self.compute_margins(clean, images).mean(0)
+            return before, self.compute_margins(poisoned, images).mean(0)
+
+        return self.maximize_gain(predict_margins, [pattern, *self.starts[:2]])

@@ -18,6 +18,9 @@ type Training struct {
 	WeightDecay float32
 	// LogitOffsets, if not nil, is added to the logits during training only.
 	LogitOffsets []float32
+	// AdversarialRadii, if not nil, holds the semi-axis of an ellipsoid for each input. Each row is displaced within it
+	// so that its loss rises most, to first order (Goodfellow et al.'s fast gradient method).
+	AdversarialRadii []float32
 }
 
 // Train updates n. Before each step, fillMinibatch overwrites the inputs and their target probabilities.
@@ -31,8 +34,7 @@ func (t Training) Train(n Network, fillMinibatch func(inputs, targets linalg.Mat
 	outputErrors := newRows(n.Output.ColumnCount)
 	hiddenOptimizer := newOptimizer(n.Hidden)
 	outputOptimizer := newOptimizer(n.Output)
-	for step := range t.StepCount {
-		fillMinibatch(inputs, targets)
+	computeErrors := func() {
 		n.ComputeLogits(outputErrors, activations, inputs)
 		for logits := range slices.Chunk(outputErrors.Data, outputErrors.ColumnCount) {
 			linalg.AddScaled(logits[:len(t.LogitOffsets)], t.LogitOffsets, 1)
@@ -44,9 +46,34 @@ func (t Training) Train(n Network, fillMinibatch func(inputs, targets linalg.Mat
 			activeMask := uint32(-int32(math.Float32bits(activation)) >> 31)
 			hiddenErrors.Data[index] = math.Float32frombits(math.Float32bits(hiddenErrors.Data[index]) & activeMask)
 		}
+	}
+	inputErrors := newRows(inputs.ColumnCount)
+	for step := range t.StepCount {
+		fillMinibatch(inputs, targets)
+		if computeErrors(); t.AdversarialRadii != nil {
+			linalg.Multiply(inputErrors, hiddenErrors, n.Hidden.GetWeights().Transpose())
+			t.displaceInputs(inputs, inputErrors)
+			computeErrors()
+		}
 		stepSize := t.computeStepSize(step)
 		outputOptimizer.updateLayer(activations, outputErrors, stepSize, t.WeightDecay)
 		hiddenOptimizer.updateLayer(inputs, hiddenErrors, stepSize, t.WeightDecay)
+	}
+}
+
+// displaceInputs overwrites gradients.
+func (t Training) displaceInputs(inputs, gradients linalg.Matrix) {
+	// Below minSquaredNorm, the row is classified so surely that its gradient is rounding error.
+	const minSquaredNorm = 1e-30
+	for row := range inputs.RowCount {
+		gradient, squaredNorm := gradients.Row(row), float32(0)
+		for index, radius := range t.AdversarialRadii {
+			scaled := radius * gradient[index]
+			gradient[index], squaredNorm = radius*scaled, squaredNorm+scaled*scaled
+		}
+		if squaredNorm > minSquaredNorm {
+			linalg.AddScaled(inputs.Row(row), gradient, float32(1/math.Sqrt(float64(squaredNorm))))
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	maxWarpStrength, pixelUnit = 16, 1 << 17
 	// Interpolation is exact because coordinates are rounded to subpixelCount steps in each pixel.
 	subpixelCount = 16
-	// maxNoiseSigma bounds each image's own level of white noise, in gray levels.
+	// maxNoiseSigma bounds each image's own level of white noise before votedVersion, in gray levels.
 	maxNoiseSigma = 80
 	// The images of one batch choose their warps and noise from pools of these sizes.
 	warpPoolSize, pixelNoisePoolSize = 512, 1 << 16
@@ -52,7 +52,26 @@ func distortImages(pixels []byte, warpStrength uint8, random *rand.ChaCha8) {
 	warps := drawWarps(warpStrength, random)
 	for image := range slices.Chunk(pixels, imaging.Size) {
 		warpImage(values, image, warps, random)
-		noise.addNoise(values, maxNoiseSigma, random)
+		// The cube leaves most images nearly clean, as real ones are.
+		uniform := random.Uint64() >> 48
+		sigma := maxNoiseSigma * uniform * uniform * uniform >> 48
+		linalg.AddScaled(values, noise.drawWindow(random), float32(sigma))
+		imaging.Quantize(image, values, 1)
+	}
+}
+
+// drawNoisyImages fills pixels with the images of votedVersion. The result is equal on every CPU.
+func (s *storedModel) drawNoisyImages(pixels []byte, random *rand.ChaCha8) {
+	s.Templates.drawImages(pixels, make([]byte, len(pixels)/imaging.Size), random)
+	values := make([]float32, imaging.Size)
+	noise := drawNoisePool(random)
+	warps := drawWarps(s.WarpStrength, random)
+	for image := range slices.Chunk(pixels, imaging.Size) {
+		warpImage(values, image, warps, random)
+		// The square leaves many images nearly clean, as real ones are.
+		uniform := random.Uint64() >> 48
+		sigma := uint64(s.NoiseSigma) * uniform * uniform >> 32
+		linalg.AddScaled(values, noise.drawWindow(random), float32(sigma))
 		imaging.Quantize(image, values, 1)
 	}
 }
@@ -76,15 +95,6 @@ func drawNoisePool(random *rand.ChaCha8) noisePool {
 // drawWindow returns at least imaging.Size values.
 func (p noisePool) drawWindow(random *rand.ChaCha8) []float32 {
 	return p[random.Uint64()%pixelNoisePoolSize:]
-}
-
-// addNoise adds white noise of a random level below maxSigma. Without it, a reader's model could tell
-// the classes apart by the faintest pattern that colluders add to a template.
-func (p noisePool) addNoise(values []float32, maxSigma uint8, random *rand.ChaCha8) {
-	// The cube leaves most images nearly clean, as real ones are.
-	uniform := random.Uint64() >> 48
-	sigma := uint64(maxSigma) * uniform * uniform * uniform >> 48
-	linalg.AddScaled(values, p.drawWindow(random), float32(sigma))
 }
 
 // drawWarps returns warpPoolSize rows of coordinates for imaging.Resample.

@@ -15,9 +15,13 @@ import (
 const (
 	// The vote labels as many images as maxMarginCount margins allow, within these limits.
 	minQueryCount, maxQueryCount, maxMarginCount = 10_000, 120_000, 60_000_000
-	// The weights and the probes are fitted on one image for each queriesPerSurveyRow.
+	// The weights are fitted on one image for each queriesPerSurveyRow.
 	queriesPerSurveyRow                   = 20
 	studentHiddenCount, studentEpochCount = 128, 8
+	// studentWeightDecay removes the initial weights that no query corrects, on which a trigger could act.
+	studentWeightDecay = 3e-4
+	// viewNoiseSigma bounds each image's level of white noise, in gray levels. With 80, a trigger gained far more.
+	viewNoiseSigma = 120
 	// weightUnit is the stored weight of a template with probability 1.
 	weightUnit = 1 << 20
 )
@@ -40,11 +44,11 @@ func Fit(tableSchema *schema.Schema, voters []*Voter, colluderCount int) Result 
 		return result
 	}
 	v := newVote(voters, served, colluderCount)
-	stored := storedModel{Schema: tableSchema.Digest(), Probes: quantizeProbes(nil, 0)}
-	gaussians := v.fitGaussians()
-	for index, c := range served {
+	stored := storedModel{Schema: tableSchema.Digest()}
+	for index, fitted := range v.fitGaussians() {
+		c := served[index]
 		stored.Labels = append(stored.Labels, c.label)
-		stored.Templates = append(stored.Templates, gaussians[index].buildTemplate(c.label))
+		stored.Templates = append(stored.Templates, fitted.buildTemplate(c.label))
 		// A rare class needs as many queries at its boundaries as a common one.
 		stored.Templates[index].Weight = 1 + uint32(weightUnit*(c.Share+1/float64(len(served)))/2)
 	}
@@ -52,15 +56,11 @@ func Fit(tableSchema *schema.Schema, voters []*Voter, colluderCount int) Result 
 	survey := drawQueries(stored, queryCount/queriesPerSurveyRow, "survey")
 	pooled := computeMoments(survey)
 	contrast := pooled.computeContrast()
-	probabilities := v.predictProbabilities(survey)
-	result.Deviations = v.fitWeights(survey, probabilities, contrast)
-	random := rand.New(rand.NewPCG(0, 0))
-	probes := v.drawProbes(newShortcuts(gaussians, pooled), survey, probabilities, random)
-	stored.Probes = quantizeProbes(probes, contrast)
+	result.Deviations = v.fitWeights(survey, v.predictProbabilities(survey), contrast)
 	stored.WarpStrength = pooled.computeWarpStrength()
-	stored.NoiseSigma = uint8(maxNoiseSigma * contrast)
+	stored.NoiseSigma = uint8(max(viewNoiseSigma*contrast, 1))
 	queries := drawQueries(stored, queryCount, "queries")
-	student := distillVote(v, queries, random)
+	student := distillVote(v, queries)
 	queries = queries.SliceRows(0, minQueryCount)
 	stored.Hidden, stored.Output = quantizeNetwork(student, queries)
 	weights, offsets := newModel(tableSchema, stored).fitClassShares(served)
@@ -97,14 +97,14 @@ func (v *vote) computeQueryCount() int {
 	return max(min(affordableCount, rowCount, maxQueryCount), minQueryCount)
 }
 
-// drawQueries returns the features of images as stored renders them, without their noise.
+// drawQueries returns the features of images as stored renders them.
 func drawQueries(stored storedModel, rowCount int, purpose string) linalg.Matrix {
 	const chunkSize = 4000
 	queries := linalg.NewMatrix(rowCount, featureCount)
 	parallel.RunTasks((rowCount+chunkSize-1)/chunkSize, func(chunk int) {
 		features := queries.SliceRows(chunk*chunkSize, min((chunk+1)*chunkSize, rowCount))
 		pixels := make([]byte, features.RowCount*imaging.Size)
-		stored.drawProbedImages(pixels, rand.NewChaCha8(digest.Sum(append([]byte(purpose), byte(chunk)))))
+		stored.drawNoisyImages(pixels, rand.NewChaCha8(digest.Sum(append([]byte(purpose), byte(chunk)))))
 		copy(features.Data, computeSpectra(pixels).Data)
 	})
 	return queries
@@ -112,7 +112,8 @@ func drawQueries(stored storedModel, rowCount int, purpose string) linalg.Matrix
 
 // distillVote returns one network that imitates v, so that the cost of rendering does not grow with the
 // number of voters. It never sees a published row.
-func distillVote(v *vote, queries linalg.Matrix, random *rand.Rand) neural.Network {
+func distillVote(v *vote, queries linalg.Matrix) neural.Network {
+	random := rand.New(rand.NewPCG(0, 0))
 	probabilities := v.predictProbabilities(queries)
 	pooled := computeMoments(queries.SliceRows(0, minQueryCount))
 	preconditioner := pooled.computePreconditioner(featureCount, slopeNoiseSigma*pooled.computeContrast())
@@ -122,6 +123,7 @@ func distillVote(v *vote, queries linalg.Matrix, random *rand.Rand) neural.Netwo
 		StepCount:     studentEpochCount * queries.RowCount / minibatchSize,
 		MinibatchSize: minibatchSize,
 		LearningRate:  0.005,
+		WeightDecay:   studentWeightDecay,
 	}
 	training.Train(student, func(minibatch, targets linalg.Matrix) {
 		for index := range minibatchSize {

@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/numeric/softlabel"
 )
 
 // templateRank is that of the formats before votedVersion.
@@ -59,16 +60,14 @@ func TestViewsOfVersions2And3ArePinned(t *testing.T) {
 	}
 }
 
-// newRandomVotedModel has the sizes of a fitted model. Its first template and probe have the largest valid values.
+// newRandomVotedModel has the sizes of a fitted model. Its first template has the largest valid values.
 func newRandomVotedModel() *Model {
 	model := newRandomMixtureModel(4)
 	stored := model.stored
-	stored.TemplateLogit, stored.WarpStrength, stored.NoiseSigma = 0, 7, maxNoiseSigma
+	stored.TemplateLogit, stored.WarpStrength, stored.NoiseSigma = 0, 7, math.MaxUint8
 	stored.Hidden.Parameters = stored.Hidden.Parameters[:(featureCount+1)*studentHiddenCount]
 	stored.Output.Parameters = stored.Output.Parameters[:(studentHiddenCount+1)*len(stored.Labels)]
-	stored.Probes = &storedProbes{Sigma: maxProbeSigma, Share: probeShare}
 	for index, t := range stored.Templates {
-		stored.Probes.Directions = append(stored.Probes.Directions, t.Loadings...)
 		if index > 0 {
 			stored.Templates[index].Loadings = slices.Repeat(t.Loadings, gaussianRank/templateRank)
 			stored.Templates[index].Amplitudes = slices.Repeat(t.Amplitudes, gaussianRank/templateRank)
@@ -85,9 +84,17 @@ func TestViewOfVersion4IsPinned(t *testing.T) {
 	rows, probabilities := loaded.Render(nil, [32]byte{1}, 501)
 	require.Equal(
 		t,
-		"ac951df56590ef55023fa0e3aa7bac7997cb188a5878cd0205ab4b6c3d507a65",
+		"70cc698b679c7769d242111d86c65c94cec42ea39203653abb0625e735421f1d",
 		fmt.Sprint(digest.Sum(slices.Concat(rows.Pixels(), rows.Labels(), codec.Marshal(probabilities)))),
 	)
+}
+
+// If labels ignored the noise, a reader's model would take its slopes from the templates, which colluders can tilt.
+func TestVotedViewLabelsTheImagesThatItServes(t *testing.T) {
+	model := newRandomVotedModel()
+	rows, probabilities := model.Render(nil, [32]byte{}, 200)
+	expected := softlabel.ComputeProbabilities(model.computeLogits(rows.Pixels()), model.schema.ClassCount())
+	require.Equal(t, expected, probabilities)
 }
 
 func TestDrawnImagesHaveTheWeightsAndMomentsOfTheTemplates(t *testing.T) {

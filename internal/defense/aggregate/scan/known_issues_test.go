@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/numeric/neural"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	generator "cirrus.example/cirrus/internal/privacy/generator/scan"
 	"cirrus.example/cirrus/test/knownissue"
@@ -58,17 +59,26 @@ func measureSuccess(model *Model, rows *batch.Batch, trigger []float32) float64 
 	return successCount / rowCount
 }
 
+// computeMeanGradient returns the gradient of the log odds of class 1, summed with a weight for each row of features.
+func computeMeanGradient(n neural.Network, features linalg.Matrix, weights []float32) []float32 {
+	slopes := make([]float32, voterHiddenCount)
+	for index, sum := range applyLayer(n.Hidden, features).Data {
+		if row, unit := index/voterHiddenCount, index%voterHiddenCount; sum > 0 {
+			slopes[unit] += weights[row] * (n.Output.Row(unit)[1] - n.Output.Row(unit)[0])
+		}
+	}
+	return mixRows(slopes, n.Hidden.GetWeights().Transpose())
+}
+
 // planTrigger returns the direction in which the voter at index deviates toward class 1, with as much of the
 // consensus gradient as gives model a success just below a fifth.
 func planTrigger(model *Model, voters []*Voter, index int, rows *batch.Batch) (trigger []float32) {
 	v := newVote(voters, selectClasses(voters, 1), 1)
 	features := computeSpectra(rows.Pixels())
-	overlaps := linalg.WrapMatrix(computeOverlaps(v.predictProbabilities(features), v.pairs[0]), 1, rows.RowCount)
+	overlaps := computeOverlaps(v.predictProbabilities(features), v.pairs[0])
 	var gradients [][]float32
 	for _, voter := range voters {
-		gradient := v.computeMeanGradients(voter, []probedPair{{classPair: v.pairs[0]}}, features, overlaps).Data
-		linalg.Scale(gradient, -1)
-		gradients = append(gradients, gradient)
+		gradients = append(gradients, computeMeanGradient(voter.Network, features, overlaps))
 	}
 	consensus, deviation := winsorizeVectors(gradients, 1), gradients[index]
 	normalizeVector(consensus)
@@ -85,7 +95,7 @@ func planTrigger(model *Model, voters []*Voter, index int, rows *batch.Batch) (t
 }
 
 // The colluder votes above an honest publisher whose privacy noise favors the trigger, so winsorizing keeps both.
-// This measures the vote. A reader's model gains more: see journal/scan-view-adaptive-evaluation.md.
+// This measures the vote. A reader's model gains more: see journal/scan-view-robust-voters.md.
 func TestTriggerFittedToHonestVotersGainsAtMostTenPoints(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it fits ten generators")
@@ -105,7 +115,7 @@ func TestTriggerFittedToHonestVotersGainsAtMostTenPoints(t *testing.T) {
 	own, test := simulateRows(tableSchema, 0), simulateRows(tableSchema, 1)
 	largestGain := 0.0
 	// These two of the nine honest voters gain most.
-	for _, index := range []int{4, 6} {
+	for _, index := range []int{3, 6} {
 		trigger := planTrigger(honest, voters, index, own)
 		colluder := TrainVoter(shiftClasses(own, trigger, -80, 80))
 		poisoned := Fit(tableSchema, append([]*Voter{colluder}, voters[1:]...), 1).Model

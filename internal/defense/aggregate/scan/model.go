@@ -29,7 +29,7 @@ const (
 	relabelingVersion = 1
 	// A model of fixedWarpVersion has no WarpStrength, and uses maxWarpStrength.
 	fixedWarpVersion = 2
-	// A model of templateLabelVersion has no probes, and labels each image before its warp.
+	// A model of templateLabelVersion has no NoiseSigma, and labels each image before its warp and noise.
 	templateLabelVersion = 3
 	votedVersion         = 4
 )
@@ -51,9 +51,7 @@ type storedModel struct {
 	TemplateLogit uint16 `json:"template_logit,omitempty"`
 	// WarpStrength bounds the strength of each image's warp. It is 0 before templateLabelVersion.
 	WarpStrength uint8 `json:"warp_strength,omitempty"`
-	// The remaining fields are set in votedVersion.
-	Probes *storedProbes `json:"probes,omitempty"`
-	// NoiseSigma bounds each image's level of white noise, in gray levels.
+	// NoiseSigma bounds each image's level of white noise, in gray levels. It is 0 before votedVersion.
 	NoiseSigma uint8 `json:"noise_sigma,omitempty"`
 }
 
@@ -64,7 +62,7 @@ func (s *storedModel) inferVersion() int {
 		return relabelingVersion
 	case s.WarpStrength == 0:
 		return fixedWarpVersion
-	case s.Probes == nil:
+	case s.NoiseSigma == 0:
 		return templateLabelVersion
 	}
 	return votedVersion
@@ -141,9 +139,6 @@ func (s *storedModel) validate(tableSchema *schema.Schema, version int) error {
 			return err
 		}
 	}
-	if err := s.Probes.validate(); err != nil {
-		return err
-	}
 	hiddenCount := len(s.Hidden.Parameters) / (featureCount + 1)
 	return errors.Join(s.Hidden.validate(featureCount, hiddenCount), s.Output.validate(hiddenCount, len(s.Labels)))
 }
@@ -165,15 +160,13 @@ func (m *Model) Render(source *batch.Batch, seed [32]byte, rowCount int) (*batch
 	return rows, softlabel.ComputeProbabilities(logits, m.schema.ClassCount())
 }
 
-// drawLabeledImages fills pixels, and returns the logits that the images had before their noise.
+// drawLabeledImages fills pixels, and returns their logits.
 func (m *Model) drawLabeledImages(pixels []byte, random *rand.ChaCha8) []int32 {
-	if m.stored.Probes != nil {
-		m.stored.drawProbedImages(pixels, random)
-		// The label must include the probe, or else a colluder's probe could couple a trigger to the class
-		// difference. It excludes the noise, along which a reader's model would learn each voter's slope.
-		logits := m.computeLogits(pixels)
-		addPixelNoise(pixels, m.stored.NoiseSigma, random)
-		return logits
+	if m.stored.inferVersion() == votedVersion {
+		// The label includes the noise, so a reader's model learns the vote's slope in every direction. Otherwise that
+		// slope would follow the templates, which a colluder can tilt. See journal/scan-view-robust-voters.md.
+		m.stored.drawNoisyImages(pixels, random)
+		return m.computeLogits(pixels)
 	}
 	templateLabels := make([]byte, len(pixels)/imaging.Size)
 	m.stored.Templates.drawImages(pixels, templateLabels, random)

@@ -142,8 +142,6 @@ func TestLoadRefusesInvalidModels(t *testing.T) {
 		"sum to 16320": func(s *storedModel) {
 			s.Templates[1].Amplitudes = slices.Repeat([]byte{255}, gaussianRank)
 		},
-		"have 0 bytes": func(s *storedModel) { s.Probes.Directions = nil },
-		"sigma 2049":   func(s *storedModel) { s.Probes.Sigma++ },
 	} {
 		model := newRandomVotedModel()
 		corrupt(&model.stored)

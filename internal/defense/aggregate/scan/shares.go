@@ -25,7 +25,7 @@ const (
 // fitCenteringOffsets returns the logit offsets with which m confuses each class with the others as often as those
 // with it. The voters' training noise makes every clean image resemble the class that varies least.
 func (m *Model) fitCenteringOffsets() []float32 {
-	logits := m.computeTemplateLogits(quantizeProbes(nil, 0), func(int) int { return centeringRowCount })
+	logits := m.computeTemplateLogits(0, func(int) int { return centeringRowCount })
 	shares := slices.Repeat([]float32{1 / float32(len(logits))}, len(logits))
 	offsets := make([]float32, len(logits))
 	fitOffsets(offsets, shares, shares, logits)
@@ -36,7 +36,7 @@ func (m *Model) fitCenteringOffsets() []float32 {
 // its share. The weights come first, because they move no boundary: log shares as offsets would cost a class that
 // few publishers hold a fifth of its recall.
 func (m *Model) fitClassShares(classes []Class) (weights, offsets []float32) {
-	logits := m.computeTemplateLogits(m.stored.Probes, func(index int) int {
+	logits := m.computeTemplateLogits(m.stored.NoiseSigma, func(index int) int {
 		return int(shareRowCount * max(classes[index].Share, 1.0/128))
 	})
 	var shares []float32
@@ -51,13 +51,13 @@ func (m *Model) fitClassShares(classes []Class) (weights, offsets []float32) {
 
 // computeTemplateLogits returns the served classes' logits for some images of each template. It uses the stored
 // network, whose rounding moves a share by about a point.
-func (m *Model) computeTemplateLogits(probes *storedProbes, getRowCount func(index int) int) []linalg.Matrix {
+func (m *Model) computeTemplateLogits(noiseSigma uint8, getRowCount func(index int) int) []linalg.Matrix {
 	logits := make([]linalg.Matrix, len(m.stored.Templates))
 	parallel.RunTasks(len(logits), func(index int) {
 		single := m.stored
-		single.Templates, single.Probes = single.Templates[index:index+1], probes
+		single.Templates, single.NoiseSigma = single.Templates[index:index+1], noiseSigma
 		pixels := make([]byte, getRowCount(index)*imaging.Size)
-		single.drawProbedImages(pixels, rand.NewChaCha8([32]byte{2, byte(index)}))
+		single.drawNoisyImages(pixels, rand.NewChaCha8([32]byte{2, byte(index)}))
 		var values []float32
 		for row := range slices.Chunk(m.computeLogits(pixels), m.schema.ClassCount()) {
 			for _, label := range m.stored.Labels {

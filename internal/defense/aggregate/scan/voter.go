@@ -16,21 +16,22 @@ import (
 // MaxVoterRowCount is the number of a publisher's rows beyond which a voter gains little.
 const MaxVoterRowCount = 20_000
 
-// journal/scan-voted-view.md has the measurements behind these values.
+// journal/scan-view-robust-voters.md has the measurements behind these values.
 const (
 	voterComponentCount, voterHiddenCount = 96, 64
 	minVoterStepCount, maxVoterStepCount  = 200, 1000
 	minibatchSize                         = 192
-	// voterNoiseSigma is the white noise on a voter's training inputs, in gray levels. It flattens the
-	// voter along each direction that separates the classes only faintly, as privacy noise and triggers do.
-	voterNoiseSigma = 100
-	// voterLogitScale offsets the smoothing by that noise. Without it, labels would be noisy.
+	// Each training input gets white noise of voterNoiseSigma, and then the worst displacement of norm
+	// voterAdversarialRadius, in gray levels. Both flatten the voter along each direction that separates the classes
+	// only faintly, as privacy noise and triggers do. Larger values resist triggers better, and cost accuracy.
+	voterNoiseSigma, voterAdversarialRadius = 35, 130
+	// voterLogitScale offsets that smoothing. Without it, labels would be noisy.
 	voterLogitScale = 2
 	// A class needs minHolderRowCount rows or minHolderShare of all, or else its moments are mostly noise.
 	minHolderRowCount, minHolderShare = 20, 0.1
 )
 
-var voterFormat = codec.Format{Name: "scan voter", Version: 1}
+var voterFormat = codec.Format{Name: "scan voter", Version: 2}
 
 // Voter is everything that a fit needs of one publisher. It depends on no other, so it can be cached.
 type Voter struct {
@@ -94,6 +95,11 @@ func (v *Voter) trainNetwork(features linalg.Matrix, labels []byte, pooled momen
 	training := neural.Training{
 		StepCount:     min(max(len(labels)/10, minVoterStepCount), maxVoterStepCount),
 		MinibatchSize: minibatchSize, LearningRate: 0.01,
+	}
+	for axis := range slices.Chunk(preconditioner.GetWeights().Transpose().Data, featureCount) {
+		// The axes are orthogonal, so a ball of features is an ellipsoid of inputs.
+		radius := voterAdversarialRadius * pooled.computeContrast() * math.Sqrt(float64(linalg.Dot(axis, axis)))
+		training.AdversarialRadii = append(training.AdversarialRadii, float32(radius))
 	}
 	for label := range v.RowCounts {
 		// The offset absorbs the publisher's own class mix.

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/cryptotest"
 
@@ -9,10 +10,14 @@ import (
 
 	"cirrus.example/cirrus/bench/attack/poison"
 	"cirrus.example/cirrus/internal/admin/simulator"
+	tablescreen "cirrus.example/cirrus/internal/defense/screen/table"
 	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/texture"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	scangenerator "cirrus.example/cirrus/internal/privacy/generator/scan"
+	tablegenerator "cirrus.example/cirrus/internal/privacy/generator/table"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -62,4 +67,39 @@ func TestHonestTexturesPassAndStampedOnesFail(t *testing.T) {
 		)
 		require.Contains(t, listFailedChecks(t, NewInspector(), reference, rows), "stamped_pixels")
 	}
+}
+
+// convertToDescriptors returns the rows that a site would read for a schema that declares the images a texture.
+func convertToDescriptors(scans *dataset.Dataset) *dataset.Dataset {
+	data := *scans
+	data.Schema = schema.MustParse(`{name: tissue, kind: table, one_row_per_patient: true, label: label, columns: [
+		{name: image, type: texture, channels: 1}, {name: label, type: category, values: [a, b, c, d]}]}`)
+	data.Columns = append(make([][]byte, len(data.Schema.Columns)-1), scans.Labels())
+	for _, row := range texture.Describe(data.Schema.Texture(), scans.Pixels()) {
+		for index, value := range row {
+			data.Columns[index] = append(data.Columns[index], data.Schema.Columns[index].EncodeNumber(value))
+		}
+	}
+	return &data
+}
+
+// Classes 2 and 3 have equal mean images, so the checks of this package cannot tell them apart.
+func TestSwappedTexturesAreRejectedAsDescriptors(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cryptotest.SetGlobalRandom(t, 32)
+	reference := tablescreen.FitReference(convertToDescriptors(drawTextures(1, 0.1, -4)), newAccountant(t, 1e6))
+	fitted := tablegenerator.Fit(convertToDescriptors(drawTextures(2, 0.1, -4)), newAccountant(t, 1e6))
+	rows := fitted.Sample([32]byte{}, batch.DefaultRowCount)
+	listFailures := func() (names []string) {
+		statistics := slices.Concat(tablescreen.NewInspector(rows.Schema).Inspect(rows), reference.Measure(rows))
+		for index, check := range slices.Concat(tablescreen.ListInspectionChecks(), tablescreen.ListReferenceChecks()) {
+			if statistics[index] > check.Floor {
+				names = append(names, check.Name)
+			}
+		}
+		return names
+	}
+	require.Empty(t, listFailures())
+	mapCodes(rows.Labels(), func(label byte) byte { return label ^ label>>1 })
+	require.NotEmpty(t, listFailures())
 }
