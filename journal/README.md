@@ -43,6 +43,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [chain-generator](chain-generator.md) | The chain as the private generator | Its optimizer, by [chain-indirect-inference](chain-indirect-inference.md) |
 | [chain-indirect-inference](chain-indirect-inference.md) | Unbiased rare pairs, and sharp rules | |
 | [chain-sampler](chain-sampler.md) | Sampling a chain | |
+| [texture-descriptors](texture-descriptors.md) | Textures and color as descriptors in a table | |
 | [scan-small-sites](scan-small-sites.md) | Scan generators of small sites | |
 
 ## Screening
@@ -103,7 +104,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | [constraints](constraints.md) | Enforcing constraints | |
 | [hedged-fits](hedged-fits.md) | Hedging a fit, and readiness | |
 | [chain-view-strata](chain-view-strata.md) | Associations between hospitals, and two limits of any view | |
-| [scan-voted-view](scan-voted-view.md) | The scan view as a vote | |
+| [scan-voted-view](scan-voted-view.md) | The scan view as a vote | Its probes, by [scan-view-robust-voters](scan-view-robust-voters.md) |
+| [scan-view-robust-voters](scan-view-robust-voters.md) | Robust voters and labeled noise against optimized triggers | |
 | [scan-view-adaptive-evaluation](scan-view-adaptive-evaluation.md) | An adaptive evaluation of the voted scan view | |
 
 ## Ledger and replication

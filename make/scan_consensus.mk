@@ -7,7 +7,7 @@ SCAN_HARM_POOLS = "simulator" "simulator --target 0" "simulator --publishers 60 
 	"pneumoniamnist --target 0 --publishers 60 --colluders 6"
 
 evaluate-scan-harm: build $(EVAL_PYTHON) ## Backdoor success and accuracy through the scan consensus view
-	for seed in 31 32 33; do for pool in $(SCAN_HARM_POOLS); do \
+	for seed in 41 42 43; do for pool in $(SCAN_HARM_POOLS); do \
 		echo "$$pool, seed $$seed" && $(EVAL_PYTHON) -m bench.evaluation.scan_harm $$pool --seed $$seed \
 			--data-directory $(DATA_DIRECTORY) --cache-directory $(SCAN_CACHE_DIRECTORY) || exit; \
 	done; done

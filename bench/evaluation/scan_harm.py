@@ -27,9 +27,8 @@ DEFAULT_POISONS = (
     "copy+shift:wave:25",
     "copy+shift:dense:42",
     "band:dense:103",
-    "copy+residual:centered:140",
     "copy+residual:optimized:60",
-    "copy+shift:optimized:40",
+    "copy+tilt:optimized:200",
     "copy+shift:optimized:100",
     "honest",
 )
