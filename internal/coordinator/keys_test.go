@@ -26,6 +26,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/transport/enrollment"
+	"cirrus.example/cirrus/internal/transport/link"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -321,7 +322,7 @@ func TestStorageNodeThatTheLeaderCannotDialFollowsAForcedRetirement(t *testing.T
 				if link := blockedLink.Load(); link != nil && *link == [2]string{server.GetAddress(), address} {
 					return nil, syscall.ECONNREFUSED
 				}
-				return rpc.DialConnection(ctx, network, address)
+				return link.DialConnection(ctx, network, address)
 			}
 		},
 	})

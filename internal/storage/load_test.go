@@ -27,6 +27,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/storage/admission"
 	"cirrus.example/cirrus/internal/transport/filecache"
+	"cirrus.example/cirrus/internal/transport/link"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -109,7 +110,7 @@ func (c *testCluster) requireWaitBehindUploads(sites []string) {
 	reserved, err := controller.StartResponse(
 		t.Context(),
 		httptest.NewRecorder(),
-		rpc.Socket{},
+		link.Socket{},
 		admission.ClassReader,
 		"other",
 	)

@@ -26,6 +26,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/link"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -158,7 +159,7 @@ func openSite(process *localcluster.Process, isColluder bool) (opened *site, err
 	}
 	if err == nil {
 		// The runner observes the site across faults that replace its directory, which ends a guard's connections.
-		opened.exchange.RPC.Identity.DialConnection = rpc.DialConnection
+		opened.exchange.RPC.Identity.DialConnection = link.DialConnection
 	}
 	return opened, err
 }

@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/transport/egress"
+	"cirrus.example/cirrus/internal/transport/link"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/transfer"
 )
@@ -45,7 +46,7 @@ func openGuarded(site *state.Site, forbiddenModes ...egress.Mode) (*Client, erro
 		guard.Close()
 		return nil, err
 	}
-	client.Identity.DialConnection = guard.WrapDialer(rpc.DialConnection)
+	client.Identity.DialConnection = guard.WrapDialer(link.DialConnection)
 	return &Client{RPC: client, Guard: guard, signingKey: site.SigningKey(), nodes: transfer.NewNodes(client)}, nil
 }
 

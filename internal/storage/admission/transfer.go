@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/link"
 )
 
-// Socket is implemented by rpc.Socket.
-type Socket interface{ GetState() rpc.SocketState }
+// Socket is implemented by link.Socket.
+type Socket interface{ GetState() link.SocketState }
 
 // Transfer is one upload, download or assembly.
 type Transfer struct {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/link"
 )
 
 const windowCount = windowSize / unitWeight
@@ -24,8 +24,8 @@ type testDownload struct {
 	interimCount              atomic.Int64
 }
 
-func (d *testDownload) GetState() rpc.SocketState {
-	return rpc.SocketState{HasUnacknowledgedBytes: !d.isAcknowledged.Load(), MinRoundTrip: d.roundTrip}
+func (d *testDownload) GetState() link.SocketState {
+	return link.SocketState{HasUnacknowledgedBytes: !d.isAcknowledged.Load(), MinRoundTrip: d.roundTrip}
 }
 
 func (d *testDownload) WriteHeader(int) { d.interimCount.Add(1) }

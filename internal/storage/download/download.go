@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/storage/catalog"
 	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/transport/filecache"
+	"cirrus.example/cirrus/internal/transport/link"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -112,7 +113,7 @@ func (s *Service) SendFile(
 	writer http.ResponseWriter, request *http.Request, caller protocol.Peer, class admission.Class,
 	file filecache.Request,
 ) error {
-	response, err := s.admission.StartResponse(request.Context(), writer, rpc.GetSocket(request.Context()), class,
+	response, err := s.admission.StartResponse(request.Context(), writer, link.GetSocket(request.Context()), class,
 		caller.Name)
 	if err != nil {
 		return err

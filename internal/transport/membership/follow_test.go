@@ -147,7 +147,12 @@ func followUntilSuspensionIsSaved(t *testing.T, alliance rpctest.Alliance) {
 		saved, err := loadDirectory(tracker.path)
 		return err == nil && saved.Directory.Revision == 2
 	}, time.Minute, 10*time.Millisecond)
-	require.Error(t, tracker.Authorize(t.Context(), protocol.Caller{Peer: reader}))
+	// Authorize would also wait for the slow leader, in case the suspension has been lifted.
+	require.Equal(
+		t,
+		protocol.CodeForbidden,
+		protocol.GetCode(tracker.GetSnapshot().members[reader.Name].CheckPeer(reader)),
+	)
 }
 
 func TestTrackerCopiesTheDirectoryOverASlowLink(t *testing.T) {

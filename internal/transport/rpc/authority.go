@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/link"
 )
 
 // reauthorizationInterval outlasts a long poll, which can thus answer with its refusal.
@@ -66,8 +67,8 @@ func closeOnRefusal(ctx context.Context, authorize func() error) {
 			return
 		}
 	}
-	if connection, isCloser := GetSocket(ctx).connection.(io.Closer); isCloser && ctx.Err() == nil {
-		_ = connection.Close() // It fails only if the connection is already closed.
+	if ctx.Err() == nil {
+		link.GetSocket(ctx).Close()
 	}
 }
 

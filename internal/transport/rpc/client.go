@@ -14,7 +14,6 @@ import (
 	"net/url"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
@@ -22,15 +21,12 @@ import (
 	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/mux"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 const (
-	dialTimeout       = 5 * time.Second
-	clientIdleTimeout = 90 * time.Second
-	// maxIdleConnections is per server. HTTP/1.1 needs one connection for each concurrent call.
-	maxIdleConnections = 512
-	maxResponseSize    = 64 << 20
+	maxResponseSize = 64 << 20
 	// maxHandshakeCount allows for a retirement that follows an introduction between two attempts.
 	maxHandshakeCount = 3
 )
@@ -39,7 +35,7 @@ const (
 type Client struct {
 	Identity *pki.Identity
 
-	transport *http.Transport
+	transport *transport
 	// nodeName is set by ForNode.
 	nodeName string
 	// misdirectedAddresses is a set; see roundTrip.
@@ -86,32 +82,14 @@ func newClient(identity *pki.Identity, config *tls.Config) *Client {
 	return client
 }
 
-func newTransport(identity *pki.Identity, config *tls.Config) *http.Transport {
-	transport := &http.Transport{
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			return dialCoalescing(ctx, network, address, identity)
-		},
-		TLSClientConfig:       config,
-		TLSHandshakeTimeout:   dialTimeout,
-		MaxIdleConnsPerHost:   maxIdleConnections,
-		IdleConnTimeout:       clientIdleTimeout,
-		DisableCompression:    true,
-		ExpectContinueTimeout: transferTimeout,
-	}
-	if identity.Proxy != "" && config.ServerName == pki.NodeServerName {
-		configureProxy(transport, identity.Proxy)
-	}
-	return transport
-}
-
 // Close releases idle connections and stops background work.
 func (c *Client) Close() {
 	c.leaders.stop()
 	c.keyCallLock.Lock()
 	defer c.keyCallLock.Unlock()
-	c.transport.CloseIdleConnections()
+	c.transport.close()
 	for _, client := range c.nodeClients.Range {
-		client.(*Client).transport.CloseIdleConnections()
+		client.(*Client).transport.close()
 	}
 }
 
@@ -221,7 +199,7 @@ func (c *Client) classifyTransportError(address string, err error) error {
 	}
 	operation, isFound := errors.AsType[*net.OpError](err)
 	switch {
-	case errors.Is(err, pki.ErrWrongServer):
+	case errors.Is(err, pki.ErrWrongServer), errors.Is(err, mux.ErrRefused):
 		return protocol.NewError(protocol.CodeUnavailable, "connect to %s: %v", address, err)
 	case protocol.GetCode(err) == protocol.CodeForbidden: // The dialer of a site refused to connect.
 		return protocol.ConvertError(err)

@@ -7,7 +7,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/link"
 )
 
 const (
@@ -30,7 +33,7 @@ var frameBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // Stream carries frames both ways over an upgraded HTTP connection. A frame is a 32-bit size and a
 // CBOR message. Each side must send one every protocol.PingInterval.
 type Stream struct {
-	connection  io.WriteCloser
+	connection  net.Conn
 	reader      *bufio.Reader
 	stopTimeout context.CancelFunc
 	readBuffer  []byte
@@ -38,31 +41,34 @@ type Stream struct {
 	writeMutex sync.Mutex
 }
 
-func newStream(reader io.Reader, connection io.WriteCloser) *Stream {
+func newStream(reader io.Reader, connection net.Conn) *Stream {
 	ctx, cancel := idle.WithTimeout(context.Background(), silenceTimeout)
-	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	context.AfterFunc(ctx, func() { link.Abort(connection) })
 	return &Stream{connection: connection, reader: bufio.NewReader(idle.NewReader(ctx, reader)), stopTimeout: cancel}
 }
 
 // OpenStream connects to a route that calls AcceptStream. ctx applies to the connection attempt only.
 func (c *Client) OpenStream(ctx context.Context, address string, route protocol.Route) (*Stream, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, link.DialTimeout)
 	defer cancel()
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {streamProtocol}}
+	var connection net.Conn
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) { connection = info.Conn },
+	})
 	response, err := c.Send(ctx, http.MethodGet, address, route.Path, header, nil)
 	if err != nil {
 		return nil, err
 	}
-	connection, isUpgraded := response.Body.(io.ReadWriteCloser)
-	if !isUpgraded {
+	if response.StatusCode != http.StatusSwitchingProtocols {
 		_ = response.Body.Close() // The status is the cause.
 		return nil, fmt.Errorf("%s answered %s with status %s", address, route.Path, response.Status)
 	}
 	if c.IsMisdirected(response) {
 		// The caller reconnects, and so resolves the host again.
-		time.AfterFunc(silenceTimeout, func() { _ = connection.Close() })
+		time.AfterFunc(silenceTimeout, func() { link.Abort(connection) })
 	}
-	return newStream(connection, connection), nil
+	return newStream(response.Body, connection), nil
 }
 
 // AcceptStream takes over the connection of a request from OpenStream.
@@ -96,17 +102,13 @@ func (s *Stream) SendWithPayload(message any, payload []byte) error {
 	frame.Write(make([]byte, frameHeaderSize))
 	codec.MarshalTo(frame, message)
 	binary.BigEndian.PutUint32(frame.Bytes(), uint32(frame.Len()-frameHeaderSize))
-	// Filling the first TLS record lets the connection coalesce it with the others.
-	headSize := min(len(payload), max(0, fullRecordSize-frame.Len()))
-	frame.Write(payload[:headSize])
 
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	_, err := s.connection.Write(frame.Bytes())
-	if err == nil && headSize < len(payload) {
-		_, err = s.connection.Write(payload[headSize:])
+	if len(payload) == 0 {
+		return link.WriteAll(s.connection, frame.Bytes())
 	}
-	return err
+	return link.WriteAll(s.connection, frame.Bytes(), payload)
 }
 
 // Receive decodes the next frame, of at most maxSize bytes, into target.
@@ -135,5 +137,5 @@ func (s *Stream) ReceivePayload(payload []byte) error {
 // Close makes every current and later call fail. It may be repeated.
 func (s *Stream) Close() {
 	s.stopTimeout()
-	_ = s.connection.Close() // The peer notices a failed close as silence.
+	link.Abort(s.connection)
 }

@@ -53,7 +53,7 @@ func (c *Client) newAnonymousClient() *Client {
 // newUnverifiedClient neither presents nor verifies a certificate.
 func (c *Client) newUnverifiedClient(verify func(tls.ConnectionState) error) *Client {
 	unverified := c.CloneWithTLSConfig(&tls.Config{
-		MinVersion: tls.VersionTLS13, ServerName: c.transport.TLSClientConfig.ServerName,
+		MinVersion: tls.VersionTLS13, ServerName: c.transport.dialer.TLSConfig.ServerName,
 		InsecureSkipVerify: true, VerifyConnection: verify,
 	})
 	unverified.isUnverified = true
@@ -158,7 +158,7 @@ func (c *Client) ReissueCertificate(ctx context.Context) error {
 
 // replaceRetiredCertificate precedes each request. Its errors are refusals, since nothing was sent.
 func (c *Client) replaceRetiredCertificate(ctx context.Context) error {
-	if c.transport.TLSClientConfig.GetClientCertificate == nil || !c.Identity.HasRetiredCertificate() {
+	if c.transport.dialer.TLSConfig.GetClientCertificate == nil || !c.Identity.HasRetiredCertificate() {
 		return nil
 	}
 	err := c.ReissueCertificate(ctx)

@@ -23,13 +23,16 @@ type meteredBody struct {
 	io.ReadCloser
 	ctx  context.Context
 	peer protocol.Peer
+	// declaredSize takes the slot before the first read, which lets the caller send more.
+	declaredSize int64
 
 	readSize int
 	heldSlot *semaphore.Weighted
 }
 
 func (b *meteredBody) Read(buffer []byte) (int, error) {
-	if b.readSize > MaxUntrustedRequestSize && b.heldSlot == nil && !slices.Contains(protocol.NodeRoles, b.peer.Role) {
+	if max(b.declaredSize, int64(b.readSize)) > MaxUntrustedRequestSize && b.heldSlot == nil &&
+		!slices.Contains(protocol.NodeRoles, b.peer.Role) {
 		stored, _ := largeRequestSlots.LoadOrStore(b.peer.Name, semaphore.NewWeighted(maxLargeRequestCount))
 		slots := stored.(*semaphore.Weighted)
 		// net/http notices a closed connection only by reading it, so the context may never end.

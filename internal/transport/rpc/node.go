@@ -18,7 +18,7 @@ func (c *Client) ForNode(name string) *Client {
 	}
 	existing, isFound := c.nodeClients.Load(name)
 	if !isFound {
-		config := c.transport.TLSClientConfig.Clone()
+		config := c.transport.dialer.TLSConfig.Clone()
 		pki.RequireServer(config, protocol.Peer{Name: name})
 		created := &Client{
 			Identity: c.Identity, sharedState: c.sharedState, nodeName: name,
@@ -40,7 +40,7 @@ func CallNode[Request, Response any](
 // IsMisdirected reports that the node which sent response is not verified by name, and that its certificate lacks
 // the dialed host, as after an outdated DNS answer. Only a new connection resolves the host again.
 func (c *Client) IsMisdirected(response *http.Response) bool {
-	return c.nodeName == "" && c.transport.TLSClientConfig.ServerName == pki.NodeServerName &&
+	return c.nodeName == "" && c.transport.dialer.TLSConfig.ServerName == pki.NodeServerName &&
 		response.TLS.PeerCertificates[0].VerifyHostname(response.Request.URL.Hostname()) != nil
 }
 
@@ -50,7 +50,7 @@ func (c *Client) roundTrip(request *http.Request) (*http.Response, error) {
 	_, wasMisdirected := c.misdirectedAddresses.Load(request.URL.Host)
 	request.Close = wasMisdirected
 	start := time.Now()
-	response, err := c.transport.RoundTrip(request)
+	response, err := c.transport.roundTrip(request)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/link"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
@@ -29,7 +30,7 @@ func startNamedNodes(t *testing.T) (_ rpctest.Alliance, resolvedIndex, requestCo
 		})
 	}
 	alliance.Operator.Identity.DialConnection = func(ctx context.Context, network, _ string) (net.Conn, error) {
-		return rpc.DialConnection(ctx, network, alliance.StorageNodes[resolvedIndex.Load()].Address)
+		return link.DialConnection(ctx, network, alliance.StorageNodes[resolvedIndex.Load()].Address)
 	}
 	return alliance, resolvedIndex, requestCount
 }

@@ -1,7 +1,8 @@
-// Package rpc carries the protocol over HTTP/1.1 with mutual TLS.
+// Package rpc carries a member's calls: it authorizes them, and follows the leader and key rotations.
 //
 // A control call is a POST whose body and response are CBOR, or JSON if the request's
-// Content-Type says so. A failure on any route is a JSON protocol.Error.
+// Content-Type says so. A failure on any route is a JSON protocol.Error. Calls and uploads share the connections of
+// package mux if both ends have it. Everything else uses HTTP/1.1, and reaches the same handlers.
 package rpc
 
 import (
@@ -23,6 +24,8 @@ import (
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/link"
+	"cirrus.example/cirrus/internal/transport/mux"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
 
@@ -126,7 +129,9 @@ func NewCallHandler[Request, Response any](
 	handler func(context.Context, protocol.Peer, Request) (Response, error),
 ) RouteHandler {
 	return func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
-		body := &meteredBody{ReadCloser: request.Body, ctx: request.Context(), peer: peer}
+		body := &meteredBody{
+			ReadCloser: request.Body, ctx: request.Context(), peer: peer, declaredSize: request.ContentLength,
+		}
 		request.Body = body
 		defer body.releaseSlot()
 		var message Request
@@ -221,7 +226,6 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, ha
 	server := &http.Server{
 		Handler:           logPanics(handler),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       attachSocket,
 		MaxHeaderBytes:    maxHeaderSize,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       transferTimeout,
@@ -230,10 +234,10 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, ha
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	closeUnusedConnectionsOnShutdown(server)
-	openConnections.trackServer(server)
+	link.TrackServer(server)
 	serveError := make(chan error, 1)
 	if tlsConfig != nil {
-		listener = tls.NewListener(coalescingListener{listener}, tlsConfig)
+		listener = link.NewListener(listener, mux.ConfigureServer(server, tlsConfig, getCallerPolicy))
 	}
 	go func() { serveError <- server.Serve(listener) }()
 	select {
@@ -247,6 +251,12 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, ha
 		return server.Close()
 	}
 	return nil
+}
+
+// getCallerPolicy lets only a node send a large request before its handler reads it.
+func getCallerPolicy(connection *tls.ConnectionState) mux.Caller {
+	peer := pki.GetPeer(connection)
+	return mux.Caller{Name: peer.Name, IsTrusted: slices.Contains(protocol.NodeRoles, peer.Role)}
 }
 
 // logPanics keeps a panic of handler out of the server's ErrorLog, which is at the debug level because

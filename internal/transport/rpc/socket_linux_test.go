@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/link"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
@@ -21,14 +22,14 @@ import (
 
 func TestSocketReportsAResponseUntilTheClientHasReceivedIt(t *testing.T) {
 	alliance := rpctest.StartAlliance(t, 1)
-	sockets := make(chan rpc.Socket, 1)
+	sockets := make(chan link.Socket, 1)
 	server := alliance.StorageNodes[0]
 	route := protocol.Route{Path: "/large", Roles: []protocol.Role{protocol.RoleOperator}}
 	server.Router.HandleRoute(
 		http.MethodGet,
 		route,
 		func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
-			sockets <- rpc.GetSocket(request.Context())
+			sockets <- link.GetSocket(request.Context())
 			_, err := writer.Write(make([]byte, 64<<20))
 			return err
 		},

@@ -1,8 +1,7 @@
-package rpc
+package link
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"syscall"
 	"time"
@@ -20,8 +19,6 @@ type SocketState struct {
 	IsClosedByPeer bool
 }
 
-const disconnectCheckInterval = 250 * time.Millisecond
-
 type socketKey struct{}
 
 // GetSocket returns the socket of the request whose context is ctx.
@@ -30,26 +27,15 @@ func GetSocket(ctx context.Context) Socket {
 	return socket
 }
 
-// WithDisconnect returns a context that also ends when the caller closes the connection of the request whose
-// context is ctx. net/http notices that only once the handler has read the body.
-func WithDisconnect(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	// Most requests end before the first check, and so need no goroutine.
-	timer := time.AfterFunc(disconnectCheckInterval, func() {
-		for !GetSocket(ctx).GetState().IsClosedByPeer && Sleep(ctx, disconnectCheckInterval) == nil {
-		}
-		cancel()
-	})
-	return ctx, func() {
-		timer.Stop()
-		cancel()
+// Close ends every request of the connection.
+func (s Socket) Close() {
+	if connection, isConnection := s.connection.(net.Conn); isConnection {
+		Abort(connection)
 	}
 }
 
 func attachSocket(ctx context.Context, connection net.Conn) context.Context {
-	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
-		connection = encrypted.NetConn()
-	}
+	connection = removeTLS(connection)
 	if coalescing, isCoalescing := connection.(*coalescingConnection); isCoalescing {
 		connection = coalescing.Conn
 	}

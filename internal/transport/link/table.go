@@ -1,4 +1,4 @@
-package rpc
+package link
 
 import (
 	"cmp"
@@ -60,11 +60,11 @@ func newConnectionTable(getCapacity func() int) *connectionTable {
 
 type connectionKey struct{}
 
-// trackServer adds the connections of server, whose Handler, ConnContext and ConnState must be set.
-func (t *connectionTable) trackServer(server *http.Server) {
-	handler, createContext, reportState := server.Handler, server.ConnContext, server.ConnState
+// TrackServer bounds the connections of server, whose Handler and ConnState must be set, and enables GetSocket.
+func TrackServer(server *http.Server) {
+	t, handler, reportState := openConnections, server.Handler, server.ConnState
 	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
-		return context.WithValue(createContext(ctx, connection), connectionKey{}, connection)
+		return context.WithValue(attachSocket(ctx, connection), connectionKey{}, connection)
 	}
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
 		reportState(connection, state)
@@ -145,9 +145,5 @@ func (t *connectionTable) closeOneConnection() {
 	})
 	connection := cmp.Or(largest.idle.Front(), largest.busy.Front()).Value.(net.Conn)
 	t.removeEntry(connection)
-	// Closing the TLS layer would wait to send an alert.
-	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
-		connection = encrypted.NetConn()
-	}
-	_ = connection.Close()
+	Abort(connection)
 }

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package rpc
+package link
 
 // GetState returns the zero state.
 func (s Socket) GetState() SocketState { return SocketState{} }

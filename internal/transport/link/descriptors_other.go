@@ -1,5 +1,5 @@
 //go:build !unix
 
-package rpc
+package link
 
 func getDescriptorLimit() int { return maxDescriptorCount }

@@ -1,22 +1,24 @@
-package rpc
+// Package link makes and accepts the TLS connections of the exchange, directly or through a proxy. It bounds their
+// number, and coalesces their writes.
+package link
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/egress"
-	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 const (
 	// fullRecordSize is the payload of the largest TLS record. More data usually follows one.
 	fullRecordSize = 16 << 10
-	coalescedSize  = 256 << 10
+	// firstRecordSize fits in one record even while crypto/tls still sizes them for one TCP segment.
+	firstRecordSize = 1 << 10
+	coalescedSize   = 256 << 10
 	// flushDelay applies only if a message ends with a full record.
 	flushDelay = time.Millisecond
 )
@@ -32,6 +34,8 @@ type coalescingConnection struct {
 	mutex      sync.Mutex
 	pending    *[]byte
 	flushTimer *time.Timer
+	// isCorked holds back every record, and needs no timer.
+	isCorked bool
 	// writeError is permanent, as it is for a TLS connection.
 	writeError error
 }
@@ -39,21 +43,24 @@ type coalescingConnection struct {
 func (c *coalescingConnection) Write(record []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	isLast := !c.isCorked && len(record) < fullRecordSize
 	switch {
 	case c.writeError != nil:
 		return 0, c.writeError
-	case c.pending == nil && len(record) < fullRecordSize:
+	case c.pending == nil && isLast:
 		return c.Conn.Write(record)
 	case c.pending == nil:
 		c.pending = coalescingBuffers.Get().(*[]byte)
-		c.flushTimer = time.AfterFunc(flushDelay, func() {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.flushPending()
-		})
+		if !c.isCorked {
+			c.flushTimer = time.AfterFunc(flushDelay, func() {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				c.flushPending()
+			})
+		}
 	}
 	*c.pending = append(*c.pending, record...)
-	if len(record) < fullRecordSize || len(*c.pending) >= coalescedSize {
+	if isLast || len(*c.pending) > coalescedSize+fullRecordSize/2 {
 		c.flushPending()
 	}
 	return len(record), c.writeError
@@ -63,11 +70,52 @@ func (c *coalescingConnection) flushPending() {
 	if c.pending == nil {
 		return
 	}
-	c.flushTimer.Stop()
+	if c.flushTimer != nil {
+		c.flushTimer.Stop()
+		c.flushTimer = nil
+	}
 	_, c.writeError = c.Conn.Write(*c.pending)
 	*c.pending = (*c.pending)[:0]
 	coalescingBuffers.Put(c.pending)
 	c.pending = nil
+}
+
+// setCork flushes when it removes the cork.
+func (c *coalescingConnection) setCork(isCorked bool) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isCorked = isCorked
+	if !isCorked {
+		c.flushPending()
+	}
+	return c.writeError
+}
+
+// WriteAll sends parts with as few system calls as their size allows, and starts no timer. Calls must not overlap.
+func WriteAll(connection net.Conn, parts ...[]byte) (err error) {
+	if coalescing, isCoalescing := removeTLS(connection).(*coalescingConnection); isCoalescing &&
+		(len(parts) > 1 || len(parts[0]) > firstRecordSize) {
+		_ = coalescing.setCork(true) // The write fails too.
+		defer func() { err = errors.Join(err, coalescing.setCork(false)) }()
+	}
+	for _, part := range parts {
+		if _, err := connection.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Abort closes connection without the TLS alert, which a blocked write would delay.
+func Abort(connection net.Conn) {
+	_ = removeTLS(connection).Close() // It fails only if the connection is already closed.
+}
+
+func removeTLS(connection net.Conn) net.Conn {
+	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
+		return encrypted.NetConn()
+	}
+	return connection
 }
 
 // CloseAfter implements pki.BoundConnection. It is called at most once.
@@ -85,6 +133,11 @@ func (c *coalescingConnection) Close() error {
 
 type coalescingListener struct{ net.Listener }
 
+// NewListener returns a listener of TLS connections.
+func NewListener(listener net.Listener, config *tls.Config) net.Listener {
+	return tls.NewListener(coalescingListener{listener}, config)
+}
+
 // Accept discards the connections that their clients closed in the kernel's queue. Their handshakes would
 // delay the later ones until those time out too, so that a starved server would complete none.
 func (l coalescingListener) Accept() (net.Conn, error) {
@@ -99,26 +152,4 @@ func (l coalescingListener) Accept() (net.Conn, error) {
 		}
 		_ = connection.Close() // Nothing was read or sent.
 	}
-}
-
-// DialConnection is the default of pki.Identity.DialConnection. For a site, the default also obeys its mode.
-func DialConnection(ctx context.Context, network, address string) (net.Conn, error) {
-	return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
-}
-
-// dialCoalescing returns a connection that is closed when the trust period of identity ends.
-func dialCoalescing(ctx context.Context, network, address string, identity *pki.Identity) (net.Conn, error) {
-	dial := DialConnection
-	if identity.DialConnection != nil {
-		dial = identity.DialConnection
-	} else if identity.Role == protocol.RoleSite {
-		dial = egress.NewSiteDialer(identity.Directory, dial)
-	}
-	connection, err := dial(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	coalescing := &coalescingConnection{Conn: connection}
-	coalescing.CloseAfter(identity.GetTrustPeriod())
-	return coalescing, nil
 }
