@@ -52,6 +52,9 @@ type guardOwner struct {
 	guard *Guard
 }
 
+// Unwrap lets package link read and write the socket itself.
+func (c guardOwner) Unwrap() net.Conn { return c.Conn }
+
 func (c guardOwner) Close() error {
 	defer c.guard.Close()
 	return c.Conn.Close()

@@ -181,6 +181,9 @@ type guardedConnection struct {
 	guard *Guard
 }
 
+// Unwrap lets package link read and write the socket itself.
+func (c *guardedConnection) Unwrap() net.Conn { return c.Conn }
+
 func (c *guardedConnection) Close() error {
 	err := c.Conn.Close()
 	c.guard.mutex.Lock()

@@ -148,7 +148,7 @@ func (l coalescingListener) Accept() (net.Conn, error) {
 		}
 		raw, _ := connection.(syscall.Conn)
 		if !(Socket{raw}).GetState().IsClosedByPeer {
-			return &coalescingConnection{Conn: connection}, nil
+			return &coalescingConnection{Conn: withDirectCalls(connection)}, nil
 		}
 		_ = connection.Close() // Nothing was read or sent.
 	}

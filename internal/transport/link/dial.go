@@ -52,7 +52,7 @@ func (d *Dialer) Dial(ctx context.Context, address string, protocols ...string) 
 	if err != nil {
 		return nil, err
 	}
-	coalescing := &coalescingConnection{Conn: connection}
+	coalescing := &coalescingConnection{Conn: withDirectCalls(connection)}
 	coalescing.CloseAfter(period)
 	config := d.TLSConfig.Clone()
 	config.NextProtos = protocols
