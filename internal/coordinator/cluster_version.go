@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/protocol"
@@ -94,7 +95,7 @@ func (v *versionSurvey) findCommonVersion() (version protocol.ClusterVersion, is
 func (s *Server) upgradeLedger(ctx context.Context) {
 	// blockedTime is the last time at which more than silent storage nodes prevented an upgrade.
 	blockedTime := time.Now()
-	for ; ctx.Err() == nil; _ = rpc.Sleep(ctx, versionPollInterval) {
+	for ; ctx.Err() == nil; _ = tick.Wait(ctx, versionPollInterval) {
 		if current := readLocal(s, ledger.GetClusterVersion); current < protocol.LatestClusterVersion {
 			survey := s.surveyNodes(ctx)
 			version, isComplete := survey.findCommonVersion()

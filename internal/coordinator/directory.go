@@ -7,14 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // directoryBatchDelay merges revisions for watchers that do not authorize callers. While n sites
-// join, each would otherwise download n revisions of n members.
+// join, each would otherwise download n revisions of n members. Their polls also share a read index.
 const directoryBatchDelay = 500 * time.Millisecond
 
 // directoryView is an immutable, indexed directory.
@@ -69,7 +69,7 @@ func (s *Server) getDirectory(
 ) (protocol.Directory, error) {
 	directory := protocol.Directory{Revision: request.KnownRevision}
 	if request.KnownRevision != 0 && (peer.Role == protocol.RoleSite || peer.Role == protocol.RoleReader) {
-		if err := rpc.Sleep(ctx, directoryBatchDelay); err != nil {
+		if err := tick.Wait(ctx, directoryBatchDelay); err != nil {
 			return directory, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -41,7 +42,7 @@ func handleWithCertificate[Request, Response any](
 // is the longer one after a restore, which must not make a retired key valid again.
 func (s *Server) followKeyHistory(ctx context.Context) {
 	logLimit := rate.Sometimes{Interval: time.Minute}
-	for ; ctx.Err() == nil; _ = rpc.Sleep(ctx, keyHistoryPollInterval) {
+	for ; ctx.Err() == nil; _ = tick.Wait(ctx, keyHistoryPollInterval) {
 		view := s.loadDirectory()
 		if s.waitForDirectory(ctx, view) != nil {
 			continue

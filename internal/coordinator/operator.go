@@ -41,7 +41,11 @@ func (s *Server) addTable(
 	// If the version has risen meanwhile, upgradeLedger may have ended without seeing the table.
 	if err == nil && version < protocol.LatestClusterVersion &&
 		readLocal(s, ledger.GetClusterVersion) == protocol.LatestClusterVersion && !s.updateChecks(ctx) {
-		err = protocol.NewError(protocol.CodeUnavailable, "table %s was added, but its checks were not updated", parsed.Name)
+		err = protocol.NewError(
+			protocol.CodeUnavailable,
+			"table %s was added, but its checks were not updated",
+			parsed.Name,
+		)
 	}
 	return protocol.Empty{}, err
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/protocol"
@@ -15,7 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-const removalPollInterval = 50 * time.Millisecond
+const removalPollInterval = 100 * time.Millisecond
 
 // replicationPaths are served whatever the ledger holds.
 var replicationPaths = []string{
@@ -85,7 +86,7 @@ func (s *Server) serveDeclareLost(writer http.ResponseWriter, request *http.Requ
 
 // finishRemovals ends each drain once the drained nodes have lost their votes, until ctx ends.
 func (s *Server) finishRemovals(ctx context.Context) {
-	for rpc.Sleep(ctx, removalPollInterval) == nil {
+	for tick.Wait(ctx, removalPollInterval) == nil {
 		directory := s.loadDirectory()
 		if len(directory.NextStorageNodes) == 0 {
 			continue

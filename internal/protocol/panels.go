@@ -26,8 +26,11 @@ var ScoreStream = newRoute("/v1/score-stream", RoleSite)
 const (
 	// ClaimInterval is the longest time between two calls of ClaimPanels by a working node.
 	ClaimInterval = 200 * time.Millisecond
-	// PingInterval is the longest time between two frames, in either direction, of a working stream.
+	// PingInterval is the longest time between two frames, in either direction, of a working stream that is not
+	// quiet.
 	PingInterval = time.Second
+	// MaxQuietPeriod bounds AssignmentFrame.QuietPeriod.
+	MaxQuietPeriod = 30 * time.Second
 )
 
 // BlockItem holds one of its fields.
@@ -111,6 +114,11 @@ type AssignmentFrame struct {
 	CanceledSequences []uint64 `cbor:"2,keyasint,omitempty"`
 	// Exemptions belongs to Assignment.
 	Exemptions []check.Effect `cbor:"3,keyasint,omitempty"`
+	// QuietPeriod answers ScoreFrame.QuietPeriod. Neither side has to send anything in it, unless the node sends a
+	// frame without one.
+	QuietPeriod time.Duration `cbor:"4,keyasint,omitempty"`
+	// HasPeerChange reports that a storage node has just failed or returned, so the site checks its quiet streams.
+	HasPeerChange bool `cbor:"5,keyasint,omitempty"`
 }
 
 // ScoreFrame answers the assignment with Sequence. An empty one is a ping.
@@ -118,4 +126,8 @@ type ScoreFrame struct {
 	Sequence uint64 `cbor:"1,keyasint,omitempty"`
 	// Score is nil if the validator failed to score the release. It is then asked again later.
 	Score *ScoreRecord `cbor:"2,keyasint,omitempty"`
+	// ExpectsAnswer marks a ping that the node answers. It then sends no pings of its own.
+	ExpectsAnswer bool `cbor:"3,keyasint,omitempty"`
+	// QuietPeriod asks to postpone the next ping by that time, so that a site's pings do not grow with the nodes.
+	QuietPeriod time.Duration `cbor:"4,keyasint,omitempty"`
 }

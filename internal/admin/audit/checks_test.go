@@ -218,7 +218,10 @@ func TestExemptionsNeedSitesBeyondTheColluders(t *testing.T) {
 	key := newPoolKey(t)
 	events := listEvents(l)
 	require.NoError(t, key.verifyExport(key.signExport(t, l, events)))
-	index := slices.IndexFunc(events, func(e protocol.Event) bool { return e.Policy != nil && e.Policy.Exemptions != nil })
+	index := slices.IndexFunc(
+		events,
+		func(e protocol.Event) bool { return e.Policy != nil && e.Policy.Exemptions != nil },
+	)
 	events[index].Policy.Exemptions[0].Strength++
 	require.ErrorContains(t, key.verifyExport(key.signExport(t, l, events)), "exemptions differ")
 }

@@ -126,8 +126,10 @@ func (v *verifier) checkPolicy(table *tableState, policyIndex uint64) error {
 	}
 	table.CalibrateThresholds(calibrations, membership.ColluderCount)
 	if !slices.Equal(policy.Exemptions, table.Exemptions) {
-		return fmt.Errorf("the policy's exemptions differ from the effects that the calibration batches of table %q share",
-			table.Name)
+		return fmt.Errorf(
+			"the policy's exemptions differ from the effects that the calibration batches of table %q share",
+			table.Name,
+		)
 	}
 	if !slices.Equal(policy.ReferenceThresholds, table.ReferenceThresholds) ||
 		!slices.Equal(policy.InspectionThresholds, table.InspectionThresholds) {

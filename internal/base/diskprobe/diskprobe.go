@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/base/tick"
 )
 
 const (
@@ -61,7 +63,7 @@ func (p *Probe) measureSyncs(ctx context.Context, syncBlock func() error) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(probeInterval):
+		case <-tick.After(probeInterval):
 		}
 		p.mutex.Lock()
 		p.syncStartTime = time.Now()

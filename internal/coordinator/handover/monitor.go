@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -17,8 +18,9 @@ import (
 const (
 	checkInterval = time.Second
 	// reportTimeout keeps a silent coordinator from slowing the checks.
-	reportTimeout = time.Second
-	probeTimeout  = 3 * time.Second
+	reportTimeout   = time.Second
+	probeTimeout    = 3 * time.Second
+	probeHedgeDelay = 200 * time.Millisecond
 	// unreachablePeriod is how long a coordinator that was unreachable replaces no slow leader.
 	unreachablePeriod = 10 * time.Minute
 )
@@ -96,7 +98,7 @@ func (m *Monitor) Run(ctx context.Context) {
 
 func (m *Monitor) monitorFaults(ctx context.Context, observe func(context.Context, Group) *observation) {
 	faultCounts := make([]int, len(rules))
-	for rpc.Sleep(ctx, checkInterval) == nil {
+	for tick.Wait(ctx, checkInterval) == nil {
 		group := m.GetGroup()
 		if !group.IsLeader || len(group.OtherVoters) == 0 {
 			clear(faultCounts)
@@ -147,8 +149,12 @@ func (m *Monitor) hasHandshakeTimeouts(ctx context.Context, nodes []protocol.Nod
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var probes sync.WaitGroup
-	for _, node := range nodes {
+	for index, node := range nodes {
 		probes.Go(func() {
+			// One handshake usually suffices.
+			if index > 0 && rpc.Sleep(ctx, probeHedgeDelay) != nil {
+				return
+			}
 			if _, err := m.Client.GetServerKeyDigest(ctx, node.Address); err == nil {
 				cancel()
 			}

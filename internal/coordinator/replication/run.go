@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -61,6 +62,7 @@ func (r *Replica) Run(ctx context.Context) error {
 func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
 	// A Ticker drops the ticks that a paused or starved process misses, so that such a process
 	// reads its queued heartbeats before it suspects the leader.
+	time.Sleep(tick.GetDelay(core.TickInterval) % core.TickInterval)
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
 	unfinished := make(chan struct{}, 1)

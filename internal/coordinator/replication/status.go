@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
@@ -48,7 +48,7 @@ func (r *Replica) publishStatus() {
 // election. If it stays blocked, as on a full disk, they end and requests are refused.
 func (r *Replica) watchForStalls(ctx context.Context) {
 	var lastIteration uint64
-	for keepaliveCount := 0; rpc.Sleep(ctx, keepaliveInterval) == nil; {
+	for keepaliveCount := 0; tick.Wait(ctx, keepaliveInterval) == nil; {
 		current := r.published.Load()
 		if iteration := r.iterationCount.Load(); iteration != lastIteration {
 			lastIteration = iteration

@@ -2,14 +2,14 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -18,7 +18,7 @@ import (
 const (
 	// The receiver answers each ping with one byte. A stream without answers is replaced, because
 	// TCP's own backoff would keep it silent long after a partition has healed.
-	pingInterval   = 250 * time.Millisecond
+	pingInterval   = 240 * time.Millisecond
 	streamTimeout  = 3 * time.Second
 	reconnectDelay = 20 * time.Millisecond
 
@@ -84,32 +84,52 @@ func (t *transport) streamMessages(receiver protocol.Node, first *core.Message, 
 	defer cancel()
 	timeout := time.AfterFunc(streamTimeout, cancel)
 	defer timeout.Stop()
-	group, ctx := errgroup.WithContext(ctx)
-	body, writer := io.Pipe()
-	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
-
-	group.Go(func() error { return writeFrames(ctx, writer, first, queue) })
-	group.Go(func() error {
-		client := t.client.ForNode(receiver.Name)
-		response, err := client.Send(ctx, http.MethodPost, receiver.Address, protocol.ReplicationStream.Path, nil, body)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = response.Body.Close() }()
-		for answers := make([]byte, 16); err == nil; _, err = response.Body.Read(answers) {
-			if !client.IsMisdirected(response) {
-				timeout.Reset(streamTimeout)
-			}
-		}
+	body := &frameSource{ctx: ctx, first: first, queue: queue}
+	defer body.stop(cancel)
+	client := t.client.ForNode(receiver.Name)
+	response, err := client.Send(ctx, http.MethodPost, receiver.Address, protocol.ReplicationStream.Path, nil, body)
+	if err != nil {
 		return err
-	})
-	return group.Wait()
+	}
+	defer func() { _ = response.Body.Close() }()
+	for answers := make([]byte, 16); err == nil; _, err = response.Body.Read(answers) {
+		if !client.IsMisdirected(response) {
+			timeout.Reset(streamTimeout)
+		}
+	}
+	return err
+}
+
+// frameSource is a request body that the connection's own goroutine takes from the queue, since net/http copies a
+// body with io.Copy. A pipe would cost each message two more hand-offs.
+type frameSource struct {
+	ctx   context.Context
+	first *core.Message
+	queue <-chan *core.Message
+	// mutex is held while the queue is read.
+	mutex sync.Mutex
+}
+
+func (s *frameSource) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
+
+func (s *frameSource) WriteTo(writer io.Writer) (int64, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return 0, writeFrames(s.ctx, writer, s.first, s.queue)
+}
+
+// stop returns once the queue is no longer read.
+func (s *frameSource) stop(cancel func()) {
+	cancel()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue = nil
 }
 
 // writeFrames writes until it fails. Messages that are queued together share one write.
 func writeFrames(ctx context.Context, writer io.Writer, first *core.Message, queue <-chan *core.Message) error {
-	ticker := time.NewTicker(pingInterval)
-	defer ticker.Stop()
+	pings := time.NewTimer(tick.GetDelay(pingInterval))
+	defer pings.Stop()
 	buffer, err := appendFrame(nil, first)
 	for err == nil {
 		if len(queue) == 0 || len(buffer) >= chunkSize {
@@ -121,7 +141,8 @@ func writeFrames(ctx context.Context, writer io.Writer, first *core.Message, que
 		select {
 		case <-ctx.Done():
 			err = ctx.Err()
-		case <-ticker.C:
+		case <-pings.C:
+			pings.Reset(tick.GetDelay(pingInterval))
 			buffer = append(buffer, make([]byte, frameHeaderSize)...)
 		case message := <-queue:
 			buffer, err = appendFrame(buffer, message)

@@ -9,6 +9,8 @@ import (
 const (
 	// TickInterval is the resolution of score timeouts.
 	TickInterval = 20 * time.Millisecond
+	// IdleTickInterval is well below maxTickGap.
+	IdleTickInterval = 200 * time.Millisecond
 	// OfflineTimeout is the silence after which a member that pings or polls is presumed offline.
 	OfflineTimeout = 3 * protocol.PingInterval
 	// maxTickGap is the longest gap between ticks that does not indicate a stalled node.
@@ -123,7 +125,7 @@ func (s *hedgePolicy) expectsAnswer(w *workload, invited *invitation, now time.T
 		invited.isOverdue = true
 		w.isSlow[invited.validator] = true
 	}
-	silence := min(now.Sub(invited.validator.lastContact), now.Sub(s.listenTime))
+	silence := min(now.Sub(invited.validator.lastContact), now.Sub(invited.validator.quietUntil), now.Sub(s.listenTime))
 	if invited.validator.isDisconnected || silence > max(OfflineTimeout, w.timeout) || overdueTime > abandonTimeout {
 		invited.isReplaced = true
 	} else if (invited.isOverdue || w.isSlow[invited.validator]) && s.tokenCount >= 1 {

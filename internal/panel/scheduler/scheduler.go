@@ -48,7 +48,9 @@ type Hooks struct {
 }
 
 type validator struct {
-	lastContact    time.Time
+	lastContact time.Time
+	// quietUntil takes the place of an earlier lastContact in the decision to skip the validator.
+	quietUntil     time.Time
 	isDisconnected bool
 	lastAnswer     time.Time
 	assignments    map[uint64]*openPanel
@@ -147,6 +149,9 @@ func (s *Scheduler) addPanel(state panel.State, summary []byte, now time.Time) *
 // HasPanel reports whether the panel of a release is open.
 func (s *Scheduler) HasPanel(sequence uint64) bool { return s.panels[sequence] != nil }
 
+// IsIdle reports that no panel is open, so that CheckTimeouts needs only one call in IdleTickInterval.
+func (s *Scheduler) IsIdle() bool { return len(s.panels) == 0 }
+
 // ListPanels returns the sequences of the open panels.
 func (s *Scheduler) ListPanels() (running, stalled []uint64) {
 	for sequence, p := range s.panels {
@@ -229,6 +234,11 @@ func (s *Scheduler) NeedsScore(name string, assignment *Assignment) bool {
 func (s *Scheduler) RecordContact(name string, now time.Time) {
 	s.getValidator(name).lastContact = now
 	s.getValidator(name).isDisconnected = false
+}
+
+// AllowSilence notes that the named validator has to send nothing before endTime.
+func (s *Scheduler) AllowSilence(name string, endTime time.Time) {
+	s.getValidator(name).quietUntil = endTime
 }
 
 // RecordDisconnect notes that the named validator is offline until its next contact.

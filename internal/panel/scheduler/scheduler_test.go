@@ -259,3 +259,17 @@ func TestLateValidatorWithoutASpareCausesNoExtraCommit(t *testing.T) {
 	require.Len(t, s.commits, 1)
 	require.Len(t, s.commits[0].Scores, 5)
 }
+
+func TestQuietValidatorIsNotSkipped(t *testing.T) {
+	s := newRecordingScheduler(startTime)
+	state := newTestState(newPolicy(60), "site-000", 1)
+	now := startTime
+	for ; now.Sub(startTime) <= 2*OfflineTimeout; now = now.Add(IdleTickInterval) {
+		s.CheckTimeouts(now)
+	}
+	for _, name := range state.ListValidators(59) {
+		s.AllowSilence(name, now.Add(time.Second))
+	}
+	s.UpdatePanel(state, nil, now)
+	require.Len(t, s.invited, 6)
+}

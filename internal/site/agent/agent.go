@@ -8,14 +8,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"cirrus.example/cirrus/internal/base/filestamp"
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/transport/egress"
-	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
 const (
@@ -85,13 +88,29 @@ func (a *agent) waitForTasks() {
 // followMode applies the changes of commands that cannot reach the control port.
 func (a *agent) followMode(ctx context.Context) {
 	var lastError error
-	for rpc.Sleep(ctx, egress.ModePollInterval) == nil {
+	var stamp filestamp.Stamp
+	// The directory changes with each file that is created or replaced in it. An editor may write in place.
+	directory := a.site.Directory()
+	paths := []string{
+		directory, egress.GetModePath(directory),
+		filepath.Join(directory, profilestore.ProfileFile), filepath.Join(directory, profilestore.CertificateFile),
+	}
+	for tick.Wait(ctx, egress.ModePollInterval) == nil {
+		if !stamp.Update(paths...) && lastError == nil && a.hasWorkingSession() {
+			continue
+		}
 		_, err := a.applyMode(modeChange{})
 		if err != nil && lastError == nil && ctx.Err() == nil {
 			slog.Warn("applying the site mode failed, so the site is disconnected", "error", err)
 		}
 		lastError = err
 	}
+}
+
+func (a *agent) hasWorkingSession() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.session != nil && a.session.ctx.Err() == nil
 }
 
 // applyMode starts or stops the session according to the saved mode, unless change overrides it.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/filestamp"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
 )
@@ -21,8 +22,27 @@ func checkAnnounced(site *state.Site, artifact state.ArtifactInfo) error {
 
 // listAnnouncedArtifacts omits the artifacts that must have no effect on any request yet.
 func listAnnouncedArtifacts(site *state.Site) ([]state.ArtifactInfo, error) {
-	artifacts, err := site.ListArtifacts()
-	return slices.DeleteFunc(artifacts, func(artifact state.ArtifactInfo) bool {
-		return checkAnnounced(site, artifact) != nil
-	}), err
+	return (&artifactLister{site: site}).listAnnouncedArtifacts()
+}
+
+// artifactLister reads the headers again only if they may have changed, or an announcement is due later.
+type artifactLister struct {
+	site  *state.Site
+	stamp filestamp.Stamp
+	// artifacts is reusable if it holds every artifact, and each is readable.
+	artifacts  []state.ArtifactInfo
+	isReusable bool
+}
+
+func (l *artifactLister) listAnnouncedArtifacts() ([]state.ArtifactInfo, error) {
+	if !l.stamp.Update(l.site.GetArtifactDirectory()) && l.isReusable {
+		return l.artifacts, nil
+	}
+	all, err := l.site.ListArtifacts()
+	l.artifacts = slices.DeleteFunc(all, func(artifact state.ArtifactInfo) bool {
+		return checkAnnounced(l.site, artifact) != nil
+	})
+	l.isReusable = err == nil && len(l.artifacts) == len(all) &&
+		!slices.ContainsFunc(all, func(artifact state.ArtifactInfo) bool { return artifact.HeaderError != nil })
+	return l.artifacts, err
 }

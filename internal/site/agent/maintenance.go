@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
@@ -62,8 +63,9 @@ func newActivation(artifact state.ArtifactInfo, earlier map[digest.Digest]*activ
 // unless a cap prevents that one's first use.
 func (s *session) maintainArtifacts(ctx context.Context) {
 	activations := map[digest.Digest]*activation{}
+	lister := artifactLister{site: s.site}
 	for {
-		artifacts, err := listAnnouncedArtifacts(s.site)
+		artifacts, err := lister.listAnnouncedArtifacts()
 		interval := artifactScanInterval
 		if err != nil {
 			slog.Warn("listing artifacts failed", "error", err)
@@ -94,7 +96,7 @@ func (s *session) maintainArtifacts(ctx context.Context) {
 				isTableServed[artifact.Table] = activations[artifact.ID].code != protocol.CodeOverBudget
 			}
 		}
-		if rpc.Sleep(ctx, interval) != nil {
+		if tick.Wait(ctx, interval) != nil {
 			return
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -20,7 +21,7 @@ import (
 )
 
 const (
-	addressPollInterval = 200 * time.Millisecond
+	addressPollInterval = 250 * time.Millisecond
 	minReconnectDelay   = 20 * time.Millisecond
 	maxReconnectDelay   = 500 * time.Millisecond
 	// outageWarningDelay keeps a restart of a node out of the log.
@@ -62,6 +63,7 @@ type validator struct {
 	Config
 	// scores makes a node that resumes a panel get the score that the failed node got.
 	scores *lru.Cache[scoreKey, protocol.ScoreRecord]
+	pings  pingSchedule
 }
 
 // scoreKey includes the content, because a restored ledger can reuse a sequence.
@@ -92,7 +94,7 @@ func ServeAssignments(ctx context.Context, config Config) {
 				streams.Go(func() { v.maintainStream(streamContext, address) })
 			}
 		}
-		if rpc.Sleep(ctx, addressPollInterval) != nil {
+		if tick.Wait(ctx, addressPollInterval) != nil {
 			return
 		}
 	}
@@ -123,9 +125,9 @@ func (v *validator) serveStream(ctx context.Context, stream *rpc.Stream) error {
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pings := time.NewTicker(protocol.PingInterval)
-	defer pings.Stop()
-	tasks.Go(func() { sendPings(ctx, stream, pings) })
+	pinger := v.pings.addStream(stream)
+	defer v.pings.removeStream(pinger)
+	tasks.Go(func() { v.pings.sendPings(ctx, pinger) })
 	// cancelFunctions maps the sequence of each unanswered assignment to a *context.CancelFunc.
 	var cancelFunctions sync.Map
 	for {
@@ -133,6 +135,7 @@ func (v *validator) serveStream(ctx context.Context, stream *rpc.Stream) error {
 		if err := stream.Receive(&frame, maxFrameSize); err != nil {
 			return err
 		}
+		v.pings.recordFrame(pinger, &frame)
 		for _, sequence := range frame.CanceledSequences {
 			if cancelAnswer, isUnanswered := cancelFunctions.Load(sequence); isUnanswered {
 				(*cancelAnswer.(*context.CancelFunc))()
@@ -144,10 +147,7 @@ func (v *validator) serveStream(ctx context.Context, stream *rpc.Stream) error {
 		}
 		assignment.Exemptions = frame.Exemptions
 		answer := func(ctx context.Context, measure measureFunction) {
-			if v.answerAssignment(ctx, stream, assignment, measure) {
-				// Any frame serves as a ping.
-				pings.Reset(protocol.PingInterval)
-			}
+			v.answerAssignment(ctx, stream, assignment, measure)
 		}
 		if measurement, isMeasured := v.trySummary(assignment); isMeasured {
 			answer(ctx, func(context.Context, *protocol.Assignment) (Measurement, error) { return measurement, nil })
@@ -171,31 +171,16 @@ func (v *validator) trySummary(assignment *protocol.Assignment) (measurement Mea
 	return Measurement{Statistics: statistics, IsFromSummary: true}, isMeasured
 }
 
-// sendPings closes stream when ctx ends or a ping fails.
-func sendPings(ctx context.Context, stream *rpc.Stream, pings *time.Ticker) {
-	defer stream.Close()
-	for {
-		select {
-		case <-pings.C:
-			if stream.Send(protocol.ScoreFrame{}) != nil {
-				return
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
 func (v *validator) answerAssignment(
 	ctx context.Context,
 	stream *rpc.Stream,
 	assignment *protocol.Assignment,
 	measure measureFunction,
-) (isSent bool) {
+) {
 	frame := protocol.ScoreFrame{Sequence: assignment.Sequence}
 	score, err := v.computeScore(ctx, assignment, measure)
 	if ctx.Err() != nil {
-		return false
+		return
 	}
 	if err != nil {
 		slog.Warn("scoring failed", "sequence", assignment.Sequence, "table", assignment.Table, "error", err)
@@ -203,7 +188,7 @@ func (v *validator) answerAssignment(
 		frame.Score = &score
 	}
 	// A failed stream is opened again, and the node repeats the assignment.
-	return stream.Send(frame) == nil
+	_ = stream.Send(frame)
 }
 
 func (v *validator) computeScore(

@@ -151,6 +151,9 @@ func (s *Site) ListArtifacts() ([]ArtifactInfo, error) {
 	return s.insertUnreadableArtifacts(artifacts, unreadable)
 }
 
+// GetArtifactDirectory returns the directory that changes whenever an artifact is added or removed.
+func (s *Site) GetArtifactDirectory() string { return s.getPath(artifactDirectory) }
+
 func (s *Site) readHeaders() (headers []header, unreadable []unreadableHeader, _ error) {
 	names, err := s.listNames(artifactDirectory, headerSuffix)
 	if err != nil {

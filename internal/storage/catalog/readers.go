@@ -13,6 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/coalesce"
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/poolindex"
 	"cirrus.example/cirrus/internal/protocol/poollog"
@@ -60,7 +61,7 @@ func registerReaderRoutes(catalog *Catalog, router *rpc.Router) {
 // maintainPoolIndex keeps the pool index up to date until ctx ends. After an upgrade, it first indexes the whole log.
 func (c *Catalog) maintainPoolIndex(ctx context.Context) {
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
-	for delay := time.Duration(0); rpc.Sleep(ctx, delay) == nil; {
+	for delay := time.Duration(0); tick.Wait(ctx, delay) == nil; {
 		remainingCount, err := c.extendPoolIndex()
 		delay = indexInterval
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -23,13 +24,15 @@ const (
 	suspicionFactor = 8
 	// latencyDecayDivisor gives a peak latency a half-life of about 20 heartbeats.
 	latencyDecayDivisor = 32
+	// peerChangePeriod lets every site hear of a change, even if some of its pings go to failed nodes.
+	peerChangePeriod = 5 * protocol.PingInterval
 )
 
 func (s *peerSet) monitorPeers(ctx context.Context) {
 	defer s.closeStreams()
 	var heartbeats sync.WaitGroup
 	defer heartbeats.Wait()
-	for round := 0; rpc.Sleep(ctx, heartbeatInterval) == nil; round++ {
+	for round := 0; tick.Wait(ctx, heartbeatInterval) == nil; round++ {
 		directory := s.members.GetSnapshot()
 		nodes := protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes)
 		latencies := make([]time.Duration, len(nodes))
@@ -87,8 +90,16 @@ func (s *peerSet) sendHeartbeat(ctx context.Context, target *Peer, address strin
 	}
 }
 
+// HasPeerChange reports that a node has become reachable or unreachable within peerChangePeriod.
+func (s *Store) HasPeerChange() bool {
+	changeTime := s.peers.changeTime.Load()
+	return changeTime != nil && time.Since(*changeTime) < peerChangePeriod
+}
+
 func (s *peerSet) recordHealth(target *Peer, health protocol.StorageHealth) {
-	target.isUnreachable.Store(health.Name != target.name)
+	if isUnreachable := health.Name != target.name; target.isUnreachable.Swap(isUnreachable) != isUnreachable {
+		s.changeTime.Store(new(time.Now()))
+	}
 	target.isUnwritable.Store(health.Name != target.name || (!health.IsWritable && !health.HasReserve))
 	target.health.Store(&health) // Last, so that a health that is not nil implies measured flags.
 	if target.isUnwritable.Load() {

@@ -99,8 +99,10 @@ type peerSet struct {
 	disk    *Disk
 	// heartbeatFailed is broadcast whenever a heartbeat finds a node unwritable.
 	heartbeatFailed coalesce.Signal
-	lifetime        context.Context
-	closeStreams    context.CancelFunc
+	// changeTime is when a node last became reachable or unreachable.
+	changeTime   atomic.Pointer[time.Time]
+	lifetime     context.Context
+	closeStreams context.CancelFunc
 
 	mutex sync.Mutex
 	peers map[string]*Peer

@@ -13,6 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -80,7 +81,7 @@ func (s *shardStream) receiveReceipts() error {
 
 func (s *shardStream) sendPings() error {
 	for time.Since(s.openTime) < shardStreamLifetime+ShardTimeout {
-		if err := rpc.Sleep(s.ctx, protocol.PingInterval); err != nil {
+		if err := tick.Wait(s.ctx, protocol.PingInterval); err != nil {
 			return err
 		}
 		if err := s.stream.Send(protocol.ShardFrame{}); err != nil {

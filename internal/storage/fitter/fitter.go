@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"cirrus.example/cirrus/internal/base/coalesce"
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/catalog"
@@ -94,7 +95,7 @@ func (f *Fitter) Run(ctx context.Context) {
 				tasks.Go(func() { m.run(ctx) })
 			}
 		}
-		_ = rpc.Sleep(ctx, checkInterval)
+		_ = tick.Wait(ctx, checkInterval)
 	}
 }
 

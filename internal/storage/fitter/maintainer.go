@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -13,7 +14,7 @@ import (
 
 const (
 	// checkInterval bounds the delay after a change of the responsible node, or the end of a pause.
-	checkInterval = 250 * time.Millisecond
+	checkInterval = 200 * time.Millisecond
 	// modelCheckInterval is the time in which the loss of the served model's file is noticed.
 	modelCheckInterval = time.Minute
 )
@@ -42,7 +43,7 @@ func (m *maintainer) run(ctx context.Context) {
 		}
 		select {
 		case <-changed:
-		case <-time.After(checkInterval):
+		case <-tick.After(checkInterval):
 		case <-ctx.Done():
 		}
 	}

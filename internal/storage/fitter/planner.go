@@ -14,6 +14,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/coalesce"
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
@@ -28,7 +29,7 @@ const (
 	// updateInterval lets one update cover many batches under load.
 	updateInterval = 20 * time.Millisecond
 	// directoryCheckInterval bounds the delay after a change that appends no entry, such as a reinstatement.
-	directoryCheckInterval = 100 * time.Millisecond
+	directoryCheckInterval = 200 * time.Millisecond
 	// stepEntryCount bounds the time for which an update holds a snapshot of the catalog.
 	stepEntryCount = 16_384
 	// saveEntryCount bounds the entries that a restarted node reads again.
@@ -100,7 +101,7 @@ func (p *planner) run(ctx context.Context) {
 		select {
 		case <-changed:
 			_ = rpc.Sleep(ctx, updateInterval)
-		case <-time.After(directoryCheckInterval):
+		case <-tick.After(directoryCheckInterval):
 		}
 	}
 }

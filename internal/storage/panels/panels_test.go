@@ -409,3 +409,26 @@ func TestRefusalAfterAnUnknownOutcomeIsFinalOnlyIfPermanent(t *testing.T) {
 		require.Equal(t, codes.expected, protocol.GetCode(err), "%+v: %v", codes, err)
 	}
 }
+
+func TestStreamIsQuietOnlyWithoutAssignments(t *testing.T) {
+	e := startPanelNodes(t, 1, 7)
+	first := e.registerRelease(0, "batch", nil)[0]
+	stream, assignment := e.receiveAssignment(first)
+	ping := protocol.ScoreFrame{ExpectsAnswer: true, QuietPeriod: time.Hour}
+	receiveQuietPeriod := func() time.Duration {
+		var frame protocol.AssignmentFrame
+		require.NoError(t, stream.Receive(&frame, 1<<20))
+		return frame.QuietPeriod
+	}
+	// The first answer may be the node's own ping.
+	for range 3 {
+		require.NoError(t, stream.Send(ping))
+		require.Zero(t, receiveQuietPeriod())
+	}
+	require.NoError(t, stream.Send(signScore(first, assignment, func(*protocol.Score) {}), ping))
+	quietPeriod := receiveQuietPeriod()
+	for quietPeriod == 0 {
+		quietPeriod = receiveQuietPeriod()
+	}
+	require.Equal(t, protocol.MaxQuietPeriod, quietPeriod)
+}

@@ -39,6 +39,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/batcher"
+	"cirrus.example/cirrus/internal/base/coalesce"
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
@@ -51,6 +53,9 @@ const cachedPolicyCount = 64
 
 // Runner is safe for concurrent use.
 type Runner struct {
+	// HasPeerChange is protocol.AssignmentFrame.HasPeerChange. It may be replaced before the first stream.
+	HasPeerChange func() bool
+
 	client  *rpc.Client
 	members *membership.Tracker
 	tickets pki.ExchangeKey
@@ -58,6 +63,7 @@ type Runner struct {
 	submissions *batcher.Batcher[*submission]
 	policies    *lru.Cache[policyKey, *protocol.Policy]
 	failureLog  rate.Sometimes
+	panelOpened coalesce.Signal
 
 	mutex     sync.Mutex
 	scheduler *scheduler.Scheduler
@@ -74,7 +80,7 @@ type policyKey struct {
 // serve protocol.ScoreStream with ServeStream.
 func NewRunner(client *rpc.Client, members *membership.Tracker, tickets pki.ExchangeKey) *Runner {
 	r := &Runner{
-		client: client, members: members, tickets: tickets,
+		client: client, members: members, tickets: tickets, HasPeerChange: func() bool { return false },
 		failureLog: rate.Sometimes{Interval: 10 * time.Second}, streams: map[string][]*scoreStream{},
 	}
 	r.policies, _ = lru.New[policyKey, *protocol.Policy](cachedPolicyCount) // Only a size below 1 fails.
@@ -92,8 +98,23 @@ func (r *Runner) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { r.submissions.Run(ctx) })
 	tasks.Go(func() { r.maintainLeases(ctx) })
-	for rpc.Sleep(ctx, scheduler.TickInterval) == nil {
-		r.useScheduler((*scheduler.Scheduler).CheckTimeouts)
+	for tick.Wait(ctx, scheduler.TickInterval) == nil {
+		var opened <-chan struct{}
+		r.useScheduler(func(panels *scheduler.Scheduler, now time.Time) {
+			if panels.CheckTimeouts(now); panels.IsIdle() {
+				opened = r.panelOpened.Subscribe()
+			}
+		})
+		for opened != nil {
+			select {
+			case <-opened:
+				opened = nil
+			case <-tick.After(scheduler.IdleTickInterval):
+				r.useScheduler((*scheduler.Scheduler).CheckTimeouts)
+			case <-ctx.Done():
+				return
+			}
+		}
 	}
 }
 
@@ -122,6 +143,7 @@ func (r *Runner) updatePanel(ctx context.Context, committed *protocol.Panel, sum
 		Scores:       committed.Scores,
 	}
 	r.useScheduler(func(panels *scheduler.Scheduler, now time.Time) { panels.UpdatePanel(state, summary, now) })
+	r.panelOpened.Broadcast()
 }
 
 // abandonPanel lets the lease of a panel end, so that some node resumes it from the ledger.

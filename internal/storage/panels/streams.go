@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -39,6 +40,9 @@ type scoreStream struct {
 	// The maps are keyed by sequence, and belong to the runner's mutex.
 	unanswered map[uint64]*scheduler.Assignment
 	retryTimes map[uint64]time.Time
+	// ping awaits its answer, and quietPeriod is that of the last frame. They belong to the mutex too.
+	ping        *protocol.ScoreFrame
+	quietPeriod time.Duration
 }
 
 func (s *scoreStream) isWindowFull() bool {
@@ -112,10 +116,14 @@ func (r *Runner) removeStream(stream *scoreStream) {
 // wakeStreams is called with the mutex held.
 func (r *Runner) wakeStreams(site string) {
 	for _, stream := range r.streams[site] {
-		select {
-		case stream.wakeUp <- struct{}{}:
-		default:
-		}
+		stream.wake()
+	}
+}
+
+func (s *scoreStream) wake() {
+	select {
+	case s.wakeUp <- struct{}{}:
+	default:
 	}
 }
 
@@ -124,26 +132,30 @@ func (r *Runner) sendAssignments(
 	stream *scoreStream,
 	authorize func(context.Context) error,
 ) error {
-	pings := time.NewTicker(protocol.PingInterval)
+	// A site of 0.6.0 expects the node's own pings.
+	pings := time.NewTimer(tick.GetDelay(protocol.PingInterval))
 	defer pings.Stop()
 	for isPingDue := false; ; {
 		if err := authorize(ctx); err != nil {
 			return err
 		}
-		canceledSequences, assignments := r.updateWindow(stream)
-		if len(assignments)+len(canceledSequences) > 0 {
-			// Any frame serves as a ping.
-			pings.Reset(protocol.PingInterval)
+		status, assignments, answersPing := r.updateWindow(stream)
+		if answersPing {
+			pings.Stop()
+			status.HasPeerChange = r.HasPeerChange()
 		}
-		if (isPingDue && len(assignments) == 0) || len(canceledSequences) > 0 {
-			if err := stream.Send(protocol.AssignmentFrame{CanceledSequences: canceledSequences}); err != nil {
-				return err
-			}
+		var frames []any
+		// Any frame serves as a ping.
+		if (isPingDue && len(assignments) == 0) || answersPing || len(status.CanceledSequences) > 0 {
+			frames = append(frames, status)
 		}
 		for _, assignment := range assignments {
-			if err := stream.Send(protocol.AssignmentFrame{
+			frames = append(frames, protocol.AssignmentFrame{
 				Assignment: r.describeAssignment(stream.site, assignment), Exemptions: assignment.GetExemptions(),
-			}); err != nil {
+			})
+		}
+		if len(frames) > 0 {
+			if err := stream.Send(frames...); err != nil {
 				return err
 			}
 		}
@@ -152,19 +164,23 @@ func (r *Runner) sendAssignments(
 			isPingDue = false
 		case <-pings.C:
 			isPingDue = true
+			pings.Reset(tick.GetDelay(protocol.PingInterval))
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 }
 
-// updateWindow removes the assignments that need no answer any more, and refills the window.
-func (r *Runner) updateWindow(stream *scoreStream) (canceledSequences []uint64, assignments []*scheduler.Assignment) {
+// updateWindow removes the assignments that need no answer any more, and refills the window. It lets a stream be
+// quiet only while no answer is due, so a site that has work is presumed offline after the usual silence.
+func (r *Runner) updateWindow(
+	stream *scoreStream,
+) (status protocol.AssignmentFrame, assignments []*scheduler.Assignment, answersPing bool) {
 	r.useScheduler(func(panels *scheduler.Scheduler, now time.Time) {
 		for sequence, assignment := range stream.unanswered {
 			if !panels.NeedsScore(stream.site, assignment) {
 				delete(stream.unanswered, sequence)
-				canceledSequences = append(canceledSequences, sequence)
+				status.CanceledSequences = append(status.CanceledSequences, sequence)
 			}
 		}
 		for sequence, retryTime := range stream.retryTimes {
@@ -183,8 +199,18 @@ func (r *Runner) updateWindow(stream *scoreStream) (canceledSequences []uint64, 
 			stream.unanswered[assignment.Sequence] = assignment
 			assignments = append(assignments, assignment)
 		}
+		answersPing = stream.ping != nil
+		if answersPing && len(stream.unanswered)+len(stream.retryTimes) == 0 {
+			status.QuietPeriod = max(0, min(stream.ping.QuietPeriod, protocol.MaxQuietPeriod))
+		}
+		if status.QuietPeriod > 0 || (stream.quietPeriod > 0 && (answersPing || len(assignments) > 0)) {
+			stream.AllowSilence(status.QuietPeriod)
+			panels.AllowSilence(stream.site, now.Add(status.QuietPeriod))
+			stream.quietPeriod = status.QuietPeriod
+		}
+		stream.ping = nil
 	})
-	return canceledSequences, assignments
+	return status, assignments, answersPing
 }
 
 func (r *Runner) describeAssignment(validator string, assignment *scheduler.Assignment) *protocol.Assignment {
@@ -214,6 +240,13 @@ func (r *Runner) receiveScores(ctx context.Context, stream *scoreStream, site pr
 		r.useScheduler(func(panels *scheduler.Scheduler, now time.Time) {
 			panels.RecordContact(site.Name, now)
 			assignment = stream.unanswered[frame.Sequence]
+			if frame.ExpectsAnswer {
+				stream.ping = &frame
+				stream.wake()
+			} else if stream.quietPeriod > 0 {
+				// The score of a canceled assignment has restarted the usual timeout.
+				stream.AllowSilence(stream.quietPeriod)
+			}
 		})
 		if assignment == nil {
 			continue

@@ -9,14 +9,14 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/base/tick"
 )
 
 // Run calls step after each interval, until ctx ends. It logs a failure at most
 // every ten seconds.
 func Run(ctx context.Context, taskName string, interval time.Duration, step func(context.Context) error) {
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
-	for rpc.Sleep(ctx, interval) == nil {
+	for tick.Wait(ctx, interval) == nil {
 		if err := step(ctx); err != nil && ctx.Err() == nil {
 			logLimit.Do(func() { slog.Warn(taskName+" failed and will be retried", "error", err) })
 		}

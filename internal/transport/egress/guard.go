@@ -14,6 +14,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/transport/profilestore"
 )
 
@@ -112,7 +113,7 @@ func (g *Guard) watchMode() {
 		select {
 		case <-g.ctx.Done():
 			return
-		case <-time.After(ModePollInterval):
+		case <-tick.After(ModePollInterval):
 		}
 		if err := g.checkMode(); err != nil {
 			g.cancel(err)

@@ -26,7 +26,8 @@ const (
 	ModeEgressStopped Mode = "egress-stopped"
 )
 
-const modeFile = "mode"
+// GetModePath returns the file that holds the mode of the site in directory.
+func GetModePath(directory string) string { return filepath.Join(directory, "mode") }
 
 // ErrEgressStopped is the refusal to connect in ModeEgressStopped.
 var ErrEgressStopped = protocol.NewError(
@@ -44,13 +45,13 @@ func (m Mode) NewRefusal() error {
 
 // HasSavedMode reports whether the result of LoadMode comes from a file, and is not the default.
 func HasSavedMode(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, modeFile))
+	_, err := os.Stat(GetModePath(directory))
 	return err == nil
 }
 
 // LoadMode returns the mode of the site in directory.
 func LoadMode(directory string) (Mode, error) {
-	path := filepath.Join(directory, modeFile)
+	path := GetModePath(directory)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return ModeActive, nil
@@ -67,7 +68,7 @@ func LoadMode(directory string) (Mode, error) {
 // SaveMode records the mode of the site in directory.
 func SaveMode(directory string, mode Mode) error {
 	return durable.WriteSharedFile(
-		filepath.Join(directory, modeFile),
+		GetModePath(directory),
 		[]byte(mode+"\n"),
 		profilestore.GetKeyPath(directory),
 	)

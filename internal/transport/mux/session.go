@@ -13,6 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/transport/link"
 )
 
@@ -75,7 +76,7 @@ func (s *session) initialize(ctx context.Context, connection *tls.Conn, role rol
 func (s *session) run(idleTimeout time.Duration) {
 	var watchdog *time.Timer
 	s.mutex.Lock()
-	watchdog = time.AfterFunc(checkInterval, func() {
+	watchdog = time.AfterFunc(checkInterval+tick.GetDelay(time.Second), func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		switch {
@@ -84,7 +85,7 @@ func (s *session) run(idleTimeout time.Duration) {
 		case len(s.calls) == 0 && time.Since(s.lastUseTime) > idleTimeout:
 			s.fail(errClosed)
 		case s.err == nil:
-			watchdog.Reset(checkInterval)
+			watchdog.Reset(checkInterval + tick.GetDelay(time.Second))
 		}
 	})
 	s.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/link"
 )
@@ -63,7 +64,7 @@ func (r *Router) serveWhileAuthorized(
 // closeOnRefusal closes the connection, because a handler may be blocked in a read or a write.
 func closeOnRefusal(ctx context.Context, authorize func() error) {
 	for authorize() == nil {
-		if Sleep(ctx, reauthorizationInterval) != nil {
+		if tick.Wait(ctx, reauthorizationInterval) != nil {
 			return
 		}
 	}

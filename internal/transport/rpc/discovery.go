@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/profilestore"
 )
@@ -16,7 +17,7 @@ import (
 // It saves only what the leader then confirms.
 
 const (
-	minDiscoveryInterval = 300 * time.Millisecond
+	minDiscoveryInterval = 250 * time.Millisecond
 	maxDiscoveryInterval = 5 * time.Second
 	discoveryTimeout     = time.Second
 )
@@ -55,7 +56,7 @@ func (c *Client) getStorageAddresses() []string {
 // a long poll. It ends with the calls, but not between their retries.
 func (t *leaderTracker) discoverCoordinators() {
 	interval := minDiscoveryInterval
-	for Sleep(t.ctx, interval) == nil {
+	for tick.Wait(t.ctx, interval) == nil {
 		t.mutex.Lock()
 		t.isDiscovering = t.callCount > 0 || time.Since(t.lastCallTime) < 2*maxBackoff
 		isDiscovering := t.isDiscovering

@@ -33,18 +33,24 @@ var frameBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // Stream carries frames both ways over an upgraded HTTP connection. A frame is a 32-bit size and a
 // CBOR message. Each side must send one every protocol.PingInterval.
 type Stream struct {
-	connection  net.Conn
-	reader      *bufio.Reader
-	stopTimeout context.CancelFunc
-	readBuffer  []byte
+	connection net.Conn
+	reader     *bufio.Reader
+	// silence closes the connection.
+	silence    *time.Timer
+	readBuffer []byte
 
 	writeMutex sync.Mutex
 }
 
 func newStream(reader io.Reader, connection net.Conn) *Stream {
-	ctx, cancel := idle.WithTimeout(context.Background(), silenceTimeout)
-	context.AfterFunc(ctx, func() { link.Abort(connection) })
-	return &Stream{connection: connection, reader: bufio.NewReader(idle.NewReader(ctx, reader)), stopTimeout: cancel}
+	silence := time.AfterFunc(silenceTimeout, func() { link.Abort(connection) })
+	ctx := idle.WithObserver(context.Background(), func(int) { silence.Reset(silenceTimeout) })
+	return &Stream{connection: connection, reader: bufio.NewReader(idle.NewReader(ctx, reader)), silence: silence}
+}
+
+// AllowSilence restarts the time in which the next byte must arrive, and extends it by quietPeriod.
+func (s *Stream) AllowSilence(quietPeriod time.Duration) {
+	s.silence.Reset(silenceTimeout + quietPeriod)
 }
 
 // OpenStream connects to a route that calls AcceptStream. ctx applies to the connection attempt only.
@@ -91,24 +97,30 @@ func AcceptStream(writer http.ResponseWriter, request *http.Request) (*Stream, e
 	return newStream(buffered.Reader, connection), nil
 }
 
-// Send writes one frame. It is safe for concurrent use.
-func (s *Stream) Send(message any) error { return s.SendWithPayload(message, nil) }
+// Send writes a frame for each message, all at once. It is safe for concurrent use.
+func (s *Stream) Send(messages ...any) error { return s.sendFrames(messages, nil) }
 
 // SendWithPayload is Send, followed by payload without a copy. The message must give its size.
 func (s *Stream) SendWithPayload(message any, payload []byte) error {
-	frame := frameBuffers.Get().(*bytes.Buffer)
-	defer frameBuffers.Put(frame)
-	frame.Reset()
-	frame.Write(make([]byte, frameHeaderSize))
-	codec.MarshalTo(frame, message)
-	binary.BigEndian.PutUint32(frame.Bytes(), uint32(frame.Len()-frameHeaderSize))
+	return s.sendFrames([]any{message}, payload)
+}
 
+func (s *Stream) sendFrames(messages []any, payload []byte) error {
+	frames := frameBuffers.Get().(*bytes.Buffer)
+	defer frameBuffers.Put(frames)
+	frames.Reset()
+	for _, message := range messages {
+		start := frames.Len()
+		frames.Write(make([]byte, frameHeaderSize))
+		codec.MarshalTo(frames, message)
+		binary.BigEndian.PutUint32(frames.Bytes()[start:], uint32(frames.Len()-start-frameHeaderSize))
+	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if len(payload) == 0 {
-		return link.WriteAll(s.connection, frame.Bytes())
+		return link.WriteAll(s.connection, frames.Bytes())
 	}
-	return link.WriteAll(s.connection, frame.Bytes(), payload)
+	return link.WriteAll(s.connection, frames.Bytes(), payload)
 }
 
 // Receive decodes the next frame, of at most maxSize bytes, into target.
@@ -136,6 +148,6 @@ func (s *Stream) ReceivePayload(payload []byte) error {
 
 // Close makes every current and later call fail. It may be repeated.
 func (s *Stream) Close() {
-	s.stopTimeout()
+	s.silence.Stop()
 	link.Abort(s.connection)
 }

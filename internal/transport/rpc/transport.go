@@ -21,6 +21,8 @@ const (
 	maxIdleConnections = 512
 	// maxMemberIdleConnections covers all servers of a site or a reader.
 	maxMemberIdleConnections = 32
+	// replicationBufferSize sends most blocks together with the delimiters of their chunk.
+	replicationBufferSize = 128 << 10
 )
 
 // transport holds the connections of one TLS configuration.
@@ -47,6 +49,9 @@ func newTransport(identity *pki.Identity, config *tls.Config) *transport {
 	}
 	if identity.Role == protocol.RoleSite || identity.Role == protocol.RoleReader {
 		t.http.MaxIdleConns = maxMemberIdleConnections
+	}
+	if identity.Role == protocol.RoleCoordinator {
+		t.http.WriteBufferSize = replicationBufferSize
 	}
 	if config.GetClientCertificate != nil {
 		t.mux = &mux.Transport{Dial: t.dialer.Dial, IsTrusted: slices.Contains(protocol.NodeRoles, identity.Role)}

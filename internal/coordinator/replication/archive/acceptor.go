@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
@@ -69,7 +70,7 @@ func (a *Archive) saveState(state recovery.AcceptorState) error {
 func (a *Archive) followAcknowledged(ctx context.Context) {
 	var saved protocol.ArchivePosition
 	for isRunning := true; isRunning; {
-		isRunning = rpc.Sleep(ctx, syncInterval) == nil
+		isRunning = tick.Wait(ctx, syncInterval) == nil
 		if position := a.acceptor.GetAcknowledged(); position != saved {
 			if err := a.saveAcknowledged(position); err != nil {
 				slog.Debug("the acknowledged position was not saved", "error", err)
