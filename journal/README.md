@@ -112,7 +112,9 @@ experiments that preceded this code. Add a line here for each new entry.
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [control-protocol](control-protocol.md) | CBOR over HTTP/1.1; refused versus unknown | |
+| [control-protocol](control-protocol.md) | CBOR over HTTP/1.1; refused versus unknown | The connections, by [streams](streams.md) |
+| [streams](streams.md) | Multiplexed calls, lanes, and the runtime's monitor thread | |
+| [idle-cost](idle-cost.md) | Aligned ticks and quiet streams | |
 | [audit-trail](audit-trail.md) | The trail as the ledger's storage | |
 | [incremental-audit](incremental-audit.md) | Exports in parts, and a checkpoint with bounded memory | |
 | [coordinator-recovery](coordinator-recovery.md) | A replica whose disk may be old | Its poll of all peers, by [epoch-change](epoch-change.md) |
