@@ -63,7 +63,7 @@ func HostNode(ctx context.Context, options Options, allianceDirectory, name stri
 			return err
 		}
 	}
-	r.run = &history.Run{StartTime: startTime}
+	r.run = &history.Run{StartTime: startTime, IsExternal: true}
 	if r.recorder, err = openRecorder(r.OutputDirectory, r.run); err != nil {
 		return err
 	}

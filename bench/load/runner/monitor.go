@@ -25,7 +25,7 @@ func (r *runner) monitorProcesses(ctx context.Context, machine string) error {
 	if r.SleepUntil(ctx, 0) != nil {
 		return nil
 	}
-	totals, counters := map[int]history.Usage{}, readMachineCounters()
+	totals, counters := map[int]history.Usage{}, readMachineCounters(!r.run.IsExternal)
 	start := r.GetTime()
 	r.sampleUsage(totals)
 	for isRunning := true; isRunning; {
@@ -36,7 +36,7 @@ func (r *runner) monitorProcesses(ctx context.Context, machine string) error {
 			r.RecordEvent(usage)
 		}
 		increases := map[string]float64{}
-		for name, total := range readMachineCounters() {
+		for name, total := range readMachineCounters(!r.run.IsExternal) {
 			increases[name], counters[name] = total-counters[name], total
 		}
 		r.RecordEvent(history.MachineUsage{Interval: interval, Machine: machine, Increases: increases})

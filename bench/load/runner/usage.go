@@ -73,8 +73,9 @@ func readProcessUsage(pid int) (usage history.Usage, err error) {
 	}, cmp.Or(statError, statusError)
 }
 
-// readMachineCounters leaves out the counters that the system lacks.
-func readMachineCounters() map[string]float64 {
+// readMachineCounters leaves out the counters that the system lacks. Traffic is that of the loopback interface
+// if isSingleMachine, and otherwise of the others.
+func readMachineCounters(isSingleMachine bool) map[string]float64 {
 	counters := map[string]float64{}
 	system, err := procfs.NewDefaultFS()
 	if err != nil {
@@ -96,7 +97,10 @@ func readMachineCounters() map[string]float64 {
 		}
 	}
 	devices, _ := system.NetDev()
-	for _, device := range devices {
+	for name, device := range devices {
+		if (name == "lo") != isSingleMachine {
+			continue
+		}
 		// A tunnel and its carrier count the same bytes, so the busiest interface stands for the machine.
 		counters[history.CounterSentBytes] = max(counters[history.CounterSentBytes], float64(device.TxBytes))
 		counters[history.CounterReceivedBytes] = max(counters[history.CounterReceivedBytes], float64(device.RxBytes))
