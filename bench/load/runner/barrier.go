@@ -14,8 +14,9 @@ import (
 
 const (
 	barrierNameFormat = "bench-ready-%d-%d"
-	// barrierDelay lets every runner see the last one's marker before the start.
+	// barrierDelay, and markerDelay for each runner, let all see the last one's marker before the start.
 	barrierDelay    = 3 * time.Second
+	markerDelay     = 300 * time.Millisecond
 	localStartDelay = 200 * time.Millisecond
 )
 
@@ -26,7 +27,8 @@ func (r *runner) agreeOnStartTime(ctx context.Context) (time.Time, error) {
 		return time.UnixMilli(max(time.Now().Add(localStartDelay).UnixMilli(), r.EarliestStart.UnixMilli())), nil
 	}
 	previousRunCount := len(listProposals(r.run.Directory)[r.RunnerIndex])
-	startMs := max(time.Now().Add(barrierDelay).UnixMilli(), r.EarliestStart.UnixMilli())
+	delay := barrierDelay + time.Duration(r.RunnerCount)*markerDelay
+	startMs := max(time.Now().Add(delay).UnixMilli(), r.EarliestStart.UnixMilli())
 	marker := protocol.Peer{Name: fmt.Sprintf(barrierNameFormat, r.RunnerIndex, startMs), Role: protocol.RoleReader}
 	joinMarker := func() error { return r.cluster.JoinMember(ctx, r.operator, marker, budget.Budget{}) }
 	if err := repeatWhileContended(ctx, joinMarker); err != nil {
