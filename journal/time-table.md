@@ -52,3 +52,103 @@ Delay of each step in ms, as the mean and then for the slowest 1%, in the run wi
 **Question.** One machine cannot run 1,000 sites, and its roles share a disk. With 5 coordinators, 15 storage nodes and 20
 machines for sites and readers, what limits `scale_1000` and `scale_2000`: the leader, the storage nodes' processors, the
 network, or the slowest machine? And which traffic does the system handle worst?
+
+**Method.** 40 virtual machines of 8 AMD EPYC processors without AVX-512, on a tunneled network. Each column is one run on
+seed 5813, one after the other on one alliance, with CPU profiles on. Sites shared the lab models of 60 and the scan
+generators of 20. **The machines lost 0 to 66% of their time to other guests,** about 10% at the median, and the leader 1 to 36%.
+The final reads had not finished after two minutes and were cut short, so **these runs do not check the promises**.
+
+| | `scale_1000` | At 100,000 a minute | `scale_2000` |
+|---|---|---|---|
+| Offered; accepted a minute | 70,000; 60,592 | 100,000; **38,584** | 150,000; **28,317** |
+| Honest publishes refused | 9% | 52% | 68% |
+| Lab p50; p90 | 2.3 s; 7.7 s | Infinite | Infinite |
+| Time for the offered batches at that rate; **the limit** | 104 s; 31 s | 233 s; 44 s | 477 s; 66 s |
+| First read, p99; demand served | 3.7 s; 98% | 7.3 s; 89% | 19 s; 84% |
+| CPU ms a verdict: storage, sites, coordinators | 41, 39, 14 | 65, 63, 17 | 107, 143, 23 |
+| Serial apply, ms for each registered release | 0.65 | Over 0.66 | Over 0.75 |
+
+**The limit** is about 205,000 a minute, and the storage nodes' 120 cores set it. In `scale_1000`, a batch took them 35 ms that no
+redesign of the messaging removes: inspection 9.5, Parquet 2.2, TLS and sockets 4.7, disk 3.5, and the tunnel 15 (the machines' busy
+time less their nodes'). The load itself lasts 90 s. Today's serial apply allows 92,000 at most, on a core that nothing interrupts.
+
+### Steps
+
+From 75 to 90 s, after the faults. Durations are p50, p90, p99 and the maximum in ms. The finish is when half, 90% and all of the
+machines had ended the step for their last batch, in seconds after the load.
+
+| Step | `scale_1000` | Finish | At 100,000: p50; p99 | Finish | `scale_2000`: p50; p99 | Finish |
+|---|---|---|---|---|---|---|
+| Queue at the site | 0, 0, 36, 801 | 0, 0, 0.1 | 0; 4,086 | 3.8, 6.5, 11.4 | 0; 2,442 | 0.1, 1.9, 9.4 |
+| Sampling | 11, 41, 136, 962 | 0, 0.2, 0.4 | 11; 123 | 3.8, 6.5, 11.5 | 24; 140 | 0.3, 1.9, 9.4 |
+| Dispatch, with retries | 8, 32, 116, 941 | 0.1, 0.2, 0.5 | 102; **18,871** | 10, 11.2, 13.4 | 1,503; **12,027** | 7.6, 10, 14 |
+| Ledger check | 12, 32, 73, 205 | 0.1, 0.3, 0.5 | 31; 229 | 10.6, 11.5, 13.4 | 35; 495 | 3.4, 8.6, 14.1 |
+| Upload | 27, 90, 246, 813 | 0.2, 0.5, 0.6 | 27; 414 | 10.6, 11.5, 13.4 | 168; 2,570 | 3.4, 10.2, 14.2 |
+| Inspection, beside the writes | 10, 23, 57, 294 | 0.3, 0.6, 0.6 | 10; 102 | 10.6, 11.6, 13.4 | 23; 406 | 3.4, 11.1, 14.2 |
+| Shard writes | 53, 99, 177, 355 | 0.3, 0.6, 0.6 | 72; 739 | 10.6, 11.6, 13.4 | 328; 2,608 | 3.4, 11.1, 14.2 |
+| Registration | **444**, 623, 790, 1,520 | 0.5, 0.7, 0.7 | **7,422**; 10,948 | 12.6, 13.9, 14.3 | **7,364**; 8,472 | 6.6, 14.4, 16.5 |
+| Panel | 48, 113, 251, 682 | 0.5, 0.7, 0.7 | 58; 371 | 12.7, 13.9, 14.3 | 98; 1,343 | 6.8, 14.6, 16.5 |
+| Verdict commit | **446**, 608, 792, 963 | 0.7, 0.7, 0.7 | **5,185**; 9,338 | 13.8, 14.3, 14.3 | **7,670**; 10,034 | 13.9, 17.8, 20.3 |
+| Visibility | **542**, 1,084, 3,585, 4,506 | 0.8, 0.8, 1.2 | 565; 1,917 | 14.4, 14.5, 14.5 | 547; 12,039 | 16.3, 18, 25.8 |
+| First read | 1,113, 1,556, 2,486, 3,579 | | 3,470; 8,470 | | 1,877; 4,719 | |
+
+### Machines
+
+`scale_1000` from 75 to 90 s, in percent of the median machine's time. The last column divides the role's own CPU time over the
+whole load; the tunnel is outside it.
+
+| Role | User | Kernel, interrupts | Stolen | Disk wait | Idle, waiting for | Computing, sending, disk, runtime |
+|---|---|---|---|---|---|---|
+| Leader | 48 | 20 | 1 | 0 | 29: its one applying goroutine | 84, 6, 4, 6, with the followers |
+| Follower | 29 | 6 | 5 | 0 | 55: the leader | |
+| Storage node | 32 | 21 | 10 | 2 | 30: the ledger's commits | 61, 20, 9, 9 |
+| Sites and readers | 34 | 16 | 12 | 0 | 33: the schedule | Sites 65, 18, 3, 14; readers 89, 6, 1, 3 |
+
+The leader sent 130 to 200 MB/s, including what it received, because these runs counted the tunnel's loopback traffic.
+
+### Why the last were last
+
+| Interval | The slowest 1% | Cause |
+|---|---|---|
+| `scale_1000`, 12 to 30 s | 9 s in dispatch | Waiting for others. The leader's machine lost 19%, commits took 1.9 s, and full nodes sent sites away. The next leader's lost 1%, and it was faster. |
+| `scale_1000`, 75 to 90 s | 3.8 s in visibility, all on one machine | A slower machine: its observer fell behind the log. |
+| At 100,000 | 17 to 28 s in dispatch | Waiting for others, the same way |
+| `scale_2000` | 15 to 67 s in visibility, on one machine | A slower machine. Site machines were 82 to 95% busy or stolen. |
+
+The report labels most of these `fault`, since they lasted into one. But the rate was no lower during the faults than before them.
+
+## Hard cases
+
+| Traffic | Result |
+|---|---|
+| More load | The rate **falls**, from 61,000 to 39,000 and 28,000. Admission delays nothing, while registrations and scores queue for 5 to 8 s at the leader. The quieter half of the sites had 1,796 and 12,769 refusals. |
+| Retries in overload | At 2,000 sites, TLS handshakes cost sites 18 CPU ms a batch against 0.5, and `format/digest` 6.9 against 1.0. |
+| Faults at the peak | A killed leader stalled versions for 1.7 s. Two killed storage nodes of 15 raised shard writes from 47 to 88 ms. |
+| One slow storage machine | Up to 53% stolen in `scale_1000`: the slowest nodes' mean upload and shard writes took 106 and 87 ms against 30 and 45, hidden by the ledger's queue. In the next row at 40,000, one node had 20 of the slowest 53 batches. |
+| 2,000 sites without vetoes or readers, 8 s at each rate | Of 40,000, 80,000, 120,000 and 200,000 a minute: 37,000 (p99 1.9 s), 54,000, 54,000 and 35,000. Commits stayed under 0.3 s, and the storage nodes were the limit: shard writes took up to 1.1 s, and their queue 1.7 s. They also had background work from the previous run, and some refused uploads as nearly full. |
+| Readers that start together | First read p50; p99: 2.0; 6.8 s for 3,100, and 15; 23 s for 5,000. Readers logged 4,627 times that the latest version was unknown. |
+| One hot site, on a shared 32-core machine | With 92% of 14,000 a minute: none refused, p99 165 ms. Its ceiling was not found. |
+| Batches of 2,000 rows, there | 25 CPU ms each at 20,000 a minute, so a tenth of the rows costs over half as much. |
+| A consensus fit of 1,000 or 2,000 sites | About 200 s and 215 s on 7 cores, of the 300 s that a client waits. |
+| 20 operators at once | `add-table` failed with "other operator commands are in progress" for 10 of them. 1,000 invitations took 3 minutes. The runner now retries. |
+| Poison | 17 of 1,343 screened batches were accepted in `scale_1000`, all drawn from one of the 60 generators. The cause is not known. |
+
+Both runs of 2,000 sites also reported P6 violations, of batches "whose publisher saw no acceptance". 2,701 and 875 publishes were unfinished at the drain timeout, and the
+final reads that would have settled them were cut short, so this is no evidence either way.
+
+## What to change, in order
+
+1. **Less work in the ledger.** Scores are 59% of the applying goroutine's time, `hasLostQuorum` alone 18%, and reads of the state 24%.
+   Signatures take another millisecond on each coordinator, a fifth of it in one field inversion for each.
+2. **Coordination: admit by the ledger's queue delay,** commit scores before registrations, and refuse without a new connection.
+3. **Coordination: publish versions without a linearizable read.** Visibility took 260 ms or more even on the fastest machine. Such a read
+   waits for up to 10 pending blocks, which is the probable cause.
+4. **Less work in sending.** Sending and the runtime are about a third of the time of sites and storage nodes.
+5. **Fewer bytes,** for one machine, where the disk binds first.
+6. **Kernels:** inspection 9.5 ms, sampling 9.2, scoring 2.8.
+7. **The tail** comes last. A slow storage node set it only below saturation, and no fault did.
+
+Without vetoes, the storage nodes come first: each takes a shard of every batch, so the slowest paces them all.
+
+Wrong guess: that the slowest storage node would again set the p99 of `scale_1000`, as in [the earlier runs](thousand-sites-latency.md). Those were
+on other machines, so the lower rate here is no measured regression.
