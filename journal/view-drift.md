@@ -28,7 +28,11 @@ The figures are of real generators at epsilon 1 on a simulated table of 11 colum
 - **The largest significant change** finds the one association. A change toward zero counts only beyond what the newer
   generator's lower weight explains. I expected that to be enough, but a tiny generator also fills empty tails and missing
   cells with noise, alike at every site. That moved its curves by up to 0.85, and its cumulative shares by 3 points.
-- **Chosen:** the same, on main effects only, and for a number's shares only between its quartiles.
+- **The same on main effects only,** and for a number's shares only between its quartiles, passed every case above. It then failed
+  on a live alliance of ten sites whose effects rotate by 90 degrees in ten years: in year seven, the view gave an AUC of 0.63,
+  where real rows give 0.72. No one of 3,000 coefficients had changed by the 14 standard errors that so many tests need.
+- **Chosen:** a label's effects are reduced to one slope for each number, and the angle between the two ages is tested too.
+  Shrinkage changes no angle. With a rotation by 34 degrees, the error fell from 0.76 to 0.71, against 0.69 in a fresh view.
 
 ## The rule
 
@@ -39,9 +43,9 @@ only the weights among one publisher's own generators, for which the card's boun
 
 ## What it misses
 
-- A drift of the label's effects that is below the noise. With quarters of 5,000 patients, a rotation by 34 degrees left an
-  error of 0.76, against 0.69 in a fresh view. Shrinkage, not noise, is most of both, which is also why six generators gain so
-  little over one; with ten sites they lost (0.73 to 0.79), as before.
+- A drift below the noise, and one in curves, interactions or patterns of missing cells alone.
+- Shrinkage, not noise, is most of the error at small sites, so six generators gain little over one. With ten sites they lost
+  (0.73 to 0.79), as before.
 - An outdated generator deviates from the new consensus: up to 5 of 180 were marked for review, against 1.
 
 ## Scans

@@ -6,11 +6,8 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat"
-	"gonum.org/v1/gonum/stat/distuv"
 
 	"cirrus.example/cirrus/internal/format/schema"
-	"cirrus.example/cirrus/internal/numeric/chain"
-	"cirrus.example/cirrus/internal/numeric/linalg"
 	"cirrus.example/cirrus/internal/numeric/robust"
 )
 
@@ -24,12 +21,6 @@ const (
 	// shareOffset keeps the noise in empty categories from counting as drift.
 	shareOffset   = 0.01
 	quartileShare = 0.25
-	// effectTolerance is the drift of a coefficient, in log odds, that costs a factor of e.
-	effectTolerance = 0.05
-	// falseDriftProbability is the chance that noise alone discounts one age's effects.
-	falseDriftProbability = 0.01
-	// minKeptShare is the part of an effect that a generator keeps of what an equally good one has.
-	minKeptShare = 0.5
 )
 
 // generatorPair holds the indexes of a publisher's newest generator, and of an older one.
@@ -61,17 +52,21 @@ func discountByAge(weights [][]float64, measureDrift func([]generatorPair) float
 	return discounted
 }
 
-// estimateChange returns the winsorized mean of changes, moved toward zero by errorCount standard errors. It modifies
-// changes.
-func estimateChange(changes []float64, colluderCount int, errorCount float64) float64 {
-	trimCount := countTrimmed(len(changes), colluderCount)
-	lowest, highest := robust.FindLimits(changes, trimCount)
-	for index, change := range changes {
-		changes[index] = clampValue(change, lowest, highest)
+// estimateMean returns the winsorized mean of values, which it modifies, and its standard error.
+func estimateMean(values []float64, colluderCount int) (mean, standardError float64) {
+	trimCount := countTrimmed(len(values), colluderCount)
+	lowest, highest := robust.FindLimits(values, trimCount)
+	for index, value := range values {
+		values[index] = clampValue(value, lowest, highest)
 	}
-	mean, variance := stat.PopMeanVariance(changes, nil)
-	margin := errorCount * math.Sqrt(max(variance, 0)*float64(len(changes))) / float64(len(changes)-2*trimCount)
-	return mean - clampValue(mean, -margin, margin)
+	mean, variance := stat.PopMeanVariance(values, nil)
+	return mean, math.Sqrt(max(variance, 0)*float64(len(values))) / float64(len(values)-2*trimCount)
+}
+
+// estimateChange is estimateMean, moved toward zero by errorCount standard errors.
+func estimateChange(changes []float64, colluderCount int, errorCount float64) float64 {
+	mean, standardError := estimateMean(changes, colluderCount)
+	return mean - clampValue(mean, -errorCount*standardError, errorCount*standardError)
 }
 
 // countTrimmed keeps three values, of which a spread can be estimated.
@@ -136,71 +131,4 @@ func measureShareDrift(newest, older [][]float64, isNumber bool, colluderCount i
 		drift = max(drift, math.Abs(estimateChange(changes, colluderCount, 2)))
 	}
 	return drift
-}
-
-// discountEffects finds the coefficient that has drifted most. A weaker generator shrinks its effects, so a change
-// toward zero is no drift as far as its lower weight explains it.
-func discountEffects(
-	weights [][]float64,
-	colluderCount int,
-	getEffects func(publisher, generator int) []float32,
-) [][]float64 {
-	return discountByAge(weights, func(pairs []generatorPair) (drift float64) {
-		keptCount := len(pairs) - 2*countTrimmed(len(pairs), colluderCount)
-		if keptCount < 3 {
-			return 0
-		}
-		effects, changes := make([][2][]float32, len(pairs)), make([]float64, len(pairs))
-		for index, pair := range pairs {
-			effects[index] = [2][]float32{
-				getEffects(pair.publisher, pair.newest),
-				getEffects(pair.publisher, pair.older),
-			}
-			changes[index] = weights[pair.publisher][pair.newest] / weights[pair.publisher][pair.older]
-		}
-		keptShare := minKeptShare * math.Pow(min(robust.ComputeMedian(changes), 1), 1.0/weightExponent)
-		errorCount := distuv.StudentsT{Sigma: 1, Nu: float64(keptCount - 1)}.
-			Quantile(1 - falseDriftProbability/2/float64(max(len(effects[0][0]), 1)))
-		estimateAgainst := func(coefficient int, olderFactor float64) float64 {
-			for index, pair := range effects {
-				changes[index] = float64(pair[0][coefficient]) - olderFactor*float64(pair[1][coefficient])
-			}
-			return estimateChange(changes, colluderCount, errorCount)
-		}
-		for coefficient := range effects[0][0] {
-			if change := estimateAgainst(coefficient, 1); math.Abs(change) > drift {
-				unexplained := estimateAgainst(coefficient, keptShare)
-				drift = max(drift, min(math.Abs(change), unexplained*math.Copysign(1, change)))
-			}
-		}
-		return drift / effectTolerance
-	})
-}
-
-// discountColumn compares only the main effects among the weights of layout.Columns[index]. A weak generator fills
-// empty tails and missing cells with noise, which gives it other curves and scales at every publisher alike.
-func (f *chainFit) discountColumn(index int, converted [][]linalg.Matrix) [][]float64 {
-	column := &f.layout.Columns[index]
-	var offsets []int
-	for _, earlier := range f.layout.Columns[:index] {
-		featureCount := earlier.Features.ColumnCount
-		if earlier.IsNumber {
-			featureCount = min(featureCount, 1)
-		} else if earlier.HasMissingNode {
-			featureCount--
-		}
-		for offset, node := range f.layout.Nodes[column.NodeOffset:][:column.NodeCount] {
-			for feature := range featureCount {
-				if node.Kind == chain.NodeLocation || node.Kind == chain.NodeClass {
-					offsets = append(offsets, (earlier.FeatureOffset+feature)*column.NodeCount+offset)
-				}
-			}
-		}
-	}
-	return discountEffects(f.input.weights, f.input.colluderCount, func(publisher, generator int) (effects []float32) {
-		for _, offset := range offsets {
-			effects = append(effects, converted[publisher][generator].Data[offset])
-		}
-		return effects
-	})
 }

@@ -18,6 +18,8 @@ type labelFit struct {
 	votes         [][]*Vote
 	// weights depend on other publishers, so the intervals allow for any weights among a publisher's votes.
 	weights [][]float64
+	// shares is the consensus, which affects only those weights.
+	shares [][]float64
 	// ownShares[publisher][column][code] mixes the publisher's votes by their epsilon alone.
 	ownShares   [][][]float64
 	shareRanges []shareRange
@@ -33,7 +35,7 @@ type labelFit struct {
 func newLabelFit(p *fitInput) *labelFit {
 	columnCount := len(p.schema.Columns)
 	f := &labelFit{
-		schema: p.schema, colluderCount: p.colluderCount, votes: p.votes, weights: p.weights,
+		schema: p.schema, colluderCount: p.colluderCount, votes: p.votes, weights: p.weights, shares: p.shares,
 		shareRanges: make([]shareRange, columnCount), inputs: make([][]pairInput, columnCount),
 		holders: make([][][]holderGroup, columnCount), mostCommonClass: p.referenceClass,
 	}
@@ -80,9 +82,7 @@ func (f *labelFit) combineLogit(converters [][]*voteConverter, logitIndex int) [
 			converted[publisher] = append(converted[publisher], converter.convertLogit(logitIndex))
 		}
 	})
-	weights := discountEffects(f.weights, f.colluderCount, func(publisher, generator int) []float32 {
-		return converted[publisher][generator][:f.basis.CellCount]
-	})
+	weights := f.discountLogit(converted)
 	parallel.RunTasks(len(votes), func(publisher int) {
 		votes[publisher] = mixVectors(converted[publisher], weights[publisher])
 	})
