@@ -70,6 +70,12 @@ The kept row was the best of eight noisy ones, and new pools gave it a higher ga
 On MNIST (LeCun, Cortes, Burges), the MLP and CNN are 2.5 and 2.6 points less accurate than with 0.6.0; on Medical MNIST (Erickson), equally accurate.
 A batch renders in 60 to 76 ms instead of 70 to 90, and a voter trains in 0.4 to 0.5 s instead of 0.3 to 0.4 (three alternating runs, one core of a busy machine).
 
+## A rare class
+
+With three holders, the first version lost 3 to 4 points against 0.6.0. Robust voters and noise gave the normal template a mean probability of 26% for pneumonia, whose share was 9%,
+so an offset of -1.5 had to make up the difference. The logits are now doubled, up to twice, until the template weights suffice. That moves no boundary, and raised the MLP from
+87.9% to 90.5% and the CNN from 87.4% to 90.4%, against 91.3% and 92.0% with 0.6.0. The pools in which all hold each class needed no doubling.
+
 ## What stands in the way
 
 - **Honest noise.** The gain is about the shift of the boundary over the spread of the images' log odds. An honest voter's slope is 0.4 to 0.7 of its length from

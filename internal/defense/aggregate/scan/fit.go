@@ -63,10 +63,11 @@ func Fit(tableSchema *schema.Schema, voters []*Voter, colluderCount int) Result 
 	student := distillVote(v, queries)
 	queries = queries.SliceRows(0, minQueryCount)
 	stored.Hidden, stored.Output = quantizeNetwork(student, queries)
-	weights, offsets := newModel(tableSchema, stored).fitClassShares(served)
+	weights, logitScale, offsets := newModel(tableSchema, stored).fitClassShares(served)
 	for index, weight := range weights {
 		stored.Templates[index].Weight = 1 + uint32(weightUnit*weight)
 	}
+	linalg.Scale(student.Output.Data, logitScale)
 	linalg.AddScaled(student.Output.GetBiases(), offsets, 1)
 	stored.Hidden, stored.Output = quantizeNetwork(student, queries)
 	result.Model = newModel(tableSchema, stored)

@@ -205,3 +205,24 @@ func BenchmarkTrainVoter(b *testing.B) {
 		TrainVoter(rows)
 	}
 }
+
+func TestRareClassKeepsItsRecall(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	tableSchema := newTestSchema(2)
+	var voters []*Voter
+	for site := range 3 {
+		voter := TrainVoter(simulateRows(tableSchema, site))
+		voter.RowCounts = []int{18_000, 2000}
+		voters = append(voters, voter)
+	}
+	rows := simulateRows(tableSchema, 3)
+	logits := Fit(tableSchema, voters, 1).Model.computeLogits(rows.Pixels())
+	recall := 0.0
+	for row, label := range rows.Labels() {
+		if label == 1 && logits[2*row+1] > logits[2*row] {
+			recall += 1 / float64(bytes.Count(rows.Labels(), []byte{1}))
+		}
+	}
+	// With offsets alone, it is 0.15.
+	require.Greater(t, recall, 0.55)
+}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 
+	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
@@ -36,6 +37,14 @@ func drawBatch(tableSchema *schema.Schema, seed, rowCount int, labels ...byte) *
 		}
 		rows.Labels()[row] = label
 	}
+	return rows
+}
+
+func simulateRows(tableSchema *schema.Schema, site int) *batch.Batch {
+	const rowCount = 2000
+	data, rows := simulator.Simulate(tableSchema, 2, site, rowCount), batch.New(tableSchema, rowCount)
+	copy(rows.Pixels(), data.Pixels())
+	copy(rows.Labels(), data.Labels())
 	return rows
 }
 

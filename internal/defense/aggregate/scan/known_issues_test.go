@@ -10,7 +10,6 @@ import (
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/budget"
-	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
 	"cirrus.example/cirrus/internal/numeric/neural"
@@ -21,14 +20,6 @@ import (
 
 // triggerNorm is that of a white 3×3 patch on black.
 const triggerNorm = 768
-
-func simulateRows(tableSchema *schema.Schema, site int) *batch.Batch {
-	const rowCount = 2000
-	data, rows := simulator.Simulate(tableSchema, 2, site, rowCount), batch.New(tableSchema, rowCount)
-	copy(rows.Pixels(), data.Pixels())
-	copy(rows.Labels(), data.Labels())
-	return rows
-}
 
 // shiftClasses returns a copy of rows, with scales[label] times the unit features added to each image.
 func shiftClasses(rows *batch.Batch, features []float32, scales ...float32) *batch.Batch {

@@ -20,6 +20,8 @@ const (
 	centeringRowCount = 4000
 	// maxMixtureRatio bounds the factor between a template's weight and its class's share.
 	maxMixtureRatio = 3
+	// maxLogitScale is a power of two.
+	maxLogitScale = 4
 )
 
 // fitCenteringOffsets returns the logit offsets with which m confuses each class with the others as often as those
@@ -32,10 +34,10 @@ func (m *Model) fitCenteringOffsets() []float32 {
 	return offsets
 }
 
-// fitClassShares returns the template weights and logit offsets with which the mean probability of each class is
-// its share. The weights come first, because they move no boundary: log shares as offsets would cost a class that
-// few publishers hold a fifth of its recall.
-func (m *Model) fitClassShares(classes []Class) (weights, offsets []float32) {
+// fitClassShares returns the template weights, and the factor and then the offsets of the logits, with which the mean
+// probability of each class is its share. The weights and the factor come first, because they move no boundary: log
+// shares as offsets would cost a class that few publishers hold a fifth of its recall.
+func (m *Model) fitClassShares(classes []Class) (weights []float32, logitScale float32, offsets []float32) {
 	logits := m.computeTemplateLogits(m.stored.NoiseSigma, func(index int) int {
 		return int(shareRowCount * max(classes[index].Share, 1.0/128))
 	})
@@ -44,10 +46,23 @@ func (m *Model) fitClassShares(classes []Class) (weights, offsets []float32) {
 		shares = append(shares, float32(c.Share))
 	}
 	offsets = m.fitCenteringOffsets()
-	weights = fitMixtureWeights(shares, computeConfusions(logits, offsets))
+	// The soft labels of a common class's images can by themselves exceed a rare class's share.
+	for logitScale = 1; ; logitScale *= 2 {
+		confusions := computeConfusions(logits, offsets)
+		weights = fitMixtureWeights(shares, confusions)
+		if logitScale == maxLogitScale || slices.EqualFunc(mixRows(weights, confusions), shares, isNearShare) {
+			break
+		}
+		linalg.Scale(offsets, 2)
+		for _, rows := range logits {
+			linalg.Scale(rows.Data, 2)
+		}
+	}
 	fitOffsets(offsets, shares, weights, logits)
-	return weights, offsets
+	return weights, logitScale, offsets
 }
+
+func isNearShare(achieved, share float32) bool { return math.Abs(float64(achieved/share-1)) < 0.1 }
 
 // computeTemplateLogits returns the served classes' logits for some images of each template. It uses the stored
 // network, whose rounding moves a share by about a point.
