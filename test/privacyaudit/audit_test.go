@@ -34,13 +34,14 @@ var (
 )
 
 type probeResult struct {
-	Violations        []string
-	ReleaseCount      int
-	BudgetFraction    float64
-	GradientFractions []float64
-	ChainFractions    []float64
-	CountFraction     float64
-	EpsilonLowerBound float64
+	Violations         []string
+	ReleaseCount       int
+	BudgetFraction     float64
+	GradientFractions  []float64
+	ChainFractions     []float64
+	CountFraction      float64
+	ErrorCountFraction float64
+	EpsilonLowerBound  float64
 }
 
 func buildProbe(t *testing.T) string {
@@ -99,6 +100,7 @@ func TestPrivacy(t *testing.T) {
 				t.Logf("label gradients move by %.3f of their sensitivity", result.GradientFractions)
 				t.Logf("chain gradients move by %.3f of their sensitivity", result.ChainFractions)
 				require.Greater(t, slices.Min(result.ChainFractions), 0.5, "a halved sensitivity would go unnoticed")
+				require.Greater(t, result.ErrorCountFraction, 0.9, "a halved sensitivity would go unnoticed")
 				require.GreaterOrEqual(t, len(result.GradientFractions), 4, "too few settings fitted a label model")
 				require.Greater(t, slices.Min(result.GradientFractions), 0.5, "a halved sensitivity would go unnoticed")
 			}

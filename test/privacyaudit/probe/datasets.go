@@ -66,6 +66,13 @@ func addClasses(count int) func(data *dataset.Dataset) {
 	}
 }
 
+// makeLabelThreshold makes the label a rule on the first column, so that its model counts its errors.
+func makeLabelThreshold(data *dataset.Dataset) {
+	for row, code := range data.Columns[0] {
+		data.Labels()[row] = byte(min(2*int(code)/data.Schema.Columns[0].LevelCount(), 1))
+	}
+}
+
 // addOutcomes makes the first two columns outcomes beside the label: a number and a category.
 func addOutcomes(data *dataset.Dataset) {
 	var definition schema.Schema

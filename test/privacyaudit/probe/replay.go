@@ -27,6 +27,8 @@ type replayResult struct {
 	ChainFractions []float64
 	// CountFraction is the largest such movement of the patient counts in any setting.
 	CountFraction float64
+	// ErrorCountFraction is the same for the count of a label model's errors.
+	ErrorCountFraction float64
 }
 
 type release struct {
@@ -45,6 +47,7 @@ type replay struct {
 	gradientFraction float64
 	chainFraction    float64
 	countFraction    float64
+	errorFraction    float64
 }
 
 type replaySetting struct {
@@ -73,6 +76,7 @@ func (t target) listReplaySettings() []replaySetting {
 			replaySetting{300, 1, nil},
 			replaySetting{300, 40, nil},
 			replaySetting{300, 4, addClasses(1)},
+			replaySetting{30, 4, makeLabelThreshold},
 		)
 	}
 	if !t.isLabelModel && t.schema.Kind == schema.KindTable {
@@ -123,6 +127,7 @@ func auditByReplay(t target) (result replayResult) {
 		}
 		result.ChainFractions = append(result.ChainFractions, r.chainFraction)
 		result.CountFraction = max(result.CountFraction, r.countFraction)
+		result.ErrorCountFraction = max(result.ErrorCountFraction, r.errorFraction)
 		if r.gradientFraction > 0 {
 			result.GradientFractions = append(result.GradientFractions, r.gradientFraction)
 		}
@@ -177,6 +182,9 @@ func (r *replay) replayRelease(
 	}
 	if strings.HasSuffix(key, "patient counts") {
 		r.countFraction = max(r.countFraction, distance/float64(sensitivity))
+	}
+	if strings.HasSuffix(key, "label errors") {
+		r.errorFraction = max(r.errorFraction, distance/float64(sensitivity))
 	}
 	r.replayedCount++
 	r.rho += squaredDistance / (2 * output.Sigma * output.Sigma)
