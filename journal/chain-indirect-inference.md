@@ -49,7 +49,9 @@ table has the mean correlation of the simulator's 64 strongest pairs of missing 
 | The slope of missing nodes falls | 0.61, 0.64 | 0.78, 0.79 |
 | **Their noise up to 0.25** | 0.67, 0.74 | 0.77, 0.79 |
 
-A falling slope for every node lets noise escape too: it raised the error at small BRFSS sites from 0.243 to 0.273.
+A falling slope for every node lets noise escape too: it raised the error at small BRFSS sites from 0.243 to 0.273. So it did for all missing nodes, which
+we saw only in the deviations: one to three of 60 honest large sites were marked for effects of 10 log odds on a vital sign that 1% lack. It now falls only between
+two columns that are missing in 5% to 95% of the rows, which gives 0.74 and 0.77.
 
 ## Tuning
 

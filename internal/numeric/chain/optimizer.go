@@ -39,16 +39,16 @@ func (l *Layout) NewOptimizer(maxRate, initialDamping float32) *Optimizer {
 
 // TakeStep takes the mean gradient of the log likelihood at Weights, which it overwrites. ridges holds
 // each node's prior precision, divided by the row count. The prior is linear beyond each node's element of
-// thresholds, if that is not nil, so it barely shrinks a strong effect. That of a missing node even flattens
-// there, because tests that are ordered together have nearly unbounded weights.
+// thresholds, if that is not nil, so it barely shrinks a strong effect. Between two common missing indicators it even
+// flattens, because tests that are ordered together have nearly unbounded weights.
 func (o *Optimizer) TakeStep(gradient linalg.Matrix, hessian *Hessian, ridges, thresholds []float32) {
-	penalties := o.layout.NewWeights()
+	penalties, isCommonIndicator := o.layout.NewWeights(), o.layout.markCommonIndicators()
 	for index, weight := range o.Weights.Data {
 		node, distance := index%len(ridges), weight-o.prior.Data[index]
 		precision := ridges[node]
 		if magnitude := max(distance, -distance); thresholds != nil && magnitude > thresholds[node] {
 			precision *= thresholds[node] / magnitude
-			if o.layout.Nodes[node].Kind == NodeMissing {
+			if isCommonIndicator[index/len(ridges)] && isCommonIndicator[o.layout.Nodes[node].Feature] {
 				precision *= thresholds[node] / magnitude
 			}
 		}
@@ -65,6 +65,19 @@ func (o *Optimizer) TakeStep(gradient linalg.Matrix, hessian *Hessian, ridges, t
 	linalg.AddScaled(o.Weights.Data, o.step.Data, 1)
 	o.gradient = gradient
 	o.slopes = o.layout.dotBlocks(gradient, o.step)
+}
+
+// markCommonIndicators reports, for each feature, whether it is the missing indicator of a column that is often
+// missing and often observed. A flat prior would let the noise in a rarer one grow without limit.
+func (l *Layout) markCommonIndicators() []bool {
+	const minShare = 0.05
+	isCommon := make([]bool, len(l.IsPrimary))
+	for _, node := range l.Nodes {
+		if c := &l.Columns[node.Column]; node.Kind == NodeMissing {
+			isCommon[node.Feature] = min(c.Shares[c.MissingCode()], 1-c.Shares[c.MissingCode()]) >= minShare
+		}
+	}
+	return isCommon
 }
 
 // ResetSlopes must precede a step whose gradient is not comparable to the last, such as one of other rows.
