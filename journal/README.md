@@ -44,6 +44,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [chain-indirect-inference](chain-indirect-inference.md) | Unbiased rare pairs, and sharp rules | |
 | [chain-sampler](chain-sampler.md) | Sampling a chain | |
 | [texture-descriptors](texture-descriptors.md) | Textures and color as descriptors in a table | |
+| [batch-kernels](batch-kernels.md) | The CPU time of sampling, inspecting and rendering a batch, and its limits | |
 | [scan-small-sites](scan-small-sites.md) | Scan generators of small sites | |
 
 ## Screening
