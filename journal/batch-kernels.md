@@ -42,6 +42,7 @@ Gains are the changes in each function's share of a profile, so they are approxi
 | Scans: hashes and histograms use the images that the DCT has just loaded | All | 6 ms |
 | Scans: selection replaces sorting | All | 3 ms |
 | Scans: DCTs of constant shape, the record codec and histograms | AVX-512 | 17 ms of sampling, 10 of inspection |
+| The scan view draws its templates in 16-bit products, which are exact there | AVX2, AVX-512 | 6 to 19% of rendering; 11 to 25% with AVX-512 |
 
 ## Readers
 

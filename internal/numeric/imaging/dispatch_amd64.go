@@ -126,3 +126,21 @@ func invertBlock(image *[Size]byte, block *integerBlock) {
 		invertBlockPortable(image, block)
 	}
 }
+
+func (c *Combiner) combineVector(imageCount int) bool {
+	if !linalg.HasAVX2 {
+		return false
+	}
+	// Both heights divide CombinationCount.
+	combineStrip, height := combineStripAVX2, 6
+	if hasAVX512() {
+		combineStrip, height = combineStripAVX512, 12
+	}
+	for start := 0; start < Size; start += stripWidth {
+		terms := &c.terms[start/stripWidth*c.pairCount][0][0]
+		for index := 0; index < imageCount; index += height {
+			combineStrip(&c.Images[index][start], &c.mean[start], &c.Factors[index][0], terms, c.pairCount)
+		}
+	}
+	return true
+}

@@ -19,3 +19,4 @@ func transformBytesVector([]float32, *[Size]byte, int) bool                 { re
 func invertVector(*[Size]float32, []float32, int) bool                      { return false }
 func quantizeBlockVector(*[RecordSize]byte, *[recordBlockSize]float32) bool { return false }
 func dequantizeBlockVector(*integerBlock, *[RecordSize]byte) bool           { return false }
+func (*Combiner) combineVector(int) bool                                    { return false }

@@ -142,3 +142,35 @@ func TestWarpJacobianPredictsASmallWarp(t *testing.T) {
 		require.InDelta(t, 0.25*jacobian.Row(parameter)[pixel], warped[pixel]-template[pixel], 1e-3)
 	}
 }
+
+func TestCombinerMatchesFloatArithmetic(t *testing.T) {
+	hasAVX2, hasAVX512 := linalg.HasAVX2, linalg.HasAVX512
+	defer func() { linalg.HasAVX2, linalg.HasAVX512 = hasAVX2, hasAVX512 }()
+	random, combiner := rand.New(rand.NewPCG(9, 9)), new(Combiner)
+	for _, termCount := range []int{MaxTermCount, 7, 2, 1, 0} {
+		mean, imageCount := drawImage(random), 1+random.IntN(CombinationCount)
+		var terms []byte
+		for term := range termCount {
+			image := drawImage(random)
+			terms = append(terms, image[:]...)
+			for index := range combiner.Factors {
+				combiner.Factors[index][term] = int16(random.IntN(513) - 256)
+			}
+		}
+		expected := make([][Size]byte, imageCount)
+		for index := range imageCount * Size {
+			sum := float64(mean[index%Size])
+			for term, factor := range combiner.Factors[index/Size][:termCount] {
+				sum += float64(factor) * (float64(terms[term*Size+index%Size]) - 128) / CombinationUnit
+			}
+			expected[index/Size][index%Size] = byte(min(max(math.RoundToEven(sum), 0), 255))
+		}
+		combiner.Load(mean[:], terms, 128)
+		for _, kernels := range [][2]bool{{hasAVX2, hasAVX512}, {hasAVX2, false}, {}} {
+			linalg.HasAVX2, linalg.HasAVX512 = kernels[0], kernels[1]
+			clear(combiner.Images[:])
+			combiner.Combine(imageCount)
+			require.Equal(t, expected, combiner.Images[:imageCount])
+		}
+	}
+}

@@ -63,3 +63,9 @@ func addTextureAVX512(values *float32, amplitudes *float32, noise *float32, gate
 
 //go:noescape
 func countBinsAVX512(counts *byte, strip *byte, rows *int, rowCount int)
+
+//go:noescape
+func combineStripAVX2(pixels *byte, mean *int32, factors *int16, terms *int16, pairCount int)
+
+//go:noescape
+func combineStripAVX512(pixels *byte, mean *int32, factors *int16, terms *int16, pairCount int)

@@ -40,6 +40,8 @@ func main() {
 	generateQuantizeAVX512()
 	generateAddTextureAVX512()
 	generateCountBinsAVX512()
+	generateCombineStrip("AVX2", YMM, 6)
+	generateCombineStrip("AVX512", ZMM, 12)
 	Generate()
 }
 

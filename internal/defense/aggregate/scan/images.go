@@ -8,17 +8,16 @@ import (
 
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
-	"cirrus.example/cirrus/internal/numeric/neural"
 )
 
 // These values are part of the stored format. With them, no template can make a partial sum exceed
 // maxExactSum: the loadings contribute at most (110·maxAmplitudeSum/16)·loadingUnit < 2^23.
 const (
-	maxTemplateRank, maxAmplitudeSum = 128, 32 * math.MaxUint8
+	maxTemplateRank, maxAmplitudeSum = imaging.MaxTermCount, 32 * math.MaxUint8
 	// loadingUnit is both the stored value of a loading of 0, and the distance from there to 1.
 	loadingUnit = 128
-	// normalUnit is the standard deviation of drawNormal, and levelUnit the value of one gray level.
-	normalUnit, levelUnit = 32, 256
+	// normalUnit is the standard deviation of drawNormal.
+	normalUnit = 32
 )
 
 // storedTemplate is one component of a Gaussian mixture over images.
@@ -82,13 +81,6 @@ func quantizeLoading(value float64) byte {
 	return byte(min(max(math.Round(loadingUnit*(1+value)), 0), math.MaxUint8))
 }
 
-// convertLoadings writes the stored loadings as multiples of 1/loadingUnit.
-func convertLoadings(values []float32, loadings []byte) {
-	for index, loading := range loadings {
-		values[index] = float32(int32(loading) - loadingUnit)
-	}
-}
-
 // mixture is the consensus distribution of images.
 type mixture []storedTemplate
 
@@ -109,11 +101,11 @@ func (m mixture) drawImages(pixels, labels []byte, random *rand.ChaCha8) {
 			imaging.GetImage(pixels, row),
 		), m[index].Label
 	}
-	sampler := newImageSampler(random)
+	combiner := new(imaging.Combiner)
 	for index, images := range templateImages {
-		sampler.loadTemplate(m[index])
-		for chunk := range slices.Chunk(images, sampler.values.RowCount) {
-			sampler.drawChunk(chunk, m[index].Amplitudes)
+		combiner.Load(m[index].Mean, m[index].Loadings, loadingUnit)
+		for chunk := range slices.Chunk(images, imaging.CombinationCount) {
+			drawChunk(chunk, combiner, m[index].Amplitudes, random)
 		}
 	}
 }
@@ -129,41 +121,17 @@ func drawNormal(random *rand.ChaCha8) int32 {
 	return sum
 }
 
-// imageSampler holds the random state and scratch memory of one call of drawImages.
-type imageSampler struct {
-	random          *rand.ChaCha8
-	decoder         neural.Layer
-	latents, values linalg.Matrix
-}
-
-func newImageSampler(random *rand.ChaCha8) *imageSampler {
-	const chunkSize = 24
-	return &imageSampler{
-		random:  random,
-		decoder: neural.NewLayer(maxTemplateRank, imaging.Size),
-		latents: linalg.NewMatrix(chunkSize, maxTemplateRank), values: linalg.NewMatrix(chunkSize, imaging.Size),
-	}
-}
-
-func (s *imageSampler) loadTemplate(t storedTemplate) {
-	s.decoder.RowCount = len(t.Amplitudes) + 1
-	convertLoadings(s.decoder.Data, t.Loadings)
-	linalg.ConvertBytes(s.decoder.GetBiases(), t.Mean)
-	linalg.Scale(s.decoder.GetBiases(), levelUnit)
-}
-
-func (s *imageSampler) drawChunk(images [][]byte, amplitudes []byte) {
-	latents := s.latents.SliceRows(0, len(images)).SliceColumns(0, len(amplitudes))
-	values := s.values.SliceRows(0, len(images))
-	const divisor = normalUnit * loadingUnit / levelUnit
-	for row := range images {
-		latent := latents.Row(row)
+// drawChunk draws up to imaging.CombinationCount images from the template that combiner has loaded.
+func drawChunk(images [][]byte, combiner *imaging.Combiner, amplitudes []byte, random *rand.ChaCha8) {
+	const divisor = normalUnit * loadingUnit / imaging.CombinationUnit
+	for row, image := range images {
+		imaging.Prefetch(image)
 		for index, amplitude := range amplitudes {
-			latent[index] = float32(drawNormal(s.random) * int32(amplitude) / divisor)
+			combiner.Factors[row][index] = int16(drawNormal(random) * int32(amplitude) / divisor)
 		}
 	}
-	s.decoder.ComputeOutputs(values, latents)
+	combiner.Combine(len(images))
 	for row, image := range images {
-		imaging.Quantize(image, values.Row(row), 1.0/levelUnit)
+		copy(image, combiner.Images[row][:])
 	}
 }
