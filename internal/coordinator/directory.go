@@ -82,7 +82,7 @@ func (s *Server) getDirectory(
 		s.invalidateDirectory()
 	}
 	var view *directoryView
-	err = s.waitUntil(ctx, current, topicDirectory, func() bool {
+	err = s.waitUntilTimeout(ctx, current, topicDirectory, getPollTimeout(), func() bool {
 		view = s.loadDirectory()
 		return view.Revision != request.KnownRevision
 	})
@@ -90,6 +90,11 @@ func (s *Server) getDirectory(
 		return directory, err
 	}
 	return s.signDirectory(ctx, view)
+}
+
+// getPollTimeout ends the polls that every idle member repeats together with its pings.
+func getPollTimeout() time.Duration {
+	return tick.Truncate(protocol.PollTimeout, protocol.PingInterval)
 }
 
 // waitForDirectory returns nil once view is acknowledged, and so may leave this process.
@@ -137,7 +142,7 @@ func (s *Server) watchLeader(ctx context.Context, _ protocol.Peer, known protoco
 	if s.isStopping.Load() && known == (protocol.Leader{}) {
 		return known, protocol.NewError(protocol.CodeUnavailable, "%s is shutting down", s.client.Identity.Name)
 	}
-	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getPollTimeout())
 	defer cancel()
 	for {
 		status, changed := s.replica.GetStatus()

@@ -19,6 +19,11 @@ func GetDelay(interval time.Duration) time.Duration {
 	return time.Until(time.Now().Round(interval).Add(interval))
 }
 
+// Truncate shortens timeout, which is at least interval, so that it ends at a multiple of interval.
+func Truncate(timeout, interval time.Duration) time.Duration {
+	return time.Until(time.Now().Add(timeout).Truncate(interval))
+}
+
 // After is time.After with the delay of GetDelay.
 func After(interval time.Duration) <-chan time.Time { return time.After(GetDelay(interval)) }
 

@@ -30,7 +30,7 @@ func appendFrame(buffer []byte, message *core.Message) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(append(buffer, envelope...), message.Raft)
 }
 
-// frameProgressReader reads one frame, and calls reportProgress once per pingInterval while its bytes arrive.
+// frameProgressReader reads one frame, and calls reportProgress once per progressInterval while its bytes arrive.
 type frameProgressReader struct {
 	reader         io.Reader
 	reportProgress func() error
@@ -42,7 +42,7 @@ func (r *frameProgressReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.reader.Read(buffer[:min(len(buffer), maxFrameReadSize)])
 	if now := time.Now(); r.intervalStart.IsZero() {
 		r.intervalStart = now
-	} else if err == nil && now.Sub(r.intervalStart) >= pingInterval {
+	} else if err == nil && now.Sub(r.intervalStart) >= progressInterval {
 		r.intervalStart, err = now, r.reportProgress()
 	}
 	return byteCount, err

@@ -18,9 +18,12 @@ import (
 const (
 	// The receiver answers each ping with one byte. A stream without answers is replaced, because
 	// TCP's own backoff would keep it silent long after a partition has healed.
-	pingInterval   = 240 * time.Millisecond
+	pingInterval   = 480 * time.Millisecond
 	streamTimeout  = 3 * time.Second
 	reconnectDelay = 20 * time.Millisecond
+
+	// progressInterval is well below the time after which a follower forgets its leader.
+	progressInterval = 240 * time.Millisecond
 
 	sendQueueLength = 1024
 )

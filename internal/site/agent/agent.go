@@ -95,7 +95,7 @@ func (a *agent) followMode(ctx context.Context) {
 		directory, egress.GetModePath(directory),
 		filepath.Join(directory, profilestore.ProfileFile), filepath.Join(directory, profilestore.CertificateFile),
 	}
-	for tick.Wait(ctx, egress.ModePollInterval) == nil {
+	for tick.Wait(ctx, egress.NotifiedPollInterval) == nil {
 		if !stamp.Update(paths...) && lastError == nil && a.hasWorkingSession() {
 			continue
 		}

@@ -15,7 +15,7 @@ import (
 
 const (
 	reconcileInterval    = 30 * time.Second
-	artifactScanInterval = 500 * time.Millisecond
+	artifactScanInterval = time.Second
 	// replacementInterval exceeds the duration of most fits.
 	replacementInterval  = time.Minute
 	maxActivationBackoff = 5 * time.Minute

@@ -38,6 +38,7 @@ func startSession(
 	if err != nil {
 		return nil, err
 	}
+	client.Guard.ExpectNotifications()
 	charges := &chargeRegistry{site: site, exchange: client, lock: chargeLock}
 	s := &session{site: site, exchange: client, charges: charges}
 	s.savedCoordinators = client.RPC.Identity.Coordinators

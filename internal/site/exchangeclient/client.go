@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"sync/atomic"
 
+	"cirrus.example/cirrus/internal/base/coalesce"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -23,9 +24,10 @@ type Client struct {
 	// Guard disconnects the client when the mode of the site forbids it.
 	Guard *egress.Guard
 
-	signingKey ed25519.PrivateKey
-	nodes      *transfer.Nodes
-	directory  atomic.Pointer[protocol.Directory]
+	signingKey       ed25519.PrivateKey
+	nodes            *transfer.Nodes
+	directory        atomic.Pointer[protocol.Directory]
+	directoryChanged coalesce.Signal
 }
 
 // Open returns the client of a joined site, or egress.ErrEgressStopped. It makes no connection.
@@ -80,6 +82,7 @@ func (c *Client) WatchDirectory(ctx context.Context, update func(*protocol.Direc
 func (c *Client) setDirectory(directory *protocol.Directory) {
 	c.nodes.SetAddresses(rpc.ListAddresses(directory.StorageNodes))
 	c.directory.Store(directory)
+	c.directoryChanged.Broadcast()
 }
 
 // ChargeArtifact registers the cost of an artifact.

@@ -12,7 +12,7 @@ import (
 // follows the storage nodes of the directory, which WatchDirectory must keep current.
 func (c *Client) ServeAssignments(ctx context.Context, scorer scoring.Scorer) {
 	scoring.ServeAssignments(ctx, scoring.Config{
-		Client: c.RPC, SigningKey: c.signingKey, Scorer: scorer,
+		Client: c.RPC, SigningKey: c.signingKey, Scorer: scorer, SubscribeToAddresses: c.directoryChanged.Subscribe,
 		ListAddresses: func() []string {
 			directory := c.directory.Load()
 			if directory == nil {

@@ -173,7 +173,10 @@ func newTextureSchema(channelCount int) *schema.Schema {
 
 func encodeArrays(t *testing.T, pixels []byte, shape ...int) string {
 	var encoded strings.Builder
-	require.NoError(t, npz.Write(&encoded, npz.NewByteArray("images", pixels, shape...), npz.NewByteArray("labels", []byte{1}, 1)))
+	require.NoError(
+		t,
+		npz.Write(&encoded, npz.NewByteArray("images", pixels, shape...), npz.NewByteArray("labels", []byte{1}, 1)),
+	)
 	return encoded.String()
 }
 
@@ -214,7 +217,11 @@ func TestColorTextureReportsGrayFilesAndRefusesOtherArrays(t *testing.T) {
 	var file strings.Builder
 	require.NoError(t, png.Encode(&file, image.NewGray(image.Rect(0, 0, 28, 28))))
 	input := fixture{
-		schema: newTextureSchema(3), content: "image,label\ngray.png,a\n", otherFiles: map[string]string{"gray.png": file.String()},
+		schema: newTextureSchema(
+			3,
+		),
+		content:    "image,label\ngray.png,a\n",
+		otherFiles: map[string]string{"gray.png": file.String()},
 	}
 	_, report := readFormattedRows(t, input)
 	require.Equal(t, []string{"gray.png: gray converted to color"}, report.Issues[0].Examples)

@@ -44,6 +44,8 @@ type Config struct {
 	SigningKey ed25519.PrivateKey
 	// ListAddresses returns the current addresses of the storage nodes.
 	ListAddresses func() []string
+	// SubscribeToAddresses, if set, replaces polling. It returns a channel that the next change closes.
+	SubscribeToAddresses func() <-chan struct{}
 	Scorer
 }
 
@@ -80,6 +82,13 @@ func ServeAssignments(ctx context.Context, config Config) {
 	defer streams.Wait()
 	stopFunctions := map[string]context.CancelFunc{}
 	for {
+		var changed <-chan struct{}
+		var polled <-chan time.Time
+		if v.SubscribeToAddresses != nil {
+			changed = v.SubscribeToAddresses()
+		} else {
+			polled = tick.After(addressPollInterval)
+		}
 		addresses := v.ListAddresses()
 		for address, stop := range stopFunctions {
 			if !slices.Contains(addresses, address) {
@@ -94,7 +103,10 @@ func ServeAssignments(ctx context.Context, config Config) {
 				streams.Go(func() { v.maintainStream(streamContext, address) })
 			}
 		}
-		if tick.Wait(ctx, addressPollInterval) != nil {
+		select {
+		case <-changed:
+		case <-polled:
+		case <-ctx.Done():
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -20,8 +21,11 @@ import (
 
 const (
 	// ModePollInterval is the time between a process's reads of the saved mode.
-	ModePollInterval  = 250 * time.Millisecond
-	lockRetryInterval = 10 * time.Millisecond
+	ModePollInterval = 250 * time.Millisecond
+	// NotifiedPollInterval replaces it in a process that the commands tell of each change. They still wait for its
+	// guard if they cannot reach it.
+	NotifiedPollInterval = time.Second
+	lockRetryInterval    = 10 * time.Millisecond
 )
 
 // Guard closes a process's connections when the site enters a mode that forbids them. Until then it
@@ -31,6 +35,7 @@ type Guard struct {
 	forbiddenModes []Mode
 	ctx            context.Context
 	cancel         context.CancelCauseFunc
+	isNotified     atomic.Bool
 
 	mutex       sync.Mutex
 	locks       []*flock.Flock
@@ -108,12 +113,19 @@ func (g *Guard) checkMode() error {
 	return nil
 }
 
+// ExpectNotifications selects NotifiedPollInterval.
+func (g *Guard) ExpectNotifications() { g.isNotified.Store(true) }
+
 func (g *Guard) watchMode() {
 	for {
+		interval := ModePollInterval
+		if g.isNotified.Load() {
+			interval = NotifiedPollInterval
+		}
 		select {
 		case <-g.ctx.Done():
 			return
-		case <-tick.After(ModePollInterval):
+		case <-tick.After(interval):
 		}
 		if err := g.checkMode(); err != nil {
 			g.cancel(err)

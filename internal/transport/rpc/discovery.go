@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/profilestore"
 )
@@ -56,7 +55,7 @@ func (c *Client) getStorageAddresses() []string {
 // a long poll. It ends with the calls, but not between their retries.
 func (t *leaderTracker) discoverCoordinators() {
 	interval := minDiscoveryInterval
-	for tick.Wait(t.ctx, interval) == nil {
+	for Sleep(t.ctx, max(interval, t.getContactValidity())) == nil {
 		t.mutex.Lock()
 		t.isDiscovering = t.callCount > 0 || time.Since(t.lastCallTime) < 2*maxBackoff
 		isDiscovering := t.isDiscovering

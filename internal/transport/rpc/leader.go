@@ -231,13 +231,20 @@ func (t *leaderTracker) adoptLeader(leader string) {
 }
 
 // hasRecentContact reports that lastContactTime is no older than one long poll.
-func (t *leaderTracker) hasRecentContact() bool {
-	contact := t.lastContactTime.Load()
-	return contact != nil && time.Since(*contact) < watchTimeout
+func (t *leaderTracker) hasRecentContact() bool { return t.getContactValidity() > 0 }
+
+// getContactValidity returns the time for which hasRecentContact holds without further contact.
+func (t *leaderTracker) getContactValidity() time.Duration {
+	if contact := t.lastContactTime.Load(); contact != nil {
+		return watchTimeout - time.Since(*contact)
+	}
+	return 0
 }
 
 func (t *leaderTracker) watchElections() {
-	for Sleep(t.ctx, watchInterval) == nil {
+	// The interval separates the starts of polls, so one that the coordinator has held is repeated at once.
+	for delay := watchInterval; Sleep(t.ctx, delay) == nil; {
+		startTime := time.Now()
 		t.mutex.Lock()
 		t.isWatching = t.callCount > 0
 		isWatching := t.isWatching
@@ -257,6 +264,7 @@ func (t *leaderTracker) watchElections() {
 		} else {
 			presumed, leader = "", t.findLeader(watchAddress)
 		}
+		delay = watchInterval - time.Since(startTime)
 		if leader == "" {
 			continue
 		}
