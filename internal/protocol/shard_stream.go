@@ -1,10 +1,10 @@
 package protocol
 
-// ShardStreamRoute is a stream on which one storage node sends ShardFrame messages to another,
+// ShardStreamRoute is a stream on which a storage node of 0.6.0 sends ShardFrame messages to another,
 // and gets a ShardReceipt for each. Receipts may come in any order.
 var ShardStreamRoute = newRoute("/v1/shard-stream", RoleStorage)
 
-// MaxStreamedShardSize keeps a large shard from delaying those behind it. It goes to ShardRoute.
+// MaxStreamedShardSize bounds ShardFrame.Size.
 const MaxStreamedShardSize = 1 << 20
 
 // ShardFrame precedes the Size bytes of a shard. The zero value is a ping.

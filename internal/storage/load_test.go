@@ -237,7 +237,7 @@ func TestShardStreamStoresOnlyIntactShardsForThisNode(t *testing.T) {
 			Size:   len(shard),
 			Header: fmt.Sprintf("%s %016x", sent.receiver, sent.shardDigest),
 		}
-		require.NoError(t, stream.SendWithPayload(frame, shard))
+		require.NoError(t, stream.Send(frame, rpc.Payload(shard)))
 		var receipt protocol.ShardReceipt
 		require.NoError(t, stream.Receive(&receipt, 4096))
 		require.Equal(t, frame.ID, receipt.ID)

@@ -29,7 +29,6 @@ const (
 )
 
 func (s *peerSet) monitorPeers(ctx context.Context) {
-	defer s.closeStreams()
 	var heartbeats sync.WaitGroup
 	defer heartbeats.Wait()
 	for round := 0; tick.Wait(ctx, heartbeatInterval) == nil; round++ {

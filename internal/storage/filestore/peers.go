@@ -1,7 +1,6 @@
 package filestore
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,8 +20,6 @@ const (
 	// sendWindowBytes bounds the shards in transit to one node. More concurrent transfers would
 	// only overflow the network's queues.
 	sendWindowBytes = 16 << 20
-	// minSendWeight makes sendWindowBytes bound the number of concurrent requests too.
-	minSendWeight = 1 << 20
 	// latePeriod is how long writes avoid a quorum that needs a late node.
 	latePeriod = 2 * time.Second
 	// incomingHeartbeatTimeout is three times the longest interval between the heartbeats of a running node.
@@ -49,12 +46,6 @@ type Peer struct {
 	health                   atomic.Pointer[protocol.StorageHealth]
 	acknowledgedShardCount   atomic.Int64
 	pendingBytes, sendWindow *semaphore.Weighted
-
-	// lifetime ends when the node stops.
-	lifetime context.Context
-	// streamLock is a mutex for stream whose waiters observe their contexts.
-	streamLock *semaphore.Weighted
-	stream     *shardStream
 }
 
 // IsUnreachable reports that the last heartbeat failed.
@@ -100,18 +91,14 @@ type peerSet struct {
 	// heartbeatFailed is broadcast whenever a heartbeat finds a node unwritable.
 	heartbeatFailed coalesce.Signal
 	// changeTime is when a node last became reachable or unreachable.
-	changeTime   atomic.Pointer[time.Time]
-	lifetime     context.Context
-	closeStreams context.CancelFunc
+	changeTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	peers map[string]*Peer
 }
 
 func newPeerSet(client *rpc.Client, members *membership.Tracker, disk *Disk) *peerSet {
-	set := &peerSet{client: client, members: members, disk: disk, peers: map[string]*Peer{}}
-	set.lifetime, set.closeStreams = context.WithCancel(context.Background())
-	return set
+	return &peerSet{client: client, members: members, disk: disk, peers: map[string]*Peer{}}
 }
 
 func (s *peerSet) getPeer(name string) *Peer {
@@ -120,7 +107,6 @@ func (s *peerSet) getPeer(name string) *Peer {
 	if s.peers[name] == nil {
 		s.peers[name] = &Peer{
 			name: name, client: s.client.ForNode(name), members: s.members,
-			lifetime: s.lifetime, streamLock: semaphore.NewWeighted(1),
 			pendingBytes: semaphore.NewWeighted(maxPendingBytes), sendWindow: semaphore.NewWeighted(sendWindowBytes),
 		}
 		if name == s.client.Identity.Name {

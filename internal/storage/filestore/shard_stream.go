@@ -2,122 +2,24 @@ package filestore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/base/parallel"
-	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// This file holds both ends of protocol.ShardStreamRoute.
+// This file receives protocol.ShardStreamRoute, on which nodes of 0.6.0 send during a rolling upgrade.
 
 const (
-	// shardStreamLifetime makes the receiver check the sender's certificate and membership again.
-	// A stream takes no shard after it, and is closed once those that it took have timed out.
+	// shardStreamLifetime is the time after which the sender opens another stream.
 	shardStreamLifetime = time.Minute
 	maxShardFrameSize   = 4 << 10
 )
-
-// shardStream is the sending end.
-type shardStream struct {
-	stream   *rpc.Stream
-	openTime time.Time
-	// ctx ends with the stream, and its cause is the failure.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	// sendTurn lets a cancelled write leave the queue.
-	sendTurn *semaphore.Weighted
-	lastID   atomic.Uint64
-	// receipts maps the ID of a frame to a chan protocol.ShardReceipt.
-	receipts sync.Map
-}
-
-// getShardStream returns the peer's stream, and opens one if it has failed or is too old.
-func (p *Peer) getShardStream(ctx context.Context) (*shardStream, error) {
-	if err := p.streamLock.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer p.streamLock.Release(1)
-	if p.stream != nil && p.stream.ctx.Err() == nil && time.Since(p.stream.openTime) < shardStreamLifetime {
-		return p.stream, nil
-	}
-	address, err := p.GetAddress()
-	if err != nil {
-		return nil, err
-	}
-	stream, err := p.client.OpenStream(ctx, address, protocol.ShardStreamRoute)
-	if err != nil {
-		return nil, err
-	}
-	opened := &shardStream{stream: stream, openTime: time.Now(), sendTurn: semaphore.NewWeighted(1)}
-	opened.ctx, opened.cancel = context.WithCancelCause(p.lifetime)
-	context.AfterFunc(opened.ctx, stream.Close)
-	go func() { opened.cancel(opened.receiveReceipts()) }()
-	go func() { opened.cancel(opened.sendPings()) }()
-	p.stream = opened
-	return opened, nil
-}
-
-func (s *shardStream) receiveReceipts() error {
-	for {
-		var receipt protocol.ShardReceipt
-		if err := s.stream.Receive(&receipt, maxShardFrameSize); err != nil {
-			return err
-		}
-		if waiter, isAwaited := s.receipts.LoadAndDelete(receipt.ID); isAwaited {
-			waiter.(chan protocol.ShardReceipt) <- receipt
-		}
-	}
-}
-
-func (s *shardStream) sendPings() error {
-	for time.Since(s.openTime) < shardStreamLifetime+ShardTimeout {
-		if err := tick.Wait(s.ctx, protocol.PingInterval); err != nil {
-			return err
-		}
-		if err := s.stream.Send(protocol.ShardFrame{}); err != nil {
-			return err
-		}
-	}
-	return errors.New("the stream has expired")
-}
-
-// putShard returns nil once the shard is durable. It sets the ID and Size of frame.
-func (s *shardStream) putShard(ctx context.Context, frame protocol.ShardFrame, shard []byte) error {
-	frame.ID = s.lastID.Add(1)
-	frame.Size = len(shard)
-	receipts := make(chan protocol.ShardReceipt, 1)
-	s.receipts.Store(frame.ID, receipts)
-	defer s.receipts.Delete(frame.ID)
-	if err := s.sendTurn.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	err := s.stream.SendWithPayload(frame, shard)
-	s.sendTurn.Release(1)
-	if err != nil {
-		s.cancel(err)
-	}
-	select {
-	case receipt := <-receipts:
-		if receipt.Failure != "" {
-			return errors.New(receipt.Failure)
-		}
-		return nil
-	case <-s.ctx.Done():
-		return fmt.Errorf("the shard stream ended: %w", context.Cause(s.ctx))
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
 
 // serveShardStream writes the shards concurrently, so that they share syncs. The sender's window
 // bounds their memory.

@@ -55,32 +55,17 @@ func (p *Peer) PutShard(ctx context.Context, layout *protocol.Layout, shardIndex
 	}
 	ctx, cancel := context.WithTimeout(ctx, ShardTimeout)
 	defer cancel()
-	isStreamed := len(shard) <= protocol.MaxStreamedShardSize
 	weight := int64(min(len(shard), sendWindowBytes))
-	if !isStreamed {
-		weight = max(weight, minSendWeight)
-	}
 	if err := p.sendWindow.Acquire(ctx, weight); err != nil {
 		return err
 	}
 	defer p.sendWindow.Release(weight)
-	send := p.putShardByRequest
-	if isStreamed {
-		send = p.putShardOnStream
-	}
-	if err := send(ctx, layout.Attempt, formatShardHeader(p.name, layout.ShardDigests[shardIndex]), shard); err != nil {
+	shardHeader := formatShardHeader(p.name, layout.ShardDigests[shardIndex])
+	if err := p.putShardByRequest(ctx, layout.Attempt, shardHeader, shard); err != nil {
 		return err
 	}
 	p.acknowledgedShardCount.Add(1)
 	return nil
-}
-
-func (p *Peer) putShardOnStream(ctx context.Context, attempt protocol.Attempt, shardHeader string, shard []byte) error {
-	stream, err := p.getShardStream(ctx)
-	if err != nil {
-		return err
-	}
-	return stream.putShard(ctx, protocol.ShardFrame{Attempt: attempt, Header: shardHeader}, shard)
 }
 
 func (p *Peer) putShardByRequest(

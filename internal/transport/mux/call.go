@@ -4,10 +4,12 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/base/parallel"
 )
 
 // ErrRefused is the error of a call that reached no handler.
@@ -26,6 +28,8 @@ type call struct {
 	err     error
 	// cancel ends the context of the handler. It is nil at the client.
 	cancel func()
+	// startHandler is set while the server waits for the first part of a body.
+	startHandler func()
 	// heads holds the responses that the client has yet to look at.
 	heads []*head
 
@@ -91,14 +95,34 @@ func (c *call) waitUntil(deadline time.Time, isReady func() bool) error {
 
 func (c *call) canSendData() bool { return c.sendCredit > 0 && c.err == nil && c.hasQueueSpace() }
 
-// hasQueueSpace makes the session signal the call once a full queue has shrunk.
+// hasQueueSpace is a condition for waitToSend. Calls get space in the order in which they asked.
 func (c *call) hasQueueSpace() bool {
 	s := c.session
-	if s.queuedSize >= fullQueueSize && !c.isWaitingForSpace {
+	if s.queuedSize < fullQueueSize && (len(s.spaceWaiters) == 0 || s.spaceWaiters[0] == c) {
+		return true
+	}
+	if !c.isWaitingForSpace {
 		c.isWaitingForSpace = true
 		s.spaceWaiters = append(s.spaceWaiters, c)
 	}
-	return s.queuedSize < fullQueueSize
+	return false
+}
+
+// waitToSend is waitUntil for a condition that calls hasQueueSpace.
+func (c *call) waitToSend(deadline time.Time, isReady func() bool) error {
+	err := c.waitUntil(deadline, isReady)
+	if s := c.session; c.isWaitingForSpace {
+		c.isWaitingForSpace = false
+		s.spaceWaiters = slices.DeleteFunc(s.spaceWaiters, func(other *call) bool { return other == c })
+		s.wakeSpaceWaiter()
+	}
+	return err
+}
+
+func (s *session) wakeSpaceWaiter() {
+	if len(s.spaceWaiters) > 0 && s.queuedSize < fullQueueSize {
+		s.spaceWaiters[0].changed.Broadcast()
+	}
 }
 
 func (c *call) startBody(contentLength int64, credit, maxWindow int) {
@@ -130,9 +154,18 @@ func (c *call) receiveData(data []byte, isPooled bool) error {
 	}
 	if c.remainingSize == 0 {
 		c.endBody()
+	} else if c.receiveCredit == 0 {
+		c.startPendingHandler()
 	}
 	c.changed.Broadcast()
 	return nil
+}
+
+func (c *call) startPendingHandler() {
+	if start := c.startHandler; start != nil {
+		c.startHandler = nil
+		parallel.Go(start)
+	}
 }
 
 func (c *call) endBody() {

@@ -104,7 +104,7 @@ func (s *clientSession) abortCall(c *call, cause error) {
 	defer s.mutex.Unlock()
 	if writeTime := s.writeTime; s.writer == c {
 		// Only closing the connection interrupts a write.
-		time.AfterFunc(suspicionDelay, func() {
+		time.AfterFunc(s.pool.lane.cancelTimeout, func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			if s.writeTime.Equal(writeTime) {
@@ -165,7 +165,7 @@ func (s *clientSession) sendRequest(c *call, request *http.Request, window int) 
 	for remainingSize := request.ContentLength; ; {
 		canSendData := func() bool { return remainingSize > 0 && !c.hasBody && c.canSendData() }
 		// The head waits for space too, so that the calls to a stalled server take no memory here.
-		err := c.waitUntil(time.Time{}, func() bool {
+		err := c.waitToSend(time.Time{}, func() bool {
 			return len(c.heads) > 0 || canSendData() || (output != nil && c.err == nil && c.hasQueueSpace())
 		})
 		switch {
@@ -196,10 +196,15 @@ func (s *clientSession) sendRequest(c *call, request *http.Request, window int) 
 			if size := int(min(remainingSize, int64(c.sendCredit), maxDataSize)); size > 0 {
 				c.sendCredit -= size
 				remainingSize -= int64(size)
+				// The frame takes its space before it is filled.
+				s.queuedSize += size
 				err = runUnlocked(func() error { return output.appendData(c.id, request.Body, size) })
+				s.queuedSize -= size
 			}
 			if err == nil && c.err == nil {
 				s.send(c, output)
+			} else {
+				s.wakeSpaceWaiter()
 			}
 			output = nil
 		}

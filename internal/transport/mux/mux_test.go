@@ -13,6 +13,7 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,7 +25,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/link"
 )
 
-// testServer has one untrusted client.
+// testServer has one client, which is trusted if the name of the test contains "Node".
 type testServer struct {
 	*Transport
 	url       string
@@ -54,7 +55,7 @@ func startServer(t testing.TB, isMultiplexed bool, handler http.HandlerFunc) *te
 	server.Config.ReadTimeout, server.Config.WriteTimeout, server.Config.IdleTimeout = time.Hour, time.Hour, time.Hour
 	if isMultiplexed {
 		server.TLS = ConfigureServer(server.Config, new(tls.Config), func(*tls.ConnectionState) Caller {
-			return Caller{Name: t.Name()}
+			return Caller{Name: t.Name(), IsTrusted: strings.Contains(t.Name(), "Node")}
 		})
 	}
 	server.StartTLS()
@@ -127,6 +128,33 @@ func TestConcurrentCallsKeepTheirBodiesOnFewConnections(t *testing.T) {
 	}
 	calls.Wait()
 	require.LessOrEqual(t, int(server.dialCount.Load()), controlLane.maxConnectionCount+bulkLane.maxConnectionCount)
+}
+
+func TestWritesOfANodeShareOneConnection(t *testing.T) {
+	server := startServer(t, true, echoBody)
+	server.IsTrusted = true
+	content := make([]byte, 2*bulkWindow)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	putContent := func(expected []byte) {
+		request := server.newRequest(t.Context(), "/"+strconv.Itoa(len(expected)), expected)
+		request.Method = http.MethodPut
+		response, err := server.RoundTrip(request)
+		if assert.NoError(t, err) {
+			actual, err := io.ReadAll(response.Body)
+			assert.NoError(t, err)
+			assert.True(t, bytes.Equal(expected, actual), "size %d", len(expected))
+		}
+	}
+	putContent(nil)
+	var calls sync.WaitGroup
+	// Together they exceed maxQueueSize.
+	for index := range 100 {
+		calls.Go(func() { putContent(content[index : index+maxDataSize+index]) })
+	}
+	calls.Wait()
+	require.EqualValues(t, 1, server.dialCount.Load())
+	putContent(content)
+	require.EqualValues(t, 2, server.dialCount.Load())
 }
 
 func TestBlockedBodiesDelayNoOtherCall(t *testing.T) {

@@ -11,8 +11,6 @@ import (
 	"strconv"
 	"sync"
 	"time"
-
-	"cirrus.example/cirrus/internal/base/parallel"
 )
 
 const (
@@ -139,6 +137,7 @@ func (s *serverSession) handleCallEnd(c *call) {
 	if c.err != nil {
 		c.cancel()
 	}
+	c.startPendingHandler()
 }
 
 func (s *serverSession) handleHead(id uint32, h *head) error {
@@ -165,7 +164,11 @@ func (s *serverSession) handleHead(id uint32, h *head) error {
 	}
 	writer := &responseWriter{call: c, header: http.Header{}, deadline: now.Add(s.server.WriteTimeout)}
 	s.handlers.Add(1)
-	parallel.Go(func() { s.serveCall(writer, request) })
+	c.startHandler = func() { s.serveCall(writer, request) }
+	// A node's body is on its way, and the handler would only wake to wait for it. Another caller could withhold it.
+	if !s.caller.IsTrusted || c.isBodyEnded || h.requestWindow == 0 {
+		c.startPendingHandler()
+	}
 	return nil
 }
 
@@ -261,7 +264,7 @@ func (w *responseWriter) sendData(data []byte, isLast bool) error {
 	defer s.mutex.Unlock()
 	for isFirst := true; w.err == nil && c.err == nil && (isFirst || len(data) > 0); isFirst = false {
 		if len(data) > 0 {
-			if err := c.waitUntil(w.deadline, c.canSendData); err != nil {
+			if err := c.waitToSend(w.deadline, c.canSendData); err != nil {
 				return err
 			}
 		}

@@ -252,11 +252,6 @@ func (s *session) writeBatch() {
 	clear(batch)
 	clear(s.parts)
 	s.mutex.Lock()
-	if s.queuedSize -= size; s.queuedSize < fullQueueSize {
-		for _, waiter := range s.spaceWaiters {
-			waiter.isWaitingForSpace = false
-			waiter.changed.Broadcast()
-		}
-		s.spaceWaiters = nil
-	}
+	s.queuedSize -= size
+	s.wakeSpaceWaiter()
 }

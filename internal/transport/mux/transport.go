@@ -26,16 +26,27 @@ type lane struct {
 	sharedCallCount int
 	// maxConnectionCount includes the dials in progress.
 	maxConnectionCount int
+	// cancelTimeout is the time for which a canceled call may stay in a write. It then closes the connection.
+	cancelTimeout time.Duration
 }
 
 var (
-	controlLane = &lane{window: controlWindow, sharedCallCount: 4096, maxConnectionCount: 4}
+	controlLane = &lane{
+		window:             controlWindow,
+		sharedCallCount:    4096,
+		maxConnectionCount: 4,
+		cancelTimeout:      suspicionDelay,
+	}
+	// writeLane takes each PUT of up to maxWriteLaneSize. A congested link must not make one cancellation fail them all.
+	writeLane = &lane{window: bulkWindow, sharedCallCount: 4096, maxConnectionCount: 4, cancelTimeout: 5 * time.Second}
 	// A site on a slow link has at most 8 uploads, so none of them waits behind another.
-	bulkLane = &lane{window: bulkWindow, sharedCallCount: 1, maxConnectionCount: 8}
+	bulkLane = &lane{window: bulkWindow, sharedCallCount: 1, maxConnectionCount: 8, cancelTimeout: suspicionDelay}
 )
 
+const maxWriteLaneSize = 1 << 20
+
 // Transport is an http.RoundTripper for requests whose length is known. It keeps one connection to each server for
-// small calls, and up to 8 for large ones. It is safe for concurrent use.
+// small calls, one for PUTs, and up to 8 for large bodies. It is safe for concurrent use.
 type Transport struct {
 	// Dial offers protocols by ALPN, and has its own timeout.
 	Dial func(ctx context.Context, address string, protocols ...string) (*tls.Conn, error)
@@ -47,7 +58,7 @@ type Transport struct {
 }
 
 type server struct {
-	control, bulk pool
+	control, write, bulk pool
 	// largePaths is the set of the paths whose last response exceeded controlWindow.
 	largePaths sync.Map
 }
@@ -57,6 +68,7 @@ func (t *Transport) getServer(address string) *server {
 	if !isFound {
 		stored, _ = t.servers.LoadOrStore(address, &server{
 			control: pool{transport: t, address: address, lane: controlLane},
+			write:   pool{transport: t, address: address, lane: writeLane},
 			bulk:    pool{transport: t, address: address, lane: bulkLane},
 		})
 	}
@@ -68,7 +80,9 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	target := t.getServer(request.URL.Host)
 	selected := &target.control
 	_, wasLarge := target.largePaths.Load(request.URL.Path)
-	if wasLarge || request.ContentLength > controlWindow || expectsContinue(request) {
+	if request.Method == http.MethodPut && request.ContentLength <= maxWriteLaneSize {
+		selected = &target.write
+	} else if wasLarge || request.ContentLength > controlWindow || expectsContinue(request) {
 		selected = &target.bulk
 	}
 	s, c, err := selected.openCall(request.Context())
@@ -98,6 +112,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 func (t *Transport) Close() {
 	for _, target := range t.servers.Range {
 		target.(*server).control.retireSessions()
+		target.(*server).write.retireSessions()
 		target.(*server).bulk.retireSessions()
 	}
 }

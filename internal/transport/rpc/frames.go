@@ -97,19 +97,19 @@ func AcceptStream(writer http.ResponseWriter, request *http.Request) (*Stream, e
 	return newStream(buffered.Reader, connection), nil
 }
 
+// Payload is sent as it is, after a message that gives its size.
+type Payload []byte
+
 // Send writes a frame for each message, all at once. It is safe for concurrent use.
-func (s *Stream) Send(messages ...any) error { return s.sendFrames(messages, nil) }
-
-// SendWithPayload is Send, followed by payload without a copy. The message must give its size.
-func (s *Stream) SendWithPayload(message any, payload []byte) error {
-	return s.sendFrames([]any{message}, payload)
-}
-
-func (s *Stream) sendFrames(messages []any, payload []byte) error {
+func (s *Stream) Send(messages ...any) error {
 	frames := frameBuffers.Get().(*bytes.Buffer)
 	defer frameBuffers.Put(frames)
 	frames.Reset()
 	for _, message := range messages {
+		if payload, isPayload := message.(Payload); isPayload {
+			frames.Write(payload)
+			continue
+		}
 		start := frames.Len()
 		frames.Write(make([]byte, frameHeaderSize))
 		codec.MarshalTo(frames, message)
@@ -117,10 +117,7 @@ func (s *Stream) sendFrames(messages []any, payload []byte) error {
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if len(payload) == 0 {
-		return link.WriteAll(s.connection, frames.Bytes())
-	}
-	return link.WriteAll(s.connection, frames.Bytes(), payload)
+	return link.WriteAll(s.connection, frames.Bytes())
 }
 
 // Receive decodes the next frame, of at most maxSize bytes, into target.

@@ -59,9 +59,9 @@ func newTransport(identity *pki.Identity, config *tls.Config) *transport {
 	return t
 }
 
-// roundTrip multiplexes each POST whose body is in memory.
+// roundTrip multiplexes each request that has a body in memory.
 func (t *transport) roundTrip(request *http.Request) (*http.Response, error) {
-	if t.mux != nil && request.Method == http.MethodPost && request.GetBody != nil {
+	if t.mux != nil && request.GetBody != nil {
 		if response, err := t.mux.RoundTrip(request); !errors.Is(err, mux.ErrUnsupported) {
 			return response, err
 		}
