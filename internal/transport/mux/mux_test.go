@@ -67,9 +67,10 @@ func startServer(t testing.TB, isMultiplexed bool, handler http.HandlerFunc) *te
 		if err != nil {
 			return nil, err
 		}
-		s.lastConnection.Store(&stallingConnection{Conn: connection})
+		stalling := &stallingConnection{Conn: connection}
+		s.lastConnection.Store(stalling)
 		config := &tls.Config{InsecureSkipVerify: true, NextProtos: protocols}
-		encrypted := tls.Client(s.lastConnection.Load(), config)
+		encrypted := tls.Client(stalling, config)
 		return encrypted, encrypted.HandshakeContext(ctx)
 	}}
 	t.Cleanup(s.Close)
