@@ -18,10 +18,19 @@ const (
 	coordinatorGCPercent = 300
 )
 
+// heapBallast keeps bufferGCPercent of a small heap from meaning a collection for each few megabytes. Its pages are
+// never touched, so it costs only that share of its size.
+var heapBallast []byte //nolint:unused // Only the collector reads it.
+
+const heapBallastSize = 128 << 20
+
 func tuneRuntime(gcPercent int) {
 	relaxTimers()
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
+		if gcPercent == bufferGCPercent {
+			heapBallast = make([]byte, heapBallastSize)
+		}
 	}
 }
 
