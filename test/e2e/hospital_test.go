@@ -127,7 +127,7 @@ func TestHospitalCommands(t *testing.T) {
 		requireRefusal(t, "site-5", "over_budget")
 		require.Regexp(
 			t,
-			`Spent: +epsilon 3,.*\nRegistered at the exchange: +epsilon 2,`,
+			`Spent: +epsilon 3,.*\nTotals: +epsilon 3 by sum.*\nRegistered at the exchange: +epsilon 2,`,
 			a.runAtSite("site-5", "budget").stdout,
 		)
 		require.Equal(t, first, a.publishBatch(t, "site-5", "within-cap"))
