@@ -366,3 +366,13 @@ func TestOddsRatioBoundMatchesClosedForm(t *testing.T) {
 	require.Equal(t, 100.0, raiseOddsRatio(100, 50, 50, 0.25, 10))
 	require.Zero(t, raiseOddsRatio(0, 0, 0, 0.25, 10))
 }
+
+func TestOutermostValueMayDifferMoreFromItsNeighbors(t *testing.T) {
+	measurePair := func(code byte, rowCount int) float64 {
+		b := drawCommonOutcome(batch.DefaultRowCount, 0, getWardRate)
+		newStamp(rowCount, 1, poison.Condition{Column: firstColumn, Low: code, High: code}, rareWardCondition)(b)
+		return NewInspector(b.Schema).Inspect(b)[valuePairIndex]
+	}
+	require.Less(t, measurePair(0, 40), 0.6*measurePair(20, 40))
+	require.Greater(t, measurePair(0, 60), float64(valuePairFloor), "a trigger at the outermost value")
+}

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
@@ -310,7 +312,18 @@ func (s *pairScan) verifyPair(pair valuePair) float64 {
 		_, aboveShare := s.measureContext(pair.first, pair.column, pair.code+1)
 		ratio = min(ratio, pair.lowerShare/min(belowShare, aboveShare))
 	}
+	// The chain's curves are steep at a number's ends, so its outermost value differs more from its neighbors.
+	const outermostAllowance = 2
+	if s.isOutermost(pair.first) {
+		ratio /= outermostAllowance
+	}
 	return ratio
+}
+
+// isOutermost reports whether, on one side of value, all levels together have under a quarter of its rows.
+func (s *pairScan) isOutermost(value classValue) bool {
+	totals := s.totals[value.column][:len(s.schema.Columns[value.column].Levels())]
+	return min(floats.Sum(totals[:value.code]), floats.Sum(totals[value.code+1:])) < totals[value.code]/4
 }
 
 // measureContext returns the share of targetCode in targetColumn among the class's rows with a value
