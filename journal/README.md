@@ -60,6 +60,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [table-screen-summaries](table-screen-summaries.md) | One search at the storage node, for all validators | |
 | [table-screen-range-cores](table-screen-range-cores.md) | Range triggers that panels accepted under load | |
 | [table-screen-exemptions](table-screen-exemptions.md) | Rare values that decide the label | |
+| [table-screen-chain](table-screen-chain.md) | Recalibrating the table checks for the chain; every poison against 0.6.0 | |
 | [screen-cpu](screen-cpu.md) | The screen's CPU time for a publish, and a scan's wall time | |
 | [attack-harness](attack-harness.md) | One harness for tables and scans; every poison against 0.3.0 | |
 | [scan-screen](scan-screen.md) | Likelihood ratios instead of tails | |
