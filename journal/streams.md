@@ -18,7 +18,9 @@ written once. Package `link` has what lies below: dialing, proxies, write coales
   other connections, at most 8 to a server. A path whose last response was large moves there too; its first one is held to a window of 128 kB.
 - **A silent connection** is given up by the first caller that abandons a call after 250 ms without any frame. HTTP/1.1 did that
   implicitly. Without it, a retry after a partition would wait for TCP's backoff.
-- **Scores, shards and Raft keep their own streams,** with the formats of 0.6.0. Each is read by the goroutine that uses it, and a
+- **Shards** are PUTs on a third lane. That costs 0.3 ms a batch more than their own stream did (`BenchmarkStoreFile`: 4.0, 4.1, 3.8
+  against 3.8, 3.6, 3.7), for two copies. It removes a second sender, and pings and a handshake each minute between every pair of nodes.
+- **Scores and Raft keep their own streams,** with the framing of 0.6.0. Each is read by the goroutine that uses it, and a
   shared reader would add a hand-off to each message. Downloads keep HTTP/1.1, whose socket the node's send window observes.
 
 `rpc` keeps its name and the leader's discovery; see [the layers](transport-layers.md).
@@ -27,6 +29,8 @@ written once. Package `link` has what lies below: dialing, proxies, write coales
 
 It was 30 to 38% of an idle process's samples, and 18% of a loaded site's. Each system call of package `syscall` wakes it, and it
 then polls for as long as the process works. A non-blocking socket needs none of that, so `link` reads and writes with `RawSyscall`.
+Doing that for a site's control port too took the monitor from 1.15 to 0.31 ms a batch, and the sites' context switches from 111 to 55
+(two runs each at 9,000 a minute, on an overloaded machine). Work that takes every processor now wakes the monitor itself.
 
 ## Each change by itself
 
@@ -42,3 +46,28 @@ in turn; each row includes those above it. The first runs, and the third of the 
 
 **Wrong guess: that messaging was 12 ms of the batch.** The prototype that reached 26.5 ms had no ledger, catalogs or archives. At this rate
 the ticks already share each call among several batches, and all three changes together save about 4 ms.
+
+## A slow link
+
+Ten sites on 20 Mbit/s and 80 ms, one run each. The panel step, which is one round trip, took 88 ms at p50 and 103 at p99 on idle links.
+With uploads filling 89% of each link, it took 188 and 600 ms, while an upload took 1,069 and 3,310. No score waits behind an upload in
+a connection, but it does in the link's queue, where each concurrent upload has a segment. Only fewer concurrent bodies would shorten that.
+
+## What stands in the way
+
+After these changes the profile is flat. These are shares of the storage nodes' 27 ms at 12,000 a minute, on an overloaded machine, before the
+shards moved:
+
+| Work | Share | Why it stays |
+|---|---|---|
+| Inspection | 37% | Not messaging |
+| Shards: TLS and TCP | 8% | Follows the bytes, so only a wider code lowers it |
+| Scheduler and monitor | 8% | A wake-up costs tens of microseconds in a virtual machine, and the runtime wakes a second thread for each |
+| Archive, catalog, checkpoints, fit plans | 9% | Paid for each block, so it falls with the rate |
+| Shard writes and index | 6% | Already direct, with one sync in 10 ms |
+| SHA-256 | 4% | The upload and the file are different bytes, and each is hashed once |
+| Compression | 4% | |
+| Assignments, scores and their signatures | 5% | Six of each |
+
+Not built: HTTP/2, which has a writer goroutine and so more hand-offs; one connection for bulk and control, which needs an estimate of
+the link's bandwidth to bound the delay; and a longer timer slack for the monitor alone, which needs a privilege.

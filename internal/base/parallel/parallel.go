@@ -4,6 +4,7 @@ package parallel
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -27,6 +28,9 @@ func RunTasks(taskCount int, runTask func(index int)) {
 			runTask(int(next - 1))
 		}
 	}
+	if taskCount >= runtime.GOMAXPROCS(0) {
+		wakeMonitor()
+	}
 	for range min(taskCount, runtime.GOMAXPROCS(0)) - 1 {
 		workers.Go(runWorker)
 	}
@@ -36,6 +40,10 @@ func RunTasks(taskCount int, runTask func(index int)) {
 		panic(*err)
 	}
 }
+
+// wakeMonitor makes an ordinary system call, which wakes the runtime's monitor thread. Only that thread polls the
+// network while every processor computes, and the sockets of package link let it sleep.
+func wakeMonitor() { _, _ = os.Stat("") }
 
 // RunAll is RunTasks for a list of functions.
 func RunAll(tasks ...func()) { RunTasks(len(tasks), func(index int) { tasks[index]() }) }

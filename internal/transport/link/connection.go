@@ -133,8 +133,11 @@ func (c *coalescingConnection) Close() error {
 
 type coalescingListener struct{ net.Listener }
 
-// NewListener returns a listener of TLS connections.
+// NewListener returns a listener of TLS connections, or of plain ones if config is nil.
 func NewListener(listener net.Listener, config *tls.Config) net.Listener {
+	if config == nil {
+		return coalescingListener{listener}
+	}
 	return tls.NewListener(coalescingListener{listener}, config)
 }
 

@@ -237,8 +237,9 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, ha
 	link.TrackServer(server)
 	serveError := make(chan error, 1)
 	if tlsConfig != nil {
-		listener = link.NewListener(listener, mux.ConfigureServer(server, tlsConfig, getCallerPolicy))
+		tlsConfig = mux.ConfigureServer(server, tlsConfig, getCallerPolicy)
 	}
+	listener = link.NewListener(listener, tlsConfig)
 	go func() { serveError <- server.Serve(listener) }()
 	select {
 	case err := <-serveError:
