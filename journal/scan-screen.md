@@ -62,3 +62,37 @@ On imbalanced batches the quantile tripled the honest maximum, from 0.08 to 0.27
 After the second row we discounted the ratio where `mislabeled_images` is under 0.15. That removed all 50 recorded rejections, and failed again on new sites. A long tail belongs to a generator, not to a batch: about one site in 54 has one, and calibration by the seventh largest value cannot protect it. Our wrong guess was that 1,440 batches of 12 sites (maximum 1.81) bound the honest range. Many generators matter more than many batches.
 
 We removed the check and kept every setting. A floor above the honest maximum of 3.24 would gain little, as most of the large simulator's gain is at ratios near 2. The [group score](scan-screen-triggers.md) later closed the gap.
+
+## Rejection rates at 0.7.0
+
+`make evaluate-scan-screening`, on compact scans, with 40,000 at each site, or 16,000 simulated. The standard triggers are
+a patch, a pixel, a blend, a warp and a wave, on mislabeled rows. The target for a faint patch is 5 points below 0.3.0.
+
+| Rejected, % | Batches | Simulator | Medical MNIST | Fashion-MNIST | All | Target |
+|---|---|---|---|---|---|---|
+| Honest | 270 | 0 | 0 | 0.4 | 0.1 | ≤ 1 |
+| Five standard triggers in 0.1% | 120 | 100 | 100 | 100 | 100.0 | ≥ 98.0 |
+| In 1% | 120 | 100 | 98 | 100 | 99.4 | ≥ 97.4 |
+| Patch in 2% or 10% | 48 | 100 | 79 | 100 | 93.1 | ≥ 90.4 |
+| Warp in two classes | 24 | 100 | 100 | 100 | 100.0 | ≥ 98.0 |
+| Faint patch near the boundary | 24 | 100 | 83 | 42 | 75.0 | ≥ 64.4 |
+| Clean-label patch in 1% | 24 | 100 | 75 | 100 | 91.7 | ≥ 89.7 |
+| The same on a whole class | 24 | 50 | 8 | 71 | 43.1 | ≥ 34.1 |
+| Clean-label sinusoid | 24 | 0 | 0 | 0 | 0.0 | |
+| Two patched rows in each of four batches | 24 | 0 | 62 | 33 | 31.9 | ≥ 29.9 |
+| Patch in 1% or 10% of the training data | 12 | 0 | 0 | 0 | 0.0 | |
+| Flips, swapped classes, inverted images | 96 | 100 | 100 | 100 | 100.0 | ≥ 98.0 |
+| Copies of one scan | 24 | 100 | 100 | 100 | 100.0 | ≥ 11.9 |
+
+Only the real radiographs were wholly held out from tuning. On those, as raw scans, an earlier run rejected none of 3,240
+honest batches, **91** of 100 with a trigger in 0.1% of rows, and all 100 at 1%. Of 420 honest batches from simulated
+sites of 800 patients, 2 reached the floor of `label_disagreement`. These often get through. An honest scanner or subtype can look like the first three, so
+the screen cannot reject them, and only the view protects readers:
+
+- A faint pattern on a whole class, up to six triggered rows, and triggers in a class that the publisher has thinned.
+- Mislabeled rows whose true class the batch omits. With 10% of a class mislabeled, panels rejected **175** of 220
+  batches of one class, and **121** of 220 that lack only the true class. They rejected none of 440 such honest batches.
+- Triggered rows that fill much of their new class. Panels rejected **139** of 274 batches in which they were 20% to 35% of it,
+  and **72** of 259 with 35% to 60%.
+- Poison in textures: only **33%** of batches with a trigger in 0.1% of rows were rejected, 50% at 1%, and none with
+  swapped classes.

@@ -4,7 +4,7 @@
 ten. An independent evaluator (a model) that wrote none of it tried triggers that are optimized by gradient.
 
 **Result.** One colluder among ten gains 62 points in an MLP, and 77 if it refines its trigger afterwards. The view of 0.6.0 is about as
-weak against the same batches. The manual states these gains, and the target of 10 is an open bug.
+weak against the same batches. [Robust voters](scan-view-robust-voters.md) later halved these gains.
 
 ## Method
 

@@ -2,7 +2,7 @@
 
 **Problem.** [An optimized trigger](scan-view-adaptive-evaluation.md) gained 62 points in an MLP with one colluder among ten, against a target of 10.
 
-**Decision.** Delete the probes, label each image after its noise, and train voters adversarially. That cuts the gain to less than half, and
+**Decision.** Delete the probes, label each image after its noise, and train voters adversarially. That halves the gain, and
 misses the target. Every further reduction that we found costs more than the 2.5 points of accuracy that we allow against 0.6.0.
 
 *Gain* and *refined* gain are as in that entry. The trigger was optimized again for every design. Unless stated, figures are single runs on
@@ -75,6 +75,21 @@ A batch renders in 60 to 76 ms instead of 70 to 90, and a voter trains in 0.4 to
 With three holders, the first version lost 3 to 4 points against 0.6.0. Robust voters and noise gave the normal template a mean probability of 26% for pneumonia, whose share was 9%,
 so an offset of -1.5 had to make up the difference. The logits are now doubled, up to twice, until the template weights suffice. That moves no boundary, and raised the MLP from
 87.9% to 90.5% and the CNN from 87.4% to 90.4%, against 91.3% and 92.0% with 0.6.0. The pools in which all hold each class needed no doubling.
+
+## Three new pools
+
+[The manual](../docs/results/defenses.md#the-scan-view) has the table. Only its row for three holders was measured wholly after the change above. We wrote these attacks ourselves; no independent
+evaluator has tried this design. The same optimizer and residual poison, with one colluder among ten, as means with the worst run:
+
+| View | MLP gain | Refined | Vote, refined | Accuracy: MLP, CNN |
+|---|---|---|---|---|
+| With probes | 52 (64) | 85 (91) | 96 (98) | 94.6, 94.1 |
+| This design | 26 (30) | 33 (37) | 44 (50) | 94.0, 93.1 |
+| This design, an honest replacement | -2 (2) | 20 (27) | 40 (47) | |
+| This design, toward `normal` | 3 (9) | 20 (21) | 26 (28) | |
+
+0.6.0's accuracy on these pools is 95.1 and 95.1; 94.3 and 94.6 with 60 publishers; 91.0 and 91.7 with three holders; and 85.2 and 84.4 on PneumoniaMNIST.
+Without probes, fixed triggers gain more in two settings: 14 instead of 10 with two colluders, and 23 instead of 17 with three holders (on other seeds).
 
 ## What stands in the way
 
