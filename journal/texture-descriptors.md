@@ -25,8 +25,8 @@ The descriptors and their ranges were chosen earlier, on crops of photographs an
 (Helber et al. 2019): ten classes of satellite images, each cut into four tiles. [The manual](../docs/results/generators.md#textures) has the figures.
 
 The targets of 73% in gray and 80% in color came from tissue, on which all real rows gave 82% and 88%. Here they give 73% and 83%, so the gray target is
-out of any pool's reach. The view's distance from real rows is comparable in gray (8 points against 7), and **twice as large in color** (12 against 6).
-One further seed shows where color loses:
+out of any pool's reach. The view's distance from real rows is comparable in gray (8 points against 7), and **nearly twice as large in color** (11 against 6).
+One further seed, before later changes to the table generator, shows where color loses:
 
 | Training rows | Accuracy |
 |---|---|
