@@ -41,13 +41,13 @@ import (
 
 // The load of workloads/scale_1000.json.
 const (
-	applySiteCount        = 1000
-	applyColluderCount    = 100
 	applyStorageNodeCount = 15
 	releasesPerBlock      = 24
 	// maxScoreDelayBlocks spreads the answers of a panel over several blocks.
 	maxScoreDelayBlocks = 2
 )
+
+var applySiteCount = flag.Int("apply-sites", 1000, "number of sites in BenchmarkApplyBlocks, a tenth of which collude")
 
 // blockSource produces the blocks of a large alliance, with the product's scheduler. Its colluders fail
 // every batch.
@@ -58,6 +58,7 @@ type blockSource struct {
 	panels    *scheduler.Scheduler
 	now       time.Time
 
+	colluders    map[string]bool
 	block        ledger.Block
 	releaseCount int
 	// invited names the validators that may have a new assignment.
@@ -77,7 +78,7 @@ func newBlockSource() *blockSource {
 		Name: ledgertest.TableName, Schema: "{}",
 		ReferenceChecks: table.ListReferenceChecks(), InspectionChecks: table.ListInspectionChecks(),
 	})
-	for index := range applySiteCount {
+	for index := range *applySiteCount {
 		fixtures.AddSite(ledgertest.GetSiteName(index), ledgertest.TableName)
 	}
 	fixtures.CalibrateTable()
@@ -85,6 +86,10 @@ func newBlockSource() *blockSource {
 	s := &blockSource{
 		fixtures: fixtures, directory: ledger.GetDirectory(fixtures),
 		random: rand.New(rand.NewPCG(1, 0)), now: time.UnixMilli(fixtures.TimeMs),
+	}
+	s.colluders = map[string]bool{}
+	for index := range *applySiteCount / 10 {
+		s.colluders[ledgertest.GetSiteName(index)] = true
 	}
 	s.panels = scheduler.NewScheduler(scheduler.Hooks{
 		NotifyValidator: func(name string) { s.invited = append(s.invited, name) },
@@ -102,7 +107,7 @@ func (s *blockSource) addScores(set protocol.ScoreSet) {
 
 func (s *blockSource) addRegistration() {
 	s.releaseCount++
-	site := ledgertest.GetSiteName(s.random.IntN(applySiteCount))
+	site := ledgertest.GetSiteName(s.random.IntN(*applySiteCount))
 	manifest := ledgertest.NewManifest(site, ledgertest.TableName, fmt.Sprint(s.releaseCount))
 	registration := ledgertest.NewRegistration(s.directory, protocol.Sign(ledgertest.GetSigningKey(site), manifest))
 	s.block = append(s.block, ledger.BlockEntry{
@@ -121,7 +126,7 @@ func (s *blockSource) startScores(validator string) {
 			return
 		}
 		taken = append(taken, assignment.Sequence)
-		isHonest := validator >= ledgertest.GetSiteName(applyColluderCount)
+		isHonest := !s.colluders[validator]
 		statistics := ledgertest.NewStatistics(len(assignment.Policy.ReferenceThresholds), isHonest)
 		for index := 1; index < len(statistics); index++ {
 			statistics[index] = s.random.Float64() / 2
@@ -212,7 +217,11 @@ func BenchmarkApplyBlocks(b *testing.B) {
 		Revision: ledger.GetRevision(start),
 		GetKey:   func(site string) ed25519.PublicKey { return keys[site] },
 	}
-	prefetcher := ledger.NewPrefetcher(func() ledger.SigningKeys { return signingKeys }, func(task func()) { task() })
+	prefetcher := ledger.NewPrefetcher(ledger.PrefetchConfig{
+		LoadKeys:  func() ledger.SigningKeys { return signingKeys },
+		OpenState: func() kv.Reader { return core.NewStateReader(store.NewPrefetchReader()) },
+		Start:     func(task func()) { task() },
+	})
 
 	var applyTime time.Duration
 	size := 0

@@ -115,7 +115,10 @@ func (s *Server) openReplica(directory string, onFatal func(error)) (err error) 
 	if err := s.client.Identity.CheckAllianceMarker(); err != nil {
 		return err
 	}
-	prefetcher := ledger.NewPrefetcher(s.loadSigningKeys, s.background.Go)
+	prefetcher := ledger.NewPrefetcher(ledger.PrefetchConfig{
+		LoadKeys: s.loadSigningKeys, OpenState: func() kv.Reader { return s.replica.NewPrefetchReader() },
+		Start: s.background.Go,
+	})
 	s.replica, err = replication.Open(replication.Config{
 		Directory: directory,
 		Client:    s.client,

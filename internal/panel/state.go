@@ -79,16 +79,28 @@ func (s *State) DecideState() protocol.ReleaseState {
 // CanReachVerdict reports whether the validators that have not answered, and are still active, suffice for a
 // verdict once the whole roster is invited.
 func (s *State) CanReachVerdict(isActive func(validator string) bool) bool {
-	rules := s.GetRules()
-	tally := s.ComputeTally()
-	tally.InvitedCount = rules.ValidatorCount
-	missingCount := rules.CountMissingScores(tally)
+	missingCount := s.countMissingScoresOfRoster()
 	for _, validator := range s.Policy.Validators {
-		if missingCount > 0 && validator != s.Manifest.Site && !s.HasScore(validator) && isActive(validator) {
+		if missingCount == 0 {
+			break
+		}
+		if validator != s.Manifest.Site && !s.HasScore(validator) && isActive(validator) {
 			missingCount--
 		}
 	}
 	return missingCount == 0
+}
+
+// CountSpareValidators returns a number of inactive validators up to which CanReachVerdict holds.
+func (s *State) CountSpareValidators() int {
+	return s.GetRules().ValidatorCount - len(s.Scores) - s.countMissingScoresOfRoster()
+}
+
+func (s *State) countMissingScoresOfRoster() int {
+	rules := s.GetRules()
+	tally := s.ComputeTally()
+	tally.InvitedCount = rules.ValidatorCount
+	return rules.CountMissingScores(tally)
 }
 
 // HasScore reports whether validator has answered.
@@ -98,8 +110,11 @@ func (s *State) HasScore(validator string) bool {
 
 // AddScores adds the scores of the validators that have not answered yet, and returns those.
 // Each must be valid, signed, and from an invited validator; otherwise nothing changes.
+// listValidators must return what ListValidators does.
 func (s *State) AddScores(
-	set *protocol.ScoreSet, verifySignature func(protocol.Signed[protocol.Score]) error,
+	set *protocol.ScoreSet,
+	listValidators func(count int) []string,
+	verifySignature func(protocol.Signed[protocol.Score]) error,
 ) ([]protocol.ScoreRecord, error) {
 	if limit := s.GetRules().ValidatorCount; set.InvitedCount < 0 || set.InvitedCount > limit {
 		return nil, protocol.NewError(
@@ -111,9 +126,8 @@ func (s *State) AddScores(
 	}
 	next := *s
 	next.InvitedCount = max(s.InvitedCount, set.InvitedCount)
-	next.Scores = slices.Clone(s.Scores)
-	next.Scores = slices.Grow(next.Scores, len(set.Scores))
-	invited := s.ListValidators(next.InvitedCount)
+	next.Scores = slices.Grow(slices.Clip(s.Scores), len(set.Scores))
+	invited := listValidators(next.InvitedCount)
 	for _, score := range set.Scores {
 		if next.HasScore(score.Validator) {
 			continue

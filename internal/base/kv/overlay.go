@@ -58,6 +58,14 @@ func (o *Overlay) Get(key []byte) []byte {
 // Set implements ReadWriter.
 func (o *Overlay) Set(key, value []byte) { o.writeValue(key, append([]byte{}, value...)) }
 
+// SetImmutable is Set without a copy, for a value that is never modified.
+func (o *Overlay) SetImmutable(key, value []byte) {
+	if value == nil {
+		value = []byte{}
+	}
+	o.writeValue(key, value)
+}
+
 // Delete implements ReadWriter.
 func (o *Overlay) Delete(key []byte) { o.writeValue(key, nil) }
 

@@ -33,9 +33,9 @@ type BlockResult struct {
 func (c Block) apply(tx *transaction) ([]BlockResult, error) {
 	leader := tx.actor
 	results := make([]BlockResult, len(c))
-	verifiedContents := tx.getVerifiedContents(c)
+	preparedEntries := tx.getPreparedEntries(c)
 	for index, entry := range c {
-		tx.verifiedContent = verifiedContents[index]
+		tx.prepared = preparedEntries[index]
 		node := protocol.Peer{Name: entry.Node, Role: protocol.RoleStorage}
 		switch err := Authorize(tx, node); {
 		case err != nil:

@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
@@ -89,14 +90,17 @@ func loadSigningKeys(store kv.Reader) ledger.SigningKeys {
 	}
 }
 
-func newPrefetcher(keys ledger.SigningKeys) *ledger.Prefetcher {
-	return ledger.NewPrefetcher(func() ledger.SigningKeys { return keys }, func(task func()) { go task() })
+// newPrefetcher returns a Prefetcher that runs each task at once, so that a test is reproducible.
+func newPrefetcher(store kv.Reader, loadKeys func() ledger.SigningKeys) *ledger.Prefetcher {
+	return ledger.NewPrefetcher(ledger.PrefetchConfig{
+		LoadKeys: loadKeys, OpenState: func() kv.Reader { return store }, Start: func(task func()) { task() },
+	})
 }
 
 // applyPrefetched returns the code of each entry of block.
 func applyPrefetched(l *ledgertest.Ledger, keys ledger.SigningKeys, block ledger.Block) (codes []protocol.Code) {
 	command := ledger.EncodeCommand(ledgertest.Coordinator, l.TimeMs, block)
-	prefetcher := newPrefetcher(keys)
+	prefetcher := newPrefetcher(l, func() ledger.SigningKeys { return keys })
 	prefetcher.Prefetch(command)
 	for _, result := range prefetcher.Apply(l, command).Value.([]ledger.BlockResult) {
 		codes = append(codes, protocol.GetCode(result.Err))
@@ -148,28 +152,98 @@ func TestPrefetchWithTheKeysOfAnotherRevisionIsNotUsed(t *testing.T) {
 	require.Equal(t, []protocol.Code{protocol.CodeForbidden}, applyPrefetched(l, otherKeys, block))
 }
 
-func TestPrefetcherEqualsApplyForAnyOrderOfPrefetches(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	workload := ledgertest.NewSignedWorkload(1, 7)
-	expected := kv.NewMemory()
-	workload.Initialize(expected)
-	actual := expected.Clone()
-	prefetcher := newPrefetcher(loadSigningKeys(actual))
-	for range 20 {
-		var committed [][]byte
-		for range random.IntN(20) {
-			command := workload.NextCommand(expected)
-			if random.IntN(4) > 0 {
-				prefetcher.Prefetch(command)
+// TestPrefetcherEqualsApply prefetches commands that are lost, omits prefetches, restarts the Prefetcher, and replaces
+// its state by that of another history.
+func TestPrefetcherEqualsApply(t *testing.T) {
+	outcomes := map[any]bool{}
+	for seed := range uint64(4) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		workload := ledgertest.NewSignedWorkload(seed, 7)
+		expected := kv.NewMemory()
+		workload.Initialize(expected)
+		actual := &ledgertest.Ledger{ReadWriter: expected.Clone()}
+		loadKeys := func() ledger.SigningKeys { return loadSigningKeys(actual) }
+		prefetcher, otherHistory := newPrefetcher(actual, loadKeys), expected.Clone()
+		for range 80 {
+			switch random.IntN(12) {
+			case 0:
+				prefetcher = newPrefetcher(actual, loadKeys)
+			case 1:
+				otherHistory = expected.Clone()
+			case 2, 3:
+				expected, otherHistory = otherHistory, expected
+				actual.ReadWriter = expected.Clone()
 			}
-			if random.IntN(4) > 0 {
-				ledger.Apply(expected, command)
-				committed = append(committed, command)
+			var committed [][]byte
+			var results []*ledger.Result
+			for range random.IntN(8) {
+				command := workload.NextCommand(expected)
+				if random.IntN(4) > 0 {
+					prefetcher.Prefetch(command)
+				}
+				if random.IntN(4) > 0 {
+					committed, results = append(committed, command), append(results, ledger.Apply(expected, command))
+				}
+			}
+			for index, command := range committed {
+				require.Equal(t, results[index], prefetcher.Apply(actual, command), "seed %d", seed)
+				outcomes[protocol.GetCode(results[index].Err)] = true
+				for _, release := range results[index].Decided {
+					outcomes[release.State] = true
+				}
+			}
+			require.Equal(t, dumpStore(expected), dumpStore(actual), "seed %d", seed)
+		}
+	}
+	for _, outcome := range []any{protocol.StateAccepted, protocol.StateRejected, protocol.CodeOverBudget} {
+		require.Contains(t, outcomes, outcome)
+	}
+}
+
+func TestPrefetcherUsesNoPanelOfAReplacedState(t *testing.T) {
+	first := newCalibratedLedger(7)
+	second := &ledgertest.Ledger{ReadWriter: first.ReadWriter.(*kv.Memory).Clone(), TimeMs: first.TimeMs, IsSigned: true}
+	prefetcher := newPrefetcher(first, func() ledger.SigningKeys { return loadSigningKeys(first) })
+	applyEntry := func(l *ledgertest.Ledger, entry ledger.BlockEntry) ledger.BlockResult {
+		entry.Node = ledgertest.StorageNode.Name
+		command := ledger.EncodeCommand(ledgertest.Coordinator, l.TimeMs, ledger.Block{entry})
+		prefetcher.Prefetch(command)
+		return prefetcher.Apply(l, command).Value.([]ledger.BlockResult)[0]
+	}
+	discarded := applyEntry(first, ledger.BlockEntry{Registration: new(first.NewRegisterCommand(newManifest("first")))})
+	state, _ := ledger.GetPanel(second, registerRelease(second, "second").Sequence)
+	require.Equal(t, discarded.Panel.Sequence, state.Sequence)
+	score := second.NewScore(&state, state.ListValidators(1)[0], passing)
+	result := applyEntry(second, newScoresEntry(&state, state.Manifest.ContentDigest, score))
+	require.NoError(t, result.Err)
+	require.Equal(t, "second", result.Panel.Manifest.ReleaseID)
+}
+
+func TestPrefetcherNoticesALostQuorumAfterASuspension(t *testing.T) {
+	for _, isStateReplaced := range []bool{false, true} {
+		l := newCalibratedLedger(8)
+		state, _ := ledger.GetPanel(l, registerRelease(l, "pending").Sequence)
+		validators := state.ListValidators(7)
+		prefetcher := newPrefetcher(l, func() ledger.SigningKeys { return loadSigningKeys(l) })
+		addScore := func(validator string, statistics check.Statistics) *ledger.Result {
+			entry := newScoresEntry(&state, state.Manifest.ContentDigest, l.NewScore(&state, validator, statistics))
+			return prefetcher.Apply(l, ledger.EncodeCommand(ledgertest.Coordinator, l.TimeMs, ledger.Block{entry}))
+		}
+		addScore(validators[0], passing)
+		for _, validator := range validators[5:] {
+			suspension := ledger.EncodeCommand(ledgertest.Operator, l.TimeMs,
+				ledger.SetSuspension{Name: validator, IsSuspended: true, Reason: "review"})
+			if isStateReplaced {
+				ledger.Apply(l, suspension)
+			} else {
+				prefetcher.Apply(l, suspension)
 			}
 		}
-		for _, command := range committed {
-			prefetcher.Apply(actual, command)
+		var decided []protocol.Release
+		for index, statistics := range []check.Statistics{passing, failing, failing} {
+			decided = append(decided, addScore(validators[1+index], statistics).Decided...)
 		}
-		require.Equal(t, dumpStore(expected), dumpStore(actual))
+		require.Len(t, decided, 1)
+		require.Contains(t, decided[0].Reason, "too many of its validators were suspended")
 	}
 }

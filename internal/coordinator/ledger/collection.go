@@ -35,16 +35,22 @@ func (c collection[Record]) selectGroup(name string) collection[Record] {
 
 // get returns the record at key, or the zero record and false.
 func (c collection[Record]) get(store kv.Reader, key string) (record Record, isFound bool) {
-	encoded := store.Get([]byte(c.prefix + key))
+	encoded := c.getEncoded(store, key)
 	if encoded == nil {
 		return record, false
 	}
 	return c.decodeRecord(encoded), true
 }
 
+// getEncoded returns the encoding of the record at key, or nil.
+func (c collection[Record]) getEncoded(store kv.Reader, key string) []byte {
+	return store.Get([]byte(c.prefix + key))
+}
+
 // sharedRecords holds, by key, a record with the bytes from which it was decoded. It is used only for
-// equal bytes, so it cannot make replicas differ. The constructor fails only for a size below 1.
-var sharedRecords, _ = lru.New[string, sharedRecord](1 << 13)
+// equal bytes, so it cannot make replicas differ. The bytes are not copied, because a slice is
+// compared with itself in constant time. The constructor fails only for a size below 1.
+var sharedRecords, _ = lru.New[string, sharedRecord](1 << 15)
 
 type sharedRecord struct {
 	encoded []byte
@@ -60,18 +66,25 @@ func (c collection[Record]) getShared(store kv.Reader, key string) (record Recor
 		return record, false
 	}
 	if shared, isCached := sharedRecords.Get(key); isCached && bytes.Equal(shared.encoded, encoded) {
+		if &shared.encoded[0] != &encoded[0] {
+			sharedRecords.Add(key, sharedRecord{encoded, shared.record})
+		}
 		return shared.record.(Record), true
 	}
 	record = c.decodeRecord(encoded)
-	sharedRecords.Add(key, sharedRecord{bytes.Clone(encoded), record})
+	sharedRecords.Add(key, sharedRecord{encoded, record})
 	return record, true
 }
 
 // set stores record and returns its encoding.
 func (c collection[Record]) set(store kv.ReadWriter, key string, record Record) []byte {
 	encoded := codec.Marshal(&record)
-	store.Set([]byte(c.prefix+key), encoded)
+	c.setEncoded(store, key, encoded)
 	return encoded
+}
+
+func (c collection[Record]) setEncoded(store kv.ReadWriter, key string, encoded []byte) {
+	store.Set([]byte(c.prefix+key), encoded)
 }
 
 // update stores the result of applying change to the record at key, or to the zero record.

@@ -2,8 +2,8 @@
 // verdicts, the pool log and the audit trail.
 //
 // It is a deterministic state machine over a key-value store, with no clock, disk or network,
-// and it keeps nothing in memory between commands. Times and random seeds arrive inside
-// commands. A repeat of a command changes nothing, and a refused command writes nothing. An operator's
+// and what a Prefetcher keeps in memory between commands changes no outcome. Times and random seeds
+// arrive inside commands. A repeat of a command changes nothing, and a refused command writes nothing. An operator's
 // commands can undo each other, so guard.go also keeps them in order.
 //
 // To add a command, declare a type with an apply method and list it in commands.go.
@@ -56,10 +56,12 @@ type transaction struct {
 	result          *Result
 	// actorKeyDigest is the KeyDigest of the command's Guard, and otherwise zero.
 	actorKeyDigest digest.Digest
-	// prefetched is nil unless a Prefetcher has verified the command, which is then a Block.
-	prefetched *blockVerification
-	// verifiedContent is the element of verifyBlock's result for the entry that is being applied.
-	verifiedContent *digest.Digest
+	// memory is nil unless a Prefetcher applies the command, which is then a Block.
+	memory *blockMemory
+	// preparedBlock is nil unless a Prefetcher has prepared that Block.
+	preparedBlock *preparedBlock
+	// prepared belongs to the entry of a Block that is being applied.
+	prepared preparedEntry
 }
 
 type envelope struct {
@@ -170,8 +172,9 @@ func runCommand(store kv.Reader, command parsedCommand, skipsSignatures bool) (*
 type parsedCommand struct {
 	envelope
 	decodedCommand
-	err          error
-	verification *blockVerification
+	err      error
+	prepared *preparedBlock
+	memory   *blockMemory
 }
 
 func parseCommand(encoded []byte) parsedCommand {
@@ -217,7 +220,7 @@ func applyCommand(tx *transaction, command parsedCommand) *Result {
 	if IsRestoring(tx) && !isAllowedDuringRestore(tx, command.Name) {
 		return &Result{Err: ErrRestoring}
 	}
-	tx.prefetched = command.verification
+	tx.preparedBlock, tx.memory = command.prepared, command.memory
 	tx.result.Value, tx.result.Err = command.apply(tx)
 	return tx.result
 }

@@ -11,17 +11,35 @@ const lostQuorumReason = "too many of its validators were suspended or removed f
 
 // hasLostQuorum reports whether too few validators of a pending release remain for a verdict. It is false
 // during a restore, which may still recover the release's acceptance.
-func hasLostQuorum(store kv.Reader, state *panel.State) bool {
-	if !HasClusterVersion(store, protocol.ClusterVersion4) || IsRestoring(store) {
+func (tx *transaction) hasLostQuorum(state *panel.State) bool {
+	if !HasClusterVersion(tx, protocol.ClusterVersion4) || IsRestoring(tx) {
 		return false
 	}
-	membership := getMembership(store, state.Manifest.Table)
-	return !state.CanReachVerdict(func(site string) bool { return isActiveMember(store, membership, site) })
+	if tx.memory != nil && tx.countInactiveValidators(state) <= state.CountSpareValidators() {
+		return false
+	}
+	membership := getMembership(tx, state.Manifest.Table)
+	return !state.CanReachVerdict(func(site string) bool { return isActiveMember(tx, membership, site) })
+}
+
+// countInactiveValidators reads the members once for each policy, instead of for each release.
+func (tx *transaction) countInactiveValidators(state *panel.State) int {
+	count, isKnown := tx.memory.inactiveCounts[state.PolicyIndex]
+	if !isKnown {
+		membership := getMembership(tx, state.Manifest.Table)
+		for _, site := range state.Policy.Validators {
+			if !isActiveMember(tx, membership, site) {
+				count++
+			}
+		}
+		tx.memory.inactiveCounts[state.PolicyIndex] = count
+	}
+	return count
 }
 
 func (tx *transaction) rejectReleasesWithoutQuorum() {
 	for _, state := range ListPanels(tx) {
-		if hasLostQuorum(tx, &state) {
+		if tx.hasLostQuorum(&state) {
 			tx.appendEvent(&protocol.Event{Verdict: tx.cancelRelease(&state, lostQuorumReason)})
 		}
 	}

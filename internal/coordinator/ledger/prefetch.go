@@ -4,13 +4,24 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"slices"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/layoutlog"
 )
 
-// maxPrefetchCount bounds the memory of a replica whose log is far ahead of its state.
-const maxPrefetchCount = 256
+const (
+	// maxPrefetchCount bounds the memory of a replica whose log is far ahead of its state.
+	maxPrefetchCount = 256
+	// entriesPerTask amortizes the waking of a core.
+	entriesPerTask = 16
+)
 
 // SigningKeys holds the members' keys in one revision of the directory.
 type SigningKeys struct {
@@ -18,14 +29,36 @@ type SigningKeys struct {
 	GetKey   func(site string) ed25519.PublicKey
 }
 
-// Prefetcher decodes one replica's commands and verifies their signatures while they are being replicated.
-// It changes no outcome: Apply uses a result only for the same bytes and the same keys, and otherwise
-// does the work itself. Its methods must be called from one goroutine.
+// PrefetchConfig holds the environment of a Prefetcher's tasks.
+type PrefetchConfig struct {
+	// LoadKeys may return an old revision.
+	LoadKeys func() SigningKeys
+	// OpenState returns a reader that loads keys into the cache of the replica's store. It must be safe for
+	// concurrent use, and each of its reads may show another state.
+	OpenState func() kv.Reader
+	// Start must run task on another goroutine.
+	Start func(task func())
+}
+
+// Prefetcher does the work of one replica's commands that needs no order, while they are being replicated: it decodes
+// them, verifies signatures, draws validators, encodes scores and looks up keys. It also keeps the pending panels
+// decoded. It changes no outcome: Apply uses a result only for the same inputs, and otherwise does the work itself.
+// Its methods must be called from one goroutine.
 type Prefetcher struct {
-	loadKeys func() SigningKeys
-	start    func(task func())
+	config PrefetchConfig
+	memory blockMemory
+	// stateHash is that of the state to which memory belongs.
+	stateHash uint64
 	// queue is in log order.
 	queue []*prefetchedCommand
+}
+
+// blockMemory is what one Block leaves for the next.
+type blockMemory struct {
+	panels panelCache
+	// inactiveCounts holds, by the index of a policy, the number of its validators that are no active members. No
+	// entry of a Block suspends a member or removes one from a table.
+	inactiveCounts map[uint64]int
 }
 
 type prefetchedCommand struct {
@@ -35,10 +68,9 @@ type prefetchedCommand struct {
 	done   chan struct{}
 }
 
-// NewPrefetcher returns a Prefetcher whose tasks call loadKeys, which may return an old revision. start
-// must run a task on another goroutine.
-func NewPrefetcher(loadKeys func() SigningKeys, start func(task func())) *Prefetcher {
-	return &Prefetcher{loadKeys: loadKeys, start: start}
+// NewPrefetcher returns a Prefetcher without commands.
+func NewPrefetcher(config PrefetchConfig) *Prefetcher {
+	return &Prefetcher{config: config, memory: blockMemory{inactiveCounts: map[uint64]int{}}}
 }
 
 // Prefetch starts the work on a command that has entered the log. It does not block.
@@ -52,7 +84,7 @@ func (p *Prefetcher) Prefetch(encoded []byte) {
 	}
 	command := &prefetchedCommand{encoded: encoded, done: make(chan struct{})}
 	p.queue = append(p.queue, command)
-	p.start(func() {
+	p.config.Start(func() {
 		defer close(command.done)
 		command.parsed = parseCommand(encoded)
 		if block, isBlock := command.parsed.value.(Block); isBlock && command.parsed.err == nil {
@@ -60,41 +92,133 @@ func (p *Prefetcher) Prefetch(encoded []byte) {
 			if previous != nil {
 				<-previous.done
 			}
-			keys := p.loadKeys()
-			command.parsed.verification = &blockVerification{keys.Revision, verifyBlock(block, keys.GetKey)}
+			command.parsed.prepared = p.prepareBlock(block)
 		}
 	})
 }
 
 // Apply is the function Apply, with the results of Prefetch.
 func (p *Prefetcher) Apply(store kv.ReadWriter, encoded []byte) *Result {
+	command := p.takeCommand(encoded)
+	if GetStateHash(store) != p.stateHash {
+		clear(p.memory.inactiveCounts) // A copy has replaced the state.
+	}
+	if _, isBlock := command.value.(Block); isBlock {
+		command.memory = &p.memory
+	}
+	result, changes := runCommand(store, command, false)
+	commitChanges(store, changes)
+	p.stateHash = GetStateHash(store)
+	p.memory.panels.deletePanels(result.Decided)
+	if slices.ContainsFunc(changes, changesActiveMembers) {
+		clear(p.memory.inactiveCounts)
+	}
+	return result
+}
+
+func changesActiveMembers(change kv.Change) bool {
+	return strings.HasPrefix(change.Key, members.prefix) || strings.HasPrefix(change.Key, tables.prefix)
+}
+
+func (p *Prefetcher) takeCommand(encoded []byte) parsedCommand {
 	index := slices.IndexFunc(p.queue, func(queued *prefetchedCommand) bool {
 		return bytes.Equal(queued.encoded, encoded)
 	})
 	if index < 0 {
-		return Apply(store, encoded)
+		return parseCommand(encoded)
 	}
 	command := p.queue[index]
 	// The commands before it were never committed.
 	p.queue = slices.Delete(p.queue, 0, index+1)
 	<-command.done
-	return applyParsedCommand(store, command.parsed, false)
+	return command.parsed
 }
 
-// blockVerification is the result of verifyBlock for the keys of one revision of the directory.
-type blockVerification struct {
-	revision       uint64
-	contentDigests []*digest.Digest
+// preparedBlock has one element of entries for each entry of a Block.
+type preparedBlock struct {
+	// revision is that of the keys which have verified the signatures.
+	revision uint64
+	entries  []preparedEntry
 }
 
-// getVerifiedContents returns the result of verifyBlock for the current keys. Every change of a key
-// increments the revision, and no entry of a block changes a key.
-func (tx *transaction) getVerifiedContents(block Block) []*digest.Digest {
-	if tx.skipsSignatures {
-		return make([]*digest.Digest, len(block))
+// preparedEntry holds what is known of a BlockEntry before it is applied. The zero value knows nothing.
+type preparedEntry struct {
+	// verifiedContent is the entry's element of the result of verifyBlock.
+	verifiedContent *digest.Digest
+	encodedScores   []cbor.RawMessage
+	// validators begins the order of the panel with submission and policy, which are immutable.
+	validators []string
+	submission *protocol.Submission
+	policy     *protocol.Policy
+}
+
+// listValidators is state.ListValidators.
+func (e *preparedEntry) listValidators(state *panel.State, count int) []string {
+	if e.submission == state.Submission && e.policy == state.Policy && count <= len(e.validators) {
+		return e.validators[:count]
 	}
-	if prefetched := tx.prefetched; prefetched != nil && prefetched.revision == GetRevision(tx) {
-		return prefetched.contentDigests
+	return state.ListValidators(count)
+}
+
+func (p *Prefetcher) prepareBlock(block Block) *preparedBlock {
+	keys := p.config.LoadKeys()
+	prepared := &preparedBlock{keys.Revision, make([]preparedEntry, len(block))}
+	verifyBlock(block, keys.GetKey, prepared.entries)
+	// This comes last, because more of the earlier blocks have been applied by now.
+	store := p.config.OpenState()
+	parallel.RunTasks((len(block)+entriesPerTask-1)/entriesPerTask, func(taskIndex int) {
+		for index := taskIndex * entriesPerTask; index < min(len(block), (taskIndex+1)*entriesPerTask); index++ {
+			if entry := block[index]; entry.Registration != nil {
+				loadRegistrationKeys(store, entry.Registration)
+			} else if entry.Scores != nil {
+				p.prepareScores(store, entry.Scores, &prepared.entries[index])
+			}
+		}
+	})
+	return prepared
+}
+
+// loadRegistrationKeys reads the records that are specific to a registration. Most are absent, and Pebble is slowest
+// to report that.
+func loadRegistrationKeys(store kv.Reader, registration *RegisterRelease) {
+	manifest := &registration.Manifest.Statement
+	members.getShared(store, manifest.Site)
+	accounts.getShared(store, manifest.Site)
+	getArtifact(store, manifest.Site, manifest.GeneratorID)
+	releasesByID.selectGroup(manifest.Site).getEncoded(store, manifest.ReleaseID)
+	releasesByContent.getEncoded(store, makeContentKey(manifest.ContentDigest))
+	abortedAttempts.getEncoded(store, string(registration.Layout.AttemptID[:]))
+	layoutlog.HasLayout(store, registration.Layout.FileDigest)
+}
+
+func (p *Prefetcher) prepareScores(store kv.Reader, set *RecordScores, prepared *preparedEntry) {
+	prepared.encodedScores = encodeScores(set.Scores)
+	decoded := p.memory.panels.findPanel(set.Sequence)
+	if decoded == nil {
+		return
 	}
-	return verifyBlock(block, func(site string) ed25519.PublicKey { return getSigningKey(tx, site) })
+	state := &decoded.state
+	prepared.submission, prepared.policy = state.Submission, state.Policy
+	prepared.validators = state.ListValidators(max(state.InvitedCount, set.InvitedCount))
+	accounts.getShared(store, state.Manifest.Site)
+	viewPublishers.selectGroup(state.Manifest.Table).getEncoded(store, state.Manifest.Site)
+	// Most releases are accepted, so the failing scores are the likely dissents.
+	for _, score := range set.Scores {
+		if !state.IsPassing(score) {
+			dissents.getEncoded(store, makeDissentKey(score.Validator, false, state.Manifest.GeneratorID))
+		}
+	}
+}
+
+// getPreparedEntries returns what is valid for the current keys. Every change of a key increments the revision, and
+// no entry of a block changes a key.
+func (tx *transaction) getPreparedEntries(block Block) []preparedEntry {
+	if prepared := tx.preparedBlock; prepared != nil && prepared.revision == GetRevision(tx) {
+		return prepared.entries
+	}
+	entries := make([]preparedEntry, len(block))
+	if !tx.skipsSignatures {
+		verifyBlock(block, func(site string) ed25519.PublicKey { return getSigningKey(tx, site) }, entries)
+	}
+	return entries
 }

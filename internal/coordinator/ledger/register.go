@@ -40,7 +40,7 @@ func CheckManifest(store kv.Reader, manifest *protocol.Manifest, timeMs int64) (
 func FindMaxFileSize(store kv.Reader, site string) int64 {
 	// The registration still refuses a file above this size, but only after its shards are written.
 	const largeFileSize = 256 << 20
-	account, _ := accounts.get(store, site)
+	account, _ := accounts.getShared(store, site)
 	if freeBytes := account.QuotaBytes - account.StoredBytes; freeBytes < largeFileSize {
 		return freeBytes
 	}
@@ -49,7 +49,7 @@ func FindMaxFileSize(store kv.Reader, site string) int64 {
 
 // GetStoredBytes returns the part of its quota that site has used.
 func GetStoredBytes(store kv.Reader, site string) int64 {
-	account, _ := accounts.get(store, site)
+	account, _ := accounts.getShared(store, site)
 	return account.StoredBytes
 }
 
@@ -101,7 +101,7 @@ func admitManifest(store kv.Reader, manifest *protocol.Manifest, fileSize, timeM
 			manifest.Table,
 		)
 	}
-	a.account, _ = accounts.get(store, manifest.Site)
+	a.account, _ = accounts.getShared(store, manifest.Site)
 	a.policyEvent = getPolicyEvent(store, &a.table, state)
 	if err := a.checkReadiness(manifest); err != nil {
 		return a, err
@@ -250,25 +250,31 @@ func (tx *transaction) openRelease(command *RegisterRelease, admitted *admission
 	}, Effects: command.Effects}
 	state := panel.NewState(event, admitted.policyEvent.Policy)
 	verdict := protocol.Verdict{Sequence: state.Sequence, State: protocol.StatePending}
-	tx.indexRelease(&state.Manifest, releaseRecord{EventIndex: trailHead.get(tx).EventCount, Verdict: verdict})
+	record := releaseRecord{EventIndex: trailHead.get(tx).EventCount, Verdict: verdict}
+	encodedRecord := tx.indexRelease(&state.Manifest, record)
 	tx.recordUsage(state.Submission, admitted.account)
 	if reason := tx.inspectRelease(state.Submission, admitted); reason != "" {
 		event.Verdict = tx.finishRelease(&state, protocol.StateRejected, reason)
 		verdict = *event.Verdict
+		tx.appendEvent(event)
 	} else {
-		tx.savePanel(&state)
+		if len(state.Effects) == 0 {
+			state.Effects = nil // The stored event omits an empty list.
+		}
+		records := panelRecords{release: encodedRecord, event: tx.appendEvent(event)}
+		tx.savePanel(&decodedPanel{state: state, eventIndex: record.EventIndex, records: records})
 	}
-	tx.appendEvent(event)
 	return newRelease(state.Submission, tx.timeMs, verdict)
 }
 
-func (tx *transaction) indexRelease(manifest *protocol.Manifest, record releaseRecord) {
+// indexRelease returns the encoding of record.
+func (tx *transaction) indexRelease(manifest *protocol.Manifest, record releaseRecord) []byte {
 	sequence := record.Verdict.Sequence
 	lastSequence.set(tx, sequence)
-	releases.set(tx, encodeAscending(sequence), record)
 	releasesByID.selectGroup(manifest.Site).set(tx, manifest.ReleaseID, sequence)
 	releasesByRecency.selectGroup(manifest.Site).set(tx, encodeDescending(sequence), sequence)
 	releasesByContent.set(tx, makeContentKey(manifest.ContentDigest), sequence)
+	return releases.set(tx, encodeAscending(sequence), record)
 }
 
 func (tx *transaction) recordUsage(submission *protocol.Submission, account accountRecord) {

@@ -109,9 +109,3 @@ func loadPanel(store kv.Reader, scores protocol.ScoreSet) panel.State {
 	state.Scores = scores.Scores
 	return state
 }
-
-func (tx *transaction) savePanel(state *panel.State) {
-	scores := protocol.ScoreSet{Sequence: state.Sequence, InvitedCount: state.InvitedCount, Scores: state.Scores}
-	pendingPanels.set(tx, encodeAscending(state.Sequence), scores)
-	tx.result.Panels = append(tx.result.Panels, *state)
-}

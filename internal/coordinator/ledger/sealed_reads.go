@@ -47,6 +47,9 @@ func (g sealGuard) Get(key []byte) []byte {
 	return value
 }
 
+// Set does not copy value, because no command modifies what it has stored.
+func (g sealGuard) Set(key, value []byte) { g.SetImmutable(key, value) }
+
 func (g sealGuard) Scan(start, end []byte) iter.Seq2[[]byte, []byte] {
 	g.refuseSealed(start)
 	return g.Overlay.Scan(start, end)

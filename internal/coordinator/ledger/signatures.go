@@ -17,20 +17,20 @@ func getSigningKey(store kv.Reader, site string) ed25519.PublicKey {
 	return member.SigningKey
 }
 
-// verifyBlock verifies the signatures of block on all cores, and returns for each entry the content digest
-// for which all its signatures are valid, or nil. It calls getKey on the caller's goroutine only.
-func verifyBlock(block Block, getKey func(site string) ed25519.PublicKey) []*digest.Digest {
-	contentDigests := make([]*digest.Digest, len(block))
+// verifyBlock verifies the signatures of block on all cores, and sets the verifiedContent of each element of
+// prepared to the content digest for which all signatures of its entry are valid, or to nil.
+// It calls getKey on the caller's goroutine only.
+func verifyBlock(block Block, getKey func(site string) ed25519.PublicKey, prepared []preparedEntry) {
 	var checks []signatureCheck
 	var entryIndexes []int
 	for index, entry := range block {
 		if entry.Registration != nil {
 			manifest := entry.Registration.Manifest
-			contentDigests[index] = &manifest.Statement.ContentDigest
+			prepared[index].verifiedContent = &manifest.Statement.ContentDigest
 			checks = append(checks, newSignatureCheck(manifest, getKey(manifest.Statement.Site)))
 			entryIndexes = append(entryIndexes, index)
 		} else if entry.Scores != nil && entry.ContentDigest != nil {
-			contentDigests[index] = entry.ContentDigest
+			prepared[index].verifiedContent = entry.ContentDigest
 			submission := protocol.Submission{Sequence: entry.Scores.Sequence}
 			submission.Manifest.ContentDigest = *entry.ContentDigest
 			for _, score := range entry.Scores.Scores {
@@ -41,10 +41,9 @@ func verifyBlock(block Block, getKey func(site string) ed25519.PublicKey) []*dig
 	}
 	for checkIndex, isValid := range runSignatureChecks(checks) {
 		if !isValid {
-			contentDigests[entryIndexes[checkIndex]] = nil
+			prepared[entryIndexes[checkIndex]].verifiedContent = nil
 		}
 	}
-	return contentDigests
 }
 
 func newSignatureCheck[T protocol.Statement](statement protocol.Signed[T], key ed25519.PublicKey) signatureCheck {
@@ -70,7 +69,7 @@ func verifySignature[T protocol.Statement](
 	contentDigest digest.Digest,
 	statement protocol.Signed[T],
 ) error {
-	if tx.skipsSignatures || (tx.verifiedContent != nil && *tx.verifiedContent == contentDigest) {
+	if tx.skipsSignatures || (tx.prepared.verifiedContent != nil && *tx.prepared.verifiedContent == contentDigest) {
 		return nil
 	}
 	err := statement.VerifySignature(getSigningKey(tx, site))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/poollog"
@@ -57,16 +58,23 @@ func GetPolicy(store kv.Reader, index uint64) (protocol.Policy, error) {
 	return *event.Policy, nil
 }
 
-// appendEvent sets the index, time and actor of event, and appends it to the audit trail.
-func (tx *transaction) appendEvent(event *protocol.Event) {
+// appendEvent sets the index, time and actor of event, appends it to the audit trail, and returns its encoding.
+func (tx *transaction) appendEvent(event *protocol.Event) []byte {
+	return tx.appendEventAs(event, event)
+}
+
+// appendEventAs is appendEvent for a record that contains event.
+func (tx *transaction) appendEventAs(event *protocol.Event, record any) []byte {
 	head := trailHead.get(tx)
 	event.Index = head.EventCount
 	event.TimeMs = tx.timeMs
 	if tx.actor.Role != protocol.RoleCoordinator {
 		event.Actor = tx.actor.Name
 	}
-	encoded := events.set(tx, encodeAscending(event.Index), event)
+	encoded := codec.Marshal(record)
+	events.setEncoded(tx, encodeAscending(event.Index), encoded)
 	trailHead.set(tx, TrailHead{EventCount: event.Index + 1, Hash: protocol.ExtendTrailHash(head.Hash, encoded)})
+	return encoded
 }
 
 // recordAction appends event with a description. Every command of an operator calls it.

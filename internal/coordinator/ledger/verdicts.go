@@ -14,49 +14,46 @@ import (
 type RecordScores protocol.ScoreSet
 
 func (c RecordScores) apply(tx *transaction) (protocol.ReleaseState, error) {
-	state, isPending := GetPanel(tx, c.Sequence)
-	if !isPending {
+	decoded := tx.loadDecodedPanel(c.Sequence)
+	if decoded == nil {
 		record, isFound := releases.get(tx, encodeAscending(c.Sequence))
 		if !isFound {
 			return "", protocol.NewError(protocol.CodeNotFound, "release %d is not registered", c.Sequence)
 		}
 		return record.Verdict.State, nil
 	}
-	added, err := state.AddScores((*protocol.ScoreSet)(&c), func(score protocol.Signed[protocol.Score]) error {
-		return verifySignature(tx, score.Statement.Validator, score.Statement.ContentDigest, score)
-	})
+	decoded, added, err := tx.addScores(decoded, (*protocol.ScoreSet)(&c))
 	if err != nil || len(added) == 0 {
 		return protocol.StatePending, err
 	}
-	event := &protocol.Event{
-		Scores: &protocol.ScoreSet{Sequence: c.Sequence, InvitedCount: state.InvitedCount, Scores: added},
-	}
+	state := &decoded.state
+	event := &scoresEvent{Scores: newEncodedScoreSet(state, added)}
 	outcome := state.DecideState()
 	switch outcome {
 	case protocol.StatePending:
 		// Split scores can use up what remains of a roster.
-		if hasLostQuorum(tx, &state) {
-			tx.appendEvent(event)
-			tx.appendEvent(&protocol.Event{Verdict: tx.cancelRelease(&state, lostQuorumReason)})
+		if tx.hasLostQuorum(state) {
+			tx.appendEventAs(&event.Event, event)
+			tx.appendEvent(&protocol.Event{Verdict: tx.cancelRelease(state, lostQuorumReason)})
 			return protocol.StateRejected, nil
 		}
-		tx.savePanel(&state)
+		tx.savePanel(decoded)
 	case protocol.StateCalibrated:
-		tx.saveCalibration(&state)
-		event.Verdict = tx.finishRelease(&state, outcome, "")
+		tx.saveCalibration(state)
+		event.Verdict = tx.finishRelease(state, outcome, "")
 	case protocol.StateAccepted:
-		tx.recordVotes(&state, outcome)
-		event.Verdict = tx.finishRelease(&state, outcome, "")
+		tx.recordVotes(state, outcome)
+		event.Verdict = tx.finishRelease(state, outcome, "")
 	case protocol.StateRejected:
-		tx.recordVotes(&state, outcome)
-		table, _ := tables.get(tx, state.Manifest.Table)
+		tx.recordVotes(state, outcome)
+		table, _ := tables.getShared(tx, state.Manifest.Table)
 		event.Verdict = tx.finishRelease(
-			&state,
+			state,
 			outcome,
-			describeFailure(table.ReferenceChecks[findMostFailedCheck(&state)]),
+			describeFailure(table.ReferenceChecks[findMostFailedCheck(state)]),
 		)
 	}
-	tx.appendEvent(event)
+	tx.appendEventAs(&event.Event, event)
 	return outcome, nil
 }
 
@@ -104,12 +101,12 @@ func (tx *transaction) recordVerdict(state *panel.State, verdict protocol.Verdic
 	}
 	releases.update(tx, key, func(record *releaseRecord) { record.Verdict = verdict })
 	pendingPanels.delete(tx, key)
-	accounts.update(tx, manifest.Site, func(account *accountRecord) {
-		account.AddVerdict(manifest, outcome)
-		if !isCancelled || !HasClusterVersion(tx, protocol.ClusterVersion4) {
-			account.Penalty.addVerdict(outcome)
-		}
-	})
+	account, _ := accounts.getShared(tx, manifest.Site)
+	account.AddVerdict(manifest, outcome)
+	if !isCancelled || !HasClusterVersion(tx, protocol.ClusterVersion4) {
+		account.Penalty.addVerdict(outcome)
+	}
+	accounts.set(tx, manifest.Site, account)
 	tableStates.update(tx, manifest.Table, func(table *tableState) { table.AddVerdict(manifest, outcome) })
 	tx.result.Decided = append(tx.result.Decided, newRelease(state.Submission, state.TimeMs, verdict))
 	return &verdict

@@ -2,9 +2,10 @@ package ledger
 
 import (
 	"encoding/binary"
-	"fmt"
+	"strconv"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -67,7 +68,7 @@ func (tx *transaction) recordDissents(state *panel.State, outcome protocol.Relea
 		if isPassing == (outcome == protocol.StateAccepted) {
 			continue
 		}
-		key := fmt.Sprintf("%s/%t/%s", score.Validator, isPassing, state.Manifest.GeneratorID)
+		key := makeDissentKey(score.Validator, isPassing, state.Manifest.GeneratorID)
 		if _, isCounted := dissents.get(tx, key); isCounted {
 			continue
 		}
@@ -80,6 +81,10 @@ func (tx *transaction) recordDissents(state *panel.State, outcome protocol.Relea
 			}
 		})
 	}
+}
+
+func makeDissentKey(validator string, isPassing bool, generatorID digest.Digest) string {
+	return validator + "/" + strconv.FormatBool(isPassing) + "/" + generatorID.String()
 }
 
 func appendVote(page []byte, validator string, isPassing bool, outcome protocol.ReleaseState) []byte {

@@ -200,6 +200,12 @@ func (r *Replica) View(read func(kv.Reader)) {
 	read(core.NewStateReader(snapshot))
 }
 
+// NewPrefetchReader returns a reader of the state that spares later commands their lookups. Its reads are not of one
+// state. It must not be used after Close.
+func (r *Replica) NewPrefetchReader() kv.Reader {
+	return core.NewStateReader(r.store.NewPrefetchReader())
+}
+
 type response struct {
 	result any
 	err    error

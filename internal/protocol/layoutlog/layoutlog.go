@@ -105,6 +105,11 @@ func GetPosition(store kv.Reader) protocol.CatalogPosition {
 	return protocol.CatalogPosition{LayoutRevision: GetTotals(store).Revision, Version: poollog.GetVersion(store)}
 }
 
+// HasLayout reports whether a file has a committed layout.
+func HasLayout(store kv.Reader, fileDigest digest.Digest) bool {
+	return store.Get(makeFileKey(fileDigest)) != nil
+}
+
 // FindLayout returns the committed layout of a file, or nil.
 func FindLayout(store kv.Reader, fileDigest digest.Digest) *protocol.Layout {
 	if key := store.Get(makeFileKey(fileDigest)); key != nil {

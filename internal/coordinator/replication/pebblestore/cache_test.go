@@ -1,6 +1,9 @@
 package pebblestore
 
 import (
+	"bytes"
+	"context"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -11,23 +14,53 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 )
 
-func TestUpdatesReadWhatTheDatabaseHolds(t *testing.T) {
-	store, err := Open(t.TempDir(), func(err error) { panic(err) })
-	require.NoError(t, err)
+// drawValue returns values on both sides of maxInsertedSize.
+func drawValue(random *rand.Rand) []byte {
+	return bytes.Repeat([]byte{byte(random.Uint32())}, []int{0, 1, 2, maxInsertedSize + 1}[random.IntN(4)])
+}
+
+func TestUpdatesReadTheirOwnWritesDuringPrefetchesAndEvictions(t *testing.T) {
+	store := openStore(t, t.TempDir())
 	defer func() { require.NoError(t, store.Close()) }()
+	store.cache.maxGenerationSize = 8 * entryOverhead
+	drawKey := func(random *rand.Rand) []byte { return []byte{'k', byte(random.IntN(24))} }
+	var prefetches sync.WaitGroup
+	defer prefetches.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	prefetches.Go(func() {
+		for random := rand.New(rand.NewPCG(2, 1)); ctx.Err() == nil; {
+			store.NewPrefetchReader().Get(drawKey(random))
+		}
+	})
 	random := rand.New(rand.NewPCG(1, 2))
-	drawKey := func() []byte { return []byte{'k', byte(random.IntN(8))} }
-	for range 2000 {
+	expected := map[string][]byte{}
+	for range 3000 {
+		if key, value := drawKey(random), drawValue(random); random.IntN(20) == 0 {
+			store.SetPairs(key[0], []core.Pair{{Key: key[1:], Value: value}})
+			expected[string(key)] = value
+		}
 		store.Update(false, func(transaction core.Transaction) {
-			key := drawKey()
-			require.Equal(t, store.Get(key), transaction.Get(key))
-			switch operation := random.IntN(20); {
-			case operation == 0:
-				transaction.DeleteRange(drawKey(), []byte("l"))
-			case operation < 6:
-				transaction.Delete(drawKey())
-			default:
-				transaction.Set(drawKey(), make([]byte, random.IntN(3)))
+			for range random.IntN(12) {
+				switch key, operation := drawKey(random), random.IntN(60); {
+				case operation == 0:
+					transaction.DeleteRange(key, []byte("l"))
+					maps.DeleteFunc(expected, func(other string, _ []byte) bool { return other >= string(key) })
+				case operation == 1:
+					actual := map[string][]byte{}
+					for key, value := range transaction.Scan([]byte("k"), []byte("l")) {
+						actual[string(key)] = append([]byte{}, value...)
+					}
+					require.Equal(t, expected, actual)
+				case operation < 8:
+					transaction.Delete(key)
+					delete(expected, string(key))
+				case operation < 24:
+					expected[string(key)] = drawValue(random)
+					transaction.Set(key, expected[string(key)])
+				default:
+					require.Equal(t, expected[string(key)], transaction.Get(key))
+				}
 			}
 		})
 	}
@@ -36,6 +69,7 @@ func TestUpdatesReadWhatTheDatabaseHolds(t *testing.T) {
 func TestSnapshotsReadTheirOwnStateDuringUpdates(t *testing.T) {
 	store := openStore(t, t.TempDir())
 	defer func() { require.NoError(t, store.Close()) }()
+	store.cache.maxGenerationSize = 4 * entryOverhead
 	drawKey := func(random *rand.Rand) []byte { return []byte{'k', byte(random.IntN(8))} }
 	var readers sync.WaitGroup
 	defer readers.Wait()
@@ -61,7 +95,7 @@ func TestSnapshotsReadTheirOwnStateDuringUpdates(t *testing.T) {
 		})
 	}
 	random := rand.New(rand.NewPCG(1, 2))
-	for index := range 3000 {
+	for range 3000 {
 		key := drawKey(random)
 		before := store.NewSnapshot()
 		oldValue := store.Get(key)
@@ -72,7 +106,7 @@ func TestSnapshotsReadTheirOwnStateDuringUpdates(t *testing.T) {
 			case operation < 6:
 				transaction.Delete(key)
 			default:
-				transaction.Set(key, []byte{byte(index)})
+				transaction.Set(key, drawValue(random))
 			}
 		})
 		after := store.NewSnapshot()

@@ -64,7 +64,7 @@ func openDatabase(path string, onFatal func(error)) (*Store, error) {
 	}
 	store := &Store{
 		Reader: pebblekv.NewReader(database, monitor.checkError), database: database,
-		monitor: monitor, continuity: pebblekv.Continuity{Label: databaseDirectory},
+		monitor: monitor, continuity: pebblekv.Continuity{Label: databaseDirectory}, cache: newValueCache(),
 	}
 	if err := store.continuity.VerifyStore(store); err != nil {
 		return nil, errors.Join(err, database.Close())

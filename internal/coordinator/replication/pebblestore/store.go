@@ -4,9 +4,11 @@ package pebblestore
 
 import (
 	"errors"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/base/kv/pebblekv"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 )
@@ -18,46 +20,74 @@ type Store struct {
 	lock       *pebble.Lock
 	monitor    *monitor
 	continuity pebblekv.Continuity
-	cache      valueMap
-	readCache  readCache
+	cache      *valueCache
 }
 
 // Update implements core.Store.
 func (s *Store) Update(isSynced bool, update func(core.Transaction)) {
-	batch := s.database.NewIndexedBatch()
-	transaction := pebblekv.NewWriter(batch, s.monitor.checkError)
-	defer transaction.Close()
-	writes := &writeSet{Transaction: transaction}
-	update(cachedTransaction{writes, &s.cache})
-	s.continuity.RecordUpdate(writes)
-	s.readCache.startCommit(writes)
-	defer s.readCache.finishCommit()
-	s.monitor.checkError(batch.Commit(&pebble.WriteOptions{Sync: isSynced}))
+	s.commitUpdate(isSynced, func(t *transaction) { update(t) })
 }
 
-// SetPairs implements core.Store. It builds no index of the batch, and empties the caches instead of
-// updating them.
+func (s *Store) commitUpdate(isSynced bool, update func(*transaction)) {
+	t := &transaction{store: s, number: s.cache.startUpdate(), batch: s.database.NewBatch()}
+	defer s.cache.finishUpdate()
+	defer func() { t.getWriter().Close() }()
+	update(t)
+	s.continuity.RecordUpdate(t)
+	s.monitor.checkError(t.batch.Commit(&pebble.WriteOptions{Sync: isSynced}))
+}
+
+// SetPairs implements core.Store. It adds no pair to the cache.
 func (s *Store) SetPairs(prefix byte, pairs []core.Pair) {
-	batch := s.database.NewBatch()
-	transaction := pebblekv.NewWriter(batch, s.monitor.checkError)
-	defer transaction.Close()
-	key := []byte{prefix}
-	for _, pair := range pairs {
-		key = append(key[:1], pair.Key...)
-		transaction.Set(key, pair.Value)
-	}
-	s.continuity.RecordUpdate(transaction)
-	s.cache = valueMap{}
-	s.readCache.startCommit(&writeSet{hasRange: true})
-	defer s.readCache.finishCommit()
-	s.monitor.checkError(batch.Commit(pebble.NoSync))
+	s.commitUpdate(false, func(t *transaction) {
+		s.cache.recordRangeWrite([]byte{prefix}, []byte{prefix + 1})
+		key := []byte{prefix}
+		for _, pair := range pairs {
+			key = append(key[:1], pair.Key...)
+			t.getWriter().Set(key, pair.Value)
+		}
+	})
 }
 
 // NewSnapshot implements core.Store.
 func (s *Store) NewSnapshot() core.Snapshot {
-	commitCount := s.readCache.getCommitCount()
-	snapshot := pebblekv.NewReader(s.database.NewSnapshot(), s.monitor.checkError)
-	return cachedSnapshot{snapshot, &s.readCache, commitCount}
+	minNumber := s.cache.getFinishedNumber()
+	return cachedSnapshot{pebblekv.NewReader(s.database.NewSnapshot(), s.monitor.checkError), s.cache, minNumber}
+}
+
+// cachedSnapshot shows update minNumber or a later one.
+type cachedSnapshot struct {
+	core.Snapshot
+	cache     *valueCache
+	minNumber uint64
+}
+
+func (s cachedSnapshot) Get(key []byte) []byte {
+	value, isCached, _ := s.cache.findValue(key, s.minNumber)
+	if !isCached {
+		value = s.Snapshot.Get(key)
+		s.cache.addValue(key, value, s.minNumber)
+	}
+	return value
+}
+
+// NewPrefetchReader returns a reader whose Get spares a later Update the lookup. Any goroutine may use it, but its
+// reads are not of one state, and may show an update in progress.
+func (s *Store) NewPrefetchReader() kv.Reader { return prefetchReader{s.Reader, s.cache} }
+
+type prefetchReader struct {
+	kv.Reader
+	cache *valueCache
+}
+
+func (r prefetchReader) Get(key []byte) []byte {
+	value, isCached, _ := r.cache.findValue(key, math.MaxUint64)
+	if !isCached {
+		minNumber := r.cache.getFinishedNumber()
+		value = r.Reader.Get(key)
+		r.cache.addValue(key, value, minNumber)
+	}
+	return value
 }
 
 // Close closes the database. Every snapshot must be closed first.

@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// maxDecodedPanelCount exceeds the leader's backlog. Only a replaced state leaves entries behind.
+const maxDecodedPanelCount = 1 << 16
+
+// decodedPanel is an immutable pending panel, with the records from which it follows.
+type decodedPanel struct {
+	state panel.State
+	// encodedScores holds the encoding of each element of state.Scores.
+	encodedScores []cbor.RawMessage
+	eventIndex    uint64
+	records       panelRecords
+}
+
+// panelRecords holds a release's values in pendingPanels, releases and events.
+type panelRecords struct{ pending, release, event []byte }
+
+// panelCache holds one replica's pending panels by sequence. An entry is used only if the store has equal records,
+// so it cannot make replicas differ. It is safe for concurrent use.
+type panelCache struct {
+	mutex  sync.Mutex
+	panels map[uint64]*decodedPanel
+}
+
+func (c *panelCache) findPanel(sequence uint64) *decodedPanel {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.panels[sequence]
+}
+
+func (c *panelCache) addPanel(decoded *decodedPanel) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.panels == nil || len(c.panels) >= maxDecodedPanelCount {
+		c.panels = map[uint64]*decodedPanel{}
+	}
+	c.panels[decoded.state.Sequence] = decoded
+}
+
+func (c *panelCache) deletePanels(decided []protocol.Release) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range decided {
+		delete(c.panels, decided[index].Sequence)
+	}
+}
+
+// loadDecodedPanel is GetPanel, but returns nil unless the release is pending. It reads the same keys.
+func (tx *transaction) loadDecodedPanel(sequence uint64) *decodedPanel {
+	key := encodeAscending(sequence)
+	records := panelRecords{pending: pendingPanels.getEncoded(tx, key)}
+	if records.pending == nil {
+		return nil
+	}
+	records.release = releases.getEncoded(tx, key)
+	var cached *decodedPanel
+	if tx.memory != nil {
+		cached = tx.memory.panels.findPanel(sequence)
+	}
+	if cached != nil &&
+		bytes.Equal(cached.records.pending, records.pending) && bytes.Equal(cached.records.release, records.release) &&
+		bytes.Equal(cached.records.event, events.getEncoded(tx, encodeAscending(cached.eventIndex))) &&
+		cached.state.Policy == getSharedEvent(tx, cached.state.PolicyIndex).Policy {
+		return cached
+	}
+	state := loadPanel(tx, pendingPanels.decodeRecord(records.pending))
+	eventIndex := releases.decodeRecord(records.release).EventIndex
+	records.event = events.getEncoded(tx, encodeAscending(eventIndex))
+	return &decodedPanel{state, encodeScores(state.Scores), eventIndex, records}
+}
+
+// savePanel stores the scores of decoded, whose other records must be stored already.
+func (tx *transaction) savePanel(decoded *decodedPanel) {
+	state := &decoded.state
+	decoded.records.pending = codec.Marshal(newEncodedScoreSet(state, decoded.encodedScores))
+	pendingPanels.setEncoded(tx, encodeAscending(state.Sequence), decoded.records.pending)
+	if tx.memory != nil {
+		tx.memory.panels.addPanel(decoded)
+	}
+	tx.result.Panels = append(tx.result.Panels, *state)
+}
+
+// addScores returns the panel with the new scores of set, and the encodings of those.
+func (tx *transaction) addScores(
+	old *decodedPanel, set *protocol.ScoreSet,
+) (next *decodedPanel, encodedAdditions []cbor.RawMessage, err error) {
+	next = new(*old)
+	listValidators := func(count int) []string { return tx.prepared.listValidators(&old.state, count) }
+	added, err := next.state.AddScores(set, listValidators, func(score protocol.Signed[protocol.Score]) error {
+		return verifySignature(tx, score.Statement.Validator, score.Statement.ContentDigest, score)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	next.encodedScores = slices.Grow(slices.Clip(old.encodedScores), len(added))
+	encodedSet := tx.prepared.encodedScores
+	if len(encodedSet) != len(set.Scores) {
+		encodedSet = encodeScores(set.Scores)
+	}
+	// added is in the order of set, and has the first score of each validator.
+	index := 0
+	for _, score := range added {
+		for set.Scores[index].Validator != score.Validator {
+			index++
+		}
+		next.encodedScores = append(next.encodedScores, encodedSet[index])
+	}
+	return next, next.encodedScores[len(old.encodedScores):], nil
+}
+
+// encodeScores keeps a nil list nil, whose encoding is not that of an empty one.
+func encodeScores(scores []protocol.ScoreRecord) (encoded []cbor.RawMessage) {
+	for index := range scores {
+		encoded = append(encoded, codec.Marshal(&scores[index]))
+	}
+	return encoded
+}
+
+// encodedScoreSet has the encoding of protocol.ScoreSet.
+type encodedScoreSet struct {
+	_            struct{} `cbor:",toarray"`
+	Sequence     uint64
+	InvitedCount int
+	Scores       []cbor.RawMessage
+}
+
+func newEncodedScoreSet(state *panel.State, scores []cbor.RawMessage) *encodedScoreSet {
+	return &encodedScoreSet{Sequence: state.Sequence, InvitedCount: state.InvitedCount, Scores: scores}
+}
+
+// scoresEvent has the encoding of a protocol.Event with Scores.
+type scoresEvent struct {
+	protocol.Event
+	Scores *encodedScoreSet `cbor:"13,keyasint"`
+}
