@@ -241,6 +241,9 @@ func BenchmarkApplyBlocks(b *testing.B) {
 			require.NoError(b, entry.Err)
 		}
 	}
+	startTime := time.Now()
+	store.NewSnapshot().Close() // It waits for the last commit.
+	applyTime += time.Since(startTime)
 	releaseCount := float64(releasesPerBlock * len(commands))
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(applyTime.Microseconds())/releaseCount, "apply-us/release")

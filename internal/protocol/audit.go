@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"crypto/sha256"
+
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -73,7 +75,10 @@ type Event struct {
 
 // ExtendTrailHash returns the hash of a trail after one more event, given in its binary encoding.
 func ExtendTrailHash(hash digest.Digest, encodedEvent []byte) digest.Digest {
-	return digest.Sum(append(hash[:], encodedEvent...))
+	hasher := sha256.New()
+	hasher.Write(hash[:])
+	hasher.Write(encodedEvent)
+	return digest.Digest(hasher.Sum(hash[:0]))
 }
 
 // Policy is an immutable snapshot of how a table is screened. Many releases refer to one.

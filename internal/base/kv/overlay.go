@@ -14,6 +14,7 @@ type Overlay struct {
 	entries map[string]*overlayEntry
 	// written holds the entries with isWritten.
 	written []*overlayEntry
+	unused  []overlayEntry
 }
 
 // overlayEntry has OldValue if isRead, and NewValue if isWritten.
@@ -33,12 +34,23 @@ func NewOverlay(base Reader) *Overlay {
 	return &Overlay{base: base, entries: map[string]*overlayEntry{}}
 }
 
+// Reserve allocates room for keyCount keys. It must precede any read or write.
+func (o *Overlay) Reserve(keyCount int) {
+	o.entries, o.unused = make(map[string]*overlayEntry, keyCount), make([]overlayEntry, keyCount)
+	o.written = make([]*overlayEntry, 0, keyCount)
+}
+
 func (o *Overlay) getEntry(key []byte) *overlayEntry {
 	entry := o.entries[string(key)]
-	if entry == nil {
-		entry = &overlayEntry{Change: Change{Key: string(key)}}
-		o.entries[entry.Key] = entry
+	if entry != nil {
+		return entry
 	}
+	if len(o.unused) == 0 {
+		o.unused = make([]overlayEntry, 16)
+	}
+	entry, o.unused = &o.unused[0], o.unused[1:]
+	entry.Key = string(key)
+	o.entries[entry.Key] = entry
 	return entry
 }
 

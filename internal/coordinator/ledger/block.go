@@ -6,6 +6,9 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
+// keysPerEntry is about the number of keys that a BlockEntry reads or writes, beyond those that all share.
+const keysPerEntry = 10
+
 // Block applies, in order, what the storage nodes submitted during one tick. Each entry has the effect
 // and the outcome that it would have as a command of its own, so a refused one affects no other.
 type Block []BlockEntry
@@ -32,6 +35,7 @@ type BlockResult struct {
 
 func (c Block) apply(tx *transaction) ([]BlockResult, error) {
 	leader := tx.actor
+	tx.blockVersion = GetClusterVersion(tx)
 	results := make([]BlockResult, len(c))
 	preparedEntries := tx.getPreparedEntries(c)
 	for index, entry := range c {

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
@@ -19,7 +17,7 @@ const maxDecodedPanelCount = 1 << 16
 type decodedPanel struct {
 	state panel.State
 	// encodedScores holds the encoding of each element of state.Scores.
-	encodedScores []cbor.RawMessage
+	encodedScores [][]byte
 	eventIndex    uint64
 	records       panelRecords
 }
@@ -84,7 +82,7 @@ func (tx *transaction) loadDecodedPanel(sequence uint64) *decodedPanel {
 // savePanel stores the scores of decoded, whose other records must be stored already.
 func (tx *transaction) savePanel(decoded *decodedPanel) {
 	state := &decoded.state
-	decoded.records.pending = codec.Marshal(newEncodedScoreSet(state, decoded.encodedScores))
+	decoded.records.pending = appendScoreSet(nil, state, decoded.encodedScores)
 	pendingPanels.setEncoded(tx, encodeAscending(state.Sequence), decoded.records.pending)
 	if tx.memory != nil {
 		tx.memory.panels.addPanel(decoded)
@@ -95,7 +93,7 @@ func (tx *transaction) savePanel(decoded *decodedPanel) {
 // addScores returns the panel with the new scores of set, and the encodings of those.
 func (tx *transaction) addScores(
 	old *decodedPanel, set *protocol.ScoreSet,
-) (next *decodedPanel, encodedAdditions []cbor.RawMessage, err error) {
+) (next *decodedPanel, encodedAdditions [][]byte, err error) {
 	next = new(*old)
 	listValidators := func(count int) []string { return tx.prepared.listValidators(&old.state, count) }
 	added, err := next.state.AddScores(set, listValidators, func(score protocol.Signed[protocol.Score]) error {
@@ -120,28 +118,49 @@ func (tx *transaction) addScores(
 	return next, next.encodedScores[len(old.encodedScores):], nil
 }
 
-// encodeScores keeps a nil list nil, whose encoding is not that of an empty one.
-func encodeScores(scores []protocol.ScoreRecord) (encoded []cbor.RawMessage) {
+func encodeScores(scores []protocol.ScoreRecord) [][]byte {
+	encoded := make([][]byte, len(scores))
 	for index := range scores {
-		encoded = append(encoded, codec.Marshal(&scores[index]))
+		encoded[index] = codec.Marshal(&scores[index])
 	}
 	return encoded
 }
 
-// encodedScoreSet has the encoding of protocol.ScoreSet.
-type encodedScoreSet struct {
-	_            struct{} `cbor:",toarray"`
-	Sequence     uint64
-	InvitedCount int
-	Scores       []cbor.RawMessage
+// The two encoders below join encoded scores, which the library would validate again. A test compares them with it.
+
+// appendScoreSet appends the encoding of a protocol.ScoreSet of state, whose Scores are nil if scores is empty.
+func appendScoreSet(buffer []byte, state *panel.State, scores [][]byte) []byte {
+	// The margin holds the heads, and the verdict of an event.
+	size := 128
+	for _, score := range scores {
+		size += len(score)
+	}
+	buffer = codec.AppendArrayHead(slices.Grow(buffer, size), 3)
+	buffer = codec.AppendInteger(codec.AppendUnsigned(buffer, state.Sequence), int64(state.InvitedCount))
+	if len(scores) == 0 {
+		return append(buffer, codec.Null)
+	}
+	buffer = codec.AppendArrayHead(buffer, len(scores))
+	for _, score := range scores {
+		buffer = append(buffer, score...)
+	}
+	return buffer
 }
 
-func newEncodedScoreSet(state *panel.State, scores []cbor.RawMessage) *encodedScoreSet {
-	return &encodedScoreSet{Sequence: state.Sequence, InvitedCount: state.InvitedCount, Scores: scores}
-}
-
-// scoresEvent has the encoding of a protocol.Event with Scores.
-type scoresEvent struct {
-	protocol.Event
-	Scores *encodedScoreSet `cbor:"13,keyasint"`
+// encodeScoresEvent returns the encoding of event with Scores. Its other fields are Index, TimeMs and Verdict, because
+// only a coordinator records scores.
+func encodeScoresEvent(event *protocol.Event, state *panel.State, scores [][]byte) []byte {
+	const indexKey, timeKey, scoresKey, verdictKey = 1, 2, 13, 14
+	fieldCount := 3
+	if event.Verdict != nil {
+		fieldCount++
+	}
+	buffer := codec.AppendMapHead(make([]byte, 0, 32), fieldCount)
+	buffer = codec.AppendUnsigned(codec.AppendUnsigned(buffer, indexKey), event.Index)
+	buffer = codec.AppendInteger(codec.AppendUnsigned(buffer, timeKey), event.TimeMs)
+	buffer = appendScoreSet(codec.AppendUnsigned(buffer, scoresKey), state, scores)
+	if event.Verdict != nil {
+		buffer = append(codec.AppendUnsigned(buffer, verdictKey), codec.Marshal(event.Verdict)...)
+	}
+	return buffer
 }

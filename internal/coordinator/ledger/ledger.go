@@ -60,6 +60,8 @@ type transaction struct {
 	memory *blockMemory
 	// preparedBlock is nil unless a Prefetcher has prepared that Block.
 	preparedBlock *preparedBlock
+	// blockVersion is the cluster version during a Block, whose entries ask for it often, and otherwise zero.
+	blockVersion protocol.ClusterVersion
 	// prepared belongs to the entry of a Block that is being applied.
 	prepared preparedEntry
 }
@@ -160,6 +162,9 @@ func TryCommand(store kv.Reader, command []byte) (result *Result, hasChanges boo
 
 func runCommand(store kv.Reader, command parsedCommand, skipsSignatures bool) (*Result, []kv.Change) {
 	overlay := kv.NewOverlay(store)
+	if block, isBlock := command.value.(Block); isBlock {
+		overlay.Reserve(keysPerEntry * len(block))
+	}
 	tx := &transaction{ReadWriter: sealGuard{overlay}, skipsSignatures: skipsSignatures}
 	var result *Result
 	if err := catchReadFailure(func() { result = applyCommand(tx, command) }); err != nil {

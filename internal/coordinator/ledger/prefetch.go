@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -145,7 +143,7 @@ type preparedBlock struct {
 type preparedEntry struct {
 	// verifiedContent is the entry's element of the result of verifyBlock.
 	verifiedContent *digest.Digest
-	encodedScores   []cbor.RawMessage
+	encodedScores   [][]byte
 	// validators begins the order of the panel with submission and policy, which are immutable.
 	validators []string
 	submission *protocol.Submission

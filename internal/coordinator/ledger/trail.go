@@ -60,18 +60,18 @@ func GetPolicy(store kv.Reader, index uint64) (protocol.Policy, error) {
 
 // appendEvent sets the index, time and actor of event, appends it to the audit trail, and returns its encoding.
 func (tx *transaction) appendEvent(event *protocol.Event) []byte {
-	return tx.appendEventAs(event, event)
+	return tx.appendEncodedEvent(event, func() []byte { return codec.Marshal(event) })
 }
 
-// appendEventAs is appendEvent for a record that contains event.
-func (tx *transaction) appendEventAs(event *protocol.Event, record any) []byte {
+// appendEncodedEvent is appendEvent with a function that encodes the completed event.
+func (tx *transaction) appendEncodedEvent(event *protocol.Event, encode func() []byte) []byte {
 	head := trailHead.get(tx)
 	event.Index = head.EventCount
 	event.TimeMs = tx.timeMs
 	if tx.actor.Role != protocol.RoleCoordinator {
 		event.Actor = tx.actor.Name
 	}
-	encoded := codec.Marshal(record)
+	encoded := encode()
 	events.setEncoded(tx, encodeAscending(event.Index), encoded)
 	trailHead.set(tx, TrailHead{EventCount: event.Index + 1, Hash: protocol.ExtendTrailHash(head.Hash, encoded)})
 	return encoded

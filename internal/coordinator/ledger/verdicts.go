@@ -27,13 +27,14 @@ func (c RecordScores) apply(tx *transaction) (protocol.ReleaseState, error) {
 		return protocol.StatePending, err
 	}
 	state := &decoded.state
-	event := &scoresEvent{Scores: newEncodedScoreSet(state, added)}
+	event := new(protocol.Event)
+	encodeEvent := func() []byte { return encodeScoresEvent(event, state, added) }
 	outcome := state.DecideState()
 	switch outcome {
 	case protocol.StatePending:
 		// Split scores can use up what remains of a roster.
 		if tx.hasLostQuorum(state) {
-			tx.appendEventAs(&event.Event, event)
+			tx.appendEncodedEvent(event, encodeEvent)
 			tx.appendEvent(&protocol.Event{Verdict: tx.cancelRelease(state, lostQuorumReason)})
 			return protocol.StateRejected, nil
 		}
@@ -53,7 +54,7 @@ func (c RecordScores) apply(tx *transaction) (protocol.ReleaseState, error) {
 			describeFailure(table.ReferenceChecks[findMostFailedCheck(state)]),
 		)
 	}
-	tx.appendEventAs(&event.Event, event)
+	tx.appendEncodedEvent(event, encodeEvent)
 	return outcome, nil
 }
 

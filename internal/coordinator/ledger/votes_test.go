@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -73,5 +75,23 @@ func TestDissentsCountEachGeneratorOnce(t *testing.T) {
 	} {
 		actual, _ := dissentRecords.get(tx, validator)
 		require.Equal(t, expected, actual)
+	}
+}
+
+func TestJoinedScoresHaveTheEncodingOfTheLibrary(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	drawNumber := func() uint64 { return 1<<random.IntN(64) - random.Uint64N(2) }
+	for range 500 {
+		state := &panel.State{Submission: &protocol.Submission{Sequence: drawNumber()}, InvitedCount: random.IntN(300)}
+		set := &protocol.ScoreSet{Sequence: state.Sequence, InvitedCount: state.InvitedCount}
+		for range random.IntN(30) {
+			set.Scores = append(set.Scores, protocol.ScoreRecord{Statistics: check.Statistics{random.Float64()}})
+		}
+		event := &protocol.Event{Index: drawNumber(), TimeMs: int64(drawNumber()) * (1 - 2*random.Int64N(2)), Scores: set}
+		if random.IntN(2) == 0 {
+			event.Verdict = &protocol.Verdict{Sequence: state.Sequence, State: protocol.StateRejected, Reason: "reason"}
+		}
+		require.Equal(t, codec.Marshal(set), appendScoreSet(nil, state, encodeScores(set.Scores)))
+		require.Equal(t, codec.Marshal(event), encodeScoresEvent(event, state, encodeScores(set.Scores)))
 	}
 }

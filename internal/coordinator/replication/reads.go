@@ -14,7 +14,7 @@ type readGroup struct {
 	err  error
 }
 
-// WaitForReadIndex returns nil once View shows every command that was committed before the call.
+// WaitForReadIndex returns nil once View shows every command that was acknowledged before the call.
 // Only the leader serves it. Concurrent calls share a heartbeat round, and no clock is trusted.
 func (r *Replica) WaitForReadIndex(ctx context.Context) error {
 	if status, _ := r.GetStatus(); !status.IsLeader {

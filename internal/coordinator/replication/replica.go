@@ -81,6 +81,8 @@ type Replica struct {
 	events    chan func()
 	proposals chan core.Proposal
 	stopped   chan struct{}
+	// The node has at most one sync in progress.
+	syncRequests, syncResults chan struct{}
 	// iterationCount lets the watchdog see that Run is blocked.
 	iterationCount       atomic.Uint64
 	published            atomic.Pointer[publication]
@@ -111,13 +113,15 @@ func Open(config Config) (*Replica, error) {
 	}
 	identity := config.Client.Identity
 	replica := &Replica{
-		self:       protocol.Node{Name: identity.Name, Address: identity.Address},
-		markerPath: filepath.Join(identity.Directory, startedMarker),
-		store:      store,
-		transport:  newTransport(config.Client),
-		events:     make(chan func(), queueLength),
-		proposals:  make(chan core.Proposal, queueLength),
-		stopped:    make(chan struct{}),
+		self:         protocol.Node{Name: identity.Name, Address: identity.Address},
+		markerPath:   filepath.Join(identity.Directory, startedMarker),
+		store:        store,
+		transport:    newTransport(config.Client),
+		events:       make(chan func(), queueLength),
+		proposals:    make(chan core.Proposal, queueLength),
+		stopped:      make(chan struct{}),
+		syncRequests: make(chan struct{}, 1),
+		syncResults:  make(chan struct{}, 1),
 	}
 	storageAddresses, _ := profilestore.LoadStorageAddresses(
 		identity.Directory,
@@ -143,6 +147,7 @@ func Open(config Config) (*Replica, error) {
 			return saveDiscardedLog(config.Directory, end, chunks)
 		},
 		Store:     store,
+		StartSync: func() { replica.syncRequests <- struct{}{} },
 		Random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:    slog.With("replica", identity.Name),
 		Send:      replica.transport.sendMessage,
@@ -209,6 +214,8 @@ func (r *Replica) NewPrefetchReader() kv.Reader {
 type response struct {
 	result any
 	err    error
+	// index is that of the applied state which result shows.
+	index uint64
 }
 
 // Propose replicates command and returns the result of applying it, once that is acknowledged. Only an
@@ -223,7 +230,9 @@ func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
 		)
 	}
 	done := make(chan response, 1)
-	proposal := core.Proposal{Command: command, Finish: func(result any, err error) { done <- response{result, err} }}
+	proposal := core.Proposal{Command: command, Finish: func(result any, err error) {
+		done <- response{result, err, r.node.GetAppliedIndex()}
+	}}
 	return submitRequest(ctx, r, r.proposals, proposal, done)
 }
 
@@ -274,7 +283,7 @@ func queryNode[Result any](ctx context.Context, r *Replica, query func() (Result
 
 func (r *Replica) callNode(ctx context.Context, call func(finish func(error))) error {
 	done := make(chan response, 1)
-	event := func() { call(func(err error) { done <- response{err: err} }) }
+	event := func() { call(func(err error) { done <- response{err: err, index: r.node.GetAppliedIndex()} }) }
 	_, err := submitRequest(ctx, r, r.events, event, done)
 	return err
 }
@@ -301,7 +310,7 @@ func submitRequest[Request any](
 		if response.err != nil {
 			return nil, response.err
 		}
-		if err := r.waitForAcknowledgment(ctx, r.viewAtIndex(func(kv.Reader) {}), snapshotCount); err != nil {
+		if err := r.waitForAcknowledgment(ctx, response.index, snapshotCount); err != nil {
 			unknown := protocol.NewError(protocol.CodeOutcomeUnknown,
 				"the command was committed, but %s", protocol.ConvertError(err).Message)
 			unknown.IsRecoveryBlocked = protocol.ConvertError(err).IsRecoveryBlocked

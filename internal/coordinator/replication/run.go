@@ -32,6 +32,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	background, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { r.watchForStalls(background) })
+	group.Go(func() { r.syncStore(background) })
 	group.Go(func() { r.scrubStore(background) })
 	group.Go(func() { r.writeStartedMarker(background) })
 	defer func() {
@@ -57,8 +58,8 @@ func (r *Replica) Run(ctx context.Context) error {
 	})
 }
 
-// driveNode feeds the node until ctx ends or isDone. Everything that was queued during one
-// Flush shares the next, which is the group commit.
+// driveNode feeds the node until ctx ends or isDone. Everything that was written during one
+// sync shares the next, which is the group commit.
 func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
 	// A Ticker drops the ticks that a paused or starved process misses, so that such a process
 	// reads its queued heartbeats before it suspects the leader.
@@ -74,6 +75,8 @@ func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
 		case <-ticker.C:
 			r.node.Tick()
 		case <-unfinished:
+		case <-r.syncResults:
+			r.node.FinishSync()
 		case event := <-r.events:
 			event()
 		case proposal := <-r.proposals:
@@ -96,6 +99,18 @@ func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
 		r.publishStatus()
 	}
 	return nil
+}
+
+func (r *Replica) syncStore(ctx context.Context) {
+	for {
+		select {
+		case <-r.syncRequests:
+			r.store.Sync()
+			r.syncResults <- struct{}{}
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // writeStartedMarker records the first recovery, so that an empty data directory is never again

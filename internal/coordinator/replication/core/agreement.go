@@ -42,6 +42,9 @@ func GetAppliedIndex(store kv.Reader) uint64 {
 	return stored.Applied.Index
 }
 
+// GetAppliedIndex returns the index of the last entry that the node has applied. Callbacks may call it.
+func (n *Node) GetAppliedIndex() uint64 { return n.log.metadata.Applied.Index }
+
 // GetDivergence returns an error once this replica's state is known to differ from that of a
 // majority. The driver must stop it.
 func (n *Node) GetDivergence() error { return n.divergence }

@@ -49,9 +49,7 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 				outcomes = append(outcomes, applied)
 			}
 		}
-		stored := &n.log.metadata
-		stored.Applied = getPosition(entries[len(entries)-1])
-		stored.Commit = max(stored.Commit, stored.Applied.Index)
+		n.log.recordApplied(getPosition(entries[len(entries)-1]))
 	})
 	if n.leadership != nil {
 		n.trackArchives(entries)

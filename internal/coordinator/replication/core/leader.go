@@ -50,10 +50,9 @@ type leadership struct {
 
 // readRound is a group of reads that share one confirmation of leadership.
 type readRound struct {
-	sequence uint64
-	// index is zero until a quorum has confirmed the round.
-	index uint64
-	reads []func(error)
+	sequence    uint64
+	isConfirmed bool
+	reads       []func(error)
 }
 
 func (n *Node) startLeadership() {
@@ -147,8 +146,8 @@ func (n *Node) proposeEntries(entries []*raftpb.Entry) {
 	}
 }
 
-// RequestReadIndex calls finish with nil once Store shows every command that was committed,
-// by any leader, before this call.
+// RequestReadIndex calls finish with nil once Store shows every command that was acknowledged, by any leader, before
+// this call. A leader acknowledges only what it has applied, so it need not apply the other committed commands first.
 func (n *Node) RequestReadIndex(finish func(error)) {
 	switch {
 	case !n.isServing():
@@ -188,13 +187,13 @@ func (n *Node) finishReads(confirmed []raft.ReadState) {
 	for _, state := range confirmed {
 		for index := range leader.readRounds {
 			if round := &leader.readRounds[index]; round.sequence == binary.BigEndian.Uint64(state.RequestCtx) {
-				round.index = state.Index
+				round.isConfirmed = true
 			}
 		}
 	}
 	for len(leader.readRounds) > 0 {
 		round := leader.readRounds[0]
-		if round.index == 0 || round.index > n.log.metadata.Applied.Index {
+		if !round.isConfirmed {
 			return
 		}
 		leader.readRounds = leader.readRounds[1:]

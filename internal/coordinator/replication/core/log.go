@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -49,6 +51,9 @@ type raftLog struct {
 	store      Store
 	metadata   metadata
 	membership Membership
+	// unapplied holds a suffix of the entries that are not applied, or none. Reading them from store would wait for
+	// its last update.
+	unapplied []*raftpb.Entry
 	// sizeMarks is nil until getSizeMarks has loaded it.
 	sizeMarks    []uint64
 	unmarkedSize uint64
@@ -85,6 +90,8 @@ func (l *raftLog) appendEntries(transaction Transaction, entries []*raftpb.Entry
 		transaction.Set(makeEntryKey(entry.GetIndex()), encodeEntry(entry))
 	}
 	l.metadata.Last = last
+	isReplaced := func(entry *raftpb.Entry) bool { return entry.GetIndex() >= entries[0].GetIndex() }
+	l.unapplied = append(slices.DeleteFunc(l.unapplied, isReplaced), entries...)
 }
 
 // compactThrough deletes the entries up to and including position.
@@ -100,6 +107,7 @@ func (l *raftLog) resetTo(transaction Transaction, position Position) {
 	l.metadata.Applied = position
 	l.metadata.Last = position
 	l.metadata.Commit = position.Index
+	l.unapplied = nil
 	l.setSizeMarks(transaction, []uint64{})
 }
 
@@ -109,13 +117,31 @@ func (l *raftLog) hasEntry(position Position) bool {
 }
 
 func (l *raftLog) scanUnappliedEntries() iter.Seq[*raftpb.Entry] {
+	return l.scanEntries(l.metadata.Applied.Index+1, math.MaxUint64)
+}
+
+// scanEntries yields the entries with start <= index < end.
+func (l *raftLog) scanEntries(start, end uint64) iter.Seq[*raftpb.Entry] {
+	if len(l.unapplied) > 0 && start >= l.unapplied[0].GetIndex() {
+		first, count := l.unapplied[0].GetIndex(), uint64(len(l.unapplied))
+		return slices.Values(l.unapplied[min(start-first, count):min(end-first, count)])
+	}
 	return func(yield func(*raftpb.Entry) bool) {
-		for key, value := range l.store.Scan(makeEntryKey(l.metadata.Applied.Index+1), []byte{entryPrefix + 1}) {
+		for key, value := range l.store.Scan(makeEntryKey(start), makeEntryKey(end)) {
 			if !yield(decodeEntry(binary.BigEndian.Uint64(key[1:]), value)) {
 				return
 			}
 		}
 	}
+}
+
+// recordApplied must be called in the update that applies the entries through position.
+func (l *raftLog) recordApplied(position Position) {
+	l.metadata.Applied = position
+	l.metadata.Commit = max(l.metadata.Commit, position.Index)
+	l.unapplied = slices.DeleteFunc(l.unapplied, func(entry *raftpb.Entry) bool {
+		return entry.GetIndex() <= position.Index
+	})
 }
 
 // InitialState implements raft.Storage.
@@ -135,12 +161,12 @@ func (l *raftLog) Entries(start, end, maxSize uint64) ([]*raftpb.Entry, error) {
 	}
 	var entries []*raftpb.Entry
 	var size uint64
-	for key, value := range l.store.Scan(makeEntryKey(start), makeEntryKey(end)) {
-		size += uint64(len(value))
+	for entry := range l.scanEntries(start, end) {
+		size += uint64(entryHeaderSize + len(entry.Data))
 		if size > maxSize && len(entries) > 0 {
 			return entries, nil
 		}
-		entries = append(entries, decodeEntry(binary.BigEndian.Uint64(key[1:]), value))
+		entries = append(entries, entry)
 	}
 	if uint64(len(entries)) != end-start {
 		return nil, fmt.Errorf("the log holds %d entries in [%d, %d)", len(entries), start, end)

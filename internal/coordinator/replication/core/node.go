@@ -62,6 +62,8 @@ type Config struct {
 	// Random must yield a different sequence at every start.
 	Random *rand.Rand
 	Logger *slog.Logger
+	// StartSync makes the updates of Store so far durable without blocking, and then calls FinishSync.
+	StartSync func()
 	// Send delivers to any coordinator at the address if receiver has no name.
 	Send func(receiver protocol.Node, message *Message)
 	// SendPromise calls protocol.Promise, and passes the answer to ReceiveReport.
@@ -143,6 +145,7 @@ type Node struct {
 	installer *installer
 	raft      *raft.RawNode
 
+	logSync    logSync
 	election   election
 	leadership *leadership
 	agreement  agreement
@@ -196,6 +199,7 @@ func (n *Node) Tick() {
 	n.tickCount++
 	n.expireExports()
 	n.storeAcknowledged()
+	n.tickSync()
 	switch {
 	case n.copier != nil:
 		n.tickCopy()

@@ -41,6 +41,7 @@ func (n *Node) startRaft(term uint64) {
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
+		AsyncStorageWrites:        true,
 		Logger:                    raftLogger,
 	})
 	assertNoError(err)
@@ -67,6 +68,7 @@ func (n *Node) adoptTerm(term uint64) {
 
 func (n *Node) stopRaft() {
 	n.raft = nil
+	n.logSync.responses = nil
 	n.election = election{}
 	n.endLeadership()
 }
@@ -130,8 +132,7 @@ func isLeaderMessage(message *raftpb.Message) bool {
 	return kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
 }
 
-// Flush persists, sends and applies the effects of the preceding calls. All the entries that
-// they appended share one sync.
+// Flush writes, sends and applies the effects of the preceding calls, except those that wait for FinishSync.
 func (n *Node) Flush() {
 	for n.FlushPart() {
 	}
@@ -162,43 +163,25 @@ func (n *Node) processReady(ready raft.Ready) {
 			n.sendRaft(message)
 		}
 	}
-	// Committed entries that are already stored need not wait for the sync of later ones.
-	committed := ready.CommittedEntries
-	storedCount := len(committed)
-	for storedCount > 0 && len(ready.Entries) > 0 && committed[storedCount-1].GetIndex() >= ready.Entries[0].GetIndex() {
-		storedCount--
-	}
-	n.applyEntries(committed[:storedCount])
 	n.persistReady(ready)
 	for _, message := range ready.Messages {
-		if !isLeaderMessage(message) {
+		switch message.GetType() {
+		case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		case raftpb.MsgSnap:
+			// The leader resumes probing, and so learns when the follower's copy has finished.
+			n.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+		case raftpb.MsgStorageAppend:
+			n.queueResponses(message.GetResponses())
+		case raftpb.MsgStorageApply:
+			n.applyEntries(message.GetEntries())
+			n.deliverResponses(message.GetResponses())
+		default:
 			n.sendRaft(message)
 		}
 	}
-	n.applyEntries(committed[storedCount:])
 	n.finishReads(ready.ReadStates)
-	n.raft.Advance(ready)
-	for _, message := range ready.Messages {
-		if message.GetType() == raftpb.MsgSnap {
-			// The leader resumes probing, and so learns when the follower's copy has finished.
-			n.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
-		}
-	}
 	n.observeRole()
 	n.reportState()
-}
-
-func (n *Node) persistReady(ready raft.Ready) {
-	stored := &n.log.metadata
-	if !ready.MustSync && ready.GetCommit() <= stored.Commit {
-		return
-	}
-	n.log.update(ready.MustSync, func(transaction Transaction) {
-		n.log.appendEntries(transaction, ready.Entries)
-		if !raft.IsEmptyHardState(ready.HardState) {
-			stored.Term, stored.Vote, stored.Commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
-		}
-	})
 }
 
 func (n *Node) sendRaft(message *raftpb.Message) {

@@ -34,14 +34,17 @@ type valueCache struct {
 	current, previous map[string]cacheEntry
 	currentSize       int
 	maxGenerationSize int
-	// startedNumber exceeds finishedNumber by one during an update.
+	// finishedNumber is the last update that the database is known to show.
 	startedNumber, finishedNumber uint64
+	hasFinished                   sync.Cond
 	// previousNumber is the last update that may have written to previous.
 	previousNumber, evictedNumber uint64
 }
 
 func newValueCache() *valueCache {
-	return &valueCache{current: map[string]cacheEntry{}, maxGenerationSize: maxGenerationSize}
+	c := &valueCache{current: map[string]cacheEntry{}, maxGenerationSize: maxGenerationSize}
+	c.hasFinished.L = &c.mutex
+	return c
 }
 
 // startUpdate returns the number of the update.
@@ -56,6 +59,17 @@ func (c *valueCache) finishUpdate() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.finishedNumber++
+	c.hasFinished.Broadcast()
+}
+
+// waitForUpdate returns finishedNumber once that is at least number.
+func (c *valueCache) waitForUpdate(number uint64) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.finishedNumber < number {
+		c.hasFinished.Wait()
+	}
+	return c.finishedNumber
 }
 
 // getFinishedNumber must precede a read of the database, which then shows at least that update.

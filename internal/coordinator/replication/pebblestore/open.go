@@ -63,12 +63,13 @@ func openDatabase(path string, onFatal func(error)) (*Store, error) {
 		return nil, err
 	}
 	store := &Store{
-		Reader: pebblekv.NewReader(database, monitor.checkError), database: database,
+		reader: pebblekv.NewReader(database, monitor.checkError), database: database,
 		monitor: monitor, continuity: pebblekv.Continuity{Label: databaseDirectory}, cache: newValueCache(),
 	}
 	if err := store.continuity.VerifyStore(store); err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
+	store.startCommitter()
 	return store, nil
 }
 

@@ -4,7 +4,10 @@ package pebblestore
 
 import (
 	"errors"
+	"iter"
 	"math"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,14 +16,51 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 )
 
+// maxQueuedCount bounds the updates that wait for their commit, so a stalled disk still blocks the caller.
+const maxQueuedCount = 16
+
 // Store implements core.Store. Reads may run concurrently with each other and with one Update.
+//
+// Another goroutine commits each update without a sync, while the caller prepares the next. The cache holds its writes
+// meanwhile, and any read that the cache cannot answer waits for the commit.
 type Store struct {
-	pebblekv.Reader
+	reader     pebblekv.Reader
 	database   *pebble.DB
 	lock       *pebble.Lock
 	monitor    *monitor
 	continuity pebblekv.Continuity
 	cache      *valueCache
+
+	// tasks holds the commits and the deferred snapshots, which one goroutine runs in order.
+	tasks     chan func()
+	committer sync.WaitGroup
+	// queuedNumber is the last update whose writes are complete.
+	queuedNumber atomic.Uint64
+}
+
+func (s *Store) startCommitter() {
+	s.tasks = make(chan func(), maxQueuedCount)
+	s.committer.Go(func() {
+		for task := range s.tasks {
+			task()
+		}
+	})
+}
+
+// waitForCommits returns once the database shows every Update that has returned, with the number of the last one that
+// it is known to show.
+func (s *Store) waitForCommits() uint64 { return s.cache.waitForUpdate(s.queuedNumber.Load()) }
+
+// Get implements core.Store.
+func (s *Store) Get(key []byte) []byte {
+	s.waitForCommits()
+	return s.reader.Get(key)
+}
+
+// Scan implements core.Store.
+func (s *Store) Scan(start, end []byte) iter.Seq2[[]byte, []byte] {
+	s.waitForCommits()
+	return s.reader.Scan(start, end)
 }
 
 // Update implements core.Store.
@@ -30,11 +70,23 @@ func (s *Store) Update(isSynced bool, update func(core.Transaction)) {
 
 func (s *Store) commitUpdate(isSynced bool, update func(*transaction)) {
 	t := &transaction{store: s, number: s.cache.startUpdate(), batch: s.database.NewBatch()}
-	defer s.cache.finishUpdate()
-	defer func() { t.getWriter().Close() }()
 	update(t)
 	s.continuity.RecordUpdate(t)
-	s.monitor.checkError(t.batch.Commit(&pebble.WriteOptions{Sync: isSynced}))
+	s.queuedNumber.Store(t.number)
+	s.tasks <- func() {
+		s.monitor.checkError(t.batch.Commit(pebble.NoSync))
+		s.cache.finishUpdate()
+		t.getWriter().Close()
+	}
+	if isSynced {
+		s.Sync()
+	}
+}
+
+// Sync returns once every Update that has returned before the call is durable. Later ones do not wait for it.
+func (s *Store) Sync() {
+	s.waitForCommits()
+	s.monitor.checkError(s.database.LogData(nil, pebble.Sync))
 }
 
 // SetPairs implements core.Store. It adds no pair to the cache.
@@ -50,9 +102,18 @@ func (s *Store) SetPairs(prefix byte, pairs []core.Pair) {
 }
 
 // NewSnapshot implements core.Store.
-func (s *Store) NewSnapshot() core.Snapshot {
-	minNumber := s.cache.getFinishedNumber()
+func (s *Store) NewSnapshot() core.Snapshot { return s.openSnapshot(s.waitForCommits()) }
+
+func (s *Store) openSnapshot(minNumber uint64) core.Snapshot {
 	return cachedSnapshot{pebblekv.NewReader(s.database.NewSnapshot(), s.monitor.checkError), s.cache, minNumber}
+}
+
+// DeferSnapshot is NewSnapshot for the goroutine of Update, which it does not block. The function that it returns
+// waits for the snapshot, and must be called before Close.
+func (s *Store) DeferSnapshot() (getSnapshot func() core.Snapshot) {
+	opened := make(chan core.Snapshot, 1)
+	s.tasks <- func() { opened <- s.openSnapshot(s.cache.getFinishedNumber()) }
+	return sync.OnceValue(func() core.Snapshot { return <-opened })
 }
 
 // cachedSnapshot shows update minNumber or a later one.
@@ -73,7 +134,7 @@ func (s cachedSnapshot) Get(key []byte) []byte {
 
 // NewPrefetchReader returns a reader whose Get spares a later Update the lookup. Any goroutine may use it, but its
 // reads are not of one state, and may show an update in progress.
-func (s *Store) NewPrefetchReader() kv.Reader { return prefetchReader{s.Reader, s.cache} }
+func (s *Store) NewPrefetchReader() kv.Reader { return prefetchReader{s.reader, s.cache} }
 
 type prefetchReader struct {
 	kv.Reader
@@ -91,4 +152,8 @@ func (r prefetchReader) Get(key []byte) []byte {
 }
 
 // Close closes the database. Every snapshot must be closed first.
-func (s *Store) Close() error { return errors.Join(s.database.Close(), s.lock.Close()) }
+func (s *Store) Close() error {
+	close(s.tasks)
+	s.committer.Wait()
+	return errors.Join(s.database.Close(), s.lock.Close())
+}

@@ -22,6 +22,7 @@ func (t *transaction) getWriter() pebblekv.Writer {
 
 func (t *transaction) getIndexedWriter() pebblekv.Writer {
 	if !t.batch.Indexed() {
+		t.store.waitForCommits()
 		indexed := t.store.database.NewIndexedBatch()
 		t.store.monitor.checkError(indexed.Apply(t.batch, nil))
 		t.getWriter().Close()
@@ -38,7 +39,8 @@ func (t *transaction) Get(key []byte) []byte {
 	if writtenNumber == t.number {
 		value = t.getIndexedWriter().Get(key)
 	} else {
-		value = t.store.Get(key)
+		t.store.cache.waitForUpdate(writtenNumber)
+		value = t.store.reader.Get(key)
 	}
 	t.store.cache.addValue(key, value, t.number)
 	return value

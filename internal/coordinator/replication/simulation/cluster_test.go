@@ -75,7 +75,9 @@ type cluster struct {
 	chunkSize          int
 	// interruptsFlushes leaves committed entries unapplied between events, as a busy replica does.
 	interruptsFlushes bool
-	logger            *slog.Logger
+	// syncRandom, if set, lets a background sync last for several events.
+	syncRandom *rand.Rand
+	logger     *slog.Logger
 
 	silentNodeTimeout time.Duration
 
@@ -155,6 +157,7 @@ func (c *cluster) startHost(h *host) {
 		RetainedSize:       c.retainedSize,
 		ChunkSize:          c.chunkSize,
 		Store:              h.disk,
+		StartSync:          h.disk.startSync,
 		Random:             c.random,
 		Logger:             c.logger.With("replica", h.self.Name),
 		Machine:            wrapMachine(c.workload.machine, c.foundingArchives, c.history.recordStep),
@@ -178,7 +181,7 @@ func (c *cluster) startHost(h *host) {
 	if h.editMachine != nil {
 		h.editMachine(&config.Machine)
 	}
-	h.views, h.acknowledgedIndex, h.failFetch = nil, 0, nil
+	h.views, h.acknowledgedIndex, h.failFetch, h.disk.isSyncing = nil, 0, nil, false
 	c.runOnHost(h, func() {
 		node, err := core.NewNode(config)
 		assertTrue(err == nil, "start %s: %v", h.self.Name, err)
@@ -250,7 +253,14 @@ func (c *cluster) runOnHost(h *host, action func()) {
 		}
 	}()
 	action()
-	for h.node.FlushPart() && (!c.interruptsFlushes || c.random.IntN(2) == 0) {
+	for {
+		for h.node.FlushPart() && (!c.interruptsFlushes || c.random.IntN(2) == 0) {
+		}
+		if !h.disk.isSyncing || c.syncRandom != nil && c.syncRandom.IntN(2) == 0 {
+			break
+		}
+		h.disk.finishSync()
+		h.node.FinishSync()
 	}
 	assertTrue(h.mayDiverge || h.node.GetDivergence() == nil, "a correct replica stopped: %v", h.node.GetDivergence())
 	if !h.mayDiverge {

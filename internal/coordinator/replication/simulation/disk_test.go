@@ -20,6 +20,9 @@ type disk struct {
 	// writesUntilFailure, if positive, counts down to the update that fails.
 	writesUntilFailure int
 	openSnapshotCount  int
+	// isSyncing holds during a background sync, which covers the first coveredCount elements of undoRecords.
+	isSyncing    bool
+	coveredCount int
 }
 
 func (d *disk) Update(isSynced bool, update func(core.Transaction)) {
@@ -31,8 +34,18 @@ func (d *disk) Update(isSynced bool, update func(core.Transaction)) {
 		panic(writeFailure{})
 	}
 	if isSynced {
-		d.undoRecords = nil
+		d.undoRecords, d.coveredCount = nil, 0
 	}
+}
+
+func (d *disk) startSync() {
+	assertTrue(!d.isSyncing, "a second sync has started")
+	d.isSyncing, d.coveredCount = true, len(d.undoRecords)
+}
+
+func (d *disk) finishSync() {
+	d.undoRecords = d.undoRecords[d.coveredCount:]
+	d.isSyncing, d.coveredCount = false, 0
 }
 
 func (d *disk) SetPairs(prefix byte, pairs []core.Pair) {

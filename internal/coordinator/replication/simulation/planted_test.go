@@ -124,7 +124,11 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	{"declaration of an earlier wait", obstacle, "if request.WaitID == c.waitID {", "if true {"},
 	{"witness ignored", tracker, "t.witnesses[name] = true", "isLogComplete = true"},
 	{"vote counts for any incarnation", "raft.go", "envelope.ReplyTo = receiver.candidateIncarnation", ""},
-	{"log not synced", "raft.go", "n.log.update(ready.MustSync,", "n.log.update(false,"},
+	{"log not synced", "sync.go", "n.logSync.writtenNumber++", ""},
+	{
+		"sync covers later writes", "sync.go",
+		"max(n.logSync.syncedNumber, n.logSync.startedNumber)", "n.logSync.writtenNumber",
+	},
 	{
 		"read without a quorum",
 		"leader.go",

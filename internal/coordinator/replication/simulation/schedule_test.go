@@ -73,6 +73,9 @@ func newSchedule(seed uint64, newWorkload func(seed uint64) workload) *schedule 
 		pausedUntil:    map[string]int{},
 	}
 	s.interruptsFlushes = random.IntN(2) == 0
+	if seed%4 != 0 {
+		s.syncRandom = rand.New(rand.NewPCG(seed, 3))
+	}
 	s.retainedEntryCount, s.chunkSize = chooseFrom[uint64](random, 1, 8, 1000), chooseFrom(random, 2<<10, 8<<10, 1<<20)
 	s.retainedSize = chooseFrom[uint64](random, 0, 4<<10, 64<<10)
 	s.protectedTier = chooseFrom(random, protocol.RoleCoordinator, protocol.RoleStorage, protocol.RoleStorage, "")
