@@ -80,7 +80,7 @@ func (s *Server) submitBlock(
 	if len(part.entries) == 0 {
 		return outcomes, nil
 	}
-	current.AddContentDigests(part.entries)
+	current.PrepareScores(part.entries)
 	s.blocks.Add(part, size)
 	select {
 	case <-part.done:

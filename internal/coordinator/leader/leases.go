@@ -25,6 +25,8 @@ type pendingRelease struct {
 	site          string
 	timeMs        int64
 	contentDigest digest.Digest
+	// scores holds committed ones.
+	scores []protocol.ScoreRecord
 	// holder names the storage node that runs the panel, until leaseEnd.
 	holder   string
 	leaseEnd time.Time

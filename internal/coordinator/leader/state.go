@@ -3,6 +3,7 @@
 package leader
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -66,6 +67,7 @@ func (s *State) addPending(state *panel.State, leaseEnd time.Time) {
 		s.backlog.AddRelease(site)
 		s.addVerdictWait(state)
 	}
+	s.pending[state.Sequence].scores = state.Scores
 }
 
 // HandleResult follows each applied command that changes panels.
@@ -110,8 +112,9 @@ func (s *State) getLatencies(table string) *scheduler.LatencyWindow {
 	return s.latencies[table]
 }
 
-// AddContentDigests sets the ContentDigest of each entry with scores for a pending release.
-func (s *State) AddContentDigests(entries ledger.Block) {
+// PrepareScores sets the ContentDigest of each entry with scores for a pending release. It also deletes the scores
+// of validators that have a committed one, which every replica would store and verify, and then ignore.
+func (s *State) PrepareScores(entries ledger.Block) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index, entry := range entries {
@@ -120,6 +123,10 @@ func (s *State) AddContentDigests(entries ledger.Block) {
 		}
 		if release := s.pending[entry.Scores.Sequence]; release != nil {
 			entries[index].ContentDigest = &release.contentDigest
+			committed := panel.State{Scores: release.scores}
+			entry.Scores.Scores = slices.DeleteFunc(entry.Scores.Scores, func(score protocol.ScoreRecord) bool {
+				return committed.HasScore(score.Validator)
+			})
 		}
 	}
 }

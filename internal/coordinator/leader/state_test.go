@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/panel/scheduler"
@@ -81,4 +82,20 @@ func TestAppliedRegistrationCountsOnceTowardThePendingLimit(t *testing.T) {
 	err := s.AddReservation(new(ledgertest.NewManifest("site", "labs", "next")))
 	require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(err))
 	require.NoError(t, s.AddReservation(new(ledgertest.NewManifest("site", "labs", "0"))), "a repeat is no new release")
+}
+
+func TestPrepareScoresDeletesOnlyCommittedScores(t *testing.T) {
+	s := NewState(func() {})
+	committed, added := protocol.ScoreRecord{Validator: "committed"}, protocol.ScoreRecord{Validator: "added"}
+	state := panel.State{Submission: &protocol.Submission{Sequence: 1}}
+	s.HandleResult(&ledger.Result{Panels: []panel.State{state}})
+	state.Scores = []protocol.ScoreRecord{committed}
+	s.HandleResult(&ledger.Result{Panels: []panel.State{state}})
+	block := ledger.Block{
+		{Scores: &ledger.RecordScores{Sequence: 1, Scores: []protocol.ScoreRecord{committed, added}}},
+		{Scores: &ledger.RecordScores{Sequence: 2, Scores: []protocol.ScoreRecord{committed, added}}},
+	}
+	s.PrepareScores(block)
+	require.Equal(t, []protocol.ScoreRecord{added}, block[0].Scores.Scores)
+	require.Len(t, block[1].Scores.Scores, 2)
 }
