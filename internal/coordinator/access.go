@@ -28,6 +28,15 @@ func proposeCommand[Value any](
 		return value, err
 	}
 	defer finish()
+	if authority, current := rpc.GetAuthority(ctx), s.leadership.Load(); authority.Order != nil &&
+		authority.Peer == actor && current != nil {
+		finishTurn, waitError := current.tickets.WaitForTurn(ctx, ledger.ParseTicket(authority.Order.Revision))
+		if waitError != nil {
+			return value, waitError
+		}
+		defer finishTurn()
+		defer func() { s.attachTicket(current, err) }()
+	}
 	tryCommand := func(store kv.Reader) (commandTrial, error) {
 		encoded, err := ledger.PrepareCommand(store, actor, time.Now().UnixMilli(), command)
 		// A node's key is never replaced; its name is removed.
@@ -69,6 +78,14 @@ func proposeCommand[Value any](
 	return trial.result.Value.(Value), nil
 }
 
+// attachTicket replaces the revision in the refusal of an outdated request.
+func (s *Server) attachTicket(current *leadership, err error) {
+	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal &&
+		refusal.Code == protocol.CodeOutdatedRequest && readLocal(s, ledger.GetClusterVersion) >= protocol.ClusterVersion5 {
+		refusal.OrderRevision = current.tickets.IssueTicket(refusal.OrderRevision).String()
+	}
+}
+
 // commitFence takes the place of proposeCommand in an ordered call whose change is no ledger command.
 func (s *Server) commitFence(ctx context.Context, operator protocol.Peer) error {
 	_, err := proposeCommand(ctx, s, operator, ledger.Fence{})
@@ -106,6 +123,19 @@ func readAgreed[Value any](
 		ctx,
 		func(store kv.Reader) { value, err = read(store) },
 	); agreementError != nil {
+		var zero Value
+		return zero, agreementError
+	}
+	return value, err
+}
+
+// readEarliest is readAgreed for the earliest state that satisfies isSufficient and has all that is acknowledged.
+func readEarliest[Value any](
+	ctx context.Context, s *Server, isSufficient func(kv.Reader) bool, read func(kv.Reader) (Value, error),
+) (value Value, err error) {
+	if agreementError := s.replica.ViewEarliest(ctx, isSufficient, func(store kv.Reader) {
+		value, err = read(store)
+	}); agreementError != nil {
 		var zero Value
 		return zero, agreementError
 	}

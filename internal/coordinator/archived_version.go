@@ -22,13 +22,16 @@ func (s *Server) waitForArchivedVersion(ctx context.Context, peer protocol.Peer,
 	default:
 		err = s.confirmVersionAtLeader(ctx, version)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		s.raiseArchivedVersion(version)
 	}
+	return err
+}
+
+func (s *Server) raiseArchivedVersion(version int64) {
 	for known := s.archivedVersion.Load(); known < version; known = s.archivedVersion.Load() {
 		s.archivedVersion.CompareAndSwap(known, version)
 	}
-	return nil
 }
 
 // confirmVersionAtLeader returns nil if the leader signs version.

@@ -15,7 +15,8 @@ import (
 // leadership is one term in which this coordinator leads.
 type leadership struct {
 	*leader.State
-	term uint64
+	term    uint64
+	tickets leader.TicketQueue
 	// ctx ends with the leadership.
 	ctx  context.Context
 	stop context.CancelFunc

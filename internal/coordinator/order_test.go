@@ -222,6 +222,21 @@ func TestDelayedCopyOfRefusedRequestHasNoEffect(t *testing.T) {
 	require.Equal(t, protocol.CodeOutdatedRequest, protocol.GetCode(err))
 }
 
+func TestConcurrentRequestsDoNotOutdateEachOther(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	var requests []*orderedRequest
+	for index := range int64(4) {
+		limits := protocol.Limits{Site: e.Sites[index].Name, QuotaBytes: 1 << 30}
+		requests = append(requests, e.fetchRevision(newOrderedRequest(protocol.SetLimits, limits)))
+	}
+	for _, index := range []int{0, 1, 3} {
+		_, err := e.sendAttempt(requests[index])
+		require.NoError(t, err)
+	}
+	_, err := e.requireNoEffect(requests[2])
+	require.Equal(t, protocol.CodeOutdatedRequest, protocol.GetCode(err))
+}
+
 func TestConcurrentOperatorsAllSucceed(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.Start(t, 3, 1)

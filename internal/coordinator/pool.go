@@ -45,23 +45,25 @@ func (s *Server) getLatest(
 	if err != nil {
 		return protocol.CheckpointResponse{}, err
 	}
-	var version int64
-	err = s.waitUntil(ctx, current, topicVersion, func() bool {
-		version = readLocal(s, poollog.GetVersion)
-		return version >= request.MinVersion
-	})
+	hasVersion := func(store kv.Reader) bool { return poollog.GetVersion(store) >= request.MinVersion }
+	err = s.waitUntil(ctx, current, topicVersion, func() bool { return readLocal(s, hasVersion) })
 	if err := s.finishPoll(ctx, peer, err); err != nil {
 		return protocol.CheckpointResponse{}, err
 	}
-	response, err := s.signCheckpoint(
-		ctx,
-		protocol.CheckpointRequest{Version: version, KnownVersion: request.KnownVersion},
-	)
+	var key checkpointKey
+	response, err := readEarliest(ctx, s, hasVersion, func(store kv.Reader) (protocol.CheckpointResponse, error) {
+		key = s.makeCheckpointKey(store, protocol.CheckpointRequest{
+			Version: poollog.GetVersion(store), KnownVersion: request.KnownVersion,
+		})
+		return s.readCheckpoint(ctx, store, key)
+	})
 	if err != nil {
 		return response, err
 	}
+	s.checkpoints.Add(key, response)
+	s.raiseArchivedVersion(key.Version)
 	response.DirectoryRevision = readLocal(s, ledger.GetRevision)
-	return response, s.waitForArchivedVersion(ctx, peer, version)
+	return response, nil
 }
 
 type checkpointKey struct {
@@ -88,22 +90,35 @@ func (s *Server) signCheckpoint(
 	ctx context.Context,
 	request protocol.CheckpointRequest,
 ) (response protocol.CheckpointResponse, err error) {
-	key := checkpointKey{request, readLocal(s, poollog.GetNewPoolID), s.exchangeKey.GetSignerSet()}
+	var key checkpointKey
+	s.replica.View(func(store kv.Reader) { key = s.makeCheckpointKey(store, request) })
 	if cached, isCached := s.checkpoints.Get(key); isCached {
 		return cached, nil
 	}
-	sign := withHistory(ctx, s, func(store kv.Reader) (protocol.CheckpointResponse, error) {
-		key.newPoolID = poollog.GetNewPoolID(store)
-		return poollog.GetCheckpoint(store, s.exchangeKey, request)
-	})
-	if viewError := s.replica.ViewComputed(
-		ctx,
-		func(store kv.Reader) { response, err = sign(store) },
-	); viewError != nil {
+	if viewError := s.replica.ViewComputed(ctx, func(store kv.Reader) {
+		key = s.makeCheckpointKey(store, request)
+		response, err = s.readCheckpoint(ctx, store, key)
+	}); viewError != nil {
 		return protocol.CheckpointResponse{}, viewError
 	}
 	if err == nil {
 		s.checkpoints.Add(key, response)
 	}
 	return response, err
+}
+
+func (s *Server) makeCheckpointKey(store kv.Reader, request protocol.CheckpointRequest) checkpointKey {
+	return checkpointKey{request, poollog.GetNewPoolID(store), s.exchangeKey.GetSignerSet()}
+}
+
+// readCheckpoint signs from store, unless the answer is cached. It may be cached or sent only once store is agreed.
+func (s *Server) readCheckpoint(
+	ctx context.Context, store kv.Reader, key checkpointKey,
+) (protocol.CheckpointResponse, error) {
+	if cached, isCached := s.checkpoints.Get(key); isCached {
+		return cached, nil
+	}
+	return withHistory(ctx, s, func(store kv.Reader) (protocol.CheckpointResponse, error) {
+		return poollog.GetCheckpoint(store, s.exchangeKey, key.CheckpointRequest)
+	})(store)
 }

@@ -22,17 +22,26 @@ func (s *Server) getCatalogChanges(
 		}
 		return readCatalogChanges(store, request.CatalogPosition)
 	})
+	isReached := func(store kv.Reader) bool {
+		position := layoutlog.GetPosition(store)
+		return position.Version >= request.Version && position.LayoutRevision >= request.LayoutRevision
+	}
 	if request.WaitForChange {
 		// A poll claims nothing about freshness, so it needs no read index.
 		err = s.finishPoll(ctx, peer, s.waitForCatalogChange(ctx, request.CatalogPosition))
 		if err == nil {
-			changes, err = readAgreed(ctx, s, readChanges)
+			changes, err = readEarliest(ctx, s, func(store kv.Reader) bool {
+				return layoutlog.GetPosition(store) != request.CatalogPosition && isReached(store)
+			}, readChanges)
 		}
 		if protocol.GetCode(err) != protocol.CodeConflict {
 			return changes, err
 		}
 	}
-	return readLinearizable(ctx, s, readChanges)
+	if err := s.replica.WaitForReadIndex(ctx); err != nil {
+		return layoutlog.Changes{}, err
+	}
+	return readEarliest(ctx, s, isReached, readChanges)
 }
 
 // waitForCatalogChange wakes for new versions only. Layouts alone are not urgent, because a node

@@ -5,8 +5,8 @@ const OrderHeader = "Cirrus-Order"
 
 // RequestOrder makes an operator's request take effect at most once, and never after a later one.
 //
-// The ledger decides each request only at the Revision that it names, and every decision, even a
-// refusal, ends that revision. So no copy that is still in the network can take effect afterwards.
+// The ledger decides each request only at the Revision that it names. Its decision, even a refusal, ends that
+// revision, and so does that of any request which may have started later. So no copy that is still in the network can take effect afterwards.
 type RequestOrder struct {
 	// RequestID is the same in every attempt. It is empty if the caller sent no OrderHeader; such a
 	// request ends the revision, but is decided at any.

@@ -78,7 +78,12 @@ func (tx *transaction) applyInOrder(order protocol.RequestOrder, command parsedC
 		return nil, protocol.NewError(protocol.CodeConflict,
 			"request_id %s belongs to a %s request", order.RequestID, first.CommandName)
 	}
-	if revision := getOrderRevision(tx); order.RequestID != "" && order.Revision != revision {
+	ticket := Ticket{Revision: order.Revision}
+	if HasClusterVersion(tx, protocol.ClusterVersion5) {
+		ticket = ParseTicket(order.Revision)
+	}
+	if order.RequestID != "" && !isCurrentTicket(tx, ticket) {
+		revision := getOrderRevision(tx)
 		refusal := protocol.NewError(protocol.CodeOutdatedRequest,
 			"other operator commands are in progress: the request has revision %.80q; expected %q",
 			order.Revision, revision)
@@ -89,6 +94,7 @@ func (tx *transaction) applyInOrder(order protocol.RequestOrder, command parsedC
 	if protocol.IsTransient(err) {
 		return nil, err
 	}
+	tx.recordTicket(ticket)
 	orderedRequestCount.set(tx, orderedRequestCount.get(tx)+1)
 	if _, isFence := command.value.(Fence); err == nil && order.RequestID != "" && !isFence {
 		orderedOutcomes.set(tx, order.RequestID, orderedOutcome{command.Name, codec.Marshal(value)})
@@ -98,7 +104,11 @@ func (tx *transaction) applyInOrder(order protocol.RequestOrder, command parsedC
 
 // getOrderRevision includes the restore ID, because a restore can lower the count.
 func getOrderRevision(store kv.Reader) string {
-	return fmt.Sprintf("%d.%d", alliance.getShared(store).RestoreID, orderedRequestCount.get(store))
+	return fmt.Sprint(getRevisionPrefix(store), orderedRequestCount.get(store))
+}
+
+func getRevisionPrefix(store kv.Reader) string {
+	return fmt.Sprintf("%d.", alliance.getShared(store).RestoreID)
 }
 
 // Fence stands for an ordered request whose change is idempotent and is no command. Under a Guard it

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,4 +45,31 @@ func TestCommandThatFollowsItsKeysRevocationInTheLogIsRefused(t *testing.T) {
 	ledgertest.MustExecute(l, ledgertest.Operator, ledger.ReplaceKey{Peer: publisher})
 	err := applyGuarded(t, l, publisher, guard, newCharge(protocol.ArtifactReference))
 	require.ErrorContains(t, err, "is revoked")
+}
+
+func TestTicketOutlastsOnlyLowerNumbersOfItsIssuer(t *testing.T) {
+	l := ledgertest.NewLedger(1, true)
+	requestCount := int64(0)
+	sendRequest := func(revision string) *protocol.Error {
+		requestCount++
+		guard := ledger.Guard{Order: &protocol.RequestOrder{RequestID: fmt.Sprint(requestCount), Revision: revision}}
+		command := ledger.SetLimits{Site: publisher.Name, QuotaBytes: requestCount}
+		if err := applyGuarded(t, l, ledgertest.Operator, guard, command); err != nil {
+			return protocol.ConvertError(err)
+		}
+		return nil
+	}
+	issueTicket := func(issuer string, number uint64) string {
+		return ledger.Ticket{Revision: sendRequest("").OrderRevision, Issuer: issuer, Number: number}.String()
+	}
+	first, second, third, fourth := issueTicket("a", 1), issueTicket("a", 2), issueTicket("a", 3), issueTicket("a", 9)
+	otherIssuer := issueTicket("b", 9)
+	require.Nil(t, sendRequest(first))
+	require.Nil(t, sendRequest(third))
+	for _, outdated := range []string{first, second, third, otherIssuer} {
+		require.Equal(t, protocol.CodeOutdatedRequest, sendRequest(outdated).Code, outdated)
+	}
+	require.Nil(t, sendRequest(issueTicket("b", 1)))
+	require.Nil(t, sendRequest(issueTicket("a", 4)))
+	require.Equal(t, protocol.CodeOutdatedRequest, sendRequest(fourth).Code)
 }

@@ -94,6 +94,7 @@ type Replica struct {
 	readMutex sync.Mutex
 	applied   coalesce.Signal
 
+	retained     retainedViews
 	recentFrames frameCache
 	// promiseCalls is the set of the promiseCall values in progress.
 	promiseCalls sync.Map
@@ -153,10 +154,12 @@ func Open(config Config) (*Replica, error) {
 		Send:      replica.transport.sendMessage,
 		GetTimeMs: func() int64 { return time.Now().UnixMilli() },
 		OnApplied: func(results []any) {
+			replica.retainView()
 			config.OnApplied(results)
 			replica.applied.Broadcast()
 		},
 		OnSnapshot: func() {
+			replica.releaseAllViews()
 			replica.snapshotCount.Add(1)
 			replica.acknowledged.set(0)
 			config.OnSnapshot()
@@ -194,6 +197,7 @@ func (c *Config) setDefaults() {
 // Close closes the database. Run and every View must have returned.
 func (r *Replica) Close() error {
 	r.transport.close()
+	r.releaseAllViews()
 	return r.store.Close()
 }
 

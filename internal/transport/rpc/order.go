@@ -18,15 +18,18 @@ func callInOrder[Request, Response any](
 	}
 	defer client.orderedCalls.Release(1)
 	order := protocol.RequestOrder{RequestID: rand.Text()}
-	call := func(ctx context.Context, address string) (Response, error) {
-		header := http.Header{protocol.OrderHeader: {EncodeHeader(order)}}
-		response, err := callWithHeader(ctx, client, address, endpoint, header, request)
-		if protocol.GetCode(err) == protocol.CodeOutdatedRequest {
-			refusal := protocol.ConvertError(err)
-			order.Revision = refusal.OrderRevision
-			err = &protocol.Error{Code: protocol.CodeUnavailable, Message: refusal.Message, Leader: address}
+	call := func(ctx context.Context, address string) (response Response, err error) {
+		// A revision is used at once, because other operators' requests would end it during a backoff.
+		for range 2 {
+			header := http.Header{protocol.OrderHeader: {EncodeHeader(order)}}
+			response, err = callWithHeader(ctx, client, address, endpoint, header, request)
+			if protocol.GetCode(err) != protocol.CodeOutdatedRequest {
+				return response, err
+			}
+			order.Revision = protocol.ConvertError(err).OrderRevision
 		}
-		return response, err
+		message := protocol.ConvertError(err).Message
+		return response, &protocol.Error{Code: protocol.CodeUnavailable, Message: message, Leader: address}
 	}
 	response, hasUnknownOutcome, err := retryAtLeader(ctx, client, call)
 	// These refusals can precede the lookup of the request ID.
