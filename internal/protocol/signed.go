@@ -21,11 +21,16 @@ func Sign[T Statement](key ed25519.PrivateKey, statement T) Signed[T] {
 	return Signed[T]{statement, ed25519.Sign(key, statement.getFormat().Marshal(statement))}
 }
 
+// GetSignatureInput returns what VerifySignature checks, for signature.VerifyEach.
+func (s Signed[T]) GetSignatureInput(key ed25519.PublicKey) signature.Input {
+	return signature.Input{Key: key, Message: s.Statement.getFormat().Marshal(s.Statement), Signature: s.Signature}
+}
+
 // VerifySignature checks that the holder of key signed the statement.
 func (s Signed[T]) VerifySignature(key ed25519.PublicKey) error {
-	format := s.Statement.getFormat()
-	if !signature.Verify(key, format.Marshal(s.Statement), s.Signature) {
-		return NewError(CodeForbidden, "the signature of the %s does not match the registered signing key", format.Name)
+	if input := s.GetSignatureInput(key); !signature.Verify(input.Key, input.Message, input.Signature) {
+		return NewError(CodeForbidden,
+			"the signature of the %s does not match the registered signing key", s.Statement.getFormat().Name)
 	}
 	return nil
 }

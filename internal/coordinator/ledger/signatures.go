@@ -6,11 +6,12 @@ import (
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/signature"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// signatureCheck verifies one statement with one key.
-type signatureCheck func() error
+// signatureCheck encodes one statement, for its verification with one key.
+type signatureCheck func() signature.Input
 
 func getSigningKey(store kv.Reader, site string) ed25519.PublicKey {
 	member, _ := members.getShared(store, site)
@@ -47,7 +48,7 @@ func verifyBlock(block Block, getKey func(site string) ed25519.PublicKey, prepar
 }
 
 func newSignatureCheck[T protocol.Statement](statement protocol.Signed[T], key ed25519.PublicKey) signatureCheck {
-	return func() error { return statement.VerifySignature(key) }
+	return func() signature.Input { return statement.GetSignatureInput(key) }
 }
 
 func runSignatureChecks(checks []signatureCheck) []bool {
@@ -55,9 +56,12 @@ func runSignatureChecks(checks []signatureCheck) []bool {
 	const checksPerTask = 16
 	results := make([]bool, len(checks))
 	parallel.RunTasks((len(checks)+checksPerTask-1)/checksPerTask, func(taskIndex int) {
-		for index := taskIndex * checksPerTask; index < min(len(checks), (taskIndex+1)*checksPerTask); index++ {
-			results[index] = checks[index]() == nil
+		start := taskIndex * checksPerTask
+		inputs := make([]signature.Input, min(checksPerTask, len(checks)-start))
+		for index := range inputs {
+			inputs[index] = checks[start+index]()
 		}
+		copy(results[start:], signature.VerifyEach(inputs))
 	})
 	return results
 }

@@ -44,15 +44,12 @@ var doubledD = computeDoubledD()
 
 func init() {
 	if hasVectorKernels {
-		verifyWithTables = newVerifier(packPoint, sumTermsVectorized).verifySignature
+		verifyWithTables = newVerifier(packPoints, sumTermsVectorized).verifySignatures
 	}
 }
 
 func computeDoubledD() (vector elementVector) {
-	one := new(field.Element).One()
-	d := new(field.Element).Mult32(one, 121666)
-	d.Invert(d).Mult32(d, 2*121665).Negate(d)
-	for limb, value := range packElement(d) {
+	for limb, value := range packElement(doubledDElement) {
 		for lane := range laneCount {
 			vector[limb][lane] = value
 		}
@@ -88,6 +85,14 @@ func unpackElement(packed packedElement) (*field.Element, error) {
 func packPoint(point *edwards25519.Point) packedPoint {
 	x, y, z, t := point.ExtendedCoordinates()
 	return packedPoint{packElement(x), packElement(y), packElement(z), packElement(t)}
+}
+
+func packPoints(points []*edwards25519.Point) []packedPoint {
+	packed := make([]packedPoint, len(points))
+	for index, point := range points {
+		packed[index] = packPoint(point)
+	}
+	return packed
 }
 
 // unpackPoint fails unless the coordinates are those of a point on the curve.

@@ -62,5 +62,5 @@ func TestKernelsEqualIntegerArithmeticAtTheBoundsOfTheirLimbs(t *testing.T) {
 
 func TestVectorizedTablesCarryThroughEveryDigit(t *testing.T) {
 	requireKernels(t)
-	checkEveryCarry(t, newVerifier(packPoint, sumTermsVectorized))
+	checkEveryCarry(t, newVerifier(packPoints, sumTermsVectorized))
 }

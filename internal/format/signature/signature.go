@@ -8,33 +8,32 @@ package signature
 
 import (
 	"crypto/ed25519"
-
-	"filippo.io/edwards25519"
 )
 
-var verifyWithTables = newPortableVerifier().verifySignature
+var verifyWithTables = newPortableVerifier().verifySignatures
+
+// Input holds the arguments of Verify.
+type Input struct {
+	Key                ed25519.PublicKey
+	Message, Signature []byte
+}
+
+func (i *Input) hasValidSizes() bool {
+	return len(i.Key) == ed25519.PublicKeySize && len(i.Signature) == ed25519.SignatureSize
+}
 
 // Verify is ed25519.Verify, but returns false for a key of the wrong size.
 func Verify(key ed25519.PublicKey, message, signature []byte) bool {
-	if len(key) != ed25519.PublicKeySize || len(signature) != ed25519.SignatureSize {
-		return false
-	}
-	// The standard library decides every refusal.
-	return verifyWithTables(key, message, signature) || ed25519.Verify(key, message, signature)
+	return VerifyEach([]Input{{key, message, signature}})[0]
 }
 
-func newPortableVerifier() *verifier[edwards25519.Point] {
-	return newVerifier(func(point *edwards25519.Point) edwards25519.Point { return *point }, sumTermsPortable)
-}
-
-func sumTermsPortable(terms [termCount]term[edwards25519.Point]) (*edwards25519.Point, error) {
-	sum := edwards25519.NewIdentityPoint()
-	for _, value := range terms {
-		if value.signMask == 0 {
-			sum.Add(sum, value.point)
-		} else {
-			sum.Subtract(sum, value.point)
-		}
+// VerifyEach returns the result of Verify for each input. They share one field inversion, and nothing else.
+func VerifyEach(inputs []Input) []bool {
+	results := verifyWithTables(inputs)
+	for index, input := range inputs {
+		// The standard library decides every refusal.
+		results[index] = results[index] ||
+			input.hasValidSizes() && ed25519.Verify(input.Key, input.Message, input.Signature)
 	}
-	return sum, nil
+	return results
 }

@@ -27,6 +27,11 @@ func makeScalar(t *testing.T, uniformBytes []byte) *edwards25519.Scalar {
 
 var portableVerifier = newPortableVerifier()
 
+var validInput = func() Input {
+	privateKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	return Input{privateKey.Public().(ed25519.PublicKey), nil, ed25519.Sign(privateKey, nil)}
+}()
+
 // compareVerifiers returns the result on which Verify and the standard library agree.
 func compareVerifiers(t *testing.T, key, message, signature []byte) bool {
 	expected := ed25519.Verify(key, message, signature)
@@ -39,8 +44,12 @@ func compareVerifiers(t *testing.T, key, message, signature []byte) bool {
 		message,
 		signature,
 	)
-	require.Equal(t, expected, verifyWithTables(key, message, signature))
-	require.Equal(t, expected, portableVerifier.verifySignature(key, message, signature))
+	// The neighbors of a signature must not affect it.
+	input := Input{key, message, signature}
+	inputs := []Input{validInput, input, {}, {validInput.Key, []byte("other"), validInput.Signature}, input}
+	for _, verify := range []func([]Input) []bool{VerifyEach, verifyWithTables, portableVerifier.verifySignatures} {
+		require.Equal(t, []bool{true, expected, false, false, expected}, verify(inputs))
+	}
 	return expected
 }
 
@@ -169,4 +178,14 @@ func BenchmarkVerify(b *testing.B) {
 			}
 		})
 	}
+	b.Run("sixteen", func(b *testing.B) {
+		inputs := make([]Input, 16)
+		for index := 0; b.Loop(); {
+			for offset := range inputs {
+				inputs[offset] = Input{keys[index%keyCount], message, signatures[index%keyCount]}
+				index++
+			}
+			require.NotContains(b, VerifyEach(inputs), false)
+		}
+	})
 }

@@ -4,17 +4,19 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha512"
+	"errors"
 	"slices"
 	"sync"
 
 	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 	lru "github.com/hashicorp/golang-lru/v2"
 )
 
 const (
 	pointSize  = 32
 	scalarBits = 256
-	// The table of a key has 80 KiB, and that of the base point 640 KiB.
+	// The table of a key has up to 80 KiB, and that of the base point 640 KiB.
 	keyDigitBits, baseDigitBits = 4, 8
 	keyTermCount                = scalarBits / keyDigitBits
 	termCount                   = keyTermCount + scalarBits/baseDigitBits
@@ -30,18 +32,18 @@ type term[Point any] struct {
 
 // verifier keeps its tables in the representation of points that sumTerms takes.
 type verifier[Point any] struct {
-	convertPoint func(*edwards25519.Point) Point
-	sumTerms     func([termCount]term[Point]) (*edwards25519.Point, error)
-	getBaseTable func() *multipleTable[Point]
+	convertPoints func([]*edwards25519.Point) []Point
+	sumTerms      func([termCount]term[Point]) (*edwards25519.Point, error)
+	getBaseTable  func() *multipleTable[Point]
 	// keyTables holds the multiples of each negated key.
 	keyTables *lru.Cache[[ed25519.PublicKeySize]byte, *multipleTable[Point]]
 }
 
 func newVerifier[Point any](
-	convertPoint func(*edwards25519.Point) Point,
+	convertPoints func([]*edwards25519.Point) []Point,
 	sumTerms func([termCount]term[Point]) (*edwards25519.Point, error),
 ) *verifier[Point] {
-	v := &verifier[Point]{convertPoint: convertPoint, sumTerms: sumTerms}
+	v := &verifier[Point]{convertPoints: convertPoints, sumTerms: sumTerms}
 	v.getBaseTable = sync.OnceValue(func() *multipleTable[Point] {
 		return v.buildTable(edwards25519.NewGeneratorPoint(), baseDigitBits)
 	})
@@ -50,27 +52,50 @@ func newVerifier[Point any](
 	return v
 }
 
-// verifySignature checks that response * base - challenge * key has the encoding of the commitment.
-func (v *verifier[Point]) verifySignature(key, message, signature []byte) bool {
-	commitment := signature[:pointSize]
-	response, err := edwards25519.NewScalar().SetCanonicalBytes(signature[pointSize:])
-	if err != nil {
-		return false
+// verifySignatures checks for each input that response * base - challenge * key has the encoding of the commitment.
+func (v *verifier[Point]) verifySignatures(inputs []Input) []bool {
+	points, inputIndexes := make([]*edwards25519.Point, 0, len(inputs)), make([]int, 0, len(inputs))
+	for index := range inputs {
+		if point, err := v.computeCommitment(&inputs[index]); err == nil {
+			points, inputIndexes = append(points, point), append(inputIndexes, index)
+		}
 	}
-	keyTable, err := v.loadKeyTable(key)
-	if err != nil {
-		return false
+	results := make([]bool, len(inputs))
+	xs, ys := normalizePoints(points)
+	var zero field.Element
+	for pointIndex, index := range inputIndexes {
+		x, y := &xs[pointIndex], &ys[pointIndex]
+		encoded := y.Bytes()
+		encoded[pointSize-1] |= byte(x.IsNegative() << 7)
+		// Only an arithmetic bug gives (0, 0), which is not on the curve.
+		results[index] = bytes.Equal(inputs[index].Signature[:pointSize], encoded) && x.Equal(&zero)&y.Equal(&zero) == 0
 	}
-	hash := sha512.Sum512(slices.Concat(commitment, key, message))
+	return results
+}
+
+var errInvalidSize = errors.New("the key or the signature has an invalid size")
+
+func (v *verifier[Point]) computeCommitment(input *Input) (*edwards25519.Point, error) {
+	if !input.hasValidSizes() {
+		return nil, errInvalidSize
+	}
+	response, err := edwards25519.NewScalar().SetCanonicalBytes(input.Signature[pointSize:])
+	if err != nil {
+		return nil, err
+	}
+	keyTable, err := v.loadKeyTable(input.Key)
+	if err != nil {
+		return nil, err
+	}
+	hash := sha512.Sum512(slices.Concat(input.Signature[:pointSize], input.Key, input.Message))
 	challenge, err := edwards25519.NewScalar().SetUniformBytes(hash[:])
 	if err != nil {
-		return false
+		return nil, err
 	}
 	var terms [termCount]term[Point]
 	keyTable.selectTerms(terms[:keyTermCount], challenge)
 	v.getBaseTable().selectTerms(terms[keyTermCount:], response)
-	expected, err := v.sumTerms(terms)
-	return err == nil && bytes.Equal(commitment, expected.Bytes())
+	return v.sumTerms(terms)
 }
 
 func (v *verifier[Point]) loadKeyTable(key []byte) (*multipleTable[Point], error) {
@@ -96,18 +121,19 @@ type multipleTable[Point any] struct {
 
 // buildTable requires that digitBits divides 8.
 func (v *verifier[Point]) buildTable(point *edwards25519.Point, digitBits int) *multipleTable[Point] {
-	table := &multipleTable[Point]{identity: v.convertPoint(edwards25519.NewIdentityPoint()), digitBits: digitBits}
+	rowLength := 1 << (digitBits - 1)
+	points := []*edwards25519.Point{edwards25519.NewIdentityPoint()}
 	rowPoint := new(edwards25519.Point).Set(point)
 	for range scalarBits / digitBits {
-		row := make([]Point, 1<<(digitBits-1))
-		multiple := edwards25519.NewIdentityPoint()
-		for index := range row {
-			row[index] = v.convertPoint(multiple.Add(multiple, rowPoint))
+		multiple := points[0]
+		for range rowLength {
+			multiple = new(edwards25519.Point).Add(multiple, rowPoint)
+			points = append(points, multiple)
 		}
-		table.rows = append(table.rows, row)
 		rowPoint.Double(multiple)
 	}
-	return table
+	converted := v.convertPoints(points)
+	return &multipleTable[Point]{converted[0], digitBits, slices.Collect(slices.Chunk(converted[1:], rowLength))}
 }
 
 // selectTerms sets one term for each row. A digit above half the radix becomes negative, and carries. A scalar
