@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/test/slowtest"
 )
@@ -87,7 +88,18 @@ func TestNoCoordinatorSignsAVersionThatTheArchivesLack(t *testing.T) {
 		for _, node := range e.Coordinators {
 			reads.Go(func() { assertTransientError(t, e.Auditor, node, protocol.GetCheckpoint, checkpointRequest) })
 			reads.Go(func() { assertTransientError(t, e.Auditor, node, protocol.GetPage, pageRequest) })
-			reads.Go(func() { assertTransientError(t, e.Auditor, node, protocol.GetLatest, protocol.LatestRequest{}) })
+			reads.Go(func() {
+				assertTransientError(t, e.Auditor, node, protocol.GetLatest, protocol.LatestRequest{MinVersion: 1})
+			})
+			reads.Go(func() {
+				// The leader may answer with the last acknowledged version.
+				latest, err := rpc.Call(t.Context(), e.Auditor, node.Address, protocol.GetLatest, protocol.LatestRequest{})
+				if !protocol.IsTransient(err) {
+					tree, err := poollog.ParseCheckpoint(latest.Note)
+					assert.NoError(t, err)
+					assert.Zero(t, tree.N)
+				}
+			})
 			reads.Go(func() {
 				index, _ := rpc.CallNode(t.Context(), e.Auditor, node, protocol.GetLogIndex, indexRequest)
 				assert.Empty(t, index.RecallIndexes)
