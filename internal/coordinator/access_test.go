@@ -93,7 +93,13 @@ func TestNoCoordinatorSignsAVersionThatTheArchivesLack(t *testing.T) {
 			})
 			reads.Go(func() {
 				// The leader may answer with the last acknowledged version.
-				latest, err := rpc.Call(t.Context(), e.Auditor, node.Address, protocol.GetLatest, protocol.LatestRequest{})
+				latest, err := rpc.Call(
+					t.Context(),
+					e.Auditor,
+					node.Address,
+					protocol.GetLatest,
+					protocol.LatestRequest{},
+				)
 				if !protocol.IsTransient(err) {
 					tree, err := poollog.ParseCheckpoint(latest.Note)
 					assert.NoError(t, err)

@@ -202,7 +202,11 @@ func TestPrefetcherEqualsApply(t *testing.T) {
 
 func TestPrefetcherUsesNoPanelOfAReplacedState(t *testing.T) {
 	first := newCalibratedLedger(7)
-	second := &ledgertest.Ledger{ReadWriter: first.ReadWriter.(*kv.Memory).Clone(), TimeMs: first.TimeMs, IsSigned: true}
+	second := &ledgertest.Ledger{
+		ReadWriter: first.ReadWriter.(*kv.Memory).Clone(),
+		TimeMs:     first.TimeMs,
+		IsSigned:   true,
+	}
 	prefetcher := newPrefetcher(first, func() ledger.SigningKeys { return loadSigningKeys(first) })
 	applyEntry := func(l *ledgertest.Ledger, entry ledger.BlockEntry) ledger.BlockResult {
 		entry.Node = ledgertest.StorageNode.Name

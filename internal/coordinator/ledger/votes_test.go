@@ -87,7 +87,11 @@ func TestJoinedScoresHaveTheEncodingOfTheLibrary(t *testing.T) {
 		for range random.IntN(30) {
 			set.Scores = append(set.Scores, protocol.ScoreRecord{Statistics: check.Statistics{random.Float64()}})
 		}
-		event := &protocol.Event{Index: drawNumber(), TimeMs: int64(drawNumber()) * (1 - 2*random.Int64N(2)), Scores: set}
+		event := &protocol.Event{
+			Index:  drawNumber(),
+			TimeMs: int64(drawNumber()) * (1 - 2*random.Int64N(2)),
+			Scores: set,
+		}
 		if random.IntN(2) == 0 {
 			event.Verdict = &protocol.Verdict{Sequence: state.Sequence, State: protocol.StateRejected, Reason: "reason"}
 		}

@@ -194,6 +194,10 @@ func (c *cluster) sendMessage(receiver protocol.Node, message *core.Message) {
 	if message.Raft.GetType() == raftpb.MsgApp {
 		c.history.recordLeader(message.Raft.GetTerm(), message.Incarnation)
 	}
+	if response := message.Raft; response.GetType() == raftpb.MsgAppResp && !response.GetReject() {
+		assertTrue(!c.byName[message.From.Name].disk.isEntryUnsynced(response.GetIndex()),
+			"%s acknowledged entry %d before its sync", message.From.Name, response.GetIndex())
+	}
 	c.outbox = append(c.outbox, packet{to: receiver.Address, message: message})
 }
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 
@@ -46,6 +47,16 @@ func (d *disk) startSync() {
 func (d *disk) finishSync() {
 	d.undoRecords = d.undoRecords[d.coveredCount:]
 	d.isSyncing, d.coveredCount = false, 0
+}
+
+// isEntryUnsynced reports that a crash can leave the log without an entry at index.
+func (d *disk) isEntryUnsynced(index uint64) bool {
+	key := binary.BigEndian.AppendUint64([]byte{'l'}, index)
+	return slices.ContainsFunc(d.undoRecords, func(overwritten []core.Pair) bool {
+		return slices.ContainsFunc(overwritten, func(pair core.Pair) bool {
+			return pair.Value == nil && bytes.Equal(pair.Key, key)
+		})
+	})
 }
 
 func (d *disk) SetPairs(prefix byte, pairs []core.Pair) {
