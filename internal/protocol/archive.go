@@ -10,6 +10,8 @@ var (
 	ArchiveSnapshotRoute = newRoute("/v1/archive-snapshot", RoleStorage)
 	// GetArchiveFrame returns the Frame and HasMore that follow a position, without the effects of a poll.
 	GetArchiveFrame = newEndpoint[ArchivePosition, ArchiveResponse]("get-archive-frame", RoleStorage)
+	// GetRelayedFrame returns a frame of the leader from another coordinator, once that has applied its entries.
+	GetRelayedFrame = newEndpoint[FrameRange, []byte]("get-relayed-frame", RoleStorage)
 	// GetArchivePosition returns the end of a storage node's archive.
 	GetArchivePosition = newEndpoint[Empty, ArchivePosition]("get-archive-position", RoleCoordinator)
 	// ArchiveRoute streams a storage node's archive, by GET.
@@ -58,6 +60,8 @@ type ArchiveRequest struct {
 	SyncedIndex uint64 `json:"synced_index,omitempty"`
 	// IsImmediate asks for an answer without a wait for new commands.
 	IsImmediate bool `json:"is_immediate,omitempty"`
+	// AcceptsRelay lets the leader answer with a Relay in place of a Frame.
+	AcceptsRelay bool `json:"accepts_relay,omitempty"`
 	// Address is the caller's. A leader of cluster version 4 needs it.
 	Address string `json:"address,omitempty"`
 
@@ -68,10 +72,26 @@ type ArchiveRequest struct {
 	IsRecovered  bool            `json:"is_recovered,omitempty"`
 }
 
+// FrameRange selects the entries after Start, through LastIndex.
+type FrameRange struct {
+	Start     ArchivePosition `json:"start"`
+	LastIndex uint64          `json:"last_index"`
+}
+
+// FrameRelay stands for a frame that the coordinator at Address can send.
+type FrameRelay struct {
+	Address   string `json:"address"`
+	LastIndex uint64 `json:"last_index"`
+	// Checksum is the xxHash64 of the leader's frame. It detects faults, not attacks.
+	Checksum uint64 `json:"checksum"`
+}
+
 // ArchiveResponse continues an archive.
 type ArchiveResponse struct {
 	// Frame holds the next commands, or is empty after PollTimeout.
 	Frame []byte `json:"frame,omitempty"`
+	// Relay, if set, names the source of Frame.
+	Relay *FrameRelay `json:"relay,omitempty"`
 	// NeedsSnapshot reports that the log does not continue the archive.
 	NeedsSnapshot bool `json:"needs_snapshot,omitempty"`
 	// HasConflict accompanies NeedsSnapshot if the archive holds entries that the log lacks.

@@ -2,13 +2,17 @@ package replication
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"iter"
 	"log/slog"
+	"math"
 	"net/http"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"cirrus.example/cirrus/internal/coordinator/replication/archive"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
@@ -68,32 +72,42 @@ func (r *Replica) serveArchiveSnapshot(writer http.ResponseWriter, request *http
 	return nil
 }
 
-// readArchiveFrame returns the frame that follows end in the log of term, or nil if there is none yet.
-func (r *Replica) readArchiveFrame(term uint64, end protocol.ArchivePosition) ([]byte, error) {
-	key := frameKey{term, end}
+// readArchiveFrame returns the frame of key, or nil if there is none yet.
+func (r *Replica) readArchiveFrame(key frameKey) (*encodedFrame, error) {
+	if frame := r.recentFrames.findFrame(key); frame != nil {
+		return frame, nil
+	}
+	// A commit wakes every poll at once, and the first builds the frame for all.
+	r.frameMutex.Lock()
+	defer r.frameMutex.Unlock()
 	if frame := r.recentFrames.findFrame(key); frame != nil {
 		return frame, nil
 	}
 	snapshot := r.store.NewSnapshot()
 	defer snapshot.Close()
-	chunk, err := core.ReadArchiveEntries(snapshot, end, chunkSize)
+	selected := protocol.FrameRange{Start: key.start, LastIndex: cmp.Or(key.lastIndex, math.MaxUint64)}
+	chunk, err := core.ReadArchiveRange(snapshot, selected, chunkSize)
 	if chunk == nil {
 		return nil, err
 	}
-	frame := encodeArchiveChunk(chunk)
+	encoded := encodeArchiveChunk(chunk)
+	frame := &encodedFrame{encoded, chunk.End.Index, xxhash.Sum64(encoded)}
 	r.recentFrames.addFrame(key, frame)
 	return frame, nil
 }
 
 func (r *Replica) getArchiveFrame(
 	_ context.Context, _ protocol.Peer, end protocol.ArchivePosition,
-) (protocol.ArchiveResponse, error) {
+) (response protocol.ArchiveResponse, _ error) {
 	status, _ := r.GetStatus()
-	frame, err := r.readArchiveFrame(status.Term, end)
+	frame, err := r.readArchiveFrame(frameKey{term: status.Term, start: end})
 	if err != nil {
-		return protocol.ArchiveResponse{}, protocol.NewError(protocol.CodeConflict, "%v", err)
+		return response, protocol.NewError(protocol.CodeConflict, "%v", err)
 	}
-	return protocol.ArchiveResponse{Frame: frame, HasMore: len(frame) >= chunkSize}, nil
+	if frame != nil {
+		response.Frame, response.HasMore = frame.encoded, len(frame.encoded) >= chunkSize
+	}
+	return response, nil
 }
 
 // hasAcknowledged reports that the log of the leader of term contains position.
@@ -116,7 +130,8 @@ func (r *Replica) PollArchive(
 		return response, core.NewNotLeaderError(r.self, status.Leader)
 	}
 	applied := r.applied.Subscribe()
-	frame, readError := r.readArchiveFrame(status.Term, request.Archive)
+	key := frameKey{term: status.Term, start: request.Archive}
+	frame, readError := r.readArchiveFrame(key)
 	hasAcknowledged := !hasLostChange && r.hasAcknowledged(status.Term, request.Acknowledged)
 	if err := core.AdmitPoll(status.Archives, status.Term, name, request, readError, hasAcknowledged); err != nil {
 		return response, err
@@ -128,7 +143,7 @@ func (r *Replica) PollArchive(
 			select {
 			case <-applied:
 				applied = r.applied.Subscribe()
-				frame, readError = r.readArchiveFrame(status.Term, request.Archive)
+				frame, readError = r.readArchiveFrame(key)
 			case <-changed:
 				cancel()
 			case <-ctx.Done():
@@ -136,7 +151,13 @@ func (r *Replica) PollArchive(
 		}
 	}
 	response = status.Archives.MakeResponse(name, request, readError == nil, frame != nil)
-	response.Address, response.Frame, response.HasMore = r.self.Address, frame, len(frame) >= chunkSize
+	response.Address = r.self.Address
+	if frame != nil {
+		response.HasMore = len(frame.encoded) >= chunkSize
+		if response.Relay = r.chooseRelay(status, name, request, frame); response.Relay == nil {
+			response.Frame = frame.encoded
+		}
+	}
 	response.NeedsSnapshot, response.HasConflict = readError != nil, errors.Is(readError, core.ErrArchiveConflict)
 	return response, nil
 }

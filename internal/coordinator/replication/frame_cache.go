@@ -22,23 +22,31 @@ type frameCache struct {
 type frameKey struct {
 	term  uint64
 	start protocol.ArchivePosition
+	// lastIndex is zero unless the leader has chosen the end.
+	lastIndex uint64
+}
+
+// encodedFrame is immutable.
+type encodedFrame struct {
+	encoded             []byte
+	lastIndex, checksum uint64
 }
 
 type cachedFrame struct {
-	encoded []byte
-	expiry  time.Time
+	*encodedFrame
+	expiry time.Time
 }
 
-func (c *frameCache) findFrame(key frameKey) []byte {
+func (c *frameCache) findFrame(key frameKey) *encodedFrame {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if frame := c.frames[key]; time.Now().Before(frame.expiry) {
-		return frame.encoded
+		return frame.encodedFrame
 	}
 	return nil
 }
 
-func (c *frameCache) addFrame(key frameKey, encoded []byte) {
+func (c *frameCache) addFrame(key frameKey, added *encodedFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.frames == nil {
@@ -49,5 +57,5 @@ func (c *frameCache) addFrame(key frameKey, encoded []byte) {
 		c.frames,
 		func(_ frameKey, frame cachedFrame) bool { return now.After(frame.expiry) },
 	)
-	c.frames[key] = cachedFrame{encoded, now.Add(frameLifetime)}
+	c.frames[key] = cachedFrame{added, now.Add(frameLifetime)}
 }

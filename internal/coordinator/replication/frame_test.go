@@ -41,15 +41,16 @@ func FuzzReadFrame(f *testing.F) {
 func TestFrameIsSharedOnlyAtItsPositionAndUntilItExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var cache frameCache
-		start := frameKey{1, protocol.ArchivePosition{Term: 1, Index: 7, Checksum: 1}}
-		forkedStart := frameKey{1, protocol.ArchivePosition{Term: 1, Index: 7, Checksum: 2}}
-		cache.addFrame(start, []byte("frame"))
-		require.Equal(t, []byte("frame"), cache.findFrame(start))
+		start := frameKey{term: 1, start: protocol.ArchivePosition{Term: 1, Index: 7, Checksum: 1}}
+		forkedStart := frameKey{term: 1, start: protocol.ArchivePosition{Term: 1, Index: 7, Checksum: 2}}
+		frame := &encodedFrame{encoded: []byte("frame")}
+		cache.addFrame(start, frame)
+		require.Equal(t, frame, cache.findFrame(start))
 		require.Nil(t, cache.findFrame(forkedStart))
 
 		time.Sleep(2 * frameLifetime)
 		require.Nil(t, cache.findFrame(start))
-		cache.addFrame(forkedStart, []byte("other frame"))
+		cache.addFrame(forkedStart, new(encodedFrame))
 		require.Len(t, cache.frames, 1)
 	})
 }

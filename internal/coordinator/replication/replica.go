@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"cirrus.example/cirrus/internal/base/coalesce"
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
@@ -96,6 +98,9 @@ type Replica struct {
 
 	retained     retainedViews
 	recentFrames frameCache
+	frameMutex   sync.Mutex
+	// directFrames limits the bytes that the leader sends to archives which accept a relay.
+	directFrames *rate.Limiter
 	// promiseCalls is the set of the promiseCall values in progress.
 	promiseCalls sync.Map
 }
@@ -121,6 +126,7 @@ func Open(config Config) (*Replica, error) {
 		events:       make(chan func(), queueLength),
 		proposals:    make(chan core.Proposal, queueLength),
 		stopped:      make(chan struct{}),
+		directFrames: rate.NewLimiter(directBytesPerSecond, directBurstSize),
 		syncRequests: make(chan struct{}, 1),
 		syncResults:  make(chan struct{}, 1),
 	}

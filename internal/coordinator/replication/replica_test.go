@@ -2,10 +2,12 @@ package replication
 
 import (
 	"context"
+	"crypto/rand"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -196,4 +198,30 @@ func TestEmptyReplicaCopiesAFullChunkOverASlowLink(t *testing.T) {
 	member.hasSlowLink = true
 	group.startMember(member)
 	group.waitForCommandCount(member, 1)
+}
+
+func TestFollowersRelayFramesAndTheLeaderReplacesThem(t *testing.T) {
+	t.Parallel()
+	group := newTestGroup(t, 3, 0)
+	group.commitCommands(0, 1)
+	leader := group.waitForLeader()
+	leader.directFrames.SetBurst(0)
+	commitLargeCommand := func() {
+		require.NoError(t, group.callLeader(func(ctx context.Context, leader *Replica) error {
+			_, err := leader.Propose(ctx, []byte(strings.Repeat(rand.Text(), minRelayedSize/16)))
+			return err
+		}))
+	}
+	relayIndex := -1
+	waitUntil(t, "a follower has relayed a frame", func() bool {
+		commitLargeCommand()
+		relayIndex = slices.IndexFunc(group.members, func(member *testMember) bool {
+			member.recentFrames.mutex.Lock()
+			defer member.recentFrames.mutex.Unlock()
+			return member != leader && len(member.recentFrames.frames) > 0
+		})
+		return relayIndex >= 0
+	})
+	group.members[relayIndex].stop()
+	commitLargeCommand()
 }

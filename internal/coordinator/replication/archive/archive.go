@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -29,6 +31,9 @@ const (
 	retryInterval = 200 * time.Millisecond
 	// idleTimeout ends a request for a frame whose response does not begin, or stalls.
 	idleTimeout = 2 * protocol.PollTimeout
+	// relayTimeout ends the wait for a follower that lags or is paused. The leader then sends the frames of relayBackoff.
+	relayTimeout = 250 * time.Millisecond
+	relayBackoff = 5 * time.Second
 	// After its disk has failed a snapshot, a node waits snapshotBackoffFactor times as long as it took, so that
 	// a disk which is too small does not keep the leader sending snapshots.
 	snapshotBackoffFactor = 4
@@ -56,6 +61,7 @@ type Archive struct {
 	nextSnapshotTime   time.Time
 	snapshotError      error
 	nextScrubTime      time.Time
+	nextRelayTime      time.Time
 	nextCompactionTime time.Time
 	minCommandBytes    int64
 	// task is nil unless a scrub or a compaction runs.
@@ -130,9 +136,17 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	isMaintenanceDue := a.isMaintenanceDue()
 	request := a.acceptor.MakePoll(a.file.end, syncedIndex)
 	request.Catalog, request.IsImmediate = catalogPosition, !a.IsCurrent() || isMaintenanceDue
+	request.AcceptsRelay = startTime.After(a.nextRelayTime)
 	response, err := rpc.CallLeaderWithIdleTimeout(ctx, a.client, protocol.PollArchive, request, idleTimeout)
 	if err != nil {
 		return retryInterval, a.file.appendFrame(nil)
+	}
+	if response.Relay != nil {
+		if response.Frame, err = a.fetchRelayedFrame(ctx, response.Relay); err != nil {
+			slog.Debug("a coordinator did not relay a frame", "address", response.Relay.Address, "error", err)
+			a.nextRelayTime = time.Now().Add(relayBackoff)
+			return 0, a.file.appendFrame(nil)
+		}
 	}
 	if isAccepted, err := a.acceptor.AcceptResponse(request, response); !isAccepted {
 		return pollInterval, err
@@ -160,6 +174,22 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 		a.advanceMaintenance(ctx, response.Address)
 	}
 	return delay, nil
+}
+
+func (a *Archive) fetchRelayedFrame(ctx context.Context, relay *protocol.FrameRelay) ([]byte, error) {
+	selected := protocol.FrameRange{Start: a.file.end, LastIndex: relay.LastIndex}
+	frame, err := rpc.CallWithIdleTimeout(
+		ctx,
+		a.client,
+		relay.Address,
+		protocol.GetRelayedFrame,
+		selected,
+		relayTimeout,
+	)
+	if err == nil && xxhash.Sum64(frame) != relay.Checksum {
+		return nil, errors.New("the frame differs from the leader's")
+	}
+	return frame, err
 }
 
 // loadFile verifies the file. If that has lost synced entries, the node must recover as after a restart.

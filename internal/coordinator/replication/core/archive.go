@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -83,6 +84,12 @@ func ReadArchiveSnapshot(store kv.Reader, chunkSize int) iter.Seq[*ArchiveChunk]
 // ReadArchiveEntries returns about chunkSize bytes of the applied entries that follow end in a
 // view of a Store, or nil if there are none.
 func ReadArchiveEntries(store kv.Reader, end protocol.ArchivePosition, chunkSize int) (*ArchiveChunk, error) {
+	return ReadArchiveRange(store, protocol.FrameRange{Start: end, LastIndex: math.MaxUint64}, chunkSize)
+}
+
+// ReadArchiveRange is ReadArchiveEntries without the entries after selected.LastIndex.
+func ReadArchiveRange(store kv.Reader, selected protocol.FrameRange, chunkSize int) (*ArchiveChunk, error) {
+	end := selected.Start
 	stored, err := readMetadata(store)
 	assertNoError(err)
 	switch {
@@ -94,7 +101,7 @@ func ReadArchiveEntries(store kv.Reader, end protocol.ArchivePosition, chunkSize
 		return nil, ErrNeedsSnapshot
 	}
 	chunk := new(ArchiveChunk)
-	for _, encoded := range store.Scan(makeEntryKey(end.Index+1), makeEntryKey(stored.Applied.Index+1)) {
+	for _, encoded := range store.Scan(makeEntryKey(end.Index+1), makeEntryKey(min(selected.LastIndex, stored.Applied.Index)+1)) {
 		chunk.Entries = append(chunk.Entries, bytes.Clone(encoded))
 		chunkSize -= len(encoded)
 		if chunkSize <= 0 {
