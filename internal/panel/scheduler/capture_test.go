@@ -98,7 +98,7 @@ func (a *attackedPanel) runToVerdict() (protocol.ReleaseState, error) {
 			a.node.commits = a.node.commits[1:]
 			if a.random.IntN(20) == 0 {
 				a.resumePanel() // The proposal is lost.
-			} else if _, err := a.committed.AddScores(&scores, func(protocol.Signed[protocol.Score]) error { return nil }); err != nil {
+			} else if _, err := a.committed.AddScores(&scores, a.committed.ListValidators, func(protocol.Signed[protocol.Score]) error { return nil }); err != nil {
 				return "", err
 			} else if a.committed.DecideState() == protocol.StatePending {
 				a.node.UpdatePanel(a.committed, nil, a.now)
