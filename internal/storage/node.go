@@ -54,6 +54,8 @@ type Options struct {
 	CollectionDelay time.Duration
 	// DiskCapacity is the space for shards, in bytes. The default is the whole file system.
 	DiskCapacity int64
+	// WideCodeRate is filestore.Config.WideCodeRate.
+	WideCodeRate int
 	// FitMemoryLimit is the memory of each process that fits a consensus model, in bytes.
 	FitMemoryLimit int64
 	// FitHedgeDelay is fitter.Config.HedgeDelay. The default follows the duration of earlier fits.
@@ -142,7 +144,7 @@ func (n *Node) openData(directory string, options Options) (err error) {
 		return errors.Join(err, n.disk.Close())
 	}
 	n.store = filestore.New(filestore.Config{
-		Client: n.client, Members: n.members, Catalog: n.catalog, Disk: n.disk,
+		Client: n.client, Members: n.members, Catalog: n.catalog, Disk: n.disk, WideCodeRate: options.WideCodeRate,
 		OnUnreadable: func(layout *protocol.Layout, err error) { n.repair.ReportUnreadableShard(layout, err) },
 	})
 	n.repair, err = repair.New(repair.Config{

@@ -162,3 +162,38 @@ func TestCompressedFileIsRepairedAndServedUnchanged(t *testing.T) {
 	}
 	c.requireAllFiles(c.Storage[:2]...)
 }
+
+func TestWideCodeSurvivesAMinorityAndNarrowsWithoutANode(t *testing.T) {
+	c := startCluster(t, 5)
+	uploadNode := c.Storage[0]
+	require.Equal(t, 2, c.findLayout(c.publishBatches(uploadNode, 1)).DataShardCount, "the write rate is low")
+	uploadNode.Options.WideCodeRate = 1
+	uploadNode.Restart()
+	var wideRelease protocol.Release
+	// A node that is briefly slow narrows the code.
+	for attemptCount := 0; attemptCount == 0 || c.findLayout(wideRelease).DataShardCount != 3; attemptCount++ {
+		require.Less(t, attemptCount, 50, "no batch got the wide code")
+		wideRelease = c.publishBatches(uploadNode, 1)
+	}
+
+	c.Storage[4].Stop()
+	require.LessOrEqual(t, c.findLayout(c.publishBatches(uploadNode, 1)).DataShardCount, 2)
+	c.Storage[3].Stop()
+	require.Equal(t, 1, c.findLayout(c.publishBatches(uploadNode, 1)).DataShardCount)
+	c.requireAllFiles(c.Storage[:3]...)
+
+	for _, node := range c.Storage[3:] {
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		node.Restart()
+	}
+	c.waitForFullRedundancy(c.Storage...)
+	attempt := c.findLayout(wideRelease).Attempt
+	added := c.startNewNode()
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}, Remove: []string{uploadNode.Name}})
+	c.waitForFullRedundancy(c.Storage[1:]...)
+	require.Equal(t, attempt, c.findLayout(wideRelease).Attempt, "the replacement of a node moves one shard")
+	for _, node := range c.Storage[:3] {
+		node.Stop()
+	}
+	c.requireAllFiles(c.Storage[3:]...)
+}

@@ -79,6 +79,7 @@ func TestAssessment(t *testing.T) {
 			change:     stopStorageNodes(3),
 			nodes:      "unavailable",
 			tolerance:  Tolerance{2, 0},
+			reading:    "some files may be unreadable",
 			publishing: "needs 3 writable",
 			view:       "no new model",
 		},
@@ -237,7 +238,7 @@ func TestToleranceCoversTheFilesThatGrowthHasNotReached(t *testing.T) {
 		health := protocol.StorageHealth{Name: node.Name, IsWritable: true}
 		storageNodes[index].Storage = &protocol.StorageStatus{StorageHealth: health}
 	}
-	require.Equal(t, 3, o.assess().Tolerance.StorageNodeCount, "each file needs 2 of the first 5 nodes")
+	require.Equal(t, 2, o.assess().Tolerance.StorageNodeCount, "a file needs up to 3 of the first 5 nodes")
 	for index := range 4 {
 		storageNodes[index].Storage = nil
 	}

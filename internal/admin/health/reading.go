@@ -69,7 +69,7 @@ func (o *observation) describeShardShortage(members []protocol.Node) string {
 				"and fewer than %d of them have all their shards; start the others",
 			answeringCount,
 			len(members),
-			minCount,
+			erasure.GetWideDataShardCount(len(members)),
 		)
 	}
 	return ""
@@ -86,7 +86,7 @@ func (o *observation) countRedundantReaders(members []protocol.Node) int {
 		}
 	}
 	return max(
-		completeCount-erasure.GetNormalDataShardCount(len(members)),
+		completeCount-erasure.GetWideDataShardCount(len(members)),
 		min(0, len(statuses)-len(members)+erasure.GetFaultCount(len(members))),
 	)
 }

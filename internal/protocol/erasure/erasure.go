@@ -27,6 +27,9 @@ func GetFaultCount(nodeCount int) int { return (nodeCount - 1) / 2 }
 // acknowledged without its slowest node.
 func GetNormalDataShardCount(nodeCount int) int { return max(1, nodeCount-GetFaultCount(nodeCount)-1) }
 
+// GetWideDataShardCount returns the largest data shard count at which a file survives any minority.
+func GetWideDataShardCount(nodeCount int) int { return nodeCount - GetFaultCount(nodeCount) }
+
 // IsDegraded reports whether layout takes more space than normal, because nodes were down, and awaits re-encoding.
 func IsDegraded(layout *protocol.Layout) bool {
 	return !layout.Options.IsAbandoned && layout.DataShardCount < GetNormalDataShardCount(layout.GetWrittenNodeCount())

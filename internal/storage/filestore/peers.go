@@ -45,6 +45,7 @@ type Peer struct {
 	peakLatency              atomic.Int64
 	health                   atomic.Pointer[protocol.StorageHealth]
 	acknowledgedShardCount   atomic.Int64
+	shardLatency             shardLatency
 	pendingBytes, sendWindow *semaphore.Weighted
 }
 

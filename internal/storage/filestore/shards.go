@@ -50,6 +50,7 @@ func (p *Peer) PutShard(ctx context.Context, layout *protocol.Layout, shardIndex
 		return fmt.Errorf("%s has over %d MiB of unacknowledged shards", p.name, maxPendingBytes>>20)
 	}
 	defer p.pendingBytes.Release(int64(len(shard)))
+	defer p.shardLatency.startWrite()()
 	if p.disk != nil {
 		return p.disk.writeShard(layout.Attempt, shard, layout.ShardDigests[shardIndex])
 	}

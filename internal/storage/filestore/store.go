@@ -3,6 +3,7 @@
 package filestore
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -22,6 +23,8 @@ type Config struct {
 	Members *membership.Tracker
 	Catalog *catalog.Catalog
 	Disk    *Disk
+	// WideCodeRate is the write rate of a disk, in bytes a second, from which batches get the wide code.
+	WideCodeRate int
 	// OnUnreadable is called when this node's shard of a layout is absent or corrupt.
 	OnUnreadable func(*protocol.Layout, error)
 }
@@ -34,6 +37,7 @@ type Store struct {
 	catalog      *catalog.Catalog
 	disk         *Disk
 	peers        *peerSet
+	writeMeter   writeMeter
 	onUnreadable func(*protocol.Layout, error)
 	// batchSizes maps a site to the int64 size of its last upload.
 	batchSizes sync.Map
@@ -50,6 +54,7 @@ func New(config Config) *Store {
 		catalog:      config.Catalog,
 		disk:         config.Disk,
 		peers:        newPeerSet(config.Client, config.Members, config.Disk),
+		writeMeter:   newWriteMeter(cmp.Or(config.WideCodeRate, DefaultWideCodeRate)),
 		onUnreadable: config.OnUnreadable,
 	}
 }

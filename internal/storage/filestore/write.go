@@ -16,7 +16,7 @@ import (
 const (
 	// StoreTimeout bounds writing and registering one file.
 	StoreTimeout    = 15 * time.Second
-	maxAttemptCount = 3
+	maxAttemptCount = 4
 )
 
 // WritePlan is the shape of a layout that the nodes can take now.
@@ -209,7 +209,7 @@ func (s *Store) StoreFile(
 	return s.StoreCompressed(ctx, file, nil, register)
 }
 
-// StoreCompressed is StoreFile for a batch file. compressor may be nil.
+// StoreCompressed is StoreFile for a batch file, which may get the wide code. compressor is nil for any other file.
 func (s *Store) StoreCompressed(
 	ctx context.Context, file filecache.File, compressor *batchfile.Compressor,
 	register func(context.Context, protocol.Layout) error,
@@ -223,7 +223,11 @@ func (s *Store) StoreCompressed(
 	defer cancel()
 	for attemptIndex := 0; attemptIndex < maxAttemptCount && ctx.Err() == nil; attemptIndex++ {
 		var layout *protocol.Layout
-		plan := s.excludeLateNodes(s.PlanWrite())
+		plan := s.PlanWrite()
+		if compressor != nil && attemptIndex == 0 {
+			plan = s.widenPlan(plan, len(stored.Content))
+		}
+		plan = s.excludeLateNodes(plan)
 		if layout, err = s.writeWithHedge(ctx, plan, stored); err == nil {
 			err = register(ctx, *layout)
 			if protocol.GetCode(err) != protocol.CodeOutdatedLayout {

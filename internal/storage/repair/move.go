@@ -21,7 +21,11 @@ const maxSpaceFactor = 1.5
 // space is low, a larger count is worth rewriting the file, since it shrinks the shard on every node.
 func (s *Service) canMoveShards(plan filestore.WritePlan, layout *protocol.Layout) bool {
 	normalCount := plan.GetNormalDataShardCount()
-	if layout.Epoch == plan.Epoch || layout.DataShardCount > normalCount || layout.Options.IsAbandoned {
+	maxCount := normalCount
+	if layout.DataShardCount > erasure.GetNormalDataShardCount(layout.GetWrittenNodeCount()) {
+		maxCount = erasure.GetWideDataShardCount(len(plan.Nodes))
+	}
+	if layout.Epoch == plan.Epoch || layout.DataShardCount > maxCount || layout.Options.IsAbandoned {
 		return false
 	}
 	// A moved layout stays degraded, which only a later rewrite with a larger count ends.

@@ -1,0 +1,101 @@
+package filestore
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
+)
+
+// The wide code has one more data shard than the normal one, so five nodes write a third fewer bytes. It needs
+// every node for an acknowledgement, and has no spare shard for a corruption beside the loss of a minority.
+// Batches therefore get it only while the disks' bandwidth matters. See journal/wide-code.md.
+
+const (
+	// DefaultWideCodeRate is the default of Config.WideCodeRate. On five nodes it is 9,000 lab batches a minute.
+	DefaultWideCodeRate = 32 << 20
+	// The slowest node may take maxSlowdownFactor times as long as the second slowest, plus maxExtraShardDelay.
+	maxSlowdownFactor  = 1.5
+	maxExtraShardDelay = 40 * time.Millisecond
+	// shardLatencyDivisor is the inverse of a sample's weight in the mean.
+	shardLatencyDivisor = 8
+)
+
+// shardLatency estimates how long a node takes to sync a shard. It is safe for concurrent use.
+type shardLatency struct {
+	mutex        sync.Mutex
+	mean         time.Duration
+	pendingCount int
+	// progressTime is when a write last ended, or pendingCount rose from zero.
+	progressTime time.Time
+}
+
+// startWrite returns the function that records the end of the write.
+func (l *shardLatency) startWrite() (finishWrite func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	startTime := time.Now()
+	if l.pendingCount++; l.pendingCount == 1 {
+		l.progressTime = startTime
+	}
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.pendingCount--
+		l.progressTime = time.Now()
+		l.mean += (l.progressTime.Sub(startTime) - l.mean) / shardLatencyDivisor
+	}
+}
+
+// getEstimate includes the silence of a paused node, long before a heartbeat fails.
+func (l *shardLatency) getEstimate() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.pendingCount == 0 {
+		return l.mean
+	}
+	return max(l.mean, time.Since(l.progressTime))
+}
+
+// hasOutlier reports whether a wait for all of at least two latencies is much longer than one for all but the last.
+func hasOutlier(latencies []time.Duration) bool {
+	slices.Sort(latencies)
+	last := len(latencies) - 1
+	return latencies[last] > time.Duration(maxSlowdownFactor*float64(latencies[last-1]))+maxExtraShardDelay
+}
+
+// writeMeter is a token bucket that holds two seconds of its rate.
+type writeMeter struct{ bucket *rate.Limiter }
+
+func newWriteMeter(bytesPerSecond int) writeMeter {
+	return writeMeter{rate.NewLimiter(rate.Limit(bytesPerSecond), 2*bytesPerSecond)}
+}
+
+// addBytes reports whether the writes have exceeded the rate by one second's bytes.
+func (m writeMeter) addBytes(byteCount int) (exceedsRate bool) {
+	return !m.bucket.AllowN(time.Now(), byteCount) || m.bucket.Tokens() < float64(m.bucket.Limit())
+}
+
+// widenPlan returns plan with the wide code if the write rate is high, and every node is writable and keeps up.
+func (s *Store) widenPlan(plan WritePlan, storedSize int) WritePlan {
+	// Each disk gets a shard from every node, and the other nodes take about as many uploads as this one.
+	exceedsRate := s.writeMeter.addBytes(storedSize * len(plan.Nodes) / plan.GetNormalDataShardCount())
+	wideCount := plan.WritableCount - plan.FaultCount
+	if !exceedsRate || wideCount <= plan.GetNormalDataShardCount() ||
+		wideCount != erasure.GetWideDataShardCount(len(plan.Nodes)) ||
+		!s.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion5) {
+		return plan
+	}
+	latencies := make([]time.Duration, len(plan.Nodes))
+	for index, name := range plan.Nodes {
+		latencies[index] = s.peers.getPeer(name).shardLatency.getEstimate()
+	}
+	if !hasOutlier(latencies) {
+		plan.DataShardCount = wideCount
+	}
+	return plan
+}
