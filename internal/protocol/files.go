@@ -25,8 +25,8 @@ const (
 	// ModelEncoding, as the whole Accept-Encoding of FileRoute, lets a server compress a consensus model,
 	// and answer 102 Processing while the download waits for its turn.
 	ModelEncoding = "zstd"
-	// QueuedHeader marks the acknowledgement of an upload that waited for its node. The site then prefers
-	// other nodes for a while.
+	// QueuedHeader holds the milliseconds for which an acknowledged upload waited for its node's credits, from
+	// MinReportedCreditWait on. The site then slows down, and prefers other nodes.
 	QueuedHeader = "Cirrus-Queued"
 	// TicketHeader holds Assignment.Ticket.
 	TicketHeader = "Cirrus-Ticket"

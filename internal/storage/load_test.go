@@ -84,9 +84,9 @@ func TestUploadsAndReadsWaitForAFullWindow(t *testing.T) {
 		}
 		startCluster(t, 1).requireWaitBehindUploads(sites)
 	})
-	t.Run("32 uploads of one site", func(t *testing.T) {
+	t.Run("48 uploads of one site", func(t *testing.T) {
 		c := startCluster(t, 1)
-		c.requireWaitBehindUploads(slices.Repeat([]string{c.Sites[0].Name}, 32))
+		c.requireWaitBehindUploads(slices.Repeat([]string{c.Sites[0].Name}, 48))
 	})
 }
 

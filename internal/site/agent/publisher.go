@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
@@ -15,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/transfer"
 )
 
 const (
@@ -134,11 +136,11 @@ func (p *publisher) submitBatch(
 	}
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	finishPublish, err := p.queue.admitPublish(ctx, batch.ComputeUploadSize(source.schema, request.RowCount))
+	publish, err := p.queue.admitPublish(ctx, batch.ComputeUploadSize(source.schema, request.RowCount))
 	if err != nil {
 		return release, err
 	}
-	defer func() { finishPublish(err == nil) }()
+	defer p.queue.finishPublish(publish)
 	trace.RecordRelease(trace.Dequeued, request.ReleaseID)
 
 	manifest := protocol.Manifest{ReleaseID: request.ReleaseID, GeneratorID: source.ID, IsCalibration: isCalibration}
@@ -148,7 +150,7 @@ func (p *publisher) submitBatch(
 	}
 	defer bufferpool.Put(upload.Content)
 	trace.RecordRelease(trace.Sampled, request.ReleaseID)
-	return p.uploadBatch(ctx, manifest, upload)
+	return p.uploadBatch(ctx, publish, manifest, upload)
 }
 
 // MatchesRelease reports whether release is the outcome of r, and not of another request with its ID.
@@ -160,13 +162,15 @@ func (r PublishRequest) MatchesRelease(release protocol.Release) bool {
 // uploadBatch keeps its slot in the queue while the exchange is overloaded, so that the excess
 // is refused before it is sampled.
 func (p *publisher) uploadBatch(
-	ctx context.Context, manifest protocol.Manifest, upload batch.Upload,
+	ctx context.Context, publish *queuedPublish, manifest protocol.Manifest, upload batch.Upload,
 ) (protocol.Release, error) {
+	var creditWait atomic.Int64
+	ctx = transfer.WithCreditWaitObserver(ctx, func(wait time.Duration) { creditWait.Store(int64(wait)) })
 	for {
 		release, err := p.exchange.UploadBatch(ctx, manifest, upload)
 		retryAfter, isRetryable := rpc.GetOverloadDelay(err)
 		if err == nil || isRetryable {
-			p.queue.recordAnswer(err == nil)
+			p.queue.recordAnswer(publish, err == nil, time.Duration(creditWait.Load()))
 		}
 		if !isRetryable || rpc.Sleep(ctx, retryAfter) != nil {
 			return release, err

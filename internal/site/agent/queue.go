@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,17 +16,12 @@ const (
 	maxPublishCount = 256
 	queueRetryAfter = time.Second
 
-	// The site keeps as many publishes in progress as were acknowledged in the last windowDuration, and
-	// at least minWindowSize. More would only wait in the exchange's queues.
-	windowDuration = time.Second
-	minWindowSize  = 8
-	// If a publish takes long even in the smallest window, that time is no queue, and extends windowDuration.
-	// These bound the extension, and the window that it allows.
-	maxBaseLatency        = 10 * time.Second
-	maxExtendedWindowSize = 32
+	// silentWindowSize applies while the exchange has not answered for burstTimeout. It may only be slow, and
+	// the window cannot grow without answers.
+	silentWindowSize = 32
 
 	// A request is refused once it has waited for burstTimeout while the exchange was answering, or for
-	// overloadTimeout if another one has just been refused.
+	// overloadTimeout if another one has just been refused, or the nodes have been congested for burstTimeout.
 	burstTimeout    = 3 * time.Second
 	overloadTimeout = 250 * time.Millisecond
 	// A gap between the exchange's answers of over maxAnswerGap is an outage, in which requests queue.
@@ -35,38 +31,36 @@ const (
 
 // publishQueue is the site's only load control. It admits publishes before they are sampled, so
 // that a refusal costs nothing. The newest request starts first and the oldest is refused first, so
-// neither an overload nor the backlog of a pause delays a new one. See journal/load-control.md.
+// neither an overload nor the backlog of a pause delays a new one. See journal/credits.md.
 type publishQueue struct {
 	mutex sync.Mutex
 	// waiting is ordered by arrival.
 	waiting      []*queuedPublish
 	activeCount  int
 	activeMemory int
-	// acknowledgementTimes covers the last windowDuration and baseLatency.
-	acknowledgementTimes []time.Time
-	// baseLatency is the duration of the last publish that started in the smallest window, or zero after an overload.
-	baseLatency time.Duration
+	window       publishWindow
+	// silenceTimer is set while a request waits for silentWindowSize.
+	silenceTimer *time.Timer
 	// busySince is when activeCount last rose from zero.
 	busySince time.Time
 	// firstAnswerTime is that of the first answer since the last outage.
 	firstAnswerTime, lastAnswerTime time.Time
 	// lastOverloadTime is that of the last refusal outside an outage.
 	lastOverloadTime time.Time
-	// lastRefusalTime is when the exchange last answered that it is overloaded.
-	lastRefusalTime time.Time
 }
 
 type queuedPublish struct {
 	memory      int
 	arrivalTime time.Time
-	// sampleStartTime is set if the publish's duration is a sample of baseLatency.
-	sampleStartTime time.Time
+	startTime   time.Time
+	// isBaseSample is set if the publish started among at most initialWindowSize, and was never refused.
+	isBaseSample bool
 	// outcome receives nil when the publish starts, or its refusal.
 	outcome chan error
 }
 
-// admitPublish reserves memory for a batch of batchSize bytes until finish is called.
-func (q *publishQueue) admitPublish(ctx context.Context, batchSize int) (finish func(isAcknowledged bool), err error) {
+// admitPublish reserves memory for a batch of batchSize bytes until finishPublish is called.
+func (q *publishQueue) admitPublish(ctx context.Context, batchSize int) (_ *queuedPublish, err error) {
 	publish := &queuedPublish{
 		memory: max(minBatchWeight, batchSize), arrivalTime: time.Now(), outcome: make(chan error, 1),
 	}
@@ -77,10 +71,7 @@ func (q *publishQueue) admitPublish(ctx context.Context, batchSize int) (finish 
 		q.cancelPublish(publish)
 		err = <-publish.outcome
 	}
-	if err != nil {
-		return nil, err
-	}
-	return func(isAcknowledged bool) { q.finishPublish(publish, isAcknowledged) }, nil
+	return publish, err
 }
 
 func (q *publishQueue) addPublish(publish *queuedPublish) {
@@ -105,34 +96,32 @@ func (q *publishQueue) cancelPublish(publish *queuedPublish) {
 	}
 }
 
-func (q *publishQueue) finishPublish(publish *queuedPublish, isAcknowledged bool) {
+func (q *publishQueue) finishPublish(publish *queuedPublish) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if isAcknowledged && publish.sampleStartTime.After(q.lastRefusalTime) {
-		q.baseLatency = min(time.Since(publish.sampleStartTime), maxBaseLatency)
-	}
 	q.activeCount--
 	q.activeMemory -= publish.memory
 	q.startPublishes()
 }
 
-// recordAnswer notes that the exchange acknowledged a publish, or refused it as overloaded.
-func (q *publishQueue) recordAnswer(isAcknowledgement bool) {
+// recordAnswer notes that the exchange acknowledged publish after creditWait, or refused it as overloaded.
+func (q *publishQueue) recordAnswer(publish *queuedPublish, isAcknowledgement bool, creditWait time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := time.Now()
 	if isAcknowledgement {
-		q.acknowledgementTimes = append(q.acknowledgementTimes, now)
+		q.window.recordAcknowledgement(publish, creditWait, q.activeCount)
 	} else {
-		q.baseLatency, q.lastRefusalTime = 0, now
+		publish.isBaseSample = false
+		q.window.addToSize(-maxWindowDecrease)
 	}
 	if now.Sub(q.lastAnswerTime) > maxAnswerGap {
-		q.firstAnswerTime = now
+		q.firstAnswerTime, q.window.congestionStart = now, time.Time{}
 	}
 	q.lastAnswerTime = now
 
 	timeout := burstTimeout
-	if now.Sub(q.lastOverloadTime) <= maxAnswerGap {
+	if now.Sub(q.lastOverloadTime) <= maxAnswerGap || now.Sub(cmp.Or(q.window.congestionStart, now)) >= burstTimeout {
 		timeout = overloadTimeout
 	}
 	for len(q.waiting) > 0 && min(now.Sub(q.waiting[0].arrivalTime), now.Sub(q.firstAnswerTime)) >= timeout {
@@ -143,7 +132,7 @@ func (q *publishQueue) recordAnswer(isAcknowledgement bool) {
 
 func (q *publishQueue) refusePublish(index int, reason string) {
 	refusal := protocol.NewOverloadError(queueRetryAfter, "%s", reason)
-	if silence := min(time.Since(q.lastAnswerTime), time.Since(q.busySince)); silence > maxAnswerGap+q.baseLatency {
+	if silence := q.getSilence(); silence > maxAnswerGap+q.window.baseLatency {
 		refusal.Code = protocol.CodeUnavailable
 		refusal.Message = fmt.Sprintf("the exchange has not answered for %v, so %s", silence.Round(time.Second), reason)
 	}
@@ -151,18 +140,29 @@ func (q *publishQueue) refusePublish(index int, reason string) {
 	q.waiting = slices.Delete(q.waiting, index, index+1)
 }
 
-func (q *publishQueue) computeWindowSize() int {
-	findStart := func(duration time.Duration) int {
-		index, _ := slices.BinarySearchFunc(q.acknowledgementTimes, time.Now().Add(-duration), time.Time.Compare)
-		return index
+// getSilence returns the time for which publishes have been in progress without an answer.
+func (q *publishQueue) getSilence() time.Duration {
+	return min(time.Since(q.lastAnswerTime), time.Since(q.busySince))
+}
+
+func (q *publishQueue) hasFreeSlot() bool {
+	if q.activeCount < q.window.getSize() {
+		return true
 	}
-	q.acknowledgementTimes = q.acknowledgementTimes[findStart(windowDuration+q.baseLatency):]
-	extendedCount := len(q.acknowledgementTimes)
-	return max(minWindowSize, extendedCount-findStart(windowDuration), min(extendedCount, maxExtendedWindowSize))
+	delay := burstTimeout + q.window.baseLatency - q.getSilence()
+	if delay > 0 && q.silenceTimer == nil {
+		q.silenceTimer = time.AfterFunc(delay, func() {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			q.silenceTimer = nil
+			q.startPublishes()
+		})
+	}
+	return delay <= 0 && q.activeCount < silentWindowSize
 }
 
 func (q *publishQueue) startPublishes() {
-	for windowSize := q.computeWindowSize(); len(q.waiting) > 0 && q.activeCount < windowSize; {
+	for len(q.waiting) > 0 && q.hasFreeSlot() {
 		newest := q.waiting[len(q.waiting)-1]
 		if q.activeMemory+newest.memory > memoryLimit {
 			return
@@ -171,9 +171,7 @@ func (q *publishQueue) startPublishes() {
 		if q.activeCount == 0 {
 			q.busySince = time.Now()
 		}
-		if q.activeCount < minWindowSize {
-			newest.sampleStartTime = time.Now()
-		}
+		newest.startTime, newest.isBaseSample = time.Now(), q.activeCount < initialWindowSize
 		q.activeCount++
 		q.activeMemory += newest.memory
 		newest.outcome <- nil

@@ -1,9 +1,9 @@
-// Package admission is a storage node's only load control: a memory limit on uploads, and one
-// window of transfers, both shared fairly between members.
+// Package admission is a storage node's only load control: a memory limit on uploads, credits for their
+// processing, and one window of transfers, all shared fairly between members.
 //
 // Uploads come first in the window, then readers, then background work. A download counts until
 // the receiver has acknowledged its bytes, so no link speed is configured or estimated.
-// See journal/load-control.md.
+// See journal/load-control.md and journal/credits.md.
 package admission
 
 import (
@@ -45,6 +45,7 @@ type Controller struct {
 	usages          map[string]int64
 	lastAdmitTime   time.Time
 	refusalCount    int64
+	credits         creditPool
 	window
 }
 
@@ -52,9 +53,8 @@ type Controller struct {
 func NewController() *Controller {
 	return &Controller{
 		usages: map[string]int64{}, spoolSlots: semaphore.NewWeighted(spoolMemory),
-		window: window{
-			memberWeights: map[string]int{}, siteUploadWeights: map[string]int{}, startIndexes: map[string]uint64{},
-		},
+		credits: newCreditPool(),
+		window:  window{memberWeights: map[string]int{}, startIndexes: map[string]uint64{}},
 	}
 }
 

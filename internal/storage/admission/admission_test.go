@@ -36,12 +36,17 @@ func TestOverloadDelaysAndRefusesOnlyTheBusySites(t *testing.T) {
 					defer upload.Release()
 					startTime := time.Now()
 					assert.NoError(t, upload.EnterStage(StageProcessing))
-					if site >= 2 {
-						assert.LessOrEqual(t, time.Since(startTime), 6*serviceTime, "simulated wait of a quiet site")
-					}
 					processor <- struct{}{}
 					time.Sleep(serviceTime)
 					<-processor
+					assert.NoError(t, upload.EnterStage(StageRegistered))
+					if site >= 2 {
+						maxLatency := 40 * serviceTime
+						if time.Until(loadEnd) < seconds*time.Second-basePeriod {
+							maxLatency = 25 * serviceTime
+						}
+						assert.LessOrEqual(t, time.Since(startTime), maxLatency, "simulated latency of a quiet site")
+					}
 					if time.Now().Before(loadEnd) || site >= 2 {
 						acceptedCounts[site].Add(1)
 					}

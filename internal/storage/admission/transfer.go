@@ -20,11 +20,10 @@ type Transfer struct {
 	started    chan struct{}
 
 	// The controller's mutex guards the following. socket is nil unless a response may be undelivered.
-	socket        Socket
-	progressTime  time.Time
-	isExtraUpload bool
-	isSending     bool
-	isFinished    bool
+	socket       Socket
+	progressTime time.Time
+	isSending    bool
+	isFinished   bool
 }
 
 // Finish reports that the caller has passed all bytes to the kernel, or has failed.

@@ -11,18 +11,22 @@ import (
 // maxUploadLoad. That covers its shards.
 const minUploadLoad, maxUploadLoad = 2, 12
 
-// minQueueTime is the wait for the window from which another node would probably have been quicker.
-const minQueueTime = 50 * time.Millisecond
+func computeUploadLoad(size int64) int {
+	return int(min(minUploadLoad+(size-1)/(1<<20), maxUploadLoad))
+}
 
-// Stage is what an upload is waiting for, once its body has arrived. Until then it is outside the
-// window, which a slow or dishonest site could otherwise occupy.
+// Stage is what an upload is waiting for, once its body has arrived. Until then it has no
+// credits, which a slow or dishonest site could otherwise occupy.
 type Stage int
 
 const (
 	// StageProcessing uses the storage nodes' processors, links and disks.
 	StageProcessing Stage = iota
-	// StageRegistering waits for the ledger, perhaps through an election, and is not load.
+	// StageRegistering waits for the ledger, and leaves the window to readers.
 	StageRegistering
+	// StageRegistered and StageFailed return the credits.
+	StageRegistered
+	StageFailed
 )
 
 // Upload is an admitted upload. It is not safe for concurrent use.
@@ -32,7 +36,8 @@ type Upload struct {
 	site       string
 	size       int64
 	transfer   *Transfer
-	queueTime  time.Duration
+	credit     *credit
+	creditWait time.Duration
 
 	isSpooled, hasSpoolMemory, isProcessing bool
 }
@@ -47,10 +52,14 @@ func (u *Upload) WaitForMemory() error {
 	return err
 }
 
-// EnterStage records the upload's progress. StageProcessing waits for the site's turn in the
-// window, and fails only if the context of Admit ends first.
-func (u *Upload) EnterStage(stage Stage) error {
+// EnterStage records the upload's progress. StageProcessing waits for
+// credits, and fails only if the context of Admit ends first.
+func (u *Upload) EnterStage(stage Stage) (err error) {
 	u.leaveWindow()
+	if stage != StageRegistering && u.credit != nil {
+		u.controller.returnCredit(u.credit, stage == StageRegistered)
+		u.credit = nil
+	}
 	if stage != StageProcessing {
 		return nil
 	}
@@ -60,18 +69,18 @@ func (u *Upload) EnterStage(stage Stage) error {
 		u.controller.processingUsage += u.size
 		u.controller.mutex.Unlock()
 	}
-	weight := int(min(minUploadLoad+(u.size-1)/(1<<20), maxUploadLoad)) * unitWeight
-	u.transfer = u.controller.addTransfer(&Transfer{class: classUpload, member: u.site, weight: weight})
 	startTime := time.Now()
-	if err := u.transfer.waitForStart(u.ctx, func() {}); err != nil {
+	if u.credit, err = u.controller.acquireCredit(u.ctx, u.site, u.size); err != nil {
 		return protocol.NewError(protocol.CodeUnavailable, "the upload ended before it was processed: %v", err)
 	}
-	u.queueTime = time.Since(startTime)
+	u.creditWait = time.Since(startTime)
+	u.transfer = u.controller.addTransfer(
+		&Transfer{class: classUpload, member: u.site, weight: u.credit.load * unitWeight})
 	return nil
 }
 
-// WasQueued reports whether the upload had a noticeable wait for its turn in the window.
-func (u *Upload) WasQueued() bool { return u.queueTime >= minQueueTime }
+// GetCreditWait returns the time for which the upload waited for its credits.
+func (u *Upload) GetCreditWait() time.Duration { return u.creditWait }
 
 func (u *Upload) leaveWindow() {
 	if u.transfer != nil {
@@ -82,7 +91,7 @@ func (u *Upload) leaveWindow() {
 
 // Release returns the upload's memory. It must be called exactly once.
 func (u *Upload) Release() {
-	u.leaveWindow()
+	_ = u.EnterStage(StageFailed) // This stage does not wait.
 	c := u.controller
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

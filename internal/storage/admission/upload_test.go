@@ -80,7 +80,7 @@ func TestColludingValidatorsLeaveReadersAShareOfTheWindow(t *testing.T) {
 		upload, err := c.Admit(t.Context(), "honest", 1)
 		require.NoError(t, err)
 		require.NoError(t, upload.EnterStage(StageProcessing))
-		require.False(t, upload.WasQueued())
+		require.Zero(t, upload.GetCreditWait())
 		upload.Release()
 
 		startedCount := countStarted(requestDownloads(t.Context(), c, ClassReader, "reader", windowCount, 0))

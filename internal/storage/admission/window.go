@@ -14,6 +14,7 @@ type Class int
 const (
 	// ClassValidator never waits: its release is admitted already, and the caller limits each member.
 	ClassValidator Class = iota
+	// classUpload never waits either: it has its credits.
 	classUpload
 	// ClassModel is the download of a consensus model, without which a job cannot start.
 	ClassModel
@@ -35,12 +36,6 @@ const (
 	maxValidatorWeight = windowSize / 2
 	// reservedModelWeight lets many jobs start while uploads fill the window. Each downloads one model.
 	reservedModelWeight = 32 * unitWeight
-	// uploadWindowSize is the weight of uploads up to which another one starts. Most of them wait
-	// for the slowest node's disk, so it exceeds windowSize.
-	uploadWindowSize = 6 * windowSize
-	// extraUploadWindowSize is the part of it for sites that already have a transfer, and the most for
-	// one site. A few busy sites would otherwise put that many more uploads ahead of a quiet site's.
-	extraUploadWindowSize = 4 * windowSize
 	// idleWindowSize replaces windowSize from idleTimeout after the last upload or validator.
 	idleWindowSize = 8 * windowSize
 	idleTimeout    = 2 * time.Second
@@ -54,11 +49,9 @@ const (
 
 // window holds the transfers of a Controller, whose mutex guards it.
 type window struct {
-	active, waiting   []*Transfer
-	classWeights      [classCount]int
-	memberWeights     map[string]int
-	siteUploadWeights map[string]int
-	extraUploadWeight int
+	active, waiting []*Transfer
+	classWeights    [classCount]int
+	memberWeights   map[string]int
 	// startIndexes holds the startCount at each member's latest transfer.
 	startIndexes      map[string]uint64
 	startCount        uint64
@@ -92,24 +85,13 @@ func (c *Controller) addTransfer(transfer *Transfer) *Transfer {
 func (w *window) startTransfer(transfer *Transfer) {
 	w.active = append(w.active, transfer)
 	transfer.progressTime = time.Now()
-	transfer.isExtraUpload = w.isExtraUpload(transfer)
 	w.addWeight(transfer, transfer.weight)
 	w.startCount++
 	w.startIndexes[transfer.member] = w.startCount
 	close(transfer.started)
 }
 
-func (w *window) isExtraUpload(waiting *Transfer) bool {
-	return waiting.class == classUpload && w.memberWeights[waiting.member] > 0
-}
-
 func (w *window) addWeight(transfer *Transfer, weight int) {
-	if transfer.isExtraUpload {
-		w.extraUploadWeight += weight
-	}
-	if transfer.class == classUpload {
-		w.siteUploadWeights[transfer.member] += weight
-	}
 	w.classWeights[transfer.class] += weight
 	w.memberWeights[transfer.member] += weight
 	if transfer.class <= classUpload {
@@ -158,7 +140,7 @@ func (w *window) findOpenClasses() (isOpen [classCount]bool) {
 	}
 	hasRoom := screeningWeight+weights[ClassModel]+weights[ClassReader]+weights[classBackground] < size
 	isOpen[ClassValidator] = true
-	isOpen[classUpload] = weights[classUpload] < uploadWindowSize
+	isOpen[classUpload] = true
 	isOpen[ClassModel] = hasRoom || weights[ClassModel] < reservedModelWeight
 	isOpen[ClassReader] = hasRoom || weights[ClassReader] < reservedWeight
 	isOpen[classBackground] = hasRoom || weights[classBackground] < reservedWeight
@@ -170,10 +152,6 @@ func (w *window) chooseNext() int {
 	isOpen := w.findOpenClasses()
 	bestIndex := -1
 	for index, transfer := range w.waiting {
-		if w.isExtraUpload(transfer) &&
-			max(w.extraUploadWeight, w.siteUploadWeights[transfer.member]) >= extraUploadWindowSize {
-			continue
-		}
 		if isOpen[transfer.class] && (bestIndex < 0 || w.compareTransfers(transfer, w.waiting[bestIndex]) < 0) {
 			bestIndex = index
 		}

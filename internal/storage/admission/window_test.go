@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -129,25 +128,6 @@ func TestModelsHaveTheirOwnShareOfAFullWindow(t *testing.T) {
 		require.Equal(t, reservedModelWeight/unitWeight, countStarted(models))
 		cancel()
 		countStarted(models)
-	})
-}
-
-func TestOnlyAnUploadThatWaitedForTheWindowWasQueued(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := NewController()
-		var upload *Upload
-		for index := range 1 + uploadWindowSize/(minUploadLoad*unitWeight) {
-			if upload != nil {
-				require.False(t, upload.WasQueued())
-				time.AfterFunc(minQueueTime, upload.Release)
-			}
-			var err error
-			upload, err = c.Admit(t.Context(), fmt.Sprint("site-", index), 1)
-			require.NoError(t, err)
-			require.NoError(t, upload.EnterStage(StageProcessing))
-		}
-		require.True(t, upload.WasQueued())
-		upload.Release()
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"net/http"
+	"strconv"
 	"time"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
@@ -67,8 +68,8 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return s.translateRefusal(ctx, caller, err)
 	}
-	if upload.WasQueued() {
-		writer.Header().Set(protocol.QueuedHeader, "1")
+	if wait := upload.GetCreditWait(); wait >= protocol.MinReportedCreditWait {
+		writer.Header().Set(protocol.QueuedHeader, strconv.FormatInt(wait.Milliseconds(), 10))
 	}
 	rpc.WriteResponse(writer, request, outcome.Release)
 	return nil
@@ -174,6 +175,8 @@ func (s *Service) publishBatch(
 	if err := upload.EnterStage(admission.StageProcessing); err != nil {
 		return nil, err
 	}
+	// A site that does not read its response must hold no credits.
+	defer func() { _ = upload.EnterStage(admission.StageFailed) }()
 	trace.RecordRelease(trace.Started, manifest.Statement.ReleaseID)
 	var inspected inspection
 	waitForInspection := startInspection(&manifest.Statement, func() {
@@ -214,6 +217,7 @@ func (s *Service) publishBatch(
 			registration.Inspection, registration.Effects = statistics, inspected.effects
 			release, err = s.panels.RegisterRelease(ctx, registration, inspected.summary)
 			if err == nil {
+				_ = upload.EnterStage(admission.StageRegistered)
 				s.progress.recordRegistration()
 				trace.RecordRelease(trace.Registered, manifest.Statement.ReleaseID)
 			}

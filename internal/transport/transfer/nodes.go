@@ -16,7 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// demotionPeriod is how long a node that failed, was overtaken or has a queue is tried last.
+// demotionPeriod is how long a node that failed or was overtaken is tried last.
 const demotionPeriod = 5 * time.Second
 
 // stalledCacheDemotionPeriod is longer, because an attempt at a cache is not hedged, and so delays its read.
@@ -52,6 +52,7 @@ type Nodes struct {
 	mutex        sync.Mutex
 	addresses    []string
 	demotedUntil map[string]time.Time
+	creditWaits  map[string]creditWaitReport
 	// latencyWindows covers each size of upload, and each endpoint with long polls.
 	latencyWindows map[string]*latencyWindow
 }
@@ -61,6 +62,7 @@ func NewNodes(client *rpc.Client) *Nodes {
 	nodes := &Nodes{
 		OnFailures: func() {}, client: client, clientKey: digest.Sum([]byte(rand.Text())),
 		demotedUntil: map[string]time.Time{}, latencyWindows: map[string]*latencyWindow{},
+		creditWaits: map[string]creditWaitReport{},
 	}
 	nodes.uploadStarts.minDelay = minUploadStartDelay
 	nodes.calls.minDelay = minReadDelay
@@ -94,6 +96,8 @@ type routing struct {
 	// startLatencies hedges the wait for a server's first answer, and finishLatencies the wait
 	// after attempt.start. A stage without a window is not hedged.
 	startLatencies, finishLatencies *latencyWindow
+	// isUpload orders the nodes by their waits for credits first.
+	isUpload bool
 	// limit applies only to downloads.
 	limit *downloadLimit
 }
@@ -114,7 +118,7 @@ func (n *Nodes) routeUpload(key digest.Digest, size int) routing {
 	// The node's work follows the size, so each power of two has its own window.
 	minDelay := minAcknowledgementDelay + time.Duration(size)*acknowledgementTimePerByte
 	acknowledgements := n.getLatencyWindow(strconv.Itoa(bits.Len(uint(size))), minDelay)
-	return routing{key: key, startLatencies: &n.uploadStarts, finishLatencies: acknowledgements}
+	return routing{key: key, startLatencies: &n.uploadStarts, finishLatencies: acknowledgements, isUpload: true}
 }
 
 // getLatencyWindow returns the named window, which it creates with minDelay at its first use.
@@ -146,7 +150,11 @@ func (n *Nodes) rankAddresses(route routing) []string {
 		default:
 			rank[0] = 1
 		}
-		ranks[address] = rank[:]
+		if route.isUpload {
+			ranks[address] = slices.Insert(rank[:], 1, n.rankCreditWait(address, now))
+		} else {
+			ranks[address] = rank[:]
+		}
 	}
 	slices.SortFunc(addresses, func(a, b string) int { return bytes.Compare(ranks[a], ranks[b]) })
 	return addresses

@@ -73,9 +73,7 @@ func (u *upload) send(ctx context.Context, current *attempt) (release protocol.R
 		io.NewSectionReader(body, 0, u.size),
 	)
 	if err == nil {
-		if response.Header.Get(protocol.QueuedHeader) != "" {
-			current.race.nodes.demoteNode(current.address)
-		}
+		current.race.nodes.recordCreditWait(ctx, current.address, response.Header)
 		err = rpc.ReadResponse(response, &release)
 	}
 	if protocol.GetCode(err) != protocol.CodeOutcomeUnknown {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -63,9 +64,11 @@ func TestRefusalAfterALostAcknowledgementLeavesTheOutcomeUnknown(t *testing.T) {
 	}
 }
 
-func TestNodeThatQueuedAnUploadIsDemoted(t *testing.T) {
+func TestUploadsPreferTheNodeWithTheShortestCreditWait(t *testing.T) {
 	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
-	for expectedCount, value := range []string{"", "1"} {
+	for value, expected := range map[string]time.Duration{
+		"": 0, "1": protocol.MinReportedCreditWait, "900": 900 * time.Millisecond,
+	} {
 		acknowledge := func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
 			_, err := io.Copy(io.Discard, request.Body)
 			writer.Header().Set(protocol.QueuedHeader, value)
@@ -73,10 +76,25 @@ func TestNodeThatQueuedAnUploadIsDemoted(t *testing.T) {
 			return err
 		}
 		nodes := startScriptedNode(t, http.MethodPost, route, acknowledge)
-		_, err := nodes.UploadBatch(t.Context(), protocol.Signed[protocol.Manifest]{}, []byte("content"))
+		observed := time.Duration(-1)
+		ctx := WithCreditWaitObserver(t.Context(), func(wait time.Duration) { observed = wait })
+		_, err := nodes.UploadBatch(ctx, protocol.Signed[protocol.Manifest]{}, []byte("content"))
 		require.NoError(t, err)
-		require.Len(t, nodes.demotedUntil, expectedCount)
+		require.Equal(t, expected, observed)
+		require.Equal(t, expected, nodes.creditWaits[nodes.addresses[0]].wait)
 	}
+
+	synctest.Test(t, func(t *testing.T) {
+		nodes := &Nodes{addresses: []string{"a", "b", "c"}, creditWaits: map[string]creditWaitReport{}}
+		hashOrder := nodes.rankAddresses(routing{})
+		nodes.creditWaits[hashOrder[0]] = creditWaitReport{400 * time.Millisecond, time.Now()}
+		nodes.creditWaits[hashOrder[1]] = creditWaitReport{100 * time.Millisecond, time.Now()}
+		expected := []string{hashOrder[2], hashOrder[1], hashOrder[0]}
+		require.Equal(t, expected, nodes.rankAddresses(routing{isUpload: true}))
+		require.Equal(t, hashOrder, nodes.rankAddresses(routing{}), "reads keep their order")
+		time.Sleep(demotionPeriod)
+		require.Equal(t, hashOrder, nodes.rankAddresses(routing{isUpload: true}))
+	})
 }
 
 // startStallingNodes returns a client of five nodes. The first two in the order of the test's upload

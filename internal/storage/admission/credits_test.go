@@ -1,0 +1,108 @@
+package admission
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// simulatedLedger commits one registration each serviceTime, and answers roundTrip later.
+type simulatedLedger struct {
+	serviceTime, roundTrip time.Duration
+
+	mutex    sync.Mutex
+	idleTime time.Time
+	// queueDelays covers the registrations after the start of the measurement.
+	queueDelays []time.Duration
+}
+
+func (l *simulatedLedger) commitRegistration() {
+	l.mutex.Lock()
+	queueDelay := max(0, time.Until(l.idleTime))
+	l.idleTime = time.Now().Add(queueDelay + l.serviceTime)
+	l.queueDelays = append(l.queueDelays, queueDelay)
+	l.mutex.Unlock()
+	time.Sleep(queueDelay + l.serviceTime + l.roundTrip)
+}
+
+// publishContinuously keeps one upload of site at c until ctx ends.
+func publishContinuously(ctx context.Context, t *testing.T, c *Controller, site string, ledger *simulatedLedger) {
+	for ctx.Err() == nil {
+		upload, err := c.Admit(ctx, site, 1)
+		if !assert.NoError(t, err) {
+			return
+		}
+		if upload.EnterStage(StageProcessing) == nil {
+			ledger.commitRegistration()
+			assert.NoError(t, upload.EnterStage(StageRegistered))
+		}
+		upload.Release()
+	}
+}
+
+func TestNodesKeepASharedLedgerBusyWithAShortQueue(t *testing.T) {
+	for _, roundTrip := range []time.Duration{10 * time.Millisecond, 300 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const nodeCount, siteCount, duration = 3, 150, time.Minute
+				ledger := &simulatedLedger{serviceTime: 4 * time.Millisecond, roundTrip: roundTrip}
+				ctx, cancel := context.WithCancel(t.Context())
+				var sites sync.WaitGroup
+				defer sites.Wait()
+				defer cancel()
+				for range nodeCount {
+					c := NewController()
+					for index := range siteCount {
+						sites.Go(func() { publishContinuously(ctx, t, c, fmt.Sprint(index), ledger) })
+					}
+				}
+				time.Sleep(3 * basePeriod)
+				ledger.mutex.Lock()
+				ledger.queueDelays = nil
+				ledger.mutex.Unlock()
+				time.Sleep(duration)
+				ledger.mutex.Lock()
+				delays := slices.Sorted(slices.Values(ledger.queueDelays))
+				ledger.mutex.Unlock()
+				t.Logf("%d registrations, median queue delay %v", len(delays), delays[len(delays)/2])
+				require.Greater(t, float64(len(delays)), 0.95*float64(duration/ledger.serviceTime))
+				require.Less(t, delays[len(delays)*99/100], 3*targetQueueDelay, "without credits, it is 1.5 s or more")
+			})
+		})
+	}
+}
+
+func TestUploadWaitsForCreditsAndACanceledOneTakesNone(t *testing.T) {
+	testController(t, func(t *testing.T, c *Controller) {
+		startUpload := func(ctx context.Context) (*Upload, error) {
+			upload, err := c.Admit(ctx, "site", 1)
+			require.NoError(t, err)
+			return upload, upload.EnterStage(StageProcessing)
+		}
+		var upload *Upload
+		for range initialCreditLimit / minUploadLoad {
+			upload, _ = startUpload(t.Context())
+			require.Zero(t, upload.GetCreditWait())
+			require.NoError(t, upload.EnterStage(StageRegistering))
+		}
+		require.False(t, c.IsCongested())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, err := startUpload(ctx)
+		require.Error(t, err)
+		require.True(t, c.IsCongested())
+
+		time.AfterFunc(time.Second, upload.Release)
+		upload, err = startUpload(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, time.Second, upload.GetCreditWait())
+		require.False(t, c.IsCongested())
+	})
+}
