@@ -8,6 +8,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/leader"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/mux"
 )
 
 func (s *Server) getPolicy(ctx context.Context, _ protocol.Peer, eventIndex uint64) (protocol.Policy, error) {
@@ -35,6 +36,10 @@ func (s *Server) claimPanels(
 		granted = current.GrantLeases(node.Name, &claim)
 		return len(granted) > 0
 	})
+	// A node always has a claim in progress, so the leader learns at once that its process has ended.
+	if connection := mux.GetConnectionContext(ctx); connection != nil && connection.Err() != nil {
+		current.EndLeases(node.Name)
+	}
 	if err != nil || len(granted) == 0 {
 		return grant, err
 	}

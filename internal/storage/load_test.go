@@ -337,3 +337,61 @@ func TestInspectionPanicRefusesOnlyItsUpload(t *testing.T) {
 	require.ErrorContains(t, err, "failed to inspect")
 	require.Equal(t, protocol.StateAccepted, c.publishUpload(node, c.NewUpload(c.Sites[1])).State)
 }
+
+// congestNode keeps an upload waiting for the credits of node, until the result is called.
+func (c *testCluster) congestNode(node *testNode) (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	controller := node.Server.GetAdmission()
+	var uploads sync.WaitGroup
+	for index := range 49 {
+		upload, err := controller.Admit(ctx, fmt.Sprint("other-", index), 1)
+		require.NoError(c.t, err)
+		uploads.Go(func() {
+			defer upload.Release()
+			if upload.EnterStage(admission.StageProcessing) == nil {
+				<-ctx.Done()
+			}
+		})
+	}
+	c.WaitUntil(func(t *assert.CollectT) { require.True(t, controller.IsCongested()) })
+	return func() {
+		cancel()
+		uploads.Wait()
+	}
+}
+
+func TestCongestedNodeRepairsOnlyTheFilesThatLackAQuorum(t *testing.T) {
+	c := startCluster(t, 5)
+	c.waitForFullRedundancy(c.Storage...)
+	node := c.Storage[4]
+	node.Stop()
+	c.publishBatches(c.Storage[0], 1)
+	// The node learns of the file only once it is congested.
+	c.StopCoordinator(0)
+	for _, other := range c.Storage[:4] {
+		other.Stop()
+	}
+	node.Restart()
+	stopCongestion := c.congestNode(node)
+	defer stopCongestion()
+	c.RestartCoordinator(0)
+	for _, other := range c.Storage[:3] {
+		other.Restart()
+	}
+	// Three of the four shards answer, which is less than a quorum.
+	c.WaitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, node).RepairedShardCount) })
+
+	stopCongestion()
+	c.Storage[3].Restart()
+	c.waitForFullRedundancy(c.Storage...)
+	node.Stop()
+	c.publishBatches(c.Storage[0], 1)
+	node.Restart()
+	stopCongestion = c.congestNode(node)
+	defer stopCongestion()
+	c.WaitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, node).MissingShardCount) })
+	c.waitForBackgroundPasses()
+	require.Zero(t, c.getStatus(t, node).RepairedShardCount)
+	stopCongestion()
+	c.waitForFullRedundancy(c.Storage...)
+}

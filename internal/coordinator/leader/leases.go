@@ -36,6 +36,8 @@ type pendingRelease struct {
 type claimHistory struct {
 	time     time.Time
 	interval time.Duration
+	// isDisconnected is set from the end of the node's connection until its next claim.
+	isDisconnected bool
 }
 
 // RenewLeases returns the claimed sequences that are not pending.
@@ -72,10 +74,19 @@ func (s *State) RenewLeases(node string, claim *protocol.PanelClaim) (closedSequ
 	return closedSequences
 }
 
+// EndLeases frees the panels of a node whose connection has ended, also those of its blocks in progress. If the
+// node still runs them, its next claim takes them back.
+func (s *State) EndLeases(node string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.claims[node] = claimHistory{time: s.claims[node].time, isDisconnected: true}
+	s.onOrphan()
+}
+
 // isOrphaned stretches the lease if the asking node's own claims arrive late. The leader is then
 // overloaded, and a resumed panel, which scores the whole file, would add to the load.
 func (s *State) isOrphaned(release *pendingRelease, asker string, now time.Time) bool {
-	if release.holder == "" {
+	if release.holder == "" || s.claims[release.holder].isDisconnected {
 		return true
 	}
 	timeout := max(leaseDuration, s.claims[asker].interval*(leaseDuration/protocol.ClaimInterval))

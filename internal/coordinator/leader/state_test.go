@@ -99,3 +99,18 @@ func TestPrepareScoresDeletesOnlyCommittedScores(t *testing.T) {
 	require.Equal(t, []protocol.ScoreRecord{added}, block[0].Scores.Scores)
 	require.Len(t, block[1].Scores.Scores, 2)
 }
+
+func TestEndedLeasesAreGrantedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		orphanCount := 0
+		s := NewState(func() { orphanCount++ })
+		s.pending = map[uint64]*pendingRelease{1: {}, 2: {}}
+		s.RenewLeases("killed", &protocol.PanelClaim{RunningSequences: []uint64{1}})
+		s.RenewLeases("running", &protocol.PanelClaim{RunningSequences: []uint64{2}})
+		claim := &protocol.PanelClaim{ConnectedSites: []string{"site"}}
+		require.Empty(t, s.GrantLeases("other", claim))
+		s.EndLeases("killed")
+		require.Equal(t, 1, orphanCount)
+		require.Equal(t, []uint64{1}, s.GrantLeases("other", claim))
+	})
+}

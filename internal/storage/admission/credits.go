@@ -173,5 +173,5 @@ func (p *creditPool) updateBaseLatency(sizeClass int, latency time.Duration) tim
 func (c *Controller) IsCongested() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return time.Since(c.credits.congestionTime) < congestionPeriod
+	return len(c.credits.waiting) > 0 || time.Since(c.credits.congestionTime) < congestionPeriod
 }

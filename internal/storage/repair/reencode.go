@@ -18,7 +18,6 @@ import (
 
 const (
 	reencodeInterval = 500 * time.Millisecond
-	overloadBackoff  = 5 * time.Second
 	// reencodeGroupSize bounds the files in one ledger command. It keeps the time from a write to
 	// its commit far below the collection delay.
 	reencodeGroupSize = 32
@@ -31,16 +30,9 @@ var errTooFewNodes = errors.New("too many storage nodes are full or down to re-e
 // reencodeFiles gives degraded files, and those of an earlier epoch, a normal layout. The new
 // shards are durable before the ledger commits them, and the old ones become garbage only then.
 func (s *Service) reencodeFiles(ctx context.Context) {
-	var refusalCount int64
-	var resumeTime time.Time
 	// Outside a migration, re-encoding only saves space, so it yields to uploads.
 	shouldYield := func() bool {
-		count := s.admission.GetRefusalCount()
-		if count != refusalCount && len(s.members.GetSnapshot().NextStorageNodes) == 0 {
-			refusalCount = count
-			resumeTime = time.Now().Add(overloadBackoff)
-		}
-		return time.Now().Before(resumeTime) && !s.store.IsSpaceLow()
+		return s.admission.IsCongested() && len(s.members.GetSnapshot().NextStorageNodes) == 0 && !s.store.IsSpaceLow()
 	}
 	// A plan's data shard count varies with the writable nodes, so each count has its own cursor.
 	type cursorKey struct {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,10 @@ const (
 	repairInterval = 200 * time.Millisecond
 	// repairDelay lets a shard that is still in transit arrive, and spaces out failed repairs.
 	repairDelay = time.Second
+	// The congestion of uploads is checked before each group of repairs. A repair that can wait is then checked
+	// again after congestedRepairDelay.
+	repairGroupSize      = 64
+	congestedRepairDelay = 5 * time.Second
 	// maxRepairDeferral is how long a repair waits for re-encoding to make it unnecessary.
 	maxRepairDeferral = time.Minute
 	// maxQueuedRepairCount bounds memory. The presence check resumes as the queue drains.
@@ -72,6 +77,15 @@ func (q *repairQueue) removeTask(attempt protocol.Attempt) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	delete(q.tasks, attempt)
+}
+
+func (q *repairQueue) deferTask(attempt protocol.Attempt, delay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if task, exists := q.tasks[attempt]; exists {
+		task.dueTime = time.Now().Add(delay)
+		q.tasks[attempt] = task
+	}
 }
 
 func (q *repairQueue) clearTasks() {
@@ -145,9 +159,40 @@ func (s *Service) ReportUnreadableShard(layout *protocol.Layout, err error) {
 func (s *Service) repairShards(ctx context.Context) {
 	periodic.Run(ctx, "shard repair", repairInterval, func(ctx context.Context) error {
 		presenceError := s.checkPresence(ctx)
-		repairError := processLayouts(ctx, s.repairs.startDueTasks(), s.admission.IsBusy, s.repairShard)
+		var repairError error
+		for layouts := range slices.Chunk(s.repairs.startDueTasks(), repairGroupSize) {
+			if s.admission.IsCongested() {
+				layouts = s.deferRedundantFiles(ctx, layouts)
+			}
+			repairError = cmp.Or(repairError, processLayouts(ctx, layouts, s.admission.IsBusy, s.repairShard))
+		}
 		return errors.Join(presenceError, repairError)
 	})
+}
+
+// deferRedundantFiles returns the layouts whose files would not survive the loss of a minority. The others, as
+// after a missed write, wait for spare capacity.
+func (s *Service) deferRedundantFiles(ctx context.Context, layouts []*protocol.Layout) []*protocol.Layout {
+	survey := s.surveyShards(ctx, s.listMembers(), layouts)
+	return slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
+		isRedundant := survivesMinorityWithout(s.name, layout, survey.holders[layout.Attempt])
+		if isRedundant {
+			s.repairs.deferTask(layout.Attempt, congestedRepairDelay)
+		}
+		return isRedundant
+	})
+}
+
+// survivesMinorityWithout reports whether holders, other than the named node, have the shards of a write quorum.
+func survivesMinorityWithout(name string, layout *protocol.Layout, holders []string) bool {
+	slotNames := layout.ListHolders()
+	shardCount := 0
+	for _, holder := range holders {
+		if holder != name && slices.Contains(slotNames, holder) {
+			shardCount++
+		}
+	}
+	return shardCount >= layout.DataShardCount+erasure.GetFaultCount(len(slotNames))
 }
 
 // processLayouts calls process concurrently for each layout, and returns the first error.
