@@ -57,6 +57,7 @@ type Figures struct {
 type HonestFigures struct {
 	Honest            Counts             `json:"honest"`
 	LatencyMs         map[string]Latency `json:"latency_ms"`
+	AcceptedLatencyMs map[string]Latency `json:"accepted_latency_ms"`
 	AcknowledgementMs map[string]Latency `json:"acknowledgement_ms"`
 }
 
@@ -236,24 +237,29 @@ func computeOverlap(interval history.Interval, start, end time.Duration) Number 
 }
 
 func computeHonestFigures(releases []*release) HonestFigures {
-	figures := HonestFigures{LatencyMs: map[string]Latency{}, AcknowledgementMs: map[string]Latency{}}
+	figures := HonestFigures{
+		LatencyMs: map[string]Latency{}, AcceptedLatencyMs: map[string]Latency{},
+		AcknowledgementMs: map[string]Latency{},
+	}
 	latencies := map[string][]time.Duration{}
+	acceptedLatencies := map[string][]time.Duration{}
 	acknowledgements := map[string][]time.Duration{}
 	for _, r := range releases {
 		figures.Honest.addRelease(r)
 		if r.state != protocol.StateRejected {
 			latencies[r.Table] = append(latencies[r.Table], r.computeLatency())
 		}
+		if r.state == protocol.StateAccepted {
+			acceptedLatencies[r.Table] = append(acceptedLatencies[r.Table], r.computeLatency())
+		}
 		if r.acknowledgedTime != infinity {
 			acknowledgements[r.Table] = append(acknowledgements[r.Table], r.acknowledgedTime-r.Time)
 		}
 	}
 	for _, table := range []string{workload.TableLabs, workload.TableScans} {
-		figures.LatencyMs[table], figures.AcknowledgementMs[table] = summarizeLatency(
-			latencies[table],
-		), summarizeLatency(
-			acknowledgements[table],
-		)
+		figures.LatencyMs[table] = summarizeLatency(latencies[table])
+		figures.AcceptedLatencyMs[table] = summarizeLatency(acceptedLatencies[table])
+		figures.AcknowledgementMs[table] = summarizeLatency(acknowledgements[table])
 	}
 	return figures
 }
