@@ -28,6 +28,8 @@ const (
 	// QueuedHeader holds the milliseconds for which an acknowledged upload waited for its node's credits, from
 	// MinReportedCreditWait on. The site then slows down, and prefers other nodes.
 	QueuedHeader = "Cirrus-Queued"
+	// OverloadedHeader marks the acknowledgements of a node in a lasting overload. The site then queues only briefly.
+	OverloadedHeader = "Cirrus-Overloaded"
 	// TicketHeader holds Assignment.Ticket.
 	TicketHeader = "Cirrus-Ticket"
 	// DigestHeader holds the hexadecimal SHA-256 digest of the response body.

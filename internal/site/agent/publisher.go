@@ -164,13 +164,14 @@ func (r PublishRequest) MatchesRelease(release protocol.Release) bool {
 func (p *publisher) uploadBatch(
 	ctx context.Context, publish *queuedPublish, manifest protocol.Manifest, upload batch.Upload,
 ) (protocol.Release, error) {
-	var creditWait atomic.Int64
-	ctx = transfer.WithCreditWaitObserver(ctx, func(wait time.Duration) { creditWait.Store(int64(wait)) })
+	var load atomic.Pointer[transfer.NodeLoad]
+	load.Store(new(transfer.NodeLoad))
+	ctx = transfer.WithLoadObserver(ctx, func(reported transfer.NodeLoad) { load.Store(&reported) })
 	for {
 		release, err := p.exchange.UploadBatch(ctx, manifest, upload)
 		retryAfter, isRetryable := rpc.GetOverloadDelay(err)
 		if err == nil || isRetryable {
-			p.queue.recordAnswer(publish, err == nil, time.Duration(creditWait.Load()))
+			p.queue.recordAnswer(publish, err == nil, *load.Load())
 		}
 		if !isRetryable || rpc.Sleep(ctx, retryAfter) != nil {
 			return release, err

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/transfer"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 	silentWindowSize = 32
 
 	// A request is refused once it has waited for burstTimeout while the exchange was answering, or for
-	// overloadTimeout if another one has just been refused, or the nodes have been congested for burstTimeout.
+	// overloadTimeout if another one has just been refused, or a node reports a lasting overload.
 	burstTimeout    = 3 * time.Second
 	overloadTimeout = 250 * time.Millisecond
 	// A gap between the exchange's answers of over maxAnswerGap is an outage, in which requests queue.
@@ -104,24 +104,24 @@ func (q *publishQueue) finishPublish(publish *queuedPublish) {
 	q.startPublishes()
 }
 
-// recordAnswer notes that the exchange acknowledged publish after creditWait, or refused it as overloaded.
-func (q *publishQueue) recordAnswer(publish *queuedPublish, isAcknowledgement bool, creditWait time.Duration) {
+// recordAnswer notes that the exchange acknowledged publish under load, or refused it as overloaded.
+func (q *publishQueue) recordAnswer(publish *queuedPublish, isAcknowledgement bool, load transfer.NodeLoad) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := time.Now()
 	if isAcknowledgement {
-		q.window.recordAcknowledgement(publish, creditWait, q.activeCount)
+		q.window.recordAcknowledgement(publish, load.CreditWait, q.activeCount)
 	} else {
 		publish.isBaseSample = false
 		q.window.addToSize(-maxWindowDecrease)
 	}
 	if now.Sub(q.lastAnswerTime) > maxAnswerGap {
-		q.firstAnswerTime, q.window.congestionStart = now, time.Time{}
+		q.firstAnswerTime = now
 	}
 	q.lastAnswerTime = now
 
 	timeout := burstTimeout
-	if now.Sub(q.lastOverloadTime) <= maxAnswerGap || now.Sub(cmp.Or(q.window.congestionStart, now)) >= burstTimeout {
+	if now.Sub(q.lastOverloadTime) <= maxAnswerGap || load.IsOverloaded {
 		timeout = overloadTimeout
 	}
 	for len(q.waiting) > 0 && min(now.Sub(q.waiting[0].arrivalTime), now.Sub(q.firstAnswerTime)) >= timeout {

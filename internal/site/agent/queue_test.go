@@ -135,10 +135,13 @@ func (l simulatedLink) UploadBatch(ctx context.Context, _ protocol.Manifest, _ b
 	l.node.processor <- struct{}{}
 	time.Sleep(serviceTime)
 	<-l.node.processor
+	err = upload.EnterStage(admission.StageRegistered)
+	load := transfer.NodeLoad{IsOverloaded: l.node.controller.IsOverloaded()}
 	if wait := upload.GetCreditWait(); wait >= protocol.MinReportedCreditWait {
-		transfer.ReportCreditWait(ctx, wait)
+		load.CreditWait = wait
 	}
-	return protocol.Release{}, upload.EnterStage(admission.StageRegistered)
+	transfer.ReportLoad(ctx, load)
+	return protocol.Release{}, err
 }
 
 // simulatedSite records the simulated durations of one publisher's requests.
@@ -206,6 +209,33 @@ func TestOverloadRefusesBusySitesQuicklyAndKeepsTheGoodput(t *testing.T) {
 		}
 		require.Greater(t, float64(acknowledgedCount), 0.99*simulatedCapacity*time.Since(startTime).Seconds())
 	})
+}
+
+// The rates of the sites follow Zipf's law, so some are near their fair share.
+func TestAcceptedPublishesArePromptAtTwiceTheCapacityAndNoneIsRefusedBelowIt(t *testing.T) {
+	for _, loadFactor := range []float64{0.95, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			const seconds, siteCount, harmonicSum = 60, 10, 2.929
+			node := newSimulatedNode()
+			var sites []*simulatedSite
+			for index := range siteCount {
+				rate := loadFactor * simulatedCapacity / harmonicSum / float64(index+1)
+				sites = append(sites, newSimulatedSite(t, node, fmt.Sprint(index)))
+				sites[index].requestPublishes(t, int(rate*seconds), time.Duration(float64(time.Second)/rate))
+			}
+			var acknowledged []time.Duration
+			for _, site := range sites {
+				site.requests.Wait()
+				acknowledged = append(acknowledged, site.acknowledged...)
+				if loadFactor < 1 {
+					require.Empty(t, site.refusals)
+				}
+			}
+			slices.Sort(acknowledged)
+			require.Greater(t, float64(len(acknowledged)), 0.99*min(1, loadFactor)*simulatedCapacity*seconds)
+			require.Less(t, acknowledged[len(acknowledged)*99/100], 800*time.Millisecond)
+		})
+	}
 }
 
 func TestBurstsAndOutagesAreQueued(t *testing.T) {

@@ -11,8 +11,6 @@ const (
 	maxPathDelay = time.Second
 	// maxWindowDecrease is the part of the window that one round trip can remove.
 	maxWindowDecrease = 0.75
-	// creditWaitDivisor is the inverse of a sample's weight in the mean.
-	creditWaitDivisor = 8
 )
 
 // publishWindow is the number of publishes that a site keeps in progress. It follows the time that its uploads
@@ -23,10 +21,7 @@ type publishWindow struct {
 	offset float64
 	// baseLatency is the duration, without its wait for credits, of the last publish that started among at most
 	// initialWindowSize.
-	baseLatency    time.Duration
-	meanCreditWait time.Duration
-	// congestionStart is when meanCreditWait reached half its target, or zero while it is lower.
-	congestionStart time.Time
+	baseLatency time.Duration
 }
 
 func (w *publishWindow) getSize() int { return int(initialWindowSize + w.offset) }
@@ -42,13 +37,6 @@ func (w *publishWindow) recordAcknowledgement(finished *queuedPublish, creditWai
 	if finished.isBaseSample {
 		w.baseLatency = pathLatency
 	}
-	w.meanCreditWait += (min(creditWait, 4*targetCreditWait) - w.meanCreditWait) / creditWaitDivisor
-	if w.meanCreditWait < targetCreditWait/2 {
-		w.congestionStart = time.Time{}
-	} else if w.congestionStart.IsZero() {
-		w.congestionStart = time.Now()
-	}
-
 	step := float64(targetCreditWait-creditWait) / float64(2*targetCreditWait)
 	if step < 0 {
 		// A decrease of the unused part would have no effect.

@@ -46,6 +46,7 @@ type Controller struct {
 	lastAdmitTime   time.Time
 	refusalCount    int64
 	credits         creditPool
+	overload        overloadDetector
 	window
 }
 
@@ -65,7 +66,7 @@ func NewController() *Controller {
 // gets many uploads, busy sites get equal shares, and memory remains for a site that holds none. If
 // incomplete uploads have taken that too, its upload is spooled.
 func (c *Controller) Admit(ctx context.Context, site string, size int64) (*Upload, error) {
-	upload := &Upload{controller: c, ctx: ctx, site: site, size: max(size, minUploadMemory)}
+	upload := &Upload{controller: c, ctx: ctx, site: site, size: max(size, minUploadMemory), admitTime: time.Now()}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	limit := sharedMemory - c.totalUsage

@@ -14,7 +14,7 @@ import (
 // and so never wait behind more than that. See journal/credits.md.
 
 const (
-	targetQueueDelay = 75 * time.Millisecond
+	targetQueueDelay = 100 * time.Millisecond
 	// The limits are in the units of an upload's load.
 	minCreditLimit     = 4 * minUploadLoad
 	initialCreditLimit = 48 * minUploadLoad
@@ -56,8 +56,10 @@ type creditPool struct {
 	grantCount   uint64
 
 	// minLatencies maps each size class to its minimum in the period from periodStart, and in the one before.
-	minLatencies   [2]map[int]time.Duration
-	periodStart    time.Time
+	minLatencies [2]map[int]time.Duration
+	periodStart  time.Time
+	// drainLimit, unless it is zero, replaces limit until an upload that started after drainTime has ended.
+	drainLimit     float64
 	drainTime      time.Time
 	meanQueueDelay time.Duration
 	congestionTime time.Time
@@ -97,6 +99,9 @@ func (c *Controller) returnCredit(returned *credit, isRegistered bool) {
 	if isRegistered {
 		p.adjustLimit(returned)
 	}
+	if returned.grantTime.After(p.drainTime) {
+		p.drainLimit = 0
+	}
 	p.usedLoad -= returned.load
 	p.siteLoads[returned.site] -= returned.load
 	p.grantCredits()
@@ -104,7 +109,7 @@ func (c *Controller) returnCredit(returned *credit, isRegistered bool) {
 
 // grantCredits prefers the site with the fewest credits, and then the one that was served least recently.
 func (p *creditPool) grantCredits() {
-	for len(p.waiting) > 0 && float64(p.usedLoad) < p.limit {
+	for len(p.waiting) > 0 && float64(p.usedLoad) < cmp.Or(p.drainLimit, p.limit) {
 		next := slices.MinFunc(p.waiting, func(a, b *credit) int {
 			return cmp.Or(
 				cmp.Compare(p.siteLoads[a.site], p.siteLoads[b.site]),
@@ -134,8 +139,8 @@ func (p *creditPool) adjustLimit(finished *credit) {
 	if p.meanQueueDelay >= targetQueueDelay {
 		p.congestionTime = time.Now()
 	}
-	if finished.grantTime.Before(p.drainTime) {
-		return // The limit stays low until the queue has drained.
+	if p.drainLimit > 0 {
+		return
 	}
 	step := float64(targetQueueDelay-queueDelay) / float64(baseLatency+targetQueueDelay)
 	step = max(step+additiveIncrease/p.limit, -maxDecrease)
@@ -147,15 +152,15 @@ func (p *creditPool) adjustLimit(finished *credit) {
 
 func (p *creditPool) updateBaseLatency(sizeClass int, latency time.Duration) time.Duration {
 	// Periods follow the wall clock, so the nodes drain a shared queue together. Otherwise a standing
-	// queue would enter the minimum, and grow by the target in each period. A long path loses less of its limit,
-	// because it regains it slowly.
+	// queue would enter the minimum, and grow by the target in each period. A long path, whose queue is a
+	// smaller part of its latency, keeps more of its limit.
 	if start := time.Now().Truncate(basePeriod); !start.Equal(p.periodStart) {
 		p.periodStart = start
 		p.minLatencies = [2]map[int]time.Duration{{}, p.minLatencies[0]}
 		if len(p.waiting) > 0 {
 			baseLatency := cmp.Or(p.minLatencies[1][sizeClass], latency)
 			baseShare := float64(baseLatency) / float64(baseLatency+targetQueueDelay)
-			p.limit = max(p.limit*max(minDrainShare, baseShare*baseShare), minCreditLimit)
+			p.drainLimit = p.limit * max(minDrainShare, baseShare*baseShare)
 			p.drainTime = time.Now()
 		}
 	}

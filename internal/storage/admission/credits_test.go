@@ -73,7 +73,7 @@ func TestNodesKeepASharedLedgerBusyWithAShortQueue(t *testing.T) {
 				ledger.mutex.Unlock()
 				t.Logf("%d registrations, median queue delay %v", len(delays), delays[len(delays)/2])
 				require.Greater(t, float64(len(delays)), 0.95*float64(duration/ledger.serviceTime))
-				require.Less(t, delays[len(delays)*99/100], 3*targetQueueDelay, "without credits, it is 1.5 s or more")
+				require.Less(t, delays[len(delays)*99/100], 5*targetQueueDelay/2, "1.5 s without credits")
 			})
 		})
 	}
@@ -104,5 +104,27 @@ func TestUploadWaitsForCreditsAndACanceledOneTakesNone(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, time.Second, upload.GetCreditWait())
 		require.False(t, c.IsCongested())
+	})
+}
+
+func TestOnlyLastingWaitsWithoutAnOutageAreAnOverload(t *testing.T) {
+	testController(t, func(t *testing.T, c *Controller) {
+		registerUploads := func(duration, creditWait time.Duration) (isOverloaded bool) {
+			for range duration / (10 * time.Millisecond) {
+				time.Sleep(10 * time.Millisecond)
+				c.recordRegistration(&Upload{admitTime: time.Now(), creditWait: creditWait})
+			}
+			return c.IsOverloaded()
+		}
+		require.False(t, registerUploads(time.Minute, 0))
+		require.False(t, registerUploads(overloadDelay, 100*time.Millisecond))
+		require.True(t, registerUploads(time.Second, 100*time.Millisecond))
+
+		stalled := &Upload{admitTime: time.Now()}
+		time.Sleep(time.Second)
+		c.recordRegistration(stalled)
+		require.False(t, registerUploads(recoveryPeriod, 100*time.Millisecond))
+		require.True(t, registerUploads(time.Second, 100*time.Millisecond))
+		require.False(t, registerUploads(3*time.Second, 0))
 	})
 }

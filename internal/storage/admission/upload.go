@@ -37,6 +37,7 @@ type Upload struct {
 	size       int64
 	transfer   *Transfer
 	credit     *credit
+	admitTime  time.Time
 	creditWait time.Duration
 
 	isSpooled, hasSpoolMemory, isProcessing bool
@@ -59,6 +60,9 @@ func (u *Upload) EnterStage(stage Stage) (err error) {
 	if stage != StageRegistering && u.credit != nil {
 		u.controller.returnCredit(u.credit, stage == StageRegistered)
 		u.credit = nil
+	}
+	if stage == StageRegistered {
+		u.controller.recordRegistration(u)
 	}
 	if stage != StageProcessing {
 		return nil

@@ -77,6 +77,11 @@ func (s *Store) Run(ctx context.Context) {
 // GetPeer returns the named storage node, which may be this one.
 func (s *Store) GetPeer(name string) *Peer { return s.peers.getPeer(name) }
 
+// AreAllNodesWritable reports whether every target node is presumed to take shards.
+func (s *Store) AreAllNodesWritable() bool {
+	return len(s.peers.listUnwritable(s.members.GetSnapshot().GetTargetNodes())) == 0
+}
+
 // GetHealth fills in the fields that describe the disk and the other nodes.
 func (s *Store) GetHealth() protocol.StorageHealth {
 	health := s.disk.getHealth(s.name)

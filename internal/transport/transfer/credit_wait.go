@@ -20,28 +20,35 @@ func (r creditWaitReport) estimateWait(now time.Time) time.Duration {
 	return time.Duration(float64(r.wait) * max(0, 1-float64(now.Sub(r.time))/float64(demotionPeriod)))
 }
 
-type creditWaitKey struct{}
-
-// WithCreditWaitObserver makes UploadBatch pass to observe, before it returns, how long each answering node kept the
-// upload waiting. The calls may overlap.
-func WithCreditWaitObserver(ctx context.Context, observe func(time.Duration)) context.Context {
-	return context.WithValue(ctx, creditWaitKey{}, observe)
+// NodeLoad is what a node reports with an acknowledgement.
+type NodeLoad struct {
+	// CreditWait is zero below protocol.MinReportedCreditWait.
+	CreditWait   time.Duration
+	IsOverloaded bool
 }
 
-// ReportCreditWait calls the observer of ctx, if it has one.
-func ReportCreditWait(ctx context.Context, wait time.Duration) {
-	if observe, exists := ctx.Value(creditWaitKey{}).(func(time.Duration)); exists {
-		observe(wait)
+type loadObserverKey struct{}
+
+// WithLoadObserver makes UploadBatch pass to observe, before it returns, the load of each node that acknowledges the
+// upload. The calls may overlap.
+func WithLoadObserver(ctx context.Context, observe func(NodeLoad)) context.Context {
+	return context.WithValue(ctx, loadObserverKey{}, observe)
+}
+
+// ReportLoad calls the observer of ctx, if it has one.
+func ReportLoad(ctx context.Context, load NodeLoad) {
+	if observe, exists := ctx.Value(loadObserverKey{}).(func(NodeLoad)); exists {
+		observe(load)
 	}
 }
 
-func (n *Nodes) recordCreditWait(ctx context.Context, address string, header http.Header) {
+func (n *Nodes) recordLoad(ctx context.Context, address string, header http.Header) {
 	var wait time.Duration
 	if milliseconds, err := strconv.ParseInt(header.Get(protocol.QueuedHeader), 10, 32); err == nil {
 		// A node of 0.6.0 always reports 1.
 		wait = max(time.Duration(milliseconds)*time.Millisecond, protocol.MinReportedCreditWait)
 	}
-	ReportCreditWait(ctx, wait)
+	ReportLoad(ctx, NodeLoad{CreditWait: wait, IsOverloaded: header.Get(protocol.OverloadedHeader) != ""})
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.creditWaits[address] = creditWaitReport{wait, time.Now()}

@@ -73,7 +73,7 @@ func (u *upload) send(ctx context.Context, current *attempt) (release protocol.R
 		io.NewSectionReader(body, 0, u.size),
 	)
 	if err == nil {
-		current.race.nodes.recordCreditWait(ctx, current.address, response.Header)
+		current.race.nodes.recordLoad(ctx, current.address, response.Header)
 		err = rpc.ReadResponse(response, &release)
 	}
 	if protocol.GetCode(err) != protocol.CodeOutcomeUnknown {

@@ -72,15 +72,16 @@ func TestUploadsPreferTheNodeWithTheShortestCreditWait(t *testing.T) {
 		acknowledge := func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
 			_, err := io.Copy(io.Discard, request.Body)
 			writer.Header().Set(protocol.QueuedHeader, value)
+			writer.Header().Set(protocol.OverloadedHeader, value)
 			rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
 			return err
 		}
 		nodes := startScriptedNode(t, http.MethodPost, route, acknowledge)
-		observed := time.Duration(-1)
-		ctx := WithCreditWaitObserver(t.Context(), func(wait time.Duration) { observed = wait })
+		var observed *NodeLoad
+		ctx := WithLoadObserver(t.Context(), func(load NodeLoad) { observed = &load })
 		_, err := nodes.UploadBatch(ctx, protocol.Signed[protocol.Manifest]{}, []byte("content"))
 		require.NoError(t, err)
-		require.Equal(t, expected, observed)
+		require.Equal(t, &NodeLoad{CreditWait: expected, IsOverloaded: value != ""}, observed)
 		require.Equal(t, expected, nodes.creditWaits[nodes.addresses[0]].wait)
 	}
 
