@@ -205,6 +205,9 @@ func (v *View) GetFileName(batch Batch) string {
 	if v.Kind == ViewConsensus {
 		name += fmt.Sprintf("-consensus-%.8s", v.Model.FileDigest)
 	}
+	if v.IsConverted(batch) {
+		name += fmt.Sprintf("-revision-%d", v.Revision)
+	}
 	if v.Seed != 0 {
 		name += fmt.Sprintf("-seed-%d", v.Seed)
 	}

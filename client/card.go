@@ -12,10 +12,12 @@ import (
 // Card describes one table of one version.
 type Card struct {
 	// Citation identifies the version's content: pool ID, version number and root hash.
-	Citation string  `json:"citation"`
-	Version  int64   `json:"version"`
-	Table    string  `json:"table"`
+	Citation string `json:"citation"`
+	Version  int64  `json:"version"`
+	Table    string `json:"table"`
+	// Schema is revision number Revision of the table, that of the published view.
 	Schema   *Schema `json:"schema"`
+	Revision int     `json:"revision"`
 	// The counts cover the published view, so they leave out the batches that a recall withdraws.
 	BatchCount int           `json:"batch_count"`
 	RowCount   int64         `json:"row_count"`
@@ -26,6 +28,8 @@ type Card struct {
 	HasConsensusView bool `json:"has_consensus_view"`
 	// ConsensusRefusal is the cause for which the version has no consensus view.
 	ConsensusRefusal string `json:"consensus_refusal,omitempty"`
+	// ConsensusRevision is below Revision while too few publishers hold that.
+	ConsensusRevision int `json:"consensus_revision,omitempty"`
 	// ConsensusSiteCount is the number of sites to whose batches the consensus model was fitted.
 	ConsensusSiteCount int `json:"consensus_site_count"`
 	// ColluderCount is the number of dishonest sites that the model tolerates.
@@ -90,7 +94,13 @@ func (v *Version) BuildCard(ctx context.Context, table string) (*Card, error) {
 	if err != nil {
 		return nil, err
 	}
-	card := &Card{Citation: v.GetCitation(), Version: v.Number, Table: table, Schema: view.Schema}
+	card := &Card{
+		Citation: v.GetCitation(),
+		Version:  v.Number,
+		Table:    table,
+		Schema:   view.Schema,
+		Revision: view.Revision,
+	}
 	err = errors.Join(card.addTotals(ctx, view), card.addModel(ctx, view), card.addMembership(ctx, v.client))
 	if err != nil {
 		return nil, fmt.Errorf("summarize table %q of version %d: %w", table, v.Number, err)
@@ -160,6 +170,7 @@ func (c *Card) addModel(ctx context.Context, view *View) error {
 		return err
 	}
 	c.HasConsensusView = true
+	c.ConsensusRevision = model.Revision.GetNumber()
 	c.ColluderCount = model.ColluderCount
 	c.ConsensusClasses = model.Classes
 	c.ColumnShifts = model.ColumnShifts

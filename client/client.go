@@ -77,7 +77,7 @@ type Client struct {
 	cohorts  *lru.Cache[string, *cohort]
 	// files is nil without WithDiskCache.
 	files *diskcache.Cache
-	// schemas maps a table's name to its *Schema.
+	// schemas maps a schemaKey to its *Schema.
 	schemas sync.Map
 
 	stop                     context.CancelFunc
@@ -268,7 +268,7 @@ func (c *Client) WaitForModel(ctx context.Context, table string) (bool, error) {
 }
 
 func (c *Client) waitForModel(ctx context.Context, table string, deadline time.Time) (protocol.PendingModels, error) {
-	if _, err := c.GetSchema(ctx, table); err != nil {
+	if _, err := c.GetRevisionSchema(ctx, table, 1); err != nil {
 		return protocol.PendingModels{}, err
 	}
 	request := protocol.PendingModelsRequest{Table: table, Wait: true}

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
-	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/predicate"
 )
 
@@ -76,7 +75,9 @@ func (v *View) measureSiteShares(ctx context.Context, compiled *predicate.Predic
 	}
 	isSelected := map[string]bool{}
 	sources = slices.DeleteFunc(sources, func(entry *Entry) bool {
-		if isSelected[entry.Site] || len(isSelected) == maxComparedSiteCount {
+		// A site that lacks a column of the predicate would seem to have no such rows.
+		if isSelected[entry.Site] || entry.Revision.GetNumber() < v.Revision ||
+			len(isSelected) == maxComparedSiteCount {
 			return true
 		}
 		isSelected[entry.Site] = true
@@ -86,11 +87,7 @@ func (v *View) measureSiteShares(ctx context.Context, compiled *predicate.Predic
 	group, ctx := errgroup.WithContext(ctx)
 	for index, source := range sources {
 		group.Go(func() error {
-			file, err := v.Version.client.ReadFile(ctx, source, nil)
-			if err != nil {
-				return err
-			}
-			rows, err := batchfile.Decode(v.Schema, file)
+			rows, err := v.readStoredRows(ctx, source)
 			if err != nil {
 				return err
 			}

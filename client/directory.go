@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/base/idle"
-	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/transfer"
@@ -264,23 +263,4 @@ func (c *Client) ResolveTableName(ctx context.Context, name string) (string, err
 	}
 	_, err = c.getDirectory().FindTable(name)
 	return name, err
-}
-
-// GetSchema returns the schema of table that the alliance registered. A schema never changes.
-func (c *Client) GetSchema(ctx context.Context, table string) (*Schema, error) {
-	if cached, isCached := c.schemas.Load(table); isCached {
-		return cached.(*Schema), nil
-	}
-	if _, err := c.findTables(ctx, func(name string) bool { return name == table }); err != nil {
-		return nil, fmt.Errorf("get the schema of table %q: %w", table, err)
-	}
-	found, err := c.getDirectory().FindTable(table)
-	if err != nil {
-		return nil, err
-	}
-	parsed, err := kind.ParseSchema([]byte(found.Schema))
-	if err == nil {
-		c.schemas.Store(table, parsed)
-	}
-	return parsed, err
 }

@@ -15,7 +15,9 @@ import (
 // ledger would omit the newest recalls. Without a leader, it asks any node and logs a warning.
 func (v *View) describeSelection(ctx context.Context) (protocol.BatchDescription, error) {
 	c := v.Version.client
-	request := protocol.DescriptionRequest{BatchSelection: v.batches, MaxBatchCount: v.MaxBatchCount}
+	request := protocol.DescriptionRequest{
+		BatchSelection: v.batches, MaxBatchCount: v.MaxBatchCount, AcceptsRevisions: true,
+	}
 	latest, err := c.getLatestIfAvailable(ctx)
 	if err == nil {
 		request.MinLogSize = latest.Number

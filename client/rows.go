@@ -64,11 +64,7 @@ func (v *View) readWholeBatch(ctx context.Context, source *Entry, attempt uint64
 			viewrender.Draw{Seed: v.Seed, Attempt: attempt},
 		)
 	}
-	stored, err := v.Version.client.ReadFile(ctx, source, nil)
-	if err != nil {
-		return nil, nil, err
-	}
-	rows, err := batchfile.Decode(v.Schema, stored)
+	rows, err := v.readStoredRows(ctx, source)
 	return rows, nil, err
 }
 
@@ -77,7 +73,7 @@ func (v *View) readWholeBatch(ctx context.Context, source *Entry, attempt uint64
 // The first read of a consensus view downloads its model, and checks it against the signed log.
 // The client then computes each file on the calling goroutine.
 func (v *View) ReadBatch(ctx context.Context, source Batch, buffer []byte) (file []byte, err error) {
-	if v.Kind == ViewConsensus || v.cohort != nil {
+	if v.Kind == ViewConsensus || v.cohort != nil || v.IsConverted(source) {
 		file, err = v.renderFile(ctx, source, buffer)
 	} else if file, err = v.Version.client.ReadFile(ctx, source.Entry, buffer); err == nil {
 		file, err = batchfile.Export(v.Schema, file)
@@ -152,9 +148,9 @@ func (v *View) HasSiteRows(ctx context.Context) (bool, error) {
 	return err == nil && aggregate.NeedsSource(model), classifyDeadline(err)
 }
 
-// GetFileSize returns the size of the file that ReadBatch returns. For the consensus view or a cohort, it renders the file.
+// GetFileSize returns the size of the file that ReadBatch returns. It renders any file but a stored one.
 func (v *View) GetFileSize(ctx context.Context, source Batch) (int64, error) {
-	if v.Kind == ViewPublished && v.cohort == nil {
+	if v.Kind == ViewPublished && v.cohort == nil && !v.IsConverted(source) {
 		return int64(batchfile.ComputeExportSize(v.Schema, source.RowCount, int(source.FileSize))), nil
 	}
 	file, err := v.ReadBatch(ctx, source, nil)

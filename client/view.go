@@ -69,7 +69,10 @@ func (s *Selection) validate() error {
 type View struct {
 	Selection
 	Version *Version
-	Schema  *Schema
+	// Schema is revision number Revision of the table: that of Model, or in the published view the highest among
+	// the version's batches.
+	Schema   *Schema
+	Revision int
 	// Model is the entry of the consensus model, or nil in the published view.
 	Model      *Entry
 	BatchCount int64
@@ -114,18 +117,16 @@ func (v *Version) OpenSelection(ctx context.Context, selection Selection) (*View
 	return view, nil
 }
 
-func (v *View) loadView(ctx context.Context) (err error) {
-	if v.Schema, err = v.Version.client.GetSchema(ctx, v.Table); err != nil {
+func (v *View) loadView(ctx context.Context) error {
+	// This refuses an unknown table, of which the description would be empty.
+	if _, err := v.Version.client.GetSchema(ctx, v.Table); err != nil {
 		return err
 	}
-	if v.Where == "" {
-		return v.loadDescription(ctx)
+	if err := v.loadDescription(ctx); err != nil || v.Where == "" {
+		return err
 	}
 	compiled, err := compileWhere(v.Schema, v.Where)
 	if err != nil {
-		return err
-	}
-	if err := v.loadDescription(ctx); err != nil {
 		return err
 	}
 	return v.applyCohort(ctx, compiled)
@@ -156,6 +157,9 @@ func (v *View) loadDescription(ctx context.Context) (err error) {
 			return err
 		}
 		v.ModelRecalls = selectEntries(v.Recalls, description.ModelRecallIndexes)
+	}
+	if err := v.loadSchema(ctx); err != nil {
+		return err
 	}
 	if err := v.checkRowOrigin(ctx); err != nil {
 		return err

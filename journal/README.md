@@ -103,6 +103,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [table-members](table-members.md) | A table's own members and colluder count, and their safe default | |
 | [fit-isolation](fit-isolation.md) | Fits in a child process | |
 | [chain-view](chain-view.md) | The view as a voted chain | |
+| [alter-table](alter-table.md) | Schema revisions: who screens a new column, and how older publishers abstain | |
 | [constraints](constraints.md) | Enforcing constraints | |
 | [hedged-fits](hedged-fits.md) | Hedging a fit, and readiness | |
 | [chain-view-strata](chain-view-strata.md) | Associations between hospitals, and two limits of any view | |

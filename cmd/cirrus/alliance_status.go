@@ -117,6 +117,10 @@ func (r allianceReport) formatLedger(text *cli.Text) {
 		membership := r.GetMembership(table)
 		text.AddLine("%s\t%t\t%d\t%d\t%d\t%s\t%d", table.Name, table.IsCalibrated, table.ValidatorCount,
 			table.AcceptedCount, table.RejectedCount, membership.DescribeMemberCount(), membership.ColluderCount)
+		for _, later := range table.LaterRevisions {
+			text.AddLine("  revision %d\t%t (%d sites, needs %d)\t%d\t\t\t\t", later.Revision, later.IsCalibrated,
+				later.CalibratedSiteCount, later.OpeningSiteCount, len(later.Validators))
+		}
 	}
 	for _, table := range r.Tables {
 		if membership := r.GetMembership(table); !membership.IsOpen() {

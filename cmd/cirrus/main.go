@@ -63,6 +63,7 @@ func newAllianceCommand() *cobra.Command {
 	}
 	command.AddCommand(
 		newAllianceAddTableCommand(),
+		newAllianceAlterTableCommand(),
 		newAllianceBackupCommand(),
 		newAllianceDeclareLostCommand(),
 		newAllianceInitCommand(),

@@ -53,6 +53,15 @@ func formatCard(text *cli.Text, card *client.Card) {
 	} else {
 		text.AddLine("This version has no consensus view of the table, because %s.", card.ConsensusRefusal)
 	}
+	if card.Revision > 1 {
+		text.AddLine("The published view has revision %d of the schema, whose columns are below.", card.Revision)
+	}
+	if card.HasConsensusView && card.ConsensusRevision < card.Revision {
+		text.AddLine(
+			"The consensus view has revision %d, until more sites publish a later one.",
+			card.ConsensusRevision,
+		)
+	}
 	for _, bound := range card.ShiftBounds {
 		text.AddLine("  They can shift the effect of %d of a row's values on the label by at most %.2f log odds.",
 			bound.ValueCount, bound.LogOdds)

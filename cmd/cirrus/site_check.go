@@ -47,7 +47,7 @@ func newSiteCheckCommand() *cobra.Command {
 			if schemaPath != "" {
 				tableSchema, err = kind.LoadSchema(schemaPath)
 			} else {
-				site, tableSchema, err = flags.openTable(command.Context())
+				site, tableSchema, err = flags.openTable(command)
 			}
 			if err != nil {
 				return err
@@ -59,6 +59,7 @@ func newSiteCheckCommand() *cobra.Command {
 	command.Flags().StringVar(&schemaPath, "schema", "", "schema file, to check records without a site directory")
 	command.MarkFlagsOneRequired("dir", "schema")
 	command.MarkFlagsMutuallyExclusive("dir", "schema")
+	command.MarkFlagsMutuallyExclusive("accept-revision", "schema")
 	command.MarkFlagsRequiredTogether("dir", "table")
 	return command
 }

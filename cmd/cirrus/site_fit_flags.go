@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io/fs"
 
@@ -12,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/records"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/site/training"
@@ -23,6 +23,8 @@ type fitFlags struct {
 	directory, table, fit, patientID, reportDirectory string
 	hasOneRowPerPatient, acceptsIssues                bool
 	epsilon, delta                                    float64
+	// acceptedRevision is zero without --accept-revision.
+	acceptedRevision int
 }
 
 func (f *fitFlags) addFlags(command *cobra.Command) {
@@ -49,6 +51,8 @@ func (f *fitFlags) addFlags(command *cobra.Command) {
 		"auto",
 		"generator, reference, both, or auto (a generator, and a reference if there is none)",
 	)
+	flags.IntVar(&f.acceptedRevision, "accept-revision", 0,
+		"revision of the table's schema; 'site train' approves it for later fits too (default: the approved one, or 1)")
 	flags.Float64Var(&f.epsilon, "epsilon", 1, "epsilon of each artifact")
 	flags.Float64Var(&f.delta, "delta", budget.DefaultDelta, "delta of each artifact")
 	flags.StringVar(&f.reportDirectory, "report-dir", "",
@@ -80,19 +84,32 @@ func (f *fitFlags) planFit(site *state.Site, tableSchema *schema.Schema) (option
 	return options, cli.NewUsageError("--fit is %q; expected auto, generator, reference or both", f.fit)
 }
 
-func (f *fitFlags) openTable(ctx context.Context) (*state.Site, *schema.Schema, error) {
+// openTable returns the schema of the approved revision, or of the one that --accept-revision names.
+func (f *fitFlags) openTable(command *cobra.Command) (*state.Site, *schema.Schema, error) {
+	if command.Flags().Changed("accept-revision") && f.acceptedRevision < 1 {
+		return nil, nil, cli.NewUsageError("--accept-revision is %d; revisions count from 1", f.acceptedRevision)
+	}
 	site, err := state.Open(f.directory)
 	if err != nil {
 		return nil, nil, err
 	}
 	isMissing := func(err error) bool { return errors.Is(err, fs.ErrNotExist) }
-	tableSchema, err := retryUntilTimeout(
-		ctx,
-		agentTimeout,
-		isMissing,
-		func() (*schema.Schema, error) { return site.LoadSchema(f.table) },
-	)
-	return site, tableSchema, err
+	tableSchema, err := retryUntilTimeout(command.Context(), agentTimeout, isMissing, func() (*schema.Schema, error) {
+		if f.acceptedRevision == 0 {
+			return site.LoadApprovedSchema(f.table)
+		}
+		return site.LoadRevision(f.table, protocol.NewSchemaRevision(f.acceptedRevision))
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	descriptions, _ := site.DescribeLaterRevisions(
+		tableSchema,
+	) // An unreadable later revision stops no fit of this one.
+	for _, description := range descriptions {
+		command.PrintErrf("NOTE: %s, which this fit omits; --accept-revision selects it.\n", description)
+	}
+	return site, tableSchema, nil
 }
 
 // fitInput is an export as a fit would read it.

@@ -49,7 +49,7 @@ func newSiteTrainCommand() *cobra.Command {
 }
 
 func (f *fitFlags) trainSite(command *cobra.Command) error {
-	site, tableSchema, err := f.openTable(command.Context())
+	site, tableSchema, err := f.openTable(command)
 	if err != nil {
 		return err
 	}
@@ -95,6 +95,11 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 		}
 	} else if limit := options.DescribeClassLimit(tableSchema); limit != "" {
 		command.PrintErrln(limit)
+	}
+	if f.acceptedRevision > 0 {
+		if err := site.ApproveRevision(tableSchema); err != nil {
+			return err
+		}
 	}
 	result, err := fitArtifacts(site, reportDirectory, input, options)
 	if err != nil {

@@ -109,6 +109,7 @@ func (s *Server) registerRoutes() {
 		return ledger.SetTableMembership(r)
 	})
 	rpc.Handle(s.router, protocol.AddTable, s.addTable)
+	rpc.Handle(s.router, protocol.AlterTable, s.alterTable)
 
 	// pool.go
 	rpc.Handle(s.router, protocol.GetLatest, s.getLatest)

@@ -27,11 +27,25 @@ func FindPublishingProblems(status *protocol.Status) protocol.PublishingProblems
 		)
 	}
 	for _, table := range status.Tables {
-		if problem := describeTableProblem(status, table); problem != "" {
+		if problem := describeRevisionProblem(status, table); problem != "" {
 			problems.Tables[table.Name] = problem
 		}
 	}
 	return problems
+}
+
+// describeRevisionProblem covers each later revision that is open, and the first unless the sites have skipped it.
+func describeRevisionProblem(status *protocol.Status, table protocol.TableStatus) string {
+	problem := describeTableProblem(status, table)
+	for _, later := range table.LaterRevisions {
+		if later.IsCalibrated && (problem == "" || !table.IsCalibrated) {
+			table.IsCalibrated, table.Validators, table.ValidatorCount = true, later.Validators, len(later.Validators)
+			if problem = describeTableProblem(status, table); problem != "" {
+				problem = fmt.Sprintf("in revision %d, %s", later.Revision, problem)
+			}
+		}
+	}
+	return problem
 }
 
 // describeTableProblem returns "" also for a table on which no site has trained yet.

@@ -53,6 +53,8 @@ type Event struct {
 	NewChecks *Table `json:"new_checks,omitempty" cbor:"30,keyasint,omitempty"`
 	// MemberSet replaces that of an existing table.
 	MemberSet *MemberSetChange `json:"member_set,omitempty" cbor:"60,keyasint,omitempty"`
+	// Alteration is the next revision of an existing table.
+	Alteration *Alteration `json:"alteration,omitempty" cbor:"80,keyasint,omitempty"`
 	// Charge is added to the account of Actor.
 	Charge     *Charge     `json:"charge,omitempty" cbor:"10,keyasint,omitempty"`
 	Policy     *Policy     `json:"policy,omitempty" cbor:"11,keyasint,omitempty"`
@@ -94,6 +96,8 @@ type Policy struct {
 	ToleratesFaultyValidator bool `json:"tolerates_faulty_validator,omitempty"`
 	// Exemptions is that of the Table.
 	Exemptions []check.Effect `json:"exemptions,omitempty"`
+	// Revision is the one whose references, thresholds and exemptions the policy has.
+	Revision SchemaRevision `json:"revision,omitempty"`
 }
 
 // Submission is the immutable record of an acknowledged release.
@@ -121,6 +125,7 @@ func (r *Submission) NewEntry(generatorCost budget.Budget, verdictTimeMs int64) 
 		Site:          r.Manifest.Site,
 		GeneratorID:   r.Manifest.GeneratorID,
 		ReleaseID:     r.Manifest.ReleaseID,
+		Revision:      r.Manifest.Revision,
 		FileDigest:    r.FileDigest,
 		FileSize:      r.FileSize,
 		GeneratorCost: generatorCost,

@@ -174,7 +174,7 @@ func (m Member) CheckKey(keyDigest digest.Digest) error {
 // Table is a registered schema and its screening thresholds.
 type Table struct {
 	Name string `json:"name"`
-	// Schema is the canonical JSON document.
+	// Schema is the canonical JSON document of the first revision.
 	Schema string `json:"schema"`
 	// MinRowCount is the size of the smallest batch that the table accepts.
 	MinRowCount int `json:"min_row_count,omitempty"`
@@ -190,6 +190,8 @@ type Table struct {
 	CalibrationRound int `json:"calibration_round,omitempty"`
 	// MemberSet is as the operator set it. Directory.GetMembership returns the figures that apply.
 	MemberSet MemberSet `json:"member_set,omitzero"`
+	// LaterRevisions starts with revision 2; see SelectRevision. It is empty below cluster version 5.
+	LaterRevisions []TableRevision `json:"later_revisions,omitempty"`
 }
 
 // Calibration is what one site's calibration batch has shown.

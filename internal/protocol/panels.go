@@ -105,6 +105,8 @@ type Assignment struct {
 	// Exemptions is that of the release's Policy, and empty for a calibration batch. It is sent in the
 	// AssignmentFrame, because the sites of Cirrus 0.6.0 refuse a longer array.
 	Exemptions []check.Effect `cbor:"-"`
+	// Revision is that of the batch, and is sent in the same way.
+	Revision SchemaRevision `cbor:"-"`
 }
 
 // AssignmentFrame is a message from a storage node to a validator. An empty one is a ping.
@@ -112,8 +114,9 @@ type AssignmentFrame struct {
 	Assignment *Assignment `cbor:"1,keyasint,omitempty"`
 	// CanceledSequences lists unanswered assignments that need no score any more.
 	CanceledSequences []uint64 `cbor:"2,keyasint,omitempty"`
-	// Exemptions belongs to Assignment.
+	// Exemptions and Revision belong to Assignment.
 	Exemptions []check.Effect `cbor:"3,keyasint,omitempty"`
+	Revision   SchemaRevision `cbor:"10,keyasint,omitempty"`
 	// QuietPeriod answers ScoreFrame.QuietPeriod. Neither side has to send anything in it, unless the node sends a
 	// frame without one.
 	QuietPeriod time.Duration `cbor:"4,keyasint,omitempty"`

@@ -92,6 +92,9 @@ type Entry struct {
 	GeneratorID digest.Digest `json:"generator_id,omitzero"`
 	ReleaseID   string        `json:"release_id,omitempty"`
 
+	// Revision selects the schema of a batch's or a model's file.
+	Revision SchemaRevision `json:"revision,omitempty"`
+
 	FileDigest digest.Digest `json:"file_digest,omitzero"`
 	FileSize   int64         `json:"file_size,omitempty"`
 

@@ -46,9 +46,11 @@ func (d *Directory) SelectReaderFields() Directory {
 	selected.ColluderCount = d.ColluderCount
 	selected.RestoreID, selected.IsRestoring = d.RestoreID, d.IsRestoring
 	for _, table := range d.Tables {
-		selected.Tables = append(selected.Tables, Table{
-			Name: table.Name, Schema: table.Schema, MemberSet: table.MemberSet,
-		})
+		public := Table{Name: table.Name, Schema: table.Schema, MemberSet: table.MemberSet}
+		for _, later := range table.LaterRevisions {
+			public.LaterRevisions = append(public.LaterRevisions, TableRevision{Schema: later.Schema})
+		}
+		selected.Tables = append(selected.Tables, public)
 	}
 	return selected
 }
@@ -97,6 +99,8 @@ func (s BatchSelection) GetVersion() int64 { return max(s.Version, s.MinLogSize)
 type DescriptionRequest struct {
 	BatchSelection
 	MaxBatchCount int64 `json:"max_batch_count,omitempty"`
+	// AcceptsRevisions is false in the clients of release 0.6.0, which know only a table's first schema.
+	AcceptsRevisions bool `json:"accepts_revisions,omitempty"`
 }
 
 // BatchDescription describes a selection, and the consensus model of its version.
@@ -104,6 +108,8 @@ type BatchDescription struct {
 	LogIndex
 	BatchCount int64 `json:"batch_count"`
 	RowCount   int64 `json:"row_count"`
+	// Revision is the highest among all of the table's batches in the version, selected or not.
+	Revision SchemaRevision `json:"revision,omitempty"`
 	// EmptySites lists the requested sites that have no selected batch in the version.
 	EmptySites []string `json:"empty_sites,omitempty"`
 	// RecalledBatchCount covers the selected batches that any known recall covers, and BatchRecallIndexes

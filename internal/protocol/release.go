@@ -39,6 +39,8 @@ type Charge struct {
 	Kind       ArtifactKind  `json:"kind"`
 	Table      string        `json:"table"`
 	Cost       budget.Budget `json:"cost"`
+	// Revision is that of the schema for which the artifact was fitted.
+	Revision SchemaRevision `json:"revision,omitempty" since:"5"`
 }
 
 // Balance is a site's cap and the total of its charges.
@@ -81,6 +83,8 @@ type Manifest struct {
 	// IsCalibration marks a batch that is measured to set thresholds and never enters the pool.
 	// It replaces the site's earlier calibration of the table.
 	IsCalibration bool `json:"is_calibration,omitempty"`
+	// Revision is that of the generator.
+	Revision SchemaRevision `json:"revision,omitempty" since:"5"`
 }
 
 func (Manifest) getFormat() codec.Format { return codec.Format{Name: "cirrus manifest", Version: 1} }

@@ -114,6 +114,8 @@ type TableStatus struct {
 	Validators []string `json:"validators,omitempty"`
 	// MemberSet is as the operator set it. Status.GetMembership returns the figures that apply.
 	MemberSet MemberSet `json:"member_set,omitzero"`
+	// LaterRevisions starts with revision 2. The validators and calibrations above are those of the first.
+	LaterRevisions []RevisionStatus `json:"later_revisions,omitempty"`
 }
 
 // LatencySummary describes the time from registration to verdict, over the most recent releases

@@ -129,6 +129,8 @@ type ModelRegistration struct {
 	Classes      []ViewClass          `json:"classes,omitempty" since:"5"`
 	// Refusal, if set, is the cause for which the sources allow no model. Layout is then unused.
 	Refusal string `json:"refusal,omitempty" since:"5"`
+	// Revision is that of the model's schema. See SelectViewRevision.
+	Revision SchemaRevision `json:"revision,omitempty" since:"5"`
 }
 
 // LayoutReplacement replaces the layout whose attempt is PreviousAttemptID.

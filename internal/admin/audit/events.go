@@ -44,6 +44,8 @@ func (v *verifier) checkEvent(event *protocol.Event) error {
 		v.setSuspension(event.Suspension)
 	case event.Table != nil:
 		return v.addTable(event.Table)
+	case event.Alteration != nil:
+		return v.alterTable(event.Alteration)
 	case event.NewChecks != nil:
 		return v.updateChecks(event.NewChecks)
 	case event.MemberSet != nil:
@@ -113,7 +115,7 @@ func (v *verifier) addCharge(event *protocol.Event) error {
 	if err != nil {
 		return err
 	}
-	table, err := v.findTable(charge.Table)
+	table, revision, err := v.findRevision(charge.Table, charge.Revision)
 	if err != nil {
 		return err
 	}
@@ -128,8 +130,8 @@ func (v *verifier) addCharge(event *protocol.Event) error {
 	site.Artifacts = append(site.Artifacts, artifact)
 	site.Spent = site.Spent.Add(protocol.SumCharges(*charge))
 	if charge.Kind == protocol.ArtifactReference {
-		table.Validators[site.Name] = true
-		table.isPolicyChecked = false
+		revision.Validators[site.Name] = true
+		revision.isPolicyChecked = false
 	}
 	return site.checkBalance()
 }

@@ -13,6 +13,8 @@ import (
 type TableReport struct {
 	Name string `json:"name"`
 	protocol.TableMembership
+	// RevisionCount is the number of schemas that the table has had.
+	RevisionCount int `json:"revision_count"`
 }
 
 func (v *verifier) setMemberSet(change *protocol.MemberSetChange) error {
@@ -35,7 +37,7 @@ func (v *verifier) setMemberSet(change *protocol.MemberSetChange) error {
 			table.Name, change.ColluderCount, memberCount, minCount)
 	}
 	table.MemberSet = change.MemberSet
-	table.isPolicyChecked = false
+	table.invalidatePolicies()
 	return nil
 }
 
@@ -54,12 +56,16 @@ func (v *verifier) checkModelCounts(entry *protocol.Entry) error {
 	if entry.ColluderCount != membership.ColluderCount || !hasListCounts {
 		return fmt.Errorf("the model of table %q misstates its member count or a colluder count", table.Name)
 	}
-	return nil
+	return v.checkModelRevision(entry)
 }
 
 func (v *verifier) listTables() (reports []TableReport) {
 	for _, name := range slices.Sorted(maps.Keys(v.Tables)) {
-		reports = append(reports, TableReport{name, v.Tables[name].MemberSet.ResolveMembership(v.ColluderCount)})
+		table := v.Tables[name]
+		reports = append(
+			reports,
+			TableReport{name, table.MemberSet.ResolveMembership(v.ColluderCount), len(table.Revisions)},
+		)
 	}
 	return reports
 }

@@ -11,6 +11,11 @@ import (
 
 type tableState struct {
 	protocol.Table
+	// Revisions has an element for each of Table.ListRevisions.
+	Revisions map[protocol.SchemaRevision]*revisionState
+}
+
+type revisionState struct {
 	// Validators holds the sites that have charged a reference.
 	Validators map[string]bool
 	// Calibrations holds each site's newest calibration release.
@@ -36,8 +41,12 @@ func (v *verifier) addTable(table *protocol.Table) error {
 	if v.Tables[table.Name] != nil {
 		return fmt.Errorf("table %q is registered twice", table.Name)
 	}
+	if len(table.LaterRevisions) > 0 {
+		return fmt.Errorf("table %q is registered with several revisions", table.Name)
+	}
 	v.Tables[table.Name] = &tableState{
-		Table: *table, Validators: map[string]bool{}, Calibrations: map[string]calibration{},
+		Table:     *table,
+		Revisions: map[protocol.SchemaRevision]*revisionState{protocol.FirstRevision: newRevisionState()},
 	}
 	return v.setMemberSet(&protocol.MemberSetChange{Table: table.Name, MemberSet: table.MemberSet})
 }
@@ -53,51 +62,60 @@ func (v *verifier) updateChecks(updated *protocol.Table) error {
 	}
 	table.ReferenceChecks = updated.ReferenceChecks
 	table.InspectionChecks = updated.InspectionChecks
-	table.isPolicyChecked = false
+	table.invalidatePolicies()
 	return nil
 }
 
 func (v *verifier) addPolicy(event *protocol.Event) error {
-	table, err := v.findTable(event.Policy.Table)
+	_, revision, err := v.findRevision(event.Policy.Table, event.Policy.Revision)
 	if err == nil {
-		table.PolicyEvent = event
-		table.isPolicyChecked = false
+		revision.PolicyEvent = event
+		revision.isPolicyChecked = false
 	}
 	return err
 }
 
 func (v *verifier) invalidatePolicies() {
 	for _, table := range v.Tables {
-		table.isPolicyChecked = false
+		table.invalidatePolicies()
+	}
+}
+
+func (t *tableState) invalidatePolicies() {
+	for _, revision := range t.Revisions {
+		revision.isPolicyChecked = false
 	}
 }
 
 func (t *tableState) addCalibration(release *Release) {
-	if site := release.Manifest.Site; release.Sequence > t.Calibrations[site].Sequence {
-		t.Calibrations[site] = calibration{release.Sequence, release.ComputeCalibration()}
-		t.isPolicyChecked = false
+	calibrations := t.Revisions[release.Manifest.Revision].Calibrations
+	if site := release.Manifest.Site; release.Sequence > calibrations[site].Sequence {
+		calibrations[site] = calibration{release.Sequence, release.ComputeCalibration()}
+		t.invalidatePolicies()
 	}
 }
 
 func (v *verifier) setCalibrationsIgnored(site string, isIgnored bool) {
 	for _, table := range v.Tables {
-		if calibrated, exists := table.Calibrations[site]; exists {
-			calibrated.IsIgnored = isIgnored
-			table.Calibrations[site] = calibrated
+		for _, revision := range table.Revisions {
+			if calibrated, exists := revision.Calibrations[site]; exists {
+				calibrated.IsIgnored = isIgnored
+				revision.Calibrations[site] = calibrated
+			}
 		}
 	}
 }
 
 // checkPolicy checks that a new release froze the validator set, colluder count, thresholds and exemptions
 // that the earlier events imply.
-func (v *verifier) checkPolicy(table *tableState, policyIndex uint64) error {
-	if table.PolicyEvent == nil || table.PolicyEvent.Index != policyIndex {
+func (v *verifier) checkPolicy(table *tableState, revision *revisionState, policyIndex uint64) error {
+	if revision.PolicyEvent == nil || revision.PolicyEvent.Index != policyIndex {
 		return fmt.Errorf("event %d is not the current policy of table %q", policyIndex, table.Name)
 	}
-	if table.isPolicyChecked {
+	if revision.isPolicyChecked {
 		return nil
 	}
-	policy := table.PolicyEvent.Policy
+	policy := revision.PolicyEvent.Policy
 	if policy.ToleratesFaultyValidator != (v.ClusterVersion >= protocol.ClusterVersion5) {
 		return fmt.Errorf("the policy's calibration rule is not that of cluster version %d", v.ClusterVersion)
 	}
@@ -113,32 +131,34 @@ func (v *verifier) checkPolicy(table *tableState, policyIndex uint64) error {
 			policy.ColluderCount, membership.ColluderCount)
 	}
 	validators := slices.DeleteFunc(activeSites, func(site string) bool {
-		return !table.Validators[site] || !membership.HasMember(site)
+		return !revision.Validators[site] || !membership.HasMember(site)
 	})
 	if !slices.Equal(policy.Validators, validators) {
 		return fmt.Errorf("the policy has the validator set %q; expected %q", policy.Validators, validators)
 	}
-	var calibrations []protocol.Calibration
-	for site, calibrated := range table.Calibrations {
-		if membership.HasMember(site) {
-			calibrations = append(calibrations, calibrated.Calibration)
+	table.CalibrateRevisions(func(each protocol.SchemaRevision) (calibrations []protocol.Calibration) {
+		for site, calibrated := range table.Revisions[each].Calibrations {
+			if membership.HasMember(site) {
+				calibrations = append(calibrations, calibrated.Calibration)
+			}
 		}
-	}
-	table.CalibrateThresholds(calibrations, membership.ColluderCount)
-	if !slices.Equal(policy.Exemptions, table.Exemptions) {
+		return calibrations
+	}, membership.ColluderCount)
+	expected, _ := table.SelectRevision(policy.Revision) // addPolicy has found it.
+	if !slices.Equal(policy.Exemptions, expected.Exemptions) {
 		return fmt.Errorf(
 			"the policy's exemptions differ from the effects that the calibration batches of table %q share",
 			table.Name,
 		)
 	}
-	if !slices.Equal(policy.ReferenceThresholds, table.ReferenceThresholds) ||
-		!slices.Equal(policy.InspectionThresholds, table.InspectionThresholds) {
+	if !slices.Equal(policy.ReferenceThresholds, expected.ReferenceThresholds) ||
+		!slices.Equal(policy.InspectionThresholds, expected.InspectionThresholds) {
 		return fmt.Errorf(
 			"the policy's thresholds differ from those that the calibration batches of table %q give",
 			table.Name,
 		)
 	}
-	table.isPolicyChecked = true
+	revision.isPolicyChecked = true
 	return nil
 }
 

@@ -37,12 +37,12 @@ func queueSignature[T protocol.Statement](
 func (v *verifier) checkSubmission(event *protocol.Event) error {
 	submission := event.Submission
 	manifest := &event.Submission.Manifest
-	table, err := v.findTable(manifest.Table)
+	registered, revision, err := v.findRevision(manifest.Table, manifest.Revision)
 	if err != nil {
 		return err
 	}
-	if !table.MemberSet.HasMember(manifest.Site) {
-		return fmt.Errorf("site %q published in table %q, of which it is no member", manifest.Site, table.Name)
+	if !registered.MemberSet.HasMember(manifest.Site) {
+		return fmt.Errorf("site %q published in table %q, of which it is no member", manifest.Site, manifest.Table)
 	}
 	generator, err := v.findGenerator(manifest)
 	signed := protocol.Signed[protocol.Manifest]{Statement: *manifest, Signature: submission.Signature}
@@ -50,15 +50,16 @@ func (v *verifier) checkSubmission(event *protocol.Event) error {
 		err,
 		v.checkUniqueness(submission),
 		manifest.ValidateEffects(event.Effects),
-		v.checkPolicy(table, submission.PolicyIndex),
+		v.checkPolicy(registered, revision, submission.PolicyIndex),
 		submission.Inspection.Validate(
-			table.InspectionChecks,
+			registered.InspectionChecks,
 		),
 		queueSignature(v, event, manifest.Site, signed),
 	); err != nil {
 		return err
 	}
-	release := newPendingRelease(panel.NewState(event, table.PolicyEvent.Policy))
+	table, _ := registered.SelectRevision(manifest.Revision) // findRevision has found it.
+	release := newPendingRelease(panel.NewState(event, revision.PolicyEvent.Policy))
 	rules := release.GetRules()
 	if rules.ValidatorCount < rules.GetMinValidatorCount() || (!table.IsCalibrated && !manifest.IsCalibration) {
 		return fmt.Errorf("table %q lacked the validators or the calibration for a release", table.Name)
@@ -87,7 +88,8 @@ func (v *verifier) findGenerator(manifest *protocol.Manifest) (*ArtifactReport, 
 		return nil, fmt.Errorf("site %q published while suspended", site.Name)
 	}
 	generator := site.artifactsByID[manifest.GeneratorID]
-	if generator == nil || generator.Kind != protocol.ArtifactGenerator || generator.Table != manifest.Table {
+	if generator == nil || generator.Kind != protocol.ArtifactGenerator || generator.Table != manifest.Table ||
+		generator.Revision != manifest.Revision {
 		return nil, fmt.Errorf("generator %s of %q was not charged", manifest.GeneratorID, site.Name)
 	}
 	return generator, nil

@@ -10,7 +10,7 @@ import (
 
 // stateFormat needs a new version after any change of verifierState, or of a rule that the verifier
 // checks. An older checkpoint is then rebuilt, because it vouches for less.
-var stateFormat = codec.Format{Name: "cirrus audit checkpoint", Version: 5}
+var stateFormat = codec.Format{Name: "cirrus audit checkpoint", Version: 6}
 
 // decodeOutdatedParts returns the verified parts, and true, if encoded has an earlier version of stateFormat.
 func decodeOutdatedParts(encoded []byte) ([]verifiedPart, bool) {

@@ -74,6 +74,9 @@ func readSample(ctx context.Context, pool *client.Client, table string, number i
 	if entry == nil {
 		return nil, err
 	}
+	if tableSchema, err = pool.GetRevisionSchema(ctx, table, entry.Revision.GetNumber()); err != nil {
+		return nil, err
+	}
 	file, err := pool.ReadFile(ctx, entry, nil)
 	if err != nil {
 		return nil, err

@@ -147,7 +147,7 @@ func (c ChargeArtifact) apply(tx *transaction) (protocol.Balance, error) {
 	tx.setArtifact(site, artifactRecord{Charge: charge})
 	tx.appendEvent(&protocol.Event{Charge: &charge})
 	if c.Kind == protocol.ArtifactReference {
-		tx.addValidator(c.Table, site)
+		tx.addValidator(c.Table, c.Revision, site)
 	}
 	return account.Balance, nil
 }
@@ -165,6 +165,10 @@ func (c ChargeArtifact) validateCharge(store kv.Reader, balance protocol.Balance
 		return protocol.NewError(protocol.CodeInvalid, "cost: %v", err)
 	}
 	if _, err := getTableState(store, c.Table); err != nil {
+		return err
+	}
+	table, _ := tables.getShared(store, c.Table)
+	if _, err := table.SelectRevision(c.Revision); err != nil {
 		return err
 	}
 	if addCharge(store, balance.Spent, protocol.Charge(c)).Exceeds(balance.Cap) {

@@ -45,7 +45,7 @@ func (c UpdateChecks) apply(tx *transaction) (empty protocol.Empty, _ error) {
 	}
 	table.ReferenceChecks = c.ReferenceChecks
 	table.InspectionChecks = c.InspectionChecks
-	table.CalibrateThresholds(listCalibrations(tx, c.Table), getMembership(tx, c.Table).ColluderCount)
+	calibrateTable(tx, &table)
 	tables.set(tx, c.Table, table)
 	tx.invalidatePolicy(c.Table)
 	tx.incrementRevision()
@@ -71,8 +71,10 @@ func validateChecks(checks []check.Check) error {
 }
 
 func (tx *transaction) allowRecalibration(table string) {
-	records := calibrations.selectGroup(table)
-	for _, site := range records.listKeys(tx) {
-		records.update(tx, site, func(record *calibrationRecord) { record.RegistrationTimeMs = 0 })
+	for _, revision := range listRevisions(tx, table) {
+		records := calibrations.selectGroup(makeRevisionKey(table, revision))
+		for _, site := range records.listKeys(tx) {
+			records.update(tx, site, func(record *calibrationRecord) { record.RegistrationTimeMs = 0 })
+		}
 	}
 }

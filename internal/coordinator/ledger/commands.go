@@ -50,6 +50,7 @@ var commandTable = []commandType{
 	declareCommand[withGuard]("with-guard", protocol.ClusterVersion4, protocol.MemberRoles...),
 
 	declareCommand[AbandonFiles]("abandon-files", protocol.ClusterVersion5, protocol.RoleOperator),
+	declareCommand[AlterTable]("alter-table", protocol.ClusterVersion5, protocol.RoleOperator),
 	declareCommand[Restore]("restore", protocol.ClusterVersion5, protocol.RoleCoordinator),
 }
 

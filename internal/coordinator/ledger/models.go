@@ -45,6 +45,7 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 		Kind:          protocol.EntryModel,
 		TimeMs:        tx.timeMs,
 		Table:         c.Table,
+		Revision:      c.Revision,
 		FileDigest:    layout.FileDigest,
 		FileSize:      layout.FileSize,
 		SourceIndexes: c.SourceIndexes,
@@ -117,5 +118,5 @@ func (c RegisterModel) validateSources(store kv.Reader) (map[string]bool, error)
 			)
 		}
 	}
-	return sites, nil
+	return sites, c.checkRevision(store, sources)
 }

@@ -91,18 +91,22 @@ func admitManifest(store kv.Reader, manifest *protocol.Manifest, fileSize, timeM
 	if err != nil {
 		return a, err
 	}
+	if a.table, err = a.table.SelectRevision(manifest.Revision); err != nil {
+		return a, err
+	}
 	a.generator, _ = getArtifact(store, manifest.Site, manifest.GeneratorID)
-	if a.generator.Kind != protocol.ArtifactGenerator || a.generator.Table != manifest.Table {
+	if a.generator.Kind != protocol.ArtifactGenerator || a.generator.Table != manifest.Table ||
+		a.generator.Revision != manifest.Revision {
 		return a, protocol.NewError(
 			protocol.CodeUncharged,
-			"generator %s is not charged to %s for table %s",
+			"generator %s is not charged to %s for %s",
 			manifest.GeneratorID,
 			manifest.Site,
-			manifest.Table,
+			manifest.Revision.DescribeTable(manifest.Table),
 		)
 	}
 	a.account, _ = accounts.getShared(store, manifest.Site)
-	a.policyEvent = getPolicyEvent(store, &a.table, state)
+	a.policyEvent = getPolicyEvent(store, &a.table, manifest.Revision, state)
 	if err := a.checkReadiness(manifest); err != nil {
 		return a, err
 	}
@@ -147,11 +151,16 @@ func (a *admission) checkReadiness(manifest *protocol.Manifest) error {
 	if rules.ValidatorCount < rules.GetMinValidatorCount() {
 		return protocol.NewError(
 			protocol.CodeNotReady,
-			"table %s has %d other validators and needs %d; more sites must train on it and start 'cirrus site run'",
-			manifest.Table,
+			"%s has %d other validators and needs %d; more sites must train on it and start 'cirrus site run'",
+			manifest.Revision.DescribeTable(manifest.Table),
 			rules.ValidatorCount,
 			rules.GetMinValidatorCount(),
 		)
+	}
+	if !a.table.IsCalibrated && !manifest.IsCalibration && manifest.Revision != protocol.FirstRevision {
+		return protocol.NewError(protocol.CodeNotReady,
+			"%s opens once more sites have trained on it; until then, publish from an earlier revision's generator",
+			manifest.Revision.DescribeTable(manifest.Table))
 	}
 	if !a.table.IsCalibrated && !manifest.IsCalibration {
 		return protocol.NewError(
@@ -193,7 +202,7 @@ func (a *admission) checkLimits(store kv.Reader, manifest *protocol.Manifest, fi
 	if !manifest.IsCalibration {
 		return nil
 	}
-	last, hasCalibrated := calibrations.selectGroup(manifest.Table).get(store, manifest.Site)
+	last, hasCalibrated := selectCalibrations(manifest).get(store, manifest.Site)
 	if delay := getRemainingTime(RecalibrationInterval, last.RegistrationTimeMs, timeMs); hasCalibrated && delay > 0 {
 		return protocol.NewOverloadError(
 			delay,
@@ -283,9 +292,7 @@ func (tx *transaction) recordUsage(submission *protocol.Submission, account acco
 	account.Penalty.LastReleaseMs = tx.timeMs
 	accounts.set(tx, manifest.Site, account)
 	if manifest.IsCalibration {
-		calibrations.selectGroup(
-			manifest.Table,
-		).update(
+		selectCalibrations(manifest).update(
 			tx,
 			manifest.Site,
 			func(record *calibrationRecord) { record.RegistrationTimeMs = tx.timeMs },

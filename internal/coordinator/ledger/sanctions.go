@@ -117,7 +117,7 @@ func (tx *transaction) rejectPendingReleases(selector *protocol.Entry, reason st
 func (tx *transaction) cancelRelease(state *panel.State, reason string) *protocol.Verdict {
 	manifest := &state.Manifest
 	if manifest.IsCalibration && HasClusterVersion(tx, protocol.ClusterVersion2) {
-		calibrations.selectGroup(manifest.Table).update(tx, manifest.Site, func(record *calibrationRecord) {
+		selectCalibrations(manifest).update(tx, manifest.Site, func(record *calibrationRecord) {
 			record.RegistrationTimeMs = 0
 		})
 	}

@@ -22,13 +22,13 @@ func GetStatus(store kv.Reader) protocol.Status {
 	}
 	for name, table := range tables.scan(store, "") {
 		state, _ := tableStates.get(store, name)
-		calibrated := listCalibrations(store, name)
+		calibrated := listCalibrations(store, name, protocol.FirstRevision)
 		view, _ := viewStatuses.get(store, name)
-		validatorNames := listValidators(store, name)
+		validatorNames := listValidators(store, name, protocol.FirstRevision)
 		status.Tables = append(status.Tables, protocol.TableStatus{
 			Name: name, IsCalibrated: table.IsCalibrated, ReleaseCounts: state.ReleaseCounts, View: view,
 			Validators: validatorNames, ValidatorCount: len(validatorNames), CalibratedSiteCount: len(calibrated),
-			MemberSet: table.MemberSet,
+			MemberSet: table.MemberSet, LaterRevisions: listRevisionStatuses(store, &table),
 		})
 	}
 	getVotingRecord := newVotingRecordReader(store)

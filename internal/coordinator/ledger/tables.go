@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -20,7 +21,7 @@ const RecalibrationInterval = time.Hour
 var (
 	tables      = newCollection[protocol.Table]("table")
 	tableStates = newCollection[tableState]("table-state")
-	// validators and calibrations are grouped by table and keyed by site.
+	// validators and calibrations are grouped by makeRevisionKey and keyed by site.
 	validators   = newCollection[bool]("validator")
 	calibrations = newCollection[calibrationRecord]("calibration")
 )
@@ -64,7 +65,7 @@ type AddTable struct {
 
 func (c AddTable) apply(tx *transaction) (empty protocol.Empty, err error) {
 	if existing, exists := tables.get(tx, c.Name); exists {
-		return empty, c.checkRepeat(&existing)
+		return empty, c.checkRepeat(tx, &existing)
 	}
 	if err := c.validateTable(); err != nil {
 		return empty, err
@@ -115,10 +116,15 @@ func checkTablesSize(store kv.Reader, added *protocol.Table) error {
 }
 
 // checkRepeat refuses a command that would change the existing table.
-func (c AddTable) checkRepeat(existing *protocol.Table) error {
-	if existing.Schema != c.Schema {
+func (c AddTable) checkRepeat(store kv.Reader, existing *protocol.Table) error {
+	isRepeated := func(later protocol.TableRevision) bool { return later.Schema == c.Schema }
+	if existing.Schema != c.Schema && !slices.ContainsFunc(existing.LaterRevisions, isRepeated) {
+		advice := ""
+		if HasClusterVersion(store, protocol.ClusterVersion5) {
+			advice = ", or add to the table with 'cirrus alliance alter-table'"
+		}
 		return protocol.NewError(protocol.CodeConflict,
-			"table %s already has another schema; give the new schema a new name", c.Name)
+			"table %s already has another schema; give the new schema a new name%s", c.Name, advice)
 	}
 	requested := existing.MemberSet
 	requested.ColluderCount = cmp.Or(c.MemberSet.ColluderCount, requested.ColluderCount)
@@ -155,27 +161,37 @@ func (c AddTable) validateTable() error {
 	return protocol.ValidateIdentifier("name", c.Name)
 }
 
-func (tx *transaction) addValidator(table, site string) {
-	if _, exists := validators.selectGroup(table).get(tx, site); !exists {
-		validators.selectGroup(table).set(tx, site, true)
+func (tx *transaction) addValidator(table string, revision protocol.SchemaRevision, site string) {
+	roster := validators.selectGroup(makeRevisionKey(table, revision))
+	if _, exists := roster.get(tx, site); !exists {
+		roster.set(tx, site, true)
 		tx.invalidatePolicy(table)
 	}
 }
 
-func listValidators(store kv.Reader, table string) []string {
+func listValidators(store kv.Reader, table string, revision protocol.SchemaRevision) []string {
 	membership := getMembership(store, table)
-	return slices.DeleteFunc(validators.selectGroup(table).listKeys(store), func(site string) bool {
+	roster := validators.selectGroup(makeRevisionKey(table, revision))
+	return slices.DeleteFunc(roster.listKeys(store), func(site string) bool {
 		return !isActiveMember(store, membership, site)
 	})
 }
 
 func (tx *transaction) invalidatePolicy(table string) {
 	tableStates.update(tx, table, func(state *tableState) { state.PolicyIndex = 0 })
+	for _, revision := range listRevisions(tx, table)[1:] {
+		laterPolicyIndexes.delete(tx, makeRevisionKey(table, revision))
+	}
 }
 
-// getPolicyEvent returns the event that holds the current policy of table. An Index of zero
-// means that the event is new, and savePolicyEvent must append it.
-func getPolicyEvent(store kv.Reader, table *protocol.Table, state tableState) *protocol.Event {
+// getPolicyEvent returns the event that holds the current policy of revision, which table has selected. An Index
+// of zero means that the event is new, and savePolicyEvent must append it.
+func getPolicyEvent(
+	store kv.Reader, table *protocol.Table, revision protocol.SchemaRevision, state tableState,
+) *protocol.Event {
+	if revision != protocol.FirstRevision {
+		state.PolicyIndex, _ = laterPolicyIndexes.get(store, makeRevisionKey(table.Name, revision))
+	}
 	toleratesFaultyValidator := HasClusterVersion(store, protocol.ClusterVersion5)
 	if state.PolicyIndex != 0 {
 		if event := getSharedEvent(
@@ -186,7 +202,7 @@ func getPolicyEvent(store kv.Reader, table *protocol.Table, state tableState) *p
 		}
 	}
 	return &protocol.Event{Policy: &protocol.Policy{
-		Table: table.Name, Validators: listValidators(store, table.Name),
+		Table: table.Name, Revision: revision, Validators: listValidators(store, table.Name, revision),
 		ColluderCount:       getMembership(store, table.Name).ColluderCount,
 		ReferenceThresholds: table.ReferenceThresholds, InspectionThresholds: table.InspectionThresholds,
 		ToleratesFaultyValidator: toleratesFaultyValidator, Exemptions: table.Exemptions,
@@ -194,15 +210,20 @@ func getPolicyEvent(store kv.Reader, table *protocol.Table, state tableState) *p
 }
 
 func (tx *transaction) savePolicyEvent(event *protocol.Event) {
-	if event.Index == 0 {
-		tx.appendEvent(event)
-		tableStates.update(tx, event.Policy.Table, func(state *tableState) { state.PolicyIndex = event.Index })
+	if event.Index != 0 {
+		return
+	}
+	tx.appendEvent(event)
+	if policy := event.Policy; policy.Revision == protocol.FirstRevision {
+		tableStates.update(tx, policy.Table, func(state *tableState) { state.PolicyIndex = event.Index })
+	} else {
+		laterPolicyIndexes.set(tx, makeRevisionKey(policy.Table, policy.Revision), event.Index)
 	}
 }
 
-func listCalibrations(store kv.Reader, table string) (sites []protocol.Calibration) {
+func listCalibrations(store kv.Reader, table string, revision protocol.SchemaRevision) (sites []protocol.Calibration) {
 	membership := getMembership(store, table)
-	for site, calibration := range calibrations.selectGroup(table).scan(store, "") {
+	for site, calibration := range calibrations.selectGroup(makeRevisionKey(table, revision)).scan(store, "") {
 		if calibration.Sequence != 0 && membership.HasMember(site) {
 			sites = append(sites, calibration.Calibration)
 		}
@@ -212,7 +233,7 @@ func listCalibrations(store kv.Reader, table string) (sites []protocol.Calibrati
 
 // saveCalibration replaces the publisher's calibration, unless a later release already has.
 func (tx *transaction) saveCalibration(state *panel.State) {
-	calibrations.selectGroup(state.Manifest.Table).update(tx, state.Manifest.Site, func(record *calibrationRecord) {
+	selectCalibrations(&state.Manifest).update(tx, state.Manifest.Site, func(record *calibrationRecord) {
 		if state.Sequence > record.Sequence {
 			calibration := state.ComputeCalibration()
 			calibration.IsIgnored = record.IsIgnored
@@ -223,20 +244,24 @@ func (tx *transaction) saveCalibration(state *panel.State) {
 }
 
 func (tx *transaction) setCalibrationIgnored(table, site string, isIgnored bool) {
-	if record, exists := calibrations.selectGroup(table).get(tx, site); exists && record.IsIgnored != isIgnored {
-		record.IsIgnored = isIgnored
-		calibrations.selectGroup(table).set(tx, site, record)
-		tx.recomputeThresholds(table)
+	for _, revision := range listRevisions(tx, table) {
+		records := calibrations.selectGroup(makeRevisionKey(table, revision))
+		if record, exists := records.get(tx, site); exists && record.IsIgnored != isIgnored {
+			record.IsIgnored = isIgnored
+			records.set(tx, site, record)
+			tx.recomputeThresholds(table)
+		}
 	}
 }
 
 func (tx *transaction) recomputeThresholds(name string) {
 	old, _ := tables.get(tx, name)
 	table := old
-	table.CalibrateThresholds(listCalibrations(tx, name), getMembership(tx, name).ColluderCount)
+	calibrateTable(tx, &table)
 	if table.IsCalibrated != old.IsCalibrated || !slices.Equal(table.ReferenceThresholds, old.ReferenceThresholds) ||
 		!slices.Equal(table.InspectionThresholds, old.InspectionThresholds) ||
-		!slices.Equal(table.Exemptions, old.Exemptions) {
+		!slices.Equal(table.Exemptions, old.Exemptions) ||
+		!bytes.Equal(codec.Marshal(table.LaterRevisions), codec.Marshal(old.LaterRevisions)) {
 		tables.set(tx, name, table)
 		tx.invalidatePolicy(name)
 		tx.incrementRevision()

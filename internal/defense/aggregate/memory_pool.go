@@ -34,7 +34,7 @@ func NewMemoryPool(tableSchema *schema.Schema, publishers [][]*batch.Batch, coll
 
 type memoryStore map[digest.Digest]*batch.Batch
 
-func (s memoryStore) ReadBatch(fileDigest digest.Digest) (*batch.Batch, error) {
+func (s memoryStore) ReadBatch(_ *schema.Schema, fileDigest digest.Digest) (*batch.Batch, error) {
 	return s[fileDigest], nil
 }
 func (memoryStore) ReadCache(Generator) []byte   { return nil }

@@ -11,7 +11,10 @@ import (
 
 // Pool is the input of one fit.
 type Pool struct {
-	Schema        *schema.Schema
+	// Schema is that of the model.
+	Schema *schema.Schema
+	// Revisions holds Schema and the table's other revisions, from the first. It may be nil if there is no other.
+	Revisions     []*schema.Schema
 	ColluderCount int
 	Publishers    []Publisher
 	Store         Store
@@ -21,6 +24,8 @@ type Pool struct {
 type Publisher struct {
 	Site       string
 	Generators []Generator
+	// RevisionIndex selects the schema of all its batches from Pool.Revisions.
+	RevisionIndex int
 }
 
 // Generator names the batches that represent one generator.
@@ -34,7 +39,7 @@ type Generator struct {
 
 // Store holds a pool's batches, and caches what a fit derives from each generator. It is safe for concurrent use.
 type Store interface {
-	ReadBatch(fileDigest digest.Digest) (*batch.Batch, error)
+	ReadBatch(fileSchema *schema.Schema, fileDigest digest.Digest) (*batch.Batch, error)
 	// ReadCache returns what WriteCache stored for the same files, or nil.
 	ReadCache(generator Generator) []byte
 	WriteCache(generator Generator, content []byte)
@@ -63,10 +68,27 @@ func MapGenerators[Value any](
 	})
 }
 
-// ReadBatches decodes the first files of generator, until they have rowCount rows. It reads up to
-// windowSize files at once.
-func (p *Pool) ReadBatches(generator Generator, rowCount, windowSize int) (batches []*batch.Batch, _ error) {
-	for rows, err := range parallel.MapInOrder(slices.Values(generator.FileDigests), windowSize, p.Store.ReadBatch) {
+// GetSchema returns the schema of the batches of publisher.
+func (p *Pool) GetSchema(publisher Publisher) *schema.Schema {
+	if p.Revisions == nil {
+		return p.Schema
+	}
+	return p.Revisions[publisher.RevisionIndex]
+}
+
+// ReadBatches decodes the first files of generator, until they have rowCount rows, and applies ConvertRows. It reads
+// up to windowSize files at once.
+func (p *Pool) ReadBatches(
+	publisher Publisher, generator Generator, rowCount, windowSize int,
+) (batches []*batch.Batch, _ error) {
+	readBatch := func(fileDigest digest.Digest) (*batch.Batch, error) {
+		rows, err := p.Store.ReadBatch(p.GetSchema(publisher), fileDigest)
+		if err != nil {
+			return nil, err
+		}
+		return ConvertRows(rows, p.Schema), nil
+	}
+	for rows, err := range parallel.MapInOrder(slices.Values(generator.FileDigests), windowSize, readBatch) {
 		if err != nil {
 			return nil, err
 		}
@@ -77,4 +99,41 @@ func (p *Pool) ReadBatches(generator Generator, rowCount, windowSize int) (batch
 		}
 	}
 	return batches, nil
+}
+
+// ConvertRows returns at least one row under another revision, with no missing outcome. An outcome that rows lacks
+// has the code 0, on which its publisher must abstain. A row is dropped if target lacks its class.
+func ConvertRows(rows *batch.Batch, target *schema.Schema) *batch.Batch {
+	converted := rows.ConvertRevision(target)
+	if converted == rows {
+		return rows
+	}
+	isDropped := make([]bool, rows.RowCount)
+	for position, outcome := range target.Outcomes() {
+		codes := converted.Columns[outcome.ColumnIndex]
+		if position >= len(rows.Schema.Outcomes()) {
+			clear(codes)
+		}
+		for row, code := range codes {
+			if code == outcome.Column.MissingCode() {
+				isDropped[row], codes[row] = true, 0
+			}
+		}
+	}
+	if !slices.Contains(isDropped, true) {
+		return converted
+	}
+	var kept []int32
+	for row := range isDropped {
+		if !isDropped[row] {
+			kept = append(kept, int32(row))
+		}
+	}
+	if kept == nil {
+		kept = []int32{0}
+	}
+	collector := batch.NewCollector(target, len(kept))
+	collector.AddRows(converted, nil, kept)
+	converted, _ = collector.GetRows()
+	return converted
 }

@@ -77,10 +77,16 @@ func loadVoter(pool *aggregate.Pool, publisher aggregate.Publisher) (*scan.Voter
 	for _, generator := range publisher.Generators {
 		rowCount := min(int(math.Ceil(computeShare(publisher, generator)*scan.MaxVoterRowCount)), generator.RowCount)
 		// The first file usually has enough rows.
-		batches, err := pool.ReadBatches(generator, rowCount, 1)
+		batches, err := pool.ReadBatches(publisher, generator, rowCount, 1)
 		if err != nil {
 			return nil, err
 		}
+		// An earlier revision than the publisher's leaves out the rows of its new classes.
+		readRowCount := 0
+		for _, b := range batches {
+			readRowCount += b.RowCount
+		}
+		rowCount = min(rowCount, readRowCount)
 		samples = append(samples, copyFirstRows(batches, rowCount))
 		totalRowCount += rowCount
 	}

@@ -8,6 +8,7 @@ package poolindex
 import (
 	"encoding/binary"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 
@@ -33,6 +34,8 @@ const (
 	totalsPrefix = "x1/c"
 	// releasePrefix + site + release ID holds a log index.
 	releasePrefix = "x1/r"
+	// revisionPrefix + table holds a map from each later revision to the log index of its first batch.
+	revisionPrefix = "x1/s"
 )
 
 type totals = protocol.BatchTotals
@@ -152,6 +155,7 @@ func (w indexWriter) addBatch(entry *protocol.Entry) {
 		w.generators[key] = generator
 	}
 	if generator.Totals.BatchCount == 0 {
+		w.addRevision(entry)
 		*generator = generatorHead{
 			GeneratorID: entry.GeneratorID,
 			Site:        entry.Site,
@@ -167,6 +171,28 @@ func (w indexWriter) addBatch(entry *protocol.Entry) {
 	generator.Totals = addTotals(generator.Totals, added, 1)
 	w.store.Set(makeTotalsKey(key, entry.Index), codec.Marshal(generator.Totals))
 	w.store.Set(makeReleaseKey(entry.Site, entry.ReleaseID), codec.Marshal(entry.Index))
+}
+
+type revisionStarts = map[protocol.SchemaRevision]int64
+
+func (w indexWriter) addRevision(entry *protocol.Entry) {
+	if entry.Revision <= findRevision(w.store, entry.Table, entry.Index) {
+		return
+	}
+	key := []byte(revisionPrefix + entry.Table)
+	starts := revisionStarts{entry.Revision: entry.Index}
+	maps.Copy(starts, getRecord[revisionStarts](w.store, key))
+	w.store.Set(key, codec.Marshal(starts))
+}
+
+// findRevision returns the highest revision among the batches of table in version.
+func findRevision(store kv.Reader, table string, version int64) (highest protocol.SchemaRevision) {
+	for revision, start := range getRecord[revisionStarts](store, []byte(revisionPrefix+table)) {
+		if start < version {
+			highest = max(highest, revision)
+		}
+	}
+	return highest
 }
 
 // addTotals returns base + factor * other.

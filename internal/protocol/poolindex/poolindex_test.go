@@ -295,3 +295,26 @@ func TestQueryIsRefusedUntilMinLogSizeIsIndexed(t *testing.T) {
 	_, err = NewQueries().SummarizeTable(log.store, protocol.BatchSelection{Table: "labs", Version: 1, MinLogSize: 2})
 	require.ErrorContains(t, err, "has indexed version 1, not yet 2")
 }
+
+func TestVersionHasTheHighestRevisionOfItsBatches(t *testing.T) {
+	l := &testLog{store: kv.NewMemory()}
+	for index, revision := range []protocol.SchemaRevision{0, 2, 0, 4, 3} {
+		l.appendEntry(&protocol.Entry{
+			Kind: protocol.EntryBatch, Table: "labs", Site: "site-1", ReleaseID: fmt.Sprint(index),
+			GeneratorID: digest.Sum(fmt.Append(nil, revision)), Revision: revision, RowCount: 1,
+		})
+	}
+	_, err := Extend(l.store, math.MaxInt32)
+	require.NoError(t, err)
+	for version, expected := range []int{1, 1, 2, 2, 4, 4} {
+		request := protocol.DescriptionRequest{
+			BatchSelection: protocol.BatchSelection{Version: int64(version), Table: "labs"},
+		}
+		_, err := NewQueries().DescribeBatches(l.store, request)
+		require.Equal(t, expected > 1, err != nil, "a client that knows no revisions got %v", err)
+		request.AcceptsRevisions = true
+		description, err := NewQueries().DescribeBatches(l.store, request)
+		require.NoError(t, err)
+		require.Equal(t, expected, description.Revision.GetNumber())
+	}
+}

@@ -123,6 +123,12 @@ func (q *Queries) DescribeBatches(
 		BatchCount: selected.BatchCount,
 		RowCount:   selected.RowCount,
 		EmptySites: s.listEmptySites(),
+		Revision:   findRevision(store, s.Table, s.Version),
+	}
+	if description.Revision != protocol.FirstRevision && !request.AcceptsRevisions {
+		return protocol.BatchDescription{}, protocol.NewError(protocol.CodeInvalid,
+			"version %d has %s, which this client cannot read; upgrade it to Cirrus 0.7.0, or pin an earlier version",
+			s.Version, description.Revision.DescribeTable(s.Table))
 	}
 	description.RecalledBatchCount, description.BatchRecallIndexes = s.countRecalled(s.recalled, endIndex)
 

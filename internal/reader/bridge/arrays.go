@@ -54,9 +54,9 @@ func (h *handler) readArrays(ctx context.Context, view *client.View, batch clien
 }
 
 // appendOutcome appends int64 classes or float32 numbers, and then their float32 predictions. A published row's
-// prediction is its own value.
+// prediction is its own value. A batch that predates the outcome has the class -1, and NaN for everything else.
 func appendOutcome(output []byte, tableSchema *schema.Schema, rows *client.Rows, outcome schema.Outcome) []byte {
-	codes := rows.Columns[outcome.ColumnIndex]
+	codes, missingCode := rows.Columns[outcome.ColumnIndex], outcome.Column.MissingCode()
 	if outcome.Column.IsNumeric() {
 		output = appendFeatures(output, tableSchema, rows, []int{outcome.ColumnIndex})
 		if rows.Probabilities == nil {
@@ -64,7 +64,11 @@ func appendOutcome(output []byte, tableSchema *schema.Schema, rows *client.Rows,
 		}
 	} else {
 		for _, code := range codes {
-			output = binary.LittleEndian.AppendUint64(output, uint64(code))
+			class := int64(code)
+			if code == missingCode {
+				class = -1
+			}
+			output = binary.LittleEndian.AppendUint64(output, uint64(class))
 		}
 	}
 	rowWidth, width := tableSchema.PredictionWidth(), outcome.PredictionWidth()
@@ -75,6 +79,8 @@ func appendOutcome(output []byte, tableSchema *schema.Schema, rows *client.Rows,
 				prediction = rows.Probabilities[row*rowWidth+outcome.PredictionOffset+index]
 			} else if index == int(code) {
 				prediction = 1
+			} else if code == missingCode {
+				prediction = float32(math.NaN())
 			}
 			output = binary.LittleEndian.AppendUint32(output, math.Float32bits(prediction))
 		}

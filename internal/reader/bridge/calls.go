@@ -63,6 +63,8 @@ type outcomeDescription struct {
 }
 
 type viewDescription struct {
+	Schema        json.RawMessage      `json:"schema"`
+	Revision      int                  `json:"revision"`
 	Outcomes      []outcomeDescription `json:"outcomes,omitempty"`
 	BatchCount    int64                `json:"batch_count"`
 	RowCount      int64                `json:"row_count"`
@@ -121,6 +123,8 @@ func (h *handler) answerViewRequest(
 	switch r.Call {
 	case "open_view":
 		description := viewDescription{
+			Schema:        json.RawMessage(view.Schema.Document()),
+			Revision:      view.Revision,
 			BatchCount:    view.BatchCount,
 			RowCount:      view.RowCount,
 			Warnings:      view.ListRecallWarnings(),
@@ -204,7 +208,7 @@ func (h *handler) openVersion(ctx context.Context, r *request) (description vers
 	description.Citation = version.GetCitation()
 	description.Schemas = map[string]json.RawMessage{}
 	for _, table := range tables {
-		tableSchema, err := pool.GetSchema(ctx, table)
+		tableSchema, err := version.GetSchema(ctx, table, client.ViewConsensus)
 		if err != nil {
 			return description, err
 		}

@@ -23,7 +23,7 @@ func (s *Server) serveView(writer http.ResponseWriter, request *http.Request, _ 
 	if err := errors.Join(modelError, fileError); err != nil {
 		return err
 	}
-	size, err := s.estimateRenderMemory(request.Context(), fileDigest)
+	size, err := s.estimateRenderMemory(request.Context(), modelDigest, fileDigest)
 	if err != nil {
 		return err
 	}
@@ -39,12 +39,16 @@ func (s *Server) serveView(writer http.ResponseWriter, request *http.Request, _ 
 }
 
 // estimateRenderMemory covers a view's rows and its file.
-func (s *Server) estimateRenderMemory(ctx context.Context, fileDigest digest.Digest) (int64, error) {
+func (s *Server) estimateRenderMemory(ctx context.Context, modelDigest, fileDigest digest.Digest) (int64, error) {
+	model, err := s.findEntry(ctx, modelDigest)
+	if err != nil {
+		return 0, err
+	}
 	source, err := s.findEntry(ctx, fileDigest)
 	if err != nil {
 		return 0, err
 	}
-	tableSchema, err := s.members.FindSchema(ctx, source.Table)
+	tableSchema, err := s.members.FindSchema(ctx, model.Table, model.Revision)
 	if err != nil {
 		return 0, err
 	}
@@ -63,7 +67,7 @@ func (s *Server) renderView(ctx context.Context, modelDigest, fileDigest digest.
 	if err := viewrender.CheckEntries(model, source); err != nil {
 		return nil, err
 	}
-	tableSchema, err := s.members.FindSchema(ctx, model.Table)
+	tableSchema, err := s.members.FindSchema(ctx, model.Table, model.Revision)
 	if err != nil {
 		return nil, err
 	}

@@ -251,7 +251,11 @@ func (g *gateway) prepareMetadata(response *sharingResponse, request *http.Reque
 	if err != nil {
 		return nil, err
 	}
-	tableSchema, err := g.pool.GetSchema(request.Context(), selection.Table)
+	version, err := g.pool.OpenVersion(request.Context(), number)
+	if err != nil {
+		return nil, err
+	}
+	tableSchema, err := version.GetSchema(request.Context(), selection.Table, selection.Kind)
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func describeFile(view *client.View, signer Signer, batch client.Batch) (line fi
 // computeListedSize returns the size to which a shared file is padded. The size of a consensus file depends
 // on its missing cells, so a listing of exact sizes would have to render every file.
 func computeListedSize(view *client.View, batch client.Batch) int {
-	if view.Kind == client.ViewConsensus {
+	if view.Kind == client.ViewConsensus || view.IsConverted(batch) {
 		return batchfile.ComputeMaxViewSize(view.Schema, batch.RowCount)
 	}
 	return batchfile.ComputeExportSize(view.Schema, batch.RowCount, int(batch.FileSize))

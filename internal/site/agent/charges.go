@@ -27,7 +27,13 @@ type chargeRegistry struct {
 }
 
 func newCharge(artifact state.ArtifactInfo) protocol.Charge {
-	return protocol.Charge{ArtifactID: artifact.ID, Kind: artifact.Kind, Table: artifact.Table, Cost: artifact.Cost}
+	return protocol.Charge{
+		ArtifactID: artifact.ID,
+		Kind:       artifact.Kind,
+		Table:      artifact.Table,
+		Revision:   artifact.Revision,
+		Cost:       artifact.Cost,
+	}
 }
 
 func hasReceipt(site *state.Site, artifact state.ArtifactInfo) bool {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
@@ -59,25 +60,27 @@ func JoinAlliance(ctx context.Context, directory string, invitation pki.Invitati
 	return saveSchemas(site, client.RPC.Identity.Name, allianceDirectory)
 }
 
-// saveSchemas never replaces a cached schema: its patient_id and row bound define the privacy
-// unit, which the exchange must not be able to change.
 func saveSchemas(site *state.Site, siteName string, directory *protocol.Directory) error {
 	var failures []error
 	for _, table := range directory.Tables {
-		registered, err := kind.ParseSchema([]byte(table.Schema))
-		if err != nil {
-			failures = append(failures, err)
-			continue
-		}
-		// This precedes the schema, for which 'cirrus site train' waits.
-		failures = append(failures, site.SaveMembership(registered.Name, table.MemberSet.HasMember(siteName)))
-		cached, err := site.LoadSchema(registered.Name)
-		if errors.Is(err, fs.ErrNotExist) {
-			err = site.SaveSchema(registered)
-		} else if err == nil && cached.Digest() != registered.Digest() {
-			err = fmt.Errorf("the exchange lists another schema for table %q than this site holds", table.Name)
-		}
-		failures = append(failures, err)
+		failures = append(failures, saveTable(site, &table, table.MemberSet.HasMember(siteName)))
 	}
 	return errors.Join(failures...)
+}
+
+func saveTable(site *state.Site, table *protocol.Table, isMember bool) error {
+	first, err := kind.ParseSchema([]byte(table.Schema))
+	if err != nil {
+		return err
+	}
+	// The membership precedes the schema, for which 'cirrus site train' waits.
+	membershipError := site.SaveMembership(first.Name, isMember)
+	err = site.CacheRevision(first, protocol.FirstRevision)
+	for index := 0; err == nil && index < len(table.LaterRevisions); index++ {
+		var later *schema.Schema
+		if later, err = kind.ParseSchema([]byte(table.LaterRevisions[index].Schema)); err == nil {
+			err = site.CacheRevision(later, protocol.NewSchemaRevision(index+2))
+		}
+	}
+	return errors.Join(membershipError, err)
 }

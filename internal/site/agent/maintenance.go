@@ -50,14 +50,15 @@ type activation struct {
 func newActivation(artifact state.ArtifactInfo, earlier map[digest.Digest]*activation, now time.Time) *activation {
 	start := now
 	for _, other := range earlier {
-		if other.isCharged && other.artifact.Table == artifact.Table && other.artifact.Kind == artifact.Kind {
+		if other.isCharged && other.artifact.Table == artifact.Table && other.artifact.Kind == artifact.Kind &&
+			(other.artifact.Revision == artifact.Revision || other.artifact.Sequence < artifact.Sequence) {
 			start = now.Truncate(replacementInterval).Add(replacementInterval)
 		}
 	}
 	return &activation{artifact: artifact, firstAttempt: start, nextAttempt: start, announcementTime: start}
 }
 
-// maintainArtifacts activates the artifacts that 'cirrus site train' writes: for each table and
+// maintainArtifacts activates the artifacts that 'cirrus site train' writes: for each revision and
 // kind, the newest one that the budget covers. While an unreadable mirror or model prevents its first
 // use, the one that was used last serves. None is activated in place of one whose header is unreadable,
 // unless a cap prevents that one's first use.
@@ -73,12 +74,13 @@ func (s *session) maintainArtifacts(ctx context.Context) {
 		}
 		// References come first, because other sites' calibration batches wait for them.
 		for _, kind := range []protocol.ArtifactKind{protocol.ArtifactReference, protocol.ArtifactGenerator} {
-			isTableServed, isFirstUseRefused := map[string]bool{}, map[string]bool{}
+			isServed, isFirstUseRefused := map[tableRevision]bool{}, map[tableRevision]bool{}
 			for _, artifact := range slices.Backward(artifacts) {
-				if artifact.Kind != kind || isTableServed[artifact.Table] {
+				key := getTableRevision(artifact)
+				if artifact.Kind != kind || isServed[key] {
 					continue
 				}
-				if isFirstUseRefused[artifact.Table] && !hasReceipt(s.site, artifact) {
+				if isFirstUseRefused[key] && !hasReceipt(s.site, artifact) {
 					continue
 				}
 				if activations[artifact.ID] == nil {
@@ -90,10 +92,10 @@ func (s *session) maintainArtifacts(ctx context.Context) {
 				s.advanceActivation(ctx, artifact, activations[artifact.ID])
 				if activations[artifact.ID].code == protocol.CodeNotFound && artifact.HeaderError == nil &&
 					!hasReceipt(s.site, artifact) {
-					isFirstUseRefused[artifact.Table] = true
+					isFirstUseRefused[key] = true
 					continue
 				}
-				isTableServed[artifact.Table] = activations[artifact.ID].code != protocol.CodeOverBudget
+				isServed[key] = activations[artifact.ID].code != protocol.CodeOverBudget
 			}
 		}
 		if tick.Wait(ctx, interval) != nil {

@@ -46,7 +46,7 @@ func TestActiveArtifactIsMaintainedUntilItsReplacementIsAnnounced(t *testing.T) 
 		time.Sleep(time.Second + artifactScanInterval/2)
 
 		replacementID := createReference()
-		references.activeIDs.Clear()
+		references.active.Clear()
 		time.Sleep(reconcileInterval)
 		require.Equal(t, activeID, references.getActiveID("labs"), "the periodic activation stopped")
 		time.Sleep(replacementInterval - reconcileInterval)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/expirable"
@@ -36,8 +37,40 @@ type modelCache[Model any] struct {
 	models  *expirable.LRU[digest.Digest, *chargedModel[Model]]
 	loads   singleflight.Group
 
-	// activeIDs maps a table to the artifact that maintainArtifacts last activated.
-	activeIDs sync.Map
+	// active maps a tableRevision to the state.ArtifactInfo that maintainArtifacts last activated.
+	active sync.Map
+	// isOpen reports whether a later revision takes releases. It is set for generators.
+	isOpen func(tableRevision) bool
+}
+
+// tableRevision has its own artifacts. A site scores every revision of which it has a reference, and keeps an
+// earlier revision's generator until a later revision takes releases.
+type tableRevision struct {
+	table    string
+	revision protocol.SchemaRevision
+}
+
+func getTableRevision(artifact state.ArtifactInfo) tableRevision {
+	return tableRevision{artifact.Table, artifact.Revision}
+}
+
+// isOpenIn reports whether r takes releases, or is a first revision, which nothing could replace.
+func (r tableRevision) isOpenIn(directory *protocol.Directory) bool {
+	table, err := directory.FindRevision(r.table, r.revision)
+	return r.revision == protocol.FirstRevision || (err == nil && table.IsCalibrated)
+}
+
+// selectDefault takes one table's artifacts, oldest first. It returns the newest whose revision is open, or else the
+// newest, or the zero value.
+func selectDefault(artifacts []state.ArtifactInfo, isOpen func(tableRevision) bool) (selected state.ArtifactInfo) {
+	for index, artifact := range slices.Backward(artifacts) {
+		if artifact.Revision == protocol.FirstRevision || isOpen == nil || isOpen(getTableRevision(artifact)) {
+			return artifact
+		} else if index == len(artifacts)-1 {
+			selected = artifact
+		}
+	}
+	return selected
 }
 
 func newModelCache[Model any](
@@ -50,37 +83,68 @@ func newModelCache[Model any](
 	return &modelCache[Model]{ctx: ctx, charges: charges, kind: kind, decode: decode, models: models}
 }
 
-// activateModel charges an artifact, and makes it the one that its table uses without a request.
+// activateModel charges an artifact, and makes it the one that its revision uses without a request.
 func (c *modelCache[Model]) activateModel(table string, id digest.Digest) error {
-	if _, err := c.getModel(table, id); err != nil {
-		return err
+	loaded, err := c.getModel(table, id)
+	if err == nil {
+		c.active.Store(getTableRevision(loaded.ArtifactInfo), loaded.ArtifactInfo)
 	}
-	c.activeIDs.Store(table, id)
-	return nil
+	return err
 }
 
-// getActiveID returns the zero digest until an artifact of table is activated.
+// getActiveID returns the default among the activated artifacts of table, or the zero digest.
 func (c *modelCache[Model]) getActiveID(table string) digest.Digest {
-	stored, _ := c.activeIDs.Load(table)
-	id, _ := stored.(digest.Digest)
-	return id
+	var artifacts []state.ArtifactInfo
+	for _, stored := range c.active.Range {
+		if artifact := stored.(state.ArtifactInfo); artifact.Table == table {
+			artifacts = append(artifacts, artifact)
+		}
+	}
+	slices.SortFunc(artifacts, func(a, b state.ArtifactInfo) int { return a.Sequence - b.Sequence })
+	return selectDefault(artifacts, c.isOpen).ID
 }
 
-// getModel returns the artifact of table with the given ID, or the newest one if id is zero.
-func (c *modelCache[Model]) getModel(table string, id digest.Digest) (*chargedModel[Model], error) {
+// getRevisionID returns the zero digest until an artifact of key is activated.
+func (c *modelCache[Model]) getRevisionID(key tableRevision) digest.Digest {
+	stored, _ := c.active.Load(key)
+	artifact, _ := stored.(state.ArtifactInfo)
+	return artifact.ID
+}
+
+// getRevisionModel returns the activated artifact of key, or else its newest one.
+func (c *modelCache[Model]) getRevisionModel(key tableRevision) (_ *chargedModel[Model], err error) {
+	id := c.getRevisionID(key)
 	if id.IsZero() {
-		newest, err := listNewestArtifacts(c.charges.site, c.kind)
-		if err != nil {
+		isSelected := func(artifact state.ArtifactInfo) bool { return getTableRevision(artifact) == key }
+		if id, err = c.findDefaultID(key.revision.DescribeTable(strconv.Quote(key.table)), isSelected); err != nil {
 			return nil, err
 		}
-		id = newest[table].ID
-		if id.IsZero() {
-			return nil, protocol.NewError(
-				protocol.CodeNotFound,
-				"this site has no %s for table %q; run 'cirrus site train'",
-				c.kind,
-				table,
-			)
+	}
+	return c.getModel(key.table, id)
+}
+
+// findDefaultID applies selectDefault to the stored artifacts that isSelected accepts and description names.
+func (c *modelCache[Model]) findDefaultID(
+	description string, isSelected func(state.ArtifactInfo) bool,
+) (id digest.Digest, _ error) {
+	artifacts, err := listAnnouncedArtifacts(c.charges.site)
+	artifacts = slices.DeleteFunc(
+		artifacts,
+		func(a state.ArtifactInfo) bool { return a.Kind != c.kind || !isSelected(a) },
+	)
+	if id = selectDefault(artifacts, c.isOpen).ID; err == nil && id.IsZero() {
+		err = protocol.NewError(protocol.CodeNotFound,
+			"this site has no %s for %s; run 'cirrus site train'", c.kind, description)
+	}
+	return id, err
+}
+
+// getModel returns the artifact of table with the given ID, or the default one if id is zero.
+func (c *modelCache[Model]) getModel(table string, id digest.Digest) (_ *chargedModel[Model], err error) {
+	if id.IsZero() {
+		isSelected := func(artifact state.ArtifactInfo) bool { return artifact.Table == table }
+		if id, err = c.findDefaultID("table "+strconv.Quote(table), isSelected); err != nil {
+			return nil, err
 		}
 	}
 	loaded, err, _ := c.loads.Do(table+"/"+id.String(), func() (any, error) {
@@ -106,7 +170,7 @@ func (c *modelCache[Model]) loadModel(table string, id digest.Digest) (*chargedM
 		return nil, newUnreadableError(err)
 	}
 	loaded := &chargedModel[Model]{ArtifactInfo: artifact.ArtifactInfo, samplingSecret: artifact.SamplingSecret}
-	if loaded.schema, err = c.charges.site.LoadSchema(table); err != nil {
+	if loaded.schema, err = c.charges.site.LoadRevision(table, artifact.Revision); err != nil {
 		return nil, newUnreadableError(err)
 	}
 	if loaded.model, err = c.decode(loaded.schema, artifact.Model); err != nil {
@@ -122,14 +186,4 @@ func (c *modelCache[Model]) loadModel(table string, id digest.Digest) (*chargedM
 // newUnreadableError marks the failure to read a local file as a refusal, which a retry does not fix.
 func newUnreadableError(cause error) error {
 	return protocol.NewError(protocol.CodeNotFound, "%v", cause)
-}
-
-// listNewestArtifacts returns each table's newest artifact of the given kind.
-func listNewestArtifacts(site *state.Site, kind protocol.ArtifactKind) (map[string]state.ArtifactInfo, error) {
-	artifacts, err := listAnnouncedArtifacts(site)
-	newest := map[string]state.ArtifactInfo{}
-	for _, artifact := range slices.DeleteFunc(artifacts, func(a state.ArtifactInfo) bool { return a.Kind != kind }) {
-		newest[artifact.Table] = artifact
-	}
-	return newest, err
 }

@@ -46,15 +46,18 @@ func (s *session) previewBatch(ctx context.Context, request PreviewRequest) ([]C
 	if err != nil {
 		return nil, err
 	}
-	table, err := directory.FindTable(request.Table)
-	if err != nil {
+	if _, err := directory.FindTable(request.Table); err != nil {
 		return nil, err
 	}
 	source, err := s.publisher.generators.getModel(request.Table, request.GeneratorID)
 	if err != nil {
 		return nil, err
 	}
-	reference, err := s.validator.getReference(request.Table)
+	table, err := directory.FindRevision(request.Table, source.Revision)
+	if err != nil {
+		return nil, err
+	}
+	reference, err := s.validator.references.getRevisionModel(getTableRevision(source.ArtifactInfo))
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +118,7 @@ func (s *session) measurePool(
 ) (medians []float64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
 	defer cancel()
-	files, err := s.exchange.DownloadOtherBatches(ctx, reference.Table, comparedSiteCount)
+	files, err := s.exchange.DownloadOtherBatches(ctx, reference.Table, reference.Revision, comparedSiteCount)
 	if len(files) == 0 {
 		return nil, err
 	}

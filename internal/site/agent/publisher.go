@@ -40,7 +40,7 @@ type PublishRequest struct {
 	ReleaseID string `json:"release_id"`
 	// RowCount defaults to batch.DefaultRowCount.
 	RowCount int `json:"row_count,omitempty"`
-	// GeneratorID defaults to the table's newest generator.
+	// GeneratorID defaults to the table's newest generator whose revision takes releases.
 	GeneratorID digest.Digest `json:"generator_id,omitzero"`
 
 	// isScheduled makes GeneratorID default to the table's activated generator.
@@ -143,7 +143,9 @@ func (p *publisher) submitBatch(
 	defer p.queue.finishPublish(publish)
 	trace.RecordRelease(trace.Dequeued, request.ReleaseID)
 
-	manifest := protocol.Manifest{ReleaseID: request.ReleaseID, GeneratorID: source.ID, IsCalibration: isCalibration}
+	manifest := protocol.Manifest{
+		ReleaseID: request.ReleaseID, GeneratorID: source.ID, Revision: source.Revision, IsCalibration: isCalibration,
+	}
 	upload, err := sampleUpload(source, request.ReleaseID, request.RowCount)
 	if err != nil {
 		return release, err

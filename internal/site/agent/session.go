@@ -47,6 +47,7 @@ func startSession(
 		exchange:   client,
 		generators: newModelCache(s.ctx, s.charges, protocol.ArtifactGenerator, kind.LoadGenerator),
 	}
+	s.publisher.generators.isOpen = s.isRevisionOpen
 	s.validator = &validator{
 		exchange:   client,
 		references: newModelCache(s.ctx, s.charges, protocol.ArtifactReference, kind.LoadReference),
@@ -100,4 +101,9 @@ func (s *session) followDirectory(ctx context.Context) {
 			slog.Warn("saving schemas failed", "error", err)
 		}
 	})
+}
+
+func (s *session) isRevisionOpen(key tableRevision) bool {
+	directory, err := s.exchange.GetDirectory(s.ctx)
+	return err == nil && key.isOpenIn(directory)
 }

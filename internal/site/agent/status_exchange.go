@@ -2,6 +2,8 @@ package agent
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -67,7 +69,8 @@ func (s *Status) checkTables(
 			s.addFinding(LevelWarning, "table "+table.Name, "%v", err)
 			continue
 		}
-		s.checkTable(site, table.Name, account, problems)
+		s.checkTable(site, directory, table.Name, account, problems)
+		s.checkRevisions(site, table.Name)
 		if membership := directory.GetMembership(&table); !membership.IsOpen() {
 			s.addFinding(LevelOK, "members of "+table.Name, "%d sites, at a colluder count of %d",
 				len(membership.Members), membership.ColluderCount)
@@ -86,6 +89,7 @@ func (s *Status) checkTables(
 
 func (s *Status) checkTable(
 	site *state.Site,
+	directory *protocol.Directory,
 	table string,
 	account protocol.Account,
 	problems protocol.PublishingProblems,
@@ -131,8 +135,9 @@ func (s *Status) checkTable(
 		)
 		return
 	}
-	active := usable[len(usable)-1]
-	tableSchema, err := site.LoadSchema(table)
+	isOpen := func(key tableRevision) bool { return key.isOpenIn(directory) }
+	active := selectDefault(usable, isOpen)
+	tableSchema, err := site.LoadRevision(table, active.Revision)
 	if err == nil {
 		_, err = site.LoadArtifact(active.ID)
 	}
@@ -147,11 +152,37 @@ func (s *Status) checkTable(
 		*problems.FreeQuotaBytes < int64(batchfile.ComputeMaxViewSize(tableSchema, batch.DefaultRowCount)):
 		s.addFinding(LevelFailure, subject, "the %d bytes that remain of the site's quota may not hold a batch; "+
 			"ask the operator to run 'cirrus alliance set-cap --quota-gib'", *problems.FreeQuotaBytes)
+	case !isOpen(getTableRevision(active)):
+		s.addFinding(LevelWarning, subject, "revision %d takes no releases until more sites have trained on it",
+			active.Revision)
+	case !isOpen(getTableRevision(newest)):
+		s.addFinding(LevelWarning, subject, "publishing from generator %.12s of revision %d, until more sites have "+
+			"trained on revision %d", active.ID, active.Revision.GetNumber(), newest.Revision)
 	case active.ID != newest.ID:
 		s.addFinding(LevelWarning, subject, "the newest generator is over a cap, so schedules use %.12s; "+
 			"pass it to 'cirrus site publish --generator'", active.ID)
 	default:
 		s.addFinding(LevelOK, subject, "ready to publish")
+	}
+}
+
+// checkRevisions shows what the hospital would approve.
+func (s *Status) checkRevisions(site *state.Site, table string) {
+	approved, err := site.LoadApprovedSchema(table)
+	var descriptions []string
+	if err == nil {
+		descriptions, err = site.DescribeLaterRevisions(approved)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.addFinding(LevelFailure, "schema of "+table, "%v", err)
+	}
+	for _, description := range descriptions {
+		s.addFinding(
+			LevelWarning,
+			"schema of "+table,
+			"%s; 'cirrus site train --accept-revision' approves it",
+			description,
+		)
 	}
 }
 

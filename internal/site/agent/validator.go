@@ -31,17 +31,14 @@ type validator struct {
 	cores      *semaphore.Weighted
 }
 
-func (v *validator) getReference(table string) (*chargedModel[screen.Reference], error) {
-	return v.references.getModel(table, v.references.getActiveID(table))
-}
-
 func (v *validator) serveAssignments(ctx context.Context) {
 	v.exchange.ServeAssignments(ctx, scoring.Scorer{MeasureSummary: v.measureSummary, Measure: v.measureAssignment})
 }
 
 // measureSummary never loads a reference, which may wait for the ledger.
 func (v *validator) measureSummary(assignment *protocol.Assignment) (statistics check.Statistics, isMeasured bool) {
-	reference, isLoaded := v.references.models.Get(v.references.getActiveID(assignment.Table))
+	id := v.references.getRevisionID(tableRevision{assignment.Table, assignment.Revision})
+	reference, isLoaded := v.references.models.Get(id)
 	if !isLoaded || rand.N(fullScoreInterval) == 0 {
 		return nil, false
 	}
@@ -65,7 +62,7 @@ func (v *validator) measureAssignment(
 }
 
 func (v *validator) measureFile(ctx context.Context, assignment *protocol.Assignment) (check.Statistics, error) {
-	reference, err := v.getReference(assignment.Table)
+	reference, err := v.references.getRevisionModel(tableRevision{assignment.Table, assignment.Revision})
 	if err != nil {
 		return nil, err
 	}

@@ -13,9 +13,11 @@ import (
 // maxSearchedEntryCount bounds the search of the pool log for a table without a consensus model.
 const maxSearchedEntryCount = 256 * protocol.PageSize
 
-// DownloadOtherBatches returns one accepted file of table from each of up to maxCount other sites.
+// DownloadOtherBatches returns one accepted file of a revision of table from each of up to maxCount other sites.
 // They are sources of the newest consensus model, or without one the newest unrecalled batches.
-func (c *Client) DownloadOtherBatches(ctx context.Context, table string, maxCount int) (files [][]byte, _ error) {
+func (c *Client) DownloadOtherBatches(
+	ctx context.Context, table string, revision protocol.SchemaRevision, maxCount int,
+) (files [][]byte, _ error) {
 	if _, err := c.GetDirectory(ctx); err != nil {
 		return nil, err
 	}
@@ -29,7 +31,7 @@ func (c *Client) DownloadOtherBatches(ctx context.Context, table string, maxCoun
 		if err != nil {
 			return nil, err
 		}
-		if slices.Contains(seenSites, entry.Site) {
+		if slices.Contains(seenSites, entry.Site) || entry.Revision != revision {
 			continue
 		}
 		file, err := c.nodes.DownloadEntry(ctx, entry, nil)

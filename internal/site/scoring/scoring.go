@@ -157,7 +157,7 @@ func (v *validator) serveStream(ctx context.Context, stream *rpc.Stream) error {
 		if assignment == nil {
 			continue
 		}
-		assignment.Exemptions = frame.Exemptions
+		assignment.Exemptions, assignment.Revision = frame.Exemptions, frame.Revision
 		answer := func(ctx context.Context, measure measureFunction) {
 			v.answerAssignment(ctx, stream, assignment, measure)
 		}

@@ -29,11 +29,12 @@ var headerFormat = codec.Format{Name: "site artifact", Version: 1}
 // ArtifactInfo describes an artifact. It holds nothing that depends on patients.
 type ArtifactInfo struct {
 	// ID holds a salted hash of the model and all other fields. It is safe to publish.
-	ID           digest.Digest         `json:"id"`
-	Kind         protocol.ArtifactKind `json:"kind"`
-	Table        string                `json:"table"`
-	SchemaDigest digest.Digest         `json:"schema_digest"`
-	Cost         budget.Budget         `json:"cost"`
+	ID           digest.Digest           `json:"id"`
+	Kind         protocol.ArtifactKind   `json:"kind"`
+	Table        string                  `json:"table"`
+	Revision     protocol.SchemaRevision `json:"revision,omitempty"`
+	SchemaDigest digest.Digest           `json:"schema_digest"`
+	Cost         budget.Budget           `json:"cost"`
 	// Sequence is at least 1, and is greater for an artifact that was charged later.
 	Sequence int `json:"sequence"`
 	// HeaderError is set if the header is unreadable. SchemaDigest is then zero, and the rest is from the ledger.
@@ -58,7 +59,7 @@ type header struct {
 
 func (h *header) describeArtifact() ArtifactInfo {
 	return ArtifactInfo{
-		ID: h.computeID(), SchemaDigest: h.SchemaDigest,
+		ID: h.computeID(), Revision: h.Charge.Revision, SchemaDigest: h.SchemaDigest,
 		Kind: h.Charge.Kind, Table: h.Charge.Table, Cost: h.Charge.Cost, Sequence: h.Charge.Sequence,
 	}
 }
@@ -75,7 +76,11 @@ type Fit struct {
 // It is the only way to store an artifact, so none exists without its own charge. A failure
 // refunds nothing.
 func (s *Site) CreateArtifacts(tableSchema *schema.Schema, fits ...Fit) ([]ArtifactInfo, error) {
-	charges, err := s.chargeFits(tableSchema.Name, fits)
+	revision, err := s.findRevision(tableSchema)
+	if err != nil {
+		return nil, err
+	}
+	charges, err := s.chargeFits(tableSchema.Name, revision, fits)
 	if err != nil {
 		return nil, err
 	}

@@ -72,7 +72,7 @@ func TestCorruptHeaderStaysNewestInARenumberedLedger(t *testing.T) {
 	site := createSite(t)
 	require.NoError(t, site.SetCap(budget.Cap{Budget: GetDefaultCap()}))
 	for range 2 {
-		_, err := site.chargeFits("labs", []Fit{newFit(tenth)})
+		_, err := site.chargeFits("labs", protocol.FirstRevision, []Fit{newFit(tenth)})
 		require.NoError(t, err)
 	}
 	replaced, corrupt := createArtifact(t, site), createArtifact(t, site)
@@ -129,7 +129,7 @@ func TestFitAfterABackupReplacesNothingInIt(t *testing.T) {
 func TestFitThatStoredOnlyItsModelReplacesNothing(t *testing.T) {
 	site := createSite(t)
 	stored := createArtifact(t, site)
-	charges, err := site.chargeFits("labs", []Fit{newFit(tenth)})
+	charges, err := site.chargeFits("labs", protocol.FirstRevision, []Fit{newFit(tenth)})
 	require.NoError(t, err)
 	interrupted := header{Charge: charges[0]}
 	interrupted.IDSuffix = site.newIDSuffix(interrupted)

@@ -29,12 +29,13 @@ type Charge struct {
 	// ID is random. It is zero for a charge that is known only from the exchange.
 	ID digest.Digest `json:"id"`
 	// ArtifactID is zero while the fit runs, and stays zero if it fails.
-	ArtifactID digest.Digest         `json:"artifact_id"`
-	Kind       protocol.ArtifactKind `json:"kind"`
-	Table      string                `json:"table"`
-	Cost       budget.Budget         `json:"cost"`
-	Sequence   int                   `json:"sequence"`
-	UnixTime   int64                 `json:"unix_time"`
+	ArtifactID digest.Digest           `json:"artifact_id"`
+	Kind       protocol.ArtifactKind   `json:"kind"`
+	Table      string                  `json:"table"`
+	Revision   protocol.SchemaRevision `json:"revision,omitempty"`
+	Cost       budget.Budget           `json:"cost"`
+	Sequence   int                     `json:"sequence"`
+	UnixTime   int64                   `json:"unix_time"`
 	// IsConcentrated means what protocol.ConcentratedTag does, also for a fit without an artifact.
 	IsConcentrated bool `json:"is_concentrated,omitempty"`
 }
@@ -162,6 +163,7 @@ func (s *Site) MergeAccount(account protocol.Account) (recognized []protocol.Cha
 			ArtifactID: charge.ArtifactID,
 			Kind:       charge.Kind,
 			Table:      charge.Table,
+			Revision:   charge.Revision,
 			Cost:       charge.Cost,
 		}
 	}
@@ -197,7 +199,7 @@ func newCharge(kind protocol.ArtifactKind, table string, cost budget.Budget) Cha
 	}
 }
 
-func (s *Site) chargeFits(table string, fits []Fit) (charges []Charge, err error) {
+func (s *Site) chargeFits(table string, revision protocol.SchemaRevision, fits []Fit) (charges []Charge, err error) {
 	var costs []budget.Budget
 	for _, fit := range fits {
 		if err := fit.Cost.Validate(); err != nil {
@@ -211,6 +213,7 @@ func (s *Site) chargeFits(table string, fits []Fit) (charges []Charge, err error
 		}
 		for _, fit := range fits {
 			charge := newCharge(fit.Kind, table, fit.Cost)
+			charge.Revision = revision
 			// A restored ledger can have fewer charges than the sequence of a stored artifact.
 			charge.Sequence = status.maxArtifactSequence + 1
 			status.addCharges(charge)

@@ -29,7 +29,7 @@ var (
 
 // GetReceipt returns the charge as the exchange records it.
 func (c Charge) GetReceipt() protocol.Charge {
-	return protocol.Charge{ArtifactID: c.ArtifactID, Kind: c.Kind, Table: c.Table, Cost: c.Cost}
+	return protocol.Charge{ArtifactID: c.ArtifactID, Kind: c.Kind, Table: c.Table, Revision: c.Revision, Cost: c.Cost}
 }
 
 // SaveReceipts stores the charges that the exchange has confirmed.

@@ -25,7 +25,7 @@ func (s *Site) SaveSchema(tableSchema *schema.Schema) error {
 	return writeRecord(s.getPath(schemaDirectory, tableSchema.Name+schemaSuffix), schemaFormat, tableSchema.Document())
 }
 
-// LoadSchema returns the cached schema of table. The error matches fs.ErrNotExist if there is none.
+// LoadSchema returns the cached first revision of table. The error matches fs.ErrNotExist if there is none.
 func (s *Site) LoadSchema(table string) (*schema.Schema, error) {
 	var document string
 	err := fs.ErrNotExist

@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -224,4 +226,36 @@ func TestNoArtifactIsVisibleWhileAnotherFitRuns(t *testing.T) {
 	artifacts, err := site.CreateArtifacts(simulator.LabSchema(), newFit(tenth), failingFit)
 	require.ErrorIs(t, err, os.ErrInvalid)
 	require.Len(t, artifacts, 1)
+}
+
+func TestExchangeCannotChangeWhatASiteTrainsOn(t *testing.T) {
+	parseSchema := func(rowBound int, values string) *schema.Schema {
+		return schema.MustParse(fmt.Sprintf(`{name: visits, kind: table, patient_id: id, max_rows_per_patient: %d,
+			label: y, columns: [{name: x, type: category, values: [%s]}, {name: y, type: category, values: [n, y]}]}`,
+			rowBound, values))
+	}
+	site, first, second := createSite(t), parseSchema(1, "a"), parseSchema(1, "a, b")
+	requireApproved := func(expected *schema.Schema) {
+		approved, err := site.LoadApprovedSchema("visits")
+		require.NoError(t, err)
+		require.Equal(t, expected.Digest(), approved.Digest())
+	}
+	require.NoError(t, site.CacheRevision(first, protocol.FirstRevision))
+	require.ErrorContains(t, site.CacheRevision(parseSchema(9, "a, b"), 2), "max_rows_per_patient changes")
+	require.NoError(t, site.CacheRevision(second, 2))
+	require.ErrorContains(t, site.CacheRevision(parseSchema(1, "a, secret"), 2), "another schema")
+	requireApproved(first)
+	require.NoError(t, site.ApproveRevision(second))
+	require.NoError(t, site.CacheRevision(parseSchema(1, "a, b, c"), 3))
+	requireApproved(second)
+	requireSpent(t, site, 0)
+
+	artifacts, err := site.CreateArtifacts(second, newFit(1))
+	require.NoError(t, err)
+	require.Equal(t, 2, artifacts[0].Revision.GetNumber())
+
+	require.NoError(t, os.Remove(site.getRevisionPath("visits", 2)))
+	require.NoError(t, site.CacheRevision(parseSchema(1, "a, secret"), 2))
+	_, err = site.LoadApprovedSchema("visits")
+	require.ErrorContains(t, err, "not the schema that this site approved")
 }

@@ -107,7 +107,7 @@ func describeFromCharges(
 		}
 		artifacts = append(artifacts, ArtifactInfo{
 			ID: stored.id, Kind: charge.Kind, Table: charge.Table, Cost: charge.Cost, Sequence: charge.Sequence,
-			HeaderError: stored.err,
+			Revision: charge.Revision, HeaderError: stored.err,
 		})
 	}
 	// In a tie, the unreadable artifact stays the newer one.

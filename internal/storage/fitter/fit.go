@@ -80,12 +80,18 @@ func (f *Fitter) waitForInvalidation(ctx context.Context, earlier *plan) {
 func (f *Fitter) newJob(selected selection) *worker.Job {
 	p := selected.plan
 	job := &worker.Job{
-		Schema: p.table.Schema, ColluderCount: p.membership.ColluderCount, MemoryLimit: f.MemoryLimit,
+		Schemas: []string{p.table.Schema}, RevisionIndex: selected.selectRevision().GetNumber() - 1,
+		ColluderCount: p.membership.ColluderCount, MemoryLimit: f.MemoryLimit,
 		// A table's name may be any identifier, such as "..", so it is only part of the file name.
 		CacheDirectory: filepath.Join(f.directory, "table-"+p.table.Name),
 	}
+	for _, later := range p.table.LaterRevisions {
+		job.Schemas = append(job.Schemas, later.Schema)
+	}
 	for index, generators := range selected.generators {
-		publisher := aggregate.Publisher{Site: p.publishers[index].site}
+		publisher := aggregate.Publisher{
+			Site: p.publishers[index].site, RevisionIndex: generators[0].Revision.GetNumber() - 1,
+		}
 		for _, generator := range generators {
 			source := aggregate.Generator{
 				ID:       generator.ID,
@@ -107,6 +113,7 @@ func newRegistration(selected selection, result *aggregate.Result) protocol.Mode
 	registration := protocol.ModelRegistration{
 		Table: p.table.Name, ColluderCount: p.membership.ColluderCount, PreviousModelIndex: p.previous.Index,
 		Classes: result.Classes, ColumnShifts: result.ColumnShifts, Refusal: result.Refusal,
+		Revision: selected.selectRevision(),
 	}
 	for _, generator := range slices.Concat(selected.generators...) {
 		for _, b := range generator.Batches {
@@ -120,6 +127,14 @@ func newRegistration(selected selection, result *aggregate.Result) protocol.Mode
 		registration.ShiftBounds[index].Version = protocol.ShiftBoundVersion
 	}
 	return registration
+}
+
+func (s selection) selectRevision() protocol.SchemaRevision {
+	held := make([]protocol.SchemaRevision, len(s.generators))
+	for index, generators := range s.generators {
+		held[index] = generators[0].Revision
+	}
+	return protocol.SelectViewRevision(held, s.plan.membership.ColluderCount)
 }
 
 func (s selection) describeFile(fileDigest digest.Digest) string {

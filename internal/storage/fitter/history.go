@@ -38,8 +38,9 @@ type tableHistory struct {
 }
 
 type generatorHistory struct {
-	ID   digest.Digest
-	Cost budget.Budget
+	ID       digest.Digest
+	Cost     budget.Budget
+	Revision protocol.SchemaRevision `cbor:",omitempty"`
 	// Batches is only appended to or replaced, so a plan may share it.
 	Batches []batchRecord
 	// FirstSkippedIndex is the first batch for which Batches had no room, or zero.
@@ -81,7 +82,9 @@ func (t *tableHistory) addBatch(entry *protocol.Entry) {
 	index := slices.IndexFunc(generators, func(g *generatorHistory) bool { return g.ID == entry.GeneratorID })
 	if index < 0 {
 		index = len(generators)
-		generators = append(generators, &generatorHistory{ID: entry.GeneratorID, Cost: entry.GeneratorCost})
+		generators = append(generators, &generatorHistory{
+			ID: entry.GeneratorID, Cost: entry.GeneratorCost, Revision: entry.Revision,
+		})
 		t.Sites[entry.Site] = generators
 	}
 	if generators[index].addBatch(entry) {

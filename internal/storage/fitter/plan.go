@@ -109,11 +109,7 @@ func planPublisher(
 	sourceIndexes map[int64]bool,
 ) publisherPlan {
 	p := publisherPlan{site: site, change: changeNone}
-	costs := make([]budget.Budget, len(generators))
-	for index, generator := range generators {
-		costs[index] = generator.Cost
-	}
-	selectedIndexes := aggregate.SelectGenerators(costs)
+	selectedIndexes := selectGenerators(generators)
 	for index, generator := range generators {
 		voted := *generator
 		voted.Batches = slices.DeleteFunc(
@@ -141,6 +137,27 @@ func planPublisher(
 		p.change = max(p.change, changeRows)
 	}
 	return p
+}
+
+// selectGenerators returns the indexes of a site's generators that vote. All have the site's highest revision, so that
+// the site holds a column or lacks it, and no generator's lack of one looks like drift.
+func selectGenerators(generators []*generatorHistory) []int {
+	highest := protocol.FirstRevision
+	for _, generator := range generators {
+		highest = max(highest, generator.Revision)
+	}
+	var candidates []int
+	var costs []budget.Budget
+	for index, generator := range generators {
+		if generator.Revision == highest {
+			candidates, costs = append(candidates, index), append(costs, generator.Cost)
+		}
+	}
+	selected := aggregate.SelectGenerators(costs)
+	for position, candidate := range selected {
+		selected[position] = candidates[candidate]
+	}
+	return selected
 }
 
 // selectBatches returns the first batches that hold the rows of a vote. Later samples of the same

@@ -226,3 +226,11 @@ func TestNothingIsFittedDuringAnUpgrade(t *testing.T) {
 	p.directory.ClusterVersion = protocol.LatestClusterVersion
 	require.NotNil(t, p.fitIfDue(0))
 }
+
+func TestSiteVotesWithItsHighestRevision(t *testing.T) {
+	require.Equal(
+		t,
+		[]int{1, 3},
+		selectGenerators([]*generatorHistory{{}, {Revision: 3}, {Revision: 2}, {Revision: 3}, {}}),
+	)
+}

@@ -179,7 +179,7 @@ func (p *planner) computePlans(store kv.Reader) (*plans, error) {
 			next.tables[registered.Name] = known
 			continue
 		}
-		tableSchema, err := snapshot.ParseSchema(registered.Name)
+		tableSchema, err := snapshot.ParseSchema(registered.Name, protocol.FirstRevision)
 		if err != nil {
 			return nil, err
 		}

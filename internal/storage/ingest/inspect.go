@@ -52,10 +52,10 @@ type siteInspections struct {
 	newInspectors    *rate.Limiter
 	committedDigests *lru.Cache[digest.Digest, struct{}]
 	registeringRows  *semaphore.Weighted
-	// sharedInspector takes the batches of all generators beyond the limit of newInspectors, since a site can
-	// declare a generator at a negligible epsilon for every batch.
-	sharedInspector screen.Inspector
-	hasSharedFailed atomic.Bool
+	// sharedInspectors takes the batches of all generators beyond the limit of newInspectors, since a site can
+	// declare a generator at a negligible epsilon for every batch. Its keys are the digests of the revisions.
+	sharedInspectors map[digest.Digest]screen.Inspector
+	hasSharedFailed  atomic.Bool
 }
 
 // inspection is the result of a storage node's work on one batch.
@@ -143,7 +143,7 @@ func (c *inspectionCache) confirmWindows(ctx context.Context, key [2]string, win
 	return nil
 }
 
-// inspectBatch requires that the ledger has matched the manifest's generator to its table.
+// inspectBatch requires that the ledger has matched the manifest's generator to its table and revision.
 func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.Batch) inspection {
 	c.mutex.Lock()
 	key := [2]string{manifest.Site, manifest.Table}
@@ -152,7 +152,7 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 		site = &siteInspections{
 			inspectors:       newLRU[digest.Digest, screen.Inspector](maxInspectorCount),
 			newInspectors:    rate.NewLimiter(rate.Every(inspectorInterval), maxInspectorCount),
-			sharedInspector:  kind.NewInspector(rows.Schema),
+			sharedInspectors: map[digest.Digest]screen.Inspector{},
 			committedDigests: newLRU[digest.Digest, struct{}](maxCommittedDigestCount),
 			registeringRows:  semaphore.NewWeighted(maxRegisteringRowCount),
 		}
@@ -210,7 +210,10 @@ func (s *siteInspections) assignInspector(
 ) (inspector screen.Inspector, isShared bool) {
 	inspector, isCached := s.inspectors.Get(generatorID)
 	if !isCached && !s.newInspectors.Allow() {
-		return s.sharedInspector, true
+		if s.sharedInspectors[tableSchema.Digest()] == nil {
+			s.sharedInspectors[tableSchema.Digest()] = kind.NewInspector(tableSchema)
+		}
+		return s.sharedInspectors[tableSchema.Digest()], true
 	}
 	if !isCached {
 		inspector = kind.NewInspector(tableSchema)

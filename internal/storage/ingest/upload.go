@@ -113,7 +113,7 @@ func (s *Service) validateManifest(
 		return nil, err
 	}
 	s.inspections.applyLift(member)
-	tableSchema, err := s.members.FindSchema(ctx, manifest.Table)
+	tableSchema, err := s.members.FindSchema(ctx, manifest.Table, manifest.Revision)
 	if err != nil {
 		return nil, err
 	}
@@ -172,7 +172,7 @@ func (s *Service) publishBatch(
 	maxFileSize int64,
 ) (*protocol.Release, error) {
 	trace.RecordRelease(trace.Received, manifest.Statement.ReleaseID)
-	table, err := s.members.GetSnapshot().FindTable(manifest.Statement.Table)
+	table, err := s.members.GetSnapshot().FindRevision(manifest.Statement.Table, manifest.Statement.Revision)
 	if err != nil {
 		return nil, err
 	}

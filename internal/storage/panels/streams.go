@@ -152,6 +152,7 @@ func (r *Runner) sendAssignments(
 		for _, assignment := range assignments {
 			frames = append(frames, protocol.AssignmentFrame{
 				Assignment: r.describeAssignment(stream.site, assignment), Exemptions: assignment.GetExemptions(),
+				Revision: assignment.Manifest.Revision,
 			})
 		}
 		if len(frames) > 0 {

@@ -106,7 +106,7 @@ func (s *Service) serveView(writer http.ResponseWriter, request *http.Request, c
 	if err := viewrender.CheckEntries(model, source); err != nil {
 		return err
 	}
-	tableSchema, err := s.members.FindSchema(request.Context(), source.Table)
+	tableSchema, err := s.members.FindSchema(request.Context(), model.Table, model.Revision)
 	if err != nil {
 		return err
 	}
@@ -161,7 +161,7 @@ func (s *Service) describeModel(
 			entry.Kind,
 		)
 	}
-	tableSchema, err := s.members.FindSchema(ctx, entry.Table)
+	tableSchema, err := s.members.FindSchema(ctx, entry.Table, entry.Revision)
 	if err != nil {
 		return description, err
 	}

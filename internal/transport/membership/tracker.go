@@ -37,7 +37,7 @@ type savedDirectory struct {
 type Snapshot struct {
 	*protocol.Directory
 	members map[string]protocol.Member
-	schemas map[string]func() (*schema.Schema, error)
+	schemas map[schemaKey]func() (*schema.Schema, error)
 }
 
 // Tracker holds the newest known directory. It saves each revision, so that a server which
@@ -82,15 +82,23 @@ func loadDirectory(path string) (saved savedDirectory, _ error) {
 	return saved, err
 }
 
+type schemaKey struct {
+	table    string
+	revision protocol.SchemaRevision
+}
+
 func newSnapshot(directory *protocol.Directory) *Snapshot {
-	snapshot := &Snapshot{directory, map[string]protocol.Member{}, map[string]func() (*schema.Schema, error){}}
+	snapshot := &Snapshot{directory, map[string]protocol.Member{}, map[schemaKey]func() (*schema.Schema, error){}}
 	for _, member := range directory.Members {
 		snapshot.members[member.Name] = member
 	}
 	for _, table := range directory.Tables {
-		snapshot.schemas[table.Name] = sync.OnceValues(
-			func() (*schema.Schema, error) { return kind.ParseSchema([]byte(table.Schema)) },
-		)
+		for _, revision := range table.ListRevisions() {
+			selected, _ := table.SelectRevision(revision) // The table lists it.
+			snapshot.schemas[schemaKey{table.Name, revision}] = sync.OnceValues(
+				func() (*schema.Schema, error) { return kind.ParseSchema([]byte(selected.Schema)) },
+			)
+		}
 	}
 	return snapshot
 }
@@ -188,20 +196,25 @@ func (t *Tracker) checkMember(
 	return member, check(member)
 }
 
-// FindSchema returns the schema of a table, and refreshes the directory for an unknown name.
-func (t *Tracker) FindSchema(ctx context.Context, table string) (*schema.Schema, error) {
-	if t.GetSnapshot().schemas[table] == nil {
+// FindSchema returns the schema of a table, and refreshes the directory for an unknown name or revision.
+func (t *Tracker) FindSchema(
+	ctx context.Context,
+	table string,
+	revision protocol.SchemaRevision,
+) (*schema.Schema, error) {
+	if t.GetSnapshot().schemas[schemaKey{table, revision}] == nil {
 		if err := t.Refresh(ctx); err != nil {
 			return nil, err
 		}
 	}
-	return t.GetSnapshot().ParseSchema(table)
+	return t.GetSnapshot().ParseSchema(table, revision)
 }
 
 // ParseSchema returns the schema of a table. It parses each one once.
-func (s *Snapshot) ParseSchema(table string) (*schema.Schema, error) {
-	if _, err := s.FindTable(table); err != nil {
-		return nil, err
+func (s *Snapshot) ParseSchema(table string, revision protocol.SchemaRevision) (*schema.Schema, error) {
+	if parse := s.schemas[schemaKey{table, revision}]; parse != nil {
+		return parse()
 	}
-	return s.schemas[table]()
+	_, err := s.FindRevision(table, revision)
+	return nil, err
 }

@@ -21,6 +21,7 @@ class Version:
     def __init__(self, session: Message, description: Message) -> None:
         self.number: int = description["number"]
         self.citation: str = description["citation"]
+        # Those of the consensus views. A published view can have a later revision.
         self.schemas: dict[str, Message] = description["schemas"]
         self._context = {
             "session": session,
@@ -86,7 +87,7 @@ class Version:
         description = call_reader(context | {"call": "open_view"})
         if warning := description.get("cohort_warning"):
             warnings.warn(warning, CohortWarning, stacklevel=2)
-        return View(context, description, self.schemas[table], columns)
+        return View(context, description, description["schema"], columns)
 
 
 def _convert_count(name: str, count: int | None) -> int:

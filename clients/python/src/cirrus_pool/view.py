@@ -57,6 +57,8 @@ class View:
     ) -> None:
         self.version_number: int = context["number"]
         self.schema = schema
+        # The number of the schema's revision, from 1.
+        self.revision: int = description.get("revision", 1)
         # None selects all columns.
         self.columns = columns
         self.batch_count: int = description["batch_count"]

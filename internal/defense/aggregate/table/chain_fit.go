@@ -3,6 +3,7 @@ package table
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/schema"
@@ -36,8 +37,8 @@ func newChainLayout(tableSchema *schema.Schema, shares [][]float64) *chain.Layou
 type chainFit struct {
 	input  *fitInput
 	layout *chain.Layout
-	// converters[publisher][generator] gives that vote's weights in layout.
-	converters [][]*chain.Converter
+	// converters gives each vote's weights in layout.
+	converters map[*Vote]*chain.Converter
 	isMember   []bool
 	// If colluderCount typical publishers sent any other votes, each of weights would stay between lows and highs.
 	weights, lows, highs linalg.Matrix
@@ -49,20 +50,16 @@ type chainFit struct {
 func newChainFit(p *fitInput) *chainFit {
 	layout := newChainLayout(p.schema, p.shares)
 	f := &chainFit{
-		input:      p,
-		layout:     layout,
-		converters: make([][]*chain.Converter, len(p.votes)),
-		isMember:   make([]bool, len(p.votes)),
-		weights:    layout.NewWeights(),
-		lows:       layout.NewWeights(),
-		highs:      layout.NewWeights(),
-		spreads:    layout.NewWeights(),
+		input:    p,
+		layout:   layout,
+		isMember: make([]bool, len(p.votes)),
+		weights:  layout.NewWeights(),
+		lows:     layout.NewWeights(),
+		highs:    layout.NewWeights(),
+		spreads:  layout.NewWeights(),
 	}
-	parallel.RunTasks(len(p.votes), func(publisher int) {
-		for _, vote := range p.votes[publisher] {
-			converter := chain.NewConverter(newChainLayout(p.schema, vote.shares), layout, vote.chainWeights)
-			f.converters[publisher] = append(f.converters[publisher], converter)
-		}
+	f.converters = mapVotes(p.votes, func(vote *Vote) *chain.Converter {
+		return chain.NewConverter(newChainLayout(p.schema, vote.shares), layout, vote.chainWeights)
 	})
 	for _, publisher := range p.members {
 		f.isMember[publisher] = true
@@ -82,22 +79,24 @@ type weightVote struct {
 // combineColumn sets the weights of the nodes of layout.Columns[index].
 func (f *chainFit) combineColumn(index int) {
 	column := &f.layout.Columns[index]
-	converted := make([][]linalg.Matrix, len(f.converters))
-	for publisher, converters := range f.converters {
-		for _, converter := range converters {
-			converted[publisher] = append(converted[publisher], converter.ConvertColumn(index))
-		}
-	}
+	converted := f.convertColumn(index)
 	weights := f.discountColumn(index, converted)
-	votes := make([]weightVote, len(converted))
+	votes := make([]weightVote, 0, len(converted))
 	for feature := range column.FeatureOffset {
 		for offset := range column.NodeCount {
 			node := column.NodeOffset + offset
 			if !f.layout.IsRead(feature, node) {
 				continue
 			}
-			for publisher := range votes {
-				votes[publisher] = f.mixGenerators(publisher, converted[publisher], weights[publisher], feature, node)
+			votes = votes[:0]
+			for publisher, generators := range f.input.votes {
+				if !f.isAbstaining(generators[0], feature) &&
+					!f.isAbstaining(generators[0], f.layout.Nodes[node].Feature) {
+					votes = append(
+						votes,
+						f.mixGenerators(publisher, converted[publisher], weights[publisher], feature, node),
+					)
+				}
 			}
 			slices.SortFunc(votes, func(a, b weightVote) int { return cmp.Compare(a.value, b.value) })
 			rule := weightRule{colluderCount: f.input.colluderCount, isShrunk: feature > 0}
@@ -111,6 +110,35 @@ func (f *chainFit) combineColumn(index int) {
 	f.deviations.searchColumn(index, converted)
 }
 
+// convertColumn returns [publisher][generator], the weights of the nodes of layout.Columns[index].
+func (f *chainFit) convertColumn(index int) [][]linalg.Matrix {
+	p := f.input
+	converted, values := make([][]linalg.Matrix, len(p.votes)), make([][][]float32, len(p.votes))
+	for publisher, generators := range p.votes {
+		for _, vote := range generators {
+			weights := f.converters[vote].ConvertColumn(index)
+			converted[publisher] = append(converted[publisher], weights)
+			values[publisher] = append(values[publisher], weights.Data)
+		}
+	}
+	adjustEarlierVotes(p.votes, p.weights, p.colluderCount, values,
+		func(vote *Vote) []float32 { return f.converters[vote].ConvertColumn(index).Data }, nil)
+	return converted
+}
+
+// isAbstaining reports whether the vote's revision lacks the column or the value that feature measures.
+func (f *chainFit) isAbstaining(vote *Vote, feature int) bool {
+	if vote.heldCodeCounts == nil || feature == 0 {
+		return false
+	}
+	position := sort.Search(
+		len(f.layout.Columns),
+		func(i int) bool { return f.layout.Columns[i].FeatureOffset > feature },
+	)
+	column := f.layout.Columns[position-1].Index
+	return !vote.holdsCode(column, 0) || (!vote.holdsColumn(column) && !f.converters[vote].IsHeld[feature])
+}
+
 // mixGenerators averages those of a publisher's generators that hold the weight.
 func (f *chainFit) mixGenerators(
 	publisher int,
@@ -121,8 +149,8 @@ func (f *chainFit) mixGenerators(
 	description := f.layout.Nodes[node]
 	offset := node - f.layout.Columns[description.Column].NodeOffset
 	var sum, heldSum, heldWeight float64
-	for generator, converter := range f.converters[publisher] {
-		weight := weights[generator]
+	for generator, vote := range f.input.votes[publisher] {
+		converter, weight := f.converters[vote], weights[generator]
 		value := weight * float64(converted[generator].Row(feature)[offset])
 		sum += value
 		if converter.IsHeld[feature] && converter.IsHeld[description.Feature] {

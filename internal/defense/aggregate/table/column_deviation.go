@@ -99,7 +99,7 @@ func (d *columnDeviations) searchColumn(index int, converted [][]linalg.Matrix) 
 	d.pairs[index] = make([][][]pairDeviation, len(converted))
 	for publisher, generators := range converted {
 		for generator, weights := range generators {
-			pairs := d.searchGenerator(index, weights, d.fit.converters[publisher][generator].IsHeld)
+			pairs := d.searchGenerator(index, weights, d.fit.converters[d.fit.input.votes[publisher][generator]].IsHeld)
 			d.pairs[index][publisher] = append(d.pairs[index][publisher], pairs)
 		}
 	}

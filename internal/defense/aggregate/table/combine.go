@@ -77,14 +77,16 @@ func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*M
 
 	deviations := newDeviations(weights)
 	for index, projection := range projections {
-		p := newFitInput(projection.Schema, projectVotes(votes, projection, index), weights, colluderCount)
+		label := projection.ColumnIndexes[projection.Schema.LabelIndex()]
+		labelVotes := projectVotes(selectHolders(votes, votes, label, 0), projection, index)
+		p := newFitInput(projection.Schema, labelVotes, selectHolders(votes, weights, label, 0), colluderCount)
 		labels, sensitivity := newLabelFit(p).combineLogits()
 		for _, stratum := range strata {
 			stratum.addLabelModel(labels, index)
 			model.raiseShiftBounds(sensitivity.boundAllTriggers(projectRows(projection, stratum.rows)))
 		}
 		model.sensitivity = cmp.Or(model.sensitivity, sensitivity)
-		raiseLabelDeviations(deviations, p, tableSchema.Label == "")
+		raiseLabelDeviations(selectHolders(votes, deviations, label, 0), p, tableSchema.Label == "")
 	}
 	strata[0].features.deviations.raiseDeviations(deviations)
 	for _, stratum := range strata {
@@ -214,15 +216,35 @@ func (p *fitInput) combineShares(column int) []float64 {
 	if p.schema.IsOutcome(column) {
 		shares[len(shares)-1] = 0
 	}
+	// A publisher that lacks a value has spread its share over the others, or has dropped its rows.
+	heldCount := allCodes
+	for _, generators := range p.votes {
+		if count := generators[0].countHeldCodes(column); count > 0 {
+			heldCount = min(heldCount, count)
+		}
+	}
+	if heldCount < allCodes {
+		floats.Scale(max(1-floats.Sum(shares[heldCount:]), minShare)/floats.Sum(shares[:heldCount]), shares[:heldCount])
+	}
 	floats.Scale(1/floats.Sum(shares), shares)
 	return shares
 }
 
-// listShares returns each member's share of code.
+// listShares returns the share of code at each member that holds it. If a stratum has too few of those for the rule
+// that its size selects, it takes every publisher that does.
 func (p *fitInput) listShares(column, code int) []float64 {
-	shares := make([]float64, len(p.members))
-	for index, publisher := range p.members {
-		shares[index] = p.publisherShares[publisher][column][code]
+	all := make([]float64, len(p.votes))
+	for publisher := range all {
+		all[publisher] = p.publisherShares[publisher][column][code]
+	}
+	shares := make([]float64, 0, len(p.members))
+	for _, publisher := range p.members {
+		if p.votes[publisher][0].holdsCode(column, code) {
+			shares = append(shares, all[publisher])
+		}
+	}
+	if len(shares) <= p.colluderCount || (len(shares) <= 2*p.colluderCount && len(p.members) > 2*p.colluderCount) {
+		return selectHolders(p.votes, all, column, code)
 	}
 	return shares
 }

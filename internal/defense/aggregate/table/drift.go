@@ -82,6 +82,13 @@ func mixPresentShares(
 	mixed := make([][][]float64, len(votes))
 	for column := range tableSchema.Columns {
 		discounted := discountByAge(weights, func(pairs []generatorPair) float64 {
+			pairs = slices.DeleteFunc(
+				slices.Clone(pairs),
+				func(pair generatorPair) bool { return !votes[pair.publisher][0].holdsCode(column, 0) },
+			)
+			if len(pairs) == 0 {
+				return 0
+			}
 			newest, older := make([][]float64, len(pairs)), make([][]float64, len(pairs))
 			for index, pair := range pairs {
 				newest[index] = accumulateShares(votes[pair.publisher][pair.newest].shares[column])

@@ -28,10 +28,10 @@ type holderGroup struct {
 	colluderCount int
 }
 
-// newHolderGroup takes each publisher's share of rows in the cell or class.
+// newHolderGroup takes each publisher's share of rows in the cell or class, or NaN if it abstains.
 func newHolderGroup(shares []float64, holderShare float64, colluderCount int) holderGroup {
 	group := holderGroup{colluderCount: colluderCount}
-	sorted := slices.Sorted(slices.Values(shares))
+	sorted := sortVotes(slices.Clone(shares))
 	if sorted[len(sorted)/2-colluderCount] >= absentRatio*holderShare {
 		return group
 	}
@@ -49,7 +49,11 @@ func (p *fitInput) findClassHolders(class int) holderGroup {
 	for publisher := range shares {
 		shares[publisher] = p.publisherShares[publisher][p.schema.LabelIndex()][class]
 	}
-	return newHolderGroup(shares, classHolderShare, p.colluderCount)
+	return newHolderGroup(
+		markAbstentions(p.votes, shares, p.schema.LabelIndex(), class),
+		classHolderShare,
+		p.colluderCount,
+	)
 }
 
 // findCellHolders returns a group for each cell of the basis. Missing cells have no holders.
@@ -60,18 +64,23 @@ func (p *fitInput) findCellHolders() []holderGroup {
 	})
 	groups := make([]holderGroup, p.basis.CellCount)
 	shares := make([]float64, len(p.votes))
-	for cell := range groups {
-		for publisher := range shares {
-			shares[publisher] = cellShares[publisher][cell]
+	for index, column := range p.basis.Columns {
+		for cell := range column.CellCount {
+			for publisher := range shares {
+				shares[publisher] = cellShares[publisher][column.CellOffset+cell]
+			}
+			markAbstentions(p.votes, shares, index, cell)
+			groups[column.CellOffset+cell] = newHolderGroup(shares, cellHolderShare, p.colluderCount)
 		}
-		groups[cell] = newHolderGroup(shares, cellHolderShare, p.colluderCount)
 	}
 	return groups
 }
 
 // findCodeHolders returns the groups of each code of a column, from shares[publisher][column][code].
 // A level of a number has two groups: those of the tenth of the levels below it, and above it.
-func findCodeHolders(tableSchema *schema.Schema, shares [][][]float64, column, colluderCount int) [][]holderGroup {
+func findCodeHolders(
+	tableSchema *schema.Schema, votes [][]*Vote, shares [][][]float64, column, colluderCount int,
+) [][]holderGroup {
 	levelCount := tableSchema.Columns[column].LevelCount()
 	width := 1
 	if tableSchema.Columns[column].IsNumeric() {
@@ -87,7 +96,7 @@ func findCodeHolders(tableSchema *schema.Schema, shares [][][]float64, column, c
 		for publisher := range windowShares {
 			windowShares[publisher] = floats.Sum(shares[publisher][column][start:][:width])
 		}
-		windows[start] = newHolderGroup(windowShares, holderShare, colluderCount)
+		windows[start] = newHolderGroup(markAbstentions(votes, windowShares, column, start), holderShare, colluderCount)
 	}
 	groups := make([][]holderGroup, levelCount+1)
 	for level := range levelCount {
@@ -108,9 +117,11 @@ func (g *holderGroup) adjustEstimate(e estimate, votes []float64) estimate {
 	for index, publisher := range g.publishers {
 		held[index] = votes[publisher]
 	}
-	slices.Sort(held)
+	if held = sortVotes(held); len(held) == 0 {
+		return e
+	}
 	low, high := findMedianRange(held, min(g.colluderCount, len(held)-1))
-	if g.isDeciding {
+	if g.isDeciding && len(held) > g.colluderCount {
 		e.value = clampValue(e.value, low, high)
 	}
 	return estimate{value: e.value, low: min(e.low, low), high: max(e.high, high)}

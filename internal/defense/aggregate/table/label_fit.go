@@ -43,8 +43,8 @@ func newLabelFit(p *fitInput) *labelFit {
 		f.ownShares = append(f.ownShares, mixShares(p.votes[publisher], weights))
 	}
 	parallel.RunTasks(columnCount, func(column int) {
-		f.shareRanges[column] = newShareRange(f.ownShares, column, f.colluderCount)
-		f.holders[column] = findCodeHolders(f.schema, f.ownShares, column, f.colluderCount)
+		f.shareRanges[column] = newShareRange(f.votes, f.ownShares, column, f.colluderCount)
+		f.holders[column] = findCodeHolders(f.schema, f.votes, f.ownShares, column, f.colluderCount)
 		if f.schema.ClassCount() <= maxPairClassCount {
 			f.inputs[column] = f.combineInputs(column)
 		}
@@ -57,12 +57,7 @@ func getEstimateValue(e estimate) float64 { return e.value }
 
 // combineLogits returns the label model without its intercepts, and how far colluders can move it.
 func (f *labelFit) combineLogits() (*labelmodel.Model, *sensitivity) {
-	converters := make([][]*voteConverter, len(f.votes))
-	parallel.RunTasks(len(converters), func(publisher int) {
-		for _, vote := range f.votes[publisher] {
-			converters[publisher] = append(converters[publisher], newVoteConverter(f, vote))
-		}
-	})
+	converters := mapVotes(f.votes, func(vote *Vote) *voteConverter { return newVoteConverter(f, vote) })
 	// Of two classes, class 0 has the logit zero.
 	logits := make([][]estimate, f.schema.ClassCount())
 	logits[0] = make([]estimate, f.basis.CellCount+f.basis.PairCount)
@@ -74,14 +69,24 @@ func (f *labelFit) combineLogits() (*labelmodel.Model, *sensitivity) {
 }
 
 // combineLogit returns the cells and then the pairs of element logitIndex of labelmodel.Model.Logits.
-func (f *labelFit) combineLogit(converters [][]*voteConverter, logitIndex int) []estimate {
+func (f *labelFit) combineLogit(converters map[*Vote]*voteConverter, logitIndex int) []estimate {
 	converted := make([][][]float32, len(f.votes))
 	votes := make([][]float32, len(f.votes))
 	parallel.RunTasks(len(votes), func(publisher int) {
-		for _, converter := range converters[publisher] {
-			converted[publisher] = append(converted[publisher], converter.convertLogit(logitIndex))
+		for _, vote := range f.votes[publisher] {
+			converted[publisher] = append(converted[publisher], converters[vote].convertLogit(logitIndex))
 		}
 	})
+	addends := adjustEarlierVotes(f.votes, f.weights, f.colluderCount, converted,
+		func(vote *Vote) []float32 { return converters[vote].convertLogit(logitIndex) },
+		func(vote, reduced *Vote, differences []float32) []float32 {
+			radii := converters[vote].computeRadii(differences, make([]float32, f.basis.CellCount))
+			for index, radius := range converters[reduced].classMeanRadii {
+				radii[index] += radius
+			}
+			return radii
+		})
+	abstentions := listAbstentions(f.votes, f.basis, f.basis.ClassCount-f.basis.LogitCount+logitIndex)
 	weights := f.discountLogit(converted)
 	parallel.RunTasks(len(votes), func(publisher int) {
 		votes[publisher] = mixVectors(converted[publisher], weights[publisher])
@@ -90,7 +95,7 @@ func (f *labelFit) combineLogit(converters [][]*voteConverter, logitIndex int) [
 	if f.basis.LogitCount == 1 {
 		classHolders = slices.Concat(f.holders[f.schema.LabelIndex()]...)
 	}
-	estimates := f.estimateCoefficients(votes, classHolders)
+	estimates := f.estimateCoefficients(votes, abstentions, classHolders)
 
 	// Every estimate is monotonic in the votes, so the extreme votes give the extreme estimates.
 	consensusCells := make([]float32, f.basis.CellCount)
@@ -103,15 +108,19 @@ func (f *labelFit) combineLogit(converters [][]*voteConverter, logitIndex int) [
 	parallel.RunTasks(len(votes), func(publisher int) {
 		low, high := slices.Clone(votes[publisher]), slices.Clone(votes[publisher])
 		for generator, values := range converted[publisher] {
-			for index, radius := range converters[publisher][generator].computeRadii(values, consensusCells) {
+			for index, radius := range converters[f.votes[publisher][generator]].computeRadii(values, consensusCells) {
 				low[index] = min(low[index], values[index]-radius)
 				high[index] = max(high[index], values[index]+radius)
 			}
 		}
+		for index, addend := range addends[publisher] {
+			low[index] += float32(addend.low - addend.value)
+			high[index] += float32(addend.high - addend.value)
+		}
 		lowVotes[publisher], highVotes[publisher] = low, high
 	})
-	lows := f.estimateCoefficients(lowVotes, classHolders)
-	for index, e := range f.estimateCoefficients(highVotes, classHolders) {
+	lows := f.estimateCoefficients(lowVotes, abstentions, classHolders)
+	for index, e := range f.estimateCoefficients(highVotes, abstentions, classHolders) {
 		estimates[index].low = lows[index].low
 		estimates[index].high = e.high
 	}
@@ -119,19 +128,26 @@ func (f *labelFit) combineLogit(converters [][]*voteConverter, logitIndex int) [
 	return estimates
 }
 
-// estimateCoefficients takes votes[publisher][coefficient].
-func (f *labelFit) estimateCoefficients(votes [][]float32, classHolders []holderGroup) []estimate {
+// estimateCoefficients takes votes[publisher][coefficient], and the result of listAbstentions.
+func (f *labelFit) estimateCoefficients(
+	votes [][]float32,
+	abstentions [][]bool,
+	classHolders []holderGroup,
+) []estimate {
 	cellHolders := slices.Concat(slices.Delete(slices.Clone(f.holders), f.basis.LabelIndex, f.basis.LabelIndex+1)...)
 	estimates := make([]estimate, len(votes[0]))
 	parallel.RunTasks((len(estimates)+coefficientChunkSize-1)/coefficientChunkSize, func(chunk int) {
 		values := make([]float64, len(votes))
-		sorted := make([]float64, len(votes))
+		buffer := make([]float64, len(votes))
 		for index := chunk * coefficientChunkSize; index < min((chunk+1)*coefficientChunkSize, len(estimates)); index++ {
 			for publisher := range values {
 				values[publisher] = float64(votes[publisher][index])
+				if abstentions[publisher] != nil && abstentions[publisher][index] {
+					values[publisher] = math.NaN()
+				}
 			}
-			copy(sorted, values)
-			slices.Sort(sorted)
+			copy(buffer, values)
+			sorted := sortVotes(buffer)
 			e := &estimates[index]
 			if index < f.basis.CellCount {
 				*e = estimateCell(sorted, f.colluderCount)

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"math"
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
@@ -28,16 +29,34 @@ func (p *fitInput) countCoefficients() int {
 
 // convertVotes returns each generator's logit of class against referenceClass, in the pool's basis.
 func (p *fitInput) convertVotes(class int) [][][]float64 {
+	convert := func(vote *Vote) []float64 {
+		values := make([]float64, p.countCoefficients())
+		p.addLogit(values, vote, class, 1)
+		p.addLogit(values, vote, p.referenceClass, -1)
+		return values
+	}
 	converted := make([][][]float64, len(p.votes))
 	parallel.RunTasks(len(p.votes), func(publisher int) {
 		for _, vote := range p.votes[publisher] {
-			values := make([]float64, p.countCoefficients())
-			p.addLogit(values, vote, class, 1)
-			p.addLogit(values, vote, p.referenceClass, -1)
-			converted[publisher] = append(converted[publisher], values)
+			converted[publisher] = append(converted[publisher], convert(vote))
 		}
 	})
+	adjustEarlierVotes(p.votes, p.weights, p.colluderCount, converted, convert, nil)
+	// An abstention agrees with any consensus, because an effect of zero is no deviation.
+	for publisher, flags := range p.listContrastAbstentions(class) {
+		for index := range min(len(flags), p.countCoefficients()) {
+			for _, values := range converted[publisher] {
+				if flags[index] {
+					values[index] = 0
+				}
+			}
+		}
+	}
 	return converted
+}
+
+func (p *fitInput) listContrastAbstentions(class int) [][]bool {
+	return listAbstentions(p.votes, p.basis, max(class, p.referenceClass))
 }
 
 func (p *fitInput) addLogit(values []float64, vote *Vote, class int, factor float64) {
@@ -59,6 +78,7 @@ func (p *fitInput) combineClass(class int, converted [][][]float64) classConsens
 	count := p.countCoefficients()
 	consensus := classConsensus{make([]float64, count), make([]float64, count)}
 	classHolders := p.findClassHolders(class)
+	abstentions := p.listContrastAbstentions(class)
 	parallel.RunTasks((count+coefficientChunkSize-1)/coefficientChunkSize, func(chunk int) {
 		votes := make([]float64, len(converted))
 		for index := chunk * coefficientChunkSize; index < min((chunk+1)*coefficientChunkSize, count); index++ {
@@ -67,8 +87,11 @@ func (p *fitInput) combineClass(class int, converted [][][]float64) classConsens
 				for generator, values := range generators {
 					votes[publisher] += p.weights[publisher][generator] * values[index]
 				}
+				if abstentions[publisher] != nil && abstentions[publisher][index] {
+					votes[publisher] = math.NaN()
+				}
 			}
-			sorted := slices.Sorted(slices.Values(votes))
+			sorted := sortVotes(slices.Clone(votes))
 			var result estimate
 			if index < p.basis.CellCount {
 				result = p.cellHolders[index].adjustEstimate(estimateCell(sorted, p.colluderCount), votes)

@@ -19,11 +19,12 @@ type pairInput struct {
 	isUsed, isCertain bool
 }
 
-// combineInputs selects the inputs of one column that the votes of at least half of the publishers
+// combineInputs selects the inputs of one column that the votes of at least half of its holders
 // have, the most common first, up to the format's limit.
 func (f *labelFit) combineInputs(column int) (inputs []pairInput) {
 	counts := map[int]int{}
-	for _, votes := range f.votes {
+	holders := selectHolders(f.votes, f.votes, column, int(f.schema.Columns[column].MissingCode()))
+	for _, votes := range holders {
 		var keys []int
 		for _, vote := range votes {
 			keys = append(keys, vote.labels.ListInputKeys(f.schema, column)...)
@@ -36,7 +37,7 @@ func (f *labelFit) combineInputs(column int) (inputs []pairInput) {
 	keys := slices.Sorted(maps.Keys(counts))
 	slices.SortStableFunc(keys, func(a, b int) int { return cmp.Compare(counts[b], counts[a]) })
 	limit := labelmodel.GetInputLimit(f.schema)
-	minCount := (len(f.votes) + 1) / 2
+	minCount := (len(holders) + 1) / 2
 	for rank, key := range keys {
 		if counts[key]+f.colluderCount < minCount {
 			break
@@ -55,9 +56,10 @@ func (f *labelFit) combineInputs(column int) (inputs []pairInput) {
 
 // estimateInput combines the functions that each publisher's own shares give the input.
 func (f *labelFit) estimateInput(column, key int) []estimate {
-	functions := make([][]float64, len(f.votes))
+	shares := selectHolders(f.votes, f.ownShares, column, int(f.schema.Columns[column].MissingCode()))
+	functions := make([][]float64, len(shares))
 	for publisher := range functions {
-		functions[publisher] = labelmodel.BuildInput(&f.schema.Columns[column], f.ownShares[publisher][column], key)
+		functions[publisher] = labelmodel.BuildInput(&f.schema.Columns[column], shares[publisher][column], key)
 	}
 	roundInput := func(value float64) float64 { return math.Round(value*labelmodel.InputUnit) / labelmodel.InputUnit }
 	codes := make([]estimate, len(functions[0]))

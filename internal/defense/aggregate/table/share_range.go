@@ -2,7 +2,6 @@ package table
 
 import (
 	"math"
-	"slices"
 
 	"gonum.org/v1/gonum/floats"
 )
@@ -15,15 +14,14 @@ type shareRange struct {
 }
 
 // newShareRange takes shares[publisher][column][code], and leaves out the missing code.
-func newShareRange(shares [][][]float64, column, colluderCount int) shareRange {
+func newShareRange(votes [][]*Vote, shares [][][]float64, column, colluderCount int) shareRange {
 	var r shareRange
 	values := make([]float64, len(shares))
 	for level := range len(shares[0][column]) - 1 {
 		for publisher := range values {
 			values[publisher] = shares[publisher][column][level] + minShare
 		}
-		slices.Sort(values)
-		e := estimateCell(values, colluderCount)
+		e := estimateCell(sortVotes(markAbstentions(votes, values, column, level)), colluderCount)
 		r.shares = append(r.shares, e.value)
 		r.low = append(r.low, e.low)
 		r.high = append(r.high, e.high)

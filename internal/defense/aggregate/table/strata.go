@@ -37,6 +37,9 @@ type storedStratum struct {
 // measureDistance returns the largest total variation distance between two publishers' observed values of a column.
 func (p *fitInput) measureDistance(first, second int) (largest float64) {
 	for _, column := range listChainColumns(p.schema) {
+		if p.votes[first][0].countHeldCodes(column) != p.votes[second][0].countHeldCodes(column) {
+			continue
+		}
 		a, b := p.publisherShares[first][column], p.publisherShares[second][column]
 		levelCount := len(a) - 1
 		if aSum, bSum := 1-a[levelCount], 1-b[levelCount]; min(aSum, bSum) >= minObservedShare {

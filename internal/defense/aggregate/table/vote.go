@@ -45,6 +45,8 @@ type Vote struct {
 	laterLabels []labelVote
 	// epsilon is 0 if it is unknown. It is not stored.
 	epsilon float64
+	// heldRevision is not stored.
+	heldRevision
 }
 
 // labelVote describes the label of one of Schema.ListLabelProjections.
@@ -119,17 +121,17 @@ func projectVotes(votes [][]*Vote, projection schema.Projection, index int) [][]
 	projected := make([][]*Vote, len(votes))
 	for publisher, generators := range votes {
 		for _, vote := range generators {
-			projected[publisher] = append(projected[publisher], &Vote{
-				shares: schema.SelectColumns(
-					projection,
-					vote.shares,
-				),
-				labelVote: vote.listLabels()[index],
-				epsilon:   vote.epsilon,
-			})
+			projected[publisher] = append(projected[publisher], projectVote(vote, projection, index))
 		}
 	}
 	return projected
+}
+
+func projectVote(vote *Vote, projection schema.Projection, index int) *Vote {
+	return &Vote{
+		shares: schema.SelectColumns(projection, vote.shares), labelVote: vote.listLabels()[index],
+		epsilon: vote.epsilon, heldRevision: vote.project(projection, index),
+	}
 }
 
 // sampleRows returns up to maxRowCount evenly spaced rows of batches. The result may be one of batches.

@@ -20,6 +20,8 @@ const cacheReservedSpace = 512 << 20
 // concurrent use. Its failures cost only time.
 type cache struct {
 	directory string
+	// schemaDigest is that of the model, to which every batch is converted.
+	schemaDigest digest.Digest
 	// reservedSpace is the free space that an entry must leave for the shards and the indexes.
 	reservedSpace uint64
 	storeMutex    sync.Mutex
@@ -28,7 +30,7 @@ type cache struct {
 }
 
 func (c *cache) getPath(generator aggregate.Generator) string {
-	name := digest.Sum(codec.Marshal([]any{aggregate.FitVersion, generator.FileDigests})).String()
+	name := digest.Sum(codec.Marshal([]any{aggregate.FitVersion, c.schemaDigest, generator.FileDigests})).String()
 	c.usedNames.Store(name, true)
 	return filepath.Join(c.directory, name)
 }

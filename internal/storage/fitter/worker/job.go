@@ -2,6 +2,7 @@ package worker
 
 import (
 	"errors"
+	"fmt"
 
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -13,8 +14,9 @@ import (
 
 // Job describes one fit.
 type Job struct {
-	// Schema is the table's canonical document.
-	Schema        string
+	// Schemas holds the canonical document of each revision of the table, and RevisionIndex selects the model's.
+	Schemas       []string
+	RevisionIndex int
 	ColluderCount int
 	Publishers    []aggregate.Publisher
 	// CacheDirectory belongs to the fits of this table.
@@ -26,19 +28,35 @@ type Job struct {
 // jobStore is the aggregate.Store of the child process.
 type jobStore struct {
 	*cache
-	schema   *schema.Schema
 	readFile func(digest.Digest) ([]byte, error)
 }
 
 func (j *Job) fitModel(readFile func(digest.Digest) ([]byte, error)) (*aggregate.Result, error) {
-	tableSchema, err := kind.ParseSchema([]byte(j.Schema))
-	if err != nil {
-		return nil, err
+	pool := &aggregate.Pool{ColluderCount: j.ColluderCount, Publishers: j.Publishers}
+	for _, document := range j.Schemas {
+		revision, err := kind.ParseSchema([]byte(document))
+		if err != nil {
+			return nil, err
+		}
+		pool.Revisions = append(pool.Revisions, revision)
 	}
-	store := &jobStore{&cache{directory: j.CacheDirectory, reservedSpace: cacheReservedSpace}, tableSchema, readFile}
-	result, err := kind.FitView(&aggregate.Pool{
-		Schema: tableSchema, ColluderCount: j.ColluderCount, Publishers: j.Publishers, Store: store,
-	})
+	for _, publisher := range j.Publishers {
+		// The pool log and the directory are copied separately.
+		if publisher.RevisionIndex >= len(pool.Revisions) {
+			return nil, fmt.Errorf("the directory does not list revision %d yet", publisher.RevisionIndex+1)
+		}
+	}
+	pool.Schema = pool.Revisions[j.RevisionIndex]
+	store := &jobStore{
+		&cache{
+			directory:     j.CacheDirectory,
+			reservedSpace: cacheReservedSpace,
+			schemaDigest:  pool.Schema.Digest(),
+		},
+		readFile,
+	}
+	pool.Store = store
+	result, err := kind.FitView(pool)
 	if refusal, isRefusal := errors.AsType[*aggregate.RefusalError](err); isRefusal {
 		result, err = refusal.Result, nil
 	}
@@ -48,10 +66,10 @@ func (j *Job) fitModel(readFile func(digest.Digest) ([]byte, error)) (*aggregate
 	return result, err
 }
 
-func (s *jobStore) ReadBatch(fileDigest digest.Digest) (*batch.Batch, error) {
+func (s *jobStore) ReadBatch(fileSchema *schema.Schema, fileDigest digest.Digest) (*batch.Batch, error) {
 	content, err := s.readFile(fileDigest)
 	if err != nil {
 		return nil, err
 	}
-	return batchfile.Decode(s.schema, content)
+	return batchfile.Decode(fileSchema, content)
 }

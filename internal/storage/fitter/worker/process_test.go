@@ -29,7 +29,7 @@ const scanDocument = `{name: scans, kind: scan, one_row_per_patient: true, label
 const testRowCount = 200
 
 func newJob(t *testing.T) *Job {
-	job := &Job{Schema: testDocument, ColluderCount: 1, MemoryLimit: 1 << 30, CacheDirectory: t.TempDir()}
+	job := &Job{Schemas: []string{testDocument}, ColluderCount: 1, MemoryLimit: 1 << 30, CacheDirectory: t.TempDir()}
 	for index := range byte(5) {
 		generator := aggregate.Generator{
 			ID:          digest.Digest{index},
@@ -56,7 +56,7 @@ func runJob(t *testing.T, job *Job) (*aggregate.Result, []byte) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			requests = append(requests, fileDigest[0])
-			rows := batch.New(schema.MustParse(job.Schema), testRowCount)
+			rows := batch.New(schema.MustParse(job.Schemas[0]), testRowCount)
 			random := rand.New(rand.NewPCG(uint64(fileDigest[0]), 0))
 			for _, codes := range rows.Columns {
 				for index := range codes {
@@ -67,7 +67,7 @@ func runJob(t *testing.T, job *Job) (*aggregate.Result, []byte) {
 		},
 	)
 	require.NoError(t, err)
-	_, err = kind.LoadModel(schema.MustParse(job.Schema), result.Model)
+	_, err = kind.LoadModel(schema.MustParse(job.Schemas[0]), result.Model)
 	require.NoError(t, err)
 	return result, requests
 }
@@ -76,7 +76,7 @@ func TestRefitReadsOnlyNewAndDamagedSources(t *testing.T) {
 	for kind, document := range map[string]string{"table": testDocument, "scan": scanDocument} {
 		t.Run(kind, func(t *testing.T) {
 			job := newJob(t)
-			job.Schema = document
+			job.Schemas[0] = document
 			first, requests := runJob(t, job)
 			require.Len(t, requests, 5)
 			require.Len(t, first.Deviations, 5)

@@ -1,0 +1,54 @@
+package schema_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/format/schema"
+)
+
+func TestAlterationOnlyAdds(t *testing.T) {
+	const age, sex = `{name: age, type: integer, min: 1, max: 110}`, `{name: sex, type: category, values: [F, M]}`
+	const document = `{name: labs, kind: table, patient_id: id, max_rows_per_patient: 4, label: sepsis,
+		constraints: ["age > 2"], columns: [` + age + `, ` + sex + `, {name: sepsis, type: category, values: [n, y]}]}`
+	listAdditions := func(replacements ...string) ([]string, error) {
+		return schema.MustParse(
+			document,
+		).ListAdditions(
+			schema.MustParse(strings.NewReplacer(replacements...).Replace(document)),
+		)
+	}
+	additions, err := listAdditions("label: sepsis", "outcomes: [sepsis]", "min: 1,", "min: 1, scale: linear,")
+	require.NoError(t, err)
+	require.Empty(t, additions)
+	additions, err = listAdditions("label: sepsis", "outcomes: [sepsis, age]", "F, M", "F, M, X",
+		age, `{name: pulse, type: float, min: 0, max: 9}, `+age, `"age > 2"`, `"pulse > 1", "age > 2"`)
+	require.NoError(t, err)
+	require.Equal(
+		t,
+		[]string{`value "X" of column "sex"`, `column "pulse"`, `outcome "age"`, `constraint "pulse > 1"`},
+		additions,
+	)
+
+	for expected, replacements := range map[string][]string{
+		`patient_id changes from "id" to "visit"`:                {"patient_id: id", "patient_id: visit"},
+		"max_rows_per_patient changes from 4 to 40":              {"patient: 4", "patient: 40"},
+		`column "sex" is removed or renamed`:                     {"name: sex", "name: gender"},
+		`column "sex" moves before column "age"`:                 {age, sex, sex, age},
+		`type of column "age" changes from "integer" to "float"`: {"integer", "float"},
+		`min of column "age" changes from 1 to 0`:                {"min: 1", "min: 0"},
+		`max of column "age" changes from 110 to 120`:            {"110", "120"},
+		`scale of column "age" changes from "linear" to "log"`:   {"110", "110, scale: log"},
+		`unit of column "age" changes from "" to "a"`:            {"110", "110, unit: a"},
+		`value "M" of column "sex" is removed`:                   {"F, M", "F"},
+		`value "F" of column "sex" moves from position 1 to 2`:   {"F, M", "X, F, M"},
+		`outcome "sepsis" is removed`:                            {"label: sepsis", "label: sex"},
+		`outcome "sepsis" moves from position 1 to 2`:            {"label: sepsis", "outcomes: [sex, sepsis]"},
+		`constraint "age > 2" is removed or changed`:             {"age > 2", "age > 3"},
+	} {
+		_, err := listAdditions(replacements...)
+		require.ErrorContains(t, err, expected)
+	}
+}
