@@ -65,3 +65,7 @@ was no problem. The key store alone (`BenchmarkCheckpointKeys`) shows that memor
 | 33 million | 9.8 µs | 263 MiB | 1.2 s |
 
 Memory still grows with operator actions, artifacts and the number of parts, none of which follows the releases.
+
+The manual's time for a small part omits rehashing the verified parts, and both of its rows omit a batch's third checkpoint key.
+With that key, the key store alone peaks at 265 MiB with a million releases, and 618 MiB with 11 million (two cores of a busy
+machine, one run each). The checkpoint takes about 85 bytes a release.

@@ -418,3 +418,17 @@ four in the phase of key rotations.
 | `make check-panel-bugs` | 14 of 14 at `f679010` |
 | `make check-mutations` | 11 of 11 at `f679010` |
 | `make test-blackbox` | Each check of `make verify` fails on a mutated history |
+
+## Sizes of the focused scenarios
+
+Each ran once during the development of 0.7.0, without a violation.
+
+| Name | Publishes | Accepted |
+|---|---|---|
+| `delayed-commands` | 245 | 190 |
+| `node-changes` | 462 | 360 |
+| `restores` | 1,782 | 1,373 |
+| `new-pool` | 947 | 603 |
+| `open-requests` | 237 | 166 |
+| `full-disks` | 1,787 | 1,244 |
+| `early-faults` | 1,787 | 1,360 |

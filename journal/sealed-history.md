@@ -87,7 +87,26 @@ later. A ledger of 300,000 releases, in contrast, had not shrunk a minute after 
 
 ## Results
 
-[The manual](../docs/results/components.md#long-histories) has the table. The median rate at 11 million was 31,490 a minute,
+[`cirrus-bench history`](../docs/reference/workloads.md#long-histories) ran `long_history_ceiling` three times at each size,
+alternately, with 3 coordinators and 5 storage nodes on one idle 32-core AMD EPYC virtual machine. The checker found no
+violation. The preload has no batch files, so the shard indexes were nearly empty.
+
+| | 1 million releases | 11 million | Target | 110 million, computed |
+|---|---|---|---|---|
+| Accepted a minute, of 55,000 offered | 27,640, 29,800, 33,425 | **14,880**, 31,490, 31,500 | Within 5% | |
+| p99 at 10,000 a minute | 118 to 127 ms | 110 to 135 ms | | |
+| Restart of a storage node after `SIGKILL` | 1.1 to 1.2 s | 0.8 to 1.1 s | 10 s | The same |
+| Restart of a coordinator | 0.9 to 1.0 s | 0.8 to 2.9 s | 10 s | The same |
+| A coordinator with an empty disk | 4.5 to 5.0 s | 37 to 41 s | 60 s | **6 to 7 minutes** |
+| A coordinator's disk, for each release | 132 bytes | 131 bytes | 150 | 14 GB in all |
+| Backup without tiles | 89 MB, 3 to 4 s | 954 MB, 26 to 28 s | | 9.5 GB, 4.5 minutes |
+| A storage node's archive and catalog | 0.17 and 0.53 GB | 1.8 and 5.8 GB | | 18 and 58 GB |
+
+A backup also rereads its tiles, which was not timed. The slow run at 11 million is unexplained.
+Readers' first batches had a p99 of 1.9 to 3.6 s at that size,
+against 1.2 to 1.6 s. A coordinator also holds up to 256 MiB of Raft log, and deleted records until they are compacted.
+
+The median rate at 11 million was 31,490 a minute,
 against 29,800 at 1 million, but one of three runs reached only 14,880. Its nodes used less CPU time than in the others, and its
 coordinator restarted three times slower, which suggests a stalled disk. Its logs were not kept, so that is a guess.
 

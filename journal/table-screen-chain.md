@@ -122,6 +122,10 @@ Cells are 0.6.0 → now, in % of the batches of each table. They precede the rul
 | Race | 26 (5) | 1 |
 | Age group | 0 | 1 |
 
+In all, 46 of 14,040 honest batches were rejected, against 106 by 0.6.0. Six of 351 sites lost more than 5%, against 11, and the
+worst lost 18%, against 90%. Each release fitted its own generators and drew its own triggers, so single tables differ by up to
+20 points by chance.
+
 Adult's remaining site has a cluster that no other generator has: most of one country's 109 rows have age 17. On site seed 950, Adult lost 1 of 540.
 
 ## What still passes

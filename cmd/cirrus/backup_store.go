@@ -29,7 +29,8 @@ func addStoreFlags(command *cobra.Command) func(location string) (objectstore.St
 	flags.StringVar(&options.Endpoint, "s3-endpoint", "", "URL of the S3-compatible server; no other host is contacted")
 	flags.StringVar(&options.Region, "s3-region", "", "region of the bucket (default: the endpoint's, or us-east-1)")
 	flags.StringVar(&options.CredentialsPath, "s3-credentials", "",
-		"AWS credentials file (default: the variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)")
+		"AWS credentials file with static keys, in section $AWS_PROFILE or default "+
+			"(default: the variables AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN)")
 	return func(location string) (objectstore.Store, error) {
 		store, err := objectstore.Open(location, options)
 		if err != nil {
