@@ -128,6 +128,9 @@ worst lost 18%, against 90%. Each release fitted its own generators and drew its
 
 Adult's remaining site has a cluster that no other generator has: most of one country's 109 rows have age 17. On site seed 950, Adult lost 1 of 540.
 
+With 41 simulated sites and `--site-seed 950`, 99 of 100 batches with 15% flipped labels were rejected, and none of 720 honest
+ones; with 160,000 patients and 12 sites, all 100 and none of 140. With 3,000 patients a site, the counts were **90** and 4. At epsilon 0.1 and 20 sites, they were **33** of 40, and **5** of 360.
+
 ## What still passes
 
 The workloads' `range_backdoor` stamps high fevers. In 4 of 40 fits, histogram noise put 150 to 330 rows there, where the records had none, and the label model gave them a high risk.

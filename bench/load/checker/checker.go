@@ -1,5 +1,16 @@
 // Package checker tests a recorded history against the promises P2 to P7. It sees only what
 // clients sent and received, and shares no decision logic with the ledger.
+//
+//   - P2: Each acknowledged release, rejected ones too, is still registered and has its exact bytes.
+//   - P3: The generators in the log cost at most the cap. Charges, publishes, refusals and account reads are
+//     linearizable for each site, with each generator charged exactly once.
+//   - P4: The calls on each release ID are linearizable: one content, one sequence number, one verdict, and no effect
+//     from a refusal. No ID is in the log twice.
+//   - P5: get-latest is linearizable. All clients and nodes agree on each entry and root, and every Merkle proof
+//     holds.
+//   - P6: The log holds exactly the accepted releases, and none while it is still reported as pending.
+//   - P7: Every signature, invitation and quorum is recomputed, with an implementation of the quorum rule that is
+//     separate from the ledger's.
 package checker
 
 import (

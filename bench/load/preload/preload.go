@@ -3,6 +3,11 @@
 // It runs the ledger's own commands, without replication, for many chunks of releases in parallel.
 // The releases belong to the table TableName and to sites that end up suspended. Their files do not
 // exist, and the counts in the status of those sites and of the table omit most of them.
+//
+// The history has each release's events with 6 scores, its record, leaf and layout, real tiles on every storage node,
+// the ledger's indexes with random release IDs, and each node's catalog, pool index and archive. It has no entry in a
+// shard index, no rejection, model or recall, and one publisher. Its signatures and statistics are zero, unless it is
+// built with 'cirrus-bench preload --signed'.
 package preload
 
 import (

@@ -1,4 +1,4 @@
-// Package report computes the figures of a run from its history. docs/reference/workloads.md defines them.
+// Package report computes the figures of a run from its history.
 package report
 
 import (
@@ -22,15 +22,21 @@ type Report struct {
 	Seed       uint64              `json:"seed"`
 	Violations []checker.Violation `json:"violations"`
 	Figures
-	LongestStallMs          Number             `json:"longest_stall_ms"`
-	LongestStallAtS         Number             `json:"longest_stall_at_s"`
-	LongestOutageMs         Number             `json:"longest_outage_ms"`
-	LongestOutageAtS        Number             `json:"longest_outage_at_s"`
-	RunnerDelayMs           Latency            `json:"runner_delay_ms"`
-	ViewLagMs               map[string]Latency `json:"view_lag_ms"`
-	PeakRSSMiB              map[string]Number  `json:"peak_rss_mib"`
-	StoredBytesPerBatchByte Number             `json:"stored_bytes_per_batch_byte"`
-	FullRedundancy          []Redundancy       `json:"full_redundancy"`
+	// LongestStallMs and LongestOutageMs are the longest times without a new version while an acknowledged,
+	// or a scheduled, batch waited.
+	LongestStallMs   Number `json:"longest_stall_ms"`
+	LongestStallAtS  Number `json:"longest_stall_at_s"`
+	LongestOutageMs  Number `json:"longest_outage_ms"`
+	LongestOutageAtS Number `json:"longest_outage_at_s"`
+	// RunnerDelayMs is how late publishes started. More than a few milliseconds means an overloaded machine.
+	RunnerDelayMs Latency `json:"runner_delay_ms"`
+	// ViewLagMs runs from a generator's first accepted batch until a consensus model covers it.
+	ViewLagMs map[string]Latency `json:"view_lag_ms"`
+	// PeakRSSMiB holds the largest process of each role.
+	PeakRSSMiB map[string]Number `json:"peak_rss_mib"`
+	// StoredBytesPerBatchByte is the storage nodes' disk use over the size of all files.
+	StoredBytesPerBatchByte Number       `json:"stored_bytes_per_batch_byte"`
+	FullRedundancy          []Redundancy `json:"full_redundancy"`
 	// SkippedFaults lists the node faults of a run against an external cluster, without its hosts' histories.
 	SkippedFaults []workload.Fault `json:"skipped_faults,omitempty"`
 	// Attempts counts all publish calls by error code, with "ok" for success.
@@ -43,27 +49,34 @@ type Report struct {
 type Figures struct {
 	AcceptedPerMinute Number `json:"accepted_per_minute"`
 	HonestFigures
-	QuietSites          HonestFigures     `json:"quiet_sites"`
-	Poisoned            Counts            `json:"poisoned"`
-	FaultySites         Counts            `json:"faulty_sites"`
-	OverBudgetCount     int               `json:"over_budget"`
-	Read                ReadFigures       `json:"read"`
-	CPUMsPerBatch       Number            `json:"cpu_ms_per_batch"`
+	// QuietSites covers the less active half of the sites.
+	QuietSites HonestFigures `json:"quiet_sites"`
+	Poisoned   Counts        `json:"poisoned"`
+	// FaultySites counts the releases whose own site was under a fault.
+	FaultySites     Counts      `json:"faulty_sites"`
+	OverBudgetCount int         `json:"over_budget"`
+	Read            ReadFigures `json:"read"`
+	CPUMsPerBatch   Number      `json:"cpu_ms_per_batch"`
+	// CPUMsPerBatchByRole and BusyCoreCount include the runner and its readers, which CPUMsPerBatch omits.
 	CPUMsPerBatchByRole map[string]Number `json:"cpu_ms_per_batch_by_role"`
 	BusyCoreCount       Number            `json:"busy_cores"`
 }
 
 // HonestFigures describes a set of honest publishes. The maps are keyed by table.
 type HonestFigures struct {
-	Honest            Counts             `json:"honest"`
-	LatencyMs         map[string]Latency `json:"latency_ms"`
+	// Honest counts results by release ID. It omits FaultySites and OverBudgetCount.
+	Honest    Counts             `json:"honest"`
+	LatencyMs map[string]Latency `json:"latency_ms"`
+	// AcceptedLatencyMs is LatencyMs without the refused and unfinished publishes.
 	AcceptedLatencyMs map[string]Latency `json:"accepted_latency_ms"`
+	// AcknowledgementMs runs from the scheduled start to the acknowledgement.
 	AcknowledgementMs map[string]Latency `json:"acknowledgement_ms"`
 }
 
 // ReadFigures describes the readers.
 type ReadFigures struct {
-	MbitS           Number `json:"mbit_s"`
+	MbitS Number `json:"mbit_s"`
+	// ServedShare is the part of their MaxMbitS that the readers in workload.ModeSample got.
 	ServedShare     Number `json:"served_share"`
 	FirstBatchP99Ms Number `json:"first_batch_p99_ms"`
 	FailedCount     int    `json:"failed"`

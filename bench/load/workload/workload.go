@@ -21,9 +21,12 @@ const (
 
 // Reader modes.
 const (
-	ModeFollow   = "follow"
+	// ModeFollow tails new versions.
+	ModeFollow = "follow"
+	// ModeSnapshot reads a pinned version whole.
 	ModeSnapshot = "snapshot"
-	ModeSample   = "sample"
+	// ModeSample reads random batches of a pinned version for 5 to 15 s.
+	ModeSample = "sample"
 )
 
 // Reader views.
@@ -34,6 +37,7 @@ const (
 
 // Colluder attacks and votes.
 const (
+	// AttackBackdoor fails the inspection, and AttackRangeBackdoor reaches the panels.
 	AttackBackdoor      = "backdoor"
 	AttackRangeBackdoor = "range_backdoor"
 	AttackLabelFlip     = "label_flip"
@@ -45,14 +49,19 @@ const (
 
 // Fault actions.
 const (
-	ActionKill           = "kill"
-	ActionPause          = "pause"
-	ActionPartition      = "partition"
-	ActionSlow           = "slow"
+	// ActionKill sends SIGKILL. The page cache survives, so it does not test fsync.
+	ActionKill = "kill"
+	// ActionPause sends SIGSTOP.
+	ActionPause = "pause"
+	// ActionPartition lets no byte pass, and ActionSlow delays each by DelayMs.
+	ActionPartition = "partition"
+	ActionSlow      = "slow"
+	// These three kill the process. Its data is then deleted, replaced by a copy up to 60 s old, or has 64 bits flipped.
 	ActionWipeDisk       = "wipe_disk"
 	ActionRestoreOldDisk = "restore_old_disk"
 	ActionCorruptFile    = "corrupt_file"
-	ActionFillDisk       = "fill_disk"
+	// ActionFillDisk fails every write, with EFBIG and not ENOSPC. It needs Linux.
+	ActionFillDisk = "fill_disk"
 )
 
 // Fault targets. Those other than TargetLeader equal the protocol's role names.
@@ -69,7 +78,7 @@ type Seconds float64
 // Duration converts s.
 func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
 
-// Workload is a workload file. docs/reference/workloads.md describes each field.
+// Workload is a workload file. Its Seed fixes the schedule and the victims of faults.
 type Workload struct {
 	Name      string        `json:"name"`
 	Seed      uint64        `json:"seed"`
@@ -81,26 +90,35 @@ type Workload struct {
 	Faults    []Fault       `json:"faults,omitempty"`
 }
 
-// Cluster sizes the alliance.
+// Cluster sizes the alliance. Its sites include the colluders.
 type Cluster struct {
-	CoordinatorCount    int               `json:"coordinators"`
-	StorageNodeCount    int               `json:"storage_nodes"`
-	SiteCount           int               `json:"sites"`
-	EpsilonCap          float64           `json:"epsilon_cap"`
-	Accounting          budget.Accounting `json:"accounting,omitempty"`
-	SiteMbitS           float64           `json:"site_mbit_s,omitempty"`
-	SiteRoundTripMs     float64           `json:"site_round_trip_ms,omitempty"`
-	PreloadedBatchCount int               `json:"preloaded_batches,omitempty"`
+	CoordinatorCount int `json:"coordinators"`
+	StorageNodeCount int `json:"storage_nodes"`
+	SiteCount        int `json:"sites"`
+	// EpsilonCap (default 10) and Accounting (default sum) are each site's cap at the exchange, and its rule.
+	EpsilonCap float64           `json:"epsilon_cap"`
+	Accounting budget.Accounting `json:"accounting,omitempty"`
+	// SiteMbitS and SiteRoundTripMs describe each honest site's link.
+	SiteMbitS       float64 `json:"site_mbit_s,omitempty"`
+	SiteRoundTripMs float64 `json:"site_round_trip_ms,omitempty"`
+	// PreloadedBatchCount is the size of a preloaded history, which readers and the checker skip.
+	PreloadedBatchCount int `json:"preloaded_batches,omitempty"`
 }
 
-// Publish describes the open-loop publish traffic.
+// Publish describes the publish traffic, whose arrivals are open loop and Poisson.
 type Publish struct {
-	RowsPerBatch        int     `json:"rows_per_batch"`
-	SiteZipf            float64 `json:"site_zipf"`
-	ScanFraction        float64 `json:"scan_fraction"`
-	DuplicateFraction   float64 `json:"duplicate_fraction"`
-	ConflictFraction    float64 `json:"conflict_fraction,omitempty"`
-	EpsilonPerFit       float64 `json:"epsilon_per_fit"`
+	// RowsPerBatch is 20,000 by default.
+	RowsPerBatch int `json:"rows_per_batch"`
+	// SiteZipf is the exponent of the sites' rates; site-1 is the busiest.
+	SiteZipf     float64 `json:"site_zipf"`
+	ScanFraction float64 `json:"scan_fraction"`
+	// DuplicateFraction and ConflictFraction are the shares that are sent again under one release ID,
+	// with the same and with other content.
+	DuplicateFraction float64 `json:"duplicate_fraction"`
+	ConflictFraction  float64 `json:"conflict_fraction,omitempty"`
+	// EpsilonPerFit is each artifact's cost, 1 by default.
+	EpsilonPerFit float64 `json:"epsilon_per_fit"`
+	// BatchesPerGenerator is the number of batches after which a site charges its next generator.
 	BatchesPerGenerator int     `json:"batches_per_generator,omitempty"`
 	Phases              []Phase `json:"phases"`
 }
@@ -113,10 +131,12 @@ type Phase struct {
 
 // ReaderGroup describes identical training jobs.
 type ReaderGroup struct {
-	Count       int     `json:"count"`
-	Mode        string  `json:"mode"`
-	Table       string  `json:"table"`
-	View        string  `json:"view,omitempty"`
+	Count int    `json:"count"`
+	Mode  string `json:"mode"`
+	Table string `json:"table"`
+	// View is ViewPublished by default.
+	View string `json:"view,omitempty"`
+	// VersionZipf is the exponent of the pinned version's age. By default, a reader pins the newest.
 	VersionZipf float64 `json:"version_zipf,omitempty"`
 	MaxMbitS    float64 `json:"max_mbit_s,omitempty"`
 	StartS      Seconds `json:"start_s"`
@@ -131,7 +151,7 @@ type Colluders struct {
 	Vote           string  `json:"vote"`
 }
 
-// Fault is one scheduled failure of Count processes.
+// Fault is one scheduled failure of Count processes, 1 by default.
 type Fault struct {
 	AtS     Seconds `json:"at_s"`
 	ForS    Seconds `json:"for_s"`
