@@ -53,6 +53,10 @@ setting. Two lose those images. One was refused, for a header `Weight (Kg)` of a
 `records` and `training` went from 12,194 to about 9,800 lines without tests, and from 123 to 26 test files. Their
 statement coverage went from 95.6% to 96.0%.
 
+The reviews' fixes and textures raised that to 10,238. `dupl` at 30 tokens then found only one repeated table entry. One
+directory listing was written twice, and now is in `filepaths`. The `.npy` header went to `format/npz`, beside its writer,
+and a texture's shape to `numeric/texture`. That leaves 10,168; nearly all of the difference moved, and was not deleted.
+
 ## Long exports
 
 `python -m bench.evaluation.long_export_speed` writes one line for each result, and a joined file of visits: 175 MB for

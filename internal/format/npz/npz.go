@@ -1,4 +1,4 @@
-// Package npz writes NumPy archives.
+// Package npz writes NumPy archives, and reads the headers of their arrays.
 package npz
 
 import (
@@ -52,5 +52,6 @@ func (a Array) encodeHeader() []byte {
 	// The padding aligns the content to 128 bytes.
 	dictionary := fmt.Sprintf("%-117s\n",
 		fmt.Sprintf("{'descr': '%s', 'fortran_order': False, 'shape': (%s), }", a.elementType, shape))
-	return append(binary.LittleEndian.AppendUint16([]byte("\x93NUMPY\x01\x00"), uint16(len(dictionary))), dictionary...)
+	prefix := binary.LittleEndian.AppendUint16([]byte(signature+"\x01\x00"), uint16(len(dictionary)))
+	return append(prefix, dictionary...)
 }

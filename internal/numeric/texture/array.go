@@ -1,8 +1,11 @@
 package texture
 
 import (
+	"cmp"
 	"fmt"
 	"image/color"
+	"regexp"
+	"strconv"
 
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/imaging"
@@ -13,6 +16,23 @@ const MaxArraySide = 2048
 
 // Shape describes an image whose bytes are row-major, with interleaved channels.
 type Shape struct{ Height, Width, ChannelCount int }
+
+var shapePattern = regexp.MustCompile(`^(\d{1,6}),(\d{1,6})(?:,(\d{1,6}))?$`)
+
+// ParseShape parses and validates the axes after the first of an array of images, such as "64,64,3".
+func ParseShape(axes string, channelCount int) (shape Shape, _ error) {
+	parts := shapePattern.FindStringSubmatch(axes)
+	if parts == nil {
+		return Shape{}, fmt.Errorf("has shape (N,%s); expected (N,height,width) or (N,height,width,3)", axes)
+	}
+	for index, length := range []*int{&shape.Height, &shape.Width, &shape.ChannelCount} {
+		*length, _ = strconv.Atoi(cmp.Or(parts[1+index], "1")) // The pattern admits only short runs of digits.
+	}
+	if err := shape.Validate(channelCount); err != nil {
+		return Shape{}, fmt.Errorf("has shape (N,%s): %w", axes, err)
+	}
+	return shape, nil
+}
 
 // Size returns the number of bytes of one image.
 func (s Shape) Size() int { return s.Height * s.Width * s.ChannelCount }

@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 
 	"cirrus.example/cirrus/internal/base/filepaths"
 	"cirrus.example/cirrus/internal/site/records/source"
@@ -134,12 +133,8 @@ func (l *fileLister) matchPattern(pattern string) (matches []string, err error) 
 	return matches, nil
 }
 
-// listMatchingNames returns no name and no error if parent is a file or does not exist. A broken link is an error.
 func listMatchingNames(parent, element string) (names []string, _ error) {
-	entries, err := os.ReadDir(parent)
-	if _, entryError := os.Lstat(parent); errors.Is(err, syscall.ENOTDIR) || errors.Is(entryError, fs.ErrNotExist) {
-		return nil, nil
-	}
+	entries, err := filepaths.ReadOptionalDirectory(parent)
 	for _, entry := range entries {
 		if isMatch, _ := filepath.Match(element, entry.Name()); isMatch { // An invalid pattern matches nothing.
 			names = append(names, entry.Name())
@@ -164,7 +159,7 @@ func (l *fileLister) addEntry(path string, isMatch bool, links *[]string) error 
 		return nil
 	}
 	info, err := os.Stat(path)
-	target, targetError := resolveLinks(path)
+	target, targetError := filepaths.ResolveLinks(path)
 	if err = cmp.Or(err, targetError); err != nil {
 		return newEntryError(path, err)
 	}
@@ -204,13 +199,4 @@ func (l *fileLister) addEntry(path string, isMatch bool, links *[]string) error 
 		}
 	}
 	return nil
-}
-
-// resolveLinks makes the path absolute last, because an ancestor of the working directory may be unsearchable.
-func resolveLinks(path string) (string, error) {
-	resolved, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return "", err
-	}
-	return filepaths.MakeAbsolute(resolved)
 }

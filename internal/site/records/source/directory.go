@@ -2,7 +2,6 @@ package source
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io/fs"
 	"net/url"
@@ -11,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 
 	"cirrus.example/cirrus/internal/base/filepaths"
 )
@@ -105,17 +103,16 @@ func (l *TableLogs) checkAncestors(path string) error {
 func (l *TableLogs) checkDirectory(directory string) error {
 	for _, log := range tableLogs {
 		path := filepath.Join(directory, log.directory)
-		entries, err := os.ReadDir(path)
+		entries, err := filepaths.ReadOptionalDirectory(path)
 		_, entryError := os.Lstat(path) // It succeeds for a broken link.
-		hasFailed := err != nil && !errors.Is(err, syscall.ENOTDIR) && !errors.Is(entryError, fs.ErrNotExist)
 		advice := "export the table's current version to plain Parquet in another directory"
-		if log.isLog == nil && entryError == nil && (hasFailed || len(entries) > 0) {
+		if log.isLog == nil && entryError == nil && (err != nil || len(entries) > 0) {
 			return fmt.Errorf(versionedTableFormat, log.format, path, advice)
 		}
 		advice += ", or set the mapping's plain_parquet: true if the file belongs to no such table"
 		switch {
 		case l.IsDeclaredPlain:
-		case hasFailed:
+		case err != nil:
 			return fmt.Errorf("may belong to a lakehouse table, whose log could not be searched for (%w); %s", err,
 				advice)
 		case log.isLog != nil && log.isLog(entries):

@@ -3,38 +3,27 @@ package source
 import (
 	"archive/zip"
 	"bufio"
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/klauspost/compress/flate"
 
+	"cirrus.example/cirrus/internal/format/npz"
 	"cirrus.example/cirrus/internal/numeric/texture"
 )
 
-// maxArrayHeaderSize bounds the dictionary at the start of an .npy entry.
-const maxArrayHeaderSize = 1 << 16
-
-var (
-	dataTypePattern     = regexp.MustCompile(`'descr': *'([<>|=])(b1|[iu][1248]|f[48]|[SU]\d{1,3})'`)
-	shapePattern        = regexp.MustCompile(`'shape': *\((\d{1,12}),([\d, ]*)\)`)
-	imageShapePattern   = regexp.MustCompile(`^(784|(1,)?28,28(,1)?)$`)
-	textureShapePattern = regexp.MustCompile(`^(\d{1,6}),(\d{1,6})(?:,(\d{1,6}))?$`)
-)
+var imageShapePattern = regexp.MustCompile(`^(784|(1,)?28,28(,1)?)$`)
 
 // array is an open .npy entry. An item is one element, or one image.
 type array struct {
-	reader             io.Reader
-	kind               byte
-	isBigEndian        bool
-	rowCount, itemSize int
+	npz.Header
+	reader   io.Reader
+	itemSize int
 	// shape is that of a texture.
 	shape texture.Shape
 }
@@ -66,13 +55,13 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 	if err != nil {
 		return fmt.Errorf("array %q %w", options.ImageField, err)
 	}
-	t.RowCount = images.rowCount
+	t.RowCount = images.RowCount
 	openColumn := func(field int) (columnReader, error) {
 		opened, err := t.openArray(archive.File[field], field == imageIndexes[0], options.TextureChannelCount)
 		switch {
 		case err != nil:
 			return nil, err
-		case opened.rowCount != t.RowCount:
+		case opened.RowCount != t.RowCount:
 			return nil, fmt.Errorf("its length differs from that of array %q", options.ImageField)
 		case field == imageIndexes[0] && options.TextureChannelCount > 0:
 			return opened.newReader(func(item []byte) Cell {
@@ -80,9 +69,9 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 			}), nil
 		case field == imageIndexes[0]:
 			return opened.newReader(func(item []byte) Cell { return Cell{Text: string(item)} }), nil
-		case opened.kind == 'b':
+		case opened.Kind == 'b':
 			t.Types[field] = TypeBooleanArray
-		case opened.kind != 'S' && opened.kind != 'U':
+		case opened.Kind != 'S' && opened.Kind != 'U':
 			t.Types[field] = TypeNumberArray
 		}
 		return opened.newReader(opened.convertItem), nil
@@ -107,75 +96,33 @@ func (t *Table) openArray(entry *zip.File, isImage bool, textureChannelCount int
 }
 
 func parseArray(reader io.Reader, isImage bool, textureChannelCount int) (*array, error) {
-	header, err := readArrayHeader(reader)
+	header, err := npz.ReadHeader(reader)
 	if err != nil {
-		return nil, fmt.Errorf("has no valid .npy header: %w", err)
+		return nil, err
 	}
-	dataType := dataTypePattern.FindStringSubmatch(header)
-	shape := shapePattern.FindStringSubmatch(header)
-	if dataType == nil || shape == nil {
-		return nil, errors.New("is not an array of numbers or strings; convert Python objects with astype(str)")
-	}
-	parsed := &array{reader: reader, kind: dataType[2][0], isBigEndian: dataType[1] == ">"}
-	parsed.rowCount, _ = strconv.Atoi(shape[1]) // The patterns admit only short runs of digits.
-	parsed.itemSize, _ = strconv.Atoi(dataType[2][1:])
-	switch itemShape := strings.TrimSuffix(strings.ReplaceAll(shape[2], " ", ""), ","); {
-	case isImage && dataType[2] != "u1":
-		return nil, fmt.Errorf("has dtype %s; expected uint8 pixels from 0 to 255", dataType[2])
+	parsed := &array{Header: header, reader: reader, itemSize: header.ElementSize}
+	switch itemShape := header.ItemShape; {
+	case isImage && header.DataType != "u1":
+		return nil, fmt.Errorf("has dtype %s; expected uint8 pixels from 0 to 255", header.DataType)
 	case isImage && textureChannelCount == 0 && !imageShapePattern.MatchString(itemShape):
 		return nil, fmt.Errorf("has shape (N,%s); expected (N,28,28)", itemShape)
-	case isImage && strings.Contains(header, "True"):
+	case isImage && header.IsFortranOrder:
 		return nil, errors.New("is in Fortran order; save it after numpy.ascontiguousarray")
 	case isImage && textureChannelCount > 0:
-		return parsed, parsed.parseTextureShape(itemShape, textureChannelCount)
+		parsed.shape, err = texture.ParseShape(itemShape, textureChannelCount)
+		parsed.itemSize = parsed.shape.Size()
 	case isImage:
 		parsed.itemSize = 28 * 28
 	case itemShape != "" && itemShape != "1":
 		return nil, fmt.Errorf("has shape (N,%s); expected one value for each image", itemShape)
-	case parsed.kind == 'U':
-		parsed.itemSize *= 4
 	}
-	return parsed, nil
-}
-
-func (a *array) parseTextureShape(itemShape string, channelCount int) error {
-	parts := textureShapePattern.FindStringSubmatch(itemShape)
-	if parts == nil {
-		return fmt.Errorf("has shape (N,%s); expected (N,height,width) or (N,height,width,3)", itemShape)
-	}
-	for index, length := range []*int{&a.shape.Height, &a.shape.Width, &a.shape.ChannelCount} {
-		*length, _ = strconv.Atoi(cmp.Or(parts[1+index], "1")) // The pattern admits only short runs of digits.
-	}
-	if err := a.shape.Validate(channelCount); err != nil {
-		return fmt.Errorf("has shape (N,%s): %w", itemShape, err)
-	}
-	a.itemSize = a.shape.Size()
-	return nil
-}
-
-func readArrayHeader(reader io.Reader) (string, error) {
-	var signature [8]byte
-	if _, err := io.ReadFull(reader, signature[:]); err != nil || string(signature[:6]) != "\x93NUMPY" {
-		return "", errors.New("wrong signature")
-	}
-	var size [4]byte
-	sizeField := size[:]
-	if majorVersion := signature[6]; majorVersion == 1 {
-		sizeField = size[:2]
-	}
-	_, err := io.ReadFull(reader, sizeField)
-	if err != nil || binary.LittleEndian.Uint32(size[:]) > maxArrayHeaderSize {
-		return "", errors.New("wrong size")
-	}
-	header := make([]byte, binary.LittleEndian.Uint32(size[:]))
-	_, err = io.ReadFull(reader, header)
-	return string(header), err
+	return parsed, err
 }
 
 func (a *array) newReader(convert func(item []byte) Cell) columnReader {
 	bufferRowCount := min(blockRowCount, 1+maxColumnarBlockSize/max(a.itemSize, 1))
 	buffer := make([]byte, bufferRowCount*a.itemSize)
-	remainingCount := a.rowCount
+	remainingCount := a.RowCount
 	return func(cells []Cell, rowCount int) (_ []Cell, err error) {
 		for start := 0; err == nil && start < rowCount; start += bufferRowCount {
 			count := min(bufferRowCount, rowCount-start)
@@ -195,21 +142,21 @@ func (a *array) newReader(convert func(item []byte) Cell) columnReader {
 
 func (a *array) convertItem(item []byte) Cell {
 	switch unusedBitCount := 64 - 8*len(item); {
-	case a.kind == 'S':
+	case a.Kind == 'S':
 		return Cell{Text: strings.TrimRight(string(item), "\x00")}
-	case a.kind == 'U':
+	case a.Kind == 'U':
 		var characters []rune
 		for encoded := range slices.Chunk(item, 4) {
 			characters = append(characters, rune(a.decodeBits(encoded)))
 		}
 		return Cell{Text: strings.TrimRight(string(characters), "\x00")}
-	case a.kind == 'f' && len(item) == 4:
+	case a.Kind == 'f' && len(item) == 4:
 		return newNarrowFloatCell(math.Float32frombits(uint32(a.decodeBits(item))), float32Precision)
-	case a.kind == 'f':
+	case a.Kind == 'f':
 		return newFloatCell(math.Float64frombits(a.decodeBits(item)))
-	case a.kind == 'b':
+	case a.Kind == 'b':
 		return Cell{Number: float64(item[0]), IsNumber: true, IsBoolean: true}
-	case a.kind == 'i':
+	case a.Kind == 'i':
 		return newIntegerCell(int64(a.decodeBits(item)) << unusedBitCount >> unusedBitCount)
 	}
 	return newIntegerCell(a.decodeBits(item))
@@ -217,7 +164,7 @@ func (a *array) convertItem(item []byte) Cell {
 
 func (a *array) decodeBits(encoded []byte) (bits uint64) {
 	for index, value := range encoded {
-		if a.isBigEndian {
+		if a.IsBigEndian {
 			index = len(encoded) - 1 - index
 		}
 		bits |= uint64(value) << (8 * index)
