@@ -9,6 +9,8 @@ WEED := $(TOOLS)/seaweedfs/bin/weed
 EVAL_PYTHON ?= $(PYTHON)
 # The public data sets that the evaluations read; see docs/guide/development.md.
 DATA_DIRECTORY ?= data
+# Each worker of the Python suite runs its own cluster, so it gets four cores. With 0, pytest runs the tests itself.
+PYTEST_WORKER_COUNT ?= $(shell echo $$(($$(nproc) / 4)))
 
 .PHONY: build demo test test-go test-python lint seaweedfs
 
@@ -26,9 +28,11 @@ test-go:
 	CIRRUS_WEED=$(or $(CIRRUS_WEED),$(wildcard $(WEED))) go test -timeout 30m ./...
 
 # PyTorch's threads spin for each other, which takes minutes beside the other suites.
+# Modules keep their order, because they share a cluster. Beyond six workers, the longest module sets the time.
 test-python: $(PYTHON)
 	$(MAKE) build
-	OMP_NUM_THREADS=1 $(PYTHON) -m pytest --quiet clients/python
+	OMP_NUM_THREADS=1 $(PYTHON) -m pytest --quiet clients/python \
+		--numprocesses $(PYTEST_WORKER_COUNT) --maxprocesses 6 --dist loadfile --no-loadscope-reorder
 
 lint: $(GOLANGCI_LINT) $(PYTHON)
 	test -z "$$(gofmt -l bench client cmd internal test tools | tee /dev/stderr)"

@@ -41,3 +41,17 @@ Three planted bugs no longer matched the source text. The ordinary test run chec
 | Cirrus 0.4.0 | 69,276 |
 | With sealed history, key rotation, table members and the faster paths | 78,250 |
 | And written out plainly | 81,010 |
+
+## The Python suite in parallel
+
+It took 14 of CI's 17 minutes, serially. It now runs under pytest-xdist, with one cluster in each worker.
+
+| Option | Result |
+|---|---|
+| One cluster for all workers | Not built: tests kill its nodes and recall its batches. |
+| Single tests, or the longest modules first | Not built: a module's tests build on each other, and later modules leave recalls that earlier ones do not expect. |
+| **Whole modules, in their order** | 191 tests in 378 s with 4 workers, in one run at a load average of 75 on 32 cores |
+
+Each worker thus runs a subsequence of the serial order. In that run a cluster's setup took 70 to 116 s, and the longest module,
+the dashboard's, 289 s with its two clusters. Three things were shared, and no longer are: the list of free ports, the installation of
+DuckDB's extension, and the moment at which the `version` fixture pinned the pool, which had depended on the first test to ask.

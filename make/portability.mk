@@ -6,7 +6,8 @@ CONCURRENT_PACKAGES := ./client ./internal/coordinator ./internal/coordinator/re
 
 .PHONY: check-platforms check-generated test-portable test-race
 
-test: check-platforms check-generated test-portable test-race
+# test-race is long and waits for the first two, so check-generated comes after them.
+test: check-platforms test-portable test-race check-generated
 
 check-platforms:
 	for platform in $(PLATFORMS); do \

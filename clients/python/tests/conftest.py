@@ -1,4 +1,8 @@
-"""Runs one real cluster, with labs and scans, for all tests."""
+"""Runs one real cluster, with labs and scans, in each pytest-xdist worker.
+
+The tests of a module run in order on one worker. A module must pass on a new
+cluster, and after any modules that precede it.
+"""
 
 import contextlib
 import json
@@ -12,14 +16,24 @@ import time
 from pathlib import Path
 
 import cirrus_pool
+import duckdb_extensions
 import pytest
 
 REPOSITORY_ROOT = Path(__file__).parents[3]
 CIRRUS = REPOSITORY_ROOT / "bin" / "cirrus"
 SITE_COUNT = 7
 INPUT_SUFFIXES = {"labs": "parquet", "scans": "npz"}
-# These are below the ephemeral ports and those of `cluster up`.
-UNUSED_PORTS = iter(random.sample(range(2000, 10_000), 8000))
+WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+WORKER_COUNT = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+# These are below the ephemeral ports and those of `cluster up`. No two workers share one.
+WORKER_PORTS = range(2000 + WORKER_INDEX, 10_000, WORKER_COUNT)
+UNUSED_PORTS = iter(random.sample(WORKER_PORTS, len(WORKER_PORTS)))
+
+
+def pytest_configure(config):
+    # This writes to the home directory, so it runs once, before the workers start.
+    if not hasattr(config, "workerinput"):
+        duckdb_extensions.import_extension("httpfs")
 
 
 def run_cirrus(*arguments):
@@ -141,6 +155,7 @@ def alliance(tmp_path_factory):
                     number, "publish", "--table", table, "--rows", 20_000 - number**2
                 )
         alliance.wait_for_consensus()
+        alliance.initial_version = alliance.open_version()
         yield alliance
     finally:
         alliance.run_cluster_command("down")
@@ -148,4 +163,5 @@ def alliance(tmp_path_factory):
 
 @pytest.fixture(scope="session")
 def version(alliance):
-    return alliance.open_version()
+    """Return the version before any test published or recalled a batch."""
+    return alliance.initial_version

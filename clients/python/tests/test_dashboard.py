@@ -163,7 +163,6 @@ def test_session_over_tls_is_secure_and_expires(alliance, dashboard, page):
         expect(page.get_by_label("Token")).to_be_visible(timeout=60_000)
 
 
-@pytest.mark.usefixtures("version")  # Other tests pin it, and expect no recall in it.
 def test_recall_and_rejection_are_shown_and_replace_the_sample(alliance, page):
     input_path = alliance.directory / "input.npz"
     # Another site's class counts would be a fall against this site's last fit.

@@ -11,7 +11,6 @@ import re
 import signal
 import subprocess
 
-import duckdb_extensions
 import pytest
 from conftest import CIRRUS, REPOSITORY_ROOT, Alliance, choose_address, run_cirrus
 
@@ -64,7 +63,6 @@ def run_page(page, directory):
 @pytest.fixture(scope="module")
 def readme_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("docs")
-    duckdb_extensions.import_extension("httpfs")
     try:
         run_page("README.md", directory)
         yield directory

@@ -4,7 +4,6 @@ import json
 
 import delta_sharing
 import duckdb
-import duckdb_extensions
 import polars
 import pytest
 import urllib3
@@ -25,7 +24,6 @@ def test_duckdb_and_polars_read_signed_urls(version, list_urls):
         .select(["age", "troponin", "sepsis"])
         .to_pydict()
     )
-    duckdb_extensions.import_extension("httpfs")
     assert (
         duckdb.read_parquet(list_urls()).select(*expected).pl().to_dict(as_series=False)
         == expected

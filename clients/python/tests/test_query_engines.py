@@ -3,7 +3,6 @@
 import subprocess
 
 import duckdb
-import duckdb_extensions
 import polars
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -51,7 +50,6 @@ def test_pulled_and_served_files_answer_like_a_full_scan(
     flags = ["--table=labs", f"--view={kind}", f"--version={version.number}"]
     alliance.run_as("reader", "pool", "pull", *flags, f"--output={tmp_path}")
     compare_files(tmp_path.iterdir())
-    duckdb_extensions.import_extension("httpfs")
     with alliance.start_server("reader", "pool", "serve") as url:
         urls = alliance.run_as("reader", "pool", "urls", *flags, f"--gateway={url}")
         expected = pq.read_table(tmp_path, columns=["lactate", "sex"])
