@@ -147,6 +147,7 @@ func (n *Node) openData(directory string, options Options) (err error) {
 		Client: n.client, Members: n.members, Catalog: n.catalog, Disk: n.disk, WideCodeRate: options.WideCodeRate,
 		OnUnreadable: func(layout *protocol.Layout, err error) { n.repair.ReportUnreadableShard(layout, err) },
 	})
+	n.admission.HasFailedPeer = n.store.HasUnwritableNode
 	n.repair, err = repair.New(repair.Config{
 		Client: n.client, Members: n.members, Catalog: n.catalog, Admission: n.admission,
 		Store: n.store, Disk: n.disk, Garbage: garbage, IsResponsible: n.isResponsibleForFile,

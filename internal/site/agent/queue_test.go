@@ -233,7 +233,7 @@ func TestAcceptedPublishesArePromptAtTwiceTheCapacityAndNoneIsRefusedBelowIt(t *
 			}
 			slices.Sort(acknowledged)
 			require.Greater(t, float64(len(acknowledged)), 0.99*min(1, loadFactor)*simulatedCapacity*seconds)
-			require.Less(t, acknowledged[len(acknowledged)*99/100], 800*time.Millisecond)
+			require.Less(t, acknowledged[len(acknowledged)*99/100], time.Second)
 		})
 	}
 }

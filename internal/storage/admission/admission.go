@@ -37,6 +37,9 @@ const (
 
 // Controller is safe for concurrent use.
 type Controller struct {
+	// HasFailedPeer reports whether a storage node takes no shards. It may be replaced before the first upload.
+	HasFailedPeer func() bool
+
 	mutex      sync.Mutex
 	totalUsage int64
 	// processingUsage is the memory of the uploads whose bodies have arrived.
@@ -53,7 +56,8 @@ type Controller struct {
 // NewController returns an idle controller.
 func NewController() *Controller {
 	return &Controller{
-		usages: map[string]int64{}, spoolSlots: semaphore.NewWeighted(spoolMemory),
+		HasFailedPeer: func() bool { return false },
+		usages:        map[string]int64{}, spoolSlots: semaphore.NewWeighted(spoolMemory),
 		credits: newCreditPool(),
 		window:  window{memberWeights: map[string]int{}, startIndexes: map[string]uint64{}},
 	}

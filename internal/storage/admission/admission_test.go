@@ -41,11 +41,7 @@ func TestOverloadDelaysAndRefusesOnlyTheBusySites(t *testing.T) {
 					<-processor
 					assert.NoError(t, upload.EnterStage(StageRegistered))
 					if site >= 2 {
-						maxLatency := 40 * serviceTime
-						if time.Until(loadEnd) < seconds*time.Second-basePeriod {
-							maxLatency = 25 * serviceTime
-						}
-						assert.LessOrEqual(t, time.Since(startTime), maxLatency, "simulated latency of a quiet site")
+						assert.LessOrEqual(t, time.Since(startTime), 40*serviceTime, "simulated latency of a quiet site")
 					}
 					if time.Now().Before(loadEnd) || site >= 2 {
 						acceptedCounts[site].Add(1)

@@ -15,8 +15,11 @@ import (
 
 const (
 	targetQueueDelay = 100 * time.Millisecond
+	// faultQueueDelay replaces it while a storage node is down. The backlog then spreads over
+	// all sites, and does not pile up at the busiest until that refuses.
+	faultQueueDelay = 4 * targetQueueDelay
 	// The limits are in the units of an upload's load.
-	minCreditLimit     = 4 * minUploadLoad
+	minCreditLimit     = 8 * minUploadLoad
 	initialCreditLimit = 48 * minUploadLoad
 	maxCreditLimit     = 512 * minUploadLoad
 	// additiveIncrease, for each round trip, makes the nodes that share a bottleneck converge to equal limits.
@@ -89,6 +92,7 @@ func (c *Controller) acquireCredit(ctx context.Context, site string, size int64)
 
 // returnCredit also withdraws a credit that is still waiting. Only a registered upload has crossed the whole path.
 func (c *Controller) returnCredit(returned *credit, isRegistered bool) {
+	hasFailedPeer := isRegistered && c.HasFailedPeer()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	p := &c.credits
@@ -97,7 +101,11 @@ func (c *Controller) returnCredit(returned *credit, isRegistered bool) {
 		return
 	}
 	if isRegistered {
-		p.adjustLimit(returned)
+		targetDelay := targetQueueDelay
+		if hasFailedPeer {
+			targetDelay = faultQueueDelay
+		}
+		p.adjustLimit(returned, targetDelay)
 	}
 	if returned.grantTime.After(p.drainTime) {
 		p.drainLimit = 0
@@ -131,7 +139,7 @@ func (p *creditPool) grantCredits() {
 }
 
 // adjustLimit scales the limit, within one round trip, by about the ratio of the target latency to the actual one.
-func (p *creditPool) adjustLimit(finished *credit) {
+func (p *creditPool) adjustLimit(finished *credit, targetDelay time.Duration) {
 	latency := time.Since(finished.grantTime)
 	baseLatency := p.updateBaseLatency(finished.sizeClass, latency)
 	queueDelay := latency - baseLatency
@@ -142,7 +150,7 @@ func (p *creditPool) adjustLimit(finished *credit) {
 	if p.drainLimit > 0 {
 		return
 	}
-	step := float64(targetQueueDelay-queueDelay) / float64(baseLatency+targetQueueDelay)
+	step := float64(targetDelay-queueDelay) / float64(baseLatency+targetDelay)
 	step = max(step+additiveIncrease/p.limit, -maxDecrease)
 	// A limit that is not in use has not been shown to be safe.
 	if step < 0 || p.limit < max(initialCreditLimit, 2*float64(p.usedLoad)) {

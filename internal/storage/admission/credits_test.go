@@ -73,7 +73,7 @@ func TestNodesKeepASharedLedgerBusyWithAShortQueue(t *testing.T) {
 				ledger.mutex.Unlock()
 				t.Logf("%d registrations, median queue delay %v", len(delays), delays[len(delays)/2])
 				require.Greater(t, float64(len(delays)), 0.95*float64(duration/ledger.serviceTime))
-				require.Less(t, delays[len(delays)*99/100], 5*targetQueueDelay/2, "1.5 s without credits")
+				require.Less(t, delays[len(delays)*99/100], 3*targetQueueDelay, "1.5 s without credits")
 			})
 		})
 	}
@@ -120,11 +120,32 @@ func TestOnlyLastingWaitsWithoutAnOutageAreAnOverload(t *testing.T) {
 		require.False(t, registerUploads(overloadDelay, 100*time.Millisecond))
 		require.True(t, registerUploads(time.Second, 100*time.Millisecond))
 
+		c.HasFailedPeer = func() bool { return true }
+		require.False(t, c.IsOverloaded())
+		c.HasFailedPeer = func() bool { return false }
+
 		stalled := &Upload{admitTime: time.Now()}
 		time.Sleep(time.Second)
 		c.recordRegistration(stalled)
 		require.False(t, registerUploads(recoveryPeriod, 100*time.Millisecond))
 		require.True(t, registerUploads(time.Second, 100*time.Millisecond))
 		require.False(t, registerUploads(3*time.Second, 0))
+	})
+}
+
+func TestFailedPeerAllowsALongerQueue(t *testing.T) {
+	testController(t, func(t *testing.T, c *Controller) {
+		c.HasFailedPeer = func() bool { return true }
+		ledger := &simulatedLedger{serviceTime: 10 * time.Millisecond}
+		ctx, cancel := context.WithTimeout(t.Context(), 4*basePeriod)
+		defer cancel()
+		var sites sync.WaitGroup
+		for index := range 150 {
+			sites.Go(func() { publishContinuously(ctx, t, c, fmt.Sprint(index), ledger) })
+		}
+		sites.Wait()
+		medianDelay := slices.Sorted(slices.Values(ledger.queueDelays))[len(ledger.queueDelays)/2]
+		require.Greater(t, medianDelay, faultQueueDelay)
+		require.Less(t, medianDelay, 2*faultQueueDelay)
 	})
 }

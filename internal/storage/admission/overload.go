@@ -42,6 +42,9 @@ func (c *Controller) recordRegistration(upload *Upload) {
 
 // IsOverloaded reports, after a registration, whether sites have for some time sent more than this node completes.
 func (c *Controller) IsOverloaded() bool {
+	if c.HasFailedPeer() {
+		return false
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.overload.meanWait >= minOverloadWait && time.Now().After(c.overload.startTime)

@@ -77,9 +77,9 @@ func (s *Store) Run(ctx context.Context) {
 // GetPeer returns the named storage node, which may be this one.
 func (s *Store) GetPeer(name string) *Peer { return s.peers.getPeer(name) }
 
-// AreAllNodesWritable reports whether every target node is presumed to take shards.
-func (s *Store) AreAllNodesWritable() bool {
-	return len(s.peers.listUnwritable(s.members.GetSnapshot().GetTargetNodes())) == 0
+// HasUnwritableNode reports whether any target node is presumed to take no shards.
+func (s *Store) HasUnwritableNode() bool {
+	return len(s.peers.listUnwritable(s.members.GetSnapshot().GetTargetNodes())) > 0
 }
 
 // GetHealth fills in the fields that describe the disk and the other nodes.

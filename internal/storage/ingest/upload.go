@@ -71,8 +71,7 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 	if wait := upload.GetCreditWait(); wait >= protocol.MinReportedCreditWait {
 		writer.Header().Set(protocol.QueuedHeader, strconv.FormatInt(wait.Milliseconds(), 10))
 	}
-	// The backlog that a failed node causes is queued for longer.
-	if s.admission.IsOverloaded() && s.store.AreAllNodesWritable() {
+	if s.admission.IsOverloaded() {
 		writer.Header().Set(protocol.OverloadedHeader, "1")
 	}
 	rpc.WriteResponse(writer, request, outcome.Release)
