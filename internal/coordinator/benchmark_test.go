@@ -26,6 +26,7 @@ import (
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/coordinator/leader"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/coordinator/replication"
@@ -56,6 +57,7 @@ type blockSource struct {
 	directory *protocol.Directory
 	random    *rand.Rand
 	panels    *scheduler.Scheduler
+	leader    *leader.State
 	now       time.Time
 
 	colluders    map[string]bool
@@ -85,7 +87,7 @@ func newBlockSource() *blockSource {
 	fixtures.IsSigned = true
 	s := &blockSource{
 		fixtures: fixtures, directory: ledger.GetDirectory(fixtures),
-		random: rand.New(rand.NewPCG(1, 0)), now: time.UnixMilli(fixtures.TimeMs),
+		random: rand.New(rand.NewPCG(1, 0)), now: time.UnixMilli(fixtures.TimeMs), leader: leader.NewState(func() {}),
 	}
 	s.colluders = map[string]bool{}
 	for index := range *applySiteCount / 10 {
@@ -99,10 +101,10 @@ func newBlockSource() *blockSource {
 }
 
 func (s *blockSource) addScores(set protocol.ScoreSet) {
-	release := ledger.GetRelease(s.fixtures, set.Sequence)
-	s.block = append(s.block, ledger.BlockEntry{
-		Node: ledgertest.StorageNode.Name, Scores: (*ledger.RecordScores)(&set), ContentDigest: &release.ContentDigest,
-	})
+	s.block = append(
+		s.block,
+		ledger.BlockEntry{Node: ledgertest.StorageNode.Name, Scores: (*ledger.RecordScores)(&set)},
+	)
 }
 
 func (s *blockSource) addRegistration() {
@@ -159,6 +161,7 @@ func (s *blockSource) makeBlock() ledger.Block {
 	s.panels.CheckTimeouts(s.now)
 	block := s.block
 	s.block = nil
+	s.leader.PrepareScores(block)
 	return block
 }
 
@@ -183,7 +186,9 @@ func recordBlocks(b *testing.B, blockCount int) (start *kv.Memory, commands [][]
 		entryCount += len(block)
 		command := ledger.EncodeCommand(ledgertest.Coordinator, source.now.UnixMilli(), block)
 		commands = append(commands, command)
-		source.handleResults(b, block, ledger.ApplyUnsigned(source.fixtures, command).Value.([]ledger.BlockResult))
+		result := ledger.ApplyUnsigned(source.fixtures, command)
+		source.leader.HandleResult(result)
+		source.handleResults(b, block, result.Value.([]ledger.BlockResult))
 	}
 	b.ReportMetric(float64(entryCount)/float64(source.releaseCount), "entries/release")
 	return start, commands
@@ -249,6 +254,27 @@ func BenchmarkApplyBlocks(b *testing.B) {
 	b.ReportMetric(float64(applyTime.Microseconds())/releaseCount, "apply-us/release")
 	b.ReportMetric(float64((getProcessTime(b)-startProcessTime).Microseconds())/releaseCount, "cpu-us/release")
 	b.ReportMetric(float64(size)/releaseCount, "bytes/release")
+	b.ReportMetric(float64(measureSeals(b, store, prefetcher).Microseconds())/releaseCount, "seal-us/release")
+}
+
+// measureSeals seals the whole history of store, and returns the time of the goroutine that applies the seals.
+func measureSeals(b *testing.B, store *pebblestore.Store, prefetcher *ledger.Prefetcher) (applyTime time.Duration) {
+	for _, kind := range protocol.TileKinds {
+		for {
+			seal := ledgertest.Tiles{}.PlanSeal(core.NewStateReader(store), kind, ledger.MaxTileRecordCount)
+			if seal == nil || seal.End-seal.Start < 100 {
+				break
+			}
+			command := ledger.EncodeCommand(ledgertest.Coordinator, 0, *seal)
+			prefetcher.Prefetch(command)
+			startTime := time.Now()
+			store.Update(false, func(transaction core.Transaction) {
+				require.NoError(b, prefetcher.Apply(core.NewStateWriter(transaction), command).Err)
+			})
+			applyTime += time.Since(startTime)
+		}
+	}
+	return applyTime
 }
 
 // The environment variables of a coordinator process.

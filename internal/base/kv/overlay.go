@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"iter"
 	"slices"
-	"strings"
 )
 
 // Overlay is a ReadWriter that buffers its writes over a Reader, and reads each key of it once.
@@ -121,8 +120,8 @@ func (o *Overlay) Scan(start, end []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// ListChanges returns the keys whose values differ from those of the base, in key order. A key that was set
-// without being read is taken to be absent from the base if isNew says so.
+// ListChanges returns the keys whose values differ from those of the base, in the order of their first writes. A key
+// that was set without being read is taken to be absent from the base if isNew says so.
 func (o *Overlay) ListChanges(isNew func(key string) bool) []Change {
 	changes := make([]Change, 0, len(o.written))
 	for _, entry := range o.written {
@@ -134,6 +133,5 @@ func (o *Overlay) ListChanges(isNew func(key string) bool) []Change {
 			changes = append(changes, change)
 		}
 	}
-	slices.SortFunc(changes, func(a, b Change) int { return strings.Compare(a.Key, b.Key) })
 	return changes
 }

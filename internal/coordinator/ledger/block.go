@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
@@ -33,9 +34,27 @@ type BlockResult struct {
 	Panel *panel.State
 }
 
+// blockRecords holds what most entries of a Block read.
+type blockRecords struct {
+	version protocol.ClusterVersion
+	// trailHead is stored after the last entry.
+	trailHead TrailHead
+	// targetNames is the result of listSortedTargetNames, which the end of a migration does not change.
+	targetNames []string
+}
+
+// findBlockRecords returns nil unless store is the transaction of a Block.
+func findBlockRecords(store kv.Reader) *blockRecords {
+	if tx, isCommand := store.(*transaction); isCommand {
+		return tx.block
+	}
+	return nil
+}
+
 func (c Block) apply(tx *transaction) ([]BlockResult, error) {
 	leader := tx.actor
-	tx.blockVersion = GetClusterVersion(tx)
+	firstHead := trailHead.get(tx)
+	tx.block = &blockRecords{GetClusterVersion(tx), firstHead, listSortedTargetNames(tx)}
 	results := make([]BlockResult, len(c))
 	preparedEntries := tx.getPreparedEntries(c)
 	for index, entry := range c {
@@ -51,6 +70,9 @@ func (c Block) apply(tx *transaction) ([]BlockResult, error) {
 			tx.actor = leader
 			results[index] = tx.applyScores(entry.Scores)
 		}
+	}
+	if tx.block.trailHead != firstHead {
+		trailHead.set(tx, tx.block.trailHead)
 	}
 	return results, nil
 }

@@ -159,6 +159,9 @@ func TestPrefetcherEqualsApply(t *testing.T) {
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		workload := ledgertest.NewSignedWorkload(seed, 7)
+		if seed%2 == 1 {
+			workload.EnableSealing(seed)
+		}
 		expected := kv.NewMemory()
 		workload.Initialize(expected)
 		actual := &ledgertest.Ledger{ReadWriter: expected.Clone()}

@@ -26,8 +26,8 @@ var clusterVersion = newSingleton[protocol.ClusterVersion]("cluster-version")
 
 // GetClusterVersion returns the cluster version.
 func GetClusterVersion(store kv.Reader) protocol.ClusterVersion {
-	if tx, isCommand := store.(*transaction); isCommand && tx.blockVersion != 0 {
-		return tx.blockVersion
+	if block := findBlockRecords(store); block != nil {
+		return block.version
 	}
 	return max(clusterVersion.get(store), protocol.ClusterVersion1)
 }

@@ -13,6 +13,14 @@ func isCommitted(store kv.Reader, attempt protocol.Attempt) bool {
 	return layout != nil && layout.Attempt == attempt
 }
 
+func listSortedTargetNames(store kv.Reader) []string {
+	if block := findBlockRecords(store); block != nil {
+		return block.targetNames
+	}
+	record := alliance.getShared(store)
+	return slices.Sorted(slices.Values(protocol.ListNames(record.getTargetNodes())))
+}
+
 func validateLayout(store kv.Reader, layout *protocol.Layout) error {
 	record := alliance.getShared(store)
 	if layout.Epoch != record.StorageEpoch {
@@ -26,12 +34,12 @@ func validateLayout(store kv.Reader, layout *protocol.Layout) error {
 	if err := checkNotAborted(store, layout.Attempt); err != nil {
 		return err
 	}
-	expectedNames := slices.Sorted(slices.Values(protocol.ListNames(record.getTargetNodes())))
-	names := slices.Sorted(slices.Values(layout.Nodes))
+	names := slices.Clone(layout.Nodes)
+	slices.Sort(names)
 	if layout.Options.WrittenNodeCount > 0 {
 		names = slices.DeleteFunc(names, func(name string) bool { return name == protocol.VacantSlot })
 	}
-	if !slices.Equal(names, expectedNames) || len(layout.ShardDigests) != len(layout.Nodes) {
+	if !slices.Equal(names, listSortedTargetNames(store)) || len(layout.ShardDigests) != len(layout.Nodes) {
 		return protocol.NewError(
 			protocol.CodeInvalid,
 			"the layout needs one shard for each storage node of epoch %d",

@@ -60,8 +60,8 @@ type transaction struct {
 	memory *blockMemory
 	// preparedBlock is nil unless a Prefetcher has prepared that Block.
 	preparedBlock *preparedBlock
-	// blockVersion is the cluster version during a Block, whose entries ask for it often, and otherwise zero.
-	blockVersion protocol.ClusterVersion
+	// block is nil outside a Block.
+	block *blockRecords
 	// prepared belongs to the entry of a Block that is being applied.
 	prepared preparedEntry
 }

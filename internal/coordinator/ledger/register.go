@@ -259,7 +259,7 @@ func (tx *transaction) openRelease(command *RegisterRelease, admitted *admission
 	}, Effects: command.Effects}
 	state := panel.NewState(event, admitted.policyEvent.Policy)
 	verdict := protocol.Verdict{Sequence: state.Sequence, State: protocol.StatePending}
-	record := releaseRecord{EventIndex: trailHead.get(tx).EventCount, Verdict: verdict}
+	record := releaseRecord{EventIndex: GetTrailHead(tx).EventCount, Verdict: verdict}
 	encodedRecord := tx.indexRelease(&state.Manifest, record)
 	tx.recordUsage(state.Submission, admitted.account)
 	if reason := tx.inspectRelease(state.Submission, admitted); reason != "" {

@@ -25,7 +25,12 @@ type TrailHead struct {
 }
 
 // GetTrailHead returns the current length and hash of the audit trail.
-func GetTrailHead(store kv.Reader) TrailHead { return trailHead.get(store) }
+func GetTrailHead(store kv.Reader) TrailHead {
+	if block := findBlockRecords(store); block != nil {
+		return block.trailHead
+	}
+	return trailHead.get(store)
+}
 
 // ListEvents returns up to maxCount events, from the index start on.
 func ListEvents(store kv.Reader, start uint64, maxCount int) (list []protocol.Event) {
@@ -65,7 +70,7 @@ func (tx *transaction) appendEvent(event *protocol.Event) []byte {
 
 // appendEncodedEvent is appendEvent with a function that encodes the completed event.
 func (tx *transaction) appendEncodedEvent(event *protocol.Event, encode func() []byte) []byte {
-	head := trailHead.get(tx)
+	head := GetTrailHead(tx)
 	event.Index = head.EventCount
 	event.TimeMs = tx.timeMs
 	if tx.actor.Role != protocol.RoleCoordinator {
@@ -73,7 +78,12 @@ func (tx *transaction) appendEncodedEvent(event *protocol.Event, encode func() [
 	}
 	encoded := encode()
 	events.setEncoded(tx, encodeAscending(event.Index), encoded)
-	trailHead.set(tx, TrailHead{EventCount: event.Index + 1, Hash: protocol.ExtendTrailHash(head.Hash, encoded)})
+	head = TrailHead{EventCount: event.Index + 1, Hash: protocol.ExtendTrailHash(head.Hash, encoded)}
+	if tx.block != nil {
+		tx.block.trailHead = head
+	} else {
+		trailHead.set(tx, head)
+	}
 	return encoded
 }
 
