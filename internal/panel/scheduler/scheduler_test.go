@@ -153,7 +153,11 @@ func TestCommittedScoreReplacesTheOneThatThisNodeReceived(t *testing.T) {
 	s.UpdatePanel(committed, nil, startTime)
 	order := committed.ListValidators(8)
 	commitScores := func(scores protocol.ScoreSet) {
-		_, err := committed.AddScores(&scores, committed.ListValidators, func(protocol.Signed[protocol.Score]) error { return nil })
+		_, err := committed.AddScores(
+			&scores,
+			committed.ListValidators,
+			func(protocol.Signed[protocol.Score]) error { return nil },
+		)
 		require.NoError(t, err)
 	}
 	commitScores(
