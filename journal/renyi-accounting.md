@@ -32,7 +32,11 @@ delta is gone. A fit with one draw keeps 99.83% of its rho, against 98.8% before
 The price is that refusals are no longer free. A draw is allowed only if a fit that pays for it, with at most half its
 rho, is within the cap. So the cap also covers draws that no fit follows. After about 290 refusals, `site train` asks for
 one fit at a higher epsilon. The counts had to survive a restore, so they moved from files into the ledger and its mirror.
+A fit reads them after its charge: a concurrent draw from just before it may have relied on the same part of the cap.
 The noisy counts that the next check compares are a share of the fit's accountant, as before.
+
+The rule `sum` also lets a fit be chosen after the draws that it pays for, so adding epsilons no longer proves it. The same filter
+does: the rhos of budgets add up to at most the rho of their sum (`TestSumCapImpliesTheZCDPFilter`).
 
 ## Telling the mechanisms apart
 
@@ -56,8 +60,8 @@ and the privacy loss L of the checks satisfied E[exp((α' − 1)(L − α' u))] 
 
 That is 0.32 at the defaults, against 0.064 for a new fit, and it also covers an old fit without a check. The code adds 2%
 for the old floating-point search, and `TestLegacyTotalBoundsGatedAndUngatedFits` compares the two. Nine old fits leave
-room for 45 new ones. Above α' nothing is proven, so the charge's epsilon and delta are added on top; that happens only if
-one fit is about as large as the cap. The input checks of releases before 0.5.0, and some of 0.5.0, were never paid for
+room for 45 new ones. Above α' nothing is proven, so the charge's epsilon and delta are added on top, and that delta exceeds
+the cap; it happens only if one fit is about as large as the cap. The input checks of releases before 0.5.0, and some of 0.5.0, were never paid for
 under any rule, and no conversion can recover their number.
 
 ## Integers

@@ -117,3 +117,17 @@ func TestSumCapAndBareTotalKeepTheEncodingOfABudget(t *testing.T) {
 	require.Equal(t, expected, codec.Marshal(renyiCap.Min(sumCap)))
 	require.Equal(t, expected, codec.Marshal(Total{Budget: sumCap.Budget}))
 }
+
+// A fit pays for input checks that precede the choice of its budget, so the rule sum relies on the filter too.
+func TestSumCapImpliesTheZCDPFilter(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 0))
+	for range 500 {
+		first, second := drawBudget(random), drawBudget(random)
+		if sum := first.Add(second); sum.Validate() == nil {
+			firstRho, _ := first.ComputeRho()
+			secondRho, _ := second.ComputeRho()
+			sumRho, _ := sum.ComputeRho()
+			require.LessOrEqual(t, firstRho+secondRho, sumRho, "%v and %v", first, second)
+		}
+	}
+}

@@ -54,14 +54,11 @@ func HasReference(site *state.Site, tableSchema *schema.Schema) (bool, error) {
 // The two costs add up although the parts are disjoint, so the guarantee does not depend on
 // patient IDs staying the same from one extract to the next.
 func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.ArtifactInfo, error) {
-	status, err := loadBudget(site)
-	if err != nil {
-		return nil, err
-	}
 	isHeldOut := findHeldOutRows(data, site.SplitKey())
 	var fits []state.Fit
 	var accountants []*dp.Accountant
 	var counts noisyCounts
+	var paidChecks state.InputChecks
 	for _, fit := range []state.Fit{
 		{Kind: protocol.ArtifactGenerator, Cost: options.GeneratorCost},
 		{Kind: protocol.ArtifactReference, Cost: options.ReferenceCost},
@@ -69,28 +66,31 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 		if fit.Cost == (budget.Budget{}) {
 			continue
 		}
+		index := len(fits)
 		accountant, err := dp.NewAccountant(fit.Cost)
-		if len(fits) == 0 {
-			// The first fit pays for InputCheck.
-			accountant, err = dp.NewGatedAccountant(fit.Cost, status.InputChecks.CountUnpaid())
+		if index == 0 {
+			accountant, _, err = newPayingAccountant(site, fit.Cost)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("invalid %s cost: %w", fit.Kind, err)
+			return nil, fmt.Errorf("prepare the %s: %w", fit.Kind, err)
 		}
-		isFirst := len(fits) == 0
-		fit.BuildModel = func() ([]byte, error) {
-			if !isFirst {
+		fit.BuildModel = func() (_ []byte, err error) {
+			if index > 0 {
 				return fitModel(fit.Kind, data, isHeldOut, accountant)
 			}
-			counts = releaseCounts(data, accountant)
-			return fitModel(fit.Kind, data, isHeldOut, accountant.Split("model", 1-countShare))
+			// A concurrent draw from before the charge may have relied on the part of the cap that this fit took.
+			if accountants[0], paidChecks, err = newPayingAccountant(site, fit.Cost); err != nil {
+				return nil, err
+			}
+			counts = releaseCounts(data, accountants[0])
+			return fitModel(fit.Kind, data, isHeldOut, accountants[0].Split("model", 1-countShare))
 		}
 		fits = append(fits, fit)
 		accountants = append(accountants, accountant)
 	}
 	artifacts, err := site.CreateArtifacts(data.Schema, fits...)
 	if len(artifacts) > 0 {
-		_ = site.MarkInputChecksPaid(status.InputChecks) // A failure only makes the next fit pay again.
+		_ = site.MarkInputChecksPaid(paidChecks) // A failure only makes the next fit pay again.
 		err = cmp.Or(err, saveCounts(site, data.Schema.Name, counts))
 	}
 	for index := 0; err == nil && index < len(artifacts); index++ {

@@ -3,8 +3,10 @@ package training
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"testing"
 	"testing/cryptotest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -101,6 +103,26 @@ func TestTrainChargesAndKeepsHeldOutPatientsFromTheGenerator(t *testing.T) {
 	artifacts, err = Train(site, data, Options{GeneratorCost: cost})
 	require.NoError(t, err)
 	require.Len(t, artifacts, 1)
+}
+
+// No later fit could pay for a draw that the last fit within the cap overlooks.
+func TestLastFitPaysForConcurrentDraws(t *testing.T) {
+	cost := budget.Budget{MicroEpsilon: 10e6, PicoDelta: 1000}
+	site, err := state.Create(t.TempDir(), cost)
+	require.NoError(t, err)
+	data := newAnonymousDataset(200_000)
+	var draws sync.WaitGroup
+	draws.Go(func() {
+		for recordAttempt(site, Options{GeneratorCost: budget.DefaultCost}) == nil {
+			time.Sleep(5 * time.Millisecond) // This lets Train take the ledger's lock.
+		}
+	})
+	_, err = Train(site, data, Options{ReferenceCost: cost})
+	draws.Wait()
+	require.NoError(t, err)
+	status, err := site.GetBudget()
+	require.NoError(t, err)
+	require.Empty(t, status.InputChecks.CountUnpaid())
 }
 
 func TestDegenerateRecordsDoNotStopAFit(t *testing.T) {
