@@ -141,6 +141,10 @@ func (s *Status) checkCoordinators(
 }
 
 func (s *Status) checkSanctions(account protocol.Account) {
+	if account.RestoreID != 0 {
+		s.addFinding(LevelWarning, "restored exchange", "it accepts no batch until 'cirrus site run' has sent every "+
+			"charge again; if this lasts, ask the operator to repeat the site's last 'cirrus alliance set-cap'")
+	}
 	if interval := time.Duration(account.MinReleaseIntervalMs) * time.Millisecond; interval > 0 {
 		s.addFinding(
 			LevelWarning,

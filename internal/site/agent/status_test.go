@@ -79,3 +79,13 @@ func TestStatusFindsTheLeaderBesideTwoSilentCoordinators(t *testing.T) {
 	checks.Wait()
 	require.Zero(t, failureCount.Load())
 }
+
+// The cap of an old backup can refuse the charges that the site sends again.
+func TestStatusWarnsWhileARestoredExchangeLacksTheCharges(t *testing.T) {
+	var status Status
+	status.checkSanctions(protocol.Account{})
+	require.Empty(t, status.Findings)
+	status.checkSanctions(protocol.Account{RestoreID: 1})
+	require.Len(t, status.Findings, 1)
+	require.Equal(t, LevelWarning, status.Findings[0].Level)
+}
