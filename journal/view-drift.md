@@ -38,14 +38,18 @@ The figures are of real generators at epsilon 1 on a simulated table of 11 colum
 
 For each age, each column's shares, each column's effects and each label's effects are compared apart, so a change of
 prevalence discards no effect. The change is the winsorized mean over the publishers, less its error margin, and the weight
-of that age falls by exp(−(change / tolerance)²). Colluders can move that mean only within the honest range, and it decides
-only the weights among one publisher's own generators, for which the card's bound already allows.
+of that age falls by exp(−(change / tolerance)²). If at least 2c + 3 publishers have that age, colluders can move that
+mean only within the honest range. It decides only the weights among one publisher's own generators, for which the card's
+bound already allows.
 
 ## What it misses
 
 - A drift below the noise, and one in curves, interactions or patterns of missing cells alone.
 - Shrinkage, not noise, is most of the error at small sites, so six generators gain little over one. With ten sites they lost
   (0.73 to 0.79), as before.
+- Colluders can veto or force the discount of an age that at most c + 2 honest publishers have. With 15 publishers and c = 3, a rise
+  from 25% to 42% at five of them gave a share of 23 to 33%, depending on the colluders' votes; at six, 31 to 35%. A higher quorum
+  would only make the veto permanent.
 - An outdated generator deviates from the new consensus: up to 5 of 180 were marked for review, against 1.
 
 ## Scans
