@@ -17,10 +17,15 @@ failover, and the verification lists the same files offline. The needed keys go 
 - A **pending** batch is copied, and again if it is accepted later. If the ledger survives, it keeps its panel. Under a new
   pool ID it is rejected, as before, because the lost ledger may have rejected it.
 - An **abandoned** file that is unreadable gets a record without content. If its shards return, delete that pack.
+- An abandoned **tile** at first failed every later backup, and the guide's own recovery abandons tiles. One of leaves or hashes is now
+  rebuilt from a catalog and checked against its digest, so `restore-files` also returns it to the exchange. One of releases or events
+  only hides the rejected and pending batches that it names. One of layouts cannot be rebuilt byte for byte, because a catalog
+  omits replaced layouts, and a backup without it restores nothing. So the leader commits a new tile in its place.
 - Any other unreadable file fails the backup. A backup with holes would hide an outage.
 
 A pack is named by the digest of its list of files, and ranges are divided deterministically. A repeated run therefore finds
-the packs of a killed one without any saved progress, and two runs need no lock. The manifest keeps the frontier of the Merkle
+the packs of a killed one without any saved progress, and two runs need no lock. Of concurrent runs, the one with the highest version
+applies; at first the random part of their IDs decided. The manifest keeps the frontier of the Merkle
 tree, so an increment hashes only new entries, and still proves that the exchange extends the backup.
 
 ## Restoring
@@ -55,7 +60,8 @@ The check stays, because no later run copies a file again. A restore first did t
 overloaded machine. An increment without new files takes 0.1 to 0.2 s.
 
 The three failed restores lost their error messages. The tool deletes every catalog but keeps the ledger, and a tile that is sealed
-after the backup then blocks the catalogs. With a wait for sealing, the same workload was restored on the other machine.
+after the backup then blocks the catalogs. With a wait for sealing, the same workload was restored on the other machine. The failure
+was later reproduced, with a backup at version 732 of 2,476; with one catalog of five, the same restore succeeded.
 
 At 3,000 batches a minute, 21 full backups in a row changed the accepted rate from 2,984 to 2,980, and the p99 latency from 106 to
 134 ms (one run each).

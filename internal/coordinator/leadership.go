@@ -57,7 +57,10 @@ func (s *Server) startLeadership(ctx context.Context, term uint64) {
 	slog.Info("leading", "name", s.client.Identity.Name, "term", term, "pending_count", pendingCount)
 	s.background.Go(func() { s.upgradeLedger(current.ctx) })
 	s.background.Go(func() { s.finishRemovals(current.ctx) })
-	sealer := tiles.Sealer{Policy: s.SealPolicy, Store: s.tiles, ViewLedger: s.replica.View, Propose: s.proposeSeal}
+	sealer := tiles.Sealer{
+		Policy: s.SealPolicy, Store: s.tiles, ViewLedger: s.replica.View,
+		Propose: s.proposeSeal, ProposeReplacement: s.proposeTileReplacement,
+	}
 	s.background.Go(func() { sealer.Run(current.ctx) })
 }
 

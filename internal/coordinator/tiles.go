@@ -79,3 +79,8 @@ func (s *Server) proposeSeal(ctx context.Context, command ledger.SealTile) error
 	_, err := proposeCommand(ctx, s, s.client.Identity.Peer, command)
 	return err
 }
+
+func (s *Server) proposeTileReplacement(ctx context.Context, command ledger.ReplaceLayoutTile) error {
+	_, err := proposeCommand(ctx, s, s.client.Identity.Peer, command)
+	return err
+}

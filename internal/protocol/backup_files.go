@@ -15,6 +15,8 @@ var (
 	ImportFilesRoute = newRoute("/v1/import-files", RoleOperator)
 	// ListUnreadableFiles needs a current catalog.
 	ListUnreadableFiles = newEndpoint[[]digest.Digest, UnreadableFiles]("list-unreadable-files", RoleOperator)
+	// GetRebuiltTile returns the file of a tile of TileLeaves or TileHashes, from the node's catalog.
+	GetRebuiltTile = newEndpoint[TileDescriptor, []byte]("get-rebuilt-tile", RoleOperator)
 )
 
 // UnreadableFiles lists those of the requested files that the exchange cannot serve.

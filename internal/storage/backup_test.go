@@ -15,11 +15,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/objectstore"
+	"cirrus.example/cirrus/internal/admin/operator"
 	"cirrus.example/cirrus/internal/admin/poolbackup"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/restore"
 	"cirrus.example/cirrus/internal/coordinator/tiles"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // backupLocation is a directory that refuses the objects whose names start with refusedPrefix, unless that is empty.
@@ -101,14 +104,7 @@ func TestPoolBackupAloneRestoresEveryFile(t *testing.T) {
 	sendPending(c.Sites[1])
 	c.createBackup(location)
 
-	c.eraseLedger("")
-	var ledger bytes.Buffer
-	missingNames, err := poolbackup.DownloadLedger(t.Context(), location, &ledger)
-	require.NoError(t, err)
-	require.Empty(t, missingNames)
-	options := restore.Options{BackupPath: filepath.Join(t.TempDir(), "ledger"), AllowsMissingTiles: true}
-	require.NoError(t, os.WriteFile(options.BackupPath, ledger.Bytes(), 0o600))
-	c.restoreAsNewPool(options)
+	c.restoreFromBackupAlone(location)
 	report := c.restoreFiles(location)
 	require.Empty(t, report.Problems)
 	require.GreaterOrEqual(t, report.CopiedFileCount, int64(len(c.acknowledged)))
@@ -241,4 +237,92 @@ func TestPoolBackupRestoresAbandonedFiles(t *testing.T) {
 		require.Equal(t, newer.FileDigest, abandoned[0].FileDigest)
 	})
 	require.Equal(t, int64(1), c.createBackup(location).AbandonedFileCount)
+}
+
+// restoreFromBackupAlone follows the loss of every disk.
+func (c *sealedCluster) restoreFromBackupAlone(location *backupLocation) {
+	c.eraseLedger("")
+	var ledger bytes.Buffer
+	missingNames, err := poolbackup.DownloadLedger(c.t.Context(), location, &ledger)
+	require.NoError(c.t, err)
+	require.Empty(c.t, missingNames)
+	options := restore.Options{BackupPath: filepath.Join(c.t.TempDir(), "ledger"), AllowsMissingTiles: true}
+	require.NoError(c.t, os.WriteFile(options.BackupPath, ledger.Bytes(), 0o600))
+	c.restoreAsNewPool(options)
+}
+
+func (c *testCluster) abandonEveryLostFile() {
+	leader := c.OpenClient(c.Coordinators[0].Name)
+	c.WaitUntil(func(t *assert.CollectT) {
+		require.NoError(t, operator.AbandonLostFiles(c.t.Context(), c.OperatorClient, func(protocol.LostFile) {}))
+		address := c.Storage[0].Address
+		catalog, err := rpc.Call(c.t.Context(), leader, address, protocol.GetCatalogChanges, protocol.CatalogRequest{})
+		require.NoError(t, err)
+		var keptFiles []digest.Digest
+		for _, layout := range slices.DeleteFunc(catalog.Layouts, isAbandoned) {
+			keptFiles = append(keptFiles, layout.FileDigest)
+		}
+		unreadable, err := rpc.Call(c.t.Context(), c.OperatorClient, address, protocol.ListUnreadableFiles, keptFiles)
+		require.NoError(t, err)
+		require.Empty(t, unreadable.Lost)
+	})
+}
+
+// Most disks are lost with tiles of every kind that are newer than the backup. The ledger and one catalog survive.
+func TestPoolBackupContinuesAfterNewerTilesAreAbandoned(t *testing.T) {
+	c, location := startSealedCluster(t, 5), newBackupLocation(t)
+	c.createBackup(location)
+	savedFiles := slices.Clone(c.acknowledged)
+	c.publishAndSeal()
+	c.stopSealing()
+	c.waitForFullRedundancy(c.Storage...)
+	c.deleteData("", c.Storage[1:]...)
+	require.Empty(t, c.restoreFiles(location).Problems)
+	c.acknowledged = savedFiles
+	c.requireAllFiles(c.Storage...)
+
+	c.abandonEveryLostFile()
+	c.publishBatches(c.Storage[0], 1)
+	c.WaitUntil(func(t *assert.CollectT) {
+		_, err := c.tryBackup(location)
+		require.NoError(t, err)
+	})
+	report := c.verifyBackup(location)
+	require.Empty(t, report.Problems)
+	require.Positive(t, report.AbandonedFileCount)
+
+	c.restoreFromBackupAlone(location)
+	require.Empty(t, c.restoreFiles(location).Problems)
+	c.requireAllFiles(c.Storage[4])
+	c.requireCatalog(c.Storage[4])
+}
+
+// The tile that replaces an abandoned one of the backup lacks the layouts that the abandonment replaced.
+func TestPoolBackupFollowsAReplacedTile(t *testing.T) {
+	c, location := startSealedCluster(t, 1), newBackupLocation(t)
+	c.stopSealing()
+	c.createBackup(location)
+	packCount := len(location.listPaths(t, "packs/tiles-layouts"))
+	c.deleteData("shards", c.Storage...)
+	c.abandonEveryLostFile()
+	c.WaitUntil(func(t *assert.CollectT) {
+		_, err := c.tryBackup(location)
+		require.NoError(t, err)
+		require.Greater(t, len(location.listPaths(c.t, "packs/tiles-layouts")), packCount)
+	})
+	require.Empty(t, c.verifyBackup(location).Problems)
+}
+
+func TestNewestOfConcurrentPoolBackupsApplies(t *testing.T) {
+	c, location := startCluster(t, 1), newBackupLocation(t)
+	// Each backup overlooks the manifests of the others, as if all had started together.
+	hiddenDirectory := t.TempDir()
+	var newest *poolbackup.Report
+	for range 8 {
+		c.publishBatches(c.Storage[0], 1)
+		newest = c.createBackup(location)
+		require.NoError(t, os.Rename(location.listPaths(t, "manifests")[0], filepath.Join(hiddenDirectory, newest.ID)))
+	}
+	require.NoError(t, os.CopyFS(filepath.Join(location.directory, "manifests"), os.DirFS(hiddenDirectory)))
+	require.Equal(t, newest.ID, c.verifyBackup(location).ID)
 }

@@ -122,7 +122,7 @@ func (c *creator) downloadTile(ctx context.Context, descriptor protocol.TileDesc
 		return nil, err
 	}
 	if record.Kind == filerecord.KindAbandoned {
-		return nil, errors.New("the tile was abandoned, and it names files; restore it from an earlier backup")
+		return nil, errAbandonedTile
 	}
 	return record.Decode()
 }
@@ -165,7 +165,7 @@ func (c *creator) startPacks(ctx context.Context, previous *manifest) error {
 				name := stored.getName(s)
 				isDamaged := stored.FileCount > 0 && sizes[s][name] != stored.Size
 				delete(sizes[s], name)
-				return isDamaged || stored.End > c.inventory.ends[s]
+				return isDamaged || stored.End > c.inventory.ends[s] || c.hasReplacedTile(s, stored)
 			})
 		}
 		gaps[s] = findGaps(c.next.Packs[s], c.inventory.ends[s])
@@ -181,6 +181,19 @@ func (c *creator) startPacks(ctx context.Context, previous *manifest) error {
 		}
 	}
 	return nil
+}
+
+// hasReplacedTile reports that the ledger has replaced a tile of layouts since stored was written.
+func (c *creator) hasReplacedTile(s stream, stored pack) bool {
+	if s != getTileStream(protocol.TileLayouts) {
+		return false
+	}
+	var fileDigests []digest.Digest
+	err := c.inventory.visitFiles(s, stored.Start, stored.End, func(file listedFile) error {
+		fileDigests = append(fileDigests, file.digest)
+		return nil
+	})
+	return err != nil || digest.Sum(encodeDigests(fileDigests)) != stored.ListDigest
 }
 
 func getPoolID(checkpoint string) string {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"math/bits"
+	"slices"
 	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -22,7 +23,7 @@ import (
 )
 
 // stream is an append-only sequence of the ledger whose records name files. Unlike the layouts, none changes when
-// files are re-encoded, so an increment is one range of each.
+// files are re-encoded, so an increment is one range of each. Only an abandoned tile of layouts is ever replaced.
 type stream string
 
 const (
@@ -61,9 +62,17 @@ type listedFile struct {
 	digest digest.Digest
 	size   int64
 	label  string
+	// tile is nil for a batch or a model.
+	tile *protocol.TileDescriptor
 }
 
 func (f listedFile) describe() string { return fmt.Sprintf("%s (file %s)", f.label, f.digest) }
+
+func (f listedFile) isCatalogTile() bool {
+	return f.tile != nil && slices.Contains(streams[:catalogStreamCount], getTileStream(f.tile.Kind))
+}
+
+var errAbandonedTile = errors.New("the tile was abandoned")
 
 // inventory lists the files of one snapshot of the ledger. It is on disk, and not safe for concurrent use.
 type inventory struct {
@@ -71,6 +80,8 @@ type inventory struct {
 	readTile func(protocol.TileDescriptor) ([]byte, error)
 	// lastTiles has one tile of each kind, because every scan runs forward.
 	lastTiles map[protocol.TileKind]*tile.Tile
+	// abandonedTile is the last tile for which readTile returned errAbandonedTile.
+	abandonedTile protocol.TileDescriptor
 	// ends has the index after the last record of each stream.
 	ends map[stream]uint64
 }
@@ -117,7 +128,13 @@ func (i *inventory) loadTile(descriptor protocol.TileDescriptor, _ *protocol.Lay
 	if last := i.lastTiles[descriptor.Kind]; last != nil && last.Start == descriptor.Start {
 		return last, nil
 	}
+	if descriptor == i.abandonedTile {
+		return nil, errAbandonedTile
+	}
 	file, err := i.readTile(descriptor)
+	if errors.Is(err, errAbandonedTile) {
+		i.abandonedTile = descriptor
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -167,21 +184,47 @@ func (i *inventory) visitFiles(s stream, start, end uint64, visit func(listedFil
 			if entry.Kind != protocol.EntryBatch {
 				label = fmt.Sprintf("%s of table %s of version %d", entry.Kind, entry.Table, index+1)
 			}
-			return visit(listedFile{uint64(index), entry.FileDigest, entry.FileSize, label})
+			return visit(listedFile{uint64(index), entry.FileDigest, entry.FileSize, label, nil})
 		})
 	}
-	return i.readHistory(func(history kv.Reader) error {
+	_, err := index.Read(i.index, func(state kv.Reader) (empty struct{}, _ error) {
 		if kind, hasTiles := s.getTileKind(); hasTiles {
-			return visitTiles(history, kind, start, end, visit)
+			return empty, visitTiles(state, kind, start, end, visit)
 		}
-		for release := range ledger.ScanUnpooledReleases(history, start, end) {
-			label := fmt.Sprintf("%s batch %s/%s", release.State, release.Site, release.ReleaseID)
-			if err := visit(listedFile{release.Sequence, release.FileDigest, release.FileSize, label}); err != nil {
-				return err
+		return empty, i.visitUnpooledFiles(state, start, end, visit)
+	})
+	return err
+}
+
+// visitUnpooledFiles omits each release whose record or registration event is in an abandoned tile.
+func (i *inventory) visitUnpooledFiles(state kv.Reader, start, end uint64, visit func(listedFile) error) error {
+	isAbandoned := false
+	loadTile := func(descriptor protocol.TileDescriptor, layout *protocol.Layout) (*tile.Tile, error) {
+		loaded, err := i.loadTile(descriptor, layout)
+		if isAbandoned = errors.Is(err, errAbandonedTile); isAbandoned && descriptor.Kind == protocol.TileReleases {
+			return &tile.Tile{Kind: descriptor.Kind, Start: descriptor.Start, End: descriptor.End}, nil
+		}
+		return loaded, err
+	}
+	_, err := ledger.ReadHistory(state, loadTile, func(history kv.Reader) (empty struct{}, _ error) {
+		for sequence := range ledger.ScanUnpooledSequences(history, start, end) {
+			release, err := ledger.ReadHistory(state, loadTile, func(history kv.Reader) (protocol.Release, error) {
+				return ledger.GetRelease(history, sequence), nil
+			})
+			if err != nil && isAbandoned {
+				continue
+			}
+			if err == nil {
+				label := fmt.Sprintf("%s batch %s/%s", release.State, release.Site, release.ReleaseID)
+				err = visit(listedFile{sequence, release.FileDigest, release.FileSize, label, nil})
+			}
+			if err != nil {
+				return empty, err
 			}
 		}
-		return nil
+		return empty, nil
 	})
+	return err
 }
 
 func visitTiles(state kv.Reader, kind protocol.TileKind, start, end uint64, visit func(listedFile) error) error {
@@ -204,7 +247,7 @@ func visitTiles(state kv.Reader, kind protocol.TileKind, start, end uint64, visi
 
 func describeTile(descriptor protocol.TileDescriptor) listedFile {
 	label := fmt.Sprintf("tile of the %s from %d to %d", descriptor.Kind, descriptor.Start, descriptor.End)
-	return listedFile{descriptor.Start, descriptor.Digest, descriptor.Size, label}
+	return listedFile{descriptor.Start, descriptor.Digest, descriptor.Size, label, &descriptor}
 }
 
 var errOtherLog = errors.New("the pool log does not have the root hash of its signed checkpoint")

@@ -7,6 +7,7 @@ package poolbackup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ const (
 	manifestDirectory = "manifests"
 	ledgerDirectory   = "ledgers"
 	packDirectory     = "packs"
+	// backupNumberLength is the number of digits with which an ID starts.
+	backupNumberLength = 10
 )
 
 var (
@@ -79,7 +82,24 @@ func loadManifest(ctx context.Context, store objectstore.Store) (*manifest, erro
 	if len(ids) == 0 {
 		return nil, errNoBackup
 	}
-	name := manifestDirectory + "/" + ids[len(ids)-1]
+	// Concurrent backups have the same number, and the order of their IDs is random.
+	var newest *manifest
+	for _, id := range ids {
+		if id[:backupNumberLength] != ids[len(ids)-1][:backupNumberLength] {
+			continue
+		}
+		loaded, err := readManifest(ctx, store, manifestDirectory+"/"+id)
+		if err != nil {
+			return nil, err
+		}
+		if newest == nil || cmp.Or(loaded.Log.Version-newest.Log.Version, loaded.TimeMs-newest.TimeMs) > 0 {
+			newest = loaded
+		}
+	}
+	return newest, nil
+}
+
+func readManifest(ctx context.Context, store objectstore.Store, name string) (*manifest, error) {
 	object, err := store.OpenObject(ctx, name)
 	if err != nil {
 		return nil, err
@@ -119,7 +139,7 @@ func deleteOldBackups(ctx context.Context, store objectstore.Store, keptCount in
 		}
 		for _, id := range ids {
 			// The ledger of a concurrent backup has the same number, and may have no manifest yet.
-			if isOlder := id[:10] < oldestKeptID[:10]; isOlder {
+			if isOlder := id[:backupNumberLength] < oldestKeptID[:backupNumberLength]; isOlder {
 				if err := store.DeleteObject(ctx, directory+"/"+id); err != nil {
 					return err
 				}

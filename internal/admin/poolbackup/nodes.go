@@ -122,7 +122,16 @@ func (s *nodeSet) downloadFiles(
 	for _, file := range files {
 		missing[file.digest] = file
 	}
-	return s.callAnyNode(ctx, func(ctx context.Context, address string) error {
+	var abandonedTiles []listedFile
+	keepRecord := func(file listedFile, record filerecord.Record) bool {
+		if record.Kind == filerecord.KindAbandoned && file.isCatalogTile() {
+			abandonedTiles = append(abandonedTiles, file)
+			return false
+		}
+		visit(record)
+		return true
+	}
+	err := s.callAnyNode(ctx, func(ctx context.Context, address string) error {
 		// The order of the stream is about that of the shards on the disks.
 		var list []byte
 		for _, file := range files {
@@ -135,14 +144,45 @@ func (s *nodeSet) downloadFiles(
 		if err != nil {
 			return err
 		}
-		err = receiveRecords(idle.NewReader(ctx, response.Body), missing, buffer, visit)
+		err = receiveRecords(idle.NewReader(ctx, response.Body), missing, buffer, keepRecord)
 		return errors.Join(err, response.Body.Close())
 	})
+	if err != nil {
+		return err
+	}
+	for _, file := range abandonedTiles {
+		record, err := s.rebuildTile(ctx, file)
+		if err != nil {
+			return err
+		}
+		*buffer = append(record.AppendTo(*buffer), record.Content...)
+		visit(record)
+	}
+	return nil
 }
 
-// receiveRecords deletes from missing each file that it appends to buffer, and fails unless none remains.
+// rebuildTile takes an abandoned tile from a catalog. No backup could be restored without it.
+func (s *nodeSet) rebuildTile(ctx context.Context, file listedFile) (record filerecord.Record, _ error) {
+	if file.tile.Kind == protocol.TileLayouts {
+		return record, fmt.Errorf("the %s was abandoned; repeat the command once the leader has rebuilt it, which "+
+			"takes seconds if a storage node has its catalog", file.describe())
+	}
+	err := s.callAnyNode(ctx, func(ctx context.Context, address string) error {
+		content, err := rpc.Call(ctx, s.operator, address, protocol.GetRebuiltTile, *file.tile)
+		if err != nil {
+			return fmt.Errorf("rebuild the abandoned %s: %w", file.describe(), err)
+		}
+		record = filerecord.New(filerecord.KindPlain, file.digest, file.size, content)
+		return record.Verify()
+	})
+	return record, err
+}
+
+// receiveRecords deletes each received file from missing, and appends it to buffer if keepRecord. It fails unless no
+// file remains.
 func receiveRecords(
-	input io.Reader, missing map[digest.Digest]listedFile, buffer *[]byte, visit func(filerecord.Record),
+	input io.Reader, missing map[digest.Digest]listedFile, buffer *[]byte,
+	keepRecord func(listedFile, filerecord.Record) bool,
 ) (failure error) {
 	for {
 		header, err := filerecord.ReadHeader(input)
@@ -167,8 +207,9 @@ func receiveRecords(
 				"the lost files: %w", file.describe(), err)
 		} else if isMissing {
 			delete(missing, header.FileDigest)
-			*buffer = extended[:len(extended)+len(record.Content)]
-			visit(record)
+			if keepRecord(file, record) {
+				*buffer = extended[:len(extended)+len(record.Content)]
+			}
 		}
 	}
 	for file := range maps.Values(missing) {

@@ -165,8 +165,10 @@ func (r *restorer) waitForCatalogs(ctx context.Context) error {
 			return nil
 		}
 		if isStalled {
-			return errors.New("no storage node has a current catalog; start them, or, if the ledger has lost tiles " +
-				"that are newer than the backup, restore the ledger from the backup too")
+			return errors.New("no storage node has a current catalog; start any that has its disk, and repeat the " +
+				"command; if none has, tiles that are newer than the backup are lost, so the ledger must return to " +
+				"the backup: stop every node, move its data directory away, start the storage nodes, and run " +
+				"'cirrus alliance restore --backup LOCATION --allow-new-pool-id' (see docs/guide/recovery.md)")
 		}
 		if err := rpc.Sleep(ctx, retryInterval); err != nil {
 			return err

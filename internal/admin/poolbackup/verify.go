@@ -40,7 +40,8 @@ func Verify(
 	}
 	signed, err := poollog.OpenCheckpoint(newest.Checkpoint, poolKeys)
 	if err != nil {
-		return nil, fmt.Errorf("backup %s of pool %.80q: %w", newest.ID, getPoolID(newest.Checkpoint), err)
+		return nil, fmt.Errorf("backup %s of pool %.80q: %w; if it precedes a new pool ID or a key's retirement, pass "+
+			"that time's --pool-key", newest.ID, getPoolID(newest.Checkpoint), err)
 	}
 	v := &verifier{
 		store:     store,
@@ -106,6 +107,9 @@ func (v *verifier) readTile(ctx context.Context, descriptor protocol.TileDescrip
 	record, isFound := v.tilePacks[s].records[descriptor.Digest]
 	if !isFound {
 		return nil, errors.New("the tile is missing")
+	}
+	if record.Kind == filerecord.KindAbandoned {
+		return nil, errAbandonedTile
 	}
 	return record.Decode()
 }

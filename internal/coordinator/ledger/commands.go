@@ -51,6 +51,7 @@ var commandTable = []commandType{
 
 	declareCommand[AbandonFiles]("abandon-files", protocol.ClusterVersion5, protocol.RoleOperator),
 	declareCommand[AlterTable]("alter-table", protocol.ClusterVersion5, protocol.RoleOperator),
+	declareCommand[ReplaceLayoutTile]("replace-layout-tile", protocol.ClusterVersion5, protocol.RoleCoordinator),
 	declareCommand[Restore]("restore", protocol.ClusterVersion5, protocol.RoleCoordinator),
 }
 

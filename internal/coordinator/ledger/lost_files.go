@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/layoutlog"
 )
@@ -37,4 +38,37 @@ func (tx *transaction) skipFiles(attempts []protocol.Attempt, actionFormat strin
 		tx.recordAction(protocol.Event{}, actionFormat, attempt.FileDigest, epoch)
 		tx.finishMigrationIfDone()
 	}
+}
+
+// ListAbandonedLayoutTiles returns the tiles that await ReplaceLayoutTile.
+func ListAbandonedLayoutTiles(store kv.Reader) (abandoned []protocol.TileDescriptor) {
+	for _, descriptor := range tiles.selectGroup(string(protocol.TileLayouts)).scan(store, "") {
+		if layoutlog.FindLayout(store, descriptor.Digest).Options.IsAbandoned {
+			abandoned = append(abandoned, descriptor)
+		}
+	}
+	return abandoned
+}
+
+// ReplaceLayoutTile commits a tile with the layouts that a catalog has of an abandoned one. It lacks those that have
+// been replaced, as the catalog does. Without it, no catalog could be copied from the ledger or from a backup.
+type ReplaceLayoutTile struct {
+	Abandoned protocol.TileDescriptor
+	Layout    protocol.Layout
+}
+
+func (c ReplaceLayoutTile) apply(tx *transaction) (empty protocol.Empty, _ error) {
+	group, key := tiles.selectGroup(string(protocol.TileLayouts)), encodeAscending(c.Abandoned.End)
+	descriptor, isFound := group.get(tx, key)
+	if !isFound || descriptor != c.Abandoned || !layoutlog.FindLayout(tx, descriptor.Digest).Options.IsAbandoned {
+		return empty, protocol.NewError(protocol.CodeConflict, "the tile %s is not abandoned", c.Abandoned.Digest)
+	}
+	if err := tx.commitLayout(c.Layout); err != nil {
+		return empty, err
+	}
+	descriptor.Digest, descriptor.Size = c.Layout.FileDigest, c.Layout.FileSize
+	group.set(tx, key, descriptor)
+	tileFiles.set(tx, string(descriptor.Digest[:]), true)
+	tx.recordAction(protocol.Event{}, "rebuilt the abandoned tile %s from a catalog", c.Abandoned.Digest)
+	return empty, nil
 }

@@ -16,7 +16,7 @@ import (
 // A tile ends at either limit, so that its seal delays the commands after it by a few milliseconds, and
 // its file fits in one request.
 const (
-	MaxTileRecordCount = 2048
+	MaxTileRecordCount = tile.MaxRecordCount
 	maxTileSize        = 3 << 19
 )
 

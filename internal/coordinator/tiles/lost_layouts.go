@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/layoutlog"
 	"cirrus.example/cirrus/internal/protocol/tile"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -38,6 +40,36 @@ func (t *Store) NewCommandLoader(ctx context.Context) ledger.TileLoader {
 		}
 		return substitutes[descriptor.Digest], nil
 	}
+}
+
+// replaceAbandonedTiles looks for tiles only if some file was abandoned after checkedRevision, which it advances.
+func (s *Sealer) replaceAbandonedTiles(ctx context.Context, checkedRevision *uint64) error {
+	var revision uint64
+	var abandoned []protocol.TileDescriptor
+	s.ViewLedger(func(store kv.Reader) {
+		if revision = layoutlog.GetTotals(store).Revision; layoutlog.HasAbandoned(store, *checkedRevision) {
+			abandoned = ledger.ListAbandonedLayoutTiles(store)
+		}
+	})
+	for _, descriptor := range abandoned {
+		var copied *tile.Tile
+		err := s.Store.callAnyNode(ctx, func(ctx context.Context, address string) (err error) {
+			copied, err = s.Store.copyLayouts(ctx, address, descriptor)
+			return err
+		})
+		command := ledger.ReplaceLayoutTile{Abandoned: descriptor}
+		if err == nil {
+			command.Layout, err = s.Store.WriteFile(ctx, copied.Encode())
+		}
+		if err == nil {
+			err = s.ProposeReplacement(ctx, command)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	*checkedRevision = revision
+	return nil
 }
 
 func (t *Store) copyLayouts(

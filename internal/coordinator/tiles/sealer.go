@@ -48,6 +48,8 @@ type Sealer struct {
 	Store      *Store
 	ViewLedger func(read func(kv.Reader))
 	Propose    func(context.Context, ledger.SealTile) error
+	// ProposeReplacement is called only after a tile was abandoned.
+	ProposeReplacement func(context.Context, ledger.ReplaceLayoutTile) error
 }
 
 // Run seals each kind of record until ctx, which belongs to a leadership, ends.
@@ -82,10 +84,16 @@ func (s *Sealer) adjustSealRate(ctx context.Context, limiter *rate.Limiter) {
 func (s *Sealer) sealRecords(ctx context.Context, kind protocol.TileKind, limiter *rate.Limiter) {
 	defer unsealedRecords.DeleteLabelValues(string(kind))
 	logLimit := rate.Sometimes{Interval: time.Minute}
+	var checkedRevision uint64
 	for {
 		end := s.countRecords(kind)
 		if rpc.Sleep(ctx, s.Policy.Delay) != nil {
 			return
+		}
+		if kind == protocol.TileLayouts {
+			if err := s.replaceAbandonedTiles(ctx, &checkedRevision); err != nil && ctx.Err() == nil {
+				logLimit.Do(func() { slog.Warn("an abandoned tile of layouts was not rebuilt", "error", err) })
+			}
 		}
 		for isSealed := true; isSealed; {
 			var err error

@@ -174,6 +174,14 @@ func ScanOutdated(store kv.Reader, afterRevision, epoch uint64) iter.Seq[*protoc
 	}
 }
 
+// HasAbandoned reports whether ScanAbandoned would yield a layout. It reads none, so it needs no tile.
+func HasAbandoned(store kv.Reader, afterRevision uint64) bool {
+	for range store.Scan(makeKey(abandonedPrefix, afterRevision+1), makeKey(abandonedPrefix, math.MaxUint64)) {
+		return true
+	}
+	return false
+}
+
 // ScanAbandoned yields the abandoned layouts after afterRevision, in order.
 func ScanAbandoned(store kv.Reader, afterRevision uint64) iter.Seq[*protocol.Layout] {
 	return scanIndex(store, abandonedPrefix, afterRevision)

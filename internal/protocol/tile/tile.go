@@ -13,6 +13,9 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
+// MaxRecordCount limits the records of a tile.
+const MaxRecordCount = 2048
+
 var format = codec.Format{Name: "cirrus tile", Version: 1}
 
 // The constructors fail only for invalid options. The fastest level stores blocks without matches

@@ -212,6 +212,7 @@ func (c *Catalog) RegisterRoutes(router *rpc.Router) {
 	handleQuery(c, router, protocol.GetCatalogTree, func(store kv.Reader, _ protocol.Empty) (tlog.Tree, error) {
 		return poollog.GetTree(store, poollog.GetVersion(store))
 	})
+	handleQuery(c, router, protocol.GetRebuiltTile, rebuildTile)
 	rpc.Handle(router, protocol.GetCheckpoint, c.checkpoints.getCheckpoint)
 	router.HandleRoute(http.MethodPost, protocol.GetCatalogChanges.Route, rpc.NewCallHandler(c.getChanges))
 }
