@@ -35,6 +35,16 @@ also being profiled, which added about a third in a later pair of runs.
 
 A sixth of the last row's storage time was garbage collection, for which the nodes now have a heap ballast. Its gain was not measured.
 
+On a quiet 32-core machine, three runs in turn, with the load runner and its proxies included:
+
+| Build | Idle cores | At 500 lab batches a minute: cores; p50 in ms |
+|---|---|---|
+| 0.6.0 | 0.77, 0.77, 0.79 | 1.50, 1.52, 1.47; 35.1, 35.3, 34.1 |
+| `52807837` | 0.41, 0.43, 0.44 | 1.22, 1.19, 1.22; 40.4, 40.0, 41.7 |
+
+**The target, a quarter of 0.6.0's cost, is missed:** that machine gives 55%. Wake-ups are cheaper there, so removing them gains less.
+The higher median predates these changes: in another three pairs, `1f2c5042` had 41.0, 39.7 and 42.3 ms, and `00f47210` had 39.4, 43.8 and 41.6.
+
 ## What stands in the way
 
 - **Five coordinators** tick 50 times a second and exchange heartbeats every 60 ms, which is their failure detection. Pebble adds an unaligned timer of 100 ms
