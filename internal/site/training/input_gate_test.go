@@ -236,6 +236,8 @@ func TestRefreshRefusesALargeFall(t *testing.T) {
 		{formatCounts(2000, 8000), "", ""},
 		{formatCounts(1800, 7000), "", ""},
 		{formatCounts(2000, 30_000), "", ""},
+		{formatCounts(4400, 5600), "", ""},
+		{formatCounts(6500, 3500), "", `3500 patients have the class "0"`},
 		{formatCohort("id,x,y", "#,5,5,1", "#,5,0"), "", `0 patients have the class "1" of "y", and the previous fit had about`},
 		{formatCounts(400, 10_000), "", `columns: {y: {min_patients: {"1": 0}}}`},
 		{formatCounts(400, 10_000), `columns: {y: {min_patients: {"1": 0}}}`, ""},

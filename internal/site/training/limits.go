@@ -27,7 +27,9 @@ const (
 	explicitLogOdds = 3
 	// A refresh must keep minKeptPercent of the previous fit's patients and of each class, less fallLogOdds.
 	minKeptPercent = 75
-	fallLogOdds    = 4
+	// minKeptMajorityPercent applies to a class of most patients, which shrinks whenever an outcome becomes common.
+	minKeptMajorityPercent = 60
+	fallLogOdds            = 4
 	// minKeptSharePercent applies to a generator's shares. It is lower, because those are of rows and not of patients.
 	minKeptSharePercent = 50
 	// minPresentSharePercent is lower still, because a generator's noise fills cells of a rare column.
@@ -263,6 +265,8 @@ func (c *InputCheck) listClassFallLimits(outcome string, class records.ClassLoss
 	count, previousCount := int64(c.input.PatientCount), c.previous.CountsByOutcome[outcome][class.Name]
 	if minCount = c.previous.computeFloor(previousCount); c.previous.hasOnlyShares {
 		minCount = previousCount * minKeptSharePercent / 100
+	} else if 2*previousCount > c.previous.PatientCount {
+		minCount = minCount * minKeptMajorityPercent / minKeptPercent
 	}
 	if minCount <= 0 {
 		return nil
