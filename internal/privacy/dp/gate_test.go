@@ -69,3 +69,14 @@ func TestGatedFitPaysForEveryDraw(t *testing.T) {
 	_, err := NewGatedAccountant(cost, GateDraws{scale: 400})
 	require.ErrorContains(t, err, "400 input checks since the last fit; fit once with --epsilon 2,")
 }
+
+func TestEveryFitCanPayForItsOwnDraw(t *testing.T) {
+	for _, epsilon := range []float64{1e-6, 0.001, 0.1, 1, 10, 100, 1e6} {
+		for _, delta := range []float64{1e-12, 1e-9, 1e-5, 0.1} {
+			cost, err := budget.New(epsilon, delta)
+			require.NoError(t, err)
+			_, err = NewGatedAccountant(cost, GateDraws{NewGate(cost).Scale: 1})
+			require.NoError(t, err, cost)
+		}
+	}
+}
