@@ -154,9 +154,8 @@ func (c *call) receiveData(data []byte, isPooled bool) error {
 	}
 	if c.remainingSize == 0 {
 		c.endBody()
-	} else if c.receiveCredit == 0 {
-		c.startPendingHandler()
 	}
+	c.startPendingHandler()
 	c.changed.Broadcast()
 	return nil
 }

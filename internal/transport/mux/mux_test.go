@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"net/http/httptrace"
 	"net/textproto"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -25,7 +26,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/link"
 )
 
-// testServer has one client, which is trusted if the name of the test contains "Node".
+// testServer has one client. It is trusted if the name of the test contains "Node", and has no name for "Anonymous".
 type testServer struct {
 	*Transport
 	url       string
@@ -55,6 +56,9 @@ func startServer(t testing.TB, isMultiplexed bool, handler http.HandlerFunc) *te
 	server.Config.ReadTimeout, server.Config.WriteTimeout, server.Config.IdleTimeout = time.Hour, time.Hour, time.Hour
 	if isMultiplexed {
 		server.TLS = ConfigureServer(server.Config, new(tls.Config), func(*tls.ConnectionState) Caller {
+			if strings.Contains(t.Name(), "Anonymous") {
+				return Caller{}
+			}
 			return Caller{Name: t.Name(), IsTrusted: strings.Contains(t.Name(), "Node")}
 		})
 	}
@@ -378,6 +382,51 @@ func TestCanceledCallsCountUntilTheirHandlersReturn(t *testing.T) {
 	require.EqualValues(t, fairCallCount, binary.BigEndian.Uint32(answer[1:]))
 	require.True(t, untrustedCalls.addCall(Caller{Name: "other"}))
 	untrustedCalls.removeCall(Caller{Name: "other"})
+}
+
+func TestCallerThatFillsTheCapacityLeavesOthersTheirShare(t *testing.T) {
+	counter := &callCounter{capacity: 1000, counts: map[string]int{}}
+	countAdmitted := func(name string) (count int) {
+		for counter.addCall(Caller{Name: name}) {
+			count++
+		}
+		return count
+	}
+	require.Equal(t, 1000, countAdmitted("first"))
+	require.Equal(t, 500, countAdmitted("second"))
+	require.Equal(t, 333, countAdmitted("third"))
+}
+
+func TestAnonymousCallerIsDisconnected(t *testing.T) {
+	server := startServer(t, true, echoBody)
+	_, err := server.post(t.Context(), "/", nil)
+	require.Error(t, err)
+}
+
+// A revoked key still has a node's role, and only the handler refuses it.
+func TestIncompleteBodiesOfANodeReachTheirHandlers(t *testing.T) {
+	const callCount = 10
+	started := make(chan struct{}, callCount)
+	server := startServer(t, true, func(http.ResponseWriter, *http.Request) { started <- struct{}{} })
+	output := new(frames)
+	for id := range uint32(callCount) {
+		output.appendHead(id, &head{contentLength: bulkWindow, requestWindow: bulkWindow, target: "/"})
+	}
+	require.NoError(t, output.appendData(callCount-1, strings.NewReader("1"), 1))
+	_, err := server.dialRaw(t).Write(output.bytes)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return len(started) == callCount }, 10*time.Second, time.Millisecond)
+}
+
+// Their calls then stay counted, so the limit on calls bounds the memory of a caller that never reads.
+func TestResponsesWithoutABodyWaitForQueueSpace(t *testing.T) {
+	s := &serverSession{}
+	s.calls, s.role, s.queuedSize, s.writeTime = map[uint32]*call{}, s, fullQueueSize, time.Now()
+	deadline := time.Now().Add(50 * time.Millisecond)
+	writer := &responseWriter{call: s.addCall(1), header: http.Header{}, deadline: deadline}
+	writer.WriteHeader(http.StatusTemporaryRedirect)
+	require.ErrorIs(t, writer.sendData(nil, true), os.ErrDeadlineExceeded)
+	require.Empty(t, s.queue)
 }
 
 func FuzzParseHead(f *testing.F) {

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// Above maxCallCount calls of untrusted callers in the process, each may have only fairCallCount.
+	// Above maxCallCount calls of untrusted callers in the process, each may have only an equal share of that number,
+	// and at least fairCallCount.
 	maxCallCount  = 32768
 	fairCallCount = 16
 	// drainTimeout lets a client read the last responses and close first, because a reset could discard them.
@@ -24,7 +25,8 @@ const (
 
 // Caller describes the other end of a connection.
 type Caller struct {
-	// Name groups the connections whose calls count together.
+	// Name groups the connections whose calls count together. A caller without one is disconnected: it has HTTP/1.1,
+	// where it holds less memory for each connection, and for less time.
 	Name string
 	// IsTrusted must equal the caller's Transport.IsTrusted. It removes the limits on calls and on unread bodies.
 	IsTrusted bool
@@ -40,7 +42,10 @@ func ConfigureServer(server *http.Server, config *tls.Config, identify func(*tls
 			ctx := handler.(interface{ BaseContext() context.Context }).BaseContext()
 			s := &serverSession{server: server, remoteAddress: connection.RemoteAddr().String()}
 			s.initialize(ctx, connection, s)
-			s.caller = identify(&s.state)
+			defer s.cancel(errClosed)
+			if s.caller = identify(&s.state); s.caller.Name == "" {
+				return
+			}
 			s.ctx = context.WithValue(s.ctx, connectionKey{}, s.ctx)
 			defer context.AfterFunc(ctx, s.drainCalls)()
 			s.run(server.IdleTimeout)
@@ -90,7 +95,7 @@ func (c *callCounter) addCall(caller Caller) (isAdmitted bool) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.totalCount >= c.capacity && c.counts[caller.Name] >= fairCallCount {
+	if c.totalCount >= c.capacity && c.counts[caller.Name] >= max(fairCallCount, c.capacity/max(1, len(c.counts))) {
 		return false
 	}
 	c.totalCount++
@@ -116,6 +121,8 @@ type serverSession struct {
 	caller        Caller
 	remoteAddress string
 	handlers      sync.WaitGroup
+	// newestCall is the only call whose handler may be pending.
+	newestCall *call
 }
 
 // drainCalls closes the connection after the handlers, whose contexts have ended, have answered.
@@ -165,7 +172,12 @@ func (s *serverSession) handleHead(id uint32, h *head) error {
 	writer := &responseWriter{call: c, header: http.Header{}, deadline: now.Add(s.server.WriteTimeout)}
 	s.handlers.Add(1)
 	c.startHandler = func() { s.serveCall(writer, request) }
-	// A node's body is on its way, and the handler would only wake to wait for it. Another caller could withhold it.
+	// A node's first data follows its head, and the handler would only wake to wait for it. The next head or data ends
+	// that delay, because only a handler refuses a revoked key, and times out.
+	if s.newestCall != nil {
+		s.newestCall.startPendingHandler()
+	}
+	s.newestCall = c
 	if !s.caller.IsTrusted || c.isBodyEnded || h.requestWindow == 0 {
 		c.startPendingHandler()
 	}
@@ -263,10 +275,12 @@ func (w *responseWriter) sendData(data []byte, isLast bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for isFirst := true; w.err == nil && c.err == nil && (isFirst || len(data) > 0); isFirst = false {
-		if len(data) > 0 {
-			if err := c.waitToSend(w.deadline, c.canSendData); err != nil {
-				return err
-			}
+		isReady := c.canSendData
+		if len(data) == 0 {
+			isReady = func() bool { return w.isHeadSent || c.hasQueueSpace() }
+		}
+		if err := c.waitToSend(w.deadline, isReady); err != nil {
+			return err
 		}
 		output := getFrames()
 		if !w.isHeadSent {

@@ -59,9 +59,9 @@ func newTransport(identity *pki.Identity, config *tls.Config) *transport {
 	return t
 }
 
-// roundTrip multiplexes each request that has a body in memory.
+// roundTrip multiplexes each request that has a body in memory. A server refuses that to a member that has yet to join.
 func (t *transport) roundTrip(request *http.Request) (*http.Response, error) {
-	if t.mux != nil && request.GetBody != nil {
+	if t.mux != nil && request.GetBody != nil && t.dialer.Identity.HasValidCertificate() {
 		if response, err := t.mux.RoundTrip(request); !errors.Is(err, mux.ErrUnsupported) {
 			return response, err
 		}
