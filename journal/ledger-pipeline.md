@@ -12,6 +12,11 @@ of 32 AMD EPYC processors without AVX-512, of which the benchmark had 8. The mac
 |---|---|---|
 | 1. Decoded panels, a count of inactive validators, prefetched keys, one cache | 441, 379, 409 | 220, 191, 220 |
 | 2. Commits on another goroutine, joined encodings, a presized overlay | 225, 224, 176 | 163, 164, 138 |
+| **All, against 0.6.0:** also no sorting of changes, one write of the trail's head, and no repeated scores | 396, 372, 321 | **146, 96, 110** |
+| The same with 2,000 sites (`-apply-sites 2000`) | Not run | 121, 130, 150 |
+
+The bar of 150 is met, and the goal of 100 is not. The process's CPU time fell from 1,790 to 2,140 µs a release to 920 to 1,160. In the last two
+rows the benchmark deletes committed scores, as the leader now does.
 
 The shares below come from profiles on a busy machine, so they are rough.
 
@@ -28,7 +33,7 @@ not changed since the last eviction, and any goroutine may add what it has read.
 commit had started since, which under load is always. The update also reads its own writes there, so its batch needs no index.
 
 No format changed. `TestPrefetcherEqualsApply` compares results and states with the plain apply, across lost and refused commands,
-restarts, seals and replaced states. Seals take another 18 µs a release, which the benchmark now reports.
+restarts, seals and replaced states. Seals take another 15 to 24 µs a release, which the benchmark now reports.
 
 ## The commit path
 
