@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"io"
 	"net/http"
 	"slices"
@@ -98,6 +99,15 @@ func (e *exchange) listOrderedRequests() [][2]*orderedRequest {
 		request.Table = site.Table
 		return newOrderedRequest(protocol.SetTableMembership, request)
 	}
+	var altered map[string]any
+	require.NoError(e.t, json.Unmarshal([]byte(simulator.LabSchema().Document()), &altered))
+	addColumn := func(name string) *orderedRequest {
+		column := map[string]any{"name": name, "type": "float", "min": 0, "max": 1}
+		altered["columns"] = append(altered["columns"].([]any), column)
+		document, err := json.Marshal(altered)
+		require.NoError(e.t, err)
+		return newOrderedRequest(protocol.AlterTable, protocol.AlterTableRequest{Schema: string(document)})
+	}
 	storageNode := protocol.Node{Name: "added-storage", Address: "127.0.0.1:1"}
 	newCoordinator := func(name string) protocol.Node { return protocol.Node{Name: name, Address: "127.0.0.1:2"} }
 	return [][2]*orderedRequest{
@@ -129,6 +139,7 @@ func (e *exchange) listOrderedRequests() [][2]*orderedRequest {
 			newOrderedRequest(protocol.Recall, protocol.RecallRequest{RequestID: "1", Site: site.Name, Reason: "test"}),
 			setQuota(1 << 32),
 		},
+		{addColumn("first"), addColumn("second")},
 		{newOrderedRequest(protocol.ChangeKeys, e.newKeyIntroduction()), setQuota(1 << 33)},
 		{newOrderedRequest(protocol.AbandonFiles, []protocol.Attempt{}), setQuota(1 << 34)},
 	}

@@ -34,8 +34,8 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 	{
 		"committed scores not merged",
 		"../../panel/state.go",
-		"next.Scores = slices.Clone(s.Scores)",
-		"next.Scores = slices.Clone(set.Scores[:0])",
+		"*s = next",
+		"*s = next; s.Scores = added",
 	},
 	{
 		"validator scores again",
@@ -64,13 +64,13 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 	{
 		"prefetched with other keys",
 		"../../coordinator/ledger/prefetch.go",
-		" && prefetched.revision == GetRevision(tx)",
+		" && prepared.revision == GetRevision(tx)",
 		"",
 	},
 	{
 		"prefetched for other content",
 		"../../coordinator/ledger/signatures.go",
-		" && *tx.verifiedContent == contentDigest",
+		" && *tx.prepared.verifiedContent == contentDigest",
 		"",
 	},
 	{
