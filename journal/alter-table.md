@@ -46,6 +46,26 @@ decides the label, and has a slope of 0.8 on pulse. A third of the rows have a n
 | The others abstain, and are adjusted (**chosen**) | 0 | 33% | 0.79 | 1.35 | 0.15 | 0.02 |
 | The 5 holders alone | 0 | 34% | 0.79 | 1.35 | 0.18 | 0.08 |
 
+## On real processes
+
+One run on a shared, overloaded machine: 14 sites at c = 2, one of them release 0.6.0, each publishing 20,000 simulated lab
+rows about every 4 s. Revision 2 added a column and a value, and revision 3 a column, an outcome and a constraint. The
+leader was killed while revision 2 was opening, and again just before the second alteration.
+
+| Revision | Sites at the end | Accepted | Rejected or failed |
+|---|---|---|---|
+| 1 | 2 | 374 (73 from release 0.6.0) | 0 |
+| 2 | 2 | 398 | 0 |
+| 3 | 10 | 245 | 0 |
+
+A version pinned at each revision gave the same digests afterwards in both views: all files through `pool pull`, and
+samples through the gateway, Delta Sharing and Python. The reader of 0.6.0 got the first one byte for byte, and was told to
+upgrade for the others. The last view had the new value in 2.5% of its rows (real 3.0%), and the new outcome in 5.4% and
+32% of the label's two classes (real 5.0% and 35%). The fits that changed the view's revision repeat every vote, and took
+20 s or more, during which readers got the earlier model.
+
+A table of scans with 8 sites gained a class in the same way. `test/e2e/alter_test.go` is the small version of the first run.
+
 ## Options that were not built
 
 | Option | Why not |

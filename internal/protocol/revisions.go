@@ -140,6 +140,6 @@ type RevisionStatus struct {
 	IsCalibrated        bool     `json:"is_calibrated"`
 	Validators          []string `json:"validators"`
 	CalibratedSiteCount int      `json:"calibrated_site_count"`
-	// OpeningSiteCount is the CalibratedSiteCount from which it does.
+	// OpeningSiteCount is the number of sites that must train on it first.
 	OpeningSiteCount int `json:"opening_site_count"`
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -87,17 +88,15 @@ func (c RegisterModel) checkRevision(store kv.Reader, sources []*protocol.Entry)
 }
 
 func listRevisionStatuses(store kv.Reader, table *protocol.Table) (statuses []protocol.RevisionStatus) {
+	firstSiteCount := len(listCalibrations(store, table.Name, protocol.FirstRevision))
+	openingSiteCount := protocol.GetOpeningSiteCount(firstSiteCount, getMembership(store, table.Name).ColluderCount)
 	for index, revision := range table.ListRevisions()[1:] {
 		statuses = append(statuses, protocol.RevisionStatus{
 			Revision: revision, IsCalibrated: table.LaterRevisions[index].IsCalibrated,
 			Validators:          listValidators(store, table.Name, revision),
 			CalibratedSiteCount: len(listCalibrations(store, table.Name, revision)),
-			OpeningSiteCount: protocol.GetOpeningSiteCount(
-				len(
-					listCalibrations(store, table.Name, protocol.FirstRevision),
-				),
-				getMembership(store, table.Name).ColluderCount,
-			),
+			// A calibration batch needs a panel too.
+			OpeningSiteCount: max(openingSiteCount, panel.MinScoreCount+1),
 		})
 	}
 	return statuses
