@@ -138,3 +138,13 @@ Those generators' scores were 1.3 to 4.3, against about 6. None of 200 batches p
 
 Calibration panels apply no [exemptions](table-screen-exemptions.md), so an effect that every site has still raises the threshold of `label_range`, as in 0.6.0: to 671 for a code that
 decides an outcome in 5%. Scoring a calibration batch under its own effects would keep it at the floor. That needs the effects in the assignment, and is not built.
+
+## Limits and known issues
+
+A review restored three expected failures that had become limits, because nothing proves that they cannot be fixed.
+
+| Case | Why it is no limit |
+|---|---|
+| A trigger in 0.1% of rows, or in 60 rows of a common outcome; flips among many classes | 20 pure rows at a prevalence of 10% are 46 nats, and a search of 10⁸ subgroups explains 18. The rest is this generator's noise and these checks' margins. Flips of two classes seemed as hard until `label_floor`. |
+| `range_backdoor` | The cause is histogram noise in a range without records. Of 26 seeds at one site, the last passed 5 of 8 batches. |
+| Swapped textures in a scan table | [Statistics for them](texture-descriptors.md#swapped-classes) would cost budget, which is a trade-off. |
