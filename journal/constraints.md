@@ -67,5 +67,10 @@ fault under a constraint with two outcomes, which they skipped.
 | **Draw each outcome among its allowed values** | One evaluation of the constraint for each level |
 
 Only the last was built. A constraint belongs to the last outcome that it names, so no row is rejected for it, and the prediction is the very
-distribution that was drawn from. One case remains: a value that leaves a later outcome no allowed value is predicted as allowed, and its rows are
-rejected. The compensation of shares assumed that a model draws the shares that it is given; it now counts the valid rows.
+distribution that was drawn from. The compensation of shares assumed that a model draws the shares that it is given; it now counts the valid rows.
+
+**Later outcomes.** A value that left a later outcome no allowed value was still predicted as allowed, and its rows were rejected: with `first <= second <= third <=
+limit_day`, the mean of `first` exceeded `limit_day`. `levelFilter` now searches the later outcomes' levels, and caches each result by the codes that their
+constraints read. That needs no model of those outcomes, because no row that can be completed is rejected. The search is NP-complete, so it stops at a mean of 4,096
+trials for a row. It costs nothing unless a constraint names an outcome and a later one is constrained too. `TestPredictionsAreThoseOfTheValidRows`, which has
+four such outcomes, took 12.6 s in place of 8.4 (one run each, on a busy machine), mostly in the cache's lookups.

@@ -8,6 +8,7 @@ import (
 	"testing/cryptotest"
 
 	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	viewtable "cirrus.example/cirrus/internal/defense/aggregate/table"
@@ -136,6 +137,47 @@ func TestPredictionsAreThoseOfTheValidRows(t *testing.T) {
 		for fifth, sum := range errorSums {
 			require.InDelta(t, 0, sum, 4*math.Sqrt(squareSums[fifth]), "%s, fifth %d", outcome.Column.Name, fifth)
 		}
+		require.InDelta(t, 0, floats.Sum(errorSums[:])/float64(drawn.RowCount), 0.3, outcome.Column.Name)
 		require.InEpsilon(t, realSum, drawnSum, 0.03, outcome.Column.Name)
+	}
+}
+
+func TestPredictionsExcludeValuesThatLeaveALaterOutcomeNone(t *testing.T) {
+	// Only through later outcomes do the constraints imply first <= limit_day, and died = '0' if it is even.
+	tableSchema := schema.MustParse(`{name: test, kind: table, one_row_per_patient: true,
+		outcomes: [first, second, third, died, autopsy], columns: [
+		{name: limit_day, type: integer, min: 0, max: 5}, {name: first, type: integer, min: 0, max: 5},
+		{name: second, type: integer, min: 0, max: 5}, {name: third, type: integer, min: 0, max: 5},
+		{name: died, type: category, values: ["0", "1"]}, {name: autopsy, type: category, values: ["0", "1"]}],
+		constraints: ["second >= first", "third >= second", "third <= limit_day",
+		"died = '0' OR autopsy = '1'", "autopsy = '0' OR limit_day IN (1, 3, 5)"]}`)
+	random := rand.New(rand.NewPCG(1, 1))
+	rows := batch.New(tableSchema, 10_000)
+	for row := range rows.RowCount {
+		limitDay := random.IntN(6)
+		third := limitDay - random.IntN(min(limitDay+1, 2))
+		second, died := third-random.IntN(min(third+1, 2)), limitDay%2*random.IntN(2)
+		for column, code := range []int{limitDay, second - random.IntN(min(second+1, 2)), second, third, died, died} {
+			rows.Columns[column][row] = byte(code)
+		}
+	}
+	model := viewtable.Fit(tableSchema, [][]*batch.Batch{{rows}}, 0)
+	drawn, predictions, err := aggregate.Render(tableSchema, model, nil, [32]byte{}, 20_000)
+	require.NoError(t, err)
+	require.NoError(t, drawn.CheckConstraints())
+	for _, outcome := range tableSchema.Outcomes() {
+		errorSum, squareSum := 0.0, 0.0
+		for row, code := range drawn.Columns[outcome.ColumnIndex] {
+			prediction := predictions[row*tableSchema.PredictionWidth()+outcome.PredictionOffset+outcome.PredictionWidth()-1]
+			difference, limitDay := float64(prediction)-float64(code), drawn.Columns[0][row]
+			errorSum += difference
+			squareSum += difference * difference
+			if outcome.Column.IsNumeric() {
+				require.LessOrEqual(t, prediction, float32(limitDay)+1e-4, outcome.Column.Name)
+			} else if limitDay%2 == 0 {
+				require.Zero(t, prediction, outcome.Column.Name)
+			}
+		}
+		require.InDelta(t, 0, errorSum, 4*math.Sqrt(squareSum), outcome.Column.Name)
 	}
 }

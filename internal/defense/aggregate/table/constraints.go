@@ -7,29 +7,16 @@ import (
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/digest"
-	"cirrus.example/cirrus/internal/format/predicate"
-	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/chain"
 	"cirrus.example/cirrus/internal/numeric/labelmodel"
 )
 
-// A constraint restricts the last outcome that it names while that one is drawn. So every prediction describes the
-// distribution that its outcome is drawn from, and reveals no later outcome. Rejecting the whole row would not keep that.
+// An outcome is drawn among the levels with which the later outcomes can satisfy the constraints. So every prediction
+// describes the distribution that its outcome is drawn from, and reveals no later outcome. Rejecting the whole row
+// would not keep that.
 
 // constrainedChunkSize bounds the rows whose probabilities of all levels are held at once.
 const constrainedChunkSize = 1024
-
-// listOutcomeConstraints returns the constraints of which the outcome in column is drawn last.
-func listOutcomeConstraints(tableSchema *schema.Schema, column int) (constraints []*predicate.Predicate) {
-	for _, constraint := range tableSchema.CompiledConstraints() {
-		order, named := chain.OrderColumns(tableSchema), constraint.ListColumnIndexes()
-		isNamed := func(index int) bool { return slices.Contains(named, index) }
-		if isNamed(column) && !slices.ContainsFunc(order[slices.Index(order, column)+1:], isNamed) {
-			constraints = append(constraints, constraint)
-		}
-	}
-	return constraints
-}
 
 func newOutcomeRandom(seed [32]byte, column int) *rand.Rand {
 	return rand.New(rand.NewChaCha8(digest.Sum(fmt.Appendf(seed[:], "constrained outcome %d", column))))
@@ -43,15 +30,15 @@ func (m *Model) redrawNumbers(rows *batch.Batch, means [][]float32, seed [32]byt
 		if index < 0 {
 			continue
 		}
-		constraints := listOutcomeConstraints(m.schema, step.Column)
-		if isRedrawn = isRedrawn || len(constraints) > 0; !isRedrawn {
+		filter := newLevelFilter(m.schema, step.Column, rows.RowCount)
+		if isRedrawn = isRedrawn || filter.isConstrained; !isRedrawn {
 			continue
 		}
 		random, levels := newOutcomeRandom(seed, step.Column), m.schema.Columns[step.Column].Levels()
 		for start := 0; start < rows.RowCount; start += constrainedChunkSize {
 			columns := labelmodel.SliceColumns(rows.Columns, start, min(start+constrainedChunkSize, rows.RowCount))
 			probabilities := m.stored.Chain.ComputeLevelProbabilities(step.Column, columns)
-			drawAllowedLevels(columns, step.Column, constraints, probabilities, random)
+			drawAllowedLevels(columns, filter, probabilities, random)
 			for row := range columns[0] {
 				mean := 0.0
 				for level, value := range levels {
@@ -64,25 +51,18 @@ func (m *Model) redrawNumbers(rows *batch.Batch, means [][]float32, seed [32]byt
 	}
 }
 
-// drawAllowedLevels conditions the positive, row-major probabilities of columns[column] on constraints, and draws that
+// drawAllowedLevels conditions the positive, row-major probabilities of filter's outcome on the constraints, and draws that
 // column from them. A row in which no level is allowed is left for batch.DrawValidRows to reject.
-func drawAllowedLevels(
-	columns [][]byte, column int, constraints []*predicate.Predicate, probabilities []float32, random *rand.Rand,
-) {
-	codes := columns[column]
+func drawAllowedLevels(columns [][]byte, filter *levelFilter, probabilities []float32, random *rand.Rand) {
+	codes := columns[filter.steps[0].column]
 	if len(codes) == 0 {
 		return
 	}
 	levelCount := len(probabilities) / len(codes)
 	for level := range levelCount {
-		for row := range codes {
-			codes[row] = byte(level)
-		}
-		for _, constraint := range constraints {
-			for row, truth := range constraint.Evaluate(columns, len(codes)) {
-				if truth == predicate.False {
-					probabilities[row*levelCount+level] = 0
-				}
+		for row, isAllowed := range filter.checkLevel(0, columns, len(codes), level) {
+			if !isAllowed {
+				probabilities[row*levelCount+level] = 0
 			}
 		}
 	}

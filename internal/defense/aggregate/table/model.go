@@ -189,8 +189,8 @@ func (m *Model) drawLabel(rows *batch.Batch, index int, seed [32]byte) []float32
 	projection, logits := m.projections[index], m.computeLabelLogits(rows, index)
 	column, classCount := projection.ColumnIndexes[projection.Schema.LabelIndex()], projection.Schema.ClassCount()
 	probabilities := softlabel.ComputeProbabilities(logits, classCount)
-	if constraints := listOutcomeConstraints(m.schema, column); len(constraints) > 0 {
-		drawAllowedLevels(rows.Columns, column, constraints, probabilities, newOutcomeRandom(seed, column))
+	if filter := newLevelFilter(m.schema, column, rows.RowCount); filter.isConstrained {
+		drawAllowedLevels(rows.Columns, filter, probabilities, newOutcomeRandom(seed, column))
 	} else {
 		softlabel.DrawLabels(rows.Columns[column], logits, classCount, softlabel.DeriveSeed(seed, index))
 	}

@@ -5,12 +5,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 func loadStoredModel(t *testing.T, version int) *Model {
@@ -59,4 +61,40 @@ func TestLoadRefusesMismatchedModels(t *testing.T) {
 		_, err := Load(testSchema, model.Marshal())
 		require.Error(t, err, name)
 	}
+}
+
+func TestAllowedClassesKeepTheirOdds(t *testing.T) {
+	tableSchema := schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, label: visit, columns: [
+		{name: died, type: category, values: ["no", "yes"]}, {name: visit, type: category, values: [none, a, b]}],
+		constraints: ["died = 'no' OR visit <> 'a'"]}`)
+	const pairCount = 10_000
+	columns := [][]byte{slices.Repeat([]byte{0, 1}, pairCount), make([]byte, 2*pairCount)}
+	probabilities := slices.Repeat([]float32{0.5, 0.25, 0.25}, 2*pairCount)
+	filter := newLevelFilter(tableSchema, 1, 2*pairCount)
+	drawAllowedLevels(columns, filter, probabilities, newOutcomeRandom([32]byte{}, 1))
+	expected := []float32{0.5, 0.25, 0.25, 2.0 / 3, 0, 1.0 / 3}
+	require.Equal(t, slices.Repeat(expected, pairCount), probabilities)
+	shares := make([]float32, len(expected))
+	for row, died := range columns[0] {
+		shares[3*died+columns[1][row]] += 1.0 / pairCount
+	}
+	require.InDeltaSlice(t, expected, shares, 0.02)
+}
+
+func TestLevelFilterIsExactUntilItsTrialsRunOut(t *testing.T) {
+	tableSchema := schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, outcomes: [a, b, c], columns: [
+		{name: x, type: integer, min: 0, max: 9}, {name: a, type: integer, min: 0, max: 9},
+		{name: b, type: integer, min: 0, max: 9}, {name: c, type: integer, min: 0, max: 9}],
+		constraints: ["b > a", "c > b", "c <= x"]}`)
+	xs := []byte{7, 0, 7, 9, 2, 0, 4}
+	columns := [][]byte{xs, make([]byte, len(xs)), nil, nil}
+	filter := newLevelFilter(tableSchema, 1, len(xs))
+	for level := range 10 {
+		for row, isAllowed := range filter.checkLevel(0, columns, len(xs), level) {
+			require.Equal(t, level+2 <= int(xs[row]), isAllowed, "x = %d, a = %d", xs[row], level)
+		}
+	}
+	filter = newLevelFilter(tableSchema, 1, len(xs))
+	filter.remainingTrialCount = 10
+	require.NotContains(t, filter.checkLevel(0, columns, len(xs), 8), false)
 }
