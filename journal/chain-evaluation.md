@@ -72,7 +72,9 @@ The figures of 0.6.0 are from an earlier study of the same split. With four outc
 - **Rules.** With three constraints on NHANES, none of 2 million rows breaks one. Pregnant patients are 2.8%, as in truth, but 1.3% at sites of 4,400, whose histograms have
   that much noise. `exit_month_mean` and the drawn months both average 227.90.
 - **Cox regression** gives 1.52 and 2.34 for a decade of age, against 2.53; 0.6.0 gave 1.44 and 2.19. Its intervals cover 0 and 4 of 8 true values. Deaths within a year are still
-  under half of the truth. Our guess is that the label's ten knots cannot show that every follow-up so short ends in death.
+  under half of the truth. It is not privacy noise: a view of 20,000 simulated real rows has 0.27% against 0.95%. It keeps the share of short follow-ups (0.98%), but
+  only 27% of them end in death, in place of all. The label's ten knots are 11% of the ranks apart, and this step is at 1%. With the constraint `died = '1' OR months > 12`,
+  that view has 0.96%. Knots in the tails were not tried: they change the votes and the colluders' bounds.
 
 ## Audits
 

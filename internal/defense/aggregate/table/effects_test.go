@@ -10,6 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -104,4 +105,34 @@ func TestViewKeepsWeakAndRareEffects(t *testing.T) {
 			require.Less(t, actual/logit, 1.1)
 		}
 	}
+}
+
+// No follow-up is censored within a year, so every row with at most 12 months is a death.
+func TestViewKeepsTheDeathsOfTheFirstYear(t *testing.T) {
+	tableSchema := schema.MustParse(`{name: test, kind: table, one_row_per_patient: true, label: died, columns: [
+		{name: age, type: integer, min: 20, max: 85}, {name: months, type: integer, min: 0, max: 250},
+		{name: died, type: category, values: ["0", "1"]}]}`)
+	random := rand.New(rand.NewPCG(1, 1))
+	rows := batch.New(tableSchema, 20_000)
+	for row := range rows.RowCount {
+		age, censoringMonth := random.IntN(66), float64(13+random.IntN(238))
+		deathMonth := random.ExpFloat64() / (2e-5 * math.Exp(0.08*float64(age)))
+		rows.Columns[0][row], rows.Columns[1][row] = byte(age), byte(min(deathMonth, censoringMonth))
+		if deathMonth < censoringMonth {
+			rows.Labels()[row] = 1
+		}
+	}
+	computeMortality := func(rows *batch.Batch, maxMonths byte) (share float64) {
+		for row, months := range rows.Columns[1] {
+			if months <= maxMonths {
+				share += float64(rows.Labels()[row]) / float64(rows.RowCount)
+			}
+		}
+		return share
+	}
+	drawn, _ := Fit(tableSchema, [][]*batch.Batch{{rows}}, 0).Render(nil, [32]byte{}, 100_000)
+	require.InEpsilon(t, computeMortality(rows, 250), computeMortality(drawn, 250), 0.05)
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.InEpsilon(t, computeMortality(rows, 12), computeMortality(drawn, 12), 0.2)
+	})
 }
