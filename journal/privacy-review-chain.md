@@ -79,3 +79,29 @@ column, and their votes and shares were computed as usual. Twelve columns of sim
 
 One of 48 attacks exceeded the card, with 0.50 against 0.47. So the figure is a fair estimate and, as the card says, no limit: it assumes
 colluders of typical rank, and fixed shares.
+
+## Second review, after indirect inference
+
+Another reviewer, who wrote none of the [new fit](chain-indirect-inference.md), derived these from the code. They replace the two gradient rows above. **No fault of
+privacy was found.**
+
+| Release | One patient's term | L2 bound, which is the declared one |
+|---|---|---|
+| Chain gradient, 4 times: 2% + 4% + 10% + 84% | At most *B* selected rows. The scale's new residual reads only its own row, and precedes the integer test. The mask and `measureFeatures` both read `IsPrimary`, and the halved curves are rounded to steps afterwards. | 1,023 · 64 · *B* = 65,472 *B* |
+| Label gradient, 6 times, from 99% of a model's share | Unchanged. `computeSigmas` and the steps use the same child accountant. | `normPerWeight` · *BW* |
+| Label errors, at most once, from the remaining 1% | Each row adds its integer weight to one of two cells. With priorities, the weights ⌊*BWp* / max(*B*, Σ*p*)⌋ still sum to at most *BW*, for any number of rows. The cell is decided by integer logits of the row's own codes, so it does not depend on the row's position in a slice, even if a sum wraps. | *BW*, if all rows share a cell |
+| The reference's three kinds of histogram | Unchanged. Its new constraints come from the schema. | *BW* |
+
+**Branches.** `chooseGain` skips its release by the model and synthetic rows alone, and then leaves the 1% unspent. The gain divides by the released row count.
+Only the one `sumGradients` of `releaseStatistic` takes real rows; `measureGap` takes synthetic ones, whose number follows the released count. Every loop has a fixed
+length or stops by released values, and a release's length depends only on the layout.
+
+**Textures.** `describeImage` reads one image and constants. Its values are clamped and encoded by the schema's fixed ranges, and the rows keep their order, patients
+and row bound. So an image changes only its own row. The exception precedes that: an image that several patients have omits the rows of all, which
+`docs/design/privacy.md` states.
+
+**The input check's draw.** A score that moves by 1 moves the log odds by 1/`Scale`, which is the range of the privacy loss, so 1 / (8 `Scale`²) is right. The
+scores themselves were not reviewed here.
+
+**Replay audit,** run again: no violation for the generator (1,230 releases), the reference or training. Chain gradients move by 0.997 to 0.999 of their sensitivity, label
+errors by more than 0.9, and the worst patient loses 0.92 of a generator's budget.

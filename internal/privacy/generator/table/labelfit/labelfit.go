@@ -1,7 +1,7 @@
 // Package labelfit fits a private logistic model of a table's label, by noisy Newton steps.
 //
-// Everything but the gradients comes from synthetic rows, at no cost in privacy: the features, their
-// whitening, the clipping norm, the starting point and the Hessian. See journal/site-label-model.md.
+// Everything but the gradients and a count of errors comes from synthetic rows, at no cost in privacy: the
+// features, their whitening, the clipping norm, the starting point and the Hessian. See journal/site-label-model.md.
 package labelfit
 
 import (
