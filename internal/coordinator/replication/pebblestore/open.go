@@ -40,10 +40,10 @@ func Open(directory string, onFatal func(error)) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock %s; stop the coordinator that uses it: %w", directory, err)
 	}
-	store, err := openDatabase(path, onFatal)
+	store, err := openDatabase(vfs.Default, path, onFatal)
 	if isCorruption(err) && !isUnsupportedVersion(err) {
 		if err = quarantineDatabase(path, err); err == nil {
-			store, err = openDatabase(path, onFatal)
+			store, err = openDatabase(vfs.Default, path, onFatal)
 		}
 	}
 	if err != nil {
@@ -53,12 +53,12 @@ func Open(directory string, onFatal func(error)) (*Store, error) {
 	return store, nil
 }
 
-func openDatabase(path string, onFatal func(error)) (*Store, error) {
+func openDatabase(files vfs.FS, path string, onFatal func(error)) (*Store, error) {
 	if _, err := os.Stat(filepath.Join(path, corruptionMarker)); err == nil {
 		return nil, errors.New("an earlier run detected corruption")
 	}
 	monitor := &monitor{path: path, onFatal: onFatal}
-	database, err := pebble.Open(path, makeOptions(monitor))
+	database, err := pebble.Open(path, makeOptions(files, monitor))
 	if err != nil {
 		return nil, err
 	}
@@ -73,9 +73,9 @@ func openDatabase(path string, onFatal func(error)) (*Store, error) {
 	return store, nil
 }
 
-func makeOptions(monitor *monitor) *pebble.Options {
+func makeOptions(files vfs.FS, monitor *monitor) *pebble.Options {
 	options := &pebble.Options{
-		FS:                         &pebblekv.RetryingFS{FS: vfs.Default},
+		FS:                         &pebblekv.RetryingFS{FS: files},
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		CacheSize:                  cacheSize,
 		MemTableSize:               memTableSize,

@@ -54,7 +54,7 @@ func (s *Store) verifyTable(ctx context.Context, path string, limiter *rate.Limi
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	options := makeOptions(s.monitor)
+	options := makeOptions(vfs.Default, s.monitor)
 	options.EnsureDefaults()
 	reader, err := sstable.NewReader(ctx, readable, options.MakeReaderOptions())
 	if err != nil {

@@ -152,8 +152,10 @@ func (r prefetchReader) Get(key []byte) []byte {
 }
 
 // Close closes the database. Every snapshot must be closed first.
-func (s *Store) Close() error {
+func (s *Store) Close() error { return errors.Join(s.closeDatabase(), s.lock.Close()) }
+
+func (s *Store) closeDatabase() error {
 	close(s.tasks)
 	s.committer.Wait()
-	return errors.Join(s.database.Close(), s.lock.Close())
+	return s.database.Close()
 }

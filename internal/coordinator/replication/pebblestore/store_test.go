@@ -6,8 +6,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
@@ -94,6 +97,42 @@ func TestTornOrCorruptFileLeavesAPrefixOfTheUpdates(t *testing.T) {
 	)
 	require.Equal(t, updateCount-1, countUpdates(t, torn))
 	require.Equal(t, updateCount, countUpdates(t, source))
+}
+
+// As in a replica, one goroutine syncs while another updates.
+func TestPowerCutKeepsEveryUpdateThatPrecededASync(t *testing.T) {
+	openOn := func(files vfs.FS) *Store {
+		store, err := openDatabase(files, "/", func(error) {})
+		require.NoError(t, err)
+		return store
+	}
+	files := vfs.NewCrashableMem()
+	store := openOn(files)
+	var returnedCount atomic.Int64
+	go func() {
+		for index := range 5000 {
+			store.Update(false, func(transaction core.Transaction) { transaction.Set(makePair(index)) })
+			returnedCount.Add(1)
+		}
+	}()
+	filesBySyncedCount := map[int]vfs.FS{}
+	for syncedCount := 0; syncedCount < 5000; {
+		syncedCount = int(returnedCount.Load())
+		store.Sync()
+		filesBySyncedCount[syncedCount] = files.CrashClone(vfs.CrashCloneCfg{})
+		for int(returnedCount.Load()) < min(syncedCount+250, 5000) {
+			runtime.Gosched()
+		}
+	}
+	require.NoError(t, store.closeDatabase())
+	for syncedCount, remaining := range filesBySyncedCount {
+		recovered := openOn(remaining)
+		for index := range syncedCount {
+			key, _ := makePair(index)
+			require.NotNil(t, recovered.Get(key), "update %d of %d synced ones", index, syncedCount)
+		}
+		require.NoError(t, recovered.closeDatabase())
+	}
 }
 
 func TestCorruptionFoundByAReadIsQuarantinedAtTheNextOpen(t *testing.T) {
