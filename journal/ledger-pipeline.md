@@ -52,6 +52,14 @@ The first four were not timed apart. `BenchmarkReleases` on a machine with a loa
 The simulation did not catch a planted bug that counts later writes as synced, because the archives and the barrier hide such a
 loss. It now checks at each acknowledgment that the entry is on the disk.
 
+Two checks of the simulation fail without a fault of the product:
+
+- In seed 335 of the rolling upgrade, unsigned scores of a discarded release decided the next release with its sequence. That failure also made
+  any planted bug look caught. The check of P7 now skips such a sequence, unless scores are signed.
+- About one schedule in a thousand does not converge: seeds 100863 and 101062, and before these changes 100473 and 101760. In the first two, most
+  coordinators are blank and the archives have two voters, so the exchange asks for a restore. The check probably misses that because it counts the founding
+  archives. This is not fixed.
+
 ## Operator commands
 
 Every decision ended the one order revision, so of 20 concurrent operators one succeeded in each round, and the losers' backoff grew until

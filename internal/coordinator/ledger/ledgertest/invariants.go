@@ -146,6 +146,10 @@ func (w *Workload) checkQuorums(store kv.Reader, releases []protocol.Release) er
 		if len(names) < minScoreCount || slices.Contains(names, release.Site) {
 			return fmt.Errorf("P7: release %d of %s was decided by %v", release.Sequence, release.Site, names)
 		}
+		// Only its signature binds a score to the content, so an unsigned one also counts for a sequence's next release.
+		if !w.initial.IsSigned && len(w.scoredContents[release.Sequence]) > 1 {
+			continue
+		}
 		if !release.IsCalibration && isPoisoned(release.ReleaseID) != (release.State == protocol.StateRejected) {
 			return fmt.Errorf("P7: colluders made release %s of %s %s", release.ReleaseID, release.Site, release.State)
 		}

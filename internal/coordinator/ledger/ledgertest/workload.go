@@ -44,6 +44,9 @@ type Workload struct {
 	tiles      Tiles
 	sealRandom *rand.Rand
 
+	// scoredContents holds, by sequence, the releases for which scores were drawn. An epoch change can reuse a sequence.
+	scoredContents map[uint64]map[digest.Digest]bool
+
 	// The invariants compare each store with what any earlier store showed.
 	seenEntries  []string
 	seenReleases []protocol.Release
@@ -77,6 +80,7 @@ func newWorkload(seed uint64, initial *Ledger, siteCount int) *Workload {
 	return &Workload{
 		random: rand.New(rand.NewPCG(seed, 0)), blockRandom: rand.New(rand.NewPCG(seed, 1)),
 		initial: initial, directory: ledger.GetDirectory(initial), siteCount: siteCount,
+		scoredContents: map[uint64]map[digest.Digest]bool{},
 	}
 }
 
@@ -251,6 +255,10 @@ func (w *Workload) drawScores(store kv.Reader) func() []byte {
 		return w.drawRegistration()
 	}
 	state := &states[w.random.IntN(len(states))]
+	if w.scoredContents[state.Sequence] == nil {
+		w.scoredContents[state.Sequence] = map[digest.Digest]bool{}
+	}
+	w.scoredContents[state.Sequence][state.Manifest.ContentDigest] = true
 	validatorCount := state.GetRules().ValidatorCount
 	command := ledger.RecordScores{
 		Sequence:     state.Sequence,
