@@ -434,3 +434,42 @@ func TestRefusedRepeatReturnsTheFirstOutcomeAndSaysSo(t *testing.T) {
 		require.Equal(t, code, protocol.GetCode(err))
 	}
 }
+
+// recordingExchange acknowledges every upload, and keeps its release ID.
+type recordingExchange struct {
+	publishExchange
+	releaseIDs []string
+}
+
+func (e *recordingExchange) UploadBatch(
+	_ context.Context, manifest protocol.Manifest, _ batch.Upload,
+) (protocol.Release, error) {
+	e.releaseIDs = append(e.releaseIDs, manifest.ReleaseID)
+	return protocol.Release{Manifest: manifest}, nil
+}
+
+func TestScheduleWaitsForAGeneratorAndPublishesOnceInEachPeriod(t *testing.T) {
+	for _, text := range []string{"labs", "=1m", "labs=999ms", "labs=daily"} {
+		_, err := ParseSchedule(text)
+		require.ErrorContains(t, err, "expected TABLE=INTERVAL", text)
+	}
+	schedule, err := ParseSchedule("labs=1m")
+	require.NoError(t, err)
+	exchange := &recordingExchange{}
+	p := newTestPublisher(t, exchange, nil)
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now() // The bubble starts at midnight.
+		ctx, cancel := context.WithTimeout(t.Context(), 210*time.Second)
+		defer cancel()
+		time.AfterFunc(90*time.Second, func() {
+			p.generators.active.Store(getTableRevision(testGenerator), testGenerator)
+		})
+		p.runSchedule(ctx, schedule)
+		var expected []string
+		for period := range time.Duration(3) {
+			expected = append(expected, schedule.getReleaseID(start.Add((period+1)*time.Minute)))
+		}
+		require.Equal(t, expected, exchange.releaseIDs)
+		require.Len(t, slices.Compact(expected), 3)
+	})
+}

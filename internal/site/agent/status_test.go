@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -88,4 +89,24 @@ func TestStatusWarnsWhileARestoredExchangeLacksTheCharges(t *testing.T) {
 	status.checkSanctions(protocol.Account{RestoreID: 1})
 	require.Len(t, status.Findings, 1)
 	require.Equal(t, LevelWarning, status.Findings[0].Level)
+}
+
+func TestStatusOfAStoppedSiteNamesEachFailure(t *testing.T) {
+	cluster := coordinatortest.Start(t, 1, 1)
+	directory := t.TempDir()
+	require.NoError(t, JoinAlliance(t.Context(), directory, cluster.InviteMember("site", protocol.RoleSite)))
+	site, err := state.Open(directory)
+	require.NoError(t, err)
+	levelsBySubject := map[string]Level{}
+	for _, finding := range GetStatus(t.Context(), site, StatusRequest{ReleaseID: "unknown"}).Findings {
+		levelsBySubject[finding.Subject] = finding.Level
+	}
+	require.Subset(t, levelsBySubject, map[string]Level{
+		"process": LevelFailure, "local budget": LevelOK, "certificate": LevelOK, "exchange budget": LevelOK,
+		"storage nodes": LevelFailure, // The cluster runs only their archives.
+	})
+
+	var status Status
+	status.checkCertificate(time.Now().Add(-time.Second))
+	require.True(t, status.HasFailure())
 }

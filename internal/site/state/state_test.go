@@ -259,3 +259,31 @@ func TestExchangeCannotChangeWhatASiteTrainsOn(t *testing.T) {
 	_, err = site.LoadApprovedSchema("visits")
 	require.ErrorContains(t, err, "not the schema that this site approved")
 }
+
+func TestMembershipIsCachedForEachTable(t *testing.T) {
+	site := createSite(t)
+	require.NoError(t, site.SaveSchema(simulator.LabSchema()))
+	for _, isMember := range []bool{true, false, false, true} {
+		require.NoError(t, site.SaveMembership("labs", isMember))
+		require.Equal(t, isMember, site.CheckMembership("labs") == nil)
+		require.NoError(t, site.CheckMembership("scans"))
+	}
+}
+
+func TestTrainingLockCoversOneTable(t *testing.T) {
+	site := createSite(t)
+	require.NoError(t, site.SaveSchema(simulator.LabSchema()))
+	isLocked := func(table string) bool {
+		lock := site.NewLock(schemaDirectory, table+".lock")
+		isAcquired, err := lock.TryLock()
+		require.NoError(t, errors.Join(err, lock.Unlock()))
+		return !isAcquired
+	}
+	unlock, err := site.LockTraining("labs")
+	require.NoError(t, err)
+	require.True(t, isLocked("labs"))
+	require.False(t, isLocked("scans"))
+	unlock()
+	unlock()
+	require.False(t, isLocked("labs"))
+}
