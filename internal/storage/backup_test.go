@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,8 +21,10 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/restore"
 	"cirrus.example/cirrus/internal/coordinator/tiles"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/filerecord"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -325,4 +328,47 @@ func TestNewestOfConcurrentPoolBackupsApplies(t *testing.T) {
 	}
 	require.NoError(t, os.CopyFS(filepath.Join(location.directory, "manifests"), os.DirFS(hiddenDirectory)))
 	require.Equal(t, newest.ID, c.verifyBackup(location).ID)
+}
+
+func TestBackupRoutesRefuseMalformedRequestsAndWrongFiles(t *testing.T) {
+	c := startCluster(t, 3)
+	c.publishBatches(c.Storage[0], 1)
+	address, known, unknown := c.Storage[0].Address, c.acknowledged[0], digest.Digest{1}
+	postBody := func(route protocol.Route, body []byte) ([]byte, error) {
+		response, err := c.OperatorClient.Send(
+			t.Context(), http.MethodPost, address, route.Path, nil, bytes.NewReader(body))
+		if err != nil {
+			return nil, err
+		}
+		defer func() { require.NoError(t, response.Body.Close()) }()
+		return io.ReadAll(response.Body)
+	}
+	encodeRecord := func(fileDigest digest.Digest) []byte {
+		record := filerecord.New(filerecord.KindPlain, fileDigest, 5, []byte("wrong"))
+		return append(record.AppendTo(nil), record.Content...)
+	}
+
+	_, err := postBody(protocol.ExportFilesRoute, known[1:])
+	require.Equal(t, protocol.CodeInvalid, protocol.GetCode(err))
+	_, err = postBody(protocol.ExportFilesRoute, unknown[:])
+	require.Equal(t, protocol.CodeNotFound, protocol.GetCode(err))
+	record := encodeRecord(known)
+	for _, size := range []int{3, len(record) - 1} {
+		_, err = postBody(protocol.ImportFilesRoute, record[:size])
+		require.Error(t, err, size)
+	}
+	body, err := postBody(protocol.ImportFilesRoute, append(encodeRecord(unknown), record...))
+	require.NoError(t, err)
+	var failures []protocol.FileFailure
+	require.NoError(t, codec.Unmarshal(body, &failures))
+	require.Len(t, failures, 2)
+
+	tooMany := make([]digest.Digest, protocol.MaxBackupFileCount+1)
+	_, err = rpc.Call(t.Context(), c.OperatorClient, address, protocol.ListUnreadableFiles, tooMany)
+	require.Equal(t, protocol.CodeInvalid, protocol.GetCode(err))
+	files, err := rpc.Call(
+		t.Context(), c.OperatorClient, address, protocol.ListUnreadableFiles, []digest.Digest{known, unknown})
+	require.NoError(t, err)
+	require.Equal(t, protocol.UnreadableFiles{Unknown: []digest.Digest{unknown}}, files)
+	c.createBackup(newBackupLocation(t)) // The stored file is still intact.
 }

@@ -207,3 +207,23 @@ func TestRefusedGeneratorGetsItsOwnWindowTheNextDay(t *testing.T) {
 		require.Positive(t, f.uploadUntilBlocked(generator))
 	})
 }
+
+func TestFailedWindowBlocksNothingWhileTheLiftsAreUnknown(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 2)
+	f := newWindowFixture(t)
+	f.uploadUntilBlocked(0)
+	outage := protocol.NewError(protocol.CodeUnavailable, "no leader")
+	f.cache.fetchSite = func(context.Context, string) (protocol.Member, error) { return protocol.Member{}, outage }
+	isBlocked, err := f.registerUpload(f.inspectUpload(0, 0))
+	require.False(t, isBlocked)
+	require.ErrorIs(t, err, outage)
+}
+
+func TestCanceledUploadIsNotRegistered(t *testing.T) {
+	f := newWindowFixture(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	inspected := f.inspectUpload(0, 0)
+	err := inspected.registerBatch(ctx, &f.table, func(check.Statistics) error { return nil })
+	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
+}
