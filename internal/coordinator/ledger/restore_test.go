@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/layoutlog"
 	"cirrus.example/cirrus/internal/protocol/poollog"
 )
 
@@ -141,4 +142,34 @@ func TestOpenPhaseEndsOnlyWithResumeOrANewPool(t *testing.T) {
 		require.Equal(t, protocol.StateRejected, ledger.GetRelease(l, sequence).State)
 		require.Equal(t, layout.Epoch, ledger.GetDirectory(l).StorageEpoch)
 	}
+}
+
+// Only the logs of releases before 0.7.0 hold this command, and they must replay.
+func TestRecoveredCatalogExtendsTheLogOrChangesNothing(t *testing.T) {
+	newLedger := func() (*ledgertest.Ledger, uint64) {
+		l := ledgertest.NewLedgerAtVersion(protocol.ClusterVersion4, 7, false)
+		l.CalibrateTable()
+		return l, registerSiteRelease(l, 0, "pending")
+	}
+	lost, pending := newLedger()
+	for _, sequence := range []uint64{pending, registerSiteRelease(lost, 1, "unknown")} {
+		require.Equal(t, protocol.StateAccepted, lost.DecideRelease(sequence, ledgertest.NewStatistics(2, true)))
+	}
+	restored, _ := newLedger()
+	ledger.BeginOpenPhase(restored)
+	start, version := layoutlog.GetPosition(restored), poollog.GetVersion(lost)
+	command := ledger.RecoverCatalog{Start: start}
+	command.Changes.Leaves = poollog.ListLeaves(lost, start.Version, version)
+	requireNoChange(t, restored, protocol.CodeConflict, ledgertest.Operator, command)
+
+	tree, err := poollog.GetTree(lost, version)
+	require.NoError(t, err)
+	command.Changes.Tree = tree
+	for range 2 { // The repeat is no longer at Start.
+		ledgertest.MustExecute(restored, ledgertest.Operator, command)
+		actual, err := poollog.GetTree(restored, poollog.GetVersion(restored))
+		require.NoError(t, err)
+		require.Equal(t, tree, actual)
+	}
+	require.Equal(t, protocol.StateAccepted, ledger.GetRelease(restored, pending).State)
 }
