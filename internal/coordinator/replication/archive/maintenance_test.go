@@ -179,3 +179,18 @@ func TestRelayedFrameNeedsTheChecksumOfTheLeader(t *testing.T) {
 	_, err = a.fetchRelayedFrame(t.Context(), relay)
 	require.ErrorContains(t, err, "differs")
 }
+
+// Coordinators of release 0.6.0 ask for the position during a rolling upgrade.
+func TestPositionIsServedOnlyOnceTheArchiveIsVerified(t *testing.T) {
+	a := new(Archive)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	_, err := a.getPosition(ctx, protocol.Peer{}, protocol.Empty{})
+	require.Error(t, err)
+
+	expected := protocol.ArchivePosition{Index: 7}
+	a.published.Store(&extent{end: expected})
+	actual, err := a.getPosition(t.Context(), protocol.Peer{}, protocol.Empty{})
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
