@@ -55,3 +55,20 @@ It took 14 of CI's 17 minutes, serially. It now runs under pytest-xdist, with on
 Each worker thus runs a subsequence of the serial order. In that run a cluster's setup took 70 to 116 s, and the longest module,
 the dashboard's, 289 s with its two clusters. Three things were shared, and no longer are: the list of free ports, the installation of
 DuckDB's extension, and the moment at which the `version` fixture pinned the pool, which had depended on the first test to ask.
+
+## Statement coverage against 0.6.0
+
+`go test -coverpkg` over these four trees ran the tests of `internal/storage`, `internal/site` and `internal/coordinator`, once at
+`6ed328c7` and once at `a092791a`. The end-to-end tests are not counted. The last column merges the cases that were then added.
+
+| | 0.6.0 | Before the new cases | After |
+|---|---|---|---|
+| `storage/...` | 89.6% | 91.4% | 91.7% |
+| `site/...` | 90.4% | 89.5% | 90.7% |
+| `coordinator/ledger` | 96.6% | 92.3% | **94.5%** |
+| `coordinator/replication/...` | 94.9% | 93.7% | **94.0%** |
+
+Two storage packages are still below 0.6.0: `repair` by 1.4 points, and `ingest` by 0.1. The ledger lacks 50 statements, and
+replication 22. Some of what is uncovered serves only older nodes and logs, since the tests went with the features:
+`getArchiveFrame`, and the charges and recalls of `RecoverCatalog`. Also uncovered are the refusals of `AlterTable` and `checkRevision`, and
+scattered error returns.
