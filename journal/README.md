@@ -141,6 +141,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | Entry | Subject | Superseded |
 |---|---|---|
 | [storage-redundancy](storage-redundancy.md) | Erasure coding, repair and garbage collection | Its membership changes, by [storage-growth](storage-growth.md) |
+| [wide-code](wide-code.md) | Three data shards of five, at high write rates | |
 | [storage-growth](storage-growth.md) | Changing the membership without rewriting the pool | |
 | [shard-store](shard-store.md) | Packed segments with a disposable index | |
 | [lost-shards](lost-shards.md) | Deleted segments, and files that cannot be rebuilt | |
@@ -165,7 +166,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | [large-alliance-bottlenecks](large-alliance-bottlenecks.md) | The stalls at 600 sites | Its site queue, by [load-control](load-control.md) |
 | [transfer-priority](transfer-priority.md) | Screening before readers | Declining and the processor rule, by [load-control](load-control.md) |
 | [overload-admission](overload-admission.md) | Admission under sustained overload | By [load-control](load-control.md) and [panels-at-storage-nodes](panels-at-storage-nodes.md) |
-| [load-control](load-control.md) | From ten mechanisms to three, and the delay bounds that this lost | |
+| [load-control](load-control.md) | From ten mechanisms to three, and the delay bounds that this lost | Its windows of uploads, by [credits](credits.md) |
+| [credits](credits.md) | Load control from a queue-delay target, and failures at load | |
 | [hedged-transfers](hedged-transfers.md) | No transfer waits for one bad node | |
 | [thousand-sites](thousand-sites.md) | What limits 1,000 sites | Its results, by [leader-cost](leader-cost.md) |
 | [leader-cost](leader-cost.md) | Applying blocks, signatures and calls at the coordinators | Its figures, by [ledger-pipeline](ledger-pipeline.md) |

@@ -45,7 +45,7 @@ type publishQueue struct {
 	busySince time.Time
 	// firstAnswerTime is that of the first answer since the last outage.
 	firstAnswerTime, lastAnswerTime time.Time
-	// lastOverloadTime is that of the last refusal outside an outage.
+	// lastOverloadTime is that of the last refusal outside an outage, or of a node's report of an overload.
 	lastOverloadTime time.Time
 }
 
@@ -120,8 +120,11 @@ func (q *publishQueue) recordAnswer(publish *queuedPublish, isAcknowledgement bo
 	}
 	q.lastAnswerTime = now
 
+	if load.IsOverloaded {
+		q.lastOverloadTime = now
+	}
 	timeout := burstTimeout
-	if now.Sub(q.lastOverloadTime) <= maxAnswerGap || load.IsOverloaded {
+	if now.Sub(q.lastOverloadTime) <= maxAnswerGap {
 		timeout = overloadTimeout
 	}
 	for len(q.waiting) > 0 && min(now.Sub(q.waiting[0].arrivalTime), now.Sub(q.firstAnswerTime)) >= timeout {

@@ -41,7 +41,7 @@ func TestOverloadDelaysAndRefusesOnlyTheBusySites(t *testing.T) {
 					<-processor
 					assert.NoError(t, upload.EnterStage(StageRegistered))
 					if site >= 2 {
-						assert.LessOrEqual(t, time.Since(startTime), 40*serviceTime, "simulated latency of a quiet site")
+						assert.LessOrEqual(t, time.Since(startTime), 40*serviceTime, "quiet site")
 					}
 					if time.Now().Before(loadEnd) || site >= 2 {
 						acceptedCounts[site].Add(1)

@@ -54,8 +54,24 @@ func (n *Nodes) recordLoad(ctx context.Context, address string, header http.Head
 	n.creditWaits[address] = creditWaitReport{wait, time.Now()}
 }
 
-// rankCreditWait rounds, so that the hash still selects among the nodes with similar waits.
-func (n *Nodes) rankCreditWait(address string, now time.Time) byte {
-	const step = protocol.MinReportedCreditWait
-	return byte(min((n.creditWaits[address].estimateWait(now)+step/2)/step, 255))
+// countUpload adds delta to the uploads in progress at address.
+func (n *Nodes) countUpload(address string, delta int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.uploadCounts[address] += delta
+}
+
+// preferShorterWait swaps the first two of addresses if the second has the shorter queue. With a choice among all
+// nodes, every site would send all its uploads to the same one. The caller holds the mutex.
+func (n *Nodes) preferShorterWait(addresses []string, now time.Time) {
+	if len(addresses) < 2 || now.Before(n.demotedUntil[addresses[1]]) {
+		return
+	}
+	first, second := addresses[0], addresses[1]
+	firstWait, secondWait := n.creditWaits[first].estimateWait(now), n.creditWaits[second].estimateWait(now)
+	// A node that keeps uploads waiting serves this site's one at a time, in turn with the other sites'.
+	excessCount := time.Duration(n.uploadCounts[first] - n.uploadCounts[second])
+	if firstWait+secondWait > 0 && firstWait-secondWait+excessCount*protocol.MinReportedCreditWait > 0 {
+		addresses[0], addresses[1] = second, first
+	}
 }

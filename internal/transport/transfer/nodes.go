@@ -53,6 +53,7 @@ type Nodes struct {
 	addresses    []string
 	demotedUntil map[string]time.Time
 	creditWaits  map[string]creditWaitReport
+	uploadCounts map[string]int
 	// latencyWindows covers each size of upload, and each endpoint with long polls.
 	latencyWindows map[string]*latencyWindow
 }
@@ -62,7 +63,7 @@ func NewNodes(client *rpc.Client) *Nodes {
 	nodes := &Nodes{
 		OnFailures: func() {}, client: client, clientKey: digest.Sum([]byte(rand.Text())),
 		demotedUntil: map[string]time.Time{}, latencyWindows: map[string]*latencyWindow{},
-		creditWaits: map[string]creditWaitReport{},
+		creditWaits: map[string]creditWaitReport{}, uploadCounts: map[string]int{},
 	}
 	nodes.uploadStarts.minDelay = minUploadStartDelay
 	nodes.calls.minDelay = minReadDelay
@@ -96,7 +97,7 @@ type routing struct {
 	// startLatencies hedges the wait for a server's first answer, and finishLatencies the wait
 	// after attempt.start. A stage without a window is not hedged.
 	startLatencies, finishLatencies *latencyWindow
-	// isUpload orders the nodes by their waits for credits first.
+	// isUpload lets the waits for credits choose between the first two nodes.
 	isUpload bool
 	// limit applies only to downloads.
 	limit *downloadLimit
@@ -150,13 +151,12 @@ func (n *Nodes) rankAddresses(route routing) []string {
 		default:
 			rank[0] = 1
 		}
-		if route.isUpload {
-			ranks[address] = slices.Insert(rank[:], 1, n.rankCreditWait(address, now))
-		} else {
-			ranks[address] = rank[:]
-		}
+		ranks[address] = rank[:]
 	}
 	slices.SortFunc(addresses, func(a, b string) int { return bytes.Compare(ranks[a], ranks[b]) })
+	if route.isUpload {
+		n.preferShorterWait(addresses, now)
+	}
 	return addresses
 }
 

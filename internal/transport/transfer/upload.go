@@ -50,6 +50,8 @@ type upload struct {
 }
 
 func (u *upload) send(ctx context.Context, current *attempt) (release protocol.Release, err error) {
+	current.race.nodes.countUpload(current.address, 1)
+	defer current.race.nodes.countUpload(current.address, -1)
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		Got100Continue: func() {
 			if current.start() == nil {

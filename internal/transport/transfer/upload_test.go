@@ -90,9 +90,12 @@ func TestUploadsPreferTheNodeWithTheShortestCreditWait(t *testing.T) {
 		hashOrder := nodes.rankAddresses(routing{})
 		nodes.creditWaits[hashOrder[0]] = creditWaitReport{400 * time.Millisecond, time.Now()}
 		nodes.creditWaits[hashOrder[1]] = creditWaitReport{100 * time.Millisecond, time.Now()}
-		expected := []string{hashOrder[2], hashOrder[1], hashOrder[0]}
+		expected := []string{hashOrder[1], hashOrder[0], hashOrder[2]}
 		require.Equal(t, expected, nodes.rankAddresses(routing{isUpload: true}))
 		require.Equal(t, hashOrder, nodes.rankAddresses(routing{}), "reads keep their order")
+		nodes.uploadCounts = map[string]int{hashOrder[1]: 10}
+		require.Equal(t, hashOrder, nodes.rankAddresses(routing{isUpload: true}), "the site's own uploads count")
+		nodes.uploadCounts = map[string]int{hashOrder[0]: 10}
 		time.Sleep(demotionPeriod)
 		require.Equal(t, hashOrder, nodes.rankAddresses(routing{isUpload: true}))
 	})
