@@ -26,6 +26,9 @@ const (
 	additiveIncrease = 2 * minUploadLoad
 	// maxDecrease is the part of the limit that one round trip can remove, however long an election made it.
 	maxDecrease = 0.5
+	// Uploads start in the order of their arrival, deferred by deferralPerLoad for each unit that their site already
+	// holds or awaits. A site with a long queue thus waits alone, and one with a short queue is not starved.
+	deferralPerLoad = 150 * time.Millisecond / minUploadLoad
 	// The base latency is the minimum of the current and the previous basePeriod.
 	basePeriod = 5 * time.Second
 	// minDrainShare is the least part of the limit that remains at the start of a period.
@@ -42,21 +45,19 @@ type credit struct {
 	site string
 	load int
 	// sizeClass groups the uploads that have about the same base latency.
-	sizeClass int
-	granted   chan struct{}
-	grantTime time.Time
+	sizeClass          int
+	granted            chan struct{}
+	dueTime, grantTime time.Time
 }
 
 // creditPool belongs to a Controller, whose mutex guards it.
 type creditPool struct {
-	limit     float64
-	usedLoad  int
+	limit    float64
+	usedLoad int
+	// siteLoads includes the waiting credits.
 	siteLoads map[string]int
 	// waiting is ordered by arrival.
 	waiting []*credit
-	// grantIndexes holds the grantCount at each site's latest grant.
-	grantIndexes map[string]uint64
-	grantCount   uint64
 
 	// minLatencies maps each size class to its minimum in the period from periodStart, and in the one before.
 	minLatencies [2]map[int]time.Duration
@@ -69,7 +70,7 @@ type creditPool struct {
 }
 
 func newCreditPool() creditPool {
-	return creditPool{limit: initialCreditLimit, siteLoads: map[string]int{}, grantIndexes: map[string]uint64{}}
+	return creditPool{limit: initialCreditLimit, siteLoads: map[string]int{}}
 }
 
 // acquireCredit fails only if ctx ends first.
@@ -78,6 +79,8 @@ func (c *Controller) acquireCredit(ctx context.Context, site string, size int64)
 		site: site, load: computeUploadLoad(size), sizeClass: bits.Len64(uint64(size)), granted: make(chan struct{}),
 	}
 	c.mutex.Lock()
+	requested.dueTime = time.Now().Add(time.Duration(c.credits.siteLoads[site]) * deferralPerLoad)
+	c.credits.siteLoads[site] += requested.load
 	c.credits.waiting = append(c.credits.waiting, requested)
 	c.credits.grantCredits()
 	c.mutex.Unlock()
@@ -96,6 +99,7 @@ func (c *Controller) returnCredit(returned *credit, isRegistered bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	p := &c.credits
+	p.siteLoads[returned.site] -= returned.load
 	if returned.grantTime.IsZero() {
 		p.waiting = slices.DeleteFunc(p.waiting, func(other *credit) bool { return other == returned })
 		return
@@ -111,25 +115,15 @@ func (c *Controller) returnCredit(returned *credit, isRegistered bool) {
 		p.drainLimit = 0
 	}
 	p.usedLoad -= returned.load
-	p.siteLoads[returned.site] -= returned.load
 	p.grantCredits()
 }
 
-// grantCredits prefers the site with the fewest credits, and then the one that was served least recently.
 func (p *creditPool) grantCredits() {
 	for len(p.waiting) > 0 && float64(p.usedLoad) < cmp.Or(p.drainLimit, p.limit) {
-		next := slices.MinFunc(p.waiting, func(a, b *credit) int {
-			return cmp.Or(
-				cmp.Compare(p.siteLoads[a.site], p.siteLoads[b.site]),
-				cmp.Compare(p.grantIndexes[a.site], p.grantIndexes[b.site]),
-			)
-		})
+		next := slices.MinFunc(p.waiting, func(a, b *credit) int { return a.dueTime.Compare(b.dueTime) })
 		index := slices.Index(p.waiting, next)
 		p.waiting = slices.Delete(p.waiting, index, index+1)
 		p.usedLoad += next.load
-		p.siteLoads[next.site] += next.load
-		p.grantCount++
-		p.grantIndexes[next.site] = p.grantCount
 		next.grantTime = time.Now()
 		close(next.granted)
 	}
