@@ -14,8 +14,8 @@ const (
 )
 
 // publishWindow is the number of publishes that a site keeps in progress. It follows the time that its uploads
-// wait for the nodes' credits. Distance adds no such wait, and a node defers the sites that have
-// many uploads, so only a site that exceeds its share slows down. See journal/credits.md.
+// wait for the nodes' credits. Distance adds no such wait, and a node serves the site with the fewest credits
+// first, so only a site that exceeds its share slows down. See journal/credits.md.
 type publishWindow struct {
 	// offset is the size minus initialWindowSize.
 	offset float64

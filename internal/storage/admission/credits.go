@@ -26,9 +26,6 @@ const (
 	additiveIncrease = 2 * minUploadLoad
 	// maxDecrease is the part of the limit that one round trip can remove, however long an election made it.
 	maxDecrease = 0.5
-	// Uploads start in the order of their arrival, deferred by deferralPerLoad for each unit that their site already
-	// holds or awaits. A site with a long queue thus waits alone, and one with a short queue is not starved.
-	deferralPerLoad = 150 * time.Millisecond / minUploadLoad
 	// The base latency is the minimum of the current and the previous basePeriod.
 	basePeriod = 5 * time.Second
 	// minDrainShare is the least part of the limit that remains at the start of a period.
@@ -45,19 +42,20 @@ type credit struct {
 	site string
 	load int
 	// sizeClass groups the uploads that have about the same base latency.
-	sizeClass          int
-	granted            chan struct{}
-	dueTime, grantTime time.Time
+	sizeClass              int
+	granted                chan struct{}
+	arrivalTime, grantTime time.Time
 }
 
 // creditPool belongs to a Controller, whose mutex guards it.
 type creditPool struct {
-	limit    float64
-	usedLoad int
-	// siteLoads includes the waiting credits.
+	limit     float64
+	usedLoad  int
 	siteLoads map[string]int
 	// waiting is ordered by arrival.
 	waiting []*credit
+	// grantTimes holds the time of each site's latest grant.
+	grantTimes map[string]time.Time
 
 	// minLatencies maps each size class to its minimum in the period from periodStart, and in the one before.
 	minLatencies [2]map[int]time.Duration
@@ -70,17 +68,16 @@ type creditPool struct {
 }
 
 func newCreditPool() creditPool {
-	return creditPool{limit: initialCreditLimit, siteLoads: map[string]int{}}
+	return creditPool{limit: initialCreditLimit, siteLoads: map[string]int{}, grantTimes: map[string]time.Time{}}
 }
 
 // acquireCredit fails only if ctx ends first.
 func (c *Controller) acquireCredit(ctx context.Context, site string, size int64) (*credit, error) {
 	requested := &credit{
 		site: site, load: computeUploadLoad(size), sizeClass: bits.Len64(uint64(size)), granted: make(chan struct{}),
+		arrivalTime: time.Now(),
 	}
 	c.mutex.Lock()
-	requested.dueTime = time.Now().Add(time.Duration(c.credits.siteLoads[site]) * deferralPerLoad)
-	c.credits.siteLoads[site] += requested.load
 	c.credits.waiting = append(c.credits.waiting, requested)
 	c.credits.grantCredits()
 	c.mutex.Unlock()
@@ -99,7 +96,6 @@ func (c *Controller) returnCredit(returned *credit, isRegistered bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	p := &c.credits
-	p.siteLoads[returned.site] -= returned.load
 	if returned.grantTime.IsZero() {
 		p.waiting = slices.DeleteFunc(p.waiting, func(other *credit) bool { return other == returned })
 		return
@@ -115,16 +111,33 @@ func (c *Controller) returnCredit(returned *credit, isRegistered bool) {
 		p.drainLimit = 0
 	}
 	p.usedLoad -= returned.load
+	p.siteLoads[returned.site] -= returned.load
 	p.grantCredits()
 }
 
+// getTurnTime returns when waiting became its site's next upload, at the earliest.
+func (p *creditPool) getTurnTime(waiting *credit) time.Time {
+	if grantTime := p.grantTimes[waiting.site]; grantTime.After(waiting.arrivalTime) {
+		return grantTime
+	}
+	return waiting.arrivalTime
+}
+
+// grantCredits prefers the site with the fewest credits, and then the one that has waited longest for its turn.
 func (p *creditPool) grantCredits() {
 	for len(p.waiting) > 0 && float64(p.usedLoad) < cmp.Or(p.drainLimit, p.limit) {
-		next := slices.MinFunc(p.waiting, func(a, b *credit) int { return a.dueTime.Compare(b.dueTime) })
+		next := slices.MinFunc(p.waiting, func(a, b *credit) int {
+			return cmp.Or(
+				cmp.Compare(p.siteLoads[a.site], p.siteLoads[b.site]),
+				p.getTurnTime(a).Compare(p.getTurnTime(b)),
+			)
+		})
 		index := slices.Index(p.waiting, next)
 		p.waiting = slices.Delete(p.waiting, index, index+1)
 		p.usedLoad += next.load
+		p.siteLoads[next.site] += next.load
 		next.grantTime = time.Now()
+		p.grantTimes[next.site] = next.grantTime
 		close(next.granted)
 	}
 	if len(p.waiting) > 0 {
