@@ -152,3 +152,9 @@ Without vetoes, the storage nodes come first: each takes a shard of every batch,
 
 Wrong guess: that the slowest storage node would again set the p99 of `scale_1000`, as in [the earlier runs](thousand-sites-latency.md). Those were
 on other machines, so the lower rate here is no measured regression.
+
+## Separate machines, after the speed work
+
+**Question.** Since the first table, calls and shards share connections, the serial apply is three times as fast, storage nodes grant
+credits for uploads, and the erasure code widens at high rates. Each was measured on one machine, which cannot run 1,000 sites. On the
+same 40 machines, does the rate still fall in overload, and what limits it now? Do the promises hold in overload, once the final reads finish?
