@@ -125,6 +125,28 @@ func TestNoCoordinatorSignsAVersionThatTheArchivesLack(t *testing.T) {
 	}
 }
 
+// A node answers a repeated upload with the release that check-upload returns.
+func TestCheckUploadDisclosesNoReleaseThatTheArchivesLack(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	e := startExchange(t, 1, 7)
+	leader, site := e.Coordinators[0], e.Sites[0]
+	manifest := ledgertest.NewManifest(site.Name, site.Table, "1")
+	e.Storage[0].Stop()
+	var calls sync.WaitGroup
+	t.Cleanup(calls.Wait)
+	calls.Go(func() { _, _ = e.Registrar.RegisterRelease(t.Context(), manifest) })
+	e.WaitUntil(func(collector *assert.CollectT) {
+		request := []protocol.Manifest{manifest}
+		isAdmitted, err := rpc.Call(t.Context(), e.Registrar.Client, leader.Address, protocol.AdmitUploads, request)
+		require.NoError(collector, err)
+		require.False(collector, isAdmitted[0], "the leader has not applied the registration")
+	})
+	assertTransientError(t, e.Registrar.Client, leader, protocol.CheckUpload, manifest)
+
+	e.Storage[0].Restart()
+	require.NotNil(t, callWithRetries(t, e.Registrar.Client, leader, protocol.CheckUpload, manifest).Release)
+}
+
 func callWithRetries[Request, Response any](
 	t *testing.T, client *rpc.Client, node protocol.Node,
 	endpoint protocol.Endpoint[Request, Response], request Request,

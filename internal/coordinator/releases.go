@@ -39,7 +39,12 @@ func (s *Server) checkUpload(
 	if current, err = s.confirmLeadership(ctx); err != nil {
 		return protocol.UploadCheck{}, err
 	}
-	return s.checkManifest(ctx, current, &manifest)
+	check, err := s.checkManifest(ctx, current, &manifest)
+	if protocol.GetCode(err) == protocol.CodeOverloaded {
+		return check, err
+	}
+	// The site takes an existing release or a refusal as final, and an epoch change may undo an unacknowledged one.
+	return check, cmp.Or(s.waitForAgreement(ctx), err)
 }
 
 // admitUploads promises nothing, so it needs no read index. Nor does it wait for a sealed record.

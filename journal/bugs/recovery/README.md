@@ -93,6 +93,7 @@ The wait for the archives could be waived or skipped, so no recovery knew that i
 | [status-without-archive](status-without-archive.md) | Status was healthy while no storage node had an archive |
 | [acknowledged-before-archived](acknowledged-before-archived.md) | A restore lost the last acknowledged commands |
 | [acknowledged-by-one-archive](acknowledged-by-one-archive.md) | A majority of the archives could lack an acknowledged command |
+| [repeated-upload-before-the-archives](repeated-upload-before-the-archives.md) | A repeated upload disclosed a release that the archives lacked |
 | [archives-paused-together](archives-paused-together.md) | Every archive stopped following the ledger at the same time |
 | [coordinator-removal-not-archived](coordinator-removal-not-archived.md) | A coordinator's removal is acknowledged before any archive has it |
 | [follower-signs-unarchived-version](follower-signs-unarchived-version.md) | A follower signs a version that no archive has |
