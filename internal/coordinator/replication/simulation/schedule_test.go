@@ -32,9 +32,6 @@ type schedule struct {
 	// protectedTier keeps a majority of intact disks. Without one, or with a timeout, a faulty disk is always empty.
 	protectedTier protocol.Role
 	hasOldDisks   bool
-	// hasLostBothTiers is set once a disk fault leaves neither tier a majority of intact disks. Only then may the
-	// schedule end without converging.
-	hasLostBothTiers bool
 
 	round    int
 	isFaulty bool
@@ -119,7 +116,7 @@ func (s *schedule) runToConvergence() {
 	}
 	for uint64(len(s.history.acknowledged)) < minStepCount || slices.ContainsFunc(s.history.members, isBehind) ||
 		slices.ContainsFunc(s.archives, func(a *archiveHost) bool { return a.isStale }) {
-		if s.hasLostBothTiers && s.round == faultyRoundCount+maxHealthyRoundCount/10 {
+		if s.round >= faultyRoundCount+maxHealthyRoundCount/10 && s.needsRestore() {
 			s.eventCounts["restore needed"]++
 			break
 		}
@@ -130,6 +127,41 @@ func (s *schedule) runToConvergence() {
 		s.runRound()
 	}
 	s.checkFinalStates()
+}
+
+// needsRestore reports that a coordinator advises a restore, and that neither tier of its voters has a majority of
+// intact disks. Only then may a schedule end without converging.
+func (s *schedule) needsRestore() bool {
+	if s.protectedTier != "" || len(s.history.acknowledged) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(s.hosts, func(h *host) bool {
+		if h.node == nil {
+			return false
+		}
+		status := h.node.GetStatus()
+		coordinators := slices.DeleteFunc(protocol.ListNames(status.Members), func(name string) bool {
+			return slices.Contains(status.Learners, name)
+		})
+		archives := status.ArchiveVoters
+		if archives == nil { // The log holds only the genesis.
+			archives = s.foundingArchives
+		}
+		// A replacement may remove a voter before it adds one. Any further removal excuses nothing.
+		return strings.Contains(status.Obstacle, "cirrus alliance restore") &&
+			len(coordinators) >= s.size && len(archives) >= len(s.foundingArchives)-1 &&
+			!s.hasIntactMajority(coordinators) && !s.hasIntactMajority(protocol.ListNames(archives))
+	})
+}
+
+func (s *schedule) hasIntactMajority(voters []string) bool {
+	staleCount := 0
+	for _, name := range voters {
+		if a := s.findArchive(name); a != nil && a.isStale || a == nil && s.byName[name].isStale {
+			staleCount++
+		}
+	}
+	return 2*staleCount < len(voters)
 }
 
 func (s *schedule) checkFinalStates() {
@@ -413,14 +445,8 @@ func (s *schedule) keepsIntactMajority(tier protocol.Role, node protocol.Node) b
 
 // drawDiskFault keeps the protocol's one assumption: in one tier, at most a minority of the disks are stale.
 func (s *schedule) drawDiskFault(node protocol.Node) bool {
-	if !s.keepsIntactMajority(s.protectedTier, node) || len(s.history.acknowledged) == 0 ||
-		!s.drawEvent(s.rollbackRate) {
-		return false
-	}
-	if !s.keepsIntactMajority(protocol.RoleCoordinator, node) && !s.keepsIntactMajority(protocol.RoleStorage, node) {
-		s.hasLostBothTiers = true
-	}
-	return true
+	return s.keepsIntactMajority(s.protectedTier, node) && len(s.history.acknowledged) > 0 &&
+		s.drawEvent(s.rollbackRate)
 }
 
 func (s *schedule) crashAndRollBack(h *host) {
