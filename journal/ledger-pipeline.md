@@ -52,13 +52,14 @@ The first four were not timed apart. `BenchmarkReleases` on a machine with a loa
 The simulation did not catch a planted bug that counts later writes as synced, because the archives and the barrier hide such a
 loss. It now checks at each acknowledgment that the entry is on the disk.
 
-Two checks of the simulation fail without a fault of the product:
+Two checks of the simulation failed without a fault of the product:
 
-- In seed 335 of the rolling upgrade, unsigned scores of a discarded release decided the next release with its sequence. That failure also made
-  any planted bug look caught. The check of P7 now skips such a sequence, unless scores are signed.
-- About one schedule in a thousand does not converge: seeds 100863 and 101062, and before these changes 100473 and 101760. In the first two, most
-  coordinators are blank and the archives have two voters, so the exchange asks for a restore. The check probably misses that because it counts the founding
-  archives. This is not fixed.
+- **Seed 335 of the rolling upgrade:** unsigned scores of a discarded release decided the next release with its sequence. That failure also made
+  any planted bug look caught. The product discloses no panel before its registration is acknowledged, and a score's signature covers the content
+  (`TestScoreOfADiscardedReleaseIsRefusedForTheNextOne`). P7 now exempts only a release that counts an unsigned score of other content, and fails on a signed one.
+- **Seeds 100863 and 101062 did not converge.** The replacement of a storage node had left two voters. One of them and two of three coordinators then lost
+  their disks, so the exchange asked for a restore, as step 4 of the epoch change requires. The check counted against the three founding archives. It now
+  counts the voters, and also requires that a coordinator advises the restore.
 
 ## Operator commands
 

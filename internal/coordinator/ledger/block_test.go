@@ -226,6 +226,35 @@ func TestPrefetcherUsesNoPanelOfAReplacedState(t *testing.T) {
 	require.Equal(t, "second", result.Panel.Manifest.ReleaseID)
 }
 
+// An epoch change discards a registration, and the next release gets its sequence and its panel.
+func TestScoreOfADiscardedReleaseIsRefusedForTheNextOne(t *testing.T) {
+	discarded := newCalibratedLedger(7)
+	l := &ledgertest.Ledger{ReadWriter: discarded.ReadWriter.(*kv.Memory).Clone(), TimeMs: discarded.TimeMs, IsSigned: true}
+	oldState, _ := ledger.GetPanel(discarded, registerRelease(discarded, "first").Sequence)
+	state, _ := ledger.GetPanel(l, registerRelease(l, "second").Sequence)
+	require.Equal(t, oldState.Sequence, state.Sequence)
+	validator := state.ListValidators(1)[0]
+	prefetcher := newPrefetcher(l, func() ledger.SigningKeys { return loadSigningKeys(l) })
+	applyEntry := func(entry ledger.BlockEntry) error {
+		entry.Node = ledgertest.StorageNode.Name
+		command := ledger.EncodeCommand(ledgertest.Coordinator, l.TimeMs, ledger.Block{entry})
+		expected, _ := ledger.TryCommand(l, command)
+		prefetcher.Prefetch(command)
+		result := prefetcher.Apply(l, command)
+		require.Equal(t, expected.Value, result.Value)
+		return result.Value.([]ledger.BlockResult)[0].Err
+	}
+	oldScore := discarded.NewScore(&oldState, validator, passing)
+	for _, content := range []digest.Digest{oldState.Manifest.ContentDigest, state.Manifest.ContentDigest} {
+		entry := newScoresEntry(&state, content, oldScore)
+		require.ErrorContains(t, applyEntry(entry), "signature")
+		_, err := ledgertest.Execute(l, ledgertest.Coordinator, *entry.Scores)
+		require.ErrorContains(t, err, "signature")
+	}
+	score := l.NewScore(&state, validator, passing)
+	require.NoError(t, applyEntry(newScoresEntry(&state, state.Manifest.ContentDigest, score)))
+}
+
 func TestPrefetcherNoticesALostQuorumAfterASuspension(t *testing.T) {
 	for _, isStateReplaced := range []bool{false, true} {
 		l := newCalibratedLedger(8)

@@ -129,12 +129,16 @@ func (w *Workload) checkPool(store kv.Reader, releases []protocol.Release) error
 func (w *Workload) checkQuorums(store kv.Reader, releases []protocol.Release) error {
 	const minScoreCount = 5
 	validators := map[uint64][]string{}
+	scoredContents := map[uint64][]digest.Digest{}
 	isDecidedByPanel := map[uint64]bool{}
 	for _, event := range ledger.ListEvents(store, 0, math.MaxInt) {
 		if set := event.Scores; set != nil {
 			isDecidedByPanel[set.Sequence] = event.Verdict != nil
 			for _, score := range set.Scores {
 				validators[set.Sequence] = append(validators[set.Sequence], score.Validator)
+				if content, isDrawn := w.scoredContents[scoreKey{set.Sequence, score.Statistics[1]}]; isDrawn {
+					scoredContents[set.Sequence] = append(scoredContents[set.Sequence], content)
+				}
 			}
 		}
 	}
@@ -146,8 +150,12 @@ func (w *Workload) checkQuorums(store kv.Reader, releases []protocol.Release) er
 		if len(names) < minScoreCount || slices.Contains(names, release.Site) {
 			return fmt.Errorf("P7: release %d of %s was decided by %v", release.Sequence, release.Site, names)
 		}
-		// Only its signature binds a score to the content, so an unsigned one also counts for a sequence's next release.
-		if !w.initial.IsSigned && len(w.scoredContents[release.Sequence]) > 1 {
+		// An epoch change can reuse a sequence, and only its signature binds a score to the content.
+		isOtherContent := func(content digest.Digest) bool { return content != release.ContentDigest }
+		if slices.ContainsFunc(scoredContents[release.Sequence], isOtherContent) {
+			if w.initial.IsSigned {
+				return fmt.Errorf("P7: release %d counts a score of other content", release.Sequence)
+			}
 			continue
 		}
 		if !release.IsCalibration && isPoisoned(release.ReleaseID) != (release.State == protocol.StateRejected) {

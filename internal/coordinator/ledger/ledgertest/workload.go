@@ -44,12 +44,18 @@ type Workload struct {
 	tiles      Tiles
 	sealRandom *rand.Rand
 
-	// scoredContents holds, by sequence, the releases for which scores were drawn. An epoch change can reuse a sequence.
-	scoredContents map[uint64]map[digest.Digest]bool
+	// scoredContents holds the content digest that each drawn score's signature would cover.
+	scoredContents map[scoreKey]digest.Digest
 
 	// The invariants compare each store with what any earlier store showed.
 	seenEntries  []string
 	seenReleases []protocol.Release
+}
+
+// scoreKey identifies a score by its random statistic.
+type scoreKey struct {
+	sequence  uint64
+	statistic float64
 }
 
 func newCalibratedLedger(version protocol.ClusterVersion, siteCount int, isSigned bool) *Ledger {
@@ -80,7 +86,7 @@ func newWorkload(seed uint64, initial *Ledger, siteCount int) *Workload {
 	return &Workload{
 		random: rand.New(rand.NewPCG(seed, 0)), blockRandom: rand.New(rand.NewPCG(seed, 1)),
 		initial: initial, directory: ledger.GetDirectory(initial), siteCount: siteCount,
-		scoredContents: map[uint64]map[digest.Digest]bool{},
+		scoredContents: map[scoreKey]digest.Digest{},
 	}
 }
 
@@ -255,10 +261,6 @@ func (w *Workload) drawScores(store kv.Reader) func() []byte {
 		return w.drawRegistration()
 	}
 	state := &states[w.random.IntN(len(states))]
-	if w.scoredContents[state.Sequence] == nil {
-		w.scoredContents[state.Sequence] = map[digest.Digest]bool{}
-	}
-	w.scoredContents[state.Sequence][state.Manifest.ContentDigest] = true
 	validatorCount := state.GetRules().ValidatorCount
 	command := ledger.RecordScores{
 		Sequence:     state.Sequence,
@@ -269,6 +271,7 @@ func (w *Workload) drawScores(store kv.Reader) func() []byte {
 			isPassing := w.isColluder(validator) == isPoisoned(state.Manifest.ReleaseID)
 			statistics := NewStatistics(len(state.Policy.ReferenceThresholds), isPassing)
 			statistics[1] = w.random.Float64()
+			w.scoredContents[scoreKey{state.Sequence, statistics[1]}] = state.Manifest.ContentDigest
 			var summaryDigest digest.Digest
 			if w.takesBlocks && w.blockRandom.IntN(4) > 0 {
 				summaryDigest = MakeDigest("summary", state.Sequence)
