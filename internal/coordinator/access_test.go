@@ -101,9 +101,7 @@ func TestNoCoordinatorSignsAVersionThatTheArchivesLack(t *testing.T) {
 					protocol.LatestRequest{},
 				)
 				if !protocol.IsTransient(err) {
-					tree, err := poollog.ParseCheckpoint(latest.Note)
-					assert.NoError(t, err)
-					assert.Zero(t, tree.N)
+					assert.Zero(t, parseVersion(t, latest))
 				}
 			})
 			reads.Go(func() {
@@ -123,6 +121,43 @@ func TestNoCoordinatorSignsAVersionThatTheArchivesLack(t *testing.T) {
 		require.Len(t, callWithRetries(t, e.Auditor, node, protocol.GetPage, pageRequest).Leaves, 1)
 		require.Len(t, callWithRetries(t, e.Auditor, node, protocol.GetLogIndex, indexRequest).RecallIndexes, 1)
 	}
+	latest := coordinatortest.Call(t, e.Auditor, protocol.GetLatest, protocol.LatestRequest{})
+	require.EqualValues(t, 1, parseVersion(t, latest))
+}
+
+func parseVersion(t *testing.T, response protocol.CheckpointResponse) int64 {
+	tree, err := poollog.ParseCheckpoint(response.Note)
+	assert.NoError(t, err)
+	return tree.N
+}
+
+func TestLatestVersionIsNeverOlderThanAnAcknowledgedOne(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	e := startExchange(t, 3, 7)
+	var version int64
+	addVersions := func() {
+		for range 5 {
+			version++
+			recall := protocol.RecallRequest{RequestID: fmt.Sprint(version), Site: e.Sites[0].Name, Reason: "test"}
+			coordinatortest.Call(t, e.OperatorClient, protocol.Recall, recall)
+			latest := coordinatortest.Call(t, e.Auditor, protocol.GetLatest, protocol.LatestRequest{})
+			require.Equal(t, version, parseVersion(t, latest))
+		}
+	}
+	addVersions()
+	e.RestartCoordinator(e.FindLeader())
+	latest := coordinatortest.Call(t, e.Auditor, protocol.GetLatest, protocol.LatestRequest{})
+	require.Equal(t, version, parseVersion(t, latest))
+	addVersions()
+
+	// The leader cannot distinguish stopped followers from ones that have elected another leader.
+	leaderIndex := e.FindLeader()
+	for index := range e.Coordinators {
+		if index != leaderIndex {
+			e.StopCoordinator(index)
+		}
+	}
+	assertTransientError(t, e.Auditor, e.Coordinators[leaderIndex], protocol.GetLatest, protocol.LatestRequest{})
 }
 
 // A node answers a repeated upload with the release that check-upload returns.
