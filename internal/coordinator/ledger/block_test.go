@@ -229,7 +229,11 @@ func TestPrefetcherUsesNoPanelOfAReplacedState(t *testing.T) {
 // An epoch change discards a registration, and the next release gets its sequence and its panel.
 func TestScoreOfADiscardedReleaseIsRefusedForTheNextOne(t *testing.T) {
 	discarded := newCalibratedLedger(7)
-	l := &ledgertest.Ledger{ReadWriter: discarded.ReadWriter.(*kv.Memory).Clone(), TimeMs: discarded.TimeMs, IsSigned: true}
+	l := &ledgertest.Ledger{
+		ReadWriter: discarded.ReadWriter.(*kv.Memory).Clone(),
+		TimeMs:     discarded.TimeMs,
+		IsSigned:   true,
+	}
 	oldState, _ := ledger.GetPanel(discarded, registerRelease(discarded, "first").Sequence)
 	state, _ := ledger.GetPanel(l, registerRelease(l, "second").Sequence)
 	require.Equal(t, oldState.Sequence, state.Sequence)
