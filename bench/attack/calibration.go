@@ -90,7 +90,10 @@ func exaggerateEffects(sites [][]check.Effect, colluderCount int) {
 	for _, effect := range slices.Concat(sites...) {
 		if !isListed[effect.Association] {
 			isListed[effect.Association] = true
-			exaggerated = append(exaggerated, check.Effect{Association: effect.Association, Strength: check.MaxStrength})
+			exaggerated = append(
+				exaggerated,
+				check.Effect{Association: effect.Association, Strength: check.MaxStrength},
+			)
 		}
 	}
 	for colluder := range colluderCount {

@@ -74,7 +74,12 @@ func (f *runFlags) addCommonFlags(command *cobra.Command) {
 	flags.StringVar(&f.OutputDirectory, "output", "", "output directory")
 	flags.Uint64Var(&f.seed, "seed", 0, "seed to use instead of the workload's")
 	flags.StringVar(&f.Executable, "cirrus", "", "cirrus binary (default: beside this program, or on PATH)")
-	flags.BoolVar(&f.IsProfiling, "cpu-profile", false, "write a CPU profile of each process under load to OUTPUT/profiles")
+	flags.BoolVar(
+		&f.IsProfiling,
+		"cpu-profile",
+		false,
+		"write a CPU profile of each process under load to OUTPUT/profiles",
+	)
 	flags.IntVar(
 		&f.RunnerCount,
 		"runner-count",

@@ -134,7 +134,7 @@ var mutations = []mutation{
 	{checker.PromiseReleaseID, "other content acknowledged as a retry", "coordinator/ledger/register.go",
 		"existing.Manifest == *manifest", "existing.Table == manifest.Table"},
 	{checker.PromiseVersions, "stale latest", "coordinator/pool.go",
-		"version = readLocal(s, poollog.GetVersion)", "version = readLocal(s, poollog.GetVersion) &^ 1"},
+		"Version: poollog.GetVersion(store), Known", "Version: poollog.GetVersion(store) &^ 1, Known"},
 	{checker.PromiseVersions, "log entry with the replica's own clock", "coordinator/ledger/verdicts.go",
 		"NewEntry(generator.Cost, tx.timeMs)", "NewEntry(generator.Cost, time.Now().UnixMicro())"},
 	{

@@ -112,9 +112,13 @@ func (v *verifier) checkScores(event *protocol.Event) error {
 	if release == nil {
 		return fmt.Errorf("release %d is scored but not pending", event.Scores.Sequence)
 	}
-	_, err := release.AddScores(event.Scores, release.ListValidators, func(score protocol.Signed[protocol.Score]) error {
-		return queueSignature(v, event, score.Statement.Validator, score)
-	})
+	_, err := release.AddScores(
+		event.Scores,
+		release.ListValidators,
+		func(score protocol.Signed[protocol.Score]) error {
+			return queueSignature(v, event, score.Statement.Validator, score)
+		},
+	)
 	if err != nil {
 		return errors.New(protocol.ConvertError(err).Message)
 	}

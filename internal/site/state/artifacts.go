@@ -70,6 +70,8 @@ type Fit struct {
 	Cost budget.Budget
 	// BuildModel returns the encoded model. It is called at most once, after Cost is durably charged.
 	BuildModel func() ([]byte, error)
+	// Prepare, if set, sees the ledger under the lock of the charge. After its error, nothing is charged.
+	Prepare func(BudgetStatus) error
 }
 
 // CreateArtifacts charges all of fits or none, and then builds and stores their models in order.

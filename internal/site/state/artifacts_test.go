@@ -157,7 +157,7 @@ func TestFitIsKeptIfTheLedgerCannotBeUpdatedAfterItsCharge(t *testing.T) {
 }
 
 func TestFailedReferenceSaysThatTheGeneratorIsSaved(t *testing.T) {
-	reference := Fit{protocol.ArtifactReference, newCost(tenth), func() ([]byte, error) {
+	reference := Fit{Kind: protocol.ArtifactReference, Cost: newCost(tenth), BuildModel: func() ([]byte, error) {
 		return nil, errors.New("interrupted")
 	}}
 	err := tryFits(createSite(t), newFit(tenth), reference)

@@ -212,6 +212,13 @@ func (s *Site) chargeFits(table string, revision protocol.SchemaRevision, fits [
 			return err
 		}
 		for _, fit := range fits {
+			if fit.Prepare != nil {
+				if err := fit.Prepare(status.BudgetStatus); err != nil {
+					return err
+				}
+			}
+		}
+		for _, fit := range fits {
 			charge := newCharge(fit.Kind, table, fit.Cost)
 			charge.Revision = revision
 			// A restored ledger can have fewer charges than the sequence of a stored artifact.

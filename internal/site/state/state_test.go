@@ -33,9 +33,9 @@ func createSite(t *testing.T) *Site {
 
 func newFit(microEpsilon int64) Fit {
 	return Fit{
-		protocol.ArtifactGenerator,
-		newCost(microEpsilon),
-		func() ([]byte, error) { return []byte("model"), nil },
+		Kind:       protocol.ArtifactGenerator,
+		Cost:       newCost(microEpsilon),
+		BuildModel: func() ([]byte, error) { return []byte("model"), nil },
 	}
 }
 
@@ -85,10 +85,17 @@ func TestCapIsExactAndSharedByTables(t *testing.T) {
 
 func TestChargePrecedesFitAndIsNeverRefunded(t *testing.T) {
 	site := createSite(t)
-	require.ErrorContains(t, tryFits(site, Fit{protocol.ArtifactGenerator, newCost(3 * tenth), func() ([]byte, error) {
-		requireSpent(t, site, 3*tenth)
-		return nil, errors.New("interrupted")
-	}}), "not refunded")
+	require.ErrorContains(
+		t,
+		tryFits(
+			site,
+			Fit{Kind: protocol.ArtifactGenerator, Cost: newCost(3 * tenth), BuildModel: func() ([]byte, error) {
+				requireSpent(t, site, 3*tenth)
+				return nil, errors.New("interrupted")
+			}},
+		),
+		"not refunded",
+	)
 	require.ErrorIs(t, tryFits(site, newFit(3*tenth)), ErrOverBudget)
 	artifacts, err := site.ListArtifacts()
 	require.NoError(t, err)

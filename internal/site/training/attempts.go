@@ -48,16 +48,6 @@ func checkFit(status state.BudgetStatus, options Options, draws dp.GateDraws) er
 	return err
 }
 
-// newPayingAccountant returns the accountant of a fit that pays for every draw of checks, which are those so far.
-func newPayingAccountant(site *state.Site, cost budget.Budget) (_ *dp.Accountant, checks state.InputChecks, _ error) {
-	status, err := loadBudget(site)
-	if err != nil {
-		return nil, nil, err
-	}
-	accountant, err := dp.NewGatedAccountant(cost, status.InputChecks.CountUnpaid())
-	return accountant, status.InputChecks, err
-}
-
 func loadBudget(site *state.Site) (state.BudgetStatus, error) {
 	if err := importLegacyAttempts(site); err != nil {
 		return state.BudgetStatus{}, err

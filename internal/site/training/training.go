@@ -54,6 +54,9 @@ func HasReference(site *state.Site, tableSchema *schema.Schema) (bool, error) {
 // The two costs add up although the parts are disjoint, so the guarantee does not depend on
 // patient IDs staying the same from one extract to the next.
 func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.ArtifactInfo, error) {
+	if err := importLegacyAttempts(site); err != nil {
+		return nil, err
+	}
 	isHeldOut := findHeldOutRows(data, site.SplitKey())
 	var fits []state.Fit
 	var accountants []*dp.Accountant
@@ -68,22 +71,21 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 		}
 		index := len(fits)
 		accountant, err := dp.NewAccountant(fit.Cost)
-		if index == 0 {
-			accountant, _, err = newPayingAccountant(site, fit.Cost)
-		}
 		if err != nil {
-			return nil, fmt.Errorf("prepare the %s: %w", fit.Kind, err)
+			return nil, fmt.Errorf("invalid %s cost: %w", fit.Kind, err)
 		}
-		fit.BuildModel = func() (_ []byte, err error) {
-			if index > 0 {
-				return fitModel(fit.Kind, data, isHeldOut, accountant)
+		fit.BuildModel = func() ([]byte, error) { return fitModel(fit.Kind, data, isHeldOut, accountant) }
+		if index == 0 {
+			// A concurrent draw from before the charge may have relied on the part of the cap that this fit takes.
+			fit.Prepare = func(status state.BudgetStatus) (err error) {
+				paidChecks = status.InputChecks
+				accountants[0], err = dp.NewGatedAccountant(fit.Cost, paidChecks.CountUnpaid())
+				return err
 			}
-			// A concurrent draw from before the charge may have relied on the part of the cap that this fit took.
-			if accountants[0], paidChecks, err = newPayingAccountant(site, fit.Cost); err != nil {
-				return nil, err
+			fit.BuildModel = func() ([]byte, error) {
+				counts = releaseCounts(data, accountants[0])
+				return fitModel(fit.Kind, data, isHeldOut, accountants[0].Split("model", 1-countShare))
 			}
-			counts = releaseCounts(data, accountants[0])
-			return fitModel(fit.Kind, data, isHeldOut, accountants[0].Split("model", 1-countShare))
 		}
 		fits = append(fits, fit)
 		accountants = append(accountants, accountant)
