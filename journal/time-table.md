@@ -1,7 +1,7 @@
 # Where the time goes
 
-`cirrus-bench run` writes these tables ([method](../docs/reference/workloads.md#the-time-table)). The build is `40984b6b`,
-before any speed work of 0.7.0.
+`cirrus-bench run` writes these tables ([method](../docs/reference/workloads.md#the-time-table)). The first tables are of `40984b6b`,
+before any speed work of 0.7.0. [The second](#separate-machines-after-the-speed-work) follow it, and end with what stands in the way now.
 
 ## One machine
 
@@ -136,7 +136,7 @@ The report labels most of these `fault`, since they lasted into one. But the rat
 Both runs of 2,000 sites also reported P6 violations, of batches "whose publisher saw no acceptance". 2,701 and 875 publishes were unfinished at the drain timeout, and the
 final reads that would have settled them were cut short, so this is no evidence either way.
 
-## What to change, in order
+## What to change after the first table, in order
 
 1. **Less work in the ledger.** Scores are 59% of the applying goroutine's time, `hasLostQuorum` alone 18%, and reads of the state 24%.
    Signatures take another millisecond on each coordinator, a fifth of it in one field inversion for each.
@@ -158,3 +158,104 @@ on other machines, so the lower rate here is no measured regression.
 **Question.** Since the first table, calls and shards share connections, the serial apply is three times as fast, storage nodes grant
 credits for uploads, and the erasure code widens at high rates. Each was measured on one machine, which cannot run 1,000 sites. On the
 same 40 machines, does the rate still fall in overload, and what limits it now? Do the promises hold in overload, once the final reads finish?
+
+**Method.** As above, with these differences. Seed 7247, and the scan models of 12 sites. The processors had AVX-512, which the first
+table's lacked. The columns ran in order, on one alliance, and each once. The build is `674b4288` in the first two.
+The third adds the fix of P5 and sets `targetQueueDelay` to 400 ms in place of 100. The fourth has `72eba3ff`, which adds that fix, a new order
+of credits and a site's choice between two nodes.
+
+**Stolen time was higher than in the first table, and changed from minute to minute.** The first run's rate varied between 40,000 and 61,000 with it,
+so these runs cannot rank the builds. From the second column on, a storage node was up to 76% busy in user code, probably with a consensus fit. In the
+fourth, the scrub took 6% of the nodes' CPU time, and a disk ended with under 3 GB free.
+
+`scale_2000` was not measured. A mistake in its set-up let three runners reach the previous alliance and exit, and that was noticed too late.
+
+| | `scale_1000` | At 100,000 | Target of 400 ms | `scale_1000` again |
+|---|---|---|---|---|
+| Offered a minute | 70,000 | 100,000 | 70,000 | 70,000 |
+| Accepted a minute | **51,186** | **43,457** | 52,219 | **44,585** |
+| In the first table | 60,592 | 38,584 | | 60,592 |
+| Stolen: median machine; worst; leader | 15; 55; 4 to 30% | 13; 39; 16 to 35% | 19; 54; 7 to 29% | 13; 56; 7 to 10% |
+| Honest publishes refused; of the quieter half | 23%; 1.7% | 52%; 14% | 20%; 0.2% | 32%; 3.5% |
+| Accepted labs: p50; p99 | 1.0; 19 s | 3.3; 25 s | 1.6; 44 s | 1.1; 10 s |
+| Time for the offered batches at that rate; **the limit** | 123 s; 29 s | 207 s; 42 s | 121 s; 29 s | 141 s; 29 s |
+| First read, p99; demand served | 3.8 s; 99% | 2.6 s; 99% | 5.9 s; 98% | 1.8 s; 100% |
+| CPU ms a batch: storage, sites, coordinators | 43, 32, 14 | 48, 37, 15 | 46, 32, 14 | 54, 31, 14 |
+| Violations, apart from reads that were cut short | **9 of P5** | **14 of P5** | 0 | 0 |
+| Final reads | Cut short | Complete | Cut short | Cut short |
+
+**The limit** is about 215,000 a minute on the storage nodes' 120 cores, or 180,000 without the 16% that they lost. It counts 33 ms a batch in
+the first column: inspection 7.0, Parquet 2.3, TLS and sockets 5.0, disk 4.0, and the tunnel 15. `scale_1000` is thus 4.2 to 4.8 times
+slower than the limit, against 3.4 before. The serial apply now takes 0.32 ms a release, was busy 29% of the time, and would allow 185,000.
+
+### The promises
+
+- **P5 was violated,** by [a real bug](bugs/recovery/repeated-upload-before-the-archives.md) that 0.6.0 has too. No run has shown it since the fix.
+- **The overloaded run finished its final reads,** in 4.3 minutes, and broke no other promise: 70,932 verdicts and batches, 141,762 reads of
+  versions, and the offline audit. All storage nodes were up for the downloads.
+- **The earlier reports of P6 came from the missing final reads.** A local overload with a drain timeout of 0.3 s left 96 publishes unfinished,
+  and had no violation. The same history without its final reads gave "whose publisher saw no acceptance" 20 times, the checker's maximum.
+- **Poison:** 69 of 1,362 screened batches were accepted in the first column, or 5%. All came from 4 of the 60 generators, and 36 of 49 from the worst. That fits the
+  [known issue](table-screen-chain.md#what-still-passes), at five times the rate measured there. The panels rejected none; the inspection rejected the rest. Later runs refused 90% or more of the colluders' publishes, so their shares (42 of 294, 9 of 112, 5 of 106) are of a biased sample.
+
+### Steps
+
+From 75 to 90 s, in the form of the first table. "Credits" is the report's `processing_queue`.
+
+| Step | `scale_1000` | Finish | Again: p50; p99 | At 100,000: p50; p99 | Finish |
+|---|---|---|---|---|---|
+| Queue at the site | 0, 426, **3,980**, 10,546 | 2.2, 2.6, 2.6 | 253; **8,742** | **1,842; 10,497** | 7.3, 8, 8.5 |
+| Sampling | 7, 28, 141, 1,065 | 2.2, 2.6, 2.6 | 7; 180 | 8; 177 | 7.4, 8, 8.5 |
+| Dispatch, with retries | 6, 31, 149, 12,044 | 2.2, 2.6, 2.7 | 10; 2,873 | 9; **12,683** | 7.7, 8.2, 8.5 |
+| Ledger check | 14, 34, 74, 173 | 2.6, 2.7, 2.7 | 12; 126 | 20; 121 | 7.9, 8.4, 8.5 |
+| Upload | 29, 101, 375, 1,814 | 2.6, 2.7, 2.7 | 30; 473 | 24; 168 | 8, 8.4, 8.5 |
+| Credits | 0, 463, **7,726**, 11,787 | 2.6, 2.7, 2.7 | 0; **7,777** | **925; 11,246** | 8.2, 8.6, 8.6 |
+| Inspection, beside the writes | 9, 22, 54, 162 | 2.6, 2.7, 2.7 | 9; 88 | 10; 52 | 8.2, 8.7, 8.7 |
+| Shard writes | 70, 142, 231, 351 | 2.6, 2.7, 2.7 | 117; 733 | 48; 196 | 8.2, 8.7, 8.7 |
+| Registration | 192, 296, 400, 558 | 2.6, 2.7, 2.7 | 125; 397 | 207; 837 | 8.4, 8.8, 8.9 |
+| Panel | 47, 107, 219, 851 | 2.7, 2.8, 2.8 | 43; 353 | 38; 155 | 8.5, 8.8, 9 |
+| Verdict commit | 191, 296, 403, 545 | 2.7, 2.8, 2.8 | 124; 396 | 195; 762 | 8.5, 8.9, 9 |
+| Visibility | 80, 276, **13,906**, 16,421 | 2.4, 2.8, 5.2 | 49; 470 | 82; 577 | 9, 9.1, 9.1 |
+| First read | 244, 509, 2,746, 4,776 | | 235; 1,161 | 381; 930 | |
+
+The ledger's three steps fell from 1.4 s to 0.46 at the median, and from 13 s to 0.48 at 100,000. The wait has moved in front of the credits.
+
+### Machines
+
+The first column from 75 to 90 s, as in the first table. `tools/split-profiles` counts `transport/link` and `transport/mux` as computing; here they are sending.
+
+| Role | User | Kernel, interrupts | Stolen | Disk wait | Idle, waiting for | Computing, sending, disk, runtime |
+|---|---|---|---|---|---|---|
+| Leader | 44 | 17 | 13 | 0 | 25: not measured | 83, 5, 5, 8, with the followers |
+| Follower | 23 | 7 | 6 | 0 | 63: the leader | |
+| Storage node | 27 | 18 | 14 | 1 | 37: its own credits, which return at the commit | 59, 21, 10, 10 |
+| Sites and readers | 24 | 14 | 18 | 0 | 45: the nodes' credits, and the schedule | Sites 70, 17, 1, 13; readers 92, 3, 2, 4 |
+
+Cirrus and its runner used 102 to 112 of the 320 cores in every run of 1,000 sites, whatever was offered.
+
+### Why the last were last
+
+| Interval | The slowest 1% | Cause |
+|---|---|---|
+| `scale_1000`, 0 to 30 s | 8 to 10 s in dispatch, 4 s for credits | Waiting for others. The leader's machine lost 30%. |
+| `scale_1000`, from 45 s; the third column throughout | 8 to 45 s in visibility, all on one machine | A slower machine. It lost half of its time and was 2% idle, so its observer fell behind. From 75 s in the first column, the other 19 averaged 58 to 265 ms. |
+| At 100,000 | 10 to 20 s in dispatch, 4 to 6 s for credits, 4 to 9 s at the site | Waiting for others: all 15 nodes had queues. |
+| `scale_1000` again, 75 to 90 s | 6.8 s at the site, 4.7 s for credits | More work at the busiest sites, and slower machines: four nodes lost 45 to 60%, and their uploads waited 2.6 to 6.2 s. On seven others they waited under 0.2 s, but 2.2 s on one that lost 4%. |
+
+## What stands in the way now, in order
+
+1. **Coordination: credits leave the nodes idle.** At 100,000, two nodes that lost no time were 67% idle, while their uploads waited 2 s. In the
+   fourth column, the leader was 40% idle and commits took 0.1 s, yet 32% were refused. The target is 100 ms above the *minimum* latency, and shard writes alone took 139 ms
+   on average, so it probably takes the variation between machines for a queue. From 12 to 30 s, with a leader that lost 7% in both runs, a target of 100 ms accepted 45,600 a minute
+   and 400 ms accepted 60,700, without a wait for credits. One pair of runs on different builds is too little to change the default.
+2. **The leader's pipeline comes next, at 50,000 to 60,000.** With the target of 400 ms, commits rose to 0.5 s. The rate followed the leader's stolen time: 60,700 at 7%, 55,900 at
+   17%, and 46,000 to 49,000 at 23 to 29%. Its machine stayed at least 16% idle, with the apply busy 31% of the time. The blocking stage was not measured. The first suspect is the prefetch,
+   which verifies one block at a time and waits for its slowest thread: signatures are 0.85 ms a release, a quarter of the leader's profile.
+3. **Coordination: overload still lowers the rate, and queues for seconds.** 100,000 offered gave 15% less than 70,000, against 36% before, on a slower leader. A site's window
+   cannot fall below one upload, and 1,000 of those are a second of the nodes' work. Mean waits for credits were 1 to 2.6 s, where sites aim at 0.1.
+4. **The tail: uploads stay on a slow node.** With the choice between two nodes, the nodes' mean waits for credits still ranged from 7 ms to 6.2 s.
+5. **Less work at the storage nodes,** once they are busy. They use 40 ms a batch where the limit counts 18, and the rest is flat: lookups in Pebble 8.5%, the runtime 10%.
+6. **Outside the load.** The first batches and the consensus fit of 1,000 sites took 272 s, and a client waits 300. While 1,700 sites calibrated, the leader changed once without a fault. The final reads got about 1,000
+   statuses of sealed releases a second from a leader at 1.5 cores, which loads four tiles at a time.
+
+Wrong guess: that a threefold faster apply would raise the rate. It shortened the commits, and the rate is now set by items 1 and 2.
