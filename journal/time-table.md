@@ -1,5 +1,7 @@
 # Where the time goes
 
+[Performance](../docs/results/performance.md) has the one-machine figures after the speed work.
+
 `cirrus-bench run` writes these tables ([method](../docs/reference/workloads.md#the-time-table)). The first tables are of `40984b6b`,
 before any speed work of 0.7.0. [The second](#separate-machines-after-the-speed-work) follow it, and end with what stands in the way now.
 

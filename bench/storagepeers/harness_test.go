@@ -91,7 +91,10 @@ type exchange struct {
 
 func startExchange(b *testing.B, siteCount int, options storage.Options) *exchange {
 	cluster := coordinatortest.StartWithConfig(b, coordinatortest.Config{
-		CoordinatorCount: nodeCount, StorageCount: nodeCount, StorageMode: coordinatortest.FullStorage, StorageOptions: options,
+		CoordinatorCount: nodeCount,
+		StorageCount:     nodeCount,
+		StorageMode:      coordinatortest.FullStorage,
+		StorageOptions:   options,
 	})
 	e := &exchange{Cluster: cluster, template: newRandomBatch()}
 	e.sites = e.AddSites(narrowSchema, siteCount)

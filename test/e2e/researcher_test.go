@@ -280,8 +280,11 @@ func writeTiles(t *testing.T, seed uint64, count int) (manifestPath string, tile
 func TestModelOfPublishedTexturesClassifiesRealImages(t *testing.T) {
 	t.Parallel()
 	schemaPath := filepath.Join(t.TempDir(), "tissue.yaml")
-	require.NoError(t, os.WriteFile(schemaPath, []byte(`{name: tissue, kind: table, one_row_per_patient: true, label: label,
-		columns: [{name: image, type: texture, channels: 3}, {name: label, type: category, values: [smooth, rough, red]}]}`), 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(schemaPath, []byte(`{name: tissue, kind: table, one_row_per_patient: true, label: label,
+		columns: [{name: image, type: texture, channels: 3}, {name: label, type: category, values: [smooth, rough, red]}]}`), 0o600),
+	)
 	a := alliance{startCluster(t, "--sites", strconv.Itoa(siteCount), "--schema", schemaPath)}
 	manifestPath, _ := writeTiles(t, 1, 4500)
 	input := []string{"--table", "tissue", "--input", manifestPath, "--one-row-per-patient"}

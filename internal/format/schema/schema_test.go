@@ -102,7 +102,11 @@ func TestTextureIsRegisteredAsOrdinaryColumns(t *testing.T) {
 	require.NotRegexp(t, "texture|channels", tissue.Document())
 	require.Equal(t, []int{2, 3}, []int{tissue.Texture().FirstIndex, tissue.Texture().ChannelCount})
 	input := tissue.DeriveInputSchema()
-	require.Equal(t, []int{2, 3, 3 * ImageSize}, []int{input.ImageIndex(), input.LabelIndex(), input.Columns[2].CellSize()})
+	require.Equal(
+		t,
+		[]int{2, 3, 3 * ImageSize},
+		[]int{input.ImageIndex(), input.LabelIndex(), input.Columns[2].CellSize()},
+	)
 	require.Len(t, MustParse(strings.Replace(document, "channels: 3", "channels: 1", 1)).Texture().Columns, 22)
 	require.Nil(t, MustParse(strings.Replace(tissue.Document(), `"max":12.5`, `"max":12`, 1)).Texture())
 

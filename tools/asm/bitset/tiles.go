@@ -63,7 +63,11 @@ func addressColumns() func(reg.Register, int) operand.Mem {
 }
 
 func generateInterleaveColumns() {
-	build.TEXT("interleaveColumnsAVX2", build.NOSPLIT, "func(interleaved *byte, stride int, columns *[8]*byte, rowCount int)")
+	build.TEXT(
+		"interleaveColumnsAVX2",
+		build.NOSPLIT,
+		"func(interleaved *byte, stride int, columns *[8]*byte, rowCount int)",
+	)
 	build.Pragma("noescape")
 	interleaved := loadParameter("interleaved")
 	stride := loadParameter("stride")

@@ -25,8 +25,11 @@ func mapQuarters(emitQuarter func(quarter int) reg.VecVirtual) (registers groupR
 }
 
 func emitSumNodes() {
-	TEXT("sumNodesAVX512", NOSPLIT,
-		"func(outputs *[3][64]int32, features [][64]int32, firstTerms [][2]int32, sharedTerms [][4]int32, intercepts *[3]int32)")
+	TEXT(
+		"sumNodesAVX512",
+		NOSPLIT,
+		"func(outputs *[3][64]int32, features [][64]int32, firstTerms [][2]int32, sharedTerms [][4]int32, intercepts *[3]int32)",
+	)
 	Pragma("noescape")
 	features := Load(Param("features").Base(), GP64())
 	intercepts := Load(Param("intercepts"), GP64())
@@ -87,8 +90,11 @@ func emitSumNodes() {
 }
 
 func emitDrawCodes(transposition Mem) {
-	TEXT("drawCodesAVX512", NOSPLIT,
-		"func(codes *[64]byte, outputs *[3][64]int32, noise, missingNoise *[64]int16, tree *[256]int32, missingCode int32)")
+	TEXT(
+		"drawCodesAVX512",
+		NOSPLIT,
+		"func(codes *[64]byte, outputs *[3][64]int32, noise, missingNoise *[64]int16, tree *[256]int32, missingCode int32)",
+	)
 	Pragma("noescape")
 	outputs := Mem{Base: Load(Param("outputs"), GP64())}
 	levels := searchTree(computePositions(outputs), Mem{Base: Load(Param("tree"), GP64())})

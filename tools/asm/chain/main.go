@@ -109,7 +109,11 @@ func emitReturn() {
 }
 
 func emitKeepBestChoice() {
-	TEXT("keepBestChoiceAVX2", NOSPLIT, "func(choices *[64]int32, logits *[64]int32, noise *[64]int16, code int32, mask int32)")
+	TEXT(
+		"keepBestChoiceAVX2",
+		NOSPLIT,
+		"func(choices *[64]int32, logits *[64]int32, noise *[64]int16, code int32, mask int32)",
+	)
 	Pragma("noescape")
 	choices := Load(Param("choices"), GP64())
 	logits := Load(Param("logits"), GP64())

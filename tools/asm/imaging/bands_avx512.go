@@ -74,15 +74,35 @@ func generateQuantizeBlock() {
 		if level == 0 {
 			return mapBand(bands[min(first, bandCount-1)])
 		}
-		left, right := reduceBands(combine, mapBand, first, level-1), reduceBands(combine, mapBand, first+1<<(level-1), level-1)
+		left, right := reduceBands(
+			combine,
+			mapBand,
+			first,
+			level-1,
+		), reduceBands(
+			combine,
+			mapBand,
+			first+1<<(level-1),
+			level-1,
+		)
 		low, high := emit.LoadZMM(halvings[level-1][0]), emit.LoadZMM(halvings[level-1][1])
 		VPERMI2PS(right, left, low)
 		VPERMI2PS(right, left, high)
 		return emitZMM(combine, high, low)
 	}
-	energies := reduceBands(VADDPS, func(v reg.VecVirtual) reg.VecVirtual { return emitZMM(VMULPS, v, v) }, 0, len(halvings))
+	energies := reduceBands(
+		VADDPS,
+		func(v reg.VecVirtual) reg.VecVirtual { return emitZMM(VMULPS, v, v) },
+		0,
+		len(halvings),
+	)
 	magnitudeMask := emit.BroadcastConstantZMM(math.MaxInt32)
-	peaks := reduceBands(VMAXPS, func(v reg.VecVirtual) reg.VecVirtual { return emitZMM(VANDPS, magnitudeMask, v) }, 0, len(halvings))
+	peaks := reduceBands(
+		VMAXPS,
+		func(v reg.VecVirtual) reg.VecVirtual { return emitZMM(VANDPS, magnitudeMask, v) },
+		0,
+		len(halvings),
+	)
 	normLimits := emitZMM(VMULPS, getTable(normGains), emitZMM(VSQRTPS, energies))
 	limits := emitZMM(VMINPS, normLimits, emitZMM(VMULPS, getTable(peakGains), peaks))
 	one, sixteen, zero := broadcastFloat(1, ZMM()), broadcastFloat(16, ZMM()), emit.NewZeroZMM()

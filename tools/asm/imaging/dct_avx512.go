@@ -97,10 +97,17 @@ func generateTransformBytes(blockSide int) {
 	}.emitTiles()
 	coefficients, mask := loadPointer("coefficients"), newMask(1<<blockSide-1)
 	smallProduct{
-		name: "rows", rowCount: blockSide, tileHeight: blockSide, depth: imageSide,
-		a: partial, aStride: rowSize, b: loadPointer("transposedCosines"), bStride: imageSide * floatSize,
-		starts: []int{0}, loadB: loadFloats,
-		storeC: func(row, _ int, sum reg.VecVirtual) { VMOVUPS(sum, mask, coefficients.Offset(row*blockSide*floatSize)) },
+		name:       "rows",
+		rowCount:   blockSide,
+		tileHeight: blockSide,
+		depth:      imageSide,
+		a:          partial,
+		aStride:    rowSize,
+		b:          loadPointer("transposedCosines"),
+		bStride:    imageSide * floatSize,
+		starts:     []int{0},
+		loadB:      loadFloats,
+		storeC:     func(row, _ int, sum reg.VecVirtual) { VMOVUPS(sum, mask, coefficients.Offset(row*blockSide*floatSize)) },
 	}.emitTiles()
 	VZEROUPPER()
 	RET()
@@ -123,11 +130,17 @@ func generateInvert(blockSide int) {
 	}.emitTiles()
 	values := loadPointer("values")
 	smallProduct{
-		name: "columns", rowCount: imageSide, tileHeight: imageSide / 4, depth: blockSide,
-		a: loadPointer("transposedCosines"), aStride: imageSide * floatSize, b: partial, bStride: rowSize,
-		starts: rowStarts,
-		loadB:  func(row Mem, start int) reg.VecVirtual { return emit.LoadZMM(addressVector(row, start)) },
-		storeC: func(row, start int, sum reg.VecVirtual) { VMOVUPS(sum, values.Offset((row*imageSide+start)*floatSize)) },
+		name:       "columns",
+		rowCount:   imageSide,
+		tileHeight: imageSide / 4,
+		depth:      blockSide,
+		a:          loadPointer("transposedCosines"),
+		aStride:    imageSide * floatSize,
+		b:          partial,
+		bStride:    rowSize,
+		starts:     rowStarts,
+		loadB:      func(row Mem, start int) reg.VecVirtual { return emit.LoadZMM(addressVector(row, start)) },
+		storeC:     func(row, start int, sum reg.VecVirtual) { VMOVUPS(sum, values.Offset((row*imageSide+start)*floatSize)) },
 	}.emitTiles()
 	VZEROUPPER()
 	RET()

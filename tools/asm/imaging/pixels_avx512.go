@@ -15,7 +15,15 @@ func generateQuantizeAVX512() {
 	TEXT("quantizeAVX512", NOSPLIT, "func(image *byte, values *float32, gain float32)")
 	Pragma("noescape")
 	image, values := loadPointer("image"), loadPointer("values")
-	gain, limit, order := emit.BroadcastParameterTo("gain", ZMM()), broadcastFloat(255, ZMM()), emit.LoadZMM(transposition)
+	gain, limit, order := emit.BroadcastParameterTo(
+		"gain",
+		ZMM(),
+	), broadcastFloat(
+		255,
+		ZMM(),
+	), emit.LoadZMM(
+		transposition,
+	)
 	for start := 0; start < imageSize; start += emit.ZMMSize {
 		start := min(start, imageSize-emit.ZMMSize)
 		var quarters [4]reg.VecVirtual
@@ -35,7 +43,13 @@ func generateAddTextureAVX512() {
 	TEXT("addTextureAVX512", NOSPLIT, "func(values, amplitudes, noise *float32, gateSlope, blackLevel float32)")
 	Pragma("noescape")
 	values, amplitudes, noise := loadPointer("values"), loadPointer("amplitudes"), loadPointer("noise")
-	gateSlope, blackLevel := emit.BroadcastParameterTo("gateSlope", ZMM()), emit.BroadcastParameterTo("blackLevel", ZMM())
+	gateSlope, blackLevel := emit.BroadcastParameterTo(
+		"gateSlope",
+		ZMM(),
+	), emit.BroadcastParameterTo(
+		"blackLevel",
+		ZMM(),
+	)
 	zero, one := emit.NewZeroZMM(), broadcastFloat(1, ZMM())
 	emitPixelLoop(floatLaneCount, func(index reg.Register) {
 		value, isVisible := emit.LoadZMM(values.Idx(index, floatSize)), K()

@@ -80,7 +80,11 @@ func emitSumPairs() {
 }
 
 func emitSumProducts() {
-	TEXT("sumProductsAVX512", NOSPLIT, "func(sums *[64]int32, inputs [][64]int32, weights [][4][2]int16, scale float32)")
+	TEXT(
+		"sumProductsAVX512",
+		NOSPLIT,
+		"func(sums *[64]int32, inputs [][64]int32, weights [][4][2]int16, scale float32)",
+	)
 	Pragma("noescape")
 	Doc("sumProductsAVX512 computes the quadratic form of addPanelPortable. len(inputs) must be even and positive.")
 	inputs, inputEnd := Load(Param("inputs").Base(), GP64()), Load(Param("inputs").Len(), GP64())
