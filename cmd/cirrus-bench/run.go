@@ -106,6 +106,10 @@ func (f *runFlags) resolveOptions(command *cobra.Command) (err error) {
 	if f.Workload, err = workload.Load(f.workloadPath); err != nil {
 		return err
 	}
+	if zoneCount := len(f.Workload.Cluster.Zones); f.RunnerCount > 1 && f.RunnerCount%max(1, zoneCount) != 0 {
+		return cli.NewUsageError("--runner-count is %d; expected a multiple of the workload's %d zones, "+
+			"so that each runner's sites are in one zone", f.RunnerCount, zoneCount)
+	}
 	if command.Flag("seed").Changed {
 		f.Workload.Seed = f.seed
 	}

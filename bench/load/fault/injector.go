@@ -21,7 +21,11 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-const maxSnapshotAge = 60 * time.Second
+const (
+	maxSnapshotAge = 60 * time.Second
+	// leaderQueryAdvance lets every machine find the leader's zone before one of them fails it.
+	leaderQueryAdvance = time.Second
+)
 
 // Injector applies faults to the processes of one machine, and ignores victims on others.
 type Injector struct {
@@ -29,14 +33,18 @@ type Injector struct {
 	clusterDirectory string
 	network          *netfault.Network
 	victims          []*victim
-	// candidates holds each fault's victims. For a leader fault it holds every coordinator.
+	// candidates holds each fault's victims. For a leader fault it holds every coordinator, and for the
+	// leader's zone the victims in every zone.
 	candidates       [][]*victim
 	canNodeLinksFail bool
+	// isExternal leaves the delays between zones to the real network.
+	isExternal bool
 }
 
 // NewInjector returns an injector without processes. It keeps disk copies in clusterDirectory.
-func NewInjector(w *workload.Workload, clusterDirectory string) *Injector {
+func NewInjector(w *workload.Workload, clusterDirectory string, isExternal bool) *Injector {
 	return &Injector{
+		isExternal:       isExternal,
 		workload:         w,
 		clusterDirectory: clusterDirectory,
 		network:          netfault.NewNetwork(),
@@ -92,6 +100,16 @@ func (i *Injector) prepareFault(
 			}
 		}
 	}
+	if fault.Target == workload.TargetZone && fault.Zone == "" {
+		if err := clock.SleepUntil(ctx, fault.AtS.Duration()-leaderQueryAdvance); err != nil {
+			return nil, err
+		}
+		zone, err := i.findLeaderZone(ctx, operator)
+		if err != nil {
+			return nil, fmt.Errorf("find the leader's zone for faults[%d]: %w", faultIndex, err)
+		}
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(other *victim) bool { return other.zone != zone })
+	}
 	if err := clock.SleepUntil(ctx, fault.AtS.Duration()); err != nil {
 		return nil, err
 	}
@@ -112,6 +130,18 @@ func (i *Injector) prepareFault(
 		return nil, errors.Join(fmt.Errorf("faults[%d] found no leader", faultIndex), err)
 	}
 	return candidates[index : index+1], nil
+}
+
+func (i *Injector) findLeaderZone(ctx context.Context, operator *rpc.Client) (string, error) {
+	status, err := rpc.CallLeader(ctx, operator, protocol.GetStatus, protocol.Empty{})
+	if err != nil {
+		return "", err
+	}
+	var number int
+	if _, err := fmt.Sscanf(status.Leader, "coordinator-%d", &number); err != nil || number < 1 {
+		return "", fmt.Errorf("the leader is %q; expected a name that 'alliance init' assigns", status.Leader)
+	}
+	return i.workload.Cluster.GetZone(protocol.RoleCoordinator, number-1), nil
 }
 
 func (i *Injector) getSnapshotDirectory(faultIndex int, target *victim) string {

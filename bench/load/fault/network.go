@@ -2,7 +2,6 @@ package fault
 
 import (
 	"slices"
-	"time"
 
 	"cirrus.example/cirrus/bench/load/netfault"
 	"cirrus.example/cirrus/bench/load/workload"
@@ -15,16 +14,18 @@ import (
 // role. If the workload limits or breaks any of its connections, its profile gets a proxy.
 // Add nodes before sites, and each process before it starts.
 func (i *Injector) AddProcess(process *localcluster.Process, index int) error {
-	added := &victim{Process: process}
+	added := &victim{Process: process, zone: i.workload.Cluster.GetZone(process.Role, index)}
 	isNode := process.Role != protocol.RoleSite
-	var link netfault.Link
+	link := i.newLink(added.zone)
 	if !isNode {
-		link.MbitS = i.workload.Cluster.SiteMbitS
-		link.RoundTrip = time.Duration(i.workload.Cluster.SiteRoundTripMs * float64(time.Millisecond))
+		siteLink := i.workload.GetSiteLink(index)
+		link.MbitS, link.RoundTrip = siteLink.MbitS, workload.ConvertMilliseconds(siteLink.RoundTripMs)
 	}
 	for faultIndex, victimIndexes := range i.workload.ChooseVictims() {
 		fault := i.workload.Faults[faultIndex]
-		if (fault.Target == workload.TargetLeader && process.Role == protocol.RoleCoordinator) ||
+		isInZone := fault.Target == workload.TargetZone && (fault.Zone == "" || fault.Zone == added.zone)
+		if (isInZone && i.workload.FailsWithZone(faultIndex, process.Role, index)) ||
+			(fault.Target == workload.TargetLeader && process.Role == protocol.RoleCoordinator) ||
 			(fault.Target == string(process.Role) && slices.Contains(victimIndexes, index)) {
 			i.candidates[faultIndex] = append(i.candidates[faultIndex], added)
 			link.CanFail = link.CanFail || fault.IsNetworkFault()
@@ -37,12 +38,21 @@ func (i *Injector) AddProcess(process *localcluster.Process, index int) error {
 		i.network.AddDestination(process.Address, added.host)
 	}
 	i.victims = append(i.victims, added)
-	return i.configureProxy(process.Directory, added.host, i.canNodeLinksFail || link != netfault.Link{})
+	return i.configureProxy(process.Directory, added.host, i.canNodeLinksFail || link.IsShaped())
 }
 
-// AddClient subjects a profile that the runner itself uses to the network faults of the nodes.
-func (i *Injector) AddClient(profileDirectory string) error {
-	return i.configureProxy(profileDirectory, netfault.NewHost(netfault.Link{}), i.canNodeLinksFail)
+func (i *Injector) newLink(zone string) netfault.Link {
+	if i.isExternal {
+		return netfault.Link{}
+	}
+	return netfault.Link{Zone: zone, ZoneRoundTrips: i.workload.Cluster.ListZoneRoundTrips(zone)}
+}
+
+// AddClient subjects a profile that the runner itself uses to the network faults of the nodes, and to the delays
+// of zone, which may be empty.
+func (i *Injector) AddClient(profileDirectory, zone string) error {
+	link := i.newLink(zone)
+	return i.configureProxy(profileDirectory, netfault.NewHost(link), i.canNodeLinksFail || link.IsShaped())
 }
 
 // AddExternalNodes lets the proxies of sites reach nodes that the runner did not start.

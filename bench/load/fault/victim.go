@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
 	"cirrus.example/cirrus/bench/load/netfault"
 	"cirrus.example/cirrus/bench/load/workload"
@@ -17,7 +16,7 @@ import (
 var (
 	damagingActions = []string{workload.ActionWipeDisk, workload.ActionRestoreOldDisk, workload.ActionCorruptFile}
 	// stoppingActions keep their victim's process down.
-	stoppingActions = append([]string{workload.ActionKill}, damagingActions...)
+	stoppingActions = append([]string{workload.ActionKill, workload.ActionPowerOff}, damagingActions...)
 )
 
 // victim derives the state of a process from the set of its active faults, so that faults may
@@ -25,6 +24,7 @@ var (
 type victim struct {
 	*localcluster.Process
 	host *netfault.Host
+	zone string
 
 	mutex        sync.Mutex
 	activeFaults []*workload.Fault
@@ -63,11 +63,19 @@ func (v *victim) endFault(fault *workload.Fault) (isDestroyed bool, err error) {
 
 func (v *victim) applyFaults(changedAction string) (err error) {
 	var delayMs float64
+	var isPartitioned, isZonePartitioned bool
 	for _, fault := range v.activeFaults {
 		delayMs += fault.DelayMs
+		switch {
+		case fault.Action == workload.ActionPartition && fault.Target == workload.TargetZone:
+			isZonePartitioned = true
+		case fault.Action == workload.ActionPartition || fault.Action == workload.ActionPowerOff:
+			isPartitioned = true
+		}
 	}
-	v.host.SetSendDelay(time.Duration(delayMs * float64(time.Millisecond)))
-	v.host.SetPartitioned(v.hasFault(workload.ActionPartition))
+	v.host.SetSendDelay(workload.ConvertMilliseconds(delayMs))
+	v.host.SetPartitioned(isPartitioned)
+	v.host.SetZonePartitioned(isZonePartitioned)
 	if v.hasFault(stoppingActions...) {
 		return v.Kill()
 	}

@@ -1,7 +1,6 @@
 package netfault
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -12,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -32,14 +32,23 @@ type Link struct {
 	RoundTrip time.Duration
 	// CanFail must be set on a host that will be partitioned or slowed.
 	CanFail bool
+	Zone    string
+	// ZoneRoundTrips is added to the connections with the hosts of each other zone.
+	ZoneRoundTrips map[string]time.Duration
 }
+
+// IsShaped reports whether the link can affect any connection.
+func (l Link) IsShaped() bool { return l.shapesEveryConnection() || len(l.ZoneRoundTrips) > 0 }
+
+func (l Link) shapesEveryConnection() bool { return l.MbitS > 0 || l.RoundTrip > 0 || l.CanFail }
 
 // Host is one process's attachment to the network. It is safe for concurrent use.
 type Host struct {
-	link             Link
-	uplink, downlink *rate.Limiter
-	isPartitioned    atomic.Bool
-	sendDelay        atomic.Int64
+	link              Link
+	uplink, downlink  *rate.Limiter
+	isPartitioned     atomic.Bool
+	isZonePartitioned atomic.Bool
+	sendDelay         atomic.Int64
 }
 
 // NewHost returns a host without faults.
@@ -57,15 +66,25 @@ func NewHost(link Link) *Host {
 // connections that outlast the partition resume without loss.
 func (h *Host) SetPartitioned(isPartitioned bool) { h.isPartitioned.Store(isPartitioned) }
 
+// SetZonePartitioned is SetPartitioned, except that the hosts of one zone on which it is set reach each other.
+func (h *Host) SetZonePartitioned(isPartitioned bool) { h.isZonePartitioned.Store(isPartitioned) }
+
+func (h *Host) canReach(receiver *Host) bool {
+	isInside, isReceiverInside := h.isZonePartitioned.Load(), receiver.isZonePartitioned.Load()
+	return !h.isPartitioned.Load() && !receiver.isPartitioned.Load() &&
+		isInside == isReceiverInside && (!isInside || h.link.Zone == receiver.link.Zone)
+}
+
 // SetSendDelay delays everything that the host sends.
 func (h *Host) SetSendDelay(delay time.Duration) { h.sendDelay.Store(int64(delay)) }
 
 func (h *Host) getDelay(receiver *Host) time.Duration {
-	return time.Duration(h.sendDelay.Load()) + (h.link.RoundTrip+receiver.link.RoundTrip)/2
+	roundTrip := h.link.RoundTrip + receiver.link.RoundTrip + h.link.ZoneRoundTrips[receiver.link.Zone]
+	return time.Duration(h.sendDelay.Load()) + roundTrip/2
 }
 
 func waitForRoute(ctx context.Context, sender, receiver *Host) error {
-	for sender != receiver && (sender.isPartitioned.Load() || receiver.isPartitioned.Load()) {
+	for sender != receiver && !sender.canReach(receiver) {
 		if err := rpc.Sleep(ctx, routePollInterval); err != nil {
 			return err
 		}
@@ -80,7 +99,8 @@ type segment struct {
 
 // forwardStream copies one direction of a connection until it ends.
 func forwardStream(ctx context.Context, output, input net.Conn, sender, receiver *Host) {
-	if sender.link == (Link{}) && receiver.link == (Link{}) {
+	if !sender.link.shapesEveryConnection() && !receiver.link.shapesEveryConnection() &&
+		sender.getDelay(receiver) == 0 {
 		spliceStream(output, input)
 		return
 	}
@@ -95,6 +115,7 @@ func forwardStream(ctx context.Context, output, input net.Conn, sender, receiver
 		if _, err := output.Write(next.data); err != nil {
 			return
 		}
+		bufferpool.Put(next.data)
 	}
 }
 
@@ -128,8 +149,10 @@ func readSegments(ctx context.Context, input io.Reader, segments chan<- segment,
 		if sender.uplink.WaitN(ctx, size) != nil || receiver.downlink.WaitN(ctx, size) != nil {
 			return
 		}
+		data := bufferpool.Get(size)
+		copy(data, buffer)
 		select {
-		case segments <- segment{bytes.Clone(buffer[:size]), time.Now().Add(sender.getDelay(receiver))}:
+		case segments <- segment{data, time.Now().Add(sender.getDelay(receiver))}:
 		case <-ctx.Done():
 			return
 		}

@@ -62,6 +62,7 @@ func (n *Network) serveTunnel(writer http.ResponseWriter, request *http.Request,
 	}
 	server, err := net.Dial("tcp", request.Host)
 	if err != nil {
+		time.Sleep(source.getDelay(destination) + destination.getDelay(source)) // The reset.
 		http.Error(writer, err.Error(), http.StatusBadGateway)
 		return
 	}

@@ -71,14 +71,33 @@ func TestPartitionBlocksOldAndNewConnectionsWithoutAnError(t *testing.T) {
 	require.NoError(t, f.downloadResponse(t, time.Minute))
 }
 
+func TestPartitionedZoneReachesOnlyItself(t *testing.T) {
+	for zone, expected := range map[string]error{"east": nil, "west": context.DeadlineExceeded} {
+		source := NewHost(Link{CanFail: true, Zone: "east"})
+		f := newFixture(t, source)
+		server := f.addServer(Link{CanFail: true, Zone: zone})
+		source.SetZonePartitioned(true)
+		require.ErrorIs(t, f.downloadResponse(t, 100*time.Millisecond), context.DeadlineExceeded)
+		server.SetZonePartitioned(true)
+		timeout := time.Minute
+		if expected != nil {
+			timeout = 100 * time.Millisecond
+		}
+		require.ErrorIs(t, f.downloadResponse(t, timeout), expected)
+	}
+}
+
 // Load can only lengthen a transfer, so lower bounds on its duration are not flaky.
 func TestLinkLimitsSlowATransfer(t *testing.T) {
 	const minDuration = 200 * time.Millisecond
 	delayedHost := NewHost(Link{CanFail: true})
 	delayedHost.SetSendDelay(minDuration / 2)
-	for _, source := range []*Host{delayedHost, NewHost(Link{MbitS: 8}), NewHost(Link{RoundTrip: minDuration / 2})} {
+	for _, source := range []*Host{
+		delayedHost, NewHost(Link{MbitS: 8}), NewHost(Link{RoundTrip: minDuration / 2}),
+		NewHost(Link{ZoneRoundTrips: map[string]time.Duration{"east": minDuration}}),
+	} {
 		f := newFixture(t, source)
-		f.addServer(Link{})
+		f.addServer(Link{Zone: "east"})
 		start := time.Now()
 		require.NoError(t, f.downloadResponse(t, time.Minute))
 		require.Greater(t, time.Since(start), minDuration)

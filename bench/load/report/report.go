@@ -51,7 +51,9 @@ type Figures struct {
 	HonestFigures
 	// QuietSites covers the less active half of the sites.
 	QuietSites HonestFigures `json:"quiet_sites"`
-	Poisoned   Counts        `json:"poisoned"`
+	// SiteLinks covers the sites of each of the workload's site_links.
+	SiteLinks []HonestFigures `json:"site_links,omitempty"`
+	Poisoned  Counts          `json:"poisoned"`
 	// FaultySites counts the releases whose own site was under a fault.
 	FaultySites     Counts      `json:"faulty_sites"`
 	OverBudgetCount int         `json:"over_budget"`
@@ -226,6 +228,13 @@ func computeFigures(h *history.History, releases []*release, start, end time.Dur
 		}
 	}
 	figures.HonestFigures = computeHonestFigures(honest)
+	for index := range w.Cluster.SiteLinks {
+		hasOtherLink := func(r *release) bool { return w.FindSiteLink(r.SiteIndex) != index }
+		figures.SiteLinks = append(
+			figures.SiteLinks,
+			computeHonestFigures(slices.DeleteFunc(slices.Clone(honest), hasOtherLink)),
+		)
+	}
 	figures.QuietSites = computeHonestFigures(
 		slices.DeleteFunc(honest, func(r *release) bool { return !w.IsQuietSite(r.SiteIndex) }),
 	)

@@ -15,18 +15,41 @@ import (
 // A runner's caches share the default memory and disk space of one 'cirrus cache'.
 const cacheMemorySize, cacheDiskSize = 1 << 30, 20 << 30
 
-// startCaches runs CacheCount hospital caches inside the runner, each with a reader profile.
-func (r *runner) startCaches(ctx context.Context) error {
-	for index := range r.CacheCount {
+// countReaderProfiles returns the number of profiles that the readers use besides the observer's.
+func (r *runner) countReaderProfiles() int {
+	if r.CacheCount > 0 || r.isExternal() {
+		return max(0, r.CacheCount)
+	}
+	return len(r.Workload.Cluster.Zones)
+}
+
+func (r *runner) getReaderZone(readerIndex int) string {
+	return r.Workload.Cluster.GetZone(protocol.RoleReader, readerIndex)
+}
+
+// prepareReaders joins a reader profile for each of CacheCount hospital caches, which it runs inside the runner, or
+// else for each zone.
+func (r *runner) prepareReaders(ctx context.Context) error {
+	for index := range r.countReaderProfiles() {
 		server := protocol.Peer{Name: fmt.Sprintf("bench-cache-%d-%d", r.RunnerIndex, index), Role: protocol.RoleCache}
 		client := protocol.Peer{Name: r.getReaderName(index * r.RunnerCount), Role: protocol.RoleReader}
-		for _, peer := range []protocol.Peer{server, client} {
+		peers := []protocol.Peer{client}
+		if r.CacheCount > 0 {
+			peers = append(peers, server)
+		}
+		for _, peer := range peers {
 			if err := r.cluster.JoinMember(ctx, r.operator, peer, budget.Budget{}); err != nil {
 				return err
 			}
-			if err := r.injector.AddClient(r.cluster.GetProfileDirectory(peer.Name)); err != nil {
+			if err := r.injector.AddClient(
+				r.cluster.GetProfileDirectory(peer.Name),
+				r.getReaderZone(index),
+			); err != nil {
 				return err
 			}
+		}
+		if r.CacheCount <= 0 {
+			continue
 		}
 		err := r.startCache(ctx, r.cluster.GetProfileDirectory(server.Name), r.cluster.GetProfileDirectory(client.Name))
 		if err != nil {
@@ -62,8 +85,8 @@ func (r *runner) startCache(ctx context.Context, cacheDirectory, readerDirectory
 
 // getReaderName returns the profile of the reader at readerIndex. The observer's index is negative.
 func (r *runner) getReaderName(readerIndex int) string {
-	if r.CacheCount <= 0 || readerIndex < 0 {
+	if r.countReaderProfiles() == 0 || readerIndex < 0 {
 		return r.readerName
 	}
-	return fmt.Sprintf("%s-%d", r.readerName, readerIndex/r.RunnerCount%r.CacheCount)
+	return fmt.Sprintf("%s-%d", r.readerName, readerIndex/r.RunnerCount%r.countReaderProfiles())
 }

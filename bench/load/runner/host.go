@@ -26,13 +26,13 @@ func HostNode(ctx context.Context, options Options, allianceDirectory, name stri
 		options.Workload.Faults,
 		func(f workload.Fault) bool { return f.IsNetworkFault() && f.Target != workload.TargetSite },
 	) {
-		return errors.New("a partition or a delay of a node needs all processes on one machine")
+		return errors.New("the actions partition, slow and power_off on a node need all processes on one machine")
 	}
 	hostStartTime := time.Now()
 	r := &runner{
 		Options:    options,
 		stopVoting: func() {},
-		injector:   fault.NewInjector(options.Workload, allianceDirectory),
+		injector:   fault.NewInjector(options.Workload, allianceDirectory, true),
 	}
 	if err := os.RemoveAll(filepath.Join(r.OutputDirectory, history.FileName)); err != nil {
 		return err

@@ -29,7 +29,7 @@ func (r *runner) connectToNodes(ctx context.Context) (err error) {
 		}
 		r.siteNames = append(r.siteNames, name)
 	}
-	r.injector = fault.NewInjector(w, r.cluster.Directory)
+	r.injector = fault.NewInjector(w, r.cluster.Directory, r.isExternal())
 	operatorProfile := r.OperatorProfile
 	if !r.isExternal() {
 		operatorProfile = r.cluster.GetProfileDirectory(pki.OperatorName)
@@ -73,7 +73,7 @@ func (r *runner) startNodes(ctx context.Context, operatorProfile string) error {
 			}
 		}
 	}
-	if err := r.injector.AddClient(operatorProfile); err != nil {
+	if err := r.injector.AddClient(operatorProfile, ""); err != nil {
 		return err
 	}
 	if size.PreloadedBatchCount > 0 {

@@ -76,7 +76,7 @@ func RunWorkload(ctx context.Context, options Options) (err error) {
 	defer func() { err = errors.Join(err, r.releaseResources()) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, step := range []func(context.Context) error{r.connectToNodes, r.prepareSites, r.prepareViews, r.startCaches, r.startRecording, r.applyLoad, r.verifyRun} {
+	for _, step := range []func(context.Context) error{r.connectToNodes, r.prepareSites, r.prepareViews, r.prepareReaders, r.startRecording, r.applyLoad, r.verifyRun} {
 		if err := step(ctx); err != nil {
 			return err
 		}

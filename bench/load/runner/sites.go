@@ -126,7 +126,7 @@ func (r *runner) joinSites(ctx context.Context) (processes []*localcluster.Proce
 		index := slices.Index(r.siteNames, name)
 		process := r.cluster.FindProcess(name)
 		if r.Workload.IsColluder(index) {
-			err = r.injector.AddClient(process.Directory)
+			err = r.injector.AddClient(process.Directory, r.Workload.Cluster.GetZone(protocol.RoleSite, index))
 		} else {
 			processes, err = append(processes, process), r.injector.AddProcess(process, index)
 		}
@@ -136,7 +136,7 @@ func (r *runner) joinSites(ctx context.Context) (processes []*localcluster.Proce
 		}
 		r.sites[index] = local
 	}
-	return processes, r.injector.AddClient(r.cluster.GetProfileDirectory(r.readerName))
+	return processes, r.injector.AddClient(r.cluster.GetProfileDirectory(r.readerName), r.getReaderZone(r.RunnerIndex))
 }
 
 // repeatWhileContended repeats operator commands that lost their turn to those of other runners.

@@ -133,7 +133,7 @@ func (w *Workload) drawRepeatTime(random *rand.Rand, original time.Duration) tim
 	}
 	var failovers []time.Duration
 	for _, fault := range w.Faults {
-		if fault.AtS.Duration() >= original && (fault.Target == TargetLeader || fault.Target == TargetCoordinator) {
+		if fault.AtS.Duration() >= original && fault.Target != TargetStorage && fault.Target != TargetSite {
 			failovers = append(failovers, fault.AtS.Duration())
 		}
 	}
@@ -144,7 +144,7 @@ func (w *Workload) drawRepeatTime(random *rand.Rand, original time.Duration) tim
 }
 
 // ChooseVictims returns, for each fault, the indexes of its victims among the members of the
-// target's role. A leader is resolved only at run time. Overlapping faults get distinct victims
+// target's role. A leader or a zone is resolved only at run time. Overlapping faults get distinct victims
 // while enough remain.
 func (w *Workload) ChooseVictims() [][]int {
 	victims := make([][]int, len(w.Faults))

@@ -13,6 +13,7 @@ const (
 	maxSiteCount    = 10_000
 	maxPublishCount = 10_000_000
 	maxDurationS    = 7 * 24 * 3600
+	maxRoundTripMs  = 60_000
 	// minSiteCount is a publisher and the smallest panel.
 	minSiteCount = 6
 )
@@ -41,8 +42,9 @@ func (w *Workload) validate() error {
 		checkRange("cluster.sites", w.Cluster.SiteCount, minSiteCount, maxSiteCount),
 		checkRange("cluster.epsilon_cap", w.Cluster.EpsilonCap, minCap, 1e5),
 		checkRange("cluster.site_mbit_s", w.Cluster.SiteMbitS, 0, 1e6),
-		checkRange("cluster.site_round_trip_ms", w.Cluster.SiteRoundTripMs, 0, 60_000),
+		checkRange("cluster.site_round_trip_ms", w.Cluster.SiteRoundTripMs, 0, maxRoundTripMs),
 		checkRange("cluster.preloaded_batches", w.Cluster.PreloadedBatchCount, 0, 1e9),
+		w.validateTopology(),
 		w.validatePublish(),
 		w.validateColluders(),
 	)
@@ -124,9 +126,18 @@ func (w *Workload) validateFault(prefix string, fault Fault) error {
 	return errors.Join(
 		checkRange(prefix+"at_s", fault.AtS, 0, w.DurationS),
 		checkRange(prefix+"for_s", fault.ForS, 0, maxDurationS),
-		checkChoice(prefix+"action", fault.Action, ActionKill, ActionPause, ActionPartition, ActionSlow,
+		checkChoice(prefix+"action", fault.Action, ActionKill, ActionPowerOff, ActionPause, ActionPartition, ActionSlow,
 			ActionWipeDisk, ActionRestoreOldDisk, ActionCorruptFile, ActionFillDisk),
-		checkChoice(prefix+"target", fault.Target, TargetLeader, TargetCoordinator, TargetStorage, TargetSite),
+		checkChoice(
+			prefix+"target",
+			fault.Target,
+			TargetLeader,
+			TargetZone,
+			TargetCoordinator,
+			TargetStorage,
+			TargetSite,
+		),
+		w.validateZoneFault(prefix, fault),
 		checkRange(prefix+"count", fault.Count, 1, w.countCandidates(fault.Target)),
 		checkRange(prefix+"delay_ms", fault.DelayMs, minDelayMs, maxDelayMs),
 	)

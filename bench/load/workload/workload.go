@@ -51,6 +51,8 @@ const (
 const (
 	// ActionKill sends SIGKILL. The page cache survives, so it does not test fsync.
 	ActionKill = "kill"
+	// ActionPowerOff is ActionKill with ActionPartition: peers get no reset, and must notice the silence.
+	ActionPowerOff = "power_off"
 	// ActionPause sends SIGSTOP.
 	ActionPause = "pause"
 	// ActionPartition lets no byte pass, and ActionSlow delays each by DelayMs.
@@ -64,9 +66,11 @@ const (
 	ActionFillDisk = "fill_disk"
 )
 
-// Fault targets. Those other than TargetLeader equal the protocol's role names.
+// Fault targets. Those after TargetZone equal the protocol's role names.
 const (
-	TargetLeader      = "leader"
+	TargetLeader = "leader"
+	// TargetZone is the nodes and the honest sites of one zone. In a partition, they still reach each other.
+	TargetZone        = "zone"
 	TargetCoordinator = "coordinator"
 	TargetStorage     = "storage"
 	TargetSite        = "site"
@@ -101,6 +105,11 @@ type Cluster struct {
 	// SiteMbitS and SiteRoundTripMs describe each honest site's link.
 	SiteMbitS       float64 `json:"site_mbit_s,omitempty"`
 	SiteRoundTripMs float64 `json:"site_round_trip_ms,omitempty"`
+	// SiteLinks gives some sites other links. The report has the figures of each.
+	SiteLinks []SiteLink `json:"site_links,omitempty"`
+	Zones     []Zone     `json:"zones,omitempty"`
+	// ZoneRoundTripMs is added between any two zones. On separate machines, the real network supplies it instead.
+	ZoneRoundTripMs float64 `json:"zone_round_trip_ms,omitempty"`
 	// PreloadedBatchCount is the size of a preloaded history, which readers and the checker skip.
 	PreloadedBatchCount int `json:"preloaded_batches,omitempty"`
 }
@@ -159,10 +168,16 @@ type Fault struct {
 	Target  string  `json:"target"`
 	Count   int     `json:"count"`
 	DelayMs float64 `json:"delay_ms,omitempty"`
+	// Zone is the zone of TargetZone. By default, it is that of the leader one second earlier.
+	Zone string `json:"zone,omitempty"`
+	// SiteFraction is the share of the zone's honest sites that fail with it, 1 by default.
+	SiteFraction *float64 `json:"site_fraction,omitempty"`
 }
 
 // IsNetworkFault reports whether the fault acts on connections.
-func (f Fault) IsNetworkFault() bool { return f.Action == ActionPartition || f.Action == ActionSlow }
+func (f Fault) IsNetworkFault() bool {
+	return f.Action == ActionPartition || f.Action == ActionSlow || f.Action == ActionPowerOff
+}
 
 // Load reads the workload file at path.
 func Load(path string) (*Workload, error) {

@@ -4,8 +4,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 const workloadDirectory = "../../../workloads"
@@ -31,6 +34,12 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		{`"kill"`, `"reboot"`, `faults[0].action is "reboot"`},
 		{`"kill"`, `"slow"`, "faults[0].delay_ms is 0"},
 		{`"count": 1`, `"count": 4`, "faults[0].count is 4"},
+		{`"storage"`, `"zone"`, "cluster.zones is empty"},
+		{`"count": 1`, `"zone": "east"`, `require the target "zone"`},
+		{`"sites": 8`, `"sites": 8, "zones": [{"name": "a"}, {"name": "a"}]`, "cluster.zones[1].name"},
+		{`"sites": 8`, `"sites": 8, "zones": [{"name": "a", "storage_nodes": 2}]`, "2 storage nodes; expected 3"},
+		{`"sites": 8`, `"sites": 8, "zones": [{"name": "a", "round_trip_ms": {"b": 1}}]`, `round_trip_ms is "b"`},
+		{`"sites": 8`, `"sites": 8, "site_links": [{"count": 5}, {"count": 4}]`, "site_links[1].count is 4"},
 		{`"at_s": 0`, `"at_s": 11`, "publish.phases[0].at_s is 11"},
 	} {
 		_, err := Parse([]byte(strings.Replace(document, test.original, test.replacement, 1)))
@@ -70,4 +79,34 @@ func TestOverlappingFaultsHaveDistinctVictims(t *testing.T) {
 	}}
 	victims := w.ChooseVictims()
 	require.ElementsMatch(t, []int{0, 1, 2, 3, 4, 5}, append(victims[0], victims[1]...))
+}
+
+func TestTopologyAssignsZonesAndLinks(t *testing.T) {
+	w := Workload{Cluster: Cluster{
+		SiteCount: 30, SiteMbitS: 100, SiteLinks: []SiteLink{{Count: 2, MbitS: 20}, {Count: 1, MbitS: 50}},
+		ZoneRoundTripMs: 80, Zones: []Zone{
+			{Name: "a", StorageNodeCount: 1, RoundTripMs: map[string]float64{"c": 30}},
+			{Name: "b", StorageNodeCount: 2}, {Name: "c", StorageNodeCount: 2},
+		},
+	}, Faults: []Fault{{Target: TargetZone, SiteFraction: new(0.6)}}}
+	var storageZones, coordinatorZones string
+	for index := range 5 {
+		storageZones += w.Cluster.GetZone(protocol.RoleStorage, index)
+		coordinatorZones += w.Cluster.GetZone(protocol.RoleCoordinator, index)
+	}
+	require.Equal(t, "abcbc", storageZones)
+	require.Equal(t, "abcab", coordinatorZones)
+	require.Equal(t, map[string]time.Duration{"a": 30 * time.Millisecond, "b": 80 * time.Millisecond},
+		w.Cluster.ListZoneRoundTrips("c"))
+
+	victimCounts := map[string]int{}
+	var rates []float64
+	for index := range w.Cluster.SiteCount {
+		if w.FailsWithZone(0, protocol.RoleSite, index) {
+			victimCounts[w.Cluster.GetZone(protocol.RoleSite, index)]++
+		}
+		rates = append(rates, w.GetSiteLink(index).MbitS)
+	}
+	require.Equal(t, map[string]int{"a": 6, "b": 6, "c": 6}, victimCounts)
+	require.Equal(t, []float64{100, 50, 20, 20}, rates[26:])
 }
