@@ -15,8 +15,9 @@ import (
 // readPublishedRows reads a file of synthetic rows from any Parquet writer, and snaps its values
 // to the schema's grid. The result may have any number of rows.
 func readPublishedRows(tableSchema *schema.Schema, path string) (*batch.Batch, *records.Report, error) {
-	// Published rows have no patient ID.
+	// Published rows have no patient ID, and no history.
 	anonymous := *tableSchema
+	anonymous.Time, anonymous.Columns = nil, schema.RemoveDerivations(tableSchema.Columns)
 	anonymous.PatientID = ""
 	anonymous.MaxRowsPerPatient = 0
 	anonymous.OneRowPerPatient = true

@@ -18,6 +18,9 @@ func resolveEncoding(store kv.Reader, requested *schema.Schema) (*schema.Schema,
 	if len(requested.Constraints) > 0 && !ledger.HasClusterVersion(store, protocol.ClusterVersion5) {
 		return nil, protocol.NewUpgradeError("a table with constraints", protocol.ClusterVersion5)
 	}
+	if requested.Time != nil && !ledger.HasClusterVersion(store, protocol.ClusterVersion5) {
+		return nil, protocol.NewUpgradeError("a table with a time", protocol.ClusterVersion5)
+	}
 	if requested.Label == "" && !ledger.HasClusterVersion(store, protocol.ClusterVersion5) {
 		return nil, protocol.NewUpgradeError("a table without a label", protocol.ClusterVersion5)
 	}

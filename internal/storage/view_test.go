@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -115,12 +116,17 @@ var constrainedSchema = schema.MustParse(`{name: visits, kind: table, one_row_pe
 		{name: label, type: category, values: ["0", "1"]}],
 	constraints: ["systolic > diastolic"]}`)
 
-func TestConstraintsNeedClusterVersion5(t *testing.T) {
+func TestConstraintsAndTimesNeedClusterVersion5(t *testing.T) {
 	config := coordinatortest.Config{CoordinatorCount: 1, StorageCount: 1, Version: protocol.ClusterVersion4}
 	c := coordinatortest.StartWithConfig(t, config)
 	_, err := rpc.CallLeader(t.Context(), c.OperatorClient, protocol.AddTable,
 		protocol.AddTableRequest{Schema: constrainedSchema.Document()})
 	require.ErrorContains(t, err, "a table with constraints needs cluster version 5")
+	timed := strings.Replace(string(constrainedSchema.Document()), `"constraints":["systolic \u003e diastolic"]`,
+		`"time":{"name":"hour"}`, 1)
+	_, err = rpc.CallLeader(t.Context(), c.OperatorClient, protocol.AddTable,
+		protocol.AddTableRequest{Schema: schema.MustParse(timed).Document()})
+	require.ErrorContains(t, err, "a table with a time needs cluster version 5")
 }
 
 func TestNoPublishedOrConsensusRowBreaksAConstraint(t *testing.T) {

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,11 @@ func (s *Schema) ListAdditions(next *Schema) ([]string, error) {
 	a.compareSetting("kind", s.Kind, next.Kind)
 	a.compareSetting("patient_id", s.PatientID, next.PatientID)
 	a.compareSetting("max_rows_per_patient", s.RowBound(), next.RowBound())
+	if s.Time != nil {
+		a.compareSetting("time", *s.Time, *cmp.Or(next.Time, &Time{}))
+	} else if next.Time != nil {
+		a.additions = append(a.additions, fmt.Sprintf("time %q", next.Time.Name))
+	}
 	a.compareColumns(s, next)
 	a.compareList("outcome", "", s.listOutcomeNames(), next.listOutcomeNames())
 	for _, text := range s.Constraints {
@@ -86,6 +92,7 @@ func (a *alteration) compareColumns(previous, next *Schema) {
 		a.compareSetting("scale"+owner, column.getScale(), other.getScale())
 		a.compareSetting("unit"+owner, column.Unit, other.Unit)
 		a.compareSetting("encoding"+owner, column.Encoding, other.Encoding)
+		a.compareSetting("derive"+owner, *cmp.Or(column.Derivation, &Derivation{}), *cmp.Or(other.Derivation, &Derivation{}))
 		a.compareList("value", owner, column.Values, other.Values)
 	}
 	for _, column := range next.Columns {

@@ -46,6 +46,7 @@ func TestAlterationOnlyAdds(t *testing.T) {
 		`value "F" of column "sex" moves from position 1 to 2`:   {"F, M", "X, F, M"},
 		`outcome "sepsis" is removed`:                            {"label: sepsis", "label: sex"},
 		`outcome "sepsis" moves from position 1 to 2`:            {"label: sepsis", "outcomes: [sex, sepsis]"},
+		`derive of column "age" changes`:                         {"110", "110, derive: {from: sex, aggregate: count}", "label:", "time: {name: t}, label:"},
 		`constraint "age > 2" is removed or changed`:             {"age > 2", "age > 3"},
 	} {
 		_, err := listAdditions(replacements...)

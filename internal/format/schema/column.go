@@ -47,6 +47,8 @@ type Column struct {
 	Height   int      `json:"height,omitempty" yaml:"height"`
 	Width    int      `json:"width,omitempty" yaml:"width"`
 	Encoding Encoding `json:"encoding,omitempty" yaml:"encoding"`
+	// Derivation is nil if the input supplies the column.
+	Derivation *Derivation `json:"derive,omitempty" yaml:"derive"`
 	// ChannelCount is set only in a column of TypeTexture, and in the image column of DeriveInputSchema.
 	ChannelCount int `json:"-" yaml:"channels"`
 

@@ -39,7 +39,7 @@ func (s *Schema) ListLabelProjections() (projections []Projection) {
 func (s *Schema) DeriveSchema(columns []Column, label string) *Schema {
 	document, err := json.Marshal(&Schema{
 		Name: s.Name, Kind: s.Kind, PatientID: s.PatientID, OneRowPerPatient: s.OneRowPerPatient,
-		MaxRowsPerPatient: s.MaxRowsPerPatient, Label: label, Columns: columns,
+		MaxRowsPerPatient: s.MaxRowsPerPatient, Label: label, Columns: RemoveDerivations(columns),
 	})
 	if err != nil {
 		panic(err)

@@ -1,9 +1,6 @@
 package schema
 
-import (
-	"encoding/json"
-	"slices"
-)
+import "encoding/json"
 
 // WithLabel returns a schema for training a model, whose only outcome is the column at columnIndex as a category
 // with the given values.
@@ -14,7 +11,7 @@ func (s *Schema) WithLabel(columnIndex int, values []string) (*Schema, error) {
 		Kind:             s.Kind,
 		OneRowPerPatient: true,
 		Label:            name,
-		Columns:          slices.Clone(s.Columns),
+		Columns:          RemoveDerivations(s.Columns),
 	}
 	relabeled.Columns[columnIndex] = Column{Name: name, Type: TypeCategory, Values: values}
 	document, err := json.Marshal(&relabeled)

@@ -49,6 +49,7 @@ type Schema struct {
 	OutcomeNames []string `json:"outcomes,omitempty" yaml:"outcomes"`
 	// Constraints are SQL predicates that no published or consensus row makes false.
 	Constraints []string `json:"constraints,omitempty" yaml:"constraints"`
+	Time        *Time    `json:"time,omitempty" yaml:"time"`
 	// TableEncoding is empty after Parse, which moves it to the image column.
 	TableEncoding Encoding `json:"-" yaml:"encoding"`
 
@@ -111,7 +112,7 @@ func decodeSchema(document []byte) (*Schema, error) {
 		err = errors.Join(s.validateHeader(), s.initializeColumns(), s.initializeEncoding())
 	}
 	if err == nil {
-		err = s.initializeConstraints()
+		err = errors.Join(s.initializeConstraints(), s.validateDerivations())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("invalid schema: %w", err)

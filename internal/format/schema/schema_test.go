@@ -1,7 +1,10 @@
 package schema
 
 import (
+	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -123,4 +126,112 @@ func TestTextureIsRegisteredAsOrdinaryColumns(t *testing.T) {
 		_, err := Parse([]byte(strings.Replace(document, test.old, test.replacement, 1)))
 		require.ErrorContains(t, err, test.expected)
 	}
+}
+
+func loadWithCategory(t *testing.T, category string) (*Schema, error) {
+	path := filepath.Join(t.TempDir(), "schema.yaml")
+	require.NoError(
+		t,
+		os.WriteFile(path, []byte(`{name: scans, kind: scan, one_row_per_patient: true, label: y, columns: [
+  {name: image, type: image, height: 28, width: 28}, {name: y, type: category, values: [a, "`+category+`"]}]}`), 0o600),
+	)
+	return Load(path)
+}
+
+func TestLoadRefusesSchemaThatRegistrationWouldAlter(t *testing.T) {
+	for _, character := range []string{"0085", "007F", "009C", "FFFE"} {
+		_, err := loadWithCategory(t, `other\u`+character+"unknown")
+		require.ErrorContains(t, err, "U+"+character)
+	}
+	loaded, err := loadWithCategory(t, `\u2026\u2028\ufeff\t\u00a0\U0001F600`)
+	require.NoError(t, err)
+	require.Equal(t, loaded.Digest(), MustParse(string(loaded.Document())).Digest())
+}
+
+func TestLoadRefusesSchemaWithoutRoomForEncoding(t *testing.T) {
+	small, err := loadWithCategory(t, "b")
+	require.NoError(t, err)
+	_, err = loadWithCategory(t, strings.Repeat("b", maxDocumentSize-len(small.Document())-5))
+	require.ErrorContains(t, err, "when registered")
+}
+
+func TestLoadRefusesAnUnusableConstraint(t *testing.T) {
+	loadSchema := func(column, constraints string) (*Schema, error) {
+		path := filepath.Join(t.TempDir(), "schema.yaml")
+		require.NoError(t, os.WriteFile(path, []byte(`{name: t, kind: table, one_row_per_patient: true, label: label,
+			columns: [`+column+`, {name: label, type: category, values: [a, b]}], constraints: [`+constraints+`]}`), 0o600))
+		return Load(path)
+	}
+	const age = "{name: age, type: integer, min: 0, max: 110}"
+	loaded, err := loadSchema(age, `"age < 100 OR label <> 'a'"`)
+	require.NoError(t, err)
+	require.Equal(t, loaded.Digest(), MustParse(loaded.Document()).Digest())
+	for constraints, expected := range map[string]string{
+		`"weight > 0"`: `constraint "weight > 0": "weight" is not one of the columns`,
+		`"age > 200"`:  "true for no value",
+		`""`:           "is empty",
+		strings.Repeat(`"age > 1",`, MaxConstraintCount+1):           "the limits are 64 and 16384",
+		strings.Repeat(`"age > 1`+strings.Repeat(" ", 4000)+`",`, 5): "the limits are 64 and 16384",
+	} {
+		_, err := loadSchema(age, constraints)
+		require.ErrorContains(t, err, expected)
+	}
+	_, err = loadSchema("{name: image, type: image, height: 28, width: 28}", `"label = 'a'"`)
+	require.ErrorContains(t, err, "a table with images takes none")
+}
+
+func parseScanSchema(tableSettings, imageSettings, labelSettings string) (*Schema, error) {
+	return Parse(fmt.Appendf(nil, `{name: t, kind: scan, one_row_per_patient: true, label: y, columns: [
+		{name: x, type: image, height: 28, width: 28, %s}, {name: y, type: category, values: [a, b], %s}], %s}`,
+		imageSettings, labelSettings, tableSettings))
+}
+
+func TestEncodingIsSetOnTheTableOrItsImage(t *testing.T) {
+	onTable, err := parseScanSchema("encoding: raw", "", "")
+	require.NoError(t, err)
+	onImage, err := parseScanSchema("", "encoding: raw", "")
+	require.NoError(t, err)
+	require.Equal(t, onImage.Digest(), onTable.Digest())
+	require.False(t, MustParse(onTable.Document()).ResolveEncoding(EncodingCompact).HasCompactImages())
+	for expected, settings := range map[string][3]string{
+		`encoding is "jpeg"`:  {"encoding: jpeg"},
+		"only once":           {"encoding: raw", "encoding: compact"},
+		"requires type image": {2: "encoding: raw"},
+	} {
+		_, err := parseScanSchema(settings[0], settings[1], settings[2])
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestUnusableDerivationNamesTheCause(t *testing.T) {
+	const number, category = "type: float, min: 0, max: 9", "type: category, values: [F, M]"
+	parseDerivation := func(time, column, rule string) (*Schema, error) {
+		return Parse([]byte(`{name: t, kind: table, one_row_per_patient: true, outcomes: [sex], ` + time + ` columns: [
+			{name: crp, unit: mg/L, ` + number + `}, {name: sex, ` + category + `},
+			{name: x, ` + column + `, derive: {` + rule + `}}]}`))
+	}
+	for expected, test := range map[string][2]string{
+		`from is "x"`:              {number, "from: x, lag: 1"},
+		`from is "hr"`:             {number, "from: hr, lag: 1"},
+		`aggregate is "median"`:    {number, "from: crp, aggregate: median"},
+		"are -1, 0 and 0":          {number, "from: crp, lag: -1"},
+		"set lag, change or":       {number, "from: crp"},
+		"window requires":          {number, "from: crp, lag: 1, window: 2"},
+		"not both":                 {number, "from: crp, lag: 1, change: 1"},
+		`with the values of "sex"`: {number, "from: sex, lag: 1"},
+		"the result is a number":   {category, "from: sex, aggregate: count"},
+		`"sex" is a category`:      {number, "from: sex, aggregate: max"},
+		`has the unit "mg/dL"`:     {number + ", unit: mg/dL", "from: crp, change: 1"},
+	} {
+		_, err := parseDerivation("time: {name: hour},", test[0], test[1])
+		require.ErrorContains(t, err, expected)
+	}
+	for time, expected := range map[string]string{"": "derive requires time", "time: {name: t, unit: h},": `unit "h"`} {
+		_, err := parseDerivation(time, number, "from: crp, lag: 1")
+		require.ErrorContains(t, err, expected)
+	}
+	parsed, err := parseDerivation("time: {name: t, unit: day},", category, "from: sex, lag: 1")
+	require.NoError(t, err)
+	require.Equal(t, parsed.Digest(), MustParse(string(parsed.Document())).Digest())
+	require.False(t, parsed.ListLabelProjections()[0].Schema.HasDerivedColumns())
 }

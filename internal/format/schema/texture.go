@@ -79,7 +79,8 @@ func (s *Schema) initializeTexture() error {
 		case slices.ContainsFunc(s.Columns[index+1:], isTexture):
 			return errors.New("a table may have only one column of type texture")
 		case declared.Min != 0 || declared.Max != 0 || declared.Height != 0 || declared.Width != 0 ||
-			declared.Values != nil || declared.Scale+declared.Unit+string(declared.Encoding) != "":
+			declared.Values != nil || declared.Derivation != nil ||
+			declared.Scale+declared.Unit+string(declared.Encoding) != "":
 			return fmt.Errorf("column %q: type texture has no setting but channels", declared.Name)
 		}
 		s.Columns = slices.Replace(s.Columns, index, index+1, expanded.Columns...)

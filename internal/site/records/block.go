@@ -63,7 +63,9 @@ type encodedBlock struct {
 	records []encodedRecord
 	cells   []encodedCell
 	// pixels holds the image of each record, if the schema has one.
-	pixels        []byte
+	pixels []byte
+	// times holds the time of each record, if the schema has derived columns.
+	times         []recordTime
 	claims        []claim
 	variants      []variant
 	recordNumbers []source.RecordNumber
@@ -73,7 +75,8 @@ type encodedBlock struct {
 // columnEncoder reads one column from its fields. Any of them may be nil.
 type columnEncoder struct {
 	*cellEncoder
-	index                              int
+	// sourceIndex is the index of the column from which this one is derived.
+	index, sourceIndex                 int
 	isOutcome                          bool
 	value, startDate, unit, comparator *field
 	candidates                         []candidate
@@ -87,11 +90,14 @@ type fileEncoder struct {
 	*input
 	columns []*columnEncoder
 	// fieldColumns holds the columns that read a field of every record, and no test code.
-	fieldColumns        []*columnEncoder
-	dates               dateParser
-	patient, order      *field
-	groupKeys, joinKeys []*field
-	long                *longLayout
+	fieldColumns     []*columnEncoder
+	dates            dateParser
+	patient, order   *field
+	time, timePeriod *field
+	// hasTimes is set if the schema has derived columns, and hasFieldSource if one reads any of fieldColumns.
+	hasTimes, hasFieldSource bool
+	groupKeys, joinKeys      []*field
+	long                     *longLayout
 	// contextIndexes locates the main file's fields that select a record's row, joined rows and fieldColumns.
 	contextIndexes []int
 	// decoderSlots is a semaphore that bounds the full-size images in memory.
@@ -101,6 +107,9 @@ type fileEncoder struct {
 func newFileEncoder(in *input) (_ *fileEncoder, err error) {
 	mapping := in.mapping
 	e := &fileEncoder{input: in, patient: in.getField(mapping.PatientID), order: in.getField(mapping.OrderBy)}
+	e.time, e.timePeriod = in.getField(mapping.TimeSource), in.getField(mapping.TimePer)
+	e.hasTimes = in.schema.HasDerivedColumns()
+	sources := listSourceColumns(in.schema)
 	e.decoderSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 	if e.dates, err = newDateParser(mapping.DateFormat, mapping.TimeZone); err != nil {
 		return nil, err
@@ -122,7 +131,7 @@ func newFileEncoder(in *input) (_ *fileEncoder, err error) {
 		}
 		e.columns = append(e.columns, column)
 		if column.rule.Source != "" {
-			e.fieldColumns = append(e.fieldColumns, column)
+			e.fieldColumns, e.hasFieldSource = append(e.fieldColumns, column), e.hasFieldSource || sources.hasColumn(index)
 			context = append(context, column.value, column.startDate, column.unit, column.comparator)
 			for _, other := range column.candidates {
 				context = append(context, other.field)
@@ -149,7 +158,9 @@ func (e *fileEncoder) newColumnEncoder(index int) (_ *columnEncoder, err error) 
 		shared, valueName = *e.mapping.Long, e.mapping.Long.Value[0]
 	}
 	encoder := &columnEncoder{index: index, isOutcome: e.schema.IsOutcome(index), value: e.getField(valueName)}
-	if start := rule.getStartDate(); start != "" {
+	if column.Derivation != nil {
+		encoder.sourceIndex = e.schema.FindColumn(column.Derivation.From)
+	} else if start := rule.getStartDate(); start != "" {
 		encoder.startDate = e.getField(start)
 		encoder.dates = e.dates.withMissing(slices.Concat(e.mapping.Missing, rule.Missing))
 		encoder.constantStart, _ = parseConstantDate(start)
@@ -280,12 +291,12 @@ func (r *recordEncoder) encodeRecord() {
 		}
 		record.testIndex = measured.index
 	}
-	recordTime := r.parseOrder()
-	record.rank = computeRank(recordTime.Time, status.Status)
+	ordered := r.parseOrder()
+	record.rank = computeRank(ordered.Time, status.Status)
 	firstCell := len(r.encoded.cells)
 	if r.context != nil && record.rank >= r.context.rank && status.Status != source.StatusRetracted {
 		record.kind = recordContinuation
-	} else if !r.encodeContext(&record, recordTime.Time, status.Status) {
+	} else if !r.encodeContext(&record, ordered.Time, status.Status) {
 		return
 	}
 	for index, match := range r.matches {
@@ -296,21 +307,24 @@ func (r *recordEncoder) encodeRecord() {
 	if measured != nil && record.kind != recordOmitted {
 		r.encodeResults(measured, status)
 	}
-	if recordTime.issue != "" {
-		r.addIssue(recordTime.issue, r.order.name, recordTime.cell.String())
+	if ordered.issue != "" && r.mapping.isGrouped() {
+		r.addIssue(ordered.issue, r.order.name, ordered.cell.String())
 		for index := firstCell; index < len(r.encoded.cells); index++ {
 			r.encoded.cells[index].state |= stateAltered // It may not be the first value of its row.
 		}
+	}
+	if r.hasTimes {
+		r.encoded.times = append(r.encoded.times, r.encodeTime(ordered))
 	}
 	record.cellEnd = int32(len(r.encoded.cells))
 	r.encoded.records = append(r.encoded.records, record)
 }
 
 // encodeContext finds the row of record and encodes fieldColumns. It reports whether the record has a patient.
-func (r *recordEncoder) encodeContext(record *encodedRecord, recordTime time.Time, status source.Status) bool {
+func (r *recordEncoder) encodeContext(record *encodedRecord, ordered time.Time, status source.Status) bool {
 	r.context = nil
 	issueCount := r.issueCount
-	if !r.encodeKeys(record, recordTime) {
+	if !r.encodeKeys(record, ordered) {
 		return false
 	}
 	if r.schema.HasImages() {
@@ -344,7 +358,7 @@ func (r *recordEncoder) encodeContext(record *encodedRecord, recordTime time.Tim
 			r.encodeValue(column, column.value)
 		}
 	}
-	if r.long != nil && r.issueCount == issueCount {
+	if r.long != nil && r.issueCount == issueCount && !r.hasFieldSource {
 		r.context = new(*record)
 	}
 	return true

@@ -43,6 +43,8 @@ type collector struct {
 	variants    map[variantKey]*variantLog
 	owners      ownerLog
 	withdrawals withdrawalLog
+	// history is nil without derived columns.
+	history *historyLog
 }
 
 // fileStart is the first row of one of several input files, and the number of patients before it.
@@ -78,7 +80,7 @@ func (c *collector) startFile(encoder *fileEncoder, rowCount int) {
 	}
 	c.columns, c.isGrouped = encoder.columns, encoder.mapping.isGrouped()
 	hasStatus := encoder.long != nil && encoder.long.status != nil
-	c.hasRanks, c.hasWithdrawals = hasStatus || encoder.order != nil, hasStatus && !encoder.isFHIR()
+	c.hasRanks, c.hasWithdrawals = c.isGrouped && (hasStatus || encoder.order != nil), hasStatus && !encoder.isFHIR()
 	for index, column := range c.columns {
 		if column.column.Type == schema.TypeImage &&
 			(column.value.fileIndex > 0 || encoder.files[0].origin.isManifest()) {
@@ -148,6 +150,9 @@ func (c *collector) addBlock(block *encodedBlock) {
 		if block.pixels != nil {
 			size := len(block.pixels) / len(block.records)
 			copy(c.data.Pixels()[row*size:], block.pixels[index*size:][:size])
+		}
+		if c.history != nil {
+			c.logRecord(row, record, block.times[index], cells)
 		}
 		for _, cell := range cells {
 			c.mergeCell(row, record.rank, cell)
@@ -258,20 +263,18 @@ func (c *collector) getState(row, columnIndex int) cellState {
 // finishDataset omits what is doubtful, applies default values and removes unusable rows.
 func (c *collector) finishDataset(options Options) (*dataset.Dataset, *Report) {
 	c.applyWithdrawals()
-	c.ranks, c.rowsByGroup, c.withdrawals = nil, nil, withdrawalLog{} // Releases their memory.
+	c.ranks, c.rowsByGroup, c.withdrawals.results = nil, nil, nil // Releases their memory.
 	c.resolveStates()
 	c.omitSharedKeys()
 	if options.OmitsSharedImages && c.data.Schema.HasImages() {
 		c.omitSharedImages()
 	}
+	c.deriveColumns()
 	isKept := c.findUsableRows()
 	losses := c.countLosses(isKept)
 	for _, column := range c.columns {
 		for row := 0; column.defaultCode != column.missingCode && row < c.data.RowCount(); row++ {
-			if code := &c.data.Columns[column.index][row]; *code == column.missingCode &&
-				c.getState(row, column.index)&stateLost == 0 {
-				*code = column.defaultCode
-			}
+			c.data.Columns[column.index][row] = c.getCodeOrDefault(row, column)
 		}
 	}
 	c.data.KeepRows(isKept)
@@ -279,6 +282,14 @@ func (c *collector) finishDataset(options Options) (*dataset.Dataset, *Report) {
 	losses.UnusablePatientCount = losses.PatientCount - c.data.PatientCount
 	report.RowCount, report.PatientCount, report.Losses = c.data.RowCount(), c.data.PatientCount, losses
 	return c.data, report
+}
+
+func (c *collector) getCodeOrDefault(row int, column *columnEncoder) byte {
+	code := c.data.Columns[column.index][row]
+	if code == column.missingCode && code != column.defaultCode && c.getState(row, column.index)&stateLost == 0 {
+		return column.defaultCode
+	}
+	return code
 }
 
 // resolveStates reduces each state to stateLost, stateAltered and stateErased. A lost outcome omits its row.

@@ -20,6 +20,8 @@ const (
 	IssueUnknownStatus         IssueKind = "unknown_status"
 	IssueUnreadableDate        IssueKind = "unreadable_date"
 	IssueDateOrder             IssueKind = "date_order"
+	IssueUnknownTime           IssueKind = "unknown_time"
+	IssueRepeatedTime          IssueKind = "repeated_time"
 	IssueInvalidEncoding       IssueKind = "invalid_encoding"
 	IssueUncalculatedFormula   IssueKind = "uncalculated_formula"
 	IssueConflictingKey        IssueKind = "conflicting_key"
@@ -89,6 +91,13 @@ var descriptionsByKind = map[IssueKind]struct {
 	effect Effect
 	advice string
 }{
+	IssueUnknownTime: {EffectCell,
+		"The record has no usable time or time_per, so derived columns omit its results, and a row without any time " +
+			"has none. Name a field of numbers in the mapping's time_source or, if the schema's time has a unit, " +
+			"one of dates in order_by."},
+	IssueRepeatedTime: {EffectCell,
+		"Two rows of the patient have the same time, so the patient's derived columns are missing. If the time " +
+			"restarts at each stay, name the stay's field in the mapping's time_per; else merge the rows with group_by."},
 	IssueUnreadableNumber: {EffectCell,
 		"Not a number; read as missing. Translate such text with the column's values or missing setting."},
 	IssueAmbiguousNumber: {EffectCell,

@@ -52,7 +52,7 @@ func (r *recordEncoder) parseKeyField(located *field) string {
 }
 
 // encodeKeys finds the patient of record and, if records merge, its group. It reports whether it has a patient.
-func (r *recordEncoder) encodeKeys(record *encodedRecord, recordTime time.Time) bool {
+func (r *recordEncoder) encodeKeys(record *encodedRecord, orderTime time.Time) bool {
 	if r.patient != nil {
 		if record.patientID = r.parseKeyField(r.patient); record.patientID == "" {
 			hasValue := func(cells []source.Cell) bool { return !isMissingCell(cells[r.row]) }
@@ -72,7 +72,7 @@ func (r *recordEncoder) encodeKeys(record *encodedRecord, recordTime time.Time) 
 		record.hasPeriodID = r.mapping.Decimal == "" && (cell.Number != math.Trunc(cell.Number) ||
 			(strings.Contains(cell.Text, ".") && strings.Replace(cleanText(cell.Text), ".", "", 1) == record.patientID))
 	}
-	record.groupKey = r.buildGroupKey(recordTime)
+	record.groupKey = r.buildGroupKey(orderTime)
 	if issue := r.keyIssue; issue.Kind != "" {
 		record.kind, record.groupKey = recordOmitted, omittedKey
 		if issue.Kind != IssueUnknownVisit {
@@ -93,7 +93,7 @@ func (r *recordEncoder) mayBeTotals() bool {
 
 // buildGroupKey never takes a blank for a visit, which would merge the results of many years. It falls
 // back to the record's day, then to the other fields, then to a row of its own.
-func (r *recordEncoder) buildGroupKey(recordTime time.Time) (key string) {
+func (r *recordEncoder) buildGroupKey(orderTime time.Time) (key string) {
 	blankCount := 0
 	for index, located := range r.groupKeys {
 		part := r.parseKeyField(located)
@@ -106,8 +106,8 @@ func (r *recordEncoder) buildGroupKey(recordTime time.Time) (key string) {
 		}
 	}
 	switch {
-	case blankCount > 0 && !recordTime.IsZero():
-		return key + "\x00" + strconv.Itoa(countDays(time.Time{}, recordTime))
+	case blankCount > 0 && !orderTime.IsZero():
+		return key + "\x00" + strconv.Itoa(countDays(time.Time{}, orderTime))
 	case blankCount > 0 && blankCount == len(r.groupKeys):
 		return ungroupedKey
 	}
@@ -115,10 +115,10 @@ func (r *recordEncoder) buildGroupKey(recordTime time.Time) (key string) {
 }
 
 // computeRank orders results by time, and those of one minute from corrected to preliminary.
-func computeRank(recordTime time.Time, status source.Status) int32 {
+func computeRank(orderTime time.Time, status source.Status) int32 {
 	minute := int64(unknownMinute)
-	if !recordTime.IsZero() {
-		minute = max(min(recordTime.Unix()/60, unknownMinute), -unknownMinute)
+	if !orderTime.IsZero() {
+		minute = max(min(orderTime.Unix()/60, unknownMinute), -unknownMinute)
 	}
 	return int32(minute)*ranksPerMinute - int32(status)
 }

@@ -35,6 +35,8 @@ type ColumnLosses struct {
 	MixedCount int
 	// HasDefaultOutcome marks an outcome that every row has, whether or not the export holds it.
 	HasDefaultOutcome bool
+	// IsDerived marks a column whose faults are those of the records' times.
+	IsDerived bool
 }
 
 // JoinLosses describes how well the keys of a joined file match the records.
@@ -75,7 +77,7 @@ func (c *collector) countLosses(isKept []bool) Losses {
 	isInformative := func(row int) bool {
 		return isKept[row] && slices.ContainsFunc(c.columns, func(column *columnEncoder) bool {
 			return column.column.Type == schema.TypeImage ||
-				(!column.isOutcome && c.data.Columns[column.index][row] != column.missingCode)
+				(!column.isOutcome && !column.isDerived() && c.data.Columns[column.index][row] != column.missingCode)
 		})
 	}
 	return Losses{
@@ -171,6 +173,7 @@ func (c *collector) countColumnLosses() (columns []ColumnLosses) {
 		if c.data.RowCount() > 0 && !column.rule.Absent && columns[index] == (ColumnLosses{Name: column.column.Name}) {
 			c.issues.mergeIssue(&Issue{Kind: IssueEmptyColumn, Column: column.column.Name, Count: c.data.RowCount()})
 		}
+		columns[index].IsDerived = column.isDerived()
 		columns[index].HasDefaultOutcome = column.isOutcome && column.defaultCode != column.missingCode
 	}
 	return slices.DeleteFunc(columns, func(losses ColumnLosses) bool {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"go.yaml.in/yaml/v3"
@@ -40,10 +41,13 @@ type Mapping struct {
 	// GroupBy merges a patient's records that agree in these fields into one row.
 	GroupBy stringList `yaml:"group_by"`
 	// OrderBy is the time field that selects the earliest value of a group. The default is file order.
-	OrderBy string                   `yaml:"order_by"`
-	Long    *LongLayout              `yaml:"long"`
-	Joins   []Join                   `yaml:"joins"`
-	Columns map[string]ColumnMapping `yaml:"columns"`
+	OrderBy string `yaml:"order_by"`
+	// TimeSource is the numeric field of the schema's time, and TimePer the field at whose change it restarts.
+	TimeSource string                   `yaml:"time_source"`
+	TimePer    string                   `yaml:"time_per"`
+	Long       *LongLayout              `yaml:"long"`
+	Joins      []Join                   `yaml:"joins"`
+	Columns    map[string]ColumnMapping `yaml:"columns"`
 	// Exclude holds patterns of the files and directories that are no input, and Ignore the fields that qualify no value.
 	Exclude stringList `yaml:"exclude"`
 	Ignore  stringList `yaml:"ignore"`
@@ -62,6 +66,8 @@ type Mapping struct {
 	MinPatientCount int `yaml:"min_patients"`
 	// missingSet is derived from Missing by applyDefaults.
 	missingSet missingSet
+	// hasDefaultTimeSource is set if applyDefaults supplied TimeSource.
+	hasDefaultTimeSource bool
 }
 
 // LongLayout names the fields of a file that has one record for each test result.
@@ -173,10 +179,16 @@ func (m Mapping) applyDefaults(tableSchema *schema.Schema, path string) Mapping 
 	columns := map[string]ColumnMapping{}
 	maps.Copy(columns, m.Columns)
 	for _, column := range tableSchema.Columns {
-		if rule := columns[column.Name]; rule.Source == "" && rule.Codes == nil && !rule.Absent {
+		rule := columns[column.Name]
+		if column.Derivation != nil {
+			rule.Absent = rule.Absent || columns[column.Derivation.From].Absent
+		} else if rule.Source == "" && rule.Codes == nil && !rule.Absent {
 			rule.Source, rule.hasDefaultSource = column.Name, true
-			columns[column.Name] = rule
 		}
+		columns[column.Name] = rule
+	}
+	if tableSchema.HasDerivedColumns() && m.TimeSource == "" && (m.OrderBy == "" || tableSchema.Time.Unit == "") {
+		m.TimeSource, m.hasDefaultTimeSource = cmp.Or(columns[tableSchema.Time.Name].Source, tableSchema.Time.Name), true
 	}
 	m.Columns = columns
 	m.missingSet = newMissingSet(m.Missing)
@@ -219,8 +231,15 @@ func (m Mapping) validate(tableSchema *schema.Schema) error {
 	case slices.Contains(m.GroupBy, "") || slices.Contains(m.FillDown, "") || (m.Long != nil &&
 		slices.Contains(m.Long.Value, "")):
 		return errors.New("group_by, fill_down or long.value has an empty field name")
-	case m.OrderBy != "" && !m.isGrouped():
-		return errors.New("order_by requires long or group_by")
+	case m.OrderBy != "" && !m.isGrouped() && (!tableSchema.HasDerivedColumns() || m.TimeSource != ""):
+		return errors.New("order_by requires long, group_by, or derived columns and a time with a unit but no time_source")
+	case m.TimeSource+m.TimePer != "" && !tableSchema.HasDerivedColumns():
+		return fmt.Errorf("time_source and time_per require derived columns, but table %q has none", tableSchema.Name)
+	case m.hasDefaultTimeSource && m.Columns[tableSchema.Time.Name].convertsValues():
+		return fmt.Errorf("column %q is converted, but derived columns read the time as it is; name its field in "+
+			"time_source or, for dates, order_by", tableSchema.Time.Name)
+	case tableSchema.HasDerivedColumns() && m.PatientID == "":
+		return errors.New("derived columns require patient_id")
 	case slices.ContainsFunc(m.Joins, func(join Join) bool { return join.File == "" || join.Key == "" }):
 		return errors.New("each entry of joins requires file and key")
 	}
@@ -246,8 +265,16 @@ func checkChoice(setting, value string, choices ...string) error {
 
 func (r ColumnMapping) getStartDate() string { return cmp.Or(r.YearsSince, r.DaysSince) }
 
+func (r ColumnMapping) convertsValues() bool {
+	return r.Factors != nil || r.Values != nil || cmp.Or(r.Unit, r.UnitSource, r.getStartDate()) != ""
+}
+
 func (r ColumnMapping) validate(column *schema.Column, isRequired, isLong bool) error {
 	switch {
+	case column.Derivation != nil && !reflect.DeepEqual(r, ColumnMapping{
+		Absent: r.Absent, IsOptional: r.IsOptional, MinPatientCounts: r.MinPatientCounts,
+	}):
+		return fmt.Errorf("the schema derives it from %q, so map that column instead", column.Derivation.From)
 	case (r.Absent || r.IsOptional) && isRequired:
 		return errors.New("a label or image cannot be absent or optional")
 	case r.Codes == nil && (r.OtherCodes != nil || r.EventValue != ""):
@@ -281,7 +308,7 @@ func (r ColumnMapping) validate(column *schema.Column, isRequired, isLong bool) 
 
 // listStructuralFields returns the fields that every input file needs, and possibly "".
 func (m Mapping) listStructuralFields() []string {
-	names := slices.Concat([]string{m.PatientID, m.OrderBy}, m.GroupBy, m.FillDown)
+	names := slices.Concat([]string{m.PatientID, m.OrderBy, m.TimeSource, m.TimePer}, m.GroupBy, m.FillDown)
 	if m.Long != nil {
 		names = append(append(names, m.Long.Code, m.Long.Unit, m.Long.Comparator, m.Long.Status), m.Long.Value...)
 	}
@@ -296,7 +323,7 @@ func (m Mapping) isStructuralField(name string) bool {
 }
 
 func (m Mapping) isKeyField(name string) bool {
-	return name == m.PatientID || slices.Contains(m.GroupBy, name) ||
+	return name == m.PatientID || name == m.TimePer || slices.Contains(m.GroupBy, name) ||
 		slices.ContainsFunc(m.Joins, func(join Join) bool { return join.Key == name })
 }
 

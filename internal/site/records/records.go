@@ -67,6 +67,7 @@ func ReadFiles(tableSchema *schema.Schema, paths []string, options Options) (*da
 		return nil, nil, err
 	}
 	rows := newCollector(tableSchema)
+	rows.history = newHistoryLog(tableSchema, export.mapping)
 	var format source.Format
 	absentNames := export.mapping.listFields(tableSchema)
 	for index, path := range paths {

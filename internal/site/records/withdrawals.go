@@ -40,6 +40,12 @@ type withdrawal struct {
 type withdrawalLog struct {
 	results     []loggedResult
 	withdrawals []withdrawal
+	// lastByKey holds the precedingCount of each key's last withdrawal.
+	lastByKey map[matchKey]int
+}
+
+func (l *withdrawalLog) isWithdrawn(logged result) bool {
+	return logged.precedingCount < l.lastByKey[logged.getMatchKey()]
 }
 
 func (c *collector) logWithdrawal(record *encodedRecord, cells []encodedCell) {
@@ -56,6 +62,7 @@ func (c *collector) logWithdrawal(record *encodedRecord, cells []encodedCell) {
 // has none.
 func (c *collector) applyWithdrawals() {
 	lastByKey, isAffected := map[matchKey]int{}, map[cellPosition]bool{}
+	c.withdrawals.lastByKey = lastByKey
 	var withdrawals []withdrawal
 	for _, record := range c.withdrawals.withdrawals {
 		if row, hasRow := c.rowsByGroup[record.group]; hasRow {

@@ -131,6 +131,9 @@ func (c *InputCheck) listColumnLimits(column records.ColumnLosses, scale int) []
 	excess := column.MisreadCount - column.ReadCount - column.ErasedCount
 	explainIssues := func(isMixed bool) string {
 		return c.explainIssues(func(issue records.Issue) bool {
+			if column.IsDerived {
+				return issue.Kind == records.IssueUnknownTime || issue.Kind == records.IssueRepeatedTime
+			}
 			return issue.Column == column.Name && issue.Kind != records.IssueNoLabel &&
 				isMixed == (issue.Kind == records.IssueMixedUnits || issue.Kind == records.IssueMixedSystems)
 		})
