@@ -4,6 +4,7 @@ import argparse
 import json
 import subprocess
 import tempfile
+from collections.abc import Iterable
 from pathlib import Path
 
 import lightgbm
@@ -31,7 +32,9 @@ FLAGS = [
 ]
 
 
-def render_view(table: Table, sites: list[pd.DataFrame], binary: Path) -> pd.DataFrame:
+def render_view(
+    table: Table, sites: Iterable[pd.DataFrame], binary: Path
+) -> pd.DataFrame:
     """Fit each site at epsilon 1, and tolerate a tenth of them as colluders."""
 
     def run_command(command: str, **flags: object) -> None:
@@ -58,11 +61,11 @@ def render_view(table: Table, sites: list[pd.DataFrame], binary: Path) -> pd.Dat
         run_command(
             "consensus",
             input=pool,
-            colluders=len(sites) // 10,
+            colluders=(index + 1) // 10,
             rows=VIEW_ROW_COUNT,
             output=view,
         )
-        return pd.read_parquet(view, columns=list(sites[0]))
+        return pd.read_parquet(view)
 
 
 def fit_log_odds(rows: pd.DataFrame, table: Table) -> np.ndarray:
