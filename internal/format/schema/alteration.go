@@ -92,7 +92,11 @@ func (a *alteration) compareColumns(previous, next *Schema) {
 		a.compareSetting("scale"+owner, column.getScale(), other.getScale())
 		a.compareSetting("unit"+owner, column.Unit, other.Unit)
 		a.compareSetting("encoding"+owner, column.Encoding, other.Encoding)
-		a.compareSetting("derive"+owner, *cmp.Or(column.Derivation, &Derivation{}), *cmp.Or(other.Derivation, &Derivation{}))
+		a.compareSetting(
+			"derive"+owner,
+			*cmp.Or(column.Derivation, &Derivation{}),
+			*cmp.Or(other.Derivation, &Derivation{}),
+		)
 		a.compareList("value", owner, column.Values, other.Values)
 	}
 	for _, column := range next.Columns {

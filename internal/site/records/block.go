@@ -131,7 +131,11 @@ func newFileEncoder(in *input) (_ *fileEncoder, err error) {
 		}
 		e.columns = append(e.columns, column)
 		if column.rule.Source != "" {
-			e.fieldColumns, e.hasFieldSource = append(e.fieldColumns, column), e.hasFieldSource || sources.hasColumn(index)
+			e.fieldColumns, e.hasFieldSource = append(
+				e.fieldColumns,
+				column,
+			), e.hasFieldSource ||
+				sources.hasColumn(index)
 			context = append(context, column.value, column.startDate, column.unit, column.comparator)
 			for _, other := range column.candidates {
 				context = append(context, other.field)

@@ -31,8 +31,12 @@ func TestDerivedColumnsOfAWideFile(t *testing.T) {
 		"rows in any order": {"1,s,3,60,a\n2,s,2,99,a\n1,s,1,80,a\n1,s,2,70,a\n", "",
 			"1 60 a 70 80, 2 99 a _ 99, 1 80 a _ 80, 1 70 a 80 80"},
 		"a row without a label has results": {"1,s,1,80,\n1,s,2,70,a\n", "", "1 70 a 80 80 | no_label y 1"},
-		"a default is a result":             {"1,s,1,,a\n1,s,2,70,a\n", "columns: {hr: {default: '90'}}", "1 90 a _ 90, 1 70 a 90 90"},
-		"an absent source":                  {"1,s,1,80,a\n", "columns: {hr: {absent: true}}", "1 _ a _ _"},
+		"a default is a result": {
+			"1,s,1,,a\n1,s,2,70,a\n",
+			"columns: {hr: {default: '90'}}",
+			"1 90 a _ 90, 1 70 a 90 90",
+		},
+		"an absent source": {"1,s,1,80,a\n", "columns: {hr: {absent: true}}", "1 _ a _ _"},
 		"a time that restarts": {"1,s,1,80,a\n1,t,1,60,a\n1,t,2,70,a\n2,u,1,50,a\n2,u,2,50,a\n", "",
 			"1 80 a _ _, 1 60 a _ _, 1 70 a _ _, 2 50 a _ 50, 2 50 a 50 50 | repeated_time 3"},
 		"time_per": {"1,s,1,80,a\n1,t,1,60,a\n1,t,2,70,a\n1,,3,70,a\n", "time_per: stay",
@@ -68,8 +72,10 @@ func TestDerivedColumnsReadEveryResultOfAVisit(t *testing.T) {
 
 func TestDerivedColumnsOmitTheResultsOfASharedKey(t *testing.T) {
 	fixture{
-		schema: newDerivedSchema("", "aggregate: max"), content: "id,order,hour,y\n1,7,1,a\n2,7,1,a\n1,8,2,a\n",
-		mapping: "joins: [{file: orders.csv, key: order}]", otherFiles: map[string]string{"orders.csv": "order,hr\n7,99\n8,60\n"},
+		schema:     newDerivedSchema("", "aggregate: max"),
+		content:    "id,order,hour,y\n1,7,1,a\n2,7,1,a\n1,8,2,a\n",
+		mapping:    "joins: [{file: orders.csv, key: order}]",
+		otherFiles: map[string]string{"orders.csv": "order,hr\n7,99\n8,60\n"},
 	}.requireOutcome(t, "1 60 a 60 | shared_key orders.csv 2")
 }
 
@@ -85,7 +91,8 @@ func TestWideAndLongFilesGiveTheDefinedValues(t *testing.T) {
 		aggregateAt := func(rule *schema.Derivation, end int) float64 {
 			var values []float64
 			for hour := range end + 1 {
-				if value, exists := valuesByHour[hour]; exists && (rule.GetWindow() == 0 || hour > end-rule.GetWindow()) {
+				if value, exists := valuesByHour[hour]; exists &&
+					(rule.GetWindow() == 0 || hour > end-rule.GetWindow()) {
 					values = append(values, value)
 				}
 			}
@@ -116,7 +123,11 @@ func TestWideAndLongFilesGiveTheDefinedValues(t *testing.T) {
 			}
 			date := time.Date(2024, 2, 28, 20+hour, 20, 0, 0, time.UTC).Format(time.DateTime)
 			expected, wide = append(expected, row), append(wide, fmt.Sprintf("%d,%d,%s,a", patient, hour, value))
-			long = append(long, fmt.Sprintf("%d,%s,HR,%s", patient, date, value), fmt.Sprintf("%d,%s,Y,a", patient, date))
+			long = append(
+				long,
+				fmt.Sprintf("%d,%s,HR,%s", patient, date, value),
+				fmt.Sprintf("%d,%s,Y,a", patient, date),
+			)
 		}
 	}
 	slices.Sort(expected)

@@ -64,7 +64,9 @@ func newHistoryLog(tableSchema *schema.Schema, mapping Mapping) *historyLog {
 		return nil
 	}
 	log := &historyLog{
-		ticksPerUnit: ticksPerNumericUnit, isNumeric: mapping.TimeSource != "", isSource: listSourceColumns(tableSchema),
+		ticksPerUnit: ticksPerNumericUnit,
+		isNumeric:    mapping.TimeSource != "",
+		isSource:     listSourceColumns(tableSchema),
 	}
 	if !log.isNumeric {
 		log.ticksPerUnit = int64(tableSchema.Time.GetUnitDuration() / time.Second)
@@ -171,8 +173,15 @@ func (c *collector) appendResults(resultsByColumn [][]result, row int) {
 			continue
 		}
 		if code := c.getCodeOrDefault(row, column); code != column.missingCode {
-			own := loggedResult{row: int32(row), testIndex: -1, encodedCell: encodedCell{column: byte(index), code: code}}
-			resultsByColumn[index] = append(resultsByColumn[index], result{ticks: log.times[row].ticks, loggedResult: own})
+			own := loggedResult{
+				row:         int32(row),
+				testIndex:   -1,
+				encodedCell: encodedCell{column: byte(index), code: code},
+			}
+			resultsByColumn[index] = append(
+				resultsByColumn[index],
+				result{ticks: log.times[row].ticks, loggedResult: own},
+			)
 		}
 	}
 }

@@ -188,7 +188,10 @@ func (m Mapping) applyDefaults(tableSchema *schema.Schema, path string) Mapping 
 		columns[column.Name] = rule
 	}
 	if tableSchema.HasDerivedColumns() && m.TimeSource == "" && (m.OrderBy == "" || tableSchema.Time.Unit == "") {
-		m.TimeSource, m.hasDefaultTimeSource = cmp.Or(columns[tableSchema.Time.Name].Source, tableSchema.Time.Name), true
+		m.TimeSource, m.hasDefaultTimeSource = cmp.Or(
+			columns[tableSchema.Time.Name].Source,
+			tableSchema.Time.Name,
+		), true
 	}
 	m.Columns = columns
 	m.missingSet = newMissingSet(m.Missing)
@@ -232,7 +235,9 @@ func (m Mapping) validate(tableSchema *schema.Schema) error {
 		slices.Contains(m.Long.Value, "")):
 		return errors.New("group_by, fill_down or long.value has an empty field name")
 	case m.OrderBy != "" && !m.isGrouped() && (!tableSchema.HasDerivedColumns() || m.TimeSource != ""):
-		return errors.New("order_by requires long, group_by, or derived columns and a time with a unit but no time_source")
+		return errors.New(
+			"order_by requires long, group_by, or derived columns and a time with a unit but no time_source",
+		)
 	case m.TimeSource+m.TimePer != "" && !tableSchema.HasDerivedColumns():
 		return fmt.Errorf("time_source and time_per require derived columns, but table %q has none", tableSchema.Name)
 	case m.hasDefaultTimeSource && m.Columns[tableSchema.Time.Name].convertsValues():
