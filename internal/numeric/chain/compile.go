@@ -16,8 +16,8 @@ const calibrationRowCount = 12_288
 // Compile returns the sampler of the distribution that weights define.
 func (l *Layout) Compile(weights linalg.Matrix) *Sampler {
 	s := &Sampler{}
-	// inputs holds the layout's feature for each of the sampler's, or -1 for padding.
-	var inputs []int
+	// inputs holds the features of each earlier step.
+	var inputs [][]byteFeature
 	for index := range l.Columns {
 		c := &l.Columns[index]
 		step := c.compileLevels()
@@ -28,14 +28,12 @@ func (l *Layout) Compile(weights linalg.Matrix) *Sampler {
 				step.Values = append(step.Values, function)
 			}
 		}
-		for _, feature := range c.orderFeatures() {
-			values := make([]int16, len(c.Shares))
-			for code := 0; feature >= 0 && code < len(values); code++ {
-				values[code] = int16(c.Features.Row(code)[feature-c.FeatureOffset] * FeatureUnit)
-			}
-			step.Features = append(step.Features, values)
-			inputs = append(inputs, feature)
+		var features []byteFeature
+		for _, index := range c.orderFeatures() {
+			feature := c.quantizeFeature(index)
+			features, step.Features = append(features, feature), append(step.Features, feature.values)
 		}
+		inputs = append(inputs, features)
 		s.Steps = append(s.Steps, step)
 	}
 	return s
@@ -58,25 +56,36 @@ func (c *Column) orderFeatures() (features []int) {
 
 func roundValue(value, limit float64) float64 { return math.Round(min(max(value, -limit), limit)) }
 
-func quantizeOutput(value float64) int32 { return int32(roundValue(value*outputUnit, math.MaxInt32/2)) }
+func quantizeOutput(value float64) int16 { return int16(roundValue(value*outputUnit, math.MaxInt16)) }
 
-func (l *Layout) compileNode(weights linalg.Matrix, node int, inputs []int) Function {
+// quantizeCutPoint rounds up, because a latent value is rounded to the nearest output before the comparison.
+func quantizeCutPoint(value float64) int16 { return quantizeOutput(value + 0.5/outputUnit) }
+
+func (f *Function) shiftIntercept(shift float64) {
+	f.Intercept = quantizeOutput(float64(f.Intercept)/outputUnit + shift)
+}
+
+func (l *Layout) compileNode(weights linalg.Matrix, node int, inputs [][]byteFeature) Function {
 	factor := 1.0
 	if l.Nodes[node].Kind == NodeScale {
 		factor = math.Log2E
 	}
-	function := Function{
-		Intercept: quantizeOutput(factor * float64(weights.Row(0)[node]) * InterceptFeature),
-		Weights:   make([]int16, len(inputs)),
-	}
-	for index, feature := range inputs {
-		if feature >= 0 {
-			function.Weights[index] = int16(
-				roundValue(factor*float64(weights.Row(feature)[node])*weightUnit, math.MaxInt16),
-			)
+	var builder blockBuilder
+	firstPair := 0
+	for _, features := range inputs {
+		quantized := make([]int32, len(features))
+		for index, feature := range features {
+			if feature.index >= 0 {
+				weight := factor * float64(weights.Row(feature.index)[node]) * float64(feature.stride)
+				if !math.IsNaN(weight) {
+					quantized[index] = int32(roundValue(weight*weightUnit, maxWeight*weightUnit))
+				}
+			}
 		}
+		builder.addWeights(firstPair, features, quantized)
+		firstPair += len(features) / 2
 	}
-	return function
+	return Function{quantizeOutput(factor * float64(weights.Row(0)[node]) * InterceptFeature), builder.blocks}
 }
 
 // compileLevels returns the parts of a Step that the shares determine.
@@ -87,7 +96,7 @@ func (c *Column) compileLevels() Step {
 	}
 	if c.IsNumber {
 		for _, cutPoint := range c.cutPoints[1:len(c.levelShares)] {
-			step.CutPoints = append(step.CutPoints, quantizeOutput(float64(cutPoint)))
+			step.CutPoints = append(step.CutPoints, quantizeCutPoint(float64(cutPoint)))
 		}
 		return step
 	}
@@ -119,9 +128,9 @@ func (l *Layout) Calibrate(weights linalg.Matrix) *Sampler {
 	for index := range s.Steps {
 		step := &s.Steps[index]
 		l.Columns[index].calibrateStep(step, groups)
-		drawer := newCodeDrawer(step, firstPair)
+		p := newProgram(step, firstPair)
 		for _, group := range groups {
-			drawer.drawCodes(group, &group.codes)
+			p.drawCodes(group, &group.codes)
 		}
 		firstPair += len(step.Features) / 2
 	}
@@ -147,10 +156,9 @@ func (l *Layout) pruneSecondCurves(weights linalg.Matrix) {
 func (c *Column) calibrateStep(step *Step, groups []*rowGroup) {
 	outputs := make([][]float32, len(step.listFunctions()))
 	for index, function := range step.listFunctions() {
-		terms := listTerms(function)
+		node := newNodeProgram(function)
 		for _, group := range groups {
-			sumTerms(&group.outputs[0], group.features, terms, function.Intercept)
-			for _, output := range &group.outputs[0] {
+			for _, output := range node.computeOutputs(group, &group.outputs[0]) {
 				outputs[index] = append(outputs[index], float32(output)/outputUnit)
 			}
 		}
@@ -160,7 +168,7 @@ func (c *Column) calibrateStep(step *Step, groups []*rowGroup) {
 	if missingShare := c.Shares[c.MissingCode()]; c.HasMissingNode {
 		logits := outputs[len(step.Values):]
 		shift := fitShifts(logits, rowWeights, []float64{1 - missingShare, missingShare})[0]
-		step.Missing.Intercept += quantizeOutput(shift)
+		step.Missing.shiftIntercept(shift)
 		for row, logit := range logits[0] {
 			rowWeights[row] = computeSigmoid(-logit - float32(shift))
 		}
@@ -171,7 +179,7 @@ func (c *Column) calibrateStep(step *Step, groups []*rowGroup) {
 		return
 	}
 	for index, shift := range fitShifts(outputs[:len(step.Values)], rowWeights, c.groupShares) {
-		step.Values[index].Intercept += quantizeOutput(shift)
+		step.Values[index].shiftIntercept(shift)
 	}
 }
 
@@ -213,7 +221,7 @@ func fitShifts(logits [][]float32, rowWeights []float32, shares []float64) []flo
 
 // fitCutPoints returns the quantiles of the weighted mixture of the rows' logistic distributions. It
 // interpolates the logit of the mixture's distribution function, which is linear in the tails.
-func fitCutPoints(locations, logScales, rowWeights []float32, levelShares []float64) []int32 {
+func fitCutPoints(locations, logScales, rowWeights []float32, levelShares []float64) []int16 {
 	const pointCount, firstPoint, spacing, minMass = 129, -8, 0.125, 1e-30
 	var below, above [pointCount]float64
 	for row, location := range locations {
@@ -231,7 +239,7 @@ func fitCutPoints(locations, logScales, rowWeights []float32, levelShares []floa
 	for point := range logits {
 		logits[point] = math.Log((below[point] + minMass) / (above[point] + minMass))
 	}
-	cutPoints := make([]int32, len(levelShares)-1)
+	cutPoints := make([]int16, len(levelShares)-1)
 	cumulative := 0.0
 	for level := range cutPoints {
 		cumulative += levelShares[level]
@@ -240,7 +248,7 @@ func fitCutPoints(locations, logScales, rowWeights []float32, levelShares []floa
 		point = min(max(point, 1), pointCount-1)
 		fraction := (logit - logits[point-1]) / max(logits[point]-logits[point-1], 1e-9)
 		cutPoint := firstPoint + spacing*(float64(point-1)+fraction)
-		cutPoints[level] = quantizeOutput(cutPoint)
+		cutPoints[level] = quantizeCutPoint(cutPoint)
 	}
 	slices.Sort(cutPoints)
 	return cutPoints

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 )
 
 // These index the outputs of a number's nodes, in the order of listFunctions.
@@ -14,64 +15,14 @@ const (
 	numberNodeCount
 )
 
-// codeDrawer writes one step's codes and features.
-type codeDrawer interface {
-	drawCodes(g *rowGroup, codes *[groupRowCount]byte)
-}
-
-// newNumberDrawer converts the program of a number to the fastest equivalent that the processor supports.
-var newNumberDrawer = func(p *program) codeDrawer { return p }
-
-// nodeSummer writes the outputs of up to numberNodeCount adjacent nodes of a step.
-type nodeSummer interface{ sumNodes(g *rowGroup) }
-
-// newNodeSummer returns the fastest summer that the processor supports.
-var newNodeSummer = func(functions []Function) nodeSummer {
-	var nodes separateNodes
-	for _, function := range functions {
-		nodes = append(nodes, sparseNode{listTerms(function), function.Intercept})
-	}
-	return nodes
-}
-
-type sparseNode struct {
-	terms     []term
-	intercept int32
-}
-
-type separateNodes []sparseNode
-
-func (nodes separateNodes) sumNodes(g *rowGroup) {
-	for index, node := range nodes {
-		sumTerms(&g.outputs[index], g.features, node.terms, node.intercept)
-	}
-}
-
-// listTerms returns an even number of terms, without the zero weights.
-func listTerms(function Function) (terms []term) {
-	for pair := range len(function.Weights) / 2 {
-		if weights := joinPair(function.Weights[2*pair], function.Weights[2*pair+1]); weights != 0 {
-			terms = append(terms, term{int32(pair), weights})
-		}
-	}
-	return append(terms, make([]term, len(terms)%2)...)
-}
-
-func newCodeDrawer(step *Step, firstPair int) codeDrawer {
-	p := newProgram(step, firstPair)
-	if p.cells != nil {
-		return newNumberDrawer(&p)
-	}
-	return &p
-}
-
 // rowGroup is the state of the rows that are drawn together.
 type rowGroup struct {
-	outputs [numberNodeCount]vector
-	choices vector
-	codes   [groupRowCount]byte
+	outputs *[numberNodeCount]vector
+	// A category's cell is its code.
+	cells, scores *vector
 	// features holds the pairs of all steps.
 	features         []vector
+	codes            [groupRowCount]byte
 	logistic, gumbel *noiseTable
 	random           *rand.ChaCha8
 	// offsets holds offsetCount unused random offsets into a noiseTable.
@@ -85,145 +36,165 @@ func (s *Sampler) newRowGroup(random *rand.ChaCha8) *rowGroup {
 	for _, step := range s.Steps {
 		pairCount += len(step.Features) / 2
 	}
+	// An allocation of whole vectors is aligned to cache lines.
+	vectors := make([]vector, numberNodeCount+2+pairCount)
 	return &rowGroup{
-		features: make([]vector, pairCount), logistic: getLogisticNoise(), gumbel: getGumbelNoise(), random: random,
+		cells: &vectors[0], scores: &vectors[1],
+		outputs: (*[numberNodeCount]vector)(vectors[2:]), features: vectors[2+numberNodeCount:],
+		logistic: getLogisticNoise(), gumbel: getGumbelNoise(), random: random,
 	}
 }
 
-func (g *rowGroup) drawNoise(table *noiseTable) *[groupRowCount]int16 {
+func (g *rowGroup) drawNoise(table *noiseTable) *vector {
 	if g.offsetCount == 0 {
 		g.offsets, g.offsetCount = g.random.Uint64(), 4
 	}
 	offset := g.offsets % noiseCount
 	g.offsets /= noiseCount
 	g.offsetCount--
-	return (*[groupRowCount]int16)(table[offset:])
+	return (*vector)(table[offset:])
 }
+
+// nodeProgram is a Function in the form that sumBlocks reads.
+type nodeProgram struct {
+	terms     []term
+	intercept int16
+}
+
+func newNodeProgram(function Function) nodeProgram {
+	const twoCopies = 1<<16 + 1
+	node := nodeProgram{intercept: function.Intercept}
+	for _, block := range function.Blocks {
+		node.terms = append(node.terms, term{int32(len(block.Terms)), int32(uint16(block.Bias)) * twoCopies})
+		for _, t := range block.Terms {
+			node.terms = append(node.terms, term{int32(t.getPair()) * vectorSize, int32(uint16(t)) * twoCopies})
+		}
+	}
+	return node
+}
+
+func (n *nodeProgram) computeOutputs(g *rowGroup, outputs *vector) *vector {
+	sumBlocks(outputs, g.features, n.terms, n.intercept)
+	return outputs
+}
+
+func fillVector(values *vector, value int16) { sumBlocks(values, nil, nil, value) }
 
 // program is a Step in the form that the kernels read.
 type program struct {
 	*Step
 
-	// summers has an element for each numberNodeCount of listFunctions.
-	summers       []nodeSummer
-	cells         *cellTable
+	// nodes is in the order of listFunctions.
+	nodes         []nodeProgram
+	cellCodes     *cellTable
 	featureTables []featureTable
 	firstPair     int
-	// initialChoices holds the code that a category has unless a logit beats it.
-	initialChoices vector
 }
 
 func newProgram(step *Step, firstPair int) program {
-	p := program{Step: step, firstPair: firstPair}
-	for functions := range slices.Chunk(step.listFunctions(), numberNodeCount) {
-		p.summers = append(p.summers, newNodeSummer(functions))
+	p := program{Step: step, firstPair: firstPair, cellCodes: getIdentityCells()}
+	for _, function := range step.listFunctions() {
+		p.nodes = append(p.nodes, newNodeProgram(function))
 	}
 	p.featureTables = make([]featureTable, max(len(step.Features)/2-1, 0)/pairsPerLookup+1)
-	for pair := range len(step.Features) / 2 {
-		for code, low := range step.Features[2*pair] {
-			p.featureTables[pair/pairsPerLookup][code][pair%pairsPerLookup] = joinPair(
-				low,
-				step.Features[2*pair+1][code],
-			)
+	for index := range p.featureTables {
+		for code := range p.featureTables[index] {
+			p.featureTables[index][code][pairsPerLookup] = int16(code)
+		}
+	}
+	for feature, values := range step.Features {
+		table, pair := &p.featureTables[feature/2/pairsPerLookup], feature/2%pairsPerLookup
+		for code, value := range values {
+			table[code][pair] |= int16(value) << (feature % 2 * 8)
 		}
 	}
 	if len(step.Levels) == 0 {
-		p.cells = tabulateCells(step.CutPoints)
-		return p
-	}
-	for row := range p.initialChoices {
-		p.initialChoices[row] = int32(step.Levels[0])
-		if len(step.Values) > 1 {
-			p.initialChoices[row] |= math.MinInt32
+		p.cellCodes = tabulateCells(step.CutPoints)
+		if step.Missing == nil {
+			p.nodes = append(p.nodes, nodeProgram{intercept: math.MinInt16})
 		}
 	}
 	return p
 }
 
-// tabulateCells gives each cell the two levels that cover most of it. A narrower one loses its part.
-func tabulateCells(cutPoints []int32) *cellTable {
-	cells := new(cellTable)
-	level := 0
-	for cell := range cells {
-		cellStart := int32(cell-cellCount/2) << cellBits
-		type part struct{ level, start, width int32 }
-		var widest, second part
-		for start := int32(0); start < 1<<cellBits; {
-			for level < len(cutPoints) && cutPoints[level] <= cellStart+start {
-				level++
-			}
-			current := part{int32(level), start, 1<<cellBits - start}
-			if level < len(cutPoints) && cutPoints[level] < cellStart+1<<cellBits {
-				current.width = cutPoints[level] - cellStart - start
-			}
-			if current.width > widest.width {
-				widest, second = current, widest
-			} else if current.width > second.width {
-				second = current
-			}
-			start += current.width
-		}
-		lower, upper := second, widest
-		if second.start > widest.start {
-			lower, upper = widest, second
-		}
-		cells[cell] = lower.level | upper.level<<codeBits | upper.start<<16
+var getIdentityCells = sync.OnceValue(func() *cellTable {
+	cellCodes := new(cellTable)
+	for code := range len(featureTable{}) {
+		cellCodes[code] = byte(code)
 	}
-	return cells
+	return cellCodes
+})
+
+func tabulateCells(cutPoints []int16) *cellTable {
+	cellCodes, end := new(cellTable), cellCount
+	for index, cutPoint := range slices.Backward(cutPoints) {
+		for start := max(int(cutPoint)+cellCount/2, 0); end > start; end-- {
+			cellCodes[end-1] = byte(index + 1)
+		}
+	}
+	cellCodes[missingCell] = byte(len(cutPoints) + 1)
+	return cellCodes
 }
 
+// drawCodes writes the step's codes and features.
 func (p *program) drawCodes(g *rowGroup, codes *[groupRowCount]byte) {
-	missingCode := len(p.Levels)
-	if p.cells != nil {
-		missingCode = len(p.CutPoints) + 1
-		p.summers[0].sumNodes(g)
-		drawNumbers(&g.choices, &g.outputs[locationNode], &g.outputs[scaleNode], g.drawNoise(g.logistic), p.cells)
+	if len(p.Levels) == 0 {
+		for index := range p.nodes {
+			p.nodes[index].computeOutputs(g, &g.outputs[index])
+		}
+		drawCells(g.cells, g.outputs, g.drawNoise(g.logistic), g.drawNoise(g.logistic))
 	} else {
 		p.drawCategories(g)
 	}
-	if p.Missing != nil {
-		// The mask gives the drawn level the score zero.
-		keepBestChoice(
-			&g.choices,
-			p.computeOutput(g, len(p.Values)),
-			g.drawNoise(g.logistic),
-			int32(missingCode),
-			codeMask,
-		)
-	}
-	for index := range p.featureTables {
-		features := (*[pairsPerLookup]vector)(g.features[p.firstPair+index*pairsPerLookup:])
-		lookUpFeatures(codes, features, &g.choices, &p.featureTables[index])
-	}
+	p.lookUpCells(g, codes, p.cellCodes)
 }
 
-// computeOutput returns the output of a node. A step must request its nodes in order.
-func (p *program) computeOutput(g *rowGroup, node int) *vector {
-	if node%numberNodeCount == 0 {
-		p.summers[node/numberNodeCount].sumNodes(g)
+// loadCodes writes the features of at most groupRowCount given codes.
+func (p *program) loadCodes(g *rowGroup, codes []byte) {
+	for row, code := range codes {
+		g.cells[row] = int16(code)
 	}
-	return &g.outputs[node%numberNodeCount]
+	clear(g.cells[len(codes):])
+	p.lookUpCells(g, &g.codes, getIdentityCells())
+}
+
+func (p *program) lookUpCells(g *rowGroup, codes *[groupRowCount]byte, cellCodes *cellTable) {
+	for index := range p.featureTables {
+		features := (*[pairsPerLookup]vector)(g.features[p.firstPair+index*pairsPerLookup:])
+		lookUpFeatures(codes, features, g.cells, cellCodes, &p.featureTables[index])
+	}
 }
 
 // drawCategories takes the largest of the logits plus Gumbel noise, which is a draw from their softmax.
 func (p *program) drawCategories(g *rowGroup) {
-	g.choices = p.initialChoices
-	noise := g.gumbel
+	offerCode := func(node int, noise *noiseTable, code byte) {
+		logits := p.nodes[node].computeOutputs(g, &g.outputs[0])
+		keepBestChoice(g.cells, g.scores, logits, g.drawNoise(noise), int16(code))
+	}
+	fillVector(g.cells, int16(p.Levels[0]))
+	noise, initialScore := g.gumbel, int16(math.MinInt16)
 	if len(p.Values) == 1 {
-		noise = g.logistic
+		noise, initialScore = g.logistic, 0
 	}
-	levels := p.Levels[p.countGroups()-len(p.Values):]
-	for index := range p.Values {
-		keepBestChoice(&g.choices, p.computeOutput(g, index), g.drawNoise(noise), int32(levels[index]), -1)
+	fillVector(g.scores, initialScore)
+	for node, level := range p.Levels[p.countGroups()-len(p.Values) : p.countGroups()] {
+		offerCode(node, noise, level)
 	}
-	if len(p.RestThresholds) == 0 {
-		return
+	if len(p.RestThresholds) > 0 {
+		p.drawRestLevels(g)
 	}
+	if p.Missing != nil {
+		fillVector(g.scores, 0)
+		offerCode(len(p.Values), g.logistic, byte(len(p.Levels)))
+	}
+}
+
+func (p *program) drawRestLevels(g *rowGroup) {
 	restLevels := p.Levels[p.countGroups()-1:]
-	for row, choice := range &g.choices {
-		if byte(choice) == restLevels[0] {
+	for row, code := range g.cells {
+		if byte(code) == restLevels[0] {
 			index, _ := slices.BinarySearch(p.RestThresholds, int32(g.random.Uint64()%restThresholdUnit)+1)
-			g.choices[row] = int32(restLevels[index])
+			g.cells[row] = int16(restLevels[index])
 		}
 	}
 }

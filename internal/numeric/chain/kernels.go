@@ -1,91 +1,120 @@
 package chain
 
+import "math"
+
 const (
 	// groupRowCount is the number of rows that are drawn together. Their features fit in the first-level cache.
-	groupRowCount = 64
-	// An output of 1 is the integer 2^outputBits: a feature times a weight.
-	outputBits = 15
+	groupRowCount = 128
+	// An output of 1 is the integer 2^outputBits, so outputs saturate at ±32.
+	outputBits = 10
 	outputUnit = 1 << outputBits
-	weightUnit = outputUnit / FeatureUnit
-	// noiseShift converts an output to the unit of the noise.
-	noiseShift = outputBits - 11
-	// The low byte of a choice is a code, and the rest its score.
-	codeBits = 8
-	codeMask = 1<<codeBits - 1
+	// A sum of features times weights is blockShift bits finer than an output.
+	blockShift = 2
+	weightUnit = outputUnit << blockShift / FeatureUnit
 	// The limits of a log scale, in base 2 and outputUnit.
-	minScaleOutput, maxScaleOutput = -165_460, 23_637
-	// mantissaCorrection is 2^15 times c in 2^f ≈ 1 + f - c·f·(1-f), which is accurate to 0.3%.
-	mantissaCorrection = 11_141
-	// Latent values from -8 to 8 are divided into cells of 2^cellBits values.
-	cellCount, cellBits = 2048, 8
+	minScaleOutput, maxScaleOutput = -5171, 739
+	// A scale of 1 is the integer 2^scaleBits.
+	scaleBits = 14
+	// Each output from -8 to 8 is a cell. missingCell follows them.
+	cellCount   = 16 * outputUnit
+	missingCell = cellCount
 	// pairsPerLookup is the number of pairs of features in one entry of a featureTable.
-	pairsPerLookup = 4
+	pairsPerLookup = 3
 )
 
 type (
-	// vector holds an integer for each row of a group, or two of 16 bits.
-	vector = [groupRowCount]int32
-	// term is the index of a vector of feature pairs, and then a pair of weights.
+	// vector holds an integer for each row of a group, or a pair of features of one byte each.
+	vector = [groupRowCount]int16
+	// term holds the offset in bytes of a vector of feature pairs, and two copies of a pair of weights. The terms of
+	// a block follow a header, which holds their count and two copies of the block's bias.
 	term = [2]int32
-	// cellTable holds each cell's lower level, its upper level, and the offset at which that starts, in bytes 0 to 2.
-	cellTable    = [cellCount]int32
-	featureTable = [256][pairsPerLookup]int32
+	// cellTable holds the code of each cell.
+	cellTable = [cellCount + 1]byte
+	// featureTable holds pairs of features for each code, and then the code.
+	featureTable = [256][pairsPerLookup + 1]int16
 )
+
+// vectorSize is in bytes.
+const vectorSize = 2 * groupRowCount
 
 // These are the fastest kernels that the processor supports. All give identical output.
 var (
-	sumTerms       = sumTermsPortable
+	sumBlocks      = sumBlocksPortable
 	keepBestChoice = keepBestChoicePortable
-	drawNumbers    = drawNumbersPortable
+	drawCells      = drawCellsPortable
 	lookUpFeatures = lookUpFeaturesPortable
 )
 
-func joinPair(low, high int16) int32 { return int32(uint16(low)) | int32(high)<<16 }
+func saturateOutput(value int32) int16 { return int16(min(max(value, math.MinInt16), math.MaxInt16)) }
 
-// sumTermsPortable evaluates one node. The number of terms must be even. Sums wrap around.
-func sumTermsPortable(outputs *vector, features []vector, terms []term, intercept int32) {
+// multiplyFractions returns the rounded product of two multiples of 2^-15.
+func multiplyFractions(a, b int16) int16 { return int16((int32(a)*int32(b) + 1<<14) >> 15) }
+
+// sumBlocksPortable evaluates one node. A term saturates, a block's sum wraps around, and the output saturates.
+func sumBlocksPortable(outputs *vector, features []vector, terms []term, intercept int16) {
 	for row := range outputs {
 		outputs[row] = intercept
 	}
-	for _, t := range terms {
-		lowWeight, highWeight := int32(int16(t[1])), t[1]>>16
-		for row, pair := range &features[t[0]] {
-			outputs[row] += int32(int16(pair))*lowWeight + pair>>16*highWeight
+	for len(terms) > 0 {
+		termCount, bias := terms[0][0], int16(terms[0][1])
+		var sums vector
+		for _, t := range terms[1:][:termCount] {
+			lowWeight, highWeight := int32(int8(t[1])), int32(int8(t[1]>>8))
+			for row, pair := range &features[t[0]/vectorSize] {
+				sums[row] += saturateOutput(int32(byte(pair))*lowWeight + int32(byte(pair>>8))*highWeight)
+			}
 		}
+		for row, sum := range &sums {
+			outputs[row] = saturateOutput(int32(outputs[row]) + int32((sum+bias)>>blockShift))
+		}
+		terms = terms[1+termCount:]
 	}
 }
 
-// keepBestChoicePortable applies mask to each of choices, and replaces it by code if that has a higher noisy logit.
-func keepBestChoicePortable(choices, logits *vector, noise *[groupRowCount]int16, code, mask int32) {
+func addNoise(logit, noise int16) int16 {
+	return saturateOutput(int32(logit) + int32(noise>>(noiseBits-outputBits)))
+}
+
+// keepBestChoicePortable replaces a row's choice by code, and its score by the noisy logit, if that is higher.
+func keepBestChoicePortable(choices, scores, logits, noise *vector, code int16) {
 	for row, logit := range logits {
-		choices[row] = max(choices[row]&mask, (logit>>noiseShift+int32(noise[row]))<<codeBits|code)
-	}
-}
-
-// drawNumbersPortable writes the level of each row's location plus its scaled noise to the low byte of choices.
-func drawNumbersPortable(choices, locations, logScales *vector, noise *[groupRowCount]int16, cells *cellTable) {
-	for row, location := range locations {
-		logScale := min(max(logScales[row], minScaleOutput), maxScaleOutput)
-		fraction := logScale & (outputUnit - 1)
-		mantissa := outputUnit + fraction - fraction*(outputUnit-fraction)>>outputBits*mantissaCorrection>>outputBits
-		offset := mantissa >> -(logScale >> outputBits) * int32(noise[row]) >> (outputBits - noiseShift)
-		position := min(max(location+offset+cellCount<<cellBits/2, 0), cellCount<<cellBits-1)
-		cell := cells[position>>cellBits]
-		if position&(1<<cellBits-1) >= cell>>16 {
-			cell >>= codeBits
+		if score := addNoise(logit, noise[row]); score > scores[row] {
+			choices[row], scores[row] = code, score
 		}
-		choices[row] = cell
 	}
 }
 
-// lookUpFeaturesPortable writes the code of each of choices, and its features.
+// computeScale returns 2^(scaleBits + logScale/outputUnit) to 0.3%. It squares a quadratic for the 16th root four times.
+func computeScale(logScale int16) int16 {
+	const center, constant, linear, quadratic = (minScaleOutput + maxScaleOutput) / 2, 28_571, 4961, 429
+	offset := (min(max(logScale, minScaleOutput), maxScaleOutput) - center) << 3
+	scale := constant + multiplyFractions(offset, linear+multiplyFractions(offset, quadratic))
+	for range 4 {
+		scale = multiplyFractions(scale, scale)
+	}
+	return scale
+}
+
+// drawCellsPortable writes the cell of each row's location plus its scaled noise, or missingCell.
+func drawCellsPortable(cells *vector, outputs *[numberNodeCount]vector, noise, missingNoise *vector) {
+	for row, location := range &outputs[locationNode] {
+		offset := multiplyFractions(computeScale(outputs[scaleNode][row]), noise[row])
+		cells[row] = int16(min(max(int32(location)+int32(offset)+cellCount/2, 0), cellCount-1))
+		if addNoise(outputs[missingNode][row], missingNoise[row]) > 0 {
+			cells[row] = missingCell
+		}
+	}
+}
+
+// lookUpFeaturesPortable writes the code of each of cells, and its features.
 func lookUpFeaturesPortable(
-	codes *[groupRowCount]byte, features *[pairsPerLookup]vector, choices *vector, table *featureTable,
+	codes *[groupRowCount]byte, features *[pairsPerLookup]vector, cells *vector, cellCodes *cellTable, table *featureTable,
 ) {
-	for row, choice := range choices {
-		codes[row] = byte(choice)
-		for pair, value := range &table[byte(choice)] {
-			features[pair][row] = value
+	for row, cell := range cells {
+		entry := &table[cellCodes[cell]]
+		codes[row] = byte(entry[pairsPerLookup])
+		for pair := range features {
+			features[pair][row] = entry[pair]
 		}
 	}
 }

@@ -5,22 +5,13 @@
 package chain
 
 //go:noescape
-func sumTermsAVX2(outputs *[64]int32, features [][64]int32, terms [][2]int32, intercept int32)
+func sumBlocksAVX2(outputs *[128]int16, features [][128]int16, terms [][2]int32, intercept int16)
 
 //go:noescape
-func keepBestChoiceAVX2(choices *[64]int32, logits *[64]int32, noise *[64]int16, code int32, mask int32)
+func keepBestChoiceAVX2(choices *[128]int16, scores *[128]int16, logits *[128]int16, noise *[128]int16, code int16)
 
 //go:noescape
-func drawNumbersAVX2(choices *[64]int32, locations *[64]int32, logScales *[64]int32, noise *[64]int16, cells *[2048]int32)
+func drawCellsAVX2(cells *[128]int16, outputs *[3][128]int16, noise *[128]int16, missingNoise *[128]int16)
 
 //go:noescape
-func lookUpFeaturesAVX2(codes *[64]byte, features *[4][64]int32, choices *[64]int32, table *[256][4]int32)
-
-//go:noescape
-func sumNodesAVX512(outputs *[3][64]int32, features [][64]int32, firstTerms [][2]int32, sharedTerms [][4]int32, intercepts *[3]int32)
-
-//go:noescape
-func drawCodesAVX512(codes *[64]byte, outputs *[3][64]int32, noise *[64]int16, missingNoise *[64]int16, tree *[256]int32, missingCode int32)
-
-//go:noescape
-func lookUpPairsAVX512(features *[64]int32, codes *[64]byte, tables [][2][2][256]byte)
+func lookUpFeaturesAVX2(codes *[128]byte, features *[3][128]int16, cells *[128]int16, cellCodes *[16385]byte, table *[256][4]int16)

@@ -4,16 +4,28 @@
 
 #include "textflag.h"
 
-// func sumTermsAVX2(outputs *[64]int32, features [][64]int32, terms [][2]int32, intercept int32)
+// func sumBlocksAVX2(outputs *[128]int16, features [][128]int16, terms [][2]int32, intercept int16)
 // Requires: AVX, AVX2
-TEXT ·sumTermsAVX2(SB), NOSPLIT, $0-60
+TEXT ·sumBlocksAVX2(SB), NOSPLIT, $0-58
 	MOVQ         outputs+0(FP), AX
 	MOVQ         features_base+8(FP), CX
 	MOVQ         terms_base+32(FP), DX
 	MOVQ         terms_len+40(FP), BX
-	MOVL         intercept+56(FP), SI
-	VMOVD        SI, X0
-	VPBROADCASTD X0, Y0
+	LEAQ         (DX)(BX*8), BX
+	VPBROADCASTW intercept+56(FP), Y0
+	VMOVDQU      Y0, (AX)
+	VMOVDQU      Y0, 32(AX)
+	VMOVDQU      Y0, 64(AX)
+	VMOVDQU      Y0, 96(AX)
+	VMOVDQU      Y0, 128(AX)
+	VMOVDQU      Y0, 160(AX)
+	VMOVDQU      Y0, 192(AX)
+	VMOVDQU      Y0, 224(AX)
+	JMP          next_block
+
+blocks:
+	MOVL         (DX), SI
+	VPBROADCASTD 4(DX), Y0
 	VMOVDQA      Y0, Y1
 	VMOVDQA      Y0, Y2
 	VMOVDQA      Y0, Y3
@@ -21,767 +33,448 @@ TEXT ·sumTermsAVX2(SB), NOSPLIT, $0-60
 	VMOVDQA      Y0, Y5
 	VMOVDQA      Y0, Y6
 	VMOVDQA      Y0, Y7
-	TESTQ        BX, BX
-	JE           store
+	ADDQ         $0x08, DX
 
 terms:
-	MOVL         (DX), SI
-	SHLQ         $0x08, SI
-	ADDQ         CX, SI
+	MOVL         (DX), DI
+	ADDQ         CX, DI
 	VPBROADCASTD 4(DX), Y8
-	VPMADDWD     (SI), Y8, Y9
-	VPADDD       Y9, Y0, Y0
-	VPMADDWD     32(SI), Y8, Y9
-	VPADDD       Y9, Y1, Y1
-	VPMADDWD     64(SI), Y8, Y9
-	VPADDD       Y9, Y2, Y2
-	VPMADDWD     96(SI), Y8, Y9
-	VPADDD       Y9, Y3, Y3
-	VPMADDWD     128(SI), Y8, Y9
-	VPADDD       Y9, Y4, Y4
-	VPMADDWD     160(SI), Y8, Y9
-	VPADDD       Y9, Y5, Y5
-	VPMADDWD     192(SI), Y8, Y9
-	VPADDD       Y9, Y6, Y6
-	VPMADDWD     224(SI), Y8, Y8
-	VPADDD       Y8, Y7, Y7
-	MOVL         8(DX), SI
-	SHLQ         $0x08, SI
-	ADDQ         CX, SI
-	VPBROADCASTD 12(DX), Y8
-	VPMADDWD     (SI), Y8, Y9
-	VPADDD       Y9, Y0, Y0
-	VPMADDWD     32(SI), Y8, Y9
-	VPADDD       Y9, Y1, Y1
-	VPMADDWD     64(SI), Y8, Y9
-	VPADDD       Y9, Y2, Y2
-	VPMADDWD     96(SI), Y8, Y9
-	VPADDD       Y9, Y3, Y3
-	VPMADDWD     128(SI), Y8, Y9
-	VPADDD       Y9, Y4, Y4
-	VPMADDWD     160(SI), Y8, Y9
-	VPADDD       Y9, Y5, Y5
-	VPMADDWD     192(SI), Y8, Y9
-	VPADDD       Y9, Y6, Y6
-	VPMADDWD     224(SI), Y8, Y8
-	VPADDD       Y8, Y7, Y7
-	ADDQ         $0x10, DX
-	SUBQ         $0x02, BX
+	VMOVDQU      (DI), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y0, Y0
+	VMOVDQU      32(DI), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y1, Y1
+	VMOVDQU      64(DI), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y2, Y2
+	VMOVDQU      96(DI), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y3, Y3
+	VMOVDQU      128(DI), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y4, Y4
+	VMOVDQU      160(DI), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y5, Y5
+	VMOVDQU      192(DI), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y6, Y6
+	VMOVDQU      224(DI), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y7, Y7
+	ADDQ         $0x08, DX
+	DECL         SI
 	JG           terms
+	VPSRAW       $0x02, Y0, Y0
+	VPADDSW      (AX), Y0, Y0
+	VMOVDQU      Y0, (AX)
+	VPSRAW       $0x02, Y1, Y1
+	VPADDSW      32(AX), Y1, Y1
+	VMOVDQU      Y1, 32(AX)
+	VPSRAW       $0x02, Y2, Y2
+	VPADDSW      64(AX), Y2, Y2
+	VMOVDQU      Y2, 64(AX)
+	VPSRAW       $0x02, Y3, Y3
+	VPADDSW      96(AX), Y3, Y3
+	VMOVDQU      Y3, 96(AX)
+	VPSRAW       $0x02, Y4, Y4
+	VPADDSW      128(AX), Y4, Y4
+	VMOVDQU      Y4, 128(AX)
+	VPSRAW       $0x02, Y5, Y5
+	VPADDSW      160(AX), Y5, Y5
+	VMOVDQU      Y5, 160(AX)
+	VPSRAW       $0x02, Y6, Y6
+	VPADDSW      192(AX), Y6, Y6
+	VMOVDQU      Y6, 192(AX)
+	VPSRAW       $0x02, Y7, Y7
+	VPADDSW      224(AX), Y7, Y7
+	VMOVDQU      Y7, 224(AX)
 
-store:
-	VMOVUPS Y0, (AX)
-	VMOVUPS Y1, 32(AX)
-	VMOVUPS Y2, 64(AX)
-	VMOVUPS Y3, 96(AX)
-	VMOVUPS Y4, 128(AX)
-	VMOVUPS Y5, 160(AX)
-	VMOVUPS Y6, 192(AX)
-	VMOVUPS Y7, 224(AX)
+next_block:
+	CMPQ DX, BX
+	JB   blocks
 	VZEROUPPER
 	RET
 
-// func keepBestChoiceAVX2(choices *[64]int32, logits *[64]int32, noise *[64]int16, code int32, mask int32)
+// func keepBestChoiceAVX2(choices *[128]int16, scores *[128]int16, logits *[128]int16, noise *[128]int16, code int16)
 // Requires: AVX, AVX2
-TEXT ·keepBestChoiceAVX2(SB), NOSPLIT, $0-32
+TEXT ·keepBestChoiceAVX2(SB), NOSPLIT, $0-34
 	MOVQ         choices+0(FP), AX
-	MOVQ         logits+8(FP), CX
-	MOVQ         noise+16(FP), DX
-	MOVL         code+24(FP), BX
-	VMOVD        BX, X0
-	VPBROADCASTD X0, Y0
-	MOVL         mask+28(FP), BX
-	VMOVD        BX, X1
-	VPBROADCASTD X1, Y1
-	XORQ         BX, BX
+	MOVQ         scores+8(FP), CX
+	MOVQ         logits+16(FP), DX
+	MOVQ         noise+24(FP), BX
+	VPBROADCASTW code+32(FP), Y0
+	XORQ         SI, SI
 
 rows:
-	VMOVDQU   (CX)(BX*4), Y2
-	VPSRAD    $0x04, Y2, Y2
-	VPMOVSXWD (DX)(BX*2), Y3
-	VPADDD    Y3, Y2, Y2
-	VPSLLD    $0x08, Y2, Y2
-	VPOR      Y0, Y2, Y2
-	VPAND     (AX)(BX*4), Y1, Y3
-	VPMAXSD   Y3, Y2, Y2
-	VMOVDQU   Y2, (AX)(BX*4)
-	ADDQ      $0x08, BX
-	CMPQ      BX, $0x40
+	VMOVDQU   (BX)(SI*1), Y1
+	VPSRAW    $0x01, Y1, Y1
+	VPADDSW   (DX)(SI*1), Y1, Y1
+	VMOVDQU   (CX)(SI*1), Y2
+	VMOVDQU   (AX)(SI*1), Y4
+	VPCMPGTW  Y2, Y1, Y3
+	VPMAXSW   Y2, Y1, Y1
+	VPBLENDVB Y3, Y0, Y4, Y4
+	VMOVDQU   Y1, (CX)(SI*1)
+	VMOVDQU   Y4, (AX)(SI*1)
+	ADDQ      $0x00000020, SI
+	CMPQ      SI, $0x00000100
 	JL        rows
 	VZEROUPPER
 	RET
 
-// func drawNumbersAVX2(choices *[64]int32, locations *[64]int32, logScales *[64]int32, noise *[64]int16, cells *[2048]int32)
+DATA minScale<>+0(SB)/8, $0xebcdebcdebcdebcd
+DATA minScale<>+8(SB)/8, $0xebcdebcdebcdebcd
+DATA minScale<>+16(SB)/8, $0xebcdebcdebcdebcd
+DATA minScale<>+24(SB)/8, $0xebcdebcdebcdebcd
+GLOBL minScale<>(SB), RODATA|NOPTR, $32
+
+DATA maxScale<>+0(SB)/8, $0x02e302e302e302e3
+DATA maxScale<>+8(SB)/8, $0x02e302e302e302e3
+DATA maxScale<>+16(SB)/8, $0x02e302e302e302e3
+DATA maxScale<>+24(SB)/8, $0x02e302e302e302e3
+GLOBL maxScale<>(SB), RODATA|NOPTR, $32
+
+DATA center<>+0(SB)/8, $0xf758f758f758f758
+DATA center<>+8(SB)/8, $0xf758f758f758f758
+DATA center<>+16(SB)/8, $0xf758f758f758f758
+DATA center<>+24(SB)/8, $0xf758f758f758f758
+GLOBL center<>(SB), RODATA|NOPTR, $32
+
+DATA constant<>+0(SB)/8, $0x6f9b6f9b6f9b6f9b
+DATA constant<>+8(SB)/8, $0x6f9b6f9b6f9b6f9b
+DATA constant<>+16(SB)/8, $0x6f9b6f9b6f9b6f9b
+DATA constant<>+24(SB)/8, $0x6f9b6f9b6f9b6f9b
+GLOBL constant<>(SB), RODATA|NOPTR, $32
+
+DATA linear<>+0(SB)/8, $0x1361136113611361
+DATA linear<>+8(SB)/8, $0x1361136113611361
+DATA linear<>+16(SB)/8, $0x1361136113611361
+DATA linear<>+24(SB)/8, $0x1361136113611361
+GLOBL linear<>(SB), RODATA|NOPTR, $32
+
+DATA quadratic<>+0(SB)/8, $0x01ad01ad01ad01ad
+DATA quadratic<>+8(SB)/8, $0x01ad01ad01ad01ad
+DATA quadratic<>+16(SB)/8, $0x01ad01ad01ad01ad
+DATA quadratic<>+24(SB)/8, $0x01ad01ad01ad01ad
+GLOBL quadratic<>(SB), RODATA|NOPTR, $32
+
+DATA middleCell<>+0(SB)/8, $0x2000200020002000
+DATA middleCell<>+8(SB)/8, $0x2000200020002000
+DATA middleCell<>+16(SB)/8, $0x2000200020002000
+DATA middleCell<>+24(SB)/8, $0x2000200020002000
+GLOBL middleCell<>(SB), RODATA|NOPTR, $32
+
+DATA lastCell<>+0(SB)/8, $0x3fff3fff3fff3fff
+DATA lastCell<>+8(SB)/8, $0x3fff3fff3fff3fff
+DATA lastCell<>+16(SB)/8, $0x3fff3fff3fff3fff
+DATA lastCell<>+24(SB)/8, $0x3fff3fff3fff3fff
+GLOBL lastCell<>(SB), RODATA|NOPTR, $32
+
+DATA missingCell<>+0(SB)/8, $0x4000400040004000
+DATA missingCell<>+8(SB)/8, $0x4000400040004000
+DATA missingCell<>+16(SB)/8, $0x4000400040004000
+DATA missingCell<>+24(SB)/8, $0x4000400040004000
+GLOBL missingCell<>(SB), RODATA|NOPTR, $32
+
+// func drawCellsAVX2(cells *[128]int16, outputs *[3][128]int16, noise *[128]int16, missingNoise *[128]int16)
 // Requires: AVX, AVX2
-TEXT ·drawNumbersAVX2(SB), NOSPLIT, $0-40
-	MOVQ         choices+0(FP), AX
-	MOVQ         locations+8(FP), CX
-	MOVQ         logScales+16(FP), DX
-	MOVQ         noise+24(FP), BX
-	MOVQ         cells+32(FP), SI
-	MOVL         $0xfffd79ac, DI
-	VMOVD        DI, X0
-	VPBROADCASTD X0, Y0
-	MOVL         $0x00005c55, DI
-	VMOVD        DI, X1
-	VPBROADCASTD X1, Y1
-	MOVL         $0x00008000, DI
-	VMOVD        DI, X2
-	VPBROADCASTD X2, Y2
-	MOVL         $0x00002b85, DI
-	VMOVD        DI, X3
-	VPBROADCASTD X3, Y3
-	MOVL         $0x00040000, DI
-	VMOVD        DI, X4
-	VPBROADCASTD X4, Y4
-	MOVL         $0x0007ffff, DI
-	VMOVD        DI, X5
-	VPBROADCASTD X5, Y5
-	MOVL         $0x00000000, DI
-	VMOVD        DI, X6
-	VPBROADCASTD X6, Y6
-	XORQ         DI, DI
-
-positions:
-	VPMAXSD   (DX)(DI*4), Y0, Y7
-	VPMINSD   Y1, Y7, Y7
-	VPSLLD    $0x11, Y7, Y8
-	VPSRLD    $0x11, Y8, Y8
-	VPSUBD    Y8, Y2, Y9
-	VPMULLD   Y8, Y9, Y9
-	VPSRAD    $0x0f, Y9, Y9
-	VPMULLD   Y3, Y9, Y9
-	VPSRAD    $0x0f, Y9, Y9
-	VPSUBD    Y9, Y8, Y9
-	VPADDD    Y2, Y9, Y9
-	VPSRAD    $0x0f, Y7, Y7
-	VPSUBD    Y7, Y6, Y7
-	VPSRLVD   Y7, Y9, Y9
-	VPMOVSXWD (BX)(DI*2), Y7
-	VPMULLD   Y7, Y9, Y9
-	VPSRAD    $0x0b, Y9, Y9
-	VPADDD    (CX)(DI*4), Y9, Y9
-	VPADDD    Y4, Y9, Y9
-	VPMAXSD   Y6, Y9, Y9
-	VPMINSD   Y5, Y9, Y9
-	VMOVDQU   Y9, (AX)(DI*4)
-	ADDQ      $0x08, DI
-	CMPQ      DI, $0x40
-	JL        positions
-
-	// Scalar loads are faster than a gather.
-	XORQ CX, CX
-
-cells:
-	MOVWLZX      1(AX)(CX*4), DX
-	VPBROADCASTD (SI)(DX*4), Y0
-	MOVWLZX      5(AX)(CX*4), DX
-	VPBROADCASTD (SI)(DX*4), Y1
-	VPBLENDD     $0x02, Y1, Y0, Y0
-	MOVWLZX      9(AX)(CX*4), DX
-	VPBROADCASTD (SI)(DX*4), Y1
-	VPBLENDD     $0x04, Y1, Y0, Y0
-	MOVWLZX      13(AX)(CX*4), DX
-	VPBROADCASTD (SI)(DX*4), Y1
-	VPBLENDD     $0x08, Y1, Y0, Y0
-	MOVWLZX      17(AX)(CX*4), DX
-	VPBROADCASTD (SI)(DX*4), Y1
-	VPBLENDD     $0x10, Y1, Y0, Y0
-	MOVWLZX      21(AX)(CX*4), DX
-	VPBROADCASTD (SI)(DX*4), Y1
-	VPBLENDD     $0x20, Y1, Y0, Y0
-	MOVWLZX      25(AX)(CX*4), DX
-	VPBROADCASTD (SI)(DX*4), Y1
-	VPBLENDD     $0x40, Y1, Y0, Y0
-	MOVWLZX      29(AX)(CX*4), DX
-	VPBROADCASTD (SI)(DX*4), Y1
-	VPBLENDD     $0x80, Y1, Y0, Y0
-	VMOVDQU      (AX)(CX*4), Y1
-	VPSLLD       $0x18, Y1, Y1
-	VPSRLD       $0x18, Y1, Y1
-	VPSRAD       $0x10, Y0, Y2
-	VPCMPGTD     Y1, Y2, Y2
-	VPSRAD       $0x08, Y0, Y1
-	VPBLENDVB    Y2, Y0, Y1, Y1
-	VMOVDQU      Y1, (AX)(CX*4)
-	ADDQ         $0x08, CX
-	CMPQ         CX, $0x40
-	JL           cells
+TEXT ·drawCellsAVX2(SB), NOSPLIT, $0-32
+	MOVQ      cells+0(FP), AX
+	MOVQ      outputs+8(FP), CX
+	MOVQ      noise+16(FP), DX
+	MOVQ      missingNoise+24(FP), BX
+	VMOVDQU   256(CX), Y0
+	VMOVDQU   288(CX), Y1
+	VMOVDQU   320(CX), Y2
+	VMOVDQU   352(CX), Y3
+	VMOVDQU   384(CX), Y4
+	VMOVDQU   416(CX), Y5
+	VMOVDQU   448(CX), Y6
+	VMOVDQU   480(CX), Y7
+	VMOVDQU   minScale<>+0(SB), Y8
+	VPMAXSW   Y8, Y0, Y0
+	VPMAXSW   Y8, Y1, Y1
+	VPMAXSW   Y8, Y2, Y2
+	VPMAXSW   Y8, Y3, Y3
+	VPMAXSW   Y8, Y4, Y4
+	VPMAXSW   Y8, Y5, Y5
+	VPMAXSW   Y8, Y6, Y6
+	VPMAXSW   Y8, Y7, Y7
+	VMOVDQU   maxScale<>+0(SB), Y8
+	VPMINSW   Y8, Y0, Y0
+	VPMINSW   Y8, Y1, Y1
+	VPMINSW   Y8, Y2, Y2
+	VPMINSW   Y8, Y3, Y3
+	VPMINSW   Y8, Y4, Y4
+	VPMINSW   Y8, Y5, Y5
+	VPMINSW   Y8, Y6, Y6
+	VPMINSW   Y8, Y7, Y7
+	VMOVDQU   center<>+0(SB), Y8
+	VPSUBW    Y8, Y0, Y0
+	VPSUBW    Y8, Y1, Y1
+	VPSUBW    Y8, Y2, Y2
+	VPSUBW    Y8, Y3, Y3
+	VPSUBW    Y8, Y4, Y4
+	VPSUBW    Y8, Y5, Y5
+	VPSUBW    Y8, Y6, Y6
+	VPSUBW    Y8, Y7, Y7
+	VPSLLW    $0x03, Y0, Y0
+	VPMULHRSW quadratic<>+0(SB), Y0, Y8
+	VPADDW    linear<>+0(SB), Y8, Y8
+	VPMULHRSW Y8, Y0, Y0
+	VPSLLW    $0x03, Y1, Y1
+	VPMULHRSW quadratic<>+0(SB), Y1, Y8
+	VPADDW    linear<>+0(SB), Y8, Y8
+	VPMULHRSW Y8, Y1, Y1
+	VPSLLW    $0x03, Y2, Y2
+	VPMULHRSW quadratic<>+0(SB), Y2, Y8
+	VPADDW    linear<>+0(SB), Y8, Y8
+	VPMULHRSW Y8, Y2, Y2
+	VPSLLW    $0x03, Y3, Y3
+	VPMULHRSW quadratic<>+0(SB), Y3, Y8
+	VPADDW    linear<>+0(SB), Y8, Y8
+	VPMULHRSW Y8, Y3, Y3
+	VPSLLW    $0x03, Y4, Y4
+	VPMULHRSW quadratic<>+0(SB), Y4, Y8
+	VPADDW    linear<>+0(SB), Y8, Y8
+	VPMULHRSW Y8, Y4, Y4
+	VPSLLW    $0x03, Y5, Y5
+	VPMULHRSW quadratic<>+0(SB), Y5, Y8
+	VPADDW    linear<>+0(SB), Y8, Y8
+	VPMULHRSW Y8, Y5, Y5
+	VPSLLW    $0x03, Y6, Y6
+	VPMULHRSW quadratic<>+0(SB), Y6, Y8
+	VPADDW    linear<>+0(SB), Y8, Y8
+	VPMULHRSW Y8, Y6, Y6
+	VPSLLW    $0x03, Y7, Y7
+	VPMULHRSW quadratic<>+0(SB), Y7, Y8
+	VPADDW    linear<>+0(SB), Y8, Y8
+	VPMULHRSW Y8, Y7, Y7
+	VMOVDQU   constant<>+0(SB), Y8
+	VPADDW    Y8, Y0, Y0
+	VPADDW    Y8, Y1, Y1
+	VPADDW    Y8, Y2, Y2
+	VPADDW    Y8, Y3, Y3
+	VPADDW    Y8, Y4, Y4
+	VPADDW    Y8, Y5, Y5
+	VPADDW    Y8, Y6, Y6
+	VPADDW    Y8, Y7, Y7
+	VPMULHRSW Y0, Y0, Y0
+	VPMULHRSW Y1, Y1, Y1
+	VPMULHRSW Y2, Y2, Y2
+	VPMULHRSW Y3, Y3, Y3
+	VPMULHRSW Y4, Y4, Y4
+	VPMULHRSW Y5, Y5, Y5
+	VPMULHRSW Y6, Y6, Y6
+	VPMULHRSW Y7, Y7, Y7
+	VPMULHRSW Y0, Y0, Y0
+	VPMULHRSW Y1, Y1, Y1
+	VPMULHRSW Y2, Y2, Y2
+	VPMULHRSW Y3, Y3, Y3
+	VPMULHRSW Y4, Y4, Y4
+	VPMULHRSW Y5, Y5, Y5
+	VPMULHRSW Y6, Y6, Y6
+	VPMULHRSW Y7, Y7, Y7
+	VPMULHRSW Y0, Y0, Y0
+	VPMULHRSW Y1, Y1, Y1
+	VPMULHRSW Y2, Y2, Y2
+	VPMULHRSW Y3, Y3, Y3
+	VPMULHRSW Y4, Y4, Y4
+	VPMULHRSW Y5, Y5, Y5
+	VPMULHRSW Y6, Y6, Y6
+	VPMULHRSW Y7, Y7, Y7
+	VPMULHRSW Y0, Y0, Y0
+	VPMULHRSW Y1, Y1, Y1
+	VPMULHRSW Y2, Y2, Y2
+	VPMULHRSW Y3, Y3, Y3
+	VPMULHRSW Y4, Y4, Y4
+	VPMULHRSW Y5, Y5, Y5
+	VPMULHRSW Y6, Y6, Y6
+	VPMULHRSW Y7, Y7, Y7
+	VPMULHRSW (DX), Y0, Y0
+	VPADDSW   (CX), Y0, Y0
+	VPMULHRSW 32(DX), Y1, Y1
+	VPADDSW   32(CX), Y1, Y1
+	VPMULHRSW 64(DX), Y2, Y2
+	VPADDSW   64(CX), Y2, Y2
+	VPMULHRSW 96(DX), Y3, Y3
+	VPADDSW   96(CX), Y3, Y3
+	VPMULHRSW 128(DX), Y4, Y4
+	VPADDSW   128(CX), Y4, Y4
+	VPMULHRSW 160(DX), Y5, Y5
+	VPADDSW   160(CX), Y5, Y5
+	VPMULHRSW 192(DX), Y6, Y6
+	VPADDSW   192(CX), Y6, Y6
+	VPMULHRSW 224(DX), Y7, Y7
+	VPADDSW   224(CX), Y7, Y7
+	VMOVDQU   middleCell<>+0(SB), Y8
+	VPADDSW   Y8, Y0, Y0
+	VPADDSW   Y8, Y1, Y1
+	VPADDSW   Y8, Y2, Y2
+	VPADDSW   Y8, Y3, Y3
+	VPADDSW   Y8, Y4, Y4
+	VPADDSW   Y8, Y5, Y5
+	VPADDSW   Y8, Y6, Y6
+	VPADDSW   Y8, Y7, Y7
+	VMOVDQU   lastCell<>+0(SB), Y8
+	VPMINSW   Y8, Y0, Y0
+	VPMINSW   Y8, Y1, Y1
+	VPMINSW   Y8, Y2, Y2
+	VPMINSW   Y8, Y3, Y3
+	VPMINSW   Y8, Y4, Y4
+	VPMINSW   Y8, Y5, Y5
+	VPMINSW   Y8, Y6, Y6
+	VPMINSW   Y8, Y7, Y7
+	VPXOR     Y8, Y8, Y8
+	VMOVDQU   (BX), Y9
+	VPSRAW    $0x01, Y9, Y9
+	VPADDSW   512(CX), Y9, Y9
+	VPCMPGTW  Y8, Y9, Y9
+	VPAND     missingCell<>+0(SB), Y9, Y9
+	VPMAXSW   Y9, Y0, Y0
+	VMOVDQU   Y0, (AX)
+	VMOVDQU   32(BX), Y0
+	VPSRAW    $0x01, Y0, Y0
+	VPADDSW   544(CX), Y0, Y0
+	VPCMPGTW  Y8, Y0, Y0
+	VPAND     missingCell<>+0(SB), Y0, Y0
+	VPMAXSW   Y0, Y1, Y1
+	VMOVDQU   Y1, 32(AX)
+	VMOVDQU   64(BX), Y0
+	VPSRAW    $0x01, Y0, Y0
+	VPADDSW   576(CX), Y0, Y0
+	VPCMPGTW  Y8, Y0, Y0
+	VPAND     missingCell<>+0(SB), Y0, Y0
+	VPMAXSW   Y0, Y2, Y2
+	VMOVDQU   Y2, 64(AX)
+	VMOVDQU   96(BX), Y0
+	VPSRAW    $0x01, Y0, Y0
+	VPADDSW   608(CX), Y0, Y0
+	VPCMPGTW  Y8, Y0, Y0
+	VPAND     missingCell<>+0(SB), Y0, Y0
+	VPMAXSW   Y0, Y3, Y3
+	VMOVDQU   Y3, 96(AX)
+	VMOVDQU   128(BX), Y0
+	VPSRAW    $0x01, Y0, Y0
+	VPADDSW   640(CX), Y0, Y0
+	VPCMPGTW  Y8, Y0, Y0
+	VPAND     missingCell<>+0(SB), Y0, Y0
+	VPMAXSW   Y0, Y4, Y4
+	VMOVDQU   Y4, 128(AX)
+	VMOVDQU   160(BX), Y0
+	VPSRAW    $0x01, Y0, Y0
+	VPADDSW   672(CX), Y0, Y0
+	VPCMPGTW  Y8, Y0, Y0
+	VPAND     missingCell<>+0(SB), Y0, Y0
+	VPMAXSW   Y0, Y5, Y5
+	VMOVDQU   Y5, 160(AX)
+	VMOVDQU   192(BX), Y0
+	VPSRAW    $0x01, Y0, Y0
+	VPADDSW   704(CX), Y0, Y0
+	VPCMPGTW  Y8, Y0, Y0
+	VPAND     missingCell<>+0(SB), Y0, Y0
+	VPMAXSW   Y0, Y6, Y6
+	VMOVDQU   Y6, 192(AX)
+	VMOVDQU   224(BX), Y0
+	VPSRAW    $0x01, Y0, Y0
+	VPADDSW   736(CX), Y0, Y0
+	VPCMPGTW  Y8, Y0, Y0
+	VPAND     missingCell<>+0(SB), Y0, Y0
+	VPMAXSW   Y0, Y7, Y7
+	VMOVDQU   Y7, 224(AX)
 	VZEROUPPER
 	RET
 
-// func lookUpFeaturesAVX2(codes *[64]byte, features *[4][64]int32, choices *[64]int32, table *[256][4]int32)
+// func lookUpFeaturesAVX2(codes *[128]byte, features *[3][128]int16, cells *[128]int16, cellCodes *[16385]byte, table *[256][4]int16)
 // Requires: AVX, AVX2
-TEXT ·lookUpFeaturesAVX2(SB), NOSPLIT, $0-32
+TEXT ·lookUpFeaturesAVX2(SB), NOSPLIT, $0-40
 	MOVQ codes+0(FP), AX
 	MOVQ features+8(FP), CX
-	MOVQ choices+16(FP), DX
-	MOVQ table+24(FP), BX
-	XORQ SI, SI
+	MOVQ cells+16(FP), DX
+	MOVQ cellCodes+24(FP), BX
+	MOVQ table+32(FP), SI
+	XORQ DI, DI
 
 rows:
-	// Each register gets the entries of rows i and i + 4, and each half is then transposed.
-	MOVBLZX     (DX)(SI*4), DI
-	MOVB        DI, (AX)(SI*1)
-	ADDQ        DI, DI
-	VMOVDQU     (BX)(DI*8), X0
-	MOVBLZX     16(DX)(SI*4), DI
-	MOVB        DI, 4(AX)(SI*1)
-	ADDQ        DI, DI
-	VINSERTI128 $0x01, (BX)(DI*8), Y0, Y0
-	MOVBLZX     4(DX)(SI*4), DI
-	MOVB        DI, 1(AX)(SI*1)
-	ADDQ        DI, DI
-	VMOVDQU     (BX)(DI*8), X1
-	MOVBLZX     20(DX)(SI*4), DI
-	MOVB        DI, 5(AX)(SI*1)
-	ADDQ        DI, DI
-	VINSERTI128 $0x01, (BX)(DI*8), Y1, Y1
-	MOVBLZX     8(DX)(SI*4), DI
-	MOVB        DI, 2(AX)(SI*1)
-	ADDQ        DI, DI
-	VMOVDQU     (BX)(DI*8), X2
-	MOVBLZX     24(DX)(SI*4), DI
-	MOVB        DI, 6(AX)(SI*1)
-	ADDQ        DI, DI
-	VINSERTI128 $0x01, (BX)(DI*8), Y2, Y2
-	MOVBLZX     12(DX)(SI*4), DI
-	MOVB        DI, 3(AX)(SI*1)
-	ADDQ        DI, DI
-	VMOVDQU     (BX)(DI*8), X3
-	MOVBLZX     28(DX)(SI*4), DI
-	MOVB        DI, 7(AX)(SI*1)
-	ADDQ        DI, DI
-	VINSERTI128 $0x01, (BX)(DI*8), Y3, Y3
-	VPUNPCKLDQ  Y1, Y0, Y4
-	VPUNPCKLDQ  Y3, Y2, Y5
-	VPUNPCKLQDQ Y5, Y4, Y6
-	VMOVDQU     Y6, (CX)(SI*4)
-	VPUNPCKHQDQ Y5, Y4, Y6
-	VMOVDQU     Y6, 256(CX)(SI*4)
-	VPUNPCKHDQ  Y1, Y0, Y4
-	VPUNPCKHDQ  Y3, Y2, Y5
-	VPUNPCKLQDQ Y5, Y4, Y6
-	VMOVDQU     Y6, 512(CX)(SI*4)
-	VPUNPCKHQDQ Y5, Y4, Y6
-	VMOVDQU     Y6, 768(CX)(SI*4)
-	ADDQ        $0x08, SI
-	CMPQ        SI, $0x40
-	JL          rows
-	VZEROUPPER
-	RET
-
-DATA transposition<>+0(SB)/8, $0x1312111003020100
-DATA transposition<>+8(SB)/8, $0x3332313023222120
-DATA transposition<>+16(SB)/8, $0x1716151407060504
-DATA transposition<>+24(SB)/8, $0x3736353427262524
-DATA transposition<>+32(SB)/8, $0x1b1a19180b0a0908
-DATA transposition<>+40(SB)/8, $0x3b3a39382b2a2928
-DATA transposition<>+48(SB)/8, $0x1f1e1d1c0f0e0d0c
-DATA transposition<>+56(SB)/8, $0x3f3e3d3c2f2e2d2c
-GLOBL transposition<>(SB), RODATA|NOPTR, $64
-
-// func sumNodesAVX512(outputs *[3][64]int32, features [][64]int32, firstTerms [][2]int32, sharedTerms [][4]int32, intercepts *[3]int32)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512VNNI
-TEXT ·sumNodesAVX512(SB), NOSPLIT, $0-88
-	MOVQ         features_base+8(FP), AX
-	MOVQ         intercepts+80(FP), CX
-	VPBROADCASTD (CX), Z0
-	VPBROADCASTD (CX), Z1
-	VPBROADCASTD (CX), Z2
-	VPBROADCASTD (CX), Z3
-	VPBROADCASTD 4(CX), Z4
-	VPBROADCASTD 4(CX), Z5
-	VPBROADCASTD 4(CX), Z6
-	VPBROADCASTD 4(CX), Z7
-	VPBROADCASTD 8(CX), Z8
-	VPBROADCASTD 8(CX), Z9
-	VPBROADCASTD 8(CX), Z10
-	VPBROADCASTD 8(CX), Z11
-	VXORPS       Z12, Z12, Z12
-	VXORPS       Z13, Z13, Z13
-	VXORPS       Z14, Z14, Z14
-	VXORPS       Z15, Z15, Z15
-	MOVQ         firstTerms_base+32(FP), CX
-	MOVQ         firstTerms_len+40(FP), DX
-	JMP          firstTerms_next
-
-firstTerms_loop:
-	MOVL         (CX), BX
-	SHLQ         $0x08, BX
-	ADDQ         AX, BX
-	VPBROADCASTD 4(CX), Z16
-	VPDPWSSD     (BX), Z16, Z0
-	VPDPWSSD     64(BX), Z16, Z1
-	VPDPWSSD     128(BX), Z16, Z2
-	VPDPWSSD     192(BX), Z16, Z3
-	MOVL         8(CX), BX
-	SHLQ         $0x08, BX
-	ADDQ         AX, BX
-	VPBROADCASTD 12(CX), Z16
-	VPDPWSSD     (BX), Z16, Z12
-	VPDPWSSD     64(BX), Z16, Z13
-	VPDPWSSD     128(BX), Z16, Z14
-	VPDPWSSD     192(BX), Z16, Z15
-	ADDQ         $0x10, CX
-
-firstTerms_next:
-	SUBQ   $0x02, DX
-	JGE    firstTerms_loop
-	VPADDD Z12, Z0, Z0
-	VPADDD Z13, Z1, Z1
-	VPADDD Z14, Z2, Z2
-	VPADDD Z15, Z3, Z3
-	MOVQ   sharedTerms_base+56(FP), CX
-	MOVQ   sharedTerms_len+64(FP), DX
-	JMP    sharedTerms_next
-
-sharedTerms_loop:
-	MOVL         (CX), BX
-	SHLQ         $0x08, BX
-	ADDQ         AX, BX
-	VMOVDQU64    (BX), Z12
-	VMOVDQU64    64(BX), Z13
-	VMOVDQU64    128(BX), Z14
-	VMOVDQU64    192(BX), Z15
-	VPBROADCASTD 4(CX), Z16
-	VPDPWSSD     Z12, Z16, Z0
-	VPDPWSSD     Z13, Z16, Z1
-	VPDPWSSD     Z14, Z16, Z2
-	VPDPWSSD     Z15, Z16, Z3
-	VPBROADCASTD 8(CX), Z16
-	VPDPWSSD     Z12, Z16, Z4
-	VPDPWSSD     Z13, Z16, Z5
-	VPDPWSSD     Z14, Z16, Z6
-	VPDPWSSD     Z15, Z16, Z7
-	VPBROADCASTD 12(CX), Z16
-	VPDPWSSD     Z12, Z16, Z8
-	VPDPWSSD     Z13, Z16, Z9
-	VPDPWSSD     Z14, Z16, Z10
-	VPDPWSSD     Z15, Z16, Z11
-	ADDQ         $0x10, CX
-
-sharedTerms_next:
-	SUBQ      $0x01, DX
-	JGE       sharedTerms_loop
-	MOVQ      outputs+0(FP), AX
-	VMOVDQU64 Z0, (AX)
-	VMOVDQU64 Z1, 64(AX)
-	VMOVDQU64 Z2, 128(AX)
-	VMOVDQU64 Z3, 192(AX)
-	VMOVDQU64 Z4, 256(AX)
-	VMOVDQU64 Z5, 320(AX)
-	VMOVDQU64 Z6, 384(AX)
-	VMOVDQU64 Z7, 448(AX)
-	VMOVDQU64 Z8, 512(AX)
-	VMOVDQU64 Z9, 576(AX)
-	VMOVDQU64 Z10, 640(AX)
-	VMOVDQU64 Z11, 704(AX)
-	VZEROUPPER
-	RET
-
-// func drawCodesAVX512(codes *[64]byte, outputs *[3][64]int32, noise *[64]int16, missingNoise *[64]int16, tree *[256]int32, missingCode int32)
-// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VBMI2
-TEXT ·drawCodesAVX512(SB), NOSPLIT, $0-44
-	MOVQ         outputs+8(FP), AX
-	MOVQ         noise+16(FP), CX
-	MOVL         $0xfffd79ac, DX
-	VPBROADCASTD DX, Z0
-	MOVL         $0x00005c55, DX
-	VPBROADCASTD DX, Z1
-	MOVL         $0x00008000, DX
-	VPBROADCASTD DX, Z2
-	MOVL         $0x00007fff, DX
-	VPBROADCASTD DX, Z3
-	MOVL         $0x00002b85, DX
-	VPBROADCASTD DX, Z4
-	VXORPS       Z5, Z5, Z5
-	MOVL         $0x00040000, DX
-	VPBROADCASTD DX, Z6
-	MOVL         $0x0007ffff, DX
-	VPBROADCASTD DX, Z7
-	VPMAXSD      256(AX), Z0, Z8
-	VPMINSD      Z1, Z8, Z8
-	VPANDD       Z3, Z8, Z9
-	VPSUBD       Z9, Z2, Z10
-	VPMULLD      Z9, Z10, Z10
-	VPSRAD       $0x0f, Z10, Z10
-	VPMULLD      Z4, Z10, Z10
-	VPSRAD       $0x0f, Z10, Z10
-	VPADDD       Z2, Z9, Z9
-	VPSUBD       Z10, Z9, Z10
-	VPSRAD       $0x0f, Z8, Z8
-	VPSUBD       Z8, Z5, Z8
-	VPSRLVD      Z8, Z10, Z10
-	VPMOVSXWD    (CX), Z8
-	VPMULLD      Z8, Z10, Z10
-	VPSRAD       $0x0b, Z10, Z10
-	VPADDD       (AX), Z6, Z8
-	VPADDD       Z8, Z10, Z10
-	VPMAXSD      Z5, Z10, Z10
-	VPMINSD      Z7, Z10, Z10
-	VPMAXSD      320(AX), Z0, Z8
-	VPMINSD      Z1, Z8, Z8
-	VPANDD       Z3, Z8, Z9
-	VPSUBD       Z9, Z2, Z11
-	VPMULLD      Z9, Z11, Z11
-	VPSRAD       $0x0f, Z11, Z11
-	VPMULLD      Z4, Z11, Z11
-	VPSRAD       $0x0f, Z11, Z11
-	VPADDD       Z2, Z9, Z9
-	VPSUBD       Z11, Z9, Z11
-	VPSRAD       $0x0f, Z8, Z8
-	VPSUBD       Z8, Z5, Z8
-	VPSRLVD      Z8, Z11, Z11
-	VPMOVSXWD    32(CX), Z8
-	VPMULLD      Z8, Z11, Z11
-	VPSRAD       $0x0b, Z11, Z11
-	VPADDD       64(AX), Z6, Z8
-	VPADDD       Z8, Z11, Z11
-	VPMAXSD      Z5, Z11, Z11
-	VPMINSD      Z7, Z11, Z11
-	VPMAXSD      384(AX), Z0, Z8
-	VPMINSD      Z1, Z8, Z8
-	VPANDD       Z3, Z8, Z9
-	VPSUBD       Z9, Z2, Z12
-	VPMULLD      Z9, Z12, Z12
-	VPSRAD       $0x0f, Z12, Z12
-	VPMULLD      Z4, Z12, Z12
-	VPSRAD       $0x0f, Z12, Z12
-	VPADDD       Z2, Z9, Z9
-	VPSUBD       Z12, Z9, Z12
-	VPSRAD       $0x0f, Z8, Z8
-	VPSUBD       Z8, Z5, Z8
-	VPSRLVD      Z8, Z12, Z12
-	VPMOVSXWD    64(CX), Z8
-	VPMULLD      Z8, Z12, Z12
-	VPSRAD       $0x0b, Z12, Z12
-	VPADDD       128(AX), Z6, Z8
-	VPADDD       Z8, Z12, Z12
-	VPMAXSD      Z5, Z12, Z12
-	VPMINSD      Z7, Z12, Z12
-	VPMAXSD      448(AX), Z0, Z0
-	VPMINSD      Z1, Z0, Z0
-	VPANDD       Z3, Z0, Z1
-	VPSUBD       Z1, Z2, Z3
-	VPMULLD      Z1, Z3, Z3
-	VPSRAD       $0x0f, Z3, Z3
-	VPMULLD      Z4, Z3, Z3
-	VPSRAD       $0x0f, Z3, Z3
-	VPADDD       Z2, Z1, Z1
-	VPSUBD       Z3, Z1, Z3
-	VPSRAD       $0x0f, Z0, Z0
-	VPSUBD       Z0, Z5, Z0
-	VPSRLVD      Z0, Z3, Z3
-	VPMOVSXWD    96(CX), Z0
-	VPMULLD      Z0, Z3, Z3
-	VPSRAD       $0x0b, Z3, Z3
-	VPADDD       192(AX), Z6, Z0
-	VPADDD       Z0, Z3, Z3
-	VPMAXSD      Z5, Z3, Z3
-	VPMINSD      Z7, Z3, Z3
-	MOVQ         tree+32(FP), CX
-	MOVL         $0x00000001, DX
-	VPBROADCASTD DX, Z0
-	MOVL         $0x00000001, DX
-	VPBROADCASTD DX, Z1
-	MOVL         $0x00000001, DX
-	VPBROADCASTD DX, Z2
-	MOVL         $0x00000001, DX
-	VPBROADCASTD DX, Z4
-	VMOVDQU64    (CX), Z5
-	VPERMD       Z5, Z0, Z6
-	VPERMD       Z5, Z1, Z7
-	VPERMD       Z5, Z2, Z8
-	VPERMD       Z5, Z4, Z5
-	VPSUBD       Z10, Z6, Z6
-	VPSHLDD      $0x01, Z6, Z0, Z0
-	VPSUBD       Z11, Z7, Z7
-	VPSHLDD      $0x01, Z7, Z1, Z1
-	VPSUBD       Z12, Z8, Z8
-	VPSHLDD      $0x01, Z8, Z2, Z2
-	VPSUBD       Z3, Z5, Z5
-	VPSHLDD      $0x01, Z5, Z4, Z4
-	VMOVDQU64    (CX), Z5
-	VPERMD       Z5, Z0, Z6
-	VPERMD       Z5, Z1, Z7
-	VPERMD       Z5, Z2, Z8
-	VPERMD       Z5, Z4, Z5
-	VPSUBD       Z10, Z6, Z6
-	VPSHLDD      $0x01, Z6, Z0, Z0
-	VPSUBD       Z11, Z7, Z7
-	VPSHLDD      $0x01, Z7, Z1, Z1
-	VPSUBD       Z12, Z8, Z8
-	VPSHLDD      $0x01, Z8, Z2, Z2
-	VPSUBD       Z3, Z5, Z5
-	VPSHLDD      $0x01, Z5, Z4, Z4
-	VMOVDQU64    (CX), Z5
-	VPERMD       Z5, Z0, Z6
-	VPERMD       Z5, Z1, Z7
-	VPERMD       Z5, Z2, Z8
-	VPERMD       Z5, Z4, Z5
-	VPSUBD       Z10, Z6, Z6
-	VPSHLDD      $0x01, Z6, Z0, Z0
-	VPSUBD       Z11, Z7, Z7
-	VPSHLDD      $0x01, Z7, Z1, Z1
-	VPSUBD       Z12, Z8, Z8
-	VPSHLDD      $0x01, Z8, Z2, Z2
-	VPSUBD       Z3, Z5, Z5
-	VPSHLDD      $0x01, Z5, Z4, Z4
-	VMOVDQU64    (CX), Z5
-	VPERMD       Z5, Z0, Z6
-	VPERMD       Z5, Z1, Z7
-	VPERMD       Z5, Z2, Z8
-	VPERMD       Z5, Z4, Z5
-	VPSUBD       Z10, Z6, Z6
-	VPSHLDD      $0x01, Z6, Z0, Z0
-	VPSUBD       Z11, Z7, Z7
-	VPSHLDD      $0x01, Z7, Z1, Z1
-	VPSUBD       Z12, Z8, Z8
-	VPSHLDD      $0x01, Z8, Z2, Z2
-	VPSUBD       Z3, Z5, Z5
-	VPSHLDD      $0x01, Z5, Z4, Z4
-	VMOVDQU64    64(CX), Z5
-	VPERMD       Z5, Z0, Z6
-	VPERMD       Z5, Z1, Z7
-	VPERMD       Z5, Z2, Z8
-	VPERMD       Z5, Z4, Z5
-	VPSUBD       Z10, Z6, Z6
-	VPSHLDD      $0x01, Z6, Z0, Z0
-	VPSUBD       Z11, Z7, Z7
-	VPSHLDD      $0x01, Z7, Z1, Z1
-	VPSUBD       Z12, Z8, Z8
-	VPSHLDD      $0x01, Z8, Z2, Z2
-	VPSUBD       Z3, Z5, Z5
-	VPSHLDD      $0x01, Z5, Z4, Z4
-	VMOVDQU64    128(CX), Z5
-	VMOVDQU64    192(CX), Z6
-	VMOVDQU64    Z0, Z7
-	VPERMI2D     Z6, Z5, Z7
-	VMOVDQU64    Z1, Z8
-	VPERMI2D     Z6, Z5, Z8
-	VMOVDQU64    Z2, Z9
-	VPERMI2D     Z6, Z5, Z9
-	VMOVDQU64    Z4, Z13
-	VPERMI2D     Z6, Z5, Z13
-	VPSUBD       Z10, Z7, Z7
-	VPSHLDD      $0x01, Z7, Z0, Z0
-	VPSUBD       Z11, Z8, Z8
-	VPSHLDD      $0x01, Z8, Z1, Z1
-	VPSUBD       Z12, Z9, Z9
-	VPSHLDD      $0x01, Z9, Z2, Z2
-	VPSUBD       Z3, Z13, Z13
-	VPSHLDD      $0x01, Z13, Z4, Z4
-	VMOVDQU64    256(CX), Z5
-	VMOVDQU64    320(CX), Z6
-	VMOVDQU64    Z0, Z7
-	VPERMI2D     Z6, Z5, Z7
-	VMOVDQU64    Z1, Z8
-	VPERMI2D     Z6, Z5, Z8
-	VMOVDQU64    Z2, Z9
-	VPERMI2D     Z6, Z5, Z9
-	VMOVDQU64    Z4, Z13
-	VPERMI2D     Z6, Z5, Z13
-	VMOVDQU64    384(CX), Z5
-	VMOVDQU64    448(CX), Z6
-	VMOVDQU64    Z0, Z14
-	VPERMI2D     Z6, Z5, Z14
-	VMOVDQU64    Z1, Z15
-	VPERMI2D     Z6, Z5, Z15
-	VMOVDQU64    Z2, Z16
-	VPERMI2D     Z6, Z5, Z16
-	VMOVDQU64    Z4, Z17
-	VPERMI2D     Z6, Z5, Z17
-	MOVL         $0x00000020, DX
-	VPBROADCASTD DX, Z5
-	VPTESTMD     Z5, Z0, K1
-	VMOVDQA32    Z14, K1, Z7
-	VPTESTMD     Z5, Z1, K1
-	VMOVDQA32    Z15, K1, Z8
-	VPTESTMD     Z5, Z2, K1
-	VMOVDQA32    Z16, K1, Z9
-	VPTESTMD     Z5, Z4, K1
-	VMOVDQA32    Z17, K1, Z13
-	VPSUBD       Z10, Z7, Z7
-	VPSHLDD      $0x01, Z7, Z0, Z0
-	VPSUBD       Z11, Z8, Z8
-	VPSHLDD      $0x01, Z8, Z1, Z1
-	VPSUBD       Z12, Z9, Z9
-	VPSHLDD      $0x01, Z9, Z2, Z2
-	VPSUBD       Z3, Z13, Z13
-	VPSHLDD      $0x01, Z13, Z4, Z4
-	VMOVDQU64    512(CX), Z5
-	VMOVDQU64    576(CX), Z6
-	VMOVDQU64    Z0, Z7
-	VPERMI2D     Z6, Z5, Z7
-	VMOVDQU64    Z1, Z8
-	VPERMI2D     Z6, Z5, Z8
-	VMOVDQU64    Z2, Z9
-	VPERMI2D     Z6, Z5, Z9
-	VMOVDQU64    Z4, Z13
-	VPERMI2D     Z6, Z5, Z13
-	VMOVDQU64    640(CX), Z5
-	VMOVDQU64    704(CX), Z6
-	VMOVDQU64    Z0, Z14
-	VPERMI2D     Z6, Z5, Z14
-	VMOVDQU64    Z1, Z15
-	VPERMI2D     Z6, Z5, Z15
-	VMOVDQU64    Z2, Z16
-	VPERMI2D     Z6, Z5, Z16
-	VMOVDQU64    Z4, Z17
-	VPERMI2D     Z6, Z5, Z17
-	MOVL         $0x00000020, DX
-	VPBROADCASTD DX, Z5
-	VPTESTMD     Z5, Z0, K1
-	VMOVDQA32    Z14, K1, Z7
-	VPTESTMD     Z5, Z1, K1
-	VMOVDQA32    Z15, K1, Z8
-	VPTESTMD     Z5, Z2, K1
-	VMOVDQA32    Z16, K1, Z9
-	VPTESTMD     Z5, Z4, K1
-	VMOVDQA32    Z17, K1, Z13
-	VMOVDQU64    768(CX), Z5
-	VMOVDQU64    832(CX), Z6
-	VMOVDQU64    Z0, Z14
-	VPERMI2D     Z6, Z5, Z14
-	VMOVDQU64    Z1, Z15
-	VPERMI2D     Z6, Z5, Z15
-	VMOVDQU64    Z2, Z16
-	VPERMI2D     Z6, Z5, Z16
-	VMOVDQU64    Z4, Z17
-	VPERMI2D     Z6, Z5, Z17
-	VMOVDQU64    896(CX), Z5
-	VMOVDQU64    960(CX), Z6
-	VMOVDQU64    Z0, Z18
-	VPERMI2D     Z6, Z5, Z18
-	VMOVDQU64    Z1, Z19
-	VPERMI2D     Z6, Z5, Z19
-	VMOVDQU64    Z2, Z20
-	VPERMI2D     Z6, Z5, Z20
-	VMOVDQU64    Z4, Z21
-	VPERMI2D     Z6, Z5, Z21
-	MOVL         $0x00000020, CX
-	VPBROADCASTD CX, Z5
-	VPTESTMD     Z5, Z0, K1
-	VMOVDQA32    Z18, K1, Z14
-	VPTESTMD     Z5, Z1, K1
-	VMOVDQA32    Z19, K1, Z15
-	VPTESTMD     Z5, Z2, K1
-	VMOVDQA32    Z20, K1, Z16
-	VPTESTMD     Z5, Z4, K1
-	VMOVDQA32    Z21, K1, Z17
-	MOVL         $0x00000040, CX
-	VPBROADCASTD CX, Z5
-	VPTESTMD     Z5, Z0, K1
-	VMOVDQA32    Z14, K1, Z7
-	VPTESTMD     Z5, Z1, K1
-	VMOVDQA32    Z15, K1, Z8
-	VPTESTMD     Z5, Z2, K1
-	VMOVDQA32    Z16, K1, Z9
-	VPTESTMD     Z5, Z4, K1
-	VMOVDQA32    Z17, K1, Z13
-	VPSUBD       Z10, Z7, Z7
-	VPSHLDD      $0x01, Z7, Z0, Z0
-	VPSUBD       Z11, Z8, Z8
-	VPSHLDD      $0x01, Z8, Z1, Z1
-	VPSUBD       Z12, Z9, Z9
-	VPSHLDD      $0x01, Z9, Z2, Z2
-	VPSUBD       Z3, Z13, Z13
-	VPSHLDD      $0x01, Z13, Z4, Z4
-	MOVQ         missingNoise+24(FP), CX
-	MOVL         missingCode+40(FP), DX
-	VPBROADCASTD DX, Z3
-	MOVL         $0x000000ff, DX
-	VPBROADCASTD DX, Z5
-	VMOVDQU64    Z3, Z8
-	VPSRAD       $0x04, 512(AX), Z6
-	VPMOVSXWD    (CX), Z7
-	VPADDD       Z7, Z6, Z6
-	VPSLLD       $0x08, Z6, Z6
-	VPMOVD2M     Z6, K1
-	VPANDD       Z5, Z0, K1, Z8
-	VMOVDQU64    Z3, Z7
-	VPSRAD       $0x04, 576(AX), Z0
-	VPMOVSXWD    32(CX), Z6
-	VPADDD       Z6, Z0, Z0
-	VPSLLD       $0x08, Z0, Z0
-	VPMOVD2M     Z0, K1
-	VPANDD       Z5, Z1, K1, Z7
-	VMOVDQU64    Z3, Z6
-	VPSRAD       $0x04, 640(AX), Z0
-	VPMOVSXWD    64(CX), Z1
-	VPADDD       Z1, Z0, Z0
-	VPSLLD       $0x08, Z0, Z0
-	VPMOVD2M     Z0, K1
-	VPANDD       Z5, Z2, K1, Z6
-	VMOVDQU64    Z3, Z2
-	VPSRAD       $0x04, 704(AX), Z0
-	VPMOVSXWD    96(CX), Z1
-	VPADDD       Z1, Z0, Z0
-	VPSLLD       $0x08, Z0, Z0
-	VPMOVD2M     Z0, K1
-	VPANDD       Z5, Z4, K1, Z2
-	VPACKUSDW    Z7, Z8, Z8
-	VPACKUSDW    Z2, Z6, Z6
-	VPACKUSWB    Z6, Z8, Z8
-	VMOVDQU64    transposition<>+0(SB), Z0
-	VPERMB       Z8, Z0, Z8
-	MOVQ         codes+0(FP), AX
-	VMOVDQU64    Z8, (AX)
-	VZEROUPPER
-	RET
-
-// func lookUpPairsAVX512(features *[64]int32, codes *[64]byte, tables [][2][2][256]byte)
-// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI
-TEXT ·lookUpPairsAVX512(SB), NOSPLIT, $0-40
-	MOVQ      features+0(FP), AX
-	MOVQ      tables_base+16(FP), CX
-	MOVQ      tables_len+24(FP), DX
-	VMOVDQU64 transposition<>+0(SB), Z0
-	MOVQ      codes+8(FP), BX
-	VPERMB    (BX), Z0, Z0
-	VPMOVB2M  Z0, K2
-	KNOTQ     K2, K1
-	JMP       next
-
-pairs:
-	VMOVDQU64  Z0, Z1
-	VMOVDQU64  (CX), Z2
-	VPERMI2B   64(CX), Z2, K1, Z1
-	VMOVDQU64  128(CX), Z2
-	VPERMI2B   192(CX), Z2, K2, Z1
-	VMOVDQU64  Z0, Z2
-	VMOVDQU64  256(CX), Z3
-	VPERMI2B   320(CX), Z3, K1, Z2
-	VMOVDQU64  384(CX), Z3
-	VPERMI2B   448(CX), Z3, K2, Z2
-	VPUNPCKLBW Z2, Z1, Z3
-	VPUNPCKHBW Z2, Z1, Z1
-	VMOVDQU64  Z0, Z2
-	VMOVDQU64  512(CX), Z4
-	VPERMI2B   576(CX), Z4, K1, Z2
-	VMOVDQU64  640(CX), Z4
-	VPERMI2B   704(CX), Z4, K2, Z2
-	VMOVDQU64  Z0, Z4
-	VMOVDQU64  768(CX), Z5
-	VPERMI2B   832(CX), Z5, K1, Z4
-	VMOVDQU64  896(CX), Z5
-	VPERMI2B   960(CX), Z5, K2, Z4
-	VPUNPCKLBW Z4, Z2, Z5
-	VPUNPCKHBW Z4, Z2, Z2
-	VPUNPCKLWD Z5, Z3, Z4
-	VMOVDQU64  Z4, (AX)
-	VPUNPCKHWD Z5, Z3, Z3
-	VMOVDQU64  Z3, 64(AX)
-	VPUNPCKLWD Z2, Z1, Z3
-	VMOVDQU64  Z3, 128(AX)
-	VPUNPCKHWD Z2, Z1, Z1
-	VMOVDQU64  Z1, 192(AX)
-	ADDQ       $0x00000400, CX
-	ADDQ       $0x00000100, AX
-
-next:
-	DECQ DX
-	JGE  pairs
+	MOVWLZX      (DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y0
+	MOVWLZX      16(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y1
+	VPBLENDD     $0xf0, Y1, Y0, Y0
+	MOVWLZX      2(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y1
+	MOVWLZX      18(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y2
+	VPBLENDD     $0xf0, Y2, Y1, Y1
+	VPUNPCKLWD   Y1, Y0, Y0
+	MOVWLZX      4(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y1
+	MOVWLZX      20(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y2
+	VPBLENDD     $0xf0, Y2, Y1, Y1
+	MOVWLZX      6(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y2
+	MOVWLZX      22(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y3
+	VPBLENDD     $0xf0, Y3, Y2, Y2
+	VPUNPCKLWD   Y2, Y1, Y1
+	MOVWLZX      8(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y2
+	MOVWLZX      24(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y3
+	VPBLENDD     $0xf0, Y3, Y2, Y2
+	MOVWLZX      10(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y3
+	MOVWLZX      26(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y4
+	VPBLENDD     $0xf0, Y4, Y3, Y3
+	VPUNPCKLWD   Y3, Y2, Y2
+	MOVWLZX      12(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y3
+	MOVWLZX      28(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y4
+	VPBLENDD     $0xf0, Y4, Y3, Y3
+	MOVWLZX      14(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y4
+	MOVWLZX      30(DX)(DI*1), R8
+	MOVBLZX      (BX)(R8*1), R8
+	VPBROADCASTQ (SI)(R8*8), Y5
+	VPBLENDD     $0xf0, Y5, Y4, Y4
+	VPUNPCKLWD   Y4, Y3, Y3
+	VPUNPCKLDQ   Y1, Y0, Y4
+	VPUNPCKLDQ   Y3, Y2, Y5
+	VPUNPCKLQDQ  Y5, Y4, Y6
+	VMOVDQU      Y6, (CX)(DI*1)
+	VPUNPCKHQDQ  Y5, Y4, Y4
+	VMOVDQU      Y4, 256(CX)(DI*1)
+	VPUNPCKHDQ   Y1, Y0, Y0
+	VPUNPCKHDQ   Y3, Y2, Y1
+	VPUNPCKLQDQ  Y1, Y0, Y2
+	VMOVDQU      Y2, 512(CX)(DI*1)
+	VPUNPCKHQDQ  Y1, Y0, Y0
+	VEXTRACTI128 $0x01, Y0, X1
+	VPACKUSWB    X1, X0, X1
+	VMOVDQU      X1, (AX)
+	ADDQ         $0x10, AX
+	ADDQ         $0x00000020, DI
+	CMPQ         DI, $0x00000100
+	JL           rows
 	VZEROUPPER
 	RET

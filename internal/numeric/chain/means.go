@@ -53,7 +53,7 @@ func (t *MeanTable) IsValid(s *Sampler) bool {
 }
 
 // interpolateMean is bilinear, and in integers.
-func (t *MeanTable) interpolateMean(location, logScale int32) int64 {
+func (t *MeanTable) interpolateMean(location, logScale int16) int64 {
 	const locationStep, scaleStep = 1 << locationStepBits, 1 << scaleStepBits
 	row := min(max(int64(location)-firstLocation, 0), (locationCount-1)*locationStep-1)
 	column := int64(min(max(logScale, minScaleOutput), maxScaleOutput) - firstScale)

@@ -11,7 +11,8 @@ const (
 	// noiseCount is the number of equally likely values of a noise distribution, and noiseUnit the integer
 	// value of 1. Both are part of the format of a Sampler.
 	noiseCount = 1 << 16
-	noiseUnit  = 1 << 11
+	noiseBits  = outputBits + 1
+	noiseUnit  = 1 << noiseBits
 )
 
 // noiseTable holds a distribution's quantiles in a fixed random order, and then the first few again.

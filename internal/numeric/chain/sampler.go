@@ -19,7 +19,7 @@ type Sampler struct {
 	Steps []Step `json:"steps"`
 
 	prepareOnce sync.Once
-	drawers     []codeDrawer
+	programs    []program
 }
 
 // Step draws one column.
@@ -30,20 +30,35 @@ type Step struct {
 	// Values holds a number's location and base-2 log scale, or the logits of a category's last groups.
 	Values []Function `json:"values"`
 	// A number's level is the count of the CutPoints that its latent value reaches.
-	CutPoints []int32 `json:"cut_points,omitempty"`
+	CutPoints []int16 `json:"cut_points,omitempty"`
 	// A category's group i is Levels[i], but the last group is all remaining Levels. Within it, the index
 	// is the count of the RestThresholds that a uniform value reaches.
 	Levels         []byte  `json:"levels,omitempty"`
 	RestThresholds []int32 `json:"rest_thresholds,omitempty"`
 	// Features[feature][code] has an even number of features.
-	Features [][]int16 `json:"features"`
+	Features [][]byte `json:"features"`
 }
 
-// Function is a node. Weights has an element for each feature of the earlier steps, or none.
+// Function is a node: its intercept plus the sum of each block, in that order, with saturation.
 type Function struct {
-	Intercept int32   `json:"intercept"`
-	Weights   []int16 `json:"weights,omitempty"`
+	Intercept int16   `json:"intercept"`
+	Blocks    []Block `json:"blocks,omitempty"`
 }
+
+// Block is a sum of 16 bits, which wraps around.
+type Block struct {
+	Bias  int16  `json:"bias"`
+	Terms []Term `json:"terms"`
+}
+
+// Term holds the index of a pair of features among those of the earlier steps, above a signed byte of weight for each.
+type Term uint32
+
+func newTerm(pair int, lowWeight, highWeight int8) Term {
+	return Term(pair)<<16 | Term(byte(highWeight))<<8 | Term(byte(lowWeight))
+}
+
+func (t Term) getPair() int { return int(t >> 16) }
 
 // Validate checks that the sampler draws valid codes for drawnColumns of tableSchema, in any order.
 func (s *Sampler) Validate(tableSchema *schema.Schema, drawnColumns []int) error {
@@ -84,11 +99,12 @@ func (s *Step) validateShape(tableSchema *schema.Schema, featureCount int) error
 	} else if len(s.CutPoints) != levelCount-1 || !slices.IsSorted(s.CutPoints) {
 		return fmt.Errorf("has %d cut points; expected %d in increasing order", len(s.CutPoints), levelCount-1)
 	}
-	hasOtherInputs := func(f Function) bool { return len(f.Weights) != 0 && len(f.Weights) != featureCount }
+	isInvalidBlock := func(b Block) bool { return len(b.Terms) == 0 || slices.Max(b.Terms).getPair() >= featureCount/2 }
+	hasOtherInputs := func(f Function) bool { return slices.ContainsFunc(f.Blocks, isInvalidBlock) }
 	if len(s.Values) != functionCount || slices.ContainsFunc(s.listFunctions(), hasOtherInputs) {
 		return fmt.Errorf("does not have %d functions of %d features", functionCount, featureCount)
 	}
-	hasOtherCodes := func(values []int16) bool { return len(values) != levelCount+1 }
+	hasOtherCodes := func(values []byte) bool { return len(values) != levelCount+1 }
 	if len(s.Features)%2 != 0 || len(s.Features) > maxGroupCount+2 || slices.ContainsFunc(s.Features, hasOtherCodes) {
 		return fmt.Errorf("has %d features; expected an even number up to %d, each of %d codes",
 			len(s.Features), maxGroupCount+2, levelCount+1)
@@ -106,10 +122,10 @@ func (s *Step) listFunctions() []Function {
 	return append(slices.Clone(s.Values), *s.Missing)
 }
 
-func (s *Sampler) prepareDrawers() {
+func (s *Sampler) preparePrograms() {
 	firstPair := 0
 	for index := range s.Steps {
-		s.drawers = append(s.drawers, newCodeDrawer(&s.Steps[index], firstPair))
+		s.programs = append(s.programs, newProgram(&s.Steps[index], firstPair))
 		firstPair += len(s.Steps[index].Features) / 2
 	}
 }
@@ -120,15 +136,16 @@ func (s *Sampler) Sample(seed [32]byte, columns [][]byte) { s.drawRows(seed, col
 
 // drawRows calls visit, if not nil, after it has drawn a column for each group of rows.
 func (s *Sampler) drawRows(seed [32]byte, columns [][]byte, visit func(column int, group *rowGroup, rowCount int)) {
-	s.prepareOnce.Do(s.prepareDrawers)
+	s.prepareOnce.Do(s.preparePrograms)
 	group := s.newRowGroup(rand.NewChaCha8(seed))
 	for start := 0; start < len(columns[0]); start += groupRowCount {
-		for index, drawer := range s.drawers {
-			column := s.Steps[index].Column
+		for index := range s.programs {
+			p := &s.programs[index]
+			column := p.Column
 			if codes := columns[column][start:]; len(codes) >= groupRowCount {
-				drawer.drawCodes(group, (*[groupRowCount]byte)(codes))
+				p.drawCodes(group, (*[groupRowCount]byte)(codes))
 			} else {
-				drawer.drawCodes(group, &group.codes)
+				p.drawCodes(group, &group.codes)
 				copy(codes, group.codes[:])
 			}
 			if visit != nil {

@@ -33,7 +33,7 @@ func TestStoredSamplerDrawsTheSameBytesConcurrently(t *testing.T) {
 	s, _ := loadStoredSampler(t)
 	parallel.RunTasks(4, func(int) {
 		actual := sha256.Sum256(bytes.Join(sampleColumns(s, testSchema, 45_001), nil))
-		assert.Equal(t, "7177b9fb8f0a54b17c8a0228e477c26f327a421f9c9e036f6adfe3f342c5efdd", fmt.Sprintf("%x", actual))
+		assert.Equal(t, "7c76a3d16a87ce80fa66deb15855eade750e71e9c399714f3c01adddce3e4ae4", fmt.Sprintf("%x", actual))
 	})
 }
 
@@ -61,9 +61,10 @@ func TestValidateRefusesMismatchedSteps(t *testing.T) {
 		"level":           func(steps []Step) { steps[0].Levels[0] = 5 },
 		"groups":          func(steps []Step) { steps[0].RestThresholds = make([]int32, 5) },
 		"functions":       func(steps []Step) { steps[0].Values = nil },
-		"weights":         func(steps []Step) { steps[0].Values[0].Weights = make([]int16, 2) },
+		"weights":         func(steps []Step) { steps[0].Values[0].Blocks = []Block{{Terms: []Term{0}}} },
+"empty block": func(steps []Step) { steps[1].Values[0].Blocks = []Block{{}} },
 		"features":        func(steps []Step) { steps[0].Features[0] = nil },
-		"cut points":      func(steps []Step) { steps[2].CutPoints[0] = math.MaxInt32 },
+		"cut points":      func(steps []Step) { steps[2].CutPoints[0] = math.MaxInt16 },
 		"missing outcome": func(steps []Step) { steps[5].Missing = &Function{} },
 	} {
 		s, _ := loadStoredSampler(t)
@@ -117,121 +118,112 @@ func TestRowsAreUncorrelated(t *testing.T) {
 	}
 }
 
-func TestSelectedDrawerEqualsTheProgram(t *testing.T) {
-	random := rand.New(rand.NewPCG(2, 2))
-	drawValues := func(count, shift int) []int16 {
-		values := make([]int16, count)
-		for index := range values {
-			values[index] = int16(random.Uint32()) >> shift * int16(random.IntN(2))
-		}
-		return values
-	}
-	for trial := range 500 {
-		firstPair, levelCount, shift := random.IntN(8), min(1+random.IntN(400), 255), random.IntN(16)
-		drawFunction := func() Function {
-			return Function{int32(random.Uint32()) >> (8 + shift), drawValues(2*firstPair, shift)}
-		}
-		step := Step{Values: []Function{drawFunction(), drawFunction()}}
-		if trial%2 == 0 {
-			step.Missing = new(drawFunction())
-		}
-		for _, cutPoint := range drawValues(levelCount-1, 0) {
-			step.CutPoints = append(step.CutPoints, int32(cutPoint)<<(trial%6)+random.Int32N(300))
-		}
-		slices.Sort(step.CutPoints)
-		for range 2 * random.IntN(6) {
-			step.Features = append(step.Features, drawValues(levelCount+1, 0))
-		}
-		p := newProgram(&step, firstPair)
-		sampler := Sampler{Steps: []Step{step, {Features: make([][]int16, 2*firstPair)}}}
-		expected := sampler.newRowGroup(rand.NewChaCha8([32]byte{byte(trial)}))
-		actual := sampler.newRowGroup(rand.NewChaCha8([32]byte{byte(trial)}))
-		drawer := newCodeDrawer(&step, firstPair)
-		for range 20 {
-			for pair := range firstPair {
-				for row := range groupRowCount {
-					expected.features[pair][row] = joinPair(int16(random.IntN(511)-255), int16(random.IntN(511)-255))
+// Blocks and byte features must not change a node by more than the rounding of its weights, however large they are.
+func TestCompiledNodesEqualTheirWeightedSums(t *testing.T) {
+	columns := drawRows(groupRowCount, 0, 0)
+	layout := newTestLayout(columns)
+	for _, magnitude := range []float32{0.1, 1, 2} {
+		weights := drawWeights(layout, magnitude)
+		s := layout.Compile(weights)
+		s.preparePrograms()
+		group := s.newRowGroup(nil)
+		features := [groupRowCount][]float32{}
+		for index, column := range layout.Columns {
+			p := &s.programs[index]
+			start, end := column.getValueNodes()
+			for node := start; node < end; node++ {
+				unit := float64(outputUnit)
+				if layout.Nodes[node].Kind == NodeScale {
+					unit *= math.Log2E
+				}
+				for row, output := range p.nodes[node-start].computeOutputs(group, &group.outputs[0]) {
+					expected, tolerance := float64(weights.Row(0)[node])*InterceptFeature, 0.005
+					for feature, value := range features[row] {
+						expected += float64(value * weights.Row(1 + feature)[node])
+						tolerance += math.Abs(float64(value)) / (2 * weightUnit)
+					}
+					require.InDelta(t, expected, float64(output)/unit, tolerance, "node %d", node)
 				}
 			}
-			copy(actual.features, expected.features)
-			p.drawCodes(expected, &expected.codes)
-			drawer.drawCodes(actual, &actual.codes)
-			require.Equal(t, expected.codes, actual.codes)
-			require.True(t, slices.Equal(expected.outputs[:missingNode], actual.outputs[:missingNode]))
-			require.True(t, slices.Equal(expected.features, actual.features))
+			p.loadCodes(group, columns[column.Index])
+			for row, code := range columns[column.Index] {
+				features[row] = append(features[row], column.Features.Row(int(code))...)
+			}
 		}
 	}
 }
 
-func TestSelectedSummerEqualsSeparateSums(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 3))
-	for range 300 {
-		group := &rowGroup{features: make([]vector, 1+random.IntN(9))}
-		for index := range groupRowCount * len(group.features) {
-			group.features[index/groupRowCount][index%groupRowCount] = int32(random.Uint32())
-		}
-		functions := make([]Function, 1+random.IntN(numberNodeCount))
-		for node := range functions {
-			functions[node].Intercept = int32(random.Uint32())
-			for range 2 * len(group.features) * min(random.IntN(5), 1) {
-				weight := int16(random.Uint32()) * int16(random.IntN(2))
-				functions[node].Weights = append(functions[node].Weights, weight)
-			}
-		}
-		newNodeSummer(functions).sumNodes(group)
-		for node, function := range functions {
-			var expected vector
-			sumTermsPortable(&expected, group.features, listTerms(function), function.Intercept)
-			require.Equal(t, expected, group.outputs[node])
-		}
+func TestFeatureWiderThanAByteIsRoundedToEvenSteps(t *testing.T) {
+	column := newColumn(testSchema, ageColumn, append(slices.Repeat([]float64{0.001}, 100), 0.9), 1e-4, maxGroupCount)
+	feature := column.quantizeFeature(0)
+	require.EqualValues(t, 2, feature.stride)
+	for code, value := range feature.values {
+		require.InDelta(t, column.Features.Row(code)[0]*FeatureUnit, (int32(value)-feature.zero)*feature.stride, 1)
+	}
+}
+
+func TestScaleIsAPowerOfTwo(t *testing.T) {
+	for logScale := minScaleOutput; logScale <= maxScaleOutput; logScale++ {
+		require.InEpsilon(t, math.Exp2(scaleBits+float64(logScale)/outputUnit), computeScale(int16(logScale)), 0.003)
 	}
 }
 
 func TestSelectedKernelsEqualThePortableOnes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 500 {
-		shift := random.IntN(20)
-		drawValues := func(values []int32) {
+		shift := random.IntN(6)
+		drawValues := func(values []int16) {
 			for index := range values {
-				values[index] = int32(random.Uint32()) >> shift
+				values[index] = int16(random.Uint32()) >> shift
 			}
 		}
-		features, terms := make([]vector, 5), make([]term, 2*random.IntN(4))
-		for index := range features {
-			drawValues(features[index][:])
+		inputs := make([]vector, 5)
+		for index := range inputs {
+			drawValues(inputs[index][:])
 		}
-		for index := range terms {
-			terms[index] = term{random.Int32N(5), int32(random.Uint32())}
+		function := Function{Intercept: int16(random.Uint32()), Blocks: make([]Block, random.IntN(4))}
+		for index := range function.Blocks {
+			block := &function.Blocks[index]
+			block.Bias = int16(random.Uint32())
+			for range 1 + random.IntN(4) {
+				block.Terms = append(block.Terms, Term(random.IntN(len(inputs)<<16)))
+			}
 		}
 		var expected, actual vector
-		sumTermsPortable(&expected, features, terms, 7)
-		sumTerms(&actual, features, terms, 7)
+		node := newNodeProgram(function)
+		sumBlocksPortable(&expected, inputs, node.terms, node.intercept)
+		sumBlocks(&actual, inputs, node.terms, node.intercept)
 		require.Equal(t, expected, actual)
 
-		noise := (*[groupRowCount]int16)(getLogisticNoise()[random.IntN(noiseCount):])
-		mask := []int32{-1, codeMask}[random.IntN(2)]
-		keepBestChoicePortable(&expected, &features[0], noise, 9, mask)
-		keepBestChoice(&actual, &features[0], noise, 9, mask)
+		expectedScores, actualScores := inputs[0], inputs[0]
+		keepBestChoicePortable(&expected, &expectedScores, &inputs[1], &inputs[2], 9)
+		keepBestChoice(&actual, &actualScores, &inputs[1], &inputs[2], 9)
+		require.Equal(t, [2]vector{expected, expectedScores}, [2]vector{actual, actualScores})
+
+		drawCellsPortable(&expected, (*[numberNodeCount]vector)(inputs), &inputs[3], &inputs[4])
+		drawCells(&actual, (*[numberNodeCount]vector)(inputs), &inputs[3], &inputs[4])
 		require.Equal(t, expected, actual)
 
-		cutPoints := make([]int32, 254)
-		drawValues(cutPoints)
-		slices.Sort(cutPoints)
-		cells := tabulateCells(cutPoints)
-		drawNumbersPortable(&expected, &features[1], &features[2], noise, cells)
-		drawNumbers(&actual, &features[1], &features[2], noise, cells)
-		require.Equal(t, expected, actual)
-
-		var table featureTable
-		for code := range table {
-			drawValues(table[code][:])
+		step := Step{CutPoints: make([]int16, 254)}
+		drawValues(step.CutPoints)
+		slices.Sort(step.CutPoints)
+		p := newProgram(&step, 0)
+		for code := range p.featureTables[0] {
+			drawValues(p.featureTables[0][code][:pairsPerLookup])
 		}
 		var codes [2][groupRowCount]byte
 		var pairs [2][pairsPerLookup]vector
-		lookUpFeaturesPortable(&codes[0], &pairs[0], &features[3], &table)
-		lookUpFeatures(&codes[1], &pairs[1], &features[3], &table)
+		lookUpFeaturesPortable(&codes[0], &pairs[0], &actual, p.cellCodes, &p.featureTables[0])
+		lookUpFeatures(&codes[1], &pairs[1], &actual, p.cellCodes, &p.featureTables[0])
 		require.Equal(t, codes[0], codes[1])
 		require.Equal(t, pairs[0], pairs[1])
+		for row, cell := range actual {
+			level, _ := slices.BinarySearch(step.CutPoints, cell-cellCount/2+1)
+			if cell == missingCell {
+				level = len(step.CutPoints) + 1
+			}
+			require.EqualValues(t, level, codes[1][row])
+		}
 	}
 }
 

@@ -5,232 +5,250 @@ import (
 	. "github.com/mmcloughlin/avo/build"   //nolint:staticcheck // avo is designed for dot imports.
 	. "github.com/mmcloughlin/avo/operand" //nolint:staticcheck // As above.
 	"github.com/mmcloughlin/avo/reg"
-
-	"cirrus.example/cirrus/tools/asm/internal/emit"
 )
 
 //go:generate go run . -out ../../../internal/numeric/chain/kernels_amd64.s -stubs ../../../internal/numeric/chain/kernels_amd64.go -pkg chain
 
 // These repeat the constants of kernels.go.
 const (
-	groupRowCount                  = 64
-	outputBits, noiseShift         = 15, 4
-	codeBits                       = 8
-	minScaleOutput, maxScaleOutput = -165_460, 23_637
-	mantissaCorrection             = 11_141
-	cellCount, cellBits            = 2048, 8
-	// A vector has 2^vectorShift bytes, and a 256-bit register has laneCount rows.
-	vectorShift, laneCount = 8, 8
+	vectorSize                     = 256
+	blockShift, noiseShift         = 2, 1
+	minScaleOutput, maxScaleOutput = -5171, 739
+	cellCount                      = 16_384
+	registerSize, termSize         = 32, 8
 )
 
 func main() {
 	ConstraintExpr("!purego")
-	emitSumTerms()
+	emitSumBlocks()
 	emitKeepBestChoice()
-	emitDrawNumbers()
+	emitDrawCells()
 	emitLookUpFeatures()
-	transposition := emit.DeclareTransposition()
-	emitSumNodes()
-	emitDrawCodes(transposition)
-	emitLookUpPairs(transposition)
 	Generate()
 }
 
-func broadcastRegister(source reg.Register, vector reg.VecVirtual) reg.VecVirtual {
-	VMOVD(source, vector.AsX())
-	VPBROADCASTD(vector.AsX(), vector)
+func broadcastWord(source Op) reg.VecVirtual {
+	vector := YMM()
+	VPBROADCASTW(source, vector)
 	return vector
 }
 
-func broadcastConstant(value int32) reg.VecVirtual {
-	scalar := GP32()
-	MOVL(U32(uint32(value)), scalar)
-	return broadcastRegister(scalar, YMM())
+func broadcastParameter(name string) reg.VecVirtual {
+	parameter, err := Param(name).Resolve()
+	if err != nil {
+		panic(err)
+	}
+	return broadcastWord(parameter.Addr)
 }
 
-func emitSumTerms() {
-	TEXT("sumTermsAVX2", NOSPLIT, "func(outputs *[64]int32, features [][64]int32, terms [][2]int32, intercept int32)")
-	Pragma("noescape")
-	outputs := Load(Param("outputs"), GP64())
-	features := Load(Param("features").Base(), GP64())
-	terms := Load(Param("terms").Base(), GP64())
-	termCount := Load(Param("terms").Len(), GP64())
-	intercept := Load(Param("intercept"), GP32())
-	const size, termsPerPass = 4 * laneCount, 2
-	sums := make([]reg.VecVirtual, groupRowCount/laneCount)
-	for index := range sums {
-		if sums[index] = YMM(); index == 0 {
-			broadcastRegister(intercept, sums[0])
-		} else {
-			VMOVDQA(sums[0], sums[index])
-		}
+// declareConstant declares a vector of copies of value.
+func declareConstant(name string, value int16) Mem {
+	address := GLOBL(name, RODATA|NOPTR)
+	for offset := 0; offset < registerSize; offset += 8 {
+		DATA(offset, U64(uint64(uint16(value))*0x0001_0001_0001_0001))
 	}
-	TESTQ(termCount, termCount)
-	JE(LabelRef("store"))
-
-	Label("terms")
-	for term := range termsPerPass {
-		pairs, weights := GP64(), YMM()
-		MOVL(Mem{Base: terms, Disp: 8 * term}, pairs.As32())
-		SHLQ(Imm(vectorShift), pairs)
-		ADDQ(features, pairs)
-		VPBROADCASTD(Mem{Base: terms, Disp: 8*term + 4}, weights)
-		for index, sum := range sums {
-			products := YMM()
-			VPMADDWD(Mem{Base: pairs, Disp: index * size}, weights, products)
-			VPADDD(products, sum, sum)
-		}
-	}
-	ADDQ(Imm(8*termsPerPass), terms)
-	SUBQ(Imm(termsPerPass), termCount)
-	JG(LabelRef("terms"))
-
-	Label("store")
-	for index, sum := range sums {
-		VMOVUPS(sum, Mem{Base: outputs, Disp: index * size})
-	}
-	emitReturn()
+	return address
 }
 
-// emitRowLoop emits body for each register of a group. row is the index of its first row.
-func emitRowLoop(label string, body func(row reg.Register)) {
-	row := GP64()
-	XORQ(row, row)
-	Label(label)
-	body(row)
-	ADDQ(Imm(laneCount), row)
-	CMPQ(row, Imm(groupRowCount))
-	JL(LabelRef(label))
+func loadVector(source Op) reg.VecVirtual {
+	vector := YMM()
+	VMOVDQU(source, vector)
+	return vector
 }
+
+func loadPointer(name string) Mem { return Mem{Base: Load(Param(name), GP64())} }
 
 func emitReturn() {
 	VZEROUPPER()
 	RET()
 }
 
-func emitKeepBestChoice() {
-	TEXT(
-		"keepBestChoiceAVX2",
-		NOSPLIT,
-		"func(choices *[64]int32, logits *[64]int32, noise *[64]int16, code int32, mask int32)",
-	)
+func emitSumBlocks() {
+	TEXT("sumBlocksAVX2", NOSPLIT, "func(outputs *[128]int16, features [][128]int16, terms [][2]int32, intercept int16)")
 	Pragma("noescape")
-	choices := Load(Param("choices"), GP64())
-	logits := Load(Param("logits"), GP64())
-	noise := Load(Param("noise"), GP64())
-	code := broadcastRegister(Load(Param("code"), GP32()), YMM())
-	mask := broadcastRegister(Load(Param("mask"), GP32()), YMM())
-	emitRowLoop("rows", func(row reg.Register) {
-		score, other := YMM(), YMM()
-		VMOVDQU(Mem{Base: logits, Index: row, Scale: 4}, score)
-		VPSRAD(Imm(noiseShift), score, score)
-		VPMOVSXWD(Mem{Base: noise, Index: row, Scale: 2}, other)
-		VPADDD(other, score, score)
-		VPSLLD(Imm(codeBits), score, score)
-		VPOR(code, score, score)
-		VPAND(Mem{Base: choices, Index: row, Scale: 4}, mask, other)
-		VPMAXSD(other, score, score)
-		VMOVDQU(score, Mem{Base: choices, Index: row, Scale: 4})
-	})
-	emitReturn()
-}
-
-func emitDrawNumbers() {
-	TEXT("drawNumbersAVX2", NOSPLIT,
-		"func(choices *[64]int32, locations *[64]int32, logScales *[64]int32, noise *[64]int16, cells *[2048]int32)")
-	Pragma("noescape")
-	choices := Load(Param("choices"), GP64())
-	locations := Load(Param("locations"), GP64())
-	logScales := Load(Param("logScales"), GP64())
-	noise := Load(Param("noise"), GP64())
-	cells := Load(Param("cells"), GP64())
-	minScale, maxScale := broadcastConstant(minScaleOutput), broadcastConstant(maxScaleOutput)
-	one, correction := broadcastConstant(1<<outputBits), broadcastConstant(mantissaCorrection)
-	center, lastPosition := broadcastConstant(cellCount<<cellBits/2), broadcastConstant(cellCount<<cellBits-1)
-	zero := broadcastConstant(0)
-	keepLowBits := func(bitCount uint64, source, destination reg.Register) {
-		VPSLLD(Imm(32-bitCount), source, destination)
-		VPSRLD(Imm(32-bitCount), destination, destination)
+	outputs, features := loadPointer("outputs"), Load(Param("features").Base(), GP64())
+	terms, end := Load(Param("terms").Base(), GP64()), Load(Param("terms").Len(), GP64())
+	LEAQ(Mem{Base: terms, Index: end, Scale: termSize}, end)
+	intercept := broadcastParameter("intercept")
+	sums := make([]reg.VecVirtual, vectorSize/registerSize)
+	for index := range sums {
+		VMOVDQU(intercept, outputs.Offset(index*registerSize))
 	}
-	emitRowLoop("positions", func(row reg.Register) {
-		logScale, fraction, value, other := YMM(), YMM(), YMM(), YMM()
-		VPMAXSD(Mem{Base: logScales, Index: row, Scale: 4}, minScale, logScale)
-		VPMINSD(maxScale, logScale, logScale)
-		keepLowBits(outputBits, logScale, fraction)
-		VPSUBD(fraction, one, value)
-		for _, factor := range []reg.Register{fraction, correction} {
-			VPMULLD(factor, value, value)
-			VPSRAD(Imm(outputBits), value, value)
+	JMP(LabelRef("next_block"))
+
+	Label("blocks")
+	termCount := GP32()
+	MOVL(Mem{Base: terms}, termCount)
+	for index := range sums {
+		if sums[index] = YMM(); index == 0 {
+			VPBROADCASTD(Mem{Base: terms, Disp: 4}, sums[0])
+		} else {
+			VMOVDQA(sums[0], sums[index])
 		}
-		VPSUBD(value, fraction, value)
-		VPADDD(one, value, value)
-		VPSRAD(Imm(outputBits), logScale, logScale)
-		VPSUBD(logScale, zero, logScale)
-		VPSRLVD(logScale, value, value)
-		VPMOVSXWD(Mem{Base: noise, Index: row, Scale: 2}, other)
-		VPMULLD(other, value, value)
-		VPSRAD(Imm(outputBits-noiseShift), value, value)
-		VPADDD(Mem{Base: locations, Index: row, Scale: 4}, value, value)
-		VPADDD(center, value, value)
-		VPMAXSD(zero, value, value)
-		VPMINSD(lastPosition, value, value)
-		VMOVDQU(value, Mem{Base: choices, Index: row, Scale: 4})
-	})
-	Comment("Scalar loads are faster than a gather.")
-	emitRowLoop("cells", func(row reg.Register) {
-		cell, position, start, upper := YMM(), YMM(), YMM(), YMM()
-		for lane := range laneCount {
-			index, loaded := GP64(), YMM()
-			MOVWLZX(Mem{Base: choices, Index: row, Scale: 4, Disp: 4*lane + cellBits/8}, index.As32())
-			if lane == 0 {
-				VPBROADCASTD(Mem{Base: cells, Index: index, Scale: 4}, cell)
-				continue
-			}
-			VPBROADCASTD(Mem{Base: cells, Index: index, Scale: 4}, loaded)
-			VPBLENDD(Imm(1<<lane), loaded, cell, cell)
-		}
-		VMOVDQU(Mem{Base: choices, Index: row, Scale: 4}, position)
-		keepLowBits(cellBits, position, position)
-		VPSRAD(Imm(16), cell, start)
-		VPCMPGTD(position, start, start)
-		VPSRAD(Imm(codeBits), cell, upper)
-		VPBLENDVB(start, cell, upper, upper)
-		VMOVDQU(upper, Mem{Base: choices, Index: row, Scale: 4})
+	}
+	ADDQ(Imm(termSize), terms)
+	Label("terms")
+	pairs, weights := GP64(), YMM()
+	MOVL(Mem{Base: terms}, pairs.As32())
+	ADDQ(features, pairs)
+	VPBROADCASTD(Mem{Base: terms, Disp: 4}, weights)
+	for index, sum := range sums {
+		products := loadVector(Mem{Base: pairs, Disp: index * registerSize})
+		VPMADDUBSW(weights, products, products)
+		VPADDW(products, sum, sum)
+	}
+	ADDQ(Imm(termSize), terms)
+	DECL(termCount)
+	JG(LabelRef("terms"))
+	for index, sum := range sums {
+		VPSRAW(Imm(blockShift), sum, sum)
+		VPADDSW(outputs.Offset(index*registerSize), sum, sum)
+		VMOVDQU(sum, outputs.Offset(index*registerSize))
+	}
+	Label("next_block")
+	CMPQ(terms, end)
+	JB(LabelRef("blocks"))
+	emitReturn()
+}
+
+// emitRowLoop emits body for each stepSize bytes of a vector. offset is that of their first byte.
+func emitRowLoop(stepSize int, body func(offset reg.Register)) {
+	offset := GP64()
+	XORQ(offset, offset)
+	Label("rows")
+	body(offset)
+	ADDQ(U32(stepSize), offset)
+	CMPQ(offset, U32(vectorSize))
+	JL(LabelRef("rows"))
+}
+
+func addNoise(logits, noise Mem) reg.VecVirtual {
+	score := loadVector(noise)
+	VPSRAW(Imm(noiseShift), score, score)
+	VPADDSW(logits, score, score)
+	return score
+}
+
+func emitKeepBestChoice() {
+	TEXT("keepBestChoiceAVX2", NOSPLIT, "func(choices, scores, logits, noise *[128]int16, code int16)")
+	Pragma("noescape")
+	choices, scores := loadPointer("choices"), loadPointer("scores")
+	logits, noise := loadPointer("logits"), loadPointer("noise")
+	code := broadcastParameter("code")
+	emitRowLoop(registerSize, func(offset reg.Register) {
+		score, best := addNoise(logits.Idx(offset, 1), noise.Idx(offset, 1)), loadVector(scores.Idx(offset, 1))
+		isBetter, choice := YMM(), loadVector(choices.Idx(offset, 1))
+		VPCMPGTW(best, score, isBetter)
+		VPMAXSW(best, score, score)
+		VPBLENDVB(isBetter, code, choice, choice)
+		VMOVDQU(score, scores.Idx(offset, 1))
+		VMOVDQU(choice, choices.Idx(offset, 1))
 	})
 	emitReturn()
 }
 
-func emitLookUpFeatures() {
-	TEXT("lookUpFeaturesAVX2", NOSPLIT,
-		"func(codes *[64]byte, features *[4][64]int32, choices *[64]int32, table *[256][4]int32)")
+// emitDrawCells applies each step to all of a vector's registers in turn, because the steps form one long dependency chain.
+func emitDrawCells() {
+	minScale, maxScale := declareConstant("minScale", minScaleOutput), declareConstant("maxScale", maxScaleOutput)
+	center := declareConstant("center", (minScaleOutput+maxScaleOutput)/2)
+	constant, linear := declareConstant("constant", 28_571), declareConstant("linear", 4961)
+	quadratic := declareConstant("quadratic", 429)
+	middleCell, lastCell := declareConstant("middleCell", cellCount/2), declareConstant("lastCell", cellCount-1)
+	missingCell := declareConstant("missingCell", cellCount)
+	TEXT("drawCellsAVX2", NOSPLIT, "func(cells *[128]int16, outputs *[3][128]int16, noise, missingNoise *[128]int16)")
 	Pragma("noescape")
-	codes := Load(Param("codes"), GP64())
-	features := Load(Param("features"), GP64())
-	choices := Load(Param("choices"), GP64())
-	table := Load(Param("table"), GP64())
-	emitRowLoop("rows", func(row reg.Register) {
-		findEntry := func(offset int) Mem {
-			code := GP64()
-			MOVBLZX(Mem{Base: choices, Index: row, Scale: 4, Disp: 4 * offset}, code.As32())
-			MOVB(code.As8L(), Mem{Base: codes, Index: row, Scale: 1, Disp: offset})
-			ADDQ(code, code)
-			return Mem{Base: table, Index: code, Scale: 8}
+	cells, outputs := loadPointer("cells"), loadPointer("outputs")
+	noise, missingNoise := loadPointer("noise"), loadPointer("missingNoise")
+	values := make([]reg.VecVirtual, vectorSize/registerSize)
+	visitRegisters := func(emitStep func(value reg.VecVirtual, offset int)) {
+		for index, value := range values {
+			emitStep(value, index*registerSize)
 		}
-		Comment("Each register gets the entries of rows i and i + 4, and each half is then transposed.")
-		entries := []reg.VecVirtual{YMM(), YMM(), YMM(), YMM()}
-		for offset, entry := range entries {
-			VMOVDQU(findEntry(offset), entry.AsX())
-			VINSERTI128(Imm(1), findEntry(offset+len(entries)), entry, entry)
+	}
+	applyConstant := func(instruction func(...Op), address Mem) {
+		operand := loadVector(address)
+		visitRegisters(func(value reg.VecVirtual, _ int) { instruction(operand, value, value) })
+	}
+	for index := range values {
+		values[index] = loadVector(outputs.Offset(vectorSize + index*registerSize))
+	}
+	applyConstant(VPMAXSW, minScale)
+	applyConstant(VPMINSW, maxScale)
+	applyConstant(VPSUBW, center)
+	visitRegisters(func(value reg.VecVirtual, _ int) {
+		slope := YMM()
+		VPSLLW(Imm(3), value, value)
+		VPMULHRSW(quadratic, value, slope)
+		VPADDW(linear, slope, slope)
+		VPMULHRSW(slope, value, value)
+	})
+	applyConstant(VPADDW, constant)
+	for range 4 {
+		visitRegisters(func(value reg.VecVirtual, _ int) { VPMULHRSW(value, value, value) })
+	}
+	visitRegisters(func(value reg.VecVirtual, offset int) {
+		VPMULHRSW(noise.Offset(offset), value, value)
+		VPADDSW(outputs.Offset(offset), value, value)
+	})
+	applyConstant(VPADDSW, middleCell)
+	applyConstant(VPMINSW, lastCell)
+	zero := YMM()
+	VPXOR(zero, zero, zero)
+	visitRegisters(func(value reg.VecVirtual, offset int) {
+		lowestCell := addNoise(outputs.Offset(2*vectorSize+offset), missingNoise.Offset(offset))
+		VPCMPGTW(zero, lowestCell, lowestCell)
+		VPAND(missingCell, lowestCell, lowestCell)
+		VPMAXSW(lowestCell, value, value)
+		VMOVDQU(value, cells.Offset(offset))
+	})
+	emitReturn()
+}
+
+// emitLookUpFeatures uses scalar loads, which are faster than a gather.
+func emitLookUpFeatures() {
+	const laneRowCount, pairCount = 8, 3
+	TEXT("lookUpFeaturesAVX2", NOSPLIT,
+		"func(codes *[128]byte, features *[3][128]int16, cells *[128]int16, cellCodes *[16385]byte, table *[256][4]int16)")
+	Pragma("noescape")
+	codes, features, cells := loadPointer("codes"), loadPointer("features"), loadPointer("cells")
+	cellCodes, table := loadPointer("cellCodes"), loadPointer("table")
+	emitRowLoop(registerSize, func(offset reg.Register) {
+		loadEntry := func(row int) reg.VecVirtual {
+			index, entry := GP64(), YMM()
+			MOVWLZX(cells.Idx(offset, 1).Offset(2*row), index.As32())
+			MOVBLZX(cellCodes.Idx(index, 1), index.As32())
+			VPBROADCASTQ(table.Idx(index, 8), entry)
+			return entry
+		}
+		// loadEntries returns the entries of a row of each lane.
+		loadEntries := func(row int) reg.VecVirtual {
+			entries := loadEntry(row)
+			VPBLENDD(Imm(0xf0), loadEntry(row+laneRowCount), entries, entries)
+			return entries
+		}
+		var twoRows [laneRowCount / 2]reg.VecVirtual
+		for index := range twoRows {
+			twoRows[index] = loadEntries(2 * index)
+			VPUNPCKLWD(loadEntries(2*index+1), twoRows[index], twoRows[index])
 		}
 		for half, interleave := range []func(...Op){VPUNPCKLDQ, VPUNPCKHDQ} {
-			first, second, pairs := YMM(), YMM(), YMM()
-			interleave(entries[1], entries[0], first)
-			interleave(entries[3], entries[2], second)
+			first, second := YMM(), YMM()
+			interleave(twoRows[1], twoRows[0], first)
+			interleave(twoRows[3], twoRows[2], second)
 			for index, join := range []func(...Op){VPUNPCKLQDQ, VPUNPCKHQDQ} {
-				join(second, first, pairs)
-				VMOVDQU(pairs, Mem{Base: features, Index: row, Scale: 4, Disp: (2*half + index) << vectorShift})
+				words := YMM()
+				join(second, first, words)
+				if pair := 2*half + index; pair < pairCount {
+					VMOVDQU(words, features.Idx(offset, 1).Offset(pair*vectorSize))
+					continue
+				}
+				upper := XMM()
+				VEXTRACTI128(Imm(1), words, upper)
+				VPACKUSWB(upper, words.AsX(), upper)
+				VMOVDQU(upper, codes)
 			}
 		}
+		ADDQ(Imm(2*laneRowCount), codes.Base)
 	})
 	emitReturn()
 }

@@ -168,7 +168,7 @@ func TestStoredGeneratorsSampleTheSameBytes(t *testing.T) {
 	}{
 		{"version1", "e8fca54fd8f6733428222b93ff84eb3894d78f613f2381f6e97128d53509e9b9", testSchema},
 		{"version2", "7b70331638b7570f3958cfb8dc83029e1f30eafc018da56c80ff6959e86c4804", newRiskSchema(2, 1)},
-		{"version3", "1745d7f17912d549ebff9079cc38602a9e7ded0730dc2e477e3b855a1a299268", newRiskSchema(2, 1)},
+		{"version3", "7beaf590b7582c457855bbed6dce7dbf9b7f5aa0ded51aa5f801ce3391935f2a", newRiskSchema(2, 1)},
 	} {
 		encoded, err := os.ReadFile("testdata/" + stored.name + ".generator")
 		require.NoError(t, err)
