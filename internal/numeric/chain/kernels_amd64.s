@@ -25,6 +25,7 @@ TEXT ·sumBlocksAVX2(SB), NOSPLIT, $0-58
 
 blocks:
 	MOVL         (DX), SI
+	LEAQ         8(DX)(SI*8), SI
 	VPBROADCASTD 4(DX), Y0
 	VMOVDQA      Y0, Y1
 	VMOVDQA      Y0, Y2
@@ -37,35 +38,34 @@ blocks:
 
 terms:
 	MOVL         (DX), DI
-	ADDQ         CX, DI
 	VPBROADCASTD 4(DX), Y8
-	VMOVDQU      (DI), Y9
+	VMOVDQU      (CX)(DI*1), Y9
 	VPMADDUBSW   Y8, Y9, Y9
 	VPADDW       Y9, Y0, Y0
-	VMOVDQU      32(DI), Y9
+	VMOVDQU      32(CX)(DI*1), Y9
 	VPMADDUBSW   Y8, Y9, Y9
 	VPADDW       Y9, Y1, Y1
-	VMOVDQU      64(DI), Y9
+	VMOVDQU      64(CX)(DI*1), Y9
 	VPMADDUBSW   Y8, Y9, Y9
 	VPADDW       Y9, Y2, Y2
-	VMOVDQU      96(DI), Y9
+	VMOVDQU      96(CX)(DI*1), Y9
 	VPMADDUBSW   Y8, Y9, Y9
 	VPADDW       Y9, Y3, Y3
-	VMOVDQU      128(DI), Y9
+	VMOVDQU      128(CX)(DI*1), Y9
 	VPMADDUBSW   Y8, Y9, Y9
 	VPADDW       Y9, Y4, Y4
-	VMOVDQU      160(DI), Y9
+	VMOVDQU      160(CX)(DI*1), Y9
 	VPMADDUBSW   Y8, Y9, Y9
 	VPADDW       Y9, Y5, Y5
-	VMOVDQU      192(DI), Y9
+	VMOVDQU      192(CX)(DI*1), Y9
 	VPMADDUBSW   Y8, Y9, Y9
 	VPADDW       Y9, Y6, Y6
-	VMOVDQU      224(DI), Y9
+	VMOVDQU      224(CX)(DI*1), Y9
 	VPMADDUBSW   Y8, Y9, Y9
 	VPADDW       Y9, Y7, Y7
 	ADDQ         $0x08, DX
-	DECL         SI
-	JG           terms
+	CMPQ         DX, SI
+	JB           terms
 	VPSRAW       $0x02, Y0, Y0
 	VPADDSW      (AX), Y0, Y0
 	VMOVDQU      Y0, (AX)

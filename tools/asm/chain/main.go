@@ -77,8 +77,9 @@ func emitSumBlocks() {
 	JMP(LabelRef("next_block"))
 
 	Label("blocks")
-	termCount := GP32()
-	MOVL(Mem{Base: terms}, termCount)
+	blockEnd := GP64()
+	MOVL(Mem{Base: terms}, blockEnd.As32())
+	LEAQ(Mem{Base: terms, Index: blockEnd, Scale: termSize, Disp: termSize}, blockEnd)
 	for index := range sums {
 		if sums[index] = YMM(); index == 0 {
 			VPBROADCASTD(Mem{Base: terms, Disp: 4}, sums[0])
@@ -90,16 +91,15 @@ func emitSumBlocks() {
 	Label("terms")
 	pairs, weights := GP64(), YMM()
 	MOVL(Mem{Base: terms}, pairs.As32())
-	ADDQ(features, pairs)
 	VPBROADCASTD(Mem{Base: terms, Disp: 4}, weights)
 	for index, sum := range sums {
-		products := loadVector(Mem{Base: pairs, Disp: index * registerSize})
+		products := loadVector(Mem{Base: features, Index: pairs, Scale: 1, Disp: index * registerSize})
 		VPMADDUBSW(weights, products, products)
 		VPADDW(products, sum, sum)
 	}
 	ADDQ(Imm(termSize), terms)
-	DECL(termCount)
-	JG(LabelRef("terms"))
+	CMPQ(terms, blockEnd)
+	JB(LabelRef("terms"))
 	for index, sum := range sums {
 		VPSRAW(Imm(blockShift), sum, sum)
 		VPADDSW(outputs.Offset(index*registerSize), sum, sum)
