@@ -108,7 +108,11 @@ func drawCellsPortable(cells *vector, outputs *[numberNodeCount]vector, noise, m
 
 // lookUpFeaturesPortable writes the code of each of cells, and its features.
 func lookUpFeaturesPortable(
-	codes *[groupRowCount]byte, features *[pairsPerLookup]vector, cells *vector, cellCodes *cellTable, table *featureTable,
+	codes *[groupRowCount]byte,
+	features *[pairsPerLookup]vector,
+	cells *vector,
+	cellCodes *cellTable,
+	table *featureTable,
 ) {
 	for row, cell := range cells {
 		entry := &table[cellCodes[cell]]

@@ -62,7 +62,7 @@ func TestValidateRefusesMismatchedSteps(t *testing.T) {
 		"groups":          func(steps []Step) { steps[0].RestThresholds = make([]int32, 5) },
 		"functions":       func(steps []Step) { steps[0].Values = nil },
 		"weights":         func(steps []Step) { steps[0].Values[0].Blocks = []Block{{Terms: []Term{0}}} },
-"empty block": func(steps []Step) { steps[1].Values[0].Blocks = []Block{{}} },
+		"empty block":     func(steps []Step) { steps[1].Values[0].Blocks = []Block{{}} },
 		"features":        func(steps []Step) { steps[0].Features[0] = nil },
 		"cut points":      func(steps []Step) { steps[2].CutPoints[0] = math.MaxInt16 },
 		"missing outcome": func(steps []Step) { steps[5].Missing = &Function{} },

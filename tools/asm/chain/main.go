@@ -64,7 +64,11 @@ func emitReturn() {
 }
 
 func emitSumBlocks() {
-	TEXT("sumBlocksAVX2", NOSPLIT, "func(outputs *[128]int16, features [][128]int16, terms [][2]int32, intercept int16)")
+	TEXT(
+		"sumBlocksAVX2",
+		NOSPLIT,
+		"func(outputs *[128]int16, features [][128]int16, terms [][2]int32, intercept int16)",
+	)
 	Pragma("noescape")
 	outputs, features := loadPointer("outputs"), Load(Param("features").Base(), GP64())
 	terms, end := Load(Param("terms").Base(), GP64()), Load(Param("terms").Len(), GP64())
@@ -207,8 +211,11 @@ func emitDrawCells() {
 // emitLookUpFeatures uses scalar loads, which are faster than a gather.
 func emitLookUpFeatures() {
 	const laneRowCount, pairCount = 8, 3
-	TEXT("lookUpFeaturesAVX2", NOSPLIT,
-		"func(codes *[128]byte, features *[3][128]int16, cells *[128]int16, cellCodes *[16385]byte, table *[256][4]int16)")
+	TEXT(
+		"lookUpFeaturesAVX2",
+		NOSPLIT,
+		"func(codes *[128]byte, features *[3][128]int16, cells *[128]int16, cellCodes *[16385]byte, table *[256][4]int16)",
+	)
 	Pragma("noescape")
 	codes, features, cells := loadPointer("codes"), loadPointer("features"), loadPointer("cells")
 	cellCodes, table := loadPointer("cellCodes"), loadPointer("table")
