@@ -38,6 +38,8 @@ type Dialer struct {
 	TLSConfig *tls.Config
 	// Proxy is empty, or the URL of an HTTP CONNECT proxy.
 	Proxy string
+	// OnHandshake, if not nil, receives the duration of each successful TLS handshake.
+	OnHandshake func(address string, duration time.Duration)
 }
 
 // Dial returns a connection that is closed when the identity's trust period ends. It offers protocols by ALPN.
@@ -56,7 +58,12 @@ func (d *Dialer) Dial(ctx context.Context, address string, protocols ...string) 
 	coalescing.CloseAfter(period)
 	config := d.TLSConfig.Clone()
 	config.NextProtos = protocols
-	return completeHandshake(ctx, coalescing, config)
+	start := time.Now()
+	encrypted, err := completeHandshake(ctx, coalescing, config)
+	if err == nil && d.OnHandshake != nil {
+		d.OnHandshake(address, time.Since(start))
+	}
+	return encrypted, err
 }
 
 func (d *Dialer) dialDirectly(ctx context.Context, address string) (net.Conn, error) {

@@ -48,8 +48,9 @@ type Client struct {
 
 // sharedState is common to a client and the results of its ForNode.
 type sharedState struct {
-	leaders  *leaderTracker
-	keyCalls singleflight.Group
+	leaders   *leaderTracker
+	proximity *proximity
+	keyCalls  singleflight.Group
 	// keyCallLock is shared by the runs of keyCalls, which write to the profile. Close waits for them.
 	keyCallLock  sync.RWMutex
 	orderedCalls *semaphore.Weighted
@@ -77,8 +78,13 @@ func OpenClient(directory string) (*Client, error) {
 }
 
 func newClient(identity *pki.Identity, config *tls.Config) *Client {
-	client := &Client{Identity: identity, transport: newTransport(identity, config)}
-	client.sharedState = &sharedState{leaders: newLeaderTracker(client), orderedCalls: semaphore.NewWeighted(1)}
+	measured := &proximity{records: map[string]roundTripRecord{}}
+	client := &Client{Identity: identity, transport: newTransport(identity, config, measured)}
+	client.sharedState = &sharedState{
+		leaders:      newLeaderTracker(client),
+		proximity:    measured,
+		orderedCalls: semaphore.NewWeighted(1),
+	}
 	return client
 }
 

@@ -22,7 +22,7 @@ func (c *Client) ForNode(name string) *Client {
 		pki.RequireServer(config, protocol.Peer{Name: name})
 		created := &Client{
 			Identity: c.Identity, sharedState: c.sharedState, nodeName: name,
-			transport: newTransport(c.Identity, config),
+			transport: newTransport(c.Identity, config, c.proximity),
 		}
 		existing, _ = c.nodeClients.LoadOrStore(name, created)
 	}

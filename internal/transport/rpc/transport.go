@@ -33,8 +33,9 @@ type transport struct {
 	mux *mux.Transport
 }
 
-func newTransport(identity *pki.Identity, config *tls.Config) *transport {
+func newTransport(identity *pki.Identity, config *tls.Config, measured *proximity) *transport {
 	t := &transport{dialer: &link.Dialer{Identity: identity, TLSConfig: config}}
+	t.dialer.OnHandshake = func(address string, duration time.Duration) { measured.addSample(address, duration, time.Now()) }
 	if config.ServerName == pki.NodeServerName {
 		t.dialer.Proxy = identity.Proxy
 	}

@@ -3,8 +3,11 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +17,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/link"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
@@ -172,4 +176,72 @@ func TestCompressedModelIsVerifiedAfterDecompression(t *testing.T) {
 	file, err := nodes.DownloadEntry(t.Context(), entry, nil)
 	require.NoError(t, err)
 	require.Equal(t, content, file)
+}
+
+func TestNearNodesGetABoundedShareOfTheKeys(t *testing.T) {
+	const nodeCount, keyCount = 24, 4000
+	nodes := NewNodes(rpctest.StartAlliance(t, 1).Operator)
+	var addresses []string
+	for index := range nodeCount {
+		addresses = append(addresses, fmt.Sprintf("node.invalid:%d", index+1))
+	}
+	nodes.SetAddresses(addresses)
+	for nearCount, expectedShare := range map[int]float64{2: 0.25, 4: 0.5, 8: 1, 23: 1} {
+		isFar := func(address string) bool { return slices.Index(addresses, address) >= nearCount }
+		firstCounts := map[string]int{}
+		for index := range keyCount {
+			key := digest.Sum(fmt.Append(nil, index))
+			order := nodes.rankAddresses(routing{key: key})
+			preferNear(order, slices.DeleteFunc(slices.Clone(order), isFar), key)
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(order))), nodeCount)
+			require.NotEqual(
+				t,
+				isFar(order[0]),
+				isFar(order[nearCandidateCount]),
+				"the third node is on the other side",
+			)
+			firstCounts[order[0]]++
+		}
+		for _, address := range addresses[:nearCount] {
+			require.InEpsilon(t, expectedShare*keyCount/float64(nearCount), firstCounts[address], 0.3)
+		}
+	}
+}
+
+// delayedConnection delays its first read, and so its TLS handshake.
+type delayedConnection struct {
+	net.Conn
+	once sync.Once
+}
+
+func (c *delayedConnection) Read(buffer []byte) (int, error) {
+	c.once.Do(func() { time.Sleep(300 * time.Millisecond) })
+	return c.Conn.Read(buffer)
+}
+
+func TestMeasuredFarNodeIsTriedFirstOnlyAfterTheNearOneFails(t *testing.T) {
+	alliance := rpctest.StartAlliance(t, 2)
+	near, far := alliance.StorageNodes[0].Address, alliance.StorageNodes[1].Address
+	alliance.Operator.Identity.DialConnection = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := link.DialConnection(ctx, network, address)
+		if err == nil && address == far {
+			connection = &delayedConnection{Conn: connection}
+		}
+		return connection, err
+	}
+	nodes := NewNodes(alliance.Operator)
+	nodes.SetAddresses([]string{near, far})
+	listFirstNodes := func() (first []string) {
+		for index := range 64 {
+			first = append(first, nodes.rankAddresses(routing{key: digest.Digest{byte(4 * index)}})[0])
+		}
+		return first
+	}
+	require.Subset(t, listFirstNodes(), []string{near, far})
+	// The call only measures the far node. A probe then finds the other.
+	_, err := rpc.Call(t.Context(), alliance.Operator, far, protocol.GetStatus, protocol.Empty{})
+	require.Error(t, err)
+	require.Eventually(t, func() bool { return !slices.Contains(listFirstNodes(), far) }, time.Minute, time.Millisecond)
+	nodes.demoteNode(near)
+	require.NotContains(t, listFirstNodes(), near)
 }

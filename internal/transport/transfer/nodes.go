@@ -141,6 +141,7 @@ func (n *Nodes) rankAddresses(route routing) []string {
 	}
 	now := time.Now()
 	ranks := make(map[string][]byte, len(addresses))
+	preferredCount, ordinaryCount := 0, 0
 	for _, address := range addresses {
 		rank := digest.Sum(append(route.key[:], address...))
 		switch {
@@ -148,12 +149,16 @@ func (n *Nodes) rankAddresses(route routing) []string {
 			rank[0] = 2
 		case address == route.preferredAddress:
 			rank[0] = 0
+			preferredCount++
 		default:
 			rank[0] = 1
+			ordinaryCount++
 		}
 		ranks[address] = rank[:]
 	}
 	slices.SortFunc(addresses, func(a, b string) int { return bytes.Compare(ranks[a], ranks[b]) })
+	ordinary := addresses[preferredCount:][:ordinaryCount]
+	preferNear(ordinary, n.client.SelectNearAddresses(ordinary), route.key)
 	if route.isUpload {
 		n.preferShorterWait(addresses, now)
 	}

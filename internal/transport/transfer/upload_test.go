@@ -85,8 +85,9 @@ func TestUploadsPreferTheNodeWithTheShortestCreditWait(t *testing.T) {
 		require.Equal(t, expected, nodes.creditWaits[nodes.addresses[0]].wait)
 	}
 
+	nodes := NewNodes(rpctest.StartAlliance(t, 1).Operator)
+	nodes.SetAddresses([]string{"a", "b", "c"})
 	synctest.Test(t, func(t *testing.T) {
-		nodes := &Nodes{addresses: []string{"a", "b", "c"}, creditWaits: map[string]creditWaitReport{}}
 		hashOrder := nodes.rankAddresses(routing{})
 		nodes.creditWaits[hashOrder[0]] = creditWaitReport{400 * time.Millisecond, time.Now()}
 		nodes.creditWaits[hashOrder[1]] = creditWaitReport{100 * time.Millisecond, time.Now()}
