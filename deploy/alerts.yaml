@@ -28,6 +28,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} is offline. Restart or replace it."}
+      - alert: CirrusZoneLossNotSurvived
+        expr: cirrus_exchange_zone_loss_survived == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The loss of zone {{ $labels.zone }} would stop the exchange. 'cirrus alliance status' names the tier."}
       - alert: CirrusStorageNotWritable
         expr: cirrus_exchange_storage_writable == 0
         for: 5m

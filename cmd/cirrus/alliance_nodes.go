@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 
 	"cirrus.example/cirrus/internal/admin/operator"
 
@@ -23,6 +24,9 @@ func newAddNodeCommand() *cobra.Command {
 	command.Flags().StringVar((*string)(&profile.Role), "role", "", "coordinator or storage")
 	command.Flags().StringVar(&profile.Name, "name", "", "name of the new node")
 	command.Flags().StringVar(&profile.Address, "address", "", "HOST:PORT at which members reach it")
+	var placement operator.Placement
+	command.Flags().StringVar(&placement.Zone, "zone", "", "zone of the node; required if the other nodes have zones")
+	addImbalanceFlag(command, &placement.AllowsImbalance)
 	outputDirectory := command.Flags().String("output", "", "profile directory to create")
 	cli.RequireFlags(command, "role", "name", "address", "output")
 	runWithProfile(command, func(command *cobra.Command, client *rpc.Client) error {
@@ -32,7 +36,7 @@ func newAddNodeCommand() *cobra.Command {
 		if err := validateAddresses(profile.Address); err != nil {
 			return err
 		}
-		if err := operator.AddNode(command.Context(), client, profile, *outputDirectory); err != nil {
+		if err := operator.AddNode(command.Context(), client, profile, placement, *outputDirectory); err != nil {
 			return err
 		}
 		return cli.PrintLine(
@@ -41,6 +45,40 @@ func newAddNodeCommand() *cobra.Command {
 			*outputDirectory,
 			profile.Role,
 		)
+	})
+	return command
+}
+
+func addImbalanceFlag(command *cobra.Command, allowsImbalance *bool) {
+	command.Flags().BoolVar(allowsImbalance, "allow-unbalanced-zones", false,
+		"accept half of a tier or more in one of at least three zones, whose loss then stops the exchange")
+}
+
+func newSetZoneCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "set-zone",
+		Short:   "Record which nodes can fail together, so that 'alliance status' says whether that is survived",
+		Example: "  cirrus alliance set-zone --profile operator --zone east --nodes coordinator-1,storage-1",
+	}
+	zone := command.Flags().String("zone", "", "name of the zone, or '' for none")
+	names := command.Flags().StringSlice("nodes", nil, "names of the nodes")
+	cli.RequireFlags(command, "zone", "nodes")
+	runWithProfile(command, func(command *cobra.Command, client *rpc.Client) error {
+		change := protocol.Zones{}
+		for _, name := range *names {
+			change[name] = *zone
+		}
+		if _, err := rpc.CallLeader(command.Context(), client, protocol.SetZones, change); err != nil {
+			return err
+		}
+		directory, err := client.GetDirectory(command.Context(), 0)
+		if err != nil {
+			return err
+		}
+		for _, warning := range directory.Zones.ListImbalances(directory.Coordinators, directory.GetTargetNodes()) {
+			command.PrintErrln("warning:", warning)
+		}
+		return cli.PrintLine(command, "The zone of %s is now %q.", strings.Join(*names, ", "), *zone)
 	})
 	return command
 }

@@ -2,12 +2,16 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/admin/health"
 	"cirrus.example/cirrus/internal/admin/operator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/format/codec"
@@ -67,10 +71,78 @@ func TestRefusedAddNodeEndsADelayedRemoveNode(t *testing.T) {
 	}
 	require.ErrorContains(
 		t,
-		operator.AddNode(t.Context(), c.OperatorClient, profile, t.TempDir()),
+		operator.AddNode(t.Context(), c.OperatorClient, profile, operator.Placement{}, t.TempDir()),
 		"is already the name",
 	)
 
 	require.Equal(t, protocol.CodeOutdatedRequest, protocol.GetCode(sendRemoval()))
 	require.Contains(t, c.GetDirectory().GetTargetNodes(), node)
+}
+
+func TestInitChecksTheZones(t *testing.T) {
+	// Each letter is the zone of one node, and a space stands for none.
+	for _, test := range []struct{ coordinators, storageNodes, flag, expectedMessage string }{
+		{coordinators: "aabbc", storageNodes: "abc"},
+		{coordinators: "aab", storageNodes: "aab"},
+		{coordinators: "aab", storageNodes: "abc", expectedMessage: "zone a, with 2 of 3 coordinator nodes"},
+		{coordinators: "abc", storageNodes: "abcc", expectedMessage: "zone c, with 2 of 4 storage nodes"},
+		{coordinators: "abc", storageNodes: "abcc", flag: "--allow-unbalanced-zones"},
+		{coordinators: "abc", storageNodes: "abc ", expectedMessage: "6 of 7 nodes have a zone"},
+		{coordinators: "abc", storageNodes: "ab/", expectedMessage: "zone"},
+	} {
+		directory := filepath.Join(t.TempDir(), "alliance")
+		arguments := append([]string{"alliance", "init", "--dir", directory}, strings.Fields(test.flag)...)
+		for role, zones := range map[string]string{"coordinator": test.coordinators, "storage": test.storageNodes} {
+			for index, zone := range zones {
+				arguments = append(
+					arguments,
+					"--"+role,
+					strings.TrimLeft(fmt.Sprintf("%c=%s.invalid:%d", zone, role, index+1), " ="),
+				)
+			}
+		}
+		root := newRootCommand()
+		root.SetOut(io.Discard)
+		root.SetArgs(arguments)
+		if err := root.ExecuteContext(t.Context()); test.expectedMessage != "" {
+			require.ErrorContains(t, err, test.expectedMessage)
+			require.NoDirExists(t, directory)
+			continue
+		}
+		profile, err := profilestore.Load(filepath.Join(directory, "coordinator-1"))
+		require.NoError(t, err)
+		require.Equal(t, test.storageNodes[2:3], profile.Genesis.Zones["storage-3"])
+		require.Equal(t, "storage.invalid:3", profile.Genesis.StorageNodes[2].Address)
+	}
+}
+
+func TestZonesOfARunningAllianceGuideItsGrowth(t *testing.T) {
+	c := coordinatortest.Start(t, 1, 3)
+	c.GetDirectory()
+	require.ErrorContains(
+		t,
+		executeAllianceCommand(t, c, "set-zone", "--zone", "a", "--nodes", "operator"),
+		"not a node",
+	)
+	for zone, names := range map[string]string{"a": "coordinator-1,storage-1", "b": "storage-2", "c": "storage-3"} {
+		require.NoError(t, executeAllianceCommand(t, c, "set-zone", "--zone", zone, "--nodes", names))
+	}
+	report, err := health.Probe(t.Context(), c.OperatorClient, 0)
+	require.NoError(t, err)
+	require.Len(t, report.Zones, 3)
+	require.Equal(t, health.ZoneTier{NodeCount: 1}, report.Zones[0].Coordinators)
+
+	addNode := func(number int, flags ...string) error {
+		return executeAllianceCommand(t, c, "add-node", append(flags, "--role", "storage", "--output", t.TempDir(),
+			"--name", fmt.Sprint("storage-", number), "--address", fmt.Sprint("127.0.0.1:", number))...)
+	}
+	require.ErrorContains(t, addNode(4), "give this node's with --zone")
+	require.ErrorContains(t, addNode(4, "--zone", "a"), "2 of 4 storage nodes")
+	require.False(t, c.GetDirectory().HasStorageNode("storage-4"))
+	require.NoError(t, addNode(4, "--zone", "a", "--allow-unbalanced-zones"))
+	require.NoError(t, addNode(5, "--zone", "b"))
+	require.Equal(t, "b", c.GetDirectory().Zones["storage-5"])
+
+	require.NoError(t, executeAllianceCommand(t, c, "set-zone", "--zone", "", "--nodes", "storage-5"))
+	require.NotContains(t, c.GetDirectory().Zones, "storage-5")
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -81,12 +82,29 @@ func (r allianceReport) formatText(text *cli.Text) {
 	if r.KeyRotation != nil {
 		formatKeyRotation(text, r.KeyRotation)
 	}
-	text.AddLine("\nNODE\tADDRESS\tSTATE\tFREE SPACE")
+	r.formatZones(text)
+	hasZones := len(r.Zones) > 0
+	text.AddLine("\nNODE\tADDRESS\tSTATE\tFREE SPACE%s", formatZoneCell(hasZones, "ZONE"))
 	for _, node := range r.Nodes {
-		text.AddLine("%s\t%s\t%s\t%s", node.Name, node.Address, node.DescribeState(), describeFreeSpace(node.Storage))
+		text.AddLine("%s\t%s\t%s\t%s%s", node.Name, node.Address, node.DescribeState(), describeFreeSpace(node.Storage),
+			formatZoneCell(hasZones, node.Zone))
 	}
 	if r.Status != nil {
 		r.formatLedger(text)
+	}
+}
+
+func (r allianceReport) formatZones(text *cli.Text) {
+	if len(r.Zones) > 0 {
+		text.AddLine("\nZONE\tCOORDINATORS\tSTORAGE NODES\tITS LOSS NOW")
+	}
+	for _, zone := range r.Zones {
+		text.AddLine("%s\t%d\t%d\t%s",
+			zone.Name, zone.Coordinators.NodeCount, zone.StorageNodes.NodeCount, zone.DescribeLoss())
+	}
+	if names := r.ListUnzonedNodes(); len(names) > 0 {
+		text.AddLine("This assumes that %s survive, which have no zone; see 'cirrus alliance set-zone'.",
+			strings.Join(names, ", "))
 	}
 }
 

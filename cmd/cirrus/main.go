@@ -85,6 +85,7 @@ func newAllianceCommand() *cobra.Command {
 		newAllianceSetCapCommand(),
 		newAllianceSetColludersCommand(),
 		newAllianceSetTableCommand(),
+		newSetZoneCommand(),
 		newAllianceStatusCommand(),
 		newAllianceSuspendCommand(),
 	)

@@ -108,6 +108,7 @@ func (s *Server) registerRoutes() {
 	handleCommand(s, protocol.SetTableMembership, func(r protocol.TableMembershipRequest) ledger.SetTableMembership {
 		return ledger.SetTableMembership(r)
 	})
+	handleCommand(s, protocol.SetZones, func(zones protocol.Zones) ledger.SetZones { return ledger.SetZones(zones) })
 	rpc.Handle(s.router, protocol.AddTable, s.addTable)
 	rpc.Handle(s.router, protocol.AlterTable, s.alterTable)
 

@@ -51,6 +51,8 @@ type Genesis struct {
 	StorageNodes []Node `json:"storage_nodes"`
 	// ClusterVersion is the initial cluster version. It is zero if a release of version 1 founded the alliance.
 	ClusterVersion ClusterVersion `json:"cluster_version,omitempty"`
+	// Zones needs ClusterVersion5.
+	Zones Zones `json:"zones,omitempty"`
 }
 
 // DirectoryRequest names the revision that the caller holds, or zero.
@@ -72,6 +74,8 @@ type Directory struct {
 	// EarlierStorageSets holds each membership that may still have files, if a change has interrupted the
 	// migration. StorageNodes is then their union.
 	EarlierStorageSets [][]Node `json:"earlier_storage_sets,omitempty"`
+	// Zones is empty below ClusterVersion5.
+	Zones Zones `json:"zones,omitempty"`
 	// RestoreID identifies the last restore of the ledger, or is zero.
 	RestoreID int64 `json:"restore_id,omitempty"`
 	// PoolOrigin is set once a restore at cluster version 5 has changed the pool ID.

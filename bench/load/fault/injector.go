@@ -134,14 +134,11 @@ func (i *Injector) prepareFault(
 
 func (i *Injector) findLeaderZone(ctx context.Context, operator *rpc.Client) (string, error) {
 	status, err := rpc.CallLeader(ctx, operator, protocol.GetStatus, protocol.Empty{})
-	if err != nil {
-		return "", err
+	zone := i.workload.Cluster.MapNodeZones()[status.Leader]
+	if err == nil && zone == "" {
+		err = fmt.Errorf("the leader is %q; expected a name that 'alliance init' assigns", status.Leader)
 	}
-	var number int
-	if _, err := fmt.Sscanf(status.Leader, "coordinator-%d", &number); err != nil || number < 1 {
-		return "", fmt.Errorf("the leader is %q; expected a name that 'alliance init' assigns", status.Leader)
-	}
-	return i.workload.Cluster.GetZone(protocol.RoleCoordinator, number-1), nil
+	return zone, err
 }
 
 func (i *Injector) getSnapshotDirectory(faultIndex int, target *victim) string {

@@ -63,6 +63,7 @@ func (r *runner) connectToNodes(ctx context.Context) (err error) {
 func (r *runner) startNodes(ctx context.Context, operatorProfile string) error {
 	size := r.Workload.Cluster
 	slog.Info("starting nodes", "coordinators", size.CoordinatorCount, "storage_nodes", size.StorageNodeCount)
+	r.cluster.Zones = size.MapNodeZones()
 	if err := r.cluster.CreateAlliance(size.CoordinatorCount, size.StorageNodeCount); err != nil {
 		return err
 	}

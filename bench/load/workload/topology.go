@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 // Zone is a group of nodes, sites and readers that can fail together. Site or reader I is in zone I modulo the
@@ -50,6 +51,23 @@ func (c Cluster) GetZone(role protocol.Role, index int) string {
 		}
 	}
 	return c.Zones[index%len(c.Zones)].Name
+}
+
+// MapNodeZones returns the zones of the nodes that 'cirrus alliance init' names.
+func (c Cluster) MapNodeZones() protocol.Zones {
+	zones := protocol.Zones{}
+	counts := map[protocol.Role]int{
+		protocol.RoleCoordinator: c.CoordinatorCount,
+		protocol.RoleStorage:     c.StorageNodeCount,
+	}
+	for role, count := range counts {
+		for index := range count {
+			if zone := c.GetZone(role, index); zone != "" {
+				zones[pki.FormatNodeName(role, index)] = zone
+			}
+		}
+	}
+	return zones
 }
 
 // listNodeCounts returns the number of members of role that each zone asks for.

@@ -46,7 +46,7 @@ func requestPage(t *testing.T, d *Dashboard) string {
 
 func TestPageShowsOutagesAndNoStaleFigures(t *testing.T) {
 	c := coordinatortest.Start(t, 1, 3)
-	c.GetDirectory()
+	coordinatortest.Call(t, c.OperatorClient, protocol.SetZones, protocol.Zones{"storage-1": "east"})
 	for _, node := range c.Storage {
 		node.Stop()
 	}
@@ -59,6 +59,7 @@ func TestPageShowsOutagesAndNoStaleFigures(t *testing.T) {
 	page = renderPage(t, c)
 	require.Contains(t, page, "no leader answers")
 	require.Contains(t, page, "storage-3")
+	require.Regexp(t, `Loss of zone east</dt>\s*<dd><span class="warning">NOT survived`, page)
 	for _, unexpected := range []string{">works<", ">healthy<", "Pool version", "1970"} {
 		require.NotContains(t, page, unexpected)
 	}

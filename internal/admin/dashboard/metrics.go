@@ -32,6 +32,15 @@ func (c exchangeCollector) Collect(metrics chan<- prometheus.Metric) {
 		float64(current.Health.Tolerance.CoordinatorCount))
 	emitMetric("tolerated_storage_failures", "Further storage nodes that can fail.",
 		float64(current.Health.Tolerance.StorageNodeCount))
+	for _, zone := range current.Health.Zones {
+		labels = prometheus.Labels{"zone": zone.Name}
+		emitMetric(
+			"zone_loss_survived",
+			"Whether both tiers would work without the zone.",
+			convertBool(zone.IsLossSurvived()),
+		)
+	}
+	labels = nil
 	if current.Health.Status == nil {
 		return
 	}

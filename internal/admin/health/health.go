@@ -44,6 +44,8 @@ type Report struct {
 	View       Function  `json:"default_view"`
 	Tolerance  Tolerance `json:"tolerated_failures"`
 	Nodes      []Node    `json:"nodes"`
+	// Zones is empty if no node has one.
+	Zones []Zone `json:"zones,omitempty"`
 	// KeyRotation is nil unless the leader reports one in progress.
 	KeyRotation *KeyRotation `json:"key_rotation,omitempty"`
 }
@@ -105,6 +107,7 @@ func (o *observation) assess() *Report {
 		Reading:    newFunction("reading", o.listReadingProblems()),
 		Publishing: o.assessPublishing(),
 		View:       view,
+		Zones:      o.assessZones(),
 	}
 }
 

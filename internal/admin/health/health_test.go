@@ -308,3 +308,33 @@ func TestGrowthWarningNamesWhatAnOpenTableLoses(t *testing.T) {
 	status.Tables[0].MemberSet = protocol.MemberSet{Members: status.Tables[0].Validators, ColluderCount: 1}
 	require.Empty(t, ListGrowthWarnings(status, 23))
 }
+
+func TestZoneLossIsJudgedForEachTierInItsPresentState(t *testing.T) {
+	const coordinators, storageNodes, both = "too few coordinators would", "too few storage nodes would", "coordinators and storage"
+	for _, test := range []struct {
+		// zones has a letter for each coordinator, and then for each storage node.
+		zones  string
+		change func(*observation)
+		// expected holds part of each zone's description, or "" if its loss is survived.
+		expected []string
+	}{
+		{"aabbcaabbc", func(*observation) {}, []string{"", "", ""}},
+		{"aaabcabccc", func(*observation) {}, []string{coordinators, "", storageNodes}},
+		{"aaabbaaabb", func(*observation) {}, []string{both, ""}},
+		{"aabbcaabbc", stopStorageNodes(1), []string{"", storageNodes, ""}},
+		{"aabbcaabbc", func(o *observation) { o.nodes[4].State = stateUnavailable }, []string{coordinators, coordinators, ""}},
+		{"aabbcaabbc", func(o *observation) { o.getStorage(4).IsWritable = false }, []string{storageNodes, storageNodes, ""}},
+	} {
+		o := newObservation()
+		for index, zone := range test.zones {
+			o.nodes[index].Zone = string(zone)
+		}
+		test.change(o)
+		zones := o.assess().Zones
+		require.Len(t, zones, len(test.expected))
+		for index, zone := range zones {
+			require.Equal(t, test.expected[index] == "", zone.IsLossSurvived(), "%s: %+v", test.zones, zone)
+			require.Contains(t, zone.DescribeLoss(), test.expected[index])
+		}
+	}
+}

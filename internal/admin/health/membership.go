@@ -23,6 +23,7 @@ var membershipFormat = codec.Format{Name: "cirrus known nodes", Version: 1}
 type membership struct {
 	Coordinators, StorageNodes, NextStorageNodes []protocol.Node
 	EarlierStorageSets                           [][]protocol.Node
+	Zones                                        protocol.Zones `cbor:",omitempty"`
 }
 
 func newMembership(directory *protocol.Directory) membership {
@@ -31,6 +32,7 @@ func newMembership(directory *protocol.Directory) membership {
 		directory.StorageNodes,
 		directory.NextStorageNodes,
 		directory.EarlierStorageSets,
+		directory.Zones,
 	}
 }
 

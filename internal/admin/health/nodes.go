@@ -33,6 +33,7 @@ const (
 type Node struct {
 	protocol.NodeStatus
 	State string `json:"state"`
+	Zone  string `json:"zone,omitempty"`
 	// Detail is a running coordinator's explanation of the missing leader.
 	Detail string `json:"detail,omitempty"`
 	// SyncLatencyMs is the median time of the disk's recent syncs, or zero if it is unknown.
@@ -52,6 +53,7 @@ func probeNodes(ctx context.Context, caller *rpc.Client, members membership, sta
 	var probes sync.WaitGroup
 	for index := range nodes {
 		node := &nodes[index]
+		node.Zone = members.Zones[node.Name]
 		probes.Go(func() {
 			// A failure leaves the latency unknown.
 			report, _ := rpc.CallNode(ctx, caller, node.Node, protocol.GetNodeReport, protocol.Empty{})

@@ -92,6 +92,12 @@ func (o *observation) countRedundantReaders(members []protocol.Node) int {
 }
 
 func (o *observation) computeTolerance() Tolerance {
+	margin := o.computeMargin()
+	return Tolerance{max(0, margin.CoordinatorCount), max(0, margin.StorageNodeCount)}
+}
+
+// computeMargin is computeTolerance, with a negative count for a tier that has too few nodes already.
+func (o *observation) computeMargin() Tolerance {
 	healthyCount := 0
 	for _, node := range o.nodes {
 		if node.Role == protocol.RoleCoordinator && node.State == StateHealthy {
@@ -103,5 +109,5 @@ func (o *observation) computeTolerance() Tolerance {
 		storageCount = min(storageCount, o.countRedundantReaders(members))
 	}
 	majority := len(o.membership.Coordinators)/2 + 1
-	return Tolerance{CoordinatorCount: max(0, healthyCount-majority), StorageNodeCount: max(0, storageCount)}
+	return Tolerance{CoordinatorCount: healthyCount - majority, StorageNodeCount: storageCount}
 }

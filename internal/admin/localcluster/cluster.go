@@ -43,6 +43,8 @@ type Cluster struct {
 	Executable string
 	// IsDetached lets the processes outlive the program that starts them.
 	IsDetached bool
+	// Zones applies only when the alliance is created.
+	Zones protocol.Zones
 
 	mutex     sync.Mutex
 	processes []*Process
@@ -127,10 +129,11 @@ func (c *Cluster) CreateAlliance(coordinatorCount, storageNodeCount int) error {
 	if err != nil {
 		return err
 	}
-	if _, err := pki.CreateAlliance(
+	if _, err := pki.CreateZonedAlliance(
 		c.Directory,
 		addresses[:coordinatorCount],
 		addresses[coordinatorCount:],
+		c.Zones,
 	); err != nil {
 		return err
 	}

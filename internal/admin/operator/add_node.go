@@ -39,12 +39,17 @@ func GetCheckedDirectory(
 }
 
 // AddNode reuses the profile of an interrupted call.
-func AddNode(ctx context.Context, client *rpc.Client, profile profilestore.Profile, outputDirectory string) error {
+func AddNode(
+	ctx context.Context, client *rpc.Client, profile profilestore.Profile, placement Placement, outputDirectory string,
+) error {
 	node := protocol.Node{Name: profile.Name, Address: profile.Address}
 	// This also saves the newest key history, which the issuer reads.
 	directory, err := GetCheckedDirectory(ctx, client, func(directory *protocol.Directory) error {
 		// The ledger refuses this too, but by then a second profile would carry the name.
-		return directory.CheckAddedStorageNode(node)
+		if err := directory.CheckAddedStorageNode(node); err != nil {
+			return err
+		}
+		return placement.check(directory, profile.Peer)
 	})
 	if err != nil {
 		return err
@@ -84,7 +89,13 @@ func AddNode(ctx context.Context, client *rpc.Client, profile profilestore.Profi
 	} else {
 		err = addStorageNode(ctx, client, directory, node, outputDirectory)
 	}
-	return err
+	if err != nil || placement.Zone == "" {
+		return err
+	}
+	if _, err := rpc.CallLeader(ctx, client, protocol.SetZones, protocol.Zones{node.Name: placement.Zone}); err != nil {
+		return fmt.Errorf("%s is added, but repeat this command to record its zone: %w", node.Name, err)
+	}
+	return nil
 }
 
 func addStorageNode(

@@ -20,16 +20,16 @@ type allianceRecord struct {
 	RestoreID        int64
 	// EarlierStorageSets is that of protocol.Directory.
 	EarlierStorageSets [][]protocol.Node `cbor:",omitempty"`
+	Zones              protocol.Zones    `cbor:",omitempty"`
 }
 
 // Initialize writes the state of a new alliance to an empty store.
 func Initialize(store kv.ReadWriter, genesis *protocol.Genesis) {
 	operator := protocol.Peer{Name: genesis.Operator, Role: protocol.RoleOperator}
 	tx := &transaction{ReadWriter: store, actor: operator, result: new(Result)}
-	alliance.set(
-		tx,
-		allianceRecord{Coordinators: genesis.Coordinators, StorageNodes: genesis.StorageNodes, StorageEpoch: 1},
-	)
+	alliance.set(tx, allianceRecord{
+		Coordinators: genesis.Coordinators, StorageNodes: genesis.StorageNodes, StorageEpoch: 1, Zones: genesis.Zones,
+	})
 	tx.setClusterVersion(max(genesis.ClusterVersion, protocol.ClusterVersion1))
 	members.set(tx, operator.Name, protocol.Member{Peer: operator})
 	tx.replaceNodeMembers(protocol.RoleCoordinator, nil, genesis.Coordinators)
@@ -91,6 +91,7 @@ func GetDirectory(store kv.Reader) *protocol.Directory {
 		NextStorageNodes:   record.NextStorageNodes,
 		EarlierStorageSets: record.EarlierStorageSets,
 		StorageEpoch:       record.StorageEpoch,
+		Zones:              record.Zones,
 		ClusterVersion:     record.FormatVersion,
 		KeyHistory:         GetKeyHistory(store),
 	}

@@ -53,6 +53,7 @@ var commandTable = []commandType{
 	declareCommand[AlterTable]("alter-table", protocol.ClusterVersion5, protocol.RoleOperator),
 	declareCommand[ReplaceLayoutTile]("replace-layout-tile", protocol.ClusterVersion5, protocol.RoleCoordinator),
 	declareCommand[Restore]("restore", protocol.ClusterVersion5, protocol.RoleCoordinator),
+	declareCommand[SetZones]("set-zones", protocol.ClusterVersion5, protocol.RoleOperator),
 }
 
 var commandTypes, commandNames = indexCommands(commandTable)

@@ -21,6 +21,16 @@ func GeneratePoolID() string { return "cirrus-" + strings.ToLower(rand.Text()[:1
 // CreateAlliance creates the keys of a new alliance, and under directory one profile directory
 // for the operator and for each node: "operator", "coordinator-1", ..., "storage-1", ....
 func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []string) (*protocol.Genesis, error) {
+	return CreateZonedAlliance(directory, coordinatorAddresses, storageAddresses, nil)
+}
+
+// FormatNodeName returns the name of the founding node at index among those of role.
+func FormatNodeName(role protocol.Role, index int) string { return fmt.Sprintf("%s-%d", role, index+1) }
+
+// CreateZonedAlliance is CreateAlliance with zones, whose keys are results of FormatNodeName.
+func CreateZonedAlliance(
+	directory string, coordinatorAddresses, storageAddresses []string, zones protocol.Zones,
+) (*protocol.Genesis, error) {
 	addresses := slices.Sorted(slices.Values(slices.Concat(coordinatorAddresses, storageAddresses)))
 	if len(coordinatorAddresses) == 0 || len(storageAddresses) == 0 ||
 		len(addresses) != len(slices.Compact(addresses)) {
@@ -41,11 +51,11 @@ func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []s
 		return nil, err
 	}
 	held.authority = authority
-	genesis := &protocol.Genesis{Operator: OperatorName, ClusterVersion: protocol.LatestClusterVersion}
+	genesis := &protocol.Genesis{Operator: OperatorName, ClusterVersion: protocol.LatestClusterVersion, Zones: zones}
 	profiles := []profilestore.Profile{{Peer: protocol.Peer{Name: OperatorName, Role: protocol.RoleOperator}}}
 	addNodes := func(role protocol.Role, addresses []string, nodeGenesis *protocol.Genesis) (nodes []protocol.Node) {
 		for index, address := range addresses {
-			name := fmt.Sprintf("%s-%d", role, index+1)
+			name := FormatNodeName(role, index)
 			nodes = append(nodes, protocol.Node{Name: name, Address: address})
 			profiles = append(
 				profiles,
