@@ -30,6 +30,11 @@ func newAllianceInviteCommand() *cobra.Command {
 	)
 	deltaCap := command.Flags().Float64("delta-cap", budget.DefaultDeltaCap, "a site's total delta at the exchange")
 	outputPath := command.Flags().String("output", "", "invitation file to write")
+	router := command.Flags().String(
+		"router",
+		"",
+		"HOST:PORT of an SNI router through which the member reaches every node",
+	)
 	isRenewal := command.Flags().Bool(
 		"renew",
 		false,
@@ -44,7 +49,7 @@ func newAllianceInviteCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("renew", "new-key", "delta-cap")
 	invitesAll := command.Flags().Bool("all", false,
 		"after a new pool ID: like --new-key, for every member whose key is revoked; --output is then a directory")
-	for _, flag := range []string{"name", "role", "renew", "new-key", "epsilon-cap", "delta-cap"} {
+	for _, flag := range []string{"name", "role", "renew", "new-key", "epsilon-cap", "delta-cap", "router"} {
 		command.MarkFlagsMutuallyExclusive("all", flag)
 	}
 	command.MarkFlagsOneRequired("all", "name")
@@ -52,6 +57,9 @@ func newAllianceInviteCommand() *cobra.Command {
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
 		if *invitesAll {
 			return inviteRevokedMembers(command, operator, *outputPath)
+		}
+		if err := validateAddresses(*router); err != nil && *router != "" {
+			return err
 		}
 		budgetCap, err := budget.New(*epsilonCap, *deltaCap)
 		if err != nil {
@@ -68,6 +76,7 @@ func newAllianceInviteCommand() *cobra.Command {
 		}
 		invitation.IsRenewal = *isRenewal || *replacesKey
 		invitation.ReplacesKey = *replacesKey
+		invitation.Profile.Router = *router
 		endpoint := protocol.Invite
 		if *replacesKey {
 			endpoint = protocol.ReplaceKey

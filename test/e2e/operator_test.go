@@ -9,8 +9,13 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/admin/simulator"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -181,4 +186,127 @@ func TestInitCanBeRepeatedAfterAMistypedAddress(t *testing.T) {
 		runCommand("cirrus", append(arguments, address)...).requireExitStatus(t, 2)
 	}
 	runCommand("cirrus", append(arguments, "a.example:7401")...).requireExitStatus(t, 0)
+}
+
+func TestMembersAreListedAndInvitationsCancelled(t *testing.T) {
+	a := alliance{startCluster(t, "--sites", "1", "--coordinators", "1", "--storage-nodes", "1")}
+	listMembers := func() string { return a.runAs("auditor", "alliance", "members").requireExitStatus(t, 0).stdout }
+	cancelInvitation := func(name string) commandResult {
+		return a.runAs("operator", "alliance", "cancel-invitation", "--name", name)
+	}
+	invitationPath := a.inviteSite(t, "newcomer")
+	for _, expected := range []string{`coordinator-1 +coordinator`, `reader +reader +active`, `site-1 +site`, `newcomer +site +invited until`} {
+		require.Regexp(t, expected, listMembers())
+	}
+	a.runAs("reader", "alliance", "members").requireExitStatus(t, 1)
+
+	cancelInvitation("newcomer").requireExitStatus(t, 0)
+	require.NotContains(t, listMembers(), "newcomer")
+	runCommand("cirrus", "site", "join", "--dir", t.TempDir(), "--invitation", invitationPath).requireExitStatus(t, 1)
+	require.Contains(t, cancelInvitation("site-1").requireExitStatus(t, 1).stderr, "already joined")
+
+	runCommand(
+		"cirrus",
+		"site",
+		"join",
+		"--dir",
+		t.TempDir(),
+		"--invitation",
+		a.inviteSite(t, "newcomer"),
+	).requireExitStatus(
+		t,
+		0,
+	)
+	require.Regexp(t, `newcomer +site +active`, listMembers())
+}
+
+func TestListedTableWorksWhileIdleSitesJoin(t *testing.T) {
+	t.Parallel()
+	a := startTrainedAlliance(t)
+	runAsOperator := func(arguments ...string) commandResult {
+		return a.runAs("operator", append([]string{"alliance"}, arguments...)...)
+	}
+	setTable := func(arguments ...string) commandResult {
+		return runAsOperator(append([]string{"set-table", "--table", "labs"}, arguments...)...)
+	}
+	founders := localcluster.ListSiteNames(siteCount)
+	for _, site := range founders {
+		a.publishBatch(t, site, "first")
+	}
+	original := a.waitForConsensus(t)
+	originalFiles := a.pullVersion(t, original.Version, "consensus")
+
+	// The eleventh site raises the alliance's colluder count to 2, at which a view needs ten publishers.
+	runCommand("cirrus", "cluster", "up", "--dir", a.directory, "--sites", "7").requireExitStatus(t, 0)
+	for _, site := range []string{"idle-1", "idle-2", "idle-3", "idle-4"} {
+		invitation := a.getPath(site + ".invitation")
+		warning := runAsOperator("invite", "--name", site, "--output", invitation).requireExitStatus(t, 0).stderr
+		require.Equal(t, site == "idle-4", strings.Contains(warning, "table labs has no consensus view"), warning)
+		a.runAtSite(site, "join", "--invitation", invitation).requireExitStatus(t, 0)
+	}
+	require.Contains(t, runAsOperator("status").requireExitStatus(t, 1).stdout, "colluder count rose from 1 to 2")
+
+	memberList := strings.Join(founders, ",")
+	require.Contains(t, setTable("--members", memberList).requireExitStatus(t, 0).stdout, "no consensus view")
+	const claim = "6 members include at most 1 of the 2 colluders"
+	require.Contains(t, setTable("--colluders", "1").requireExitStatus(t, 0).stdout, claim)
+	a.publishBatch(t, "site-1", "second")
+	listed := a.waitForConsensus(t)
+	require.Equal(t, 1, listed.ColluderCount)
+	require.Contains(t, a.runAs("reader", "pool", "show").requireExitStatus(t, 0).stdout, claim)
+	require.Regexp(t, `labs +true +6 +7 +0 +6 +1\n`, runAsOperator("status").requireExitStatus(t, 0).stdout)
+	require.Contains(t, a.runAtSite("site-1", "status").requireExitStatus(t, 0).stdout, "6 sites, at a colluder count")
+
+	t.Run("non-member spends nothing", func(t *testing.T) {
+		require.Contains(
+			t,
+			a.runAtSite("site-7", "status").requireExitStatus(t, 0).stdout,
+			"not a member of table labs",
+		)
+		refusal := a.runAtSite("site-7", "train", "--table", "labs", "--input", a.simulateRecords(t, "site-7"))
+		require.Contains(t, refusal.requireExitStatus(t, 1).stderr, "not a member")
+		require.Regexp(t, `local budget +spent epsilon 0 of`, a.runAtSite("site-7", "status").stdout)
+	})
+
+	t.Run("replaced member", func(t *testing.T) {
+		require.Contains(t, setTable("--add", "site-7").requireExitStatus(t, 1).stderr, "state it again")
+		setTable("--add", "site-7", "--colluders", "1").requireExitStatus(t, 0)
+		require.Eventually(t, func() bool {
+			return a.runAtSite("site-7", "train", "--table", "labs", "--input", a.getPath("site-7.csv")).exitStatus == 0
+		}, waitTimeout, pollInterval)
+		a.publishBatch(t, "site-7", "first")
+		setTable("--remove", "site-2").requireExitStatus(t, 0)
+		refusal := a.runAtSite("site-2", "publish", "--table", "labs")
+		require.Contains(t, refusal.requireExitStatus(t, 1).stderr, "not a member")
+		a.publishBatch(t, "site-1", "third")
+		card := a.waitForConsensus(t)
+		require.Equal(t, siteCount, card.ConsensusSiteCount)
+		require.Len(t, card.Sites, siteCount+1, "the published view keeps the batches of a removed member")
+		require.NotContains(t, card.CurrentMembership.Members, "site-2")
+		require.Contains(t, setTable("--remove", "site-3").requireExitStatus(t, 1).stderr, "at least 6")
+	})
+
+	t.Run("pinned versions", func(t *testing.T) {
+		require.Equal(t, originalFiles, a.pullVersion(t, original.Version, "consensus"))
+		expectedClaims := map[int64]string{original.Version: "", listed.Version: listed.ColluderClaim}
+		for version, expectedClaim := range expectedClaims {
+			result := a.runAs("reader", "pool", "show", "--json", "--version", strconv.FormatInt(version, 10))
+			require.Equal(t, expectedClaim, decodeOutput[[]client.Card](t, result, 0)[0].ColluderClaim)
+		}
+		require.Contains(t, listed.ColluderClaim, claim)
+	})
+
+	t.Run("new table", func(t *testing.T) {
+		schemaPath := a.getPath("scans.json")
+		require.NoError(t, os.WriteFile(schemaPath, []byte(simulator.ScanSchema().Document()), 0o600))
+		runAsOperator("add-table", "--schema", schemaPath, "--members", "").requireExitStatus(t, 2)
+		runAsOperator("add-table", "--schema", schemaPath, "--colluders", "1").requireExitStatus(t, 2)
+		added := runAsOperator("add-table", "--schema", schemaPath, "--members", memberList, "--colluders", "1")
+		require.Contains(t, added.requireExitStatus(t, 0).stdout, claim)
+	})
+
+	exportPath := a.getPath("ledger.jsonl")
+	a.runAs("auditor", "audit", "export", "--output", exportPath).requireExitStatus(t, 0)
+	report := a.runAs("auditor", "audit", "report", exportPath).requireExitStatus(t, 0).stdout
+	require.Contains(t, report, "changed table labs to the members site-1, site-3")
 }

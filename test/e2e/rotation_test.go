@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -56,7 +57,10 @@ func (a alliance) redeemInvitation(t *testing.T, name string, flags ...string) (
 
 // startServer runs a cirrus command until stop is called or the test ends.
 func startServer(t *testing.T, arguments ...string) (stop func()) {
-	command := newCommand("cirrus", arguments...)
+	return startProcess(t, newCommand("cirrus", arguments...))
+}
+
+func startProcess(t *testing.T, command *exec.Cmd) (stop func()) {
 	command.SysProcAttr = new(syscall.SysProcAttr)
 	localcluster.BindToParent(command.SysProcAttr)
 	require.NoError(t, command.Start())

@@ -73,7 +73,7 @@ func (s *session) applyProfile() bool {
 	if err != nil {
 		return true
 	}
-	if saved.Proxy != identity.Proxy || identity.HasReplacedCredentials() {
+	if saved.Proxy != identity.Proxy || saved.Router != identity.Router || identity.HasReplacedCredentials() {
 		slog.Info("the profile or its credentials changed, so the site reconnects")
 		return false
 	}

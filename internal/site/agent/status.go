@@ -127,12 +127,16 @@ func (s *Status) checkCoordinators(
 		s.checkSanctions(account)
 	}
 	if protocol.IsTransient(err) {
+		addresses := client.RPC.GetCoordinators()
+		if router := client.RPC.Identity.Router; router != "" {
+			addresses = []string{router}
+		}
 		s.addFinding(
 			LevelFailure,
 			"coordinators",
 			"%v; allow outbound TCP to %v, or set proxy in profile.json",
 			err,
-			client.RPC.GetCoordinators(),
+			addresses,
 		)
 	} else if err != nil {
 		s.addFinding(LevelFailure, "exchange", "%v", err)

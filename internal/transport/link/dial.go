@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -27,6 +28,12 @@ const (
 	maxProxyResponseSize = 64 << 10
 )
 
+// HandshakeError precedes the delivery of any request. A router closes the connection if the node is down.
+type HandshakeError struct{ cause error }
+
+func (e *HandshakeError) Error() string { return "TLS handshake: " + e.cause.Error() }
+func (e *HandshakeError) Unwrap() error { return e.cause }
+
 // DialConnection is the default of pki.Identity.DialConnection. For a site, the default also obeys its mode.
 func DialConnection(ctx context.Context, network, address string) (net.Conn, error) {
 	return (&net.Dialer{Timeout: DialTimeout}).DialContext(ctx, network, address)
@@ -38,6 +45,8 @@ type Dialer struct {
 	TLSConfig *tls.Config
 	// Proxy is empty, or the URL of an HTTP CONNECT proxy.
 	Proxy string
+	// Router is empty, or the address of an SNI router that reaches every node.
+	Router string
 	// OnHandshake, if not nil, receives the duration of each successful TLS handshake.
 	OnHandshake func(address string, duration time.Duration)
 }
@@ -50,20 +59,32 @@ func (d *Dialer) Dial(ctx context.Context, address string, protocols ...string) 
 	if d.Proxy != "" {
 		dial = d.dialTunnel
 	}
-	connection, err := dial(ctx, address)
+	connection, err := dial(ctx, cmp.Or(d.Router, address))
 	if err != nil {
 		return nil, err
 	}
 	coalescing := &coalescingConnection{Conn: withDirectCalls(connection)}
 	coalescing.CloseAfter(period)
 	config := d.TLSConfig.Clone()
-	config.NextProtos = protocols
+	config.NextProtos, config.ServerName = protocols, cmp.Or(d.getServerName(address), config.ServerName)
 	start := time.Now()
 	encrypted, err := completeHandshake(ctx, coalescing, config)
 	if err == nil && d.OnHandshake != nil {
 		d.OnHandshake(address, time.Since(start))
 	}
 	return encrypted, err
+}
+
+// getServerName tells a router which node is meant. It plays no part in the verification of the certificate.
+func (d *Dialer) getServerName(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if d.Router != "" {
+		return strings.ReplaceAll(strings.TrimSuffix(host, "."), ":", "-") + "." + port + ".cirrus.internal"
+	}
+	if net.ParseIP(host) != nil {
+		return "" // TLS allows no IP address as a server name.
+	}
+	return host
 }
 
 func (d *Dialer) dialDirectly(ctx context.Context, address string) (net.Conn, error) {
@@ -82,7 +103,7 @@ func completeHandshake(ctx context.Context, connection net.Conn, config *tls.Con
 	encrypted := tls.Client(connection, config)
 	if err := encrypted.HandshakeContext(ctx); err != nil {
 		Abort(encrypted)
-		return nil, fmt.Errorf("TLS handshake: %w", err)
+		return nil, &HandshakeError{err}
 	}
 	return encrypted, nil
 }

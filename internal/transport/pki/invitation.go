@@ -104,6 +104,7 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 	isRejoin := invitation.IsRenewal || existing.PoolKey != invitation.Profile.PoolKey
 	if err == nil && isSameAlliance && isRejoin && existing.Peer == invitation.Profile.Peer {
 		invitation.Profile.Proxy = cmp.Or(invitation.Profile.Proxy, existing.Proxy)
+		invitation.Profile.Router = cmp.Or(invitation.Profile.Router, existing.Router)
 		invitation.Profile.Cache = cmp.Or(invitation.Profile.Cache, existing.Cache)
 		if isPoolKeyOutdated(invitation.Profile.PoolKey, existing.PoolKey, trust.authorities[0].Subject.CommonName) {
 			invitation.Profile.PoolKey = existing.PoolKey

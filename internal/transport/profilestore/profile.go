@@ -25,6 +25,8 @@ type Profile struct {
 	Coordinators []string `json:"coordinators"`
 	// Proxy is the URL of an HTTP CONNECT proxy for all outbound connections.
 	Proxy string `json:"proxy,omitempty"`
+	// Router is the address of an SNI router, to which every connection to a node is made.
+	Router string `json:"router,omitempty"`
 	// Cache is the address of a cache that a reader tries first.
 	Cache string `json:"cache,omitempty"`
 	// Address is the address at which other members reach a node.

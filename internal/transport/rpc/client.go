@@ -21,6 +21,7 @@ import (
 	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/link"
 	"cirrus.example/cirrus/internal/transport/mux"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
@@ -223,6 +224,8 @@ func (c *Client) classifyTransportError(address string, err error) error {
 			address,
 			operation.Err,
 		)
+	case errors.As(err, new(*link.HandshakeError)):
+		return protocol.NewError(protocol.CodeUnavailable, "connect to %s: %v", address, err)
 	}
 	return fmt.Errorf("call %s: %w", address, err)
 }

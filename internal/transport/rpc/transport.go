@@ -37,7 +37,7 @@ func newTransport(identity *pki.Identity, config *tls.Config, measured *proximit
 	t := &transport{dialer: &link.Dialer{Identity: identity, TLSConfig: config}}
 	t.dialer.OnHandshake = func(address string, duration time.Duration) { measured.addSample(address, duration, time.Now()) }
 	if config.ServerName == pki.NodeServerName {
-		t.dialer.Proxy = identity.Proxy
+		t.dialer.Proxy, t.dialer.Router = identity.Proxy, identity.Router
 	}
 	t.http = &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
