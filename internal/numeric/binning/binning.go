@@ -3,6 +3,7 @@ package binning
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"cirrus.example/cirrus/internal/format/schema"
@@ -76,19 +77,27 @@ type split struct {
 // position within the central 98% of the mass: ranks alone would hide a long tail in one bin.
 func splitLevels(masses []float64, maxBinCount int, minMass float64) []int {
 	var m moments
+	var total, sum float64
 	for level, mass := range masses {
-		m.mass[level+1] = m.mass[level] + mass
+		total += mass
+		m.mass[level+1] = total
 	}
 	cumulative := m.mass[1 : len(masses)+1]
-	total := m.mass[len(masses)]
 	if total <= 0 {
 		return nil
 	}
 	low, _ := slices.BinarySearch(cumulative, 0.01*total)
 	high, _ := slices.BinarySearch(cumulative, 0.99*total)
 	for level, mass := range masses {
-		position := min(1.25, max(-0.25, float64(level-low)/float64(high-low+1)))
-		m.sum[level+1] = m.sum[level] + mass*(position+(m.mass[level]+mass/2)/total)
+		// These branches are predictable, and cheaper than min and max.
+		position := float64(level-low) / float64(high-low+1)
+		if position < -0.25 {
+			position = -0.25
+		} else if position > 1.25 {
+			position = 1.25
+		}
+		sum += mass * (position + (m.mass[level]+mass/2)/total)
+		m.sum[level+1] = sum
 	}
 	minMass = max(minMass, 1e-9*total)
 	cuts := make([]int, 0, maxBinCount)
@@ -104,7 +113,9 @@ func splitLevels(masses []float64, maxBinCount int, minMass float64) []int {
 		if best.gain == 0 {
 			break
 		}
-		cuts = append(cuts, best.cut)
+		if cuts = append(cuts, best.cut); len(cuts)+1 == maxBinCount {
+			break
+		}
 		splits[bestIndex] = m.findSplit(best.start, best.cut, minMass)
 		splits = append(splits, m.findSplit(best.cut, best.end, minMass))
 	}
@@ -113,17 +124,23 @@ func splitLevels(masses []float64, maxBinCount int, minMass float64) []int {
 
 func (m *moments) findSplit(start, end int, minMass float64) split {
 	best := split{start: start, end: end}
-	for cut := start + 1; cut < end; cut++ {
-		left := m.mass[cut] - m.mass[start]
-		right := m.mass[end] - m.mass[cut]
+	masses, sums := m.mass[:end], m.sum[:end]
+	startMass, endMass, startSum, endSum := m.mass[start], m.mass[end], m.sum[start], m.sum[end]
+	// Gains are not negative, so their bits have their order, and comparing those needs no branch.
+	var bestBits uint64
+	bestCut := 0
+	for cut := uint(start + 1); cut < uint(len(masses)); cut++ {
+		left, right := masses[cut]-startMass, endMass-masses[cut]
 		if left < minMass || right < minMass {
 			continue
 		}
-		difference := (m.sum[cut]-m.sum[start])*right - (m.sum[end]-m.sum[cut])*left
-		if gain := difference * difference / (left * right * (left + right)); gain > best.gain {
-			best.cut = cut
-			best.gain = gain
+		difference := (sums[cut]-startSum)*right - (endSum-sums[cut])*left
+		gainBits := math.Float64bits(difference * difference / (left * right * (left + right)))
+		if gainBits > bestBits {
+			bestCut = int(cut)
 		}
+		bestBits = max(bestBits, gainBits)
 	}
+	best.cut, best.gain = bestCut, math.Float64frombits(bestBits)
 	return best
 }

@@ -30,6 +30,24 @@ func Partition(sets []uint64, codes []byte, binOfCode *[256]byte) {
 	}
 }
 
+// PartitionIntervals is Partition for bins of consecutive codes. Set i ends with lastCodes[i], which must not
+// decrease, and one more set holds the remaining codes.
+func PartitionIntervals(sets []uint64, codes, lastCodes []byte) {
+	sets = sets[:(len(lastCodes)+1)*len(codes)/WordSize]
+	if partitionIntervalsVector(sets, codes, lastCodes) {
+		return
+	}
+	var binOfCode [256]byte
+	bin := 0
+	for code := range binOfCode {
+		for bin < len(lastCodes) && code > int(lastCodes[bin]) {
+			bin++
+		}
+		binOfCode[code] = byte(bin)
+	}
+	Partition(sets, codes, &binOfCode)
+}
+
 func partitionPortable(sets []uint64, codes []byte, binOfCode *[256]byte) {
 	wordCount := len(codes) / WordSize
 	// Each half of a word has its own accumulators, so that equal codes form two dependency chains.
@@ -61,9 +79,14 @@ func SelectRange(set []uint64, codes []byte, low, high byte) {
 }
 
 // ListRows returns the rows of set in increasing order, in the memory of buffer if it is large enough.
-func ListRows(buffer []uint32, set []uint64) []uint32 {
+func ListRows(buffer []uint32, set []uint64) []uint32 { return listRows(buffer, set, false) }
+
+// ListDenseRows is ListRows, and faster if set has over a twentieth of the rows.
+func ListDenseRows(buffer []uint32, set []uint64) []uint32 { return listRows(buffer, set, true) }
+
+func listRows(buffer []uint32, set []uint64, isDense bool) []uint32 {
 	rows := slices.Grow(buffer[:0], len(set)*WordSize)
-	if rowCount, isDone := listRowsVector(rows[:len(set)*WordSize], set); isDone {
+	if rowCount, isDone := listRowsVector(rows[:len(set)*WordSize], set, isDense); isDone {
 		return rows[:rowCount]
 	}
 	for index, word := range set {

@@ -73,34 +73,95 @@ func TestGatherColumnsMatchesIndexing(t *testing.T) {
 			}
 		}
 		output := make([]byte, len(expected))
-		GatherColumns(output, columns, rows)
-		require.Equal(t, expected, output)
+		var handled []byte
+		GatherColumns(
+			output,
+			columns,
+			rows,
+			func(index int) { handled = append(handled, output[index*len(rows):][:len(rows)]...) },
+		)
+		require.Equal(t, expected, handled)
+		rows[0] = uint32(rowCount)
+		require.Panics(t, func() { GatherColumns(output, columns, rows, func(int) {}) })
 	}
 }
 
-func TestPairCountsMatchWordByWordCounts(t *testing.T) {
+func TestIntervalsMatchTheirBounds(t *testing.T) {
+	random := rand.New(rand.NewPCG(19, 20))
+	for trial := range 100 {
+		wordCount := ComputeWordCount(random.IntN(3000))
+		lastCodes := make([]byte, trial%12)
+		for index := range lastCodes {
+			lastCodes[index] = byte(random.Uint32())
+		}
+		slices.Sort(lastCodes)
+		codes, expected := make([]byte, wordCount*WordSize), make([]uint64, (len(lastCodes)+1)*wordCount)
+		for row := range codes {
+			codes[row] = byte(random.Uint32())
+			set, _ := slices.BinarySearch(lastCodes, codes[row])
+			expected[set*wordCount+row/WordSize] |= 1 << (row % WordSize)
+		}
+		sets := drawWords(random, len(expected))
+		PartitionIntervals(sets, codes, lastCodes)
+		require.Equal(t, expected, sets)
+	}
+}
+
+func TestRowMatrixMatchesWordByWordCounts(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
-	var counter PairCounter
+	var matrix RowMatrix
 	for range 100 {
 		wordCount := 1 + random.IntN(20)
-		setCount := 1 + random.IntN(300)
+		setCount := 1 + random.IntN(600)
 		sets := drawWords(random, setCount*wordCount)
-		startWord := random.IntN(wordCount)
 		// Full sets reach the limit of every partial count.
 		for index := range random.IntN(len(sets)) {
 			sets[index] = 1<<WordSize - 1
 		}
+		startWord := random.IntN(wordCount)
 		endWord := startWord + random.IntN(wordCount-startWord+1)
-		counter.CountPairs(sets, wordCount, startWord, endWord)
-		for set := range setCount {
-			expected := make([]uint16, set)
-			for other := range expected {
+		matrix.LoadSets(sets, wordCount, startWord, endWord)
+		for _, mask := range [][]uint64{sets[:wordCount], drawWords(random, wordCount), make([]uint64, wordCount)} {
+			expected := make([]uint16, 1+random.IntN(setCount))
+			for set := range expected {
 				for word := startWord; word < endWord; word++ {
-					expected[other] += uint16(bits.OnesCount64(sets[set*wordCount+word] & sets[other*wordCount+word]))
+					expected[set] += uint16(bits.OnesCount64(sets[set*wordCount+word] & mask[word]))
 				}
 			}
-			require.Equal(t, expected, counter.GetCounts(set))
+			counts := slices.Repeat([]uint16{1}, PadSetCount(len(expected)))[:len(expected)]
+			matrix.CountIntersections(counts, mask)
+			require.Equal(t, expected, counts)
 		}
+	}
+}
+
+func TestSurplusesMatchTheBestOfAllRanges(t *testing.T) {
+	random := rand.New(rand.NewPCG(21, 22))
+	for trial := range 200 {
+		sign := int64(1 - trial%2*2)
+		weights := SurplusWeights{OfHit: sign << 16, RowMask: 1<<17 - 1, HitShift: 43, HitMultiplier: 1<<32/7 + 1}
+		for lane := range weights.OfRow {
+			weights.OfRow[lane] = -sign * random.Int64N(1<<16)
+		}
+		// Empty elements cause ties, and the largest sums reach the limit of a batch.
+		prefixes, rows, hits := []uint64{0}, []int64{0}, []int64{0}
+		for index := range random.IntN(257) {
+			rowCount := random.Int64N(1 + 390>>(trial%10))
+			rows, hits = append(rows, rows[index]+rowCount), append(hits, hits[index]+random.Int64N(rowCount+1))
+			prefixes = append(prefixes, uint64(rows[index+1]+7*hits[index+1]<<43)+random.Uint64N(1<<26)<<17)
+		}
+		var expected [SurplusCount]Range
+		for lane, rowWeight := range weights.OfRow {
+			var best int64
+			for end := range prefixes {
+				for start := end; start >= 0; start-- {
+					if surplus := weights.OfHit*(hits[end]-hits[start]) + rowWeight*(rows[end]-rows[start]); surplus > best {
+						best, expected[lane] = surplus, Range{start, end}
+					}
+				}
+			}
+		}
+		require.Equal(t, expected, MaximizeSurpluses(prefixes, &weights))
 	}
 }
 
@@ -148,7 +209,7 @@ func TestSetOperationsMatchRowByRowSums(t *testing.T) {
 		SelectRange(set, codes, byte(low), byte(high))
 		Intersect(set, set, required)
 		Unite(set, set, added)
-		SumByCode(&sums, codes, set, weights)
+		SumByCode(&sums, codes, ListRows(nil, set), weights)
 		require.Equal(t, expected, sums)
 	}
 }
@@ -180,6 +241,10 @@ func TestFindExcessFindsEveryOutlyingSum(t *testing.T) {
 			found = append(found, index)
 		}
 		require.Equal(t, expected, found)
+		sums := slices.Clone(hits)
+		AddCounts(sums, hits, misses)
+		SubtractCounts(sums, misses)
+		require.Equal(t, hits, sums)
 	}
 }
 
@@ -190,7 +255,8 @@ func TestDrainLargeSharesFindsEveryOutlyingCount(t *testing.T) {
 		share := uint16(random.Uint32())
 		margin := uint16(random.Uint32())
 		var expected []LargeShare
-		for index := range counts {
+		firstColumn := trial % TileSize
+		for index := 256 * firstColumn; index < len(counts); index++ {
 			totals[index] = uint16(random.Uint32())
 			limit := float64(totals[index])*float64(share)/ShareUnit + float64(margin)
 			// Later trials have whole blocks without an outlier.
@@ -199,7 +265,7 @@ func TestDrainLargeSharesFindsEveryOutlyingCount(t *testing.T) {
 				expected = append(expected, LargeShare{index, counts[index]})
 			}
 		}
-		require.Equal(t, expected, DrainLargeShares(nil, &counts, &totals, share, margin))
+		require.Equal(t, expected, DrainLargeShares(nil, &counts, &totals, firstColumn, share, margin))
 		require.Zero(t, counts)
 	}
 }
@@ -222,8 +288,8 @@ func TestSelectedRowsAndCodesMatchTheRange(t *testing.T) {
 			set := drawWords(random, ComputeWordCount(rowCount))
 			SelectRange(set, columns[0], 100, high)
 			require.Equal(t, expected, ListRows(nil, set))
-			output := make([]byte, 2*len(expected)+WordSize)
-			require.Equal(t, expectedColumns, CompressColumns(output, columns, set, expected))
+			require.Equal(t, expected, ListDenseRows(nil, set))
+			require.Equal(t, expectedColumns, SelectRows(make([]byte, 2*len(expected)), columns, expected))
 		}
 	}
 }
@@ -284,16 +350,23 @@ func TestHistogramsMatchCellByCellCounts(t *testing.T) {
 		}
 		CountByClass(byClass[:], labels, columns[:])
 		InterleaveColumns(interleaved, TileSize, &columns)
-		CountInterleaved(&counts, interleaved, classRows)
+		firstColumn := rowCount % TileSize
+		clear(expectedCounts[:256*firstColumn])
+		CountInterleaved(&counts, interleaved, classRows, firstColumn)
 		require.Equal(t, expected, byClass)
 		columnCount, narrow := 1+rowCount%TileSize, make([][TileSize][256]uint32, 2)
 		CountByClass(narrow, labels, columns[:columnCount])
 		require.Equal(t, expected[1][:columnCount], narrow[1][:columnCount])
 		require.Equal(t, expectedCounts, counts)
 
+		var narrowed [256]uint16
+		byClass[1][TileSize-1][0], expectedCounts[256*(TileSize-1)] = 1<<16+uint32(rowCount), math.MaxUint16
+		NarrowCounts(&narrowed, &byClass[1][TileSize-1])
+		require.Equal(t, expectedCounts[256*(TileSize-1):], narrowed[:])
+
 		labels[rowCount-1] = 2
 		require.Panics(t, func() { CountByClass(byClass[:], labels, columns[:]) })
-		require.Panics(t, func() { CountInterleaved(&counts, interleaved, []uint32{uint32(rowCount)}) })
+		require.Panics(t, func() { CountInterleaved(&counts, interleaved, []uint32{uint32(rowCount)}, 0) })
 	}
 }
 

@@ -2,12 +2,22 @@ package bitset
 
 import "math/bits"
 
+// CountBlockSize is the number of counts in a vector. Multiples of it are the fastest lengths.
+const CountBlockSize = 16
+
 // AddCounts sets each sums[i] to first[i] + second[i].
 func AddCounts(sums, first, second []uint16) {
-	first = first[:len(sums)]
-	second = second[:len(sums)]
-	for index := addCountsVector(sums, first, second); index < len(sums); index++ {
+	first, second = first[:len(sums)], second[:len(sums)]
+	for index := combineCountsVector(sums, first, second, false); index < len(sums); index++ {
 		sums[index] = first[index] + second[index]
+	}
+}
+
+// SubtractCounts subtracts each subtrahends[i] from counts[i].
+func SubtractCounts(counts, subtrahends []uint16) {
+	subtrahends = subtrahends[:len(counts)]
+	for index := combineCountsVector(counts, counts, subtrahends, true); index < len(counts); index++ {
+		counts[index] -= subtrahends[index]
 	}
 }
 
@@ -38,10 +48,12 @@ type LargeShare struct {
 	Count uint16
 }
 
-// DrainLargeShares sets counts to zero, and appends to found each count that exceeded share of its
-// total by more than margin.
-func DrainLargeShares(found []LargeShare, counts, totals *[TileSize * 256]uint16, share, margin uint16) []LargeShare {
-	for start := 0; start < len(counts); start += WordSize {
+// DrainLargeShares sets the counts from firstColumn on to zero, and appends to found each that exceeded share of
+// its total by more than margin.
+func DrainLargeShares(
+	found []LargeShare, counts, totals *[TileSize * 256]uint16, firstColumn int, share, margin uint16,
+) []LargeShare {
+	for start := 256 * firstColumn; start < len(counts); start += WordSize {
 		skippedCount, isLarge := clearSmallShares(counts[start:], totals[start:], share, margin)
 		start += skippedCount
 		if isLarge == 0 {

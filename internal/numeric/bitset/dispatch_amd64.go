@@ -4,6 +4,7 @@ package bitset
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"golang.org/x/sys/cpu"
 
@@ -12,7 +13,7 @@ import (
 
 var (
 	hasAVX512 = simd.HasAVX512
-	hasAVX2   = cpu.X86.HasAVX2
+	hasAVX2   = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
 	hasBMI1   = cpu.X86.HasBMI1 && cpu.X86.HasPOPCNT
 )
 
@@ -25,6 +26,14 @@ func partitionVector(sets []uint64, codes []byte, binOfCode *[256]byte) bool {
 		partitionAVX2(&sets[0], &codes[0], &steps[0], len(steps), wordCount, len(sets)/wordCount)
 	}
 	return hasAVX512 || hasAVX2
+}
+
+func partitionIntervalsVector(sets []uint64, codes, lastCodes []byte) bool {
+	if hasAVX512 || !hasAVX2 || len(lastCodes) == 0 {
+		return false
+	}
+	partitionIntervalsAVX2(&sets[0], &codes[0], &lastCodes[0], len(lastCodes), len(codes)/WordSize)
+	return true
 }
 
 // addLookupsVector returns the number of leading codes that it added.
@@ -69,14 +78,17 @@ func sumIntersectionsVector(sums, sets []uint64, stride int, mask, weights []uin
 	return hasAVX512 || hasAVX2
 }
 
-// addCountsVector returns the number of leading counts that it added.
-func addCountsVector(sums, first, second []uint16) int {
-	const laneCount = 16
-	if !hasAVX2 || len(sums) < laneCount {
+// combineCountsVector returns the number of leading counts that it added or subtracted.
+func combineCountsVector(results, first, second []uint16, isDifference bool) int {
+	count := len(results) / CountBlockSize * CountBlockSize
+	switch {
+	case !hasAVX2 || count == 0:
 		return 0
+	case isDifference:
+		subtractCountsAVX2(&results[0], &first[0], &second[0], 2*count)
+	default:
+		addCountsAVX2(&results[0], &first[0], &second[0], 2*count)
 	}
-	count := len(sums) / laneCount * laneCount
-	addCountsAVX2(&sums[0], &first[0], &second[0], 2*count)
 	return count
 }
 
@@ -124,21 +136,37 @@ func selectRangeVector(set []uint64, codes []byte, low, high byte) int {
 	return len(set)
 }
 
-func listRowsVector(rows []uint32, set []uint64) (rowCount int, isDone bool) {
+func listRowsVector(rows []uint32, set []uint64, isDense bool) (rowCount int, isDone bool) {
 	switch {
 	case len(set) == 0 || !hasBMI1:
 		return 0, false
 	case hasAVX512:
 		return listRowsAVX512(&rows[0], &set[0], len(set)), true
+	case isDense && hasAVX2:
+		return listRowsAVX2(&rows[0], &set[0], len(set), &byteRows), true
 	}
 	return listRowsBMI1(&rows[0], &set[0], len(set)), true
 }
 
-func compressCodesVector(output, codes []byte, set []uint64) bool {
-	if hasAVX512 {
-		compressCodesAVX512(&output[0], &codes[0], &set[0], (len(codes)+WordSize-1)/WordSize)
+// byteRows[b] starts with the indexes of the bits of b.
+var byteRows = func() (offsets [256][8]byte) {
+	for rowBits := range offsets {
+		for index, remaining := 0, uint(rowBits); remaining != 0; index, remaining = index+1, remaining&(remaining-1) {
+			offsets[rowBits][index] = byte(bits.TrailingZeros(remaining))
+		}
 	}
-	return hasAVX512
+	return offsets
+}()
+
+// gatherCodesKernel returns the number of leading rows that it gathered, from up to gatheredColumnCount columns.
+func gatherCodesKernel(output []byte, columns [][]byte, rows []uint32) int {
+	var outputs, inputs [gatheredColumnCount]*byte
+	rowCount := len(columns[0])
+	for index := range inputs {
+		column := min(index, len(columns)-1)
+		outputs[index], inputs[index] = &output[column*len(rows):][:len(rows)][0], &columns[column][:rowCount][0]
+	}
+	return gatherCodesAMD64(&outputs, &inputs, &rows[0], len(rows), rowCount)
 }
 
 func intersectVector(output, first, second []uint64) bool {
@@ -172,11 +200,26 @@ func countByClassKernel(byClass [][TileSize][256]uint32, labels []byte, columns 
 }
 
 // countInterleavedKernel returns the number of leading rows that it counted.
-func countInterleavedKernel(counts *[TileSize * 256]uint16, interleaved []byte, rows []uint32) int {
+func countInterleavedKernel(counts *[TileSize * 256]uint16, interleaved []byte, rows []uint32, firstColumn int) int {
+	if len(rows) == 0 || firstColumn >= TileSize {
+		return 0
+	}
+	return countInterleavedAMD64(counts, &interleaved[0], &rows[0], len(rows), len(interleaved)/TileSize, firstColumn)
+}
+
+func narrowCountsVector(output *[256]uint16, counts *[256]uint32) bool {
+	if hasAVX2 {
+		narrowCountsAVX2(output, counts)
+	}
+	return hasAVX2
+}
+
+// sumByCodeKernel returns the number of leading rows that it added.
+func sumByCodeKernel(sums *[256]uint64, codes []byte, rows []uint32, weights []uint64) int {
 	if len(rows) == 0 {
 		return 0
 	}
-	return countInterleavedAMD64(counts, &interleaved[0], &rows[0], len(rows), len(interleaved)/TileSize)
+	return sumByCodeAMD64(sums, &codes[0], &rows[0], &weights[0], len(rows), min(len(codes), len(weights)*WordSize))
 }
 
 // getColumnPointers panics if a column has fewer than rowCount rows.
@@ -198,7 +241,13 @@ func interleaveTiles(interleaved []byte, stride int, columns *[TileSize][]byte) 
 	}
 	pointers := getColumnPointers(columns, rowCount)
 	_ = interleaved[(rowCount-1)*stride+TileSize-1] // The kernel checks no bounds.
-	interleaveColumnsAVX2(&interleaved[0], stride, &pointers, rowCount)
+	const adjacentRowCount = 32
+	if stride == TileSize && rowCount >= adjacentRowCount {
+		rowCount -= rowCount % adjacentRowCount
+		interleaveAdjacentAVX2(&interleaved[0], &pointers, rowCount)
+	} else {
+		interleaveColumnsAVX2(&interleaved[0], stride, &pointers, rowCount)
+	}
 	return rowCount
 }
 
@@ -208,4 +257,12 @@ func gatherTiles(output, interleaved []byte, rows []uint32) {
 		pointers[index] = &output[index*len(rows)]
 	}
 	gatherRowsAVX2(&pointers, &interleaved[0], &rows[0], len(rows))
+}
+
+func maximizeSurplusesVector(results *[SurplusCount]int64, prefixes []uint64, w *SurplusWeights) bool {
+	if hasAVX2 {
+		maximizeSurplusesAVX2(results, &prefixes[0], len(prefixes), &w.OfRow,
+			&[4]uint64{uint64(w.OfHit), w.RowMask, w.HitShift, w.HitMultiplier})
+	}
+	return hasAVX2
 }

@@ -10,7 +10,8 @@ func TestAVX2KernelsMatchRowByRowSums(t *testing.T) {
 	TestKernelsMatchRowByRowSums(t)
 	TestSetOperationsMatchRowByRowSums(t)
 	TestAddLookupsMatchesIndexing(t)
-	TestPairCountsMatchWordByWordCounts(t)
+	TestIntervalsMatchTheirBounds(t)
+	TestRowMatrixMatchesWordByWordCounts(t)
 	TestSelectedRowsAndCodesMatchTheRange(t)
 }
 
@@ -23,8 +24,11 @@ func TestFallbacksMatchDefinitions(t *testing.T) {
 	hasAVX512 = false
 	hasAVX2 = false
 	hasBMI1 = false
-	TestPairCountsMatchWordByWordCounts(t)
+	TestIntervalsMatchTheirBounds(t)
+	TestRowMatrixMatchesWordByWordCounts(t)
 	TestSelectedRowsAndCodesMatchTheRange(t)
 	TestSetOperationsMatchRowByRowSums(t)
 	TestFindExcessFindsEveryOutlyingSum(t)
+	TestSurplusesMatchTheBestOfAllRanges(t)
+	TestHistogramsMatchCellByCellCounts(t)
 }

@@ -5,12 +5,14 @@ package bitset
 func partitionVector([]uint64, []byte, *[256]byte) bool               { return false }
 func sumIntersectionsVector(_, _ []uint64, _ int, _, _ []uint64) bool { return false }
 func addLookupsVector([]uint16, []byte, *[256]byte) int               { return 0 }
-func (*PairCounter) countPairsVector(_ []uint64, _, _, _ int) bool    { return false }
-func addCountsVector(_, _, _ []uint16) int                            { return 0 }
+func (*RowMatrix) transposeSets()                                     {}
+func (*RowMatrix) countIntersectionsVector([]uint16, []uint64) bool   { return false }
+func partitionIntervalsVector(_ []uint64, _, _ []byte) bool           { return false }
+func combineCountsVector(_, _, _ []uint16, _ bool) int                { return 0 }
 func skipToExcessVector(_, _ []uint16, _ []float32, _, _ float32) int { return 0 }
 func selectRangeVector(_ []uint64, _ []byte, _, _ byte) int           { return 0 }
-func listRowsVector([]uint32, []uint64) (int, bool)                   { return 0, false }
-func compressCodesVector(_, _ []byte, _ []uint64) bool                { return false }
+func listRowsVector([]uint32, []uint64, bool) (int, bool)             { return 0, false }
+func gatherCodesKernel([]byte, [][]byte, []uint32) int                { return 0 }
 func intersectVector(_, _, _ []uint64) bool                           { return false }
 func uniteVector(_, _, _ []uint64) bool                               { return false }
 func hasTileKernels() bool                                            { return false }
@@ -21,5 +23,9 @@ func clearSmallSharesVector(_, _ []uint16, _, _ uint16) (int, uint64, bool) { re
 
 func findRepeatsVector(*WideTile, []uint32, int, *[LimitCount]byte) (uint32, bool) { return 0, false }
 
-func countByClassKernel([][TileSize][256]uint32, []byte, [][]byte) int     { return 0 }
-func countInterleavedKernel(*[TileSize * 256]uint16, []byte, []uint32) int { return 0 }
+func countByClassKernel([][TileSize][256]uint32, []byte, [][]byte) int          { return 0 }
+func countInterleavedKernel(*[TileSize * 256]uint16, []byte, []uint32, int) int { return 0 }
+func narrowCountsVector(*[256]uint16, *[256]uint32) bool                        { return false }
+func sumByCodeKernel(*[256]uint64, []byte, []uint32, []uint64) int              { return 0 }
+
+func maximizeSurplusesVector(*[SurplusCount]int64, []uint64, *SurplusWeights) bool { return false }

@@ -9,27 +9,29 @@ import (
 // TileSize is the side of the square of codes that the kernels transpose.
 const TileSize = 8
 
-// GatherCodes sets output[i] to codes[rows[i]].
-func GatherCodes(output, codes []byte, rows []uint32) {
-	for ; len(rows) >= 4 && len(output) >= 4; rows, output = rows[4:], output[4:] {
-		output[0], output[1], output[2], output[3] = codes[rows[0]], codes[rows[1]], codes[rows[2]], codes[rows[3]]
-	}
-	for index, row := range rows {
-		output[index] = codes[row]
+// gatheredColumnCount is the number of columns that share each load of a row's index.
+const gatheredColumnCount = 4
+
+// GatherCodes sets output[c*len(rows)+i] to columns[c][rows[i]]. The columns have equal lengths.
+func GatherCodes(output []byte, columns [][]byte, rows []uint32) {
+	for start := 0; start < len(columns) && len(rows) > 0; start += gatheredColumnCount {
+		group, cells := columns[start:min(start+gatheredColumnCount, len(columns))], output[start*len(rows):]
+		for index := gatherCodesKernel(cells, group, rows); index < len(rows); index++ {
+			for column, codes := range group {
+				cells[column*len(rows)+index] = codes[rows[index]]
+			}
+		}
 	}
 }
 
-// CompressColumns returns each column's codes in set, for which ListRows returned rows.
-// The results are views of output, which needs WordSize bytes more than they have.
-func CompressColumns(output []byte, columns [][]byte, set []uint64, rows []uint32) [][]byte {
-	compressed := make([][]byte, len(columns))
-	for index, codes := range columns {
-		compressed[index] = output[index*len(rows):][:len(rows)+WordSize][:len(rows)]
-		if len(rows) > 0 && !compressCodesVector(compressed[index], codes[:rows[len(rows)-1]+1], set) {
-			GatherCodes(compressed[index], codes, rows)
-		}
+// SelectRows calls GatherCodes, and returns the columns of output.
+func SelectRows(output []byte, columns [][]byte, rows []uint32) [][]byte {
+	GatherCodes(output, columns, rows)
+	selected := make([][]byte, len(columns))
+	for index := range selected {
+		selected[index] = output[index*len(rows):][:len(rows)]
 	}
-	return compressed
+	return selected
 }
 
 // InterleaveColumns sets interleaved[row*stride+c] to columns[c][row]. The columns have equal lengths.
@@ -42,22 +44,25 @@ func InterleaveColumns(interleaved []byte, stride int, columns *[TileSize][]byte
 	}
 }
 
-// GatherColumns sets output[c*len(rows)+i] to columns[c][rows[i]]. The columns have equal lengths.
-// It interleaves eight columns first, so that one random access fetches eight codes.
-func GatherColumns(output []byte, columns [][]byte, rows []uint32) {
-	if !hasTileKernels() || len(columns) < TileSize || min(len(rows), len(columns[0])) < TileSize ||
-		len(rows)%TileSize != 0 {
-		for index, codes := range columns {
-			GatherCodes(output[index*len(rows):], codes, rows)
-		}
-		return
+// GatherColumns is GatherCodes for about as many rows as the columns have. It interleaves eight columns first, so
+// that one random access fetches eight codes. It passes each column's index to handleColumn while its output is cached.
+func GatherColumns(output []byte, columns [][]byte, rows []uint32, handleColumn func(index int)) {
+	hasTiles := hasTileKernels() && min(len(rows), len(columns[0])) >= TileSize && len(rows)%TileSize == 0
+	if hasTiles {
+		_ = columns[0][slices.Max(rows)] // The kernels check no bounds.
 	}
-	_ = columns[0][slices.Max(rows)] // The kernels check no bounds.
 	interleaved := bufferpool.Get(TileSize * len(columns[0]))
 	defer bufferpool.Put(interleaved)
 	for start := 0; start < len(columns); start += TileSize {
-		first := min(start, len(columns)-TileSize) // The last group overlaps its predecessor.
-		InterleaveColumns(interleaved, TileSize, (*[TileSize][]byte)(columns[first:]))
-		gatherTiles(output[first*len(rows):][:TileSize*len(rows)], interleaved, rows)
+		group, cells := columns[start:min(start+TileSize, len(columns))], output[start*len(rows):]
+		if hasTiles && len(group) == TileSize {
+			InterleaveColumns(interleaved, TileSize, (*[TileSize][]byte)(group))
+			gatherTiles(cells[:TileSize*len(rows)], interleaved, rows)
+		} else {
+			GatherCodes(cells, group, rows)
+		}
+		for index := range group {
+			handleColumn(start + index)
+		}
 	}
 }

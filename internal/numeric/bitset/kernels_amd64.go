@@ -32,13 +32,37 @@ func countByClass8AMD64(byClass *[8][256]uint32, labels *byte, columns *[8]*byte
 func countByClass2AMD64(byClass *[8][256]uint32, labels *byte, columns *[8]*byte, count int, keyCount int) int
 
 //go:noescape
-func countInterleavedAMD64(counts *[2048]uint16, interleaved *byte, rows *uint32, count int, keyCount int) int
+func countInterleavedAMD64(counts *[2048]uint16, interleaved *byte, rows *uint32, count int, keyCount int, firstColumn int) int
 
 //go:noescape
-func packTileAVX2(steps *uint64, selectors *uint64, words *uint64, stride int)
+func gatherCodesAMD64(outputs *[4]*byte, columns *[4]*byte, rows *uint32, count int, keyCount int) int
 
 //go:noescape
-func countPanelAVX2(firstCounts *uint16, secondCounts *uint16, panels *uint64, selectors *uint64, tables *[256][16]byte, panelCount int)
+func sumByCodeAMD64(sums *[256]uint64, codes *byte, rows *uint32, weights *uint64, count int, keyCount int) int
+
+//go:noescape
+func narrowCountsAVX2(output *[256]uint16, counts *[256]uint32)
+
+//go:noescape
+func maximizeSurplusesAVX2(results *[4]int64, prefixes *uint64, count int, rowWeights *[4]int64, parameters *[4]uint64)
+
+//go:noescape
+func listRowsAVX2(rows *uint32, set *uint64, wordCount int, offsets *[256][8]byte) int
+
+//go:noescape
+func partitionIntervalsAVX2(sets *uint64, codes *byte, lastCodes *byte, boundCount int, wordCount int)
+
+//go:noescape
+func interleaveAdjacentAVX2(interleaved *byte, columns *[8]*byte, rowCount int)
+
+//go:noescape
+func transposeBitsAVX2(blocks *byte, blockCount int)
+
+//go:noescape
+func sumRowsAVX2(counts *[256]uint16, panel *byte, rows *uint32, groupCount int)
+
+//go:noescape
+func subtractCountsAVX2(output *uint16, first *uint16, second *uint16, size int)
 
 //go:noescape
 func addCountsAVX2(output *uint16, first *uint16, second *uint16, size int)
@@ -71,10 +95,4 @@ func selectRangeAVX512(set *uint64, codes *byte, bounds *[2]byte, wordCount int)
 func listRowsAVX512(rows *uint32, set *uint64, wordCount int) int
 
 //go:noescape
-func compressCodesAVX512(output *byte, codes *byte, set *uint64, wordCount int)
-
-//go:noescape
 func addLookupsAVX512(sums *uint16, codes *byte, table *[256]byte, wordCount int)
-
-//go:noescape
-func countTileAVX512(counts *uint16, stride int, sets *uint64, panel *[32]uint64, wordCount int)

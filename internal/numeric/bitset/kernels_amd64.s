@@ -789,35 +789,37 @@ end1:
 	RET
 
 // func addLookupsAVX2(sums *uint16, codes *byte, steps *[3]uint64, stepCount int, codeCount int)
-// Requires: AVX, AVX2
+// Requires: AVX, AVX2, MMX+
 TEXT ·addLookupsAVX2(SB), NOSPLIT, $0-40
 	MOVQ sums+0(FP), AX
 	MOVQ codes+8(FP), CX
 	MOVQ codeCount+32(FP), DX
 
 block:
-	VMOVDQU (CX), Y0
-	VPSRLQ  $0x04, Y0, Y1
-	VPAND   nibbleMask<>+0(SB), Y0, Y0
-	VPAND   nibbleMask<>+0(SB), Y1, Y1
-	VPXOR   Y2, Y2, Y2
-	VMOVDQU 32(CX), Y3
-	VPSRLQ  $0x04, Y3, Y4
-	VPAND   nibbleMask<>+0(SB), Y3, Y3
-	VPAND   nibbleMask<>+0(SB), Y4, Y4
-	VPXOR   Y5, Y5, Y5
-	VMOVDQU 64(CX), Y6
-	VPSRLQ  $0x04, Y6, Y7
-	VPAND   nibbleMask<>+0(SB), Y6, Y6
-	VPAND   nibbleMask<>+0(SB), Y7, Y7
-	VPXOR   Y8, Y8, Y8
-	VMOVDQU 96(CX), Y9
-	VPSRLQ  $0x04, Y9, Y10
-	VPAND   nibbleMask<>+0(SB), Y9, Y9
-	VPAND   nibbleMask<>+0(SB), Y10, Y10
-	VPXOR   Y11, Y11, Y11
-	MOVQ    steps+16(FP), BX
-	MOVQ    stepCount+24(FP), SI
+	PREFETCHT0 1024(CX)
+	PREFETCHT0 1088(CX)
+	VMOVDQU    (CX), Y0
+	VPSRLQ     $0x04, Y0, Y1
+	VPAND      nibbleMask<>+0(SB), Y0, Y0
+	VPAND      nibbleMask<>+0(SB), Y1, Y1
+	VPXOR      Y2, Y2, Y2
+	VMOVDQU    32(CX), Y3
+	VPSRLQ     $0x04, Y3, Y4
+	VPAND      nibbleMask<>+0(SB), Y3, Y3
+	VPAND      nibbleMask<>+0(SB), Y4, Y4
+	VPXOR      Y5, Y5, Y5
+	VMOVDQU    64(CX), Y6
+	VPSRLQ     $0x04, Y6, Y7
+	VPAND      nibbleMask<>+0(SB), Y6, Y6
+	VPAND      nibbleMask<>+0(SB), Y7, Y7
+	VPXOR      Y8, Y8, Y8
+	VMOVDQU    96(CX), Y9
+	VPSRLQ     $0x04, Y9, Y10
+	VPAND      nibbleMask<>+0(SB), Y9, Y9
+	VPAND      nibbleMask<>+0(SB), Y10, Y10
+	VPXOR      Y11, Y11, Y11
+	MOVQ       steps+16(FP), BX
+	MOVQ       stepCount+24(FP), SI
 
 step:
 	VBROADCASTI128 (BX), Y12
@@ -880,7 +882,7 @@ step:
 	RET
 
 // func selectRangeAVX2(set *uint64, codes *byte, bounds *[2]byte, wordCount int)
-// Requires: AVX, AVX2
+// Requires: AVX, AVX2, MMX+
 TEXT ·selectRangeAVX2(SB), NOSPLIT, $0-32
 	MOVQ         set+0(FP), AX
 	MOVQ         codes+8(FP), CX
@@ -890,22 +892,23 @@ TEXT ·selectRangeAVX2(SB), NOSPLIT, $0-32
 	VPBROADCASTB 1(DX), Y1
 
 word:
-	VMOVDQU   (CX), Y2
-	VPSUBB    Y0, Y2, Y2
-	VPMINUB   Y1, Y2, Y3
-	VPCMPEQB  Y2, Y3, Y3
-	VPMOVMSKB Y3, DX
-	MOVL      DX, (AX)
-	VMOVDQU   32(CX), Y2
-	VPSUBB    Y0, Y2, Y2
-	VPMINUB   Y1, Y2, Y3
-	VPCMPEQB  Y2, Y3, Y3
-	VPMOVMSKB Y3, DX
-	MOVL      DX, 4(AX)
-	ADDQ      $0x40, CX
-	ADDQ      $0x08, AX
-	DECQ      BX
-	JNZ       word
+	PREFETCHT0 1024(CX)
+	VMOVDQU    (CX), Y2
+	VPSUBB     Y0, Y2, Y2
+	VPMINUB    Y1, Y2, Y3
+	VPCMPEQB   Y2, Y3, Y3
+	VPMOVMSKB  Y3, DX
+	MOVL       DX, (AX)
+	VMOVDQU    32(CX), Y2
+	VPSUBB     Y0, Y2, Y2
+	VPMINUB    Y1, Y2, Y3
+	VPCMPEQB   Y2, Y3, Y3
+	VPMOVMSKB  Y3, DX
+	MOVL       DX, 4(AX)
+	ADDQ       $0x40, CX
+	ADDQ       $0x08, AX
+	DECQ       BX
+	JNZ        word
 	VZEROUPPER
 	RET
 
@@ -1036,20 +1039,23 @@ done:
 	MOVQ SI, ret+40(FP)
 	RET
 
-// func countInterleavedAMD64(counts *[2048]uint16, interleaved *byte, rows *uint32, count int, keyCount int) int
-TEXT ·countInterleavedAMD64(SB), NOSPLIT, $8-48
+// func countInterleavedAMD64(counts *[2048]uint16, interleaved *byte, rows *uint32, count int, keyCount int, firstColumn int) int
+TEXT ·countInterleavedAMD64(SB), NOSPLIT, $64-56
 	MOVQ counts+0(FP), AX
 	MOVQ interleaved+8(FP), CX
 	MOVQ rows+16(FP), DX
+	MOVQ firstColumn+40(FP), BX
+	CMPQ BX, $0x00
+	JGT  after0
 	MOVQ count+24(FP), DI
 	MOVQ keyCount+32(FP), SI
 	MOVQ SI, (SP)
 	XORQ BX, BX
 
-row:
+row0:
 	MOVLQZX (DX)(BX*4), SI
 	CMPQ    SI, (SP)
-	JGE     done
+	JGE     done0
 	MOVBQZX (CX)(SI*8), R8
 	INCW    (AX)(R8*2)
 	MOVBQZX 1(CX)(SI*8), R8
@@ -1068,552 +1074,1130 @@ row:
 	INCW    3584(AX)(SI*2)
 	INCQ    BX
 	CMPQ    BX, DI
+	JLT     row0
+
+done0:
+	MOVQ BX, ret+48(FP)
+	RET
+
+after0:
+	CMPQ BX, $0x01
+	JGT  after1
+	MOVQ count+24(FP), DI
+	MOVQ keyCount+32(FP), SI
+	MOVQ SI, 8(SP)
+	XORQ BX, BX
+
+row1:
+	MOVLQZX (DX)(BX*4), SI
+	CMPQ    SI, 8(SP)
+	JGE     done1
+	MOVBQZX 1(CX)(SI*8), R8
+	INCW    512(AX)(R8*2)
+	MOVBQZX 2(CX)(SI*8), R8
+	INCW    1024(AX)(R8*2)
+	MOVBQZX 3(CX)(SI*8), R8
+	INCW    1536(AX)(R8*2)
+	MOVBQZX 4(CX)(SI*8), R8
+	INCW    2048(AX)(R8*2)
+	MOVBQZX 5(CX)(SI*8), R8
+	INCW    2560(AX)(R8*2)
+	MOVBQZX 6(CX)(SI*8), R8
+	INCW    3072(AX)(R8*2)
+	MOVBQZX 7(CX)(SI*8), SI
+	INCW    3584(AX)(SI*2)
+	INCQ    BX
+	CMPQ    BX, DI
+	JLT     row1
+
+done1:
+	MOVQ BX, ret+48(FP)
+	RET
+
+after1:
+	CMPQ BX, $0x02
+	JGT  after2
+	MOVQ count+24(FP), DI
+	MOVQ keyCount+32(FP), SI
+	MOVQ SI, 16(SP)
+	XORQ BX, BX
+
+row2:
+	MOVLQZX (DX)(BX*4), SI
+	CMPQ    SI, 16(SP)
+	JGE     done2
+	MOVBQZX 2(CX)(SI*8), R8
+	INCW    1024(AX)(R8*2)
+	MOVBQZX 3(CX)(SI*8), R8
+	INCW    1536(AX)(R8*2)
+	MOVBQZX 4(CX)(SI*8), R8
+	INCW    2048(AX)(R8*2)
+	MOVBQZX 5(CX)(SI*8), R8
+	INCW    2560(AX)(R8*2)
+	MOVBQZX 6(CX)(SI*8), R8
+	INCW    3072(AX)(R8*2)
+	MOVBQZX 7(CX)(SI*8), SI
+	INCW    3584(AX)(SI*2)
+	INCQ    BX
+	CMPQ    BX, DI
+	JLT     row2
+
+done2:
+	MOVQ BX, ret+48(FP)
+	RET
+
+after2:
+	CMPQ BX, $0x03
+	JGT  after3
+	MOVQ count+24(FP), DI
+	MOVQ keyCount+32(FP), SI
+	MOVQ SI, 24(SP)
+	XORQ BX, BX
+
+row3:
+	MOVLQZX (DX)(BX*4), SI
+	CMPQ    SI, 24(SP)
+	JGE     done3
+	MOVBQZX 3(CX)(SI*8), R8
+	INCW    1536(AX)(R8*2)
+	MOVBQZX 4(CX)(SI*8), R8
+	INCW    2048(AX)(R8*2)
+	MOVBQZX 5(CX)(SI*8), R8
+	INCW    2560(AX)(R8*2)
+	MOVBQZX 6(CX)(SI*8), R8
+	INCW    3072(AX)(R8*2)
+	MOVBQZX 7(CX)(SI*8), SI
+	INCW    3584(AX)(SI*2)
+	INCQ    BX
+	CMPQ    BX, DI
+	JLT     row3
+
+done3:
+	MOVQ BX, ret+48(FP)
+	RET
+
+after3:
+	CMPQ BX, $0x04
+	JGT  after4
+	MOVQ count+24(FP), DI
+	MOVQ keyCount+32(FP), SI
+	MOVQ SI, 32(SP)
+	XORQ BX, BX
+
+row4:
+	MOVLQZX (DX)(BX*4), SI
+	CMPQ    SI, 32(SP)
+	JGE     done4
+	MOVBQZX 4(CX)(SI*8), R8
+	INCW    2048(AX)(R8*2)
+	MOVBQZX 5(CX)(SI*8), R8
+	INCW    2560(AX)(R8*2)
+	MOVBQZX 6(CX)(SI*8), R8
+	INCW    3072(AX)(R8*2)
+	MOVBQZX 7(CX)(SI*8), SI
+	INCW    3584(AX)(SI*2)
+	INCQ    BX
+	CMPQ    BX, DI
+	JLT     row4
+
+done4:
+	MOVQ BX, ret+48(FP)
+	RET
+
+after4:
+	CMPQ BX, $0x05
+	JGT  after5
+	MOVQ count+24(FP), DI
+	MOVQ keyCount+32(FP), SI
+	MOVQ SI, 40(SP)
+	XORQ BX, BX
+
+row5:
+	MOVLQZX (DX)(BX*4), SI
+	CMPQ    SI, 40(SP)
+	JGE     done5
+	MOVBQZX 5(CX)(SI*8), R8
+	INCW    2560(AX)(R8*2)
+	MOVBQZX 6(CX)(SI*8), R8
+	INCW    3072(AX)(R8*2)
+	MOVBQZX 7(CX)(SI*8), SI
+	INCW    3584(AX)(SI*2)
+	INCQ    BX
+	CMPQ    BX, DI
+	JLT     row5
+
+done5:
+	MOVQ BX, ret+48(FP)
+	RET
+
+after5:
+	CMPQ BX, $0x06
+	JGT  after6
+	MOVQ count+24(FP), DI
+	MOVQ keyCount+32(FP), SI
+	MOVQ SI, 48(SP)
+	XORQ BX, BX
+
+row6:
+	MOVLQZX (DX)(BX*4), SI
+	CMPQ    SI, 48(SP)
+	JGE     done6
+	MOVBQZX 6(CX)(SI*8), R8
+	INCW    3072(AX)(R8*2)
+	MOVBQZX 7(CX)(SI*8), SI
+	INCW    3584(AX)(SI*2)
+	INCQ    BX
+	CMPQ    BX, DI
+	JLT     row6
+
+done6:
+	MOVQ BX, ret+48(FP)
+	RET
+
+after6:
+	MOVQ count+24(FP), DI
+	MOVQ keyCount+32(FP), SI
+	MOVQ SI, 56(SP)
+	XORQ BX, BX
+
+row7:
+	MOVLQZX (DX)(BX*4), SI
+	CMPQ    SI, 56(SP)
+	JGE     done7
+	MOVBQZX 7(CX)(SI*8), SI
+	INCW    3584(AX)(SI*2)
+	INCQ    BX
+	CMPQ    BX, DI
+	JLT     row7
+
+done7:
+	MOVQ BX, ret+48(FP)
+	RET
+
+// func gatherCodesAMD64(outputs *[4]*byte, columns *[4]*byte, rows *uint32, count int, keyCount int) int
+TEXT ·gatherCodesAMD64(SB), NOSPLIT, $8-48
+	MOVQ outputs+0(FP), AX
+	MOVQ (AX), CX
+	MOVQ 8(AX), DX
+	MOVQ 16(AX), BX
+	MOVQ 24(AX), AX
+	MOVQ columns+8(FP), SI
+	MOVQ (SI), DI
+	MOVQ 8(SI), R8
+	MOVQ 16(SI), R9
+	MOVQ 24(SI), SI
+	MOVQ rows+16(FP), R10
+	MOVQ count+24(FP), R13
+	MOVQ keyCount+32(FP), R12
+	MOVQ R12, (SP)
+	XORQ R11, R11
+
+row:
+	MOVLQZX (R10)(R11*4), R12
+	CMPQ    R12, (SP)
+	JGE     done
+	MOVBQZX (DI)(R12*1), R14
+	MOVB    R14, (CX)(R11*1)
+	MOVBQZX (R8)(R12*1), R14
+	MOVB    R14, (DX)(R11*1)
+	MOVBQZX (R9)(R12*1), R14
+	MOVB    R14, (BX)(R11*1)
+	MOVBQZX (SI)(R12*1), R12
+	MOVB    R12, (AX)(R11*1)
+	INCQ    R11
+	CMPQ    R11, R13
 	JLT     row
 
 done:
-	MOVQ BX, ret+40(FP)
+	MOVQ R11, ret+40(FP)
 	RET
 
-// func packTileAVX2(steps *uint64, selectors *uint64, words *uint64, stride int)
-// Requires: AVX
-TEXT ·packTileAVX2(SB), NOSPLIT, $0-32
-	MOVQ        steps+0(FP), AX
-	MOVQ        selectors+8(FP), CX
-	MOVQ        stride+24(FP), DX
-	MOVQ        words+16(FP), BX
-	LEAQ        (BX)(DX*8), SI
-	LEAQ        (SI)(DX*8), DI
-	LEAQ        (DI)(DX*8), R8
-	LEAQ        (R8)(DX*8), R9
-	LEAQ        (R9)(DX*8), R10
-	LEAQ        (R10)(DX*8), R11
-	LEAQ        (R11)(DX*8), DX
-	VMOVQ       (BX), X0
-	VMOVHPS     (SI), X0, X0
-	VPSRLQ      $0x04, X0, X2
-	VPAND       nibbleMask<>+0(SB), X0, X0
-	VPAND       nibbleMask<>+0(SB), X2, X2
-	VPUNPCKHQDQ X2, X0, X1
-	VPUNPCKLQDQ X2, X0, X0
-	VPSLLQ      $0x04, X1, X1
-	VPOR        X1, X0, X0
-	VMOVDQU     X0, (CX)
-	VMOVQ       (DI), X0
-	VMOVHPS     (R8), X0, X0
-	VPSRLQ      $0x04, X0, X2
-	VPAND       nibbleMask<>+0(SB), X0, X0
-	VPAND       nibbleMask<>+0(SB), X2, X2
-	VPUNPCKHQDQ X2, X0, X1
-	VPUNPCKLQDQ X2, X0, X0
-	VPSLLQ      $0x04, X1, X1
-	VPOR        X1, X0, X0
-	VMOVDQU     X0, 48(CX)
-	VMOVQ       (R9), X0
-	VMOVHPS     (R10), X0, X0
-	VPSRLQ      $0x04, X0, X2
-	VPAND       nibbleMask<>+0(SB), X0, X0
-	VPAND       nibbleMask<>+0(SB), X2, X2
-	VPUNPCKHQDQ X2, X0, X1
-	VPUNPCKLQDQ X2, X0, X0
-	VPSLLQ      $0x04, X1, X1
-	VPOR        X1, X0, X0
-	VMOVDQU     X0, 96(CX)
-	VMOVQ       (R11), X0
-	VMOVHPS     (DX), X0, X0
-	VPSRLQ      $0x04, X0, X2
-	VPAND       nibbleMask<>+0(SB), X0, X0
-	VPAND       nibbleMask<>+0(SB), X2, X2
-	VPUNPCKHQDQ X2, X0, X1
-	VPUNPCKLQDQ X2, X0, X0
-	VPSLLQ      $0x04, X1, X1
-	VPOR        X1, X0, X0
-	VMOVDQU     X0, 144(CX)
-	VMOVQ       (BX), X0
-	VMOVQ       (SI), X1
-	VPUNPCKLBW  X1, X0, X0
-	VMOVQ       (DI), X1
-	VMOVQ       (R8), X2
-	VPUNPCKLBW  X2, X1, X1
-	VMOVQ       (R9), X2
-	VMOVQ       (R10), X3
-	VPUNPCKLBW  X3, X2, X2
-	VMOVQ       (R11), X3
-	VMOVQ       (DX), X4
-	VPUNPCKLBW  X4, X3, X3
-	VPUNPCKLWD  X1, X0, X4
-	VPUNPCKLWD  X3, X2, X5
-	VPUNPCKLDQ  X5, X4, X6
-	VPSRLQ      $0x04, X6, X7
-	VPAND       nibbleMask<>+0(SB), X6, X6
-	VPAND       nibbleMask<>+0(SB), X7, X7
-	VMOVQ       X6, (AX)
-	VMOVHPS     X6, 32(AX)
-	VMOVQ       X7, 256(AX)
-	VMOVHPS     X7, 288(AX)
-	VPUNPCKHDQ  X5, X4, X4
-	VPSRLQ      $0x04, X4, X5
-	VPAND       nibbleMask<>+0(SB), X4, X4
-	VPAND       nibbleMask<>+0(SB), X5, X5
-	VMOVQ       X4, 64(AX)
-	VMOVHPS     X4, 96(AX)
-	VMOVQ       X5, 320(AX)
-	VMOVHPS     X5, 352(AX)
-	VPUNPCKHWD  X1, X0, X0
-	VPUNPCKHWD  X3, X2, X1
-	VPUNPCKLDQ  X1, X0, X2
-	VPSRLQ      $0x04, X2, X3
-	VPAND       nibbleMask<>+0(SB), X2, X2
-	VPAND       nibbleMask<>+0(SB), X3, X3
-	VMOVQ       X2, 128(AX)
-	VMOVHPS     X2, 160(AX)
-	VMOVQ       X3, 384(AX)
-	VMOVHPS     X3, 416(AX)
-	VPUNPCKHDQ  X1, X0, X0
-	VPSRLQ      $0x04, X0, X1
-	VPAND       nibbleMask<>+0(SB), X0, X0
-	VPAND       nibbleMask<>+0(SB), X1, X1
-	VMOVQ       X0, 192(AX)
-	VMOVHPS     X0, 224(AX)
-	VMOVQ       X1, 448(AX)
-	VMOVHPS     X1, 480(AX)
+// func sumByCodeAMD64(sums *[256]uint64, codes *byte, rows *uint32, weights *uint64, count int, keyCount int) int
+TEXT ·sumByCodeAMD64(SB), NOSPLIT, $8-56
+	MOVQ sums+0(FP), AX
+	MOVQ codes+8(FP), CX
+	MOVQ weights+24(FP), DX
+	MOVQ rows+16(FP), BX
+	MOVQ count+32(FP), R8
+	MOVQ keyCount+40(FP), DI
+	MOVQ DI, (SP)
+	XORQ SI, SI
+
+row:
+	MOVLQZX (BX)(SI*4), DI
+	CMPQ    DI, (SP)
+	JGE     done
+	MOVBQZX (CX)(DI*1), R9
+	SHRQ    $0x06, DI
+	MOVQ    (DX)(DI*8), DI
+	ADDQ    DI, (AX)(R9*8)
+	INCQ    SI
+	CMPQ    SI, R8
+	JLT     row
+
+done:
+	MOVQ SI, ret+48(FP)
 	RET
 
-DATA highNibbleMask<>+0(SB)/32, $"\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0"
-GLOBL highNibbleMask<>(SB), RODATA|NOPTR, $32
-
-DATA evenHighNibbleMask<>+0(SB)/32, $"\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00"
-GLOBL evenHighNibbleMask<>(SB), RODATA|NOPTR, $32
-
-// func countPanelAVX2(firstCounts *uint16, secondCounts *uint16, panels *uint64, selectors *uint64, tables *[256][16]byte, panelCount int)
+// func narrowCountsAVX2(output *[256]uint16, counts *[256]uint32)
 // Requires: AVX, AVX2
-TEXT ·countPanelAVX2(SB), NOSPLIT, $0-48
-	MOVQ firstCounts+0(FP), AX
-	MOVQ secondCounts+8(FP), CX
-	MOVQ panels+16(FP), DX
-	MOVQ selectors+24(FP), BX
-	MOVQ tables+32(FP), SI
-	MOVQ panelCount+40(FP), DI
+TEXT ·narrowCountsAVX2(SB), NOSPLIT, $0-16
+	MOVQ      output+0(FP), AX
+	MOVQ      counts+8(FP), CX
+	VMOVDQU   (CX), Y0
+	VPACKUSDW 32(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, (AX)
+	VMOVDQU   64(CX), Y0
+	VPACKUSDW 96(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 32(AX)
+	VMOVDQU   128(CX), Y0
+	VPACKUSDW 160(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 64(AX)
+	VMOVDQU   192(CX), Y0
+	VPACKUSDW 224(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 96(AX)
+	VMOVDQU   256(CX), Y0
+	VPACKUSDW 288(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 128(AX)
+	VMOVDQU   320(CX), Y0
+	VPACKUSDW 352(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 160(AX)
+	VMOVDQU   384(CX), Y0
+	VPACKUSDW 416(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 192(AX)
+	VMOVDQU   448(CX), Y0
+	VPACKUSDW 480(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 224(AX)
+	VMOVDQU   512(CX), Y0
+	VPACKUSDW 544(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 256(AX)
+	VMOVDQU   576(CX), Y0
+	VPACKUSDW 608(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 288(AX)
+	VMOVDQU   640(CX), Y0
+	VPACKUSDW 672(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 320(AX)
+	VMOVDQU   704(CX), Y0
+	VPACKUSDW 736(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 352(AX)
+	VMOVDQU   768(CX), Y0
+	VPACKUSDW 800(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 384(AX)
+	VMOVDQU   832(CX), Y0
+	VPACKUSDW 864(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 416(AX)
+	VMOVDQU   896(CX), Y0
+	VPACKUSDW 928(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 448(AX)
+	VMOVDQU   960(CX), Y0
+	VPACKUSDW 992(CX), Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, 480(AX)
+	VZEROUPPER
+	RET
 
-start4:
-	CMPQ  DI, $0x04
-	JLT   end4
-	VPXOR Y0, Y0, Y0
-	VPXOR Y1, Y1, Y1
-	VPXOR Y2, Y2, Y2
-	VPXOR Y3, Y3, Y3
-	VPXOR Y4, Y4, Y4
-	VPXOR Y5, Y5, Y5
-	VPXOR Y6, Y6, Y6
-	VPXOR Y7, Y7, Y7
-	XORQ  R8, R8
-	MOVQ  DX, R9
+// func maximizeSurplusesAVX2(results *[4]int64, prefixes *uint64, count int, rowWeights *[4]int64, parameters *[4]uint64)
+// Requires: AVX, AVX2
+TEXT ·maximizeSurplusesAVX2(SB), NOSPLIT, $0-40
+	MOVQ         prefixes+8(FP), AX
+	MOVQ         count+16(FP), CX
+	MOVQ         rowWeights+24(FP), DX
+	VMOVDQU      (DX), Y0
+	MOVQ         parameters+32(FP), DX
+	VPBROADCASTQ (DX), Y1
+	VPBROADCASTQ 8(DX), Y2
+	VPBROADCASTQ 16(DX), Y3
+	VPBROADCASTQ 24(DX), Y4
+	VPBROADCASTQ startBias<>+0(SB), Y5
+	VPBROADCASTQ startStep<>+0(SB), Y6
+	VPBROADCASTQ endBias<>+0(SB), Y7
+	VPBROADCASTQ endStep<>+0(SB), Y8
+	VPBROADCASTQ highestSurplus<>+0(SB), Y9
+	VPBROADCASTQ zeroSurplus<>+0(SB), Y10
 
-step4:
-	MOVBQZX        (BX)(R8*1), R10
-	ADDQ           R10, R10
-	VBROADCASTI128 (SI)(R10*8), Y8
-	MOVBQZX        1(BX)(R8*1), R10
-	ADDQ           R10, R10
-	VBROADCASTI128 (SI)(R10*8), Y9
-	MOVBQZX        2(BX)(R8*1), R10
-	ADDQ           R10, R10
-	VBROADCASTI128 (SI)(R10*8), Y10
-	VPSHUFB        (R9), Y8, Y11
-	VPSHUFB        32(R9), Y9, Y12
-	VPADDB         Y12, Y11, Y11
-	VPSHUFB        64(R9), Y10, Y12
-	VPADDB         Y12, Y11, Y11
-	VPADDB         Y11, Y0, Y0
-	VPSRLW         $0x04, Y11, Y11
-	VPADDB         Y11, Y1, Y1
-	VPSHUFB        1536(R9), Y8, Y11
-	VPSHUFB        1568(R9), Y9, Y12
-	VPADDB         Y12, Y11, Y11
-	VPSHUFB        1600(R9), Y10, Y12
-	VPADDB         Y12, Y11, Y11
-	VPADDB         Y11, Y2, Y2
-	VPSRLW         $0x04, Y11, Y11
-	VPADDB         Y11, Y3, Y3
-	VPSHUFB        3072(R9), Y8, Y11
-	VPSHUFB        3104(R9), Y9, Y12
-	VPADDB         Y12, Y11, Y11
-	VPSHUFB        3136(R9), Y10, Y12
-	VPADDB         Y12, Y11, Y11
-	VPADDB         Y11, Y4, Y4
-	VPSRLW         $0x04, Y11, Y11
-	VPADDB         Y11, Y5, Y5
-	VPSHUFB        4608(R9), Y8, Y8
-	VPSHUFB        4640(R9), Y9, Y9
-	VPADDB         Y9, Y8, Y8
-	VPSHUFB        4672(R9), Y10, Y9
-	VPADDB         Y9, Y8, Y8
-	VPADDB         Y8, Y6, Y6
-	VPSRLW         $0x04, Y8, Y8
-	VPADDB         Y8, Y7, Y7
-	ADDQ           $0x60, R9
-	ADDQ           $0x03, R8
-	CMPQ           R8, $0x30
-	JLT            step4
-	VPSRLW         $0x04, Y0, Y8
-	VPAND          evenHighNibbleMask<>+0(SB), Y8, Y8
-	VPSUBB         Y8, Y1, Y1
-	VPSLLW         $0x04, Y1, Y8
-	VPAND          highNibbleMask<>+0(SB), Y8, Y8
-	VPSUBB         Y8, Y0, Y0
-	VEXTRACTI128   $0x01, Y0, X8
-	VPMOVZXBW      X0, Y0
-	VPADDW         (AX), Y0, Y0
-	VMOVDQU        Y0, (AX)
-	VPMOVZXBW      X8, Y0
-	VPADDW         32(AX), Y0, Y0
-	VMOVDQU        Y0, 32(AX)
-	ADDQ           $0x40, AX
-	VEXTRACTI128   $0x01, Y1, X0
-	VPMOVZXBW      X1, Y1
-	VPADDW         (CX), Y1, Y1
-	VMOVDQU        Y1, (CX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(CX), Y0, Y0
-	VMOVDQU        Y0, 32(CX)
-	ADDQ           $0x40, CX
-	VPSRLW         $0x04, Y2, Y0
-	VPAND          evenHighNibbleMask<>+0(SB), Y0, Y0
-	VPSUBB         Y0, Y3, Y3
-	VPSLLW         $0x04, Y3, Y0
-	VPAND          highNibbleMask<>+0(SB), Y0, Y0
-	VPSUBB         Y0, Y2, Y2
-	VEXTRACTI128   $0x01, Y2, X0
-	VPMOVZXBW      X2, Y1
-	VPADDW         (AX), Y1, Y1
-	VMOVDQU        Y1, (AX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(AX), Y0, Y0
-	VMOVDQU        Y0, 32(AX)
-	ADDQ           $0x40, AX
-	VEXTRACTI128   $0x01, Y3, X0
-	VPMOVZXBW      X3, Y1
-	VPADDW         (CX), Y1, Y1
-	VMOVDQU        Y1, (CX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(CX), Y0, Y0
-	VMOVDQU        Y0, 32(CX)
-	ADDQ           $0x40, CX
-	VPSRLW         $0x04, Y4, Y0
-	VPAND          evenHighNibbleMask<>+0(SB), Y0, Y0
-	VPSUBB         Y0, Y5, Y5
-	VPSLLW         $0x04, Y5, Y0
-	VPAND          highNibbleMask<>+0(SB), Y0, Y0
-	VPSUBB         Y0, Y4, Y4
-	VEXTRACTI128   $0x01, Y4, X0
-	VPMOVZXBW      X4, Y1
-	VPADDW         (AX), Y1, Y1
-	VMOVDQU        Y1, (AX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(AX), Y0, Y0
-	VMOVDQU        Y0, 32(AX)
-	ADDQ           $0x40, AX
-	VEXTRACTI128   $0x01, Y5, X0
-	VPMOVZXBW      X5, Y1
-	VPADDW         (CX), Y1, Y1
-	VMOVDQU        Y1, (CX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(CX), Y0, Y0
-	VMOVDQU        Y0, 32(CX)
-	ADDQ           $0x40, CX
-	VPSRLW         $0x04, Y6, Y0
-	VPAND          evenHighNibbleMask<>+0(SB), Y0, Y0
-	VPSUBB         Y0, Y7, Y7
-	VPSLLW         $0x04, Y7, Y0
-	VPAND          highNibbleMask<>+0(SB), Y0, Y0
-	VPSUBB         Y0, Y6, Y6
-	VEXTRACTI128   $0x01, Y6, X0
-	VPMOVZXBW      X6, Y1
-	VPADDW         (AX), Y1, Y1
-	VMOVDQU        Y1, (AX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(AX), Y0, Y0
-	VMOVDQU        Y0, 32(AX)
-	ADDQ           $0x40, AX
-	VEXTRACTI128   $0x01, Y7, X0
-	VPMOVZXBW      X7, Y1
-	VPADDW         (CX), Y1, Y1
-	VMOVDQU        Y1, (CX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(CX), Y0, Y0
-	VMOVDQU        Y0, 32(CX)
-	ADDQ           $0x40, CX
-	ADDQ           $0x00001800, DX
-	SUBQ           $0x04, DI
-	JMP            start4
+prefix:
+	VPBROADCASTQ (AX), Y11
+	VPSRLVQ      Y3, Y11, Y12
+	VPMULUDQ     Y4, Y12, Y12
+	VPSRLQ       $0x20, Y12, Y12
+	VPMULDQ      Y1, Y12, Y12
+	VPAND        Y2, Y11, Y11
+	VPMULDQ      Y0, Y11, Y11
+	VPADDQ       Y12, Y11, Y11
+	VPSLLQ       $0x12, Y11, Y11
+	VPADDQ       Y5, Y11, Y12
+	VMINPD       Y12, Y9, Y9
+	VPADDQ       Y7, Y11, Y11
+	VPSUBQ       Y9, Y11, Y11
+	VMAXPD       Y11, Y10, Y10
+	VPSUBQ       Y6, Y5, Y5
+	VPSUBQ       Y8, Y7, Y7
+	ADDQ         $0x08, AX
+	DECQ         CX
+	JNZ          prefix
+	MOVQ         results+0(FP), AX
+	VMOVDQU      Y10, (AX)
+	VZEROUPPER
+	RET
 
-end4:
-start3:
-	CMPQ  DI, $0x03
-	JLT   end3
-	VPXOR Y0, Y0, Y0
-	VPXOR Y1, Y1, Y1
-	VPXOR Y2, Y2, Y2
-	VPXOR Y3, Y3, Y3
-	VPXOR Y4, Y4, Y4
-	VPXOR Y5, Y5, Y5
-	XORQ  R8, R8
-	MOVQ  DX, R9
+DATA startBias<>+0(SB)/8, $0x4000000000000000
+GLOBL startBias<>(SB), RODATA|NOPTR, $8
 
-step3:
-	MOVBQZX        (BX)(R8*1), R10
-	ADDQ           R10, R10
-	VBROADCASTI128 (SI)(R10*8), Y6
-	MOVBQZX        1(BX)(R8*1), R10
-	ADDQ           R10, R10
-	VBROADCASTI128 (SI)(R10*8), Y7
-	MOVBQZX        2(BX)(R8*1), R10
-	ADDQ           R10, R10
-	VBROADCASTI128 (SI)(R10*8), Y8
-	VPSHUFB        (R9), Y6, Y9
-	VPSHUFB        32(R9), Y7, Y10
-	VPADDB         Y10, Y9, Y9
-	VPSHUFB        64(R9), Y8, Y10
-	VPADDB         Y10, Y9, Y9
-	VPADDB         Y9, Y0, Y0
-	VPSRLW         $0x04, Y9, Y9
-	VPADDB         Y9, Y1, Y1
-	VPSHUFB        1536(R9), Y6, Y9
-	VPSHUFB        1568(R9), Y7, Y10
-	VPADDB         Y10, Y9, Y9
-	VPSHUFB        1600(R9), Y8, Y10
-	VPADDB         Y10, Y9, Y9
-	VPADDB         Y9, Y2, Y2
-	VPSRLW         $0x04, Y9, Y9
-	VPADDB         Y9, Y3, Y3
-	VPSHUFB        3072(R9), Y6, Y6
-	VPSHUFB        3104(R9), Y7, Y7
-	VPADDB         Y7, Y6, Y6
-	VPSHUFB        3136(R9), Y8, Y7
-	VPADDB         Y7, Y6, Y6
-	VPADDB         Y6, Y4, Y4
-	VPSRLW         $0x04, Y6, Y6
-	VPADDB         Y6, Y5, Y5
-	ADDQ           $0x60, R9
-	ADDQ           $0x03, R8
-	CMPQ           R8, $0x30
-	JLT            step3
-	VPSRLW         $0x04, Y0, Y6
-	VPAND          evenHighNibbleMask<>+0(SB), Y6, Y6
-	VPSUBB         Y6, Y1, Y1
-	VPSLLW         $0x04, Y1, Y6
-	VPAND          highNibbleMask<>+0(SB), Y6, Y6
-	VPSUBB         Y6, Y0, Y0
-	VEXTRACTI128   $0x01, Y0, X6
-	VPMOVZXBW      X0, Y0
-	VPADDW         (AX), Y0, Y0
-	VMOVDQU        Y0, (AX)
-	VPMOVZXBW      X6, Y0
-	VPADDW         32(AX), Y0, Y0
-	VMOVDQU        Y0, 32(AX)
-	ADDQ           $0x40, AX
-	VEXTRACTI128   $0x01, Y1, X0
-	VPMOVZXBW      X1, Y1
-	VPADDW         (CX), Y1, Y1
-	VMOVDQU        Y1, (CX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(CX), Y0, Y0
-	VMOVDQU        Y0, 32(CX)
-	ADDQ           $0x40, CX
-	VPSRLW         $0x04, Y2, Y0
-	VPAND          evenHighNibbleMask<>+0(SB), Y0, Y0
-	VPSUBB         Y0, Y3, Y3
-	VPSLLW         $0x04, Y3, Y0
-	VPAND          highNibbleMask<>+0(SB), Y0, Y0
-	VPSUBB         Y0, Y2, Y2
-	VEXTRACTI128   $0x01, Y2, X0
-	VPMOVZXBW      X2, Y1
-	VPADDW         (AX), Y1, Y1
-	VMOVDQU        Y1, (AX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(AX), Y0, Y0
-	VMOVDQU        Y0, 32(AX)
-	ADDQ           $0x40, AX
-	VEXTRACTI128   $0x01, Y3, X0
-	VPMOVZXBW      X3, Y1
-	VPADDW         (CX), Y1, Y1
-	VMOVDQU        Y1, (CX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(CX), Y0, Y0
-	VMOVDQU        Y0, 32(CX)
-	ADDQ           $0x40, CX
-	VPSRLW         $0x04, Y4, Y0
-	VPAND          evenHighNibbleMask<>+0(SB), Y0, Y0
-	VPSUBB         Y0, Y5, Y5
-	VPSLLW         $0x04, Y5, Y0
-	VPAND          highNibbleMask<>+0(SB), Y0, Y0
-	VPSUBB         Y0, Y4, Y4
-	VEXTRACTI128   $0x01, Y4, X0
-	VPMOVZXBW      X4, Y1
-	VPADDW         (AX), Y1, Y1
-	VMOVDQU        Y1, (AX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(AX), Y0, Y0
-	VMOVDQU        Y0, 32(AX)
-	ADDQ           $0x40, AX
-	VEXTRACTI128   $0x01, Y5, X0
-	VPMOVZXBW      X5, Y1
-	VPADDW         (CX), Y1, Y1
-	VMOVDQU        Y1, (CX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(CX), Y0, Y0
-	VMOVDQU        Y0, 32(CX)
-	ADDQ           $0x40, CX
-	ADDQ           $0x00001200, DX
-	SUBQ           $0x03, DI
-	JMP            start3
+DATA startStep<>+0(SB)/8, $0x0000000000000001
+GLOBL startStep<>(SB), RODATA|NOPTR, $8
 
-end3:
-start2:
-	CMPQ  DI, $0x02
-	JLT   end2
-	VPXOR Y0, Y0, Y0
-	VPXOR Y1, Y1, Y1
-	VPXOR Y2, Y2, Y2
-	VPXOR Y3, Y3, Y3
-	XORQ  R8, R8
-	MOVQ  DX, R9
+DATA endBias<>+0(SB)/8, $0x800000000003fe00
+GLOBL endBias<>(SB), RODATA|NOPTR, $8
 
-step2:
-	MOVBQZX        (BX)(R8*1), R10
-	ADDQ           R10, R10
-	VBROADCASTI128 (SI)(R10*8), Y4
-	MOVBQZX        1(BX)(R8*1), R10
-	ADDQ           R10, R10
-	VBROADCASTI128 (SI)(R10*8), Y5
-	MOVBQZX        2(BX)(R8*1), R10
-	ADDQ           R10, R10
-	VBROADCASTI128 (SI)(R10*8), Y6
-	VPSHUFB        (R9), Y4, Y7
-	VPSHUFB        32(R9), Y5, Y8
-	VPADDB         Y8, Y7, Y7
-	VPSHUFB        64(R9), Y6, Y8
-	VPADDB         Y8, Y7, Y7
-	VPADDB         Y7, Y0, Y0
-	VPSRLW         $0x04, Y7, Y7
-	VPADDB         Y7, Y1, Y1
-	VPSHUFB        1536(R9), Y4, Y4
-	VPSHUFB        1568(R9), Y5, Y5
-	VPADDB         Y5, Y4, Y4
-	VPSHUFB        1600(R9), Y6, Y5
-	VPADDB         Y5, Y4, Y4
-	VPADDB         Y4, Y2, Y2
-	VPSRLW         $0x04, Y4, Y4
-	VPADDB         Y4, Y3, Y3
-	ADDQ           $0x60, R9
-	ADDQ           $0x03, R8
-	CMPQ           R8, $0x30
-	JLT            step2
-	VPSRLW         $0x04, Y0, Y4
-	VPAND          evenHighNibbleMask<>+0(SB), Y4, Y4
-	VPSUBB         Y4, Y1, Y1
-	VPSLLW         $0x04, Y1, Y4
-	VPAND          highNibbleMask<>+0(SB), Y4, Y4
-	VPSUBB         Y4, Y0, Y0
-	VEXTRACTI128   $0x01, Y0, X4
-	VPMOVZXBW      X0, Y0
-	VPADDW         (AX), Y0, Y0
-	VMOVDQU        Y0, (AX)
-	VPMOVZXBW      X4, Y0
-	VPADDW         32(AX), Y0, Y0
-	VMOVDQU        Y0, 32(AX)
-	ADDQ           $0x40, AX
-	VEXTRACTI128   $0x01, Y1, X0
-	VPMOVZXBW      X1, Y1
-	VPADDW         (CX), Y1, Y1
-	VMOVDQU        Y1, (CX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(CX), Y0, Y0
-	VMOVDQU        Y0, 32(CX)
-	ADDQ           $0x40, CX
-	VPSRLW         $0x04, Y2, Y0
-	VPAND          evenHighNibbleMask<>+0(SB), Y0, Y0
-	VPSUBB         Y0, Y3, Y3
-	VPSLLW         $0x04, Y3, Y0
-	VPAND          highNibbleMask<>+0(SB), Y0, Y0
-	VPSUBB         Y0, Y2, Y2
-	VEXTRACTI128   $0x01, Y2, X0
-	VPMOVZXBW      X2, Y1
-	VPADDW         (AX), Y1, Y1
-	VMOVDQU        Y1, (AX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(AX), Y0, Y0
-	VMOVDQU        Y0, 32(AX)
-	ADDQ           $0x40, AX
-	VEXTRACTI128   $0x01, Y3, X0
-	VPMOVZXBW      X3, Y1
-	VPADDW         (CX), Y1, Y1
-	VMOVDQU        Y1, (CX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(CX), Y0, Y0
-	VMOVDQU        Y0, 32(CX)
-	ADDQ           $0x40, CX
-	ADDQ           $0x00000c00, DX
-	SUBQ           $0x02, DI
-	JMP            start2
+DATA endStep<>+0(SB)/8, $0x0000000000000200
+GLOBL endStep<>(SB), RODATA|NOPTR, $8
 
-end2:
-start1:
-	CMPQ  DI, $0x01
-	JLT   end1
-	VPXOR Y0, Y0, Y0
-	VPXOR Y1, Y1, Y1
-	XORQ  R8, R8
-	MOVQ  DX, R9
+DATA highestSurplus<>+0(SB)/8, $0x6000000000000000
+GLOBL highestSurplus<>(SB), RODATA|NOPTR, $8
 
-step1:
-	MOVBQZX        (BX)(R8*1), R10
-	ADDQ           R10, R10
-	VBROADCASTI128 (SI)(R10*8), Y2
-	MOVBQZX        1(BX)(R8*1), R10
-	ADDQ           R10, R10
-	VBROADCASTI128 (SI)(R10*8), Y3
-	MOVBQZX        2(BX)(R8*1), R10
-	ADDQ           R10, R10
-	VBROADCASTI128 (SI)(R10*8), Y4
-	VPSHUFB        (R9), Y2, Y2
-	VPSHUFB        32(R9), Y3, Y3
-	VPADDB         Y3, Y2, Y2
-	VPSHUFB        64(R9), Y4, Y3
-	VPADDB         Y3, Y2, Y2
-	VPADDB         Y2, Y0, Y0
-	VPSRLW         $0x04, Y2, Y2
-	VPADDB         Y2, Y1, Y1
-	ADDQ           $0x60, R9
-	ADDQ           $0x03, R8
-	CMPQ           R8, $0x30
-	JLT            step1
-	VPSRLW         $0x04, Y0, Y2
-	VPAND          evenHighNibbleMask<>+0(SB), Y2, Y2
-	VPSUBB         Y2, Y1, Y1
-	VPSLLW         $0x04, Y1, Y2
-	VPAND          highNibbleMask<>+0(SB), Y2, Y2
-	VPSUBB         Y2, Y0, Y0
-	VEXTRACTI128   $0x01, Y0, X2
-	VPMOVZXBW      X0, Y0
-	VPADDW         (AX), Y0, Y0
-	VMOVDQU        Y0, (AX)
-	VPMOVZXBW      X2, Y0
-	VPADDW         32(AX), Y0, Y0
-	VMOVDQU        Y0, 32(AX)
-	ADDQ           $0x40, AX
-	VEXTRACTI128   $0x01, Y1, X0
-	VPMOVZXBW      X1, Y1
-	VPADDW         (CX), Y1, Y1
-	VMOVDQU        Y1, (CX)
-	VPMOVZXBW      X0, Y0
-	VPADDW         32(CX), Y0, Y0
-	VMOVDQU        Y0, 32(CX)
-	ADDQ           $0x40, CX
-	ADDQ           $0x00000600, DX
-	SUBQ           $0x01, DI
-	JMP            start1
+DATA zeroSurplus<>+0(SB)/8, $0x4000000000000000
+GLOBL zeroSurplus<>(SB), RODATA|NOPTR, $8
 
-end1:
+// func listRowsAVX2(rows *uint32, set *uint64, wordCount int, offsets *[256][8]byte) int
+// Requires: AVX, AVX2, POPCNT
+TEXT ·listRowsAVX2(SB), NOSPLIT, $0-40
+	MOVQ    rows+0(FP), AX
+	MOVQ    set+8(FP), CX
+	MOVQ    offsets+24(FP), DX
+	VPXOR   Y0, Y0, Y0
+	VMOVDQU byteRowCount<>+0(SB), Y1
+	XORQ    BX, BX
+	MOVQ    wordCount+16(FP), DI
+	XORQ    SI, SI
+
+word:
+	MOVBQZX   (CX)(SI*8), R8
+	VPMOVZXBD (DX)(R8*8), Y2
+	VPADDD    Y0, Y2, Y2
+	VMOVDQU   Y2, (AX)(BX*4)
+	POPCNTQ   R8, R8
+	ADDQ      R8, BX
+	VPADDD    Y1, Y0, Y0
+	MOVBQZX   1(CX)(SI*8), R8
+	VPMOVZXBD (DX)(R8*8), Y2
+	VPADDD    Y0, Y2, Y2
+	VMOVDQU   Y2, (AX)(BX*4)
+	POPCNTQ   R8, R8
+	ADDQ      R8, BX
+	VPADDD    Y1, Y0, Y0
+	MOVBQZX   2(CX)(SI*8), R8
+	VPMOVZXBD (DX)(R8*8), Y2
+	VPADDD    Y0, Y2, Y2
+	VMOVDQU   Y2, (AX)(BX*4)
+	POPCNTQ   R8, R8
+	ADDQ      R8, BX
+	VPADDD    Y1, Y0, Y0
+	MOVBQZX   3(CX)(SI*8), R8
+	VPMOVZXBD (DX)(R8*8), Y2
+	VPADDD    Y0, Y2, Y2
+	VMOVDQU   Y2, (AX)(BX*4)
+	POPCNTQ   R8, R8
+	ADDQ      R8, BX
+	VPADDD    Y1, Y0, Y0
+	MOVBQZX   4(CX)(SI*8), R8
+	VPMOVZXBD (DX)(R8*8), Y2
+	VPADDD    Y0, Y2, Y2
+	VMOVDQU   Y2, (AX)(BX*4)
+	POPCNTQ   R8, R8
+	ADDQ      R8, BX
+	VPADDD    Y1, Y0, Y0
+	MOVBQZX   5(CX)(SI*8), R8
+	VPMOVZXBD (DX)(R8*8), Y2
+	VPADDD    Y0, Y2, Y2
+	VMOVDQU   Y2, (AX)(BX*4)
+	POPCNTQ   R8, R8
+	ADDQ      R8, BX
+	VPADDD    Y1, Y0, Y0
+	MOVBQZX   6(CX)(SI*8), R8
+	VPMOVZXBD (DX)(R8*8), Y2
+	VPADDD    Y0, Y2, Y2
+	VMOVDQU   Y2, (AX)(BX*4)
+	POPCNTQ   R8, R8
+	ADDQ      R8, BX
+	VPADDD    Y1, Y0, Y0
+	MOVBQZX   7(CX)(SI*8), R8
+	VPMOVZXBD (DX)(R8*8), Y2
+	VPADDD    Y0, Y2, Y2
+	VMOVDQU   Y2, (AX)(BX*4)
+	POPCNTQ   R8, R8
+	ADDQ      R8, BX
+	VPADDD    Y1, Y0, Y0
+	INCQ      SI
+	CMPQ      SI, DI
+	JLT       word
+	MOVQ      BX, ret+32(FP)
+	VZEROUPPER
+	RET
+
+DATA byteRowCount<>+0(SB)/32, $"\b\x00\x00\x00\b\x00\x00\x00\b\x00\x00\x00\b\x00\x00\x00\b\x00\x00\x00\b\x00\x00\x00\b\x00\x00\x00\b\x00\x00\x00"
+GLOBL byteRowCount<>(SB), RODATA|NOPTR, $32
+
+// func partitionIntervalsAVX2(sets *uint64, codes *byte, lastCodes *byte, boundCount int, wordCount int)
+// Requires: AVX, AVX2, MMX+
+TEXT ·partitionIntervalsAVX2(SB), NOSPLIT, $0-40
+	MOVQ    sets+0(FP), AX
+	MOVQ    codes+8(FP), CX
+	MOVQ    lastCodes+16(FP), DX
+	MOVQ    boundCount+24(FP), BX
+	MOVQ    wordCount+32(FP), SI
+	VMOVDQU signBits<>+0(SB), Y0
+	LEAQ    1(BX), DI
+	IMULQ   SI, DI
+	SHLQ    $0x03, DI
+	MOVQ    wordCount+32(FP), R8
+
+block:
+	PREFETCHT0 (AX)(DI*1)
+	VPXOR      (CX), Y0, Y1
+	VPXOR      32(CX), Y0, Y2
+	VPXOR      64(CX), Y0, Y3
+	VPXOR      96(CX), Y0, Y4
+	VPXOR      128(CX), Y0, Y5
+	VPXOR      160(CX), Y0, Y6
+	VPXOR      192(CX), Y0, Y7
+	VPXOR      224(CX), Y0, Y8
+	ADDQ       $0x00000100, CX
+	LEAQ       (AX)(SI*8), R9
+	XORQ       R10, R10
+
+bound0:
+	PREFETCHT0   (R9)(DI*1)
+	VPBROADCASTB (DX)(R10*1), Y9
+	VPXOR        Y0, Y9, Y9
+	VPCMPGTB     Y9, Y1, Y10
+	VPMOVMSKB    Y10, R11
+	MOVL         R11, (R9)
+	VPCMPGTB     Y9, Y2, Y10
+	VPMOVMSKB    Y10, R11
+	MOVL         R11, 4(R9)
+	VPCMPGTB     Y9, Y3, Y10
+	VPMOVMSKB    Y10, R11
+	MOVL         R11, 8(R9)
+	VPCMPGTB     Y9, Y4, Y10
+	VPMOVMSKB    Y10, R11
+	MOVL         R11, 12(R9)
+	VPCMPGTB     Y9, Y5, Y10
+	VPMOVMSKB    Y10, R11
+	MOVL         R11, 16(R9)
+	VPCMPGTB     Y9, Y6, Y10
+	VPMOVMSKB    Y10, R11
+	MOVL         R11, 20(R9)
+	VPCMPGTB     Y9, Y7, Y10
+	VPMOVMSKB    Y10, R11
+	MOVL         R11, 24(R9)
+	VPCMPGTB     Y9, Y8, Y9
+	VPMOVMSKB    Y9, R11
+	MOVL         R11, 28(R9)
+	LEAQ         (R9)(SI*8), R9
+	INCQ         R10
+	CMPQ         R10, BX
+	JLT          bound0
+	VPXOR        (CX), Y0, Y1
+	VPXOR        32(CX), Y0, Y2
+	VPXOR        64(CX), Y0, Y3
+	VPXOR        96(CX), Y0, Y4
+	VPXOR        128(CX), Y0, Y5
+	VPXOR        160(CX), Y0, Y6
+	VPXOR        192(CX), Y0, Y7
+	VPXOR        224(CX), Y0, Y8
+	ADDQ         $0x00000100, CX
+	LEAQ         32(AX)(SI*8), R9
+	XORQ         R10, R10
+
+bound1:
+	VPBROADCASTB (DX)(R10*1), Y9
+	VPXOR        Y0, Y9, Y9
+	VPCMPGTB     Y9, Y1, Y10
+	VPMOVMSKB    Y10, R11
+	MOVL         R11, (R9)
+	VPCMPGTB     Y9, Y2, Y10
+	VPMOVMSKB    Y10, R11
+	MOVL         R11, 4(R9)
+	VPCMPGTB     Y9, Y3, Y10
+	VPMOVMSKB    Y10, R11
+	MOVL         R11, 8(R9)
+	VPCMPGTB     Y9, Y4, Y10
+	VPMOVMSKB    Y10, R11
+	MOVL         R11, 12(R9)
+	VPCMPGTB     Y9, Y5, Y10
+	VPMOVMSKB    Y10, R11
+	MOVL         R11, 16(R9)
+	VPCMPGTB     Y9, Y6, Y10
+	VPMOVMSKB    Y10, R11
+	MOVL         R11, 20(R9)
+	VPCMPGTB     Y9, Y7, Y10
+	VPMOVMSKB    Y10, R11
+	MOVL         R11, 24(R9)
+	VPCMPGTB     Y9, Y8, Y9
+	VPMOVMSKB    Y9, R11
+	MOVL         R11, 28(R9)
+	LEAQ         (R9)(SI*8), R9
+	INCQ         R10
+	CMPQ         R10, BX
+	JLT          bound1
+	ADDQ         $0x40, AX
+	SUBQ         $0x08, R8
+	JGT          block
+	MOVQ         sets+0(FP), AX
+	MOVQ         SI, R8
+
+vector:
+	VPXOR    Y0, Y0, Y0
+	VPCMPEQB Y0, Y0, Y0
+	LEAQ     (AX), CX
+	XORQ     DX, DX
+
+set:
+	VMOVDQU (CX)(SI*8), Y1
+	VPXOR   Y1, Y0, Y0
+	VMOVDQU Y0, (CX)
+	VMOVDQA Y1, Y0
+	LEAQ    (CX)(SI*8), CX
+	INCQ    DX
+	CMPQ    DX, BX
+	JLT     set
+	ADDQ    $0x20, AX
+	SUBQ    $0x04, R8
+	JGT     vector
+	VZEROUPPER
+	RET
+
+DATA signBits<>+0(SB)/32, $"\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80"
+GLOBL signBits<>(SB), RODATA|NOPTR, $32
+
+// func interleaveAdjacentAVX2(interleaved *byte, columns *[8]*byte, rowCount int)
+// Requires: AVX, AVX2, MMX+
+TEXT ·interleaveAdjacentAVX2(SB), NOSPLIT, $0-24
+	MOVQ interleaved+0(FP), AX
+	MOVQ rowCount+16(FP), CX
+	MOVQ columns+8(FP), DX
+	MOVQ (DX), BX
+	MOVQ 8(DX), SI
+	MOVQ 16(DX), DI
+	MOVQ 24(DX), R8
+	MOVQ 32(DX), R9
+	MOVQ 40(DX), R10
+	MOVQ 48(DX), R11
+	MOVQ 56(DX), R12
+	XORQ DX, DX
+
+tile:
+	VMOVDQU    (BX)(DX*1), Y0
+	PREFETCHT0 512(BX)(DX*1)
+	PREFETCHT0 2048(AX)(DX*8)
+	VMOVDQU    (SI)(DX*1), Y1
+	PREFETCHT0 512(SI)(DX*1)
+	VMOVDQU    (DI)(DX*1), Y2
+	PREFETCHT0 512(DI)(DX*1)
+	PREFETCHT0 2112(AX)(DX*8)
+	VMOVDQU    (R8)(DX*1), Y3
+	PREFETCHT0 512(R8)(DX*1)
+	VMOVDQU    (R9)(DX*1), Y4
+	PREFETCHT0 512(R9)(DX*1)
+	PREFETCHT0 2176(AX)(DX*8)
+	VMOVDQU    (R10)(DX*1), Y5
+	PREFETCHT0 512(R10)(DX*1)
+	VMOVDQU    (R11)(DX*1), Y6
+	PREFETCHT0 512(R11)(DX*1)
+	PREFETCHT0 2240(AX)(DX*8)
+	VMOVDQU    (R12)(DX*1), Y7
+	PREFETCHT0 512(R12)(DX*1)
+	VPUNPCKLBW Y1, Y0, Y8
+	VPUNPCKHBW Y1, Y0, Y0
+	VPUNPCKLBW Y3, Y2, Y1
+	VPUNPCKHBW Y3, Y2, Y2
+	VPUNPCKLBW Y5, Y4, Y3
+	VPUNPCKHBW Y5, Y4, Y4
+	VPUNPCKLBW Y7, Y6, Y5
+	VPUNPCKHBW Y7, Y6, Y6
+	VPUNPCKLWD Y1, Y8, Y7
+	VPUNPCKHWD Y1, Y8, Y1
+	VPUNPCKLWD Y5, Y3, Y8
+	VPUNPCKHWD Y5, Y3, Y3
+	VPUNPCKLWD Y2, Y0, Y5
+	VPUNPCKHWD Y2, Y0, Y0
+	VPUNPCKLWD Y6, Y4, Y2
+	VPUNPCKHWD Y6, Y4, Y4
+	VPUNPCKLDQ Y8, Y7, Y6
+	VPUNPCKHDQ Y8, Y7, Y7
+	VPUNPCKLDQ Y3, Y1, Y8
+	VPUNPCKHDQ Y3, Y1, Y1
+	VPUNPCKLDQ Y2, Y5, Y3
+	VPUNPCKHDQ Y2, Y5, Y2
+	VPUNPCKLDQ Y4, Y0, Y5
+	VPUNPCKHDQ Y4, Y0, Y0
+	VPERM2I128 $0x20, Y7, Y6, Y4
+	VMOVDQU    Y4, (AX)(DX*8)
+	VPERM2I128 $0x31, Y7, Y6, Y4
+	VMOVDQU    Y4, 128(AX)(DX*8)
+	VPERM2I128 $0x20, Y1, Y8, Y4
+	VMOVDQU    Y4, 32(AX)(DX*8)
+	VPERM2I128 $0x31, Y1, Y8, Y1
+	VMOVDQU    Y1, 160(AX)(DX*8)
+	VPERM2I128 $0x20, Y2, Y3, Y1
+	VMOVDQU    Y1, 64(AX)(DX*8)
+	VPERM2I128 $0x31, Y2, Y3, Y1
+	VMOVDQU    Y1, 192(AX)(DX*8)
+	VPERM2I128 $0x20, Y0, Y5, Y1
+	VMOVDQU    Y1, 96(AX)(DX*8)
+	VPERM2I128 $0x31, Y0, Y5, Y0
+	VMOVDQU    Y0, 224(AX)(DX*8)
+	ADDQ       $0x20, DX
+	CMPQ       DX, CX
+	JLT        tile
+	VZEROUPPER
+	RET
+
+DATA transpositionMask0<>+0(SB)/32, $"UUUUUUUUUUUUUUUUUUUUUUUUUUUUUUUU"
+GLOBL transpositionMask0<>(SB), RODATA|NOPTR, $32
+
+DATA transpositionMask1<>+0(SB)/32, $"33333333333333333333333333333333"
+GLOBL transpositionMask1<>(SB), RODATA|NOPTR, $32
+
+DATA transpositionMask2<>+0(SB)/32, $"\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f"
+GLOBL transpositionMask2<>(SB), RODATA|NOPTR, $32
+
+// func transposeBitsAVX2(blocks *byte, blockCount int)
+// Requires: AVX, AVX2
+TEXT ·transposeBitsAVX2(SB), NOSPLIT, $0-16
+	MOVQ blocks+0(FP), AX
+	MOVQ blockCount+8(FP), CX
+
+block:
+	VMOVDQU (AX), Y0
+	VMOVDQU 32(AX), Y1
+	VMOVDQU 64(AX), Y2
+	VMOVDQU 96(AX), Y3
+	VMOVDQU 128(AX), Y4
+	VMOVDQU 160(AX), Y5
+	VMOVDQU 192(AX), Y6
+	VMOVDQU 224(AX), Y7
+	VMOVDQU transpositionMask0<>+0(SB), Y8
+	VPSRLW  $0x01, Y0, Y9
+	VPXOR   Y1, Y9, Y9
+	VPAND   Y8, Y9, Y9
+	VPXOR   Y9, Y1, Y1
+	VPSLLW  $0x01, Y9, Y9
+	VPXOR   Y9, Y0, Y0
+	VPSRLW  $0x01, Y2, Y9
+	VPXOR   Y3, Y9, Y9
+	VPAND   Y8, Y9, Y9
+	VPXOR   Y9, Y3, Y3
+	VPSLLW  $0x01, Y9, Y9
+	VPXOR   Y9, Y2, Y2
+	VPSRLW  $0x01, Y4, Y9
+	VPXOR   Y5, Y9, Y9
+	VPAND   Y8, Y9, Y9
+	VPXOR   Y9, Y5, Y5
+	VPSLLW  $0x01, Y9, Y9
+	VPXOR   Y9, Y4, Y4
+	VPSRLW  $0x01, Y6, Y9
+	VPXOR   Y7, Y9, Y9
+	VPAND   Y8, Y9, Y9
+	VPXOR   Y9, Y7, Y7
+	VPSLLW  $0x01, Y9, Y9
+	VPXOR   Y9, Y6, Y6
+	VMOVDQU transpositionMask1<>+0(SB), Y8
+	VPSRLW  $0x02, Y0, Y9
+	VPXOR   Y2, Y9, Y9
+	VPAND   Y8, Y9, Y9
+	VPXOR   Y9, Y2, Y2
+	VPSLLW  $0x02, Y9, Y9
+	VPXOR   Y9, Y0, Y0
+	VPSRLW  $0x02, Y1, Y9
+	VPXOR   Y3, Y9, Y9
+	VPAND   Y8, Y9, Y9
+	VPXOR   Y9, Y3, Y3
+	VPSLLW  $0x02, Y9, Y9
+	VPXOR   Y9, Y1, Y1
+	VPSRLW  $0x02, Y4, Y9
+	VPXOR   Y6, Y9, Y9
+	VPAND   Y8, Y9, Y9
+	VPXOR   Y9, Y6, Y6
+	VPSLLW  $0x02, Y9, Y9
+	VPXOR   Y9, Y4, Y4
+	VPSRLW  $0x02, Y5, Y9
+	VPXOR   Y7, Y9, Y9
+	VPAND   Y8, Y9, Y9
+	VPXOR   Y9, Y7, Y7
+	VPSLLW  $0x02, Y9, Y9
+	VPXOR   Y9, Y5, Y5
+	VMOVDQU transpositionMask2<>+0(SB), Y8
+	VPSRLW  $0x04, Y0, Y9
+	VPXOR   Y4, Y9, Y9
+	VPAND   Y8, Y9, Y9
+	VPXOR   Y9, Y4, Y4
+	VPSLLW  $0x04, Y9, Y9
+	VPXOR   Y9, Y0, Y0
+	VPSRLW  $0x04, Y1, Y9
+	VPXOR   Y5, Y9, Y9
+	VPAND   Y8, Y9, Y9
+	VPXOR   Y9, Y5, Y5
+	VPSLLW  $0x04, Y9, Y9
+	VPXOR   Y9, Y1, Y1
+	VPSRLW  $0x04, Y2, Y9
+	VPXOR   Y6, Y9, Y9
+	VPAND   Y8, Y9, Y9
+	VPXOR   Y9, Y6, Y6
+	VPSLLW  $0x04, Y9, Y9
+	VPXOR   Y9, Y2, Y2
+	VPSRLW  $0x04, Y3, Y9
+	VPXOR   Y7, Y9, Y9
+	VPAND   Y8, Y9, Y9
+	VPXOR   Y9, Y7, Y7
+	VPSLLW  $0x04, Y9, Y9
+	VPXOR   Y9, Y3, Y3
+	VMOVDQU Y0, (AX)
+	VMOVDQU Y1, 32(AX)
+	VMOVDQU Y2, 64(AX)
+	VMOVDQU Y3, 96(AX)
+	VMOVDQU Y4, 128(AX)
+	VMOVDQU Y5, 160(AX)
+	VMOVDQU Y6, 192(AX)
+	VMOVDQU Y7, 224(AX)
+	ADDQ    $0x00000100, AX
+	DECQ    CX
+	JNZ     block
+	VZEROUPPER
+	RET
+
+// func sumRowsAVX2(counts *[256]uint16, panel *byte, rows *uint32, groupCount int)
+// Requires: AVX, AVX2, CMOV
+TEXT ·sumRowsAVX2(SB), NOSPLIT, $0-32
+	MOVQ panel+8(FP), AX
+	MOVQ rows+16(FP), CX
+	MOVQ groupCount+24(FP), DX
+
+chunk:
+	VPXOR   Y0, Y0, Y0
+	VPXOR   Y1, Y1, Y1
+	VPXOR   Y2, Y2, Y2
+	VPXOR   Y3, Y3, Y3
+	VPXOR   Y4, Y4, Y4
+	VPXOR   Y5, Y5, Y5
+	VPXOR   Y6, Y6, Y6
+	VPXOR   Y7, Y7, Y7
+	MOVQ    $0x0000000f, BX
+	CMPQ    DX, BX
+	CMOVQLT DX, BX
+	SUBQ    BX, DX
+
+group:
+	MOVL         (CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y8
+	MOVL         4(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y9
+	VPXOR        Y8, Y9, Y10
+	VPAND        Y8, Y9, Y8
+	VPAND        Y10, Y0, Y9
+	VPXOR        Y10, Y0, Y0
+	VPOR         Y8, Y9, Y8
+	MOVL         8(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y9
+	MOVL         12(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y10
+	VPXOR        Y9, Y10, Y11
+	VPAND        Y9, Y10, Y9
+	VPAND        Y11, Y0, Y10
+	VPXOR        Y11, Y0, Y0
+	VPOR         Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y10
+	VPAND        Y8, Y9, Y8
+	VPAND        Y10, Y1, Y9
+	VPXOR        Y10, Y1, Y1
+	VPOR         Y8, Y9, Y8
+	MOVL         16(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y9
+	MOVL         20(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y10
+	VPXOR        Y9, Y10, Y11
+	VPAND        Y9, Y10, Y9
+	VPAND        Y11, Y0, Y10
+	VPXOR        Y11, Y0, Y0
+	VPOR         Y9, Y10, Y9
+	MOVL         24(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y10
+	MOVL         28(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y11
+	VPXOR        Y10, Y11, Y12
+	VPAND        Y10, Y11, Y10
+	VPAND        Y12, Y0, Y11
+	VPXOR        Y12, Y0, Y0
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y11
+	VPAND        Y9, Y10, Y9
+	VPAND        Y11, Y1, Y10
+	VPXOR        Y11, Y1, Y1
+	VPOR         Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y10
+	VPAND        Y8, Y9, Y8
+	VPAND        Y10, Y2, Y9
+	VPXOR        Y10, Y2, Y2
+	VPOR         Y8, Y9, Y8
+	MOVL         32(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y9
+	MOVL         36(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y10
+	VPXOR        Y9, Y10, Y11
+	VPAND        Y9, Y10, Y9
+	VPAND        Y11, Y0, Y10
+	VPXOR        Y11, Y0, Y0
+	VPOR         Y9, Y10, Y9
+	MOVL         40(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y10
+	MOVL         44(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y11
+	VPXOR        Y10, Y11, Y12
+	VPAND        Y10, Y11, Y10
+	VPAND        Y12, Y0, Y11
+	VPXOR        Y12, Y0, Y0
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y11
+	VPAND        Y9, Y10, Y9
+	VPAND        Y11, Y1, Y10
+	VPXOR        Y11, Y1, Y1
+	VPOR         Y9, Y10, Y9
+	MOVL         48(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y10
+	MOVL         52(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y11
+	VPXOR        Y10, Y11, Y12
+	VPAND        Y10, Y11, Y10
+	VPAND        Y12, Y0, Y11
+	VPXOR        Y12, Y0, Y0
+	VPOR         Y10, Y11, Y10
+	MOVL         56(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y11
+	MOVL         60(CX), SI
+	SHLQ         $0x05, SI
+	VMOVDQU      (AX)(SI*1), Y12
+	VPXOR        Y11, Y12, Y13
+	VPAND        Y11, Y12, Y11
+	VPAND        Y13, Y0, Y12
+	VPXOR        Y13, Y0, Y0
+	VPOR         Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y12
+	VPAND        Y10, Y11, Y10
+	VPAND        Y12, Y1, Y11
+	VPXOR        Y12, Y1, Y1
+	VPOR         Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y11
+	VPAND        Y9, Y10, Y9
+	VPAND        Y11, Y2, Y10
+	VPXOR        Y11, Y2, Y2
+	VPOR         Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y10
+	VPAND        Y8, Y9, Y8
+	VPAND        Y10, Y3, Y9
+	VPXOR        Y10, Y3, Y3
+	VPOR         Y8, Y9, Y8
+	VPAND        Y8, Y4, Y9
+	VPXOR        Y8, Y4, Y4
+	VPAND        Y9, Y5, Y8
+	VPXOR        Y9, Y5, Y5
+	VPAND        Y8, Y6, Y9
+	VPXOR        Y8, Y6, Y6
+	VPAND        Y9, Y7, Y8
+	VPXOR        Y9, Y7, Y7
+	ADDQ         $0x40, CX
+	DECQ         BX
+	JNZ          group
+	VMOVDQU      transpositionMask0<>+0(SB), Y8
+	VPSRLW       $0x01, Y0, Y9
+	VPXOR        Y1, Y9, Y9
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y9, Y1, Y1
+	VPSLLW       $0x01, Y9, Y9
+	VPXOR        Y9, Y0, Y0
+	VPSRLW       $0x01, Y2, Y9
+	VPXOR        Y3, Y9, Y9
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y9, Y3, Y3
+	VPSLLW       $0x01, Y9, Y9
+	VPXOR        Y9, Y2, Y2
+	VPSRLW       $0x01, Y4, Y9
+	VPXOR        Y5, Y9, Y9
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y9, Y5, Y5
+	VPSLLW       $0x01, Y9, Y9
+	VPXOR        Y9, Y4, Y4
+	VPSRLW       $0x01, Y6, Y9
+	VPXOR        Y7, Y9, Y9
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y9, Y7, Y7
+	VPSLLW       $0x01, Y9, Y9
+	VPXOR        Y9, Y6, Y6
+	VMOVDQU      transpositionMask1<>+0(SB), Y8
+	VPSRLW       $0x02, Y0, Y9
+	VPXOR        Y2, Y9, Y9
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y9, Y2, Y2
+	VPSLLW       $0x02, Y9, Y9
+	VPXOR        Y9, Y0, Y0
+	VPSRLW       $0x02, Y1, Y9
+	VPXOR        Y3, Y9, Y9
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y9, Y3, Y3
+	VPSLLW       $0x02, Y9, Y9
+	VPXOR        Y9, Y1, Y1
+	VPSRLW       $0x02, Y4, Y9
+	VPXOR        Y6, Y9, Y9
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y9, Y6, Y6
+	VPSLLW       $0x02, Y9, Y9
+	VPXOR        Y9, Y4, Y4
+	VPSRLW       $0x02, Y5, Y9
+	VPXOR        Y7, Y9, Y9
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y9, Y7, Y7
+	VPSLLW       $0x02, Y9, Y9
+	VPXOR        Y9, Y5, Y5
+	VMOVDQU      transpositionMask2<>+0(SB), Y8
+	VPSRLW       $0x04, Y0, Y9
+	VPXOR        Y4, Y9, Y9
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y9, Y4, Y4
+	VPSLLW       $0x04, Y9, Y9
+	VPXOR        Y9, Y0, Y0
+	VPSRLW       $0x04, Y1, Y9
+	VPXOR        Y5, Y9, Y9
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y9, Y5, Y5
+	VPSLLW       $0x04, Y9, Y9
+	VPXOR        Y9, Y1, Y1
+	VPSRLW       $0x04, Y2, Y9
+	VPXOR        Y6, Y9, Y9
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y9, Y6, Y6
+	VPSLLW       $0x04, Y9, Y9
+	VPXOR        Y9, Y2, Y2
+	VPSRLW       $0x04, Y3, Y9
+	VPXOR        Y7, Y9, Y9
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y9, Y7, Y7
+	VPSLLW       $0x04, Y9, Y9
+	VPXOR        Y9, Y3, Y3
+	MOVQ         counts+0(FP), BX
+	VEXTRACTI128 $0x01, Y0, X8
+	VPMOVZXBW    X0, Y0
+	VPADDW       (BX), Y0, Y0
+	VMOVDQU      Y0, (BX)
+	VPMOVZXBW    X8, Y0
+	VPADDW       32(BX), Y0, Y0
+	VMOVDQU      Y0, 32(BX)
+	ADDQ         $0x40, BX
+	VEXTRACTI128 $0x01, Y1, X0
+	VPMOVZXBW    X1, Y1
+	VPADDW       (BX), Y1, Y1
+	VMOVDQU      Y1, (BX)
+	VPMOVZXBW    X0, Y0
+	VPADDW       32(BX), Y0, Y0
+	VMOVDQU      Y0, 32(BX)
+	ADDQ         $0x40, BX
+	VEXTRACTI128 $0x01, Y2, X0
+	VPMOVZXBW    X2, Y1
+	VPADDW       (BX), Y1, Y1
+	VMOVDQU      Y1, (BX)
+	VPMOVZXBW    X0, Y0
+	VPADDW       32(BX), Y0, Y0
+	VMOVDQU      Y0, 32(BX)
+	ADDQ         $0x40, BX
+	VEXTRACTI128 $0x01, Y3, X0
+	VPMOVZXBW    X3, Y1
+	VPADDW       (BX), Y1, Y1
+	VMOVDQU      Y1, (BX)
+	VPMOVZXBW    X0, Y0
+	VPADDW       32(BX), Y0, Y0
+	VMOVDQU      Y0, 32(BX)
+	ADDQ         $0x40, BX
+	VEXTRACTI128 $0x01, Y4, X0
+	VPMOVZXBW    X4, Y1
+	VPADDW       (BX), Y1, Y1
+	VMOVDQU      Y1, (BX)
+	VPMOVZXBW    X0, Y0
+	VPADDW       32(BX), Y0, Y0
+	VMOVDQU      Y0, 32(BX)
+	ADDQ         $0x40, BX
+	VEXTRACTI128 $0x01, Y5, X0
+	VPMOVZXBW    X5, Y1
+	VPADDW       (BX), Y1, Y1
+	VMOVDQU      Y1, (BX)
+	VPMOVZXBW    X0, Y0
+	VPADDW       32(BX), Y0, Y0
+	VMOVDQU      Y0, 32(BX)
+	ADDQ         $0x40, BX
+	VEXTRACTI128 $0x01, Y6, X0
+	VPMOVZXBW    X6, Y1
+	VPADDW       (BX), Y1, Y1
+	VMOVDQU      Y1, (BX)
+	VPMOVZXBW    X0, Y0
+	VPADDW       32(BX), Y0, Y0
+	VMOVDQU      Y0, 32(BX)
+	ADDQ         $0x40, BX
+	VEXTRACTI128 $0x01, Y7, X0
+	VPMOVZXBW    X7, Y1
+	VPADDW       (BX), Y1, Y1
+	VMOVDQU      Y1, (BX)
+	VPMOVZXBW    X0, Y0
+	VPADDW       32(BX), Y0, Y0
+	VMOVDQU      Y0, 32(BX)
+	ADDQ         $0x40, BX
+	TESTQ        DX, DX
+	JNZ          chunk
+	VZEROUPPER
+	RET
+
+// func subtractCountsAVX2(output *uint16, first *uint16, second *uint16, size int)
+// Requires: AVX, AVX2
+TEXT ·subtractCountsAVX2(SB), NOSPLIT, $0-32
+	MOVQ output+0(FP), AX
+	MOVQ first+8(FP), CX
+	MOVQ second+16(FP), DX
+	MOVQ size+24(FP), BX
+	XORQ SI, SI
+
+vector:
+	VMOVDQU (CX)(SI*1), Y0
+	VPSUBW  (DX)(SI*1), Y0, Y0
+	VMOVDQU Y0, (AX)(SI*1)
+	ADDQ    $0x20, SI
+	CMPQ    SI, BX
+	JLT     vector
 	VZEROUPPER
 	RET
 
@@ -1948,7 +2532,7 @@ tile:
 	RET
 
 // func gatherRowsAVX2(columns *[8]*byte, interleaved *byte, rows *uint32, rowCount int)
-// Requires: AVX
+// Requires: AVX, MMX+
 TEXT ·gatherRowsAVX2(SB), NOSPLIT, $0-32
 	MOVQ interleaved+8(FP), AX
 	MOVQ rows+16(FP), CX
@@ -1965,23 +2549,31 @@ TEXT ·gatherRowsAVX2(SB), NOSPLIT, $0-32
 	XORQ R12, R12
 
 tile:
+	PREFETCHT0 256(BX)(R12*1)
 	MOVLQZX    (CX)(R12*4), R14
 	VMOVQ      (AX)(R14*8), X0
+	PREFETCHT0 256(SI)(R12*1)
 	MOVLQZX    4(CX)(R12*4), R14
 	VMOVQ      (AX)(R14*8), X1
 	VPUNPCKLBW X1, X0, X0
+	PREFETCHT0 256(DI)(R12*1)
 	MOVLQZX    8(CX)(R12*4), R14
 	VMOVQ      (AX)(R14*8), X1
+	PREFETCHT0 256(R8)(R12*1)
 	MOVLQZX    12(CX)(R12*4), R14
 	VMOVQ      (AX)(R14*8), X2
 	VPUNPCKLBW X2, X1, X1
+	PREFETCHT0 256(R9)(R12*1)
 	MOVLQZX    16(CX)(R12*4), R14
 	VMOVQ      (AX)(R14*8), X2
+	PREFETCHT0 256(R10)(R12*1)
 	MOVLQZX    20(CX)(R12*4), R14
 	VMOVQ      (AX)(R14*8), X3
 	VPUNPCKLBW X3, X2, X2
+	PREFETCHT0 256(R11)(R12*1)
 	MOVLQZX    24(CX)(R12*4), R14
 	VMOVQ      (AX)(R14*8), X3
+	PREFETCHT0 256(DX)(R12*1)
 	MOVLQZX    28(CX)(R12*4), R14
 	VMOVQ      (AX)(R14*8), X4
 	VPUNPCKLBW X4, X3, X3
@@ -2085,29 +2677,6 @@ next:
 	VZEROUPPER
 	RET
 
-// func compressCodesAVX512(output *byte, codes *byte, set *uint64, wordCount int)
-// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI2, POPCNT
-TEXT ·compressCodesAVX512(SB), NOSPLIT, $0-32
-	MOVQ output+0(FP), AX
-	MOVQ codes+8(FP), CX
-	MOVQ set+16(FP), DX
-	MOVQ wordCount+24(FP), SI
-	XORQ BX, BX
-
-word:
-	KMOVQ       (DX)(BX*8), K1
-	POPCNTQ     (DX)(BX*8), DI
-	VMOVDQU8.Z  (CX), K1, Z0
-	VPCOMPRESSB Z0, K1, Z0
-	VMOVDQU64   Z0, (AX)
-	ADDQ        DI, AX
-	ADDQ        $0x40, CX
-	INCQ        BX
-	CMPQ        BX, SI
-	JLT         word
-	VZEROUPPER
-	RET
-
 DATA unpackOrder<>+0(SB)/8, $0x0706050403020100
 DATA unpackOrder<>+8(SB)/8, $0x2726252423222120
 DATA unpackOrder<>+16(SB)/8, $0x0f0e0d0c0b0a0908
@@ -2149,116 +2718,5 @@ word:
 	INCQ       BX
 	CMPQ       BX, SI
 	JLT        word
-	VZEROUPPER
-	RET
-
-// func countTileAVX512(counts *uint16, stride int, sets *uint64, panel *[32]uint64, wordCount int)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512VPOPCNTDQ
-TEXT ·countTileAVX512(SB), NOSPLIT, $0-40
-	MOVQ   sets+16(FP), AX
-	MOVQ   panel+24(FP), CX
-	VXORPS Z0, Z0, Z0
-	VXORPS Z1, Z1, Z1
-	VXORPS Z2, Z2, Z2
-	VXORPS Z3, Z3, Z3
-	VXORPS Z4, Z4, Z4
-	VXORPS Z5, Z5, Z5
-	VXORPS Z6, Z6, Z6
-	VXORPS Z7, Z7, Z7
-	VXORPS Z8, Z8, Z8
-	VXORPS Z9, Z9, Z9
-	VXORPS Z10, Z10, Z10
-	VXORPS Z11, Z11, Z11
-	VXORPS Z12, Z12, Z12
-	VXORPS Z13, Z13, Z13
-	VXORPS Z14, Z14, Z14
-	VXORPS Z15, Z15, Z15
-	MOVQ   wordCount+32(FP), BX
-	XORQ   DX, DX
-
-word:
-	VMOVDQU64    (CX), Z16
-	VMOVDQU64    64(CX), Z17
-	VMOVDQU64    128(CX), Z18
-	VMOVDQU64    192(CX), Z19
-	VPBROADCASTQ (AX), Z20
-	VPANDQ       Z16, Z20, Z21
-	VPOPCNTQ     Z21, Z21
-	VPADDQ       Z21, Z0, Z0
-	VPANDQ       Z17, Z20, Z21
-	VPOPCNTQ     Z21, Z21
-	VPADDQ       Z21, Z1, Z1
-	VPANDQ       Z18, Z20, Z21
-	VPOPCNTQ     Z21, Z21
-	VPADDQ       Z21, Z2, Z2
-	VPANDQ       Z19, Z20, Z20
-	VPOPCNTQ     Z20, Z20
-	VPADDQ       Z20, Z3, Z3
-	VPBROADCASTQ 8(AX), Z20
-	VPANDQ       Z16, Z20, Z21
-	VPOPCNTQ     Z21, Z21
-	VPADDQ       Z21, Z4, Z4
-	VPANDQ       Z17, Z20, Z21
-	VPOPCNTQ     Z21, Z21
-	VPADDQ       Z21, Z5, Z5
-	VPANDQ       Z18, Z20, Z21
-	VPOPCNTQ     Z21, Z21
-	VPADDQ       Z21, Z6, Z6
-	VPANDQ       Z19, Z20, Z20
-	VPOPCNTQ     Z20, Z20
-	VPADDQ       Z20, Z7, Z7
-	VPBROADCASTQ 16(AX), Z20
-	VPANDQ       Z16, Z20, Z21
-	VPOPCNTQ     Z21, Z21
-	VPADDQ       Z21, Z8, Z8
-	VPANDQ       Z17, Z20, Z21
-	VPOPCNTQ     Z21, Z21
-	VPADDQ       Z21, Z9, Z9
-	VPANDQ       Z18, Z20, Z21
-	VPOPCNTQ     Z21, Z21
-	VPADDQ       Z21, Z10, Z10
-	VPANDQ       Z19, Z20, Z20
-	VPOPCNTQ     Z20, Z20
-	VPADDQ       Z20, Z11, Z11
-	VPBROADCASTQ 24(AX), Z20
-	VPANDQ       Z16, Z20, Z16
-	VPOPCNTQ     Z16, Z16
-	VPADDQ       Z16, Z12, Z12
-	VPANDQ       Z17, Z20, Z16
-	VPOPCNTQ     Z16, Z16
-	VPADDQ       Z16, Z13, Z13
-	VPANDQ       Z18, Z20, Z16
-	VPOPCNTQ     Z16, Z16
-	VPADDQ       Z16, Z14, Z14
-	VPANDQ       Z19, Z20, Z16
-	VPOPCNTQ     Z16, Z16
-	VPADDQ       Z16, Z15, Z15
-	ADDQ         $0x00000100, AX
-	ADDQ         $0x00000100, CX
-	INCQ         DX
-	CMPQ         DX, BX
-	JLT          word
-	MOVQ         counts+0(FP), AX
-	MOVQ         stride+8(FP), CX
-	VPMOVQW      Z0, (AX)
-	VPMOVQW      Z1, 16(AX)
-	VPMOVQW      Z2, 32(AX)
-	VPMOVQW      Z3, 48(AX)
-	LEAQ         (AX)(CX*2), AX
-	VPMOVQW      Z4, (AX)
-	VPMOVQW      Z5, 16(AX)
-	VPMOVQW      Z6, 32(AX)
-	VPMOVQW      Z7, 48(AX)
-	LEAQ         (AX)(CX*2), AX
-	VPMOVQW      Z8, (AX)
-	VPMOVQW      Z9, 16(AX)
-	VPMOVQW      Z10, 32(AX)
-	VPMOVQW      Z11, 48(AX)
-	LEAQ         (AX)(CX*2), AX
-	VPMOVQW      Z12, (AX)
-	VPMOVQW      Z13, 16(AX)
-	VPMOVQW      Z14, 32(AX)
-	VPMOVQW      Z15, 48(AX)
-	LEAQ         (AX)(CX*2), AX
 	VZEROUPPER
 	RET

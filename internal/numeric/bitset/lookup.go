@@ -8,17 +8,9 @@ func AddLookups(sums []uint16, codes []byte, table *[256]byte) {
 	}
 }
 
-// SumByCode adds the weight of each row of mask to the sum of its code. All rows of word w have the
-// weight weights[w].
-func SumByCode(sums *[256]uint64, codes []byte, mask, weights []uint64) {
-	// Listing the rows first avoids a mispredicted branch in each word.
-	const chunkWordCount = 32
-	var buffer [chunkWordCount * WordSize]uint32
-	var chunkWeights [chunkWordCount]uint64
-	for start := 0; start < len(mask); start += chunkWordCount {
-		wordCount, chunk := copy(chunkWeights[:], weights[start:len(mask)]), codes[start*WordSize:]
-		for _, row := range ListRows(buffer[:], mask[start:][:wordCount]) {
-			sums[chunk[row]] += chunkWeights[row/WordSize%chunkWordCount]
-		}
+// SumByCode adds the weight of each of rows to the sum of its code. All rows of word w have the weight weights[w].
+func SumByCode(sums *[256]uint64, codes []byte, rows []uint32, weights []uint64) {
+	for _, row := range rows[sumByCodeKernel(sums, codes, rows, weights):] {
+		sums[codes[row]] += weights[row/WordSize]
 	}
 }

@@ -31,6 +31,12 @@ func newZeroVector() reg.VecVirtual {
 	return vector
 }
 
+func loadVector(source operand.Mem) reg.VecVirtual {
+	vector := build.YMM()
+	build.VMOVDQU(source, vector)
+	return vector
+}
+
 func loadNibbles(source, nibbleMask operand.Mem) (low, high reg.VecVirtual) {
 	low = build.YMM()
 	build.VMOVDQU(source, low)
@@ -88,6 +94,81 @@ func generatePartitionAVX2(nibbleMask operand.Mem) {
 	build.RET()
 }
 
+// generatePartitionIntervals implements bitset.PartitionIntervals for 512 codes at a time, which fill one cache
+// line of every set. It first writes the rows above each set, and then keeps those that the next set lacks.
+func generatePartitionIntervals() {
+	const vectorCount, lineSize = 8, 64
+	build.TEXT("partitionIntervalsAVX2", build.NOSPLIT,
+		"func(sets *uint64, codes, lastCodes *byte, boundCount, wordCount int)")
+	build.Pragma("noescape")
+	sets, codes, lastCodes := loadParameter("sets"), loadParameter("codes"), loadParameter("lastCodes")
+	boundCount, wordCount := loadParameter("boundCount"), loadParameter("wordCount")
+	signBits := loadVector(declareLaneTable("signBits", func(uint8) int { return 0x80 }))
+	emitSetLoop := func(label string, start operand.Mem, emitBody func(output operand.Mem, index reg.Register)) {
+		output, index := build.GP64(), build.GP64()
+		build.LEAQ(start, output)
+		build.XORQ(index, index)
+		build.Label(label)
+		emitBody(operand.Mem{Base: output}, index)
+		build.LEAQ(operand.Mem{Base: output, Index: wordCount, Scale: wordSize}, output)
+		build.INCQ(index)
+		build.CMPQ(index, boundCount)
+		build.JLT(operand.LabelRef(label))
+	}
+
+	// The sets of the next call mostly follow these.
+	featureSize := build.GP64()
+	build.LEAQ(operand.Mem{Base: boundCount, Disp: 1}, featureSize)
+	build.IMULQ(wordCount, featureSize)
+	build.SHLQ(operand.U8(3), featureSize)
+	remaining := loadParameter("wordCount")
+	build.Label("block")
+	build.PREFETCHT0(operand.Mem{Base: sets, Index: featureSize, Scale: 1})
+	for half := range 2 {
+		var vectors [vectorCount]reg.VecVirtual
+		for index := range vectors {
+			vectors[index] = build.YMM()
+			build.VPXOR(operand.Mem{Base: codes, Disp: index * avx2VectorSize}, signBits, vectors[index])
+		}
+		build.ADDQ(operand.U32(vectorCount*avx2VectorSize), codes)
+		start := operand.Mem{Base: sets, Index: wordCount, Scale: wordSize, Disp: half * avx2VectorSize}
+		emitSetLoop(fmt.Sprint("bound", half), start, func(output operand.Mem, index reg.Register) {
+			bound := build.YMM()
+			if half == 0 {
+				build.PREFETCHT0(output.Idx(featureSize, 1))
+			}
+			build.VPBROADCASTB(operand.Mem{Base: lastCodes, Index: index, Scale: 1}, bound)
+			build.VPXOR(signBits, bound, bound)
+			for index, vector := range vectors {
+				isAbove, rowBits := build.YMM(), build.GP32()
+				build.VPCMPGTB(bound, vector, isAbove)
+				build.VPMOVMSKB(isAbove, rowBits)
+				build.MOVL(rowBits, output.Offset(index*avx2VectorSize/8))
+			}
+		})
+	}
+	build.ADDQ(operand.U8(lineSize), sets)
+	build.SUBQ(operand.U8(lineSize/wordSize), remaining)
+	build.JGT(operand.LabelRef("block"))
+
+	build.Load(build.Param("sets"), sets)
+	build.MOVQ(wordCount, remaining)
+	build.Label("vector")
+	previous := newZeroVector()
+	build.VPCMPEQB(previous, previous, previous)
+	emitSetLoop("set", operand.Mem{Base: sets}, func(output operand.Mem, _ reg.Register) {
+		next := loadVector(output.Idx(wordCount, wordSize))
+		build.VPXOR(next, previous, previous)
+		build.VMOVDQU(previous, output)
+		build.VMOVDQA(next, previous)
+	})
+	build.ADDQ(operand.U8(avx2VectorSize), sets)
+	build.SUBQ(operand.U8(avx2VectorSize/wordSize), remaining)
+	build.JGT(operand.LabelRef("vector"))
+	build.VZEROUPPER()
+	build.RET()
+}
+
 // generateSelectRangeAVX2 selects the codes that exceed bounds[0] by at most bounds[1].
 func generateSelectRangeAVX2() {
 	build.TEXT("selectRangeAVX2", build.NOSPLIT, "func(set *uint64, codes *byte, bounds *[2]byte, wordCount int)")
@@ -101,6 +182,7 @@ func generateSelectRangeAVX2() {
 	build.VPBROADCASTB(operand.Mem{Base: bounds}, low)
 	build.VPBROADCASTB(operand.Mem{Base: bounds, Disp: 1}, maxOffset)
 	build.Label("word")
+	build.PREFETCHT0(operand.Mem{Base: codes, Disp: prefetchDistance})
 	for half := range 2 {
 		offsets := build.YMM()
 		isInside := build.YMM()
@@ -133,6 +215,9 @@ func generateAddLookupsAVX2(nibbleMask operand.Mem) {
 	codes := loadParameter("codes")
 	remaining := loadParameter("codeCount")
 	build.Label("block")
+	for offset := 0; offset < codeCount; offset += vectorSize {
+		build.PREFETCHT0(operand.Mem{Base: codes, Disp: prefetchDistance + offset})
+	}
 	for _, entries := range emitTranslation(codes, nibbleMask) {
 		emitAddBytes(sums, entries)
 	}

@@ -166,3 +166,60 @@ func loadCounts(counts, index reg.Register) reg.VecVirtual {
 	build.VCVTDQ2PS(vector, vector)
 	return vector
 }
+
+// generateMaximizeSurpluses implements bitset.MaximizeSurpluses. AVX2 has no minimum of 64-bit integers, but with a
+// bias they are positive doubles in the same order. Bits below the bias are unaffected.
+func generateMaximizeSurpluses() {
+	const indexBits, bias = 9, 1 << 62
+	build.TEXT("maximizeSurplusesAVX2", build.NOSPLIT,
+		"func(results *[4]int64, prefixes *uint64, count int, rowWeights *[4]int64, parameters *[4]uint64)")
+	build.Pragma("noescape")
+	broadcastWord := func(source operand.Mem) reg.VecVirtual {
+		vector := build.YMM()
+		build.VPBROADCASTQ(source, vector)
+		return vector
+	}
+	broadcastConstant := func(name string, value uint64) reg.VecVirtual {
+		return broadcastWord(build.ConstData(name, operand.U64(value)))
+	}
+	prefixes, remaining := loadParameter("prefixes"), loadParameter("count")
+	rowWeights, parameters := loadVector(
+		operand.Mem{Base: loadParameter("rowWeights")},
+	), operand.Mem{
+		Base: loadParameter("parameters"),
+	}
+	hitWeight, rowMask := broadcastWord(parameters), broadcastWord(parameters.Offset(wordSize))
+	hitShift, hitMultiplier := broadcastWord(
+		parameters.Offset(2*wordSize),
+	), broadcastWord(
+		parameters.Offset(3*wordSize),
+	)
+	startBits, startStep := broadcastConstant("startBias", bias), broadcastConstant("startStep", 1)
+	endBits := broadcastConstant("endBias", 2*bias+(1<<indexBits-1)<<indexBits)
+	endStep := broadcastConstant("endStep", 1<<indexBits)
+	lowest, best := broadcastConstant("highestSurplus", bias+bias/2), broadcastConstant("zeroSurplus", bias)
+
+	build.Label("prefix")
+	surplus, hits := broadcastWord(operand.Mem{Base: prefixes}), build.YMM()
+	build.VPSRLVQ(hitShift, surplus, hits)
+	build.VPMULUDQ(hitMultiplier, hits, hits)
+	build.VPSRLQ(operand.U8(32), hits, hits)
+	build.VPMULDQ(hitWeight, hits, hits)
+	build.VPAND(rowMask, surplus, surplus)
+	build.VPMULDQ(rowWeights, surplus, surplus)
+	build.VPADDQ(hits, surplus, surplus)
+	build.VPSLLQ(operand.U8(2*indexBits), surplus, surplus)
+	build.VPADDQ(startBits, surplus, hits)
+	build.VMINPD(hits, lowest, lowest)
+	build.VPADDQ(endBits, surplus, surplus)
+	build.VPSUBQ(lowest, surplus, surplus)
+	build.VMAXPD(surplus, best, best)
+	build.VPSUBQ(startStep, startBits, startBits)
+	build.VPSUBQ(endStep, endBits, endBits)
+	build.ADDQ(operand.U8(wordSize), prefixes)
+	build.DECQ(remaining)
+	build.JNZ(operand.LabelRef("prefix"))
+	build.VMOVDQU(best, operand.Mem{Base: loadParameter("results")})
+	build.VZEROUPPER()
+	build.RET()
+}

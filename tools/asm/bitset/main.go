@@ -24,8 +24,21 @@ func main() {
 	generateCountByClass(tileSize)
 	generateCountByClass(tileSize / 4)
 	generateCountInterleaved()
-	generatePackTile(nibbleMask)
-	generateCountPanel()
+	generateGatherCodes()
+	generateSumByCode()
+	generateNarrowCounts()
+	generateMaximizeSurpluses()
+	generateListRowsAVX2()
+	generatePartitionIntervals()
+	generateInterleaveAdjacent()
+	transposer := newBitTransposer()
+	generateTransposeBits(transposer)
+	generateSumRows(transposer)
+	generateElementwise(
+		"subtractCountsAVX2",
+		"uint16",
+		func(second, first, output operand.Op) { build.VPSUBW(second, first, output) },
+	)
 	generateElementwise(
 		"addCountsAVX2",
 		"uint16",
@@ -40,11 +53,13 @@ func main() {
 	generateGatherRows()
 	generateSelectRangeAVX512()
 	generateListRows()
-	generateCompressCodes()
 	generateAddLookupsAVX512()
-	generateCountTile()
 	build.Generate()
 }
+
+// prefetchDistance covers the latency of memory in a sequential pass. On a busy machine, a batch leaves the shared
+// cache between its passes, and the processor follows neither short nor interleaved streams.
+const prefetchDistance = 1024
 
 func loadParameter(name string) reg.Register { return build.Load(build.Param(name), build.GP64()) }
 

@@ -82,24 +82,6 @@ func generateListRows() {
 	build.RET()
 }
 
-// generateCompressCodes reads only the selected codes, and may write 64 bytes beyond them.
-func generateCompressCodes() {
-	build.TEXT("compressCodesAVX512", build.NOSPLIT, "func(output, codes *byte, set *uint64, wordCount int)")
-	build.Pragma("noescape")
-	output, codes, set := loadParameter("output"), loadParameter("codes"), loadParameter("set")
-	emitWordLoop(func(word reg.Register) {
-		isSelected, rowCount := loadWord(set, word)
-		selected := build.ZMM()
-		build.VMOVDQU8_Z(operand.Mem{Base: codes}, isSelected, selected)
-		build.VPCOMPRESSB(selected, isSelected, selected)
-		build.VMOVDQU64(selected, operand.Mem{Base: output})
-		build.ADDQ(rowCount, output)
-		build.ADDQ(operand.U8(vectorSize), codes)
-	})
-	build.VZEROUPPER()
-	build.RET()
-}
-
 func generateAddLookupsAVX512() {
 	// The unpacks stay within lanes, so each lane gets 8 codes of each half.
 	order := emit.DeclareBytes("unpackOrder", func(index int) int { return index/16*8 + index/8%2*32 + index%8 })
@@ -120,48 +102,6 @@ func generateAddLookupsAVX512() {
 		build.ADDQ(operand.U32(2*vectorSize), sums)
 		build.ADDQ(operand.U8(vectorSize), codes)
 	})
-	build.VZEROUPPER()
-	build.RET()
-}
-
-// generateCountTile intersects 4 sets with 32. A vector holds one word of 8 sets, so no horizontal sum is needed.
-func generateCountTile() {
-	const setCount, vectorCount, countSize = 4, 4, 2
-	build.TEXT("countTileAVX512", build.NOSPLIT,
-		"func(counts *uint16, stride int, sets *uint64, panel *[32]uint64, wordCount int)")
-	build.Pragma("noescape")
-	sets, panel := loadParameter("sets"), loadParameter("panel")
-	var totals [setCount][vectorCount]reg.VecVirtual
-	for set := range totals {
-		for vector := range totals[set] {
-			totals[set][vector] = emit.NewZeroZMM()
-		}
-	}
-	emitWordLoop(func(reg.Register) {
-		var others [vectorCount]reg.VecVirtual
-		for vector := range others {
-			others[vector] = emit.LoadZMM(operand.Mem{Base: panel, Disp: vector * vectorSize})
-		}
-		for set := range totals {
-			word := build.ZMM()
-			build.VPBROADCASTQ(operand.Mem{Base: sets, Disp: set * wordSize}, word)
-			for vector, total := range totals[set] {
-				counts := build.ZMM()
-				build.VPANDQ(others[vector], word, counts)
-				build.VPOPCNTQ(counts, counts)
-				build.VPADDQ(counts, total, total)
-			}
-		}
-		build.ADDQ(operand.U32(vectorCount*vectorSize), sets)
-		build.ADDQ(operand.U32(vectorCount*vectorSize), panel)
-	})
-	counts, stride := loadParameter("counts"), loadParameter("stride")
-	for set := range totals {
-		for vector, total := range totals[set] {
-			build.VPMOVQW(total, operand.Mem{Base: counts, Disp: vector * blockWordCount * countSize})
-		}
-		build.LEAQ(operand.Mem{Base: counts, Index: stride, Scale: countSize}, counts)
-	}
 	build.VZEROUPPER()
 	build.RET()
 }
@@ -194,5 +134,34 @@ func generateListRowsBMI1() {
 		build.ADDQ(operand.U8(8*wordSize), firstRow)
 	})
 	build.Store(count, build.ReturnIndex(0))
+	build.RET()
+}
+
+// generateListRowsAVX2 looks up the rows of each byte, without a branch. rows must have 64 entries for each word.
+func generateListRowsAVX2() {
+	const rowSize = 4
+	build.TEXT("listRowsAVX2", build.NOSPLIT,
+		"func(rows *uint32, set *uint64, wordCount int, offsets *[256][8]byte) int")
+	build.Pragma("noescape")
+	rows, set, offsets, count := loadParameter("rows"), loadParameter("set"), loadParameter("offsets"), build.GP64()
+	firstRow := newZeroVector()
+	step := loadVector(
+		declareLaneTable("byteRowCount", func(index uint8) int { return 8 * int(1-min(index%rowSize, 1)) }),
+	)
+	build.XORQ(count, count)
+	emitWordLoop(func(word reg.Register) {
+		for index := range wordSize {
+			rowBits, selected := build.GP64(), build.YMM()
+			build.MOVBQZX(operand.Mem{Base: set, Index: word, Scale: wordSize, Disp: index}, rowBits)
+			build.VPMOVZXBD(operand.Mem{Base: offsets, Index: rowBits, Scale: wordSize}, selected)
+			build.VPADDD(firstRow, selected, selected)
+			build.VMOVDQU(selected, operand.Mem{Base: rows, Index: count, Scale: rowSize})
+			build.POPCNTQ(rowBits, rowBits)
+			build.ADDQ(rowBits, count)
+			build.VPADDD(step, firstRow, firstRow)
+		}
+	})
+	build.Store(count, build.ReturnIndex(0))
+	build.VZEROUPPER()
 	build.RET()
 }

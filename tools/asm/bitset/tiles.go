@@ -49,10 +49,10 @@ func emitTransposition(getInput func(line int) operand.Mem, storeLines func(line
 	}
 }
 
-// addressColumns addresses the lines of a tile through the parameter "columns".
-func addressColumns() func(reg.Register, int) operand.Mem {
-	array := loadParameter("columns")
-	var columns [tileSize]reg.Register
+// addressArray addresses the lines of a tile through the named parameter, an array of pointers to columns.
+func addressArray(name string, columnCount int) func(reg.Register, int) operand.Mem {
+	array := loadParameter(name)
+	columns := make([]reg.Register, columnCount)
 	for line := range columns {
 		columns[line] = build.GP64()
 		build.MOVQ(operand.Mem{Base: array, Disp: line * wordSize}, columns[line])
@@ -73,10 +73,63 @@ func generateInterleaveColumns() {
 	stride := loadParameter("stride")
 	build.SUBQ(stride, interleaved)
 	// The lines are stored in order.
-	emitTileLoop(addressColumns(), func(reg.Register, int) operand.Mem {
+	emitTileLoop(addressArray("columns", tileSize), func(reg.Register, int) operand.Mem {
 		build.ADDQ(stride, interleaved)
 		return operand.Mem{Base: interleaved}
 	})
+}
+
+// generateInterleaveAdjacent is generateInterleaveColumns for a stride of 8, and 32 rows at a time.
+func generateInterleaveAdjacent() {
+	build.TEXT("interleaveAdjacentAVX2", build.NOSPLIT, "func(interleaved *byte, columns *[8]*byte, rowCount int)")
+	build.Pragma("noescape")
+	interleaved, rowCount, row := loadParameter("interleaved"), loadParameter("rowCount"), build.GP64()
+	getCell := addressArray("columns", tileSize)
+	build.XORQ(row, row)
+	build.Label("tile")
+	var vectors [tileSize]reg.VecVirtual
+	for line := range vectors {
+		vectors[line] = loadVector(getCell(row, line))
+		build.PREFETCHT0(getCell(row, line).Offset(prefetchDistance / 2))
+		if line%2 == 0 {
+			build.PREFETCHT0(
+				operand.Mem{
+					Base:  interleaved,
+					Index: row,
+					Scale: tileSize,
+					Disp:  2*prefetchDistance + line*avx2VectorSize,
+				},
+			)
+		}
+	}
+	for stage, unpack := range [][2]func(...operand.Op){
+		{build.VPUNPCKLBW, build.VPUNPCKHBW}, {build.VPUNPCKLWD, build.VPUNPCKHWD}, {build.VPUNPCKLDQ, build.VPUNPCKHDQ},
+	} {
+		// Each group has one range of the rows, and each of its vectors some of the columns.
+		groupSize, inputs := tileSize>>stage, vectors
+		for index := 0; index < tileSize; index += 2 {
+			for half := range unpack {
+				output := build.YMM()
+				unpack[half](inputs[index+1], inputs[index], output)
+				vectors[index/groupSize*groupSize+half*groupSize/2+index%groupSize/2] = output
+			}
+		}
+	}
+	for index := 0; index < tileSize; index += 2 {
+		for lane, selector := range []operand.U8{0x20, 0x31} {
+			rows := build.YMM()
+			build.VPERM2I128(selector, vectors[index+1], vectors[index], rows)
+			build.VMOVDQU(
+				rows,
+				operand.Mem{Base: interleaved, Index: row, Scale: tileSize, Disp: (lane*tileSize + index) * laneSize},
+			)
+		}
+	}
+	build.ADDQ(operand.U8(avx2VectorSize), row)
+	build.CMPQ(row, rowCount)
+	build.JLT(operand.LabelRef("tile"))
+	build.VZEROUPPER()
+	build.RET()
 }
 
 func generateGatherRows() {
@@ -88,9 +141,11 @@ func generateGatherRows() {
 	build.Pragma("noescape")
 	interleaved := loadParameter("interleaved")
 	rows := loadParameter("rows")
+	getOutput := addressArray("columns", tileSize)
 	emitTileLoop(func(row reg.Register, line int) operand.Mem {
 		sourceRow := build.GP64()
+		build.PREFETCHT0(getOutput(row, line).Offset(prefetchDistance / 4))
 		build.MOVLQZX(operand.Mem{Base: rows, Index: row, Scale: 4, Disp: 4 * line}, sourceRow)
 		return operand.Mem{Base: interleaved, Index: sourceRow, Scale: tileSize}
-	}, addressColumns())
+	}, getOutput)
 }

@@ -66,7 +66,7 @@ func TestSampleStopsGrowingAtMaxIndexSize(t *testing.T) {
 		rows.countColumns(multiclassSchema, drawUniformRows(rowCount).Columns, multiclassSchema.ClassCount())
 		order.sortRows(&rows, 0, &reference.groups[0])
 		order.appendSample(1.0/3, rowCount, setCount, 0.5)
-		return (order.sample.end - order.sample.start) * bitset.WordSize
+		return (len(order.weights) - order.allRows.end) * bitset.WordSize
 	}
 	require.InEpsilon(t, countSampledRows(batch.DefaultRowCount), countSampledRows(batch.MaxRowCount), 0.1)
 }

@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// maxExtensionWidth is the number of adjacent bins that a further condition may span.
-	maxExtensionWidth = 3
 	// The evidence, in nats, that a further condition must have in the sample.
 	minSampledEvidence = 2
 	// backgroundShare sets the number of imaginary misses that dilute a subgroup, as a share of
@@ -33,23 +31,30 @@ func (s *subgroupSearch) findExtension(conditions []condition, inside tally) bin
 	for _, candidate := range s.findSampledExtensions(conditions) {
 		if candidate.bins.getWidth() > 0 {
 			feature := &s.features[s.featureOfSet[candidate.bins.start]]
-			s.tallyBins(s.tallies[feature.start:feature.end], feature.start, s.mask, s.allRows)
-			best = s.improveExtension(best, feature, inside)
+			s.tallyBins(s.tallies[feature.start:feature.end], feature.start, s.mask)
+			best = s.improveExtension(best, feature, s.newExtensionScorer(inside))
 		}
 	}
 	return best.bins
 }
 
 func (s *subgroupSearch) findSampledExtensions(conditions []condition) [2]extension {
-	s.tallyBins(s.tallies, 0, s.mask, s.sample)
+	for side, counts := range s.sampledCounts {
+		s.sampleMatrices[side].CountIntersections(counts[:len(s.tallies)], s.mask)
+	}
+	missWeight, hitWeight := s.packSampledRow(0), s.packSampledRow(1)
+	for set := range s.tallies {
+		s.tallies[set] = missWeight*uint64(s.sampledCounts[0][set]) + hitWeight*uint64(s.sampledCounts[1][set])
+	}
 	sampled := unpackTally(sumTallies(s.tallies[:s.features[0].end]), s.direction)
+	scorer := s.newExtensionScorer(sampled)
 	best := [2]extension{{score: minSampledEvidence}, {score: minSampledEvidence}}
 	for feature := range s.features {
 		if sampled.hits == 0 ||
 			slices.ContainsFunc(conditions, func(c condition) bool { return c.feature == feature }) {
 			continue
 		}
-		best[1] = s.improveExtension(best[1], &s.features[feature], sampled)
+		best[1] = s.improveExtension(best[1], &s.features[feature], scorer)
 		if best[1].score > best[0].score {
 			best[0], best[1] = best[1], best[0]
 		}
@@ -57,37 +62,55 @@ func (s *subgroupSearch) findSampledExtensions(conditions []condition) [2]extens
 	return best
 }
 
-// improveExtension returns the better of best and the feature's best bin range, by half of the
-// chi-squared statistic. The feature's part of tallies must sum to inside.
-func (s *subgroupSearch) improveExtension(best extension, feature *indexedFeature, inside tally) extension {
+// extensionScorer holds what the scores of all further conditions of one subgroup have in common.
+type extensionScorer struct{ expectedRate, rowShare, backgroundPerRow, rate, riskSlope float64 }
+
+func (s *subgroupSearch) newExtensionScorer(inside tally) *extensionScorer {
 	expectedRate := inside.expected / inside.rows
 	backgroundCount := backgroundShare * inside.hits * (1 - expectedRate) / expectedRate
 	rowShare := 1 / (inside.rows + backgroundCount)
-	backgroundPerRow := backgroundCount / s.rowCount
 	rate := inside.hits * rowShare
-	// riskSlope is the number of hits that one more expected hit explains.
-	riskSlope := min(rate*(1-rate)/(expectedRate*(1-expectedRate)), 1)
-	var rowCounts, surpluses [categoryBinCount + 2]float64
-	for bin, packed := range s.tallies[feature.start:feature.end] {
-		t := unpackTally(packed, s.direction)
-		rowCount := t.rows + backgroundPerRow*float64(int64(s.marginals[feature.start+bin]&countMask))
-		rowCounts[bin+1] = rowCounts[bin] + rowCount
-		surpluses[bin+1] = surpluses[bin] + t.hits - rate*rowCount - riskSlope*(t.expected-expectedRate*t.rows)
-		firstBin := max(bin+1-maxExtensionWidth, 0)
-		if !s.isOrdered(binRange{feature.start + firstBin, feature.start + bin + 1}) {
-			firstBin = bin
+	return &extensionScorer{
+		expectedRate: expectedRate, rowShare: rowShare, backgroundPerRow: backgroundCount / s.rowCount, rate: rate,
+		// This is the number of hits that one more expected hit explains.
+		riskSlope: min(rate*(1-rate)/(expectedRate*(1-expectedRate)), 1),
+	}
+}
+
+// improveExtension returns the better of best and the feature's best bin range, by half of the
+// chi-squared statistic. The feature's part of tallies must sum to the subgroup of e.
+func (s *subgroupSearch) improveExtension(best extension, feature *indexedFeature, e *extensionScorer) extension {
+	// sums is a prefix sum over the bins.
+	type sums struct{ rowCount, surplus float64 }
+	rowVariance, rowShare := e.rate*(1-e.rate), e.rowShare
+	tryRange := func(start, end int, before, after sums) {
+		rowCount, surplus := after.rowCount-before.rowCount, after.surplus-before.surplus
+		// Few ranges pass the first test, so it is the predictable one.
+		if variance := rowVariance*rowCount*(1-rowCount*rowShare) + 1; surplus*surplus > 2*best.score*variance &&
+			surplus*math.Abs(surplus) > 2*best.score*variance {
+			best = extension{binRange{start, end}, surplus * surplus / (2 * variance)}
 		}
-		for ; firstBin <= bin; firstBin++ {
-			rowCount := rowCounts[bin+1] - rowCounts[firstBin]
-			surplus := surpluses[bin+1] - surpluses[firstBin]
-			variance := rate*(1-rate)*rowCount*(1-rowCount*rowShare) + 1
-			if surplus*math.Abs(surplus) > 2*best.score*variance {
-				best = extension{
-					binRange{feature.start + firstBin, feature.start + bin + 1},
-					surplus * surplus / (2 * variance),
-				}
+	}
+	// A range spans up to three bins, which start at these sums.
+	var third, second, first sums
+	marginals := s.marginals[:feature.end]
+	for set := feature.start; set < len(marginals); set++ {
+		t := unpackTally(s.tallies[set], s.direction)
+		rowCount := t.rows + e.backgroundPerRow*float64(int64(marginals[set]&countMask))
+		after := sums{
+			first.rowCount + rowCount,
+			first.surplus + t.hits - e.rate*rowCount - e.riskSlope*(t.expected-e.expectedRate*t.rows),
+		}
+		if feature.levelCount > 0 && set+1 < len(marginals) {
+			if set-2 >= feature.start {
+				tryRange(set-2, set+1, third, after)
+			}
+			if set-1 >= feature.start {
+				tryRange(set-1, set+1, second, after)
 			}
 		}
+		tryRange(set, set+1, first, after)
+		third, second, first = second, first, after
 	}
 	return best
 }

@@ -50,10 +50,16 @@ type rowIndex struct {
 	features     []indexedFeature
 	featureOfSet []int
 	sets         []uint64
+	// marginals holds the packed tally of each set.
+	marginals []uint64
+	// sampleMatrices holds the sets' words of each of sampleSides.
+	sampleMatrices [2]bitset.RowMatrix
 	// sortedCodes holds each feature's codes in the order of the sets' bits.
 	sortedCodes []byte
 	// weightSums holds the sum of the reference's weights over the rows of each set.
 	weightSums []float64
+	// listedRows is scratch space.
+	listedRows []uint32
 }
 
 func (x *rowIndex) chooseBins(rows *countedRows) {
@@ -84,21 +90,30 @@ func (x *rowIndex) indexRows(rows *countedRows, class int, model *classModel, sa
 	wordCount := len(x.occupied)
 	x.sets = resizeBuffer(x.sets, len(x.featureOfSet)*wordCount)
 	x.sortedCodes = resizeBuffer(x.sortedCodes, len(x.features)*wordCount*bitset.WordSize)
-	columns := make([][]byte, len(rows.features))
-	for index, column := range rows.features {
-		columns[index] = rows.columns[column]
+	x.marginals = resizeBuffer(x.marginals, len(x.featureOfSet))
+	bitset.GatherColumns(x.sortedCodes, rows.listFeatureColumns(), x.rowOfBit, x.indexFeature)
+	for side, words := range x.sampleSides {
+		x.sampleMatrices[side].LoadSets(x.sets, wordCount, words.start, words.end)
 	}
-	bitset.GatherColumns(x.sortedCodes, columns, x.rowOfBit)
-	for index := range x.features {
-		feature := &x.features[index]
-		sorted := x.getSortedCodes(index)
-		bitset.Partition(x.sets[feature.start*wordCount:feature.end*wordCount], sorted, &feature.bins.OfCode)
-	}
-	for word, occupied := range x.occupied {
-		for index := word; ^occupied != 0 && index < len(x.sets); index += wordCount {
-			x.sets[index] &= occupied
+}
+
+// indexFeature fills the sets and marginals of a feature from its sorted codes.
+func (x *rowIndex) indexFeature(index int) {
+	feature, wordCount := &x.features[index], len(x.occupied)
+	sets := x.sets[feature.start*wordCount : feature.end*wordCount]
+	if feature.levelCount > 0 {
+		lastCodes := make([]byte, 0, numberBinCount)
+		for set := feature.start + 1; set < feature.end; set++ {
+			lastCodes = append(lastCodes, byte(feature.findLevel(set)-1))
 		}
+		bitset.PartitionIntervals(sets, x.getSortedCodes(index), lastCodes)
+	} else {
+		bitset.Partition(sets, x.getSortedCodes(index), &feature.bins.OfCode)
 	}
+	for set := feature.start; set < feature.end; set++ {
+		bitset.Intersect(x.getSet(set), x.getSet(set), x.occupied)
+	}
+	x.tallyBins(x.marginals[feature.start:feature.end], feature.start, x.occupied)
 }
 
 func (x *rowIndex) getSortedCodes(feature int) []byte {
@@ -110,10 +125,9 @@ func (x *rowIndex) getSet(index int) []uint64 {
 	return x.sets[index*len(x.occupied):][:len(x.occupied)]
 }
 
-// tallyBins sets tallies[i] to the packed tally of the rows of mask in set start+i, within words.
-func (x *rowIndex) tallyBins(tallies []uint64, start int, mask []uint64, words wordRange) {
-	bitset.SumIntersections(tallies, x.sets[start*len(mask)+words.start:], len(mask), mask[words.start:words.end],
-		x.weights[words.start:])
+// tallyBins sets tallies[i] to the packed tally of the rows of mask in set start+i.
+func (x *rowIndex) tallyBins(tallies []uint64, start int, mask []uint64) {
+	bitset.SumIntersections(tallies, x.sets[start*len(mask):], len(mask), mask[:x.allRows.end], x.weights)
 }
 
 // tallyIntersection returns the packed tally of the rows in both sets.

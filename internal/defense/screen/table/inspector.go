@@ -101,10 +101,10 @@ func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, threshol
 		return
 	}
 	selected, majorityClass := selectWindowRows(b)
-	rows := bitset.ListRows(nil, selected)
-	buffer := bufferpool.Get(len(b.Columns)*len(rows) + bitset.WordSize)
+	rows := bitset.ListDenseRows(nil, selected)
+	buffer := bufferpool.Get(len(b.Columns) * len(rows))
 	defer bufferpool.Put(buffer)
-	for columns := bitset.CompressColumns(buffer, b.Columns, selected, rows); len(columns[0]) > 0; {
+	for columns := bitset.SelectRows(buffer, b.Columns, rows); len(columns[0]) > 0; {
 		if i.window == nil || len(i.window[0]) == 0 {
 			i.thinnedClass = majorityClass
 		} else if i.thinnedClass != majorityClass {

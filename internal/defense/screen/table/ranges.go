@@ -1,8 +1,6 @@
 package table
 
 import (
-	"math"
-
 	"cirrus.example/cirrus/internal/numeric/binning"
 	"cirrus.example/cirrus/internal/numeric/bitset"
 )
@@ -10,14 +8,16 @@ import (
 // codeTallies holds prefix sums: entry i is the packed tally of the codes below i.
 type codeTallies [257]uint64
 
-// tallyCodes tallies the rows of mask by their code of one feature.
-func (x *rowIndex) tallyCodes(prefixes *codeTallies, mask []uint64, feature int) {
-	*prefixes = codeTallies{}
-	bitset.SumByCode((*[256]uint64)(prefixes[1:]), x.getSortedCodes(feature), mask[:x.allRows.end], x.weights)
+// tallyCodes tallies the rows of mask by their code of one feature. Only the differences within
+// prefixes[start:end+1] are valid.
+func (x *rowIndex) tallyCodes(prefixes *codeTallies, mask []uint64, feature, start, end int) {
+	clear(prefixes[start : end+1])
+	x.listedRows = bitset.ListRows(x.listedRows, mask[:x.allRows.end])
+	bitset.SumByCode((*[256]uint64)(prefixes[1:]), x.getSortedCodes(feature), x.listedRows, x.weights)
 	var sum uint64
-	for code, packed := range prefixes {
+	for index, packed := range prefixes[start : end+1] {
 		sum += packed
-		prefixes[code] = sum
+		prefixes[start+index] = sum
 	}
 }
 
@@ -30,8 +30,10 @@ func (p *codeTallies) approximateFeature(
 	for bin, packed := range setTallies[feature.start:feature.end] {
 		rowTallies[bin] = 1 | packed%hitUnit>>countBits/max(packed&countMask, 1)<<countBits
 	}
+	var sum uint64
 	for code, bin := range &feature.bins.OfCode {
-		p[code+1] = p[code] + uint64(totals[code])*rowTallies[bin] + uint64(hits[code])*hitUnit
+		sum += uint64(int64(totals[code]))*rowTallies[bin] + uint64(hits[code])*hitUnit
+		p[code+1] = sum
 	}
 }
 
@@ -39,9 +41,9 @@ func (p *codeTallies) approximateFeature(
 // oddsRatio, or an empty range if none has more than minScore. It tries one range for each of the
 // increasing purities: a break-even label rate, as a fraction of the way from the mean rate to 1.
 func findRange(prefixes []uint64, d direction, purities []float64, oddsRatio, minScore float64) (start, end int) {
-	rate := unpackTally(prefixes[len(prefixes)-1]-prefixes[0], d).estimateRate()
-	for _, purity := range purities {
-		low, high := maximizeSurplus(prefixes, d, rate+(1-rate)*purity)
+	ranges := maximizeSurpluses(prefixes, d, purities)
+	for _, levels := range ranges[:len(purities)] {
+		low, high := levels.Start, levels.End
 		if low >= high {
 			break
 		}
@@ -54,24 +56,17 @@ func findRange(prefixes []uint64, d direction, purities []float64, oddsRatio, mi
 	return start, end
 }
 
-// maximizeSurplus returns the levels [start, end) whose hits most exceed rate times their rows.
-func maximizeSurplus(prefixes []uint64, d direction, rate float64) (start, end int) {
+// maximizeSurpluses returns, for each of purities, the levels whose hits most exceed its rate times their rows.
+func maximizeSurpluses(prefixes []uint64, d direction, purities []float64) [bitset.SurplusCount]bitset.Range {
 	const unit = 1 << 16
-	hitWeight := int64(unit)
-	rowWeight := -int64(rate * unit)
-	if d == deficit {
-		hitWeight = -hitWeight
-		rowWeight = rowWeight + unit
+	meanRate := unpackTally(prefixes[len(prefixes)-1]-prefixes[0], d).estimateRate()
+	weights := bitset.SurplusWeights{OfHit: unit, RowMask: countMask, HitShift: hitShift, HitMultiplier: hitMultiplier}
+	for index, purity := range purities {
+		weights.OfRow[index] = -int64((meanRate + (1-meanRate)*purity) * unit)
+		if d == deficit {
+			weights.OfHit = -unit
+			weights.OfRow[index] += unit
+		}
 	}
-	// The low bits of a surplus hold its level, which avoids unpredictable branches.
-	const levelBits, levelMask = 9, 1<<9 - 1
-	hitWeight, rowWeight = hitWeight<<(2*levelBits), rowWeight<<(2*levelBits)
-	var lowest, best, endBits int64 = math.MaxInt64, 0, levelMask << levelBits
-	for level, packed := range prefixes {
-		surplus := hitWeight*int64(countHits(packed)) + rowWeight*int64(packed&countMask)
-		lowest = min(lowest, surplus-int64(level))
-		best = max(best, surplus+endBits-lowest)
-		endBits -= 1 << levelBits
-	}
-	return int(best & levelMask), levelMask - int(best>>levelBits&levelMask)
+	return bitset.MaximizeSurpluses(prefixes, &weights)
 }

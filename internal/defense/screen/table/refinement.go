@@ -40,9 +40,9 @@ func (s *subgroupSearch) refineRange(conditions []condition, index int) (hasChan
 		scanned = binRange{max(c.bins.start-1, scanned.start), min(c.bins.end+1, scanned.end)}
 		bitset.Intersect(s.mask, s.mask, s.selectBins(s.adjacentRows, scanned))
 	}
-	s.tallyCodes(&s.prefixes, s.mask, c.feature)
-	firstLevel := feature.findLevel(scanned.start)
-	start, end := improveRange(s.prefixes[firstLevel:feature.findLevel(scanned.end)+1], s.direction, inside)
+	firstLevel, endLevel := feature.findLevel(scanned.start), feature.findLevel(scanned.end)
+	s.tallyCodes(&s.prefixes, s.mask, c.feature, firstLevel, endLevel)
+	start, end := improveRange(s.prefixes[firstLevel:endLevel+1], s.direction, inside)
 	if start < end {
 		c.startCode = firstLevel + start
 		c.endCode = firstLevel + end

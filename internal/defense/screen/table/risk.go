@@ -20,9 +20,9 @@ type riskOrder struct {
 	weights []uint64
 	// occupied is the set of bits that hold a row.
 	occupied []uint64
-	// allRows and sample are the two parts of a set, and sampleSides are those of sample.
-	allRows, sample wordRange
-	sampleSides     [2]wordRange
+	// allRows and sampleSides are the parts of a set.
+	allRows     wordRange
+	sampleSides [2]wordRange
 	// sampleOdds is the expected odds of the class in any part of the sample.
 	sampleOdds float64
 	scores     []uint16

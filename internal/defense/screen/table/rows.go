@@ -90,6 +90,14 @@ func (r *countedRows) countGroup(group []int) {
 // releaseColumns drops the references to the caller's rows.
 func (r *countedRows) releaseColumns() { r.columns, r.labels = nil, nil }
 
+func (r *countedRows) listFeatureColumns() [][]byte {
+	columns := make([][]byte, len(r.features))
+	for index, column := range r.features {
+		columns[index] = r.columns[column]
+	}
+	return columns
+}
+
 func (r *countedRows) getCounts(column, class int) *codeCounts {
 	return &r.byClass[column*len(r.classCounts)+class]
 }

@@ -31,17 +31,20 @@ func (o *riskOrder) appendSample(classShare float64, rowCount, setCount int, off
 	for side := range o.sampleSides {
 		start := len(o.weights)
 		o.drawSide(side, min(maxIndexSize/float64(rowCount*setCount), 1), offset)
-		o.appendWords(packRow(side, o.sampleOdds/(1+o.sampleOdds)), (len(o.rowOfBit)+bitset.WordSize-1)/bitset.WordSize)
+		o.appendWords(o.packSampledRow(side), (len(o.rowOfBit)+bitset.WordSize-1)/bitset.WordSize)
 		o.sampleSides[side] = wordRange{start, len(o.weights)}
 	}
 	o.appendWords(0, o.allRows.end+bitset.ComputeWordCount(len(o.rowOfBit)-o.allRows.end*bitset.WordSize))
-	o.sample = wordRange{o.allRows.end, len(o.weights)}
+}
+
+func (o *riskOrder) packSampledRow(side int) uint64 {
+	return packRow(side, o.sampleOdds/(1+o.sampleOdds))
 }
 
 // drawSide appends a systematic sample of one side to rowOfBit, with every chance scaled by maxRate.
 // offset, in [0, 1), positions the first row.
 func (o *riskOrder) drawSide(side int, maxRate, offset float64) {
-	maxLength := len(o.rowOfBit) + bitset.MaxPairCount
+	maxLength := len(o.rowOfBit) + bitset.MaxMatrixRowCount
 	for word, weight := range o.weights[:o.allRows.end] {
 		row := unpackTally(weight, excess)
 		rowCount := bits.OnesCount64(o.occupied[word])

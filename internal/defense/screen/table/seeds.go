@@ -68,31 +68,32 @@ type mainEffects struct{ unbounded, bounded []float32 }
 type seedSearch struct {
 	*rowIndex
 	direction  direction
-	pairCounts [2]bitset.PairCounter
+	pairCounts [2]pairCounts
 	effects    [maxSeedWidth]mainEffects
-	// sideCounts[width-1][side][set] counts the pairs of the bin range in progress.
-	sideCounts [maxSeedWidth][2][]uint16
+	// sums and unions are scratch space.
+	sums       [maxSeedWidth][2][]uint16
+	unions     [2][]uint64
 	candidates []seedPair
 	// strongSeedCount is the number of seeds of an excess that are above their quota's strongScore.
 	strongSeedCount int
-	// coveredCells holds the pairs of bins that better candidates include.
-	coveredCells map[[2]int]bool
+	// coveredCells has a bit for each pair of bins that better candidates include.
+	coveredCells []uint64
 }
 
 func (s *seedSearch) countPairs(index *rowIndex) {
 	s.rowIndex = index
 	s.strongSeedCount = 0
-	for side, words := range s.sampleSides {
-		s.pairCounts[side].CountPairs(s.sets, len(s.occupied), words.start, words.end)
+	for side := range s.pairCounts {
+		s.pairCounts[side].countPairs(index, side)
 	}
 }
 
 // findSeeds returns the best pairs. The result is valid until the next call.
-func (s *seedSearch) findSeeds(d direction, marginals []uint64) []seedPair {
+func (s *seedSearch) findSeeds(d direction) []seedPair {
 	s.direction = d
 	s.candidates = s.candidates[:0]
-	s.estimateEffects(marginals)
-	for set := s.features[0].end; set < len(marginals); set++ {
+	s.estimateEffects()
+	for set := s.features[0].end; set < len(s.marginals); set++ {
 		for bins := (binRange{set, set + 1}); bins.getWidth() <= s.getMaxWidth() && s.isOrdered(bins); bins.end++ {
 			s.scanPairs(bins)
 		}
@@ -124,16 +125,16 @@ func (s *seedSearch) getMaxWidth() int {
 	return maxSeedWidth
 }
 
-func (s *seedSearch) estimateEffects(marginals []uint64) {
+func (s *seedSearch) estimateEffects() {
 	for index := range s.getMaxWidth() {
 		effects := &s.effects[index]
-		effects.unbounded = resizeBuffer(effects.unbounded, len(marginals))
-		effects.bounded = resizeBuffer(effects.bounded, len(marginals))
-		for set := range marginals {
+		effects.unbounded = resizeBuffer(effects.unbounded, len(s.marginals))
+		effects.bounded = resizeBuffer(effects.bounded, len(s.marginals))
+		for set := range s.marginals {
 			effect := float32(math.NaN())
 			if bins := (binRange{set, set + index + 1}); s.isOrdered(bins) {
 				effect = float32(
-					unpackTally(sumTallies(marginals[bins.start:bins.end]), s.direction).estimateOddsRatio(),
+					unpackTally(sumTallies(s.marginals[bins.start:bins.end]), s.direction).estimateOddsRatio(),
 				)
 			}
 			effects.unbounded[set] = effect
@@ -145,26 +146,32 @@ func (s *seedSearch) estimateEffects(marginals []uint64) {
 // scanPairs pairs second with the bin ranges of all earlier features.
 func (s *seedSearch) scanPairs(second binRange) {
 	setCount := s.features[s.featureOfSet[second.start]].start
-	for side := range s.pairCounts {
-		narrow := resizeBuffer(s.sideCounts[0][side], setCount)
-		wide := resizeBuffer(s.sideCounts[1][side], setCount-1)
-		copy(narrow, s.pairCounts[side].GetCounts(second.start))
-		for set := second.start + 1; set < second.end; set++ {
-			bitset.AddCounts(narrow, narrow, s.pairCounts[side].GetCounts(set))
-		}
-		bitset.AddCounts(wide, narrow, narrow[1:])
-		s.sideCounts[0][side] = narrow
-		s.sideCounts[1][side] = wide
+	// addCounts reads whole blocks, even beyond the lengths of its arguments.
+	addCounts := func(buffer *[]uint16, first, second []uint16) []uint16 {
+		*buffer = resizeBuffer(*buffer, padToBlocks(setCount)+1)
+		bitset.AddCounts((*buffer)[:padToBlocks(setCount)], first, second)
+		return *buffer
 	}
-	for index := range s.getMaxWidth() {
-		s.collectCandidates(index+1, second)
+	var counts [2][]uint16
+	for side := range counts {
+		counts[side] = s.pairCounts[side].getCounts(second.start)
+		for set := second.start + 1; set < second.end; set++ {
+			counts[side] = addCounts(&s.sums[0][side], counts[side], s.pairCounts[side].getCounts(set))
+		}
+	}
+	s.collectCandidates(1, second, counts[1][:setCount], counts[0])
+	if s.getMaxWidth() > 1 {
+		for side, narrow := range counts {
+			counts[side] = addCounts(&s.sums[1][side], narrow, narrow[1:])
+		}
+		s.collectCandidates(maxSeedWidth, second, counts[1][:setCount-1], counts[0])
 	}
 }
 
-// collectCandidates scores the pairs of second with the bin ranges of the given width from sideCounts.
-func (s *seedSearch) collectCandidates(width int, second binRange) {
-	hits := s.sideCounts[width-1][1]
-	misses := s.sideCounts[width-1][0]
+// collectCandidates scores the pairs of second with the bin ranges of the given width. hits and misses are
+// their counts inside and outside the class.
+func (s *seedSearch) collectCandidates(width int, second binRange, hits, misses []uint16) {
+	misses = misses[:len(hits)]
 	sampleOdds := float32(s.sampleOdds)
 	if s.direction == deficit {
 		hits, misses, sampleOdds = misses, hits, 1/sampleOdds
@@ -201,9 +208,10 @@ func (s *seedSearch) getExplainedRatio(first, second binRange) float32 {
 // verifyCandidates returns the best candidates that overlap no better one, scored over all rows.
 func (s *seedSearch) verifyCandidates() []seedPair {
 	sortPairs(s.candidates)
+	s.coveredCells = resizeBuffer(s.coveredCells, bitset.ComputeWordCount(len(s.marginals)*len(s.marginals)))
 	clear(s.coveredCells)
-	if s.coveredCells == nil {
-		s.coveredCells = make(map[[2]int]bool)
+	for index, union := range s.unions {
+		s.unions[index] = resizeBuffer(union, len(s.occupied))
 	}
 	pairs := s.candidates[:0]
 	for _, pair := range s.candidates {
@@ -220,27 +228,23 @@ func (s *seedSearch) verifyCandidates() []seedPair {
 
 // coverCells adds the pairs of bins to coveredCells, unless it holds any of them.
 func (s *seedSearch) coverCells(first, second binRange) (isAdded bool) {
-	cells := make([][2]int, 0, maxSeedWidth*maxSeedWidth)
+	cells := make([]int, 0, maxSeedWidth*maxSeedWidth)
 	for set := first.start; set < first.end; set++ {
 		for other := second.start; other < second.end; other++ {
-			cells = append(cells, [2]int{set, other})
-			if s.coveredCells[[2]int{set, other}] {
+			cell := set*len(s.marginals) + other
+			cells = append(cells, cell)
+			if s.coveredCells[cell/bitset.WordSize]>>(cell%bitset.WordSize)&1 != 0 {
 				return false
 			}
 		}
 	}
 	for _, cell := range cells {
-		s.coveredCells[cell] = true
+		s.coveredCells[cell/bitset.WordSize] |= 1 << (cell % bitset.WordSize)
 	}
 	return true
 }
 
 func (s *seedSearch) tallyPair(first, second binRange) tally {
-	var packed uint64
-	for set := first.start; set < first.end; set++ {
-		var tallies [maxSeedWidth]uint64
-		s.tallyBins(tallies[:second.getWidth()], second.start, s.getSet(set), s.allRows)
-		packed += sumTallies(tallies[:])
-	}
+	packed := s.tallyIntersection(s.selectBins(s.unions[0], first), s.selectBins(s.unions[1], second))
 	return unpackTally(packed, s.direction)
 }

@@ -50,12 +50,11 @@ type subgroupSearch struct {
 	handleFinding      func(*finding)
 	reported           finding
 	reportedConditions []condition
-	// marginals holds the packed tally of each bin.
-	marginals []uint64
 	// The remaining fields are scratch space.
 	visited                     []subgroupKey
 	seeds                       seedSearch
 	mask, adjacentRows, tallies []uint64
+	sampledCounts               [2][]uint16
 	conditionSets               [maxConditionCount][]uint64
 	relaxed, neighbors          [maxConditionCount]tally
 	weightedRows                []weightedRow
@@ -73,7 +72,6 @@ func (s *subgroupSearch) scanSubgroups(
 	}
 	s.handleFinding = handleFinding
 	s.resizeBuffers()
-	s.tallyBins(s.marginals, 0, s.occupied, s.allRows)
 	for feature, column := range rows.features {
 		s.prefixes.approximateFeature(
 			&s.features[feature],
@@ -87,7 +85,7 @@ func (s *subgroupSearch) scanSubgroups(
 	conditions := make([]condition, 0, maxConditionCount)
 	for _, s.direction = range []direction{excess, deficit} {
 		s.visited = s.visited[:0]
-		for _, seed := range s.seeds.findSeeds(s.direction, s.marginals) {
+		for _, seed := range s.seeds.findSeeds(s.direction) {
 			first, second := seed.getBins()
 			s.growSubgroup(s.appendCondition(s.appendCondition(conditions, first), second))
 		}
@@ -95,13 +93,10 @@ func (s *subgroupSearch) scanSubgroups(
 }
 
 func (s *subgroupSearch) resizeBuffers() {
-	s.marginals, s.tallies = resizeBuffer(
-		s.marginals,
-		len(s.featureOfSet),
-	), resizeBuffer(
-		s.tallies,
-		len(s.featureOfSet),
-	)
+	s.tallies = resizeBuffer(s.tallies, len(s.featureOfSet))
+	for side, counts := range s.sampledCounts {
+		s.sampledCounts[side] = resizeBuffer(counts, bitset.PadSetCount(len(s.tallies)))
+	}
 	s.mask, s.adjacentRows = resizeBuffer(s.mask, len(s.occupied)), resizeBuffer(s.adjacentRows, len(s.occupied))
 	for index, set := range s.conditionSets {
 		s.conditionSets[index] = resizeBuffer(set, len(s.occupied))

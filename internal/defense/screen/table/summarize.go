@@ -128,9 +128,7 @@ func (s *summarizer) summarizeClass(rows *countedRows, candidates []candidate) c
 	}
 	result.Risks = s.risks
 	result.Codes = make([]byte, len(rows.features)*len(s.sampledRows))
-	for feature, column := range rows.features {
-		bitset.GatherCodes(result.Codes[feature*len(s.sampledRows):], rows.columns[column], s.sampledRows)
-	}
+	bitset.GatherCodes(result.Codes, rows.listFeatureColumns(), s.sampledRows)
 	return result
 }
 

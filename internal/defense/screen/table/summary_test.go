@@ -1,6 +1,7 @@
 package table
 
 import (
+	"math/bits"
 	"slices"
 	"testing"
 	"testing/cryptotest"
@@ -108,4 +109,29 @@ func FuzzDamagedSummaryIsRefusedOrGetsValidStatistics(f *testing.F) {
 			require.NoError(t, statistics.Validate(ListReferenceChecks()))
 		}
 	})
+}
+
+func TestPairCountsMatchTheIntersectionsOfTheSets(t *testing.T) {
+	// These shapes have less than a panel of sets, and more than two.
+	for _, b := range []*batch.Batch{drawNumberRows(4, 2, 300), drawNumberRows(70, 2, 3000)} {
+		rows, search := new(countedRows), new(subgroupSearch)
+		rows.countColumns(b.Schema, b.Columns, 2)
+		search.chooseBins(rows)
+		search.indexRows(rows, 1, search.fitBatchModel(rows, 1), 0.5)
+		var pairs pairCounts
+		for side, words := range search.sampleSides {
+			pairs.countPairs(&search.rowIndex, side)
+			for set, feature := range search.featureOfSet {
+				expected := make([]uint16, search.features[feature].start)
+				for other := range expected {
+					for word := words.start; word < words.end; word++ {
+						expected[other] += uint16(
+							bits.OnesCount64(search.getSet(set)[word] & search.getSet(other)[word]),
+						)
+					}
+				}
+				require.Equal(t, expected, pairs.getCounts(set)[:len(expected)])
+			}
+		}
+	}
 }

@@ -17,6 +17,7 @@ const (
 	// hitUnit is not a power of two, because none satisfies both bounds below.
 	hitFactor, hitShift = 7, 43
 	hitUnit             = hitFactor << hitShift
+	hitMultiplier       = 1<<32/hitFactor + 1
 	// These constants overflow, and compilation fails, if a batch can exceed a field.
 	_ = uint(countMask - batch.MaxRowCount)
 	_ = uint64(hitUnit - (batch.MaxRowCount*probabilityUnit+1)<<countBits)
@@ -30,7 +31,7 @@ func packRow(side int, probability float64) uint64 {
 }
 
 // countHits is packed / hitUnit, with a cheaper multiplication than the compiler's.
-func countHits(packed uint64) uint64 { return packed >> hitShift * (1<<32/hitFactor + 1) >> 32 }
+func countHits(packed uint64) uint64 { return packed >> hitShift * hitMultiplier >> 32 }
 
 func sumTallies(tallies []uint64) (sum uint64) {
 	for _, packed := range tallies {

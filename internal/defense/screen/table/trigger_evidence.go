@@ -59,7 +59,11 @@ func (s *findingScorer) estimateRiskMargin(inside tally) float64 {
 func (s *subgroupSearch) scanValueTriggers(index int) {
 	feature := &s.features[index]
 	for code := 0; s.prefixes[code] != s.prefixes[256]; code++ {
-		f := finding{kind: categoryFinding, inside: unpackTally(s.prefixes[code+1]-s.prefixes[code], excess)}
+		packed := s.prefixes[code+1] - s.prefixes[code]
+		if 2*countHits(packed) <= packed&countMask { // This is cheaper than mayBeTrigger, and rules out most codes.
+			continue
+		}
+		f := finding{kind: categoryFinding, inside: unpackTally(packed, excess)}
 		if !s.mayBeTrigger(f.inside) {
 			continue
 		}

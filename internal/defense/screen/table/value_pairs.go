@@ -15,7 +15,7 @@ const (
 	verifiedPairCount = 12
 	// minCandidateRatio skips pairs that are too weak to reach or to calibrate a threshold.
 	minCandidateRatio = 1.6
-	// sampledClassRowCount is about the number of rows to which hasSampledPair thins a larger class.
+	// sampledClassRowCount is about the number of rows to which appendSample thins a larger class.
 	sampledClassRowCount = 6000
 	// minSurplus rows beyond the expected count are necessary for pairEvidence.
 	minSurplus = 7
@@ -51,16 +51,17 @@ type pairScan struct {
 	partners    []partner
 	candidates  []valuePair
 	// The remaining fields are scratch space.
-	groupedRows, sampledRows []uint32
-	selected, targetRows     []uint64
-	largeShares              []bitset.LargeShare
+	groupedRows          []uint32
+	selected, targetRows []uint64
+	largeShares          []bitset.LargeShare
 }
 
 // valueVisit is a first value, with one bit for each tile in which to count its rows, from firstRank on.
 type valueVisit struct {
 	classValue
-	firstRow, firstRank int
-	tiles               uint
+	// visitedRows holds the value's rows from firstRow on, and then sampledCount of them again.
+	firstRow, sampledCount, firstRank int
+	tiles                             uint
 }
 
 // partner is a code that may reach minCandidateRatio in the rows of a visit.
@@ -91,7 +92,7 @@ func (s *pairScan) measurePairs(
 			start = end
 		}
 	}
-	s.collectCandidates(isExhaustive)
+	s.collectCandidates()
 	largest := 0.0
 	for _, pair := range s.candidates {
 		ratio := s.verifyPair(pair)
@@ -138,11 +139,11 @@ func (s *pairScan) loadClassRows() {
 	selectClass := func(columns [][]byte) {
 		s.classColumns = columns
 		s.classSet = selectCodes(s.classSet, columns[s.schema.LabelIndex()], s.class, s.class)
-		s.classRows = bitset.ListRows(s.classRows, s.classSet)
+		s.classRows = bitset.ListDenseRows(s.classRows, s.classSet)
 	}
 	if selectClass(s.columns); 2*len(s.classRows) < s.rowCount {
-		s.classCodes = resizeBuffer(s.classCodes, len(s.columns)*len(s.classRows)+bitset.WordSize)
-		selectClass(bitset.CompressColumns(s.classCodes, s.columns, s.classSet, s.classRows))
+		s.classCodes = resizeBuffer(s.classCodes, len(s.columns)*len(s.classRows))
+		selectClass(bitset.SelectRows(s.classCodes, s.columns, s.classRows))
 	}
 }
 
@@ -175,8 +176,12 @@ func (s *pairScan) listVisits(values []classValue, isExhaustive bool) {
 			rows = s.findRows(value)
 		}
 		if tiles := s.selectTiles(value, rows, firstRank); tiles != 0 {
-			s.visits = append(s.visits, valueVisit{value, len(s.visitedRows), firstRank, tiles})
+			visit := valueVisit{classValue: value, firstRow: len(s.visitedRows), firstRank: firstRank, tiles: tiles}
 			s.visitedRows = append(s.visitedRows, rows...)
+			if !isExhaustive {
+				visit.sampledCount = s.appendSample(rows)
+			}
+			s.visits = append(s.visits, visit)
 		}
 	}
 }
@@ -208,7 +213,7 @@ func (s *pairScan) findRows(value classValue) []uint32 {
 }
 
 // collectCandidates counts the visits, one tile after another.
-func (s *pairScan) collectCandidates(isExhaustive bool) {
+func (s *pairScan) collectCandidates() {
 	s.partners = s.partners[:0]
 	for tileNumber := range s.index.countTiles() {
 		s.index.loadCodes(s.classColumns, tileNumber)
@@ -216,7 +221,8 @@ func (s *pairScan) collectCandidates(isExhaustive bool) {
 		for index := range s.visits {
 			visit := &s.visits[index]
 			rows := s.visitedRows[visit.firstRow:][:visit.rowCount]
-			if visit.tiles>>tileNumber&1 == 0 || (!isExhaustive && !s.hasSampledPair(visit, rows)) {
+			sample := s.visitedRows[visit.firstRow+visit.rowCount:][:visit.sampledCount]
+			if visit.tiles>>tileNumber&1 == 0 || (len(sample) > 0 && len(s.findLargeShares(visit, sample)) == 0) {
 				continue
 			}
 			for _, large := range s.findLargeShares(visit, rows) {
@@ -232,31 +238,30 @@ func (s *pairScan) collectCandidates(isExhaustive bool) {
 	}
 }
 
-// hasSampledPair reports whether a sample of rows, which are those of visit, has a frequent code in the loaded tile.
-// The rows that a pair needs to reach valuePairFloor grow with the class, so 11 of them remain in the sample.
-func (s *pairScan) hasSampledPair(visit *valueVisit, rows []uint32) bool {
+// appendSample appends a sample of rows to visitedRows, and returns its size, which is 0 in a small class. A tile is
+// counted only if the sample has a frequent code in it. The rows that a pair needs to reach valuePairFloor grow with
+// the class, so 11 of them remain in the sample.
+func (s *pairScan) appendSample(rows []uint32) (sampledCount int) {
 	stride := 1 + len(s.classRows)/sampledClassRowCount
-	if stride == 1 {
-		return true
+	for index := 0; stride > 1 && index < len(rows); index += stride {
+		s.visitedRows = append(s.visitedRows, rows[index])
+		sampledCount++
 	}
-	s.sampledRows = s.sampledRows[:0]
-	for index := 0; index < len(rows); index += stride {
-		s.sampledRows = append(s.sampledRows, rows[index])
-	}
-	return len(s.findLargeShares(visit, s.sampledRows)) > 0
+	return sampledCount
 }
 
 // findLargeShares returns the codes of the loaded tile that may reach minCandidateRatio in rows. It leaves out the
 // column of visit, and those before its firstRank. The result is valid until the next call.
 func (s *pairScan) findLargeShares(visit *valueVisit, rows []uint32) []bitset.LargeShare {
 	x := &s.index
-	bitset.CountInterleaved(&x.counts, x.codes, rows)
+	firstColumn := max(visit.firstRank-x.tileNumber*bitset.TileSize, 0)
+	bitset.CountInterleaved(&x.counts, x.codes, rows, firstColumn)
 	share := s.computeCandidateShare(len(rows))
-	s.largeShares = bitset.DrainLargeShares(s.largeShares[:0], &x.counts, &x.classCounts,
+	s.largeShares = bitset.DrainLargeShares(s.largeShares[:0], &x.counts, &x.classCounts, firstColumn,
 		uint16(share*bitset.ShareUnit), uint16(minSurplus*(1-share)))
 	return slices.DeleteFunc(s.largeShares, func(large bitset.LargeShare) bool {
 		rank := x.tileNumber*bitset.TileSize + large.Index/256
-		return rank < visit.firstRank || x.columns[rank] == visit.column || large.Count < minClusterSize
+		return x.columns[rank] == visit.column || large.Count < minClusterSize
 	})
 }
 

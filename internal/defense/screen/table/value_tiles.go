@@ -60,10 +60,7 @@ func (x *tileIndex) loadCodes(columns [][]byte, tileNumber int) {
 
 func (x *tileIndex) loadClassCounts(rows *countedRows, class int) {
 	for offset, column := range x.columns[x.tileNumber*bitset.TileSize:][:bitset.TileSize] {
-		classCounts := x.classCounts[offset*256:][:256]
-		for code, count := range rows.getCounts(column, class) {
-			classCounts[code] = uint16(min(count, math.MaxUint16))
-		}
+		bitset.NarrowCounts((*[256]uint16)(x.classCounts[offset*256:]), (*[256]uint32)(rows.getCounts(column, class)))
 	}
 }
 

@@ -42,7 +42,7 @@ func (s *pairScan) measureTriples(pair valuePair) (largest float64) {
 			expectedShare := s.computeMinExpectedCount() / rowCount
 			for _, rows := range groups[:both] {
 				gathered := make([]byte, len(rows))
-				bitset.GatherCodes(gathered, codes, rows)
+				bitset.GatherCodes(gathered, [][]byte{codes}, rows)
 				expectedShare = max(
 					expectedShare,
 					float64(bytes.Count(gathered, []byte{byte(code)}))/float64(len(rows)+1),

@@ -58,15 +58,21 @@ type classValue struct {
 // or to the label.
 type valueScan struct {
 	countedRows
-	values  []classValue
-	pairs   pairScan
-	repeats repeatScan
+	// neighborhoods[column] lists the column's levels that may be examined in some class.
+	neighborhoods [][]neighborhood
+	values        []classValue
+	pairs         pairScan
+	repeats       repeatScan
 }
 
 // measureValues requires countColumns. It skips thinnedClass, of which a window holds hardly more rows
 // than one batch, and often far fewer.
 func (s *valueScan) measureValues(minorityEffort pairEffort, thinnedClass int) valueStatistics {
 	rankedColumns := s.pairs.index.rankColumns(&s.countedRows)
+	s.neighborhoods = resizeBuffer(s.neighborhoods, len(s.columns))
+	for _, column := range s.features {
+		s.neighborhoods[column] = s.listNeighborhoods(s.neighborhoods[column][:0], column)
+	}
 	var result valueStatistics
 	for class, rowCount := range s.classCounts {
 		if rowCount < minClusterSize || class == thinnedClass {
@@ -94,33 +100,33 @@ func (s *valueScan) measureValues(minorityEffort pairEffort, thinnedClass int) v
 // higher side, and appends the values of a finely divided column to s.values.
 func (s *valueScan) measureLabelRates(column, class int, result *valueStatistics) {
 	counts := s.getCounts(column, class)
-	totals := &s.totals[column]
 	prevalence := float64(s.classCounts[class]) / float64(len(s.labels)+1)
 	levelCount := len(s.schema.Columns[column].Levels())
-	// hitSums[i] and rowSums[i] are the sums of the levels below i.
-	var hitSums, rowSums [257]int32
-	var hitSum, rowSum int32
-	for code := range levelCount {
-		hitSum, rowSum = hitSum+int32(counts[code]), rowSum+int32(totals[code])
+	// hitSums[i] is the sum of the levels below i.
+	var hitSums [257]int32
+	var hitSum int32
+	for code, count := range counts[:levelCount] {
+		hitSum += int32(count)
 		hitSums[code+1] = hitSum
-		rowSums[code+1] = rowSum
+	}
+	// The divisions of successive values overlap only if no unpredictable branch separates them.
+	neighborhoods := s.neighborhoods[column]
+	var examined [256]byte
+	examinedCount := 0
+	for index, n := range neighborhoods {
+		examined[byte(examinedCount)] = byte(index)
+		examinedCount += int((minClusterSize - 1 - counts[n.code]) >> 31)
 	}
 	rowCount := float64(s.rowCount)
-	neighbors := neighborRange{minRowCount: int32(math.Ceil(neighborFraction * rowCount))}
-	estimateRate := func(start, end int) float64 {
+	for _, index := range examined[:examinedCount] {
+		n := &neighborhoods[index]
+		code, low, high := int(n.code), int(n.low), int(n.high)
+		hitCount, total := float64(counts[code]), s.totals[column][code]
 		// The prior leaves a side with few rows at the prevalence.
 		const priorRowCount = 10
-		return (float64(hitSums[end]-hitSums[start]) + priorRowCount*prevalence) /
-			float64(rowSums[end]-rowSums[start]+priorRowCount)
-	}
-	for code := range levelCount {
-		if counts[code] < minClusterSize || totals[code] > maxValueShare*rowCount {
-			continue
-		}
-		low, high := neighbors.advanceToCode(rowSums[:levelCount+1], code)
-		hitCount := float64(counts[code])
-		total := totals[code]
-		rate := max(minRateShare*prevalence, estimateRate(low, code), estimateRate(code+1, high+1))
+		rate := max(minRateShare*prevalence,
+			(float64(hitSums[code]-hitSums[low])+priorRowCount*prevalence)/float64(n.belowCount+priorRowCount),
+			(float64(hitSums[high+1]-hitSums[code+1])+priorRowCount*prevalence)/float64(n.aboveCount+priorRowCount))
 		if levelCount <= minFineLevelCount {
 			if total <= maxClusterShare*rowCount {
 				ratio := estimateClusterRatio(hitCount, total, rate/(1-rate), clusterMissPrior, rowCount)
@@ -148,22 +154,39 @@ func standardizeSurplus(surplus, variance float32) float32 {
 	return surplus / float32(math.Sqrt(float64(variance+priorVariance)))
 }
 
-// neighborRange is the range [low, high] of levels around a code that holds minRowCount rows on each
+// neighborhood is the range [low, high] of levels around code that holds neighborFraction of the rows on each
 // side, or else reaches the end of the grid.
-type neighborRange struct {
-	minRowCount int32
-	low, high   int
+type neighborhood struct {
+	code, low, high        byte
+	belowCount, aboveCount int32
 }
 
-// advanceToCode moves the range to code, which must not decrease. rowSums[i] is the number of rows
-// below level i.
-func (r *neighborRange) advanceToCode(rowSums []int32, code int) (low, high int) {
-	for r.low+1 < code && rowSums[code]-rowSums[r.low+1] >= r.minRowCount {
-		r.low++
+// listNeighborhoods appends those of the column's levels that are neither too rare nor too common.
+func (r *countedRows) listNeighborhoods(neighborhoods []neighborhood, column int) []neighborhood {
+	totals := r.totals[column][:len(r.schema.Columns[column].Levels())]
+	// rowSums[i] is the number of rows below level i.
+	var rowSums [257]int32
+	var rowSum int32
+	for code, total := range totals {
+		rowSum += int32(total)
+		rowSums[code+1] = rowSum
 	}
-	r.high = max(r.high, code)
-	for r.high+2 < len(rowSums) && rowSums[r.high+1]-rowSums[code+1] < r.minRowCount {
-		r.high++
+	rowCount := float64(r.rowCount)
+	minRowCount := int32(math.Ceil(neighborFraction * rowCount))
+	low, high := 0, 0
+	for code, total := range totals {
+		if total < minClusterSize || total > maxValueShare*rowCount {
+			continue
+		}
+		for low+1 < code && rowSums[code]-rowSums[low+1] >= minRowCount {
+			low++
+		}
+		for high = max(high, code); high+1 < len(totals) && rowSums[high+1]-rowSums[code+1] < minRowCount; {
+			high++
+		}
+		neighborhoods = append(neighborhoods, neighborhood{
+			byte(code), byte(low), byte(high), rowSums[code] - rowSums[low], rowSums[high+1] - rowSums[code+1],
+		})
 	}
-	return r.low, r.high
+	return neighborhoods
 }
