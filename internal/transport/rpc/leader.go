@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"cirrus.example/cirrus/internal/base/coalesce"
 	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -131,6 +132,8 @@ type leaderTracker struct {
 	// lastContactTime is when a leader last answered, or a coordinator named one.
 	lastContactTime atomic.Pointer[time.Time]
 	outageRetries   *semaphore.Weighted
+	// becameBusy is broadcast when a second concurrent call starts.
+	becameBusy coalesce.Signal
 
 	mutex      sync.Mutex
 	addresses  []string
@@ -181,7 +184,9 @@ func (t *leaderTracker) chooseWatchAddress() string {
 func (t *leaderTracker) startCall() *leaderTarget {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.callCount++
+	if t.callCount++; t.callCount == 2 {
+		t.becameBusy.Broadcast()
+	}
 	if !t.isWatching {
 		t.isWatching = true
 		go t.watchElections()
@@ -260,7 +265,7 @@ func (t *leaderTracker) watchElections() {
 		}
 		var leader string
 		if t.hasRecentContact() {
-			leader = t.pollLeader(t.ctx, watchAddress, presumed)
+			leader = t.watchLeader(watchAddress, presumed)
 		} else {
 			presumed, leader = "", t.findLeader(watchAddress)
 		}
@@ -275,6 +280,34 @@ func (t *leaderTracker) watchElections() {
 			t.mutex.Unlock()
 		}
 	}
+}
+
+// watchLeader is pollLeader at firstAddress. While several calls are in flight, it polls as many coordinators as can
+// fail together, because those in the leader's zone fall silent with it. An idle member has only its directory poll.
+func (t *leaderTracker) watchLeader(firstAddress, presumed string) string {
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	t.mutex.Lock()
+	others := slices.DeleteFunc(slices.Clone(t.addresses), func(address string) bool {
+		return address == firstAddress || address == t.current
+	})
+	otherCount := min(len(others), max(0, (len(t.addresses)-1)/2-1))
+	becameBusy, isBusy := t.becameBusy.Subscribe(), t.callCount > 1
+	t.mutex.Unlock()
+	answers := make(chan string, 1+otherCount)
+	poll := func(address string) { answers <- t.pollLeader(ctx, address, presumed) }
+	go poll(firstAddress)
+	if !isBusy {
+		select {
+		case leader := <-answers:
+			return leader
+		case <-becameBusy:
+		}
+	}
+	for _, index := range rand.Perm(len(others))[:otherCount] {
+		go poll(others[index])
+	}
+	return <-answers
 }
 
 // pollLeader returns the answer of the coordinator at address to protocol.WatchLeader, or "" after a failure.

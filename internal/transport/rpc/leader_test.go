@@ -70,6 +70,45 @@ func TestLeaderSearchRepeatsARefusedPollWhileAnotherIsPending(t *testing.T) {
 	require.ErrorIs(t, ctx.Err(), context.Canceled, "each poll waited for the silent coordinator")
 }
 
+func TestBusyClientWatchesMoreCoordinatorsThanCanFailWithTheLeader(t *testing.T) {
+	alliance := rpctest.StartAlliance(t, 5)
+	leader := protocol.Leader{Address: alliance.Coordinators[0].Address}
+	var watchCounts [5]atomic.Int64
+	for index, server := range alliance.Coordinators {
+		rpc.Handle(server.Router, protocol.WatchLeader,
+			func(ctx context.Context, _ protocol.Peer, known protocol.Leader) (protocol.Leader, error) {
+				if known == leader {
+					watchCounts[index].Add(1)
+					defer watchCounts[index].Add(-1)
+					_ = rpc.Sleep(ctx, protocol.PollTimeout)
+				}
+				return leader, nil
+			})
+		rpc.Handle(server.Router, protocol.GetLatest,
+			func(ctx context.Context, _ protocol.Peer, _ protocol.LatestRequest) (protocol.CheckpointResponse, error) {
+				<-ctx.Done()
+				return protocol.CheckpointResponse{}, ctx.Err()
+			})
+	}
+	for expectedCount := 1; expectedCount <= 2; expectedCount++ {
+		go func() {
+			_, _ = rpc.CallLeader(t.Context(), alliance.Operator, protocol.GetLatest, protocol.LatestRequest{})
+		}()
+		matchCount := 0
+		// Two polls also overlap for a moment when one follows the other.
+		require.Eventually(t, func() bool {
+			watchedCount := 0
+			for index := 1; index < len(watchCounts); index++ {
+				watchedCount += int(min(1, watchCounts[index].Load()))
+			}
+			if matchCount++; watchedCount != expectedCount {
+				matchCount = 0
+			}
+			return matchCount == 10
+		}, rpc.RetryTimeout, 10*time.Millisecond)
+	}
+}
+
 // serveWithClockOffset serves a profile with an empty router, and verifies certificates at the time plus offset.
 func serveWithClockOffset(t *testing.T, profileDirectory string, offset time.Duration) (address string) {
 	identity, err := pki.LoadIdentity(profileDirectory)
