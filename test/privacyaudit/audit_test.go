@@ -41,6 +41,7 @@ type probeResult struct {
 	ChainFractions     []float64
 	CountFraction      float64
 	ErrorCountFraction float64
+	TailFraction       float64
 	EpsilonLowerBound  float64
 }
 
@@ -101,6 +102,7 @@ func TestPrivacy(t *testing.T) {
 				t.Logf("chain gradients move by %.3f of their sensitivity", result.ChainFractions)
 				require.Greater(t, slices.Min(result.ChainFractions), 0.5, "a halved sensitivity would go unnoticed")
 				require.Greater(t, result.ErrorCountFraction, 0.9, "a halved sensitivity would go unnoticed")
+				require.Greater(t, result.TailFraction, 0.5, "a halved sensitivity would go unnoticed")
 				require.GreaterOrEqual(t, len(result.GradientFractions), 4, "too few settings fitted a label model")
 				require.Greater(t, slices.Min(result.GradientFractions), 0.5, "a halved sensitivity would go unnoticed")
 			}

@@ -29,6 +29,8 @@ type replayResult struct {
 	CountFraction float64
 	// ErrorCountFraction is the same for the count of a label model's errors.
 	ErrorCountFraction float64
+	// TailFraction is the same for its residuals in the tails of numbers.
+	TailFraction float64
 }
 
 type release struct {
@@ -48,6 +50,7 @@ type replay struct {
 	chainFraction    float64
 	countFraction    float64
 	errorFraction    float64
+	tailFraction     float64
 }
 
 type replaySetting struct {
@@ -128,6 +131,7 @@ func auditByReplay(t target) (result replayResult) {
 		result.ChainFractions = append(result.ChainFractions, r.chainFraction)
 		result.CountFraction = max(result.CountFraction, r.countFraction)
 		result.ErrorCountFraction = max(result.ErrorCountFraction, r.errorFraction)
+		result.TailFraction = max(result.TailFraction, r.tailFraction)
 		if r.gradientFraction > 0 {
 			result.GradientFractions = append(result.GradientFractions, r.gradientFraction)
 		}
@@ -185,6 +189,9 @@ func (r *replay) replayRelease(
 	}
 	if strings.HasSuffix(key, "label errors") {
 		r.errorFraction = max(r.errorFraction, distance/float64(sensitivity))
+	}
+	if strings.HasSuffix(key, "tail residuals") {
+		r.tailFraction = max(r.tailFraction, distance/float64(sensitivity))
 	}
 	r.replayedCount++
 	r.rho += squaredDistance / (2 * output.Sigma * output.Sigma)

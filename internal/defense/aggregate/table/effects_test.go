@@ -10,7 +10,6 @@ import (
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
-	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -132,7 +131,5 @@ func TestViewKeepsTheDeathsOfTheFirstYear(t *testing.T) {
 	}
 	drawn, _ := Fit(tableSchema, [][]*batch.Batch{{rows}}, 0).Render(nil, [32]byte{}, 100_000)
 	require.InEpsilon(t, computeMortality(rows, 250), computeMortality(drawn, 250), 0.05)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.InEpsilon(t, computeMortality(rows, 12), computeMortality(drawn, 12), 0.2)
-	})
+	require.InEpsilon(t, computeMortality(rows, 12), computeMortality(drawn, 12), 0.15)
 }

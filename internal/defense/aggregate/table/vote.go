@@ -19,9 +19,10 @@ import (
 const (
 	// The priors of a vote are wide, and do not depend on its row count: noise averages out over the
 	// publishers, but shrinkage does not.
-	voteCategorySD = 1.5
-	votePairSD     = 0.03
-	voteScoreCount = 48
+	voteCategorySD   = 1.5
+	votePairSD       = 0.03
+	voteScoreCount   = 48
+	maxStepTailCount = 3
 	// A label of more than maxPairClassCount classes has main effects only.
 	maxPairClassCount = 16
 	// maxFitSize bounds rows times logits times columns, and with it the time of a vote. It leaves
@@ -86,7 +87,8 @@ func computeLabelVote(rows *batch.Batch, shares [][]float64) labelVote {
 		maxFitSize/basis.LogitCount/max(len(shares), minFitColumnCount),
 	)
 	labels := basis.Compile(basis.Fit(rows.Columns, options))
-	return labelVote{labels, findCluster(rows, shares, labels)}
+	// The cluster is against the smooth model, because a step may be poison.
+	return labelVote{labels.AddSteps(rows.Schema, rows.Columns, shares, maxStepTailCount), findCluster(rows, shares, labels)}
 }
 
 func (v *Vote) appendLabel(label labelVote) {

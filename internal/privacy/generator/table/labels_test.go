@@ -129,6 +129,32 @@ func TestLabelThatIsAThresholdStaysSharp(t *testing.T) {
 	require.Less(t, errorCount, 200)
 }
 
+func TestStepInTheTailOfANumberStaysSharp(t *testing.T) {
+	for _, classCount := range []int{2, 3} {
+		cryptotest.SetGlobalRandom(t, 1)
+		isInTail := func(code byte) bool { return code > 97 }
+		data := buildDataset(newRiskSchema(classCount, 1), 30_000, func(random *rand.Rand) []byte {
+			row := []byte{0, byte(random.IntN(2)), byte(random.IntN(101)), byte(random.IntN(101)), byte(random.IntN(101))}
+			if isInTail(row[3]) {
+				row[0] = byte(classCount - 1)
+			} else if random.IntN(5) == 0 {
+				row[0] = byte(1 + random.IntN(classCount-1))
+			}
+			return row
+		})
+		rows := fitGenerator(t, data, 8).Sample([32]byte{}, 40_000)
+		var counts, eventCounts [101]float64
+		for row, code := range rows.Columns[3] {
+			counts[min(code, 100)]++
+			if int(rows.Labels()[row]) == classCount-1 {
+				eventCounts[min(code, 100)]++
+			}
+		}
+		require.Greater(t, eventCounts[98]/counts[98], 0.85)
+		require.Less(t, eventCounts[97]/counts[97], 0.35)
+	}
+}
+
 func TestGeneratorWithLabelModelIsRepeatable(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	tableSchema := newRiskSchema(2, 1)

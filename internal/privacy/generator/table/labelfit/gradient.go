@@ -21,7 +21,7 @@ const (
 	sliceSize = 16 * labelmodel.ChunkSize
 )
 
-// privateRows releases gradients of the log likelihood. Only it and releaseErrorCount see real rows.
+// privateRows releases gradients of the log likelihood. Only it, releaseErrorCount and sumTailResiduals see real rows.
 //
 // A gradient is the exact integer sum, over the rows, of the outer product of the row's integer
 // residuals and its integer features. The residuals are limited so that this product has an L2 norm of

@@ -1,6 +1,6 @@
 // Package labelfit fits a private logistic model of a table's label, by noisy Newton steps.
 //
-// Everything but the gradients and a count of errors comes from synthetic rows, at no cost in privacy: the
+// Everything but the gradients, a count of errors and the residuals of the tails comes from synthetic rows, at no cost in privacy: the
 // features, their whitening, the clipping norm, the starting point and the Hessian. See journal/site-label-model.md.
 package labelfit
 
@@ -105,13 +105,21 @@ func Fit(input Input, accountant *dp.Accountant) *Model {
 		f.start = append(f.start, design.ConvertMainEffects(coefficients)...)
 	}
 	f.prepareRows(input, sigma)
-	stepAccountant := accountant.Split("label steps", 1-errorCountShare)
+	tails, gradientShare := listTails(input, accountant), 1-errorCountShare
+	if tails != nil {
+		gradientShare -= tailSearchShare + tailShare
+	}
+	stepAccountant := accountant.Split("label steps", gradientShare)
 	f.sigmas = f.private.computeSigmas(stepAccountant)
 	weights := f.runSteps(stepAccountant)
 	gain := chooseGain(compileModel(design, f.buildPredictors(weights), f.surrogate.rows), input, accountant)
 	floats.Scale(gain, weights)
 	floats.Scale(gain, f.offsets)
-	return compileModel(design, f.buildPredictors(weights), f.surrogate.rows)
+	m := compileModel(design, f.buildPredictors(weights), f.surrogate.rows)
+	if tails != nil {
+		m.addSteps(fitSteps(compileModel(design, f.buildPredictors(weights), f.surrogate.rows), tails, input, accountant))
+	}
+	return m
 }
 
 func newBasis(tableSchema *schema.Schema, synthetic [][]byte) *labelmodel.Basis {

@@ -90,3 +90,23 @@ func TestWorstPatientReachesTheSensitivityWithoutExceedingIt(t *testing.T) {
 		require.Greater(t, largestFraction, 0.95)
 	}
 }
+
+func TestPatientInEveryTailReachesTheSensitivityWithoutExceedingIt(t *testing.T) {
+	for _, rowBound := range []int{1, 40} {
+		tableSchema := newWidestSchema(rowBound, "a, b, c")
+		synthetic := batchtest.DrawBatch(rand.New(rand.NewPCG(3, 3)), tableSchema, 3000).Columns
+		var tails []expectedTail
+		for _, tail := range labelmodel.ListTails(tableSchema, labelmodel.CountShares(tableSchema, synthetic)) {
+			tails = append(tails, computeExpectedTail(tail, synthetic[tail.Column], slices.Repeat([]float32{1, 0, 0}, 3000)))
+		}
+		empty := &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(synthetic))}
+		patient := prependPatient(empty, 100, 0, 2)
+		weights := dp.WeighRows(patient, []uint8{1, 7, 16})
+		norm := 0.0
+		for _, sum := range sumTailResiduals(tails, Input{Data: patient, Weights: weights}) {
+			norm = math.Hypot(norm, float64(sum))
+		}
+		require.LessOrEqual(t, norm, float64(tailResidualUnit*weights.Sensitivity()))
+		require.Greater(t, norm, 0.95*float64(tailResidualUnit*weights.Sensitivity()))
+	}
+}

@@ -63,5 +63,5 @@ func releaseErrorCount(m *Model, input Input, accountant *dp.Accountant) dp.Nois
 		}
 	}
 	return accountant.ReleaseHistogram("label errors", input.Weights, 2,
-		func(row int) int { return int(cells[row]) }, accountant.RemainingShare())
+		func(row int) int { return int(cells[row]) }, errorCountShare)
 }
