@@ -32,6 +32,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | Entry | Subject | Superseded |
 |---|---|---|
 | [table-generator](table-generator.md) | The network of noisy marginals | By [chain-generator](chain-generator.md) |
+| [label-steps](label-steps.md) | Steps of the label in a number's tail, as in a survival table | |
 | [site-label-model](site-label-model.md) | A private logistic model for the label | |
 | [dense-correlations](dense-correlations.md) | A transport that restores weak correlations | By [chain-generator](chain-generator.md) |
 | [table-sampling](table-sampling.md) | The speed of sampling a table | By [chain-sampler](chain-sampler.md) |

@@ -60,7 +60,8 @@ func ListTails(tableSchema *schema.Schema, shares [][]float64) (tails []Tail) {
 				if tailShare+share > maxShare {
 					break
 				}
-				if tail.CellCount == 0 || (cellShare > 0 && cellShare+share > max(minCellShare, (tailShare-cellShare)/4)) {
+				if tail.CellCount == 0 ||
+					(cellShare > 0 && cellShare+share > max(minCellShare, (tailShare-cellShare)/4)) {
 					tail.CellCount, cellShare = tail.CellCount+1, 0
 				}
 				tail.CellsByCode[code], tailShare, cellShare = tail.CellCount-1, tailShare+share, cellShare+share

@@ -88,7 +88,10 @@ func computeLabelVote(rows *batch.Batch, shares [][]float64) labelVote {
 	)
 	labels := basis.Compile(basis.Fit(rows.Columns, options))
 	// The cluster is against the smooth model, because a step may be poison.
-	return labelVote{labels.AddSteps(rows.Schema, rows.Columns, shares, maxStepTailCount), findCluster(rows, shares, labels)}
+	return labelVote{
+		labels.AddSteps(rows.Schema, rows.Columns, shares, maxStepTailCount),
+		findCluster(rows, shares, labels),
+	}
 }
 
 func (v *Vote) appendLabel(label labelVote) {

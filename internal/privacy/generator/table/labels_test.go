@@ -134,7 +134,13 @@ func TestStepInTheTailOfANumberStaysSharp(t *testing.T) {
 		cryptotest.SetGlobalRandom(t, 1)
 		isInTail := func(code byte) bool { return code > 97 }
 		data := buildDataset(newRiskSchema(classCount, 1), 30_000, func(random *rand.Rand) []byte {
-			row := []byte{0, byte(random.IntN(2)), byte(random.IntN(101)), byte(random.IntN(101)), byte(random.IntN(101))}
+			row := []byte{
+				0,
+				byte(random.IntN(2)),
+				byte(random.IntN(101)),
+				byte(random.IntN(101)),
+				byte(random.IntN(101)),
+			}
 			if isInTail(row[3]) {
 				row[0] = byte(classCount - 1)
 			} else if random.IntN(5) == 0 {

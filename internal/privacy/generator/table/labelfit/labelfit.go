@@ -117,7 +117,9 @@ func Fit(input Input, accountant *dp.Accountant) *Model {
 	floats.Scale(gain, f.offsets)
 	m := compileModel(design, f.buildPredictors(weights), f.surrogate.rows)
 	if tails != nil {
-		m.addSteps(fitSteps(compileModel(design, f.buildPredictors(weights), f.surrogate.rows), tails, input, accountant))
+		m.addSteps(
+			fitSteps(compileModel(design, f.buildPredictors(weights), f.surrogate.rows), tails, input, accountant),
+		)
 	}
 	return m
 }

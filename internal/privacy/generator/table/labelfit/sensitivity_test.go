@@ -97,7 +97,10 @@ func TestPatientInEveryTailReachesTheSensitivityWithoutExceedingIt(t *testing.T)
 		synthetic := batchtest.DrawBatch(rand.New(rand.NewPCG(3, 3)), tableSchema, 3000).Columns
 		var tails []expectedTail
 		for _, tail := range labelmodel.ListTails(tableSchema, labelmodel.CountShares(tableSchema, synthetic)) {
-			tails = append(tails, computeExpectedTail(tail, synthetic[tail.Column], slices.Repeat([]float32{1, 0, 0}, 3000)))
+			tails = append(
+				tails,
+				computeExpectedTail(tail, synthetic[tail.Column], slices.Repeat([]float32{1, 0, 0}, 3000)),
+			)
 		}
 		empty := &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(synthetic))}
 		patient := prependPatient(empty, 100, 0, 2)
