@@ -18,7 +18,7 @@ Ten simulated sites of 200,000 patients with 11 columns, at epsilon 1 and *c* = 
 | A step in the vote alone | Not built | It passes the view's test on real rows, but no generator publishes the step. |
 | Steps from each real row's residual against its own probabilities | 0.49%, 0.61% | |
 | **Steps from each cell's class shares against the synthetic rows'** | 1.03%, 0.96%, 1.02%, 1.01% | Kept |
-| The same at epsilon 0.25, the noise of 50,000 patients | 0.48% | The search is skipped: it would find nothing. |
+| The same at epsilon 0.25, the noise of 50,000 patients | 0.48% | The step is within the noise. |
 
 Wrong guess: that the residuals of real rows hold the whole error. Patients who die early are old, so the smooth model
 already gave them 65%. The other half of the error was the chain's, whose early rows have ordinary ages. A step that
