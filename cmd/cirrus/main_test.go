@@ -4,9 +4,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 func listCommands(root *cobra.Command) []*cobra.Command {
@@ -51,5 +55,32 @@ func TestReportsTakeJSON(t *testing.T) {
 		if slices.Contains(reports, command.Name()) {
 			require.NotNil(t, command.Flag("json"), command.CommandPath())
 		}
+	}
+}
+
+func TestRetryOverloaded(t *testing.T) {
+	const refusalCount = 5
+	for name, test := range map[string]struct {
+		refusal              error
+		timeout              time.Duration
+		expectedAttemptCount int
+	}{
+		"overload":   {protocol.NewOverloadError(time.Second, "busy"), time.Minute, refusalCount + 1},
+		"deadline":   {protocol.NewOverloadError(time.Second, "busy"), 2500 * time.Millisecond, 3},
+		"rate limit": {protocol.NewOverloadError(time.Minute, "limited"), time.Hour, 1},
+		"quota":      {protocol.NewError(protocol.CodeOverQuota, "full"), time.Hour, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			attemptCount := 0
+			_, err := retryOverloaded(t.Context(), time.Now().Add(test.timeout), func() (int, error) {
+				attemptCount++
+				if attemptCount <= refusalCount {
+					return 0, test.refusal
+				}
+				return 0, nil
+			})
+			require.Equal(t, test.expectedAttemptCount, attemptCount, name)
+			require.Equal(t, attemptCount > refusalCount, err == nil, name)
+		})
 	}
 }

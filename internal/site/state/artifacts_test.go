@@ -3,6 +3,9 @@ package state
 import (
 	"errors"
 	"os"
+	"path"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -163,4 +166,39 @@ func TestFailedReferenceSaysThatTheGeneratorIsSaved(t *testing.T) {
 	err := tryFits(createSite(t), newFit(tenth), reference)
 	require.ErrorContains(t, err, "is saved")
 	require.ErrorContains(t, err, "--fit reference")
+}
+
+func TestSystemdUnitHidesTheReports(t *testing.T) {
+	unit, err := os.ReadFile("../../../deploy/cirrus@site.service.d/command.conf")
+	require.NoError(t, err)
+	require.Subset(t, strings.Split(string(unit), "\n"), []string{
+		"StateDirectory=cirrus/site-reports " + path.Join("cirrus/site", reportDirectory),
+		"InaccessiblePaths=/var/lib/cirrus/site-reports " + path.Join("/var/lib/cirrus/site", reportDirectory),
+	})
+}
+
+func TestNoFlippedBitInventsAReceipt(t *testing.T) {
+	site := createSite(t)
+	artifact := createArtifact(t, site)
+	expected := []protocol.Charge{
+		{ArtifactID: artifact.ID, Kind: artifact.Kind, Table: artifact.Table, Cost: artifact.Cost},
+	}
+	require.NoError(t, site.SaveReceipts(expected))
+	path := site.getPath(receiptsFile)
+	current, err := os.ReadFile(path)
+	require.NoError(t, err)
+
+	for _, content := range [][]byte{current, uncheckedReceiptsFormat.Marshal(expected)} {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		receipts, err := site.LoadReceipts()
+		require.NoError(t, err)
+		require.Equal(t, expected, receipts)
+		for bitIndex := range 8 * len(content) {
+			corrupt := slices.Clone(content)
+			corrupt[bitIndex/8] ^= 1 << (bitIndex % 8)
+			require.NoError(t, os.WriteFile(path, corrupt, 0o600))
+			_, err := site.LoadReceipts()
+			require.ErrorIs(t, err, ErrReceiptsCorrupt, "bit %d", bitIndex)
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/budget"
@@ -16,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/kind/tabular"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 )
 
 // testPool drives a history and a schedule as a maintainer does, with a simulated clock.
@@ -233,4 +235,39 @@ func TestSiteVotesWithItsHighestRevision(t *testing.T) {
 		[]int{1, 3},
 		selectGenerators([]*generatorHistory{{}, {Revision: 3}, {Revision: 2}, {Revision: 3}, {}}),
 	)
+}
+
+func TestGeneratorKeepsItsVoteUntilItsLastBatchIsRecalled(t *testing.T) {
+	const batchCount = 2*minBatchCount + 3
+	store := kv.NewMemory()
+	for number := range batchCount {
+		for _, site := range []string{"other", "recalled"} {
+			poollog.AppendEntry(store, &protocol.Entry{
+				Kind: protocol.EntryBatch, Table: "labs", Site: site, ReleaseID: fmt.Sprint(number),
+				RowCount: batch.DefaultRowCount,
+			})
+		}
+	}
+	p := &planner{history: newHistory()}
+	recallRelease := func(number int) {
+		poollog.AppendEntry(
+			store,
+			&protocol.Entry{Kind: protocol.EntryRecall, Site: "recalled", ReleaseID: fmt.Sprint(number)},
+		)
+		require.NoError(t, p.advanceHistory(store))
+	}
+	// The history has skipped this release, and must not add it later.
+	recallRelease(minBatchCount)
+	for number := range batchCount {
+		if number != minBatchCount {
+			generators := p.history.getTable("labs").Sites["recalled"]
+			require.Len(t, generators, 1, "release %d is not recalled", number)
+			require.Equal(t, fmt.Sprint(number), generators[0].Batches[0].ReleaseID)
+			recallRelease(number)
+		}
+		restarted := &planner{history: newHistory()}
+		require.NoError(t, restarted.advanceHistory(store))
+		require.Equal(t, p.history, restarted.history)
+	}
+	require.Empty(t, p.history.getTable("labs").Sites["recalled"])
 }

@@ -10,8 +10,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"golang.org/x/sync/semaphore"
 
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/imaging"
@@ -188,4 +191,25 @@ func TestEXIFOrientationIsApplied(t *testing.T) {
 		pixels := decodePixels(t, slices.Insert(slices.Clone(encoded.Bytes()), 2, []byte(segment)...))
 		require.Greater(t, pixels[expected.Y*schema.ImageSide+expected.X], byte(200), orientation)
 	}
+}
+
+func TestDecodeWaitsForMemory(t *testing.T) {
+	var encoded bytes.Buffer
+	require.NoError(t, png.Encode(&encoded, image.NewGray(image.Rect(0, 0, 10, 10))))
+	shared := decoderMemory
+	defer func() { decoderMemory = shared }()
+	synctest.Test(t, func(t *testing.T) {
+		decoderMemory = semaphore.NewWeighted(100)
+		require.True(t, decoderMemory.TryAcquire(1))
+		result := make(chan error, 1)
+		go func() {
+			_, err := Decode(encoded.Bytes(), 1)
+			result <- err
+		}()
+		synctest.Wait()
+		require.Empty(t, result)
+		decoderMemory.Release(1)
+		require.NoError(t, <-result)
+		require.True(t, decoderMemory.TryAcquire(100))
+	})
 }

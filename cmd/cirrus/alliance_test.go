@@ -2,23 +2,61 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/health"
+	"cirrus.example/cirrus/internal/admin/ledgerbackup"
 	"cirrus.example/cirrus/internal/admin/operator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
+	"cirrus.example/cirrus/test/slowtest"
 )
+
+func TestBackupStartsAgainAfterAStall(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	var backup bytes.Buffer
+	require.NoError(t, ledgerbackup.DownloadBackup(t.Context(), coordinatortest.Start(t, 1, 1).OperatorClient, &backup))
+	alliance := rpctest.StartAlliance(t, 1)
+	leader := alliance.Coordinators[0]
+	rpc.Handle(leader.Router, protocol.GetCoordinators,
+		func(context.Context, protocol.Peer, protocol.Empty) (group protocol.Coordinators, _ error) {
+			group.Leader.Address = leader.Address
+			return group, nil
+		})
+	var requestCount atomic.Int32
+	serve := func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+		if requestCount.Add(1) > 1 {
+			_, err := writer.Write(backup.Bytes())
+			return err
+		}
+		_, _ = writer.Write(backup.Bytes()[:backup.Len()/2])
+		_ = http.NewResponseController(writer).Flush()
+		<-request.Context().Done()
+		return nil
+	}
+	leader.Router.HandleRoute(http.MethodGet, protocol.BackupRoute, serve)
+
+	path := filepath.Join(t.TempDir(), "ledger.backup")
+	require.NoError(t, writeBackup(t.Context(), alliance.Operator, path))
+	written, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, backup.Bytes(), written)
+}
 
 // prepareDelayedChange returns a function that sends change with the order revision of the time of this call.
 func prepareDelayedChange(t *testing.T, c *coordinatortest.Cluster, change protocol.StorageChange) func() error {
@@ -145,4 +183,89 @@ func TestZonesOfARunningAllianceGuideItsGrowth(t *testing.T) {
 
 	require.NoError(t, executeAllianceCommand(t, c, "set-zone", "--zone", "", "--nodes", "storage-5"))
 	require.NotContains(t, c.GetDirectory().Zones, "storage-5")
+}
+
+// An unset shell variable must not widen a recall, which cannot be undone.
+func TestRecallRefusesAnEmptySelector(t *testing.T) {
+	c := coordinatortest.Start(t, 1, 1)
+	for emptyFlag, selector := range map[string]string{"--release-id": "--table=labs", "--table": "--all"} {
+		root := newRootCommand()
+		root.SetOut(io.Discard)
+		root.SetErr(io.Discard)
+		root.SetArgs([]string{
+			"alliance", "recall", "--profile", c.GetProfileDirectory(c.Operator), "--site=site-1", "--reason=test",
+			selector, emptyFlag, "",
+		})
+		require.ErrorContains(t, root.ExecuteContext(t.Context()), emptyFlag+" is empty")
+	}
+}
+
+func TestRefusedRecallOfAGeneratorEndsADelayedAttempt(t *testing.T) {
+	c := coordinatortest.Start(t, 1, 1)
+	added := protocol.Node{Name: "added-storage", Address: "127.0.0.1:1"}
+	require.False(t, c.GetDirectory().HasStorageNode(added.Name))
+	sendAddition := prepareDelayedChange(t, c, protocol.StorageChange{Add: []protocol.Node{added}})
+
+	root := newRootCommand()
+	root.SetOut(io.Discard)
+	root.SetErr(io.Discard)
+	root.SetArgs([]string{
+		"alliance", "recall", "--profile", c.GetProfileDirectory(c.Operator),
+		"--site", "unknown", "--generator", "abcdef012345", "--reason", "poison",
+	})
+	err := root.ExecuteContext(t.Context())
+	require.Equal(t, protocol.CodeNotFound, protocol.GetCode(err), "%v", err)
+
+	err = sendAddition()
+	isMember := c.GetDirectory().HasStorageNode(added.Name)
+	require.False(t, isMember, "the delayed attempt returned the error %v", err)
+}
+
+func executeAllianceCommand(t *testing.T, c *coordinatortest.Cluster, name string, flags ...string) error {
+	root := newRootCommand()
+	root.SetOut(io.Discard)
+	root.SetErr(io.Discard)
+	root.SetArgs(append([]string{"alliance", name, "--profile", c.GetProfileDirectory(c.Operator)}, flags...))
+	return root.ExecuteContext(t.Context())
+}
+
+func TestRetireKeysWithoutARotationEndsADelayedRotation(t *testing.T) {
+	c := coordinatortest.Start(t, 1, 1)
+	require.Empty(t, c.GetDirectory().KeyHistory)
+	secrets, err := c.OperatorClient.Identity.CreateGeneration()
+	require.NoError(t, err)
+	coordinatortest.Call(t, c.OperatorClient, protocol.StoreSecrets, secrets)
+	request := protocol.ChangeKeysRequest{
+		Change: secrets.Introduction, Coordinators: protocol.ListNames(c.Coordinators),
+	}
+	order := protocol.RequestOrder{RequestID: "delayed"}
+	sendRotation := func() error {
+		header := http.Header{protocol.OrderHeader: {rpc.EncodeHeader(order)}}
+		body := bytes.NewReader(codec.Marshal(request))
+		response, err := c.OperatorClient.Send(
+			t.Context(), http.MethodPost, c.Coordinators[0].Address, protocol.ChangeKeys.Path, header, body)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	err = sendRotation()
+	require.Equal(t, protocol.CodeOutdatedRequest, protocol.GetCode(err), "%v", err)
+	order.Revision = protocol.ConvertError(err).OrderRevision
+
+	require.NoError(t, executeAllianceCommand(t, c, "retire-keys", "--force"))
+	err = sendRotation()
+	require.Error(t, err)
+}
+
+func TestInviteWritesToTheTargetOfASymbolicLink(t *testing.T) {
+	c := coordinatortest.Start(t, 1, 1)
+	targetPath, linkPath := filepath.Join(t.TempDir(), "ada.invitation"), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.WriteFile(targetPath, nil, 0o600))
+	require.NoError(t, os.Symlink(targetPath, linkPath))
+
+	require.NoError(t,
+		executeAllianceCommand(t, c, "invite", "--name", "ada", "--role", "reader", "--output", linkPath))
+	_, err := pki.LoadInvitation(targetPath)
+	require.NoError(t, err)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io"
 	"strings"
 	"testing"
 
@@ -33,4 +34,14 @@ func TestEvaluationJudgesTheViewAndTheCombinationSeparately(t *testing.T) {
 		require.Contains(t, output.String(), "The view alone "+test.view)
 		require.Contains(t, output.String(), "The view together with your rows "+test.combination)
 	}
+}
+
+func TestEmptySiteFlagIsRefused(t *testing.T) {
+	command := newPoolPullCommand()
+	command.SetOut(io.Discard)
+	command.SetErr(io.Discard)
+	command.SetArgs([]string{
+		"--profile", t.TempDir(), "--output", t.TempDir(), "--table", "labs", "--view", "published", "--site", "",
+	})
+	require.ErrorContains(t, command.Execute(), "--site is empty")
 }
