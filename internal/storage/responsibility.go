@@ -14,7 +14,7 @@ import (
 
 func (n *Node) isResponsibleForFile(layout *protocol.Layout, minWritableCount int) bool {
 	directory := n.members.GetSnapshot()
-	names := orderByRing(protocol.ListNames(directory.GetTargetNodes()), layout.FileDigest)
+	names := orderForFile(directory.Directory, layout.FileDigest)
 	selectedName := selectNodeForFile(names, minWritableCount, n.findHealth)
 	if selectedName == n.name {
 		return true
@@ -25,6 +25,25 @@ func (n *Node) isResponsibleForFile(layout *protocol.Layout, minWritableCount in
 	// The selected node may be unable to read the file, so the node that reaches the most holders migrates it too.
 	names = orderByReachableHolders(names, layout, n.findHealth)
 	return selectNodeForFile(names, minWritableCount, n.findHealth) == n.name
+}
+
+// orderForFile puts the nodes that a migration adds last, if they are few. Their links then carry only their own
+// shards, and those links limit the migration. Nodes of 0.6.0 know only the ring.
+func orderForFile(directory *protocol.Directory, fileDigest digest.Digest) []string {
+	names := protocol.ListNames(directory.GetTargetNodes())
+	currentNames := protocol.ListNames(directory.StorageNodes)
+	var kept, added []string
+	for _, name := range names {
+		if slices.Contains(currentNames, name) {
+			kept = append(kept, name)
+		} else {
+			added = append(added, name)
+		}
+	}
+	if 2*len(added) > len(kept) || !directory.HasClusterVersion(protocol.ClusterVersion5) {
+		return orderByRing(names, fileDigest)
+	}
+	return append(orderByRing(kept, fileDigest), orderByRing(added, fileDigest)...)
 }
 
 // reachesAdditionalHolder reports whether this node reaches a holder of layout that otherName is known not to reach.

@@ -78,6 +78,9 @@ func (s *peerSet) sendHeartbeat(ctx context.Context, target *Peer, address strin
 		case health := <-response:
 			peak := target.peakLatency.Load()
 			target.peakLatency.Store(max(int64(time.Since(start)), peak-peak/latencyDecayDivisor))
+			if health.Name == target.name {
+				target.minRoundTrip.addSample(time.Since(start))
+			}
 			s.recordHealth(target, health)
 			return
 		case <-time.After(suspicionDelay):

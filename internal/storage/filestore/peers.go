@@ -43,6 +43,7 @@ type Peer struct {
 	hasPendingHeartbeat atomic.Bool
 	// peakLatency is the decaying maximum of the heartbeats' durations, in nanoseconds.
 	peakLatency              atomic.Int64
+	minRoundTrip             minRoundTrip
 	health                   atomic.Pointer[protocol.StorageHealth]
 	acknowledgedShardCount   atomic.Int64
 	shardLatency             shardLatency

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/erasure"
@@ -148,11 +149,10 @@ func (s *Service) mayHaveRefusedSlot(name string) bool {
 func (s *Service) writeAddedShards(
 	ctx context.Context, previous, layout *protocol.Layout, addedIndexes []int,
 ) (missedNodes []string, err error) {
-	file, finishTransfer, err := s.assembleInBackground(ctx, previous)
+	file, err := s.assembleFile(ctx, previous)
 	if err != nil {
 		return nil, err
 	}
-	defer finishTransfer()
 	// After a failed request, net/http may still be reading a shard, so the buffers are not recycled.
 	shards, releaseShards, err := erasure.EncodeShards(layout, file.Content)
 	if err != nil {
@@ -166,12 +166,19 @@ func (s *Service) writeAddedShards(
 		return nil, fmt.Errorf("the shards of file %s differ when it is coded for %d nodes",
 			layout.FileDigest, len(shards))
 	}
+	var mutex sync.Mutex
+	var writes sync.WaitGroup
 	for _, index := range addedIndexes {
-		target := s.store.GetPeer(layout.Nodes[index])
-		if target.IsUnreachable() || target.PutShard(ctx, layout, index, shards[index]) != nil {
-			missedNodes = append(missedNodes, layout.Nodes[index])
-		}
+		writes.Go(func() {
+			target := s.store.GetPeer(layout.Nodes[index])
+			if target.IsUnreachable() || target.PutShard(ctx, layout, index, shards[index]) != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				missedNodes = append(missedNodes, layout.Nodes[index])
+			}
+		})
 	}
+	writes.Wait()
 	if len(missedNodes) == 0 {
 		releaseShards()
 		file.Release()

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/protocol"
@@ -14,11 +15,41 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
+const (
+	maxHelperBytes = maxWindowSize
+	// maxDiskQueueBytes bounds what a repair puts ahead of an upload's shard.
+	maxDiskQueueBytes = 16 << 20
+)
+
+// helperSet counts the bytes that each node has yet to compute for this one.
+type helperSet struct {
+	mutex        sync.Mutex
+	pendingBytes map[string]int
+}
+
+// selectHelper returns the least occupied of names, which gives near and fast nodes more of the work.
+func (h *helperSet) selectHelper(names []string, byteCount int) (name string, release func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.pendingBytes == nil {
+		h.pendingBytes = map[string]int{}
+	}
+	// A node that fails at once always seems idle, so ties must not go to the same one.
+	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	name = slices.MinFunc(names, func(a, b string) int { return h.pendingBytes[a] - h.pendingBytes[b] })
+	h.pendingBytes[name] += byteCount
+	return name, func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.pendingBytes[name] -= byteCount
+	}
+}
+
 // rebuildShard asks another node to compute the shard. That takes a whole file's bytes, which an
 // empty node would otherwise have to receive for every file of the pool.
-func (s *Service) rebuildShard(ctx context.Context, layout *protocol.Layout, shardIndex int) error {
+func (s *Service) rebuildShard(ctx context.Context, layout *protocol.Layout, shardIndex int, isPresent bool) error {
 	// A corrupt shard's replacement frees as much space as it takes.
-	isReplaceable := s.disk.Contains(layout.Attempt) && s.store.GetHealth().HasReserve
+	isReplaceable := isPresent && s.store.GetHealth().HasReserve
 	if err := s.disk.CheckWritable(); err != nil && !isReplaceable {
 		return err
 	}
@@ -26,6 +57,11 @@ func (s *Service) rebuildShard(ctx context.Context, layout *protocol.Layout, sha
 		if err := erasure.VerifyShard(layout, shardIndex, shard); err != nil {
 			return err
 		}
+		weight := int64(min(len(shard), maxDiskQueueBytes))
+		if err := s.diskQueue.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		defer s.diskQueue.Release(weight)
 		return s.disk.ReplaceShard(layout.Attempt, shard, layout.ShardDigests[shardIndex])
 	}
 	if layout.DataShardCount > 1 && s.downloadRebuiltShard(ctx, layout, storeShard) == nil {
@@ -37,20 +73,20 @@ func (s *Service) rebuildShard(ctx context.Context, layout *protocol.Layout, sha
 func (s *Service) downloadRebuiltShard(
 	ctx context.Context, layout *protocol.Layout, useShard func([]byte) error,
 ) error {
-	helpers := slices.DeleteFunc(slices.Clone(layout.Nodes), func(name string) bool {
-		return name == protocol.VacantSlot || name == s.name || s.store.GetPeer(name).IsUnreachable()
-	})
+	helpers := s.listReachablePeers(layout.Nodes)
 	if len(helpers) == 0 {
 		return errors.New("no other node is reachable")
 	}
-	address, err := s.store.GetPeer(helpers[rand.IntN(len(helpers))]).GetAddress()
+	name, releaseHelper := s.helpers.selectHelper(helpers, erasure.GetShardSize(layout))
+	defer releaseHelper()
+	address, err := s.store.GetPeer(name).GetAddress()
 	if err != nil {
 		return err
 	}
 	ctx, progress, stop := filestore.WithIdleTimeout(ctx)
 	defer stop()
 	path := rpc.ExpandPath(protocol.RebuiltShardRoute, layout.FileDigest, layout.AttemptID)
-	response, err := s.client.Send(ctx, http.MethodGet, address, path, nil, nil)
+	response, err := s.client.ForNode(name).Send(ctx, http.MethodGet, address, path, nil, nil)
 	if err != nil {
 		return err
 	}
@@ -73,7 +109,12 @@ func (s *Service) serveRebuiltShard(writer http.ResponseWriter, request *http.Re
 		return protocol.NewError(protocol.CodeUnavailable, "this node knows no shard of attempt %s for %s",
 			attempt.AttemptID, caller.Name)
 	}
-	return s.computeShard(request.Context(), layout, slices.Index(layout.Nodes, caller.Name), func(shard []byte) error {
+	ctx, weight := rpc.WithBackgroundLane(request.Context()), min(layout.GetStoredSize(), maxHelperBytes)
+	if err := s.helperMemory.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer s.helperMemory.Release(weight)
+	return s.computeShard(ctx, layout, slices.Index(layout.Nodes, caller.Name), func(shard []byte) error {
 		filestore.WriteShardResponse(writer, shard)
 		return nil
 	})
@@ -83,11 +124,15 @@ func (s *Service) serveRebuiltShard(writer http.ResponseWriter, request *http.Re
 func (s *Service) computeShard(
 	ctx context.Context, layout *protocol.Layout, shardIndex int, useShard func([]byte) error,
 ) error {
-	file, finishTransfer, err := s.assembleInBackground(ctx, layout)
+	// Asking for the missing shard would cost a round trip.
+	sources := *layout
+	sources.Nodes = slices.Clone(layout.Nodes)
+	sources.Nodes[shardIndex] = protocol.VacantSlot
+	file, err := s.store.AssembleWithIdleTimeout(ctx, &sources)
 	if err != nil {
+		s.lostFiles.addCandidate(layout)
 		return err
 	}
-	defer finishTransfer()
 	defer file.Release()
 	shards, releaseShards, err := erasure.EncodeShards(layout, file.Content)
 	defer releaseShards()
@@ -106,11 +151,18 @@ func (s *Service) assembleInBackground(
 	if err != nil {
 		return file, nil, err
 	}
-	file, err = s.store.AssembleWithIdleTimeout(ctx, layout)
-	if err != nil {
+	if file, err = s.assembleFile(ctx, layout); err != nil {
 		transfer.Finish()
-		s.lostFiles.addCandidate(layout)
 		return file, nil, err
 	}
 	return file, transfer.Finish, nil
+}
+
+// assembleFile schedules a check of a file that it cannot read.
+func (s *Service) assembleFile(ctx context.Context, layout *protocol.Layout) (filestore.StoredFile, error) {
+	file, err := s.store.AssembleWithIdleTimeout(ctx, layout)
+	if err != nil {
+		s.lostFiles.addCandidate(layout)
+	}
+	return file, err
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -18,9 +20,16 @@ import (
 
 const (
 	reencodeInterval = 500 * time.Millisecond
-	// reencodeGroupSize bounds the files in one ledger command. It keeps the time from a write to
-	// its commit far below the collection delay.
-	reencodeGroupSize = 32
+	// reencodeGroupSize bounds the files in one ledger command.
+	reencodeGroupSize = 256
+	maxPageSize       = 16 * reencodeGroupSize
+	// While one group transfers shards, the next asks for their holders and the previous one commits.
+	concurrentGroupCount = 3
+	// A group starts files for maxGroupDuration, which keeps its commit within the collection delay. The next
+	// pass takes the rest.
+	maxGroupDuration = filestore.ShardTimeout / 3
+	// slowReencodingPeriod is how long a node leaves its files to others after a slow failure.
+	slowReencodingPeriod = time.Minute
 	// deferredGroupDelay bounds the calls about files that cannot be improved while nodes are full.
 	deferredGroupDelay = 100 * time.Millisecond
 )
@@ -68,9 +77,12 @@ func (s *Service) reencodeFiles(ctx context.Context) {
 func (s *Service) reencodeRange(
 	ctx context.Context, afterRevision uint64, shouldStop func() bool,
 	listLayouts func(afterRevision uint64, plan filestore.WritePlan) ([]*protocol.Layout, error),
-) (doneRevision uint64, failure error) {
+) (doneRevision uint64, _ error) {
 	doneRevision = afterRevision
 	hasPendingFile := false
+	// An unreadable file must not block the files after it, so an error cancels no other group.
+	var groups errgroup.Group
+	groups.SetLimit(concurrentGroupCount)
 	for ctx.Err() == nil && !shouldStop() {
 		plan := s.store.PlanReencoding()
 		if !plan.AllowsReencoding() || slices.ContainsFunc(plan.Nodes, s.awaitsFirstHeartbeat) {
@@ -78,7 +90,7 @@ func (s *Service) reencodeRange(
 		}
 		layouts, err := listLayouts(afterRevision, plan)
 		if err != nil || len(layouts) == 0 {
-			return doneRevision, errors.Join(failure, err)
+			return doneRevision, errors.Join(groups.Wait(), err)
 		}
 		afterRevision = layouts[len(layouts)-1].Revision
 		layouts = slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
@@ -89,25 +101,20 @@ func (s *Service) reencodeRange(
 			hasPendingFile = hasPendingFile || isImprovement || layout.Epoch > plan.Epoch
 			return !isImprovement || !s.isResponsible(layout, plan.GetMinReencodingCount())
 		})
-		group, byteCount := s.groupSizer.selectGroup(layouts)
-		if len(group) < len(layouts) {
-			afterRevision = group[len(group)-1].Revision
-		}
-		startTime := time.Now()
-		err = s.replaceLayouts(ctx, plan, group)
-		s.groupSizer.recordGroup(byteCount, time.Since(startTime), err)
-		// An unreadable file must not block the files after it.
-		if err != nil {
-			failure = err
-			if errors.Is(err, errTooFewNodes) {
-				_ = rpc.Sleep(ctx, deferredGroupDelay)
-			}
+		for group := range slices.Chunk(layouts, reencodeGroupSize) {
+			groups.Go(func() error {
+				err := s.replaceLayouts(ctx, plan, group)
+				if errors.Is(err, errTooFewNodes) {
+					_ = rpc.Sleep(ctx, deferredGroupDelay)
+				}
+				return err
+			})
 		}
 		if !hasPendingFile {
 			doneRevision = afterRevision
 		}
 	}
-	return doneRevision, failure
+	return doneRevision, groups.Wait()
 }
 
 // awaitsFirstHeartbeat reports whether the named node is only presumed to be reachable. An added node that is down
@@ -116,8 +123,10 @@ func (s *Service) awaitsFirstHeartbeat(name string) bool {
 	return s.store.GetPeer(name).GetHealth() == nil
 }
 
-// getPageSize returns the number of layouts of which about one group falls to each node.
-func getPageSize(plan filestore.WritePlan) int { return reencodeGroupSize * len(plan.Nodes) }
+// getPageSize returns the number of layouts of which at most about one group falls to each node.
+func getPageSize(plan filestore.WritePlan) int {
+	return min(maxPageSize, reencodeGroupSize*len(plan.Nodes)*2/3)
+}
 
 func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, layouts []*protocol.Layout) error {
 	if len(layouts) == 0 {
@@ -162,13 +171,42 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 		}
 		return err
 	}
-	// All nodes re-encode at once, so they yield to any upload, and not only to a queue of them.
-	writeError := processLayouts(ctx, layouts, s.admission.HasRecentUpload, replace)
+	writeError := s.processGroup(ctx, layouts, replace)
 	if len(replacements) == 0 {
 		return writeError
 	}
 	_, err := rpc.CallLeader(ctx, s.client, protocol.ReplaceLayouts, replacements)
 	return errors.Join(writeError, err, s.catalog.Synchronize(ctx))
+}
+
+// processGroup passes layouts through the window to process, and returns the first error.
+func (s *Service) processGroup(
+	ctx context.Context, layouts []*protocol.Layout, process func(context.Context, *protocol.Layout) error,
+) (err error) {
+	var tasks errgroup.Group
+	s.groupMutex.Lock()
+	deadline := time.Now().Add(maxGroupDuration)
+	for _, layout := range layouts {
+		if err != nil || time.Now().After(deadline) {
+			break
+		}
+		err = s.window.startTask(ctx, &tasks, layout.GetStoredSize(), func(ctx context.Context) error {
+			startTime := time.Now()
+			err := process(ctx, layout)
+			if err != nil && time.Since(startTime) > maxGroupDuration {
+				s.slowFailureTime.Store(new(time.Now()))
+			}
+			return err
+		})
+	}
+	s.groupMutex.Unlock()
+	return errors.Join(tasks.Wait(), err)
+}
+
+// HasSlowReencoding reports whether other nodes should re-encode this node's files.
+func (s *Service) HasSlowReencoding() bool {
+	failureTime := s.slowFailureTime.Load()
+	return failureTime != nil && time.Since(*failureTime) < slowReencodingPeriod
 }
 
 func (s *Service) rewriteFile(
@@ -181,11 +219,10 @@ func (s *Service) rewriteFile(
 	if previous.Epoch < plan.Epoch && !s.store.PlanReencoding().AllowsReencoding() {
 		return nil, errTooFewNodes
 	}
-	assembled, finishTransfer, err := s.assembleInBackground(ctx, previous)
+	assembled, err := s.assembleFile(ctx, previous)
 	if err != nil {
 		return nil, err
 	}
-	defer finishTransfer()
 	ctx, cancel := context.WithTimeout(ctx, filestore.StoreTimeout)
 	defer cancel()
 	assembled.Retain()

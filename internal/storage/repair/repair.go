@@ -26,8 +26,10 @@ const (
 	repairDelay = time.Second
 	// The congestion of uploads is checked before each group of repairs. A repair that can wait is then checked
 	// again after congestedRepairDelay.
-	repairGroupSize      = 64
+	repairGroupSize      = 256
 	congestedRepairDelay = 5 * time.Second
+	// maxTransitTime is the age of an attempt from which none of its first writes is in transit.
+	maxTransitTime = time.Minute
 	// maxRepairDeferral is how long a repair waits for re-encoding to make it unnecessary.
 	maxRepairDeferral = time.Minute
 	// maxQueuedRepairCount bounds memory. The presence check resumes as the queue drains.
@@ -63,7 +65,11 @@ func (q *repairQueue) addTask(layout *protocol.Layout, isCorrupt bool) (isNew bo
 	if _, exists := q.tasks[layout.Attempt]; exists {
 		return false
 	}
-	q.tasks[layout.Attempt] = repairTask{layout, time.Now(), time.Now().Add(repairDelay), isCorrupt}
+	task := repairTask{layout: layout, creationTime: time.Now(), isCorrupt: isCorrupt}
+	if isCorrupt || time.Since(time.UnixMilli(layout.AttemptID.GetStartTimeMs())) < maxTransitTime {
+		task.dueTime = task.creationTime.Add(repairDelay)
+	}
+	q.tasks[layout.Attempt] = task
 	return true
 }
 
@@ -117,7 +123,8 @@ func (q *repairQueue) getFirstRevision() uint64 {
 	return revision
 }
 
-// startDueTasks returns the layouts to repair now, and schedules their retries.
+// startDueTasks returns the layouts to repair now, and schedules their retries. Their order is about that of
+// the other nodes' disks.
 func (q *repairQueue) startDueTasks() (layouts []*protocol.Layout) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -129,6 +136,7 @@ func (q *repairQueue) startDueTasks() (layouts []*protocol.Layout) {
 			layouts = append(layouts, task.layout)
 		}
 	}
+	slices.SortFunc(layouts, func(a, b *protocol.Layout) int { return cmp.Compare(a.Revision, b.Revision) })
 	return layouts
 }
 
@@ -159,15 +167,24 @@ func (s *Service) ReportUnreadableShard(layout *protocol.Layout, err error) {
 func (s *Service) repairShards(ctx context.Context) {
 	periodic.Run(ctx, "shard repair", repairInterval, func(ctx context.Context) error {
 		presenceError := s.checkPresence(ctx)
-		var repairError error
-		for layouts := range slices.Chunk(s.repairs.startDueTasks(), repairGroupSize) {
-			if s.admission.IsCongested() {
-				layouts = s.deferRedundantFiles(ctx, layouts)
-			}
-			repairError = cmp.Or(repairError, processLayouts(ctx, layouts, s.admission.IsBusy, s.repairShard))
-		}
-		return errors.Join(presenceError, repairError)
+		return errors.Join(presenceError, s.repairDueShards(ctx))
 	})
+}
+
+func (s *Service) repairDueShards(ctx context.Context) error {
+	var tasks errgroup.Group
+	for layouts := range slices.Chunk(s.repairs.startDueTasks(), repairGroupSize) {
+		if s.admission.IsCongested() {
+			layouts = s.deferRedundantFiles(ctx, layouts)
+		}
+		for _, layout := range layouts {
+			repair := func(ctx context.Context) error { return s.repairShard(ctx, layout) }
+			if err := s.window.startTask(ctx, &tasks, int64(erasure.GetShardSize(layout)), repair); err != nil {
+				return errors.Join(err, tasks.Wait())
+			}
+		}
+	}
+	return tasks.Wait()
 }
 
 // deferRedundantFiles returns the layouts whose files would not survive the loss of a minority. The others, as
@@ -237,11 +254,13 @@ func (s *Service) repairShard(ctx context.Context, layout *protocol.Layout) erro
 	if s.awaitsReencoding(layout) && !isReplaced {
 		return nil
 	}
-	if !isReplaced && !s.store.VerifyLocalShard(layout, shardIndex) {
-		if err := s.rebuildShard(ctx, layout, shardIndex); err != nil {
+	isPresent := s.disk.Contains(layout.Attempt)
+	if !isReplaced && (!isPresent || !s.store.VerifyLocalShard(layout, shardIndex)) {
+		if err := s.rebuildShard(ctx, layout, shardIndex, isPresent); err != nil {
 			return err
 		}
-		if !s.store.VerifyLocalShard(layout, shardIndex) {
+		// A disk that has corrupted a shard may do so again.
+		if isPresent && !s.store.VerifyLocalShard(layout, shardIndex) {
 			return fmt.Errorf("the repaired shard of file %s does not read back from the disk", layout.FileDigest)
 		}
 		s.counters.repairedShards.Add(1)

@@ -6,9 +6,11 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -55,8 +57,17 @@ type Service struct {
 	spaceShortage atomic.Pointer[string]
 	// importTime is when a restore last sent a file.
 	importTime atomic.Pointer[time.Time]
-	// groupSizer is changed only by the goroutine of reencodeFiles.
-	groupSizer groupSizer
+	// slowFailureTime is when the re-encoding of a file last failed after more than maxGroupDuration.
+	slowFailureTime atomic.Pointer[time.Time]
+
+	window  transferWindow
+	helpers helperSet
+	// groupMutex lets one group of re-encodings at a time enter the window, so that each is committed soon.
+	groupMutex sync.Mutex
+	// helperMemory holds the files from which this node computes the shards of others.
+	helperMemory *semaphore.Weighted
+	// diskQueue holds the repaired shards that are being written.
+	diskQueue *semaphore.Weighted
 }
 
 type counters struct {
@@ -81,6 +92,8 @@ func New(config Config) (*Service, error) {
 		repairs:       newRepairQueue(),
 		lostFiles:     &lostFileSet{files: map[protocol.Attempt]lostFile{}},
 		readLimiter:   rate.NewLimiter(lostFileReadRate, lostFileReadRate),
+		helperMemory:  semaphore.NewWeighted(maxHelperBytes),
+		diskQueue:     semaphore.NewWeighted(maxDiskQueueBytes),
 	}
 	return s, errors.Join(s.loadPresenceCursor(), s.loadCorruptShards())
 }
@@ -98,6 +111,7 @@ func (s *Service) RegisterRoutes(router *rpc.Router) {
 // Run does the background work until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	periodic.RunAll(ctx, s.monitorLostFiles, s.recoverAbandonedFiles,
+		func(ctx context.Context) { s.window.run(ctx, s.measureCongestion) },
 		s.savePresenceCursor, s.repairShards, s.scrubShards, s.reencodeFiles, s.collectGarbage)
 }
 

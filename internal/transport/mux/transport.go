@@ -41,12 +41,25 @@ var (
 	writeLane = &lane{window: bulkWindow, sharedCallCount: 4096, maxConnectionCount: 4, cancelTimeout: 5 * time.Second}
 	// A site on a slow link has at most 8 uploads, so none of them waits behind another.
 	bulkLane = &lane{window: bulkWindow, sharedCallCount: 1, maxConnectionCount: 8, cancelTimeout: suspicionDelay}
+	// backgroundLane spreads many calls over its connections, because each moves one send buffer in a round trip.
+	backgroundLane = &lane{window: bulkWindow, sharedCallCount: 16, maxConnectionCount: 4, cancelTimeout: 5 * time.Second}
 )
+
+type backgroundKey struct{}
+
+// WithBackgroundLane returns a context whose calls share no connection with other calls, and so never precede them.
+func WithBackgroundLane(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, true)
+}
+
+// HasBackgroundLane reports whether ctx derives from a result of WithBackgroundLane.
+func HasBackgroundLane(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
 
 const maxWriteLaneSize = 1 << 20
 
 // Transport is an http.RoundTripper for requests whose length is known. It keeps one connection to each server for
-// small calls, one for PUTs, and up to 8 for large bodies. It is safe for concurrent use.
+// small calls, one for PUTs, up to 8 for large bodies, and up to 4 for background work. It is
+// safe for concurrent use.
 type Transport struct {
 	// Dial offers protocols by ALPN, and has its own timeout.
 	Dial func(ctx context.Context, address string, protocols ...string) (*tls.Conn, error)
@@ -58,7 +71,7 @@ type Transport struct {
 }
 
 type server struct {
-	control, write, bulk pool
+	control, write, bulk, background pool
 	// largePaths is the set of the paths whose last response exceeded controlWindow.
 	largePaths sync.Map
 }
@@ -67,9 +80,10 @@ func (t *Transport) getServer(address string) *server {
 	stored, isFound := t.servers.Load(address)
 	if !isFound {
 		stored, _ = t.servers.LoadOrStore(address, &server{
-			control: pool{transport: t, address: address, lane: controlLane},
-			write:   pool{transport: t, address: address, lane: writeLane},
-			bulk:    pool{transport: t, address: address, lane: bulkLane},
+			control:    pool{transport: t, address: address, lane: controlLane},
+			write:      pool{transport: t, address: address, lane: writeLane},
+			bulk:       pool{transport: t, address: address, lane: bulkLane},
+			background: pool{transport: t, address: address, lane: backgroundLane},
 		})
 	}
 	return stored.(*server)
@@ -80,7 +94,9 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	target := t.getServer(request.URL.Host)
 	selected := &target.control
 	_, wasLarge := target.largePaths.Load(request.URL.Path)
-	if request.Method == http.MethodPut && request.ContentLength <= maxWriteLaneSize {
+	if HasBackgroundLane(request.Context()) {
+		selected = &target.background
+	} else if request.Method == http.MethodPut && request.ContentLength <= maxWriteLaneSize {
 		selected = &target.write
 	} else if wasLarge || request.ContentLength > controlWindow || expectsContinue(request) {
 		selected = &target.bulk
@@ -100,7 +116,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		window = selected.lane.window
 	}
 	response, err := s.roundTrip(c, request, window)
-	if err == nil && response.ContentLength > controlWindow {
+	if err == nil && response.ContentLength > controlWindow && selected.lane != backgroundLane {
 		target.largePaths.Store(request.URL.Path, nil)
 	} else if err == nil && wasLarge {
 		target.largePaths.Delete(request.URL.Path)
@@ -114,6 +130,7 @@ func (t *Transport) Close() {
 		target.(*server).control.retireSessions()
 		target.(*server).write.retireSessions()
 		target.(*server).bulk.retireSessions()
+		target.(*server).background.retireSessions()
 	}
 }
 

@@ -60,9 +60,14 @@ func newTransport(identity *pki.Identity, config *tls.Config, measured *proximit
 	return t
 }
 
-// roundTrip multiplexes each request that has a body in memory. A server refuses that to a member that has yet to join.
+// WithBackgroundLane is mux.WithBackgroundLane.
+func WithBackgroundLane(ctx context.Context) context.Context { return mux.WithBackgroundLane(ctx) }
+
+// roundTrip multiplexes each request that has a body in memory, and background GETs.
+// A server refuses that to a member that has yet to join.
 func (t *transport) roundTrip(request *http.Request) (*http.Response, error) {
-	if t.mux != nil && request.GetBody != nil && t.dialer.Identity.HasValidCertificate() {
+	isBackgroundGet := request.Body == nil && mux.HasBackgroundLane(request.Context())
+	if t.mux != nil && (request.GetBody != nil || isBackgroundGet) && t.dialer.Identity.HasValidCertificate() {
 		if response, err := t.mux.RoundTrip(request); !errors.Is(err, mux.ErrUnsupported) {
 			return response, err
 		}
