@@ -20,28 +20,33 @@ type minRoundTrip struct {
 	current, previous time.Duration
 }
 
-// addSample returns the minimum.
-func (m *minRoundTrip) addSample(duration time.Duration) time.Duration {
+func (m *minRoundTrip) addSample(duration time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if time.Since(m.periodStart) > roundTripPeriod {
 		m.periodStart, m.previous, m.current = time.Now(), cmp.Or(m.current, duration), duration
 	}
 	m.current = min(m.current, duration)
-	return min(m.current, m.previous)
+}
+
+// GetMinRoundTrip returns the duration of the shortest recent heartbeat, or zero.
+func (p *Peer) GetMinRoundTrip() time.Duration {
+	p.minRoundTrip.mutex.Lock()
+	defer p.minRoundTrip.mutex.Unlock()
+	return min(p.minRoundTrip.current, p.minRoundTrip.previous)
 }
 
 // MeasureQueueDelay times a call to the peer, and returns its excess over the shortest recent one. That is the
 // wait for both nodes' links and processors. A failed call counts until its failure.
-func (p *Peer) MeasureQueueDelay(ctx context.Context) (queueDelay, minRoundTrip time.Duration) {
+func (p *Peer) MeasureQueueDelay(ctx context.Context) time.Duration {
 	startTime := time.Now()
 	address, err := p.GetAddress()
 	if err == nil {
-		_, err = rpc.Call(ctx, p.client, address, protocol.GetStorageHealth, protocol.Empty{})
+		_, err = rpc.Call(ctx, p.client, address, protocol.GetStorageHealth, protocol.Heartbeat{})
 	}
 	duration := time.Since(startTime)
 	if err == nil {
-		minRoundTrip = p.minRoundTrip.addSample(duration)
+		p.minRoundTrip.addSample(duration)
 	}
-	return duration - minRoundTrip, minRoundTrip
+	return duration - p.GetMinRoundTrip()
 }

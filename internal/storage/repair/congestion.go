@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// A probe may queue for minTargetDelay plus this fraction of its round trip. A publish is a series of round trips.
+	// A probe may queue for minTargetDelay plus this fraction of the median round trip. A publish is a series of those.
+	// Near nodes get no lower target, because distant ones would then take their share of a link.
 	targetDelayFraction = 0.25
 	minTargetDelay      = 5 * time.Millisecond
 	probeTimeout        = 500 * time.Millisecond
@@ -26,35 +27,38 @@ func (s *Service) measureCongestion(ctx context.Context) float64 {
 		return math.Inf(1)
 	}
 	names := s.listReachablePeers(s.listMembers())
+	if len(names) == 0 {
+		return 0
+	}
+	roundTrips := make([]time.Duration, len(names))
+	for index, name := range names {
+		roundTrips[index] = s.store.GetPeer(name).GetMinRoundTrip()
+	}
+	slices.Sort(roundTrips)
 	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	currentNames := protocol.ListNames(s.members.GetSnapshot().StorageNodes)
 	addedIndex := slices.IndexFunc(names, func(name string) bool { return !slices.Contains(currentNames, name) })
 	if addedIndex > 0 {
 		names[0], names[addedIndex] = names[addedIndex], names[0]
 	}
-	congestions := s.probeNodes(ctx, names[:min(len(names), probedNodeCount)])
-	if len(congestions) == 0 {
-		return 0
-	}
-	median := slices.Sorted(slices.Values(congestions))[(len(congestions)-1)/2]
+	queueDelays := s.probeNodes(ctx, names[:min(len(names), probedNodeCount)])
+	queueDelay := slices.Sorted(slices.Values(queueDelays))[(len(queueDelays)-1)/2]
 	if addedIndex >= 0 {
-		return max(median, congestions[0])
+		queueDelay = max(queueDelay, queueDelays[0])
 	}
-	return median
+	return computeCongestion(queueDelay, roundTrips[len(roundTrips)/2])
 }
 
-func (s *Service) probeNodes(ctx context.Context, names []string) (congestions []float64) {
+func (s *Service) probeNodes(ctx context.Context, names []string) []time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	congestions = make([]float64, len(names))
+	queueDelays := make([]time.Duration, len(names))
 	var probes sync.WaitGroup
 	for index, name := range names {
-		probes.Go(func() {
-			congestions[index] = computeCongestion(s.store.GetPeer(name).MeasureQueueDelay(ctx))
-		})
+		probes.Go(func() { queueDelays[index] = s.store.GetPeer(name).MeasureQueueDelay(ctx) })
 	}
 	probes.Wait()
-	return congestions
+	return queueDelays
 }
 
 func computeCongestion(queueDelay, minRoundTrip time.Duration) float64 {

@@ -126,8 +126,10 @@ func (s *Service) computeShard(
 ) error {
 	// Asking for the missing shard would cost a round trip.
 	sources := *layout
-	sources.Nodes = slices.Clone(layout.Nodes)
-	sources.Nodes[shardIndex] = protocol.VacantSlot
+	if len(layout.ListHolders()) > layout.DataShardCount {
+		sources.Nodes = slices.Clone(layout.Nodes)
+		sources.Nodes[shardIndex] = protocol.VacantSlot
+	}
 	file, err := s.store.AssembleWithIdleTimeout(ctx, &sources)
 	if err != nil {
 		s.lostFiles.addCandidate(layout)

@@ -23,6 +23,9 @@ const (
 	adjustmentInterval = 50 * time.Millisecond
 	// An adjustment adds up to windowGain of the size, or removes up to twice that.
 	windowGain = 0.15
+	// A window below referenceWindowSize tolerates more congestion, so the windows that share a link converge.
+	referenceWindowSize = 8 << 20
+	fairnessExponent    = 0.25
 	// The window holds at most the work of maxTaskDuration. That limits the queues that no probe passes, and keeps
 	// transfers far from their timeouts.
 	maxTaskDuration = 1500 * time.Millisecond
@@ -108,6 +111,7 @@ func (w *transferWindow) getRecentBytes() float64 {
 func (w *transferWindow) adjustSize(congestion float64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	congestion *= math.Pow(float64(w.size)/referenceWindowSize, fairnessExponent)
 	factor := 1 + windowGain*max(-2, 1-congestion)
 	if !w.isFull {
 		factor = min(factor, 1)
