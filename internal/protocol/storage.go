@@ -48,7 +48,7 @@ var (
 	// ListPresentShards returns those of the attempts of which the node holds a shard not known to be corrupt.
 	ListPresentShards = newEndpoint[[]Attempt, []Attempt]("list-present-shards", RoleStorage)
 	// GetStorageHealth is the heartbeat between storage nodes.
-	GetStorageHealth = newEndpoint[Empty, StorageHealth]("get-storage-health", RoleStorage)
+	GetStorageHealth = newEndpoint[Heartbeat, StorageHealth]("get-storage-health", RoleStorage)
 )
 
 // AttemptID identifies one encoding of a file, so that the shards of two encodings never mix. It is
@@ -175,6 +175,12 @@ type StorageChange struct {
 	Remove []string `json:"remove,omitempty"`
 	// KeyDigest, if set, identifies the only certificate key of the nodes in Add.
 	KeyDigest digest.Digest `json:"key_digest,omitzero" since:"5"`
+}
+
+// Heartbeat asks a storage node for its health.
+type Heartbeat struct {
+	// HasChange asks the receiver for a heartbeat to every node: the sender's health has changed, or a node is silent.
+	HasChange bool `json:"has_change,omitempty"`
 }
 
 // StorageHealth tells whether a storage node takes shards.

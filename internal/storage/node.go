@@ -210,7 +210,7 @@ func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 			n.catalog.Run,
 			n.archive.Run,
 			n.reserve.Run,
-			n.store.Run,
+			func(ctx context.Context) { n.store.Run(ctx, n.describeHealth) },
 			n.repair.Run,
 			n.ingest.Run,
 			n.panels.Run,

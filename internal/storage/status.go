@@ -11,9 +11,11 @@ import (
 // statusTimeout bounds the wait for the ledger, so that a node reports even when it is cut off.
 const statusTimeout = time.Second
 
-func (n *Node) getHealth(_ context.Context, caller protocol.Peer, _ protocol.Empty) (protocol.StorageHealth, error) {
+func (n *Node) getHealth(
+	_ context.Context, caller protocol.Peer, heartbeat protocol.Heartbeat,
+) (protocol.StorageHealth, error) {
 	if caller.Role == protocol.RoleStorage {
-		n.store.GetPeer(caller.Name).RecordIncomingHeartbeat()
+		n.store.RecordHeartbeat(caller.Name, heartbeat)
 	}
 	return n.describeHealth(), nil
 }

@@ -13,11 +13,7 @@ import (
 
 const (
 	heartbeatInterval = 200 * time.Millisecond
-	// A round covers about heartbeatGroupSize writable nodes, so that a larger cluster costs a node no
-	// more. Each one is covered within maxRoundCount rounds, and an unwritable one in every round.
-	heartbeatGroupSize = 5
-	maxRoundCount      = 5
-	minSuspicionDelay  = time.Second
+	minSuspicionDelay = time.Second
 	// heartbeatTimeout ends the call itself, which outlasts a suspicion to measure the latency.
 	heartbeatTimeout = 8 * time.Second
 	// suspicionFactor multiplies the median node's peak latency.
@@ -28,24 +24,40 @@ const (
 	peerChangePeriod = 5 * protocol.PingInterval
 )
 
-func (s *peerSet) monitorPeers(ctx context.Context) {
+func (s *peerSet) monitorPeers(ctx context.Context, describeHealth func() protocol.StorageHealth) {
 	var heartbeats sync.WaitGroup
 	defer heartbeats.Wait()
-	for round := 0; tick.Wait(ctx, heartbeatInterval) == nil; round++ {
+	var schedule heartbeatSchedule
+	for tick.Wait(ctx, heartbeatInterval) == nil {
 		directory := s.members.GetSnapshot()
 		nodes := protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes)
-		latencies := make([]time.Duration, len(nodes))
+		peers, latencies := make([]*Peer, len(nodes)), make([]time.Duration, len(nodes))
 		for index, node := range nodes {
-			latencies[index] = time.Duration(s.getPeer(node.Name).peakLatency.Load())
+			peers[index] = s.getPeer(node.Name)
+			latencies[index] = time.Duration(peers[index].peakLatency.Load())
 		}
-		roundCount := min(max(1, len(nodes)/heartbeatGroupSize), maxRoundCount)
-		for index, node := range nodes {
-			target := s.getPeer(node.Name)
-			isDue := (round+index)%roundCount == 0 || target.isUnwritable.Load() || target.health.Load() == nil
-			if isDue && !target.hasPendingHeartbeat.Swap(true) {
-				heartbeats.Go(func() { s.sendHeartbeat(ctx, target, node.Address, computeSuspicionDelay(latencies)) })
-			}
+		// Nodes of 0.6.0 report no changes, and a migration acts on the lists in each node's health.
+		canRest := len(nodes) >= 2*heartbeatGroupSize && len(directory.NextStorageNodes) == 0 &&
+			directory.HasClusterVersion(protocol.ClusterVersion5)
+		if canRest {
+			schedule.recordChanges(describeHealth(), peers, s.hasReportedChange.Swap(false))
 		}
+		for _, index := range schedule.selectTargets(peers, canRest) {
+			target := peers[index]
+			target.heartbeatStartTime.Store(new(time.Now()))
+			request := protocol.Heartbeat{HasChange: target.needsChangeReport.Swap(false)}
+			heartbeats.Go(func() {
+				s.sendHeartbeat(ctx, target, nodes[index].Address, request, computeSuspicionDelay(latencies))
+			})
+		}
+	}
+}
+
+// RecordHeartbeat records a heartbeat from the named node.
+func (s *Store) RecordHeartbeat(name string, heartbeat protocol.Heartbeat) {
+	s.peers.getPeer(name).incomingHeartbeatTime.Store(new(time.Now()))
+	if heartbeat.HasChange {
+		s.peers.hasReportedChange.Store(true)
 	}
 }
 
@@ -57,8 +69,10 @@ func computeSuspicionDelay(peakLatencies []time.Duration) time.Duration {
 	return max(minSuspicionDelay, suspicionFactor*median)
 }
 
-func (s *peerSet) sendHeartbeat(ctx context.Context, target *Peer, address string, suspicionDelay time.Duration) {
-	defer target.hasPendingHeartbeat.Store(false)
+func (s *peerSet) sendHeartbeat(
+	ctx context.Context, target *Peer, address string, request protocol.Heartbeat, suspicionDelay time.Duration,
+) {
+	defer target.heartbeatStartTime.Store(nil)
 	if target.disk != nil {
 		s.recordHealth(target, s.disk.getHealth(target.name))
 		return
@@ -69,7 +83,7 @@ func (s *peerSet) sendHeartbeat(ctx context.Context, target *Peer, address strin
 		ctx, cancel := context.WithTimeout(ctx, min(2*suspicionDelay, heartbeatTimeout))
 		defer cancel()
 		// A failed call leaves the name empty.
-		health, _ := rpc.Call(ctx, target.client, address, protocol.GetStorageHealth, protocol.Empty{})
+		health, _ := rpc.Call(ctx, target.client, address, protocol.GetStorageHealth, request)
 		response <- health
 	}()
 	for {
@@ -102,6 +116,9 @@ func (s *peerSet) recordHealth(target *Peer, health protocol.StorageHealth) {
 	if isUnreachable := health.Name != target.name; target.isUnreachable.Swap(isUnreachable) != isUnreachable {
 		s.changeTime.Store(new(time.Now()))
 	}
+	target.silenceStartTime.Store(nil)
+	target.doesNotReachThisNode.Store(health.Name == target.name && target.disk == nil &&
+		!slices.Contains(health.ReachableNodes, s.client.Identity.Name))
 	target.isUnwritable.Store(health.Name != target.name || (!health.IsWritable && !health.HasReserve))
 	target.health.Store(&health) // Last, so that a health that is not nil implies measured flags.
 	if target.isUnwritable.Load() {

@@ -22,7 +22,7 @@ const (
 	sendWindowBytes = 16 << 20
 	// latePeriod is how long writes avoid a quorum that needs a late node.
 	latePeriod = 2 * time.Second
-	// incomingHeartbeatTimeout is three times the longest interval between the heartbeats of a running node.
+	// incomingHeartbeatTimeout is three times the longest interval between the heartbeats of an unreachable node.
 	incomingHeartbeatTimeout = 3 * maxRoundCount * heartbeatInterval
 )
 
@@ -39,8 +39,14 @@ type Peer struct {
 	// incomingHeartbeatTime is when the node last sent a heartbeat to this one.
 	incomingHeartbeatTime atomic.Pointer[time.Time]
 	// lateTime is when a write last waited too long for the node. A prompt shard clears it.
-	lateTime            atomic.Pointer[time.Time]
-	hasPendingHeartbeat atomic.Bool
+	lateTime atomic.Pointer[time.Time]
+	// heartbeatStartTime is nil unless a heartbeat is in progress.
+	heartbeatStartTime atomic.Pointer[time.Time]
+	// silenceStartTime is when the first shard request after the node's last answer was sent, or nil.
+	silenceStartTime atomic.Pointer[time.Time]
+	// needsHeartbeat asks for a heartbeat in the next round, and needsChangeReport sets its HasChange.
+	needsHeartbeat, needsChangeReport atomic.Bool
+	doesNotReachThisNode              atomic.Bool
 	// peakLatency is the decaying maximum of the heartbeats' durations, in nanoseconds.
 	peakLatency              atomic.Int64
 	minRoundTrip             minRoundTrip
@@ -52,9 +58,6 @@ type Peer struct {
 
 // IsUnreachable reports that the last heartbeat failed.
 func (p *Peer) IsUnreachable() bool { return p.isUnreachable.Load() }
-
-// RecordIncomingHeartbeat records that the node has sent a heartbeat to this one.
-func (p *Peer) RecordIncomingHeartbeat() { p.incomingHeartbeatTime.Store(new(time.Now())) }
 
 func (p *Peer) hasRecentIncomingHeartbeat() bool {
 	heartbeatTime := p.incomingHeartbeatTime.Load()
@@ -92,6 +95,8 @@ type peerSet struct {
 	disk    *Disk
 	// heartbeatFailed is broadcast whenever a heartbeat finds a node unwritable.
 	heartbeatFailed coalesce.Signal
+	// hasReportedChange is set by an incoming heartbeat with HasChange.
+	hasReportedChange atomic.Bool
 	// changeTime is when a node last became reachable or unreachable.
 	changeTime atomic.Pointer[time.Time]
 

@@ -41,7 +41,12 @@ func (p *Peer) sendShardRequest(
 		return nil, err
 	}
 	path := rpc.ExpandPath(protocol.ShardRoute, attempt.FileDigest, attempt.AttemptID)
-	return p.client.Send(ctx, method, address, path, header, body)
+	p.silenceStartTime.CompareAndSwap(nil, new(time.Now()))
+	response, err := p.client.Send(ctx, method, address, path, header, body)
+	if err == nil {
+		p.silenceStartTime.Store(nil)
+	}
+	return response, err
 }
 
 // PutShard returns nil once the shard is durable on the peer.

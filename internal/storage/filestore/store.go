@@ -69,9 +69,10 @@ func (s *Store) RegisterRoutes(router *rpc.Router) {
 	rpc.Handle(router, protocol.ReadTile, s.readTile)
 }
 
-// Run monitors the disk and the other nodes until ctx ends.
-func (s *Store) Run(ctx context.Context) {
-	periodic.RunAll(ctx, s.peers.monitorPeers, s.disk.monitorDisk, s.disk.monitorStalls, s.disk.monitorSegments)
+// Run monitors the disk and the other nodes until ctx ends. describeHealth returns the answer to a heartbeat.
+func (s *Store) Run(ctx context.Context, describeHealth func() protocol.StorageHealth) {
+	periodic.RunAll(ctx, func(ctx context.Context) { s.peers.monitorPeers(ctx, describeHealth) },
+		s.disk.monitorDisk, s.disk.monitorStalls, s.disk.monitorSegments)
 }
 
 // GetPeer returns the named storage node, which may be this one.

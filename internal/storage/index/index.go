@@ -82,6 +82,8 @@ func (i *Index) openDatabase() (err error) {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// The default polls ten times a second for a change of the compaction concurrency, which is constant here.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	i.adjustOptions(options)
 	if i.database, err = pebble.Open(i.directory, options); err != nil {
 		return err
