@@ -42,7 +42,12 @@ var (
 	// A site on a slow link has at most 8 uploads, so none of them waits behind another.
 	bulkLane = &lane{window: bulkWindow, sharedCallCount: 1, maxConnectionCount: 8, cancelTimeout: suspicionDelay}
 	// backgroundLane spreads many calls over its connections, because each moves one send buffer in a round trip.
-	backgroundLane = &lane{window: bulkWindow, sharedCallCount: 16, maxConnectionCount: 4, cancelTimeout: 5 * time.Second}
+	backgroundLane = &lane{
+		window:             bulkWindow,
+		sharedCallCount:    16,
+		maxConnectionCount: 4,
+		cancelTimeout:      5 * time.Second,
+	}
 )
 
 type backgroundKey struct{}
