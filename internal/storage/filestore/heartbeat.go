@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -18,8 +19,8 @@ const (
 	heartbeatTimeout = 8 * time.Second
 	// suspicionFactor multiplies the median node's peak latency.
 	suspicionFactor = 8
-	// latencyDecayDivisor gives a peak latency a half-life of about 20 heartbeats.
-	latencyDecayDivisor = 32
+	// latencyHalfLife is that of a peak latency.
+	latencyHalfLife = 4 * time.Second
 	// peerChangePeriod lets every site hear of a change, even if some of its pings go to failed nodes.
 	peerChangePeriod = 5 * protocol.PingInterval
 )
@@ -34,7 +35,7 @@ func (s *peerSet) monitorPeers(ctx context.Context, describeHealth func() protoc
 		peers, latencies := make([]*Peer, len(nodes)), make([]time.Duration, len(nodes))
 		for index, node := range nodes {
 			peers[index] = s.getPeer(node.Name)
-			latencies[index] = time.Duration(peers[index].peakLatency.Load())
+			latencies[index] = peers[index].getPeakLatency()
 		}
 		// Nodes of 0.6.0 report no changes, and a migration acts on the lists in each node's health.
 		canRest := len(nodes) >= 2*heartbeatGroupSize && len(directory.NextStorageNodes) == 0 &&
@@ -59,6 +60,20 @@ func (s *Store) RecordHeartbeat(name string, heartbeat protocol.Heartbeat) {
 	if heartbeat.HasChange {
 		s.peers.hasReportedChange.Store(true)
 	}
+}
+
+type latencySample struct {
+	latency time.Duration
+	time    time.Time
+}
+
+// getPeakLatency returns the decaying maximum of the heartbeats' durations.
+func (p *Peer) getPeakLatency() time.Duration {
+	peak := p.peakLatency.Load()
+	if peak == nil {
+		return 0
+	}
+	return time.Duration(float64(peak.latency) * math.Exp2(-time.Since(peak.time).Seconds()/latencyHalfLife.Seconds()))
 }
 
 // computeSuspicionDelay grows when most nodes are slow, which means congestion and not failure.
@@ -90,8 +105,7 @@ func (s *peerSet) sendHeartbeat(
 		shardCount := target.acknowledgedShardCount.Load()
 		select {
 		case health := <-response:
-			peak := target.peakLatency.Load()
-			target.peakLatency.Store(max(int64(time.Since(start)), peak-peak/latencyDecayDivisor))
+			target.peakLatency.Store(&latencySample{max(time.Since(start), target.getPeakLatency()), time.Now()})
 			if health.Name == target.name {
 				target.minRoundTrip.addSample(time.Since(start))
 			}

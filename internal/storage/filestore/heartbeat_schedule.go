@@ -79,5 +79,5 @@ func (h *heartbeatSchedule) selectTargets(peers []*Peer, canRest bool) (indexes 
 }
 
 func (p *Peer) isSilentSince(startTime *time.Time) bool {
-	return startTime != nil && time.Since(*startTime) > minSilence+2*time.Duration(p.peakLatency.Load())
+	return startTime != nil && time.Since(*startTime) > minSilence+2*max(p.getPeakLatency(), p.GetMinRoundTrip())
 }

@@ -47,13 +47,12 @@ type Peer struct {
 	// needsHeartbeat asks for a heartbeat in the next round, and needsChangeReport sets its HasChange.
 	needsHeartbeat, needsChangeReport atomic.Bool
 	doesNotReachThisNode              atomic.Bool
-	// peakLatency is the decaying maximum of the heartbeats' durations, in nanoseconds.
-	peakLatency              atomic.Int64
-	minRoundTrip             minRoundTrip
-	health                   atomic.Pointer[protocol.StorageHealth]
-	acknowledgedShardCount   atomic.Int64
-	shardLatency             shardLatency
-	pendingBytes, sendWindow *semaphore.Weighted
+	peakLatency                       atomic.Pointer[latencySample]
+	minRoundTrip                      minRoundTrip
+	health                            atomic.Pointer[protocol.StorageHealth]
+	acknowledgedShardCount            atomic.Int64
+	shardLatency                      shardLatency
+	pendingBytes, sendWindow          *semaphore.Weighted
 }
 
 // IsUnreachable reports that the last heartbeat failed.
