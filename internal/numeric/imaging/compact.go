@@ -152,6 +152,16 @@ func (c *RecordCodec) dequantizeBlock(record *[RecordSize]byte) {
 // Encode writes the record of image. Its result is the same on every processor.
 func (c *RecordCodec) Encode(record, image []byte) {
 	c.dct.TransformBytes(c.encoded[:], image, RecordBlockSide)
+	c.encodeCoefficients(record)
+}
+
+// EncodeFixed is Encode with TransformFixed, which is faster and rounds differently.
+func (c *RecordCodec) EncodeFixed(record []byte, image *PaddedImage) {
+	TransformFixed(&c.encoded, image)
+	c.encodeCoefficients(record)
+}
+
+func (c *RecordCodec) encodeCoefficients(record []byte) {
 	if record := (*[RecordSize]byte)(record); !quantizeBlockVector(record, &c.encoded) {
 		c.quantizeBlock(record)
 	}
@@ -161,9 +171,13 @@ func (c *RecordCodec) Encode(record, image []byte) {
 
 func (c *RecordCodec) quantizeBlock(record *[RecordSize]byte) {
 	for index := range bandPositions {
-		values := &c.ordered[index]
-		for word, position := range &bandPositions[index] {
-			values[word] = c.encoded[position]
+		values, positions := &c.ordered[index], &bandPositions[index]
+		// Unrolling halves the time of this loop.
+		for word := 0; word < bandSize; word += 4 {
+			values[word] = c.encoded[positions[word]]
+			values[word+1] = c.encoded[positions[word+1]]
+			values[word+2] = c.encoded[positions[word+2]]
+			values[word+3] = c.encoded[positions[word+3]]
 		}
 	}
 	quantizeBands(record, &c.ordered)

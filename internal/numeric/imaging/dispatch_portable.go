@@ -11,6 +11,13 @@ var (
 	invertBlock     = invertBlockPortable
 	quantizeBands   = quantizeBandsPortable
 	dequantizeBands = dequantizeBandsPortable
+	combineBytes    = combineBytesPortable
+	scaleNoise      = scaleNoisePortable
+	shadeImage      = shadeImagePortable
+	addNoise        = addNoisePortable
+	shiftRows       = shiftRowsPortable
+	transposeImage  = transposeImagePortable
+	transformFixed  = transformFixedPortable
 )
 
 func prefetch([]byte) {}

@@ -174,3 +174,89 @@ func TestCombinerMatchesFloatArithmetic(t *testing.T) {
 		}
 	}
 }
+
+func drawWords(random *rand.Rand, words []int16, shift int) []int16 {
+	for index := range words {
+		words[index] = int16(random.Uint32()) >> shift
+	}
+	return words
+}
+
+func TestFixedKernelsMatchPortableCode(t *testing.T) {
+	hasAVX2 := linalg.HasAVX2
+	defer func() { linalg.HasAVX2 = hasAVX2 }()
+	for trial := range 60 {
+		var outputs [2][]any
+		for index := range outputs {
+			linalg.HasAVX2 = hasAVX2 && index == 0
+			random := rand.New(rand.NewPCG(1, uint64(trial)))
+			// The later trials saturate and wrap around.
+			magnitude := 0.02 * float32(math.Pow(1.15, float64(trial)))
+			drawFloats := func(rowCount, columnCount int, limit float32) linalg.Matrix {
+				matrix := linalg.NewMatrix(rowCount, columnCount)
+				for index := range matrix.Data {
+					matrix.Data[index] = limit * (2*random.Float32() - 1)
+				}
+				return matrix
+			}
+			group, shader, warper := new(ImageGroup), &Shader{BlackLevel: 800}, new(Warper)
+			model := NewLinearModel(drawFloats(1, Size, 1).Data, drawFloats(trial%7, Size, magnitude))
+			group.CombineImages(model, drawFloats(FixedGroupSize, trial%7, 5))
+			noise := drawWords(random, make([]int16, Size), 3)
+			texture := NewTextureModel(drawFloats(1, Size, 2).Data, drawFloats(1, Size, magnitude).Data)
+			shader.DrawTexture(texture, noise, noise[300:], random.Float64())
+			shader.ShadeImage(&warper.Input.Pixels, &group.Images[trial%FixedGroupSize], 370*random.Float64())
+			AddNoise(&warper.Input.Pixels, noise, byte(4*trial))
+			warper.WarpImage([]*WarpBasis{SineWarps, CosineWarps}[trial%2], drawFloats(1, WarpParameterCount, magnitude).Data)
+			var coefficients FrequencyBlock
+			TransformFixed(&coefficients, &warper.Output)
+			outputs[index] = []any{group.Images, warper.Input.Pixels, warper.Output.Pixels, coefficients}
+		}
+		for step := range outputs[0] {
+			require.True(t, outputs[0][step] == outputs[1][step], "step %d of trial %d", step, trial)
+		}
+	}
+}
+
+func TestFixedTransformApproximatesTheFloatOne(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, pixels := range [][Size]byte{drawImage(random), [Size]byte(slices.Repeat([]byte{255}, Size))} {
+		var expected, actual FrequencyBlock
+		new(DCT).TransformBytes(expected[:], pixels[:], RecordBlockSide)
+		TransformFixed(&actual, &PaddedImage{Pixels: pixels})
+		require.InDeltaSlice(t, expected[:], actual[:], 1)
+	}
+}
+
+func TestWarperApproximatesResample(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var image [Size]byte
+	warper := new(Warper)
+	for pixel := range image {
+		image[pixel] = byte(3*(pixel%Side) + 6*(pixel/Side))
+		warper.Input.Pixels[transposeIndex(pixel)] = image[pixel]
+	}
+	for parameter := range WarpParameterCount {
+		warps, coordinates := linalg.NewMatrix(1, WarpParameterCount), linalg.NewMatrix(1, 2*Size)
+		warps.Data[parameter] = 3*random.Float32() - 1.5
+		ComputeCoordinates(coordinates, warps)
+		var expected [Size]float32
+		Resample(expected[:], image[:], coordinates.Data)
+		warper.WarpImage(SineWarps, warps.Data)
+		require.InDeltaSlice(t, expected[:], warper.Output.Pixels[:], 0.6, "parameter %d", parameter)
+	}
+}
+
+// Sines and cosines differ between processors by about 1e-11 of these units.
+func TestNoFixedBasisValueIsNearARoundingBoundary(t *testing.T) {
+	for position := range Side {
+		for index := range WarpOrder {
+			for _, value := range []float64{
+				computeUnitCosine(index, position), math.Sqrt2 * math.Sin(computePhase(index+1, position)),
+			} {
+				_, fraction := math.Modf(math.Abs(value * warpBasisUnit))
+				require.Greater(t, math.Abs(fraction-0.5), 1e-6)
+			}
+		}
+	}
+}

@@ -69,3 +69,24 @@ func combineStripAVX2(pixels *byte, mean *int32, factors *int16, terms *int16, p
 
 //go:noescape
 func combineStripAVX512(pixels *byte, mean *int32, factors *int16, terms *int16, pairCount int)
+
+//go:noescape
+func combineBytesAVX2(images *int16, mean *int16, factors *byte, terms *int8, pairCount int)
+
+//go:noescape
+func scaleNoiseAVX2(coefficients *int16, spectrum *int16, noise *int16, subtractedNoise *int16)
+
+//go:noescape
+func shadeImageAVX2(output *byte, image *int16, texture *byte, amplitudes *int16, scale int16, blackLevel int16, gain int16)
+
+//go:noescape
+func addNoiseAVX2(image *byte, noise *int16, scale int16)
+
+//go:noescape
+func shiftRowsAVX2(output *byte, input *byte, basis *int16, parameters *int16)
+
+//go:noescape
+func transposeImageAVX2(output *byte, input *byte)
+
+//go:noescape
+func transformFixedAVX2(coefficients *float32, image *byte, vertical *int16, horizontal *int16)

@@ -5,6 +5,8 @@ import (
 	. "github.com/mmcloughlin/avo/build"   //nolint:staticcheck // avo is designed for dot imports.
 	. "github.com/mmcloughlin/avo/operand" //nolint:staticcheck // As above.
 	"github.com/mmcloughlin/avo/reg"
+
+	"cirrus.example/cirrus/tools/asm/internal/emit"
 )
 
 //go:generate go run . -out ../../../internal/numeric/chain/kernels_amd64.s -stubs ../../../internal/numeric/chain/kernels_amd64.go -pkg chain
@@ -27,28 +29,8 @@ func main() {
 	Generate()
 }
 
-func broadcastWord(source Op) reg.VecVirtual {
-	vector := YMM()
-	VPBROADCASTW(source, vector)
-	return vector
-}
-
-func broadcastParameter(name string) reg.VecVirtual {
-	parameter, err := Param(name).Resolve()
-	if err != nil {
-		panic(err)
-	}
-	return broadcastWord(parameter.Addr)
-}
-
 // declareConstant declares a vector of copies of value.
-func declareConstant(name string, value int16) Mem {
-	address := GLOBL(name, RODATA|NOPTR)
-	for offset := 0; offset < registerSize; offset += 8 {
-		DATA(offset, U64(uint64(uint16(value))*0x0001_0001_0001_0001))
-	}
-	return address
-}
+func declareConstant(name string, value int) Mem { return emit.DeclareWords(name, func(int) int { return value }) }
 
 func loadVector(source Op) reg.VecVirtual {
 	vector := YMM()
@@ -73,7 +55,7 @@ func emitSumBlocks() {
 	outputs, features := loadPointer("outputs"), Load(Param("features").Base(), GP64())
 	terms, end := Load(Param("terms").Base(), GP64()), Load(Param("terms").Len(), GP64())
 	LEAQ(Mem{Base: terms, Index: end, Scale: termSize}, end)
-	intercept := broadcastParameter("intercept")
+	intercept := emit.BroadcastWordParameter("intercept")
 	sums := make([]reg.VecVirtual, vectorSize/registerSize)
 	for index := range sums {
 		VMOVDQU(intercept, outputs.Offset(index*registerSize))
@@ -138,7 +120,7 @@ func emitKeepBestChoice() {
 	Pragma("noescape")
 	choices, scores := loadPointer("choices"), loadPointer("scores")
 	logits, noise := loadPointer("logits"), loadPointer("noise")
-	code := broadcastParameter("code")
+	code := emit.BroadcastWordParameter("code")
 	emitRowLoop(registerSize, func(offset reg.Register) {
 		score, best := addNoise(logits.Idx(offset, 1), noise.Idx(offset, 1)), loadVector(scores.Idx(offset, 1))
 		isBetter, choice := YMM(), loadVector(choices.Idx(offset, 1))

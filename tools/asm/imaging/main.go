@@ -42,6 +42,7 @@ func main() {
 	generateCountBinsAVX512()
 	generateCombineStrip("AVX2", YMM, 6)
 	generateCombineStrip("AVX512", ZMM, 12)
+	generateFixedKernels()
 	Generate()
 }
 

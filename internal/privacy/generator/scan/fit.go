@@ -63,7 +63,7 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) (*Generator, error) {
 	cohort := &classFit{images: images, rowBound: rowBound, groups: classRows}
 	roughCounts := cohort.getResiduals(0).ReleaseCounts(accountant, "rough class counts", roughCountShare)
 	if cohort.computeSignal(slices.Max(roughCounts.Values), accountant) < signalPerComponent {
-		return newGenerator(data.Schema, cohort.fitPooledComponents(accountant))
+		return newGenerator(data.Schema, fixedFormat, cohort.fitPooledComponents(accountant))
 	}
 	classComponents := make([][]component, classCount)
 	// A patient's rows may span classes. Every release declares the sensitivity of all RowBound
@@ -79,7 +79,7 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) (*Generator, error) {
 		})
 	}
 	_ = workers.Wait() // No worker returns an error.
-	return newGenerator(data.Schema, slices.Concat(classComponents...))
+	return newGenerator(data.Schema, fixedFormat, slices.Concat(classComponents...))
 }
 
 // classFit is the state of one class's fit, or that of all classes of a small cohort.

@@ -9,19 +9,26 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 )
 
-var format = codec.Format{Name: "scan generator", Version: 1}
+// Both versions have the same fields. Version 2 draws compact images in fixed point.
+var (
+	floatFormat = codec.Format{Name: "scan generator", Version: 1}
+	fixedFormat = codec.Format{Name: floatFormat.Name, Version: 2}
+)
 
 // Generator samples synthetic scans. It holds only released values, and is immutable.
 type Generator struct {
-	schema            *schema.Schema
-	components        []component
-	cumulativeWeights []float64
+	schema             *schema.Schema
+	format             codec.Format
+	components         []component
+	cumulativeWeights  []float64
+	getFixedComponents func() []fixedComponent
 }
 
 // component is one Gaussian. Mean, and each row of Loadings, is a pose and then an appearance.
@@ -39,26 +46,31 @@ type component struct {
 // Load decodes the output of Marshal.
 func Load(tableSchema *schema.Schema, encoded []byte) (*Generator, error) {
 	var components []component
-	if err := format.Unmarshal(encoded, &components); err != nil {
-		return nil, err
+	format := floatFormat
+	if format.Unmarshal(encoded, &components) != nil {
+		format = fixedFormat
+		if err := format.Unmarshal(encoded, &components); err != nil {
+			return nil, err
+		}
 	}
 	if !tableSchema.HasImages() {
 		return nil, fmt.Errorf("table %q has no image column", tableSchema.Name)
 	}
-	return newGenerator(tableSchema, components)
+	return newGenerator(tableSchema, format, components)
 }
 
 // Schema returns the schema of the samples.
 func (g *Generator) Schema() *schema.Schema { return g.schema }
 
 // Marshal encodes the generator.
-func (g *Generator) Marshal() []byte { return format.Marshal(g.components) }
+func (g *Generator) Marshal() []byte { return g.format.Marshal(g.components) }
 
-func newGenerator(tableSchema *schema.Schema, components []component) (*Generator, error) {
+func newGenerator(tableSchema *schema.Schema, format codec.Format, components []component) (*Generator, error) {
 	if len(components) == 0 {
 		components = listBlankComponents(tableSchema.ClassCount())
 	}
-	g := &Generator{schema: tableSchema, components: components}
+	g := &Generator{schema: tableSchema, format: format, components: components}
+	g.getFixedComponents = sync.OnceValue(g.quantizeComponents)
 	totalWeight := 0.0
 	for index := range components {
 		if err := components[index].validate(tableSchema.ClassCount()); err != nil {

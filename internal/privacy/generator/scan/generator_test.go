@@ -3,6 +3,7 @@ package scan
 import (
 	"fmt"
 	"math"
+	"math/bits"
 	"runtime"
 	"slices"
 	"strings"
@@ -178,7 +179,7 @@ func TestLoadRefusesInvalidComponents(t *testing.T) {
 	for expected, corrupt := range corruptions {
 		components := listBlankComponents(1)
 		corrupt(&components[0])
-		_, err := Load(simulator.ScanSchema(), format.Marshal(components))
+		_, err := Load(simulator.ScanSchema(), fixedFormat.Marshal(components))
 		require.ErrorContains(t, err, expected)
 	}
 }
@@ -228,7 +229,12 @@ func TestUploadEncodesTheSampledRows(t *testing.T) {
 	)
 	upload := generator.SampleUpload([32]byte{1}, 500)
 	require.Less(t, len(upload.Content), 500*120)
-	require.True(t, slices.Equal(generator.Sample([32]byte{1}, 500).EncodeUpload().Content, upload.Content))
+	// The upload's transform is in fixed point, so a few codes are rounded the other way.
+	differentCount := 0
+	for index, value := range generator.Sample([32]byte{1}, 500).EncodeUpload().Content {
+		differentCount += bits.OnesCount8(value ^ upload.Content[index])
+	}
+	require.Less(t, float64(differentCount)/float64(8*len(upload.Content)), 0.02)
 }
 
 func TestRowsDoNotDependOnTheNumberOfCores(t *testing.T) {

@@ -43,13 +43,9 @@ const (
 func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 	output := batch.NewPooled(g.schema, rowCount)
 	pixels := output.Pixels()
-	getImage := func(row int) []byte {
-		// A component's rows are scattered over the batch, so their memory is not cached.
-		image := imaging.GetImage(pixels, row)
-		imaging.Prefetch(image)
-		return image
-	}
-	g.renderRows(seed, output.Labels(), func() imageSink { return imageSink{getImage, func(int) {}} })
+	g.renderRows(seed, output.Labels(), func() imageSink {
+		return imageSink{pixels, imaging.Size, func(row []byte, image *imaging.PaddedImage) { copy(row, image.Pixels[:]) }}
+	})
 	return output
 }
 
@@ -62,22 +58,31 @@ func (g *Generator) SampleUpload(seed [32]byte, rowCount int) batch.Upload {
 	upload, labels, records := batch.NewCompactUpload(g.schema, rowCount)
 	g.renderRows(seed, labels, func() imageSink {
 		codec := new(imaging.RecordCodec)
-		image := make([]byte, imaging.Size)
-		return imageSink{
-			getImage: func(row int) []byte {
-				imaging.Prefetch(records[row*imaging.RecordSize:][:imaging.RecordSize])
-				return image
-			},
-			finishImage: func(row int) { codec.Encode(records[row*imaging.RecordSize:], image) },
+		encode := func(record []byte, image *imaging.PaddedImage) { codec.Encode(record, image.Pixels[:]) }
+		if g.isFixedPoint() {
+			encode = codec.EncodeFixed
 		}
+		return imageSink{records, imaging.RecordSize, encode}
 	})
 	return upload
 }
 
-// imageSink provides the memory for one row's image at a time, in no particular order of rows.
+func (g *Generator) isFixedPoint() bool {
+	return g.format == fixedFormat && g.schema.HasCompactImages()
+}
+
+// imageSink stores one row's image at a time, in no particular order of rows.
 type imageSink struct {
-	getImage    func(row int) []byte
-	finishImage func(row int)
+	content  []byte
+	rowSize  int
+	putImage func(row []byte, image *imaging.PaddedImage)
+}
+
+// prefetchRow returns a row's memory. That is not cached, because a component's rows are scattered over the batch.
+func (s imageSink) prefetchRow(row int) []byte {
+	content := s.content[row*s.rowSize:][:s.rowSize]
+	imaging.Prefetch(content)
+	return content
 }
 
 // renderRows divides the rows among the cores, each with its own sink. The result does not depend on their number.
@@ -90,30 +95,33 @@ func (g *Generator) renderRows(seed [32]byte, labels []byte, newSink func() imag
 		componentRows[index] = append(componentRows[index], row)
 		labels[row] = g.components[index].Label
 	}
-	textureSide := imaging.Side
-	if g.schema.HasCompactImages() {
-		textureSide = imaging.RecordBlockSide // The encoding would drop the higher frequencies.
-	}
 	noisePool := drawNoisePool(random)
 	chunks := g.planChunks(componentRows, random)
 	taskSize := max(minTaskChunkCount, len(chunks)/runtime.GOMAXPROCS(0)+1)
 	tasks := slices.Collect(slices.Chunk(chunks, taskSize))
+	newRenderer := func() chunkRenderer { return g.newFloatRenderer(noisePool) }
+	if g.isFixedPoint() {
+		fixedPool := quantizeNoisePool(noisePool)
+		newRenderer = func() chunkRenderer { return g.newFixedRenderer(noisePool, fixedPool) }
+	}
 	parallel.RunTasks(len(tasks), func(index int) {
-		renderer := newRenderer(noisePool, textureSide)
-		sink := newSink()
+		renderer, sink := newRenderer(), newSink()
 		for _, chunk := range tasks[index] {
-			renderer.random = rand.New(&chunk.randomWords)
-			renderer.selectSpectrum(chunk.component)
-			renderer.renderChunk(chunk.component, chunk.rows, sink)
+			renderer.renderChunk(chunk, sink)
 		}
 	})
 }
 
+// chunkRenderer holds the scratch memory of one core.
+type chunkRenderer interface {
+	renderChunk(chunk rowChunk, sink imageSink)
+}
+
 // rowChunk is up to renderChunkSize rows of one component.
 type rowChunk struct {
-	component   *component
-	rows        []int
-	randomWords recordedSource
+	componentIndex int
+	rows           []int
+	randomWords    recordedSource
 }
 
 // recordedSource repeats words that were drawn in advance.
@@ -132,7 +140,7 @@ func (g *Generator) planChunks(componentRows [][]int, random *rand.Rand) (chunks
 			for word := range words {
 				words[word] = random.Uint64()
 			}
-			chunks = append(chunks, rowChunk{&g.components[index], rows, words})
+			chunks = append(chunks, rowChunk{index, rows, words})
 		}
 	}
 	return chunks
@@ -146,49 +154,29 @@ func drawNoisePool(random *rand.Rand) []float32 {
 	return noisePool
 }
 
-// renderer holds the scratch memory of one core, and the random state of its current chunk.
-type renderer struct {
-	random               *rand.Rand
-	noisePool, latents   []float32
-	decoded, coordinates linalg.Matrix
-	values               [imaging.Size]float32
-	// spectrum holds the textureSide×textureSide lowest frequencies of the current component's.
-	spectrum    []float32
-	textureSide int
-	dct         imaging.DCT
-	unwarped    [imaging.Size]byte
-}
-
-func newRenderer(noisePool []float32, textureSide int) *renderer {
-	return &renderer{
-		textureSide: textureSide,
-		noisePool:   noisePool,
-		decoded:     linalg.NewMatrix(renderChunkSize, featureCount),
-		coordinates: linalg.NewMatrix(renderChunkSize, 2*imaging.Size),
-	}
-}
-
-func (r *renderer) selectSpectrum(c *component) {
-	r.spectrum = r.spectrum[:0]
-	for row := range r.textureSide {
-		r.spectrum = append(r.spectrum, c.Spectrum[row*imaging.Side:][:r.textureSide]...)
-	}
+// latentSampler draws the Gaussian part of the rows, from the random words of its current chunk.
+type latentSampler struct {
+	random             *rand.Rand
+	noisePool, latents []float32
+	jitter             [imaging.WarpParameterCount]float32
+	// decoded has a column for each of a component's first features.
+	decoded linalg.Matrix
 }
 
 // drawNormals fills values, at most one image of them, with the difference of two pool windows.
-func (r *renderer) drawNormals(values []float32, deviation float32) {
+func (r *latentSampler) drawNormals(values []float32, deviation float32) {
 	offsets := r.random.Uint64()
 	copy(values, r.noisePool[offsets%noisePoolSize:])
 	linalg.Combine(values, deviation, r.noisePool[offsets/noisePoolSize%noisePoolSize:], -deviation)
 }
 
-func (r *renderer) drawUniform(low, high float64) float64 {
+func (r *latentSampler) drawUniform(low, high float64) float64 {
 	// The conversion keeps the compiler from fusing the product and the sum.
 	return low + float64((high-low)*r.random.Float64())
 }
 
 // drawLatent draws a vector of uniform direction and bounded length, times scale.
-func (r *renderer) drawLatent(latent []float32, scale float64) {
+func (r *latentSampler) drawLatent(latent []float32, scale float64) {
 	r.drawNormals(latent, 1)
 	// The extra degrees of freedom keep a latent of low rank spread out, instead of on a thin shell.
 	const extraDegrees = 4
@@ -196,13 +184,14 @@ func (r *renderer) drawLatent(latent []float32, scale float64) {
 	linalg.Scale(latent, float32(scale*math.Sqrt((float64(len(latent))+extraDegrees)/(squaredNorm+extraDegrees))))
 }
 
-// drawChunk returns the poses and smooth appearances of rowCount images.
-func (r *renderer) drawChunk(c *component, rowCount int) linalg.Matrix {
-	rank := len(c.Loadings) / featureCount
-	decoded := r.decoded.SliceRows(0, rowCount)
+// drawChunk returns the latent vectors of a chunk, and their features. A warp is negated: that of a pose maps an image
+// to its appearance, and its negation is the inverse to first order.
+func (r *latentSampler) drawChunk(c *component, chunk rowChunk) (latents, decoded linalg.Matrix) {
+	r.random = rand.New(&chunk.randomWords)
+	rank, rowCount := len(c.Loadings)/featureCount, len(chunk.rows)
 	r.latents = slices.Grow(r.latents[:0], rowCount*rank)
-	latents := linalg.WrapMatrix(r.latents, rowCount, rank)
-	jitter := r.values[:imaging.WarpParameterCount]
+	latents, decoded = linalg.WrapMatrix(r.latents, rowCount, rank), r.decoded.SliceRows(0, rowCount)
+	jitter := r.jitter[:]
 	for index := range rowCount {
 		scale := r.drawUniform(minLatentScale, maxLatentScale)
 		r.drawLatent(latents.Row(index), scale)
@@ -211,37 +200,18 @@ func (r *renderer) drawChunk(c *component, rowCount int) linalg.Matrix {
 		copy(decoded.Row(index), c.Mean)
 		linalg.AddScaled(decoded.Row(index)[:len(jitter)], jitter, 1)
 	}
-	linalg.AddProduct(decoded, latents, linalg.WrapMatrix(c.Loadings, rank, featureCount))
-	return decoded
+	linalg.AddProduct(decoded, latents, c.getLoadings().SliceColumns(0, decoded.ColumnCount))
+	for index := range rowCount {
+		linalg.Scale(decoded.Row(index)[:imaging.WarpParameterCount], -1)
+	}
+	return latents, decoded
 }
 
-func (r *renderer) renderChunk(c *component, rows []int, sink imageSink) {
-	decoded := r.drawChunk(c, len(rows))
-	// A pose's warp maps an image to its appearance. Its negation is the inverse to first order.
-	warps := decoded.SliceColumns(0, imaging.WarpParameterCount)
-	for index := range rows {
-		linalg.Scale(warps.Row(index), -1)
-	}
-	imaging.ComputeCoordinates(r.coordinates.SliceRows(0, len(rows)), warps)
-	for index, row := range rows {
-		image := sink.getImage(row)
-		appearance := decoded.Row(index)[poseSize:]
-		r.addTexture(appearance, c)
-		gain := 255 * computeExponential(
-			clamp(float64(decoded.Row(index)[contrastIndex]), minLogContrast, maxLogContrast),
-		)
-		imaging.Quantize(r.unwarped[:], appearance, float32(gain))
-		imaging.Resample(r.values[:], r.unwarped[:], r.coordinates.Row(index))
-		imaging.Quantize(image, r.values[:], 1)
-		sink.finishImage(row)
-	}
+func (c *component) getLoadings() linalg.Matrix {
+	return linalg.WrapMatrix(c.Loadings, len(c.Loadings)/featureCount, featureCount)
 }
 
-func (r *renderer) addTexture(appearance []float32, c *component) {
-	noise := r.values[:]
-	coefficients := noise[:len(r.spectrum)]
-	r.drawNormals(coefficients, float32(r.drawUniform(minTextureScale, maxTextureScale)))
-	linalg.MultiplyElements(coefficients, r.spectrum)
-	r.dct.Invert(noise, coefficients, r.textureSide)
-	imaging.AddTexture(appearance, c.Amplitudes, noise, textureGateSlope, blackLevel)
+// computeGain returns the gray level of an appearance of 1.
+func computeGain(pose []float32) float64 {
+	return 255 * computeExponential(clamp(float64(pose[contrastIndex]), minLogContrast, maxLogContrast))
 }
