@@ -60,22 +60,6 @@ func distortImages(pixels []byte, warpStrength uint8, random *rand.ChaCha8) {
 	}
 }
 
-// drawNoisyImages fills pixels with the images of votedVersion. The result is equal on every CPU.
-func (s *storedModel) drawNoisyImages(pixels []byte, random *rand.ChaCha8) {
-	s.Templates.drawImages(pixels, make([]byte, len(pixels)/imaging.Size), random)
-	values := make([]float32, imaging.Size)
-	noise := drawNoisePool(random)
-	warps := drawWarps(s.WarpStrength, random)
-	for image := range slices.Chunk(pixels, imaging.Size) {
-		warpImage(values, image, warps, random)
-		// The square leaves many images nearly clean, as real ones are.
-		uniform := random.Uint64() >> 48
-		sigma := uint64(s.NoiseSigma) * uniform * uniform >> 32
-		linalg.AddScaled(values, noise.drawWindow(random), float32(sigma))
-		imaging.Quantize(image, values, 1)
-	}
-}
-
 // warpImage applies a random row of warps, which restores variation that a Gaussian lacks.
 func warpImage(values []float32, image []byte, warps linalg.Matrix, random *rand.ChaCha8) {
 	imaging.Resample(values, image, warps.Row(int(random.Uint64()%warpPoolSize)))

@@ -34,7 +34,7 @@ var basis = func() linalg.Matrix {
 
 var transposedBasis = basis.Transpose()
 
-// featureExtractor holds scratch memory. Unlike imaging.DCT, it is exact on every CPU: all
+// featureExtractor holds scratch memory for the versions before votedVersion. Unlike imaging.DCT, it is exact on every CPU: all
 // operands are integers, and all partial sums stay below 2^24.
 type featureExtractor struct {
 	values  [imaging.Size]float32
@@ -49,4 +49,20 @@ func (e *featureExtractor) extractFeatures(features []float32, image []byte) {
 	linalg.RoundScaled(partial.Data, 1.0/partialDivisor)
 	linalg.Multiply(linalg.WrapMatrix(features, blockSide, blockSide), partial, transposedBasis)
 	linalg.RoundScaled(features, featureUnit*partialDivisor/(256.0*basisUnit*basisUnit))
+}
+
+// fixedFeatureExtractor holds scratch memory for votedVersion. No coefficient of an image exceeds 28 times white, so no
+// feature exceeds maxActivation.
+type fixedFeatureExtractor struct {
+	image        imaging.PaddedImage
+	coefficients imaging.FrequencyBlock
+}
+
+func (e *fixedFeatureExtractor) extractFeatures(features []float32, image []byte) {
+	copy(e.image.Pixels[:], image)
+	imaging.TransformFixed(&e.coefficients, &e.image)
+	for row := range blockSide {
+		*(*[blockSide]float32)(features[row*blockSide:]) = [blockSide]float32(e.coefficients[row*imaging.RecordBlockSide:])
+	}
+	linalg.RoundScaled(features, featureUnit/256.0)
 }

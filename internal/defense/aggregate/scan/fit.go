@@ -102,10 +102,11 @@ func (v *vote) computeQueryCount() int {
 func drawQueries(stored storedModel, rowCount int, purpose string) linalg.Matrix {
 	const chunkSize = 4000
 	queries := linalg.NewMatrix(rowCount, featureCount)
+	sampler := newImageSampler(stored)
 	parallel.RunTasks((rowCount+chunkSize-1)/chunkSize, func(chunk int) {
 		features := queries.SliceRows(chunk*chunkSize, min((chunk+1)*chunkSize, rowCount))
 		pixels := make([]byte, features.RowCount*imaging.Size)
-		stored.drawNoisyImages(pixels, rand.NewChaCha8(digest.Sum(append([]byte(purpose), byte(chunk)))))
+		sampler.drawImages(pixels, rand.NewChaCha8(digest.Sum(append([]byte(purpose), byte(chunk)))))
 		copy(features.Data, computeSpectra(pixels).Data)
 	})
 	return queries

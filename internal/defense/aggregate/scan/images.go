@@ -84,9 +84,8 @@ func quantizeLoading(value float64) byte {
 // mixture is the consensus distribution of images.
 type mixture []storedTemplate
 
-// drawImages fills pixels with one image for each element of labels, which gets its template's label.
-// The result is equal on every CPU.
-func (m mixture) drawImages(pixels, labels []byte, random *rand.ChaCha8) {
+// assignTemplates draws a template for each element of labels, which gets its label. It returns each template's images.
+func (m mixture) assignTemplates(pixels, labels []byte, random *rand.ChaCha8) [][][]byte {
 	cumulativeWeights := make([]uint64, len(m))
 	totalWeight := uint64(0)
 	for index, t := range m {
@@ -96,13 +95,16 @@ func (m mixture) drawImages(pixels, labels []byte, random *rand.ChaCha8) {
 	templateImages := make([][][]byte, len(m))
 	for row := range labels {
 		index, _ := slices.BinarySearch(cumulativeWeights, 1+random.Uint64()%totalWeight)
-		templateImages[index], labels[row] = append(
-			templateImages[index],
-			imaging.GetImage(pixels, row),
-		), m[index].Label
+		templateImages[index] = append(templateImages[index], imaging.GetImage(pixels, row))
+		labels[row] = m[index].Label
 	}
+	return templateImages
+}
+
+// drawImages fills pixels and labels as the versions before votedVersion do. The result is equal on every CPU.
+func (m mixture) drawImages(pixels, labels []byte, random *rand.ChaCha8) {
 	combiner := new(imaging.Combiner)
-	for index, images := range templateImages {
+	for index, images := range m.assignTemplates(pixels, labels, random) {
 		combiner.Load(m[index].Mean, m[index].Loadings, loadingUnit)
 		for chunk := range slices.Chunk(images, imaging.CombinationCount) {
 			drawChunk(chunk, combiner, m[index].Amplitudes, random)

@@ -84,7 +84,7 @@ func TestViewOfVersion4IsPinned(t *testing.T) {
 	rows, probabilities := loaded.Render(nil, [32]byte{1}, 501)
 	require.Equal(
 		t,
-		"70cc698b679c7769d242111d86c65c94cec42ea39203653abb0625e735421f1d",
+		"262114f62fc1cc34133c7932b73603136651de108d8bdcc71a111d0772717352",
 		fmt.Sprint(digest.Sum(slices.Concat(rows.Pixels(), rows.Labels(), codec.Marshal(probabilities)))),
 	)
 }
@@ -106,18 +106,48 @@ func TestDrawnImagesHaveTheWeightsAndMomentsOfTheTemplates(t *testing.T) {
 	templates[1].Label = 1
 	pixels := make([]byte, rowCount*imaging.Size)
 	labels := make([]byte, rowCount)
-	templates.drawImages(pixels, labels, rand.NewChaCha8([32]byte{}))
-	var first, second, labelValues []float64
-	for row, label := range labels {
-		image := imaging.GetImage(pixels, row)
-		first = append(first, float64(image[0]))
-		second = append(second, float64(image[1]))
-		labelValues = append(labelValues, float64(label))
+	for _, drawImages := range []func(random *rand.ChaCha8){
+		func(random *rand.ChaCha8) { templates.drawImages(pixels, labels, random) },
+		func(random *rand.ChaCha8) {
+			newImageSampler(storedModel{Templates: templates}).drawImages(pixels, random)
+		},
+	} {
+		drawImages(rand.NewChaCha8([32]byte{}))
+		var first, second, labelValues []float64
+		for row, label := range labels {
+			image := imaging.GetImage(pixels, row)
+			first = append(first, float64(image[0]))
+			second = append(second, float64(image[1]))
+			labelValues = append(labelValues, float64(label))
+		}
+		require.InDelta(t, 0.25, stat.Mean(labelValues, nil), 0.015)
+		require.InDelta(t, 120, stat.Mean(first, nil), 1.5)
+		require.InEpsilon(t, -30*15, stat.Covariance(first, second, nil), 0.08)
+		require.InEpsilon(t, 15*15, stat.Variance(second, nil), 0.08)
 	}
-	require.InDelta(t, 0.25, stat.Mean(labelValues, nil), 0.015)
-	require.InDelta(t, 120, stat.Mean(first, nil), 1.5)
-	require.InEpsilon(t, -30*15, stat.Covariance(first, second, nil), 0.08)
-	require.InEpsilon(t, 15*15, stat.Variance(second, nil), 0.08)
+}
+
+func TestVotedImagesHaveTheDocumentedNoiseAndDisplacement(t *testing.T) {
+	const rowCount, slope, center = 20_000, 9, imaging.Size/2 + imaging.Side/2
+	// measureDeviation returns that of the center of a ramp with the given gray levels for each step along the axes.
+	measureDeviation := func(stored storedModel, xSlope, ySlope int) float64 {
+		mean := make([]float32, imaging.Size)
+		for pixel := range mean {
+			mean[pixel] = float32(128 + xSlope*(pixel%imaging.Side-imaging.Side/2) + ySlope*(pixel/imaging.Side-imaging.Side/2))
+		}
+		stored.Templates = mixture{quantizeTemplate(0, mean, linalg.Matrix{})}
+		pixels := make([]byte, rowCount*imaging.Size)
+		newImageSampler(stored).drawImages(pixels, rand.NewChaCha8([32]byte{}))
+		var levels []float64
+		for pixel := center; pixel < len(pixels); pixel += imaging.Size {
+			levels = append(levels, float64(pixels[pixel]))
+		}
+		require.InDelta(t, 128, stat.Mean(levels, nil), 0.5)
+		return stat.StdDev(levels, nil)
+	}
+	require.InEpsilon(t, 50/math.Sqrt(5), measureDeviation(storedModel{NoiseSigma: 50}, 0, 0), 0.05)
+	require.InDelta(t, 0.51, measureDeviation(storedModel{WarpStrength: maxWarpStrength}, slope, 0)/slope, 0.03)
+	require.InDelta(t, 0.51, measureDeviation(storedModel{WarpStrength: maxWarpStrength}, 0, slope)/slope, 0.03)
 }
 
 func TestDistortionHasTheDocumentedNoiseAndDisplacement(t *testing.T) {

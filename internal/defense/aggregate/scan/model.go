@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/codec"
@@ -73,15 +74,17 @@ type Model struct {
 	schema         *schema.Schema
 	stored         storedModel
 	hidden, output neural.Layer
+	getSampler     func() *imageSampler
 }
 
 func newModel(tableSchema *schema.Schema, stored storedModel) *Model {
 	hidden := stored.Hidden.convertToFloats(featureCount)
 	return &Model{
-		schema: tableSchema,
-		stored: stored,
-		hidden: hidden,
-		output: stored.Output.convertToFloats(hidden.ColumnCount),
+		schema:     tableSchema,
+		stored:     stored,
+		hidden:     hidden,
+		output:     stored.Output.convertToFloats(hidden.ColumnCount),
+		getSampler: sync.OnceValue(func() *imageSampler { return newImageSampler(stored) }),
 	}
 }
 
@@ -165,7 +168,7 @@ func (m *Model) drawLabeledImages(pixels []byte, random *rand.ChaCha8) []int32 {
 	if m.stored.inferVersion() == votedVersion {
 		// The label includes the noise, so a reader's model learns the vote's slope in every direction. Otherwise that
 		// slope would follow the templates, which a colluder can tilt. See journal/scan-view-robust-voters.md.
-		m.stored.drawNoisyImages(pixels, random)
+		m.getSampler().drawImages(pixels, random)
 		return m.computeLogits(pixels)
 	}
 	templateLabels := make([]byte, len(pixels)/imaging.Size)
@@ -184,19 +187,20 @@ func (m *Model) computeLogits(pixels []byte) []int32 {
 	rowCount := len(pixels) / imaging.Size
 	classCount := m.schema.ClassCount()
 	logits := slices.Repeat([]int32{absentLogit}, rowCount*classCount)
-	extractor := new(featureExtractor)
+	extractFeatures := new(featureExtractor).extractFeatures
+	if m.stored.inferVersion() == votedVersion {
+		extractFeatures = new(fixedFeatureExtractor).extractFeatures
+	}
 	features := linalg.NewMatrix(chunkSize, featureCount)
 	activations := linalg.NewMatrix(chunkSize, m.hidden.ColumnCount)
 	outputs := linalg.NewMatrix(chunkSize, m.output.ColumnCount)
 	for start := 0; start < rowCount; start += chunkSize {
 		chunkRowCount := min(chunkSize, rowCount-start)
 		for row := range chunkRowCount {
-			extractor.extractFeatures(features.Row(row), imaging.GetImage(pixels, start+row))
+			extractFeatures(features.Row(row), imaging.GetImage(pixels, start+row))
 		}
 		m.hidden.ComputeOutputs(activations, features)
-		for index, sum := range activations.Data {
-			activations.Data[index] = float32(min(max(int32(sum)>>m.stored.Hidden.Shift, 0), maxActivation))
-		}
+		activateUnits(activations.Data, m.stored.Hidden.Shift)
 		m.output.ComputeOutputs(outputs, activations)
 		for row := range chunkRowCount {
 			for index, sum := range outputs.Row(row) {
@@ -205,4 +209,10 @@ func (m *Model) computeLogits(pixels []byte) []int32 {
 		}
 	}
 	return logits
+}
+
+func activateUnits(sums []float32, shift uint8) {
+	for index, sum := range sums {
+		sums[index] = float32(min(max(int32(sum)>>(shift%32), 0), maxActivation))
+	}
 }

@@ -89,6 +89,9 @@ func TestVectorKernelsEqualIntegerArithmetic(t *testing.T) {
 		expected = append(expected, computeReferenceLogits(model.stored, image)...)
 		new(featureExtractor).extractFeatures(features, image)
 		require.LessOrEqual(t, max(slices.Max(features), -slices.Min(features)), float32(maxActivation))
+		new(fixedFeatureExtractor).extractFeatures(features, image)
+		linalg.Scale(features, 256.0/featureUnit)
+		require.InDeltaSlice(t, computeSpectra(image).Data, features, 128.0/featureUnit+1)
 	}
 	require.Equal(t, expected, model.computeLogits(pixels))
 }

@@ -72,7 +72,7 @@ func (m *Model) computeTemplateLogits(noiseSigma uint8, getRowCount func(index i
 		single := m.stored
 		single.Templates, single.NoiseSigma = single.Templates[index:index+1], noiseSigma
 		pixels := make([]byte, getRowCount(index)*imaging.Size)
-		single.drawNoisyImages(pixels, rand.NewChaCha8([32]byte{2, byte(index)}))
+		newImageSampler(single).drawImages(pixels, rand.NewChaCha8([32]byte{2, byte(index)}))
 		var values []float32
 		for row := range slices.Chunk(m.computeLogits(pixels), m.schema.ClassCount()) {
 			for _, label := range m.stored.Labels {
