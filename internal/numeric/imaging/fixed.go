@@ -116,7 +116,9 @@ func (g *ImageGroup) CombineImages(m *LinearModel, latents linalg.Matrix) {
 		values := latents.Row(image)
 		linalg.RoundScaled(values, latentUnit)
 		for term, index := range m.latentIndexes {
-			factor, copies := byte(min(max(int32(values[index])+latentOffset, 0), 2*latentOffset)), &factors[term>>1][image]
+			factor, copies := byte(
+				min(max(int32(values[index])+latentOffset, 0), 2*latentOffset),
+			), &factors[term>>1][image]
 			copies[term&1], copies[term&1+2] = factor, factor
 		}
 	}
@@ -157,7 +159,9 @@ func NewTextureModel(spectrum, amplitudes []float32) *TextureModel {
 		m.spectrum[position] = RoundToWord(getDeviation(index) / deviation * (textureUnit << 15 / NoiseUnit))
 	}
 	for pixel, amplitude := range amplitudes[:Size] {
-		m.amplitudes[transposeIndex(pixel)] = RoundToWord(float64(amplitude) * deviation * (FixedUnit << 7) / textureUnit)
+		m.amplitudes[transposeIndex(pixel)] = RoundToWord(
+			float64(amplitude) * deviation * (FixedUnit << 7) / textureUnit,
+		)
 	}
 	return m
 }
@@ -195,7 +199,15 @@ func (s *Shader) ShadeImage(output *[Size]byte, image *FixedImage, gain float64)
 	if s.amplitudes == nil {
 		s.amplitudes = &zeroAmplitudes
 	}
-	shadeImage(output, image, &s.texture, s.amplitudes, s.textureScale, s.BlackLevel, RoundToWord(gain*(1<<15/FixedUnit)))
+	shadeImage(
+		output,
+		image,
+		&s.texture,
+		s.amplitudes,
+		s.textureScale,
+		s.BlackLevel,
+		RoundToWord(gain*(1<<15/FixedUnit)),
+	)
 }
 
 func shadeImagePortable(
@@ -253,7 +265,10 @@ func transformFixedPortable(coefficients *FrequencyBlock, image *PaddedImage) {
 			}
 			for x := range Side / 2 {
 				for parity, sign := range signs {
-					partial[parity][x] += multiplyFractions(pixelScale*(foldColumn(x)+sign*foldColumn(Side-1-x)), cosine)
+					partial[parity][x] += multiplyFractions(
+						pixelScale*(foldColumn(x)+sign*foldColumn(Side-1-x)),
+						cosine,
+					)
 				}
 			}
 		}

@@ -207,7 +207,10 @@ func TestFixedKernelsMatchPortableCode(t *testing.T) {
 			shader.DrawTexture(texture, noise, noise[300:], random.Float64())
 			shader.ShadeImage(&warper.Input.Pixels, &group.Images[trial%FixedGroupSize], 370*random.Float64())
 			AddNoise(&warper.Input.Pixels, noise, byte(4*trial))
-			warper.WarpImage([]*WarpBasis{SineWarps, CosineWarps}[trial%2], drawFloats(1, WarpParameterCount, magnitude).Data)
+			warper.WarpImage(
+				[]*WarpBasis{SineWarps, CosineWarps}[trial%2],
+				drawFloats(1, WarpParameterCount, magnitude).Data,
+			)
 			var coefficients FrequencyBlock
 			TransformFixed(&coefficients, &warper.Output)
 			outputs[index] = []any{group.Images, warper.Input.Pixels, warper.Output.Pixels, coefficients}

@@ -30,7 +30,9 @@ func main() {
 }
 
 // declareConstant declares a vector of copies of value.
-func declareConstant(name string, value int) Mem { return emit.DeclareWords(name, func(int) int { return value }) }
+func declareConstant(name string, value int) Mem {
+	return emit.DeclareWords(name, func(int) int { return value })
+}
 
 func loadVector(source Op) reg.VecVirtual {
 	vector := YMM()

@@ -19,7 +19,9 @@ func generateFixedKernels() {
 	generateTransformFixed()
 }
 
-func broadcastWord(value int16) reg.VecVirtual { return broadcastBits(uint32(uint16(value))*0x10001, YMM()) }
+func broadcastWord(value int16) reg.VecVirtual {
+	return broadcastBits(uint32(uint16(value))*0x10001, YMM())
+}
 
 func loadVector(address Mem) reg.VecVirtual {
 	vector := YMM()
@@ -126,7 +128,15 @@ func generateShadeImage() {
 	texture, amplitudes := loadPointer("texture"), loadPointer("amplitudes")
 	scale, gain := emit.BroadcastWordParameter("scale"), emit.BroadcastWordParameter("gain")
 	blackLevel := emit.BroadcastWordParameter("blackLevel")
-	zero, signBit, gateLevel, gateSlope := broadcastWord(0), broadcastWord(-1<<15), broadcastWord(8192/5), broadcastWord(20)
+	zero, signBit, gateLevel, gateSlope := broadcastWord(
+		0,
+	), broadcastWord(
+		-1<<15,
+	), broadcastWord(
+		8192/5,
+	), broadcastWord(
+		20,
+	)
 	emitPixelLoop(16, func(index reg.Register) {
 		value := loadVector(image.Idx(index, 2))
 		gate := emitVector(VPMULLW, gateSlope, emitVector(VPMINSW, gateLevel, emitVector(VPMAXSW, zero, value)))
@@ -154,9 +164,15 @@ func generateShiftRows() {
 	var identity, lowest, highest [2]Mem
 	for half, name := range []string{"Even", "Odd"} {
 		getStart := func(lane int) int { return (lane/windowStep*2+half)*windowStep - margin }
-		identity[half] = emit.DeclareWords("identity"+name, func(lane int) int { return (lane%windowStep+margin)<<8 + 2 })
+		identity[half] = emit.DeclareWords(
+			"identity"+name,
+			func(lane int) int { return (lane%windowStep+margin)<<8 + 2 },
+		)
 		lowest[half] = emit.DeclareWords("lowest"+name, func(lane int) int { return max(-getStart(lane), 0) << 8 })
-		highest[half] = emit.DeclareWords("highest"+name, func(lane int) int { return min(imageSide-1-getStart(lane), 15) << 8 })
+		highest[half] = emit.DeclareWords(
+			"highest"+name,
+			func(lane int) int { return min(imageSide-1-getStart(lane), 15) << 8 },
+		)
 	}
 	highBytes := emit.DeclareWords("highBytes", func(lane int) int { return (lane%windowStep*2 + 1) * 0x101 })
 	declareConstant := func(name string, value int) Mem { return emit.DeclareWords(name, func(int) int { return value }) }
@@ -184,7 +200,7 @@ func generateShiftRows() {
 	}
 	var functions [order][2]reg.VecVirtual
 	for along := range functions {
-		first := loadVector(basis.Offset(along*functionSize))
+		first := loadVector(basis.Offset(along * functionSize))
 		for half, selection := range []uint64{0x20, 0x31} {
 			functions[along][half] = YMM()
 			VPERM2I128(Imm(selection), basis.Offset(along*functionSize+vectorSize), first, functions[along][half])
@@ -260,7 +276,10 @@ func generateTransformFixed() {
 	// A folded row has a vector for each vertical and horizontal parity, and a partial row one for each horizontal parity.
 	const foldedRowSize, partialRowSize = 4 * vectorSize, 2 * vectorSize
 	// After mirroredQuads, each lane holds its pixels and their mirror images, which mirroredPairs makes adjacent.
-	mirroredQuads := emit.DeclareWords("mirroredQuads", func(lane int) int { return []int{0, 1, 5, 6, 2, 3, 4, 4}[lane/2] * (1 - lane%2) })
+	mirroredQuads := emit.DeclareWords(
+		"mirroredQuads",
+		func(lane int) int { return []int{0, 1, 5, 6, 2, 3, 4, 4}[lane/2] * (1 - lane%2) },
+	)
 	mirroredPairs := emit.DeclareWords("mirroredPairs", func(lane int) int {
 		if lane < 8 {
 			return lane | (15-lane)<<8
@@ -309,7 +328,7 @@ func generateTransformFixed() {
 	// The even frequencies' cosines stay in registers, because the loop would otherwise wait for its loads.
 	var cosines [2][halfSide / 2]Op
 	for pair := range halfSide / 2 {
-		cosines[0][pair] = loadVector(horizontal.Offset(pair*vectorSize))
+		cosines[0][pair] = loadVector(horizontal.Offset(pair * vectorSize))
 		cosines[1][pair] = horizontal.Offset((halfSide/2 + pair) * vectorSize)
 	}
 	emitCountedLoop("coefficientRows", U32(blockSide), func() {

@@ -62,7 +62,9 @@ func (e *fixedFeatureExtractor) extractFeatures(features []float32, image []byte
 	copy(e.image.Pixels[:], image)
 	imaging.TransformFixed(&e.coefficients, &e.image)
 	for row := range blockSide {
-		*(*[blockSide]float32)(features[row*blockSide:]) = [blockSide]float32(e.coefficients[row*imaging.RecordBlockSide:])
+		*(*[blockSide]float32)(features[row*blockSide:]) = [blockSide]float32(
+			e.coefficients[row*imaging.RecordBlockSide:],
+		)
 	}
 	linalg.RoundScaled(features, featureUnit/256.0)
 }

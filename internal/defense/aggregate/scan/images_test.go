@@ -133,7 +133,9 @@ func TestVotedImagesHaveTheDocumentedNoiseAndDisplacement(t *testing.T) {
 	measureDeviation := func(stored storedModel, xSlope, ySlope int) float64 {
 		mean := make([]float32, imaging.Size)
 		for pixel := range mean {
-			mean[pixel] = float32(128 + xSlope*(pixel%imaging.Side-imaging.Side/2) + ySlope*(pixel/imaging.Side-imaging.Side/2))
+			mean[pixel] = float32(
+				128 + xSlope*(pixel%imaging.Side-imaging.Side/2) + ySlope*(pixel/imaging.Side-imaging.Side/2),
+			)
 		}
 		stored.Templates = mixture{quantizeTemplate(0, mean, linalg.Matrix{})}
 		pixels := make([]byte, rowCount*imaging.Size)

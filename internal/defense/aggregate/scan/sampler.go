@@ -71,7 +71,9 @@ func (s *imageSampler) drawImages(pixels []byte, random *rand.ChaCha8) {
 				imaging.Prefetch(image)
 				shader.ShadeImage(&warper.Input.Pixels, &group.Images[index], math.MaxUint8)
 				word := random.Uint64()
-				strength, uniform, offset := word>>32%(uint64(s.stored.WarpStrength)+1), uint64(uint16(word)), word>>16%pixelNoisePoolSize
+				strength, uniform, offset := word>>32%(uint64(s.stored.WarpStrength)+1), uint64(
+					uint16(word),
+				), word>>16%pixelNoisePoolSize
 				drawNormals(warp, float32(strength))
 				linalg.MultiplyElements(warp, warpDeviations[:])
 				warper.WarpImage(imaging.CosineWarps, warp)

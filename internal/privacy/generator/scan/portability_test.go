@@ -57,7 +57,14 @@ func TestSamplesAreEqualOnEveryInstructionSet(t *testing.T) {
 		for _, kernels := range [][2]bool{{hasAVX2, hasAVX512}, {hasAVX2, false}, {false, false}} {
 			linalg.HasAVX2, linalg.HasAVX512 = kernels[0], kernels[1]
 			upload := generator.SampleUpload([32]byte{1}, 3001)
-			assert.Equal(t, test.expected, digest.Sum(upload.Content).String(), "%v with AVX2, AVX-512: %v", test, kernels)
+			assert.Equal(
+				t,
+				test.expected,
+				digest.Sum(upload.Content).String(),
+				"%v with AVX2, AVX-512: %v",
+				test,
+				kernels,
+			)
 		}
 	}
 }
@@ -90,7 +97,11 @@ func TestFixedPointKeepsTheImagesAndTheTexturesVariance(t *testing.T) {
 	var textureLevels [2][4]float64
 	for index, format := range []codec.Format{floatFormat, fixedFormat} {
 		samplePixels := func(c component) []byte {
-			g, err := newGenerator(simulator.ScanSchema().ResolveEncoding(schema.EncodingCompact), format, []component{c})
+			g, err := newGenerator(
+				simulator.ScanSchema().ResolveEncoding(schema.EncodingCompact),
+				format,
+				[]component{c},
+			)
 			require.NoError(t, err)
 			return g.Sample([32]byte{}, rowCount).Pixels()
 		}

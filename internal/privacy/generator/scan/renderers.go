@@ -115,14 +115,21 @@ func (r *fixedRenderer) renderChunk(chunk rowChunk, sink imageSink) {
 	latents, poses := r.drawChunk(&r.components[chunk.componentIndex], chunk)
 	for index, row := range chunk.rows {
 		if index%imaging.FixedGroupSize == 0 {
-			r.group.CombineImages(c.appearance, latents.SliceRows(index, min(index+imaging.FixedGroupSize, len(chunk.rows))))
+			r.group.CombineImages(
+				c.appearance,
+				latents.SliceRows(index, min(index+imaging.FixedGroupSize, len(chunk.rows))),
+			)
 		}
 		output := sink.prefetchRow(row)
 		scale, offsets := r.drawUniform(minTextureScale, maxTextureScale)/maxTextureScale, r.random.Uint64()
 		r.shader.DrawTexture(
 			c.texture, r.fixedPool[offsets%noisePoolSize:], r.fixedPool[offsets/noisePoolSize%noisePoolSize:], scale,
 		)
-		r.shader.ShadeImage(&r.warper.Input.Pixels, &r.group.Images[index%imaging.FixedGroupSize], computeGain(poses.Row(index)))
+		r.shader.ShadeImage(
+			&r.warper.Input.Pixels,
+			&r.group.Images[index%imaging.FixedGroupSize],
+			computeGain(poses.Row(index)),
+		)
 		r.warper.WarpImage(imaging.SineWarps, poses.Row(index))
 		sink.putImage(output, &r.warper.Output)
 	}

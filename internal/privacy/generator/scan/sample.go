@@ -44,7 +44,11 @@ func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 	output := batch.NewPooled(g.schema, rowCount)
 	pixels := output.Pixels()
 	g.renderRows(seed, output.Labels(), func() imageSink {
-		return imageSink{pixels, imaging.Size, func(row []byte, image *imaging.PaddedImage) { copy(row, image.Pixels[:]) }}
+		return imageSink{
+			pixels,
+			imaging.Size,
+			func(row []byte, image *imaging.PaddedImage) { copy(row, image.Pixels[:]) },
+		}
 	})
 	return output
 }
