@@ -3,6 +3,7 @@ package bridge
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,32 +12,20 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 )
 
-func TestFeaturesAreRowMajorValues(t *testing.T) {
+func TestFeatureValuesAreLevelsIndexesOrNaN(t *testing.T) {
 	tableSchema := schema.MustParse(`{name: labs, kind: table, one_row_per_patient: true, label: label, columns: [
 		{name: age, type: integer, min: 10, max: 110}, {name: sex, type: category, values: [F, M]},
 		{name: label, type: category, values: ["0", "1"]}]}`)
-	const rowCount = 2*blockRowCount + 1
-	rows := &client.Rows{RowCount: rowCount, Columns: [][]byte{make([]byte, rowCount), make([]byte, rowCount)}}
-	for row := range rowCount {
-		rows.Columns[0][row] = byte(row % 100)
-		rows.Columns[1][row] = byte(row % 3)
-	}
-	// These make one group of columns, and one single column.
-	columnIndexes := []int{1, 0, 0, 1, 0}
-	values := make([]float32, len(columnIndexes)*rowCount)
-	encoded := appendFeatures([]byte{7}, tableSchema, rows, columnIndexes)
-	_, err := binary.Decode(encoded[1:], binary.LittleEndian, values)
+	view := &client.View{Schema: tableSchema}
+	payload, err := listFeatureValues(view, []string{"sex", "age"})
 	require.NoError(t, err)
-	for index, value := range values {
-		switch row := index / len(columnIndexes); {
-		case columnIndexes[index%len(columnIndexes)] == 0:
-			require.EqualValues(t, 10+row%100, value)
-		case row%3 == 2:
-			require.True(t, math.IsNaN(float64(value)))
-		default:
-			require.EqualValues(t, row%3, value)
-		}
-	}
+	var values [2][256]float32
+	_, err = binary.Decode(slices.Concat(payload...), binary.LittleEndian, &values)
+	require.NoError(t, err)
+	require.Equal(t, []float32{0, 1, 10, 110}, []float32{values[0][0], values[0][1], values[1][0], values[1][100]})
+	require.True(t, math.IsNaN(float64(values[0][2])) && math.IsNaN(float64(values[1][101])))
+	_, err = listFeatureValues(view, []string{"weight"})
+	require.ErrorContains(t, err, `no column "weight"`)
 }
 
 func TestEachOutcomeHasItsValuesAndPredictions(t *testing.T) {

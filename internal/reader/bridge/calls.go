@@ -30,7 +30,8 @@ type request struct {
 	Positions []int64                `json:"positions"`
 	Locations []client.BatchLocation `json:"locations"`
 	Batch     client.Entry           `json:"batch"`
-	// Features names the columns of read_arrays. IsShared says that other workers read the same batch.
+	// Features names the columns of read_arrays and list_feature_values.
+	// IsShared says that other workers read the same batch.
 	Features []string `json:"features"`
 	IsShared bool     `json:"is_shared"`
 
@@ -152,6 +153,8 @@ func (h *handler) answerViewRequest(
 			h.buffer, err = view.ReadBatch(ctx, batch, h.buffer)
 			payload = [][]byte{h.buffer}
 		}
+	case "list_feature_values":
+		payload, err = listFeatureValues(view, r.Features)
 	case "read_arrays":
 		if err = checkBatch(view, batch); err == nil {
 			payload, err = h.readArrays(ctx, view, batch, r)

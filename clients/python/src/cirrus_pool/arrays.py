@@ -7,6 +7,8 @@ from .view import View
 
 Arrays = dict[str, np.ndarray]
 
+CODE_COUNT = 256
+
 
 def list_feature_columns(view: View) -> list[Message]:
     """Return the selected columns other than the outcomes, in the selected order."""
@@ -19,13 +21,16 @@ def list_feature_columns(view: View) -> list[Message]:
 
 
 def describe_row(view: View) -> dict[str, np.dtype]:
-    """Return the type and shape of one row of each array, in the order in which they arrive."""
+    """Return the type and shape of one row of each array, in the order in which they arrive.
+
+    A table's features are codes, which `FeatureDecoder` converts.
+    """
     columns = list_feature_columns(view)
     features: np.dtype
     if view.schema["kind"] == "scan":
         features = np.dtype(("u1", (1, columns[0]["height"], columns[0]["width"])))
     else:
-        features = np.dtype(("<f4", (len(columns),)))
+        features = np.dtype(("u1", (len(columns),)))
     row_types: dict[str, np.dtype] = {}
     for outcome in view.outcomes:
         name = "label" if view.schema["label"] else outcome["name"]
@@ -41,7 +46,7 @@ def describe_row(view: View) -> dict[str, np.dtype]:
 
 
 def allocate_arrays(view: View, row_count: int) -> Arrays:
-    """Return uninitialized arrays with the layout of those of `read_arrays`."""
+    """Return uninitialized arrays with the layout of `describe_row`."""
     row_types = describe_row(view)
     names = sorted(row_types, key=lambda name: name != "features")
     return {name: np.empty(row_count, row_types[name]) for name in names}
@@ -59,7 +64,7 @@ class ArrayReader:
         self._buffer = np.empty(0, np.uint8)
 
     def read_arrays(self, batch: Message) -> Arrays:
-        """Return the features of one batch, and its outcomes with their predictions."""
+        """Return the arrays of `describe_row` for one batch."""
         self._view.call_reader(
             "read_arrays",
             self._allocate_payload,
@@ -74,6 +79,10 @@ class ArrayReader:
                 self._buffer, row_type, batch["row_count"], offset
             )
             offset += arrays[name].nbytes
+        if self._view.schema["kind"] != "scan":
+            # The codes arrive column by column.
+            codes = arrays["features"]
+            arrays["features"] = codes.reshape(codes.shape[::-1]).T.copy()
         return arrays
 
     def _allocate_payload(self, size: int) -> memoryview:
@@ -82,6 +91,35 @@ class ArrayReader:
         return self._buffer[:size].data
 
 
+class FeatureDecoder:
+    """Converts a table's codes to float32. That is the last step, because floats take four times the memory."""
+
+    def __init__(self, view: View) -> None:
+        names = [column["name"] for column in list_feature_columns(view)]
+        self._has_codes = view.schema["kind"] != "scan"
+        self._values = np.empty(len(names) * CODE_COUNT, "<f4")
+        # Each row holds the index in `_values` of each column's first code.
+        self._offsets = CODE_COUNT * np.arange(len(names))[np.newaxis]
+        if self._has_codes:
+            view.call_reader(
+                "list_feature_values",
+                lambda _: self._values.view(np.uint8).data,
+                features=names,
+            )
+
+    def decode_arrays(self, arrays: Arrays) -> Arrays:
+        """Return `arrays` with the values of its features."""
+        if not self._has_codes:
+            return arrays
+        codes = arrays["features"]
+        if len(self._offsets) < len(codes):
+            # Broadcasting one row would be slower.
+            self._offsets = self._offsets[:1].repeat(len(codes), axis=0)
+        indexes = self._offsets[: len(codes)] + codes
+        # No index wraps, but this mode is the fastest.
+        return arrays | {"features": self._values.take(indexes, mode="wrap")}
+
+
 def read_arrays(view: View, batch: Message) -> Arrays:
-    """Return the arrays of one batch, in their own memory."""
-    return ArrayReader(view).read_arrays(batch)
+    """Return the features of one batch, and its outcomes with their predictions, in their own memory."""
+    return FeatureDecoder(view).decode_arrays(ArrayReader(view).read_arrays(batch))

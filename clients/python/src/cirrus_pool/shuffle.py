@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from .arrays import ArrayReader, Arrays, allocate_arrays
+from .arrays import ArrayReader, Arrays, FeatureDecoder, allocate_arrays
 from .bridge import Message
 from .order import WindowPlan
 from .view import View, create_executor
@@ -77,6 +77,7 @@ class ShuffledRows(contextlib.AbstractContextManager["ShuffledRows"]):
         self._plans = plans
         self._stop = stop
         self._windows: list[Window] = []
+        self._decoder = FeatureDecoder(loader.view)
 
     def __exit__(self, *_: object) -> None:
         self._loader.executor.shutdown(wait=False, cancel_futures=True)
@@ -89,7 +90,8 @@ class ShuffledRows(contextlib.AbstractContextManager["ShuffledRows"]):
                 self._move_to_row(start)
             parts.append(self._windows[0].get_rows(start, stop))
             start = self._windows[0].plan.stop
-        return parts[0] if len(parts) == 1 else _concatenate_arrays(parts)
+        arrays = parts[0] if len(parts) == 1 else _concatenate_arrays(parts)
+        return self._decoder.decode_arrays(arrays)
 
     def _move_to_row(self, row: int) -> None:
         windows = self._windows
