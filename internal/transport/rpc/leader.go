@@ -132,13 +132,15 @@ type leaderTracker struct {
 	// lastContactTime is when a leader last answered, or a coordinator named one.
 	lastContactTime atomic.Pointer[time.Time]
 	outageRetries   *semaphore.Weighted
-	// becameBusy is broadcast when a second concurrent call starts.
-	becameBusy coalesce.Signal
+	// becameBusy is broadcast when a second concurrent call starts, and guessed when current becomes a random choice.
+	becameBusy, guessed coalesce.Signal
 
-	mutex      sync.Mutex
-	addresses  []string
-	targets    map[string]*leaderTarget
-	current    string
+	mutex     sync.Mutex
+	addresses []string
+	targets   map[string]*leaderTarget
+	current   string
+	// isGuess marks a current that no coordinator has named.
+	isGuess    bool
 	callCount  int
 	isWatching bool
 	// nextWatchAddress is the coordinator that last named the leader, and so has an open connection.
@@ -222,11 +224,13 @@ func (t *leaderTracker) reportFailure(target *leaderTarget, leaderHint string) {
 		t.nextWatchAddress = target.address
 	default:
 		t.current = t.chooseOtherAddress()
+		t.isGuess = true
+		t.guessed.Broadcast()
 	}
 }
 
 func (t *leaderTracker) adoptLeader(leader string) {
-	t.current = leader
+	t.current, t.isGuess = leader, false
 	for address, target := range t.targets {
 		if address != leader {
 			target.cancel()
@@ -274,16 +278,17 @@ func (t *leaderTracker) watchElections() {
 			continue
 		}
 		t.lastContactTime.Store(new(time.Now()))
-		if leader != presumed {
-			t.mutex.Lock()
+		t.mutex.Lock()
+		if leader != presumed || t.isGuess {
 			t.adoptLeader(leader)
-			t.mutex.Unlock()
 		}
+		t.mutex.Unlock()
 	}
 }
 
 // watchLeader is pollLeader at firstAddress. While several calls are in flight, it polls as many coordinators as can
 // fail together, because those in the leader's zone fall silent with it. An idle member has only its directory poll.
+// It returns "" once the calls have left presumed for a guess: no poll would end, and the guess may be silent.
 func (t *leaderTracker) watchLeader(firstAddress, presumed string) string {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
@@ -292,22 +297,30 @@ func (t *leaderTracker) watchLeader(firstAddress, presumed string) string {
 		return address == firstAddress || address == t.current
 	})
 	otherCount := min(len(others), max(0, (len(t.addresses)-1)/2-1))
-	becameBusy, isBusy := t.becameBusy.Subscribe(), t.callCount > 1
+	becameBusy, guessed, isBusy := t.becameBusy.Subscribe(), t.guessed.Subscribe(), t.callCount > 1
+	if presumed == "" || t.isGuess {
+		presumed, guessed = "", nil // The poll returns any known leader.
+	}
 	t.mutex.Unlock()
 	answers := make(chan string, 1+otherCount)
 	poll := func(address string) { answers <- t.pollLeader(ctx, address, presumed) }
 	go poll(firstAddress)
-	if !isBusy {
+	for {
+		if isBusy {
+			for _, index := range rand.Perm(len(others))[:otherCount] {
+				go poll(others[index])
+			}
+			becameBusy = nil
+		}
 		select {
 		case leader := <-answers:
 			return leader
+		case <-guessed:
+			return ""
 		case <-becameBusy:
+			isBusy = true
 		}
 	}
-	for _, index := range rand.Perm(len(others))[:otherCount] {
-		go poll(others[index])
-	}
-	return <-answers
 }
 
 // pollLeader returns the answer of the coordinator at address to protocol.WatchLeader, or "" after a failure.

@@ -109,6 +109,45 @@ func TestBusyClientWatchesMoreCoordinatorsThanCanFailWithTheLeader(t *testing.T)
 	}
 }
 
+// A new leader refuses calls for a moment, and the client then tries a random coordinator.
+func TestCallReturnsFromASilentGuessWithoutWaitingForThePoll(t *testing.T) {
+	alliance := rpctest.StartAlliance(t, 3)
+	leader := protocol.Leader{Address: alliance.Coordinators[0].Address}
+	isWatched := make(chan struct{}, 1)
+	var leaderCallCount, expiredPollCount atomic.Int64
+	for _, server := range alliance.Coordinators {
+		rpc.Handle(server.Router, protocol.WatchLeader,
+			func(ctx context.Context, _ protocol.Peer, known protocol.Leader) (protocol.Leader, error) {
+				if known == leader {
+					select {
+					case isWatched <- struct{}{}:
+					default:
+					}
+					if rpc.Sleep(ctx, protocol.PollTimeout) == nil {
+						expiredPollCount.Add(1)
+					}
+				}
+				return leader, nil
+			})
+		rpc.Handle(
+			server.Router,
+			protocol.GetLatest,
+			func(ctx context.Context, _ protocol.Peer, _ protocol.LatestRequest) (empty protocol.CheckpointResponse, _ error) {
+				if server.Address != leader.Address {
+					<-ctx.Done()
+				} else if leaderCallCount.Add(1) == 1 {
+					<-isWatched
+					return empty, protocol.NewError(protocol.CodeUnavailable, "not leading yet")
+				}
+				return empty, ctx.Err()
+			},
+		)
+	}
+	_, err := rpc.CallLeader(t.Context(), alliance.Operator, protocol.GetLatest, protocol.LatestRequest{})
+	require.NoError(t, err)
+	require.Zero(t, expiredPollCount.Load())
+}
+
 // serveWithClockOffset serves a profile with an empty router, and verifies certificates at the time plus offset.
 func serveWithClockOffset(t *testing.T, profileDirectory string, offset time.Duration) (address string) {
 	identity, err := pki.LoadIdentity(profileDirectory)
