@@ -91,6 +91,9 @@ func (e *exchange) listOrderedRequests() [][2]*orderedRequest {
 	setColluders := func(count int) *orderedRequest {
 		return newOrderedRequest(protocol.SetColluderCount, protocol.Tolerance{ColluderCount: count})
 	}
+	setZone := func(zone string) *orderedRequest {
+		return newOrderedRequest(protocol.SetZones, protocol.Zones{"storage-1": zone})
+	}
 	var siteNames []string
 	for _, member := range e.Sites {
 		siteNames = append(siteNames, member.Name)
@@ -114,6 +117,7 @@ func (e *exchange) listOrderedRequests() [][2]*orderedRequest {
 		{setQuota(1 << 40), setQuota(1 << 30)},
 		{suspend(true), suspend(false)},
 		{setColluders(2), setColluders(1)},
+		{setZone("east"), setZone("west")},
 		{invite(protocol.Invite, "new"), invite(protocol.Invite, "new")},
 		{invite(protocol.ReplaceKey, "reader"), invite(protocol.ReplaceKey, "reader")},
 		{newOrderedRequest(protocol.CancelInvitation, "invited"), invite(protocol.Invite, "invited")},
