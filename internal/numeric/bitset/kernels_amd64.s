@@ -1768,14 +1768,35 @@ tile:
 	VZEROUPPER
 	RET
 
-DATA transpositionMask0<>+0(SB)/32, $"UUUUUUUUUUUUUUUUUUUUUUUUUUUUUUUU"
-GLOBL transpositionMask0<>(SB), RODATA|NOPTR, $32
+DATA transpositionMask0<>+0(SB)/8, $0x5555555555555555
+DATA transpositionMask0<>+8(SB)/8, $0x5555555555555555
+DATA transpositionMask0<>+16(SB)/8, $0x5555555555555555
+DATA transpositionMask0<>+24(SB)/8, $0x5555555555555555
+DATA transpositionMask0<>+32(SB)/8, $0x5555555555555555
+DATA transpositionMask0<>+40(SB)/8, $0x5555555555555555
+DATA transpositionMask0<>+48(SB)/8, $0x5555555555555555
+DATA transpositionMask0<>+56(SB)/8, $0x5555555555555555
+GLOBL transpositionMask0<>(SB), RODATA|NOPTR, $64
 
-DATA transpositionMask1<>+0(SB)/32, $"33333333333333333333333333333333"
-GLOBL transpositionMask1<>(SB), RODATA|NOPTR, $32
+DATA transpositionMask1<>+0(SB)/8, $0x3333333333333333
+DATA transpositionMask1<>+8(SB)/8, $0x3333333333333333
+DATA transpositionMask1<>+16(SB)/8, $0x3333333333333333
+DATA transpositionMask1<>+24(SB)/8, $0x3333333333333333
+DATA transpositionMask1<>+32(SB)/8, $0x3333333333333333
+DATA transpositionMask1<>+40(SB)/8, $0x3333333333333333
+DATA transpositionMask1<>+48(SB)/8, $0x3333333333333333
+DATA transpositionMask1<>+56(SB)/8, $0x3333333333333333
+GLOBL transpositionMask1<>(SB), RODATA|NOPTR, $64
 
-DATA transpositionMask2<>+0(SB)/32, $"\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f"
-GLOBL transpositionMask2<>(SB), RODATA|NOPTR, $32
+DATA transpositionMask2<>+0(SB)/8, $0x0f0f0f0f0f0f0f0f
+DATA transpositionMask2<>+8(SB)/8, $0x0f0f0f0f0f0f0f0f
+DATA transpositionMask2<>+16(SB)/8, $0x0f0f0f0f0f0f0f0f
+DATA transpositionMask2<>+24(SB)/8, $0x0f0f0f0f0f0f0f0f
+DATA transpositionMask2<>+32(SB)/8, $0x0f0f0f0f0f0f0f0f
+DATA transpositionMask2<>+40(SB)/8, $0x0f0f0f0f0f0f0f0f
+DATA transpositionMask2<>+48(SB)/8, $0x0f0f0f0f0f0f0f0f
+DATA transpositionMask2<>+56(SB)/8, $0x0f0f0f0f0f0f0f0f
+GLOBL transpositionMask2<>(SB), RODATA|NOPTR, $64
 
 // func transposeBitsAVX2(blocks *byte, blockCount int)
 // Requires: AVX, AVX2
@@ -1889,6 +1910,10 @@ TEXT ·sumRowsAVX2(SB), NOSPLIT, $0-32
 	MOVQ groupCount+24(FP), DX
 
 chunk:
+	MOVQ    $0x0000000f, BX
+	CMPQ    DX, BX
+	CMOVQLT DX, BX
+	SUBQ    BX, DX
 	VPXOR   Y0, Y0, Y0
 	VPXOR   Y1, Y1, Y1
 	VPXOR   Y2, Y2, Y2
@@ -1897,10 +1922,6 @@ chunk:
 	VPXOR   Y5, Y5, Y5
 	VPXOR   Y6, Y6, Y6
 	VPXOR   Y7, Y7, Y7
-	MOVQ    $0x0000000f, BX
-	CMPQ    DX, BX
-	CMOVQLT DX, BX
-	SUBQ    BX, DX
 
 group:
 	MOVL         (CX), SI

@@ -47,7 +47,7 @@ func resample(output *[Size]float32, image *[Size]byte, x, y *[Size]float32) {
 }
 
 func countBins(counts *[BinCount * Size]byte, pixels []byte, rows []int) {
-	if !linalg.HasAVX2 {
+	if !linalg.HasAVX2 || len(rows) < binGroupSize {
 		countBinsPortable(counts, pixels, rows)
 		return
 	}
@@ -63,9 +63,19 @@ func countBins(counts *[BinCount * Size]byte, pixels []byte, rows []int) {
 		return
 	}
 	const stripSize = 32
+	groupCount := len(rows) / binGroupSize
 	for start := 0; start < Size; start += stripSize {
 		start := min(start, Size-stripSize)
-		countBinsAVX2(&counts[start], &pixels[start], &rows[0], len(rows))
+		countBinsAVX2(&counts[start], &pixels[start], &rows[0], groupCount)
+	}
+	addBins(counts, pixels, rows[groupCount*binGroupSize:])
+}
+
+func transformFeatures(features, mean *Features, image *[Size]byte) {
+	if linalg.HasAVX2 {
+		transformFeaturesAVX2(&features[0], &mean[0], &image[0], &featureBasis.vertical[0][0][0], &featureBasis.horizontal[0][0][0][0])
+	} else {
+		transformFeaturesPortable(features, mean, image)
 	}
 }
 

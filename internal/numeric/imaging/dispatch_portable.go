@@ -3,21 +3,22 @@
 package imaging
 
 var (
-	countBins       = countBinsPortable
-	resample        = resamplePortable
-	quantize        = quantizePortable
-	addTexture      = addTexturePortable
-	addImage        = addImagePortable
-	invertBlock     = invertBlockPortable
-	quantizeBands   = quantizeBandsPortable
-	dequantizeBands = dequantizeBandsPortable
-	combineBytes    = combineBytesPortable
-	scaleNoise      = scaleNoisePortable
-	shadeImage      = shadeImagePortable
-	addNoise        = addNoisePortable
-	shiftRows       = shiftRowsPortable
-	transposeImage  = transposeImagePortable
-	transformFixed  = transformFixedPortable
+	countBins         = countBinsPortable
+	transformFeatures = transformFeaturesPortable
+	resample          = resamplePortable
+	quantize          = quantizePortable
+	addTexture        = addTexturePortable
+	addImage          = addImagePortable
+	invertBlock       = invertBlockPortable
+	quantizeBands     = quantizeBandsPortable
+	dequantizeBands   = dequantizeBandsPortable
+	combineBytes      = combineBytesPortable
+	scaleNoise        = scaleNoisePortable
+	shadeImage        = shadeImagePortable
+	addNoise          = addNoisePortable
+	shiftRows         = shiftRowsPortable
+	transposeImage    = transposeImagePortable
+	transformFixed    = transformFixedPortable
 )
 
 func prefetch([]byte) {}

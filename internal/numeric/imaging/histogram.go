@@ -1,7 +1,6 @@
 package imaging
 
 import (
-	"math"
 	"slices"
 
 	"cirrus.example/cirrus/internal/numeric/linalg"
@@ -10,6 +9,9 @@ import (
 // BinCount is the number of equal ranges into which a PixelHistogram divides the gray levels.
 const BinCount = 16
 
+// HistogramChunkSize is the number of images that a PixelHistogram counts in bytes, in groups of binGroupSize.
+const HistogramChunkSize, binGroupSize = 15 * binGroupSize, 16
+
 // PixelHistogram holds, for each bin and pixel, a number of images.
 type PixelHistogram [BinCount * Size]float32
 
@@ -17,7 +19,7 @@ type PixelHistogram [BinCount * Size]float32
 func (h *PixelHistogram) AddImages(pixels []byte, rows []int) {
 	var counts [BinCount * Size]byte
 	var converted [Size]float32
-	for chunk := range slices.Chunk(rows, math.MaxUint8) {
+	for chunk := range slices.Chunk(rows, HistogramChunkSize) {
 		countBins(&counts, pixels, chunk)
 		for bin := range BinCount {
 			linalg.ConvertBytes(converted[:], counts[bin*Size:][:Size])
@@ -33,6 +35,10 @@ func (h *PixelHistogram) GroupByPixel() linalg.Matrix {
 
 func countBinsPortable(counts *[BinCount * Size]byte, pixels []byte, rows []int) {
 	clear(counts[:])
+	addBins(counts, pixels, rows)
+}
+
+func addBins(counts *[BinCount * Size]byte, pixels []byte, rows []int) {
 	for _, row := range rows {
 		for pixel, value := range GetImage(pixels, row) {
 			counts[int(value)*BinCount/256*Size+pixel]++

@@ -263,3 +263,31 @@ func TestNoFixedBasisValueIsNearARoundingBoundary(t *testing.T) {
 		}
 	}
 }
+
+func TestFeaturesApproximateTheFloatTransform(t *testing.T) {
+	random := rand.New(rand.NewPCG(11, 12))
+	images := [][Size]byte{[Size]byte(slices.Repeat([]byte{255}, Size))}
+	// An image that has the signs of one frequency gives it the largest sums.
+	for feature := range len(Features{}) {
+		var extreme [Size]byte
+		for pixel := range extreme {
+			if cosines.Row(feature / FeatureSide)[pixel/Side]*cosines.Row(feature % FeatureSide)[pixel%Side] > 0 {
+				extreme[pixel] = 255
+			}
+		}
+		images = append(images, extreme, drawImage(random))
+	}
+	var mean, features, portable Features
+	var expected [len(features)]float32
+	for _, image := range images {
+		new(DCT).TransformBytes(expected[:], image[:], FeatureSide)
+		for index := range mean {
+			mean[index] = int16(random.IntN(7000) - 3500)
+			expected[index] -= float32(mean[index])
+		}
+		TransformFeatures(&features, &mean, image[:])
+		transformFeaturesPortable(&portable, &mean, &image)
+		require.Equal(t, portable, features)
+		require.InDeltaSlice(t, expected[:], features[:], 2)
+	}
+}

@@ -11,10 +11,13 @@ func resampleAVX2(output *float32, image *byte, x *float32, y *float32)
 func resampleAVX512(output *float32, image *byte, x *float32, y *float32)
 
 //go:noescape
-func countBinsAVX2(counts *byte, strip *byte, rows *int, rowCount int)
+func countBinsAVX2(counts *byte, strip *byte, rows *int, groupCount int)
 
 //go:noescape
 func addImageAVX2(sums *uint32, image *byte)
+
+//go:noescape
+func transformFeaturesAVX2(features *int16, mean *int16, image *byte, vertical *int16, horizontal *int16)
 
 //go:noescape
 func quantizeBandsAVX2(planes *byte, scales *byte, values *float32, bands *uint32, bandCount int)

@@ -49,23 +49,21 @@ func MapEigenvalues(m Matrix, transform func(value float64) float64) Matrix {
 // of covariance, which must be positive semidefinite; ridge must be positive.
 func ComputeWhitener(covariance Matrix, ridge float32) Matrix {
 	size := covariance.RowCount
-	factor := NewMatrix(size, size)
-	inverse := NewMatrix(size, size)
+	// Each row of the Cholesky factor's transposition, and of the factor's inverse, is one product with earlier rows.
+	factor, inverse := covariance.Transpose(), NewMatrix(size, size)
+	weights := NewMatrix(1, size)
 	for index := range size {
-		source := covariance.Row(index)
-		row := factor.Row(index)
-		inverseRow := inverse.Row(index)
-		inverseRow[index] = 1
-		for column := range index {
-			// The elements past column are still zero, so whole vectors can be used.
-			length := min(size, (column+16)&^15)
-			row[column] = (source[column] - Dot(row[:length], factor.Row(column))) / factor.Row(column)[column]
-			AddScaled(inverseRow[:length], inverse.Row(column), -row[column])
+		for earlier := range index {
+			weights.Data[earlier] = -factor.Data[earlier*size+index]
 		}
-		// In exact arithmetic each Cholesky pivot is at least ridge; max absorbs rounding errors.
-		pivot := max(ridge, source[index]+ridge-Dot(row, row))
-		row[index] = float32(math.Sqrt(float64(pivot)))
-		Scale(inverseRow, 1/row[index])
+		row, inverseRow := factor.SliceRows(index, index+1).SliceColumns(index, size), inverse.SliceRows(index, index+1)
+		AddProduct(row, weights.SliceColumns(0, index), factor.SliceRows(0, index).SliceColumns(index, size))
+		Multiply(inverseRow.SliceColumns(0, index), weights.SliceColumns(0, index), inverse.SliceRows(0, index).SliceColumns(0, index))
+		inverseRow.Data[index] = 1
+		// In exact arithmetic each pivot is at least ridge; max absorbs rounding errors.
+		scale := 1 / float32(math.Sqrt(float64(max(ridge, row.Data[0]+ridge))))
+		Scale(row.Row(0), scale)
+		Scale(inverseRow.Data, scale)
 	}
 	return inverse.Transpose()
 }

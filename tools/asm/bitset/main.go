@@ -7,6 +7,8 @@ import (
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
+
+	"cirrus.example/cirrus/tools/asm/internal/emit"
 )
 
 //go:generate go run . -out ../../../internal/numeric/bitset/kernels_amd64.s -stubs ../../../internal/numeric/bitset/kernels_amd64.go -pkg bitset
@@ -31,9 +33,9 @@ func main() {
 	generateListRowsAVX2()
 	generatePartitionIntervals()
 	generateInterleaveAdjacent()
-	transposer := newBitTransposer()
-	generateTransposeBits(transposer)
-	generateSumRows(transposer)
+	counter := emit.NewBitCounter()
+	generateTransposeBits(counter)
+	generateSumRows(counter)
 	generateElementwise(
 		"subtractCountsAVX2",
 		"uint16",

@@ -24,6 +24,7 @@ func main() {
 	generateResample("resampleAVX512", 16, ZMM)
 	generateCountBins()
 	generateAddImage()
+	generateTransformFeatures()
 	generateQuantizeBands()
 	generateDequantizeBands()
 	generateInvertBlock()
@@ -226,48 +227,6 @@ func prepareCornerPermutation(image Mem) func(index, offsets, corners reg.Regist
 		VPMOVB2M(indexes, mask)
 		VMOVDQU8(upperHalf, mask, corners)
 	}
-}
-
-// generateCountBins emits per-pixel histograms of 1 to 255 images, with byte counters in registers.
-// Each pass counts 8 of the 16 bins for a strip of 32 pixels; the last strip overlaps its neighbor.
-func generateCountBins() {
-	TEXT("countBinsAVX2", NOSPLIT, "func(counts, strip *byte, rows *int, rowCount int)")
-	Pragma("noescape")
-	counts := loadPointer("counts")
-	strip := loadPointer("strip")
-	rows := loadPointer("rows")
-	highNibbles := broadcastBits(0xf0f0f0f0, YMM())
-	binWidth := broadcastBits(0x10101010, YMM())
-	zero := broadcastBits(0, YMM())
-	for pass, label := range []string{"darkBins", "brightBins"} {
-		firstBin := broadcastBits(uint32(pass)*0x80808080, YMM())
-		counters := make([]reg.VecVirtual, 8)
-		for bin := range counters {
-			counters[bin] = YMM()
-			VMOVDQA(zero, counters[bin])
-		}
-		remaining := Load(Param("rowCount"), GP64())
-		offset := GP64()
-		bins := YMM()
-		Label(label)
-		IMUL3Q(U32(imageSize), rows.Idx(remaining, 8).Offset(-8), offset)
-		PREFETCHT1(strip.Idx(offset, 1).Offset(64)) // The next strips of this image.
-		VPAND(strip.Idx(offset, 1), highNibbles, bins)
-		VPSUBB(firstBin, bins, bins)
-		for _, counter := range counters {
-			matches := YMM()
-			VPCMPEQB(zero, bins, matches)
-			VPSUBB(matches, counter, counter)
-			VPSUBB(binWidth, bins, bins)
-		}
-		DECQ(remaining)
-		JNZ(LabelRef(label))
-		for bin, counter := range counters {
-			VMOVDQU(counter, counts.Offset((8*pass+bin)*imageSize))
-		}
-	}
-	VZEROUPPER()
-	RET()
 }
 
 func generatePrefetch() {

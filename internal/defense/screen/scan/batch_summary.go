@@ -52,7 +52,11 @@ type encodedSummary struct {
 
 // Summarize returns the input of Reference.MeasureSummary, or nil if that exceeds maxSize bytes.
 func Summarize(b *batch.Batch, seed [32]byte, maxSize int) []byte {
-	summary := summarizeBatch(b, seed)
+	return encodeSummary(b, sumPixels(b), seed, maxSize)
+}
+
+func encodeSummary(b *batch.Batch, sums pixelSums, seed [32]byte, maxSize int) []byte {
+	summary := summarizeBatch(b, sums, seed)
 	encoded := encodedSummary{SchemaDigest: b.Schema.Digest()}
 	for row := range featureCount {
 		encoded.Precision = appendValues(encoded.Precision, summary.precision.Row(row)[:row+1])
@@ -67,8 +71,8 @@ func Summarize(b *batch.Batch, seed [32]byte, maxSize int) []byte {
 	return nil
 }
 
-func summarizeBatch(b *batch.Batch, seed digest.Digest) *batchSummary {
-	sampled := sampleClasses(b, seed)
+func summarizeBatch(b *batch.Batch, sums pixelSums, seed digest.Digest) *batchSummary {
+	sampled := sampleClasses(b, sums, seed)
 	dct := new(imaging.DCT)
 	summary := &batchSummary{rowCount: b.RowCount,
 		precision: linalg.InvertCovariance(computePooledCovariance(sampled), discriminantRidge)}
@@ -76,11 +80,11 @@ func summarizeBatch(b *batch.Batch, seed digest.Digest) *batchSummary {
 	for _, class := range sampled {
 		summarized := &summarizedClass{
 			classHeader: classHeader{uint8(class.label), class.isTexture, uint32(len(class.rows)),
-				uint32(class.residuals.RowCount)},
+				uint32(class.samples.RowCount)},
 			mean: class.mean, pixelVariances: estimatePixelVariances(class, dct),
 		}
-		for row := range class.residuals.RowCount {
-			selectCoarseFeatures(coarse, class.residuals.Row(row))
+		for row := range class.samples.RowCount {
+			selectCoarseFeatures(coarse, class.samples.Row(row))
 			linalg.RoundScaled(coarse, 1)
 			for _, value := range coarse {
 				summarized.samples = append(summarized.samples, int16(value))
@@ -96,7 +100,7 @@ func estimatePixelVariances(class *classSummary, dct *imaging.DCT) []float32 {
 	variances := make([]float32, imaging.Size)
 	image := make([]float32, imaging.Size)
 	for index := range sampleSize {
-		dct.Invert(image, class.residuals.Row(index), blockSide)
+		dct.Invert(image, class.samples.Row(index), blockSide)
 		linalg.MultiplyElements(image, image)
 		linalg.AddScaled(variances, image, 1/float32(sampleSize))
 	}

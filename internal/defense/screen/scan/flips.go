@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/intmatrix"
 	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
@@ -20,6 +22,9 @@ const (
 // computeDiscriminantScores returns, for the rows of each class, the log-likelihood of every class
 // under the batch's own linear discriminant, up to a constant for each row.
 func computeDiscriminantScores(classes []*classSummary) []linalg.Matrix {
+	if len(classes) == 0 {
+		return nil
+	}
 	precision := linalg.InvertCovariance(computePooledCovariance(classes), discriminantRidge)
 	directions := linalg.NewMatrix(len(classes), featureCount)
 	biases := make([]float32, len(classes))
@@ -28,13 +33,18 @@ func computeDiscriminantScores(classes []*classSummary) []linalg.Matrix {
 		biases[index] = -linalg.Dot(directions.Row(index), class.mean) / 2
 	}
 	directions = directions.Transpose()
+	factor := intmatrix.NewFactor(directions, imaging.MaxFeatureNorm)
 	scores := make([]linalg.Matrix, len(classes))
 	parallel.RunTasks(len(classes), func(own int) {
 		class := classes[own]
 		meanScores := multiplyVector(class.mean, directions)
 		linalg.AddScaled(meanScores, biases, 1)
-		scores[own] = linalg.WrapMatrix(slices.Repeat(meanScores, len(class.rows)), len(class.rows), len(classes))
-		linalg.AddProduct(scores[own], class.residuals, directions)
+		scores[own] = linalg.NewMatrix(len(class.rows), len(classes))
+		factor.VisitProducts(
+			class.residuals,
+			meanScores,
+			func(row int, products []float32) { copy(scores[own].Row(row), products) },
+		)
 	})
 	return scores
 }

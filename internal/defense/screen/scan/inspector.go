@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/numeric/robust"
@@ -28,8 +29,20 @@ func NewInspector() *Inspector { return new(Inspector) }
 
 // Inspect returns the statistics of ListInspectionChecks, and adds b to the window. It uses several cores,
 // because a publisher waits for it.
-func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
-	classes, imageHashes, release := summarizeClasses(b)
+func (i *Inspector) Inspect(b *batch.Batch) check.Statistics { return i.inspectRows(b, sumPixels(b)) }
+
+// InspectAndSummarize returns the results of Inspect and Summarize, from one sum of b's pixels.
+func (i *Inspector) InspectAndSummarize(b *batch.Batch, seed [32]byte) (statistics check.Statistics, summary []byte) {
+	sums := sumPixels(b)
+	parallel.RunAll(
+		func() { statistics = i.inspectRows(b, sums) },
+		func() { summary = encodeSummary(b, sums, seed, screen.MaxSummarySize) },
+	)
+	return statistics, summary
+}
+
+func (i *Inspector) inspectRows(b *batch.Batch, sums pixelSums) check.Statistics {
+	classes, imageHashes, release := summarizeClasses(b, sums)
 	defer release()
 	classes = slices.DeleteFunc(classes, func(class *classSummary) bool { return len(class.rows) < minInspectedRows })
 	// Ranks grow with a large batch, so that they stay the quantiles that were calibrated.

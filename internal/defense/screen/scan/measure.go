@@ -46,7 +46,7 @@ func (c *comparedClass) estimateGeneratorNoise() float64 {
 
 // Measure returns the statistics of ListReferenceChecks. It is safe for concurrent use.
 func (r *Reference) Measure(b *batch.Batch) check.Statistics {
-	return r.measureSummary(summarizeBatch(b, r.secret))
+	return r.measureSummary(summarizeBatch(b, sumPixels(b), r.secret))
 }
 
 // MeasureSummary is Measure for the output of Summarize.

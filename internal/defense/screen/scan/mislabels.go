@@ -20,7 +20,7 @@ const (
 // scoredRow is a row with the other class that explains it best, its presumed source.
 type scoredRow struct {
 	// residual is the row's features minus the mean of its own class.
-	residual    []float32
+	residual    []int16
 	sourceIndex int
 	// score is 0 if the source explains the row no better than its own class, and 1 if it does so
 	// as much better as for the source's own typical rows.

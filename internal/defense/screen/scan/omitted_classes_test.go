@@ -58,7 +58,10 @@ const disagreementIndex = 3
 func measureMedianDisagreement(reference *Reference, b *batch.Batch) float64 {
 	var values []float64
 	for seed := range byte(21) {
-		values = append(values, reference.measureSummary(summarizeBatch(b, [32]byte{seed}))[disagreementIndex])
+		values = append(
+			values,
+			reference.measureSummary(summarizeBatch(b, sumPixels(b), [32]byte{seed}))[disagreementIndex],
+		)
 	}
 	return findLargest(values, 11)
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/intmatrix"
 	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
@@ -28,9 +30,10 @@ type classCore struct {
 	mean []float32
 	// scatter is the lower triangle of the summed outer products of the rowCount remaining rows.
 	scatter, whitener linalg.Matrix
+	roundedWhitener   *intmatrix.Factor
 	rowCount          int
 	// The features, minus mean, of the tail rows and of a small sample of all rows.
-	tailRows, samples          linalg.Matrix
+	tailRows, samples          intmatrix.Matrix
 	tailMisfits, sampleMisfits []float64
 	// typicalDistance is the median squared distance of a row that the fit has not seen.
 	typicalDistance float64
@@ -59,7 +62,7 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 	covariance := linalg.NewMatrix(featureCount, featureCount)
 	linalg.AddScaled(covariance.Data, class.scatter.Data, 1/float32(rowCount))
 	distances := computeSquaredDistances(class.residuals, make([]float32, featureCount),
-		linalg.ComputeWhitener(covariance, outlierRidge))
+		intmatrix.NewFactor(linalg.ComputeWhitener(covariance, outlierRidge), imaging.MaxFeatureNorm))
 	distanceLimit := findLargest(distances, 1+int(distantShare*float64(rowCount)))
 	marginLimit := findLargest(foreignMargins, 1+int(foreignShare*float64(rowCount)))
 	core := classCore{
@@ -71,10 +74,11 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 		return distances[row] > distanceLimit || foreignMargins[row] > marginLimit
 	})
 	core.rowCount = rowCount - core.tailRows.RowCount
-	linalg.AddLowerScatter(core.scatter, core.tailRows)
+	intmatrix.AddLowerScatter(core.scatter, core.tailRows)
 	linalg.Combine(core.scatter.Data, -1, class.scatter.Data, 1)
 	linalg.Combine(covariance.Data, 0, core.scatter.Data, 1/float32(core.rowCount))
 	core.whitener = linalg.ComputeWhitener(covariance, outlierRidge)
+	core.roundedWhitener = intmatrix.NewFactor(core.whitener, imaging.MaxFeatureNorm)
 	logVariance := 0.0
 	for index := range featureCount {
 		logVariance -= 2 * math.Log(float64(core.whitener.Row(index)[index]))
@@ -90,9 +94,9 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 }
 
 // moveRowsToFront reorders m so that the selected rows come first, and returns a view of them.
-func moveRowsToFront(m linalg.Matrix, isSelected func(row int) bool) linalg.Matrix {
+func moveRowsToFront(m intmatrix.Matrix, isSelected func(row int) bool) intmatrix.Matrix {
 	selectedCount := 0
-	displaced := make([]float32, m.ColumnCount)
+	displaced := make([]int16, m.ColumnCount)
 	for row := range m.RowCount {
 		if isSelected(row) {
 			copy(displaced, m.Row(selectedCount))
@@ -116,8 +120,12 @@ func listOutlierScores(cores []classCore) (scores []float64) {
 
 // computeMisfits returns the negative log-likelihood per feature of each row center + residual,
 // when the scale of the covariance is fitted to that row. Honest rows vary much in scale.
-func (c *classCore) computeMisfits(residuals linalg.Matrix, center []float32) []float64 {
-	misfits := computeSquaredDistances(residuals, subtractVectors(center, c.mean), c.whitener)
+func (c *classCore) computeMisfits(residuals intmatrix.Matrix, center []float32) []float64 {
+	misfits := computeSquaredDistances(
+		residuals,
+		multiplyVector(subtractVectors(center, c.mean), c.whitener),
+		c.roundedWhitener,
+	)
 	for row, distance := range misfits {
 		misfits[row] = math.Log((distance + distanceOffset) * c.volume)
 	}
@@ -125,7 +133,7 @@ func (c *classCore) computeMisfits(residuals linalg.Matrix, center []float32) []
 }
 
 // selectSpacedRows returns a view of rowCount evenly spaced rows of m.
-func selectSpacedRows(m linalg.Matrix, rowCount int) linalg.Matrix {
+func selectSpacedRows(m intmatrix.Matrix, rowCount int) intmatrix.Matrix {
 	m.Stride = m.Stride * (m.RowCount / rowCount)
 	m.RowCount = rowCount
 	return m

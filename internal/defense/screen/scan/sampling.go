@@ -19,39 +19,30 @@ const (
 
 // sampleClasses is summarizeClasses with the residuals of only a random sample of each class, and
 // the scatter extrapolated from them.
-func sampleClasses(b *batch.Batch, secret digest.Digest) []*classSummary {
-	// A mean is linear in the pixels, so it needs no transform of each row.
-	pixelSums := make([][imaging.Size]uint32, b.Schema.ClassCount())
-	pixels := b.Pixels()
-	for row, label := range b.Labels() {
-		imaging.AddImage(&pixelSums[label], imaging.GetImage(pixels, row))
-	}
-	classes := groupClasses(b)
-	dct := new(imaging.DCT)
-	meanImage := make([]float32, imaging.Size)
+func sampleClasses(b *batch.Batch, sums pixelSums, secret digest.Digest) []*classSummary {
+	classes, pixels, dct := groupClasses(b, sums), b.Pixels(), new(imaging.DCT)
 	// The secret keeps a publisher from predicting the sample; a repeated batch gets the same score.
 	seed := secret[:]
 	for _, class := range classes {
-		for pixel, sum := range &pixelSums[class.label] {
-			meanImage[pixel] = float32(sum) / float32(len(class.rows))
+		for _, sum := range &sums[class.label] {
 			seed = binary.LittleEndian.AppendUint32(seed, sum)
 		}
-		dct.Transform(class.mean, meanImage, blockSide)
 	}
 	random := rand.New(rand.NewChaCha8(digest.Sum(seed)))
 	for _, class := range classes {
 		rows := class.rows
-		class.residuals = linalg.NewMatrix(
+		class.samples = linalg.NewMatrix(
 			min(len(rows), max(minClassSampleRowCount, sampleRowCount*len(rows)/b.RowCount)),
 			featureCount,
 		)
-		for index := range class.residuals.RowCount {
+		for index := range class.samples.RowCount {
 			drawn := index + random.IntN(len(rows)-index)
 			rows[index], rows[drawn] = rows[drawn], rows[index]
-			dct.TransformBytes(class.residuals.Row(index), imaging.GetImage(pixels, rows[index]), blockSide)
+			dct.TransformBytes(class.samples.Row(index), imaging.GetImage(pixels, rows[index]), blockSide)
+			linalg.AddScaled(class.samples.Row(index), class.mean, -1)
 		}
-		centerAndScatter(class.scatter, class.residuals, class.mean)
-		linalg.Scale(class.scatter.Data, float32(len(rows))/float32(class.residuals.RowCount))
+		linalg.AddLowerScatter(class.scatter, class.samples)
+		linalg.Scale(class.scatter.Data, float32(len(rows))/float32(class.samples.RowCount))
 		class.isTexture = class.hasFlatMean()
 	}
 	return classes

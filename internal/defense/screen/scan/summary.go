@@ -7,12 +7,13 @@ import (
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/intmatrix"
 	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // An image's features are the lowest frequencies of its DCT, in units of one gray level.
 const (
-	blockSide    = 12
+	blockSide    = imaging.FeatureSide
 	featureCount = blockSide * blockSide
 )
 
@@ -25,18 +26,31 @@ type classSummary struct {
 	label int
 	rows  []int
 	mean  []float32
-	// residuals holds each row's features minus mean, and scatter the lower triangle of their
-	// summed outer products.
-	residuals, scatter linalg.Matrix
-	isTexture          bool
-	// Only summarizeClasses sets histogram.
+	// scatter is the lower triangle of the summed outer products of each row's features minus mean.
+	scatter   linalg.Matrix
+	isTexture bool
+	// summarizeClasses sets residuals to those differences, and histogram.
+	residuals intmatrix.Matrix
 	histogram *imaging.PixelHistogram
+	// sampleClasses sets samples to the differences of some rows.
+	samples linalg.Matrix
 }
 
-var featureBuffers bufferpool.Scratch[[]float32]
+var featureBuffers bufferpool.Scratch[[]int16]
 
-// groupClasses returns the classes that occur in b, with their rows and a zero mean and scatter.
-func groupClasses(b *batch.Batch) (classes []*classSummary) {
+// pixelSums holds the sum of each label's images.
+type pixelSums [][imaging.Size]uint32
+
+func sumPixels(b *batch.Batch) pixelSums {
+	sums, pixels := make(pixelSums, b.Schema.ClassCount()), b.Pixels()
+	for row, label := range b.Labels() {
+		imaging.AddImage(&sums[label], imaging.GetImage(pixels, row))
+	}
+	return sums
+}
+
+// groupClasses returns the classes that occur in b, with their rows, their means and a zero scatter.
+func groupClasses(b *batch.Batch, sums pixelSums) (classes []*classSummary) {
 	var rowCounts [256]int
 	for _, label := range b.Labels() {
 		rowCounts[label]++
@@ -54,37 +68,43 @@ func groupClasses(b *batch.Batch) (classes []*classSummary) {
 	for row, label := range b.Labels() {
 		classesByLabel[label].rows = append(classesByLabel[label].rows, row)
 	}
+	// A mean is linear in the pixels, so it needs no transform of each row.
+	dct, meanImage := new(imaging.DCT), make([]float32, imaging.Size)
+	for _, class := range classes {
+		for pixel, sum := range &sums[class.label] {
+			meanImage[pixel] = float32(sum) / float32(len(class.rows))
+		}
+		dct.Transform(class.mean, meanImage, blockSide)
+	}
 	return classes
-}
-
-// borrowMatrix returns a matrix of arbitrary content, which is valid until release.
-func borrowMatrix(
-	buffers *bufferpool.Scratch[[]float32], rowCount, columnCount int,
-) (matrix linalg.Matrix, release func()) {
-	buffer := buffers.Get()
-	*buffer = slices.Grow((*buffer)[:0], rowCount*columnCount)
-	return linalg.WrapMatrix(*buffer, rowCount, columnCount), func() { buffers.Put(buffer) }
 }
 
 // classBlock is the rows [start, end) of a class, which one task processes.
 type classBlock struct {
 	class      *classSummary
 	start, end int
-	mean       []float32
 	histogram  *imaging.PixelHistogram
 	scatter    linalg.Matrix
 }
 
-// summarizeClasses returns the classes that occur in b, and a hash of each image. Their residuals are valid until
-// release. It reads each image from memory once.
-func summarizeClasses(b *batch.Batch) (classes []*classSummary, imageHashes []uint64, release func()) {
+// summarizeClasses returns the classes that occur in b, and a hash of each image. Their means and residuals are whole
+// gray levels, whose rounding errors are far below every ridge. The residuals are valid until release.
+func summarizeClasses(b *batch.Batch, sums pixelSums) (classes []*classSummary, imageHashes []uint64, release func()) {
 	imageHashes = make([]uint64, b.RowCount)
-	features, release := borrowMatrix(&featureBuffers, b.RowCount, featureCount)
-	classes = groupClasses(b)
+	buffer := featureBuffers.Get()
+	*buffer = slices.Grow((*buffer)[:0], b.RowCount*featureCount)[:b.RowCount*featureCount]
+	features := intmatrix.Matrix{
+		RowCount:    b.RowCount,
+		ColumnCount: featureCount,
+		Stride:      featureCount,
+		Data:        *buffer,
+		MaxRowNorm:  imaging.MaxFeatureNorm,
+	}
+	classes = groupClasses(b, sums)
 	var blocks []classBlock
 	for _, class := range classes {
 		rowCount := len(class.rows)
-		class.histogram = new(imaging.PixelHistogram)
+		linalg.RoundScaled(class.mean, 1)
 		class.residuals, features = features.SliceRows(0, rowCount), features.SliceRows(rowCount, features.RowCount)
 		for start := 0; start < rowCount; start += taskRowCount {
 			blocks = append(blocks, classBlock{class: class, start: start, end: min(start+taskRowCount, rowCount)})
@@ -92,53 +112,39 @@ func summarizeClasses(b *batch.Batch) (classes []*classSummary, imageHashes []ui
 	}
 	parallel.RunTasks(len(blocks), func(index int) { blocks[index].readImages(b.Pixels(), imageHashes) })
 	for _, block := range blocks {
-		linalg.AddScaled(block.class.mean, block.mean, 1)
-		linalg.AddScaled(block.class.histogram[:], block.histogram[:], 1)
-	}
-	parallel.RunTasks(len(blocks), func(index int) {
-		block := &blocks[index]
-		block.scatter = linalg.NewMatrix(featureCount, featureCount)
-		centerAndScatter(block.scatter, block.class.residuals.SliceRows(block.start, block.end), block.class.mean)
-	})
-	for _, block := range blocks {
-		linalg.AddScaled(block.class.scatter.Data, block.scatter.Data, 1)
+		if class := block.class; block.start == 0 {
+			class.histogram, class.scatter = block.histogram, block.scatter
+		} else {
+			linalg.AddScaled(class.histogram[:], block.histogram[:], 1)
+			linalg.AddScaled(class.scatter.Data, block.scatter.Data, 1)
+		}
 	}
 	for _, class := range classes {
 		class.isTexture = class.hasFlatMean()
 	}
-	return classes, imageHashes, release
+	return classes, imageHashes, func() { featureBuffers.Put(buffer) }
 }
 
-// readImages writes the features and hashes of the block's rows, and sets mean and histogram to their part of
-// the class's.
+// readImages writes the residuals and hashes of the block's rows, and sets histogram and scatter to their part of
+// the class's. It reads each image from memory once: a chunk stays in the second-level cache.
 func (b *classBlock) readImages(pixels []byte, imageHashes []uint64) {
-	// A chunk of images stays in the second-level cache for the histogram.
-	const chunkSize, prefetchDistance = 255, 2
-	dct := new(imaging.DCT)
-	b.mean, b.histogram = make([]float32, featureCount), new(imaging.PixelHistogram)
+	const prefetchDistance = 2
+	b.histogram, b.scatter = new(imaging.PixelHistogram), linalg.NewMatrix(featureCount, featureCount)
+	var mean imaging.Features
+	for index, value := range b.class.mean {
+		mean[index] = int16(value)
+	}
 	rows := b.class.rows
-	for start := b.start; start < b.end; start += chunkSize {
-		end := min(start+chunkSize, b.end)
+	for start := b.start; start < b.end; start += imaging.HistogramChunkSize {
+		end := min(start+imaging.HistogramChunkSize, b.end)
 		for index := start; index < end; index++ {
 			imaging.Prefetch(imaging.GetImage(pixels, rows[min(index+prefetchDistance, len(rows)-1)]))
-			image, features := imaging.GetImage(pixels, rows[index]), b.class.residuals.Row(index)
-			dct.TransformBytes(features, image, blockSide)
-			linalg.AddScaled(b.mean, features, 1/float32(len(rows)))
+			image := imaging.GetImage(pixels, rows[index])
+			imaging.TransformFeatures((*imaging.Features)(b.class.residuals.Row(index)), &mean, image)
 			imageHashes[rows[index]] = hashImage(image)
 		}
 		b.histogram.AddImages(pixels, rows[start:end])
-	}
-}
-
-// centerAndScatter subtracts mean from rows, and adds the lower triangle of their outer products to scatter.
-func centerAndScatter(scatter, rows linalg.Matrix, mean []float32) {
-	const chunkSize = 64 // A chunk stays in the first-level cache between the two steps.
-	for start := 0; start < rows.RowCount; start += chunkSize {
-		chunk := rows.SliceRows(start, min(start+chunkSize, rows.RowCount))
-		for row := range chunk.RowCount {
-			linalg.AddScaled(chunk.Row(row), mean, -1)
-		}
-		linalg.AddLowerScatter(scatter, chunk)
+		intmatrix.AddLowerScatter(b.scatter, b.class.residuals.SliceRows(start, end))
 	}
 }
 
@@ -154,37 +160,15 @@ func computePooledCovariance(classes []*classSummary) linalg.Matrix {
 	return covariance
 }
 
-// computeSquaredDistances returns |(row + offset)·whitener|² for each of rows.
-func computeSquaredDistances(rows linalg.Matrix, offset []float32, whitener linalg.Matrix) []float64 {
+// computeSquaredDistances returns |row·whitener + whitenedOffset|² for each of rows.
+func computeSquaredDistances(rows intmatrix.Matrix, whitenedOffset []float32, whitener *intmatrix.Factor) []float64 {
 	distances := make([]float64, rows.RowCount)
-	whitenedOffset := multiplyVector(offset, whitener)
 	parallel.RunTasks((rows.RowCount+taskRowCount-1)/taskRowCount, func(task int) {
 		start := task * taskRowCount
-		end := min((task+1)*taskRowCount, rows.RowCount)
-		fillSquaredDistances(distances[start:end], rows.SliceRows(start, end), whitenedOffset, whitener)
+		whitener.VisitProducts(rows.SliceRows(start, min(start+taskRowCount, rows.RowCount)), whitenedOffset,
+			func(row int, whitened []float32) { distances[start+row] = computeSquaredNorm(whitened) })
 	})
 	return distances
-}
-
-func fillSquaredDistances(distances []float64, rows linalg.Matrix, whitenedOffset []float32, whitener linalg.Matrix) {
-	const chunkSize, panelWidth = 48, 48
-	buffer := linalg.NewMatrix(chunkSize, featureCount)
-	hasOffset := slices.ContainsFunc(whitenedOffset, func(value float32) bool { return value != 0 })
-	for start := 0; start < rows.RowCount; start += chunkSize {
-		chunk := rows.SliceRows(start, min(start+chunkSize, rows.RowCount))
-		whitened := buffer.SliceRows(0, chunk.RowCount)
-		// The whitener is upper triangular, so a panel needs only the rows above its end.
-		for end := panelWidth; end <= featureCount; end += panelWidth {
-			panel := whitener.SliceRows(0, end).SliceColumns(end-panelWidth, end)
-			linalg.Multiply(whitened.SliceColumns(end-panelWidth, end), chunk.SliceColumns(0, end), panel)
-		}
-		for row := range chunk.RowCount {
-			if hasOffset {
-				linalg.AddScaled(whitened.Row(row), whitenedOffset, 1)
-			}
-			distances[start+row] = computeSquaredNorm(whitened.Row(row))
-		}
-	}
 }
 
 func multiplyVector(vector []float32, matrix linalg.Matrix) []float32 {

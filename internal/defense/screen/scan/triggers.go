@@ -75,15 +75,18 @@ func computeTriggerWhitener(cores []classCore) linalg.Matrix {
 // scorePairs returns, for each two candidates, the lower mislabel score, plus the cosine of their
 // whitened residuals from their sources, minus the squared cosine of those from their own class.
 func scorePairs(cores []classCore, ownIndex int, candidates []scoredRow, whitener linalg.Matrix) [][]float64 {
-	triggers := make([][]float32, len(candidates))
+	residuals, triggers := linalg.NewMatrix(len(candidates), featureCount), make([][]float32, len(candidates))
 	for row, candidate := range candidates {
+		for index, value := range candidate.residual {
+			residuals.Data[row*featureCount+index] = float32(value)
+		}
 		sourceOffset := subtractVectors(cores[candidate.sourceIndex].mean, cores[ownIndex].mean)
-		triggers[row] = multiplyVector(subtractVectors(candidate.residual, sourceOffset), whitener)
+		triggers[row] = multiplyVector(subtractVectors(residuals.Row(row), sourceOffset), whitener)
 	}
 	scores := make([][]float64, len(candidates))
 	for row, candidate := range candidates {
 		for otherRow, other := range candidates[:row] {
-			similarity := computeCosine(candidate.residual, other.residual)
+			similarity := computeCosine(residuals.Row(row), residuals.Row(otherRow))
 			score := min(
 				candidate.score,
 				other.score,

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/cryptotest"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/bench/attack/poison"
@@ -375,4 +377,20 @@ func TestOutermostValueMayDifferMoreFromItsNeighbors(t *testing.T) {
 	}
 	require.Less(t, measurePair(0, 40), 0.6*measurePair(20, 40))
 	require.Greater(t, measurePair(0, 60), float64(valuePairFloor), "a trigger at the outermost value")
+}
+
+// decisiveOddsRatio is about the label_pair of a table in which two columns nearly decide the label.
+const decisiveOddsRatio = 250.0
+
+func calibrateEqualSites(declared check.Check, statistic float64) float64 {
+	return check.CalibrateThresholds([]check.Check{declared}, slices.Repeat([]check.Statistics{{statistic}}, 6), 1)[0]
+}
+
+func TestOddsRatioThatEverySiteSharesPasses(t *testing.T) {
+	checks := ListReferenceChecks()
+	for _, declared := range slices.Concat(
+		checks[labelShareIndex:labelShareIndex+1], checks[labelRangeIndex:labelDeficitIndex+1], ListInspectionChecks()[:labelFloorIndex],
+	) {
+		assert.Greater(t, calibrateEqualSites(declared, decisiveOddsRatio), decisiveOddsRatio, declared.Name)
+	}
 }
