@@ -2,15 +2,20 @@
 
 package batchfile
 
-import "golang.org/x/sys/cpu"
+import (
+	"github.com/klauspost/cpuid/v2"
+	"golang.org/x/sys/cpu"
+)
 
 // blockSize is the number of codes in one vector.
 const blockSize = 64
 
-// hasAVX512 also selects the kernels with PEXT and PDEP, which are slow on some processors without AVX-512.
 var hasAVX512 = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2
 
 var hasBMI2 = cpu.X86.HasBMI2
+
+// AMD's processors before Zen 3, whose family is 25, run PEXT and PDEP in microcode.
+var hasFastBitExtraction = cpu.X86.HasBMI2 && (cpuid.CPU.VendorID == cpuid.Intel || cpuid.CPU.Family >= 25)
 
 var hasAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
 
@@ -71,7 +76,7 @@ func insertMissing(codes, bitmap, presentCodes []byte, missingCode byte) {
 func makeCodeMask(bitWidth int) uint64 { return (1<<bitWidth - 1) * 0x0101010101010101 }
 
 func packGroups(packed, codes []byte, bitWidth int) {
-	if hasAVX512 {
+	if hasFastBitExtraction {
 		packGroupsBMI2(&packed[0], &codes[0], len(codes)/groupSize, bitWidth, makeCodeMask(bitWidth))
 	} else {
 		packGroupsPortable(packed, codes, bitWidth)
@@ -79,7 +84,7 @@ func packGroups(packed, codes []byte, bitWidth int) {
 }
 
 func unpackGroups(codes, packed []byte, bitWidth int) {
-	if hasAVX512 {
+	if hasFastBitExtraction {
 		unpackGroupsBMI2(&codes[0], &packed[0], len(codes)/groupSize, bitWidth, makeCodeMask(bitWidth))
 	} else {
 		unpackGroupsPortable(codes, packed, bitWidth)

@@ -68,6 +68,15 @@ func (m *borrowedMessage) UnmarshalCBOR(data []byte) error {
 	return nil
 }
 
+// BorrowedBytes is a byte string that Unmarshal does not copy, for a value that is used while its input is.
+type BorrowedBytes []byte
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (b *BorrowedBytes) UnmarshalBinary(data []byte) error {
+	*b = data
+	return nil
+}
+
 // Marshal encodes value together with the format's name and version.
 func (f Format) Marshal(value any) []byte {
 	return Marshal(Record[any]{Name: f.Name, Version: f.Version, Body: value})

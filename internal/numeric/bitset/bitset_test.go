@@ -179,6 +179,11 @@ func TestAddLookupsMatchesIndexing(t *testing.T) {
 			codes[index], sums[index] = byte(random.Uint32()), uint16(random.Uint32())
 			expected[index] = sums[index] + uint16(table[codes[index]])
 		}
+		translated := make([]byte, codeCount)
+		Translate(translated, codes, &table)
+		for index, code := range codes {
+			require.Equal(t, table[code], translated[index])
+		}
 		AddLookups(sums, codes, &table)
 		require.Equal(t, expected, sums)
 	}

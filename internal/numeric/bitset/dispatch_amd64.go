@@ -38,8 +38,7 @@ func partitionIntervalsVector(sets []uint64, codes, lastCodes []byte) bool {
 
 // addLookupsVector returns the number of leading codes that it added.
 func addLookupsVector(sums []uint16, codes []byte, table *[256]byte) int {
-	const blockSize = 128
-	if !hasAVX2 || len(codes) < blockSize {
+	if !hasAVX2 || len(codes) < lookupBlockSize {
 		return 0
 	}
 	if hasAVX512 {
@@ -47,10 +46,24 @@ func addLookupsVector(sums []uint16, codes []byte, table *[256]byte) int {
 		return len(codes) / WordSize * WordSize
 	}
 	steps := appendLookupSteps(make([][3]uint64, 0, 16), table)
-	codeCount := len(codes) / blockSize * blockSize
+	codeCount := len(codes) / lookupBlockSize * lookupBlockSize
 	addLookupsAVX2(&sums[0], &codes[0], &steps[0], len(steps), codeCount)
 	return codeCount
 }
+
+// translateVector returns the number of leading codes that it translated.
+func translateVector(output, codes []byte, table *[256]byte) int {
+	codeCount := len(codes) / lookupBlockSize * lookupBlockSize
+	if !hasAVX2 || codeCount == 0 {
+		return 0
+	}
+	steps := appendLookupSteps(make([][3]uint64, 0, 16), table)
+	translateAVX2(&output[0], &codes[0], &steps[0], len(steps), codeCount)
+	return codeCount
+}
+
+// lookupBlockSize is the number of codes to which a kernel applies each step.
+const lookupBlockSize = 128
 
 // appendLookupSteps splits table into rows of 16 entries, the most that AVX2 can look up. A step
 // is a row's XOR with the previous row, and the row's index; a code's entry is the XOR of the steps

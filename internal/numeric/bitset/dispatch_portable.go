@@ -29,3 +29,5 @@ func narrowCountsVector(*[256]uint16, *[256]uint32) bool                        
 func sumByCodeKernel(*[256]uint64, []byte, []uint32, []uint64) int              { return 0 }
 
 func maximizeSurplusesVector(*[SurplusCount]int64, []uint64, *SurplusWeights) bool { return false }
+
+func translateVector(_, _ []byte, _ *[256]byte) int { return 0 }

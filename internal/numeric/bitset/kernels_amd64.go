@@ -17,7 +17,10 @@ func partitionAVX2(sets *uint64, codes *byte, steps *[3]uint64, stepCount int, w
 func sumIntersectionsAVX2(sums *uint64, sets *uint64, mask *uint64, weights *uint64, wordCount int, stride int, setCount int)
 
 //go:noescape
-func addLookupsAVX2(sums *uint16, codes *byte, steps *[3]uint64, stepCount int, codeCount int)
+func addLookupsAVX2(output *uint16, codes *byte, steps *[3]uint64, stepCount int, codeCount int)
+
+//go:noescape
+func translateAVX2(output *byte, codes *byte, steps *[3]uint64, stepCount int, codeCount int)
 
 //go:noescape
 func selectRangeAVX2(set *uint64, codes *byte, bounds *[2]byte, wordCount int)

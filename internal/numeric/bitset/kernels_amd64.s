@@ -788,10 +788,10 @@ end1:
 	VZEROUPPER
 	RET
 
-// func addLookupsAVX2(sums *uint16, codes *byte, steps *[3]uint64, stepCount int, codeCount int)
+// func addLookupsAVX2(output *uint16, codes *byte, steps *[3]uint64, stepCount int, codeCount int)
 // Requires: AVX, AVX2, MMX+
 TEXT ·addLookupsAVX2(SB), NOSPLIT, $0-40
-	MOVQ sums+0(FP), AX
+	MOVQ output+0(FP), AX
 	MOVQ codes+8(FP), CX
 	MOVQ codeCount+32(FP), DX
 
@@ -875,6 +875,75 @@ step:
 	VPADDW         32(AX), Y0, Y0
 	VMOVDQU        Y0, 32(AX)
 	ADDQ           $0x40, AX
+	ADDQ           $0x00000080, CX
+	SUBQ           $0x00000080, DX
+	JGT            block
+	VZEROUPPER
+	RET
+
+// func translateAVX2(output *byte, codes *byte, steps *[3]uint64, stepCount int, codeCount int)
+// Requires: AVX, AVX2, MMX+
+TEXT ·translateAVX2(SB), NOSPLIT, $0-40
+	MOVQ output+0(FP), AX
+	MOVQ codes+8(FP), CX
+	MOVQ codeCount+32(FP), DX
+
+block:
+	PREFETCHT0 1024(CX)
+	PREFETCHT0 1088(CX)
+	VMOVDQU    (CX), Y0
+	VPSRLQ     $0x04, Y0, Y1
+	VPAND      nibbleMask<>+0(SB), Y0, Y0
+	VPAND      nibbleMask<>+0(SB), Y1, Y1
+	VPXOR      Y2, Y2, Y2
+	VMOVDQU    32(CX), Y3
+	VPSRLQ     $0x04, Y3, Y4
+	VPAND      nibbleMask<>+0(SB), Y3, Y3
+	VPAND      nibbleMask<>+0(SB), Y4, Y4
+	VPXOR      Y5, Y5, Y5
+	VMOVDQU    64(CX), Y6
+	VPSRLQ     $0x04, Y6, Y7
+	VPAND      nibbleMask<>+0(SB), Y6, Y6
+	VPAND      nibbleMask<>+0(SB), Y7, Y7
+	VPXOR      Y8, Y8, Y8
+	VMOVDQU    96(CX), Y9
+	VPSRLQ     $0x04, Y9, Y10
+	VPAND      nibbleMask<>+0(SB), Y9, Y9
+	VPAND      nibbleMask<>+0(SB), Y10, Y10
+	VPXOR      Y11, Y11, Y11
+	MOVQ       steps+16(FP), BX
+	MOVQ       stepCount+24(FP), SI
+
+step:
+	VBROADCASTI128 (BX), Y12
+	VPBROADCASTB   16(BX), Y13
+	VPCMPGTB       Y1, Y13, Y14
+	VPOR           Y0, Y14, Y14
+	VPSHUFB        Y14, Y12, Y14
+	VPXOR          Y14, Y2, Y2
+	VPCMPGTB       Y4, Y13, Y14
+	VPOR           Y3, Y14, Y14
+	VPSHUFB        Y14, Y12, Y14
+	VPXOR          Y14, Y5, Y5
+	VPCMPGTB       Y7, Y13, Y14
+	VPOR           Y6, Y14, Y14
+	VPSHUFB        Y14, Y12, Y14
+	VPXOR          Y14, Y8, Y8
+	VPCMPGTB       Y10, Y13, Y13
+	VPOR           Y9, Y13, Y13
+	VPSHUFB        Y13, Y12, Y13
+	VPXOR          Y13, Y11, Y11
+	ADDQ           $0x18, BX
+	DECQ           SI
+	JNZ            step
+	VMOVDQU        Y2, (AX)
+	ADDQ           $0x20, AX
+	VMOVDQU        Y5, (AX)
+	ADDQ           $0x20, AX
+	VMOVDQU        Y8, (AX)
+	ADDQ           $0x20, AX
+	VMOVDQU        Y11, (AX)
+	ADDQ           $0x20, AX
 	ADDQ           $0x00000080, CX
 	SUBQ           $0x00000080, DX
 	JGT            block

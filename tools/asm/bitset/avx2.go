@@ -202,16 +202,12 @@ func generateSelectRangeAVX2() {
 	build.RET()
 }
 
-// generateAddLookupsAVX2 translates 128 codes at a time, and adds the entries to 16-bit sums.
-func generateAddLookupsAVX2(nibbleMask operand.Mem) {
+// generateLookups translates 128 codes at a time. emitOutput writes one vector of entries, and advances output.
+func generateLookups(name, outputType string, nibbleMask operand.Mem, emitOutput func(output reg.Register, entries reg.VecVirtual)) {
 	const codeCount = partitionVectorCount * avx2VectorSize
-	build.TEXT(
-		"addLookupsAVX2",
-		build.NOSPLIT,
-		"func(sums *uint16, codes *byte, steps *[3]uint64, stepCount, codeCount int)",
-	)
+	build.TEXT(name, build.NOSPLIT, "func(output *"+outputType+", codes *byte, steps *[3]uint64, stepCount, codeCount int)")
 	build.Pragma("noescape")
-	sums := loadParameter("sums")
+	output := loadParameter("output")
 	codes := loadParameter("codes")
 	remaining := loadParameter("codeCount")
 	build.Label("block")
@@ -219,13 +215,18 @@ func generateAddLookupsAVX2(nibbleMask operand.Mem) {
 		build.PREFETCHT0(operand.Mem{Base: codes, Disp: prefetchDistance + offset})
 	}
 	for _, entries := range emitTranslation(codes, nibbleMask) {
-		emitAddBytes(sums, entries)
+		emitOutput(output, entries)
 	}
 	build.ADDQ(operand.U32(codeCount), codes)
 	build.SUBQ(operand.U32(codeCount), remaining)
 	build.JGT(operand.LabelRef("block"))
 	build.VZEROUPPER()
 	build.RET()
+}
+
+func emitStoreBytes(output reg.Register, values reg.VecVirtual) {
+	build.VMOVDQU(values, operand.Mem{Base: output})
+	build.ADDQ(operand.U8(avx2VectorSize), output)
 }
 
 // emitTranslation applies the steps that bitset.appendLookupSteps describes.

@@ -3,6 +3,8 @@ package table
 import (
 	"math"
 	"slices"
+
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 const (
@@ -20,23 +22,18 @@ func (s *subgroupSearch) fitBatchModel(rows *countedRows, class int) *classModel
 	outsideTotal := rowCount - insideTotal
 	sigma := batchModelSigma * math.Hypot(1/insideTotal, 1/outsideTotal)
 	model := &classModel{weights: make([][256]byte, len(rows.features))}
+	var sums binSums
+	inside, total := &sums.inside, &sums.total
 	for feature, column := range rows.features {
 		bins := &s.features[feature].bins
-		var inside, total [categoryBinCount + 1]float64
-		counts := rows.getCounts(column, class)
-		for code, bin := range bins.OfCode[:rows.countCodes(column)] {
-			inside[bin] += float64(counts[code])
-			total[bin] += rows.totals[column][code]
-		}
-		var weights [categoryBinCount + 1]byte
+		rows.sumBins(&sums, bins, column, class)
+		var weights [256]byte
 		for bin := range bins.Count {
 			contrast := inside[bin]/insideTotal - (total[bin]-inside[bin])/outsideTotal
 			weight := estimateWeight(contrast, sigma, max(total[bin], 1)/rowCount, insideTotal/rowCount)
 			weights[bin] = min(max(weight, (maxWeight-maxBatchWeight)*scoreUnit), (maxWeight+maxBatchWeight)*scoreUnit)
 		}
-		for code, bin := range &bins.OfCode {
-			model.weights[feature][code] = weights[bin]
-		}
+		bitset.Translate(model.weights[feature][:], bins.OfCode[:], &weights)
 	}
 	model.allowanceWeights = model.weights
 	return model

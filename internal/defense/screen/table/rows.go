@@ -102,6 +102,25 @@ func (r *countedRows) getCounts(column, class int) *codeCounts {
 	return &r.byClass[column*len(r.classCounts)+class]
 }
 
+// binSums holds each bin's rows of one class, and of all.
+type binSums struct{ inside, total [256]float64 }
+
+// sumBins sets the first bins.Count sums. It adds a run of codes of one bin in registers.
+func (r *countedRows) sumBins(sums *binSums, bins *binning.Bins, column, class int) {
+	clear(sums.inside[:bins.Count])
+	clear(sums.total[:bins.Count])
+	counts, totals, binOfCode := r.getCounts(column, class), &r.totals[column], bins.OfCode[:r.countCodes(column)]
+	for code := 0; code < len(binOfCode); {
+		bin, inside, total := binOfCode[code], uint32(0), 0.0
+		for ; code < len(binOfCode) && binOfCode[code] == bin; code++ {
+			inside += counts[byte(code)]
+			total += totals[byte(code)]
+		}
+		sums.inside[bin] += float64(inside)
+		sums.total[bin] += total
+	}
+}
+
 // countCodes returns the number of codes of a feature, the missing code included.
 func (r *countedRows) countCodes(column int) int { return r.schema.Columns[column].LevelCount() + 1 }
 

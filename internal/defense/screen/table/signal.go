@@ -52,13 +52,10 @@ func (p *contrastProducts) addClass(r *Reference, rows *countedRows, class int) 
 	rowCount := float64(rows.rowCount)
 	insideTotal := float64(rows.classCounts[class])
 	outsideTotal := rowCount - insideTotal
+	var sums binSums
+	inside, total := &sums.inside, &sums.total
 	for index, column := range rows.features {
-		var inside, total [256]float64
-		counts := rows.getCounts(column, class)
-		for code, bin := range r.released.Features[index].Bins.OfCode[:rows.countCodes(column)] {
-			inside[bin] += float64(counts[code])
-			total[bin] += rows.totals[column][code]
-		}
+		rows.sumBins(&sums, &r.released.Features[index].Bins, column, class)
 		for bin, expected := range model.contrasts[index] {
 			// A bin that holds none or all of the publisher's rows cannot show a contrast.
 			spread := total[bin] / rowCount * (1 - total[bin]/rowCount)

@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/binning"
 )
 
 var summaryFormat = codec.Format{Name: "table summary", Version: 1}
@@ -19,7 +20,7 @@ type summary struct {
 	_      struct{} `cbor:",toarray"`
 	Schema digest.Digest
 	// Counts holds a varint for each feature, class and code, in that order of nesting.
-	Counts []byte
+	Counts codec.BorrowedBytes
 	// BinCount is the number of bins among which the search chose.
 	BinCount int
 	// Classes follows the order of listScannedClasses.
@@ -31,7 +32,7 @@ type classSummary struct {
 	_ struct{} `cbor:",toarray"`
 	// Codes holds the sampled rows, feature after feature. They are those of AllRows, and then those
 	// of each set of each finding.
-	Codes []byte
+	Codes codec.BorrowedBytes
 	// Risks holds 16 little-endian bits for each sampled row: its probability under the search's
 	// reference, in units of 1/probabilityUnit, above one bit that is set if the row has the class.
 	Risks    []byte
@@ -85,15 +86,12 @@ func (r *countedRows) decodeCounts(tableSchema *schema.Schema, encoded []byte) e
 		totals := &r.totals[column]
 		for class := range r.classCounts {
 			counts := r.getCounts(column, class)
-			clear(counts[:])
-			size, rowCount := decodeHistogram(counts[:r.countCodes(column)], encoded)
+			clear(counts[r.countCodes(column):])
+			size, rowCount := decodeHistogram(counts[:r.countCodes(column)], totals, encoded)
 			if size == 0 {
 				return errors.New("a count is missing or too large")
 			}
 			encoded = encoded[size:]
-			for code, count := range counts[:r.countCodes(column)] {
-				totals[code] += float64(count)
-			}
 			if feature == 0 {
 				r.classCounts[class] = rowCount
 				r.rowCount += rowCount
@@ -108,24 +106,26 @@ func (r *countedRows) decodeCounts(tableSchema *schema.Schema, encoded []byte) e
 	return nil
 }
 
-// decodeHistogram fills counts, and returns their encoded size and their sum. The size is 0 if they are invalid.
-func decodeHistogram(counts []uint32, encoded []byte) (size, sum int) {
+// decodeHistogram fills counts and adds them to totals. It returns their encoded size, which is 0 if they are
+// invalid, and their sum.
+func decodeHistogram(counts []uint32, totals *binning.Histogram, encoded []byte) (size, sum int) {
 	for code := range counts {
-		if size == len(encoded) {
+		if uint(size) >= uint(len(encoded)) {
 			return 0, 0
 		}
-		count := uint64(encoded[size])
-		countSize := 1
-		// Most counts have one byte.
-		if count >= 0x80 {
-			count, countSize = binary.Uvarint(encoded[size:])
-			if countSize <= 0 || count > batch.MaxRowCount {
+		count := int(encoded[size])
+		size++
+		// Most counts have one byte. The loop has no call, which would keep its variables in memory.
+		for shift := 7; count >= 1<<shift; shift += 7 {
+			if shift > 14 || size == len(encoded) {
 				return 0, 0
 			}
+			count += (int(encoded[size]) - 1) << shift
+			size++
 		}
 		counts[code] = uint32(count)
-		size += countSize
-		sum += int(count)
+		totals[byte(code)] += float64(count)
+		sum += count
 	}
 	return size, sum
 }

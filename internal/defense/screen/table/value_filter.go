@@ -3,6 +3,8 @@ package table
 import (
 	"math"
 	"math/bits"
+	"slices"
+	"sync"
 
 	"cirrus.example/cirrus/internal/numeric/bitset"
 )
@@ -10,7 +12,9 @@ import (
 const (
 	// maxFilteredRowCount is the number of a value's rows up to which comparing every two of them, in 32
 	// columns at once, costs less than counting their codes.
-	maxFilteredRowCount = 96
+	maxFilteredRowCount = 128
+	// Fewer than minHalvedRowCount rows are compared in one part.
+	minHalvedRowCount = 24
 	// minFilteredVisitFactor times the class's rows must be filtered to repay copying them.
 	minFilteredVisitFactor = 4
 	// A code has the limit index i if it is in at least (i/limitIndexScale)² of the class's rows. No
@@ -24,7 +28,14 @@ type pairFilter struct {
 	// codes and limitIndexes are results of interleaveAllTiles. indexColumns holds the columns of the second.
 	codes, limitIndexes []byte
 	indexColumns        [][]byte
-	limits              [maxFilteredRowCount + 1][bitset.LimitCount]byte
+	limits              [maxFilteredRowCount + 1]repeatLimits
+}
+
+// repeatLimits holds a count, for each limit index, that a candidate exceeds in one of partCount equal parts of
+// a value's rows. Comparing the rows within two halves takes half the time.
+type repeatLimits struct {
+	ofPart    [bitset.LimitCount]byte
+	partCount int
 }
 
 // prepareFilter enables the filter for values if that saves time.
@@ -46,8 +57,8 @@ func (s *pairScan) prepareFilter(values []classValue) {
 	}
 	f.codes = s.index.interleaveAllTiles(f.codes, s.classColumns)
 	f.limitIndexes = s.index.interleaveAllTiles(f.limitIndexes, f.indexColumns)
-	for rowCount := minClusterSize; rowCount <= maxFilteredRowCount; rowCount++ {
-		s.fillLimits(&f.limits[rowCount], rowCount)
+	for rowCount := minClusterSize; rowCount <= min(maxFilteredRowCount, len(s.classRows)); rowCount++ {
+		s.fillLimits(rowCount)
 	}
 }
 
@@ -55,7 +66,7 @@ func (s *pairScan) prepareFilter(values []classValue) {
 func (s *pairScan) findLimitIndexes(buffer []byte, column int) []byte {
 	var indexOfCode [256]byte
 	scale := limitIndexScale * limitIndexScale / float64(len(s.classRows))
-	for code, count := range s.getCounts(column, s.class) {
+	for code, count := range s.getCounts(column, s.class)[:s.countCodes(column)] {
 		if count > 0 {
 			saturated := float64(min(count, math.MaxUint16))
 			indexOfCode[code] = byte(min(int(math.Sqrt(scale*saturated)), bitset.LimitCount-1))
@@ -63,20 +74,52 @@ func (s *pairScan) findLimitIndexes(buffer []byte, column int) []byte {
 	}
 	codes := s.classColumns[column]
 	buffer = resizeBuffer(buffer, len(codes))
-	for row, code := range codes {
-		buffer[row] = indexOfCode[code]
-	}
+	bitset.Translate(buffer, codes, &indexOfCode)
 	return buffer
 }
 
-// fillLimits sets each limit to a count that is too low for considerPair, among rowCount rows.
-func (s *pairScan) fillLimits(limits *[bitset.LimitCount]byte, rowCount int) {
-	share := s.computeCandidateShare(rowCount)
-	classRowCount := float64(len(s.classRows))
-	minLimit := minCandidateRatio*s.computeMinExpectedCount() + minSurplus
-	for index := range limits {
+// expectedCountScale is the resolution of the expected counts of getMaxRejectedCounts.
+const expectedCountScale = 4
+
+// getMaxRejectedCounts returns, for each number of a value's rows and each scaled expected count, the largest count
+// that lacks pairEvidence. That grows with the expected count, so rounding it down is safe.
+var getMaxRejectedCounts = sync.OnceValue(func() (counts [maxFilteredRowCount + 1][]byte) {
+	const roundingMargin = 0.01
+	for rowCount := minClusterSize; rowCount <= maxFilteredRowCount; rowCount++ {
+		counts[rowCount] = make([]byte, rowCount*expectedCountScale)
+		count := 0
+		for index := 1; index < len(counts[rowCount]); index++ {
+			expected := float64(index) / expectedCountScale
+			for count = max(count, int(expected)); count < rowCount &&
+				computeDivergence(float64(count+1), float64(rowCount), expected/float64(rowCount)) < pairEvidence-roundingMargin; {
+				count++
+			}
+			counts[rowCount][index] = byte(count)
+		}
+	}
+	return counts
+})
+
+// fillLimits sets the limits of a value of rowCount rows, from the counts that are too low for considerPair.
+func (s *pairScan) fillLimits(rowCount int) {
+	rejectedCounts, limits := getMaxRejectedCounts()[rowCount], &s.filter.limits[rowCount]
+	classRowCount, minExpectedCount := float64(len(s.classRows)), s.computeMinExpectedCount()
+	share := float64(rowCount) / (classRowCount - float64(rowCount) + 1)
+	findLimit := func(otherCount float64) byte {
+		expected := minCandidateRatio * max(share*otherCount, minExpectedCount)
+		return rejectedCounts[min(int(expected*expectedCountScale), len(rejectedCounts)-1)]
+	}
+	for index := range limits.ofPart {
+		// The value's own rows do not count toward the expectation. The inner limit bounds their number.
 		codeCount := classRowCount * float64(index*index) / (limitIndexScale * limitIndexScale)
-		limits[index] = byte(min(max(share*codeCount+minSurplus*(1-share), minLimit), math.MaxUint8))
+		limits.ofPart[index] = findLimit(codeCount - float64(findLimit(codeCount)))
+	}
+	limits.partCount = 1
+	if slices.Min(limits.ofPart[:]) >= 2*bitset.MinRepeatLimit && rowCount >= minHalvedRowCount {
+		limits.partCount = 2
+		for index := range limits.ofPart {
+			limits.ofPart[index] /= 2
+		}
 	}
 }
 
@@ -89,15 +132,19 @@ func (s *pairScan) selectTiles(first classValue, rows []uint32, firstRank int) (
 		return 1<<s.index.countTiles() - 1<<firstTile
 	}
 	// The wide tiles are aligned with the last rank, which an exhaustive search reads most.
-	stride := len(s.index.columns)
+	stride, limits := len(s.index.columns), &f.limits[len(rows)]
+	partSize := (len(rows) + limits.partCount - 1) / limits.partCount
 	for start := stride - bitset.WideColumnCount; start+bitset.WideColumnCount > firstRank; start -= bitset.WideColumnCount {
 		tile := bitset.WideTile{
 			Codes: f.codes[matrixPadding+start:], LimitIndexes: f.limitIndexes[matrixPadding+start:], Stride: stride,
 		}
-		for columns := bitset.FindRepeats(&tile, rows, &f.limits[len(rows)]); columns != 0; columns &= columns - 1 {
-			if rank := start + bits.TrailingZeros32(
-				columns,
-			); rank >= firstRank &&
+		var columns uint32
+		for part := range limits.partCount {
+			columns |= bitset.FindRepeats(&tile, rows[part*partSize:min((part+1)*partSize, len(rows))], &limits.ofPart)
+		}
+		for ; columns != 0; columns &= columns - 1 {
+			rank := start + bits.TrailingZeros32(columns)
+			if rank >= firstRank &&
 				s.index.columns[rank] != first.column {
 				tiles |= 1 << (rank / bitset.TileSize)
 			}
