@@ -73,7 +73,13 @@ func countBins(counts *[BinCount * Size]byte, pixels []byte, rows []int) {
 
 func transformFeatures(features, mean *Features, image *[Size]byte) {
 	if linalg.HasAVX2 {
-		transformFeaturesAVX2(&features[0], &mean[0], &image[0], &featureBasis.vertical[0][0][0], &featureBasis.horizontal[0][0][0][0])
+		transformFeaturesAVX2(
+			&features[0],
+			&mean[0],
+			&image[0],
+			&featureBasis.vertical[0][0][0],
+			&featureBasis.horizontal[0][0][0][0],
+		)
 	} else {
 		transformFeaturesPortable(features, mean, image)
 	}

@@ -58,7 +58,11 @@ func ComputeWhitener(covariance Matrix, ridge float32) Matrix {
 		}
 		row, inverseRow := factor.SliceRows(index, index+1).SliceColumns(index, size), inverse.SliceRows(index, index+1)
 		AddProduct(row, weights.SliceColumns(0, index), factor.SliceRows(0, index).SliceColumns(index, size))
-		Multiply(inverseRow.SliceColumns(0, index), weights.SliceColumns(0, index), inverse.SliceRows(0, index).SliceColumns(0, index))
+		Multiply(
+			inverseRow.SliceColumns(0, index),
+			weights.SliceColumns(0, index),
+			inverse.SliceRows(0, index).SliceColumns(0, index),
+		)
 		inverseRow.Data[index] = 1
 		// In exact arithmetic each pivot is at least ridge; max absorbs rounding errors.
 		scale := 1 / float32(math.Sqrt(float64(max(ridge, row.Data[0]+ridge))))

@@ -203,9 +203,17 @@ func generateSelectRangeAVX2() {
 }
 
 // generateLookups translates 128 codes at a time. emitOutput writes one vector of entries, and advances output.
-func generateLookups(name, outputType string, nibbleMask operand.Mem, emitOutput func(output reg.Register, entries reg.VecVirtual)) {
+func generateLookups(
+	name, outputType string,
+	nibbleMask operand.Mem,
+	emitOutput func(output reg.Register, entries reg.VecVirtual),
+) {
 	const codeCount = partitionVectorCount * avx2VectorSize
-	build.TEXT(name, build.NOSPLIT, "func(output *"+outputType+", codes *byte, steps *[3]uint64, stepCount, codeCount int)")
+	build.TEXT(
+		name,
+		build.NOSPLIT,
+		"func(output *"+outputType+", codes *byte, steps *[3]uint64, stepCount, codeCount int)",
+	)
 	build.Pragma("noescape")
 	output := loadParameter("output")
 	codes := loadParameter("codes")

@@ -17,22 +17,30 @@ func generateCountBins() {
 	counter := emit.NewBitCounter()
 	var tables [2]Mem
 	for pass := range tables {
-		tables[pass] = emit.DeclareBytes(fmt.Sprint("binBits", pass), func(index int) int { return 1 << (index % 16) >> (pass * passBinCount) })
+		tables[pass] = emit.DeclareBytes(
+			fmt.Sprint("binBits", pass),
+			func(index int) int { return 1 << (index % 16) >> (pass * passBinCount) },
+		)
 	}
 	TEXT("countBinsAVX2", NOSPLIT, "func(counts, strip *byte, rows *int, groupCount int)")
 	Pragma("noescape")
 	counts, strip, lowNibbles := loadPointer("counts"), loadPointer("strip"), broadcastBits(0x0f0f0f0f, YMM())
 	for pass, address := range tables {
 		rows, table := loadPointer("rows"), loadVector(address)
-		sums := counter.CountBits(fmt.Sprint("group", pass), Load(Param("groupCount"), GP64()), func(index int) reg.VecVirtual {
-			offset := GP64()
-			IMUL3Q(U32(imageSize), rows.Offset(index*indexSize), offset)
-			bins := loadVector(strip.Idx(offset, 1))
-			VPSRLW(Imm(4), bins, bins)
-			VPAND(lowNibbles, bins, bins)
-			VPSHUFB(bins, table, bins)
-			return bins
-		}, func() { ADDQ(U32(emit.BitGroupSize*indexSize), rows.Base) })
+		sums := counter.CountBits(
+			fmt.Sprint("group", pass),
+			Load(Param("groupCount"), GP64()),
+			func(index int) reg.VecVirtual {
+				offset := GP64()
+				IMUL3Q(U32(imageSize), rows.Offset(index*indexSize), offset)
+				bins := loadVector(strip.Idx(offset, 1))
+				VPSRLW(Imm(4), bins, bins)
+				VPAND(lowNibbles, bins, bins)
+				VPSHUFB(bins, table, bins)
+				return bins
+			},
+			func() { ADDQ(U32(emit.BitGroupSize*indexSize), rows.Base) },
+		)
 		for bin, sum := range sums {
 			VMOVDQU(sum, counts.Offset((pass*passBinCount+bin)*imageSize))
 		}
