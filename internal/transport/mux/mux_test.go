@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -133,6 +134,38 @@ func TestConcurrentCallsKeepTheirBodiesOnFewConnections(t *testing.T) {
 	}
 	calls.Wait()
 	require.LessOrEqual(t, int(server.dialCount.Load()), controlLane.maxConnectionCount+bulkLane.maxConnectionCount)
+}
+
+func TestUploadsToManyServersShareABoundedNumberOfConnections(t *testing.T) {
+	const serverCount, callCount = maxBulkConnectionCount/2 + 1, 4
+	var arrivals sync.WaitGroup
+	var servers []*testServer
+	for range serverCount {
+		servers = append(servers, startServer(t, true, func(_ http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/concurrent" {
+				arrivals.Done()
+				arrivals.Wait()
+			}
+		}))
+	}
+	upload := func(server *testServer, path string) {
+		request := server.newRequest(t.Context(), path, []byte{0})
+		request.Header.Set("Expect", "100-continue")
+		if response, err := servers[0].RoundTrip(request); assert.NoError(t, err) {
+			_, err := io.ReadAll(response.Body)
+			assert.NoError(t, errors.Join(err, response.Body.Close()))
+		}
+	}
+	for _, server := range servers {
+		upload(server, "/first")
+	}
+	arrivals.Add(serverCount * callCount)
+	var calls sync.WaitGroup
+	for index := range serverCount * callCount {
+		calls.Go(func() { upload(servers[index%serverCount], "/concurrent") })
+	}
+	calls.Wait()
+	require.EqualValues(t, serverCount, servers[0].dialCount.Load())
 }
 
 func TestWritesOfANodeShareOneConnection(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cirrus.example/cirrus/internal/base/coalesce"
@@ -60,7 +61,13 @@ func WithBackgroundLane(ctx context.Context) context.Context {
 // HasBackgroundLane reports whether ctx derives from a result of WithBackgroundLane.
 func HasBackgroundLane(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
 
-const maxWriteLaneSize = 1 << 20
+const (
+	maxWriteLaneSize = 1 << 20
+	// maxBulkConnectionCount is divided among the servers in use, of which each gets at least one connection.
+	maxBulkConnectionCount = 40
+	// minDialLimit lets a dial overtake one that is in TCP's backoff.
+	minDialLimit = 2
+)
 
 // Transport is an http.RoundTripper for requests whose length is known. It keeps one connection to each server for
 // small calls, one for PUTs, up to 8 for large bodies, and up to 4 for background work. It is
@@ -73,6 +80,8 @@ type Transport struct {
 
 	// servers maps an address to its *server.
 	servers sync.Map
+	// bulkServerCount counts the servers with a connection in bulkLane.
+	bulkServerCount atomic.Int32
 }
 
 type server struct {
@@ -216,13 +225,21 @@ func (p *pool) openCall(ctx context.Context) (*clientSession, *call, error) {
 	}
 }
 
+func (p *pool) getMaxConnectionCount() int {
+	if p.lane != bulkLane {
+		return p.lane.maxConnectionCount
+	}
+	serverCount := max(1, int(p.transport.bulkServerCount.Load()))
+	return min(p.lane.maxConnectionCount, max(1, maxBulkConnectionCount/serverCount))
+}
+
 // selectSession returns nil if the call should wait for a dial.
 func (p *pool) selectSession() *clientSession {
 	var leastUsed *clientSession
-	minCallCount, usableCount := 0, 0
+	minCallCount, usableCount, maxCount := 0, 0, p.getMaxConnectionCount()
 	for _, s := range p.sessions {
 		callCount := s.countCalls()
-		if callCount < 0 {
+		if callCount < 0 || usableCount == maxCount {
 			continue
 		}
 		// Taking the first lets the others time out.
@@ -233,7 +250,7 @@ func (p *pool) selectSession() *clientSession {
 			leastUsed, minCallCount = s, callCount
 		}
 	}
-	if usableCount+len(p.dials) < p.lane.maxConnectionCount || (len(p.dials) > 0 && p.waiterCount <= len(p.dials)) {
+	if usableCount+len(p.dials) < maxCount || (len(p.dials) > 0 && p.waiterCount <= len(p.dials)) {
 		return nil
 	}
 	return leastUsed
@@ -245,7 +262,7 @@ func (p *pool) selectDial() *dial {
 		newest := p.dials[len(p.dials)-1]
 		isEnough := len(p.dials)*p.lane.sharedCallCount >= p.waiterCount &&
 			time.Since(newest.startTime) < suspicionDelay
-		if isEnough || len(p.dials) >= p.lane.maxConnectionCount {
+		if isEnough || len(p.dials) >= max(minDialLimit, p.getMaxConnectionCount()) {
 			return newest
 		}
 	}
@@ -283,7 +300,9 @@ func (p *pool) finishDial(ctx context.Context, finished *dial, connection *tls.C
 	s := &clientSession{pool: p}
 	s.initialize(context.Background(), connection, s)
 	finished.session = s
-	p.sessions = append(p.sessions, s)
+	if p.sessions = append(p.sessions, s); len(p.sessions) == 1 && p.lane == bulkLane {
+		p.transport.bulkServerCount.Add(1)
+	}
 	return s
 }
 
@@ -291,6 +310,9 @@ func (p *pool) removeSession(s *clientSession) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.sessions = slices.DeleteFunc(p.sessions, func(other *clientSession) bool { return other == s })
+	if len(p.sessions) == 0 && p.lane == bulkLane {
+		p.transport.bulkServerCount.Add(-1)
+	}
 }
 
 func (p *pool) retireSessions() {

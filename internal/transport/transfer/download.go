@@ -210,6 +210,11 @@ func (d *download) fetchFile(ctx context.Context, nodes *Nodes, route routing) (
 }
 
 func (d *download) send(ctx context.Context, current *attempt) ([]byte, error) {
+	connections := current.race.nodes.downloadConnections
+	if err := connections.Acquire(ctx, 1); err != nil {
+		return nil, protocol.NewError(protocol.CodeUnavailable, "wait for a connection to read %s: %v", d.path, err)
+	}
+	defer connections.Release(1)
 	ctx = current.traceProgress(ctx)
 	response, err := current.client.Send(ctx, http.MethodGet, current.address, d.path, d.header.Clone(), nil)
 	if err != nil {

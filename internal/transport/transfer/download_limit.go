@@ -1,7 +1,9 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,12 +17,19 @@ const (
 	congestionDivisor = 4
 	// limitProbeInterval lets the limit rise on a path that restricts each connection, and not their total.
 	limitProbeInterval = time.Minute
+	// A download takes a connection for each attempt. Half of them are left to hedges and to a validator's files.
+	maxDownloadConnectionCount = 64
+	// A cache downloads for many readers.
+	maxCacheConnectionCount = 1024
 )
 
 // downloadLimit adapts the number of concurrent downloads to the client's link. Too many of them on a slow
 // link would each look like a stalled node. Its zero value has no limit, and it is safe for concurrent use.
 // See journal/bugs/operations/pull-fails-on-a-slow-link.md.
 type downloadLimit struct {
+	// ceiling, unless it is zero, bounds the downloads whatever the link.
+	ceiling int
+
 	mutex       sync.Mutex
 	activeCount int
 	// maxCount is zero until the first reduction.
@@ -61,7 +70,7 @@ func (l *downloadLimit) releaseSlot() {
 }
 
 func (l *downloadLimit) admitWaiters() {
-	for len(l.waiters) > 0 && (l.maxCount == 0 || l.activeCount < l.maxCount) {
+	for len(l.waiters) > 0 && l.activeCount < min(cmp.Or(l.maxCount, math.MaxInt), cmp.Or(l.ceiling, math.MaxInt)) {
 		close(l.waiters[0])
 		l.waiters = l.waiters[1:]
 		l.activeCount++

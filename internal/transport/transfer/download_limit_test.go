@@ -2,9 +2,11 @@ package transfer
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +16,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/link"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
 
@@ -75,6 +78,59 @@ func TestConcurrentDownloadsLeaveATricklingNode(t *testing.T) {
 	}
 	downloads.Wait()
 	require.Zero(t, nodes.downloads.activeCount)
+}
+
+type countedConnection struct {
+	net.Conn
+	recordClose func()
+}
+
+func (c countedConnection) Close() error {
+	c.recordClose()
+	return c.Conn.Close()
+}
+
+func TestDownloadsAndTheirHedgesUseABoundedNumberOfConnections(t *testing.T) {
+	content := []byte("file")
+	alliance := rpctest.StartAlliance(t, 3)
+	nodes := NewNodes(alliance.Operator)
+	var addresses []string
+	var openCount atomic.Int32
+	var hasHedged atomic.Bool
+	alliance.Operator.Identity.DialConnection = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := link.DialConnection(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		if openCount.Add(1) == maxDownloadConnectionCount {
+			hasHedged.Store(true)
+		}
+		return countedConnection{connection, sync.OnceFunc(func() { openCount.Add(-1) })}, nil
+	}
+	released := make(chan struct{})
+	for _, server := range alliance.StorageNodes {
+		addresses = append(addresses, server.Address)
+		server.Router.HandleRoute(http.MethodGet, protocol.FileRoute,
+			func(writer http.ResponseWriter, _ *http.Request, _ protocol.Peer) error {
+				<-released
+				_, err := writer.Write(content)
+				return err
+			})
+	}
+	nodes.SetAddresses(addresses)
+	var downloads sync.WaitGroup
+	for range 2 * maxDownloadConnectionCount {
+		downloads.Go(func() {
+			_, err := nodes.DownloadFile(t.Context(), digest.Sum(content), nil)
+			assert.NoError(t, err)
+		})
+	}
+	assert.Eventually(t, hasHedged.Load, time.Minute, time.Millisecond)
+	time.Sleep(2 * minReadDelay)
+	assert.Eventually(t, func() bool { return openCount.Load() <= maxDownloadConnectionCount },
+		minReadDelay, time.Millisecond)
+	close(released)
+	downloads.Wait()
 }
 
 func TestDownloadLimitRecoversIfEachConnectionIsSlow(t *testing.T) {

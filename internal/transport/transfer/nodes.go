@@ -12,7 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -48,6 +51,7 @@ type Nodes struct {
 	uploadStarts, calls, downloadStarts latencyWindow
 	progressTime                        atomic.Pointer[time.Time]
 	downloads                           downloadLimit
+	downloadConnections                 *semaphore.Weighted
 
 	mutex        sync.Mutex
 	addresses    []string
@@ -66,6 +70,13 @@ func NewNodes(client *rpc.Client) *Nodes {
 		creditWaits: map[string]creditWaitReport{}, uploadCounts: map[string]int{},
 	}
 	nodes.uploadStarts.minDelay = minUploadStartDelay
+	connectionCount := maxDownloadConnectionCount
+	if client.Identity.Role == protocol.RoleCache {
+		connectionCount = maxCacheConnectionCount
+	}
+	nodes.downloadConnections, nodes.downloads.ceiling = semaphore.NewWeighted(
+		int64(connectionCount),
+	), connectionCount/2
 	nodes.calls.minDelay = minReadDelay
 	nodes.downloadStarts.minDelay = minReadDelay
 	if client.Identity.Cache != "" {
