@@ -89,7 +89,7 @@ func (s *Server) submitBlock(
 	}
 	for entryIndex, result := range part.results {
 		index := itemIndexes[entryIndex]
-		outcomes[index].Release = result.Release
+		outcomes[index].Release, outcomes[index].IsRepeat = result.Release, result.IsRepeat
 		if result.Err != nil {
 			outcomes[index].Refusal = protocol.ConvertError(result.Err)
 		} else if result.Panel != nil {
@@ -105,6 +105,7 @@ func (s *Server) commitBlock(ctx context.Context, parts []*blockPart) {
 	for _, part := range parts {
 		block = append(block, part.entries...)
 	}
+	block.OmitRepeatedLayouts()
 	var encoded []byte
 	var result *ledger.Result
 	var err error

@@ -14,9 +14,14 @@ var (
 type LostFile struct {
 	Attempt
 	Description string `json:"description"`
-	// Site and ReleaseID are set for a batch of the pool that no recall covers.
-	Site      string `json:"site,omitempty"`
-	ReleaseID string `json:"release_id,omitempty"`
+	// Batches lists the file's batches of the pool that no recall covers. A stripe can have several.
+	Batches []LostBatch `json:"batches,omitempty"`
 	// SilentHolders lists the unreachable nodes whose shards could complete the file.
 	SilentHolders []string `json:"silent_holders,omitempty"`
+}
+
+// LostBatch names a release.
+type LostBatch struct {
+	Site      string `json:"site"`
+	ReleaseID string `json:"release_id"`
 }

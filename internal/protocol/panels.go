@@ -56,6 +56,8 @@ type BlockOutcome struct {
 	Release *Release `cbor:"2,keyasint,omitempty"`
 	// Panel is set if the release is still pending.
 	Panel *Panel `cbor:"3,keyasint,omitempty"`
+	// IsRepeat reports that an earlier registration created Release.
+	IsRepeat bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Panel is the committed state of a pending release, without its policy.

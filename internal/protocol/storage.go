@@ -111,6 +111,8 @@ type ReleaseRegistration struct {
 	Effects []check.Effect `json:"effects,omitempty" since:"5"`
 	// Source is unused. The commands of cluster version 1 have it.
 	Source string `json:"source"`
+	// FileIndex is that of the batch in Layout.ListFiles.
+	FileIndex int `json:"file_index,omitempty" since:"5"`
 }
 
 // ModelRegistration reports a durable consensus model.
@@ -137,6 +139,8 @@ type ModelRegistration struct {
 type LayoutReplacement struct {
 	PreviousAttemptID AttemptID `json:"previous_attempt_id"`
 	Layout            Layout    `json:"layout"`
+	// Stripes, in place of PreviousAttemptID, names the stripes of a file that has no layout of its own.
+	Stripes []digest.Digest `json:"stripes,omitempty" since:"5"`
 }
 
 // AbortResponse lists the attempts whose shards may be deleted.
@@ -222,7 +226,7 @@ type StorageStatus struct {
 	CatalogPosition
 	// LatestClusterVersion is the highest that the node's release supports.
 	LatestClusterVersion ClusterVersion `json:"latest_cluster_version,omitempty"`
-	// FileCount and FileBytes cover every committed file of the exchange, before coding.
+	// FileCount and FileBytes cover every committed file of the exchange, before coding. A stripe is one file.
 	FileCount int64 `json:"file_count"`
 	FileBytes int64 `json:"file_bytes"`
 	// StoredBytes is the disk space of this node's shards.

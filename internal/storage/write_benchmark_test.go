@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"context"
+	"encoding/binary"
 	"flag"
 	"log/slog"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage"
+	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/transport/filecache"
 )
 
@@ -64,9 +66,9 @@ func BenchmarkStoreFile(b *testing.B) {
 	file := filecache.NewFile(encodeLabFile(b))
 
 	var startedCount, shardBytes atomic.Int64
-	countBytes := func(_ context.Context, layout protocol.Layout) error {
-		shardBytes.Add(layout.GetStoredSize() * int64(len(layout.Nodes)) / int64(layout.DataShardCount))
-		return nil
+	countBytes := func(_ context.Context, layout protocol.Layout) (isRepeat bool, _ error) {
+		shardBytes.Add(layout.ListFiles()[0].GetStoredSize() * int64(len(layout.Nodes)) / int64(layout.DataShardCount))
+		return false, nil
 	}
 	var compressor batchfile.Compressor
 	var writers sync.WaitGroup
@@ -76,7 +78,10 @@ func BenchmarkStoreFile(b *testing.B) {
 		writers.Go(func() {
 			for index := startedCount.Add(1); index <= int64(b.N); index = startedCount.Add(1) {
 				node := nodes[int(index)%len(nodes)]
-				assert.NoError(b, node.GetStore().StoreCompressed(b.Context(), file, &compressor, countBytes))
+				// A stripe holds each digest once.
+				written := filestore.Batch{File: file, Compressor: &compressor, Register: countBytes}
+				binary.BigEndian.PutUint64(written.File.Digest[1:], uint64(index))
+				assert.NoError(b, node.GetStore().StoreBatch(b.Context(), written))
 			}
 		})
 	}

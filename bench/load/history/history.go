@@ -290,4 +290,5 @@ type Verification struct {
 type StorageSize struct {
 	StoredBytes int64 `json:"stored_bytes,omitempty"`
 	FileBytes   int64 `json:"file_bytes,omitempty"`
+	FileCount   int64 `json:"file_count,omitempty"`
 }

@@ -35,8 +35,10 @@ type Report struct {
 	// PeakRSSMiB holds the largest process of each role.
 	PeakRSSMiB map[string]Number `json:"peak_rss_mib"`
 	// StoredBytesPerBatchByte is the storage nodes' disk use over the size of all files.
-	StoredBytesPerBatchByte Number       `json:"stored_bytes_per_batch_byte"`
-	FullRedundancy          []Redundancy `json:"full_redundancy"`
+	StoredBytesPerBatchByte Number `json:"stored_bytes_per_batch_byte"`
+	// StoredFileCount counts a stripe as one file, so it is below the number of batches if they were packed.
+	StoredFileCount int64        `json:"stored_file_count"`
+	FullRedundancy  []Redundancy `json:"full_redundancy"`
 	// SkippedFaults lists the node faults of a run against an external cluster, without its hosts' histories.
 	SkippedFaults []workload.Fault `json:"skipped_faults,omitempty"`
 	// Attempts counts all publish calls by error code, with "ok" for success.
@@ -183,6 +185,7 @@ func (r *Report) addStorageFigures(h *history.History) {
 	for _, verification := range h.Verifications {
 		if verification.FileBytes > 0 {
 			r.StoredBytesPerBatchByte = Number(verification.StoredBytes) / Number(verification.FileBytes)
+			r.StoredFileCount = verification.FileCount
 		}
 	}
 	r.FullRedundancy = []Redundancy{}

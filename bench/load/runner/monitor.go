@@ -108,6 +108,7 @@ func (r *runner) measureStorage(ctx context.Context) (size history.StorageSize) 
 		}
 		size.StoredBytes = size.StoredBytes + status.StoredBytes
 		size.FileBytes = max(size.FileBytes, status.FileBytes)
+		size.FileCount = max(size.FileCount, status.FileCount)
 	}
 	return size
 }

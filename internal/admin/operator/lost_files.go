@@ -167,14 +167,13 @@ func abandonFiles(ctx context.Context, client *rpc.Client, files []protocol.Lost
 	attempts := make([]protocol.Attempt, len(files))
 	for index, file := range files {
 		attempts[index] = file.Attempt
-		if file.ReleaseID == "" {
-			continue
-		}
-		recall := protocol.RecallRequest{
-			RequestID: rand.Text(), Site: file.Site, ReleaseID: file.ReleaseID, Reason: "its file was lost",
-		}
-		if _, err := rpc.CallLeader(ctx, client, protocol.Recall, recall); err != nil {
-			return fmt.Errorf("recall %s: %w", file.Description, err)
+		for _, batch := range file.Batches {
+			recall := protocol.RecallRequest{
+				RequestID: rand.Text(), Site: batch.Site, ReleaseID: batch.ReleaseID, Reason: "its file was lost",
+			}
+			if _, err := rpc.CallLeader(ctx, client, protocol.Recall, recall); err != nil {
+				return fmt.Errorf("recall release %s of %s: %w", batch.ReleaseID, batch.Site, err)
+			}
 		}
 	}
 	_, err := rpc.CallLeader(ctx, client, protocol.AbandonFiles, attempts)

@@ -115,7 +115,9 @@ func (r *Registrar) RegisterAtNode(
 		return protocol.Release{}, err
 	}
 	signed := protocol.Sign(ledgertest.GetSigningKey(manifest.Site), manifest)
-	return node.RegisterRelease(ctx, ledgertest.NewRegistration(r.directory, signed), manifest.ContentDigest[:])
+	release, _, err := node.RegisterRelease(
+		ctx, ledgertest.NewRegistration(r.directory, signed), manifest.ContentDigest[:])
+	return release, err
 }
 
 // CalibrateTable opens the table of sites for ordinary releases, with its floors as thresholds.

@@ -32,6 +32,8 @@ type BlockResult struct {
 	Release *protocol.Release
 	// Panel is set if the entry left its release pending.
 	Panel *panel.State
+	// IsRepeat reports that an earlier registration created Release.
+	IsRepeat bool
 }
 
 // blockRecords holds what most entries of a Block read.
@@ -55,6 +57,7 @@ func (c Block) apply(tx *transaction) ([]BlockResult, error) {
 	leader := tx.actor
 	firstHead := trailHead.get(tx)
 	tx.block = &blockRecords{GetClusterVersion(tx), firstHead, listSortedTargetNames(tx)}
+	c.restoreRepeatedLayouts()
 	results := make([]BlockResult, len(c))
 	preparedEntries := tx.getPreparedEntries(c)
 	for index, entry := range c {
@@ -86,11 +89,15 @@ func applyEntry[Value any](tx *transaction, entry Command[Value]) (value Value, 
 }
 
 func (tx *transaction) applyRegistration(registration *RegisterRelease) BlockResult {
+	eventCount := tx.block.trailHead.EventCount
 	release, err := applyEntry(tx, registration)
 	if err != nil {
 		return BlockResult{Err: err}
 	}
-	return BlockResult{Release: &release, Panel: tx.findPanel(release.Sequence, release.State)}
+	return BlockResult{
+		Release: &release, Panel: tx.findPanel(release.Sequence, release.State),
+		IsRepeat: tx.block.trailHead.EventCount == eventCount,
+	}
 }
 
 func (tx *transaction) applyScores(scores *RecordScores) BlockResult {

@@ -287,3 +287,35 @@ func TestPrefetcherNoticesALostQuorumAfterASuspension(t *testing.T) {
 		require.Contains(t, decided[0].Reason, "too many of its validators were suspended")
 	}
 }
+
+func TestBlockHoldsAStripeOnceEvenIfItsFirstBatchIsRefused(t *testing.T) {
+	l := newCalibratedLedger(7)
+	var block ledger.Block
+	var files []protocol.PackedFile
+	for index, releaseID := range []string{"unsigned", "first", "second", "first"} {
+		command := l.NewRegisterCommand(newManifest(releaseID))
+		command.FileIndex = index
+		block = append(block, ledger.BlockEntry{Node: ledgertest.StorageNode.Name, Registration: &command})
+		files = append(files, protocol.PackedFile{FileDigest: ledgertest.MakeDigest(index), FileSize: int64(index + 1)})
+	}
+	block[0].Registration.Manifest.Signature = block[1].Registration.Manifest.Signature
+	stripe := block[0].Registration.Layout
+	stripe.FileSize, stripe.Options = 10, protocol.LayoutOptions{CompressedSize: 10, PackedFiles: files}
+	for _, entry := range block {
+		entry.Registration.Layout = stripe
+	}
+	block.OmitRepeatedLayouts()
+	require.Empty(t, block[1].Registration.Layout.Nodes)
+
+	results := ledgertest.MustExecute(l, ledgertest.Coordinator, block)
+	require.Error(t, results[0].Err)
+	for index, fileIndex := range map[int]int{1: 1, 2: 2, 3: 1} {
+		require.NoError(t, results[index].Err)
+		require.Equal(t, files[fileIndex].FileDigest, results[index].Release.FileDigest)
+		require.Equal(t, files[fileIndex].FileSize, results[index].Release.FileSize)
+		require.Equal(t, index != fileIndex, results[index].IsRepeat)
+	}
+	_, err := ledgertest.Execute(
+		ledgertest.NewLedgerAtVersion(protocol.ClusterVersion4, 7, true), ledgertest.Coordinator, block[:1])
+	require.ErrorContains(t, err, "cluster version 5")
+}

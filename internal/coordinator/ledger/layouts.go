@@ -54,7 +54,7 @@ func validateLayout(store kv.Reader, layout *protocol.Layout) error {
 			len(layout.Nodes),
 		)
 	}
-	return nil
+	return validatePackedFiles(layout)
 }
 
 // commitLayout makes layout that of its file, or refuses it and writes nothing.
@@ -74,10 +74,12 @@ type ReplaceLayouts []protocol.LayoutReplacement
 
 func (c ReplaceLayouts) apply(tx *transaction) (protocol.Empty, error) {
 	for _, replacement := range c {
-		if isCommitted(
+		if len(replacement.Stripes) > 0 {
+			tx.unpackFile(replacement.Layout, replacement.Stripes)
+		} else if isCommitted(
 			tx,
 			protocol.Attempt{FileDigest: replacement.Layout.FileDigest, AttemptID: replacement.PreviousAttemptID},
-		) {
+		) && hasSameFiles(tx, &replacement.Layout) {
 			// After a refusal, the file keeps its layout and a node re-encodes it again.
 			_ = tx.commitLayout(replacement.Layout)
 		}

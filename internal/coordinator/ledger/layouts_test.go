@@ -206,3 +206,104 @@ func TestAbandonedFileIsMarkedUntilItIsRewritten(t *testing.T) {
 	)
 	require.Zero(t, countAbandoned())
 }
+
+// newCurrentStripe packs the files that newCurrentLayout gives the same numbers.
+func newCurrentStripe(tx *transaction, stripe, attempt byte, files ...byte) protocol.Layout {
+	layout := newCurrentLayout(tx, stripe, attempt)
+	for _, file := range files {
+		layout.Options.PackedFiles = append(layout.Options.PackedFiles,
+			protocol.PackedFile{FileDigest: digest.Digest{file}, FileSize: 100, CompressedSize: 60})
+	}
+	layout.FileSize, layout.Options.CompressedSize = int64(100*len(files)), int64(60*len(files))
+	return layout
+}
+
+func TestDelayedBatchIsRegisteredOnlyWhileItsStripeIsUnchanged(t *testing.T) {
+	for name, change := range map[string]func(*transaction, protocol.Layout){
+		"re-encoded": func(tx *transaction, stripe protocol.Layout) {
+			replacement := newCurrentStripe(tx, 9, 2, 1, 2, 3)
+			applyStorageCommand(t, tx, ReplaceLayouts{{PreviousAttemptID: stripe.AttemptID, Layout: replacement}})
+		},
+		"abandoned": func(tx *transaction, stripe protocol.Layout) {
+			applyStorageCommand(t, tx, AbandonFiles{stripe.Attempt})
+		},
+		"migrating": func(tx *transaction, _ protocol.Layout) {
+			applyStorageCommand(t, tx, ChangeStorageNodes{Add: listStorageNodes("d")})
+		},
+		"replaced by a restore": func(tx *transaction, stripe protocol.Layout) {
+			for _, file := range []byte{1, 2} {
+				applyStorageCommand(t, tx, ReplaceLayouts{
+					{Layout: newCurrentLayout(tx, file, 1), Stripes: []digest.Digest{stripe.FileDigest}},
+				})
+			}
+		},
+	} {
+		tx := newStorageTransaction()
+		tx.setClusterVersion(protocol.ClusterVersion5)
+		stripe := newCurrentStripe(tx, 9, 1, 1, 2, 3)
+		require.NoError(t, errors.Join(tx.commitBatchLayout(stripe, 1), tx.commitBatchLayout(stripe, 0)))
+		require.EqualValues(t, 1, layoutlog.GetTotals(tx).Revision)
+		require.Empty(t, applyStorageCommand(t, tx, AbortAttempts{stripe.Attempt}).Aborted)
+		change(tx, stripe)
+		require.Equal(t, protocol.CodeOutdatedLayout, protocol.GetCode(tx.commitBatchLayout(stripe, 2)), name)
+	}
+}
+
+func TestAbortedOrInconsistentStripeIsRefused(t *testing.T) {
+	tx := newStorageTransaction()
+	aborted := newCurrentStripe(tx, 9, 1, 1, 2)
+	applyStorageCommand(t, tx, AbortAttempts{aborted.Attempt})
+	require.Equal(t, protocol.CodeOutdatedLayout, protocol.GetCode(tx.commitBatchLayout(aborted, 0)))
+
+	stripe := newCurrentStripe(tx, 8, 1, 1, 2)
+	overlong := stripe
+	overlong.Options.CompressedSize--
+	require.Equal(t, protocol.CodeInvalid, protocol.GetCode(tx.commitBatchLayout(overlong, 0)))
+	require.NoError(t, tx.commitBatchLayout(stripe, 0))
+	for _, other := range []protocol.Layout{newCurrentLayout(tx, 8, 2), newCurrentStripe(tx, 8, 2, 2, 1)} {
+		applyStorageCommand(t, tx, ReplaceLayouts{{PreviousAttemptID: stripe.AttemptID, Layout: other}})
+		require.True(t, isCommitted(tx, stripe.Attempt))
+	}
+}
+
+func TestStripeLeavesTheLogWithItsLastRegisteredFile(t *testing.T) {
+	tx := newStorageTransaction()
+	stripe := newCurrentStripe(tx, 9, 1, 1, 2, 3)
+	require.NoError(t, errors.Join(tx.commitBatchLayout(stripe, 0), tx.commitBatchLayout(stripe, 2)))
+	var replacedAttempts []protocol.Attempt
+	mirror := kv.NewMemory()
+	updateMirror := func() {
+		for layout := range layoutlog.ScanLayouts(tx, layoutlog.GetTotals(mirror).Revision) {
+			layoutlog.MirrorLayout(mirror, layout, func(replaced protocol.Attempt) {
+				replacedAttempts = append(replacedAttempts, replaced)
+			})
+		}
+		require.Equal(t, layoutlog.GetTotals(tx), layoutlog.GetTotals(mirror))
+	}
+	unpackFile := func(file byte) {
+		applyStorageCommand(t, tx, ReplaceLayouts{
+			{Layout: newCurrentLayout(tx, file, 1), Stripes: []digest.Digest{stripe.FileDigest}},
+		})
+	}
+	unpackFile(1)
+	unpackFile(4)
+	updateMirror()
+	require.Empty(t, applyStorageCommand(t, tx, AbortAttempts{stripe.Attempt}).Aborted)
+	for file, expectedCount := range map[byte]int{1: 2, 3: 1, 4: 0, 9: 0} {
+		require.Len(t, layoutlog.ListLocations(mirror, digest.Digest{file}), expectedCount)
+	}
+
+	// The mirror never sees the layout that replaced the stripe.
+	unpackFile(3)
+	applyStorageCommand(t, tx, ReplaceLayouts{
+		{PreviousAttemptID: protocol.AttemptID{3, 1}, Layout: newCurrentLayout(tx, 3, 2)},
+	})
+	updateMirror()
+	require.Equal(t, []protocol.Attempt{stripe.Attempt}, replacedAttempts)
+	require.Equal(t, replacedAttempts, applyStorageCommand(t, tx, AbortAttempts{stripe.Attempt}).Aborted)
+	require.EqualValues(t, 2, layoutlog.GetTotals(tx).FileCount)
+	require.Empty(t, unregisteredFiles.listKeys(tx))
+	for file, expectedCount := range map[byte]int{1: 1, 2: 0, 3: 1, 9: 0} {
+		require.Len(t, layoutlog.ListLocations(mirror, digest.Digest{file}), expectedCount)
+	}
+}

@@ -220,7 +220,11 @@ func (c RegisterRelease) apply(tx *transaction) (protocol.Release, error) {
 	if err := verifySignature(tx, manifest.Site, manifest.ContentDigest, c.Manifest); err != nil {
 		return protocol.Release{}, err
 	}
-	admitted, err := admitManifest(tx, manifest, c.Layout.FileSize, tx.timeMs)
+	file, err := c.getFile()
+	if err != nil {
+		return protocol.Release{}, err
+	}
+	admitted, err := admitManifest(tx, manifest, file.FileSize, tx.timeMs)
 	if err != nil {
 		return protocol.Release{}, err
 	}
@@ -230,7 +234,7 @@ func (c RegisterRelease) apply(tx *transaction) (protocol.Release, error) {
 	if err := refuseRevokedSigner(tx, c.Manifest); err != nil {
 		return protocol.Release{}, err
 	}
-	if err := refuseRecoveredFile(tx, c.Layout.FileDigest); err != nil {
+	if err := refuseRecoveredFile(tx, file.FileDigest); err != nil {
 		return protocol.Release{}, err
 	}
 	// The node may run a release whose list of checks is longer than the table's.
@@ -243,17 +247,19 @@ func (c RegisterRelease) apply(tx *transaction) (protocol.Release, error) {
 	if err := manifest.ValidateEffects(c.Effects); err != nil {
 		return protocol.Release{}, protocol.NewError(protocol.CodeInvalid, "effects: %v", err)
 	}
-	if err := tx.commitLayout(c.Layout); err != nil {
+	if err := tx.commitBatchLayout(c.Layout, c.FileIndex); err != nil {
 		return protocol.Release{}, err
 	}
-	return tx.openRelease(&c, &admitted), nil
+	return tx.openRelease(&c, file, &admitted), nil
 }
 
-func (tx *transaction) openRelease(command *RegisterRelease, admitted *admission) protocol.Release {
+func (tx *transaction) openRelease(
+	command *RegisterRelease, file protocol.PackedFile, admitted *admission,
+) protocol.Release {
 	tx.savePolicyEvent(admitted.policyEvent)
 	event := &protocol.Event{Actor: tx.actor.Name, TimeMs: tx.timeMs, Submission: &protocol.Submission{
 		Sequence: lastSequence.get(tx) + 1, Manifest: command.Manifest.Statement, Signature: command.Manifest.Signature,
-		FileDigest: command.Layout.FileDigest, FileSize: command.Layout.FileSize,
+		FileDigest: file.FileDigest, FileSize: file.FileSize,
 		ClassCounts: command.ClassCounts, Inspection: command.Inspection,
 		PolicyIndex: admitted.policyEvent.Index, Seed: command.Seed,
 	}, Effects: command.Effects}

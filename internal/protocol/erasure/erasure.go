@@ -127,3 +127,35 @@ func RestoreFile(layout *protocol.Layout, shards [][]byte) ([]byte, error) {
 	}
 	return file[:layout.GetStoredSize()], nil
 }
+
+// Range selects the stored bytes of a layout from Start to before End.
+type Range struct{ Start, End int }
+
+// ListShardIndexes returns the data shards that hold r.
+func (r Range) ListShardIndexes(layout *protocol.Layout) (indexes []int) {
+	shardSize := GetShardSize(layout)
+	for index := r.Start / shardSize; index*shardSize < r.End; index++ {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+// RestoreRange is RestoreFile for a part of the file. The shards of ListShardIndexes are enough.
+func RestoreRange(layout *protocol.Layout, shards [][]byte, selected Range) ([]byte, error) {
+	indexes := selected.ListShardIndexes(layout)
+	size := selected.End - selected.Start
+	if slices.ContainsFunc(indexes, func(index int) bool { return shards[index] == nil }) {
+		file, err := RestoreFile(layout, shards)
+		if err != nil || size == len(file) {
+			return file, err
+		}
+		defer bufferpool.Put(file)
+		return append(bufferpool.Get(size)[:0], file[selected.Start:selected.End]...), nil
+	}
+	content, shardSize := bufferpool.Get(size), GetShardSize(layout)
+	for _, index := range indexes {
+		offset := index*shardSize - selected.Start
+		copy(content[max(0, offset):], shards[index][max(0, -offset):])
+	}
+	return content, nil
+}

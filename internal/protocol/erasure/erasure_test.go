@@ -71,3 +71,25 @@ func TestCorruptionIsDetected(t *testing.T) {
 	_, err := RestoreFile(layout, [][]byte{nil, shards[1], nil, nil, shards[4]})
 	require.Error(t, err)
 }
+
+func TestEveryRangeNeedsOnlyItsShardsOrAnyDataShardCount(t *testing.T) {
+	file := []byte("the content of a stripe")
+	layout, shards := encodeFile(t, slices.Clone(file), 4, 9)
+	parityShards := slices.Concat(make([][]byte, 5), shards[5:])
+	for start := range file {
+		for end := start + 1; end <= len(file); end++ {
+			selected := Range{start, end}
+			indexes := selected.ListShardIndexes(layout)
+			require.Len(t, indexes, (end-1)/6-start/6+1)
+			ownShards := make([][]byte, len(shards))
+			for _, index := range indexes {
+				ownShards[index] = shards[index]
+			}
+			for _, available := range [][][]byte{ownShards, parityShards} {
+				restored, err := RestoreRange(layout, available, selected)
+				require.NoError(t, err)
+				require.Equal(t, file[start:end], restored)
+			}
+		}
+	}
+}

@@ -27,6 +27,7 @@ const (
 	filePrefix      = "l/f" // File digest to the key of its layout.
 	degradedPrefix  = "l/d" // Revision to the key of its layout.
 	abandonedPrefix = "l/a" // Revision to the key of its layout.
+	packedPrefix    = "l/p" // File digest and stripe digest, with an empty value. Only mirrors have these keys.
 
 	maxChangeCount = 8 * protocol.PageSize
 )
@@ -110,7 +111,8 @@ func HasLayout(store kv.Reader, fileDigest digest.Digest) bool {
 	return store.Get(makeFileKey(fileDigest)) != nil
 }
 
-// FindLayout returns the committed layout of a file, or nil.
+// FindLayout returns the committed layout of a file or a stripe, or nil. It does not find a packed file. For one of
+// Options.ReplacedStripes, it returns the layout that has that option.
 func FindLayout(store kv.Reader, fileDigest digest.Digest) *protocol.Layout {
 	if key := store.Get(makeFileKey(fileDigest)); key != nil {
 		return decodeRecord[protocol.Layout](store.Get(key))
@@ -123,19 +125,24 @@ func FindLayout(store kv.Reader, fileDigest digest.Digest) *protocol.Layout {
 func AppendLayout(store kv.ReadWriter, layout *protocol.Layout) *protocol.Layout {
 	totals := GetTotals(store)
 	replaced := FindLayout(store, layout.FileDigest)
+	if replaced != nil && len(layout.Options.ReplacedStripes) == 0 {
+		// A mirror that missed the replaced layout must still remove them.
+		layout.Options.ReplacedStripes = replaced.Options.ReplacedStripes
+	}
+	for _, stripe := range listReplacedStripes(store, layout) {
+		removeLayout(store, &totals, stripe)
+	}
 	if replaced != nil {
-		totals.addLayout(replaced, -1)
-		store.Delete(makeKey(LayoutPrefix, replaced.Revision))
-		store.Delete(makeKey(degradedPrefix, replaced.Revision))
-		if replaced.Options.IsAbandoned {
-			store.Delete(makeKey(abandonedPrefix, replaced.Revision))
-		}
+		removeLayout(store, &totals, replaced)
 	}
 	totals.addLayout(layout, 1)
 	totals.Revision = layout.Revision
 	key := makeKey(LayoutPrefix, layout.Revision)
 	store.Set(key, codec.Marshal(layout))
 	store.Set(makeFileKey(layout.FileDigest), key)
+	for _, stripeDigest := range layout.Options.ReplacedStripes {
+		store.Set(makeFileKey(stripeDigest), key)
+	}
 	if erasure.IsDegraded(layout) {
 		store.Set(makeKey(degradedPrefix, layout.Revision), key)
 	}
@@ -144,6 +151,15 @@ func AppendLayout(store kv.ReadWriter, layout *protocol.Layout) *protocol.Layout
 	}
 	store.Set([]byte(totalsKey), codec.Marshal(totals))
 	return replaced
+}
+
+func removeLayout(store kv.ReadWriter, totals *Totals, layout *protocol.Layout) {
+	totals.addLayout(layout, -1)
+	store.Delete(makeKey(LayoutPrefix, layout.Revision))
+	store.Delete(makeKey(degradedPrefix, layout.Revision))
+	if layout.Options.IsAbandoned {
+		store.Delete(makeKey(abandonedPrefix, layout.Revision))
+	}
 }
 
 // ScanLayouts yields the layouts after afterRevision, in order.

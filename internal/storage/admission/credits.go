@@ -45,6 +45,7 @@ type credit struct {
 	sizeClass              int
 	granted                chan struct{}
 	arrivalTime, grantTime time.Time
+	excludedDelay          time.Duration
 }
 
 // creditPool belongs to a Controller, whose mutex guards it.
@@ -147,7 +148,7 @@ func (p *creditPool) grantCredits() {
 
 // adjustLimit scales the limit, within one round trip, by about the ratio of the target latency to the actual one.
 func (p *creditPool) adjustLimit(finished *credit, targetDelay time.Duration) {
-	latency := time.Since(finished.grantTime)
+	latency := time.Since(finished.grantTime) - finished.excludedDelay
 	baseLatency := p.updateBaseLatency(finished.sizeClass, latency)
 	queueDelay := latency - baseLatency
 	p.meanQueueDelay += (min(queueDelay, 4*targetQueueDelay) - p.meanQueueDelay) / queueDelayDivisor

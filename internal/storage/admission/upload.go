@@ -83,6 +83,9 @@ func (u *Upload) EnterStage(stage Stage) (err error) {
 	return nil
 }
 
+// ExcludeDelay keeps a deliberate wait out of the queue delay, by which credits are granted.
+func (u *Upload) ExcludeDelay(delay time.Duration) { u.credit.excludedDelay += delay }
+
 // GetCreditWait returns the time for which the upload waited for its credits.
 func (u *Upload) GetCreditWait() time.Duration { return u.creditWait }
 

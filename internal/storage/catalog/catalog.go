@@ -101,7 +101,7 @@ func (c *Catalog) GetPosition() (protocol.CatalogPosition, error) {
 	return Read(c, func(store kv.Reader) (protocol.CatalogPosition, error) { return layoutlog.GetPosition(store), nil })
 }
 
-// GetLocalLayout returns the layout of a file, or nil. The result may be stale.
+// GetLocalLayout returns the result of layoutlog.FindLayout. It may be stale.
 func (c *Catalog) GetLocalLayout(fileDigest digest.Digest) (*protocol.Layout, error) {
 	return Read(
 		c,
@@ -140,11 +140,19 @@ func collectLayouts(sequence iter.Seq[*protocol.Layout], maxCount int) (layouts 
 	return layouts
 }
 
-// FindLayout returns the layout of a file. Only the ledger can make it return protocol.CodeNotFound.
-func (c *Catalog) FindLayout(ctx context.Context, fileDigest digest.Digest) (*protocol.Layout, error) {
-	return readCurrent(ctx, c, func(store kv.Reader) (*protocol.Layout, error) {
-		if layout := layoutlog.FindLayout(store, fileDigest); layout != nil {
-			return layout, nil
+// ListLocalLocations returns the result of layoutlog.ListLocations. It may be stale.
+func (c *Catalog) ListLocalLocations(fileDigest digest.Digest) ([]*protocol.Layout, error) {
+	return Read(c, func(store kv.Reader) ([]*protocol.Layout, error) {
+		return layoutlog.ListLocations(store, fileDigest), nil
+	})
+}
+
+// FindLocations returns at least one layout that holds a file. Only the ledger can make it return
+// protocol.CodeNotFound.
+func (c *Catalog) FindLocations(ctx context.Context, fileDigest digest.Digest) ([]*protocol.Layout, error) {
+	return readCurrent(ctx, c, func(store kv.Reader) ([]*protocol.Layout, error) {
+		if layouts := layoutlog.ListLocations(store, fileDigest); len(layouts) > 0 {
+			return layouts, nil
 		}
 		return nil, protocol.NewError(protocol.CodeNotFound, "the ledger has no file %s", fileDigest)
 	})

@@ -176,9 +176,7 @@ func (c *Catalog) applyChanges(start protocol.CatalogRequest, changes *protocol.
 			if layout.Revision <= current.LayoutRevision {
 				continue
 			}
-			if replaced := layoutlog.AppendLayout(store, &layout); replaced != nil {
-				c.onReplaced(replaced.Attempt)
-			}
+			layoutlog.MirrorLayout(store, &layout, c.onReplaced)
 		}
 		if knownCount := int(current.Version - start.Version); knownCount < len(changes.Leaves) {
 			return appendLeaves(store, changes.Leaves[knownCount:], changes.Tree)

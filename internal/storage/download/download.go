@@ -136,11 +136,11 @@ func (s *Service) findFile(
 	if size, isCached := s.files.GetSize(fileDigest); isCached {
 		return size, false, nil
 	}
-	layout, err := s.catalog.FindLayout(ctx, fileDigest)
+	layouts, err := s.catalog.FindLocations(ctx, fileDigest)
 	if err != nil {
 		return 0, false, err
 	}
-	return layout.FileSize, false, nil
+	return layouts[0].ListFiles()[layouts[0].FindFileIndex(fileDigest)].FileSize, false, nil
 }
 
 func (s *Service) newCacheRequest(fileDigest digest.Digest, size int64, hasPriority bool) filecache.Request {

@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -28,23 +29,67 @@ const (
 	minBackgroundProgress = 16 << 10
 )
 
+var errTooFewHolders = errors.New("the other shards were on nodes that have been removed")
+
 // LoadFile assembles a committed file, bypassing the cache.
-func (s *Store) LoadFile(ctx context.Context, fileDigest digest.Digest) (filecache.File, error) {
-	layout, err := s.catalog.FindLayout(ctx, fileDigest)
+func (s *Store) LoadFile(ctx context.Context, fileDigest digest.Digest) (file filecache.File, _ error) {
+	layouts, err := s.catalog.FindLocations(ctx, fileDigest)
 	if err != nil {
-		return filecache.File{}, err
+		return file, err
 	}
-	file, err := s.AssembleFile(ctx, layout)
-	if err != nil && s.catalog.Synchronize(ctx) == nil {
-		// The file may have been re-encoded, and its old shards deleted.
-		if current, _ := s.catalog.GetLocalLayout(fileDigest); current != nil && current.Attempt != layout.Attempt {
-			file, err = s.AssembleFile(ctx, current)
+	var failedAttempts []protocol.Attempt
+	loadAny := func(layouts []*protocol.Layout) bool {
+		for _, layout := range layouts {
+			if slices.Contains(failedAttempts, layout.Attempt) {
+				continue
+			}
+			if file, err = s.loadFromLayout(ctx, layout, fileDigest); err == nil {
+				return true
+			}
+			failedAttempts = append(failedAttempts, layout.Attempt)
 		}
+		return false
 	}
+	if !loadAny(layouts) && s.catalog.Synchronize(ctx) == nil {
+		// The file may have been re-encoded, and its old shards deleted.
+		layouts, _ = s.catalog.ListLocalLocations(fileDigest)
+		loadAny(layouts)
+	}
+	return file, err
+}
+
+func (s *Store) loadFromLayout(
+	ctx context.Context, layout *protocol.Layout, fileDigest digest.Digest,
+) (filecache.File, error) {
+	if layout.IsStripe() {
+		stored, err := s.AssemblePackedFile(ctx, layout, layout.FindFileIndex(fileDigest))
+		if err != nil {
+			return filecache.File{}, err
+		}
+		// The shard digests would also pass for the bytes of a neighbour, which the reader may have no right to.
+		return stored.decompressVerified()
+	}
+	stored, err := s.AssembleFile(ctx, layout)
 	if err != nil {
 		return filecache.File{}, err
 	}
-	return file.Decompress()
+	return stored.Decompress()
+}
+
+// AssemblePackedFile is AssembleFile for one file of a stripe. It reads only the data shards that hold the file,
+// unless one of them fails or is late.
+func (s *Store) AssemblePackedFile(ctx context.Context, layout *protocol.Layout, fileIndex int) (StoredFile, error) {
+	ctx, cancel := context.WithTimeout(ctx, ShardTimeout)
+	defer cancel()
+	packed := layout.Options.PackedFiles[fileIndex]
+	start := 0
+	for _, earlier := range layout.Options.PackedFiles[:fileIndex] {
+		start += int(earlier.GetStoredSize())
+	}
+	selected := erasure.Range{Start: start, End: start + int(packed.GetStoredSize())}
+	policy := hedgePolicy{minHedgeDelay + hedgeDelayPerByte*time.Duration(layout.FileSize), math.MaxInt64}
+	content, err := s.restoreRange(ctx, layout, selected, new(Progress), policy)
+	return NewPackedFile(packed, content, packed.CompressedSize != 0), err
 }
 
 // AssembleFile returns the file of layout as it is stored, which the caller must release.
@@ -70,23 +115,26 @@ type hedgePolicy struct {
 
 func (s *Store) restoreFile(
 	ctx context.Context, layout *protocol.Layout, progress *Progress, policy hedgePolicy,
-) (file StoredFile, err error) {
-	shards, err := s.fetchShards(ctx, layout, progress, policy)
+) (StoredFile, error) {
+	content, err := s.restoreRange(ctx, layout, erasure.Range{End: int(layout.GetStoredSize())}, progress, policy)
+	return NewStoredFile(layout, content, layout.Options.CompressedSize != 0), err
+}
+
+func (s *Store) restoreRange(
+	ctx context.Context, layout *protocol.Layout, selected erasure.Range, progress *Progress, policy hedgePolicy,
+) (content []byte, _ error) {
+	shards, err := s.fetchShards(ctx, layout, selected.ListShardIndexes(layout), progress, policy)
 	if err == nil {
-		file.Digest = layout.FileDigest
-		file.size = layout.FileSize
-		file.IsCompressed = layout.Options.CompressedSize != 0
-		file.Content, err = erasure.RestoreFile(layout, shards)
-		file.ReferenceCount = bufferpool.Share(file.Content)
+		content, err = erasure.RestoreRange(layout, shards, selected)
 	}
 	for _, shard := range shards {
 		bufferpool.Put(shard)
 	}
 	if err != nil {
-		return file, protocol.NewError(protocol.CodeUnavailable,
+		return nil, protocol.NewError(protocol.CodeUnavailable,
 			"file %s needs %d intact shards: %v", layout.FileDigest, layout.DataShardCount, err)
 	}
-	return file, nil
+	return content, nil
 }
 
 // rankShards orders the shards by cost: the local one, data shards, parity shards, and last
@@ -107,32 +155,42 @@ func (s *Store) rankShards(layout *protocol.Layout) []int {
 	return slices.Concat(local, reachable, unreachable)
 }
 
-// fetchShards returns DataShardCount verified shards at their indexes, and nil for the others.
+// fetchShards returns verified shards at their indexes, and nil for the others: those at dataIndexes, or any
+// DataShardCount.
 func (s *Store) fetchShards(
-	ctx context.Context, layout *protocol.Layout, progress *Progress, policy hedgePolicy,
+	ctx context.Context, layout *protocol.Layout, dataIndexes []int, progress *Progress, policy hedgePolicy,
 ) ([][]byte, error) {
 	order := s.rankShards(layout)
+	firstCount := layout.DataShardCount
+	if len(dataIndexes) < firstCount && !slices.ContainsFunc(dataIndexes, func(shardIndex int) bool {
+		name := layout.Nodes[shardIndex]
+		return name == protocol.VacantSlot || s.peers.getPeer(name).IsUnreachable()
+	}) {
+		firstCount = len(dataIndexes)
+		order = slices.Concat(dataIndexes,
+			slices.DeleteFunc(order, func(shardIndex int) bool { return slices.Contains(dataIndexes, shardIndex) }))
+	}
 	requestedCount := 0
 	results := make(chan shardResult, len(order))
-	requestNext := func() {
-		if requestedCount < len(order) {
+	requestUpTo := func(count int) {
+		for ; requestedCount < min(count, len(order)); requestedCount++ {
 			go func(shardIndex int) { results <- s.fetchShard(ctx, layout, shardIndex, progress) }(
 				order[requestedCount],
 			)
-			requestedCount++
 		}
 	}
-	for range layout.DataShardCount {
-		requestNext()
-	}
+	requestUpTo(firstCount)
 	hedge := time.NewTicker(policy.interval)
 	defer hedge.Stop()
 
 	shards := make([][]byte, len(layout.Nodes))
+	isAbsent := func(shardIndex int) bool { return shards[shardIndex] == nil }
 	var failures []error
-	for receivedCount := 0; receivedCount < layout.DataShardCount; {
-		if len(order)-len(failures) < layout.DataShardCount || ctx.Err() != nil {
-			return nil, errors.Join(append(failures, context.Cause(ctx))...)
+	hasFailedData := false
+	for receivedCount := 0; receivedCount < layout.DataShardCount && slices.ContainsFunc(dataIndexes, isAbsent); {
+		awaitsRange := firstCount < layout.DataShardCount && !hasFailedData
+		if (!awaitsRange && len(order)-len(failures) < layout.DataShardCount) || ctx.Err() != nil {
+			return nil, cmp.Or(errors.Join(append(failures, context.Cause(ctx))...), errTooFewHolders)
 		}
 		select {
 		case result := <-results:
@@ -142,12 +200,14 @@ func (s *Store) fetchShards(
 				continue
 			}
 			failures = append(failures, result.err)
+			hasFailedData = hasFailedData || slices.Contains(dataIndexes, result.shardIndex)
 		case <-hedge.C:
 			if progress.byteCount.Swap(0) >= policy.minByteCount {
 				continue
 			}
 		}
-		requestNext()
+		// One failed or late shard leaves DataShardCount others.
+		requestUpTo(max(requestedCount, layout.DataShardCount) + 1)
 	}
 	return shards, nil
 }

@@ -3,6 +3,7 @@ package filestore
 import (
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/filecache"
 )
@@ -13,6 +14,8 @@ type StoredFile struct {
 	// size is that of the original.
 	size         int64
 	IsCompressed bool
+	// packedFiles is set for a stripe, which counts as compressed.
+	packedFiles []protocol.PackedFile
 }
 
 // CompressFile returns the form in which file is stored, which the caller must release. compressor may be nil.
@@ -31,7 +34,7 @@ func CompressFile(file filecache.File, compressor *batchfile.Compressor) StoredF
 	return stored
 }
 
-// Decompress returns the original file, and takes over the caller's reference to f.
+// Decompress returns the original of a file that is no stripe, and takes over the caller's reference to f.
 func (f StoredFile) Decompress() (filecache.File, error) {
 	if !f.IsCompressed {
 		return f.File, nil
@@ -48,5 +51,60 @@ func (f StoredFile) Decompress() (filecache.File, error) {
 // bufferpool. The caller must release the result.
 func NewStoredFile(layout *protocol.Layout, content []byte, isCompressed bool) StoredFile {
 	file := filecache.File{Digest: layout.FileDigest, Content: content, ReferenceCount: bufferpool.Share(content)}
-	return StoredFile{File: file, size: layout.FileSize, IsCompressed: isCompressed}
+	return StoredFile{
+		File: file, size: layout.FileSize, IsCompressed: isCompressed, packedFiles: layout.Options.PackedFiles,
+	}
+}
+
+// NewPackedFile is NewStoredFile for a file that a layout lists.
+func NewPackedFile(packed protocol.PackedFile, content []byte, isCompressed bool) StoredFile {
+	file := filecache.File{Digest: packed.FileDigest, Content: content, ReferenceCount: bufferpool.Share(content)}
+	return StoredFile{File: file, size: packed.FileSize, IsCompressed: isCompressed}
+}
+
+// SplitFiles returns each packed file of a stripe, and otherwise f. The results share the reference of f.
+func (f StoredFile) SplitFiles() []StoredFile {
+	if len(f.packedFiles) == 0 {
+		return []StoredFile{f}
+	}
+	files := make([]StoredFile, len(f.packedFiles))
+	remainder := f.Content
+	for index, packed := range f.packedFiles {
+		size := packed.GetStoredSize()
+		file := filecache.File{
+			Digest:         packed.FileDigest,
+			Content:        remainder[:size:size],
+			ReferenceCount: f.ReferenceCount,
+		}
+		files[index] = StoredFile{File: file, size: packed.FileSize, IsCompressed: packed.CompressedSize != 0}
+		remainder = remainder[size:]
+	}
+	return files
+}
+
+// VerifyDigests fails unless each of SplitFiles decompresses to a file with its digest.
+func (f StoredFile) VerifyDigests() error {
+	for _, stored := range f.SplitFiles() {
+		stored.Retain()
+		file, err := stored.decompressVerified()
+		if err != nil {
+			return err
+		}
+		file.Release()
+	}
+	return nil
+}
+
+// decompressVerified is Decompress, but fails unless the result has the digest of f.
+func (f StoredFile) decompressVerified() (filecache.File, error) {
+	file, err := f.Decompress()
+	if err != nil {
+		return file, err
+	}
+	if actual := digest.Sum(file.Content); actual != f.Digest {
+		file.Release()
+		return filecache.File{}, protocol.NewError(protocol.CodeUnavailable,
+			"file %s was assembled with digest %s", f.Digest, actual)
+	}
+	return file, nil
 }

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/transport/filecache"
@@ -201,45 +200,54 @@ func (s *Store) excludeLateNodes(plan WritePlan) WritePlan {
 	return plan
 }
 
+// Register commits a layout in the ledger.
+type Register func(context.Context, protocol.Layout) error
+
 // StoreFile makes file durable and passes its layout to register. It writes the file again if
 // nodes fail meanwhile, or if the ledger finds the layout outdated.
-func (s *Store) StoreFile(
-	ctx context.Context, file filecache.File, register func(context.Context, protocol.Layout) error,
-) error {
-	return s.StoreCompressed(ctx, file, nil, register)
+func (s *Store) StoreFile(ctx context.Context, file filecache.File, register Register) error {
+	stored := CompressFile(file, nil)
+	defer stored.Release()
+	return s.storeWithRetries(ctx, stored, register, nil)
 }
 
-// StoreCompressed is StoreFile for a batch file, which may get the wide code. compressor is nil for any other file.
-func (s *Store) StoreCompressed(
-	ctx context.Context, file filecache.File, compressor *batchfile.Compressor,
-	register func(context.Context, protocol.Layout) error,
+// storeWithRetries makes its first attempt with writeFirst, unless that is nil.
+func (s *Store) storeWithRetries(
+	ctx context.Context, stored StoredFile, register Register,
+	writeFirst func(context.Context) (*protocol.Layout, error),
 ) (err error) {
 	if err := s.checkSpace(); err != nil {
 		return err
 	}
-	stored := CompressFile(file, compressor)
-	defer stored.Release()
 	ctx, cancel := context.WithTimeout(ctx, StoreTimeout)
 	defer cancel()
 	for attemptIndex := 0; attemptIndex < maxAttemptCount && ctx.Err() == nil; attemptIndex++ {
 		var layout *protocol.Layout
-		plan := s.PlanWrite()
-		if compressor != nil && attemptIndex == 0 {
-			plan = s.widenPlan(plan, len(stored.Content))
+		isLastResort := false
+		if attemptIndex == 0 && writeFirst != nil {
+			layout, err = writeFirst(ctx)
+		} else {
+			plan := s.excludeLateNodes(s.PlanWrite())
+			layout, err = s.writeWithHedge(ctx, plan, stored)
+			isLastResort = plan.DataShardCount == 1
 		}
-		plan = s.excludeLateNodes(plan)
-		if layout, err = s.writeWithHedge(ctx, plan, stored); err == nil {
+		if err == nil {
 			err = register(ctx, *layout)
 			if protocol.GetCode(err) != protocol.CodeOutdatedLayout {
 				return err
 			}
 			s.minAttemptTimeMs.Store(max(s.minAttemptTimeMs.Load(), protocol.ConvertError(err).MinAttemptTimeMs))
 			err = errors.Join(err, s.members.Refresh(ctx))
-		} else if plan.DataShardCount == 1 {
+		} else if isLastResort {
 			break
 		}
 	}
 	return protocol.NewError(protocol.CodeUnavailable, "store file: %v", errors.Join(err, ctx.Err()))
+}
+
+// writeBatches writes one batch or a stripe, which may get the wide code.
+func (s *Store) writeBatches(ctx context.Context, stored StoredFile) (*protocol.Layout, error) {
+	return s.writeWithHedge(ctx, s.excludeLateNodes(s.widenPlan(s.PlanWrite(), len(stored.Content))), stored)
 }
 
 // writeWithHedge is WriteAttempt, but if the quorum waits for late nodes, a second attempt that

@@ -40,6 +40,7 @@ func (s *Store) WriteAttempt(
 		FileSize: file.size, Epoch: plan.Epoch, DataShardCount: plan.DataShardCount,
 		Nodes: slices.Concat(plan.Nodes[firstIndex:], plan.Nodes[:firstIndex]),
 	}
+	layout.Options.PackedFiles = file.packedFiles
 	if file.IsCompressed {
 		layout.Options.CompressedSize = int64(len(file.Content))
 	}

@@ -6,8 +6,8 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// maxCompressorCount bounds their memory, about 50 kB each for a table of 35 columns.
-const maxCompressorCount = 1024
+// maxCompressorCount covers 2,000 sites, since a miss costs 4 ms. Each takes about 50 kB for a table of 35 columns.
+const maxCompressorCount = 4096
 
 type compressorKey struct {
 	site        string

@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/admission"
+	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/transport/filecache"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -204,21 +205,20 @@ func (s *Service) publishBatch(
 	// Validators ask this node for the file as soon as the release is registered.
 	s.files.Add(file)
 	var release protocol.Release
-	compressor := s.getCompressor(&manifest.Statement)
-	register := func(ctx context.Context, layout protocol.Layout) error {
+	register := func(ctx context.Context, layout protocol.Layout) (isRepeat bool, err error) {
 		trace.RecordRelease(trace.Stored, manifest.Statement.ReleaseID)
 		if err := waitForInspection(); err != nil {
-			return err
+			return false, err
 		}
 		if ctx.Err() != nil {
-			return protocol.NewError(protocol.CodeUnavailable,
+			return false, protocol.NewError(protocol.CodeUnavailable,
 				"the upload ended before its registration: %v", ctx.Err())
 		}
-		registration.Layout = layout
+		registration.Layout, registration.FileIndex = layout, layout.FindFileIndex(file.Digest)
 		_ = upload.EnterStage(admission.StageRegistering) // This stage does not wait.
-		return inspected.registerBatch(ctx, table, func(statistics check.Statistics) (err error) {
+		err = inspected.registerBatch(ctx, table, func(statistics check.Statistics) (err error) {
 			registration.Inspection, registration.Effects = statistics, inspected.effects
-			release, err = s.panels.RegisterRelease(ctx, registration, inspected.summary)
+			release, isRepeat, err = s.panels.RegisterRelease(ctx, registration, inspected.summary)
 			if err == nil {
 				_ = upload.EnterStage(admission.StageRegistered)
 				s.progress.recordRegistration()
@@ -226,6 +226,10 @@ func (s *Service) publishBatch(
 			}
 			return err
 		})
+		return isRepeat, err
 	}
-	return &release, s.store.StoreCompressed(ctx, file, compressor, register)
+	return &release, s.store.StoreBatch(ctx, filestore.Batch{
+		Site: manifest.Statement.Site, File: file, Compressor: s.getCompressor(&manifest.Statement),
+		Register: register, OnWait: upload.ExcludeDelay,
+	})
 }

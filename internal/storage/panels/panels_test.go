@@ -64,7 +64,9 @@ func (e *exchange) connectSites(
 func (e *exchange) tryRegistration(nodeIndex int, releaseID string, summary []byte) (protocol.Release, error) {
 	publisher := e.Sites[0]
 	manifest := protocol.Sign(publisher.SigningKey, ledgertest.NewManifest(publisher.Name, publisher.Table, releaseID))
-	return e.nodes[nodeIndex].RegisterRelease(e.t.Context(), ledgertest.NewRegistration(e.directory, manifest), summary)
+	registration := ledgertest.NewRegistration(e.directory, manifest)
+	release, _, err := e.nodes[nodeIndex].RegisterRelease(e.t.Context(), registration, summary)
+	return release, err
 }
 
 // registerRelease publishes for the first site, and returns the validators in the release's order.
@@ -393,7 +395,7 @@ func registerWithScriptedLeader(t *testing.T, first, second protocol.Code) error
 	defer tasks.Wait()
 	defer cancel()
 	tasks.Go(func() { runner.Run(ctx) })
-	_, err = runner.RegisterRelease(ctx, protocol.ReleaseRegistration{}, nil)
+	_, _, err = runner.RegisterRelease(ctx, protocol.ReleaseRegistration{}, nil)
 	return err
 }
 

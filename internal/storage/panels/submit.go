@@ -29,8 +29,9 @@ type submission struct {
 }
 
 type registrationOutcome struct {
-	release protocol.Release
-	err     error
+	release  protocol.Release
+	isRepeat bool
+	err      error
 }
 
 func (r *Runner) newBatcher() *batcher.Batcher[*submission] {
@@ -46,7 +47,7 @@ func (r *Runner) RegisterRelease(
 	ctx context.Context,
 	registration protocol.ReleaseRegistration,
 	summary []byte,
-) (protocol.Release, error) {
+) (release protocol.Release, isRepeat bool, _ error) {
 	queued := &submission{
 		item: protocol.BlockItem{Registration: &registration}, summary: summary,
 		isAbandoned: func() bool { return ctx.Err() != nil }, outcome: make(chan registrationOutcome, 1),
@@ -54,9 +55,9 @@ func (r *Runner) RegisterRelease(
 	r.submissions.Add(queued, queued.item.EstimateSize())
 	select {
 	case outcome := <-queued.outcome:
-		return outcome.release, outcome.err
+		return outcome.release, outcome.isRepeat, outcome.err
 	case <-ctx.Done():
-		return protocol.Release{}, protocol.NewError(
+		return release, false, protocol.NewError(
 			protocol.CodeOutcomeUnknown,
 			"wait for the registration: %v",
 			ctx.Err(),
@@ -108,7 +109,7 @@ func (r *Runner) failSubmission(failed *submission, err error, hasUnknownOutcome
 
 func (r *Runner) finishSubmission(ctx context.Context, finished *submission, outcome *protocol.BlockOutcome) {
 	if finished.item.Registration != nil {
-		finished.outcome <- registrationOutcome{release: *outcome.Release}
+		finished.outcome <- registrationOutcome{release: *outcome.Release, isRepeat: outcome.IsRepeat}
 		if outcome.Panel != nil {
 			r.updatePanel(ctx, outcome.Panel, finished.summary)
 		}

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -21,13 +22,19 @@ func (s *Service) exportFiles(writer http.ResponseWriter, request *http.Request,
 		return protocol.NewError(protocol.CodeInvalid, "the body must hold up to %d digests of %d bytes",
 			protocol.MaxBackupFileCount, digestSize)
 	}
+	// A stripe is read once for all of its requested files.
 	var layouts []*protocol.Layout
+	requested := map[protocol.Attempt][]digest.Digest{}
 	for fileDigest := range slices.Chunk(body, digestSize) {
-		layout, err := s.catalog.FindLayout(request.Context(), digest.Digest(fileDigest))
+		locations, err := s.catalog.FindLocations(request.Context(), digest.Digest(fileDigest))
 		if err != nil {
 			return err
 		}
-		layouts = append(layouts, layout)
+		layout := locations[0]
+		if requested[layout.Attempt] == nil {
+			layouts = append(layouts, layout)
+		}
+		requested[layout.Attempt] = append(requested[layout.Attempt], digest.Digest(fileDigest))
 	}
 
 	ctx, cancel := context.WithCancel(request.Context())
@@ -51,29 +58,51 @@ func (s *Service) exportFiles(writer http.ResponseWriter, request *http.Request,
 	}
 	// The client asks again for the files that the response lacks.
 	_ = processLayouts(ctx, layouts, s.admission.IsBusy, func(ctx context.Context, layout *protocol.Layout) error {
-		return s.exportFile(ctx, layout, sendRecord)
+		return s.exportLayout(ctx, layout, requested[layout.Attempt], sendRecord)
 	})
 	return nil
 }
 
-func (s *Service) exportFile(
-	ctx context.Context, layout *protocol.Layout, sendRecord func(filerecord.Record) error,
-) error {
-	file, finishTransfer, err := s.assembleInBackground(ctx, layout)
-	kind, content := filerecord.KindPlain, file.Content
-	switch {
-	case err == nil:
+// exportLayout sends one record for each of fileDigests, which layout holds.
+func (s *Service) exportLayout(
+	ctx context.Context, layout *protocol.Layout, fileDigests []digest.Digest, sendRecord func(filerecord.Record) error,
+) (err error) {
+	assembled, finishTransfer, assemblyError := s.assembleInBackground(ctx, layout)
+	if assemblyError == nil {
 		defer finishTransfer()
-		defer file.Release()
+		defer assembled.Release()
+	}
+	for _, fileDigest := range fileDigests {
+		index := layout.FindFileIndex(fileDigest)
+		if err != nil || ctx.Err() != nil {
+			break
+		} else if assemblyError != nil {
+			err = s.exportUnreadableFile(ctx, layout, layout.ListFiles()[index], assemblyError, sendRecord)
+			continue
+		}
+		kind, file := filerecord.KindPlain, assembled.SplitFiles()[index]
 		if file.IsCompressed {
 			kind = filerecord.KindCompressed
 		}
-	case ctx.Err() != nil:
-		return err
-	case layout.Options.IsAbandoned:
-		kind, content = filerecord.KindAbandoned, nil
-	default:
-		kind, content = filerecord.KindFailure, []byte(err.Error())
+		err = sendRecord(filerecord.New(kind, fileDigest, layout.ListFiles()[index].FileSize, file.Content))
 	}
-	return sendRecord(filerecord.New(kind, layout.FileDigest, layout.FileSize, content))
+	return cmp.Or(err, ctx.Err())
+}
+
+// exportUnreadableFile can still read a packed file from its own data shards, or from another stripe.
+func (s *Service) exportUnreadableFile(
+	ctx context.Context, layout *protocol.Layout, file protocol.PackedFile, failure error,
+	sendRecord func(filerecord.Record) error,
+) error {
+	kind, content := filerecord.KindFailure, []byte(failure.Error())
+	if layout.Options.IsAbandoned {
+		kind, content = filerecord.KindAbandoned, nil
+	}
+	if layout.IsStripe() {
+		if loaded, err := s.store.LoadFile(ctx, file.FileDigest); err == nil {
+			defer loaded.Release()
+			kind, content = filerecord.KindPlain, loaded.Content
+		}
+	}
+	return sendRecord(filerecord.New(kind, file.FileDigest, file.FileSize, content))
 }

@@ -42,26 +42,39 @@ func (s *Service) listUnreadableFiles(
 		return files, err
 	}
 	var layouts []*protocol.Layout
+	requested := map[protocol.Attempt][]digest.Digest{}
 	for _, fileDigest := range fileDigests {
-		switch layout, err := s.catalog.GetLocalLayout(fileDigest); {
-		case err != nil:
+		locations, err := s.catalog.ListLocalLocations(fileDigest)
+		if err != nil {
 			return files, err
-		case layout == nil:
+		}
+		if len(locations) == 0 {
 			files.Unknown = append(files.Unknown, fileDigest)
-		default:
-			layouts = append(layouts, layout)
+		} else if !locations[0].IsStripe() {
+			locations = locations[:1]
+		}
+		// A lost stripe is replaced only once each of its files has been restored, even one with a second stripe.
+		for _, layout := range locations {
+			if requested[layout.Attempt] == nil {
+				layouts = append(layouts, layout)
+			}
+			requested[layout.Attempt] = append(requested[layout.Attempt], fileDigest)
 		}
 	}
 	members := s.listMembers()
+	isLost := map[digest.Digest]bool{}
 	for page := range slices.Chunk(layouts, layoutPageSize) {
 		survey := s.surveyShards(ctx, members, page)
 		for _, layout := range page {
 			count := survey.countPresentShards(layout, members)
 			if count.availableCount < layout.DataShardCount || layout.Options.IsAbandoned {
-				files.Lost = append(files.Lost, layout.FileDigest)
+				for _, fileDigest := range requested[layout.Attempt] {
+					isLost[fileDigest] = true
+				}
 			}
 		}
 	}
+	files.Lost = slices.DeleteFunc(fileDigests, func(fileDigest digest.Digest) bool { return !isLost[fileDigest] })
 	return files, ctx.Err()
 }
 
@@ -134,15 +147,18 @@ func (f *fileImport) storeRecord(ctx context.Context, record filerecord.Record) 
 		return err
 	}
 	defer transfer.Finish()
-	previous, err := f.catalog.FindLayout(ctx, record.FileDigest)
+	locations, err := f.catalog.FindLocations(ctx, record.FileDigest)
 	if err != nil {
 		return err
 	}
-	file := filestore.NewStoredFile(previous, record.Content, record.Kind == filerecord.KindCompressed)
+	previous := locations[0]
+	file := filestore.NewPackedFile(previous.ListFiles()[previous.FindFileIndex(record.FileDigest)], record.Content,
+		record.Kind == filerecord.KindCompressed)
 	ctx, cancel := context.WithTimeout(ctx, filestore.StoreTimeout)
 	defer cancel()
 	plan := f.store.PlanWrite()
-	isCurrent := previous.Epoch == plan.Epoch && !previous.Options.IsAbandoned
+	// A backup lacks the unregistered files of a stripe, so a packed file gets a layout of its own.
+	isCurrent := previous.Epoch == plan.Epoch && !previous.Options.IsAbandoned && !previous.IsStripe()
 	if isCurrent && plan.WritableCount == len(plan.Nodes) && f.writeCommittedShards(ctx, previous, file) == nil {
 		file.Release()
 		return nil
@@ -159,10 +175,15 @@ func (f *fileImport) storeRecord(ctx context.Context, record filerecord.Record) 
 	if err != nil {
 		return err
 	}
+	replacement := protocol.LayoutReplacement{PreviousAttemptID: previous.AttemptID, Layout: *layout}
+	if previous.IsStripe() {
+		for _, stripe := range locations {
+			replacement.Stripes = append(replacement.Stripes, stripe.FileDigest)
+		}
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.replacements = append(f.replacements,
-		protocol.LayoutReplacement{PreviousAttemptID: previous.AttemptID, Layout: *layout})
+	f.replacements = append(f.replacements, replacement)
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/storage/catalog"
@@ -31,9 +32,23 @@ type lostFile struct {
 	// isConfirmed is set once a check has found too few shards, and has filled in the other fields.
 	isConfirmed bool
 	shardCount
+	// contents has one element, except for a stripe. It omits each packed file that is stored elsewhere too.
+	contents []lostContent
+}
+
+// lostContent is a batch, a model or a tile.
+type lostContent struct {
+	fileDigest digest.Digest
 	// entry is nil for a file outside the pool.
 	entry      *protocol.Entry
 	isRecalled bool
+}
+
+func (c lostContent) isBatch() bool { return c.entry != nil && c.entry.Kind == protocol.EntryBatch }
+
+// isRecalled reports that the operator has recalled all of the contents.
+func (f lostFile) isRecalled() bool {
+	return !slices.ContainsFunc(f.contents, func(content lostContent) bool { return !content.isRecalled })
 }
 
 // isCertain reports that the nodes which did not answer cannot complete the file either.
@@ -112,11 +127,11 @@ func (s *Service) checkLostFiles(ctx context.Context, candidates []lostFile) err
 	}
 	var skipped []protocol.Attempt
 	for _, file := range candidates {
-		if err := s.confirmLoss(&file, epoch, recalls); err != nil {
+		if err := s.confirmLoss(ctx, &file, epoch, recalls); err != nil {
 			return err
 		}
 		// An earlier recall does not give up shards that may exist: pinned versions still need the batch.
-		if file.isConfirmed && (file.isRecalled && file.isCertain() ||
+		if file.isConfirmed && (file.isRecalled() && file.isCertain() ||
 			file.layout.Options.IsAbandoned && len(s.listAwaitedHolders(file)) == 0) {
 			skipped = append(skipped, file.layout.Attempt)
 			file.isConfirmed = false
@@ -127,7 +142,7 @@ func (s *Service) checkLostFiles(ctx context.Context, candidates []lostFile) err
 }
 
 // confirmLoss sets file.isConfirmed if file is unreadable, and its layout is current and needs a decision.
-func (s *Service) confirmLoss(file *lostFile, epoch uint64, recalls []*protocol.Entry) error {
+func (s *Service) confirmLoss(ctx context.Context, file *lostFile, epoch uint64, recalls []*protocol.Entry) error {
 	current, err := s.catalog.GetLocalLayout(file.layout.FileDigest)
 	if err != nil || current == nil || current.Revision != file.layout.Revision || current.Epoch > epoch ||
 		file.availableCount >= current.DataShardCount {
@@ -137,15 +152,39 @@ func (s *Service) confirmLoss(file *lostFile, epoch uint64, recalls []*protocol.
 	if current.Epoch == epoch && (current.Options.IsAbandoned || !file.isCertain()) {
 		return nil
 	}
-	if file.entry, err = s.catalog.GetLocalEntry(current.FileDigest); err != nil {
-		return err
+	for _, packed := range current.ListFiles() {
+		content := lostContent{fileDigest: packed.FileDigest}
+		if isCopied, err := s.hasOtherLocation(ctx, current, packed.FileDigest); err != nil {
+			return err
+		} else if isCopied {
+			continue
+		}
+		if content.entry, err = s.catalog.GetLocalEntry(packed.FileDigest); err != nil {
+			return err
+		}
+		content.isRecalled = content.isBatch() && slices.ContainsFunc(recalls, content.entry.IsRecalledBy)
+		file.contents = append(file.contents, content)
 	}
 	file.isConfirmed = true
-	file.isRecalled = file.isBatch() && slices.ContainsFunc(recalls, file.entry.IsRecalledBy)
 	return nil
 }
 
-func (f lostFile) isBatch() bool { return f.entry != nil && f.entry.Kind == protocol.EntryBatch }
+// hasOtherLocation reports whether a packed file of lost has a layout of its own, whose loss would be reported by
+// itself, or is in another stripe that is readable.
+func (s *Service) hasOtherLocation(ctx context.Context, lost *protocol.Layout, fileDigest digest.Digest) (bool, error) {
+	if !lost.IsStripe() {
+		return false, nil
+	}
+	locations, err := s.catalog.ListLocalLocations(fileDigest)
+	members := s.listMembers()
+	return slices.ContainsFunc(locations, func(layout *protocol.Layout) bool {
+		if layout.FileDigest == lost.FileDigest || layout.Options.IsAbandoned {
+			return false
+		}
+		return !layout.IsStripe() || layout.DataShardCount <= s.countIntactShards(
+			ctx, s.surveyShards(ctx, members, []*protocol.Layout{layout}), layout, members).availableCount
+	}), err
+}
 
 // listAwaitedHolders returns the nodes that remain or may be running, if their shards could complete file.
 // It uses the latest heartbeats, so a holder that has returned since the check prevents an abandonment.

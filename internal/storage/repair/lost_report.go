@@ -1,9 +1,11 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -35,10 +37,16 @@ func (s *Service) listLostFiles(ctx context.Context, _ protocol.Peer, _ protocol
 		if current == nil || current.Revision != file.layout.Revision {
 			continue
 		}
-		listed := protocol.LostFile{Attempt: file.layout.Attempt, Description: file.describeContent()}
-		if file.isBatch() && !file.isRecalled {
-			listed.Site, listed.ReleaseID = file.entry.Site, file.entry.ReleaseID
+		listed := protocol.LostFile{Attempt: file.layout.Attempt}
+		var descriptions []string
+		for _, content := range file.contents {
+			descriptions = append(descriptions, content.describe())
+			if content.isBatch() && !content.isRecalled {
+				listed.Batches = append(listed.Batches,
+					protocol.LostBatch{Site: content.entry.Site, ReleaseID: content.entry.ReleaseID})
+			}
 		}
+		listed.Description = cmp.Or(strings.Join(descriptions, ", "), "a stripe whose batches are stored elsewhere")
 		if !file.isCertain() {
 			listed.SilentHolders = file.unknownHolders
 		}
@@ -47,16 +55,16 @@ func (s *Service) listLostFiles(ctx context.Context, _ protocol.Peer, _ protocol
 	return files, nil
 }
 
-func (f lostFile) describeContent() string {
+func (c lostContent) describe() string {
 	switch {
-	case f.isRecalled:
-		return fmt.Sprintf("the recalled release %s of %s", f.entry.ReleaseID, f.entry.Site)
-	case f.isBatch():
-		return fmt.Sprintf("release %s of %s", f.entry.ReleaseID, f.entry.Site)
-	case f.entry != nil:
-		return fmt.Sprintf("the model of table %s in version %d", f.entry.Table, f.entry.Index+1)
+	case c.isRecalled:
+		return fmt.Sprintf("the recalled release %s of %s", c.entry.ReleaseID, c.entry.Site)
+	case c.isBatch():
+		return fmt.Sprintf("release %s of %s", c.entry.ReleaseID, c.entry.Site)
+	case c.entry != nil:
+		return fmt.Sprintf("the model of table %s in version %d", c.entry.Table, c.entry.Index+1)
 	}
-	return fmt.Sprintf("file %s outside the pool", f.layout.FileDigest)
+	return fmt.Sprintf("file %s outside the pool", c.fileDigest)
 }
 
 // fillLostFiles sets the fields of status that describe unreadable files.
@@ -86,16 +94,24 @@ func (s *Service) fillLostFiles(ctx context.Context, status *protocol.StorageSta
 func describeLostFiles(files []lostFile) (descriptions []string) {
 	otherCount := 0
 	for _, file := range files {
-		switch {
-		case !file.isBatch() || file.isRecalled:
+		if len(file.contents) == 0 {
 			otherCount++
-		case file.isCertain():
-			descriptions = append(descriptions, fmt.Sprintf("%s has too few intact shards; bring back a lost disk, "+
-				"or run 'cirrus alliance recall --site %s --release-id %s'",
-				file.describeContent(), file.entry.Site, file.entry.ReleaseID))
-		default:
-			descriptions = append(descriptions, fmt.Sprintf("%s has too few intact shards without the leaving "+
-				"nodes %v; %s", file.describeContent(), file.unknownHolders, abandonAdvice))
+		}
+		for _, content := range file.contents {
+			switch {
+			case !content.isBatch() || content.isRecalled:
+				otherCount++
+			case file.isCertain():
+				descriptions = append(
+					descriptions,
+					fmt.Sprintf("%s has too few intact shards; bring back a lost disk, "+
+						"or run 'cirrus alliance recall --site %s --release-id %s'",
+						content.describe(), content.entry.Site, content.entry.ReleaseID),
+				)
+			default:
+				descriptions = append(descriptions, fmt.Sprintf("%s has too few intact shards without the leaving "+
+					"nodes %v; %s", content.describe(), file.unknownHolders, abandonAdvice))
+			}
 		}
 	}
 	slices.Sort(descriptions)
@@ -115,7 +131,7 @@ func describeLostFiles(files []lostFile) (descriptions []string) {
 func (s *Service) countLostTiles(ctx context.Context, files []lostFile) int {
 	var fileDigests []digest.Digest
 	for _, file := range files {
-		if file.entry == nil {
+		if !file.layout.IsStripe() && file.contents[0].entry == nil {
 			fileDigests = append(fileDigests, file.layout.FileDigest)
 		}
 	}

@@ -11,10 +11,13 @@ import (
 
 func TestShortenedListOfLostFilesGivesTheirNumber(t *testing.T) {
 	layout := &protocol.Layout{DataShardCount: 1}
-	files := []lostFile{{layout: layout}, {layout: layout, entry: &protocol.Entry{Kind: protocol.EntryModel}}}
+	files := []lostFile{
+		{layout: layout, contents: []lostContent{{}}},
+		{layout: layout, contents: []lostContent{{entry: &protocol.Entry{Kind: protocol.EntryModel}}}},
+	}
 	for index := range 24 {
 		entry := &protocol.Entry{Kind: protocol.EntryBatch, Site: "site-1", ReleaseID: fmt.Sprint("release-", index)}
-		files = append(files, lostFile{layout: layout, entry: entry})
+		files = append(files, lostFile{layout: layout, contents: []lostContent{{entry: entry}}})
 	}
 	descriptions := describeLostFiles(files)
 	require.Len(t, descriptions, maxReportedLostFileCount+2)

@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/format/batchfile"
-	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/storage/periodic"
@@ -225,21 +223,15 @@ func (s *Service) rewriteFile(
 	}
 	ctx, cancel := context.WithTimeout(ctx, filestore.StoreTimeout)
 	defer cancel()
-	assembled.Retain()
 	defer assembled.Release()
-	file, err := assembled.Decompress()
-	if err != nil {
-		return nil, err
-	}
-	defer file.Release()
 	// The new shard digests are computed from these bytes, so nothing later could detect an error.
-	if actual := digest.Sum(file.Content); actual != previous.FileDigest {
-		return nil, fmt.Errorf("file %s was assembled with digest %s", previous.FileDigest, actual)
+	if err := assembled.VerifyDigests(); err != nil {
+		return nil, err
 	}
 	if assembled.IsCompressed {
 		return s.store.WriteAttempt(ctx, plan, assembled, nil)
 	}
-	stored := filestore.CompressFile(file, new(batchfile.Compressor))
+	stored := filestore.CompressFile(assembled.File, new(batchfile.Compressor))
 	defer stored.Release()
 	return s.store.WriteAttempt(ctx, plan, stored, nil)
 }
