@@ -56,8 +56,6 @@ type Options struct {
 	DiskCapacity int64
 	// WideCodeRate is filestore.Config.WideCodeRate.
 	WideCodeRate int
-	// StripeDelay is filestore.Config.StripeDelay.
-	StripeDelay time.Duration
 	// FitMemoryLimit is the memory of each process that fits a consensus model, in bytes.
 	FitMemoryLimit int64
 	// FitHedgeDelay is fitter.Config.HedgeDelay. The default follows the duration of earlier fits.
@@ -147,7 +145,6 @@ func (n *Node) openData(directory string, options Options) (err error) {
 	}
 	n.store = filestore.New(filestore.Config{
 		Client: n.client, Members: n.members, Catalog: n.catalog, Disk: n.disk, WideCodeRate: options.WideCodeRate,
-		StripeDelay:  options.StripeDelay,
 		OnUnreadable: func(layout *protocol.Layout, err error) { n.repair.ReportUnreadableShard(layout, err) },
 	})
 	n.admission.HasFailedPeer = n.store.HasUnwritableNode

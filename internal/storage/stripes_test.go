@@ -17,17 +17,25 @@ import (
 	"cirrus.example/cirrus/internal/storage"
 	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/transport/filecache"
+	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
-// stripeDelay is long enough for concurrent uploads to meet on a busy machine.
-const stripeDelay = 1500 * time.Millisecond
-
-// enableStripes makes node pack the uploads that arrive within stripeDelay.
-func (c *testCluster) enableStripes(node *testNode) {
-	node.Options.StripeDelay = stripeDelay
-	node.Restart()
-	c.waitForReadiness(node)
+// formStripe runs writes concurrently, of which fileCount must join a stripe of node. It calls onJoined, unless that is
+// nil, before the stripe is written.
+func (c *testCluster) formStripe(node *testNode, fileCount int, onJoined func(), writes ...func()) {
+	c.t.Helper()
+	countFiles, startWrite := node.Server.GetStore().HoldStripe()
+	var group sync.WaitGroup
+	for _, write := range writes {
+		group.Go(write)
+	}
+	c.WaitUntil(func(t *assert.CollectT) { require.Equal(t, fileCount, countFiles()) })
+	if onJoined != nil {
+		onJoined()
+	}
+	startWrite()
+	group.Wait()
 }
 
 // newUploads has one upload for each of the first siteCount sites. Every second one is compressible.
@@ -44,18 +52,27 @@ func (c *testCluster) newUploads(siteCount int) (uploads []*coordinatortest.Uplo
 	return uploads
 }
 
-// sendTogether returns the acknowledged releases in the order of uploads, and a zero one for a conflict.
-func (c *testCluster) sendTogether(node *testNode, uploads ...*coordinatortest.Upload) []protocol.Release {
+// sendStripe packs all uploads into one stripe.
+func (c *testCluster) sendStripe(node *testNode, uploads ...*coordinatortest.Upload) []protocol.Release {
+	c.t.Helper()
+	return c.sendWithStripe(node, len(uploads), nil, uploads...)
+}
+
+// sendWithStripe is formStripe for uploads. It returns their releases in order, and a zero one for a conflict.
+func (c *testCluster) sendWithStripe(
+	node *testNode, fileCount int, onJoined func(), uploads ...*coordinatortest.Upload,
+) []protocol.Release {
+	c.t.Helper()
 	releases := make([]protocol.Release, len(uploads))
-	var sends sync.WaitGroup
+	var sends []func()
 	for index, u := range uploads {
-		sends.Go(func() {
+		sends = append(sends, func() {
 			release, err := u.Send(c.t.Context(), node.Address)
 			assert.Contains(c.t, []protocol.Code{"", protocol.CodeConflict}, protocol.GetCode(err), "%v", err)
 			releases[index] = release
 		})
 	}
-	sends.Wait()
+	c.formStripe(node, fileCount, onJoined, sends...)
 	for _, release := range releases {
 		if release.Sequence != 0 {
 			c.acknowledged = append(c.acknowledged, release.FileDigest)
@@ -101,21 +118,31 @@ func (c *testCluster) newConflict(u *coordinatortest.Upload) *coordinatortest.Up
 	return conflict
 }
 
+// requireDownloadCode outlasts a node that lags behind the ledger.
+func (c *testCluster) requireDownloadCode(
+	expected protocol.Code, client *rpc.Client, node *testNode, fileDigest digest.Digest, ticket string,
+) {
+	c.t.Helper()
+	_, err := rpc.RetryTransient(c.t.Context(), func(context.Context) (any, error) {
+		return nil, c.downloadFile(client, node.Address, fileDigest, ticket)
+	})
+	requireCode(c.t, expected, err)
+}
+
 func TestEachBatchOfAStripeHasItsOwnAuthorization(t *testing.T) {
 	c := startCluster(t, 3)
 	node := c.Storage[1]
-	c.enableStripes(node)
 	c.StopValidators()
 	uploads := c.newUploads(3)
-	releases := c.sendTogether(node, uploads...)
+	releases := c.sendStripe(node, uploads...)
 	stripe := c.getOnlyStripe(3)
 	for _, release := range releases {
-		requireCode(t, protocol.CodeForbidden, c.downloadFile(c.Reader, node.Address, release.FileDigest, ""))
+		c.requireDownloadCode(protocol.CodeForbidden, c.Reader, node, release.FileDigest, "")
 	}
 	validator := c.Sites[4]
 	ticket := c.OpenClient(node.Name).Identity.GetExchangeKey().IssueTicket(
 		validator.Name, releases[0].FileDigest.String(), time.Now().Add(time.Hour))
-	require.NoError(t, c.downloadFile(validator.Client, c.Storage[2].Address, releases[0].FileDigest, ticket))
+	c.requireDownloadCode("", validator.Client, c.Storage[2], releases[0].FileDigest, ticket)
 	requireCode(
 		t,
 		protocol.CodeForbidden,
@@ -129,11 +156,11 @@ func TestEachBatchOfAStripeHasItsOwnAuthorization(t *testing.T) {
 	c.recallSite(c.Sites[1])
 	c.waitForBackgroundPasses()
 	for _, node := range c.Storage {
-		require.NoError(t, c.downloadFile(c.Reader, node.Address, releases[1].FileDigest, ""))
-		require.NoError(t, c.downloadFile(c.Reader, node.Address, releases[2].FileDigest, ""))
-		requireCode(t, protocol.CodeForbidden, c.downloadFile(c.Reader, node.Address, releases[0].FileDigest, ""))
-		requireCode(t, protocol.CodeForbidden, c.downloadFile(c.Reader, node.Address, stripe.FileDigest, ""))
-		requireCode(t, protocol.CodeNotFound, c.downloadFile(c.Auditor, node.Address, stripe.FileDigest, ""))
+		c.requireDownloadCode("", c.Reader, node, releases[1].FileDigest, "")
+		c.requireDownloadCode("", c.Reader, node, releases[2].FileDigest, "")
+		c.requireDownloadCode(protocol.CodeForbidden, c.Reader, node, releases[0].FileDigest, "")
+		c.requireDownloadCode(protocol.CodeForbidden, c.Reader, node, stripe.FileDigest, "")
+		c.requireDownloadCode(protocol.CodeNotFound, c.Auditor, node, stripe.FileDigest, "")
 	}
 	c.requireAllFiles(c.Storage...)
 	_, audited := c.VerifyTrail()
@@ -145,10 +172,9 @@ func TestEachBatchOfAStripeHasItsOwnAuthorization(t *testing.T) {
 func TestStripeIsCollectedOnlyIfNoneOfItsBatchesIsRegistered(t *testing.T) {
 	c := startCluster(t, 3)
 	node := c.Storage[1]
-	c.enableStripes(node)
 	// The node ends between the write and the registrations.
 	var unregistered protocol.Layout
-	var writes sync.WaitGroup
+	var writes []func()
 	for index := range 2 {
 		register := func(_ context.Context, layout protocol.Layout) (bool, error) {
 			if index == 0 {
@@ -156,53 +182,47 @@ func TestStripeIsCollectedOnlyIfNoneOfItsBatchesIsRegistered(t *testing.T) {
 			}
 			return false, assert.AnError
 		}
-		writes.Go(func() {
+		writes = append(writes, func() {
 			written := filestore.Batch{File: filecache.NewFile([]byte{byte(index)}), Register: register}
 			assert.ErrorIs(t, node.Server.GetStore().StoreBatch(t.Context(), written), assert.AnError)
 		})
 	}
-	writes.Wait()
+	c.formStripe(node, 2, nil, writes...)
 	require.True(t, unregistered.IsStripe())
 	node.Restart()
 	for _, holder := range c.Storage {
 		c.waitForDeletion(holder, unregistered.Attempt)
 	}
 
-	// One site disconnects while its batch waits, and another sends two contents under one release ID.
-	uploads := c.newUploads(3)
-	ctx, cancel := context.WithTimeout(t.Context(), stripeDelay*2/3)
-	defer cancel()
-	writes.Go(func() {
-		_, err := uploads[2].SendOnce(ctx, node.Address)
-		assert.Error(t, err)
-	})
-	c.sendTogether(node, uploads[0], uploads[1], c.newConflict(uploads[1]))
-	writes.Wait()
-	c.getOnlyStripe(4)
+	// One site sends two contents under one release ID.
+	uploads := c.newUploads(2)
+	c.sendStripe(node, uploads[0], uploads[1], c.newConflict(uploads[1]))
+	c.getOnlyStripe(3)
+
+	// The node ends between two registrations.
+	uploads = c.newUploads(1)
+	c.formStripe(node, 2, nil, func() {
+		_, err := uploads[0].Send(t.Context(), node.Address)
+		assert.NoError(t, err)
+	}, writes[1])
+	require.Len(t, c.listStripes(), 2)
 	c.deleteData("", node)
 	c.waitForBackgroundPasses()
 	c.waitForFullRedundancy(c.Storage...)
-	require.Equal(t, protocol.StateAccepted, c.publishUpload(c.Storage[0], uploads[2]).State)
+	require.Equal(t, protocol.StateAccepted, c.publishUpload(c.Storage[0], uploads[0]).State)
 	c.requireAllFiles(c.Storage...)
 }
 
 func TestSiteThatWastesSpaceInAStripeIsWrittenAlone(t *testing.T) {
 	c := startCluster(t, 3)
 	node := c.Storage[1]
-	c.enableStripes(node)
 	uploads := c.newUploads(3)
 	// The third upload is registered through another node while it waits at this one.
-	var repeat sync.WaitGroup
-	repeat.Go(func() {
-		time.Sleep(stripeDelay / 3)
-		_, err := uploads[2].Send(t.Context(), c.Storage[0].Address)
-		assert.NoError(t, err)
-	})
-	c.sendTogether(node, append(uploads, c.newConflict(uploads[1]))...)
-	repeat.Wait()
+	repeat := func() { c.PublishUpload(c.Storage[0], uploads[2]) }
+	c.sendWithStripe(node, 4, repeat, append(uploads, c.newConflict(uploads[1]))...)
 	c.getOnlyStripe(4)
 
-	releases := c.sendTogether(node, c.newUploads(4)...)
+	releases := c.sendWithStripe(node, 2, nil, c.newUploads(4)...)
 	stripes := c.listStripes()
 	require.Len(t, stripes, 2)
 	for index, release := range releases {
@@ -212,8 +232,7 @@ func TestSiteThatWastesSpaceInAStripeIsWrittenAlone(t *testing.T) {
 
 func TestPackedBatchIsReadFromItsOwnShardsOrFromAnyOthers(t *testing.T) {
 	c := startCluster(t, 5)
-	c.enableStripes(c.Storage[1])
-	c.sendTogether(c.Storage[1], c.newUploads(6)...)
+	c.sendStripe(c.Storage[1], c.newUploads(6)...)
 	c.waitForFullRedundancy(c.Storage...)
 	stripe := c.getOnlyStripe(6)
 	require.Equal(t, 2, stripe.DataShardCount)
@@ -240,11 +259,10 @@ func TestPackedBatchIsReadFromItsOwnShardsOrFromAnyOthers(t *testing.T) {
 
 func TestStripeIsReencodedRepairedAndMigratedAsOneFile(t *testing.T) {
 	c := startCluster(t, 5)
-	c.enableStripes(c.Storage[1])
 	c.Storage[3].Stop()
 	c.Storage[4].Stop()
 	c.WaitUntil(func(t *assert.CollectT) { require.Equal(t, 3, c.Storage[1].Server.CountWritableNodes()) })
-	c.sendTogether(c.Storage[1], c.newUploads(4)...)
+	c.sendStripe(c.Storage[1], c.newUploads(4)...)
 	degraded := c.getOnlyStripe(4)
 	require.Equal(t, 1, degraded.DataShardCount)
 	c.Storage[3].Restart()
@@ -268,16 +286,9 @@ func TestStripeIsReencodedRepairedAndMigratedAsOneFile(t *testing.T) {
 
 func TestLostStripeRecallsEachBatchThatIsStoredNowhereElse(t *testing.T) {
 	c := startCluster(t, 3)
-	c.enableStripes(c.Storage[1])
 	uploads := c.newUploads(4)
-	var repeat sync.WaitGroup
-	repeat.Go(func() {
-		time.Sleep(stripeDelay / 3)
-		_, err := uploads[3].Send(t.Context(), c.Storage[0].Address)
-		assert.NoError(t, err)
-	})
-	releases := c.sendTogether(c.Storage[1], uploads...)
-	repeat.Wait()
+	repeat := func() { c.PublishUpload(c.Storage[0], uploads[3]) }
+	releases := c.sendWithStripe(c.Storage[1], 4, repeat, uploads...)
 	c.requireAccepted(uploads...)
 	c.waitForFullRedundancy(c.Storage...)
 	stripe := c.getOnlyStripe(4)
@@ -311,10 +322,9 @@ func TestLostStripeRecallsEachBatchThatIsStoredNowhereElse(t *testing.T) {
 
 func TestPoolBackupAloneRestoresPackedBatches(t *testing.T) {
 	c, location := startSealedCluster(t, 5), newBackupLocation(t)
-	c.enableStripes(c.Storage[1])
 	c.StopValidators()
 	uploads := c.newUploads(3)
-	c.sendTogether(c.Storage[1], append(uploads, c.newConflict(uploads[2]))...)
+	c.sendStripe(c.Storage[1], append(uploads, c.newConflict(uploads[2]))...)
 	c.getOnlyStripe(4)
 	// The stripe gets a rejected, two accepted and an unregistered batch, and its layout is sealed.
 	recall := protocol.RecallRequest{
@@ -347,20 +357,25 @@ func TestStripesNeedClusterVersion5AndCanBeWide(t *testing.T) {
 	c.StopCoordinator(2)
 	for _, node := range c.Storage {
 		node.Mode = coordinatortest.FullStorage
-		node.Options = storage.Options{CacheSize: 1, WideCodeRate: 1, StripeDelay: stripeDelay}
+		node.Options = storage.Options{CacheSize: 1, WideCodeRate: 1}
 		node.Restart()
 	}
-	c.sendTogether(c.Storage[1], c.newUploads(2)...)
-	require.Len(t, c.acknowledged, 2)
+	countFiles, _ := c.Storage[1].Server.GetStore().HoldStripe()
+	_, err := c.NewUpload(c.Sites[0]).Send(t.Context(), c.Storage[1].Address)
+	require.NoError(t, err)
+	require.Zero(t, countFiles())
 	require.Equal(t, protocol.ClusterVersion4, c.GetDirectory().ClusterVersion)
-	require.Empty(t, c.listStripes())
 
 	c.RestartCoordinator(2)
+	c.WaitUntil(
+		func(t *assert.CollectT) { require.Equal(t, protocol.ClusterVersion5, c.GetDirectory().ClusterVersion) },
+	)
+	c.Storage[1].Restart()
 	// A node that is briefly slow narrows the code.
 	isWide := func(stripe protocol.Layout) bool { return stripe.DataShardCount == 2 }
 	for deadline := time.Now().Add(waitTimeout); !slices.ContainsFunc(c.listStripes(), isWide); {
 		require.True(t, time.Now().Before(deadline), "no stripe got the wide code")
-		c.sendTogether(c.Storage[1], c.newUploads(2)...)
+		c.sendStripe(c.Storage[1], c.newUploads(2)...)
 	}
 	c.Storage[1].Stop()
 	c.requireAllFiles(c.Storage[2])

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/catalog"
@@ -26,8 +25,6 @@ type Config struct {
 	Disk    *Disk
 	// WideCodeRate is the write rate of a disk, in bytes a second, from which batches get the wide code.
 	WideCodeRate int
-	// StripeDelay, if not zero, makes every stripe wait that long for further batches, even without load.
-	StripeDelay time.Duration
 	// OnUnreadable is called when this node's shard of a layout is absent or corrupt.
 	OnUnreadable func(*protocol.Layout, error)
 }
@@ -42,9 +39,7 @@ type Store struct {
 	peers        *peerSet
 	writeMeter   writeMeter
 	onUnreadable func(*protocol.Layout, error)
-	// stripeDelay is that of Config.
-	stripeDelay time.Duration
-	packer      *packer
+	packer       *packer
 	// batchSizes maps a site to the int64 size of its last upload.
 	batchSizes sync.Map
 	// minAttemptTimeMs is from the ledger's last refusal, so that no wrong clock stops the writes.
@@ -62,8 +57,6 @@ func New(config Config) *Store {
 		peers:        newPeerSet(config.Client, config.Members, config.Disk),
 		writeMeter:   newWriteMeter(cmp.Or(config.WideCodeRate, DefaultWideCodeRate)),
 		onUnreadable: config.OnUnreadable,
-
-		stripeDelay: config.StripeDelay,
 	}
 	s.packer = &packer{writeFile: s.writeBatches, balances: map[string]int64{}}
 	return s

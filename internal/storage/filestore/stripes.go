@@ -1,9 +1,9 @@
 package filestore
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -81,9 +81,7 @@ func (s *Store) StoreBatch(ctx context.Context, batch Batch) error {
 // stripeLimits has a maxSize of zero if no stripe may be written.
 type stripeLimits struct {
 	interval time.Duration
-	// savedTime is how far the schedule of writes may lag behind the clock.
-	savedTime time.Duration
-	maxSize   int
+	maxSize  int
 }
 
 func (s *Store) getStripeLimits() stripeLimits {
@@ -92,10 +90,9 @@ func (s *Store) getStripeLimits() stripeLimits {
 		return stripeLimits{}
 	}
 	nodeCount := len(directory.GetTargetNodes())
-	interval := min(maxStripeInterval, time.Duration(nodeCount)*stripeIntervalPerNode)
 	return stripeLimits{
-		interval: interval, savedTime: cmp.Or(-s.stripeDelay, stripeBurstCount*interval),
-		maxSize: maxStripeShardSize * erasure.GetWideDataShardCount(nodeCount),
+		interval: min(maxStripeInterval, time.Duration(nodeCount)*stripeIntervalPerNode),
+		maxSize:  maxStripeShardSize * erasure.GetWideDataShardCount(nodeCount),
 	}
 }
 
@@ -141,7 +138,7 @@ func (p *packer) joinStripe(site string, file StoredFile, limits stripeLimits) *
 		}
 	}
 	if p.open == nil {
-		if earliest := time.Now().Add(-limits.savedTime); p.nextTime.Before(earliest) {
+		if earliest := time.Now().Add(-stripeBurstCount * limits.interval); p.nextTime.Before(earliest) {
 			p.nextTime = earliest
 		}
 		delay := time.Until(p.nextTime)
@@ -149,15 +146,7 @@ func (p *packer) joinStripe(site string, file StoredFile, limits stripeLimits) *
 			p.nextTime = p.nextTime.Add(limits.interval)
 			return nil
 		}
-		opened := &stripe{done: make(chan struct{})}
-		p.open = opened
-		opened.timer = time.AfterFunc(delay, func() {
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			if p.open == opened {
-				p.startOpenStripe(limits)
-			}
-		})
+		p.openStripe(delay, limits)
 	}
 	joined := p.open
 	file.Retain()
@@ -168,6 +157,33 @@ func (p *packer) joinStripe(site string, file StoredFile, limits stripeLimits) *
 		p.startOpenStripe(limits)
 	}
 	return joined
+}
+
+// openStripe requires the mutex, and that no stripe is open.
+func (p *packer) openStripe(delay time.Duration, limits stripeLimits) *stripe {
+	opened := &stripe{done: make(chan struct{})}
+	p.open = opened
+	opened.timer = time.AfterFunc(delay, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.open == opened {
+			p.startOpenStripe(limits)
+		}
+	})
+	return opened
+}
+
+// HoldStripe makes an idle node pack every batch until startWrite is called, with at least one. Tests use it to choose
+// the batches of a stripe.
+func (s *Store) HoldStripe() (countFiles func() int, startWrite func()) {
+	s.packer.mutex.Lock()
+	defer s.packer.mutex.Unlock()
+	held := s.packer.openStripe(math.MaxInt64, stripeLimits{})
+	return func() int {
+		s.packer.mutex.Lock()
+		defer s.packer.mutex.Unlock()
+		return len(held.files)
+	}, func() { held.timer.Reset(0) }
 }
 
 // startOpenStripe requires the mutex. The write has its own context, because it outlives a site that disconnects.

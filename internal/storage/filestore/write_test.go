@@ -67,7 +67,7 @@ func packFor(fileCount, maxSize int, drawPause func() time.Duration) (maxWait ti
 		return nil, nil
 	}
 	p := &packer{writeFile: recordWrite}
-	limits := stripeLimits{interval: testInterval, savedTime: stripeBurstCount * testInterval, maxSize: maxSize}
+	limits := stripeLimits{interval: testInterval, maxSize: maxSize}
 	var uploads sync.WaitGroup
 	for index := range fileCount {
 		time.Sleep(drawPause())
