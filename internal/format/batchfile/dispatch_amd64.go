@@ -3,6 +3,8 @@
 package batchfile
 
 import (
+	"bytes"
+
 	"github.com/klauspost/cpuid/v2"
 	"golang.org/x/sys/cpu"
 )
@@ -41,6 +43,9 @@ func buildShuffles() (compress, expand *[256][groupSize]byte) {
 }
 
 func removeMissing(presentCodes, bitmap, codes []byte, missingCode byte) (presentCount int) {
+	if hasAVX2 && bytes.IndexByte(codes, missingCode) < 0 {
+		return copy(presentCodes, codes)
+	}
 	if blockCount := len(codes) / blockSize; hasAVX2 && blockCount > 0 {
 		if hasAVX512 {
 			presentCount = removeMissingAVX512(&presentCodes[0], &bitmap[0], &codes[0], blockCount, uint32(missingCode))

@@ -4,7 +4,7 @@ package batchfile
 const codePadding = 64
 
 // removeMissingPortable copies the codes other than missingCode to presentCodes, sets one bit of bitmap
-// for each of them, and returns their number.
+// for each of them, and returns their number. If none is missing, removeMissing may leave bitmap as it is.
 func removeMissingPortable(presentCodes, bitmap, codes []byte, missingCode byte) (presentCount int) {
 	clear(bitmap)
 	for row, code := range codes {

@@ -2349,16 +2349,14 @@ vector:
 	RET
 
 // func findExcessAVX2(hits *uint16, misses *uint16, odds *float32, scale float32, limit float32, count int) int
-// Requires: AVX, AVX2, SSE
+// Requires: AVX, AVX2
 TEXT ·findExcessAVX2(SB), NOSPLIT, $0-48
 	MOVQ         hits+0(FP), AX
 	MOVQ         misses+8(FP), CX
 	MOVQ         odds+16(FP), DX
 	MOVQ         count+32(FP), BX
-	MOVSS        scale+24(FP), X0
-	VBROADCASTSS X0, Y0
-	MOVSS        limit+28(FP), X1
-	VBROADCASTSS X1, Y1
+	VBROADCASTSS scale+24(FP), Y0
+	VBROADCASTSS limit+28(FP), Y1
 	VPXOR        Y2, Y2, Y2
 	XORQ         SI, SI
 

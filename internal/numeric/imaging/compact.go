@@ -137,14 +137,8 @@ func (c *RecordCodec) Decode(image, record []byte) {
 func (c *RecordCodec) dequantizeBlock(record *[RecordSize]byte) {
 	dequantizeBands(&c.dequantized, record)
 	for band := range blockIndexes {
-		values := &c.dequantized[band]
-		indexes := &blockIndexes[band]
-		// Unrolling halves the time of this loop.
-		for word := 0; word < bandSize; word += 4 {
-			c.decoded[indexes[word]] = int16(values[word])
-			c.decoded[indexes[word+1]] = int16(values[word+1])
-			c.decoded[indexes[word+2]] = int16(values[word+2])
-			c.decoded[indexes[word+3]] = int16(values[word+3])
+		for word, index := range &blockIndexes[band] {
+			c.decoded[index] = int16(c.dequantized[band][word])
 		}
 	}
 }
@@ -183,9 +177,9 @@ func (c *RecordCodec) quantizeBlock(record *[RecordSize]byte) {
 	quantizeBands(record, &c.ordered)
 }
 
-// dequantizeBandsPortable gives a code q of b bits, in a band of scale s, the integer nearest to
+// dequantizeBands gives a code q of b bits, in a band of scale s, the integer nearest to
 // (q + 1/2)·s²/2^(b+3).
-func dequantizeBandsPortable(values *bandIntegers, record *[RecordSize]byte) {
+func dequantizeBands(values *bandIntegers, record *[RecordSize]byte) {
 	for index, band := range bands {
 		scale := int32(record[scaleOffset+index])
 		for word := range bandSize {

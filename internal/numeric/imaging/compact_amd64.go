@@ -2,33 +2,39 @@
 
 package imaging
 
-import "math"
+import (
+	"math"
+	"slices"
+
+	"cirrus.example/cirrus/internal/numeric/linalg"
+)
 
 // laneCount is the number of 32-bit lanes of the AVX-512 kernels.
 const laneCount = 16
 
-// dequantizationTables holds, for each laneCount coefficients of an integerBlock, their operands in
-// dequantizeBandsPortable. The kernel reads the fields in this order.
-var dequantizationTables = func() (tables [recordBlockSize / laneCount]struct {
-	word, leftShift, rightShift, band, bias, fractionBits [laneCount]int32
+// dequantizationTables holds the operands for each row of an integerBlock, in the order in which the kernel reads
+// them. It turns a code q of b bits into the word (2q + 1)·2^(15-b), whose product with s² has 19 fractional bits.
+var dequantizationTables = func() (tables [RecordBlockSide]struct {
+	// wordSelectors holds a byte shuffle for each 16 bytes of the planes, and scaleSelector one for the scales.
+	wordSelectors                                [2 * planeCount][RecordBlockSide]uint16
+	shiftFactor, codeMask, oddBit, scaleSelector [RecordBlockSide]uint16
 },
 ) {
-	for vector := range tables {
-		for lane := range laneCount {
-			tables[vector].band[lane] = bandCount // That lane of the scales is zero.
+	// A selector with the highest bit yields zero.
+	const noByte, noWord, laneWordCount = 0x80, 0x8080, 8
+	for row := range tables {
+		for source := range tables[row].wordSelectors {
+			copy(tables[row].wordSelectors[source][:], slices.Repeat([]uint16{noWord}, RecordBlockSide))
 		}
 	}
 	for index, band := range bands {
 		for word, position := range blockIndexes[index] {
-			table, lane := &tables[position/laneCount], position%laneCount
-			table.word[lane] = int32(band.planeOffset/2) + int32(word)
-			// The code keeps one further bit, which the kernel sets to get 2·code + 1.
-			table.leftShift[lane], table.rightShift[lane] = int32(32-band.shift-band.width), int32(31-band.width)
-			table.band[lane], table.bias[lane], table.fractionBits[lane] = int32(
-				index,
-			), 8<<band.width, int32(
-				band.width+4,
-			)
+			table, column := &tables[position/RecordBlockSide], position%RecordBlockSide
+			source, offset := int(band.planeOffset)/(2*laneWordCount)+word/laneWordCount, uint16(2*(word%laneWordCount))
+			table.wordSelectors[source][column] = offset | (offset+1)<<8
+			table.shiftFactor[column] = 1 << (16 - band.shift - band.width)
+			table.codeMask[column], table.oddBit[column] = math.MaxUint16<<(16-band.width), 1<<(15-band.width)
+			table.scaleSelector[column] = uint16(index) | noByte<<8
 		}
 	}
 	return tables
@@ -64,8 +70,8 @@ func quantizeBlockVector(record *[RecordSize]byte, block *[recordBlockSize]float
 
 // dequantizeBlockVector writes all of block but its constant coefficient, or else returns false.
 func dequantizeBlockVector(block *integerBlock, record *[RecordSize]byte) bool {
-	if hasAVX512() {
-		dequantizeBlockAVX512(&block[0], &record[0], &dequantizationTables[0].word[0])
+	if linalg.HasAVX2 {
+		dequantizeBlockAVX2(&block[0], &record[0], &dequantizationTables[0].wordSelectors[0][0])
 	}
-	return hasAVX512()
+	return linalg.HasAVX2
 }

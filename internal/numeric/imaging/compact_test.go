@@ -29,7 +29,7 @@ func TestDecodingIsStable(t *testing.T) {
 // decodeInFloats follows docs/reference/formats.md, without the symmetry of the basis.
 func decodeInFloats(record []byte) []byte {
 	var integers bandIntegers
-	dequantizeBandsPortable(&integers, (*[RecordSize]byte)(record))
+	dequantizeBands(&integers, (*[RecordSize]byte)(record))
 	block := linalg.NewMatrix(RecordBlockSide, RecordBlockSide)
 	block.Data[0] = meanStep * float32(record[RecordSize-1])
 	for band := range bandPositions {
@@ -133,14 +133,15 @@ func TestBandKernelsMatchPortableCode(t *testing.T) {
 	differenceCount := 0
 	for range 2000 {
 		var values bandValues
-		var integers, expectedIntegers bandIntegers
 		var record, expectedRecord [RecordSize]byte
 		for index := range record {
 			record[index] = byte(random.Uint32())
 		}
-		dequantizeBands(&integers, &record)
-		dequantizeBandsPortable(&expectedIntegers, &record)
-		require.Equal(t, expectedIntegers, integers)
+		var block integerBlock
+		var codec RecordCodec
+		if codec.dequantizeBlock(&record); dequantizeBlockVector(&block, &record) {
+			require.Equal(t, codec.decoded, block)
+		}
 
 		for index := range values {
 			deviation := 500 * math.Pow(random.Float64(), 6)

@@ -124,14 +124,6 @@ func quantizeBands(record *[RecordSize]byte, values *bandValues) {
 	}
 }
 
-func dequantizeBands(values *bandIntegers, record *[RecordSize]byte) {
-	if linalg.HasAVX2 {
-		dequantizeBandsAVX2(&record[0], &record[scaleOffset], &values[0][0], &bands[0].planeOffset, bandCount)
-	} else {
-		dequantizeBandsPortable(values, record)
-	}
-}
-
 func invertBlock(image *[Size]byte, block *integerBlock) {
 	switch {
 	case hasAVX512():

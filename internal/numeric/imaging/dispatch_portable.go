@@ -11,7 +11,6 @@ var (
 	addImage          = addImagePortable
 	invertBlock       = invertBlockPortable
 	quantizeBands     = quantizeBandsPortable
-	dequantizeBands   = dequantizeBandsPortable
 	combineBytes      = combineBytesPortable
 	scaleNoise        = scaleNoisePortable
 	shadeImage        = shadeImagePortable

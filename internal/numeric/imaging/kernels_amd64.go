@@ -23,9 +23,6 @@ func transformFeaturesAVX2(features *int16, mean *int16, image *byte, vertical *
 func quantizeBandsAVX2(planes *byte, scales *byte, values *float32, bands *uint32, bandCount int)
 
 //go:noescape
-func dequantizeBandsAVX2(planes *byte, scales *byte, values *int32, bands *uint32, bandCount int)
-
-//go:noescape
 func invertBlockAVX2(image *byte, block *int16, basis *int16)
 
 //go:noescape
@@ -53,7 +50,7 @@ func invert16AVX512(values *float32, coefficients *float32, cosines *float32, tr
 func invertBlockAVX512(image *byte, block *int16, basis *int16)
 
 //go:noescape
-func dequantizeBlockAVX512(block *int16, record *byte, tables *int32)
+func dequantizeBlockAVX2(block *int16, record *byte, tables *uint16)
 
 //go:noescape
 func quantizeBlockAVX512(record *byte, block *float32, tables *uint32)

@@ -2128,64 +2128,6 @@ loop:
 	VZEROUPPER
 	RET
 
-// func dequantizeBandsAVX2(planes *byte, scales *byte, values *int32, bands *uint32, bandCount int)
-// Requires: AVX, AVX2
-TEXT ·dequantizeBandsAVX2(SB), NOSPLIT, $0-40
-	MOVL         $0x00000001, AX
-	VMOVD        AX, X0
-	VPBROADCASTD X0, Y0
-	MOVL         $0x00000004, AX
-	VMOVD        AX, X1
-	VPBROADCASTD X1, Y1
-	MOVL         $0x00000008, AX
-	VMOVD        AX, X2
-	VPBROADCASTD X2, Y2
-	MOVL         $0x00000020, AX
-	VMOVD        AX, X3
-	VPBROADCASTD X3, Y3
-	MOVQ         planes+0(FP), AX
-	MOVQ         bandCount+32(FP), CX
-	MOVQ         bands+24(FP), BX
-	MOVQ         scales+8(FP), SI
-	MOVQ         values+16(FP), DI
-
-loop:
-	MOVLQZX      (BX), DX
-	VPBROADCASTB (SI), Y4
-	VPSRLD       $0x18, Y4, Y4
-	VPMULLD      Y4, Y4, Y4
-	VPBROADCASTD 4(BX), Y5
-	VPSUBD       Y5, Y3, Y6
-	VPBROADCASTD 8(BX), Y7
-	VPSUBD       Y7, Y6, Y7
-	VPADDD       Y1, Y5, Y8
-	VPSLLVD      Y5, Y2, Y5
-	VPMOVZXWD    (AX)(DX*1), Y9
-	VPSLLVD      Y7, Y9, Y9
-	VPSRAVD      Y6, Y9, Y9
-	VPADDD       Y9, Y9, Y9
-	VPOR         Y0, Y9, Y9
-	VPMULLD      Y4, Y9, Y9
-	VPADDD       Y5, Y9, Y9
-	VPSRAVD      Y8, Y9, Y9
-	VMOVDQU      Y9, (DI)
-	VPMOVZXWD    16(AX)(DX*1), Y9
-	VPSLLVD      Y7, Y9, Y9
-	VPSRAVD      Y6, Y9, Y9
-	VPADDD       Y9, Y9, Y9
-	VPOR         Y0, Y9, Y9
-	VPMULLD      Y4, Y9, Y9
-	VPADDD       Y5, Y9, Y9
-	VPSRAVD      Y8, Y9, Y9
-	VMOVDQU      Y9, 32(DI)
-	ADDQ         $0x18, BX
-	INCQ         SI
-	ADDQ         $0x40, DI
-	DECQ         CX
-	JNZ          loop
-	VZEROUPPER
-	RET
-
 DATA packedOrder<>+0(SB)/4, $0x00000000
 DATA packedOrder<>+4(SB)/4, $0x00000004
 DATA packedOrder<>+8(SB)/4, $0x00000001
@@ -4207,196 +4149,52 @@ mirroredRows:
 	VZEROUPPER
 	RET
 
-// func dequantizeBlockAVX512(block *int16, record *byte, tables *int32)
-// Requires: AVX, AVX512BW, AVX512F
-TEXT ·dequantizeBlockAVX512(SB), NOSPLIT, $0-24
-	MOVQ            block+0(FP), AX
-	MOVQ            record+8(FP), CX
-	MOVQ            tables+16(FP), DX
-	VMOVDQU64       (CX), Z0
-	MOVL            $0x00000001, BX
-	VPBROADCASTD    BX, Z3
-	VBROADCASTI64X4 64(CX), Z1
-	MOVQ            $0x0000000000007fff, BX
-	KMOVQ           BX, K1
-	VPMOVZXBD.Z     96(CX), K1, Z2
-	VPMULLD         Z2, Z2, Z2
-	VMOVDQU64       (DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         64(DX), Z4, Z4
-	VPSRAVD         128(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       192(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          256(DX), Z4, Z4
-	VPSRAVD         320(DX), Z4, Z4
-	VPMOVDW         Z4, (AX)
-	VMOVDQU64       384(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         448(DX), Z4, Z4
-	VPSRAVD         512(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       576(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          640(DX), Z4, Z4
-	VPSRAVD         704(DX), Z4, Z4
-	VPMOVDW         Z4, 32(AX)
-	VMOVDQU64       768(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         832(DX), Z4, Z4
-	VPSRAVD         896(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       960(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          1024(DX), Z4, Z4
-	VPSRAVD         1088(DX), Z4, Z4
-	VPMOVDW         Z4, 64(AX)
-	VMOVDQU64       1152(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         1216(DX), Z4, Z4
-	VPSRAVD         1280(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       1344(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          1408(DX), Z4, Z4
-	VPSRAVD         1472(DX), Z4, Z4
-	VPMOVDW         Z4, 96(AX)
-	VMOVDQU64       1536(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         1600(DX), Z4, Z4
-	VPSRAVD         1664(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       1728(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          1792(DX), Z4, Z4
-	VPSRAVD         1856(DX), Z4, Z4
-	VPMOVDW         Z4, 128(AX)
-	VMOVDQU64       1920(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         1984(DX), Z4, Z4
-	VPSRAVD         2048(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       2112(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          2176(DX), Z4, Z4
-	VPSRAVD         2240(DX), Z4, Z4
-	VPMOVDW         Z4, 160(AX)
-	VMOVDQU64       2304(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         2368(DX), Z4, Z4
-	VPSRAVD         2432(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       2496(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          2560(DX), Z4, Z4
-	VPSRAVD         2624(DX), Z4, Z4
-	VPMOVDW         Z4, 192(AX)
-	VMOVDQU64       2688(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         2752(DX), Z4, Z4
-	VPSRAVD         2816(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       2880(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          2944(DX), Z4, Z4
-	VPSRAVD         3008(DX), Z4, Z4
-	VPMOVDW         Z4, 224(AX)
-	VMOVDQU64       3072(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         3136(DX), Z4, Z4
-	VPSRAVD         3200(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       3264(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          3328(DX), Z4, Z4
-	VPSRAVD         3392(DX), Z4, Z4
-	VPMOVDW         Z4, 256(AX)
-	VMOVDQU64       3456(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         3520(DX), Z4, Z4
-	VPSRAVD         3584(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       3648(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          3712(DX), Z4, Z4
-	VPSRAVD         3776(DX), Z4, Z4
-	VPMOVDW         Z4, 288(AX)
-	VMOVDQU64       3840(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         3904(DX), Z4, Z4
-	VPSRAVD         3968(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       4032(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          4096(DX), Z4, Z4
-	VPSRAVD         4160(DX), Z4, Z4
-	VPMOVDW         Z4, 320(AX)
-	VMOVDQU64       4224(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         4288(DX), Z4, Z4
-	VPSRAVD         4352(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       4416(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          4480(DX), Z4, Z4
-	VPSRAVD         4544(DX), Z4, Z4
-	VPMOVDW         Z4, 352(AX)
-	VMOVDQU64       4608(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         4672(DX), Z4, Z4
-	VPSRAVD         4736(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       4800(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          4864(DX), Z4, Z4
-	VPSRAVD         4928(DX), Z4, Z4
-	VPMOVDW         Z4, 384(AX)
-	VMOVDQU64       4992(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         5056(DX), Z4, Z4
-	VPSRAVD         5120(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       5184(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          5248(DX), Z4, Z4
-	VPSRAVD         5312(DX), Z4, Z4
-	VPMOVDW         Z4, 416(AX)
-	VMOVDQU64       5376(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         5440(DX), Z4, Z4
-	VPSRAVD         5504(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       5568(DX), Z5
-	VPERMD          Z2, Z5, Z5
-	VPMULLD         Z5, Z4, Z4
-	VPADDD          5632(DX), Z4, Z4
-	VPSRAVD         5696(DX), Z4, Z4
-	VPMOVDW         Z4, 448(AX)
-	VMOVDQU64       5760(DX), Z4
-	VPERMI2W        Z1, Z0, Z4
-	VPSLLVD         5824(DX), Z4, Z4
-	VPSRAVD         5888(DX), Z4, Z4
-	VPORD           Z3, Z4, Z4
-	VMOVDQU64       5952(DX), Z0
-	VPERMD          Z2, Z0, Z0
-	VPMULLD         Z0, Z4, Z4
-	VPADDD          6016(DX), Z4, Z4
-	VPSRAVD         6080(DX), Z4, Z4
-	VPMOVDW         Z4, 480(AX)
+// func dequantizeBlockAVX2(block *int16, record *byte, tables *uint16)
+// Requires: AVX, AVX2
+TEXT ·dequantizeBlockAVX2(SB), NOSPLIT, $0-24
+	MOVQ           block+0(FP), AX
+	MOVQ           record+8(FP), CX
+	MOVQ           tables+16(FP), DX
+	VBROADCASTI128 (CX), Y0
+	VBROADCASTI128 16(CX), Y1
+	VBROADCASTI128 32(CX), Y2
+	VBROADCASTI128 48(CX), Y3
+	VBROADCASTI128 64(CX), Y4
+	VBROADCASTI128 80(CX), Y5
+	VBROADCASTI128 96(CX), Y6
+	MOVL           $0x00040004, CX
+	VMOVD          CX, X7
+	VPBROADCASTD   X7, Y7
+	MOVQ           $0x00000010, CX
+
+rows:
+	VPSHUFB (DX), Y0, Y8
+	VPSHUFB 32(DX), Y1, Y9
+	VPADDW  Y9, Y8, Y8
+	VPSHUFB 64(DX), Y2, Y9
+	VPADDW  Y9, Y8, Y8
+	VPSHUFB 96(DX), Y3, Y9
+	VPADDW  Y9, Y8, Y8
+	VPSHUFB 128(DX), Y4, Y9
+	VPADDW  Y9, Y8, Y8
+	VPSHUFB 160(DX), Y5, Y9
+	VPADDW  Y9, Y8, Y8
+	VPMULLW 192(DX), Y8, Y8
+	VPAND   224(DX), Y8, Y8
+	VPOR    256(DX), Y8, Y8
+	VPSHUFB 288(DX), Y6, Y9
+	VPMULLW Y9, Y9, Y9
+	VPMULHW Y9, Y8, Y10
+	VPSRAW  $0x0f, Y9, Y9
+	VPAND   Y8, Y9, Y9
+	VPADDW  Y9, Y10, Y10
+	VPADDW  Y7, Y10, Y10
+	VPSRAW  $0x03, Y10, Y10
+	VMOVDQU Y10, (AX)
+	ADDQ    $+32, AX
+	ADDQ    $+320, DX
+	DECQ    CX
+	JG      rows
 	VZEROUPPER
 	RET
 

@@ -45,9 +45,12 @@ func (m Matrix) SliceColumns(start, end int) Matrix {
 // Transpose returns a transposed copy.
 func (m Matrix) Transpose() Matrix {
 	transposed := NewMatrix(m.ColumnCount, m.RowCount)
+	values, rowCount := transposed.Data, m.RowCount
 	for row := range m.RowCount {
-		for column, value := range m.Row(row) {
-			transposed.Data[column*m.RowCount+row] = value
+		index := row
+		for _, value := range m.Row(row) {
+			values[index] = value
+			index += rowCount
 		}
 	}
 	return transposed

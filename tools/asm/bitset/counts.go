@@ -4,6 +4,8 @@ import (
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
+
+	"cirrus.example/cirrus/tools/asm/internal/emit"
 )
 
 // generateElementwise applies operation to size bytes, a positive multiple of the vector size.
@@ -41,8 +43,8 @@ func generateFindExcess() {
 	misses := loadParameter("misses")
 	odds := loadParameter("odds")
 	count := loadParameter("count")
-	scale := broadcastParameter("scale")
-	limit := broadcastParameter("limit")
+	scale := emit.BroadcastParameter("scale")
+	limit := emit.BroadcastParameter("limit")
 	zero := newZeroVector()
 	emitSearch(count, laneCount, func(index, laneBits reg.GPVirtual) {
 		hitCounts := loadCounts(hits, index)
@@ -152,12 +154,6 @@ func emitSearch(count reg.Register, laneCount uint8, emitTest func(index, laneBi
 	build.Store(index, build.ReturnIndex(0))
 	build.VZEROUPPER()
 	build.RET()
-}
-
-func broadcastParameter(name string) reg.VecVirtual {
-	vector := build.YMM()
-	build.VBROADCASTSS(build.Load(build.Param(name), build.XMM()), vector)
-	return vector
 }
 
 func loadCounts(counts, index reg.Register) reg.VecVirtual {

@@ -112,32 +112,38 @@ func generateQuantizeBands() {
 	})
 }
 
-// generateDequantizeBands emits imaging.dequantizeBandsPortable.
-func generateDequantizeBands() {
-	declareBandKernel("dequantizeBandsAVX2", "int32")
-	one := broadcastBits(1, YMM())
-	four := broadcastBits(4, YMM())
-	eight := broadcastBits(8, YMM())
-	laneWidth := broadcastBits(32, YMM())
-	emitBandLoop(func(o bandOperands) {
-		scale := emitVector(VPBROADCASTB, o.scale)
-		VPSRLD(Imm(24), scale, scale)
-		VPMULLD(scale, scale, scale)
-		width := o.broadcastField(widthField)
-		rightShift := emitVector(VPSUBD, width, laneWidth)
-		leftShift := emitVector(VPSUBD, o.broadcastField(shiftField), rightShift)
-		fractionBits := emitVector(VPADDD, four, width)
-		bias := emitVector(VPSLLVD, width, eight)
-		for half := range 2 {
-			value := emitVector(VPMOVZXWD, o.plane.Offset(16*half))
-			VPSLLVD(leftShift, value, value)
-			VPSRAVD(rightShift, value, value)
-			VPADDD(value, value, value)
-			VPOR(one, value, value)
-			VPMULLD(scale, value, value)
-			VPADDD(bias, value, value)
-			VPSRAVD(fractionBits, value, value)
-			VMOVDQU(value, o.values.Offset(32*half))
+// generateDequantizeBlock writes an integerBlock from a record. imaging.dequantizationTables describes the tables.
+func generateDequantizeBlock() {
+	const laneSize, sourceCount, rowCount, fractionBits = 16, 6, 16, 3
+	TEXT("dequantizeBlockAVX2", NOSPLIT, "func(block *int16, record *byte, tables *uint16)")
+	Pragma("noescape")
+	block, record, table := loadPointer("block"), loadPointer("record"), loadPointer("tables")
+	var lanes [sourceCount + 1]reg.VecVirtual
+	for index := range lanes {
+		lanes[index] = YMM()
+		VBROADCASTI128(record.Offset(index*laneSize), lanes[index])
+	}
+	sources, scales, half := lanes[:sourceCount], lanes[sourceCount], broadcastWord(1<<(fractionBits-1))
+	getField := func(index int) Mem { return table.Offset((sourceCount + index) * vectorSize) }
+	emitCountedLoop("rows", U32(rowCount), func() {
+		var levels reg.VecVirtual
+		for index, source := range sources {
+			accumulate(VPADDW, &levels, emitVector(VPSHUFB, table.Offset(index*vectorSize), source))
 		}
-	})
+		VPMULLW(getField(0), levels, levels)
+		VPAND(getField(1), levels, levels)
+		VPOR(getField(2), levels, levels)
+		squares := emitVector(VPSHUFB, getField(3), scales)
+		VPMULLW(squares, squares, squares)
+		// The squares are unsigned, so the signed product lacks levels where their highest bit is set.
+		values := emitVector(VPMULHW, squares, levels)
+		VPSRAW(Imm(15), squares, squares)
+		VPAND(levels, squares, squares)
+		VPADDW(squares, values, values)
+		VPADDW(half, values, values)
+		VPSRAW(Imm(fractionBits), values, values)
+		VMOVDQU(values, block)
+	}, pointerStep{block, vectorSize}, pointerStep{table, (sourceCount + 4) * vectorSize})
+	VZEROUPPER()
+	RET()
 }

@@ -20,32 +20,6 @@ const (
 // planeBandCounts holds the number of bands in each plane.
 var planeBandCounts = []int{3, 5, 7}
 
-// generateDequantizeBlock writes an integerBlock from a record. imaging.dequantizationTables describes the tables.
-func generateDequantizeBlock() {
-	const word, leftShift, rightShift, band, bias, fractionBits, tableCount = 0, 1, 2, 3, 4, 5, 6
-	TEXT("dequantizeBlockAVX512", NOSPLIT, "func(block *int16, record *byte, tables *int32)")
-	Pragma("noescape")
-	block, record, tables := loadPointer("block"), loadPointer("record"), loadPointer("tables")
-	lowPlanes, highPlane, scales, one := emit.LoadZMM(record), ZMM(), ZMM(), emit.BroadcastConstantZMM(1)
-	VBROADCASTI64X4(record.Offset(2*planeSize), highPlane)
-	VPMOVZXBD_Z(record.Offset(scaleOffset), newMask(1<<bandCount-1), scales)
-	VPMULLD(scales, scales, scales)
-	for vector := range blockVectorCount {
-		getTable := func(table int) Mem { return tables.Offset((vector*tableCount + table) * emit.ZMMSize) }
-		values := emit.LoadZMM(getTable(word))
-		VPERMI2W(highPlane, lowPlanes, values)
-		VPSLLVD(getTable(leftShift), values, values)
-		VPSRAVD(getTable(rightShift), values, values)
-		VPORD(one, values, values)
-		VPMULLD(emitZMM(VPERMD, scales, emit.LoadZMM(getTable(band))), values, values)
-		VPADDD(getTable(bias), values, values)
-		VPSRAVD(getTable(fractionBits), values, values)
-		VPMOVDW(values, block.Offset(vector*emit.ZMMSize/2))
-	}
-	VZEROUPPER()
-	RET()
-}
-
 // generateQuantizeBlock orders a block of frequencies into bands, and emits imaging.quantizeBandsPortable.
 // imaging.quantizationTables describes the tables.
 func generateQuantizeBlock() {

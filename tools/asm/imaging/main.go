@@ -26,7 +26,6 @@ func main() {
 	generateAddImage()
 	generateTransformFeatures()
 	generateQuantizeBands()
-	generateDequantizeBands()
 	generateInvertBlock()
 	generatePrefetch()
 	generateQuantize()

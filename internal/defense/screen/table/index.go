@@ -50,6 +50,8 @@ type rowIndex struct {
 	features     []indexedFeature
 	featureOfSet []int
 	sets         []uint64
+	// paddedWords lists the words of a set that have bits without a row.
+	paddedWords []int
 	// marginals holds the packed tally of each set.
 	marginals []uint64
 	// sampleMatrices holds the sets' words of each of sampleSides.
@@ -88,6 +90,12 @@ func (x *rowIndex) indexRows(rows *countedRows, class int, model *classModel, sa
 	classShare := float64(rows.classCounts[class]) / float64(rows.rowCount)
 	x.appendSample(classShare, rows.rowCount, len(x.featureOfSet), sampleOffset)
 	wordCount := len(x.occupied)
+	x.paddedWords = x.paddedWords[:0]
+	for word, occupied := range x.occupied {
+		if ^occupied != 0 {
+			x.paddedWords = append(x.paddedWords, word)
+		}
+	}
 	x.sets = resizeBuffer(x.sets, len(x.featureOfSet)*wordCount)
 	x.sortedCodes = resizeBuffer(x.sortedCodes, len(x.features)*wordCount*bitset.WordSize)
 	x.marginals = resizeBuffer(x.marginals, len(x.featureOfSet))
@@ -111,9 +119,15 @@ func (x *rowIndex) indexFeature(index int) {
 		bitset.Partition(sets, x.getSortedCodes(index), &feature.bins.OfCode)
 	}
 	for set := feature.start; set < feature.end; set++ {
-		bitset.Intersect(x.getSet(set), x.getSet(set), x.occupied)
+		x.clearPadding(x.getSet(set))
 	}
 	x.tallyBins(x.marginals[feature.start:feature.end], feature.start, x.occupied)
+}
+
+func (x *rowIndex) clearPadding(set []uint64) {
+	for _, word := range x.paddedWords {
+		set[word] &= x.occupied[word]
+	}
 }
 
 func (x *rowIndex) getSortedCodes(feature int) []byte {

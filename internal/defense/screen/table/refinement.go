@@ -33,15 +33,16 @@ func (s *subgroupSearch) refineRange(conditions []condition, index int) (hasChan
 	if isMissingBin := c.bins.end == feature.end; feature.levelCount == 0 || isMissingBin {
 		return false
 	}
-	s.selectSubgroup(conditions, index)
-	inside := unpackTally(s.tallyIntersection(s.mask, c.set), s.direction)
+	selected := s.intersectConditions(conditions, index)
+	inside := unpackTally(s.tallyIntersection(selected, c.set), s.direction)
 	scanned := binRange{feature.start, feature.end - 1}
 	if inside.rows > maxFullScanShare*s.rowCount {
 		scanned = binRange{max(c.bins.start-1, scanned.start), min(c.bins.end+1, scanned.end)}
-		bitset.Intersect(s.mask, s.mask, s.selectBins(s.adjacentRows, scanned))
+		bitset.Intersect(s.mask, selected, s.selectBins(s.adjacentRows, scanned))
+		selected = s.mask
 	}
 	firstLevel, endLevel := feature.findLevel(scanned.start), feature.findLevel(scanned.end)
-	s.tallyCodes(&s.prefixes, s.mask, c.feature, firstLevel, endLevel)
+	s.tallyCodes(&s.prefixes, selected, c.feature, firstLevel, endLevel)
 	start, end := improveRange(s.prefixes[firstLevel:endLevel+1], s.direction, inside)
 	if start < end {
 		c.startCode = firstLevel + start

@@ -154,6 +154,7 @@ func (s *subgroupSearch) fillConditionSet(c *condition, buffer []uint64) {
 	}
 	c.set = buffer
 	bitset.SelectRange(c.set, s.getSortedCodes(c.feature), byte(c.startCode), byte(c.endCode-1))
+	s.clearPadding(c.set)
 }
 
 // removeCondition moves the last condition, and its buffer, to index.
@@ -215,8 +216,8 @@ func (s *subgroupSearch) growSubgroup(conditions []condition) {
 // result is valid until the next call.
 func (s *subgroupSearch) tallySubgroup(conditions []condition) (inside tally, relaxed []tally) {
 	tallyWithout := func(index int) tally {
-		s.selectSubgroup(conditions, index)
-		return unpackTally(s.tallyIntersection(s.mask, s.mask), s.direction)
+		selected := s.intersectConditions(conditions, index)
+		return unpackTally(s.tallyIntersection(selected, selected), s.direction)
 	}
 	for index := range conditions {
 		s.relaxed[index] = tallyWithout(index)
@@ -291,13 +292,23 @@ func (s *subgroupSearch) selectReportedRows() {
 	s.selectSubgroup(s.reportedConditions, -1)
 }
 
-// selectSubgroup sets mask to the rows that satisfy all conditions but conditions[skippedIndex].
+// selectSubgroup sets mask to the result of intersectConditions.
 func (s *subgroupSearch) selectSubgroup(conditions []condition, skippedIndex int) {
-	selected := s.occupied
-	for index, c := range conditions {
-		if index != skippedIndex {
-			bitset.Intersect(s.mask, selected, c.set)
+	copy(s.mask, s.intersectConditions(conditions, skippedIndex))
+}
+
+// intersectConditions returns the rows that satisfy all conditions but conditions[skippedIndex], of which there must
+// be one. The result is mask or the set of a condition.
+func (s *subgroupSearch) intersectConditions(conditions []condition, skippedIndex int) (selected []uint64) {
+	for index := range conditions {
+		switch set := conditions[index].set; {
+		case index == skippedIndex:
+		case selected == nil:
+			selected = set
+		default:
+			bitset.Intersect(s.mask, selected, set)
 			selected = s.mask
 		}
 	}
+	return selected
 }
