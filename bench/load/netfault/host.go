@@ -12,14 +12,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
-	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/base/coalesce"
 )
 
 const (
 	segmentSize = 32 << 10
 	// windowSegmentCount limits the bytes in flight to 4 MiB, like a TCP window.
 	windowSegmentCount = 128
-	routePollInterval  = 20 * time.Millisecond
 	minSpliceSize      = 8 << 10
 	spliceDuration     = 100 * time.Millisecond
 	bytesPerMbit       = 1e6 / 8
@@ -48,6 +47,7 @@ type Host struct {
 	uplink, downlink  *rate.Limiter
 	isPartitioned     atomic.Bool
 	isZonePartitioned atomic.Bool
+	routeChanged      coalesce.Signal
 	sendDelay         atomic.Int64
 }
 
@@ -64,10 +64,16 @@ func NewHost(link Link) *Host {
 
 // SetPartitioned starts or ends a partition. As with dropped packets, peers get no error, and
 // connections that outlast the partition resume without loss.
-func (h *Host) SetPartitioned(isPartitioned bool) { h.isPartitioned.Store(isPartitioned) }
+func (h *Host) SetPartitioned(isPartitioned bool) {
+	h.isPartitioned.Store(isPartitioned)
+	h.routeChanged.Broadcast()
+}
 
 // SetZonePartitioned is SetPartitioned, except that the hosts of one zone on which it is set reach each other.
-func (h *Host) SetZonePartitioned(isPartitioned bool) { h.isZonePartitioned.Store(isPartitioned) }
+func (h *Host) SetZonePartitioned(isPartitioned bool) {
+	h.isZonePartitioned.Store(isPartitioned)
+	h.routeChanged.Broadcast()
+}
 
 func (h *Host) canReach(receiver *Host) bool {
 	isInside, isReceiverInside := h.isZonePartitioned.Load(), receiver.isZonePartitioned.Load()
@@ -85,8 +91,15 @@ func (h *Host) getDelay(receiver *Host) time.Duration {
 
 func waitForRoute(ctx context.Context, sender, receiver *Host) error {
 	for sender != receiver && !sender.canReach(receiver) {
-		if err := rpc.Sleep(ctx, routePollInterval); err != nil {
-			return err
+		senderChanged, receiverChanged := sender.routeChanged.Subscribe(), receiver.routeChanged.Subscribe()
+		if sender.canReach(receiver) {
+			break
+		}
+		select {
+		case <-senderChanged:
+		case <-receiverChanged:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 	return nil

@@ -14,13 +14,18 @@ import (
 const (
 	// nearMargin exceeds the noise of a busy node, and the round trip between the data centers of one region.
 	nearMargin = 20 * time.Millisecond
-	// unconfirmedMargin applies until a node has been measured again.
-	unconfirmedMargin = 60 * time.Millisecond
+	// moveMargin is the least increase that counts as a changed route.
+	moveMargin = 60 * time.Millisecond
 	// minProbeInterval separates a client's probes, over all nodes.
-	minProbeInterval = time.Second
-	// A far node is measured again after firstRecheckInterval, which then grows by recheckFactor.
+	minProbeInterval = 500 * time.Millisecond
+	// A node counts as far once a second sample, firstRecheckInterval later, agrees. The interval then grows by
+	// recheckFactor.
 	firstRecheckInterval = 2 * time.Second
-	recheckFactor        = 8
+	recheckFactor        = 16
+	// After slowResponseCount slow responses in a row, a probe tells a longer route from a busy node. Each probe that
+	// finds a busy one doubles the client's wait before the next, up to maxVerificationInterval.
+	slowResponseCount       = 2
+	maxVerificationInterval = 5 * time.Minute
 	// roundTripLifetime is the time after which a higher sample replaces the least.
 	roundTripLifetime = 30 * time.Minute
 )
@@ -31,29 +36,61 @@ type roundTripRecord struct {
 	leastTime       time.Time
 	recheckTime     time.Time
 	recheckInterval time.Duration
-	isConfirmed     bool
+	// isConfirmed is set by a sample after confirmationTime.
+	isConfirmed      bool
+	confirmationTime time.Time
+	slowCount        int
+	// isVerifying lets the next sample raise least.
+	isVerifying bool
 }
 
 // proximity holds the least recent round trip to each address. Load only adds to a sample.
 type proximity struct {
-	mutex         sync.Mutex
-	records       map[string]roundTripRecord
-	nextProbeTime time.Time
+	mutex                sync.Mutex
+	records              map[string]roundTripRecord
+	nextProbeTime        time.Time
+	nextVerificationTime time.Time
+	verificationInterval time.Duration
 }
 
 func (p *proximity) addSample(address string, roundTrip time.Duration, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	record := p.records[address]
-	isExpired := now.Sub(record.leastTime) > roundTripLifetime
-	isNew := isExpired && (record.least == 0 || roundTrip > record.least+nearMargin)
-	if record.isConfirmed = !isNew; isNew {
-		record.recheckInterval, record.recheckTime = firstRecheckInterval, now.Add(firstRecheckInterval)
+	hasMoved := record.isVerifying && roundTrip > record.least+moveMargin
+	if record.isVerifying = false; hasMoved {
+		p.verificationInterval, p.nextVerificationTime = 0, now.Add(minProbeInterval)
 	}
+	isExpired := hasMoved || now.Sub(record.leastTime) > roundTripLifetime
+	if isExpired && (record.least == 0 || roundTrip > record.least+nearMargin) {
+		record.recheckInterval, record.recheckTime = firstRecheckInterval, now.Add(firstRecheckInterval)
+		record.confirmationTime = record.recheckTime
+	}
+	record.isConfirmed = !now.Before(record.confirmationTime)
 	if isExpired || roundTrip <= record.least {
 		record.least, record.leastTime = roundTrip, now
 	}
 	p.records[address] = record
+}
+
+// addResponseTime reports whether address should be probed now.
+func (p *proximity) addResponseTime(address string, duration time.Duration, now time.Time) (shouldProbe bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	record, isKnown := p.records[address]
+	if !isKnown {
+		return false
+	}
+	if record.slowCount++; duration <= record.least+moveMargin {
+		record.slowCount = 0
+	}
+	if shouldProbe = record.slowCount >= slowResponseCount && !now.Before(p.nextVerificationTime); shouldProbe {
+		record.slowCount, record.isVerifying = 0, true
+		p.verificationInterval = min(2*max(minProbeInterval, p.verificationInterval), maxVerificationInterval)
+		p.nextVerificationTime = now.Add(p.verificationInterval)
+	}
+	p.records[address] = record
+	return shouldProbe
 }
 
 // selectNear also returns the address that should be probed now, or "".
@@ -82,16 +119,8 @@ func (p *proximity) selectNear(addresses []string, now time.Time) (near []string
 			record.recheckTime = now.Add(record.recheckInterval)
 			p.records[address], p.nextProbeTime, probed = record, now.Add(minProbeInterval), address
 		}
-		return isFar && (record.isConfirmed || record.least > least+unconfirmedMargin)
+		return isFar && record.isConfirmed
 	}), probed
-}
-
-// GetRoundTrip returns the least recent round trip to address, if the client has connected to it.
-func (c *Client) GetRoundTrip(address string) (_ time.Duration, isKnown bool) {
-	c.proximity.mutex.Lock()
-	defer c.proximity.mutex.Unlock()
-	roundTrip := c.proximity.records[address].least
-	return roundTrip, roundTrip > 0
 }
 
 // SelectNearAddresses returns, in their order, those of addresses that are about as near as the nearest, and those
@@ -99,11 +128,21 @@ func (c *Client) GetRoundTrip(address string) (_ time.Duration, isKnown bool) {
 func (c *Client) SelectNearAddresses(addresses []string) []string {
 	near, probed := c.proximity.selectNear(addresses, time.Now())
 	if probed != "" {
-		go func() {
-			if connection, err := c.transport.dialer.Dial(c.leaders.ctx, probed); err == nil {
-				link.Abort(connection)
-			}
-		}()
+		go c.probeRoundTrip(probed)
 	}
 	return near
+}
+
+// RecordResponseTime takes the time until the first answer to a transfer, which is at least one round trip. It lets
+// the client notice a route that has changed under its open connections.
+func (c *Client) RecordResponseTime(address string, duration time.Duration) {
+	if c.proximity.addResponseTime(address, duration, time.Now()) {
+		go c.probeRoundTrip(address)
+	}
+}
+
+func (c *Client) probeRoundTrip(address string) {
+	if connection, err := c.transport.dialer.Dial(c.leaders.ctx, address); err == nil {
+		link.Abort(connection)
+	}
 }

@@ -22,10 +22,11 @@ func TestProximityCorrectsNoiseAndFollowsAMove(t *testing.T) {
 	addSample("a", 2)
 	requireSelection(0, "", "a", "b", "c") // Nothing can be much nearer.
 	addSample("b", 90)
-	requireSelection(0, "c", "a", "c")
+	requireSelection(0, "c", "a", "b", "c")
 	addSample("c", 40)
-	requireSelection(0, "", "a", "c") // One sample of 40 ms may be noise.
-	requireSelection(firstRecheckInterval, "b", "a", "c")
+	addSample("c", 40)
+	requireSelection(0, "", "a", "b", "c") // One burst of load can delay several samples.
+	requireSelection(firstRecheckInterval, "b", "a", "b", "c")
 	addSample("b", 3)
 	requireSelection(0, "", "a", "b", "c") // The probes have a rate limit.
 	requireSelection(minProbeInterval, "c", "a", "b", "c")
@@ -33,7 +34,22 @@ func TestProximityCorrectsNoiseAndFollowsAMove(t *testing.T) {
 	addSample("a", 500)
 	requireSelection(firstRecheckInterval, "", "a", "b")
 
+	isProbedAfterSlowResponse := func(elapsed time.Duration) bool {
+		now = now.Add(elapsed)
+		return p.addResponseTime("b", time.Second, now)
+	}
+	require.False(t, isProbedAfterSlowResponse(0))
+	require.True(t, isProbedAfterSlowResponse(0))
+	addSample("b", 30) // The node is only busy.
+	require.False(t, isProbedAfterSlowResponse(0))
+	require.False(t, isProbedAfterSlowResponse(minProbeInterval))
+	require.True(t, isProbedAfterSlowResponse(minProbeInterval))
+	addSample("b", 200)
+	requireSelection(firstRecheckInterval, "b", "a", "b")
+	addSample("b", 200)
+	requireSelection(0, "", "a")
+
 	now = now.Add(roundTripLifetime)
-	addSample("a", 100)
-	requireSelection(0, "c", "b")
+	addSample("a", 45) // An old minimum expires.
+	requireSelection(0, "b", "a", "c")
 }

@@ -87,6 +87,7 @@ func (a *attempt) start() error {
 func (a *attempt) recordStartLatency() {
 	if a.stallTimeout == initialStallTimeout {
 		a.race.route.startLatencies.addSample(time.Since(a.progressTime))
+		a.client.RecordResponseTime(a.address, time.Since(a.progressTime))
 	}
 }
 
