@@ -3,26 +3,28 @@ package coordinator_test
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/http"
+	"net/http/pprof"
 	"os"
 	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"slices"
-	"sync"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
@@ -35,7 +37,6 @@ import (
 	"cirrus.example/cirrus/internal/defense/screen/table"
 	"cirrus.example/cirrus/internal/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -44,29 +45,84 @@ import (
 const (
 	applyStorageNodeCount = 15
 	releasesPerBlock      = 24
-	// maxScoreDelayBlocks spreads the answers of a panel over several blocks.
-	maxScoreDelayBlocks = 2
+	// maxScoreDelayTicks spreads the answers of a panel over several blocks.
+	maxScoreDelayTicks = 2
 )
 
-var applySiteCount = flag.Int("apply-sites", 1000, "number of sites in BenchmarkApplyBlocks, a tenth of which collude")
+var siteCount = flag.Int("sites", 1000, "number of sites in the benchmarks, a tenth of which collude")
 
-// blockSource produces the blocks of a large alliance, with the product's scheduler. Its colluders fail
-// every batch.
+// panelSimulator runs a node's panels with the product's scheduler. Its validators answer within a few ticks, and
+// its colluders fail every batch.
+type panelSimulator struct {
+	*scheduler.Scheduler
+	random *rand.Rand
+	now    time.Time
+	// invited names the validators that may have a new assignment.
+	invited []string
+	// answers holds the scores that arrive during each of the next ticks.
+	answers [maxScoreDelayTicks + 1][]func()
+}
+
+func newPanelSimulator(seed uint64, now time.Time, commitScores func(protocol.ScoreSet)) *panelSimulator {
+	s := &panelSimulator{random: rand.New(rand.NewPCG(seed, 0)), now: now}
+	s.Scheduler = scheduler.NewScheduler(scheduler.Hooks{
+		NotifyValidator: func(name string) { s.invited = append(s.invited, name) },
+		CommitScores:    commitScores,
+	}, now)
+	return s
+}
+
+func isColluder(site string) bool { return strings.HasSuffix(site, "0") }
+
+func (s *panelSimulator) startScores(validator string) {
+	s.RecordContact(validator, s.now)
+	var taken []uint64
+	isTaken := func(sequence uint64) bool { return slices.Contains(taken, sequence) }
+	for {
+		assignment := s.TakeAssignment(validator, isTaken, s.now)
+		if assignment == nil {
+			return
+		}
+		taken = append(taken, assignment.Sequence)
+		statistics := ledgertest.NewStatistics(len(assignment.Policy.ReferenceThresholds), !isColluder(validator))
+		for index := 1; index < len(statistics); index++ {
+			statistics[index] = s.random.Float64() / 2
+		}
+		delay := s.random.IntN(len(s.answers))
+		s.answers[delay] = append(s.answers[delay], func() {
+			if s.NeedsScore(validator, assignment) {
+				signer := ledgertest.Ledger{IsSigned: true}
+				score := signer.NewSummaryScore(&assignment.State, validator, statistics, assignment.Seed)
+				s.AddScore(assignment.Sequence, score, s.now)
+			}
+		})
+	}
+}
+
+func (s *panelSimulator) advanceTime(now time.Time) {
+	s.now = now
+	invited := slices.Compact(slices.Sorted(slices.Values(s.invited)))
+	s.invited = nil
+	for _, validator := range invited {
+		s.startScores(validator)
+	}
+	for _, answer := range s.answers[0] {
+		answer()
+	}
+	copy(s.answers[:], s.answers[1:])
+	s.answers[maxScoreDelayTicks] = nil
+	s.CheckTimeouts(now)
+}
+
+// blockSource produces the blocks of a large alliance.
 type blockSource struct {
 	fixtures  *ledgertest.Ledger
 	directory *protocol.Directory
-	random    *rand.Rand
-	panels    *scheduler.Scheduler
+	panels    *panelSimulator
 	leader    *leader.State
-	now       time.Time
 
-	colluders    map[string]bool
 	block        ledger.Block
 	releaseCount int
-	// invited names the validators that may have a new assignment.
-	invited []string
-	// answers holds the scores that arrive during each of the next blocks.
-	answers [maxScoreDelayBlocks + 1][]func()
 }
 
 func newBlockSource() *blockSource {
@@ -80,23 +136,13 @@ func newBlockSource() *blockSource {
 		Name: ledgertest.TableName, Schema: "{}",
 		ReferenceChecks: table.ListReferenceChecks(), InspectionChecks: table.ListInspectionChecks(),
 	})
-	for index := range *applySiteCount {
+	for index := range *siteCount {
 		fixtures.AddSite(ledgertest.GetSiteName(index), ledgertest.TableName)
 	}
 	fixtures.CalibrateTable()
 	fixtures.IsSigned = true
-	s := &blockSource{
-		fixtures: fixtures, directory: ledger.GetDirectory(fixtures),
-		random: rand.New(rand.NewPCG(1, 0)), now: time.UnixMilli(fixtures.TimeMs), leader: leader.NewState(func() {}),
-	}
-	s.colluders = map[string]bool{}
-	for index := range *applySiteCount / 10 {
-		s.colluders[ledgertest.GetSiteName(index)] = true
-	}
-	s.panels = scheduler.NewScheduler(scheduler.Hooks{
-		NotifyValidator: func(name string) { s.invited = append(s.invited, name) },
-		CommitScores:    s.addScores,
-	}, s.now)
+	s := &blockSource{fixtures: fixtures, directory: ledger.GetDirectory(fixtures), leader: leader.NewState(func() {})}
+	s.panels = newPanelSimulator(1, time.UnixMilli(fixtures.TimeMs), s.addScores)
 	return s
 }
 
@@ -109,7 +155,7 @@ func (s *blockSource) addScores(set protocol.ScoreSet) {
 
 func (s *blockSource) addRegistration() {
 	s.releaseCount++
-	site := ledgertest.GetSiteName(s.random.IntN(*applySiteCount))
+	site := ledgertest.GetSiteName(s.panels.random.IntN(*siteCount))
 	manifest := ledgertest.NewManifest(site, ledgertest.TableName, fmt.Sprint(s.releaseCount))
 	registration := ledgertest.NewRegistration(s.directory, protocol.Sign(ledgertest.GetSigningKey(site), manifest))
 	s.block = append(s.block, ledger.BlockEntry{
@@ -118,47 +164,11 @@ func (s *blockSource) addRegistration() {
 	})
 }
 
-func (s *blockSource) startScores(validator string) {
-	s.panels.RecordContact(validator, s.now)
-	var taken []uint64
-	isTaken := func(sequence uint64) bool { return slices.Contains(taken, sequence) }
-	for {
-		assignment := s.panels.TakeAssignment(validator, isTaken, s.now)
-		if assignment == nil {
-			return
-		}
-		taken = append(taken, assignment.Sequence)
-		isHonest := !s.colluders[validator]
-		statistics := ledgertest.NewStatistics(len(assignment.Policy.ReferenceThresholds), isHonest)
-		for index := 1; index < len(statistics); index++ {
-			statistics[index] = s.random.Float64() / 2
-		}
-		delay := s.random.IntN(len(s.answers))
-		s.answers[delay] = append(s.answers[delay], func() {
-			if s.panels.NeedsScore(validator, assignment) {
-				score := s.fixtures.NewSummaryScore(&assignment.State, validator, statistics, assignment.Seed)
-				s.panels.AddScore(assignment.Sequence, score, s.now)
-			}
-		})
-	}
-}
-
 func (s *blockSource) makeBlock() ledger.Block {
-	s.now = s.now.Add(scheduler.TickInterval)
 	for range releasesPerBlock {
 		s.addRegistration()
 	}
-	invited := slices.Compact(slices.Sorted(slices.Values(s.invited)))
-	s.invited = nil
-	for _, validator := range invited {
-		s.startScores(validator)
-	}
-	for _, answer := range s.answers[0] {
-		answer()
-	}
-	copy(s.answers[:], s.answers[1:])
-	s.answers[maxScoreDelayBlocks] = nil
-	s.panels.CheckTimeouts(s.now)
+	s.panels.advanceTime(s.panels.now.Add(scheduler.TickInterval))
 	block := s.block
 	s.block = nil
 	s.leader.PrepareScores(block)
@@ -169,7 +179,7 @@ func (s *blockSource) handleResults(b *testing.B, block ledger.Block, results []
 	for index, result := range results {
 		require.NoError(b, result.Err)
 		if result.Panel != nil {
-			s.panels.UpdatePanel(*result.Panel, nil, s.now)
+			s.panels.UpdatePanel(*result.Panel, nil, s.panels.now)
 		} else if scores := block[index].Scores; scores != nil {
 			s.panels.ClosePanel(scores.Sequence)
 		}
@@ -184,7 +194,7 @@ func recordBlocks(b *testing.B, blockCount int) (start *kv.Memory, commands [][]
 	for range blockCount {
 		block := source.makeBlock()
 		entryCount += len(block)
-		command := ledger.EncodeCommand(ledgertest.Coordinator, source.now.UnixMilli(), block)
+		command := ledger.EncodeCommand(ledgertest.Coordinator, source.panels.now.UnixMilli(), block)
 		commands = append(commands, command)
 		result := ledger.ApplyUnsigned(source.fixtures, command)
 		source.leader.HandleResult(result)
@@ -334,6 +344,12 @@ func TestCoordinatorProcess(t *testing.T) {
 	require.NoError(t, err)
 	listener, err := net.FileListener(os.NewFile(3, "listener"))
 	require.NoError(t, err)
+	monitorListener, err := net.FileListener(os.NewFile(4, "monitor"))
+	require.NoError(t, err)
+	monitor := http.NewServeMux()
+	monitor.Handle("/metrics", promhttp.Handler())
+	monitor.HandleFunc("/profile", pprof.Profile)
+	go func() { _ = rpc.Serve(ctx, monitorListener, nil, monitor) }()
 	require.NoError(t, server.Run(ctx, delayingListener{listener, delay}))
 }
 
@@ -344,16 +360,15 @@ type processGroup struct {
 	delay     time.Duration
 	operator  *rpc.Client
 	addresses map[string]string
-	processes map[string]*exec.Cmd
+	// monitorAddresses serve /metrics and /profile.
+	monitorAddresses map[string]string
+	processes        map[string]*exec.Cmd
 }
 
-func startProcessGroup(b *testing.B, delay time.Duration) *processGroup {
+func startProcessGroup(b *testing.B, delay time.Duration, storageAddresses ...string) *processGroup {
 	group := &processGroup{
-		b:         b,
-		directory: b.TempDir(),
-		delay:     delay,
-		addresses: map[string]string{},
-		processes: map[string]*exec.Cmd{},
+		b: b, directory: b.TempDir(), delay: delay,
+		addresses: map[string]string{}, monitorAddresses: map[string]string{}, processes: map[string]*exec.Cmd{},
 	}
 	listeners := make([]net.Listener, 5)
 	addresses := make([]string, 5)
@@ -361,7 +376,7 @@ func startProcessGroup(b *testing.B, delay time.Duration) *processGroup {
 		listeners[index] = group.openListener("127.0.0.1:0")
 		addresses[index] = listeners[index].Addr().String()
 	}
-	genesis, err := pki.CreateAlliance(group.directory, addresses, []string{"storage.invalid:1"})
+	genesis, err := pki.CreateAlliance(group.directory, addresses, storageAddresses)
 	require.NoError(b, err)
 	for index, node := range genesis.Coordinators {
 		group.addresses[node.Name] = node.Address
@@ -384,17 +399,21 @@ func (g *processGroup) openListener(address string) net.Listener {
 }
 
 func (g *processGroup) startProcess(name string, listener net.Listener) {
-	file, err := listener.(*net.TCPListener).File()
-	require.NoError(g.b, err)
+	monitorListener := g.openListener("127.0.0.1:0")
+	g.monitorAddresses[name] = monitorListener.Addr().String()
 	process := exec.Command(os.Args[0], "-test.run=^TestCoordinatorProcess$")
 	process.Env = []string{
 		directoryVariable + "=" + filepath.Join(g.directory, name),
 		delayVariable + "=" + g.delay.String(),
+		"GOGC=300", "GOMAXPROCS=8", "GODEBUG=" + os.Getenv("GODEBUG"),
 	}
-	process.ExtraFiles = []*os.File{file}
+	for _, inherited := range []net.Listener{listener, monitorListener} {
+		file, err := inherited.(*net.TCPListener).File()
+		require.NoError(g.b, err)
+		defer func() { require.NoError(g.b, errors.Join(file.Close(), inherited.Close())) }()
+		process.ExtraFiles = append(process.ExtraFiles, file)
+	}
 	require.NoError(g.b, process.Start())
-	require.NoError(g.b, file.Close())
-	require.NoError(g.b, listener.Close())
 	g.processes[name] = process
 }
 
@@ -426,7 +445,7 @@ func BenchmarkFailover(b *testing.B) {
 	for _, roundTrip := range []time.Duration{0, 80 * time.Millisecond} {
 		for _, fault := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL, syscall.SIGSTOP} {
 			b.Run(fault.String()+"/round_trip="+roundTrip.String(), func(b *testing.B) {
-				group := startProcessGroup(b, roundTrip/2)
+				group, _ := startPipeline(b, roundTrip/2, 3)
 				getCoordinators := func() protocol.Coordinators {
 					return coordinatortest.Call(b, group.operator, protocol.GetCoordinators, protocol.Empty{})
 				}
@@ -450,133 +469,3 @@ func BenchmarkFailover(b *testing.B) {
 	}
 }
 
-var (
-	allianceDirectory = flag.String(
-		"alliance",
-		"",
-		"directory of a test alliance without sites whose coordinators are running (default: three in this process)",
-	)
-	loadSiteCount     = flag.Int("sites", 60, "number of sites")
-	loadReaderCount   = flag.Int("readers", 10, "number of readers, each of which opens a random version every 5 s")
-	releasesPerMinute = flag.Int("rate", 10_000, "releases per minute")
-)
-
-const (
-	readInterval        = 5 * time.Second
-	maxPendingPublishes = 512
-)
-
-type latencyLog struct {
-	mutex   sync.Mutex
-	samples []time.Duration
-}
-
-func (l *latencyLog) addSample(start time.Time) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.samples = append(l.samples, time.Since(start))
-}
-
-func (l *latencyLog) reportQuantiles(b *testing.B, name string) {
-	slices.Sort(l.samples)
-	for _, percentile := range []int{50, 99} {
-		b.ReportMetric(
-			l.samples[len(l.samples)*percentile/100].Seconds()*1000,
-			fmt.Sprintf("%s-p%d-ms", name, percentile),
-		)
-	}
-}
-
-// openRandomVersion makes the calls with which a client opens a version and lists one page.
-func openRandomVersion(ctx context.Context, reader *rpc.Client) error {
-	latest, err := rpc.CallLeader(ctx, reader, protocol.GetLatest, protocol.LatestRequest{})
-	if err != nil {
-		return err
-	}
-	tree, err := poollog.OpenCheckpoint(latest.Note, reader.Identity.PoolVerifier)
-	if err != nil || tree.N == 0 {
-		return err
-	}
-	version := 1 + rand.N(tree.N)
-	_, err = rpc.CallLeader(
-		ctx,
-		reader,
-		protocol.GetCheckpoint,
-		protocol.CheckpointRequest{Version: version, KnownVersion: tree.N},
-	)
-	if err != nil {
-		return err
-	}
-	_, err = rpc.CallLeader(
-		ctx,
-		reader,
-		protocol.GetPage,
-		protocol.PageRequest{Version: version, Start: rand.N(version) / protocol.PageSize * protocol.PageSize},
-	)
-	return err
-}
-
-// BenchmarkReleases loads the coordinators and the panels alone: no file is stored, and validators answer at
-// once. Latency runs from the scheduled start of a release to its verdict. Set the number of
-// releases with -benchtime=5000x.
-func BenchmarkReleases(b *testing.B) {
-	var cluster *coordinatortest.Cluster
-	if *allianceDirectory == "" {
-		cluster = coordinatortest.Start(b, 3, 5)
-	} else {
-		cluster = coordinatortest.Connect(b, *allianceDirectory)
-	}
-	sites := cluster.AddSites(simulator.LabSchema(), *loadSiteCount)
-	stopValidators := cluster.StartValidators(sites, nil)
-	cluster.CalibrateTable(sites)
-	stopValidators()
-	var nodes []*coordinatortest.PanelNode
-	var addresses []string
-	for index := range cluster.StorageNodes {
-		nodes = append(nodes, cluster.StartPanelNode(index))
-		addresses = append(addresses, nodes[index].Address)
-	}
-	cluster.ConnectValidators(sites, nil, func() []string { return addresses })
-
-	var publishLatencies, openLatencies latencyLog
-	var readers, publishers errgroup.Group
-	readContext, stopReaders := context.WithCancel(b.Context())
-	for index := range *loadReaderCount {
-		reader := rpc.NewClient(sites[index%len(sites)].Client.Identity)
-		readers.Go(func() (err error) {
-			defer reader.Close()
-			for err == nil && rpc.Sleep(readContext, rand.N(2*readInterval)) == nil {
-				start := time.Now()
-				err = openRandomVersion(b.Context(), reader)
-				openLatencies.addSample(start)
-			}
-			return err
-		})
-	}
-	publishers.SetLimit(maxPendingPublishes)
-	registrar := cluster.NewRegistrar()
-	start := time.Now()
-	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.1, 1, uint64(len(sites)-1))
-	for index := 0; b.Loop(); index++ {
-		site := sites[zipf.Uint64()]
-		scheduled := start.Add(time.Minute * time.Duration(index) / time.Duration(*releasesPerMinute))
-		time.Sleep(time.Until(scheduled))
-		publishers.Go(func() error {
-			defer publishLatencies.addSample(scheduled)
-			manifest := ledgertest.NewManifest(site.Name, site.Table, fmt.Sprint(index))
-			release, err := registrar.RegisterAtNode(b.Context(), nodes[index%len(nodes)], manifest)
-			if err == nil {
-				_, err = site.WaitForVerdict(b.Context(), release.ReleaseID)
-			}
-			return err
-		})
-	}
-	require.NoError(b, publishers.Wait())
-	b.ReportMetric(float64(b.N)/time.Since(start).Minutes(), "releases/min")
-	stopReaders()
-	require.NoError(b, readers.Wait())
-	tables := coordinatortest.Call(b, cluster.OperatorClient, protocol.GetStatus, protocol.Empty{}).Tables
-	require.EqualValues(b, b.N, tables[len(tables)-1].AcceptedCount)
-	publishLatencies.reportQuantiles(b, "publish")
-	openLatencies.reportQuantiles(b, "open")
-}

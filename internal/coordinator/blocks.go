@@ -9,6 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/base/batcher"
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/replication"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -29,6 +30,7 @@ type blockPart struct {
 	entries ledger.Block
 	// leadership holds a reservation for each registration among entries.
 	leadership *leadership
+	queueTime  time.Time
 	// results and err are set before done is closed.
 	results []ledger.BlockResult
 	err     error
@@ -81,6 +83,7 @@ func (s *Server) submitBlock(
 		return outcomes, nil
 	}
 	current.PrepareScores(part.entries)
+	part.queueTime = time.Now()
 	s.blocks.Add(part, size)
 	select {
 	case <-part.done:
@@ -104,6 +107,7 @@ func (s *Server) commitBlock(ctx context.Context, parts []*blockPart) {
 	var block ledger.Block
 	for _, part := range parts {
 		block = append(block, part.entries...)
+		replication.RecordStage("queue", part.queueTime)
 	}
 	block.OmitRepeatedLayouts()
 	var encoded []byte

@@ -119,12 +119,18 @@ func (s *Server) openReplica(directory string, onFatal func(error)) (err error) 
 		LoadKeys: s.loadSigningKeys, OpenState: func() kv.Reader { return s.replica.NewPrefetchReader() },
 		Start: s.background.Go,
 	})
+	applyCommand := func(store kv.ReadWriter, command []byte) any {
+		startTime := time.Now()
+		prefetcher.WaitForPrefetch(command)
+		defer replication.RecordStage("apply", replication.RecordStage("prefetch", startTime))
+		return prefetcher.Apply(store, command)
+	}
 	s.replica, err = replication.Open(replication.Config{
 		Directory: directory,
 		Client:    s.client,
 		Machine: replication.StateMachine{
 			Initialize:       func(store kv.ReadWriter) { ledger.Initialize(store, s.client.Identity.Genesis) },
-			Apply:            func(store kv.ReadWriter, command []byte) any { return prefetcher.Apply(store, command) },
+			Apply:            applyCommand,
 			Prefetch:         prefetcher.Prefetch,
 			SetMembers:       ledger.SetCoordinators,
 			CheckFormat:      ledger.CheckFormat,

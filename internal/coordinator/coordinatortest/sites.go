@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -27,14 +28,21 @@ type Site struct {
 func (c *Cluster) AddSites(s *schema.Schema, siteCount int) []*Site {
 	c.AddTable(s)
 	sites := make([]*Site, siteCount)
+	var joins errgroup.Group
+	// A small alliance joins in order, so that its audit trail is the same in every run.
+	joins.SetLimit(1 + siteCount/100)
 	for index := range sites {
-		name := ledgertest.GetSiteName(index)
-		client := c.JoinMember(name, protocol.RoleSite)
-		generator := ledgertest.NewCharge(name, s.Name, protocol.ArtifactGenerator)
-		Call(c.t, client, protocol.ChargeArtifact, generator)
-		Call(c.t, client, protocol.ChargeArtifact, ledgertest.NewCharge(name, s.Name, protocol.ArtifactReference))
-		sites[index] = &Site{name, s.Name, client, ledgertest.GetSigningKey(name), generator.ArtifactID}
+		joins.Go(func() error {
+			name := ledgertest.GetSiteName(index)
+			client := c.JoinMember(name, protocol.RoleSite)
+			generator := ledgertest.NewCharge(name, s.Name, protocol.ArtifactGenerator)
+			Call(c.t, client, protocol.ChargeArtifact, generator)
+			Call(c.t, client, protocol.ChargeArtifact, ledgertest.NewCharge(name, s.Name, protocol.ArtifactReference))
+			sites[index] = &Site{name, s.Name, client, ledgertest.GetSigningKey(name), generator.ArtifactID}
+			return nil
+		})
 	}
+	require.NoError(c.t, joins.Wait())
 	return sites
 }
 
@@ -103,21 +111,6 @@ func (r *Registrar) SubmitRegistration(
 		r.claims.Go(func() { _, _ = rpc.CallLeader(r.ctx, r.Client, protocol.ClaimPanels, claim) })
 	}
 	return *outcomes[0].Release, nil
-}
-
-// RegisterAtNode is RegisterRelease through a block of node, which then runs the panel on a summary.
-func (r *Registrar) RegisterAtNode(
-	ctx context.Context,
-	node *PanelNode,
-	manifest protocol.Manifest,
-) (protocol.Release, error) {
-	if _, err := rpc.CallLeader(ctx, r.Client, protocol.CheckUpload, manifest); err != nil {
-		return protocol.Release{}, err
-	}
-	signed := protocol.Sign(ledgertest.GetSigningKey(manifest.Site), manifest)
-	release, _, err := node.RegisterRelease(
-		ctx, ledgertest.NewRegistration(r.directory, signed), manifest.ContentDigest[:])
-	return release, err
 }
 
 // CalibrateTable opens the table of sites for ordinary releases, with its floors as thresholds.

@@ -118,10 +118,21 @@ func changesActiveMembers(change kv.Change) bool {
 	return strings.HasPrefix(change.Key, members.prefix) || strings.HasPrefix(change.Key, tables.prefix)
 }
 
-func (p *Prefetcher) takeCommand(encoded []byte) parsedCommand {
-	index := slices.IndexFunc(p.queue, func(queued *prefetchedCommand) bool {
+// WaitForPrefetch returns once Apply would not wait for the work that Prefetch has started on encoded.
+func (p *Prefetcher) WaitForPrefetch(encoded []byte) {
+	if index := p.findCommand(encoded); index >= 0 {
+		<-p.queue[index].done
+	}
+}
+
+func (p *Prefetcher) findCommand(encoded []byte) int {
+	return slices.IndexFunc(p.queue, func(queued *prefetchedCommand) bool {
 		return bytes.Equal(queued.encoded, encoded)
 	})
+}
+
+func (p *Prefetcher) takeCommand(encoded []byte) parsedCommand {
+	index := p.findCommand(encoded)
 	if index < 0 {
 		return parseCommand(encoded)
 	}

@@ -309,7 +309,7 @@ func submitRequest[Request any](
 	if status, _ := r.GetStatus(); !status.IsLeader {
 		return nil, core.NewNotLeaderError(r.self, status.Leader)
 	}
-	snapshotCount := r.snapshotCount.Load()
+	snapshotCount, startTime := r.snapshotCount.Load(), time.Now()
 	select {
 	case queue <- request:
 	default:
@@ -320,6 +320,7 @@ func submitRequest[Request any](
 		if response.err != nil {
 			return nil, response.err
 		}
+		defer RecordStage("acknowledgment", RecordStage("replication", startTime))
 		if err := r.waitForAcknowledgment(ctx, response.index, snapshotCount); err != nil {
 			unknown := protocol.NewError(protocol.CodeOutcomeUnknown,
 				"the command was committed, but %s", protocol.ConvertError(err).Message)
