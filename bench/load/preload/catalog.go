@@ -37,7 +37,9 @@ func openCatalogWriter(state *recorder, dataDirectories map[string]string) (_ *c
 	}
 	for _, directory := range slices.Sorted(maps.Values(dataDirectories)) {
 		w.directories = append(w.directories, filepath.Join(directory, "catalog"))
-		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, "catalog")))
+		// An archive that ends with the log would never receive the history.
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, "catalog")),
+			os.RemoveAll(filepath.Join(directory, "archive")))
 	}
 	first := &chunk{state: state.Clone(), ends: getRecordEnds(state)}
 	for key, value := range state.Scan(nil, []byte{0xff}) {

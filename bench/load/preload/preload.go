@@ -93,16 +93,16 @@ func AddReleases(ctx context.Context, profileDirectories []string, options Optio
 	return err
 }
 
-// FillCluster gives a new, stopped cluster a sealed history. It starts the coordinators once, so that
-// each holds the founding state to extend.
+// FillCluster gives a new, stopped cluster a sealed history. It starts the nodes once, so that each coordinator holds
+// the founding state to extend.
 func FillCluster(ctx context.Context, cluster *localcluster.Cluster, releaseCount int) error {
 	slog.Info("preloading the ledger", "batches", releaseCount)
-	err := cluster.StartProcesses(ctx, cluster.ListProcesses(protocol.RoleCoordinator))
-	if err := errors.Join(err, cluster.Stop()); err != nil {
+	processes := cluster.ListProcesses(protocol.NodeRoles...)
+	if err := errors.Join(cluster.StartProcesses(ctx, processes), cluster.Stop()); err != nil {
 		return err
 	}
 	var directories []string
-	for _, process := range cluster.ListProcesses(protocol.NodeRoles...) {
+	for _, process := range processes {
 		directories = append(directories, process.Directory)
 	}
 	return AddReleases(ctx, directories, Options{ReleaseCount: releaseCount})
