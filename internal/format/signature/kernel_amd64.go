@@ -23,3 +23,13 @@ func multiplyElements(output *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
 //
 //go:noescape
 func prefetchPoint(point *[4][5]uint64)
+
+// addAffinePoint is one step of sumTermsPortable. sum holds X, Y, Z and T.
+//
+//go:noescape
+func addAffinePoint(sum *[4][4]uint64, point *[3][4]uint64, signMask uint64)
+
+// prefetchAffinePoint starts to load point into the processor's cache.
+//
+//go:noescape
+func prefetchAffinePoint(point *[3][4]uint64)

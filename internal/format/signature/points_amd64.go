@@ -45,6 +45,8 @@ var doubledD = computeDoubledD()
 func init() {
 	if hasVectorKernels {
 		verifyWithTables = newVerifier(packPoints, sumTermsVectorized).verifySignatures
+	} else if hasWordKernel {
+		verifyWithTables = newVerifier(convertToWords, sumTermsInWords).verifySignatures
 	}
 }
 

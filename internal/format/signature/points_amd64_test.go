@@ -64,3 +64,48 @@ func TestVectorizedTablesCarryThroughEveryDigit(t *testing.T) {
 	requireKernels(t)
 	checkEveryCarry(t, newVerifier(packPoints, sumTermsVectorized))
 }
+
+func TestWordKernelEqualsIntegerArithmeticAtTheBoundsOfItsWords(t *testing.T) {
+	if !hasWordKernel {
+		t.Skip("the processor lacks BMI2 or ADX")
+	}
+	checkEveryCarry(t, newVerifier(convertToWords, sumTermsInWords))
+	prime := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
+	random := rand.New(rand.NewPCG(1, 0))
+	convertWords := func(element wordElement) *big.Int {
+		number := new(big.Int)
+		for _, word := range slices.Backward(element[:]) {
+			number.Lsh(number, 64).Add(number, new(big.Int).SetUint64(word))
+		}
+		return number
+	}
+	drawElements := func(elements []wordElement) (numbers []*big.Int) {
+		for index := range elements {
+			extreme := -random.Uint64N(2)
+			for word := range elements[index] {
+				choices := []uint64{extreme, extreme, extreme, extreme ^ random.Uint64N(80), random.Uint64()}
+				elements[index][word] = choices[random.IntN(len(choices))]
+			}
+			numbers = append(numbers, convertWords(elements[index]))
+		}
+		return numbers
+	}
+	add := func(a, b *big.Int) *big.Int { return new(big.Int).Add(a, b) }
+	subtract := func(a, b *big.Int) *big.Int { return new(big.Int).Sub(a, b) }
+	multiply := func(a, b *big.Int) *big.Int { return new(big.Int).Mul(a, b) }
+	for range 20_000 {
+		var sum [4]wordElement
+		var point wordPoint
+		old, added, signMask := drawElements(sum[:]), drawElements(point[:]), -random.Uint64N(2)
+		if signMask != 0 {
+			added = []*big.Int{added[1], added[0], new(big.Int).Neg(added[2])}
+		}
+		a, b := multiply(subtract(old[1], old[0]), added[1]), multiply(add(old[1], old[0]), added[0])
+		c, d := multiply(old[3], added[2]), add(old[2], old[2])
+		e, f, g, h := subtract(b, a), subtract(d, c), add(d, c), add(b, a)
+		addAffinePoint(&sum, &point, signMask)
+		for index, expected := range []*big.Int{multiply(e, f), multiply(g, h), multiply(f, g), multiply(e, h)} {
+			require.Zero(t, expected.Mod(subtract(expected, convertWords(sum[index])), prime).Sign())
+		}
+	}
+}

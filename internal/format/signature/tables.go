@@ -115,8 +115,8 @@ func (v *verifier[Point]) loadKeyTable(key []byte) (*multipleTable[Point], error
 type multipleTable[Point any] struct {
 	identity  Point
 	digitBits int
-	// rows[r][m-1] is the point times m * 2^(r * digitBits).
-	rows [][]Point
+	// multiples[r*2^(digitBits-1) + m-1] is the point times m * 2^(r * digitBits).
+	multiples []Point
 }
 
 // buildTable requires that digitBits divides 8.
@@ -133,23 +133,23 @@ func (v *verifier[Point]) buildTable(point *edwards25519.Point, digitBits int) *
 		rowPoint.Double(multiple)
 	}
 	converted := v.convertPoints(points)
-	return &multipleTable[Point]{converted[0], digitBits, slices.Collect(slices.Chunk(converted[1:], rowLength))}
+	return &multipleTable[Point]{converted[0], digitBits, converted[1:]}
 }
 
-// selectTerms sets one term for each row. A digit above half the radix becomes negative, and carries. A scalar
+// selectTerms sets one term for each digit. A digit above half the radix becomes negative, and carries. A scalar
 // is below 2^253, so its last digit does not.
 func (t *multipleTable[Point]) selectTerms(terms []term[Point], scalar *edwards25519.Scalar) {
 	encoded := scalar.Bytes()
 	radix := 1 << t.digitBits
 	carry := 0
-	for index, row := range t.rows {
+	for index := range terms {
 		offset := index * t.digitBits
 		digit := int(encoded[offset/8]>>(offset%8))&(radix-1) + carry
 		carry = (digit + radix/2 - 1) >> t.digitBits
 		digit -= carry * radix
 		terms[index] = term[Point]{point: &t.identity, signMask: uint64(-carry)}
 		if digit != 0 {
-			terms[index].point = &row[max(digit, -digit)-1]
+			terms[index].point = &t.multiples[index*radix/2+max(digit, -digit)-1]
 		}
 	}
 }

@@ -1,6 +1,6 @@
 // Command signature generates the AVX-512 IFMA kernels of internal/format/signature: arithmetic modulo
 // 2^255 - 19 on eight elements at once. An element has five limbs of weight 2^(51*i). Every input and
-// output limb is below 2^52, which is the width of the multiplier.
+// output limb is below 2^52, which is the width of the multiplier. scalar.go has the kernel for other processors.
 package main
 
 import (
@@ -28,6 +28,8 @@ func main() {
 	emitSubtract()
 	emitMultiply()
 	emitPrefetch()
+	emitAddAffinePoint()
+	emitPrefetchAffinePoint()
 	Generate()
 }
 
