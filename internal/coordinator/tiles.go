@@ -18,6 +18,15 @@ func withHistory[Value any](
 	return func(store kv.Reader) (Value, error) { return ledger.ReadHistory(store, s.tiles.NewLoader(ctx), query) }
 }
 
+// withStatuses is withHistory for a query of releases.
+func withStatuses[Value any](
+	ctx context.Context, s *Server, query func(kv.Reader) (Value, error),
+) func(kv.Reader) (Value, error) {
+	return func(store kv.Reader) (Value, error) {
+		return ledger.ReadHistory(store, s.tiles.NewStatusLoader(ctx), query)
+	}
+}
+
 // readLocalHistory is readLocal with the sealed records.
 func readLocalHistory[Value any](
 	ctx context.Context, s *Server, query func(kv.Reader) (Value, error),

@@ -147,10 +147,28 @@ func appendScoreSet(buffer []byte, state *panel.State, scores [][]byte) []byte {
 	return buffer
 }
 
+// The keys of the fields of a protocol.Event.
+const indexKey, timeKey, scoresKey, verdictKey = 1, 2, 13, 14
+
+// IsScoresEvent reports whether encoded is a result of encodeScoresEvent, without decoding the scores.
+func IsScoresEvent(encoded []byte) bool {
+	fields := encoded[1:]
+	for _, key := range []byte{indexKey, timeKey} {
+		if fields[0] != key {
+			return false
+		}
+		var number int64
+		fields, _ = codec.UnmarshalFirst(fields[1:], &number) // An error leaves no fields.
+		if len(fields) == 0 {
+			return false
+		}
+	}
+	return fields[0] == scoresKey
+}
+
 // encodeScoresEvent returns the encoding of event with Scores. Its other fields are Index, TimeMs and Verdict, because
 // only a coordinator records scores.
 func encodeScoresEvent(event *protocol.Event, state *panel.State, scores [][]byte) []byte {
-	const indexKey, timeKey, scoresKey, verdictKey = 1, 2, 13, 14
 	fieldCount := 3
 	if event.Verdict != nil {
 		fieldCount++

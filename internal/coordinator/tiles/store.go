@@ -37,6 +37,7 @@ type Store struct {
 	preferredIndex atomic.Int64
 
 	cache     *tileCache
+	statuses  *statusCache
 	loads     singleflight.Group
 	loadSlots *semaphore.Weighted
 	// memberSlots maps a member's name to a *semaphore.Weighted.
@@ -46,7 +47,8 @@ type Store struct {
 // NewStore returns a store on the storage nodes of the directory that getDirectory returns.
 func NewStore(client *rpc.Client, getDirectory func() *protocol.Directory) *Store {
 	return &Store{
-		client: client, cache: newTileCache(), loadSlots: semaphore.NewWeighted(maxTileLoadCount),
+		client: client, cache: newTileCache(), statuses: newStatusCache(),
+		loadSlots:  semaphore.NewWeighted(maxTileLoadCount),
 		listNodes:  func() []protocol.Node { return getDirectory().GetTargetNodes() },
 		getLineage: func() uint64 { return getDirectory().PoolOrigin.GetLineage() },
 	}

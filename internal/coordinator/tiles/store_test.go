@@ -3,6 +3,7 @@ package tiles
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/tile"
@@ -108,4 +111,31 @@ func TestWorkingSetStaysCachedAfterManyMembersLoadedTiles(t *testing.T) {
 		}
 	}
 	require.Zero(t, readCount.Load())
+}
+
+func TestStatusCacheKeepsEveryEventWithoutScoresWithinItsSize(t *testing.T) {
+	l := ledgertest.NewLedger(7, false)
+	l.CalibrateTable()
+	loaded, _ := ledger.PlanSeal(l, protocol.TileEvents, ledger.SealLimits{End: math.MaxUint64, MinRecordCount: 1})
+	var expected []uint64
+	for _, event := range ledger.ListEvents(l, 0, len(loaded.Records)) {
+		if event.Scores == nil {
+			expected = append(expected, event.Index)
+		}
+	}
+	require.Less(t, len(expected), len(loaded.Records))
+	cache := newStatusCache()
+	cache.addTile(digest.Digest{1}, loaded)
+	reduced, _ := cache.getTile(digest.Digest{1})
+	var actual []uint64
+	for _, record := range reduced.Records {
+		actual = append(actual, record.Index)
+	}
+	require.Equal(t, expected, actual)
+
+	cache.maxSize = 2 * cache.size
+	for _, number := range []byte{2, 2, 3} {
+		cache.addTile(digest.Digest{number}, loaded)
+	}
+	require.Equal(t, []digest.Digest{{2}, {3}}, cache.entries.Keys())
 }

@@ -42,6 +42,11 @@ func MarshalTo(buffer *bytes.Buffer, value any) {
 // Unmarshal decodes data into the value that target points to.
 func Unmarshal(data []byte, target any) error { return decoder.Unmarshal(data, target) }
 
+// UnmarshalFirst is Unmarshal for the first of several values, and returns the others.
+func UnmarshalFirst(data []byte, target any) (rest []byte, _ error) {
+	return decoder.UnmarshalFirst(data, target)
+}
+
 // UnmarshalStrict is Unmarshal, but refuses a field that the type of target does not have.
 func UnmarshalStrict(data []byte, target any) error { return strictDecoder.Unmarshal(data, target) }
 
