@@ -172,7 +172,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | [hedged-transfers](hedged-transfers.md) | No transfer waits for one bad node | |
 | [thousand-sites](thousand-sites.md) | What limits 1,000 sites | Its results, by [leader-cost](leader-cost.md) |
 | [leader-cost](leader-cost.md) | Applying blocks, signatures and calls at the coordinators | Its figures, by [ledger-pipeline](ledger-pipeline.md) |
-| [ledger-pipeline](ledger-pipeline.md) | The serial apply, background syncs, reads of the acknowledged state, relays and operator tickets | |
+| [ledger-pipeline](ledger-pipeline.md) | The serial apply, background syncs, reads of the acknowledged state, relays and operator tickets | Its relays, by [follower-relays](follower-relays.md) |
+| [follower-relays](follower-relays.md) | Commits in one round trip; followers feed archives and catalogs | |
 | [thousand-sites-latency](thousand-sites-latency.md) | The queues that remained with 1,000 sites | |
 | [time-table](time-table.md) | Where the time of the main job goes, on one machine and on forty | |
 | [command-speed](command-speed.md) | The time and memory of each command | Its listings, by [constant-time-views](constant-time-views.md) |

@@ -182,6 +182,42 @@ func TestCheckUploadDisclosesNoReleaseThatTheArchivesLack(t *testing.T) {
 	require.NotNil(t, callWithRetries(t, e.Registrar.Client, leader, protocol.CheckUpload, manifest).Release)
 }
 
+func TestFollowerRelaysOnlyAcknowledgedChanges(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	e := startExchange(t, 3, 7)
+	leaderIndex := e.FindLeader()
+	leader, follower := e.Coordinators[leaderIndex], e.Coordinators[(leaderIndex+1)%3]
+	stopValidators := e.StartValidators(e.Sites, nil)
+	_, err := e.Sites[0].WaitForVerdict(t.Context(), e.registerRelease(e.Sites[0], "first").ReleaseID)
+	require.NoError(t, err)
+	stopValidators()
+	request := protocol.CatalogRequest{}
+	for request.Version == 0 {
+		changes := callWithRetries(t, e.Registrar.Client, follower, protocol.GetRelayedChanges, request)
+		if len(changes.Leaves) > 0 {
+			tree, err := poollog.OpenCheckpoint(changes.Note, e.Auditor.Identity.PoolVerifier)
+			require.NoError(t, err)
+			require.Equal(t, changes.Tree, tree)
+		}
+		request.Version, request.LayoutRevision = changes.Tree.N, request.LayoutRevision+uint64(len(changes.Layouts))
+	}
+
+	e.Storage[0].Stop()
+	manifest := ledgertest.NewManifest(e.Sites[0].Name, e.Sites[0].Table, "second")
+	var calls sync.WaitGroup
+	t.Cleanup(calls.Wait)
+	calls.Go(func() { _, _ = e.Registrar.RegisterRelease(t.Context(), manifest) })
+	e.WaitUntil(func(collector *assert.CollectT) {
+		isAdmitted, err := rpc.Call(
+			t.Context(), e.Registrar.Client, leader.Address, protocol.AdmitUploads, []protocol.Manifest{manifest})
+		require.NoError(collector, err)
+		require.False(collector, isAdmitted[0], "the leader has not applied the registration")
+	})
+	assertTransientError(t, e.Registrar.Client, follower, protocol.GetRelayedChanges, request)
+	e.Storage[0].Restart()
+	require.Len(t, callWithRetries(t, e.Registrar.Client, follower, protocol.GetRelayedChanges, request).Layouts, 1)
+}
+
 func callWithRetries[Request, Response any](
 	t *testing.T, client *rpc.Client, node protocol.Node,
 	endpoint protocol.Endpoint[Request, Response], request Request,

@@ -468,4 +468,3 @@ func BenchmarkFailover(b *testing.B) {
 		}
 	}
 }
-

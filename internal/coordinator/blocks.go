@@ -84,6 +84,13 @@ func (s *Server) submitBlock(
 	}
 	current.PrepareScores(part.entries)
 	part.queueTime = time.Now()
+	// Every replica verifies the signatures of an earlier cluster version.
+	if s.loadDirectory().HasClusterVersion(protocol.ClusterVersion5) {
+		s.verifications <- struct{}{}
+		part.entries.MarkVerifiedEntries(s.loadSigningKeys())
+		<-s.verifications
+		part.queueTime = replication.RecordStage("verification", part.queueTime)
+	}
 	s.blocks.Add(part, size)
 	select {
 	case <-part.done:
@@ -106,6 +113,12 @@ func (s *Server) submitBlock(
 func (s *Server) commitBlock(ctx context.Context, parts []*blockPart) {
 	var block ledger.Block
 	for _, part := range parts {
+		// After an epoch change, the same revision may have other keys.
+		if part.leadership.ctx.Err() != nil {
+			for index := range part.entries {
+				part.entries[index].VerifiedRevision = 0
+			}
+		}
 		block = append(block, part.entries...)
 		replication.RecordStage("queue", part.queueTime)
 	}

@@ -17,6 +17,7 @@ type leadership struct {
 	*leader.State
 	term    uint64
 	tickets leader.TicketQueue
+	uploads ledger.UploadFilter
 	// ctx ends with the leadership.
 	ctx  context.Context
 	stop context.CancelFunc

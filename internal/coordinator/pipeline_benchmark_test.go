@@ -21,6 +21,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/base/batcher"
@@ -45,8 +46,12 @@ var (
 	profileDirectory  = flag.String("profiles", "", "directory for the coordinators' CPU profiles")
 )
 
-// maxOpenReleaseCount stands for the storage nodes' credits.
-const maxOpenReleaseCount = 1500
+const (
+	// maxOpenReleaseCount stands for the storage nodes' credits.
+	maxOpenReleaseCount = 1500
+	// sealDelay lets the leader seal most of the last phase.
+	sealDelay = 8 * time.Second
+)
 
 // pipelineNode is a storage node without files. Its archive, catalog, scheduler and calls are the product's.
 type pipelineNode struct {
@@ -116,17 +121,28 @@ func (n *pipelineNode) run(ctx context.Context, listener net.Listener) error {
 	mirror.RegisterRoutes(router)
 	// The leader reads each tile back, from the node that has stored it.
 	var tiles sync.Map
-	rpc.Handle(router, protocol.StoreTile, func(_ context.Context, _ protocol.Peer, file []byte) (protocol.Layout, error) {
-		layout := ledgertest.NewRegistration(members.GetSnapshot().Directory, protocol.Signed[protocol.Manifest]{}).Layout
-		layout.FileDigest, layout.FileSize = digest.Sum(file), int64(len(file))
-		tiles.Store(layout.FileDigest, file)
-		return layout, nil
-	})
-	rpc.Handle(router, protocol.ReadTile, func(_ context.Context, _ protocol.Peer, layout protocol.Layout) ([]byte, error) {
-		stored, _ := tiles.Load(layout.FileDigest)
-		file, _ := stored.([]byte)
-		return file, nil
-	})
+	rpc.Handle(
+		router,
+		protocol.StoreTile,
+		func(_ context.Context, _ protocol.Peer, file []byte) (protocol.Layout, error) {
+			layout := ledgertest.NewRegistration(
+				members.GetSnapshot().Directory,
+				protocol.Signed[protocol.Manifest]{},
+			).Layout
+			layout.FileDigest, layout.FileSize = digest.Sum(file), int64(len(file))
+			tiles.Store(layout.FileDigest, file)
+			return layout, nil
+		},
+	)
+	rpc.Handle(
+		router,
+		protocol.ReadTile,
+		func(_ context.Context, _ protocol.Peer, layout protocol.Layout) ([]byte, error) {
+			stored, _ := tiles.Load(layout.FileDigest)
+			file, _ := stored.([]byte)
+			return file, nil
+		},
+	)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	for _, task := range []func(context.Context){
@@ -230,7 +246,7 @@ func (n *pipelineNode) updatePanel(ctx context.Context, committed *protocol.Pane
 
 // publishRelease returns the end of each step, or nil after a refusal. Colluders veto a few releases.
 func (n *pipelineNode) publishRelease(
-	site *coordinatortest.Site, directory *protocol.Directory, manifest protocol.Manifest,
+	site *coordinatortest.Site, directory *protocol.Directory, leaderAddress string, manifest protocol.Manifest,
 ) (endTimes []time.Time) {
 	registration := ledgertest.NewRegistration(directory, protocol.Sign(site.SigningKey, manifest))
 	item := pipelineItem{protocol.BlockItem{Registration: &registration}, make(chan bool, 1)}
@@ -240,8 +256,13 @@ func (n *pipelineNode) publishRelease(
 		}
 		endTimes = append(endTimes, time.Now())
 	}
-	release, err := site.WaitForVerdict(n.b.Context(), manifest.ReleaseID)
-	assert.NoError(n.b, err)
+	request := protocol.ReleaseRequest{ReleaseID: manifest.ReleaseID, WaitForVerdict: true}
+	release := protocol.Release{State: protocol.StatePending}
+	for release.State == protocol.StatePending {
+		var err error
+		release, err = rpc.Call(n.b.Context(), site.Client, leaderAddress, protocol.GetRelease, request)
+		assert.NoError(n.b, err)
+	}
 	endTimes = append(endTimes, time.Now())
 	for changed := n.versionChanged.Subscribe(); n.latestVersion.Load() < release.Version; {
 		<-changed
@@ -251,7 +272,12 @@ func (n *pipelineNode) publishRelease(
 }
 
 func (g *processGroup) fetchMonitorPage(name, path string) []byte {
-	request, err := http.NewRequestWithContext(g.b.Context(), http.MethodGet, "http://"+g.monitorAddresses[name]+path, nil)
+	request, err := http.NewRequestWithContext(
+		g.b.Context(),
+		http.MethodGet,
+		"http://"+g.monitorAddresses[name]+path,
+		nil,
+	)
 	require.NoError(g.b, err)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(g.b, err)
@@ -287,23 +313,36 @@ func BenchmarkPipeline(b *testing.B) {
 	sites := cluster.AddSites(simulator.LabSchema(), *siteCount)
 	cluster.CalibrateTable(sites)
 	directory := cluster.GetDirectory()
+	leader := coordinatortest.Call(b, cluster.OperatorClient, protocol.GetCoordinators, protocol.Empty{}).Leader
 	for _, site := range sites {
+		// One process cannot hold every site's connections to the followers too.
+		site.Client.Close()
+		site.Client = rpc.NewClient(site.Client.Identity)
 		go func() {
-			for b.Context().Err() == nil {
-				_, _ = site.Client.GetDirectory(b.Context(), directory.Revision) // Only its cost matters.
+			request := protocol.DirectoryRequest{KnownRevision: directory.Revision}
+			for err := rpc.Sleep(b.Context(), rand.N(protocol.PollTimeout)); err == nil; {
+				_, err = rpc.Call(b.Context(), site.Client, leader.Address, protocol.GetDirectory, request)
 			}
 		}()
 	}
+	time.Sleep(protocol.PollTimeout)
+	releaseIDs := map[string][]string{}
 	for rate := range strings.SplitSeq(*pipelineRates, ",") {
 		b.Run(rate, func(b *testing.B) {
 			releasesPerMinute, err := strconv.Atoi(rate)
 			require.NoError(b, err)
-			leader := coordinatortest.Call(b, cluster.OperatorClient, protocol.GetStatus, protocol.Empty{}).Leader
-			before, startTime, startProcessTime := group.readMetrics(leader), time.Now(), getProcessTime(b)
-			waitForProfiles := group.startProfiles(leader, rate)
-			latencies, refusedCount := offerReleases(nodes, sites, directory, releasesPerMinute)
+			before, startTime, startProcessTime := group.readMetrics(leader.Name), time.Now(), getProcessTime(b)
+			waitForProfiles := group.startProfiles(leader.Name, rate)
+			latencies, refusedCount := offerReleases(
+				nodes,
+				sites,
+				directory,
+				leader.Address,
+				releasesPerMinute,
+				releaseIDs,
+			)
 			elapsed, releaseCount := time.Since(startTime), float64(len(latencies[0]))
-			after := group.readMetrics(leader)
+			after := group.readMetrics(leader.Name)
 			getIncrease := func(series string) float64 { return after[series] - before[series] }
 			waitForProfiles()
 			b.ReportMetric(0, "ns/op")
@@ -330,6 +369,36 @@ func BenchmarkPipeline(b *testing.B) {
 			b.ReportMetric(getIncrease("write_bytes:")/releaseCount/1e3, "leader-disk-kB")
 		})
 	}
+	time.Sleep(sealDelay)
+	b.Run("statuses", func(b *testing.B) { measureStatuses(b, sites, leader.Address, releaseIDs) })
+}
+
+// measureStatuses reads, site by site, the status of each release that the phases have registered.
+func measureStatuses(
+	b *testing.B,
+	sites []*coordinatortest.Site,
+	leaderAddress string,
+	releaseIDs map[string][]string,
+) {
+	var readers errgroup.Group
+	readers.SetLimit(64)
+	readCount, startTime := 0, time.Now()
+	for _, site := range sites {
+		for _, releaseID := range releaseIDs[site.Name] {
+			readCount++
+			readers.Go(func() error {
+				request := protocol.ReleaseRequest{ReleaseID: releaseID}
+				_, err := rpc.Call(b.Context(), site.Client, leaderAddress, protocol.GetRelease, request)
+				return err
+			})
+		}
+		if time.Since(startTime) > *pipelineDuration {
+			break
+		}
+	}
+	require.NoError(b, readers.Wait())
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(readCount)/time.Since(startTime).Seconds(), "statuses/s")
 }
 
 // startProfiles profiles the leader and one follower during a phase, if -profiles is set.
@@ -351,9 +420,10 @@ func (g *processGroup) startProfiles(leader, phase string) (wait func()) {
 }
 
 // offerReleases returns the milliseconds of each step and of the whole, for the releases of one phase. It drops those
-// that it could not start within the phase.
+// that it could not start within the phase, and adds the others to releaseIDs.
 func offerReleases(
-	nodes []*pipelineNode, sites []*coordinatortest.Site, directory *protocol.Directory, releasesPerMinute int,
+	nodes []*pipelineNode, sites []*coordinatortest.Site, directory *protocol.Directory, leaderAddress string,
+	releasesPerMinute int, releaseIDs map[string][]string,
 ) (latencies [5][]float64, refusedCount int) {
 	var mutex sync.Mutex
 	var releases sync.WaitGroup
@@ -366,13 +436,14 @@ func offerReleases(
 			defer func() { <-credits }()
 			site, startTime := sites[rand.IntN(len(sites))], time.Now()
 			manifest := ledgertest.NewManifest(site.Name, site.Table, fmt.Sprint(rand.Uint64()))
-			endTimes := nodes[index%len(nodes)].publishRelease(site, directory, manifest)
+			endTimes := nodes[index%len(nodes)].publishRelease(site, directory, leaderAddress, manifest)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if endTimes == nil {
 				refusedCount++
 				return
 			}
+			releaseIDs[site.Name] = append(releaseIDs[site.Name], manifest.ReleaseID)
 			for step, endTime := range endTimes {
 				latencies[step] = append(latencies[step], 1e3*endTime.Sub(startTime).Seconds())
 				startTime = endTime

@@ -58,7 +58,7 @@ func (s *Server) admitUploads(_ context.Context, _ protocol.Peer, manifests []pr
 	s.replica.View(func(store kv.Reader) {
 		for index := range manifests {
 			manifest := &manifests[index]
-			admitted[index] = ledger.IsAdmissible(store, manifest, timeMs) &&
+			admitted[index] = current.uploads.IsAdmissible(store, manifest, timeMs) &&
 				ledger.FindMaxFileSize(store, manifest.Site) == 0 && current.CheckBacklog(manifest.Site) == nil
 		}
 	})
@@ -125,10 +125,12 @@ func (s *Server) getRelease(
 	if wait := current.FindVerdictWait(peer.Name, request.ReleaseID); wait != nil && request.WaitForVerdict {
 		return s.waitForVerdict(ctx, current, wait)
 	}
-	findRelease := func(store kv.Reader) (protocol.Release, error) {
-		return ledger.FindRelease(store, peer.Name, request.ReleaseID)
+	findRelease := func(store kv.Reader) {
+		release, err = withStatuses(ctx, s, func(history kv.Reader) (protocol.Release, error) {
+			return ledger.FindRelease(history, peer.Name, request.ReleaseID)
+		})(store)
 	}
-	release, err = readLocalHistory(ctx, s, findRelease)
+	s.replica.View(findRelease)
 	// A verdict is final, so it needs no read index.
 	if err != nil || release.State == protocol.StatePending {
 		if current, err = s.confirmLeadership(ctx); err != nil {
@@ -138,7 +140,7 @@ func (s *Server) getRelease(
 		if wait := current.FindVerdictWait(peer.Name, request.ReleaseID); wait != nil && request.WaitForVerdict {
 			return s.waitForVerdict(ctx, current, wait)
 		}
-		release, err = readLocalHistory(ctx, s, findRelease)
+		s.replica.View(findRelease)
 	}
 	return release, cmp.Or(s.waitForAgreement(ctx), err)
 }
@@ -151,7 +153,7 @@ func (s *Server) listReleases(
 	if request.MaxCount < 1 || request.MaxCount > maxReleasePageSize {
 		request.MaxCount = maxReleasePageSize
 	}
-	return readLinearizable(ctx, s, withHistory(ctx, s, func(store kv.Reader) ([]protocol.Release, error) {
+	return readLinearizable(ctx, s, withStatuses(ctx, s, func(store kv.Reader) ([]protocol.Release, error) {
 		return ledger.ListReleases(store, peer.Name, request), nil
 	}))
 }

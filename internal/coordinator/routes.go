@@ -172,6 +172,7 @@ func (s *Server) registerRoutes() {
 	handleCommand(s, protocol.SkipLostFiles, func(attempts []protocol.Attempt) ledger.SkipLostFiles { return attempts })
 	handleCommand(s, protocol.AbortAttempts, func(attempts []protocol.Attempt) ledger.AbortAttempts { return attempts })
 	s.router.HandleRoute(http.MethodPost, protocol.GetCatalogChanges.Route, rpc.NewCallHandler(s.getCatalogChanges))
+	s.router.HandleRoute(http.MethodPost, protocol.GetRelayedChanges.Route, rpc.NewCallHandler(s.getRelayedChanges))
 
 	// storage_membership.go
 	rpc.Handle(s.router, protocol.ChangeStorageNodes, s.changeStorageNodes)

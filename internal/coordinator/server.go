@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,8 @@ type Server struct {
 	changes notifier
 
 	blocks *batcher.Batcher[*blockPart]
+	// verifications is a semaphore. It leaves threads for replication, since Go has no priorities.
+	verifications chan struct{}
 
 	limits      memberLimits
 	directory   directoryCache
@@ -91,7 +94,7 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 	}
 	s := &Server{client: client, SealPolicy: tiles.DefaultSealPolicy}
 	s.tiles = tiles.NewStore(client, func() *protocol.Directory { return s.loadDirectory().Directory })
-	s.blocks = s.newBlockBatcher()
+	s.blocks, s.verifications = s.newBlockBatcher(), make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 	s.exchangeKey = client.Identity.GetExchangeKey()
 	// During a rotation, the operator can still deliver the missing keys.
 	if err := client.Identity.CheckSecrets(); err != nil && !client.Identity.GetKeyHistory().IsRotating() {

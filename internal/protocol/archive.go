@@ -10,8 +10,9 @@ var (
 	ArchiveSnapshotRoute = newRoute("/v1/archive-snapshot", RoleStorage)
 	// GetArchiveFrame returns the Frame and HasMore that follow a position, without the effects of a poll.
 	GetArchiveFrame = newEndpoint[ArchivePosition, ArchiveResponse]("get-archive-frame", RoleStorage)
-	// GetRelayedFrame returns a frame of the leader from another coordinator, once that has applied its entries.
-	GetRelayedFrame = newEndpoint[FrameRange, []byte]("get-relayed-frame", RoleStorage)
+	// GetRelayedFrame is a long poll, served by any coordinator, for the committed commands after a position. It sets
+	// Frame, HasMore, and the Epoch of the last command.
+	GetRelayedFrame = newEndpoint[ArchivePosition, ArchiveResponse]("get-relayed-frame", RoleStorage)
 	// GetArchivePosition returns the end of a storage node's archive.
 	GetArchivePosition = newEndpoint[Empty, ArchivePosition]("get-archive-position", RoleCoordinator)
 	// ArchiveRoute streams a storage node's archive, by GET.
@@ -60,8 +61,8 @@ type ArchiveRequest struct {
 	SyncedIndex uint64 `json:"synced_index,omitempty"`
 	// IsImmediate asks for an answer without a wait for new commands.
 	IsImmediate bool `json:"is_immediate,omitempty"`
-	// AcceptsRelay lets the leader answer with a Relay in place of a Frame.
-	AcceptsRelay bool `json:"accepts_relay,omitempty"`
+	// HasRelay reports that the node gets its frames from a follower, and syncs each. The leader sends none.
+	HasRelay bool `json:"has_relay,omitempty"`
 	// Address is the caller's. A leader of cluster version 4 needs it.
 	Address string `json:"address,omitempty"`
 
@@ -72,26 +73,23 @@ type ArchiveRequest struct {
 	IsRecovered  bool            `json:"is_recovered,omitempty"`
 }
 
-// FrameRange selects the entries after Start, through LastIndex.
-type FrameRange struct {
-	Start     ArchivePosition `json:"start"`
-	LastIndex uint64          `json:"last_index"`
-}
-
-// FrameRelay stands for a frame that the coordinator at Address can send.
-type FrameRelay struct {
-	Address   string `json:"address"`
-	LastIndex uint64 `json:"last_index"`
-	// Checksum is the xxHash64 of the leader's frame. It detects faults, not attacks.
-	Checksum uint64 `json:"checksum"`
+// RelayAdvice lets a storage node choose the follower from which it copies the ledger.
+type RelayAdvice struct {
+	// IsBusy asks the node to use one even if the leader is as near.
+	IsBusy bool `json:"is_busy,omitempty"`
+	// Rank differs between the nodes, and spreads them over the followers.
+	Rank int `json:"rank,omitempty"`
 }
 
 // ArchiveResponse continues an archive.
 type ArchiveResponse struct {
 	// Frame holds the next commands, or is empty after PollTimeout.
-	Frame []byte `json:"frame,omitempty"`
-	// Relay, if set, names the source of Frame.
-	Relay *FrameRelay `json:"relay,omitempty"`
+	Frame []byte      `json:"frame,omitempty"`
+	Relay RelayAdvice `json:"relay,omitzero"`
+	// OverdueIndex answers HasRelay. A follower that has not delivered that entry is too slow.
+	OverdueIndex uint64 `json:"overdue_index,omitempty"`
+	// SpareCount is the number of voters beyond those that the leader asks to sync.
+	SpareCount int `json:"spare_count,omitempty"`
 	// NeedsSnapshot reports that the log does not continue the archive.
 	NeedsSnapshot bool `json:"needs_snapshot,omitempty"`
 	// HasConflict accompanies NeedsSnapshot if the archive holds entries that the log lacks.

@@ -31,6 +31,9 @@ var (
 	// Storage nodes also serve it from their copies, for peers that reach no coordinator and for a
 	// restored ledger.
 	GetCatalogChanges = newEndpoint[CatalogRequest, CatalogChanges]("get-catalog-changes", NodeRoles...)
+	// GetRelayedChanges is GetCatalogChanges with WaitForChange, served by any coordinator. It fails if the
+	// coordinator does not soon have an acknowledged change.
+	GetRelayedChanges = newEndpoint[CatalogRequest, CatalogChanges]("get-relayed-changes", RoleStorage)
 	// ChangeStorageNodes starts a migration to a new membership. The migration has finished when
 	// Directory.NextStorageNodes is empty.
 	ChangeStorageNodes = newOrderedEndpoint[StorageChange, Empty]("change-storage-nodes")
@@ -171,6 +174,9 @@ type CatalogChanges struct {
 	// Tree is the version and root hash of the log that ends with Leaves, if there are any.
 	Tree    tlog.Tree `json:"tree"`
 	HasMore bool      `json:"has_more,omitempty"`
+	// Note is a coordinator's signed checkpoint of Tree, if it sends one, and DirectoryRevision that of the same state.
+	Note              string `json:"note,omitempty"`
+	DirectoryRevision uint64 `json:"directory_revision,omitempty"`
 }
 
 // StorageChange adds and removes storage nodes.

@@ -23,6 +23,9 @@ type BlockEntry struct {
 	// ContentDigest may repeat that of the release of Scores. A replica can then verify them before it has
 	// applied the registration. A wrong value only costs time.
 	ContentDigest *digest.Digest `cbor:"4,keyasint,omitempty" since:"3"`
+	// VerifiedRevision is that of the directory with whose keys the leader has verified every signature of the entry.
+	// While the ledger has that revision, no replica repeats the work.
+	VerifiedRevision uint64 `cbor:"5,keyasint,omitempty" since:"5"`
 }
 
 // BlockResult is the outcome of a BlockEntry.

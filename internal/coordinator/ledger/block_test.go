@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -113,6 +114,63 @@ func newScoresEntry(state *panel.State, contentDigest digest.Digest, scores ...p
 		Node: ledgertest.StorageNode.Name, ContentDigest: &contentDigest,
 		Scores: &ledger.RecordScores{Sequence: state.Sequence, InvitedCount: 5, Scores: scores},
 	}
+}
+
+func TestLeaderMarksOnlyValidEntriesAndItsMarkEndsWithTheRevision(t *testing.T) {
+	l := newCalibratedLedger(7)
+	newEntry := func(releaseID string, isForged bool) ledger.BlockEntry {
+		command := l.NewRegisterCommand(newManifest(releaseID))
+		if isForged {
+			command.Manifest.Signature[0]++
+		}
+		return ledger.BlockEntry{Node: ledgertest.StorageNode.Name, Registration: &command}
+	}
+	keys := loadSigningKeys(l)
+	block := ledger.Block{newEntry("valid", false), newEntry("forged", true)}
+	block.MarkVerifiedEntries(keys)
+	require.Equal(t, []uint64{keys.Revision, 0}, []uint64{block[0].VerifiedRevision, block[1].VerifiedRevision})
+	require.Equal(t, []protocol.Code{"", protocol.CodeForbidden}, applyPrefetched(l, keys, block))
+
+	// No leader marks these. They show when a replica relies on the mark, whichever keys its prefetch had.
+	l.JoinSite("late")
+	for index, prefetchKeys := range []ledger.SigningKeys{keys, loadSigningKeys(l)} {
+		block = nil
+		for offset := range uint64(3) {
+			entry := newEntry(fmt.Sprint("forged-", index, "-", offset), true)
+			entry.VerifiedRevision = ledger.GetRevision(l) + offset - 1
+			block = append(block, entry)
+		}
+		require.Equal(
+			t,
+			[]protocol.Code{
+				protocol.CodeForbidden,
+				"",
+				protocol.CodeForbidden,
+			},
+			applyPrefetched(l, prefetchKeys, block),
+		)
+	}
+	_, err := ledger.PrepareCommand(
+		ledgertest.NewLedgerAtVersion(protocol.ClusterVersion4, 0, true), ledgertest.Coordinator, 0, block)
+	require.ErrorContains(t, err, "version 5")
+}
+
+func TestUploadFilterNoticesLostValidatorsWithinASecond(t *testing.T) {
+	l := newCalibratedLedger(7)
+	var filter ledger.UploadFilter
+	manifest, repeated := newManifest("new"), registerRelease(l, "registered").Manifest
+	require.True(t, filter.IsAdmissible(l, &manifest, l.TimeMs))
+	require.False(t, filter.IsAdmissible(l, &repeated, l.TimeMs))
+	for _, index := range []int{5, 6} {
+		ledgertest.MustExecute(
+			l,
+			ledgertest.Operator,
+			ledger.SetSuspension{Name: ledgertest.GetSiteName(index), IsSuspended: true, Reason: "test"},
+		)
+	}
+	_, err := ledger.CheckManifest(l, &manifest, l.TimeMs)
+	require.Equal(t, protocol.CodeNotReady, protocol.GetCode(err))
+	require.False(t, filter.IsAdmissible(l, &manifest, l.TimeMs+1001))
 }
 
 func TestPrefetchValidatesNoOtherStatement(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"iter"
 	"math"
-
-	lru "github.com/hashicorp/golang-lru/v2"
+	"sync"
+	"sync/atomic"
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/format/codec"
@@ -49,8 +49,14 @@ func (c collection[Record]) getEncoded(store kv.Reader, key string) []byte {
 
 // sharedRecords holds, by key, a record with the bytes from which it was decoded. It is used only for
 // equal bytes, so it cannot make replicas differ. The bytes are not copied, because a slice is
-// compared with itself in constant time. The constructor fails only for a size below 1.
-var sharedRecords, _ = lru.New[string, sharedRecord](1 << 15)
+// compared with itself in constant time. A lock would let any request delay the goroutine that applies commands.
+var (
+	sharedRecords     sync.Map
+	sharedRecordCount atomic.Int64
+)
+
+// maxSharedRecordCount empties sharedRecords. An alliance of 2,000 sites has about 10,000 in use.
+const maxSharedRecordCount = 1 << 16
 
 type sharedRecord struct {
 	encoded []byte
@@ -65,14 +71,18 @@ func (c collection[Record]) getShared(store kv.Reader, key string) (record Recor
 	if encoded == nil {
 		return record, false
 	}
-	if shared, isCached := sharedRecords.Get(key); isCached && bytes.Equal(shared.encoded, encoded) {
+	stored, _ := sharedRecords.Load(key)
+	if shared, isCached := stored.(*sharedRecord); isCached && bytes.Equal(shared.encoded, encoded) {
 		if &shared.encoded[0] != &encoded[0] {
-			sharedRecords.Add(key, sharedRecord{encoded, shared.record})
+			sharedRecords.Store(key, &sharedRecord{encoded, shared.record})
 		}
 		return shared.record.(Record), true
 	}
 	record = c.decodeRecord(encoded)
-	sharedRecords.Add(key, sharedRecord{encoded, record})
+	if stored == nil && sharedRecordCount.Add(1)%maxSharedRecordCount == 0 {
+		sharedRecords.Clear()
+	}
+	sharedRecords.Store(key, &sharedRecord{encoded, record})
 	return record, true
 }
 

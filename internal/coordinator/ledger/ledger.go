@@ -58,8 +58,8 @@ type transaction struct {
 	actorKeyDigest digest.Digest
 	// memory is nil unless a Prefetcher applies the command, which is then a Block.
 	memory *blockMemory
-	// preparedBlock is nil unless a Prefetcher has prepared that Block.
-	preparedBlock *preparedBlock
+	// preparedEntries is nil unless a Prefetcher has prepared that Block.
+	preparedEntries []preparedEntry
 	// block is nil outside a Block.
 	block *blockRecords
 	// prepared belongs to the entry of a Block that is being applied.
@@ -178,7 +178,7 @@ type parsedCommand struct {
 	envelope
 	decodedCommand
 	err      error
-	prepared *preparedBlock
+	prepared []preparedEntry
 	memory   *blockMemory
 }
 
@@ -225,7 +225,7 @@ func applyCommand(tx *transaction, command parsedCommand) *Result {
 	if IsRestoring(tx) && !isAllowedDuringRestore(tx, command.Name) {
 		return &Result{Err: ErrRestoring}
 	}
-	tx.preparedBlock, tx.memory = command.prepared, command.memory
+	tx.preparedEntries, tx.memory = command.prepared, command.memory
 	tx.result.Value, tx.result.Err = command.apply(tx)
 	return tx.result
 }

@@ -18,7 +18,7 @@ const (
 	// maxPrefetchCount bounds the memory of a replica whose log is far ahead of its state.
 	maxPrefetchCount = 256
 	// entriesPerTask amortizes the waking of a core.
-	entriesPerTask = 16
+	entriesPerTask = 64
 )
 
 // SigningKeys holds the members' keys in one revision of the directory.
@@ -143,17 +143,12 @@ func (p *Prefetcher) takeCommand(encoded []byte) parsedCommand {
 	return command.parsed
 }
 
-// preparedBlock has one element of entries for each entry of a Block.
-type preparedBlock struct {
-	// revision is that of the keys which have verified the signatures.
-	revision uint64
-	entries  []preparedEntry
-}
-
 // preparedEntry holds what is known of a BlockEntry before it is applied. The zero value knows nothing.
 type preparedEntry struct {
-	// verifiedContent is the entry's element of the result of verifyBlock.
+	// verifiedContent is nil, or the content digest for which every signature of the entry is valid with the keys of
+	// revision. The first revision is 1.
 	verifiedContent *digest.Digest
+	revision        uint64
 	encodedScores   [][]byte
 	// validators begins the order of the panel with submission and policy, which are immutable.
 	validators []string
@@ -169,10 +164,9 @@ func (e *preparedEntry) listValidators(state *panel.State, count int) []string {
 	return state.ListValidators(count)
 }
 
-func (p *Prefetcher) prepareBlock(block Block) *preparedBlock {
-	keys := p.config.LoadKeys()
-	prepared := &preparedBlock{keys.Revision, make([]preparedEntry, len(block))}
-	verifyBlock(block, keys.GetKey, prepared.entries)
+func (p *Prefetcher) prepareBlock(block Block) []preparedEntry {
+	prepared := make([]preparedEntry, len(block))
+	verifyBlock(block, p.config.LoadKeys(), prepared, parallel.RunTasks)
 	// This comes last, because more of the earlier blocks have been applied by now.
 	store := p.config.OpenState()
 	parallel.RunTasks((len(block)+entriesPerTask-1)/entriesPerTask, func(taskIndex int) {
@@ -180,7 +174,7 @@ func (p *Prefetcher) prepareBlock(block Block) *preparedBlock {
 			if entry := block[index]; entry.Registration != nil {
 				loadRegistrationKeys(store, entry.Registration)
 			} else if entry.Scores != nil {
-				p.prepareScores(store, entry.Scores, &prepared.entries[index])
+				p.prepareScores(store, entry.Scores, &prepared[index])
 			}
 		}
 	})
@@ -222,12 +216,13 @@ func (p *Prefetcher) prepareScores(store kv.Reader, set *RecordScores, prepared 
 // getPreparedEntries returns what is valid for the current keys. Every change of a key increments the revision, and
 // no entry of a block changes a key.
 func (tx *transaction) getPreparedEntries(block Block) []preparedEntry {
-	if prepared := tx.preparedBlock; prepared != nil && prepared.revision == GetRevision(tx) {
-		return prepared.entries
+	entries := tx.preparedEntries
+	if entries == nil {
+		entries = make([]preparedEntry, len(block))
 	}
-	entries := make([]preparedEntry, len(block))
 	if !tx.skipsSignatures {
-		verifyBlock(block, func(site string) ed25519.PublicKey { return getSigningKey(tx, site) }, entries)
+		getKey := func(site string) ed25519.PublicKey { return getSigningKey(tx, site) }
+		verifyBlock(block, SigningKeys{GetRevision(tx), getKey}, entries, parallel.RunTasks)
 	}
 	return entries
 }

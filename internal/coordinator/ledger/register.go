@@ -8,7 +8,6 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/protocol/tile"
 )
 
 // RegisterRelease acknowledges a durable upload and fixes its panel. A repeat of the manifest
@@ -17,6 +16,9 @@ type RegisterRelease struct {
 	protocol.ReleaseRegistration
 	Seed digest.Digest `json:"seed"`
 }
+
+// minFileSize stands for the size of a file that is not written yet.
+const minFileSize = 1
 
 // admission is what the checks of a manifest have loaded.
 type admission struct {
@@ -31,8 +33,7 @@ type admission struct {
 // CheckManifest returns the release of a repeated manifest, nil for one that could be
 // registered at timeMs, or the refusal.
 func CheckManifest(store kv.Reader, manifest *protocol.Manifest, timeMs int64) (*protocol.Release, error) {
-	const minFileSize = 1
-	admitted, err := admitManifest(store, manifest, minFileSize, timeMs)
+	admitted, err := admitManifest(store, manifest, minFileSize, timeMs, getPolicyEvent)
 	return admitted.existing, err
 }
 
@@ -53,16 +54,9 @@ func GetStoredBytes(store kv.Reader, site string) int64 {
 	return account.StoredBytes
 }
 
-// IsAdmissible reports whether CheckManifest would return neither a release nor a refusal. It needs no tile.
-func IsAdmissible(store kv.Reader, manifest *protocol.Manifest, timeMs int64) bool {
-	refuseTile := func(protocol.TileDescriptor, *protocol.Layout) (*tile.Tile, error) { return nil, ErrSealed }
-	existing, err := ReadHistory(store, refuseTile, func(history kv.Reader) (*protocol.Release, error) {
-		return CheckManifest(history, manifest, timeMs)
-	})
-	return existing == nil && err == nil
-}
-
-func admitManifest(store kv.Reader, manifest *protocol.Manifest, fileSize, timeMs int64) (a admission, err error) {
+func admitManifest(
+	store kv.Reader, manifest *protocol.Manifest, fileSize, timeMs int64, getPolicy policyLoader,
+) (a admission, err error) {
 	if err := Authorize(store, protocol.Peer{Name: manifest.Site, Role: protocol.RoleSite}); err != nil {
 		return a, err
 	}
@@ -106,7 +100,7 @@ func admitManifest(store kv.Reader, manifest *protocol.Manifest, fileSize, timeM
 		)
 	}
 	a.account, _ = accounts.getShared(store, manifest.Site)
-	a.policyEvent = getPolicyEvent(store, &a.table, manifest.Revision, state)
+	a.policyEvent = getPolicy(store, &a.table, manifest.Revision, state)
 	if err := a.checkReadiness(manifest); err != nil {
 		return a, err
 	}
@@ -224,7 +218,7 @@ func (c RegisterRelease) apply(tx *transaction) (protocol.Release, error) {
 	if err != nil {
 		return protocol.Release{}, err
 	}
-	admitted, err := admitManifest(tx, manifest, file.FileSize, tx.timeMs)
+	admitted, err := admitManifest(tx, manifest, file.FileSize, tx.timeMs, getPolicyEvent)
 	if err != nil {
 		return protocol.Release{}, err
 	}

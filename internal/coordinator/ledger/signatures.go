@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/signature"
 	"cirrus.example/cirrus/internal/protocol"
@@ -13,34 +12,61 @@ import (
 // signatureCheck encodes one statement, for its verification with one key.
 type signatureCheck func() signature.Input
 
+// taskRunner is parallel.RunTasks or a loop.
+type taskRunner func(taskCount int, runTask func(index int))
+
 func getSigningKey(store kv.Reader, site string) ed25519.PublicKey {
 	member, _ := members.getShared(store, site)
 	return member.SigningKey
 }
 
-// verifyBlock verifies the signatures of block on all cores, and sets the verifiedContent of each element of
-// prepared to the content digest for which all signatures of its entry are valid, or to nil.
-// It calls getKey on the caller's goroutine only.
-func verifyBlock(block Block, getKey func(site string) ed25519.PublicKey, prepared []preparedEntry) {
+// MarkVerifiedEntries sets the VerifiedRevision of each entry whose signatures are all valid. It uses one core.
+func (c Block) MarkVerifiedEntries(keys SigningKeys) {
+	prepared := make([]preparedEntry, len(c))
+	verifyBlock(c, keys, prepared, func(taskCount int, runTask func(int)) {
+		for index := range taskCount {
+			runTask(index)
+		}
+	})
+	for index := range c {
+		if prepared[index].verifiedContent != nil {
+			c[index].VerifiedRevision = keys.Revision
+		}
+	}
+}
+
+// verifyBlock brings the verifiedContent of each element of prepared to the revision of keys. It calls
+// keys.GetKey on the caller's goroutine only.
+func verifyBlock(block Block, keys SigningKeys, prepared []preparedEntry, runTasks taskRunner) {
 	var checks []signatureCheck
 	var entryIndexes []int
 	for index, entry := range block {
+		result := &prepared[index]
+		if result.revision == keys.Revision {
+			continue
+		}
+		result.revision, result.verifiedContent = keys.Revision, entry.ContentDigest
 		if entry.Registration != nil {
+			result.verifiedContent = &entry.Registration.Manifest.Statement.ContentDigest
+		}
+		switch {
+		case entry.VerifiedRevision > keys.Revision:
+			result.verifiedContent = nil // This replica will have the leader's keys when it applies the entry.
+		case entry.VerifiedRevision == keys.Revision:
+		case entry.Registration != nil:
 			manifest := entry.Registration.Manifest
-			prepared[index].verifiedContent = &manifest.Statement.ContentDigest
-			checks = append(checks, newSignatureCheck(manifest, getKey(manifest.Statement.Site)))
+			checks = append(checks, newSignatureCheck(manifest, keys.GetKey(manifest.Statement.Site)))
 			entryIndexes = append(entryIndexes, index)
-		} else if entry.Scores != nil && entry.ContentDigest != nil {
-			prepared[index].verifiedContent = entry.ContentDigest
+		case entry.Scores != nil && entry.ContentDigest != nil:
 			submission := protocol.Submission{Sequence: entry.Scores.Sequence}
 			submission.Manifest.ContentDigest = *entry.ContentDigest
 			for _, score := range entry.Scores.Scores {
-				checks = append(checks, newSignatureCheck(submission.RestoreScore(score), getKey(score.Validator)))
+				checks = append(checks, newSignatureCheck(submission.RestoreScore(score), keys.GetKey(score.Validator)))
 				entryIndexes = append(entryIndexes, index)
 			}
 		}
 	}
-	for checkIndex, isValid := range runSignatureChecks(checks) {
+	for checkIndex, isValid := range runSignatureChecks(checks, runTasks) {
 		if !isValid {
 			prepared[entryIndexes[checkIndex]].verifiedContent = nil
 		}
@@ -51,11 +77,11 @@ func newSignatureCheck[T protocol.Statement](statement protocol.Signed[T], key e
 	return func() signature.Input { return statement.GetSignatureInput(key) }
 }
 
-func runSignatureChecks(checks []signatureCheck) []bool {
-	// Waking a core costs about as much as one verification.
-	const checksPerTask = 16
+func runSignatureChecks(checks []signatureCheck, runTasks taskRunner) []bool {
+	// Waking a core costs about as much as one verification, and so does the inversion that a task shares.
+	const checksPerTask = 48
 	results := make([]bool, len(checks))
-	parallel.RunTasks((len(checks)+checksPerTask-1)/checksPerTask, func(taskIndex int) {
+	runTasks((len(checks)+checksPerTask-1)/checksPerTask, func(taskIndex int) {
 		start := taskIndex * checksPerTask
 		inputs := make([]signature.Input, min(checksPerTask, len(checks)-start))
 		for index := range inputs {

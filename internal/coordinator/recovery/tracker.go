@@ -224,6 +224,9 @@ func (t *Tracker) MakeResponse(
 		maxRequestCount += len(voters)/2 + 1
 		isVoter = isVoter || slices.Contains(voters, name)
 	}
+	if len(t.voterSets) == 1 {
+		response.SpareCount = max(0, len(t.voterSets[0])-maxRequestCount)
+	}
 	if isVoter && (hasFrame || request.Archive.Index > max(request.SyncedIndex, t.acknowledgedIndex)) &&
 		len(t.syncRequests) < maxRequestCount {
 		response.NeedsSync, t.syncRequests[name] = true, t.tickCount

@@ -2,17 +2,13 @@ package replication
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"iter"
 	"log/slog"
-	"math"
 	"net/http"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"cirrus.example/cirrus/internal/coordinator/replication/archive"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
@@ -85,13 +81,11 @@ func (r *Replica) readArchiveFrame(key frameKey) (*encodedFrame, error) {
 	}
 	snapshot := r.store.NewSnapshot()
 	defer snapshot.Close()
-	selected := protocol.FrameRange{Start: key.start, LastIndex: cmp.Or(key.lastIndex, math.MaxUint64)}
-	chunk, err := core.ReadArchiveRange(snapshot, selected, chunkSize)
+	chunk, err := core.ReadArchiveEntries(snapshot, key.start, chunkSize)
 	if chunk == nil {
 		return nil, err
 	}
-	encoded := encodeArchiveChunk(chunk)
-	frame := &encodedFrame{encoded, chunk.End.Index, xxhash.Sum64(encoded)}
+	frame := &encodedFrame{encodeArchiveChunk(chunk), chunk.End.Term}
 	r.recentFrames.addFrame(key, frame)
 	return frame, nil
 }
@@ -129,37 +123,56 @@ func (r *Replica) PollArchive(
 	if !status.IsLeader {
 		return response, core.NewNotLeaderError(r.self, status.Leader)
 	}
-	applied := r.applied.Subscribe()
-	key := frameKey{term: status.Term, start: request.Archive}
-	frame, readError := r.readArchiveFrame(key)
+	// A follower may have applied and relayed an entry before this leader.
+	if end := request.Archive; end.Term == status.Term && end.Index > r.applied.get() {
+		r.waitForAppliedIndex(ctx, end.Index, protocol.PollTimeout, changed)
+	}
+	readError := r.checkArchiveEnd(request.Archive)
 	hasAcknowledged := !hasLostChange && r.hasAcknowledged(status.Term, request.Acknowledged)
 	if err := core.AdmitPoll(status.Archives, status.Term, name, request, readError, hasAcknowledged); err != nil {
 		return response, err
 	}
-	if frame == nil && readError == nil && !request.IsImmediate {
-		ctx, cancel := context.WithTimeout(ctx, r.getPollTimeout(status, request))
-		defer cancel()
-		for frame == nil && readError == nil && ctx.Err() == nil {
-			select {
-			case <-applied:
-				applied = r.applied.Subscribe()
-				frame, readError = r.readArchiveFrame(key)
-			case <-changed:
-				cancel()
-			case <-ctx.Done():
-			}
-		}
+	if readError == nil && !request.IsImmediate {
+		r.waitForAppliedIndex(ctx, request.Archive.Index+1, r.getPollTimeout(status, request), changed)
+	}
+	var frame *encodedFrame
+	var overdueIndex uint64
+	if appliedIndex := r.applied.get(); readError == nil && !request.HasRelay {
+		frame, readError = r.readArchiveFrame(frameKey{term: status.Term, start: request.Archive})
+	} else if readError == nil && appliedIndex > request.Archive.Index && rpc.Sleep(ctx, relayTimeout) == nil {
+		overdueIndex = appliedIndex
 	}
 	response = status.Archives.MakeResponse(name, request, readError == nil, frame != nil)
-	response.Address = r.self.Address
+	response.Address, response.Relay, response.OverdueIndex = r.self.Address, r.adviseRelay(status, name), overdueIndex
 	if frame != nil {
-		response.HasMore = len(frame.encoded) >= chunkSize
-		if response.Relay = r.chooseRelay(status, name, request, frame); response.Relay == nil {
-			response.Frame = frame.encoded
-		}
+		response.Frame, response.HasMore = frame.encoded, len(frame.encoded) >= chunkSize
 	}
 	response.NeedsSnapshot, response.HasConflict = readError != nil, errors.Is(readError, core.ErrArchiveConflict)
 	return response, nil
+}
+
+func (r *Replica) checkArchiveEnd(end protocol.ArchivePosition) error {
+	snapshot := r.store.NewSnapshot()
+	defer snapshot.Close()
+	return core.CheckArchiveEnd(snapshot, end)
+}
+
+// waitForAppliedIndex also returns after timeout, or once statusChanged is closed.
+func (r *Replica) waitForAppliedIndex(
+	ctx context.Context, index uint64, timeout time.Duration, statusChanged <-chan struct{},
+) {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for advanced := r.applied.changed.Subscribe(); r.applied.get() < index; advanced = r.applied.changed.Subscribe() {
+		select {
+		case <-advanced:
+			continue
+		case <-timer.C:
+		case <-statusChanged:
+		case <-ctx.Done():
+		}
+		return
+	}
 }
 
 func (r *Replica) getPollTimeout(status Status, request protocol.ArchiveRequest) time.Duration {

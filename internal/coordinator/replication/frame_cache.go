@@ -22,14 +22,13 @@ type frameCache struct {
 type frameKey struct {
 	term  uint64
 	start protocol.ArchivePosition
-	// lastIndex is zero unless the leader has chosen the end.
-	lastIndex uint64
 }
 
 // encodedFrame is immutable.
 type encodedFrame struct {
-	encoded             []byte
-	lastIndex, checksum uint64
+	encoded []byte
+	// lastTerm is that of the last entry.
+	lastTerm uint64
 }
 
 type cachedFrame struct {

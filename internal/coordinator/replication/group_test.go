@@ -173,6 +173,14 @@ func (g *testGroup) startMember(member *testMember) {
 			return replica.PollArchive(ctx, peer.Name, request, false)
 		},
 	)
+	rpc.Handle(
+		router,
+		protocol.WatchLeader,
+		func(context.Context, protocol.Peer, protocol.Leader) (protocol.Leader, error) {
+			status, _ := replica.GetStatus()
+			return protocol.Leader{Address: status.Leader.Address}, nil
+		},
+	)
 	file, err := member.socket.File()
 	require.NoError(g.t, err)
 	listener, err := net.FileListener(file)

@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/base/coalesce"
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/coordinator/replication/pebblestore"
@@ -86,21 +85,22 @@ type Replica struct {
 	// The node has at most one sync in progress.
 	syncRequests, syncResults chan struct{}
 	// iterationCount lets the watchdog see that Run is blocked.
-	iterationCount       atomic.Uint64
-	published            atomic.Pointer[publication]
-	agreed, acknowledged sharedIndex
+	iterationCount                atomic.Uint64
+	published                     atomic.Pointer[publication]
+	applied, agreed, acknowledged sharedIndex
 	// snapshotCount counts the replacements of the state, after which an index may name another entry.
 	snapshotCount atomic.Uint64
 	// openReads is the group that a new read joins, or nil.
 	openReads *readGroup
 	readMutex sync.Mutex
-	applied   coalesce.Signal
 
 	retained     retainedViews
 	recentFrames frameCache
 	frameMutex   sync.Mutex
-	// directFrames limits the bytes that the leader sends to archives which accept a relay.
-	directFrames *rate.Limiter
+	// directBytes counts what the leader would send to the archives. Beyond its rate, the leader is busy until
+	// busyEndMs.
+	directBytes *rate.Limiter
+	busyEndMs   atomic.Int64
 	// promiseCalls is the set of the promiseCall values in progress.
 	promiseCalls sync.Map
 }
@@ -126,7 +126,7 @@ func Open(config Config) (*Replica, error) {
 		events:       make(chan func(), queueLength),
 		proposals:    make(chan core.Proposal, queueLength),
 		stopped:      make(chan struct{}),
-		directFrames: rate.NewLimiter(directBytesPerSecond, directBurstSize),
+		directBytes:  rate.NewLimiter(directBytesPerSecond, directBurstSize),
 		syncRequests: make(chan struct{}, 1),
 		syncResults:  make(chan struct{}, 1),
 	}
@@ -141,15 +141,12 @@ func Open(config Config) (*Replica, error) {
 		RetainedEntryCount:   config.RetainedEntryCount,
 		RetainedSize:         retainedSize,
 		SeedStorageAddresses: storageAddresses,
-		OnAgreed: func(index uint64) {
-			replica.agreed.set(index)
-			replica.applied.Broadcast() // An empty entry has no result, but is archived too.
-		},
-		OnAcknowledged: replica.acknowledged.raise,
-		ChunkSize:      chunkSize,
-		Machine:        config.Machine,
-		SendPromise:    replica.sendPromise,
-		FetchArchive:   replica.fetchArchive,
+		OnAgreed:             replica.agreed.set,
+		OnAcknowledged:       replica.acknowledged.raise,
+		ChunkSize:            chunkSize,
+		Machine:              config.Machine,
+		SendPromise:          replica.sendPromise,
+		FetchArchive:         replica.fetchArchive,
 		SaveDiscardedLog: func(end protocol.ArchivePosition, chunks iter.Seq[*core.ArchiveChunk]) error {
 			return saveDiscardedLog(config.Directory, end, chunks)
 		},
@@ -162,7 +159,6 @@ func Open(config Config) (*Replica, error) {
 		OnApplied: func(results []any) {
 			replica.retainView()
 			config.OnApplied(results)
-			replica.applied.Broadcast()
 		},
 		OnSnapshot: func() {
 			replica.releaseAllViews()
@@ -239,6 +235,7 @@ func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
 			MaxCommandSize,
 		)
 	}
+	r.recordCommandSize(len(command))
 	done := make(chan response, 1)
 	proposal := core.Proposal{Command: command, Finish: func(result any, err error) {
 		done <- response{result, err, r.node.GetAppliedIndex()}

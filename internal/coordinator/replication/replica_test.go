@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -200,28 +199,43 @@ func TestEmptyReplicaCopiesAFullChunkOverASlowLink(t *testing.T) {
 	group.waitForCommandCount(member, 1)
 }
 
-func TestFollowersRelayFramesAndTheLeaderReplacesThem(t *testing.T) {
+// The one archive is a majority, so each acknowledgment shows that it has synced the command.
+func TestBusyLeaderSendsNoFrameAndReplacesAStalledRelay(t *testing.T) {
 	t.Parallel()
-	group := newTestGroup(t, 3, 0)
+	group := newTestGroup(t, 5, 0)
 	group.commitCommands(0, 1)
 	leader := group.waitForLeader()
-	leader.directFrames.SetBurst(0)
-	commitLargeCommand := func() {
+	leader.directBytes.SetBurst(0)
+	// commitCommand returns the member that has encoded the command's frame.
+	commitCommand := func() *testMember {
 		require.NoError(t, group.callLeader(func(ctx context.Context, leader *Replica) error {
-			_, err := leader.Propose(ctx, []byte(strings.Repeat(rand.Text(), minRelayedSize/16)))
+			_, err := leader.Propose(ctx, []byte(rand.Text()))
 			return err
 		}))
-	}
-	relayIndex := -1
-	waitUntil(t, "a follower has relayed a frame", func() bool {
-		commitLargeCommand()
-		relayIndex = slices.IndexFunc(group.members, func(member *testMember) bool {
+		var source *testMember
+		var lastIndex uint64
+		for _, member := range group.members {
 			member.recentFrames.mutex.Lock()
-			defer member.recentFrames.mutex.Unlock()
-			return member != leader && len(member.recentFrames.frames) > 0
+			for key := range member.recentFrames.frames {
+				if key.start.Index > lastIndex {
+					source, lastIndex = member, key.start.Index
+				}
+			}
+			member.recentFrames.mutex.Unlock()
+		}
+		return source
+	}
+	waitForRelay := func(excluded *testMember) (relay *testMember) {
+		waitUntil(t, "a follower relays the frames", func() bool {
+			relay = commitCommand()
+			return relay != leader && relay != excluded
 		})
-		return relayIndex >= 0
-	})
-	group.members[relayIndex].stop()
-	commitLargeCommand()
+		return relay
+	}
+	stalled := waitForRelay(nil)
+	stalled.applyGate.Lock()
+	next := waitForRelay(stalled)
+	stalled.applyGate.Unlock()
+	next.stop()
+	waitForRelay(next)
 }

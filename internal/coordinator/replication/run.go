@@ -95,6 +95,9 @@ func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
 		if r.node.FlushPart() && len(unfinished) == 0 {
 			unfinished <- struct{}{}
 		}
+		if index := r.node.GetAppliedIndex(); index != r.applied.get() {
+			r.applied.set(index)
+		}
 		r.iterationCount.Add(1)
 		r.publishStatus()
 	}

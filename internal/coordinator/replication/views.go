@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 )
 
-// A busy leader's newest state is never acknowledged yet, so a read of it waits for the archives. The leader therefore
+// A busy replica's newest state is never acknowledged yet, so a read of it waits for the archives. The replica therefore
 // keeps a snapshot of each state from the newest acknowledged one on.
 
 // maxRetainedViewCount applies while the archives are down.
@@ -42,9 +42,9 @@ func (r *Replica) retainView() {
 	status := r.node.GetStatus()
 	disclosedIndex := r.getDisclosedIndex()
 	remainingCount := r.releaseViews(func(view *retainedView) bool {
-		return !status.IsLeader || view.term != status.Term || view.index < disclosedIndex
+		return status.Leader.Name == "" || view.term != status.Term || view.index < disclosedIndex
 	})
-	if !status.IsLeader || remainingCount == maxRetainedViewCount {
+	if status.Leader.Name == "" || remainingCount == maxRetainedViewCount {
 		return
 	}
 	view := &retainedView{term: status.Term, index: r.node.GetAppliedIndex(), getSnapshot: r.store.DeferSnapshot()}
@@ -82,8 +82,8 @@ func (r *Replica) acquireView(term, minIndex uint64) *retainedView {
 	return nil
 }
 
-// ViewEarliest is ViewAgreed for the earliest state that satisfies isSufficient and contains everything which was
-// acknowledged before the call, or else for the newest state. It seldom has to wait.
+// ViewEarliest is ViewAgreed for the earliest state that satisfies isSufficient and contains everything which
+// this replica knew to be acknowledged before the call, or else for the newest state. It seldom has to wait.
 func (r *Replica) ViewEarliest(ctx context.Context, isSufficient func(kv.Reader) bool, read func(kv.Reader)) error {
 	snapshotCount := r.snapshotCount.Load()
 	status, _ := r.GetStatus()

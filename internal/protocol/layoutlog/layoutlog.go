@@ -220,6 +220,9 @@ type Changes struct {
 	Leaves  []string          `json:"leaves"`
 	Tree    tlog.Tree         `json:"tree"`
 	HasMore bool              `json:"has_more,omitempty"`
+
+	Note              string `json:"note,omitempty"`
+	DirectoryRevision uint64 `json:"directory_revision,omitempty"`
 }
 
 // GetChanges answers protocol.GetCatalogChanges.

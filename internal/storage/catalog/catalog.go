@@ -33,6 +33,8 @@ const (
 
 	// arrivalWait covers a reader that hears of a version just before this node does.
 	arrivalWait = 20 * time.Millisecond
+	// relayedArrivalWait replaces it while the leader is busy, since a follower hears of an acknowledgment later.
+	relayedArrivalWait = 150 * time.Millisecond
 )
 
 // Catalog is safe for concurrent use.
@@ -48,6 +50,8 @@ type Catalog struct {
 
 	changed       coalesce.Signal
 	leaderBarrier coalesce.Barrier
+	// demand holds an element if a request has waited for a change since the last poll.
+	demand chan struct{}
 	// isLagging is set while the leader answers late or not at all, or has more changes than one response holds.
 	isLagging atomic.Bool
 }
@@ -66,6 +70,7 @@ func Open(
 		client:     client,
 		members:    members,
 		onReplaced: onReplaced,
+		demand:     make(chan struct{}, 1),
 		queries:    poolindex.NewQueries(),
 	}
 	catalog.checkpoints = &checkpointRelay{catalog: catalog}
@@ -187,11 +192,16 @@ func readCurrent[Result any](
 	c *Catalog,
 	query func(kv.Reader) (Result, error),
 ) (result Result, err error) {
-	for deadline := time.Now().Add(arrivalWait); time.Now().Before(deadline) && !c.isLagging.Load(); {
+	deadline := time.Now().Add(arrivalWait)
+	if c.client.GetBusyRelay() != "" {
+		deadline = time.Now().Add(relayedArrivalWait)
+	}
+	for time.Now().Before(deadline) && !c.isLagging.Load() {
 		changed := c.changed.Subscribe()
 		if result, err = Read(c, query); err == nil || protocol.GetCode(err) == protocol.CodeInvalid {
 			return result, err
 		}
+		c.requestChanges()
 		select {
 		case <-changed:
 		case <-time.After(time.Until(deadline)):

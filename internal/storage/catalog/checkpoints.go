@@ -22,9 +22,11 @@ import (
 const (
 	// signedCheckpointKey is in the catalog's index, so a crash cannot leave it ahead of the pool log.
 	signedCheckpointKey = "k/checkpoint"
-	// checkpointInterval bounds what a node costs the leader. If every coordinator fails, the versions
-	// of the last interval are unreadable until one returns, unless a reader had already opened them.
+	// checkpointInterval bounds what a node costs a leader whose catalog changes have no checkpoint. If every coordinator
+	// fails, the versions of the last interval are unreadable until one returns, unless a reader had already opened them.
 	checkpointInterval = 20 * time.Millisecond
+	// signatureInterval replaces it if they have one. The polls then only renew the signatures after a rotation.
+	signatureInterval = 500 * time.Millisecond
 )
 
 // checkpointRelay keeps the newest signed checkpoint of the catalog's pool log.
@@ -33,6 +35,15 @@ type checkpointRelay struct {
 	barrier coalesce.Barrier
 	// verifiedNote is the newest note that saveCheckpoint tried to store. The index lacks it if the disk is full.
 	verifiedNote atomic.Pointer[string]
+	// received is the last checkpoint that came with the catalog's changes.
+	received atomic.Pointer[receivedCheckpoint]
+}
+
+// receivedCheckpoint describes one acknowledged state of the ledger.
+type receivedCheckpoint struct {
+	note              string
+	version           int64
+	directoryRevision uint64
 }
 
 // followLeader runs until ctx ends. It starts at the first introduction, so that the node has a
@@ -52,6 +63,9 @@ func (r *checkpointRelay) followLeader(ctx context.Context) {
 		delay := checkpointInterval
 		if version, err := r.copyFromLeader(ctx, minVersion, protocol.PollTimeout+syncTimeout); err == nil {
 			minVersion = version + 1
+			if received := r.received.Load(); received != nil && received.version >= version {
+				delay = signatureInterval
+			}
 		} else if ctx.Err() == nil {
 			logLimit.Do(func() { slog.Warn("the leader sends no checkpoint; copying from other nodes", "error", err) })
 			r.copyFromPeers(ctx)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/protocol"
@@ -24,7 +25,12 @@ const (
 	// barrierTimeout exceeds a copy in progress and the next one.
 	barrierTimeout = 5 * syncTimeout
 	// pollInterval lets one poll collect several changes under load.
-	pollInterval  = 5 * time.Millisecond
+	pollInterval = 5 * time.Millisecond
+	// After eagerPollCount polls in a row, the next waits for lazyPollInterval or for a request that needs it.
+	lazyPollInterval = 100 * time.Millisecond
+	eagerPollCount   = 10
+	// relayTimeout exceeds the time for which a follower waits for a change.
+	relayTimeout  = 500 * time.Millisecond
 	retryInterval = 200 * time.Millisecond
 )
 
@@ -36,8 +42,18 @@ func (c *Catalog) Run(ctx context.Context) {
 	background.Go(func() { c.maintainPoolIndex(ctx) })
 	background.Go(func() { c.checkpoints.followLeader(ctx) })
 	isFailing := false
+	eagerPolls := rate.NewLimiter(rate.Every(lazyPollInterval), eagerPollCount)
 	for delay := time.Duration(0); rpc.Sleep(ctx, delay) == nil; {
-		err := c.copyFromLeader(ctx, followTimeout, true)
+		if !eagerPolls.Allow() {
+			select {
+			case <-c.demand:
+			case <-time.After(lazyPollInterval):
+			}
+		}
+		var err error
+		if !c.copyFromRelay(ctx) {
+			err = c.copyFromLeader(ctx, followTimeout, true)
+		}
 		delay = pollInterval
 		if err == nil {
 			c.recordComparison()
@@ -85,6 +101,32 @@ func (c *Catalog) Synchronize(ctx context.Context) error {
 		)
 	}
 	return nil
+}
+
+// copyFromRelay returns false unless the leader is busy, and a follower has sent changes.
+func (c *Catalog) copyFromRelay(ctx context.Context) bool {
+	address := c.client.GetBusyRelay()
+	if address == "" || c.IsLagging() {
+		return false
+	}
+	err := c.copyChanges(
+		ctx,
+		func(ctx context.Context, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
+			return rpc.CallWithIdleTimeout(ctx, c.client, address, protocol.GetRelayedChanges, request, relayTimeout)
+		},
+	)
+	if err != nil {
+		c.client.ReportRelayFailure(address)
+	}
+	return err == nil
+}
+
+// requestChanges ends the wait for a lazy poll.
+func (c *Catalog) requestChanges() {
+	select {
+	case c.demand <- struct{}{}:
+	default:
+	}
 }
 
 func (c *Catalog) copyFromLeader(ctx context.Context, idleTimeout time.Duration, waitForChange bool) error {
@@ -166,7 +208,8 @@ func (c *Catalog) copyChanges(
 // applyChanges appends the part of changes that a concurrent copy has not appended already.
 func (c *Catalog) applyChanges(start protocol.CatalogRequest, changes *protocol.CatalogChanges) error {
 	defer c.changed.Broadcast()
-	return c.index.Update(func(store kv.ReadWriter) error {
+	var received *receivedCheckpoint
+	err := c.index.Update(func(store kv.ReadWriter) error {
 		current := layoutlog.GetPosition(store)
 		if current.LayoutRevision < start.LayoutRevision || current.Version < start.Version ||
 			getLineage(store) != start.Lineage {
@@ -179,10 +222,18 @@ func (c *Catalog) applyChanges(start protocol.CatalogRequest, changes *protocol.
 			layoutlog.MirrorLayout(store, &layout, c.onReplaced)
 		}
 		if knownCount := int(current.Version - start.Version); knownCount < len(changes.Leaves) {
+			if changes.Note != "" {
+				store.Set([]byte(signedCheckpointKey), []byte(changes.Note))
+				received = &receivedCheckpoint{changes.Note, changes.Tree.N, changes.DirectoryRevision}
+			}
 			return appendLeaves(store, changes.Leaves[knownCount:], changes.Tree)
 		}
 		return nil
 	})
+	if err == nil && received != nil {
+		c.checkpoints.received.Store(received)
+	}
+	return err
 }
 
 func appendLeaves(store kv.ReadWriter, leaves []string, expected tlog.Tree) error {

@@ -102,3 +102,38 @@ func TestCatalogAbandonsASlowPeerOnceAnotherSourceAdvancesIt(t *testing.T) {
 	require.Error(t, err)
 	require.NoError(t, ctx.Err())
 }
+
+func TestCatalogCopiesFromAFollowerWhileTheLeaderIsBusy(t *testing.T) {
+	catalog, alliance := openTestCatalog(t)
+	client, err := rpc.OpenClient(filepath.Join(filepath.Dir(alliance.Operator.Identity.Directory), "storage-1"))
+	require.NoError(t, err)
+	defer client.Close()
+	catalog.client = client
+	leader, follower := alliance.Coordinators[0], alliance.Coordinators[1]
+	for _, server := range alliance.Coordinators {
+		rpc.Handle(
+			server.Router,
+			protocol.WatchLeader,
+			func(context.Context, protocol.Peer, protocol.Leader) (protocol.Leader, error) {
+				return protocol.Leader{Address: leader.Address}, nil
+			},
+		)
+	}
+	rpc.Handle(follower.Router, protocol.GetRelayedChanges,
+		func(_ context.Context, _ protocol.Peer, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
+			if request.LayoutRevision > 0 {
+				return protocol.CatalogChanges{}, protocol.NewError(protocol.CodeUnavailable, "no change")
+			}
+			return protocol.CatalogChanges{Layouts: []protocol.Layout{{Revision: 1, DataShardCount: 1}}}, nil
+		})
+	require.False(t, catalog.copyFromRelay(t.Context()))
+	busy := protocol.RelayAdvice{IsBusy: true}
+	require.Eventually(t, func() bool {
+		catalog.client.ProbeRelays()
+		return catalog.client.SelectRelay(leader.Address, busy) == follower.Address
+	}, time.Minute, time.Millisecond)
+	require.True(t, catalog.copyFromRelay(t.Context()))
+	require.True(t, hasLayouts(catalog))
+	require.False(t, catalog.copyFromRelay(t.Context()))
+	require.Empty(t, catalog.client.GetBusyRelay(), "the next poll goes to the leader")
+}

@@ -28,8 +28,10 @@ const (
 	maxUnsavedEntryCount = 16 * indexStepSize
 	// indexInterval lets one update cover many entries. A query that needs them sooner indexes them itself.
 	indexInterval = 200 * time.Millisecond
-	// minLeaderInterval bounds what any number of this node's readers cost the leader.
+	// minLeaderInterval bounds what any number of this node's readers cost the leader. Beyond leaderCallerCount nodes it
+	// grows with their number.
 	minLeaderInterval = 10 * time.Millisecond
+	leaderCallerCount = 10
 	// latestTimeout outlasts an election. A reader that does not poll soon asks another node too.
 	latestTimeout = 3 * time.Second
 )
@@ -40,8 +42,8 @@ type readerService struct {
 
 	latestBarrier coalesce.Barrier
 	leaderLimit   *rate.Limiter
-	// leaderNote is the result of the last successful run of latestBarrier.
-	leaderNote atomic.Pointer[string]
+	// leaderCheckpoint is the result of the last successful run of latestBarrier.
+	leaderCheckpoint atomic.Pointer[receivedCheckpoint]
 }
 
 func registerReaderRoutes(catalog *Catalog, router *rpc.Router) {
@@ -141,27 +143,30 @@ func (s *readerService) serveLatest(writer http.ResponseWriter, request *http.Re
 	return handler(writer, request, peer)
 }
 
-// getLatest is linearizable, because the leader names the version in a call that starts after this one.
-// All readers that wait at this node share that call.
+// getLatest is linearizable, because the leader names a version in a call that starts after this one, and any other
+// answer is a later one that was acknowledged before the end. All readers that wait at this node share that call.
 func (s *readerService) getLatest(
 	ctx context.Context, caller protocol.Caller, request protocol.LatestRequest,
 ) (response protocol.CheckpointResponse, _ error) {
-	if request.IsLongPoll() {
-		// A reader asks only one node to wait.
-		if s.catalog.IsLagging() {
-			return response, protocol.NewError(protocol.CodeUnavailable,
-				"%s is far behind the ledger, or reaches no leader", s.catalog.client.Identity.Name)
-		}
-		s.waitForVersion(ctx, request.MinVersion)
+	// A reader asks only one node to wait.
+	if request.IsLongPoll() && s.catalog.IsLagging() {
+		return response, protocol.NewError(protocol.CodeUnavailable,
+			"%s is far behind the ledger, or reaches no leader", s.catalog.client.Identity.Name)
 	}
-	if err := s.latestBarrier.Run(ctx, func() error { return s.askLeader(context.WithoutCancel(ctx)) }); err != nil {
+	checkpoint, err := s.findLatest(ctx, request.MinVersion)
+	if err != nil {
 		return response, err
+	}
+	if checkpoint.directoryRevision > s.catalog.members.GetSnapshot().Revision {
+		if err := s.catalog.members.Refresh(ctx); err != nil {
+			return response, err
+		}
 	}
 	// The directory is now current, so a suspension or a revocation takes effect at once, as at the leader.
 	if err := s.catalog.members.Authorize(ctx, caller); err != nil {
 		return response, err
 	}
-	leaderNote := *s.leaderNote.Load()
+	leaderNote := checkpoint.note
 	latest, err := poollog.ParseCheckpoint(leaderNote)
 	if err != nil {
 		return response, err
@@ -181,6 +186,37 @@ func (s *readerService) getLatest(
 	return s.catalog.checkpoints.getLatest(ctx, leaderNote, checkpointRequest)
 }
 
+// findLatest asks the leader before it waits for minVersion, so that a new version needs no further round trip.
+func (s *readerService) findLatest(ctx context.Context, minVersion int64) (*receivedCheckpoint, error) {
+	received := &s.catalog.checkpoints.received
+	earlier := received.Load() // A restore may have abandoned it.
+	if minVersion > 0 {
+		s.catalog.requestChanges()
+	}
+	askLeader := func() (*receivedCheckpoint, error) {
+		err := s.latestBarrier.Run(ctx, func() error { return s.askLeader(context.WithoutCancel(ctx)) })
+		return s.leaderCheckpoint.Load(), err
+	}
+	latest, err := askLeader()
+	if err != nil {
+		return nil, err
+	}
+	if latest.version < minVersion {
+		s.waitForVersion(ctx, minVersion)
+	}
+	if later := received.Load(); later != earlier && later.version >= max(minVersion, latest.version) {
+		return &receivedCheckpoint{
+			later.note,
+			later.version,
+			max(later.directoryRevision, latest.directoryRevision),
+		}, nil
+	}
+	if latest.version < minVersion {
+		return askLeader()
+	}
+	return latest, nil
+}
+
 // waitForVersion returns after protocol.PollTimeout at most.
 func (s *readerService) waitForVersion(ctx context.Context, minVersion int64) {
 	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
@@ -191,6 +227,7 @@ func (s *readerService) waitForVersion(ctx context.Context, minVersion int64) {
 		if err != nil || position.Version >= minVersion {
 			return
 		}
+		s.catalog.requestChanges()
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -201,6 +238,8 @@ func (s *readerService) waitForVersion(ctx context.Context, minVersion int64) {
 func (s *readerService) askLeader(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, latestTimeout)
 	defer cancel()
+	nodeCount := max(leaderCallerCount, len(s.catalog.members.GetSnapshot().StorageNodes))
+	s.leaderLimit.SetLimit(rate.Every(minLeaderInterval * time.Duration(nodeCount) / leaderCallerCount))
 	if err := s.leaderLimit.Wait(ctx); err != nil {
 		return err
 	}
@@ -217,12 +256,11 @@ func (s *readerService) askLeader(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if response.DirectoryRevision > s.catalog.members.GetSnapshot().Revision {
-		if err := s.catalog.members.Refresh(ctx); err != nil {
-			return err
-		}
+	tree, err := poollog.ParseCheckpoint(response.Note)
+	if err != nil {
+		return err
 	}
-	s.leaderNote.Store(&response.Note)
+	s.leaderCheckpoint.Store(&receivedCheckpoint{response.Note, tree.N, response.DirectoryRevision})
 	return nil
 }
 

@@ -63,9 +63,15 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 	},
 	{
 		"prefetched with other keys",
-		"../../coordinator/ledger/prefetch.go",
-		" && prepared.revision == GetRevision(tx)",
-		"",
+		"../../coordinator/ledger/signatures.go",
+		"if result.revision == keys.Revision {",
+		"if result.revision != 0 {",
+	},
+	{
+		"verified by the leader with other keys",
+		"../../coordinator/ledger/signatures.go",
+		"case entry.VerifiedRevision == keys.Revision:",
+		"case entry.VerifiedRevision != 0:",
 	},
 	{
 		"prefetched for other content",

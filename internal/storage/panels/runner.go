@@ -14,7 +14,7 @@
 //     of the order that the committed seed gives, InvitedCount never falls, and the quorum rises
 //     with it. A node that skips a silent validator, or cannot reach it, must thus collect more scores.
 //   - Nobody forges or moves a score. Its signature covers the sequence, the content and the summary,
-//     and every replica verifies it.
+//     and the leader and the audit verify it.
 //   - A failure does not erase a failing score. A node submits one at once, and every later set of
 //     that node includes it. No score is acknowledged to its validator at all: the site keeps it, and
 //     gives the same one to whichever node asks again. So it can be late, but it is never replaced.

@@ -51,6 +51,7 @@ type Client struct {
 type sharedState struct {
 	leaders   *leaderTracker
 	proximity *proximity
+	relays    relaySelector
 	keyCalls  singleflight.Group
 	// keyCallLock is shared by the runs of keyCalls, which write to the profile. Close waits for them.
 	keyCallLock  sync.RWMutex

@@ -18,22 +18,19 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
-	// pollInterval lets one poll collect many commands under load.
-	pollInterval  = 25 * time.Millisecond
-	retryInterval = 200 * time.Millisecond
+	// pollInterval lets one poll collect many commands under load. Each node that need not sync waits that long for
+	// every such node, up to maxPollInterval, so the next one to poll can soon replace a slow one.
+	pollInterval    = 25 * time.Millisecond
+	maxPollInterval = 200 * time.Millisecond
+	retryInterval   = 200 * time.Millisecond
 	// idleTimeout ends a request for a frame whose response does not begin, or stalls.
 	idleTimeout = 2 * protocol.PollTimeout
-	// relayTimeout ends the wait for a follower that lags or is paused. The leader then sends the frames of relayBackoff.
-	relayTimeout = 250 * time.Millisecond
-	relayBackoff = 5 * time.Second
 	// After its disk has failed a snapshot, a node waits snapshotBackoffFactor times as long as it took, so that
 	// a disk which is too small does not keep the leader sending snapshots.
 	snapshotBackoffFactor = 4
@@ -61,7 +58,6 @@ type Archive struct {
 	nextSnapshotTime   time.Time
 	snapshotError      error
 	nextScrubTime      time.Time
-	nextRelayTime      time.Time
 	nextCompactionTime time.Time
 	minCommandBytes    int64
 	// task is nil unless a scrub or a compaction runs.
@@ -124,29 +120,15 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 		}
 	}
 	defer func() { a.published.Store(new(a.file.extent)) }()
-	catalogPosition, err := a.getCatalogPosition()
+	request, err := a.makePoll()
 	if err != nil {
 		return retryInterval, err
 	}
-	startTime := time.Now()
-	var syncedIndex uint64
-	if !a.isFailing.Load() && !a.file.isSyncFailing {
-		syncedIndex = a.file.synced.end.Index
-	}
-	isMaintenanceDue := a.isMaintenanceDue()
-	request := a.acceptor.MakePoll(a.file.end, syncedIndex)
-	request.Catalog, request.IsImmediate = catalogPosition, !a.IsCurrent() || isMaintenanceDue
-	request.AcceptsRelay = startTime.After(a.nextRelayTime)
+	startTime, isMaintenanceDue := time.Now(), a.isMaintenanceDue()
+	request.IsImmediate = !a.IsCurrent() || isMaintenanceDue
 	response, err := rpc.CallLeaderWithIdleTimeout(ctx, a.client, protocol.PollArchive, request, idleTimeout)
 	if err != nil {
 		return retryInterval, a.file.appendFrame(nil)
-	}
-	if response.Relay != nil {
-		if response.Frame, err = a.fetchRelayedFrame(ctx, response.Relay); err != nil {
-			slog.Debug("a coordinator did not relay a frame", "address", response.Relay.Address, "error", err)
-			a.nextRelayTime = time.Now().Add(relayBackoff)
-			return 0, a.file.appendFrame(nil)
-		}
 	}
 	if isAccepted, err := a.acceptor.AcceptResponse(request, response); !isAccepted {
 		return pollInterval, err
@@ -158,6 +140,9 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 		a.currentTime.Store(new(time.Now()))
 	}
 	delay := pollInterval
+	if !response.HasMore {
+		delay = min(maxPollInterval, pollInterval*time.Duration(max(1, response.SpareCount)))
+	}
 	if len(response.Frame) == 0 && !request.IsImmediate {
 		delay = 0 // The leader has held this poll, and the next command must find another one.
 	}
@@ -173,23 +158,25 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	if isMaintenanceDue {
 		a.advanceMaintenance(ctx, response.Address)
 	}
+	if len(response.Frame) > 0 {
+		a.client.ProbeRelays()
+	}
+	if relay := a.selectRelay(request, response); relay != "" && !response.HasMore {
+		return 0, a.followRelay(ctx, relay)
+	}
 	return delay, nil
 }
 
-func (a *Archive) fetchRelayedFrame(ctx context.Context, relay *protocol.FrameRelay) ([]byte, error) {
-	selected := protocol.FrameRange{Start: a.file.end, LastIndex: relay.LastIndex}
-	frame, err := rpc.CallWithIdleTimeout(
-		ctx,
-		a.client,
-		relay.Address,
-		protocol.GetRelayedFrame,
-		selected,
-		relayTimeout,
-	)
-	if err == nil && xxhash.Sum64(frame) != relay.Checksum {
-		return nil, errors.New("the frame differs from the leader's")
+// makePoll requires that published shows the file.
+func (a *Archive) makePoll() (request protocol.ArchiveRequest, err error) {
+	var syncedIndex uint64
+	if !a.isFailing.Load() && !a.file.isSyncFailing {
+		syncedIndex = a.file.synced.end.Index
 	}
-	return frame, err
+	catalogPosition, err := a.getCatalogPosition()
+	request = a.acceptor.MakePoll(a.file.end, syncedIndex)
+	request.Catalog = catalogPosition
+	return request, err
 }
 
 // loadFile verifies the file. If that has lost synced entries, the node must recover as after a restart.

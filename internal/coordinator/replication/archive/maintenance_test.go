@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -159,25 +158,6 @@ func TestScrubFetchesADamagedFrameAgain(t *testing.T) {
 		actual, _ := os.ReadFile(a.file.path)
 		return len(actual) > len(intact) && string(actual[:len(intact)]) == string(intact)
 	}, time.Minute, time.Millisecond)
-}
-
-func TestRelayedFrameNeedsTheChecksumOfTheLeader(t *testing.T) {
-	alliance := rpctest.StartAlliance(t, 1)
-	server := alliance.Coordinators[0]
-	rpc.Handle(server.Router, protocol.GetRelayedFrame,
-		func(_ context.Context, _ protocol.Peer, selected protocol.FrameRange) ([]byte, error) {
-			return encodeFrame(selected.LastIndex), nil
-		})
-	client, err := rpc.OpenClient(filepath.Join(filepath.Dir(alliance.Operator.Identity.Directory), "storage-1"))
-	require.NoError(t, err)
-	defer client.Close()
-	a := New(t.TempDir(), client, nil)
-	relay := &protocol.FrameRelay{Address: server.Address, LastIndex: 4, Checksum: xxhash.Sum64(encodeFrame(4))}
-	_, err = a.fetchRelayedFrame(t.Context(), relay)
-	require.NoError(t, err)
-	relay.LastIndex++
-	_, err = a.fetchRelayedFrame(t.Context(), relay)
-	require.ErrorContains(t, err, "differs")
 }
 
 // Coordinators of release 0.6.0 ask for the position during a rolling upgrade.

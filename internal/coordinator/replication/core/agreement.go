@@ -33,6 +33,9 @@ type agreement struct {
 	// matchIndexes and isDifferent hold, by name, what the peers' last reports have shown.
 	matchIndexes map[string]uint64
 	isDifferent  map[string]bool
+	// earlyReports holds, by name, the reports of states that this leader has yet to apply. A follower that is always
+	// ahead would otherwise never count.
+	earlyReports map[string][]StateReport
 }
 
 // GetAppliedIndex returns the index of the last entry whose writes a view of a Store shows.
@@ -53,6 +56,7 @@ func (n *Node) resetAgreement() {
 	n.agreement = agreement{
 		firstIndex:   n.log.metadata.Applied.Index,
 		matchIndexes: map[string]uint64{}, isDifferent: map[string]bool{},
+		earlyReports: map[string][]StateReport{},
 	}
 	n.notifyAgreed()
 	n.recordStateHash(NewStateReader(n.log.store))
@@ -91,6 +95,9 @@ func (n *Node) addStateReports(message *Message) *Message {
 	}
 	// A message of a leader may leave after its leadership has ended.
 	if isLeaderMessage(message.Raft) {
+		if n.isServing() {
+			n.recordAcknowledged(n.leadership.archives.GetAcknowledged())
+		}
 		message.Acknowledged = &Position{}
 		if n.acknowledged.Lineage == n.log.metadata.Lineage {
 			message.Acknowledged = &Position{Term: n.acknowledged.Term, Index: n.acknowledged.Index}
@@ -111,12 +118,12 @@ func (n *Node) reportState() {
 
 func (n *Node) receiveStateReports(message *Message) {
 	a := &n.agreement
-	if isKnown, isEqual := a.compareReport(message.Applied); isKnown {
-		a.isDifferent[message.From.Name] = !isEqual
-		if isEqual {
-			a.matchIndexes[message.From.Name] = max(a.matchIndexes[message.From.Name], message.Applied.Index)
-		}
+	report, early := message.Applied, a.earlyReports[message.From.Name]
+	if n.leadership != nil && report.Index > a.getApplied().Index && report.Index <= n.log.metadata.Last.Index &&
+		(len(early) == 0 || early[len(early)-1].Index < report.Index) {
+		a.earlyReports[message.From.Name] = append(early, report)
 	}
+	a.countReport(message.From.Name, report)
 	// A replica that lags keeps the earlier announcement, or it might never reach one.
 	if a.announced.Index <= a.getApplied().Index && message.Agreed.Index > a.agreed.Index {
 		a.announced = message.Agreed
@@ -124,11 +131,30 @@ func (n *Node) receiveStateReports(message *Message) {
 	n.advanceAgreement()
 }
 
+func (a *agreement) countReport(name string, report StateReport) {
+	if isKnown, isEqual := a.compareReport(report); isKnown {
+		a.isDifferent[name] = !isEqual
+		if isEqual {
+			a.matchIndexes[name] = max(a.matchIndexes[name], report.Index)
+		}
+	}
+}
+
+func (a *agreement) countEarlyReports() {
+	for name, reports := range a.earlyReports {
+		for ; len(reports) > 0 && reports[0].Index <= a.getApplied().Index; reports = reports[1:] {
+			a.countReport(name, reports[0])
+		}
+		a.earlyReports[name] = reports
+	}
+}
+
 func (n *Node) advanceAgreement() {
 	if n.raft == nil || n.divergence != nil {
 		return
 	}
 	a := &n.agreement
+	a.countEarlyReports()
 	self := n.config.Self.Name
 	applied := a.getApplied()
 	isKnown, isEqual := a.compareReport(a.announced)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -84,24 +83,13 @@ func ReadArchiveSnapshot(store kv.Reader, chunkSize int) iter.Seq[*ArchiveChunk]
 // ReadArchiveEntries returns about chunkSize bytes of the applied entries that follow end in a
 // view of a Store, or nil if there are none.
 func ReadArchiveEntries(store kv.Reader, end protocol.ArchivePosition, chunkSize int) (*ArchiveChunk, error) {
-	return ReadArchiveRange(store, protocol.FrameRange{Start: end, LastIndex: math.MaxUint64}, chunkSize)
-}
-
-// ReadArchiveRange is ReadArchiveEntries without the entries after selected.LastIndex.
-func ReadArchiveRange(store kv.Reader, selected protocol.FrameRange, chunkSize int) (*ArchiveChunk, error) {
-	end := selected.Start
+	if err := CheckArchiveEnd(store, end); err != nil {
+		return nil, err
+	}
 	stored, err := readMetadata(store)
 	assertNoError(err)
-	switch {
-	case end.IsZero():
-		return nil, ErrNeedsSnapshot
-	case end.Lineage != stored.Lineage || end.Index > stored.Applied.Index || !HasCommittedEntry(store, end):
-		return nil, ErrArchiveConflict
-	case end.Index < stored.Compacted.Index:
-		return nil, ErrNeedsSnapshot
-	}
 	chunk := new(ArchiveChunk)
-	for _, encoded := range store.Scan(makeEntryKey(end.Index+1), makeEntryKey(min(selected.LastIndex, stored.Applied.Index)+1)) {
+	for _, encoded := range store.Scan(makeEntryKey(end.Index+1), makeEntryKey(stored.Applied.Index+1)) {
 		chunk.Entries = append(chunk.Entries, bytes.Clone(encoded))
 		chunkSize -= len(encoded)
 		if chunkSize <= 0 {
@@ -114,6 +102,21 @@ func ReadArchiveRange(store kv.Reader, selected protocol.FrameRange, chunkSize i
 	last := decodeEntry(end.Index+uint64(len(chunk.Entries)), chunk.Entries[len(chunk.Entries)-1])
 	chunk.End = readPosition(store, stored.Lineage, getPosition(last))
 	return chunk, nil
+}
+
+// CheckArchiveEnd returns the error of ReadArchiveEntries.
+func CheckArchiveEnd(store kv.Reader, end protocol.ArchivePosition) error {
+	stored, err := readMetadata(store)
+	assertNoError(err)
+	switch {
+	case end.IsZero():
+		return ErrNeedsSnapshot
+	case end.Lineage != stored.Lineage || end.Index > stored.Applied.Index || !HasCommittedEntry(store, end):
+		return ErrArchiveConflict
+	case end.Index < stored.Compacted.Index:
+		return ErrNeedsSnapshot
+	}
+	return nil
 }
 
 // HasCommittedEntry is Node.hasCommittedEntry for a view of a Store.

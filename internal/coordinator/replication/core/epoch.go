@@ -288,6 +288,8 @@ func hasCommittedEntry(
 		return position.Lineage <= stored.Lineage
 	case position.Index > stored.Last.Index:
 		return false
+	case epoch > 0 && position.Term == stored.Last.Term:
+		return true // One leader wrote both logs. This spares the read of a large entry.
 	case position.Index >= stored.Compacted.Index:
 		term := stored.Compacted.Term
 		if position.Index > stored.Compacted.Index {

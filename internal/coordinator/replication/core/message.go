@@ -30,6 +30,8 @@ type Message struct {
 	Agreed  StateReport `cbor:"21,keyasint,omitzero"`
 	// Acknowledged is the leader's last acknowledged entry. A leader of cluster version 4 may send none.
 	Acknowledged *Position `cbor:"23,keyasint,omitempty"`
+	// Synced is the Term and Index of the sender's response to the leader's entries. See commit.go.
+	Synced Position `cbor:"24,keyasint,omitzero"`
 }
 
 // Poll asks for admission to a Raft group. Its fields are those of the sender's protocol.LogReport.

@@ -146,6 +146,7 @@ type Node struct {
 	raft      *raft.RawNode
 
 	logSync    logSync
+	synced     syncedEntries
 	election   election
 	leadership *leadership
 	agreement  agreement
@@ -241,6 +242,8 @@ func (n *Node) Receive(message *Message) {
 		n.receiveStateReports(message)
 		if message.Raft != nil {
 			n.receiveRaft(sender, message)
+		} else if message.Synced != (Position{}) {
+			n.recordSync(sender.Name, message.Synced)
 		}
 	}
 }

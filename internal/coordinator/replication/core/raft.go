@@ -68,7 +68,7 @@ func (n *Node) adoptTerm(term uint64) {
 
 func (n *Node) stopRaft() {
 	n.raft = nil
-	n.logSync.responses = nil
+	n.logSync.responses, n.synced = nil, syncedEntries{}
 	n.election = election{}
 	n.endLeadership()
 }

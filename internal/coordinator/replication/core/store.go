@@ -80,6 +80,9 @@ func makeEntryKey(index uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), entryPrefix), index)
 }
 
+// IsEntryKey reports that key holds a log entry.
+func IsEntryKey(key []byte) bool { return len(key) > 0 && key[0] == entryPrefix }
+
 func getGeneration(store kv.Reader) byte {
 	if value := store.Get(generationKey); value != nil {
 		return value[0]

@@ -117,5 +117,6 @@ func (n *Node) deliverResponses(responses []*raftpb.Message) {
 		} else {
 			n.sendRaft(response)
 		}
+		n.announceSync(response)
 	}
 }

@@ -22,7 +22,7 @@ func drawValue(random *rand.Rand) []byte {
 func TestUpdatesReadTheirOwnWritesDuringPrefetchesAndEvictions(t *testing.T) {
 	store := openStore(t, t.TempDir())
 	defer func() { require.NoError(t, store.Close()) }()
-	store.cache.maxGenerationSize = 8 * entryOverhead
+	store.cache.shards, store.cache.maxGenerationSize = store.cache.shards[:2], 4*entryOverhead
 	drawKey := func(random *rand.Rand) []byte { return []byte{'k', byte(random.IntN(24))} }
 	var prefetches sync.WaitGroup
 	defer prefetches.Wait()
@@ -69,7 +69,7 @@ func TestUpdatesReadTheirOwnWritesDuringPrefetchesAndEvictions(t *testing.T) {
 func TestSnapshotsReadTheirOwnStateDuringUpdates(t *testing.T) {
 	store := openStore(t, t.TempDir())
 	defer func() { require.NoError(t, store.Close()) }()
-	store.cache.maxGenerationSize = 4 * entryOverhead
+	store.cache.shards, store.cache.maxGenerationSize = store.cache.shards[:2], 2*entryOverhead
 	drawKey := func(random *rand.Rand) []byte { return []byte{'k', byte(random.IntN(8))} }
 	var readers sync.WaitGroup
 	defer readers.Wait()

@@ -124,6 +124,9 @@ type cachedSnapshot struct {
 }
 
 func (s cachedSnapshot) Get(key []byte) []byte {
+	if core.IsEntryKey(key) {
+		return s.Snapshot.Get(key) // A second of entries would evict the whole cache.
+	}
 	value, isCached, _ := s.cache.findValue(key, s.minNumber)
 	if !isCached {
 		value = s.Snapshot.Get(key)

@@ -121,6 +121,33 @@ func (c *cluster) tickArchive(a *archiveHost, candidates []*host) {
 	})
 }
 
+// fetchRelayedFrame copies from any coordinator, beside the polls, which then report the sync.
+func (c *cluster) fetchRelayedFrame(a *archiveHost, relay *host) {
+	request := a.acceptor.MakePoll(a.getEnd(), a.disk.getEnd(a.disk.syncedCount).Index)
+	if !request.IsRecovered {
+		return
+	}
+	c.sendCall(a.self, relay.self, func() {
+		chunk, _ := core.ReadArchiveEntries(relay.disk, request.Archive, c.chunkSize)
+		if chunk == nil {
+			return
+		}
+		c.sendCall(relay.self, a.self, func() {
+			response := protocol.ArchiveResponse{Epoch: recovery.GetEpoch(chunk.End.Term)}
+			if isAccepted, _ := a.acceptor.AcceptResponse(
+				request,
+				response,
+			); isAccepted &&
+				a.getEnd() == request.Archive {
+				c.eventCounts["frame relayed"]++
+				a.disk.chunks = append(a.disk.chunks, chunk)
+				a.disk.syncedCount = len(a.disk.chunks)
+				a.pollCount, a.waitingTicks = a.pollCount+1, 0
+			}
+		})
+	})
+}
+
 func (c *cluster) followLeader(
 	a *archiveHost, request protocol.ArchiveRequest, response protocol.ArchiveResponse, chunks []*core.ArchiveChunk,
 ) {

@@ -136,6 +136,7 @@ func TestWrongDeclarationStopsTheExchangeWhenAWitnessReturns(t *testing.T) {
 func TestDeclarationIsAuthorizedAgainstTheWholeLog(t *testing.T) {
 	runScript(t, 3, func(s script) {
 		s.proposeAt(1)
+		s.dropSyncAnnouncements()
 		s.deliverRoundTrip(1, 2)
 		s.dropPackets()
 		s.restartHosts(2, 3, 101, 102)
@@ -394,6 +395,7 @@ func TestInterruptedCopyOfTheStateKeepsTheLog(t *testing.T) {
 	runScript(t, 3, func(s script) {
 		s.expireExports(1, 2, 3)
 		s.proposeAt(1)
+		s.dropSyncAnnouncements()
 		s.deliverRoundTrip(1, 3)
 		end := s.getReport(3).End
 		require.Greater(t, end.Index, core.GetAppliedIndex(s.hosts[2].disk))

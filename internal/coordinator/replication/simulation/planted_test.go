@@ -158,6 +158,14 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 		"if err := checkRequiredVersion(version, command); err != nil {",
 		"if err := error(nil); err != nil {",
 	},
+	{
+		"follower commits without a majority",
+		"commit.go",
+		"{ return n.synced.indexes[name] >= index }",
+		"{ return true }",
+	},
+	{"sync of another term counted", "commit.go", "synced.Term != n.synced.term || ", ""},
+	{"early state report dropped", "agreement.go", "	a.countEarlyReports()\n", ""},
 	{"membership not copied with the state", "install.go", "n.log.setMembership(transaction, membership)", ""},
 }
 

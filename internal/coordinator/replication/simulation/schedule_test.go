@@ -218,6 +218,9 @@ func (s *schedule) runRound() {
 				received.call()
 			}
 			s.tickArchive(a, s.hosts)
+			if s.random.IntN(2) == 0 {
+				s.fetchRelayedFrame(a, chooseFrom(s.random, s.hosts...))
+			}
 		}
 	}
 	for _, sent := range s.outbox {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
 )
 
 // script delivers messages by hand, for interleavings that random schedules seldom produce.
@@ -136,6 +137,11 @@ func (s script) tickHosts(numbers ...int) {
 func (s script) expireExports(numbers ...int) { s.runTicks(1001, numbers...) }
 
 func (s script) dropPackets() { s.outbox = nil }
+
+// dropSyncAnnouncements leaves the followers to learn of a commit from the leader.
+func (s script) dropSyncAnnouncements() {
+	s.outbox = slices.DeleteFunc(s.outbox, func(sent packet) bool { return sent.message.Synced.Index > 0 })
+}
 
 func (s script) proposeAt(number int) {
 	s.runOnHost(s.hosts[number-1], func() { s.proposeCommand(s.hosts[number-1]) })
@@ -365,5 +371,49 @@ func TestReadsDoNotMultiplyTheProbesOfALaggingFollower(t *testing.T) {
 		require.Len(t, s.takePackets([]int{1}, []int{3}), 1)
 		s.runTicks(20, 1, 2, 3)
 		require.True(t, s.hasEveryCommand(3))
+	})
+}
+
+// Hosts 2 and 3 are in one region with their archives, so every message but the first and the last is a local one.
+func TestCommandIsAcknowledgedAfterOneRoundTripOfTheLeader(t *testing.T) {
+	runScript(t, 5, func(s script) {
+		s.runTicks(20, 1, 2, 3, 4, 5)
+		leader := s.hosts[0]
+		s.proposeAt(1)
+		s.deliverFrom(1, 2, 3)
+		s.withArchives().deliverAmong(2, 3)
+		require.Equal(t, s.commandCount, readProgress(s.hosts[1].getState()).commandID)
+		index := core.GetAppliedIndex(s.hosts[1].disk)
+		for _, a := range s.archives[:2] {
+			s.fetchRelayedFrame(a, s.hosts[1])
+			s.deliverAmong(2, 3)
+			a.waitingTicks = 0
+			require.Equal(t, index, a.getEnd().Index)
+		}
+		require.Less(t, core.GetAppliedIndex(leader.disk), index)
+		// The state reports overtake the responses, as they do at a leader that applies more slowly.
+		packets := s.takePackets([]int{2, 3}, []int{1})
+		isResponse := func(sent packet) bool { return sent.message.Raft != nil }
+		s.deliverPackets(slices.DeleteFunc(slices.Clone(packets), isResponse))
+		for _, sent := range packets {
+			if isResponse(sent) && sent.message.Applied.Index < index {
+				s.deliverPackets([]packet{sent})
+			}
+		}
+		for number, a := range s.archives[:2] {
+			s.tickArchive(a, s.hosts[:1])
+			s.deliverFrom(101+number, 1)
+		}
+		require.Equal(t, []uint64{index, index}, []uint64{leader.agreedIndex, leader.acknowledgedIndex})
+	})
+}
+
+func TestFollowerCommitsNothingThatOnlyAMinorityHasSynced(t *testing.T) {
+	runScript(t, 5, func(s script) {
+		s.runTicks(20, 1, 2, 3, 4, 5)
+		s.proposeAt(1)
+		s.deliverFrom(1, 2)
+		s.withArchives().deliverAmong(2, 3, 4, 5)
+		require.Zero(t, readProgress(s.hosts[1].getState()).commandID)
 	})
 }

@@ -73,6 +73,7 @@ func TestSchedules(t *testing.T) {
 			"storage nodes changed",
 			"old or empty archive",
 			"archive adopted",
+			"frame relayed",
 			"log moved aside",
 			"nodes declared lost",
 			"member removed",
