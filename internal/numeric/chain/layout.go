@@ -27,7 +27,7 @@ const (
 	// primaryCurveCount curves of a number are read by every later node.
 	primaryCurveCount = 2
 	// panelWidth is the number of nodes in one matrix product. Each reads only the features that they need.
-	panelWidth = 48
+	panelWidth = 16
 )
 
 // NodeKind is the meaning of a node's output.
