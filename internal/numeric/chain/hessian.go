@@ -27,8 +27,6 @@ type Hessian struct {
 	features, rowCurvatures, buffer linalg.Matrix
 	// softmaxes holds the range of each softmax's nodes.
 	softmaxes [][2]int
-	// decorrelator may be nil.
-	decorrelator decorrelator
 }
 
 // NewHessian evaluates the given rows, of which there must be at least one. weighChunk, if not nil, may scale
@@ -110,11 +108,7 @@ func (h *Hessian) multiplyDirection(product, direction linalg.Matrix) {
 // solveSystems solves (Hessian + penalty)·x = gradient for all blocks of nodes at once, by conjugate
 // gradients. penalties is the diagonal of the penalty, in the shape of the weights.
 func (h *Hessian) solveSystems(gradient, penalties linalg.Matrix) linalg.Matrix {
-	const squaredTolerance = 0.01
-	maxIterationCount := 12
-	if h.decorrelator != nil {
-		maxIterationCount = ZI
-	}
+	const maxIterationCount, squaredTolerance = 12, 0.01
 	l := h.layout
 	solution, residual, direction, product := l.NewWeights(), cloneMatrix(gradient), l.NewWeights(), l.NewWeights()
 	preconditioner := cloneMatrix(h.Diagonal)
@@ -123,7 +117,8 @@ func (h *Hessian) solveSystems(gradient, penalties linalg.Matrix) linalg.Matrix 
 	}
 	var initialNorms, previousNorms []float32
 	for iteration := range maxIterationCount {
-		next := h.decorrelator.preconditionResidual(residual, preconditioner)
+		next := cloneMatrix(residual)
+		linalg.MultiplyElements(next.Data, preconditioner.Data)
 		norms := l.dotBlocks(next, residual)
 		if iteration == 0 {
 			initialNorms, previousNorms = norms, norms

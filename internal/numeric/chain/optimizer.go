@@ -119,21 +119,23 @@ func (o *Optimizer) limitRates(direction linalg.Matrix, hessian *Hessian) []floa
 
 // FitWeights returns the most probable weights for columns, which have at least one row. It runs on one core.
 func (l *Layout) FitWeights(columns [][]byte, priorPrecision float64) linalg.Matrix {
-	rowCount := len(columns[0])
-	o, decorrelator := l.NewOptimizer(1, 0.3), l.newDecorrelator(columns, ListRows(rowCount, 4000))
 	// Most steps read a sample, and only the last few read every row.
-	for _, stage := range []struct{ stepCount, rowCount, hessianRowCount int }{
-		{4, 3000, 1000}, {4, 12_000, 2000}, {3, rowCount, 8000},
-	} {
-		rows, hessianRows := ListRows(rowCount, stage.rowCount), ListRows(rowCount, stage.hessianRowCount)
+	const sampleStepCount, sampleRowCount, finalStepCount, hessianRowCount = 8, 12_000, 3, 8000
+	rowCount := len(columns[0])
+	o := l.NewOptimizer(1, 0.3)
+	runSteps := func(stepCount int, rows, hessianRows []uint32) {
 		ridges := slices.Repeat([]float32{float32(priorPrecision / float64(len(rows)))}, len(l.Nodes))
 		o.ResetSlopes()
-		for range stage.stepCount {
-			hessian := l.NewHessian(o.Weights, columns, hessianRows, nil)
-			hessian.decorrelator = decorrelator
-			o.TakeStep(l.ComputeGradient(o.Weights, columns, rows), hessian, ridges, nil)
+		for range stepCount {
+			o.TakeStep(
+				l.ComputeGradient(o.Weights, columns, rows),
+				l.NewHessian(o.Weights, columns, hessianRows, nil),
+				ridges,
+				nil,
+			)
 		}
 	}
+	runSteps(sampleStepCount, ListRows(rowCount, sampleRowCount), ListRows(rowCount, hessianRowCount/4))
+	runSteps(finalStepCount, ListRows(rowCount, rowCount), ListRows(rowCount, hessianRowCount))
 	return o.Weights
 }
-var ZI = 4
