@@ -43,6 +43,11 @@ func (f fitterNode) IsNextResponsible(table string) bool {
 	return f.selectNode(table, f.selectNode(table, "")) == f.node.name
 }
 
+func (f fitterNode) IsCapablePeer(name string) bool {
+	health := f.node.findHealth(name)
+	return name != f.node.name && health != nil && !health.IsLagging
+}
+
 func (f fitterNode) FindFitFailure(table string) string {
 	name := f.selectNode(table, "")
 	if name == "" {

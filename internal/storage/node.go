@@ -175,6 +175,7 @@ func (n *Node) registerRoutes(files *filecache.Cache) {
 	n.router.HandleRoute(http.MethodGet, protocol.ScoreStream, n.panels.ServeStream)
 	rpc.Handle(n.router, protocol.GetStorageHealth, n.getHealth)
 	rpc.Handle(n.router, protocol.ListPendingModels, n.fitter.ListPendingModels)
+	rpc.Handle(n.router, protocol.ComputeVotes, n.fitter.ComputeVotes)
 	rpc.Handle(n.router, protocol.GetStorageStatus, n.getStatus)
 	rpc.Handle(n.router, protocol.CopyDirectory, n.members.CopyDirectory)
 	n.archive.RegisterRoutes(n.router)

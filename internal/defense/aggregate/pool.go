@@ -1,12 +1,14 @@
 package aggregate
 
 import (
+	"errors"
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 // Pool is the input of one fit.
@@ -18,23 +20,26 @@ type Pool struct {
 	ColluderCount int
 	Publishers    []Publisher
 	Store         Store
+	// StopsAfterVotes makes MapGenerators and MapPublishers return ErrStoppedAfterVotes, so that a fit only fills the cache.
+	StopsAfterVotes bool
 }
 
-// Publisher is one site, whose generators share one vote.
-type Publisher struct {
-	Site       string
-	Generators []Generator
-	// RevisionIndex selects the schema of all its batches from Pool.Revisions.
-	RevisionIndex int
-}
+// ErrStoppedAfterVotes is the successful outcome under Pool.StopsAfterVotes.
+var ErrStoppedAfterVotes = errors.New("the fit stopped after its votes")
 
-// Generator names the batches that represent one generator.
-type Generator struct {
-	ID          digest.Digest
-	Epsilon     float64
-	FileDigests []digest.Digest
-	// RowCount is the sum over the files.
-	RowCount int
+type (
+	// Publisher is one site, whose generators share one vote.
+	Publisher = protocol.VotingPublisher
+	// Generator names the batches that represent one generator.
+	Generator = protocol.VotingGenerator
+)
+
+// JoinGenerators returns the cache key of what a fit derives from all generators of publisher together.
+func JoinGenerators(publisher Publisher) (joined Generator) {
+	for _, generator := range publisher.Generators {
+		joined.FileDigests = append(joined.FileDigests, generator.FileDigests...)
+	}
+	return joined
 }
 
 // Store holds a pool's batches, and caches what a fit derives from each generator. It is safe for concurrent use.
@@ -59,13 +64,30 @@ func MapGenerators[Value any](
 			positions = append(positions, [2]int{publisherIndex, generatorIndex})
 		}
 	}
-	return values, parallel.RunFallibleTasks(len(positions), func(index int) (err error) {
+	return values, pool.computeVotes(len(positions), func(index int) (err error) {
 		publisherIndex := positions[index][0]
 		generatorIndex := positions[index][1]
 		publisher := publishers[publisherIndex]
 		values[publisherIndex][generatorIndex], err = convert(pool, publisher, publisher.Generators[generatorIndex])
 		return err
 	})
+}
+
+// MapPublishers returns the result of convert for each publisher, computed in parallel.
+func MapPublishers[Value any](pool *Pool, convert func(*Pool, Publisher) (Value, error)) ([]Value, error) {
+	values := make([]Value, len(pool.Publishers))
+	return values, pool.computeVotes(len(values), func(index int) (err error) {
+		values[index], err = convert(pool, pool.Publishers[index])
+		return err
+	})
+}
+
+func (p *Pool) computeVotes(count int, computeVote func(index int) error) error {
+	err := parallel.RunFallibleTasks(count, computeVote)
+	if err == nil && p.StopsAfterVotes {
+		return ErrStoppedAfterVotes
+	}
+	return err
 }
 
 // GetSchema returns the schema of the batches of publisher.

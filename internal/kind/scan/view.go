@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/defense/aggregate/scan"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -13,11 +12,7 @@ import (
 
 // FitView implements kind.Defense.
 func (Kind) FitView(pool *aggregate.Pool) (*aggregate.Result, error) {
-	voters := make([]*scan.Voter, len(pool.Publishers))
-	err := parallel.RunFallibleTasks(len(voters), func(index int) (err error) {
-		voters[index], err = loadVoter(pool, pool.Publishers[index])
-		return err
-	})
+	voters, err := aggregate.MapPublishers(pool, loadVoter)
 	if err != nil {
 		return nil, err
 	}
@@ -65,10 +60,7 @@ func computeShare(p aggregate.Publisher, generator aggregate.Generator) float64 
 
 // loadVoter returns the voter that all generators of publisher share.
 func loadVoter(pool *aggregate.Pool, publisher aggregate.Publisher) (*scan.Voter, error) {
-	var cacheKey aggregate.Generator
-	for _, generator := range publisher.Generators {
-		cacheKey.FileDigests = slices.Concat(cacheKey.FileDigests, generator.FileDigests)
-	}
+	cacheKey := aggregate.JoinGenerators(publisher)
 	if voter, err := scan.LoadVoter(pool.Store.ReadCache(cacheKey)); err == nil {
 		return voter, nil
 	}

@@ -2,6 +2,7 @@ package fitter
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -60,7 +61,32 @@ func (f *Fitter) runFit(ctx context.Context, selected selection) (*aggregate.Res
 		}
 		return nil
 	}
-	return worker.Run(ctx, f.newJob(selected), readFile)
+	job := f.newJob(selected)
+	worker.FillCache(ctx, job, readFile, f.listPeers())
+	return worker.Run(ctx, job, readFile)
+}
+
+func (f *Fitter) listPeers() (peers []worker.Peer) {
+	for _, node := range f.Members.GetSnapshot().StorageNodes {
+		if f.Node.IsCapablePeer(node.Name) {
+			peers = append(peers, func(ctx context.Context, request protocol.VoteRequest) (protocol.CachedVotes, error) {
+				return rpc.CallNode(rpc.WithBackgroundLane(ctx), f.Client, node, protocol.ComputeVotes, request)
+			})
+		}
+	}
+	return peers
+}
+
+// ComputeVotes serves protocol.ComputeVotes. It counts as one of the node's fits.
+func (f *Fitter) ComputeVotes(
+	ctx context.Context, _ protocol.Peer, request protocol.VoteRequest,
+) (protocol.CachedVotes, error) {
+	if !f.fitSlots.TryAcquire(1) {
+		return nil, protocol.NewError(protocol.CodeUnavailable, "this node already runs %d fits", maxConcurrentFitCount)
+	}
+	defer f.fitSlots.Release(1)
+	directory := filepath.Join(f.directory, delegatedDirectory, rand.Text())
+	return worker.ComputeVotes(ctx, request, directory, f.MemoryLimit, f.Node.ReadFile)
 }
 
 func (f *Fitter) waitForInvalidation(ctx context.Context, earlier *plan) {

@@ -5,6 +5,7 @@ package fitter
 import (
 	"context"
 	"maps"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -26,6 +27,8 @@ const (
 	DefaultMemoryLimit = 8 << 30
 
 	maxConcurrentFitCount = 2
+	// delegatedDirectory holds the votes that the node is computing for others.
+	delegatedDirectory = "delegated"
 )
 
 // Node is what a fitter needs from its storage node.
@@ -40,6 +43,8 @@ type Node interface {
 	IsResponsible(table string) bool
 	// IsNextResponsible reports whether they would fall to this node without the responsible one.
 	IsNextResponsible(table string) bool
+	// IsCapablePeer reports whether name is another node that could fit a model.
+	IsCapablePeer(name string) bool
 	// FindFitFailure returns the failure that the responsible node reports for table, or "".
 	FindFitFailure(table string) string
 }
@@ -74,6 +79,7 @@ type Fitter struct {
 // New returns a fitter. The caller must then call Run.
 func New(config Config) *Fitter {
 	directory := filepath.Join(config.Client.Identity.Directory, profilestore.DataDirectory, "fitter")
+	_ = os.RemoveAll(filepath.Join(directory, delegatedDirectory)) // Only a crash leaves files there.
 	return &Fitter{
 		Config: config, directory: directory, planner: newPlanner(config, filepath.Join(directory, "history")),
 		fitSlots: semaphore.NewWeighted(maxConcurrentFitCount), failures: map[string]string{},

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -10,6 +11,8 @@ import (
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/fitter/checkedfile"
 )
 
@@ -29,20 +32,56 @@ type cache struct {
 	usedNames sync.Map
 }
 
-func (c *cache) getPath(generator aggregate.Generator) string {
-	name := digest.Sum(codec.Marshal([]any{aggregate.FitVersion, c.schemaDigest, generator.FileDigests})).String()
-	c.usedNames.Store(name, true)
-	return filepath.Join(c.directory, name)
+func (j *Job) newCache(tableSchema *schema.Schema) *cache {
+	return &cache{directory: j.CacheDirectory, reservedSpace: cacheReservedSpace, schemaDigest: tableSchema.Digest()}
+}
+
+func (c *cache) computeKey(generator aggregate.Generator) digest.Digest {
+	return digest.Sum(codec.Marshal([]any{aggregate.FitVersion, c.schemaDigest, generator.FileDigests}))
+}
+
+func (c *cache) getPath(key digest.Digest) string {
+	c.usedNames.Store(key.String(), true)
+	return filepath.Join(c.directory, key.String())
+}
+
+// countUncachedGenerators covers the kinds with a vote for each generator, and those with one for the publisher.
+func (c *cache) countUncachedGenerators(publisher aggregate.Publisher) (count int) {
+	isCached := func(generator aggregate.Generator) bool {
+		_, err := os.Stat(c.getPath(c.computeKey(generator)))
+		return err == nil
+	}
+	for _, generator := range publisher.Generators {
+		if !isCached(generator) && !isCached(aggregate.JoinGenerators(publisher)) {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *cache) readEntries() (votes protocol.CachedVotes, _ error) {
+	files, err := os.ReadDir(c.directory)
+	for _, file := range files {
+		key, parseError := digest.Parse(file.Name())
+		content, readError := checkedfile.Read(filepath.Join(c.directory, file.Name()))
+		votes = append(votes, protocol.CachedVote{Key: key, Content: content})
+		err = errors.Join(err, parseError, readError)
+	}
+	return votes, err
 }
 
 // ReadCache returns nil unless it has an intact entry.
 func (c *cache) ReadCache(generator aggregate.Generator) []byte {
-	content, _ := checkedfile.Read(c.getPath(generator))
+	content, _ := checkedfile.Read(c.getPath(c.computeKey(generator)))
 	return content
 }
 
 func (c *cache) WriteCache(generator aggregate.Generator, content []byte) {
-	path := c.getPath(generator)
+	c.writeEntry(c.computeKey(generator), content)
+}
+
+func (c *cache) writeEntry(key digest.Digest, content []byte) {
+	path := c.getPath(key)
 	c.storeMutex.Lock()
 	defer c.storeMutex.Unlock()
 	_ = os.MkdirAll(c.directory, 0o700) // A failure also fails the measurement.

@@ -23,6 +23,8 @@ type Job struct {
 	CacheDirectory string
 	// MemoryLimit is in bytes.
 	MemoryLimit int64
+	// StopsAfterVotes means that the job only fills the cache, and has an empty result.
+	StopsAfterVotes bool
 }
 
 // jobStore is the aggregate.Store of the child process.
@@ -32,7 +34,7 @@ type jobStore struct {
 }
 
 func (j *Job) fitModel(readFile func(digest.Digest) ([]byte, error)) (*aggregate.Result, error) {
-	pool := &aggregate.Pool{ColluderCount: j.ColluderCount, Publishers: j.Publishers}
+	pool := &aggregate.Pool{ColluderCount: j.ColluderCount, Publishers: j.Publishers, StopsAfterVotes: j.StopsAfterVotes}
 	for _, document := range j.Schemas {
 		revision, err := kind.ParseSchema([]byte(document))
 		if err != nil {
@@ -47,16 +49,12 @@ func (j *Job) fitModel(readFile func(digest.Digest) ([]byte, error)) (*aggregate
 		}
 	}
 	pool.Schema = pool.Revisions[j.RevisionIndex]
-	store := &jobStore{
-		&cache{
-			directory:     j.CacheDirectory,
-			reservedSpace: cacheReservedSpace,
-			schemaDigest:  pool.Schema.Digest(),
-		},
-		readFile,
-	}
+	store := &jobStore{j.newCache(pool.Schema), readFile}
 	pool.Store = store
 	result, err := kind.FitView(pool)
+	if errors.Is(err, aggregate.ErrStoppedAfterVotes) {
+		return new(aggregate.Result), nil
+	}
 	if refusal, isRefusal := errors.AsType[*aggregate.RefusalError](err); isRefusal {
 		result, err = refusal.Result, nil
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -18,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/kind"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 const testDocument = `{name: labs, kind: table, one_row_per_patient: true, label: label, columns: [
@@ -28,9 +30,11 @@ const scanDocument = `{name: scans, kind: scan, one_row_per_patient: true, label
 
 const testRowCount = 200
 
-func newJob(t *testing.T) *Job {
+func newJob(t *testing.T) *Job { return newSizedJob(t, 5) }
+
+func newSizedJob(t *testing.T, publisherCount byte) *Job {
 	job := &Job{Schemas: []string{testDocument}, ColluderCount: 1, MemoryLimit: 1 << 30, CacheDirectory: t.TempDir()}
-	for index := range byte(5) {
+	for index := range publisherCount {
 		generator := aggregate.Generator{
 			ID:          digest.Digest{index},
 			Epsilon:     1,
@@ -45,27 +49,28 @@ func newJob(t *testing.T) *Job {
 	return job
 }
 
-// runJob returns the first byte of each digest that the child requested. That byte seeds the file.
-func runJob(t *testing.T, job *Job) (*aggregate.Result, []byte) {
+// newFileReader returns files whose rows are seeded by the first byte of their digest, which it appends to requests.
+func newFileReader(document string, requests *[]byte) FileReader {
 	var mutex sync.Mutex
-	var requests []byte
-	result, err := Run(
-		t.Context(),
-		job,
-		func(_ context.Context, fileDigest digest.Digest, consume func([]byte) error) error {
-			mutex.Lock()
-			defer mutex.Unlock()
-			requests = append(requests, fileDigest[0])
-			rows := batch.New(schema.MustParse(job.Schemas[0]), testRowCount)
-			random := rand.New(rand.NewPCG(uint64(fileDigest[0]), 0))
-			for _, codes := range rows.Columns {
-				for index := range codes {
-					codes[index] = byte(random.IntN(2))
-				}
+	return func(_ context.Context, fileDigest digest.Digest, consume func([]byte) error) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		*requests = append(*requests, fileDigest[0])
+		rows := batch.New(schema.MustParse(document), testRowCount)
+		random := rand.New(rand.NewPCG(uint64(fileDigest[0]), 0))
+		for _, codes := range rows.Columns {
+			for index := range codes {
+				codes[index] = byte(random.IntN(2))
 			}
-			return consume(batchfile.Encode(rows))
-		},
-	)
+		}
+		return consume(batchfile.Encode(rows))
+	}
+}
+
+// runJob returns the first byte of each digest that the child requested.
+func runJob(t *testing.T, job *Job) (*aggregate.Result, []byte) {
+	var requests []byte
+	result, err := Run(t.Context(), job, newFileReader(job.Schemas[0], &requests))
 	require.NoError(t, err)
 	_, err = kind.LoadModel(schema.MustParse(job.Schemas[0]), result.Model)
 	require.NoError(t, err)
@@ -126,4 +131,44 @@ func TestFailedReadEndsTheFit(t *testing.T) {
 		func(context.Context, digest.Digest, func([]byte) error) error { return expected },
 	)
 	require.ErrorIs(t, err, expected)
+}
+
+func TestDelegatedVotesGiveTheSameModelDespiteFailedAndPausedPeers(t *testing.T) {
+	expected, _ := runJob(t, newSizedJob(t, minDelegatedGeneratorCount))
+	job := newSizedJob(t, minDelegatedGeneratorCount)
+	var ownRequests, peerRequests []byte
+	// This node's first chunk ends only after every peer has had its first.
+	var firstCalls sync.WaitGroup
+	finishFirstCall := sync.OnceFunc(firstCalls.Done)
+	firstCalls.Add(3)
+	peers := []Peer{
+		func(ctx context.Context, request protocol.VoteRequest) (protocol.CachedVotes, error) {
+			defer finishFirstCall()
+			if len(peerRequests) > 0 {
+				return nil, errors.New("stopped")
+			}
+			return ComputeVotes(ctx, request, t.TempDir(), job.MemoryLimit, newFileReader(testDocument, &peerRequests))
+		},
+		func(ctx context.Context, request protocol.VoteRequest) (protocol.CachedVotes, error) {
+			defer firstCalls.Done()
+			request.FitVersion++
+			return ComputeVotes(ctx, request, t.TempDir(), job.MemoryLimit, nil)
+		},
+		func(ctx context.Context, _ protocol.VoteRequest) (protocol.CachedVotes, error) {
+			firstCalls.Done()
+			<-ctx.Done()
+			return nil, ctx.Err()
+		},
+	}
+	readFile := newFileReader(testDocument, &ownRequests)
+	FillCache(t.Context(), job, func(ctx context.Context, fileDigest digest.Digest, consume func([]byte) error) error {
+		firstCalls.Wait()
+		return readFile(ctx, fileDigest, consume)
+	}, peers)
+	require.Len(t, peerRequests, delegatedPublisherCount)
+	// The three failed chunks are too few to divide again.
+	FillCache(t.Context(), job, nil, []Peer{nil})
+	actual, remainingRequests := runJob(t, job)
+	require.Len(t, slices.Concat(ownRequests, peerRequests, remainingRequests), minDelegatedGeneratorCount)
+	require.Equal(t, expected, actual)
 }
