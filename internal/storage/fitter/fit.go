@@ -69,9 +69,12 @@ func (f *Fitter) runFit(ctx context.Context, selected selection) (*aggregate.Res
 func (f *Fitter) listPeers() (peers []worker.Peer) {
 	for _, node := range f.Members.GetSnapshot().StorageNodes {
 		if f.Node.IsCapablePeer(node.Name) {
-			peers = append(peers, func(ctx context.Context, request protocol.VoteRequest) (protocol.CachedVotes, error) {
-				return rpc.CallNode(rpc.WithBackgroundLane(ctx), f.Client, node, protocol.ComputeVotes, request)
-			})
+			peers = append(
+				peers,
+				func(ctx context.Context, request protocol.VoteRequest) (protocol.CachedVotes, error) {
+					return rpc.CallNode(rpc.WithBackgroundLane(ctx), f.Client, node, protocol.ComputeVotes, request)
+				},
+			)
 		}
 	}
 	return peers

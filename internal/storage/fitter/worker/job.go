@@ -34,7 +34,11 @@ type jobStore struct {
 }
 
 func (j *Job) fitModel(readFile func(digest.Digest) ([]byte, error)) (*aggregate.Result, error) {
-	pool := &aggregate.Pool{ColluderCount: j.ColluderCount, Publishers: j.Publishers, StopsAfterVotes: j.StopsAfterVotes}
+	pool := &aggregate.Pool{
+		ColluderCount:   j.ColluderCount,
+		Publishers:      j.Publishers,
+		StopsAfterVotes: j.StopsAfterVotes,
+	}
 	for _, document := range j.Schemas {
 		revision, err := kind.ParseSchema([]byte(document))
 		if err != nil {
