@@ -48,6 +48,8 @@ type Error struct {
 	IsRecoveryBlocked bool `json:"is_recovery_blocked,omitempty"`
 	// IsShardMissing accompanies CodeUnavailable if the node's present disk lacks the shard.
 	IsShardMissing bool `json:"is_shard_missing,omitempty"`
+	// IsOverShare accompanies CodeOverloaded if the site publishes more than its share of a lasting overload.
+	IsOverShare bool `json:"is_over_share,omitempty"`
 	// MinAttemptTimeMs accompanies CodeOutdatedLayout. The ledger commits no attempt with an earlier start time.
 	MinAttemptTimeMs int64 `json:"min_attempt_time_ms,omitempty"`
 	// OrderRevision accompanies CodeOutdatedRequest.

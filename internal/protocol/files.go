@@ -25,11 +25,13 @@ const (
 	// ModelEncoding, as the whole Accept-Encoding of FileRoute, lets a server compress a consensus model,
 	// and answer 102 Processing while the download waits for its turn.
 	ModelEncoding = "zstd"
-	// QueuedHeader holds the milliseconds for which an acknowledged upload waited for its node's credits, from
-	// MinReportedCreditWait on. The site then slows down, and prefers other nodes.
+	// RateHeader holds the site's recent uploads a second, over all nodes, as package ratemeter counts them.
+	RateHeader = "Cirrus-Rate"
+	// QueuedHeader marks the acknowledgement of an upload that waited for its permit, from MinReportedWait on. A site of
+	// 0.6.0 then prefers other nodes.
 	QueuedHeader = "Cirrus-Queued"
-	// OverloadedHeader marks the acknowledgements of a node in a lasting overload. The site then queues only briefly.
-	OverloadedHeader = "Cirrus-Overloaded"
+	// OverShareHeader marks an acknowledgement as Error.IsOverShare marks a refusal.
+	OverShareHeader = "Cirrus-Over-Share"
 	// TicketHeader holds Assignment.Ticket.
 	TicketHeader = "Cirrus-Ticket"
 	// DigestHeader holds the hexadecimal SHA-256 digest of the response body.

@@ -6,6 +6,8 @@ import "time"
 // sending its batch to another node.
 const UploadProgressValidity = 500 * time.Millisecond
 
-// MinReportedCreditWait is the wait from which another node would probably have been quicker. A site of 0.6.0 avoids
-// a node that reports any.
-const MinReportedCreditWait = 50 * time.Millisecond
+// MinReportedWait is the wait for a permit from which another node would probably have been quicker.
+const MinReportedWait = 50 * time.Millisecond
+
+// StatusUploadReceived is an interim response on UploadRoute: the whole body has arrived, and is not yet acknowledged.
+const StatusUploadReceived = 103

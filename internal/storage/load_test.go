@@ -77,16 +77,16 @@ func TestOneSiteCannotTakeAllUploadMemory(t *testing.T) {
 }
 
 func TestUploadsAndReadsWaitForAFullWindow(t *testing.T) {
-	t.Run("48 uploads of 48 sites", func(t *testing.T) {
+	t.Run("24 uploads of 24 sites", func(t *testing.T) {
 		var sites []string
-		for index := range 48 {
+		for index := range 24 {
 			sites = append(sites, fmt.Sprint("other-", index))
 		}
 		startCluster(t, 1).requireWaitBehindUploads(sites)
 	})
-	t.Run("48 uploads of one site", func(t *testing.T) {
+	t.Run("24 uploads of one site", func(t *testing.T) {
 		c := startCluster(t, 1)
-		c.requireWaitBehindUploads(slices.Repeat([]string{c.Sites[0].Name}, 48))
+		c.requireWaitBehindUploads(slices.Repeat([]string{c.Sites[0].Name}, 24))
 	})
 }
 
@@ -100,12 +100,12 @@ func (c *testCluster) requireWaitBehindUploads(sites []string) {
 	// A smaller window must fail the set-up, and not block it.
 	setupContext, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	var occupants []*admission.Upload
+	var occupants []*admission.Permit
 	for _, site := range sites {
-		upload, err := controller.Admit(setupContext, site, 1)
+		permit, err := controller.WaitForPermit(setupContext, admission.PermitRequest{Site: site})
 		require.NoError(t, err)
-		require.NoError(t, upload.EnterStage(admission.StageProcessing))
-		occupants = append(occupants, upload)
+		permit.EnterStage(admission.StageStoring)
+		occupants = append(occupants, permit)
 	}
 	reserved, err := controller.StartResponse(
 		t.Context(),
@@ -145,11 +145,11 @@ func (c *testCluster) requireWaitBehindUploads(sites []string) {
 		}
 	}
 
-	occupants[0].Release()
+	occupants[0].EnterStage(admission.StageFailed)
 	require.NoError(t, <-uploaded)
 	require.Empty(t, downloaded, "the room went to the upload")
 	for _, upload := range occupants[1:] {
-		upload.Release()
+		upload.EnterStage(admission.StageFailed)
 	}
 	require.NoError(t, <-downloaded)
 	reserved.Finish()
@@ -338,18 +338,18 @@ func TestInspectionPanicRefusesOnlyItsUpload(t *testing.T) {
 	require.Equal(t, protocol.StateAccepted, c.publishUpload(node, c.NewUpload(c.Sites[1])).State)
 }
 
-// congestNode keeps an upload waiting for the credits of node, until the result is called.
+// congestNode keeps an upload waiting for a permit of node, until the result is called.
 func (c *testCluster) congestNode(node *testNode) (stop func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	controller := node.Server.GetAdmission()
 	var uploads sync.WaitGroup
 	for index := range 49 {
-		upload, err := controller.Admit(ctx, fmt.Sprint("other-", index), 1)
-		require.NoError(c.t, err)
 		uploads.Go(func() {
-			defer upload.Release()
-			if upload.EnterStage(admission.StageProcessing) == nil {
+			permit, err := controller.WaitForPermit(ctx, admission.PermitRequest{Site: fmt.Sprint("other-", index)})
+			if err == nil {
+				permit.EnterStage(admission.StageStoring)
 				<-ctx.Done()
+				permit.EnterStage(admission.StageFailed)
 			}
 		})
 	}

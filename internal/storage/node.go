@@ -148,6 +148,8 @@ func (n *Node) openData(directory string, options Options) (err error) {
 		OnUnreadable: func(layout *protocol.Layout, err error) { n.repair.ReportUnreadableShard(layout, err) },
 	})
 	n.admission.HasFailedPeer = n.store.HasUnwritableNode
+	n.admission.GetContention = new(admission.ContentionMeter).GetContention
+	n.admission.CountNodes = func() int { return len(n.members.GetSnapshot().GetTargetNodes()) }
 	n.repair, err = repair.New(repair.Config{
 		Client: n.client, Members: n.members, Catalog: n.catalog, Admission: n.admission,
 		Store: n.store, Disk: n.disk, Garbage: garbage, IsResponsible: n.isResponsibleForFile,

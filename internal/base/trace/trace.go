@@ -27,13 +27,12 @@ const (
 	Sampled   Stage = "sampled"
 )
 
-// The stages at the storage node, by release ID. The inspection runs from Started to Inspected.
+// The stages at the storage node, by release ID. The inspection runs from Received to Inspected.
 const (
 	Arrived    Stage = "arrived"
-	Admitted   Stage = "admitted"
 	Checked    Stage = "checked"
+	Admitted   Stage = "admitted"
 	Received   Stage = "received"
-	Started    Stage = "started"
 	Encoded    Stage = "encoded"
 	Stored     Stage = "stored"
 	Inspected  Stage = "inspected"

@@ -6,7 +6,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
@@ -24,8 +23,6 @@ const (
 	publishTimeout = 2 * time.Minute
 	// memoryLimit bounds the batches that are being published, and those being scored, in bytes.
 	memoryLimit = 256 << 20
-	// minBatchWeight makes memoryLimit bound the number of small batches too.
-	minBatchWeight = 4 << 20
 )
 
 // generatorRefusals are the codes with which a generator, or its rows under a used release ID, are refused.
@@ -161,21 +158,25 @@ func (r PublishRequest) MatchesRelease(release protocol.Release) bool {
 		cmp.Or(r.GeneratorID, release.GeneratorID) == release.GeneratorID
 }
 
-// uploadBatch keeps its slot in the queue while the exchange is overloaded, so that the excess
-// is refused before it is sampled.
+// uploadBatch keeps its slot in the queue while a node or the ledger has no room, so that the excess is refused before
+// it is sampled.
 func (p *publisher) uploadBatch(
 	ctx context.Context, publish *queuedPublish, manifest protocol.Manifest, upload batch.Upload,
 ) (protocol.Release, error) {
-	var load atomic.Pointer[transfer.NodeLoad]
-	load.Store(new(transfer.NodeLoad))
-	ctx = transfer.WithLoadObserver(ctx, func(reported transfer.NodeLoad) { load.Store(&reported) })
 	for {
-		release, err := p.exchange.UploadBatch(ctx, manifest, upload)
+		flow := p.queue.newFlow(publish)
+		release, err := p.exchange.UploadBatch(transfer.WithUploadFlow(ctx, flow), manifest, upload)
 		retryAfter, isRetryable := rpc.GetOverloadDelay(err)
-		if err == nil || isRetryable {
-			p.queue.recordAnswer(publish, err == nil, *load.Load())
+		if isRetryable && protocol.ConvertError(err).IsOverShare {
+			if p.queue.recordShareRefusal() {
+				continue
+			}
+			flow.IsOverShare.Store(true)
 		}
-		if !isRetryable || rpc.Sleep(ctx, retryAfter) != nil {
+		if err == nil || isRetryable {
+			p.queue.recordAnswer(publish, err == nil, flow)
+		}
+		if !isRetryable || flow.IsOverShare.Load() || rpc.Sleep(ctx, retryAfter) != nil {
 			return release, err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/ratemeter"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/transfer"
 )
@@ -16,14 +17,10 @@ const (
 	maxPublishCount = 256
 	queueRetryAfter = time.Second
 
-	// silentWindowSize applies while the exchange has not answered for burstTimeout. It may only be slow, and
-	// the window cannot grow without answers.
-	silentWindowSize = 32
-
 	// A request is refused once it has waited for burstTimeout while the exchange was answering, or for
-	// overloadTimeout if another one has just been refused, or a node reports a lasting overload.
+	// overloadTimeout if another one has just been refused, or a node reports that this site exceeds its share.
 	burstTimeout    = 3 * time.Second
-	overloadTimeout = 250 * time.Millisecond
+	overloadTimeout = 150 * time.Millisecond
 	// A gap between the exchange's answers of over maxAnswerGap is an outage, in which requests queue.
 	// The same gap between refusals ends an overload.
 	maxAnswerGap = 1500 * time.Millisecond
@@ -31,30 +28,37 @@ const (
 
 // publishQueue is the site's only load control. It admits publishes before they are sampled, so
 // that a refusal costs nothing. The newest request starts first and the oldest is refused first, so
-// neither an overload nor the backlog of a pause delays a new one. See journal/credits.md.
+// neither an overload nor the backlog of a pause delays a new one. See journal/permits.md.
 type publishQueue struct {
 	mutex sync.Mutex
 	// waiting is ordered by arrival.
 	waiting      []*queuedPublish
 	activeCount  int
 	activeMemory int
+	// sendingCount is that of the active publishes that no node has received yet.
+	sendingCount int
 	window       publishWindow
-	// silenceTimer is set while a request waits for silentWindowSize.
+	// permits measures the uploads for which a node has asked.
+	permits ratemeter.Meter
+	// silenceTimer is set while a request waits for the window of a silent exchange.
 	silenceTimer *time.Timer
 	// busySince is when activeCount last rose from zero.
 	busySince time.Time
+	// lastLatency is that of the last acknowledgement, up to burstTimeout.
+	lastLatency time.Duration
 	// firstAnswerTime is that of the first answer since the last outage.
 	firstAnswerTime, lastAnswerTime time.Time
-	// lastOverloadTime is that of the last refusal outside an outage, or of a node's report of an overload.
-	lastOverloadTime time.Time
+	// lastOverloadTime is that of the last refusal outside an outage, or of a node's report that this site exceeds its share.
+	lastOverloadTime     time.Time
+	lastShareRefusalTime time.Time
 }
 
 type queuedPublish struct {
 	memory      int
 	arrivalTime time.Time
 	startTime   time.Time
-	// isBaseSample is set if the publish started among at most initialWindowSize, and was never refused.
-	isBaseSample bool
+	// receiptTime is zero while the publish counts toward the window.
+	receiptTime time.Time
 	// outcome receives nil when the publish starts, or its refusal.
 	outcome chan error
 }
@@ -62,7 +66,7 @@ type queuedPublish struct {
 // admitPublish reserves memory for a batch of batchSize bytes until finishPublish is called.
 func (q *publishQueue) admitPublish(ctx context.Context, batchSize int) (_ *queuedPublish, err error) {
 	publish := &queuedPublish{
-		memory: max(minBatchWeight, batchSize), arrivalTime: time.Now(), outcome: make(chan error, 1),
+		memory: batchSize, arrivalTime: time.Now(), outcome: make(chan error, 1),
 	}
 	q.addPublish(publish)
 	select {
@@ -99,30 +103,79 @@ func (q *publishQueue) cancelPublish(publish *queuedPublish) {
 func (q *publishQueue) finishPublish(publish *queuedPublish) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.leaveWindow(publish)
 	q.activeCount--
 	q.activeMemory -= publish.memory
 	q.startPublishes()
 }
 
-// recordAnswer notes that the exchange acknowledged publish under load, or refused it as overloaded.
-func (q *publishQueue) recordAnswer(publish *queuedPublish, isAcknowledgement bool, load transfer.NodeLoad) {
+func (q *publishQueue) leaveWindow(publish *queuedPublish) {
+	if publish.receiptTime.IsZero() {
+		publish.receiptTime = time.Now()
+		q.sendingCount--
+	}
+}
+
+// newFlow returns the state of one attempt to upload publish.
+func (q *publishQueue) newFlow(publish *queuedPublish) *transfer.UploadFlow {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return &transfer.UploadFlow{
+		Rate: q.permits.GetRate(time.Now()),
+		OnPermit: func() {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			q.permits.AddUpload(time.Now(), int64(publish.memory))
+		},
+		OnReceipt: func() {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			q.leaveWindow(publish)
+			if now := time.Now(); now.Sub(q.lastOverloadTime) <= maxAnswerGap {
+				q.refuseStale(now)
+			}
+			q.startPublishes()
+		},
+	}
+}
+
+// recordShareRefusal reports whether the refusal is the first for a while. It is then retried, because a brief dip in a
+// node's capacity also hits sites below their share.
+func (q *publishQueue) recordShareRefusal() (isFirst bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	isFirst = min(time.Since(q.lastShareRefusalTime), time.Since(q.lastOverloadTime)) > burstTimeout
+	q.lastShareRefusalTime = time.Now()
+	return isFirst
+}
+
+// recordAnswer notes that the exchange acknowledged publish, or refused it as overloaded.
+func (q *publishQueue) recordAnswer(publish *queuedPublish, isAcknowledgement bool, flow *transfer.UploadFlow) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := time.Now()
 	if isAcknowledgement {
-		q.window.recordAcknowledgement(publish, load.CreditWait, q.activeCount)
+		q.leaveWindow(publish)
+		q.lastLatency = min(now.Sub(publish.startTime), burstTimeout)
+	}
+	if !isAcknowledgement || flow.IsOverShare.Load() {
+		q.window.decrease(publish.startTime, now)
 	} else {
-		publish.isBaseSample = false
-		q.window.addToSize(-maxWindowDecrease)
+		q.window.recordReceipt(publish.receiptTime.Sub(publish.startTime), flow.IsQueued.Load(), q.sendingCount+1)
 	}
 	if now.Sub(q.lastAnswerTime) > maxAnswerGap {
 		q.firstAnswerTime = now
 	}
 	q.lastAnswerTime = now
 
-	if load.IsOverloaded {
+	if flow.IsOverShare.Load() {
 		q.lastOverloadTime = now
 	}
+	q.refuseStale(now)
+}
+
+// refuseStale is called at an answer of the exchange.
+func (q *publishQueue) refuseStale(now time.Time) {
 	timeout := burstTimeout
 	if now.Sub(q.lastOverloadTime) <= maxAnswerGap {
 		timeout = overloadTimeout
@@ -135,7 +188,7 @@ func (q *publishQueue) recordAnswer(publish *queuedPublish, isAcknowledgement bo
 
 func (q *publishQueue) refusePublish(index int, reason string) {
 	refusal := protocol.NewOverloadError(queueRetryAfter, "%s", reason)
-	if silence := q.getSilence(); silence > maxAnswerGap+q.window.baseLatency {
+	if silence := q.getSilence(); silence > maxAnswerGap+q.lastLatency {
 		refusal.Code = protocol.CodeUnavailable
 		refusal.Message = fmt.Sprintf("the exchange has not answered for %v, so %s", silence.Round(time.Second), reason)
 	}
@@ -148,11 +201,13 @@ func (q *publishQueue) getSilence() time.Duration {
 	return min(time.Since(q.lastAnswerTime), time.Since(q.busySince))
 }
 
+// hasFreeSlot ignores the window once the exchange has been silent for burstTimeout. It may only be slow, and the window
+// cannot grow without answers.
 func (q *publishQueue) hasFreeSlot() bool {
-	if q.activeCount < q.window.getSize() {
+	if q.sendingCount < q.window.getSize() {
 		return true
 	}
-	delay := burstTimeout + q.window.baseLatency - q.getSilence()
+	delay := burstTimeout + q.lastLatency - q.getSilence()
 	if delay > 0 && q.silenceTimer == nil {
 		q.silenceTimer = time.AfterFunc(delay, func() {
 			q.mutex.Lock()
@@ -161,7 +216,7 @@ func (q *publishQueue) hasFreeSlot() bool {
 			q.startPublishes()
 		})
 	}
-	return delay <= 0 && q.activeCount < silentWindowSize
+	return delay <= 0 && q.sendingCount < maxWindowSize
 }
 
 func (q *publishQueue) startPublishes() {
@@ -174,7 +229,8 @@ func (q *publishQueue) startPublishes() {
 		if q.activeCount == 0 {
 			q.busySince = time.Now()
 		}
-		newest.startTime, newest.isBaseSample = time.Now(), q.activeCount < initialWindowSize
+		newest.startTime = time.Now()
+		q.sendingCount++
 		q.activeCount++
 		q.activeMemory += newest.memory
 		newest.outcome <- nil

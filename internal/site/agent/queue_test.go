@@ -110,10 +110,12 @@ const (
 type simulatedNode struct {
 	controller *admission.Controller
 	processor  chan struct{}
+	// link is full while the node is silent.
+	link chan struct{}
 }
 
 func newSimulatedNode() simulatedNode {
-	return simulatedNode{admission.NewController(), make(chan struct{}, 1)}
+	return simulatedNode{admission.NewController(), make(chan struct{}, 1), make(chan struct{}, 1)}
 }
 
 // simulatedLink connects one site to a simulatedNode.
@@ -124,24 +126,20 @@ type simulatedLink struct {
 }
 
 func (l simulatedLink) UploadBatch(ctx context.Context, _ protocol.Manifest, _ batch.Upload) (protocol.Release, error) {
-	upload, err := l.node.controller.Admit(ctx, l.site, 700_000)
+	l.node.link <- struct{}{}
+	<-l.node.link
+	flow := transfer.GetUploadFlow(ctx)
+	permit, err := l.node.controller.WaitForPermit(ctx, newPermitRequest(l.site, flow))
 	if err != nil {
 		return protocol.Release{}, err
 	}
-	defer upload.Release()
-	if err := upload.EnterStage(admission.StageProcessing); err != nil {
-		return protocol.Release{}, err
-	}
-	l.node.processor <- struct{}{}
-	time.Sleep(serviceTime)
-	<-l.node.processor
-	err = upload.EnterStage(admission.StageRegistered)
-	load := transfer.NodeLoad{IsOverloaded: l.node.controller.IsOverloaded()}
-	if wait := upload.GetCreditWait(); wait >= protocol.MinReportedCreditWait {
-		load.CreditWait = wait
-	}
-	transfer.ReportLoad(ctx, load)
-	return protocol.Release{}, err
+	flow.OnPermit()
+	completeUpload(permit, flow, func() {
+		l.node.processor <- struct{}{}
+		time.Sleep(serviceTime)
+		<-l.node.processor
+	}, func() {})
+	return protocol.Release{}, nil
 }
 
 // simulatedSite records the simulated durations of one publisher's requests.
@@ -271,18 +269,19 @@ func TestTheBacklogOfAPauseLeavesRoomForNewRequests(t *testing.T) {
 	})
 }
 
-func TestMemoryBoundsAWideWindow(t *testing.T) {
+func TestMemoryBoundsTheBatchesThatNodesHaveReceived(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node := newSimulatedNode()
-		sampled := make(chan struct{}, 2*maxPublishCount)
-		site := &simulatedSite{publisher: newTestPublisher(t, simulatedLink{node: node, site: "site"}, sampled)}
-		site.publisher.queue.window.addToSize(simulatedCapacity)
-		node.processor <- struct{}{}
-		site.requestPublishes(t, simulatedCapacity, 0)
-		synctest.Wait()
-		require.Len(t, sampled, 64)
-		<-node.processor
-		site.requests.Wait()
+		const batchSize = 4 << 20
+		var queue publishQueue
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for range memoryLimit / batchSize {
+			publish, err := queue.admitPublish(ctx, batchSize)
+			require.NoError(t, err)
+			queue.newFlow(publish).OnReceipt()
+		}
+		_, err := queue.admitPublish(ctx, 1)
+		require.ErrorContains(t, err, "timed out in this site's queue")
 	})
 }
 
@@ -295,8 +294,8 @@ func TestExcessAtASilentNodeIsAnOverloadAndThenAnOutage(t *testing.T) {
 		failures := make(chan error, cap(sampled))
 		var publishes sync.WaitGroup
 		defer publishes.Wait()
-		node.processor <- struct{}{}
-		defer func() { <-node.processor }()
+		node.link <- struct{}{}
+		defer func() { <-node.link }()
 		requireRefusals := func(publishCount int, expected protocol.Code) {
 			for index := range publishCount {
 				publishes.Go(func() { failures <- publishTestBatch(t.Context(), p, index) })
@@ -323,11 +322,11 @@ func TestSiteKeeps32PublishesInProgressAtASilentNode(t *testing.T) {
 		node := newSimulatedNode()
 		sampled := make(chan struct{}, maxPublishCount)
 		site := &simulatedSite{publisher: newTestPublisher(t, simulatedLink{node: node, site: "site"}, sampled)}
-		node.processor <- struct{}{}
+		node.link <- struct{}{}
 		site.requestPublishes(t, maxPublishCount, 0)
 		time.Sleep(time.Minute)
 		sampledCount := len(sampled)
-		<-node.processor
+		<-node.link
 		site.requests.Wait()
 		require.Equal(t, 32, sampledCount)
 	})
@@ -340,10 +339,11 @@ type delayedLink struct {
 	transferTime, latency time.Duration
 }
 
-func (l delayedLink) UploadBatch(context.Context, protocol.Manifest, batch.Upload) (protocol.Release, error) {
+func (l delayedLink) UploadBatch(ctx context.Context, _ protocol.Manifest, _ batch.Upload) (protocol.Release, error) {
 	l.link <- struct{}{}
 	time.Sleep(l.transferTime)
 	<-l.link
+	transfer.GetUploadFlow(ctx).OnReceipt()
 	time.Sleep(l.latency)
 	return protocol.Release{}, nil
 }
@@ -353,8 +353,8 @@ func TestWindowCoversLatencyButFillsNoQueue(t *testing.T) {
 		transferTime, latency        time.Duration
 		minWindowSize, maxWindowSize float64
 	}{
-		"slow acknowledgements": {0, 2 * time.Second, 63, 64},
-		"slow link":             {300 * time.Millisecond, 0, 8, 14},
+		"slow acknowledgements": {0, 2 * time.Second, 99, 101},
+		"slow link":             {300 * time.Millisecond, 0, 8, 9},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -386,16 +386,16 @@ func TestOutageIsNotReportedAsTheSitesOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newSimulatedNode()
 		site := newSimulatedSite(t, node, "site")
-		node.processor <- struct{}{}
-		site.requestPublishes(t, silentWindowSize, 0)
+		node.link <- struct{}{}
+		site.requestPublishes(t, maxWindowSize, 0)
 		time.Sleep(burstTimeout)
 		synctest.Wait()
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second-burstTimeout)
 		defer cancel()
-		err := publishTestBatch(ctx, site.publisher, silentWindowSize)
+		err := publishTestBatch(ctx, site.publisher, maxWindowSize)
 		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
 		require.ErrorContains(t, err, "the exchange has not answered for 30s")
-		<-node.processor
+		<-node.link
 		site.requests.Wait()
 	})
 }

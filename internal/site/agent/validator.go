@@ -23,6 +23,9 @@ import (
 // instead. Summaries detect as much, so this only lets an audit find a node whose summaries are faulty.
 const fullScoreInterval = 256
 
+// minBatchWeight makes memoryLimit bound the number of small files too.
+const minBatchWeight = 4 << 20
+
 // validator scores other sites' batches from this site's private references alone.
 type validator struct {
 	exchange   *exchangeclient.Client

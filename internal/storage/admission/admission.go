@@ -1,9 +1,9 @@
-// Package admission is a storage node's only load control: a memory limit on uploads, credits for their
-// processing, and one window of transfers, all shared fairly between members.
+// Package admission is a storage node's only load control: permits and a memory limit for uploads,
+// and one window of transfers, all shared fairly between members.
 //
 // Uploads come first in the window, then readers, then background work. A download counts until
 // the receiver has acknowledged its bytes, so no link speed is configured or estimated.
-// See journal/load-control.md and journal/credits.md.
+// See journal/load-control.md and journal/permits.md.
 package admission
 
 import (
@@ -37,8 +37,12 @@ const (
 
 // Controller is safe for concurrent use.
 type Controller struct {
-	// HasFailedPeer reports whether a storage node takes no shards. It may be replaced before the first upload.
+	// HasFailedPeer reports whether a storage node takes no shards. It may be replaced before the first upload, as may
+	// the other functions.
 	HasFailedPeer func() bool
+	CountNodes    func() int
+	// GetContention is that of a ContentionMeter.
+	GetContention func() float64
 
 	mutex      sync.Mutex
 	totalUsage int64
@@ -48,17 +52,17 @@ type Controller struct {
 	usages          map[string]int64
 	lastAdmitTime   time.Time
 	refusalCount    int64
-	credits         creditPool
-	overload        overloadDetector
+	permits         permitQueue
 	window
 }
 
 // NewController returns an idle controller.
 func NewController() *Controller {
 	return &Controller{
-		HasFailedPeer: func() bool { return false },
+		HasFailedPeer: func() bool { return false }, CountNodes: func() int { return 1 },
+		GetContention: func() float64 { return 0 },
 		usages:        map[string]int64{}, spoolSlots: semaphore.NewWeighted(spoolMemory),
-		credits: newCreditPool(),
+		permits: newPermitQueue(),
 		window:  window{memberWeights: map[string]int{}, startIndexes: map[string]uint64{}},
 	}
 }
@@ -70,7 +74,7 @@ func NewController() *Controller {
 // gets many uploads, busy sites get equal shares, and memory remains for a site that holds none. If
 // incomplete uploads have taken that too, its upload is spooled.
 func (c *Controller) Admit(ctx context.Context, site string, size int64) (*Upload, error) {
-	upload := &Upload{controller: c, ctx: ctx, site: site, size: max(size, minUploadMemory), admitTime: time.Now()}
+	upload := &Upload{controller: c, ctx: ctx, site: site, size: max(size, minUploadMemory)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	limit := sharedMemory - c.totalUsage
@@ -80,9 +84,7 @@ func (c *Controller) Admit(ctx context.Context, site string, size int64) (*Uploa
 	upload.isSpooled = c.usages[site]+upload.size > limit
 	if upload.isSpooled && (c.usages[site] > 0 || c.processingUsage >= maxProcessingMemory) {
 		c.refusalCount++
-		retryAfter := minRetryAfter + rand.N(3*minRetryAfter)
-		return nil, protocol.NewOverloadError(retryAfter, "this storage node has no capacity for another upload of %s",
-			site)
+		return nil, newCapacityError(site)
 	}
 	c.lastAdmitTime = time.Now()
 	if !upload.isSpooled {
@@ -90,6 +92,11 @@ func (c *Controller) Admit(ctx context.Context, site string, size int64) (*Uploa
 	}
 	c.usages[site] += upload.size
 	return upload, nil
+}
+
+func newCapacityError(site string) error {
+	retryAfter := minRetryAfter + rand.N(3*minRetryAfter)
+	return protocol.NewOverloadError(retryAfter, "this storage node has no capacity for another upload of %s", site)
 }
 
 // IsBusy reports whether background work should yield to uploads.
@@ -106,7 +113,7 @@ func (c *Controller) HasRecentUpload() bool {
 	return time.Since(c.lastAdmitTime) < recentUploadPeriod
 }
 
-// GetRefusalCount returns the number of uploads that Admit has refused.
+// GetRefusalCount returns the number of refused uploads.
 func (c *Controller) GetRefusalCount() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -3,49 +3,48 @@ package admission
 import "time"
 
 const (
-	// A node is overloaded once the mean wait for its credits has stayed above minOverloadWait for overloadDelay.
-	minOverloadWait = 20 * time.Millisecond
-	overloadDelay   = 2 * time.Second
-	// waitTimeConstant is the time that the mean covers.
-	waitTimeConstant = time.Second
-	// An upload that ends minStallDuration without a registration reveals an outage. Its backlog is no overload for
-	// recoveryPeriod.
-	minStallDuration = 300 * time.Millisecond
+	// A backlog is a series of waits of minBacklogWait, without a gap of maxBacklogGap. By that time a site has asked two
+	// more nodes, so one slow node has none. After overloadDelay it is an overload, which waits of slowDownWait prolong.
+	minBacklogWait = 200 * time.Millisecond
+	maxBacklogGap  = 500 * time.Millisecond
+	overloadDelay  = 2 * time.Second
+	// An upload that waits minStallDuration in which the node registers none reveals an outage. The backlog of an
+	// outage, or of a failed peer, is no overload until recoveryPeriod after it.
+	minStallDuration = 600 * time.Millisecond
 	recoveryPeriod   = 5 * time.Second
 )
 
-// overloadDetector tells a lasting overload from a burst, and from the backlog of an outage.
+// overloadDetector tells a lasting overload from a burst, and from the backlog of a fault.
 type overloadDetector struct {
-	meanWait         time.Duration
-	registrationTime time.Time
-	// startTime is when the waits begin to count as an overload, unless they fall before.
-	startTime time.Time
+	backlogStartTime, lastBacklogTime time.Time
+	registrationTime, faultTime       time.Time
 }
 
-func (d *overloadDetector) recordRegistration(admitTime time.Time, creditWait time.Duration) {
-	now := time.Now()
-	gap := now.Sub(d.registrationTime)
+func (d *overloadDetector) recordWait(now time.Time, wait time.Duration) {
+	if wait < slowDownWait || (wait < minBacklogWait && !d.isOverloaded(now)) {
+		return
+	}
+	if !d.hasBacklog(now) {
+		d.backlogStartTime = now
+	}
+	d.lastBacklogTime = now
+}
+
+func (d *overloadDetector) recordRegistration(now, grantTime time.Time, hasFailedPeer bool) {
+	if hasFailedPeer || min(now.Sub(d.registrationTime), now.Sub(grantTime)) >= minStallDuration {
+		d.faultTime = now
+	}
 	d.registrationTime = now
-	d.meanWait += time.Duration(float64(creditWait-d.meanWait) * min(1, float64(gap)/float64(waitTimeConstant)))
-	if min(gap, now.Sub(admitTime)) >= minStallDuration {
-		d.startTime = now.Add(recoveryPeriod)
-	} else if startTime := now.Add(overloadDelay); d.meanWait < minOverloadWait && startTime.After(d.startTime) {
-		d.startTime = startTime
-	}
 }
 
-func (c *Controller) recordRegistration(upload *Upload) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.overload.recordRegistration(upload.admitTime, upload.creditWait)
+func (d *overloadDetector) hasBacklog(now time.Time) bool {
+	return now.Sub(d.lastBacklogTime) < maxBacklogGap
 }
 
-// IsOverloaded reports, after a registration, whether sites have for some time sent more than this node completes.
-func (c *Controller) IsOverloaded() bool {
-	if c.HasFailedPeer() {
-		return false
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.overload.meanWait >= minOverloadWait && time.Now().After(c.overload.startTime)
+func (d *overloadDetector) isRecovering(now time.Time) bool {
+	return now.Sub(d.faultTime) < recoveryPeriod || now.Sub(d.registrationTime) >= minStallDuration
+}
+
+func (d *overloadDetector) isOverloaded(now time.Time) bool {
+	return d.hasBacklog(now) && now.Sub(d.backlogStartTime) >= overloadDelay && !d.isRecovering(now)
 }

@@ -1,11 +1,6 @@
 package admission
 
-import (
-	"context"
-	"time"
-
-	"cirrus.example/cirrus/internal/protocol"
-)
+import "context"
 
 // An upload weighs as much as minUploadLoad downloads and one more for each further MiB, up to
 // maxUploadLoad. That covers its shards.
@@ -15,30 +10,12 @@ func computeUploadLoad(size int64) int {
 	return int(min(minUploadLoad+(size-1)/(1<<20), maxUploadLoad))
 }
 
-// Stage is what an upload is waiting for, once its body has arrived. Until then it has no
-// credits, which a slow or dishonest site could otherwise occupy.
-type Stage int
-
-const (
-	// StageProcessing uses the storage nodes' processors, links and disks.
-	StageProcessing Stage = iota
-	// StageRegistering waits for the ledger, and leaves the window to readers.
-	StageRegistering
-	// StageRegistered and StageFailed return the credits.
-	StageRegistered
-	StageFailed
-)
-
 // Upload is an admitted upload. It is not safe for concurrent use.
 type Upload struct {
 	controller *Controller
 	ctx        context.Context
 	site       string
 	size       int64
-	transfer   *Transfer
-	credit     *credit
-	admitTime  time.Time
-	creditWait time.Duration
 
 	isSpooled, hasSpoolMemory, isProcessing bool
 }
@@ -53,52 +30,16 @@ func (u *Upload) WaitForMemory() error {
 	return err
 }
 
-// EnterStage records the upload's progress. StageProcessing waits for
-// credits, and fails only if the context of Admit ends first.
-func (u *Upload) EnterStage(stage Stage) (err error) {
-	u.leaveWindow()
-	if stage != StageRegistering && u.credit != nil {
-		u.controller.returnCredit(u.credit, stage == StageRegistered)
-		u.credit = nil
-	}
-	if stage == StageRegistered {
-		u.controller.recordRegistration(u)
-	}
-	if stage != StageProcessing {
-		return nil
-	}
-	if !u.isProcessing {
-		u.isProcessing = true
-		u.controller.mutex.Lock()
-		u.controller.processingUsage += u.size
-		u.controller.mutex.Unlock()
-	}
-	startTime := time.Now()
-	if u.credit, err = u.controller.acquireCredit(u.ctx, u.site, u.size); err != nil {
-		return protocol.NewError(protocol.CodeUnavailable, "the upload ended before it was processed: %v", err)
-	}
-	u.creditWait = time.Since(startTime)
-	u.transfer = u.controller.addTransfer(
-		&Transfer{class: classUpload, member: u.site, weight: u.credit.load * unitWeight})
-	return nil
-}
-
-// ExcludeDelay keeps a deliberate wait out of the queue delay, by which credits are granted.
-func (u *Upload) ExcludeDelay(delay time.Duration) { u.credit.excludedDelay += delay }
-
-// GetCreditWait returns the time for which the upload waited for its credits.
-func (u *Upload) GetCreditWait() time.Duration { return u.creditWait }
-
-func (u *Upload) leaveWindow() {
-	if u.transfer != nil {
-		u.transfer.Finish()
-		u.transfer = nil
-	}
+// RecordReceipt notes that the whole body has arrived. It must be called at most once.
+func (u *Upload) RecordReceipt() {
+	u.isProcessing = true
+	u.controller.mutex.Lock()
+	defer u.controller.mutex.Unlock()
+	u.controller.processingUsage += u.size
 }
 
 // Release returns the upload's memory. It must be called exactly once.
 func (u *Upload) Release() {
-	_ = u.EnterStage(StageFailed) // This stage does not wait.
 	c := u.controller
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

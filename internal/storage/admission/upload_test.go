@@ -61,7 +61,7 @@ func TestOverloadedNodeSpoolsNoUpload(t *testing.T) {
 	testController(t, func(t *testing.T, c *Controller) {
 		processed := fillMemory(t, c, 16)[:2]
 		for _, upload := range processed {
-			require.NoError(t, upload.EnterStage(StageProcessing))
+			upload.RecordReceipt()
 		}
 		_, err := c.Admit(t.Context(), "honest", maxBatchSize)
 		require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(err))
@@ -77,11 +77,11 @@ func TestColludingValidatorsLeaveReadersAShareOfTheWindow(t *testing.T) {
 		for index := range 6 {
 			requestDownloads(t.Context(), c, ClassValidator, fmt.Sprint("colluder-", index), 4, 0)
 		}
-		upload, err := c.Admit(t.Context(), "honest", 1)
+		permit, err := c.WaitForPermit(t.Context(), PermitRequest{Site: "honest"})
 		require.NoError(t, err)
-		require.NoError(t, upload.EnterStage(StageProcessing))
-		require.Zero(t, upload.GetCreditWait())
-		upload.Release()
+		require.Zero(t, permit.GetWait())
+		permit.EnterStage(StageStoring)
+		permit.EnterStage(StageFailed)
 
 		startedCount := countStarted(requestDownloads(t.Context(), c, ClassReader, "reader", windowCount, 0))
 		require.Equal(t, windowCount/2, startedCount)

@@ -14,7 +14,7 @@ type Class int
 const (
 	// ClassValidator never waits: its release is admitted already, and the caller limits each member.
 	ClassValidator Class = iota
-	// classUpload never waits either: it has its credits.
+	// classUpload never waits either: it has its permit.
 	classUpload
 	// ClassModel is the download of a consensus model, without which a job cannot start.
 	ClassModel

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
@@ -15,6 +16,55 @@ import (
 	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
+
+type reportCounter struct {
+	http.ResponseWriter
+	reportCount, receiptCount atomic.Int64
+}
+
+func (c *reportCounter) WriteHeader(status int) {
+	switch status {
+	case http.StatusProcessing:
+		c.reportCount.Add(1)
+	case protocol.StatusUploadReceived:
+		c.receiptCount.Add(1)
+	}
+}
+
+func TestNodeReportsProgressOnlyWhileItRegistersUploads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var progress uploadProgress
+		writer := new(reportCounter)
+		stop := progress.startReports(writer).stop
+		time.Sleep(time.Second + time.Millisecond)
+		require.Zero(t, writer.reportCount.Load())
+
+		progress.recordRegistration()
+		time.Sleep(10 * protocol.UploadProgressValidity)
+		require.EqualValues(t, 2, writer.reportCount.Load())
+
+		stop()
+		progress.recordRegistration()
+		time.Sleep(time.Second)
+		require.EqualValues(t, 2, writer.reportCount.Load())
+	})
+}
+
+func TestStoredUploadReportsItsReceiptOnceAndProgressForOneElection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var progress uploadProgress
+		progress.recordRegistration()
+		time.Sleep(protocol.UploadProgressValidity)
+		writer := new(reportCounter)
+		reports := progress.startReports(writer)
+		defer reports.stop()
+		reports.restartAfterBody()
+		reports.recordStorage()
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 1, writer.receiptCount.Load())
+		require.EqualValues(t, 4, writer.reportCount.Load())
+	})
+}
 
 func TestReportsEndOnlyIfThePeersHaveSpareCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -32,7 +82,7 @@ func TestReportsEndOnlyIfThePeersHaveSpareCapacity(t *testing.T) {
 		}
 		require.True(t, progress.hasSpareCapacity())
 		hasSpareCapacity.Store(true)
-		stop := progress.startReports(writer)
+		stop := progress.startReports(writer).stop
 		require.Positive(t, countReports(minSlowWait))
 		require.False(t, progress.hasSpareCapacity())
 		require.Zero(t, countReports(time.Second))

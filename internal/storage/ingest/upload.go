@@ -22,8 +22,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// handleUpload makes every check that needs no body before it reads one, and every other check
-// before it writes anything.
+// handleUpload makes every check that needs no body before it writes anything. Only the ledger's may run beside that.
 func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
 	// An abandoned upload would otherwise keep its memory for as long as the ledger is unreachable.
 	ctx, cancel := rpc.WithDisconnect(request.Context())
@@ -37,46 +36,99 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	// A compact scan batch takes seven times its body once it is decoded.
-	decodedSize := batch.ComputeSize(tableSchema, manifest.Statement.RowCount)
-	upload, err := s.admission.Admit(ctx, caller.Name, int64(decodedSize))
-	if err != nil {
-		return s.translateOverload(err)
+	u := &upload{
+		Service: s, writer: writer, request: request, manifest: manifest, schema: tableSchema,
+		check: s.checker.newCheck(&manifest.Statement), reports: s.progress.startReports(writer),
 	}
-	defer upload.Release()
-	trace.RecordRelease(trace.Admitted, manifest.Statement.ReleaseID)
-
-	stopReports := s.progress.startReports(writer)
-	outcome, err := s.checker.checkUpload(ctx, manifest.Statement)
-	if err == nil && outcome.Release == nil {
-		err = s.store.CheckSiteShare(ctx, caller.Name, int64(decodedSize))
-	}
-	stopReports()
-	if protocol.IsTransient(err) {
-		return protocol.NewError(protocol.CodeUnavailable, "%s cannot reach the ledger: %v", s.name, err)
-	}
-	if err == nil && outcome.Release == nil {
-		trace.RecordRelease(trace.Checked, manifest.Statement.ReleaseID)
-		var rows *batch.Batch
-		if rows, err = s.readBatch(writer, request, upload, tableSchema, manifest.Statement.ContentDigest); err == nil {
-			defer bufferpool.Put(rows.Bytes())
-			stopReports = s.progress.startReports(writer)
-			defer stopReports() // A panic must not leave it running.
-			outcome.Release, err = s.publishBatch(ctx, upload, manifest, rows, outcome.MaxFileSize)
-			stopReports()
-		}
-	}
+	defer u.reports.stop() // A panic must not leave it running.
+	release, err := u.run(ctx)
+	u.reports.stop()
 	if err != nil {
 		return s.translateRefusal(ctx, caller, err)
 	}
-	if wait := upload.GetCreditWait(); wait >= protocol.MinReportedCreditWait {
-		writer.Header().Set(protocol.QueuedHeader, strconv.FormatInt(wait.Milliseconds(), 10))
-	}
-	if s.admission.IsOverloaded() {
-		writer.Header().Set(protocol.OverloadedHeader, "1")
-	}
-	rpc.WriteResponse(writer, request, outcome.Release)
+	rpc.WriteResponse(writer, request, release)
 	return nil
+}
+
+// upload is one request, from its validated manifest to its outcome.
+type upload struct {
+	*Service
+	writer   http.ResponseWriter
+	request  *http.Request
+	manifest protocol.Signed[protocol.Manifest]
+	schema   *schema.Schema
+	check    *ledgerCheck
+	reports  *progressReports
+	permit   *admission.Permit
+}
+
+func (u *upload) run(ctx context.Context) (*protocol.Release, error) {
+	var outcome protocol.UploadCheck
+	var err error
+	if !u.check.isLikelyAdmitted() {
+		if outcome, err = u.check.wait(ctx); protocol.IsTransient(err) {
+			return nil, protocol.NewError(protocol.CodeUnavailable, "%s cannot reach the ledger: %v", u.name, err)
+		} else if err != nil || outcome.Release != nil {
+			return outcome.Release, err
+		}
+	}
+	trace.RecordRelease(trace.Checked, u.manifest.Statement.ReleaseID)
+	// A compact scan batch takes seven times its body once it is decoded.
+	decodedSize := int64(batch.ComputeSize(u.schema, u.manifest.Statement.RowCount))
+	if err := u.waitForPermit(ctx, decodedSize); err != nil {
+		return nil, u.translateOverload(err)
+	}
+	trace.RecordRelease(trace.Admitted, u.manifest.Statement.ReleaseID)
+	u.check.start()
+	release, err := u.receiveBatch(ctx, decodedSize, outcome.MaxFileSize)
+	if err == nil || protocol.IsTransient(err) {
+		return release, err
+	}
+	// The ledger's answer would have come first.
+	if outcome, checkError := u.check.wait(ctx); outcome.Release != nil || protocol.IsTransient(checkError) {
+		return outcome.Release, checkError
+	}
+	return nil, u.translateOverload(err)
+}
+
+func (u *upload) waitForPermit(ctx context.Context, size int64) (err error) {
+	request := admission.PermitRequest{Site: u.manifest.Statement.Site, Size: size, BodySize: u.request.ContentLength}
+	// The comparison also excludes NaN.
+	if rate, err := strconv.ParseFloat(u.request.Header.Get(protocol.RateHeader), 64); err == nil && rate >= 0 {
+		request.DeclaredRate, request.HasDeclaredRate = rate, true
+	}
+	u.permit, err = u.admission.WaitForPermit(ctx, request)
+	return err
+}
+
+// receiveBatch returns the permit and the memory, so that a site that does not read its response holds neither. For
+// maxFileSize, see protocol.UploadCheck.
+func (u *upload) receiveBatch(ctx context.Context, decodedSize, maxFileSize int64) (*protocol.Release, error) {
+	defer u.permit.EnterStage(admission.StageFailed)
+	site := u.manifest.Statement.Site
+	memory, err := u.admission.Admit(ctx, site, decodedSize)
+	if err != nil {
+		return nil, err
+	}
+	defer memory.Release()
+	if err := u.store.CheckSiteShare(ctx, site, decodedSize); err != nil {
+		return nil, err
+	}
+	u.reports.stop()
+	rows, err := u.readBatch(u.writer, u.request, memory, u.schema, u.manifest.Statement.ContentDigest)
+	if err != nil {
+		return nil, err
+	}
+	defer bufferpool.Put(rows.Bytes())
+	memory.RecordReceipt()
+	if u.permit.GetWait() >= protocol.MinReportedWait {
+		u.writer.Header().Set(protocol.QueuedHeader, "1")
+	}
+	if u.permit.ShouldSlowDown() {
+		u.writer.Header().Set(protocol.OverShareHeader, "1")
+	}
+	u.reports.restartAfterBody()
+	return u.publishBatch(ctx, rows, maxFileSize)
 }
 
 // translateOverload blames the outage, and not the site, if uploads fill this node because there is no leader.
@@ -165,23 +217,15 @@ func (s *Service) readBatch(
 	return rows, nil
 }
 
-// publishBatch inspects rows while it encodes and writes them. It does not retain rows. For
-// maxFileSize, see protocol.UploadCheck.
-func (s *Service) publishBatch(
-	ctx context.Context, upload *admission.Upload, manifest protocol.Signed[protocol.Manifest], rows *batch.Batch,
-	maxFileSize int64,
-) (*protocol.Release, error) {
+// publishBatch inspects rows while it encodes and writes them. It does not retain rows.
+func (u *upload) publishBatch(ctx context.Context, rows *batch.Batch, maxFileSize int64) (*protocol.Release, error) {
+	s, manifest := u.Service, u.manifest
 	trace.RecordRelease(trace.Received, manifest.Statement.ReleaseID)
 	table, err := s.members.GetSnapshot().FindRevision(manifest.Statement.Table, manifest.Statement.Revision)
 	if err != nil {
 		return nil, err
 	}
-	if err := upload.EnterStage(admission.StageProcessing); err != nil {
-		return nil, err
-	}
-	// A site that does not read its response must hold no credits.
-	defer func() { _ = upload.EnterStage(admission.StageFailed) }()
-	trace.RecordRelease(trace.Started, manifest.Statement.ReleaseID)
+	u.permit.EnterStage(admission.StageStoring)
 	var inspected inspection
 	waitForInspection := startInspection(&manifest.Statement, func() {
 		inspected = s.inspections.inspectBatch(&manifest.Statement, rows)
@@ -210,17 +254,26 @@ func (s *Service) publishBatch(
 		if err := waitForInspection(); err != nil {
 			return false, err
 		}
+		u.permit.EnterStage(admission.StageStored)
+		u.reports.recordStorage()
+		// A backlog refuses only uploads that are not yet stored.
+		if outcome, err := u.check.wait(ctx); outcome.Release != nil {
+			release = *outcome.Release
+			return true, nil
+		} else if err != nil && protocol.GetCode(err) != protocol.CodeOverloaded {
+			return false, err
+		}
 		if ctx.Err() != nil {
 			return false, protocol.NewError(protocol.CodeUnavailable,
 				"the upload ended before its registration: %v", ctx.Err())
 		}
 		registration.Layout, registration.FileIndex = layout, layout.FindFileIndex(file.Digest)
-		_ = upload.EnterStage(admission.StageRegistering) // This stage does not wait.
 		err = inspected.registerBatch(ctx, table, func(statistics check.Statistics) (err error) {
 			registration.Inspection, registration.Effects = statistics, inspected.effects
+			u.permit.EnterStage(admission.StageRegistering)
 			release, isRepeat, err = s.panels.RegisterRelease(ctx, registration, inspected.summary)
 			if err == nil {
-				_ = upload.EnterStage(admission.StageRegistered)
+				u.permit.EnterStage(admission.StageRegistered)
 				s.progress.recordRegistration()
 				trace.RecordRelease(trace.Registered, manifest.Statement.ReleaseID)
 			}
@@ -230,6 +283,6 @@ func (s *Service) publishBatch(
 	}
 	return &release, s.store.StoreBatch(ctx, filestore.Batch{
 		Site: manifest.Statement.Site, File: file, Compressor: s.getCompressor(&manifest.Statement),
-		Register: register, OnWait: upload.ExcludeDelay,
+		Register: register, OnWait: u.permit.ExcludeDelay,
 	})
 }

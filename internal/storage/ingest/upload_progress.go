@@ -24,44 +24,75 @@ type uploadProgress struct {
 
 func (p *uploadProgress) recordRegistration() { p.lastRegistration.Store(new(time.Now())) }
 
-func (p *uploadProgress) isRegistering() bool {
+func (p *uploadProgress) hasRegisteredWithin(period time.Duration) bool {
 	last := p.lastRegistration.Load()
-	return last != nil && time.Since(*last) < protocol.UploadProgressValidity
+	return last != nil && time.Since(*last) < period
 }
 
-// startReports sends 102 Processing until stop is called. The caller must neither use writer nor read
-// the request's body meanwhile.
-func (p *uploadProgress) startReports(writer http.ResponseWriter) (stop func()) {
-	var mutex sync.Mutex
-	var timer *time.Timer
-	isStopped := false
-	startTime := time.Now()
+// progressReports sends the interim responses of one upload. While it runs, the caller must neither use the writer nor
+// read the request's body.
+type progressReports struct {
+	progress *uploadProgress
+	writer   http.ResponseWriter
+
+	mutex sync.Mutex
 	// Most uploads end before the first report, and so start no goroutine.
-	report := func() {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if isStopped {
-			return
-		}
-		wait := time.Since(startTime)
-		if wait >= maxPromptWait {
-			p.lastLongWait.Store(new(time.Now()))
-		}
-		isSlowerThanPeers := wait >= minSlowWait && p.havePeersSpareCapacity != nil && p.havePeersSpareCapacity()
-		if p.isRegistering() && !isSlowerThanPeers {
-			writer.WriteHeader(http.StatusProcessing)
-			timer.Reset(protocol.UploadProgressValidity / 2)
-		} else {
-			timer.Reset(firstProgressDelay)
-		}
+	timer                             *time.Timer
+	startTime                         time.Time
+	isStopped, isReceiptDue, isStored bool
+}
+
+func (p *uploadProgress) startReports(writer http.ResponseWriter) *progressReports {
+	r := &progressReports{progress: p, writer: writer, startTime: time.Now()}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.timer = time.AfterFunc(firstProgressDelay, r.sendReport)
+	return r
+}
+
+func (r *progressReports) sendReport() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopped {
+		return
 	}
-	mutex.Lock()
-	defer mutex.Unlock()
-	timer = time.AfterFunc(firstProgressDelay, report)
-	return func() {
-		mutex.Lock()
-		defer mutex.Unlock()
-		isStopped = true
-		timer.Stop()
+	if r.isReceiptDue {
+		r.isReceiptDue = false
+		r.writer.WriteHeader(protocol.StatusUploadReceived)
 	}
+	p, wait := r.progress, time.Since(r.startTime)
+	if wait >= maxPromptWait {
+		p.lastLongWait.Store(new(time.Now()))
+	}
+	// During an election, a copy at another node would only wait for the same leader.
+	isWorking := p.hasRegisteredWithin(protocol.UploadProgressValidity) ||
+		(r.isStored && p.hasRegisteredWithin(maxElectionDuration))
+	isSlowerThanPeers := wait >= minSlowWait && p.havePeersSpareCapacity != nil && p.havePeersSpareCapacity()
+	if isWorking && !isSlowerThanPeers {
+		r.writer.WriteHeader(http.StatusProcessing)
+		r.timer.Reset(protocol.UploadProgressValidity / 2)
+	} else {
+		r.timer.Reset(firstProgressDelay)
+	}
+}
+
+// restartAfterBody makes the first report protocol.StatusUploadReceived.
+func (r *progressReports) restartAfterBody() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isStopped, r.isReceiptDue, r.startTime = false, true, time.Now()
+	r.timer.Reset(firstProgressDelay)
+}
+
+func (r *progressReports) recordStorage() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isStored = true
+}
+
+func (r *progressReports) stop() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isStopped = true
+	r.timer.Stop()
 }

@@ -56,8 +56,6 @@ type Nodes struct {
 	mutex        sync.Mutex
 	addresses    []string
 	demotedUntil map[string]time.Time
-	creditWaits  map[string]creditWaitReport
-	uploadCounts map[string]int
 	// latencyWindows covers each size of upload, and each endpoint with long polls.
 	latencyWindows map[string]*latencyWindow
 }
@@ -67,7 +65,6 @@ func NewNodes(client *rpc.Client) *Nodes {
 	nodes := &Nodes{
 		OnFailures: func() {}, client: client, clientKey: digest.Sum([]byte(rand.Text())),
 		demotedUntil: map[string]time.Time{}, latencyWindows: map[string]*latencyWindow{},
-		creditWaits: map[string]creditWaitReport{}, uploadCounts: map[string]int{},
 	}
 	nodes.uploadStarts.minDelay = minUploadStartDelay
 	connectionCount := maxDownloadConnectionCount
@@ -108,8 +105,6 @@ type routing struct {
 	// startLatencies hedges the wait for a server's first answer, and finishLatencies the wait
 	// after attempt.start. A stage without a window is not hedged.
 	startLatencies, finishLatencies *latencyWindow
-	// isUpload lets the waits for credits choose between the first two nodes.
-	isUpload bool
 	// limit applies only to downloads.
 	limit *downloadLimit
 }
@@ -130,7 +125,7 @@ func (n *Nodes) routeUpload(key digest.Digest, size int) routing {
 	// The node's work follows the size, so each power of two has its own window.
 	minDelay := minAcknowledgementDelay + time.Duration(size)*acknowledgementTimePerByte
 	acknowledgements := n.getLatencyWindow(strconv.Itoa(bits.Len(uint(size))), minDelay)
-	return routing{key: key, startLatencies: &n.uploadStarts, finishLatencies: acknowledgements, isUpload: true}
+	return routing{key: key, startLatencies: &n.uploadStarts, finishLatencies: acknowledgements}
 }
 
 // getLatencyWindow returns the named window, which it creates with minDelay at its first use.
@@ -170,9 +165,6 @@ func (n *Nodes) rankAddresses(route routing) []string {
 	slices.SortFunc(addresses, func(a, b string) int { return bytes.Compare(ranks[a], ranks[b]) })
 	ordinary := addresses[preferredCount:][:ordinaryCount]
 	preferNear(ordinary, n.client.SelectNearAddresses(ordinary), route.key)
-	if route.isUpload {
-		n.preferShorterWait(addresses, now)
-	}
 	return addresses
 }
 

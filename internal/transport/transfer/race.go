@@ -22,6 +22,8 @@ const (
 	maxStallTimeout         = 16 * time.Second
 	// reportedFailureCount spares a transfer the backoffs of a whole round of many nodes.
 	reportedFailureCount = 3
+	// maxQueuedAttemptCount is the number of nodes at which an upload waits for a permit. The first permit wins.
+	maxQueuedAttemptCount = 3
 )
 
 var (
@@ -56,13 +58,18 @@ func (a *attempt) postponeHedge() {
 	a.progressTime = time.Now()
 }
 
-// recordBusyReport suspends hedging, because the attempt waits in the queue of a working server.
+// recordBusyReport suspends hedging, because the attempt waits at a working server. Before the start, a few other
+// servers are asked at once, which costs only a header.
 func (a *attempt) recordBusyReport() {
 	a.race.mutex.Lock()
 	defer a.race.mutex.Unlock()
 	a.busyUntil = time.Now().Add(protocol.UploadProgressValidity)
 	if !a.isStarted {
 		a.reportProgress()
+		select {
+		case a.race.busyReports <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -83,9 +90,9 @@ func (a *attempt) start() error {
 }
 
 // recordStartLatency leaves out the retry of a stalled attempt, as TCP's round-trip estimate does. It has waited
-// for the end of an outage, which would keep a quiet site from hedging long after that.
+// for the end of an outage, which would keep a quiet site from hedging long after that. So would a wait in a queue.
 func (a *attempt) recordStartLatency() {
-	if a.stallTimeout == initialStallTimeout {
+	if a.stallTimeout == initialStallTimeout && a.busyUntil.IsZero() {
 		a.race.route.startLatencies.addSample(time.Since(a.progressTime))
 		a.client.RecordResponseTime(a.address, time.Since(a.progressTime))
 	}
@@ -101,8 +108,11 @@ type race struct {
 	stallTimeouts map[string]time.Duration
 	// isCongested makes runRace return its next failure without a retry.
 	isCongested atomic.Bool
+	busyReports chan struct{}
 
 	mutex sync.Mutex
+	// launchCount is that of the attempts since active was last empty.
+	launchCount int
 	// active is ordered by launch.
 	active []*attempt
 }
@@ -116,7 +126,12 @@ func runWithFailover[Result any](
 }
 
 func newRace(nodes *Nodes, route routing) *race {
-	return &race{nodes: nodes, route: route, stallTimeouts: map[string]time.Duration{}}
+	return &race{
+		nodes:         nodes,
+		route:         route,
+		stallTimeouts: map[string]time.Duration{},
+		busyReports:   make(chan struct{}, 1),
+	}
 }
 
 // runRace is runWithFailover. Another call with the same r continues at the next server, with a new retry timeout.
@@ -182,6 +197,7 @@ func runAttempts[Result any](
 		}
 		select {
 		case <-hedge:
+		case <-r.busyReports:
 		case finished := <-outcomes:
 			activeCount--
 			isSuperseded := r.finishAttempt(ctx, finished.attempt, finished.err)
@@ -229,6 +245,10 @@ func (r *race) addAttempt(ctx context.Context) *attempt {
 	added.stallTimer = time.AfterFunc(added.stallTimeout, func() { added.cancel(errStalled) })
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if len(r.active) == 0 {
+		r.launchCount = 0
+	}
+	r.launchCount++
 	r.active = append(r.active, added)
 	return added
 }
@@ -245,6 +265,9 @@ func (r *race) getHedgeWait() (wait time.Duration, isHedged bool) {
 		// A cache that is slow is fetching the file over the link that a hedge would share.
 		if latencies == nil || current.client == r.nodes.cacheClient {
 			return 0, false
+		}
+		if !current.isStarted && !current.busyUntil.IsZero() && r.launchCount < maxQueuedAttemptCount {
+			continue
 		}
 		wait = max(wait, latencies.getHedgeDelay()-time.Since(current.progressTime), time.Until(current.busyUntil))
 	}
@@ -285,7 +308,7 @@ func (r *race) finishAttempt(ctx context.Context, finished *attempt, err error) 
 	return isSuperseded
 }
 
-// supersedeAttempts cancels the rivals of winner, and demotes those that it has overtaken.
+// supersedeAttempts cancels the rivals of winner, and demotes the silent ones that it has overtaken.
 func (r *race) supersedeAttempts(winner *attempt, includesStarted bool) {
 	winnerIndex := slices.Index(r.active, winner)
 	for index, rival := range r.active {
@@ -293,7 +316,7 @@ func (r *race) supersedeAttempts(winner *attempt, includesStarted bool) {
 			continue
 		}
 		rival.cancel(errSuperseded)
-		if index < winnerIndex {
+		if index < winnerIndex && time.Now().After(rival.busyUntil) {
 			r.nodes.demoteNode(rival.address)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,30 @@ const (
 	// minUploadRate is the slowest supported link, in bytes per second for each upload.
 	minUploadRate = 256 << 10
 )
+
+// UploadFlow connects one upload to the site's load control.
+type UploadFlow struct {
+	// Rate is the value of protocol.RateHeader.
+	Rate float64
+	// OnPermit is called when a node asks for the body, and OnReceipt if it has the body long before its answer. Hedges
+	// repeat both, and the calls may overlap.
+	OnPermit, OnReceipt func()
+	// IsQueued and IsOverShare are set by the headers of an acknowledgement.
+	IsQueued, IsOverShare atomic.Bool
+}
+
+type flowKey struct{}
+
+// WithUploadFlow makes UploadBatch use flow.
+func WithUploadFlow(ctx context.Context, flow *UploadFlow) context.Context {
+	return context.WithValue(ctx, flowKey{}, flow)
+}
+
+// GetUploadFlow returns nil if ctx has none.
+func GetUploadFlow(ctx context.Context) *UploadFlow {
+	flow, _ := ctx.Value(flowKey{}).(*UploadFlow)
+	return flow
+}
 
 // UploadBatch sends content until a storage node acknowledges or refuses it. It does not retain
 // content. Several nodes may receive it; the ledger registers one of their files.
@@ -34,6 +59,11 @@ func (n *Nodes) UploadBatch(
 		size:    int64(len(content)),
 	}
 	defer u.content.revokeAccess()
+	if u.flow = GetUploadFlow(ctx); u.flow != nil {
+		u.header.Set(protocol.RateHeader, strconv.FormatFloat(u.flow.Rate, 'f', 3, 64))
+	} else {
+		u.flow = &UploadFlow{OnPermit: func() {}, OnReceipt: func() {}}
+	}
 	route := n.routeUpload(computeReleaseKey(manifest.Statement.Site, manifest.Statement.ReleaseID), len(content))
 	release, err := runWithFailover(ctx, n, route, u.send)
 	if u.mayBeRegistered.Load() {
@@ -46,21 +76,24 @@ type upload struct {
 	header          http.Header
 	content         *revocableContent
 	size            int64
+	flow            *UploadFlow
 	mayBeRegistered atomic.Bool
 }
 
 func (u *upload) send(ctx context.Context, current *attempt) (release protocol.Release, err error) {
-	current.race.nodes.countUpload(current.address, 1)
-	defer current.race.nodes.countUpload(current.address, -1)
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		Got100Continue: func() {
 			if current.start() == nil {
+				u.flow.OnPermit()
 				current.stallTimer.Reset(acknowledgementTimeout + time.Duration(u.size/minUploadRate)*time.Second)
 			}
 		},
 		Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
-			if status == http.StatusProcessing {
+			switch status {
+			case http.StatusProcessing:
 				current.recordBusyReport()
+			case protocol.StatusUploadReceived:
+				u.flow.OnReceipt()
 			}
 			return nil
 		},
@@ -75,7 +108,8 @@ func (u *upload) send(ctx context.Context, current *attempt) (release protocol.R
 		io.NewSectionReader(body, 0, u.size),
 	)
 	if err == nil {
-		current.race.nodes.recordLoad(ctx, current.address, response.Header)
+		u.flow.IsQueued.Store(response.Header.Get(protocol.QueuedHeader) != "")
+		u.flow.IsOverShare.Store(response.Header.Get(protocol.OverShareHeader) != "")
 		err = rpc.ReadResponse(response, &release)
 	}
 	if protocol.GetCode(err) != protocol.CodeOutcomeUnknown {

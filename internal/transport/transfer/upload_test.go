@@ -9,9 +9,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -64,42 +64,48 @@ func TestRefusalAfterALostAcknowledgementLeavesTheOutcomeUnknown(t *testing.T) {
 	}
 }
 
-func TestUploadsPreferTheNodeWithTheShortestCreditWait(t *testing.T) {
+func TestQueuedUploadTakesTheFirstPermitOfThreeNodes(t *testing.T) {
+	alliance := rpctest.StartAlliance(t, 5)
 	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
-	for value, expected := range map[string]time.Duration{
-		"": 0, "1": protocol.MinReportedCreditWait, "900": 900 * time.Millisecond,
-	} {
-		acknowledge := func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
-			_, err := io.Copy(io.Discard, request.Body)
-			writer.Header().Set(protocol.QueuedHeader, value)
-			writer.Header().Set(protocol.OverloadedHeader, value)
-			rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
-			return err
+	var requestCount, permitCount, receiptCount atomic.Int64
+	handleUpload := func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+		assert.Equal(t, "2.500", request.Header.Get(protocol.RateHeader))
+		isGranted := requestCount.Add(1) == maxQueuedAttemptCount
+		for index := 0; !isGranted || index < 10; index++ {
+			writer.WriteHeader(http.StatusProcessing)
+			if err := rpc.Sleep(request.Context(), 10*time.Millisecond); err != nil {
+				return err
+			}
 		}
-		nodes := startScriptedNode(t, http.MethodPost, route, acknowledge)
-		var observed *NodeLoad
-		ctx := WithLoadObserver(t.Context(), func(load NodeLoad) { observed = &load })
-		_, err := nodes.UploadBatch(ctx, protocol.Signed[protocol.Manifest]{}, []byte("content"))
-		require.NoError(t, err)
-		require.Equal(t, &NodeLoad{CreditWait: expected, IsOverloaded: value != ""}, observed)
-		require.Equal(t, expected, nodes.creditWaits[nodes.addresses[0]].wait)
+		_, err := io.Copy(io.Discard, request.Body)
+		writer.WriteHeader(protocol.StatusUploadReceived)
+		writer.Header().Set(protocol.OverShareHeader, "1")
+		rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
+		return err
 	}
-
-	nodes := NewNodes(rpctest.StartAlliance(t, 1).Operator)
-	nodes.SetAddresses([]string{"a", "b", "c"})
-	synctest.Test(t, func(t *testing.T) {
-		hashOrder := nodes.rankAddresses(routing{})
-		nodes.creditWaits[hashOrder[0]] = creditWaitReport{400 * time.Millisecond, time.Now()}
-		nodes.creditWaits[hashOrder[1]] = creditWaitReport{100 * time.Millisecond, time.Now()}
-		expected := []string{hashOrder[1], hashOrder[0], hashOrder[2]}
-		require.Equal(t, expected, nodes.rankAddresses(routing{isUpload: true}))
-		require.Equal(t, hashOrder, nodes.rankAddresses(routing{}), "reads keep their order")
-		nodes.uploadCounts = map[string]int{hashOrder[1]: 10}
-		require.Equal(t, hashOrder, nodes.rankAddresses(routing{isUpload: true}), "the site's own uploads count")
-		nodes.uploadCounts = map[string]int{hashOrder[0]: 10}
-		time.Sleep(demotionPeriod)
-		require.Equal(t, hashOrder, nodes.rankAddresses(routing{isUpload: true}))
-	})
+	nodes := NewNodes(alliance.Operator)
+	var addresses []string
+	for _, server := range alliance.StorageNodes {
+		addresses = append(addresses, server.Address)
+		server.Router.HandleRoute(http.MethodPost, route, handleUpload)
+	}
+	nodes.SetAddresses(addresses)
+	nodes.uploadStarts.minDelay = time.Minute
+	flow := &UploadFlow{Rate: 2.5, OnPermit: func() { permitCount.Add(1) }, OnReceipt: func() { receiptCount.Add(1) }}
+	_, err := nodes.UploadBatch(
+		WithUploadFlow(t.Context(), flow),
+		protocol.Signed[protocol.Manifest]{},
+		[]byte("content"),
+	)
+	require.NoError(t, err)
+	require.Equal(
+		t,
+		[]int64{maxQueuedAttemptCount, 1, 1},
+		[]int64{requestCount.Load(), permitCount.Load(), receiptCount.Load()},
+	)
+	require.True(t, flow.IsOverShare.Load())
+	require.False(t, flow.IsQueued.Load())
+	require.Empty(t, nodes.demotedUntil, "a busy node has not failed")
 }
 
 // startStallingNodes returns a client of five nodes. The first two in the order of the test's upload
@@ -211,7 +217,7 @@ func TestHedgeDelayFollowsTheMedianAndIgnoresOutliers(t *testing.T) {
 	require.Equal(t, hedgeFactor*time.Second, window.getHedgeDelay())
 }
 
-func TestUploadIsHedgedOnlyOnceItsNodeStopsReportingThatItIsBusy(t *testing.T) {
+func TestBodyIsSentAgainOnlyOnceItsNodeStopsReportingThatItIsBusy(t *testing.T) {
 	alliance := rpctest.StartAlliance(t, 2)
 	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
 	var requestCount atomic.Int64
@@ -224,9 +230,7 @@ func TestUploadIsHedgedOnlyOnceItsNodeStopsReportingThatItIsBusy(t *testing.T) {
 	}
 	handleUpload := func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
 		isFirst := requestCount.Add(1) == 1
-		if isFirst {
-			reportBusy(writer)
-		} else if !isSilent.Load() {
+		if !isFirst && !isSilent.Load() {
 			t.Error("the upload was hedged while its node reported progress")
 		}
 		if _, err := io.Copy(io.Discard, request.Body); err != nil {

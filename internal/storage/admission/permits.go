@@ -1,0 +1,360 @@
+package admission
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/base/ratemeter"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// An upload waits only before its body, for a permit. Until then it costs the node nothing, and its site can take a
+// permit of another node instead. See journal/permits.md.
+
+const (
+	// The storing limit covers an upload from its permit until its shards are durable, and follows the time from its
+	// last byte. It finds the capacity of the processors and disks.
+	targetStoringLatency              = 250 * time.Millisecond
+	minStoringLimit, idleStoringLimit = 12, 24
+	// These apply on contended processors. More uploads add no throughput there, and delay every other process, which may
+	// be the leader.
+	contendedStoringLatency, minContendedStoringLimit = 50 * time.Millisecond, 5
+	// The ledger limit lasts until the registration, and follows the commit alone. It is generous while commits
+	// are prompt, so that the node keeps storing during an election.
+	targetCommitLatency             = 450 * time.Millisecond
+	minLedgerLimit, idleLedgerLimit = 32, 128
+	// transferTimeout ends the counting of a body that has not arrived, so that slow senders cannot occupy the limits.
+	transferTimeout = 250 * time.Millisecond
+
+	// A site with under quietShare of the mean rate may exceed the limits by quietHeadroom.
+	quietShare, quietHeadroom = 0.5, 16
+	// A site is over its share from overShareFactor of the estimated fair share, but never below minShareRate.
+	overShareFactor, minShareRate = 0.9, 0.25
+	// An upload that fewer than minOvertakeCount others have passed waits for a pause of the node, not for its rate.
+	minOvertakeCount = 8
+	// rateWeight is that of a permit in the mean rate.
+	rateWeight = 1.0 / 64
+	// maxDeclaredRate bounds what a false one can add to the means.
+	maxDeclaredRate = 500
+	// chanceRate is the part of a site's rate at one node that chance explains.
+	chanceRate = 0.5
+
+	// Permits follow the order of arrival, unless that has kept an upload waiting for maxArrivalOrderWait.
+	maxArrivalOrderWait = 200 * time.Millisecond
+	// In an overload, a site over its share is told to slow down after slowDownWait, and refused after refusalWait.
+	// Any other site then goes first.
+	slowDownWait = 100 * time.Millisecond
+	refusalWait  = 250 * time.Millisecond
+	// maxDeferredCount keeps that from replacing the order of rates while a backlog drains.
+	maxDeferredCount = 4
+	// maxSiteWaitingCount is twice the window of an honest site.
+	maxSiteWaitingCount = 64
+	queueCheckInterval  = 25 * time.Millisecond
+)
+
+// PermitRequest describes an upload whose body has not been read.
+type PermitRequest struct {
+	Site string
+	// Size is that of the decoded batch.
+	Size, BodySize int64
+	// DeclaredRate is from protocol.RateHeader. A site without one would only retry, so it waits in an overload.
+	DeclaredRate    float64
+	HasDeclaredRate bool
+}
+
+// Stage is how far an upload with a permit has come.
+type Stage int
+
+const (
+	stageWaiting Stage = iota
+	stageTransferring
+	// stageSlowTransfer counts toward no limit.
+	stageSlowTransfer
+	// StageStoring starts with the last byte. It uses the storage nodes' processors, links and disks.
+	StageStoring
+	// StageStored waits for the site's own earlier uploads, which says nothing about the node's load.
+	StageStored
+	// StageRegistering waits for the ledger.
+	StageRegistering
+	// StageRegistered and StageFailed return the permit.
+	StageRegistered
+	StageFailed
+)
+
+// Permit lets a site send one body. The caller must enter StageRegistered or StageFailed. It is not safe for
+// concurrent use.
+type Permit struct {
+	controller *Controller
+	request    PermitRequest
+	weight     float64
+	// outcome receives nil, or the refusal.
+	outcome  chan error
+	transfer *Transfer
+
+	// The controller's mutex guards the following.
+	site                              *siteLoad
+	stage                             Stage
+	arrivalTime, grantTime, stageTime time.Time
+	// rate is the site's, over all nodes, at the arrival.
+	rate           float64
+	shouldSlowDown bool
+	// arrivalGrantCount is the queue's grantCount at the arrival.
+	arrivalGrantCount int
+}
+
+type siteLoad struct {
+	meter        ratemeter.Meter
+	waitingCount int
+}
+
+// permitQueue belongs to a Controller, whose mutex guards it.
+type permitQueue struct {
+	storing, ledger concurrencyLimit
+	// waiting is ordered by arrival, and transferring by grant.
+	waiting, transferring []*Permit
+	sites                 map[string]*siteLoad
+	// The means are over the recent permits.
+	meanRate, meanSquaredRate float64
+	overload                  overloadDetector
+	grantCount                int
+	isCheckScheduled          bool
+}
+
+func newPermitQueue() permitQueue {
+	return permitQueue{
+		storing: newConcurrencyLimit(targetStoringLatency, minStoringLimit, idleStoringLimit),
+		ledger:  newConcurrencyLimit(targetCommitLatency, minLedgerLimit, idleLedgerLimit),
+		sites:   map[string]*siteLoad{},
+	}
+}
+
+// WaitForPermit fails if ctx ends first, or with protocol.CodeOverloaded.
+func (c *Controller) WaitForPermit(ctx context.Context, request PermitRequest) (*Permit, error) {
+	permit := &Permit{
+		controller: c, request: request, weight: float64(computeUploadLoad(request.Size)) / minUploadLoad,
+		outcome: make(chan error, 1), arrivalTime: time.Now(),
+	}
+	c.addPermit(permit, c.CountNodes())
+	select {
+	case err := <-permit.outcome:
+		return permit, err
+	case <-ctx.Done():
+		permit.EnterStage(StageFailed)
+		return permit, protocol.NewError(protocol.CodeUnavailable, "the upload ended before its body: %v", ctx.Err())
+	}
+}
+
+func (c *Controller) addPermit(permit *Permit, nodeCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	q, now := &c.permits, permit.arrivalTime
+	if permit.site = q.sites[permit.request.Site]; permit.site == nil {
+		permit.site = new(siteLoad)
+		q.sites[permit.request.Site] = permit.site
+	}
+	// A site that understates its rate gains at most a factor of two.
+	observedRate := (permit.site.meter.GetRate(now) - chanceRate) * max(1, float64(nodeCount)/2)
+	permit.rate = max(min(permit.request.DeclaredRate, maxDeclaredRate), observedRate, 0)
+	permit.arrivalGrantCount = q.grantCount
+	permit.site.waitingCount++
+	q.waiting = append(q.waiting, permit)
+	if permit.site.waitingCount > maxSiteWaitingCount {
+		c.refusePermit(permit, newCapacityError(permit.request.Site))
+	}
+	c.updatePermits(now)
+}
+
+func (c *Controller) refusePermit(permit *Permit, refusal error) {
+	c.refusalCount++
+	c.permits.setStage(permit, StageFailed, time.Now())
+	permit.outcome <- refusal
+}
+
+// updatePermits grants the permits that fit, and runs again while any is waiting.
+func (c *Controller) updatePermits(now time.Time) {
+	q := &c.permits
+	for len(q.transferring) > 0 && now.Sub(q.transferring[0].grantTime) >= transferTimeout {
+		q.setStage(q.transferring[0], stageSlowTransfer, now)
+	}
+	for next := q.chooseNext(now); next != nil; next = q.chooseNext(now) {
+		next.grantTime = now
+		next.shouldSlowDown = next.GetWait() >= slowDownWait && q.isOverShare(next) && q.overload.isOverloaded(now)
+		q.grantCount++
+		next.site.meter.AddUpload(now, next.request.BodySize)
+		q.meanRate += (next.rate - q.meanRate) * rateWeight
+		q.meanSquaredRate += (next.rate*next.rate - q.meanSquaredRate) * rateWeight
+		q.setStage(next, stageTransferring, now)
+		next.outcome <- nil
+	}
+	if len(q.waiting) == 0 || q.isCheckScheduled {
+		return
+	}
+	q.isCheckScheduled = true
+	time.AfterFunc(queueCheckInterval, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		q.isCheckScheduled = false
+		c.refuseExcess(time.Now())
+		c.updatePermits(time.Now())
+	})
+}
+
+func (c *Controller) refuseExcess(now time.Time) {
+	q := &c.permits
+	if len(q.waiting) > 0 {
+		q.overload.recordWait(now, now.Sub(q.waiting[0].arrivalTime))
+	}
+	if !q.overload.isOverloaded(now) {
+		return
+	}
+	for _, permit := range slices.Clone(q.waiting) {
+		if now.Sub(permit.arrivalTime) >= refusalWait && permit.request.HasDeclaredRate && q.isOverShare(permit) {
+			refusal := protocol.NewOverloadError(time.Second,
+				"the exchange is overloaded, and %s publishes more than its share", permit.request.Site)
+			refusal.IsOverShare = true
+			c.refusePermit(permit, refusal)
+		}
+	}
+}
+
+// hasHighRate uses the rate-weighted mean of the rates. In an overload that is a little below the highest rate that gets
+// permits, which is the fair share.
+func (q *permitQueue) hasHighRate(permit *Permit) bool {
+	return permit.rate >= minShareRate && permit.rate*q.meanRate >= overShareFactor*q.meanSquaredRate
+}
+
+func (q *permitQueue) isOverShare(permit *Permit) bool {
+	return q.grantCount-permit.arrivalGrantCount >= minOvertakeCount && q.hasHighRate(permit)
+}
+
+func (q *permitQueue) hasRoom(headroom float64) bool {
+	return q.storing.hasRoom(headroom) && q.ledger.hasRoom(headroom)
+}
+
+// chooseNext returns nil if no permit can be granted. The order of arrival gives a burst or the backlog of a fault the
+// shortest tail. The order of rates gives an overload max-min fair shares.
+func (q *permitQueue) chooseNext(now time.Time) *Permit {
+	if len(q.waiting) == 0 || !q.hasRoom(quietHeadroom) {
+		return nil
+	}
+	quietest := slices.MinFunc(q.waiting, func(a, b *Permit) int { return cmp.Compare(a.rate, b.rate) })
+	oldest := q.waiting[0]
+	switch {
+	case quietest.rate < quietShare*q.meanRate:
+		return quietest
+	case !q.hasRoom(0):
+		return nil
+	case q.overload.isOverloaded(now):
+		return cmp.Or(q.findDeferred(now), quietest)
+	case now.Sub(oldest.arrivalTime) >= maxArrivalOrderWait && !q.overload.isRecovering(now):
+		return quietest
+	}
+	return oldest
+}
+
+// findDeferred returns the oldest upload that the order of rates has passed over, although it will not be refused, or nil.
+func (q *permitQueue) findDeferred(now time.Time) (oldest *Permit) {
+	count := 0
+	for _, permit := range q.waiting {
+		if now.Sub(permit.arrivalTime) >= refusalWait && !q.hasHighRate(permit) {
+			if count++; count > maxDeferredCount {
+				return nil
+			}
+			oldest = cmp.Or(oldest, permit)
+		}
+	}
+	return oldest
+}
+
+func (q *permitQueue) setStage(permit *Permit, stage Stage, now time.Time) {
+	isPermit := func(other *Permit) bool { return other == permit }
+	switch permit.stage {
+	case stageWaiting:
+		q.waiting = slices.DeleteFunc(q.waiting, isPermit)
+		permit.site.waitingCount--
+		q.overload.recordWait(now, now.Sub(permit.arrivalTime))
+	case stageTransferring:
+		q.transferring = slices.DeleteFunc(q.transferring, isPermit)
+	}
+	if stage == stageTransferring {
+		q.transferring = append(q.transferring, permit)
+	}
+	q.addUsage(permit.stage, -permit.weight)
+	q.addUsage(stage, permit.weight)
+	permit.stage, permit.stageTime = stage, now
+}
+
+func (q *permitQueue) addUsage(stage Stage, weight float64) {
+	switch stage {
+	case stageTransferring, StageStoring:
+		q.storing.usage += weight
+		q.ledger.usage += weight
+	case StageStored, StageRegistering:
+		q.ledger.usage += weight
+	}
+}
+
+// EnterStage records the upload's progress. It does nothing once the permit is returned.
+func (p *Permit) EnterStage(stage Stage) {
+	c := p.controller
+	if p.transfer != nil {
+		p.transfer.Finish()
+		p.transfer = nil
+	}
+	if stage == StageStoring {
+		p.transfer = c.addTransfer(
+			&Transfer{
+				class:  classUpload,
+				member: p.request.Site,
+				weight: computeUploadLoad(p.request.Size) * unitWeight,
+			},
+		)
+	}
+	var contention float64
+	if stage == StageStored {
+		contention = c.GetContention()
+	}
+	hasFailedPeer := stage == StageRegistered && c.HasFailedPeer()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	q, now := &c.permits, time.Now()
+	switch latency := now.Sub(p.stageTime); {
+	case p.stage >= StageRegistered:
+		return
+	case p.stage == StageStoring && stage == StageStored:
+		q.storing.target = targetStoringLatency - time.Duration(
+			contention*float64(targetStoringLatency-contendedStoringLatency),
+		)
+		q.storing.minLimit = minStoringLimit - contention*(minStoringLimit-minContendedStoringLimit)
+		q.storing.recordLatency(time.Duration(float64(max(0, latency))/p.weight), p.weight)
+	case p.stage == StageRegistering && stage == StageRegistered:
+		q.ledger.recordLatency(latency, p.weight)
+		q.overload.recordRegistration(now, p.grantTime, hasFailedPeer)
+	}
+	q.setStage(p, stage, now)
+	c.updatePermits(now)
+}
+
+// ExcludeDelay keeps a deliberate wait in StageStoring out of the latency that the limit follows.
+func (p *Permit) ExcludeDelay(delay time.Duration) {
+	p.controller.mutex.Lock()
+	defer p.controller.mutex.Unlock()
+	p.stageTime = p.stageTime.Add(delay)
+}
+
+// GetWait returns the time for which the upload waited for the permit.
+func (p *Permit) GetWait() time.Duration { return p.grantTime.Sub(p.arrivalTime) }
+
+// ShouldSlowDown reports that the site exceeded its share of an overloaded node.
+func (p *Permit) ShouldSlowDown() bool { return p.shouldSlowDown }
+
+// IsCongested reports whether uploads have lately queued, at this node or further along their path.
+func (c *Controller) IsCongested() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	q, now := &c.permits, time.Now()
+	isSlow := q.storing.isAboveTarget() && now.Sub(q.overload.registrationTime) < maxBacklogGap
+	return len(q.waiting) > 0 || q.overload.hasBacklog(now) || isSlow
+}
