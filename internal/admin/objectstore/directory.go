@@ -33,11 +33,7 @@ func (d directoryStore) PutObject(_ context.Context, name string, content *io.Se
 	if err != nil {
 		return err
 	}
-	err = durable.WriteStream(d.getPath(name), func(output io.Writer) error {
-		// The wrapper hides File.ReadFrom, which would copy 32 KiB at a time.
-		_, err := io.CopyBuffer(struct{ io.Writer }{output}, content, make([]byte, 1<<20))
-		return err
-	})
+	err = durable.WriteLargeFile(d.getPath(name), content)
 	if err == nil {
 		d.deleteStaleFiles(path.Dir(name))
 	}

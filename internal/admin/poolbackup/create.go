@@ -235,7 +235,11 @@ func (c *creator) startRange(s stream, gap indexRange, sizes map[string]int64) e
 			return nil
 		}
 		return c.workers.startTask(func(ctx context.Context, buffer *[]byte) error {
-			*buffer = append(slices.Grow((*buffer)[:0], capacity), list...)
+			// Unlike slices.Grow, make touches no page of the part that compression leaves unused.
+			if cap(*buffer) < capacity {
+				*buffer = make([]byte, 0, capacity+capacity/4)
+			}
+			*buffer = append((*buffer)[:0], list...)
 			return c.copyPack(ctx, s, planned, packedFiles, buffer)
 		})
 	}

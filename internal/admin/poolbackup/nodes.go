@@ -139,8 +139,9 @@ func (s *nodeSet) downloadFiles(
 				list = append(list, file.digest[:]...)
 			}
 		}
-		response, err := s.operator.Send(
-			ctx, http.MethodPost, address, protocol.ExportFilesRoute.Path, nil, bytes.NewReader(list))
+		// A body of unknown length gets a connection of its own, with TCP's window and without a second reader.
+		body := io.MultiReader(bytes.NewReader(list))
+		response, err := s.operator.Send(ctx, http.MethodPost, address, protocol.ExportFilesRoute.Path, nil, body)
 		if err != nil {
 			return err
 		}

@@ -13,7 +13,7 @@ const maxProblemCount = 1000
 
 // workerCount is the number of packs in memory. They overlap the nodes' reads and the store's syncs, and each takes one
 // core to decompress and hash its files.
-var workerCount = min(16, max(8, runtime.GOMAXPROCS(0)))
+var workerCount = min(32, max(8, 2*runtime.GOMAXPROCS(0)))
 
 // Progress receives the completed fraction of a command's work, and the bytes that it has copied. Calls do not overlap.
 type Progress func(fraction float64, byteCount int64)

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+
+	"cirrus.example/cirrus/internal/base/directio"
 )
 
 const temporaryPrefix = ".tmp-"
@@ -28,6 +30,11 @@ func WriteFile(path string, data []byte) error {
 // WriteStream is WriteFile for content that write produces.
 func WriteStream(path string, write func(io.Writer) error) error {
 	return replaceFile(path, func(file *os.File) error { return write(file) })
+}
+
+// WriteLargeFile is WriteFile for content that the page cache need not keep.
+func WriteLargeFile(path string, content *io.SectionReader) error {
+	return replaceFile(path, func(file *os.File) error { return directio.Copy(file, content) })
 }
 
 func replaceFile(path string, write func(*os.File) error) error {

@@ -26,6 +26,8 @@ import (
 const (
 	// maxImportFileCount is for one request. It lets many small files share each sync.
 	maxImportFileCount = 128
+	// importGroupSize keeps the time from a write to its commit below the collection delay, also on a slow link.
+	importGroupSize = 32
 	// importRepairDelay pauses repair during a restore, in which nearly every attempt would fail.
 	importRepairDelay = time.Second
 )
@@ -122,7 +124,7 @@ func (f *fileImport) storeRecords(writer http.ResponseWriter, request *http.Requ
 			if err := f.storeRecord(ctx, record); err != nil {
 				f.addFailure(header.FileDigest, err)
 			}
-			f.commitReplacements(ctx, reencodeGroupSize)
+			f.commitReplacements(ctx, importGroupSize)
 		})
 	}
 	return protocol.NewError(protocol.CodeInvalid, "the body has over %d records", protocol.MaxBackupFileCount)

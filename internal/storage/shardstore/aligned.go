@@ -2,18 +2,14 @@ package shardstore
 
 import (
 	"io"
-	"unsafe"
+
+	"cirrus.example/cirrus/internal/base/directio"
 )
 
 const (
 	hugePageSize    = 2 << 20
 	writeBufferSize = 8 << 20
 )
-
-// alignBuffer returns the part of buffer that starts at a multiple of alignment in memory.
-func alignBuffer(buffer []byte, alignment uintptr) []byte {
-	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%alignment:]
-}
 
 // alignedWriter gathers records in aligned memory, as direct I/O requires. A bufio.Writer would
 // pass large parts through unaligned.
@@ -24,7 +20,7 @@ type alignedWriter struct {
 }
 
 func newAlignedWriter() alignedWriter {
-	buffer := alignBuffer(make([]byte, writeBufferSize+hugePageSize), hugePageSize)[:writeBufferSize]
+	buffer := directio.AlignBuffer(make([]byte, writeBufferSize+hugePageSize), hugePageSize)[:writeBufferSize]
 	adviseHugePages(buffer)
 	return alignedWriter{buffer: buffer[:0:writeBufferSize]}
 }

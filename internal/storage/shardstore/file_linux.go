@@ -17,15 +17,5 @@ func punchHole(file *os.File, offset, size int64) error {
 	)
 }
 
-// setDirectIO makes reads and writes bypass the page cache. They remain buffered on a file system
-// that refuses.
-func setDirectIO(file *os.File, isDirect bool) {
-	flags := 0
-	if isDirect {
-		flags = unix.O_DIRECT
-	}
-	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags)
-}
-
 // adviseHugePages lets a direct write reach the disk in a few contiguous parts.
 func adviseHugePages(buffer []byte) { _ = unix.Madvise(buffer, unix.MADV_HUGEPAGE) }

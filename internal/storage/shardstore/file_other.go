@@ -11,6 +11,4 @@ func syncData(file *os.File) error { return file.Sync() }
 
 func punchHole(*os.File, int64, int64) error { return errors.ErrUnsupported }
 
-func setDirectIO(*os.File, bool) {}
-
 func adviseHugePages([]byte) {}

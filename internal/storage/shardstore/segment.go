@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/base/directio"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -140,10 +141,9 @@ func (s *Store) readShard(found location, isDirect bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	setDirectIO(file, isDirect || found.isLarge())
 	buffer := bufferpool.Get(int(found.getPaddedSize()) + blockSize)
-	blocks := alignBuffer(buffer, blockSize)[:found.getPaddedSize()]
-	_, err = directFile{file}.ReadAt(blocks, found.Offset)
+	blocks := directio.AlignBuffer(buffer, blockSize)[:found.getPaddedSize()]
+	_, err = directio.NewFile(file, isDirect || found.isLarge()).ReadAt(blocks, found.Offset)
 	return append(buffer[:0], blocks[headerSize:][:found.Size]...), errors.Join(err, file.Close())
 }
 

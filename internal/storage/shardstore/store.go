@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/directio"
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/index"
@@ -144,8 +145,7 @@ func (s *Store) commitGroup(group *writeGroup) error {
 func (s *Store) appendRecords(group *writeGroup) (end position, err error) {
 	end = s.activeEnd
 	// Filling and writing back page cache would cost more processor time than all else here.
-	setDirectIO(s.activeFile, true)
-	s.writer.reset(io.NewOffsetWriter(directFile{s.activeFile}, end.Offset))
+	s.writer.reset(io.NewOffsetWriter(directio.NewFile(s.activeFile, true), end.Offset))
 	var header [headerSize]byte
 	for recordIndex, shard := range group.shards {
 		added := &group.records[recordIndex]

@@ -217,3 +217,15 @@ func TestCheckedRevisionSurvivesARestartButNoLoss(t *testing.T) {
 	require.NoError(t, store.SetCheckedRevision(1, 8, lossCount))
 	requireRevision(0)
 }
+
+func TestDirectAndBufferedShardsShareASegment(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	// Shard 1100 exceeds maxCachedShardSize, and shard 9000 also writeBufferSize.
+	numbers := []int{1, 1100, 2, 9000, 3, 1101}
+	for index, number := range numbers {
+		require.NoError(t, putShard(store, number))
+		requireShards(t, store, numbers[:index+1]...)
+	}
+	require.NoError(t, store.Delete(makeAttempt(1100)))
+	requireShards(t, reopenWithoutIndex(t, store), 1, 2, 9000, 3, 1101)
+}

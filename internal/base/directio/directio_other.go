@@ -1,0 +1,7 @@
+//go:build !linux
+
+package directio
+
+import "os"
+
+func setDirectIO(*os.File, bool) {}
