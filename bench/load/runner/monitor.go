@@ -29,7 +29,8 @@ func (r *runner) monitorProcesses(ctx context.Context, machine string) error {
 	start := r.GetTime()
 	r.sampleUsage(totals)
 	for isRunning := true; isRunning; {
-		isRunning = rpc.Sleep(ctx, usageInterval) == nil
+		// An interval across the start of a phase would charge an idle phase for the load that follows it.
+		isRunning = r.SleepUntil(ctx, r.GetTime().Truncate(usageInterval)+usageInterval) == nil
 		interval := r.EndInterval(start)
 		for group, usage := range r.sampleUsage(totals) {
 			usage.Interval, usage.Machine, usage.Role, usage.Node = interval, machine, group.role, group.node
