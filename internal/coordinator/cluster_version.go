@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	versionPollInterval = 200 * time.Millisecond
+	versionPollInterval = 240 * time.Millisecond
 	// storageAbsenceTimeout is how long a minority of silent storage nodes delays an upgrade. Waiting
 	// for them for good would let one failed node stop all verdicts.
 	storageAbsenceTimeout = 5 * time.Second

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	keyHistoryPollInterval = 100 * time.Millisecond
+	keyHistoryPollInterval = 120 * time.Millisecond
 	// nodeKeyTimeout leaves time for a second attempt within the caller's timeout of 3 s.
 	nodeKeyTimeout = 1400 * time.Millisecond
 )

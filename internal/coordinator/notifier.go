@@ -51,7 +51,7 @@ func (n *notifier) removeWaiter(key topic, waiter chan struct{}) {
 // waitUntil calls isReady at once and after each notification of key, until it returns true or
 // protocol.PollTimeout has passed. It fails if the request or the leadership ends first.
 func (s *Server) waitUntil(ctx context.Context, current *leadership, key topic, isReady func() bool) error {
-	return s.waitUntilTimeout(ctx, current, key, protocol.PollTimeout, isReady)
+	return s.waitUntilTimeout(ctx, current, key, getPollTimeout(), isReady)
 }
 
 func (s *Server) waitUntilTimeout(

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/coordinator/leader"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/protocol"
@@ -32,7 +33,8 @@ func (s *Server) claimPanels(
 	}
 	grant.ClosedSequences = current.RenewLeases(node.Name, &claim)
 	var granted []uint64
-	err = s.waitUntilTimeout(ctx, current, topicPanels, protocol.ClaimInterval, func() bool {
+	timeout := tick.Truncate(protocol.ClaimInterval, protocol.ClaimInterval)
+	err = s.waitUntilTimeout(ctx, current, topicPanels, timeout, func() bool {
 		granted = current.GrantLeases(node.Name, &claim)
 		return len(granted) > 0
 	})

@@ -16,7 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-const removalPollInterval = 100 * time.Millisecond
+const removalPollInterval = 120 * time.Millisecond
 
 // replicationPaths are served whatever the ledger holds.
 var replicationPaths = []string{

@@ -8,10 +8,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/test/slowtest"
 )
@@ -238,4 +240,28 @@ func TestBusyLeaderSendsNoFrameAndReplacesAStalledRelay(t *testing.T) {
 	stalled.applyGate.Unlock()
 	next.stop()
 	waitForRelay(next)
+}
+
+func TestIdleClockWakesLessOftenForTheSameTicks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const expectedTickCount = 30
+		clock := newTickClock()
+		countWakeUps := func(hasEvents bool) (wakeUpCount int) {
+			startTime, tickCount := time.Now(), 0
+			for ; tickCount < expectedTickCount; wakeUpCount++ {
+				clock.hasEvent = clock.hasEvent || hasEvents
+				<-clock.C
+				tickCount += clock.takeTicks(true)
+			}
+			require.Equal(t, time.Duration(tickCount)*core.TickInterval, time.Since(startTime))
+			return wakeUpCount
+		}
+		require.Equal(t, expectedTickCount, countWakeUps(true))
+		countWakeUps(true)
+		require.Equal(t, expectedTickCount/idleTickCount, countWakeUps(true))
+		require.Equal(t, expectedTickCount-idleTickCount+1, countWakeUps(false), "the leader has fallen silent")
+		countWakeUps(true)
+		clock.recordWork()
+		require.Equal(t, expectedTickCount, countWakeUps(true))
+	})
 }

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/durable"
-	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -61,25 +60,27 @@ func (r *Replica) Run(ctx context.Context) error {
 // driveNode feeds the node until ctx ends or isDone. Everything that was written during one
 // sync shares the next, which is the group commit.
 func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
-	// A Ticker drops the ticks that a paused or starved process misses, so that such a process
-	// reads its queued heartbeats before it suspects the leader.
-	time.Sleep(tick.GetDelay(core.TickInterval) % core.TickInterval)
-	ticker := time.NewTicker(core.TickInterval)
-	defer ticker.Stop()
+	clock := newTickClock()
+	defer clock.Stop()
 	unfinished := make(chan struct{}, 1)
 	for !isDone() {
 		var proposals []core.Proposal
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
-			r.node.Tick()
+		case <-clock.C:
+			for range clock.takeTicks(r.published.Load().status.Leader.Name != "") {
+				r.node.Tick()
+			}
 		case <-unfinished:
 		case <-r.syncResults:
+			clock.recordWork()
 			r.node.FinishSync()
 		case event := <-r.events:
+			clock.hasEvent = true
 			event()
 		case proposal := <-r.proposals:
+			clock.recordWork()
 			proposals = append(proposals, proposal)
 		}
 		for range len(r.events) {
