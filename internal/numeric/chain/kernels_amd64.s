@@ -9,9 +9,6 @@
 TEXT ·sumBlocksAVX2(SB), NOSPLIT, $0-58
 	MOVQ         outputs+0(FP), AX
 	MOVQ         features_base+8(FP), CX
-	MOVQ         terms_base+32(FP), DX
-	MOVQ         terms_len+40(FP), BX
-	LEAQ         (DX)(BX*8), BX
 	VPBROADCASTW intercept+56(FP), Y0
 	VMOVDQU      Y0, (AX)
 	VMOVDQU      Y0, 32(AX)
@@ -21,12 +18,17 @@ TEXT ·sumBlocksAVX2(SB), NOSPLIT, $0-58
 	VMOVDQU      Y0, 160(AX)
 	VMOVDQU      Y0, 192(AX)
 	VMOVDQU      Y0, 224(AX)
+	MOVQ         terms_base+32(FP), DX
+	MOVQ         terms_len+40(FP), BX
+	LEAQ         (DX)(BX*8), BX
 	JMP          next_block
 
 blocks:
-	MOVL         (DX), SI
-	LEAQ         8(DX)(SI*8), SI
-	VPBROADCASTD 4(DX), Y0
+	MOVQ         DX, DI
+	ADDQ         $0x08, DX
+	MOVL         (DI), SI
+	LEAQ         (DX)(SI*8), SI
+	VPBROADCASTD 4(DI), Y0
 	VMOVDQA      Y0, Y1
 	VMOVDQA      Y0, Y2
 	VMOVDQA      Y0, Y3
@@ -34,7 +36,6 @@ blocks:
 	VMOVDQA      Y0, Y5
 	VMOVDQA      Y0, Y6
 	VMOVDQA      Y0, Y7
-	ADDQ         $0x08, DX
 
 terms:
 	MOVL         (DX), DI

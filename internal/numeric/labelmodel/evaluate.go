@@ -15,7 +15,7 @@ const effectGroupSize = 8
 
 func countPaddingColumns(columnCount int) int { return -columnCount & (effectGroupSize - 1) }
 
-// evaluator computes a Model's logits in integers, whose partial sums stay within maxExactInteger.
+// evaluator computes a Model's logits in integers, in which a second input's weighted sum stays within maxExactInteger.
 type evaluator interface {
 	// addLogits adds the row's logit i, without its intercept, to logits[row*stride+i].
 	addLogits(logits []int32, stride int, columns [][]byte)
@@ -33,7 +33,10 @@ type pairScales struct {
 }
 
 func (m *Model) choosePairScales(logit *Logit) pairScales {
-	shift := chooseProductShift(m.boundInputs(), m.boundProducts(logit.Pairs))
+	shift := 0
+	if !logit.IsExact {
+		shift = chooseProductShift(m.boundInputs(), m.boundProducts(logit.Pairs))
+	}
 	return pairScales{
 		float32(math.Ldexp(1, -shift)),
 		math.Ldexp(float64(softlabel.LogitUnit)/(InputUnit*InputUnit), shift-logit.PairExponent),
@@ -60,19 +63,27 @@ type logitTables struct {
 func newPanelEvaluator(m *Model) evaluator {
 	e := &panelEvaluator{inputs: newIntegerInputs(m.Inputs)}
 	for _, logit := range m.Logits {
-		tables := logitTables{codes: make([][256]int32, len(logit.Codes)+countPaddingColumns(len(logit.Codes)))}
-		for column, codes := range logit.Codes {
-			for code, effect := range codes {
-				tables.codes[column][code] = int32(effect)
-			}
-		}
+		tables := m.newLogitTables(&logit)
 		if len(logit.Pairs) > 0 {
 			tables.panels = e.inputs.buildPanels(logit.Pairs, m.countInputs())
-			tables.pairScales = m.choosePairScales(&logit)
 		}
 		e.logits = append(e.logits, tables)
 	}
 	return e
+}
+
+// newLogitTables leaves the panels empty.
+func (m *Model) newLogitTables(logit *Logit) logitTables {
+	tables := logitTables{codes: make([][256]int32, len(logit.Codes)+countPaddingColumns(len(logit.Codes)))}
+	for column, codes := range logit.Codes {
+		for code, effect := range codes {
+			tables.codes[column][code] = int32(effect)
+		}
+	}
+	if len(logit.Pairs) > 0 {
+		tables.pairScales = m.choosePairScales(logit)
+	}
+	return tables
 }
 
 // chooseProductShift terminates because maxInputCount·maxInputMagnitude is below maxExactInteger.
@@ -104,13 +115,17 @@ func (m *Model) ComputeLogits(columns [][]byte) []int32 {
 	return logits
 }
 
+// padColumns returns the columns that sumCodes takes. The tables of the padding are zero.
+func padColumns(columns [][]byte) [][]byte {
+	for _, codes := range columns {
+		_ = codes[len(columns[0])-1] // The kernels check no bounds.
+	}
+	return slices.Concat(columns, slices.Repeat(columns[:1], countPaddingColumns(len(columns))))
+}
+
 func (e *panelEvaluator) addLogits(logits []int32, stride int, columns [][]byte) {
 	rowCount := len(columns[0])
-	// The tables of the padding are zero.
-	columns = slices.Concat(columns, slices.Repeat(columns[:1], countPaddingColumns(len(columns))))
-	for _, codes := range columns {
-		_ = codes[rowCount-1] // The kernels check no bounds.
-	}
+	columns = padColumns(columns)
 	inputs := make([]int16, evaluationChunkSize*e.inputs.getStride())
 	pairSums := make([]partialSums, evaluationChunkSize)
 	var sumBuffer [evaluationChunkSize]int32

@@ -20,6 +20,16 @@ func addEffectsAMD64(sums []int32, columns *[8][]byte, start int, tables *[8][25
 //go:noescape
 func addPanelAVX2(sums [][8]int32, inputs []int16, stride int, weights [][16][2]int16, firstInput int, scale float32)
 
+// lookUpInputsAVX2 writes the low and the high halves of the codes' entries to inputs and the vector after it.
+//
+//go:noescape
+func lookUpInputsAVX2(inputs *[128]uint16, codes *[128]byte, entries *[256]uint32, keptBits int16)
+
+// sumByteProductsAVX2 adds each block of program to products, which has the even rows and then the odd ones.
+//
+//go:noescape
+func sumByteProductsAVX2(products *[2][64]int32, inputs [][128]uint16, program [][2]int32)
+
 // lookUpPairsAVX512 sets half i of pairs to the entries of tables[i] for codes[columns[i]].
 //
 //go:noescape

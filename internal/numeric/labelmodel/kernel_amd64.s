@@ -256,6 +256,237 @@ pairs:
 	VZEROUPPER
 	RET
 
+DATA lowWords<>+0(SB)/8, $0x0000ffff0000ffff
+DATA lowWords<>+8(SB)/8, $0x0000ffff0000ffff
+DATA lowWords<>+16(SB)/8, $0x0000ffff0000ffff
+DATA lowWords<>+24(SB)/8, $0x0000ffff0000ffff
+GLOBL lowWords<>(SB), RODATA|NOPTR, $32
+
+// func lookUpInputsAVX2(inputs *[128]uint16, codes *[128]byte, entries *[256]uint32, keptBits int16)
+// Requires: AVX, AVX2
+TEXT ·lookUpInputsAVX2(SB), NOSPLIT, $0-26
+	MOVQ         inputs+0(FP), AX
+	MOVQ         codes+8(FP), CX
+	MOVQ         entries+16(FP), DX
+	VPBROADCASTW keptBits+24(FP), Y0
+	XORQ         BX, BX
+
+rows:
+	MOVBLZX      (CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y1
+	MOVBLZX      1(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y2
+	VPBLENDD     $0x02, Y2, Y1, Y1
+	MOVBLZX      2(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y2
+	VPBLENDD     $0x04, Y2, Y1, Y1
+	MOVBLZX      3(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y2
+	VPBLENDD     $0x08, Y2, Y1, Y1
+	MOVBLZX      8(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y2
+	VPBLENDD     $0x10, Y2, Y1, Y1
+	MOVBLZX      9(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y2
+	VPBLENDD     $0x20, Y2, Y1, Y1
+	MOVBLZX      10(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y2
+	VPBLENDD     $0x40, Y2, Y1, Y1
+	MOVBLZX      11(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y2
+	VPBLENDD     $0x80, Y2, Y1, Y1
+	VPSRLD       $0x10, Y1, Y2
+	VPAND        lowWords<>+0(SB), Y1, Y1
+	MOVBLZX      4(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y3
+	MOVBLZX      5(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y4
+	VPBLENDD     $0x02, Y4, Y3, Y3
+	MOVBLZX      6(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y4
+	VPBLENDD     $0x04, Y4, Y3, Y3
+	MOVBLZX      7(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y4
+	VPBLENDD     $0x08, Y4, Y3, Y3
+	MOVBLZX      12(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y4
+	VPBLENDD     $0x10, Y4, Y3, Y3
+	MOVBLZX      13(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y4
+	VPBLENDD     $0x20, Y4, Y3, Y3
+	MOVBLZX      14(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y4
+	VPBLENDD     $0x40, Y4, Y3, Y3
+	MOVBLZX      15(CX)(BX*1), SI
+	VPBROADCASTD (DX)(SI*4), Y4
+	VPBLENDD     $0x80, Y4, Y3, Y3
+	VPSRLD       $0x10, Y3, Y4
+	VPAND        lowWords<>+0(SB), Y3, Y3
+	VPACKUSDW    Y3, Y1, Y1
+	VPACKUSDW    Y4, Y2, Y2
+	VPAND        (AX)(BX*2), Y0, Y3
+	VPOR         Y3, Y1, Y1
+	VMOVDQU      Y1, (AX)(BX*2)
+	VMOVDQU      Y2, 256(AX)(BX*2)
+	ADDQ         $0x10, BX
+	CMPQ         BX, $0x00000080
+	JL           rows
+	VZEROUPPER
+	RET
+
+// func sumByteProductsAVX2(products *[2][64]int32, inputs [][128]uint16, program [][2]int32)
+// Requires: AVX, AVX2
+TEXT ·sumByteProductsAVX2(SB), NOSPLIT, $0-56
+	MOVQ products+0(FP), AX
+	MOVQ inputs_base+8(FP), CX
+	MOVQ program_base+32(FP), DX
+	MOVQ program_len+40(FP), BX
+	LEAQ (DX)(BX*8), BX
+	JMP  next_block
+
+blocks:
+	MOVQ         DX, DI
+	ADDQ         $0x18, DX
+	MOVL         (DI), SI
+	LEAQ         (DX)(SI*8), SI
+	VPBROADCASTD 4(DI), Y0
+	VMOVDQA      Y0, Y1
+	VMOVDQA      Y0, Y2
+	VMOVDQA      Y0, Y3
+	VMOVDQA      Y0, Y4
+	VMOVDQA      Y0, Y5
+	VMOVDQA      Y0, Y6
+	VMOVDQA      Y0, Y7
+
+terms:
+	MOVL         (DX), R8
+	VPBROADCASTD 4(DX), Y8
+	VMOVDQU      (CX)(R8*1), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y0, Y0
+	VMOVDQU      32(CX)(R8*1), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y1, Y1
+	VMOVDQU      64(CX)(R8*1), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y2, Y2
+	VMOVDQU      96(CX)(R8*1), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y3, Y3
+	VMOVDQU      128(CX)(R8*1), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y4, Y4
+	VMOVDQU      160(CX)(R8*1), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y5, Y5
+	VMOVDQU      192(CX)(R8*1), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y6, Y6
+	VMOVDQU      224(CX)(R8*1), Y9
+	VPMADDUBSW   Y8, Y9, Y9
+	VPADDW       Y9, Y7, Y7
+	ADDQ         $0x08, DX
+	CMPQ         DX, SI
+	JB           terms
+	MOVL         8(DI), SI
+	VPBROADCASTD 12(DI), Y8
+	VPBROADCASTD 20(DI), Y9
+	VPXOR        Y10, Y10, Y10
+	VMOVDQU      (CX)(SI*1), Y11
+	VPMADDUBSW   Y8, Y11, Y11
+	VPADDW       Y9, Y11, Y11
+	VPBLENDW     $0x55, Y11, Y10, Y12
+	VPMADDWD     Y0, Y12, Y12
+	VPADDD       (AX), Y12, Y12
+	VMOVDQU      Y12, (AX)
+	VPBLENDW     $0xaa, Y11, Y10, Y11
+	VPMADDWD     Y0, Y11, Y11
+	VPADDD       256(AX), Y11, Y11
+	VMOVDQU      Y11, 256(AX)
+	VMOVDQU      32(CX)(SI*1), Y0
+	VPMADDUBSW   Y8, Y0, Y0
+	VPADDW       Y9, Y0, Y0
+	VPBLENDW     $0x55, Y0, Y10, Y11
+	VPMADDWD     Y1, Y11, Y11
+	VPADDD       32(AX), Y11, Y11
+	VMOVDQU      Y11, 32(AX)
+	VPBLENDW     $0xaa, Y0, Y10, Y0
+	VPMADDWD     Y1, Y0, Y0
+	VPADDD       288(AX), Y0, Y0
+	VMOVDQU      Y0, 288(AX)
+	VMOVDQU      64(CX)(SI*1), Y0
+	VPMADDUBSW   Y8, Y0, Y0
+	VPADDW       Y9, Y0, Y0
+	VPBLENDW     $0x55, Y0, Y10, Y1
+	VPMADDWD     Y2, Y1, Y1
+	VPADDD       64(AX), Y1, Y1
+	VMOVDQU      Y1, 64(AX)
+	VPBLENDW     $0xaa, Y0, Y10, Y0
+	VPMADDWD     Y2, Y0, Y0
+	VPADDD       320(AX), Y0, Y0
+	VMOVDQU      Y0, 320(AX)
+	VMOVDQU      96(CX)(SI*1), Y0
+	VPMADDUBSW   Y8, Y0, Y0
+	VPADDW       Y9, Y0, Y0
+	VPBLENDW     $0x55, Y0, Y10, Y1
+	VPMADDWD     Y3, Y1, Y1
+	VPADDD       96(AX), Y1, Y1
+	VMOVDQU      Y1, 96(AX)
+	VPBLENDW     $0xaa, Y0, Y10, Y0
+	VPMADDWD     Y3, Y0, Y0
+	VPADDD       352(AX), Y0, Y0
+	VMOVDQU      Y0, 352(AX)
+	VMOVDQU      128(CX)(SI*1), Y0
+	VPMADDUBSW   Y8, Y0, Y0
+	VPADDW       Y9, Y0, Y0
+	VPBLENDW     $0x55, Y0, Y10, Y1
+	VPMADDWD     Y4, Y1, Y1
+	VPADDD       128(AX), Y1, Y1
+	VMOVDQU      Y1, 128(AX)
+	VPBLENDW     $0xaa, Y0, Y10, Y0
+	VPMADDWD     Y4, Y0, Y0
+	VPADDD       384(AX), Y0, Y0
+	VMOVDQU      Y0, 384(AX)
+	VMOVDQU      160(CX)(SI*1), Y0
+	VPMADDUBSW   Y8, Y0, Y0
+	VPADDW       Y9, Y0, Y0
+	VPBLENDW     $0x55, Y0, Y10, Y1
+	VPMADDWD     Y5, Y1, Y1
+	VPADDD       160(AX), Y1, Y1
+	VMOVDQU      Y1, 160(AX)
+	VPBLENDW     $0xaa, Y0, Y10, Y0
+	VPMADDWD     Y5, Y0, Y0
+	VPADDD       416(AX), Y0, Y0
+	VMOVDQU      Y0, 416(AX)
+	VMOVDQU      192(CX)(SI*1), Y0
+	VPMADDUBSW   Y8, Y0, Y0
+	VPADDW       Y9, Y0, Y0
+	VPBLENDW     $0x55, Y0, Y10, Y1
+	VPMADDWD     Y6, Y1, Y1
+	VPADDD       192(AX), Y1, Y1
+	VMOVDQU      Y1, 192(AX)
+	VPBLENDW     $0xaa, Y0, Y10, Y0
+	VPMADDWD     Y6, Y0, Y0
+	VPADDD       448(AX), Y0, Y0
+	VMOVDQU      Y0, 448(AX)
+	VMOVDQU      224(CX)(SI*1), Y0
+	VPMADDUBSW   Y8, Y0, Y0
+	VPADDW       Y9, Y0, Y0
+	VPBLENDW     $0x55, Y0, Y10, Y1
+	VPMADDWD     Y7, Y1, Y1
+	VPADDD       224(AX), Y1, Y1
+	VMOVDQU      Y1, 224(AX)
+	VPBLENDW     $0xaa, Y0, Y10, Y0
+	VPMADDWD     Y7, Y0, Y0
+	VPADDD       480(AX), Y0, Y0
+	VMOVDQU      Y0, 480(AX)
+
+next_block:
+	CMPQ DX, BX
+	JB   blocks
+	VZEROUPPER
+	RET
+
 DATA transposition<>+0(SB)/8, $0x1312111003020100
 DATA transposition<>+8(SB)/8, $0x3332313023222120
 DATA transposition<>+16(SB)/8, $0x1716151407060504

@@ -134,21 +134,34 @@ func TestStoredModelMatchesCoefficients(t *testing.T) {
 // The numbers of columns give rows an odd and an even padding, and one or several panels.
 func TestPairTermEqualsIntegerArithmetic(t *testing.T) {
 	for _, numberCount := range []int{3, 4, 5, 30, 31} {
-		checkPairTerm(t, drawTestRows(newTestSchema(2, numberCount), 301))
+		rows := drawTestRows(newTestSchema(2, numberCount), 301)
+		checkPairTerm(t, rows, false, (*rand.Rand).Float64)
+		// These are sparse, and a few exceed a byte or a block.
+		checkPairTerm(t, rows, true, func(random *rand.Rand) float64 {
+			return 0.3 * math.Pow(2*random.Float64()-1, 61)
+		})
 	}
 }
 
-func checkPairTerm(t *testing.T, rows *batch.Batch) {
+func checkPairTerm(t *testing.T, rows *batch.Batch, isCoarsened bool, drawWeight func(*rand.Rand) float64) {
 	basis := NewBasis(rows.Schema, CountShares(rows.Schema, rows.Columns), 1)
 	random := rand.New(rand.NewPCG(2, 2))
 	coefficients := Coefficients{Cells: make([]float64, basis.CellCount)}
 	for range basis.PairCount {
-		coefficients.Pairs = append(coefficients.Pairs, random.Float64())
+		coefficients.Pairs = append(coefficients.Pairs, drawWeight(random))
 	}
 	model := basis.Compile([]Coefficients{coefficients})
+	shift := chooseProductShift(model.boundInputs(), model.boundProducts(model.Logits[0].Pairs))
+	if isCoarsened {
+		model.CoarsenPairs()
+		shift = 0
+	}
 	logit := model.Logits[0]
-	shift := chooseProductShift(model.boundInputs(), model.boundProducts(logit.Pairs))
+	require.Equal(t, isCoarsened, logit.IsExact)
 	predicted := model.ComputeLogits(rows.Columns)
+	if isCoarsened {
+		require.InDeltaSlice(t, basis.Compile([]Coefficients{coefficients}).ComputeLogits(rows.Columns), predicted, 8)
+	}
 	for row := range rows.RowCount {
 		var inputs []int64
 		for column, columnInputs := range model.Inputs {

@@ -38,6 +38,8 @@ type Logit struct {
 	// Pairs is in units of 2^-PairExponent. An empty list stands for zeros.
 	Pairs        []int16 `json:"pairs"`
 	PairExponent int     `json:"pair_exponent"`
+	// IsExact means that the quadratic form is summed without rounding, modulo 2^32. Releases before 0.7.0 lack it.
+	IsExact bool `json:"is_exact,omitempty"`
 }
 
 // Compile rounds the basis's LogitCount logits to integers. Values beyond the range of the format,
@@ -71,6 +73,41 @@ func (m *Model) quantizePairs(weights []float64) (pairs []int16, exponent int) {
 		}
 	}
 	return nil, 0
+}
+
+// CoarsenPairs rounds the pair weights to the coarsest unit that changes a typical logit by at most one of its own
+// units. Most weights then fit in a byte, and many are zero. It must precede any evaluation.
+func (m *Model) CoarsenPairs() {
+	for index := range m.Logits {
+		logit := &m.Logits[index]
+		if len(logit.Pairs) == 0 {
+			continue
+		}
+		for shift := logit.PairExponent; shift >= 0; shift-- {
+			pairs, squaredError := make([]int16, len(logit.Pairs)), 0.0
+			for pair, weight := range logit.Pairs {
+				pairs[pair] = quantizeValue(math.Ldexp(float64(weight), -shift))
+				difference := math.Ldexp(float64(int(weight)-int(pairs[pair])<<shift), -logit.PairExponent)
+				squaredError += difference * difference
+			}
+			// The product of two inputs has a variance of about 1.
+			if math.Sqrt(squaredError) <= 1.0/softlabel.LogitUnit {
+				if m.boundQuadraticForm(pairs) <= math.MaxInt32 &&
+					slices.Max(m.boundProducts(pairs)) <= maxExactInteger {
+					logit.Pairs, logit.PairExponent, logit.IsExact = pairs, logit.PairExponent-shift, true
+				}
+				break
+			}
+		}
+	}
+}
+
+func (m *Model) boundQuadraticForm(pairs []int16) (bound int64) {
+	productBounds := m.boundProducts(pairs)
+	for input, inputBound := range m.boundInputs() {
+		bound += inputBound * productBounds[input]
+	}
+	return bound
 }
 
 func quantizeValues(values []float64, unit float64) []int16 {

@@ -13,6 +13,7 @@ func init() {
 		copyGroups = copyGroupsVectorized
 		addEffects = addEffectsAMD64
 		addPanel = addPanelAVX2
+		newEvaluator = newEvaluatorAVX2
 	}
 	if simd.HasAVX512 {
 		newEvaluator = newEvaluatorAVX512

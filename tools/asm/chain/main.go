@@ -17,7 +17,7 @@ const (
 	blockShift, noiseShift         = 2, 1
 	minScaleOutput, maxScaleOutput = -5171, 739
 	cellCount                      = 16_384
-	registerSize, termSize         = 32, 8
+	registerSize                   = 32
 )
 
 func main() {
@@ -55,47 +55,17 @@ func emitSumBlocks() {
 	)
 	Pragma("noescape")
 	outputs, features := loadPointer("outputs"), Load(Param("features").Base(), GP64())
-	terms, end := Load(Param("terms").Base(), GP64()), Load(Param("terms").Len(), GP64())
-	LEAQ(Mem{Base: terms, Index: end, Scale: termSize}, end)
 	intercept := emit.BroadcastWordParameter("intercept")
-	sums := make([]reg.VecVirtual, vectorSize/registerSize)
-	for index := range sums {
-		VMOVDQU(intercept, outputs.Offset(index*registerSize))
+	for offset := 0; offset < vectorSize; offset += registerSize {
+		VMOVDQU(intercept, outputs.Offset(offset))
 	}
-	JMP(LabelRef("next_block"))
-
-	Label("blocks")
-	blockEnd := GP64()
-	MOVL(Mem{Base: terms}, blockEnd.As32())
-	LEAQ(Mem{Base: terms, Index: blockEnd, Scale: termSize, Disp: termSize}, blockEnd)
-	for index := range sums {
-		if sums[index] = YMM(); index == 0 {
-			VPBROADCASTD(Mem{Base: terms, Disp: 4}, sums[0])
-		} else {
-			VMOVDQA(sums[0], sums[index])
+	emit.SumByteBlocks(features, "terms", 1, func(_ Mem, sums []reg.VecVirtual) {
+		for index, sum := range sums {
+			VPSRAW(Imm(blockShift), sum, sum)
+			VPADDSW(outputs.Offset(index*registerSize), sum, sum)
+			VMOVDQU(sum, outputs.Offset(index*registerSize))
 		}
-	}
-	ADDQ(Imm(termSize), terms)
-	Label("terms")
-	pairs, weights := GP64(), YMM()
-	MOVL(Mem{Base: terms}, pairs.As32())
-	VPBROADCASTD(Mem{Base: terms, Disp: 4}, weights)
-	for index, sum := range sums {
-		products := loadVector(Mem{Base: features, Index: pairs, Scale: 1, Disp: index * registerSize})
-		VPMADDUBSW(weights, products, products)
-		VPADDW(products, sum, sum)
-	}
-	ADDQ(Imm(termSize), terms)
-	CMPQ(terms, blockEnd)
-	JB(LabelRef("terms"))
-	for index, sum := range sums {
-		VPSRAW(Imm(blockShift), sum, sum)
-		VPADDSW(outputs.Offset(index*registerSize), sum, sum)
-		VMOVDQU(sum, outputs.Offset(index*registerSize))
-	}
-	Label("next_block")
-	CMPQ(terms, end)
-	JB(LabelRef("blocks"))
+	})
 	emitReturn()
 }
 

@@ -24,6 +24,8 @@ func main() {
 	emitCopyGroups()
 	emitAddEffects()
 	emitAddPanel()
+	emitLookUpInputs()
+	emitSumByteProducts()
 	emitLookUpPairs()
 	emitSumPairs()
 	emitSumProducts()

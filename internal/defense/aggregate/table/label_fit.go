@@ -201,7 +201,9 @@ func (f *labelFit) compileModel(logits [][]estimate) *labelmodel.Model {
 	for column, all := range f.inputs {
 		usedInputs[column] = slices.DeleteFunc(slices.Clone(all), func(input pairInput) bool { return !input.isUsed })
 	}
-	return f.buildBasis(usedInputs, getEstimateValue).Compile(coefficients)
+	model := f.buildBasis(usedInputs, getEstimateValue).Compile(coefficients)
+	model.CoarsenPairs()
+	return model
 }
 
 // buildSensitivity takes the estimates of each class.

@@ -29,7 +29,7 @@ func TestStoredModelsRenderTheSameBytes(t *testing.T) {
 	for version, expected := range map[int]string{
 		1: "56757200a122dae0a50494fb468dda42598364a9b72a40bb269399bf1824c445",
 		2: "e47f56a714abbe7aa8cd06c1f1bd2078fe2fec6cd3a5115f3bc8513afd322dbb",
-		3: "452f4c0d36abbc16dcd6c06de59f9858a0598f435e8e3e8c3fd07e4b08e9c057",
+		3: "35b8ada562f7f82e6dc8b7e2a2df54baa27af94d47465dad34381681103a3565",
 	} {
 		rows, probabilities := loadStoredModel(t, version).Render(nil, [32]byte{7}, 20_001)
 		hash := sha256.New()
