@@ -10,5 +10,6 @@ func init() {
 		keepBestChoice = keepBestChoiceAVX2
 		drawCells = drawCellsAVX2
 		lookUpFeatures = lookUpFeaturesAVX2
+		prefetchOperands = prefetchOperandsAMD64
 	}
 }

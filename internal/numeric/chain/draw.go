@@ -139,10 +139,12 @@ func tabulateCells(cutPoints []int16) *cellTable {
 // drawCodes writes the step's codes and features.
 func (p *program) drawCodes(g *rowGroup, codes *[groupRowCount]byte) {
 	if len(p.Levels) == 0 {
+		noise, missingNoise := g.drawNoise(g.logistic), g.drawNoise(g.logistic)
+		prefetchOperands(codes, noise, missingNoise) // The sums hide their cache misses.
 		for index := range p.nodes {
 			p.nodes[index].computeOutputs(g, &g.outputs[index])
 		}
-		drawCells(g.cells, g.outputs, g.drawNoise(g.logistic), g.drawNoise(g.logistic))
+		drawCells(g.cells, g.outputs, noise, missingNoise)
 	} else {
 		p.drawCategories(g)
 	}

@@ -39,10 +39,11 @@ const vectorSize = 2 * groupRowCount
 
 // These are the fastest kernels that the processor supports. All give identical output.
 var (
-	sumBlocks      = sumBlocksPortable
-	keepBestChoice = keepBestChoicePortable
-	drawCells      = drawCellsPortable
-	lookUpFeatures = lookUpFeaturesPortable
+	sumBlocks        = sumBlocksPortable
+	keepBestChoice   = keepBestChoicePortable
+	drawCells        = drawCellsPortable
+	lookUpFeatures   = lookUpFeaturesPortable
+	prefetchOperands = func(*[groupRowCount]byte, *vector, *vector) {}
 )
 
 func saturateOutput(value int32) int16 { return int16(min(max(value, math.MinInt16), math.MaxInt16)) }

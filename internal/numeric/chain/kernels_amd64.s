@@ -479,3 +479,24 @@ rows:
 	JL           rows
 	VZEROUPPER
 	RET
+
+// func prefetchOperandsAMD64(codes *[128]byte, noise *[128]int16, missingNoise *[128]int16)
+// Requires: MMX+
+TEXT ·prefetchOperandsAMD64(SB), NOSPLIT, $0-24
+	MOVQ       codes+0(FP), AX
+	PREFETCHT0 (AX)
+	PREFETCHT0 64(AX)
+	PREFETCHT0 127(AX)
+	MOVQ       noise+8(FP), AX
+	PREFETCHT0 (AX)
+	PREFETCHT0 64(AX)
+	PREFETCHT0 128(AX)
+	PREFETCHT0 192(AX)
+	PREFETCHT0 255(AX)
+	MOVQ       missingNoise+16(FP), AX
+	PREFETCHT0 (AX)
+	PREFETCHT0 64(AX)
+	PREFETCHT0 128(AX)
+	PREFETCHT0 192(AX)
+	PREFETCHT0 255(AX)
+	RET

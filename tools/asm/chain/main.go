@@ -26,6 +26,7 @@ func main() {
 	emitKeepBestChoice()
 	emitDrawCells()
 	emitLookUpFeatures()
+	emitPrefetchOperands()
 	Generate()
 }
 
@@ -212,4 +213,17 @@ func emitLookUpFeatures() {
 		ADDQ(Imm(2*laneRowCount), codes.Base)
 	})
 	emitReturn()
+}
+
+func emitPrefetchOperands() {
+	const cacheLineSize = 64
+	TEXT("prefetchOperandsAMD64", NOSPLIT, "func(codes *[128]byte, noise, missingNoise *[128]int16)")
+	Pragma("noescape")
+	for index, name := range []string{"codes", "noise", "missingNoise"} {
+		address, size := loadPointer(name), []int{vectorSize / 2, vectorSize, vectorSize}[index]
+		for offset := 0; offset <= size; offset += cacheLineSize {
+			PREFETCHT0(address.Offset(min(offset, size-1)))
+		}
+	}
+	RET()
 }
