@@ -37,6 +37,10 @@ type call struct {
 	isWaitingForSpace bool
 	// hasSentData is set once the client has sent more than its first write.
 	hasSentData bool
+	// hasCredit is set once the peer has granted any.
+	hasCredit bool
+	// releaseEarlyBody is set at the server until the handler reads a body that was sent early.
+	releaseEarlyBody func()
 
 	// chunks holds the unread part of the incoming body, from offset.
 	chunks       [][]byte
@@ -208,8 +212,21 @@ func (c *call) grantCredit(requestedSize int) {
 	window := int(min(int64(c.maxWindow), 4*max(int64(requestedSize), c.readSize, untrustedWindow)))
 	outstandingSize := c.receiveCredit + c.bufferedSize
 	isCovered := c.remainingSize >= 0 && c.remainingSize <= int64(c.receiveCredit)
-	if !isCovered && !c.isBodyEnded && c.err == nil && outstandingSize <= window/2 {
-		c.receiveCredit += window - outstandingSize
-		c.session.send(c, getFrames().appendHeader(kindCredit, c.id, window-outstandingSize))
+	size := 0
+	if !isCovered && !c.isBodyEnded && outstandingSize <= window/2 {
+		size = window - outstandingSize
 	}
+	// The sender of an early body expects a first credit, even if it needs none.
+	if isEarly := c.endEarlyBody(); (isEarly || size > 0) && c.err == nil {
+		c.receiveCredit += size
+		c.session.send(c, getFrames().appendHeader(kindCredit, c.id, size))
+	}
+}
+
+func (c *call) endEarlyBody() (wasEarly bool) {
+	if wasEarly = c.releaseEarlyBody != nil; wasEarly {
+		c.releaseEarlyBody()
+		c.releaseEarlyBody = nil
+	}
+	return wasEarly
 }

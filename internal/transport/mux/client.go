@@ -145,7 +145,7 @@ func (s *clientSession) sendRequest(c *call, request *http.Request, window int) 
 	trace := httptrace.ContextClientTrace(ctx)
 	isExpecting := expectsContinue(request)
 	if isExpecting {
-		window = 0
+		window, _ = ctx.Value(earlyBodyKey{}).(int)
 	}
 	output := getFrames().appendHead(c.id, &head{
 		contentLength: request.ContentLength, requestWindow: window, responseWindow: s.pool.lane.window,
@@ -166,10 +166,20 @@ func (s *clientSession) sendRequest(c *call, request *http.Request, window int) 
 		canSendData := func() bool { return remainingSize > 0 && !c.hasBody && c.canSendData() }
 		// The head waits for space too, so that the calls to a stalled server take no memory here.
 		err := c.waitToSend(time.Time{}, func() bool {
-			return len(c.heads) > 0 || canSendData() || (output != nil && c.err == nil && c.hasQueueSpace())
+			return len(c.heads) > 0 || (isExpecting && c.hasCredit) || canSendData() ||
+				(output != nil && c.err == nil && c.hasQueueSpace())
 		})
 		switch {
 		case err != nil:
+		case isExpecting && c.hasCredit && (len(c.heads) == 0 || c.heads[0].status != http.StatusProcessing):
+			// The first credit takes the place of status 100.
+			isExpecting = false
+			err = runUnlocked(func() error {
+				if trace != nil && trace.Got100Continue != nil {
+					trace.Got100Continue()
+				}
+				return context.Cause(ctx)
+			})
 		case len(c.heads) > 0:
 			h := c.heads[0]
 			if c.heads = c.heads[1:]; h.status >= http.StatusOK {
@@ -180,15 +190,6 @@ func (s *clientSession) sendRequest(c *call, request *http.Request, window int) 
 					func() error { return trace.Got1xxResponse(h.status, textproto.MIMEHeader(h.header)) },
 				)
 			}
-		case isExpecting && output == nil:
-			// The first credit takes the place of status 100.
-			isExpecting = false
-			err = runUnlocked(func() error {
-				if trace != nil && trace.Got100Continue != nil {
-					trace.Got100Continue()
-				}
-				return context.Cause(ctx)
-			})
 		default:
 			if output == nil {
 				output, c.hasSentData = getFrames(), true
@@ -212,6 +213,14 @@ func (s *clientSession) sendRequest(c *call, request *http.Request, window int) 
 			return nil, err
 		}
 	}
+}
+
+type earlyBodyKey struct{}
+
+// WithEarlyBody makes a request with "Expect: 100-continue" send the first MiB of its body at once, which saves a
+// round trip. A server without memory for that returns ErrRefused. HTTP/1.1 waits as usual.
+func WithEarlyBody(ctx context.Context) context.Context {
+	return context.WithValue(ctx, earlyBodyKey{}, earlyWindow)
 }
 
 func expectsContinue(request *http.Request) bool {

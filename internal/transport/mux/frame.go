@@ -49,6 +49,8 @@ const (
 	bulkWindow = 4 << 20
 	// untrustedWindow is what an untrusted caller may send before the handler reads.
 	untrustedWindow = 16 << 10
+	// earlyWindow replaces it for the few calls of WithEarlyBody.
+	earlyWindow = 1 << 20
 )
 
 var errMalformed = errors.New("the peer sent a malformed frame")

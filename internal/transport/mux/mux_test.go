@@ -277,6 +277,57 @@ func TestExpectedBodyLeavesOnlyOnceTheHandlerReads(t *testing.T) {
 	require.EqualValues(t, 1, server.dialCount.Load(), "a refusal costs no handshake")
 }
 
+func TestEarlyBodiesLeaveAtOnceAndAreBounded(t *testing.T) {
+	mayRead := make(chan struct{})
+	arrivals := make(chan struct{}, 2*maxEarlyBodyCount)
+	server := startServer(t, true, func(writer http.ResponseWriter, request *http.Request) {
+		arrivals <- struct{}{}
+		<-mayRead
+		echoBody(writer, request)
+	})
+	var continueCount atomic.Int64
+	ctx := httptrace.WithClientTrace(WithEarlyBody(t.Context()), &httptrace.ClientTrace{
+		Got100Continue: func() { continueCount.Add(1) },
+	})
+	upload := func(size int, onSent func()) error {
+		request := server.newRequest(ctx, "/", make([]byte, size))
+		request.Body = io.NopCloser(io.TeeReader(request.Body, writerFunc(onSent)))
+		request.Header.Set("Expect", "100-continue")
+		response, err := server.RoundTrip(request)
+		if err != nil {
+			return err
+		}
+		echo, err := io.ReadAll(response.Body)
+		assert.Len(t, echo, size)
+		return errors.Join(err, response.Body.Close())
+	}
+	var calls sync.WaitGroup
+	for index := range maxEarlyBodyCount {
+		sent := make(chan struct{})
+		size := 100
+		if index == 0 {
+			size = 3 * earlyWindow
+		}
+		calls.Go(func() { assert.NoError(t, upload(size, sync.OnceFunc(func() { close(sent) }))) })
+		<-sent
+		<-arrivals
+	}
+	require.ErrorIs(t, upload(100, func() {}), ErrRefused)
+	require.Zero(t, continueCount.Load())
+	close(mayRead)
+	calls.Wait()
+	require.NoError(t, upload(100, func() {}))
+	require.EqualValues(t, maxEarlyBodyCount+1, continueCount.Load())
+}
+
+// writerFunc is called at each write.
+type writerFunc func()
+
+func (f writerFunc) Write(data []byte) (int, error) {
+	f()
+	return len(data), nil
+}
+
 func TestEachEndSeesTheOtherLeave(t *testing.T) {
 	for _, cause := range []string{"cancellation", "reset", "shutdown", "panic"} {
 		t.Run(cause, func(t *testing.T) {
@@ -418,7 +469,7 @@ func TestCanceledCallsCountUntilTheirHandlersReturn(t *testing.T) {
 }
 
 func TestCallerThatFillsTheCapacityLeavesOthersTheirShare(t *testing.T) {
-	counter := &callCounter{capacity: 1000, counts: map[string]int{}}
+	counter := &callCounter{capacity: 1000, minShare: fairCallCount, counts: map[string]int{}}
 	countAdmitted := func(name string) (count int) {
 		for counter.addCall(Caller{Name: name}) {
 			count++

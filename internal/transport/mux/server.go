@@ -18,6 +18,8 @@ const (
 	// and at least fairCallCount.
 	maxCallCount  = 32768
 	fairCallCount = 16
+	// maxEarlyBodyCount is the same bound for early bodies that no handler has read. It has no least share.
+	maxEarlyBodyCount = 64
 	// drainTimeout lets a client read the last responses and close first, because a reset could discard them.
 	drainTimeout      = 100 * time.Millisecond
 	drainPollInterval = time.Millisecond
@@ -81,13 +83,15 @@ func GetConnectionContext(requestContext context.Context) context.Context {
 
 // callCounter bounds the handlers that untrusted callers occupy.
 type callCounter struct {
-	mutex      sync.Mutex
-	capacity   int
-	totalCount int
-	counts     map[string]int
+	mutex              sync.Mutex
+	capacity, minShare int
+	totalCount         int
+	counts             map[string]int
 }
 
-var untrustedCalls = &callCounter{capacity: maxCallCount, counts: map[string]int{}}
+var untrustedCalls = &callCounter{capacity: maxCallCount, minShare: fairCallCount, counts: map[string]int{}}
+
+var earlyBodies = &callCounter{capacity: maxEarlyBodyCount, counts: map[string]int{}}
 
 func (c *callCounter) addCall(caller Caller) (isAdmitted bool) {
 	if caller.IsTrusted {
@@ -95,7 +99,7 @@ func (c *callCounter) addCall(caller Caller) (isAdmitted bool) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.totalCount >= c.capacity && c.counts[caller.Name] >= max(fairCallCount, c.capacity/max(1, len(c.counts))) {
+	if c.totalCount >= c.capacity && c.counts[caller.Name] >= max(c.minShare, c.capacity/max(1, len(c.counts))) {
 		return false
 	}
 	c.totalCount++
@@ -149,8 +153,9 @@ func (s *serverSession) handleCallEnd(c *call) {
 
 func (s *serverSession) handleHead(id uint32, h *head) error {
 	target, err := url.ParseRequestURI(h.target)
+	isEarly := h.requestWindow == earlyWindow && h.header.Get("Expect") != ""
 	if err != nil || s.calls[id] != nil || h.contentLength < 0 ||
-		(!s.caller.IsTrusted && h.requestWindow > untrustedWindow) {
+		(!s.caller.IsTrusted && h.requestWindow > untrustedWindow && !isEarly) {
 		return errMalformed
 	}
 	// A canceled call counts until its handler returns.
@@ -158,8 +163,16 @@ func (s *serverSession) handleHead(id uint32, h *head) error {
 		s.sendInBackground(getFrames().appendHeader(kindRefusal, id, 0))
 		return nil
 	}
+	if isEarly && !earlyBodies.addCall(s.caller) {
+		untrustedCalls.removeCall(s.caller)
+		s.sendInBackground(getFrames().appendHeader(kindRefusal, id, 0))
+		return nil
+	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	c, now := s.addCall(id), time.Now()
+	if isEarly {
+		c.releaseEarlyBody = func() { earlyBodies.removeCall(s.caller) }
+	}
 	c.cancel, c.sendCredit, c.readDeadline = cancel, h.responseWindow, now.Add(s.server.ReadTimeout)
 	c.startBody(h.contentLength, h.requestWindow, bulkWindow)
 	request := (&http.Request{
@@ -321,6 +334,7 @@ func (w *responseWriter) finish(isComplete bool) {
 	if !isComplete {
 		s.sendInBackground(getFrames().appendHeader(kindReset, c.id, 0))
 	}
+	c.endEarlyBody()
 	c.fail(http.ErrBodyReadAfterClose)
 	s.removeCall(c)
 }

@@ -169,6 +169,7 @@ func (s *session) readFrame(reader *bufio.Reader) error {
 	case kind == kindEnd:
 		c.endBody()
 	case kind == kindCredit:
+		c.hasCredit = true
 		c.sendCredit = min(c.sendCredit+min(size, bulkWindow), 2*bulkWindow)
 		c.changed.Broadcast()
 	case kind == kindRefusal:

@@ -133,6 +133,13 @@ func (c *Client) SelectNearAddresses(addresses []string) []string {
 	return near
 }
 
+// GetRoundTrip returns the least recent round trip to address, or zero before the first connection.
+func (c *Client) GetRoundTrip(address string) time.Duration {
+	c.proximity.mutex.Lock()
+	defer c.proximity.mutex.Unlock()
+	return c.proximity.records[address].least
+}
+
 // RecordResponseTime takes the time until the first answer to a transfer, which is at least one round trip. It lets
 // the client notice a route that has changed under its open connections.
 func (c *Client) RecordResponseTime(address string, duration time.Duration) {

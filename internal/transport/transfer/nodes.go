@@ -49,6 +49,7 @@ type Nodes struct {
 	clientKey digest.Digest
 
 	uploadStarts, calls, downloadStarts latencyWindow
+	uploadDelayTime                     atomic.Pointer[time.Time]
 	progressTime                        atomic.Pointer[time.Time]
 	downloads                           downloadLimit
 	downloadConnections                 *semaphore.Weighted

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/mux"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -19,6 +20,10 @@ const (
 	acknowledgementTimeout = 10 * time.Second
 	// minUploadRate is the slowest supported link, in bytes per second for each upload.
 	minUploadRate = 256 << 10
+	// From minEarlyRoundTrip on, a first attempt sends its body without waiting for the permit. That wastes the link if
+	// another node takes the upload, so it pauses for earlyBodyPause after any first attempt that waited or failed.
+	minEarlyRoundTrip = 15 * time.Millisecond
+	earlyBodyPause    = 5 * time.Second
 )
 
 // UploadFlow connects one upload to the site's load control.
@@ -73,14 +78,29 @@ func (n *Nodes) UploadBatch(
 }
 
 type upload struct {
-	header          http.Header
-	content         *revocableContent
-	size            int64
-	flow            *UploadFlow
-	mayBeRegistered atomic.Bool
+	header                      http.Header
+	content                     *revocableContent
+	size                        int64
+	flow                        *UploadFlow
+	mayBeRegistered, hasAttempt atomic.Bool
+}
+
+func (n *Nodes) isEarlyBodyPaused() bool {
+	delayTime := n.uploadDelayTime.Load()
+	return delayTime != nil && time.Since(*delayTime) < earlyBodyPause
 }
 
 func (u *upload) send(ctx context.Context, current *attempt) (release protocol.Release, err error) {
+	if nodes := current.race.nodes; !u.hasAttempt.Swap(true) {
+		if nodes.client.GetRoundTrip(current.address) >= minEarlyRoundTrip && !nodes.isEarlyBodyPaused() {
+			ctx = mux.WithEarlyBody(ctx)
+		}
+		defer func() {
+			if err != nil || u.flow.IsQueued.Load() {
+				nodes.uploadDelayTime.Store(new(time.Now()))
+			}
+		}()
+	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		Got100Continue: func() {
 			if current.start() == nil {
