@@ -1,8 +1,6 @@
 package table
 
 import (
-	"slices"
-
 	"cirrus.example/cirrus/internal/numeric/binning"
 	"cirrus.example/cirrus/internal/numeric/bitset"
 )
@@ -20,13 +18,12 @@ type indexedFeature struct {
 	levelCount int
 	// The feature's bins are the sets [start, end).
 	start, end int
+	// firstLevels holds the results of findLevel.
+	firstLevels [numberBinCount + 1]byte
 }
 
 // findLevel returns the first level of a numeric feature whose bin is set or a later one.
-func (f *indexedFeature) findLevel(set int) int {
-	level, _ := slices.BinarySearch(f.bins.OfCode[:f.levelCount], byte(set-f.start))
-	return level
-}
+func (f *indexedFeature) findLevel(set int) int { return int(f.firstLevels[set-f.start]) }
 
 // findBins returns the bins that overlap the levels [start, end).
 func (f *indexedFeature) findBins(start, end int) binRange {
@@ -75,7 +72,11 @@ func (x *rowIndex) chooseBins(rows *countedRows) {
 		}
 		bins := binning.NewHierarchy(column, &rows.totals[index], binCount, minBinRowCount).SelectBins(binCount)
 		start := len(x.featureOfSet)
-		x.features = append(x.features, indexedFeature{bins, len(column.Levels()), start, start + bins.Count})
+		added := indexedFeature{bins: bins, levelCount: len(column.Levels()), start: start, end: start + bins.Count}
+		for level := added.levelCount; level >= 0 && column.IsNumeric(); level-- {
+			added.firstLevels[bins.OfCode[level]] = byte(level)
+		}
+		x.features = append(x.features, added)
 		for range bins.Count {
 			x.featureOfSet = append(x.featureOfSet, feature)
 		}

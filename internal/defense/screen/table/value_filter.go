@@ -28,7 +28,8 @@ type pairFilter struct {
 	// codes and limitIndexes are results of interleaveAllTiles. indexColumns holds the columns of the second.
 	codes, limitIndexes []byte
 	indexColumns        [][]byte
-	limits              [maxFilteredRowCount + 1]repeatLimits
+	// limits is indexed by a value's number of rows, and filled on demand.
+	limits [maxFilteredRowCount + 1]repeatLimits
 }
 
 // repeatLimits holds a count, for each limit index, that a candidate exceeds in one of partCount equal parts of
@@ -57,9 +58,7 @@ func (s *pairScan) prepareFilter(values []classValue) {
 	}
 	f.codes = s.index.interleaveAllTiles(f.codes, s.classColumns)
 	f.limitIndexes = s.index.interleaveAllTiles(f.limitIndexes, f.indexColumns)
-	for rowCount := minClusterSize; rowCount <= min(maxFilteredRowCount, len(s.classRows)); rowCount++ {
-		s.fillLimits(rowCount)
-	}
+	clear(f.limits[:])
 }
 
 // findLimitIndexes returns the limit index of each of the class's cells in column, in the memory of buffer.
@@ -133,6 +132,9 @@ func (s *pairScan) selectTiles(first classValue, rows []uint32, firstRank int) (
 	}
 	// The wide tiles are aligned with the last rank, which an exhaustive search reads most.
 	stride, limits := len(s.index.columns), &f.limits[len(rows)]
+	if limits.partCount == 0 {
+		s.fillLimits(len(rows))
+	}
 	partSize := (len(rows) + limits.partCount - 1) / limits.partCount
 	for start := stride - bitset.WideColumnCount; start+bitset.WideColumnCount > firstRank; start -= bitset.WideColumnCount {
 		tile := bitset.WideTile{

@@ -59,3 +59,36 @@ func TestFilterSkipsMostTilesAndNoCandidate(t *testing.T) {
 	require.Greater(t, candidateCount, 20)
 	require.Greater(t, skippedCount, len(scan.values)*len(features)/bitset.TileSize/2)
 }
+
+func TestFilterLimitsAreBelowEveryCandidateAndNearTheLowest(t *testing.T) {
+	for _, classRowCount := range []int{150, 3000, 40_000} {
+		rows := &countedRows{classCounts: []int{classRowCount}, byClass: make([]codeCounts, 1)}
+		scan := &pairScan{countedRows: rows, classRows: make([]uint32, classRowCount)}
+		isCandidate := func(rowCount, codeCount, count int) bool {
+			scan.candidates, rows.byClass[0][0] = nil, uint32(max(codeCount, count))
+			scan.considerPair(classValue{rowCount: rowCount}, 0, 0, float64(count))
+			return len(scan.candidates) > 0
+		}
+		for rowCount := minClusterSize; rowCount <= maxFilteredRowCount; rowCount++ {
+			scan.fillLimits(rowCount)
+			limits := &scan.filter.limits[rowCount]
+			for index, limit := range limits.ofPart {
+				const squaredScale = limitIndexScale * limitIndexScale
+				codeCount := (classRowCount*index*index + squaredScale - 1) / squaredScale
+				for count := 1; count <= limits.partCount*int(limit); count++ {
+					require.False(
+						t,
+						isCandidate(rowCount, codeCount, count),
+						"%d of %d rows, index %d",
+						count,
+						rowCount,
+						index,
+					)
+				}
+			}
+			if count := limits.partCount*int(limits.ofPart[0]) + 3; count <= rowCount {
+				require.True(t, isCandidate(rowCount, 0, count), "%d of %d rows", count, rowCount)
+			}
+		}
+	}
+}
