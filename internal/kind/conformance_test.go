@@ -162,12 +162,16 @@ func FuzzEveryValidBatchGetsValidStatistics(f *testing.F) {
 		reference, err := LoadReference(tableSchema, fitted.Marshal())
 		require.NoError(t, err)
 		inspector := NewInspector(tableSchema)
-		for range 3 {
+		for index := range 3 {
 			rows := batchtest.DrawBatch(random, tableSchema, batchtest.ChooseValue(
 				random, 1+random.IntN(200), 1+random.IntN(12_000), conformanceCases[tableSchema.Kind].maxRowCount))
 			require.NoError(t, reference.Measure(rows).Validate(ListReferenceChecks(tableSchema)))
 			inspection, summary := InspectAndSummarize(inspector, rows, [32]byte{})
 			require.NoError(t, inspection.Validate(ListInspectionChecks(tableSchema)))
+			if index == 0 {
+				require.Equal(t, NewInspector(tableSchema).Inspect(rows), inspection)
+				require.Equal(t, Summarize(rows, [32]byte{}), summary)
+			}
 			inspector.Commit(rows, inspection, nil)
 			if summary != nil {
 				statistics, err := reference.MeasureSummary(summary)

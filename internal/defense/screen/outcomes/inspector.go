@@ -4,9 +4,11 @@ import (
 	"slices"
 	"strings"
 
+	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/defense/screen/table"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
 )
 
@@ -45,6 +47,24 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	return largest
 }
 
+// InspectAndSummarize returns the results of Inspect and Summarize, from one copy and one count of b for each outcome.
+func (i *Inspector) InspectAndSummarize(b *batch.Batch, seed [32]byte) (check.Statistics, []byte) {
+	if len(b.Schema.Outcomes()) == 0 {
+		return i.Inspect(b), Summarize(b, seed)
+	}
+	checks := table.ListInspectionChecks()
+	largest, outcomes := make(check.Statistics, len(checks)), make([][]byte, len(i.targets))
+	for index, t := range i.targets {
+		seed = digest.Sum(seed[:])
+		rows := t.relabelRows(b)
+		var statistics check.Statistics
+		statistics, outcomes[index] = i.inspectors[index].InspectAndSummarize(rows, seed)
+		t.raiseStatistics(largest, statistics, checks)
+		bufferpool.Put(rows.Bytes())
+	}
+	return largest, encodeSummary(b, outcomes)
+}
+
 // ReadWindow implements screen.WindowReader.
 func (i *Inspector) ReadWindow(statistics check.Statistics) {
 	largest := slices.Clone(statistics)
@@ -61,6 +81,8 @@ func (i *Inspector) ReadWindow(statistics check.Statistics) {
 // Commit implements screen.Inspector.
 func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, thresholds []float64) {
 	for index, t := range i.targets {
-		i.inspectors[index].Commit(t.relabelRows(b), statistics, thresholds)
+		rows := t.relabelRows(b)
+		i.inspectors[index].Commit(rows, statistics, thresholds)
+		bufferpool.Put(rows.Bytes())
 	}
 }

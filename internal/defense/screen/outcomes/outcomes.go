@@ -42,11 +42,15 @@ func listTargets(tableSchema *schema.Schema) (targets []target) {
 	return targets
 }
 
-// relabelRows copies b. A number is divided by the batch's own distribution, so sites may differ in it.
+// relabelRows copies b to a buffer from package bufferpool. A number is divided by the batch's own distribution, so sites may differ in it.
 func (t target) relabelRows(b *batch.Batch) *batch.Batch {
-	rows := batch.New(t.schema, b.RowCount)
-	for index, codes := range b.Columns {
-		copy(rows.Columns[index], codes)
+	rows := batch.NewPooled(t.schema, b.RowCount)
+	for index, codes := range rows.Columns {
+		if index < len(b.Columns) {
+			copy(codes, b.Columns[index])
+		} else {
+			clear(codes) // The constant label of a table without outcomes.
+		}
 	}
 	if t.numberIndex >= 0 {
 		counts := make([]float64, b.Schema.Columns[t.numberIndex].LevelCount())

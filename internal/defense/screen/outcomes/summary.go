@@ -1,6 +1,8 @@
 package outcomes
 
 import (
+	"slices"
+
 	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/defense/screen/table"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -21,16 +23,23 @@ type summary struct {
 // Summarize returns the input of Reference.MeasureSummary, or nil if any outcome needs the whole batch. The
 // publisher must not know seed.
 func Summarize(b *batch.Batch, seed [32]byte) []byte {
-	result := summary{Schema: b.Schema.Digest()}
+	var outcomes [][]byte
 	for _, t := range listTargets(b.Schema) {
 		seed = digest.Sum(seed[:])
-		encoded := table.Summarize(t.relabelRows(b), seed)
-		if encoded == nil {
-			return nil
-		}
-		result.Outcomes = append(result.Outcomes, encoded)
+		outcomes = append(outcomes, table.Summarize(t.relabelRows(b), seed))
 	}
-	if encoded := summaryFormat.Marshal(result); len(encoded) <= screen.MaxSummarySize {
+	return encodeSummary(b, outcomes)
+}
+
+func encodeSummary(b *batch.Batch, outcomes [][]byte) []byte {
+	if slices.ContainsFunc(outcomes, func(encoded []byte) bool { return encoded == nil }) {
+		return nil
+	}
+	if encoded := summaryFormat.Marshal(
+		summary{Schema: b.Schema.Digest(), Outcomes: outcomes},
+	); len(
+		encoded,
+	) <= screen.MaxSummarySize {
 		return encoded
 	}
 	return nil
