@@ -43,9 +43,10 @@ experiments that preceded this code. Add a line here for each new entry.
 | [quality-verdict](quality-verdict.md) | The baseline of `pool evaluate`, and the quality report's warnings | |
 | [chain-generator](chain-generator.md) | The chain as the private generator | Its optimizer, by [chain-indirect-inference](chain-indirect-inference.md) |
 | [chain-indirect-inference](chain-indirect-inference.md) | Unbiased rare pairs, and sharp rules | |
-| [chain-sampler](chain-sampler.md) | Sampling a chain | |
+| [chain-sampler](chain-sampler.md) | Sampling a chain, and rendering its view | Its first design, by [its second](chain-sampler.md#bytes-and-16-bit-lanes) |
+| [fixed-point-scans](fixed-point-scans.md) | Drawing scans in bytes and 16-bit integers | |
 | [texture-descriptors](texture-descriptors.md) | Textures and color as descriptors in a table | |
-| [batch-kernels](batch-kernels.md) | The CPU time of sampling, inspecting and rendering a batch, and its limits | |
+| [batch-kernels](batch-kernels.md) | The CPU time of sampling, inspecting and rendering a batch, and its limits | Its sampling and rendering, by [chain-sampler](chain-sampler.md#bytes-and-16-bit-lanes) and [fixed-point-scans](fixed-point-scans.md) |
 | [scan-small-sites](scan-small-sites.md) | Scan generators of small sites | |
 
 ## Screening
@@ -99,6 +100,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [scan-consensus-exclusion](scan-consensus-exclusion.md) | Excluding publishers that deviate | By [scan-voted-view](scan-voted-view.md) |
 | [scan-consensus-harm](scan-consensus-harm.md) | The harm of each poison through the scan view | |
 | [scan-fit-speed](scan-fit-speed.md) | The wall time of a scan fit | |
+| [vote-speed](vote-speed.md) | The first fit of a large pool | |
 | [consensus-refits](consensus-refits.md) | When a model is refitted | Its first sections, by [its last](consensus-refits.md#incremental-refits) |
 | [view-conditions](view-conditions.md) | When a version has a consensus view | |
 | [table-members](table-members.md) | A table's own members and colluder count, and their safe default | |
