@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"cirrus.example/cirrus/internal/base/trial"
 	"context"
 	"crypto/rand"
 	"math"
@@ -91,7 +92,7 @@ func (s *Store) getStripeLimits() stripeLimits {
 	}
 	nodeCount := len(directory.GetTargetNodes())
 	return stripeLimits{
-		interval: min(maxStripeInterval, time.Duration(nodeCount)*stripeIntervalPerNode),
+		interval: trial.GetDuration(0, 90*time.Millisecond),
 		maxSize:  maxStripeShardSize * erasure.GetWideDataShardCount(nodeCount),
 	}
 }
@@ -145,6 +146,11 @@ func (p *packer) joinStripe(site string, file StoredFile, limits stripeLimits) *
 		if delay <= 0 {
 			p.nextTime = p.nextTime.Add(limits.interval)
 			return nil
+		}
+		if grid := trial.GetDuration(1, 0); grid > 0 {
+			if delay = time.Until(p.nextTime.Round(grid)); delay < 0 {
+				delay += grid
+			}
 		}
 		p.openStripe(delay, limits)
 	}

@@ -6,6 +6,7 @@
 package index
 
 import (
+	"cirrus.example/cirrus/internal/base/trial"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -167,7 +168,7 @@ func (i *Index) Update(change func(kv.ReadWriter) error) error {
 		}
 		i.continuity.RecordUpdate(transaction)
 		if !i.isSyncScheduled.Swap(true) {
-			time.AfterFunc(syncDelay, i.syncLog)
+			time.AfterFunc(trial.GetDuration(3, syncDelay), i.syncLog)
 		}
 		return batch.Commit(pebble.NoSync)
 	})
