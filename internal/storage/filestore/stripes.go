@@ -1,7 +1,6 @@
 package filestore
 
 import (
-	"cirrus.example/cirrus/internal/base/trial"
 	"context"
 	"crypto/rand"
 	"math"
@@ -92,7 +91,7 @@ func (s *Store) getStripeLimits() stripeLimits {
 	}
 	nodeCount := len(directory.GetTargetNodes())
 	return stripeLimits{
-		interval: trial.GetDuration(0, 90*time.Millisecond),
+		interval: min(maxStripeInterval, time.Duration(nodeCount)*stripeIntervalPerNode),
 		maxSize:  maxStripeShardSize * erasure.GetWideDataShardCount(nodeCount),
 	}
 }
@@ -146,11 +145,6 @@ func (p *packer) joinStripe(site string, file StoredFile, limits stripeLimits) *
 		if delay <= 0 {
 			p.nextTime = p.nextTime.Add(limits.interval)
 			return nil
-		}
-		if grid := trial.GetDuration(1, 0); grid > 0 {
-			if delay = time.Until(p.nextTime.Round(grid)); delay < 0 {
-				delay += grid
-			}
 		}
 		p.openStripe(delay, limits)
 	}

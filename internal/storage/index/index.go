@@ -6,7 +6,6 @@
 package index
 
 import (
-	"cirrus.example/cirrus/internal/base/trial"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -168,7 +167,7 @@ func (i *Index) Update(change func(kv.ReadWriter) error) error {
 		}
 		i.continuity.RecordUpdate(transaction)
 		if !i.isSyncScheduled.Swap(true) {
-			time.AfterFunc(trial.GetDuration(3, syncDelay), i.syncLog)
+			time.AfterFunc(syncDelay, i.syncLog)
 		}
 		return batch.Commit(pebble.NoSync)
 	})

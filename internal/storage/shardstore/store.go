@@ -6,7 +6,6 @@
 package shardstore
 
 import (
-	"cirrus.example/cirrus/internal/base/trial"
 	"errors"
 	"fmt"
 	"io"
@@ -92,7 +91,7 @@ func (s *Store) Put(attempt protocol.Attempt, shard []byte, shardDigest uint64) 
 	group, isFirst := s.joinGroup(added, shard)
 	if isFirst {
 		s.writeMutex.Lock()
-		time.Sleep(time.Until(s.lastCommitTime.Add(trial.GetDuration(2, minCommitInterval))))
+		time.Sleep(time.Until(s.lastCommitTime.Add(minCommitInterval)))
 		s.lastCommitTime = time.Now()
 		s.queueMutex.Lock()
 		s.nextGroup = nil
