@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
+	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -69,16 +71,41 @@ func AppendLeaf(store kv.ReadWriter, leaf string) (*protocol.Entry, error) {
 	return entry, err
 }
 
+// recentBatches holds, by index, the last leaves of batches that were decoded. A storage node reads each new leaf for
+// its catalog, its pool index and its fits, and every node reads every leaf.
+var recentBatches [4096]atomic.Pointer[parsedLeaf]
+
+type parsedLeaf struct {
+	leaf  string
+	entry protocol.Entry
+}
+
+// copyEntry leaves the caller nothing that is shared. ClassCounts is the only slice in the entry of a batch.
+func (p *parsedLeaf) copyEntry() *protocol.Entry {
+	entry := p.entry
+	entry.ClassCounts = slices.Clone(entry.ClassCounts)
+	return &entry
+}
+
 // ParseLeaf decodes the leaf at the given index.
 func ParseLeaf(leaf string, index int64) (*protocol.Entry, error) {
-	entry := new(protocol.Entry)
+	slot := &recentBatches[uint64(index)%uint64(len(recentBatches))]
+	if recent := slot.Load(); recent != nil && recent.entry.Index == index && recent.leaf == leaf {
+		return recent.copyEntry(), nil
+	}
+	parsed := &parsedLeaf{leaf: leaf}
+	entry := &parsed.entry
 	if err := json.Unmarshal([]byte(leaf), entry); err != nil {
 		return nil, fmt.Errorf("decode pool log entry %d: %w", index, err)
 	}
 	if entry.Index != index {
 		return nil, fmt.Errorf("pool log entry has index %d; expected %d", entry.Index, index)
 	}
-	return entry, nil
+	if entry.Kind != protocol.EntryBatch {
+		return entry, nil
+	}
+	slot.Store(parsed)
+	return parsed.copyEntry(), nil
 }
 
 func storeLeaf(store kv.ReadWriter, entry *protocol.Entry, leaf []byte) {

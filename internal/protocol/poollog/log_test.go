@@ -143,3 +143,18 @@ func TestRelayedCheckpointProvesOnlyItsPrefixes(t *testing.T) {
 	_, err = OpenCheckpoint(string(relabeled), verifier)
 	require.ErrorContains(t, err, `pool ID "other"`)
 }
+
+func TestRepeatedParseSharesNothingAndChecksTheLeaf(t *testing.T) {
+	const leaf = `{"index":7,"kind":"batch","site":"a","class_counts":[1,2]}`
+	for range 3 {
+		entry, err := ParseLeaf(leaf, 7)
+		require.NoError(t, err)
+		require.Equal(t, &protocol.Entry{Index: 7, Kind: protocol.EntryBatch, Site: "a", ClassCounts: []int{1, 2}}, entry)
+		entry.Site, entry.ClassCounts[0] = "changed", 0
+	}
+	_, err := ParseLeaf(leaf, 7+int64(len(recentBatches)))
+	require.ErrorContains(t, err, "has index 7")
+	other, err := ParseLeaf(strings.Replace(leaf, `"a"`, `"b"`, 1), 7)
+	require.NoError(t, err)
+	require.Equal(t, "b", other.Site)
+}

@@ -24,13 +24,14 @@ import (
 )
 
 const (
-	syncDelay      = 50 * time.Millisecond
-	blockCacheSize = 32 << 20
+	defaultSyncDelay = 50 * time.Millisecond
+	blockCacheSize   = 32 << 20
 )
 
 // Index is safe for concurrent use.
 type Index struct {
 	directory       string
+	syncDelay       time.Duration
 	adjustOptions   func(*pebble.Options)
 	fileSystem      *pebblekv.RetryingFS
 	isCorrupt       atomic.Bool
@@ -49,12 +50,20 @@ type Index struct {
 // Open opens or creates the index in directory, which the caller must have locked. label names
 // the format and the source of the content; content with another label is discarded.
 func Open(directory, label string) (*Index, error) {
-	return openWithOptions(directory, label, func(*pebble.Options) {})
+	return OpenWithSyncDelay(directory, label, defaultSyncDelay)
+}
+
+// OpenWithSyncDelay is Open for content of which a crash may lose the updates of the last syncDelay.
+func OpenWithSyncDelay(directory, label string, syncDelay time.Duration) (*Index, error) {
+	index, err := openWithOptions(directory, label, func(*pebble.Options) {})
+	index.syncDelay = syncDelay
+	return index, err
 }
 
 func openWithOptions(directory, label string, adjustOptions func(*pebble.Options)) (*Index, error) {
 	index := &Index{
 		directory:  directory,
+		syncDelay:  defaultSyncDelay,
 		continuity: pebblekv.Continuity{Label: label},
 		fileSystem: &pebblekv.RetryingFS{FS: vfs.Default},
 	}
@@ -167,7 +176,7 @@ func (i *Index) Update(change func(kv.ReadWriter) error) error {
 		}
 		i.continuity.RecordUpdate(transaction)
 		if !i.isSyncScheduled.Swap(true) {
-			time.AfterFunc(syncDelay, i.syncLog)
+			time.AfterFunc(i.syncDelay, i.syncLog)
 		}
 		return batch.Commit(pebble.NoSync)
 	})
@@ -175,7 +184,7 @@ func (i *Index) Update(change func(kv.ReadWriter) error) error {
 
 func (i *Index) syncLog() {
 	if i.fileSystem.IsBlocked() {
-		time.AfterFunc(syncDelay, i.syncLog)
+		time.AfterFunc(i.syncDelay, i.syncLog)
 		return
 	}
 	// The call fails only if the index was closed, which also syncs it.

@@ -26,6 +26,8 @@ const (
 	maxSegmentSize = 1 << 30
 	// minCommitInterval lets writes share a sync also on a fast disk. An idle store does not wait.
 	minCommitInterval = 10 * time.Millisecond
+	// indexSyncDelay bounds the records that a restart reads again. Each sync delays those of the ledger's archive.
+	indexSyncDelay = time.Second
 	// Reads of larger shards would only flush the page cache: their readers are served from the file cache.
 	maxCachedShardSize = 1 << 20
 )
@@ -69,7 +71,7 @@ func Open(directory string) (*Store, error) {
 	if err := durable.MakeDirectory(directory); err != nil {
 		return nil, err
 	}
-	locations, err := index.Open(filepath.Join(directory, "index"), "cirrus shard index 2")
+	locations, err := index.OpenWithSyncDelay(filepath.Join(directory, "index"), "cirrus shard index 2", indexSyncDelay)
 	if err != nil {
 		return nil, err
 	}
