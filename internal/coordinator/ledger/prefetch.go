@@ -192,6 +192,9 @@ func loadRegistrationKeys(store kv.Reader, registration *RegisterRelease) {
 	releasesByContent.getEncoded(store, makeContentKey(manifest.ContentDigest))
 	abortedAttempts.getEncoded(store, string(registration.Layout.AttemptID[:]))
 	layoutlog.HasLayout(store, registration.Layout.FileDigest)
+	if registration.Layout.IsStripe() {
+		unregisteredFiles.getEncoded(store, string(registration.Layout.FileDigest[:]))
+	}
 }
 
 func (p *Prefetcher) prepareScores(store kv.Reader, set *RecordScores, prepared *preparedEntry) {
