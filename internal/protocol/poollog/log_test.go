@@ -149,7 +149,11 @@ func TestRepeatedParseSharesNothingAndChecksTheLeaf(t *testing.T) {
 	for range 3 {
 		entry, err := ParseLeaf(leaf, 7)
 		require.NoError(t, err)
-		require.Equal(t, &protocol.Entry{Index: 7, Kind: protocol.EntryBatch, Site: "a", ClassCounts: []int{1, 2}}, entry)
+		require.Equal(
+			t,
+			&protocol.Entry{Index: 7, Kind: protocol.EntryBatch, Site: "a", ClassCounts: []int{1, 2}},
+			entry,
+		)
 		entry.Site, entry.ClassCounts[0] = "changed", 0
 	}
 	_, err := ParseLeaf(leaf, 7+int64(len(recentBatches)))
