@@ -25,6 +25,9 @@ const (
 	// ModelEncoding, as the whole Accept-Encoding of FileRoute, lets a server compress a consensus model,
 	// and answer 102 Processing while the download waits for its turn.
 	ModelEncoding = "zstd"
+	// UploadEncoding, as the Content-Encoding of UploadRoute, marks the output of batch.CompressUpload. It needs
+	// ClusterVersion5.
+	UploadEncoding = "cirrus-huffman"
 	// RateHeader holds the site's recent uploads a second, over all nodes, as package ratemeter counts them.
 	RateHeader = "Cirrus-Rate"
 	// QueuedHeader marks the acknowledgement of an upload that waited for its permit, from MinReportedWait on. A site of

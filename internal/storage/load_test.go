@@ -269,6 +269,54 @@ func TestUploadIsSpooledWhileSlowSendersHoldAllMemory(t *testing.T) {
 	require.Empty(t, leftovers)
 }
 
+// slowReader takes readDelay for each read.
+type slowReader struct {
+	io.ReaderAt
+	readDelay time.Duration
+}
+
+func (r slowReader) ReadAt(output []byte, offset int64) (int, error) {
+	time.Sleep(r.readDelay)
+	return r.ReaderAt.ReadAt(output, offset)
+}
+
+func TestNodeTakesACompressedBodyAndReportsThatItArrivesSlowly(t *testing.T) {
+	c := startCluster(t, 1)
+	c.RowCount = 100_000 // The body takes several frames.
+	upload := c.NewUpload(c.Sites[0])
+	compressed := batch.CompressUpload(upload.Content, upload.RowCount)
+	require.NotNil(t, compressed)
+	var statuses []int
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{
+		Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+			statuses = append(statuses, status)
+			return nil
+		},
+	})
+	send := func(content []byte, readDelay time.Duration) (release protocol.Release, err error) {
+		header := http.Header{
+			protocol.ManifestHeader: {rpc.EncodeHeader(protocol.Sign(upload.Publisher.SigningKey, upload.Manifest))},
+			"Content-Encoding":      {protocol.UploadEncoding},
+		}
+		body := io.NewSectionReader(slowReader{bytes.NewReader(content), readDelay}, 0, int64(len(content)))
+		response, err := upload.Publisher.Client.Send(
+			ctx, http.MethodPost, c.Storage[0].Address, protocol.UploadRoute.Path, header, body)
+		if err == nil {
+			err = rpc.ReadResponse(response, &release)
+		}
+		return release, err
+	}
+	for _, malformed := range [][]byte{{0xff, 0xff, 0}, {2, 0, 0xff, 0xff}} {
+		_, err := send(malformed, 0)
+		requireCode(t, protocol.CodeInvalid, err)
+	}
+	statuses = nil
+	release, err := send(compressed, 200*time.Millisecond)
+	require.NoError(t, err)
+	require.Equal(t, upload.Manifest, release.Manifest)
+	require.Equal(t, http.StatusProcessing, statuses[0])
+}
+
 // blockingInspector keeps an upload waiting until ctx ends, and then fails it.
 type blockingInspector struct {
 	screen.Inspector

@@ -81,6 +81,7 @@ func (c *Client) WatchDirectory(ctx context.Context, update func(*protocol.Direc
 
 func (c *Client) setDirectory(directory *protocol.Directory) {
 	c.nodes.SetAddresses(rpc.ListAddresses(directory.StorageNodes))
+	c.nodes.IsCompressionAllowed.Store(directory.HasClusterVersion(protocol.ClusterVersion5))
 	c.directory.Store(directory)
 	c.directoryChanged.Broadcast()
 }

@@ -15,16 +15,15 @@ import (
 // spoolChunkSize is the memory of an upload while its body goes to the disk.
 const spoolChunkSize = 128 << 10
 
-// receiveBody returns the body of request in a buffer from package bufferpool, and copies it to hash.
+// receiveBody returns size bytes of body in a buffer from package bufferpool.
 func (s *Service) receiveBody(
-	writer http.ResponseWriter, request *http.Request, upload *admission.Upload, hash io.Writer,
+	writer http.ResponseWriter, body io.Reader, size int, upload *admission.Upload,
 ) ([]byte, error) {
-	body := io.TeeReader(request.Body, hash)
 	if !upload.IsSpooled() {
-		content := bufferpool.Get(int(request.ContentLength))
+		content := bufferpool.Get(size)
 		return content, filecache.ReadBody(writer, body, content)
 	}
-	content, err := s.spoolBody(writer, body, int(request.ContentLength), upload)
+	content, err := s.spoolBody(writer, body, size, upload)
 	if err != nil {
 		return nil, protocol.NewError(protocol.CodeUnavailable, "%s cannot spool the upload: %v", s.name, err)
 	}

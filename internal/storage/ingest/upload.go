@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -32,7 +33,7 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	trace.RecordRelease(trace.Arrived, manifest.Statement.ReleaseID)
-	tableSchema, err := s.validateManifest(ctx, caller, manifest, request.ContentLength)
+	tableSchema, err := s.validateManifest(ctx, caller, manifest, request)
 	if err != nil {
 		return err
 	}
@@ -91,8 +92,12 @@ func (u *upload) run(ctx context.Context) (*protocol.Release, error) {
 	return nil, u.translateOverload(err)
 }
 
+func (u *upload) getUploadSize() int {
+	return batch.ComputeUploadSize(u.schema, u.manifest.Statement.RowCount)
+}
+
 func (u *upload) waitForPermit(ctx context.Context, size int64) (err error) {
-	request := admission.PermitRequest{Site: u.manifest.Statement.Site, Size: size, BodySize: u.request.ContentLength}
+	request := admission.PermitRequest{Site: u.manifest.Statement.Site, Size: size, BodySize: int64(u.getUploadSize())}
 	// The comparison also excludes NaN.
 	if rate, err := strconv.ParseFloat(u.request.Header.Get(protocol.RateHeader), 64); err == nil && rate >= 0 {
 		request.DeclaredRate, request.HasDeclaredRate = rate, true
@@ -115,7 +120,7 @@ func (u *upload) receiveBatch(ctx context.Context, decodedSize, maxFileSize int6
 		return nil, err
 	}
 	u.reports.stop()
-	rows, err := u.readBatch(u.writer, u.request, memory, u.schema, u.manifest.Statement.ContentDigest)
+	rows, err := u.readBatch(memory)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +158,7 @@ func (s *Service) translateRefusal(ctx context.Context, caller protocol.Peer, re
 }
 
 func (s *Service) validateManifest(
-	ctx context.Context, caller protocol.Peer, signed protocol.Signed[protocol.Manifest], bodySize int64,
+	ctx context.Context, caller protocol.Peer, signed protocol.Signed[protocol.Manifest], request *http.Request,
 ) (*schema.Schema, error) {
 	manifest := &signed.Statement
 	if manifest.Site != caller.Name {
@@ -169,7 +174,7 @@ func (s *Service) validateManifest(
 	if err != nil {
 		return nil, err
 	}
-	return tableSchema, validateSize(tableSchema, manifest.RowCount, bodySize)
+	return tableSchema, validateSize(tableSchema, manifest.RowCount, request.ContentLength, isCompressed(request))
 }
 
 func (s *Service) fetchSite(ctx context.Context, name string) (protocol.Member, error) {
@@ -179,7 +184,11 @@ func (s *Service) fetchSite(ctx context.Context, name string) (protocol.Member, 
 	return s.members.FindMember(ctx, protocol.Peer{Name: name, Role: protocol.RoleSite})
 }
 
-func validateSize(tableSchema *schema.Schema, rowCount int, bodySize int64) error {
+func isCompressed(request *http.Request) bool {
+	return request.Header.Get("Content-Encoding") == protocol.UploadEncoding
+}
+
+func validateSize(tableSchema *schema.Schema, rowCount int, bodySize int64, isCompressed bool) error {
 	maxSize := batch.ComputeUploadSize(tableSchema, batch.MaxRowCount)
 	if rowCount > batch.MaxRowCount || bodySize > int64(maxSize) {
 		return protocol.NewError(protocol.CodeTooLarge,
@@ -189,7 +198,8 @@ func validateSize(tableSchema *schema.Schema, rowCount int, bodySize int64) erro
 	if rowCount < 1 {
 		return protocol.NewError(protocol.CodeInvalid, "row_count is %d; expected at least 1", rowCount)
 	}
-	if expected := batch.ComputeUploadSize(tableSchema, rowCount); bodySize != int64(expected) {
+	expected := int64(batch.ComputeUploadSize(tableSchema, rowCount))
+	if bodySize != expected && (!isCompressed || bodySize < 1 || bodySize > expected) {
 		return protocol.NewError(protocol.CodeInvalid,
 			"Content-Length is %d; expected %d for %d rows", bodySize, expected, rowCount)
 	}
@@ -197,20 +207,26 @@ func validateSize(tableSchema *schema.Schema, rowCount int, bodySize int64) erro
 }
 
 // readBatch hashes the body as it arrives, while it is in the processor's cache.
-func (s *Service) readBatch(
-	writer http.ResponseWriter, request *http.Request, upload *admission.Upload,
-	tableSchema *schema.Schema, expected digest.Digest,
-) (*batch.Batch, error) {
-	hash := sha256.New()
-	content, err := s.receiveBody(writer, request, upload, hash)
-	if err != nil {
+func (u *upload) readBatch(memory *admission.Upload) (*batch.Batch, error) {
+	var body io.Reader = &reportingReader{Reader: u.request.Body, writer: u.writer}
+	var decompressor *batch.Decompressor
+	if isCompressed(u.request) {
+		decompressor = batch.NewDecompressor(body, u.getUploadSize(), u.manifest.Statement.RowCount)
+		defer decompressor.Close()
+		body = decompressor
+	}
+	hash, expected := sha256.New(), u.manifest.Statement.ContentDigest
+	content, err := u.receiveBody(u.writer, io.TeeReader(body, hash), u.getUploadSize(), memory)
+	if decompressor != nil && decompressor.IsCorrupt() {
+		return nil, protocol.NewError(protocol.CodeInvalid, "%s", protocol.ConvertError(err).Message)
+	} else if err != nil {
 		return nil, err
 	}
 	if actual := digest.Digest(hash.Sum(nil)); actual != expected {
 		return nil, protocol.NewError(protocol.CodeInvalid,
 			"the body has digest %s, but content_digest is %s", actual, expected)
 	}
-	rows, err := batch.ParseUpload(tableSchema, content)
+	rows, err := batch.ParseUpload(u.schema, content)
 	if err != nil {
 		return nil, protocol.NewError(protocol.CodeInvalid, "%v", err)
 	}

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -95,4 +96,26 @@ func (r *progressReports) stop() {
 	defer r.mutex.Unlock()
 	r.isStopped = true
 	r.timer.Stop()
+}
+
+// slowBodyInterval is less than the time after which a site hedges an upload that it has passed to its kernel.
+const slowBodyInterval = 150 * time.Millisecond
+
+// reportingReader sends 102 Processing while a body arrives slowly. The site sees only its kernel's buffer, and would
+// send a second copy over the same link.
+type reportingReader struct {
+	io.Reader
+	writer     http.ResponseWriter
+	reportTime time.Time
+}
+
+func (r *reportingReader) Read(output []byte) (int, error) {
+	size, err := r.Reader.Read(output)
+	if now := time.Now(); r.reportTime.IsZero() {
+		r.reportTime = now
+	} else if err == nil && now.Sub(r.reportTime) >= slowBodyInterval {
+		r.reportTime = now
+		r.writer.WriteHeader(http.StatusProcessing)
+	}
+	return size, err
 }

@@ -40,6 +40,8 @@ type Nodes struct {
 	// OnFailures is called at each failure of a transfer that has failed at every node, or
 	// reportedFailureCount times. It must not block, and must be set before the first transfer.
 	OnFailures func()
+	// IsCompressionAllowed is set once every node takes protocol.UploadEncoding.
+	IsCompressionAllowed atomic.Bool
 
 	client *rpc.Client
 	// cacheClient is nil unless the profile names a cache.
@@ -50,6 +52,7 @@ type Nodes struct {
 
 	uploadStarts, calls, downloadStarts latencyWindow
 	uploadDelayTime                     atomic.Pointer[time.Time]
+	slowBodyTime                        atomic.Pointer[time.Time]
 	progressTime                        atomic.Pointer[time.Time]
 	downloads                           downloadLimit
 	downloadConnections                 *semaphore.Weighted

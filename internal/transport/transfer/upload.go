@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -10,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/mux"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -24,6 +27,8 @@ const (
 	// another node takes the upload, so it pauses for earlyBodyPause after any first attempt that waited or failed.
 	minEarlyRoundTrip = 15 * time.Millisecond
 	earlyBodyPause    = 5 * time.Second
+	// Uploads are compressed from minEarlyRoundTrip on, and for slowLinkPeriod after a body was slow.
+	slowLinkPeriod = 10 * time.Minute
 )
 
 // UploadFlow connects one upload to the site's load control.
@@ -57,11 +62,19 @@ func (n *Nodes) UploadBatch(
 	manifest protocol.Signed[protocol.Manifest],
 	content []byte,
 ) (protocol.Release, error) {
+	route := n.routeUpload(computeReleaseKey(manifest.Statement.Site, manifest.Statement.ReleaseID), len(content))
 	u := &upload{
 		// With Expect, neither a refusal nor a hedge against a silent node costs bandwidth.
 		header:  http.Header{protocol.ManifestHeader: {rpc.EncodeHeader(manifest)}, "Expect": {"100-continue"}},
 		content: &revocableContent{content: content},
 		size:    int64(len(content)),
+	}
+	if n.shouldCompress() {
+		if compressed := batch.CompressUpload(content, manifest.Statement.RowCount); compressed != nil {
+			defer bufferpool.Put(compressed)
+			u.content.content, u.size = compressed, int64(len(compressed))
+			u.header.Set("Content-Encoding", protocol.UploadEncoding)
+		}
 	}
 	defer u.content.revokeAccess()
 	if u.flow = GetUploadFlow(ctx); u.flow != nil {
@@ -69,7 +82,6 @@ func (n *Nodes) UploadBatch(
 	} else {
 		u.flow = &UploadFlow{OnPermit: func() {}, OnReceipt: func() {}}
 	}
-	route := n.routeUpload(computeReleaseKey(manifest.Statement.Site, manifest.Statement.ReleaseID), len(content))
 	release, err := runWithFailover(ctx, n, route, u.send)
 	if u.mayBeRegistered.Load() {
 		err = protocol.ConvertRetryRefusal(err)
@@ -85,14 +97,32 @@ type upload struct {
 	mayBeRegistered, hasAttempt atomic.Bool
 }
 
-func (n *Nodes) isEarlyBodyPaused() bool {
-	delayTime := n.uploadDelayTime.Load()
-	return delayTime != nil && time.Since(*delayTime) < earlyBodyPause
+func isRecent(eventTime *atomic.Pointer[time.Time], period time.Duration) bool {
+	last := eventTime.Load()
+	return last != nil && time.Since(*last) < period
+}
+
+// shouldCompress is false on a fast local link, where compression costs more time than it saves.
+func (n *Nodes) shouldCompress() bool {
+	if !n.IsCompressionAllowed.Load() {
+		return false
+	}
+	n.mutex.Lock()
+	addresses := n.addresses
+	n.mutex.Unlock()
+	var least time.Duration
+	for _, address := range addresses {
+		if roundTrip := n.client.GetRoundTrip(address); roundTrip > 0 {
+			least = min(cmp.Or(least, roundTrip), roundTrip)
+		}
+	}
+	return least >= minEarlyRoundTrip || isRecent(&n.slowBodyTime, slowLinkPeriod)
 }
 
 func (u *upload) send(ctx context.Context, current *attempt) (release protocol.Release, err error) {
 	if nodes := current.race.nodes; !u.hasAttempt.Swap(true) {
-		if nodes.client.GetRoundTrip(current.address) >= minEarlyRoundTrip && !nodes.isEarlyBodyPaused() {
+		if nodes.client.GetRoundTrip(current.address) >= minEarlyRoundTrip &&
+			!isRecent(&nodes.uploadDelayTime, earlyBodyPause) {
 			ctx = mux.WithEarlyBody(ctx)
 		}
 		defer func() {
@@ -101,9 +131,11 @@ func (u *upload) send(ctx context.Context, current *attempt) (release protocol.R
 			}
 		}()
 	}
+	var isSending atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		Got100Continue: func() {
 			if current.start() == nil {
+				isSending.Store(true)
 				u.flow.OnPermit()
 				current.stallTimer.Reset(acknowledgementTimeout + time.Duration(u.size/minUploadRate)*time.Second)
 			}
@@ -112,7 +144,11 @@ func (u *upload) send(ctx context.Context, current *attempt) (release protocol.R
 			switch status {
 			case http.StatusProcessing:
 				current.recordBusyReport()
+				if isSending.Load() {
+					current.race.nodes.slowBodyTime.Store(new(time.Now()))
+				}
 			case protocol.StatusUploadReceived:
+				isSending.Store(false)
 				u.flow.OnReceipt()
 			}
 			return nil
