@@ -67,6 +67,10 @@ caused two failures. The input check refused it, because the other class fell by
 In the next run, `label_floor` rejected 2 of 1,314 batches, both in year ten, which ended the script. That year was published again after a
 restart of the cluster, without a rejection. The probable cause is that a site calibrates once an hour, and these ten years took half an hour.
 
+A third run (seed 7, with drift) needed no intervention: 0.8727 against 0.8727 fresh, and 38.6% of 38%. It timed the view's fits
+on a busy machine. Each year's longest took 3.7, 3.0, 4.4, 8.4, 5.1, 3.1, 2.9, 1.9, 1.5 and 4.5 s. That is the machine's load and no trend: at most six
+generators of a site vote. A site's fit took 2.6 CPU s in year one and 2.9 in year ten.
+
 ## Scans
 
 A scan voter is trained on a mixture of rows, and depends on no other publisher, so it cannot measure common drift. Each

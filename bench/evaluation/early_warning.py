@@ -38,14 +38,32 @@ CARRIED_NAMES = [
     "WBC",
     "Platelets",
 ]
-PLAIN_NAMES = ["Age", "Gender", "Unit1", "HospAdmTime", "ICULOS", "SepsisLabel"]
+PLAIN_NAMES = [
+    "Age",
+    "Gender",
+    "Unit1",
+    "HospAdmTime",
+    "ICULOS",
+    "EtCO2",
+    "SepsisLabel",
+]
 MAX_CHANGES = {"HR": 60, "Temp": 3, "SBP": 80, "Resp": 25}
-COUNTED_NAMES = ["FiO2", "Lactate"]
-LAG, WINDOW = 6, 12
+LAG = 6
+# The source, aggregate and hours of each further column, chosen on the real rows of seed 11.
+WINDOWS = [
+    ("FiO2", "count", 6),
+    ("Lactate", "count", 6),
+    ("EtCO2", "count", 6),
+    ("Creatinine", "count", 96),
+    ("Temp", "max", 12),
+    ("HR", "max", 12),
+    ("Resp", "mean", 12),
+    ("MAP", "min", 12),
+]
 
 
 def add_derived_columns(schema: Schema, row_bound: int) -> Schema:
-    """Return a schema with last known values, their lags and changes, and counts of tests."""
+    """Return a schema with last known values, their lags and changes, and aggregates."""
     columns = {column["name"]: column for column in schema["columns"]}
     derived: list[Column] = []
     for name in CARRIED_NAMES:
@@ -63,17 +81,14 @@ def add_derived_columns(schema: Schema, row_bound: int) -> Schema:
                     "derive": change,
                 }
             )
-        if name in COUNTED_NAMES:
-            count = {"from": name, "aggregate": "count", "window": WINDOW}
-            derived.append(
-                {
-                    "name": f"{name}_count",
-                    "type": "integer",
-                    "min": 0,
-                    "max": WINDOW,
-                    "derive": count,
-                }
-            )
+    for name, aggregate, hours in WINDOWS:
+        grid = (
+            {"type": "integer", "min": 0, "max": hours}
+            if aggregate == "count"
+            else columns[name]
+        )
+        rule = {"from": name, "aggregate": aggregate, "window": hours}
+        derived.append(grid | {"name": f"{name}_{aggregate}", "derive": rule})
     return schema | {
         "time": {"name": "ICULOS"},
         "max_rows_per_patient": row_bound,
@@ -89,11 +104,9 @@ def derive_columns(rows: pd.DataFrame) -> pd.DataFrame:
         if name in MAX_CHANGES:
             rows[f"{name}_lag"] = last.groupby(patients).shift(LAG)
             rows[f"{name}_change"] = last - rows[f"{name}_lag"]
-        if name in COUNTED_NAMES:
-            total = rows[name].notna().groupby(patients).cumsum()
-            rows[f"{name}_count"] = total - total.groupby(patients).shift(
-                WINDOW
-            ).fillna(0)
+    for name, aggregate, hours in WINDOWS:
+        window = rows[name].groupby(patients).rolling(hours, min_periods=0)
+        rows[f"{name}_{aggregate}"] = window.agg(aggregate).droplevel(0)
     return rows
 
 

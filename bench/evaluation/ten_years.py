@@ -8,6 +8,7 @@ from the last quarter alone.
 import argparse
 import json
 import os
+import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -121,6 +122,12 @@ class Alliance:
         self.run_command("pool", "pull", "--table=labs", "--rows=100000", *flags)
         return output
 
+    def list_view_fits(self) -> list[str]:
+        """Return the duration of each consensus fit so far, from the oldest."""
+        logs = "".join(map(Path.read_text, self.directory.glob("logs/storage-*")))
+        pattern = r"time=(\S+) .*consensus model registered.* duration=(\S+)"
+        return [duration for _, duration in sorted(re.findall(pattern, logs))]
+
     def fit_fresh_view(self) -> Path:
         """Return the rows of a view of new generators of each site's last export."""
         for site in SITES:
@@ -142,7 +149,7 @@ class Alliance:
 def run_year(alliance: Alliance, year: int) -> pd.DataFrame:
     """Refresh four times, print the view's figures, and return test patients."""
     quarters = range(4 * year - 3, 4 * year + 1)
-    start = os.times()
+    start, view_fit_count = os.times(), len(alliance.list_view_fits())
     generators = [[alliance.train_site(site, q) for q in quarters] for site in SITES]
     seconds = sum(os.times()[2:4]) - sum(start[2:4])
     time.sleep(61 - time.time() % 60)  # Sites announce refreshes at the full minute.
@@ -155,6 +162,7 @@ def run_year(alliance: Alliance, year: int) -> pd.DataFrame:
         f"year {year}: {seconds / 4 / len(SITES):.2f} CPU s a fit;",
         score_rows(alliance.pull_view(year), patients),
         alliance.run_site_command(1, "budget")["usage"],
+        f"view fits: {alliance.list_view_fits()[view_fit_count:]}",
         flush=True,
     )
     return patients
