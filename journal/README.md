@@ -46,7 +46,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | [chain-sampler](chain-sampler.md) | Sampling a chain, and rendering its view | Its first design, by [its second](chain-sampler.md#bytes-and-16-bit-lanes) |
 | [fixed-point-scans](fixed-point-scans.md) | Drawing scans in bytes and 16-bit integers | |
 | [texture-descriptors](texture-descriptors.md) | Textures and color as descriptors in a table | |
-| [batch-kernels](batch-kernels.md) | The CPU time of sampling, inspecting and rendering a batch, and its limits | Its sampling and rendering, by [chain-sampler](chain-sampler.md#bytes-and-16-bit-lanes) and [fixed-point-scans](fixed-point-scans.md) |
+| [batch-kernels](batch-kernels.md) | The CPU time of sampling, inspecting and rendering a batch, and its limits | Its sampling and rendering, by [chain-sampler](chain-sampler.md#bytes-and-16-bit-lanes) and [fixed-point-scans](fixed-point-scans.md); its inspection, by [inspection-avx2](inspection-avx2.md) |
+| [inspection-avx2](inspection-avx2.md) | Inspecting labs and scans with AVX2, and its limits | |
 | [scan-small-sites](scan-small-sites.md) | Scan generators of small sites | |
 
 ## Screening
