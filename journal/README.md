@@ -121,8 +121,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | Entry | Subject | Superseded |
 |---|---|---|
 | [control-protocol](control-protocol.md) | CBOR over HTTP/1.1; refused versus unknown | The connections, by [streams](streams.md) |
-| [streams](streams.md) | Multiplexed calls, lanes, and the runtime's monitor thread | |
-| [idle-cost](idle-cost.md) | Aligned ticks and quiet streams | |
+| [streams](streams.md) | Multiplexed calls, lanes, bounds on connections, and the runtime's monitor thread | |
+| [idle-cost](idle-cost.md) | Aligned ticks, quiet streams and resting heartbeats | |
 | [audit-trail](audit-trail.md) | The trail as the ledger's storage | |
 | [incremental-audit](incremental-audit.md) | Exports in parts, and a checkpoint with bounded memory | |
 | [coordinator-recovery](coordinator-recovery.md) | A replica whose disk may be old | Its poll of all peers, by [epoch-change](epoch-change.md) |
@@ -146,7 +146,8 @@ experiments that preceded this code. Add a line here for each new entry.
 |---|---|---|
 | [storage-redundancy](storage-redundancy.md) | Erasure coding, repair and garbage collection | Its membership changes, by [storage-growth](storage-growth.md) |
 | [wide-code](wide-code.md) | Three data shards of five, at high write rates | |
-| [storage-growth](storage-growth.md) | Changing the membership without rewriting the pool | |
+| [storage-growth](storage-growth.md) | Changing the membership without rewriting the pool | Its pace, by [rebuild-speed](rebuild-speed.md) |
+| [rebuild-speed](rebuild-speed.md) | A window for repair and migration that follows the delay of probes | |
 | [shard-store](shard-store.md) | Packed segments with a disposable index | |
 | [lost-shards](lost-shards.md) | Deleted segments, and files that cannot be rebuilt | |
 | [shard-compression](shard-compression.md) | Bytes, syncs and calls of a write | Its coder and sync interval, by [storage-cpu](storage-cpu.md) |

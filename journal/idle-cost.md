@@ -45,9 +45,38 @@ On a quiet 32-core machine, three runs in turn, with the load runner and its pro
 **The target, a quarter of 0.6.0's cost, is missed:** that machine gives 55%. Wake-ups are cheaper there, so removing them gains less.
 The higher median predates these changes: in another three pairs, `1f2c5042` had 41.0, 39.7 and 42.3 ms, and `00f47210` had 39.4, 43.8 and 41.6.
 
+## Heartbeats that rest
+
+Each storage node asked every other within a second: 4,000 calls a second with 63. Relaying a suspicion would be linear, but confirming it takes a second
+timeout, and trusting it lets one broken link condemn a node. So a node relays only the *reason to look*, before its own timeout ends.
+
+From ten nodes on, a round asks the next node of the ring and one more in turn. A heartbeat without an answer after one round, or any change of a node's own health,
+makes it tell all others. Each of those then asks every node, at most once a second, which is the old rate. A shard request without an answer also causes a heartbeat.
+Nothing rests during a migration, below cluster version 5, or at a node that another cannot reach.
+
+63 storage nodes, 5 coordinators and 60 sites, without the runner, at a load average of 75 to 115. Detection is at six nodes, for two faults of each kind.
+
+| Build | Idle cores: all; storage nodes | Heartbeats a node and second | A pause is detected after | A kill |
+|---|---|---|---|---|
+| `053f58e9` | 2.79; 2.23 | 62 | 1.2 to 2.7 s, median 1.4 | 0.15 to 0.95 s |
+| First version | 1.58; 1.09 | 9.8 | 1.6 to 2.8 s | 0.3 to 0.5 s |
+| The peak latency decays by time, and not with each of the rarer samples | 1.88; 1.34 | | 1.2 to 1.5 s | 0.4 to 0.7 s |
+| With the changes below | 1.64; 1.19 | | 1.3 to 1.6 s, median 1.5 | 0.4 to 0.6 s |
+
+The cost: a broken link between two idle nodes, which no request uses, shows in the status after up to 13 s.
+
+## Fewer timers
+
+- **Pebble's compaction scheduler** polled ten times a second for each index. A storage node's have a constant concurrency, and need no poll.
+- **An idle coordinator** runs three ticks at one wake-up, and returns to single ticks after a period without a message, so no timeout changes.
+  With aligned claims and long polls, the coordinators' context switches fell from 2,950 to 2,280 a second, and ten nodes and 60 sites from 0.39 and 0.41 cores to 0.37 and 0.36.
+- **The runner overstated every idle figure.** Its sample across the end of the idle phase was divided by time, and so charged that phase for the load: 0.78 cores in a run whose inner samples gave 0.58.
+  Samples now end on the phases' boundaries. That is no gain of the product.
+
+IDLE
+
 ## What stands in the way
 
-- **Five coordinators** tick 50 times a second and exchange heartbeats every 60 ms, which is their failure detection. Pebble adds an unaligned timer of 100 ms
-  for each database, which only a function for tests disables.
-- **Storage heartbeats grow with the square of the nodes,** because each node asks every other within a second: 4,000 calls a second
-  with 63. Asking five a round and relaying suspicions would be linear, but would take a second timeout to confirm a paused node.
+Half of a coordinator's profile and 43% of a storage node's is the scheduler, at about 100 µs for each wake-up in a virtual machine. One processor for each idle
+process (`GOMAXPROCS=1`) gave 0.31 cores against 0.41; switching at run time was not built, since the first request would pay for it. The rest is failure detection: Raft's
+heartbeats every 60 ms, a claim and a heartbeat from each storage node every 200 ms, and five pings a second from each site. The goal of 0.15 cores needs longer timeouts.

@@ -53,6 +53,15 @@ Ten sites on 20 Mbit/s and 80 ms, one run each. The panel step, which is one rou
 With uploads filling 89% of each link, it took 188 and 600 ms, while an upload took 1,069 and 3,310. No score waits behind an upload in
 a connection, but it does in the link's queue, where each concurrent upload has a segment. Only fewer concurrent bodies would shorten that.
 
+## Bounds on connections
+
+A site could open eight connections for uploads to each storage node, and a download and each of its hedges took one more. Now a member divides 40 among the nodes that it
+uploads to, at least one each, and has at most 64 for downloads, of which hedges and a validator's files get half. A cache has 1,024. With its score streams, a site thus needs about two for each node.
+
+CONNECTIONS
+
+Closing the least recently used connection was not built. Uploads and reads are spread by a hash, so with more nodes than connections a fixed share of them would pay for a handshake.
+
 ## What stands in the way
 
 After these changes the profile is flat. These are shares of the storage nodes' 27 ms at 12,000 a minute, on an overloaded machine, before the
@@ -68,6 +77,9 @@ shards moved:
 | SHA-256 | 4% | The upload and the file are different bytes, and each is hashed once |
 | Compression | 4% | |
 | Assignments, scores and their signatures | 5% | Six of each |
+
+A later profile, at 14,000 a minute and 43 ms a batch, has reads and writes of connections at 13% of the storage nodes' time and 10% of the sites', and the scheduler at 4% and 6%.
+The kernel and AES are two thirds of the former. Reading a body straight into its handler's buffer would save 0.2 ms a batch, and sending it without a frame's copy about as much. Neither was built.
 
 Not built: HTTP/2, which has a writer goroutine and so more hand-offs; one connection for bulk and control, which needs an estimate of
 the link's bandwidth to bound the delay; and a longer timer slack for the monitor alone, which needs a privilege.
