@@ -45,7 +45,7 @@ func (r *runner) sampleUsage(previous map[int]history.Usage) map[usageGroup]hist
 	maps.DeleteFunc(previous, func(pid int, _ history.Usage) bool { return groups[pid].role == "" })
 	usages := map[usageGroup]history.Usage{}
 	for pid, group := range groups {
-		total, err := readProcessUsage(pid)
+		total, err := readProcessUsage(pid, previous[pid])
 		if err != nil {
 			continue
 		}
@@ -59,16 +59,21 @@ func (r *runner) sampleUsage(previous map[int]history.Usage) map[usageGroup]hist
 	return usages
 }
 
-func readProcessUsage(pid int) (usage history.Usage, err error) {
+// readProcessUsage returns previous for a process without further CPU time, which spares two thirds of the reads.
+func readProcessUsage(pid int, previous history.Usage) (usage history.Usage, err error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return usage, err
 	}
 	stat, statError := process.Stat()
+	cpuTime := time.Duration(stat.UTime+stat.STime) * clockTick
+	if statError == nil && cpuTime > 0 && cpuTime == previous.CPU {
+		return previous, nil
+	}
 	status, statusError := process.NewStatus()
 	counters, _ := process.IO() // Some kernels do not count I/O.
 	return history.Usage{
-		CPU: time.Duration(stat.UTime+stat.STime) * clockTick, KernelCPU: time.Duration(stat.STime) * clockTick,
+		CPU: cpuTime, KernelCPU: time.Duration(stat.STime) * clockTick,
 		WrittenBytes: counters.WriteBytes, PeakRSSBytes: status.VmHWM,
 	}, cmp.Or(statError, statusError)
 }
