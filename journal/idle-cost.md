@@ -73,7 +73,8 @@ The cost: a broken link between two idle nodes, which no request uses, shows in 
 - **The runner overstated every idle figure.** Its sample across the end of the idle phase was divided by time, and so charged that phase for the load: 0.78 cores in a run whose inner samples gave 0.58.
   Samples now end on the phases' boundaries. That is no gain of the product.
 
-IDLE
+The runner also reads less about processes that have not run. Before that, and with it included, ten nodes and 60 sites took 0.44, 0.48 and 0.46 cores at a load average of 75. **The target of 0.4 is not shown:**
+no quiet machine has measured this build.
 
 ## What stands in the way
 

@@ -66,6 +66,19 @@ was later reproduced, with a backup at version 732 of 2,476; with one catalog of
 At 3,000 batches a minute, 21 full backups in a row changed the accepted rate from 2,984 to 2,980, and the p99 latency from 106 to
 134 ms (one run each).
 
+### Less work for each byte
+
+An export shared the connection for small calls, whose window is 128 kB, and each pack was copied into the page cache. Each pack now has its own connection, direct writes, and a buffer that is allocated once,
+and up to 32 are in progress. The changes were not measured alone. 6,000 lab files (2.4 GB) from nodes on `tmpfs` to a disk, on 14 cores of an overloaded machine:
+
+| Build | Backup, MB/s | The disk before it | CPU s: nodes; command | Restore to `tmpfs`, MB/s of files |
+|---|---|---|---|---|
+| Before, while profiled | 432, 456 | 775, 1,200 | 20; 20 | 376 |
+| After | 561, 564, 582 | 997, 768, 1,200 | 15; 15 | 508 |
+
+That is 49 to 73% of the disk, so **the goal of 60% is still missed** in two of three runs. The processors limit it: decompressing and hashing each file is over half of the command's time. The restore
+was limited by the nodes' processors too, and its code has not changed.
+
 ## What does not scale yet
 
 - Each run copies the whole ledger: 954 MB at 11 million releases, and about 9.5 GB at 110 million. Its indexes are keyed by

@@ -38,11 +38,31 @@ occupied helper gets the next file. Files go in the order of the disks. Only the
 
 ## Results
 
-RESULTS
+Three coordinators, five storage nodes on `tmpfs` in zones of 2, 2 and 1, and eight sites, on 14 contended cores. Each node has its own network namespace behind a router in user space, with
+30 ms between zones and to the sites, an MTU of 9,000, BBR and a queue of 100 ms. Eight plain TCP streams measure the link in the same run. The pools have 6,000 files with shards of 140 kB, or 20,000 with 15 kB,
+none of them a stripe. The same pools were used for tuning.
+
+A share is the node's stored bytes a second over the link's rate: from the start of the process; and from 20 to 90% of the bytes. It includes the shards of new batches, about 3 points at 1,000 a minute
+and 10 at 4,000, and the padding of small shards to 4 KiB, which is why it can exceed 100%. The p99 is that of acknowledgements, of 70 to 1,050 publishes, in the 6 s before and then during the change.
+No publish was refused. Each row is one run, and the old build was stopped after 10 to 12 s.
+
+| Files, link, batches a minute | Build | Rebuild | p99, s | Adding a node | p99, s |
+|---|---|---|---|---|---|
+| Full-size, 1 Gbit/s, 1,000 | `053f58e9` | 18%; 20% | 0.52, 0.50 | 22%; 23% | 0.52, 0.46 |
+| | Window | 78%; 91% | 0.53, 0.59 | 79%; 100% | 0.51, 0.50 |
+| | Final | **74%; 93%** | 0.56, 0.66 | **78%; 99%** | 0.56, 0.51 |
+| The same at 4,000 | Final | 70%; 81% | 0.51, 0.63 | 66%; 72% | 0.51, 0.55 |
+| Small, 200 Mbit/s, 1,000 | `053f58e9` | 11%; 12% | 0.35, 0.37 | 11%; 13% | 0.35, 0.33 |
+| | Final | 101%; 112% | 0.39, 0.45 | 93%; 109% | 0.39, 0.39 |
+| Small, 1 Gbit/s, 1,000 | Window | 46%; 93% | 0.36, 0.40 | | |
+| Full-size, the router's limit of 571 MB/s, to a disk of 1 GB/s | Final | 31%; 68% | 0.54, 0.60 | | |
+| Full-size, 1 Gbit/s, 1,000, four nodes at once | Final | | | **39%; 52%** | 0.53, 0.74 |
+
+A year's 2.2 TB would take a node 5.3 hours at 1 Gbit/s.
 
 ## What stands in the way
 
-- **The start.** An empty node first copies the catalog, at about 10,000 layouts a second, and the window takes 2 s to open. That is a fifth of these runs.
+- **The start.** An empty node first copies the catalog, at about 10,000 layouts a second, and the window takes 2 s to open. That is a fifth of most runs here, and half of the two that last 5 s.
 - **Processor time** limits faster links: 0.4 ms for a small file at the empty node, in a flat profile with 40% in Pebble. No run was limited by a disk.
 - **Adding four nodes to five.** They then move files too, so a quarter of what their links carry is not their own shards.
 - **A node whose uploads queue** repairs only files without a write quorum, and migrates at the smallest window.
