@@ -261,3 +261,9 @@ Cirrus and its runner used 102 to 112 of the 320 cores in every run of 1,000 sit
    statuses of sealed releases a second from a leader at 1.5 cores, which loads four tiles at a time.
 
 Wrong guess: that a threefold faster apply would raise the rate. It shortened the commits, and the rate is now set by items 1 and 2.
+
+## Separate machines, with permits and stripes
+
+**Questions.** Permits have replaced credits, the leader commits in one round trip, and concurrent batches share a stripe. One machine
+cannot run 1,000 sites or give each node its own disk, so only separate machines show: whether 40 of them now carry 100,000 batches a minute, and
+what binds; whether they lose a region 80 ms away at 60% of that; and whether 30 small storage nodes give 2.5 times the rate of ten.
