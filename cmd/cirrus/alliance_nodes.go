@@ -54,6 +54,15 @@ func addImbalanceFlag(command *cobra.Command, allowsImbalance *bool) {
 		"accept half of a tier or more in one of at least three zones, whose loss then stops the exchange")
 }
 
+// printZoneWarnings follows a change that has taken effect, so it ignores a failure to read the directory.
+func printZoneWarnings(command *cobra.Command, client *rpc.Client) {
+	if directory, err := client.GetDirectory(command.Context(), 0); err == nil {
+		for _, warning := range directory.Zones.ListImbalances(directory.Coordinators, directory.GetTargetNodes()) {
+			command.PrintErrln("warning:", warning)
+		}
+	}
+}
+
 func newSetZoneCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "set-zone",
@@ -71,13 +80,7 @@ func newSetZoneCommand() *cobra.Command {
 		if _, err := rpc.CallLeader(command.Context(), client, protocol.SetZones, change); err != nil {
 			return err
 		}
-		directory, err := client.GetDirectory(command.Context(), 0)
-		if err != nil {
-			return err
-		}
-		for _, warning := range directory.Zones.ListImbalances(directory.Coordinators, directory.GetTargetNodes()) {
-			command.PrintErrln("warning:", warning)
-		}
+		printZoneWarnings(command, client)
 		return cli.PrintLine(command, "The zone of %s is now %q.", strings.Join(*names, ", "), *zone)
 	})
 	return command
@@ -104,6 +107,7 @@ func newRemoveNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		printZoneWarnings(command, client)
 		return cli.PrintLine(command, "%s is removed and can be shut down.", *name)
 	})
 	return command
