@@ -127,6 +127,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | [incremental-audit](incremental-audit.md) | Exports in parts, and a checkpoint with bounded memory | |
 | [coordinator-recovery](coordinator-recovery.md) | A replica whose disk may be old | Its poll of all peers, by [epoch-change](epoch-change.md) |
 | [leader-failover](leader-failover.md) | Failover in under a second | |
+| [regions](regions.md) | Zones, near nodes by TLS handshakes, and the silent loss of a zone | |
+| [sni-router](sni-router.md) | All nodes behind one port, without ending TLS | |
 | [cluster-version](cluster-version.md) | Replicas of different releases; state hashes | |
 | [restoring-the-ledger](restoring-the-ledger.md) | A restore from the storage nodes' catalogs | By [ledger-archive](ledger-archive.md) |
 | [ledger-archive](ledger-archive.md) | A restore that undoes nothing | Its waiver and restore, by [epoch-change](epoch-change.md) |
