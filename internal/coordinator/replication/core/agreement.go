@@ -98,7 +98,7 @@ func (n *Node) addStateReports(message *Message) *Message {
 		if n.isServing() {
 			n.recordAcknowledged(n.leadership.archives.GetAcknowledged())
 		}
-		message.Acknowledged = &Position{}
+		message.Acknowledged, message.NeedsSyncs = &Position{}, n.needsSyncs()
 		if n.acknowledged.Lineage == n.log.metadata.Lineage {
 			message.Acknowledged = &Position{Term: n.acknowledged.Term, Index: n.acknowledged.Index}
 		}

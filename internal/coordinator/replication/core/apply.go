@@ -59,6 +59,9 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 		n.config.OnApplied(results)
 	}
 	for _, applied := range outcomes {
+		if n.leadership.proposals[applied.sequence].tick == n.tickCount {
+			n.leadership.quietEndTick = n.tickCount + quietTicks
+		}
 		n.leadership.finishProposal(applied.sequence, applied.result, nil)
 	}
 }

@@ -10,17 +10,29 @@ import (
 // applies the leader's rule itself: an entry of the current term that a majority has synced in that term is committed.
 // The rule does not depend on who counts, so a follower commits only what the leader would with the same responses.
 
+// quietTicks is the time without announcements after a commit that took less than a tick. Within one region they
+// save nothing, and almost double the messages.
+const quietTicks = 200
+
 // syncedEntries holds what the voters have synced of the log of the leader of term.
 type syncedEntries struct {
 	term    uint64
 	indexes map[string]uint64
 }
 
+// needsSyncs returns the Message.NeedsSyncs of the current leader.
+func (n *Node) needsSyncs() bool {
+	if n.leadership == nil {
+		return n.election.needsSyncs
+	}
+	// In epoch 0, other nodes may run a release that expects no follower ahead of its leader.
+	return n.getPromise() > 0 && n.tickCount >= n.leadership.quietEndTick
+}
+
 // announceSync follows each response in which this node, leader or not, confirms synced entries.
 func (n *Node) announceSync(response *raftpb.Message) {
 	synced := Position{Term: response.GetTerm(), Index: response.GetIndex()}
-	// A leader of epoch 0 may run a release that expects no replica ahead of it.
-	if response.GetType() != raftpb.MsgAppResp || response.GetReject() || n.getPromise() == 0 ||
+	if response.GetType() != raftpb.MsgAppResp || response.GetReject() || !n.needsSyncs() ||
 		!n.recordSync(n.config.Self.Name, synced) {
 		return
 	}

@@ -32,6 +32,8 @@ type election struct {
 	elapsedTicks, timeoutTicks int
 	// leaderlessTermCount lengthens the timeout, so that slow disks or links still elect a leader.
 	leaderlessTermCount int
+	// needsSyncs is that of the leader's last message.
+	needsSyncs bool
 }
 
 func (n *Node) tickRaft() {

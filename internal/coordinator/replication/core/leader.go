@@ -28,6 +28,8 @@ type Proposal struct {
 	Command []byte
 	// Finish is called exactly once, with the result of StateMachine.Apply or a *protocol.Error.
 	Finish func(result any, err error)
+	// tick is set by Propose.
+	tick uint64
 }
 
 // leadership holds the requests that are pending in one term of this node as leader.
@@ -44,6 +46,7 @@ type leadership struct {
 	changeIndex       uint64
 	isChangingMembers bool
 	isEpochEnding     bool
+	quietEndTick      uint64
 	queuedReads       []func(error)
 	readRounds        []readRound
 }
@@ -127,6 +130,7 @@ func (n *Node) Propose(proposals ...Proposal) {
 			proposal.Finish(nil, protocol.NewOverloadError(overloadRetryAfter,
 				"%d commands of %d bytes in total are waiting for a quorum", len(leader.proposals), leader.pendingSize))
 		default:
+			proposal.tick = n.tickCount
 			data := binary.BigEndian.AppendUint64(nil, leader.addProposal(proposal))
 			entries = append(entries, &raftpb.Entry{Data: append(data, proposal.Command...)})
 		}

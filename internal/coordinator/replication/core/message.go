@@ -32,6 +32,8 @@ type Message struct {
 	Acknowledged *Position `cbor:"23,keyasint,omitempty"`
 	// Synced is the Term and Index of the sender's response to the leader's entries. See commit.go.
 	Synced Position `cbor:"24,keyasint,omitzero"`
+	// NeedsSyncs is a leader's request for such messages.
+	NeedsSyncs bool `cbor:"25,keyasint,omitempty"`
 }
 
 // Poll asks for admission to a Raft group. Its fields are those of the sender's protocol.LogReport.

@@ -100,7 +100,7 @@ func (n *Node) receiveRaft(sender *peer, envelope *Message) {
 	_ = n.raft.Step(message)
 	n.observeRole()
 	if message.GetFrom() == n.election.leaderID && message.GetTerm() == n.election.term && isLeaderMessage(message) {
-		n.election.elapsedTicks = 0
+		n.election.elapsedTicks, n.election.needsSyncs = 0, envelope.NeedsSyncs
 		if envelope.Acknowledged == nil {
 			n.config.OnAcknowledged(envelope.Agreed.Index) // That leader may acknowledge without the archives.
 		} else if envelope.Acknowledged.Index > 0 {

@@ -138,9 +138,11 @@ func (s script) expireExports(numbers ...int) { s.runTicks(1001, numbers...) }
 
 func (s script) dropPackets() { s.outbox = nil }
 
+func isSyncAnnouncement(sent packet) bool { return sent.message.Synced.Index > 0 }
+
 // dropSyncAnnouncements leaves the followers to learn of a commit from the leader.
 func (s script) dropSyncAnnouncements() {
-	s.outbox = slices.DeleteFunc(s.outbox, func(sent packet) bool { return sent.message.Synced.Index > 0 })
+	s.outbox = slices.DeleteFunc(s.outbox, isSyncAnnouncement)
 }
 
 func (s script) proposeAt(number int) {
@@ -377,7 +379,7 @@ func TestReadsDoNotMultiplyTheProbesOfALaggingFollower(t *testing.T) {
 // Hosts 2 and 3 are in one region with their archives, so every message but the first and the last is a local one.
 func TestCommandIsAcknowledgedAfterOneRoundTripOfTheLeader(t *testing.T) {
 	runScript(t, 5, func(s script) {
-		s.runTicks(20, 1, 2, 3, 4, 5)
+		s.runTicks(250, 1, 2, 3, 4, 5) // The leader forgets its quick commits.
 		leader := s.hosts[0]
 		s.proposeAt(1)
 		s.deliverFrom(1, 2, 3)
@@ -410,10 +412,22 @@ func TestCommandIsAcknowledgedAfterOneRoundTripOfTheLeader(t *testing.T) {
 
 func TestFollowerCommitsNothingThatOnlyAMinorityHasSynced(t *testing.T) {
 	runScript(t, 5, func(s script) {
-		s.runTicks(20, 1, 2, 3, 4, 5)
+		s.runTicks(250, 1, 2, 3, 4, 5)
 		s.proposeAt(1)
 		s.deliverFrom(1, 2)
 		s.withArchives().deliverAmong(2, 3, 4, 5)
 		require.Zero(t, readProgress(s.hosts[1].getState()).commandID)
+	})
+}
+
+func TestSyncsAreNotAnnouncedAfterAQuickCommit(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		s.runTicks(250, 1, 2, 3)
+		for _, isExpected := range []bool{true, false} {
+			s.proposeAt(1)
+			s.deliverFrom(1, 2)
+			require.Equal(t, isExpected, slices.ContainsFunc(s.outbox, isSyncAnnouncement))
+			s.deliverAmong(1, 2, 3)
+		}
 	})
 }
