@@ -14,3 +14,10 @@ func HasKnownEnvelope(encoded []byte) bool {
 
 // BeginOpenPhase makes store read-only until Resume, as the restores of releases before 0.7.0 did.
 func BeginOpenPhase(store kv.ReadWriter) { isRestoring.set(store, true) }
+
+// SetRestoreID records a restore, as those releases also did.
+func SetRestoreID(store kv.ReadWriter, restoreID int64) {
+	record := alliance.get(store)
+	record.RestoreID = restoreID
+	alliance.set(store, record)
+}

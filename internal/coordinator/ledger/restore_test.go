@@ -8,6 +8,8 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/layoutlog"
@@ -172,4 +174,63 @@ func TestRecoveredCatalogExtendsTheLogOrChangesNothing(t *testing.T) {
 		require.Equal(t, tree, actual)
 	}
 	require.Equal(t, protocol.StateAccepted, ledger.GetRelease(restored, pending).State)
+}
+
+func TestRecoveredCatalogRestoresChargesRecallsAndFiles(t *testing.T) {
+	newLedger := func() *ledgertest.Ledger {
+		l := ledgertest.NewLedgerAtVersion(protocol.ClusterVersion4, 7, false)
+		l.CalibrateTable()
+		return l
+	}
+	// The lost history raises the publisher's cap, charges a generator, accepts its batch, and recalls another generator.
+	lost, restored := newLedger(), newLedger()
+	cost := ledgertest.SiteCap
+	ledgertest.MustExecute(
+		lost,
+		ledgertest.Operator,
+		ledger.SetLimits{
+			Site: publisher.Name,
+			Cap:  budget.Cap{Budget: budget.Budget{MicroEpsilon: 2 * cost.MicroEpsilon, PicoDelta: 2 * cost.PicoDelta}},
+		},
+	)
+	manifest := newManifest("lost")
+	manifest.GeneratorID = ledgertest.MakeDigest("lost generator")
+	ledgertest.MustExecute(lost, publisher, ledger.ChargeArtifact{
+		ArtifactID: manifest.GeneratorID, Kind: protocol.ArtifactGenerator, Table: manifest.Table, Cost: cost,
+	})
+	registration := lost.NewRegisterCommand(manifest)
+	lost.DecideRelease(ledgertest.MustExecute(lost, ledgertest.StorageNode, registration).Sequence, passing)
+	recalled := newSiteManifest(1, "recalled")
+	ledgertest.MustExecute(lost, ledgertest.Operator,
+		ledger.Recall{RequestID: "recall", Site: recalled.Site, GeneratorID: recalled.GeneratorID, Reason: "test"})
+
+	ledger.BeginOpenPhase(restored)
+	ledger.SetRestoreID(restored, restored.TimeMs)
+	command := ledger.RecoverCatalog{Start: layoutlog.GetPosition(restored)}
+	command.Changes.Leaves = []string{"no entry"}
+	requireNoChange(t, restored, protocol.CodeInvalid, ledgertest.Operator, command)
+	changes, err := layoutlog.GetChanges(lost, command.Start)
+	require.NoError(t, err)
+	require.NoError(t, codec.Unmarshal(codec.Marshal(changes), &command.Changes))
+	ledgertest.MustExecute(restored, ledgertest.Operator, command)
+	ledgertest.MustExecute(restored, ledgertest.Operator, ledger.Resume{})
+
+	getSpent := func(l *ledgertest.Ledger) budget.Total {
+		account, err := ledger.GetAccountPage(l, protocol.AccountPageRequest{Site: publisher.Name})
+		require.NoError(t, err)
+		return account.Spent
+	}
+	require.Equal(t, getSpent(lost), getSpent(restored))
+	release, err := ledger.FindRelease(restored, publisher.Name, manifest.ReleaseID)
+	require.NoError(t, err)
+	require.Equal(
+		t,
+		[]any{protocol.StateAccepted, registration.Layout.FileDigest},
+		[]any{release.State, release.FileDigest},
+	)
+	requireRefusedManifest(t, restored, protocol.CodeConflict, manifest)
+	registration.Manifest.Statement.ReleaseID = "renamed"
+	requireNoChange(t, restored, protocol.CodeConflict, ledgertest.StorageNode, registration)
+	blocked := ledgertest.MustExecute(restored, ledgertest.StorageNode, restored.NewRegisterCommand(recalled))
+	require.Contains(t, blocked.Reason, "the operator recalled the generator")
 }

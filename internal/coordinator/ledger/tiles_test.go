@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os/exec"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -367,4 +368,58 @@ func TestPlantedSealingBugsAreCaught(t *testing.T) {
 			require.Contains(t, string(output), "--- FAIL: Test")
 		})
 	}
+}
+
+func TestAbandonedTileOfLayoutsIsReplacedAndALostOneRestored(t *testing.T) {
+	l := newViewLedger(t, protocol.LatestClusterVersion, 3).Ledger
+	seal := ledgertest.Tiles{}.PlanSeal(l, protocol.TileLayouts, 100)
+	ledgertest.MustExecute(l, ledgertest.Coordinator, *seal)
+	listTiles := func() []protocol.TileDescriptor {
+		return ledger.ListTiles(l, protocol.TileRequest{Kind: protocol.TileLayouts}, 9)
+	}
+	sealed, directory := listTiles()[0], ledger.GetDirectory(l)
+
+	restored := ledgertest.NewLayout(directory, sealed.Digest, ledgertest.MakeDigest("second attempt"))
+	requireNoChange(t, l, "", ledgertest.Operator, ledger.RestoreTile{Layout: restored})
+	restore := ledger.RestoreTile{PreviousAttemptID: seal.Layout.AttemptID, Layout: restored}
+	restore.Layout.Epoch++
+	requireNoChange(t, l, protocol.CodeOutdatedLayout, ledgertest.Operator, restore)
+	restore.Layout = restored
+	ledgertest.MustExecute(l, ledgertest.Operator, restore)
+	layout, err := ledger.FindTileLayout(l, sealed.Digest)
+	require.NoError(t, err)
+	require.Equal(t, restored.Attempt, layout.Attempt)
+
+	rebuiltDigest := ledgertest.MakeDigest("rebuilt")
+	replace := ledger.ReplaceLayoutTile{
+		Abandoned: sealed,
+		Layout:    ledgertest.NewLayout(directory, rebuiltDigest, rebuiltDigest),
+	}
+	requireNoChange(t, l, protocol.CodeConflict, ledgertest.Coordinator, replace)
+	require.Empty(t, ledger.ListAbandonedLayoutTiles(l))
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.AbandonFiles{restored.Attempt})
+	require.Equal(t, []protocol.TileDescriptor{sealed}, ledger.ListAbandonedLayoutTiles(l))
+	ledgertest.MustExecute(l, ledgertest.Coordinator, replace)
+	require.Empty(t, ledger.ListAbandonedLayoutTiles(l))
+	require.Equal(t, rebuiltDigest, listTiles()[0].Digest)
+}
+
+func TestInventoryKeysSufficeToListTheUnpooledReleases(t *testing.T) {
+	l := newViewLedger(t, protocol.LatestClusterVersion, 1).Ledger
+	accepted := ledger.GetLastSequence(l)
+	rejected, pending := registerSiteRelease(l, 1, "rejected"), registerSiteRelease(l, 2, "pending")
+	l.DecideRelease(rejected, failing)
+	inventory := kv.NewMemory()
+	for key, value := range l.Scan(nil, []byte{0xff}) {
+		if ledger.IsInventoryKey(key) {
+			inventory.Set(key, value)
+		}
+	}
+	require.Less(t, len(dumpStore(inventory)), len(dumpStore(l))/2)
+	require.Equal(
+		t,
+		[]uint64{rejected, pending},
+		slices.Collect(ledger.ScanUnpooledSequences(inventory, accepted, pending+1)),
+	)
+	require.Equal(t, ledger.GetRelease(l, pending), ledger.GetRelease(inventory, pending))
 }

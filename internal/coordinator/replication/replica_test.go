@@ -1,8 +1,10 @@
 package replication
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -15,6 +17,7 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -264,4 +267,60 @@ func TestIdleClockWakesLessOftenForTheSameTicks(t *testing.T) {
 		clock.recordWork()
 		require.Equal(t, expectedTickCount, countWakeUps(true))
 	})
+}
+
+// A compaction builds its second file from these two calls.
+func TestFramesContinueASnapshotWithoutGaps(t *testing.T) {
+	t.Parallel()
+	group := newTestGroup(t, 1, 0)
+	leader, client := group.waitForLeader(), group.archiveClient
+	var end protocol.ArchivePosition
+	require.NoError(t, client.ReadStream(t.Context(), leader.self.Address, protocol.ArchiveSnapshotRoute,
+		func(input io.Reader) error {
+			for chunk, err := range readArchive(input) {
+				require.NoError(t, err)
+				end = chunk.End
+			}
+			return nil
+		}))
+	group.commitCommands(0, 3)
+	for lastIndex := end.Index + 3; end.Index < lastIndex; {
+		response, err := rpc.Call(t.Context(), client, leader.self.Address, protocol.GetArchiveFrame, end)
+		require.NoError(t, err)
+		require.NotEmpty(t, response.Frame)
+		for chunk, err := range readArchive(bytes.NewReader(response.Frame)) {
+			require.NoError(t, err)
+			require.Equal(t, end.Index+uint64(len(chunk.Entries)), chunk.End.Index)
+			end = chunk.End
+		}
+	}
+
+	end.Term, end.Index = end.Term+1, end.Index-1
+	for _, endpoint := range []protocol.Endpoint[protocol.ArchivePosition, protocol.ArchiveResponse]{
+		protocol.GetArchiveFrame, protocol.GetRelayedFrame,
+	} {
+		_, err := rpc.Call(t.Context(), client, leader.self.Address, endpoint, end)
+		require.Equal(t, protocol.CodeConflict, protocol.GetCode(err), "a position of another log")
+	}
+}
+
+func TestBlockedReplicaRefusesWhatItCannotQueue(t *testing.T) {
+	t.Parallel()
+	group := newTestGroup(t, 1, 0)
+	leader := group.waitForLeader()
+	isBlocked, resume := make(chan struct{}), make(chan struct{})
+	defer close(resume)
+	leader.events <- func() {
+		close(isBlocked)
+		<-resume
+	}
+	<-isBlocked
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(leader.EndEpoch(ctx)))
+	for len(leader.events) < queueLength {
+		leader.events <- func() {}
+	}
+	_, err := leader.joinReadGroup()
+	require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(err))
 }

@@ -24,15 +24,21 @@ type fakeLeader struct {
 	hasRegressed atomic.Bool
 	// beforeSnapshot runs once the position of a snapshot is fixed.
 	beforeSnapshot func(context.Context)
+	router         *rpc.Router
 }
 
 // startLeader returns an archive that follows leader, whose file ends at index 3.
 func startLeader(t *testing.T, leader *fakeLeader) *Archive {
 	alliance := rpctest.StartAlliance(t, 1)
 	server := alliance.Coordinators[0]
+	leader.router = server.Router
 	leader.lastIndex.Store(3)
 	rpc.Handle(server.Router, protocol.PollArchive,
-		func(_ context.Context, _ protocol.Peer, request protocol.ArchiveRequest) (protocol.ArchiveResponse, error) {
+		func(ctx context.Context, _ protocol.Peer, request protocol.ArchiveRequest) (protocol.ArchiveResponse, error) {
+			if request.HasRelay {
+				<-ctx.Done()
+				return protocol.ArchiveResponse{}, ctx.Err()
+			}
 			if leader.syncedIndex.Swap(request.SyncedIndex) > request.SyncedIndex {
 				leader.hasRegressed.Store(true)
 			}
@@ -173,4 +179,63 @@ func TestPositionIsServedOnlyOnceTheArchiveIsVerified(t *testing.T) {
 	actual, err := a.getPosition(t.Context(), protocol.Peer{}, protocol.Empty{})
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+func TestCompactionKeepsTheFileIfTheLeadersLogEndsBeforeIt(t *testing.T) {
+	t.Parallel()
+	leader := &fakeLeader{beforeSnapshot: func(context.Context) {}}
+	a := startLeader(t, leader)
+	expected, address := a.file.extent, a.client.GetCoordinators()[0]
+	leader.lastIndex.Store(expected.end.Index - 1)
+	a.startCompaction(t.Context(), address)
+	<-a.task.done
+	a.advanceMaintenance(t.Context(), address)
+
+	require.Nil(t, a.task)
+	require.False(t, a.nextCompactionTime.IsZero(), "the next attempt has no backoff")
+	require.NoFileExists(t, a.file.path+".next")
+	require.NoError(t, a.file.load())
+	require.Equal(t, expected, a.file.extent)
+}
+
+func TestSnapshotThatIsOlderThanTheArchiveIsRefused(t *testing.T) {
+	t.Parallel()
+	leader := &fakeLeader{beforeSnapshot: func(context.Context) {}}
+	a := startLeader(t, leader)
+	expected := a.file.extent
+	response := protocol.ArchiveResponse{Address: a.client.GetCoordinators()[0]}
+	leader.lastIndex.Store(expected.end.Index - 1)
+	_, err := a.replaceFile(t.Context(), response)
+	require.ErrorContains(t, err, "older")
+	require.Equal(t, expected, a.file.extent)
+
+	// A failure of the disk, unlike one of the leader, delays the next download.
+	leader.lastIndex.Store(expected.end.Index + 1)
+	directory := filepath.Dir(a.file.path)
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.WriteFile(directory, nil, 0o600))
+	_, diskError := a.replaceFile(t.Context(), response)
+	require.Error(t, diskError)
+	require.False(t, a.nextSnapshotTime.IsZero())
+	a.nextSnapshotTime = time.Now().Add(time.Hour)
+	_, err = a.replaceFile(t.Context(), protocol.ArchiveResponse{})
+	require.Equal(t, diskError, err)
+	_, err = a.copyChanges(t.Context())
+	require.Error(t, err)
+	require.False(t, a.IsCurrent())
+}
+
+// The follower still runs in an epoch that the node has promised to leave.
+func TestRelayedFrameOfAnEarlierEpochIsNotAppended(t *testing.T) {
+	t.Parallel()
+	leader := new(fakeLeader)
+	a := startLeader(t, leader)
+	expected := a.file.end
+	rpc.Handle(leader.router, protocol.GetRelayedFrame,
+		func(_ context.Context, _ protocol.Peer, end protocol.ArchivePosition) (protocol.ArchiveResponse, error) {
+			return protocol.ArchiveResponse{Epoch: 6, Frame: encodeFrame(end.Index + 1)}, nil
+		})
+	require.True(t, requestPromise(t, a, 7, 1).IsGranted)
+	require.NoError(t, a.followRelay(t.Context(), a.client.GetCoordinators()[0]))
+	require.Equal(t, expected, a.file.end)
 }

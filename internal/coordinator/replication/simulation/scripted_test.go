@@ -9,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 // script delivers messages by hand, for interleavings that random schedules seldom produce.
@@ -429,5 +430,26 @@ func TestSyncsAreNotAnnouncedAfterAQuickCommit(t *testing.T) {
 			require.Equal(t, isExpected, slices.ContainsFunc(s.outbox, isSyncAnnouncement))
 			s.deliverAmong(1, 2, 3)
 		}
+	})
+}
+
+func TestLeaderWithoutAQuorumBoundsItsProposalsAndReads(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		codeCounts := map[protocol.Code]int{}
+		countCode := func(err error) { codeCounts[protocol.GetCode(err)]++ }
+		const limit = 1 << 14
+		proposal := core.Proposal{Finish: func(_ any, err error) { countCode(err) }}
+		node := s.hosts[0].node
+		node.Propose(slices.Repeat([]core.Proposal{proposal}, limit+1)...)
+		for range limit + 1 {
+			node.RequestReadIndex(countCode)
+		}
+		require.Equal(t, map[protocol.Code]int{protocol.CodeOverloaded: 2}, codeCounts)
+		node.Close()
+		require.Equal(
+			t,
+			[]int{limit, limit},
+			[]int{codeCounts[protocol.CodeOutcomeUnknown], codeCounts[protocol.CodeNotLeader]},
+		)
 	})
 }
