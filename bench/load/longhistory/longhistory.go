@@ -1,5 +1,5 @@
 // Package longhistory measures what may grow with the history of an alliance: the coordinators' state,
-// restarts, the copy to an empty coordinator, and backups.
+// restarts, opening a version, the copy to an empty coordinator, and backups.
 package longhistory
 
 import (
@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -17,6 +18,7 @@ import (
 
 	"cirrus.example/cirrus/bench/load/preload"
 	"cirrus.example/cirrus/bench/load/workload"
+	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/admin/ledgerbackup"
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
@@ -25,7 +27,10 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-const waitTimeout = time.Hour
+const (
+	waitTimeout        = time.Hour
+	openedVersionCount = 5
+)
 
 // Options describe a measurement.
 type Options struct {
@@ -98,15 +103,15 @@ func startNodes(ctx context.Context, cluster *localcluster.Cluster, processes []
 }
 
 func waitForArchives(ctx context.Context, cluster *localcluster.Cluster) error {
-	client, err := rpc.OpenClient(cluster.ListProcesses(protocol.RoleCoordinator)[0].Directory)
+	caller, err := rpc.OpenClient(cluster.ListProcesses(protocol.RoleCoordinator)[0].Directory)
 	if err != nil {
 		return err
 	}
-	defer client.Close()
+	defer caller.Close()
 	return localcluster.ApplyToProcesses(cluster.ListProcesses(protocol.RoleStorage),
 		func(process *localcluster.Process) error {
 			return localcluster.WaitUntil(ctx, waitTimeout, "the archive of "+process.Name, func() (bool, error) {
-				end, err := rpc.Call(ctx, client, process.Address, protocol.GetArchivePosition, protocol.Empty{})
+				end, err := rpc.Call(ctx, caller, process.Address, protocol.GetArchivePosition, protocol.Empty{})
 				return err == nil && !end.IsZero(), process.RequireRunning()
 			})
 		})
@@ -219,6 +224,9 @@ func (m *measurement) addOperations(ctx context.Context) {
 	}
 	keepData := func() error { return nil }
 	m.addTime("Storage restart", restart(m.cluster.ListProcesses(protocol.RoleStorage)[0], keepData))
+	for range openedVersionCount {
+		m.addTime("Opening a version", func() error { return m.openRandomVersion(ctx) })
+	}
 	m.addTime("Coordinator restart", restart(coordinators[0], keepData))
 	if len(coordinators) >= 3 {
 		m.addTime("Empty coordinator", restart(coordinators[1], func() error {
@@ -230,6 +238,25 @@ func (m *measurement) addOperations(ctx context.Context) {
 	if m.err == nil {
 		m.addSize("Backup file", backupPath)
 	}
+}
+
+// openRandomVersion does what a new reader does before it downloads a batch of a pinned version.
+func (m *measurement) openRandomVersion(ctx context.Context) error {
+	pool, err := client.Open(m.cluster.GetProfileDirectory(pki.OperatorName))
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	number := 1 + rand.Int64N(int64(m.Cluster.PreloadedBatchCount))
+	version, err := pool.OpenVersion(ctx, number)
+	if err != nil {
+		return err
+	}
+	view, err := version.OpenView(ctx, preload.TableName, client.ViewPublished)
+	if err == nil {
+		_, err = view.GetBatches(ctx, []int64{rand.Int64N(number)})
+	}
+	return err
 }
 
 func (m *measurement) writeBackup(ctx context.Context, path string) error {
