@@ -79,43 +79,14 @@ func (tx *transaction) loadDecodedPanel(sequence uint64) *decodedPanel {
 	return &decodedPanel{state, encodeScores(state.Scores), eventIndex, records}
 }
 
-// savePanel stores the scores of decoded, whose other records must be stored already.
+// savePanel stores decoded.records.pending. The other records must be stored already.
 func (tx *transaction) savePanel(decoded *decodedPanel) {
 	state := &decoded.state
-	decoded.records.pending = appendScoreSet(nil, state, decoded.encodedScores)
 	pendingPanels.setEncoded(tx, encodeAscending(state.Sequence), decoded.records.pending)
 	if tx.memory != nil {
 		tx.memory.panels.addPanel(decoded)
 	}
 	tx.result.Panels = append(tx.result.Panels, *state)
-}
-
-// addScores returns the panel with the new scores of set, and the encodings of those.
-func (tx *transaction) addScores(
-	old *decodedPanel, set *protocol.ScoreSet,
-) (next *decodedPanel, encodedAdditions [][]byte, err error) {
-	next = new(*old)
-	listValidators := func(count int) []string { return tx.prepared.listValidators(&old.state, count) }
-	added, err := next.state.AddScores(set, listValidators, func(score protocol.Signed[protocol.Score]) error {
-		return verifySignature(tx, score.Statement.Validator, score.Statement.ContentDigest, score)
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	next.encodedScores = slices.Grow(slices.Clip(old.encodedScores), len(added))
-	encodedSet := tx.prepared.encodedScores
-	if len(encodedSet) != len(set.Scores) {
-		encodedSet = encodeScores(set.Scores)
-	}
-	// added is in the order of set, and has the first score of each validator.
-	index := 0
-	for _, score := range added {
-		for set.Scores[index].Validator != score.Validator {
-			index++
-		}
-		next.encodedScores = append(next.encodedScores, encodedSet[index])
-	}
-	return next, next.encodedScores[len(old.encodedScores):], nil
 }
 
 func encodeScores(scores []protocol.ScoreRecord) [][]byte {
@@ -130,8 +101,7 @@ func encodeScores(scores []protocol.ScoreRecord) [][]byte {
 
 // appendScoreSet appends the encoding of a protocol.ScoreSet of state, whose Scores are nil if scores is empty.
 func appendScoreSet(buffer []byte, state *panel.State, scores [][]byte) []byte {
-	// The margin holds the heads, and the verdict of an event.
-	size := 128
+	size := 32 // The heads fit.
 	for _, score := range scores {
 		size += len(score)
 	}
@@ -166,17 +136,17 @@ func IsScoresEvent(encoded []byte) bool {
 	return fields[0] == scoresKey
 }
 
-// encodeScoresEvent returns the encoding of event with Scores. Its other fields are Index, TimeMs and Verdict, because
-// only a coordinator records scores.
-func encodeScoresEvent(event *protocol.Event, state *panel.State, scores [][]byte) []byte {
+// encodeScoresEvent returns the encoding of event with Scores, which is a result of appendScoreSet. Its other fields are
+// Index, TimeMs and Verdict, because only a coordinator records scores.
+func encodeScoresEvent(event *protocol.Event, scores []byte) []byte {
 	fieldCount := 3
 	if event.Verdict != nil {
 		fieldCount++
 	}
-	buffer := codec.AppendMapHead(make([]byte, 0, 32), fieldCount)
+	buffer := codec.AppendMapHead(make([]byte, 0, 64+len(scores)), fieldCount)
 	buffer = codec.AppendUnsigned(codec.AppendUnsigned(buffer, indexKey), event.Index)
 	buffer = codec.AppendInteger(codec.AppendUnsigned(buffer, timeKey), event.TimeMs)
-	buffer = appendScoreSet(codec.AppendUnsigned(buffer, scoresKey), state, scores)
+	buffer = append(codec.AppendUnsigned(buffer, scoresKey), scores...)
 	if event.Verdict != nil {
 		buffer = append(codec.AppendUnsigned(buffer, verdictKey), codec.Marshal(event.Verdict)...)
 	}

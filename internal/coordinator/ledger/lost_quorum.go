@@ -10,12 +10,12 @@ const lostQuorumReason = "too many of its validators were suspended or removed f
 	"publish under a new release ID"
 
 // hasLostQuorum reports whether too few validators of a pending release remain for a verdict. It is false
-// during a restore, which may still recover the release's acceptance.
-func (tx *transaction) hasLostQuorum(state *panel.State) bool {
+// during a restore, which may still recover the release's acceptance. spareCount is state.CountSpareValidators().
+func (tx *transaction) hasLostQuorum(state *panel.State, spareCount int) bool {
 	if !HasClusterVersion(tx, protocol.ClusterVersion4) || IsRestoring(tx) {
 		return false
 	}
-	if tx.memory != nil && tx.countInactiveValidators(state) <= state.CountSpareValidators() {
+	if tx.memory != nil && tx.countInactiveValidators(state) <= spareCount {
 		return false
 	}
 	membership := getMembership(tx, state.Manifest.Table)
@@ -39,7 +39,7 @@ func (tx *transaction) countInactiveValidators(state *panel.State) int {
 
 func (tx *transaction) rejectReleasesWithoutQuorum() {
 	for _, state := range ListPanels(tx) {
-		if tx.hasLostQuorum(&state) {
+		if tx.hasLostQuorum(&state, state.CountSpareValidators()) {
 			tx.appendEvent(&protocol.Event{Verdict: tx.cancelRelease(&state, lostQuorumReason)})
 		}
 	}

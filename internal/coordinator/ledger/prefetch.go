@@ -39,12 +39,14 @@ type PrefetchConfig struct {
 }
 
 // Prefetcher does the work of one replica's commands that needs no order, while they are being replicated: it decodes
-// them, verifies signatures, draws validators, encodes scores and looks up keys. It also keeps the pending panels
+// them, verifies signatures, adds scores to panels and looks up keys. It also keeps the pending panels
 // decoded. It changes no outcome: Apply uses a result only for the same inputs, and otherwise does the work itself.
 // Its methods must be called from one goroutine.
 type Prefetcher struct {
 	config PrefetchConfig
 	memory blockMemory
+	// expectedPanels holds what the prepared blocks will make of pending panels, if they are all applied.
+	expectedPanels panelCache
 	// stateHash is that of the state to which memory belongs.
 	stateHash uint64
 	// queue is in log order.
@@ -108,6 +110,7 @@ func (p *Prefetcher) Apply(store kv.ReadWriter, encoded []byte) *Result {
 	commitChanges(store, changes)
 	p.stateHash = GetStateHash(store)
 	p.memory.panels.deletePanels(result.Decided)
+	p.expectedPanels.deletePanels(result.Decided)
 	if slices.ContainsFunc(changes, changesActiveMembers) {
 		clear(p.memory.inactiveCounts)
 	}
@@ -154,6 +157,8 @@ type preparedEntry struct {
 	validators []string
 	submission *protocol.Submission
 	policy     *protocol.Policy
+	// scoreUpdate takes every signature for valid.
+	scoreUpdate *scoreUpdate
 }
 
 // listValidators is state.ListValidators.
@@ -203,16 +208,27 @@ func (p *Prefetcher) prepareScores(store kv.Reader, set *RecordScores, prepared 
 	if decoded == nil {
 		return
 	}
+	if expected := p.expectedPanels.findPanel(set.Sequence); expected != nil &&
+		len(expected.state.Scores) > len(decoded.state.Scores) {
+		decoded = expected
+	}
 	state := &decoded.state
 	prepared.submission, prepared.policy = state.Submission, state.Policy
 	prepared.validators = state.ListValidators(max(state.InvitedCount, set.InvitedCount))
+	skipSignature := func(protocol.Signed[protocol.Score]) error { return nil }
+	update, err := computeScoreUpdate(decoded, (*protocol.ScoreSet)(set), prepared, skipSignature)
+	if err != nil {
+		return
+	}
+	if prepared.scoreUpdate = update; update.outcome == protocol.StatePending {
+		p.expectedPanels.addPanel(update.next)
+		return
+	}
 	accounts.getShared(store, state.Manifest.Site)
 	viewPublishers.selectGroup(state.Manifest.Table).getEncoded(store, state.Manifest.Site)
-	// Most releases are accepted, so the failing scores are the likely dissents.
-	for _, score := range set.Scores {
-		if !state.IsPassing(score) {
-			dissents.getEncoded(store, makeDissentKey(score.Validator, false, state.Manifest.GeneratorID))
-		}
+	for _, vote := range update.votes.dissents {
+		dissents.getEncoded(store, vote.key)
+		dissentRecords.getEncoded(store, vote.validator)
 	}
 }
 

@@ -270,7 +270,11 @@ func (tx *transaction) openRelease(
 		if len(state.Effects) == 0 {
 			state.Effects = nil // The stored event omits an empty list.
 		}
-		records := panelRecords{release: encodedRecord, event: tx.appendEvent(event)}
+		records := panelRecords{
+			release: encodedRecord,
+			event:   tx.appendEvent(event),
+			pending: appendScoreSet(nil, &state, nil),
+		}
 		tx.savePanel(&decodedPanel{state: state, eventIndex: record.EventIndex, records: records})
 	}
 	return newRelease(state.Submission, tx.timeMs, verdict)

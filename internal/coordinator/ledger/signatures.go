@@ -92,6 +92,10 @@ func runSignatureChecks(checks []signatureCheck, runTasks taskRunner) []bool {
 	return results
 }
 
+func (e *preparedEntry) isVerified(contentDigest digest.Digest) bool {
+	return e.verifiedContent != nil && *e.verifiedContent == contentDigest
+}
+
 // verifySignature checks a statement of site about the batch with contentDigest, unless verifyBlock has.
 func verifySignature[T protocol.Statement](
 	tx *transaction,
@@ -99,7 +103,7 @@ func verifySignature[T protocol.Statement](
 	contentDigest digest.Digest,
 	statement protocol.Signed[T],
 ) error {
-	if tx.skipsSignatures || (tx.prepared.verifiedContent != nil && *tx.prepared.verifiedContent == contentDigest) {
+	if tx.skipsSignatures || tx.prepared.isVerified(contentDigest) {
 		return nil
 	}
 	err := statement.VerifySignature(getSigningKey(tx, site))

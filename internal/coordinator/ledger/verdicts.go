@@ -22,31 +22,29 @@ func (c RecordScores) apply(tx *transaction) (protocol.ReleaseState, error) {
 		}
 		return record.Verdict.State, nil
 	}
-	decoded, added, err := tx.addScores(decoded, (*protocol.ScoreSet)(&c))
-	if err != nil || len(added) == 0 {
+	update, err := tx.getScoreUpdate(decoded, (*protocol.ScoreSet)(&c))
+	if err != nil || update.encodedAdditions == nil {
 		return protocol.StatePending, err
 	}
-	state := &decoded.state
-	event := new(protocol.Event)
-	encodeEvent := func() []byte { return encodeScoresEvent(event, state, added) }
-	outcome := state.DecideState()
+	state, outcome, event := &update.next.state, update.outcome, new(protocol.Event)
+	encodeEvent := func() []byte { return encodeScoresEvent(event, update.encodedAdditions) }
 	switch outcome {
 	case protocol.StatePending:
 		// Split scores can use up what remains of a roster.
-		if tx.hasLostQuorum(state) {
+		if tx.hasLostQuorum(state, update.spareCount) {
 			tx.appendEncodedEvent(event, encodeEvent)
 			tx.appendEvent(&protocol.Event{Verdict: tx.cancelRelease(state, lostQuorumReason)})
 			return protocol.StateRejected, nil
 		}
-		tx.savePanel(decoded)
+		tx.savePanel(update.next)
 	case protocol.StateCalibrated:
 		tx.saveCalibration(state)
 		event.Verdict = tx.finishRelease(state, outcome, "")
 	case protocol.StateAccepted:
-		tx.recordVotes(state, outcome)
+		tx.recordVotes(state, outcome, update.votes)
 		event.Verdict = tx.finishRelease(state, outcome, "")
 	case protocol.StateRejected:
-		tx.recordVotes(state, outcome)
+		tx.recordVotes(state, outcome, update.votes)
 		table, _ := tables.getShared(tx, state.Manifest.Table)
 		event.Verdict = tx.finishRelease(
 			state,

@@ -36,8 +36,31 @@ const (
 	flagAccepted
 )
 
+// voteTally holds the votes of one verdict, in the form of a page, and those that oppose it.
+type voteTally struct {
+	encoded  []byte
+	dissents []dissent
+}
+
+type dissent struct {
+	validator, key string
+	isPassing      bool
+}
+
+func tallyVotes(state *panel.State, outcome protocol.ReleaseState) (votes voteTally) {
+	for _, score := range state.Scores {
+		isPassing := state.IsPassing(score)
+		votes.encoded = appendVote(votes.encoded, score.Validator, isPassing, outcome)
+		if isPassing != (outcome == protocol.StateAccepted) {
+			key := makeDissentKey(score.Validator, isPassing, state.Manifest.GeneratorID)
+			votes.dissents = append(votes.dissents, dissent{score.Validator, key, isPassing})
+		}
+	}
+	return votes
+}
+
 // recordVotes counts the scores of a release that its panel accepted or rejected.
-func (tx *transaction) recordVotes(state *panel.State, outcome protocol.ReleaseState) {
+func (tx *transaction) recordVotes(state *panel.State, outcome protocol.ReleaseState, votes voteTally) {
 	if !HasClusterVersion(tx, protocol.ClusterVersion3) {
 		for _, score := range state.Scores {
 			votingRecords.update(tx, score.Validator, func(record *protocol.VotingRecord) {
@@ -47,13 +70,11 @@ func (tx *transaction) recordVotes(state *panel.State, outcome protocol.ReleaseS
 		return
 	}
 	if HasClusterVersion(tx, protocol.ClusterVersion5) {
-		tx.recordDissents(state, outcome)
+		tx.recordDissents(votes.dissents)
 	}
 	length := voteLogLength.get(tx)
 	votePages.update(tx, encodeAscending(length/verdictsPerVotePage), func(page *[]byte) {
-		for _, score := range state.Scores {
-			*page = appendVote(*page, score.Validator, state.IsPassing(score), outcome)
-		}
+		*page = append(*page, votes.encoded...)
 	})
 	voteLogLength.set(tx, length+1)
 	if length+1 == maxVoteLogLength {
@@ -62,19 +83,14 @@ func (tx *transaction) recordVotes(state *panel.State, outcome protocol.ReleaseS
 }
 
 // recordDissents counts the first score of each validator that opposes this outcome for the release's generator.
-func (tx *transaction) recordDissents(state *panel.State, outcome protocol.ReleaseState) {
-	for _, score := range state.Scores {
-		isPassing := state.IsPassing(score)
-		if isPassing == (outcome == protocol.StateAccepted) {
+func (tx *transaction) recordDissents(opposed []dissent) {
+	for _, vote := range opposed {
+		if dissents.getEncoded(tx, vote.key) != nil {
 			continue
 		}
-		key := makeDissentKey(score.Validator, isPassing, state.Manifest.GeneratorID)
-		if _, isCounted := dissents.get(tx, key); isCounted {
-			continue
-		}
-		dissents.set(tx, key, true)
-		dissentRecords.update(tx, score.Validator, func(record *protocol.DissentRecord) {
-			if isPassing {
+		dissents.set(tx, vote.key, true)
+		dissentRecords.update(tx, vote.validator, func(record *protocol.DissentRecord) {
+			if vote.isPassing {
 				record.VouchedGeneratorCount++
 			} else {
 				record.VetoedGeneratorCount++

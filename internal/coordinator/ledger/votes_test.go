@@ -33,8 +33,8 @@ func TestVoteLogGivesTheRecordsOfTheEarlierClusterVersion(t *testing.T) {
 		if count%7 == 0 {
 			outcome = protocol.StateRejected
 		}
-		direct.recordVotes(state, outcome)
-		logged.recordVotes(state, outcome)
+		direct.recordVotes(state, outcome, tallyVotes(state, outcome))
+		logged.recordVotes(state, outcome, tallyVotes(state, outcome))
 		if voteLogLength.get(logged) > 2 && count%500 != 0 {
 			continue
 		}
@@ -59,7 +59,7 @@ func TestDissentsCountEachGeneratorOnce(t *testing.T) {
 		}
 		state.Manifest.GeneratorID[0] = generator
 		for range 11 {
-			tx.recordVotes(state, outcome)
+			tx.recordVotes(state, outcome, tallyVotes(state, outcome))
 		}
 	}
 	clusterVersion.set(tx, protocol.ClusterVersion4)
@@ -96,6 +96,6 @@ func TestJoinedScoresHaveTheEncodingOfTheLibrary(t *testing.T) {
 			event.Verdict = &protocol.Verdict{Sequence: state.Sequence, State: protocol.StateRejected, Reason: "reason"}
 		}
 		require.Equal(t, codec.Marshal(set), appendScoreSet(nil, state, encodeScores(set.Scores)))
-		require.Equal(t, codec.Marshal(event), encodeScoresEvent(event, state, encodeScores(set.Scores)))
+		require.Equal(t, codec.Marshal(event), encodeScoresEvent(event, codec.Marshal(set)))
 	}
 }

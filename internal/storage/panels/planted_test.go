@@ -76,7 +76,7 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 	{
 		"prefetched for other content",
 		"../../coordinator/ledger/signatures.go",
-		" && *tx.prepared.verifiedContent == contentDigest",
+		" && *e.verifiedContent == contentDigest",
 		"",
 	},
 	{
