@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 func TestProximityCorrectsNoiseAndFollowsAMove(t *testing.T) {
@@ -52,4 +54,20 @@ func TestProximityCorrectsNoiseAndFollowsAMove(t *testing.T) {
 	now = now.Add(roundTripLifetime)
 	addSample("a", 45) // An old minimum expires.
 	requireSelection(0, "b", "a", "c")
+}
+
+func TestRelayIsANearFollowerIfTheLeaderIsFarOrBusy(t *testing.T) {
+	selector := relaySelector{roundTrips: map[string]time.Duration{
+		"east-1": time.Millisecond, "east-2": 2 * time.Millisecond, "west": 80 * time.Millisecond,
+	}}
+	require.Equal(t, "east-1", selector.selectRelay("west", protocol.RelayAdvice{Rank: 2}))
+	require.Equal(t, "east-2", selector.selectRelay("west", protocol.RelayAdvice{Rank: 3}))
+	require.Empty(t, selector.busyAddress)
+	require.Empty(t, selector.selectRelay("east-2", protocol.RelayAdvice{}))
+	require.Equal(t, "east-1", selector.selectRelay("east-2", protocol.RelayAdvice{IsBusy: true, Rank: 1}))
+	require.Equal(t, "east-1", selector.busyAddress)
+
+	delete(selector.roundTrips, "east-1")
+	require.Empty(t, selector.selectRelay("east-2", protocol.RelayAdvice{}))
+	require.Equal(t, "west", selector.selectRelay("east-2", protocol.RelayAdvice{IsBusy: true}))
 }

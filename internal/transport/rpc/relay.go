@@ -17,28 +17,26 @@ const (
 	relayProbeInterval = 3 * time.Second
 	// relayProbeCount covers a first call that has to connect.
 	relayProbeCount = 2
-	relayBackoff    = 2 * time.Second
 )
 
 // relaySelector is keyed by the addresses of the coordinators. The zero value is ready for use.
 type relaySelector struct {
 	mutex sync.Mutex
-	// roundTrips holds the coordinators that answered the last probe.
+	// roundTrips holds the coordinators that answered the last probe, and have not failed since.
 	roundTrips    map[string]time.Duration
-	failureTimes  map[string]time.Time
 	nextProbeTime time.Time
 	// selected is the last choice, and busyAddress that choice if the leader was busy.
 	selected, busyAddress string
 }
 
 // selectRelay keeps its choice within half of nearMargin, because each change interrupts the copy.
-func (s *relaySelector) selectRelay(leader string, advice protocol.RelayAdvice, now time.Time) string {
+func (s *relaySelector) selectRelay(leader string, advice protocol.RelayAdvice) string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var followers []string
 	least := time.Hour
 	for address, roundTrip := range s.roundTrips {
-		if address != leader && now.Sub(s.failureTimes[address]) > relayBackoff {
+		if address != leader {
 			followers, least = append(followers, address), min(least, roundTrip)
 		}
 	}
@@ -63,7 +61,7 @@ func (s *relaySelector) selectRelay(leader string, advice protocol.RelayAdvice, 
 
 // SelectRelay returns the address of the node's relay under the advice of the leader at leaderAddress, or "".
 func (c *Client) SelectRelay(leaderAddress string, advice protocol.RelayAdvice) string {
-	return c.relays.selectRelay(leaderAddress, advice, time.Now())
+	return c.relays.selectRelay(leaderAddress, advice)
 }
 
 // GetBusyRelay returns the last result of SelectRelay if the leader was busy, and otherwise "".
@@ -73,15 +71,13 @@ func (c *Client) GetBusyRelay() string {
 	return c.relays.busyAddress
 }
 
-// ReportRelayFailure keeps SelectRelay from returning address for a while.
+// ReportRelayFailure keeps SelectRelay from returning address until it has answered a probe.
 func (c *Client) ReportRelayFailure(address string) {
 	s := &c.relays
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.failureTimes == nil {
-		s.failureTimes = map[string]time.Time{}
-	}
-	s.failureTimes[address], s.busyAddress = time.Now(), ""
+	delete(s.roundTrips, address)
+	s.busyAddress = ""
 }
 
 // ProbeRelays measures the round trips to the coordinators in the background, unless it has done so recently.
