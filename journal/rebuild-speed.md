@@ -51,6 +51,7 @@ No publish was refused. Each row is one run, and the old build was stopped after
 | Full-size, 1 Gbit/s, 1,000 | `053f58e9` | 18%; 20% | 0.52, 0.50 | 22%; 23% | 0.52, 0.46 |
 | | Window | 78%; 91% | 0.53, 0.59 | 79%; 100% | 0.51, 0.50 |
 | | Final | **74%; 93%** | 0.56, 0.66 | **78%; 99%** | 0.56, 0.51 |
+| | Final, again | 78%; 95% | 0.52, 0.56 | 85%; 100% | 0.52, 0.47 |
 | The same at 4,000 | Final | 70%; 81% | 0.51, 0.63 | 66%; 72% | 0.51, 0.55 |
 | Small, 200 Mbit/s, 1,000 | `053f58e9` | 11%; 12% | 0.35, 0.37 | 11%; 13% | 0.35, 0.33 |
 | | Final | 101%; 112% | 0.39, 0.45 | 93%; 109% | 0.39, 0.39 |

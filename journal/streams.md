@@ -59,7 +59,8 @@ A site could open eight connections for uploads to each storage node, and a down
 uploads to, at least one each, and has at most 64 for downloads, of which hedges and a validator's files get half. A cache has 1,024. With its score streams, a site thus needs about two for each node.
 
 With 24 storage nodes, 60 sites on 200 Mbit/s and 8,000 batches a minute, the busiest site's peak fell from 158 descriptors to 127, and the runner's stayed at 7,300: the median site already had only about two for each node.
-The second run refused 69 of 2,667 batches and the first none, on 14 nearly full cores and with other changes between them. With every link proxied and 100 readers of the published view, the runner had 13,400 before the bound on uploads.
+The second run refused 69 of 2,667 batches and the first none, on 14 nearly full cores and with other changes between them. One pair at 5,000 a minute differed only in the bound on uploads, with every link proxied and 100 readers of the published view.
+Neither refused a batch. The busiest site had 108 descriptors and then 87, the runner 13,400 both times, and p50 and p99 went from 846 and 1,341 ms to 793 and 1,867.
 Such a reader keeps a connection to each of up to 32 nodes, and a proxy takes two descriptors for it, so 300 of them would still exceed a limit of 20,000.
 
 Closing the least recently used connection was not built. Uploads and reads are spread by a hash, so with more nodes than connections a fixed share of them would pay for a handshake.
