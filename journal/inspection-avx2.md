@@ -25,6 +25,9 @@ Against 0.6.0, with both builds at once on one processor of a loaded Zen 5 and A
 In `sustained_labs` on 14 cores of a Zen 5 with AVX-512 off, the profiles gave 8.6 ms before and 6.5 after for the inspection, 2.1 and 1.9 for Parquet and compression,
 and 3.1 and 2.4 for the validators. Those are single runs, at 14,000 accepted a minute, and the first was overloaded.
 
+On those 14 cores, one run of `main_job_scans` with its readers accepted all of 3,000 batches a minute at a p99 of 1.0 s, with 12 cores busy. A batch cost 105 ms at
+storage nodes and 72 at sites, and wrote 5.6 MB. The slowest batches waited for shard writes. The target of 4,500 on 32 cores was not run.
+
 ## Detection
 
 **Tables are identical.** Inspection statistics, summaries, summary scores, full scores, Parquet files and compressed files were compared with those of
