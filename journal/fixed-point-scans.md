@@ -25,7 +25,8 @@ The limit is about 20 ms for a site: 13,000 instructions an image, at four a cyc
 
 Both builds ran at once on one processor of a loaded Zen 5. The steps were not timed one by one.
 
-**Quality.** From the same random words and without texture, a fitted generator's pixels differ by 1.2 gray levels in root mean square, and by 0.05 on average.
+**Quality.** From the same random words and without texture, the pixels of a generator of simulated scans differ by 1.2 gray levels in root mean square.
+Those of three public sets differ by 0.8 to 3.6, and by up to 6.4 at epsilon 0.1, probably through their larger warps. The mean difference stays under 0.07.
 Accuracy in percent is the mean of three fits, for a small and a deep network:
 
 | Data | Before | After |

@@ -128,3 +128,6 @@ watcher dialed a third.
 
 Pacing handshakes at the servers was considered. A server cannot tell a reader from a site until the
 handshake ends, so sites' new connections would have waited too.
+
+With 0.7.0's client, on 14 processors of a loaded Zen 5, the first batch's p99 was 931 and 1,134 ms in two runs. It was 1,150 ms in one run whose 300 readers opened
+the consensus view. That is within the target of 2 s, so nothing was changed.
