@@ -20,7 +20,7 @@ const (
 	minStoringLimit, idleStoringLimit = 12, 24
 	// These apply on contended processors. More uploads add no throughput there, and delay every other process, which may
 	// be the leader.
-	contendedStoringLatency, minContendedStoringLimit = 50 * time.Millisecond, 5
+	contendedStoringLatency, minContendedStoringLimit = 50 * time.Millisecond, 4
 	// The ledger limit lasts until the registration, and follows the commit alone. It is generous while commits
 	// are prompt, so that the node keeps storing during an election.
 	targetCommitLatency             = 450 * time.Millisecond
