@@ -175,6 +175,22 @@ func TestNeitherSlowSendersNorAnElectionHoldThePermits(t *testing.T) {
 	})
 }
 
+func TestSiteWhoseRegistrationsQueueWaitsAloneAndOnlyWhileTheLedgerCommits(t *testing.T) {
+	testController(t, func(t *testing.T, c *Controller) {
+		takePermit := func(site string) *Permit {
+			permit, err := c.WaitForPermit(t.Context(), PermitRequest{Site: site})
+			require.NoError(t, err)
+			return permit
+		}
+		for range maxSiteStoredCount {
+			takePermit("busy").EnterStage(StageStored)
+		}
+		completeUpload(takePermit("other"), func() {}, func() {})
+		time.AfterFunc(time.Millisecond, func() { assert.Zero(t, takePermit("other").GetWait()) })
+		require.Equal(t, maxCommitGap, takePermit("busy").GetWait())
+	})
+}
+
 func TestSiteThatUnderstatesItsRateGetsAtMostTwiceItsShare(t *testing.T) {
 	testController(t, func(t *testing.T, c *Controller) {
 		const nodeCount = 10

@@ -49,6 +49,9 @@ const (
 	refusalWait  = 250 * time.Millisecond
 	// maxDeferredCount keeps that from replacing the order of rates while a backlog drains.
 	maxDeferredCount = 4
+	// While the ledger commits, a site with maxSiteStoredCount uploads in StageStored gets no permit. The inspection window
+	// bounds its concurrent registrations, so more would only queue.
+	maxSiteStoredCount, maxCommitGap = 6, 250 * time.Millisecond
 	// maxSiteWaitingCount is twice the window of an honest site.
 	maxSiteWaitingCount = 64
 	queueCheckInterval  = 25 * time.Millisecond
@@ -105,8 +108,8 @@ type Permit struct {
 }
 
 type siteLoad struct {
-	meter        ratemeter.Meter
-	waitingCount int
+	meter                     ratemeter.Meter
+	waitingCount, storedCount int
 }
 
 // permitQueue belongs to a Controller, whose mutex guards it.
@@ -239,15 +242,22 @@ func (q *permitQueue) chooseNext(now time.Time) *Permit {
 	if len(q.waiting) == 0 || !q.hasRoom(quietHeadroom) {
 		return nil
 	}
-	quietest := slices.MinFunc(q.waiting, func(a, b *Permit) int { return cmp.Compare(a.rate, b.rate) })
-	oldest := q.waiting[0]
+	eligible := q.waiting
+	isBlocked := func(permit *Permit) bool { return permit.site.storedCount >= maxSiteStoredCount }
+	if now.Sub(q.overload.registrationTime) < maxCommitGap && slices.ContainsFunc(eligible, isBlocked) {
+		if eligible = slices.DeleteFunc(slices.Clone(eligible), isBlocked); len(eligible) == 0 {
+			return nil
+		}
+	}
+	quietest := slices.MinFunc(eligible, func(a, b *Permit) int { return cmp.Compare(a.rate, b.rate) })
+	oldest := eligible[0]
 	switch {
 	case quietest.rate < quietShare*q.meanRate:
 		return quietest
 	case !q.hasRoom(0):
 		return nil
 	case q.overload.isOverloaded(now):
-		return cmp.Or(q.findDeferred(now), quietest)
+		return cmp.Or(q.findDeferred(eligible, now), quietest)
 	case now.Sub(oldest.arrivalTime) >= maxArrivalOrderWait && !q.overload.isRecovering(now):
 		return quietest
 	}
@@ -255,9 +265,9 @@ func (q *permitQueue) chooseNext(now time.Time) *Permit {
 }
 
 // findDeferred returns the oldest upload that the order of rates has passed over, although it will not be refused, or nil.
-func (q *permitQueue) findDeferred(now time.Time) (oldest *Permit) {
+func (q *permitQueue) findDeferred(eligible []*Permit, now time.Time) (oldest *Permit) {
 	count := 0
-	for _, permit := range q.waiting {
+	for _, permit := range eligible {
 		if now.Sub(permit.arrivalTime) >= refusalWait && !q.hasHighRate(permit) {
 			if count++; count > maxDeferredCount {
 				return nil
@@ -277,9 +287,14 @@ func (q *permitQueue) setStage(permit *Permit, stage Stage, now time.Time) {
 		q.overload.recordWait(now, now.Sub(permit.arrivalTime))
 	case stageTransferring:
 		q.transferring = slices.DeleteFunc(q.transferring, isPermit)
+	case StageStored:
+		permit.site.storedCount--
 	}
-	if stage == stageTransferring {
+	switch stage {
+	case stageTransferring:
 		q.transferring = append(q.transferring, permit)
+	case StageStored:
+		permit.site.storedCount++
 	}
 	q.addUsage(permit.stage, -permit.weight)
 	q.addUsage(stage, permit.weight)
