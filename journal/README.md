@@ -174,7 +174,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | [transfer-priority](transfer-priority.md) | Screening before readers | Declining and the processor rule, by [load-control](load-control.md) |
 | [overload-admission](overload-admission.md) | Admission under sustained overload | By [load-control](load-control.md) and [panels-at-storage-nodes](panels-at-storage-nodes.md) |
 | [load-control](load-control.md) | From ten mechanisms to three, and the delay bounds that this lost | Its windows of uploads, by [credits](credits.md) |
-| [credits](credits.md) | Load control from a queue-delay target, and failures at load | |
+| [credits](credits.md) | Load control from a queue-delay target, and failures at load | By [permits](permits.md) |
+| [permits](permits.md) | Load control before the body, the round trips of an upload, and slow links | |
 | [hedged-transfers](hedged-transfers.md) | No transfer waits for one bad node | |
 | [thousand-sites](thousand-sites.md) | What limits 1,000 sites | Its results, by [leader-cost](leader-cost.md) |
 | [leader-cost](leader-cost.md) | Applying blocks, signatures and calls at the coordinators | Its figures, by [ledger-pipeline](ledger-pipeline.md) |
