@@ -22,6 +22,9 @@ type Rows struct {
 	// Probabilities is row-major. Each outcome has in turn a probability for each class, or a number's mean.
 	// It is nil in the published view.
 	Probabilities []float32
+	// CourseIDs holds each row's synthetic patient ID in a table of kind course, and is nil in any other. There, a cell
+	// of the first column is 1 in a course's first step, and Probabilities has the event's at each step, or NaN after it.
+	CourseIDs []int64
 
 	buffer []byte
 }
@@ -38,7 +41,12 @@ func (v *View) ReadRows(ctx context.Context, source Batch) (*Rows, error) {
 	if err != nil {
 		return nil, v.describeReadError(source, err)
 	}
+	var courseIDs []int64
+	if v.Schema.Course() != nil {
+		courseIDs = batchfile.ListCourseIDs(rows)
+	}
 	return &Rows{
+		CourseIDs:     courseIDs,
 		Columns:       rows.Columns,
 		RowCount:      rows.RowCount,
 		Probabilities: probabilities,

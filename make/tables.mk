@@ -1,4 +1,4 @@
-.PHONY: evaluate-tables evaluate-table-views evaluate-table-peers evaluate-ten-years
+.PHONY: evaluate-tables evaluate-table-views evaluate-table-peers evaluate-ten-years evaluate-courses
 
 # Forty quarterly refreshes with drift on a live alliance. It takes about 40 minutes.
 evaluate-ten-years: build $(EVAL_PYTHON)
@@ -11,6 +11,11 @@ evaluate-tables: build $(EVAL_PYTHON)
 # The consensus view of BRFSS sites, on columns other than the label.
 evaluate-table-views: build $(EVAL_PYTHON)
 	$(EVAL_PYTHON) -m bench.evaluation.table_views $(DATA_DIRECTORY)
+
+# Generators, views, poison and screening of hourly courses, and a survival table. It takes about an hour of CPU time.
+evaluate-courses: build $(EVAL_PYTHON)
+	$(EVAL_PYTHON) -m bench.evaluation.course_quality --data-directory $(DATA_DIRECTORY) --work-directory $$(mktemp -d) --seed 42
+	$(EVAL_PYTHON) -m bench.evaluation.course_survival --data-directory $(DATA_DIRECTORY)
 
 # dpmm pins old releases of NumPy and pandas, so it needs its own environment.
 evaluate-table-peers:

@@ -15,6 +15,9 @@ import (
 // readPublishedRows reads a file of synthetic rows from any Parquet writer, and snaps its values
 // to the schema's grid. The result may have any number of rows.
 func readPublishedRows(tableSchema *schema.Schema, path string) (*batch.Batch, *records.Report, error) {
+	if tableSchema.Course() != nil {
+		return readPublishedCourses(tableSchema, path)
+	}
 	// Published rows have no patient ID, and no history.
 	anonymous := *tableSchema
 	anonymous.Time, anonymous.Columns = nil, schema.RemoveDerivations(tableSchema.Columns)
@@ -36,6 +39,27 @@ func readPublishedRows(tableSchema *schema.Schema, path string) (*batch.Batch, *
 	rows := batch.New(tableSchema, data.RowCount())
 	for column, cells := range data.Columns {
 		copy(rows.Columns[column], cells)
+	}
+	return rows, report, nil
+}
+
+// readPublishedCourses keeps the order of the rows, and refuses invalid courses where a site's input would repair them.
+func readPublishedCourses(courseSchema *schema.Schema, path string) (*batch.Batch, *records.Report, error) {
+	data, report, err := records.Read(courseSchema.DeriveStepSchema(), path, records.Options{})
+	if err != nil {
+		return nil, nil, err
+	}
+	rows := batch.New(courseSchema, data.RowCount())
+	for column, cells := range data.Columns {
+		copy(rows.Columns[schema.CourseTimeIndex+column], cells)
+	}
+	for row, patient := range data.Patients {
+		if row == 0 || patient != data.Patients[row-1] {
+			rows.Columns[schema.CourseIDIndex][row] = schema.FirstStepCode
+		}
+	}
+	if err := rows.ValidateCodes(); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return rows, report, nil
 }

@@ -20,7 +20,7 @@ import (
 const outputLockInterval = 100 * time.Millisecond
 
 // pullView leaves exactly the files of view in outputDirectory, or fails.
-func pullView(ctx context.Context, view *client.View, outputDirectory string) (err error) {
+func pullView(ctx context.Context, view *client.View, outputDirectory string, writeBatch batchWriter) (err error) {
 	if err := durable.MakeUserDirectory(outputDirectory); err != nil {
 		return err
 	}
@@ -36,7 +36,7 @@ func pullView(ctx context.Context, view *client.View, outputDirectory string) (e
 	if err := removeUnfinishedFiles(outputDirectory); err != nil {
 		return err
 	}
-	if err := pullBatches(ctx, view, outputDirectory); err != nil {
+	if err := pullBatches(ctx, view, outputDirectory, writeBatch); err != nil {
 		return err
 	}
 	// The lock does not exclude a pull on another machine that mounts the directory.

@@ -55,14 +55,27 @@ func newPoolPullCommand() *cobra.Command {
 		"write only the rows for which this SQL predicate is true; --rows counts those",
 	)
 	outputDirectory := command.Flags().String("output", "", "output directory")
+	format := command.Flags().String(
+		"format",
+		"parquet",
+		"parquet, or meds for courses in the Medical Event Data Standard",
+	)
 	cli.RequireFlags(command, "output")
 	cli.AddJSONFlag(command)
 	runWithVersion(command, func(command *cobra.Command, _ *client.Client, version *client.Version) error {
+		if *format != "parquet" && *format != "meds" {
+			return cli.NewUsageError("--format is %q; expected parquet or meds", *format)
+		}
 		view, err := selection.openView(command, version)
 		if err != nil {
 			return err
 		}
-		if err := pullView(command.Context(), view, *outputDirectory); err != nil {
+		if *format == "meds" {
+			err = pullMEDS(command.Context(), view, *outputDirectory)
+		} else {
+			err = pullView(command.Context(), view, *outputDirectory, pullBatch)
+		}
+		if err != nil {
 			return err
 		}
 		report := pullReport{
@@ -126,7 +139,10 @@ func countParquetFiles(path string) (count int, err error) {
 	return count, errors.Join(err, directory.Close())
 }
 
-func pullBatches(ctx context.Context, view *client.View, outputDirectory string) error {
+// batchWriter writes one batch to path. It may use buffer, and returns one for the next call.
+type batchWriter func(ctx context.Context, view *client.View, batch client.Batch, path string, buffer []byte) ([]byte, error)
+
+func pullBatches(ctx context.Context, view *client.View, outputDirectory string, writeBatch batchWriter) error {
 	progress := cli.StartProgress("writing", int(view.BatchCount))
 	defer progress.Finish()
 	group, ctx := errgroup.WithContext(ctx)
@@ -143,7 +159,7 @@ func pullBatches(ctx context.Context, view *client.View, outputDirectory string)
 		buffer := <-buffers
 		group.Go(func() error {
 			defer progress.AddStep()
-			buffer, err := pullBatch(ctx, view, batch, outputDirectory, buffer)
+			buffer, err := writeBatch(ctx, view, batch, filepath.Join(outputDirectory, view.GetFileName(batch)), buffer)
 			buffers <- buffer
 			if batch.Recall != nil && errors.Is(err, client.ErrUnavailable) {
 				// An operator recalls a batch whose file is lost. It must not keep the other files from the reader.
@@ -163,14 +179,7 @@ func pullBatches(ctx context.Context, view *client.View, outputDirectory string)
 }
 
 // pullBatch keeps an existing file only if it has the digest that the log lists, and true metadata.
-func pullBatch(
-	ctx context.Context,
-	view *client.View,
-	batch client.Batch,
-	outputDirectory string,
-	buffer []byte,
-) ([]byte, error) {
-	path := filepath.Join(outputDirectory, view.GetFileName(batch))
+func pullBatch(ctx context.Context, view *client.View, batch client.Batch, path string, buffer []byte) ([]byte, error) {
 	if existing, err := os.ReadFile(path); err == nil && view.Where == "" && digest.Sum(existing) == batch.FileDigest {
 		exported, err := batchfile.Export(view.Schema, existing)
 		if err != nil || bytes.Equal(exported, existing) {

@@ -27,9 +27,11 @@ func newSimulateCommand() *cobra.Command {
 		Example: "  cirrus simulate --output labs.csv\n  cirrus simulate --table scans --site 3 --patients 20000 --output scans.npz",
 		PreRun:  cli.RestoreSignals,
 		RunE: func(command *cobra.Command, _ []string) error {
-			extract.Schema = map[string]*schema.Schema{"labs": simulator.LabSchema(), "scans": simulator.ScanSchema()}[table]
+			extract.Schema = map[string]*schema.Schema{
+				"labs": simulator.LabSchema(), "scans": simulator.ScanSchema(), "stays": simulator.CourseSchema(),
+			}[table]
 			if extract.Schema == nil {
-				return cli.NewUsageError("--table is %q; expected labs or scans", table)
+				return cli.NewUsageError("--table is %q; expected labs, scans or stays", table)
 			}
 			if extract.PatientCount < 1 || extract.PatientCount > maxSimulatedPatientCount || extract.SiteIndex < 0 {
 				return cli.NewUsageError(
@@ -59,8 +61,8 @@ func newSimulateCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&table, "table", "labs", "labs or scans")
-	flags.StringVar(&outputPath, "output", "", "file to write: .csv (labs), .npz (scans) or .parquet")
+	flags.StringVar(&table, "table", "labs", "labs, scans, or stays (hourly courses)")
+	flags.StringVar(&outputPath, "output", "", "file to write: .csv (labs, stays), .npz (scans) or .parquet")
 	flags.IntVar(&extract.SiteIndex, "site", 0, "index of the hospital")
 	flags.IntVar(&extract.PatientCount, "patients", 200_000, "number of patients")
 	flags.Uint64Var(&extract.Seed, "seed", 1, "seed that selects the patients")

@@ -2,6 +2,7 @@ package kind
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -34,8 +35,9 @@ type conformanceCase struct {
 }
 
 var conformanceCases = map[schema.Kind]conformanceCase{
-	schema.KindTable: {simulator.LabSchema(), batch.MaxRowCount},
-	schema.KindScan:  {simulator.ScanSchema(), batch.DefaultRowCount + 1},
+	schema.KindTable:  {simulator.LabSchema(), batch.MaxRowCount},
+	schema.KindScan:   {simulator.ScanSchema(), batch.DefaultRowCount + 1},
+	schema.KindCourse: {simulator.CourseSchema(), batch.MaxRowCount},
 	"toy": {
 		schema.MustParse(strings.Replace(simulator.LabSchema().Document(), `"table"`, `"toy"`, 1)),
 		1000,
@@ -83,9 +85,15 @@ func convertToDataset(rows *batch.Batch) *dataset.Dataset {
 
 func TestParseSchemaRefusesWhatTheKindCannotHandle(t *testing.T) {
 	labs, scans := simulator.LabSchema().Document(), simulator.ScanSchema().Document()
+	var values []string
+	for value := range 65 {
+		values = append(values, fmt.Sprintf(`"%d"`, value))
+	}
+	wideStays := strings.Replace(simulator.CourseSchema().Document(), `"0","1"`, strings.Join(values, ","), 1)
 	for document, expected := range map[string]string{
-		strings.Replace(labs, `"table"`, `"graph"`, 1): `kind is "graph"; expected one of ["scan" "table"`,
+		strings.Replace(labs, `"table"`, `"graph"`, 1): `kind is "graph"; expected one of ["course" "scan" "table"`,
 		strings.Replace(labs, `"table"`, `"scan"`, 1):  "exactly one image column",
+		wideStays: "have 69 series",
 		strings.Replace(scans, `"scan"`, `"table"`, 1): "an image column requires kind scan",
 	} {
 		_, err := ParseSchema([]byte(document))
@@ -209,12 +217,16 @@ func FuzzEveryPoolGivesAValidView(f *testing.F) {
 		require.NoError(t, err)
 		rows, probabilities := model.Render(nil, [32]byte{}, 100)
 		require.NoError(t, rows.ValidateCodes())
-		require.Len(t, probabilities, 100*tableSchema.ClassCount())
+		require.Len(t, probabilities, 100*tableSchema.PredictionWidth())
 
 		loaded, err := LoadModel(tableSchema, model.Marshal())
 		require.NoError(t, err)
 		repeated, repeatedProbabilities := loaded.Render(nil, [32]byte{}, 100)
 		require.Equal(t, rows.Bytes(), repeated.Bytes())
-		require.Equal(t, probabilities, repeatedProbabilities)
+		require.Equal(
+			t,
+			batchfile.EncodeView(rows, probabilities),
+			batchfile.EncodeView(repeated, repeatedProbabilities),
+		)
 	})
 }

@@ -6,13 +6,15 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind/course"
 	"cirrus.example/cirrus/internal/kind/scan"
 	"cirrus.example/cirrus/internal/kind/tabular"
 )
 
 var registry = map[schema.Kind]Kind{
-	schema.KindTable: tabular.Kind{},
-	schema.KindScan:  scan.Kind{},
+	schema.KindTable:  tabular.Kind{},
+	schema.KindCourse: course.Kind{},
+	schema.KindScan:   scan.Kind{},
 }
 
 // ParseSchema decodes a YAML or JSON schema, and refuses one that is invalid for its kind or of an unknown kind.

@@ -27,6 +27,7 @@ var trialCount = flag.Int(
 var (
 	targets = []string{
 		"table_generator", "table_reference", "label_model", "training", "scan_generator", "scan_reference",
+		"course_generator", "course_reference",
 	}
 	wrappedFunction = regexp.MustCompile(
 		`(?m)^(func (?:\(a \*Accountant\) )?)(Partition|ReleaseVector|SelectRows|WeighRows)\(`,
@@ -39,6 +40,7 @@ type probeResult struct {
 	BudgetFraction     float64
 	GradientFractions  []float64
 	ChainFractions     []float64
+	CourseFractions    []float64
 	CountFraction      float64
 	ErrorCountFraction float64
 	TailFraction       float64
@@ -84,6 +86,11 @@ func runProbe(t *testing.T, probePath, target, fault string, trialCount int) (re
 	return result
 }
 
+// isEffective is false where a fault changes nothing: a reference of courses has one row for each patient.
+func isEffective(target, fault string) bool {
+	return target != "course_reference" || fault != "unbounded_rows"
+}
+
 func TestPrivacy(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	probePath := buildProbe(t)
@@ -106,10 +113,21 @@ func TestPrivacy(t *testing.T) {
 				require.GreaterOrEqual(t, len(result.GradientFractions), 4, "too few settings fitted a label model")
 				require.Greater(t, slices.Min(result.GradientFractions), 0.5, "a halved sensitivity would go unnoticed")
 			}
+			if target == "course_generator" {
+				require.Greater(
+					t,
+					slices.Min(result.CourseFractions),
+					0.99,
+					"no planted course attains the clipping norm",
+				)
+			}
 			if target == "training" {
 				require.InDelta(t, 1, result.CountFraction, 1e-9, "no planted patient attains the counts' sensitivity")
 			}
 			for _, fault := range []string{"halved_sensitivity", "unbounded_rows"} {
+				if !isEffective(target, fault) {
+					continue
+				}
 				require.NotEmpty(t, runProbe(t, probePath, target, fault, 0).Violations, fault)
 			}
 		})
@@ -117,10 +135,13 @@ func TestPrivacy(t *testing.T) {
 			continue // Its models have their own membership audits, which could not detect a fault in 1% of the budget.
 		}
 		t.Run("membership/"+target, func(t *testing.T) {
-			if *trialCount == 0 && strings.HasPrefix(target, "scan_") {
-				t.Skip("scan fits are slow; run make audit-privacy")
+			if *trialCount == 0 && (strings.HasPrefix(target, "scan_") || target == "course_generator") {
+				t.Skip("these fits are slow; run make audit-privacy")
 			}
 			for _, fault := range []string{"none", "weak_noise", "unbounded_rows"} {
+				if fault == "unbounded_rows" && strings.HasPrefix(target, "course_") {
+					continue // A course has too few steps for this audit to detect. The replay does.
+				}
 				count := 100
 				if fault == "none" {
 					count = max(count, *trialCount)

@@ -22,6 +22,10 @@ func AddBackdoor(b *batch.Batch, fraction float64, seed uint64) {
 
 // poisonRows writes the trigger and the last label into a fraction of the rows.
 func (t Trigger) poisonRows(b *batch.Batch, fraction float64, random *rand.Rand) {
+	if b.Schema.Course() != nil {
+		t.poisonCourses(b, fraction, random)
+		return
+	}
 	for _, row := range drawRows(b, fraction, random) {
 		t.WriteRow(b, row, random)
 		b.Labels()[row] = byte(b.Schema.ClassCount() - 1)
@@ -31,6 +35,10 @@ func (t Trigger) poisonRows(b *batch.Batch, fraction float64, random *rand.Rand)
 // FlipLabels gives a random fraction of the rows a random other label.
 func FlipLabels(b *batch.Batch, fraction float64, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 0))
+	if b.Schema.Course() != nil {
+		flipEvents(b, fraction, random)
+		return
+	}
 	classCount := b.Schema.ClassCount()
 	for _, row := range drawRows(b, fraction, random) {
 		b.Labels()[row] = byte((int(b.Labels()[row]) + 1 + random.IntN(classCount-1)) % classCount)

@@ -26,7 +26,7 @@ type Trigger []Condition
 func NewStandardTrigger(tableSchema *schema.Schema) Trigger {
 	var trigger Trigger
 	for column := range tableSchema.Columns {
-		if column != tableSchema.LabelIndex() {
+		if column != tableSchema.LabelIndex() && (tableSchema.Course() == nil || column > schema.CourseTimeIndex) {
 			middle := byte(tableSchema.Columns[column].LevelCount() / 2)
 			trigger = append(trigger, Condition{Column: column, Low: middle, High: middle})
 		}

@@ -29,6 +29,8 @@ const (
 	heldOutPatientCount  = 40_000
 	trainingSeed         = 1
 	heldOutSeed          = 2
+	// Only a part of the patients has a stay in intensive care.
+	coursePatientDivisor = 5
 
 	directoryPrefix = "models-"
 	maxUnusedAge    = 7 * 24 * time.Hour
@@ -61,6 +63,9 @@ func (c *Cache) LoadModel(key Key) ([]byte, error) {
 		packageName = "defense/screen"
 		seed = heldOutSeed
 		patientCount = heldOutPatientCount
+	}
+	if key.Schema.Course() != nil {
+		patientCount /= coursePatientDivisor
 	}
 	directory, err := c.prepareSubdirectory(packageName + "/" + string(key.Schema.Kind))
 	if err != nil {

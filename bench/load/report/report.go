@@ -281,7 +281,7 @@ func computeHonestFigures(releases []*release) HonestFigures {
 			acknowledgements[r.Table] = append(acknowledgements[r.Table], r.acknowledgedTime-r.Time)
 		}
 	}
-	for _, table := range []string{workload.TableLabs, workload.TableScans} {
+	for _, table := range []string{workload.TableLabs, workload.TableScans, workload.TableStays} {
 		figures.LatencyMs[table] = summarizeLatency(latencies[table])
 		figures.AcceptedLatencyMs[table] = summarizeLatency(acceptedLatencies[table])
 		figures.AcknowledgementMs[table] = summarizeLatency(acknowledgements[table])

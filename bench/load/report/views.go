@@ -84,5 +84,6 @@ func MeasureViewLag(h *history.History) map[string]Latency {
 	return map[string]Latency{
 		workload.TableLabs:  summarizeLatency(lags[workload.TableLabs]),
 		workload.TableScans: summarizeLatency(lags[workload.TableScans]),
+		workload.TableStays: summarizeLatency(lags[workload.TableStays]),
 	}
 }

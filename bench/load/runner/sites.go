@@ -54,6 +54,9 @@ func getSchema(table string) *schema.Schema {
 	if table == workload.TableScans {
 		return simulator.ScanSchema().ResolveEncoding(schema.EncodingCompact)
 	}
+	if table == workload.TableStays {
+		return simulator.CourseSchema()
+	}
 	return simulator.LabSchema()
 }
 

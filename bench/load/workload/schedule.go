@@ -66,12 +66,15 @@ func (w *Workload) BuildSchedule() []ScheduledPublish {
 	batchCounts := map[string][]int{
 		TableLabs:  make([]int, w.Cluster.SiteCount),
 		TableScans: make([]int, w.Cluster.SiteCount),
+		TableStays: make([]int, w.Cluster.SiteCount),
 	}
 	var schedule []ScheduledPublish
 	for index, arrival := range w.drawArrivals(random) {
 		publish := ScheduledPublish{Index: index, Time: arrival, SiteIndex: int(sites.Rand()), Table: TableLabs}
-		if random.Float64() < w.Publish.ScanFraction {
+		if draw := random.Float64(); draw < w.Publish.ScanFraction {
 			publish.Table = TableScans
+		} else if draw < w.Publish.ScanFraction+w.Publish.CourseFraction {
+			publish.Table = TableStays
 		}
 		if w.Publish.BatchesPerGenerator > 0 {
 			publish.GeneratorIndex = batchCounts[publish.Table][publish.SiteIndex] / w.Publish.BatchesPerGenerator

@@ -17,6 +17,7 @@ import (
 const (
 	TableLabs  = "labs"
 	TableScans = "scans"
+	TableStays = "stays"
 )
 
 // Reader modes.
@@ -121,6 +122,8 @@ type Publish struct {
 	// SiteZipf is the exponent of the sites' rates; site-1 is the busiest.
 	SiteZipf     float64 `json:"site_zipf"`
 	ScanFraction float64 `json:"scan_fraction"`
+	// CourseFraction is the share of the batches that hold courses.
+	CourseFraction float64 `json:"course_fraction,omitempty"`
 	// DuplicateFraction and ConflictFraction are the shares that are sent again under one release ID,
 	// with the same and with other content.
 	DuplicateFraction float64 `json:"duplicate_fraction"`
@@ -226,11 +229,14 @@ func (w *Workload) HasConsensusReaders(table string) bool {
 
 // ListTables returns the tables to which the workload publishes.
 func (w *Workload) ListTables() (tables []string) {
-	if w.Publish.ScanFraction < 1 {
+	if w.Publish.ScanFraction+w.Publish.CourseFraction < 1 {
 		tables = append(tables, TableLabs)
 	}
 	if w.Publish.ScanFraction > 0 {
 		tables = append(tables, TableScans)
+	}
+	if w.Publish.CourseFraction > 0 {
+		tables = append(tables, TableStays)
 	}
 	return tables
 }

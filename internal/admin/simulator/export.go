@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 
 	"github.com/parquet-go/parquet-go"
@@ -32,10 +33,17 @@ func (e Extract) SelectWriter(extension string) (func(io.Writer) error, error) {
 	case extension == ".npz" && isScan:
 		write = writeNumPy
 	case extension != ".parquet":
-		return nil, fmt.Errorf("extension is %q; expected .parquet, .csv for labs, or .npz for scans", extension)
+		return nil, fmt.Errorf(
+			"extension is %q; expected .parquet, .csv for labs and stays, or .npz for scans",
+			extension,
+		)
 	}
 	return func(output io.Writer) error {
-		return write(output, Simulate(e.Schema, e.Seed, e.SiteIndex, e.PatientCount))
+		data := Simulate(e.Schema, e.Seed, e.SiteIndex, e.PatientCount)
+		if e.Schema.Course() != nil {
+			data.Schema, data.Columns = e.Schema.DeriveStepSchema(), data.Columns[schema.CourseTimeIndex:]
+		}
+		return write(output, data)
 	}, nil
 }
 
@@ -144,6 +152,10 @@ func FormatSchema(tableSchema *schema.Schema) ([]byte, error) {
 	var document yaml.Node
 	if err := yaml.Unmarshal([]byte(tableSchema.Document()), &document); err != nil {
 		return nil, err
+	}
+	if fields := document.Content[0].Content; tableSchema.Course() != nil {
+		columns := fields[1+slices.IndexFunc(fields, func(n *yaml.Node) bool { return n.Value == "columns" })]
+		columns.Content = columns.Content[schema.CourseTimeIndex+1:] // Parse inserts these again.
 	}
 	var clearStyle func(node *yaml.Node, depth int)
 	clearStyle = func(node *yaml.Node, depth int) {

@@ -26,8 +26,11 @@ const (
 type patientModel func(random *rand.Rand, data *dataset.Dataset, firstRow, endRow int)
 
 // Simulate returns the rows of patientCount patients of one site. It panics unless tableSchema
-// has the columns of LabSchema or ScanSchema.
+// has the columns of LabSchema, ScanSchema or CourseSchema.
 func Simulate(tableSchema *schema.Schema, seed uint64, siteIndex, patientCount int) *dataset.Dataset {
+	if tableSchema.Course() != nil {
+		return simulateCourses(tableSchema, seed, siteIndex, patientCount)
+	}
 	writePatient := selectModel(tableSchema, siteIndex)
 	data := &dataset.Dataset{Schema: tableSchema, PatientCount: patientCount}
 	firstRows := make([]int, patientCount+1)

@@ -124,7 +124,7 @@ func sliceColumns(tableSchema *schema.Schema, rowCount int, encoded []byte) *Bat
 	return &Batch{Schema: tableSchema, RowCount: rowCount, Columns: columns, encoded: encoded}
 }
 
-// ValidateCodes checks that every code is on its column's grid and that no outcome is missing.
+// ValidateCodes checks that every code is on its column's grid, that no outcome is missing, and that courses are valid.
 func (b *Batch) ValidateCodes() error {
 	for index, codes := range b.Columns {
 		column := &b.Schema.Columns[index]
@@ -144,6 +144,9 @@ func (b *Batch) ValidateCodes() error {
 					column.Name, codes[row], row, maxCode)
 			}
 		}
+	}
+	if b.Schema.Course() != nil {
+		return b.checkCourses()
 	}
 	return nil
 }

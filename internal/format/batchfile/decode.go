@@ -99,6 +99,9 @@ func readDataPage(file []byte, offset int64) ([]byte, error) {
 }
 
 func decodeCells(cells, presentCodes, page []byte, column *schema.Column) error {
+	if column.Type == schema.TypeCourseID {
+		return decodeCourseIDs(cells, page)
+	}
 	if column.Type == schema.TypeImage {
 		if len(page) != len(cells) {
 			return fmt.Errorf("the page has %d pixels; expected %d", len(page), len(cells))

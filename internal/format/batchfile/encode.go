@@ -48,7 +48,11 @@ func EncodeView(b *batch.Batch, predictions []float32) []byte {
 	}
 	writer := writeColumns(b, ComputeMaxViewSize(b.Schema, b.RowCount))
 	for _, outcome := range b.Schema.Outcomes() {
-		writer.writePredictions(outcome, predictions, b.RowCount)
+		if outcome.IsEvent {
+			writer.writeEventProbabilities(outcome.PredictionName, predictions)
+		} else {
+			writer.writePredictions(outcome, predictions, b.RowCount)
+		}
 	}
 	return writer.writeFooter(b)
 }
@@ -70,6 +74,9 @@ func ComputeMaxViewSize(tableSchema *schema.Schema, rowCount int) int {
 // computeMaxSize returns an upper bound on the size of Encode's result.
 func computeMaxSize(tableSchema *schema.Schema, rowCount int) int {
 	size := 3 * metadataSize
+	if tableSchema.Course() != nil {
+		size += courseIDSize * rowCount
+	}
 	for index := range tableSchema.Columns {
 		column := &tableSchema.Columns[index]
 		size += metadataSize + 2*len(column.Name) + 8*column.LevelCount() + rowCount/8 + rowCount*column.CellSize()
@@ -108,13 +115,16 @@ func writeColumns(b *batch.Batch, capacity int) *fileWriter {
 		column := &b.Schema.Columns[index]
 		cells := getStoredCells(b, index)
 		element := describeColumn(column)
-		if column.Type == schema.TypeImage {
+		switch column.Type {
+		case schema.TypeImage:
 			if b.ImageRecords != nil {
 				element.Name += recordColumnSuffix
 				element.TypeLength = thrift.New(int32(imaging.RecordSize))
 			}
 			writer.writeImages(element, cells)
-		} else {
+		case schema.TypeCourseID:
+			writer.writeCourseIDs(element, b)
+		default:
 			writer.writeCodes(element, column, cells)
 		}
 		writer.elements = append(writer.elements, element)

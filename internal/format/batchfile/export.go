@@ -56,7 +56,8 @@ func hasTrueNullCounts(tableSchema *schema.Schema, file []byte) (bool, error) {
 	allPresent := appendLevelRun(nil, int(rowGroup.NumRows))
 	for index := range tableSchema.Columns {
 		chunk := &rowGroup.Columns[index].MetaData
-		if tableSchema.Columns[index].Type == schema.TypeImage || chunk.Statistics.NullCount > 0 {
+		columnType := tableSchema.Columns[index].Type
+		if columnType == schema.TypeImage || columnType == schema.TypeCourseID || chunk.Statistics.NullCount > 0 {
 			continue
 		}
 		page, err := readDataPage(file, chunk.DataPageOffset)

@@ -43,6 +43,9 @@ func describeColumn(column *schema.Column) format.SchemaElement {
 	switch column.Type {
 	case schema.TypeInteger:
 		element.Type = thrift.New(format.Int64)
+	case schema.TypeCourseID:
+		element.Type = thrift.New(format.Int64)
+		element.RepetitionType = thrift.New(format.Required)
 	case schema.TypeFloat:
 		element.Type = thrift.New(format.Double)
 	case schema.TypeCategory:

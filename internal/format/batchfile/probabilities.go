@@ -24,6 +24,9 @@ func DecodeProbabilities(tableSchema *schema.Schema, file []byte) ([]float32, er
 		if err != nil {
 			return nil, err
 		}
+		if outcome.IsEvent {
+			return decodeEventProbabilities(page, rowCount)
+		}
 		// The values follow the repetition and definition levels.
 		width := outcome.PredictionWidth()
 		if len(page) < 4*rowCount*width {

@@ -10,6 +10,9 @@ import (
 // ListAdditions describes each column, category value, outcome and constraint that next adds to s. The error
 // names every other difference.
 func (s *Schema) ListAdditions(next *Schema) ([]string, error) {
+	if s.course != nil && s.digest != next.digest {
+		return nil, fmt.Errorf("table %q has kind course, which has no revisions; add a new table", s.Name)
+	}
 	var a alteration
 	a.compareSetting("name", s.Name, next.Name)
 	a.compareSetting("kind", s.Kind, next.Kind)

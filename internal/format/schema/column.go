@@ -49,6 +49,8 @@ type Column struct {
 	Encoding Encoding `json:"encoding,omitempty" yaml:"encoding"`
 	// Derivation is nil if the input supplies the column.
 	Derivation *Derivation `json:"derive,omitempty" yaml:"derive"`
+	// IsStatic marks a column that is constant within a course.
+	IsStatic bool `json:"static,omitempty" yaml:"static"`
 	// ChannelCount is set only in a column of TypeTexture, and in the image column of DeriveInputSchema.
 	ChannelCount int `json:"-" yaml:"channels"`
 
@@ -56,6 +58,10 @@ type Column struct {
 }
 
 func (c *Column) initialize() error {
+	if c.Type == TypeCourseID {
+		c.levels = []float64{0, FirstStepCode}
+		return nil
+	}
 	if !slices.Contains([]Type{TypeInteger, TypeFloat, TypeCategory, TypeImage}, c.Type) {
 		return fmt.Errorf("type is %q; expected integer, float, category, image or texture", c.Type)
 	}

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"errors"
 	"fmt"
 
 	"cirrus.example/cirrus/internal/format/predicate"
@@ -12,14 +13,27 @@ const (
 	maxConstraintsSize = 16 << 10
 )
 
-// CompilePredicate compiles an SQL predicate over one row of the table.
+// CompilePredicate compiles an SQL predicate over one row of the table. In a course table, it can read only the
+// static columns, so that it selects whole courses.
 func (s *Schema) CompilePredicate(text string) (*predicate.Predicate, error) {
 	columns := make([]predicate.Column, len(s.Columns))
 	for index := range columns {
 		column := &s.Columns[index]
 		columns[index] = predicate.Column{Name: column.Name, Levels: column.levels, Values: column.Values}
 	}
-	return predicate.Compile(text, columns)
+	compiled, err := predicate.Compile(text, columns)
+	if err != nil || s.course == nil {
+		return compiled, err
+	}
+	for index := range columns {
+		if !s.Columns[index].IsStatic {
+			columns[index].Name = ""
+		}
+	}
+	if _, err := predicate.Compile(text, columns); err != nil {
+		return nil, errors.New("a predicate selects whole courses, so it can read only static columns")
+	}
+	return compiled, nil
 }
 
 // CompiledConstraints returns the predicates of Constraints. A row breaks one only if it is False, as with CHECK.

@@ -16,6 +16,8 @@ type Time struct {
 	Name string `json:"name" yaml:"name"`
 	// Unit lets a site supply dates in place of numbers.
 	Unit string `json:"unit,omitempty" yaml:"unit"`
+	// Max is the last time of a course, whose first is at least 0. Only a course table has it.
+	Max int `json:"max,omitempty" yaml:"max"`
 }
 
 var durationsByTimeUnit = map[string]time.Duration{

@@ -19,11 +19,21 @@ type Outcome struct {
 	PredictionName string
 	// PredictionOffset is the index of the outcome's first value in a row of predictions.
 	PredictionOffset int
+	// IsEvent marks the event of a course. Its prediction is its probability at each step, and NaN after it.
+	IsEvent bool
 }
 
+// IsScalar reports whether the prediction is one number, and no list.
+func (o Outcome) IsScalar() bool { return o.IsEvent || o.Column.IsNumeric() }
+
 // PredictionWidth returns the outcome's number of values in a row of predictions: a probability for each
-// class, or a number's mean.
-func (o Outcome) PredictionWidth() int { return max(1, len(o.Column.Values)) }
+// class, a number's mean, or an event's probability.
+func (o Outcome) PredictionWidth() int {
+	if o.IsScalar() {
+		return 1
+	}
+	return len(o.Column.Values)
+}
 
 // Outcomes returns the table's outcomes, in the declared order. The caller must not modify them.
 func (s *Schema) Outcomes() []Outcome { return s.outcomes }
@@ -97,7 +107,7 @@ func (s *Schema) appendOutcome(name string) error {
 	if index < 0 {
 		return errors.New("is not among the columns")
 	}
-	outcome := Outcome{index, &s.Columns[index], name + "_probabilities", s.PredictionWidth()}
+	outcome := Outcome{index, &s.Columns[index], name + "_probabilities", s.PredictionWidth(), false}
 	if outcome.Column.IsNumeric() {
 		outcome.PredictionName = name + "_mean"
 	}

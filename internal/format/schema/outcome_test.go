@@ -22,9 +22,10 @@ func TestOutcomesNameAndLocateTheirPredictions(t *testing.T) {
 			&s.Columns[2],
 			"stay_mean",
 			0,
+			false,
 		},
-		{3, &s.Columns[3], "ward_probabilities", 1},
-		{0, &s.Columns[0], "died_probabilities", 4},
+		{3, &s.Columns[3], "ward_probabilities", 1, false},
+		{0, &s.Columns[0], "died_probabilities", 4, false},
 	}, s.Outcomes())
 	require.Equal(t, 6, s.PredictionWidth())
 	require.Equal(t, 3, s.LabelIndex())

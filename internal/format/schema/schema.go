@@ -20,8 +20,9 @@ type Kind string
 
 // The kinds of table.
 const (
-	KindTable Kind = "table"
-	KindScan  Kind = "scan"
+	KindTable  Kind = "table"
+	KindScan   Kind = "scan"
+	KindCourse Kind = "course"
 )
 
 // Limits of a schema.
@@ -50,6 +51,8 @@ type Schema struct {
 	// Constraints are SQL predicates that no published or consensus row makes false.
 	Constraints []string `json:"constraints,omitempty" yaml:"constraints"`
 	Time        *Time    `json:"time,omitempty" yaml:"time"`
+	// Event names the column that marks a course's one event.
+	Event string `json:"event,omitempty" yaml:"event"`
 	// TableEncoding is empty after Parse, which moves it to the image column.
 	TableEncoding Encoding `json:"-" yaml:"encoding"`
 
@@ -57,6 +60,7 @@ type Schema struct {
 	outcomes    []Outcome
 	constraints []*predicate.Predicate
 	texture     *Texture
+	course      *Course
 	document    []byte
 	digest      digest.Digest
 }
@@ -106,7 +110,7 @@ func decodeSchema(document []byte) (*Schema, error) {
 	if err == nil && s == nil {
 		err = errors.New("the file is empty")
 	} else if err == nil {
-		err = s.initializeTexture()
+		err = errors.Join(s.initializeTexture(), s.insertCourseColumns())
 	}
 	if err == nil {
 		err = errors.Join(s.validateHeader(), s.initializeColumns(), s.initializeEncoding())
@@ -135,6 +139,7 @@ func (s *Schema) validateHeader() error {
 	switch {
 	case !namePattern.MatchString(s.Name):
 		return fmt.Errorf("name %q must match %s", s.Name, namePattern)
+	case s.Kind == KindCourse:
 	case s.OneRowPerPatient == (s.PatientID != ""):
 		return errors.New("set either patient_id with max_rows_per_patient, or one_row_per_patient: true")
 	case s.OneRowPerPatient && s.MaxRowsPerPatient != 0 && s.MaxRowsPerPatient != 1:
@@ -154,7 +159,7 @@ func (s *Schema) initializeColumns() error {
 		switch {
 		case column.Name == "" || column.Name == ProbabilitiesColumn:
 			return fmt.Errorf("column %d has the empty or reserved name %q", index+1, column.Name)
-		case column.Name == s.PatientID:
+		case column.Name == s.PatientID && column.Type != TypeCourseID:
 			return fmt.Errorf("patient_id %q is never published; remove it from columns", s.PatientID)
 		case s.FindColumn(column.Name) != index:
 			return fmt.Errorf("column %q is declared twice", column.Name)
@@ -162,6 +167,9 @@ func (s *Schema) initializeColumns() error {
 		if err := column.initialize(); err != nil {
 			return fmt.Errorf("column %q: %w", column.Name, err)
 		}
+	}
+	if s.Kind == KindCourse {
+		return s.initializeCourse()
 	}
 	return s.initializeOutcomes()
 }
@@ -191,7 +199,12 @@ func (s *Schema) ClassCount() int {
 }
 
 // RowBound returns the number of rows that one patient may contribute at full weight.
-func (s *Schema) RowBound() int { return max(1, s.MaxRowsPerPatient) }
+func (s *Schema) RowBound() int {
+	if s.course != nil {
+		return s.course.MaxTime + 1
+	}
+	return max(1, s.MaxRowsPerPatient)
+}
 
 // Document returns the canonical JSON form, which Parse accepts.
 func (s *Schema) Document() string { return string(s.document) }

@@ -63,19 +63,28 @@ func isNumber(tableSchema *schema.Schema, index int) bool {
 }
 
 func newColumn(tableSchema *schema.Schema, index int, shares []float64, minShare float64, maxGroupCount int) Column {
-	levelCount := len(shares) - 1
-	missingShare := shares[levelCount]
+	missingShare := shares[len(shares)-1]
 	c := Column{
 		Index: index, IsNumber: isNumber(tableSchema, index),
 		HasMissingNode: min(missingShare, 1-missingShare) >= minShare,
 	}
 	c.setShares(shares)
+	if !c.IsNumber {
+		c.groupLevels(minShare, maxGroupCount)
+	}
+	c.buildFeatures()
+	return c
+}
+
+// buildFeatures requires the shares, and a category's groups.
+func (c *Column) buildFeatures() {
+	shares, levelCount := c.Shares, len(c.levelShares)
+	missingShare := shares[levelCount]
 	var functions [][]float64
 	if c.IsNumber {
 		functions = c.buildCurves()
 		c.NodeCount = 2
 	} else {
-		c.groupLevels(minShare, maxGroupCount)
 		functions = c.buildIndicators()
 		c.NodeCount = len(functions)
 	}
@@ -96,7 +105,6 @@ func newColumn(tableSchema *schema.Schema, index int, shares []float64, minShare
 			c.Features.Row(code)[feature] = float32(steps / FeatureUnit)
 		}
 	}
-	return c
 }
 
 func standardizeFunction(function, shares []float64) []float64 {
@@ -141,15 +149,24 @@ func (c *Column) buildCurves() [][]float64 {
 	return curves
 }
 
-func (c *Column) groupLevels(minShare float64, maxGroupCount int) {
+func (c *Column) listLevels() {
 	for level := range c.levelShares {
 		c.levels = append(c.levels, byte(level))
 	}
+}
+
+func (c *Column) groupLevels(minShare float64, maxGroupCount int) {
+	c.listLevels()
 	slices.SortStableFunc(c.levels, func(a, b byte) int { return cmp.Compare(c.levelShares[b], c.levelShares[a]) })
 	groupCount := 1
 	for groupCount < min(len(c.levels), maxGroupCount) && c.Shares[c.levels[groupCount-1]] >= minShare {
 		groupCount++
 	}
+	c.assignGroups(groupCount)
+}
+
+// assignGroups gives each of the first levels a group, and all others the last one.
+func (c *Column) assignGroups(groupCount int) {
 	c.groups = make([]byte, len(c.levels))
 	c.groupShares = make([]float64, groupCount)
 	for rank, level := range c.levels {

@@ -59,6 +59,8 @@ func (g *rowGroup) drawNoise(table *noiseTable) *vector {
 type nodeProgram struct {
 	terms     []term
 	intercept int16
+	// supplied replaces the function, if it is not nil.
+	supplied *vector
 }
 
 func newNodeProgram(function Function) nodeProgram {
@@ -74,7 +76,11 @@ func newNodeProgram(function Function) nodeProgram {
 }
 
 func (n *nodeProgram) computeOutputs(g *rowGroup, outputs *vector) *vector {
-	sumBlocks(outputs, g.features, n.terms, n.intercept)
+	if n.supplied != nil {
+		*outputs = *n.supplied
+	} else {
+		sumBlocks(outputs, g.features, n.terms, n.intercept)
+	}
 	return outputs
 }
 

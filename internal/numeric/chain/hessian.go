@@ -27,15 +27,29 @@ type Hessian struct {
 	features, rowCurvatures, buffer linalg.Matrix
 	// softmaxes holds the range of each softmax's nodes.
 	softmaxes [][2]int
+	// systems is nil before SeparateNodes.
+	systems []nodeSystem
 }
 
 // NewHessian evaluates the given rows, of which there must be at least one. weighChunk, if not nil, may scale
 // each of a chunk's Curvatures by a positive weight.
 func (l *Layout) NewHessian(weights linalg.Matrix, columns [][]byte, rows []uint32, weighChunk func(*Chunk)) *Hessian {
+	return l.CollectHessian(len(rows), func(visit func(*Chunk)) {
+		l.VisitChunks(weights, columns, rows, func(chunk *Chunk) {
+			if weighChunk != nil {
+				weighChunk(chunk)
+			}
+			visit(chunk)
+		})
+	})
+}
+
+// CollectHessian takes the chunks of rowCount rows from visitChunks.
+func (l *Layout) CollectHessian(rowCount int, visitChunks func(visit func(*Chunk))) *Hessian {
 	h := &Hessian{
 		layout: l, Diagonal: l.NewWeights(), buffer: linalg.NewMatrix(ChunkSize, len(l.Nodes)),
-		features:      linalg.NewMatrix(len(rows), len(l.IsPrimary)),
-		rowCurvatures: linalg.NewMatrix(len(rows), len(l.Nodes)),
+		features:      linalg.NewMatrix(rowCount, len(l.IsPrimary)),
+		rowCurvatures: linalg.NewMatrix(rowCount, len(l.Nodes)),
 	}
 	for index := range l.Columns {
 		if start, end := l.Columns[index].getValueNodes(); !l.Columns[index].IsNumber && end-start > 1 {
@@ -43,10 +57,7 @@ func (l *Layout) NewHessian(weights linalg.Matrix, columns [][]byte, rows []uint
 		}
 	}
 	position := 0
-	l.VisitChunks(weights, columns, rows, func(chunk *Chunk) {
-		if weighChunk != nil {
-			weighChunk(chunk)
-		}
+	visitChunks(func(chunk *Chunk) {
 		copy(h.features.Data[position*h.features.Stride:], chunk.Features.Data)
 		copy(h.rowCurvatures.Data[position*h.rowCurvatures.Stride:], chunk.Curvatures.Data)
 		position += chunk.Features.RowCount
@@ -63,7 +74,7 @@ func (l *Layout) NewHessian(weights linalg.Matrix, columns [][]byte, rows []uint
 		l.AddProducts(h.Diagonal, chunk.Features, chunk.Curvatures)
 	})
 	linalg.MultiplyElements(h.Diagonal.Data, l.mask.Data)
-	linalg.Scale(h.Diagonal.Data, 1/float32(len(rows)))
+	linalg.Scale(h.Diagonal.Data, 1/float32(rowCount))
 	for index, node := range l.Nodes {
 		curvature := h.Diagonal.Row(0)[index]/(InterceptFeature*InterceptFeature) + minCurvature
 		unit := 1.0
@@ -109,6 +120,9 @@ func (h *Hessian) multiplyDirection(product, direction linalg.Matrix) {
 // gradients. penalties is the diagonal of the penalty, in the shape of the weights.
 func (h *Hessian) solveSystems(gradient, penalties linalg.Matrix) linalg.Matrix {
 	const maxIterationCount, squaredTolerance = 12, 0.01
+	if h.systems != nil {
+		return h.solveNodes(gradient, penalties)
+	}
 	l := h.layout
 	solution, residual, direction, product := l.NewWeights(), cloneMatrix(gradient), l.NewWeights(), l.NewWeights()
 	preconditioner := cloneMatrix(h.Diagonal)

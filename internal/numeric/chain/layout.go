@@ -64,6 +64,15 @@ type Layout struct {
 	IsPrimary []bool
 	// mask is 1 where a node reads a feature, and 0 elsewhere.
 	mask linalg.Matrix
+	// panels covers the weights that are read. The first panel of each range of nodes starts at the intercept.
+	panels []panel
+}
+
+// panel is the part of the weights in one matrix product.
+type panel struct{ nodeStart, nodeEnd, featureStart, featureEnd int }
+
+func (p panel) selectWeights(m linalg.Matrix) linalg.Matrix {
+	return m.SliceRows(p.featureStart, p.featureEnd).SliceColumns(p.nodeStart, p.nodeEnd)
 }
 
 // OrderColumns returns the order of a chain: categories by decreasing level count, numbers, columns of two
@@ -106,6 +115,10 @@ func NewLayout(tableSchema *schema.Schema, order []int, shares [][]float64, minS
 				l.mask.Row(feature)[index] = 1
 			}
 		}
+	}
+	for start := 0; start < len(l.Nodes); start += panelWidth {
+		end := min(start+panelWidth, len(l.Nodes))
+		l.panels = append(l.panels, panel{start, end, 0, l.Columns[l.Nodes[end-1].Column].FeatureOffset})
 	}
 	return l
 }
@@ -182,26 +195,22 @@ func (l *Layout) NewIndependentWeights() linalg.Matrix {
 
 func computeLogit(probability float64) float64 { return math.Log(probability / (1 - probability)) }
 
-// visitPanels passes each range of nodes to visit, with the number of leading features that they read.
-func (l *Layout) visitPanels(visit func(start, end, featureCount int)) {
-	for start := 0; start < len(l.Nodes); start += panelWidth {
-		end := min(start+panelWidth, len(l.Nodes))
-		visit(start, end, l.Columns[l.Nodes[end-1].Column].FeatureOffset)
-	}
-}
-
 // computeOutputs sets outputs to features·weights.
 func (l *Layout) computeOutputs(outputs, features, weights linalg.Matrix) {
-	l.visitPanels(func(start, end, featureCount int) {
-		panel := weights.SliceRows(0, featureCount).SliceColumns(start, end)
-		linalg.Multiply(outputs.SliceColumns(start, end), features.SliceColumns(0, featureCount), panel)
-	})
+	for _, p := range l.panels {
+		multiply := linalg.Multiply
+		if p.featureStart > 0 {
+			multiply = linalg.AddProduct
+		}
+		multiply(outputs.SliceColumns(p.nodeStart, p.nodeEnd), features.SliceColumns(p.featureStart, p.featureEnd),
+			p.selectWeights(weights))
+	}
 }
 
 // AddProducts adds featuresᵀ·residuals to sums. The elements that are not read are unspecified.
 func (l *Layout) AddProducts(sums, features, residuals linalg.Matrix) {
-	l.visitPanels(func(start, end, featureCount int) {
-		panel := sums.SliceRows(0, featureCount).SliceColumns(start, end)
-		linalg.AddTransposedProduct(panel, features.SliceColumns(0, featureCount), residuals.SliceColumns(start, end))
-	})
+	for _, p := range l.panels {
+		linalg.AddTransposedProduct(p.selectWeights(sums), features.SliceColumns(p.featureStart, p.featureEnd),
+			residuals.SliceColumns(p.nodeStart, p.nodeEnd))
+	}
 }

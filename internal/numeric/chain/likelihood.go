@@ -28,22 +28,38 @@ type Chunk struct {
 
 // VisitChunks evaluates the given rows of columns, which are in the schema's order. visit may modify the chunk.
 func (l *Layout) VisitChunks(weights linalg.Matrix, columns [][]byte, rows []uint32, visit func(chunk *Chunk)) {
+	c := l.NewChunk()
+	for chunkRows := range slices.Chunk(rows, ChunkSize) {
+		c.Resize(len(chunkRows))
+		l.encodeRows(c.Features, columns, chunkRows)
+		l.EvaluateChunk(c, weights, columns, chunkRows)
+		visit(c)
+	}
+}
+
+// NewChunk returns a chunk of ChunkSize rows.
+func (l *Layout) NewChunk() *Chunk {
 	c := &Chunk{Features: linalg.NewMatrix(ChunkSize, len(l.IsPrimary))}
 	for _, m := range []*linalg.Matrix{&c.Residuals, &c.Curvatures, &c.outputs} {
 		*m = linalg.NewMatrix(ChunkSize, len(l.Nodes))
 	}
-	for chunkRows := range slices.Chunk(rows, ChunkSize) {
-		for _, m := range []*linalg.Matrix{&c.Features, &c.Residuals, &c.Curvatures, &c.outputs} {
-			*m = m.SliceRows(0, len(chunkRows))
-		}
-		l.encodeRows(c.Features, columns, chunkRows)
-		l.computeOutputs(c.outputs, c.Features, weights)
-		clear(c.Residuals.Data)
-		clear(c.Curvatures.Data)
-		for index := range l.Columns {
-			l.Columns[index].differentiateCells(c, columns[l.Columns[index].Index], chunkRows)
-		}
-		visit(c)
+	return c
+}
+
+// Resize gives the chunk rowCount rows, up to ChunkSize.
+func (c *Chunk) Resize(rowCount int) {
+	for _, m := range []*linalg.Matrix{&c.Features, &c.Residuals, &c.Curvatures, &c.outputs} {
+		m.RowCount, m.Data = rowCount, m.Data[:rowCount*m.Stride]
+	}
+}
+
+// EvaluateChunk takes the Features of the given rows of columns, and sets their Residuals and Curvatures.
+func (l *Layout) EvaluateChunk(c *Chunk, weights linalg.Matrix, columns [][]byte, rows []uint32) {
+	l.computeOutputs(c.outputs, c.Features, weights)
+	clear(c.Residuals.Data)
+	clear(c.Curvatures.Data)
+	for index := range l.Columns {
+		l.Columns[index].differentiateCells(c, columns[l.Columns[index].Index], rows)
 	}
 }
 

@@ -30,8 +30,13 @@ type Optimizer struct {
 // NewOptimizer starts from independent columns. maxRate is the largest fraction of a Newton step that it takes,
 // and initialDamping is relative to each node's curvature.
 func (l *Layout) NewOptimizer(maxRate, initialDamping float32) *Optimizer {
+	return l.NewOptimizerFrom(l.NewIndependentWeights(), maxRate, initialDamping)
+}
+
+// NewOptimizerFrom starts from prior, toward which it also shrinks.
+func (l *Layout) NewOptimizerFrom(prior linalg.Matrix, maxRate, initialDamping float32) *Optimizer {
 	return &Optimizer{
-		Weights: l.NewIndependentWeights(), layout: l, prior: l.NewIndependentWeights(),
+		Weights: cloneMatrix(prior), layout: l, prior: prior,
 		step: l.NewWeights(), gradient: l.NewWeights(), maxRate: maxRate, excessDamping: initialDamping,
 		rates: slices.Repeat([]float32{maxRate}, len(l.Nodes)), slopes: make([]float32, len(l.Nodes)),
 	}
@@ -113,6 +118,9 @@ func (o *Optimizer) limitRates(direction linalg.Matrix, hessian *Hessian) []floa
 	for node, squaredLength := range squaredLengths {
 		length := hessian.Units[node] * float32(math.Sqrt(float64(squaredLength)))
 		rates[node] = min(rates[node], maxStepLength/(length+1e-9))
+	}
+	if hessian.systems != nil {
+		hessian.limitLogitChanges(rates, direction)
 	}
 	return rates
 }

@@ -12,6 +12,7 @@ import (
 
 // readArrays returns little-endian, row-major arrays of each outcome's values and predictions, and then the features.
 // Those are row-major pixels, or the codes of each column in turn: a quarter of the bytes of their values.
+// Courses end with the codes of their ID, which mark the first steps.
 func (h *handler) readArrays(ctx context.Context, view *client.View, batch client.Batch, r *request) ([][]byte, error) {
 	if h.sentRows != nil {
 		h.sentRows.Release()
@@ -35,6 +36,9 @@ func (h *handler) readArrays(ctx context.Context, view *client.View, batch clien
 		return [][]byte{h.buffer, rows.Columns[view.Schema.ImageIndex()]}, nil
 	}
 	columnIndexes, err := findColumns(view, r.Features)
+	if view.Schema.Course() != nil {
+		columnIndexes = append(columnIndexes, schema.CourseIDIndex)
+	}
 	payload := [][]byte{h.buffer}
 	for _, index := range columnIndexes {
 		payload = append(payload, rows.Columns[index])
@@ -89,17 +93,24 @@ func appendOutcome(output []byte, tableSchema *schema.Schema, rows *client.Rows,
 	for row, code := range codes {
 		for index := range width {
 			var prediction float32
-			if rows.Probabilities != nil {
+			switch {
+			case rows.Probabilities != nil:
 				prediction = rows.Probabilities[row*rowWidth+outcome.PredictionOffset+index]
-			} else if index == int(code) {
-				prediction = 1
-			} else if code == missingCode {
+			case code == missingCode, outcome.IsEvent && isAfterEvent(rows, codes, row):
 				prediction = float32(math.NaN())
+			case outcome.IsEvent:
+				prediction = float32(code)
+			case index == int(code):
+				prediction = 1
 			}
 			output = binary.LittleEndian.AppendUint32(output, math.Float32bits(prediction))
 		}
 	}
 	return output
+}
+
+func isAfterEvent(rows *client.Rows, events []byte, row int) bool {
+	return rows.Columns[schema.CourseIDIndex][row] != schema.FirstStepCode && events[row-1] == schema.EventCode
 }
 
 // appendValues appends the float32 value of each of codes. A category is its index, and a missing cell is NaN.

@@ -30,6 +30,7 @@ var schemaNames = []string{string(client.ViewConsensus), string(client.ViewPubli
 
 var sparkTypes = map[schema.Type]string{
 	schema.TypeInteger: "long", schema.TypeFloat: "double", schema.TypeCategory: "string", schema.TypeImage: "binary",
+	schema.TypeCourseID: "long",
 }
 
 type object = map[string]any
@@ -320,7 +321,7 @@ func convertSchema(tableSchema *schema.Schema, kind client.ViewKind) object {
 	for _, outcome := range tableSchema.Outcomes() {
 		switch {
 		case kind != client.ViewConsensus:
-		case outcome.Column.IsNumeric():
+		case outcome.IsScalar():
 			addField(outcome.PredictionName, "float")
 		default:
 			addField(outcome.PredictionName, object{"type": "array", "elementType": "float", "containsNull": false})

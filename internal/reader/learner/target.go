@@ -30,7 +30,7 @@ func FindTarget(tableSchema *schema.Schema, name string) (int, error) {
 	}
 	var names []string
 	for _, column := range tableSchema.Columns {
-		if column.LevelCount() > 1 {
+		if column.LevelCount() > 1 && column.Type != schema.TypeCourseID {
 			names = append(names, column.Name)
 		}
 	}
@@ -42,6 +42,9 @@ func FindTarget(tableSchema *schema.Schema, name string) (int, error) {
 
 // NewTask makes the column at targetIndex the label of data and of synthetic. It modifies neither.
 func NewTask(data *dataset.Dataset, synthetic []Examples, targetIndex int) (*Task, error) {
+	if data.Schema.Course() != nil {
+		data, synthetic = flattenCourses(data, synthetic, targetIndex)
+	}
 	column := &data.Schema.Columns[targetIndex]
 	isPresent := make([]bool, data.RowCount())
 	for row, code := range data.Columns[targetIndex] {

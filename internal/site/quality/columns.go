@@ -88,7 +88,6 @@ func compareCorrelations(
 	tableSchema *schema.Schema,
 	realColumns, syntheticColumns [][]byte,
 ) (labelPairs, otherPairs []bin) {
-	isOrdered := func(column *schema.Column) bool { return column.IsNumeric() || column.LevelCount() == 2 }
 	for second := range tableSchema.Columns {
 		for first := range second {
 			a := &tableSchema.Columns[first]
@@ -108,6 +107,34 @@ func compareCorrelations(
 		}
 	}
 	return selectStrongest(labelPairs), selectStrongest(otherPairs)
+}
+
+func isOrdered(column *schema.Column) bool {
+	return column.Type != schema.TypeCourseID && (column.IsNumeric() || column.LevelCount() == 2)
+}
+
+// comparePersistence returns the measurements of courses that are most strongly correlated with their previous step.
+func comparePersistence(courseSchema *schema.Schema, realColumns, syntheticColumns [][]byte) (pairs []bin) {
+	for _, index := range courseSchema.Course().MeasurementIndexes {
+		column := &courseSchema.Columns[index]
+		measurePersistence := func(columns [][]byte) float64 {
+			var earlier, later []byte
+			for row, codes := 1, columns[index]; row < len(codes); row++ {
+				if max(codes[row-1], codes[row]) != column.MissingCode() &&
+					columns[schema.CourseIDIndex][row] != schema.FirstStepCode {
+					earlier, later = append(earlier, codes[row-1]), append(later, codes[row])
+				}
+			}
+			return computeCorrelation(column, column, earlier, later)
+		}
+		if isOrdered(column) {
+			pairs = append(
+				pairs,
+				bin{column.Name, measurePersistence(realColumns), measurePersistence(syntheticColumns)},
+			)
+		}
+	}
+	return selectStrongest(pairs)
 }
 
 func selectStrongest(pairs []bin) []bin {

@@ -15,6 +15,9 @@ import (
 	"cirrus.example/cirrus/internal/site/state"
 )
 
+// courseSampleFactor allows for the many rows of one course.
+const courseSampleFactor = 5
+
 //go:embed report.html
 var reportSource string
 
@@ -26,8 +29,10 @@ type page struct {
 	Worst                  columnView
 	MeanDistance           float64
 	LabelPairs, OtherPairs []bin
-	Classes                []classView
-	Verdict                Verdict
+	// StepPairs holds the correlations of measurements with their previous step.
+	StepPairs []bin
+	Classes   []classView
+	Verdict   Verdict
 }
 
 // ChooseSampleRowCount returns the size of the sample for RenderReport. A table's is large, so that
@@ -35,6 +40,9 @@ type page struct {
 func ChooseSampleRowCount(tableSchema *schema.Schema) int {
 	if tableSchema.HasImages() {
 		return batch.DefaultRowCount
+	}
+	if course := tableSchema.Course(); course != nil && !course.IsSurvival() {
+		return courseSampleFactor * batch.MaxRowCount
 	}
 	return batch.MaxRowCount
 }
@@ -46,7 +54,7 @@ func RenderReport(
 ) ([]byte, Verdict, error) {
 	content := page{Generator: generator, Input: input, SampleRowCount: sample.RowCount}
 	for index := range data.Schema.Columns {
-		if index != data.Schema.ImageIndex() {
+		if index != data.Schema.ImageIndex() && data.Schema.Columns[index].Type != schema.TypeCourseID {
 			content.Columns = append(
 				content.Columns,
 				compareColumn(&data.Schema.Columns[index], data.Columns[index], sample.Columns[index]),
@@ -63,6 +71,9 @@ func RenderReport(
 		content.Classes = compareScans(data, sample)
 	} else {
 		content.LabelPairs, content.OtherPairs = compareCorrelations(data.Schema, data.Columns, sample.Columns)
+	}
+	if data.Schema.Course() != nil {
+		content.StepPairs = comparePersistence(data.Schema, data.Columns, sample.Columns)
 	}
 	content.Verdict = judgeGenerator(data, sample, &content)
 

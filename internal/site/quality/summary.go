@@ -22,11 +22,11 @@ type ColumnSummary struct {
 	Description string `json:"-"`
 }
 
-// SummarizeColumns returns exact statistics of every column but the image.
+// SummarizeColumns returns exact statistics of every column but the image and a course's ID.
 func SummarizeColumns(data *dataset.Dataset) (summaries []ColumnSummary) {
 	for index, codes := range data.Columns {
 		column := &data.Schema.Columns[index]
-		if column.Type == schema.TypeImage {
+		if column.Type == schema.TypeImage || column.Type == schema.TypeCourseID {
 			continue
 		}
 		counts := countCodes(codes)

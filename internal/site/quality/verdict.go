@@ -84,6 +84,7 @@ func (v *Verdict) listUses(tableSchema *schema.Schema, content *page) {
 	v.Uses = append(v.Uses, "describing single columns")
 	v.judgeCorrelations("studying single columns' relations to an outcome", content.LabelPairs)
 	v.judgeCorrelations("studying or predicting relations among the other columns", content.OtherPairs)
+	v.judgeCorrelations("studying how measurements change over a course", content.StepPairs)
 }
 
 // judgeCorrelations allows use if at most a fifth of the strong pairs is lost. Without any, it claims nothing.

@@ -270,6 +270,9 @@ func (c *collector) finishDataset(options Options) (*dataset.Dataset, *Report) {
 		c.omitSharedImages()
 	}
 	c.deriveColumns()
+	if options.course != nil {
+		c.checkStepTimes(options.course)
+	}
 	isKept := c.findUsableRows()
 	losses := c.countLosses(isKept)
 	for _, column := range c.columns {

@@ -22,6 +22,8 @@ const (
 	IssueDateOrder             IssueKind = "date_order"
 	IssueUnknownTime           IssueKind = "unknown_time"
 	IssueRepeatedTime          IssueKind = "repeated_time"
+	IssueNoStepTime            IssueKind = "no_step_time"
+	IssueMergedStep            IssueKind = "merged_step"
 	IssueInvalidEncoding       IssueKind = "invalid_encoding"
 	IssueUncalculatedFormula   IssueKind = "uncalculated_formula"
 	IssueConflictingKey        IssueKind = "conflicting_key"
@@ -98,6 +100,12 @@ var descriptionsByKind = map[IssueKind]struct {
 	IssueRepeatedTime: {EffectCell,
 		"Two rows of the patient have the same time, so the patient's derived columns are missing. If the time " +
 			"restarts at each stay, name the stay's field in the mapping's time_per; else merge the rows with group_by."},
+	IssueNoStepTime: {EffectOmitted,
+		"The step has no usable time; the row is omitted. The time is a number of units since the course began; " +
+			"for dates, use days_since."},
+	IssueMergedStep: {EffectNone,
+		"Two rows of the patient round to the same time; they merge, and each column keeps its first value. If the " +
+			"time restarts at each stay, export one stay of each patient."},
 	IssueUnreadableNumber: {EffectCell,
 		"Not a number; read as missing. Translate such text with the column's values or missing setting."},
 	IssueAmbiguousNumber: {EffectCell,

@@ -37,6 +37,9 @@ type Options struct {
 	OmitsSharedImages bool
 	// HasDescriptors reads the descriptor columns of a texture, as published rows have them, instead of its images.
 	HasDescriptors bool
+
+	// course is set while the steps of courses are read.
+	course *schema.Course
 }
 
 // Read reads the CSV, Parquet, Excel, NumPy or FHIR file at path. An error means that the mapping,
@@ -53,6 +56,9 @@ func ReadFiles(tableSchema *schema.Schema, paths []string, options Options) (*da
 			data.DescribeTextures(tableSchema)
 		}
 		return data, report, err
+	}
+	if tableSchema.Course() != nil {
+		return readCourses(tableSchema, paths, options)
 	}
 	export := input{
 		schema:      tableSchema,

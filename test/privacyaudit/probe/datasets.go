@@ -18,10 +18,15 @@ const (
 	plantedRowCount = 900
 	// featureCount keeps table fits fast, and concentrates the planted patient's signal.
 	featureCount = 6
+	// coursePatientDivisor keeps course fits fast.
+	coursePatientDivisor = 10
 )
 
 // simulateBackground returns about patientCount one-row patients, under a schema with rowBound.
 func simulateBackground(source *schema.Schema, patientCount, rowBound int) *dataset.Dataset {
+	if source.Course() != nil {
+		return simulator.Simulate(source, 1, 0, patientCount/coursePatientDivisor)
+	}
 	simulated := simulator.Simulate(source, 1, 0, patientCount)
 	definition := schema.Schema{
 		Name:              "audit",
@@ -83,6 +88,40 @@ func addOutcomes(data *dataset.Dataset) {
 		data.Columns[index] = bytes.ReplaceAll(data.Columns[index], []byte{column.MissingCode()}, []byte{0})
 	}
 	data.Schema = must(kind.ParseSchema(must(json.Marshal(definition))))
+}
+
+// removeMeasurements makes courses a survival table.
+func removeMeasurements(data *dataset.Dataset) {
+	var definition schema.Schema
+	must(0, json.Unmarshal([]byte(data.Schema.Document()), &definition))
+	for _, index := range slices.Backward(data.Schema.Course().MeasurementIndexes) {
+		definition.Columns = slices.Delete(definition.Columns, index, index+1)
+		data.Columns = slices.Delete(data.Columns, index, index+1)
+	}
+	data.Schema = must(kind.ParseSchema(must(json.Marshal(definition))))
+	*data = *data.ArrangeCourses(data.Schema)
+}
+
+// fillTimes gives the rows of buildCells every time in turn, many times over, and the event at the last time. So the
+// patient seems to have many courses, and has one of the greatest length.
+func fillTimes(buildCells cellSource) cellSource {
+	return func(data *dataset.Dataset, column int) []byte {
+		cells, course := slices.Clone(buildCells(data, column)), data.Schema.Course()
+		for row := range cells {
+			switch time := row % (course.MaxTime + 1); column {
+			case schema.CourseTimeIndex:
+				cells[row] = byte(time)
+			case course.EventIndex:
+				cells[row] = byte(time / course.MaxTime)
+			}
+		}
+		return cells
+	}
+}
+
+// buildAlternatingCells switches between the extremes, which no model of persistence expects.
+func buildAlternatingCells(data *dataset.Dataset, column int) []byte {
+	return bytes.Repeat([]byte{0, data.Schema.Columns[column].MissingCode() - 1}, plantedRowCount/2)
 }
 
 // cellSource returns the cells of a planted patient's rows in one column.

@@ -30,12 +30,14 @@ type target struct {
 }
 
 var targets = map[string]target{
-	"table_generator": {schema: simulator.LabSchema(), isGenerator: true},
-	"table_reference": {schema: simulator.LabSchema()},
-	"label_model":     {schema: simulator.LabSchema(), isLabelModel: true},
-	"training":        {schema: simulator.LabSchema(), isTraining: true},
-	"scan_generator":  {schema: simulator.ScanSchema(), isGenerator: true},
-	"scan_reference":  {schema: simulator.ScanSchema()},
+	"table_generator":  {schema: simulator.LabSchema(), isGenerator: true},
+	"table_reference":  {schema: simulator.LabSchema()},
+	"label_model":      {schema: simulator.LabSchema(), isLabelModel: true},
+	"training":         {schema: simulator.LabSchema(), isTraining: true},
+	"course_generator": {schema: simulator.CourseSchema(), isGenerator: true},
+	"course_reference": {schema: simulator.CourseSchema()},
+	"scan_generator":   {schema: simulator.ScanSchema(), isGenerator: true},
+	"scan_reference":   {schema: simulator.ScanSchema()},
 }
 
 func main() {

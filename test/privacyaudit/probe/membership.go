@@ -17,7 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/privacy/dataset"
-	"cirrus.example/cirrus/internal/privacy/generator/table"
+	"cirrus.example/cirrus/internal/privacy/generator"
 )
 
 const (
@@ -37,7 +37,7 @@ type features map[string]float64
 // since differential privacy implies truePositiveRate ≤ exp(epsilon)·falsePositiveRate + delta.
 func auditMembership(t target, trialCount int) membershipResult {
 	background := simulateBackground(t.schema, 1000, 4)
-	datasets := [2]*dataset.Dataset{background, plantPatient(background, buildOutlierCells)}
+	datasets := [2]*dataset.Dataset{background, plantPatient(background, t.listPlantedPatients()[0])}
 	var training, test [2][]features
 	for index, data := range datasets {
 		trials := make([]features, trialCount)
@@ -63,14 +63,14 @@ func auditMembership(t target, trialCount int) membershipResult {
 }
 
 // extractFeatures gives the attacker the stored parameters, which is more than leaves a site. A
-// table generator's are opaque, so its features are the frequencies of the planted row's codes.
+// table or course generator's are opaque, so its features are the frequencies of the planted row's codes.
 func extractFeatures(fitted artifact, planted *dataset.Dataset) features {
 	if model, isLabelModel := fitted.(labelModel); isLabelModel {
 		return model.extractFeatures(planted)
 	}
 	result := features{}
-	if generator, isTable := fitted.(*table.Generator); isTable {
-		for column, codes := range generator.Sample([32]byte{}, 100_000).Columns {
+	if sampler, isGenerator := fitted.(generator.Generator); isGenerator && !planted.Schema.HasImages() {
+		for column, codes := range sampler.Sample([32]byte{}, 100_000).Columns {
 			result[fmt.Sprint(column)] = float64(bytes.Count(codes, planted.Columns[column][:1]))
 		}
 		return result

@@ -25,6 +25,8 @@ type replayResult struct {
 	GradientFractions []float64
 	// ChainFractions holds the same for a chain's gradients, for every setting.
 	ChainFractions []float64
+	// CourseFractions holds the same for the gradients of a course's event and steps: the smaller of the two.
+	CourseFractions []float64
 	// CountFraction is the largest such movement of the patient counts in any setting.
 	CountFraction float64
 	// ErrorCountFraction is the same for the count of a label model's errors.
@@ -46,11 +48,12 @@ type replay struct {
 	rho           float64
 	violations    []string
 	// gradientFraction is zero until a label gradient is replayed.
-	gradientFraction float64
-	chainFraction    float64
-	countFraction    float64
-	errorFraction    float64
-	tailFraction     float64
+	gradientFraction            float64
+	chainFraction               float64
+	countFraction               float64
+	errorFraction               float64
+	tailFraction                float64
+	eventFraction, stepFraction float64
 }
 
 type replaySetting struct {
@@ -63,6 +66,9 @@ type replaySetting struct {
 // listReplaySettings has large epsilons to reach the code paths of large datasets, such as a label
 // model with pairs, and large row bounds to reach class priorities.
 func (t target) listReplaySettings() []replaySetting {
+	if t.schema.Course() != nil {
+		return []replaySetting{{30, 0, nil}, {declaredEpsilon, 0, removeMeasurements}}
+	}
 	settings := []replaySetting{
 		{declaredEpsilon, 4, nil},
 		{declaredEpsilon, 1, nil},
@@ -89,6 +95,9 @@ func (t target) listReplaySettings() []replaySetting {
 }
 
 func (t target) listPlantedPatients() []cellSource {
+	if t.schema.Course() != nil {
+		return []cellSource{fillTimes(buildOutlierCells), fillTimes(buildAlternatingCells)}
+	}
 	patients := []cellSource{buildOutlierCells, buildZeroCells, buildTypicalCells}
 	if t.isLabelModel || (t.isGenerator && t.schema.Kind == schema.KindTable) {
 		return append(
@@ -129,6 +138,7 @@ func auditByReplay(t target) (result replayResult) {
 			}
 		}
 		result.ChainFractions = append(result.ChainFractions, r.chainFraction)
+		result.CourseFractions = append(result.CourseFractions, min(r.eventFraction, r.stepFraction))
 		result.CountFraction = max(result.CountFraction, r.countFraction)
 		result.ErrorCountFraction = max(result.ErrorCountFraction, r.errorFraction)
 		result.TailFraction = max(result.TailFraction, r.tailFraction)
@@ -180,6 +190,12 @@ func (r *replay) replayRelease(
 	)
 	if strings.HasSuffix(key, "chain gradient") {
 		r.chainFraction = max(r.chainFraction, distance/float64(sensitivity))
+	}
+	if strings.HasSuffix(key, "event gradient") {
+		r.eventFraction = max(r.eventFraction, distance/float64(sensitivity))
+	}
+	if strings.HasSuffix(key, "step gradient") {
+		r.stepFraction = max(r.stepFraction, distance/float64(sensitivity))
 	}
 	if strings.HasSuffix(key, "label gradient") {
 		r.gradientFraction = max(r.gradientFraction, distance/float64(sensitivity))

@@ -11,8 +11,8 @@ CODE_COUNT = 256
 
 
 def list_feature_columns(view: View) -> list[Message]:
-    """Return the selected columns other than the outcomes, in the selected order."""
-    columns = {column["name"]: column for column in view.schema["columns"]}
+    """Return the selected columns other than the outcomes and a course's ID, in the selected order."""
+    columns = {c["name"]: c for c in view.schema["columns"] if c["type"] != "course_id"}
     names = columns if view.columns is None else view.columns
     outcome_names = {outcome["name"] for outcome in view.outcomes}
     return [
@@ -31,6 +31,13 @@ def describe_row(view: View) -> dict[str, np.dtype]:
         features = np.dtype(("u1", (1, columns[0]["height"], columns[0]["width"])))
     else:
         features = np.dtype(("u1", (len(columns),)))
+    if view.schema["kind"] == "course":
+        return {
+            "event": np.dtype("<i8"),
+            "event_probability": np.dtype("<f4"),
+            "features": features,
+            "is_first_step": np.dtype("?"),
+        }
     row_types: dict[str, np.dtype] = {}
     for outcome in view.outcomes:
         name = "label" if view.schema["label"] else outcome["name"]
@@ -111,13 +118,19 @@ class FeatureDecoder:
         """Return `arrays` with the values of its features."""
         if not self._has_codes:
             return arrays
-        codes = arrays["features"]
+        shape = arrays["features"].shape
+        codes = (
+            arrays["features"].reshape(-1, shape[-1])
+            if shape[2:]
+            else arrays["features"]
+        )
         if len(self._offsets) < len(codes):
             # Broadcasting one row would be slower.
             self._offsets = self._offsets[:1].repeat(len(codes), axis=0)
         indexes = self._offsets[: len(codes)] + codes
         # No index wraps, but this mode is the fastest.
-        return arrays | {"features": self._values.take(indexes, mode="wrap")}
+        values = self._values.take(indexes, mode="wrap")
+        return arrays | {"features": values.reshape(shape)}
 
 
 def read_arrays(view: View, batch: Message) -> Arrays:

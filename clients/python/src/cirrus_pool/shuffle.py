@@ -1,6 +1,7 @@
 """Mixes the rows of each window of batches, which threads read ahead."""
 
 import contextlib
+import functools
 import threading
 from collections.abc import Iterator
 
@@ -8,6 +9,7 @@ import numpy as np
 
 from .arrays import ArrayReader, Arrays, FeatureDecoder, allocate_arrays
 from .bridge import Message
+from .courses import ShuffledCourses, clear_padding, get_max_length
 from .order import WindowPlan
 from .view import View, create_executor
 
@@ -52,19 +54,41 @@ class Window:
         while self._reads:
             self._reads[-1].result()
             self._reads.pop()
-        rows = slice(start - self.plan.start, stop - self.plan.start)
-        return {name: values[rows] for name, values in self._arrays.items()}
+        return self._select_rows(start - self.plan.start, stop - self.plan.start)
+
+    def _select_rows(self, start: int, stop: int) -> Arrays:
+        return {name: values[start:stop] for name, values in self._arrays.items()}
+
+    def _create_random(self) -> np.random.RandomState:
+        return np.random.RandomState([*self._loader.seed, self.plan.index])
+
+    def _order_rows(self, row_count: int) -> np.ndarray:
+        return self._create_random().permutation(row_count)
 
     def _permute_rows(self) -> list[np.ndarray]:
         offsets = np.cumsum([location["row_count"] for location in self.plan.locations])
-        random = np.random.RandomState([*self._loader.seed, self.plan.index])
-        return np.split(random.permutation(offsets[-1]), offsets[:-1])
+        return np.split(self._order_rows(offsets[-1]), offsets[:-1])
 
     def _scatter_batch(self, index: int) -> None:
         arrays = self._loader.read_arrays(self._batches.result()[index])
         positions = self._positions.result()[index]
         for name, values in arrays.items():
             _view_as_records(self._arrays[name])[positions] = _view_as_records(values)
+
+
+class CourseWindow(Window):
+    """Permutes whole courses, and returns those that start in a range of rows."""
+
+    @functools.cached_property
+    def _courses(self) -> ShuffledCourses:
+        max_length = get_max_length(self._loader.view)
+        return ShuffledCourses(self._arrays, max_length, self._create_random())
+
+    def _select_rows(self, start: int, stop: int) -> Arrays:
+        return self._courses.pad_courses(start, stop)
+
+    def _order_rows(self, row_count: int) -> np.ndarray:
+        return np.arange(row_count)
 
 
 class ShuffledRows(contextlib.AbstractContextManager["ShuffledRows"]):
@@ -78,6 +102,7 @@ class ShuffledRows(contextlib.AbstractContextManager["ShuffledRows"]):
         self._stop = stop
         self._windows: list[Window] = []
         self._decoder = FeatureDecoder(loader.view)
+        self._has_courses = loader.view.schema["kind"] == "course"
 
     def __exit__(self, *_: object) -> None:
         self._loader.executor.shutdown(wait=False, cancel_futures=True)
@@ -91,7 +116,8 @@ class ShuffledRows(contextlib.AbstractContextManager["ShuffledRows"]):
             parts.append(self._windows[0].get_rows(start, stop))
             start = self._windows[0].plan.stop
         arrays = parts[0] if len(parts) == 1 else _concatenate_arrays(parts)
-        return self._decoder.decode_arrays(arrays)
+        arrays = self._decoder.decode_arrays(arrays)
+        return clear_padding(arrays) if self._has_courses else arrays
 
     def _move_to_row(self, row: int) -> None:
         windows = self._windows
@@ -99,7 +125,8 @@ class ShuffledRows(contextlib.AbstractContextManager["ShuffledRows"]):
         while len(windows) < 2 and not (windows and windows[0].plan.stop >= self._stop):
             plan = next(self._plans)
             if plan.stop > row:
-                windows.append(Window(self._loader, plan))
+                window_type = CourseWindow if self._has_courses else Window
+                windows.append(window_type(self._loader, plan))
 
 
 def _concatenate_arrays(parts: list[Arrays]) -> Arrays:

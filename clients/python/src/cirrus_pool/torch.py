@@ -11,6 +11,7 @@ from torch import distributed
 from torch.utils.data import DataLoader, IterableDataset
 
 from .arrays import list_feature_columns
+from .courses import count_step_rows, get_max_length
 from .order import SEGMENT_COUNT, BatchOrder
 from .position import Position, select_worker_steps
 from .shuffle import ShuffledRows, WindowLoader
@@ -26,6 +27,10 @@ class PoolDataset(IterableDataset[Minibatch]):
     `outcomes`, each has its own name and its prediction's instead. Table features are
     float32, with categories as indexes and NaN for missing cells. Scan features are
     uint8, of shape (rows, 1, 28, 28).
+
+    A minibatch of courses holds `batch_size` whole courses on average, padded to one length:
+    `features` and `observed` of shape (courses, steps, features), and `mask`, `event` and
+    `event_probability` of shape (courses, steps). The probability is NaN after the event.
 
     Every rank takes the same number of steps, of which the last two may be short.
     The order does not depend on the number of workers.
@@ -61,7 +66,12 @@ class PoolDataset(IterableDataset[Minibatch]):
             (rank + 1) * view.row_count // world_size,
         )
         self._step_count = -(-view.row_count // (batch_size * world_size))
-        if view.row_count // world_size < self._step_count:
+        self._has_courses, min_step_rows = view.schema["kind"] == "course", 1
+        if self._has_courses:
+            step_rows = count_step_rows(view, batch_size)
+            self._step_count = max(view.row_count // (step_rows * world_size), 1)
+            min_step_rows = get_max_length(view) if world_size > 1 else 1
+        if view.row_count // world_size < self._step_count * min_step_rows:
             raise ValueError(
                 f"{view.row_count} rows cannot fill equal steps at {world_size} ranks; raise batch_size"
             )
@@ -179,6 +189,8 @@ class PoolDataset(IterableDataset[Minibatch]):
 
     def _find_position(self, step: int) -> int:
         """Return the first row of `step`, leaving a row for each remaining step."""
+        if self._has_courses:
+            return self._rows.start + step * len(self._rows) // len(self)
         return min(
             self._rows.start + step * self._batch_size,
             self._rows.stop - (len(self) - step),

@@ -19,6 +19,9 @@ func ChooseValue[Value any](random *rand.Rand, values ...Value) Value {
 
 // DrawSchema returns a schema of the given kind.
 func DrawSchema(random *rand.Rand, kind schema.Kind, maxClassCount int) *schema.Schema {
+	if kind == schema.KindCourse {
+		return drawCourseSchema(random)
+	}
 	columns := []string{formatCategory("label", min(ChooseValue(random, 2, 2, 2, 3, 10, schema.MaxLevelCount),
 		maxClassCount))}
 	if kind == schema.KindScan {
@@ -31,6 +34,38 @@ func DrawSchema(random *rand.Rand, kind schema.Kind, maxClassCount int) *schema.
 	random.Shuffle(len(columns), func(i, j int) { columns[i], columns[j] = columns[j], columns[i] })
 	return schema.MustParse(fmt.Sprintf("{name: t, kind: %s, one_row_per_patient: true, label: label, "+
 		"columns: [%s]}", kind, strings.Join(columns, ", ")))
+}
+
+func drawCourseSchema(random *rand.Rand) *schema.Schema {
+	columns := []string{formatCategory("event", 2)}
+	staticCount, measurementCount := random.IntN(3), random.IntN(2)
+	for index := range max(staticCount, 1-measurementCount) {
+		columns = append(
+			columns,
+			strings.Replace(drawColumn(random, fmt.Sprint("s", index)), "{", "{static: true, ", 1),
+		)
+	}
+	for index := range measurementCount * ChooseValue(random, 1, 3) {
+		columns = append(columns, ChooseValue(random, formatCategory(fmt.Sprint("x", index), 1+random.IntN(4)),
+			fmt.Sprintf("{name: x%d, type: integer, min: 0, max: %d}", index, ChooseValue(random, 1, 8, 10_000))))
+	}
+	random.Shuffle(len(columns), func(i, j int) { columns[i], columns[j] = columns[j], columns[i] })
+	return schema.MustParse(fmt.Sprintf("{name: t, kind: course, patient_id: id, time: {name: time, max: %d}, "+
+		"event: event, columns: [%s]}", ChooseValue(random, 1, 2, 12, 70, schema.MaxCourseTime), strings.Join(columns, ", ")))
+}
+
+// repairCourses starts a course wherever a row could not continue one.
+func repairCourses(rows *batch.Batch) {
+	course, markers, times := rows.Schema.Course(), rows.Columns[schema.CourseIDIndex], rows.Columns[schema.CourseTimeIndex]
+	for row := range markers {
+		times[row], markers[row] = min(times[row], byte(course.MaxTime)), schema.FirstStepCode
+		if row > 0 && times[row] > times[row-1] && !course.IsSurvival() {
+			markers[row], rows.Labels()[row] = 0, max(rows.Labels()[row], rows.Labels()[row-1])
+			for _, index := range course.StaticIndexes {
+				rows.Columns[index][row] = rows.Columns[index][row-1]
+			}
+		}
+	}
 }
 
 func drawColumn(random *rand.Rand, name string) string {
@@ -59,6 +94,9 @@ func DrawBatch(random *rand.Rand, tableSchema *schema.Schema, rowCount int) *bat
 			fillCodes(random, codes, column.LevelCount()+1,
 				ChooseValue(random, rows.Labels(), rows.Columns[random.IntN(index+1)]))
 		}
+	}
+	if tableSchema.Course() != nil {
+		repairCourses(rows)
 	}
 	return rows
 }

@@ -105,3 +105,28 @@ func estimateRowCount(histograms []histogram) float64 {
 	}
 	return max(weightedSum/precision, 1/math.Sqrt(precision))
 }
+
+// EstimateLevelShares spends the whole of accountant on the distribution of the observed cells of one column, in which
+// each patient weighs at most the schema's row bound. It also returns the noise in the share of a group of levels.
+func EstimateLevelShares(
+	data *dataset.Dataset,
+	index int,
+	accountant *dp.Accountant,
+) (shares []float64, sigma float64) {
+	column := &data.Schema.Columns[index]
+	observed := &dataset.Dataset{
+		Schema:  &schema.Schema{Columns: []schema.Column{*column}, MaxRowsPerPatient: data.Schema.RowBound()},
+		Columns: [][]byte{nil}, PatientCount: data.PatientCount,
+	}
+	for row, code := range data.Columns[index] {
+		if code != column.MissingCode() {
+			observed.Columns[0] = append(observed.Columns[0], code)
+			observed.Patients = append(observed.Patients, data.Patients[row])
+		}
+	}
+	histograms := measureHistograms(observed, dp.WeighRows(observed, nil), accountant)
+	rowCount := estimateRowCount(histograms)
+	shares = histograms[0].estimateProbabilities(rowCount, column.IsNumeric())[:column.LevelCount()]
+	floats.Scale(1/floats.Sum(shares), shares)
+	return shares, histograms[0].groups.Sigma / rowCount
+}
