@@ -19,8 +19,9 @@ const (
 
 	// A request is refused once it has waited for burstTimeout while the exchange was answering, or for
 	// overloadTimeout if another one has just been refused, or a node reports that this site exceeds its share.
-	burstTimeout    = 3 * time.Second
-	overloadTimeout = 150 * time.Millisecond
+	burstTimeout       = 3 * time.Second
+	overloadTimeout    = 150 * time.Millisecond
+	shareRetryInterval = 15 * time.Second
 	// A gap between the exchange's answers of over maxAnswerGap is an outage, in which requests queue.
 	// The same gap between refusals ends an overload.
 	maxAnswerGap = 1500 * time.Millisecond
@@ -139,12 +140,12 @@ func (q *publishQueue) newFlow(publish *queuedPublish) *transfer.UploadFlow {
 	}
 }
 
-// recordShareRefusal reports whether the refusal is the first for a while. It is then retried, because a brief dip in a
+// recordShareRefusal reports whether the refusal is the first for shareRetryInterval. It is then retried, because a brief dip in a
 // node's capacity also hits sites below their share.
 func (q *publishQueue) recordShareRefusal() (isFirst bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	isFirst = min(time.Since(q.lastShareRefusalTime), time.Since(q.lastOverloadTime)) > burstTimeout
+	isFirst = min(time.Since(q.lastShareRefusalTime), time.Since(q.lastOverloadTime)) > shareRetryInterval
 	q.lastShareRefusalTime = time.Now()
 	return isFirst
 }

@@ -264,6 +264,8 @@ func TestOnlyALastingBacklogWithoutAFaultIsAnOverload(t *testing.T) {
 	require.False(t, registerUploads(2*recoveryPeriod, minBacklogWait-1, false), "one slow node")
 	require.False(t, registerUploads(overloadDelay/2, time.Second, false), "a burst")
 	require.True(t, registerUploads(overloadDelay, time.Second, false))
+	require.False(t, registerUploads(time.Second, 0, false))
+	require.True(t, registerUploads(10*time.Millisecond, time.Second, false), "a relapse")
 	now = now.Add(minStallDuration)
 	require.False(t, registerUploads(recoveryPeriod/2, time.Second, false), "the backlog of an outage")
 	require.True(t, registerUploads(recoveryPeriod, time.Second, false))

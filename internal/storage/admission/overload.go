@@ -8,6 +8,8 @@ const (
 	minBacklogWait = 200 * time.Millisecond
 	maxBacklogGap  = 500 * time.Millisecond
 	overloadDelay  = 2 * time.Second
+	// Sites that have slowed down leave gaps, so a backlog within relapsePeriod of an overload continues it.
+	relapsePeriod = 5 * time.Second
 	// An upload that waits minStallDuration in which the node registers none reveals an outage. The backlog of an
 	// outage, or of a failed peer, is no overload until recoveryPeriod after it.
 	minStallDuration = 600 * time.Millisecond
@@ -16,18 +18,20 @@ const (
 
 // overloadDetector tells a lasting overload from a burst, and from the backlog of a fault.
 type overloadDetector struct {
-	backlogStartTime, lastBacklogTime time.Time
-	registrationTime, faultTime       time.Time
+	backlogStartTime, lastBacklogTime, overloadTime time.Time
+	registrationTime, faultTime                     time.Time
 }
 
 func (d *overloadDetector) recordWait(now time.Time, wait time.Duration) {
 	if wait < slowDownWait || (wait < minBacklogWait && !d.isOverloaded(now)) {
 		return
 	}
-	if !d.hasBacklog(now) {
+	if !d.hasBacklog(now) && now.Sub(d.overloadTime) >= relapsePeriod {
 		d.backlogStartTime = now
 	}
-	d.lastBacklogTime = now
+	if d.lastBacklogTime = now; d.isOverloaded(now) {
+		d.overloadTime = now
+	}
 }
 
 func (d *overloadDetector) recordRegistration(now, grantTime time.Time, hasFailedPeer bool) {

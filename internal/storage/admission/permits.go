@@ -256,10 +256,9 @@ func (q *permitQueue) chooseNext(now time.Time) *Permit {
 		return quietest
 	case !q.hasRoom(0):
 		return nil
-	case q.overload.isOverloaded(now):
+	case q.overload.isOverloaded(now),
+		now.Sub(oldest.arrivalTime) >= maxArrivalOrderWait && !q.overload.isRecovering(now):
 		return cmp.Or(q.findDeferred(eligible, now), quietest)
-	case now.Sub(oldest.arrivalTime) >= maxArrivalOrderWait && !q.overload.isRecovering(now):
-		return quietest
 	}
 	return oldest
 }
