@@ -152,7 +152,9 @@ func TestUploadWaitsForAPermitAndACanceledOneTakesNone(t *testing.T) {
 		next, err := c.WaitForPermit(t.Context(), PermitRequest{Site: "site"})
 		require.NoError(t, err)
 		require.Equal(t, time.Second, next.GetWait())
-		time.Sleep(maxBacklogGap)
+		time.Sleep(congestionPeriod / 2)
+		require.True(t, c.IsCongested())
+		time.Sleep(congestionPeriod / 2)
 		require.False(t, c.IsCongested())
 	})
 }

@@ -54,7 +54,9 @@ const (
 	maxSiteStoredCount, maxCommitGap = 6, 250 * time.Millisecond
 	// maxSiteWaitingCount is twice the window of an honest site.
 	maxSiteWaitingCount = 64
-	queueCheckInterval  = 25 * time.Millisecond
+	// Background work yields for congestionPeriod after an upload has waited for queueCheckInterval.
+	congestionPeriod   = time.Second
+	queueCheckInterval = 25 * time.Millisecond
 )
 
 // PermitRequest describes an upload whose body has not been read.
@@ -122,6 +124,7 @@ type permitQueue struct {
 	meanRate, meanSquaredRate float64
 	overload                  overloadDetector
 	grantCount                int
+	congestionTime            time.Time
 	isCheckScheduled          bool
 }
 
@@ -207,6 +210,7 @@ func (c *Controller) updatePermits(now time.Time) {
 func (c *Controller) refuseExcess(now time.Time) {
 	q := &c.permits
 	if len(q.waiting) > 0 {
+		q.congestionTime = now
 		q.overload.recordWait(now, now.Sub(q.waiting[0].arrivalTime))
 	}
 	if !q.overload.isOverloaded(now) {
@@ -369,6 +373,7 @@ func (c *Controller) IsCongested() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	q, now := &c.permits, time.Now()
-	isSlow := q.storing.isAboveTarget() && now.Sub(q.overload.registrationTime) < maxBacklogGap
-	return len(q.waiting) > 0 || q.overload.hasBacklog(now) || isSlow
+	isSlow := (q.storing.isAboveTarget() || q.ledger.isAboveTarget()) &&
+		now.Sub(q.overload.registrationTime) < congestionPeriod
+	return len(q.waiting) > 0 || now.Sub(q.congestionTime) < congestionPeriod || isSlow
 }
