@@ -18,11 +18,11 @@ const (
 	blockInterval = 20 * time.Millisecond
 	// blockBurstCount lets a release's scores follow its registration at once, unless the leader is busy.
 	blockBurstCount = 4
-	// maxBlockSize is about 100 releases, which a replica applies within a heartbeat interval.
-	maxBlockSize = 256 << 10
-	// maxPendingBlockCount lets later blocks be replicated and verified while earlier ones are applied.
-	// A linearizable read waits for all of them, so they must be applied well within a second.
-	maxPendingBlockCount = 10
+	// maxBlockSize is an estimate. It is about 90 releases of a large alliance, which a replica applies within a
+	// heartbeat interval, so blocks leave at blockInterval up to 270,000 releases a minute.
+	maxBlockSize = 768 << 10
+	// maxPendingBlockCount covers a commit of 0.3 s at that interval. A replica must apply them all well within a second.
+	maxPendingBlockCount = 16
 )
 
 // blockPart is one node's share of a block.

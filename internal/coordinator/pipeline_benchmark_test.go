@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -43,12 +44,17 @@ var (
 	pipelineRates     = flag.String("rates", "60000,200000", "releases a minute in each phase of BenchmarkPipeline")
 	pipelineDuration  = flag.Duration("phase", 15*time.Second, "duration of each phase")
 	pipelineNodeCount = flag.Int("nodes", 15, "number of storage nodes")
-	profileDirectory  = flag.String("profiles", "", "directory for the coordinators' CPU profiles")
+	nodeDirectory     = flag.String(
+		"node-directory",
+		"",
+		"parent of the storage nodes' data (default: the coordinators')",
+	)
+	profileDirectory = flag.String("profiles", "", "directory for the coordinators' CPU profiles")
 )
 
 const (
 	// maxOpenReleaseCount stands for the storage nodes' credits.
-	maxOpenReleaseCount = 1500
+	maxOpenReleaseCount = 2000
 	// sealDelay lets the leader seal most of the last phase.
 	sealDelay = 8 * time.Second
 )
@@ -108,7 +114,11 @@ func startPipeline(b *testing.B, delay time.Duration, nodeCount int) (*processGr
 }
 
 func (n *pipelineNode) run(ctx context.Context, listener net.Listener) error {
-	directory := n.cluster.GetDataDirectory(n.client.Identity.Name)
+	directory, err := os.MkdirTemp(cmp.Or(*nodeDirectory, n.cluster.Directory), "node")
+	if err != nil {
+		return err
+	}
+	defer func() { assert.NoError(n.b, os.RemoveAll(directory)) }()
 	members := membership.NewTracker(n.client, filepath.Join(directory, "directory"))
 	mirror, err := catalog.Open(filepath.Join(directory, "catalog"), n.client, members, func(protocol.Attempt) {})
 	if err != nil {
@@ -369,8 +379,10 @@ func BenchmarkPipeline(b *testing.B) {
 			b.ReportMetric(getIncrease("write_bytes:")/releaseCount/1e3, "leader-disk-kB")
 		})
 	}
-	time.Sleep(sealDelay)
-	b.Run("statuses", func(b *testing.B) { measureStatuses(b, sites, leader.Address, releaseIDs) })
+	b.Run("statuses", func(b *testing.B) {
+		time.Sleep(sealDelay)
+		measureStatuses(b, sites, leader.Address, releaseIDs)
+	})
 }
 
 // measureStatuses reads, site by site, the status of each release that the phases have registered.

@@ -83,7 +83,10 @@ func makeOptions(files vfs.FS, monitor *monitor) *pebble.Options {
 		// A write stall on the leader stalls every client, so bursts are absorbed instead.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
-		Logger:                      monitor,
+		// The log and the unsealed records are deleted within a minute, so few levels and late compactions copy them least.
+		LBaseMaxBytes:         1 << 30,
+		L0CompactionThreshold: 8,
+		Logger:                monitor,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { monitor.Errorf("%v", err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { monitor.reportCorruption(info.Details) },
