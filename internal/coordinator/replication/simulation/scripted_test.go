@@ -453,3 +453,21 @@ func TestLeaderWithoutAQuorumBoundsItsProposalsAndReads(t *testing.T) {
 		)
 	})
 }
+
+func TestEmptyReplicaCopiesTheStateAfterTheAppliedEntriesAreDiscarded(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		s.retainedEntryCount = 1000
+		s.proposeAt(1)
+		s.runTicks(5, 1, 2, 3)
+		s.dropPackets()
+		for _, h := range s.hosts[:2] {
+			s.crashHost(h)
+			require.NoError(t, core.DiscardAppliedEntries(h.disk))
+			s.startHost(h)
+		}
+		s.restartEmpty(3)
+		require.True(t, s.tryService(1, 2, 3))
+		require.Equal(t, 1, s.eventCounts["snapshot installed"])
+		require.True(t, s.hasEveryCommand(3))
+	})
+}
