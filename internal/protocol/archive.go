@@ -10,14 +10,17 @@ var (
 	ArchiveSnapshotRoute = newRoute("/v1/archive-snapshot", RoleStorage)
 	// GetArchiveFrame returns the Frame and HasMore that follow a position, without the effects of a poll.
 	GetArchiveFrame = newEndpoint[ArchivePosition, ArchiveResponse]("get-archive-frame", RoleStorage)
-	// GetRelayedFrame is a long poll, served by any coordinator, for the committed commands after a position. It sets
-	// Frame, HasMore, and the Epoch of the last command.
-	GetRelayedFrame = newEndpoint[ArchivePosition, ArchiveResponse]("get-relayed-frame", RoleStorage)
+	// RelayedFramesRoute streams the committed commands after ArchiveEndHeader from any coordinator, by GET, as it
+	// applies them.
+	RelayedFramesRoute = newRoute("/v1/relayed-frames", RoleStorage)
 	// GetArchivePosition returns the end of a storage node's archive.
 	GetArchivePosition = newEndpoint[Empty, ArchivePosition]("get-archive-position", RoleCoordinator)
 	// ArchiveRoute streams a storage node's archive, by GET.
 	ArchiveRoute = newRoute("/v1/archive", RoleCoordinator)
 )
+
+// ArchiveEndHeader holds an ArchivePosition.
+const ArchiveEndHeader = "Cirrus-Archive-End"
 
 // ArchivePosition identifies an entry of the replicated log. The zero value precedes all.
 type ArchivePosition struct {

@@ -20,6 +20,8 @@ import (
 // This file is the leader's side of package archive.
 
 const (
+	// maxArchiveFrameSize lets a node that polls copy 20 MB/s at a round trip of 0.2 s.
+	maxArchiveFrameSize = 4 * chunkSize
 	// syncRequestTimeout ends the poll of a node that may have to sync in place of a slow one.
 	syncRequestTimeout = 50 * time.Millisecond
 	// noticeTimeout ends the poll of a node that does not know its last entry to be acknowledged.
@@ -81,11 +83,11 @@ func (r *Replica) readArchiveFrame(key frameKey) (*encodedFrame, error) {
 	}
 	snapshot := r.store.NewSnapshot()
 	defer snapshot.Close()
-	chunk, err := core.ReadArchiveEntries(snapshot, key.start, chunkSize)
+	chunk, err := core.ReadArchiveEntries(snapshot, key.start, maxArchiveFrameSize)
 	if chunk == nil {
 		return nil, err
 	}
-	frame := &encodedFrame{encodeArchiveChunk(chunk), chunk.End.Term}
+	frame := &encodedFrame{encodeArchiveChunk(chunk), chunk.End}
 	r.recentFrames.addFrame(key, frame)
 	return frame, nil
 }
@@ -99,7 +101,7 @@ func (r *Replica) getArchiveFrame(
 		return response, protocol.NewError(protocol.CodeConflict, "%v", err)
 	}
 	if frame != nil {
-		response.Frame, response.HasMore = frame.encoded, len(frame.encoded) >= chunkSize
+		response.Frame, response.HasMore = frame.encoded, len(frame.encoded) >= maxArchiveFrameSize
 	}
 	return response, nil
 }
@@ -145,7 +147,7 @@ func (r *Replica) PollArchive(
 	response = status.Archives.MakeResponse(name, request, readError == nil, frame != nil)
 	response.Address, response.Relay, response.OverdueIndex = r.self.Address, r.adviseRelay(status, name), overdueIndex
 	if frame != nil {
-		response.Frame, response.HasMore = frame.encoded, len(frame.encoded) >= chunkSize
+		response.Frame, response.HasMore = frame.encoded, len(frame.encoded) >= maxArchiveFrameSize
 	}
 	response.NeedsSnapshot, response.HasConflict = readError != nil, errors.Is(readError, core.ErrArchiveConflict)
 	return response, nil

@@ -27,8 +27,7 @@ type frameKey struct {
 // encodedFrame is immutable.
 type encodedFrame struct {
 	encoded []byte
-	// lastTerm is that of the last entry.
-	lastTerm uint64
+	end     protocol.ArchivePosition
 }
 
 type cachedFrame struct {

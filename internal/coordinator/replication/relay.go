@@ -1,12 +1,12 @@
 package replication
 
 import (
-	"context"
+	"net/http"
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // Every storage node copies every entry. A follower has the same committed entries as the leader, and across regions
@@ -37,18 +37,26 @@ func (r *Replica) adviseRelay(status Status, name string) protocol.RelayAdvice {
 	}
 }
 
-func (r *Replica) getRelayedFrame(
-	ctx context.Context, _ protocol.Peer, end protocol.ArchivePosition,
-) (response protocol.ArchiveResponse, _ error) {
-	r.waitForAppliedIndex(ctx, end.Index+1, protocol.PollTimeout, nil)
-	status, _ := r.GetStatus()
-	frame, err := r.readArchiveFrame(frameKey{term: status.Term, start: end})
-	if err != nil {
-		return response, protocol.NewError(protocol.CodeConflict, "%s: %v", r.self.Name, err)
+// serveRelayedFrames pushes each frame. A call for each would wait for the node's link twice, and a busy link would
+// then bound the rate of the whole ledger.
+func (r *Replica) serveRelayedFrames(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+	var end protocol.ArchivePosition
+	if err := rpc.DecodeHeader(request.Header, protocol.ArchiveEndHeader, &end); err != nil {
+		return err
 	}
-	if frame != nil {
-		response.Frame, response.HasMore = frame.encoded, len(frame.encoded) >= chunkSize
-		response.Epoch = recovery.GetEpoch(frame.lastTerm)
+	ctx, output, controller := request.Context(), rpc.NewStreamWriter(writer), http.NewResponseController(writer)
+	// After any failure, the node returns to the leader, which finds the cause.
+	for controller.Flush() == nil && ctx.Err() == nil {
+		if r.waitForAppliedIndex(ctx, end.Index+1, protocol.PollTimeout, nil); r.applied.get() <= end.Index {
+			continue
+		}
+		status, _ := r.GetStatus()
+		frame, _ := r.readArchiveFrame(frameKey{term: status.Term, start: end})
+		if frame == nil {
+			break
+		}
+		_, _ = output.Write(frame.encoded) // Flush repeats the error.
+		end = frame.end
 	}
-	return response, nil
+	return nil
 }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -296,12 +298,21 @@ func TestFramesContinueASnapshotWithoutGaps(t *testing.T) {
 	}
 
 	end.Term, end.Index = end.Term+1, end.Index-1
-	for _, endpoint := range []protocol.Endpoint[protocol.ArchivePosition, protocol.ArchiveResponse]{
-		protocol.GetArchiveFrame, protocol.GetRelayedFrame,
-	} {
-		_, err := rpc.Call(t.Context(), client, leader.self.Address, endpoint, end)
-		require.Equal(t, protocol.CodeConflict, protocol.GetCode(err), "a position of another log")
-	}
+	_, err := rpc.Call(t.Context(), client, leader.self.Address, protocol.GetArchiveFrame, end)
+	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err), "a position of another log")
+	header := http.Header{protocol.ArchiveEndHeader: {rpc.EncodeHeader(end)}}
+	response, err := client.Send(
+		t.Context(),
+		http.MethodGet,
+		leader.self.Address,
+		protocol.RelayedFramesRoute.Path,
+		header,
+		nil,
+	)
+	require.NoError(t, err)
+	relayed, err := io.ReadAll(response.Body)
+	require.NoError(t, errors.Join(err, response.Body.Close()))
+	require.Empty(t, relayed)
 }
 
 func TestBlockedReplicaRefusesWhatItCannotQueue(t *testing.T) {

@@ -20,7 +20,7 @@ func (r *Replica) RegisterRoutes(router *rpc.Router) {
 	router.HandleRoute(http.MethodPost, protocol.ReplicationStream, r.serveStream)
 	rpc.Handle(router, protocol.Promise, r.servePromise)
 	rpc.Handle(router, protocol.GetArchiveFrame, r.getArchiveFrame)
-	rpc.Handle(router, protocol.GetRelayedFrame, r.getRelayedFrame)
+	router.HandleRoute(http.MethodGet, protocol.RelayedFramesRoute, r.serveRelayedFrames)
 	router.HandleRoute(http.MethodGet, protocol.ArchiveSnapshotRoute, r.serveArchiveSnapshot)
 	router.HandleRoute(http.MethodGet, protocol.ArchiveRoute, r.serveWholeLog)
 }

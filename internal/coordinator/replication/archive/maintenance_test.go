@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
@@ -231,9 +232,13 @@ func TestRelayedFrameOfAnEarlierEpochIsNotAppended(t *testing.T) {
 	leader := new(fakeLeader)
 	a := startLeader(t, leader)
 	expected := a.file.end
-	rpc.Handle(leader.router, protocol.GetRelayedFrame,
-		func(_ context.Context, _ protocol.Peer, end protocol.ArchivePosition) (protocol.ArchiveResponse, error) {
-			return protocol.ArchiveResponse{Epoch: 6, Frame: encodeFrame(end.Index + 1)}, nil
+	leader.router.HandleRoute(http.MethodGet, protocol.RelayedFramesRoute,
+		func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+			frame := Frame{End: protocol.ArchivePosition{Term: recovery.GetFirstTerm(6), Index: expected.Index + 1}}
+			_, _ = writer.Write(frame.Encode())
+			_ = http.NewResponseController(writer).Flush()
+			<-request.Context().Done()
+			return nil
 		})
 	require.True(t, requestPromise(t, a, 7, 1).IsGranted)
 	require.NoError(t, a.followRelay(t.Context(), a.client.GetCoordinators()[0]))
