@@ -119,6 +119,8 @@ type AssignmentFrame struct {
 	// Exemptions and Revision belong to Assignment.
 	Exemptions []check.Effect `cbor:"3,keyasint,omitempty"`
 	Revision   SchemaRevision `cbor:"10,keyasint,omitempty"`
+	// RepeatsExemptions replaces Exemptions if they are those of the stream's last frame that had any.
+	RepeatsExemptions bool `cbor:"11,keyasint,omitempty"`
 	// QuietPeriod answers ScoreFrame.QuietPeriod. Neither side has to send anything in it, unless the node sends a
 	// frame without one.
 	QuietPeriod time.Duration `cbor:"4,keyasint,omitempty"`

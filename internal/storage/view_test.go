@@ -281,7 +281,10 @@ func TestValidatorsGetTheEffectsThatCalibrationBatchesShare(t *testing.T) {
 	}
 	require.Equal(t, protocol.StateRejected, c.PublishUpload(c.Storage[0], c.NewUpload(sites[6])).State)
 	calibrateSite(sites[3])
-	require.Equal(t, protocol.StateAccepted, c.PublishUpload(c.Storage[0], c.NewUpload(sites[6])).State)
+	// The later assignments only refer to the exemptions of the first.
+	for range 3 {
+		require.Equal(t, protocol.StateAccepted, c.PublishUpload(c.Storage[0], c.NewUpload(sites[6])).State)
+	}
 	c.VerifyTrail()
 }
 

@@ -142,6 +142,7 @@ func (v *validator) serveStream(ctx context.Context, stream *rpc.Stream) error {
 	tasks.Go(func() { v.pings.sendPings(ctx, pinger) })
 	// cancelFunctions maps the sequence of each unanswered assignment to a *context.CancelFunc.
 	var cancelFunctions sync.Map
+	var lastExemptions []check.Effect
 	for {
 		var frame protocol.AssignmentFrame
 		if err := stream.Receive(&frame, maxFrameSize); err != nil {
@@ -156,6 +157,11 @@ func (v *validator) serveStream(ctx context.Context, stream *rpc.Stream) error {
 		assignment := frame.Assignment
 		if assignment == nil {
 			continue
+		}
+		if frame.RepeatsExemptions {
+			frame.Exemptions = lastExemptions
+		} else if len(frame.Exemptions) > 0 {
+			lastExemptions = frame.Exemptions
 		}
 		assignment.Exemptions, assignment.Revision = frame.Exemptions, frame.Revision
 		answer := func(ctx context.Context, measure measureFunction) {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/base/tick"
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -43,6 +44,18 @@ type scoreStream struct {
 	// ping awaits its answer, and quietPeriod is that of the last frame. They belong to the mutex too.
 	ping        *protocol.ScoreFrame
 	quietPeriod time.Duration
+	// lastExemptions belongs to sendAssignments.
+	lastExemptions []check.Effect
+}
+
+// addExemptions sends equal exemptions once, because their encoding and decoding cost more than the rest of a frame.
+func (s *scoreStream) addExemptions(frame *protocol.AssignmentFrame, exemptions []check.Effect) {
+	if len(exemptions) == 0 {
+		return
+	}
+	if frame.RepeatsExemptions = slices.Equal(exemptions, s.lastExemptions); !frame.RepeatsExemptions {
+		frame.Exemptions, s.lastExemptions = exemptions, exemptions
+	}
 }
 
 func (s *scoreStream) isWindowFull() bool {
@@ -150,10 +163,11 @@ func (r *Runner) sendAssignments(
 			frames = append(frames, status)
 		}
 		for _, assignment := range assignments {
-			frames = append(frames, protocol.AssignmentFrame{
-				Assignment: r.describeAssignment(stream.site, assignment), Exemptions: assignment.GetExemptions(),
-				Revision: assignment.Manifest.Revision,
-			})
+			frame := protocol.AssignmentFrame{
+				Assignment: r.describeAssignment(stream.site, assignment), Revision: assignment.Manifest.Revision,
+			}
+			stream.addExemptions(&frame, assignment.GetExemptions())
+			frames = append(frames, frame)
 		}
 		if len(frames) > 0 {
 			if err := stream.Send(frames...); err != nil {
