@@ -298,7 +298,9 @@ func (r *recordEncoder) encodeRecord() {
 	ordered := r.parseOrder()
 	record.rank = computeRank(ordered.Time, status.Status)
 	firstCell := len(r.encoded.cells)
-	if r.context != nil && record.rank >= r.context.rank && status.Status != source.StatusRetracted {
+	// A time's issue alters the fields too, whether or not the previous record is of the same patient.
+	if r.context != nil && record.rank >= r.context.rank && status.Status != source.StatusRetracted &&
+		ordered.issue == "" {
 		record.kind = recordContinuation
 	} else if !r.encodeContext(&record, ordered.Time, status.Status) {
 		return
@@ -377,7 +379,7 @@ func (r *recordEncoder) addCell(column *columnEncoder, code byte, kind IssueKind
 		}
 		r.addIssue(kind, column.column.Name, example)
 		switch isDeclared := column.rule.OutOfRange != ""; {
-		case kind == IssueCensored || kind == IssueLimitOffGrid:
+		case kind == IssueCensored || kind == IssueLimitOffGrid || kind == IssueLateStep:
 		case isDeclared && (kind == IssueOutOfRange || kind == IssueRoundedToZero):
 		case kind == IssueRoundedToZero:
 			cell.state = stateErased
@@ -438,7 +440,7 @@ func (r *recordEncoder) parseComparator(located *field) (_ quantity.Censoring, i
 	return quantity.Measured, r.mapping.missingSet.hasCell(*cell)
 }
 
-// encodeDuration encodes the years or days from the start date to the column's source date.
+// encodeDuration encodes the years, days or elapsed time from the start date to the column's source date.
 func (r *recordEncoder) encodeDuration(column *columnEncoder) {
 	parseField := func(located *field) time.Time {
 		cell := r.getCell(located)
@@ -460,13 +462,21 @@ func (r *recordEncoder) encodeDuration(column *columnEncoder) {
 	if column.rule.YearsSince != "" {
 		countUnits = countYears
 	}
+	encodeNumber := func(number float64) {
+		duration := source.Cell{Number: number, IsNumber: true}
+		code, issue := column.encodeCell(&duration, cellContext{unit: &column.defaultUnit})
+		r.addCell(column, code, issue, duration.String())
+	}
 	switch end := parseField(column.value); {
 	case start.IsZero() || end.IsZero():
+	case column.rule.TimeSince != "" && r.dates.getClock(start) != r.dates.getClock(end):
+		r.addCell(column, column.missingCode, IssueMixedTimeZones, r.getCell(column.value).String())
+	case column.rule.TimeSince != "":
+		seconds := r.dates.applyZone(end).Unix() - r.dates.applyZone(start).Unix()
+		encodeNumber(float64(seconds) / column.rule.stepTime.GetUnitDuration().Seconds())
 	case column.startDate != nil && countDays(start, end) < 0:
 		r.addCell(column, column.missingCode, IssueDateOrder, "")
 	default:
-		duration := source.Cell{Number: float64(countUnits(start, end)), IsNumber: true}
-		code, issue := column.encodeCell(&duration, cellContext{unit: &column.defaultUnit})
-		r.addCell(column, code, issue, duration.String())
+		encodeNumber(float64(countUnits(start, end)))
 	}
 }

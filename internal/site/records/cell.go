@@ -367,7 +367,9 @@ func (e *cellEncoder) encodeNumber(value float64, censoring quantity.Censoring) 
 			return code, IssueLimitOffGrid
 		}
 		return byte(adjacent), IssueCensored
-	case e.isInRange(value) && value != 0 && e.column.Levels()[code] == 0:
+	case e.rule.stepTime != nil && code == e.missingCode-1: // This level stands for every time after the last.
+		return code, IssueLateStep
+	case e.rule.stepTime == nil && e.isInRange(value) && value != 0 && e.column.Levels()[code] == 0:
 		return code, IssueRoundedToZero
 	case e.isInRange(value):
 		return code, ""

@@ -274,6 +274,9 @@ func (c *collector) finishDataset(options Options) (*dataset.Dataset, *Report) {
 		c.checkStepTimes(options.course)
 	}
 	isKept := c.findUsableRows()
+	if options.course != nil {
+		c.dropLatePatients(options.course, isKept)
+	}
 	losses := c.countLosses(isKept)
 	for _, column := range c.columns {
 		for row := 0; column.defaultCode != column.missingCode && row < c.data.RowCount(); row++ {

@@ -1,7 +1,6 @@
 package records
 
 import (
-	"cmp"
 	"maps"
 
 	"cirrus.example/cirrus/internal/format/schema"
@@ -12,9 +11,8 @@ import (
 func readCourses(courseSchema *schema.Schema, paths []string, options Options) (*dataset.Dataset, *Report, error) {
 	columns := map[string]ColumnMapping{}
 	maps.Copy(columns, options.Mapping.Columns)
-	// A stay that outlasts the schema's last time is no fault.
 	rule := columns[courseSchema.Time.Name]
-	rule.OutOfRange = cmp.Or(rule.OutOfRange, "clamp")
+	rule.stepTime = courseSchema.Time
 	columns[courseSchema.Time.Name] = rule
 	options.Mapping.Columns, options.course = columns, courseSchema.Course()
 	data, report, err := ReadFiles(courseSchema.DeriveStepSchema(), paths, options)
@@ -38,5 +36,22 @@ func (c *collector) checkStepTimes(course *schema.Course) {
 			c.addRowIssue(IssueMergedStep, time.Name, row, "")
 		}
 		*word |= bit
+	}
+}
+
+// dropLatePatients clears isKept for the patients whose usable rows are all after the last time. They have no course,
+// so the refusal's counts must not include them.
+func (c *collector) dropLatePatients(course *schema.Course, isKept []bool) {
+	hasStep := make([]bool, c.data.PatientCount)
+	for row, time := range c.data.Columns[0] {
+		if isKept[row] && (int(time) <= course.MaxTime || course.IsSurvival()) {
+			hasStep[c.data.Patients[row]] = true
+		}
+	}
+	for row, patient := range c.data.Patients {
+		if isKept[row] && !hasStep[patient] {
+			isKept[row] = false
+			c.addRowIssue(IssueLatePatient, c.data.Schema.Columns[0].Name, row, "")
+		}
 	}
 }

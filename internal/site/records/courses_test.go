@@ -98,3 +98,36 @@ func TestCourseSchemaRoundTripsAndRefusesWhatItCannotHold(t *testing.T) {
 	_, err := parsed.ListAdditions(schema.MustParse(strings.Replace(courseDocument, "max: 9}", "max: 8}", 1)))
 	require.ErrorContains(t, err, "no revisions")
 }
+
+func TestStepTimesOfWideAndLongFiles(t *testing.T) {
+	hourly := schema.MustParse(strings.Replace(courseDocument, "name: day,", "name: hour, unit: hour,", 1))
+	fixture{schema: hourly, content: "id,start,at,age,rate,died\n"}.runTable(t, map[string]tableCase{
+		"time_since": {"a,2024-03-01 23:00,2024-03-02 01:10,50,10,no\n",
+			"columns: {hour: {source: at, time_since: start}}", "a 1 2 50 10 no"},
+		"a change to daylight saving time": {"a,2024-03-10 01:00,2024-03-10T09:00:00Z,50,10,no\n",
+			"time_zone: America/Chicago\ncolumns: {hour: {source: at, time_since: start}}", "a 1 2 50 10 no"},
+		"one time without an offset": {"a,2024-03-10 01:00,2024-03-10T09:00:00Z,50,10,no\n",
+			"columns: {hour: {source: at, time_since: start}}", "mixed_time_zones hour 1, no_step_time hour 1"},
+		"days for hours": {"", "columns: {hour: {source: at, days_since: start}}", "error: use time_since"},
+		"another column": {"", "columns: {hour: {source: at}, age: {source: at, time_since: start}}",
+			"error: time_since requires the time of a course"},
+		"a late step is never missing": {"a,,0.2,50,10,no\na,,60,50,20,yes\n",
+			"columns: {hour: {source: at, out_of_range: missing}}", "a 1 0 50 10 no | late_step hour 1"},
+	})
+	const long = "long: {code: test, value: value}\ncolumns: {rate: {codes: R}, died: {codes: D, default: 'no'}}\n"
+	const expected = "a 1 1 50 10 no, a 0 2 50 20 no, a 0 3 50 _ yes"
+	fixture{
+		schema: hourly, mapping: long,
+		content: "id,stay,hour,age,test,value\na,s,1.25,50,R,10\na,s,2,50,R,20\na,s,3,50,D,yes\n",
+	}.runTable(t, map[string]tableCase{"no group_by": {"", "", expected}, "by stay": {"", "group_by: stay", expected}})
+}
+
+func TestStepTimesOutsideTheRangeCountTowardARefusal(t *testing.T) {
+	_, report := readFormattedRows(t, fixture{
+		schema:  schema.MustParse(courseDocument),
+		content: "id,day,age,rate,died\nlate,60,50,10,no\nearly,-5,50,10,no\nlong,1,50,10,no\nlong,60,50,10,no\n",
+	})
+	require.Equal(t, 1, report.Losses.UnusablePatientCount)
+	require.Equal(t, 2, report.Losses.InformativePatientCount)
+	require.Equal(t, 1, report.Losses.Columns[0].MisreadCount)
+}

@@ -152,12 +152,42 @@ func (p dateParser) parseLayout(dateLayout, text string) (time.Time, bool) {
 		if err != nil {
 			continue
 		}
-		if p.zone != nil && strings.Contains(timeLayout, "Z") {
+		if hasOffset := strings.Contains(timeLayout, "Z"); hasOffset && p.zone != nil {
 			date = date.In(p.zone)
+		} else if hasOffset && date.Location() == time.UTC {
+			date = date.In(zeroOffset)
 		}
 		return date, true
 	}
 	return time.Time{}, false
+}
+
+// zeroOffset is the zone of a time that ends in Z, because time.UTC marks one without an offset.
+var zeroOffset = time.FixedZone("UTC", 0)
+
+// clockSet says whether times have an offset. Those of different clocks cannot be compared.
+type clockSet uint8
+
+const (
+	clockLocal clockSet = 1 << iota
+	clockOffset
+)
+
+// getClock takes a result of parseDate.
+func (p dateParser) getClock(date time.Time) clockSet {
+	if p.zone == nil && date.Location() == time.UTC {
+		return clockLocal
+	}
+	return clockOffset
+}
+
+// applyZone reads a result of parseDate that has no offset as a time in the site's zone.
+func (p dateParser) applyZone(date time.Time) time.Time {
+	if p.zone == nil || date.IsZero() || date.Location() != time.UTC {
+		return date
+	}
+	year, month, day := date.Date()
+	return time.Date(year, month, day, date.Hour(), date.Minute(), date.Second(), date.Nanosecond(), p.zone)
 }
 
 // countDays returns the number of calendar days from start to end, each in its own time zone.

@@ -16,7 +16,8 @@ const patientsPerTask = 1024
 type timeFault struct {
 	row, sourceIndex int
 	state            cellState
-	isRepeated       bool
+	// issue is empty if the record has reported one already.
+	issue IssueKind
 }
 
 // deriveColumns fills the derived columns of each row from its own patient's results.
@@ -51,8 +52,8 @@ func (c *collector) deriveColumns() {
 }
 
 func (c *collector) addTimeFault(fault timeFault) {
-	if fault.isRepeated {
-		c.addRowIssue(IssueRepeatedTime, "", fault.row, "")
+	if fault.issue != "" {
+		c.addRowIssue(fault.issue, "", fault.row, "")
 	}
 	for _, column := range c.columns {
 		if column.isDerived() && (fault.sourceIndex < 0 || fault.sourceIndex == column.sourceIndex) {
@@ -79,22 +80,28 @@ func (d *deriver) derivePatient(rows []int32) {
 	})
 	rows = slices.DeleteFunc(rows, func(row int32) bool {
 		if times[row].ticks == unknownTicks && !d.isOmitted[row] {
-			d.faults = append(d.faults, timeFault{int(row), -1, stateLost, false})
+			d.faults = append(d.faults, timeFault{int(row), -1, stateLost, ""})
 		}
 		return times[row].ticks == unknownTicks || d.isOmitted[row]
 	})
 	for len(rows) > 0 {
-		count, isRepeated := 1, false
+		count, issue, clocks := 1, IssueKind(""), times[rows[0]].clocks
 		for ; count < len(rows) && comparePeriods(rows[0], rows[count]) == 0; count++ {
-			isRepeated = isRepeated || times[rows[count]].ticks == times[rows[count-1]].ticks
-		}
-		// A number that repeats has probably restarted at another stay, whose results may be in the future.
-		if isRepeated && d.history.isNumeric {
-			for _, row := range rows[:count] {
-				d.faults = append(d.faults, timeFault{int(row), -1, stateLost, true})
+			// A number that repeats has probably restarted at another stay, whose results may be in the future.
+			if d.history.isNumeric && times[rows[count]].ticks == times[rows[count-1]].ticks {
+				issue = IssueRepeatedTime
 			}
-		} else {
+			clocks |= times[rows[count]].clocks
+		}
+		if clocks == clockLocal|clockOffset {
+			issue = IssueMixedTimeZones
+		}
+		if issue == "" {
 			d.derivePeriod(rows[:count])
+		} else {
+			for _, row := range rows[:count] {
+				d.faults = append(d.faults, timeFault{int(row), -1, stateLost, issue})
+			}
 		}
 		rows = rows[count:]
 	}
@@ -111,7 +118,7 @@ func (d *deriver) derivePeriod(rows []int32) {
 	for index, results := range d.resultsByColumn {
 		d.resultsByColumn[index] = sortResults(slices.DeleteFunc(results, func(r result) bool {
 			if r.ticks == unknownTicks {
-				d.faults = append(d.faults, timeFault{int(r.row), index, stateAltered, false})
+				d.faults = append(d.faults, timeFault{int(r.row), index, stateAltered, ""})
 			}
 			return r.ticks == unknownTicks
 		}))

@@ -143,3 +143,26 @@ func TestWideAndLongFilesGiveTheDefinedValues(t *testing.T) {
 		require.Equal(t, expected, slices.Sorted(slices.Values(rows)))
 	}
 }
+
+func TestDerivedColumnsOrderLocalTimesAmongThoseWithAnOffset(t *testing.T) {
+	fixture{
+		schema:  newDerivedSchema("hour", "lag: 1", "aggregate: max"),
+		content: "id,at,hr,y\n1,2024-03-10 01:30,60,a\n1,2024-03-10 03:30,99,a\n", mapping: "order_by: at",
+	}.runTable(t, map[string]tableCase{
+		"time_zone": {"1,2024-03-10T06:30:00Z,50,a\n", "time_zone: America/Chicago",
+			"1 60 a 50 60, 1 99 a 60 99, 1 50 a _ 50"},
+		"no time_zone": {"1,2024-03-10T06:30:00Z,50,a\n2,2024-03-10T06:30:00Z,50,a\n", "",
+			"1 60 a _ _, 1 99 a _ _, 1 50 a _ _, 2 50 a _ 50 | mixed_time_zones 3"},
+	})
+}
+
+// One patient's records can separate those of any number of others, which must not change their counts.
+func TestFaultsOfAnUnreadableTimeIgnoreOtherPatientsRecords(t *testing.T) {
+	countMisreadAges := func(separator string) int {
+		_, report := readFormattedRows(t, newAgeFixture("age", "99",
+			"id,at,age,test,value\n1,2024-03-01,50,Y,a\n"+separator+"1,x,50,Y,a\n",
+			"{long: {code: test, value: value}, order_by: at, columns: {y: {codes: Y}}}"))
+		return report.Losses.Columns[0].MisreadCount
+	}
+	require.Equal(t, countMisreadAges(""), countMisreadAges("2,2024-03-01,60,Y,a\n"))
+}

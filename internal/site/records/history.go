@@ -26,6 +26,8 @@ type recordTime struct {
 	ticks int64
 	// period hashes the mapping's time_per, at which a numeric time restarts.
 	period keyHash
+	// clocks is empty for a numeric time.
+	clocks clockSet
 }
 
 // result is a value of a column from which others are derived.
@@ -80,6 +82,8 @@ func (r *recordEncoder) encodeTime(ordered *parsedTime) recordTime {
 	if r.time != nil {
 		located = r.time
 		parsed.ticks, isKnown = r.parseNumericTime()
+	} else {
+		parsed.clocks = r.dates.getClock(ordered.Time)
 	}
 	if r.timePeriod != nil && isKnown {
 		key, _ := r.parseKey(r.timePeriod.name, r.getCell(r.timePeriod), r.getOrigin(r.timePeriod))
@@ -128,7 +132,7 @@ func (c *collector) logRecord(row int, record *encodedRecord, at recordTime, cel
 	} else if at.ticks != unknownTicks && at.period != known.period {
 		at.ticks = unknownTicks // The row has the period of its first record, where this time means nothing.
 	} else {
-		known.ticks = max(known.ticks, at.ticks)
+		known.ticks, known.clocks = max(known.ticks, at.ticks), known.clocks|at.clocks
 	}
 	if !c.isGrouped {
 		return

@@ -24,6 +24,9 @@ const (
 	IssueRepeatedTime          IssueKind = "repeated_time"
 	IssueNoStepTime            IssueKind = "no_step_time"
 	IssueMergedStep            IssueKind = "merged_step"
+	IssueLateStep              IssueKind = "late_step"
+	IssueLatePatient           IssueKind = "late_patient"
+	IssueMixedTimeZones        IssueKind = "mixed_time_zones"
 	IssueInvalidEncoding       IssueKind = "invalid_encoding"
 	IssueUncalculatedFormula   IssueKind = "uncalculated_formula"
 	IssueConflictingKey        IssueKind = "conflicting_key"
@@ -102,7 +105,15 @@ var descriptionsByKind = map[IssueKind]struct {
 			"restarts at each stay, name the stay's field in the mapping's time_per; else merge the rows with group_by."},
 	IssueNoStepTime: {EffectOmitted,
 		"The step has no usable time; the row is omitted. The time is a number of units since the course began; " +
-			"for dates, use days_since."},
+			"for dates, use time_since."},
+	IssueLateStep: {EffectNone,
+		"The time is after the schema's last, so the course ends before this step; a survival table censors it there."},
+	IssueLatePatient: {EffectDropped,
+		"All of the patient's steps are after the schema's last time; the rows are dropped. Check the time's unit " +
+			"and origin."},
+	IssueMixedTimeZones: {EffectCell,
+		"Only some of the patient's times have an offset from UTC, so durations and derived columns are missing. " +
+			"Add the zone of the others to the mapping, as in time_zone: America/Chicago."},
 	IssueMergedStep: {EffectNone,
 		"Two rows of the patient round to the same time; they merge, and each column keeps its first value. If the " +
 			"time restarts at each stay, export one stay of each patient."},

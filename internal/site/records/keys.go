@@ -38,6 +38,7 @@ func (r *recordEncoder) parseOrder() *parsedTime {
 	if cell, file := r.getCell(r.order), r.getOrigin(r.order); *cell != r.lastTime.cell || file != r.lastTime.origin {
 		r.lastTime.cell, r.lastTime.origin = *cell, file
 		r.lastTime.Time, r.lastTime.issue = r.dates.parseDate(*cell, file.format)
+		r.lastTime.Time = r.dates.applyZone(r.lastTime.Time)
 	}
 	return &r.lastTime
 }

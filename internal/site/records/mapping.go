@@ -123,10 +123,14 @@ type ColumnMapping struct {
 	// YYYY-MM-DD date, to the date in Source.
 	YearsSince string `yaml:"years_since"`
 	DaysSince  string `yaml:"days_since"`
+	// TimeSince is the same for the time of a course, as the elapsed time in the schema's unit.
+	TimeSince string `yaml:"time_since"`
 	// MinPatientCounts maps classes of an outcome to the number of patients below which a fit is refused.
 	MinPatientCounts map[string]int `yaml:"min_patients"`
 	// hasDefaultSource is set if applyDefaults supplied Source.
 	hasDefaultSource bool
+	// stepTime is set if the column is the time of a course.
+	stepTime *schema.Time
 }
 
 // stringList is a YAML sequence, or a scalar as its only element.
@@ -192,6 +196,12 @@ func (m Mapping) applyDefaults(tableSchema *schema.Schema, path string) Mapping 
 			columns[tableSchema.Time.Name].Source,
 			tableSchema.Time.Name,
 		), true
+	}
+	for _, rule := range columns {
+		// Records of different times are different steps, whatever else they have in common.
+		if rule.stepTime != nil && rule.Source != "" && m.isGrouped() && !slices.Contains(m.GroupBy, rule.Source) {
+			m.GroupBy = append(slices.Clip(m.GroupBy), rule.Source)
+		}
 	}
 	m.Columns = columns
 	m.missingSet = newMissingSet(m.Missing)
@@ -268,13 +278,14 @@ func checkChoice(setting, value string, choices ...string) error {
 	return nil
 }
 
-func (r ColumnMapping) getStartDate() string { return cmp.Or(r.YearsSince, r.DaysSince) }
+func (r ColumnMapping) getStartDate() string { return cmp.Or(r.YearsSince, r.DaysSince, r.TimeSince) }
 
 func (r ColumnMapping) convertsValues() bool {
 	return r.Factors != nil || r.Values != nil || cmp.Or(r.Unit, r.UnitSource, r.getStartDate()) != ""
 }
 
 func (r ColumnMapping) validate(column *schema.Column, isRequired, isLong bool) error {
+	hasTimeUnit := r.stepTime != nil && r.stepTime.Unit != ""
 	switch {
 	case column.Derivation != nil && !reflect.DeepEqual(r, ColumnMapping{
 		Absent: r.Absent, IsOptional: r.IsOptional, MinPatientCounts: r.MinPatientCounts,
@@ -288,8 +299,12 @@ func (r ColumnMapping) validate(column *schema.Column, isRequired, isLong bool) 
 		return errors.New("set only one of source, codes and absent")
 	case r.Codes != nil && !isLong:
 		return errors.New("codes requires the long setting, which names the code and value fields")
-	case (r.YearsSince != "" && r.DaysSince != "") || (r.getStartDate() != "" && r.Source == ""):
-		return errors.New("set only one of years_since, days_since, codes and absent")
+	case r.YearsSince+r.DaysSince+r.TimeSince != r.getStartDate() || (r.getStartDate() != "" && r.Source == ""):
+		return errors.New("set only one of years_since, days_since, time_since, codes and absent")
+	case r.TimeSince != "" && !hasTimeUnit:
+		return errors.New("time_since requires the time of a course, with a unit in the schema")
+	case hasTimeUnit && (r.YearsSince != "" || (r.DaysSince != "" && r.stepTime.Unit != "day")):
+		return fmt.Errorf("the schema's time has the unit %s, so use time_since", r.stepTime.Unit)
 	case !column.IsNumeric() && (r.Factors != nil ||
 		cmp.Or(r.Unit, r.UnitSource, r.ComparatorSource, r.OutOfRange, r.getStartDate()) != ""):
 		return errors.New("unit, unit_source, comparator_source, factors, out_of_range, years_since and days_since " +
