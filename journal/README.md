@@ -149,6 +149,7 @@ experiments that preceded this code. Add a line here for each new entry.
 |---|---|---|
 | [storage-redundancy](storage-redundancy.md) | Erasure coding, repair and garbage collection | Its membership changes, by [storage-growth](storage-growth.md) |
 | [wide-code](wide-code.md) | Three data shards of five, at high write rates | |
+| [packed-stripes](packed-stripes.md) | Concurrent batches in one coded file, and what still grows with the nodes | |
 | [storage-growth](storage-growth.md) | Changing the membership without rewriting the pool | Its pace, by [rebuild-speed](rebuild-speed.md) |
 | [rebuild-speed](rebuild-speed.md) | A window for repair and migration that follows the delay of probes | |
 | [shard-store](shard-store.md) | Packed segments with a disposable index | |
