@@ -34,6 +34,7 @@ whole exchange thus makes about 170 writes a second, plus those that are full, a
   two stripes, and catalogs that skip different replaced layouts would disagree on "the latest".
 - **A read** takes the data shards of its range, or any k if one fails. It checks the batch's SHA-256, since the shard digests would pass for a neighbour too.
   Shards stop at 512 KiB, which bounds that read to about 1 MB. With a data shard's node down, it takes the whole stripe.
+  A stripe's size follows the writable nodes. It first followed the membership, so with 5 of 15 nodes down, shards could pass the 1 MiB of the shared connections.
 - **A batch that is never registered stays in its stripe,** outside any quota. A site could store without limit by sending one manifest many times. Each node
   therefore packs a site's batches only while their waste is under an eighth of what that site has registered there. One burst for each start of a node escapes that.
 - **A restore unpacks.** Backups hold batches, and lack the unregistered ones, so a stripe cannot be coded again. Each batch gets its own layout, and the last

@@ -11,7 +11,6 @@ import (
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/transport/filecache"
 )
 
@@ -89,10 +88,11 @@ func (s *Store) getStripeLimits() stripeLimits {
 	if !directory.HasClusterVersion(protocol.ClusterVersion5) {
 		return stripeLimits{}
 	}
-	nodeCount := len(directory.GetTargetNodes())
+	// With nodes down, a stripe is smaller. Its shards would otherwise be too large for the shared connections.
+	plan := s.PlanWrite()
 	return stripeLimits{
-		interval: min(maxStripeInterval, time.Duration(nodeCount)*stripeIntervalPerNode),
-		maxSize:  maxStripeShardSize * erasure.GetWideDataShardCount(nodeCount),
+		interval: min(maxStripeInterval, time.Duration(len(plan.Nodes))*stripeIntervalPerNode),
+		maxSize:  maxStripeShardSize * max(1, plan.WritableCount-plan.FaultCount),
 	}
 }
 
