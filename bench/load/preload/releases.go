@@ -73,6 +73,8 @@ func (h *history) encodeRelease(sequence uint64) [][]byte {
 		ReleaseRegistration: ledgertest.NewRegistration(h.directory, signStatement(h, publisher, manifest)),
 		Seed:                seed,
 	}
+	// The ledger refuses an attempt whose start time precedes its expired aborts, as a wholly random ID's may.
+	register.Layout.AttemptID = protocol.NewAttemptID(h.timeMs)
 	register.Inspection = h.drawStatistics(random, h.policy.InspectionThresholds)
 
 	rules := panel.NewRules(h.policy, &manifest)

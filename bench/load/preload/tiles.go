@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -90,7 +91,7 @@ func (w *tileWriter) storeRange(state *kv.Memory, kind protocol.TileKind, start,
 func (w *tileWriter) storeFile(file []byte) (protocol.Layout, error) {
 	fileDigest := digest.Sum(file)
 	layout := protocol.Layout{
-		Attempt:  protocol.Attempt{FileDigest: fileDigest, AttemptID: protocol.AttemptID(fileDigest[:])},
+		Attempt:  protocol.Attempt{FileDigest: fileDigest, AttemptID: protocol.NewAttemptID(time.Now().UnixMilli())},
 		FileSize: int64(len(file)), Epoch: w.epoch, Nodes: w.names,
 		DataShardCount: erasure.GetNormalDataShardCount(len(w.names)),
 	}
