@@ -15,8 +15,8 @@ const (
 	minControlCount = 10_000
 
 	maxIterationCount = 100
-	// tolerance is in nats of the whole log posterior.
-	tolerance = 0.01
+	// minTolerance is in nats of the whole log posterior.
+	minTolerance = 0.01
 )
 
 // FitOptions are the priors of Fit.
@@ -27,6 +27,8 @@ type FitOptions struct {
 	ScoreCount int
 	// PairSD is the prior standard deviation of a pair weight.
 	PairSD float64
+	// Tolerance, in nats of the whole log posterior, replaces a smaller minTolerance.
+	Tolerance float64
 }
 
 // Fit returns the LogitCount logits of a penalized multinomial logistic regression. The rows must be
@@ -35,9 +37,10 @@ func (b *Basis) Fit(columns [][]byte, options FitOptions) []Coefficients {
 	sample, sampleCounts, classCounts := b.sampleControls(columns)
 	rowWeights := slices.Repeat([]float32{1}, len(sample[0]))
 	r := &regression{
-		ridge:   options.Ridge,
-		offsets: b.ComputeLogOdds(sampleCounts),
-		weights: make([][]float64, b.LogitCount),
+		ridge:     options.Ridge,
+		tolerance: max(options.Tolerance, minTolerance),
+		offsets:   b.ComputeLogOdds(sampleCounts),
+		weights:   make([][]float64, b.LogitCount),
 	}
 	design := b.NewDesign(sample, rowWeights)
 	logits := r.fitWeights(design, sample)
@@ -118,9 +121,9 @@ func computeExponential(exponent float32) float64 {
 
 // regression holds the state of one Fit.
 type regression struct {
-	ridge   float64
-	offsets []float64
-	weights [][]float64
+	ridge, tolerance float64
+	offsets          []float64
+	weights          [][]float64
 }
 
 // fitWeights continues from the weights of the previous design, which must be a prefix of this one.
@@ -136,7 +139,7 @@ func (r *regression) fitWeights(design *Design, columns [][]byte) []Coefficients
 	rows := design.EncodeRows(columns)
 	lbfgs.Minimize(func(point, gradient, preconditioner []float64) float64 {
 		return r.evaluateLoss(design, rows, buffers, point, gradient, preconditioner)
-	}, point, maxIterationCount, tolerance)
+	}, point, maxIterationCount, r.tolerance)
 	logits := make([]Coefficients, len(r.weights))
 	for index, weights := range r.weights {
 		logits[index] = design.ConvertWeights(r.offsets[index], weights)

@@ -12,6 +12,8 @@ const (
 	categorySD = 0.6
 	pairSD     = 0.015
 	scoreCount = 40
+	// tolerance, in nats, halves the time of the default, and moves a score by 0.0002 at most. See journal/command-speed.md.
+	tolerance = 1
 	// maxPairClassCount and maxLogitCount, which counts rows times logits, bound the time of a fit.
 	maxPairClassCount = 8
 	maxLogitCount     = 300_000
@@ -47,7 +49,7 @@ func trainLogistic(tableSchema *schema.Schema, sets []Examples, seed uint64) *lo
 			selected = append(selected, address)
 		}
 	}
-	options := labelmodel.FitOptions{Ridge: 1, PairSD: pairSD}
+	options := labelmodel.FitOptions{Ridge: 1, PairSD: pairSD, Tolerance: tolerance}
 	if basis.ClassCount <= maxPairClassCount {
 		options.ScoreCount = scoreCount
 	}
