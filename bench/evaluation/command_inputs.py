@@ -1,4 +1,4 @@
-"""Converts a CSV file to an Excel workbook, in constant memory."""
+"""Converts simulated labs to an Excel workbook or to hourly records, in constant memory."""
 
 import csv
 import string
@@ -64,3 +64,23 @@ def write_workbook(csv_path: Path, output_path: Path) -> None:
             ):
                 sheet.write(_format_row(str(row_number), values))
             sheet.write(b"</sheetData></worksheet>")
+
+
+def write_hourly_records(csv_path: Path, output_path: Path) -> None:
+    """Give every 24 consecutive rows of `csv_path` to one patient, with the field `hour`."""
+    with csv_path.open() as source, output_path.open("w") as output:
+        output.write(f"hour,{next(source)}")
+        for index, line in enumerate(source):
+            output.write(f"{index % 24},p{index // 24},{line.partition(',')[2]}")
+
+
+def format_hourly_schema(labs_schema: str) -> str:
+    """Return the schema of the table `hourly`: the labs, with three derived columns."""
+    header = labs_schema.replace("name: labs", "name: hourly\ntime: {name: hour}", 1)
+    return header + "".join(
+        f"    - {{name: respiratory_rate_{index}, type: integer, min: -100, max: 150, "
+        f"derive: {{from: respiratory_rate, {setting}}}}}\n"
+        for index, setting in enumerate(
+            ("lag: 6", "change: 3", "aggregate: max, window: 12")
+        )
+    )

@@ -9,7 +9,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .command_inputs import write_workbook
+from .command_inputs import format_hourly_schema, write_hourly_records, write_workbook
 from .command_timing import Results, Usage, measure_process, start_server
 
 SIZES = ("small", "large", "history")
@@ -74,6 +74,9 @@ class Benchmark:
             f"cluster up --dir=alliance --sites={SITE_COUNT} --schema=labs.schema.yaml"
         )
         self.time_command(f"alliance add-table {OPERATOR} --schema=scans.schema.yaml")
+        labs_schema = Path("labs.schema.yaml").read_text()
+        Path("hourly.schema.yaml").write_text(format_hourly_schema(labs_schema))
+        self.run_command(f"alliance add-table {OPERATOR} --schema=hourly.schema.yaml")
         self.run_at_sites(
             "site train --dir=alliance/site-{0} --table=labs --input=site-{0}.csv"
         )
@@ -97,6 +100,10 @@ class Benchmark:
             self.time_command(f"site check {flags}", extension)
         flags = f"{site} --table=labs --input=labs.csv --fit=both"
         self.time_command(f"site train {flags}", "csv")
+        write_hourly_records(Path("labs.csv"), Path("hourly.csv"))
+        flags = f"{site} --table=hourly --input=hourly.csv"
+        self.time_command(f"site check {flags}", "derived")
+        self.time_command(f"site train {flags} --fit=both", "derived")
         flags = f"--table=scans --patients={SCAN_COUNTS[self.size]} --output=scans.npz"
         self.time_command(f"simulate {flags}", "npz")
         flags = f"{site} --table=scans --input=scans.npz --one-row-per-patient"
@@ -107,7 +114,7 @@ class Benchmark:
         """Time the commands that read the pool log or the ledger, but no batch."""
         published = f"{READER} --table={table} --view=published"
         for arguments in (
-            f"alliance status {OPERATOR} --wait=2m",
+            f"alliance status {OPERATOR} --wait=2m --nodes-only",
             f"alliance backup {OPERATOR} --output=ledger.backup",
             f"site status {SITE}",
             f"site publish {SITE} --table=labs",
@@ -135,13 +142,39 @@ class Benchmark:
             if view == "consensus":
                 self.time_command(pull, "again")
             shutil.rmtree("pulled")
-        self.time_command(f"pool evaluate {READER} --table=labs --input=site-1.csv")
+            self.time_command(f"{pull} --where=age>65", f"{view} where")
+            shutil.rmtree("pulled")
+        evaluate = f"pool evaluate {READER} --table=labs --input=site-1.csv"
+        self.time_command(evaluate)
+        self.time_command(f"{evaluate} --target=age", "target")
         self.time_sharing_query("consensus", "labs", row_limit=10)
         self.time_sharing_query("consensus", "labs")
         setup = f"view = open_version().open_view('labs', max_batch_count={MAX_LOADED_BATCH_COUNT})"
         self.time_call("to_arrow", setup, "view.to_arrow()")
         self.time_call("to_pandas", f"import pandas; {setup}", "view.to_pandas()")
         shutil.rmtree("cache")
+
+    def time_backup(self) -> None:
+        """Time a full backup, its repeat, and a restore that finds no lost file."""
+        backup = f"alliance backup {OPERATOR} --to=backup"
+        self.time_command(backup, "full")
+        self.time_command(backup, "again")
+        self.time_command(f"alliance restore-files {OPERATOR} --from=backup")
+        shutil.rmtree("backup")
+
+    def time_classifier(self) -> None:
+        """Time the download of the scan vote, after the sites have published."""
+        self.run_at_sites(
+            "simulate --table=scans --site={0} --patients=5000 --output=site-{0}.npz"
+        )
+        flags = "--dir=alliance/site-{0} --table=scans"
+        self.run_at_sites(
+            f"site train {flags} --input=site-{{0}}.npz --one-row-per-patient"
+        )
+        self.run_at_sites(f"site publish {flags} --rows={BATCH_ROW_COUNT}")
+        classifier = f"pool classifier {READER} --table=scans --output=vote.npz"
+        self.time_command(classifier, "first")
+        self.time_command(classifier)
 
     def time_dashboard(self) -> None:
         command = self.build_command(f"dashboard {AUDITOR}")
@@ -167,7 +200,11 @@ class Benchmark:
         """Time the commands whose work should not depend on any input's size."""
         nodes = "--coordinator=127.0.0.1:7400 --storage=127.0.0.1:7401"
         suspend = f"alliance suspend {OPERATOR} --name=site-8 --reason=benchmark"
+        added_column = "    - {name: weight, type: integer, min: 1, max: 250}\n"
+        labs_schema = Path("labs.schema.yaml").read_text()
+        Path("revised.schema.yaml").write_text(labs_schema + added_column)
         for arguments in (
+            f"alliance alter-table {OPERATOR} --schema=revised.schema.yaml",
             f"alliance init --dir=unstarted {nodes}",
             f"alliance invite {OPERATOR} --role=reader --name=ada --output=invitation",
             "join --invitation=invitation --dir=ada",
@@ -201,6 +238,8 @@ class Benchmark:
             self.publish_batches(batch_count)
             self.time_log_readers("labs")
             self.time_batch_readers()
+            self.time_backup()
+        self.time_classifier()
         self.size = "history"
         self.preload_history(options.history)
         self.time_log_readers("history")
