@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,7 +54,9 @@ func (a *alteration) refuseChange(format string, arguments ...any) {
 
 func (a *alteration) compareSetting(name string, previous, next any) {
 	if previous != next {
-		a.refuseChange("%s changes from %#v to %#v", name, previous, next)
+		previousText, _ := json.Marshal(previous) // Every setting is part of a JSON document.
+		nextText, _ := json.Marshal(next)
+		a.refuseChange("%s changes from %s to %s", name, previousText, nextText)
 	}
 }
 
@@ -75,8 +78,8 @@ func (a *alteration) compareList(noun, owner string, previous, next []string) {
 }
 
 func (a *alteration) compareColumns(previous, next *Schema) {
-	lastIndex := -1
-	for _, column := range previous.Columns {
+	lastIndex, isTextureRefused := -1, false
+	for previousIndex, column := range previous.Columns {
 		index := next.FindColumn(column.Name)
 		if index < 0 {
 			a.refuseChange("column %q is removed or renamed", column.Name)
@@ -100,6 +103,11 @@ func (a *alteration) compareColumns(previous, next *Schema) {
 			*cmp.Or(column.Derivation, &Derivation{}),
 			*cmp.Or(other.Derivation, &Derivation{}),
 		)
+		if previousCount := previous.countTextureChannels(previousIndex); !isTextureRefused {
+			// A descriptor's value depends on the channels. One refusal stands for all descriptors.
+			isTextureRefused = previousCount != next.countTextureChannels(index)
+			a.compareSetting("texture channels"+owner, previousCount, next.countTextureChannels(index))
+		}
 		a.compareList("value", owner, column.Values, other.Values)
 	}
 	for _, column := range next.Columns {
@@ -107,6 +115,14 @@ func (a *alteration) compareColumns(previous, next *Schema) {
 			a.additions = append(a.additions, fmt.Sprintf("column %q", column.Name))
 		}
 	}
+}
+
+// countTextureChannels returns 0 unless the column at index is a descriptor.
+func (s *Schema) countTextureChannels(index int) int {
+	if t := s.texture; t != nil && t.FirstIndex <= index && index < t.FirstIndex+len(t.Columns) {
+		return t.ChannelCount
+	}
+	return 0
 }
 
 func (c *Column) getScale() string {

@@ -53,3 +53,18 @@ func TestAlterationOnlyAdds(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+// The descriptors that gray and color share by name have different values for one image.
+func TestAlterationKeepsTheTexture(t *testing.T) {
+	parseTable := func(column string) *schema.Schema {
+		return schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, label: y, columns: [
+			{name: age, type: integer, min: 0, max: 99}, ` + column + `{name: y, type: category, values: [a, b]}]}`)
+	}
+	gray := parseTable("{name: image, type: texture, channels: 1},")
+	_, err := gray.ListAdditions(parseTable("{name: image, type: texture, channels: 3},"))
+	require.ErrorContains(t, err, `texture channels of column "image_median" changes from 1 to 3`)
+	_, err = parseTable("{name: image_median, type: float, min: -6, max: 6},").ListAdditions(gray)
+	require.ErrorContains(t, err, `texture channels of column "image_median" changes from 0 to 1`)
+	_, err = parseTable("").ListAdditions(gray)
+	require.NoError(t, err)
+}
