@@ -353,6 +353,28 @@ func TestPoolBackupAloneRestoresPackedBatches(t *testing.T) {
 	c.requireAllFiles(c.Storage[2])
 }
 
+func TestBackupReadsEveryLocationOfABatch(t *testing.T) {
+	c, location := startCluster(t, 3), newBackupLocation(t)
+	uploads := c.newUploads(2)
+	// The second batch has a layout of its own, and a copy in the stripe.
+	repeat := func() { c.PublishUpload(c.Storage[0], uploads[1]) }
+	releases := c.sendWithStripe(c.Storage[1], 2, repeat, uploads...)
+	c.requireAccepted(uploads...)
+	c.waitForFullRedundancy(c.Storage...)
+	for _, node := range c.Storage {
+		node.Stop()
+		corruptShardsOfFile(t, node, releases[1].FileDigest)
+	}
+	for _, node := range c.Storage {
+		node.Restart()
+	}
+	c.WaitUntil(func(t *assert.CollectT) { require.Len(t, c.getStatus(t, c.Storage[0]).LostBatches, 1) })
+	require.NoError(t, operator.AbandonLostFiles(t.Context(), c.OperatorClient, func(protocol.LostFile) {}))
+	c.waitForFullRedundancy(c.Storage...)
+	c.requireAllFiles(c.Storage...)
+	require.Zero(t, c.createBackup(location).AbandonedFileCount)
+}
+
 func TestStripesNeedClusterVersion5AndCanBeWide(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()

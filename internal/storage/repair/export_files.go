@@ -77,7 +77,7 @@ func (s *Service) exportLayout(
 		if err != nil || ctx.Err() != nil {
 			break
 		} else if assemblyError != nil {
-			err = s.exportUnreadableFile(ctx, layout, layout.ListFiles()[index], assemblyError, sendRecord)
+			err = s.exportUnreadableFile(ctx, layout.ListFiles()[index], assemblyError, sendRecord)
 			continue
 		}
 		kind, file := filerecord.KindPlain, assembled.SplitFiles()[index]
@@ -89,20 +89,22 @@ func (s *Service) exportLayout(
 	return cmp.Or(err, ctx.Err())
 }
 
-// exportUnreadableFile can still read a packed file from its own data shards, or from another stripe.
+// exportUnreadableFile tries the file's own data shards in a stripe, and its other locations. A later backup never
+// returns to an abandoned file, so that needs the abandonment of all of them.
 func (s *Service) exportUnreadableFile(
-	ctx context.Context, layout *protocol.Layout, file protocol.PackedFile, failure error,
-	sendRecord func(filerecord.Record) error,
+	ctx context.Context, file protocol.PackedFile, failure error, sendRecord func(filerecord.Record) error,
 ) error {
-	kind, content := filerecord.KindFailure, []byte(failure.Error())
-	if layout.Options.IsAbandoned {
-		kind, content = filerecord.KindAbandoned, nil
-	}
-	if layout.IsStripe() {
+	locations, err := s.catalog.ListLocalLocations(file.FileDigest)
+	if len(locations) > 1 || slices.ContainsFunc(locations, (*protocol.Layout).IsStripe) {
 		if loaded, err := s.store.LoadFile(ctx, file.FileDigest); err == nil {
 			defer loaded.Release()
-			kind, content = filerecord.KindPlain, loaded.Content
+			return sendRecord(filerecord.New(filerecord.KindPlain, file.FileDigest, file.FileSize, loaded.Content))
 		}
+	}
+	kind, content := filerecord.KindFailure, []byte(failure.Error())
+	isMaintained := func(layout *protocol.Layout) bool { return !layout.Options.IsAbandoned }
+	if err == nil && len(locations) > 0 && !slices.ContainsFunc(locations, isMaintained) {
+		kind, content = filerecord.KindAbandoned, nil
 	}
 	return sendRecord(filerecord.New(kind, file.FileDigest, file.FileSize, content))
 }
