@@ -182,6 +182,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [thousand-sites](thousand-sites.md) | What limits 1,000 sites | Its results, by [leader-cost](leader-cost.md) |
 | [leader-cost](leader-cost.md) | Applying blocks, signatures and calls at the coordinators | Its figures, by [ledger-pipeline](ledger-pipeline.md) |
 | [ledger-pipeline](ledger-pipeline.md) | The serial apply, background syncs, reads of the acknowledged state, relays and operator tickets | Its relays, by [follower-relays](follower-relays.md) |
+| [leader-stages](leader-stages.md) | A benchmark of the whole pipeline, what bounded it, and long histories | |
 | [follower-relays](follower-relays.md) | Commits in one round trip; followers feed archives and catalogs | |
 | [thousand-sites-latency](thousand-sites-latency.md) | The queues that remained with 1,000 sites | |
 | [time-table](time-table.md) | Where the time of the main job goes, on one machine and on forty | |

@@ -20,13 +20,27 @@ reports all reach the leader after one round trip. With five zones, it is one an
 Archives still hold only committed entries, and the leader counts the same reports by the same rules. The recovery model treats
 an epoch's Raft group as one log, from which a node may copy, so no transition changed.
 
+Median seconds at 80 ms between three zones and to the hospitals, one run each on a busy machine:
+
+| | Acknowledgement | Verdict |
+|---|---|---|
+| 0.6.0, measured earlier | 0.63 | 1.0 |
+| Commits in one round trip | 0.51 | 0.76 |
+| Also without the calls before an upload | 0.37 | 0.57 |
+
+The simulation now relays frames from random coordinators. It passed 1,500 seeds of each kind of schedule, with 220,000 relayed frames, and catches three new planted bugs.
+
 ## Details that mattered
 
+- **A call for each frame was not enough.** On 40 machines at 100,000 a minute, two of 15 storage nodes were killed, and the others' links queued.
+  Commits rose from 60 to 330 ms while the followers' egress halved. An archive copied at most 1 MiB a round trip, so at 0.2 s it fell behind. A follower now
+  streams its frames, and a poll takes 4 MiB.
+- **Within one region the announcements were 20 of a block's 36 messages,** and saved nothing. The leader asks for them only while no commit takes less than a tick.
 - **The leader dropped a state hash that arrived before it had applied that entry.** Followers that commit first are always ahead,
   so the reports are now queued. The same happened before whenever the leader had a backlog, and acknowledgments then waited for its end.
 - **A follower commits no change of the membership by itself,** nor anything after an unapplied one.
 - **An archive with a relay still has a poll at the leader.** It is answered 200 ms after the next entry, with that entry's index. A node that lacks it
-  by then leaves its follower for 2 s. A paused follower thus delays its own nodes, and no commit.
+  by then leaves its follower until the next probe. A paused follower thus delays its own nodes, and no commit.
 - **Relays are chosen by timing calls.** The handshakes' least round trip, which sites use, does not notice that a route got longer.
 - **Within one region a relay costs more calls than it saves,** so it starts at 32 MiB/s of copies.
 - **Catalog changes carry their signed checkpoint.** A reader's long poll asks the leader first and waits afterwards, so a new version needs no
