@@ -79,6 +79,11 @@ On the tuning split, where real rows give 0.833. Several changes share a row, be
 - **The first strata were wrong.** A tuple assignment wrote to a slice that `append` had replaced, so one hospital had three of four strata. I blamed shrinkage for the low order rates.
 - **A survival vote took its Hessian from 330 patients,** the first 40,000 steps, and its weights from 22,000. Now 4,096 and about 100,000 serve.
 - **Curves of a rank bend a line.** With them alone, a vote on real rows lost 0.019 of age's log hazard ratio, and 0.055 adjusted. With a linear feature, it loses 0.005 and 0.035.
+- **Noise killed 98% of the patients with a missing age,** whom noise had also made up. At sites of 10,000, `label_range` rejected 11 of 80 honest survival batches.
+  No real row opposes such a weight, and a prior that is linear beyond two standard deviations lets it grow. The event's node now has a ridge that bounds each weight's noise,
+  and static features are at most 3. Then 0 of 240 were rejected.
+- **A survival row had the hazard of its last unit of time** as `event_probability`, with a mean of 0.03 where 38% had the event. A review found it. It is now
+  the probability of the event, given the static columns and the row's time.
 
 ## Open
 

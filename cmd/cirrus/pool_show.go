@@ -79,6 +79,8 @@ func formatCard(text *cli.Text, card *client.Card) {
 	text.AddLine("\nCOLUMN\tTYPE\tVALUES")
 	for _, column := range card.Schema.Columns {
 		switch {
+		case column.Type == schema.TypeCourseID:
+			text.AddLine("%s\t%s\tsynthetic", column.Name, column.Type)
 		case column.IsNumeric():
 			text.AddLine("%s\t%s\t%g to %g %s", column.Name, column.Type, column.Min, column.Max, column.Unit)
 		case column.Type == schema.TypeImage:

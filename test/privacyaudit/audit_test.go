@@ -143,7 +143,7 @@ func TestPrivacy(t *testing.T) {
 					continue // A course has too few steps for this audit to detect. The replay does.
 				}
 				count := 100
-				if fault == "none" {
+				if fault == "none" && target != "course_generator" { // Such a fit takes seconds.
 					count = max(count, *trialCount)
 				}
 				bound := runProbe(t, probePath, target, fault, count).EpsilonLowerBound

@@ -16,9 +16,14 @@ import (
 const courseIDSize = 8
 
 // ListCourseIDs returns the synthetic ID of each row of a course table. The IDs count up from a 62-bit hash of the
-// rows, so those of different files differ.
+// first rows. So those of different files differ, and a shorter draw has the IDs of a longer one.
 func ListCourseIDs(b *batch.Batch) []int64 {
-	hash := digest.Sum(b.Bytes())
+	const hashedRowCount = 256
+	var cells []byte
+	for _, codes := range b.Columns {
+		cells = append(cells, codes[:min(len(codes), hashedRowCount)]...)
+	}
+	hash := digest.Sum(cells)
 	id := int64(binary.LittleEndian.Uint64(hash[:]) >> 2)
 	ids := make([]int64, b.RowCount)
 	for row, marker := range b.Columns[schema.CourseIDIndex] {

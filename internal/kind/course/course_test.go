@@ -222,15 +222,14 @@ func TestScreenPassesAnotherHospitalAndRejectsATrigger(t *testing.T) {
 	}
 }
 
-// Nobody is censored in the first year, so there the time alone decides the event.
-func TestSurvivalViewKeepsTheDeathsOfTheFirstYearAndTheEffectOfAge(t *testing.T) {
-	slowtest.SkipIfShort(t)
+// simulateSurvival censors nobody in the first year, so there the time alone decides the event.
+func simulateSurvival(patientCount int) *batch.Batch {
 	const logHazardSlope = 0.08
 	tableSchema := schema.MustParse(
 		`{name: t, kind: course, patient_id: id, time: {name: months, max: 100}, event: died,
 		columns: [{name: age, type: integer, min: 20, max: 85, static: true}, {name: died, type: category, values: ["0", "1"]}]}`,
 	)
-	random, rows := rand.New(rand.NewPCG(1, 1)), batch.New(tableSchema, 20_000)
+	random, rows := rand.New(rand.NewPCG(1, 1)), batch.New(tableSchema, patientCount)
 	for row := range rows.RowCount {
 		age, censoringMonth := random.IntN(66), float64(13+random.IntN(88))
 		deathMonth := random.ExpFloat64() / (6e-5 * math.Exp(logHazardSlope*float64(age)))
@@ -239,6 +238,37 @@ func TestSurvivalViewKeepsTheDeathsOfTheFirstYearAndTheEffectOfAge(t *testing.T)
 			rows.Labels()[row] = schema.EventCode
 		}
 	}
+	return rows
+}
+
+// Noise gives a few synthetic patients a missing age, whose weight no real patient corrects.
+func TestNoiseTiesNoRareValueToTheEvent(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	rows := simulateSurvival(2000)
+	data := &dataset.Dataset{Schema: rows.Schema, Columns: rows.Columns, PatientCount: rows.RowCount}
+	for patient := range uint32(rows.RowCount) {
+		data.Patients = append(data.Patients, patient)
+	}
+	for _, seed := range []uint64{3, 8, 12} {
+		accountant := newAccountant(t, 4)
+		cryptotest.SetGlobalRandom(t, seed)
+		fitted, err := Kind{}.FitGenerator(data, accountant)
+		require.NoError(t, err)
+		drawn := fitted.Sample([32]byte{}, 10_000)
+		var events []float64
+		for row, age := range drawn.Columns[2] {
+			if age == rows.Schema.Columns[2].MissingCode() {
+				events = append(events, float64(drawn.Labels()[row]))
+			}
+		}
+		require.NotEmpty(t, events, "seed %d must draw missing ages", seed)
+		require.Less(t, stat.Mean(events, nil), 0.6)
+	}
+}
+
+func TestSurvivalViewKeepsTheDeathsOfTheFirstYearAndTheEffectOfAge(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	rows := simulateSurvival(20_000)
 	summarize := func(rows *batch.Batch) (mortality, logRateRatio float64) {
 		var deathCounts, exposures [3]float64
 		for row, months := range rows.Columns[1] {
@@ -251,7 +281,14 @@ func TestSurvivalViewKeepsTheDeathsOfTheFirstYearAndTheEffectOfAge(t *testing.T)
 		return mortality, math.Log(deathCounts[2] / exposures[2] * exposures[1] / deathCounts[1])
 	}
 	model, _ := fitModel(t, [][]*batch.Batch{{rows}}, 0)
-	drawn, _ := model.Render(nil, [32]byte{}, 50_000)
+	drawn, probabilities := model.Render(nil, [32]byte{}, 50_000)
+	var sums, eventCounts [2]float64
+	for row, probability := range probabilities {
+		period := min(drawn.Columns[1][row]/13, 1)
+		sums[period] += float64(probability)
+		eventCounts[period] += float64(drawn.Labels()[row])
+	}
+	require.InEpsilonSlice(t, eventCounts[:], sums[:], 0.05, "a row's probability must be that of its event")
 	require.NoError(t, drawn.ValidateCodes())
 	expectedMortality, expectedRatio := summarize(rows)
 	mortality, ratio := summarize(drawn)
@@ -271,7 +308,10 @@ func TestStoredModelKeepsItsRows(t *testing.T) {
 		require.NoError(t, err)
 		rows, probabilities := model.Render(nil, [32]byte{1}, 3000)
 		file := batchfile.EncodeView(rows, probabilities)
-		require.Equal(t, "104bb53573f943a65aea94057cb51833bacc93328278b1628e978147eecb203e", digest.Sum(file).String())
+		require.Equal(t, "6257db68548265e584c992efe6d40fd5f190e46e5c09234b21a4bf1930f8262b", digest.Sum(file).String())
+
+		shorter, _ := model.Render(nil, [32]byte{1}, 1000)
+		require.Equal(t, batchfile.ListCourseIDs(rows)[:1000], batchfile.ListCourseIDs(shorter))
 
 		decoded, err := batchfile.Decode(stays, file)
 		require.NoError(t, err)

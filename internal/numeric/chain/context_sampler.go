@@ -161,8 +161,8 @@ func (d *ContextDrawer) DrawCodes(column, rowCount int) []byte {
 	return d.group.codes[:rowCount]
 }
 
-// ComputeProbability returns the probability of the second value in a row of the column that was just drawn, which must
-// have two values. It is accurate to 0.3%.
+// ComputeProbability returns the probability of the second code in a row of the column that was just drawn, which must
+// have one logit: that of a second value, or of a missing cell. It is accurate to 0.3%.
 func (d *ContextDrawer) ComputeProbability(row int) float32 {
 	exponent := float64(d.outputs[0][row]) * (-math.Log2E * (1 << (exponentBits - outputBits)))
 	return float32(1 / (1 + computePowerOfTwo(int64(exponent))))

@@ -17,6 +17,8 @@ type Courses struct {
 	Bounds []int
 	// Probabilities holds each drawn step's probability of the event, or NaN after it.
 	Probabilities []float32
+	// EndProbabilities holds, for each drawn course of a survival table, the probability of censoring at its last step.
+	EndProbabilities []float32
 }
 
 // NewCourses returns an empty set.
@@ -91,7 +93,12 @@ func (d *Design) writeRows(columns [][]byte, probabilities []float32, row int, c
 	for position, index := range d.MeasurementIndexes {
 		copy(columns[index][row:], c.Steps[1+position][start:end])
 	}
-	if probabilities != nil {
+	if probabilities != nil && d.IsSurvival() {
+		// The row's time is known, so this is the event's part of the two ways to end there. The conversion keeps the
+		// compiler from fusing the product with the sum.
+		hazard := c.Probabilities[start]
+		probabilities[row] = hazard / (hazard + float32((1-hazard)*c.EndProbabilities[course]))
+	} else if probabilities != nil {
 		copy(probabilities[row:], c.Probabilities[start:end])
 	}
 	for step, marker := start, byte(schema.FirstStepCode); step < end; step, marker, row = step+1, 0, row+1 {

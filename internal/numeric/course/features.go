@@ -20,6 +20,8 @@ const (
 	// ownScale multiplies the features of a column's own history. Their weights are large, so they get more of a
 	// clipped gradient and less shrinkage.
 	ownScale = 2
+	// maxStaticFeature limits the effect of the noise in a rare static value's weight, which acts on every step.
+	maxStaticFeature = 3 * chain.FeatureUnit
 )
 
 // These index a channel's own features.
@@ -58,7 +60,11 @@ func (d *Design) tabulateStaticFeatures(shares *Shares) [][][]int16 {
 	for column := range features {
 		c := chain.NewFixedColumn(d.StaticSchema, column, shares.Static[column], true)
 		for feature := range c.Features.ColumnCount {
-			features[column] = append(features[column], c.TabulateFeature(feature))
+			values := c.TabulateFeature(feature)
+			for code, value := range values {
+				values[code] = min(max(value, -maxStaticFeature), maxStaticFeature)
+			}
+			features[column] = append(features[column], values)
 		}
 		if c.IsNumber {
 			features[column] = append(features[column], tabulateLine(c.Shares))

@@ -88,6 +88,8 @@ type lane struct {
 	// codes holds the cells of each step in turn.
 	codes         []byte
 	probabilities []float32
+	// endProbability is that of the latest step of a survival table.
+	endProbability float32
 }
 
 // NewStream returns the courses of seed.
@@ -153,6 +155,7 @@ func (s *Stream) appendCourses(c *Courses) {
 			c.Steps[column] = codes
 		}
 		c.Bounds, c.Probabilities = append(c.Bounds, len(c.Steps[0])), append(c.Probabilities, l.probabilities...)
+		c.EndProbabilities = append(c.EndProbabilities, l.endProbability)
 	}
 }
 
@@ -187,6 +190,10 @@ func (s *Stream) drawStep() {
 					code, probability = missingCode, float32(math.NaN())
 				}
 				l.probabilities = append(l.probabilities, probability)
+			} else if s.design.IsSurvival() {
+				if l.endProbability = 1; l.time < s.design.MaxTime {
+					l.endProbability = s.drawer.ComputeProbability(row)
+				}
 			}
 			if l.codes = append(l.codes, code); column < gapColumn {
 				start, end := l.recordCell(column, code)

@@ -78,7 +78,7 @@ func Load(courseSchema *schema.Schema, encoded []byte) (*Model, error) {
 }
 
 // Render draws independent courses, of which the last is cut off at rowCount rows. It returns each step's probability
-// of the event, which is NaN after the event.
+// of the event, which is NaN after the event. In a survival table, it is conditional on the row's time.
 func (m *Model) Render(_ *batch.Batch, seed [32]byte, rowCount int) (*batch.Batch, []float32) {
 	// streams has an element for each publisher.
 	var streams []*course.Stream

@@ -32,6 +32,9 @@ const (
 	maxStepNoise, maxEventNoise = 0.7, 0.8
 	// The prior's slope is at most maxShrinkage standard deviations of a gradient's noise, which spares strong effects.
 	maxShrinkage, minPriorPrecision = 2, 10
+	// Validators reject a batch in which noise has tied a rare value to the event. So each weight of that node has at
+	// most maxEventWeightNoise, and a slope that noise hardly ever exceeds.
+	maxEventWeightNoise, maxEventShrinkage = 0.2, 4
 
 	maxRate, initialDamping = 0.7, 6
 	// The steps before firstAveragedStep only find the region of the optimum, and get earlyStepWeight of a later one's budget.
@@ -236,10 +239,13 @@ func (f *fitter) chooseRidge(node int, averagedShare float64) {
 		}
 		return sigma * float64(f.hessian.Units[node]) * math.Sqrt(variance/float64(f.hessian.Curvatures[node]))
 	}
-	ridge := minRidgeRatio * sigma
+	ridge, shrinkage := minRidgeRatio*sigma, float64(maxShrinkage)
+	if node == course.EventColumn {
+		ridge, shrinkage = sigma/maxEventWeightNoise, maxEventShrinkage
+	}
 	for ridge < maxRidgeRatio*sigma && predictNoise(ridge) > g.maxNoise {
 		ridge *= 1.15
 	}
 	ridge += minPriorPrecision / f.stepCount
-	f.ridges[node], f.thresholds[node] = float32(ridge), float32(maxShrinkage*sigma/ridge)
+	f.ridges[node], f.thresholds[node] = float32(ridge), float32(shrinkage*sigma/ridge)
 }
