@@ -166,3 +166,59 @@ func TestFaultsOfAnUnreadableTimeIgnoreOtherPatientsRecords(t *testing.T) {
 	}
 	require.Equal(t, countMisreadAges(""), countMisreadAges("2,2024-03-01,60,Y,a\n"))
 }
+
+// Interleaved patients must give the rows and the counts that they give in separate files.
+func TestPatientsOfALongFileAreIndependent(t *testing.T) {
+	const long = "header: [id, stay, at, start, age, test, value, status]\nlong: {code: test, value: value, status: status}\n"
+	const derived = "columns: {hr: {codes: R}, y: {codes: D, default: a, values: {'yes': b}}}\norder_by: at\n"
+	random := rand.New(rand.NewPCG(3, 4))
+	choose := func(values ...string) string { return values[random.IntN(len(values))] }
+	// Records with equal fields take a faster path.
+	chooseRarely := func(usual string, others ...string) string {
+		return choose(usual, usual, usual, usual, usual, usual, usual, choose(others...))
+	}
+	derivedSchema := newDerivedSchema("hour", "lag: 1", "aggregate: count", "aggregate: mean, window: 3")
+	for _, input := range []fixture{
+		newAgeFixture("age", "99", "", long+"order_by: at\ncolumns: {y: {codes: D, default: a, values: {'yes': b}}}"),
+		{schema: derivedSchema, mapping: long + derived + "group_by: stay"},
+		{schema: derivedSchema, mapping: long + derived + "group_by: at\ntime_per: stay"},
+		{
+			schema: schema.MustParse(strings.Replace(courseDocument, "name: day,", "name: hour, unit: hour,", 1)),
+			mapping: long + "order_by: at\ncolumns: {hour: {source: at, time_since: start}, rate: {codes: R}, " +
+				"died: {codes: D, default: 'no'}}",
+		},
+	} {
+		readLines := func(lines []string) ([]string, []int) {
+			input.content = strings.Join(lines, "")
+			rows, report := readFormattedRows(t, input)
+			l := report.Losses
+			counts := []int{l.UnusablePatientCount, l.InformativePatientCount, l.OmittedPatientCount,
+				l.Outcomes[0].UnlabeledCount, l.Outcomes[0].VariedCount}
+			for _, c := range l.Columns {
+				counts = append(counts, c.FirstRowMisreadCount, c.ReadCount, c.MisreadCount, c.ErasedCount)
+			}
+			return slices.Sorted(slices.Values(rows)), counts
+		}
+		for range 60 {
+			var all []string
+			var byPatient [2][]string
+			for len(byPatient[0]) < 4 || len(byPatient[1]) < 4 {
+				patient := random.IntN(2)
+				line := fmt.Sprintf("%d,%s,%s,2024-03-01,%s,%s,%s\n", patient+1, chooseRarely("s", "t", ""),
+					choose("2024-03-01 01:00", "2024-03-01 01:00", "2024-03-01 02:00", "2024-03-01T03:00Z",
+						"2024-03-02", "x", ""),
+					chooseRarely("50", "", "x"), choose("R,10", "R,20", "R,x", "R,", "D,yes"),
+					choose("F", "F", "F", "P", "C", "W"))
+				all, byPatient[patient] = append(all, line), append(byPatient[patient], line)
+			}
+			expectedRows, expectedCounts := readLines(byPatient[0])
+			otherRows, otherCounts := readLines(byPatient[1])
+			for index, count := range otherCounts {
+				expectedCounts[index] += count
+			}
+			rows, counts := readLines(all)
+			require.Equal(t, append(expectedRows, otherRows...), rows, input.mapping+"\n"+input.content)
+			require.Equal(t, expectedCounts, counts, input.mapping+"\n"+input.content)
+		}
+	}
+}
