@@ -7,8 +7,9 @@ import (
 	"syscall"
 )
 
-// niceness gives the node's own threads three times the child's share of a contended processor.
-const niceness = 5
+// niceness gives the node's own threads nine times the child's share of a contended processor. Every node computes
+// votes during a large refit, and at 5 that refused uploads near the ceiling.
+const niceness = 10
 
 // startAtLowPriority keeps a fit from delaying uploads.
 func startAtLowPriority(command *exec.Cmd) error {
