@@ -149,6 +149,7 @@ func (n *Node) openData(directory string, options Options) (err error) {
 	})
 	n.admission.HasFailedPeer = n.store.HasUnwritableNode
 	n.admission.GetContention = new(admission.ContentionMeter).GetContention
+	n.admission.GetPeerRoundTrip = n.getPeerRoundTrip
 	n.admission.CountNodes = func() int { return len(n.members.GetSnapshot().GetTargetNodes()) }
 	n.repair, err = repair.New(repair.Config{
 		Client: n.client, Members: n.members, Catalog: n.catalog, Admission: n.admission,

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -47,4 +48,16 @@ func (n *Node) getStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empty)
 	n.repair.FillStatus(ctx, &status)
 	status.IsFullyRedundant = isCaughtUp && status.MissingShardCount == 0 && status.OutdatedLayoutCount == 0
 	return status, cmp.Or(positionError, totalsError, growthError)
+}
+
+// getPeerRoundTrip returns the median over all nodes. This one, and any without a handshake, count as zero.
+func (n *Node) getPeerRoundTrip() time.Duration {
+	roundTrips := []time.Duration{0}
+	for _, node := range n.members.GetSnapshot().GetTargetNodes() {
+		if node.Name != n.name {
+			roundTrips = append(roundTrips, n.client.GetRoundTrip(node.Address))
+		}
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[len(roundTrips)/2]
 }

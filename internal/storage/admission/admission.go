@@ -43,6 +43,8 @@ type Controller struct {
 	CountNodes    func() int
 	// GetContention is that of a ContentionMeter.
 	GetContention func() float64
+	// GetPeerRoundTrip returns the round trip to a typical storage node.
+	GetPeerRoundTrip func() time.Duration
 
 	mutex      sync.Mutex
 	totalUsage int64
@@ -60,8 +62,9 @@ type Controller struct {
 func NewController() *Controller {
 	return &Controller{
 		HasFailedPeer: func() bool { return false }, CountNodes: func() int { return 1 },
-		GetContention: func() float64 { return 0 },
-		usages:        map[string]int64{}, spoolSlots: semaphore.NewWeighted(spoolMemory),
+		GetContention:    func() float64 { return 0 },
+		GetPeerRoundTrip: func() time.Duration { return 0 },
+		usages:           map[string]int64{}, spoolSlots: semaphore.NewWeighted(spoolMemory),
 		permits: newPermitQueue(),
 		window:  window{memberWeights: map[string]int{}, startIndexes: map[string]uint64{}},
 	}

@@ -253,6 +253,23 @@ func TestContendedProcessorsGetAShortQueue(t *testing.T) {
 	}
 }
 
+func TestDistanceBetweenNodesIsNoQueue(t *testing.T) {
+	testController(t, func(t *testing.T, c *Controller) {
+		const siteCount, storingLatency = 60, 400 * time.Millisecond
+		c.GetPeerRoundTrip = func() time.Duration { return 80 * time.Millisecond }
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		var sites sync.WaitGroup
+		defer sites.Wait()
+		for index := range siteCount {
+			request := PermitRequest{Site: fmt.Sprint(index)}
+			sites.Go(func() { publishContinuously(ctx, c, request, func() { time.Sleep(storingLatency) }, func() {}) })
+		}
+		time.Sleep(9 * time.Second)
+		require.False(t, c.IsCongested())
+	})
+}
+
 func TestOnlyALastingBacklogWithoutAFaultIsAnOverload(t *testing.T) {
 	var detector overloadDetector
 	now := time.Now()

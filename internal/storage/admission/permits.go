@@ -25,6 +25,10 @@ const (
 	// are prompt, so that the node keeps storing during an election.
 	targetCommitLatency             = 450 * time.Millisecond
 	minLedgerLimit, idleLedgerLimit = 32, 128
+	// Between regions, the targets grow by these multiples of the round trip. Shard writes take two without any queue,
+	// and more when a lost region makes the shards larger. maxRoundTrip bounds the effect of a slow handshake.
+	storingRoundTripCount, commitRoundTripCount = 5, 2
+	minRoundTrip, maxRoundTrip                  = 10 * time.Millisecond, 150 * time.Millisecond
 	// transferTimeout ends the counting of a body that has not arrived, so that slow senders cannot occupy the limits.
 	transferTimeout = 250 * time.Millisecond
 
@@ -331,8 +335,12 @@ func (p *Permit) EnterStage(stage Stage) {
 		)
 	}
 	var contention float64
+	var roundTrip time.Duration
 	if stage == StageStored {
 		contention = c.GetContention()
+		if measured := c.GetPeerRoundTrip(); measured >= minRoundTrip {
+			roundTrip = min(measured, maxRoundTrip)
+		}
 	}
 	hasFailedPeer := stage == StageRegistered && c.HasFailedPeer()
 	c.mutex.Lock()
@@ -345,6 +353,8 @@ func (p *Permit) EnterStage(stage Stage) {
 		q.storing.target = targetStoringLatency - time.Duration(
 			contention*float64(targetStoringLatency-contendedStoringLatency),
 		)
+		q.storing.target += storingRoundTripCount * roundTrip
+		q.ledger.target = targetCommitLatency + commitRoundTripCount*roundTrip
 		q.storing.minLimit = minStoringLimit - contention*(minStoringLimit-minContendedStoringLimit)
 		q.storing.recordLatency(time.Duration(float64(max(0, latency))/p.weight), p.weight)
 	case p.stage == StageRegistering && stage == StageRegistered:
