@@ -103,6 +103,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [scan-consensus-harm](scan-consensus-harm.md) | The harm of each poison through the scan view | |
 | [scan-fit-speed](scan-fit-speed.md) | The wall time of a scan fit | |
 | [vote-speed](vote-speed.md) | The first fit of a large pool | |
+| [vote-convergence](vote-convergence.md) | Votes that reach their optimum on rare categories | |
 | [consensus-refits](consensus-refits.md) | When a model is refitted | Its first sections, by [its last](consensus-refits.md#incremental-refits) |
 | [view-conditions](view-conditions.md) | When a version has a consensus view | |
 | [table-members](table-members.md) | A table's own members and colluder count, and their safe default | |

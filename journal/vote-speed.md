@@ -14,7 +14,7 @@ A thousand of them explain 180 s. Loading and combining 1,000 cached votes took 
 | **Dividing the votes among the storage nodes** | **Kept** |
 
 A wrong guess was that a schedule tuned on simulated labs would hold for categories. That comparison also showed that votes on categories stop short already: on 20,000 Adult
-rows, the weights are 12% smaller than at the optimum, and on Diabetes 3%. That was left as it is.
+rows, the weights are 12% smaller than at the optimum, and on Diabetes 3%. [That is fixed](vote-convergence.md), and the first figure was too high.
 
 **The division.** If 96 or more generators lack a cached vote, the fitting node hands out 16 publishers at a time to every capable node, and to itself. A node
 computes them in its usual child process, as one of its two fits, and returns the cache entries. Then the fit runs as before, and computes whatever is missing.

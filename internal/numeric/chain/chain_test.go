@@ -105,6 +105,41 @@ func TestFittedChainReproducesSharesAndDependencies(t *testing.T) {
 	}
 }
 
+// The fit must reach the optimum although rare values nearly decide later categories, and most charges are zero.
+func TestFitConvergesOnRareValuesAndZeroInflatedNumbers(t *testing.T) {
+	const valueCount, priorPrecision = 12, 4
+	values := "[a, b, c, d, e, f, g, h, i, j, k, l]"
+	rareSchema := schema.MustParse(fmt.Sprintf(`{name: rare, kind: table, one_row_per_patient: true, columns: [
+	  {name: ward, type: category, values: %[1]s}, {name: team, type: category, values: %[1]s},
+	  {name: drug, type: category, values: %[1]s}, {name: charge, type: integer, min: 0, max: 99}]}`, values))
+	for _, rowCount := range []int{20_000, 50_000} {
+		random := rand.New(rand.NewPCG(5, 6))
+		drawValue := func() byte { return byte(min(1.6*random.ExpFloat64(), valueCount-1)) }
+		columns := batch.New(rareSchema, rowCount).Columns
+		for row := range rowCount {
+			columns[0][row] = drawValue()
+			for column := 1; column < 3; column++ {
+				if columns[column][row] = columns[column-1][row]; random.Float64() < 0.2 {
+					columns[column][row] = drawValue()
+				}
+			}
+			if random.Float64() < 0.02+0.03*float64(columns[0][row]) {
+				columns[3][row] = 10 + 3*columns[1][row] + byte(random.IntN(40))
+			}
+		}
+		layout := NewLayout(rareSchema, OrderColumns(rareSchema), labelmodel.CountShares(rareSchema, columns), 1e-4)
+		weights, rows := layout.FitWeights(columns, priorPrecision), listAllRows(columns)
+		diagonal, prior := layout.NewHessian(weights, columns, rows, nil).Diagonal, layout.NewIndependentWeights()
+		// The log posterior's slope along each weight is zero at the optimum. Its unit here is the standard error.
+		var slopes []float64
+		for index, meanSlope := range layout.ComputeGradient(weights, columns, rows).Data {
+			slope := float64(float32(rowCount)*meanSlope - priorPrecision*(weights.Data[index]-prior.Data[index]))
+			slopes = append(slopes, slope/math.Sqrt(float64(rowCount)*float64(diagonal.Data[index])+priorPrecision))
+		}
+		require.Less(t, floats.Norm(slopes, math.Inf(1)), 1.0, "%d rows", rowCount)
+	}
+}
+
 func TestGradientAndHessianAreDerivativesOfTheLikelihood(t *testing.T) {
 	columns := drawRows(2000, 0, 0)
 	layout, rows := newTestLayout(columns), listAllRows(columns)

@@ -15,7 +15,7 @@ const (
 
 // Hessian is the negative second derivative of the mean log likelihood of some rows. It is held as those
 // rows, because a matrix for each node would grow with the cube of the columns. It omits the terms
-// between a number's location and scale.
+// between a number's location and scale, unless the layout has joint numbers.
 type Hessian struct {
 	// Curvatures holds each node's mean curvature, and Units the log odds that an output of 1 is worth.
 	Curvatures, Units []float32
@@ -24,7 +24,9 @@ type Hessian struct {
 
 	layout *Layout
 	// The rows' matrices are those of Chunk, and buffer is scratch memory for one.
-	features, rowCurvatures, buffer linalg.Matrix
+	features, rowCurvatures, rowCouplings, buffer linalg.Matrix
+	// couplingBuffer is scratch memory for two more.
+	couplingBuffer []float32
 	// softmaxes holds the range of each softmax's nodes.
 	softmaxes [][2]int
 	// systems is nil before SeparateNodes.
@@ -56,10 +58,15 @@ func (l *Layout) CollectHessian(rowCount int, visitChunks func(visit func(*Chunk
 			h.softmaxes = append(h.softmaxes, [2]int{start, end})
 		}
 	}
+	if l.hasJointNumbers {
+		h.rowCouplings = linalg.NewMatrix(rowCount, len(l.Nodes))
+		h.couplingBuffer = make([]float32, 2*len(h.buffer.Data))
+	}
 	position := 0
 	visitChunks(func(chunk *Chunk) {
 		copy(h.features.Data[position*h.features.Stride:], chunk.Features.Data)
 		copy(h.rowCurvatures.Data[position*h.rowCurvatures.Stride:], chunk.Curvatures.Data)
+		copy(h.rowCouplings.Data[position*h.rowCouplings.Stride:], chunk.couplings.Data)
 		position += chunk.Features.RowCount
 		for row := range chunk.Features.RowCount {
 			for _, nodes := range h.softmaxes {
@@ -98,7 +105,11 @@ func (h *Hessian) multiplyDirection(product, direction linalg.Matrix) {
 		features, curvatures := h.features.SliceRows(start, end), h.rowCurvatures.SliceRows(start, end)
 		changes := h.buffer.SliceRows(0, end-start)
 		h.layout.computeOutputs(changes, features, direction)
-		linalg.MultiplyElements(changes.Data, curvatures.Data)
+		if h.layout.hasJointNumbers {
+			h.multiplyTridiagonal(changes.Data, curvatures.Data, h.rowCouplings.SliceRows(start, end).Data)
+		} else {
+			linalg.MultiplyElements(changes.Data, curvatures.Data)
+		}
 		for _, nodes := range h.softmaxes {
 			for row := range changes.RowCount {
 				classChanges := changes.Row(row)[nodes[0]:nodes[1]]
@@ -114,6 +125,22 @@ func (h *Hessian) multiplyDirection(product, direction linalg.Matrix) {
 	}
 	linalg.MultiplyElements(product.Data, h.layout.mask.Data)
 	linalg.Scale(product.Data, 1/float32(h.features.RowCount))
+}
+
+// multiplyTridiagonal multiplies vector, in place, by the symmetric matrix in which couplings[i] links i and i+1.
+func (h *Hessian) multiplyTridiagonal(vector, diagonal, couplings []float32) {
+	last := len(vector) - 1
+	if last < 0 {
+		return
+	}
+	upper, lower := h.couplingBuffer[:last], h.couplingBuffer[last:2*last]
+	copy(upper, vector[1:])
+	copy(lower, vector)
+	linalg.MultiplyElements(upper, couplings[:last])
+	linalg.MultiplyElements(lower, couplings[:last])
+	linalg.MultiplyElements(vector, diagonal)
+	linalg.AddScaled(vector[:last], upper, 1)
+	linalg.AddScaled(vector[1:], lower, 1)
 }
 
 // solveSystems solves (Hessian + penalty)·x = gradient for all blocks of nodes at once, by conjugate

@@ -48,7 +48,7 @@ type Node struct {
 	Column int
 	// Feature is the feature of the node's own column that measures what the node draws.
 	Feature int
-	// block is the first of the nodes that share the node's softmax, or the node itself.
+	// block is the first of the nodes that share the node's softmax or joint number, or the node itself.
 	block int
 }
 
@@ -66,6 +66,8 @@ type Layout struct {
 	mask linalg.Matrix
 	// panels covers the weights that are read. The first panel of each range of nodes starts at the intercept.
 	panels []panel
+	// hasJointNumbers is set by joinNumberNodes.
+	hasJointNumbers bool
 }
 
 // panel is the part of the weights in one matrix product.

@@ -24,6 +24,8 @@ type Chunk struct {
 	Curvatures linalg.Matrix
 
 	outputs linalg.Matrix
+	// couplings is empty unless the layout has joint numbers. A location node has the mixed derivative with its scale.
+	couplings linalg.Matrix
 }
 
 // VisitChunks evaluates the given rows of columns, which are in the schema's order. visit may modify the chunk.
@@ -43,12 +45,15 @@ func (l *Layout) NewChunk() *Chunk {
 	for _, m := range []*linalg.Matrix{&c.Residuals, &c.Curvatures, &c.outputs} {
 		*m = linalg.NewMatrix(ChunkSize, len(l.Nodes))
 	}
+	if l.hasJointNumbers {
+		c.couplings = linalg.NewMatrix(ChunkSize, len(l.Nodes))
+	}
 	return c
 }
 
 // Resize gives the chunk rowCount rows, up to ChunkSize.
 func (c *Chunk) Resize(rowCount int) {
-	for _, m := range []*linalg.Matrix{&c.Features, &c.Residuals, &c.Curvatures, &c.outputs} {
+	for _, m := range []*linalg.Matrix{&c.Features, &c.Residuals, &c.Curvatures, &c.outputs, &c.couplings} {
 		m.RowCount, m.Data = rowCount, m.Data[:rowCount*m.Stride]
 	}
 }
@@ -58,6 +63,7 @@ func (l *Layout) EvaluateChunk(c *Chunk, weights linalg.Matrix, columns [][]byte
 	l.computeOutputs(c.outputs, c.Features, weights)
 	clear(c.Residuals.Data)
 	clear(c.Curvatures.Data)
+	clear(c.couplings.Data)
 	for index := range l.Columns {
 		l.Columns[index].differentiateCells(c, columns[l.Columns[index].Index], rows)
 	}
@@ -99,7 +105,14 @@ func (c *Column) differentiateCells(chunk *Chunk, codes []byte, rows []uint32) {
 		switch {
 		case isMissing || start == end:
 		case c.IsNumber:
-			c.differentiateNumber(residuals[node:], curvatures[node:], outputs[node:], int(code))
+			coupling := c.differentiateNumber(residuals[node:], curvatures[node:], outputs[node:], int(code))
+			if chunk.couplings.Data != nil {
+				chunk.couplings.Data[node] = coupling
+				// The likelihood is constant beyond a scale's limits, so a residual that points outward would never vanish.
+				if logScale := outputs[node+1]; (logScale-clampValue(logScale, minLogScale, maxLogScale))*residuals[node+1] > 0 {
+					residuals[node+1] = 0
+				}
+			}
 		case end-start == 1:
 			residuals[node], curvatures[node] = differentiateLogit(outputs[node], c.groups[code] == 1)
 		default:
@@ -128,7 +141,7 @@ func (c *Column) standardizeLevel(outputs []float32, level int) (low, high, prec
 	return (c.cutPoints[level] - outputs[0]) * precision, (c.cutPoints[level+1] - outputs[0]) * precision, precision
 }
 
-func (c *Column) differentiateNumber(residuals, curvatures, outputs []float32, level int) {
+func (c *Column) differentiateNumber(residuals, curvatures, outputs []float32, level int) (coupling float32) {
 	low, high, precision := c.standardizeLevel(outputs, level)
 	below, above := computeSigmoid(low), computeSigmoid(-high)
 	lowDensity, highDensity := below*(1-below), above*(1-above)
@@ -141,6 +154,7 @@ func (c *Column) differentiateNumber(residuals, curvatures, outputs []float32, l
 	residuals[1] = clampValue(low*below-high*above-widthTerm, -maxScaleResidual, maxScaleResidual)
 	curvatures[0] = (lowDensity + highDensity) * precision * precision
 	curvatures[1] = low*low*lowDensity + high*high*highDensity + widthTerm
+	return (low*lowDensity + high*highDensity) * precision
 }
 
 // ComputeGradient returns the mean gradient of the log likelihood of the given rows.

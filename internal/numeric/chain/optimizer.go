@@ -11,9 +11,9 @@ const (
 	// maxStepLength bounds the root mean square change of a node's log odds in one step.
 	maxStepLength = 1.2
 	// A step overshot if the slope along it reversed to more than maxOvershoot of what it was.
-	maxOvershoot                = 0.8
-	rateDecrease, rateIncrease  = 0.6, 1.4
-	minDamping, dampingDecrease = 0.01, 0.55
+	maxOvershoot                       = 0.8
+	rateDecrease, rateIncrease         = 0.6, 1.4
+	defaultMinDamping, dampingDecrease = 0.01, 0.55
 )
 
 // Optimizer takes damped Newton steps on all nodes at once. It needs gradients only, never the likelihood.
@@ -25,6 +25,8 @@ type Optimizer struct {
 	prior, step, gradient  linalg.Matrix
 	rates, slopes          []float32
 	maxRate, excessDamping float32
+	// minDamping is relative to each node's curvature, and gradientDamping to the magnitude of each weight's gradient.
+	minDamping, gradientDamping float32
 }
 
 // NewOptimizer starts from independent columns. maxRate is the largest fraction of a Newton step that it takes,
@@ -36,7 +38,7 @@ func (l *Layout) NewOptimizer(maxRate, initialDamping float32) *Optimizer {
 // NewOptimizerFrom starts from prior, toward which it also shrinks.
 func (l *Layout) NewOptimizerFrom(prior linalg.Matrix, maxRate, initialDamping float32) *Optimizer {
 	return &Optimizer{
-		Weights: cloneMatrix(prior), layout: l, prior: prior,
+		Weights: cloneMatrix(prior), layout: l, prior: prior, minDamping: defaultMinDamping,
 		step: l.NewWeights(), gradient: l.NewWeights(), maxRate: maxRate, excessDamping: initialDamping,
 		rates: slices.Repeat([]float32{maxRate}, len(l.Nodes)), slopes: make([]float32, len(l.Nodes)),
 	}
@@ -58,11 +60,14 @@ func (o *Optimizer) TakeStep(gradient linalg.Matrix, hessian *Hessian, ridges, t
 			}
 		}
 		gradient.Data[index] -= precision * distance
-		penalties.Data[index] = precision + hessian.Curvatures[node]*(minDamping+o.excessDamping)
+		penalties.Data[index] = precision + hessian.Curvatures[node]*(o.minDamping+o.excessDamping)
 	}
 	linalg.MultiplyElements(gradient.Data, o.layout.mask.Data)
 	o.revertOvershoots(gradient)
 
+	for index, slope := range gradient.Data {
+		penalties.Data[index] += o.gradientDamping * max(slope, -slope)
+	}
 	o.excessDamping *= dampingDecrease
 	direction := hessian.solveSystems(gradient, penalties)
 	clear(o.step.Data)
@@ -118,32 +123,13 @@ func (o *Optimizer) limitRates(direction linalg.Matrix, hessian *Hessian) []floa
 	for node, squaredLength := range squaredLengths {
 		length := hessian.Units[node] * float32(math.Sqrt(float64(squaredLength)))
 		rates[node] = min(rates[node], maxStepLength/(length+1e-9))
+		if n := o.layout.Nodes[node]; n.Kind == NodeScale && n.block != node {
+			rates[node] = min(rates[node], rates[n.block])
+			rates[n.block] = rates[node]
+		}
 	}
 	if hessian.systems != nil {
 		hessian.limitLogitChanges(rates, direction)
 	}
 	return rates
-}
-
-// FitWeights returns the most probable weights for columns, which have at least one row. It runs on one core.
-func (l *Layout) FitWeights(columns [][]byte, priorPrecision float64) linalg.Matrix {
-	// Most steps read a sample, and only the last few read every row.
-	const sampleStepCount, sampleRowCount, finalStepCount, hessianRowCount = 8, 12_000, 3, 8000
-	rowCount := len(columns[0])
-	o := l.NewOptimizer(1, 0.3)
-	runSteps := func(stepCount int, rows, hessianRows []uint32) {
-		ridges := slices.Repeat([]float32{float32(priorPrecision / float64(len(rows)))}, len(l.Nodes))
-		o.ResetSlopes()
-		for range stepCount {
-			o.TakeStep(
-				l.ComputeGradient(o.Weights, columns, rows),
-				l.NewHessian(o.Weights, columns, hessianRows, nil),
-				ridges,
-				nil,
-			)
-		}
-	}
-	runSteps(sampleStepCount, ListRows(rowCount, sampleRowCount), ListRows(rowCount, hessianRowCount/4))
-	runSteps(finalStepCount, ListRows(rowCount, rowCount), ListRows(rowCount, hessianRowCount))
-	return o.Weights
 }
