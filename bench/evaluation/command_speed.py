@@ -15,7 +15,7 @@ from .command_timing import Results, Usage, measure_process, start_server
 SIZES = ("small", "large", "history")
 SITE_COUNT = 8
 SMALL_BATCH_COUNT = 32
-SMALL_PATIENT_COUNT = 20_000
+SMALL_PATIENT_COUNT = 30_000
 SCAN_COUNTS = {"small": 5_000, "large": 100_000}
 BATCH_ROW_COUNT = 10_000
 # Bounds the memory of to_pandas, at about 3 MB for each batch.
@@ -69,7 +69,9 @@ class Benchmark:
     def start_alliance(self) -> None:
         self.run_command("simulate --table=scans --patients=1 --output=scans.npz")
         self.run_command("simulate --patients=1 --output=labs.csv")
-        self.run_at_sites("simulate --site={0} --patients=30000 --output=site-{0}.csv")
+        self.run_at_sites(
+            f"simulate --site={{0}} --patients={SMALL_PATIENT_COUNT} --output=site-{{0}}.csv"
+        )
         self.time_command(
             f"cluster up --dir=alliance --sites={SITE_COUNT} --schema=labs.schema.yaml"
         )
