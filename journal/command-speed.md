@@ -91,6 +91,50 @@ alternating runs on 4 cores of a busy machine:
   again. A shuffled epoch thus pays one page for each batch, so views of up to 32,768 batches stay lists.
 - `PoolDataset` still holds its permutation. A keyed bijection would need no memory, but would change the order under saved checkpoints.
 
+## Release 0.7.0
+
+`command_speed --batches 1000 --patients 250000 --history 50000` ran for 0.6.0 and for 0.7.0 at the same time, with `GOMAXPROCS=3` and AVX2, at a load average
+of about 50 on 32 cores. Cells are wall seconds / CPU seconds / MiB, from the run of two with more CPU time. The readers of 0.6.0 ran once, and so did the
+tabular `site` commands of 0.7.0 on the small input. That has 32 batches, 30,000 patients or 5,000 scans; the large one has 100,000 scans.
+
+| Command | Small, 0.6.0 | Now | Large, 0.6.0 | Now |
+|---|---|---|---|---|
+| `pool pull`, consensus | .50/.48/152 | .28/.29/83 | 8.6/11/219 | 4.0/5.4/107 |
+| With `--where` | | .34/.40/80 | | 5.2/8.1/102 |
+| `pool pull`, published | .28/.20/62 | .21/.19/74 | 2.4/2.6/71 | 2.2/2.3/85 |
+| With `--where` | | .30/.30/81 | | 4.1/4.5/107 |
+| `pool evaluate` | 5.9/7.7/354 | 2.6/5.2/197 | 8.7/8.0/374 | 3.2/5.5/273 |
+| With `--target age` | | 6.5/16/290 | | 8.6/17/308 |
+| `to_pandas`, up to 500 batches | .89/.54/373 | .56/.53/372 | 11/9.9/3803 | 8.2/8.6/3801 |
+| `alliance backup --to` | | .36/.20/83 | | 1.3/1.8/290 |
+| `site check`, CSV | .43/.43/81 | .31/.45/92 | 2.0/3.0/148 | 1.6/3.4/147 |
+| `site check`, Excel | 3.9/5.4/132 | 3.4/5.4/145 | 29/43/658 | 26/42/693 |
+| `site train`, CSV | 6.6/7.3/94 | 8.6/10/104 | 21/30/202 | 15/26/205 |
+| `site train`, 24 rows a patient; now with three derived columns | 5.6/6.3/99 | 9.4/11/117 | 8.2/13/186 | 8.9/14/199 |
+| `site train`, scans | 2.3/2.4/78 | 2.2/3.0/90 | 8.9/19/250 | 8.8/20/253 |
+| `pool urls`, 50,000 releases | | | 1.6/1.3/102 | 1.3/1.4/114 |
+| `audit verify`, the same | | | 15/22/84 | 7.3/14/96 |
+
+`pool classifier` takes 0.1 s once the model exists, and waited 10 to 12 s for the first fit. `restore-files` takes 0.15 s if nothing is lost, and took 2.1 s
+for all 221 MB, in one separate run. `alter-table` and the other administrative commands take under 0.2 s. Every process starts with 12 MiB more than in 0.6.0.
+
+**The worst gap** was `pool evaluate --target` for a number: 35 to 37 CPU seconds, against 7.6 for the label. It fits eleven models of eight classes, each to
+0.01 nats of the whole posterior. CPU seconds of those fits, by tolerance:
+
+| Target | 0.01 | 0.3 | **1** | 3 |
+|---|---|---|---|---|
+| Labs: age | 31.6 | 17.8 | 15.9 | 13.5 |
+| Labs: sepsis | 4.8 | 3.5 | 3.1 | 3.2 |
+| Adult: income | 1.4 | 1.0 | 1.1 | 1.1 |
+
+With 1, no R² or AUC moved by more than 0.0002; with 3, by 0.0003. Votes keep 0.01.
+
+**Left as they are:** Excel, as above; `--where`, which reads the view once more to count its rows; and training on a small table, which takes 1.4 times
+0.6.0's CPU time.
+
+The tool itself had stopped working in three places. Its preload drew wholly random attempt IDs, some of which the ledger takes for expired once
+a node has aborted a write. `alliance status` fails for the history's table, and `site train` refuses a refresh with a third fewer patients.
+
 ## Figures that the manual gave for 0.4.0
 
 `make benchmark-commands` starts a local alliance of 8 sites, 3 coordinators and 3 storage nodes, and times
