@@ -20,6 +20,8 @@ waited with their credits, and that wait counted as the node's queue delay.
   load reports choose a node, and a slow node gets what it can take.
 - **Two limits, with absolute targets.** One covers storing (250 ms), the other lasts until the registration (a commit of 450 ms). The second stays
   at 128 or more while commits are prompt, so a node keeps storing during an election.
+- **Both targets grow with the round trip between nodes.** Wrong guess: that 250 ms covers three regions. After the loss of one, shard writes took
+  390 ms and the survivors were 40% idle. The correction has only a unit test.
 - **Contended processors get a target of 50 ms.** The signal is the ratio of the threads' run-queue time to their running time.
 - **Sites declare their rate,** which a node checks against its own count. Permits go in order of arrival, and in order of rate once that has
   kept an upload waiting for 200 ms. A site under half of the mean rate may exceed the limits.
@@ -41,6 +43,30 @@ waited with their credits, and that wait counted as the node's queue delay.
 
 Throughput is flat, and every step slows together, since all processes share the run queue. At 28,000 the ratio was 1 to 2. The short targets
 would idle the 40 machines, whose shard writes take 140 ms with idle processors. Hence the contention signal, and no single target.
+
+## Results
+
+The same machine, seed 6217: 8 s at 28,000 a minute, then three phases of 8 s at 110,000, which is 2.2 times the highest rate accepted.
+
+| Run | Accepted a minute | p99 of those, s | Refused, of the quieter half |
+|---|---|---|---|
+| 1, with the disk up to 98% busy | 38,600; 42,100; 28,600 | 2.1; 1.2; 1.6 | 61; 136; 632 |
+| 2 | 47,000; 46,000; 44,900 | 1.4; 0.77; 1.06 | 0; 31; 19 |
+| 3 | 49,600; 44,000; 49,700 | 1.4; 1.3; 0.76 | 0; 112; 4 |
+
+**A p99 of 1 s is missed** in seven of nine phases. The first has the 2 s in which nothing is refused. In the later slow ones, commits were slower too. At this
+rate the busiest of the quieter half offer about their fair share. One ramp accepted 44,000 a minute without a refusal, at a p99 of 0.34 s, and then met the disk's limit.
+
+| `faults_at_load` | Refused; of the quieter half | p99 of the accepted, s |
+|---|---|---|
+| 36,000 a minute, two runs | **15%, 12%**; 0, 0 | **2.8, 2.7** |
+| 28,000, one run of the first build | 0; 0 | 0.27 to 0.84 in each 10 s |
+
+At 36,000, only 19 of 32 processors were busy. With two of five nodes down each file is stored three times, and the one disk probably binds: it wrote
+450 MB/s, at which it was 99% busy in the ramp. Sites of 0.6.0 published 2,067 batches to these nodes, partly in an overload; 335 were refused, and none was left unfinished.
+
+**Low load.** At 500 a minute with 12 sites, three runs in turn, the median is 42.3, 42.2 and 46.5 ms, against 42.4, 41.2 and 41.2 for 0.6.0. The acknowledgement is 6 ms earlier,
+and the rest 6 ms later. Of that, 4 to 5 ms is the reader's [synced save of each version](saved-version.md): without it, the visibility step fell from 10.6 and 11.4 ms to 6.5 and 6.3.
 
 ## Simulation
 
@@ -99,10 +125,12 @@ arrival, and 0.6 and 4.7 s with labs first. None of the nine orders that were mo
 
 - **Resuming a panel from a stored summary.** With two of five nodes killed at 28,000 a minute, the panel step took 22 ms of the slowest 1%, and the p99 was 0.68 s. A summary
   would add 6.5% to every batch's shards.
-- **Decoding an assignment's exemptions once.** It saved 8 µs of 15 for each assignment, about 0.1 ms a batch. The rest of the site's 11.7 ms is sampling (5.0), scoring (0.8),
-  SHA-256 (0.7), CBOR (0.8), sockets and TLS (1.3) and the scheduler (0.8), with no other part above 0.4 ms.
+- **A cache of decoded exemptions at the validator.** It saved 8 µs of 15 for each assignment. A stream now sends equal exemptions once, which removes their
+  encoding too. By the profiles that is at most 0.6 ms a batch at the nodes and 0.3 at the sites; it was not timed. The rest of a site's 11.7 ms is sampling (5.0),
+  sockets and TLS (1.3), scoring (0.8), the scheduler (0.8) and SHA-256 (0.7), and many small parts.
 
 ## What stands in the way
 
 One site's rate is at most three batches for each node and commit latency, because of the inspection window. On five nodes with commits of 100 ms that is 9,000 a minute,
-which the busiest site of `sustained_labs` offers at 50,000. Raising the three weakens the [window's bound](../docs/design/screening.md) by as many batches.
+which the busiest site of `sustained_labs` offers at 50,000. A site with six uploads behind those three gets no further permit.
+Raising the three weakens the [window's bound](../docs/design/screening.md) by as many batches.
