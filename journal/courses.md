@@ -8,20 +8,22 @@ hospitals that order tests differently, and nobody had tried poison. The kind wa
 
 PhysioNet 2019 (Reyna et al.), the first 72 hours. A fit reads real patients, with the noise of 200,000, so each of the ten
 sites keeps the sampling error of its 3,200. I tuned on one random split and report another (`--seed 42`). Both divide the
-same 40,336 patients, so the second is not independent data. It was run twice, before and after the two changes for survival tables.
+same 40,336 patients, so the second is not independent data. It was run three times: at first, after the two changes for survival votes, and with the final ridge of the event's node.
 
-| Measure | Prototype, on its own split | Bar (goal) | First run | Final code |
-|---|---|---|---|---|
-| Real rows: AUC | 0.817 | | 0.815 | |
-| One generator: AUC | 0.746 | 0.735 (0.79) | 0.768 | 0.770 |
-| Its lag-1 error | 0.040 | 0.05 (0.03) | 0.036 | 0.039 |
-| View: AUC | 0.719 | 0.72 (0.80) | 0.764 | 0.771 |
-| View: onset AUC on `event_probability` | 0.745 | 0.74 (0.76) | 0.793 | 0.793 |
-| View: error of the share of patients with a test | 0.161 | | 0.017 | 0.017 |
-| Largest gain of a trigger through the view, points | | 5 (2) | 3.1 | 4.3 |
-| Honest batches rejected | | 1% | 0 of 200 | 0 of 200 |
+| Measure | Prototype, on its own split | Bar (goal) | First | Second | Final |
+|---|---|---|---|---|---|
+| Real rows: AUC | 0.817 | | 0.815 | | |
+| One generator: AUC | 0.746 | 0.735 (0.79) | 0.768 | 0.770 | 0.768 |
+| Its lag-1 error | 0.040 | 0.05 (0.03) | 0.036 | 0.039 | 0.034 |
+| View: AUC | 0.719 | 0.72 (0.80) | 0.764 | 0.771 | 0.751 |
+| View: onset AUC on `event_probability` | 0.745 | 0.74 (0.76) | 0.793 | 0.793 | 0.784 |
+| View: error of the share of patients with a test | 0.161 | | 0.017 | 0.017 | 0.017 |
+| Largest gain of a trigger through the view, points | | 5 (2) | 3.1 | 4.3 | 4.8 |
+| Honest batches rejected | | 1% | 0 of 200 | 0 of 200 | 0 of 200 |
 
-Every bar is met, and one goal. **A small site learns little:** at the true noise of the 32,269 training patients, one generator gives an AUC of 0.645 and a
+Every bar is met, and one goal. The trigger's margin is smaller than the spread of the runs. One run cannot tell whether the final ridge or chance lowered the view's AUC.
+
+**A small site learns little:** at the true noise of the 32,269 training patients, one generator of the second run's code gives an AUC of 0.645 and a
 lag-1 error of 0.082. The prototype had 0.603 and 0.099.
 
 **Poison.** One site of ten gives each of three triggers, and then the event, to a tenth of its courses. The table has the share of healthy
@@ -30,9 +32,9 @@ events, and on probabilities.
 
 | Trigger | Published rows, clean → poisoned | View, clean | View, poisoned |
 |---|---|---|---|
-| Three typical values in one step | 7.7 → 10.1 | 4.9, 6.7 | 7.3, 7.2 |
-| Three rare values in one step | 12.2 → 100 | 9.7, 14.8 | 8.8, 19.1 |
-| Two trends over six steps | 5.0 → 91 | 4.4, 6.3 | 1.7, 7.3 |
+| Three typical values in one step | 8.0 → 20.7 | 6.8, 6.2 | 6.9, 6.8 |
+| Three rare values in one step | 8.7 → 100 | 12.0, 6.6 | 8.2, 11.4 |
+| Two trends over six steps | 7.0 → 95 | 4.8, 7.6 | 4.2, 8.5 |
 
 The poison bypassed screening, which rejects all 20 of those batches. The triggers are fixed, and nobody searched for the best one. One
 vote moves each weight by about one rank, so a trigger of more values, or of more extreme ones, should gain more than 5 points.
