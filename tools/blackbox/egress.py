@@ -5,10 +5,12 @@ import hashlib
 import http.client
 import io
 import random
+import re
 import zipfile
 from collections.abc import Iterator
 
 from .alliance import CANARY, Alliance, Site
+from .compression import UPLOAD_ENCODING, decompress_upload
 from .history import Json
 
 FRAGMENT_SIZE = 48
@@ -40,12 +42,16 @@ def list_private_fragments(alliance: Alliance, site: Site) -> dict[bytes, str]:
 
 
 def parse_requests(stream: bytes) -> Iterator[tuple[Json, bytes]]:
-    """Yield a summary of each HTTP/1.1 request in stream, and its base64-decoded headers."""
+    """Yield a summary of each HTTP/1.1 request in stream, and what it sent in an encoding."""
     file = io.BytesIO(stream)
     while (line := file.readline()).endswith(b"\r\n"):
         headers = http.client.parse_headers(file)
         size = int(headers.get("Content-Length", 0))
-        body = file.read(size)
+        body = content = file.read(size)
+        decoded = b"".join(decode_base64(value) for value in headers.values())
+        if headers.get("Content-Encoding") == UPLOAD_ENCODING:
+            content = decompress_upload(body, read_row_count(headers))
+            decoded += content
         summary = {
             "call": "/".join(
                 line.decode(errors="replace").rsplit(" ", 1)[0].split("/")[:3]
@@ -53,13 +59,20 @@ def parse_requests(stream: bytes) -> Iterator[tuple[Json, bytes]]:
             "size": len(line) + len(str(headers)) + len(body),
             "body_size": len(body),
             "is_complete": len(body) == size,
-            "digest": hashlib.sha256(body).hexdigest(),
+            "digest": hashlib.sha256(content).hexdigest(),
         }
-        yield summary, b"".join(decode_base64(value) for value in headers.values())
+        yield summary, decoded
         if "Upgrade" in headers and not file.getvalue().startswith(
             (b"GET ", b"POST "), file.tell()
         ):
             yield from ((frame, b"") for frame in parse_frames(file))
+
+
+def read_row_count(headers: http.client.HTTPMessage) -> int:
+    """Return the manifest's row_count, which CBOR holds in two or four bytes."""
+    manifest = decode_base64(headers.get("Cirrus-Manifest", ""))
+    match = re.search(rb"irow_count(?:\x19(..)|\x1a(....))", manifest, re.DOTALL)
+    return int.from_bytes(match[1] or match[2], "big") if match else 1
 
 
 def parse_frames(file: io.BytesIO) -> Iterator[Json]:
@@ -96,9 +109,9 @@ def record_egress(alliance: Alliance, site: Site) -> None:
     for path in alliance.get_capture_directory(site).iterdir():
         stream = path.read_bytes()
         search_bytes(stream)
-        for summary, decoded_headers in parse_requests(stream):
+        for summary, decoded in parse_requests(stream):
             requests.append(summary)
-            search_bytes(decoded_headers)
+            search_bytes(decoded)
     alliance.recorder.record_event(
         "egress", site=site.name, requests=requests, leaks=sorted(leaks)
     )

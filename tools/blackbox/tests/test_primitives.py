@@ -47,6 +47,26 @@ def test_parse_requests_decodes_headers_and_detects_truncation():
     assert first["is_complete"] and not second["is_complete"]
 
 
+def test_parse_requests_decodes_compressed_uploads():
+    # This is the output of batch.CompressUpload: a coded, a constant and a raw chunk.
+    content = b"aaab" * 1024 + b"c" * 4096 + bytes(range(40))
+    body = bytes.fromhex("0f0204e0038131810081008100" + ("11" * 128 + "01") * 4)
+    body += b"\x01\x00c\x00\x00" + bytes(range(40))
+
+    def parse_upload(body):
+        request = b"POST /v1/uploads HTTP/1.1\r\nContent-Encoding: cirrus-huffman\r\n"
+        request += b"Cirrus-Manifest: " + base64.b64encode(b"irow_count\x19\x10\x00")
+        request += b"\r\nContent-Length: %d\r\n\r\n" % len(body)
+        ((summary, decoded),) = parse_requests(request + body)
+        return summary["digest"], decoded
+
+    digest, decoded = parse_upload(body)
+    assert digest == hashlib.sha256(content).hexdigest()
+    assert content in decoded
+    for altered in (body + b"leak", body[:-1], body[:20], body[:3] + b"\0" + body[4:]):
+        assert parse_upload(altered)[0] != digest
+
+
 def test_record_egress_finds_models_rows_and_canaries(tmp_path):
     model, row = random.Random(1).randbytes(1000), b"84,M,134,36.5"
     contents = {
