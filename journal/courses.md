@@ -39,14 +39,18 @@ events, and on probabilities.
 The poison bypassed screening, which rejects all 20 of those batches. The triggers are fixed, and nobody searched for the best one. One
 vote moves each weight by about one rank, so a trigger of more values, or of more extreme ones, should gain more than 5 points.
 
-**Survival.** NHANES (CDC), in ten sites that resample to 200,000. There is no second data set: the final run only divides the participants anew.
+**Survival.** NHANES (CDC), in ten sites that resample to 200,000. There is no second data set: each run only divides the participants anew.
 
 | | One-year mortality | Log hazard ratio for ten years of age | The same, adjusted for six values |
 |---|---|---|---|
 | Truth, first run | 0.860% | 0.945 | 0.925 |
 | View, first run | 1.031% (missed) | 0.902 | 0.826 (missed) |
-| Truth, final run | 0.848% | 0.944 | 0.927 |
-| View, final run | 0.855% | 0.986 | 0.936 |
+| Truth, second run | 0.848% | 0.944 | 0.927 |
+| View, second run | 0.855% | 0.986 | 0.936 |
+| Truth, final run | 0.844% | 0.944 | 0.928 |
+| View, final run | 0.925% | 0.965 | 0.904 |
+| One site, final run: truth | 0.910% | 0.923 | 0.937 |
+| Its generator | 1.020% | 0.943 | 0.872 (missed) |
 
 **Live.** `course_faults` accepted all 292 honest batches, rejected all 6 poisoned ones, and had no violation.
 
