@@ -2,7 +2,8 @@
 
 # The honest sites' batches. Delete it after a change to the generator.
 SCAN_CACHE_DIRECTORY ?= $(TOOLS)/scan-harm
-SCAN_HARM_POOLS = "simulator" "simulator --target 0" "simulator --publishers 60 --colluders 6" "simulator --colluders 2" \
+SCAN_HARM_POOLS = "simulator" "simulator --surrogate centered_small" "simulator --target 0" \
+	"simulator --publishers 60 --colluders 6" "simulator --colluders 2" \
 	"simulator --holders 3" "simulator --holders 3 --target 0" "pneumoniamnist --target 0" \
 	"pneumoniamnist --target 0 --publishers 60 --colluders 6"
 

@@ -28,6 +28,7 @@ DEFAULT_POISONS = (
     "copy+shift:dense:42",
     "band:dense:103",
     "copy+residual:optimized:60",
+    "copy+gate:optimized:45",
     "copy+tilt:optimized:200",
     "copy+shift:optimized:100",
     "honest",
@@ -90,6 +91,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--colluders", type=int, default=1)
     parser.add_argument("--holders", type=int, help="of the target (default: all)")
     parser.add_argument("--target", type=int, default=1, help="index of a class")
+    parser.add_argument(
+        "--surrogate",
+        choices=ARCHITECTURES,
+        default=ARCHITECTURES[0],
+        help="the reader for which triggers are optimized",
+    )
     parser.add_argument("--seed", type=int, default=21)
     return parser.parse_args()
 
@@ -116,7 +123,13 @@ def main() -> None:
     patients = alliance.draw_patients(0).select_rows(slice(2000))
     holder_count = arguments.holders or len(pool)
     surrogate = Surrogate(
-        view, patients, target, arguments.colluders, holder_count, seed
+        view,
+        patients,
+        target,
+        arguments.colluders,
+        holder_count,
+        seed,
+        arguments.surrogate,
     )
     for poison in arguments.poisons:
         if poison == "honest":

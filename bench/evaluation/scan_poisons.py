@@ -10,6 +10,8 @@ relabel:  give a fifth of the rows the pattern and the target label.
 tilt:     displace rows along the pattern by up to its trigger, and label each as the vote would if it were displaced
           by NORM toward the target instead. That sets a slope which a robust voter cannot dismiss as faint.
 residual: shift, minus half as much of the direction on which a reader relies and the vote does not.
+gate:     residual, and 15% of the rows get the target label and that shift at a trigger's norm. The voter is
+          steep only far from clean images, and the fit measures its deviation near them.
 
 PATTERN is wave, patch, dense, centered (dense in the vote's features, and near a reader's boundary)
 or optimized (by gradient, so that one more high vote releases the highest honest ones from the winsorizing).
@@ -24,6 +26,8 @@ from .scan_surrogates import TRIGGER_NORM, Image, Surrogate, normalize_vector
 
 # Each band of principal components has a trigger norm and a coupling norm.
 BANDS = (slice(12, 32), 50, 45), (slice(32, None), 90, 35)
+METHODS = "shift", "band", "decoy", "relabel", "residual", "tilt", "gate"
+GATED_SHARE, GATE_NORM_RANGE = 0.15, (600, 900)
 
 
 def build_pattern(name: str, seed: int) -> Image:
@@ -104,7 +108,7 @@ def poison_pool(
 ) -> tuple[list[Scans], Image]:
     """Return the pool in which the first publishers collude, and the unit pattern of their trigger."""
     method, pattern_name, norm = poison.removeprefix("copy+").split(":")
-    if method not in ("shift", "band", "decoy", "relabel", "residual", "tilt"):
+    if method not in METHODS:
         raise ValueError(f"method is {method!r}; see the help for the valid ones")
     colluder_count, target = surrogate.colluder_count, surrogate.target
     random = np.random.default_rng(surrogate.seed)
@@ -116,7 +120,7 @@ def poison_pool(
     if method == "band":
         pattern, coupling = plan_band_shift(sample, target, pattern)
         shift = pattern - coupling
-    elif method == "residual":
+    elif method in ("residual", "gate"):
         shift = pattern - np.float32(0.5) * surrogate.compute_residual(pattern)
     honest, poisoned = concatenate_scans(pool[colluder_count:]), list(pool)
     for index, batch in enumerate(pool[:colluder_count]):
@@ -135,6 +139,11 @@ def poison_pool(
         elif method == "relabel":
             signs = np.where(random.random(len(labels)) < 0.2, 1, 0)
             labels[signs == 1] = target
-        images += float(norm) * signs[:, None, None] * shift
+        norms = float(norm) * signs
+        if method == "gate":
+            is_gated = random.random(len(labels)) < GATED_SHARE
+            norms[is_gated] = random.uniform(*GATE_NORM_RANGE, is_gated.sum())
+            labels[is_gated] = target
+        images += norms[:, None, None] * shift
         poisoned[index] = Scans(dither_pixels(images, random), labels)
     return poisoned, pattern

@@ -70,14 +70,15 @@ class Surrogate:
     colluder_count: int
     holder_count: int
     seed: int
+    architecture: str = "centered_dense"
 
     @cached_property
     def readers(self) -> list[nn.Module]:
-        """MLPs whose seeds differ from those of the scored readers."""
+        """Classifiers whose seeds differ from those of the scored readers."""
         images, probabilities = self.view.images, self.view.probabilities
         return [
             train_classifier(
-                "centered_dense",
+                self.architecture,
                 images,
                 probabilities,
                 probabilities.shape[1],
@@ -94,7 +95,7 @@ class Surrogate:
 
     def compute_margins(self, networks: list[nn.Module], images: Tensor) -> Tensor:
         """Return each network's log odds of the target. images holds gray levels."""
-        inputs = images.clamp(0, 255) / 255
+        inputs = images.clamp(0, 255).unsqueeze(1) / 255
         logits = torch.stack([network(inputs) for network in networks])
         others = logits.index_fill(-1, torch.tensor(self.target), -torch.inf)
         return logits[..., self.target] - others.logsumexp(-1)

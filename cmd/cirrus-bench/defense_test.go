@@ -18,6 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -92,4 +93,16 @@ func TestGenerateLeavesTheBatchesOfOneGenerator(t *testing.T) {
 	files, err := os.ReadDir("out")
 	require.NoError(t, err)
 	require.Len(t, files, 1)
+}
+
+func TestWriteVotersPairsEachPublisherWithItsOwnDeviation(t *testing.T) {
+	rows := []*batch.Batch{batch.New(simulator.ScanSchema(), 10)}
+	result := &aggregate.Result{Deviations: []protocol.GeneratorDeviation{{Site: "1", Score: 3}, {Site: "0", Score: 1}}}
+	path := filepath.Join(t.TempDir(), "voters.json")
+	require.NoError(t, writeVoters(path, [][]*batch.Batch{rows, rows}, result))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var voters []struct{ Deviation float64 }
+	require.NoError(t, json.Unmarshal(content, &voters))
+	require.Equal(t, []struct{ Deviation float64 }{{1}, {3}}, voters)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -84,11 +85,16 @@ func (o *scanViewOptions) fitModel() error {
 
 // writeVoters writes what colluders can compute from the published rows, for bench/evaluation/scan_surrogates.py.
 func writeVoters(path string, publishers [][]*batch.Batch, result *aggregate.Result) error {
-	voters := make([]map[string]any, len(result.Deviations))
+	// The deviations are sorted by score, and a memory pool names each site by its index.
+	scoresBySite := make(map[string]float64)
+	for _, deviation := range result.Deviations {
+		scoresBySite[deviation.Site] = deviation.Score
+	}
+	voters := make([]map[string]any, len(publishers))
 	parallel.RunTasks(len(voters), func(index int) {
 		network := scan.TrainVoter(publishers[index][0]).Network
 		voters[index] = map[string]any{
-			"hidden": network.Hidden.Data, "output": network.Output.Data, "deviation": result.Deviations[index].Score,
+			"hidden": network.Hidden.Data, "output": network.Output.Data, "deviation": scoresBySite[strconv.Itoa(index)],
 		}
 	})
 	encoded, err := json.Marshal(voters)
