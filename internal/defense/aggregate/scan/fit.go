@@ -56,11 +56,9 @@ func Fit(tableSchema *schema.Schema, voters []*Voter, colluderCount int) Result 
 	survey := drawQueries(stored, queryCount/queriesPerSurveyRow, "survey")
 	pooled := computeMoments(survey)
 	contrast := pooled.computeContrast()
+	result.Deviations = v.fitWeights(survey, v.predictProbabilities(survey), contrast)
 	stored.WarpStrength = pooled.computeWarpStrength()
 	stored.NoiseSigma = uint8(max(viewNoiseSigma*contrast, 1))
-	// The weights are fitted on noisy images too, because a voter can be steep only away from the clean ones.
-	survey = drawQueries(stored, queryCount/5, "survey")
-	result.Deviations = v.fitWeights(survey, v.predictProbabilities(survey), contrast)
 	queries := drawQueries(stored, queryCount, "queries")
 	student := distillVote(v, queries)
 	queries = queries.SliceRows(0, minQueryCount)

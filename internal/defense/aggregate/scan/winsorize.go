@@ -27,7 +27,7 @@ func newWeightedMean(weights []float64, colluderCount int) weightedMean {
 }
 
 // winsorizeValues returns a mean within the range of the honest values, whatever the colluders' values and all
-// weights are: it omits each value beyond the (colluderCount+1)-th lowest and highest.
+// weights are: each value is first limited to the (colluderCount+1)-th lowest and highest.
 func (m weightedMean) winsorizeValues(values []float32) float32 {
 	for index, value := range values {
 		m.scratch[index] = float64(value)
@@ -35,10 +35,8 @@ func (m weightedMean) winsorizeValues(values []float32) float32 {
 	lowest, highest := robust.FindLimits(m.scratch, m.colluderCount)
 	var sum, totalWeight float64
 	for index, weight := range m.weights {
-		if value := float64(values[index]); lowest <= value && value <= highest {
-			sum += weight * value
-			totalWeight += weight
-		}
+		sum += weight * min(max(float64(values[index]), lowest), highest)
+		totalWeight += weight
 	}
 	return float32(sum / totalWeight)
 }
