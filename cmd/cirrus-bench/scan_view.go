@@ -94,7 +94,9 @@ func writeVoters(path string, publishers [][]*batch.Batch, result *aggregate.Res
 	parallel.RunTasks(len(voters), func(index int) {
 		network := scan.TrainVoter(publishers[index][0]).Network
 		voters[index] = map[string]any{
-			"hidden": network.Hidden.Data, "output": network.Output.Data, "deviation": scoresBySite[strconv.Itoa(index)],
+			"hidden":    network.Hidden.Data,
+			"output":    network.Output.Data,
+			"deviation": scoresBySite[strconv.Itoa(index)],
 		}
 	})
 	encoded, err := json.Marshal(voters)
