@@ -68,7 +68,10 @@ def test_metrics_require_the_token_and_cover_the_example_alerts(dashboard):
     assert 'cirrus_exchange_site_spent_epsilon{site="site-7"} 4\n' in metrics
     alerts = (Path(__file__).parents[3] / "deploy" / "alerts.yaml").read_text()
     name_pattern = re.compile(r"cirrus_exchange_\w+")
-    assert set(name_pattern.findall(alerts)) <= set(name_pattern.findall(metrics))
+    absent = set(name_pattern.findall(alerts)) - set(name_pattern.findall(metrics))
+    assert absent == {
+        "cirrus_exchange_zone_loss_survived"
+    }  # This cluster has no zones.
 
 
 def test_signing_out_ends_the_session_of_a_copied_cookie(dashboard, page):

@@ -1,12 +1,14 @@
 package dashboard
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/client"
@@ -18,10 +20,10 @@ import (
 )
 
 // renderPage returns the first page of a newly started dashboard.
-func renderPage(t *testing.T, c *coordinatortest.Cluster) string {
+func newDashboard(t *testing.T, c *coordinatortest.Cluster) *Dashboard {
 	pool, err := client.Open(c.OperatorClient.Identity.Directory)
 	require.NoError(t, err)
-	defer pool.Close()
+	t.Cleanup(func() { pool.Close() })
 	d := &Dashboard{
 		member:   c.OperatorClient,
 		pool:     pool,
@@ -30,7 +32,11 @@ func renderPage(t *testing.T, c *coordinatortest.Cluster) string {
 	}
 	d.snapshot.Store(new(snapshot))
 	d.refreshSnapshot(t.Context())
-	return requestPage(t, d)
+	return d
+}
+
+func renderPage(t *testing.T, c *coordinatortest.Cluster) string {
+	return requestPage(t, newDashboard(t, c))
 }
 
 func requestPage(t *testing.T, d *Dashboard) string {
@@ -60,6 +66,11 @@ func TestPageShowsOutagesAndNoStaleFigures(t *testing.T) {
 	require.Contains(t, page, "no leader answers")
 	require.Contains(t, page, "storage-3")
 	require.Regexp(t, `Loss of zone east</dt>\s*<dd><span class="warning">NOT survived`, page)
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(exchangeCollector{newDashboard(t, c)})
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	require.Contains(t, fmt.Sprint(families), "cirrus_exchange_zone_loss_survived")
 	for _, unexpected := range []string{">works<", ">healthy<", "Pool version", "1970"} {
 		require.NotContains(t, page, unexpected)
 	}

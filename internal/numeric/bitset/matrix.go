@@ -29,13 +29,14 @@ func (m *RowMatrix) LoadSets(sets []uint64, wordCount, startWord, endWord int) {
 }
 
 // CountIntersections sets counts[i] to the number of rows in both mask and set i, within the selected words. It may
-// overwrite the capacity of counts up to PadSetCount(len(counts)), which must exist.
+// overwrite the capacity of counts up to PadSetCount(len(counts)), which must exist. Counts beyond the last set are
+// arbitrary.
 func (m *RowMatrix) CountIntersections(counts []uint16, mask []uint64) {
 	mask = mask[m.startWord:m.endWord]
 	if m.countIntersectionsVector(counts[:PadSetCount(len(counts))], mask) {
 		return
 	}
-	for set := range counts {
+	for set := range min(len(counts), len(m.sets)/max(m.wordCount, 1)) {
 		count := 0
 		for index, word := range m.sets[set*m.wordCount+m.startWord:][:len(mask)] {
 			count += bits.OnesCount64(word & mask[index])
