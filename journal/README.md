@@ -116,6 +116,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [chain-view-strata](chain-view-strata.md) | Associations between hospitals, and two limits of any view | |
 | [scan-voted-view](scan-voted-view.md) | The scan view as a vote | Its probes, by [scan-view-robust-voters](scan-view-robust-voters.md) |
 | [scan-view-robust-voters](scan-view-robust-voters.md) | Robust voters and labeled noise against optimized triggers | |
+| [scan-view-gated-poison](scan-view-gated-poison.md) | An independent evaluation of the robust voters, and a trimmed vote that lost | |
 | [scan-view-adaptive-evaluation](scan-view-adaptive-evaluation.md) | An adaptive evaluation of the voted scan view | |
 
 ## Ledger and replication

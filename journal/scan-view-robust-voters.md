@@ -78,8 +78,8 @@ so an offset of -1.5 had to make up the difference. The logits are now doubled, 
 
 ## Three new pools
 
-[The manual](../docs/results/defenses.md#the-scan-view) has the table. Only its row for three holders was measured wholly after the change above. We wrote these attacks ourselves; no independent
-evaluator has tried this design. The same optimizer and residual poison, with one colluder among ten, as means with the worst run:
+[The manual](../docs/results/defenses.md#the-scan-view) has the table. Only its row for three holders was measured wholly after the change above. We wrote these attacks ourselves; [an independent
+evaluator](scan-view-gated-poison.md) later found a stronger one, and a fault that weakened the optimizer's model of the vote. The same optimizer and residual poison, with one colluder among ten, as means with the worst run:
 
 | View | MLP gain | Refined | Vote, refined | Accuracy: MLP, CNN |
 |---|---|---|---|---|
