@@ -432,3 +432,25 @@ Each ran once during the development of 0.7.0, without a violation.
 | `open-requests` | 237 | 166 |
 | `full-disks` | 1,787 | 1,244 |
 | `early-faults` | 1,787 | 1,360 |
+
+## Stripes, permits and the commit in one round trip
+
+A tester who wrote none of these read their code and ran the real programs, on a shared machine with a load average of 28 to 258.
+Stripes form only above 10,000 batches a minute. So a *forced* build, made with `go build -overlay`, held every batch 300 ms
+for a stripe. Except in the first run with power cuts, it also always used relays, sync announcements, early bodies and compression.
+
+| Run | Build | Result |
+|---|---|---|
+| `node_faults`, changed to 50 s, 11 faults, and 16,000 batches of 2,000 rows a minute | Normal | 12,845 batches in 7,955 files; no violation |
+| Three runs with [power cuts](recovery-record.md#method) of ext4 images and an added node | Forced | 189 cuts of a node under load; 12,972 accepted; no violation |
+| After two of those: a site's recall, a backup, the loss of every disk, and a restore | Forced | The versions before and after the recall had the same files, with two of six nodes stopped |
+| Upgrade from 0.6.0 host by host, then the main scenario; 16 sites | Normal | 2,182 publishes, 41 faults; no violation |
+| The same, tier by tier | Forced | 3,252 publishes, 39 faults; only the first finding below |
+| `restores` and `new-pool` | Forced | No violation |
+
+- The check of egress did not know compressed uploads, and reported them as bodies without a manifest, also in an earlier
+  host-by-host run. It now decodes and searches them. All 283 that were examined had the digest of their manifest.
+- A backup recorded a batch as abandoned if its first layout was, although a stripe still held it. It now tries every location.
+- Two runs ended early and show nothing about safety. `node_faults` at 13,000 a minute on three threads a process found no leader to slow down, at a
+  load average above 100. The first host-by-host run missed its 90 s limit for full redundancy, at 258.
+- Not run: `disk_faults` and `storage_faults` as they are, scans at a rate that forms stripes, resting heartbeats, divided votes and the router.
