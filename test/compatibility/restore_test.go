@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -114,6 +115,14 @@ func TestDataOfAnotherAllianceIsNeitherAdoptedNorCopied(t *testing.T) {
 					protocol.VerifyPoolRequest{},
 				)
 				a.requireCatalog("storage-1", expected.Pool.Version)
+				// Both pools have the same number of entries, so the leader sends the foreign catalog none.
+				page := protocol.PageRequest{Version: expected.Pool.Version}
+				firstLeaf := coordinatortest.Call(t, a.openClient(localcluster.ReaderName), protocol.GetPage, page).Leaves[0]
+				peer, request := a.openClient("storage-1"), protocol.CatalogRequest{}
+				require.Never(t, func() bool {
+					changes, err := rpc.Call(a.ctx, peer, "storage-5.invalid:7400", protocol.GetCatalogChanges, request)
+					return err == nil && len(changes.Leaves) > 0 && changes.Leaves[0] != firstLeaf
+				}, time.Second, pollInterval)
 			})
 		}
 	}

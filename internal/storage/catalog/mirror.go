@@ -56,7 +56,7 @@ func (c *Catalog) Run(ctx context.Context) {
 		}
 		delay = pollInterval
 		if err == nil {
-			c.recordComparison()
+			c.recordComparison(ctx)
 		}
 		// A restore has chosen between two histories, and this copy has the other one.
 		if errors.Is(err, errDiverged) && c.members.GetSnapshot().PoolOrigin != nil {
@@ -227,6 +227,8 @@ func (c *Catalog) applyChanges(start protocol.CatalogRequest, changes *protocol.
 				received = &receivedCheckpoint{changes.Note, changes.Tree.N, changes.DirectoryRevision}
 			}
 			return appendLeaves(store, changes.Leaves[knownCount:], changes.Tree)
+		} else if len(changes.Leaves) > 0 {
+			return appendLeaves(store, nil, changes.Tree)
 		}
 		return nil
 	})

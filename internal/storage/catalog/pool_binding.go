@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/layoutlog"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
@@ -58,12 +60,26 @@ func (c *Catalog) followPool() (protocol.CatalogRequest, error) {
 	return request, err
 }
 
-// recordComparison ignores a full disk, because the next copy repeats it.
-func (c *Catalog) recordComparison() {
-	_ = c.index.Update(func(store kv.ReadWriter) error {
-		if store.Get([]byte(comparedKey)) == nil {
-			store.Set([]byte(comparedKey), []byte{1})
+// recordComparison copies the last leaf again, because a leader sends no tree to a catalog of its own length. It
+// ignores errors, because the next copy repeats it.
+func (c *Catalog) recordComparison(ctx context.Context) {
+	isCompared, _ := Read(c, func(store kv.Reader) (bool, error) { return store.Get([]byte(comparedKey)) != nil, nil })
+	if isCompared {
+		return
+	}
+	request, err := c.followPool()
+	if err != nil {
+		return
+	}
+	if request.Version > 0 {
+		request.Version--
+		changes, err := rpc.CallLeaderWithIdleTimeout(ctx, c.client, protocol.GetCatalogChanges, request, syncTimeout)
+		if err != nil || len(changes.Leaves) == 0 || c.applyChanges(request, &changes) != nil {
+			return
 		}
+	}
+	_ = c.index.Update(func(store kv.ReadWriter) error {
+		store.Set([]byte(comparedKey), []byte{1})
 		return nil
 	})
 }
