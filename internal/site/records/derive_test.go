@@ -52,6 +52,16 @@ func TestDerivedColumnsOfAWideFile(t *testing.T) {
 	wide.requireOutcome(t, "error: a time with a unit")
 }
 
+func TestWorkbookTimeThatMayBeInDaysNeedsTimeSource(t *testing.T) {
+	content := encodeWorkbook(t, []any{"id", "hour", "hr", "y"}, []any{1, 0.25, 80, "a"}, []any{1, 45000, 70, "a"},
+		[]any{1, 1, 60, "a"})
+	fixture{schema: newDerivedSchema("hour", "aggregate: max"), name: "input.xlsx", content: content}.
+		runTable(t, map[string]tableCase{
+			"default":     {"", "", "1 80 a _, 1 70 a _, 1 60 a 60 | unknown_time hour 2"},
+			"time_source": {"", "time_source: hour", "1 80 a 80, 1 70 a 80, 1 60 a 80"},
+		})
+}
+
 func TestDerivedColumnsReadEveryResultOfAVisit(t *testing.T) {
 	fixture{
 		schema:  newDerivedSchema("hour", "aggregate: max", "aggregate: count", "aggregate: last"),

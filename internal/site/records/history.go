@@ -117,8 +117,9 @@ func (r *recordEncoder) parseNumericTime() (ticks int64, isKnown bool) {
 			number = parsed.Values[0]
 		}
 	}
+	// A workbook stores a date, and a duration such as 6:00, in days.
 	mayBeDate := cell.Epoch != source.EpochNone && r.mapping.hasDefaultTimeSource &&
-		minSerialDate <= number && number < maxSerialDate
+		((minSerialDate <= number && number < maxSerialDate) || number != math.Trunc(number))
 	return int64(math.Round(number * ticksPerNumericUnit)), math.Abs(number) < maxNumericTime && !mayBeDate
 }
 

@@ -99,7 +99,7 @@ var descriptionsByKind = map[IssueKind]struct {
 	IssueUnknownTime: {EffectCell,
 		"The record has no usable time or time_per, so derived columns omit its results, and a row without any time " +
 			"has none. Name a field of numbers in the mapping's time_source or, if the schema's time has a unit, " +
-			"one of dates in order_by."},
+			"one of dates in order_by. A workbook's fractions need time_source, and must not be durations such as 6:00."},
 	IssueRepeatedTime: {EffectCell,
 		"Two rows of the patient have the same time, so the patient's derived columns are missing. If the time " +
 			"restarts at each stay, name the stay's field in the mapping's time_per; else merge the rows with group_by."},
