@@ -45,6 +45,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [chain-indirect-inference](chain-indirect-inference.md) | Unbiased rare pairs, and sharp rules | |
 | [chain-sampler](chain-sampler.md) | Sampling a chain, and rendering its view | Its first design, by [its second](chain-sampler.md#bytes-and-16-bit-lanes) |
 | [fixed-point-scans](fixed-point-scans.md) | Drawing scans in bytes and 16-bit integers | |
+| [derived-columns](derived-columns.md) | Lags, changes and window aggregates that every site computes alike | |
 | [courses](courses.md) | Patient courses and survival tables: generator, view and screening | |
 | [texture-descriptors](texture-descriptors.md) | Textures and color as descriptors in a table | |
 | [batch-kernels](batch-kernels.md) | The CPU time of sampling, inspecting and rendering a batch, and its limits | Its sampling and rendering, by [chain-sampler](chain-sampler.md#bytes-and-16-bit-lanes) and [fixed-point-scans](fixed-point-scans.md); its inspection, by [inspection-avx2](inspection-avx2.md) |

@@ -3,7 +3,8 @@
 [Performance](../docs/results/performance.md) has the one-machine figures after the speed work.
 
 `cirrus-bench run` writes these tables ([method](../docs/reference/workloads.md#the-time-table)). The first tables are of `40984b6b`,
-before any speed work of 0.7.0. [The second](#separate-machines-after-the-speed-work) follow it, and end with what stands in the way now.
+before any speed work of 0.7.0. [The second](#separate-machines-after-the-speed-work) have credits, and
+[the third](#separate-machines-with-permits-and-stripes) end with what stands in the way now.
 
 ## One machine
 
@@ -244,7 +245,7 @@ Cirrus and its runner used 102 to 112 of the 320 cores in every run of 1,000 sit
 | At 100,000 | 10 to 20 s in dispatch, 4 to 6 s for credits, 4 to 9 s at the site | Waiting for others: all 15 nodes had queues. |
 | `scale_1000` again, 75 to 90 s | 6.8 s at the site, 4.7 s for credits | More work at the busiest sites, and slower machines: four nodes lost 45 to 60%, and their uploads waited 2.6 to 6.2 s. On seven others they waited under 0.2 s, but 2.2 s on one that lost 4%. |
 
-## What stands in the way now, in order
+## What stood in the way with credits, in order
 
 1. **Coordination: credits leave the nodes idle.** At 100,000, two nodes that lost no time were 67% idle, while their uploads waited 2 s. In the
    fourth column, the leader was 40% idle and commits took 0.1 s, yet 32% were refused. The target is 100 ms above the *minimum* latency, and shard writes alone took 139 ms
@@ -267,3 +268,52 @@ Wrong guess: that a threefold faster apply would raise the rate. It shortened th
 **Questions.** Permits have replaced credits, the leader commits in one round trip, and concurrent batches share a stripe. One machine
 cannot run 1,000 sites or give each node its own disk, so only separate machines show: whether 40 of them now carry 100,000 batches a minute, and
 what binds; whether they lose a region 80 ms away at 60% of that; and whether 30 small storage nodes give 2.5 times the rate of ten.
+
+**Method.** As in [the results](../docs/results/scaling.md), which have each run's totals. It took 264 core-hours. The two sets of 40 machines
+differed: on the second, even the readers, whose code had not changed, took 1.4 times the CPU time for a batch.
+
+**The limit** of the storage nodes' 120 cores is about 300,000 a minute. It counts 24 ms a batch: inspection 5.9, Parquet 1.7, TLS and sockets 3.6,
+disk 1.8, and the tunnel 11. The 150,000 batches of the first run thus need 30 s, and took 95, which is 3.2 times the limit against 4.2 to 4.8 with credits.
+That run was not saturated until two nodes died. The leader used 5.5 of its 8 cores at 98,000, so it binds first, at about 140,000.
+
+### Steps
+
+`c23537c9`, 1,000 sites at 100,000 a minute. The first two columns are of 12 to 30 s, and the others are mean delays in ms.
+
+| Step | p50, p90, p99, maximum | Half, 90% and all machines finished, ms | Two nodes down | After their return | `584f75e1`, two down | A region down | 2,000 sites |
+|---|---|---|---|---|---|---|---|
+| Sampling | 4, 8, 29, 167 | −2, 7, 27 | 6 | 5 | 7 | 5 | 11 |
+| Dispatch | 5, 18, 63, 677 | 9, 33, 150 | 22 | 32 | 50 | 124 | 76 |
+| Permit | 0, 0, 0, 46 | 12, 47, 150 | 54 | 116 | **1,177** | **940** | 161 |
+| Upload | 17, 48, 163, 778 | 39, 71, 160 | 48 | 49 | 87 | 152 | 119 |
+| Shard writes | 96, 152, 233, 402 | 116, 143, 198 | 252 | 222 | 358 | 396 | 252 |
+| Registration | 57, 85, 192, 486 | 422, 548, 621 | **329** | **298** | 137 | 205 | **448** |
+| Panel | 26, 61, 130, 371 | 521, 637, 662 | 72 | 65 | 78 | 167 | 124 |
+| Verdict commit | 60, 87, 215, 483 | 777, 875, 941 | **332** | **291** | 125 | 204 | **466** |
+| Visibility | 48, 120, **1,156**, 2,025 | 970, 1,030, 1,055 | 124 | 131 | 142 | 574 | 481 |
+
+| Role, 12 to 30 s | User | Kernel, interrupts | Stolen | Disk wait | Idle, waiting for | CPU ms a batch | Computing, sending, disk, runtime |
+|---|---|---|---|---|---|---|---|
+| Leader | 49 | 20 | 1 | 0 | 29: the load | 6.9 with the followers | 71, 11, 7, 11 |
+| Storage node | 30 | 21 | 3 | 1 | 43: the load | 27 | 64, 21, 7, 8 |
+| Sites and readers | 26 | 14 | 2 | 0 | 58: the schedule | 17; readers 9.5 | Sites 73, 17, 1, 9 |
+
+**Why the last were last.** Without a fault, 277 of the slowest 281 batches waited 1.7 s for visibility on one site machine, which lost a quarter of its time to
+other guests. With two nodes down, they waited for permits.
+
+### What stands in the way now, in order
+
+1. **Lost nodes cost more than their share.** Every file must still survive seven failures, so two dead nodes of 15 lower k from 8 to 6 or 5, and a
+   dead region to 3. The survivors sent 242 MB/s against 165, and shard writes took 2.5 times as long. They stayed 25 to 45% idle while uploads waited for permits. Whether the tunnel
+   or the permits' latency target binds there was not measured. The streamed relay probably cut the commits of that phase from 330 ms to 137.
+2. **A refit slows uploads.** Every node now computes votes, which cut the first fit of 1,000 sites from 272 s to 27. But at 75 s, and throughout the second loss of a region, refits took
+   about two cores of each node. That region's rate fell to 35,000 a minute against 51,000, and permits waited over 4 s. A niceness of 10 in place of 5 did not prevent it. The probable cause is
+   that permits take the fit for contention, and lower their latency target. A fit could pause while uploads wait.
+3. **The leader,** with 2,000 sites: its machine was 15 to 28% idle at 58,000 to 92,000 a minute, and commits took 0.3 to 0.5 s. Storage nodes' polls of it timed out.
+4. **Late nodes lower k,** also without a fault. On the second set of machines, nodes sent 200 MB/s at a lower rate, and between 37 and 334.
+5. **Each node still catalogs and archives every batch.** At saturation, 30 small nodes took 18.3 ms a batch and ten took 15.4.
+
+Wrong guess: that the leader's apply or the storage nodes' processors had limited the earlier runs. With much the same processors, the rate doubled once the credits were gone and a commit took one round trip.
+
+The first run with a lost region cut its final reads short, and the checker then reported P2 and P7 for what it had not read. After a restart of all nodes, `cirrus-bench verify` read every batch and the
+audit trail, and only the interrupted reads remained in the report. The runs with ten and thirty nodes did not finish their final reads. The power losses kept the page cache.

@@ -1,4 +1,4 @@
-.PHONY: evaluate-tables evaluate-table-views evaluate-table-peers evaluate-ten-years evaluate-courses
+.PHONY: evaluate-tables evaluate-table-views evaluate-table-peers evaluate-ten-years evaluate-courses evaluate-early-warning
 
 # Forty quarterly refreshes with drift on a live alliance. It takes about 40 minutes.
 evaluate-ten-years: build $(EVAL_PYTHON)
@@ -16,6 +16,10 @@ evaluate-table-views: build $(EVAL_PYTHON)
 evaluate-courses: build $(EVAL_PYTHON)
 	$(EVAL_PYTHON) -m bench.evaluation.course_quality --data-directory $(DATA_DIRECTORY) --work-directory $$(mktemp -d) --seed 42
 	$(EVAL_PYTHON) -m bench.evaluation.course_survival --data-directory $(DATA_DIRECTORY)
+
+# An hourly warning through the view of a table with derived columns. It takes about 45 CPU minutes.
+evaluate-early-warning: build $(EVAL_PYTHON)
+	$(EVAL_PYTHON) -m bench.evaluation.early_warning --data-directory $(DATA_DIRECTORY) --seed 22
 
 # dpmm pins old releases of NumPy and pandas, so it needs its own environment.
 evaluate-table-peers:
