@@ -270,7 +270,7 @@ cannot run 1,000 sites or give each node its own disk, so only separate machines
 what binds; whether they lose a region 80 ms away at 60% of that; and whether 30 small storage nodes give 2.5 times the rate of ten.
 
 **Method.** As in [the results](../docs/results/scaling.md), which have each run's totals. It took 264 core-hours. The two sets of 40 machines
-differed: on the second, even the readers, whose code had not changed, took 1.4 times the CPU time for a batch.
+differed: on the second, even the readers, whose rendering had not changed, took 1.4 times the CPU time for a batch.
 
 **The limit** of the storage nodes' 120 cores is about 300,000 a minute. It counts 24 ms a batch: inspection 5.9, Parquet 1.7, TLS and sockets 3.6,
 disk 1.8, and the tunnel 11. The 150,000 batches of the first run thus need 30 s, and took 95, which is 3.2 times the limit against 4.2 to 4.8 with credits.
