@@ -189,6 +189,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [follower-relays](follower-relays.md) | Commits in one round trip; followers feed archives and catalogs | |
 | [thousand-sites-latency](thousand-sites-latency.md) | The queues that remained with 1,000 sites | |
 | [time-table](time-table.md) | Where the time of the main job goes, on one machine and on forty | |
+| [time-table-one-machine](time-table-one-machine.md) | Where the delay and the CPU time go at the ceiling of one machine, with permits and stripes | |
 | [command-speed](command-speed.md) | The time and memory of each command | Its listings, by [constant-time-views](constant-time-views.md) |
 
 ## Reading
