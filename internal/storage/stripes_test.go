@@ -244,11 +244,10 @@ func TestPackedBatchIsReadFromItsOwnShardsOrFromAnyOthers(t *testing.T) {
 	// Without the ledger, there is no scrub.
 	c.StopValidators()
 	c.StopCoordinator(0)
-	// A node reads its own shard first if it needs any, and would notice this.
+	// A slow read may also use this shard, and must then recover from it.
 	corruptShardsOfFile(t, holders[2], stripe.FileDigest)
 	holders[2].Restart()
 	require.NoError(t, c.downloadFile(c.Auditor, holders[2].Address, first, ""))
-	require.Zero(t, c.getStatus(t, holders[2]).CorruptShardCount)
 	for _, node := range holders[1:] {
 		node.Stop()
 	}

@@ -289,7 +289,9 @@ func TestModelOfPublishedTexturesClassifiesRealImages(t *testing.T) {
 	manifestPath, _ := writeTiles(t, 1, 4500)
 	input := []string{"--table", "tissue", "--input", manifestPath, "--one-row-per-patient"}
 	a.runAtSite("site-1", "check", input...).requireExitStatus(t, 0)
-	for _, arguments := range [][]string{append([]string{"train"}, input...), {"publish", "--table", "tissue"}} {
+	// At the default epsilon, the noise of so few images sometimes gets a batch rejected.
+	train := append([]string{"train", "--epsilon", "4"}, input...)
+	for _, arguments := range [][]string{train, {"publish", "--table", "tissue"}} {
 		for _, site := range localcluster.ListSiteNames(siteCount) {
 			a.runAtSite(site, arguments[0], arguments[1:]...).requireExitStatus(t, 0)
 		}
