@@ -317,3 +317,9 @@ Wrong guess: that the leader's apply or the storage nodes' processors had limite
 
 The first run with a lost region cut its final reads short, and the checker then reported P2 and P7 for what it had not read. After a restart of all nodes, `cirrus-bench verify` read every batch and the
 audit trail, and only the interrupted reads remained in the report. The runs with ten and thirty nodes did not finish their final reads. The power losses kept the page cache.
+
+## Separate machines, with lost nodes
+
+**Questions.** With two of 15 storage nodes down, or a region lost, uploads wait for permits beside idle processors. Does the permits' latency target bind there, or
+a disk, or the slowest node's link? Does a refit slow uploads through the contention signal? Is `584f75e1` slower than `c23537c9` on the same machines? One machine
+shares one disk and one run queue among all nodes, so it cannot tell. The rates in question need the same 40 machines.
