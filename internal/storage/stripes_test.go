@@ -244,7 +244,8 @@ func TestPackedBatchIsReadFromItsOwnShardsOrFromAnyOthers(t *testing.T) {
 	// Without the ledger, there is no scrub.
 	c.StopValidators()
 	c.StopCoordinator(0)
-	// A slow read may also use this shard, and must then recover from it.
+	// A read that takes over 100 ms also requests this shard, and must then recover from it. On a simulated clock,
+	// filestore's TestPackedFileIsReadFromItsOwnShardsUnlessOneIsLateOrFails shows that no other read does.
 	corruptShardsOfFile(t, holders[2], stripe.FileDigest)
 	holders[2].Restart()
 	require.NoError(t, c.downloadFile(c.Auditor, holders[2].Address, first, ""))

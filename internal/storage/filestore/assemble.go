@@ -231,7 +231,7 @@ func (s *Store) fetchShard(
 	shardIndex int,
 	progress *Progress,
 ) shardResult {
-	shard, err := s.peers.getPeer(layout.Nodes[shardIndex]).GetShard(ctx, layout, shardIndex, progress)
+	shard, err := s.getShard(s.peers.getPeer(layout.Nodes[shardIndex]), ctx, layout, shardIndex, progress)
 	if err != nil && layout.Nodes[shardIndex] == s.name {
 		s.onUnreadable(layout, err)
 	}

@@ -40,6 +40,8 @@ type Store struct {
 	writeMeter   writeMeter
 	onUnreadable func(*protocol.Layout, error)
 	packer       *packer
+	// getShard is Peer.GetShard, which tests replace.
+	getShard func(*Peer, context.Context, *protocol.Layout, int, *Progress) ([]byte, error)
 	// batchSizes maps a site to the int64 size of its last upload.
 	batchSizes sync.Map
 	// minAttemptTimeMs is from the ledger's last refusal, so that no wrong clock stops the writes.
@@ -57,6 +59,7 @@ func New(config Config) *Store {
 		peers:        newPeerSet(config.Client, config.Members, config.Disk),
 		writeMeter:   newWriteMeter(cmp.Or(config.WideCodeRate, DefaultWideCodeRate)),
 		onUnreadable: config.OnUnreadable,
+		getShard:     (*Peer).GetShard,
 	}
 	s.packer = &packer{writeFile: s.writeBatches, balances: map[string]int64{}}
 	return s
