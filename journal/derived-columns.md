@@ -15,6 +15,7 @@ export kept only a visit's first value.
 | What is aggregated | Raw values; snapped codes | Codes. A cell stays one byte, and a change has the grid's rounding. |
 | Memory | Log every result; read the rows | The rows, unless records merge. Two million stays of 40 hours and ten sources would log 800 million results. |
 | A time that restarts at each stay | Ignore; require a key; detect | `time_per` names the key. Without it, a repeated time is a fault, because a later stay's results would look like the past. |
+| A restart that repeats no time, or one in a course | Always require `time_per`; require it if the file has an unread field; compare the stays of a field with a stay's name | The last. The others refuse most correct exports. Two stays that overlap prove a restart, so the patient is omitted and counts toward a refusal. A file that names no stay is also a valid file of one stay, so no rule can tell them apart. |
 | An unreadable result | Lose every later aggregate; skip it | Skip it. It is counted once, at its own column. |
 | Results of an omitted row | Use; skip | Skip: a shared join key may have given it another patient's value. |
 

@@ -65,7 +65,9 @@ type encodedBlock struct {
 	// pixels holds the image of each record, if the schema has one.
 	pixels []byte
 	// times holds the time of each record, if the schema has derived columns.
-	times         []recordTime
+	times []recordTime
+	// stays holds the stay of each record, if the file has stayFields.
+	stays         []keyHash
 	claims        []claim
 	variants      []variant
 	recordNumbers []source.RecordNumber
@@ -95,9 +97,9 @@ type fileEncoder struct {
 	patient, order   *field
 	time, timePeriod *field
 	// hasTimes is set if the schema has derived columns, and hasFieldSource if one reads any of fieldColumns.
-	hasTimes, hasFieldSource bool
-	groupKeys, joinKeys      []*field
-	long                     *longLayout
+	hasTimes, hasFieldSource        bool
+	groupKeys, joinKeys, stayFields []*field
+	long                            *longLayout
 	// contextIndexes locates the main file's fields that select a record's row, joined rows and fieldColumns.
 	contextIndexes []int
 	// decoderSlots is a semaphore that bounds the full-size images in memory.
@@ -122,6 +124,9 @@ func newFileEncoder(in *input) (_ *fileEncoder, err error) {
 	}
 	for _, join := range mapping.Joins {
 		e.joinKeys = append(e.joinKeys, in.getField(join.Key))
+	}
+	for _, name := range in.stayNames {
+		e.stayFields = append(e.stayFields, in.getField(name))
 	}
 	context := slices.Concat([]*field{e.patient}, e.groupKeys, e.joinKeys)
 	for index := range in.schema.Columns {
@@ -321,6 +326,9 @@ func (r *recordEncoder) encodeRecord() {
 	}
 	if r.hasTimes {
 		r.encoded.times = append(r.encoded.times, r.encodeTime(ordered))
+	}
+	if r.stayFields != nil {
+		r.encoded.stays = append(r.encoded.stays, r.encodeStay())
 	}
 	record.cellEnd = int32(len(r.encoded.cells))
 	r.encoded.records = append(r.encoded.records, record)

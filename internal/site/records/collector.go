@@ -43,6 +43,7 @@ type collector struct {
 	variants    map[variantKey]*variantLog
 	owners      ownerLog
 	withdrawals withdrawalLog
+	stays       stayLog
 	// history is nil without derived columns.
 	history *historyLog
 }
@@ -59,6 +60,7 @@ func newCollector(tableSchema *schema.Schema) *collector {
 		issues: issueLog{}, joins: joinCache{}, patientsByID: map[keyHash]uint32{}, rowsByGroup: map[keyHash]int32{},
 		statesByRow: map[int][]cellState{}, pathsByHash: map[[sha256.Size]byte]string{},
 		variants: map[variantKey]*variantLog{}, hasVariedOutcome: map[cellPosition]bool{},
+		stays:  stayLog{indexes: map[stayKey]int32{}},
 		owners: ownerLog{patientIDsByRecordNumber: map[string]string{}, sharedNumbersByID: map[string]string{}},
 	}
 }
@@ -79,6 +81,8 @@ func (c *collector) startFile(encoder *fileEncoder, rowCount int) {
 			fileStart{encoder.files[0].origin.path, c.data.RowCount(), c.data.PatientCount})
 	}
 	c.columns, c.isGrouped = encoder.columns, encoder.mapping.isGrouped()
+	c.stays.isDeclared = encoder.stayFields != nil && encoder.mapping.TimePer != ""
+	c.stays.hasStartDates = c.columns[0].rule.stepTime != nil && c.columns[0].startDate != nil
 	hasStatus := encoder.long != nil && encoder.long.status != nil
 	c.hasRanks, c.hasWithdrawals = c.isGrouped && (hasStatus || encoder.order != nil), hasStatus && !encoder.isFHIR()
 	for index, column := range c.columns {
@@ -160,6 +164,9 @@ func (c *collector) addBlock(block *encodedBlock) {
 				c.withdrawals.results = append(c.withdrawals.results,
 					loggedResult{int32(row), record.testIndex, record.rank, cell})
 			}
+		}
+		if block.stays != nil {
+			c.logStay(row, block, index)
 		}
 		for ; len(claims) > 0 && claims[0].index == index; claims = claims[1:] {
 			c.addClaim(claims[0].ownership, row)
@@ -269,13 +276,13 @@ func (c *collector) finishDataset(options Options) (*dataset.Dataset, *Report) {
 	if options.OmitsSharedImages && c.data.Schema.HasImages() {
 		c.omitSharedImages()
 	}
+	c.omitOverlappingStays()
 	c.deriveColumns()
+	var isKept []bool
 	if options.course != nil {
-		c.checkStepTimes(options.course)
-	}
-	isKept := c.findUsableRows()
-	if options.course != nil {
-		c.dropLatePatients(options.course, isKept)
+		isKept = c.findUsableSteps(options.course)
+	} else {
+		isKept = c.findUsableRows()
 	}
 	losses := c.countLosses(isKept)
 	for _, column := range c.columns {

@@ -22,13 +22,26 @@ func readCourses(courseSchema *schema.Schema, paths []string, options Options) (
 	return data.ArrangeCourses(courseSchema), report, nil
 }
 
+// findUsableSteps is findUsableRows for a course.
+func (c *collector) findUsableSteps(course *schema.Course) []bool {
+	isLater := c.findLaterStays()
+	c.checkStepTimes(course, isLater)
+	isKept := c.findUsableRows()
+	for row := range isKept {
+		isKept[row] = isKept[row] && !isLater[row]
+	}
+	c.dropLatePatients(course, isKept)
+	return isKept
+}
+
 // checkStepTimes omits the rows without a time, and reports those that will merge with an earlier row.
-func (c *collector) checkStepTimes(course *schema.Course) {
+func (c *collector) checkStepTimes(course *schema.Course, isLater []bool) {
 	time, hasTime := &c.data.Schema.Columns[0], make([][256 / 64]uint64, c.data.PatientCount)
 	for row, code := range c.data.Columns[0] {
 		word, bit := &hasTime[c.data.Patients[row]][code/64], uint64(1)<<(code%64)
 		switch {
-		case c.isOmitted[row]:
+		case c.isOmitted[row] || isLater[row]:
+			continue
 		case code == time.MissingCode():
 			c.isOmitted[row] = true
 			c.addRowIssue(IssueNoStepTime, time.Name, row, "")

@@ -122,6 +122,38 @@ func TestStepTimesOfWideAndLongFiles(t *testing.T) {
 	}.runTable(t, map[string]tableCase{"no group_by": {"", "", expected}, "by stay": {"", "group_by: stay", expected}})
 }
 
+func TestTwoStaysNeverMergeIntoOneCourse(t *testing.T) {
+	hourly := schema.MustParse(strings.Replace(courseDocument, "name: day,", "name: hour, unit: hour,", 1))
+	const stays = "a,s,1,50,10,no\na,t,2,51,90,yes\na,s,3,50,30,no\nb,u,1,60,40,no\n"
+	fixture{schema: hourly, content: "id,HADM_ID,hour,age,rate,died\n"}.runTable(t, map[string]tableCase{
+		"undeclared": {stays, "", "b 1 1 60 40 no | overlapping_stays 3"},
+		"time_per":   {stays, "time_per: HADM_ID", "a 1 1 50 10 no, a 0 3 50 30 no, b 1 1 60 40 no | later_stay 1"},
+		"ignore": {stays, "ignore: HADM_ID",
+			"a 1 1 50 10 no, a 0 2 50 90 yes, a 0 3 50 30 yes, b 1 1 60 40 no"},
+		"consecutive visits": {"a,s,1,50,10,no\na,s,2,50,20,no\na,t,3,50,30,no\n", "",
+			"a 1 1 50 10 no, a 0 2 50 20 no, a 0 3 50 30 no"},
+		"a blank stay": {"a,,1,50,10,no\na,s,2,50,20,no\na,,3,50,30,no\n", "time_per: HADM_ID",
+			"a 1 2 50 20 no | no_step_time hour 2"},
+	})
+	fixture{
+		schema: hourly, mapping: "columns: {hour: {source: at, time_since: start}}\n",
+		content: "id,start,at,age,rate,died\na,2024-03-01 00:00,2024-03-01 01:00,50,10,no\n" +
+			"a,2024-03-01 00:00,2024-03-01 03:00,50,30,no\na,2024-05-01 00:00,2024-05-01 05:00,50,90,yes\n",
+	}.runTable(t, map[string]tableCase{
+		"two start dates":    {"", "", "overlapping_stays 3"},
+		"one for each start": {"", "time_per: start", "a 1 1 50 10 no, a 0 3 50 30 no | later_stay 1"},
+	})
+	fixture{
+		schema:  hourly,
+		mapping: "long: {code: test, value: value}\ncolumns: {rate: {codes: R}, died: {codes: D, default: 'no'}}\n",
+		content: "id,stay,hour,age,test,value\na,s,1,50,R,10\na,t,1,50,D,yes\na,t,2,50,R,90\na,s,2,50,R,20\n",
+	}.runTable(t, map[string]tableCase{
+		"long":           {"", "", "overlapping_stays 2"},
+		"long by stay":   {"", "group_by: stay", "overlapping_stays 4"},
+		"long, time_per": {"", "time_per: stay", "a 1 1 50 10 no, a 0 2 50 20 no | later_stay 2"},
+	})
+}
+
 func TestStepTimesOutsideTheRangeCountTowardARefusal(t *testing.T) {
 	_, report := readFormattedRows(t, fixture{
 		schema:  schema.MustParse(courseDocument),

@@ -39,6 +39,11 @@ func TestDerivedColumnsOfAWideFile(t *testing.T) {
 		"an absent source": {"1,s,1,80,a\n", "columns: {hr: {absent: true}}", "1 _ a _ _"},
 		"a time that restarts": {"1,s,1,80,a\n1,t,1,60,a\n1,t,2,70,a\n2,u,1,50,a\n2,u,2,50,a\n", "",
 			"1 80 a _ _, 1 60 a _ _, 1 70 a _ _, 2 50 a _ 50, 2 50 a 50 50 | repeated_time 3"},
+		"a time that restarts and never repeats": {
+			"1,s,0.5,80,a\n1,s,2.5,70,a\n1,t,1.25,60,a\n2,u,1,50,a\n2,v,2,40,a\n",
+			"",
+			"2 50 a _ 50, 2 40 a 50 50 | overlapping_stays 3",
+		},
 		"time_per": {"1,s,1,80,a\n1,t,1,60,a\n1,t,2,70,a\n1,,3,70,a\n", "time_per: stay",
 			"1 80 a _ 80, 1 60 a _ 60, 1 70 a 60 70, 1 70 a _ _ | unknown_time stay 1"},
 		"no number": {"1,s,,99,a\n1,s,20240302,99,a\n1,s,2024-03-02,99,a\n1,s,0.5,60,a\n1,s, 1.5 ,70,a\n", "",

@@ -57,6 +57,8 @@ type input struct {
 	options source.Options
 	// hasSiblings is set if the export has other main files, which may have a field that this one lacks.
 	hasSiblings bool
+	// stayNames holds the fields at which the time may restart.
+	stayNames []string
 }
 
 func (m Mapping) newSourceOptions(tableSchema *schema.Schema) source.Options {
@@ -176,6 +178,9 @@ func (in *input) locateFields(table *source.Table, names []string) (fields []*fi
 		}
 	}
 	fields = append(fields, in.locateQualifiers(table, fields)...)
+	if len(in.files) == 1 {
+		fields = append(fields, in.locateStayFields(table.Header, fields)...)
+	}
 	return fields, unresolved, in.checkTypes(table, fields)
 }
 

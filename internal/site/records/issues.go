@@ -24,6 +24,8 @@ const (
 	IssueRepeatedTime          IssueKind = "repeated_time"
 	IssueNoStepTime            IssueKind = "no_step_time"
 	IssueMergedStep            IssueKind = "merged_step"
+	IssueOverlappingStays      IssueKind = "overlapping_stays"
+	IssueLaterStay             IssueKind = "later_stay"
 	IssueLateStep              IssueKind = "late_step"
 	IssueLatePatient           IssueKind = "late_patient"
 	IssueMixedTimeZones        IssueKind = "mixed_time_zones"
@@ -104,8 +106,15 @@ var descriptionsByKind = map[IssueKind]struct {
 		"Two rows of the patient have the same time, so the patient's derived columns are missing. If the time " +
 			"restarts at each stay, name the stay's field in the mapping's time_per; else merge the rows with group_by."},
 	IssueNoStepTime: {EffectOmitted,
-		"The step has no usable time; the row is omitted. The time is a number of units since the course began; " +
-			"for dates, use time_since."},
+		"The step has no usable time or time_per; the row is omitted. The time is a number of units since the course " +
+			"began; for dates, use time_since."},
+	IssueOverlappingStays: {
+		EffectOmitted,
+		"Two stays of the patient overlap in time or have different start dates, so the time restarts; the patient's rows " +
+			"are omitted. Name the stay's field in the mapping's time_per or, if the time does not restart, under ignore.",
+	},
+	IssueLaterStay: {EffectDropped,
+		"A course is the patient's first stay in the input; the rows of other stays are dropped."},
 	IssueLateStep: {EffectNone,
 		"The time is after the schema's last, so the course ends before this step; a survival table censors it there."},
 	IssueLatePatient: {EffectDropped,
@@ -116,7 +125,7 @@ var descriptionsByKind = map[IssueKind]struct {
 			"Add the zone of the others to the mapping, as in time_zone: America/Chicago."},
 	IssueMergedStep: {EffectNone,
 		"Two rows of the patient round to the same time; they merge, and each column keeps its first value. If the " +
-			"time restarts at each stay, export one stay of each patient."},
+			"time restarts at each stay, name the stay's field in the mapping's time_per."},
 	IssueUnreadableNumber: {EffectCell,
 		"Not a number; read as missing. Translate such text with the column's values or missing setting."},
 	IssueAmbiguousNumber: {EffectCell,

@@ -197,13 +197,15 @@ func (m Mapping) applyDefaults(tableSchema *schema.Schema, path string) Mapping 
 			tableSchema.Time.Name,
 		), true
 	}
-	for _, rule := range columns {
-		// Records of different times are different steps, whatever else they have in common.
-		if rule.stepTime != nil && rule.Source != "" && m.isGrouped() && !slices.Contains(m.GroupBy, rule.Source) {
-			m.GroupBy = append(slices.Clip(m.GroupBy), rule.Source)
+	m.Columns = columns
+	if rule, isCourse := m.findStepTime(); isCourse && m.isGrouped() {
+		// Records of different times or stays are different steps, whatever else they have in common.
+		for _, name := range []string{rule.Source, m.TimePer} {
+			if name != "" && !slices.Contains(m.GroupBy, name) {
+				m.GroupBy = append(slices.Clip(m.GroupBy), name)
+			}
 		}
 	}
-	m.Columns = columns
 	m.missingSet = newMissingSet(m.Missing)
 	return m
 }
@@ -223,6 +225,7 @@ func (m Mapping) validate(tableSchema *schema.Schema) error {
 			err = fmt.Errorf("exclude has %q: %w", pattern, matchError)
 		}
 	}
+	_, isCourse := m.findStepTime()
 	switch {
 	case err != nil:
 		return err
@@ -248,8 +251,11 @@ func (m Mapping) validate(tableSchema *schema.Schema) error {
 		return errors.New(
 			"order_by requires long, group_by, or derived columns and a time with a unit but no time_source",
 		)
-	case m.TimeSource+m.TimePer != "" && !tableSchema.HasDerivedColumns():
-		return fmt.Errorf("time_source and time_per require derived columns, but table %q has none", tableSchema.Name)
+	case (m.TimeSource != "" || (m.TimePer != "" && !isCourse)) && !tableSchema.HasDerivedColumns():
+		return fmt.Errorf(
+			"time_source and, except in a course, time_per require derived columns, but table %q has none",
+			tableSchema.Name,
+		)
 	case m.hasDefaultTimeSource && m.Columns[tableSchema.Time.Name].convertsValues():
 		return fmt.Errorf("column %q is converted, but derived columns read the time as it is; name its field in "+
 			"time_source or, for dates, order_by", tableSchema.Time.Name)
