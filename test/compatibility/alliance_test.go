@@ -10,7 +10,6 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -32,9 +31,12 @@ import (
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/tiles"
 	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/batchfile/batchfiletest"
 	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
@@ -55,13 +57,17 @@ const (
 	coordinatorName = "coordinator-1"
 	backupFile      = "ledger.backup"
 	auditFile       = "audit.jsonl"
+	// poolBackupDirectory exists from release 0.7.0 on.
+	poolBackupDirectory = "pool-backup"
 )
 
 var (
 	// Only the first site has models and runs an agent. The others pass every batch unread.
 	siteNames    = localcluster.ListSiteNames(6)
 	storageNames = []string{"storage-1", "storage-2", "storage-3", "storage-4", "storage-5"}
-	rowCounts    = map[string]int{"labs": 200, "scans": 24}
+	// Every release has these tables. listTables also returns those that later releases added.
+	commonTables = []string{"labs", "scans"}
+	rowCounts    = map[string]int{"labs": 200, "scans": 24, "stays": 200, "survival": 200, "tissue": 100, "visits": 200}
 )
 
 // alliance runs the members in a directory inside the test. The ledger records the nodes'
@@ -217,6 +223,13 @@ func (a *alliance) openSite(name string) (*state.Site, *exchangeclient.Client) {
 	return site, siteClient
 }
 
+func (a *alliance) listTables() []string {
+	site, _ := a.openSite(siteNames[0])
+	tables, err := site.ListTables()
+	require.NoError(a.t, err)
+	return slices.Sorted(slices.Values(tables))
+}
+
 func (a *alliance) startAgent() agent.Control {
 	control := agent.Control{Directory: a.getPath(siteNames[0])}
 	a.tasks.Go(func() { assert.NoError(a.t, agent.Run(a.ctx, control.Directory, agent.Options{})) })
@@ -270,6 +283,25 @@ type storedContent struct {
 	Artifacts  []state.ArtifactInfo `json:"artifacts"`
 	// Releases holds the first site's accepted releases.
 	Releases []protocol.Release `json:"releases"`
+	// Details is nil for the releases before 0.7.0.
+	Details *storedDetails `json:"details,omitempty"`
+}
+
+// storedDetails covers what releases store from 0.7.0 on.
+type storedDetails struct {
+	Zones protocol.Zones `json:"zones"`
+	// The balances are the first site's, with their Rényi costs.
+	ExchangeBalance protocol.Balance `json:"exchange_balance"`
+	SiteBalance     protocol.Balance `json:"site_balance"`
+	// UnpaidInputChecks is keyed by noise scale.
+	UnpaidInputChecks map[int]int `json:"unpaid_input_checks"`
+	// ApprovedSchemas is keyed by table, and SampleDigests by generator ID.
+	ApprovedSchemas map[string]digest.Digest `json:"approved_schemas"`
+	SampleDigests   map[string]digest.Digest `json:"sample_digests"`
+	// UnalteredPool is the last version before any table had a second revision.
+	UnalteredPool poolContent `json:"unaltered_pool"`
+	// ViewDigests covers each table's view schemas and seeded draws, a cohort, and the classifier of the scans.
+	ViewDigests map[string]digest.Digest `json:"view_digests"`
 }
 
 type poolContent struct {
@@ -286,7 +318,7 @@ func (a *alliance) readPool(number int64) poolContent {
 	version, err := pool.OpenVersion(a.ctx, number)
 	require.NoError(a.t, err)
 	content := poolContent{version.Number, version.RootHash, map[string]digest.Digest{}}
-	for table := range rowCounts {
+	for _, table := range a.listTables() {
 		for _, kind := range []client.ViewKind{client.ViewPublished, client.ViewConsensus} {
 			view, err := version.OpenView(a.ctx, table, kind)
 			require.NoError(a.t, err)
@@ -329,32 +361,124 @@ func (a *alliance) readSite(content *storedContent) {
 		Budget: content.SiteBudget.Spent.Budget,
 	}, nil
 	content.Releases = nil
-	for _, table := range slices.Sorted(maps.Keys(rowCounts)) {
+	for _, table := range a.listTables() {
 		release, err := siteClient.GetRelease(a.ctx, table)
 		require.NoError(a.t, err)
 		content.Releases = append(content.Releases, release)
 	}
 }
 
-// loadModels decodes the first site's models of table.
-func (a *alliance) loadModels(
-	table string,
-) (generatorID digest.Digest, source generator.Generator, reference screen.Reference) {
-	site, _ := a.openSite(siteNames[0])
-	tableSchema, err := site.LoadSchema(table)
+// readContent reads again what the release that wrote expected read.
+func (a *alliance) readContent(expected storedContent) storedContent {
+	actual := storedContent{Pool: a.readPool(expected.Pool.Version), AuditHead: expected.AuditHead}
+	a.readSite(&actual)
+	if expected.Details != nil {
+		actual.Details = a.readDetails(expected.Details.UnalteredPool.Version, expected.Pool.Version)
+	}
+	return actual
+}
+
+func (a *alliance) readDetails(unalteredNumber, number int64) *storedDetails {
+	site, siteClient := a.openSite(siteNames[0])
+	directory, directoryError := a.openClient(pki.OperatorName).GetDirectory(a.ctx, 0)
+	account, accountError := siteClient.GetAccount(a.ctx)
+	siteBudget, budgetError := site.GetBudget()
+	artifacts, artifactError := site.ListArtifacts()
+	require.NoError(a.t, errors.Join(directoryError, accountError, budgetError, artifactError))
+	details := &storedDetails{
+		Zones: directory.Zones, ExchangeBalance: account.Balance, SiteBalance: siteBudget.Balance,
+		UnpaidInputChecks: siteBudget.InputChecks.CountUnpaid(),
+		ApprovedSchemas:   map[string]digest.Digest{}, SampleDigests: map[string]digest.Digest{},
+		UnalteredPool: a.readPool(unalteredNumber), ViewDigests: a.readViewDigests(number),
+	}
+	for _, info := range artifacts {
+		if info.Kind != protocol.ArtifactGenerator {
+			continue
+		}
+		approved, err := site.LoadApprovedSchema(info.Table)
+		require.NoError(a.t, err)
+		details.ApprovedSchemas[info.Table] = approved.Digest()
+		upload := a.loadGenerator(site, info).sampleUpload(a.t, "pinned")
+		details.SampleDigests[info.ID.String()] = digest.Sum(upload.Content)
+	}
+	return details
+}
+
+func (a *alliance) readViewDigests(number int64) map[string]digest.Digest {
+	pool, err := client.Open(a.getPath(localcluster.ReaderName))
 	require.NoError(a.t, err)
+	defer pool.Close()
+	version, err := pool.OpenVersion(a.ctx, number)
+	require.NoError(a.t, err)
+	digests := map[string]digest.Digest{}
+	addSelection := func(name string, selection client.Selection) *client.View {
+		view, err := version.OpenSelection(a.ctx, selection)
+		require.NoError(a.t, err)
+		content := []byte(view.Schema.Document())
+		for listed, err := range view.ListBatches(a.ctx) {
+			require.NoError(a.t, err)
+			file, err := view.ReadBatch(a.ctx, listed, nil)
+			require.NoError(a.t, err)
+			content = append(content, file...)
+		}
+		digests[selection.Table+"/"+name] = digest.Sum(content)
+		return view
+	}
+	for _, table := range a.listTables() {
+		addSelection("published", client.Selection{Table: table, Kind: client.ViewPublished, IncludesRecalled: true})
+		addSelection("seed-1", client.Selection{Table: table, Seed: 1})
+		view := addSelection("rows-500-seed-2", client.Selection{Table: table, DrawnRowCount: 500, Seed: 2})
+		if view.Schema.HasImages() {
+			classifier, err := view.GetClassifier(a.ctx)
+			require.NoError(a.t, err)
+			digests[table+"/classifier"] = digest.Sum(codec.Marshal([]any{
+				classifier.HiddenWeights, classifier.HiddenBiases,
+				classifier.OutputWeights, classifier.OutputBiases, classifier.Labels,
+			}))
+		}
+	}
+	addSelection("cohort", client.Selection{Table: "labs", DrawnRowCount: 500, Where: "age >= 60 AND sex = 'F'"})
+	return digests
+}
+
+type storedGenerator struct {
+	generator.Generator
+	info        state.ArtifactInfo
+	tableSchema *schema.Schema
+}
+
+func (g storedGenerator) sampleUpload(t *testing.T, seed string) batch.Upload {
+	upload, err := generator.SampleUpload(g.tableSchema, g.Generator, digest.Sum([]byte(seed)), rowCounts[g.info.Table])
+	require.NoError(t, err)
+	return upload
+}
+
+func (a *alliance) loadArtifact(site *state.Site, info state.ArtifactInfo) (_ *schema.Schema, model []byte) {
+	tableSchema, schemaError := site.LoadRevision(info.Table, info.Revision)
+	artifact, artifactError := site.LoadArtifact(info.ID)
+	require.NoError(a.t, errors.Join(schemaError, artifactError))
+	return tableSchema, artifact.Model
+}
+
+func (a *alliance) loadGenerator(site *state.Site, info state.ArtifactInfo) storedGenerator {
+	tableSchema, model := a.loadArtifact(site, info)
+	source, err := kind.LoadGenerator(tableSchema, model)
+	require.NoError(a.t, err)
+	return storedGenerator{source, info, tableSchema}
+}
+
+// loadModels decodes the first site's newest models of table.
+func (a *alliance) loadModels(table string) (storedGenerator, screen.Reference) {
+	site, _ := a.openSite(siteNames[0])
 	artifacts, err := site.ListArtifacts()
 	require.NoError(a.t, err)
-	for _, info := range slices.DeleteFunc(artifacts, func(info state.ArtifactInfo) bool { return info.Table != table }) {
-		artifact, err := site.LoadArtifact(info.ID)
-		require.NoError(a.t, err)
-		if info.Kind == protocol.ArtifactGenerator {
-			generatorID = info.ID
-			source, err = kind.LoadGenerator(tableSchema, artifact.Model)
-		} else {
-			reference, err = kind.LoadReference(tableSchema, artifact.Model)
+	newest := map[protocol.ArtifactKind]state.ArtifactInfo{}
+	for _, info := range artifacts {
+		if info.Table == table && info.Sequence > newest[info.Kind].Sequence {
+			newest[info.Kind] = info
 		}
-		require.NoError(a.t, err)
 	}
-	return generatorID, source, reference
+	reference, err := kind.LoadReference(a.loadArtifact(site, newest[protocol.ArtifactReference]))
+	require.NoError(a.t, err)
+	return a.loadGenerator(site, newest[protocol.ArtifactGenerator]), reference
 }

@@ -25,6 +25,7 @@ import (
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/kind"
+	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -62,9 +63,7 @@ func TestStoredAllianceServesItsPoolAndAcceptsReleases(t *testing.T) {
 		a.startNodes(storageNames)
 		coordinatortest.Call(t, a.openClient(pki.OperatorName), protocol.VerifyPool, protocol.VerifyPoolRequest{})
 		a.stopStorageNodes(storageNames[3:]) // Files are then decoded from parity shards.
-		actual := storedContent{Pool: a.readPool(expected.Pool.Version), AuditHead: expected.AuditHead}
-		a.readSite(&actual)
-		require.Equal(t, expected, actual)
+		require.Equal(t, expected, a.readContent(expected))
 
 		a.startValidators(siteNames[1:])
 		control := a.startAgent()
@@ -116,7 +115,7 @@ func TestStoredViewsAreServedOnlyWithEnoughPublishers(t *testing.T) {
 		pool, err := client.Open(a.getPath(localcluster.ReaderName))
 		require.NoError(t, err)
 		defer pool.Close()
-		for table := range rowCounts {
+		for _, table := range commonTables {
 			a.waitUntil(func(t *assert.CollectT) {
 				model := findLastModel(a.ctx, t, pool, table)
 				require.True(
@@ -169,9 +168,10 @@ func TestStoredAuditExportVerifies(t *testing.T) {
 
 func TestStoredReferencesPassTheStoredGenerators(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, a *alliance, _ storedContent) {
-		for table := range rowCounts {
-			_, source, reference := a.loadModels(table)
-			rows := source.Sample([32]byte{}, 1000)
+		for _, table := range a.listTables() {
+			source, reference := a.loadModels(table)
+			rows, err := generator.Sample(source.tableSchema, source.Generator, [32]byte{}, 1000)
+			require.NoError(t, err)
 			checks := kind.ListReferenceChecks(rows.Schema)
 			score, checkIndex := reference.Measure(rows).ComputeScore(check.CalibrateThresholds(checks, nil, 0))
 			require.LessOrEqual(t, score, 1.0, "%s: %s", table, checks[checkIndex].Name)
@@ -221,7 +221,7 @@ func TestSeedsAreIndependentDrawsOfEveryStoredModel(t *testing.T) {
 		defer pool.Close()
 		version, err := pool.OpenVersion(a.ctx, expected.Pool.Version)
 		require.NoError(t, err)
-		for table := range rowCounts {
+		for _, table := range commonTables {
 			view, err := version.OpenView(a.ctx, table, client.ViewConsensus)
 			require.NoError(t, err)
 			hasSiteRows, err := view.HasSiteRows(a.ctx)

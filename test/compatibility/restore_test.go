@@ -1,6 +1,7 @@
 package compatibility
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,7 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/admin/objectstore"
 	"cirrus.example/cirrus/internal/admin/operator"
+	"cirrus.example/cirrus/internal/admin/poolbackup"
+	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/restore"
@@ -70,22 +74,66 @@ func TestStoredArchivesRestoreThePoolUnderItsID(t *testing.T) {
 func TestStoredBackupAloneRestoresThePoolUnderANewID(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
 		a.removePaths(coordinatorName+"/data", "*/data/archive", "*/data/catalog", "*/data/shards/index")
-		a.startStorageNodes(storageNames)
-		options := restore.Options{
-			BackupPath: a.getPath(backupFile), AllowsMissingTiles: true,
-			AllowsNewPoolID: true, InvitationPath: a.getPath("operator.invitation"), OperatorName: pki.OperatorName,
-		}
-		report, err := coordinator.RestoreLedger(a.ctx, a.getPath(coordinatorName), options)
-		require.NoError(t, err)
-		require.NotEmpty(t, report.NewPoolKey)
-		a.startNodes(nil)
-		a.redeemInvitation(pki.OperatorName, options.InvitationPath)
-		directory := t.TempDir()
-		_, err = operator.InviteRevokedMembers(a.ctx, a.openClient(pki.OperatorName), directory, func() {})
-		require.NoError(t, err)
-		a.redeemInvitation(localcluster.ReaderName, filepath.Join(directory, localcluster.ReaderName+".invitation"))
+		a.restoreAsNewPool(a.getPath(backupFile))
+		a.reinviteReader()
 		require.Equal(t, expected.Pool, a.readPool(expected.Pool.Version))
 	})
+}
+
+func TestStoredPoolBackupVerifiesAndFillsEmptyNodes(t *testing.T) {
+	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
+		if expected.Details == nil {
+			t.Skip("this release wrote no pool backups")
+		}
+		a.removePaths(coordinatorName+"/data", "storage-*/data")
+		store := a.openPoolBackup()
+		verifier := a.openClient(pki.OperatorName).Identity.PoolVerifier
+		report, err := poolbackup.Verify(a.ctx, store, verifier, t.TempDir(), nil)
+		require.NoError(t, err)
+		require.Empty(t, report.Problems)
+		require.Equal(t, expected.Pool.Version, report.Version)
+
+		ledgerPath := filepath.Join(t.TempDir(), backupFile)
+		require.NoError(t, durable.WriteStream(ledgerPath, func(output io.Writer) error {
+			missingNames, err := poolbackup.DownloadLedger(a.ctx, store, output)
+			require.Empty(t, missingNames)
+			return err
+		}))
+		a.restoreAsNewPool(ledgerPath)
+		report, err = poolbackup.RestoreFiles(a.ctx, a.openClient(pki.OperatorName), store, nil)
+		require.NoError(t, err)
+		require.Empty(t, report.Problems)
+		a.reinviteReader()
+		require.Equal(t, expected.Pool, a.readPool(expected.Pool.Version))
+		require.Equal(t, expected.Details.ViewDigests, a.readViewDigests(expected.Pool.Version))
+	})
+}
+
+func (a *alliance) openPoolBackup() objectstore.Store {
+	store, err := objectstore.Open(a.getPath(poolBackupDirectory), objectstore.S3Options{})
+	require.NoError(a.t, err)
+	return store
+}
+
+// restoreAsNewPool starts every node, and gives only the operator a new key.
+func (a *alliance) restoreAsNewPool(backupPath string) {
+	a.startStorageNodes(storageNames)
+	options := restore.Options{
+		BackupPath: backupPath, AllowsMissingTiles: true,
+		AllowsNewPoolID: true, InvitationPath: a.getPath("operator.invitation"), OperatorName: pki.OperatorName,
+	}
+	report, err := coordinator.RestoreLedger(a.ctx, a.getPath(coordinatorName), options)
+	require.NoError(a.t, err)
+	require.NotEmpty(a.t, report.NewPoolKey)
+	a.startNodes(nil)
+	a.redeemInvitation(pki.OperatorName, options.InvitationPath)
+}
+
+func (a *alliance) reinviteReader() {
+	directory := a.t.TempDir()
+	_, err := operator.InviteRevokedMembers(a.ctx, a.openClient(pki.OperatorName), directory, func() {})
+	require.NoError(a.t, err)
+	a.redeemInvitation(localcluster.ReaderName, filepath.Join(directory, localcluster.ReaderName+".invitation"))
 }
 
 // Data from before cluster version 4 names no alliance, so only its content can tell.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/admin/ledgerbackup"
@@ -75,9 +76,7 @@ func TestStoredHistoryIsSealedAndStaysReadable(t *testing.T) {
 		}
 		a = openAlliance(t, a.directory)
 		a.startNodes(storageNames)
-		actual := storedContent{Pool: a.readPool(expected.Pool.Version), AuditHead: expected.AuditHead}
-		a.readSite(&actual)
-		require.Equal(t, expected, actual)
+		require.Equal(t, expected, a.readContent(expected))
 		var export bytes.Buffer
 		auditor := a.openClient(localcluster.AuditorName)
 		_, err := audit.Export(a.ctx, auditor, &export)
@@ -98,7 +97,7 @@ func collectPairs(store kv.Reader) map[string]string {
 // A coordinator with an empty disk does the same, beside replicas that applied the log as it was written.
 func TestStoredLogReplaysToTheStoredLedger(t *testing.T) {
 	// A stored entry is its term, its type, the number of its proposal, and its command.
-	const commandOffset = 8 + 1 + 8
+	const typeOffset, commandOffset = 8, 8 + 1 + 8
 	runOnEachRelease(t, func(t *testing.T, a *alliance, _ storedContent) {
 		profile, err := profilestore.Load(a.getPath(coordinatorName))
 		require.NoError(t, err)
@@ -112,7 +111,8 @@ func TestStoredLogReplaysToTheStoredLedger(t *testing.T) {
 		replayed := kv.NewMemory()
 		ledger.Initialize(replayed, profile.Genesis)
 		for _, entry := range store.Scan([]byte("l"), []byte("m")) {
-			if len(entry) > commandOffset {
+			// The stored membership entries only name the archives, which the ledger does not hold.
+			if len(entry) > commandOffset && raftpb.EntryType(entry[typeOffset]) == raftpb.EntryNormal {
 				ledger.Apply(replayed, entry[commandOffset:])
 			}
 		}

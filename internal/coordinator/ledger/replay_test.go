@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -204,6 +205,10 @@ func (r *logRecorder) recordMigration() {
 	for _, old := range layouts {
 		layout := r.makeLayout(fmt.Sprint(old.FileDigest, old.Epoch))
 		layout.FileDigest = old.FileDigest
+		if old.IsStripe() {
+			layout.FileSize, layout.Options.CompressedSize = old.FileSize, old.Options.CompressedSize
+			layout.Options.PackedFiles = old.Options.PackedFiles
+		}
 		replacements = append(
 			replacements,
 			protocol.LayoutReplacement{PreviousAttemptID: old.AttemptID, Layout: layout},
@@ -249,6 +254,67 @@ func (r *logRecorder) recordNodeRemoval(t *testing.T) {
 	require.Equal(t, []string{"storage-2"}, ledger.ListRemovedStorageNodes(r))
 }
 
+// recordStripes packs two files into each of two stripes. It unpacks the first, and abandons the second.
+func (r *logRecorder) recordStripes(t *testing.T) {
+	startIndex, site := len(r.Steps), ledgertest.GetSiteName(8)
+	recordCommand(r, ledgertest.GetSitePeer(site),
+		ledger.ChargeArtifact(ledgertest.NewCharge(site, ledgertest.TableName, protocol.ArtifactGenerator)))
+	stripes := []protocol.Layout{r.makeLayout("unpacked"), r.makeLayout("abandoned")}
+	for stripeIndex := range stripes {
+		stripe := &stripes[stripeIndex]
+		stripe.FileSize, stripe.Options = 200, protocol.LayoutOptions{CompressedSize: 120}
+		var block ledger.Block
+		for fileIndex := range 2 {
+			manifest := ledgertest.NewManifest(
+				site,
+				ledgertest.TableName,
+				fmt.Sprint("packed-", stripeIndex, "-", fileIndex),
+			)
+			registration := ledgertest.NewRegistration(
+				ledger.GetDirectory(r),
+				protocol.Signed[protocol.Manifest]{Statement: manifest},
+			)
+			stripe.Options.PackedFiles = append(stripe.Options.PackedFiles,
+				protocol.PackedFile{FileDigest: registration.Layout.FileDigest, FileSize: 100, CompressedSize: 60})
+			registration.FileIndex = fileIndex
+			block = append(block, ledger.BlockEntry{
+				Node:         ledgertest.StorageNode.Name,
+				Registration: &ledger.RegisterRelease{ReleaseRegistration: registration},
+			})
+		}
+		for _, entry := range block {
+			entry.Registration.Layout = *stripe
+		}
+		block.OmitRepeatedLayouts()
+		lastSequence := ledger.GetLastSequence(r)
+		recordCommand(r, ledgertest.Coordinator, block)
+		require.Equal(t, lastSequence+2, ledger.GetLastSequence(r))
+	}
+	for _, file := range stripes[0].Options.PackedFiles {
+		layout := r.makeLayout(file.FileDigest.String())
+		layout.FileDigest, layout.FileSize = file.FileDigest, file.FileSize
+		recordCommand(r, ledgertest.StorageNode,
+			ledger.ReplaceLayouts{{Layout: layout, Stripes: []digest.Digest{stripes[0].FileDigest}}})
+	}
+	recordOrderedCommand(t, r, ledger.AbandonFiles{stripes[1].Attempt})
+	require.Len(t, slices.Collect(layoutlog.ScanAbandoned(r, 0)), 1)
+	r.requireSuccessSince(t, startIndex)
+}
+
+func (r *logRecorder) recordRevisionAndCap(t *testing.T) {
+	startIndex, site := len(r.Steps), ledgertest.GetSiteName(8)
+	recordOrderedCommand(t, r, ledger.SetZones{ledgertest.StorageNode.Name: "east", "storage-2": "west"})
+	recordOrderedCommand(t, r, ledger.SetLimits{Site: site, Cap: budget.Cap{Accounting: budget.AccountingRenyi}})
+	recordOrderedCommand(t, r, ledger.AlterTable{Table: ledgertest.TableName, Revision: 2, Schema: "second"})
+	for _, kind := range []protocol.ArtifactKind{protocol.ArtifactGenerator, protocol.ArtifactReference} {
+		charge := ledgertest.NewCharge(site, ledgertest.TableName, kind)
+		charge.Revision = protocol.NewSchemaRevision(2)
+		copy(charge.ArtifactID[protocol.ConcentratedTagOffset:], protocol.ConcentratedTag)
+		recordCommand(r, ledgertest.GetSitePeer(site), ledger.ChargeArtifact(charge))
+	}
+	r.requireSuccessSince(t, startIndex)
+}
+
 func (r *logRecorder) writeLog(t *testing.T, name string) {
 	r.Steps[len(r.Steps)-1].StateDigest = computeStateDigest(r)
 	compressed := zstd.EncodeTo(nil, codec.Marshal(r.commandLog))
@@ -270,6 +336,8 @@ func TestWriteCommandLog(t *testing.T) {
 		}
 	}
 	recorder.recordAdministration()
+	recorder.recordStripes(t)
+	recorder.recordRevisionAndCap(t)
 	recorder.recordNodeRemoval(t)
 	recordCommand(recorder, ledgertest.Coordinator, newPoolRestore())
 	recorder.writeLog(t, *releaseName)
