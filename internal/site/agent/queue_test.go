@@ -231,7 +231,7 @@ func TestAcceptedPublishesArePromptAtTwiceTheCapacityAndNoneIsRefusedBelowIt(t *
 			}
 			slices.Sort(acknowledged)
 			require.Greater(t, float64(len(acknowledged)), 0.99*min(1, loadFactor)*simulatedCapacity*seconds)
-			require.Less(t, acknowledged[len(acknowledged)*99/100], time.Second)
+			require.Less(t, acknowledged[len(acknowledged)*99/100], 800*time.Millisecond)
 		})
 	}
 }
@@ -285,23 +285,46 @@ func TestMemoryBoundsTheBatchesThatNodesHaveReceived(t *testing.T) {
 	})
 }
 
+// silentNode acknowledges no upload until resume is called.
+type silentNode struct {
+	simulatedNode
+	// permitCount is the number of bodies that the node receives meanwhile. They leave the site's window.
+	permitCount int
+	resume      func()
+}
+
+// testSilentNode runs test with a node that is cut off, and with one that receives bodies but stores none.
+func testSilentNode(t *testing.T, test func(*testing.T, silentNode)) {
+	for name, permitCount := range map[string]int{"cut off": 0, "stalled": 24} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				node := newSimulatedNode()
+				blocked := node.link
+				if permitCount > 0 {
+					blocked = node.processor
+				}
+				blocked <- struct{}{}
+				test(t, silentNode{node, permitCount, func() { <-blocked }})
+			})
+		})
+	}
+}
+
 func TestExcessAtASilentNodeIsAnOverloadAndThenAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testSilentNode(t, func(t *testing.T, node silentNode) {
 		const excessCount = 10
-		node := newSimulatedNode()
 		sampled := make(chan struct{}, maxPublishCount+3*excessCount)
-		p := newTestPublisher(t, simulatedLink{node: node, site: "site"}, sampled)
+		p := newTestPublisher(t, simulatedLink{node: node.simulatedNode, site: "site"}, sampled)
 		failures := make(chan error, cap(sampled))
 		var publishes sync.WaitGroup
 		defer publishes.Wait()
-		node.link <- struct{}{}
-		defer func() { <-node.link }()
-		requireRefusals := func(publishCount int, expected protocol.Code) {
+		defer node.resume()
+		requireRefusals := func(publishCount, expectedSampledCount int, expected protocol.Code) {
 			for index := range publishCount {
 				publishes.Go(func() { failures <- publishTestBatch(t.Context(), p, index) })
 			}
 			synctest.Wait()
-			require.Len(t, sampled, initialWindowSize)
+			require.Len(t, sampled, expectedSampledCount)
 			require.Len(t, failures, excessCount)
 			for range excessCount {
 				refusal := protocol.ConvertError(<-failures)
@@ -309,26 +332,26 @@ func TestExcessAtASilentNodeIsAnOverloadAndThenAnOutage(t *testing.T) {
 				require.Positive(t, refusal.RetryAfterMs)
 			}
 		}
-		requireRefusals(maxPublishCount+excessCount, protocol.CodeOverloaded)
+		requireRefusals(maxPublishCount+excessCount, initialWindowSize, protocol.CodeOverloaded)
 		time.Sleep(maxAnswerGap)
-		requireRefusals(excessCount, protocol.CodeOverloaded)
+		requireRefusals(excessCount, initialWindowSize+node.permitCount, protocol.CodeOverloaded)
 		time.Sleep(time.Millisecond)
-		requireRefusals(excessCount, protocol.CodeUnavailable)
+		requireRefusals(excessCount, initialWindowSize+node.permitCount, protocol.CodeUnavailable)
 	})
 }
 
-func TestSiteKeeps32PublishesInProgressAtASilentNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := newSimulatedNode()
+func TestSiteKeeps32PublishesWaitingForASilentNode(t *testing.T) {
+	testSilentNode(t, func(t *testing.T, node silentNode) {
 		sampled := make(chan struct{}, maxPublishCount)
-		site := &simulatedSite{publisher: newTestPublisher(t, simulatedLink{node: node, site: "site"}, sampled)}
-		node.link <- struct{}{}
+		site := &simulatedSite{
+			publisher: newTestPublisher(t, simulatedLink{node: node.simulatedNode, site: "site"}, sampled),
+		}
 		site.requestPublishes(t, maxPublishCount, 0)
 		time.Sleep(time.Minute)
 		sampledCount := len(sampled)
-		<-node.link
+		node.resume()
 		site.requests.Wait()
-		require.Equal(t, 32, sampledCount)
+		require.Equal(t, 32+node.permitCount, sampledCount)
 	})
 }
 
@@ -383,19 +406,17 @@ func TestWindowCoversLatencyButFillsNoQueue(t *testing.T) {
 }
 
 func TestOutageIsNotReportedAsTheSitesOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := newSimulatedNode()
-		site := newSimulatedSite(t, node, "site")
-		node.link <- struct{}{}
-		site.requestPublishes(t, maxWindowSize, 0)
+	testSilentNode(t, func(t *testing.T, node silentNode) {
+		site := newSimulatedSite(t, node.simulatedNode, "site")
+		site.requestPublishes(t, maxWindowSize+node.permitCount, 0)
 		time.Sleep(burstTimeout)
 		synctest.Wait()
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second-burstTimeout)
 		defer cancel()
-		err := publishTestBatch(ctx, site.publisher, maxWindowSize)
+		err := publishTestBatch(ctx, site.publisher, maxWindowSize+node.permitCount)
 		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
 		require.ErrorContains(t, err, "the exchange has not answered for 30s")
-		<-node.link
+		node.resume()
 		site.requests.Wait()
 	})
 }

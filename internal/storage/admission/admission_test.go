@@ -66,6 +66,43 @@ func TestOverloadDelaysAndRefusesOnlyTheBusySites(t *testing.T) {
 	})
 }
 
+// The simulated node completes 100 uploads a second, and each of 200 sites keeps one at it.
+func TestBacklogIsQueuedWithoutThrottlingOnlyWhileAPeerHasFailed(t *testing.T) {
+	for _, hasFailedPeer := range []bool{false, true} {
+		testController(t, func(t *testing.T, c *Controller) {
+			const siteCount, serviceTime = 200, 10 * time.Millisecond
+			c.HasFailedPeer = func() bool { return hasFailedPeer }
+			processor := &simulatedLedger{serviceTime: serviceTime}
+			endTime := time.Now().Add(4 * recoveryPeriod)
+			var throttledCount atomic.Int64
+			var sites sync.WaitGroup
+			for index := range siteCount {
+				request := PermitRequest{
+					Site:            fmt.Sprint(index),
+					DeclaredRate:    float64(10 + index%5),
+					HasDeclaredRate: true,
+				}
+				sites.Go(func() {
+					for time.Now().Before(endTime) {
+						permit, err := c.WaitForPermit(t.Context(), request)
+						if err != nil || permit.ShouldSlowDown() {
+							throttledCount.Add(1)
+						}
+						if err != nil {
+							continue
+						}
+						assert.LessOrEqual(t, permit.GetWait(), siteCount*serviceTime)
+						completeUpload(permit, processor.commitRegistration, func() {})
+					}
+				})
+			}
+			sites.Wait()
+			require.GreaterOrEqual(t, len(processor.queueDelays), int(4*recoveryPeriod/serviceTime))
+			require.Equal(t, hasFailedPeer, throttledCount.Load() == 0, "%d throttled uploads", throttledCount.Load())
+		})
+	}
+}
+
 // simulatedLedger commits one registration each serviceTime, and answers roundTrip later.
 type simulatedLedger struct {
 	serviceTime, roundTrip time.Duration
@@ -128,7 +165,7 @@ func TestNodesKeepASharedLedgerBusyWithABoundedQueue(t *testing.T) {
 			delays := slices.Sorted(slices.Values(ledger.queueDelays))
 			ledger.mutex.Unlock()
 			require.Greater(t, float64(len(delays)), 0.99*float64(duration/ledger.serviceTime))
-			require.Less(t, delays[len(delays)*99/100]+roundTrip, 6*targetCommitLatency/5, "1.8 s without permits")
+			require.Less(t, delays[len(delays)*99/100]+roundTrip, 500*time.Millisecond, "1.8 s without permits")
 		})
 	}
 }

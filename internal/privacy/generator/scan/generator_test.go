@@ -229,12 +229,27 @@ func TestUploadEncodesTheSampledRows(t *testing.T) {
 	)
 	upload := generator.SampleUpload([32]byte{1}, 500)
 	require.Less(t, len(upload.Content), 500*120)
-	// The upload's transform is in fixed point, so a few codes are rounded the other way.
+	rows := generator.Sample([32]byte{1}, 500)
+	expected, labels, records := batch.NewCompactUpload(rows.Schema, rows.RowCount)
+	copy(labels, rows.Labels())
+	for row := range rows.RowCount {
+		image := &imaging.PaddedImage{Pixels: [imaging.Size]byte(imaging.GetImage(rows.Pixels(), row))}
+		new(imaging.RecordCodec).EncodeFixed(records[row*imaging.RecordSize:][:imaging.RecordSize], image)
+	}
+	require.True(t, slices.Equal(expected.Content, upload.Content))
+
+	// EncodeUpload's transform is in floating point, so a few codes are rounded the other way.
 	differentCount := 0
-	for index, value := range generator.Sample([32]byte{1}, 500).EncodeUpload().Content {
+	for index, value := range rows.EncodeUpload().Content {
 		differentCount += bits.OnesCount8(value ^ upload.Content[index])
 	}
 	require.Less(t, float64(differentCount)/float64(8*len(upload.Content)), 0.02)
+
+	// A generator of format version 1 uses that transform too.
+	generator, err := Load(rows.Schema, floatFormat.Marshal(generator.components))
+	require.NoError(t, err)
+	expected = generator.Sample([32]byte{1}, 500).EncodeUpload()
+	require.True(t, slices.Equal(expected.Content, generator.SampleUpload([32]byte{1}, 500).Content))
 }
 
 func TestRowsDoNotDependOnTheNumberOfCores(t *testing.T) {
