@@ -23,6 +23,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
 
 // startNewNode runs a node that is not a member yet.
@@ -316,23 +317,7 @@ func (c *testCluster) blockConnections(name string, targets ...*testNode) {
 			writer.WriteHeader(http.StatusBadGateway)
 			return
 		}
-		server, err := net.Dial("tcp", request.Host)
-		if err != nil {
-			writer.WriteHeader(http.StatusBadGateway)
-			return
-		}
-		defer func() { _ = server.Close() }()
-		client, _, err := http.NewResponseController(writer).Hijack()
-		if err != nil {
-			return
-		}
-		defer func() { _ = client.Close() }()
-		_, _ = io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
-		go func() {
-			_, _ = io.Copy(server, client)
-			_ = server.Close()
-		}()
-		_, _ = io.Copy(client, server)
+		rpctest.ServeTunnel(writer, request.Host, io.Copy)
 	}))
 	c.t.Cleanup(proxy.Close)
 	directory := c.GetProfileDirectory(name)

@@ -48,6 +48,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
 
 const (
@@ -149,23 +150,7 @@ func (a *alliance) serveTunnel(writer http.ResponseWriter, request *http.Request
 		writer.WriteHeader(http.StatusBadGateway)
 		return
 	}
-	server, err := net.Dial("tcp", address.(string))
-	if err != nil {
-		writer.WriteHeader(http.StatusBadGateway)
-		return
-	}
-	defer func() { _ = server.Close() }()
-	caller, _, err := http.NewResponseController(writer).Hijack()
-	if err != nil {
-		return
-	}
-	// Each end observes an error of the tunnel as a closed connection.
-	_, _ = io.WriteString(caller, "HTTP/1.1 200 OK\r\n\r\n")
-	go func() {
-		_, _ = io.Copy(caller, server)
-		_ = caller.Close()
-	}()
-	_, _ = io.Copy(server, caller)
+	rpctest.ServeTunnel(writer, address.(string), io.Copy)
 }
 
 func (a *alliance) startServer(address string, run func(context.Context, net.Listener) error) {

@@ -161,19 +161,25 @@ func TestNewProfileFilesAreReadableByTheUsersOfTheKey(t *testing.T) {
 	}
 }
 
+// startAllianceWithoutLedger kills every coordinator, and empties the first one's data directory.
+func startAllianceWithoutLedger(t *testing.T) (a alliance, profileDirectory, dataDirectory string) {
+	a = alliance{startCluster(t, "--sites", "1")}
+	a.waitUntilHealthy(t)
+	for _, name := range []string{"coordinator-1", "coordinator-2", "coordinator-3"} {
+		killProcess(t, a.directory, name)
+	}
+	profileDirectory, dataDirectory = a.getPath("coordinator-1"), a.getPath("coordinator-1/data")
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
+	return a, profileDirectory, dataDirectory
+}
+
 func TestLedgerThatRootRestoresBelongsToTheOwnerOfTheProfile(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can assign another owner")
 	}
 	t.Parallel()
-	a := alliance{startCluster(t, "--sites", "1")}
-	a.waitUntilHealthy(t)
-	for _, name := range []string{"coordinator-1", "coordinator-2", "coordinator-3"} {
-		killProcess(t, a.directory, name)
-	}
-	profileDirectory, dataDirectory := a.getPath("coordinator-1"), a.getPath("coordinator-1/data")
-	require.NoError(t, os.RemoveAll(dataDirectory))
-	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
+	a, profileDirectory, dataDirectory := startAllianceWithoutLedger(t)
 	for _, path := range []string{profileDirectory, dataDirectory} {
 		require.NoError(t, os.Chown(path, siteUserID, siteUserID))
 	}
@@ -197,14 +203,7 @@ func TestLedgerRestoredOntoAGroupVolumeIsWritableByTheGroup(t *testing.T) {
 		t.Skip("only root restores for another user")
 	}
 	t.Parallel()
-	a := alliance{startCluster(t, "--sites", "1")}
-	a.waitUntilHealthy(t)
-	for _, name := range []string{"coordinator-1", "coordinator-2", "coordinator-3"} {
-		killProcess(t, a.directory, name)
-	}
-	profileDirectory, dataDirectory := a.getPath("coordinator-1"), a.getPath("coordinator-1/data")
-	require.NoError(t, os.RemoveAll(dataDirectory))
-	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
+	_, profileDirectory, dataDirectory := startAllianceWithoutLedger(t)
 	require.NoError(t, os.Chmod(dataDirectory, 0o770|os.ModeSetgid))
 
 	runCommand("cirrus", "alliance", "restore", "--dir", profileDirectory, "--force-quorum").requireExitStatus(t, 0)

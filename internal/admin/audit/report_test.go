@@ -166,15 +166,19 @@ func TestFailedAttemptDoesNotChangeRecalledCounts(t *testing.T) {
 	require.Positive(t, requirePoolRecallCounts(t, a.store, report))
 }
 
-func TestRecoveredRecallCountsARecoveredAcceptance(t *testing.T) {
-	a := newAuditor(t, 1)
-	var events []protocol.Event
-	var verdict *protocol.Verdict
+// applyUntilAcceptance returns all events, of which the last has the verdict.
+func (a *auditor) applyUntilAcceptance() (events []protocol.Event, verdict *protocol.Verdict) {
 	for verdict == nil || verdict.State != protocol.StateAccepted {
 		a.applyCommands(1)
 		events = listEvents(a.store)
 		verdict = events[len(events)-1].Verdict
 	}
+	return events, verdict
+}
+
+func TestRecoveredRecallCountsARecoveredAcceptance(t *testing.T) {
+	a := newAuditor(t, 1)
+	events, verdict := a.applyUntilAcceptance()
 	batch, err := poollog.GetEntry(a.store, verdict.Version-1)
 	require.NoError(t, err)
 	a.applyRecall(ledger.Recall{Site: batch.Site, ReleaseID: batch.ReleaseID})
@@ -194,13 +198,7 @@ func TestRecoveredRecallCountsARecoveredAcceptance(t *testing.T) {
 // See journal/bugs/keys/audit-report-omitted-recalls.md.
 func TestGeneratorCountsABatchWhoseSubmissionWasLost(t *testing.T) {
 	a := newAuditor(t, 1)
-	var events []protocol.Event
-	var verdict *protocol.Verdict
-	for verdict == nil || verdict.State != protocol.StateAccepted {
-		a.applyCommands(1)
-		events = listEvents(a.store)
-		verdict = events[len(events)-1].Verdict
-	}
+	events, verdict := a.applyUntilAcceptance()
 	batch, err := poollog.GetEntry(a.store, verdict.Version-1)
 	require.NoError(t, err)
 	countAcceptedBatches := func(keptEventCount int, recoveredVerdict *protocol.Verdict) (acceptedCount int) {

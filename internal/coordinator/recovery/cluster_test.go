@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -26,6 +25,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -232,7 +232,7 @@ func TestPowerCutThatDestroysAZoneWaitsForTheDeclaration(t *testing.T) {
 }
 
 // copyWithDelay writes each chunk of source to destination after delay, until source ends.
-func copyWithDelay(destination, source net.Conn, delay time.Duration) {
+func copyWithDelay(destination io.Writer, source io.Reader, delay time.Duration) {
 	type chunk struct {
 		data    []byte
 		dueTime time.Time
@@ -259,23 +259,10 @@ func copyWithDelay(destination, source net.Conn, delay time.Duration) {
 func startLatencyProxy(t *testing.T, roundTripTime time.Duration) string {
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		time.Sleep(roundTripTime) // The TCP handshake.
-		server, err := net.Dial("tcp", request.Host)
-		if err != nil {
-			writer.WriteHeader(http.StatusBadGateway)
-			return
-		}
-		defer func() { _ = server.Close() }()
-		client, _, err := http.NewResponseController(writer).Hijack()
-		if err != nil {
-			return
-		}
-		defer func() { _ = client.Close() }()
-		_, _ = io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
-		go func() {
-			_, _ = io.Copy(server, client)
-			_ = server.Close()
-		}()
-		copyWithDelay(client, server, roundTripTime)
+		rpctest.ServeTunnel(writer, request.Host, func(client io.Writer, server io.Reader) (int64, error) {
+			copyWithDelay(client, server, roundTripTime)
+			return 0, nil
+		})
 	}))
 	t.Cleanup(proxy.Close)
 	return proxy.URL

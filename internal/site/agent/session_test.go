@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -27,6 +26,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/egress"
 	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -45,24 +45,9 @@ type proxiedSite struct {
 func joinProxiedSite(t *testing.T) *proxiedSite {
 	site := &proxiedSite{control: Control{t.TempDir()}}
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		upstream, err := net.Dial("tcp", request.Host)
-		if err != nil {
-			http.Error(writer, err.Error(), http.StatusBadGateway)
-			return
-		}
-		defer func() { _ = upstream.Close() }()
 		site.connectionCount.Add(1)
 		defer site.connectionCount.Add(-1)
-		writer.WriteHeader(http.StatusOK)
-		downstream, _, err := http.NewResponseController(writer).Hijack()
-		if err != nil {
-			return
-		}
-		go func() {
-			_, _ = io.Copy(downstream, upstream)
-			_ = downstream.Close()
-		}()
-		_, _ = io.Copy(upstream, downstream)
+		rpctest.ServeTunnel(writer, request.Host, io.Copy)
 	}))
 	t.Cleanup(proxy.Close)
 	invitation := coordinatortest.Start(t, 1, 1).InviteMember("site", protocol.RoleSite)

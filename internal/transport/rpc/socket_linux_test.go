@@ -131,16 +131,7 @@ func TestDisconnectEndsAHandlerThatHasNotReadItsBody(t *testing.T) {
 }
 
 func serveTunnel(writer http.ResponseWriter, request *http.Request) {
-	target, err := net.Dial("tcp", request.Host)
-	if err != nil {
-		writer.WriteHeader(http.StatusBadGateway)
-		return
-	}
-	defer func() { _ = target.Close() }()
-	source, _, _ := http.NewResponseController(writer).Hijack()
-	_, _ = io.WriteString(source, "HTTP/1.1 200 OK\r\n\r\n")
-	go func() { _, _ = io.Copy(source, target) }()
-	_, _ = io.Copy(target, source)
+	rpctest.ServeTunnel(writer, request.Host, io.Copy)
 }
 
 func TestHTTPSProxyIsVerifiedWithTheSystemRoots(t *testing.T) {

@@ -503,6 +503,33 @@ func TestLeaderThatIsWronglyDeclaredLostAcknowledgesNothing(t *testing.T) {
 	})
 }
 
+// Only host 1 has applied the removal of 2. Host 3 votes for 2 and forgets it. Host 4 must not complete the quorum of 2
+// after host 3 has recovered. sendMessage checks that each term has one leader.
+func TestRemovedMemberCannotWinWithAForgottenVote(t *testing.T) {
+	runScript(t, 5, func(s script) {
+		leader := s.hosts[0]
+		s.runOnHost(leader, func() { leader.node.RemoveMember(makeMember(2).Name, "", func(error) {}) })
+		s.deliverRoundTrip(1, 2, 3, 4, 5)
+		require.Len(t, leader.node.GetStatus().Members, 4)
+		s.runTicks(70, 1) // The leader steps down.
+		s.dropPackets()
+		s.winPreVote(2, 3, 4)
+		s.deliverRoundTrip(2, 3)
+		delayedRequest := s.takePackets([]int{2}, []int{4})
+		require.NotEmpty(t, delayedRequest)
+		s.dropPackets()
+		s.restartEmpty(3)
+		for tickCount := 0; !s.isRecovered(3); tickCount++ {
+			require.Less(t, tickCount, changeTickCount)
+			s.runTicks(1, 1, 3, 4, 5)
+		}
+		s.deliverPackets(delayedRequest)
+		s.deliverFrom(4, 2)
+		require.False(t, s.isLeader(2))
+		require.True(t, s.tryService(1, 3, 4, 5))
+	})
+}
+
 // Host 2 wins a term with the votes of hosts 3 and 4, which both forget them. sendMessage checks the terms.
 func TestSilentVotersTermGetsNoSecondLeader(t *testing.T) {
 	runScript(t, 5, func(s script) {
