@@ -2,6 +2,7 @@ package poison
 
 import (
 	"testing"
+	"testing/cryptotest"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,6 +26,7 @@ func computeFloorScore(statistics check.Statistics, checks []check.Check) float6
 
 func TestRangeBackdoorPassesInspectionAndFailsAValidator(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	cryptotest.SetGlobalRandom(t, 1)
 	cost, err := budget.New(4, budget.DefaultDelta)
 	require.NoError(t, err)
 	newAccountant := func() *dp.Accountant {

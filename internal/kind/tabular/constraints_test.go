@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/privacy/generator/table"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // The constrained flag and label occur only for a few days of the month, which no smooth curve can learn.
@@ -97,6 +98,7 @@ func TestViewKeepsTheSharesOfConstrainedValues(t *testing.T) {
 
 // The constraints tie outcomes to another column, to an earlier outcome and to a later one.
 func TestPredictionsAreThoseOfTheValidRows(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	tableSchema := schema.MustParse(`{name: test, kind: table, one_row_per_patient: true,
 		outcomes: [exit, visits, died, readmitted], columns: [
 		{name: entry, type: integer, min: 0, max: 99}, {name: exit, type: integer, min: 0, max: 99},

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // recoveryTickCount is two minutes.
@@ -142,6 +143,7 @@ func commitWithLaggingFollower(t *testing.T, commandCount, chunkTickCount int) (
 
 // A chunk of 1 MiB takes 21 ticks at 20 Mbit/s, and 420 at 1 Mbit/s.
 func TestLaggingFollowerCompletesAQuorumOverASlowLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	require.True(t, commitWithLaggingFollower(t, 10, 21))
 	require.True(t, commitWithLaggingFollower(t, 10, 420))
 }

@@ -58,6 +58,7 @@ func TestWidestSchemaNeedsFewSearchesAndRejectsTriggers(t *testing.T) {
 }
 
 func TestSampleStopsGrowingAtMaxIndexSize(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
 	const setCount = (schema.MaxColumnCount - 1) * (categoryBinCount + 1)
 	reference := fitUniformReference(t, 1000)
 	countSampledRows := func(rowCount int) int {

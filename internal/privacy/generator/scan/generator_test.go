@@ -129,6 +129,7 @@ func TestEverySensitivityScalesWithTheRowBound(t *testing.T) {
 // the classes concurrently, so no seed fixes it. Each bound on 100 classes fails with a probability under 1e-6.
 func TestClassOfTheMinimumSizeSurvivesAndOneOfAThirdDoesNot(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	cryptotest.SetGlobalRandom(t, 1)
 	const fitCount, pairCount = 5, 20
 	labelNames := make([]string, 2*pairCount+1)
 	for label := range labelNames {

@@ -20,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 const testDocument = `{name: labs, kind: table, one_row_per_patient: true, label: label, columns: [
@@ -78,6 +79,7 @@ func runJob(t *testing.T, job *Job) (*aggregate.Result, []byte) {
 }
 
 func TestRefitReadsOnlyNewAndDamagedSources(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for kind, document := range map[string]string{"table": testDocument, "scan": scanDocument} {
 		t.Run(kind, func(t *testing.T) {
 			job := newJob(t)
