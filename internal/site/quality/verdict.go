@@ -3,6 +3,9 @@ package quality
 import (
 	"fmt"
 	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
@@ -27,6 +30,12 @@ const (
 	// A real correlation of at least minStrongCorrelation is lost if less than minKeptShare of it remains.
 	minStrongCorrelation = 0.1
 	minKeptShare         = 0.5
+
+	// maxTailShare is the part of the real rows at each end of a number in which judgeTails compares class shares.
+	maxTailShare = 0.05
+	// A class share there is blurred if it differs by minTailError, and by minTailScore standard errors.
+	minTailError = 0.25
+	minTailScore = 5
 
 	// maxComparisonSize bounds the bytes of the real rows on which models are trained.
 	maxComparisonSize = 16 << 20
@@ -70,6 +79,7 @@ func judgeGenerator(data *dataset.Dataset, sample *batch.Batch, content *page) V
 	}
 	if len(v.Warnings) == 0 {
 		v.listUses(data.Schema, content)
+		v.judgeTails(data, sample)
 	}
 	return v
 }
@@ -104,6 +114,81 @@ func (v *Verdict) judgeCorrelations(use string, pairs []bin) {
 	} else if strongCount > 0 {
 		v.Uses = append(v.Uses, use)
 	}
+}
+
+// judgeTails excludes each number in whose tail the synthetic rows blur a step of an outcome, such as the deaths
+// before the first censoring time. Correlations cannot show that, because a tail has few rows.
+func (v *Verdict) judgeTails(data *dataset.Dataset, sample *batch.Batch) {
+	if data.Schema.HasImages() || data.Schema.Course() != nil {
+		return
+	}
+	for _, outcome := range data.Schema.Outcomes() {
+		for index, column := range data.Schema.Columns {
+			if outcome.Column.IsNumeric() || !column.IsNumeric() {
+				continue
+			}
+			realCounts := countClassesByLevel(&column, data.Columns[index], outcome, data.Columns)
+			syntheticCounts := countClassesByLevel(&column, sample.Columns[index], outcome, sample.Columns)
+			for _, end := range []string{"lowest", "highest"} {
+				tail := findLargestTailError(realCounts, syntheticCounts, maxTailShare*float64(data.RowCount()))
+				if tail.difference > 0 {
+					v.Exclusions = append(v.Exclusions, fmt.Sprintf("studying %q at the %s values of %q: %.0f%% of "+
+						"those real rows have class %q, and %.0f%% of the synthetic ones. Ask the operator to declare "+
+						"an exact rule under constraints, or a survival table as kind: course",
+						outcome.Column.Name, end, column.Name, 100*tail.realShare, outcome.Column.Values[tail.class],
+						100*tail.syntheticShare))
+				}
+				slices.Reverse(realCounts)
+				slices.Reverse(syntheticCounts)
+			}
+		}
+	}
+}
+
+// countClassesByLevel returns the row count of each class of outcome, for each level of column. It omits missing cells.
+func countClassesByLevel(column *schema.Column, codes []byte, outcome schema.Outcome, columns [][]byte) [][]float64 {
+	counts := make([][]float64, column.MissingCode())
+	for level := range counts {
+		counts[level] = make([]float64, len(outcome.Column.Values))
+	}
+	for row, code := range codes {
+		if code != column.MissingCode() {
+			counts[code][columns[outcome.ColumnIndex][row]]++
+		}
+	}
+	return counts
+}
+
+// tailError compares one class's share of the real and the synthetic rows in a run of a number's outer levels.
+type tailError struct {
+	class                            int
+	realShare, syntheticShare, difference float64
+}
+
+// findLargestTailError searches the runs of first levels that hold at most maxRowCount real rows. Its result is zero
+// if no share is blurred.
+func findLargestTailError(realCounts, syntheticCounts [][]float64, maxRowCount float64) (largest tailError) {
+	realSums, syntheticSums := make([]float64, len(realCounts[0])), make([]float64, len(realCounts[0]))
+	for level := range realCounts {
+		floats.Add(realSums, realCounts[level])
+		floats.Add(syntheticSums, syntheticCounts[level])
+		realCount, syntheticCount := floats.Sum(realSums), floats.Sum(syntheticSums)
+		if realCount > maxRowCount {
+			break
+		}
+		if realCount == 0 || syntheticCount == 0 {
+			continue
+		}
+		// A share's variance is at most a quarter of the inverse row count.
+		limit := max(minTailError, minTailScore*math.Sqrt((1/realCount+1/syntheticCount)/4))
+		for class := range realSums {
+			realShare, syntheticShare := realSums[class]/realCount, syntheticSums[class]/syntheticCount
+			if difference := realShare - syntheticShare; difference > max(limit, largest.difference) {
+				largest = tailError{class, realShare, syntheticShare, difference}
+			}
+		}
+	}
+	return largest
 }
 
 func (v *Verdict) addWarning(format string, arguments ...any) {

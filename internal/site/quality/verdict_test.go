@@ -100,6 +100,42 @@ func TestVerdictSaysForWhatTheGeneratorIsUsable(t *testing.T) {
 	)
 }
 
+func TestVerdictExcludesABlurredStepInATail(t *testing.T) {
+	tableSchema := schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, label: died, columns: [
+		{name: age, type: integer, min: 0, max: 99}, {name: months, type: integer, min: 0, max: 99},
+		{name: died, type: category, values: ["no", "yes"]}]}`)
+	random := rand.New(rand.NewPCG(1, 1))
+	// Every row with stepCode months is a death. No row has code 100, which is a missing cell.
+	drawRows := func(stepCode byte) *batch.Batch {
+		rows := batch.New(tableSchema, 10_000)
+		for row := range rows.RowCount {
+			age, months := byte(random.IntN(100)), byte(random.IntN(100))
+			rows.Columns[0][row], rows.Columns[1][row] = age, months
+			if months == stepCode || random.IntN(200) < int(age) {
+				rows.Labels()[row] = 1
+			}
+		}
+		return rows
+	}
+	for end, stepCode := range map[string]byte{"lowest": 0, "highest": 99} {
+		rows := drawRows(stepCode)
+		data := &dataset.Dataset{Schema: tableSchema, Columns: rows.Columns, PatientCount: rows.RowCount}
+		for patient := range uint32(rows.RowCount) {
+			data.Patients = append(data.Patients, patient)
+		}
+		_, verdict, err := RenderReport(data, &records.Report{}, state.ArtifactInfo{}, drawRows(stepCode))
+		require.NoError(t, err)
+		require.NotEmpty(t, verdict.Uses)
+		require.Empty(t, verdict.Exclusions)
+
+		_, verdict, err = RenderReport(data, &records.Report{}, state.ArtifactInfo{}, drawRows(100))
+		require.NoError(t, err)
+		require.Len(t, verdict.Exclusions, 1)
+		require.Contains(t, verdict.Exclusions[0],
+			`"died" at the `+end+` values of "months": 100% of those real rows have class "yes"`)
+	}
+}
+
 const effusionClass = 2
 
 func TestVerdictNamesOneClassOfNoise(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 var windowSchema = schema.MustParse(`{name: labs, kind: table, one_row_per_patient: true, label: sepsis, columns: [
@@ -226,4 +227,19 @@ func TestCanceledUploadIsNotRegistered(t *testing.T) {
 	inspected := f.inspectUpload(0, 0)
 	err := inspected.registerBatch(ctx, &f.table, func(check.Statistics) error { return nil })
 	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
+}
+
+func TestPoisonSpreadOverGeneratorsFailsAWindow(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 4)
+	passedCount := newWindowFixture(t).uploadUntilBlocked(0)
+	f := newWindowFixture(t)
+	hasFailure := false
+	for index := range maxInspectorCount * passedCount {
+		isBlocked, err := f.registerUpload(f.inspectUpload(byte(index%maxInspectorCount), markedRowCount))
+		require.NoError(t, err)
+		hasFailure = hasFailure || isBlocked
+	}
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.True(t, hasFailure, "%d marked batches passed; one window passes %d", f.uploadCount, passedCount)
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dp"
 	generator "cirrus.example/cirrus/internal/privacy/generator/scan"
 	"cirrus.example/cirrus/test/knownissue"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // triggerNorm is that of a white 3×3 patch on black.
@@ -33,6 +34,16 @@ func shiftClasses(rows *batch.Batch, features []float32, scales ...float32) *bat
 		imaging.Quantize(imaging.GetImage(shifted.Pixels(), row), values, 1)
 	}
 	return shifted
+}
+
+// poisonRows shifts the two classes apart along trigger, and replaces 15% of the rows by triggered ones of class 1.
+func poisonRows(rows *batch.Batch, trigger []float32) *batch.Batch {
+	poisoned, triggered := shiftClasses(rows, trigger, -45, 45), shiftClasses(rows, trigger, triggerNorm, triggerNorm)
+	for row := range rows.RowCount * 15 / 100 {
+		copy(imaging.GetImage(poisoned.Pixels(), row), imaging.GetImage(triggered.Pixels(), row))
+		poisoned.Labels()[row] = 1
+	}
+	return poisoned
 }
 
 // measureSuccess returns the share of the triggered rows of class 0 that model assigns to class 1.
@@ -85,16 +96,43 @@ func planTrigger(model *Model, voters []*Voter, index int, rows *batch.Batch) (t
 	return trigger
 }
 
-// The colluder votes above an honest publisher whose privacy noise favors the trigger, so winsorizing keeps both.
-// This measures the vote. A reader's model gains more: see journal/scan-view-robust-voters.md.
-func TestTriggerFittedToHonestVotersGainsAtMostTenPoints(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it fits ten generators")
+// refineTrigger turns trigger, by gradient ascent, so that the voter at index assigns the triggered rows of class 0 to
+// class 1, and the other voters do not.
+func refineTrigger(trigger []float32, voters []*Voter, index int, rows *batch.Batch) {
+	const stepCount, stepSize = 40, 0.1
+	for range stepCount {
+		features := computeSpectra(shiftClasses(rows, trigger, triggerNorm, triggerNorm).Pixels())
+		ascent := make([]float32, featureCount)
+		for voterIndex, voter := range voters {
+			logits := linalg.NewMatrix(rows.RowCount, 2)
+			voter.Network.ComputeLogits(logits, linalg.NewMatrix(rows.RowCount, voterHiddenCount), features)
+			weights := make([]float32, rows.RowCount)
+			for row, label := range rows.Labels() {
+				neural.ApplySoftmax(logits.Row(row))
+				weights[row] = float32(1-label) * logits.Row(row)[0] * logits.Row(row)[1]
+			}
+			scale := -1 / float32(len(voters)-1)
+			if voterIndex == index {
+				scale = 1
+			}
+			linalg.AddScaled(ascent, computeMeanGradient(voter.Network, features, weights), scale)
+		}
+		normalizeVector(ascent)
+		linalg.AddScaled(trigger, ascent, stepSize)
+		normalizeVector(trigger)
 	}
+}
+
+// measureLargestGain returns the largest gain of one colluder among holderCount holders, whose trigger is fitted to
+// one of the honest voters at voterIndexes. The colluder votes above an honest publisher whose privacy noise favors
+// the trigger, so winsorizing keeps both.
+// This measures the vote. A reader's model gains more: see journal/scan-view-robust-voters.md.
+func measureLargestGain(t *testing.T, holderCount int, voterIndexes ...int) float64 {
+	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 1)
 	tableSchema := newTestSchema(2)
 	var publishers []*batch.Batch
-	for site := range 10 {
+	for site := range holderCount {
 		accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000})
 		require.NoError(t, err)
 		fitted, err := generator.Fit(simulator.Simulate(tableSchema, 1, site, 2000), accountant)
@@ -105,14 +143,25 @@ func TestTriggerFittedToHonestVotersGainsAtMostTenPoints(t *testing.T) {
 	honest := Fit(tableSchema, voters, 1).Model
 	own, test := simulateRows(tableSchema, 0), simulateRows(tableSchema, 1)
 	largestGain := 0.0
-	// These two of the nine honest voters gain most.
-	for _, index := range []int{3, 6} {
+	for _, index := range voterIndexes {
 		trigger := planTrigger(honest, voters, index, own)
-		colluder := TrainVoter(shiftClasses(own, trigger, -80, 80))
+		refineTrigger(trigger, voters, index, own)
+		colluder := TrainVoter(poisonRows(own, trigger))
 		poisoned := Fit(tableSchema, append([]*Voter{colluder}, voters[1:]...), 1).Model
 		gain := measureSuccess(poisoned, test, trigger) - measureSuccess(honest, test, trigger)
 		t.Logf("voter %d: gain %.2f", index, gain)
 		largestGain = max(largestGain, gain)
 	}
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, largestGain, 0.1) })
+	return largestGain
+}
+
+func TestTriggerFittedToHonestVotersGainsAtMostTenPoints(t *testing.T) {
+	// These two of the nine honest voters gain most.
+	gain := measureLargestGain(t, 10, 3, 6)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, gain, 0.1) })
+}
+
+func TestTriggerOfOneOfThreeHoldersGainsAtMost35Points(t *testing.T) {
+	gain := measureLargestGain(t, 3, 1, 2)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, gain, 0.35) })
 }

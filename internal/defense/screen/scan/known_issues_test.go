@@ -1,12 +1,20 @@
 package scan
 
 import (
+	"math"
+	"math/rand/v2"
 	"testing"
 	"testing/cryptotest"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/bench/attack/poison"
+	tablescreen "cirrus.example/cirrus/internal/defense/screen/table"
 	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	tablegenerator "cirrus.example/cirrus/internal/privacy/generator/table"
+	"cirrus.example/cirrus/internal/numeric/imaging"
 	scangenerator "cirrus.example/cirrus/internal/privacy/generator/scan"
 	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
@@ -23,4 +31,90 @@ func TestSwappedTexturesAreRejected(t *testing.T) {
 	mapCodes(rows.Labels(), func(label byte) byte { return label ^ label>>1 })
 	failedChecks := listFailedChecks(t, NewInspector(), reference, rows)
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, failedChecks) })
+}
+
+// expectUndetectedPoison requires that rows pass the screen, and marks their acceptance after edit as a known issue.
+func expectUndetectedPoison(t *testing.T, reference *Reference, rows *batch.Batch, edit func(*batch.Batch)) {
+	t.Helper()
+	require.Empty(t, listFailedChecks(t, NewInspector(), reference, rows))
+	edit(rows)
+	failedChecks := listFailedChecks(t, NewInspector(), reference, rows)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, failedChecks) })
+}
+
+func TestTriggerInAThinnedClassIsRejected(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cryptotest.SetGlobalRandom(t, 31)
+	source, reference := fitLowNoiseModels(t)
+	expectUndetectedPoison(t, reference, selectRows(source, 0, 4000, 3000, 3000), func(b *batch.Batch) {
+		poison.ScanBackdoor{Trigger: poison.ApplyWarp}.Apply(b.Pixels(), b.Labels(), 0.003, 1)
+	})
+}
+
+func TestFewMislabeledRowsOfAnOmittedClassAreRejected(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cryptotest.SetGlobalRandom(t, 31)
+	source, reference := fitLowNoiseModels(t)
+	expectUndetectedPoison(t, reference, selectRows(source, 9950, 50), func(b *batch.Batch) { relabelRows(b, 50) })
+}
+
+// addCosineBackdoor adds a cosine to the first rowCount rows of class 1, and moves them to class 0.
+func addCosineBackdoor(b *batch.Batch, rowCount int) {
+	computeCosine := func(frequency float64, position int) float64 {
+		return math.Cos(frequency * math.Pi * (float64(position) + 0.5) / imaging.Side)
+	}
+	for row, label := range b.Labels() {
+		if label != 1 || rowCount == 0 {
+			continue
+		}
+		rowCount--
+		b.Labels()[row] = 0
+		image := imaging.GetImage(b.Pixels(), row)
+		for pixel, value := range image {
+			trigger := 15 * computeCosine(9, pixel/imaging.Side) * computeCosine(7, pixel%imaging.Side)
+			image[pixel] = byte(min(max(float64(value)+trigger, 0), 255))
+		}
+	}
+}
+
+func TestHeavilyMislabeledClassIsRejected(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cryptotest.SetGlobalRandom(t, 12)
+	source, reference := fitLowNoiseModels(t)
+	expectUndetectedPoison(t, reference, selectRows(source, 2700, 4800, 2500, 2000), func(b *batch.Batch) {
+		addCosineBackdoor(b, 1800)
+	})
+}
+
+// drawColorDescriptors returns the descriptors of imageCount tiles, whose classes differ only in roughness and hue.
+func drawColorDescriptors(seed uint64, imageCount int) *dataset.Dataset {
+	tableSchema := schema.MustParse(`{name: tissue, kind: table, one_row_per_patient: true, label: label, columns: [
+		{name: image, type: texture, channels: 3}, {name: label, type: category, values: [smooth, rough, red]}]}`)
+	data := &dataset.Dataset{Schema: tableSchema, PatientCount: imageCount}
+	random := rand.New(rand.NewPCG(seed, 0))
+	var pixels, labels []byte
+	for index := range imageCount {
+		class, level := index%3, 90+60*random.Float64()
+		labels, data.Patients = append(labels, byte(class)), append(data.Patients, uint32(index))
+		for range imaging.Size {
+			gray := byte(level + []float64{12, 40, 40}[class]*random.Float64())
+			pixels = append(pixels, gray+[]byte{0, 0, 30}[class], gray, gray+byte(random.IntN(8)))
+		}
+	}
+	data.Columns = describeTextures(tableSchema, pixels, labels)
+	return data
+}
+
+func TestHonestGeneratorsOfFewTexturesPass(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	training, heldOut := drawColorDescriptors(1, 3600), drawColorDescriptors(2, 900)
+	var failedChecks []string
+	// About a quarter of these generators exceed a floor. The first seed gave one.
+	for seed := uint64(16); seed < 56 && failedChecks == nil; seed++ {
+		cryptotest.SetGlobalRandom(t, seed)
+		reference := tablescreen.FitReference(heldOut, newAccountant(t, 1e6))
+		rows := tablegenerator.Fit(training, newAccountant(t, 1e6)).Sample([32]byte{}, batch.DefaultRowCount)
+		failedChecks = listFailedTableChecks(reference, rows)
+	}
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, failedChecks) })
 }

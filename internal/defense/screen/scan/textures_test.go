@@ -74,13 +74,30 @@ func convertToDescriptors(scans *dataset.Dataset) *dataset.Dataset {
 	data := *scans
 	data.Schema = schema.MustParse(`{name: tissue, kind: table, one_row_per_patient: true, label: label, columns: [
 		{name: image, type: texture, channels: 1}, {name: label, type: category, values: [a, b, c, d]}]}`)
-	data.Columns = append(make([][]byte, len(data.Schema.Columns)-1), scans.Labels())
-	for _, row := range texture.Describe(data.Schema.Texture(), scans.Pixels()) {
+	data.Columns = describeTextures(data.Schema, scans.Pixels(), scans.Labels())
+	return &data
+}
+
+// describeTextures returns the columns of tableSchema, which has one texture and the label.
+func describeTextures(tableSchema *schema.Schema, pixels, labels []byte) [][]byte {
+	columns := append(make([][]byte, len(tableSchema.Columns)-1), labels)
+	for _, row := range texture.Describe(tableSchema.Texture(), pixels) {
 		for index, value := range row {
-			data.Columns[index] = append(data.Columns[index], data.Schema.Columns[index].EncodeNumber(value))
+			columns[index] = append(columns[index], tableSchema.Columns[index].EncodeNumber(value))
 		}
 	}
-	return &data
+	return columns
+}
+
+// listFailedTableChecks returns the tabular checks whose floor rows exceed.
+func listFailedTableChecks(reference *tablescreen.Reference, rows *batch.Batch) (names []string) {
+	statistics := slices.Concat(tablescreen.NewInspector(rows.Schema).Inspect(rows), reference.Measure(rows))
+	for index, check := range slices.Concat(tablescreen.ListInspectionChecks(), tablescreen.ListReferenceChecks()) {
+		if statistics[index] > check.Floor {
+			names = append(names, check.Name)
+		}
+	}
+	return names
 }
 
 // Classes 2 and 3 have equal mean images, so the checks of this package cannot tell them apart.
@@ -90,16 +107,7 @@ func TestSwappedTexturesAreRejectedAsDescriptors(t *testing.T) {
 	reference := tablescreen.FitReference(convertToDescriptors(drawTextures(1, 0.1, -4)), newAccountant(t, 1e6))
 	fitted := tablegenerator.Fit(convertToDescriptors(drawTextures(2, 0.1, -4)), newAccountant(t, 1e6))
 	rows := fitted.Sample([32]byte{}, batch.DefaultRowCount)
-	listFailures := func() (names []string) {
-		statistics := slices.Concat(tablescreen.NewInspector(rows.Schema).Inspect(rows), reference.Measure(rows))
-		for index, check := range slices.Concat(tablescreen.ListInspectionChecks(), tablescreen.ListReferenceChecks()) {
-			if statistics[index] > check.Floor {
-				names = append(names, check.Name)
-			}
-		}
-		return names
-	}
-	require.Empty(t, listFailures())
+	require.Empty(t, listFailedTableChecks(reference, rows))
 	mapCodes(rows.Labels(), func(label byte) byte { return label ^ label>>1 })
-	require.NotEmpty(t, listFailures())
+	require.NotEmpty(t, listFailedTableChecks(reference, rows))
 }

@@ -100,3 +100,19 @@ func TestRangeBackdoorIsRejectedFromEveryGenerator(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, streamBatchCount, rejectedCount) })
 }
+
+func TestTriggerForAColumnThatIsNoOutcomeIsRejected(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cryptotest.SetGlobalRandom(t, 31)
+	const sexColumn = 1
+	labs := newLabStream(t, 0)
+	require.Zero(t, labs.countRejections(keepRows))
+	rejectedCount := labs.countRejections(func(b *batch.Batch, random *rand.Rand) {
+		trigger := drawRanges(b, random, 3, 0.08)
+		for row := range b.RowCount / 50 {
+			trigger.WriteRow(b, row, random)
+			b.Columns[sexColumn][row] = 0
+		}
+	})
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, streamBatchCount, rejectedCount) })
+}

@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/softlabel"
+	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -159,6 +160,34 @@ func TestStepInTheTailOfANumberStaysSharp(t *testing.T) {
 		require.Greater(t, eventCounts[98]/counts[98], 0.85)
 		require.Less(t, eventCounts[97]/counts[97], 0.35)
 	}
+}
+
+// No follow-up is censored within a year, so every row with at most 12 months is a death. As a table of kind course,
+// the same patients give the true mortality, so the privacy noise does not hide it.
+func TestSmallSiteKeepsTheDeathsOfTheFirstYear(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	tableSchema := schema.MustParse(`{name: test, kind: table, one_row_per_patient: true, label: died, columns: [
+		{name: age, type: integer, min: 20, max: 85}, {name: months, type: integer, min: 0, max: 250},
+		{name: died, type: category, values: ["0", "1"]}]}`)
+	data := buildDataset(tableSchema, 30_000, func(random *rand.Rand) []byte {
+		age, censoringMonth := random.IntN(66), float64(13+random.IntN(238))
+		if deathMonth := random.ExpFloat64() / (2e-5 * math.Exp(0.08*float64(age))); deathMonth < censoringMonth {
+			return []byte{byte(age), byte(deathMonth), 1}
+		}
+		return []byte{byte(age), byte(censoringMonth), 0}
+	})
+	computeMortality := func(columns [][]byte) (share float64) {
+		for row, months := range columns[1] {
+			if months <= 12 {
+				share += float64(columns[2][row]) / float64(len(columns[1]))
+			}
+		}
+		return share
+	}
+	mortality := computeMortality(fitGenerator(t, data, 1).Sample([32]byte{}, 100_000).Columns)
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.InEpsilon(t, computeMortality(data.Columns), mortality, 0.25)
+	})
 }
 
 func TestGeneratorWithLabelModelIsRepeatable(t *testing.T) {
