@@ -161,7 +161,7 @@ func countClassesByLevel(column *schema.Column, codes []byte, outcome schema.Out
 
 // tailError compares one class's share of the real and the synthetic rows in a run of a number's outer levels.
 type tailError struct {
-	class                            int
+	class                                 int
 	realShare, syntheticShare, difference float64
 }
 

@@ -131,12 +131,23 @@ func (c *coalescingConnection) Close() error {
 	return c.Conn.Close()
 }
 
+// plainListener must not coalesce: Close discards pending bytes, and only TLS sends a short record before it.
+type plainListener struct{ net.Listener }
+
+func (l plainListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return withDirectCalls(connection), nil
+}
+
 type coalescingListener struct{ net.Listener }
 
 // NewListener returns a listener of TLS connections, or of plain ones if config is nil.
 func NewListener(listener net.Listener, config *tls.Config) net.Listener {
 	if config == nil {
-		return coalescingListener{listener}
+		return plainListener{listener}
 	}
 	return tls.NewListener(coalescingListener{listener}, config)
 }

@@ -91,3 +91,24 @@ func TestFullRecordsAreCoalescedInOrder(t *testing.T) {
 		require.Equal(t, expected, slices.Concat(recorder.writes...))
 	})
 }
+
+// Only TLS ends a connection with a short record, which sends the coalesced ones.
+func TestPlainConnectionDeliversEveryByteBeforeItsClose(t *testing.T) {
+	socket, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	listener := NewListener(socket, nil)
+	defer func() { require.NoError(t, listener.Close()) }()
+	for _, size := range []int{fullRecordSize - 1, fullRecordSize, 2 * fullRecordSize} {
+		client, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		server, err := listener.Accept()
+		require.NoError(t, err)
+		_, err = server.Write(make([]byte, size))
+		require.NoError(t, err)
+		require.NoError(t, server.Close())
+		received, err := io.ReadAll(client)
+		require.NoError(t, err)
+		require.Zero(t, size-len(received), "bytes are missing from a write of size %d", size)
+		require.NoError(t, client.Close())
+	}
+}

@@ -47,6 +47,7 @@ Delta Sharing, HTTP proxies, flags and output directories have rules that the co
 | [evicted-python-session](evicted-python-session.md) | Python reads failed with more than 16 versions in use |
 | [tls-gateway-url](tls-gateway-url.md) | The Delta Sharing profile of a TLS gateway named an IP address |
 | [empty-site-flag](empty-site-flag.md) | An empty `--site` selected every site |
+| [plain-response-truncated](plain-response-truncated.md) | A plain HTTP response lost its end when the connection closed |
 | [truncated-listing-behind-http-1-0-proxy](truncated-listing-behind-http-1-0-proxy.md) | Behind an HTTP/1.0 proxy, a truncated Delta Sharing listing can look complete |
 | [http-1-0-needs-tmpdir](http-1-0-needs-tmpdir.md) | Behind an HTTP/1.0 proxy, Delta Sharing needs a writable TMPDIR |
 | [http-1-0-listings-fill-memory](http-1-0-listings-fill-memory.md) | Behind an HTTP/1.0 proxy, each concurrent listing takes 60 MiB in the gateway |

@@ -12,10 +12,10 @@ import (
 	tablescreen "cirrus.example/cirrus/internal/defense/screen/table"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
-	"cirrus.example/cirrus/internal/privacy/dataset"
-	tablegenerator "cirrus.example/cirrus/internal/privacy/generator/table"
 	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 	scangenerator "cirrus.example/cirrus/internal/privacy/generator/scan"
+	tablegenerator "cirrus.example/cirrus/internal/privacy/generator/table"
 	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
