@@ -145,7 +145,8 @@ var descriptionsByKind = map[IssueKind]struct {
 			"the example's two lines to the mapping."},
 	IssueMixedUnits: {EffectCell,
 		"The results have different units, and ARE NOT CONVERTED, because the schema's column has none. " +
-			"Set the column's unit to the one that the alliance expects, or list each in its factors."},
+			"Set the column's unit to the one that the alliance expects, or list each in its factors. If the " +
+			"field names wards, list it under the mapping's ignore."},
 	IssueMixedSystems: {EffectCell,
 		"The code occurs in several FHIR systems, and ALL ARE READ AS ONE TEST. List it in the column's " +
 			"codes as SYSTEM|CODE for each system that means this test."},

@@ -228,6 +228,8 @@ func (r *recordEncoder) applyCandidates(column *columnEncoder, unit *cellUnit, c
 		isOwn := other.relation == relationTrailing && column.unit == nil && !column.hasHeaderUnit
 		switch {
 		case stated.text == "" || isSame:
+		case other.relation < relationTrailing && unit.variant != column.defaultUnit.variant:
+			// An earlier candidate has given the unit.
 		case stated.variant != "" || (isOwn && stated.issue == "" && quantity.IsRatio(stated.text)):
 			*unit = stated
 		default:
@@ -246,9 +248,10 @@ func (e *cellEncoder) readCandidate(relation relation, cell *source.Cell, missin
 	switch {
 	case missing.hasCell(*cell) || strings.Trim(unit.text, "0123456789.,") == "":
 	case e.acceptsAnyUnit():
-		if relation >= relationNamed || (relation == relationTrailing && isRatio) {
-			unit.variant = quantity.Canonicalize(unit.text)
-			return unit
+		if relation >= relationAdjacent || (relation == relationBare && isRatio) {
+			if unit.variant = quantity.Canonicalize(unit.text); unit.variant != "" || relation >= relationNamed {
+				return unit
+			}
 		}
 	case !isKnown && (relation >= relationNamed || quantity.HaveSameDenominator(unit.text, e.targetUnit)):
 		unit.issue = IssueUnexpectedUnit

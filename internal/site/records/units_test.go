@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -296,6 +297,29 @@ func TestAgeIsInYears(t *testing.T) {
 }
 
 // The unit field of a long file serves every test, so its header cannot tell whether this column has a unit.
+func TestMixedUnitsOfAFieldNamedUnitAreCounted(t *testing.T) {
+	const trailing, leading, bare = "id,y,crp,Unit\n", "id,y,Unit,crp\n", "id,y,crp,flag,Unit\n"
+	for _, test := range []struct {
+		content, mapping string
+		expectedCount    int
+	}{
+		{trailing + "1,0,37,C\n2,0,99,F\n3,0,38,C\n", "", 1},
+		{trailing + "1,0,3,DAY\n2,0,48,HOURS\n", "", 1},
+		{trailing + "1,0,70,Kg\n2,0,99,Lbs\n", "", 1},
+		{leading + "1,0,mg/dL,2\n2,0,mg/L,20\n", "", 1},
+		{bare + "1,0,2,H,mg/dL\n2,0,20,H,mg/L\n", "", 1},
+		{"id,y,crp,cr_unit,flag,Unit\n1,0,2,mg/dL,H,mL/h\n2,0,20,mg/L,H,mL/h\n", "", 1},
+		{trailing + "1,0,70,Kg\n2,0,99,kg\n", "", 0},
+		{trailing + "1,0,37,ICU\n2,0,38,North\n3,0,36,C\n", "", 0},
+		{trailing + "1,0,37,C\n2,0,38,F\n", "ignore: [Unit]", 0},
+		{bare + "1,0,37,H,C\n2,0,38,H,F\n", "", 0},
+	} {
+		input := fixture{schema: newValueSchema(""), content: test.content, mapping: test.mapping}
+		_, report := readFormattedRows(t, input)
+		assert.Equal(t, test.expectedCount, report.Losses.Columns[0].MixedCount, test.content)
+	}
+}
+
 func TestMixedUnitsOfALongFileAreCounted(t *testing.T) {
 	const mapping = "{long: {code: code, value: value, status: status}, columns: {crp: {codes: C}}}"
 	countMixed := func(units string) int {
