@@ -213,6 +213,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [fault-injection](fault-injection.md) | Faults in unmodified processes, without root | |
 | [history-checker](history-checker.md) | Checking promises from what clients sent and received | |
 | [fault-runs](fault-runs.md) | The runs of the fault workloads, failures included | |
+| [known-issues-review](known-issues-review.md) | A verdict on each of the 118 known issues of 0.6.0, and on the limits of 0.7.0 | |
 | [independent-check](independent-check.md) | A second checker, written from the documentation | |
 | [library-review](library-review.md) | The code read against its libraries | |
 | [source-tree](source-tree.md) | Package groups, tables for registries, and a line limit | |

@@ -16,3 +16,10 @@ No value changes.
 
 **Tests.** `TestCapitalizedMixedUnitsAreReported`, `TestConflictWithAPossibleWardIsIgnoredUnit`.
 `TestMixedUnitsThatLookLikeWardsAreReported` shows the limit, and is expected to fail.
+
+## In 0.7.0
+
+[Declared input](../../declared-input.md) deleted both tests and the known issue, but counted only quotients in such a field. The
+[review of the known issues](../../known-issues-review.md) found `C` and `F`, and also `Kg` and `Lbs`, mixed again without an issue. Any known
+unit beside a column without a schema unit now counts toward `mixed_units`, and so does a quotient in any field `Unit`. That is the evidence
+that puts a column with a unit in doubt. Wards named `C` and `F` need `ignore`. **Test:** `TestMixedUnitsOfAFieldNamedUnitAreCounted`.
