@@ -63,7 +63,7 @@ def list_courses(minibatches):
 
 
 def test_view_has_whole_courses_that_persist(own_alliance):
-    rows = open_view(own_alliance, row_count=50_000).to_pandas()
+    rows = open_view(own_alliance, row_count=200_000).to_pandas()
     courses = rows.groupby("patient_id")
     assert (rows.patient_id != rows.patient_id.shift()).fillna(True).sum() == len(
         courses
@@ -76,7 +76,7 @@ def test_view_has_whole_courses_that_persist(own_alliance):
         is_after_event.rename("event_probability")
     )
     onset_count = (rows.sepsis[~is_after_event] == "1").sum()
-    assert onset_count == pytest.approx(rows.event_probability.sum(), rel=0.3)
+    assert onset_count == pytest.approx(rows.event_probability.sum(), rel=0.25)
 
 
 @pytest.mark.parametrize("kind", ["consensus", "published"])
@@ -178,7 +178,7 @@ def test_commands_and_delta_sharing_take_courses(own_alliance):
     flags = ["--table=stays", "--json", "--input", own_alliance.directory / "input.csv"]
     assert (
         json.loads(own_alliance.run_as("reader", "pool", "evaluate", *flags))["auc"]
-        > 0.7
+        > 0.8
     )
     (report,) = own_alliance.directory.glob("site-1*/**/*.html")
     assert "Persistence" in report.read_text()
@@ -202,5 +202,11 @@ def test_example_trains_a_recurrent_network(own_alliance):
         env=os.environ | {"XDG_CACHE_HOME": str(own_alliance.directory)},
         text=True,
     )
-    # The fits' privacy noise has no seed: eight alliances gave 0.66 to 0.70.
-    assert float(output.removeprefix("AUC")) > 0.6
+    # The fits' privacy noise has no seed, and moves the best possible AUC from 0.63 to 0.72.
+    # It is that of the probabilities from which the example's validation events are drawn.
+    rows = open_view(own_alliance, row_count=200_000, seed=1).to_pandas()
+    rows = rows[rows.patient_id.duplicated()].dropna(subset="event_probability")
+    is_event = rows.sepsis == "1"
+    event_ranks = rows.event_probability.rank()[is_event]
+    best_auc = (event_ranks.mean() - (len(event_ranks) + 1) / 2) / (~is_event).sum()
+    assert float(output.removeprefix("AUC")) > max(best_auc - 0.025, 0.55)
