@@ -1,9 +1,10 @@
 # The independent check of every promise; see docs/results/verification.md.
 BLACKBOX_FLAGS ?=
 BLACKBOX_FOCUSED_FLAGS ?=
-BLACKBOX_COMMAND = python3 -m tools.blackbox --output "$$(mktemp -d)/blackbox"
+BLACKBOX_PYTHON = python3
+BLACKBOX_COMMAND = $(BLACKBOX_PYTHON) -m tools.blackbox --output "$$(mktemp -d)/blackbox"
 BLACKBOX_FOCUSED_TARGETS = verify-delayed-commands verify-node-changes verify-restores verify-open-requests \
-	verify-early-faults verify-full-disks verify-new-pool
+	verify-early-faults verify-full-disks verify-new-pool verify-revisions verify-stripes verify-accounting
 
 .PHONY: verify verify-main verify-upgrade $(BLACKBOX_FOCUSED_TARGETS) test-blackbox
 
@@ -24,6 +25,10 @@ verify-upgrade: build
 
 # In its own mount namespace, any user can mount a tmpfs.
 verify-full-disks: BLACKBOX_WRAPPER = unshare --map-root-user --mount
+
+# These need pyarrow and cbor2.
+verify-revisions verify-stripes: BLACKBOX_PYTHON = $(PYTHON)
+verify-revisions verify-stripes: $(PYTHON)
 
 $(BLACKBOX_FOCUSED_TARGETS): verify-%: build
 	$(BLACKBOX_WRAPPER) $(BLACKBOX_COMMAND) --scenario $* --sites 16 --readers 60 $(BLACKBOX_FOCUSED_FLAGS)

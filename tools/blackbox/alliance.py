@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from .accounting import describe_noise
 from .api import Client, get_client_context, read_profile, retry_call
@@ -192,7 +193,9 @@ class Alliance:
         for server in self.servers.values():
             server.kill_process()
 
-    def train_site(self, site: Site, table: str, epsilon: float = 1) -> list[Json]:
+    def train_site(
+        self, site: Site, table: str, epsilon: float = 1, **flags: Any
+    ) -> list[Json]:
         """Return the new artifacts, or none if training was refused."""
         result = self.binary.try_command(
             "site train",
@@ -202,11 +205,14 @@ class Alliance:
             one_row_per_patient=table == "scans",
             epsilon=epsilon,
             json=True,
+            **flags,
         )
         artifacts = [] if result.returncode else json.loads(result.stdout)["artifacts"]
         self.recorder.record_event(
             "train",
             site=site.name,
+            table=table,
+            revision=flags.get("accept_revision", 1),
             epsilon=epsilon,
             artifacts=artifacts,
             **describe_noise(site.directory, artifacts),
@@ -215,7 +221,7 @@ class Alliance:
         return artifacts
 
     def get_records_path(self, site: Site, table: str) -> Path:
-        file_name = "labs.csv" if table == "labs" else "scans.npz"
+        file_name = "scans.npz" if table == "scans" else "labs.csv"
         return self.directory / "records" / site.name / file_name
 
     def get_backup_path(self, name: str) -> Path:

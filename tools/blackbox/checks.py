@@ -7,6 +7,12 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
 from .accounting import convert_rho
+from .feature_checks import (
+    check_accounting_rules,
+    check_recalled_stripes,
+    check_revisions,
+    check_table_pulls,
+)
 from .history import History, Json, get_release_key
 from .merkle import PAGE_SIZE
 from .notes import parse_checkpoint, verify_note
@@ -125,9 +131,11 @@ def check_budgets(history: History) -> Iterator[str]:
         charged.add(key)
         if batch["generator_cost"]["micro_epsilon"] != costs.get(key):
             yield f"entry {batch['index']} misstates its generator's cost of {costs.get(key)}"
+    # check_accounting_rules compares these with each of their two caps.
+    sites_with_rules = {event["site"] for event in history.events["accounting_rule"]}
     for site, cap in history.setup["caps"].items():
         spent = sum(costs.get(key, 0) for key in charged if key[0] == site) / 1e6
-        if spent > cap:
+        if spent > cap and site not in sites_with_rules:
             yield f"{site} used epsilon {spent}, over its cap of {cap}"
 
 
@@ -545,11 +553,15 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "P1 egress": check_egress,
     "P2 durability": check_durability,
     "P3 budgets": check_budgets,
+    "P3 accounting rules": check_accounting_rules,
     "P3 training": check_training,
     "P4 release IDs": check_release_ids,
     "P5 version order": check_version_order,
     "P5 checkpoints": check_checkpoints,
     "P5 pinned reads": check_pinned_reads,
+    "P5 table pulls": check_table_pulls,
+    "P5 revisions": check_revisions,
+    "P2 recalled stripes": check_recalled_stripes,
     "P6 verdict order": check_verdict_order,
     "P7 quorums": check_quorums,
     "P7 validator outage": check_validator_outage,

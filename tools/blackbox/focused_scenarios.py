@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from . import (
+    accounting_rules,
     delayed_commands,
     early_faults,
     final_reads,
@@ -15,6 +16,8 @@ from . import (
     open_requests,
     publishers,
     restores,
+    revisions,
+    stripes,
 )
 from .alliance import SEAL_RECORD_COUNT, Alliance
 from .scenario import (
@@ -63,6 +66,11 @@ FOCUSED_SCENARIOS = {
         early_faults.run_early_faults,
         early_faults.REQUIRED_EVIDENCE,
         early_faults.UNREACHED_SEAL_RECORD_COUNT,
+    ),
+    "revisions": FocusedScenario(revisions.run_revisions, revisions.REQUIRED_EVIDENCE),
+    "stripes": FocusedScenario(stripes.run_stripes, stripes.REQUIRED_EVIDENCE),
+    "accounting": FocusedScenario(
+        accounting_rules.run_accounting_rules, accounting_rules.REQUIRED_EVIDENCE
     ),
 }
 

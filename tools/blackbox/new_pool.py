@@ -3,6 +3,7 @@
 import random
 import shutil
 import time
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -35,17 +36,28 @@ REQUIRED_EVIDENCE = [
 def run_new_pools(alliance: Alliance) -> None:
     for name, archive_count in ARCHIVE_COUNTS.items():
         with record_procedure(alliance, name):
-            lose_and_restore_ledger(alliance, name, archive_count)
+            lose_and_restore_ledger(
+                alliance, name, archive_count, partial(charge_site, alliance, name)
+            )
+            # This site can publish only once it has sent its charges again.
+            publishers.publish_until_decided(alliance, "labs", f"charged-{name}", 1)
         read_settings(alliance)
 
 
-def lose_and_restore_ledger(alliance: Alliance, name: str, archive_count: int) -> None:
+def lose_and_restore_ledger(
+    alliance: Alliance,
+    name: str,
+    archive_count: int,
+    change_ledger: Callable[[], None],
+    repeat_commands: Callable[[], None] = lambda: None,
+) -> None:
+    """Call change_ledger after the backup, and repeat_commands before the members rejoin."""
     rng = random.Random(f"{alliance.seed}/{name}")
     set_epsilon_cap(alliance, rng.randrange(5000, 10_000) / 1000)
     backup_version = final_reads.get_latest_version(alliance)
     backup_start = time.monotonic()
     back_up_ledger(alliance, name)
-    charge_site(alliance, name)
+    change_ledger()
     time.sleep(BACKUP_AGE_S)
     members = [alliance.operator, alliance.reader, alliance.sites[0].directory]
     old_profiles = [alliance.directory / f"{name}-{member.name}" for member in members]
@@ -68,6 +80,7 @@ def lose_and_restore_ledger(alliance: Alliance, name: str, archive_count: int) -
     restore_end = time.monotonic()
     start_nodes(alliance, alliance.coordinators)
     join_pool(alliance, invitation, alliance.operator)
+    repeat_commands()
     invitations = alliance.directory / f"{name}-invitations"
     run_operator_command(alliance, "invite", all=True, output=invitations)
     for path in sorted(invitations.iterdir()):
@@ -86,8 +99,6 @@ def lose_and_restore_ledger(alliance: Alliance, name: str, archive_count: int) -
     )
     for old_profile in old_profiles:
         call_with_retired_certificate(alliance, old_profile)
-    # This site can publish only once it has sent its charges again.
-    publishers.publish_until_decided(alliance, "labs", f"charged-{name}", 1)
 
 
 def charge_site(alliance: Alliance, name: str) -> None:

@@ -83,10 +83,11 @@ def look_up_release(alliance: Alliance, site: Site, release_id: str) -> Json | N
 
 
 def publish_until_decided(
-    alliance: Alliance, table: str, release_id: str, site_index: int = 0
+    alliance: Alliance, table: str, release_id: str, site_index: int = 0, **flags: Any
 ) -> None:
     def publish_once() -> None:
-        event = publish_batch(alliance, alliance.sites[site_index], table, release_id)
+        site = alliance.sites[site_index]
+        event = publish_batch(alliance, site, table, release_id, **flags)
         if not event["release"] or event["release"]["state"] == "pending":
             raise CallError(event["code"], event["error"])
 
@@ -206,11 +207,13 @@ def train_on_misread_input(alliance: Alliance, site: Site) -> None:
     )
 
 
-def recall_release(alliance: Alliance, release_id: str, delay_s: float) -> None:
-    """Recall one batch of the first site, which must not change earlier versions."""
+def recall_release(
+    alliance: Alliance, release_id: str, delay_s: float, site: str = "site-0"
+) -> None:
+    """Recall one batch, which must not change earlier versions."""
     time.sleep(delay_s)
     start = time.monotonic()
-    release = {"site": alliance.sites[0].name, "release_id": release_id}
+    release = {"site": site, "release_id": release_id}
     retry_call(
         lambda: alliance.binary.run_command(
             "alliance recall",

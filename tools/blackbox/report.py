@@ -5,6 +5,7 @@ from collections import Counter
 from .checks import find_violations
 from .egress import SCORE_FRAME_CALL
 from .faults import NODE_ACTIONS, SITE_ACTIONS
+from .feature_checks import count_feature_evidence
 from .focused_scenarios import COMMON_EVIDENCE, FOCUSED_SCENARIOS
 from .history import History, Json
 from .maintenance import LINK_KINDS, PROCEDURES
@@ -135,7 +136,7 @@ def count_evidence(history: History) -> Counter[str]:
         code = event["code"]
         counts[f"site_refusals.{code}"] += 1
     counts += count_panel_evidence(history) + count_operation_evidence(history)
-    counts += count_focused_evidence(history)
+    counts += count_focused_evidence(history) + count_feature_evidence(history)
     return counts + count_exhausted_sites(history) + count_upgrade_evidence(history)
 
 

@@ -41,6 +41,7 @@ def read_settings(alliance: Alliance) -> None:
     for field in ("coordinators", "storage_nodes", "next_storage_nodes"):
         values |= {f"node.{node['name']}": True for node in directory.get(field, [])}
     for table in directory["tables"]:
+        values[f"revision.{table['name']}"] = 1 + len(table.get("later_revisions", []))
         for site in table.get("member_set", {}).get("members", []):
             values[f"table_member.{table['name']}.{site}"] = True
     for site in call_leader("get-status")["sites"]:

@@ -273,3 +273,11 @@ def build_events():
             "end": start + 1,
         } | event
     return json.loads(json.dumps(events))
+
+
+def set_field(events, path, value):
+    """path has the keys and list indexes, separated by dots."""
+    *keys, last_key = [int(key) if key.isdigit() else key for key in path.split(".")]
+    for key in keys:
+        events = events[key]
+    events[last_key] = value

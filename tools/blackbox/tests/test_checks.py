@@ -14,8 +14,10 @@ from .example_history import (
     build_leaf,
     build_publish,
     build_trail,
+    set_field,
     sign_checkpoint,
 )
+from .test_feature_checks import MUTATIONS as FEATURE_MUTATIONS
 
 FAILING_SCORES = [{"validator": name, "statistics": [2]} for name in VALIDATORS[1:6]]
 TRAIL = build_trail()
@@ -210,7 +212,7 @@ def test_correct_history_has_no_violations():
 
 
 def test_every_check_has_a_mutation():
-    assert MUTATIONS.keys() == CHECKS.keys()
+    assert MUTATIONS.keys() | FEATURE_MUTATIONS.keys() == CHECKS.keys()
 
 
 @pytest.mark.parametrize(
@@ -222,11 +224,8 @@ def test_every_check_has_a_mutation():
     ],
 )
 def test_mutation_is_detected(check, path, value, expected):
-    events = parent = build_events()
-    *keys, last_key = [int(key) if key.isdigit() else key for key in path.split(".")]
-    for key in keys:
-        parent = parent[key]
-    parent[last_key] = value
+    events = build_events()
+    set_field(events, path, value)
     violations = find_violations(History(events.values()))
     assert any(text.startswith(check) and expected in text for text in violations)
 
