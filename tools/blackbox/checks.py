@@ -26,6 +26,7 @@ from .operation_checks import (
     check_settings,
     check_table_removals,
 )
+from .signatures import check_signatures
 
 MIN_SCORE_COUNT = 5
 PUBLISHERS_PER_COLLUDER = 5
@@ -564,6 +565,7 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "P2 recalled stripes": check_recalled_stripes,
     "P6 verdict order": check_verdict_order,
     "P7 quorums": check_quorums,
+    "P7 signatures": check_signatures,
     "P7 validator outage": check_validator_outage,
     "table members": check_table_members,
     "table removals": check_table_removals,

@@ -35,6 +35,7 @@ COMMON_EVIDENCE = [
     ),
     "releases.labs.accepted",
     "releases.scans.accepted",
+    "signatures",
     "full_read.storage minority down",
 ]
 logger = logging.getLogger(__name__)

@@ -16,6 +16,7 @@ from .operation_evidence import (
     count_operation_evidence,
 )
 from .readers import READER
+from .signatures import count_signatures
 
 REQUIRED_EVIDENCE = [
     *(
@@ -42,6 +43,7 @@ REQUIRED_EVIDENCE = [
     "publishes.conflict",
     "scores.of_summary",
     "scores.of_file",
+    "signatures",
     "views.labs",
     "views.scans",
     "views.rendered_by_reader",
@@ -135,6 +137,7 @@ def count_evidence(history: History) -> Counter[str]:
     for event in history.events["site_refusal"]:
         code = event["code"]
         counts[f"site_refusals.{code}"] += 1
+    counts["signatures"] = count_signatures(history)
     counts += count_panel_evidence(history) + count_operation_evidence(history)
     counts += count_focused_evidence(history) + count_feature_evidence(history)
     return counts + count_exhausted_sites(history) + count_upgrade_evidence(history)

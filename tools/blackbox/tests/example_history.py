@@ -27,16 +27,18 @@ def derive_pool_key(secret_scalar):
 POOL_KEY = derive_pool_key(SECRET_SCALAR)
 
 
+def sign_message(message, secret_scalar):
+    nonce = int.from_bytes(hashlib.sha256(message).digest())
+    commitment = derive_point(nonce)
+    challenge = notes.hash_to_scalar(commitment + derive_point(secret_scalar) + message)
+    scalar = (nonce + challenge * secret_scalar) % notes.ORDER
+    return commitment + scalar.to_bytes(32, "little")
+
+
 def sign_checkpoint(leaves, secret_scalar=SECRET_SCALAR):
     root = Tree(leaves).compute_root(0, len(leaves))
     text = f"pool\n{len(leaves)}\n{encode_base64(root)}\n"
-    nonce = int.from_bytes(hashlib.sha256(text.encode()).digest())
-    commitment = derive_point(nonce)
-    challenge = notes.hash_to_scalar(
-        commitment + derive_point(secret_scalar) + text.encode()
-    )
-    scalar = (nonce + challenge * secret_scalar) % notes.ORDER
-    signature = bytes(4) + commitment + scalar.to_bytes(32, "little")
+    signature = bytes(4) + sign_message(text.encode(), secret_scalar)
     return f"{text}\n— pool {encode_base64(signature)}\n"
 
 

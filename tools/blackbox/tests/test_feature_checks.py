@@ -3,6 +3,7 @@
 import io
 import json
 
+import cbor2
 import pyarrow
 import pyarrow.parquet
 import pytest
@@ -11,8 +12,16 @@ from ..accounting import convert_rho
 from ..checks import CHECKS
 from ..feature_checks import count_feature_evidence
 from ..history import History
+from ..signatures import count_signatures, encode_cbor, encode_message, encode_score
 from ..table_pulls import NULL_COLUMN, describe_file
-from .example_history import build_leaf, build_publish, set_field
+from .example_history import (
+    build_leaf,
+    build_publish,
+    derive_point,
+    encode_base64,
+    set_field,
+    sign_message,
+)
 
 FIRST_COLUMNS = {"age": "ages", "sepsis": "labels"}
 WIDENED_COLUMNS = {"age": "ages", "ward": NULL_COLUMN, "sepsis": "labels"}
@@ -76,19 +85,42 @@ def build_account(ledger, fit_count, usage):
     }
 
 
+def build_trail():
+    manifest = {
+        "site": "site-1",
+        "release_id": "c",
+        "table": "labs",
+        "revision": 2,
+        "content_digest": "0c",
+    }
+    submission = {"sequence": 0, "manifest": manifest}
+    score = {"validator": "site-2", "statistics": [0, 0.1], "summary_digest": "5a"}
+    submission["signature"] = encode_base64(
+        sign_message(encode_message("cirrus manifest", manifest), 1)
+    )
+    score["signature"] = encode_base64(sign_message(encode_score(submission, score), 2))
+    members = [
+        {"name": f"site-{scalar}", "signing_key": encode_base64(derive_point(scalar))}
+        for scalar in (1, 2)
+    ]
+    return [
+        {"submission": submission},
+        {
+            "scores": {"sequence": 0, "scores": [score]},
+            "verdict": {"sequence": 0, "state": "accepted"},
+        },
+        {"member": members[0]},
+        {"new_key": members[1]},
+    ]
+
+
 def build_events():
     rule = {"kind": "accounting_rule", "site": "site-0", "rule": "renyi", "cap": 4.5}
     schema = {"kind": "schema", "table": "labs"}
-    manifest = json.loads(LEAVES[2])
     usage = {"renyi_epsilon": convert_rho(3 * RHO, 1e-7), "is_exceeded": True}
     events = {
         "log": {"leaves": LEAVES},
-        "audit": {
-            "trail": [
-                {"submission": {"sequence": 0, "manifest": manifest}},
-                {"scores": {"sequence": 0, "scores": [{"validator": "site-2"}]}},
-            ]
-        },
+        "audit": {"trail": build_trail()},
         "schema_1": schema | {"revision": 1, "columns": list(FIRST_COLUMNS)},
         "schema_2": schema | {"revision": 2, "columns": list(SECOND_COLUMNS)},
         "destructive_alter": {"status": 1, "error": "column hba1c was removed"},
@@ -169,6 +201,14 @@ MUTATIONS = {
             "only 1 publishers",
         ),
         ("destructive_alter.status", 0, "drops columns"),
+    ],
+    "P7 signatures": [
+        ("audit.trail.0.submission.manifest.revision", 3, "manifest of"),
+        ("audit.trail.0.submission.manifest.content_digest", "0d", "a score of"),
+        ("audit.trail.1.scores.scores.0.statistics", [0, 0.2], "a score of"),
+        ("audit.trail.1.scores.scores.0.summary_digest", "5b", "a score of"),
+        ("audit.trail.1.scores.scores.0.validator", "site-1", "not signed by site-1"),
+        ("audit.trail.3.new_key.name", "site-3", "not signed by site-2"),
     ],
     "P2 recalled stripes": [
         ("file_a.actual_digest", "other", "neighbour file-a"),
@@ -253,3 +293,17 @@ def test_description_depends_on_values_and_not_on_encoding():
     assert description["columns"]["ward"] == NULL_COLUMN
     assert description == describe_ages([1, None, 2], use_dictionary=False)
     assert description != describe_ages([2, None, 1])
+
+
+def test_signatures_are_evidence_only_with_signing_keys():
+    events = build_events()
+    assert count_signatures(History(events.values())) == 2
+    del events["audit"]["trail"][2:]
+    assert count_signatures(History(events.values())) == 0
+
+
+def test_cbor_matches_an_independent_encoder():
+    integers = [0, 23, 24, 255, 256, 65536, 2**32]
+    floats = [0.0, 1.5, 65504.0, 100000.0, 0.1, 1e300, -4.0]
+    value = {"long key": [*integers, *floats], "b": [True, b"bytes", "x" * 300]}
+    assert encode_cbor(value) == cbor2.dumps(value, canonical=True)
