@@ -75,6 +75,8 @@ REQUIRED_UPGRADE_EVIDENCE = [
     "upgrade.under_load",
     "upgrade.earlier_views.labs",
     "upgrade.earlier_views.scans",
+    "events.earlier_read",
+    "events.earlier_publish",
 ]
 
 
