@@ -262,6 +262,15 @@ def test_pass_after_an_abandoned_resume_is_refused(view, worker_count, is_persis
     assert list_keys(loader) == list_epoch(view)[10:]
 
 
+def test_persistent_workers_survive_a_refused_pass(view):
+    dataset = resume_dataset(view, 10)
+    loader = create_sampled_loader(dataset, is_persistent=True)
+    with pytest.raises(PositionError, match="has taken the resume at step 10"):
+        list(loader)
+    dataset.step = 10
+    assert list_keys(loader) == list_epoch(view)[10:]
+
+
 def test_pass_beside_a_resumed_pass_of_one_minibatch_is_refused(view):
     dataset = resume_dataset(view)
     for _ in itertools.islice(dataset, 1):

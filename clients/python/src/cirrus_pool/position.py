@@ -11,6 +11,7 @@ import warnings
 import weakref
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, TypeVar
 
 import numpy as np
@@ -304,7 +305,12 @@ class Position:
     def start_pass(self, read_steps: StepReader[Item]) -> "PlainPass[Item]":
         """Return this process's minibatches of a plain pass."""
         if worker := get_worker_info():
-            progress = self._start_worker_pass(worker.id, worker.num_workers)
+            try:
+                progress = self._start_worker_pass(worker.id, worker.num_workers)
+            except PositionError as error:
+                # A persistent worker forwards an error of `next`, but exits on one of `iter`.
+                raise_error: StepReader[Item] = partial(_raise_on_read, error)
+                return PlainPass(self, _Progress(range(0)), raise_error, self._revision)
             self._passes = [progress]
             self.record_progress(progress, self._revision)
         else:
@@ -396,6 +402,11 @@ class Position:
         self.move_to(epoch, 0)
         self._passes = [progress]
         return epoch
+
+
+def _raise_on_read(error: PositionError, *_: object) -> Generator[Any, None, None]:
+    yield from ()
+    raise error
 
 
 _positions: weakref.WeakSet[Position] = weakref.WeakSet()
