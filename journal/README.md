@@ -216,6 +216,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [known-issues-review](known-issues-review.md) | A verdict on each of the 118 known issues of 0.6.0, and on the limits of 0.7.0 | |
 | [independent-check](independent-check.md) | A second checker, written from the documentation | |
 | [library-review](library-review.md) | The code read against its libraries | |
+| [release-7-contracts](release-7-contracts.md) | 0.7.0 against its libraries, and against 0.6.0's manual | |
 | [source-tree](source-tree.md) | Package groups, tables for registries, and a line limit | |
 | [maintainer-review](maintainer-review.md) | What the defaults do on an ordinary mistake | |
 | [new-user-trials](new-user-trials.md) | The four jobs, tried from the documentation | |
