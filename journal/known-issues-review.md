@@ -106,6 +106,7 @@ A row that is also above has this remainder.
 | Poison among high-risk rows, for the common label or in a very rare outcome | Accepted: an honest hospital can have those rows. |
 | A wide code has no spare shard; a packed batch keeps its bytes | Accepted: P2 holds, and the waste is bounded. |
 | A restart of time in a file that names no stay | Accepted: it has the bytes of one stay. |
+| After a restore from a backup, a site refuses a different schema under a revision that it holds | Accepted: it is what a dishonest exchange would send between the review of a revision and `--accept-revision`. The refusal is explicit, and repeating the same file avoids it. |
 | Additive effects in the chain; no bound and no drift weights for courses; no valid intervals | These describe the models, and promise nothing else. The missing drift weights were unstated, and now are. |
 | A restore does not read the catalogs | Accepted, though weaker than 0.6.0: it matters only if every coordinator and every archive is lost, which changes the pool ID. The upgrade steps now say so. |
 
