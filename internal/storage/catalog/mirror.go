@@ -24,7 +24,8 @@ const (
 	followTimeout = protocol.PollTimeout + syncTimeout
 	// barrierTimeout exceeds a copy in progress and the next one.
 	barrierTimeout = 5 * syncTimeout
-	// pollInterval lets one poll collect several changes under load.
+	// pollInterval is the least time between the starts of two polls, so one collects several changes under load. A poll
+	// that a new version wakes may return only an earlier layout, and the next one then follows at once.
 	pollInterval = 5 * time.Millisecond
 	// After eagerPollCount polls in a row, the next waits for lazyPollInterval or for a request that needs it.
 	lazyPollInterval = 100 * time.Millisecond
@@ -50,11 +51,12 @@ func (c *Catalog) Run(ctx context.Context) {
 			case <-time.After(lazyPollInterval):
 			}
 		}
+		startTime := time.Now()
 		var err error
 		if !c.copyFromRelay(ctx) {
 			err = c.copyFromLeader(ctx, followTimeout, true)
 		}
-		delay = pollInterval
+		delay = max(0, pollInterval-time.Since(startTime))
 		if err == nil {
 			c.recordComparison(ctx)
 		}
