@@ -454,3 +454,44 @@ for a stripe. Except in the first run with power cuts, it also always used relay
 - Two runs ended early and show nothing about safety. `node_faults` at 13,000 a minute on three threads a process found no leader to slow down, at a
   load average above 100. The first host-by-host run missed its 90 s limit for full redundancy, at 258.
 - Not run: `disk_faults` and `storage_faults` as they are, scans at a rate that forms stripes, resting heartbeats, divided votes and the router.
+
+## Release 0.7.0
+
+A tester who wrote none of the product or of the checker compared the brief and the manual with what the checker did.
+
+| Promise | Before | Now |
+|---|---|---|
+| P1 to P6, and the count of scores in P7 | [Checked](#each-check-and-the-test-beside-it) | Unchanged |
+| Manifests and scores are signed (P7). | Left to the product's `audit verify` | Verified for 250 releases of each run, with the checker's own CBOR and Ed25519. All of them would take minutes in Python. |
+| A pinned version keeps its schema and rows; later ones widen earlier batches with nulls. | No scenario altered a table. | `revisions` |
+| Only sites with a revision's reference score it, and its view needs 5*c* holders. | No | `revisions` |
+| A recall removes a batch from both views of later versions only. | Only that the log has the recall; the one pulled version is 150. | `stripes` pulls versions on both sides of it, also with `--include-recalled`. |
+| A stripe keeps its other batches. | No run of an unmodified build formed a stripe on purpose. | `stripes` |
+| The cap holds by `renyi`, and a site reports an excess. | Only sums, and only of the charges in the final trail | `accounting` also counts the batches that a new pool lost. |
+| The seed chose each validator. | Only that each is on the roster | Unchanged: the manual does not give the order's derivation. |
+| The delta cap; courses, textures, zones, the router, caches, the gateway and Python; suspensions; recalls of a generator or table | No | Unchanged; the product's own tests cover them. |
+
+| Question | Choice | Why |
+|---|---|---|
+| How does an unmodified node pack batches on a slow machine? | A table of four columns, 264 batches at once, and a pause of the storage nodes for 1 s | A forced build tests other code than is released. The first run's two stripes had 8 and 11 batches. |
+| What proves that a batch was packed? | The leader's layout, which lists it between two accepted batches | `file_count` shows that stripes exist, but not which batches they hold. |
+| What does collection have to delete? | The second stripe is written with two nodes down, and re-encoded after the recall. | A recall alone deletes nothing. |
+| How are rows compared across schemas? | pyarrow decodes each column, and the checker compares its digest with the stored file's. | A widened file has other bytes. Hashing Python lists took 100 s for one pull; pyarrow's CSV writer takes 7 ms a file. |
+| Where does the total by `renyi` come from? | The noise that each fit recorded | The charges are what is under test. |
+| Which restore can hide a charge? | A new pool from a backup that has neither the rules nor the charges | The other restores take them from the archives. They run too. |
+
+### Findings
+
+1. **A new pool that lost a revision stopped the sites that had accepted it.** They could not send their charges again, so they neither
+   published nor scored, and `site status` advised `set-cap`. Repeating `alter-table` ends it. With another schema under the same number,
+   the exchange refused their batches, and accepted no wrong row. The status and the recovery guide now name the command.
+2. **A wrong check.** It expected `alter-table` to refuse revision 1's file after revision 3. That is a repeat, which succeeds and changes
+   nothing. The check now drops a column from the newest schema, and needs the refusal to name it.
+3. **Refits starve on an overloaded machine,** since they run at niceness 10. At a load average of 250, one took 5 min 20 s, and two
+   development runs ended at a timeout of 180 s. The new scenarios wait 600 s for a model; the older timeouts are unchanged.
+
+The catalog's comparison (`e428c806`), the repair window, the zones' status, resting heartbeats and divided votes were read for ways to
+break a promise, without a finding. One run at `e8b095bf` had 11 storage nodes in three zones, which is enough for heartbeats to rest.
+Each zone was killed and wiped in turn, and then 14 node faults followed. A release was decided within 0.7 s of each loss, every file stayed
+readable, `status` denied that a second loss would be survived, and 217 accepted batches gave no violation. Divided votes and a foreign
+catalog were not run.
