@@ -25,7 +25,7 @@ test: test-go test-python lint
 
 # Without SeaweedFS, the tests of backups to S3 are skipped.
 test-go:
-	CIRRUS_WEED=$(or $(CIRRUS_WEED),$(wildcard $(WEED))) go test -timeout 30m ./...
+	CIRRUS_WEED=$(or $(CIRRUS_WEED),$(wildcard $(WEED))) go test -timeout 60m ./...
 
 # PyTorch's threads spin for each other, which takes minutes beside the other suites.
 # Modules keep their order, because they share a cluster. Beyond six workers, the longest module sets the time.

@@ -133,10 +133,22 @@ func startTrainedAlliance(t *testing.T) alliance {
 	for _, result := range results {
 		result.requireExitStatus(t, 0)
 	}
+	a.waitUntilCalibrated(t)
 	require.Eventually(t, func() bool {
 		return strings.Contains(a.runAtSite("site-1", "status").stdout, "ready to publish")
 	}, waitTimeout, pollInterval)
 	return a
+}
+
+// waitUntilCalibrated waits for the calibration of all siteCount sites. The table opens after three, with thresholds
+// that may be lower.
+func (a alliance) waitUntilCalibrated(t *testing.T) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		var status protocol.Status
+		err := json.Unmarshal([]byte(a.runAs("operator", "alliance", "status", "--json").stdout), &status)
+		return err == nil && len(status.Tables) == 1 && status.Tables[0].CalibratedSiteCount == siteCount
+	}, waitTimeout, pollInterval)
 }
 
 func (a alliance) getPath(name string) string { return filepath.Join(a.directory, name) }

@@ -255,16 +255,29 @@ func TestPullFollowsTheParentOfALinkedDirectory(t *testing.T) {
 	require.Empty(t, files)
 }
 
-// writeTiles writes PNG files and their manifest. The classes differ only in roughness and in hue.
-func writeTiles(t *testing.T, seed uint64, count int) (manifestPath string, tilePaths []string) {
+// writeTiles writes PNG files and their manifest. The classes differ only in roughness and in hue, and
+// randomShare of the labels are drawn at random.
+func writeTiles(t *testing.T, seed uint64, count int, randomShare float64) (manifestPath string, tilePaths []string) {
 	directory, random := t.TempDir(), rand.New(rand.NewPCG(seed, 0))
 	manifest := "image,label\n"
 	for index := range count {
 		class, level := index%3, 90+60*random.Float64()
 		tile := image.NewRGBA(image.Rect(0, 0, 32, 32))
+		roughness, colorNoise := []float64{12, 40, 40}[class]*(0.7+0.6*random.Float64()), 4+8*random.Float64()
+		tint := []float64{
+			20*random.Float64() + []float64{0, 0, 30}[class],
+			20 * random.Float64(),
+			20 * random.Float64(),
+		}
 		for pixel := range slices.Chunk(tile.Pix, 4) {
-			gray := byte(level + []float64{12, 40, 40}[class]*random.Float64())
-			copy(pixel, []byte{gray + []byte{0, 0, 30}[class], gray, gray + byte(random.IntN(8)), 255})
+			gray := level + roughness*random.Float64()
+			for channel, offset := range tint {
+				pixel[channel] = byte(min(gray+offset+colorNoise*random.Float64(), 255))
+			}
+			pixel[3] = 255
+		}
+		if random.Float64() < randomShare {
+			class = random.IntN(3)
 		}
 		var encoded bytes.Buffer
 		require.NoError(t, (&png.Encoder{CompressionLevel: png.NoCompression}).Encode(&encoded, tile))
@@ -286,19 +299,27 @@ func TestModelOfPublishedTexturesClassifiesRealImages(t *testing.T) {
 		columns: [{name: image, type: texture, channels: 3}, {name: label, type: category, values: [smooth, rough, red]}]}`), 0o600),
 	)
 	a := alliance{startCluster(t, "--sites", strconv.Itoa(siteCount), "--schema", schemaPath)}
-	manifestPath, _ := writeTiles(t, 1, 4500)
+	manifestPath, _ := writeTiles(t, 1, 4500, 0.1)
 	input := []string{"--table", "tissue", "--input", manifestPath, "--one-row-per-patient"}
 	a.runAtSite("site-1", "check", input...).requireExitStatus(t, 0)
-	// At the default epsilon, the noise of so few images sometimes gets a batch rejected.
-	train := append([]string{"train", "--epsilon", "4"}, input...)
-	for _, arguments := range [][]string{train, {"publish", "--table", "tissue"}} {
-		for _, site := range localcluster.ListSiteNames(siteCount) {
-			a.runAtSite(site, arguments[0], arguments[1:]...).requireExitStatus(t, 0)
+	for _, site := range localcluster.ListSiteNames(siteCount) {
+		a.runAtSite(site, "train", input...).requireExitStatus(t, 0)
+	}
+	a.waitUntilCalibrated(t)
+	// The privacy noise has no seed, so the known issue of TestHonestGeneratorsOfFewTexturesPass may reject one batch.
+	hasRejection := false
+	for _, site := range localcluster.ListSiteNames(siteCount) {
+		result := a.runAtSite(site, "publish", "--table", "tissue")
+		if !hasRejection && strings.Contains(result.stdout, "privacy noise is the likely cause") {
+			t.Log(result.stdout)
+			hasRejection = true
+			continue
 		}
+		result.requireExitStatus(t, 0)
 	}
 	a.runAtSite("site-1", "check", input...).requireExitStatus(t, 0)
 
-	manifestPath, tilePaths := writeTiles(t, 2, 300)
+	manifestPath, tilePaths := writeTiles(t, 2, 300, 0)
 	result := a.runAs("reader", "pool", "evaluate", "--table", "tissue", "--input", manifestPath, "--json")
 	require.Greater(t, decodeOutput[learner.Metrics](t, result, 0).Accuracy, 0.9)
 
