@@ -147,7 +147,7 @@ func (s *Status) checkCoordinators(
 func (s *Status) checkSanctions(account protocol.Account) {
 	if account.RestoreID != 0 {
 		s.addFinding(LevelWarning, "restored exchange", "it accepts no batch until 'cirrus site run' has sent every "+
-			"charge again; if this lasts, ask the operator to repeat the site's last 'cirrus alliance set-cap'")
+			"charge again; if this lasts, ask the operator to repeat each add-table, alter-table and set-cap that it has lost")
 	}
 	if interval := time.Duration(account.MinReleaseIntervalMs) * time.Millisecond; interval > 0 {
 		s.addFinding(

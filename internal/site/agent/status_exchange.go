@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -71,6 +72,7 @@ func (s *Status) checkTables(
 		}
 		s.checkTable(site, directory, table.Name, account, problems)
 		s.checkRevisions(site, table.Name)
+		s.checkListedRevisions(site, &table)
 		if membership := directory.GetMembership(&table); !membership.IsOpen() {
 			s.addFinding(LevelOK, "members of "+table.Name, "%d sites, at a colluder count of %d",
 				len(membership.Members), membership.ColluderCount)
@@ -183,6 +185,29 @@ func (s *Status) checkRevisions(site *state.Site, table string) {
 			"%s; 'cirrus site train --accept-revision' approves it",
 			description,
 		)
+	}
+}
+
+// checkListedRevisions reports the first revision that a restore of the exchange has lost or replaced.
+func (s *Status) checkListedRevisions(site *state.Site, table *protocol.Table) {
+	schemas, _ := site.LoadRevisions(table.Name) // checkRevisions reports the error.
+	for index, cached := range schemas {
+		listed, err := table.SelectRevision(protocol.NewSchemaRevision(index + 1))
+		if err != nil {
+			s.addFinding(LevelFailure, "schema of "+table.Name, "the exchange lacks revision %d; ask the operator to "+
+				"repeat its 'cirrus alliance alter-table' with the same file", index+1)
+			return
+		}
+		if parsed, err := kind.ParseSchema([]byte(listed.Schema)); err != nil || parsed.Digest() != cached.Digest() {
+			s.addFinding(
+				LevelFailure,
+				"schema of "+table.Name,
+				"the exchange lists another revision %d than this site "+
+					"holds, so the site can use only earlier ones",
+				index+1,
+			)
+			return
+		}
 	}
 }
 

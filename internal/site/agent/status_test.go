@@ -91,6 +91,31 @@ func TestStatusWarnsWhileARestoredExchangeLacksTheCharges(t *testing.T) {
 	require.Equal(t, LevelWarning, status.Findings[0].Level)
 }
 
+func TestStatusFailsIfARestoredExchangeLacksOrReplacedARevision(t *testing.T) {
+	const header = `{name: t, kind: table, one_row_per_patient: true, columns: [
+		{name: x, type: integer, min: 0, max: 9}, {name: y, type: integer, min: 0, max: 9}`
+	first, held := header+"]}", header+", {name: b, type: integer, min: 0, max: 9}]}"
+	other := header + ", {name: c, type: integer, min: 0, max: 9}]}"
+	cluster, directory := coordinatortest.Start(t, 1, 1), t.TempDir()
+	require.NoError(t, JoinAlliance(t.Context(), directory, cluster.InviteMember("site", protocol.RoleSite)))
+	site, err := state.Open(directory)
+	require.NoError(t, err)
+	table := protocol.Table{Name: "t", Schema: first, LaterRevisions: []protocol.TableRevision{{Schema: held}}}
+	require.NoError(t, saveTable(site, &table, true))
+	var status Status
+	status.checkListedRevisions(site, &table)
+	require.Empty(t, status.Findings)
+
+	for expected, revisions := range map[string][]protocol.TableRevision{
+		"lacks revision 2": nil, "another revision 2": {{Schema: other}},
+	} {
+		status, table.LaterRevisions = Status{}, revisions
+		status.checkListedRevisions(site, &table)
+		require.True(t, status.HasFailure())
+		require.Contains(t, status.Findings[0].Detail, expected)
+	}
+}
+
 func TestStatusOfAStoppedSiteNamesEachFailure(t *testing.T) {
 	cluster := coordinatortest.Start(t, 1, 1)
 	directory := t.TempDir()
