@@ -51,6 +51,12 @@ func (l *shardLatency) startWrite() (finishWrite func()) {
 	}
 }
 
+func (l *shardLatency) getPendingCount() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.pendingCount
+}
+
 // getEstimate includes the silence of a paused node, long before a heartbeat fails.
 func (l *shardLatency) getEstimate() time.Duration {
 	l.mutex.Lock()

@@ -16,6 +16,9 @@ const (
 	// StoreTimeout bounds writing and registering one file.
 	StoreTimeout    = 15 * time.Second
 	maxAttemptCount = 4
+	// maxLatePendingCount bounds the unacknowledged shards of a late node. Excluding it makes all shards larger, so it
+	// could never catch up if it got them all. See journal/late-nodes.md.
+	maxLatePendingCount = 2
 )
 
 // WritePlan is the shape of a layout that the nodes can take now.
@@ -24,6 +27,8 @@ type WritePlan struct {
 	Nodes []string
 	// fullNodes take no shard of this write.
 	fullNodes []string
+	// backloggedNodes take none either, because they are late with earlier shards.
+	backloggedNodes []string
 	// shrinkingNodes are unwritable, but take a shard of this write, since it replaces a larger one.
 	shrinkingNodes []string
 	WritableCount  int
@@ -64,7 +69,8 @@ func (p WritePlan) includesPeer(target *Peer) bool {
 	if slices.Contains(p.shrinkingNodes, target.name) {
 		return !target.IsUnreachable()
 	}
-	return !target.IsUnwritable() && !slices.Contains(p.fullNodes, target.name)
+	return !target.IsUnwritable() && !slices.Contains(p.fullNodes, target.name) &&
+		!slices.Contains(p.backloggedNodes, target.name)
 }
 
 // PlanRewrite is PlanReencoding for a file whose shards are on holders. Another full node would free
@@ -185,19 +191,31 @@ func (p WritePlan) AllowsReencoding() bool {
 }
 
 // excludeLateNodes shrinks the data shard count until the quorum needs no node that was recently
-// late. Such a node still gets its shard.
+// late. Such a node still gets its shard, unless it has a backlog. It then repairs the shard later.
 func (s *Store) excludeLateNodes(plan WritePlan) WritePlan {
 	promptCount := 0
+	var backloggedNodes []string
 	for _, name := range plan.Nodes {
-		target := s.peers.getPeer(name)
-		if !target.isUnwritable.Load() && !target.isLate() && !slices.Contains(plan.fullNodes, name) {
+		switch target := s.peers.getPeer(name); {
+		case !plan.includesPeer(target):
+		case !target.isLate():
 			promptCount++
+		case target.shardLatency.getPendingCount() >= maxLatePendingCount:
+			backloggedNodes = append(backloggedNodes, name)
 		}
 	}
 	if promptCount >= plan.GetMinWriteCount() {
 		plan.DataShardCount = min(plan.DataShardCount, promptCount-plan.FaultCount)
+		plan.backloggedNodes = backloggedNodes
 	}
 	return plan
+}
+
+// canOvertake reports whether a write of p may finish while one of first waits for a late node. It then needs fewer
+// nodes, or has one that has caught up since first omitted it.
+func (p WritePlan) canOvertake(first WritePlan) bool {
+	hasCaughtUp := func(name string) bool { return !slices.Contains(p.backloggedNodes, name) }
+	return p.DataShardCount < first.DataShardCount || slices.ContainsFunc(first.backloggedNodes, hasCaughtUp)
 }
 
 // Register commits a layout in the ledger.
@@ -229,7 +247,7 @@ func (s *Store) storeWithRetries(
 		} else {
 			plan := s.excludeLateNodes(s.PlanWrite())
 			layout, err = s.writeWithHedge(ctx, plan, stored)
-			isLastResort = plan.DataShardCount == 1
+			isLastResort = plan.DataShardCount == 1 && len(plan.backloggedNodes) == 0
 		}
 		if err == nil {
 			err = register(ctx, *layout)
@@ -263,7 +281,7 @@ func (s *Store) writeWithHedge(ctx context.Context, plan WritePlan, file StoredF
 			target.lateTime.Store(new(time.Now()))
 		}
 		hedgePlan := s.excludeLateNodes(s.PlanWrite())
-		if hedgePlan.DataShardCount >= plan.DataShardCount {
+		if !hedgePlan.canOvertake(plan) {
 			return
 		}
 		hedge.Go(func() {
