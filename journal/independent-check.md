@@ -493,5 +493,8 @@ A tester who wrote none of the product or of the checker compared the brief and 
 The catalog's comparison (`e428c806`), the repair window, the zones' status, resting heartbeats and divided votes were read for ways to
 break a promise, without a finding. One run at `e8b095bf` had 11 storage nodes in three zones, which is enough for heartbeats to rest.
 Each zone was killed and wiped in turn, and then 14 node faults followed. A release was decided within 0.7 s of each loss, every file stayed
-readable, `status` denied that a second loss would be survived, and 217 accepted batches gave no violation. Divided votes and a foreign
-catalog were not run.
+readable, `status` denied that a second loss would be survived, and 217 accepted batches gave no violation. A foreign catalog was not tried.
+
+With 36 sites and three generators each, every cache of votes was deleted twice, and a recall forced a refit, which divided its votes.
+The 103 and 102 votes had the same bytes as those of undivided fits. The view returned after 9 s, and after 52 s with two of the four peers
+paused, at a load average near 190.
