@@ -126,7 +126,10 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	}
 	startTime, isMaintenanceDue := time.Now(), a.isMaintenanceDue()
 	request.IsImmediate = !a.IsCurrent() || isMaintenanceDue
-	response, err := rpc.CallLeaderWithIdleTimeout(ctx, a.client, protocol.PollArchive, request, idleTimeout)
+	// The lane of small calls passes 1.6 MB/s at a round trip of 80 ms, which is less than the ledger writes under load.
+	response, err := rpc.CallLeaderWithIdleTimeout(
+		rpc.WithBackgroundLane(ctx), a.client, protocol.PollArchive, request, idleTimeout,
+	)
 	if err != nil {
 		return retryInterval, a.file.appendFrame(nil)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/mux"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
 )
@@ -26,6 +27,8 @@ type fakeLeader struct {
 	// beforeSnapshot runs once the position of a snapshot is fixed.
 	beforeSnapshot func(context.Context)
 	router         *rpc.Router
+	// pollConnection holds the context of the last poll's connection.
+	pollConnection atomic.Value
 }
 
 // startLeader returns an archive that follows leader, whose file ends at index 3.
@@ -36,6 +39,7 @@ func startLeader(t *testing.T, leader *fakeLeader) *Archive {
 	leader.lastIndex.Store(3)
 	rpc.Handle(server.Router, protocol.PollArchive,
 		func(ctx context.Context, _ protocol.Peer, request protocol.ArchiveRequest) (protocol.ArchiveResponse, error) {
+			leader.pollConnection.Store(mux.GetConnectionContext(ctx))
 			if request.HasRelay {
 				<-ctx.Done()
 				return protocol.ArchiveResponse{}, ctx.Err()
@@ -243,4 +247,23 @@ func TestRelayedFrameOfAnEarlierEpochIsNotAppended(t *testing.T) {
 	require.True(t, requestPromise(t, a, 7, 1).IsGranted)
 	require.NoError(t, a.followRelay(t.Context(), a.client.GetCoordinators()[0]))
 	require.Equal(t, expected, a.file.end)
+}
+
+// The window of small calls would bound the ledger's rate between regions.
+func TestPollDoesNotUseTheConnectionOfSmallCalls(t *testing.T) {
+	t.Parallel()
+	leader := new(fakeLeader)
+	a := startLeader(t, leader)
+	connections := make(chan context.Context, 1)
+	rpc.Handle(
+		leader.router,
+		protocol.GetLatest,
+		func(ctx context.Context, _ protocol.Peer, _ protocol.LatestRequest) (latest protocol.CheckpointResponse, _ error) {
+			connections <- mux.GetConnectionContext(ctx)
+			return latest, nil
+		},
+	)
+	_, err := rpc.CallLeader(t.Context(), a.client, protocol.GetLatest, protocol.LatestRequest{})
+	require.NoError(t, err)
+	require.NotSame(t, <-connections, leader.pollConnection.Load())
 }
