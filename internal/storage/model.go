@@ -1,10 +1,8 @@
 package storage
 
 import (
-	"cirrus.example/cirrus/internal/base/experiment"
 	"context"
 	"fmt"
-	"time"
 
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -17,11 +15,6 @@ type fitterNode struct{ node *Node }
 // ReadFile does not queue behind readers, who may be waiting for the model. A fit reads each file
 // once, and a few at a time on each of its processors.
 func (f fitterNode) ReadFile(ctx context.Context, fileDigest digest.Digest, consume func([]byte) error) error {
-	for startTime := time.Now(); f.node.admission.IsCongested() && ctx.Err() == nil &&
-		time.Since(startTime) < experiment.GetDuration("pause", 0); {
-		time.Sleep(50 * time.Millisecond)
-	}
-	experiment.Record("fit_reads", 1)
 	file, err := f.node.store.LoadFile(ctx, fileDigest)
 	if err != nil {
 		return err

@@ -9,7 +9,6 @@
 package storage
 
 import (
-	"cirrus.example/cirrus/internal/base/experiment"
 	"cmp"
 	"context"
 	"errors"
@@ -32,7 +31,6 @@ import (
 	"cirrus.example/cirrus/internal/storage/download"
 	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/storage/fitter"
-	"cirrus.example/cirrus/internal/storage/fitter/worker"
 	"cirrus.example/cirrus/internal/storage/ingest"
 	"cirrus.example/cirrus/internal/storage/panels"
 	"cirrus.example/cirrus/internal/storage/periodic"
@@ -206,23 +204,6 @@ func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 	slog.Info("storage node started",
 		"name", n.name, "address", listener.Addr().String(), "has_current_directory", refreshError == nil)
 
-	worker.GetDivisor = func() int {
-		if n.admission.IsCongested() {
-			return int(experiment.Get("div", 1))
-		}
-		return 1
-	}
-	go experiment.Run(func() time.Time {
-		var latestMs int64
-		for _, member := range n.members.GetSnapshot().Members {
-			var index, startMs int64
-			if member.Role == protocol.RoleReader {
-				_, _ = fmt.Sscanf(member.Name, "bench-ready-%d-%d", &index, &startMs)
-			}
-			latestMs = max(latestMs, startMs)
-		}
-		return time.UnixMilli(latestMs)
-	})
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	background.Go(func() {

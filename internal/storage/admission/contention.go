@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cirrus.example/cirrus/internal/base/experiment"
 	"os"
 	"sync"
 	"time"
@@ -45,7 +44,6 @@ func (m *ContentionMeter) GetContention() float64 {
 func (m *ContentionMeter) recordTotals(running, waiting int64) {
 	if running > m.running {
 		ratio := float64(waiting-m.waiting) / float64(running-m.running)
-		experiment.Record("ratio", ratio)
 		m.contention = min(max((ratio-minContendedRatio)/(maxContendedRatio-minContendedRatio), 0), 1)
 	}
 	m.updateTime, m.running, m.waiting = time.Now(), running, waiting

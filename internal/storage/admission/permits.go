@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cirrus.example/cirrus/internal/base/experiment"
 	"cmp"
 	"context"
 	"slices"
@@ -338,7 +337,7 @@ func (p *Permit) EnterStage(stage Stage) {
 	var contention float64
 	var roundTrip time.Duration
 	if stage == StageStored {
-		contention = c.GetContention() * experiment.Get("contention", 1)
+		contention = c.GetContention()
 		if measured := c.GetPeerRoundTrip(); measured >= minRoundTrip {
 			roundTrip = min(measured, maxRoundTrip)
 		}
@@ -357,20 +356,8 @@ func (p *Permit) EnterStage(stage Stage) {
 		q.storing.target += storingRoundTripCount * roundTrip
 		q.ledger.target = targetCommitLatency + commitRoundTripCount*roundTrip
 		q.storing.minLimit = minStoringLimit - contention*(minStoringLimit-minContendedStoringLimit)
-		q.storing.target += experiment.GetDuration("extra", 0)
-		q.ledger.target += experiment.GetDuration("ledger", 0)
-		q.storing.minLimit = max(q.storing.minLimit, experiment.Get("floor", 0))
-		experiment.Record("target", q.storing.target.Seconds()*1e3)
-		experiment.Record("store_ms", latency.Seconds()*1e3)
-		experiment.Record("s_limit", q.storing.limit)
-		experiment.Record("s_use", q.storing.usage)
-		experiment.Record("l_limit", q.ledger.limit)
-		experiment.Record("l_use", q.ledger.usage)
-		experiment.Record("waiting", float64(len(q.waiting)))
-		experiment.Record("wait_ms", p.GetWait().Seconds()*1e3)
 		q.storing.recordLatency(time.Duration(float64(max(0, latency))/p.weight), p.weight)
 	case p.stage == StageRegistering && stage == StageRegistered:
-		experiment.Record("commit_ms", latency.Seconds()*1e3)
 		q.ledger.recordLatency(latency, p.weight)
 		q.overload.recordRegistration(now, p.grantTime, hasFailedPeer)
 	}

@@ -1,7 +1,6 @@
 package filestore
 
 import (
-	"cirrus.example/cirrus/internal/base/experiment"
 	"context"
 	"crypto/rand"
 	"math"
@@ -92,8 +91,8 @@ func (s *Store) getStripeLimits() stripeLimits {
 	// With nodes down, a stripe is smaller. Its shards would otherwise be too large for the shared connections.
 	plan := s.PlanWrite()
 	return stripeLimits{
-		interval: min(maxStripeInterval, time.Duration(len(plan.Nodes))*experiment.GetDuration("interval", stripeIntervalPerNode)),
-		maxSize:  int(experiment.Get("shard", 512)) << 10 * max(1, plan.WritableCount-plan.FaultCount),
+		interval: min(maxStripeInterval, time.Duration(len(plan.Nodes))*stripeIntervalPerNode),
+		maxSize:  maxStripeShardSize * max(1, plan.WritableCount-plan.FaultCount),
 	}
 }
 

@@ -1,7 +1,6 @@
 package filestore
 
 import (
-	"cirrus.example/cirrus/internal/base/experiment"
 	"context"
 	"errors"
 	"slices"
@@ -17,6 +16,9 @@ const (
 	// StoreTimeout bounds writing and registering one file.
 	StoreTimeout    = 15 * time.Second
 	maxAttemptCount = 4
+	// maxLatePendingCount bounds the unacknowledged shards of a late node. Excluding it makes all shards larger, so it
+	// could never catch up if it got them all. See journal/late-nodes.md.
+	maxLatePendingCount = 2
 )
 
 // WritePlan is the shape of a layout that the nodes can take now.
@@ -25,6 +27,8 @@ type WritePlan struct {
 	Nodes []string
 	// fullNodes take no shard of this write.
 	fullNodes []string
+	// backloggedNodes take none either, because they are late with earlier shards.
+	backloggedNodes []string
 	// shrinkingNodes are unwritable, but take a shard of this write, since it replaces a larger one.
 	shrinkingNodes []string
 	WritableCount  int
@@ -65,7 +69,8 @@ func (p WritePlan) includesPeer(target *Peer) bool {
 	if slices.Contains(p.shrinkingNodes, target.name) {
 		return !target.IsUnreachable()
 	}
-	return !target.IsUnwritable() && !slices.Contains(p.fullNodes, target.name)
+	return !target.IsUnwritable() && !slices.Contains(p.fullNodes, target.name) &&
+		!slices.Contains(p.backloggedNodes, target.name)
 }
 
 // PlanRewrite is PlanReencoding for a file whose shards are on holders. Another full node would free
@@ -186,48 +191,31 @@ func (p WritePlan) AllowsReencoding() bool {
 }
 
 // excludeLateNodes shrinks the data shard count until the quorum needs no node that was recently
-// late. Such a node still gets its shard.
-func (s *Store) excludeLateNodes(plan WritePlan, awaited ...*Peer) WritePlan {
+// late. Such a node still gets its shard, unless it has a backlog. It then repairs the shard later.
+func (s *Store) excludeLateNodes(plan WritePlan) WritePlan {
 	promptCount := 0
-	var backlogged []string
-	factor := experiment.Get("rel", 0)
-	threshold := time.Duration(factor * float64(s.estimateMajorityLatency(plan)))
+	var backloggedNodes []string
 	for _, name := range plan.Nodes {
-		target := s.peers.getPeer(name)
-		if !plan.includesPeer(target) {
-			continue
-		}
-		isLate := target.isLate()
-		latency, pendingCount := target.shardLatency.getEstimate(), target.shardLatency.getPendingCount()
-		if factor > 0 {
-			isLate = slices.Contains(awaited, target) ||
-				latency > threshold && (isLate || pendingCount > 0 && latency > minLateDelay)
-		}
-		if !isLate {
+		switch target := s.peers.getPeer(name); {
+		case !plan.includesPeer(target):
+		case !target.isLate():
 			promptCount++
-		} else if pendingCount >= int(experiment.Get("skip", 1e9)) {
-			backlogged = append(backlogged, name)
+		case target.shardLatency.getPendingCount() >= maxLatePendingCount:
+			backloggedNodes = append(backloggedNodes, name)
 		}
 	}
 	if promptCount >= plan.GetMinWriteCount() {
-		plan.fullNodes = slices.Concat(plan.fullNodes, backlogged)
 		plan.DataShardCount = min(plan.DataShardCount, promptCount-plan.FaultCount)
+		plan.backloggedNodes = backloggedNodes
 	}
 	return plan
 }
 
-func (s *Store) estimateMajorityLatency(plan WritePlan) time.Duration {
-	var latencies []time.Duration
-	for _, name := range plan.Nodes {
-		if target := s.peers.getPeer(name); plan.includesPeer(target) {
-			latencies = append(latencies, target.shardLatency.getEstimate())
-		}
-	}
-	if len(latencies) < plan.GetMinWriteCount() {
-		return 0
-	}
-	slices.Sort(latencies)
-	return latencies[plan.GetMinWriteCount()-1]
+// canOvertake reports whether a write of p may finish while one of first waits for a late node. It then needs fewer
+// nodes, or has one that has caught up since first omitted it.
+func (p WritePlan) canOvertake(first WritePlan) bool {
+	hasCaughtUp := func(name string) bool { return !slices.Contains(p.backloggedNodes, name) }
+	return p.DataShardCount < first.DataShardCount || slices.ContainsFunc(first.backloggedNodes, hasCaughtUp)
 }
 
 // Register commits a layout in the ledger.
@@ -259,7 +247,7 @@ func (s *Store) storeWithRetries(
 		} else {
 			plan := s.excludeLateNodes(s.PlanWrite())
 			layout, err = s.writeWithHedge(ctx, plan, stored)
-			isLastResort = plan.DataShardCount == 1
+			isLastResort = plan.DataShardCount == 1 && len(plan.backloggedNodes) == 0
 		}
 		if err == nil {
 			err = register(ctx, *layout)
@@ -277,18 +265,7 @@ func (s *Store) storeWithRetries(
 
 // writeBatches writes one batch or a stripe, which may get the wide code.
 func (s *Store) writeBatches(ctx context.Context, stored StoredFile) (*protocol.Layout, error) {
-	plan := s.PlanWrite()
-	if plan.WritableCount < len(plan.Nodes) {
-		plan.DataShardCount = max(1, min(plan.DataShardCount, plan.WritableCount-plan.FaultCount-int(experiment.Get("spare", 0))))
-	}
-	if experiment.Get("wide", 1) > 0 {
-		plan = s.widenPlan(plan, len(stored.Content))
-	}
-	plan = s.excludeLateNodes(plan)
-	experiment.Record("k", float64(plan.DataShardCount))
-	experiment.Record("stripe_kb", float64(len(stored.Content))/1e3)
-	defer experiment.RecordSince("write_ms", time.Now())
-	return s.writeWithHedge(ctx, plan, stored)
+	return s.writeWithHedge(ctx, s.excludeLateNodes(s.widenPlan(s.PlanWrite(), len(stored.Content))), stored)
 }
 
 // writeWithHedge is WriteAttempt, but if the quorum waits for late nodes, a second attempt that
@@ -303,11 +280,10 @@ func (s *Store) writeWithHedge(ctx context.Context, plan WritePlan, file StoredF
 		for _, target := range lateNodes {
 			target.lateTime.Store(new(time.Now()))
 		}
-		hedgePlan := s.excludeLateNodes(s.PlanWrite(), lateNodes...)
-		if hedgePlan.DataShardCount >= plan.DataShardCount {
+		hedgePlan := s.excludeLateNodes(s.PlanWrite())
+		if !hedgePlan.canOvertake(plan) {
 			return
 		}
-		experiment.Record("hedges", float64(hedgePlan.DataShardCount))
 		hedge.Go(func() {
 			written, err := s.WriteAttempt(ctx, hedgePlan, file, nil)
 			if err == nil {

@@ -1,7 +1,6 @@
 package filestore
 
 import (
-	"cirrus.example/cirrus/internal/base/experiment"
 	"context"
 	"errors"
 	"fmt"
@@ -86,7 +85,6 @@ func sendShards(
 	for shardIndex, target := range targets {
 		parallel.Go(func() {
 			err := target.PutShard(ctx, layout, shardIndex, shards[shardIndex])
-			experiment.RecordSince("to_"+target.name, startTime)
 			if err != nil && ctx.Err() == nil {
 				target.isUnwritable.Store(true)
 			}
@@ -131,10 +129,8 @@ func (s *Store) waitForQuorum(
 			}
 			durableCount++
 			if durableCount == plan.GetMinWriteCount() && onLate != nil {
-				experiment.RecordSince("majority_ms", startTime)
 				elapsed := time.Since(startTime)
-				lateDeadline = time.After(max(experiment.GetDuration("late", minLateDelay), lateFactor*elapsed,
-					time.Duration(experiment.Get("hm", 0)*float64(s.estimateMajorityLatency(plan)))) - elapsed)
+				lateDeadline = time.After(max(minLateDelay, lateFactor*elapsed) - elapsed)
 			}
 		case <-lateDeadline:
 			onLate(awaited)

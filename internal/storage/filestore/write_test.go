@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -109,5 +110,83 @@ func TestBatchesWaitForAStripeOnlyUnderLoad(t *testing.T) {
 			require.Zero(t, maxWait, "a full stripe starts at once")
 			require.Equal(t, []int{expectedCount, expectedCount}, writeSizes[stripeBurstCount+1:])
 		}
+	})
+}
+
+// newDegradedStore returns 15 storage nodes, of which the last two are down, and the plan of a write to them.
+func newDegradedStore() (store *Store, plan WritePlan, nodes []*Peer) {
+	store = &Store{peers: &peerSet{peers: map[string]*Peer{}}}
+	plan = WritePlan{WritableCount: 13, DataShardCount: 6, FaultCount: 7}
+	for index := range 15 {
+		node := &Peer{name: fmt.Sprint("storage-", index)}
+		node.isUnwritable.Store(index >= plan.WritableCount)
+		store.peers.peers[node.name] = node
+		nodes, plan.Nodes = append(nodes, node), append(plan.Nodes, node.name)
+	}
+	return store, plan, nodes
+}
+
+// addBacklog makes node late with maxLatePendingCount shards, and returns the function that acknowledges one.
+func addBacklog(node *Peer) (finishWrite func()) {
+	node.lateTime.Store(new(time.Now()))
+	for range maxLatePendingCount {
+		finishWrite = node.shardLatency.startWrite()
+	}
+	return finishWrite
+}
+
+func TestLateNodeGetsNoShardWhileItHasABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, normalPlan, nodes := newDegradedStore()
+		late, busy := nodes[0], nodes[1]
+		finishWrite := addBacklog(late)
+		addBacklog(busy)
+		busy.lateTime.Store(nil)
+		plan := store.excludeLateNodes(normalPlan)
+		require.Equal(t, 5, plan.DataShardCount)
+		require.Equal(t, 12, plan.getQuorum())
+		require.False(t, plan.includesPeer(late))
+		require.True(t, plan.includesPeer(busy), "pending shards alone do not make a node late")
+
+		finishWrite()
+		plan = store.excludeLateNodes(normalPlan)
+		require.Equal(t, 5, plan.DataShardCount)
+		require.True(t, plan.includesPeer(late))
+
+		addBacklog(late)
+		time.Sleep(latePeriod)
+		require.Equal(t, normalPlan, store.excludeLateNodes(normalPlan))
+	})
+}
+
+func TestLateNodesGetShardsIfThePromptOnesAreNoMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, normalPlan, nodes := newDegradedStore()
+		for _, node := range nodes[:5] {
+			addBacklog(node)
+		}
+		plan := store.excludeLateNodes(normalPlan)
+		require.Equal(t, 1, plan.DataShardCount)
+		require.Len(t, plan.backloggedNodes, 5)
+
+		addBacklog(nodes[5])
+		require.Equal(t, normalPlan, store.excludeLateNodes(normalPlan))
+	})
+}
+
+func TestHedgeUsesAnOmittedNodeThatHasCaughtUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, normalPlan, nodes := newDegradedStore()
+		addBacklog(nodes[0])
+		first := store.excludeLateNodes(normalPlan)
+		require.False(t, first.canOvertake(first))
+
+		addBacklog(nodes[1])
+		require.True(t, store.excludeLateNodes(normalPlan).canOvertake(first))
+
+		nodes[0].lateTime.Store(nil)
+		hedge := store.excludeLateNodes(normalPlan)
+		require.Equal(t, first.DataShardCount, hedge.DataShardCount)
+		require.True(t, hedge.canOvertake(first))
 	})
 }

@@ -6,7 +6,6 @@
 package shardstore
 
 import (
-	"cirrus.example/cirrus/internal/base/experiment"
 	"errors"
 	"fmt"
 	"io"
@@ -91,8 +90,6 @@ func Open(directory string) (*Store, error) {
 // Put stores or replaces the shard of attempt, and returns once it is durable.
 func (s *Store) Put(attempt protocol.Attempt, shard []byte, shardDigest uint64) error {
 	added := record{Attempt: attempt, location: location{Size: int64(len(shard))}, ShardDigest: shardDigest}
-	defer experiment.RecordSince("put_ms", time.Now())
-	experiment.Record("put_mb", float64(len(shard))/1e6)
 	group, isFirst := s.joinGroup(added, shard)
 	if isFirst {
 		s.writeMutex.Lock()
@@ -123,7 +120,6 @@ func (s *Store) joinGroup(added record, shard []byte) (group *writeGroup, isFirs
 }
 
 func (s *Store) commitGroup(group *writeGroup) error {
-	defer experiment.RecordSince("group_ms", time.Now())
 	if s.isIndexBehind.Load() {
 		if err := s.recoverIndex(); err != nil {
 			return err
@@ -160,11 +156,9 @@ func (s *Store) appendRecords(group *writeGroup) (end position, err error) {
 		s.writer.appendParts(header[:], shard, zeroBlock[:added.getPaddedSize()-headerSize-added.Size])
 		end.Offset += added.getPaddedSize()
 	}
-	defer experiment.RecordSince("flush_ms", time.Now())
 	if err := s.writer.flush(); err != nil {
 		return end, err
 	}
-	defer experiment.RecordSince("sync_ms", time.Now())
 	if err := syncData(s.activeFile); err != nil {
 		return end, err
 	}

@@ -94,15 +94,10 @@ func (p *parentConnection) readFile(fileDigest digest.Digest) ([]byte, error) {
 
 // receiveFiles also ends the process when its parent does.
 func (p *parentConnection) receiveFiles(input *gob.Decoder) {
-	processorCount := runtime.GOMAXPROCS(0)
 	for {
 		var response fileResponse
 		if err := input.Decode(&response); err != nil {
 			exitWithError(fmt.Errorf("read from the storage node: %w", err))
-		}
-		if response.Divisor > 0 {
-			runtime.GOMAXPROCS(max(1, processorCount/response.Divisor))
-			continue
 		}
 		content, _ := p.pendingReads.LoadAndDelete(response.FileDigest)
 		content.(chan []byte) <- response.Content

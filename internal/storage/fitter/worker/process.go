@@ -39,11 +39,7 @@ type message struct {
 type fileResponse struct {
 	FileDigest digest.Digest
 	Content    []byte
-	Divisor    int
 }
-
-// GetDivisor is the divisor of the child's processors.
-var GetDivisor = func() int { return 1 }
 
 // FileReader passes the content of a stored file to consume, which does not retain it.
 type FileReader func(ctx context.Context, fileDigest digest.Digest, consume func(content []byte) error) error
@@ -117,21 +113,6 @@ func serveProcess(
 	}
 	var reads sync.WaitGroup
 	defer reads.Wait()
-	done := make(chan struct{})
-	defer close(done)
-	reads.Go(func() {
-		for divisor := 1; ; {
-			if next := GetDivisor(); next != divisor {
-				divisor = next
-				_ = input.Encode(fileResponse{Divisor: divisor})
-			}
-			select {
-			case <-done:
-				return
-			case <-time.After(200 * time.Millisecond):
-			}
-		}
-	})
 	for {
 		var received message
 		if err := output.Decode(&received); err != nil || received.Result != nil {
@@ -141,7 +122,7 @@ func serveProcess(
 		reads.Go(func() {
 			err := readFile(ctx, received.FileDigest, func(content []byte) error {
 				// A write fails only if the child has ended, which Run reports with the cause.
-				_ = input.Encode(fileResponse{FileDigest: received.FileDigest, Content: content})
+				_ = input.Encode(fileResponse{received.FileDigest, content})
 				return nil
 			})
 			if err != nil {
