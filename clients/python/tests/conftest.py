@@ -77,6 +77,19 @@ class Alliance:
         options.setdefault("cache_directory", self.directory / "python-cache")
         return cirrus_pool.open_version(self.directory / "reader", number, **options)
 
+    def wait_for_calibration(self, site_count=SITE_COUNT):
+        """A table opens after three sites' calibrations, with thresholds that may be lower."""
+        profile = self.directory / "operator"
+
+        def is_calibrated():
+            # The exit status is 1 until every table is open.
+            command = [CIRRUS, "alliance", "status", "--json", "--profile", profile]
+            output = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
+            tables = json.loads(output)["tables"] if output else []
+            return {table["calibrated_site_count"] for table in tables} == {site_count}
+
+        wait_until(is_calibrated)
+
     def wait_for_consensus(self):
         def list_cards():
             return json.loads(self.run_as("reader", "pool", "show", "--json"))
@@ -141,6 +154,7 @@ class Alliance:
             if table == "scans":
                 flags.append("--one-row-per-patient")
             self.run_at_site(number, "train", *flags)
+        self.wait_for_calibration()
 
 
 @pytest.fixture(scope="session")

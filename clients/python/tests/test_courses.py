@@ -38,9 +38,12 @@ def own_alliance(tmp_path_factory):
             "--schema",
             alliance.directory / "stays.schema.yaml",
         )
-        for command in (["train", "--input", input_path, "--epsilon=5"], ["publish"]):
-            for number in range(1, SITE_COUNT + 1):
-                alliance.run_at_site(number, *command, "--table=stays")
+        flags = ["--table=stays", "--input", input_path, "--epsilon=5"]
+        for number in range(1, SITE_COUNT + 1):
+            alliance.run_at_site(number, "train", *flags)
+        alliance.wait_for_calibration(SITE_COUNT)
+        for number in range(1, SITE_COUNT + 1):
+            alliance.run_at_site(number, "publish", "--table=stays")
         alliance.wait_for_consensus()
         yield alliance
     finally:

@@ -1,5 +1,6 @@
 """Reads tables with several outcomes, and with none."""
 
+import itertools
 import json
 
 import delta_sharing
@@ -36,10 +37,14 @@ def own_alliance(tmp_path_factory):
         schema_flags += ["--schema", path]
     try:
         alliance.run_cluster_command("up", "--sites", SITE_COUNT, *schema_flags)
-        for command in (["train", "--input", input_path], ["publish"]):
-            for table in OUTCOMES:
-                for number in range(1, SITE_COUNT + 1):
-                    alliance.run_at_site(number, *command, "--table", table)
+        members = list(itertools.product(OUTCOMES, range(1, SITE_COUNT + 1)))
+        for table, number in members:
+            alliance.run_at_site(
+                number, "train", "--table", table, "--input", input_path
+            )
+        alliance.wait_for_calibration()
+        for table, number in members:
+            alliance.run_at_site(number, "publish", "--table", table)
         alliance.wait_for_consensus()
         yield alliance
     finally:
