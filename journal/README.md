@@ -182,6 +182,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [credits](credits.md) | Load control from a queue-delay target, and failures at load | By [permits](permits.md) |
 | [permits](permits.md) | Load control before the body, the round trips of an upload, and slow links | |
 | [hedged-transfers](hedged-transfers.md) | No transfer waits for one bad node | |
+| [late-nodes](late-nodes.md) | A late node with a backlog gets no shard; what did not help | |
 | [thousand-sites](thousand-sites.md) | What limits 1,000 sites | Its results, by [leader-cost](leader-cost.md) |
 | [leader-cost](leader-cost.md) | Applying blocks, signatures and calls at the coordinators | Its figures, by [ledger-pipeline](ledger-pipeline.md) |
 | [ledger-pipeline](ledger-pipeline.md) | The serial apply, background syncs, reads of the acknowledged state, relays and operator tickets | Its relays, by [follower-relays](follower-relays.md) |
