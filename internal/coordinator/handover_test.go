@@ -24,7 +24,8 @@ import (
 func TestLeaderThatNoSiteReachesStepsDown(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	const failoverTimeout = 12 * time.Second
+	// Package handover bounds the 10 s of each failover on a simulated clock. A late report starts its checks anew.
+	const failoverTimeout = time.Minute
 	cluster := coordinatortest.Start(t, 3, 1)
 	site := cluster.JoinMember("site", protocol.RoleSite)
 	waitForFailover := func() (isServed bool) {

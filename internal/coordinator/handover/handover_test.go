@@ -131,6 +131,22 @@ func TestTransfers(t *testing.T) {
 	}
 }
 
+func TestLeadershipMovesWithinTenSecondsOfTheSitesLastCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newTestGroup()
+		g.recordCalls("leader", protocol.RoleSite, 0, 1)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		leader := g.monitors["leader"]
+		leader.monitorFaults(ctx, func(_ context.Context, group Group) *observation {
+			g.recordCalls("a", protocol.RoleSite, 0, 1)
+			followers := map[string]protocol.NodeReport{"a": g.monitors["a"].createReport()}
+			return &observation{leader.createReport(), followers, group.StorageNodes, false}
+		})
+		require.Equal(t, [][]string{{"a"}}, g.transfers)
+	})
+}
+
 func TestClockVote(t *testing.T) {
 	const year = pki.CertificateLifetime
 	type offsets = map[string]time.Duration
