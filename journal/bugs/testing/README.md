@@ -6,6 +6,7 @@ The fault was in a test, a checker or the local cluster, not in the product.
 
 | Entry | Subject |
 |---|---|
+| [loosened-and-unseeded-tests](loosened-and-unseeded-tests.md) | Tests that were loosened, or failed now and then |
 | [table-view-weakened-tests](table-view-weakened-tests.md) | Three tests of the table view had been loosened |
 | [load-tests-followed-constants](load-tests-followed-constants.md) | Load tests had followed the product's constants |
 | [planted-stream-bug-survived](planted-stream-bug-survived.md) | A planted panel bug was no longer caught |
