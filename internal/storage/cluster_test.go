@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/storage"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/test/slowtest"
@@ -122,6 +124,23 @@ func (c *testCluster) waitForFullRedundancy(nodes ...*testNode) {
 			require.True(t, status.IsFullyRedundant && status.ScrubPassCount > 0, "%+v", status)
 		}
 	})
+}
+
+// waitForStoredBytes returns the node's StoredBytes once they are only those of the ledger's layouts. A write that was
+// slow enough to be hedged leaves the shards of its other attempt until they are collected.
+func (c *testCluster) waitForStoredBytes(node *testNode) (storedBytes int64) {
+	c.t.Helper()
+	const headerSize, blockSize = 88, 4096
+	c.WaitUntil(func(t *assert.CollectT) {
+		storedBytes = 0
+		for _, layout := range c.listLayouts() {
+			if slices.Contains(layout.Nodes, node.Name) {
+				storedBytes += int64(headerSize+erasure.GetShardSize(&layout)+blockSize-1) / blockSize * blockSize
+			}
+		}
+		require.Equal(t, storedBytes, c.getStatus(t, node).StoredBytes)
+	})
+	return storedBytes
 }
 
 func (c *testCluster) listLayouts() []protocol.Layout {

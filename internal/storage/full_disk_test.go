@@ -30,7 +30,7 @@ import (
 func (c *testCluster) limitFreeSpace(freeBytes int64, nodes ...*testNode) {
 	c.waitForFullRedundancy(c.Storage...)
 	for _, node := range nodes {
-		node.Options.DiskCapacity = c.getStatus(c.t, node).StoredBytes + freeBytes
+		node.Options.DiskCapacity = c.waitForStoredBytes(node) + freeBytes
 		node.Restart()
 	}
 	c.WaitUntil(func(t *assert.CollectT) {

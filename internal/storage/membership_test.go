@@ -52,7 +52,7 @@ func TestAddingAndRemovingANodeRewritesNoFile(t *testing.T) {
 	c.publishBatches(c.Storage[0], 3)
 	c.waitForFullRedundancy(c.Storage...)
 	attempts := c.listAttempts()
-	storedBytes := c.getStatus(t, c.Storage[0]).StoredBytes
+	storedBytes := c.waitForStoredBytes(c.Storage[0])
 
 	added := c.startNewNode()
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}})
@@ -129,7 +129,7 @@ func TestFullClusterNamesTheCauseAndGrowsByOneNode(t *testing.T) {
 	require.NotNil(t, status.DaysUntilFull)
 	require.Positive(t, *status.DaysUntilFull)
 	for _, node := range c.Storage {
-		node.Options.DiskCapacity = filestore.ReservedSpace + status.StoredBytes - 1
+		node.Options.DiskCapacity = filestore.ReservedSpace + c.waitForStoredBytes(node) - 1
 		node.Restart()
 	}
 	c.WaitUntil(func(t *assert.CollectT) {

@@ -191,7 +191,7 @@ func TestRepairFinishesOnALinkThatIsTooSlowForTheShardTimeout(t *testing.T) {
 	}
 	c.waitForFullRedundancy(c.Storage...)
 	slow := c.Storage[2]
-	storedBytes := c.getStatus(t, slow).StoredBytes
+	storedBytes := c.waitForStoredBytes(slow)
 
 	// All shards together take 1.2 times the timeout.
 	network := netfault.NewNetwork()

@@ -56,6 +56,7 @@ A table opens after three calibrations, whose thresholds can be lower than those
 |---|---|---|
 | `make test-portable` | Seven fits of a scan view, of a minute each without vector kernels, against the default timeout of 10 minutes | It refits only the newest stored release. The ordinary run still refits all. |
 | `TestLeaderThatNoSiteReachesStepsDown` | A failover takes 10 s by design, and had 12. | The 10 s are checked on a simulated clock. The cluster has a minute for each of its ten failovers. |
+| `TestAddingAndRemovingANodeRewritesNoFile` | Its baseline of stored bytes had one shard too many. One injected write without a registration, as a hedge leaves, gave the same two figures. | This baseline and three others wait until a node stores only the shards of the ledger's layouts. |
 | The README's commands | `label_subgroup` rejected an honest batch of 30,000 simulated patients. | It tolerates one such site. **Looser.** |
 
 Three statistical tests in Go had unseeded noise, and now have a seed. Tests that run the programs cannot have one, since the programs take no seed.
