@@ -95,8 +95,17 @@ func (n *Node) sendAdmission(receiver protocol.Node, incarnation uint64) {
 	n.sendMessage(receiver, &Message{ReplyTo: incarnation, PollReply: reply})
 }
 
+// receivePollReply prefers a later epoch to the group that the node has joined or is joining. The survivors of an
+// ended epoch admit a node without a barrier, so their replies always precede the leader's.
 func (n *Node) receivePollReply(message *Message) {
-	if reply := message.PollReply; reply.HasBarrier && recovery.GetEpoch(reply.Term) >= n.getPromise() {
+	reply, minEpoch := message.PollReply, n.getPromise()
+	if n.raft != nil {
+		minEpoch++
+	} else if n.copier != nil && n.copier.isJoining() {
+		minEpoch = max(minEpoch, recovery.GetEpoch(n.copier.term)+1)
+	}
+	if reply.HasBarrier && recovery.GetEpoch(reply.Term) >= minEpoch {
+		n.stopRaft() // A failed copy must not count as a return to the later group.
 		n.startCopy(message.From, reply.Last.withLineage(message.Lineage), reply.Term)
 	}
 }

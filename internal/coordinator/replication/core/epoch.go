@@ -107,8 +107,8 @@ func (n *Node) EndEpoch() {
 	}
 }
 
-// getLastMembership returns the membership at the end of the log, with the archives that epoch 0 implies.
-func (n *Node) getLastMembership() Membership {
+// GetLastMembership returns the membership at the end of the log, with the archives that epoch 0 implies.
+func (n *Node) GetLastMembership() Membership {
 	membership := n.log.membership
 	for entry := range n.log.scanUnappliedEntries() {
 		if isMembershipEntry(entry) {
@@ -122,7 +122,7 @@ func (n *Node) getLastMembership() Membership {
 }
 
 func (n *Node) describeLog() recovery.Log {
-	last := n.getLastMembership()
+	last := n.GetLastMembership()
 	log := recovery.Log{
 		Voters: recovery.Voters{
 			Coordinators: last.listVoters(), AppliedCoordinators: n.log.membership.listVoters(),
@@ -154,7 +154,7 @@ func (n *Node) copyNewerLog(source protocol.LogReport) {
 // beginEpoch appends the first entry of epoch, which this node has promised, and founds its Raft group. The group
 // has the voters of the log, and commits the entry like any other.
 func (n *Node) beginEpoch(epoch uint64, admitted []uint64) {
-	last, next := n.log.metadata.Last, n.getLastMembership()
+	last, next := n.log.metadata.Last, n.GetLastMembership()
 	next.Revision++
 	next.Admitted = admitted
 	next.EpochEnds = append(slices.Clone(next.EpochEnds[max(0, len(next.EpochEnds)+1-maxEpochEndCount):]), last)

@@ -229,9 +229,7 @@ func (n *Node) Receive(message *Message) {
 		sender.pollingIncarnation = message.Incarnation
 		n.answerPoll(message)
 	case message.PollReply != nil:
-		if n.raft == nil && (n.copier == nil || !n.copier.isJoining()) {
-			n.receivePollReply(message)
-		}
+		n.receivePollReply(message)
 	case message.CopyRequest != nil:
 		n.answerCopyRequest(message.From, message.CopyRequest)
 	case message.CopyChunk != nil:

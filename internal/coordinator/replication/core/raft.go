@@ -49,7 +49,7 @@ func (n *Node) startRaft(term uint64) {
 	n.raft = rawNode
 	n.isRecovered = true
 	n.leaderlessTicks = 0
-	n.admitted = n.getLastMembership().Admitted
+	n.admitted = n.GetLastMembership().Admitted
 	n.election = election{term: n.log.metadata.Term, timeoutTicks: n.computeStaggerTicks()}
 	n.resetAgreement()
 	n.config.Logger.Info(

@@ -594,3 +594,23 @@ func TestAcknowledgedPositionSurvivesAPowerCutOfAnIdleCoordinator(t *testing.T) 
 		}
 	})
 }
+
+// Host 5 never hears of the later epoch, and answers each poll of host 4 before the leader does.
+func TestSurvivorOfAnEndedEpochDoesNotKeepAMemberOutOfTheNext(t *testing.T) {
+	runScript(t, 5, func(s script) {
+		s.runOnHost(s.hosts[0], s.hosts[0].node.EndEpoch)
+		s.runTicks(100, 1, 2, 3)
+		s.dropPackets()
+		getEpoch := func(number int) uint64 { return recovery.GetEpoch(s.hosts[number-1].node.GetStatus().Term) }
+		require.Greater(t, getEpoch(1), getEpoch(4))
+		for range 60 {
+			s.tickHosts(1, 2, 3, 4)
+			s.deliverRoundTrip(4, 5)
+			s.deliverAmong(1, 2, 3, 4)
+			s.deliverAmong(4, 5)
+			s.dropPackets()
+		}
+		require.Equal(t, getEpoch(1), getEpoch(4))
+		require.True(t, s.hasEveryCommand(4))
+	})
+}
