@@ -104,8 +104,8 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	{
 		"coordinator ignores its promise",
 		"barrier.go",
-		" && recovery.GetEpoch(reply.Term) >= n.getPromise()",
-		" && recovery.GetEpoch(reply.Term) >= 0",
+		"} else if n.copier != nil",
+		"} else if n.copier == nil || !n.copier.isJoining() {\nminEpoch = 0\n} else if n.copier != nil",
 	},
 	{"newer log not adopted", candidate, "case own.End.IsBefore(c.answers.FindNewest().End):", "case false:"},
 	{

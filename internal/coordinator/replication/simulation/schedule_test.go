@@ -143,8 +143,9 @@ func (s *schedule) needsRestore() bool {
 		coordinators := slices.DeleteFunc(protocol.ListNames(status.Members), func(name string) bool {
 			return slices.Contains(status.Learners, name)
 		})
-		archives := h.node.GetLastMembership().Archives // An epoch change counts these, although they are unapplied.
-		if archives == nil {                            // The log holds only the genesis.
+		// An epoch change counts these, even if they are unapplied.
+		archives := h.node.GetLastMembership().Archives
+		if archives == nil { // The log holds only the genesis.
 			archives = s.foundingArchives
 		}
 		// A replacement may remove a voter before it adds one. Any further removal excuses nothing.
