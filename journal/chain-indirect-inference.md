@@ -19,7 +19,7 @@ real rows 4 times in place of 14.
 | Label gradient, 6 times, for 99% of a label model's share | Unchanged | Unchanged |
 | Label errors, at most once, for the last 1% | Each row adds its weight to one of two cells, by its own codes and the released model. | *BW*, as for any histogram |
 
-The point, the scales, the clipping norm and the decision to count errors depend only on released values and on samples with constant seeds. The priors act on
+The point, the scales, the clipping norm and the decision to count errors depend only on released values and on samples whose seeds are constants or released values. The priors act on
 released gradients only. Real rows are read in the one `sumGradients` of `releaseStatistic`, and in `releaseErrorCount`.
 
 ## Sharp rules

@@ -6,6 +6,7 @@
 package chainfit
 
 import (
+	"encoding/binary"
 	"math"
 
 	"cirrus.example/cirrus/internal/numeric/chain"
@@ -46,7 +47,7 @@ type fitter struct {
 	// rows is private.
 	rows      []uint32
 	optimizer *chain.Optimizer
-	// sampleCount is the seed of the last sample.
+	// sampleCount is the number of calls to sampleRows.
 	sampleCount byte
 	// clippedFraction is the part of the rows' total gradient norm that clipping removes.
 	clippedFraction float64
@@ -144,7 +145,11 @@ func (f *fitter) sampleRows(share float64) [][]byte {
 		columns[index] = make([]byte, int(rowCount))
 	}
 	f.sampleCount++
-	f.Layout.Compile(f.optimizer.Weights).Sample([32]byte{f.sampleCount}, columns)
+	// The weights absorb the sampling error of these rows. With constant seeds, every site would have the same error,
+	// which does not average out in the view. RowCount is released, and its noise differs between fits.
+	seed := [32]byte{f.sampleCount}
+	binary.LittleEndian.PutUint64(seed[1:], math.Float64bits(f.RowCount))
+	f.Layout.Compile(f.optimizer.Weights).Sample(seed, columns)
 	return columns
 }
 

@@ -146,3 +146,35 @@ func TestNoiseDoesNotBiasAssociationsOfRareValues(t *testing.T) {
 	slices.Sort(effects)
 	require.InDelta(t, 0, effects[len(effects)/2], 0.05)
 }
+
+// The columns are exactly independent and the privacy noise is negligible, so every weight is sampling error.
+func TestSamplingErrorAveragesOutOverFits(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	const columnCount, rowCount, fitCount = 8, 64 << 8, 6
+	columns := ""
+	for index := range columnCount {
+		columns += fmt.Sprintf("{name: c%d, type: category, values: [a, b]},", index)
+	}
+	tableSchema := schema.MustParse("{name: test, kind: table, one_row_per_patient: true, columns: [" + columns + "]}")
+	data := &dataset.Dataset{
+		Schema: tableSchema, Columns: batch.New(tableSchema, rowCount).Columns,
+		Patients: chain.ListRows(rowCount, rowCount), PatientCount: rowCount,
+	}
+	for column, codes := range data.Columns {
+		for row := range codes {
+			codes[row] = byte(row >> column & 1)
+		}
+	}
+	layout := newLayout(data)
+	sums := layout.NewWeights().Data
+	var squareSum float32
+	for index := range fitCount {
+		accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: 50_000_000, PicoDelta: 1000})
+		require.NoError(t, err)
+		weights := Fit(Input{Data: data, Layout: layout, RowCount: rowCount + 0.01*float64(index)}, accountant)
+		linalg.AddScaled(sums, weights.Data, 1)
+		squareSum += linalg.Dot(weights.Data, weights.Data)
+	}
+	// The ratio is 1 for independent errors, and fitCount for equal ones.
+	require.Less(t, linalg.Dot(sums, sums)/squareSum, float32(2))
+}
