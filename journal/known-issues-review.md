@@ -99,7 +99,7 @@ A row that is also above has this remainder.
 | Limit | Verdict |
 |---|---|
 | Small sites blur a step of the label, because it is "within the noise" | **Rejected.** With 10,000 and 30,000 patients at epsilon 1 and a true one-year mortality of 0.92% and 0.91%, six table generators gave 0.29% to 0.41%. The same patients as `kind: course` gave 0.79% to 1.02%. It is a row, with `TestSmallSiteKeepsTheDeathsOfTheFirstYear`. The quality report called such a generator usable for relations to the outcome, and now excludes the tail. Readers still get no warning. A larger budget for steps was not tried: it would change every table's figures. |
-| An honest site of 4,500 textures is rejected at epsilon 1 | **Rejected;** only a test's epsilon had changed. Of 40 generators, 10 exceed a floor, mostly of `label_subgroup` or `label_deficit`; calibration was not applied. It is a row, with `TestHonestGeneratorsOfFewTexturesPass`. |
+| An honest site of 4,500 textures is rejected at epsilon 1 | **Rejected;** only a test's epsilon had changed. Of 40 generators, 10 exceed a floor, mostly of `label_subgroup` or `label_deficit`. After calibration, [14 of 600 batches](bugs/testing/loosened-and-unseeded-tests.md) were rejected. It is a row, with `TestHonestGeneratorsOfFewTexturesPass`. |
 | Uploads are refused under faults at high load | No limit, and no broken promise: the refusal is explicit and has a retry time. It is a missed target, which [performance](../docs/results/performance.md) states. A test of it would need a timed assertion. |
 | A truncated or half-joined first export, a blank third class, overlapping files without IDs, a small lost class | Accepted: a correct export has the same bytes, or the refusal would reveal a patient. |
 | A first fit's exact refusal for unattributed records | Accepted: one patient can have any number of them. |
