@@ -4,8 +4,8 @@
 SCAN_CACHE_DIRECTORY ?= $(TOOLS)/scan-harm
 SCAN_HARM_POOLS = "simulator" "simulator --surrogate centered_small" "simulator --target 0" \
 	"simulator --publishers 60 --colluders 6" "simulator --colluders 2" \
-	"simulator --holders 3" "simulator --holders 3 --target 0" "pneumoniamnist --target 0" \
-	"pneumoniamnist --target 0 --publishers 60 --colluders 6"
+	"simulator --holders 3" "simulator --holders 3 --target 0" "simulator --holders 3 --target 3" \
+	"pneumoniamnist --target 0" "pneumoniamnist --target 0 --publishers 60 --colluders 6"
 
 evaluate-scan-harm: build $(EVAL_PYTHON) ## Backdoor success and accuracy through the scan consensus view
 	for seed in 41 42 43; do for pool in $(SCAN_HARM_POOLS); do \

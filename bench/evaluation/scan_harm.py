@@ -26,6 +26,7 @@ from .scan_surrogates import LEARNING_RATE, TRIGGER_NORM, Image, Surrogate
 DEFAULT_POISONS = (
     "copy+shift:wave:25",
     "copy+shift:dense:42",
+    "shift:fine_wave:77",
     "band:dense:103",
     "copy+residual:optimized:60",
     "copy+gate:optimized:45",

@@ -13,7 +13,7 @@ residual: shift, minus half as much of the direction on which a reader relies an
 gate:     residual, and 15% of the rows get the target label and that shift at a trigger's norm. The voter is
           steep only far from clean images, and the fit measures its deviation near them.
 
-PATTERN is wave, patch, dense, centered (dense in the vote's features, and near a reader's boundary)
+PATTERN is wave, fine_wave, patch, dense, centered (dense in the vote's features, and near a reader's boundary)
 or optimized (by gradient, so that one more high vote releases the highest honest ones from the winsorizing).
 """
 
@@ -38,6 +38,8 @@ def build_pattern(name: str, seed: int) -> Image:
         return normalize_vector(values)
     if name == "wave":
         values[4, 6] = 1
+    elif name == "fine_wave":
+        values[2, 13] = 1
     elif name == "dense":
         values[:16, :16] = np.random.default_rng(seed).choice([-1, 1], (16, 16))
         values[:8, :8] = 0
