@@ -118,6 +118,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [scan-voted-view](scan-voted-view.md) | The scan view as a vote | Its probes, by [scan-view-robust-voters](scan-view-robust-voters.md) |
 | [scan-view-robust-voters](scan-view-robust-voters.md) | Robust voters and labeled noise against optimized triggers | |
 | [scan-view-gated-poison](scan-view-gated-poison.md) | An independent evaluation of the robust voters, and a trimmed vote that lost | |
+| [scan-view-final-evaluation](scan-view-final-evaluation.md) | Every target of the scan view at 0.7.0, and what a reader can do | |
 | [scan-view-adaptive-evaluation](scan-view-adaptive-evaluation.md) | An adaptive evaluation of the voted scan view | |
 
 ## Ledger and replication

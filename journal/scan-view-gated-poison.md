@@ -56,7 +56,7 @@ Seeds 911 to 913, after the fix; means, with the worst run. `--surrogate centere
 | 1 of 3 holders, seed 911 only | `gate` | 77 | 90 | 71 | 80 | 56 | 93 |
 | 1 of 10, PneumoniaMNIST (Yang et al.), seed 911 only | `gate` | 9 | 45 | 7 | 11 | 13 | 57 |
 
-The manual's fixed triggers, except at 1 of 10 on the simulator, and its rows marked † are from before the fixed-point samplers.
+[The final evaluation](scan-view-final-evaluation.md) has the other pools, with the fixed-point samplers.
 
 ## A mitigation that lost
 
