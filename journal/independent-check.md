@@ -496,5 +496,5 @@ Each zone was killed and wiped in turn, and then 14 node faults followed. A rele
 readable, `status` denied that a second loss would be survived, and 217 accepted batches gave no violation. A foreign catalog was not tried.
 
 With 36 sites and three generators each, every cache of votes was deleted twice, and a recall forced a refit, which divided its votes.
-The 103 and 102 votes had the same bytes as those of undivided fits. The view returned after 9 s, and after 52 s with two of the four peers
+The 103 and 102 votes had the same bytes as those of undivided fits. The fit took 9 s, and 30 s with two of the four peers
 paused, at a load average near 190.
