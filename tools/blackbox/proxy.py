@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import json
 import multiprocessing
@@ -13,7 +14,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from .api import NODE_NAME, load_certificate
+from .api import CREDENTIAL_FILES, NODE_NAME, load_certificate
 from .history import Recorder
 
 BUFFER_SIZE = 1 << 20
@@ -147,11 +148,17 @@ class Proxy:
             to_client.write(b"HTTP/1.1 200 OK\r\n\r\n")
             if self.capture:
                 node_profile = self.capture.node_profiles / node
-                await to_client.start_tls(load_server_context(node_profile))
-                context = ssl.create_default_context(cafile=node_profile / "ca.pem")
+                node_times = get_modification_times(node_profile)
+                await to_client.start_tls(load_server_context(node_profile, node_times))
                 # A site follows a key rotation with anonymous calls.
-                if to_client.get_extra_info("peercert"):
-                    load_certificate(context, self.capture.site_profile)
+                has_certificate = to_client.get_extra_info("peercert")
+                site_profile = self.capture.site_profile if has_certificate else None
+                site_times = (
+                    get_modification_times(site_profile) if site_profile else ()
+                )
+                context = load_node_context(
+                    node_profile, site_profile, node_times + site_times
+                )
                 await to_node.start_tls(context, server_hostname=NODE_NAME)
                 path = self.capture.output_directory / uuid.uuid4().hex
                 output = stack.enter_context(path.open("wb", buffering=0))
@@ -181,9 +188,28 @@ class Proxy:
                 await destination.drain()
 
 
-def load_server_context(node_profile: Path) -> ssl.SSLContext:
+def get_modification_times(profile: Path) -> tuple[int, ...]:
+    return tuple((profile / name).stat().st_mtime_ns for name in CREDENTIAL_FILES)
+
+
+# Loading a context blocks every connection of the proxy. The files' modification times are only cache keys.
+@functools.cache
+def load_node_context(
+    node_profile: Path, site_profile: Path | None, _times: tuple[int, ...]
+) -> ssl.SSLContext:
+    """Return the context with which the proxy calls a node."""
+    context = ssl.create_default_context(cafile=node_profile / "ca.pem")
+    if site_profile:
+        load_certificate(context, site_profile)
+    return context
+
+
+@functools.cache
+def load_server_context(node_profile: Path, _times: tuple[int, ...]) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.verify_mode = ssl.CERT_OPTIONAL
+    # Every connection presents its certificate again.
+    context.num_tickets = 0
     context.load_verify_locations(node_profile / "ca.pem")
     load_certificate(context, node_profile)
     return context
