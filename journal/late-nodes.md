@@ -52,7 +52,8 @@ A hedge now also starts if a skipped node has caught up, and a failed write with
 
 - **That the latency target idles the nodes.** A longer one only lengthened the queues. The idle processors were waiting for the network.
 - **That permits take a refit for contention.** The run-queue ratio stayed under 1.6 during refits. The experiment also gave a fit one processor of eight while uploads queued. In alternating
-  intervals of a refit, no upload waited with or without that (shard writes of 143 and 162 ms, against 115 and 282), so it was removed. Refits had only added to the collapse.
+  intervals of a refit, no upload waited with or without that (shard writes of 143 and 162 ms, against 115 and 282), so it was removed. It was not tried with a region down, where the final run
+  later showed a refit on saturated processors.
 - **That `584f75e1` was a regression.** On the same machines, `scale_1000` at 100,000 accepted 86,800 a minute at `c23537c9` and refused 10.5%. `fc88f1c8`, which includes
   `584f75e1`, accepted 91,200 and refused 6.2%. That is one run each. The median storage machine lost 3 to 14% in the first, and 2 to 7% in the second.
 

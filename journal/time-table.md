@@ -323,3 +323,44 @@ audit trail, and only the interrupted reads remained in the report. The runs wit
 **Questions.** With two of 15 storage nodes down, or a region lost, uploads wait for permits beside idle processors. Does the permits' latency target bind there, or
 a disk, or the slowest node's link? Does a refit slow uploads through the contention signal? Is `584f75e1` slower than `c23537c9` on the same machines? One machine
 shares one disk and one run queue among all nodes, so it cannot tell. The rates in question need the same 40 machines.
+
+**Answers.** [Late nodes](late-nodes.md) has the experiments. The slowest node's link binds, and writes that avoided it made more nodes late. The contention signal plays no part, and there was no regression.
+
+**Method of the final runs.** As in [the results](../docs/results/scaling.md), at `4d01ef27`. These machines were slower than those of the experiments: a reader took 13.4 ms of CPU time for a batch against 9.1,
+and a storage node 33 against 25. **The final `scale_1000` (87,300 a minute) is therefore below the unchanged build on the faster machines (91,200),** and says nothing about the change. The change's gain
+rests on the alternating intervals. The power loss kept the page cache, but the lost nodes stayed down. The experiments took 265 core-hours, and the final runs 207.
+
+**The limit.** At 33 ms a batch and 11 for the tunnel, the storage nodes' 120 cores allow about 160,000 a minute here, or 145,000 after the stolen time. `scale_1000` needed 1.7 times as long as that. The leader
+used 4.1 of its 8 cores, and its machine was 27% idle.
+
+### Steps
+
+The first two columns are of `scale_1000` from 12 to 30 s. The others are mean delays in ms.
+
+| Step | p50, p90, p99, maximum | Half, 90% and all machines finished, ms | Two nodes down | 2,000 sites | The same, two down | Three regions | One of them down |
+|---|---|---|---|---|---|---|---|
+| Sampling | 7, 26, 106, 774 | 3, 168, 3,777 | 11 | 15 | 13 | 8 | 9 |
+| Dispatch | 17, 93, 212, 4,211 | 109, 498, 3,888 | 45 | 60 | 58 | 57 | 147 |
+| Permit | 0, 22, 320, 1,822 | 451, 2,388, 3,915 | **464** | 37 | **1,612** | 23 | **1,742** |
+| Upload | 62, 216, 464, 1,581 | 700, 2,446, 3,965 | 81 | 126 | 109 | 58 | 278 |
+| Shard writes | 265, 451, 750, 1,319 | 965, 2,714, 4,249 | 358 | 293 | 307 | 301 | **783** |
+| Registration | 118, 202, 771, 1,306 | 1,349, 2,850, 4,372 | 178 | 198 | 198 | 378 | 500 |
+| Panel | 85, 195, 386, 839 | 1,539, 2,900, 4,445 | 100 | 139 | 121 | 181 | 261 |
+| Verdict commit | 117, 204, 756, 995 | 1,917, 3,033, 4,531 | 167 | 186 | 189 | 410 | 487 |
+| Visibility | 150, 2,441, **28,954**, 32,011 | 2,263, 4,661, 33,721 | 1,036 | 1,766 | 1,711 | 346 | 1,274 |
+| Accepted a minute | 87,600 | | 82,100 | 113,600 | 82,500 | 57,900 | 45,700 |
+| Median storage machine: idle; stolen, % | 25; 12 | | 16; 5 | 23; 7 | 25; 5 | 54; 14 | 8; 8 |
+
+**Why the last were last.** From 12 s to the end, all but two of the slowest 1% waited for visibility on one site machine, whose observer was over 30 s behind. The worst site machine lost half of its time and was 4 to 8% idle.
+
+### What stands in the way with late nodes skipped, in order
+
+1. **A write needs nearly every node.** With two of 15 down it needs all the others, and with a region down all ten, or k falls to 2. Slow machines thus set the rate: six of the 15 lost 18 to 36% of their time, and a write took 290 ms where
+   quieter machines took 100. Only a weaker promise than surviving seven failures, or more nodes for the same f, gives slack.
+2. **The refit after a lost region.** The fitting node was in it, so its successor had no cached votes, and divided all 1,000 among the ten survivors 2 s after the loss. Their machines were 8% idle, and the fits took roughly two cores of each.
+   The experiment's limit on a fit's processors was tried only with two nodes down, where it gained nothing. It should be tried here. Better still, the successor would hold a copy of the votes.
+3. **Bytes with a region down.** At k = 3, each survivor takes a third of every file, or 140 MB/s, through a tunnel that costs it processors too.
+4. **The site machines.** Each runs 50 or 100 sites, their readers and an observer of the whole log. With 2,000 sites, a quarter of the publishes were refused while permits took 37 ms and the median site machine lost 23% of its time.
+5. **The leader,** with 2,000 sites: commits rose to 0.7 s when the two nodes returned, and the busiest coordinator's machine was 7 to 36% idle throughout.
+6. **A batch costs more with more nodes.** At saturation, 30 nodes of 2 cores took 27.8 ms a batch and ten took 19.2. Their best intervals of 10 s accepted 75,400 and 31,500 a minute, and the median node lost 11 to 14% of its time.
+   The 30 were offered up to twice their capacity, and refused 44%, also from the quieter half of those nearly equal sites.
