@@ -61,3 +61,13 @@ a full disk on the leader costs about 1.6 s.
 | Restart of two replicas with 4 GiB of state (16.8 million keys), until the next commit | 0.43 s |
 | Copying that state to a new member | 39 MiB/s; the slowest commit meanwhile took 95 ms |
 | Peak memory of both replicas together | 965 MiB |
+
+## Release 0.7.0
+
+The median and worst of 10 faults at `94380070`, on an idle machine. Three of the four stalls are longer than above. Replicas have since begun to compare state
+hashes, and the ledger's pipeline has changed; we did not find which costs the time.
+
+| Fault | No delay | 80 ms round trip |
+|---|---|---|
+| SIGKILL | 116 / 200 ms | 659 / 790 ms |
+| SIGSTOP | 487 / 495 ms | 1,049 / 1,101 ms |

@@ -79,6 +79,19 @@ and up to 32 are in progress. The changes were not measured alone. 6,000 lab fil
 That is 49 to 73% of the disk, so **the goal of 60% is still missed** in two of three runs. The processors limit it: decompressing and hashing each file is over half of the command's time. The restore
 was limited by the nodes' processors too, and its code has not changed.
 
+### On an idle machine
+
+32 idle cores, with the nodes and the backup on one virtual disk, three rounds on each pool. In MB/s:
+
+| Commit and pool | Backup / disk | Restore, as shards / disk | Verification |
+|---|---|---|---|
+| `fc88f1c8`, 6,000 lab files, 2.4 GB | 1,129/552, 1,059/2,371, 1,022/1,760 | 1,300/426, 1,509/356, 1,373/546 | 2,035 to 2,117 |
+| `94380070`, another machine, 15,000 files, 5.9 GB | 1,264/2,874, 1,272/2,415, 1,314/2,011 | 1,795/2,165, 1,591/1,123, 1,626/1,688 | 1,855 to 2,844 |
+
+The restore meets the goal, and the backup misses it in four of six rounds. The disk's own rate varies eightfold, and is lowest after many writes, so the
+shares above 100% only say that the probe came second. Against the best rate of each machine, a restore reaches 55 to 64%, and a backup 43 to 48%. A backup
+also reads as many bytes from that disk as it writes, which the probe does not. Two separate disks were not available.
+
 ## What does not scale yet
 
 - Each run copies the whole ledger: 954 MB at 11 million releases, and about 9.5 GB at 110 million. Its indexes are keyed by
