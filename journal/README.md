@@ -113,7 +113,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | [alter-table](alter-table.md) | Schema revisions: who screens a new column, and how older publishers abstain | |
 | [constraints](constraints.md) | Enforcing constraints | |
 | [hedged-fits](hedged-fits.md) | Hedging a fit, and readiness | |
-| [chain-evaluation](chain-evaluation.md) | The tabular view on held-out seeds, and on live sites | |
+| [chain-evaluation](chain-evaluation.md) | The tabular view on held-out seeds, and on live sites | Its figures, by [table-final-evaluation](table-final-evaluation.md) |
+| [table-final-evaluation](table-final-evaluation.md) | The tabular view and screen of 0.7.0, paired with 0.6.0; seeds that all sites shared | |
 | [chain-view-strata](chain-view-strata.md) | Associations between hospitals, and two limits of any view | |
 | [scan-voted-view](scan-voted-view.md) | The scan view as a vote | Its probes, by [scan-view-robust-voters](scan-view-robust-voters.md) |
 | [scan-view-robust-voters](scan-view-robust-voters.md) | Robust voters and labeled noise against optimized triggers | |
