@@ -10,7 +10,7 @@ from pathlib import Path
 
 from .alliance import Alliance, set_proxy
 from .api import read_profile
-from .proxy import load_server_context
+from .proxy import get_modification_times, load_server_context
 from .raw_requests import RawRequest, open_tls_socket, read_request, read_response
 
 
@@ -61,7 +61,10 @@ class TunnelHandler(BaseHTTPRequestHandler):
             open_tls_socket(self.server.profile, self.path) as to_node,
         ):
             self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
-            context = load_server_context(alliance.node_profiles / node)
+            context = load_server_context(
+                alliance.node_profiles / node,
+                get_modification_times(alliance.node_profiles / node),
+            )
             with (
                 context.wrap_socket(self.connection, server_side=True) as to_client,
                 to_client.makefile("rwb") as from_client,
