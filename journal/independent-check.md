@@ -510,7 +510,7 @@ The machine's load average was 300 to 640, and a run got one to three cores. At 
 | Both | Full | `main` and `restores` twice, `accounting`, `stripes` | Stopped by the tester |
 | `2b5c8415` | 16 sites; 100 batches a minute and 20 readers, or 120 and 30 in `main` | [Eight scenarios](../docs/results/verification.md#results) | No violation, and no missing evidence |
 | `2b5c8415` | The same | `early-faults` | Aborted after its 28 faults: at this rate, fewer than 1,024 records exist, so nothing is sealed. |
-| `2b5c8415` | The same | `delayed-commands`, `open-requests` | Aborted by a bug in the checker: the proxy's cache missed a caller. Fixed in `e52cf314`; their repeats were stopped for lack of time. |
+| `2b5c8415` | The same | `delayed-commands`, `open-requests` | Aborted by a bug in the checker: the proxy's cache missed a caller. Fixed in `e52cf314`; `open-requests` then passed, and `delayed-commands` was stopped during its faults, for lack of time. |
 | `4d01ef27` | 16 sites, 250 batches a minute | `verify-upgrade`, six times | Five timeouts, three of them in the setup on 0.6.0. One passed the upgrade by tiers and 32 faults, and was stopped in the rotation. |
 
 An aborted run has no final log, so most checks do not apply to it. It is no evidence of safety.
