@@ -80,7 +80,7 @@ def open_tls_socket(profile: Path, address: str) -> ssl.SSLSocket:
 def read_response(connection: ssl.SSLSocket) -> RawResponse:
     with http.client.HTTPResponse(connection) as response:
         response.begin()
-        while response.status == http.HTTPStatus.PROCESSING:
+        while response.status < http.HTTPStatus.OK:
             # begin skips only status 100, and does nothing while headers is set.
             response.headers = None  # type: ignore[assignment]
             response.begin()
