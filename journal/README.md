@@ -220,6 +220,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [independent-check](independent-check.md) | A second checker, written from the documentation | |
 | [library-review](library-review.md) | The code read against its libraries | |
 | [release-7-contracts](release-7-contracts.md) | 0.7.0 against its libraries, and against 0.6.0's manual | |
+| [release-7-targets](release-7-targets.md) | Every target of 0.7.0: met, missed or not run | |
 | [source-tree](source-tree.md) | Package groups, tables for registries, and a line limit | |
 | [maintainer-review](maintainer-review.md) | What the defaults do on an ordinary mistake | |
 | [new-user-trials](new-user-trials.md) | The four jobs, tried from the documentation | |

@@ -501,16 +501,17 @@ paused, at a load average near 190.
 
 ### The final runs
 
-The machine's load average was 300 to 640, and a run got one to three cores. At 500 batches a minute, no run completed.
+At first the machine's load average was 300 to 640, and a run got one to three cores. At 500 batches a minute, no run completed.
 
 | Commit | Size | Runs | Outcome |
 |---|---|---|---|
 | `4d01ef27` | Full | `accounting`, `revisions`, `stripes` | Aborted by the harness's timeouts: a fit of over 240 s, and twice a site that reached no node in time. The decrypting proxy of two sites built two TLS contexts for each connection, and fell behind. It now caches them. |
 | `2b5c8415` | Full | `revisions` | Aborted: no verdict within 180 s of a restart of all nodes. Verdicts resumed when the load ended. |
 | Both | Full | `main` and `restores` twice, `accounting`, `stripes` | Stopped by the tester |
-| `2b5c8415` | 16 sites; 100 batches a minute and 20 readers, or 120 and 30 in `main` | [Eight scenarios](../docs/results/verification.md#results) | No violation, and no missing evidence |
+| `2b5c8415` | 16 sites; 100 batches a minute and 20 readers, or 120 and 30 in `main` | Eight scenarios | No violation, and no missing evidence |
 | `2b5c8415` | The same | `early-faults` | Aborted after its 28 faults: at this rate, fewer than 1,024 records exist, so nothing is sealed. |
 | `2b5c8415` | The same | `delayed-commands`, `open-requests` | Aborted by a bug in the checker: the proxy's cache missed a caller. Fixed in `e52cf314`; `open-requests` then passed, and `delayed-commands` was stopped during its faults, for lack of time. |
 | `4d01ef27` | 16 sites, 250 batches a minute | `verify-upgrade`, six times | Five timeouts, three of them in the setup on 0.6.0. One passed the upgrade by tiers and 32 faults, and was stopped in the rotation. |
+| `e99dfbb8` | Full, with about four cores for each | All eleven; `verify-upgrade` in both orders at 250 batches a minute | [No violation](../docs/results/verification.md#results). `open-requests` lacked evidence twice, because the checker took status 103 for an upload's final response. It passed after `21c92731`. |
 
 An aborted run has no final log, so most checks do not apply to it. It is no evidence of safety.
