@@ -123,5 +123,5 @@ On 4d01ef27, at a load average of 270 to 560 on 32 cores, 109 of 126 scripts and
 | 2 | `rollback-exceeds-cap`, `redraw-by-row-swap` | Limits: every copy is rolled back; any changed batch is a new release. |
 | 1 | `scan-view-rare-class-backdoor` | The known issue for three holders: a fixed trigger gains 37 points. |
 | 2 | A timeout in the set-up | Both passed in an earlier run and in a rerun. |
-| 1 | `slow-fitter-blocks-default-view` | **Fails,** also beside only a test suite. Readers waited 42 to 49 s in four loaded runs, against 30. The first, healthy fit made them wait 24 to 45 s, and 18 s at the lower load, and the hedge starts at twice the usual wait. |
+| 1 | `slow-fitter-blocks-default-view` | **Failed five runs of six.** Readers waited 42 to 49 s in four runs under heavy load, and 27 s on a nearly idle machine, against 30. The first, healthy fit made them wait 24 to 45 s and 18 s, and the hedge starts at twice the usual wait. |
 | 3 cases | A separator after each record; compressed DICOM; a FHIR URN that needs `patient_key` | Each is refused with its fix. |

@@ -52,7 +52,7 @@ Every target of the release, and whether it was met. Product code was frozen at 
 | | Rolling upgrade under load | Both orders, with 16 sites, a reader and sites of 0.6.0 | Met |
 | | `make simulate` | Found one bug; then 28,000 schedules passed, of the default 300,000 | **In part** |
 | | Planted bugs; privacy audits | All 82 are caught, 71 of them before `92ddfa70`; the audits pass, before `2b5c8415` | Met |
-| | [Reproduction scripts and input cases](known-issues-review.md#the-reproduction-scripts) | 109 of 126 and 79 of 82. Each failure has its reason; a slow fitter still makes readers wait over 30 s. | Run |
+| | [Reproduction scripts and input cases](known-issues-review.md#the-reproduction-scripts) | 109 of 126 and 79 of 82. Each failure has its reason; that of a slow fitter passes only on a quiet machine. | Run |
 | | The main job against 0.6.0 and the baseline | 29,900 against 25,900 and 4,000, of 30,000 offered | Met |
 | | At most 15 known issues | 13 | Met |
 | | No silent wrong answer | Survival times in a table of kind `table` keep about 40% of the first year's deaths | **Missed** |
