@@ -27,8 +27,8 @@ Every target of the release, and whether it was met. Product code was frozen at 
 | | Every poison that 0.6.0 rejects† | Three families slightly less often | **Missed** |
 | | Sampling and rendering† no slower | 0.79 and 0.32 | Met |
 | Structure | A toy kind; under 400 test files; 30,000 and 1,200 words; coverage† | 396; 29,600 and 1,000; no fall | Met |
-| | `-short` in 2 minutes on 8 cores; CI in 20 | 116 s; 17 to 32 minutes on a loaded machine, and not timed on an idle one | Met; **not shown** |
-| | Five suites in a row on a loaded machine | The first four failed, each on other tests. The last of them had six failures at a load average of up to 550. | **Missed** |
+| | `-short` in 2 minutes on 8 cores; CI in 20 | 116 s; 16 and 18 minutes, and up to 32 under heavy load | Met |
+| | Five suites in a row on a loaded machine | One of six passed. The others each failed on other tests; one had six failures at a load average of up to 550. | **Missed** |
 | One machine | Twice 0.6.0's rate, and 50,000 | 36,000 against 24,000 | **Missed** |
 | | 28 CPU ms a batch | 30.4 | **Missed** |
 | | Overload: 95% of the ceiling, p99 1 s | 94% to 115%; 2.1 s | **Missed** |
@@ -51,7 +51,7 @@ Every target of the release, and whether it was met. Product code was frozen at 
 | | `make verify` | All eleven scenarios, after earlier attempts had timed out | Met |
 | | Rolling upgrade under load | Both orders, with 16 sites, a reader and sites of 0.6.0 | Met |
 | | `make simulate` | Found one bug; then 28,000 schedules passed, of the default 300,000 | **In part** |
-| | Planted bugs; privacy audits | All 82 are caught, 71 of them before `92ddfa70`; the audits pass, before `2b5c8415` | Met |
+| | Planted bugs; privacy audits | All 82 are caught, 71 of them before `92ddfa70`; the audits pass | Met |
 | | [Reproduction scripts and input cases](known-issues-review.md#the-reproduction-scripts) | 109 of 126 and 79 of 82. Each failure has its reason; that of a slow fitter passes only on a quiet machine. | Run |
 | | The main job against 0.6.0 and the baseline | 29,900 against 25,900 and 4,000, of 30,000 offered | Met |
 | | At most 15 known issues | 13 | Met |

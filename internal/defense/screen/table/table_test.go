@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 	"testing/cryptotest"
 
@@ -181,16 +180,13 @@ func TestWindowCatchesFewRowsPerBatch(t *testing.T) {
 	// inspectStream returns the failures of a clean batch that follows the edited ones.
 	inspectStream := func(edit func(*batch.Batch)) []string {
 		inspector := NewInspector(simulator.LabSchema())
-		var group sync.WaitGroup
+		// Each commit draws a random offset, so only a fixed order makes the seeded result reproducible.
 		for index := range 16 {
-			group.Go(func() {
-				b := source.Sample([32]byte{1, byte(index)}, batch.DefaultRowCount)
-				edit(b)
-				inspector.Commit(b, inspector.Inspect(b), nil)
-				clear(b.Bytes())
-			})
+			b := source.Sample([32]byte{1, byte(index)}, batch.DefaultRowCount)
+			edit(b)
+			inspector.Commit(b, inspector.Inspect(b), nil)
+			clear(b.Bytes())
 		}
-		group.Wait()
 		return listFailures(ListInspectionChecks(), inspector.Inspect(source.Sample([32]byte{}, batch.DefaultRowCount)))
 	}
 	require.Empty(t, inspectStream(func(*batch.Batch) {}))
