@@ -1,4 +1,4 @@
-VERSION ?= 0.7.0
+VERSION ?= 0.8.0
 ARCHIVE := cirrus-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 .PHONY: release

@@ -16,11 +16,13 @@ const (
 	ClusterVersion4 ClusterVersion = 4
 	// ClusterVersion5 is the behavior of release 0.7.0.
 	ClusterVersion5 ClusterVersion = 5
+	// ClusterVersion6 is the behavior of release 0.8.0.
+	ClusterVersion6 ClusterVersion = 6
 
 	// MinClusterVersion is the lowest version at which this release serves. A leader raises a lower one at once.
 	MinClusterVersion = ClusterVersion4
 	// LatestClusterVersion is the highest version that this release supports.
-	LatestClusterVersion = ClusterVersion5
+	LatestClusterVersion = ClusterVersion6
 )
 
 // GetReplicaReport is answered by any coordinator, from its own state.
