@@ -15,6 +15,9 @@ const (
 	syncRequestTicks = 3
 	// additionTicks is how long a running node keeps its vote for a replacement that has not recovered.
 	additionTicks = 250
+	// MaxBarrierTicks is how long a barrier of either tier waits for a recovered voter that does not sync it, once a
+	// majority could continue without that voter in a new epoch.
+	MaxBarrierTicks = 150
 )
 
 // Tracker is the leader's record of the archives during one term. It decides what is acknowledged, which storage
@@ -39,6 +42,8 @@ type Tracker struct {
 	// syncRequests holds the tick of each unanswered request for a sync.
 	syncRequests map[string]int
 	pending      pendingChange
+	// stalledTicks counts the successive ticks in which isBarrierStalled has held.
+	stalledTicks int
 }
 
 // pendingChange holds the applied index and the tick at which the leader first saw targets with the present voters.
@@ -55,6 +60,8 @@ type follower struct {
 	countedIndex uint64
 	// writtenIndex is the end of the archive in the last poll, or zero if the node cannot sync it.
 	writtenIndex uint64
+	// syncedIndex is the part of that which is synced, even if the node has not recovered.
+	syncedIndex uint64
 	// barrierIndex is that of an entry which was proposed after the leader heard the incarnation, or zero.
 	barrierIndex uint64
 	hasProposal  bool
@@ -93,6 +100,9 @@ func (t *Tracker) Tick() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.tickCount++
+	if t.stalledTicks++; !t.isBarrierStalled() {
+		t.stalledTicks = 0
+	}
 	maps.DeleteFunc(t.syncRequests, func(_ string, tick int) bool { return t.tickCount-tick >= syncRequestTicks })
 }
 
@@ -142,9 +152,9 @@ func (t *Tracker) RecordPoll(name string, request protocol.ArchiveRequest, isCon
 		}
 		current, t.followers[name] = next, next
 	}
-	current.pollTick, current.writtenIndex = t.tickCount, 0
+	current.pollTick, current.writtenIndex, current.syncedIndex = t.tickCount, 0, 0
 	if isContinued && request.SyncedIndex > 0 {
-		current.writtenIndex = request.Archive.Index
+		current.writtenIndex, current.syncedIndex = request.Archive.Index, request.SyncedIndex
 	}
 	current.isRecovered = request.IsRecovered || t.getEpoch() == 0
 	if isContinued && current.isRecovered && request.SyncedIndex >= t.first.Index {
@@ -274,8 +284,30 @@ func (t *Tracker) ListUncountedVoters() []string {
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.voterSets...)))), t.isCounted)
 }
 
+// HasPollingMajority reports that most voters reach the leader.
+func (t *Tracker) HasPollingMajority() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return isMajority(t.voterSets[0], t.isPolling)
+}
+
+// isBarrierStalled reports that most voters have synced a voter's barrier, but too few of those have recovered to
+// acknowledge it. The others may poll with a full disk, or from far behind.
+func (t *Tracker) isBarrierStalled() bool {
+	if len(t.voterSets) == 0 || len(t.witnesses) > 0 {
+		return false
+	}
+	return slices.ContainsFunc(t.voterSets[0], func(waitingName string) bool {
+		waiting := t.followers[waitingName]
+		return t.isPolling(waitingName) && waiting.barrierIndex > t.acknowledgedIndex &&
+			isMajority(t.voterSets[0], func(name string) bool {
+				return t.isPolling(name) && t.followers[name].syncedIndex >= waiting.barrierIndex
+			})
+	})
+}
+
 // NeedsEpochChange reports that a node has promised a later epoch, or that the running voters are a majority, but
-// too few of them have recovered for a barrier.
+// too few of them have recovered and still sync for a barrier.
 func (t *Tracker) NeedsEpochChange() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -285,7 +317,8 @@ func (t *Tracker) NeedsEpochChange() bool {
 	isRestarted := func(name string) bool {
 		return canCount(name) || t.isPolling(name) && t.followers[name].incarnation != 0
 	}
-	return t.isSuperseded || isMajority(t.voterSets[0], isRestarted) && !isMajority(t.voterSets[0], canCount)
+	return t.isSuperseded || t.stalledTicks >= MaxBarrierTicks ||
+		isMajority(t.voterSets[0], isRestarted) && !isMajority(t.voterSets[0], canCount)
 }
 
 // FindNextVoters returns voters with one change toward targets, or nil if none is possible. A node gets a vote once it
