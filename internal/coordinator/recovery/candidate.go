@@ -91,6 +91,7 @@ type Candidate struct {
 	readyTicks, resumeTick, failureCount int
 	obstacle                             obstacle
 	declaration                          declaration
+	sources                              sources
 
 	// request is zero while the candidate probes.
 	request           protocol.PromiseRequest
@@ -100,7 +101,10 @@ type Candidate struct {
 
 // NewCandidate returns a candidate that acts in its Tick and Receive.
 func NewCandidate(host Host) *Candidate {
-	return &Candidate{host: host, waitID: host.Random.Uint64() | 1, probes: Reports{}, heardTicks: map[string]int{}}
+	return &Candidate{
+		host: host, waitID: host.Random.Uint64() | 1, probes: Reports{}, heardTicks: map[string]int{},
+		sources: sources{failed: Reports{}},
+	}
 }
 
 // IsPromising reports that the candidate has started its rounds.
@@ -108,7 +112,7 @@ func (c *Candidate) IsPromising() bool { return c.request.Round > 0 }
 
 // Yield ends the rounds, and leaves time to the candidate that the host has just promised to.
 func (c *Candidate) Yield() {
-	c.request = protocol.PromiseRequest{}
+	c.request, c.sources.copied = protocol.PromiseRequest{}, protocol.LogReport{} // A promise cancels a copy.
 	c.resumeTick = c.tickCount + roundTicks + c.host.Random.IntN(roundTicks)
 }
 
@@ -127,6 +131,7 @@ func (c *Candidate) Tick(motive Motive) {
 		return c.tickCount-c.heardTicks[name] > reportTicks
 	})
 	c.probes[own.Node.Name] = own
+	c.updateSources(own.End)
 	isProbeDue := c.tickCount%slowProbeTicks == 1 || c.tickCount < reportTicks && c.tickCount%retryTicks == 1
 	if isProbeDue || own.End != c.logEnd {
 		c.log, c.logEnd = c.host.DescribeLog(), own.End
@@ -142,7 +147,8 @@ func (c *Candidate) Tick(motive Motive) {
 // Receive handles the answer to request.
 func (c *Candidate) Receive(request protocol.PromiseRequest, report protocol.LogReport) {
 	name := report.Node.Name
-	if slices.Contains(c.log.Removed, name) {
+	if report.Role == protocol.RoleCoordinator && slices.Contains(c.log.Removed, name) ||
+		c.sources.updateFailedSource(report) {
 		return
 	}
 	c.probes[name], c.heardTicks[name] = report, c.tickCount
@@ -167,17 +173,19 @@ func (c *Candidate) evaluateProbes(own protocol.LogReport, motive Motive) {
 	switch isNeeded, mayCopy := c.checkLeaders(own, motive); {
 	case mayCopy && own.End.IsBefore(newest.End):
 		if isDue {
-			c.readyTicks = 0
-			delete(c.probes, newest.Node.Name) // The copy may fail, or show that the source was removed.
-			c.host.CopyLog(newest)
+			c.startCopy(newest)
 		}
 		return
 	case !isNeeded || !slices.Contains(c.log.Voters.Coordinators, own.Node.Name):
 		c.readyTicks = 0
+		if mayCopy {
+			c.retryFailedSource()
+		}
 		return
 	}
 	if c.obstacle = c.findObstacle(c.probes); c.obstacle.message != "" {
 		c.readyTicks = 0
+		c.retryFailedSource()
 	} else if isDue {
 		c.request = protocol.PromiseRequest{Epoch: c.probes.DrawEpoch(c.host.Random), Candidate: c.host.Random.Uint64()}
 		c.host.Logger.Info("starting an epoch change", "epoch", c.request.Epoch,

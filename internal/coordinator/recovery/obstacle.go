@@ -15,7 +15,8 @@ const restoreAdvice = "see 'cirrus alliance restore --help'"
 type obstacle struct {
 	message string
 	// awaited is set if a declaration of these voters removes the obstacle.
-	awaited []string
+	awaited     []string
+	lacksQuorum bool
 }
 
 // declaration is an operator's decision, which was authorized against the log that ends at end.
@@ -39,14 +40,18 @@ func (c *Candidate) GetObstacle() string {
 	return c.obstacle.message
 }
 
+// LacksQuorum reports that the epoch change waits because no majority of some tier answers.
+func (c *Candidate) LacksQuorum() bool { return c.obstacle.lacksQuorum }
+
 // findObstacle decides whether the host's log, which must be the newest in reports, holds every acknowledged entry.
 func (c *Candidate) findObstacle(reports Reports) obstacle {
 	voters := c.log.Voters
 	tally := CountVotes(voters, reports)
 	silentNames := strings.Join(tally.Silent, ",")
 	if !tally.HasQuorum {
-		return obstacle{message: fmt.Sprintf("a majority of the coordinators and of the storage nodes must answer, "+
-			"but there is no answer from %s; start them, or, if they are destroyed, %s", silentNames, restoreAdvice)}
+		message := fmt.Sprintf("a majority of the coordinators and of the storage nodes must answer, "+
+			"but there is no answer from %s; start them, or, if they are destroyed, %s", silentNames, restoreAdvice)
+		return obstacle{message: message, lacksQuorum: true}
 	}
 	if c.quorumTick == 0 {
 		c.quorumTick = c.tickCount
@@ -54,9 +59,10 @@ func (c *Candidate) findObstacle(reports Reports) obstacle {
 	if name := c.findWitnessOfLoss(reports); name != "" {
 		return obstacle{message: DescribeLoss(name)}
 	}
-	isUnused := c.log.IsUnused && !slices.ContainsFunc(voters.Coordinators, func(name string) bool {
-		return reports[name].IsBlank && reports[name].HasRunBefore
-	})
+	isUnused := c.log.IsUnused && len(c.sources.failed) == 0 &&
+		!slices.ContainsFunc(voters.Coordinators, func(name string) bool {
+			return reports[name].IsBlank && reports[name].HasRunBefore
+		})
 	silentCoordinators := reports.listSilent(voters.Coordinators)
 	switch {
 	case isUnused && len(silentCoordinators) == 0:
@@ -99,9 +105,11 @@ func (c *Candidate) findObstacle(reports Reports) obstacle {
 
 // findWitnessOfLoss names a node that knows of an acknowledged entry which the log lacks, or returns "".
 func (c *Candidate) findWitnessOfLoss(reports Reports) (witness string) {
-	for _, name := range slices.Sorted(maps.Keys(reports)) {
-		if !c.host.HasEntry(reports[name].Acknowledged) {
-			return name
+	for _, witnesses := range []Reports{reports, c.sources.failed} {
+		for _, name := range slices.Sorted(maps.Keys(witnesses)) {
+			if !c.host.HasEntry(witnesses[name].Acknowledged) {
+				return name
+			}
 		}
 	}
 	if GetEpoch(c.logEnd.Term) > 0 {
