@@ -23,6 +23,8 @@ const (
 	maxCampaignBackoff = 8
 	// quorumCheckTicks is the period in which a leader must hear from a quorum.
 	quorumCheckTicks = 30
+	// maxTickStride keeps the interval of heartbeats below leaderTimeoutTicks.
+	maxTickStride = 6
 )
 
 // election is the election timer. The library draws its own timeouts from an unseedable source,
@@ -32,18 +34,15 @@ type election struct {
 	elapsedTicks, timeoutTicks int
 	// leaderlessTermCount lengthens the timeout, so that slow disks or links still elect a leader.
 	leaderlessTermCount int
+	// campaignDurationTicks is the time for which a leader waited for its votes.
+	campaignDurationTicks int
 	// needsSyncs is that of the leader's last message.
 	needsSyncs bool
 }
 
 func (n *Node) tickRaft() {
 	if n.leadership != nil {
-		n.raft.Tick()
-		n.observeRole()
-		if n.isServing() {
-			n.tickArchives()
-			n.promoteLearner()
-		}
+		n.tickLeader()
 		return
 	}
 	n.election.elapsedTicks++
@@ -56,6 +55,20 @@ func (n *Node) tickRaft() {
 	}
 	assertNoError(n.raft.Campaign())
 	n.resetElectionTimer()
+}
+
+// tickLeader slows the library's clock until the first commit, if the votes were slow. The first responses take as
+// long, and the library's check of the quorum would precede them.
+func (n *Node) tickLeader() {
+	stride := min(1+2*n.election.campaignDurationTicks/quorumCheckTicks, maxTickStride)
+	if n.isServing() || n.tickCount%uint64(stride) == 0 {
+		n.raft.Tick()
+		n.observeRole()
+	}
+	if n.isServing() {
+		n.tickArchives()
+		n.promoteLearner()
+	}
 }
 
 // ReportDisconnect notes that the connection from the named peer was closed. If that is the
@@ -104,6 +117,7 @@ func (n *Node) observeRole() {
 	n.election.term = status.GetTerm()
 	n.election.leaderID = status.Lead
 	n.election.leaderlessTermCount++
+	n.election.campaignDurationTicks = n.election.elapsedTicks
 	n.resetElectionTimer()
 	n.endLeadership()
 	if status.RaftState == raft.StateLeader {

@@ -24,6 +24,8 @@ type disk struct {
 	// isSyncing holds during a background sync, which covers the first coveredCount elements of undoRecords.
 	isSyncing    bool
 	coveredCount int
+	// blockingSyncCount counts the synced updates.
+	blockingSyncCount int
 }
 
 func (d *disk) Update(isSynced bool, update func(core.Transaction)) {
@@ -36,6 +38,7 @@ func (d *disk) Update(isSynced bool, update func(core.Transaction)) {
 	}
 	if isSynced {
 		d.undoRecords, d.coveredCount = nil, 0
+		d.blockingSyncCount++
 	}
 }
 
