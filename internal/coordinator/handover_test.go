@@ -24,7 +24,7 @@ import (
 func TestLeaderThatNoSiteReachesStepsDown(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	// Package handover bounds the 10 s of each failover on a simulated clock. A late report starts its checks anew.
+	// Package handover bounds the 10 s of each failover on a simulated clock.
 	const failoverTimeout = time.Minute
 	cluster := coordinatortest.Start(t, 3, 1)
 	site := cluster.JoinMember("site", protocol.RoleSite)
@@ -83,6 +83,26 @@ func TestLeaderThatCompletesNoHandshakeStepsDown(t *testing.T) {
 			protocol.Leader{},
 		)
 		return err == nil && leader.Address == added.Address
+	}, time.Minute, 100*time.Millisecond)
+}
+
+func TestLeaderThatCannotDialTheStorageNodesStepsDown(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	cluster := coordinatortest.Start(t, 3, 1)
+	cluster.GetDirectory()
+	node := cluster.Storage[0]
+	node.Stop()
+	listener := &stallingListener{Listener: cluster.OpenListener(node.Address)}
+	listener.isStalled.Store(true)
+	node.Serve(listener)
+	// A loaded machine can cause an election, so the report must show the reason.
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(cluster.Coordinators, func(coordinator protocol.Node) bool {
+			report, _ := rpc.CallNode(
+				t.Context(), cluster.OperatorClient, coordinator, protocol.GetNodeReport, protocol.Empty{})
+			return report.WasUnreachable
+		})
 	}, time.Minute, 100*time.Millisecond)
 }
 

@@ -16,9 +16,10 @@ import (
 
 // testGroup has the coordinators "leader", "a" and "b", and three storage nodes.
 type testGroup struct {
-	monitors  map[string]*Monitor
-	latencies map[string]time.Duration
-	transfers [][]string
+	monitors          map[string]*Monitor
+	latencies         map[string]time.Duration
+	transfers         [][]string
+	cannotDialStorage bool
 }
 
 func newTestGroup() *testGroup {
@@ -82,6 +83,15 @@ func TestTransfers(t *testing.T) {
 			g.recordCalls("b", storage, 2, 3)
 		}},
 		"most storage nodes are down": {simulate: func(g *testGroup, _ int) { g.recordCalls("a", storage, 0, 1) }},
+		"the leader cannot dial the storage nodes": {expected: []string{"b"}, simulate: func(g *testGroup, _ int) {
+			g.cannotDialStorage = true
+			g.monitors["a"].unreachableTime.Store(new(time.Now()))
+		}},
+		"no coordinator can dial the storage nodes": {simulate: func(g *testGroup, _ int) {
+			g.cannotDialStorage = true
+			g.monitors["a"].unreachableTime.Store(new(time.Now()))
+			g.monitors["b"].unreachableTime.Store(new(time.Now()))
+		}},
 		"slow leader": {expected: []string{"a", "b"}, simulate: func(g *testGroup, _ int) {
 			g.latencies["leader"] = slow
 		}},
@@ -117,7 +127,13 @@ func TestTransfers(t *testing.T) {
 					followers := map[string]protocol.NodeReport{
 						"a": g.monitors["a"].createReport(), "b": g.monitors["b"].createReport(),
 					}
-					return &observation{leader.createReport(), followers, group.StorageNodes, false}
+					return &observation{
+						leader.createReport(),
+						followers,
+						group.StorageNodes,
+						false,
+						g.cannotDialStorage,
+					}
 				})
 				if test.expected == nil {
 					require.Empty(t, g.transfers)
@@ -141,9 +157,45 @@ func TestLeadershipMovesWithinTenSecondsOfTheSitesLastCall(t *testing.T) {
 		leader.monitorFaults(ctx, func(_ context.Context, group Group) *observation {
 			g.recordCalls("a", protocol.RoleSite, 0, 1)
 			followers := map[string]protocol.NodeReport{"a": g.monitors["a"].createReport()}
-			return &observation{leader.createReport(), followers, group.StorageNodes, false}
+			return &observation{leader: leader.createReport(), followers: followers, storageNodes: group.StorageNodes}
 		})
 		require.Equal(t, [][]string{{"a"}}, g.transfers)
+	})
+}
+
+func TestLateReportDoesNotResetTheChecks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newTestGroup()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		leader, checkCount := g.monitors["leader"], 0
+		leader.monitorFaults(ctx, func(_ context.Context, group Group) *observation {
+			g.recordCalls("a", protocol.RoleSite, 0, 1)
+			followers := map[string]protocol.NodeReport{}
+			if checkCount++; checkCount%3 != 0 {
+				followers["a"] = g.monitors["a"].createReport()
+			}
+			return &observation{leader: leader.createReport(), followers: followers, storageNodes: group.StorageNodes}
+		})
+		require.Equal(t, [][]string{{"a"}}, g.transfers)
+	})
+}
+
+func TestDeadFollowerDoesNotLetBriefFaultsAccumulate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newTestGroup()
+		ctx, cancel := context.WithTimeout(t.Context(), 120*checkInterval)
+		defer cancel()
+		leader, checkCount := g.monitors["leader"], 0
+		leader.monitorFaults(ctx, func(_ context.Context, group Group) *observation {
+			followers := map[string]protocol.NodeReport{"a": g.monitors["a"].createReport()}
+			if checkCount++; checkCount == 1 {
+				followers["b"] = g.monitors["b"].createReport()
+			}
+			g.latencies["leader"] = time.Second * time.Duration(checkCount%2)
+			return &observation{leader: leader.createReport(), followers: followers, storageNodes: group.StorageNodes}
+		})
+		require.Empty(t, g.transfers)
 	})
 }
 

@@ -4,7 +4,6 @@ package handover
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -21,6 +20,8 @@ const (
 	reportTimeout   = time.Second
 	probeTimeout    = 3 * time.Second
 	probeHedgeDelay = 200 * time.Millisecond
+	// reportLifetime is how long a coordinator's missing report counts as late, and not as that of a dead node.
+	reportLifetime = 5 * time.Second
 	// unreachablePeriod is how long a coordinator that was unreachable replaces no slow leader.
 	unreachablePeriod = 10 * time.Minute
 )
@@ -97,7 +98,7 @@ func (m *Monitor) Run(ctx context.Context) {
 }
 
 func (m *Monitor) monitorFaults(ctx context.Context, observe func(context.Context, Group) *observation) {
-	faultCounts := make([]int, len(rules))
+	faultCounts, recent := make([]int, len(rules)), recentReports{}
 	for tick.Wait(ctx, checkInterval) == nil {
 		group := m.GetGroup()
 		if !group.IsLeader || len(group.OtherVoters) == 0 {
@@ -105,10 +106,14 @@ func (m *Monitor) monitorFaults(ctx context.Context, observe func(context.Contex
 			continue
 		}
 		observed := observe(ctx, group)
+		completed := recent.completeObservation(*observed)
 		for index, rule := range rules {
 			successors, isFaulty := rule.findSuccessors(observed)
 			if !isFaulty {
-				faultCounts[index] = 0
+				// A check whose evidence is in a late report neither counts nor resets the count.
+				if _, mayBeFaulty := rule.findSuccessors(completed); !mayBeFaulty {
+					faultCounts[index] = 0
+				}
 			} else if faultCounts[index]++; faultCounts[index] == rule.checkCount {
 				clear(faultCounts)
 				if rule.isNetworkFault {
@@ -120,6 +125,28 @@ func (m *Monitor) monitorFaults(ctx context.Context, observe func(context.Contex
 			}
 		}
 	}
+}
+
+// recentReports holds each follower's last report by name.
+type recentReports map[string]timedReport
+
+type timedReport struct {
+	report      protocol.NodeReport
+	arrivalTime time.Time
+}
+
+// completeObservation records the reports of observed, and returns it with the last report for each late one.
+func (r recentReports) completeObservation(observed observation) *observation {
+	for name, report := range observed.followers {
+		r[name] = timedReport{report, time.Now()}
+	}
+	observed.followers = map[string]protocol.NodeReport{}
+	for name, last := range r {
+		if time.Since(last.arrivalTime) < reportLifetime {
+			observed.followers[name] = last.report
+		}
+	}
+	return &observed
 }
 
 func (m *Monitor) observeGroup(ctx context.Context, group Group) *observation {
@@ -137,29 +164,10 @@ func (m *Monitor) observeGroup(ctx context.Context, group Group) *observation {
 			}
 		})
 	}
+	probes.Go(func() { observed.cannotDialStorage = m.cannotDialStorage(ctx, group.StorageNodes) })
 	observed.hasHandshakeTimeouts = m.hasHandshakeTimeouts(ctx, group.OtherVoters)
 	probes.Wait()
 	// This report comes last, so that it covers a member which a follower has just redirected.
 	observed.leader = m.createReport()
 	return observed
-}
-
-// hasHandshakeTimeouts reports that no new connection to any of nodes succeeds, and that one times out.
-func (m *Monitor) hasHandshakeTimeouts(ctx context.Context, nodes []protocol.Node) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	var probes sync.WaitGroup
-	for index, node := range nodes {
-		probes.Go(func() {
-			// One handshake usually suffices.
-			if index > 0 && rpc.Sleep(ctx, probeHedgeDelay) != nil {
-				return
-			}
-			if _, err := m.Client.GetServerKeyDigest(ctx, node.Address); err == nil {
-				cancel()
-			}
-		})
-	}
-	probes.Wait()
-	return errors.Is(ctx.Err(), context.DeadlineExceeded)
 }

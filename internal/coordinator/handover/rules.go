@@ -24,6 +24,7 @@ type observation struct {
 	followers            map[string]protocol.NodeReport
 	storageNodes         []protocol.Node
 	hasHandshakeTimeouts bool
+	cannotDialStorage    bool
 }
 
 // rule causes a transfer once it has found its fault in checkCount successive checks.
@@ -43,6 +44,8 @@ var rules = []rule{
 	{"new connections from this host time out", 3, true, func(o *observation) ([]string, bool) {
 		return nil, o.hasHandshakeTimeouts
 	}},
+	// The leader reads and writes tiles there, and asks for promises. Each of these checks takes probeTimeout.
+	{"this host cannot connect to the storage nodes", 2, true, (*observation).checkStorageDials},
 	{"this host's disk syncs much more slowly than the others'", 3, false, (*observation).checkDisk},
 }
 
@@ -77,6 +80,18 @@ func (o *observation) checkStorageNodes() (successors []string, isFaulty bool) {
 			countCallers,
 		), countCallers(o.leader) < majority &&
 			countCallers(o.listReports()...) >= majority
+}
+
+// checkStorageDials names only followers that have not failed as leaders, because every coordinator may have the
+// fault, or the storage nodes.
+func (o *observation) checkStorageDials() (successors []string, isFaulty bool) {
+	for name, report := range o.followers {
+		if !report.WasUnreachable {
+			successors = append(successors, name)
+		}
+	}
+	slices.Sort(successors)
+	return successors, o.cannotDialStorage && len(successors) > 0
 }
 
 // checkSites finds that most of the running sites call only followers. A lying tenth cannot outnumber the rest,
