@@ -6,14 +6,25 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/storagechange"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 func (s *Server) changeStorageNodes(
 	ctx context.Context, operator protocol.Peer, change protocol.StorageChange,
 ) (protocol.Empty, error) {
+	survey := storagechange.StartSurvey(ctx, s.client, s.loadDirectory().Directory, change)
+	// The turn precedes the survey's end, or the ticket would expire and a later request would outdate it.
+	if order, current := rpc.GetAuthority(ctx).Order, s.leadership.Load(); order != nil && current != nil {
+		finishTurn, err := current.tickets.WaitForTurn(ctx, ledger.ParseTicket(order.Revision))
+		if err != nil {
+			return protocol.Empty{}, err
+		}
+		defer finishTurn()
+	}
+	survey.GetReports()
 	s.storageChangeMutex.Lock()
 	defer s.storageChangeMutex.Unlock()
-	return protocol.Empty{}, storagechange.ApplyChange(ctx, s.client, storageLedger{s, operator}, change)
+	return protocol.Empty{}, storagechange.ApplyChange(ctx, survey, storageLedger{s, operator}, change)
 }
 
 // storageLedger implements storagechange.Ledger.

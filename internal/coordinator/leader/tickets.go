@@ -24,6 +24,8 @@ type TicketQueue struct {
 	lastNumber uint64
 	// expiries is keyed by the number of each unfinished ticket. The time is zero once its request has returned.
 	expiries map[uint64]time.Time
+	// running holds the numbers of the tickets whose turn has come.
+	running  map[uint64]bool
 	finished coalesce.Signal
 }
 
@@ -32,7 +34,7 @@ func (q *TicketQueue) IssueTicket(revision string) ledger.Ticket {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.issuer == "" {
-		q.issuer, q.expiries = rand.Text(), map[uint64]time.Time{}
+		q.issuer, q.expiries, q.running = rand.Text(), map[uint64]time.Time{}, map[uint64]bool{}
 	}
 	q.deleteExpiredTickets()
 	q.lastNumber++
@@ -46,6 +48,7 @@ func (q *TicketQueue) deleteExpiredTickets() {
 }
 
 // WaitForTurn returns once each earlier ticket has finished or expired. After a success, the caller must call finish.
+// A further call during the turn returns at once.
 func (q *TicketQueue) WaitForTurn(ctx context.Context, ticket ledger.Ticket) (finish func(), err error) {
 	if !q.recordReturn(ticket) {
 		return func() {}, nil
@@ -54,9 +57,10 @@ func (q *TicketQueue) WaitForTurn(ctx context.Context, ticket ledger.Ticket) (fi
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		delete(q.expiries, ticket.Number)
+		delete(q.running, ticket.Number)
 		q.finished.Broadcast()
 	}
-	for finished := q.finished.Subscribe(); q.hasEarlierTicket(ticket.Number); finished = q.finished.Subscribe() {
+	for finished := q.finished.Subscribe(); !q.startTurn(ticket.Number); finished = q.finished.Subscribe() {
 		select {
 		case <-finished:
 		case <-time.After(ticketReturnTimeout / 10):
@@ -79,14 +83,16 @@ func (q *TicketQueue) recordReturn(ticket ledger.Ticket) bool {
 	return true
 }
 
-func (q *TicketQueue) hasEarlierTicket(number uint64) bool {
+// startTurn reports whether the ticket with number may proceed.
+func (q *TicketQueue) startTurn(number uint64) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.deleteExpiredTickets()
 	for other := range q.expiries {
-		if other < number {
-			return true
+		if other < number && !q.running[number] {
+			return false
 		}
 	}
-	return false
+	q.running[number] = true
+	return true
 }

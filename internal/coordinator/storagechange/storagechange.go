@@ -5,7 +5,9 @@ package storagechange
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -21,17 +23,38 @@ type Ledger interface {
 	CommitFence(context.Context) error
 }
 
-// ApplyChange commits change, unless it would stop publishing. It calls the storage nodes through client.
-func ApplyChange(
-	ctx context.Context, client *rpc.Client, ledger Ledger, change protocol.StorageChange,
-) error {
-	if err := checkRemoval(ctx, client, ledger, change); err != nil {
+// Survey holds the health of the storage nodes at the arrival of one request. A silent node makes it last for
+// protocol.PollTimeout, so the surveys of concurrent requests must overlap.
+type Survey struct {
+	client    *rpc.Client
+	startTime time.Time
+	nodes     []protocol.Node
+	// GetReports waits for the end of the survey, and returns the reports by name.
+	GetReports func() map[string]protocol.StorageHealth
+}
+
+// StartSurvey calls the storage nodes of directory in the background, if change needs their health.
+func StartSurvey(
+	ctx context.Context, client *rpc.Client, directory *protocol.Directory, change protocol.StorageChange,
+) Survey {
+	var nodes []protocol.Node
+	if len(change.Remove) > 0 {
+		nodes = protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes)
+	}
+	getReports := sync.OnceValue(func() map[string]protocol.StorageHealth { return fetchHealth(ctx, client, nodes) })
+	go getReports()
+	return Survey{client, time.Now(), nodes, getReports}
+}
+
+// ApplyChange commits change, unless it would stop publishing.
+func ApplyChange(ctx context.Context, survey Survey, ledger Ledger, change protocol.StorageChange) error {
+	if err := checkRemoval(ctx, survey, ledger, change); err != nil {
 		return cmp.Or(ledger.CommitFence(ctx), err)
 	}
 	return ledger.CommitChange(ctx, change)
 }
 
-func checkRemoval(ctx context.Context, client *rpc.Client, ledger Ledger, change protocol.StorageChange) error {
+func checkRemoval(ctx context.Context, survey Survey, ledger Ledger, change protocol.StorageChange) error {
 	if len(change.Remove) == 0 {
 		return nil
 	}
@@ -39,9 +62,13 @@ func checkRemoval(ctx context.Context, client *rpc.Client, ledger Ledger, change
 	if err != nil {
 		return err
 	}
-	recheckTime := time.Now().Add(protocol.PollTimeout)
+	client, recheckTime := survey.client, survey.startTime.Add(protocol.PollTimeout)
 	nodes := protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes)
-	reports := fetchHealth(ctx, client, nodes)
+	// An earlier request may have added nodes since the survey.
+	reports := fetchHealth(ctx, client, slices.DeleteFunc(slices.Clone(nodes), func(node protocol.Node) bool {
+		return slices.Contains(survey.nodes, node)
+	}))
+	maps.Copy(reports, survey.GetReports())
 	if err := checkRemainingMajority(directory, change, reports); err != nil {
 		return err
 	}
