@@ -157,7 +157,7 @@ func Open(config Config) (*Replica, error) {
 		Send:      replica.transport.sendMessage,
 		GetTimeMs: func() int64 { return time.Now().UnixMilli() },
 		OnApplied: func(results []any) {
-			replica.retainView()
+			replica.retainView(replica.node.GetStatus(), replica.node.GetAppliedPosition())
 			config.OnApplied(results)
 		},
 		OnSnapshot: func() {

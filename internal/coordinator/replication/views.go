@@ -37,17 +37,17 @@ type retainedViews struct {
 // getDisclosedIndex bounds the index of any state that has left a coordinator in this leader's term.
 func (r *Replica) getDisclosedIndex() uint64 { return min(r.acknowledged.get(), r.agreed.get()) }
 
-// retainView is called on the goroutine of Run, after commands were applied.
-func (r *Replica) retainView() {
-	status := r.node.GetStatus()
+// retainView is called on the goroutine of Run, after the commands up to applied were applied.
+func (r *Replica) retainView(status Status, applied core.Position) {
 	disclosedIndex := r.getDisclosedIndex()
 	remainingCount := r.releaseViews(func(view *retainedView) bool {
 		return status.Leader.Name == "" || view.term != status.Term || view.index < disclosedIndex
 	})
-	if status.Leader.Name == "" || remainingCount == maxRetainedViewCount {
+	// An earlier leader may have disclosed any entry of its term, beyond the index that it last announced.
+	if status.Leader.Name == "" || applied.Term != status.Term || remainingCount == maxRetainedViewCount {
 		return
 	}
-	view := &retainedView{term: status.Term, index: r.node.GetAppliedIndex(), getSnapshot: r.store.DeferSnapshot()}
+	view := &retainedView{term: status.Term, index: applied.Index, getSnapshot: r.store.DeferSnapshot()}
 	view.referenceCount.Store(1)
 	r.retained.mutex.Lock()
 	defer r.retained.mutex.Unlock()

@@ -13,6 +13,9 @@ type outcome struct {
 	result   any
 }
 
+// GetAppliedPosition is GetAppliedIndex with the term of that entry.
+func (n *Node) GetAppliedPosition() Position { return n.log.metadata.Applied }
+
 func (n *Node) prefetchEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		if n.config.Machine.Prefetch != nil && !isMembershipEntry(entry) && len(entry.Data) > sequenceSize {
