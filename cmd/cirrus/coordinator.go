@@ -35,6 +35,7 @@ func newCoordinatorCommand() *cobra.Command {
 			}
 			server, err := coordinator.Open(directory, replication.RestartProcess)
 			if err != nil {
+				restartAfterDiskError(command.Context(), err)
 				return errors.Join(err, listener.Close())
 			}
 			setReadinessCheck(command, server.CheckReadiness)

@@ -7,8 +7,10 @@ import (
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/coordinator/replication"
 	"cirrus.example/cirrus/internal/storage"
 	"cirrus.example/cirrus/internal/storage/fitter"
+	"cirrus.example/cirrus/internal/storage/index"
 )
 
 func newStorageCommand() *cobra.Command {
@@ -26,11 +28,13 @@ func newStorageCommand() *cobra.Command {
 			tuneRuntime(bufferGCPercent)
 			// A scan upload uses about 90 MB of buffers, and several overlap.
 			bufferpool.SetCapacity(int(memoryMiB) << 20 * 3 / 4)
+			index.OnFatal = replication.RestartProcess
 			node, err := storage.Open(
 				directory,
 				storage.Options{CacheSize: int64(memoryMiB) << 20, FitMemoryLimit: int64(fitMemoryMiB) << 20},
 			)
 			if err != nil {
+				restartAfterDiskError(command.Context(), err)
 				return errors.Join(err, listener.Close())
 			}
 			setReadinessCheck(command, node.CheckReadiness)

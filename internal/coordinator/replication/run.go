@@ -153,6 +153,6 @@ func RestartProcess(cause error) {
 	if err == nil {
 		err = syscall.Exec(executable, os.Args, os.Environ())
 	}
-	slog.Error("the restart failed; start the coordinator again", "error", err)
+	slog.Error("the restart failed; start the node again", "error", err)
 	os.Exit(1)
 }

@@ -1,7 +1,7 @@
 // Package index is a key-value store, on Pebble, for state that a storage node can rebuild.
 //
 // It holds the result of a prefix of its updates, or nothing: a crash may lose the last updates,
-// and any corruption empties it. Neither corruption nor a full disk stops the process. On a full
+// and corruption, but no other error, empties it. Neither corruption nor a full disk stops the process. On a full
 // disk, it opens and serves reads, and refuses updates.
 package index
 
@@ -14,10 +14,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/crlib/fifo"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"cirrus.example/cirrus/internal/base/diskerror"
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/base/kv/pebblekv"
 	"cirrus.example/cirrus/internal/protocol"
@@ -26,6 +28,8 @@ import (
 const (
 	defaultSyncDelay = 50 * time.Millisecond
 	blockCacheSize   = 32 << 20
+	// maxBlockReadCount bounds the threads that a stalled disk holds.
+	maxBlockReadCount = 32
 )
 
 // Index is safe for concurrent use.
@@ -72,11 +76,12 @@ func openWithOptions(directory, label string, adjustOptions func(*pebble.Options
 		slog.Warn("the index is read-only until its disk takes writes", "directory", directory)
 		return index, index.openReadOnly()
 	}
-	if err := index.openDatabase(); err != nil {
+	err := index.openDatabase()
+	if pebblekv.IsCorruption(err) {
 		slog.Warn("the index is unusable and will be rebuilt", "directory", directory, "error", err)
-		return index, index.recreateDatabase()
+		err = index.recreateDatabase()
 	}
-	return index, nil
+	return index, err
 }
 
 func (i *Index) openDatabase() (err error) {
@@ -85,28 +90,51 @@ func (i *Index) openDatabase() (err error) {
 		ReadOnly:           i.isReadOnly.Load(),
 		CacheSize:          blockCacheSize,
 		Logger:             quietLogger{pebble.DefaultLogger},
+		LoadBlockSema:      fifo.NewSemaphore(maxBlockReadCount),
 		FormatMajorVersion: pebble.FormatTableFormatV6, // The first version with checksummed table footers.
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(pebble.DataCorruptionInfo) { i.isCorrupt.Store(true) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) { i.recordFailure(info.Details) },
+			// A compaction repeats a failed read without end.
+			BackgroundError: func(err error) {
+				slog.Warn("a compaction of the index failed", "directory", i.directory, "error", err)
+				if errors.Is(err, diskerror.ErrBadSector) {
+					i.isCorrupt.Store(true)
+				}
+			},
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// The default polls ten times a second for a change of the compaction concurrency, which is constant here.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	i.adjustOptions(options)
-	if i.database, err = pebble.Open(i.directory, options); err != nil {
+	if i.database, err = i.fileSystem.OpenDatabase(i.directory, options); err != nil {
 		return err
 	}
-	return catchReadError(
+	err = catchReadError(
 		func() error { return i.continuity.VerifyStore(pebblekv.NewReader(i.database, panicOnError)) },
 	)
+	if err != nil {
+		i.dropDatabase()
+	}
+	return err
+}
+
+// dropDatabase closes a database that has failed or has nothing to save.
+func (i *Index) dropDatabase() {
+	if i.database != nil {
+		_ = i.database.Close()
+		i.database = nil
+	}
+}
+
+func (i *Index) recordFailure(err error) {
+	if pebblekv.IsCorruption(err) {
+		i.isCorrupt.Store(true)
+	}
 }
 
 func (i *Index) recreateDatabase() error {
-	if i.database != nil {
-		_ = i.database.Close() // The files are deleted next.
-		i.database = nil
-	}
+	i.dropDatabase()
 	err := os.RemoveAll(i.directory)
 	if err == nil && !i.canOpenForWriting() {
 		err = ErrDiskFull
@@ -141,8 +169,8 @@ func (i *Index) useDatabase(action func() error) error {
 	}
 	err := catchReadError(action)
 	if errors.As(err, new(readError)) {
-		i.isCorrupt.Store(true)
-		return protocol.NewError(protocol.CodeUnavailable, "this node is rebuilding its index: %v", err)
+		i.recordFailure(err)
+		return protocol.NewError(protocol.CodeUnavailable, "this node cannot read its index: %v", err)
 	}
 	return err
 }

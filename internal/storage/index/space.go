@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/base/kv/pebblekv"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -58,9 +60,11 @@ func (i *Index) reopenForWriting() {
 	if !i.isReadOnly.Swap(false) || i.database == nil {
 		return
 	}
-	_ = i.database.Close() // A read-only database has nothing to save.
-	if i.openDatabase() != nil {
+	i.dropDatabase()
+	if err := i.openDatabase(); pebblekv.IsCorruption(err) {
 		i.isCorrupt.Store(true)
+	} else if err != nil {
+		quietLogger{pebble.DefaultLogger}.Fatalf("open %s: %v", i.directory, err)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"cirrus.example/cirrus/internal/base/diskerror"
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -127,7 +128,9 @@ func (s *Store) indexRecords(records []record, end position) error {
 		for _, added := range records {
 			if existing, err := getLocation(store, added.Attempt); err == nil {
 				// The new record may be torn or unsynced, so it replaces only a corrupt one.
-				if s.isIntact(existing, added.ShardDigest) {
+				if isIntact, err := s.isIntact(existing, added.ShardDigest); err != nil {
+					return err
+				} else if isIntact {
 					superseded = append(superseded, added.location)
 					continue
 				}
@@ -155,9 +158,16 @@ func (s *Store) indexRecords(records []record, end position) error {
 }
 
 // isIntact reads the medium, because the page cache may hold the bytes from before a corruption.
-func (s *Store) isIntact(found location, shardDigest uint64) bool {
-	shard, err := s.readShard(found, true)
-	return err == nil && erasure.ComputeShardDigest(shard) == shardDigest
+func (s *Store) isIntact(found location, shardDigest uint64) (bool, error) {
+	var shard []byte
+	err := diskerror.RetryRead(s.directory, func() (err error) {
+		shard, err = s.readShard(found, true)
+		return err
+	})
+	if diskerror.IsTransient(err) {
+		return false, err
+	}
+	return err == nil && erasure.ComputeShardDigest(shard) == shardDigest, nil
 }
 
 // Delete removes the shard of attempt, if there is one. A crash may undo it.

@@ -14,6 +14,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/base/directio"
+	"cirrus.example/cirrus/internal/base/diskerror"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -84,12 +85,15 @@ func decodeHeader(header *[headerSize]byte, expected position) (decoded record, 
 	return decoded, isValid && decoded.position == expected && decoded.Size > 0 && decoded.Size <= maxSegmentSize
 }
 
-// scanRecords returns the records from start on. It skips blocks that are deleted, corrupt or
-// unreadable; the node repairs their shards.
-func scanRecords(segment io.ReaderAt, start position, segmentSize int64) (records []record) {
+// scanRecords returns the records from start on. It skips blocks that are deleted or corrupt, and
+// bad sectors; the node repairs their shards.
+func scanRecords(segment io.ReaderAt, start position, segmentSize int64) (records []record, _ error) {
 	var header [headerSize]byte
 	for current := start; current.Offset < segmentSize; {
 		_, err := segment.ReadAt(header[:], current.Offset)
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, diskerror.ErrBadSector) {
+			return nil, err
+		}
 		found, isValid := decodeHeader(&header, current)
 		if err == nil && isValid && current.Offset+found.getPaddedSize() <= segmentSize {
 			records = append(records, found)
@@ -98,7 +102,7 @@ func scanRecords(segment io.ReaderAt, start position, segmentSize int64) (record
 			current.Offset += blockSize
 		}
 	}
-	return records
+	return records, nil
 }
 
 func (s *Store) getPath(id segmentID) string {
@@ -131,9 +135,9 @@ func (s *Store) scanSegment(start position) (records []record, end position, err
 		return nil, end, err
 	}
 	size, err := file.Seek(0, io.SeekEnd)
-	records = scanRecords(file, start, size)
+	records, scanError := scanRecords(diskerror.RetryingReader{File: file, Directory: s.directory}, start, size)
 	// A killed process leaves unsynced records, and an indexed record must be durable.
-	return records, position{start.Segment, size}, errors.Join(err, file.Sync(), file.Close())
+	return records, position{start.Segment, size}, errors.Join(err, scanError, file.Sync(), file.Close())
 }
 
 func (s *Store) readShard(found location, isDirect bool) ([]byte, error) {

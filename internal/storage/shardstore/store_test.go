@@ -162,7 +162,9 @@ func FuzzScanRecords(f *testing.F) {
 		segment := make([]byte, math.MaxUint16)
 		(&record{location: location{Size: shardSize}}).encodeHeader(segment)
 		copy(segment, overwrite)
-		for _, found := range scanRecords(bytes.NewReader(segment[:segmentSize]), position{}, int64(segmentSize)) {
+		records, err := scanRecords(bytes.NewReader(segment[:segmentSize]), position{}, int64(segmentSize))
+		require.NoError(t, err)
+		for _, found := range records {
 			require.NotEmpty(t, segment[:segmentSize:segmentSize][found.Offset+headerSize:][:found.Size])
 		}
 	})

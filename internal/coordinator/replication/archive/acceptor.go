@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/diskerror"
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/coordinator/recovery"
@@ -34,7 +35,14 @@ func (a *Archive) getPath(name string) string { return filepath.Join(filepath.Di
 
 // readSmallFile returns an empty frame for a missing or damaged file, which is then like an empty disk.
 func (a *Archive) readSmallFile(name string) (*Frame, error) {
-	encoded, err := os.ReadFile(a.getPath(name))
+	var encoded []byte
+	err := diskerror.RetryRead(filepath.Dir(a.file.path), func() (err error) {
+		encoded, err = os.ReadFile(a.getPath(name))
+		return err
+	})
+	if errors.Is(err, diskerror.ErrBadSector) {
+		err = os.Remove(a.getPath(name)) // A write in place would read the sector again.
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -109,15 +117,9 @@ func (a *Archive) answerPromise(
 
 // moveAside keeps the file under another name, before a snapshot replaces it.
 func (a *Archive) moveAside() error {
-	path := GetDiscardedPath(filepath.Dir(filepath.Dir(a.file.path)), a.file.end)
-	if err := durable.MakeDirectory(filepath.Dir(path)); err != nil {
-		return err
+	path, err := a.file.linkAsDiscarded(a.file.end)
+	if err == nil {
+		slog.Warn("moving the ledger archive aside, because the leader's log lacks its end", "path", path)
 	}
-	if err := os.Link(a.file.path, path); errors.Is(err, fs.ErrExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	slog.Warn("moving the ledger archive aside, because the leader's log lacks its end", "path", path)
-	return durable.SyncDirectory(filepath.Dir(path))
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"cirrus.example/cirrus/internal/base/diskerror"
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -65,6 +67,8 @@ type file struct {
 	needsLoad bool
 	// syncFile, if set, replaces (*os.File).Sync.
 	syncFile func(*os.File) error
+	// wrapInput, if set, replaces the content that load reads.
+	wrapInput func(io.ReaderAt) io.ReaderAt
 	// beforeScan, if set, precedes each verification.
 	beforeScan func()
 }
@@ -97,15 +101,44 @@ func (f *file) load() error {
 	if err := durable.DropPageCache(input); err != nil {
 		return err
 	}
-	scanned, err := f.verifyFrames(input)
+	var content io.ReaderAt = input
+	if f.wrapInput != nil {
+		content = f.wrapInput(content)
+	}
+	content = diskerror.RetryingReader{File: content, Directory: filepath.Dir(f.path)}
+	scanned, err := f.verifyFrames(io.NewSectionReader(content, 0, math.MaxInt64))
 	if errors.Is(err, errDamaged) {
 		slog.Warn("truncating the ledger archive at a damaged frame", "path", f.path, "offset", scanned.size)
 		err = os.Truncate(f.path, scanned.size)
+	} else if errors.Is(err, diskerror.ErrBadSector) {
+		err = f.copyReadablePrefix(content, scanned)
 	}
 	if err == nil {
 		f.extent, f.synced = scanned, scanned
 	}
 	return err
+}
+
+// copyReadablePrefix replaces a file that has a bad sector. The old file stays, so that the sector is not used again.
+func (f *file) copyReadablePrefix(content io.ReaderAt, readable extent) error {
+	path, err := f.linkAsDiscarded(readable.end)
+	if err != nil {
+		return err
+	}
+	slog.Warn("truncating the ledger archive at a bad sector", "original", path, "offset", readable.size)
+	return durable.WriteLargeFile(f.path, io.NewSectionReader(content, 0, readable.size))
+}
+
+// linkAsDiscarded gives the file a second name, for its content up to end.
+func (f *file) linkAsDiscarded(end protocol.ArchivePosition) (path string, _ error) {
+	path = GetDiscardedPath(filepath.Dir(filepath.Dir(f.path)), end)
+	if err := durable.MakeDirectory(filepath.Dir(path)); err != nil {
+		return path, err
+	}
+	if err := os.Link(f.path, path); err != nil && !errors.Is(err, fs.ErrExist) {
+		return path, err
+	}
+	return path, durable.SyncDirectory(filepath.Dir(path))
 }
 
 // discardUnsyncedFrames follows a failed sync. The kernel then marks the lost pages as clean, so they

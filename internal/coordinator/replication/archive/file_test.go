@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -87,4 +88,36 @@ func TestFailedSyncDiscardsTheUnsyncedFrames(t *testing.T) {
 	require.Equal(t, expected, f.extent, "the next poll must fetch the frames again")
 	require.NoError(t, f.load())
 	require.Equal(t, expected, f.extent)
+}
+
+// faultyReader fails failureCount reads that reach badOffset, after returning the bytes before it.
+type faultyReader struct {
+	io.ReaderAt
+	badOffset    int64
+	failureCount int
+}
+
+func (r *faultyReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if r.failureCount == 0 || offset+int64(len(buffer)) <= r.badOffset {
+		return r.ReaderAt.ReadAt(buffer, offset)
+	}
+	r.failureCount--
+	size, _ := r.ReaderAt.ReadAt(buffer[:max(0, r.badOffset-offset)], offset)
+	return size, syscall.EIO
+}
+
+func TestOnlyARepeatedReadErrorTruncatesTheArchive(t *testing.T) {
+	for failureCount, expectedIndex := range map[int]uint64{1: 3, math.MaxInt: 2} {
+		f := writeArchive(t)
+		intactSize := f.size
+		f.wrapInput = func(input io.ReaderAt) io.ReaderAt { return &faultyReader{input, intactSize - 1, failureCount} }
+		require.NoError(t, f.load())
+		require.Equal(t, expectedIndex, f.end.Index)
+		require.False(t, f.isChanged())
+		if f.size < intactSize {
+			original, err := os.Stat(GetDiscardedPath(filepath.Dir(filepath.Dir(f.path)), f.end))
+			require.NoError(t, err)
+			require.Equal(t, intactSize, original.Size())
+		}
+	}
 }

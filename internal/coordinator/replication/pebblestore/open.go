@@ -7,13 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"cirrus.example/cirrus/internal/base/diskerror"
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/base/kv/pebblekv"
 )
@@ -41,7 +41,7 @@ func Open(directory string, onFatal func(error)) (*Store, error) {
 		return nil, fmt.Errorf("lock %s; stop the coordinator that uses it: %w", directory, err)
 	}
 	store, err := openDatabase(vfs.Default, path, onFatal)
-	if isCorruption(err) && !isUnsupportedVersion(err) {
+	if pebblekv.IsCorruption(err) && !isUnsupportedVersion(err) {
 		if err = quarantineDatabase(path, err); err == nil {
 			store, err = openDatabase(vfs.Default, path, onFatal)
 		}
@@ -58,7 +58,8 @@ func openDatabase(files vfs.FS, path string, onFatal func(error)) (*Store, error
 		return nil, errors.New("an earlier run detected corruption")
 	}
 	monitor := &monitor{path: path, onFatal: onFatal}
-	database, err := pebble.Open(path, makeOptions(files, monitor))
+	retrying := &pebblekv.RetryingFS{FS: files}
+	database, err := retrying.OpenDatabase(path, makeOptions(retrying, monitor))
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +76,7 @@ func openDatabase(files vfs.FS, path string, onFatal func(error)) (*Store, error
 
 func makeOptions(files vfs.FS, monitor *monitor) *pebble.Options {
 	options := &pebble.Options{
-		FS:                         &pebblekv.RetryingFS{FS: files},
+		FS:                         files,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		CacheSize:                  cacheSize,
 		MemTableSize:               memTableSize,
@@ -88,19 +89,17 @@ func makeOptions(files vfs.FS, monitor *monitor) *pebble.Options {
 		L0CompactionThreshold: 8,
 		Logger:                monitor,
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { monitor.Errorf("%v", err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { monitor.reportCorruption(info.Details) },
+			BackgroundError: func(err error) {
+				if errors.Is(err, diskerror.ErrBadSector) { // A compaction would repeat the read without end.
+					monitor.reportCorruption(err)
+				}
+				monitor.Errorf("%v", err)
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { monitor.checkError(info.Details) },
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // The other levels inherit it.
 	return options
-}
-
-// isCorruption reports whether err from opening a database concerns its content. Pebble does not
-// mark all such errors, so this is every error but the operating system's, plus a missing file.
-func isCorruption(err error) bool {
-	errno, isSystemError := errors.AsType[syscall.Errno](err)
-	return err != nil && (!isSystemError || errno == syscall.ENOENT || pebble.IsCorruptionError(err))
 }
 
 // isUnsupportedVersion recognizes the intact database of another release. Pebble has no sentinel for it.
@@ -135,7 +134,7 @@ func (m *monitor) checkError(err error) {
 	if err == nil {
 		return
 	}
-	if pebble.IsCorruptionError(err) {
+	if (pebble.IsCorruptionError(err) && pebblekv.IsCorruption(err)) || errors.Is(err, diskerror.ErrBadSector) {
 		m.reportCorruption(err)
 	}
 	m.reportFatal(err)

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/base/kv/pebblekv"
 )
 
 // VerifyTables checks every block of the table files as the medium holds it, at the limiter's rate in
@@ -26,7 +26,7 @@ func (s *Store) VerifyTables(ctx context.Context, limiter *rate.Limiter) {
 			return
 		case errors.Is(err, fs.ErrNotExist) && !slices.Contains(s.listTablePaths(), path):
 			// A compaction has replaced the table.
-		case isCorruption(err) || errors.Is(err, syscall.EIO):
+		case pebblekv.IsCorruption(err):
 			s.monitor.reportCorruption(err)
 		default:
 			s.monitor.checkError(err)
@@ -45,7 +45,7 @@ func (s *Store) listTablePaths() (paths []string) {
 }
 
 func (s *Store) verifyTable(ctx context.Context, path string, limiter *rate.Limiter) error {
-	file, err := vfs.Default.Open(path)
+	file, err := (&pebblekv.RetryingFS{FS: vfs.Default}).Open(path)
 	if err != nil {
 		return err
 	}
