@@ -203,6 +203,8 @@ type StorageHealth struct {
 	TakesSmallerShards bool `json:"takes_smaller_shards,omitempty"`
 	// IsWritable is false while the disk is full, failing or stalled.
 	IsWritable bool `json:"is_writable"`
+	// IsStalled means that a read or write of the disk has been in progress for seconds.
+	IsStalled bool `json:"is_stalled,omitempty"`
 	// IsLagging means that the node reaches no leader, or is far behind it.
 	IsLagging bool `json:"is_lagging,omitempty"`
 	// HasSpareCapacity means that the node has lately kept no upload waiting.

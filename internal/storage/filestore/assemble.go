@@ -20,6 +20,8 @@ import (
 const (
 	minHedgeDelay     = 100 * time.Millisecond
 	hedgeDelayPerByte = 50 * time.Nanosecond
+	// silenceTimeout hedges a file of any size once none of its bytes arrive, as when each open request has stalled.
+	silenceTimeout = time.Second
 )
 
 // A background download is hedged only if under minBackgroundProgress bytes of its file arrive in
@@ -87,8 +89,7 @@ func (s *Store) AssemblePackedFile(ctx context.Context, layout *protocol.Layout,
 		start += int(earlier.GetStoredSize())
 	}
 	selected := erasure.Range{Start: start, End: start + int(packed.GetStoredSize())}
-	policy := hedgePolicy{minHedgeDelay + hedgeDelayPerByte*time.Duration(layout.FileSize), math.MaxInt64}
-	content, err := s.restoreRange(ctx, layout, selected, new(Progress), policy)
+	content, err := s.restoreRange(ctx, layout, selected, new(Progress), newForegroundPolicy(layout))
 	return NewPackedFile(packed, content, packed.CompressedSize != 0), err
 }
 
@@ -96,21 +97,28 @@ func (s *Store) AssemblePackedFile(ctx context.Context, layout *protocol.Layout,
 func (s *Store) AssembleFile(ctx context.Context, layout *protocol.Layout) (StoredFile, error) {
 	ctx, cancel := context.WithTimeout(ctx, ShardTimeout)
 	defer cancel()
-	hedgeDelay := minHedgeDelay + hedgeDelayPerByte*time.Duration(layout.FileSize)
-	return s.restoreFile(ctx, layout, new(Progress), hedgePolicy{hedgeDelay, math.MaxInt64})
+	return s.restoreFile(ctx, layout, new(Progress), newForegroundPolicy(layout))
 }
 
 // AssembleWithIdleTimeout is AssembleFile for a caller that can wait while bytes arrive.
 func (s *Store) AssembleWithIdleTimeout(ctx context.Context, layout *protocol.Layout) (StoredFile, error) {
 	ctx, progress, stop := WithIdleTimeout(ctx)
 	defer stop()
-	return s.restoreFile(ctx, layout, progress, hedgePolicy{backgroundHedgeDelay, minBackgroundProgress})
+	return s.restoreFile(ctx, layout, progress, hedgePolicy{backgroundHedgeDelay, minBackgroundProgress, math.MaxInt})
 }
 
-// hedgePolicy requests one more shard after each interval in which under minByteCount bytes arrive.
+// hedgePolicy requests one more shard after each interval in which under minByteCount bytes arrive, and after
+// maxIntervalCount intervals in any case.
 type hedgePolicy struct {
-	interval     time.Duration
-	minByteCount int64
+	interval         time.Duration
+	minByteCount     int64
+	maxIntervalCount int
+}
+
+func newForegroundPolicy(layout *protocol.Layout) hedgePolicy {
+	hedgeDelay := minHedgeDelay + hedgeDelayPerByte*time.Duration(layout.FileSize)
+	intervalCount := 1 + hedgeDelay/silenceTimeout
+	return hedgePolicy{hedgeDelay / intervalCount, 1, int(intervalCount)}
 }
 
 func (s *Store) restoreFile(
@@ -138,16 +146,16 @@ func (s *Store) restoreRange(
 }
 
 // rankShards orders the shards by cost: the local one, data shards, parity shards, and last
-// those on unreachable nodes.
+// those on unreachable or stalled nodes.
 func (s *Store) rankShards(layout *protocol.Layout) []int {
 	var local, reachable, unreachable []int
 	for shardIndex, name := range layout.Nodes {
 		switch {
 		case name == protocol.VacantSlot:
+		case s.peers.getPeer(name).isUnreadable():
+			unreachable = append(unreachable, shardIndex)
 		case name == s.name:
 			local = append(local, shardIndex)
-		case s.peers.getPeer(name).isUnreachable.Load():
-			unreachable = append(unreachable, shardIndex)
 		default:
 			reachable = append(reachable, shardIndex)
 		}
@@ -164,7 +172,7 @@ func (s *Store) fetchShards(
 	firstCount := layout.DataShardCount
 	if len(dataIndexes) < firstCount && !slices.ContainsFunc(dataIndexes, func(shardIndex int) bool {
 		name := layout.Nodes[shardIndex]
-		return name == protocol.VacantSlot || s.peers.getPeer(name).IsUnreachable()
+		return name == protocol.VacantSlot || s.peers.getPeer(name).isUnreadable()
 	}) {
 		firstCount = len(dataIndexes)
 		order = slices.Concat(dataIndexes,
@@ -186,7 +194,7 @@ func (s *Store) fetchShards(
 	shards := make([][]byte, len(layout.Nodes))
 	isAbsent := func(shardIndex int) bool { return shards[shardIndex] == nil }
 	var failures []error
-	hasFailedData := false
+	hasFailedData, intervalCount := false, 0
 	for receivedCount := 0; receivedCount < layout.DataShardCount && slices.ContainsFunc(dataIndexes, isAbsent); {
 		awaitsRange := firstCount < layout.DataShardCount && !hasFailedData
 		if (!awaitsRange && len(order)-len(failures) < layout.DataShardCount) || ctx.Err() != nil {
@@ -202,9 +210,11 @@ func (s *Store) fetchShards(
 			failures = append(failures, result.err)
 			hasFailedData = hasFailedData || slices.Contains(dataIndexes, result.shardIndex)
 		case <-hedge.C:
-			if progress.byteCount.Swap(0) >= policy.minByteCount {
+			intervalCount++
+			if progress.byteCount.Swap(0) >= policy.minByteCount && intervalCount < policy.maxIntervalCount {
 				continue
 			}
+			intervalCount = 0
 		}
 		// One failed or late shard leaves DataShardCount others.
 		requestUpTo(max(requestedCount, layout.DataShardCount) + 1)
@@ -220,7 +230,7 @@ func (s *Store) VerifyLocalShard(layout *protocol.Layout, shardIndex int) bool {
 		err = erasure.VerifyShard(layout, shardIndex, shard)
 	}
 	if err != nil {
-		s.onUnreadable(layout, err)
+		s.reportUnreadable(layout, err)
 	}
 	return err == nil
 }
@@ -233,7 +243,7 @@ func (s *Store) fetchShard(
 ) shardResult {
 	shard, err := s.getShard(s.peers.getPeer(layout.Nodes[shardIndex]), ctx, layout, shardIndex, progress)
 	if err != nil && layout.Nodes[shardIndex] == s.name {
-		s.onUnreadable(layout, err)
+		s.reportUnreadable(layout, err)
 	}
 	return shardResult{shardIndex, shard, err}
 }

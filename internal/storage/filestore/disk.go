@@ -50,6 +50,7 @@ type Disk struct {
 	// capacity, if not zero, replaces the size of the file system.
 	capacity  int64
 	onWritten func(protocol.Attempt)
+	reads     *readSlots
 	// streams is read-locked by each shard stream that may write.
 	streams sync.RWMutex
 
@@ -81,7 +82,7 @@ func OpenDisk(directory string, capacity int64, onWritten func(protocol.Attempt)
 	}
 	opened := &Disk{
 		Store: store, directory: directory, capacity: capacity, onWritten: onWritten,
-		writes: map[protocol.Attempt]*shardWrite{},
+		writes: map[protocol.Attempt]*shardWrite{}, reads: newReadSlots(),
 	}
 	_ = opened.checkDisk() // monitorDisk reports a failure.
 	return opened, nil
@@ -227,6 +228,15 @@ func (d *Disk) checkReserve() error {
 
 // checkHealth fails while the disk is stalled or failing.
 func (d *Disk) checkHealth() error {
+	if d.hasStalledWrite() {
+		return fmt.Errorf("a write to %s has taken over %s", d.directory, diskStallTimeout)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.failure
+}
+
+func (d *Disk) hasStalledWrite() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	probeStartTime := d.probeStartTime.Load()
@@ -234,10 +244,7 @@ func (d *Disk) checkHealth() error {
 	for _, write := range d.writes {
 		isStalled = isStalled || time.Since(write.startTime) > diskStallTimeout
 	}
-	if isStalled {
-		return fmt.Errorf("a write to %s has taken over %s", d.directory, diskStallTimeout)
-	}
-	return d.failure
+	return isStalled
 }
 
 // getHealth fills in the fields that describe the disk.
@@ -246,6 +253,7 @@ func (d *Disk) getHealth(name string) protocol.StorageHealth {
 	return protocol.StorageHealth{
 		Name: name, IsWritable: d.CheckWritable() == nil, HasReserve: hasReserve, Disk: space,
 		TakesSmallerShards: !hasReserve && space.FreeBytes > indexSpace && d.checkHealth() == nil,
+		IsStalled:          d.hasStalledWrite() || d.reads.isStalled(),
 	}
 }
 

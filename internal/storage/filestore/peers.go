@@ -58,6 +58,12 @@ type Peer struct {
 // IsUnreachable reports that the last heartbeat failed.
 func (p *Peer) IsUnreachable() bool { return p.isUnreachable.Load() }
 
+// isUnreadable reports that a shard is cheaper from any other node.
+func (p *Peer) isUnreadable() bool {
+	health := p.GetHealth()
+	return p.IsUnreachable() || (health != nil && health.IsStalled)
+}
+
 func (p *Peer) hasRecentIncomingHeartbeat() bool {
 	heartbeatTime := p.incomingHeartbeatTime.Load()
 	return heartbeatTime != nil && time.Since(*heartbeatTime) < incomingHeartbeatTimeout

@@ -91,7 +91,7 @@ func (p *Peer) GetShard(
 	ctx context.Context, layout *protocol.Layout, shardIndex int, progress *Progress,
 ) (shard []byte, err error) {
 	if p.disk != nil {
-		shard, err = p.disk.Get(layout.Attempt)
+		shard, err = p.disk.reads.runRead(ctx, p.disk.Get, layout.Attempt)
 	} else {
 		shard, err = p.downloadShard(ctx, layout, progress)
 	}
@@ -155,7 +155,7 @@ func (s *Store) serveShard(writer http.ResponseWriter, request *http.Request, _ 
 	if err != nil {
 		return err
 	}
-	shard, err := s.disk.Get(attempt)
+	shard, err := s.disk.reads.runRead(request.Context(), s.disk.Get, attempt)
 	if err != nil {
 		refusal := protocol.NewError(protocol.CodeUnavailable, "read shard: %v", err)
 		refusal.IsShardMissing = errors.Is(err, fs.ErrNotExist)
