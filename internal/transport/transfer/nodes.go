@@ -100,6 +100,12 @@ func (n *Nodes) SetAddresses(addresses []string) {
 	n.addresses = addresses
 }
 
+func (n *Nodes) getAddresses() []string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.addresses
+}
+
 // routing selects the order in which servers are tried.
 type routing struct {
 	// key orders the nodes by rendezvous hashing, so that one node assembles and caches each file.

@@ -8,6 +8,7 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -82,7 +83,7 @@ func (n *Nodes) UploadBatch(
 	} else {
 		u.flow = &UploadFlow{OnPermit: func() {}, OnReceipt: func() {}}
 	}
-	release, err := runWithFailover(ctx, n, route, u.send)
+	release, err := u.sendUntilDecided(ctx, newRace(n, route))
 	if u.mayBeRegistered.Load() {
 		err = protocol.ConvertRetryRefusal(err)
 	}
@@ -97,6 +98,31 @@ type upload struct {
 	mayBeRegistered, hasAttempt atomic.Bool
 }
 
+// sendUntilDecided takes an upload for invalid only once a majority of the nodes has said so. A minority may have
+// missed an upgrade, and then refuses what the others accept.
+func (u *upload) sendUntilDecided(ctx context.Context, r *race) (protocol.Release, error) {
+	var refusals sync.Map
+	var refusalCount atomic.Int64
+	send := func(ctx context.Context, current *attempt) (protocol.Release, error) {
+		if earlier, hasRefused := refusals.Load(current.address); hasRefused {
+			return protocol.Release{}, protocol.NewError(protocol.CodeUnavailable, "%s: %v", current.address, earlier)
+		}
+		release, err := u.send(ctx, current)
+		if protocol.GetCode(err) == protocol.CodeInvalid {
+			r.nodes.demoteNode(current.address)
+			refusals.Store(current.address, err)
+			refusalCount.Add(1)
+		}
+		return release, err
+	}
+	for {
+		release, err := runRace(ctx, r, send)
+		if protocol.GetCode(err) != protocol.CodeInvalid || 2*int(refusalCount.Load()) > len(r.nodes.getAddresses()) {
+			return release, err
+		}
+	}
+}
+
 func isRecent(eventTime *atomic.Pointer[time.Time], period time.Duration) bool {
 	last := eventTime.Load()
 	return last != nil && time.Since(*last) < period
@@ -107,11 +133,8 @@ func (n *Nodes) shouldCompress() bool {
 	if !n.IsCompressionAllowed.Load() {
 		return false
 	}
-	n.mutex.Lock()
-	addresses := n.addresses
-	n.mutex.Unlock()
 	var least time.Duration
-	for _, address := range addresses {
+	for _, address := range n.getAddresses() {
 		if roundTrip := n.client.GetRoundTrip(address); roundTrip > 0 {
 			least = min(cmp.Or(least, roundTrip), roundTrip)
 		}

@@ -278,3 +278,30 @@ func TestTheWaitOfAnOutageDoesNotDelayLaterHedges(t *testing.T) {
 		require.Len(t, nodes.uploadStarts.samples, expectedSampleCount)
 	}
 }
+
+func TestUploadIsInvalidOnlyIfMostNodesSaySo(t *testing.T) {
+	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
+	for refusalCount, expected := range map[int64]protocol.Code{2: "", 3: protocol.CodeInvalid} {
+		alliance := rpctest.StartAlliance(t, 5)
+		var requestCount atomic.Int64
+		var addresses []string
+		for _, server := range alliance.StorageNodes {
+			addresses = append(addresses, server.Address)
+			server.Router.HandleRoute(http.MethodPost, route,
+				func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
+					if requestCount.Add(1) <= refusalCount {
+						return newFailingHandler(protocol.CodeInvalid)(writer, request, peer)
+					}
+					rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
+					return nil
+				})
+		}
+		nodes := NewNodes(alliance.Operator)
+		nodes.SetAddresses(addresses)
+		nodes.routeUpload(nodes.clientKey, len("content")).finishLatencies.minDelay = time.Minute
+		nodes.uploadStarts.minDelay = time.Minute
+		_, err := nodes.UploadBatch(t.Context(), protocol.Signed[protocol.Manifest]{}, []byte("content"))
+		require.Equal(t, expected, protocol.GetCode(err))
+		require.EqualValues(t, 3, requestCount.Load())
+	}
+}
