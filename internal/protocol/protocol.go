@@ -45,6 +45,8 @@ type Route struct {
 	Roles []Role
 	// IsOrdered marks a call that has a RequestOrder.
 	IsOrdered bool
+	// MaxRequestSize, if not zero, replaces the default limit of a control call.
+	MaxRequestSize int64
 }
 
 // Endpoint is a typed control call. Every call is idempotent, because clients retry it.
@@ -63,6 +65,11 @@ func newRoute(path string, roles ...Role) Route {
 
 func newEndpoint[Request, Response any](name string, roles ...Role) Endpoint[Request, Response] {
 	return Endpoint[Request, Response]{newRoute("/v1/"+name, roles...)}
+}
+
+func (e Endpoint[Request, Response]) withMaxRequestSize(size int64) Endpoint[Request, Response] {
+	e.MaxRequestSize = size
+	return e
 }
 
 // ListRoutes returns every declared route, so that authorization tests cannot omit one.

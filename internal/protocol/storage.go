@@ -22,7 +22,8 @@ var (
 	// GetStoredBytes returns the total size of the named site's batches. It may be slightly stale.
 	GetStoredBytes = newEndpoint[string, int64]("get-stored-bytes", RoleStorage)
 	// RegisterModel appends an EntryModel for a durable file.
-	RegisterModel = newEndpoint[ModelRegistration, Empty]("register-model", RoleStorage)
+	RegisterModel = newEndpoint[ModelRegistration, Empty]("register-model", RoleStorage).
+			withMaxRequestSize(MaxCommandSize)
 	// ReplaceLayouts commits the new layouts of re-encoded files. It skips outdated replacements.
 	ReplaceLayouts = newEndpoint[[]LayoutReplacement, Empty]("replace-layouts", RoleStorage)
 	// AbortAttempts permanently aborts each attempt that is not its file's committed layout.

@@ -5,7 +5,7 @@ import "cirrus.example/cirrus/internal/format/digest"
 // Tile endpoints of the storage nodes. Tiles hold scores, so no other member can read them there.
 var (
 	// StoreTile makes a tile durable, and returns the layout that the leader must commit.
-	StoreTile = newEndpoint[[]byte, Layout]("store-tile", RoleCoordinator)
+	StoreTile = newEndpoint[[]byte, Layout]("store-tile", RoleCoordinator).withMaxRequestSize(MaxTileFileSize)
 	// ReadTile returns the file of a layout. It works on a node that has no catalog yet.
 	ReadTile = newEndpoint[Layout, []byte]("read-tile", RoleCoordinator)
 )
@@ -19,7 +19,7 @@ var (
 	// GetTile returns the file of the tile with a digest.
 	GetTile = newEndpoint[digest.Digest, []byte]("get-tile", RoleOperator)
 	// RestoreTile stores the file of a tile again if it is unreadable, and reports whether it was.
-	RestoreTile = newEndpoint[[]byte, bool]("restore-tile", RoleOperator)
+	RestoreTile = newEndpoint[[]byte, bool]("restore-tile", RoleOperator).withMaxRequestSize(MaxTileFileSize)
 )
 
 // TileKind names a sequence of numbered ledger records, whose old part is sealed into tiles.

@@ -3,6 +3,7 @@ package storage_test
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -487,4 +488,15 @@ func TestBackupSavesTheTilesBehindLostOnes(t *testing.T) {
 	require.Positive(t, counts.CopiedCount)
 	require.Equal(t, counts.TotalCount, counts.CopiedCount+counts.MissingCount)
 	require.FileExists(t, filepath.Join(directory, allTiles[len(allTiles)-1].Digest.String()))
+}
+
+func TestTileWithTheLeafOfALargeModelIsStored(t *testing.T) {
+	c := startSealedCluster(t, 3)
+	leader := c.OpenClient(c.Coordinators[0].Name)
+	leaf := make([]byte, protocol.MaxCommandSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(leaf)
+	file := (&tile.Tile{Kind: protocol.TileLeaves, End: 1, Records: []tile.Record{{Value: leaf}}}).Encode()
+	layout, err := rpc.Call(t.Context(), leader, c.Storage[0].Address, protocol.StoreTile, file)
+	require.NoError(t, err)
+	require.Equal(t, digest.Sum(file), layout.FileDigest)
 }

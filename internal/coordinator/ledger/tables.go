@@ -92,9 +92,7 @@ func (c AddTable) apply(tx *transaction) (empty protocol.Empty, err error) {
 	return empty, nil
 }
 
-// maxTablesSize keeps the directory, which holds every table, within one response. No command removes a table.
-const maxTablesSize = 48 << 20
-
+// checkTablesSize applies for good, because no command removes a table.
 func checkTablesSize(store kv.Reader, added *protocol.Table) error {
 	if !HasClusterVersion(store, protocol.ClusterVersion4) {
 		return nil
@@ -103,13 +101,13 @@ func checkTablesSize(store kv.Reader, added *protocol.Table) error {
 	for _, table := range tables.scan(store, "") {
 		size += len(codec.Marshal(&table))
 	}
-	if size > maxTablesSize {
+	if size > protocol.MaxTablesSize {
 		return protocol.NewError(
 			protocol.CodeTooLarge,
 			"with table %s, the tables' schemas and checks have %d bytes; the limit is %d",
 			added.Name,
 			size,
-			maxTablesSize,
+			protocol.MaxTablesSize,
 		)
 	}
 	return nil

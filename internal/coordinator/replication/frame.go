@@ -11,13 +11,14 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 // A frame is two 32-bit sizes, a core.Message in CBOR, and its Raft message in protobuf.
 // A ping is a frame in which both sizes are zero.
 const (
 	frameHeaderSize = 8
-	maxFrameSize    = 4 * MaxCommandSize
+	maxFrameSize    = protocol.MaxLedgerFrameSize
 	// maxFrameReadSize lets a slow link show its progress: a read of a chunked body returns only once the
 	// buffer is full or the chunk has ended.
 	maxFrameReadSize = 16 << 10

@@ -28,7 +28,7 @@ import (
 
 const (
 	// MaxCommandSize limits one command.
-	MaxCommandSize = 8 << 20
+	MaxCommandSize = protocol.MaxCommandSize
 
 	// The retained log covers an outage of about 4 hours at the alliance's peak rate, and of a minute
 	// at 100,000 releases a minute. A longer one ends with a copy of the whole state.

@@ -121,12 +121,19 @@ func Handle[Request, Response any](
 	endpoint protocol.Endpoint[Request, Response],
 	handler func(context.Context, protocol.Peer, Request) (Response, error),
 ) {
-	router.HandleRoute(http.MethodPost, endpoint.Route, NewCallHandler(handler))
+	router.HandleRoute(http.MethodPost, endpoint.Route,
+		newCallHandler(handler, cmp.Or(endpoint.MaxRequestSize, MaxRequestSize)))
 }
 
 // NewCallHandler adapts the handler of a control call to HTTP.
 func NewCallHandler[Request, Response any](
 	handler func(context.Context, protocol.Peer, Request) (Response, error),
+) RouteHandler {
+	return newCallHandler(handler, MaxRequestSize)
+}
+
+func newCallHandler[Request, Response any](
+	handler func(context.Context, protocol.Peer, Request) (Response, error), maxSize int64,
 ) RouteHandler {
 	return func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
 		body := &meteredBody{
@@ -135,7 +142,7 @@ func NewCallHandler[Request, Response any](
 		request.Body = body
 		defer body.releaseSlot()
 		var message Request
-		if err := readRequest(writer, request, peer, &message); err != nil {
+		if err := readRequest(writer, request, peer, maxSize, &message); err != nil {
 			return err
 		}
 		response, err := handler(request.Context(), peer, message)
@@ -157,8 +164,9 @@ func ParsePathDigest(request *http.Request, name string) (digest.Digest, error) 
 
 func isJSON(request *http.Request) bool { return request.Header.Get("Content-Type") == contentTypeJSON }
 
-func readRequest(writer http.ResponseWriter, request *http.Request, peer protocol.Peer, message any) error {
-	maxSize := int64(MaxRequestSize)
+func readRequest(
+	writer http.ResponseWriter, request *http.Request, peer protocol.Peer, maxSize int64, message any,
+) error {
 	if peer.Role == protocol.RoleAnonymous {
 		maxSize = MaxUntrustedRequestSize
 	}

@@ -14,9 +14,8 @@ import (
 
 // A frame is the 32-bit size and CRC-32C of a record, and the record.
 const (
-	headerSize = 8
-	// maxRecordSize exceeds a chunk together with the largest command.
-	maxRecordSize = 32 << 20
+	headerSize    = 8
+	maxRecordSize = protocol.MaxLedgerFrameSize
 )
 
 var (
