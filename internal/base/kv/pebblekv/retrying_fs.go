@@ -65,7 +65,7 @@ func (fs *RetryingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWr
 		return nil, err
 	}
 	return fs.openFile(newName, category == logCategory, func() (vfs.File, error) {
-		return fs.FS.OpenReadWrite(newName, category)
+		return fs.OpenReadWrite(newName, category)
 	})
 }
 
