@@ -65,8 +65,7 @@ func runBackupTask(
 	}
 	err = cli.PrintReport(command, report, func(text *cli.Text) { formatBackupReport(text, report, pastTense) })
 	if err == nil && report.ProblemCount > 0 {
-		err = fmt.Errorf("backup %s has %d problems; while the exchange has the files, delete each damaged pack, "+
-			"and the next backup copies it again", report.ID, report.ProblemCount)
+		err = fmt.Errorf("backup %s has %d problems", report.ID, report.ProblemCount)
 	}
 	return err
 }
@@ -74,6 +73,10 @@ func runBackupTask(
 func formatBackupReport(text *cli.Text, report *poolbackup.Report, pastTense string) {
 	for _, problem := range report.Problems {
 		text.AddLine("%s", problem)
+	}
+	for _, name := range report.DamagedPacks {
+		text.AddLine("%s is damaged. If the exchange has all of its files, delete it, and the next backup copies "+
+			"it again.", name)
 	}
 	text.AddLine("Backup %s of %s covers version %d: %d files (%s) and the ledger (%s).",
 		report.ID, time.UnixMilli(report.TimeMs).UTC().Format(time.RFC3339), report.Version, report.FileCount,

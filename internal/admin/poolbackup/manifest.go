@@ -163,9 +163,11 @@ type Report struct {
 	CopiedBytes     int64 `json:"copied_bytes"`
 	// AbandonedFileCount counts the files that this run found to have been given up before their backup.
 	AbandonedFileCount int64 `json:"abandoned_file_count,omitempty"`
-	// Problems describes the first 1,000 of ProblemCount missing or corrupt objects and files.
+	// Problems describes the first 1,000 of ProblemCount missing, unreadable or corrupt objects and files.
 	ProblemCount int64    `json:"problem_count"`
 	Problems     []string `json:"problems,omitempty"`
+	// DamagedPacks names the packs that Verify has read to their end, and found to be incomplete or corrupt.
+	DamagedPacks []string `json:"damaged_packs,omitempty"`
 }
 
 func (m *manifest) fillReport(report *Report) *Report {

@@ -49,7 +49,7 @@ type packReader struct {
 }
 
 func openPack(ctx context.Context, store objectstore.Store, s stream, stored pack) (*packReader, error) {
-	object, err := store.OpenObject(ctx, stored.getName(s))
+	object, err := openObject(ctx, store, stored.getName(s))
 	if err != nil {
 		return nil, err
 	}

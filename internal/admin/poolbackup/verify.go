@@ -1,11 +1,13 @@
 package poolbackup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"sort"
 
@@ -77,7 +79,7 @@ func newTally(backup *manifest, progress Progress) tally {
 
 // readLedger passes the ledger backup to read, which must consume it, and then checks its digest.
 func readLedger(ctx context.Context, store objectstore.Store, backup *manifest, read func(io.Reader) error) error {
-	object, err := store.OpenObject(ctx, backup.getLedgerName())
+	object, err := openObject(ctx, store, backup.getLedgerName())
 	hash := sha256.New()
 	if err == nil {
 		err = errors.Join(read(io.TeeReader(object, hash)), object.Close())
@@ -85,7 +87,9 @@ func readLedger(ctx context.Context, store objectstore.Store, backup *manifest, 
 	if actual := digest.Digest(hash.Sum(nil)); err == nil && actual != backup.LedgerDigest {
 		err = fmt.Errorf("the object has digest %s; expected %s", actual, backup.LedgerDigest)
 	}
-	if err != nil {
+	if object.failure != nil || isReadError(err) {
+		return fmt.Errorf("%s: %w", backup.getLedgerName(), cmp.Or(object.failure, err))
+	} else if err != nil {
 		return fmt.Errorf("%s: %w; if it is damaged, delete %s/%s to use the backup before it",
 			backup.getLedgerName(), err, manifestDirectory, backup.ID)
 	}
@@ -148,16 +152,25 @@ func (v *verifier) verifyPack(ctx context.Context, s stream, stored pack, expect
 			v.addProblem("%s: %v", name, err)
 		}
 	}
+	if isReadError(err) {
+		return
+	}
+	isDamaged := err != nil
 	for _, file := range expected {
 		record, isFound := records[file.digest]
 		if !isFound {
 			v.addProblem("%s: the %s is missing", name, file.describe())
+			isDamaged = true
 		} else if record.Kind == filerecord.KindAbandoned && len(record.Content) == 0 {
 			v.addFile(0, true)
 		} else if err := record.Verify(); err != nil {
 			v.addProblem("%s: the %s is corrupt: %v", name, file.describe(), err)
+			isDamaged = true
 		} else {
 			v.addFile(len(record.Content), false)
 		}
+	}
+	if isDamaged && stored.FileCount > 0 && !errors.Is(err, fs.ErrNotExist) {
+		v.addDamagedPack(name)
 	}
 }

@@ -55,6 +55,12 @@ func (t *tally) addProblem(format string, arguments ...any) {
 	}
 }
 
+func (t *tally) addDamagedPack(name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.report.DamagedPacks = append(t.report.DamagedPacks, name)
+}
+
 // workerPool runs up to workerCount tasks, each with a reused buffer. The first error ends ctx.
 type workerPool struct {
 	ctx     context.Context
