@@ -13,7 +13,8 @@ func newAbandonLostFilesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "abandon-lost-files",
 		Short: "Give up the files that have too few intact shards",
-		Long: "Give up the files that 'cirrus alliance status' reports as lost, and recall the batches among them.\n" +
+		Long: "Give up the files that are still lost after 'cirrus alliance restore-files'. It verifies each loss,\n" +
+			"recalls the accepted batches among them, and rejects the pending ones.\n" +
 			"Pinned versions that contain such a file stay unreadable, unless its shards return to a storage node.",
 		Example: "  cirrus alliance abandon-lost-files --profile operator",
 	}

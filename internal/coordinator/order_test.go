@@ -146,6 +146,7 @@ func (e *exchange) listOrderedRequests() [][2]*orderedRequest {
 		{addColumn("first"), addColumn("second")},
 		{newOrderedRequest(protocol.ChangeKeys, e.newKeyIntroduction()), setQuota(1 << 33)},
 		{newOrderedRequest(protocol.AbandonFiles, []protocol.Attempt{}), setQuota(1 << 34)},
+		{newOrderedRequest(protocol.AbandonLostFiles, []protocol.Abandonment{}), setQuota(1 << 35)},
 	}
 }
 

@@ -169,6 +169,9 @@ func (s *Server) registerRoutes() {
 		func(replacements []protocol.LayoutReplacement) ledger.ReplaceLayouts { return replacements },
 	)
 	handleCommand(s, protocol.AbandonFiles, func(attempts []protocol.Attempt) ledger.AbandonFiles { return attempts })
+	handleCommand(s, protocol.AbandonLostFiles,
+		func(files []protocol.Abandonment) ledger.AbandonLostFiles { return files })
+	rpc.Handle(s.router, protocol.ListPendingBatches, s.listPendingBatches)
 	handleCommand(s, protocol.SkipLostFiles, func(attempts []protocol.Attempt) ledger.SkipLostFiles { return attempts })
 	handleCommand(s, protocol.AbortAttempts, func(attempts []protocol.Attempt) ledger.AbortAttempts { return attempts })
 	s.router.HandleRoute(http.MethodPost, protocol.GetCatalogChanges.Route, rpc.NewCallHandler(s.getCatalogChanges))

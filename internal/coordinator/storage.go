@@ -132,3 +132,11 @@ func getPageRecordLimit(store kv.Reader, kind protocol.TileKind, start uint64) i
 	descriptors := ledger.ListTiles(store, protocol.TileRequest{Kind: kind, Start: start}, tiles.MaxPageTileCount)
 	return int(descriptors[len(descriptors)-1].End - start)
 }
+
+func (s *Server) listPendingBatches(
+	ctx context.Context, _ protocol.Peer, _ protocol.Empty,
+) ([]protocol.LostBatch, error) {
+	return readLinearizable(ctx, s, func(store kv.Reader) ([]protocol.LostBatch, error) {
+		return ledger.ListPendingBatches(store), nil
+	})
+}

@@ -64,6 +64,8 @@ type Event struct {
 	// Scores holds only scores that no earlier event has.
 	Scores  *ScoreSet `json:"scores,omitempty" cbor:"13,keyasint,omitempty"`
 	Verdict *Verdict  `json:"verdict,omitempty" cbor:"14,keyasint,omitempty"`
+	// AbandonedFile accompanies the Verdict that rejects a pending release because the operator abandoned this file.
+	AbandonedFile *digest.Digest `json:"abandoned_file,omitempty" cbor:"96,keyasint,omitempty"`
 	// Entry is a recall or a model. A batch's entry follows from its registration and verdict.
 	Entry *Entry `json:"entry,omitempty" cbor:"15,keyasint,omitempty"`
 	// Deviations accompanies a model. It omits each generator whose figures the table's previous model had too.

@@ -13,7 +13,7 @@ var (
 	// ImportFilesRoute takes a POST of filerecord.Records, stores each file that the ledger has, and answers with a
 	// FileFailure for each other one. ListUnreadableFiles confirms the result.
 	ImportFilesRoute = newRoute("/v1/import-files", RoleOperator)
-	// ListUnreadableFiles needs a current catalog.
+	// ListUnreadableFiles needs a current catalog. It reads the shards of each file.
 	ListUnreadableFiles = newEndpoint[[]digest.Digest, UnreadableFiles]("list-unreadable-files", RoleOperator)
 	// GetRebuiltTile returns the file of a tile of TileLeaves or TileHashes, from the node's catalog.
 	GetRebuiltTile = newEndpoint[TileDescriptor, []byte]("get-rebuilt-tile", RoleOperator)
@@ -21,7 +21,7 @@ var (
 
 // UnreadableFiles lists those of the requested files that the exchange cannot serve.
 type UnreadableFiles struct {
-	// Lost files are abandoned, or have too few shards on the nodes that answer.
+	// Lost files are abandoned, or have too few intact shards on the nodes that answer.
 	Lost []digest.Digest `json:"lost,omitempty"`
 	// Unknown files are not in the ledger.
 	Unknown []digest.Digest `json:"unknown,omitempty"`

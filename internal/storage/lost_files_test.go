@@ -201,7 +201,7 @@ func TestRecallGivesUpOnlyItsOwnLostBatch(t *testing.T) {
 	remaining := c.Storage[:4]
 	c.startRemoval(c.Storage[4])
 	c.waitForLostFiles(remaining[1], calibrationCount+1)
-	require.Contains(t, c.getStatus(t, remaining[1]).LostBatches[0], "--release-id "+release.ReleaseID)
+	require.Contains(t, c.getStatus(t, remaining[1]).LostBatches[0], "release "+release.ReleaseID+" of "+release.Site)
 
 	c.recallSite(c.Sites[0])
 	c.WaitUntil(func(t *assert.CollectT) {

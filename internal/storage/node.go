@@ -109,6 +109,7 @@ func Open(directory string, options Options) (*Node, error) {
 	n.archive = archive.New(filepath.Join(dataDirectory, "archive"), client, n.catalog.GetPosition)
 	n.panels = panels.NewRunner(client, n.members, client.Identity.GetExchangeKey())
 	n.panels.HasPeerChange = n.store.HasPeerChange
+	n.panels.FindUnreadableFiles = n.repair.FindUnreadableFiles
 	n.fitter = fitter.New(fitter.Config{
 		Node: fitterNode{n}, Client: client, Members: n.members, Catalog: n.catalog,
 		MemoryLimit: cmp.Or(options.FitMemoryLimit, fitter.DefaultMemoryLimit), HedgeDelay: options.FitHedgeDelay,

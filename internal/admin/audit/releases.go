@@ -134,8 +134,8 @@ func (v *verifier) checkScores(event *protocol.Event) error {
 	return v.checkVerdict(event, release, state)
 }
 
-// checkSanction checks a verdict without scores, which only a recall can cause, or a suspension or removal of
-// the publisher or of too many validators.
+// checkSanction checks a verdict without scores, which only a recall or the abandonment of the release's file can cause,
+// or a suspension or removal of the publisher or of too many validators.
 func (v *verifier) checkSanction(event *protocol.Event) error {
 	release := v.pending[event.Verdict.Sequence]
 	if release == nil {
@@ -144,7 +144,11 @@ func (v *verifier) checkSanction(event *protocol.Event) error {
 	isActive := func(site string) bool {
 		return v.Tables[release.Manifest.Table].MemberSet.HasMember(site) && !v.Sites[site].IsSuspended
 	}
-	if isActive(release.Manifest.Site) && !release.IsSelectedBy(&v.LastRecall) && release.CanReachVerdict(isActive) {
+	// The report lists the action, so no such rejection goes unnoticed.
+	isAbandoned := v.ClusterVersion >= protocol.ClusterVersion6 && event.Action != "" &&
+		event.AbandonedFile != nil && *event.AbandonedFile == release.FileDigest
+	if !isAbandoned && isActive(release.Manifest.Site) && !release.IsSelectedBy(&v.LastRecall) &&
+		release.CanReachVerdict(isActive) {
 		return fmt.Errorf("release %d gets a verdict without scores, a suspension, a removal or a recall",
 			release.Sequence)
 	}

@@ -62,7 +62,8 @@ func (d *stallDetector) checkDrain(ctx context.Context, directory *protocol.Dire
 		problems = append(problems, file.Description+" has too few intact shards")
 	}
 	if len(files) > 0 {
-		problems = append(problems, "bring back the lost disks, or give up those files with --abandon-lost-files")
+		problems = append(problems, "bring back the lost disks, or run 'cirrus alliance restore-files' with a "+
+			"backup, and only then give up the remaining files with --abandon-lost-files")
 	}
 	if len(problems) == 0 {
 		return nil

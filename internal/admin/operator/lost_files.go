@@ -9,12 +9,15 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/base/idle"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
-	// abandonGroupSize bounds the files that are given up between two checks for a holder that has returned.
+	// abandonGroupSize bounds the files that are given up after one verification.
 	abandonGroupSize = 16
 	// nextPageTimeout covers the time in which the nodes list further files in place of the abandoned ones.
 	nextPageTimeout = 2500 * time.Millisecond
@@ -33,24 +36,30 @@ func callStorageNodes[Response any](
 	return rpc.CallNodes(ctx, client, nodes, endpoint, protocol.Empty{})
 }
 
+// reportedFile is an entry of the list of reporter, which may be outdated.
+type reportedFile struct {
+	protocol.LostFile
+	reporter string
+}
+
 // listLostFiles returns the files that some storage node cannot read. It fails if a running node may hold their
 // shards, because only a link is broken then.
 func listLostFiles(
 	ctx context.Context, client *rpc.Client, directory *protocol.Directory,
-) ([]protocol.LostFile, error) {
+) ([]reportedFile, error) {
 	reports := callStorageNodes(ctx, client, directory, protocol.ListLostFiles)
 	if len(reports) == 0 {
 		return nil, protocol.NewError(protocol.CodeUnavailable,
 			"no storage node follows the ledger, so none can list the lost files; see 'cirrus alliance status'")
 	}
-	files := map[protocol.Attempt]protocol.LostFile{}
+	files := map[protocol.Attempt]reportedFile{}
 	reportersByHolder := map[string]string{}
 	for reporter, report := range reports {
 		for _, file := range report {
 			for _, holder := range file.SilentHolders {
 				reportersByHolder[holder] = reporter
 			}
-			files[file.Attempt] = file
+			files[file.Attempt] = reportedFile{file, reporter}
 		}
 	}
 	holder, err := findRunningNode(ctx, client, directory, slices.Sorted(maps.Keys(reportersByHolder)))
@@ -61,7 +70,7 @@ func listLostFiles(
 		return nil, protocol.NewError(protocol.CodeConflict, "some files are unreadable, and %s cannot reach %s, "+
 			"which is running and may hold their shards; repair that link", reportersByHolder[holder], holder)
 	}
-	return slices.SortedFunc(maps.Values(files), func(a, b protocol.LostFile) int {
+	return slices.SortedFunc(maps.Values(files), func(a, b reportedFile) int {
 		return cmp.Compare(a.Description, b.Description)
 	}), nil
 }
@@ -108,8 +117,8 @@ func listNodesByState(ctx context.Context, client *rpc.Client) (online, offline 
 	return online, offline, err
 }
 
-// AbandonLostFiles gives up the files that the storage nodes list as lost, and calls onAbandoned for each.
-// It first recalls a batch of the pool, so that later versions are readable.
+// AbandonLostFiles gives up the files that a storage node has just verified to be lost, and calls onAbandoned for each.
+// It recalls a batch of the pool, so that later versions are readable, and rejects a pending one.
 func AbandonLostFiles(ctx context.Context, client *rpc.Client, onAbandoned func(protocol.LostFile)) error {
 	var abandonTime time.Time
 	for {
@@ -117,7 +126,7 @@ func AbandonLostFiles(ctx context.Context, client *rpc.Client, onAbandoned func(
 		if err != nil {
 			return err
 		}
-		files, err := rpc.RetryTransient(ctx, func(ctx context.Context) ([]protocol.LostFile, error) {
+		files, err := rpc.RetryTransient(ctx, func(ctx context.Context) ([]reportedFile, error) {
 			return listLostFiles(ctx, client, directory)
 		})
 		if err != nil || (len(files) == 0 && time.Since(abandonTime) > nextPageTimeout) {
@@ -127,7 +136,7 @@ func AbandonLostFiles(ctx context.Context, client *rpc.Client, onAbandoned func(
 			return protocol.NewUpgradeError("abandoning a file", protocol.ClusterVersion5)
 		}
 		if len(files) > 0 {
-			if err := abandonPage(ctx, client, files, onAbandoned); err != nil {
+			if err := abandonPage(ctx, client, directory, files, onAbandoned); err != nil {
 				return err
 			}
 			abandonTime = time.Now()
@@ -138,44 +147,100 @@ func AbandonLostFiles(ctx context.Context, client *rpc.Client, onAbandoned func(
 	}
 }
 
-// abandonPage returns early once a holder of files has returned, because a recall is final and files is then outdated.
+// abandonPage verifies each group of files just before it gives them up, because a recall is final. It returns early
+// once a silent holder has returned, or is one that listLostFiles has not checked.
 func abandonPage(
-	ctx context.Context, client *rpc.Client, files []protocol.LostFile, onAbandoned func(protocol.LostFile),
+	ctx context.Context, client *rpc.Client, directory *protocol.Directory, files []reportedFile,
+	onAbandoned func(protocol.LostFile),
 ) error {
-	var holders []string
+	checkedHolders := map[string]bool{}
 	for _, file := range files {
-		holders = append(holders, file.SilentHolders...)
+		for _, holder := range file.SilentHolders {
+			checkedHolders[holder] = true
+		}
 	}
 	for group := range slices.Chunk(files, abandonGroupSize) {
-		if err := abandonFiles(ctx, client, group); err != nil {
+		verified, err := verifyLostFiles(ctx, client, directory, group)
+		if err != nil {
 			return err
 		}
-		for _, file := range group {
-			onAbandoned(file)
+		if len(verified) == 0 {
+			continue
 		}
-		// A holder that has returned may also have left already.
 		_, offline, err := listNodesByState(ctx, client)
-		hasReturned := func(name string) bool { return !slices.Contains(offline, name) }
-		if err != nil || slices.ContainsFunc(holders, hasReturned) {
+		mayBeRunning := func(name string) bool { return !checkedHolders[name] || !slices.Contains(offline, name) }
+		if err != nil || slices.ContainsFunc(verified, func(file protocol.LostFile) bool {
+			return slices.ContainsFunc(file.SilentHolders, mayBeRunning)
+		}) {
 			return err
+		}
+		abandoned, err := abandonFiles(ctx, client, directory, verified)
+		if err != nil {
+			return err
+		}
+		for _, file := range verified {
+			if slices.Contains(abandoned, file.Attempt) {
+				onAbandoned(file)
+			}
 		}
 	}
 	return nil
 }
 
-func abandonFiles(ctx context.Context, client *rpc.Client, files []protocol.LostFile) error {
-	attempts := make([]protocol.Attempt, len(files))
-	for index, file := range files {
-		attempts[index] = file.Attempt
-		for _, batch := range file.Batches {
-			recall := protocol.RecallRequest{
-				RequestID: rand.Text(), Site: batch.Site, ReleaseID: batch.ReleaseID, Reason: "its file was lost",
+// verifyLostFiles returns those of files whose reporters still cannot read them. A failure repeats every call, so
+// that no result ages while another is retried.
+func verifyLostFiles(
+	ctx context.Context, client *rpc.Client, directory *protocol.Directory, files []reportedFile,
+) ([]protocol.LostFile, error) {
+	attemptsByReporter := map[string][]protocol.Attempt{}
+	for _, file := range files {
+		attemptsByReporter[file.reporter] = append(attemptsByReporter[file.reporter], file.Attempt)
+	}
+	nodes := protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes)
+	return rpc.RetryTransient(ctx, func(ctx context.Context) ([]protocol.LostFile, error) {
+		results := make([][]protocol.LostFile, len(nodes))
+		calls, ctx := errgroup.WithContext(ctx)
+		for index, node := range nodes {
+			if attempts := attemptsByReporter[node.Name]; len(attempts) > 0 {
+				calls.Go(func() (err error) {
+					ctx, cancel := idle.WithTimeout(ctx, storageProbeTimeout)
+					defer cancel()
+					results[index], err = rpc.CallNode(
+						rpc.ObserveKeepalives(ctx), client, node, protocol.ListVerifiedLostFiles, attempts)
+					return err
+				})
 			}
-			if _, err := rpc.CallLeader(ctx, client, protocol.Recall, recall); err != nil {
-				return fmt.Errorf("recall release %s of %s: %w", batch.ReleaseID, batch.Site, err)
-			}
+		}
+		if err := calls.Wait(); err != nil {
+			return nil, fmt.Errorf("verify the lost files: %w", err)
+		}
+		return slices.Concat(results...), nil
+	})
+}
+
+// abandonFiles returns the attempts that it has abandoned.
+func abandonFiles(
+	ctx context.Context, client *rpc.Client, directory *protocol.Directory, files []protocol.LostFile,
+) ([]protocol.Attempt, error) {
+	var abandonments []protocol.Abandonment
+	var attempts []protocol.Attempt
+	var batches []protocol.LostBatch
+	for _, file := range files {
+		abandonments = append(abandonments, protocol.Abandonment{Attempt: file.Attempt, Batches: file.Batches})
+		attempts, batches = append(attempts, file.Attempt), append(batches, file.Batches...)
+	}
+	if directory.HasClusterVersion(protocol.ClusterVersion6) {
+		return rpc.CallLeader(ctx, client, protocol.AbandonLostFiles, abandonments)
+	}
+	// The version rises only while most storage nodes answer, which may need this abandonment and a removal first.
+	for _, batch := range batches {
+		recall := protocol.RecallRequest{
+			RequestID: rand.Text(), Site: batch.Site, ReleaseID: batch.ReleaseID, Reason: protocol.LostFileReason,
+		}
+		if _, err := rpc.CallLeader(ctx, client, protocol.Recall, recall); err != nil {
+			return nil, fmt.Errorf("recall release %s of %s: %w", batch.ReleaseID, batch.Site, err)
 		}
 	}
 	_, err := rpc.CallLeader(ctx, client, protocol.AbandonFiles, attempts)
-	return err
+	return attempts, err
 }

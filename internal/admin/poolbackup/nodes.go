@@ -204,8 +204,8 @@ func receiveRecords(
 			err = record.Verify()
 		}
 		if file, isMissing := missing[header.FileDigest]; isMissing && err != nil {
-			failure = fmt.Errorf("the %s is unreadable; start the storage nodes that are down, or restore or abandon "+
-				"the lost files: %w", file.describe(), err)
+			failure = fmt.Errorf("the %s is unreadable; start the storage nodes that are down, or run "+
+				"'cirrus alliance restore-files', and abandon only the files that stay lost: %w", file.describe(), err)
 		} else if isMissing {
 			delete(missing, header.FileDigest)
 			if keepRecord(file, record) {

@@ -180,7 +180,8 @@ func (r *restorer) listUnreadableFiles(
 	ctx context.Context, fileDigests []digest.Digest,
 ) (files protocol.UnreadableFiles, _ error) {
 	err := r.nodes.callAnyNode(ctx, func(ctx context.Context, address string) (err error) {
-		files, err = rpc.Call(ctx, r.nodes.operator, address, protocol.ListUnreadableFiles, fileDigests)
+		files, err = rpc.Call(
+			rpc.ObserveKeepalives(ctx), r.nodes.operator, address, protocol.ListUnreadableFiles, fileDigests)
 		return err
 	})
 	return files, err
@@ -197,10 +198,10 @@ func (r *restorer) restorePack(ctx context.Context, s stream, stored pack, buffe
 	}
 	defer func() { _ = reader.Close() }() // It was only read.
 	var records map[digest.Digest]filerecord.Record
+	var recordsError error
 	readRecords := func() {
-		var err error
-		if records, err = reader.readRecords(buffer); err != nil {
-			r.addProblem("%s: %v", name, err)
+		if records, recordsError = reader.readRecords(buffer); recordsError != nil {
+			r.addProblem("%s: %v", name, recordsError)
 		}
 	}
 	fileDigests := reader.fileDigests
@@ -220,7 +221,7 @@ func (r *restorer) restorePack(ctx context.Context, s stream, stored pack, buffe
 	}
 	lost := slices.DeleteFunc(unreadable.Lost, func(fileDigest digest.Digest) bool {
 		record, isFound := records[fileDigest]
-		if !isFound {
+		if !isFound && !isReadError(recordsError) {
 			r.addProblem("%s: file %s is missing", name, fileDigest)
 		} else if record.Kind == filerecord.KindAbandoned {
 			r.addFile(0, true)

@@ -54,6 +54,8 @@ var commandTable = []commandType{
 	declareCommand[ReplaceLayoutTile]("replace-layout-tile", protocol.ClusterVersion5, protocol.RoleCoordinator),
 	declareCommand[Restore]("restore", protocol.ClusterVersion5, protocol.RoleCoordinator),
 	declareCommand[SetZones]("set-zones", protocol.ClusterVersion5, protocol.RoleOperator),
+
+	declareCommand[AbandonLostFiles]("abandon-lost-files", protocol.ClusterVersion6, protocol.RoleOperator),
 }
 
 var commandTypes, commandNames = indexCommands(commandTable)

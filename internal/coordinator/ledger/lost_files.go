@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/layoutlog"
 )
@@ -13,6 +14,70 @@ type AbandonFiles []protocol.Attempt
 func (c AbandonFiles) apply(tx *transaction) (protocol.Empty, error) {
 	tx.skipFiles(c, "abandoned the unreadable file %s in storage epoch %d")
 	return protocol.Empty{}, nil
+}
+
+const lostPendingReason = "its file was lost before the verdict; publish a new batch under a new release ID"
+
+// AbandonLostFiles is AbandonFiles that also settles the releases which need each file, so that no verdict or
+// rewrite can intervene. It returns the attempts that were still committed.
+type AbandonLostFiles []protocol.Abandonment
+
+func (c AbandonLostFiles) apply(tx *transaction) (abandoned []protocol.Attempt, _ error) {
+	for _, file := range c {
+		if !isCommitted(tx, file.Attempt) {
+			continue
+		}
+		for _, batch := range file.Batches {
+			// A restore gives a packed file a layout of its own, and leaves its stripe's attempt.
+			if batch.FileDigest != file.Attempt.FileDigest && layoutlog.HasLayout(tx, batch.FileDigest) {
+				continue
+			}
+			if err := tx.settleLostBatch(batch); err != nil {
+				return nil, err
+			}
+		}
+		abandoned = append(abandoned, file.Attempt)
+	}
+	_, err := AbandonFiles(abandoned).apply(tx)
+	return abandoned, err
+}
+
+// settleLostBatch rejects a pending release without a penalty, and recalls an accepted one. It reads no record of a
+// release that was listed as accepted, because that record's tile may be lost too.
+func (tx *transaction) settleLostBatch(batch protocol.LostBatch) error {
+	if batch.IsPending {
+		release, err := FindRelease(tx, batch.Site, batch.ReleaseID)
+		if err != nil {
+			return err
+		}
+		if state, isPending := GetPanel(tx, release.Sequence); isPending {
+			event := protocol.Event{
+				Verdict: tx.cancelRelease(&state, lostPendingReason), AbandonedFile: &release.FileDigest,
+			}
+			tx.recordAction(event, "rejected the pending release %s of %s: %s",
+				batch.ReleaseID, batch.Site, protocol.LostFileReason)
+		}
+		if release.State != protocol.StateAccepted {
+			return nil
+		}
+	}
+	// This request ID makes a second abandonment of the batch append no second recall.
+	_, err := Recall{
+		RequestID: "lost-" + digest.Sum([]byte(batch.Site + "/" + batch.ReleaseID)).String()[:32],
+		Site:      batch.Site, ReleaseID: batch.ReleaseID, Reason: protocol.LostFileReason,
+	}.apply(tx)
+	return err
+}
+
+// ListPendingBatches serves protocol.ListPendingBatches.
+func ListPendingBatches(store kv.Reader) (batches []protocol.LostBatch) {
+	for _, state := range ListPanels(store) {
+		batches = append(batches, protocol.LostBatch{
+			Site: state.Manifest.Site, ReleaseID: state.Manifest.ReleaseID, FileDigest: state.FileDigest,
+			IsPending: true,
+		})
+	}
+	return batches
 }
 
 // SkipLostFiles is AbandonFiles from a storage node. Below ClusterVersion5, it marks no layout.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -164,6 +165,24 @@ func (s *Scheduler) ListPanels() (running, stalled []uint64) {
 	return running, stalled
 }
 
+// ListRequiredFiles returns the files of the open panels that have no summary.
+func (s *Scheduler) ListRequiredFiles() (fileDigests []digest.Digest) {
+	for _, p := range s.panels {
+		if p.assignment.Summary == nil {
+			fileDigests = append(fileDigests, p.FileDigest)
+		}
+	}
+	return fileDigests
+}
+
+// FindAssignment returns the assignment of a release that the named validator has not answered, or nil.
+func (s *Scheduler) FindAssignment(name string, sequence uint64) *Assignment {
+	if p := s.getValidator(name).assignments[sequence]; p != nil {
+		return p.assignment
+	}
+	return nil
+}
+
 // ClosePanel forgets a release.
 func (s *Scheduler) ClosePanel(sequence uint64) {
 	p := s.panels[sequence]
@@ -226,8 +245,7 @@ func comparePriority(a, b *openPanel) int {
 
 // NeedsScore reports whether the panel of assignment is open, and the named validator has not answered.
 func (s *Scheduler) NeedsScore(name string, assignment *Assignment) bool {
-	p := s.getValidator(name).assignments[assignment.Sequence]
-	return p != nil && p.assignment == assignment
+	return s.FindAssignment(name, assignment.Sequence) == assignment
 }
 
 // RecordContact notes that the named validator is online.

@@ -41,6 +41,7 @@ import (
 	"cirrus.example/cirrus/internal/base/batcher"
 	"cirrus.example/cirrus/internal/base/coalesce"
 	"cirrus.example/cirrus/internal/base/tick"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
@@ -55,6 +56,8 @@ const cachedPolicyCount = 64
 type Runner struct {
 	// HasPeerChange is protocol.AssignmentFrame.HasPeerChange. It may be replaced before the first stream.
 	HasPeerChange func() bool
+	// FindUnreadableFiles returns those of the files that validators cannot download. It may be replaced before Run.
+	FindUnreadableFiles func(context.Context, []digest.Digest) []digest.Digest
 
 	client  *rpc.Client
 	members *membership.Tracker
@@ -69,6 +72,8 @@ type Runner struct {
 	scheduler *scheduler.Scheduler
 	// streams holds each site's open streams, oldest first.
 	streams map[string][]*scoreStream
+	// unreadableFiles holds the files whose assignments are withheld.
+	unreadableFiles map[digest.Digest]bool
 }
 
 type policyKey struct {
@@ -82,6 +87,7 @@ func NewRunner(client *rpc.Client, members *membership.Tracker, tickets pki.Exch
 	r := &Runner{
 		client: client, members: members, tickets: tickets, HasPeerChange: func() bool { return false },
 		failureLog: rate.Sometimes{Interval: 10 * time.Second}, streams: map[string][]*scoreStream{},
+		FindUnreadableFiles: func(context.Context, []digest.Digest) []digest.Digest { return nil },
 	}
 	r.policies, _ = lru.New[policyKey, *protocol.Policy](cachedPolicyCount) // Only a size below 1 fails.
 	r.submissions = r.newBatcher()
@@ -98,6 +104,7 @@ func (r *Runner) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { r.submissions.Run(ctx) })
 	tasks.Go(func() { r.maintainLeases(ctx) })
+	tasks.Go(func() { r.monitorUnreadableFiles(ctx) })
 	for tick.Wait(ctx, scheduler.TickInterval) == nil {
 		var opened <-chan struct{}
 		r.useScheduler(func(panels *scheduler.Scheduler, now time.Time) {

@@ -3,6 +3,7 @@ package panels
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -28,6 +29,8 @@ const (
 	maxScoreFrameSize = 16 << 10
 	// retryDelay separates the assignments of one release to a validator that failed to score it.
 	retryDelay = 2 * time.Second
+	// maxRetryCount limits the unanswered assignments that have failed before, which may fail for ever.
+	maxRetryCount = windowSize / fileWeight / 2
 	// ticketLifetime also absorbs the clock skew between storage nodes.
 	ticketLifetime = time.Hour
 )
@@ -40,6 +43,7 @@ type scoreStream struct {
 
 	// The maps are keyed by sequence, and belong to the runner's mutex.
 	unanswered map[uint64]*scheduler.Assignment
+	// retryTimes has each assignment that has failed, until it needs no score.
 	retryTimes map[uint64]time.Time
 	// ping awaits its answer, and quietPeriod is that of the last frame. They belong to the mutex too.
 	ping        *protocol.ScoreFrame
@@ -68,6 +72,22 @@ func (s *scoreStream) isWindowFull() bool {
 		}
 	}
 	return weight >= windowSize
+}
+
+// selectRetry returns the failed assignment that has been due for the longest time, or zero if none may be sent.
+func (s *scoreStream) selectRetry(now time.Time) (selected uint64) {
+	retryCount, earliestTime := 0, now
+	for sequence, retryTime := range s.retryTimes {
+		if s.unanswered[sequence] != nil {
+			retryCount++
+		} else if retryTime.Before(earliestTime) {
+			selected, earliestTime = sequence, retryTime
+		}
+	}
+	if retryCount >= maxRetryCount {
+		return 0
+	}
+	return selected
 }
 
 // ServeStream is the handler of protocol.ScoreStream.
@@ -192,21 +212,23 @@ func (r *Runner) updateWindow(
 	stream *scoreStream,
 ) (status protocol.AssignmentFrame, assignments []*scheduler.Assignment, answersPing bool) {
 	r.useScheduler(func(panels *scheduler.Scheduler, now time.Time) {
+		isWithheld := func(sequence uint64) bool {
+			assignment := panels.FindAssignment(stream.site, sequence)
+			return assignment == nil || assignment.Summary == nil && r.unreadableFiles[assignment.FileDigest]
+		}
 		for sequence, assignment := range stream.unanswered {
-			if !panels.NeedsScore(stream.site, assignment) {
+			if !panels.NeedsScore(stream.site, assignment) || isWithheld(sequence) {
 				delete(stream.unanswered, sequence)
 				status.CanceledSequences = append(status.CanceledSequences, sequence)
 			}
 		}
-		for sequence, retryTime := range stream.retryTimes {
-			if now.After(retryTime) {
-				delete(stream.retryTimes, sequence)
-			}
-		}
-		isExcluded := func(sequence uint64) bool {
-			return stream.unanswered[sequence] != nil || !stream.retryTimes[sequence].IsZero()
-		}
+		maps.DeleteFunc(stream.retryTimes, func(sequence uint64, _ time.Time) bool { return isWithheld(sequence) })
 		for !stream.isWindowFull() {
+			retry := stream.selectRetry(now)
+			isExcluded := func(sequence uint64) bool {
+				return stream.unanswered[sequence] != nil || isWithheld(sequence) ||
+					(!stream.retryTimes[sequence].IsZero() && sequence != retry)
+			}
 			assignment := panels.TakeAssignment(stream.site, isExcluded, now)
 			if assignment == nil {
 				break
@@ -272,7 +294,7 @@ func (r *Runner) receiveScores(ctx context.Context, stream *scoreStream, site pr
 			}
 		}
 		r.useScheduler(func(panels *scheduler.Scheduler, now time.Time) {
-			if stream.isWindowFull() {
+			if stream.isWindowFull() || len(stream.retryTimes) > 0 {
 				r.wakeStreams(site.Name)
 			}
 			delete(stream.unanswered, frame.Sequence)

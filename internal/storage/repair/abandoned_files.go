@@ -55,3 +55,27 @@ func listUnmarkedFiles(layouts []*protocol.Layout, directory *protocol.Directory
 	}
 	return attempts
 }
+
+// abandonedCursor is how far scanAbandonedLayouts has come in the catalog of one lineage.
+type abandonedCursor struct{ lineage, revision uint64 }
+
+// scanAbandonedLayouts makes each abandoned file a candidate once, so that it is reported while a release needs it.
+// Below cluster version 6, an abandonment can miss a release. No release is registered in an abandoned file.
+func (s *Service) scanAbandonedLayouts(cursor *abandonedCursor) error {
+	lineage, err := s.catalog.GetLineage()
+	if err != nil || !s.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion6) {
+		return err
+	}
+	if lineage != cursor.lineage {
+		*cursor = abandonedCursor{lineage: lineage}
+	}
+	layouts, err := s.catalog.ListAbandonedLayouts(cursor.revision, layoutPageSize)
+	for _, layout := range layouts {
+		// confirmLoss would forget a layout whose epoch the directory lacks yet.
+		if layout.Epoch > s.members.GetSnapshot().StorageEpoch || !s.lostFiles.addCandidate(layout) {
+			break
+		}
+		cursor.revision = layout.Revision
+	}
+	return err
+}

@@ -66,9 +66,8 @@ func (s *Service) listUnreadableFiles(
 	members := s.listMembers()
 	isLost := map[digest.Digest]bool{}
 	for page := range slices.Chunk(layouts, layoutPageSize) {
-		survey := s.surveyShards(ctx, members, page)
-		for _, layout := range page {
-			count := survey.countPresentShards(layout, members)
+		for index, count := range s.verifyShards(ctx, page, members) {
+			layout := page[index]
 			if count.availableCount < layout.DataShardCount || layout.Options.IsAbandoned {
 				for _, fileDigest := range requested[layout.Attempt] {
 					isLost[fileDigest] = true

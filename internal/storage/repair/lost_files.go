@@ -42,9 +42,28 @@ type lostContent struct {
 	// entry is nil for a file outside the pool.
 	entry      *protocol.Entry
 	isRecalled bool
+	// pending is set for a release that awaits its verdict.
+	pending *protocol.LostBatch
 }
 
 func (c lostContent) isBatch() bool { return c.entry != nil && c.entry.Kind == protocol.EntryBatch }
+
+// getUnsettledBatch returns the release that an abandonment must recall or reject, or nil.
+func (c lostContent) getUnsettledBatch() *protocol.LostBatch {
+	if c.isBatch() && !c.isRecalled {
+		return &protocol.LostBatch{Site: c.entry.Site, ReleaseID: c.entry.ReleaseID, FileDigest: c.fileDigest}
+	}
+	return c.pending
+}
+
+func (f lostFile) listUnsettledBatches() (batches []protocol.LostBatch) {
+	for _, content := range f.contents {
+		if batch := content.getUnsettledBatch(); batch != nil {
+			batches = append(batches, *batch)
+		}
+	}
+	return batches
+}
 
 // isRecalled reports that the operator has recalled all of the contents.
 func (f lostFile) isRecalled() bool {
@@ -61,18 +80,27 @@ type lostFileSet struct {
 	files map[protocol.Attempt]lostFile
 }
 
-func (s *lostFileSet) addCandidate(layout *protocol.Layout) {
+// addCandidate returns false if the set is full.
+func (s *lostFileSet) addCandidate(layout *protocol.Layout) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, isKnown := s.files[layout.Attempt]; !isKnown && len(s.files) < maxQueuedRepairCount {
+	known, isKnown := s.files[layout.Attempt]
+	if !isKnown && len(s.files) >= maxQueuedRepairCount {
+		return false
+	}
+	if !isKnown || known.layout.Revision < layout.Revision {
 		s.files[layout.Attempt] = lostFile{layout: layout}
 	}
+	return true
 }
 
 // updateFile forgets a file that is not confirmed.
 func (s *lostFileSet) updateFile(file lostFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if known, isKnown := s.files[file.layout.Attempt]; isKnown && known.layout.Revision > file.layout.Revision {
+		return
+	}
 	if file.isConfirmed {
 		s.files[file.layout.Attempt] = file
 	} else {
@@ -88,9 +116,10 @@ func (s *lostFileSet) listFiles() []lostFile {
 
 func (s *Service) monitorLostFiles(ctx context.Context) {
 	var scan stallScan
+	var cursor abandonedCursor
 	periodic.Run(ctx, "the check of lost files", lostFileCheckInterval, func(ctx context.Context) error {
 		defer s.counters.lostFileChecks.Add(1)
-		if err := s.scanStalledLayouts(ctx, &scan); err != nil {
+		if err := errors.Join(s.scanStalledLayouts(ctx, &scan), s.scanAbandonedLayouts(&cursor)); err != nil {
 			return err
 		}
 		for files := range slices.Chunk(s.lostFiles.listFiles(), layoutPageSize) {
@@ -108,31 +137,16 @@ func (s *Service) checkLostFiles(ctx context.Context, candidates []lostFile) err
 	for index, file := range candidates {
 		layouts[index] = file.layout
 	}
-	// The members are at least as new, so none of this epoch counts as having left.
-	epoch := s.members.GetSnapshot().StorageEpoch
-	members := s.listMembers()
-	survey := s.surveyShards(ctx, members, layouts)
-	for index, layout := range layouts {
-		candidates[index] = lostFile{layout: layout, shardCount: s.countIntactShards(ctx, survey, layout, members)}
-	}
-	// This follows the survey, because the shards of a layout that was replaced meanwhile may be collected.
-	if err := s.catalog.Synchronize(ctx); err != nil {
-		return err
-	}
-	recalls, err := catalog.Read(s.catalog, func(store kv.Reader) ([]*protocol.Entry, error) {
-		return poollog.GetEntries(store, poollog.ListRecallIndexes(store))
-	})
+	files, epoch, err := s.assessFiles(ctx, layouts, s.countIntactShardsOfPage)
 	if err != nil {
 		return err
 	}
 	var skipped []protocol.Attempt
-	for _, file := range candidates {
-		if err := s.confirmLoss(ctx, &file, epoch, recalls); err != nil {
-			return err
-		}
+	for _, file := range files {
+		isAbandoned := file.layout.Options.IsAbandoned
 		// An earlier recall does not give up shards that may exist: pinned versions still need the batch.
 		if file.isConfirmed && (file.isRecalled() && file.isCertain() ||
-			file.layout.Options.IsAbandoned && len(s.listAwaitedHolders(file)) == 0) {
+			isAbandoned && file.layout.Epoch < epoch && len(s.listAwaitedHolders(file)) == 0) {
 			skipped = append(skipped, file.layout.Attempt)
 			file.isConfirmed = false
 		}
@@ -141,15 +155,58 @@ func (s *Service) checkLostFiles(ctx context.Context, candidates []lostFile) err
 	return errors.Join(s.skipFiles(ctx, skipped), ctx.Err())
 }
 
+// lossContext is the state of the ledger that decides what depends on a lost file.
+type lossContext struct {
+	epoch          uint64
+	recalls        []*protocol.Entry
+	pendingBatches map[digest.Digest]*protocol.LostBatch
+}
+
+// assessFiles returns one lostFile for each of layouts, and the storage epoch for which they hold.
+func (s *Service) assessFiles(
+	ctx context.Context, layouts []*protocol.Layout,
+	countShards func(ctx context.Context, layouts []*protocol.Layout, members []string) []shardCount,
+) (files []lostFile, epoch uint64, err error) {
+	// The members are at least as new, so none of this epoch counts as having left.
+	directory := s.members.GetSnapshot()
+	state := lossContext{epoch: directory.StorageEpoch, pendingBatches: map[digest.Digest]*protocol.LostBatch{}}
+	hasUnreadableFile := false
+	for index, count := range countShards(ctx, layouts, s.listMembers()) {
+		files = append(files, lostFile{layout: layouts[index], shardCount: count})
+		hasUnreadableFile = hasUnreadableFile || count.availableCount < layouts[index].DataShardCount
+	}
+	// This precedes the copy of the pool log, so a release that is accepted meanwhile is in at least one of them.
+	if hasUnreadableFile && directory.HasClusterVersion(protocol.ClusterVersion6) {
+		batches, err := rpc.CallLeader(ctx, s.client, protocol.ListPendingBatches, protocol.Empty{})
+		if err != nil {
+			return nil, 0, err
+		}
+		for _, batch := range batches {
+			state.pendingBatches[batch.FileDigest] = &batch
+		}
+	}
+	// This follows the survey, because the shards of a layout that was replaced meanwhile may be collected.
+	if err := s.catalog.Synchronize(ctx); err != nil {
+		return nil, 0, err
+	}
+	state.recalls, err = catalog.Read(s.catalog, func(store kv.Reader) ([]*protocol.Entry, error) {
+		return poollog.GetEntries(store, poollog.ListRecallIndexes(store))
+	})
+	for index := 0; index < len(files) && err == nil; index++ {
+		err = s.confirmLoss(ctx, &files[index], &state)
+	}
+	return files, state.epoch, errors.Join(err, ctx.Err())
+}
+
 // confirmLoss sets file.isConfirmed if file is unreadable, and its layout is current and needs a decision.
-func (s *Service) confirmLoss(ctx context.Context, file *lostFile, epoch uint64, recalls []*protocol.Entry) error {
+func (s *Service) confirmLoss(ctx context.Context, file *lostFile, state *lossContext) error {
 	current, err := s.catalog.GetLocalLayout(file.layout.FileDigest)
-	if err != nil || current == nil || current.Revision != file.layout.Revision || current.Epoch > epoch ||
+	if err != nil || current == nil || current.Revision != file.layout.Revision || current.Epoch > state.epoch ||
 		file.availableCount >= current.DataShardCount {
 		return err
 	}
 	// Outside a migration, the nodes that are down are reported, and not each file that needs them.
-	if current.Epoch == epoch && (current.Options.IsAbandoned || !file.isCertain()) {
+	if current.Epoch == state.epoch && !current.Options.IsAbandoned && !file.isCertain() {
 		return nil
 	}
 	for _, packed := range current.ListFiles() {
@@ -162,15 +219,19 @@ func (s *Service) confirmLoss(ctx context.Context, file *lostFile, epoch uint64,
 		if content.entry, err = s.catalog.GetLocalEntry(packed.FileDigest); err != nil {
 			return err
 		}
-		content.isRecalled = content.isBatch() && slices.ContainsFunc(recalls, content.entry.IsRecalledBy)
+		if content.entry == nil {
+			content.pending = state.pendingBatches[packed.FileDigest]
+		}
+		content.isRecalled = content.isBatch() && slices.ContainsFunc(state.recalls, content.entry.IsRecalledBy)
 		file.contents = append(file.contents, content)
 	}
-	file.isConfirmed = true
+	file.isConfirmed = current.Epoch < state.epoch || !current.Options.IsAbandoned ||
+		len(file.listUnsettledBatches()) > 0
 	return nil
 }
 
 // hasOtherLocation reports whether a packed file of lost has a layout of its own, whose loss would be reported by
-// itself, or is in another stripe that is readable.
+// itself, or is in another stripe whose loss is not certain.
 func (s *Service) hasOtherLocation(ctx context.Context, lost *protocol.Layout, fileDigest digest.Digest) (bool, error) {
 	if !lost.IsStripe() {
 		return false, nil
@@ -181,8 +242,11 @@ func (s *Service) hasOtherLocation(ctx context.Context, lost *protocol.Layout, f
 		if layout.FileDigest == lost.FileDigest || layout.Options.IsAbandoned {
 			return false
 		}
-		return !layout.IsStripe() || layout.DataShardCount <= s.countIntactShards(
-			ctx, s.surveyShards(ctx, members, []*protocol.Layout{layout}), layout, members).availableCount
+		if !layout.IsStripe() {
+			return true
+		}
+		count := s.verifyShards(ctx, []*protocol.Layout{layout}, members)[0]
+		return !lostFile{layout: layout, shardCount: count}.isCertain()
 	}), err
 }
 

@@ -15,7 +15,8 @@ import (
 const (
 	// maxReportedLostFileCount bounds a status response.
 	maxReportedLostFileCount = 10
-	abandonAdvice            = "bring back a lost disk, or run 'cirrus alliance abandon-lost-files'"
+	abandonAdvice            = "bring back a lost disk, or run 'cirrus alliance restore-files' with a backup, " +
+		"and only then 'cirrus alliance abandon-lost-files'"
 )
 
 // listLostFiles serves protocol.ListLostFiles.
@@ -29,7 +30,7 @@ func (s *Service) listLostFiles(ctx context.Context, _ protocol.Peer, _ protocol
 		if !file.isConfirmed || len(s.listAwaitedHolders(file)) > 0 || len(files) == layoutPageSize {
 			continue
 		}
-		// The file may have been moved or abandoned since its check, and the operator would then recall it.
+		// The file may have been moved or abandoned since its check.
 		current, err := s.catalog.GetLocalLayout(file.layout.FileDigest)
 		if err != nil {
 			return nil, err
@@ -37,22 +38,53 @@ func (s *Service) listLostFiles(ctx context.Context, _ protocol.Peer, _ protocol
 		if current == nil || current.Revision != file.layout.Revision {
 			continue
 		}
-		listed := protocol.LostFile{Attempt: file.layout.Attempt}
-		var descriptions []string
-		for _, content := range file.contents {
-			descriptions = append(descriptions, content.describe())
-			if content.isBatch() && !content.isRecalled {
-				listed.Batches = append(listed.Batches,
-					protocol.LostBatch{Site: content.entry.Site, ReleaseID: content.entry.ReleaseID})
-			}
-		}
-		listed.Description = cmp.Or(strings.Join(descriptions, ", "), "a stripe whose batches are stored elsewhere")
-		if !file.isCertain() {
-			listed.SilentHolders = file.unknownHolders
-		}
-		files = append(files, listed)
+		files = append(files, file.describe())
 	}
 	return files, nil
+}
+
+// listVerifiedLostFiles serves protocol.ListVerifiedLostFiles.
+func (s *Service) listVerifiedLostFiles(
+	ctx context.Context, _ protocol.Peer, attempts []protocol.Attempt,
+) (verified []protocol.LostFile, _ error) {
+	if s.isImporting() {
+		return nil, protocol.NewError(protocol.CodeUnavailable,
+			"'cirrus alliance restore-files' is sending files to %s; wait until it has finished", s.name)
+	}
+	var layouts []*protocol.Layout
+	for _, attempt := range attempts {
+		layout, err := s.catalog.GetLocalLayout(attempt.FileDigest)
+		if err != nil {
+			return nil, err
+		}
+		if layout != nil && layout.Attempt == attempt {
+			layouts = append(layouts, layout)
+		}
+	}
+	files, _, err := s.assessFiles(ctx, layouts, s.verifyShards)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		s.lostFiles.updateFile(file)
+		if file.isConfirmed && len(s.listAwaitedHolders(file)) == 0 {
+			verified = append(verified, file.describe())
+		}
+	}
+	return verified, nil
+}
+
+func (f lostFile) describe() protocol.LostFile {
+	listed := protocol.LostFile{Attempt: f.layout.Attempt, Batches: f.listUnsettledBatches()}
+	var descriptions []string
+	for _, content := range f.contents {
+		descriptions = append(descriptions, content.describe())
+	}
+	listed.Description = cmp.Or(strings.Join(descriptions, ", "), "a stripe whose batches are stored elsewhere")
+	if !f.isCertain() {
+		listed.SilentHolders = f.unknownHolders
+	}
+	return listed
 }
 
 func (c lostContent) describe() string {
@@ -61,6 +93,8 @@ func (c lostContent) describe() string {
 		return fmt.Sprintf("the recalled release %s of %s", c.entry.ReleaseID, c.entry.Site)
 	case c.isBatch():
 		return fmt.Sprintf("release %s of %s", c.entry.ReleaseID, c.entry.Site)
+	case c.pending != nil:
+		return fmt.Sprintf("the pending release %s of %s", c.pending.ReleaseID, c.pending.Site)
 	case c.entry != nil:
 		return fmt.Sprintf("the model of table %s in version %d", c.entry.Table, c.entry.Index+1)
 	}
@@ -90,7 +124,7 @@ func (s *Service) fillLostFiles(ctx context.Context, status *protocol.StorageSta
 	}
 }
 
-// describeLostFiles names the first unrecalled batches, and counts the other files.
+// describeLostFiles names the first pending or unrecalled batches, and counts the other files.
 func describeLostFiles(files []lostFile) (descriptions []string) {
 	otherCount := 0
 	for _, file := range files {
@@ -99,15 +133,11 @@ func describeLostFiles(files []lostFile) (descriptions []string) {
 		}
 		for _, content := range file.contents {
 			switch {
-			case !content.isBatch() || content.isRecalled:
+			case content.getUnsettledBatch() == nil:
 				otherCount++
 			case file.isCertain():
-				descriptions = append(
-					descriptions,
-					fmt.Sprintf("%s has too few intact shards; bring back a lost disk, "+
-						"or run 'cirrus alliance recall --site %s --release-id %s'",
-						content.describe(), content.entry.Site, content.entry.ReleaseID),
-				)
+				descriptions = append(descriptions,
+					fmt.Sprintf("%s has too few intact shards; %s", content.describe(), abandonAdvice))
 			default:
 				descriptions = append(descriptions, fmt.Sprintf("%s has too few intact shards without the leaving "+
 					"nodes %v; %s", content.describe(), file.unknownHolders, abandonAdvice))

@@ -6,8 +6,10 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"time"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/storage/filestore"
@@ -128,8 +130,7 @@ func (s *Service) countIntactShards(
 			if err == nil {
 				continue
 			}
-			survey.hasAnswered[name] = errors.Is(err, fs.ErrNotExist) || errors.Is(err, erasure.ErrCorruptShard) ||
-				protocol.ConvertError(err).IsShardMissing
+			survey.hasAnswered[name] = isShardLost(err)
 		}
 		count.availableCount--
 		if !survey.hasAnswered[name] {
@@ -137,6 +138,83 @@ func (s *Service) countIntactShards(
 		}
 	}
 	return count
+}
+
+func isShardLost(readError error) bool {
+	return errors.Is(readError, fs.ErrNotExist) || errors.Is(readError, erasure.ErrCorruptShard) ||
+		protocol.ConvertError(readError).IsShardMissing
+}
+
+// countIntactShardsOfPage is countIntactShards for each of layouts, with one survey.
+func (s *Service) countIntactShardsOfPage(
+	ctx context.Context, layouts []*protocol.Layout, members []string,
+) (counts []shardCount) {
+	survey := s.surveyShards(ctx, members, layouts)
+	for _, layout := range layouts {
+		counts = append(counts, s.countIntactShards(ctx, survey, layout, members))
+	}
+	return counts
+}
+
+// verifyShards counts only the shards of each layout that it reads, and stops at DataShardCount. It also reads those
+// that the survey denies, because a node denies a corrupt shard for a while after a restore has replaced it.
+func (s *Service) verifyShards(ctx context.Context, layouts []*protocol.Layout, members []string) []shardCount {
+	survey := s.surveyShards(ctx, members, layouts)
+	var counts, timedOutNodes sync.Map
+	verifyLayout := func(ctx context.Context, layout *protocol.Layout) error {
+		var count shardCount
+		for shardIndex, name := range layout.Nodes {
+			if count.availableCount == layout.DataShardCount || !slices.Contains(members, name) {
+				continue
+			}
+			if _, hasTimedOut := timedOutNodes.Load(name); hasTimedOut || !survey.hasAnswered[name] {
+				count.unknownHolders = append(count.unknownHolders, name)
+				continue
+			}
+			startTime := time.Now()
+			if err := s.readShard(ctx, layout, shardIndex); err == nil {
+				count.availableCount++
+			} else if hasTimedOut := time.Since(startTime) >= filestore.ShardTimeout; hasTimedOut ||
+				!isShardLost(err) && slices.Contains(survey.holders[layout.Attempt], name) {
+				count.unknownHolders = append(count.unknownHolders, name)
+				if hasTimedOut {
+					timedOutNodes.Store(name, true)
+				}
+			}
+		}
+		slices.Sort(count.unknownHolders)
+		counts.Store(layout, count)
+		return nil
+	}
+	_ = processLayouts(ctx, layouts, s.admission.IsBusy, verifyLayout) // verifyLayout returns no error.
+	ordered := make([]shardCount, len(layouts))
+	for index, layout := range layouts {
+		count, _ := counts.LoadOrStore(layout, shardCount{unknownHolders: layout.ListHolders()}) // ctx may have ended.
+		ordered[index] = count.(shardCount)
+	}
+	return ordered
+}
+
+// FindUnreadableFiles returns those of fileDigests that the catalog has, and that have too few shards on the nodes
+// that answer. It reads no shard.
+func (s *Service) FindUnreadableFiles(ctx context.Context, fileDigests []digest.Digest) (unreadable []digest.Digest) {
+	for page := range slices.Chunk(fileDigests, layoutPageSize) {
+		locations := make([][]*protocol.Layout, len(page))
+		for index, fileDigest := range page {
+			locations[index], _ = s.catalog.ListLocalLocations(fileDigest) // Other nodes may have a working catalog.
+		}
+		members := s.listMembers()
+		survey := s.surveyShards(ctx, members, slices.Concat(locations...))
+		isReadable := func(layout *protocol.Layout) bool {
+			return survey.countPresentShards(layout, members).availableCount >= layout.DataShardCount
+		}
+		for index, layouts := range locations {
+			if len(layouts) > 0 && !slices.ContainsFunc(layouts, isReadable) {
+				unreadable = append(unreadable, page[index])
+			}
+		}
+	}
+	return unreadable
 }
 
 // readShard fails unless the node at shardIndex of layout serves its shard, with the recorded digest.

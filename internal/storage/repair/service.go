@@ -103,9 +103,10 @@ func (s *Service) RegisterRoutes(router *rpc.Router) {
 	router.HandleRoute(http.MethodGet, protocol.RebuiltShardRoute, s.serveRebuiltShard)
 	rpc.Handle(router, protocol.ListPresentShards, s.listPresentShards)
 	rpc.Handle(router, protocol.ListLostFiles, s.listLostFiles)
+	rpc.HandleLongCall(router, protocol.ListVerifiedLostFiles, s.listVerifiedLostFiles)
 	router.HandleRoute(http.MethodPost, protocol.ExportFilesRoute, s.exportFiles)
 	router.HandleRoute(http.MethodPost, protocol.ImportFilesRoute, s.importFiles)
-	rpc.Handle(router, protocol.ListUnreadableFiles, s.listUnreadableFiles)
+	rpc.HandleLongCall(router, protocol.ListUnreadableFiles, s.listUnreadableFiles)
 }
 
 // Run does the background work until ctx ends.
