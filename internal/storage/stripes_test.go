@@ -315,8 +315,8 @@ func TestLostStripeRecallsEachBatchThatIsStoredNowhereElse(t *testing.T) {
 		recalled = append(recalled, file.Batches...)
 	}))
 	require.ElementsMatch(t, []protocol.LostBatch{
-		{Site: releases[1].Site, ReleaseID: releases[1].ReleaseID},
-		{Site: releases[2].Site, ReleaseID: releases[2].ReleaseID},
+		{Site: releases[1].Site, ReleaseID: releases[1].ReleaseID, FileDigest: releases[1].FileDigest},
+		{Site: releases[2].Site, ReleaseID: releases[2].ReleaseID, FileDigest: releases[2].FileDigest},
 	}, recalled)
 	c.waitForFullRedundancy(c.Storage...)
 	require.NoError(t, c.downloadFile(c.Reader, c.Storage[2].Address, releases[3].FileDigest, ""))
@@ -395,7 +395,9 @@ func TestStripesNeedClusterVersion5AndCanBeWide(t *testing.T) {
 
 	c.RestartCoordinator(2)
 	c.WaitUntil(
-		func(t *assert.CollectT) { require.Equal(t, protocol.ClusterVersion5, c.GetDirectory().ClusterVersion) },
+		func(t *assert.CollectT) {
+			require.True(t, c.GetDirectory().HasClusterVersion(protocol.ClusterVersion5))
+		},
 	)
 	c.Storage[1].Restart()
 	// A node that is briefly slow narrows the code.
