@@ -39,6 +39,20 @@ type LogReport struct {
 	HasRunBefore bool `json:"has_run_before,omitempty"`
 	// HasLeader reports that a coordinator has recently had a leader, or is joining a Raft group.
 	HasLeader bool `json:"has_leader,omitempty"`
+	// Restore began the lineage of End. A coordinator sets it until it knows of an acknowledged entry of that lineage.
+	Restore *RestoreRecord `json:"restore,omitempty"`
+}
+
+// RestoreRecord holds what a restore to a new pool ID knew of the earlier history.
+type RestoreRecord struct {
+	// Base is the end of the adopted log.
+	Base ArchivePosition `json:"base"`
+	// LastSeen is the latest position in any report or backup.
+	LastSeen ArchivePosition `json:"last_seen"`
+	// IsFencing reports that the earlier history cannot serve unnoticed by the first majority of the new archives.
+	IsFencing bool `json:"is_fencing,omitempty"`
+	// IsLossProven reports evidence of an acknowledged entry after Base.
+	IsLossProven bool `json:"is_loss_proven,omitempty"`
 }
 
 // Declaration names the voters whose disks count as failed in one epoch change.

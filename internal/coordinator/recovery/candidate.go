@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -37,6 +38,8 @@ type Log struct {
 	Removed []string
 	// IsUnused reports that the log holds only the genesis and the beginnings of epochs.
 	IsUnused bool
+	// HasOutdatedVoters reports that the host has recorded a change of the voters which the log lacks.
+	HasOutdatedVoters bool
 }
 
 // Host is the coordinator that runs a Candidate.
@@ -48,7 +51,8 @@ type Host struct {
 	DescribeLog func() Log
 	// HasEntry reports that the log contains a committed entry, or has abandoned its lineage.
 	HasEntry func(protocol.ArchivePosition) bool
-	// CopyLog starts to replace the log by a newer one. The host calls Tick again when that has ended.
+	// CopyLog starts to replace the log by a newer one. The host calls Tick again when that has ended, and first
+	// RecordRefusal if that log lacks an acknowledged entry.
 	CopyLog func(source protocol.LogReport)
 	// BeginEpoch appends the first entry of epoch, which lets the listed incarnations count without a barrier.
 	BeginEpoch func(epoch uint64, admitted []uint64)
@@ -92,6 +96,9 @@ type Candidate struct {
 	obstacle                             obstacle
 	declaration                          declaration
 	sources                              sources
+	// refusedName is the source of the last copy that the host has refused, which it repeats after refusalEndTick.
+	refusedName    string
+	refusalEndTick int
 
 	// request is zero while the candidate probes.
 	request           protocol.PromiseRequest
@@ -114,6 +121,13 @@ func (c *Candidate) IsPromising() bool { return c.request.Round > 0 }
 func (c *Candidate) Yield() {
 	c.request, c.sources.copied = protocol.PromiseRequest{}, protocol.LogReport{} // A promise cancels a copy.
 	c.resumeTick = c.tickCount + roundTicks + c.host.Random.IntN(roundTicks)
+}
+
+// RecordRefusal delays the next copy, because the log of the named node lacks an entry which the host knows to be
+// acknowledged.
+func (c *Candidate) RecordRefusal(name string) {
+	c.refusedName, c.refusalEndTick = name, c.tickCount+reportTicks
+	c.sources.copied = protocol.LogReport{} // The source has not failed, and does not count as silent.
 }
 
 // Tick advances the timers by one tick.
@@ -141,7 +155,8 @@ func (c *Candidate) Tick(motive Motive) {
 			c.host.SendPromise(node, protocol.PromiseRequest{})
 		}
 	}
-	c.evaluateProbes(own, motive)
+	probes := c.probes.maskLapsedRestores()
+	c.evaluateProbes(probes, probes[own.Node.Name], motive)
 }
 
 // Receive handles the answer to request.
@@ -164,14 +179,26 @@ func (c *Candidate) Receive(request protocol.PromiseRequest, report protocol.Log
 	c.advanceRound()
 }
 
-func (c *Candidate) evaluateProbes(own protocol.LogReport, motive Motive) {
+func (c *Candidate) evaluateProbes(probes Reports, own protocol.LogReport, motive Motive) {
 	c.readyTicks++
 	c.obstacle = obstacle{}
 	isDue := c.tickCount >= c.resumeTick &&
-		(motive == MotiveForced || c.readyTicks > 2+c.computeRank(own)*rankTicks)
-	newest := c.probes.FindNewest()
-	switch isNeeded, mayCopy := c.checkLeaders(own, motive); {
+		(motive == MotiveForced || c.readyTicks > 2+c.computeRank(probes, own)*rankTicks)
+	newest := probes.FindNewest()
+	switch isNeeded, mayCopy := c.checkLeaders(probes, own, motive); {
+	case c.tickCount < c.refusalEndTick:
+		c.obstacle.message = describeRefusal(own.Node.Name, c.refusedName)
+		return
+	case mayCopy && own.End.IsBefore(newest.End) && probes.IsUnusedRestore(newest):
+		// That restore needs no other coordinator, and may still lapse.
+		c.readyTicks = 0
+		c.obstacle.message = fmt.Sprintf("%s holds a restore to a new pool ID that has not served yet; start the "+
+			"storage nodes, or, to abandon the restore, move that coordinator's data directory elsewhere", newest.Node.Name)
+		return
 	case mayCopy && own.End.IsBefore(newest.End):
+		if newest.Node.Name == c.refusedName {
+			c.obstacle.message = describeRefusal(own.Node.Name, c.refusedName)
+		}
 		if isDue {
 			c.startCopy(newest)
 		}
@@ -183,10 +210,12 @@ func (c *Candidate) evaluateProbes(own protocol.LogReport, motive Motive) {
 		}
 		return
 	}
-	if c.obstacle = c.findObstacle(c.probes); c.obstacle.message != "" {
+	// Any node may know that a restore has lapsed, so one that needs few answers leaves time for the others.
+	isSurveying := c.tickCount < reportTicks && probes.IsUnusedRestore(own) && len(probes) <= len(c.log.Nodes)
+	if c.obstacle = c.checkReports(c.probes, own.Node.Name); c.obstacle.message != "" {
 		c.readyTicks = 0
 		c.retryFailedSource()
-	} else if isDue {
+	} else if isDue && !isSurveying {
 		c.request = protocol.PromiseRequest{Epoch: c.probes.DrawEpoch(c.host.Random), Candidate: c.host.Random.Uint64()}
 		c.host.Logger.Info("starting an epoch change", "epoch", c.request.Epoch,
 			"silent", CountVotes(c.log.Voters, c.probes).Silent)
@@ -194,18 +223,38 @@ func (c *Candidate) evaluateProbes(own protocol.LogReport, motive Motive) {
 	}
 }
 
+func describeRefusal(self, source string) string {
+	return fmt.Sprintf("the ledger of %[2]s is newer, but lacks acknowledged changes that %[1]s holds, so neither "+
+		"replaces the other; stop the nodes of the history that you give up, such as those that started from old disks, "+
+		"and move their data directories elsewhere", self, source)
+}
+
+// checkReports adds to findObstacle what disqualifies the log of the host, whose name is self.
+func (c *Candidate) checkReports(reports Reports, self string) obstacle {
+	if reports.hasLapsed(reports[self]) || c.probes.hasLapsed(reports[self]) {
+		return obstacle{message: fmt.Sprintf("the restore on %s has lapsed, because a node knows of a later ledger; "+
+			"start every node that may hold it, or %s", self, restoreAdvice)}
+	}
+	found := c.findObstacle(reports.maskLapsedRestores())
+	if c.log.HasOutdatedVoters && (found.message == "" || found.awaited != nil) {
+		return obstacle{message: fmt.Sprintf("the profile of %s records a change of the voters that every answering "+
+			"ledger lacks, so those disks are old; start the other nodes, or %s", self, restoreAdvice)}
+	}
+	return found
+}
+
 // checkLeaders reports whether an epoch change is needed, and whether the host should copy a newer log. Its own may
 // be too old to name the voters.
-func (c *Candidate) checkLeaders(own protocol.LogReport, motive Motive) (isNeeded, mayCopy bool) {
+func (c *Candidate) checkLeaders(probes Reports, own protocol.LogReport, motive Motive) (isNeeded, mayCopy bool) {
 	hasLeader := false
-	for _, report := range c.probes {
+	for _, report := range probes {
 		if report.HasLeader && GetEpoch(report.End.Term) > GetEpoch(own.End.Term) && motive == MotiveForced {
 			return false, false // A later epoch has deposed this leader.
 		}
 		hasLeader = hasLeader || report.HasLeader
 	}
 	isNeeded = motive == MotiveForced ||
-		c.probes.hasMajority(
+		probes.hasMajority(
 			c.log.Voters.Coordinators,
 			func(report protocol.LogReport) bool { return !report.HasLeader },
 		)
@@ -213,9 +262,9 @@ func (c *Candidate) checkLeaders(own protocol.LogReport, motive Motive) (isNeede
 }
 
 // computeRank counts the coordinators that would be better candidates.
-func (c *Candidate) computeRank(own protocol.LogReport) (rank int) {
+func (c *Candidate) computeRank(probes Reports, own protocol.LogReport) (rank int) {
 	for _, name := range c.log.Voters.Coordinators {
-		if other, hasAnswered := c.probes[name]; hasAnswered && !other.HasLeader &&
+		if other, hasAnswered := probes[name]; hasAnswered && !other.HasLeader &&
 			(own.End.IsBefore(other.End) || !other.End.IsBefore(own.End) && name < own.Node.Name) {
 			rank++
 		}
@@ -257,10 +306,10 @@ func (c *Candidate) advanceRound() {
 	switch {
 	case own.Promise != c.request.Epoch:
 		c.failRound()
-	case own.End.IsBefore(c.answers.FindNewest().End):
+	case own.End.IsBefore(c.answers.maskLapsedRestores().FindNewest().End):
 		// The next attempt copies that log, and counts by its voters.
 		c.request = protocol.PromiseRequest{}
-	case c.findObstacle(c.answers).message != "":
+	case c.checkReports(c.answers, own.Node.Name).message != "":
 		if isComplete || elapsedTicks > roundTicks<<min(c.failureCount, maxBackoffExponent) {
 			c.failRound()
 		}

@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/replication/archive"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -98,6 +99,27 @@ func saveDiscardedLog(dataDirectory string, end protocol.ArchivePosition, chunks
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil
+}
+
+// voterRecordName is a file in the profile directory, which a rollback of the data directory spares.
+const voterRecordName = "replica-voters"
+
+var voterRecordFormat = codec.Format{Name: "replica-voters", Version: 1}
+
+// loadVoterRecord takes an unreadable file for none. The record is only evidence, and the next group replaces it.
+func loadVoterRecord(profileDirectory string) (record core.VoterRecord) {
+	encoded, err := os.ReadFile(filepath.Join(profileDirectory, voterRecordName))
+	if err != nil || voterRecordFormat.Unmarshal(encoded, &record) != nil {
+		return core.VoterRecord{}
+	}
+	return record
+}
+
+func saveVoterRecord(profileDirectory string, record core.VoterRecord) {
+	path := filepath.Join(profileDirectory, voterRecordName)
+	if err := durable.WriteFile(path, voterRecordFormat.Marshal(record)); err != nil {
+		slog.Warn("the change of the voters was not recorded", "path", path, "error", err)
+	}
 }
 
 // SetSilentNodeTimeout sets the silence after which an epoch change continues without a voter. Zero means never. It

@@ -138,6 +138,8 @@ func Open(config Config) (*Replica, error) {
 		Self:                 replica.self,
 		SeedAddresses:        identity.Coordinators,
 		HasRunBefore:         markerError == nil,
+		VoterRecord:          loadVoterRecord(identity.Directory),
+		SaveVoterRecord:      func(record core.VoterRecord) { saveVoterRecord(identity.Directory, record) },
 		RetainedEntryCount:   config.RetainedEntryCount,
 		RetainedSize:         retainedSize,
 		SeedStorageAddresses: storageAddresses,

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"slices"
 
@@ -23,6 +24,20 @@ type source struct {
 	role     protocol.Role
 	isBackup bool
 	end      protocol.ArchivePosition
+	// unusedRestore is set if the log follows a restore that has not served. end is then that of the log it adopted.
+	unusedRestore *protocol.RestoreRecord
+}
+
+// getPreference orders equal logs. An archive holds no unfinished restore, and more checksums than another
+// coordinator's copy or a backup. An unused restore is needed only if it alone still knows of a loss.
+func (s source) getPreference() int {
+	switch {
+	case s.unusedRestore == nil:
+		return slices.Index([]protocol.Role{protocol.RoleStorage, protocol.RoleCoordinator, ""}, s.role)
+	case s.unusedRestore.IsLossProven:
+		return math.MinInt
+	}
+	return math.MaxInt
 }
 
 func (s source) describe() string {
@@ -40,19 +55,22 @@ type candidateLog struct {
 	source source
 }
 
-// listSources returns the newest log first. Of equal ones it prefers an archive, which holds no unfinished restore,
-// and more checksums than another coordinator's copy or a backup.
+// listSources returns the newest log first.
 func (r *restorer) listSources(reports recovery.Reports) (sources []source) {
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
+		report := reports[name]
+		next := source{node: report.Node, role: report.Role, end: report.End}
+		if reports.IsUnusedRestore(report) {
+			next.end, next.unusedRestore = report.Restore.Base, report.Restore
+		}
 		// A coordinator with an empty disk holds the genesis.
-		if report := reports[name]; report.End.Lineage > 0 || report.End.Index > 1 {
-			sources = append(sources, source{node: report.Node, role: report.Role, end: report.End})
+		if report.End.Lineage > 0 || report.End.Index > 1 {
+			sources = append(sources, next)
 		}
 	}
 	if r.backupEnd != nil {
 		sources = append(sources, source{isBackup: true, end: *r.backupEnd})
 	}
-	roleOrder := []protocol.Role{protocol.RoleStorage, protocol.RoleCoordinator, ""}
 	slices.SortStableFunc(sources, func(first, second source) int {
 		switch {
 		case second.end.IsBefore(first.end):
@@ -60,7 +78,7 @@ func (r *restorer) listSources(reports recovery.Reports) (sources []source) {
 		case first.end.IsBefore(second.end):
 			return 1
 		}
-		return cmp.Compare(slices.Index(roleOrder, first.role), slices.Index(roleOrder, second.role))
+		return cmp.Compare(first.getPreference(), second.getPreference())
 	})
 	return sources
 }
@@ -75,6 +93,7 @@ func (r *restorer) stageNewestLog(ctx context.Context, answers survey) error {
 				return err
 			}
 		}
+		r.staged.source = next
 		if recovery.GetEpoch(r.staged.End.Term) > 0 {
 			return nil
 		}

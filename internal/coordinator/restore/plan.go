@@ -51,7 +51,7 @@ func (r *restorer) makePlan(answers survey) (*plan, error) {
 	if err == nil {
 		err = r.checkRemovedNames(answers.reports)
 	}
-	if err == nil && reason == "" {
+	if err == nil && reason.text == "" {
 		err = r.planSamePool(p, answers)
 	} else if err == nil {
 		err = r.planNewPool(p, answers, reason)
@@ -96,38 +96,59 @@ func listSilent(names []string, reports recovery.Reports) []string {
 	return excludeNames(names, slices.Collect(maps.Keys(reports)))
 }
 
-// findLossReason returns "" if the staged log holds everything that was acknowledged.
-func (r *restorer) findLossReason(answers survey) (string, error) {
+// lossReason says why the staged log may lack an acknowledged command. The zero value is no reason.
+type lossReason struct {
+	text string
+	// isProven distinguishes evidence of a loss from a lack of answers.
+	isProven bool
+}
+
+// findLossReason returns no reason if the staged log holds everything that was acknowledged.
+func (r *restorer) findLossReason(answers survey) (lossReason, error) {
 	log, counted := r.staged, recovery.Reports{}
+	isLacking := func(acknowledged protocol.ArchivePosition) bool {
+		return !acknowledged.IsZero() && acknowledged.Lineage >= log.End.Lineage && !log.Contains(acknowledged)
+	}
 	for _, name := range slices.Sorted(maps.Keys(answers.reports)) {
 		report := answers.reports[name]
 		isStorage := report.Role == protocol.RoleStorage
 		switch {
+		case isLacking(report.Acknowledged):
+			return lossReason{name + " knows of an acknowledged command that the log lacks", true}, nil
 		case !report.End.IsZero() && report.End.Lineage != log.End.Lineage:
 			report.IsBlank = true
-		case !report.Acknowledged.IsZero() && report.Acknowledged.Lineage == log.End.Lineage &&
-			!log.Contains(report.Acknowledged):
-			return name + " knows of an acknowledged command that the log lacks", nil
 		case recovery.GetEpoch(report.End.Term) == 0 && !report.End.IsZero() && !log.Contains(report.End):
 			// The data may be another alliance's. A coordinator's may also end with uncommitted entries.
 			report.IsBlank = report.IsBlank || isStorage
 		case lacksTree(log.State, answers.trees[report.Node.Address]):
-			return "the catalog of " + name + " has versions that the log lacks", nil
+			return lossReason{"the catalog of " + name + " has versions that the log lacks", true}, nil
 		case isStorage && recovery.GetEpoch(report.End.Term) == 0:
 			report.IsBlank = report.End.IsZero()
 		}
 		counted[name] = report
 	}
-	if ledger.IsRestoring(log.State) {
-		return "an earlier release has restored this ledger, and not resumed it", nil
+	switch {
+	case ledger.IsRestoring(log.State):
+		return lossReason{text: "an earlier release has restored this ledger, and not resumed it"}, nil
+	case log.source.unusedRestore != nil:
+		isProven := log.source.unusedRestore.IsLossProven
+		return lossReason{"the newest log follows a restore that has not served", isProven}, nil
+	case !recovery.CountVotes(r.getVoters(), counted).HasData:
+		return lossReason{text: "neither most coordinators nor most storage nodes have answered with their data"}, nil
+	case isLacking(r.node.GetVoterRecord().Acknowledged):
+		return lossReason{"this coordinator's profile records a change of the voters that the log lacks", true}, nil
+	}
+	for _, name := range r.findRolledBackVoters(counted) {
+		delete(counted, name)
 	}
 	if !recovery.CountVotes(r.getVoters(), counted).HasData {
-		return "neither most coordinators nor most storage nodes have answered with their data", nil
+		return lossReason{"the backup is newer than the disks, which were therefore rolled back", true}, nil
 	}
 	if ledger.GetLineage(log.State) != 0 && !ledger.HasActiveOperator(log.State) && r.AllowsNewPoolID {
-		return "no operator has redeemed the invitation of the last restore", nil
+		return lossReason{text: "no operator has redeemed the invitation of the last restore"}, nil
 	}
-	return r.findLostCheckpoint()
+	text, err := r.findLostCheckpoint()
+	return lossReason{text, text != ""}, err
 }
 
 func (r *restorer) listStorageNames() []string {
@@ -217,8 +238,8 @@ func (r *restorer) assignAnsweringArchives(p *plan, reports recovery.Reports) er
 	return nil
 }
 
-func (r *restorer) planNewPool(p *plan, answers survey, reason string) error {
-	reports := answers.reports
+func (r *restorer) planNewPool(p *plan, answers survey, loss lossReason) error {
+	reports, reason := answers.reports, loss.text
 	if !r.AllowsNewPoolID {
 		if silent := recovery.CountVotes(r.getVoters(), reports).Silent; len(silent) > 0 {
 			reason += "; there is no answer from " + strings.Join(silent, ",")
@@ -231,14 +252,17 @@ func (r *restorer) planNewPool(p *plan, answers survey, reason string) error {
 		if report.HasLeader {
 			return fmt.Errorf("%s has a leader; stop every coordinator before the pool ID changes", name)
 		}
-		lineage = max(lineage, report.End.Lineage+lineageGap)
+		lineage = max(lineage, report.End.Lineage+lineageGap, report.Acknowledged.Lineage+lineageGap)
 	}
+	lineage = max(lineage, r.node.GetVoterRecord().Acknowledged.Lineage+lineageGap)
 	p.next.Lineage = max(lineage, r.staged.End.Lineage+lineageGap, ledger.GetRevision(r.staged.State)+lineageGap)
 	p.next.Learners = excludeNames(protocol.ListNames(p.next.Coordinators), []string{p.actor.Name})
 	p.command.RemovedStorageNodes = excludeNames(listSilent(r.listStorageNames(), reports), r.listRetiredNames(answers))
 	if err := r.assignAnsweringArchives(p, reports); err != nil {
 		return err
 	}
+	p.next.Restore = r.staged.DescribeRestore(reports, p.next.Archives)
+	p.next.Restore.IsLossProven = loss.isProven
 	poolID, identity := pki.GeneratePoolID(), r.client.Identity
 	poolKey, err := identity.GetExchangeKey().GetPoolKey(poolID)
 	if err != nil {

@@ -22,6 +22,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/coordinator/replication"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -71,8 +72,9 @@ type restorer struct {
 	nodes []protocol.Node
 	// staged is nil while nothing is.
 	staged *candidateLog
-	// backupEnd is nil without a backup.
-	backupEnd *protocol.ArchivePosition
+	// backupEnd is nil without a backup, and backupTree is its pool log.
+	backupEnd  *protocol.ArchivePosition
+	backupTree tlog.Tree
 }
 
 // survey holds the answers to one request, the coordinator's own included.
@@ -104,6 +106,8 @@ func Run(ctx context.Context, client *rpc.Client, node replication.OfflineNode, 
 			return nil, err
 		}
 		r.backupEnd = new(r.staged.End)
+		// Without its root, which may be sealed, the size of the pool log is still compared.
+		r.backupTree, _ = readTree(r.staged.State, poollog.GetVersion(r.staged.State))
 	}
 	probes, err := r.probeNodes(ctx)
 	if err != nil {

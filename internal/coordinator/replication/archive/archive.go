@@ -130,7 +130,9 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	response, err := rpc.CallLeaderWithIdleTimeout(
 		rpc.WithBackgroundLane(ctx), a.client, protocol.PollArchive, request, idleTimeout,
 	)
-	if err != nil {
+	if protocol.GetCode(err) == protocol.CodeConflict {
+		return retryInterval, errors.Join(err, a.file.appendFrame(nil))
+	} else if err != nil {
 		return retryInterval, a.file.appendFrame(nil)
 	}
 	if isAccepted, err := a.acceptor.AcceptResponse(request, response); !isAccepted {
@@ -215,6 +217,10 @@ func (a *Archive) replaceFile(ctx context.Context, response protocol.ArchiveResp
 		return a.file.replace(snapshot, func(end protocol.ArchivePosition) error {
 			if !recovery.CanReplace(a.file.end, end) {
 				return errors.New("the snapshot is older than the archive")
+			}
+			// Only the log of that epoch is known to contain what this node knows to be acknowledged.
+			if recovery.GetEpoch(end.Term) != response.Epoch {
+				return errors.New("the snapshot is from another epoch than the leader's response")
 			}
 			if response.HasConflict {
 				return a.moveAside()

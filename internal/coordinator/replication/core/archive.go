@@ -134,6 +134,10 @@ func AdmitPoll(
 	tracker *recovery.Tracker, term uint64, name string, request protocol.ArchiveRequest, readError error,
 	hasAcknowledged bool,
 ) error {
+	if !hasAcknowledged && tracker.IsEarlierLineage(request.Acknowledged) {
+		return protocol.NewError(protocol.CodeConflict, "%s holds acknowledged changes that the last restore has not "+
+			"given up; to give them up, move its data directory elsewhere", name)
+	}
 	if !tracker.CheckNode(name, request.Promise, request.Acknowledged, hasAcknowledged) {
 		return protocol.NewError(protocol.CodeUnavailable, "%s knows of a later log than this leader", name)
 	}

@@ -56,12 +56,14 @@ func (n *Node) listCoordinatorAddresses() []string {
 
 func (n *Node) answerPoll(request *Message) {
 	name, poll := request.From.Name, request.Poll
+	hasAcknowledged := n.hasCommittedEntry(poll.Acknowledged)
 	switch {
 	case n.raft == nil:
 		return
-	case n.isServing() && n.log.membership.hasMember(name) &&
-		!n.leadership.archives.CheckNode(name, poll.Promise, poll.Acknowledged, n.hasCommittedEntry(poll.Acknowledged)):
-		return
+	case !hasAcknowledged && n.isComplete(poll.Acknowledged):
+		return // The node keeps its log of an earlier lineage, and stops nothing.
+	case n.isServing() && !n.leadership.archives.CheckNode(name, poll.Promise, poll.Acknowledged, hasAcknowledged):
+		return // The node need not be a member, because a leader with an old disk may not know it.
 	case slices.Contains(n.admitted, request.Incarnation):
 		n.sendAdmission(request.From, request.Incarnation)
 		return

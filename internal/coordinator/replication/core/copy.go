@@ -43,10 +43,12 @@ func (n *Node) startCopy(source protocol.Node, minLast protocol.ArchivePosition,
 	n.stopRaft()
 	n.applyCommittedEntries()
 	stored := &n.log.metadata
-	if minLast.IsBefore(n.getEnd()) {
+	if minLast.IsBefore(n.getEnd()) && !n.isRestoreReplacedBy(minLast) {
 		minLast = n.getEnd()
 	}
-	request := CopyRequest{CopyID: n.config.Random.Uint64(), MaxSize: n.config.ChunkSize / chunkSizeRange}
+	request := CopyRequest{
+		CopyID: n.config.Random.Uint64(), MaxSize: n.config.ChunkSize / chunkSizeRange, Acknowledged: n.acknowledged,
+	}
 	if minLast.Lineage == stored.Lineage {
 		request.NextIndex, request.Applied, request.Last = stored.Applied.Index+1, stored.Applied, stored.Last
 	}
@@ -130,6 +132,11 @@ func (n *Node) receiveChunk(message *Message) {
 		return
 	}
 	if chunk.Sequence == 0 {
+		lacksLast := chunk.LacksLast || last.Lineage != n.log.metadata.Lineage
+		if n.checkReplacement(copier.source, chunk.LacksAcknowledged, lacksLast) != nil {
+			n.endCopy(false)
+			return
+		}
 		if err := n.saveDiscardedLog(last, chunk.LacksApplied, chunk.LacksLast); err != nil {
 			n.config.Logger.Error("the entries that the newer log lacks cannot be saved", "error", err)
 			return

@@ -55,12 +55,14 @@ func (n *Node) grantPromise(request protocol.PromiseRequest) protocol.LogReport 
 		IsGranted: isGranted, End: n.getEnd(), Acknowledged: n.acknowledged,
 		IsRecovered: n.isRecovered, IsBlank: !n.log.metadata.HasRecovered, HasRunBefore: n.config.HasRunBefore,
 		HasLeader: n.raft != nil && n.leaderlessTicks < maxLeaderlessTicks || n.copier != nil && n.copier.isJoining(),
+		Restore:   n.getUnconfirmedRestore(),
 	}
 }
 
 // ReceiveReport handles the answer to a request that Config.SendPromise has sent.
 func (n *Node) ReceiveReport(request protocol.PromiseRequest, report protocol.LogReport) {
 	if n.candidate != nil && report.Node.Name != n.config.Self.Name {
+		n.adoptEvidence(report.Acknowledged)
 		n.candidate.Receive(request, report)
 	}
 }
@@ -86,7 +88,7 @@ func (n *Node) tickCandidate() {
 	if n.candidate == nil {
 		n.candidate = recovery.NewCandidate(recovery.Host{
 			AnswerPromise: n.grantPromise, SendPromise: n.config.SendPromise, DescribeLog: n.describeLog,
-			HasEntry: n.hasCommittedEntry, CopyLog: n.copyNewerLog, BeginEpoch: n.beginEpoch,
+			HasEntry: n.isComplete, CopyLog: n.copyNewerLog, BeginEpoch: n.beginEpoch,
 			SilentNodeTicks: int(n.silentNodeTimeout / TickInterval), Random: n.config.Random, Logger: n.config.Logger,
 		})
 	}
@@ -128,9 +130,10 @@ func (n *Node) describeLog() recovery.Log {
 			Coordinators: last.listVoters(), AppliedCoordinators: n.log.membership.listVoters(),
 			Archives: protocol.ListNames(last.Archives),
 		},
-		Nodes:    protocol.MergeNodes(slices.Concat(last.Members, last.Archives), n.log.membership.Members),
-		Removed:  n.log.membership.Removed,
-		IsUnused: n.log.metadata.Lineage == 0 && n.log.metadata.Last.Index == 1+uint64(len(last.EpochEnds)),
+		Nodes:             protocol.MergeNodes(slices.Concat(last.Members, last.Archives), n.log.membership.Members),
+		Removed:           n.log.membership.Removed,
+		IsUnused:          n.log.metadata.Lineage == 0 && n.log.metadata.Last.Index == 1+uint64(len(last.EpochEnds)),
+		HasOutdatedVoters: !n.isComplete(n.config.VoterRecord.Acknowledged),
 	}
 	// The profile may know nodes that have replaced those of an old log.
 	for _, address := range slices.Concat(n.listCoordinatorAddresses(), n.config.SeedStorageAddresses) {
@@ -147,7 +150,7 @@ func (n *Node) copyNewerLog(source protocol.LogReport) {
 	if source.Role == protocol.RoleCoordinator {
 		n.startCopy(source.Node, source.End, 0)
 	} else {
-		n.config.FetchArchive(source.Node, n.startInstall())
+		n.config.FetchArchive(source.Node, n.startInstall(source.Node))
 	}
 }
 
@@ -261,6 +264,9 @@ func (n *Node) recordAcknowledged(position protocol.ArchivePosition) {
 }
 
 func (n *Node) storeAcknowledged() {
+	if n.tickCount%maintenanceTicks == 0 {
+		n.recordVoters()
+	}
 	if !n.isAcknowledgedStored && n.tickCount%maintenanceTicks == 0 {
 		n.isAcknowledgedStored = true
 		n.log.syncDueTick = cmp.Or(n.log.syncDueTick, n.tickCount+evidenceSyncTicks)
@@ -278,14 +284,16 @@ func (n *Node) hasCommittedEntry(position protocol.ArchivePosition) bool {
 }
 
 // hasCommittedEntry reports that a log contains an entry which was committed in some epoch. It is also true for an
-// abandoned lineage, and for an epoch that is too old to judge.
+// entry that a restore has given up, and for an epoch that is too old to judge.
 func hasCommittedEntry(
 	store kv.Reader, stored metadata, getMembership func() Membership, position protocol.ArchivePosition,
 ) bool {
 	epoch := recovery.GetEpoch(position.Term)
 	switch {
-	case position.IsZero() || position.Lineage != stored.Lineage:
-		return position.Lineage <= stored.Lineage
+	case position.IsZero():
+		return true
+	case position.Lineage != stored.Lineage:
+		return position.Lineage < stored.Lineage && recovery.IsGivenUp(getMembership().Restore, position)
 	case position.Index > stored.Last.Index:
 		return false
 	case epoch > 0 && position.Term == stored.Last.Term:

@@ -35,10 +35,12 @@ func (n *Node) answerCopyRequest(receiver protocol.Node, request *CopyRequest) {
 	n.sendMessage(receiver, &Message{CopyChunk: current.readChunk(request, n.config.ChunkSize)})
 }
 
+func (e *export) hasCommittedEntry(position protocol.ArchivePosition) bool {
+	return hasCommittedEntry(e.snapshot, e.metadata, func() Membership { return e.membership }, position)
+}
+
 func (e *export) lacksEntry(position Position) bool {
-	getMembership := func() Membership { return e.membership }
-	return position.Index > 0 &&
-		!hasCommittedEntry(e.snapshot, e.metadata, getMembership, position.withLineage(e.metadata.Lineage))
+	return position.Index > 0 && !e.hasCommittedEntry(position.withLineage(e.metadata.Lineage))
 }
 
 func (e *export) readChunk(request *CopyRequest, chunkSize int) *CopyChunk {
@@ -49,6 +51,7 @@ func (e *export) readChunk(request *CopyRequest, chunkSize int) *CopyChunk {
 		CopyID: e.copyID, Sequence: request.Sequence, SnapshotID: e.snapshotID,
 		Term: e.metadata.Term, Commit: e.metadata.Commit, Last: e.metadata.Last,
 		LacksApplied: e.lacksEntry(request.Applied), LacksLast: e.lacksEntry(request.Last),
+		LacksAcknowledged: !e.hasCommittedEntry(request.Acknowledged),
 	}
 	if request.NextIndex <= e.metadata.Compacted.Index || chunk.LacksApplied {
 		chunk.State = &StateChunk{Applied: e.metadata.Applied, Membership: e.membership}

@@ -11,17 +11,18 @@ import (
 // installer builds the state of an archive in the inactive generation.
 type installer struct {
 	id         uint64
+	source     protocol.Node
 	end        protocol.ArchivePosition
 	membership Membership
 }
 
 var errInstallCanceled = errors.New("the replica no longer needs this archive")
 
-func (n *Node) startInstall() (installID uint64) {
+func (n *Node) startInstall(source protocol.Node) (installID uint64) {
 	n.leaveGroup()
 	n.applyCommittedEntries()
 	stagePairs(n.log.store, nil, true)
-	n.installer = &installer{id: n.config.Random.Uint64()}
+	n.installer = &installer{id: n.config.Random.Uint64(), source: source}
 	return n.installer.id
 }
 
@@ -45,27 +46,32 @@ func (n *Node) StageChunk(installID uint64, chunk *ArchiveChunk) error {
 	return nil
 }
 
-// FinishInstall follows the last StageChunk, or the failure err. It replaces the log if the archive is newer.
+// FinishInstall follows the last StageChunk, or the failure err. It replaces the log if the archive is newer, and
+// passes checkReplacement.
 func (n *Node) FinishInstall(installID uint64, err error) error {
 	if n.installer == nil || n.installer.id != installID {
 		return errInstallCanceled
 	}
 	staged, store := n.installer, n.log.store
 	n.installer = nil
-	if err == nil && !n.getEnd().IsBefore(staged.end) {
+	if err == nil && !n.getEnd().IsBefore(staged.end) && (staged.end.IsZero() || !n.isRestoreReplacedBy(staged.end)) {
 		err = errors.New("the archive is not newer than the log")
 	}
 	if err == nil && n.config.Machine.CheckFormat != nil {
 		err = n.config.Machine.CheckFormat(stateReader{store, statePrefix + 1 - getGeneration(store)})
 	}
 	end := Position{Term: staged.end.Term, Index: staged.end.Index}
+	next := metadata{Lineage: staged.end.Lineage, Compacted: end, Applied: end, Last: end}
+	isLacking := func(position protocol.ArchivePosition) bool {
+		return !hasCommittedEntry(kv.NewMemory(), next, func() Membership { return staged.membership }, position)
+	}
+	lineage := n.log.metadata.Lineage
+	lacksLast := next.Lineage != lineage || isLacking(n.getEnd())
 	if err == nil {
-		next := metadata{Lineage: staged.end.Lineage, Compacted: end, Applied: end, Last: end}
-		isLacking := func(own Position) bool {
-			position := own.withLineage(n.log.metadata.Lineage)
-			return !hasCommittedEntry(kv.NewMemory(), next, func() Membership { return staged.membership }, position)
-		}
-		err = n.saveDiscardedLog(staged.end, isLacking(n.log.metadata.Applied), isLacking(n.log.metadata.Last))
+		err = n.checkReplacement(staged.source, isLacking(n.acknowledged), lacksLast)
+	}
+	if err == nil {
+		err = n.saveDiscardedLog(staged.end, isLacking(n.log.metadata.Applied.withLineage(lineage)), lacksLast)
 	}
 	if err != nil {
 		stagePairs(store, nil, true)
@@ -83,7 +89,10 @@ func (n *Node) activateState(applied protocol.ArchivePosition, membership Member
 	}
 	n.log.update(true, func(transaction Transaction) {
 		activateStagedState(transaction)
-		n.log.metadata.Lineage = applied.Lineage
+		if applied.Lineage != n.log.metadata.Lineage {
+			// What the node has synced in one lineage vouches for nothing in another.
+			n.log.metadata.Lineage, n.log.metadata.HasRecovered, n.isRecovered = applied.Lineage, false, false
+		}
 		n.log.resetTo(transaction, Position{Term: applied.Term, Index: applied.Index})
 		n.log.setMembership(transaction, membership)
 		extend(transaction)

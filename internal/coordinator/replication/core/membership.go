@@ -31,6 +31,8 @@ type Membership struct {
 	Admitted []uint64 `cbor:",omitempty"`
 	// EpochEnds holds the last entry of each recent earlier epoch.
 	EpochEnds []Position `cbor:",omitempty"`
+	// Restore began the log's lineage. It is nil in the first lineage, and in one from a release before 0.8.0.
+	Restore *protocol.RestoreRecord `cbor:",omitempty"`
 }
 
 // membershipContext is the Context of a membership entry.

@@ -59,6 +59,8 @@ type CopyRequest struct {
 	NextKey          []byte
 	// Applied and Last describe the sender's log. If the peer lacks Applied, it sends its state.
 	Applied, Last Position
+	// Acknowledged is the last entry that the sender knows to be acknowledged.
+	Acknowledged protocol.ArchivePosition
 	// MaxSize, if not zero, lowers the peer's limit on the chunk's size in bytes.
 	MaxSize int
 }
@@ -68,8 +70,8 @@ type CopyChunk struct {
 	CopyID, Sequence, SnapshotID uint64
 	Term, Commit                 uint64
 	Last                         Position
-	// LacksApplied and LacksLast refer to the CopyRequest.
-	LacksApplied, LacksLast bool
+	// These refer to the CopyRequest.
+	LacksApplied, LacksLast, LacksAcknowledged bool
 	// Entries are stored entries from NextIndex on, if State is nil.
 	Entries [][]byte
 	State   *StateChunk

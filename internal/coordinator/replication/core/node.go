@@ -50,6 +50,9 @@ type Config struct {
 	SeedAddresses, SeedStorageAddresses []string
 	// HasRunBefore is evidence from outside Store that an empty Store is a loss, not a first start.
 	HasRunBefore bool
+	// VoterRecord is the last one that SaveVoterRecord has saved outside Store, or the zero value.
+	VoterRecord     VoterRecord
+	SaveVoterRecord func(VoterRecord)
 	// RetainedEntryCount is the number of applied entries kept for followers that lag.
 	RetainedEntryCount uint64
 	// RetainedSize, if not zero, limits their size in bytes.
@@ -140,6 +143,8 @@ type Node struct {
 	// acknowledged is the last entry that this node knows to be acknowledged.
 	acknowledged         protocol.ArchivePosition
 	isAcknowledgedStored bool
+	// pendingVoters holds the applied voters, and, until it is acknowledged, a position at which the log had them.
+	pendingVoters VoterRecord
 
 	copier    *copier
 	installer *installer

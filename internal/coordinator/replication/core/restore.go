@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -37,6 +38,31 @@ func (l *StagedLog) Contains(position protocol.ArchivePosition) bool {
 		hasCommittedEntry(kv.NewMemory(), stored, func() Membership { return l.Membership }, position)
 }
 
+// DescribeRestore returns the record of a restore to a new pool ID that adopts the log. reports holds the promises, and
+// archives the storage nodes that vote afterwards.
+func (l *StagedLog) DescribeRestore(reports recovery.Reports, archives []protocol.Node) *protocol.RestoreRecord {
+	record := &protocol.RestoreRecord{
+		Base: l.End, LastSeen: l.End,
+		IsFencing: recovery.IsFencing(protocol.ListNames(l.Membership.Archives), protocol.ListNames(archives)),
+	}
+	if earlier := l.Membership.Restore; reports.IsUnusedRestore(protocol.LogReport{End: l.End, Restore: earlier}) {
+		record.Base, record.LastSeen = earlier.Base, earlier.LastSeen
+		record.IsFencing = record.IsFencing && earlier.IsFencing
+	}
+	for _, report := range reports {
+		seen := []protocol.ArchivePosition{report.Acknowledged, report.End}
+		if reports.IsUnusedRestore(report) {
+			seen[1] = report.Restore.LastSeen
+		}
+		for _, position := range seen {
+			if record.LastSeen.IsBefore(position) {
+				record.LastSeen = position
+			}
+		}
+	}
+	return record
+}
+
 // ReadWholeLog yields a view of a Store as an archive. It includes the entries that are not known to be committed,
 // because a lost majority may have committed any of them.
 func ReadWholeLog(store kv.Reader, chunkSize int) iter.Seq[*ArchiveChunk] {
@@ -59,7 +85,7 @@ func ReadWholeLog(store kv.Reader, chunkSize int) iter.Seq[*ArchiveChunk] {
 
 // StageLog stages an archive or a backup. It changes nothing that the node uses.
 func (n *Node) StageLog(chunks iter.Seq2[*ArchiveChunk, error]) (*StagedLog, error) {
-	installID, store := n.startInstall(), n.log.store
+	installID, store := n.startInstall(protocol.Node{}), n.log.store
 	state := stateReader{store, statePrefix + 1 - getGeneration(store)}
 	// Only epoch 0 needs checksums. Those of its entries start at firstIndex.
 	var checksums []uint64
@@ -130,6 +156,8 @@ type Continuation struct {
 	Coordinators, Archives []protocol.Node
 	// Learners are promoted as they catch up.
 	Learners []string
+	// Restore is set exactly if Lineage is a new one.
+	Restore *protocol.RestoreRecord
 	// UpdateState must not fail. The entry is compacted at once, so every other node copies the resulting state.
 	UpdateState func(kv.ReadWriter)
 }
@@ -147,7 +175,7 @@ func (n *Node) CommitRestore(log *StagedLog, next Continuation) error {
 	ends := log.Membership.EpochEnds
 	membership := Membership{
 		Revision: log.Membership.Revision + 1, Members: next.Coordinators, Removed: log.Membership.Removed,
-		Learners: next.Learners, Archives: next.Archives,
+		Learners: next.Learners, Archives: next.Archives, Restore: cmp.Or(next.Restore, log.Membership.Restore),
 		EpochEnds: append(
 			slices.Clone(
 				ends[max(0, len(ends)+1-maxEpochEndCount):],

@@ -44,6 +44,11 @@ type archiveHost struct {
 
 func (a *archiveHost) getEnd() protocol.ArchivePosition { return a.disk.getEnd(len(a.disk.chunks)) }
 
+func (a *archiveHost) answerPromise(request protocol.PromiseRequest) protocol.LogReport {
+	report, _ := a.acceptor.AnswerPromise(request, func() (protocol.ArchivePosition, error) { return a.getEnd(), nil })
+	return report
+}
+
 func (c *cluster) addArchive() *archiveHost {
 	name := fmt.Sprintf("storage-%d", len(c.archives)+1)
 	added := &archiveHost{self: protocol.Node{Name: name, Address: name}, isStale: true}
@@ -177,10 +182,7 @@ func (c *cluster) sendPromise(sender *host, receiver protocol.Node, request prot
 	c.sendCall(sender.self, receiver, func() {
 		var report protocol.LogReport
 		if a := c.findArchive(receiver.Address); a != nil {
-			report, _ = a.acceptor.AnswerPromise(
-				request,
-				func() (protocol.ArchivePosition, error) { return a.getEnd(), nil },
-			)
+			report = a.answerPromise(request)
 		} else {
 			report = c.byName[receiver.Address].node.AnswerPromise(request)
 		}

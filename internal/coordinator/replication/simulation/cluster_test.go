@@ -31,6 +31,8 @@ type host struct {
 	// node is nil while the process is down.
 	node         *core.Node
 	hasRunBefore bool
+	// voterRecord is in the profile, which a rollback of disk spares.
+	voterRecord core.VoterRecord
 	// isStale holds from a rollback, or from the first start, until recovery has finished.
 	isStale bool
 	backups []*kv.Memory
@@ -89,6 +91,8 @@ type cluster struct {
 	history          history
 	// commandCount is also the ID of the latest command.
 	commandCount uint64
+	// lineageCount is also the lineage of the latest restore.
+	lineageCount uint64
 	eventCounts  map[string]int
 	// proposer is the host for which the workload draws a command.
 	proposer *host
@@ -117,6 +121,7 @@ func newCluster(seed uint64, size, archiveCount int, newWorkload func(seed uint6
 			steps:              map[progress]*step{},
 			committed:          map[[2]uint64]progress{},
 			appliedIDs:         map[uint64]progress{},
+			restores:           map[progress]int{},
 			refusedIDs:         map[uint64]bool{},
 			leaderIncarnations: map[uint64]uint64{},
 		},
@@ -153,6 +158,8 @@ func (c *cluster) startHost(h *host) {
 		Self:               h.self,
 		Genesis:            h.genesis,
 		HasRunBefore:       h.hasRunBefore,
+		VoterRecord:        h.voterRecord,
+		SaveVoterRecord:    func(record core.VoterRecord) { h.voterRecord = record },
 		RetainedEntryCount: c.retainedEntryCount,
 		RetainedSize:       c.retainedSize,
 		ChunkSize:          c.chunkSize,
@@ -316,6 +323,9 @@ func (c *cluster) proposeBody(h *host, flags uint64, body []byte) {
 
 func (c *cluster) requestRead(h *host) {
 	minStepCount := uint64(len(c.history.acknowledged))
+	if len(c.history.restores) > 0 && core.ReadAppliedPosition(h.disk).Lineage > 0 {
+		minStepCount = 0 // The restore has yet to give up the acknowledged steps.
+	}
 	h.node.RequestReadIndex(func(err error) {
 		if err == nil {
 			c.eventCounts["linearizable read"]++

@@ -110,6 +110,7 @@ func wrapMachine(machine core.StateMachine, storageNodes []protocol.Node, report
 	}
 	return core.StateMachine{
 		GetStateHash: getStateHash,
+		CheckFormat:  func(kv.Reader) error { return nil },
 		ListStorageNodes: func(state kv.Reader) (current, targets []protocol.Node) {
 			return listStorageNodes(state), listStorageNodes(state)
 		},
@@ -155,6 +156,30 @@ type history struct {
 	refusedIDs map[uint64]bool
 	// leaderIncarnations holds the incarnation that led each term.
 	leaderIncarnations map[uint64]uint64
+	// restores holds the state after each restore to a new pool ID that has not served, and the length that
+	// acknowledged had then. restoreCount counts those that have served.
+	restores     map[progress]int
+	restoreCount int
+}
+
+func (h *history) recordRestore(executed *step) {
+	h.recordStep(executed)
+	h.restores[executed.progress] = len(h.acknowledged)
+}
+
+// followRestore lets a restore on the path to state give up acknowledged steps, unless one was acknowledged after it.
+func (h *history) followRestore(state progress) {
+	for ; len(h.restores) > 0 && state.stepCount > 0; state = h.steps[state].previous {
+		if state.stepCount <= uint64(len(h.acknowledged)) && h.acknowledged[state.stepCount-1] == state {
+			return
+		}
+		if length, isRestore := h.restores[state]; isRestore {
+			assertTrue(length == len(h.acknowledged), "a restore replaced a history that had served after it")
+			h.acknowledged = nil
+			h.restoreCount++
+			clear(h.restores)
+		}
+	}
 }
 
 func (h *history) recordStep(executed *step) {
@@ -182,9 +207,14 @@ func (h *history) recordCommitted(epoch, index uint64, actual progress) {
 
 // recordAcknowledged stands for the disclosure of a state to a client.
 func (h *history) recordAcknowledged(state progress) {
+	h.followRestore(state)
+	h.extendAcknowledged(state)
+}
+
+func (h *history) extendAcknowledged(state progress) {
 	if state.stepCount > uint64(len(h.acknowledged)) {
 		executed := h.steps[state]
-		h.recordAcknowledged(executed.previous)
+		h.extendAcknowledged(executed.previous)
 		h.acknowledged = append(h.acknowledged, state)
 		if executed.members != nil {
 			h.members = executed.members

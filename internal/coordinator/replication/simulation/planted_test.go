@@ -23,6 +23,7 @@ const (
 	candidate = "../../recovery/candidate.go"
 	obstacle  = "../../recovery/obstacle.go"
 	reports   = "../../recovery/epoch.go"
+	restore   = "../../recovery/restore.go"
 	tracker   = "../../recovery/tracker.go"
 )
 
@@ -43,6 +44,8 @@ var mutantTests = map[string]string{
 	"overlap-changes":            "TestChangeOfVotersWaitsUntilThePreviousOneIsAcknowledged",
 	"change-before-first-entry":  "TestChangeOfVotersWaitsUntilTheEpochIsAcknowledged",
 	"timeout-beside-an-old-disk": "TestOldDisksAfterAPowerCutWaitForTheSilentNodes",
+	"forget-changes-of-voters":   "TestSchedulesWithGrowth",
+	"restore-never-lapses":       "TestSchedulesWithRestores",
 }
 
 // plantedBugs are edits to files, whose paths are relative to package core.
@@ -100,6 +103,8 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	},
 	{"count-declared-nodes", obstacle, "if !tally.HasQuorum {", "if false {"},
 	{"timeout-beside-an-old-disk", obstacle, "return tally.IsRecovered ||", "return true ||"},
+	{"forget-changes-of-voters", candidate, "if c.log.HasOutdatedVoters &&", "if false &&"},
+	{"restore-never-lapses", restore, "if !r.IsUnusedRestore(report) {", "if true {"},
 
 	{
 		"coordinator ignores its promise",
@@ -107,7 +112,12 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 		"} else if n.copier != nil",
 		"} else if n.copier == nil || !n.copier.isJoining() {\nminEpoch = 0\n} else if n.copier != nil",
 	},
-	{"newer log not adopted", candidate, "case own.End.IsBefore(c.answers.FindNewest().End):", "case false:"},
+	{
+		"newer log not adopted",
+		candidate,
+		"case own.End.IsBefore(c.answers.maskLapsedRestores().FindNewest().End):",
+		"case false:",
+	},
 	{
 		"barrier not awaited",
 		"barrier.go",
@@ -122,6 +132,10 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 		"if n.leadership != nil {",
 	},
 	{"declaration of an earlier wait", obstacle, "if request.WaitID == c.waitID {", "if true {"},
+	{"evidence does not prevent a copy", "evidence.go", "if !lacksAcknowledged || !lacksLast {", "if true {"},
+	{"restore gives up later epochs", restore, "return restore == nil ||", "return true ||"},
+	{"restore does not wait for evidence", candidate, "isDue && !isSurveying", "isDue || isSurveying && false"},
+	{"lapsed restore counts as data", "install.go", "applied.Lineage, false, false", "applied.Lineage, true, false"},
 	{"witness ignored", tracker, "t.witnesses[name] = true", "isLogComplete = true"},
 	{"vote counts for any incarnation", "raft.go", "envelope.ReplyTo = receiver.candidateIncarnation", ""},
 	{"log not synced", "sync.go", "n.logSync.writtenNumber++", ""},

@@ -38,7 +38,8 @@ type schedule struct {
 	inFlight map[int][]packet
 	// blockedLinks holds sender and receiver names.
 	blockedLinks map[[2]string]bool
-	pausedUntil  map[string]int
+	// These hold a round for each name.
+	pausedUntil, stoppedUntil map[string]int
 	// beforeRound, if set, adds events to each round.
 	beforeRound func()
 }
@@ -68,6 +69,7 @@ func newSchedule(seed uint64, newWorkload func(seed uint64) workload) *schedule 
 		inFlight:       map[int][]packet{},
 		blockedLinks:   map[[2]string]bool{},
 		pausedUntil:    map[string]int{},
+		stoppedUntil:   map[string]int{},
 	}
 	s.interruptsFlushes = random.IntN(2) == 0
 	if seed%4 != 0 {
@@ -98,16 +100,30 @@ func catchViolation(run func()) (err error) {
 }
 
 func (s *schedule) runToConvergence() {
-	for s.isFaulty = true; s.round < faultyRoundCount; {
+	s.runFaultyRounds(faultyRoundCount - s.round)
+	s.endFaults()
+	s.waitForConvergence()
+	s.checkFinalStates()
+}
+
+func (s *schedule) runFaultyRounds(roundCount int) {
+	s.isFaulty = true
+	for range roundCount {
 		s.injectFaults()
 		s.runRound()
 	}
+}
+
+func (s *schedule) endFaults() {
 	s.isFaulty = false
 	clear(s.blockedLinks)
 	for _, h := range s.hosts {
 		h.disk.writesUntilFailure = 0
 	}
-	minStepCount := s.history.maxStepCount + 3
+}
+
+func (s *schedule) waitForConvergence() {
+	startRound, minStepCount := s.round, s.history.maxStepCount+3
 	isBehind := func(member protocol.Node) bool {
 		h := s.byName[member.Name]
 		return h.node == nil || !h.node.GetStatus().IsRecovered ||
@@ -116,17 +132,16 @@ func (s *schedule) runToConvergence() {
 	}
 	for uint64(len(s.history.acknowledged)) < minStepCount || slices.ContainsFunc(s.history.members, isBehind) ||
 		slices.ContainsFunc(s.archives, func(a *archiveHost) bool { return a.isStale }) {
-		if s.round >= faultyRoundCount+maxHealthyRoundCount/10 && s.needsRestore() {
+		if s.round >= startRound+maxHealthyRoundCount/10 && s.needsRestore() {
 			s.eventCounts["restore needed"]++
 			break
 		}
 		assertTrue(
-			s.round < faultyRoundCount+maxHealthyRoundCount,
+			s.round < startRound+maxHealthyRoundCount,
 			"the members did not converge after the faults ended",
 		)
 		s.runRound()
 	}
-	s.checkFinalStates()
 }
 
 // needsRestore reports that a coordinator advises a restore, and that neither tier of its voters has a majority of
@@ -203,7 +218,7 @@ func (s *schedule) runRound() {
 	arrived := s.inFlight[s.round]
 	delete(s.inFlight, s.round)
 	for _, h := range s.hosts {
-		if h.node == nil && s.drawEvent(s.returnRate) {
+		if h.node == nil && s.round >= s.stoppedUntil[h.self.Name] && s.drawEvent(s.returnRate) {
 			s.startHost(h)
 		}
 		if h.node != nil && s.round >= s.pausedUntil[h.self.Name] {
@@ -211,7 +226,7 @@ func (s *schedule) runRound() {
 		}
 	}
 	for _, a := range s.archives {
-		if a.acceptor == nil && s.drawEvent(s.returnRate) {
+		if a.acceptor == nil && s.round >= s.stoppedUntil[a.self.Name] && s.drawEvent(s.returnRate) {
 			s.startArchive(a)
 		}
 		if a.acceptor != nil && s.round >= s.pausedUntil[a.self.Name] {
@@ -347,13 +362,16 @@ func (s *schedule) injectFaults() {
 		}
 	case s.drawEvent(s.crashRate / 2):
 		s.crashAndRollBackArchive(a)
-	case s.drawEvent(s.crashRate / 2):
+	case s.drawEvent(s.crashRate):
 		s.crashAndRollBack(h)
 	case s.drawEvent(s.crashRate / 2):
 		h.disk.writesUntilFailure = 1 + s.random.IntN(6)
 	case s.drawEvent(s.crashRate):
 		s.recordEvent("pause", h.self)
-		s.pausedUntil[chooseFrom(s.random, h.self, a.self).Name] = s.round + s.random.IntN(60)
+		s.pausedUntil[h.self.Name] = s.round + s.random.IntN(60)
+	case s.drawEvent(s.crashRate / 2):
+		s.recordEvent("pause", a.self)
+		s.pausedUntil[a.self.Name] = s.round + s.random.IntN(60)
 	case s.drawEvent(0.05):
 		h.backups = append(h.backups, h.disk.Clone())
 		a.backups = append(a.backups, a.disk)
