@@ -14,7 +14,9 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/scoring"
+	"cirrus.example/cirrus/internal/storage"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/slowtest"
 )
 
 // sendPendingReleases stops the validators, and uploads releaseCount batches of the first site.
@@ -160,4 +162,30 @@ func TestRestoreFilesReplacesShardsWhoseCorruptionIsUndetected(t *testing.T) {
 	require.EqualValues(t, 1, c.restoreFiles(location).CopiedFileCount)
 	c.requireAllFiles(c.Storage...)
 	require.Zero(t, c.restoreFiles(location).CopiedFileCount)
+}
+
+func TestAbandonmentAtClusterVersion5IsCompletedAfterTheUpgrade(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	config := coordinatortest.Config{CoordinatorCount: 3, StorageCount: 3, Version: protocol.ClusterVersion5}
+	c := &testCluster{Exchange: coordinatortest.StartExchange(t, config, testSchema, 6), t: t}
+	// A silent coordinator keeps the cluster version.
+	c.StopCoordinator(2)
+	for _, node := range c.Storage {
+		node.Mode = coordinatortest.FullStorage
+		node.Options = storage.Options{CacheSize: 1}
+		node.Restart()
+	}
+	// The calibration releases of this cluster have no shards.
+	c.abandonFiles(c.Storage[0], calibrationCount)
+	accepted := c.publishBatches(c.Storage[0], 1)
+	pending := c.sendPendingReleases(1)[0]
+	c.detachDisks(c.Storage...)
+	c.abandonFiles(c.Storage[0], 2)
+	require.Equal(t, protocol.ClusterVersion5, c.GetDirectory().ClusterVersion)
+	require.Equal(t, []string{accepted.ReleaseID}, c.listRecalledReleaseIDs())
+
+	c.RestartCoordinator(2)
+	c.abandonFiles(c.Storage[0], 1)
+	c.requireVerdict(pending, protocol.StateRejected)
 }
