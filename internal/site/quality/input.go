@@ -14,7 +14,7 @@ const maxMisreadShare = 0.05
 func (v *Verdict) judgeInput(input *records.Report) {
 	maxPatientCount := int(maxMisreadShare * float64(input.Losses.PatientCount))
 	for _, column := range input.Losses.Columns {
-		isMisread := column.FirstRowMisreadCount > maxPatientCount ||
+		isMisread := max(column.FirstRowMisreadCount, column.MisreadShareSum) > maxPatientCount ||
 			column.MisreadCount > column.ReadCount+column.ErasedCount
 		isErased := column.ErasedCount > column.ReadCount && column.ReadCount <= maxPatientCount
 		// Losses omits the cells that the mapping's out_of_range handles.

@@ -2,6 +2,7 @@ package records
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -66,6 +67,10 @@ type encodedBlock struct {
 	pixels []byte
 	// times holds the time of each record, if the schema has derived columns.
 	times []recordTime
+	// steps holds the time of each record, if the schema is a course's.
+	steps []stepTime
+	// samples holds an entry for each record, if fileEncoder.findsRestarts.
+	samples []sample
 	// stays holds the stay of each record, if the file has stayFields.
 	stays         []keyHash
 	claims        []claim
@@ -83,7 +88,7 @@ type columnEncoder struct {
 	value, startDate, unit, comparator *field
 	candidates                         []candidate
 	// constantStart replaces startDate.
-	constantStart time.Time
+	constantStart parsedTime
 	dates         dateParser
 }
 
@@ -96,10 +101,14 @@ type fileEncoder struct {
 	dates            dateParser
 	patient, order   *field
 	time, timePeriod *field
+	// timeEncoder has the units of time, if that is not nil.
+	timeEncoder *cellEncoder
 	// hasTimes is set if the schema has derived columns, and hasFieldSource if one reads any of fieldColumns.
 	hasTimes, hasFieldSource        bool
 	groupKeys, joinKeys, stayFields []*field
 	long                            *longLayout
+	// findsRestarts is set if only the records can tell that a numeric time restarts.
+	findsRestarts bool
 	// contextIndexes locates the main file's fields that select a record's row, joined rows and fieldColumns.
 	contextIndexes []int
 	// decoderSlots is a semaphore that bounds the full-size images in memory.
@@ -111,6 +120,7 @@ func newFileEncoder(in *input) (_ *fileEncoder, err error) {
 	e := &fileEncoder{input: in, patient: in.getField(mapping.PatientID), order: in.getField(mapping.OrderBy)}
 	e.time, e.timePeriod = in.getField(mapping.TimeSource), in.getField(mapping.TimePer)
 	e.hasTimes = in.schema.HasDerivedColumns()
+	e.findsRestarts = mapping.mayHideRestarts(in.schema)
 	sources := listSourceColumns(in.schema)
 	e.decoderSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 	if e.dates, err = newDateParser(mapping.DateFormat, mapping.TimeZone); err != nil {
@@ -155,7 +165,10 @@ func newFileEncoder(in *input) (_ *fileEncoder, err error) {
 	if mapping.Long != nil {
 		e.long = e.newLongLayout()
 	}
-	return e, nil
+	if e.time != nil {
+		e.timeEncoder, err = e.newTimeEncoder()
+	}
+	return e, err
 }
 
 func (e *fileEncoder) newColumnEncoder(index int) (_ *columnEncoder, err error) {
@@ -172,7 +185,7 @@ func (e *fileEncoder) newColumnEncoder(index int) (_ *columnEncoder, err error) 
 	} else if start := rule.getStartDate(); start != "" {
 		encoder.startDate = e.getField(start)
 		encoder.dates = e.dates.withMissing(slices.Concat(e.mapping.Missing, rule.Missing))
-		encoder.constantStart, _ = parseConstantDate(start)
+		encoder.constantStart.Time, _ = parseConstantDate(start)
 	} else if column.IsNumeric() && encoder.value != nil {
 		encoder.unit = e.getField(rule.UnitSource, shared.Unit, unitKind.getImpliedName(valueName))
 		impliedComparator := comparatorKind.getImpliedName(valueName)
@@ -196,9 +209,14 @@ type recordEncoder struct {
 	context    *encodedRecord
 	issueCount int
 	lastTime   parsedTime
-	tests      memo[testKey, *test]
-	statuses   memo[string, resultStatus]
-	units      memo[unitKey, cellUnit]
+	// durationDates holds the last start and end of each column that is a duration.
+	durationDates [][2]parsedTime
+	// step is that of context, and exactTime receives its time.
+	step      stepTime
+	exactTime float64
+	tests     memo[testKey, *test]
+	statuses  memo[string, resultStatus]
+	units     memo[unitKey, cellUnit]
 	// imageCells holds the image of each record in encoded.
 	imageCells []imageCell
 }
@@ -225,6 +243,12 @@ func (e *fileEncoder) encodeBlock(block *source.Block) *encodedBlock {
 		records: make([]encodedRecord, 0, len(block.Lines)), cells: make([]encodedCell, 0, cellCount*len(block.Lines)),
 		recordNumbers: e.normalizeRecordNumbers(block.RecordNumbers, e.files[0].origin), issues: issueLog{},
 	}
+	if e.columns[0].rule.stepTime != nil {
+		encoded.steps = make([]stepTime, 0, len(block.Lines))
+	}
+	if e.findsRestarts {
+		encoded.samples = make([]sample, 0, len(block.Lines))
+	}
 	encoded.issues.addSkippedRecords(block, "")
 	for _, record := range block.Ignored {
 		encoded.issues.addIssue(IssueIgnoredResource, "", record.Line, record.Cause)
@@ -232,6 +256,7 @@ func (e *fileEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	r := &recordEncoder{
 		fileEncoder: e, block: block, encoded: encoded, matches: make([]*joinedRow, len(e.joinKeys)),
 		tests: memo[testKey, *test]{}, statuses: memo[string, resultStatus]{}, units: memo[unitKey, cellUnit]{},
+		durationDates: make([][2]parsedTime, len(e.columns)),
 	}
 	var keys [][]source.Cell
 	for _, key := range slices.Concat([]*field{e.patient}, e.joinKeys) {
@@ -239,12 +264,14 @@ func (e *fileEncoder) encodeBlock(block *source.Block) *encodedBlock {
 			keys = append(keys, block.Columns[key.index])
 		}
 	}
+	hasMatches := false
 	for r.row = range block.Lines {
-		if e.skipUnitRow(block, r.row, 0, keys, encoded.issues) {
+		if e.skipUnitRow(block, r.row, 0, keys, encoded.issues) || e.skipShiftedRow(block, r.row, 0, encoded.issues) {
+			hasMatches = false // The next record may share its fields with this one, but not with the one before.
 			continue
 		}
-		if r.row == 0 || r.long == nil || !r.hasPreviousContext() {
-			r.context = nil
+		if !hasMatches || r.long == nil || !r.hasPreviousContext() {
+			r.context, hasMatches = nil, true
 			r.matchJoins()
 		}
 		r.encodeRecord()
@@ -318,7 +345,7 @@ func (r *recordEncoder) encodeRecord() {
 	if measured != nil && record.kind != recordOmitted {
 		r.encodeResults(measured, status)
 	}
-	if ordered.issue != "" && r.mapping.isGrouped() {
+	if ordered.issue != "" && (r.mapping.isGrouped() || !r.hasTimes) {
 		r.addIssue(ordered.issue, r.order.name, ordered.cell.String())
 		for index := firstCell; index < len(r.encoded.cells); index++ {
 			r.encoded.cells[index].state |= stateAltered // It may not be the first value of its row.
@@ -326,6 +353,13 @@ func (r *recordEncoder) encodeRecord() {
 	}
 	if r.hasTimes {
 		r.encoded.times = append(r.encoded.times, r.encodeTime(ordered))
+	}
+	if r.columns[0].rule.stepTime != nil {
+		r.step.rank = computeRank(ordered.Time, source.StatusFinal)
+		r.encoded.steps = append(r.encoded.steps, r.step)
+	}
+	if r.findsRestarts {
+		r.encoded.samples = append(r.encoded.samples, r.encodeSample(&record, status.Status, firstCell))
 	}
 	if r.stayFields != nil {
 		r.encoded.stays = append(r.encoded.stays, r.encodeStay())
@@ -336,7 +370,7 @@ func (r *recordEncoder) encodeRecord() {
 
 // encodeContext finds the row of record and encodes fieldColumns. It reports whether the record has a patient.
 func (r *recordEncoder) encodeContext(record *encodedRecord, ordered time.Time, status source.Status) bool {
-	r.context = nil
+	r.context, r.step, r.exactTime = nil, unknownStepTime, math.NaN()
 	issueCount := r.issueCount
 	if !r.encodeKeys(record, ordered) {
 		return false
@@ -372,7 +406,8 @@ func (r *recordEncoder) encodeContext(record *encodedRecord, ordered time.Time, 
 			r.encodeValue(column, column.value)
 		}
 	}
-	if r.long != nil && r.issueCount == issueCount && !r.hasFieldSource {
+	r.step.time = float32(r.exactTime)
+	if r.long != nil && r.issueCount == issueCount && !r.hasFieldSource && record.groupKey != ungroupedKey {
 		r.context = new(*record)
 	}
 	return true
@@ -387,7 +422,7 @@ func (r *recordEncoder) addCell(column *columnEncoder, code byte, kind IssueKind
 		}
 		r.addIssue(kind, column.column.Name, example)
 		switch isDeclared := column.rule.OutOfRange != ""; {
-		case kind == IssueCensored || kind == IssueLimitOffGrid || kind == IssueLateStep:
+		case kind == IssueCensored || kind == IssueLimitOffGrid || kind == IssueLateStep || kind == IssueEarlyStep:
 		case isDeclared && (kind == IssueOutOfRange || kind == IssueRoundedToZero):
 		case kind == IssueRoundedToZero:
 			cell.state = stateErased
@@ -415,7 +450,10 @@ func (r *recordEncoder) encodeValue(column *columnEncoder, located *field) (isPr
 		censoring, isComparatorKnown = r.parseComparator(column.comparator)
 	}
 	doubt := r.applyCandidates(column, &unit, censoring)
-	code, issue := column.encodeCell(cell, cellContext{r.getOrigin(located).notation, &unit, censoring})
+	code, issue := column.encodeCell(
+		cell,
+		cellContext{r.getOrigin(located).notation, &unit, censoring, r.getNumberTarget(column)},
+	)
 	switch {
 	case code == column.missingCode && issue == "":
 		return false
@@ -446,45 +484,4 @@ func (r *recordEncoder) parseComparator(located *field) (_ quantity.Censoring, i
 		return censoring, true
 	}
 	return quantity.Measured, r.mapping.missingSet.hasCell(*cell)
-}
-
-// encodeDuration encodes the years, days or elapsed time from the start date to the column's source date.
-func (r *recordEncoder) encodeDuration(column *columnEncoder) {
-	parseField := func(located *field) time.Time {
-		cell := r.getCell(located)
-		if column.rule.YearsSince != "" {
-			if date, isPartial := parsePartialDate(*cell); isPartial && !column.dates.missingSet.hasCell(*cell) {
-				return date
-			}
-		}
-		date, issue := column.dates.parseDate(*cell, r.getOrigin(located).format)
-		if issue != "" {
-			r.addCell(column, column.missingCode, issue, cell.String())
-		}
-		return date
-	}
-	start, countUnits := column.constantStart, countDays
-	if column.startDate != nil {
-		start = parseField(column.startDate)
-	}
-	if column.rule.YearsSince != "" {
-		countUnits = countYears
-	}
-	encodeNumber := func(number float64) {
-		duration := source.Cell{Number: number, IsNumber: true}
-		code, issue := column.encodeCell(&duration, cellContext{unit: &column.defaultUnit})
-		r.addCell(column, code, issue, duration.String())
-	}
-	switch end := parseField(column.value); {
-	case start.IsZero() || end.IsZero():
-	case column.rule.TimeSince != "" && r.dates.getClock(start) != r.dates.getClock(end):
-		r.addCell(column, column.missingCode, IssueMixedTimeZones, r.getCell(column.value).String())
-	case column.rule.TimeSince != "":
-		seconds := r.dates.applyZone(end).Unix() - r.dates.applyZone(start).Unix()
-		encodeNumber(float64(seconds) / column.rule.stepTime.GetUnitDuration().Seconds())
-	case column.startDate != nil && countDays(start, end) < 0:
-		r.addCell(column, column.missingCode, IssueDateOrder, "")
-	default:
-		encodeNumber(float64(countUnits(start, end)))
-	}
 }

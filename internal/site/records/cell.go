@@ -45,6 +45,8 @@ type cellEncoder struct {
 	targetUnit, declaredUnit string
 	hasHeaderUnit            bool
 	defaultUnit              cellUnit
+	// unitsPerSecond is 0 unless targetUnit is a unit of time.
+	unitsPerSecond float64
 }
 
 // cellContext is what the file and the other fields of a record say about a cell.
@@ -52,6 +54,8 @@ type cellContext struct {
 	notation  quantity.Notation
 	unit      *cellUnit
 	censoring quantity.Censoring
+	// number, unless it is nil, receives the value of a numeric cell before it is rounded to the grid.
+	number *float64
 }
 
 // newCellEncoder takes the field that supplies the column, or nil.
@@ -77,7 +81,10 @@ func newCellEncoder(column *schema.Column, mapping Mapping, value *field) (*cell
 			return nil, err
 		}
 	}
-	return e, e.setUnits(value.headerUnit)
+	if err := e.setUnits(value); err != nil {
+		return nil, err
+	}
+	return e, e.setDurationUnit(value)
 }
 
 func (e *cellEncoder) addSpelling(text string, code byte) {
@@ -220,7 +227,7 @@ func (e *cellEncoder) encodeConstant(text string) (byte, error) {
 	if len(result.Values) != 1 || result.Unit != "" || !e.isInRange(result.Values[0]) {
 		return 0, fmt.Errorf("%q is not a number from %g to %g", text, e.column.Min, e.column.Max)
 	}
-	code, _ := e.encodeNumber(result.Values[0], result.Censoring)
+	code, _ := e.encodeNumber(result.Values[0], cellContext{censoring: result.Censoring})
 	return code, nil
 }
 
@@ -238,6 +245,10 @@ func (e *cellEncoder) encodeCell(cell *source.Cell, context cellContext) (byte, 
 		cell = e.selectAlternative(cell)
 	case cell.IsBoolean:
 		cell = e.spellBoolean(cell)
+	case cell.IsDuration && e.unitsPerSecond != 0:
+		return e.encodeNumber(cell.Number*e.unitsPerSecond, context)
+	case cell.IsDuration && e.rule.stepTime != nil && e.rule.Factors == nil:
+		return e.missingCode, IssueUnexpectedUnit
 	}
 	number, isNumber, isNumeric := cell.Number, cell.IsNumber, e.column.IsNumeric()
 	if cell.HasDecimalPoint && isNumeric {
@@ -261,7 +272,7 @@ func (e *cellEncoder) encodeCell(cell *source.Cell, context cellContext) (byte, 
 	if context.unit.issue != "" {
 		return e.missingCode, context.unit.issue
 	}
-	return e.encodeNumber(context.unit.Apply(number), context.censoring)
+	return e.encodeNumber(context.unit.Apply(number), context)
 }
 
 func (e *cellEncoder) isReadable(cell *source.Cell) bool {
@@ -285,6 +296,9 @@ func (e *cellEncoder) encodeText(text string, context cellContext) (byte, IssueK
 	if !exists {
 		code, exists = e.normalizedCodes[removeZeroFraction(normalized)]
 	}
+	if !exists && !e.column.IsNumeric() {
+		code, exists = e.normalizedCodes[removeIntegerFormat(normalized)]
+	}
 	switch {
 	case exists:
 		return code, ""
@@ -292,6 +306,9 @@ func (e *cellEncoder) encodeText(text string, context cellContext) (byte, IssueK
 		return e.missingCode, ""
 	case !e.column.IsNumeric():
 		return e.missingCode, IssueUnknownCategory
+	}
+	if duration, isDuration := e.parseDuration(&source.Cell{Text: text}); isDuration {
+		return e.encodeNumber(duration, context)
 	}
 	result, unit := quantity.Parse(cleanText(text), context.notation), *context.unit
 	if result.Unit != "" {
@@ -318,7 +335,8 @@ func (e *cellEncoder) encodeText(text string, context cellContext) (byte, IssueK
 	case len(result.Values) > 1:
 		return e.missingCode, IssueAmbiguousNumber
 	}
-	return e.encodeNumber(unit.Apply(result.Values[0]), censoring)
+	context.censoring = censoring
+	return e.encodeNumber(unit.Apply(result.Values[0]), context)
 }
 
 // excludeReading takes the readings of a number such as 1,234 with a decimal point and with a decimal comma, which
@@ -356,9 +374,14 @@ func (e *cellEncoder) isInRange(value float64) bool {
 	return low-rangeTolerance*math.Abs(low) <= value && value <= high+rangeTolerance*math.Abs(high)
 }
 
-func (e *cellEncoder) encodeNumber(value float64, censoring quantity.Censoring) (byte, IssueKind) {
-	code := e.column.EncodeNumber(value)
+func (e *cellEncoder) encodeNumber(value float64, context cellContext) (byte, IssueKind) {
+	code, censoring := e.column.EncodeNumber(value), context.censoring
+	if context.number != nil {
+		*context.number = value
+	}
 	switch {
+	case e.rule.stepTime != nil && value < 0 && e.rule.OutOfRange != "clamp":
+		return e.missingCode, IssueEarlyStep
 	case censoring != quantity.Measured:
 		// The adjacent level differs from a measurement at the limit, and keeps the order of results.
 		levels := e.column.Levels()

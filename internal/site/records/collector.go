@@ -44,6 +44,10 @@ type collector struct {
 	owners      ownerLog
 	withdrawals withdrawalLog
 	stays       stayLog
+	// steps is nil unless the table is a course's.
+	steps *stepLog
+	// samples holds the records in which restarts are sought.
+	samples []sample
 	// history is nil without derived columns.
 	history *historyLog
 }
@@ -83,6 +87,9 @@ func (c *collector) startFile(encoder *fileEncoder, rowCount int) {
 	c.columns, c.isGrouped = encoder.columns, encoder.mapping.isGrouped()
 	c.stays.isDeclared = encoder.stayFields != nil && encoder.mapping.TimePer != ""
 	c.stays.hasStartDates = c.columns[0].rule.stepTime != nil && c.columns[0].startDate != nil
+	if c.steps != nil {
+		c.steps.findsRestarts = encoder.findsRestarts
+	}
 	hasStatus := encoder.long != nil && encoder.long.status != nil
 	c.hasRanks, c.hasWithdrawals = c.isGrouped && (hasStatus || encoder.order != nil), hasStatus && !encoder.isFHIR()
 	for index, column := range c.columns {
@@ -157,6 +164,13 @@ func (c *collector) addBlock(block *encodedBlock) {
 		}
 		if c.history != nil {
 			c.logRecord(row, record, block.times[index], cells)
+		}
+		if c.steps != nil {
+			c.logStep(row, block.steps[index])
+		}
+		if block.samples != nil && block.samples[index].series != 0 {
+			c.samples = append(c.samples, block.samples[index])
+			c.samples[len(c.samples)-1].row = int32(row)
 		}
 		for _, cell := range cells {
 			c.mergeCell(row, record.rank, cell)
@@ -238,6 +252,9 @@ func (c *collector) mergeCell(row int, rank int32, cell encodedCell) {
 		if c.hasWithdrawals && column.rule.Codes == nil {
 			c.addState(row, column.index, stateVaried)
 		}
+		if c.steps != nil {
+			c.logStaticConflict(row, column, *code, cell.code)
+		}
 		if column.isOutcome && !column.column.IsNumeric() {
 			c.hasVariedOutcome[cellPosition{int32(row), cell.column}] = true
 		}
@@ -277,19 +294,25 @@ func (c *collector) finishDataset(options Options) (*dataset.Dataset, *Report) {
 		c.omitSharedImages()
 	}
 	c.omitOverlappingStays()
+	c.omitRestartedPatients()
 	c.deriveColumns()
 	var isKept []bool
-	if options.course != nil {
-		isKept = c.findUsableSteps(options.course)
+	if c.steps != nil {
+		isKept = c.findUsableSteps()
 	} else {
 		isKept = c.findUsableRows()
 	}
 	losses := c.countLosses(isKept)
+	if c.steps != nil {
+		losses.Event = c.countEvents(isKept)
+		c.mergeSteps(isKept)
+	}
 	for _, column := range c.columns {
 		for row := 0; column.defaultCode != column.missingCode && row < c.data.RowCount(); row++ {
 			c.data.Columns[column.index][row] = c.getCodeOrDefault(row, column)
 		}
 	}
+	losses.Constraints = c.countConstraintLosses(isKept)
 	c.data.KeepRows(isKept)
 	report := c.issues.buildReport(max(len(c.fileStarts), 1))
 	losses.UnusablePatientCount = losses.PatientCount - c.data.PatientCount
@@ -340,7 +363,7 @@ func (c *collector) findUsableRows() []bool {
 			return c.data.Columns[column.index][row] == column.missingCode
 		})
 		switch {
-		case c.isOmitted[row] || (imageIndex >= 0 && c.getState(row, imageIndex) != 0):
+		case c.isOmitted[row] || !c.isStep(row) || (imageIndex >= 0 && c.getState(row, imageIndex) != 0):
 		case missingIndex >= 0:
 			c.addRowIssue(IssueNoLabel, required[missingIndex].column.Name, row, "")
 		case tableSchema.OneRowPerPatient && hasRow[patient]:
@@ -357,4 +380,27 @@ func (c *collector) addRowIssue(kind IssueKind, column string, row int, example 
 		Kind: kind, Column: column, Count: 1, FirstLine: c.lines[row], FirstFile: c.findFile(row),
 		Examples: []string{example},
 	})
+}
+
+// groupRows returns a function that lists the rows of a patient in ascending order. The caller may reorder them.
+func (c *collector) groupRows() func(patient int) []int32 {
+	return groupIndexes(c.data.RowCount(), c.data.PatientCount, func(row int) uint32 { return c.data.Patients[row] })
+}
+
+// groupIndexes is a counting sort of the indexes below indexCount.
+func groupIndexes(indexCount, groupCount int, getGroup func(index int) uint32) func(group int) []int32 {
+	ends := make([]int, groupCount+1)
+	for index := range indexCount {
+		ends[getGroup(index)+1]++
+	}
+	for group := range groupCount {
+		ends[group+1] += ends[group]
+	}
+	indexes, next := make([]int32, indexCount), slices.Clone(ends)
+	for index := range indexCount {
+		group := getGroup(index)
+		indexes[next[group]] = int32(index)
+		next[group]++
+	}
+	return func(group int) []int32 { return indexes[ends[group]:ends[group+1]] }
 }

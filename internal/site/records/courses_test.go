@@ -133,7 +133,9 @@ func TestTwoStaysNeverMergeIntoOneCourse(t *testing.T) {
 		"consecutive visits": {"a,s,1,50,10,no\na,s,2,50,20,no\na,t,3,50,30,no\n", "",
 			"a 1 1 50 10 no, a 0 2 50 20 no, a 0 3 50 30 no"},
 		"a blank stay": {"a,,1,50,10,no\na,s,2,50,20,no\na,,3,50,30,no\n", "time_per: HADM_ID",
-			"a 1 2 50 20 no | no_step_time hour 2"},
+			"a 1 2 50 20 no | outside_stay 2"},
+		"an event without a stay": {"a,s,2,50,20,no\na,,3,50,30,yes\n", "time_per: HADM_ID",
+			"a 1 2 50 20 no | no_step_time hour 1"},
 	})
 	fixture{
 		schema: hourly, mapping: "columns: {hour: {source: at, time_since: start}}\n",
@@ -159,7 +161,7 @@ func TestStepTimesOutsideTheRangeCountTowardARefusal(t *testing.T) {
 		schema:  schema.MustParse(courseDocument),
 		content: "id,day,age,rate,died\nlate,60,50,10,no\nearly,-5,50,10,no\nlong,1,50,10,no\nlong,60,50,10,no\n",
 	})
-	require.Equal(t, 1, report.Losses.UnusablePatientCount)
-	require.Equal(t, 2, report.Losses.InformativePatientCount)
-	require.Equal(t, 1, report.Losses.Columns[0].MisreadCount)
+	require.Equal(t, 2, report.Losses.UnusablePatientCount)
+	require.Equal(t, 1, report.Losses.InformativePatientCount)
+	require.Zero(t, report.Losses.OmittedPatientCount)
 }

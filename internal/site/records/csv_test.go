@@ -123,10 +123,23 @@ func TestFillDownCrossesBlocksButNotPatients(t *testing.T) {
 		requireResult(t, append(expected, "2 70 _ _ 1"), "malformed_record 1", "no_patient_id id 1")
 }
 
-func TestSeparatorAtEndOfRecordIsNamed(t *testing.T) {
-	report := fixture{content: labHeader + "1,60,1,F,0,\n"}.requireResult(t, nil, "malformed_record 1")
-	require.Contains(t, report.Issues[0].Examples[0], "add one to the header line")
+func TestSeparatorAtEndOfRecordIsIgnoredUnlessFieldsAreShifted(t *testing.T) {
+	fixture{content: labHeader + "1,60,1,F,0,\n2,70,,\"M\n\",1, \n"}.
+		requireResult(t, []string{"1 60 1 F 0", "2 70 _ M 1"}, "trailing_separator 2")
 	fixture{content: "id,heart_rate,crp,sex,sepsis,\n1,60,1,F,0,\n"}.requireResult(t, []string{"1 60 1 F 0"})
+	report := fixture{content: noteHeader + "1,60,1,5,F,0,\n"}.requireResult(t, nil, "malformed_record 1")
+	require.Contains(t, report.Issues[0].Examples[0], "add one to the header line")
+	fixture{
+		content: "id|heart_rate|crp\n1|60|1|\n2|70|2|\n", mapping: "joins: [{file: cases.csv, key: id}]",
+		otherFiles: map[string]string{"cases.csv": "id,name,sex,sepsis,note\n1,Doe,F,1,,\n2,Roe, Jo,M,1,\n"},
+	}.requireResult(t, []string{"1 60 1 F 1"}, "trailing_separator 2", "trailing_separator cases.csv 1",
+		"malformed_record cases.csv 1", "unmatched_key cases.csv 1", "no_label sepsis 1")
+}
+
+func TestSkippedRecordPassesNoContextToTheNext(t *testing.T) {
+	newAgeFixture("age", "99", "id,age,y,test,value\n1,50,a,X,5\n2,60,x,X,5,\n2,60,x,X,5\n",
+		"{long: {code: test, value: value}, columns: {age: {codes: X}}}").
+		requireOutcome(t, "1 5 a | malformed_record 1, no_label y 1, unknown_category y 1")
 }
 
 func TestLinesOfAQuotedFieldAreNotRecords(t *testing.T) {

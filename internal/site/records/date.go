@@ -12,7 +12,11 @@ import (
 	"cirrus.example/cirrus/internal/site/records/source"
 )
 
-const secondsPerDay = 24 * 60 * 60
+const (
+	secondsPerDay = 24 * 60 * 60
+	// maxDateLength bounds the recursion of parseNormalizedText.
+	maxDateLength = 100
+)
 
 var (
 	// dateReplacer lets a month or day have one digit, unless the format has no separators.
@@ -29,22 +33,31 @@ var (
 	}
 	// commonLayoutsByLength holds the forms of ISO 8601 without a time zone.
 	commonLayoutsByLength = map[int]string{10: time.DateOnly, 16: "2006-01-02 15:04", 19: time.DateTime}
-	// partialDatePattern matches a year of birth, with its month or as a float.
-	partialDatePattern = regexp.MustCompile(`^((?:18|19|20)\d\d)(?:-(0[1-9]|1[0-2])|[.,]0+)?$`)
+	// partialDatePattern matches a year of birth, with its month or as a float. De-identified dates are shifted
+	// by up to two centuries.
+	partialDatePattern = regexp.MustCompile(`^((?:1[89]|2[0-2])\d\d)(?:[-/](0[1-9]|1[0-2])|[.,]0+)?$`)
+	// endOfDayPattern matches the hour 24, which is the next day's 0.
+	endOfDayPattern = regexp.MustCompile(`^(.*\d[ T:]|\d{8})24(:?00(?::?00(?:[.,]0+)?)?(?: ?[-+A-Z].*)?)$`)
+	// zoneNamePattern matches a time and its zone's name, as in "10:00 CET" or "10:00+01:00[Europe/Berlin]".
+	zoneNamePattern = regexp.MustCompile(`^(.*:\d\d.*?) ?[ \[(]([A-Z]{3,5}|[A-Z]+/[A-Z_/-]+)[\])]?$`)
+	// shortOffsetPattern matches an offset such as GMT+1, and millisecondPattern those of SQL Server after a colon.
+	shortOffsetPattern = regexp.MustCompile(`(:\d\d(?: ?[AP]M)? ?[-+])(\d(?::\d\d)?)$`)
+	millisecondPattern = regexp.MustCompile(`( \d\d?:\d\d:\d\d):(\d{3})`)
 	// textReplacer follows strings.ToUpper. Go reads a month's name in any case, but not AM and PM.
-	textReplacer = strings.NewReplacer(" UTC", "Z", " GMT", "Z", "  ", " ", "\u202f", " ", "\u00a0", " ")
+	textReplacer = strings.NewReplacer(" UTC+", "+", " UTC-", "-", " GMT+", "+", " GMT-", "-", " +0000 UTC", "Z",
+		" UTC", "Z", " GMT", "Z", "A.M.", "AM", "P.M.", "PM", " UHR", "", "  ", " ", "\u202f", " ", "\u00a0", " ")
 )
 
 func listTimeLayouts() (layouts []string) {
 	clocks := []string{
 		" 15:04:05", "T15:04:05", ":15:04:05", "150405", " 15:04", "T15:04", ":15:04", "1504", "15", "T150405",
 		" 150405", " 3:04:05 PM", " 3:04 PM", " 3:04:05PM", " 3:04PM", " 3.04.05 PM", ":3:04:05 PM", " 15.04.05",
-		", 15:04:05", ", 15:04", ", 3:04:05 PM", ", 3:04 PM",
+		", 15:04:05", ", 15:04", ", 3:04:05 PM", ", 3:04 PM", " 1504", "T1504", "T15", " 15H04", " 3 PM", " 3PM",
 	}
 	for _, clock := range clocks {
 		layouts = append(layouts, clock, clock+"Z07:00")
 	}
-	for _, zone := range []string{"Z0700", "Z07", " Z07:00", " Z0700"} {
+	for _, zone := range []string{"Z0700", "Z07", " Z07:00", " Z0700", " Z07"} {
 		for _, clock := range clocks {
 			layouts = append(layouts, clock+zone)
 		}
@@ -129,16 +142,70 @@ func (p dateParser) parseText(text string) (time.Time, bool) {
 			}
 		}
 	}
+	return p.parseNormalizedText(p.normalizeText(text))
+}
+
+func (p dateParser) normalizeText(text string) string {
 	text = textReplacer.Replace(strings.ToUpper(removeZeroFraction(cleanText(text))))
 	if len(text) == 7 && isDigits(text) && (p.layouts[0] == "02012006" || p.layouts[0] == "01022006") {
-		text = "0" + text // A numeric type has dropped the leading zero.
+		return "0" + text // A numeric type has dropped the leading zero.
 	}
+	return text
+}
+
+func (p dateParser) parseNormalizedText(text string) (time.Time, bool) {
 	for _, layout := range p.layouts {
+		// Some Unix times, such as 1709120410, would be an hour of an earlier century.
 		if date, isRead := p.parseLayout(layout, text); isRead {
-			return date, true
+			return date, len(text) != 10 || !isDigits(text) || date.Year() >= 1900
+		}
+	}
+	if len(text) > maxDateLength {
+		return time.Time{}, false
+	} else if parts := zoneNamePattern.FindStringSubmatch(text); parts != nil {
+		return p.parseNamedZone(parts[1], parts[2])
+	} else if parts := endOfDayPattern.FindStringSubmatch(text); parts != nil {
+		date, isRead := p.parseNormalizedText(parts[1] + "00" + parts[2])
+		return date.Add(24 * time.Hour), isRead
+	}
+	repaired := millisecondPattern.ReplaceAllString(shortOffsetPattern.ReplaceAllString(text, "${1}0$2"), "$1.$2")
+	if repaired != text {
+		return p.parseNormalizedText(repaired)
+	}
+	return time.Time{}, false
+}
+
+// parseNamedZone accepts a name after an offset, or one of the site's zone. Abbreviations such as CST are not unique.
+func (p dateParser) parseNamedZone(text, name string) (time.Time, bool) {
+	date, isRead := p.parseNormalizedText(text)
+	if !isRead || date.Location() != time.UTC {
+		return date, isRead
+	} else if p.zone == nil {
+		return time.Time{}, false
+	}
+	// The abbreviation tells apart the two readings of the hour at which daylight saving time ends.
+	for _, shift := range []time.Duration{0, -time.Hour, time.Hour} {
+		zoned := p.applyZone(date).Add(shift)
+		if abbreviation, _ := zoned.Zone(); zoned.Hour() == date.Hour() &&
+			(strings.EqualFold(abbreviation, name) || strings.EqualFold(p.zone.String(), name)) {
+			return zoned, true
 		}
 	}
 	return time.Time{}, false
+}
+
+// isDateOnly reports whether cell, which parseDate read as date, has no time of day.
+func (p dateParser) isDateOnly(cell *source.Cell, date time.Time) bool {
+	if hour, minute, second := date.Clock(); hour+minute+second != 0 || date.IsZero() {
+		return false
+	} else if cell.IsDate || cell.IsTime || strings.Contains(cell.Text, ":") {
+		return cell.IsDate
+	}
+	text := p.normalizeText(cell.String())
+	return slices.ContainsFunc(append(slices.Clip(p.layouts), time.DateOnly), func(layout string) bool {
+		_, err := time.Parse(layout, text)
+		return err == nil
+	})
 }
 
 func (p dateParser) parseLayout(dateLayout, text string) (time.Time, bool) {
@@ -171,6 +238,8 @@ type clockSet uint8
 const (
 	clockLocal clockSet = 1 << iota
 	clockOffset
+	// clockDate marks a date without a time, where times are counted in less than days.
+	clockDate
 )
 
 // getClock takes a result of parseDate.

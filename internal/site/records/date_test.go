@@ -68,3 +68,34 @@ func TestDurationNeedsBothDatesInOrder(t *testing.T) {
 	input.content = "admitted,discharged,y\n2023-02-27,2023-03-02,a\n2023-02-27,,a\n,2023-03-02,a\n2023-03-02,2023-02-27,a\n"
 	input.requireResult(t, listRows("3 _ _ _"), "date_order x 1")
 }
+
+func TestUsualSpellingsOfOneInstant(t *testing.T) {
+	parser, err := newDateParser("", "America/Chicago")
+	require.NoError(t, err)
+	expected := time.Date(2024, 3, 3, 6, 0, 0, 0, time.UTC)
+	for _, text := range []string{
+		"2024-03-02 24:00", "2024-03-02T24:00:00.000", "202403022400", "02MAR2024:24:00:00", "2024-03-02T24:00-06:00",
+		"2024-03-02 24:00 CST", "2024-03-03 00:00:00 CST", "2024-03-03 00:00 America/Chicago", "2024-03-03 12:00 a.m.",
+		"2024-03-03 07:00:00 +0100 CET", "2024-03-03T07:00+01:00[Europe/Berlin]", "2024-03-03 06:00:00 +0000 UTC",
+		"2024-03-03 07:00 GMT+1", "2024-03-03 11:30:00 UTC+05:30", "2024-03-03 07:00:00 +01", "2024-03-03 0000",
+		"2024-03-03T00", "2024-03-03 00h00", "Mar  3 2024 12:00:00:000AM", "2024-03-03 12 AM",
+	} {
+		date, issue := parser.parseDate(source.Cell{Text: text}, source.FormatCSV)
+		require.Empty(t, issue, text)
+		require.WithinDuration(t, expected, parser.applyZone(date), 0, text)
+		require.False(t, parser.isDateOnly(&source.Cell{Text: text}, date), text)
+	}
+	for _, text := range []string{"2024-03-02 24:01", "2024-03-03 00:00 CET", "2024-03-03 00:00 CDT", "1709120410"} {
+		_, issue := parser.parseDate(source.Cell{Text: text}, source.FormatCSV)
+		require.Equal(t, IssueUnreadableDate, issue, text)
+	}
+	first, _ := parser.parseDate(source.Cell{Text: "2024-11-03 01:30 CDT"}, source.FormatCSV)
+	second, _ := parser.parseDate(source.Cell{Text: "2024-11-03 01:30 CST"}, source.FormatCSV)
+	require.Equal(t, time.Hour, second.Sub(first))
+}
+
+func TestAgeFromAShiftedYearOfBirth(t *testing.T) {
+	input := newColumnFixture("type: integer, min: 0, max: 110", "columns: {x: {source: seen, years_since: born}}")
+	input.content = "seen,born,y\n2150-06-01,2090,a\n2170-06-01,2120,a\n2210-06-01,2205/07,a\n"
+	input.requireResult(t, listRows("60 50 4"))
+}

@@ -25,23 +25,12 @@ func (c *collector) deriveColumns() {
 	if c.history == nil {
 		return
 	}
-	ends := make([]int, c.data.PatientCount+1)
-	for _, patient := range c.data.Patients {
-		ends[patient+1]++
-	}
-	for patient := range c.data.PatientCount {
-		ends[patient+1] += ends[patient]
-	}
-	rows, next := make([]int32, c.data.RowCount()), slices.Clone(ends)
-	for row, patient := range c.data.Patients {
-		rows[next[patient]] = int32(row)
-		next[patient]++
-	}
+	listRows := c.groupRows()
 	faults := make([][]timeFault, (c.data.PatientCount+patientsPerTask-1)/patientsPerTask)
 	parallel.RunTasks(len(faults), func(task int) {
 		d := deriver{collector: c, resultsByColumn: make([][]result, len(c.columns))}
 		for patient := task * patientsPerTask; patient < min((task+1)*patientsPerTask, c.data.PatientCount); patient++ {
-			d.derivePatient(rows[ends[patient]:ends[patient+1]])
+			d.derivePatient(listRows(patient))
 		}
 		faults[task] = d.faults
 	})
@@ -95,6 +84,8 @@ func (d *deriver) derivePatient(rows []int32) {
 		}
 		if clocks == clockLocal|clockOffset {
 			issue = IssueMixedTimeZones
+		} else if clocks&clockDate != 0 && (clocks != clockDate || d.history.needsTimeOfDay) {
+			issue = IssueDateWithoutTime
 		}
 		if issue == "" {
 			d.derivePeriod(rows[:count])

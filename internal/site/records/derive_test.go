@@ -74,8 +74,11 @@ func TestDerivedColumnsReadEveryResultOfAVisit(t *testing.T) {
 		mapping: "{long: {code: test, value: value, status: status}, group_by: visit, order_by: at, " +
 			"columns: {hr: {codes: HR}, y: {codes: Y, default: a}}}",
 	}.runTable(t, map[string]tableCase{
-		"later results": {"1,v,2024-03-01 10:00,HR,70,F\n1,w,2024-04-01,HR,50,F\n1,v,2024-03-01 09:00,HR,90,F\n", "",
-			"1 60 a 90 3 70, 1 50 a 90 4 50 | empty_column y 2"},
+		"later results": {
+			"1,v,2024-03-01 10:00,HR,70,F\n1,w,2024-04-01 00:00,HR,50,F\n1,v,2024-03-01 09:00,HR,90,F\n",
+			"",
+			"1 60 a 90 3 70, 1 50 a 90 4 50 | empty_column y 2",
+		},
 		"a copy": {"1,v,2024-03-01 08:00,HR,60,F\n", "", "1 60 a 60 1 60 | empty_column y 1"},
 		"a correction": {"1,v,2024-03-01 09:00,HR,99,P\n1,v,2024-03-01 09:00,HR,70,C\n", "",
 			"1 60 a 70 2 70 | empty_column y 1"},
@@ -202,6 +205,11 @@ func TestPatientsOfALongFileAreIndependent(t *testing.T) {
 			mapping: long + "order_by: at\ncolumns: {hour: {source: at, time_since: start}, rate: {codes: R}, " +
 				"died: {codes: D, default: 'no'}}",
 		},
+		{
+			schema: hourlySchema,
+			mapping: long + "columns: {hour: {source: at, values: {2024-03-01 01:00: 1, 2024-03-01 02:00: 2}}, " +
+				"rate: {codes: R}, died: {codes: D, default: 'no'}}",
+		},
 	} {
 		readLines := func(lines []string) ([]string, []int) {
 			input.content = strings.Join(lines, "")
@@ -219,7 +227,7 @@ func TestPatientsOfALongFileAreIndependent(t *testing.T) {
 			var byPatient [2][]string
 			for len(byPatient[0]) < 4 || len(byPatient[1]) < 4 {
 				patient := random.IntN(2)
-				line := fmt.Sprintf("%d,%s,%s,2024-03-01,%s,%s,%s\n", patient+1, chooseRarely("s", "t", ""),
+				line := fmt.Sprintf("%d,%s,%s,2024-03-01 00:00,%s,%s,%s\n", patient+1, chooseRarely("s", "t", ""),
 					choose("2024-03-01 01:00", "2024-03-01 01:00", "2024-03-01 02:00", "2024-03-01T03:00Z",
 						"2024-03-02", "x", ""),
 					chooseRarely("50", "", "x"), choose("R,10", "R,20", "R,x", "R,", "D,yes"),

@@ -17,8 +17,8 @@ const (
 	unknownTicks        = math.MinInt64
 	// maxNumericTime excludes dates such as 20240302, and Unix times.
 	maxNumericTime = 1e7
-	// A workbook stores the dates from 1970 to 2099 as these numbers.
-	minSerialDate, maxSerialDate = 25569, 73051
+	// A workbook stores the dates from 1970 to 2299 as these numbers.
+	minSerialDate, maxSerialDate = 25569, 146099
 )
 
 // recordTime locates a record in its patient's history.
@@ -44,7 +44,9 @@ type result struct {
 type historyLog struct {
 	ticksPerUnit int64
 	isNumeric    bool
-	isSource     columnSet
+	// needsTimeOfDay is set if a lag, change or window is no whole number of days.
+	needsTimeOfDay bool
+	isSource       columnSet
 	// times holds the time of each row's latest record.
 	times       []recordTime
 	results     []result
@@ -72,6 +74,12 @@ func newHistoryLog(tableSchema *schema.Schema, mapping Mapping) *historyLog {
 	}
 	if !log.isNumeric {
 		log.ticksPerUnit = int64(tableSchema.Time.GetUnitDuration() / time.Second)
+		log.needsTimeOfDay = slices.ContainsFunc(tableSchema.Columns, func(column schema.Column) bool {
+			rule, isPartOfDay := column.Derivation, func(length int) bool {
+				return int64(length)*log.ticksPerUnit%secondsPerDay != 0
+			}
+			return rule != nil && slices.ContainsFunc([]int{rule.Lag, rule.Change, rule.GetWindow()}, isPartOfDay)
+		})
 	}
 	return log
 }
@@ -84,6 +92,9 @@ func (r *recordEncoder) encodeTime(ordered *parsedTime) recordTime {
 		parsed.ticks, isKnown = r.parseNumericTime()
 	} else {
 		parsed.clocks = r.dates.getClock(ordered.Time)
+		if ordered.isDateOnly && r.schema.Time.GetUnitDuration() < 24*time.Hour {
+			parsed.clocks = clockDate
+		}
 	}
 	if r.timePeriod != nil && isKnown {
 		key, _ := r.parseKey(r.timePeriod.name, r.getCell(r.timePeriod), r.getOrigin(r.timePeriod))
@@ -100,8 +111,12 @@ func (r *recordEncoder) encodeTime(ordered *parsedTime) recordTime {
 
 func (r *recordEncoder) parseNumericTime() (ticks int64, isKnown bool) {
 	cell := r.getCell(r.time)
-	number := cell.Number
+	number, unit := cell.Number, r.timeEncoder.defaultUnit.Conversion
 	if cell.Doubt != 0 || cell.IsTime || r.mapping.missingSet.hasCell(*cell) {
+		return 0, false
+	} else if duration, isDuration := r.timeEncoder.parseDuration(cell); isDuration {
+		return convertToTicks(duration)
+	} else if cell.IsDuration {
 		return 0, false
 	} else if !cell.IsNumber {
 		notation := r.getOrigin(r.time).notation
@@ -111,7 +126,9 @@ func (r *recordEncoder) parseNumericTime() (ticks int64, isKnown bool) {
 		var isPlain bool
 		if number, isPlain = quantity.ParsePlain(cell.Text, notation); !isPlain {
 			parsed := quantity.Parse(cleanText(cell.Text), notation)
-			if len(parsed.Values) != 1 || parsed.Unit != "" || parsed.Censoring != quantity.Measured {
+			unit, isKnown = r.timeEncoder.findConversion(parsed.Unit)
+			if len(parsed.Values) != 1 || parsed.Censoring != quantity.Measured || !isKnown ||
+				(parsed.Unit != "" && r.timeEncoder.acceptsAnyUnit()) {
 				return 0, false
 			}
 			number = parsed.Values[0]
@@ -120,7 +137,12 @@ func (r *recordEncoder) parseNumericTime() (ticks int64, isKnown bool) {
 	// A workbook stores a date, and a duration such as 6:00, in days.
 	mayBeDate := cell.Epoch != source.EpochNone && r.mapping.hasDefaultTimeSource &&
 		((minSerialDate <= number && number < maxSerialDate) || number != math.Trunc(number))
-	return int64(math.Round(number * ticksPerNumericUnit)), math.Abs(number) < maxNumericTime && !mayBeDate
+	ticks, isKnown = convertToTicks(unit.Apply(number))
+	return ticks, isKnown && !mayBeDate
+}
+
+func convertToTicks(number float64) (ticks int64, isKnown bool) {
+	return int64(math.Round(number * ticksPerNumericUnit)), math.Abs(number) < maxNumericTime
 }
 
 // logRecord precedes the merge of a record's cells into row.

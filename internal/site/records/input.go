@@ -67,6 +67,8 @@ func (m Mapping) newSourceOptions(tableSchema *schema.Schema) source.Options {
 		FHIRKeys:  source.FHIRKeys{Patient: m.PatientKey, Visit: m.VisitKey},
 		TableLogs: &source.TableLogs{IsDeclaredPlain: m.IsPlainParquet}, ArrayNames: map[string]string{},
 	}
+	_, isCourse := m.findStepTime()
+	options.MarksDates = isCourse || tableSchema.HasDerivedColumns()
 	if tableSchema.HasImages() {
 		image := tableSchema.Columns[tableSchema.ImageIndex()].Name
 		options.ImageField = m.Columns[image].Source

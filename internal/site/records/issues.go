@@ -26,6 +26,14 @@ const (
 	IssueMergedStep            IssueKind = "merged_step"
 	IssueOverlappingStays      IssueKind = "overlapping_stays"
 	IssueLaterStay             IssueKind = "later_stay"
+	IssueOutsideStay           IssueKind = "outside_stay"
+	IssueStaticOnly            IssueKind = "static_only"
+	IssueVariedStatic          IssueKind = "varied_static"
+	IssueRepeatedSurvivalRow   IssueKind = "repeated_survival_row"
+	IssueEventAtStart          IssueKind = "event_at_start"
+	IssueDateWithoutTime       IssueKind = "date_without_time"
+	IssueBrokenConstraint      IssueKind = "broken_constraint"
+	IssueEarlyStep             IssueKind = "early_step"
 	IssueLateStep              IssueKind = "late_step"
 	IssueLatePatient           IssueKind = "late_patient"
 	IssueMixedTimeZones        IssueKind = "mixed_time_zones"
@@ -48,6 +56,7 @@ const (
 	IssueConflictingIdentity   IssueKind = "conflicting_identity"
 	IssueSharedImage           IssueKind = "shared_image"
 	IssueMalformedRecord       IssueKind = "malformed_record"
+	IssueTrailingSeparator     IssueKind = "trailing_separator"
 	IssueQuotedRecords         IssueKind = "quoted_records"
 	IssueNoPatientID           IssueKind = "no_patient_id"
 	IssueUnattributedJoinedRow IssueKind = "unattributed_joined_row"
@@ -101,7 +110,7 @@ var descriptionsByKind = map[IssueKind]struct {
 	IssueUnknownTime: {EffectCell,
 		"The record has no usable time or time_per, so derived columns omit its results, and a row without any time " +
 			"has none. Name a field of numbers in the mapping's time_source or, if the schema's time has a unit, " +
-			"one of dates in order_by. A workbook's fractions need time_source, and must not be durations such as 6:00."},
+			"one of dates in order_by. A workbook's fractions need time_source, and a duration needs a time with a unit."},
 	IssueRepeatedTime: {EffectCell,
 		"Two rows of the patient have the same time, so the patient's derived columns are missing. If the time " +
 			"restarts at each stay, name the stay's field in the mapping's time_per; else merge the rows with group_by."},
@@ -110,11 +119,35 @@ var descriptionsByKind = map[IssueKind]struct {
 			"began; for dates, use time_since."},
 	IssueOverlappingStays: {
 		EffectOmitted,
-		"Two stays of the patient overlap in time or have different start dates, so the time restarts; the patient's rows " +
-			"are omitted. Name the stay's field in the mapping's time_per or, if the time does not restart, under ignore.",
+		"The patient's time restarts: two stays overlap, the start date or a static value changes, or times recur with " +
+			"other values. The patient's rows are omitted. Name the stay's field in the mapping's time_per. If the " +
+			"time does not restart, name the patient ID there.",
 	},
 	IssueLaterStay: {EffectDropped,
-		"A course is the patient's first stay in the input; the rows of other stays are dropped."},
+		"A course is the patient's first stay; the rows of other stays are dropped."},
+	IssueOutsideStay: {EffectDropped,
+		"The time_per field is blank, so the record belongs to no stay; it is dropped."},
+	IssueEarlyStep: {EffectDropped,
+		"The time is before the start of the course; the record is dropped, except for static values that the course " +
+			"lacks. If it should count, move the origin."},
+	IssueStaticOnly: {EffectDropped,
+		"The record has no time, and the patient has no usable step; it is dropped."},
+	IssueVariedStatic: {EffectNone,
+		"The patient has several values in this static column; the first is used. If they are of different stays, " +
+			"name the stay's field in the mapping's time_per."},
+	IssueRepeatedSurvivalRow: {EffectNone,
+		"The patient has several rows; the first event counts, or else the last time. If they are of different " +
+			"stays, name the stay's field in the mapping's time_per."},
+	IssueEventAtStart: {EffectNone,
+		"The event is at the first step of a longer course. If the field is a flag of the whole stay, export it only " +
+			"from the time of the event on, or as a record with that time."},
+	IssueDateWithoutTime: {EffectCell,
+		"A date without a time of day, where hours or minutes count. An event is put at the end of that day, and a " +
+			"start at midnight; other steps are omitted, and derived columns are missing. Export the time, as in " +
+			"2024-03-02 00:00."},
+	IssueBrokenConstraint: {EffectNone,
+		"The row breaks this constraint of the schema, so no such row can be published. Check the sources, units and " +
+			"codes of its columns."},
 	IssueLateStep: {EffectNone,
 		"The time is after the schema's last, so the course ends before this step; a survival table censors it there."},
 	IssueLatePatient: {EffectDropped,
@@ -123,9 +156,11 @@ var descriptionsByKind = map[IssueKind]struct {
 	IssueMixedTimeZones: {EffectCell,
 		"Only some of the patient's times have an offset from UTC, so durations and derived columns are missing. " +
 			"Add the zone of the others to the mapping, as in time_zone: America/Chicago."},
-	IssueMergedStep: {EffectNone,
-		"Two rows of the patient round to the same time; they merge, and each column keeps its first value. If the " +
-			"time restarts at each stay, name the stay's field in the mapping's time_per."},
+	IssueMergedStep: {
+		EffectNone,
+		"Two rows of the patient round to the same time; they merge, and each column keeps its earliest value. If the " +
+			"time restarts at each stay, name the stay's field in the mapping's time_per.",
+	},
 	IssueUnreadableNumber: {EffectCell,
 		"Not a number; read as missing. Translate such text with the column's values or missing setting."},
 	IssueAmbiguousNumber: {EffectCell,
@@ -162,7 +197,8 @@ var descriptionsByKind = map[IssueKind]struct {
 			"cancelled, or list the words that mean final under the mapping's missing."},
 	IssueUnreadableDate: {EffectCell,
 		"Not a date, or its day and month could be swapped; read as missing. Set the mapping's " +
-			"date_format, as in DD/MM/YYYY."},
+			"date_format, as in DD/MM/YYYY, and for a zone's name, such as EST, its time_zone. Export a Unix time, a year " +
+			"of two digits or any other form as in 2024-03-02 14:30:00."},
 	IssueDateOrder: {EffectCell,
 		"The date is before its start date; read as missing."},
 	IssueInvalidEncoding: {EffectCell,
@@ -222,6 +258,9 @@ var descriptionsByKind = map[IssueKind]struct {
 	IssueMalformedRecord: {EffectUnattributed,
 		"The record is dropped. With too many fields, quote the cells that hold the separator, or set the" +
 			" mapping's row_names: true if each record starts with R's row names."},
+	IssueTrailingSeparator: {EffectNone,
+		"The record ends with a separator that the header lacks, which is ignored. If only some records do, they " +
+			"have an unquoted separator instead, and THEIR LATER FIELDS ARE SHIFTED: quote it."},
 	IssueQuotedRecords: {EffectUnattributed,
 		"These lines are records, unless two quotes make them the text of one field, as which they are " +
 			"read. Remove stray quotes."},

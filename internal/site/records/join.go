@@ -165,7 +165,8 @@ func (e *fileEncoder) loadPart(join Join, first *inputFile, joined *joinedTable,
 				rows.owners.addRecordNumbers(e.normalizeRecordNumbers(block.RecordNumbers, part.origin))
 			}
 			for row := range block.Lines {
-				if !e.skipUnitRow(block, row, joined.joinIndex+1, block.Columns[len(part.fields):], rows.issues) {
+				if !e.skipUnitRow(block, row, joined.joinIndex+1, block.Columns[len(part.fields):], rows.issues) &&
+					!e.skipShiftedRow(block, row, joined.joinIndex+1, rows.issues) {
 					part.indexRow(block, row, joined, rows.issues)
 				}
 			}

@@ -28,6 +28,10 @@ type parsedTime struct {
 	issue  IssueKind
 	cell   source.Cell
 	origin *origin
+	// isDateOnly is set if the cell has no time of day.
+	isDateOnly bool
+	// key caches the result of parseStepKey.
+	key string
 }
 
 // parseOrder returns the current record's order_by time.
@@ -38,6 +42,7 @@ func (r *recordEncoder) parseOrder() *parsedTime {
 	if cell, file := r.getCell(r.order), r.getOrigin(r.order); *cell != r.lastTime.cell || file != r.lastTime.origin {
 		r.lastTime.cell, r.lastTime.origin = *cell, file
 		r.lastTime.Time, r.lastTime.issue = r.dates.parseDate(*cell, file.format)
+		r.lastTime.isDateOnly = r.hasTimes && r.dates.isDateOnly(cell, r.lastTime.Time)
 		r.lastTime.Time = r.dates.applyZone(r.lastTime.Time)
 	}
 	return &r.lastTime
@@ -97,13 +102,19 @@ func (r *recordEncoder) mayBeTotals() bool {
 func (r *recordEncoder) buildGroupKey(orderTime time.Time) (key string) {
 	blankCount := 0
 	for index, located := range r.groupKeys {
-		part := r.parseKeyField(located)
+		part, isDate := r.parseStepKey(located)
+		if !isDate {
+			part = r.parseKeyField(located)
+		}
 		if index > 0 {
 			key += "\x00"
 		}
 		if key += part; part == "" && r.keyIssue.Kind == "" {
 			blankCount++
-			r.addIssue(IssueBlankGroupKey, located.name, "")
+			// A course reports a blank time or stay itself, unless the record needs none.
+			if time := r.columns[0]; time.rule.stepTime == nil || (located != time.value && located != r.timePeriod) {
+				r.addIssue(IssueBlankGroupKey, located.name, "")
+			}
 		}
 	}
 	switch {

@@ -21,6 +21,25 @@ type Losses struct {
 	Joins   []JoinLosses
 	// Outcomes omits the outcomes that are numbers.
 	Outcomes []OutcomeLosses
+	// Constraints is in the schema's order.
+	Constraints []ConstraintLosses
+	// Event is nil unless the table is a course's.
+	Event *EventLosses
+}
+
+// ConstraintLosses counts the patients who have a usable row for which a constraint is true or false.
+type ConstraintLosses struct {
+	Text string
+	// A patient is in one of these, by most such rows.
+	KeptCount, BrokenCount int
+	// BrokenShareSum is the sum of each patient's share of broken rows, rounded down.
+	BrokenShareSum int
+}
+
+// EventLosses counts the patients whose event is at the first of several steps, and those whose event follows it.
+type EventLosses struct {
+	Name                     string
+	AtStartCount, LaterCount int
 }
 
 // ColumnLosses counts patients by their cells in one column.
@@ -28,8 +47,10 @@ type ColumnLosses struct {
 	Name string
 	// FirstRowMisreadCount counts the patients whose first row has a lost or altered cell.
 	FirstRowMisreadCount int
-	// A patient who has a cell that is not blank is in one of these, by the first such cell. An erased
-	// cell is a number that the grid rounds to 0.
+	// MisreadShareSum is the sum of each patient's share of such cells among those that are not blank, rounded down.
+	MisreadShareSum int
+	// A patient who has a cell that is not blank is in one of these, by most such cells or, in a tie, by the first. An
+	// erased cell is a number that the grid rounds to 0.
 	ReadCount, MisreadCount, ErasedCount int
 	// MixedCount counts the patients whose unit or code system is not the most common one, and is not converted.
 	MixedCount int
@@ -82,7 +103,7 @@ func (c *collector) countLosses(isKept []bool) Losses {
 	}
 	return Losses{
 		PatientCount: c.data.PatientCount, InformativePatientCount: c.countPatients(isInformative),
-		OmittedPatientCount: c.countPatients(func(row int) bool { return c.isOmitted[row] }),
+		OmittedPatientCount: c.countPatients(func(row int) bool { return c.isOmitted[row] && c.isInScope(row) }),
 		Columns:             c.countColumnLosses(), Joins: c.countJoinLosses(), Outcomes: c.countOutcomeLosses(isKept),
 	}
 }
@@ -104,8 +125,12 @@ func (c *collector) countOutcomeLosses(isKept []bool) (outcomes []OutcomeLosses)
 		if !label.isOutcome || label.column.IsNumeric() {
 			continue
 		}
-		isUnlabeled := func(row int) bool { return !isKept[row] || c.data.Columns[label.index][row] == label.missingCode }
-		isVaried := func(row int) bool { return c.hasVariedOutcome[cellPosition{int32(row), byte(label.index)}] }
+		isUnlabeled := func(row int) bool {
+			return c.isStep(row) && (!isKept[row] || c.data.Columns[label.index][row] == label.missingCode)
+		}
+		isVaried := func(row int) bool {
+			return c.isStep(row) && c.hasVariedOutcome[cellPosition{int32(row), byte(label.index)}]
+		}
 		outcomes = append(outcomes, OutcomeLosses{
 			label.column.Name, c.countPatients(isUnlabeled), c.countPatients(isVaried),
 			c.countPatients(func(row int) bool { return isUnlabeled(row) || isVaried(row) }),
@@ -127,7 +152,7 @@ func (c *collector) countClassLosses(label *columnEncoder, isKept []bool) (class
 			return !c.data.Schema.HasImages() || c.getState(row, c.data.Schema.ImageIndex()) == 0
 		}
 		droppedCount := c.countPatients(func(row int) bool {
-			return hasClass(row) && (isKept[row] || c.isOmitted[row] || !isReadable(row))
+			return hasClass(row) && c.isInScope(row) && (isKept[row] || c.isOmitted[row] || !isReadable(row))
 		}) - keptCount
 		classes = append(classes, ClassLosses{name, keptCount, droppedCount})
 	}
@@ -139,36 +164,7 @@ func (c *collector) countColumnLosses() (columns []ColumnLosses) {
 	for _, column := range c.columns {
 		columns = append(columns, ColumnLosses{Name: column.column.Name, MixedCount: mixedCounts[column.index]})
 	}
-	countedColumns, noStates := make([]columnSet, c.data.PatientCount), make([]cellState, len(c.columns))
-	nextPatient := uint32(0)
-	for row, patient := range c.data.Patients {
-		isFirstRow := patient == nextPatient // Patients are numbered in the order of their first rows.
-		if isFirstRow {
-			nextPatient++
-		}
-		states := c.statesByRow[row]
-		if states == nil {
-			states = noStates
-		}
-		for index, column := range c.columns {
-			switch losses := &columns[index]; {
-			case countedColumns[patient].hasColumn(index):
-				continue
-			case states[index]&(stateLost|stateAltered) != 0:
-				losses.MisreadCount++
-				if isFirstRow {
-					losses.FirstRowMisreadCount++
-				}
-			case states[index] != 0:
-				losses.ErasedCount++
-			case column.column.Type == schema.TypeImage || c.data.Columns[index][row] != column.missingCode:
-				losses.ReadCount++
-			default:
-				continue
-			}
-			countedColumns[patient].addColumn(index)
-		}
-	}
+	c.countCellLosses(columns)
 	for index, column := range c.columns {
 		if c.data.RowCount() > 0 && !column.rule.Absent && columns[index] == (ColumnLosses{Name: column.column.Name}) {
 			c.issues.mergeIssue(&Issue{Kind: IssueEmptyColumn, Column: column.column.Name, Count: c.data.RowCount()})

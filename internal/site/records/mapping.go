@@ -131,6 +131,10 @@ type ColumnMapping struct {
 	hasDefaultSource bool
 	// stepTime is set if the column is the time of a course.
 	stepTime *schema.Time
+	// time is set if the column is the schema's time, in a course or for derived columns.
+	time *schema.Time
+	// isStatic is set for a static column of a course.
+	isStatic bool
 }
 
 // stringList is a YAML sequence, or a scalar as its only element.
@@ -188,6 +192,9 @@ func (m Mapping) applyDefaults(tableSchema *schema.Schema, path string) Mapping 
 			rule.Absent = rule.Absent || columns[column.Derivation.From].Absent
 		} else if rule.Source == "" && rule.Codes == nil && !rule.Absent {
 			rule.Source, rule.hasDefaultSource = column.Name, true
+		}
+		if tableSchema.HasDerivedColumns() && column.Name == tableSchema.Time.Name {
+			rule.time = tableSchema.Time
 		}
 		columns[column.Name] = rule
 	}
@@ -247,9 +254,9 @@ func (m Mapping) validate(tableSchema *schema.Schema) error {
 	case slices.Contains(m.GroupBy, "") || slices.Contains(m.FillDown, "") || (m.Long != nil &&
 		slices.Contains(m.Long.Value, "")):
 		return errors.New("group_by, fill_down or long.value has an empty field name")
-	case m.OrderBy != "" && !m.isGrouped() && (!tableSchema.HasDerivedColumns() || m.TimeSource != ""):
+	case m.OrderBy != "" && !m.isGrouped() && !isCourse && (!tableSchema.HasDerivedColumns() || m.TimeSource != ""):
 		return errors.New(
-			"order_by requires long, group_by, or derived columns and a time with a unit but no time_source",
+			"order_by requires long, group_by, a course, or derived columns and a time with a unit but no time_source",
 		)
 	case (m.TimeSource != "" || (m.TimePer != "" && !isCourse)) && !tableSchema.HasDerivedColumns():
 		return fmt.Errorf(
@@ -266,7 +273,12 @@ func (m Mapping) validate(tableSchema *schema.Schema) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.Columns)) {
 		index := tableSchema.FindColumn(name)
-		if index < 0 {
+		if rule := m.Columns[name]; index < 0 && tableSchema.HasDerivedColumns() && name == tableSchema.Time.Name {
+			if !reflect.DeepEqual(rule, ColumnMapping{Source: rule.Source, Unit: rule.Unit, Factors: rule.Factors}) {
+				return fmt.Errorf("the time %q is no column, so it takes only source, unit and factors", name)
+			}
+			continue
+		} else if index < 0 {
 			return fmt.Errorf("columns has %q, which is not a column of table %q", name, tableSchema.Name)
 		}
 		isRequired := tableSchema.IsOutcome(index) || index == tableSchema.ImageIndex()
@@ -286,8 +298,9 @@ func checkChoice(setting, value string, choices ...string) error {
 
 func (r ColumnMapping) getStartDate() string { return cmp.Or(r.YearsSince, r.DaysSince, r.TimeSince) }
 
+// convertsValues reports whether the rule changes values by more than a unit.
 func (r ColumnMapping) convertsValues() bool {
-	return r.Factors != nil || r.Values != nil || cmp.Or(r.Unit, r.UnitSource, r.getStartDate()) != ""
+	return (r.Factors != nil && r.Unit == "") || r.Values != nil || cmp.Or(r.UnitSource, r.getStartDate()) != ""
 }
 
 func (r ColumnMapping) validate(column *schema.Column, isRequired, isLong bool) error {

@@ -74,6 +74,7 @@ func ReadFiles(tableSchema *schema.Schema, paths []string, options Options) (*da
 	}
 	rows := newCollector(tableSchema)
 	rows.history = newHistoryLog(tableSchema, export.mapping)
+	rows.steps = newStepLog(options.course)
 	var format source.Format
 	absentNames := export.mapping.listFields(tableSchema)
 	for index, path := range paths {

@@ -168,7 +168,7 @@ func TestUnreadableImagesCountOncePerPatient(t *testing.T) {
 		UnusablePatientCount:    1,
 		InformativePatientCount: 1,
 		Columns: []ColumnLosses{
-			{Name: "image", ReadCount: 1, MisreadCount: 1, FirstRowMisreadCount: 1},
+			{Name: "image", MisreadCount: 2, FirstRowMisreadCount: 1, MisreadShareSum: 1},
 			{Name: "y", ReadCount: 2},
 		},
 		Outcomes: []OutcomeLosses{{"y", 2, 0, 2, []ClassLosses{{"a", 1, 1}, {"b", 0, 0}}}},
@@ -193,6 +193,7 @@ func TestLossesCountEachPatientOnce(t *testing.T) {
 			{
 				Name:                 "heart_rate",
 				FirstRowMisreadCount: 1,
+				MisreadShareSum:      1,
 				MisreadCount:         2,
 			},
 			{Name: "crp", ReadCount: 1, ErasedCount: 1},

@@ -18,7 +18,7 @@ const (
 // Issue counts one kind of problem in one column.
 type Issue struct {
 	Kind IssueKind `json:"kind"`
-	// Column is a schema column, an input field or a joined file. It is empty for a whole record.
+	// Column is a schema column, an input field, a joined file or a constraint. It is empty for a whole record.
 	Column string `json:"column,omitempty"`
 	Count  int    `json:"count"`
 	// FirstLine is 0 for an issue of a whole column or join.

@@ -84,6 +84,9 @@ func (e *fileEncoder) hasCodeSystems() bool {
 // resolveTest accepts 7.0 for 7, as which exports write an integer column that has nulls.
 func (l *longLayout) resolveTest(key testKey) *test {
 	resolved, code := &test{testKey: key}, cleanText(key.code)
+	if l.listingsByLooseCode[normalizeNumber(code)] == nil {
+		code = removeIntegerFormat(code)
+	}
 	isListed, isLOINC := false, loincCodePattern.MatchString(code)
 	for _, listing := range l.listingsByLooseCode[normalizeNumber(code)] {
 		isExact := (listing.code == code || listing.code == removeZeroFraction(code)) &&

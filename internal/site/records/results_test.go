@@ -249,3 +249,12 @@ func TestOrderOfALongFileChangesNoRow(t *testing.T) {
 	require.Greater(t, len(expected), 490)
 	require.Equal(t, expected, readRows())
 }
+
+func TestIntegerCodesInANumbersFormat(t *testing.T) {
+	fixture{
+		schema:  newValueSchema(""),
+		content: "id,test,value\n1,3e+05,5\n2,4.0762499E7,6\n3,\"50,983\",7\n3,Y,1e+05\n",
+		mapping: "{long: {code: test, value: value}, columns: {crp: {codes: [300000, 40762499, 50983]}, " +
+			"y: {codes: Y, default: 0, values: {100000: 1}}}}",
+	}.requireOutcome(t, "1 5 0, 2 6 0, 3 7 1")
+}

@@ -2,6 +2,7 @@ package records
 
 import (
 	"cmp"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -10,8 +11,10 @@ import (
 )
 
 // stayNamePattern matches the normalized names of fields that may identify a stay, such as hadm_id or VisitNumber.
-var stayNamePattern = regexp.MustCompile(`^(icu|hospital|patient|pat|unit)*` +
-	`(stay|visit|encounter|admission|episode|hadm|(enc)?csn)(occurrence)?(id|key|number|num|no|nr)?$`)
+var stayNamePattern = regexp.MustCompile(
+	`^(icu|hospital|patient|pat|unit)*(stay|visit|encounter|admission|episode|hadm|(enc)?csn)(occurrence)?$|` +
+		`(stay|visit|encounter|admission|episode|hadm|csn|hospitali[sz]ation)(occurrence)?(id|key|number|num|no|nr)$`,
+)
 
 // findStepTime returns the rule of a course's time, if the table is a course.
 func (m Mapping) findStepTime() (_ ColumnMapping, isCourse bool) {
@@ -62,7 +65,10 @@ func (in *input) locateStayFields(header source.Header, fields []*field) (added 
 func (r *recordEncoder) encodeStay() (stay keyHash) {
 	var keys []string
 	for _, located := range r.stayFields {
-		key, _ := r.parseKey(located.name, r.getCell(located), r.getOrigin(located))
+		key, isDate := r.parseStepKey(located)
+		if !isDate {
+			key, _ = r.parseKey(located.name, r.getCell(located), r.getOrigin(located))
+		}
 		if key != "" {
 			keys = append(keys, key)
 		}
@@ -76,7 +82,9 @@ func (r *recordEncoder) encodeStay() (stay keyHash) {
 // stayRange holds the first and last time of one stay.
 type stayRange struct {
 	patient     uint32
-	first, last int64
+	first, last float64
+	// rank orders a course's stays by their start dates, or else by order_by.
+	rank int32
 }
 
 type stayKey struct {
@@ -100,42 +108,71 @@ type stayLog struct {
 // logStay follows the merge of the cells of the record at index into row.
 func (c *collector) logStay(row int, block *encodedBlock, index int) {
 	log, key := &c.stays, stayKey{c.data.Patients[row], block.stays[index]}
-	code := c.data.Columns[0][row] // The time of a course
-	time, isKnown := int64(code), code != c.columns[0].missingCode
-	if block.times != nil {
-		time, isKnown = block.times[index].ticks, block.times[index].ticks != unknownTicks
-	}
-	if !isKnown || key.stay == (keyHash{}) || c.isOmitted[row] {
+	if key.stay == (keyHash{}) || c.isOmitted[row] {
 		return
+	}
+	added := stayRange{patient: key.patient, first: math.Inf(1), last: math.Inf(-1), rank: math.MaxInt32}
+	if block.times != nil && block.times[index].ticks != unknownTicks {
+		added.first, added.last = float64(block.times[index].ticks), float64(block.times[index].ticks)
+	} else if block.steps != nil {
+		step, time := block.steps[index], c.getStepTime(row)
+		if !isKnownTime(time) {
+			time = step.dayEnd
+		}
+		if time >= 0 { // The stays before and after the course may overlap.
+			added.first = min(float64(time), float64(c.steps.MaxTime+1))
+			if added.last, added.rank = added.first, step.rank; log.hasStartDates {
+				added.rank = step.startRank
+			}
+		}
 	}
 	position, exists := log.indexes[key]
 	if !exists {
 		position = int32(len(log.ranges))
-		log.indexes[key], log.ranges = position, append(log.ranges, stayRange{key.patient, time, time})
+		log.indexes[key], log.ranges = position, append(log.ranges, added)
 	}
 	stay := &log.ranges[position]
-	stay.first, stay.last = min(stay.first, time), max(stay.last, time)
+	stay.first, stay.last, stay.rank = min(
+		stay.first,
+		added.first,
+	), max(
+		stay.last,
+		added.last,
+	), min(
+		stay.rank,
+		added.rank,
+	)
 	if log.isDeclared {
 		log.numbersByRow = append(log.numbersByRow, make([]int32, c.data.RowCount()-len(log.numbersByRow))...)
 		log.numbersByRow[row] = position + 1
 	}
 }
 
-// omitOverlappingStays omits each patient who has two stays at once, because the time has then restarted.
+func (s stayRange) hasTimes() bool { return s.first <= s.last }
+
+// omitOverlappingStays omits each patient who has two stays at once, because the time has then restarted. In a
+// survival table, each stay has lasted from 0.
 func (c *collector) omitOverlappingStays() {
-	if c.stays.isDeclared || c.stays.ranges == nil {
+	if c.stays.isDeclared {
 		return
 	}
-	ranges, hasOverlap := c.stays.ranges, make([]bool, c.data.PatientCount)
+	ranges := slices.DeleteFunc(c.stays.ranges, func(stay stayRange) bool { return !stay.hasTimes() })
+	hasOverlap := make([]bool, c.data.PatientCount)
 	slices.SortFunc(ranges, func(a, b stayRange) int {
 		return cmp.Or(cmp.Compare(a.patient, b.patient), cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last))
 	})
-	for index, stay := range ranges[1:] {
-		if previous := ranges[index]; previous.patient == stay.patient &&
-			(stay.first < previous.last || c.stays.hasStartDates) {
+	for index := 1; index < len(ranges); index++ {
+		previous, stay := ranges[index-1], ranges[index]
+		isRestart := c.steps != nil && (c.stays.hasStartDates || c.steps.IsSurvival() ||
+			(stay.first == previous.first && stay.first <= float64(c.steps.MaxTime)))
+		if previous.patient == stay.patient && (stay.first < previous.last || isRestart) {
 			hasOverlap[stay.patient] = true
 		}
 	}
+	c.omitOverlappingPatients(hasOverlap)
+}
+
+func (c *collector) omitOverlappingPatients(hasOverlap []bool) {
 	for row, patient := range c.data.Patients {
 		if hasOverlap[patient] {
 			c.omitRow(row, IssueOverlappingStays, "", "")
@@ -143,23 +180,30 @@ func (c *collector) omitOverlappingStays() {
 	}
 }
 
-// findLaterStays returns the rows that are not of their patient's first stay in a course's time_per. It omits those
-// of no stay.
-func (c *collector) findLaterStays() (isLater []bool) {
-	isLater = make([]bool, c.data.RowCount())
+// markOtherStays sets the scope of the rows that are not of their patient's first stay in a course's time_per.
+func (c *collector) markOtherStays() {
 	if !c.stays.isDeclared {
-		return isLater
+		return
 	}
-	firstNumbers := make([]int32, c.data.PatientCount)
-	for position, stay := range slices.Backward(c.stays.ranges) {
-		firstNumbers[stay.patient] = int32(position + 1)
-	}
-	for row, patient := range c.data.Patients {
-		if row >= len(c.stays.numbersByRow) || c.stays.numbersByRow[row] == 0 {
-			c.omitRow(row, IssueNoStepTime, c.data.Schema.Columns[0].Name, "")
-		} else if isLater[row] = c.stays.numbersByRow[row] != firstNumbers[patient]; isLater[row] {
-			c.addRowIssue(IssueLaterStay, "", row, "")
+	ranges, firstNumbers := c.stays.ranges, make([]int32, c.data.PatientCount)
+	for position, stay := range ranges {
+		if first := &firstNumbers[stay.patient]; stay.hasTimes() && (*first == 0 || stay.rank < ranges[*first-1].rank) {
+			*first = int32(position + 1)
 		}
 	}
-	return isLater
+	numbers := append(c.stays.numbersByRow, make([]int32, c.data.RowCount()-len(c.stays.numbersByRow))...)
+	for row, patient := range c.data.Patients {
+		switch time := c.getStepTime(row); {
+		case numbers[row] != 0 && (numbers[row] == firstNumbers[patient] || firstNumbers[patient] == 0):
+		case numbers[row] != 0:
+			c.steps.scopes[row] = scopeOtherStay
+			c.addRowIssue(IssueLaterStay, "", row, "")
+		case c.isOmitted[row] || time < 0 || (!isKnownTime(time) && c.isStaticRow(row)):
+		case time <= float32(c.steps.MaxTime) && c.hasEvent(row): // The course may have lost its event.
+			c.omitRow(row, IssueNoStepTime, c.columns[0].column.Name, "")
+		default:
+			c.steps.scopes[row] = scopeOtherStay
+			c.addRowIssue(IssueOutsideStay, "", row, "")
+		}
+	}
 }

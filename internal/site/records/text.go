@@ -149,3 +149,14 @@ func trimPadding(text string) string {
 		return unicode.IsSpace(character) || unicode.In(character, unicode.Cc, unicode.Cf)
 	})
 }
+
+// removeIntegerFormat returns the digits of an integer code that was written as 1e+05, 4.0762499E7 or 50,983, and any
+// other text unchanged.
+func removeIntegerFormat(text string) string {
+	if groupedKeyPattern.MatchString(text) {
+		return removeKeyFormat(text)
+	} else if digits := expandExponent(text); isDigits(digits) {
+		return digits
+	}
+	return text
+}

@@ -42,8 +42,11 @@ type unitKey struct {
 }
 
 // setUnits selects the unit of the column, and that of the cells that name none.
-func (e *cellEncoder) setUnits(headerUnit string) error {
+func (e *cellEncoder) setUnits(value *field) error {
 	e.targetUnit, e.defaultUnit = e.column.Unit, cellUnit{Conversion: quantity.Identity}
+	if e.targetUnit == "" && e.rule.time != nil {
+		e.targetUnit = getTimeUnit(e.rule.time)
+	}
 	if e.targetUnit == "" && agePattern.MatchString(e.column.Name) && 60 <= e.column.Max && e.column.Max <= 150 {
 		e.targetUnit = "years"
 	} else if e.targetUnit == "" && e.rule.Factors == nil {
@@ -52,10 +55,13 @@ func (e *cellEncoder) setUnits(headerUnit string) error {
 	for unit, factor := range e.rule.Factors {
 		e.factors = append(e.factors, newUnitFactor(unit, factor))
 	}
-	if !e.column.IsNumeric() || e.rule.getStartDate() != "" {
+	if !e.readsNumbers() {
 		return nil
 	}
-	headerUnit = strings.TrimPrefix(strings.TrimSpace(headerUnit), "in ")
+	headerUnit := strings.TrimPrefix(strings.TrimSpace(value.headerUnit), "in ")
+	if e.rule.time != nil {
+		headerUnit = cmp.Or(findNamedTimeUnit(headerUnit), headerUnit) // As in "(minutes since admission)".
+	}
 	if e.acceptsAnyUnit() && isEvidentUnit(headerUnit) {
 		e.defaultUnit.text = headerUnit
 		e.defaultUnit.variant = cmp.Or(quantity.Canonicalize(headerUnit), quantity.NormalizeUnit(headerUnit))
@@ -66,7 +72,7 @@ func (e *cellEncoder) setUnits(headerUnit string) error {
 		(!isKnown || e.acceptsAnyUnit()) {
 		headerUnit = ""
 	}
-	e.declaredUnit = cmp.Or(e.rule.Unit, headerUnit)
+	e.declaredUnit = cmp.Or(e.rule.Unit, headerUnit, e.findFieldTimeUnit(value))
 	conversion, isKnown := e.findConversion(e.declaredUnit)
 	if !isKnown {
 		return fmt.Errorf("unit %q has no known conversion to %q; in the mapping, set the column's factors or unit",
@@ -79,6 +85,11 @@ func (e *cellEncoder) setUnits(headerUnit string) error {
 			"setting. Otherwise replace it by factors: {%[1]q: MULTIPLIER}", headerUnit, e.rule.Unit)
 	}
 	return nil
+}
+
+// readsNumbers reports whether the cells are numbers, which may have a unit.
+func (e *cellEncoder) readsNumbers() bool {
+	return (e.column.IsNumeric() || (e.rule.time != nil && e.column.Values == nil)) && e.rule.getStartDate() == ""
 }
 
 func isEvidentUnit(text string) bool { return quantity.IsKnownUnit(text) || quantity.IsRatio(text) }

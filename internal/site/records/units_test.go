@@ -351,3 +351,21 @@ func TestMixedUnitsOfALongFileAreCounted(t *testing.T) {
 			"1 _ 0 | mixed_units crp 1",
 		)
 }
+
+func TestSpellingsOfDegrees(t *testing.T) {
+	newColumnFixture(
+		"type: integer, min: 30, max: 45, unit: Cel",
+		"",
+		"98.6 Deg. F",
+		"37 Deg. C",
+		"98.6 degrees Fahrenheit",
+		"37 degree Celsius",
+		"98.6℉",
+		"37 ℃",
+		"98.6 ?F",
+		"98.6 oF",
+	).requireResult(
+		t,
+		listRows("37 37 37 37 37 37 37 37"),
+	)
+}

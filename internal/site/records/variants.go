@@ -1,6 +1,9 @@
 package records
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // variant is a unit that a column cannot convert, or the system of a code that it lists without one. The column is
 // right if all its results have the same.
@@ -50,7 +53,7 @@ func (c *collector) addVariant(added variant, row int) {
 	}
 }
 
-// countMixedPatients returns, by column index, the patients whose first variant is not the most common one.
+// countMixedPatients returns, by column index, the patients who have any variant but the most common one.
 func (c *collector) countMixedPatients() map[int]int {
 	mixedCounts := map[int]int{}
 	for key, log := range c.variants {
@@ -60,15 +63,27 @@ func (c *collector) countMixedPatients() map[int]int {
 			}
 			continue
 		}
-		counts, isCounted := make([]int, len(log.spellings)+1), make([]bool, c.data.PatientCount)
-		totalCount, maxCount := 0, 0
+		const severalVariants = -1
+		numbersByPatient := make([]int32, c.data.PatientCount)
 		for row, number := range log.numbersByRow {
-			if patient := c.data.Patients[row]; number != 0 && !isCounted[patient] {
-				isCounted[patient] = true
-				counts[number]++
-				totalCount, maxCount = totalCount+1, max(maxCount, counts[number])
+			if own := &numbersByPatient[c.data.Patients[row]]; number == 0 || number == *own || !c.isInScope(row) {
+				continue
+			} else if *own == 0 {
+				*own = number
+			} else {
+				*own = severalVariants
 			}
 		}
+		counts, totalCount := make([]int, len(log.spellings)+1), 0
+		for _, number := range numbersByPatient {
+			if number != 0 {
+				totalCount++
+			}
+			if number > 0 {
+				counts[number]++
+			}
+		}
+		maxCount := slices.Max(counts)
 		mixedCounts[key.columnIndex] = max(mixedCounts[key.columnIndex], totalCount-maxCount)
 		c.issues.mergeIssue(&Issue{
 			Kind: key.kind, Column: c.columns[key.columnIndex].column.Name, Count: max(totalCount-maxCount, 1),

@@ -391,3 +391,42 @@ func TestRefusalProbabilityIsThatOfTheDraw(t *testing.T) {
 		require.Less(t, refusalCount, drawCount, "no input may be refused for certain")
 	}
 }
+
+func TestCheckSeesEveryStepAndRule(t *testing.T) {
+	courses := schema.MustParse(
+		`{name: t, kind: course, patient_id: id, time: {name: hour, max: 9}, event: y, columns: [
+		{name: x, type: integer, min: 0, max: 50}, {name: y, type: category, values: ["0", "1"]}]}`,
+	)
+	constrained := schema.MustParse(`{name: t, kind: table, patient_id: id, max_rows_per_patient: 3, label: y,
+		constraints: ["x > z"], columns: [{name: x, type: integer, min: 0, max: 99},
+		{name: z, type: integer, min: 0, max: 99}, {name: y, type: category, values: ["0", "1"]}]}`)
+	formatSteps := func(caseLines, otherLines string) export {
+		return export{schema: courses, content: formatCohort("id,hour,x,y", caseLines, otherLines)}
+	}
+	formatRows := func(caseLines, otherLines string) export {
+		return export{schema: constrained, content: formatCohort("id,x,z,y", caseLines, otherLines)}
+	}
+	const event, noEvent = "#,0,5,0\n#,1,5,1", "#,0,5,0\n#,1,5,0"
+	for name, test := range map[string]struct {
+		export
+		expectedText string
+	}{
+		"clean courses":         {formatSteps(event, noEvent), ""},
+		"a later step":          {formatSteps(event, noEvent+"\n#,2,99,0"), `column "x" is unreadable`},
+		"a later unit":          {formatSteps(event, noEvent+"\n#,2,5 kg,0"), `column "x" is unreadable`},
+		"outside the course":    {formatSteps(event, "#,-3,99,0\n"+noEvent+"\n#,20,99,0"), ""},
+		"mostly outside":        {formatSteps(event, "#,-3,5,0\n#,20,5,0"), "8000 of 10000 patients have no usable row"},
+		"a flag of the stay":    {formatSteps("#,0,5,1\n#,1,5,1", noEvent), `2000 patients have the event "y" at their first step`},
+		"many prevalent events": {formatSteps(event, "#,0,5,1\n#,1,5,1"), ""},
+		"kept constraint":       {formatRows("#,9,5,1", "#,9,5,0\n#,,5,0"), ""},
+		"swapped columns":       {formatRows("#,5,9,1", "#,5,9,0"), `"x > z" is broken for 10000`},
+		"broken by a later row": {formatRows("#,9,5,1", "#,9,5,0\n#,9,5,0\n#,5,9,0"), `"x > z" is broken for 2666`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			cryptotest.SetGlobalRandom(t, 1)
+			check, _ := test.newCheck(t, createSite(t), gateOptions)
+			requireVerdict(t, check, test.expectedText)
+		})
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"cirrus.example/cirrus/internal/format/batch"
@@ -27,6 +28,22 @@ var (
 	isolationTable = schema.MustParse(
 		`{name: t, kind: table, patient_id: patient, max_rows_per_patient: 2, label: label,
 		columns: [{name: x, type: integer, min: 0, max: 99}, {name: ward, type: category, values: [a, b]},
+		{name: label, type: category, values: [a, b]}]}`,
+	)
+	isolationCourses = schema.MustParse(
+		`{name: t, kind: course, patient_id: patient, time: {name: hour, unit: hour, max: 48},
+		event: label, columns: [{name: age, type: integer, min: 0, max: 99, static: true},
+		{name: x, type: integer, min: 0, max: 99}, {name: label, type: category, values: [a, b]}]}`,
+	)
+	isolationSurvival = schema.MustParse(
+		`{name: t, kind: course, patient_id: patient, time: {name: hour, unit: hour, max: 48},
+		event: label, columns: [{name: age, type: integer, min: 0, max: 99, static: true},
+		{name: label, type: category, values: [a, b]}]}`,
+	)
+	isolationDerived = schema.MustParse(
+		`{name: t, kind: table, patient_id: patient, max_rows_per_patient: 2, label: label,
+		time: {name: hour, unit: hour}, constraints: ["x >= peak"], columns: [{name: x, type: integer, min: 0, max: 99},
+		{name: peak, type: integer, min: 0, max: 99, derive: {from: x, aggregate: max, window: 6}},
 		{name: label, type: category, values: [a, b]}]}`,
 	)
 	isolationScans = schema.MustParse(`{name: t, kind: scan, patient_id: patient, max_rows_per_patient: 2, label: label,
@@ -166,14 +183,18 @@ func (f exportFormat) readExport(t *testing.T, rows, joinedRows []exportRecord) 
 	require.NoError(t, os.WriteFile("wards.csv", joined, 0o600))
 	data, report, err := records.Read(f.schema, f.path, records.Options{Mapping: f.mapping})
 	require.NoError(t, err)
+	return listPatientRows(data), report
+}
+
+func listPatientRows(data *dataset.Dataset) map[string]string {
 	rowsByID := map[string]string{}
 	for row, patient := range data.Patients {
 		for index, cells := range data.Columns {
-			size := f.schema.Columns[index].CellSize()
+			size := data.Schema.Columns[index].CellSize()
 			rowsByID[data.PatientIDs[patient]] += string(cells[row*size:][:size])
 		}
 	}
-	return rowsByID, report
+	return rowsByID
 }
 
 // The added patient has several spellings of one ID, and any number of records that name no patient. None causes an error.
@@ -272,6 +293,90 @@ func requireCloseScores(t *testing.T, check InputCheck, neighbor *records.Report
 	}
 }
 
+// drawTimedRecord returns a line with the fields of timedHeader. The usual values leave most patients one stay.
+func drawTimedRecord(random *rand.Rand, patient string) string {
+	choose := func(values ...string) string { return values[random.IntN(len(values))] }
+	chooseRarely := func(usual string, others ...string) string {
+		if random.IntN(12) > 0 {
+			return usual
+		}
+		return choose(others...)
+	}
+	hour := random.IntN(12)
+	return strings.Join([]string{
+		patient,
+		chooseRarely("s", "t", ""),
+		chooseRarely(fmt.Sprint(hour), "", "-3", "99", "x", "90 min", "1:30"),
+		chooseRarely("2024-03-02 01:00", "2024-03-02 01:00:00", "2024-03-02", "2024-05-01 08:00", ""),
+		chooseRarely(
+			fmt.Sprintf("2024-03-02 %02d:10", hour),
+			"2024-03-02",
+			"2024-03-02 24:00",
+			"2024-03-02T05:00Z",
+			"",
+		),
+		chooseRarely("50", "51", "70", "", "x"),
+		chooseRarely(choose("7", "42"), "", "999", "0.01"),
+		chooseRarely(choose("a", "a", "b"), "", "x"),
+		choose("X", "X", "D"),
+		chooseRarely("F", "C", "W"),
+	}, ",") + "\n"
+}
+
+const timedHeader = "patient,fall,hour,start,at,age,x,label,code,status\n"
+
+func TestAddedPatientChangesNoOtherCourseOrDerivedCellAndEachScoreByAtMostOne(t *testing.T) {
+	const long = "long: {code: code, value: x, status: status}\ncolumns: {x: {codes: X}, " +
+		"label: {codes: D, default: a, values: {7: a, 42: b}}, "
+	const dates = "hour: {source: at, time_since: start}}\n"
+	for name, input := range map[string]export{
+		"wide course":         {schema: isolationCourses},
+		"wide course by stay": {schema: isolationCourses, mapping: "{time_per: fall, order_by: at}"},
+		"wide course, dates":  {schema: isolationCourses, mapping: "columns: {" + dates},
+		"long course":         {schema: isolationCourses, mapping: long + "}"},
+		"long course, dates":  {schema: isolationCourses, mapping: long + dates + "time_per: start\norder_by: at"},
+		"survival":            {schema: isolationSurvival},
+		"survival, dates":     {schema: isolationSurvival, mapping: "columns: {" + dates},
+		"wide derived":        {schema: isolationDerived},
+		"wide derived, dates": {schema: isolationDerived, mapping: "order_by: at"},
+		"long derived":        {schema: isolationDerived, mapping: long + "}\ngroup_by: hour"},
+		"long derived, dates": {schema: isolationDerived, mapping: long + "}\ngroup_by: fall\norder_by: at"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			readLines := func(lines []string) (map[string]string, *InputCheck) {
+				input.content = timedHeader + strings.Join(lines, "")
+				check, data := input.newCheck(t, nil, gateOptions)
+				return listPatientRows(data), check
+			}
+			random, usablePatientCount := rand.New(rand.NewPCG(1, 2)), 0
+			for range 40 {
+				var lines []string
+				for range 30 {
+					lines = append(lines, drawTimedRecord(random, fmt.Sprint(random.IntN(8))))
+				}
+				rows, check := readLines(lines)
+				for range 1 + random.IntN(12) {
+					lines = slices.Insert(lines, random.IntN(len(lines)+1), drawTimedRecord(random, "added"))
+				}
+				neighborRows, neighbor := readLines(lines)
+				delete(neighborRows, "added")
+				require.Equal(t, rows, neighborRows, input.content)
+				check.previous = &noisyCounts{
+					PatientCount:    9,
+					CountsByOutcome: map[string]map[string]int{"label": {"a": 12, "b": 5}},
+				}
+				check.previousSample = batch.New(input.schema, 1)
+				for _, scale := range []int{0, 1, 71} {
+					requireCloseScores(t, *check, neighbor.input, scale)
+				}
+				usablePatientCount += len(rows)
+			}
+			require.Greater(t, usablePatientCount, 100)
+		})
+	}
+}
+
 func TestOnePatientChangesEachScoreByAtMostOneAtAnySize(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 10_000 {
@@ -279,6 +384,7 @@ func TestOnePatientChangesEachScoreByAtMostOneAtAnySize(t *testing.T) {
 		drawCount := func() int { return random.IntN(patientCount+1) >> random.IntN(12) }
 		column := records.ColumnLosses{
 			FirstRowMisreadCount: drawCount(),
+			MisreadShareSum:      drawCount(),
 			ReadCount:            drawCount(),
 			MisreadCount:         drawCount(),
 			ErasedCount:          drawCount(),
@@ -307,7 +413,7 @@ func TestOnePatientChangesEachScoreByAtMostOneAtAnySize(t *testing.T) {
 		neighbor.UnattributedRecordCount += random.IntN(9000)
 		for _, count := range []*int{
 			&neighbor.PatientCount, &neighbor.Losses.UnusablePatientCount, &neighbor.Losses.InformativePatientCount,
-			&neighbor.Losses.OmittedPatientCount, &column.FirstRowMisreadCount, &column.MixedCount, &join.MatchedPatientCount,
+			&neighbor.Losses.OmittedPatientCount, &column.FirstRowMisreadCount, &column.MisreadShareSum, &column.MixedCount, &join.MatchedPatientCount,
 			&join.UnmatchedPatientCount, &class.KeptCount, &class.DroppedCount, &other.KeptCount, &outcome.UnsettledCount,
 			[]*int{&column.ReadCount, &column.MisreadCount, &column.ErasedCount}[random.IntN(3)],
 		} {

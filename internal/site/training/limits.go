@@ -20,6 +20,8 @@ const (
 	noiseLogOdds = 7
 	// joinLogOdds is the margin by which a join's unmatched patients may exceed its matched ones.
 	joinLogOdds = 4
+	// eventLogOdds is the margin by which the events at the start of a course may exceed the later ones.
+	eventLogOdds = 4
 	// anonymousJoinLogOdds is the number of patients that a joined file without patient IDs must match.
 	anonymousJoinLogOdds = 5
 	// explicitLogOdds is the number of patients for whom the export must hold a label that has a default, and that
@@ -82,7 +84,39 @@ func (c *InputCheck) listLimits(scale int) []limit {
 	for _, join := range losses.Joins {
 		limits = append(limits, newJoinLimit(join, scale))
 	}
+	for _, constraint := range losses.Constraints {
+		limits = append(limits, newConstraintLimit(constraint, losses.PatientCount, scale))
+	}
+	if losses.Event != nil {
+		limits = append(limits, newEventLimit(*losses.Event, scale))
+	}
 	return append(limits, c.listFallLimits(scale)...)
+}
+
+// newConstraintLimit has the allowances of a misread column.
+func newConstraintLimit(constraint records.ConstraintLosses, patientCount, scale int) limit {
+	shareExcess := constraint.BrokenShareSum - patientCount*maxMisreadPercent/100
+	excess := constraint.BrokenCount - constraint.KeptCount
+	return limit{
+		score:      max(shareExcess-cleanLogOdds*scale, excess-noiseLogOdds*scale),
+		isExceeded: max(shareExcess, excess) > 0,
+		message: fmt.Sprintf("the constraint %.200q is broken for %d of the %d patients who have its columns; check "+
+			"their sources, units and codes", constraint.Text, max(constraint.BrokenCount, constraint.BrokenShareSum),
+			constraint.BrokenCount+constraint.KeptCount),
+	}
+}
+
+// newEventLimit finds an outcome of the whole stay, which every step repeats. Many events may be present from the
+// start, as long as enough others follow it.
+func newEventLimit(event records.EventLosses, scale int) limit {
+	excess := event.AtStartCount - event.LaterCount
+	shortfall := scoreScarcity(event.LaterCount, event.AtStartCount, scale)
+	return limit{
+		score: min(excess-eventLogOdds*scale, shortfall), isExceeded: min(excess, shortfall) > 0,
+		message: fmt.Sprintf("%d patients have the event %q at their first step, and only %d later; if it is a flag "+
+			"of the whole stay, export it only from the time of the event on, or as a record with that time",
+			event.AtStartCount, event.Name, event.LaterCount),
+	}
 }
 
 // scoreScarcity is positive if the good patients are within the noise, or few beside the bad ones.
@@ -126,13 +160,15 @@ func (c *InputCheck) newOmissionLimit(scale int) limit {
 
 func (c *InputCheck) listColumnLimits(column records.ColumnLosses, scale int) []limit {
 	presentCount := column.MisreadCount + column.ReadCount + column.ErasedCount
-	firstRowExcess := column.FirstRowMisreadCount - c.input.Losses.PatientCount*maxMisreadPercent/100
+	misreadCount := max(column.FirstRowMisreadCount, column.MisreadShareSum)
+	shareExcess := misreadCount - c.input.Losses.PatientCount*maxMisreadPercent/100
 	// A rarely ordered test is under maxMisreadPercent even if it is misread for all.
 	excess := column.MisreadCount - column.ReadCount - column.ErasedCount
 	explainIssues := func(isMixed bool) string {
 		return c.explainIssues(func(issue records.Issue) bool {
 			if column.IsDerived {
-				return issue.Kind == records.IssueUnknownTime || issue.Kind == records.IssueRepeatedTime
+				return slices.Contains([]records.IssueKind{records.IssueUnknownTime, records.IssueRepeatedTime,
+					records.IssueMixedTimeZones, records.IssueDateWithoutTime}, issue.Kind)
 			}
 			return issue.Column == column.Name && issue.Kind != records.IssueNoLabel &&
 				isMixed == (issue.Kind == records.IssueMixedUnits || issue.Kind == records.IssueMixedSystems)
@@ -140,10 +176,10 @@ func (c *InputCheck) listColumnLimits(column records.ColumnLosses, scale int) []
 	}
 	limits := []limit{
 		{
-			score:      max(firstRowExcess-cleanLogOdds*scale, excess-noiseLogOdds*scale),
-			isExceeded: max(firstRowExcess, excess) > 0,
+			score:      max(shareExcess-cleanLogOdds*scale, excess-noiseLogOdds*scale),
+			isExceeded: max(shareExcess, excess) > 0,
 			message: fmt.Sprintf("column %q is unreadable, unknown or out of range for %d of the %d patients who "+
-				"have it%s", column.Name, column.MisreadCount, presentCount, explainIssues(false)),
+				"have it%s", column.Name, max(misreadCount, column.MisreadCount), presentCount, explainIssues(false)),
 		},
 		{
 			score: min(column.ErasedCount-column.ReadCount-noiseLogOdds*scale,

@@ -26,7 +26,7 @@ type unit struct {
 
 var (
 	unitReplacer = strings.NewReplacer(" per ", "/", " ", "", "[", "", "]", "", "(", "^", ")", "", "µ", "u", "μ",
-		"u", "°", "deg", "º", "deg",
+		"u", "°", "deg", "º", "deg", "˚", "deg", "℃", "degc", "℉", "degf",
 		"×", "x", "**", "^", "*", "^", "¹²", "^12", "²", "2", "^2", "2", "10³", "10^3", "³", "3", "⁶", "^6", "⁹", "^9",
 		"{1.73_m2}", "1.73m2", "mg%", "mg/dl", "gm%", "g/dl", "g%", "g/dl")
 	// annotationPattern matches UCUM's annotations and the words that say what is counted.
@@ -69,8 +69,9 @@ func listSimpleUnits() map[string]unit {
 			addUnits("count", math.Pow10(exponent), 0, notation+strconv.Itoa(exponent))
 		}
 	}
-	addUnits("s", 1, 0, "s sec seconds")
-	addUnits("s", 60, 0, "min minute minutes")
+	addUnits("s", 1e-3, 0, "ms msec millisecond milliseconds")
+	addUnits("s", 1, 0, "s sec secs second seconds sekunden")
+	addUnits("s", 60, 0, "min mins minute minutes minuten minutos")
 	addUnits("s", 3600, 0, "h hr hrs hour hours stunden heures horas")
 	addUnits("s", 86400, 0, "d day days tage jours días dias")
 	addUnits("s", 7*86400, 0, "wk wks week weeks wochen semaines semanas")
@@ -79,8 +80,12 @@ func listSimpleUnits() map[string]unit {
 	addUnits("count/s", 1.0/60, 0, "bpm")
 	addUnits("pa", 133.322, 0, "mmhg torr")
 	addUnits("pa", 1e3, 0, "kpa")
-	addUnits("cel", 1, 0, "cel c degc celsius")
-	addUnits("cel", 5.0/9, -32*5.0/9, "f degf fahrenheit")
+	addUnits("cel", 1, 0, "cel centigrade")
+	// A lossy encoding turns the degree sign into a question mark or U+FFFD, and a wrong one precedes it with Â.
+	for _, prefix := range []string{"", "deg", "deg.", "deg_", "degree", "degrees", "grad", "o", "?", "\ufffd", "âdeg"} {
+		addUnits("cel", 1, 0, prefix+"c "+prefix+"celsius")
+		addUnits("cel", 5.0/9, -32*5.0/9, prefix+"f "+prefix+"fahrenheit")
+	}
 	addUnits("l/l", 0.01, 0, "% percent") // A hematocrit is in either.
 	return units
 }
@@ -88,6 +93,9 @@ func listSimpleUnits() map[string]unit {
 // NormalizeUnit returns a form in which the spellings of one unit are equal.
 func NormalizeUnit(name string) string {
 	name = unitReplacer.Replace(strings.ToLower(strings.TrimSpace(name)))
+	if len(name) > 1 {
+		name = strings.TrimSuffix(name, ".") // An abbreviation, such as hrs.
+	}
 	// A unit such as {INR} is nothing but its annotation.
 	return cmp.Or(annotationPattern.ReplaceAllString(name, ""), name)
 }

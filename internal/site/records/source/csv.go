@@ -98,7 +98,11 @@ func (r *csvReader) readRecord() (line, bool) {
 }
 
 func (r *csvReader) hasFieldCount(values []string) bool {
-	return r.minFieldCount <= len(values) && len(values) <= r.maxFieldCount
+	return (r.minFieldCount <= len(values) && len(values) <= r.maxFieldCount) || r.hasTrailingSeparator(values)
+}
+
+func (r *csvReader) hasTrailingSeparator(values []string) bool {
+	return len(values) == r.maxFieldCount+1 && isBlankRow(values[r.maxFieldCount:])
 }
 
 // isReorderedHeader finds where files were concatenated. That line must not change how other patients are read.
@@ -129,13 +133,12 @@ func (r *csvReader) decodeBlock(records []line, fields []int) *Block {
 			cause := "a second header, in another order, so the records below it are misread; give the files separately"
 			block.Malformed = append(block.Malformed, SkippedRecord{record.number, cause})
 		case r.hasFieldCount(values):
+			if r.hasTrailingSeparator(values) {
+				block.TrailingRows = append(block.TrailingRows, len(block.Lines))
+			}
 			block.appendRow(record.number, values, fields)
 		default:
 			cause := fmt.Sprintf("%d fields; the header has %d", len(values), r.maxFieldCount)
-			// The record may as well have an unquoted separator, and a blank last field.
-			if len(values) == r.maxFieldCount+1 && isBlankRow(values[r.maxFieldCount:]) {
-				cause += "; if every record ends with a separator, add one to the header line"
-			}
 			block.Malformed = append(block.Malformed, SkippedRecord{record.number, cause})
 		}
 	}

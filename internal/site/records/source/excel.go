@@ -78,7 +78,7 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 			if options.HasDecimalComma {
 				submit = markNumbers(workbook, sheet, fields, submit)
 			}
-			marks, err := findCellMarks(workbook, sheet, fields, options.TrustsFormulas)
+			marks, err := findCellMarks(workbook, sheet, fields, options)
 			if err != nil {
 				return cmp.Or(validation.Wait(), err)
 			}
@@ -177,6 +177,9 @@ func markNumbers(workbook *excelize.File, sheet string, fields []int, submit Sub
 			for row, cell := range cells {
 				number, err := strconv.ParseFloat(cell.Text, 64)
 				if err != nil || !strings.Contains(cell.Text, ".") {
+					continue
+				} else if cell.IsDuration {
+					cells[row].HasDecimalPoint = true
 					continue
 				}
 				typed := newFloatCell(number)

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/xuri/excelize/v2"
@@ -21,6 +23,8 @@ type cellMark uint8
 const (
 	markBoolean cellMark = iota + 1
 	markPlaceholder
+	markDuration
+	markDate
 )
 
 // cellMarks holds, for each requested header index, the mark of the cell at each row number.
@@ -35,7 +39,7 @@ func (m cellMarks) addMark(field, line int, mark cellMark) {
 
 func (m cellMarks) hasLine(line int) bool {
 	for _, marks := range m {
-		if line < len(marks) && marks[line] != 0 {
+		if line < len(marks) && (marks[line] == markBoolean || marks[line] == markPlaceholder) {
 			return true
 		}
 	}
@@ -51,6 +55,12 @@ func (m cellMarks) markCells(block *Block, fields []int) {
 			case marks[line] == markPlaceholder:
 				name, _ := excelize.CoordinatesToCellName(field+1, line) // An invalid position has no name.
 				*cell = Cell{Text: "cell " + name, Doubt: DoubtFormula}
+			case marks[line] == markDate:
+				cell.IsDate = true
+			case marks[line] == markDuration:
+				// A workbook keeps times to the millisecond.
+				days, err := strconv.ParseFloat(cell.Text, 64)
+				cell.Number, cell.IsDuration = math.Round(days*secondsPerDay*1000)/1000, err == nil
 			case cell.Text == "0":
 				cell.IsBoolean = true
 			case cell.Text == "1":
@@ -64,6 +74,7 @@ func (m cellMarks) markCells(block *Block, fields []int) {
 type storedCell struct {
 	Name    string  `xml:"r,attr"`
 	Type    string  `xml:"t,attr"`
+	Style   int     `xml:"s,attr"`
 	Formula *string `xml:"f"`
 	Value   *string `xml:"v"`
 }
@@ -79,12 +90,13 @@ func (c storedCell) mayBePlaceholder(needsCalculation, trustsFormulas bool) bool
 }
 
 // findCellMarks reads the sheet's XML.
-func findCellMarks(workbook *excelize.File, sheet string, fields []int, trustsFormulas bool) (cellMarks, error) {
+func findCellMarks(workbook *excelize.File, sheet string, fields []int, options Options) (cellMarks, error) {
+	styleMarks := listStyleMarks(workbook, options.MarksDates)
 	_, content, err := readSheetPart(workbook, sheet)
 	hasMarks := slices.ContainsFunc([]string{"<f>", "<f ", ":f>", ":f ", `"b"`, `'b'`}, func(text string) bool {
 		return bytes.Contains(content, []byte(text))
 	})
-	if err != nil || !hasMarks {
+	if err != nil || (!hasMarks && len(styleMarks) == 0) {
 		return nil, err
 	}
 	properties, err := workbook.GetCalcProps()
@@ -122,10 +134,12 @@ func findCellMarks(workbook *excelize.File, sheet string, fields []int, trustsFo
 			if named, _, err := excelize.CellNameToCoordinates(cell.Name); err == nil {
 				column = named
 			}
-			if cell.Formula != nil && cell.mayBePlaceholder(needsCalculation, trustsFormulas) {
+			if cell.Formula != nil && cell.mayBePlaceholder(needsCalculation, options.TrustsFormulas) {
 				marks.addMark(column-1, line, markPlaceholder)
 			} else if cell.Type == "b" {
 				marks.addMark(column-1, line, markBoolean)
+			} else if mark := styleMarks[cell.Style]; mark != 0 && cmp.Or(cell.Type, "n") == "n" {
+				marks.addMark(column-1, line, mark)
 			}
 		}
 	}

@@ -46,22 +46,24 @@ func (t *Table) openParquet(reader io.ReaderAt, size int64, imageField string) e
 	t.rowGroups = file.RowGroups()
 	installPaddingTypes(file.Root())
 	columns := file.Root().Columns()
-	zoneNames := readZoneNames(file)
+	types := readTimeTypes(file)
 	for index, column := range columns {
 		t.Header = append(t.Header, column.Name())
 		if !column.Leaf() {
 			continue
 		}
 		kind := column.Type().Kind()
-		if (kind == parquet.ByteArray || kind == parquet.FixedLenByteArray) && column.Type().LogicalType() == nil {
+		if types.selectDurationConverter(column) != nil {
+			t.Types[index] = TypeDuration
+		} else if (kind == parquet.ByteArray || kind == parquet.FixedLenByteArray) && column.Type().LogicalType() == nil {
 			t.Types[index] = TypeBinary
-		} else if zoneNames[column.Name()] == "" && isInstant(column, zoneNames) {
+		} else if types.zoneNames[column.Name()] == "" && isInstant(column, types.zoneNames) {
 			t.Types[index] = TypeInstant
 		}
 	}
 	t.imageFields = t.Header.Find(imageField)
 	openColumn := func(field int) (columnReader, error) {
-		return t.openParquetColumn(columns[field], zoneNames, slices.Contains(t.imageFields, field))
+		return t.openParquetColumn(columns[field], types, slices.Contains(t.imageFields, field))
 	}
 	t.checkField = func(field int) (err error) {
 		if field < len(columns) { // The others are virtual.
@@ -86,7 +88,7 @@ type parquetColumn struct {
 }
 
 func (t *Table) openParquetColumn(
-	column *parquet.Column, zoneNames map[string]string, isImage bool,
+	column *parquet.Column, types timeTypes, isImage bool,
 ) (columnReader, error) {
 	if column.Column("bytes") != nil && column.Column("path") != nil {
 		return t.openImageStruct(column)
@@ -99,13 +101,15 @@ func (t *Table) openParquetColumn(
 		(isList && (!isImage || (column.Type().Kind() != parquet.Int32 && column.Type().Kind() != parquet.Int64))) {
 		return nil, errors.New("has a nested type; expected numbers, strings, bytes or, for an image, a list of pixels")
 	}
-	convertTime, err := selectTimeConverter(column, zoneNames)
+	convertTime, err := selectTimeConverter(column, types.zoneNames)
 	if err != nil {
 		return nil, err
 	}
 	pages := &rowGroupPages{remaining: t.rowGroups, columnIndex: column.Index()}
 	reader := &parquetColumn{pages: pages, buffer: make([]parquet.Value, 1024)}
-	reader.convert = selectConverter(column.Type(), convertTime)
+	if reader.convert = types.selectDurationConverter(column); reader.convert == nil {
+		reader.convert = selectConverter(column.Type(), convertTime)
+	}
 	t.closers = append(t.closers, reader.pages)
 	if isList {
 		return reader.readLists, nil
@@ -115,8 +119,8 @@ func (t *Table) openParquetColumn(
 
 // openImageStruct reads the image type of Hugging Face datasets: a file's bytes, or else its path.
 func (t *Table) openImageStruct(column *parquet.Column) (columnReader, error) {
-	readBytes, bytesError := t.openParquetColumn(column.Column("bytes"), nil, true)
-	readPaths, pathError := t.openParquetColumn(column.Column("path"), nil, false)
+	readBytes, bytesError := t.openParquetColumn(column.Column("bytes"), timeTypes{}, true)
+	readPaths, pathError := t.openParquetColumn(column.Column("path"), timeTypes{}, false)
 	return func(cells []Cell, rowCount int) ([]Cell, error) {
 		paths, err := readPaths(nil, rowCount)
 		if err == nil {
@@ -237,7 +241,11 @@ func selectConverter(columnType parquet.Type, convertTime func(unixSeconds int64
 	case *format.DecimalType:
 		return func(value parquet.Value) Cell { return convertDecimal(value, int(logical.Scale)) }
 	case *format.DateType:
-		return func(value parquet.Value) Cell { return newTimeCell(int64(value.Int32()) * secondsPerDay) }
+		return func(value parquet.Value) Cell {
+			cell := newTimeCell(int64(value.Int32()) * secondsPerDay)
+			cell.IsDate = true
+			return cell
+		}
 	case *format.TimestampType:
 		ticksPerSecond := int64(time.Second / logical.Unit.Value.Duration())
 		return func(value parquet.Value) Cell { return convertTime(value.Int64() / ticksPerSecond) }

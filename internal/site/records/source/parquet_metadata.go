@@ -12,7 +12,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 )
 
-// The offsets in each table's vtable, and the tag of a timestamp, from Arrow's Message.fbs and Schema.fbs.
+// The offsets in each table's vtable, and the tags of types, from Arrow's Message.fbs and Schema.fbs.
 const (
 	arrowMessageHeader  = 8
 	arrowSchemaFields   = 6
@@ -21,6 +21,8 @@ const (
 	arrowFieldType      = 10
 	arrowTimestampZone  = 6
 	arrowTimestampTag   = 10
+	arrowDurationUnit   = 4
+	arrowDurationTag    = 18
 	arrowMessagePadding = 8
 )
 
@@ -38,31 +40,44 @@ func ParseTimeZone(name string) (*time.Location, error) {
 	return zone, nil
 }
 
-// readZoneNames returns the time zone of each timestamp column in the Arrow schema that pandas,
-// Polars and R store, or "" for a local time. Parquet's own type has no zone.
-func readZoneNames(file *parquet.File) map[string]string {
+// arrowTimeUnits is Arrow's TimeUnit, whose default in a duration is at index 1.
+var arrowTimeUnits = []time.Duration{time.Second, time.Millisecond, time.Microsecond, time.Nanosecond}
+
+// timeTypes holds what Parquet's own types omit, by column name.
+type timeTypes struct {
+	// zoneNames holds the time zone of each timestamp column, or "" for a local time.
+	zoneNames map[string]string
+	// durationUnits holds the unit of each duration column, which Parquet stores as a plain integer.
+	durationUnits map[string]time.Duration
+}
+
+// readTimeTypes reads the Arrow schema that pandas, Polars and R store.
+func readTimeTypes(file *parquet.File) timeTypes {
 	encoded, _ := file.Lookup("ARROW:schema")
 	message, err := base64.StdEncoding.DecodeString(encoded)
 	if err != nil || len(message) <= arrowMessagePadding {
-		return readPandasLocalTimes(file)
+		return timeTypes{zoneNames: readPandasLocalTimes(file)}
 	}
 	message = message[arrowMessagePadding:]
 	arrowSchema := getChildTable(flatbuffers.Table{Bytes: message, Pos: flatbuffers.GetUOffsetT(message)},
 		arrowMessageHeader)
 	fieldsOffset := flatbuffers.UOffsetT(arrowSchema.Offset(arrowSchemaFields))
-	zoneNames := map[string]string{}
+	types := timeTypes{map[string]string{}, map[string]time.Duration{}}
 	for index := range arrowSchema.VectorLen(fieldsOffset) {
 		position := arrowSchema.Vector(fieldsOffset) + flatbuffers.UOffsetT(index*flatbuffers.SizeUOffsetT)
 		field := flatbuffers.Table{Bytes: message, Pos: arrowSchema.Indirect(position)}
-		if field.GetByteSlot(arrowFieldTypeTag, 0) == arrowTimestampTag {
-			zoneNames[getString(field, arrowFieldName)] = getString(getChildTable(field, arrowFieldType),
-				arrowTimestampZone)
+		switch name := getString(field, arrowFieldName); field.GetByteSlot(arrowFieldTypeTag, 0) {
+		case arrowTimestampTag:
+			types.zoneNames[name] = getString(getChildTable(field, arrowFieldType), arrowTimestampZone)
+		case arrowDurationTag:
+			duration := getChildTable(field, arrowFieldType)
+			types.durationUnits[name] = arrowTimeUnits[duration.GetInt16Slot(arrowDurationUnit, 1)]
 		}
 	}
-	return zoneNames
+	return types
 }
 
-// readPandasLocalTimes is readZoneNames for the local times of fastparquet, which stores no Arrow schema.
+// readPandasLocalTimes returns the zoneNames of the local times of fastparquet, which stores no Arrow schema.
 func readPandasLocalTimes(file *parquet.File) map[string]string {
 	encoded, _ := file.Lookup("pandas")
 	var metadata struct {

@@ -53,6 +53,10 @@ type Cell struct {
 	IsNumber bool
 	// IsTime marks a typed date or timestamp, whose Text is in ISO 8601.
 	IsTime bool
+	// IsDate marks a typed date without a time of day.
+	IsDate bool
+	// IsDuration marks a typed duration, whose Number is in seconds. A workbook's Text is its stored number of days.
+	IsDuration bool
 	// IsRounded marks a number so large that its narrow type cannot tell it from the next integer.
 	IsRounded bool
 	// HasAlternatives marks a Text that joins several codes of one concept with AlternativeSeparator.
@@ -139,6 +143,8 @@ type Block struct {
 	Malformed, Ignored []SkippedRecord
 	// Quoted holds a CSV record once for each line that its stray quotes may have made part of a field.
 	Quoted []SkippedRecord
+	// TrailingRows holds the ascending indexes of the CSV rows that end with a separator which the header lacks.
+	TrailingRows []int
 	// RecordNumbers holds the medical record numbers of FHIR Patients.
 	RecordNumbers []RecordNumber
 	// CodeSystems holds the system of each row's coding, in a file of FHIR Observations.
@@ -199,6 +205,8 @@ type Options struct {
 	HasDecimalComma bool
 	// TrustsFormulas accepts every stored result of a workbook's formulas.
 	TrustsFormulas bool
+	// MarksDates makes a workbook set Cell.IsDate, at a cost in time.
+	MarksDates bool
 	// FHIRKeys resolves the references of a FHIR file, and Revisions selects the latest copy of each Observation.
 	FHIRKeys  FHIRKeys
 	Revisions *Revisions
@@ -251,6 +259,8 @@ const (
 	// TypeNumberArray and TypeBooleanArray are NumPy arrays, which as labels hold class indexes.
 	TypeNumberArray
 	TypeBooleanArray
+	// TypeDuration is a Parquet duration, interval or time of day, which needs a column with a unit of time.
+	TypeDuration
 )
 
 // SubmitFunc receives the decoder of one block. An error stops the read.

@@ -1,0 +1,105 @@
+package records
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/site/records/quantity"
+	"cirrus.example/cirrus/internal/site/records/source"
+)
+
+var (
+	// wordPattern matches the words and numbers of a name in snake case or camel case.
+	wordPattern = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{Lu}+|\d+`)
+	// originWords start the part of a name that describes the origin or the end of a time, and not its unit.
+	originWords = strings.Fields("since from after before to until of at")
+	// ambiguousTimeWords are units of time that mean something else in most names.
+	ambiguousTimeWords = strings.Fields("a y s mo second ans")
+)
+
+// findNamedTimeUnit returns the only unit of time among the words of a name, such as offset_minutes, or "".
+func findNamedTimeUnit(name string) (unit string) {
+	words, isInOrigin := wordPattern.FindAllString(name, -1), false
+	for index, word := range words {
+		word = strings.ToLower(word)
+		isInOrigin = isInOrigin || slices.Contains(originWords, word)
+		// In time_since_admission_hrs the last word is the unit, and in time_since_admission_day it may not be.
+		isSuffix := index == len(words)-1 &&
+			!slices.Contains([]string{"minute", "hour", "day", "week", "month", "year"}, word)
+		switch {
+		case !quantity.IsTimeUnit(word) || slices.Contains(ambiguousTimeWords, word) || (isInOrigin && !isSuffix):
+		case (index > 0 && isDigits(words[index-1])) || (len(word) == 1 && !isSuffix): // As in 28_day and d_dimer.
+		case unit != "" && quantity.Canonicalize(unit) != quantity.Canonicalize(word):
+			return ""
+		default:
+			unit = word
+		}
+	}
+	return unit
+}
+
+// getTimeUnit returns the unit of a schema's time, which its name may imply, or "".
+func getTimeUnit(time *schema.Time) string { return cmp.Or(time.Unit, findNamedTimeUnit(time.Name)) }
+
+// findFieldTimeUnit returns the unit in the name of the field that supplies e.rule.time, if that has a unit to convert
+// to. A field with the schema's name has the schema's unit.
+func (e *cellEncoder) findFieldTimeUnit(value *field) string {
+	if e.rule.time == nil || getTimeUnit(e.rule.time) == "" ||
+		source.NormalizeName(value.name) == source.NormalizeName(e.rule.time.Name) {
+		return ""
+	}
+	return findNamedTimeUnit(value.name)
+}
+
+// setDurationUnit follows setUnits.
+func (e *cellEncoder) setDurationUnit(value *field) error {
+	if !e.readsNumbers() {
+		return nil
+	}
+	if conversion, isKnown := e.findConversion("s"); isKnown && !e.acceptsAnyUnit() {
+		e.unitsPerSecond = conversion.Factor
+	} else if value.fieldType == source.TypeDuration {
+		return fmt.Errorf("%q holds durations, which need a unit of time; if the schema has none, set the unit that "+
+			"the alliance expects in the mapping, as in columns: {%s: {unit: day}}", value.name, e.column.Name)
+	}
+	return nil
+}
+
+// parseDuration returns a typed or spelled duration in the column's unit, if that is a unit of time.
+func (e *cellEncoder) parseDuration(cell *source.Cell) (_ float64, isRead bool) {
+	if e.unitsPerSecond == 0 || cell.IsDuration || !strings.ContainsAny(cell.Text, ":P") {
+		return cell.Number * e.unitsPerSecond, e.unitsPerSecond != 0 && cell.IsDuration
+	}
+	// Times that are counted in minutes or less may be written as minutes and seconds.
+	seconds, isRead := quantity.ParseDuration(cleanText(cell.Text), e.unitsPerSecond > 1.0/100)
+	return seconds * e.unitsPerSecond, isRead
+}
+
+// newTimeEncoder returns the units of the mapping's time_source. They are those of the column that reads the same field.
+func (e *fileEncoder) newTimeEncoder() (*cellEncoder, error) {
+	encoder := &cellEncoder{column: &schema.Column{Name: e.schema.Time.Name, Type: schema.TypeFloat}}
+	for _, name := range append([]string{e.schema.Time.Name}, listColumnNames(e.schema)...) {
+		rule := e.mapping.Columns[name]
+		if cmp.Or(rule.Source, name) == e.mapping.TimeSource && encoder.rule.Unit == "" && rule.Unit != "" {
+			if encoder.rule.Unit = rule.Unit; name == e.schema.Time.Name {
+				encoder.rule.Factors = rule.Factors
+			}
+		}
+	}
+	encoder.rule.time = e.schema.Time
+	if err := encoder.setUnits(e.time); err != nil {
+		return nil, fmt.Errorf("time %q: %w", e.mapping.TimeSource, err)
+	}
+	return encoder, encoder.setDurationUnit(e.time)
+}
+
+func listColumnNames(tableSchema *schema.Schema) (names []string) {
+	for _, column := range tableSchema.Columns {
+		names = append(names, column.Name)
+	}
+	return names
+}
