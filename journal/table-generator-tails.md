@@ -49,3 +49,28 @@ variation fell by 5% to 6%. The cost is in the table above: a real tail that is 
 | `diluted` in 3% | 120 | 113 | 111 | 107 |
 
 None of 540 honest batches was rejected after the change. The triggers of `diluted` still depend on the generators, so its columns do not compare the same poisons.
+
+## Since 0.8.0: a tail decays unless its sum is significant
+
+The 0.4% above was a bias at every site, and on a log scale it [dominated the mean](bugs/research/noise-inflates-skewed-columns.md).
+The estimate above was replaced. All figures here are from the tuning worlds: 16 sites of 24,000 patients at epsilon 1, with the simulator's
+35 columns or with 20 columns of chosen shapes, and the histograms alone.
+
+- **Measurement.** 60% of the numbers' budget measures their groups again, in proportion to the norm of their counts to the power −1.5, and with
+  small groups merged. A row is in few tails, so one release, clipped to four cells a row, counts all tails. Those that look occupied are counted
+  again, and those that are occupied are divided in three. The chain gets what these stages do not use.
+- **Estimate.** One posterior mode uses all of these counts. Its prior is on third differences of the log density, so a bell curve is free, and it is
+  tighter for a wide column. Rows enter an empty region only if a sum over an interval exceeds 3.2 standard errors.
+- **View.** Winsorizing each level alone removed up to a fifth of a thin tail, because noise gives it other levels at each site. Two blocks of each tail now get their own winsorized share.
+
+| Attempt | Result |
+|---|---|
+| One prior scale for all columns | Either troponin's mean was up to 2.9 times too large, or a lognormal on a linear scale kept 36% of its top percent. |
+| The second histogram on the same groups | A column in 5% of the rows had 1.0 to 3.2 times its mean; with merged groups, 1.0 to 1.6. |
+| Counting the tails once | A flat tail of 1% kept 42%. |
+| Letting the solver find an occupied tail | Its gradient vanishes at zero, so the rows crept in beside the body: the outer 40% of that tail kept 1% to 25%. |
+| Starting an occupied tail flat to the end of the range | That tail kept all, but a cluster on a log scale gave 2.2 to 2.8 times the mean. An outer cell now needs evidence in proportion to what it would do to the mean. |
+| A median of the publishers' distribution functions in the view | Not built. It drops a tail that a third of the hospitals have, and lets colluders put the honest spread at one value. |
+
+What remains: a flat tail of 0.5% (120 rows) keeps half, and so does the top percent of a skewed column on a linear scale that 10% of the rows have (24 rows).
+Both are under three standard errors of their count.

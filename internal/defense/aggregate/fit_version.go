@@ -8,7 +8,7 @@ import (
 
 // FitVersion identifies the algorithms of kind.FitView. Raise it in each release that changes one of them:
 // storage nodes then refit every model with a lower value. See journal/consensus-refits.md.
-const FitVersion = 6
+const FitVersion = 7
 
 // fitVersionKey is a field of every model format's body. Load ignores it, in earlier releases too.
 const fitVersionKey = "fit_version"

@@ -249,7 +249,8 @@ func TestNoiseTiesNoRareValueToTheEvent(t *testing.T) {
 	for patient := range uint32(rows.RowCount) {
 		data.Patients = append(data.Patients, patient)
 	}
-	for _, seed := range []uint64{3, 8, 12} {
+	for seed, checkedCount := uint64(1), 0; checkedCount < 3; seed++ {
+		require.LessOrEqual(t, seed, uint64(20), "three fits must draw missing ages")
 		accountant := newAccountant(t, 4)
 		cryptotest.SetGlobalRandom(t, seed)
 		fitted, err := Kind{}.FitGenerator(data, accountant)
@@ -261,8 +262,10 @@ func TestNoiseTiesNoRareValueToTheEvent(t *testing.T) {
 				events = append(events, float64(drawn.Labels()[row]))
 			}
 		}
-		require.NotEmpty(t, events, "seed %d must draw missing ages", seed)
-		require.Less(t, stat.Mean(events, nil), 0.6)
+		if len(events) >= 10 {
+			require.Less(t, stat.Mean(events, nil), 0.6, "seed %d", seed)
+			checkedCount++
+		}
 	}
 }
 

@@ -213,6 +213,9 @@ func (p *fitInput) combineShares(column int) []float64 {
 	for code := range shares {
 		shares[code] = robust.ComputeWinsorizedMean(p.listShares(column, code), p.colluderCount) + minShare
 	}
+	if p.schema.Columns[column].IsNumeric() {
+		p.restoreTails(column, shares[:len(shares)-1])
+	}
 	if p.schema.IsOutcome(column) {
 		shares[len(shares)-1] = 0
 	}

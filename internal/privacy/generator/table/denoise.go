@@ -5,43 +5,87 @@ import (
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
-	"gonum.org/v1/gonum/mat"
 )
 
 const (
-	// The floors, in units of the noise, keep every group possible.
-	categoryCountFloor, numberCountFloor = 0.02, 0.005
-	// A number's smoothed count is halved if it and the sum within tailWindowRadius groups have at most this
-	// ratio to their noise.
-	halvedSignalToNoise = 0.7
-	tailWindowRadius    = 4
-	// curvatureScale is the typical second difference of a log density over adjacent groups.
-	curvatureScale          = 0.6
-	smoothingIterationCount = 40
+	// The floors, in units of the noise, keep every group possible, and both missing and observed cells.
+	categoryCountFloor, numberCountFloor, missingCountFloor = 0.02, 1e-6, 0.005
+	// slopeCountPadding, in the same units, limits the slope within a group beside an empty one.
+	slopeCountPadding = 0.005
 )
 
-// estimateProbabilities returns the probability of each code.
-func (h *histogram) estimateProbabilities(rowCount float64, isNumeric bool) []float64 {
-	counts := slices.Clone(h.groups.Values)
-	sigma := h.groups.Sigma
-	widths := make([]float64, len(counts))
-	for group := range counts {
-		start := h.starts[group]
-		end := h.starts[group+1]
-		widths[group] = float64(end - start)
+// sumCounts takes counts that each have the noise sigma.
+func sumCounts(counts []float64, sigma float64) noisyCount {
+	return noisyCount{floats.Sum(counts), sigma * math.Sqrt(float64(len(counts)))}
+}
+
+// listWidths returns the number of codes in each group.
+func (h *histogram) listWidths() (widths []float64) {
+	for group, end := range h.starts[1:] {
+		widths = append(widths, float64(end-h.starts[group]))
+	}
+	return widths
+}
+
+// listMeasurements returns all released counts of a number's levels, and their best count of missing cells.
+func (h *histogram) listMeasurements() (levels []intervalCount, missing noisyCount) {
+	all := slices.Clone(h.intervals)
+	for group, value := range h.groups.Values {
+		all = append(all, intervalCount{group, group + 1, noisyCount{value, h.groups.Sigma}})
 		if h.codes.Values != nil {
-			weight := sigma * sigma / (sigma*sigma + h.codes.Sigma*h.codes.Sigma*widths[group])
-			counts[group] += weight * (floats.Sum(h.codes.Values[start:end]) - counts[group])
+			codes := h.codes.Values[h.starts[group]:h.starts[group+1]]
+			all = append(all, intervalCount{group, group + 1, sumCounts(codes, h.codes.Sigma)})
 		}
 	}
-	if missing := len(counts) - 1; isNumeric {
-		smoothCounts(counts[:missing], widths, sigma)
-		shrinkTails(counts, rowCount, sigma)
+	var missingCounts []noisyCount
+	for _, m := range all {
+		if m.end < len(h.groups.Values) {
+			levels = append(levels, m)
+		} else {
+			missingCounts = append(missingCounts, m.noisyCount)
+		}
+	}
+	return levels, averageCounts(missingCounts...)
+}
+
+// fitLevelCounts returns the count of each group of a number but that of the missing code.
+func (h *histogram) fitLevelCounts(total noisyCount) []float64 {
+	size := len(h.groups.Values) - 1
+	levels, missing := h.listMeasurements()
+	observed := intervalCount{0, size, noisyCount{total.value - missing.value, math.Hypot(total.sigma, missing.sigma)}}
+	return fitDensity(append(levels, observed), h.occupiedTails, h.listWidths()[:size])
+}
+
+// estimateNumberCounts returns the count of each group of a number. They sum to total.
+func (h *histogram) estimateNumberCounts(total noisyCount) []float64 {
+	_, measured := h.listMeasurements()
+	counts, sigma := h.fitLevelCounts(total), measured.sigma
+	floats.AddConst(numberCountFloor*sigma, counts)
+	// Many columns are never missing, or always, and clipping alone would give each 0.4 sigma of the other kind.
+	shrinkCount := func(count float64) float64 {
+		return math.Pow(max(count, 0), 3)/(count*count+sigma*sigma) + missingCountFloor*sigma
+	}
+	missing := measured.value
+	if missing < total.value/2 {
+		missing = min(shrinkCount(missing), total.value/2)
+	} else {
+		missing = total.value - min(shrinkCount(total.value-missing), total.value/2)
+	}
+	floats.Scale((total.value-missing)/floats.Sum(counts), counts)
+	return append(counts, missing)
+}
+
+// estimateProbabilities returns the probability of each code.
+func (h *histogram) estimateProbabilities(total noisyCount, isNumeric bool) []float64 {
+	counts, widths, sigma := slices.Clone(h.groups.Values), h.listWidths(), h.groups.Sigma
+	if isNumeric {
+		counts = h.estimateNumberCounts(total)
 	} else {
 		shrinkSmallCounts(counts, sigma)
-		projectToSimplex(counts, rowCount)
+		projectToSimplex(counts, total.value)
 		floats.AddConst(categoryCountFloor*sigma, counts)
 	}
+	computeLogDensity := func(group int) float64 { return math.Log((counts[group] + slopeCountPadding*sigma) / widths[group]) }
 
 	probabilities := make([]float64, h.starts[len(counts)])
 	for group, count := range counts {
@@ -51,82 +95,12 @@ func (h *histogram) estimateProbabilities(rowCount float64, isNumeric bool) []fl
 			// The last group is the missing code, which is no neighbor of any level.
 			previous := max(group-1, 0)
 			next := min(group+1, len(counts)-2)
-			slope := math.Log(counts[next]/widths[next]*widths[previous]/counts[previous]) / float64(next-previous)
+			slope := (computeLogDensity(next) - computeLogDensity(previous)) / float64(next-previous)
 			distributeCount(codeCounts, count, slope, h.codes.Values[h.starts[group]:h.starts[group+1]], h.codes.Sigma)
 		}
 	}
 	floats.Scale(1/floats.Sum(probabilities), probabilities)
 	return probabilities
-}
-
-// smoothCounts replaces noisy counts of adjacent intervals with their most probable values, if
-// second differences of the log density have a Cauchy prior. That prior removes noise from the
-// tails, yet keeps any spike that stands clear of the noise. The solver is damped Gauss-Newton.
-func smoothCounts(counts, widths []float64, sigma float64) {
-	size := len(counts)
-	if size < 3 {
-		return
-	}
-	logDensities := make([]float64, size)
-	for index, count := range counts {
-		logDensities[index] = math.Log(max(count, sigma) / widths[index])
-	}
-	stencil := [3]float64{1, -2, 1}
-	for range smoothingIterationCount {
-		hessian := mat.NewSymBandDense(size, 2, nil)
-		gradient := make([]float64, size)
-		for index, count := range counts {
-			fitted := widths[index] * math.Exp(logDensities[index]) / sigma
-			gradient[index] = (fitted - count/sigma) * fitted
-			hessian.SetSymBand(index, index, fitted*fitted+max(gradient[index], 0)+0.01)
-		}
-		for first := range size - 2 {
-			curvature := floats.Dot(stencil[:], logDensities[first:first+3])
-			weight := 2 / (curvatureScale*curvatureScale + curvature*curvature)
-			for row, coefficient := range stencil {
-				gradient[first+row] += weight * coefficient * curvature
-				for column := row; column < len(stencil); column++ {
-					hessian.SetSymBand(
-						first+row,
-						first+column,
-						hessian.At(first+row, first+column)+weight*coefficient*stencil[column],
-					)
-				}
-			}
-		}
-		var cholesky mat.BandCholesky
-		var step mat.VecDense
-		if !cholesky.Factorize(hessian) || cholesky.SolveVecTo(&step, mat.NewVecDense(size, gradient)) != nil {
-			break
-		}
-		for index := range logDensities {
-			logDensities[index] -= step.AtVec(index) / max(1, step.Norm(math.Inf(1)))
-		}
-	}
-	for index := range counts {
-		counts[index] = widths[index] * math.Exp(logDensities[index])
-	}
-}
-
-// shrinkTails makes the smoothed counts of a number, of which the last is that of missing cells, sum to about rowCount.
-// Smoothing leaves a positive count in every empty group. Those rows would be impossible values, and would hide a
-// trigger in the tail from the screen. See journal/table-generator-tails.md.
-func shrinkTails(counts []float64, rowCount, sigma float64) {
-	missing := len(counts) - 1
-	smoothed := slices.Clone(counts[:missing])
-	for group, count := range smoothed {
-		// A wide, thin tail stands clear of the noise only in the sum of its groups.
-		window := smoothed[max(group-tailWindowRadius, 0):min(group+tailWindowRadius+1, missing)]
-		ratio := max(count, floats.Sum(window)/math.Sqrt(float64(len(window))), 0) / sigma
-		counts[group] = max(count, 0) * ratio * ratio / (ratio*ratio + halvedSignalToNoise*halvedSignalToNoise)
-	}
-	counts[missing] = max(counts[missing], 0)
-	// A projection would spread a deficit evenly, and so fill the tails again.
-	if sum := floats.Sum(counts[:missing]); sum > 0 && sum < rowCount-counts[missing] {
-		floats.Scale((rowCount-counts[missing])/sum, counts[:missing])
-	}
-	projectToSimplex(counts, rowCount)
-	floats.AddConst(numberCountFloor*sigma, counts)
 }
 
 // shrinkSmallCounts replaces counts that are comparable to the noise with their posterior medians.

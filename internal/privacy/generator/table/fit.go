@@ -15,8 +15,9 @@ import (
 	"cirrus.example/cirrus/internal/privacy/generator/table/labelfit"
 )
 
+var histogramShare, tailShare = 0.11, 0.07
+
 const (
-	histogramShare = 0.12
 	// A value gets weights of its own if its count is minValueSignalToNoise times a histogram's noise. The
 	// share that this requires is kept within these limits.
 	minValueSignalToNoise           = 2
@@ -31,17 +32,20 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
 	accountant = accountant.Split("table generator", accountant.RemainingShare())
 	weights := dp.WeighRows(data, nil)
 	histograms := measureHistograms(data, weights, accountant.Split("columns", histogramShare))
-	rowCount := estimateRowCount(histograms)
+	measureTails(data, weights, histograms, accountant, tailShare)
+	total := estimateRowCount(histograms)
+	rowCount := total.value
 	shares := make([][]float64, len(histograms))
 	sigmas := make([]float64, len(histograms))
 	for column, h := range histograms {
-		shares[column] = h.estimateProbabilities(rowCount, data.Schema.Columns[column].IsNumeric())
+		shares[column] = h.estimateProbabilities(total, data.Schema.Columns[column].IsNumeric())
 		if data.Schema.IsOutcome(column) {
 			levelShares := shares[column][:data.Schema.Columns[column].LevelCount()]
 			floats.Scale(1/floats.Sum(levelShares), levelShares)
 			shares[column] = append(levelShares, 0)
 		}
-		sigmas[column] = h.groups.Sigma
+		_, group := h.listMeasurements()
+		sigmas[column] = group.sigma
 	}
 	plans, labelShare := planLabelModels(data, weights, accountant, shares, rowCount)
 

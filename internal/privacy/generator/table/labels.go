@@ -80,7 +80,10 @@ func (p *labelPlan) chooseShare(accountant *dp.Accountant, shares [][]float64) {
 	data, weights, rowCount := p.input.Data, p.input.Weights, p.input.RowCount
 	counts := p.releaseClassCounts(accountant)
 	starts := listGroupStarts(&data.Schema.Columns[data.Schema.LabelIndex()], len(counts.Values))
-	p.classShares = (&histogram{starts: starts, groups: counts}).estimateProbabilities(rowCount, false)
+	p.classShares = (&histogram{starts: starts, groups: counts}).estimateProbabilities(
+		noisyCount{value: rowCount},
+		false,
+	)
 	if len(p.classShares) == 2 {
 		// Both classes surely occur, so a count near zero is more likely noise.
 		floor := min(counts.Sigma/rowCount/2, 0.5)

@@ -1,8 +1,8 @@
 // Package table is the differentially private generator for tables.
 //
 // Noisy histograms define the features of a chain of conditional models, package chainfit fits its weights,
-// and package labelfit fits a richer model that redraws the label. Only those two packages, histograms.go
-// and labels.go touch private data.
+// and package labelfit fits a richer model that redraws the label. Only those two packages, histograms.go,
+// tails.go and labels.go touch private data.
 package table
 
 import (

@@ -289,7 +289,9 @@ func TestEstimateEmptiesAFalseTailAndKeepsAThinOne(t *testing.T) {
 			}
 			floats.AddScaled(h.groups.Values[:5], (1-trueShare)*rowCount, []float64{0.03, 0.17, 0.4, 0.3, 0.1})
 			floats.AddConst(trueShare*rowCount/tailGroupCount, h.groups.Values[tailGroupCount:maxGroupCount])
-			mean += floats.Sum(h.estimateProbabilities(rowCount, true)[tailGroupCount:maxGroupCount]) / trialCount
+			mean += floats.Sum(
+				h.estimateProbabilities(noisyCount{rowCount, sigma}, true)[tailGroupCount:maxGroupCount],
+			) / trialCount
 		}
 		return mean
 	}

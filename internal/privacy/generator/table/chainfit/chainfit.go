@@ -85,6 +85,7 @@ type statistic struct {
 
 // Fit spends the whole of accountant, and returns the weights.
 func Fit(input Input, accountant *dp.Accountant) linalg.Matrix {
+	assertBoundedFeatures(input.Layout)
 	f := &fitter{
 		Input: input, accountant: accountant, rows: dp.SelectRows(input.Data),
 		optimizer: input.Layout.NewOptimizer(maxRate, initialDamping),

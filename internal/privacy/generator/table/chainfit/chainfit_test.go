@@ -178,3 +178,13 @@ func TestSamplingErrorAveragesOutOverFits(t *testing.T) {
 	// The ratio is 1 for independent errors, and fitCount for equal ones.
 	require.Less(t, linalg.Dot(sums, sums)/squareSum, float32(2))
 }
+
+func TestFitRefusesAFeatureThatIsNotFinite(t *testing.T) {
+	data := simulator.Simulate(simulator.LabSchema(), 1, 0, 10)
+	input := Input{Data: data, Layout: newLayout(data), RowCount: 10}
+	input.Layout.Columns[0].Features.Data[0] = float32(math.NaN())
+	accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000})
+	require.NoError(t, err)
+	require.Panics(t, func() { Fit(input, accountant) })
+	require.Empty(t, accountant.Records())
+}

@@ -1,6 +1,7 @@
 package chainfit
 
 import (
+	"fmt"
 	"math"
 	"runtime"
 	"slices"
@@ -29,6 +30,19 @@ type clipper struct {
 	// scales multiplies each node's residual. A scaled gradient of norm clipNorm becomes one of rowNorm.
 	scales   []float32
 	clipNorm float64
+}
+
+// assertBoundedFeatures panics unless all features are finite and within chain.MaxFeature, as a row's norm requires.
+// The layout is a released value, so the panic reveals nothing.
+func assertBoundedFeatures(layout *chain.Layout) {
+	for _, column := range layout.Columns {
+		for _, feature := range column.Features.Data {
+			if isBounded := math.Abs(float64(feature))*chain.FeatureUnit <= chain.MaxFeature; !isBounded {
+				panic(fmt.Sprintf("chainfit: column %d has the feature %g; expected a magnitude of at most %d/%d",
+					column.Index, feature, chain.MaxFeature, chain.FeatureUnit))
+			}
+		}
+	}
 }
 
 // visitChunks is Layout.VisitChunks, with a scale's residual close to the squared error. The likelihood's own would
