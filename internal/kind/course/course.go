@@ -47,9 +47,9 @@ func (Kind) ValidateSchema(tableSchema *schema.Schema) error {
 			d.CountChannels(),
 			maxChannelCount,
 		)
-	} else if d.CountFeatures() > maxFeatureCount {
+	} else if d.CountBaseFeatures() > maxFeatureCount {
 		return fmt.Errorf("a step has %d features; the limit is %d, so remove static columns or values",
-			d.CountFeatures(), maxFeatureCount)
+			d.CountBaseFeatures(), maxFeatureCount)
 	}
 	return nil
 }
@@ -102,7 +102,7 @@ func (Kind) NeedsNewVote(votedRowCount, availableRowCount int) bool {
 }
 
 // GetFitClusterVersion implements kind.Defense.
-func (Kind) GetFitClusterVersion() protocol.ClusterVersion { return protocol.ClusterVersion5 }
+func (Kind) GetFitClusterVersion() protocol.ClusterVersion { return protocol.ClusterVersion6 }
 
 // LoadModel implements kind.Defense.
 func (Kind) LoadModel(tableSchema *schema.Schema, encoded []byte) (aggregate.Model, error) {

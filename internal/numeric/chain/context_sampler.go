@@ -68,6 +68,14 @@ func (l *Layout) CompileContext(weights linalg.Matrix) *ContextSampler {
 	return s
 }
 
+// CountFeatures returns the number of weights of the first node, or 0 if there is none.
+func (s *ContextSampler) CountFeatures() int {
+	if len(s.Weights) == 0 || len(s.Weights[0]) == 0 {
+		return 0
+	}
+	return len(s.Weights[0][0])
+}
+
 // Validate checks that the sampler draws valid codes for each column of tableSchema in turn.
 func (s *ContextSampler) Validate(tableSchema *schema.Schema, featureCount int) error {
 	if len(s.Steps) != len(tableSchema.Columns) || len(s.Weights) != len(s.Steps) {

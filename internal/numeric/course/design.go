@@ -20,6 +20,10 @@ const EventColumn = 0
 // columns of the same step.
 const sharedFeatureCount, riskFeatureCount, ownFeatureCount, cellFeatureCount = 2, 3, 9, 3
 
+// In a survival table, this many static features have an effect on the event that changes with time: a treatment can
+// raise the early hazard and lower the late one. The limit bounds the time of a fit.
+const maxEarlyFeatureCount = 32
+
 // Design is all that the schema determines of a model. It is immutable.
 type Design struct {
 	*schema.Course
@@ -34,12 +38,14 @@ type Design struct {
 	channelBounds []int
 	// timeKnots are those of the features that all nodes read, and fineKnots those for the end of the course.
 	timeKnots, fineKnots []int
-	offsets              featureOffsets
+	// earlyKnots are the times between which the effects of earlyFeatures on the event can change.
+	earlyKnots, earlyFeatures []int
+	offsets                   featureOffsets
 }
 
 // featureOffsets holds the first feature of each block, in order. Static features follow the intercept.
 type featureOffsets struct {
-	time, firstStep, afterEvent, eventAge, fineTime, shared, event, cells, risk, own, end int
+	time, firstStep, afterEvent, eventAge, fineTime, shared, event, cells, risk, own, early, end int
 }
 
 // eventAges are the times since the event from which the probability of the course's end can change. Each effect
@@ -93,6 +99,9 @@ func (d *Design) CountChannels() int { return d.channelBounds[d.GetGapColumn()] 
 // CountFeatures returns the number of features of a step.
 func (d *Design) CountFeatures() int { return d.offsets.end }
 
+// CountBaseFeatures is CountFeatures without the products of static features and time, which are the last.
+func (d *Design) CountBaseFeatures() int { return d.offsets.early }
+
 func (d *Design) assignFeatures() {
 	const timeIntervalCount, fineIntervalCount = 8, 24
 	d.timeKnots, d.fineKnots = listKnots(d.MaxTime, timeIntervalCount), listKnots(d.MaxTime, fineIntervalCount)
@@ -103,8 +112,20 @@ func (d *Design) assignFeatures() {
 		d.channelBounds = append(d.channelBounds, d.channelBounds[column]+len(tabulateChannels(&c)))
 	}
 	count := 1
-	for _, features := range d.tabulateStaticFeatures(uniform) {
+	for column, features := range d.tabulateStaticFeatures(uniform) {
+		// A number's last feature is its line, and a category's the missing indicator.
+		first, end := count, count+len(features)-1
+		if c := chain.NewFixedColumn(d.StaticSchema, column, uniform.Static[column], true); c.IsNumber {
+			first, end = end, end+1
+		}
+		for feature := first; feature < end && len(d.earlyFeatures) < maxEarlyFeatureCount; feature++ {
+			d.earlyFeatures = append(d.earlyFeatures, feature)
+		}
 		count += len(features)
+	}
+	d.earlyKnots = []int{0}
+	for knot := 1; d.IsSurvival() && 3*knot <= 2*d.MaxTime; knot *= 2 {
+		d.earlyKnots = append(d.earlyKnots, knot)
 	}
 	o, channelCount := &d.offsets, d.CountChannels()
 	for _, block := range []struct {
@@ -114,7 +135,7 @@ func (d *Design) assignFeatures() {
 		{&o.time, len(d.timeKnots)}, {&o.firstStep, 1}, {&o.afterEvent, 1}, {&o.eventAge, len(eventAges)},
 		{&o.fineTime, len(d.fineKnots)}, {&o.shared, sharedFeatureCount * channelCount}, {&o.event, 1},
 		{&o.cells, cellFeatureCount * channelCount}, {&o.risk, riskFeatureCount * channelCount},
-		{&o.own, ownFeatureCount * channelCount},
+		{&o.own, ownFeatureCount * channelCount}, {&o.early, len(d.earlyFeatures) * (len(d.earlyKnots) - 1)},
 	} {
 		*block.offset, count = count, count+block.size
 	}
@@ -145,6 +166,8 @@ func (d *Design) isRead(feature int, node chain.Node) bool {
 		return !isGap && firstChannel <= channel && channel < d.channelBounds[node.Column+1]
 	}
 	switch {
+	case feature >= o.early:
+		return isEvent
 	case feature >= o.own:
 		return isOwn((feature - o.own) / ownFeatureCount)
 	case feature >= o.risk:

@@ -213,10 +213,27 @@ func (h *history) writeTimes() {
 	d, o := h.design, &h.design.offsets
 	writeHats(h.features[o.time:], d.timeKnots, h.time, timeHeight)
 	writeHats(h.features[o.fineTime:], d.fineKnots, h.time, timeHeight)
+	h.writeEarlyFeatures()
 	if h.eventTime >= 0 {
 		h.features[o.afterEvent] = convertFlag(true, 2)
 		for index, age := range eventAges {
 			h.features[o.eventAge+index] = convertFlag(h.time-h.eventTime >= age, 3)
+		}
+	}
+}
+
+// writeEarlyFeatures writes the products of Design.earlyFeatures and a ramp for each two earlyKnots, which is level
+// before them and zero after them. So one weight can describe an early period of any length.
+func (h *history) writeEarlyFeatures() {
+	const rampHeight, maxProduct = 3 * chain.FeatureUnit / 2, 5 * chain.FeatureUnit / 2
+	d := h.design
+	products := h.features[d.offsets.early:]
+	for knot, end := range d.earlyKnots[1:] {
+		length := end - d.earlyKnots[knot]
+		ramp := rampHeight * min(max(end-h.time, 0), length) / length
+		for index, feature := range d.earlyFeatures {
+			product := ramp * int(h.features[feature]) / chain.FeatureUnit
+			products[knot*len(d.earlyFeatures)+index] = int16(min(max(product, -maxProduct), maxProduct))
 		}
 	}
 }

@@ -45,12 +45,21 @@ func (m *Model) Compile(weights linalg.Matrix) *Sampler {
 	return s
 }
 
+// HasEarlyFeatures reports whether the sampler reads more than the base features of d, as none of format version 1 does.
+func (s *Sampler) HasEarlyFeatures(d *Design) bool {
+	return s.Chain.CountFeatures() > d.CountBaseFeatures()
+}
+
 // Validate checks that the sampler draws valid courses of d.
 func (s *Sampler) Validate(d *Design) error {
 	if s == nil || s.Chain == nil || len(s.Lowest) != len(d.StepSchema.Columns) || len(s.Highest) != len(s.Lowest) {
 		return errors.New("the sampler of steps is incomplete")
 	}
-	if err := errors.Join(s.Tables.validateShape(d), s.Chain.Validate(d.StepSchema, d.CountFeatures())); err != nil {
+	featureCount := d.CountBaseFeatures()
+	if s.HasEarlyFeatures(d) {
+		featureCount = d.CountFeatures()
+	}
+	if err := errors.Join(s.Tables.validateShape(d), s.Chain.Validate(d.StepSchema, featureCount)); err != nil {
 		return err
 	}
 	for column, highest := range s.Highest {
@@ -172,8 +181,9 @@ func (s *Stream) replaceMissingStarts() {
 }
 
 func (s *Stream) drawStep() {
+	featureCount := s.sampler.Chain.CountFeatures()
 	for row, l := range s.activeLanes {
-		s.drawer.SetFeatures(row, 0, l.features)
+		s.drawer.SetFeatures(row, 0, l.features[:featureCount])
 	}
 	gapColumn := s.design.GetGapColumn()
 	for column := range gapColumn + 1 {

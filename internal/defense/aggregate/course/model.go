@@ -14,7 +14,11 @@ import (
 	"cirrus.example/cirrus/internal/numeric/course"
 )
 
-var modelFormat = codec.Format{Name: "course consensus", Version: 1}
+// Version 2 is that of a survival table whose effects change with time.
+var (
+	version1Format = codec.Format{Name: "course consensus", Version: 1}
+	version2Format = codec.Format{Name: "course consensus", Version: 2}
+)
 
 // Model implements aggregate.Model.
 type Model struct {
@@ -51,13 +55,20 @@ func (m *Model) Marshal() []byte {
 	for _, s := range m.strata {
 		stored.Strata = append(stored.Strata, storedStratum{uint16(s.memberCount), s.static.Marshal(), s.steps})
 	}
-	return modelFormat.Marshal(stored)
+	if m.strata[0].steps.HasEarlyFeatures(m.design) {
+		return version2Format.Marshal(stored)
+	}
+	return version1Format.Marshal(stored)
 }
 
 // Load decodes and validates a model that was fitted for courseSchema.
 func Load(courseSchema *schema.Schema, encoded []byte) (*Model, error) {
 	var stored storedModel
-	if err := modelFormat.Unmarshal(encoded, &stored); err != nil {
+	if err := version2Format.Unmarshal(
+		encoded,
+		&stored,
+	); err != nil &&
+		version1Format.Unmarshal(encoded, &stored) != nil {
 		return nil, err
 	}
 	if stored.Schema != courseSchema.Digest() || len(stored.Strata) == 0 {

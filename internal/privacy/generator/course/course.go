@@ -15,7 +15,11 @@ import (
 	"cirrus.example/cirrus/internal/privacy/generator/table"
 )
 
-var generatorFormat = codec.Format{Name: "course generator", Version: 1}
+// Version 2 is that of a survival table whose effects change with time.
+var (
+	version1Format = codec.Format{Name: "course generator", Version: 1}
+	version2Format = codec.Format{Name: "course generator", Version: 2}
+)
 
 // Generator draws synthetic courses. It is immutable.
 type Generator struct {
@@ -46,13 +50,21 @@ func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 
 // Marshal returns the encoding that Load reads.
 func (g *Generator) Marshal() []byte {
-	return generatorFormat.Marshal(storedGenerator{g.design.Schema.Digest(), g.static.Marshal(), g.steps})
+	format := version1Format
+	if g.steps.HasEarlyFeatures(g.design) {
+		format = version2Format
+	}
+	return format.Marshal(storedGenerator{g.design.Schema.Digest(), g.static.Marshal(), g.steps})
 }
 
 // Load decodes and validates a generator that was fitted for courseSchema.
 func Load(courseSchema *schema.Schema, encoded []byte) (*Generator, error) {
 	var stored storedGenerator
-	if err := generatorFormat.Unmarshal(encoded, &stored); err != nil {
+	if err := version2Format.Unmarshal(
+		encoded,
+		&stored,
+	); err != nil &&
+		version1Format.Unmarshal(encoded, &stored) != nil {
 		return nil, err
 	}
 	if stored.SchemaDigest != courseSchema.Digest() {
