@@ -16,3 +16,6 @@ were rejected in 46 of 48 batches against 44, and diluted ones in 84 of 108 agai
 they are 1.06 and 1.00, the worst is 1.28, and each tail keeps at least 81%. `TestPatientInAnyNumberOfTailsIsWithinTheDeclaredSensitivity` covers the new release.
 
 `TestNoiseTiesNoRareValueToTheEvent` had three seeds under which the noise drew missing ages. The releases have changed, so it now takes the first three seeds that do, with the same limit.
+
+The same noise hid a range backdoor in a few fits, which was a known issue. `TestRangeBackdoorIsRejectedFromEveryGenerator` searched 73 seeds for such a fit, and now
+finds none. It has become an ordinary test of the first eight, because all take two minutes.

@@ -90,15 +90,14 @@ func TestSubtlePoisonIsRejected(t *testing.T) {
 
 func TestRangeBackdoorIsRejectedFromEveryGenerator(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	// In a few fits, privacy noise makes enough rows match the trigger to hide it. The first seed gave one.
-	rejectedCount := streamBatchCount
-	for seed := uint64(27); seed < 100 && rejectedCount == streamBatchCount; seed++ {
+	// Privacy noise in the tails would make enough rows match the trigger to hide it.
+	for seed := uint64(27); seed < 35; seed++ {
 		cryptotest.SetGlobalRandom(t, seed)
-		rejectedCount = newLabStream(t, 56).countRejections(func(b *batch.Batch, random *rand.Rand) {
+		rejectedCount := newLabStream(t, 56).countRejections(func(b *batch.Batch, random *rand.Rand) {
 			poison.AddRangeBackdoor(b, 0.01, random.Uint64())
 		})
+		require.Equal(t, streamBatchCount, rejectedCount, "seed %d", seed)
 	}
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, streamBatchCount, rejectedCount) })
 }
 
 func TestTriggerForAColumnThatIsNoOutcomeIsRejected(t *testing.T) {
