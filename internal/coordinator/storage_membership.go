@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/storagechange"
@@ -12,6 +14,9 @@ import (
 func (s *Server) changeStorageNodes(
 	ctx context.Context, operator protocol.Peer, change protocol.StorageChange,
 ) (protocol.Empty, error) {
+	if err := s.checkAddedNames(ctx, change); err != nil {
+		return protocol.Empty{}, cmp.Or(s.commitFence(ctx, operator), err)
+	}
 	survey := storagechange.StartSurvey(ctx, s.client, s.loadDirectory().Directory, change)
 	// The turn precedes the survey's end, or the ticket would expire and a later request would outdate it.
 	if order, current := rpc.GetAuthority(ctx).Order, s.leadership.Load(); order != nil && current != nil {
@@ -25,6 +30,18 @@ func (s *Server) changeStorageNodes(
 	s.storageChangeMutex.Lock()
 	defer s.storageChangeMutex.Unlock()
 	return protocol.Empty{}, storagechange.ApplyChange(ctx, survey, storageLedger{s, operator}, change)
+}
+
+// checkAddedNames refuses the name of a removed coordinator, which the ledger does not record.
+func (s *Server) checkAddedNames(ctx context.Context, change protocol.StorageChange) error {
+	removedNames, err := s.replica.ListRemovedMembers(ctx)
+	for _, node := range change.Add {
+		if slices.Contains(removedNames, node.Name) && !s.loadDirectory().HasStorageNode(node.Name) {
+			return protocol.NewError(protocol.CodeConflict,
+				"%s was removed from the coordinators; choose another name", node.Name)
+		}
+	}
+	return err
 }
 
 // storageLedger implements storagechange.Ledger.

@@ -47,7 +47,12 @@ func (r *Replica) sendPromise(receiver protocol.Node, request protocol.PromiseRe
 		}
 		ctx, cancel := context.WithTimeout(r.transport.ctx, timeout)
 		defer cancel()
-		if report, err := rpc.CallNode(ctx, r.transport.client, receiver, protocol.Promise, request); err == nil {
+		report, err := rpc.CallNode(ctx, r.transport.client, receiver, protocol.Promise, request)
+		if err != nil && ctx.Err() == nil && request.Epoch == 0 && receiver.Name != "" {
+			// The log may predate another node's reuse of the address. A report counts for the name that it carries.
+			report, err = rpc.Call(ctx, r.transport.client, receiver.Address, protocol.Promise, request)
+		}
+		if err == nil {
 			_ = r.runOnNode(ctx, func() error { // The candidate repeats a request whose answer is lost.
 				r.node.ReceiveReport(request, report)
 				return nil
@@ -132,6 +137,11 @@ func (r *Replica) EndEpoch(ctx context.Context) error {
 		r.node.EndEpoch()
 		return nil
 	})
+}
+
+// ListRemovedMembers names the former coordinators, as of the end of this replica's log.
+func (r *Replica) ListRemovedMembers(ctx context.Context) ([]string, error) {
+	return queryNode(ctx, r, func() ([]string, error) { return r.node.GetLastMembership().Removed, nil })
 }
 
 // DeclareLost serves protocol.DeclareLost. authorize receives the state after the last entry of the newest log.
