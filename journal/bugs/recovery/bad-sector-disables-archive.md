@@ -10,6 +10,8 @@
 `discarded/`. A truncation in place would read the sector's block again, and free the sector for the next write. An
 unreadable small file is deleted for the same reason.
 
+**Failed attempt.** The first fix gave up if the hard link failed, as it does on the find's file system. The link is now optional.
+
 **Cost.** The copy needs space for the prefix.
 
 **Test.** `TestOnlyARepeatedReadErrorTruncatesTheArchive`.

@@ -121,11 +121,9 @@ func (f *file) load() error {
 
 // copyReadablePrefix replaces a file that has a bad sector. The old file stays, so that the sector is not used again.
 func (f *file) copyReadablePrefix(content io.ReaderAt, readable extent) error {
+	// Without the link, the frames after the sector are lost, as they are after any other damage.
 	path, err := f.linkAsDiscarded(readable.end)
-	if err != nil {
-		return err
-	}
-	slog.Warn("truncating the ledger archive at a bad sector", "original", path, "offset", readable.size)
+	slog.Warn("truncating the ledger archive at a bad sector", "original", path, "offset", readable.size, "error", err)
 	return durable.WriteLargeFile(f.path, io.NewSectionReader(content, 0, readable.size))
 }
 
