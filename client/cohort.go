@@ -193,6 +193,7 @@ func (v *View) readCohortRows(ctx context.Context, source Batch) (*batch.Batch, 
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, nil, err
 		}
+		assignCourseIDs(rows)
 		collector.AddRows(rows, predictions, v.cohort.predicate.SelectRows(rows.Columns, rows.RowCount))
 		bufferpool.Put(rows.Bytes())
 	}

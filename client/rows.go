@@ -58,7 +58,36 @@ func (v *View) readRows(ctx context.Context, source Batch) (*batch.Batch, []floa
 	if v.cohort != nil {
 		return v.readCohortRows(ctx, source)
 	}
+	if v.Schema.Course() != nil && isDrawn(source.Entry) && source.RowCount < batchfile.CourseIDRowCount {
+		return v.readShortDraw(ctx, *source.Entry)
+	}
 	return v.readWholeBatch(ctx, source.Entry, 0)
+}
+
+// assignCourseIDs precedes a selection of rows, which then keep the IDs that they have in the whole batch.
+func assignCourseIDs(rows *batch.Batch) {
+	if rows.Schema.Course() != nil {
+		rows.CourseIDs = batchfile.ListCourseIDs(rows)
+	}
+}
+
+// readShortDraw also draws the further rows that determine the courses' IDs.
+func (v *View) readShortDraw(ctx context.Context, source Entry) (*batch.Batch, []float32, error) {
+	collector := batch.NewCollector(v.Schema, source.RowCount)
+	source.RowCount = batchfile.CourseIDRowCount
+	rows, probabilities, err := v.readWholeBatch(ctx, &source, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer bufferpool.Put(rows.Bytes())
+	indexes := make([]int32, rows.RowCount)
+	for row := range indexes {
+		indexes[row] = int32(row)
+	}
+	assignCourseIDs(rows)
+	collector.AddRows(rows, probabilities, indexes)
+	rows, probabilities = collector.GetRows()
+	return rows, probabilities, nil
 }
 
 // readWholeBatch ignores Where. In the consensus view, each attempt gives other rows.

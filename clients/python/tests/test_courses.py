@@ -136,6 +136,25 @@ def test_cohort_selects_whole_courses_by_static_columns(own_alliance):
         open_view(own_alliance, where="lactate > 4")
 
 
+@pytest.mark.parametrize(
+    "options", [{"view": "published"}, {"max_batch_count": 2}, {"row_count": 20000}]
+)
+def test_course_of_a_cohort_has_its_id_in_the_view(own_alliance, options):
+    whole = open_view(own_alliance, **options).to_pandas()
+    expected = whole[whole.age > 70].reset_index(drop=True)
+    if "row_count" in options:
+        options = {"row_count": len(expected)}
+    cohort = open_view(own_alliance, where="age > 70", **options).to_pandas()
+    assert cohort.patient_id.tolist() == expected.patient_id.tolist()
+
+
+def test_small_draw_has_the_ids_of_a_larger_one(own_alliance):
+    larger = open_view(own_alliance, row_count=21000).to_pandas()
+    for row_count in (100, 20100):
+        smaller = open_view(own_alliance, row_count=row_count).to_pandas()
+        assert smaller.equals(larger[:row_count])
+
+
 def test_meds_files_pass_the_schemas_and_hold_every_cell(own_alliance, tmp_path):
     own_alliance.run_as(
         "reader",

@@ -40,6 +40,9 @@ type Batch struct {
 	Columns [][]byte
 	// ImageRecords holds the compact records from which ParseUpload decoded the pixels, or nil.
 	ImageRecords []byte
+	// CourseIDs holds the IDs that selected rows have in their source. It is nil in a whole batch, whose cells
+	// determine its IDs. See batchfile.ListCourseIDs.
+	CourseIDs []int64
 
 	encoded []byte
 }

@@ -34,6 +34,11 @@ func (c *Collector) AddRows(source *Batch, predictions []float32, indexes []int3
 	for _, row := range indexes {
 		c.predictions = append(c.predictions, predictions[int(row)*width:][:width]...)
 	}
+	if source.CourseIDs != nil {
+		for _, row := range indexes {
+			c.rows.CourseIDs = append(c.rows.CourseIDs, source.CourseIDs[row])
+		}
+	}
 	c.filledCount += len(indexes)
 }
 

@@ -13,15 +13,21 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 )
 
-const courseIDSize = 8
+const (
+	courseIDSize = 8
+	// CourseIDRowCount is the number of a batch's first rows that determine its IDs.
+	CourseIDRowCount = 256
+)
 
 // ListCourseIDs returns the synthetic ID of each row of a course table. The IDs count up from a 62-bit hash of the
-// first rows. So those of different files differ, and a shorter draw has the IDs of a longer one.
+// first rows. So those of different files differ, and a draw of at least CourseIDRowCount rows has the IDs of a longer one.
 func ListCourseIDs(b *batch.Batch) []int64 {
-	const hashedRowCount = 256
+	if b.CourseIDs != nil {
+		return b.CourseIDs
+	}
 	var cells []byte
 	for _, codes := range b.Columns {
-		cells = append(cells, codes[:min(len(codes), hashedRowCount)]...)
+		cells = append(cells, codes[:min(len(codes), CourseIDRowCount)]...)
 	}
 	hash := digest.Sum(cells)
 	id := int64(binary.LittleEndian.Uint64(hash[:]) >> 2)
