@@ -572,3 +572,64 @@ def test_position_is_right_or_refused(version, job_type):
                 error.add_note(f"seed {seed}, operations {history}")
                 raise
     assert outcomes["right"] > 2 * outcomes["refused"] > 0
+
+
+def restart_step_job(dataset):
+    resumed = StepDataset(dataset.view)
+    resumed.load_state_dict(json.loads(json.dumps(dataset.state_dict())))
+    return resumed
+
+
+@pytest.mark.filterwarnings("error:set_epoch")
+@pytest.mark.parametrize("worker_count", [0, 2])
+def test_checkpoint_after_a_plain_epoch_does_not_repeat_it(view, worker_count):
+    dataset = StepDataset(view)
+    dataset.set_epoch(1)
+    list(dataset)
+    dataset = restart_step_job(restart_step_job(dataset))
+    loader = DataLoader(dataset, None, num_workers=worker_count)
+    assert next(iter(loader)) == [1, 0]
+    for epoch, expected in [(1, []), (2, list_steps(2))]:
+        dataset.set_epoch(epoch)
+        if epoch == 1:
+            again = restart_step_job(dataset)
+            again.set_epoch(1)
+            assert list(again) == []
+        assert list(loader) == expected
+
+
+def test_pass_after_a_finished_epoch_requires_set_epoch(view):
+    dataset = StepDataset(view)
+    dataset.set_epoch(1)
+    list(dataset)
+    with pytest.raises(PositionError, match="has read all of epoch 1"):
+        list(restart_step_job(dataset))
+    # To iterate_epoch, a whole plain pass is an evaluation.
+    resumed = restart_step_job(dataset)
+    resumed.set_epoch(1)
+    assert list(resumed.iterate_epoch()) == list_steps(1)
+
+
+def test_sample_after_a_checkpoint_at_the_last_step_keeps_the_resume(view):
+    dataset = StepDataset(view)
+    dataset.step = STEP_COUNT
+    dataset = restart_step_job(dataset)
+    with pytest.raises(StopIteration, match="no minibatch of epoch 0 remains"):
+        next(iter(dataset))
+    dataset.set_epoch(0)
+    assert list(dataset) == []
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+@pytest.mark.parametrize("worker_count", [0, 2])
+def test_stateful_checkpoint_before_set_epoch(view, worker_count, is_wrapped):
+    dataset = StepDataset(view)
+    source = DelegatingDataset(dataset) if is_wrapped else dataset
+    loader = StatefulDataLoader(source, None, num_workers=worker_count)
+    # This starts the next pass, and its workers read ahead.
+    loader.state_dict()
+    dataset.set_epoch(3)
+    try:
+        assert list(loader) == list_steps(3)
+    except PositionError as error:
+        assert worker_count and "before the loader's state_dict" in str(error)

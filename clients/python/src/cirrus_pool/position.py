@@ -76,6 +76,8 @@ class Position:
         self.step = self._plain_start = 0
         # The last argument of `set_epoch`, or -1.
         self._requested_epoch = -1
+        # Whether the loaded checkpoint followed `set_epoch` and a whole plain pass of its epoch.
+        self._is_epoch_finished = False
         # Whether `iterate_epoch` made the last move.
         self._is_tracked = False
         self._open_epoch_count = 0
@@ -85,6 +87,8 @@ class Position:
         self._revision = 1
         # Only in a worker: whether it has made a pass, and the steps that it has loaded.
         self._is_used_worker = False
+        # Only in a worker: whether its loader saves its state, as `StatefulDataLoader` does.
+        self._is_stateful_worker = False
         self._loaded_worker_steps: range | None = None
         self._allocate_shared_memory()
 
@@ -147,19 +151,27 @@ class Position:
         self.epoch, self.step, self._is_tracked = epoch, step, False
         self._plain_start = step if plain_start is None else plain_start
         self._passes, self._checkpointed_pass = [], None
+        self._is_epoch_finished = False
         if not get_worker_info():
             self._revision += 1
             self._publish_move()
 
     def request_epoch(self, epoch: int) -> int:
         """Move to the start of `epoch`, unless it is about to resume. Return the discarded step."""
-        self._requested_epoch = epoch
+        is_first_request, self._requested_epoch = self._requested_epoch != epoch, epoch
+        if self._is_epoch_finished and not self._plain_start and epoch == self.epoch:
+            self.move_to(epoch, self.step, plain_start=self.step_count)
+            self._is_epoch_finished = True
+            return 0
         is_pending = not (
             self._is_tracked
             or any(progress.read_count for progress in self._list_plain_passes())
             or len(self._list_worker_rows())
         )
         if is_pending and epoch == self.epoch:
+            if is_first_request:
+                # A sample may have taken the empty pass of a resume at the last step.
+                self._passes = []
             if not get_worker_info():
                 self._publish_move()
             return 0
@@ -199,11 +211,8 @@ class Position:
             if progress.read_count > 1 and not progress.is_complete()
         ]
         # The checkpoint may have been saved while a sample's iterator was open.
-        if not self._is_tracked and self._plain_start not in (
-            1,
-            self.step,
-            self.step + 1,
-        ):
+        is_sampled = self._plain_start in (1, self.step, self.step + 1)
+        if not (self._is_tracked or self._is_epoch_finished or is_sampled):
             stopped_steps.append(self._plain_start)
         has_resumed = (
             any(progress.is_resumed and progress.read_count > 1 for progress in passes)
@@ -233,13 +242,26 @@ class Position:
         if self._is_tracked and self._open_epoch_count:
             return state
         plain_step = self._find_plain_step()
+        if self._has_finished_epoch(plain_step):
+            state["is_epoch_finished"], plain_step = True, 0
         if plain_step == self.step or (self._is_tracked and not plain_step):
             return state
         if self._is_tracked:
             return state | {"loop_step": plain_step}
         return state | {"step": plain_step, "iterate_epoch_step": self.step}
 
+    def _has_finished_epoch(self, plain_step: int) -> bool:
+        """Return whether a loop with `set_epoch` is between this epoch and the next."""
+        if self._is_epoch_finished:
+            return plain_step in (0, self.step_count)
+        return (
+            not (plain_step or self._is_tracked)
+            and self._requested_epoch == self.epoch
+            and any(progress.is_exhausted for progress in self._passes)
+        )
+
     def _save_worker_steps(self) -> dict[str, int]:
+        self._is_stateful_worker = True
         if self._loaded_worker_steps is not None:
             return _describe_steps(self.epoch, _Progress(self._loaded_worker_steps))
         if self._is_used_worker and self._passes and not self._passes[-1].is_closed:
@@ -296,21 +318,24 @@ class Position:
             state.get("iterate_epoch_step", state["step"]),
             state.get("loop_step", state["step"]),
         )
+        self._is_epoch_finished = state.get("is_epoch_finished", False)
         if "worker_count" in state:
             self._loaded_worker_steps = _list_saved_steps(state, self.step_count)
         elif get_worker_info():
             steps = select_worker_steps(self._plain_start, self.step_count)
             self._loaded_worker_steps = steps
 
-    def start_pass(self, read_steps: StepReader[Item]) -> "PlainPass[Item]":
-        """Return this process's minibatches of a plain pass."""
+    def start_pass(
+        self, read_steps: StepReader[Item]
+    ) -> tuple[_Progress, StepReader[Item], int]:
+        """Return the progress of this process's part of a plain pass, its reader, and the revision."""
         if worker := get_worker_info():
             try:
                 progress = self._start_worker_pass(worker.id, worker.num_workers)
             except PositionError as error:
                 # A persistent worker forwards an error of `next`, but exits on one of `iter`.
                 raise_error: StepReader[Item] = partial(_raise_on_read, error)
-                return PlainPass(self, _Progress(range(0)), raise_error, self._revision)
+                return _Progress(range(0)), raise_error, self._revision
             self._passes = [progress]
             self.record_progress(progress, self._revision)
         else:
@@ -322,7 +347,9 @@ class Position:
             )
             progress = _Progress(steps, is_resumed, is_nested)
             passes.append(progress)
-        return PlainPass(self, progress, read_steps, self._revision)
+        if self._is_epoch_finished and not self._plain_start:
+            read_steps = partial(_read_only_sample, read_steps)
+        return progress, read_steps, self._revision
 
     def _is_resume_pending(
         self, passes: list[_Progress], worker_count: int = 0
@@ -367,8 +394,8 @@ class Position:
         is_resumed = self._plain_start > 0 and self._is_resume_pending(
             inherited_passes, 0 if has_resumed else worker_count
         )
-        if not is_resumed:
-            self._plain_start = 0
+        if self._plain_start and not is_resumed:
+            self._plain_start, self._is_epoch_finished = 0, False
         steps = select_worker_steps(self._plain_start, self.step_count)
         return _Progress(steps, is_resumed)
 
@@ -388,6 +415,18 @@ class Position:
             row[_RESUMED_WORKER_COUNT] = worker.num_workers
         row[_REVISION] = revision
 
+    def get_loop_epoch(self) -> int:
+        """Return the epoch of the process that runs the loop, which a worker's copy may lack."""
+        return int(self._get_shared_rows()[0, 1]) if get_worker_info() else self.epoch
+
+    def check_worker_epoch(self, started_epoch: int) -> None:
+        """Refuse a pass that `StatefulDataLoader.state_dict` started before `set_epoch`."""
+        if self._is_stateful_worker and self.get_loop_epoch() != started_epoch:
+            raise PositionError(
+                f"the loader's workers have read ahead in epoch {started_epoch}; "
+                f"call set_epoch({self.get_loop_epoch()}) before the loader's state_dict"
+            )
+
     def select_checkpointed_pass(self, progress: _Progress) -> None:
         """Make `save_steps` follow `progress`, whatever other passes there are."""
         self._checkpointed_pass = progress
@@ -402,6 +441,17 @@ class Position:
         self.move_to(epoch, 0)
         self._passes = [progress]
         return epoch
+
+
+def _read_only_sample(
+    read_steps: StepReader[Item], epoch: int, segment_count: int, steps: range
+) -> Generator[Item, None, None]:
+    yield from read_steps(epoch, segment_count, steps[:1])
+    if len(steps) > 1:
+        raise PositionError(
+            f"the checkpoint's loop has read all of epoch {epoch}; call set_epoch before "
+            "this pass, or set dataset.step to 0 to read the epoch again"
+        )
 
 
 def _raise_on_read(error: PositionError, *_: object) -> Generator[Any, None, None]:
@@ -425,22 +475,35 @@ if hasattr(os, "register_at_fork"):
 class PlainPass(Iterator[Item]):
     """One plain pass. Its `state_dict` and `load_state_dict` serve `StatefulDataLoader`."""
 
-    def __init__(
-        self,
-        position: Position,
-        progress: _Progress,
-        read_steps: StepReader[Item],
-        revision: int,
-    ) -> None:
-        self._position, self._progress, self._revision = position, progress, revision
-        self._epoch = self._expected_epoch = position.epoch
-        self._minibatches = read_steps(
-            position.epoch, position.segment_count, progress.steps
+    def __init__(self, position: Position, read_steps: StepReader[Item]) -> None:
+        self._position, self._read_steps, self._is_loaded = position, read_steps, False
+        self._start_pass()
+
+    def _start_pass(self) -> None:
+        position = self._position
+        self._progress, read_steps, self._revision = position.start_pass(
+            self._read_steps
         )
-        self._read_steps = read_steps
-        weakref.finalize(self, progress.close)
+        self._epoch = self._expected_epoch = position.epoch
+        self._loop_epoch = position.get_loop_epoch()
+        self._minibatches = read_steps(
+            position.epoch, position.segment_count, self._progress.steps
+        )
+        weakref.finalize(self, self._progress.close)
+
+    def _follow_epoch(self) -> None:
+        """Apply a `set_epoch` that came between the creation of this pass and its first minibatch."""
+        position, progress = self._position, self._progress
+        if get_worker_info():
+            position.check_worker_epoch(self._loop_epoch)
+        elif position.epoch != self._epoch and not (
+            progress.read_count or progress.is_closed or self._is_loaded
+        ):
+            self.close()
+            self._start_pass()
 
     def __next__(self) -> Item:
+        self._follow_epoch()
         if self._epoch != self._expected_epoch:
             # It cannot be an error: a loader may replay the end of a finished epoch, and discard it.
             warnings.warn(
@@ -454,6 +517,11 @@ class PlainPass(Iterator[Item]):
         except BaseException as error:
             self._progress.is_exhausted = isinstance(error, StopIteration)
             self._progress.close()
+            if self._progress.is_exhausted and not self._progress.steps:
+                # Only `next(iter(dataset))` shows this text.
+                raise StopIteration(
+                    f"no minibatch of epoch {self._epoch} remains after the checkpoint"
+                ) from None
             raise
         self._progress.read_count += 1
         self._position.record_progress(self._progress, self._revision)
@@ -474,7 +542,7 @@ class PlainPass(Iterator[Item]):
         position, progress = self._position, self._progress
         self._minibatches.close()
         progress.steps = _list_saved_steps(state, position.step_count)
-        progress.read_count, progress.is_resumed = 0, False
+        progress.read_count, progress.is_resumed, self._is_loaded = 0, False, True
         self._epoch, self._expected_epoch = state["epoch"], position.hand_over(progress)
         self._minibatches = self._read_steps(
             self._epoch, position.segment_count, progress.steps

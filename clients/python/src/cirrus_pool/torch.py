@@ -13,7 +13,7 @@ from torch.utils.data import DataLoader, IterableDataset
 from .arrays import list_feature_columns
 from .courses import count_step_rows, get_max_length
 from .order import SEGMENT_COUNT, BatchOrder
-from .position import Position, select_worker_steps
+from .position import PlainPass, Position, select_worker_steps
 from .shuffle import ShuffledRows, WindowLoader
 from .view import RECALL_CHECK_INTERVAL_SECONDS, PagedBatches, View
 
@@ -105,7 +105,7 @@ class PoolDataset(IterableDataset[Minibatch]):
 
     def __iter__(self) -> Iterator[Minibatch]:
         """Yield the whole epoch, or the rest of it in the first pass after a resume."""
-        return self._position.start_pass(self._read_steps)
+        return PlainPass(self._position, self._read_steps)
 
     def _read_steps(
         self, epoch: int, segment_count: int, steps: range
