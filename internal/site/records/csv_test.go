@@ -177,6 +177,25 @@ func TestRecordsInsideAQuotedFieldAreReported(t *testing.T) {
 		requireResult(t, []string{"1 60 1 F 0"}, "quoted_records 2")
 }
 
+func TestStrayQuotesOfOnePatientRemoveNoOther(t *testing.T) {
+	const others, expected = "1,60,1,F,0,\n2,70,2,M,1,x\n", "1 60 1 F 0, 2 70 2 M 1"
+	fixture{content: noteHeader}.runTable(t, map[string]tableCase{
+		"one patient": {"9,50,1,F,0,\"feels\n" + others + "09,80,3,F,0,better\"\n", "",
+			expected + ", 9 80 3 F 0 | malformed_record 1"},
+		"separators": {
+			"9,50,1,F,0,\"cold, wet\n" + others + "9,80,3,F,0,warm, dry\"\n",
+			"",
+			expected + " | malformed_record 2",
+		},
+		"another field": {"9,50,1,\"F,0,\n" + others + "9,80,3,F,0,\"\n", "", expected + " | malformed_record 2"},
+		"declared single lines": {"9,50,1,F,0,\"feels\n" + others + "8,80,3,F,0,better\"\n", "multiline_fields: false",
+			expected + ", 8 80 3 F 0 | malformed_record 1"},
+		"declared multiline fields": {"9,50,1,F,0,\"see\n" + others + "9,80,3,F,0,x\"\n", "multiline_fields: true",
+			"9 50 1 F 0 | quoted_records 3"},
+		"a note that names the patient": {"9,50,1,F,0,\"see\n" + others + "9, again\"\n", "", "9 50 1 F 0"},
+	})
+}
+
 func TestUnclosedQuoteDropsOnlyItsOwnLine(t *testing.T) {
 	for _, following := range []string{"", `""`, `"a"`, `",a"`, "\"a\nb\"", `"""a"""`} {
 		fixture{content: noteHeader + "9,70,2,M,1,\"open\n1,60,1,F,0,\n2,80,3,M,1," + following}.

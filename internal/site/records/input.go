@@ -66,6 +66,7 @@ func (m Mapping) newSourceOptions(tableSchema *schema.Schema) source.Options {
 		Encoding: m.Encoding, HasDecimalComma: m.Decimal == ",", TrustsFormulas: m.Formulas != "",
 		FHIRKeys:  source.FHIRKeys{Patient: m.PatientKey, Visit: m.VisitKey},
 		TableLogs: &source.TableLogs{IsDeclaredPlain: m.IsPlainParquet}, ArrayNames: map[string]string{},
+		HasMultilineFields: m.HasMultilineFields, PatientID: m.PatientID, NormalizeID: normalizeKey,
 	}
 	_, isCourse := m.findStepTime()
 	options.MarksDates = isCourse || tableSchema.HasDerivedColumns()

@@ -263,7 +263,7 @@ var descriptionsByKind = map[IssueKind]struct {
 			"have an unquoted separator instead, and THEIR LATER FIELDS ARE SHIFTED: quote it."},
 	IssueQuotedRecords: {EffectUnattributed,
 		"These lines are records, unless two quotes make them the text of one field, as which they are " +
-			"read. Remove stray quotes."},
+			"read. Remove stray quotes or, if no field spans lines, add to the mapping: multiline_fields: false."},
 	IssueNoPatientID: {EffectUnattributed,
 		"The patient ID is blank, listed under missing, not UTF-8, rounded (1.2E+11), or needs the " +
 			"mapping's decimal (12.000) or, in FHIR, patient_key: id, urn or an identifier system; the record " +

@@ -33,6 +33,8 @@ type Mapping struct {
 	Separator string     `yaml:"separator"`
 	// HasRowNames marks records that start with a field that the header omits.
 	HasRowNames bool `yaml:"row_names"`
+	// HasMultilineFields declares whether a quoted CSV field may span lines.
+	HasMultilineFields *bool `yaml:"multiline_fields"`
 	// Missing holds further spellings of a missing cell.
 	Missing   stringList `yaml:"missing"`
 	PatientID string     `yaml:"patient_id"`

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 )
 
@@ -20,11 +22,17 @@ type csvReader struct {
 	// searchedLines holds the line at which the last search for a closing quote ended. A search from an
 	// earlier line would end there too, and repeating it would take quadratic time.
 	searchedLines [escapeStyleCount]int
+	// searchReaders continue the searches that would fill the memory. They are nil unless the file is regular.
+	searchReaders [escapeStyleCount]func() (*lineReader, error)
+	// isSingleLine is set if no field spans lines. normalizeID is nil unless the patient IDs at idIndex decide that.
+	isSingleLine bool
+	idIndex      int
+	normalizeID  func(string) string
 	// fieldBuffer is used by readRecord only, because blocks are decoded in parallel.
 	fieldBuffer []string
 }
 
-func (t *Table) openCSV(file io.Reader, options Options) error {
+func (t *Table) openCSV(file *os.File, options Options) error {
 	lines, err := newLineReader(file, options.Encoding)
 	if err != nil {
 		return err
@@ -37,7 +45,12 @@ func (t *Table) openCSV(file io.Reader, options Options) error {
 	if options.Header != nil {
 		// The first line is a record, and no record may select the separator or terminator for the others.
 		lines.terminator = '\n'
-		t.startCSV(&csvReader{lines: lines, separator: cmp.Or(options.Separator, ",")[0]}, options.Header, options)
+		t.startCSV(
+			&csvReader{lines: lines, separator: cmp.Or(options.Separator, ",")[0]},
+			file,
+			options.Header,
+			options,
+		)
 		return nil
 	}
 	for range maxHeaderLine {
@@ -51,7 +64,7 @@ func (t *Table) openCSV(file io.Reader, options Options) error {
 			header, _ := reader.splitFields(text, nil)
 			if search.tryCandidate(header) {
 				lines.skipLines(continuationCount)
-				t.startCSV(reader, header, options)
+				t.startCSV(reader, file, header, options)
 				return nil
 			}
 		}
@@ -59,7 +72,18 @@ func (t *Table) openCSV(file io.Reader, options Options) error {
 	return cmp.Or(lines.getError(), search.explainFailure())
 }
 
-func (t *Table) startCSV(reader *csvReader, header Header, options Options) {
+func (t *Table) startCSV(reader *csvReader, file *os.File, header Header, options Options) {
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		for style := range reader.searchReaders {
+			reader.searchReaders[style] = sync.OnceValues(func() (*lineReader, error) {
+				lines, err := newLineReader(io.NewSectionReader(file, 0, info.Size()), options.Encoding)
+				if err == nil {
+					lines.terminator = reader.lines.terminator
+				}
+				return lines, err
+			})
+		}
+	}
 	if options.HasRowNames {
 		header = slices.Concat(Header{""}, header)
 	}
@@ -68,6 +92,11 @@ func (t *Table) startCSV(reader *csvReader, header Header, options Options) {
 	reader.maxFieldCount = len(header)
 	for reader.minFieldCount > 1 && isBlankRow(header[reader.minFieldCount-1:]) {
 		reader.minFieldCount--
+	}
+	if options.HasMultilineFields != nil {
+		reader.isSingleLine = !*options.HasMultilineFields
+	} else if matches := header.Find(options.PatientID); options.PatientID != "" && matches != nil {
+		reader.idIndex, reader.normalizeID = matches[0], options.NormalizeID
 	}
 	t.Format = FormatCSV
 	t.Header = header
@@ -83,6 +112,9 @@ func (r *csvReader) readBlocks(fields []int, submit SubmitFunc) error {
 func (r *csvReader) readRecord() (line, bool) {
 	record, exists := r.lines.readLine()
 	text, continuationCount := r.extendRecord(record)
+	if continuationCount > 0 && r.hasStrayQuotes(strings.Split(text, "\n")) {
+		text, continuationCount = record.text, 0
+	}
 	r.lines.skipLines(continuationCount)
 	record.text = text
 	if continuationCount > 0 {

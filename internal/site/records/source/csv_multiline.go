@@ -1,6 +1,9 @@
 package source
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // escapeStyle is the way in which a quoted field holds a quote.
 type escapeStyle int
@@ -21,7 +24,7 @@ func (s escapeStyle) convertEscapes(text string) string {
 // extendRecord appends to first the following lines that belong to its quoted fields, whatever they
 // hold. It returns the record and the number of lines appended, which is 0 if a quote is not closed.
 func (r *csvReader) extendRecord(first line) (string, int) {
-	if !strings.Contains(first.text, `"`) {
+	if r.isSingleLine || !strings.Contains(first.text, `"`) {
 		return first.text, 0
 	}
 	standard, standardCount := r.joinLines(first, escapeDoubled)
@@ -55,15 +58,19 @@ func (r *csvReader) joinLines(first line, style escapeStyle) (string, int) {
 	if r.maxFieldCount == 0 {
 		sizeLimit = maxLineSize
 	}
+	parts := []string{first.text}
 	for offset, size := 0, 0; size < sizeLimit; offset++ {
-		next, exists := r.lines.peekLine(offset)
+		isBuffered := size < maxBufferedSize || r.searchReaders[style] == nil
+		next, exists := r.findLine(first, offset, style, isBuffered)
 		if !exists {
 			break
 		}
 		r.searchedLines[style] = next.number
-		size += len(next.text) + lookaheadLineOverhead
 		text := style.convertEscapes(next.text)
 		end := findClosingQuote(text, 0)
+		if isBuffered || end >= 0 { // The record is oversized by then, and only the ends of its fields matter.
+			parts, size = append(parts, next.text), size+len(next.text)+lookaheadLineOverhead
+		}
 		if end < 0 {
 			continue
 		}
@@ -71,14 +78,22 @@ func (r *csvReader) joinLines(first line, style escapeStyle) (string, int) {
 			break
 		}
 		if !r.hasOpenField(`"` + text) {
-			parts := []string{first.text}
-			for _, part := range r.lines.lookahead[:offset+1] {
-				parts = append(parts, part.text)
-			}
 			return strings.Join(parts, "\n"), offset + 1
 		}
 	}
 	return "", 0
+}
+
+// findLine returns the line that follows first and offset others. The searches of one style only move forward.
+func (r *csvReader) findLine(first line, offset int, style escapeStyle, isBuffered bool) (line, bool) {
+	if isBuffered {
+		return r.lines.peekLine(offset)
+	}
+	lines, err := r.searchReaders[style]()
+	if err != nil {
+		return line{}, false // The main reader reports a damaged file.
+	}
+	return lines.readLineAt(first.number + offset + 1)
 }
 
 func (r *csvReader) hasOpenField(text string) bool {
@@ -97,6 +112,28 @@ func (r *csvReader) isFieldEnd(rest string) bool {
 func (r *csvReader) isWholeRecord(text string) bool {
 	values, quoting := r.parseRecord(text, r.fieldBuffer[:0])
 	return quoting == quotingStrict && r.hasFieldCount(values)
+}
+
+// hasStrayQuotes reports whether the lines of a record with a quoted field are rather two records of
+// one patient, with other records between them. That patient must not remove those.
+func (r *csvReader) hasStrayQuotes(parts []string) bool {
+	if r.normalizeID == nil {
+		return false
+	}
+	// The text after a stray quote may hold separators, so the ID is sought from both ends.
+	listIDs := func(text string) []string {
+		values, _ := r.splitFields(strings.ReplaceAll(text, `"`, ""), nil)
+		if len(values) < r.minFieldCount || len(values) <= r.idIndex {
+			return nil
+		}
+		shift := max(len(values)-r.maxFieldCount, 0)
+		return []string{r.normalizeID(values[r.idIndex]), r.normalizeID(values[r.idIndex+shift*min(r.idIndex, 1)])}
+	}
+	firstIDs := listIDs(parts[0])
+	return firstIDs != nil &&
+		slices.ContainsFunc(listIDs(parts[len(parts)-1]),
+			func(id string) bool { return id != "" && slices.Contains(firstIDs, id) }) &&
+		slices.ContainsFunc(parts[1:len(parts)-1], r.isWholeRecord)
 }
 
 // countQuotedRecords counts the later lines of a record that would be records if its quotes were stray ones. It is 0

@@ -19,9 +19,15 @@ const (
 	// maxLineSize bounds a CSV record. A longer one is skipped as malformed.
 	maxLineSize = 1 << 20
 	// maxLookaheadSize bounds the memory that is used to find the end of a CSV record, in which each line
-	// takes lookaheadLineOverhead more bytes than its text.
+	// takes lookaheadLineOverhead more bytes than its text. A file that can be read twice is searched by a second reader
+	// from maxBufferedSize on.
 	maxLookaheadSize      = 1 << 30
+	maxBufferedSize       = 8 << 20
 	lookaheadLineOverhead = 32
+	// An oversized line is kept only to find where its quoted fields end. That needs the parts that have a quote, up to
+	// maxQuotedLineSize, and contextSize bytes at each end of the others.
+	maxQuotedLineSize = 64 << 20
+	contextSize       = 256
 )
 
 var errOversizedLine = errors.New("a record over 1 MiB")
@@ -86,7 +92,14 @@ func (r *lineReader) readPhysicalLine() (line, bool) {
 	for r.err = bufio.ErrBufferFull; errors.Is(r.err, bufio.ErrBufferFull); {
 		var content []byte
 		content, r.err = r.reader.ReadSlice(r.terminator)
-		if r.hasSharedLines || text.Len() < maxLookaheadSize {
+		switch {
+		case r.hasSharedLines || text.Len() <= maxLineSize+len("\r\n"):
+			text.Write(content)
+		case text.Len() > maxQuotedLineSize:
+		case len(content) > 2*contextSize && bytes.IndexByte(content, '"') < 0:
+			text.Write(content[:contextSize])
+			text.Write(content[len(content)-contextSize:])
+		default:
 			text.Write(content)
 		}
 	}
@@ -131,8 +144,21 @@ func (r *lineReader) isInFooter(separator byte) bool {
 	return false
 }
 
-// skipLines discards lineCount lines that peekLine returned.
-func (r *lineReader) skipLines(lineCount int) { r.lookahead = r.lookahead[lineCount:] }
+// skipLines discards the next lineCount lines.
+func (r *lineReader) skipLines(lineCount int) {
+	bufferedCount := min(lineCount, len(r.lookahead))
+	clear(r.lookahead[:bufferedCount]) // Releases their text.
+	r.lookahead = r.lookahead[bufferedCount:]
+	for range lineCount - bufferedCount {
+		r.readPhysicalLine()
+	}
+}
+
+// readLineAt discards the lines before the one at number, which must be unread, and returns that one.
+func (r *lineReader) readLineAt(number int) (line, bool) {
+	r.skipLines(number - r.lineCount - 1)
+	return r.readPhysicalLine()
+}
 
 func (r *lineReader) getError() error {
 	if r.err == nil || errors.Is(r.err, io.EOF) {

@@ -201,6 +201,11 @@ type Options struct {
 	Separator string
 	// HasRowNames marks a CSV file whose records start with a field that the header omits.
 	HasRowNames bool
+	// HasMultilineFields declares whether a quoted CSV field may span lines. If it is nil, one may unless its first and
+	// last line are records of one patient, whose ID is in the field PatientID and is compared after NormalizeID.
+	HasMultilineFields *bool
+	PatientID          string
+	NormalizeID        func(string) string
 	// HasDecimalComma makes a workbook tell the number 1.234 from the text, at a cost in memory.
 	HasDecimalComma bool
 	// TrustsFormulas accepts every stored result of a workbook's formulas.
