@@ -168,13 +168,15 @@ func TestNodeThatIsCutOffHidesNoRecall(t *testing.T) {
 	request.MinLogSize = number + 1
 	requireCode(t, protocol.CodeUnavailable, describeBatches())
 	for _, version := range versions {
-		start := time.Now()
-		view, err := version.OpenView(t.Context(), testSchema.Name, client.ViewPublished)
-		require.NoError(t, err)
+		var view *client.View
 		// A client that has waited this long for the leader logs that it may miss a recall.
-		if time.Since(start) < 2*time.Second {
-			require.Len(t, view.ListWarnings(), 1)
-		}
+		c.WaitUntil(func(attempt *assert.CollectT) {
+			start := time.Now()
+			view, err = version.OpenView(t.Context(), testSchema.Name, client.ViewPublished)
+			assert.NoError(t, err)
+			require.Less(attempt, time.Since(start), 2*time.Second)
+		})
+		require.Len(t, view.ListWarnings(), 1)
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package e2e tests the built binaries as their users run them.
+// Package e2e tests the built binaries as their users run them, but with the seeded noise of package seededbuild.
 package e2e
 
 import (
@@ -41,7 +41,7 @@ func TestMain(m *testing.M) {
 	if binaryDirectory, err = os.MkdirTemp("", "cirrus-e2e-"); err != nil {
 		log.Fatal(err)
 	}
-	if err = runGoBuild("-o", binaryDirectory+"/", "./cmd/cirrus", "./cmd/cirrus-bench"); err == nil {
+	if err = runGo("run", "./test/seededbuild", binaryDirectory); err == nil {
 		m.Run()
 	}
 	if err := errors.Join(err, os.RemoveAll(binaryDirectory)); err != nil {
@@ -49,8 +49,8 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func runGoBuild(arguments ...string) error {
-	command := exec.Command("go", append([]string{"build"}, arguments...)...)
+func runGo(arguments ...string) error {
+	command := exec.Command("go", arguments...)
 	command.Dir = repositoryRoot
 	command.Stderr = os.Stderr
 	return command.Run()

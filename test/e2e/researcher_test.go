@@ -306,16 +306,8 @@ func TestModelOfPublishedTexturesClassifiesRealImages(t *testing.T) {
 		a.runAtSite(site, "train", input...).requireExitStatus(t, 0)
 	}
 	a.waitUntilCalibrated(t)
-	// The privacy noise has no seed, so the known issue of TestHonestGeneratorsOfFewTexturesPass may reject one batch.
-	hasRejection := false
 	for _, site := range localcluster.ListSiteNames(siteCount) {
-		result := a.runAtSite(site, "publish", "--table", "tissue")
-		if !hasRejection && strings.Contains(result.stdout, "privacy noise is the likely cause") {
-			t.Log(result.stdout)
-			hasRejection = true
-			continue
-		}
-		result.requireExitStatus(t, 0)
+		a.runAtSite(site, "publish", "--table", "tissue").requireExitStatus(t, 0)
 	}
 	a.runAtSite("site-1", "check", input...).requireExitStatus(t, 0)
 

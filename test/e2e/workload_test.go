@@ -171,7 +171,7 @@ func buildMutant(t *testing.T, bug mutation) string {
 
 	overlayPath := overlaytest.WriteOverlay(t, sources)
 	executable := filepath.Join(t.TempDir(), "cirrus")
-	require.NoError(t, runGoBuild("-overlay", overlayPath, "-o", executable, "./cmd/cirrus"))
+	require.NoError(t, runGo("build", "-overlay", overlayPath, "-o", executable, "./cmd/cirrus"))
 	return executable
 }
 

@@ -13,27 +13,46 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// EditSource returns the file at path, with its only occurrence of original replaced.
+// EditSource is ReplaceOnce for a test.
 func EditSource(t *testing.T, path, original, replacement string) string {
-	source, err := os.ReadFile(path)
+	edited, err := ReplaceOnce(path, original, replacement)
 	require.NoError(t, err)
-	require.Equal(t, 1, strings.Count(string(source), original), "occurrences of %q in %s", original, path)
-	return strings.Replace(string(source), original, replacement, 1)
+	return edited
 }
 
-// WriteOverlay returns the value of -overlay that replaces or adds the file at each path of sources.
+// ReplaceOnce returns the file at path, with its only occurrence of original replaced.
+func ReplaceOnce(path, original, replacement string) (string, error) {
+	source, err := os.ReadFile(path)
+	if count := strings.Count(string(source), original); err == nil && count != 1 {
+		err = fmt.Errorf("%s has %d occurrences of %q; expected 1", path, count, original)
+	}
+	return strings.Replace(string(source), original, replacement, 1), err
+}
+
+// WriteOverlay is WriteOverlayTo for a test.
 func WriteOverlay(t *testing.T, sources map[string]string) string {
-	directory := t.TempDir()
+	overlayPath, err := WriteOverlayTo(t.TempDir(), sources)
+	require.NoError(t, err)
+	return overlayPath
+}
+
+// WriteOverlayTo returns the value of -overlay that replaces or adds the file at each path of sources.
+func WriteOverlayTo(directory string, sources map[string]string) (string, error) {
 	replacements := map[string]string{}
 	for path, source := range sources {
 		path, err := filepath.Abs(path)
-		require.NoError(t, err)
+		if err != nil {
+			return "", err
+		}
 		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
-		require.NoError(t, os.WriteFile(replacements[path], []byte(source), 0o600))
+		if err := os.WriteFile(replacements[path], []byte(source), 0o600); err != nil {
+			return "", err
+		}
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	require.NoError(t, err)
+	if err != nil {
+		return "", err
+	}
 	overlayPath := filepath.Join(directory, "overlay.json")
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	return overlayPath
+	return overlayPath, os.WriteFile(overlayPath, overlay, 0o600)
 }

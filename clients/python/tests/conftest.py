@@ -20,7 +20,8 @@ import duckdb_extensions
 import pytest
 
 REPOSITORY_ROOT = Path(__file__).parents[3]
-CIRRUS = REPOSITORY_ROOT / "bin" / "cirrus"
+# Its privacy noise is seeded, so that no test depends on the luck of a generator.
+CIRRUS = REPOSITORY_ROOT / "out" / "seeded" / "cirrus"
 SITE_COUNT = 7
 INPUT_SUFFIXES = {"labs": "parquet", "scans": "npz"}
 WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
@@ -31,9 +32,11 @@ UNUSED_PORTS = iter(random.sample(WORKER_PORTS, len(WORKER_PORTS)))
 
 
 def pytest_configure(config):
-    # This writes to the home directory, so it runs once, before the workers start.
+    # These write shared files, so they run once, before the workers start.
     if not hasattr(config, "workerinput"):
         duckdb_extensions.import_extension("httpfs")
+        command = ["go", "run", "./test/seededbuild", CIRRUS.parent]
+        subprocess.run(command, cwd=REPOSITORY_ROOT, check=True)
 
 
 def run_cirrus(*arguments):

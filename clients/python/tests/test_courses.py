@@ -224,11 +224,12 @@ def test_example_trains_a_recurrent_network(own_alliance):
         env=os.environ | {"XDG_CACHE_HOME": str(own_alliance.directory)},
         text=True,
     )
-    # The fits' privacy noise has no seed, and moves the best possible AUC from 0.63 to 0.72.
+    # The fits' privacy noise moves the best possible AUC from 0.63 to 0.72.
     # It is that of the probabilities from which the example's validation events are drawn.
     rows = open_view(own_alliance, row_count=200_000, seed=1).to_pandas()
     rows = rows[rows.patient_id.duplicated()].dropna(subset="event_probability")
     is_event = rows.sepsis == "1"
     event_ranks = rows.event_probability.rank()[is_event]
     best_auc = (event_ranks.mean() - (len(event_ranks) + 1) / 2) / (~is_event).sum()
-    assert float(output.removeprefix("AUC")) > max(best_auc - 0.025, 0.55)
+    assert best_auc > 0.6
+    assert float(output.removeprefix("AUC")) > best_auc - 0.025

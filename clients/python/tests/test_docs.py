@@ -25,10 +25,6 @@ def adapt_script(script):
     for pattern, replacement in {
         r"(?m)^make .*": "",
         r"(seq|--sites) 16\b": r"\1 6",
-        # The noise has no seed, so a known issue may reject one site's batch, and no second one.
-        r"do (cirrus site publish [^;]*);": (
-            r'do output=$(\1) || { grep "rejected.*privacy noise" <<<"$output"; mkdir rejection; };'
-        ),
         r"\w+\.example:\d+": lambda match: resolve_address(match[0]),
         r"cirrus (dashboard|pool serve)": lambda match: (
             f"{match[0]} --listen {resolve_address(match[1])}"

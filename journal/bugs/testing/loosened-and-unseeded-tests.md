@@ -62,4 +62,4 @@ A table opens after three calibrations, whose thresholds can be lower than those
 Three statistical tests in Go had unseeded noise, and now have a seed. Tests that run the programs cannot have one, since the programs take no seed.
 
 **Left.** About 100 unseeded generators publish in each full run, and most tests require their acceptance. Of 378 generators like the README's, the screen rejected 0 outside a cluster, so the rate is
-below about 0.8%, which does not rule out a failure in every second run. Not built: programs for tests whose noise and patient split are seeded through a build overlay. That would remove both tolerances above.
+below about 0.8%, which does not rule out a failure in every second run. [Seeded programs](seeded-programs.md) have since removed both tolerances above.
