@@ -31,6 +31,8 @@ type LogReport struct {
 	End       ArchivePosition `json:"end"`
 	// Acknowledged is the last entry that the node knows to be acknowledged.
 	Acknowledged ArchivePosition `json:"acknowledged,omitzero"`
+	// VoterChange is an acknowledged entry after the last change of the voters that a coordinator's profile records.
+	VoterChange ArchivePosition `json:"voter_change,omitzero"`
 	// IsRecovered reports that this incarnation has caught up, so that its disk has lost nothing.
 	IsRecovered bool `json:"is_recovered,omitempty"`
 	// IsBlank reports that no incarnation has recovered on this disk.
@@ -47,9 +49,12 @@ type LogReport struct {
 type RestoreRecord struct {
 	// Base is the end of the adopted log.
 	Base ArchivePosition `json:"base"`
-	// LastSeen is the latest position in any report or backup.
-	LastSeen ArchivePosition `json:"last_seen"`
-	// IsFencing reports that the earlier history cannot serve unnoticed by the first majority of the new archives.
+	// LastEpochs holds, by lineage, the last epoch that this restore or an earlier one gives up.
+	LastEpochs map[uint64]uint64 `json:"last_epochs"`
+	// MinLineage follows a restore without a record. Every lineage below it is given up.
+	MinLineage uint64 `json:"min_lineage,omitempty"`
+	// IsFencing reports that the lineage of Base cannot serve unnoticed by a majority of the new archives. Once they
+	// have acknowledged an entry, the leader clears it, and gives up every epoch of that lineage.
 	IsFencing bool `json:"is_fencing,omitempty"`
 	// IsLossProven reports evidence of an acknowledged entry after Base.
 	IsLossProven bool `json:"is_loss_proven,omitempty"`

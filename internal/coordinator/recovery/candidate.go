@@ -38,8 +38,6 @@ type Log struct {
 	Removed []string
 	// IsUnused reports that the log holds only the genesis and the beginnings of epochs.
 	IsUnused bool
-	// HasOutdatedVoters reports that the host has recorded a change of the voters which the log lacks.
-	HasOutdatedVoters bool
 }
 
 // Host is the coordinator that runs a Candidate.
@@ -236,9 +234,17 @@ func (c *Candidate) checkReports(reports Reports, self string) obstacle {
 			"start every node that may hold it, or %s", self, restoreAdvice)}
 	}
 	found := c.findObstacle(reports.maskLapsedRestores())
-	if c.log.HasOutdatedVoters && (found.message == "" || found.awaited != nil) {
-		return obstacle{message: fmt.Sprintf("the profile of %s records a change of the voters that every answering "+
-			"ledger lacks, so those disks are old; start the other nodes, or %s", self, restoreAdvice)}
+	if found.message != "" && found.awaited == nil {
+		return found
+	}
+	// The voters of an earlier log may have become a minority, so not even all their answers suffice.
+	for _, name := range slices.Sorted(maps.Keys(reports)) {
+		if !c.host.HasEntry(reports[name].VoterChange) {
+			return obstacle{
+				message: fmt.Sprintf("the profile of %s records a change of the voters that every answering "+
+					"ledger lacks, so those disks are old; start the other nodes, or %s", name, restoreAdvice),
+			}
+		}
 	}
 	return found
 }

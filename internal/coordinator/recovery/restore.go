@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -11,22 +12,48 @@ import (
 // earlier history may serve again before the restored coordinator starts. It then needs a later epoch than any that
 // the restore has seen, which is how nodes recognize that without a clock.
 
-// isCoveredBy reports that position is from no later epoch than any that restore has seen. Nothing fences a log of
-// epoch 0, which may be another alliance's.
-func isCoveredBy(restore *protocol.RestoreRecord, position protocol.ArchivePosition) bool {
-	epoch, seen := GetEpoch(position.Term), restore.LastSeen
-	return epoch == 0 || position.Lineage < seen.Lineage ||
-		position.Lineage == seen.Lineage && epoch <= GetEpoch(seen.Term)
-}
-
-// IsGivenUp reports that a log which follows restore may replace one that holds position, an acknowledged entry of an
-// earlier lineage. restore is nil if a release before 0.8.0 made it.
+// IsGivenUp reports that a log which follows restore may replace one of another lineage that holds position, a committed
+// entry. restore is nil if a release before 0.8.0 made it. Nothing fences a log of epoch 0, which may be another
+// alliance's.
 func IsGivenUp(restore *protocol.RestoreRecord, position protocol.ArchivePosition) bool {
-	return restore == nil || restore.IsFencing || isCoveredBy(restore, position)
+	return restore == nil || position.Lineage < restore.MinLineage ||
+		GetEpoch(position.Term) <= restore.LastEpochs[position.Lineage]
 }
 
-// IsFencing reports that every majority of next meets every majority of previous.
-func IsFencing(previous, next []string) bool {
+// NewRestoreRecord describes a restore that adopts the log which ends at end, and follows earlier. reports holds the
+// promises. voters names the archives of that log, and nextVoters those of the new pool.
+func NewRestoreRecord(
+	end protocol.ArchivePosition, earlier *protocol.RestoreRecord, reports Reports, voters, nextVoters []string,
+) *protocol.RestoreRecord {
+	record := &protocol.RestoreRecord{
+		Base: end, LastEpochs: map[uint64]uint64{}, MinLineage: end.Lineage, IsFencing: isFencing(voters, nextVoters),
+	}
+	if earlier != nil {
+		record.LastEpochs, record.MinLineage = maps.Clone(earlier.LastEpochs), earlier.MinLineage
+	}
+	if reports.IsUnusedRestore(protocol.LogReport{End: end, Restore: earlier}) {
+		record.Base, record.IsFencing = earlier.Base, earlier.IsFencing && slices.Equal(voters, nextVoters)
+	}
+	seen := []protocol.ArchivePosition{end}
+	for _, report := range reports {
+		seen = append(seen, report.End, report.Acknowledged)
+	}
+	for _, position := range seen {
+		record.LastEpochs[position.Lineage] = max(record.LastEpochs[position.Lineage], GetEpoch(position.Term))
+	}
+	return record
+}
+
+// ConfirmRestore returns the record that replaces restore, which IsFencing, once an entry is acknowledged. The earlier
+// history has then not served since the restore, and no longer can.
+func ConfirmRestore(restore protocol.RestoreRecord) *protocol.RestoreRecord {
+	restore.IsFencing, restore.LastEpochs = false, maps.Clone(restore.LastEpochs)
+	restore.LastEpochs[restore.Base.Lineage] = GetEpoch(math.MaxUint64)
+	return &restore
+}
+
+// isFencing reports that every majority of next meets every majority of previous.
+func isFencing(previous, next []string) bool {
 	common := slices.DeleteFunc(slices.Clone(next), func(name string) bool { return !slices.Contains(previous, name) })
 	// The sum counts the nodes that the two majorities may exclude.
 	return len(common) > (len(previous)-1)/2+(len(next)-1)/2
@@ -53,8 +80,8 @@ func (r Reports) hasLapsed(report protocol.LogReport) bool {
 		return false
 	}
 	for _, other := range r {
-		if !isCoveredBy(report.Restore, other.Acknowledged) ||
-			other.Role == protocol.RoleStorage && !isCoveredBy(report.Restore, other.End) ||
+		if !IsGivenUp(report.Restore, other.Acknowledged) ||
+			other.Role == protocol.RoleStorage && !IsGivenUp(report.Restore, other.End) ||
 			other.HasLeader && other.IsRecovered && other.Restore == nil {
 			return true
 		}

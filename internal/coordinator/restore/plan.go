@@ -135,8 +135,11 @@ func (r *restorer) findLossReason(answers survey) (lossReason, error) {
 		return lossReason{"the newest log follows a restore that has not served", isProven}, nil
 	case !recovery.CountVotes(r.getVoters(), counted).HasData:
 		return lossReason{text: "neither most coordinators nor most storage nodes have answered with their data"}, nil
-	case isLacking(r.node.GetVoterRecord().Acknowledged):
-		return lossReason{"this coordinator's profile records a change of the voters that the log lacks", true}, nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(counted)) {
+		if isLacking(counted[name].VoterChange) {
+			return lossReason{name + " records a change of the voters that the log lacks", true}, nil
+		}
 	}
 	for _, name := range r.findRolledBackVoters(counted) {
 		delete(counted, name)
@@ -252,9 +255,11 @@ func (r *restorer) planNewPool(p *plan, answers survey, loss lossReason) error {
 		if report.HasLeader {
 			return fmt.Errorf("%s has a leader; stop every coordinator before the pool ID changes", name)
 		}
-		lineage = max(lineage, report.End.Lineage+lineageGap, report.Acknowledged.Lineage+lineageGap)
+		lineage = max(
+			lineage,
+			max(report.End.Lineage, report.Acknowledged.Lineage, report.VoterChange.Lineage)+lineageGap,
+		)
 	}
-	lineage = max(lineage, r.node.GetVoterRecord().Acknowledged.Lineage+lineageGap)
 	p.next.Lineage = max(lineage, r.staged.End.Lineage+lineageGap, ledger.GetRevision(r.staged.State)+lineageGap)
 	p.next.Learners = excludeNames(protocol.ListNames(p.next.Coordinators), []string{p.actor.Name})
 	p.command.RemovedStorageNodes = excludeNames(listSilent(r.listStorageNames(), reports), r.listRetiredNames(answers))

@@ -14,6 +14,6 @@
 // the log that ends with the third entry of epoch 2.
 //
 // Raft within an epoch is one log; its terms and elections are left to package simulation. So are liveness and
-// founding. 'restore --remove', new pool IDs and the upgrade are not modeled. States are compared by 64-bit
+// founding. New pool IDs have a model of their own. 'restore --remove' and the upgrade have none. States are compared by 64-bit
 // fingerprints after a symmetry reduction, so a collision could hide one.
 package model

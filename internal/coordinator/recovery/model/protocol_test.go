@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -28,6 +29,7 @@ const (
 	dropSilentArchives
 	restoreAsSoleVoter
 	restoreBesideDroppedCoordinators
+	forgetVoterChanges
 )
 
 // waitPolicy says when an epoch change continues without silent voters, if neither tier has a recovered majority.
@@ -47,6 +49,9 @@ type model struct {
 	coordinatorCount, storageCount int
 	// spareCount storage nodes start empty and without a vote.
 	spareCount int
+	// hasGrowth gives a vote at first to one node of each tier only, and lets changes only add voters. A disk then fails
+	// only as hasRecordedVoters allows.
+	hasGrowth bool
 	// epochCount includes the initial epoch. The other epoch changes run concurrently, in any order.
 	epochCount int
 
@@ -99,7 +104,8 @@ func (m *model) createInitialState() (s state) {
 	}
 	s.branches[0] = branch{epoch: 1, phase: phaseLeading, count: 1, quorumCounts: [2]uint8{1, 1}}
 	for index := range m.nodeCount {
-		if index < m.storageCount || m.getTier(index) == coordinatorTier {
+		isFounder := index < m.storageCount || m.getTier(index) == coordinatorTier
+		if isFounder && (!m.hasGrowth || index == 0 || index == m.nodeCount-1) {
 			s.nodes[index] = node{promise: 1, end: makePosition(0, 1), flags: isRecovered, voterBits: 1}
 		} else {
 			s.nodes[index] = node{flags: isBlank | isStale}
@@ -141,14 +147,64 @@ func (m *model) visitSuccessors(s *state, visit visitor) {
 			m.visitReplication(s, index, visit)
 		case m.mutation == continueEpoch && index == m.epochCount-1:
 			m.visitForks(s, index, visit)
+		case m.hasGrowth && s.restartCount < m.maxRestartCount: // Other scenarios interleave the epoch change.
 		default:
 			m.visitEpochChange(s, index, visit)
 		}
 	}
 	m.visitRestarts(s, visit)
+	if m.hasGrowth {
+		m.visitVoterRecords(s, visit)
+	}
 	if m.hasPeerCopies {
 		m.visitPeerCopies(s, visit)
 	}
+}
+
+// findVoterChange returns the last change of the voters in the log at p, or zero.
+func (s *state) findVoterChange(p position) (change position) {
+	for configuration := s.getConfiguration(p); p != 0 && s.getConfiguration(p) == configuration; p = s.getParent(p) {
+		change = p
+	}
+	return change
+}
+
+// visitVoterRecords lets a coordinator record the last acknowledged change of the first epoch.
+func (m *model) visitVoterRecords(s *state, visit visitor) {
+	change := s.findVoterChange(makePosition(0, m.getAcknowledgedCount(&s.branches[0])))
+	for index := m.storageCount + m.spareCount; index < m.nodeCount; index++ {
+		if n := &s.nodes[index]; n.flags&isRecovered != 0 && n.voterChange != change && s.isPrefix(change, n.end) {
+			next := *s
+			next.nodes[index].voterChange = change
+			visit(next, step{"%[2]s records the voters of %[3]v", 0, index, change})
+		}
+	}
+}
+
+// keepsAssumption reports that s is within the assumption of waitForever.
+func (m *model) keepsAssumption(s *state) bool {
+	var configuration uint8
+	if m.hasGrowth {
+		configuration = s.changeCount
+	}
+	isIntact := func(n *node) bool { return n.flags&isStale == 0 }
+	return m.hasMajority(s, storageTier, configuration, isIntact) ||
+		m.hasMajority(s, coordinatorTier, configuration, isIntact)
+}
+
+// hasRecordedVoters reports that the growth has ended, and that the node has recorded it if it is a coordinator.
+func (m *model) hasRecordedVoters(s *state, nodeIndex int) bool {
+	change := s.findVoterChange(s.getEnd(0))
+	isRecorded := func(n node) bool { return n.voterChange == change }
+	return s.changeCount == m.maxChangeCount && slices.ContainsFunc(s.nodes[:], isRecorded) &&
+		(m.getTier(nodeIndex) == storageTier || isRecorded(s.nodes[nodeIndex]))
+}
+
+// lacksVoterChange reports that a coordinator which has answered records a change that log lacks.
+func (m *model) lacksVoterChange(s *state, branchIndex int, log position) bool {
+	return m.mutation != forgetVoterChanges && slices.ContainsFunc(s.nodes[:], func(n node) bool {
+		return n.answers[branchIndex]&hasConfirmed != 0 && !s.isPrefix(n.voterChange, log)
+	})
 }
 
 // hasFreeCommits reports that no modeled coordinators commit the entries of b.
@@ -325,7 +381,7 @@ func (m *model) visitAdoptions(s *state, branchIndex int, visit visitor) {
 	b := &s.branches[branchIndex]
 	visitAdoption := func(log position) {
 		configuration := s.getConfiguration(log)
-		if !m.canAdopt(s, branchIndex, configuration) &&
+		if m.lacksVoterChange(s, branchIndex, log) || !m.canAdopt(s, branchIndex, configuration) &&
 			(m.mutation != useOwnConfiguration || !m.canAdopt(s, branchIndex, 0)) {
 			return
 		}
@@ -421,7 +477,7 @@ func (m *model) visitProposals(s *state, branchIndex int, visit visitor) {
 				}
 			}
 		}
-		if voterCount > 0 {
+		if voterCount > 0 && (!m.hasGrowth || branchIndex == 0 && s.nodes[changedIndex].voterBits == 0) {
 			next.branches[branchIndex].count++
 			next.branches[branchIndex].configurations[b.count+1] = next.changeCount
 			visit(next, step{"the leader appends %[3]v, which adds or removes %[2]s", branchIndex, changedIndex, log})
@@ -546,9 +602,8 @@ func (m *model) visitRestarts(s *state, visit visitor) {
 		visitDisk := func(promise uint8, end position, flags uint8, format string) {
 			next := restarted
 			next.nodes[index].promise, next.nodes[index].end, next.nodes[index].flags = promise, end, flags
-			isIntact := func(n *node) bool { return n.flags&isStale == 0 }
-			if m.policy != waitForever || m.hasMajority(&next, storageTier, 0, isIntact) ||
-				m.hasMajority(&next, coordinatorTier, 0, isIntact) {
+			if (m.policy != waitForever || m.keepsAssumption(&next)) &&
+				(!m.hasGrowth || m.hasRecordedVoters(s, index)) {
 				visit(next, step{format, int(promise) - 1, index, end})
 			}
 		}

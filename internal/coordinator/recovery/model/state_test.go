@@ -57,6 +57,8 @@ type node struct {
 	flags   uint8
 	// voterBits has bit v set if the node votes in configuration v.
 	voterBits uint8
+	// voterChange is in a coordinator's profile: the last acknowledged change of the voters that it has recorded.
+	voterChange position
 
 	answers      [maxBranchCount]uint8
 	syncedCounts [maxBranchCount]uint8
@@ -165,7 +167,7 @@ func (m *model) computeFingerprint(s *state) uint64 {
 		n := &s.nodes[index]
 		low := packBytes([4]uint8{n.promise, uint8(n.end), n.flags, n.voterBits}) | packBytes(n.answers)<<32
 		high := packBytes(n.syncedCounts) | packBytes(n.barrierCounts)<<32
-		sum += mixBits(mixBits(mixBits(low+uint64(m.getTier(index)+1)<<62)) + high)
+		sum += mixBits(mixBits(mixBits(low+uint64(m.getTier(index)+1)<<62)+uint64(n.voterChange)) + high)
 	}
 	for index := range m.epochCount {
 		b := &s.branches[index]

@@ -29,6 +29,7 @@ type ArchiveChunk struct {
 var (
 	ErrNeedsSnapshot   = errors.New("the log does not reach back to the end of the archive")
 	ErrArchiveConflict = errors.New("the archive holds committed entries that the log lacks")
+	errNotGivenUp      = errors.New("the archive holds changes that the last restore has not given up")
 )
 
 // ReadAppliedPosition returns the position of the state in a view of a Store.
@@ -111,6 +112,8 @@ func CheckArchiveEnd(store kv.Reader, end protocol.ArchivePosition) error {
 	switch {
 	case end.IsZero():
 		return ErrNeedsSnapshot
+	case end.Lineage < stored.Lineage && !HasCommittedEntry(store, end):
+		return errNotGivenUp
 	case end.Lineage != stored.Lineage || end.Index > stored.Applied.Index || !HasCommittedEntry(store, end):
 		return ErrArchiveConflict
 	case end.Index < stored.Compacted.Index:
@@ -134,9 +137,9 @@ func AdmitPoll(
 	tracker *recovery.Tracker, term uint64, name string, request protocol.ArchiveRequest, readError error,
 	hasAcknowledged bool,
 ) error {
-	if !hasAcknowledged && tracker.IsEarlierLineage(request.Acknowledged) {
-		return protocol.NewError(protocol.CodeConflict, "%s holds acknowledged changes that the last restore has not "+
-			"given up; to give them up, move its data directory elsewhere", name)
+	if errors.Is(readError, errNotGivenUp) || !hasAcknowledged && tracker.IsEarlierLineage(request.Acknowledged) {
+		return protocol.NewError(protocol.CodeConflict,
+			"%v; to give them up, move the data directory of %s elsewhere", errNotGivenUp, name)
 	}
 	if !tracker.CheckNode(name, request.Promise, request.Acknowledged, hasAcknowledged) {
 		return protocol.NewError(protocol.CodeUnavailable, "%s knows of a later log than this leader", name)

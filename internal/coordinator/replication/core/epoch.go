@@ -55,7 +55,7 @@ func (n *Node) grantPromise(request protocol.PromiseRequest) protocol.LogReport 
 		IsGranted: isGranted, End: n.getEnd(), Acknowledged: n.acknowledged,
 		IsRecovered: n.isRecovered, IsBlank: !n.log.metadata.HasRecovered, HasRunBefore: n.config.HasRunBefore,
 		HasLeader: n.raft != nil && n.leaderlessTicks < maxLeaderlessTicks || n.copier != nil && n.copier.isJoining(),
-		Restore:   n.getUnconfirmedRestore(),
+		Restore:   n.getUnacknowledgedRestore(), VoterChange: n.config.VoterRecord.Acknowledged,
 	}
 }
 
@@ -130,10 +130,9 @@ func (n *Node) describeLog() recovery.Log {
 			Coordinators: last.listVoters(), AppliedCoordinators: n.log.membership.listVoters(),
 			Archives: protocol.ListNames(last.Archives),
 		},
-		Nodes:             protocol.MergeNodes(slices.Concat(last.Members, last.Archives), n.log.membership.Members),
-		Removed:           n.log.membership.Removed,
-		IsUnused:          n.log.metadata.Lineage == 0 && n.log.metadata.Last.Index == 1+uint64(len(last.EpochEnds)),
-		HasOutdatedVoters: !n.isComplete(n.config.VoterRecord.Acknowledged),
+		Nodes:    protocol.MergeNodes(slices.Concat(last.Members, last.Archives), n.log.membership.Members),
+		Removed:  n.log.membership.Removed,
+		IsUnused: n.log.metadata.Lineage == 0 && n.log.metadata.Last.Index == 1+uint64(len(last.EpochEnds)),
 	}
 	// The profile may know nodes that have replaced those of an old log.
 	for _, address := range slices.Concat(n.listCoordinatorAddresses(), n.config.SeedStorageAddresses) {
@@ -245,6 +244,9 @@ func (n *Node) tickArchives() {
 		n.EndEpoch()
 	case next.Archives == nil:
 		n.updateArchiveVoters()
+	case n.canChangeMembership() && next.Restore != nil && next.Restore.IsFencing:
+		next.Restore = recovery.ConfirmRestore(*next.Restore)
+		n.proposeMembership(raftpb.ConfChangeUpdateNode, 0, next, "", func(error) {})
 	case n.canChangeMembership():
 		_, targets := n.config.Machine.ListStorageNodes(NewStateReader(n.log.store))
 		next.Archives = leader.archives.FindNextVoters(next.Archives, targets, n.log.metadata.Applied.Index)

@@ -49,23 +49,20 @@ func (n *Node) isComplete(position protocol.ArchivePosition) bool {
 	return position.Lineage < n.log.metadata.Lineage || n.hasCommittedEntry(position)
 }
 
-// getUnconfirmedRestore returns the restore that began the log's lineage, until an entry of that is known to be
+// getUnacknowledgedRestore returns the restore that began the log's lineage, until an entry of that is known to be
 // acknowledged.
-func (n *Node) getUnconfirmedRestore() *protocol.RestoreRecord {
+func (n *Node) getUnacknowledgedRestore() *protocol.RestoreRecord {
 	if n.acknowledged.Lineage == n.log.metadata.Lineage {
 		return nil
 	}
 	return n.log.membership.Restore
 }
 
-// isRestoreReplacedBy reports that the log is an unconfirmed restore, and next of another lineage. The candidate or a
+// isRestoreReplacedBy reports that the log is an unacknowledged restore, and next of another lineage. The candidate or a
 // leader has then found that the restore has lapsed or is outranked.
 func (n *Node) isRestoreReplacedBy(next protocol.ArchivePosition) bool {
-	return n.getUnconfirmedRestore() != nil && next.Lineage != n.log.metadata.Lineage
+	return n.getUnacknowledgedRestore() != nil && next.Lineage != n.log.metadata.Lineage
 }
-
-// GetVoterRecord returns the last record of Config.SaveVoterRecord.
-func (n *Node) GetVoterRecord() VoterRecord { return n.config.VoterRecord }
 
 // recordVoters saves a VoterRecord once a change of the voters is acknowledged.
 func (n *Node) recordVoters() {

@@ -41,26 +41,8 @@ func (l *StagedLog) Contains(position protocol.ArchivePosition) bool {
 // DescribeRestore returns the record of a restore to a new pool ID that adopts the log. reports holds the promises, and
 // archives the storage nodes that vote afterwards.
 func (l *StagedLog) DescribeRestore(reports recovery.Reports, archives []protocol.Node) *protocol.RestoreRecord {
-	record := &protocol.RestoreRecord{
-		Base: l.End, LastSeen: l.End,
-		IsFencing: recovery.IsFencing(protocol.ListNames(l.Membership.Archives), protocol.ListNames(archives)),
-	}
-	if earlier := l.Membership.Restore; reports.IsUnusedRestore(protocol.LogReport{End: l.End, Restore: earlier}) {
-		record.Base, record.LastSeen = earlier.Base, earlier.LastSeen
-		record.IsFencing = record.IsFencing && earlier.IsFencing
-	}
-	for _, report := range reports {
-		seen := []protocol.ArchivePosition{report.Acknowledged, report.End}
-		if reports.IsUnusedRestore(report) {
-			seen[1] = report.Restore.LastSeen
-		}
-		for _, position := range seen {
-			if record.LastSeen.IsBefore(position) {
-				record.LastSeen = position
-			}
-		}
-	}
-	return record
+	voters := protocol.ListNames(l.Membership.Archives)
+	return recovery.NewRestoreRecord(l.End, l.Membership.Restore, reports, voters, protocol.ListNames(archives))
 }
 
 // ReadWholeLog yields a view of a Store as an archive. It includes the entries that are not known to be committed,

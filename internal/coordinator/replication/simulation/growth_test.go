@@ -107,6 +107,26 @@ func TestHostWithDisksFromBeforeTheGrowthBeginsNoEpoch(t *testing.T) {
 	})
 }
 
+// Host 2 is intact, but its log is from when there were three voters, of which the other two have lost their disks.
+func TestCandidateHeedsTheChangeOfVotersThatAnotherHasRecorded(t *testing.T) {
+	runScript(t, 1, func(s script) {
+		rollBack := s.saveDisks(1, 101, 102, 103)
+		for number := 2; number <= 5; number++ {
+			added := s.addHost()
+			s.startHost(added)
+			s.runOnHost(s.hosts[0], func() { s.hosts[0].node.AddMember(added.self, "", func(error) {}) })
+			s.runTicks(100, [][]int{{1, 2}, {1, 2, 3}, {1, 3, 4}, {1, 3, 4, 5}}[number-2]...)
+		}
+		require.True(t, s.tryService(1, 3, 4, 5))
+		rollBack()
+		s.restartHosts(2)
+		s.restartEmpty(3)
+		require.False(t, s.tryService(1, 2, 3))
+		require.Contains(t, s.hosts[1].node.GetStatus().Obstacle, "coordinator-1 records a change of the voters")
+		require.True(t, s.tryService(1, 2, 3, 4, 5))
+	})
+}
+
 // The profile is rolled back too, so nothing on host 1 tells it from an alliance that has never grown.
 func TestLaterEpochReplacesNoLogWithAnAcknowledgedEntryThatItLacks(t *testing.T) {
 	for _, source := range [][]int{{1, 2, 3}, {2, 3}} {

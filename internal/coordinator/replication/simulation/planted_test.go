@@ -103,7 +103,7 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	},
 	{"count-declared-nodes", obstacle, "if !tally.HasQuorum {", "if false {"},
 	{"timeout-beside-an-old-disk", obstacle, "return tally.IsRecovered ||", "return true ||"},
-	{"forget-changes-of-voters", candidate, "if c.log.HasOutdatedVoters &&", "if false &&"},
+	{"forget-changes-of-voters", candidate, "if !c.host.HasEntry(reports[name].VoterChange) {", "if false {"},
 	{"restore-never-lapses", restore, "if !r.IsUnusedRestore(report) {", "if true {"},
 
 	{
@@ -134,6 +134,7 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	{"declaration of an earlier wait", obstacle, "if request.WaitID == c.waitID {", "if true {"},
 	{"evidence does not prevent a copy", "evidence.go", "if !lacksAcknowledged || !lacksLast {", "if true {"},
 	{"restore gives up later epochs", restore, "return restore == nil ||", "return true ||"},
+	{"restore confirmed at once", restore, "return restore == nil ||", "return restore == nil || restore.IsFencing ||"},
 	{"restore does not wait for evidence", candidate, "isDue && !isSurveying", "isDue || isSurveying && false"},
 	{"lapsed restore counts as data", "install.go", "applied.Lineage, false, false", "applied.Lineage, true, false"},
 	{"witness ignored", tracker, "t.witnesses[name] = true", "isLogComplete = true"},

@@ -238,6 +238,31 @@ func TestRestoreNeitherReplacesALaterHistoryNorStopsForIt(t *testing.T) {
 	})
 }
 
+// The restore reaches one archive, and the earlier history then serves with the other two.
+func TestRestoreThatOneArchiveHoldsReplacesNoLaterHistory(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		require.True(t, s.tryService(1, 2, 3))
+		s.dropPackets()
+		s.restartHosts(1, 2, 3, 101, 102, 103)
+		s.restoreNewPool(s.hosts[2], s.archives, nil)
+		s.restartHosts(3)
+		s.withArchives(101).runPolls(s.electWithoutPolls(3))
+		require.EqualValues(t, 1, s.archives[0].getEnd().Lineage)
+		s.dropPackets()
+		survivors := s.withArchives(102, 103)
+		survivors.declareLostAt(1, 1, 2)
+		require.True(t, survivors.tryService(1, 2))
+		s.dropPackets()
+		s.restartHosts(1, 2, 3, 101, 102, 103)
+		s.runTicks(changeTickCount, 1, 2, 3)
+		require.Zero(t, s.getReport(1).End.Lineage+s.getReport(2).End.Lineage+s.archives[1].getEnd().Lineage)
+		s.dropPackets()
+		s.restartEmpty(3)
+		s.restartEmpty(101)
+		require.True(t, s.tryService(1, 2, 3))
+	})
+}
+
 // Its disk has recorded nothing since the restore, and a disk from a later epoch answers before the archives.
 func TestRestoreThatHasServedSurvivesARollbackToItsStart(t *testing.T) {
 	runScript(t, 3, func(s script) {
