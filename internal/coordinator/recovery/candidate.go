@@ -21,9 +21,8 @@ const (
 	rankTicks = 50
 	// graceTicks is the wait for further answers once a round has enough, because each admits its node.
 	graceTicks = 10
-	// roundTicks doubles with each failure, up to maxBackoffExponent times, so that slow disks still promise.
-	roundTicks         = 75
-	maxBackoffExponent = 3
+	// roundTicks is the wait for enough answers. Host.Backoff scales it and graceTicks.
+	roundTicks = 75
 	// obstacleTicks is the wait for answers before their absence is reported.
 	obstacleTicks    = 50
 	declarationTicks = 500
@@ -56,6 +55,7 @@ type Host struct {
 	BeginEpoch func(epoch uint64, admitted []uint64)
 	// SilentNodeTicks, if not zero, is the silence after which a voter counts as a failed disk.
 	SilentNodeTicks int
+	Backoff         *Backoff
 	Random          *rand.Rand
 	Logger          *slog.Logger
 }
@@ -90,10 +90,10 @@ type Candidate struct {
 	heardTicks map[string]int
 	quorumTick int
 	// readyTicks counts the successive ticks in which this candidate could have acted.
-	readyTicks, resumeTick, failureCount int
-	obstacle                             obstacle
-	declaration                          declaration
-	sources                              sources
+	readyTicks, resumeTick int
+	obstacle               obstacle
+	declaration            declaration
+	sources                sources
 	// refusedName is the source of the last copy that the host has refused, which it repeats after refusalEndTick.
 	refusedName    string
 	refusalEndTick int
@@ -115,10 +115,10 @@ func NewCandidate(host Host) *Candidate {
 // IsPromising reports that the candidate has started its rounds.
 func (c *Candidate) IsPromising() bool { return c.request.Round > 0 }
 
-// Yield ends the rounds, and leaves time to the candidate that the host has just promised to.
+// Yield ends the rounds, and leaves time to another candidate.
 func (c *Candidate) Yield() {
 	c.request, c.sources.copied = protocol.PromiseRequest{}, protocol.LogReport{} // A promise cancels a copy.
-	c.resumeTick = c.tickCount + roundTicks + c.host.Random.IntN(roundTicks)
+	c.resumeTick = c.tickCount + c.host.Backoff.ScaleTimeout(roundTicks+c.host.Random.IntN(roundTicks))
 }
 
 // RecordRefusal delays the next copy, because the log of the named node lacks an entry which the host knows to be
@@ -302,7 +302,7 @@ func (c *Candidate) sendRound() {
 func (c *Candidate) advanceRound() {
 	elapsedTicks := c.tickCount - c.roundTick
 	isComplete := len(c.answers) >= len(c.expected)
-	if !isComplete && elapsedTicks < graceTicks {
+	if !isComplete && elapsedTicks < c.host.Backoff.ScaleTimeout(graceTicks) {
 		return
 	}
 	own := c.host.AnswerPromise(protocol.PromiseRequest{})
@@ -316,7 +316,7 @@ func (c *Candidate) advanceRound() {
 		// The next attempt copies that log, and counts by its voters.
 		c.request = protocol.PromiseRequest{}
 	case c.checkReports(c.answers, own.Node.Name).message != "":
-		if isComplete || elapsedTicks > roundTicks<<min(c.failureCount, maxBackoffExponent) {
+		if isComplete || elapsedTicks > c.host.Backoff.ScaleTimeout(roundTicks) {
 			c.failRound()
 		}
 	case c.request.Round == 1:
@@ -334,7 +334,6 @@ func (c *Candidate) advanceRound() {
 func (c *Candidate) failRound() {
 	c.host.Logger.Warn("the epoch change got too few promises", "epoch", c.request.Epoch,
 		"silent", CountVotes(c.log.Voters, c.answers).Silent)
-	c.failureCount++
 	c.request = protocol.PromiseRequest{}
 	c.resumeTick = c.tickCount + retryTicks + c.host.Random.IntN(roundTicks)
 }

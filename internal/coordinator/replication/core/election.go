@@ -69,6 +69,9 @@ func (n *Node) tickLeader() {
 		n.tickArchives()
 		n.promoteLearner()
 	}
+	if n.leadership != nil {
+		n.tickLeaderProgress()
+	}
 }
 
 // ReportDisconnect notes that the connection from the named peer was closed. If that is the
@@ -104,7 +107,7 @@ func (n *Node) resetElectionTimer() {
 		timer.leaderlessTermCount = 0
 		return
 	}
-	backoff := min(max(timer.leaderlessTermCount, 1), maxCampaignBackoff)
+	backoff := max(min(timer.leaderlessTermCount, maxCampaignBackoff), n.backoff.ScaleTimeout(1))
 	timer.timeoutTicks = backoff * (campaignTicks + n.config.Random.IntN(campaignTicks))
 }
 

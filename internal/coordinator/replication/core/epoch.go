@@ -18,6 +18,7 @@ import (
 
 const (
 	// maxLeaderlessTicks is the time that a group gets to elect a leader before an epoch change replaces it.
+	// Node.backoff scales it.
 	maxLeaderlessTicks = 100
 	// maintenanceTicks is the interval of the work that no commit waits for.
 	maintenanceTicks = 5
@@ -37,7 +38,8 @@ func (n *Node) getEnd() protocol.ArchivePosition {
 // AnswerPromise serves protocol.Promise.
 func (n *Node) AnswerPromise(request protocol.PromiseRequest) protocol.LogReport {
 	report := n.grantPromise(request)
-	if report.IsGranted && n.candidate != nil {
+	if report.IsGranted && n.raft == nil {
+		n.startCandidate()
 		n.candidate.Yield()
 	}
 	return report
@@ -47,6 +49,7 @@ func (n *Node) grantPromise(request protocol.PromiseRequest) protocol.LogReport 
 	isGranted := n.grant.Record(request, n.getPromise())
 	if isGranted && request.Epoch > n.getPromise() {
 		n.leaveGroup()
+		n.backoff.RecordAttempt()
 		n.log.update(true, func(Transaction) { n.adoptTerm(recovery.GetFirstTerm(request.Epoch)) })
 		n.sendPolls() // The candidate can then admit this node at once.
 	}
@@ -54,7 +57,7 @@ func (n *Node) grantPromise(request protocol.PromiseRequest) protocol.LogReport 
 		Node: n.config.Self, Role: protocol.RoleCoordinator, Incarnation: n.incarnation, Promise: n.getPromise(),
 		IsGranted: isGranted, End: n.getEnd(), Acknowledged: n.acknowledged,
 		IsRecovered: n.isRecovered, IsBlank: !n.log.metadata.HasRecovered, HasRunBefore: n.config.HasRunBefore,
-		HasLeader: n.raft != nil && n.leaderlessTicks < maxLeaderlessTicks || n.copier != nil && n.copier.isJoining(),
+		HasLeader: n.raft != nil && !n.isLeaderless() || n.copier != nil && n.copier.isJoining(),
 		Restore:   n.getUnacknowledgedRestore(), VoterChange: n.config.VoterRecord.Acknowledged,
 	}
 }
@@ -67,32 +70,49 @@ func (n *Node) ReceiveReport(request protocol.PromiseRequest, report protocol.Lo
 	}
 }
 
+func (n *Node) isLeaderless() bool {
+	return n.leaderlessTicks >= n.backoff.ScaleTimeout(maxLeaderlessTicks)
+}
+
 // tickCandidate runs an epoch change for as long as the node has a reason for one.
 func (n *Node) tickCandidate() {
 	n.leaderlessTicks++
 	if n.election.leaderID != 0 {
-		n.leaderlessTicks = 0
+		n.leaderlessTicks, n.isFounder = 0, false
+	}
+	if n.backoff.Tick(); n.election.leaderID != 0 && recovery.GetEpoch(n.acknowledged.Term) == n.getPromise() {
+		n.backoff.Reset()
 	}
 	var motive recovery.Motive
 	switch {
 	case n.raft == nil:
 		motive = recovery.MotiveOutside
-	case n.leaderlessTicks >= maxLeaderlessTicks:
+	case n.isLeaderless():
 		motive = recovery.MotiveLeaderless
-	case n.isServing() && (n.leadership.isEpochEnding || n.leadership.archives.NeedsEpochChange()):
+	case n.isServing() && n.leadership.isEpochEnding || n.needsEpochChange():
 		motive = recovery.MotiveForced
 	default:
 		n.candidate = nil
 		return
 	}
+	n.startCandidate()
+	if n.isFounder {
+		// This node's epoch has had no leader. The fault may be its own, so the others go first.
+		n.isFounder = false
+		n.candidate.Yield()
+	}
+	n.candidate.Tick(motive)
+}
+
+func (n *Node) startCandidate() {
 	if n.candidate == nil {
 		n.candidate = recovery.NewCandidate(recovery.Host{
 			AnswerPromise: n.grantPromise, SendPromise: n.config.SendPromise, DescribeLog: n.describeLog,
 			HasEntry: n.isComplete, CopyLog: n.copyNewerLog, BeginEpoch: n.beginEpoch,
 			SilentNodeTicks: int(n.silentNodeTimeout / TickInterval), Random: n.config.Random, Logger: n.config.Logger,
+			Backoff: &n.backoff,
 		})
 	}
-	n.candidate.Tick(motive)
 }
 
 // SetSilentNodeTimeout sets the silence after which an epoch change continues without a voter. Zero means never.
@@ -165,6 +185,7 @@ func (n *Node) beginEpoch(epoch uint64, admitted []uint64) {
 	n.log.update(true, func(transaction Transaction) { n.log.appendEntries(transaction, []*raftpb.Entry{entry}) })
 	n.config.Logger.Info("began an epoch", "epoch", epoch, "index", entry.GetIndex())
 	n.startRaft(entry.GetTerm())
+	n.isFounder = true
 	for _, member := range n.log.membership.Members {
 		if peer := n.recordPeer(member); slices.Contains(admitted, peer.pollingIncarnation) {
 			n.sendAdmission(member, peer.pollingIncarnation)

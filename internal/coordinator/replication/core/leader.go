@@ -47,6 +47,7 @@ type leadership struct {
 	isChangingMembers bool
 	isEpochEnding     bool
 	quietEndTick      uint64
+	progress          leaderProgress
 	queuedReads       []func(error)
 	readRounds        []readRound
 }

@@ -117,8 +117,8 @@ type peer struct {
 	nextProbeTick   uint64
 	// candidateIncarnation sent the peer's latest vote request.
 	candidateIncarnation uint64
-	// pollingIncarnation sent its latest Poll.
-	pollingIncarnation uint64
+	// pollingIncarnation sent its latest Poll, at pollTick.
+	pollingIncarnation, pollTick uint64
 }
 
 // Node is one replica. At most one of copier, installer and raft is set. Without one, it polls for admission.
@@ -136,8 +136,11 @@ type Node struct {
 
 	grant             recovery.Grant
 	candidate         *recovery.Candidate
+	backoff           recovery.Backoff
 	leaderlessTicks   int
 	silentNodeTimeout time.Duration
+	// isFounder holds from beginEpoch until that epoch has a leader, or has ended.
+	isFounder bool
 	// admitted is Membership.Admitted of the epoch in which Raft runs.
 	admitted []uint64
 	// acknowledged is the last entry that this node knows to be acknowledged.
@@ -231,7 +234,7 @@ func (n *Node) Receive(message *Message) {
 	n.heardLineage = max(n.heardLineage, message.Lineage)
 	switch {
 	case message.Poll != nil:
-		sender.pollingIncarnation = message.Incarnation
+		sender.pollingIncarnation, sender.pollTick = message.Incarnation, n.tickCount
 		n.answerPoll(message)
 	case message.PollReply != nil:
 		n.receivePollReply(message)
