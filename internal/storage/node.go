@@ -155,6 +155,7 @@ func (n *Node) openData(directory string, options Options) (err error) {
 	n.repair, err = repair.New(repair.Config{
 		Client: n.client, Members: n.members, Catalog: n.catalog, Admission: n.admission,
 		Store: n.store, Disk: n.disk, Garbage: garbage, IsResponsible: n.isResponsibleForFile,
+		HasOtherLineage: func(lineage uint64) bool { return n.archive.HasOtherLineage(lineage) },
 	})
 	if err != nil {
 		return errors.Join(err, n.catalog.Close(), n.disk.Close())

@@ -500,3 +500,29 @@ func TestTileWithTheLeafOfALargeModelIsStored(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, digest.Sum(file), layout.FileDigest)
 }
+
+func TestShardsOfAReplacedLedgerStayAsLongAsItsLog(t *testing.T) {
+	c := startSealedCluster(t, 1)
+	node := c.Storage[0]
+	attempt := c.findLayout(c.releases[0]).Attempt
+	require.NotZero(t, attempt)
+	node.Stop()
+	returnDisk := c.SaveDisk(node.Name)
+	c.SealPolicy = tiles.DefaultSealPolicy
+	c.eraseLedger("")
+	c.restoreAsNewPool(restore.Options{BackupPath: c.oldBackupPath})
+	// The node's first disk returns, with batches that the new pool lacks.
+	node.Stop()
+	returnDisk()
+	node.Restart()
+	c.WaitUntil(func(t *assert.CollectT) { require.DirExists(t, filepath.Join(node.DataDirectory, "discarded")) })
+	node.Restart()
+	c.WaitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, node).ScrubPassCount) })
+	c.waitForBackgroundPasses()
+	require.Zero(t, c.getStatus(t, node).CollectedShardCount)
+	_, err := c.downloadShard(node, attempt)
+	require.NoError(t, err)
+
+	c.deleteData("discarded", node)
+	c.waitForDeletion(node, attempt)
+}

@@ -73,11 +73,13 @@ func (s *Service) collectGarbage(ctx context.Context) {
 	})
 }
 
-// listOrphans finds the garbage that an earlier process left. It is part of the scrub.
+// listOrphans finds the garbage that an earlier process left. It is part of the scrub. It spares every shard while the
+// node holds the log of an earlier pool ID, which may name files that the ledger has given up.
 func (s *Service) listOrphans(ctx context.Context) error {
 	limiter := rate.NewLimiter(orphanCheckRate, orphanCheckRate)
 	return s.disk.VisitAttempts(func(attempt protocol.Attempt) error {
-		if s.isUnreferenced(attempt) {
+		// The directory changes to a new pool before the catalog does, so it is read second.
+		if s.isUnreferenced(attempt) && !s.hasOtherLineage(s.members.GetSnapshot().PoolOrigin.GetLineage()) {
 			s.garbage.AddCandidate(attempt)
 		}
 		return limiter.Wait(ctx)

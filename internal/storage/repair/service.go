@@ -33,19 +33,22 @@ type Config struct {
 	Garbage   *GarbageQueue
 	// IsResponsible reports whether this node re-encodes a file, which needs minWritableCount writable nodes.
 	IsResponsible func(layout *protocol.Layout, minWritableCount int) bool
+	// HasOtherLineage is archive.Archive.HasOtherLineage.
+	HasOtherLineage func(lineage uint64) bool
 }
 
 // Service is safe for concurrent use.
 type Service struct {
-	name          string
-	client        *rpc.Client
-	members       *membership.Tracker
-	catalog       *catalog.Catalog
-	admission     *admission.Controller
-	store         *filestore.Store
-	disk          *filestore.Disk
-	garbage       *GarbageQueue
-	isResponsible func(layout *protocol.Layout, minWritableCount int) bool
+	name            string
+	client          *rpc.Client
+	members         *membership.Tracker
+	catalog         *catalog.Catalog
+	admission       *admission.Controller
+	store           *filestore.Store
+	disk            *filestore.Disk
+	garbage         *GarbageQueue
+	isResponsible   func(layout *protocol.Layout, minWritableCount int) bool
+	hasOtherLineage func(lineage uint64) bool
 
 	repairs   *repairQueue
 	presence  presenceCursor
@@ -80,20 +83,21 @@ type counters struct {
 // New returns a service. The caller must then call Run.
 func New(config Config) (*Service, error) {
 	s := &Service{
-		name:          config.Client.Identity.Name,
-		client:        config.Client,
-		members:       config.Members,
-		catalog:       config.Catalog,
-		admission:     config.Admission,
-		store:         config.Store,
-		disk:          config.Disk,
-		garbage:       config.Garbage,
-		isResponsible: config.IsResponsible,
-		repairs:       newRepairQueue(),
-		lostFiles:     &lostFileSet{files: map[protocol.Attempt]lostFile{}},
-		readLimiter:   rate.NewLimiter(lostFileReadRate, lostFileReadRate),
-		helperMemory:  semaphore.NewWeighted(maxHelperBytes),
-		diskQueue:     semaphore.NewWeighted(maxDiskQueueBytes),
+		name:            config.Client.Identity.Name,
+		client:          config.Client,
+		members:         config.Members,
+		catalog:         config.Catalog,
+		admission:       config.Admission,
+		store:           config.Store,
+		disk:            config.Disk,
+		garbage:         config.Garbage,
+		isResponsible:   config.IsResponsible,
+		hasOtherLineage: config.HasOtherLineage,
+		repairs:         newRepairQueue(),
+		lostFiles:       &lostFileSet{files: map[protocol.Attempt]lostFile{}},
+		readLimiter:     rate.NewLimiter(lostFileReadRate, lostFileReadRate),
+		helperMemory:    semaphore.NewWeighted(maxHelperBytes),
+		diskQueue:       semaphore.NewWeighted(maxDiskQueueBytes),
 	}
 	return s, errors.Join(s.loadPresenceCursor(), s.loadCorruptShards())
 }

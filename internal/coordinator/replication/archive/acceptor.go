@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"cirrus.example/cirrus/internal/base/diskerror"
@@ -29,6 +31,19 @@ const (
 // GetDiscardedPath returns the file for the part of a log that ends at end which a newer log lacks.
 func GetDiscardedPath(dataDirectory string, end protocol.ArchivePosition) string {
 	return filepath.Join(dataDirectory, "discarded", fmt.Sprintf("ledger-%d-%d-%d", end.Lineage, end.Term, end.Index))
+}
+
+// HasOtherLineage reports that the archive, or a log that was moved aside, may be of another lineage than the given one.
+func (a *Archive) HasOtherLineage(lineage uint64) bool {
+	// A log is moved aside before it is replaced, so it is always found in one of the two locations.
+	if current := a.published.Load(); current == nil || !current.end.IsZero() && current.end.Lineage != lineage {
+		return true
+	}
+	dataDirectory := filepath.Dir(filepath.Dir(a.file.path))
+	entries, err := os.ReadDir(filepath.Dir(GetDiscardedPath(dataDirectory, protocol.ArchivePosition{})))
+	return err != nil && !errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		return !strings.HasPrefix(entry.Name(), fmt.Sprintf("ledger-%d-", lineage))
+	})
 }
 
 func (a *Archive) getPath(name string) string { return filepath.Join(filepath.Dir(a.file.path), name) }
