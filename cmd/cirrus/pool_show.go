@@ -98,12 +98,17 @@ func formatCard(text *cli.Text, card *client.Card) {
 	} else if len(card.Classes) > 0 {
 		text.AddLine("\nCLASS OF %s\tPUBLISHED ROWS\tSHARE", card.Schema.Columns[card.Schema.LabelIndex()].Name)
 	}
+	// The batches of a revision before the outcome's have no class.
+	var labeledRowCount int64
+	for _, class := range card.Classes {
+		labeledRowCount += class.RowCount
+	}
 	for _, class := range card.Classes {
 		text.AddLine(
 			"%q\t%d\t%.1f%%",
 			class.Value,
 			class.RowCount,
-			100*float64(class.RowCount)/float64(max(1, card.RowCount)),
+			100*float64(class.RowCount)/float64(max(1, labeledRowCount)),
 		)
 	}
 	if len(card.ConsensusClasses) > 0 {

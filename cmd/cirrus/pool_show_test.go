@@ -1,0 +1,27 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/format/schema"
+)
+
+func TestCardGivesClassSharesAmongTheRowsThatRecordTheOutcome(t *testing.T) {
+	card := &client.Card{
+		Schema: schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, outcomes: [sepsis], columns: [
+			{name: age, type: integer, min: 0, max: 99}, {name: sepsis, type: category, values: [n, y]}]}`),
+		RowCount: 400,
+		Classes:  []client.ClassCount{{Value: "n", RowCount: 78}, {Value: "y", RowCount: 22}},
+	}
+	var output strings.Builder
+	command := new(cobra.Command)
+	command.SetOut(&output)
+	require.NoError(t, cli.PrintReport(command, card, func(text *cli.Text) { formatCard(text, card) }))
+	require.Regexp(t, `"y" +22 +22\.0%`, output.String())
+}
