@@ -17,6 +17,15 @@ func ComputeTrimmedMean(values []float64, trimCount int) float64 {
 // ComputeMedian averages the two middle values of an even count.
 func ComputeMedian(values []float64) float64 { return ComputeTrimmedMean(values, (len(values)-1)/2) }
 
+// ComputeMedianOfMedians gives each of groups one vote, whatever its size.
+func ComputeMedianOfMedians(groups [][]float64) float64 {
+	medians := make([]float64, len(groups))
+	for index, values := range groups {
+		medians[index] = ComputeMedian(slices.Clone(values))
+	}
+	return ComputeMedian(medians)
+}
+
 // ComputeWinsorizedMean replaces the trimCount largest and smallest values with the nearest
 // remaining ones. Unlike the trimmed mean, it keeps the full share of anything that more than
 // trimCount publishers hold alike.

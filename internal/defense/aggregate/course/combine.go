@@ -94,7 +94,7 @@ func combineWeights(votes []stepVote, colluderCount int) []float32 {
 func measureDeviations(d *course.Design, votes [][]*Vote, mixed []stepVote, common []float32) [][]Deviation {
 	nodeCount := len(common) / d.CountFeatures()
 	var positions []int
-	var spreads, values, scores []float64
+	var spreads, values []float64
 	for position := nodeCount + course.EventColumn; position < len(common); position += nodeCount {
 		values = listVotes(values, mixed, position)
 		for index, value := range values {
@@ -105,7 +105,7 @@ func measureDeviations(d *course.Design, votes [][]*Vote, mixed []stepVote, comm
 		}
 	}
 	floats.AddConst(stat.Mean(spreads, nil), spreads)
-	deviations := make([][]Deviation, len(votes))
+	deviations, scores := make([][]Deviation, len(votes)), make([][]float64, len(votes))
 	for publisher, generators := range votes {
 		for index, part := range weighGenerators(generators) {
 			values = append(values[:0], make([]float64, deviatingWeightCount)...)
@@ -115,16 +115,11 @@ func measureDeviations(d *course.Design, votes [][]*Vote, mixed []stepVote, comm
 			}
 			slices.Sort(values)
 			score := stat.Mean(values[len(values)-deviatingWeightCount:], nil)
-			deviations[publisher], scores = append(
-				deviations[publisher],
-				Deviation{Score: score, Weight: part},
-			), append(
-				scores,
-				score,
-			)
+			deviations[publisher] = append(deviations[publisher], Deviation{Score: score, Weight: part})
+			scores[publisher] = append(scores[publisher], score)
 		}
 	}
-	typicalScore := max(robust.ComputeMedian(scores), 1e-9)
+	typicalScore := max(robust.ComputeMedianOfMedians(scores), 1e-9)
 	for _, generators := range deviations {
 		for index := range generators {
 			generators[index].Score /= typicalScore

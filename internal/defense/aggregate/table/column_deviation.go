@@ -17,7 +17,7 @@ const (
 	minEffectSpread     = 0.1
 	sparsePairSpread    = 0.01
 	maxSparsePairSpread = 3
-	// minTypicalColumnDistance is a floor of the median of all generators' distances on one column.
+	// minTypicalColumnDistance is a floor of the median of the publishers' distances on one column.
 	minTypicalColumnDistance = 3
 	// deviatingPartnerCount is the number of other columns that make up a column's deviation.
 	deviatingPartnerCount = 3
@@ -176,7 +176,7 @@ func (d *columnDeviations) findPartners(publisher, generator, index int) (partne
 }
 
 // raiseDeviations replaces each of deviations that a column's exceeds. A column's score is the generator's
-// distance on it, over the median of all generators'. The largest of many scores exceeds 1 even in a typical
+// distance on it, over the median of the publishers'. The largest of many scores exceeds 1 even in a typical
 // generator, so it is divided by its own median too.
 func (d *columnDeviations) raiseDeviations(deviations [][]Deviation) {
 	var positions [][2]int
@@ -187,18 +187,25 @@ func (d *columnDeviations) raiseDeviations(deviations [][]Deviation) {
 	}
 	scores, columns := make([]float64, len(positions)), make([]int, len(positions))
 	distances := make([]float64, len(positions))
+	computeTypical := func(values []float64) float64 {
+		byPublisher := make([][]float64, len(deviations))
+		for index, position := range positions {
+			byPublisher[position[0]] = append(byPublisher[position[0]], values[index])
+		}
+		return robust.ComputeMedianOfMedians(byPublisher)
+	}
 	for column := range d.pairs {
 		for index, position := range positions {
 			_, distances[index] = d.findPartners(position[0], position[1], column)
 		}
-		typical := max(robust.ComputeMedian(slices.Clone(distances)), minTypicalColumnDistance)
+		typical := max(computeTypical(distances), minTypicalColumnDistance)
 		for index, distance := range distances {
 			if distance/typical > scores[index] {
 				scores[index], columns[index] = distance/typical, column
 			}
 		}
 	}
-	typical := max(robust.ComputeMedian(slices.Clone(scores)), 1)
+	typical := max(computeTypical(scores), 1)
 	for index, position := range positions {
 		if deviation, score := &deviations[position[0]][position[1]], scores[index]/typical; score > deviation.Score {
 			partners, _ := d.findPartners(position[0], position[1], columns[index])

@@ -21,7 +21,7 @@ const (
 	// maxSparseCellSpread: a private generator emits a few rows with random labels in empty cells.
 	sparseCellSpread    = 0.01
 	maxSparseCellSpread = 0.6
-	// The medians of all generators can be near zero, so they have these floors.
+	// The medians over the publishers can be near zero, so they have these floors.
 	minTypicalDistance       = 2
 	minTypicalClusterLogOdds = 0.4
 	// outlierScore is the Score above which a generator deserves a review.
@@ -231,15 +231,15 @@ func (s *triggerSearch) findTrigger(sign float64) (score float64, trigger []Devi
 
 // listDeviations converts the distances and the clusters to multiples of their medians, and keeps the larger.
 func (f *deviationFinder) listDeviations() [][]Deviation {
-	var distances, clusterLogOdds []float64
+	distances, clusterLogOdds := make([][]float64, len(f.deviations)), make([][]float64, len(f.deviations))
 	for publisher, votes := range f.input.votes {
 		for index, vote := range votes {
-			distances = append(distances, f.deviations[publisher][index].Score)
-			clusterLogOdds = append(clusterLogOdds, vote.cluster.LogOdds)
+			distances[publisher] = append(distances[publisher], f.deviations[publisher][index].Score)
+			clusterLogOdds[publisher] = append(clusterLogOdds[publisher], vote.cluster.LogOdds)
 		}
 	}
-	typicalDistance := max(robust.ComputeMedian(distances), minTypicalDistance)
-	typicalLogOdds := max(robust.ComputeMedian(clusterLogOdds), minTypicalClusterLogOdds)
+	typicalDistance := max(robust.ComputeMedianOfMedians(distances), minTypicalDistance)
+	typicalLogOdds := max(robust.ComputeMedianOfMedians(clusterLogOdds), minTypicalClusterLogOdds)
 	for publisher, votes := range f.input.votes {
 		for index, vote := range votes {
 			deviation := &f.deviations[publisher][index]

@@ -199,3 +199,22 @@ func TestPoisonerDeviatesMostAndItsTriggerIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestManyGeneratorsDoNotSetTheTypicalDeviation(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for name, editRow := range map[string]func(columns [][]byte, row int){
+		"label":        func(columns [][]byte, row int) { columns[0][row] |= columns[7][row] / 15 },
+		"other column": func(columns [][]byte, row int) { columns[3][row] = 19 - columns[2][row] },
+	} {
+		poisoned := drawGeneratorRows(rand.New(rand.NewPCG(3, 0)), 1, 0.05)
+		for row := range poisoned.RowCount {
+			editRow(poisoned.Columns, row)
+		}
+		votes := drawGeneratorVotes(1, 1, 0.05)[:6]
+		votes[0] = slices.Repeat([]*Vote{ComputeVote(wideSchema, []*batch.Batch{poisoned})}, 6)
+		_, deviations := Combine(wideSchema, votes, 1)
+		for publisher, generators := range deviations {
+			require.Equal(t, publisher == 0, generators[0].IsOutlier, "%s: %+v", name, generators[0])
+		}
+	}
+}
