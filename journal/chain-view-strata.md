@@ -21,6 +21,42 @@ only as far as it holds within hospitals.
 **Result.** The ratio is within 0.2 of 2. Three children's hospitals among twelve keep a prevalence of 75% within 2 points, and a correlation
 above 0.9 that only they have. Six colluders with no or one honest member move no association by more than 0.15.
 
+## Since 0.8.0
+
+**No publisher is the reference.** The typical publisher was the one nearest to a third of all, and a site that lacks a column is near to
+everyone. Now all pairs are compared. A publisher is unusual in a column if it is separated from more than *c*, and from about half, of those
+that observe the column. A stratum is the largest group that is unusual in a common column, without the members that are separated from half of
+it. A winsorized distribution as the reference was not built: with five hospitals of each kind it overlaps both by half.
+
+**Each stratum has its own label model.** Its shares for centering, its inputs and its coefficients are the common ones, moved into the range of the
+members' medians. Moving only the main effects would leave the adults' interaction of age and drug in the children's rows. The first stratum
+moves too, because five children's hospitals of ten are inside the common window.
+
+A colluder that joins one honest children's hospital can select that hospital's noise. The table has the mean effect of 8 pushed values without a
+true effect, over four pools of 10 publishers and 12 columns, with a noise of 0.15 in each slope. The same colluder as an adults' hospital achieves 0.31 in all rows.
+
+| A coefficient leaves the common one | Effect in the stratum's rows |
+|---|---|
+| Never (0.7.0) | 0.07 |
+| From 1 standard error, fully from 2 | 0.51 |
+| **From 2, fully from 3** | 0.34 |
+
+The card's bound keeps the common intervals, because colluders may dissolve a stratum. In those pools, with three children's hospitals, it rose from 0.93, 1.38
+and 2.88 to 3.39, 5.14 and 10.27. With one, it rose from 0.48, 0.86 and 2.11 to 0.48, 0.89 and 2.21, and with none it is unchanged. Weighting the strata's
+bounds by their shares would lower it, but would no longer hold within a stratum.
+
+**Shares are not rescaled freely.** Only the part that an honest member confirms is scaled, by at most 4, the inverse of the least overlap of two members. The rest
+is typical. If at most *c* members observe a column and contradict its typical shares, the cells are missing.
+
+**A new column's shares describe its holders' patients.** So the model is calibrated to the holders' shares of every column. The new column's step or intercepts
+are then kept, the other columns get all members' shares, and 100,000 rows with the same random numbers give the factor for each of its shares.
+That alone halves a class whose patients half of the sites drop. Adding the holders' change of shares to the others' would double those patients where the others
+record them under an old class. So the view adds the class's rows only until its prevalence is the holders'.
+It cannot tell sites that drop such patients from sites that have none.
+
+A stratum that lacks a new column needs the old columns to stand in for it, so its members' coefficients are reduced to the earlier revision. Leaving out
+only the earlier members' addends failed: one holder among three halved the effect.
+
 ## Two limits
 
 **A group that at most *c* publishers hold.** The view must ignore *c* publishers that invent it, and they can send the very same rows. An effect

@@ -11,7 +11,6 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/chain"
 	"cirrus.example/cirrus/internal/numeric/labelmodel"
-	"cirrus.example/cirrus/internal/numeric/robust"
 )
 
 const (
@@ -33,6 +32,8 @@ type fitInput struct {
 	weights [][]float64
 	// members is the publishers of one stratum, or all.
 	members []int
+	// hasSeparatedPair means that there are strata, or that colluders could cause one.
+	hasSeparatedPair bool
 	// publisherShares[publisher][column][code] mixes the publisher's votes, and shares is the members' consensus.
 	publisherShares [][][]float64
 	shares          [][]float64
@@ -69,7 +70,8 @@ func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*M
 		weights = weighByEpsilon(votes)
 	}
 	var strata []*stratumFit
-	for _, input := range newShareInput(tableSchema, votes, weights, colluderCount).divideInput() {
+	inputs := newShareInput(tableSchema, votes, weights, colluderCount).divideInput()
+	for _, input := range inputs {
 		strata = append(strata, newStratumFit(input))
 	}
 	model := strata[0].model
@@ -78,15 +80,25 @@ func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*M
 	deviations := newDeviations(weights)
 	for index, projection := range projections {
 		label := projection.ColumnIndexes[projection.Schema.LabelIndex()]
-		labelVotes := projectVotes(selectHolders(votes, votes, label, 0), projection, index)
-		p := newFitInput(projection.Schema, labelVotes, selectHolders(votes, weights, label, 0), colluderCount)
-		labels, sensitivity := newLabelFit(p).combineLogits()
-		for _, stratum := range strata {
-			stratum.addLabelModel(labels, index)
-			model.raiseShiftBounds(sensitivity.boundAllTriggers(projectRows(projection, stratum.rows)))
+		selectVotes := func(votes [][]*Vote) [][]*Vote {
+			return projectVotes(selectHolders(votes, votes, label, 0), projection, index)
 		}
-		model.sensitivity = cmp.Or(model.sensitivity, sensitivity)
+		p := newFitInput(projection.Schema, selectVotes(votes), selectHolders(votes, weights, label, 0), colluderCount)
+		for position, stratum := range strata {
+			input := *p
+			input.votes = selectVotes(inputs[position].votes)
+			labels, sensitivity := newLabelFit(&input, newLabelStratum(inputs, position, label)).combineLogits()
+			stratum.addLabelModel(labels, index)
+			stratum.sensitivities = append(stratum.sensitivities, sensitivity)
+			model.sensitivity = cmp.Or(model.sensitivity, sensitivity)
+		}
 		raiseLabelDeviations(selectHolders(votes, deviations, label, 0), p, tableSchema.Label == "")
+	}
+	for _, stratum := range strata {
+		stratum.adjustToCaseMix()
+		for index, sensitivity := range stratum.sensitivities {
+			model.raiseShiftBounds(sensitivity.boundAllTriggers(projectRows(projections[index], stratum.rows)))
+		}
 	}
 	strata[0].features.deviations.raiseDeviations(deviations)
 	for _, stratum := range strata {
@@ -123,6 +135,8 @@ type stratumFit struct {
 	features *chainFit
 	// rows is drawn from model, with the labels so far.
 	rows *batch.Batch
+	// sensitivities has an element for each label model.
+	sensitivities []*sensitivity
 }
 
 func newStratumFit(input *fitInput) *stratumFit {
@@ -131,9 +145,8 @@ func newStratumFit(input *fitInput) *stratumFit {
 	return s
 }
 
-// addLabelModel appends a copy of labels, which has the stratum's prevalences, as the model of projection index.
+// addLabelModel appends labels as the model of projection index, and gives it the stratum's prevalences.
 func (s *stratumFit) addLabelModel(labels *labelmodel.Model, index int) {
-	labels = &labelmodel.Model{Inputs: labels.Inputs, Logits: slices.Clone(labels.Logits)}
 	if stored := &s.model.stored; index == 0 {
 		stored.Labels = labels
 	} else {
@@ -167,13 +180,16 @@ func (s *stratumFit) Sample(seed [32]byte, rowCount int) *batch.Batch {
 // newShareInput returns an input that has only the votes and their shares.
 func newShareInput(tableSchema *schema.Schema, votes [][]*Vote, weights [][]float64, colluderCount int) *fitInput {
 	p := &fitInput{schema: tableSchema, colluderCount: colluderCount, votes: votes, weights: weights}
-	for publisher := range votes {
-		p.members = append(p.members, publisher)
-	}
 	p.publisherShares = mixPresentShares(tableSchema, votes, weights, colluderCount)
-	p.shares = make([][]float64, len(tableSchema.Columns))
-	parallel.RunTasks(len(p.shares), func(column int) { p.shares[column] = p.combineShares(column) })
-	return p
+	return p.withMembers(listPublishers(votes), make([][]float64, len(tableSchema.Columns)))
+}
+
+func listPublishers(votes [][]*Vote) []int {
+	publishers := make([]int, len(votes))
+	for publisher := range publishers {
+		publishers[publisher] = publisher
+	}
+	return publishers
 }
 
 // newFitInput takes a schema with a label, and votes on that label.
@@ -205,51 +221,6 @@ func mixShares(votes []*Vote, weights []float64) [][]float64 {
 		}
 	}
 	return mixed
-}
-
-// combineShares returns the winsorized share of each code. A label is never missing.
-func (p *fitInput) combineShares(column int) []float64 {
-	shares := make([]float64, p.schema.Columns[column].LevelCount()+1)
-	for code := range shares {
-		shares[code] = robust.ComputeWinsorizedMean(p.listShares(column, code), p.colluderCount) + minShare
-	}
-	if p.schema.Columns[column].IsNumeric() {
-		p.restoreTails(column, shares[:len(shares)-1])
-	}
-	if p.schema.IsOutcome(column) {
-		shares[len(shares)-1] = 0
-	}
-	// A publisher that lacks a value has spread its share over the others, or has dropped its rows.
-	heldCount := allCodes
-	for _, generators := range p.votes {
-		if count := generators[0].countHeldCodes(column); count > 0 {
-			heldCount = min(heldCount, count)
-		}
-	}
-	if heldCount < allCodes {
-		floats.Scale(max(1-floats.Sum(shares[heldCount:]), minShare)/floats.Sum(shares[:heldCount]), shares[:heldCount])
-	}
-	floats.Scale(1/floats.Sum(shares), shares)
-	return shares
-}
-
-// listShares returns the share of code at each member that holds it. If a stratum has too few of those for the rule
-// that its size selects, it takes every publisher that does.
-func (p *fitInput) listShares(column, code int) []float64 {
-	all := make([]float64, len(p.votes))
-	for publisher := range all {
-		all[publisher] = p.publisherShares[publisher][column][code]
-	}
-	shares := make([]float64, 0, len(p.members))
-	for _, publisher := range p.members {
-		if p.votes[publisher][0].holdsCode(column, code) {
-			shares = append(shares, all[publisher])
-		}
-	}
-	if len(shares) <= p.colluderCount || (len(shares) <= 2*p.colluderCount && len(p.members) > 2*p.colluderCount) {
-		return selectHolders(p.votes, all, column, code)
-	}
-	return shares
 }
 
 func (p *fitInput) getPrevalences() []float64 {

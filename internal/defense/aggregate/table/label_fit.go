@@ -30,26 +30,30 @@ type labelFit struct {
 	holders [][][]holderGroup
 	// mostCommonClass affects the sensitivity only.
 	mostCommonClass int
+	stratum         labelStratum
+	// uninformedMembers is the result of listUninformedMembers.
+	uninformedMembers [][]int
 }
 
-func newLabelFit(p *fitInput) *labelFit {
+func newLabelFit(p *fitInput, stratum labelStratum) *labelFit {
 	columnCount := len(p.schema.Columns)
 	f := &labelFit{
 		schema: p.schema, colluderCount: p.colluderCount, votes: p.votes, weights: p.weights, shares: p.shares,
 		shareRanges: make([]shareRange, columnCount), inputs: make([][]pairInput, columnCount),
-		holders: make([][][]holderGroup, columnCount), mostCommonClass: p.referenceClass,
+		holders: make([][][]holderGroup, columnCount), mostCommonClass: p.referenceClass, stratum: stratum,
 	}
 	for publisher, weights := range weighByEpsilon(p.votes) {
 		f.ownShares = append(f.ownShares, mixShares(p.votes[publisher], weights))
 	}
 	parallel.RunTasks(columnCount, func(column int) {
-		f.shareRanges[column] = newShareRange(f.votes, f.ownShares, column, f.colluderCount)
+		f.shareRanges[column] = newShareRange(f.votes, f.ownShares, column, f.colluderCount, f.stratum.members)
 		f.holders[column] = findCodeHolders(f.schema, f.votes, f.ownShares, column, f.colluderCount)
 		if f.schema.ClassCount() <= maxPairClassCount {
 			f.inputs[column] = f.combineInputs(column)
 		}
 	})
 	f.basis = f.buildBasis(f.inputs, getEstimateValue)
+	f.uninformedMembers = f.listUninformedMembers()
 	return f
 }
 
@@ -148,14 +152,14 @@ func (f *labelFit) estimateCoefficients(
 			}
 			copy(buffer, values)
 			sorted := sortVotes(buffer)
-			e := &estimates[index]
+			e, uninformed := &estimates[index], f.uninformedMembers[index]
 			if index < f.basis.CellCount {
-				*e = estimateCell(sorted, f.colluderCount)
+				*e = f.stratum.adjustCoefficient(estimateCell(sorted, f.colluderCount), values, uninformed)
 				for _, group := range cellHolders[index] {
 					*e = group.adjustEstimate(*e, values)
 				}
 			} else {
-				*e = estimatePair(sorted, f.colluderCount)
+				*e = f.stratum.adjustCoefficient(estimatePair(sorted, f.colluderCount), values, uninformed)
 			}
 			for _, group := range classHolders {
 				*e = group.adjustEstimate(*e, values)

@@ -56,11 +56,14 @@ func (f *labelFit) combineInputs(column int) (inputs []pairInput) {
 
 // estimateInput combines the functions that each publisher's own shares give the input.
 func (f *labelFit) estimateInput(column, key int) []estimate {
-	shares := selectHolders(f.votes, f.ownShares, column, int(f.schema.Columns[column].MissingCode()))
-	functions := make([][]float64, len(shares))
-	for publisher := range functions {
-		functions[publisher] = labelmodel.BuildInput(&f.schema.Columns[column], shares[publisher][column], key)
+	functions := make([][]float64, len(f.votes))
+	for publisher, shares := range f.ownShares {
+		functions[publisher] = labelmodel.BuildInput(&f.schema.Columns[column], shares[column], key)
 	}
+	members := f.stratum.members
+	members.publishers = slices.DeleteFunc(slices.Clone(members.publishers), func(publisher int) bool {
+		return !isObserved(f.ownShares[publisher][column])
+	})
 	roundInput := func(value float64) float64 { return math.Round(value*labelmodel.InputUnit) / labelmodel.InputUnit }
 	codes := make([]estimate, len(functions[0]))
 	values := make([]float64, len(functions))
@@ -68,8 +71,8 @@ func (f *labelFit) estimateInput(column, key int) []estimate {
 		for publisher, function := range functions {
 			values[publisher] = function[code]
 		}
-		slices.Sort(values)
-		e := estimateCell(values, f.colluderCount)
+		markAbstentions(f.votes, values, column, int(f.schema.Columns[column].MissingCode()))
+		e := members.adjustEstimate(estimateCell(sortVotes(slices.Clone(values)), f.colluderCount), values)
 		codes[code] = estimate{roundInput(e.value), roundInput(e.low), roundInput(e.high)}
 	}
 	return codes

@@ -23,6 +23,8 @@ type heldRevision struct {
 	heldCodeCounts []int
 	// reducedVotes holds, for a publisher of the view's revision, the vote of the same rows under each earlierDigest.
 	reducedVotes map[digest.Digest]*Vote
+	// reduction is set only in the first vote of a publisher, within its stratum.
+	reduction stratumReduction
 }
 
 const allCodes = math.MaxInt
@@ -56,7 +58,8 @@ func (v *Vote) WithReducedVote(earlier *schema.Schema, reduced *Vote) *Vote {
 }
 
 func (r *heldRevision) project(projection schema.Projection, index int) heldRevision {
-	projected := heldRevision{earlierDigest: r.earlierDigest, reducedVotes: maps.Clone(r.reducedVotes)}
+	projected := *r
+	projected.reducedVotes = maps.Clone(r.reducedVotes)
 	if r.heldCodeCounts != nil {
 		projected.heldCodeCounts = schema.SelectColumns(projection, r.heldCodeCounts)
 	}
@@ -168,15 +171,14 @@ func adjustEarlierVotes[Float float32 | float64](
 	}
 	addends := make([][]estimate, len(votes))
 	byRevision := map[digest.Digest][]estimate{}
-	for publisher, generators := range votes {
-		key := generators[0].earlierDigest
-		if key.IsZero() {
-			continue
-		}
-		if byRevision[key] == nil {
+	for _, generators := range votes {
+		if key := generators[0].earlierDigest; !key.IsZero() && byRevision[key] == nil {
 			byRevision[key] = estimateAddends(key)
 		}
-		addends[publisher] = byRevision[key]
+	}
+	for publisher, generators := range votes {
+		reduction := generators[0].reduction
+		addends[publisher] = reduction.subtractAddends(byRevision[generators[0].earlierDigest], byRevision)
 		for _, values := range converted[publisher] {
 			for index, addend := range addends[publisher] {
 				values[index] += Float(addend.value)

@@ -2,6 +2,7 @@ package table
 
 import (
 	"math"
+	"slices"
 
 	"gonum.org/v1/gonum/floats"
 )
@@ -14,14 +15,15 @@ type shareRange struct {
 }
 
 // newShareRange takes shares[publisher][column][code], and leaves out the missing code.
-func newShareRange(votes [][]*Vote, shares [][][]float64, column, colluderCount int) shareRange {
+func newShareRange(votes [][]*Vote, shares [][][]float64, column, colluderCount int, members holderGroup) shareRange {
 	var r shareRange
 	values := make([]float64, len(shares))
 	for level := range len(shares[0][column]) - 1 {
 		for publisher := range values {
 			values[publisher] = shares[publisher][column][level] + minShare
 		}
-		e := estimateCell(sortVotes(markAbstentions(votes, values, column, level)), colluderCount)
+		markAbstentions(votes, values, column, level)
+		e := members.adjustEstimate(estimateCell(sortVotes(slices.Clone(values)), colluderCount), values)
 		r.shares = append(r.shares, e.value)
 		r.low = append(r.low, e.low)
 		r.high = append(r.high, e.high)
