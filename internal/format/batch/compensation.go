@@ -31,9 +31,11 @@ type ShareModel interface {
 }
 
 // CompensateConstraints sets the shares of model so that its valid rows have expectedShares, which model must have
-// at the start. Otherwise DrawValidRows would remove most of a value that often breaks a constraint. See
-// journal/constraints.md.
-func CompensateConstraints(tableSchema *schema.Schema, model ShareModel, expectedShares [][]float64) {
+// at the start. Otherwise DrawValidRows would remove most of a value that often breaks a constraint. The columns of
+// equations, which model must solve, follow the others. See journal/constraints.md.
+func CompensateConstraints(
+	tableSchema *schema.Schema, model ShareModel, expectedShares [][]float64, equations ...Equation,
+) {
 	if len(tableSchema.Constraints) == 0 {
 		return
 	}
@@ -50,6 +52,9 @@ func CompensateConstraints(tableSchema *schema.Schema, model ShareModel, expecte
 		point := compensationPoint{shares: shares}
 		for column, expected := range expectedShares {
 			gaps := measureShareGaps(rows.Columns[column], validRows, expected, &isAllowed[column])
+			if slices.ContainsFunc(equations, func(e Equation) bool { return e.Column == column }) {
+				clear(gaps)
+			}
 			point.gaps = append(point.gaps, gaps)
 			point.divergence += floats.Dot(expected, gaps)
 		}

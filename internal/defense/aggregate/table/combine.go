@@ -102,7 +102,11 @@ func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*M
 	}
 	strata[0].features.deviations.raiseDeviations(deviations)
 	for _, stratum := range strata {
-		batch.CompensateConstraints(tableSchema, stratum, stratum.features.input.shares)
+		batch.CompensateConstraints(
+			tableSchema,
+			stratum,
+			stratum.features.input.shares,
+			stratum.model.stored.Equations...)
 	}
 	for _, stratum := range strata[1:] {
 		share := max(len(stratum.features.input.members)*stratumShareUnit/len(votes), 1)
@@ -142,6 +146,12 @@ type stratumFit struct {
 func newStratumFit(input *fitInput) *stratumFit {
 	s := &stratumFit{model: newModel(input.schema), features: newChainFit(input)}
 	s.SetShares(input.shares)
+	// An outcome is drawn among the levels that its constraints allow.
+	var outcomes []int
+	for _, outcome := range input.schema.Outcomes() {
+		outcomes = append(outcomes, outcome.ColumnIndex)
+	}
+	s.model.stored.Equations = s.rows.ChooseEquations(outcomes)
 	return s
 }
 

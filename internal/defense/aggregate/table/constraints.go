@@ -23,8 +23,9 @@ func newOutcomeRandom(seed [32]byte, column int) *rand.Rand {
 }
 
 // redrawNumbers draws the outcomes that are numbers again, from the first that has a constraint, and replaces their means.
+// It draws all of them again if equations have changed the cells that they read.
 func (m *Model) redrawNumbers(rows *batch.Batch, means [][]float32, seed [32]byte) {
-	isRedrawn := false
+	isRedrawn := len(m.stored.Equations) > 0
 	for _, step := range m.stored.Chain.Steps {
 		index := slices.IndexFunc(m.stored.Means, func(t chain.MeanTable) bool { return t.Column == step.Column })
 		if index < 0 {

@@ -20,6 +20,8 @@ import (
 )
 
 var (
+	// A model has version 4 only if it has equations.
+	version4Format = codec.Format{Name: modelFormat.Name, Version: 4}
 	modelFormat    = codec.Format{Name: "table consensus", Version: 3}
 	version2Format = codec.Format{Name: modelFormat.Name, Version: 2}
 	version1Format = codec.Format{Name: modelFormat.Name, Version: 1}
@@ -27,8 +29,9 @@ var (
 
 // storedModel renders with integers only, so that its rows do not depend on the CPU.
 type storedModel struct {
-	Schema digest.Digest  `json:"schema"`
-	Chain  *chain.Sampler `json:"chain,omitempty"`
+	Schema    digest.Digest    `json:"schema"`
+	Chain     *chain.Sampler   `json:"chain,omitempty"`
+	Equations []batch.Equation `json:"equations,omitempty"`
 	// Versions 1 and 2 have Network in place of Chain. Outputs[column] is its variable for the column's codes.
 	Network sampler.Network `json:"network,omitempty"`
 	Outputs []int           `json:"outputs,omitempty"`
@@ -64,7 +67,10 @@ func newModel(tableSchema *schema.Schema) *Model {
 
 // Marshal encodes the model for Load.
 func (m *Model) Marshal() []byte {
+	hasEquations := func(s storedStratum) bool { return len(s.Model.Equations) > 0 }
 	switch {
+	case len(m.stored.Equations) > 0 || slices.ContainsFunc(m.stored.Strata, hasEquations):
+		return version4Format.Marshal(m.stored)
 	case m.stored.Chain != nil:
 		return modelFormat.Marshal(m.stored)
 	case m.stored.Labels != nil:
@@ -77,7 +83,8 @@ func (m *Model) Marshal() []byte {
 func Load(tableSchema *schema.Schema, encoded []byte) (*Model, error) {
 	model := &Model{schema: tableSchema, projections: tableSchema.ListLabelProjections()}
 	err := modelFormat.Unmarshal(encoded, &model.stored)
-	if err != nil && version2Format.Unmarshal(encoded, &model.stored) != nil &&
+	if err != nil && version4Format.Unmarshal(encoded, &model.stored) != nil &&
+		version2Format.Unmarshal(encoded, &model.stored) != nil &&
 		version1Format.Unmarshal(encoded, &model.stored) != nil {
 		return nil, err
 	}
@@ -92,7 +99,11 @@ func (m *Model) validateShape() error {
 	if stored.Schema != m.schema.Digest() {
 		return errors.New("it was fitted for another schema")
 	}
-	if err := errors.Join(m.validateSampler(), m.validateStrata()); err != nil {
+	if err := errors.Join(
+		m.validateSampler(),
+		m.validateStrata(),
+		batch.ValidateEquations(m.schema, stored.Equations),
+	); err != nil {
 		return err
 	}
 	if stored.Chain == nil && stored.Labels == nil {
@@ -223,6 +234,7 @@ func (m *Model) drawUnlabeledRows(seed [32]byte, rowCount int) (rows *batch.Batc
 		clear(rows.Columns[label])
 	}
 	means = m.stored.Chain.SampleWithMeans(seed, rows.Columns, m.schema, m.stored.Means)
+	rows.SolveEquations(m.stored.Equations)
 	m.redrawNumbers(rows, means, seed)
 	return rows, means
 }

@@ -65,6 +65,12 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
 	chainWeights := chainfit.Fit(input, accountant.Split("chain", accountant.RemainingShare()-labelShare))
 	g := newGenerator(data.Schema)
 	g.stored.Chain = input.Layout.Calibrate(chainWeights)
+	g.stored.Equations = g.Sample(
+		[32]byte{},
+		batch.EquationRowCount,
+	).ChooseEquations(
+		data.Schema.ListCategoryOutcomes(),
+	)
 	for index, plan := range plans {
 		var model *labelfit.Model
 		if plan.share > 0 {
@@ -76,7 +82,7 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
 			g.stored.LaterLabelModels = append(g.stored.LaterLabelModels, model)
 		}
 	}
-	batch.CompensateConstraints(data.Schema, shareModel{g, input.Layout, chainWeights}, shares)
+	batch.CompensateConstraints(data.Schema, shareModel{g, input.Layout, chainWeights}, shares, g.stored.Equations...)
 	return g
 }
 

@@ -20,11 +20,13 @@ import (
 	"cirrus.example/cirrus/internal/privacy/generator/table/transport"
 )
 
-// Version 1 has a network. Version 2 adds a label model, and may have a transport. Version 3 has a chain.
+// Version 1 has a network. Version 2 adds a label model, and may have a transport. Version 3 has a chain,
+// and version 4 also equations.
 var (
 	networkFormat    = codec.Format{Name: "table generator", Version: 1}
 	labelModelFormat = codec.Format{Name: "table generator", Version: 2}
 	chainFormat      = codec.Format{Name: "table generator", Version: 3}
+	equationFormat   = codec.Format{Name: "table generator", Version: 4}
 )
 
 // Generator draws synthetic rows. It is immutable.
@@ -36,8 +38,9 @@ type Generator struct {
 }
 
 type storedGenerator struct {
-	SchemaDigest digest.Digest  `json:"schema_digest"`
-	Chain        *chain.Sampler `json:"chain,omitempty"`
+	SchemaDigest digest.Digest    `json:"schema_digest"`
+	Chain        *chain.Sampler   `json:"chain,omitempty"`
+	Equations    []batch.Equation `json:"equations,omitempty"`
 	// Without a chain, Outputs holds the variable of Network that draws each column's code, and Transport,
 	// if present, then moves the numbers.
 	Network   sampler.Network `json:"network,omitempty"`
@@ -72,6 +75,7 @@ func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 	if g.stored.Transport != nil {
 		g.stored.Transport.MoveRows(rows.Columns)
 	}
+	rows.SolveEquations(g.stored.Equations)
 	for index, model := range g.listLabelModels() {
 		if model != nil {
 			projected, columns := g.projections[index].Schema, schema.SelectColumns(g.projections[index], rows.Columns)
@@ -85,6 +89,8 @@ func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 // Marshal returns the encoding that Load reads.
 func (g *Generator) Marshal() []byte {
 	switch {
+	case len(g.stored.Equations) > 0:
+		return equationFormat.Marshal(g.stored)
 	case g.stored.Chain != nil:
 		return chainFormat.Marshal(g.stored)
 	case g.stored.LabelModel != nil:
@@ -96,7 +102,8 @@ func (g *Generator) Marshal() []byte {
 // Load decodes and validates a generator of any format version that was fitted for tableSchema.
 func Load(tableSchema *schema.Schema, encoded []byte) (*Generator, error) {
 	g := &Generator{schema: tableSchema, projections: tableSchema.ListLabelProjections()}
-	if networkFormat.Unmarshal(encoded, &g.stored) != nil && labelModelFormat.Unmarshal(encoded, &g.stored) != nil {
+	if networkFormat.Unmarshal(encoded, &g.stored) != nil && labelModelFormat.Unmarshal(encoded, &g.stored) != nil &&
+		equationFormat.Unmarshal(encoded, &g.stored) != nil {
 		if err := chainFormat.Unmarshal(encoded, &g.stored); err != nil {
 			return nil, err
 		}
@@ -116,6 +123,7 @@ func (g *Generator) validateParts() (err error) {
 	} else {
 		err = g.validateNetwork()
 	}
+	err = errors.Join(err, batch.ValidateEquations(g.schema, g.stored.Equations))
 	if g.stored.Transport != nil {
 		err = errors.Join(err, g.stored.Transport.Validate(g.schema))
 	}

@@ -1,0 +1,85 @@
+package tabular
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/stat"
+
+	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/generator"
+	"cirrus.example/cirrus/test/slowtest"
+)
+
+// The constraints have a small difference of large numbers, a chain of equalities, and a tolerance.
+var equationSchema = schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, label: died, columns: [
+	{name: weight, type: integer, min: 30, max: 200}, {name: last_weight, type: integer, min: 30, max: 200},
+	{name: gain, type: integer, min: -50, max: 50}, {name: crp, type: float, min: 0.1, max: 500, scale: log},
+	{name: last_crp, type: float, min: 0.1, max: 500, scale: log}, {name: max_crp, type: float, min: 0.1, max: 500, scale: log},
+	{name: pounds, type: float, min: 60, max: 450}, {name: died, type: category, values: ["0", "1"]}],
+	constraints: ["gain = weight - last_weight", "crp IS NULL OR last_crp = crp", "max_crp = last_crp",
+	"pounds - 2.2 * weight BETWEEN -2 AND 2"]}`)
+
+func drawEquationRows(seed uint64, rowCount int) *batch.Batch {
+	random, rows := rand.New(rand.NewPCG(seed, 1)), batch.New(equationSchema, rowCount)
+	for row := range rowCount {
+		observe := func(share, value float64) float64 {
+			if random.Float64() < share {
+				return value
+			}
+			return math.NaN()
+		}
+		weight, severity := math.Round(100+14*random.NormFloat64()), random.NormFloat64()
+		gain, lastCRP := observe(0.7, math.Round(3*random.NormFloat64())), observe(0.5, 10*math.Exp(severity))
+		for column, value := range []float64{
+			weight, weight - gain, gain, observe(0.4, lastCRP), lastCRP, lastCRP, observe(0.25, 2.2*weight),
+		} {
+			rows.Columns[column][row] = equationSchema.Columns[column].EncodeNumber(value)
+		}
+		rows.Labels()[row] = byte(random.Float64() + computeSigmoid(severity-2))
+	}
+	return rows
+}
+
+func listObservedValues(rows *batch.Batch, column int) (values []float64) {
+	for _, code := range rows.Columns[column] {
+		if levels := rows.Schema.Columns[column].Levels(); int(code) < len(levels) {
+			values = append(values, levels[code])
+		}
+	}
+	return values
+}
+
+func TestEqualityConstraintsKeepTheMissingShareAndTheSpreadOfEachColumn(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cryptotest.SetGlobalRandom(t, 1)
+	var publishers []*batch.Batch
+	for site := range uint64(3) {
+		fitted, err := Kind{}.FitGenerator(convertToDataset(drawEquationRows(site, 30_000)), newAccountant(t))
+		require.NoError(t, err)
+		loaded, err := Kind{}.LoadGenerator(equationSchema, fitted.Marshal())
+		require.NoError(t, err)
+		rows, err := generator.Sample(equationSchema, loaded, [32]byte{}, 40_000)
+		require.NoError(t, err)
+		publishers = append(publishers, rows)
+	}
+	_, model := fitView(t, publishers, 1)
+	view, _, err := aggregate.Render(equationSchema, model, nil, [32]byte{}, 100_000)
+	require.NoError(t, err)
+	require.NoError(t, view.CheckConstraints())
+	truth := drawEquationRows(3, view.RowCount)
+	for column := range equationSchema.LabelIndex() {
+		name := equationSchema.Columns[column].Name
+		expected, actual := listObservedValues(truth, column), listObservedValues(view, column)
+		t.Logf("%s: %.2f of the observed cells, %.2f of the standard deviation", name,
+			float64(len(actual))/float64(len(expected)), stat.StdDev(actual, nil)/stat.StdDev(expected, nil))
+		assert.InEpsilon(t, len(expected), len(actual), 0.05, "observed cells of %s", name)
+		assert.InEpsilon(t, stat.StdDev(expected, nil), stat.StdDev(actual, nil), 0.15, "spread of %s", name)
+	}
+}
