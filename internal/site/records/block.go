@@ -35,6 +35,8 @@ const (
 type encodedCell struct {
 	column, code byte
 	state        cellState
+	// isTied means that the value is as near to the level below code.
+	isTied bool
 }
 
 // recordKind is the effect of a record on its row. The zero value is an ordinary record.
@@ -214,9 +216,11 @@ type recordEncoder struct {
 	// step is that of context, and exactTime receives its time.
 	step      stepTime
 	exactTime float64
-	tests     memo[testKey, *test]
-	statuses  memo[string, resultStatus]
-	units     memo[unitKey, cellUnit]
+	// isTied describes the cell that is being encoded.
+	isTied   bool
+	tests    memo[testKey, *test]
+	statuses memo[string, resultStatus]
+	units    memo[unitKey, cellUnit]
 	// imageCells holds the image of each record in encoded.
 	imageCells []imageCell
 }
@@ -415,7 +419,8 @@ func (r *recordEncoder) encodeContext(record *encodedRecord, ordered time.Time, 
 
 // addCell adds a cell that has a value or an issue.
 func (r *recordEncoder) addCell(column *columnEncoder, code byte, kind IssueKind, example string) {
-	cell := encodedCell{column: byte(column.index), code: code}
+	cell := encodedCell{column: byte(column.index), code: code, isTied: r.isTied && kind == ""}
+	r.isTied = false
 	if kind != "" {
 		if !utf8.ValidString(example) {
 			kind = IssueInvalidEncoding
@@ -452,7 +457,7 @@ func (r *recordEncoder) encodeValue(column *columnEncoder, located *field) (isPr
 	doubt := r.applyCandidates(column, &unit, censoring)
 	code, issue := column.encodeCell(
 		cell,
-		cellContext{r.getOrigin(located).notation, &unit, censoring, r.getNumberTarget(column)},
+		cellContext{r.getOrigin(located).notation, &unit, censoring, r.getNumberTarget(column), &r.isTied},
 	)
 	switch {
 	case code == column.missingCode && issue == "":

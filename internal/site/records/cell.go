@@ -56,6 +56,8 @@ type cellContext struct {
 	censoring quantity.Censoring
 	// number, unless it is nil, receives the value of a numeric cell before it is rounded to the grid.
 	number *float64
+	// isTied, unless it is nil, receives the result of encodeTie for a number that has no issue.
+	isTied *bool
 }
 
 // newCellEncoder takes the field that supplies the column, or nil.
@@ -395,6 +397,9 @@ func (e *cellEncoder) encodeNumber(value float64, context cellContext) (byte, Is
 	case e.rule.stepTime == nil && e.isInRange(value) && value != 0 && e.column.Levels()[code] == 0:
 		return code, IssueRoundedToZero
 	case e.isInRange(value):
+		if context.isTied != nil && e.rule.stepTime == nil {
+			code, *context.isTied = encodeTie(e.column, value, code)
+		}
 		return code, ""
 	case e.rule.OutOfRange == "missing":
 		return e.missingCode, IssueOutOfRange

@@ -36,6 +36,8 @@ type collector struct {
 	statesByRow map[int][]cellState
 	// hasVariedOutcome holds the cells of outcomes whose records disagree.
 	hasVariedOutcome map[cellPosition]bool
+	// deferredTies holds the tied cells of the rows without a patient ID, in ascending order.
+	deferredTies []cellPosition
 	// ranks holds the rank of each cell's record, row by row.
 	ranks       []int32
 	fileStarts  []fileStart
@@ -136,6 +138,7 @@ func (c *collector) removeRepeatedFile() {
 	}
 	c.data.Patients, c.lines, c.isOmitted = c.data.Patients[:start.row], c.lines[:start.row], c.isOmitted[:start.row]
 	c.data.PatientCount, c.joinsByPatient = start.patientCount, c.joinsByPatient[:start.patientCount]
+	c.deferredTies = slices.DeleteFunc(c.deferredTies, func(tie cellPosition) bool { return int(tie.row) >= start.row })
 	c.owners.claims = slices.DeleteFunc(c.owners.claims, func(used claim) bool { return used.index >= start.row })
 }
 
@@ -146,11 +149,15 @@ func (c *collector) addBlock(block *encodedBlock) {
 	}
 	c.owners.addRecordNumbers(block.recordNumbers)
 	claims, variants := block.claims, block.variants
-	row, cellStart := 0, int32(0)
+	row, cellStart, patientID := 0, int32(0), ""
 	for index := range block.records {
 		record := &block.records[index]
 		cells := block.cells[cellStart:record.cellEnd]
 		cellStart = record.cellEnd
+		if record.kind != recordContinuation {
+			patientID = record.patientID
+		}
+		c.resolveTies(patientID, cells)
 		if record.kind == recordWithdrawal {
 			c.logWithdrawal(record, cells)
 			continue
@@ -286,6 +293,7 @@ func (c *collector) getState(row, columnIndex int) cellState {
 
 // finishDataset omits what is doubtful, applies default values and removes unusable rows.
 func (c *collector) finishDataset(options Options) (*dataset.Dataset, *Report) {
+	c.resolveDeferredTies()
 	c.applyWithdrawals()
 	c.ranks, c.rowsByGroup, c.withdrawals.results = nil, nil, nil // Releases their memory.
 	c.resolveStates()

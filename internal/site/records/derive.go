@@ -136,7 +136,7 @@ func (d *deriver) deriveColumn(column *columnEncoder, rows []int32) {
 			value -= d.previous.advance(ticks - int64(rule.Change)*unit)
 		}
 		if cell := &d.data.Columns[column.index][row]; column.column.IsNumeric() {
-			*cell = column.column.EncodeNumber(value)
+			*cell = d.encodeDerivedNumber(column.column, value, row)
 		} else if !math.IsNaN(value) {
 			*cell = byte(value)
 		}

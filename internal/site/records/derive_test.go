@@ -137,7 +137,11 @@ func TestWideAndLongFilesGiveTheDefinedValues(t *testing.T) {
 				if rule.Change > 0 {
 					derived -= aggregateAt(rule, hour-rule.Change)
 				}
-				row += " " + strings.ReplaceAll(fmt.Sprint(math.Floor(derived+0.5)), "NaN", "_")
+				rounded := math.Floor(derived + 0.5)
+				if rounded == derived+0.5 && roundsTiesDown(fmt.Sprint(patient)) {
+					rounded--
+				}
+				row += " " + strings.ReplaceAll(fmt.Sprint(rounded), "NaN", "_")
 			}
 			date := time.Date(2024, 2, 28, 20+hour, 20, 0, 0, time.UTC).Format(time.DateTime)
 			expected, wide = append(expected, row), append(wide, fmt.Sprintf("%d,%d,%s,a", patient, hour, value))

@@ -74,7 +74,7 @@ func (r *recordEncoder) addDuration(column *columnEncoder, number float64) {
 	duration := source.Cell{Number: number, IsNumber: true}
 	code, issue := column.encodeCell(
 		&duration,
-		cellContext{unit: &column.defaultUnit, number: r.getNumberTarget(column)},
+		cellContext{unit: &column.defaultUnit, number: r.getNumberTarget(column), isTied: &r.isTied},
 	)
 	if issue == "" {
 		r.addCell(column, code, "", "")
@@ -119,7 +119,7 @@ func (r *recordEncoder) encodeElapsedTime(column *columnEncoder, start, end *par
 	}
 	if start.isDateOnly {
 		r.addIssue(IssueDateWithoutTime, column.column.Name, start.cell.String())
-		r.encoded.cells = append(r.encoded.cells, encodedCell{byte(column.index), column.missingCode, stateAltered})
+		r.encoded.cells = append(r.encoded.cells, encodedCell{column: byte(column.index), code: column.missingCode, state: stateAltered})
 	}
 }
 
