@@ -63,13 +63,28 @@ func (d *Design) setProjection(projection linalg.Matrix) {
 	}
 }
 
+// isReduced reports whether the column's inputs give one score together.
+func (c *Column) isReduced() bool { return !c.isNumeric && c.InputCount > 2 }
+
+// CountScores returns the largest ScoreCount that AddPairs can give a design.
+func (b *Basis) CountScores() (count int) {
+	for _, column := range b.Columns {
+		if column.isReduced() {
+			count++
+		} else {
+			count += column.InputCount
+		}
+	}
+	return count
+}
+
 // buildReduction returns combinations of the inputs, one in each row. A category with more than two
 // inputs is reduced to its strongest main effect, or it would take most of the principal components.
 func (b *Basis) buildReduction(mainEffects []Coefficients) linalg.Matrix {
 	reduction := linalg.NewMatrix(b.InputCount, b.InputCount)
 	rowCount := 0
 	for _, column := range b.Columns {
-		if column.isNumeric || column.InputCount <= 2 {
+		if !column.isReduced() {
 			for input := range column.InputCount {
 				reduction.Row(rowCount)[column.InputOffset+input] = 1
 				rowCount++

@@ -13,14 +13,14 @@ import (
 // A curve's outer knots are a tenth of the rows apart, so it blurs a step between them, such as the first year of a
 // survival time, in which only the dead leave. Steps restore those. See journal/label-steps.md.
 const (
-	// MaxTailShare bounds the rows of a tail. A cell has minCellShare of the rows, or a quarter of those before it.
-	MaxTailShare = 0.05
-	minCellShare = 0.0025
-	// A step is significant from minStepScore standard errors on, and a further one of its tail from minLaterScore.
-	minStepScore  = 5
+	// MaxTailShare bounds the rows of a tail. A cell has at least FineCellShare of the rows, or a quarter of those before it.
+	MaxTailShare  = 0.05
+	FineCellShare = 0.0025
+	// A step is significant from MinStepScore standard errors on, and a further one of its tail from minLaterScore.
+	MinStepScore  = 5
 	minLaterScore = 3
 	// minStepLogOdds leaves alone a curve that is nearly right.
-	minStepLogOdds = 1
+	minStepLogOdds = 0.25
 	minClassShare  = 0.002
 )
 
@@ -47,7 +47,7 @@ type Step struct {
 }
 
 // ListTails returns the ends of each number that have a cell. shares is in the layout of CountShares.
-func ListTails(tableSchema *schema.Schema, shares [][]float64) (tails []Tail) {
+func ListTails(tableSchema *schema.Schema, shares [][]float64, minCellShare float64) (tails []Tail) {
 	for column := range tableSchema.Columns {
 		levelCount := len(tableSchema.Columns[column].Levels())
 		for _, direction := range []int{1, -1} {
@@ -114,10 +114,10 @@ func (r TailResiduals) findStrongestRun(start int) (strongest run) {
 func (r TailResiduals) Score() float64 { return r.findStrongestRun(0).score }
 
 // FitSteps returns the steps that remove the significant residuals. codes and logits describe a sample of the rows,
-// each of which stands for rowWeight of those that were measured.
-func (r TailResiduals) FitSteps(codes []byte, logits []int32, rowWeight float64) (steps []Step) {
+// each of which stands for rowWeight of those that were measured. minScore applies to the first step.
+func (r TailResiduals) FitSteps(codes []byte, logits []int32, rowWeight, minScore float64) (steps []Step) {
 	classCount := len(r.Sums) / r.CellCount
-	for start, minScore := 0, float64(minStepScore); start < r.CellCount; minScore = minLaterScore {
+	for start := 0; start < r.CellCount; minScore = minLaterScore {
 		next := r.findStrongestRun(start)
 		if next.score < minScore {
 			break
@@ -163,7 +163,7 @@ func fitRunShifts(logits []int32, classCount, class int, addedCount float64) []i
 
 // AddSteps returns the model with the steps that the given rows show in up to maxTailCount tails. The result may be m.
 func (m *Model) AddSteps(tableSchema *schema.Schema, columns [][]byte, shares [][]float64, maxTailCount int) *Model {
-	tails := ListTails(tableSchema, shares)
+	tails := ListTails(tableSchema, shares, FineCellShare)
 	for range min(maxTailCount, len(tails)) {
 		logits := m.ComputeLogits(columns)
 		probabilities := softlabel.ComputeProbabilities(logits, tableSchema.ClassCount())
@@ -174,7 +174,7 @@ func (m *Model) AddSteps(tableSchema *schema.Schema, columns [][]byte, shares []
 				strongest = residuals
 			}
 		}
-		steps := strongest.FitSteps(columns[strongest.Column], logits, 1)
+		steps := strongest.FitSteps(columns[strongest.Column], logits, 1, MinStepScore)
 		if steps == nil {
 			break
 		}

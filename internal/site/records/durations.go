@@ -119,7 +119,10 @@ func (r *recordEncoder) encodeElapsedTime(column *columnEncoder, start, end *par
 	}
 	if start.isDateOnly {
 		r.addIssue(IssueDateWithoutTime, column.column.Name, start.cell.String())
-		r.encoded.cells = append(r.encoded.cells, encodedCell{column: byte(column.index), code: column.missingCode, state: stateAltered})
+		r.encoded.cells = append(
+			r.encoded.cells,
+			encodedCell{column: byte(column.index), code: column.missingCode, state: stateAltered},
+		)
 	}
 }
 

@@ -48,9 +48,11 @@ func TestRepeatedFileWithTiesCountsOnce(t *testing.T) {
 
 func TestAllTiesOfAPatientRoundAlikeAndKeepTheirMean(t *testing.T) {
 	input := fixture{
-		schema: schema.MustParse(`{name: t, kind: table, patient_id: id, max_rows_per_patient: 2, time: {name: hour}, columns: [
+		schema: schema.MustParse(
+			`{name: t, kind: table, patient_id: id, max_rows_per_patient: 2, time: {name: hour}, columns: [
 			{name: stay, type: integer, min: 0, max: 365}, {name: count, type: integer, min: 0, max: 100},
-			{name: last_count, type: integer, min: 0, max: 365, derive: {from: count, aggregate: last}}]}`),
+			{name: last_count, type: integer, min: 0, max: 365, derive: {from: count, aggregate: last}}]}`,
+		),
 		content: "id,hour,stay,count\n",
 	}
 	for row := range 2 * tiedPatientCount {

@@ -17,7 +17,6 @@ import (
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/softlabel"
-	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -185,9 +184,7 @@ func TestSmallSiteKeepsTheDeathsOfTheFirstYear(t *testing.T) {
 		return share
 	}
 	mortality := computeMortality(fitGenerator(t, data, 1).Sample([32]byte{}, 100_000).Columns)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.InEpsilon(t, computeMortality(data.Columns), mortality, 0.25)
-	})
+	require.InEpsilon(t, computeMortality(data.Columns), mortality, 0.25)
 }
 
 func TestGeneratorWithLabelModelIsRepeatable(t *testing.T) {

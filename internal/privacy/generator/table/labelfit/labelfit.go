@@ -21,7 +21,8 @@ const (
 	// of a wider category would take most of a small site's noise allowance.
 	flagSD     = 0.8
 	categorySD = 0.4
-	pairSD     = 0.012
+	// pairSD applies to maxScoreCount scores. The pairs of fewer have the same variance together.
+	pairSD = 0.012
 	// startRidge shrinks the starting point, because the network's labels are overconfident.
 	startRidge = 30
 	// maxLogitNoise bounds the predicted standard deviation of the noise in a row's logit.
@@ -43,7 +44,7 @@ const (
 	stepIterationCount  = 8
 	finalIterationCount = 30
 	// minPairSignalToNoise is the ratio of a minority class's rows to the noise from which pairs gain
-	// more than their noise costs.
+	// more than their noise costs. It too applies to maxScoreCount scores, and falls with the root of their number.
 	minPairSignalToNoise = 400
 	maxScoreCount        = 40
 	// maxPairWeightCount bounds the pair weights of all logits together.
@@ -76,6 +77,8 @@ type fitter struct {
 	// meanClipWeight is the factor by which clipping reduces the information.
 	meanClipWeight float64
 	noiseLimit     float64
+	// hasManyEvents means that they would suffice for the pairs of maxScoreCount scores.
+	hasManyEvents bool
 }
 
 // Fit spends the whole of accountant.
@@ -91,11 +94,12 @@ func Fit(input Input, accountant *dp.Accountant) *Model {
 		basis.ClassCount-1,
 	)
 	scoreCount := 0
-	if eventCount >= minPairSignalToNoise*sigma && basis.LogitCount <= maxPairLogitCount {
+	if eventCount >= minPairSignalToNoise*sigma*math.Sqrt(computeScoreFraction(basis)) &&
+		basis.LogitCount <= maxPairLogitCount {
 		scoreCount = chooseScoreCount(basis)
 	}
 	f := &fitter{surrogate: newSurrogate(basis, input.Synthetic, start, input.RowCount, scoreCount)}
-	f.noiseLimit = maxLogitNoise
+	f.noiseLimit, f.hasManyEvents = maxLogitNoise, eventCount >= minPairSignalToNoise*sigma
 	if input.IsFaint {
 		f.noiseLimit = maxFaintLogitNoise
 	}
@@ -105,20 +109,17 @@ func Fit(input Input, accountant *dp.Accountant) *Model {
 		f.start = append(f.start, design.ConvertMainEffects(coefficients)...)
 	}
 	f.prepareRows(input, sigma)
-	tails, gradientShare := listTails(input, accountant), 1-errorCountShare
-	if tails != nil {
-		gradientShare -= tailSearchShare + tailShare
-	}
-	stepAccountant := accountant.Split("label steps", gradientShare)
+	plan := planSteps(input, design.CountMainFeatures(), accountant)
+	stepAccountant := accountant.Split("label steps", 1-errorCountShare-plan.searchShare-plan.measuredShare)
 	f.sigmas = f.private.computeSigmas(stepAccountant)
 	weights := f.runSteps(stepAccountant)
 	gain := chooseGain(compileModel(design, f.buildPredictors(weights), f.surrogate.rows), input, accountant)
 	floats.Scale(gain, weights)
 	floats.Scale(gain, f.offsets)
 	m := compileModel(design, f.buildPredictors(weights), f.surrogate.rows)
-	if tails != nil {
+	if plan.searchShare > 0 {
 		m.addSteps(
-			fitSteps(compileModel(design, f.buildPredictors(weights), f.surrogate.rows), tails, input, accountant),
+			fitSteps(compileModel(design, f.buildPredictors(weights), f.surrogate.rows), plan, input, accountant),
 		)
 	}
 	return m
@@ -126,6 +127,12 @@ func Fit(input Input, accountant *dp.Accountant) *Model {
 
 func newBasis(tableSchema *schema.Schema, synthetic [][]byte) *labelmodel.Basis {
 	return labelmodel.NewBasisWithFlags(tableSchema, labelmodel.CountShares(tableSchema, synthetic), categorySD, flagSD)
+}
+
+// computeScoreFraction returns the part of maxScoreCount that the columns can give.
+func computeScoreFraction(basis *labelmodel.Basis) float64 {
+	const minScoreCount = 4
+	return float64(min(max(basis.CountScores(), minScoreCount), maxScoreCount)) / maxScoreCount
 }
 
 func chooseScoreCount(basis *labelmodel.Basis) int {
@@ -211,7 +218,7 @@ func (f *fitter) chooseRidges(spentShare, limit float64) []float64 {
 // rows, because that vanishes as noise drives their probabilities to 0 or 1. A site with enough events for
 // pairs of two classes has little such noise, and the floor would cost a third of its rarest effects.
 func (f *fitter) computeRidgeFloor(feature int, spentShare float64) float64 {
-	if design := f.surrogate.design; design.Basis.LogitCount == 1 && design.ScoreCount > 0 {
+	if f.surrogate.design.Basis.LogitCount == 1 && f.hasManyEvents {
 		return 0
 	}
 	return f.sigmas[feature] / math.Sqrt(spentShare) / maxWeightNoise

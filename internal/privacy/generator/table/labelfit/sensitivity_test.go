@@ -96,7 +96,7 @@ func TestPatientInEveryTailReachesTheSensitivityWithoutExceedingIt(t *testing.T)
 		tableSchema := newWidestSchema(rowBound, "a, b, c")
 		synthetic := batchtest.DrawBatch(rand.New(rand.NewPCG(3, 3)), tableSchema, 3000).Columns
 		var tails []expectedTail
-		for _, tail := range labelmodel.ListTails(tableSchema, labelmodel.CountShares(tableSchema, synthetic)) {
+		for _, tail := range labelmodel.ListTails(tableSchema, labelmodel.CountShares(tableSchema, synthetic), labelmodel.FineCellShare) {
 			tails = append(
 				tails,
 				computeExpectedTail(tail, synthetic[tail.Column], slices.Repeat([]float32{1, 0, 0}, 3000)),

@@ -1,7 +1,6 @@
 package labelfit
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -14,22 +13,50 @@ import (
 )
 
 const (
-	// tailSearchShare of the budget finds the tail that the curves fit worst, and tailShare measures it again.
-	tailSearchShare = 0.02
-	tailShare       = 0.04
+	// A part of the budget finds the tail that the curves fit worst, and as much, but at least minMeasuredShare, measures
+	// it again. That part keeps the noise of a cell within targetNoiseShare of the rows, if these limits allow.
+	minSearchShare, maxSearchShare, minMeasuredShare = 0.02, 0.2, 0.04
+	targetNoiseShare                                 = 0.0007
+	// The upper limit falls with the cube of the main features beyond smallFeatureCount, whose weights need the budget.
+	smallFeatureCount = 110
 	// minTailSignalToNoise is the ratio of the rows to the search's noise below which it would find no step.
 	minTailSignalToNoise = 500
+	// A cell has at least these multiples of its noise in rows, because a run of cells has the noise of all of them.
+	searchedCellToNoise, measuredCellToNoise = 10, 5
+	// The second measurement alone must have minMeasuredScore standard errors.
+	minMeasuredScore = 2
 	// tailResidualUnit is the integer value of the largest residual in a row of weight 1.
 	tailResidualUnit = 64
 )
 
-// listTails returns none if the rows are too few to show a step.
-func listTails(input Input, accountant *dp.Accountant) []labelmodel.Tail {
-	sigma := accountant.ComputeSigma(input.Weights.Sensitivity(), tailSearchShare) / dp.RowWeight
-	if input.RowCount < minTailSignalToNoise*sigma {
-		return nil
+// stepPlan holds the parts of the budget for steps. They are zero if the rows are too few to show one.
+type stepPlan struct {
+	searchShare, measuredShare float64
+	// shares is in the layout of labelmodel.CountShares, and sigma the noise of the whole budget over the row count.
+	shares [][]float64
+	sigma  float64
+}
+
+func planSteps(input Input, featureCount int, accountant *dp.Accountant) stepPlan {
+	p := stepPlan{
+		shares: labelmodel.CountShares(input.Data.Schema, input.Synthetic),
+		sigma:  accountant.ComputeSigma(input.Weights.Sensitivity(), 1) / dp.RowWeight / input.RowCount,
 	}
-	return labelmodel.ListTails(input.Data.Schema, labelmodel.CountShares(input.Data.Schema, input.Synthetic))
+	// A row divides its residual among the tails that it is in.
+	tailCount := len(labelmodel.ListTails(input.Data.Schema, p.shares, labelmodel.FineCellShare))
+	tailsPerRow := max(float64(tailCount)*labelmodel.MaxTailShare, 1)
+	share := min(math.Pow(p.sigma/targetNoiseShare, 2)*tailsPerRow,
+		maxSearchShare*math.Pow(min(float64(smallFeatureCount)/float64(featureCount), 1), 3))
+	if share = max(share, minSearchShare); tailCount > 0 && minTailSignalToNoise*p.sigma <= math.Sqrt(share) {
+		p.searchShare, p.measuredShare = share, max(share, minMeasuredShare)
+	}
+	return p
+}
+
+// listTails returns the same tails for any arguments, with cells of cellToNoise times the noise of share.
+func (p stepPlan) listTails(input Input, share, cellToNoise float64) []labelmodel.Tail {
+	cellShare := max(cellToNoise*p.sigma/math.Sqrt(share), labelmodel.FineCellShare)
+	return labelmodel.ListTails(input.Data.Schema, p.shares, cellShare)
 }
 
 // expectedTail holds the mean class probabilities of the synthetic rows in each cell, in the layout of
@@ -41,7 +68,7 @@ type expectedTail struct {
 
 // fitSteps returns the steps of the tail in which the classes of the real rows differ most from those that m gives the
 // synthetic ones. Against each real row's own probabilities, it would miss what the chain has blurred in that tail.
-func fitSteps(m *Model, tails []labelmodel.Tail, input Input, accountant *dp.Accountant) []labelmodel.Step {
+func fitSteps(m *Model, plan stepPlan, input Input, accountant *dp.Accountant) []labelmodel.Step {
 	logits, classCount := m.ComputeLogits(input.Synthetic), len(m.Intercepts)
 	probabilities := softlabel.ComputeProbabilities(logits, classCount)
 	rowWeight := input.RowCount / float64(len(input.Synthetic[0]))
@@ -69,12 +96,20 @@ func fitSteps(m *Model, tails []labelmodel.Tail, input Input, accountant *dp.Acc
 		}
 		return released
 	}
-	strongest := slices.MaxFunc(releaseResiduals(tails, tailSearchShare), func(a, b labelmodel.TailResiduals) int {
-		return cmp.Compare(a.Score(), b.Score())
-	})
-	// The search's noise has selected this tail, and would exaggerate its step.
-	measured := releaseResiduals([]labelmodel.Tail{strongest.Tail}, tailShare)[0]
-	return measured.FitSteps(input.Synthetic[measured.Column], logits, rowWeight)
+	var scores []float64
+	for _, r := range releaseResiduals(plan.listTails(input, plan.searchShare, searchedCellToNoise), plan.searchShare) {
+		scores = append(scores, r.Score())
+	}
+	strongest := floats.MaxIdx(scores)
+	// The search's noise has selected this tail, and would exaggerate its step. It adds to the evidence only as far as
+	// its score exceeds the largest that noise gives so many tails.
+	evidence := max(scores[strongest]*scores[strongest]-2*math.Log(float64(len(scores))), 0)
+	minScore := math.Sqrt(
+		max(labelmodel.MinStepScore*labelmodel.MinStepScore-evidence, minMeasuredScore*minMeasuredScore),
+	)
+	tail := plan.listTails(input, plan.measuredShare, measuredCellToNoise)[strongest]
+	measured := releaseResiduals([]labelmodel.Tail{tail}, plan.measuredShare)[0]
+	return measured.FitSteps(input.Synthetic[measured.Column], logits, rowWeight, minScore)
 }
 
 func computeExpectedTail(tail labelmodel.Tail, codes []byte, probabilities []float32) expectedTail {

@@ -1,0 +1,90 @@
+package tabular
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/knownissue"
+	"cirrus.example/cirrus/test/slowtest"
+)
+
+var riskSchema = schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, label: died, columns: [
+	{name: died, type: category, values: ["0", "1"]}, {name: score, type: integer, min: 0, max: 200},
+	{name: is_treated, type: category, values: ["0", "1"]}, {name: pulse, type: integer, min: 0, max: 200}]}`)
+
+// riskModel returns the log odds of death, given the score in standard deviations.
+type riskModel func(score float64, isTreated bool) float64
+
+func (m riskModel) drawRows(seed uint64, rowCount int) *batch.Batch {
+	random, rows := rand.New(rand.NewPCG(seed, 1)), batch.New(riskSchema, rowCount)
+	drawCode := func() byte { return byte(min(max(100.5+20*random.NormFloat64(), 0), 200)) }
+	for row := range rowCount {
+		score, treatment := drawCode(), byte(random.Float64()+0.4)
+		died := byte(random.Float64() + computeSigmoid(m((float64(score)-100)/20, treatment == 1)))
+		for column, code := range []byte{died, score, treatment, drawCode()} {
+			rows.Columns[column][row] = code
+		}
+	}
+	return rows
+}
+
+// measureKeptShare returns the effect in the view of five sites over the true one.
+func (m riskModel) measureKeptShare(t *testing.T, patientCount int, measureEffect func(*batch.Batch) float64) float64 {
+	slowtest.SkipIfShort(t)
+	cryptotest.SetGlobalRandom(t, 1)
+	var publishers []*batch.Batch
+	for site := range uint64(5) {
+		publishers = append(publishers, synthesizeRows(t, m.drawRows(site, patientCount), 100_000))
+	}
+	_, model := fitView(t, publishers, 1)
+	view, _ := model.Render(nil, [32]byte{}, 500_000)
+	share := measureEffect(view) / measureEffect(m.drawRows(5, 1_000_000))
+	t.Logf("the view keeps %.2f of the effect", share)
+	return share
+}
+
+// measureLogOdds returns those of death among the rows with a score from low to high, and one of treatments.
+func measureLogOdds(rows *batch.Batch, low, high byte, treatments ...byte) float64 {
+	var counts [2]float64
+	for row, score := range rows.Columns[1] {
+		for _, treatment := range treatments {
+			if low <= score && score <= high && rows.Columns[2][row] == treatment {
+				counts[rows.Labels()[row]]++
+			}
+		}
+	}
+	return math.Log(counts[1] / counts[0])
+}
+
+func TestViewOfFewColumnsKeepsAnInteractionWith2300Events(t *testing.T) {
+	model := riskModel(func(score float64, isTreated bool) float64 {
+		if isTreated {
+			return -2 + 0.2*score
+		}
+		return -2.3 + 0.9*score
+	})
+	measureSlope := func(rows *batch.Batch, treatment byte) float64 {
+		return measureLogOdds(rows, 101, 200, treatment) - measureLogOdds(rows, 0, 100, treatment)
+	}
+	require.InDelta(t, 1, model.measureKeptShare(t, 19_000,
+		func(rows *batch.Batch) float64 { return measureSlope(rows, 0) - measureSlope(rows, 1) }), 0.4)
+}
+
+func TestViewKeepsThreeQuartersOfAStepOfOneLogOddsInATail(t *testing.T) {
+	model := riskModel(func(score float64, _ bool) float64 {
+		if score < -1.875 {
+			return -1.2
+		}
+		return -2.2
+	})
+	share := model.measureKeptShare(t, 100_000, func(rows *batch.Batch) float64 {
+		return measureLogOdds(rows, 0, 62, 0, 1) - measureLogOdds(rows, 63, 75, 0, 1)
+	})
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, 1, share, 0.25) })
+}
