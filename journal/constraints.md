@@ -74,3 +74,7 @@ limit_day`, the mean of `first` exceeded `limit_day`. `levelFilter` now searches
 constraints read. That needs no model of those outcomes, because no row that can be completed is rejected. The search is NP-complete, so it stops at a mean of 4,096
 trials for a row. It costs nothing unless a constraint names an outcome and a later one is constrained too. `TestPredictionsAreThoseOfTheValidRows`, which has
 four such outcomes, took 12.6 s in place of 8.4 (one run each, on a busy machine), mostly in the cache's lookups.
+
+## Equalities
+
+Rejection and compensation [failed for an equality of numbers](bugs/research/equality-constraints-distort-columns.md), so such a constraint is now solved.

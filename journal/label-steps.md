@@ -49,3 +49,7 @@ One generator of 200,000 resampled rows, four fits each, and the range of LightG
 A true step looks like a range backdoor: real rows score 47 on `label_range`, whose floor is 12. On a live alliance of the
 ten sites, calibration admitted all 120 batches, and the pulled view had 1.01%. A site that alone is large enough to
 publish such a step is rejected, as for any effect that it alone has.
+
+## Since 0.8.0
+
+The shares, the cells and the threshold now depend on the site and the table: [the bug's entry](bugs/research/steps-lost-at-small-sites.md) has the figures.
