@@ -20,6 +20,8 @@ const (
 	minCompensatedValidShare = 0.05
 	// priorRowCount rows join each code's valid and expected rows, so that a rare code does not follow its sampling error.
 	priorRowCount = 20
+	// A column keeps its shares if an equation determines more of its cells, because the rest could not make up an error.
+	maxDeterminedShare = 0.75
 )
 
 // ShareModel is a model whose columns can be given any shares without changing their dependencies.
@@ -31,8 +33,8 @@ type ShareModel interface {
 }
 
 // CompensateConstraints sets the shares of model so that its valid rows have expectedShares, which model must have
-// at the start. Otherwise DrawValidRows would remove most of a value that often breaks a constraint. The columns of
-// equations, which model must solve, follow the others. See journal/constraints.md.
+// at the start. Otherwise DrawValidRows would remove most of a value that often breaks a constraint. model must
+// solve equations. See journal/constraints.md.
 func CompensateConstraints(
 	tableSchema *schema.Schema, model ShareModel, expectedShares [][]float64, equations ...Equation,
 ) {
@@ -41,6 +43,7 @@ func CompensateConstraints(
 	}
 	// A code is allowed once a valid row has had it. Any other may be forbidden, and no share would restore it.
 	isAllowed := make([][256]bool, len(expectedShares))
+	isDetermined := make([]bool, len(expectedShares))
 	shares, stepFraction, minValidCount := expectedShares, initialStepFraction, 0
 	accepted := compensationPoint{divergence: math.Inf(1)}
 	for round := range compensationRoundCount {
@@ -48,11 +51,14 @@ func CompensateConstraints(
 		validRows := rows.selectValidRows(make([]int, len(tableSchema.Constraints)))
 		if round == 0 {
 			minValidCount = min(len(validRows), minCompensatedValidShare*compensationRowCount)
+			for _, e := range equations {
+				isDetermined[e.Column] = rows.measureDeterminedShare(e) > maxDeterminedShare
+			}
 		}
 		point := compensationPoint{shares: shares}
 		for column, expected := range expectedShares {
 			gaps := measureShareGaps(rows.Columns[column], validRows, expected, &isAllowed[column])
-			if slices.ContainsFunc(equations, func(e Equation) bool { return e.Column == column }) {
+			if isDetermined[column] {
 				clear(gaps)
 			}
 			point.gaps = append(point.gaps, gaps)

@@ -148,6 +148,25 @@ func (b *Batch) measureDistortion(e Equation) float64 {
 	return (largest + float64(brokenCount)) / float64(b.RowCount-missingCount+1)
 }
 
+// measureDeterminedShare returns the share of the observed cells of the column of e in which a distant level would break
+// its constraint. It does not modify b.
+func (b *Batch) measureDeterminedShare(e Equation) float64 {
+	columns, levelCount := slices.Clone(b.Columns), b.Schema.Columns[e.Column].LevelCount()
+	columns[e.Column] = slices.Clone(columns[e.Column])
+	observedCount, brokenCount := 1.0, 0.0
+	for row, code := range columns[e.Column] {
+		if int(code) < levelCount {
+			columns[e.Column][row], observedCount = byte((int(code)+levelCount/2)%levelCount), observedCount+1
+		}
+	}
+	for _, truth := range b.Schema.CompiledConstraints()[e.Constraint].Evaluate(columns, b.RowCount) {
+		if truth == predicate.False {
+			brokenCount++
+		}
+	}
+	return brokenCount / observedCount
+}
+
 // ChooseEquations takes a model's sample, and solves it. It returns the constraints that determine a number and name none
 // of laterColumns, in an order in which none breaks an earlier one. Each is solved for the number that it distorts
 // least: a small difference cannot be computed from two large numbers that were drawn with errors.

@@ -47,10 +47,11 @@ func drawEquationRows(seed uint64, rowCount int) *batch.Batch {
 	return rows
 }
 
-func listObservedValues(rows *batch.Batch, column int) (values []float64) {
+// listObservedCodes returns the cells on the column's own scale, on which a few extreme ones do not decide the spread.
+func listObservedCodes(rows *batch.Batch, column int) (values []float64) {
 	for _, code := range rows.Columns[column] {
-		if levels := rows.Schema.Columns[column].Levels(); int(code) < len(levels) {
-			values = append(values, levels[code])
+		if code != rows.Schema.Columns[column].MissingCode() {
+			values = append(values, float64(code))
 		}
 	}
 	return values
@@ -76,10 +77,10 @@ func TestEqualityConstraintsKeepTheMissingShareAndTheSpreadOfEachColumn(t *testi
 	truth := drawEquationRows(3, view.RowCount)
 	for column := range equationSchema.LabelIndex() {
 		name := equationSchema.Columns[column].Name
-		expected, actual := listObservedValues(truth, column), listObservedValues(view, column)
+		expected, actual := listObservedCodes(truth, column), listObservedCodes(view, column)
 		t.Logf("%s: %.2f of the observed cells, %.2f of the standard deviation", name,
 			float64(len(actual))/float64(len(expected)), stat.StdDev(actual, nil)/stat.StdDev(expected, nil))
 		assert.InEpsilon(t, len(expected), len(actual), 0.05, "observed cells of %s", name)
-		assert.InEpsilon(t, stat.StdDev(expected, nil), stat.StdDev(actual, nil), 0.15, "spread of %s", name)
+		assert.InEpsilon(t, stat.StdDev(expected, nil), stat.StdDev(actual, nil), 0.07, "spread of %s", name)
 	}
 }

@@ -42,8 +42,8 @@ func TestStoredModelsRenderTheSameBytes(t *testing.T) {
 func TestLoadRefusesMismatchedModels(t *testing.T) {
 	_, err := Load(simulator.LabSchema(), loadStoredModel(t, 2).Marshal())
 	require.ErrorContains(t, err, "another schema")
-	_, err = Load(testSchema, codec.Format{Name: modelFormat.Name, Version: 4}.Marshal(loadStoredModel(t, 2).stored))
-	require.ErrorContains(t, err, "version 4")
+	_, err = Load(testSchema, codec.Format{Name: modelFormat.Name, Version: 5}.Marshal(loadStoredModel(t, 2).stored))
+	require.ErrorContains(t, err, "version 5")
 	for name, test := range map[string]struct {
 		version int
 		corrupt func(*storedModel)

@@ -45,7 +45,7 @@ func planSteps(input Input, featureCount int, accountant *dp.Accountant) stepPla
 	// A row divides its residual among the tails that it is in.
 	tailCount := len(labelmodel.ListTails(input.Data.Schema, p.shares, labelmodel.FineCellShare))
 	tailsPerRow := max(float64(tailCount)*labelmodel.MaxTailShare, 1)
-	share := min(math.Pow(p.sigma/targetNoiseShare, 2)*tailsPerRow,
+	share := min(p.sigma*p.sigma/(targetNoiseShare*targetNoiseShare)*tailsPerRow,
 		maxSearchShare*math.Pow(min(float64(smallFeatureCount)/float64(featureCount), 1), 3))
 	if share = max(share, minSearchShare); tailCount > 0 && minTailSignalToNoise*p.sigma <= math.Sqrt(share) {
 		p.searchShare, p.measuredShare = share, max(share, minMeasuredShare)
