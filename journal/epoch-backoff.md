@@ -24,8 +24,8 @@ Real processes on three shared cores, from the restart to the next acknowledged 
 
 | Fault | 0.7.0 | Now |
 |---|---|---|
-| Syncs of 2 s on one of five storage nodes; all nodes restart | Over 85 s | 15 to 20 s (five runs) |
-| Syncs of 1.2 s on all three coordinators, which restart | Over 140 s | 50 s (one run) |
+| Syncs of 2 s on one of five storage nodes; all nodes restart | Over 85 s | 14 to 20 s (ten runs) |
+| Syncs of 1.2 s on all three coordinators, which restart | Over 140 s | 50 and 57 s (two runs) |
 
 The simulation (`timedCluster`) gives each sync and link a duration, and drops the ticks of a blocked process. It runs 17 faults of
 one node against six disruptions, with three and five nodes in each tier. Wherever the exchange resumes with that node dead, it must
