@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,8 @@ type evaluationReport struct {
 	Target             string          `json:"target"`
 	TrainingBatchCount int             `json:"training_batch_count"`
 	TestRowCount       int             `json:"test_row_count"`
+	// ExcludedColumns is that of learner.Task.
+	ExcludedColumns []string `json:"excluded_columns,omitempty"`
 	// Comparison is absent if the local records have too few rows outside their largest class.
 	Comparison *learner.Comparison `json:"comparison,omitempty"`
 }
@@ -118,7 +121,7 @@ func (e *evaluation) compareModels(data *dataset.Dataset) error {
 	if err != nil {
 		return err
 	}
-	e.report.TestRowCount = task.Data.RowCount()
+	e.report.TestRowCount, e.report.ExcludedColumns = task.Data.RowCount(), task.ExcludedColumns
 	seed := uint64(e.report.Version)
 	comparison, err := learner.Compare(task.Data, task.Synthetic,
 		learner.CompareOptions{FoldCount: evaluationFoldCount, Seed: seed, Numbers: task.Numbers})
@@ -138,6 +141,9 @@ func (e *evaluation) compareModels(data *dataset.Dataset) error {
 func (r evaluationReport) formatText(text *cli.Text) {
 	text.AddLine("Trained on %d batches of the %s view of version %d, to predict %s.",
 		r.TrainingBatchCount, r.View, r.Version, r.Target)
+	if len(r.ExcludedColumns) > 0 {
+		text.AddLine("The other outcomes are not features: %s.", strings.Join(r.ExcludedColumns, ", "))
+	}
 	text.AddLine("Cite it as %s", r.Citation)
 	scoreName := "AUC"
 	if r.RSquared != nil {

@@ -84,13 +84,22 @@ func Compare(data *dataset.Dataset, synthetic []Examples, options CompareOptions
 	if options.Numbers != nil {
 		chance.Metrics = Metrics{RSquared: new(0.0)}
 	}
+	// Without a signal, cross-validation often scores Own below chance by more than its interval allows, because each
+	// fold's model has learned the opposite of that fold's noise. So a gain must also be one over chance.
+	estimateGainOverOwn := func(candidate evaluation) Estimate {
+		gain := estimateGain(data, candidate, own)
+		if gain.Low > 0 {
+			gain.Low = min(gain.Low, estimateGain(data, candidate, chance).Low)
+		}
+		return gain
+	}
 	comparison := Comparison{
 		Own: own.Metrics, OwnSignal: estimateGain(data, own, chance),
-		Synthetic: results[0].Metrics, SyntheticGain: estimateGain(data, results[0], own),
+		Synthetic: results[0].Metrics, SyntheticGain: estimateGainOverOwn(results[0]),
 	}
 	if !options.SkipCombined {
 		comparison.Combined = results[2].Metrics
-		comparison.CombinedGain = estimateGain(data, results[2], own)
+		comparison.CombinedGain = estimateGainOverOwn(results[2])
 	}
 	return comparison, nil
 }

@@ -22,6 +22,9 @@ func flattenCourses(data *dataset.Dataset, synthetic []Examples, targetIndex int
 			}
 			flat[index] = codes
 		}
+		if targetIndex == courseSchema.Course().EventIndex {
+			restrictToOnset(courseSchema, flat)
+		}
 		if courseSchema.Course().IsSurvival() && targetIndex != schema.CourseTimeIndex {
 			// That time is known only once the event has occurred.
 			flat[schema.CourseTimeIndex] = make([]byte, len(columns[schema.CourseTimeIndex]))
@@ -39,4 +42,24 @@ func flattenCourses(data *dataset.Dataset, synthetic []Examples, targetIndex int
 		synthetic[index].Columns = flattenColumns(synthetic[index].Columns)
 	}
 	return &flat, synthetic
+}
+
+// restrictToOnset gives flattened courses the task of the view's event probability: the event is missing after its step,
+// and a step shows only earlier measurements, because its own may already be effects of the event. It modifies the
+// measurements in place.
+func restrictToOnset(courseSchema *schema.Schema, flat [][]byte) {
+	course := courseSchema.Course()
+	events := slices.Clone(flat[course.EventIndex])
+	for row, marker := range slices.Backward(flat[schema.CourseIDIndex]) {
+		isFirst := row == 0 || marker == schema.FirstStepCode
+		if !isFirst && events[row-1] == schema.EventCode {
+			events[row] = courseSchema.Columns[course.EventIndex].MissingCode()
+		}
+		for _, index := range course.MeasurementIndexes {
+			if flat[index][row] = courseSchema.Columns[index].MissingCode(); !isFirst {
+				flat[index][row] = flat[index][row-1]
+			}
+		}
+	}
+	flat[course.EventIndex] = events
 }

@@ -15,6 +15,8 @@ type Task struct {
 	Synthetic []Examples
 	// Numbers is nil if the target is a category.
 	Numbers *Numbers
+	// ExcludedColumns names the columns that the model cannot read: the other outcomes, if the target is one.
+	ExcludedColumns []string
 }
 
 // Numbers turns a model of a number's quantile ranges into one of its mean.
@@ -59,8 +61,18 @@ func NewTask(data *dataset.Dataset, synthetic []Examples, targetIndex int) (*Tas
 	}
 	task := &Task{Data: new(*data)}
 	classes, classNames := assignClasses(column, codes)
+	var excludedIndexes []int
+	for _, outcome := range data.Schema.Outcomes() {
+		if data.Schema.IsOutcome(targetIndex) && outcome.ColumnIndex != targetIndex {
+			excludedIndexes = append(excludedIndexes, outcome.ColumnIndex)
+			task.ExcludedColumns = append(task.ExcludedColumns, outcome.Column.Name)
+		}
+	}
 	convertColumns := func(columns [][]byte) [][]byte {
 		converted := slices.Clone(columns)
+		for _, index := range excludedIndexes {
+			converted[index] = make([]byte, len(columns[index]))
+		}
 		converted[targetIndex] = make([]byte, len(columns[targetIndex]))
 		for row, code := range columns[targetIndex] {
 			converted[targetIndex][row] = classes[code]
