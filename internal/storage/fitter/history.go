@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"cirrus.example/cirrus/internal/defense/aggregate/course"
 	"cirrus.example/cirrus/internal/defense/aggregate/table"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -15,8 +16,10 @@ import (
 // A history keeps the first batches of each generator, until they hold the rows of a vote. It keeps
 // at least minBatchCount, so that the recall of a few releases needs no refillGenerators.
 const (
-	minBatchCount = 16
+	minBatchCount = 24
 	maxBatchCount = 32
+	// maxVoteRowCount covers every kind, because the log does not hold a table's kind.
+	maxVoteRowCount = max(table.MaxVoteRowCount, course.MaxVoteRowCount)
 )
 
 // history is what a prefix of the pool log says about the models of all tables. Its size grows with
@@ -94,7 +97,7 @@ func (t *tableHistory) addBatch(entry *protocol.Entry) {
 
 // addBatch reports whether entry adds to the rows of a vote.
 func (g *generatorHistory) addBatch(entry *protocol.Entry) bool {
-	hasEnoughRows := countRows(g.Batches) >= table.MaxVoteRowCount
+	hasEnoughRows := countRows(g.Batches) >= maxVoteRowCount
 	if len(g.Batches) == maxBatchCount || (hasEnoughRows && len(g.Batches) >= minBatchCount) {
 		g.FirstSkippedIndex = cmp.Or(g.FirstSkippedIndex, entry.Index)
 		return false

@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/kind"
+	"cirrus.example/cirrus/internal/kind/course"
 	"cirrus.example/cirrus/internal/kind/tabular"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/poollog"
@@ -105,6 +106,23 @@ func TestMoreSamplesCauseTwoRefitsAndBoundedState(t *testing.T) {
 	}
 	require.Equal(t, []int{4, 10}, sourceCounts)
 	require.Len(t, p.history.getTable("labs").Sites["0"][0].Batches, minBatchCount)
+}
+
+func TestCourseVoteGrowsToAllOfItsRows(t *testing.T) {
+	p := newTestPool(t, 5)
+	p.defense = course.Kind{}
+	var sourceCounts []int
+	for range 40 {
+		changeVersion := p.getPlan().changeVersion
+		p.publishBatch(0, 0)
+		if p.getPlan().changeVersion == changeVersion {
+			continue // A planner keeps its last plan.
+		}
+		if sources := p.fitIfDue(time.Hour); sources != nil {
+			sourceCounts = append(sourceCounts, len(sources)-4)
+		}
+	}
+	require.Equal(t, []int{5, p.defense.GetVoteRowCount() / batch.DefaultRowCount}, sourceCounts)
 }
 
 func TestNewGeneratorJoinsTheEarlierOne(t *testing.T) {

@@ -36,7 +36,7 @@ const (
 	saveEntryCount = 50_000
 )
 
-var historyFormat = codec.Format{Name: "cirrus fitter history", Version: 2}
+var historyFormat = codec.Format{Name: "cirrus fitter history", Version: 3}
 
 // plans is the plan of each table at one version. It is immutable.
 type plans struct {
