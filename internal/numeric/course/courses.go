@@ -35,6 +35,21 @@ func (c *Courses) CountCourses() int { return len(c.Bounds) - 1 }
 // CountSteps returns the number of steps of all courses.
 func (c *Courses) CountSteps() int { return c.Bounds[c.CountCourses()] - c.Bounds[0] }
 
+// CountEndings counts the courses without the event, those that end at its step, and those that continue after it.
+func (c *Courses) CountEndings() (eventFreeCount, endedCount, continuedCount int) {
+	for _, end := range c.Bounds[1:] {
+		switch c.Steps[EventColumn][end-1] {
+		case 0:
+			eventFreeCount++
+		case schema.EventCode:
+			endedCount++
+		default:
+			continuedCount++
+		}
+	}
+	return eventFreeCount, endedCount, continuedCount
+}
+
 // Slice returns a view of the courses from start to end.
 func (c *Courses) Slice(start, end int) *Courses {
 	view := &Courses{Steps: c.Steps, Bounds: c.Bounds[start : end+1], Probabilities: c.Probabilities}

@@ -20,6 +20,8 @@ const (
 	// ownScale multiplies the features of a column's own history. Their weights are large, so they get more of a
 	// clipped gradient and less shrinkage.
 	ownScale = 2
+	// eventFeature is the value of the feature that marks the step of the event.
+	eventFeature = 2
 	// maxStaticFeature limits the effect of the noise in a rare static value's weight, which acts on every step.
 	maxStaticFeature = 3 * chain.FeatureUnit
 )
@@ -253,7 +255,7 @@ func (h *history) writeValues(channel int) {
 func (h *history) recordCell(column int, code byte) (start, end int) {
 	d := h.design
 	if column == EventColumn {
-		h.features[d.offsets.event] = convertFlag(code == schema.EventCode, 2)
+		h.features[d.offsets.event] = convertFlag(code == schema.EventCode, eventFeature)
 		return d.offsets.event, d.offsets.event + 1
 	}
 	first, last := d.channelBounds[column], d.channelBounds[column+1]

@@ -8,8 +8,12 @@ import (
 	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
-// hessianStepCount steps estimate a Hessian.
-const hessianStepCount = 40_000
+const (
+	// hessianStepCount steps estimate a Hessian.
+	hessianStepCount = 40_000
+	// minEndedShare keeps the prior finite if no course ends at its event.
+	minEndedShare = 0.002
+)
 
 // Model is the chain of a step under some shares. Its weights have the same shape and meaning under any. It is immutable.
 type Model struct {
@@ -34,7 +38,8 @@ func (d *Design) NewModel(shares *Shares) *Model {
 	return m
 }
 
-// NewPrior returns the public weights, under which a number persists and all else is independent.
+// NewPrior returns the public weights, under which a number persists, the event ends its share of the courses, and all
+// else is independent.
 func (m *Model) NewPrior() linalg.Matrix {
 	const lastWeight, meanWeight, residualScale = 0.3, 0.4, 0.42
 	weights := m.Layout.NewIndependentWeights()
@@ -51,7 +56,17 @@ func (m *Model) NewPrior() linalg.Matrix {
 		case chain.NodeMissing, chain.NodeClass:
 		}
 	}
+	if !m.IsSurvival() {
+		continuedShare := min(max(m.Shares.ContinuedShare, minShare), 1-minEndedShare)
+		oddsRatio := (1/continuedShare - 1) * max(m.Shares.StepCount-1, minShare)
+		*m.getEndingWeight(weights) = float32(math.Log(oddsRatio) / eventFeature)
+	}
 	return weights
+}
+
+// getEndingWeight returns the weight of the step's event in the log odds that the course ends at that step.
+func (m *Model) getEndingWeight(weights linalg.Matrix) *float32 {
+	return &weights.Row(m.offsets.event)[m.Layout.Columns[m.GetGapColumn()].NodeOffset]
 }
 
 // Evaluator computes the gradients of courses. It is not safe for concurrent use.

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"cirrus.example/cirrus/internal/numeric/chain"
 	"cirrus.example/cirrus/internal/numeric/linalg"
 )
@@ -26,6 +28,8 @@ type Sampler struct {
 	// Lowest and Highest bound the levels of each column of Design.StepSchema.
 	Lowest  []byte `json:"lowest"`
 	Highest []byte `json:"highest"`
+	// StartTime replaces the drawn start time of every course, unless it is nil.
+	StartTime *byte `json:"start_time,omitempty"`
 }
 
 // DrawStaticFunc returns rowCount rows of the columns of Design.StaticSchema.
@@ -42,8 +46,15 @@ func (m *Model) Compile(weights linalg.Matrix) *Sampler {
 		}
 		s.Lowest, s.Highest = append(s.Lowest, lowest), append(s.Highest, highest)
 	}
+	starts := m.Shares.Static[len(m.StaticIndexes)]
+	if start := floats.MaxIdx(starts[:len(starts)-1]); !m.IsSurvival() && starts[start] > 1-tailShare {
+		s.StartTime = new(byte(start))
+	}
 	return s
 }
+
+// NeedsVersion2 reports whether a reader of format version 1 would draw other courses, or none.
+func (s *Sampler) NeedsVersion2(d *Design) bool { return s.StartTime != nil || s.HasEarlyFeatures(d) }
 
 // HasEarlyFeatures reports whether the sampler reads more than the base features of d, as none of format version 1 does.
 func (s *Sampler) HasEarlyFeatures(d *Design) bool {
@@ -66,6 +77,9 @@ func (s *Sampler) Validate(d *Design) error {
 		if highest >= d.StepSchema.Columns[column].MissingCode() {
 			return errors.New("the sampler of steps allows an unknown level")
 		}
+	}
+	if s.StartTime != nil && (d.IsSurvival() || int(*s.StartTime) > d.MaxTime) {
+		return errors.New("the sampler of steps has an invalid start time")
 	}
 	if event := &s.Chain.Steps[EventColumn]; len(event.Values) != 1 || event.Missing != nil {
 		return errors.New("the sampler of steps does not draw the event from one logit")
@@ -142,6 +156,9 @@ func (s *Stream) appendCourses(c *Courses) {
 		_, _ = s.random.Read(seed[:]) // It never returns an error.
 		s.static = s.drawStatic(seed, staticRowCount)
 		s.replaceMissingStarts()
+		if start := s.sampler.StartTime; start != nil {
+			s.static[len(s.design.StaticIndexes)] = slices.Repeat([]byte{*start}, staticRowCount)
+		}
 	}
 	for index := range s.lanes {
 		l := &s.lanes[index]

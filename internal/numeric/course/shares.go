@@ -11,7 +11,8 @@ import (
 // minShare keeps every logit of the shares finite.
 const minShare = 1e-4
 
-// Shares holds the distributions from which a model derives its features. Each course weighs the same.
+// Shares holds the distributions from which a model derives its features. Each course weighs the same, but
+// in the shares of the gaps each gap does, so that their mean and StepCount give the mean duration.
 type Shares struct {
 	// Static[column][code] follows Design.StaticSchema, and Steps[column][code] Design.StepSchema.
 	Static [][]float64 `json:"static"`
@@ -19,9 +20,14 @@ type Shares struct {
 	// EventShare is the share of the courses that have the event, and StepCount their mean length.
 	EventShare float64 `json:"event_share"`
 	StepCount  float64 `json:"step_count"`
+	// ContinuedShare is the share of the courses with the event that have a step after it.
+	ContinuedShare float64 `json:"continued_share"`
 	// ObservedSigma is the privacy noise in a measurement's share of missing cells.
 	ObservedSigma float64 `json:"-"`
 }
+
+// IsEventFinal reports whether the event ends every course, as death does.
+func (s *Shares) IsEventFinal() bool { return s.ContinuedShare < minShare }
 
 func (d *Design) newUniformShares() *Shares {
 	listShares := func(tableSchema *schema.Schema) (shares [][]float64) {
@@ -59,23 +65,33 @@ func (d *Design) CountShares(c *Courses) *Shares {
 		floats.AddScaled(sums, 1/float64(c.CountCourses()), fractions)
 		for column := 1; column < len(c.Steps); column++ {
 			codes := c.Steps[column][c.Bounds[course]:c.Bounds[course+1]]
+			weight := 1.0
+			if column != d.GetGapColumn() {
+				weight /= fractions[column] * float64(len(codes))
+			}
 			for _, code := range codes {
 				if int(code) < len(levelShares[column]) {
-					levelShares[column][code] += 1 / (fractions[column] * float64(len(codes)))
+					levelShares[column][code] += weight
 				}
 			}
 		}
 	}
-	return d.NewShares(
+	s := d.NewShares(
 		d.CountStaticShares(c.Static),
 		levelShares,
 		sums,
 		float64(c.CountSteps())/float64(c.CountCourses()),
 	)
+	// Without an event, there is no evidence that it changes the length of a course.
+	s.ContinuedShare = 1 - 1/s.StepCount
+	if _, endedCount, continuedCount := c.CountEndings(); endedCount+continuedCount > 0 {
+		s.ContinuedShare = float64(continuedCount) / float64(endedCount+continuedCount)
+	}
+	return s
 }
 
 // NewShares takes the relative frequencies of the levels of each column of StepSchema but the event, the means of
-// MeasureCourse, and the mean step count. The last two may be noisy.
+// MeasureCourse, and the mean step count. The last two may be noisy. The caller sets ContinuedShare.
 func (d *Design) NewShares(static, levelShares [][]float64, meanFractions []float64, stepCount float64) *Shares {
 	const minObservedShare = 0.002
 	s := &Shares{

@@ -102,6 +102,15 @@ func removeMeasurements(data *dataset.Dataset) {
 	*data = *data.ArrangeCourses(data.Schema)
 }
 
+// removeSteps leaves gaps of 2 and some of 4, so a fit measures irregular gaps, and all of a planted patient's are.
+func removeSteps(data *dataset.Dataset) {
+	isKept := make([]bool, data.RowCount())
+	for row, time := range data.Columns[schema.CourseTimeIndex] {
+		isKept[row] = time%2 == 0 && time%16 != 6
+	}
+	*data = *data.CopyRows(isKept).ArrangeCourses(data.Schema)
+}
+
 // fillTimes gives the rows of buildCells every time in turn, many times over, and the event at the last time. So the
 // patient seems to have many courses, and has one of the greatest length.
 func fillTimes(buildCells cellSource) cellSource {

@@ -57,8 +57,7 @@ func Combine(d *course.Design, votes [][]*Vote, colluderCount int) (*Model, [][]
 		s := &model.strata[index]
 		s.memberCount = len(members)
 		s.static, _ = table.Combine(d.StaticSchema, staticVotes, colluderCount)
-		steps := d.NewModel(reduceShares(shares,
-			func(values []float64) float64 { return robust.ComputeWinsorizedMean(values, colluderCount) }))
+		steps := d.NewModel(combineShares(shares, colluderCount))
 		weights := steps.Layout.NewWeights()
 		copy(weights.Data, combineWeights(members, colluderCount))
 		for position, weight := range common {
@@ -69,6 +68,22 @@ func Combine(d *course.Design, votes [][]*Vote, colluderCount int) (*Model, [][]
 		s.steps = steps.Calibrate(weights, s.drawStatic)
 	})
 	return model, measureDeviations(d, votes, mixed, common)
+}
+
+func combineShares(shares []*course.Shares, colluderCount int) *course.Shares {
+	combined := reduceShares(shares,
+		func(values []float64) float64 { return robust.ComputeWinsorizedMean(values, colluderCount) })
+	// Noise can only add steps after a final event, so no mean would remove them.
+	finalCount := 0
+	for _, s := range shares {
+		if s.IsEventFinal() {
+			finalCount++
+		}
+	}
+	if 2*finalCount > len(shares) {
+		combined.ContinuedShare = 0
+	}
+	return combined
 }
 
 func listVotes(values []float64, votes []stepVote, position int) []float64 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"cirrus.example/cirrus/internal/defense/aggregate/table"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -14,7 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/numeric/course"
 )
 
-// Version 2 is that of a survival table whose effects change with time.
+// course.Sampler.NeedsVersion2 selects the format.
 var (
 	version1Format = codec.Format{Name: "course consensus", Version: 1}
 	version2Format = codec.Format{Name: "course consensus", Version: 2}
@@ -55,7 +56,7 @@ func (m *Model) Marshal() []byte {
 	for _, s := range m.strata {
 		stored.Strata = append(stored.Strata, storedStratum{uint16(s.memberCount), s.static.Marshal(), s.steps})
 	}
-	if m.strata[0].steps.HasEarlyFeatures(m.design) {
+	if slices.ContainsFunc(m.strata, func(s stratum) bool { return s.steps.NeedsVersion2(m.design) }) {
 		return version2Format.Marshal(stored)
 	}
 	return version1Format.Marshal(stored)

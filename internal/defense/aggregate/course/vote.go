@@ -25,7 +25,7 @@ const (
 	priorPrecision = 8
 )
 
-var voteFormat = codec.Format{Name: "course vote", Version: 1}
+var voteFormat = codec.Format{Name: "course vote", Version: 2}
 
 // Vote is all that Combine needs of one generator. Its features are relative to its own shares, so it depends on no
 // other publisher, and stays valid for as long as its batches do. It is immutable.
@@ -134,10 +134,24 @@ func reduceShares(shares []*course.Shares, reduce func(values []float64) float64
 		}
 		return columns
 	}
-	return &course.Shares{
+	reduced := &course.Shares{
 		Static:     reduceColumns(func(s *course.Shares) [][]float64 { return s.Static }),
 		Steps:      reduceColumns(func(s *course.Shares) [][]float64 { return s.Steps }),
 		EventShare: reduceElement(func(s *course.Shares) float64 { return s.EventShare }),
 		StepCount:  reduceElement(func(s *course.Shares) float64 { return s.StepCount }),
+
+		ContinuedShare: reduceElement(func(s *course.Shares) float64 { return s.ContinuedShare }),
 	}
+	// Publishers agree on the share of long gaps, but noise decides which lengths each has. Winsorizing each length alone
+	// would remove a part of that share, so this reduces the distribution function.
+	gapColumn, previous := len(reduced.Steps)-1, 0.0
+	levels := reduced.Steps[gapColumn][:len(reduced.Steps[gapColumn])-1]
+	total := floats.Sum(levels)
+	for level := range levels {
+		cumulative := reduceElement(func(s *course.Shares) float64 {
+			return floats.Sum(s.Steps[gapColumn][:level+1]) / floats.Sum(s.Steps[gapColumn][:len(levels)])
+		})
+		levels[level], previous = total*max(cumulative-previous, minShare), cumulative
+	}
+	return reduced
 }

@@ -1,7 +1,7 @@
 // Package course is the differentially private generator for courses.
 //
 // A table generator draws the static rows. Noisy histograms define the features of the chain of a step, and clipped
-// gradients fit its weights. Only fit.go and gradient.go touch private data.
+// gradients fit its weights. This file touches no private data.
 package course
 
 import (
@@ -15,7 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/generator/table"
 )
 
-// Version 2 is that of a survival table whose effects change with time.
+// course.Sampler.NeedsVersion2 selects the format.
 var (
 	version1Format = codec.Format{Name: "course generator", Version: 1}
 	version2Format = codec.Format{Name: "course generator", Version: 2}
@@ -51,7 +51,7 @@ func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 // Marshal returns the encoding that Load reads.
 func (g *Generator) Marshal() []byte {
 	format := version1Format
-	if g.steps.HasEarlyFeatures(g.design) {
+	if g.steps.NeedsVersion2(g.design) {
 		format = version2Format
 	}
 	return format.Marshal(storedGenerator{g.design.Schema.Digest(), g.static.Marshal(), g.steps})

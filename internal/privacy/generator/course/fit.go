@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"gonum.org/v1/gonum/floats"
-
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/numeric/chain"
@@ -17,8 +15,8 @@ import (
 )
 
 const (
-	// The parts of the budget. The gradients get the rest.
-	staticShare, levelShare, observedShare, totalShare = 0.05, 0.12, 0.01, 0.01
+	// staticShare is the static columns' part of the budget. The gradients get what it and releaseShares leave.
+	staticShare = 0.05
 	// clipCountShare of each gradient's part counts the courses that it clipped.
 	clipCountShare = 0.02
 	// eventGradientShare of the gradients' part goes to the event's node.
@@ -41,8 +39,6 @@ const (
 	newtonStepCount, firstAveragedStep, earlyStepWeight = 30, 13, 0.2
 	// minCourseCurvature limits how far the residuals of a rare test or event are scaled up.
 	minCourseCurvature = 0.5
-	// staticSampleSize rows give the shares of the static columns.
-	staticSampleSize = 50_000
 )
 
 // refreshSteps are the steps that draw new synthetic courses.
@@ -74,60 +70,6 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
 	}
 	g.steps = f.model.Calibrate(f.fitWeights(courses), g.drawStatic)
 	return g
-}
-
-// releaseShares also returns an estimate of the patient count, which is positive even without data.
-func releaseShares(g *Generator, courses *course.Courses, accountant *dp.Accountant) (*course.Shares, float64) {
-	d, columnCount := g.design, len(courses.Steps)
-	steps := &dataset.Dataset{Schema: d.StepSchema, Columns: courses.Steps, PatientCount: courses.CountCourses()}
-	// A patient adds at most dp.RowWeight to each element of these.
-	observedSums, totals := make([]int64, columnCount), make([]int64, 3)
-	fractions := make([]float64, columnCount)
-	for patient := range courses.CountCourses() {
-		stepCount := courses.Bounds[patient+1] - courses.Bounds[patient]
-		if !d.IsSurvival() {
-			steps.Patients = append(steps.Patients, slices.Repeat([]uint32{uint32(patient)}, stepCount)...)
-		}
-		d.MeasureCourse(fractions, courses, patient)
-		for column, fraction := range fractions {
-			observedSums[column] += int64(fraction * dp.RowWeight)
-		}
-		totals[0] += dp.RowWeight
-		totals[1] += int64(stepCount * dp.RowWeight / d.GetStepUnit())
-	}
-	totals[2] = observedSums[course.EventColumn]
-	releaseSums := func(name string, sums []int64, share float64) dp.Noisy {
-		sensitivity := int64(math.Ceil(dp.RowWeight * math.Sqrt(float64(len(sums)))))
-		return accountant.ReleaseVector(name, sums, sensitivity, share).Divide(dp.RowWeight)
-	}
-	noisy := releaseSums("patients, steps and events", totals, totalShare)
-	patientCount := max(noisy.Values[0], noisy.Sigma)
-	observed := releaseSums("observed cells", observedSums, observedShare).Divide(patientCount)
-	means := observed.Values
-	means[course.EventColumn] = max(noisy.Values[2], noisy.Sigma/2) / patientCount
-
-	levelShares := make([][]float64, columnCount)
-	levelShares[d.GetGapColumn()] = []float64{1}
-	for column := 1; column < columnCount && !d.IsSurvival(); column++ {
-		var sigma float64
-		part := accountant.Split("levels", levelShare/float64(columnCount-1))
-		if levelShares[column], sigma = table.EstimateLevelShares(steps, column, part); column == d.GetGapColumn() {
-			keepRegularGap(levelShares[column], sigma)
-		}
-	}
-	static := d.CountStaticShares(g.drawStatic([32]byte{}, staticSampleSize))
-	shares := d.NewShares(static, levelShares, means, noisy.Values[1]*float64(d.GetStepUnit())/patientCount)
-	shares.ObservedSigma = observed.Sigma
-	return shares, patientCount
-}
-
-// keepRegularGap drops all gaps but the most common if noise explains them, so that hourly records stay hourly.
-func keepRegularGap(shares []float64, sigma float64) {
-	const maxSignalToNoise, maxDroppedShare = 15, 0.3
-	if common := floats.MaxIdx(shares); 1-shares[common] < min(maxSignalToNoise*sigma, maxDroppedShare) {
-		clear(shares)
-		shares[common] = 1
-	}
 }
 
 // fitter takes damped Newton steps. Only their gradients read the real courses: Hessians and ridges

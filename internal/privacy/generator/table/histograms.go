@@ -193,12 +193,8 @@ func estimateRowCount(histograms []histogram) noisyCount {
 }
 
 // EstimateLevelShares spends at most accountant on the distribution of the observed cells of one column, in which
-// each patient weighs at most the schema's row bound. It also returns the noise in the share of a group of levels.
-func EstimateLevelShares(
-	data *dataset.Dataset,
-	index int,
-	accountant *dp.Accountant,
-) (shares []float64, sigma float64) {
+// each patient weighs at most the schema's row bound.
+func EstimateLevelShares(data *dataset.Dataset, index int, accountant *dp.Accountant) []float64 {
 	column := &data.Schema.Columns[index]
 	observed := &dataset.Dataset{
 		Schema:  &schema.Schema{Columns: []schema.Column{*column}, MaxRowsPerPatient: data.Schema.RowBound()},
@@ -217,8 +213,7 @@ func EstimateLevelShares(
 	histograms := measureHistograms(observed, weights, accountant.Split("columns", share))
 	measureTails(observed, weights, histograms, accountant, accountant.RemainingShare())
 	rowCount := estimateRowCount(histograms)
-	shares = histograms[0].estimateProbabilities(rowCount, column.IsNumeric())[:column.LevelCount()]
+	shares := histograms[0].estimateProbabilities(rowCount, column.IsNumeric())[:column.LevelCount()]
 	floats.Scale(1/floats.Sum(shares), shares)
-	_, group := histograms[0].listMeasurements()
-	return shares, group.sigma / rowCount.value
+	return shares
 }
