@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"os"
 
+	"github.com/cespare/xxhash/v2"
+
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/admission"
@@ -15,6 +17,8 @@ import (
 // spoolChunkSize is the memory of an upload while its body goes to the disk.
 const spoolChunkSize = 128 << 10
 
+var errSpoolCorrupt = errors.New("the disk returned other bytes than were written")
+
 // receiveBody returns size bytes of body in a buffer from package bufferpool.
 func (s *Service) receiveBody(
 	writer http.ResponseWriter, body io.Reader, size int, upload *admission.Upload,
@@ -23,7 +27,7 @@ func (s *Service) receiveBody(
 		content := bufferpool.Get(size)
 		return content, filecache.ReadBody(writer, body, content)
 	}
-	content, err := s.spoolBody(writer, body, size, upload)
+	content, err := s.spoolBody(writer, body, size, upload.WaitForMemory)
 	if err != nil {
 		return nil, protocol.NewError(protocol.CodeUnavailable, "%s cannot spool the upload: %v", s.name, err)
 	}
@@ -32,7 +36,7 @@ func (s *Service) receiveBody(
 
 // spoolBody takes memory only once the whole body is on the disk.
 func (s *Service) spoolBody(
-	writer http.ResponseWriter, body io.Reader, size int, upload *admission.Upload,
+	writer http.ResponseWriter, body io.Reader, size int, waitForMemory func() error,
 ) (content []byte, err error) {
 	file, err := os.CreateTemp(s.disk.GetDirectory(), "spool-")
 	if err != nil {
@@ -43,6 +47,8 @@ func (s *Service) spoolBody(
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, err
 	}
+	// The caller hashes the body as it arrives, which does not cover the copy on the disk.
+	written := xxhash.New()
 	buffer := make([]byte, spoolChunkSize)
 	for offset := 0; offset < size; offset += spoolChunkSize {
 		chunk := buffer[:min(spoolChunkSize, size-offset)]
@@ -52,14 +58,16 @@ func (s *Service) spoolBody(
 		if err := s.disk.CheckScratchSpace(); err != nil {
 			return nil, err
 		}
-		if _, err := file.Write(chunk); err != nil {
+		if _, err := io.MultiWriter(file, written).Write(chunk); err != nil {
 			return nil, err
 		}
 	}
-	if err := upload.WaitForMemory(); err != nil {
+	if err := waitForMemory(); err != nil {
 		return nil, err
 	}
 	content = bufferpool.Get(size)
-	_, err = file.ReadAt(content, 0)
+	if _, err = file.ReadAt(content, 0); err == nil && xxhash.Sum64(content) != written.Sum64() {
+		err = errSpoolCorrupt
+	}
 	return content, err
 }
