@@ -1,5 +1,6 @@
 import hashlib
 import itertools
+import pickle
 
 import numpy as np
 import pytest
@@ -158,3 +159,18 @@ def test_model_learns_from_the_consensus_view(version, table):
         ).backward()
         optimizer.step()
     assert np.mean(losses[-50:]) < 0.95 * torch.special.entr(prior).sum()
+
+
+def test_dataset_from_before_the_process_group_is_refused(version, monkeypatch):
+    view = version.open_view("labs", max_batch_count=1)
+    early, explicit = (
+        PoolDataset(view, 1000),
+        PoolDataset(view, 1000, rank=0, world_size=1),
+    )
+    monkeypatch.setattr(torch.distributed, "is_initialized", lambda: True)
+    monkeypatch.setattr(torch.distributed, "get_rank", lambda: 1)
+    monkeypatch.setattr(torch.distributed, "get_world_size", lambda: 2)
+    for use_dataset in (list, pickle.dumps):
+        with pytest.raises(ValueError, match="after init_process_group"):
+            use_dataset(early)
+    assert len(list(explicit)) == 2 * len(list(PoolDataset(view, 1000)))

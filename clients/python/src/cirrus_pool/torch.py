@@ -45,11 +45,10 @@ class PoolDataset(IterableDataset[Minibatch]):
         rank: int | None = None,
         world_size: int | None = None,
     ) -> None:
-        is_distributed = distributed.is_available() and distributed.is_initialized()
-        if rank is None:
-            rank = distributed.get_rank() if is_distributed else 0
-        if world_size is None:
-            world_size = distributed.get_world_size() if is_distributed else 1
+        self._has_default_ranks = rank is None and world_size is None
+        default_rank, default_world_size = _get_default_ranks()
+        rank = default_rank if rank is None else rank
+        world_size = default_world_size if world_size is None else world_size
         if batch_size < 1 or not 0 <= rank < world_size:
             raise ValueError(
                 f"expected batch_size >= 1 and 0 <= rank < world_size; got {batch_size}, {rank} and {world_size}"
@@ -112,6 +111,7 @@ class PoolDataset(IterableDataset[Minibatch]):
     ) -> Generator[Minibatch, None, None]:
         if not steps:
             return
+        self._check_world_size()
         self.view.warn_of_recalls()
         seed = [self._seed, epoch]
         order = BatchOrder(self.view, seed, segment_count)
@@ -124,6 +124,19 @@ class PoolDataset(IterableDataset[Minibatch]):
                     self._find_position(step), self._find_position(step + 1)
                 )
                 yield {name: torch.from_numpy(array) for name, array in arrays.items()}
+
+    def _check_world_size(self) -> None:
+        _, world_size = _get_default_ranks()
+        if self._has_default_ranks and world_size > self._world_size:
+            raise ValueError(
+                f"the dataset was created for {self._world_size} rank, but there are {world_size}; "
+                "create it after init_process_group, or pass rank and world_size"
+            )
+
+    def __getstate__(self) -> dict[str, Any]:
+        # A spawned worker has no process group.
+        self._check_world_size()
+        return vars(self)
 
     def iterate_epoch(self, **loader_options: Any) -> Iterator[Minibatch]:
         """Yield the rest of the epoch, tracking the position, then start the next.
@@ -195,6 +208,13 @@ class PoolDataset(IterableDataset[Minibatch]):
             self._rows.start + step * self._batch_size,
             self._rows.stop - (len(self) - step),
         )
+
+
+def _get_default_ranks() -> tuple[int, int]:
+    """Return the rank and the world size of the default process group."""
+    if distributed.is_available() and distributed.is_initialized():
+        return distributed.get_rank(), distributed.get_world_size()
+    return 0, 1
 
 
 class _EpochRemainder(IterableDataset[Minibatch]):
