@@ -42,10 +42,21 @@ func (s *Site) GetAnnouncementTime(id digest.Digest) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	year, month, day := info.ModTime().Date()
-	announcement := time.Date(year, month, day, clock.Hour(), clock.Minute(), 0, 0, time.Local)
-	if announcement.After(info.ModTime()) {
-		return announcement, nil
+	return findNextOccurrence(clock, info.ModTime()), nil
+}
+
+// findNextOccurrence returns the first time of day of clock after start, in the zone of start.
+func findNextOccurrence(clock, start time.Time) time.Time {
+	for year, month, day := start.Date(); ; day++ {
+		next := time.Date(year, month, day, clock.Hour(), clock.Minute(), 0, 0, start.Location())
+		// For a time that daylight saving skips, Date may return one before the gap.
+		zoneStart, zoneEnd := next.ZoneBounds()
+		if next.Format(announceLayout) != clock.Format(announceLayout) &&
+			zoneEnd.Sub(next).Abs() < next.Sub(zoneStart) {
+			next = zoneEnd
+		}
+		if next.After(start) {
+			return next
+		}
 	}
-	return time.Date(year, month, day+1, clock.Hour(), clock.Minute(), 0, 0, time.Local), nil
 }
