@@ -38,12 +38,16 @@ func WriteLargeFile(path string, content *io.SectionReader) error {
 }
 
 func replaceFile(path string, write func(*os.File) error) error {
+	return commitStaged(stageReplacement(path, write))
+}
+
+func stageReplacement(path string, write func(*os.File) error) (StagedFile, error) {
 	file, err := os.CreateTemp(filepath.Dir(path), temporaryPrefix+"*")
 	if err != nil {
-		return err
+		return StagedFile{}, err
 	}
 	keepOwner(file, path)
-	return commitFile(file, path, write(file))
+	return stageFile(file, path, write(file))
 }
 
 // MakeDirectory creates path and its missing parents, and syncs each new directory entry.

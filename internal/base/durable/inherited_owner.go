@@ -8,7 +8,12 @@ import (
 // WriteFileAsDirectoryOwner is WriteFile for the state of a service that root may also operate. A new file gets the
 // owner of its directory.
 func WriteFileAsDirectoryOwner(path string, data []byte) error {
-	return replaceFile(path, func(file *os.File) error {
+	return commitStaged(StageFileAsDirectoryOwner(path, data))
+}
+
+// StageFileAsDirectoryOwner is the first step of WriteFileAsDirectoryOwner.
+func StageFileAsDirectoryOwner(path string, data []byte) (StagedFile, error) {
+	return stageReplacement(path, func(file *os.File) error {
 		if _, err := os.Lstat(path); err != nil {
 			inheritOwner(file)
 		}

@@ -1,7 +1,6 @@
 package durable
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -16,20 +15,8 @@ func WriteUserFile(path string, data []byte) error {
 		return err
 	}
 	_, err = file.Write(data)
-	return commitFile(file, path, err)
+	return commitStaged(stageFile(file, path, err))
 }
 
 // MakeUserDirectory is MakeDirectory with the permissions that the umask allows.
 func MakeUserDirectory(path string) error { return makeDirectory(path, 0o777) }
-
-// commitFile closes a temporary file and renames it to path, or removes it after an error.
-func commitFile(file *os.File, path string, writeError error) error {
-	err := errors.Join(writeError, file.Sync(), file.Close())
-	if err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return SyncDirectory(filepath.Dir(path))
-}

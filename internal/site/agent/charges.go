@@ -152,6 +152,9 @@ func (r *chargeRegistry) synchronizeCharges(
 		}
 	}
 	if account.RestoreID != 0 {
+		if err := r.site.DetectLostReceipts(receipts); err != nil {
+			return nil, err
+		}
 		if receipts, err = r.addUnconfirmedCharges(receipts, account.Cap); err != nil {
 			return nil, err
 		}

@@ -244,3 +244,22 @@ func TestOldBackupWithoutTheMirrorChargesNothingUnderItsOutdatedCap(t *testing.T
 		})
 	}
 }
+
+func TestReceiptsFromABackupBypassNoCapDuringARestore(t *testing.T) {
+	registry := joinRegistry(t)
+	require.NoError(t, registry.site.SetMirror(filepath.Join(t.TempDir(), "mirror")))
+	createEmptyArtifact(t, registry.site, protocol.ArtifactGenerator, ledgertest.SiteCap)
+	// Only the mirror still knows this artifact, which may have been used.
+	require.NoError(t, os.RemoveAll(registry.site.GetArtifactDirectory()))
+	require.NoError(t, os.Mkdir(registry.site.GetArtifactDirectory(), 0o700))
+	require.NoError(t, os.Remove(filepath.Join(registry.site.Directory(), "budget.ledger")))
+
+	account, err := registry.exchange.GetAccount(t.Context())
+	require.NoError(t, err)
+	account.RestoreID = 1
+	// Only the final confirmation can fail, because this exchange was not really restored.
+	_, _ = registry.synchronizeCharges(t.Context(), account)
+	later := createEmptyArtifact(t, registry.site, protocol.ArtifactGenerator, smallCost)
+	err = registry.reconcileLedgers(t.Context(), later)
+	require.Equal(t, protocol.CodeOverBudget, protocol.GetCode(err), "%v", err)
+}

@@ -54,12 +54,49 @@ func (c Control) ApplyMode(ctx context.Context) (egress.Mode, error) {
 
 // SetMode saves mode. It succeeds only once no process has a connection that mode forbids.
 func (c Control) SetMode(ctx context.Context, mode egress.Mode) error {
-	saveError := egress.SaveMode(c.Directory, mode)
+	return c.changeMode(ctx, mode, egress.SaveMode)
+}
+
+// changeMode is bounded even if the site's disk has stalled, on which any call can block.
+func (c Control) changeMode(ctx context.Context, mode egress.Mode, saveMode func(string, egress.Mode) error) error {
+	ctx, cancel := context.WithTimeout(ctx, modeChangeTimeout)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- c.applyAndSaveMode(ctx, mode, saveMode) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result: // It names what did not confirm the mode.
+		return err
+	case <-time.After(time.Second):
+	}
+	err := fmt.Errorf("the disk of %s does not answer, so the mode is not saved", c.Directory)
+	if mode == egress.ModeActive {
+		return err
+	}
+	return newStillSendingError(err)
+}
+
+func newStillSendingError(cause error) error {
+	return fmt.Errorf("the site may still be sending; stop 'cirrus site run' and every other site command: %w", cause)
+}
+
+func (c Control) applyAndSaveMode(
+	ctx context.Context, mode egress.Mode, saveMode func(string, egress.Mode) error,
+) error {
+	if mode != egress.ModeActive {
+		// The agent needs no write to obey. The second call reports a failure, for which this one leaves it the time.
+		ctx, cancel := context.WithTimeout(ctx, modeChangeTimeout/4)
+		_, _ = callAgent[egress.Mode](ctx, c, applyModePath, modeChange{Mode: mode})
+		cancel()
+	}
+	saveError := saveMode(c.Directory, mode)
 	if saveError != nil && mode == egress.ModeActive {
 		return saveError
 	}
-	ctx, cancel := context.WithTimeout(ctx, modeChangeTimeout)
-	defer cancel()
 	applied, err := callAgent[egress.Mode](ctx, c, applyModePath, modeChange{mode, saveError == nil})
 	if errors.Is(err, ErrNotRunning) && saveError == nil {
 		err = nil // An agent that is running but unreachable polls the saved mode.
@@ -77,8 +114,7 @@ func (c Control) SetMode(ctx context.Context, mode egress.Mode) error {
 		err = egress.WaitForGuards(ctx, c.Directory, mode)
 	}
 	if err != nil {
-		return fmt.Errorf("the site may still be sending; stop 'cirrus site run' and every other site command: %w",
-			errors.Join(saveError, err))
+		return newStillSendingError(errors.Join(saveError, err))
 	}
 	return nil
 }
@@ -94,7 +130,9 @@ func callAgent[Response any](
 	if err == nil {
 		err = json.Unmarshal(document, &access)
 	}
-	if err == nil {
+	if err == nil && access.Port == 0 {
+		return response, ErrNotRunning
+	} else if err == nil {
 		url := fmt.Sprintf("http://127.0.0.1:%d%s", access.Port, path)
 		err = rpc.CallLoopback(ctx, url, http.Header{tokenHeader: {access.Token}}, request, &response)
 	}

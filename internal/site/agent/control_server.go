@@ -6,11 +6,13 @@ import (
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 
+	"cirrus.example/cirrus/internal/base/diskerror"
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/egress"
@@ -19,7 +21,9 @@ import (
 
 const (
 	controlFile = "control.json"
-	tokenHeader = "Cirrus-Control-Token"
+	// controlFileSize is above that of any controlAccess, so that each covers an earlier one.
+	controlFileSize = 128
+	tokenHeader     = "Cirrus-Control-Token"
 
 	publishPath   = "/publish"
 	previewPath   = "/preview"
@@ -46,10 +50,7 @@ func (a *agent) serveControl(ctx context.Context) error {
 	}
 	access := controlAccess{listener.Addr().(*net.TCPAddr).Port, rand.Text()}
 	path := filepath.Join(a.site.Directory(), controlFile)
-	document, err := json.Marshal(access)
-	if err == nil {
-		err = durable.WriteFileAsDirectoryOwner(path, document)
-	}
+	err = writeControlFile(path, access)
 	if err == nil {
 		// The mode is read after the file is written, so that no concurrent change is missed.
 		_, err = a.applyMode(modeChange{})
@@ -66,7 +67,25 @@ func (a *agent) serveControl(ctx context.Context) error {
 		}
 		router.ServeHTTP(writer, request)
 	}))
-	return errors.Join(err, os.Remove(path))
+	return errors.Join(err, writeControlFile(path, controlAccess{}))
+}
+
+// writeControlFile overwrites the file in place if the disk is full. So a stopping agent leaves one without a port.
+func writeControlFile(path string, access controlAccess) error {
+	document, err := json.Marshal(access)
+	if err != nil {
+		return err
+	}
+	document = fmt.Appendf(nil, "%-*s", controlFileSize, document)
+	if err = durable.WriteFileAsDirectoryOwner(path, document); !diskerror.IsFull(err) {
+		return err
+	}
+	file, openError := os.OpenFile(path, os.O_WRONLY, 0)
+	if openError != nil {
+		return err
+	}
+	_, err = file.Write(document)
+	return errors.Join(err, file.Close())
 }
 
 func (a *agent) newControlRouter() http.Handler {

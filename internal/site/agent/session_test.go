@@ -131,6 +131,25 @@ func TestStopEgressDisconnectsTheAgentIfTheModeCannotBeSaved(t *testing.T) {
 	site.waitForConnections(t, true)
 }
 
+func TestStopEgressDisconnectsTheAgentWhileTheDiskIsStalled(t *testing.T) {
+	site := joinProxiedSite(t)
+	site.startAgent(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	isSaving := make(chan struct{})
+	result := make(chan error, 1)
+	go func() {
+		result <- site.control.changeMode(ctx, egress.ModeEgressStopped, func(string, egress.Mode) error {
+			close(isSaving)
+			<-t.Context().Done()
+			return t.Context().Err()
+		})
+	}()
+	<-isSaving
+	site.waitForConnections(t, false)
+	cancel()
+	require.ErrorContains(t, <-result, "does not answer, so the mode is not saved")
+}
+
 func TestStopEgressDoesNotWaitForAHungMirror(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	site := joinProxiedSite(t)

@@ -76,28 +76,34 @@ type Fit struct {
 
 // CreateArtifacts charges all of fits or none, and then builds and stores their models in order.
 // It is the only way to store an artifact, so none exists without its own charge. A failure
-// refunds nothing.
+// refunds nothing, so it waits until it can store a model.
 func (s *Site) CreateArtifacts(tableSchema *schema.Schema, fits ...Fit) ([]ArtifactInfo, error) {
 	revision, err := s.findRevision(tableSchema)
 	if err != nil {
 		return nil, err
 	}
+	releaseSpace, err := s.reserveArtifactSpace()
+	if err != nil {
+		return nil, err
+	}
 	charges, err := s.chargeFits(tableSchema.Name, revision, fits)
 	if err != nil {
+		releaseSpace()
 		return nil, err
 	}
 	// The agent announces an artifact as soon as it is stored. If each were stored after its own
 	// fit, the interval would show the exchange a duration that depends on the true row count.
 	models, err := buildModels(fits)
+	releaseSpace()
 	var artifacts []ArtifactInfo
+	charges = charges[:len(models)]
 	for index, model := range models {
-		artifact, saveError := s.saveArtifact(charges[index], tableSchema, model)
-		if saveError != nil {
-			err = fmt.Errorf("store %s (its charge is not refunded): %w", fits[index].Kind, saveError)
-			break
-		}
-		artifacts = append(artifacts, artifact)
+		artifacts = append(artifacts, s.saveArtifact(charges[index], tableSchema, model))
+		charges[index].ArtifactID = artifacts[index].ID
 	}
+	// The ledger gets the IDs last, so that an interrupted fit does not look like an artifact whose header was deleted.
+	// After a failure, the next update adds them from the headers, and it precedes the first use.
+	_ = s.MergeCharges(charges)
 	if err != nil && len(artifacts) > 0 {
 		err = fmt.Errorf("%w; %s %.12s is saved, so repeat the command only with '--fit %s'",
 			err, artifacts[0].Kind, artifacts[0].ID, fits[len(artifacts)].Kind)
@@ -117,28 +123,18 @@ func buildModels(fits []Fit) (models [][]byte, _ error) {
 	return models, nil
 }
 
-// saveArtifact writes the header after the model, so that a listed artifact is complete. The ledger gets
-// the ID last, so that an interrupted fit does not look like an artifact whose header was deleted.
-func (s *Site) saveArtifact(charge Charge, tableSchema *schema.Schema, model []byte) (ArtifactInfo, error) {
+// saveArtifact writes the header after the model, so that a listed artifact is complete.
+func (s *Site) saveArtifact(charge Charge, tableSchema *schema.Schema, model []byte) ArtifactInfo {
 	stored := header{
 		Charge: charge, SchemaDigest: tableSchema.Digest(), ModelDigest: digest.Sum(model),
 		Salt: generateSecret(), SamplingSecret: generateSecret(),
 	}
 	stored.IDSuffix = s.newIDSuffix(stored)
 	info := stored.describeArtifact()
-	modelPath := s.getPath(artifactDirectory, info.ID.String()+modelSuffix)
-	if err := durable.WriteFileAsDirectoryOwner(modelPath, model); err != nil {
-		return info, err
-	}
-	headerPath := s.getPath(artifactDirectory, info.ID.String()+headerSuffix)
-	if err := writeRecord(headerPath, headerFormat, stored); err != nil {
-		return info, err
-	}
-	charge.ArtifactID = info.ID
-	// Both ledgers already hold the charge, so a failure must not discard the fit. The next update, which
-	// precedes the first use, adds the header's ID.
-	_ = s.MergeCharges([]Charge{charge})
-	return info, nil
+	path := s.getPath(artifactDirectory, info.ID.String())
+	saveUntilStored(func() error { return durable.WriteFileAsDirectoryOwner(path+modelSuffix, model) })
+	saveUntilStored(func() error { return writeRecord(path+headerSuffix, headerFormat, stored) })
+	return info
 }
 
 // ListArtifacts describes the stored artifacts, oldest first. It reads no model. An artifact whose header

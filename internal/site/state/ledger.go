@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -239,8 +240,8 @@ func (s *Site) updateLedger(update func(*mergedLedger) error) error {
 		if err != nil {
 			return err
 		}
-		return runWithMirror(configured.MirrorPath, func(mirrorPath string) error {
-			copies, err := s.readLedgerCopies(mirrorPath)
+		return runWithMirror(configured.MirrorPath, func(mirror *lockedMirror) error {
+			copies, err := s.readLedgerCopies(mirror)
 			if err != nil {
 				return err
 			}
@@ -249,7 +250,7 @@ func (s *Site) updateLedger(update func(*mergedLedger) error) error {
 				return err
 			}
 			updateError := update(&status)
-			if err := s.writeLedgerCopies(configured, copies, status); err != nil {
+			if err := s.writeLedgerCopies(configured, mirror, copies, status); err != nil {
 				return fmt.Errorf("write budget ledger: %w", err)
 			}
 			return updateError
@@ -259,7 +260,6 @@ func (s *Site) updateLedger(update func(*mergedLedger) error) error {
 
 type ledgerCopy struct {
 	budgetLedger
-	path                string
 	isMirror, isMissing bool
 }
 
@@ -285,6 +285,7 @@ func (s *Site) mergeLedgerCopies(configured settings, copies []ledgerCopy) (merg
 		charge := stored.Charge
 		charge.ArtifactID = stored.computeID()
 		status.addCharges(charge)
+		s.correctArtifactID(&status.BudgetStatus, charge)
 		status.maxArtifactSequence = max(status.maxArtifactSequence, charge.Sequence)
 	}
 	for _, stored := range unreadable {
@@ -297,53 +298,91 @@ func (s *Site) mergeLedgerCopies(configured settings, copies []ledgerCopy) (merg
 	return status, err
 }
 
-func (s *Site) writeLedgerCopies(configured settings, copies []ledgerCopy, status mergedLedger) error {
-	memberID := s.readMemberID()
-	for _, stored := range copies {
-		updated := budgetLedger{Charges: status.Charges, InputChecks: status.InputChecks}
-		if stored.isMirror {
-			updated.Cap = status.Cap
-		} else if status.isImported {
-			updated.ImportedJoinCount = configured.JoinCount + 1
-		}
-		if stored.isMissing || !slices.Equal(stored.Charges, updated.Charges) || stored.Cap != updated.Cap ||
-			stored.ImportedJoinCount != updated.ImportedJoinCount || stored.MemberID != memberID ||
-			!maps.Equal(stored.InputChecks, updated.InputChecks) {
-			if err := s.writeLedger(stored.path, updated); err != nil {
-				return err
-			}
+// correctArtifactID replaces an ID that release 0.6.0 has computed for a later release's header. The exchange's record
+// of that artifact then matched no charge, and may have been added as another.
+func (s *Site) correctArtifactID(status *BudgetStatus, charge Charge) {
+	index := slices.IndexFunc(status.Charges, func(known Charge) bool { return known.ID == charge.ID })
+	if index < 0 || status.Charges[index].ArtifactID == charge.ArtifactID ||
+		!s.hasValidMAC(charge) || s.hasValidMAC(status.Charges[index]) {
+		return
+	}
+	charges := status.Charges
+	charges[index].ArtifactID = charge.ArtifactID
+	charges = slices.DeleteFunc(charges, func(known Charge) bool {
+		return known.ID.IsZero() && known.ArtifactID == charge.ArtifactID
+	})
+	status.Charges, status.Spent = nil, budget.Total{}
+	status.addCharges(charges...)
+}
+
+// writeLedgerCopies replaces no copy until all are written, so that a full disk fails before a charge has any effect.
+func (s *Site) writeLedgerCopies(
+	configured settings, mirror *lockedMirror, copies []ledgerCopy, status mergedLedger,
+) error {
+	if status.Cap != configured.Cap {
+		configured.Cap = status.Cap
+		if err := s.writeSettings(configured); err != nil {
+			return err
 		}
 	}
-	if status.Cap == configured.Cap {
-		return nil
+	local := budgetLedger{Charges: status.Charges, InputChecks: status.InputChecks}
+	mirrored := local
+	mirrored.Cap = status.Cap
+	if status.isImported {
+		local.ImportedJoinCount = configured.JoinCount + 1
 	}
-	configured.Cap = status.Cap
-	return s.writeSettings(configured)
+	var staged *durable.StagedFile
+	stageLocal := func() error {
+		if !s.isOutdated(copies[len(copies)-1], local) {
+			return nil
+		}
+		file, err := s.stageLedger(s.getPath(ledgerFile), local)
+		staged = &file
+		return err
+	}
+	var err error
+	if mirror != nil && s.isOutdated(copies[0], mirrored) {
+		err = s.writeMirror(mirror, mirrored, stageLocal)
+	} else {
+		err = stageLocal()
+	}
+	if staged == nil {
+		return err
+	} else if err != nil {
+		return errors.Join(err, staged.Discard())
+	}
+	return staged.Commit()
+}
+
+func (s *Site) isOutdated(stored ledgerCopy, updated budgetLedger) bool {
+	return stored.isMissing || !slices.Equal(stored.Charges, updated.Charges) || stored.Cap != updated.Cap ||
+		stored.ImportedJoinCount != updated.ImportedJoinCount || stored.MemberID != s.readMemberID() ||
+		!maps.Equal(stored.InputChecks, updated.InputChecks)
 }
 
 // readLedgerCopies requires the mirror if one is set, because it alone survives a rollback of the
 // site directory. Without a mirror, it requires the local ledger.
-func (s *Site) readLedgerCopies(mirrorPath string) ([]ledgerCopy, error) {
+func (s *Site) readLedgerCopies(locked *lockedMirror) ([]ledgerCopy, error) {
 	var copies []ledgerCopy
-	if mirrorPath != "" {
-		mirror, err := s.readLedger(mirrorPath)
+	if locked != nil {
+		mirror, err := s.readLedger(locked.resolvedPath)
 		if err != nil {
 			return nil, newMirrorError(err)
 		}
-		copies = append(copies, ledgerCopy{budgetLedger: mirror, path: mirrorPath, isMirror: true})
+		copies = append(copies, ledgerCopy{budgetLedger: mirror, isMirror: true})
 	}
 	path := s.getPath(ledgerFile)
 	local, err := s.readLedger(path)
 	// The mirror is written first, so it holds every charge of a corrupt local ledger.
-	isMissing := errors.Is(err, fs.ErrNotExist) || (mirrorPath != "" && errors.Is(err, errChecksum))
-	if isMissing && mirrorPath == "" {
+	isMissing := errors.Is(err, fs.ErrNotExist) || (locked != nil && errors.Is(err, errChecksum))
+	if isMissing && locked == nil {
 		return nil, fmt.Errorf("%w: restore %s from a backup, or from a mirror with 'cirrus site configure --mirror'",
 			ErrLedgerMissing, path)
 	}
 	if err != nil && !isMissing {
 		return nil, err
 	}
-	return append(copies, ledgerCopy{budgetLedger: local, path: path, isMissing: isMissing}), nil
+	return append(copies, ledgerCopy{budgetLedger: local, isMissing: isMissing}), nil
 }
 
 func (s *Site) readLedger(path string) (stored budgetLedger, err error) {
@@ -358,11 +397,18 @@ func (s *Site) ownsLedger(stored budgetLedger) bool {
 }
 
 func (s *Site) writeCharges(path string, charges []Charge) error {
-	return s.writeLedger(path, budgetLedger{Charges: charges})
+	return durable.WriteFileAsDirectoryOwner(path, s.encodeLedger(budgetLedger{Charges: charges}))
 }
 
-func (s *Site) writeLedger(path string, ledger budgetLedger) error {
+func (s *Site) stageLedger(path string, ledger budgetLedger) (durable.StagedFile, error) {
+	if s.stageFile != nil {
+		return s.stageFile(path, s.encodeLedger(ledger))
+	}
+	return durable.StageFileAsDirectoryOwner(path, s.encodeLedger(ledger))
+}
+
+func (s *Site) encodeLedger(ledger budgetLedger) []byte {
 	ledger.Owner = s.signingKey.Public().(ed25519.PublicKey)
 	ledger.MemberID = s.readMemberID()
-	return writeRecord(path, ledgerFormat, ledger)
+	return encodeRecord(ledgerFormat, ledger)
 }

@@ -25,56 +25,89 @@ var errMirrorUnreadable = errors.New("read budget mirror")
 // blockedMirrors holds each path with an abandoned call. Retries fail at once, because each would block a thread.
 var blockedMirrors sync.Map
 
-// runWithMirror passes action the file that path names, or "" if path is empty, while it excludes
-// the other copies of the site. A write must replace that file, and not a symbolic link to it.
-func runWithMirror(path string, action func(resolvedPath string) error) error {
+// runWithMirror passes action the mirror that path names, or nil if path is empty, while it excludes
+// the other copies of the site.
+func runWithMirror(path string, action func(*lockedMirror) error) error {
 	if path == "" {
-		return action("")
+		return action(nil)
 	}
-	mirror := lockMirrorWithTimeout(path)
-	if mirror.err != nil {
-		return newMirrorError(mirror.err)
+	mirror := &lockedMirror{configuredPath: path}
+	if err := mirror.runWithTimeout(mirror.acquireLock, nil); err != nil {
+		return newMirrorError(err)
 	}
-	return errors.Join(action(mirror.resolvedPath), mirror.lock.Unlock())
+	err := action(mirror)
+	if mirror.isAbandoned {
+		return err
+	}
+	return errors.Join(err, mirror.lock.Unlock())
 }
 
 type lockedMirror struct {
+	configuredPath string
+	// resolvedPath has no symbolic link, which a write would replace.
 	resolvedPath string
 	lock         *flock.Flock
-	err          error
+	isAbandoned  bool
 }
 
-// lockMirrorWithTimeout abandons a call that blocks, as on a hung network mount. Writes have no
-// timeout, because an abandoned one could later replace a newer ledger.
-func lockMirrorWithTimeout(path string) lockedMirror {
-	if _, isBlocked := blockedMirrors.Load(path); !isBlocked {
-		results := make(chan lockedMirror, 1)
-		go func() { results <- lockMirror(path) }()
+// runWithTimeout abandons a call that blocks, as on a hung disk. The lock is then held until the call and undo, which
+// may be nil, have returned, so that a late write cannot replace a newer ledger.
+func (m *lockedMirror) runWithTimeout(call func() error, undo func()) error {
+	if _, isBlocked := blockedMirrors.Load(m.configuredPath); !isBlocked {
+		results := make(chan error, 1)
+		go func() { results <- call() }()
 		select {
-		case mirror := <-results:
-			return mirror
+		case err := <-results:
+			return err
 		case <-time.After(mirrorTimeout):
 		}
-		blockedMirrors.Store(path, true)
+		m.isAbandoned = true
+		blockedMirrors.Store(m.configuredPath, true)
 		go func() {
-			if mirror := <-results; mirror.err == nil {
-				_ = mirror.lock.Unlock() // The lock also ends with the process.
+			if <-results == nil && undo != nil {
+				undo()
 			}
-			blockedMirrors.Delete(path)
+			if m.lock != nil {
+				_ = m.lock.Unlock() // The lock also ends with the process.
+			}
+			blockedMirrors.Delete(m.configuredPath)
 		}()
 	}
-	return lockedMirror{err: fmt.Errorf("%s did not answer within %v", path, mirrorTimeout)}
+	return fmt.Errorf("%s did not answer within %v", m.configuredPath, mirrorTimeout)
 }
 
-func lockMirror(path string) lockedMirror {
-	path, err := resolveMirrorPath(path)
-	if err != nil {
-		return lockedMirror{err: err}
+func (m *lockedMirror) acquireLock() (err error) {
+	if m.resolvedPath, err = resolveMirrorPath(m.configuredPath); err != nil {
+		return err
 	}
-	_, _ = os.ReadFile(path) // This only tests that reads return. The caller's read reports errors.
-	lock := flock.New(path + ".lock")
-	_ = durable.CreateSharedFile(lock.Path(), path) // Locking reports a file that is still missing.
-	return lockedMirror{resolvedPath: path, lock: lock, err: lock.Lock()}
+	_, _ = os.ReadFile(m.resolvedPath) // This only tests that reads return. The caller's read reports errors.
+	m.lock = flock.New(m.resolvedPath + ".lock")
+	_ = durable.CreateSharedFile(m.lock.Path(), m.resolvedPath) // Locking reports a file that is still missing.
+	return m.lock.Lock()
+}
+
+// writeMirror replaces the mirror by ledger. It does nothing if prepare fails, which may be nil, and runs once
+// the new content is on the mirror's disk.
+func (s *Site) writeMirror(mirror *lockedMirror, ledger budgetLedger, prepare func() error) error {
+	var staged durable.StagedFile
+	discard := func() { _ = staged.Discard() } // A leftover has no effect.
+	err := mirror.runWithTimeout(func() (err error) {
+		staged, err = s.stageLedger(mirror.resolvedPath, ledger)
+		return err
+	}, discard)
+	if err == nil && prepare != nil {
+		if err := prepare(); err != nil {
+			discard()
+			return err
+		}
+	}
+	if err == nil {
+		err = mirror.runWithTimeout(staged.Commit, nil)
+	}
+	if mirror.isAbandoned {
+		return newMirrorError(err)
+	}
+	return err
 }
 
 func newMirrorError(cause error) error {
@@ -126,7 +159,8 @@ func (s *Site) prepareMirror(path string) (string, error) {
 	return path, runWithMirror(path, s.claimMirror)
 }
 
-func (s *Site) claimMirror(path string) error {
+func (s *Site) claimMirror(locked *lockedMirror) error {
+	path := locked.resolvedPath
 	var mirror budgetLedger
 	err := readRecord(path, ledgerFormat, &mirror)
 	isNew := errors.Is(err, fs.ErrNotExist)
@@ -136,7 +170,7 @@ func (s *Site) claimMirror(path string) error {
 	if !isNew && s.ownsLedger(mirror) {
 		return nil
 	}
-	copies, err := s.readLedgerCopies("")
+	copies, err := s.readLedgerCopies(nil)
 	if err != nil {
 		return err
 	}
@@ -152,7 +186,7 @@ func (s *Site) claimMirror(path string) error {
 		return fmt.Errorf("%s is the budget ledger of another site; if it is this site's from before a new key, "+
 			"start 'cirrus site run' and repeat the command", path)
 	}
-	if err := s.writeLedger(path, mirror); err != nil {
+	if err := s.writeMirror(locked, mirror, nil); err != nil {
 		return fmt.Errorf("write mirror %s: %w", path, err)
 	}
 	return nil

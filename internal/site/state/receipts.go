@@ -58,6 +58,19 @@ func (s *Site) SaveUnconfirmedCharges() error {
 	return writeRecord(s.getPath(unconfirmedFile), unconfirmedFormat, charges)
 }
 
+// DetectLostReceipts calls SaveUnconfirmedCharges if the ledger holds an artifact of which the site has neither a
+// receipt nor a file. Its directory then is new or from a backup, and so are its receipts.
+func (s *Site) DetectLostReceipts(receipts []protocol.Charge) error {
+	charges, err := s.listArtifactCharges()
+	if err != nil || !slices.ContainsFunc(charges, func(charge protocol.Charge) bool {
+		_, err := os.Stat(s.getPath(artifactDirectory, charge.ArtifactID.String()+headerSuffix))
+		return err != nil && !slices.Contains(receipts, charge)
+	}) {
+		return err
+	}
+	return s.SaveUnconfirmedCharges()
+}
+
 // LoadUnconfirmedCharges returns the charges that SaveUnconfirmedCharges stored and receipts lacks.
 func (s *Site) LoadUnconfirmedCharges(receipts []protocol.Charge) (charges []protocol.Charge, err error) {
 	err = readRecord(s.getPath(unconfirmedFile), unconfirmedFormat, &charges)

@@ -15,9 +15,13 @@ var errChecksum = errors.New("checksum mismatch")
 
 // writeRecord stores value with a checksum, so that corruption cannot lower a recorded cost.
 func writeRecord(path string, format codec.Format, value any) error {
+	return durable.WriteFileAsDirectoryOwner(path, encodeRecord(format, value))
+}
+
+func encodeRecord(format codec.Format, value any) []byte {
 	body := format.Marshal(value)
 	checksum := digest.Sum(body)
-	return durable.WriteFileAsDirectoryOwner(path, append(body, checksum[:]...))
+	return append(body, checksum[:]...)
 }
 
 func readRecord(path string, format codec.Format, target any) error {

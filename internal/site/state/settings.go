@@ -59,13 +59,13 @@ func (s *Site) SetCap(limits budget.Cap) error {
 }
 
 func (s *Site) setMirrorCap(configured settings, limits budget.Cap) error {
-	return runWithMirror(configured.MirrorPath, func(path string) error {
-		mirror, err := s.readLedger(path)
+	return runWithMirror(configured.MirrorPath, func(locked *lockedMirror) error {
+		mirror, err := s.readLedger(locked.resolvedPath)
 		if err != nil {
 			return newMirrorError(err)
 		}
 		mirror.Cap = cmp.Or(mirror.Cap, configured.Cap).Replace(limits)
-		return s.writeLedger(path, mirror)
+		return s.writeMirror(locked, mirror, nil)
 	})
 }
 

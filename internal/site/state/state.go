@@ -38,6 +38,8 @@ type Site struct {
 	directory  string
 	splitKey   [32]byte
 	signingKey ed25519.PrivateKey
+	// stageFile, if set, replaces durable.StageFileAsDirectoryOwner for the copies of the ledger.
+	stageFile func(path string, data []byte) (durable.StagedFile, error)
 }
 
 // Create initializes a site with no charges in directory, which may hold unrelated files.
