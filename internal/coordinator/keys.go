@@ -115,8 +115,9 @@ func (s *Server) reissueCertificate(
 ) (issued protocol.Certificate, _ error) {
 	identity := s.client.Identity
 	peer, replaced, err := identity.ParseReissueRequest(request)
-	// Acknowledgments may wait for a storage node, which cannot poll with a retired certificate.
-	if err != nil || peer.Role != protocol.RoleStorage ||
+	isExpired := err == nil && time.Now().After(replaced.NotAfter)
+	// Acknowledgments may wait for a storage node, which cannot poll with a retired or expired certificate.
+	if err != nil || peer.Role != protocol.RoleStorage || !isExpired &&
 		identity.FindGeneration(replaced) >= identity.GetKeyHistory().GetOldestTrustedGeneration() {
 		if err := s.adoptKeyHistory(ctx); err != nil {
 			return issued, err
@@ -139,13 +140,15 @@ func (s *Server) reissueCertificate(
 	}); err != nil {
 		return issued, err
 	}
-	if peer.Role == protocol.RoleStorage && expectedKey.IsZero() {
-		// The ledger knows no key of this node yet, so the node proves that it serves at its address.
+	actualKey := digest.Sum(replaced.RawSubjectPublicKeyInfo)
+	if peer.Role == protocol.RoleStorage && (expectedKey.IsZero() || isExpired && expectedKey == actualKey) {
+		// The ledger knows no key of this node yet, or its profile may be a stolen old copy. So the node proves that it
+		// serves at its address.
 		if expectedKey, err = s.fetchNodeKeyDigest(ctx, peer, address); err != nil {
 			return issued, err
 		}
 	}
-	if expectedKey != digest.Sum(replaced.RawSubjectPublicKeyInfo) {
+	if expectedKey != actualKey {
 		return issued, newUnknownKeyError(peer, expectedKey)
 	}
 	if err := s.handover.CheckClock(); err != nil {

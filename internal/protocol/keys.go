@@ -121,7 +121,8 @@ type ChangeKeysRequest struct {
 	IsForced bool `json:"is_forced,omitempty"`
 }
 
-// ReissueRequest holds a member's unexpired DER certificate, and a DER request for the same key.
+// ReissueRequest holds a member's DER certificate, and a DER request for the same key. Only a storage node's certificate
+// may have expired.
 type ReissueRequest struct {
 	Certificate        []byte `json:"certificate"`
 	CertificateRequest []byte `json:"certificate_request"`

@@ -185,10 +185,24 @@ func (r *restorer) listRetiredNames(answers survey) (names []string) {
 	return names
 }
 
+// listUntrustedStorageNames returns the running storage nodes from which a new pool needs no report. It keeps them, and
+// its coordinator reissues their certificates. With a backup, those may be expired too, as in old copies of profiles.
+func (r *restorer) listUntrustedStorageNames(answers survey) []string {
+	if !r.AllowsNewPoolID || r.BackupPath == "" {
+		return r.listRetiredNames(answers)
+	}
+	return slices.DeleteFunc(r.listStorageNames(), func(name string) bool {
+		return !slices.Contains(answers.untrustedNames, name)
+	})
+}
+
 // planSamePool keeps the votes of the silent storage nodes that were not removed, so that every later majority meets
 // one which old coordinators could gather.
 func (r *restorer) planSamePool(p *plan, answers survey) error {
 	reports := answers.reports
+	if err := answers.checkFailures(r.listRetiredNames(answers)); err != nil {
+		return err
+	}
 	if err := r.assignCoordinatorVotes(p, reports); err != nil {
 		return err
 	}
@@ -196,7 +210,7 @@ func (r *restorer) planSamePool(p *plan, answers survey) error {
 		return slices.Contains(r.RemovedNames, node.Name)
 	})
 	if len(p.next.Archives) == 0 {
-		return r.assignAnsweringArchives(p, reports)
+		return r.assignAnsweringArchives(p, reports, nil)
 	}
 	// The coordinator's first epoch change would wait for the same nodes.
 	tally := recovery.CountVotes(recovery.Voters{Archives: protocol.ListNames(p.next.Archives)}, reports)
@@ -229,11 +243,17 @@ func (r *restorer) assignCoordinatorVotes(p *plan, reports recovery.Reports) err
 	return nil
 }
 
-func (r *restorer) assignAnsweringArchives(p *plan, reports recovery.Reports) error {
+// assignAnsweringArchives falls back on the nodes in untrustedNames.
+func (r *restorer) assignAnsweringArchives(p *plan, reports recovery.Reports, untrustedNames []string) error {
 	_, targets := ledger.ListStorageNodes(r.staged.State)
 	p.next.Archives = slices.DeleteFunc(slices.Clone(targets), func(node protocol.Node) bool {
 		return reports[node.Name].Role != protocol.RoleStorage
 	})
+	if len(p.next.Archives) == 0 {
+		p.next.Archives = slices.DeleteFunc(slices.Clone(targets), func(node protocol.Node) bool {
+			return !slices.Contains(untrustedNames, node.Name)
+		})
+	}
 	if len(p.next.Archives) == 0 {
 		return fmt.Errorf("none of the storage nodes %v answers; start at least one, if need be with an empty disk",
 			targets)
@@ -262,8 +282,9 @@ func (r *restorer) planNewPool(p *plan, answers survey, loss lossReason) error {
 	}
 	p.next.Lineage = max(lineage, r.staged.End.Lineage+lineageGap, ledger.GetRevision(r.staged.State)+lineageGap)
 	p.next.Learners = excludeNames(protocol.ListNames(p.next.Coordinators), []string{p.actor.Name})
-	p.command.RemovedStorageNodes = excludeNames(listSilent(r.listStorageNames(), reports), r.listRetiredNames(answers))
-	if err := r.assignAnsweringArchives(p, reports); err != nil {
+	untrustedNames := r.listUntrustedStorageNames(answers)
+	p.command.RemovedStorageNodes = excludeNames(listSilent(r.listStorageNames(), reports), untrustedNames)
+	if err := r.assignAnsweringArchives(p, reports, untrustedNames); err != nil {
 		return err
 	}
 	p.next.Restore = r.staged.DescribeRestore(reports, p.next.Archives)

@@ -154,7 +154,7 @@ func (r *restorer) probeNodes(ctx context.Context) (survey, error) {
 			return probes, errors.Join(probes.checkFailures(nil), err)
 		}
 		if len(r.nodes) == nodeCount {
-			return probes, probes.checkFailures(r.listRetiredNames(probes))
+			return probes, probes.checkFailures(r.listUntrustedStorageNames(probes))
 		}
 	}
 }

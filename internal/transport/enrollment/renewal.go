@@ -65,7 +65,8 @@ func MaintainCertificate(ctx context.Context, client *rpc.Client) {
 			logLimit.Do(
 				func() { slog.Warn("certificate renewal failed", "expiry", client.Identity.GetExpiry(), "error", err) },
 			)
-			if protocol.IsTransient(err) && isRotationPending(client) {
+			if protocol.IsTransient(err) &&
+				(isRotationPending(client) || client.Identity.HasExpiredStorageCertificate()) {
 				delay = rotationRetryInterval
 			}
 		}

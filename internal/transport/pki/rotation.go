@@ -120,6 +120,12 @@ func (i *Identity) RecordConfirmation(confirmation protocol.GenerationConfirmati
 	})
 }
 
+// HasExpiredStorageCertificate reports that a storage node needs protocol.ReissueCertificate, as with an old copy of its
+// profile.
+func (i *Identity) HasExpiredStorageCertificate() bool {
+	return i.Role == protocol.RoleStorage && time.Now().After(i.GetExpiry())
+}
+
 // CreateReissueRequest returns the request for protocol.ReissueCertificate.
 func (i *Identity) CreateReissueRequest() (request protocol.ReissueRequest, err error) {
 	request.Certificate = i.current.Load().certificate.Leaf.Raw
@@ -143,7 +149,8 @@ func (i *Identity) ParseReissueRequest(
 			"certificate is not one that this alliance issued for the key of certificate_request")
 	}
 	peer := getSubject(certificate)
-	if time.Now().After(certificate.NotAfter) {
+	// A storage node has no invitation. The caller makes it prove that it serves at its address.
+	if time.Now().After(certificate.NotAfter) && peer.Role != protocol.RoleStorage {
 		return peer, nil, protocol.NewError(protocol.CodeForbidden,
 			"the certificate of %.80q has expired; ask the operator for an invitation with --renew", peer.Name)
 	}

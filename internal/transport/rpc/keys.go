@@ -132,10 +132,12 @@ func (c *Client) RecordKeyHistory(history protocol.KeyHistory) {
 	}
 }
 
-// ReissueCertificate replaces a certificate of an earlier generation, or one that is not valid yet.
+// ReissueCertificate replaces a certificate of an earlier generation, one that is not valid yet, or a storage node's
+// expired one.
 func (c *Client) ReissueCertificate(ctx context.Context) error {
 	return c.runShared(ctx, "reissue", func(ctx context.Context) error {
-		if !c.Identity.HasOutdatedCertificate() && !c.Identity.HasFutureCertificate() {
+		if !c.Identity.HasOutdatedCertificate() && !c.Identity.HasFutureCertificate() &&
+			!c.Identity.HasExpiredStorageCertificate() {
 			return nil
 		}
 		if c.Identity.Role == protocol.RoleCoordinator {

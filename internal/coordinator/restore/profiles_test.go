@@ -1,0 +1,98 @@
+package restore_test
+
+import (
+	"crypto/tls"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/coordinator/restore"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/enrollment"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/profilestore"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+func (e *exchange) expireCertificate(node protocol.Node) {
+	authority, err := pki.LoadAuthority(e.GetProfileDirectory(e.Operator))
+	require.NoError(e.t, err)
+	authority.Lifetime = -time.Hour
+	directory := e.GetProfileDirectory(node.Name)
+	path := filepath.Join(directory, profilestore.CertificateFile)
+	current, err := tls.LoadX509KeyPair(path, filepath.Join(directory, "key.pem"))
+	require.NoError(e.t, err)
+	peer := protocol.Peer{Name: node.Name, Role: protocol.RoleStorage}
+	expired, err := authority.IssueCertificate(peer, node.Address, current.Leaf.PublicKey)
+	require.NoError(e.t, err)
+	require.NoError(e.t, os.WriteFile(path, []byte(expired.PEM), 0o600))
+}
+
+func TestBackupIsRestoredWithOldCopiesOfTheStorageProfiles(t *testing.T) {
+	for _, certificate := range []string{"expired", "retired"} {
+		t.Run(certificate, func(t *testing.T) {
+			e := startWithConfig(t, coordinatortest.Config{
+				CoordinatorCount: 1, StorageCount: 3, StorageMode: coordinatortest.FullStorage,
+			})
+			copies := t.TempDir()
+			for _, node := range e.Storage {
+				node.Stop()
+				require.NoError(
+					t,
+					os.CopyFS(filepath.Join(copies, node.Name), os.DirFS(e.GetProfileDirectory(node.Name))),
+				)
+				node.Restart()
+			}
+			if certificate == "retired" {
+				require.NoError(t, enrollment.RotateKeys(t.Context(), e.OperatorClient))
+				for _, node := range e.StorageNodes {
+					e.waitUntilRecovered(node)
+				}
+				require.NoError(t, enrollment.RetireKeys(t.Context(), e.OperatorClient, true))
+			}
+			options := restore.Options{BackupPath: e.SaveBackup()}
+			e.StopAll()
+			e.EraseCoordinators()
+			for _, node := range e.Storage {
+				directory := e.GetProfileDirectory(node.Name)
+				require.NoError(t, os.RemoveAll(directory))
+				require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(copies, node.Name))))
+				e.EraseDisk(node.Name)
+				if certificate == "expired" {
+					e.expireCertificate(node.Node)
+				}
+				node.Restart()
+			}
+			_, err := e.TryRestore(options)
+			require.ErrorContains(t, err, "storage-1 runs, but does not report its log")
+			require.Empty(t, e.RestoreAsNewPool(options).RemovedStorageNodes)
+			e.waitUntilCaughtUp(e.StorageNodes...)
+		})
+	}
+}
+
+func TestExpiredCertificateIsReissuedOnlyToTheNodeThatServesAtItsAddress(t *testing.T) {
+	e := startExchange(t, 1, 3)
+	e.Storage[2].Stop()
+	e.expireCertificate(e.StorageNodes[2])
+	client := e.OpenClient("storage-3")
+	request, err := client.Identity.CreateReissueRequest()
+	require.NoError(t, err)
+	config := client.Identity.NewClientTLSConfig(pki.NodeServerName)
+	config.GetClientCertificate = nil
+	anonymous := client.CloneWithTLSConfig(config)
+	defer anonymous.Close()
+	_, err = rpc.Call(t.Context(), anonymous, e.Coordinators[0].Address, protocol.ReissueCertificate, request)
+	require.ErrorContains(t, err, "must answer a coordinator")
+	e.Storage[2].Restart()
+	e.WaitUntil(func(t *assert.CollectT) {
+		identity, err := pki.LoadIdentity(e.GetProfileDirectory("storage-3"))
+		require.NoError(t, err)
+		require.True(t, identity.HasValidCertificate())
+	})
+}

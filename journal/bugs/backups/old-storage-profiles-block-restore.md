@@ -1,0 +1,17 @@
+# A backup cannot be restored with old copies of the storage nodes' profiles
+
+**Found by** the independent check of 0.7.0 (a model).
+
+**Symptom.** After the loss of every host, `restore` refused storage nodes whose certificates had expired or been retired, and needed at least one
+that answered.
+
+**Cause.** Only a coordinator issues a storage node's certificate, and none replaced an expired one. `restore` excused a retired certificate only if the ledger
+recorded it, and never counted such a node as an archive.
+
+**Fix.** A restore from a backup to a new pool ID keeps such nodes, and makes them its archives if no other answers. The restored coordinator reissues
+their certificates while its epoch change waits. If one then reports a later epoch, the restore lapses. A restore that keeps the ID still refuses them,
+because their logs are unknown.
+
+**Cost.** An expired certificate of a storage node is no longer final. Its holder must be a member and serve at that member's address.
+
+**Tests.** `TestBackupIsRestoredWithOldCopiesOfTheStorageProfiles` and `TestExpiredCertificateIsReissuedOnlyToTheNodeThatServesAtItsAddress`.
