@@ -65,6 +65,8 @@ type Archive struct {
 	// published is nil while the file is being verified.
 	published atomic.Pointer[extent]
 	isFailing atomic.Bool
+	// hasServedDamage asks the goroutine of Run to verify the file.
+	hasServedDamage atomic.Bool
 	// currentTime is nil unless the last poll reached the end of the leader's log.
 	currentTime atomic.Pointer[time.Time]
 }
@@ -114,7 +116,7 @@ func (a *Archive) Run(ctx context.Context) {
 
 // copyChanges makes one poll and returns the delay before the next. An absent leader is no error.
 func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
-	if a.published.Load() == nil || a.file.isChanged() {
+	if a.hasServedDamage.Swap(false) || a.published.Load() == nil || a.file.isChanged() {
 		if err := a.loadFile(); err != nil {
 			return retryInterval, err
 		}
@@ -283,7 +285,12 @@ func (a *Archive) serveFile(writer http.ResponseWriter, _ *http.Request, _ proto
 		return protocol.NewError(protocol.CodeUnavailable, "open the ledger archive: %v", err)
 	}
 	defer func() { _ = input.Close() }()
-	if _, err := io.CopyN(rpc.NewStreamWriter(writer), input, current.size); err != nil {
+	// The scrub needs a leader, and there may be none until this archive stops claiming frames that it cannot serve.
+	scanned, err := scanFrames(io.TeeReader(io.LimitReader(input, current.size), rpc.NewStreamWriter(writer)))
+	if errors.Is(err, errDamaged) || errors.As(err, new(*fs.PathError)) {
+		a.hasServedDamage.Store(true)
+	}
+	if err != nil || scanned.size != current.size {
 		// A prefix is a valid archive, so the receiver must not see an orderly end.
 		panic(http.ErrAbortHandler)
 	}

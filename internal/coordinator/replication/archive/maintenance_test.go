@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"sync"
@@ -266,4 +267,27 @@ func TestPollDoesNotUseTheConnectionOfSmallCalls(t *testing.T) {
 	_, err := rpc.CallLeader(t.Context(), a.client, protocol.GetLatest, protocol.LatestRequest{})
 	require.NoError(t, err)
 	require.NotSame(t, <-connections, leader.pollConnection.Load())
+}
+
+type streamRecorder struct{ *httptest.ResponseRecorder }
+
+func (streamRecorder) SetWriteDeadline(time.Time) error { return nil }
+
+func TestArchiveThatServesADamagedFrameTruncatesIt(t *testing.T) {
+	t.Parallel()
+	a := startLeader(t, new(fakeLeader))
+	intact := a.file.extent
+	damaged, err := os.ReadFile(a.file.path)
+	require.NoError(t, err)
+	damaged[len(damaged)-1] ^= 1
+	require.NoError(t, os.WriteFile(a.file.path, damaged, 0o600))
+	require.PanicsWithValue(t, http.ErrAbortHandler, func() {
+		_ = a.serveFile(streamRecorder{httptest.NewRecorder()}, nil, protocol.Peer{})
+	})
+
+	withoutLeader, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = a.copyChanges(withoutLeader)
+	require.NoError(t, err)
+	require.Equal(t, intact.end.Index-1, a.published.Load().end.Index)
 }
