@@ -34,10 +34,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The loss of zone {{ $labels.zone }} would stop the exchange. 'cirrus alliance status' names the tier."}
       - alert: CirrusStorageNotWritable
-        expr: cirrus_exchange_storage_writable == 0
+        expr: cirrus_exchange_storage_writable == 0 and cirrus_exchange_node_online == 1
         for: 5m
         labels: {severity: critical}
-        annotations: {summary: "The disk of {{ $labels.node }} is full or failing."}
+        annotations: {summary: "The disk of {{ $labels.node }} is full, failing or stalled."}
       - alert: CirrusStorageFillingUp
         expr: cirrus_exchange_storage_days_until_full < 30 or cirrus_exchange_storage_free_bytes < 0.1 * cirrus_exchange_storage_total_bytes
         for: 1h

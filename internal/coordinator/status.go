@@ -39,6 +39,9 @@ func (s *Server) getLedgerStatus(ctx context.Context) (protocol.Status, error) {
 	status.Term = current.term
 	status.ClusterVersion = readLocal(s, ledger.GetClusterVersion)
 	current.AddStatus(&status)
+	if replica, _ := s.replica.GetStatus(); replica.Archives != nil {
+		status.ArchiveVoters, status.IdleArchiveVoters = replica.Archives.ListIdleVoters()
+	}
 	return status, nil
 }
 

@@ -21,6 +21,10 @@ type Status struct {
 	Tables             []TableStatus `json:"tables"`
 	Sites              []SiteStatus  `json:"sites"`
 	Nodes              []NodeStatus  `json:"nodes"`
+	// ArchiveVoters names the storage nodes of which a majority must sync each command, and IdleArchiveVoters those
+	// that are silent, recovering, or unable to sync.
+	ArchiveVoters     []string `json:"archive_voters,omitempty"`
+	IdleArchiveVoters []string `json:"idle_archive_voters,omitempty"`
 	// RemovedStorageNodes names those that have been drained, from ClusterVersion4 on.
 	RemovedStorageNodes []string `json:"removed_storage_nodes,omitempty"`
 	// IsAwaitingSiteReports means that the leader is too new to know which sites are offline.

@@ -33,7 +33,9 @@ func (n *Node) describeHealth() protocol.StorageHealth {
 func (n *Node) getStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.StorageStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	isCaughtUp := n.catalog.Synchronize(ctx) == nil && n.repair.FindMissingShards(ctx) == nil && n.archive.IsCurrent()
+	// On a stalled disk, these calls would block beyond their context.
+	isCaughtUp := !n.store.GetHealth().IsStalled &&
+		n.catalog.Synchronize(ctx) == nil && n.repair.FindMissingShards(ctx) == nil && n.archive.IsCurrent()
 	health := n.describeHealth()
 	position, positionError := n.catalog.GetPosition()
 	totals, totalsError := n.catalog.GetTotals()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/client"
@@ -60,6 +61,12 @@ func TestPageShowsOutagesAndNoStaleFigures(t *testing.T) {
 	require.Contains(t, page, "0 of 3 storage nodes answer")
 	require.Contains(t, page, "Pool version")
 	require.NotContains(t, page, ">works<")
+	// An absent series would raise no alert.
+	require.Equal(
+		t,
+		3,
+		testutil.CollectAndCount(exchangeCollector{newDashboard(t, c)}, "cirrus_exchange_storage_writable"),
+	)
 
 	c.StopCoordinator(0)
 	page = renderPage(t, c)

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 // exchangeCollector exports the current snapshot. It is unchecked: it describes no metric in advance.
@@ -91,6 +93,10 @@ func (c exchangeCollector) Collect(metrics chan<- prometheus.Metric) {
 	for _, node := range current.Health.Nodes {
 		labels = prometheus.Labels{"node": node.Name}
 		emitMetric("node_online", "Whether the leader is in contact with the node.", convertBool(node.IsOnline))
+		if node.Role == protocol.RoleStorage {
+			emitMetric("storage_writable", "Whether the node takes shards.",
+				convertBool(node.Storage != nil && node.Storage.IsWritable))
+		}
 		if storage := node.Storage; storage != nil {
 			emitMetric("storage_bytes", "Disk space of the node's shards.", float64(storage.StoredBytes))
 			emitMetric("storage_free_bytes", "Free space on the node's disk.", float64(storage.Disk.FreeBytes))
@@ -99,7 +105,6 @@ func (c exchangeCollector) Collect(metrics chan<- prometheus.Metric) {
 				emitMetric("storage_days_until_full", "Days until the disk is full, at the last week's growth.",
 					*storage.DaysUntilFull)
 			}
-			emitMetric("storage_writable", "Whether the node takes shards.", convertBool(storage.IsWritable))
 			emitMetric(
 				"storage_fully_redundant",
 				"Whether the node has no repair backlog.",

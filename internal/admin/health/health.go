@@ -119,7 +119,7 @@ func (o *observation) listViewProblems() (problems []string) {
 	if o.viewError != nil {
 		return []string{"no model can be fitted: " + o.viewError.Error()}
 	}
-	if o.countRedundantWriters() < 0 {
+	if min(o.countRedundantWriters(), o.countRedundantArchives()) < 0 {
 		problems = append(problems, "no new model can be stored, so a recall or a suspension would close the view")
 	}
 	for _, table := range slices.Sorted(maps.Keys(o.viewProblems)) {

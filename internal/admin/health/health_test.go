@@ -59,6 +59,13 @@ func stopStorageNodes(count int) func(*observation) {
 	}
 }
 
+func setIdleArchives(count int) func(*observation) {
+	return func(o *observation) {
+		o.status.ArchiveVoters = protocol.ListNames(o.membership.StorageNodes)
+		o.status.IdleArchiveVoters = o.status.ArchiveVoters[:count]
+	}
+}
+
 func TestAssessment(t *testing.T) {
 	tests := []struct {
 		name   string
@@ -68,6 +75,11 @@ func TestAssessment(t *testing.T) {
 		tolerance                        Tolerance
 	}{
 		{name: "healthy", change: func(*observation) {}, tolerance: Tolerance{2, 2}},
+		{name: "one archive fails", change: setIdleArchives(1), tolerance: Tolerance{2, 1}},
+		{
+			name: "most archives fail", change: setIdleArchives(3), tolerance: Tolerance{2, 0},
+			publishing: "storage-0, storage-1, storage-2 do not", view: "no new model",
+		},
 		{
 			name:      "two storage nodes down",
 			change:    stopStorageNodes(2),

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -40,6 +41,11 @@ func (o *observation) assessPublishing() Function {
 				"see 'cirrus alliance restore --help'", o.getMinWritableCount()),
 		)
 	}
+	if o.countRedundantArchives() < 0 {
+		problems = append(problems, fmt.Sprintf("most storage nodes must sync the ledger, and %s do not; start them, "+
+			"or look in their logs for why the ledger archive cannot be updated",
+			strings.Join(o.status.IdleArchiveVoters, ", ")))
+	}
 	warnings := o.listSlowNodes()
 	for _, table := range o.status.Tables {
 		switch problem := known.Tables[table.Name]; {
@@ -53,6 +59,15 @@ func (o *observation) assessPublishing() Function {
 	publishing := newFunction("publishing", problems)
 	publishing.Warnings = warnings
 	return publishing
+}
+
+// countRedundantArchives returns how many more storage nodes can fail while a command can still be acknowledged.
+func (o *observation) countRedundantArchives() int {
+	if o.status == nil || len(o.status.ArchiveVoters) == 0 {
+		return math.MaxInt
+	}
+	voterCount := len(o.status.ArchiveVoters)
+	return voterCount - len(o.status.IdleArchiveVoters) - (voterCount/2 + 1)
 }
 
 func (o *observation) listFullNodes() (names []string) {

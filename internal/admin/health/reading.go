@@ -104,7 +104,7 @@ func (o *observation) computeMargin() Tolerance {
 			healthyCount++
 		}
 	}
-	storageCount := o.countRedundantWriters()
+	storageCount := min(o.countRedundantWriters(), o.countRedundantArchives())
 	for _, members := range o.membership.listStorageSets() {
 		storageCount = min(storageCount, o.countRedundantReaders(members))
 	}

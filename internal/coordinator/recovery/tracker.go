@@ -284,6 +284,16 @@ func (t *Tracker) ListUncountedVoters() []string {
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.voterSets...)))), t.isCounted)
 }
 
+// ListIdleVoters also names the voters whose last poll showed that they cannot sync the leader's entries.
+func (t *Tracker) ListIdleVoters() (voters, idleVoters []string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	voters = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.voterSets...))))
+	return voters, slices.DeleteFunc(slices.Clone(voters), func(name string) bool {
+		return t.isCounted(name) && t.followers[name].writtenIndex > 0
+	})
+}
+
 // HasPollingMajority reports that most voters reach the leader.
 func (t *Tracker) HasPollingMajority() bool {
 	t.mutex.Lock()
