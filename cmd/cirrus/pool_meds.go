@@ -29,9 +29,13 @@ func pullMEDS(ctx context.Context, view *client.View, outputDirectory string) er
 		}
 		return nil, durable.WriteUserFile(path, file)
 	}
-	if err := pullView(ctx, view, filepath.Join(outputDirectory, meds.DataDirectory), writeEvents); err != nil {
-		return err
-	}
+	return pullView(ctx, view, pullOutput{
+		directory: outputDirectory, dataName: meds.DataDirectory, metadataPaths: meds.ListParquetMetadataPaths(),
+		writeMetadata: func() error { return writeMEDSMetadata(converter, view, outputDirectory) },
+	}, writeEvents)
+}
+
+func writeMEDSMetadata(converter *meds.Converter, view *client.View, outputDirectory string) error {
 	metadataDirectory := filepath.Join(outputDirectory, meds.MetadataDirectory)
 	files, err := converter.ListMetadataFiles(view.Version.GetCitation())
 	if err = errors.Join(err, durable.MakeUserDirectory(metadataDirectory)); err != nil {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,31 +21,65 @@ import (
 
 const outputLockInterval = 100 * time.Millisecond
 
-// pullView leaves exactly the files of view in outputDirectory, or fails.
-func pullView(ctx context.Context, view *client.View, outputDirectory string, writeBatch batchWriter) (err error) {
-	if err := durable.MakeUserDirectory(outputDirectory); err != nil {
+// pullOutput is the tree that a pull writes.
+type pullOutput struct {
+	directory string
+	// dataName, if set, is the subdirectory of the batches.
+	dataName string
+	// writeMetadata, if set, writes metadataPaths once all batches are written. The paths are slash-separated.
+	writeMetadata func() error
+	metadataPaths []string
+}
+
+func (o pullOutput) getDataDirectory() string { return filepath.Join(o.directory, o.dataName) }
+
+// countParquetFiles covers what a query of the directory reads, apart from the metadata: all but hidden subdirectories.
+func (o pullOutput) countParquetFiles() (count int, _ error) {
+	err := fs.WalkDir(os.DirFS(o.directory), ".", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case path == ".":
+			return err
+		case entry.IsDir() && (errors.Is(err, fs.ErrPermission) || strings.HasPrefix(entry.Name(), ".")):
+			return fs.SkipDir
+		case filepath.Ext(path) == ".parquet" && !slices.Contains(o.metadataPaths, path):
+			count++
+		}
+		return err
+	})
+	return count, err
+}
+
+// pullView leaves exactly the files of view in the output, or fails.
+func pullView(ctx context.Context, view *client.View, output pullOutput, writeBatch batchWriter) (err error) {
+	if err := durable.MakeUserDirectory(output.directory); err != nil {
 		return err
 	}
 	// The directory itself is locked, because a query of DIRECTORY/* would read a lock file.
-	lock := flock.New(outputDirectory, flock.SetFlag(os.O_RDONLY))
+	lock := flock.New(output.directory, flock.SetFlag(os.O_RDONLY))
 	defer func() { err = errors.Join(err, lock.Close()) }()
 	if err := waitForLock(ctx, lock); err != nil {
-		return fmt.Errorf("lock %s: %w", outputDirectory, err)
+		return fmt.Errorf("lock %s: %w", output.directory, err)
 	}
-	if err := prepareOutputDirectory(ctx, view, outputDirectory); err != nil {
+	if err := prepareOutputDirectory(ctx, view, output); err != nil {
 		return err
 	}
-	if err := removeUnfinishedFiles(outputDirectory); err != nil {
+	dataDirectory := output.getDataDirectory()
+	if err := errors.Join(durable.MakeUserDirectory(dataDirectory), removeUnfinishedFiles(dataDirectory)); err != nil {
 		return err
 	}
-	if err := pullBatches(ctx, view, outputDirectory, writeBatch); err != nil {
+	if err := pullBatches(ctx, view, dataDirectory, writeBatch); err != nil {
 		return err
+	}
+	if output.writeMetadata != nil {
+		if err := output.writeMetadata(); err != nil {
+			return err
+		}
 	}
 	// The lock does not exclude a pull on another machine that mounts the directory.
-	count, err := countParquetFiles(outputDirectory)
+	count, err := output.countParquetFiles()
 	if err == nil && int64(count) != view.BatchCount {
 		return fmt.Errorf("%s holds %d Parquet files; expected %d; another program changed it during the pull",
-			outputDirectory, count, view.BatchCount)
+			output.directory, count, view.BatchCount)
 	}
 	return err
 }

@@ -6,10 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -73,7 +71,7 @@ func newPoolPullCommand() *cobra.Command {
 		if *format == "meds" {
 			err = pullMEDS(command.Context(), view, *outputDirectory)
 		} else {
-			err = pullView(command.Context(), view, *outputDirectory, pullBatch)
+			err = pullView(command.Context(), view, pullOutput{directory: *outputDirectory}, pullBatch)
 		}
 		if err != nil {
 			return err
@@ -99,8 +97,8 @@ func newPoolPullCommand() *cobra.Command {
 
 // prepareOutputDirectory refuses a directory with other Parquet files, which a job would read as
 // part of the version.
-func prepareOutputDirectory(ctx context.Context, view *client.View, outputDirectory string) error {
-	otherCount, err := countParquetFiles(outputDirectory)
+func prepareOutputDirectory(ctx context.Context, view *client.View, output pullOutput) error {
+	otherCount, err := output.countParquetFiles()
 	if err != nil || otherCount == 0 {
 		return err
 	}
@@ -108,7 +106,7 @@ func prepareOutputDirectory(ctx context.Context, view *client.View, outputDirect
 		if err != nil {
 			return err
 		}
-		if _, err := os.Lstat(filepath.Join(outputDirectory, view.GetFileName(batch))); err == nil {
+		if _, err := os.Lstat(filepath.Join(output.getDataDirectory(), view.GetFileName(batch))); err == nil {
 			otherCount--
 		}
 		if otherCount == 0 {
@@ -117,26 +115,9 @@ func prepareOutputDirectory(ctx context.Context, view *client.View, outputDirect
 	}
 	return fmt.Errorf(
 		"%s holds %d Parquet files that are not part of this pull; choose an empty --output",
-		outputDirectory,
+		output.directory,
 		otherCount,
 	)
-}
-
-func countParquetFiles(path string) (count int, err error) {
-	const chunkSize = 1024
-	directory, err := os.Open(path)
-	if err != nil {
-		return 0, err
-	}
-	for err == nil {
-		var names []string
-		names, err = directory.Readdirnames(chunkSize)
-		count += len(slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != ".parquet" }))
-	}
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	return count, errors.Join(err, directory.Close())
 }
 
 // batchWriter writes one batch to path. It may use buffer, and returns one for the next call.

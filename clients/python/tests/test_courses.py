@@ -196,6 +196,27 @@ def test_meds_files_pass_the_schemas_and_hold_every_cell(own_alliance, tmp_path)
     assert hours[events.code == "sepsis//1"].tolist() == onsets.tolist()
 
 
+@pytest.mark.parametrize(
+    ("first", "first_subdirectory", "second"),
+    [
+        ("meds", "", "parquet"),
+        ("parquet", "", "meds"),
+        ("parquet", "tuning", "parquet"),
+    ],
+)
+def test_pull_refuses_a_tree_with_another_pull(
+    own_alliance, tmp_path, first, first_subdirectory, second
+):
+    def pull_rows(file_format, directory):
+        flags = ["--table=stays", "--rows=1000", f"--format={file_format}"]
+        own_alliance.run_as("reader", "pool", "pull", *flags, "--output", directory)
+
+    for _ in range(2):
+        pull_rows(first, tmp_path / first_subdirectory)
+    with pytest.raises(subprocess.CalledProcessError):
+        pull_rows(second, tmp_path)
+
+
 def test_commands_and_delta_sharing_take_courses(own_alliance):
     flags = ["--table=stays", "--json", "--input", own_alliance.directory / "input.csv"]
     assert (

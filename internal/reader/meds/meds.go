@@ -125,6 +125,13 @@ func (c *Converter) ConvertBatch(columns [][]byte, courseIDs []int64) ([]byte, e
 	return encodeRows(events)
 }
 
+const splitsName, codesName = "subject_splits.parquet", "codes.parquet"
+
+// ListParquetMetadataPaths returns the Parquet files of a data set that hold no events.
+func ListParquetMetadataPaths() []string {
+	return []string{MetadataDirectory + "/" + splitsName, MetadataDirectory + "/" + codesName}
+}
+
 // ListMetadataFiles returns the content of each metadata file by name, once every batch is converted. A tenth of the
 // subjects is in each of the splits tuning and held_out.
 func (c *Converter) ListMetadataFiles(citation string) (files map[string][]byte, err error) {
@@ -135,10 +142,10 @@ func (c *Converter) ListMetadataFiles(citation string) (files map[string][]byte,
 		splits = append(splits, subjectSplit{id, cmp.Or([10]string{"tuning", "held_out"}[id%10], "train")})
 	}
 	files = map[string][]byte{}
-	if files["subject_splits.parquet"], err = encodeRows(splits); err != nil {
+	if files[splitsName], err = encodeRows(splits); err != nil {
 		return nil, err
 	}
-	if files["codes.parquet"], err = encodeRows(c.descriptions); err != nil {
+	if files[codesName], err = encodeRows(c.descriptions); err != nil {
 		return nil, err
 	}
 	files["dataset.json"], err = json.MarshalIndent(map[string]string{
