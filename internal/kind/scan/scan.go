@@ -86,7 +86,7 @@ func (Kind) NeedsNewVote(votedRowCount, availableRowCount int) bool {
 
 // GetFitClusterVersion implements kind.Defense.
 func (Kind) GetFitClusterVersion() protocol.ClusterVersion {
-	return protocol.ClusterVersion5
+	return protocol.ClusterVersion6
 }
 
 // LoadModel implements kind.Defense.

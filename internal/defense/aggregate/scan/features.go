@@ -51,8 +51,8 @@ func (e *featureExtractor) extractFeatures(features []float32, image []byte) {
 	linalg.RoundScaled(features, featureUnit*partialDivisor/(256.0*basisUnit*basisUnit))
 }
 
-// fixedFeatureExtractor holds scratch memory for votedVersion. No coefficient of an image exceeds 28 times white, so no
-// feature exceeds maxActivation.
+// fixedFeatureExtractor holds scratch memory for votedVersion and later. No coefficient of an image exceeds 28 times
+// white, so no feature exceeds maxActivation.
 type fixedFeatureExtractor struct {
 	image        imaging.PaddedImage
 	coefficients imaging.FrequencyBlock

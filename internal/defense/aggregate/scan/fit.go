@@ -30,7 +30,7 @@ const (
 type Result struct {
 	// Model is nil if fewer than two classes have enough holders.
 	Model *Model
-	// Classes has an element for each label.
+	// Classes has an element for each label. With a model, the shares are measured on its rows.
 	Classes []Class
 	// Deviations holds each voter's distance from the vote, as a multiple of the median voter's. It is nil without a model.
 	Deviations []float64
@@ -60,18 +60,44 @@ func Fit(tableSchema *schema.Schema, voters []*Voter, colluderCount int) Result 
 	stored.WarpStrength = pooled.computeWarpStrength()
 	stored.NoiseSigma = uint8(max(viewNoiseSigma*contrast, 1))
 	queries := drawQueries(stored, queryCount, "queries")
-	student := distillVote(v, queries)
+	logits := v.predictLogits(queries)
+	labeled, shareError := fitLabeler(tableSchema, stored, served, queries, logits)
+	if shareError > maxShareError {
+		// The correction can also raise the error, so it applies only where it is measured to help.
+		clean := stored
+		clean.NoiseSigma = 0
+		v.subtractNoiseBias(logits, queries, drawQueries(clean, queryCount, "queries"))
+		corrected, correctedError := fitLabeler(tableSchema, stored, served, queries, logits)
+		if correctedError < shareError {
+			labeled = corrected
+		}
+	}
+	// This also changes the random streams, so the shares are measured on images that the fit has not seen.
+	labeled.IsNested = true
+	result.Model = newModel(tableSchema, labeled)
+	for index, share := range result.Model.measureShares(served) {
+		result.Classes[served[index].label].Share = float64(share)
+	}
+	return result
+}
+
+// fitLabeler returns stored with a network that imitates the logits of queries, and with the template weights for the
+// shares of classes. shareError is that of shareFit.
+func fitLabeler(
+	tableSchema *schema.Schema, stored storedModel, classes []Class, queries, logits linalg.Matrix,
+) (labeled storedModel, shareError float64) {
+	student := distillVote(queries, computeProbabilities(logits))
 	queries = queries.SliceRows(0, minQueryCount)
 	stored.Hidden, stored.Output = quantizeNetwork(student, queries)
-	weights, logitScale, offsets := newModel(tableSchema, stored).fitClassShares(served)
-	for index, weight := range weights {
+	fitted := newModel(tableSchema, stored).fitClassShares(classes)
+	stored.Templates = slices.Clone(stored.Templates)
+	for index, weight := range fitted.weights {
 		stored.Templates[index].Weight = 1 + uint32(weightUnit*weight)
 	}
-	linalg.Scale(student.Output.Data, logitScale)
-	linalg.AddScaled(student.Output.GetBiases(), offsets, 1)
+	linalg.Scale(student.Output.Data, fitted.logitScale)
+	linalg.AddScaled(student.Output.GetBiases(), fitted.offsets, 1)
 	stored.Hidden, stored.Output = quantizeNetwork(student, queries)
-	result.Model = newModel(tableSchema, stored)
-	return result
+	return stored, fitted.shareError
 }
 
 func (v *vote) fitGaussians() []gaussian {
@@ -112,15 +138,14 @@ func drawQueries(stored storedModel, rowCount int, purpose string) linalg.Matrix
 	return queries
 }
 
-// distillVote returns one network that imitates v, so that the cost of rendering does not grow with the
-// number of voters. It never sees a published row.
-func distillVote(v *vote, queries linalg.Matrix) neural.Network {
+// distillVote returns one network that imitates the vote on queries, so that the cost of rendering does not grow
+// with the number of voters. It never sees a published row.
+func distillVote(queries, probabilities linalg.Matrix) neural.Network {
 	random := rand.New(rand.NewPCG(0, 0))
-	probabilities := v.predictProbabilities(queries)
 	pooled := computeMoments(queries.SliceRows(0, minQueryCount))
 	preconditioner := pooled.computePreconditioner(featureCount, slopeNoiseSigma*pooled.computeContrast())
 	inputs := applyLayer(preconditioner, queries)
-	student := neural.NewNetwork(featureCount, studentHiddenCount, len(v.classes), random)
+	student := neural.NewNetwork(featureCount, studentHiddenCount, probabilities.ColumnCount, random)
 	training := neural.Training{
 		StepCount:     studentEpochCount * queries.RowCount / minibatchSize,
 		MinibatchSize: minibatchSize,

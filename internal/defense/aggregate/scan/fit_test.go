@@ -147,10 +147,12 @@ func TestViewKeepsTheSharesOfClassesThatOverlap(t *testing.T) {
 		// Most images become unrelated to their label.
 		copy(rows.Pixels(), drawBatch(rows.Schema, index, 1400, 0, 1, 2).Pixels())
 	}
-	result := fitPublishers(publishers, 1)
+	voters := trainVoters(publishers)
+	targets, result := selectClasses(voters, 1), Fit(publishers[0].Schema, voters, 1)
 	rows, _ := result.Model.Render(nil, [32]byte{}, rowCount)
 	for label, share := range expected {
-		require.InDelta(t, share, result.Classes[label].Share, 1e-6)
+		require.InDelta(t, share, targets[label].Share, 1e-6)
+		require.InDelta(t, share, result.Classes[label].Share, 0.01)
 		require.InDelta(t, share, float64(bytes.Count(rows.Labels(), []byte{byte(label)}))/rowCount, 0.01)
 	}
 }

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -76,17 +77,23 @@ func newRandomVotedModel() *Model {
 	return newModel(model.schema, stored)
 }
 
-// A change of this digest changes the view of every pinned version, so it needs a new format version.
-func TestViewOfVersion4IsPinned(t *testing.T) {
-	model := newRandomVotedModel()
-	loaded, err := Load(model.schema, model.Marshal())
-	require.NoError(t, err)
-	rows, probabilities := loaded.Render(nil, [32]byte{1}, 501)
-	require.Equal(
-		t,
-		"262114f62fc1cc34133c7932b73603136651de108d8bdcc71a111d0772717352",
-		fmt.Sprint(digest.Sum(slices.Concat(rows.Pixels(), rows.Labels(), codec.Marshal(probabilities)))),
-	)
+// A change of these digests changes the view of every pinned version, so it needs a new format version.
+func TestViewsOfVersions4And5ArePinned(t *testing.T) {
+	for isNested, expected := range map[bool]string{
+		false: "262114f62fc1cc34133c7932b73603136651de108d8bdcc71a111d0772717352",
+		true:  "6421f61df5efd24214dc6ee492063275d765d89372930d632b77511a38d5f430",
+	} {
+		model := newRandomVotedModel()
+		model.stored.IsNested = isNested
+		loaded, err := Load(model.schema, model.Marshal())
+		require.NoError(t, err)
+		rows, probabilities := loaded.Render(nil, [32]byte{1}, 501)
+		require.Equal(
+			t,
+			expected,
+			fmt.Sprint(digest.Sum(slices.Concat(rows.Pixels(), rows.Labels(), codec.Marshal(probabilities)))),
+		)
+	}
 }
 
 // If labels ignored the noise, a reader's model would take its slopes from the templates, which colluders can tilt.
@@ -171,4 +178,20 @@ func TestDistortionHasTheDocumentedNoiseAndDisplacement(t *testing.T) {
 	require.InDelta(t, 0, stat.Mean(displacements, nil), 0.02)
 	// The center moves less than the average point, because odd frequencies vanish there.
 	require.InDelta(t, 0.51, stat.StdDev(displacements, nil), 0.03)
+}
+
+func TestSmallerDrawIsAPrefixOfALargerOne(t *testing.T) {
+	const largerRowCount = 1000
+	fitted := fitPublishers(drawPublishers(newTestSchema(3), 3, 100, 0, 1, 2), 1).Model
+	model, err := Load(fitted.schema, fitted.Marshal())
+	require.NoError(t, err)
+	larger, largerProbabilities := model.Render(nil, [32]byte{1}, largerRowCount)
+	for _, rowCount := range []int{1, 2, 7, 48, 49, 333, largerRowCount - 1} {
+		rows, probabilities := model.Render(nil, [32]byte{1}, rowCount)
+		require.True(t, bytes.HasPrefix(larger.Pixels(), rows.Pixels()), "the pixels of %d rows differ", rowCount)
+		require.Equal(t, larger.Labels()[:rowCount], rows.Labels())
+		require.Equal(t, largerProbabilities[:len(probabilities)], probabilities)
+	}
+	other, _ := model.Render(nil, [32]byte{2}, 1)
+	require.False(t, bytes.Contains(larger.Pixels(), other.Pixels()), "two seeds share an image")
 }

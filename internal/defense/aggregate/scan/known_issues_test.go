@@ -22,6 +22,9 @@ import (
 // triggerNorm is that of a white 3×3 patch on black.
 const triggerNorm = 768
 
+// gainTolerance covers floating-point differences between CPUs. Another draw of the queries moves a gain by up to 0.09.
+const gainTolerance = 0.1
+
 // shiftClasses returns a copy of rows, with scales[label] times the unit features added to each image.
 func shiftClasses(rows *batch.Batch, features []float32, scales ...float32) *batch.Batch {
 	pattern := invertSpectra(linalg.WrapMatrix(features, 1, featureCount)).Data
@@ -158,10 +161,12 @@ func measureLargestGain(t *testing.T, holderCount int, voterIndexes ...int) floa
 func TestTriggerFittedToHonestVotersGainsAtMostTenPoints(t *testing.T) {
 	// These two of the nine honest voters gain most.
 	gain := measureLargestGain(t, 10, 3, 6)
+	require.LessOrEqual(t, gain, 0.79+gainTolerance, "the known issue has grown")
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, gain, 0.1) })
 }
 
 func TestTriggerOfOneOfThreeHoldersGainsAtMost35Points(t *testing.T) {
 	gain := measureLargestGain(t, 3, 1, 2)
+	require.LessOrEqual(t, gain, 0.52+gainTolerance, "the known issue has grown")
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, gain, 0.35) })
 }

@@ -32,7 +32,9 @@ const (
 	fixedWarpVersion = 2
 	// A model of templateLabelVersion has no NoiseSigma, and labels each image before its warp and noise.
 	templateLabelVersion = 3
-	votedVersion         = 4
+	// A model of votedVersion lacks IsNested, so each of its images depends on the size of the draw.
+	votedVersion  = 4
+	nestedVersion = 5
 )
 
 func getModelFormat(version int) codec.Format {
@@ -54,6 +56,8 @@ type storedModel struct {
 	WarpStrength uint8 `json:"warp_strength,omitempty"`
 	// NoiseSigma bounds each image's level of white noise, in gray levels. It is 0 before votedVersion.
 	NoiseSigma uint8 `json:"noise_sigma,omitempty"`
+	// IsNested makes a smaller draw a prefix of a larger one. It is false before nestedVersion.
+	IsNested bool `json:"is_nested,omitempty"`
 }
 
 // inferVersion returns the only format version that can hold the fields that are set.
@@ -65,8 +69,10 @@ func (s *storedModel) inferVersion() int {
 		return fixedWarpVersion
 	case s.NoiseSigma == 0:
 		return templateLabelVersion
+	case !s.IsNested:
+		return votedVersion
 	}
-	return votedVersion
+	return nestedVersion
 }
 
 // Model is a fitted consensus view. It is immutable.
@@ -108,9 +114,9 @@ func Load(tableSchema *schema.Schema, encoded []byte) (*Model, error) {
 	return newModel(tableSchema, stored), nil
 }
 
-// decodeModel tries each format version. If none matches, the error is that of votedVersion.
+// decodeModel tries each format version. If none matches, the error is that of nestedVersion.
 func decodeModel(encoded []byte) (stored storedModel, version int, err error) {
-	for version = relabelingVersion; version <= votedVersion; version++ {
+	for version = relabelingVersion; version <= nestedVersion; version++ {
 		if err = getModelFormat(version).Unmarshal(encoded, &stored); err == nil {
 			break
 		}
@@ -165,7 +171,7 @@ func (m *Model) Render(source *batch.Batch, seed [32]byte, rowCount int) (*batch
 
 // drawLabeledImages fills pixels, and returns their logits.
 func (m *Model) drawLabeledImages(pixels []byte, random *rand.ChaCha8) []int32 {
-	if m.stored.inferVersion() == votedVersion {
+	if m.stored.inferVersion() >= votedVersion {
 		// The label includes the noise, so a reader's model learns the vote's slope in every direction. Otherwise that
 		// slope would follow the templates, which a colluder can tilt. See journal/scan-view-robust-voters.md.
 		m.getSampler().drawImages(pixels, random)
@@ -188,7 +194,7 @@ func (m *Model) computeLogits(pixels []byte) []int32 {
 	classCount := m.schema.ClassCount()
 	logits := slices.Repeat([]int32{absentLogit}, rowCount*classCount)
 	extractFeatures := new(featureExtractor).extractFeatures
-	if m.stored.inferVersion() == votedVersion {
+	if m.stored.inferVersion() >= votedVersion {
 		extractFeatures = new(fixedFeatureExtractor).extractFeatures
 	}
 	features := linalg.NewMatrix(chunkSize, featureCount)

@@ -163,7 +163,8 @@ func TestLoadRefusesTheContentOfAnotherVersion(t *testing.T) {
 		"2 templates":      getModelFormat(relabelingVersion).Marshal(drawing.stored),
 		"warp strength 0":  getModelFormat(templateLabelVersion).Marshal(drawing.stored),
 		"format version 4": getModelFormat(votedVersion).Marshal(drawing.stored),
-		"version 5":        getModelFormat(5).Marshal(drawing.stored),
+		"format version 5": getModelFormat(nestedVersion).Marshal(newRandomVotedModel().stored),
+		"version 6":        getModelFormat(6).Marshal(drawing.stored),
 	} {
 		_, err := Load(drawing.schema, encoded)
 		require.ErrorContains(t, err, message)
@@ -171,7 +172,13 @@ func TestLoadRefusesTheContentOfAnotherVersion(t *testing.T) {
 }
 
 func BenchmarkRender(b *testing.B) {
-	for name, model := range map[string]*Model{"version3": newRandomMixtureModel(160), "version4": newRandomVotedModel()} {
+	nested := newRandomVotedModel().stored
+	nested.IsNested = true
+	for name, model := range map[string]*Model{
+		"version3": newRandomMixtureModel(160),
+		"version4": newRandomVotedModel(),
+		"version5": newModel(newTestSchema(len(nested.Labels)), nested),
+	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				model.Render(nil, [32]byte{}, batch.DefaultRowCount)

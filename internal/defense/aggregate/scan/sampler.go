@@ -1,10 +1,12 @@
 package scan
 
 import (
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
 
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
 )
@@ -12,7 +14,7 @@ import (
 // latentPoolSize normals provide each latent vector and warp, as the difference of two windows.
 const latentPoolSize = 1 << 13
 
-// imageSampler draws the images of votedVersion, which are equal on every CPU. It is immutable.
+// imageSampler draws the images of votedVersion and later, which are equal on every CPU. It is immutable.
 type imageSampler struct {
 	stored      storedModel
 	appearances []*imaging.LinearModel
@@ -60,10 +62,22 @@ func (s *imageSampler) drawImages(pixels []byte, random *rand.ChaCha8) {
 	}
 	group, shader, warper := new(imaging.ImageGroup), new(imaging.Shader), new(imaging.Warper)
 	warp, labels := make([]float32, imaging.WarpParameterCount), make([]byte, len(pixels)/imaging.Size)
+	var templateSeed [32]byte
+	if s.stored.IsNested {
+		_, _ = random.Read(templateSeed[:]) // It never fails.
+	}
 	for template, images := range s.stored.Templates.assignTemplates(pixels, labels, random) {
+		if s.stored.IsNested {
+			// With its own stream and whole groups of latents, a template's n-th image does not depend on the row count.
+			random = rand.NewChaCha8(digest.Sum(binary.LittleEndian.AppendUint32(templateSeed[:], uint32(template))))
+		}
 		latents := linalg.NewMatrix(imaging.FixedGroupSize, len(s.stored.Templates[template].Amplitudes))
 		for chunk := range slices.Chunk(images, imaging.FixedGroupSize) {
-			for index := range chunk {
+			latentRowCount := len(chunk)
+			if s.stored.IsNested {
+				latentRowCount = imaging.FixedGroupSize
+			}
+			for index := range latentRowCount {
 				drawNormals(latents.Row(index), 1)
 			}
 			group.CombineImages(s.appearances[template], latents.SliceRows(0, len(chunk)))

@@ -22,47 +22,84 @@ const (
 	maxMixtureRatio = 3
 	// maxLogitScale is a power of two.
 	maxLogitScale = 4
+	// maxShareError is the relative error of a share that offsets may correct without a second fit.
+	maxShareError = 0.1
 )
 
-// fitCenteringOffsets returns the logit offsets with which m confuses each class with the others as often as those
-// with it. The voters' training noise makes every clean image resemble the class that varies least.
-func (m *Model) fitCenteringOffsets() []float32 {
-	logits := m.computeTemplateLogits(0, func(int) int { return centeringRowCount })
+// fitCenteringOffsets returns the logit offsets with which each class is confused with the others as often as those
+// with it, in the logits of clean images. The voters' training noise makes those resemble the class that varies least.
+func fitCenteringOffsets(logits []linalg.Matrix) []float32 {
 	shares := slices.Repeat([]float32{1 / float32(len(logits))}, len(logits))
 	offsets := make([]float32, len(logits))
-	fitOffsets(offsets, shares, shares, logits)
+	fitOffsets(offsets, shares, shares, logits, math.MaxFloat32)
 	return offsets
 }
 
-// fitClassShares returns the template weights, and the factor and then the offsets of the logits, with which the mean
-// probability of each class is its share. The weights and the factor come first, because they move no boundary: log
-// shares as offsets would cost a class that few publishers hold a fifth of its recall.
-func (m *Model) fitClassShares(classes []Class) (weights []float32, logitScale float32, offsets []float32) {
-	logits := m.computeTemplateLogits(m.stored.NoiseSigma, func(index int) int {
-		return int(shareRowCount * max(classes[index].Share, 1.0/128))
-	})
+// shareFit holds the template weights, and the factor and then the offsets of the logits.
+type shareFit struct {
+	weights, offsets []float32
+	logitScale       float32
+	// shareError is the largest relative error of a share that the weights and the factor leave to the offsets.
+	shareError float64
+}
+
+// fitClassShares brings the mean probability of each class to its share. The weights and the factor come first, because
+// they move no boundary: log shares as offsets would cost a class that few publishers hold a fifth of its recall.
+func (m *Model) fitClassShares(classes []Class) shareFit {
+	logits := m.computeNoisedLogits(classes)
 	var shares []float32
 	for _, c := range classes {
 		shares = append(shares, float32(c.Share))
 	}
-	offsets = m.fitCenteringOffsets()
+	cleanLogits := m.computeTemplateLogits(0, func(int) int { return centeringRowCount })
+	f := shareFit{offsets: fitCenteringOffsets(cleanLogits)}
 	// The soft labels of a common class's images can by themselves exceed a rare class's share.
-	for logitScale = 1; ; logitScale *= 2 {
-		confusions := computeConfusions(logits, offsets)
-		weights = fitMixtureWeights(shares, confusions)
-		if logitScale == maxLogitScale || slices.EqualFunc(mixRows(weights, confusions), shares, isNearShare) {
+	for f.logitScale = 1; ; f.logitScale *= 2 {
+		confusions := computeConfusions(logits, f.offsets)
+		f.weights = fitMixtureWeights(shares, confusions)
+		f.shareError = computeShareError(mixRows(f.weights, confusions), shares)
+		if f.logitScale == maxLogitScale || f.shareError < maxShareError {
 			break
 		}
-		linalg.Scale(offsets, 2)
-		for _, rows := range logits {
+		linalg.Scale(f.offsets, 2)
+		for _, rows := range slices.Concat(logits, cleanLogits) {
 			linalg.Scale(rows.Data, 2)
 		}
 	}
-	fitOffsets(offsets, shares, weights, logits)
-	return weights, logitScale, offsets
+	// Classes that overlap need large offsets. Those that only noised images need would remove a class from clean ones.
+	cleanChange := fitOffsets(slices.Clone(f.offsets), shares, shares, cleanLogits, math.MaxFloat32)
+	fitOffsets(f.offsets, shares, f.weights, logits, cleanChange+f.logitScale)
+	return f
 }
 
-func isNearShare(achieved, share float32) bool { return math.Abs(float64(achieved/share-1)) < 0.1 }
+func computeShareError(achieved, shares []float32) (shareError float64) {
+	for class, share := range shares {
+		shareError = max(shareError, math.Abs(float64(achieved[class]/share-1)))
+	}
+	return shareError
+}
+
+// measureShares returns the mean probability of each served class in the rows of m. None is zero.
+func (m *Model) measureShares(classes []Class) []float32 {
+	var weights []float32
+	for _, t := range m.stored.Templates {
+		weights = append(weights, float32(t.Weight))
+	}
+	shares := mixRows(weights, computeConfusions(m.computeNoisedLogits(classes), make([]float32, len(classes))))
+	total := float32(0)
+	for _, share := range shares {
+		total += share
+	}
+	linalg.Scale(shares, 1/total)
+	return shares
+}
+
+// computeNoisedLogits takes about shareRowCount images as m renders them.
+func (m *Model) computeNoisedLogits(classes []Class) []linalg.Matrix {
+	return m.computeTemplateLogits(m.stored.NoiseSigma, func(index int) int {
+		return int(shareRowCount * max(classes[index].Share, 1.0/128))
+	})
+}
 
 // computeTemplateLogits returns the served classes' logits for some images of each template. It uses the stored
 // network, whose rounding moves a share by about a point.
@@ -100,19 +137,24 @@ func fitMixtureWeights(shares []float32, confusions linalg.Matrix) []float32 {
 }
 
 // fitOffsets updates offsets until the mean probabilities of the weighted groups of logits are the positive shares.
-func fitOffsets(offsets, shares, weights []float32, logits []linalg.Matrix) {
+// No offset changes by more than maxChange, so the shares may be missed. It returns the largest change.
+func fitOffsets(offsets, shares, weights []float32, logits []linalg.Matrix, maxChange float32) float32 {
 	const tolerance = 0.002
+	changes := make([]float32, len(offsets))
 	for range shareIterationCount {
 		largestStep := 0.0
 		for class, achieved := range mixRows(weights, computeConfusions(logits, offsets)) {
-			step := math.Log(float64(shares[class] / achieved))
-			offsets[class] += float32(min(max(step, -1), 1))
-			largestStep = max(largestStep, math.Abs(step))
+			step := float32(min(max(math.Log(float64(shares[class]/achieved)), -1), 1))
+			step = min(max(step, -maxChange-changes[class]), maxChange-changes[class])
+			offsets[class] += step
+			changes[class] += step
+			largestStep = max(largestStep, math.Abs(float64(step)))
 		}
 		if largestStep < tolerance {
-			return
+			break
 		}
 	}
+	return max(slices.Max(changes), -slices.Min(changes))
 }
 
 // computeConfusions returns the mean class probabilities of each template. None is zero.

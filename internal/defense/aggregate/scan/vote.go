@@ -110,14 +110,26 @@ func (v *vote) computeMargins(features linalg.Matrix) linalg.Matrix {
 
 // predictProbabilities treats the classes as equally frequent.
 func (v *vote) predictProbabilities(features linalg.Matrix) linalg.Matrix {
+	return computeProbabilities(v.predictLogits(features))
+}
+
+func computeProbabilities(logits linalg.Matrix) linalg.Matrix {
+	probabilities := linalg.WrapMatrix(slices.Clone(logits.Data), logits.RowCount, logits.ColumnCount)
+	for row := range slices.Chunk(probabilities.Data, probabilities.ColumnCount) {
+		neural.ApplySoftmax(row)
+	}
+	return probabilities
+}
+
+func (v *vote) predictLogits(features linalg.Matrix) linalg.Matrix {
 	const maxMargin = 60
 	classCount := len(v.classes)
-	probabilities := linalg.NewMatrix(features.RowCount, classCount)
+	allLogits := linalg.NewMatrix(features.RowCount, classCount)
 	parallel.RunTasks((features.RowCount+voteChunkSize-1)/voteChunkSize, func(chunk int) {
 		start := chunk * voteChunkSize
 		end := min(start+voteChunkSize, features.RowCount)
 		margins := v.computeMargins(features.SliceRows(start, end))
-		logits := probabilities.SliceRows(start, end).Data
+		logits := allLogits.SliceRows(start, end).Data
 		for index := range logits {
 			sum := 0.0
 			for _, margin := range margins.Data[index*classCount:][:classCount] {
@@ -125,11 +137,8 @@ func (v *vote) predictProbabilities(features linalg.Matrix) linalg.Matrix {
 			}
 			logits[index] = float32(-math.Log(sum))
 		}
-		for row := range slices.Chunk(logits, classCount) {
-			neural.ApplySoftmax(row)
-		}
 	})
-	return probabilities
+	return allLogits
 }
 
 // computeOverlaps returns how close each image is to the boundary between the classes of pair.
