@@ -18,3 +18,6 @@ steps, and 0.5% to 50% of irregular gaps. There, a view of five sites had 0.92 t
 **Cost.** Regular records pay 1.5% of the budget, or 4.5% if the first count is inconclusive. Irregular ones pay 6% to 10% more. The gaps no longer take a column's part of the levels' 12%.
 
 **Tests.** `TestCoursesKeepRareLongGapsAndTheStepsAfterAnEvent`, `TestViewKeepsLongGapsOfDifferentLengths`, and a setting with irregular gaps in the audit by replay.
+
+**PhysioNet after all fixes to courses** (`--seed 42`). A generator's AUC was 0.755 and 0.751, against 0.759 in one run just before them and 0.768 in 0.7.0. So they may cost about 0.006.
+The view's was 0.752, against 0.751 in 0.7.0. A trigger gained at most 2.7 points. Screening passed all 200 honest batches, and rejected all 20 poisoned ones. The figures for NHANES and for 32,000 patients were not measured again.
