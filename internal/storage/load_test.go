@@ -23,6 +23,7 @@ import (
 	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/storage/admission"
@@ -442,4 +443,27 @@ func TestCongestedNodeRepairsOnlyTheFilesThatLackAQuorum(t *testing.T) {
 	require.Zero(t, c.getStatus(t, node).RepairedShardCount)
 	stopCongestion()
 	c.waitForFullRedundancy(c.Storage...)
+}
+
+func TestUploadsBeforeTheLedgersCheckAreBoundedForEachSite(t *testing.T) {
+	const uploadCount, maxWaitingCount = 100, 64
+	c := startCluster(t, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	defer cancel()
+	u := c.NewUpload(c.Sites[0])
+	u.Manifest.GeneratorID = digest.Sum([]byte("uncharged"))
+	c.StopCoordinator(0)
+	refusals := make(chan error, uploadCount)
+	for range uploadCount {
+		uploads.Go(func() {
+			_, err := u.SendOnce(ctx, c.Storage[0].Address)
+			refusals <- err
+		})
+	}
+	for range uploadCount - maxWaitingCount {
+		refusal := protocol.ConvertError(<-refusals)
+		require.Positive(t, refusal.RetryAfterMs, refusal.Message)
+	}
 }

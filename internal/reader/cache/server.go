@@ -17,6 +17,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/expirable"
 
 	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/base/quota"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/reader/diskcache"
@@ -32,6 +33,10 @@ import (
 const (
 	maxResponseCount = 1024
 	noExpiry         = 0
+	// A forwarded query waits for a round trip, and not for a processor.
+	maxQueryCount = 64
+	// The readers share fewer forwarded calls than a storage node takes from one member.
+	sharedForwardCount, minForwardCount = 3072, 8
 )
 
 // Options hold the capacities of a cache, in bytes.
@@ -39,13 +44,14 @@ type Options struct{ MemorySize, DiskSize int64 }
 
 // Server is one cache.
 type Server struct {
-	client   *rpc.Client
-	members  *membership.Tracker
-	nodes    *transfer.Nodes
-	memory   *filecache.Cache
-	disk     *diskcache.Cache
-	renderer *viewrender.Renderer
-	entries  *expirable.LRU[digest.Digest, *protocol.Entry]
+	client       *rpc.Client
+	members      *membership.Tracker
+	nodes        *transfer.Nodes
+	memory       *filecache.Cache
+	disk         *diskcache.Cache
+	renderer     *viewrender.Renderer
+	entries      *expirable.LRU[digest.Digest, *protocol.Entry]
+	forwardSlots *quota.Pool
 }
 
 // Open loads the cache whose profile is in directory. The caller must then call Run.
@@ -72,12 +78,13 @@ func Open(directory string, options Options) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		client:  client,
-		members: members,
-		nodes:   transfer.NewNodes(client),
-		memory:  filecache.New(options.MemorySize),
-		disk:    diskcache.New(filepath.Join(dataDirectory, "files-v2"), options.DiskSize),
-		entries: expirable.NewLRU[digest.Digest, *protocol.Entry](maxResponseCount, nil, noExpiry),
+		client:       client,
+		members:      members,
+		nodes:        transfer.NewNodes(client),
+		memory:       filecache.New(options.MemorySize),
+		disk:         diskcache.New(filepath.Join(dataDirectory, "files-v2"), options.DiskSize),
+		entries:      expirable.NewLRU[digest.Digest, *protocol.Entry](maxResponseCount, nil, noExpiry),
+		forwardSlots: quota.NewPool(sharedForwardCount, minForwardCount),
 	}
 	s.renderer = viewrender.New(func(ctx context.Context, entry *protocol.Entry) ([]byte, error) {
 		return s.readFile(ctx, entry.FileDigest)
@@ -92,8 +99,9 @@ func Open(directory string, options Options) (*Server, error) {
 // Run serves on listener until ctx ends.
 func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	router := rpc.NewRouter(s.members.Authorize)
-	router.HandleRoute(http.MethodGet, protocol.FileRoute, s.serveFile)
-	router.HandleRoute(http.MethodGet, protocol.ViewRoute, s.serveView)
+	router.SetMaxQueryCount(maxQueryCount)
+	router.HandleRoute(http.MethodGet, protocol.FileRoute, s.limitTransfers(s.serveFile))
+	router.HandleRoute(http.MethodGet, protocol.ViewRoute, s.limitTransfers(s.serveView))
 	rpc.ServeKeyHistory(router, s.client.Identity)
 	// These are not stored, because a node that has missed a new pool ID answers for the earlier pool.
 	rpc.Handle(router, protocol.GetPage, newForwarder(s, protocol.GetPage))
@@ -132,8 +140,25 @@ func (s *Server) getNodes() *transfer.Nodes {
 func newForwarder[Request, Response any](
 	s *Server, endpoint protocol.Endpoint[Request, Response],
 ) func(context.Context, protocol.Peer, Request) (Response, error) {
-	return func(ctx context.Context, _ protocol.Peer, request Request) (Response, error) {
+	return func(ctx context.Context, caller protocol.Peer, request Request) (response Response, _ error) {
+		slots := s.forwardSlots.GetAccount(caller.Name)
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return response, err
+		}
+		defer slots.Release(1)
 		return transfer.CallAny(ctx, s.getNodes(), endpoint, request)
+	}
+}
+
+// limitTransfers precedes the lookup of a file's entry, which is a call to a storage node.
+func (s *Server) limitTransfers(handler rpc.RouteHandler) rpc.RouteHandler {
+	return func(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
+		finish, err := s.memory.StartTransfer(writer, request, caller.Name, http.StatusContinue)
+		if err != nil {
+			return err
+		}
+		defer finish()
+		return handler(writer, request, caller)
 	}
 }
 
@@ -151,7 +176,7 @@ func (s *Server) readFile(ctx context.Context, fileDigest digest.Digest) ([]byte
 	return content, err
 }
 
-func (s *Server) serveFile(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+func (s *Server) serveFile(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
 	fileDigest, err := rpc.ParsePathDigest(request, "digest")
 	if err != nil {
 		return err
@@ -165,7 +190,7 @@ func (s *Server) serveFile(writer http.ResponseWriter, request *http.Request, _ 
 		return err
 	}
 	writer = progressWriter{writer, s.nodes, time.Now()}
-	file := filecache.Request{Key: fileDigest, Size: size, Load: load, DetectsStalls: true}
+	file := filecache.Request{Key: fileDigest, Size: size, Member: caller.Name, Load: load, DetectsStalls: true}
 	return s.memory.ServeFile(writer, request, file)
 }
 

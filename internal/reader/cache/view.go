@@ -17,7 +17,7 @@ import (
 )
 
 // serveView renders for the hospital's clients that do not render for themselves.
-func (s *Server) serveView(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+func (s *Server) serveView(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
 	modelDigest, modelError := rpc.ParsePathDigest(request, "model")
 	fileDigest, fileError := rpc.ParsePathDigest(request, "digest")
 	if err := errors.Join(modelError, fileError); err != nil {
@@ -35,7 +35,8 @@ func (s *Server) serveView(writer http.ResponseWriter, request *http.Request, _ 
 		return filecache.NewFile(content), err
 	}
 	key := viewrender.ComputeSeed(modelDigest, fileDigest)
-	return s.memory.ServeFile(writer, request, filecache.Request{Key: key, Size: size, Load: load, DetectsStalls: true})
+	file := filecache.Request{Key: key, Size: size, Member: caller.Name, Load: load, DetectsStalls: true}
+	return s.memory.ServeFile(writer, request, file)
 }
 
 // estimateRenderMemory covers a view's rows and its file.

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"cirrus.example/cirrus/internal/base/quota"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -46,6 +47,8 @@ type Controller struct {
 	// GetPeerRoundTrip returns the round trip to a typical storage node.
 	GetPeerRoundTrip func() time.Duration
 
+	arrivals *quota.Pool
+
 	mutex      sync.Mutex
 	totalUsage int64
 	// processingUsage is the memory of the uploads whose bodies have arrived.
@@ -65,9 +68,23 @@ func NewController() *Controller {
 		GetContention:    func() float64 { return 0 },
 		GetPeerRoundTrip: func() time.Duration { return 0 },
 		usages:           map[string]int64{}, spoolSlots: semaphore.NewWeighted(spoolMemory),
-		permits: newPermitQueue(),
-		window:  window{memberWeights: map[string]int{}, startIndexes: map[string]uint64{}},
+		permits:  newPermitQueue(),
+		window:   newWindow(),
+		arrivals: quota.NewFixedPool(maxSiteWaitingCount),
 	}
+}
+
+// AdmitArrival counts an upload from its head, before any check, or returns protocol.CodeOverloaded. The caller must
+// call release once the upload has its memory or has ended, and may repeat that.
+func (c *Controller) AdmitArrival(site string) (release func(), _ error) {
+	account := c.arrivals.GetAccount(site)
+	if !account.TryAcquire(1) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.refusalCount++
+		return nil, newCapacityError(site)
+	}
+	return sync.OnceFunc(func() { account.Release(1) }), nil
 }
 
 // Admit reserves memory for an upload of size bytes until its Release, or returns

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"slices"
 	"time"
@@ -111,19 +112,24 @@ type Permit struct {
 	shouldSlowDown bool
 	// arrivalGrantCount is the queue's grantCount at the arrival.
 	arrivalGrantCount int
+	arrivalIndex      uint64
+	// recentElement is nil once the permit is overdue; see waitingPermits.
+	recentElement *list.Element
 }
 
 type siteLoad struct {
-	meter                     ratemeter.Meter
-	waitingCount, storedCount int
+	meter       ratemeter.Meter
+	waiting     map[*Permit]struct{}
+	storedCount int
 }
 
 // permitQueue belongs to a Controller, whose mutex guards it.
 type permitQueue struct {
 	storing, ledger concurrencyLimit
-	// waiting is ordered by arrival, and transferring by grant.
-	waiting, transferring []*Permit
-	sites                 map[string]*siteLoad
+	waiting         *waitingPermits
+	// transferring is ordered by grant, and bounded by the limits.
+	transferring []*Permit
+	sites        map[string]*siteLoad
 	// The means are over the recent permits.
 	meanRate, meanSquaredRate float64
 	overload                  overloadDetector
@@ -137,6 +143,7 @@ func newPermitQueue() permitQueue {
 		storing: newConcurrencyLimit(targetStoringLatency, minStoringLimit, idleStoringLimit),
 		ledger:  newConcurrencyLimit(targetCommitLatency, minLedgerLimit, idleLedgerLimit),
 		sites:   map[string]*siteLoad{},
+		waiting: &waitingPermits{all: newPermitGroup(), unblocked: newPermitGroup()},
 	}
 }
 
@@ -161,16 +168,15 @@ func (c *Controller) addPermit(permit *Permit, nodeCount int) {
 	defer c.mutex.Unlock()
 	q, now := &c.permits, permit.arrivalTime
 	if permit.site = q.sites[permit.request.Site]; permit.site == nil {
-		permit.site = new(siteLoad)
+		permit.site = &siteLoad{waiting: map[*Permit]struct{}{}}
 		q.sites[permit.request.Site] = permit.site
 	}
 	// A site that understates its rate gains at most a factor of two.
 	observedRate := (permit.site.meter.GetRate(now) - chanceRate) * max(1, float64(nodeCount)/2)
 	permit.rate = max(min(permit.request.DeclaredRate, maxDeclaredRate), observedRate, 0)
 	permit.arrivalGrantCount = q.grantCount
-	permit.site.waitingCount++
-	q.waiting = append(q.waiting, permit)
-	if permit.site.waitingCount > maxSiteWaitingCount {
+	q.waiting.addPermit(permit)
+	if len(permit.site.waiting) > maxSiteWaitingCount {
 		c.refusePermit(permit, newCapacityError(permit.request.Site))
 	}
 	c.updatePermits(now)
@@ -198,7 +204,7 @@ func (c *Controller) updatePermits(now time.Time) {
 		q.setStage(next, stageTransferring, now)
 		next.outcome <- nil
 	}
-	if len(q.waiting) == 0 || q.isCheckScheduled {
+	if q.waiting.isEmpty() || q.isCheckScheduled {
 		return
 	}
 	q.isCheckScheduled = true
@@ -213,15 +219,17 @@ func (c *Controller) updatePermits(now time.Time) {
 
 func (c *Controller) refuseExcess(now time.Time) {
 	q := &c.permits
-	if len(q.waiting) > 0 {
+	if !q.waiting.isEmpty() {
 		q.congestionTime = now
-		q.overload.recordWait(now, now.Sub(q.waiting[0].arrivalTime))
+		q.overload.recordWait(now, now.Sub(q.waiting.all.byArrival.items[0].arrivalTime))
 	}
 	if !q.overload.isOverloaded(now) {
 		return
 	}
-	for _, permit := range slices.Clone(q.waiting) {
-		if now.Sub(permit.arrivalTime) >= refusalWait && permit.request.HasDeclaredRate && q.isOverShare(permit) {
+	// This is the only scan. It runs once in a queueCheckInterval, however many uploads arrive.
+	q.waiting.markOverdue(now)
+	for _, permit := range slices.Clone(q.waiting.all.overdueByRate.items) {
+		if permit.request.HasDeclaredRate && q.isOverShare(permit) {
 			refusal := protocol.NewOverloadError(time.Second,
 				"the exchange is overloaded, and %s publishes more than its share", permit.request.Site)
 			refusal.IsOverShare = true
@@ -247,18 +255,14 @@ func (q *permitQueue) hasRoom(headroom float64) bool {
 // chooseNext returns nil if no permit can be granted. The order of arrival gives a burst or the backlog of a fault the
 // shortest tail. The order of rates gives an overload max-min fair shares.
 func (q *permitQueue) chooseNext(now time.Time) *Permit {
-	if len(q.waiting) == 0 || !q.hasRoom(quietHeadroom) {
+	eligible := q.waiting.all
+	if now.Sub(q.overload.registrationTime) < maxCommitGap {
+		eligible = q.waiting.unblocked
+	}
+	if eligible.byArrival.Len() == 0 || !q.hasRoom(quietHeadroom) {
 		return nil
 	}
-	eligible := q.waiting
-	isBlocked := func(permit *Permit) bool { return permit.site.storedCount >= maxSiteStoredCount }
-	if now.Sub(q.overload.registrationTime) < maxCommitGap && slices.ContainsFunc(eligible, isBlocked) {
-		if eligible = slices.DeleteFunc(slices.Clone(eligible), isBlocked); len(eligible) == 0 {
-			return nil
-		}
-	}
-	quietest := slices.MinFunc(eligible, func(a, b *Permit) int { return cmp.Compare(a.rate, b.rate) })
-	oldest := eligible[0]
+	quietest, oldest := eligible.byRate.items[0], eligible.byArrival.items[0]
 	switch {
 	case quietest.rate < quietShare*q.meanRate:
 		return quietest
@@ -272,36 +276,32 @@ func (q *permitQueue) chooseNext(now time.Time) *Permit {
 }
 
 // findDeferred returns the oldest upload that the order of rates has passed over, although it will not be refused, or nil.
-func (q *permitQueue) findDeferred(eligible []*Permit, now time.Time) (oldest *Permit) {
-	count := 0
-	for _, permit := range eligible {
-		if now.Sub(permit.arrivalTime) >= refusalWait && !q.hasHighRate(permit) {
-			if count++; count > maxDeferredCount {
-				return nil
-			}
-			oldest = cmp.Or(oldest, permit)
-		}
+func (q *permitQueue) findDeferred(eligible permitGroup, now time.Time) *Permit {
+	q.waiting.markOverdue(now)
+	deferred := eligible.overdueByRate.appendLeast(nil, maxDeferredCount+1,
+		func(permit *Permit) bool { return !q.hasHighRate(permit) })
+	if len(deferred) == 0 || len(deferred) > maxDeferredCount {
+		return nil
 	}
-	return oldest
+	return slices.MinFunc(deferred, compareArrivals)
 }
 
 func (q *permitQueue) setStage(permit *Permit, stage Stage, now time.Time) {
 	isPermit := func(other *Permit) bool { return other == permit }
 	switch permit.stage {
 	case stageWaiting:
-		q.waiting = slices.DeleteFunc(q.waiting, isPermit)
-		permit.site.waitingCount--
+		q.waiting.removePermit(permit)
 		q.overload.recordWait(now, now.Sub(permit.arrivalTime))
 	case stageTransferring:
 		q.transferring = slices.DeleteFunc(q.transferring, isPermit)
 	case StageStored:
-		permit.site.storedCount--
+		q.waiting.addStoredCount(permit.site, -1)
 	}
 	switch stage {
 	case stageTransferring:
 		q.transferring = append(q.transferring, permit)
 	case StageStored:
-		permit.site.storedCount++
+		q.waiting.addStoredCount(permit.site, 1)
 	}
 	q.addUsage(permit.stage, -permit.weight)
 	q.addUsage(stage, permit.weight)
@@ -385,5 +385,5 @@ func (c *Controller) IsCongested() bool {
 	q, now := &c.permits, time.Now()
 	isSlow := (q.storing.isAboveTarget() || q.ledger.isAboveTarget()) &&
 		now.Sub(q.overload.registrationTime) < congestionPeriod
-	return len(q.waiting) > 0 || now.Sub(q.congestionTime) < congestionPeriod || isSlow
+	return !q.waiting.isEmpty() || now.Sub(q.congestionTime) < congestionPeriod || isSlow
 }

@@ -23,12 +23,16 @@ func (c *Controller) StartResponse(
 ) (Response, error) {
 	weight := max(1, int(unitWeight*shortRoundTrip/max(shortRoundTrip, socket.GetState().MinRoundTrip)))
 	transfer := c.addTransfer(&Transfer{class: class, member: member, weight: weight, socket: socket})
-	status := http.StatusContinue
-	if class == ClassModel {
+	return Response{writer, transfer}, transfer.waitForStart(ctx, func() { writer.WriteHeader(class.GetWaitStatus()) })
+}
+
+// GetWaitStatus returns the interim status of a download that waits.
+func (c Class) GetWaitStatus() int {
+	if c == ClassModel {
 		// Jobs that start together queue at every node, so this status tells them not to hedge.
-		status = http.StatusProcessing
+		return http.StatusProcessing
 	}
-	return Response{writer, transfer}, transfer.waitForStart(ctx, func() { writer.WriteHeader(status) })
+	return http.StatusContinue
 }
 
 // Write counts as progress, so a caller should pass at most 1 MiB at a time.

@@ -1,8 +1,8 @@
 package admission
 
 import (
+	"container/list"
 	"context"
-	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/transport/link"
@@ -24,6 +24,9 @@ type Transfer struct {
 	progressTime time.Time
 	isSending    bool
 	isFinished   bool
+	// element is set while the transfer is in a memberQueue.
+	element      *list.Element
+	arrivalIndex uint64
 }
 
 // Finish reports that the caller has passed all bytes to the kernel, or has failed.
@@ -33,8 +36,9 @@ func (t *Transfer) Finish() {
 	defer c.mutex.Unlock()
 	t.isFinished = true
 	t.progressTime = time.Now()
-	if index := slices.Index(c.waiting, t); index >= 0 {
-		c.waiting = slices.Delete(c.waiting, index, index+1)
+	if t.element != nil {
+		c.removeWaiting(t)
+		c.detachSocket(t)
 	}
 	c.updateTransfers()
 }

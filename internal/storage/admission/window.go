@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -49,15 +48,17 @@ const (
 
 // window holds the transfers of a Controller, whose mutex guards it.
 type window struct {
-	active, waiting []*Transfer
-	classWeights    [classCount]int
-	memberWeights   map[string]int
-	// startIndexes holds the startCount at each member's latest transfer.
-	startIndexes      map[string]uint64
-	startCount        uint64
-	lastScreeningTime time.Time
-	lastPollTime      time.Time
-	isPollScheduled   bool
+	// active is bounded by the size of the window.
+	active       []*Transfer
+	waiting      [classCount]*indexedHeap[*memberQueue]
+	classWeights [classCount]int
+	members      map[string]*memberLoad
+	// socketTransfers holds the latest transfer of each socket.
+	socketTransfers          map[Socket]*Transfer
+	arrivalCount, startCount uint64
+	lastScreeningTime        time.Time
+	lastPollTime             time.Time
+	isPollScheduled          bool
 }
 
 // StartBackground waits until the node may assemble one file for its own use.
@@ -72,28 +73,37 @@ func (c *Controller) addTransfer(transfer *Transfer) *Transfer {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// A request on a socket proves that the previous response has arrived.
-	for _, previous := range c.active {
-		if previous.socket == transfer.socket {
-			previous.socket = nil
-		}
+	if transfer.socket != nil {
+		c.detachSocket(c.socketTransfers[transfer.socket])
+		c.socketTransfers[transfer.socket] = transfer
 	}
-	c.waiting = append(c.waiting, transfer)
+	c.addWaiting(transfer)
 	c.updateTransfers()
 	return transfer
 }
 
+// detachSocket accepts nil.
+func (w *window) detachSocket(transfer *Transfer) {
+	if transfer != nil {
+		delete(w.socketTransfers, transfer.socket)
+		transfer.socket = nil
+	}
+}
+
 func (w *window) startTransfer(transfer *Transfer) {
+	w.removeWaiting(transfer)
 	w.active = append(w.active, transfer)
 	transfer.progressTime = time.Now()
-	w.addWeight(transfer, transfer.weight)
 	w.startCount++
-	w.startIndexes[transfer.member] = w.startCount
+	w.members[transfer.member].startIndex = w.startCount
+	w.addWeight(transfer, transfer.weight)
 	close(transfer.started)
 }
 
 func (w *window) addWeight(transfer *Transfer, weight int) {
 	w.classWeights[transfer.class] += weight
-	w.memberWeights[transfer.member] += weight
+	w.members[transfer.member].weight += weight
+	w.reorderMember(w.members[transfer.member])
 	if transfer.class <= classUpload {
 		w.lastScreeningTime = time.Now()
 	}
@@ -104,11 +114,14 @@ func (c *Controller) updateTransfers() {
 	if time.Since(c.lastPollTime) >= pollInterval/2 {
 		c.removeCompleted()
 	}
-	for index := c.chooseNext(); index >= 0; index = c.chooseNext() {
-		c.startTransfer(c.waiting[index])
-		c.waiting = slices.Delete(c.waiting, index, index+1)
+	for next := c.chooseNext(); next != nil; next = c.chooseNext() {
+		c.startTransfer(next)
 	}
-	if len(c.waiting) > 0 && !c.isPollScheduled {
+	hasWaiting := slices.ContainsFunc(
+		c.waiting[:],
+		func(queues *indexedHeap[*memberQueue]) bool { return queues.Len() > 0 },
+	)
+	if hasWaiting && !c.isPollScheduled {
 		c.isPollScheduled = true
 		time.AfterFunc(pollInterval, func() {
 			c.mutex.Lock()
@@ -125,6 +138,7 @@ func (w *window) removeCompleted() {
 		isComplete := transfer.isComplete(w.lastPollTime)
 		if isComplete {
 			w.addWeight(transfer, -transfer.weight)
+			w.detachSocket(transfer)
 		}
 		return isComplete
 	})
@@ -147,26 +161,12 @@ func (w *window) findOpenClasses() (isOpen [classCount]bool) {
 	return isOpen
 }
 
-// chooseNext returns the index of the waiting transfer to start, or -1.
-func (w *window) chooseNext() int {
-	isOpen := w.findOpenClasses()
-	bestIndex := -1
-	for index, transfer := range w.waiting {
-		if isOpen[transfer.class] && (bestIndex < 0 || w.compareTransfers(transfer, w.waiting[bestIndex]) < 0) {
-			bestIndex = index
+// chooseNext returns the waiting transfer to start, or nil.
+func (w *window) chooseNext() *Transfer {
+	for class, isOpen := range w.findOpenClasses() {
+		if isOpen && w.waiting[class].Len() > 0 {
+			return w.waiting[class].items[0].getFirst()
 		}
 	}
-	return bestIndex
-}
-
-// compareTransfers prefers, within a class, the member with the least in progress, and then the one
-// that was served least recently.
-func (w *window) compareTransfers(a, b *Transfer) int {
-	if a.class != b.class || a.member == b.member {
-		return cmp.Compare(a.class, b.class)
-	}
-	return cmp.Or(
-		cmp.Compare(w.memberWeights[a.member], w.memberWeights[b.member]),
-		cmp.Compare(w.startIndexes[a.member], w.startIndexes[b.member]),
-	)
+	return nil
 }

@@ -3,6 +3,7 @@ package download
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -113,6 +114,13 @@ func (s *Service) SendFile(
 	writer http.ResponseWriter, request *http.Request, caller protocol.Peer, class admission.Class,
 	file filecache.Request,
 ) error {
+	// Each class has its own queue, so that a member's batches delay neither its models nor its scores.
+	file.Member = caller.Name
+	finish, err := s.files.StartTransfer(writer, request, fmt.Sprint(caller.Name, "/", class), class.GetWaitStatus())
+	if err != nil {
+		return err
+	}
+	defer finish()
 	response, err := s.admission.StartResponse(request.Context(), writer, link.GetSocket(request.Context()), class,
 		caller.Name)
 	if err != nil {

@@ -25,6 +25,11 @@ import (
 
 // handleUpload makes every check that needs no body before it writes anything. Only the ledger's may run beside that.
 func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
+	releaseArrival, err := s.admission.AdmitArrival(caller.Name)
+	if err != nil {
+		return s.translateOverload(err)
+	}
+	defer releaseArrival()
 	// An abandoned upload would otherwise keep its memory for as long as the ledger is unreachable.
 	ctx, cancel := rpc.WithDisconnect(request.Context())
 	defer cancel()
@@ -40,6 +45,7 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 	u := &upload{
 		Service: s, writer: writer, request: request, manifest: manifest, schema: tableSchema,
 		check: s.checker.newCheck(&manifest.Statement), reports: s.progress.startReports(writer),
+		releaseArrival: releaseArrival,
 	}
 	defer u.reports.stop() // A panic must not leave it running.
 	release, err := u.run(ctx)
@@ -61,6 +67,8 @@ type upload struct {
 	check    *ledgerCheck
 	reports  *progressReports
 	permit   *admission.Permit
+	// releaseArrival is from admission.Controller.AdmitArrival.
+	releaseArrival func()
 }
 
 func (u *upload) run(ctx context.Context) (*protocol.Release, error) {
@@ -116,6 +124,7 @@ func (u *upload) receiveBatch(ctx context.Context, decodedSize, maxFileSize int6
 		return nil, err
 	}
 	defer memory.Release()
+	u.releaseArrival()
 	if err := u.store.CheckSiteShare(ctx, site, decodedSize); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"cirrus.example/cirrus/internal/base/batcher"
+	"cirrus.example/cirrus/internal/base/quota"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -18,6 +19,10 @@ const (
 	uploadCheckInterval     = 10 * time.Millisecond
 	maxUploadCheckBatchSize = 256
 	maxUploadCheckCallCount = 4
+	// maxSiteQueuedCheckCount includes the checks of canceled uploads. A site's further ones make their own calls.
+	maxSiteQueuedCheckCount = 128
+	// maxSiteCallCount bounds what the manifests that no batch admits cost the leader.
+	maxSiteCallCount = 8
 
 	// Uploads are stored ahead of their checks until the leader has been silent for maxElectionDuration.
 	maxElectionDuration = 1500 * time.Millisecond
@@ -28,8 +33,9 @@ const (
 // uploadChecker asks the leader about the manifests of many uploads in one call. That also bounds the
 // connections with which a node's waiting uploads meet a new leader.
 type uploadChecker struct {
-	client *rpc.Client
-	queue  *batcher.Batcher[*ledgerCheck]
+	client                *rpc.Client
+	queue                 *batcher.Batcher[*ledgerCheck]
+	queueSlots, callSlots *quota.Pool
 	// admittedGenerators holds those whose last manifest the ledger admitted. Their charges are thus committed.
 	admittedGenerators *lru.Cache[generatorKey, struct{}]
 	// seenReleases holds hashes of sites and release IDs. A repeat usually comes to the same node.
@@ -61,6 +67,7 @@ func newUploadChecker(client *rpc.Client) *uploadChecker {
 	c := &uploadChecker{
 		client: client, admittedGenerators: newLRU[generatorKey, struct{}](maxGeneratorCount),
 		seenReleases: newLRU[uint64, struct{}](maxReleaseCount), hashSeed: maphash.MakeSeed(),
+		queueSlots: quota.NewFixedPool(maxSiteQueuedCheckCount), callSlots: quota.NewFixedPool(maxSiteCallCount),
 	}
 	c.queue = batcher.New(batcher.Config[*ledgerCheck]{
 		Interval: uploadCheckInterval, MaxSize: maxUploadCheckBatchSize, MaxFlushCount: maxUploadCheckCallCount,
@@ -94,7 +101,11 @@ func (c *ledgerCheck) start() {
 	if c.isAdmitted == nil {
 		c.isAdmitted = make(chan bool, 1)
 		c.checker.seenReleases.Add(c.hashRelease(), struct{}{})
-		c.checker.queue.Add(c, 1)
+		if c.checker.queueSlots.GetAccount(c.manifest.Site).TryAcquire(1) {
+			c.checker.queue.Add(c, 1)
+		} else {
+			c.isAdmitted <- false
+		}
 	}
 }
 
@@ -112,7 +123,7 @@ func (c *ledgerCheck) fetchOutcome(ctx context.Context) (outcome protocol.Upload
 	select {
 	case isAdmitted := <-c.isAdmitted:
 		if !isAdmitted {
-			outcome, err = rpc.CallLeader(ctx, c.checker.client, protocol.CheckUpload, *c.manifest)
+			outcome, err = c.checker.checkManifest(ctx, c.manifest)
 		}
 	case <-ctx.Done():
 		err = protocol.NewError(protocol.CodeUnavailable, "check the upload: %v", ctx.Err())
@@ -121,6 +132,18 @@ func (c *ledgerCheck) fetchOutcome(ctx context.Context) (outcome protocol.Upload
 		c.checker.admittedGenerators.Add(c.getGeneratorKey(), struct{}{})
 	}
 	return outcome, err
+}
+
+func (c *uploadChecker) checkManifest(ctx context.Context, manifest *protocol.Manifest) (protocol.UploadCheck, error) {
+	// The wait for a slot and the retries share one timeout.
+	ctx, cancel := context.WithTimeout(ctx, rpc.RetryTimeout)
+	defer cancel()
+	slots := c.callSlots.GetAccount(manifest.Site)
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return protocol.UploadCheck{}, protocol.NewError(protocol.CodeUnavailable, "check the upload: %v", err)
+	}
+	defer slots.Release(1)
+	return rpc.CallLeader(ctx, c.client, protocol.CheckUpload, *manifest)
 }
 
 // admitManifests admits nothing after an error, which each upload then meets in its own call. The timeout
@@ -141,6 +164,7 @@ func (c *uploadChecker) admitManifests(ctx context.Context, checks []*ledgerChec
 		if err == nil && !admitted[index] {
 			c.admittedGenerators.Remove(check.getGeneratorKey())
 		}
+		c.queueSlots.GetAccount(check.manifest.Site).Release(1)
 		check.isAdmitted <- err == nil && admitted[index]
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"cirrus.example/cirrus/internal/base/quota"
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
@@ -52,6 +53,8 @@ type Service struct {
 	renderer *viewrender.Renderer
 	// slots leaves most processors to uploads.
 	slots *semaphore.Weighted
+	// memberSlots precedes slots, so that members take turns.
+	memberSlots *quota.Pool
 	// limiters maps a member's name to a *rate.Limiter.
 	limiters sync.Map
 }
@@ -62,13 +65,15 @@ func New(config Config) *Service {
 		file, err := config.Store.LoadFile(ctx, entry.FileDigest)
 		return file.Content, err
 	}
+	slotCount := int64(1 + runtime.GOMAXPROCS(0)/4)
 	return &Service{
-		members:   config.Members,
-		catalog:   config.Catalog,
-		files:     config.Files,
-		downloads: config.Downloads,
-		renderer:  viewrender.New(readFile),
-		slots:     semaphore.NewWeighted(int64(1 + runtime.GOMAXPROCS(0)/4)),
+		members:     config.Members,
+		catalog:     config.Catalog,
+		files:       config.Files,
+		downloads:   config.Downloads,
+		renderer:    viewrender.New(readFile),
+		slots:       semaphore.NewWeighted(slotCount),
+		memberSlots: quota.NewFixedPool(slotCount),
 	}
 }
 
@@ -124,6 +129,11 @@ func (s *Service) serveView(writer http.ResponseWriter, request *http.Request, c
 		if err := rpc.Sleep(ctx, delay); err != nil {
 			return filecache.File{}, err
 		}
+		memberSlots := s.memberSlots.GetAccount(caller.Name)
+		if err := memberSlots.Acquire(ctx, 1); err != nil {
+			return filecache.File{}, err
+		}
+		defer memberSlots.Release(1)
 		if err := s.slots.Acquire(ctx, 1); err != nil {
 			return filecache.File{}, err
 		}

@@ -1,7 +1,8 @@
 // Package filecache keeps immutable files in memory and serves them over HTTP.
 //
 // Concurrent requests for a file share one load and one copy. A file is pinned while it is in
-// use, and pinned bytes are limited, so memory stays bounded however slowly clients read.
+// use, and each member's pinned bytes are limited, so a client that reads slowly exhausts neither the memory nor
+// the share of another member.
 package filecache
 
 import (
@@ -12,6 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/base/coalesce"
+	"cirrus.example/cirrus/internal/base/quota"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -40,7 +42,9 @@ type Request struct {
 	Key digest.Digest
 	// Size is the memory to reserve until the file is loaded, in bytes.
 	Size int64
-	// HasPriority lets the request pin up to twice the capacity, so that other requests cannot block it.
+	// Member is charged for the pin, and for a load that it starts.
+	Member string
+	// HasPriority pins the file within a second budget, so that other requests cannot block it.
 	HasPriority bool
 	Load        func(context.Context) (File, error)
 	// DetectsStalls exempts Load from loadTimeout, because it ends by itself once it makes no progress.
@@ -64,18 +68,24 @@ type entry struct {
 
 // Cache evicts the least recently used files that are not pinned. It is safe for concurrent use.
 type Cache struct {
-	capacity int64
-	unpinned coalesce.Signal
+	capacity      int64
+	unpinned      coalesce.Signal
+	transferSlots *quota.Pool
 
-	mutex                  sync.Mutex
-	entries                map[digest.Digest]*entry
-	idleEntries            list.List
-	pinnedBytes, idleBytes int64
+	mutex                      sync.Mutex
+	entries                    map[digest.Digest]*entry
+	idleEntries                list.List
+	pinnedBytes, idleBytes     int64
+	ordinaryPins, priorityPins pinBudget
 }
 
 // New returns a cache of capacity bytes.
 func New(capacity int64) *Cache {
-	return &Cache{capacity: capacity, entries: map[digest.Digest]*entry{}}
+	return &Cache{
+		capacity: capacity, entries: map[digest.Digest]*entry{},
+		transferSlots: quota.NewPool(sharedTransferCount, minTransferCount),
+		ordinaryPins:  newPinBudget(capacity), priorityPins: newPinBudget(capacity),
+	}
 }
 
 // GetSize returns the size of a cached file.
@@ -110,16 +120,16 @@ func (c *Cache) Acquire(ctx context.Context, request Request) (file File, releas
 		if pinned == nil {
 			return file, nil, protocol.NewOverloadError(
 				maxPinWait/2,
-				"transfers in progress occupy this server's %d MiB of file memory",
+				"transfers in progress occupy this member's share of the server's %d MiB of file memory",
 				c.capacity>>20,
 			)
 		}
 	}
 	if file, err = pinned.waitForLoad(ctx, request.ReportProgress); err != nil {
-		c.unpinEntry(pinned)
+		c.unpinEntry(pinned, request)
 		return file, nil, err
 	}
-	return file, func() { c.unpinEntry(pinned) }, nil
+	return file, func() { c.unpinEntry(pinned, request) }, nil
 }
 
 func (e *entry) waitForLoad(ctx context.Context, reportProgress func()) (File, error) {
@@ -163,15 +173,12 @@ func (c *Cache) tryPin(ctx context.Context, request Request) *entry {
 	if !isCached {
 		pinned = &entry{key: request.Key, size: request.Size, loaded: make(chan struct{})}
 	}
+	budget := c.getPinBudget(request)
+	if !budget.hasRoom(request.Member, pinned) {
+		return nil
+	}
+	budget.addPin(request.Member, pinned)
 	if pinned.pinCount == 0 {
-		limit := c.capacity
-		if request.HasPriority {
-			limit *= 2
-		}
-		// A file larger than the limit is served alone.
-		if c.pinnedBytes > 0 && c.pinnedBytes+pinned.size > limit {
-			return nil
-		}
 		c.pinnedBytes += pinned.size
 		c.unmarkIdle(pinned)
 	}
@@ -179,6 +186,7 @@ func (c *Cache) tryPin(ctx context.Context, request Request) *entry {
 	if !isCached {
 		// The load has its own pin and context, because it outlives a caller that disconnects.
 		pinned.pinCount++
+		budget.addPin(request.Member, pinned)
 		c.entries[pinned.key] = pinned
 		c.evictExcess()
 		go c.loadEntry(context.WithoutCancel(ctx), pinned, request)
@@ -192,7 +200,7 @@ func (c *Cache) loadEntry(ctx context.Context, pinned *entry, request Request) {
 		ctx, cancel = context.WithTimeout(ctx, loadTimeout)
 		defer cancel()
 	}
-	defer c.unpinEntry(pinned)
+	defer c.unpinEntry(pinned, request)
 	file, err := request.Load(ctx)
 
 	c.mutex.Lock()
@@ -207,9 +215,19 @@ func (c *Cache) loadEntry(ctx context.Context, pinned *entry, request Request) {
 	close(pinned.loaded)
 }
 
-func (c *Cache) unpinEntry(pinned *entry) {
+func (c *Cache) getPinBudget(request Request) *pinBudget {
+	if request.HasPriority {
+		return &c.priorityPins
+	}
+	return &c.ordinaryPins
+}
+
+func (c *Cache) unpinEntry(pinned *entry, request Request) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if hasFreedBytes := c.getPinBudget(request).removePin(request.Member, pinned); hasFreedBytes {
+		c.unpinned.Broadcast()
+	}
 	pinned.pinCount--
 	if pinned.pinCount > 0 {
 		return
@@ -218,7 +236,6 @@ func (c *Cache) unpinEntry(pinned *entry) {
 	if pinned.err == nil {
 		c.markIdle(pinned)
 	}
-	c.unpinned.Broadcast()
 }
 
 func (c *Cache) markIdle(idle *entry) {

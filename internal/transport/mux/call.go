@@ -1,10 +1,10 @@
 package mux
 
 import (
+	"container/list"
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -33,8 +33,9 @@ type call struct {
 	// heads holds the responses that the client has yet to look at.
 	heads []*head
 
-	sendCredit        int
-	isWaitingForSpace bool
+	sendCredit int
+	// spaceWaiter is the call's element of session.spaceWaiters, if any.
+	spaceWaiter *list.Element
 	// hasSentData is set once the client has sent more than its first write.
 	hasSentData bool
 	// hasCredit is set once the peer has granted any.
@@ -102,12 +103,11 @@ func (c *call) canSendData() bool { return c.sendCredit > 0 && c.err == nil && c
 // hasQueueSpace is a condition for waitToSend. Calls get space in the order in which they asked.
 func (c *call) hasQueueSpace() bool {
 	s := c.session
-	if s.queuedSize < fullQueueSize && (len(s.spaceWaiters) == 0 || s.spaceWaiters[0] == c) {
+	if s.queuedSize < fullQueueSize && (s.spaceWaiters.Len() == 0 || s.spaceWaiters.Front() == c.spaceWaiter) {
 		return true
 	}
-	if !c.isWaitingForSpace {
-		c.isWaitingForSpace = true
-		s.spaceWaiters = append(s.spaceWaiters, c)
+	if c.spaceWaiter == nil {
+		c.spaceWaiter = s.spaceWaiters.PushBack(c)
 	}
 	return false
 }
@@ -115,17 +115,17 @@ func (c *call) hasQueueSpace() bool {
 // waitToSend is waitUntil for a condition that calls hasQueueSpace.
 func (c *call) waitToSend(deadline time.Time, isReady func() bool) error {
 	err := c.waitUntil(deadline, isReady)
-	if s := c.session; c.isWaitingForSpace {
-		c.isWaitingForSpace = false
-		s.spaceWaiters = slices.DeleteFunc(s.spaceWaiters, func(other *call) bool { return other == c })
+	if s := c.session; c.spaceWaiter != nil {
+		s.spaceWaiters.Remove(c.spaceWaiter)
+		c.spaceWaiter = nil
 		s.wakeSpaceWaiter()
 	}
 	return err
 }
 
 func (s *session) wakeSpaceWaiter() {
-	if len(s.spaceWaiters) > 0 && s.queuedSize < fullQueueSize {
-		s.spaceWaiters[0].changed.Broadcast()
+	if s.spaceWaiters.Len() > 0 && s.queuedSize < fullQueueSize {
+		s.spaceWaiters.Front().Value.(*call).changed.Broadcast()
 	}
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/base/quota"
 	"cirrus.example/cirrus/internal/transport/link"
 )
 
@@ -51,6 +52,10 @@ func (c *stallingConnection) Write(data []byte) (int, error) {
 }
 
 func startServer(t testing.TB, isMultiplexed bool, handler http.HandlerFunc) *testServer {
+	return startLimitedServer(t, isMultiplexed, nil, handler)
+}
+
+func startLimitedServer(t testing.TB, isMultiplexed bool, memory *quota.Account, handler http.HandlerFunc) *testServer {
 	ctx, stop := context.WithCancel(t.Context())
 	server := httptest.NewUnstartedServer(handler)
 	server.Config.BaseContext = func(net.Listener) context.Context { return ctx }
@@ -60,7 +65,7 @@ func startServer(t testing.TB, isMultiplexed bool, handler http.HandlerFunc) *te
 			if strings.Contains(t.Name(), "Anonymous") {
 				return Caller{}
 			}
-			return Caller{Name: t.Name(), IsTrusted: strings.Contains(t.Name(), "Node")}
+			return Caller{Name: t.Name(), IsTrusted: strings.Contains(t.Name(), "Node"), Memory: memory}
 		})
 	}
 	server.StartTLS()
@@ -443,17 +448,9 @@ func TestServerDisconnectsAClientThatBreaksTheRules(t *testing.T) {
 }
 
 func TestCanceledCallsCountUntilTheirHandlersReturn(t *testing.T) {
-	untrustedCalls.mutex.Lock()
-	untrustedCalls.capacity = 0
-	untrustedCalls.mutex.Unlock()
-	defer func() {
-		untrustedCalls.mutex.Lock()
-		defer untrustedCalls.mutex.Unlock()
-		untrustedCalls.capacity = maxCallCount
-	}()
 	server := startServer(t, true, func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
 	output := new(frames)
-	for id := range uint32(fairCallCount + 1) {
+	for id := range uint32(maxCallCount + 1) {
 		output.appendHead(id, &head{target: "/"}).appendHeader(kindReset, id, 0)
 	}
 	connection := server.dialRaw(t)
@@ -463,13 +460,13 @@ func TestCanceledCallsCountUntilTheirHandlersReturn(t *testing.T) {
 	_, err = io.ReadFull(connection, answer)
 	require.NoError(t, err)
 	require.EqualValues(t, kindRefusal, answer[0])
-	require.EqualValues(t, fairCallCount, binary.BigEndian.Uint32(answer[1:]))
-	require.True(t, untrustedCalls.addCall(Caller{Name: "other"}))
-	untrustedCalls.removeCall(Caller{Name: "other"})
+	require.EqualValues(t, maxCallCount, binary.BigEndian.Uint32(answer[1:]))
+	require.True(t, untrustedCalls.GetAccount("other").TryAcquire(1))
+	untrustedCalls.GetAccount("other").Release(1)
 }
 
 func TestCallerThatFillsTheCapacityLeavesOthersTheirShare(t *testing.T) {
-	counter := &callCounter{capacity: 1000, minShare: fairCallCount, counts: map[string]int{}}
+	counter := &callCounter{capacity: 1000, counts: map[string]int{}}
 	countAdmitted := func(name string) (count int) {
 		for counter.addCall(Caller{Name: name}) {
 			count++

@@ -11,14 +11,12 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"cirrus.example/cirrus/internal/base/quota"
 )
 
 const (
-	// Above maxCallCount calls of untrusted callers in the process, each may have only an equal share of that number,
-	// and at least fairCallCount.
-	maxCallCount  = 32768
-	fairCallCount = 16
-	// maxEarlyBodyCount is the same bound for early bodies that no handler has read. It has no least share.
+	// Above maxEarlyBodyCount early bodies that no handler has read, each caller may have only an equal share of that.
 	maxEarlyBodyCount = 64
 	// drainTimeout lets a client read the last responses and close first, because a reset could discard them.
 	drainTimeout      = 100 * time.Millisecond
@@ -32,6 +30,8 @@ type Caller struct {
 	Name string
 	// IsTrusted must equal the caller's Transport.IsTrusted. It removes the limits on calls and on unread bodies.
 	IsTrusted bool
+	// Memory is charged for the caller's connections, calls and frames, in bytes.
+	Memory *quota.Account
 }
 
 // ConfigureServer makes server pass the calls of this protocol to its handler, with its timeouts. It returns config
@@ -45,8 +45,13 @@ func ConfigureServer(server *http.Server, config *tls.Config, identify func(*tls
 			s := &serverSession{server: server, remoteAddress: connection.RemoteAddr().String()}
 			s.initialize(ctx, connection, s)
 			defer s.cancel(errClosed)
-			if s.caller = identify(&s.state); s.caller.Name == "" {
+			s.caller = identify(&s.state)
+			if s.memory = s.caller.Memory; s.caller.Name == "" || !s.memory.TryAcquire(baseMemory) {
 				return
+			}
+			defer s.memory.Release(baseMemory)
+			if !s.caller.IsTrusted {
+				s.callSlots = untrustedCalls.GetAccount(s.caller.Name)
 			}
 			s.ctx = context.WithValue(s.ctx, connectionKey{}, s.ctx)
 			defer context.AfterFunc(ctx, s.drainCalls)()
@@ -81,15 +86,13 @@ func GetConnectionContext(requestContext context.Context) context.Context {
 	return connectionContext
 }
 
-// callCounter bounds the handlers that untrusted callers occupy.
+// callCounter bounds the early bodies of untrusted callers.
 type callCounter struct {
-	mutex              sync.Mutex
-	capacity, minShare int
-	totalCount         int
-	counts             map[string]int
+	mutex      sync.Mutex
+	capacity   int
+	totalCount int
+	counts     map[string]int
 }
-
-var untrustedCalls = &callCounter{capacity: maxCallCount, minShare: fairCallCount, counts: map[string]int{}}
 
 var earlyBodies = &callCounter{capacity: maxEarlyBodyCount, counts: map[string]int{}}
 
@@ -99,7 +102,7 @@ func (c *callCounter) addCall(caller Caller) (isAdmitted bool) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.totalCount >= c.capacity && c.counts[caller.Name] >= max(c.minShare, c.capacity/max(1, len(c.counts))) {
+	if c.totalCount >= c.capacity && c.counts[caller.Name] >= c.capacity/max(1, len(c.counts)) {
 		return false
 	}
 	c.totalCount++
@@ -123,6 +126,7 @@ type serverSession struct {
 	session
 	server        *http.Server
 	caller        Caller
+	callSlots     *quota.Account
 	remoteAddress string
 	handlers      sync.WaitGroup
 	// newestCall is the only call whose handler may be pending.
@@ -158,13 +162,18 @@ func (s *serverSession) handleHead(id uint32, h *head) error {
 		(!s.caller.IsTrusted && h.requestWindow > untrustedWindow && !isEarly) {
 		return errMalformed
 	}
-	// A canceled call counts until its handler returns.
-	if s.ctx.Err() != nil || !untrustedCalls.addCall(s.caller) {
+	if s.ctx.Err() != nil {
 		s.sendInBackground(getFrames().appendHeader(kindRefusal, id, 0))
 		return nil
 	}
+	// A canceled call counts until its handler returns.
+	memorySize := EstimateCallMemory(h.target, h.header, h.contentLength) + int64(len(h.method))
+	if !s.acquireCall(memorySize) {
+		s.refuseCall(id, h.responseWindow)
+		return nil
+	}
 	if isEarly && !earlyBodies.addCall(s.caller) {
-		untrustedCalls.removeCall(s.caller)
+		s.releaseCall(memorySize)
 		s.sendInBackground(getFrames().appendHeader(kindRefusal, id, 0))
 		return nil
 	}
@@ -184,7 +193,7 @@ func (s *serverSession) handleHead(id uint32, h *head) error {
 	}
 	writer := &responseWriter{call: c, header: http.Header{}, deadline: now.Add(s.server.WriteTimeout)}
 	s.handlers.Add(1)
-	c.startHandler = func() { s.serveCall(writer, request) }
+	c.startHandler = func() { s.serveCall(writer, request, memorySize) }
 	// A node's first data follows its head, and the handler would only wake to wait for it. The next head or data ends
 	// that delay, because only a handler refuses a revoked key, and times out.
 	if s.newestCall != nil {
@@ -197,12 +206,12 @@ func (s *serverSession) handleHead(id uint32, h *head) error {
 	return nil
 }
 
-func (s *serverSession) serveCall(writer *responseWriter, request *http.Request) {
+func (s *serverSession) serveCall(writer *responseWriter, request *http.Request, memorySize int64) {
 	isComplete := false
 	defer func() {
 		_ = recover() // As in net/http, a panic aborts the response.
 		writer.finish(isComplete)
-		untrustedCalls.removeCall(s.caller)
+		s.releaseCall(memorySize)
 		s.handlers.Done()
 	}()
 	s.server.Handler.ServeHTTP(writer, request)

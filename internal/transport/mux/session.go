@@ -2,6 +2,7 @@ package mux
 
 import (
 	"bufio"
+	"container/list"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -13,6 +14,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/base/quota"
 	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/transport/link"
 )
@@ -30,7 +32,10 @@ const (
 	alertTimeout = 100 * time.Millisecond
 )
 
-var errClosed = errors.New("the connection was closed")
+var (
+	errClosed    = errors.New("the connection was closed")
+	errOverdrawn = errors.New("the frames of the peer exceed its share of the memory")
+)
 
 // role is what differs between the two ends. The session's mutex is held for each method.
 type role interface {
@@ -48,6 +53,10 @@ type session struct {
 	// ctx ends with the connection.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// memory is charged for the queue and for an incomplete frame. It is nil at the client.
+	memory *quota.Account
+	// readDelay precedes the next frame. Only the goroutine of run uses it.
+	readDelay time.Duration
 
 	mutex sync.Mutex
 	calls map[uint32]*call
@@ -57,9 +66,10 @@ type session struct {
 	// lastUseTime is when the last call ended.
 	lastUseTime time.Time
 
-	queue        []*frames
-	queuedSize   int
-	spaceWaiters []*call
+	queue      []*frames
+	queuedSize int
+	// spaceWaiters holds each *call in order of arrival.
+	spaceWaiters list.List
 	// writeTime is the start of the write in progress, or zero. writer is the call whose goroutine makes it, if any.
 	writeTime time.Time
 	writer    *call
@@ -94,6 +104,8 @@ func (s *session) run(idleTimeout time.Duration) {
 	var err error
 	for err == nil {
 		err = s.readFrame(reader)
+		time.Sleep(s.readDelay)
+		s.readDelay = 0
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		err = errors.New("the peer closed the connection")
@@ -136,6 +148,10 @@ func (s *session) readFrame(reader *bufio.Reader) error {
 			return errMalformed
 		}
 		if isPooled = size > reader.Size(); isPooled {
+			defer s.memory.Release(int64(size))
+			if s.memory.ForceAcquire(int64(size)) {
+				return errOverdrawn
+			}
 			payload = bufferpool.Get(size)
 			_, err = io.ReadFull(reader, payload)
 		} else if payload, err = reader.Peek(size); err == nil {
@@ -211,6 +227,10 @@ func (s *session) enqueue(output *frames) (mustWrite bool) {
 		return false
 	}
 	s.queuedSize += len(output.bytes)
+	// The writes then fail, which empties the queue.
+	if s.memory.ForceAcquire(int64(len(output.bytes))) {
+		s.fail(errOverdrawn)
+	}
 	// Small frames share a buffer, and so a TLS record.
 	if last := len(s.queue) - 1; last >= 0 && len(output.bytes) < responseDataSize &&
 		len(s.queue[last].bytes) < responseDataSize {
@@ -254,5 +274,6 @@ func (s *session) writeBatch() {
 	clear(s.parts)
 	s.mutex.Lock()
 	s.queuedSize -= size
+	s.memory.Release(int64(size))
 	s.wakeSpaceWaiter()
 }

@@ -6,6 +6,7 @@
 package rpc
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -21,6 +22,7 @@ import (
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/quota"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -51,13 +53,14 @@ const (
 // Router dispatches requests after checking the caller's role and membership.
 type Router struct {
 	http.ServeMux
-	authorize func(context.Context, protocol.Caller) error
+	authorize  func(context.Context, protocol.Caller) error
+	querySlots *quota.Pool
 }
 
 // NewRouter returns a router that calls authorize for every caller with a certificate, so that
 // a suspended or removed member is refused.
 func NewRouter(authorize func(context.Context, protocol.Caller) error) *Router {
-	return &Router{authorize: authorize}
+	return &Router{authorize: authorize, querySlots: newQuerySlots()}
 }
 
 // RouteHandler serves a bulk route. It returns an error only before it writes the response.
@@ -122,18 +125,18 @@ func Handle[Request, Response any](
 	handler func(context.Context, protocol.Peer, Request) (Response, error),
 ) {
 	router.HandleRoute(http.MethodPost, endpoint.Route,
-		newCallHandler(handler, cmp.Or(endpoint.MaxRequestSize, MaxRequestSize)))
+		newCallHandler(handler, cmp.Or(endpoint.MaxRequestSize, MaxRequestSize), router.getQuerySlots(endpoint.Route)))
 }
 
 // NewCallHandler adapts the handler of a control call to HTTP.
 func NewCallHandler[Request, Response any](
 	handler func(context.Context, protocol.Peer, Request) (Response, error),
 ) RouteHandler {
-	return newCallHandler(handler, MaxRequestSize)
+	return newCallHandler(handler, MaxRequestSize, nil)
 }
 
 func newCallHandler[Request, Response any](
-	handler func(context.Context, protocol.Peer, Request) (Response, error), maxSize int64,
+	handler func(context.Context, protocol.Peer, Request) (Response, error), maxSize int64, querySlots *quota.Pool,
 ) RouteHandler {
 	return func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
 		body := &meteredBody{
@@ -141,15 +144,27 @@ func newCallHandler[Request, Response any](
 		}
 		request.Body = body
 		defer body.releaseSlot()
-		var message Request
-		if err := readRequest(writer, request, peer, maxSize, &message); err != nil {
+		encoded, err := readRequest(writer, request, peer, maxSize)
+		if err != nil {
 			return err
 		}
-		response, err := handler(request.Context(), peer, message)
-		if err == nil {
-			WriteResponse(writer, request, response)
+		response, memory, err := buildResponse(request.Context(), peer, querySlots, func() ([]byte, error) {
+			var message Request
+			if err := decodeRequest(request, encoded, &message); err != nil {
+				return nil, err
+			}
+			response, err := handler(request.Context(), peer, message)
+			if err != nil {
+				return nil, err
+			}
+			return encodeResponse(request, response), nil
+		})
+		if err != nil {
+			return err
 		}
-		return err
+		defer memory.Release(int64(len(response)))
+		writeEncodedResponse(writer, request, response)
+		return nil
 	}
 }
 
@@ -164,20 +179,22 @@ func ParsePathDigest(request *http.Request, name string) (digest.Digest, error) 
 
 func isJSON(request *http.Request) bool { return request.Header.Get("Content-Type") == contentTypeJSON }
 
-func readRequest(
-	writer http.ResponseWriter, request *http.Request, peer protocol.Peer, maxSize int64, message any,
-) error {
+func readRequest(writer http.ResponseWriter, request *http.Request, peer protocol.Peer, maxSize int64) ([]byte, error) {
 	if peer.Role == protocol.RoleAnonymous {
 		maxSize = MaxUntrustedRequestSize
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxSize))
 	if tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return protocol.NewError(protocol.CodeTooLarge, "the request exceeds %d bytes", tooLarge.Limit)
+		return nil, protocol.NewError(protocol.CodeTooLarge, "the request exceeds %d bytes", tooLarge.Limit)
 	} else if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
-		return refusal
+		return nil, refusal
 	} else if err != nil {
-		return protocol.NewError(protocol.CodeUnavailable, "read request: %v", err)
+		return nil, protocol.NewError(protocol.CodeUnavailable, "read request: %v", err)
 	}
+	return body, nil
+}
+
+func decodeRequest(request *http.Request, body []byte, message any) error {
 	unmarshal := codec.Unmarshal
 	if isJSON(request) {
 		unmarshal = json.Unmarshal
@@ -191,12 +208,24 @@ func readRequest(
 // WriteResponse sends a successful response in the request's encoding. A write fails only if
 // the caller has disconnected, so errors are discarded.
 func WriteResponse(writer http.ResponseWriter, request *http.Request, response any) {
-	if isJSON(request) {
-		writeJSON(writer, http.StatusOK, response)
-		return
+	writeEncodedResponse(writer, request, encodeResponse(request, response))
+}
+
+func encodeResponse(request *http.Request, response any) []byte {
+	if !isJSON(request) {
+		return codec.Marshal(response)
 	}
-	body := codec.Marshal(response)
-	writer.Header().Set("Content-Type", contentTypeCBOR)
+	var body bytes.Buffer
+	_ = json.NewEncoder(&body).Encode(response) // The caller fails to decode an empty body.
+	return body.Bytes()
+}
+
+func writeEncodedResponse(writer http.ResponseWriter, request *http.Request, body []byte) {
+	contentType := contentTypeCBOR
+	if isJSON(request) {
+		contentType = contentTypeJSON
+	}
+	writer.Header().Set("Content-Type", contentType)
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	_, _ = writer.Write(body)
 }
@@ -232,7 +261,7 @@ func writeJSON(writer http.ResponseWriter, status int, body any) {
 // request. It then waits briefly for the handlers to return. A nil tlsConfig serves plain HTTP.
 func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler) error {
 	server := &http.Server{
-		Handler:           logPanics(handler),
+		Handler:           logPanics(limitCalls(handler)),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		MaxHeaderBytes:    maxHeaderSize,
 		ReadHeaderTimeout: headerTimeout,
@@ -265,7 +294,9 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, ha
 // getCallerPolicy lets only a node send a large request before its handler reads it.
 func getCallerPolicy(connection *tls.ConnectionState) mux.Caller {
 	peer := pki.GetPeer(connection)
-	return mux.Caller{Name: peer.Name, IsTrusted: slices.Contains(protocol.NodeRoles, peer.Role)}
+	return mux.Caller{
+		Name: peer.Name, IsTrusted: slices.Contains(protocol.NodeRoles, peer.Role), Memory: getCallMemory(peer),
+	}
 }
 
 // logPanics keeps a panic of handler out of the server's ErrorLog, which is at the debug level because
