@@ -24,7 +24,7 @@ bounds, and only then enter a queue that members share.
 | A member may hold as much as is still free, as uploads do | Built first, on the wrong guess that six members leave a seventh. That holds only while they keep releasing. Filled in turn they leave 1/64, and the test refused 48 of 300 honest calls. |
 | The same, and at least an equal share of half the budget | Chosen. The total grows with the logarithm of the number of greedy members. |
 | An equal share among all callers, as before | Every site polls, so a profile with 300 jobs would get 1/60 or less. Only accounts above the minimum count now. |
-| Aborting the downloads of the member that pins the most | Not built. It keeps the whole memory for a lone member, but ends honest slow downloads, and frees no load in progress. |
+| Aborting the downloads of the member that pins the most | Not built. It needs no memory beyond the capacity, but ends honest slow downloads, and frees no load in progress. |
 | Refusing every response that does not fit | 300 jobs on a slow link would be refused. A query holds its slot until its response fits. A long poll cannot hold a slot, and is refused. |
 | One account for callers without a certificate | Anyone could then refuse every join and key exchange. The connection table evicts their oldest connection instead. |
 

@@ -453,7 +453,7 @@ func TestUploadsBeforeTheLedgersCheckAreBoundedForEachSite(t *testing.T) {
 	defer uploads.Wait()
 	defer cancel()
 	u := c.NewUpload(c.Sites[0])
-	u.Manifest.GeneratorID = digest.Sum([]byte("uncharged"))
+	u.GeneratorID = digest.Sum([]byte("uncharged"))
 	c.StopCoordinator(0)
 	refusals := make(chan error, uploadCount)
 	for range uploadCount {

@@ -3,9 +3,9 @@ package filecache
 // maxPinnedFileCount gives each file a least charge, and so bounds the queue of loads too.
 const maxPinnedFileCount = 2048
 
-// pinBudget divides a capacity between members by the rule of quota.Pool, and never exceeds twice that.
-// A file counts once in the total, and once for each member that pins it, because any of them may be the last.
-// The mutex of the Cache guards it.
+// pinBudget divides a capacity between members by the rule of quota.Pool, except that a lone member may use all of it,
+// and that the total has a ceiling. A file counts once in the total, and once for each member that pins it, because
+// any of them may be the last. The mutex of the Cache guards it.
 type pinBudget struct {
 	capacity int64
 	total    pinSet
@@ -35,10 +35,12 @@ func (b *pinBudget) hasRoom(member string, pinned *entry) bool {
 	size, held := b.getCharge(pinned), b.members[member]
 	if held == nil {
 		// A few members could fill the capacity with one large file each. A file above this limit is served alone.
-		return b.total.size == 0 || b.total.pins[pinned].count > 0 || b.total.size+size <= 2*b.capacity
+		return b.total.size == 0 || b.total.pins[pinned].count > 0 || b.total.size+size <= b.capacity*5/2
 	}
 	limit := b.capacity - b.total.size
-	if b.total.size+size <= b.capacity+b.capacity/2 {
+	if len(b.members) == 1 {
+		limit = b.capacity
+	} else if b.total.size+size <= b.capacity*3/2 {
 		limit = max(limit, b.capacity/2/int64(len(b.members)))
 	}
 	return held.pins[pinned].count > 0 || held.size+size <= limit

@@ -44,10 +44,9 @@ func TestSixStalledMembersLeaveFileMemoryToAnother(t *testing.T) {
 func TestMemberIsChargedOnceForAFileWhoeverPinnedItFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache := New(12 * fileSize)
-		require.Equal(t, 6, pinFiles(t, cache, "first", false, 0, 12))
-		require.Equal(t, 6, pinFiles(t, cache, "first", false, 0, 12))
-		require.Equal(t, 3, pinFiles(t, cache, "second", false, 100, 12))
-		require.Equal(t, 3, pinFiles(t, cache, "third", false, 0, 6))
+		require.Equal(t, 12, pinFiles(t, cache, "first", false, 0, 13))
+		require.Equal(t, 12, pinFiles(t, cache, "first", false, 0, 13))
+		require.Equal(t, 3, pinFiles(t, cache, "second", false, 0, 12))
 	})
 }
 
@@ -57,7 +56,7 @@ func TestAbandonedLoadsStayChargedToTheirMember(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
 		var loadCount atomic.Int32
-		for index := range maxPinnedFileCount {
+		for index := range maxPinnedFileCount + 10 {
 			request := Request{Size: 1, Load: func(context.Context) (File, error) {
 				loadCount.Add(1)
 				<-t.Context().Done()
@@ -68,7 +67,7 @@ func TestAbandonedLoadsStayChargedToTheirMember(t *testing.T) {
 			require.Error(t, err)
 		}
 		synctest.Wait()
-		require.EqualValues(t, maxPinnedFileCount/2, loadCount.Load())
+		require.EqualValues(t, maxPinnedFileCount, loadCount.Load())
 	})
 }
 
