@@ -263,8 +263,9 @@ func (tx *transaction) openRelease(
 	encodedRecord := tx.indexRelease(&state.Manifest, record)
 	tx.recordUsage(state.Submission, admitted.account)
 	if reason := tx.inspectRelease(state.Submission, admitted); reason != "" {
-		event.Verdict = tx.finishRelease(&state, protocol.StateRejected, reason)
-		verdict = *event.Verdict
+		verdict.State, verdict.Reason = protocol.StateRejected, reason
+		isCancelled := admitted.generator.IsRecalled && HasClusterVersion(tx, protocol.ClusterVersion6)
+		event.Verdict = tx.recordVerdict(&state, verdict, isCancelled)
 		tx.appendEvent(event)
 	} else {
 		if len(state.Effects) == 0 {

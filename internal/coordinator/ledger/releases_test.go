@@ -425,3 +425,21 @@ func checkLiftAfterRecall(t *testing.T, failsBeforeRecall bool) {
 	require.Positive(t, ledger.GetMember(l, publisher.Name).LiftTimeMs)
 	requireNoChange(t, l, "", ledgertest.Operator, lift)
 }
+
+func TestReleasesOfARecalledGeneratorDoNotLimitThePublisher(t *testing.T) {
+	for version, expected := range map[protocol.ClusterVersion]protocol.Code{
+		protocol.ClusterVersion5: protocol.CodeOverloaded, protocol.ClusterVersion6: "",
+	} {
+		l := ledgertest.NewLedgerAtVersion(version, 8, false)
+		l.CalibrateTable()
+		first := newManifest("first")
+		ledgertest.MustExecute(l, ledgertest.Operator,
+			ledger.Recall{RequestID: "recall", Reason: "test", Site: first.Site, GeneratorID: first.GeneratorID})
+		var err error
+		for index := 0; index < 30 && err == nil; index++ {
+			command := l.NewRegisterCommand(newManifest(fmt.Sprint("release-", index)))
+			_, err = ledgertest.Execute(l, ledgertest.StorageNode, command)
+		}
+		require.Equal(t, expected, protocol.GetCode(err))
+	}
+}

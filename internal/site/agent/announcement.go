@@ -20,9 +20,16 @@ func checkAnnounced(site *state.Site, artifact state.ArtifactInfo) error {
 		"'cirrus site configure --announce-at'", artifact.Kind, artifact.ID, announcement.Format(time.DateTime))
 }
 
-// listAnnouncedArtifacts omits the artifacts that must have no effect on any request yet.
-func listAnnouncedArtifacts(site *state.Site) ([]state.ArtifactInfo, error) {
-	return (&artifactLister{site: site}).listAnnouncedArtifacts()
+// selectAnnounced omits the artifacts that must have no effect on any request yet. delay describes the last of those.
+func selectAnnounced(site *state.Site, artifacts []state.ArtifactInfo) (announced []state.ArtifactInfo, delay error) {
+	for _, artifact := range artifacts {
+		if err := checkAnnounced(site, artifact); err != nil {
+			delay = err
+		} else {
+			announced = append(announced, artifact)
+		}
+	}
+	return announced, delay
 }
 
 // artifactLister reads the headers again only if they may have changed, or an announcement is due later.
@@ -39,9 +46,7 @@ func (l *artifactLister) listAnnouncedArtifacts() ([]state.ArtifactInfo, error) 
 		return l.artifacts, nil
 	}
 	all, err := l.site.ListArtifacts()
-	l.artifacts = slices.DeleteFunc(all, func(artifact state.ArtifactInfo) bool {
-		return checkAnnounced(l.site, artifact) != nil
-	})
+	l.artifacts, _ = selectAnnounced(l.site, all)
 	l.isReusable = err == nil && len(l.artifacts) == len(all) &&
 		!slices.ContainsFunc(all, func(artifact state.ArtifactInfo) bool { return artifact.HeaderError != nil })
 	return l.artifacts, err

@@ -16,6 +16,7 @@ import (
 const (
 	reconcileInterval    = 30 * time.Second
 	artifactScanInterval = time.Second
+	schemaRetryInterval  = 5 * time.Second
 	// replacementInterval exceeds the duration of most fits.
 	replacementInterval  = time.Minute
 	maxActivationBackoff = 5 * time.Minute

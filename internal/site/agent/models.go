@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -127,16 +128,19 @@ func (c *modelCache[Model]) getRevisionModel(key tableRevision) (_ *chargedModel
 func (c *modelCache[Model]) findDefaultID(
 	description string, isSelected func(state.ArtifactInfo) bool,
 ) (id digest.Digest, _ error) {
-	artifacts, err := listAnnouncedArtifacts(c.charges.site)
-	artifacts = slices.DeleteFunc(
+	artifacts, err := c.charges.site.ListArtifacts()
+	if err != nil {
+		return id, err
+	}
+	artifacts, delay := selectAnnounced(c.charges.site, slices.DeleteFunc(
 		artifacts,
 		func(a state.ArtifactInfo) bool { return a.Kind != c.kind || !isSelected(a) },
-	)
-	if id = selectDefault(artifacts, c.isOpen).ID; err == nil && id.IsZero() {
-		err = protocol.NewError(protocol.CodeNotFound,
-			"this site has no %s for %s; run 'cirrus site train'", c.kind, description)
+	))
+	if id = selectDefault(artifacts, c.isOpen).ID; !id.IsZero() {
+		return id, nil
 	}
-	return id, err
+	return id, cmp.Or[error](delay, protocol.NewError(protocol.CodeNotFound,
+		"this site has no %s for %s; run 'cirrus site train'", c.kind, description))
 }
 
 // getModel returns the artifact of table with the given ID, or the default one if id is zero.

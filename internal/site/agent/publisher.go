@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"cirrus.example/cirrus/internal/base/trace"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -27,7 +30,7 @@ const (
 
 // generatorRefusals are the codes with which a generator, or its rows under a used release ID, are refused.
 var generatorRefusals = []protocol.Code{
-	protocol.CodeConflict, protocol.CodeNotFound,
+	protocol.CodeConflict, protocol.CodeNotFound, protocol.CodeInvalid,
 	protocol.CodeOverBudget, protocol.CodeOverQuota, protocol.CodeForbidden,
 }
 
@@ -63,6 +66,19 @@ type publisher struct {
 type publishExchange interface {
 	UploadBatch(context.Context, protocol.Manifest, batch.Upload) (protocol.Release, error)
 	GetRelease(ctx context.Context, releaseID string) (protocol.Release, error)
+}
+
+// loadValidGenerator refuses a generator whose rows break the constraints, so that it replaces no working one.
+func loadValidGenerator(tableSchema *schema.Schema, model []byte) (generator.Generator, error) {
+	loaded, err := kind.LoadGenerator(tableSchema, model)
+	if err != nil || len(tableSchema.Constraints) == 0 {
+		return loaded, err
+	}
+	if _, err := generator.Sample(tableSchema, loaded, [32]byte{}, batch.DefaultRowCount); err != nil {
+		return nil, fmt.Errorf("this generator cannot publish, so schedules keep any earlier one, which "+
+			"'cirrus site publish --generator' also takes; correct the export, and train again: %w", err)
+	}
+	return loaded, nil
 }
 
 func sampleUpload(source *chargedModel[generator.Generator], releaseID string, rowCount int) (batch.Upload, error) {

@@ -5,8 +5,10 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
@@ -45,7 +47,7 @@ func startSession(
 	s.ctx, s.cancel = client.Guard.BindContext(ctx)
 	s.publisher = &publisher{
 		exchange:   client,
-		generators: newModelCache(s.ctx, s.charges, protocol.ArtifactGenerator, kind.LoadGenerator),
+		generators: newModelCache(s.ctx, s.charges, protocol.ArtifactGenerator, loadValidGenerator),
 	}
 	s.publisher.generators.isOpen = s.isRevisionOpen
 	s.validator = &validator{
@@ -92,15 +94,38 @@ func (s *session) stop() {
 
 func (s *session) followDirectory(ctx context.Context) {
 	var restoreID int64
+	directories := make(chan *protocol.Directory)
+	s.tasks.Go(func() { s.maintainSchemas(ctx, directories) })
 	s.exchange.WatchDirectory(ctx, func(directory *protocol.Directory) {
 		if directory.RestoreID != restoreID {
 			restoreID = directory.RestoreID
 			_ = s.charges.reconcileLedgers(ctx) // maintainCharges retries it and reports a failure.
 		}
-		if err := saveSchemas(s.site, s.exchange.RPC.Identity.Name, directory); err != nil {
-			slog.Warn("saving schemas failed", "error", err)
+		select {
+		case directories <- directory:
+		case <-ctx.Done():
 		}
 	})
+}
+
+// maintainSchemas saves the schemas of each directory, and retries the last, because no other may follow it.
+func (s *session) maintainSchemas(ctx context.Context, directories <-chan *protocol.Directory) {
+	var directory *protocol.Directory
+	var retry <-chan time.Time
+	logLimit := rate.Sometimes{Interval: time.Minute}
+	for {
+		select {
+		case directory = <-directories:
+		case <-retry:
+		case <-ctx.Done():
+			return
+		}
+		retry = nil
+		if err := saveSchemas(s.site, s.exchange.RPC.Identity.Name, directory); err != nil {
+			logLimit.Do(func() { slog.Warn("saving schemas failed and will be retried", "error", err) })
+			retry = time.After(schemaRetryInterval)
+		}
+	}
 }
 
 func (s *session) isRevisionOpen(key tableRevision) bool {

@@ -125,6 +125,12 @@ func (s *Status) checkTable(
 		s.addFinding(LevelWarning, subject, "no generator; run 'cirrus site check', then 'cirrus site train'")
 		return
 	}
+	generators, delay := selectAnnounced(site, generators)
+	if len(generators) == 0 {
+		s.addFinding(LevelFailure, subject, "%s", protocol.ConvertError(delay).Message)
+		return
+	}
+	usable, _ = selectAnnounced(site, usable)
 	newest := generators[len(generators)-1]
 	if len(usable) == 0 {
 		s.addFinding(
@@ -140,8 +146,12 @@ func (s *Status) checkTable(
 	isOpen := func(key tableRevision) bool { return key.isOpenIn(directory) }
 	active := selectDefault(usable, isOpen)
 	tableSchema, err := site.LoadRevision(table, active.Revision)
+	var stored *state.Artifact
 	if err == nil {
-		_, err = site.LoadArtifact(active.ID)
+		stored, err = site.LoadArtifact(active.ID)
+	}
+	if err == nil && len(tableSchema.Constraints) > 0 {
+		_, err = loadValidGenerator(tableSchema, stored.Model)
 	}
 	switch blockReason := account.BlockedGenerators[active.ID.String()]; {
 	case err != nil:
