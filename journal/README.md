@@ -26,6 +26,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [schema-grid](schema-grid.md) | The 255 levels of a numeric column | |
 | [declared-input](declared-input.md) | Declared input and one verdict | |
 | [input-boundary-review](input-boundary-review.md) | Review of the input boundary | |
+| [second-stays](second-stays.md) | Finding a second stay | |
 
 ## Generators
 
@@ -121,6 +122,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [scan-view-gated-poison](scan-view-gated-poison.md) | An independent evaluation of the robust voters, and a trimmed vote that lost | |
 | [scan-view-final-evaluation](scan-view-final-evaluation.md) | Every target of the scan view at 0.7.0, and what a reader can do | |
 | [scan-view-adaptive-evaluation](scan-view-adaptive-evaluation.md) | An adaptive evaluation of the voted scan view | |
+| [scan-view-noise-bias](scan-view-noise-bias.md) | The scan view: noise that favors one class | |
 
 ## Ledger and replication
 
@@ -147,6 +149,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | [node-identity](node-identity.md) | A connection verifies which node it reached | |
 | [offline-restore](offline-restore.md) | A restore without an open phase | |
 | [slow-nodes](slow-nodes.md) | Slow is a failure too | |
+| [epoch-backoff](epoch-backoff.md) | One backoff for the epoch change | |
+| [evidence-outranks-order](evidence-outranks-order.md) | Evidence outranks the order of logs | |
 
 ## Storage
 
@@ -168,6 +172,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [publish-without-spool](publish-without-spool.md) | A retry samples the batch again | |
 | [lost-files](lost-files.md) | Only the operator gives up a file | |
 | [storage-retention](storage-retention.md) | What a storage node keeps, and the space that it holds back | |
+| [disk-errors](disk-errors.md) | One rule for disk errors | |
 
 ## Load and speed
 
@@ -194,6 +199,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [time-table](time-table.md) | Where the time of the main job goes, on one machine and on forty | |
 | [time-table-one-machine](time-table-one-machine.md) | Where the delay and the CPU time go at the ceiling of one machine, with permits and stripes | |
 | [command-speed](command-speed.md) | The time and memory of each command | Its listings, by [constant-time-views](constant-time-views.md) |
+| [member-quotas](member-quotas.md) | Quotas for members | |
 
 ## Reading
 
@@ -233,4 +239,4 @@ experiments that preceded this code. Add a line here for each new entry.
 ## Bugs
 
 Each entry says how a bug showed, its cause, the fix, and its test. One page for each area groups them by root cause:
-[a site's budget and egress](bugs/budget/README.md), [files and paths](bugs/files/README.md), [input](bugs/input/README.md), [keys and audits](bugs/keys/README.md), [operations](bugs/operations/README.md), [readers](bugs/readers/README.md), [recovery](bugs/recovery/README.md), [screening](bugs/screening/README.md), [storage](bugs/storage/README.md), [tests](bugs/testing/README.md).
+[a site's budget and egress](bugs/budget/README.md), [files and paths](bugs/files/README.md), [input](bugs/input/README.md), [keys and audits](bugs/keys/README.md), [operations](bugs/operations/README.md), [readers](bugs/readers/README.md), [recovery](bugs/recovery/README.md), [screening](bugs/screening/README.md), [storage](bugs/storage/README.md), [tests](bugs/testing/README.md), [the views' figures](bugs/research/README.md).

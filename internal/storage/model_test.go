@@ -135,7 +135,10 @@ func (c *testCluster) checkFunctions() error {
 
 func TestViewIsRefusedWhileItHasTooFewPublishers(t *testing.T) {
 	c := startClusterWithSites(t, 1, 7)
-	require.NoError(t, c.checkFunctions(), "a table without a batch needs no view")
+	// The leader learns from the storage nodes' next reports that the validators are online.
+	c.WaitUntil(func(t *assert.CollectT) {
+		require.NoError(t, c.checkFunctions(), "a table without a batch needs no view")
+	})
 	c.publishBatches(c.Storage[0], 1)
 	require.ErrorContains(t, c.checkFunctions(), "has those of 1")
 	c.publishBatches(c.Storage[0], minPublisherCount-1)

@@ -12,6 +12,7 @@
 | [stop-egress-running-publish](stop-egress-running-publish.md) | A running `site publish` ignored `site stop-egress` |
 | [stop-egress-send-buffer](stop-egress-send-buffer.md) | A batch kept leaving the site after `site stop-egress` had succeeded |
 | [stop-egress-pool-commands](stop-egress-pool-commands.md) | `pool` commands and clients with a site's profile ignored `site stop-egress` |
+| [stalled-disk-blocks-stop-egress](stalled-disk-blocks-stop-egress.md) | On a stalled disk, `stop-egress` hung and the site kept sending |
 
 ## The mirror is a second disk
 
@@ -51,6 +52,10 @@ A restore, a concurrent command or a corrupt file let charges or the cap differ 
 | [backup-during-fit-double-charge](backup-during-fit-double-charge.md) | A backup taken during a fit made the restored site charge it twice |
 | [restore-raises-cap](restore-raises-cap.md) | A restore raised the local cap, even with a mirror |
 | [deleted-header-revives-generator](deleted-header-revives-generator.md) | Deleting a `.header` made a replaced generator publish again |
+| [mirror-charges-fit-that-never-ran](mirror-charges-fit-that-never-ran.md) | With a mirror, a full disk charged a fit that never started |
+| [old-agent-causes-double-charge](old-agent-causes-double-charge.md) | An agent of 0.6.0 made one generator cost twice |
+| [receipts-from-a-backup](receipts-from-a-backup.md) | A restored site with a mirror exceeded the exchange's cap |
+| [stalled-mirror-stops-site](stalled-mirror-stops-site.md) | A mirror whose writes stalled blocked the whole site |
 
 ## Something exact was visible outside the fit
 
@@ -62,3 +67,12 @@ A time, a log line or a report depended on records, without noise.
 | [reports-readable-by-agent](reports-readable-by-agent.md) | The networked process could read exact statistics |
 | [parquet-padding-logs-row-count](parquet-padding-logs-row-count.md) | `site train` logged the exact row count of a Parquet file |
 | [train-logs-array-and-sheet-names](train-logs-array-and-sheet-names.md) | `site train` logs array and sheet names that are patient IDs |
+| [announce-at-skipped-midnight](announce-at-skipped-midnight.md) | A skipped midnight announced a generator at once |
+
+## A paid fit was lost, or could not be used
+
+| Entry | Subject |
+|---|---|
+| [full-disk-burns-budget](full-disk-burns-budget.md) | On a nearly full disk, each fit paid and stored nothing |
+| [invalid-refresh-stops-site](invalid-refresh-stops-site.md) | A generator that drew no valid batch replaced a working one |
+| [unannounced-generator-reported-missing](unannounced-generator-reported-missing.md) | With `--announce-at`, `site publish` advised another fit |

@@ -70,6 +70,10 @@ The reader guessed which records are one patient or one visit. Each guess merged
 | [unidentified-joined-rows-pass-site-check](unidentified-joined-rows-pass-site-check.md) | `fill_down` or `missing` lets joined rows without a patient ID pass `site check` |
 | [filled-rows-with-date-keys-misjudged](filled-rows-with-date-keys-misjudged.md) | `site check` misjudges filled rows whose join key is a date |
 | [rounded-join-key](rounded-join-key.md) | A rounded join key matched another patient's label |
+| [course-second-stay-unusual-field](course-second-stay-unusual-field.md) | Two stays merged unless their field had a known name |
+| [course-start-date-two-spellings](course-start-date-two-spellings.md) | One start date counted as two stays |
+| [course-stay-level-event](course-stay-level-event.md) | A flag of the whole stay was an event at its start |
+| [survival-second-stay-merges](survival-second-stay-merges.md) | Two stays merged in a survival table |
 
 ## Units and ages were inferred from names
 
@@ -98,6 +102,10 @@ A field or header was taken for a unit, or not, by its spelling or its values.
 | [corrected-unit-fails-check](corrected-unit-fails-check.md) | A corrected result's old unit fails the check |
 | [numbered-visit-age-refused](numbered-visit-age-refused.md) | A visit number in an age's name refuses the export |
 | [replacement-without-unit-hides-mixed-units](replacement-without-unit-hides-mixed-units.md) | A final result without a unit hides mixed units |
+| [course-date-only-event](course-date-only-event.md) | A date was read as midnight |
+| [course-later-steps-in-other-unit](course-later-steps-in-other-unit.md) | The input check read only each patient's first cell |
+| [course-parquet-duration](course-parquet-duration.md) | A stored duration was read as its raw number |
+| [course-time-unit-ignored](course-time-unit-ignored.md) | Minutes were read as hours |
 
 ## Withdrawn and superseded results
 
@@ -198,3 +206,20 @@ Workbooks, arrays, images and notations that mean different things in different 
 | [certain-refusal-has-zero-chance](certain-refusal-has-zero-chance.md) | `site check` gives a certain refusal a chance of 0% |
 | [minor-input-misclassifications](minor-input-misclassifications.md) | Five rare inputs are misclassified |
 | [npz-misspelled-source-beside-id-join](npz-misspelled-source-beside-id-join.md) | A misspelled `source` beside an ID join falls back to `labels` |
+| [csv-long-line-exhausts-memory](csv-long-line-exhausts-memory.md) | One long line exhausted the memory |
+| [csv-trailing-separator](csv-trailing-separator.md) | A separator at the end of each record dropped them all |
+| [shifted-year-of-birth](shifted-year-of-birth.md) | A year of birth after 2099 was unreadable |
+| [stray-quotes-of-one-patient](stray-quotes-of-one-patient.md) | One patient's two quotes removed 5,000 others |
+| [timestamp-hour-24](timestamp-hour-24.md) | Usual spellings of times were unreadable |
+| [unit-fahrenheit-spelling](unit-fahrenheit-spelling.md) | `Deg. F` was an unknown unit |
+
+## A check or a step did not see every record
+
+| Entry | Subject |
+|---|---|
+| [constraint-broken-by-all-rows](constraint-broken-by-all-rows.md) | The input check ignored constraints |
+| [course-early-record-replaces-first-step](course-early-record-replaces-first-step.md) | A record before the start replaced the first step |
+| [course-early-records-refused](course-early-records-refused.md) | Records outside a course refused the export |
+| [course-static-record-without-time](course-static-record-without-time.md) | A static record was omitted for lacking a time |
+| [course-step-ignores-order-by](course-step-ignores-order-by.md) | A step's value depended on the order of the file |
+| [survival-refresh-refused](survival-refresh-refused.md) | An unchanged survival export was refused as a refresh |

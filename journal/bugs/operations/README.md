@@ -22,6 +22,7 @@ A deadline or a chunk size assumed a fast network or disk.
 | [large-directory-over-a-slow-link](large-directory-over-a-slow-link.md) | A large directory never arrives over a slow link |
 | [duplicate-chunks-over-a-slow-link](duplicate-chunks-over-a-slow-link.md) | Duplicate chunks interrupt a copy over a slow link |
 | [lagging-follower-over-a-slow-link](lagging-follower-over-a-slow-link.md) | A lagging follower behind a slow link leaves no leader for minutes |
+| [parallel-remove-node-times-out](parallel-remove-node-times-out.md) | Concurrent `remove-node` commands for a lost zone all timed out |
 
 ## A wrong clock
 
@@ -52,6 +53,7 @@ A copy of a request arrived after later ones, or a repeat had another outcome th
 | [stale-pending-poll](stale-pending-poll.md) | A long poll answered `pending` after the verdict had been read |
 | [repeated-removal-of-a-coordinator](repeated-removal-of-a-coordinator.md) | The repeat of a coordinator's `remove-node` fails |
 | [repeated-remove-node-of-a-coordinator-fails](repeated-remove-node-of-a-coordinator-fails.md) | The repeat of a coordinator's `remove-node` fails |
+| [full-disk-site-misses-schema](full-disk-site-misses-schema.md) | A site whose disk was full during `alter-table` never got the revision |
 
 ## Status described something else than the state
 
@@ -74,6 +76,8 @@ A report was derived from a proxy for what it claimed.
 | [status-leader-refusal](status-leader-refusal.md) | The status hid the leader's advice to restore |
 | [unexplained-stalls](unexplained-stalls.md) | Stalls that earlier runs left unexplained |
 | [site-status-fails-with-two-silent-coordinators](site-status-fails-with-two-silent-coordinators.md) | `site status` sometimes fails while two coordinators are silent |
+| [stalled-disk-raises-no-alert](stalled-disk-raises-no-alert.md) | A stalled disk raised no alert |
+| [status-ok-without-archive-majority](status-ok-without-archive-majority.md) | The status said "ok publishing" while nothing could commit |
 
 ## Finding and keeping a leader
 

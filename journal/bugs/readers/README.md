@@ -11,6 +11,8 @@ Training and evaluation make the same calls, so each rule for the position broke
 | [dataset-checkpoint-steps](dataset-checkpoint-steps.md) | An evaluation moved the checkpoint of a training job |
 | [dataset-evaluation-in-loader](dataset-evaluation-in-loader.md) | An evaluation inside a resumed loader was short |
 | [plain-loop-resumed-by-iterate-epoch](plain-loop-resumed-by-iterate-epoch.md) | `iterate_epoch` repeats the minibatches of a plain training loop |
+| [checkpoint-after-plain-epoch](checkpoint-after-plain-epoch.md) | A checkpoint after a plain loop's epoch repeated that epoch |
+| [dataset-before-process-group](dataset-before-process-group.md) | A dataset from before the process group gave every rank the same rows |
 
 ## A stale or failing node or cache
 
@@ -57,3 +59,11 @@ Delta Sharing, HTTP proxies, flags and output directories have rules that the co
 | [pull-directory](pull-directory.md) | A pull's directory held duplicates, or two versions |
 | [scan-sample-processors](scan-sample-processors.md) | Scan samples depended on the processor |
 | [signed-url-content](signed-url-content.md) | A signed URL served other rows under a new pool ID |
+
+## A selection changed or mixed rows
+
+| Entry | Subject |
+|---|---|
+| [course-ids-collide](course-ids-collide.md) | A cohort of courses merged patients |
+| [pull-accepts-other-parquet-files](pull-accepts-other-parquet-files.md) | `pool pull` accepted a tree that held another pull |
+| [scan-draws-not-nested](scan-draws-not-nested.md) | A smaller draw of scans shared no row with a larger one |

@@ -103,6 +103,7 @@ The wait for the archives could be waived or skipped, so no recovery knew that i
 | [remove-node-releases-the-only-archive](remove-node-releases-the-only-archive.md) | `remove-node` succeeds while the removed node has the only archive |
 | [release-archive-writer-failed](release-archive-writer-failed.md) | The archive of a release could not be written |
 | [waived-archives-lose-suspensions](waived-archives-lose-suspensions.md) | A resume without the archives loses suspensions |
+| [stale-latest-after-failover](stale-latest-after-failover.md) | A new leader answered with an older version |
 
 ## Nothing was fenced
 
@@ -146,3 +147,36 @@ A backup depended on files that it did not check or wait for.
 | [stalled-backup](stalled-backup.md) | A backup hung on a paused leader |
 | [catalog-refill](catalog-refill.md) | With small tiles and a distant leader, empty catalogs were never refilled |
 | [restore-tiles-incomplete-backup](restore-tiles-incomplete-backup.md) | A restore of tiles succeeded with a backup that lacked them |
+
+## A damaged or oversized file stopped a node
+
+| Entry | Subject |
+|---|---|
+| [bad-sector-disables-archive](bad-sector-disables-archive.md) | One bad sector disabled an archive for good |
+| [corrupt-newest-archive](corrupt-newest-archive.md) | One flipped bit in the newest archive kept the exchange down |
+| [failed-sync-panics-coordinator](failed-sync-panics-coordinator.md) | A failed sync made a busy coordinator panic |
+| [size-limits-disagree](size-limits-disagree.md) | The ledger accepted records that no snapshot or tile could carry |
+
+## A node counted because it answered
+
+| Entry | Subject |
+|---|---|
+| [full-disk-blocks-restart](full-disk-blocks-restart.md) | Beside a full storage disk, the restart of another storage node stopped the exchange |
+| [lagging-coordinator-blocks-restart](lagging-coordinator-blocks-restart.md) | Beside a coordinator that was far behind, the restart of another stopped the exchange |
+| [leader-cannot-dial-storage](leader-cannot-dial-storage.md) | A leader that could not dial the storage nodes kept leading |
+| [newest-log-cannot-be-copied](newest-log-cannot-be-copied.md) | A coordinator with the newest log that could not dial out blocked the epoch change |
+| [one-slow-disk-blocks-power-cut](one-slow-disk-blocks-power-cut.md) | With one slow disk, the coordinators outbid each other after a power cut |
+| [reused-addresses-hide-archives](reused-addresses-hide-archives.md) | Empty coordinators found no storage node at a reused address |
+| [slow-disks-repeat-epoch-changes](slow-disks-repeat-epoch-changes.md) | With slow disks or long links, each epoch ended before it had a leader |
+| [storage-node-reuses-coordinator-name](storage-node-reuses-coordinator-name.md) | A storage node could take a removed coordinator's name, and was then never heard |
+| [unreachable-coordinator-repeats-epochs](unreachable-coordinator-repeats-epochs.md) | A coordinator that no node could dial began one epoch after another |
+
+## An order of lineages or epochs outranked evidence, or a restore forgot
+
+| Entry | Subject |
+|---|---|
+| [old-disk-from-before-growth](old-disk-from-before-growth.md) | One host with disks from before the alliance grew replaces the ledger |
+| [old-storage-profiles-block-restore](old-storage-profiles-block-restore.md) | A backup cannot be restored with old copies of the storage nodes' profiles |
+| [repeated-restore-ignores-newer-backup](repeated-restore-ignores-newer-backup.md) | A repeated `restore` ignores a newer backup |
+| [restore-ignores-proven-rollback](restore-ignores-proven-rollback.md) | `restore` keeps the pool ID although its backup proves a rollback |
+| [unused-restore-overwrites-live-exchange](unused-restore-overwrites-live-exchange.md) | An unused restore replaces the running ledger |

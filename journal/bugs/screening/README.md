@@ -32,6 +32,10 @@ An order statistic or a redraw tolerated one wrong site too few.
 | [release-without-quorum](release-without-quorum.md) | A release whose validators had left stayed pending forever |
 | [ceiling-rejects-honest-table](ceiling-rejects-honest-table.md) | Ceilings rejected every honest batch of a table whose columns decide the label |
 | [stalled-panel-keeps-passing-scores](stalled-panel-keeps-passing-scores.md) | A stalled panel is handed over without its passing scores |
+| [many-generators-hide-deviation](many-generators-hide-deviation.md) | A site with six generators hid its deviation |
+| [recalled-generator-slows-site](recalled-generator-slows-site.md) | The recall of a generator rate-limited the site's next one |
+| [site-without-column-erases-strata](site-without-column-erases-strata.md) | One site without a column erased the strata |
+| [stratum-shares-are-rescaled](stratum-shares-are-rescaled.md) | One dishonest site gave a fifth of the view one age |
 
 ## A window is state on one node
 

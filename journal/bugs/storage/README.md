@@ -61,3 +61,33 @@ A shard or a quorum was counted that did not exist, or was rewritten without nee
 | [stalled-disk-blocks-refit](stalled-disk-blocks-refit.md) | One stalled disk left the default view unreadable |
 | [write-quorum-majority](write-quorum-majority.md) | The write quorum was not a majority |
 | [outage-cancelled-reencoding](outage-cancelled-reencoding.md) | An outage of the coordinators cancelled the re-encoding that frees space |
+| [outdated-node-fails-publishes](outdated-node-fails-publishes.md) | A storage node that missed an upgrade failed publishes |
+
+## A decision on a lost file used stale or partial evidence
+
+| Entry | Subject |
+|---|---|
+| [abandonment-ignores-pending-releases](abandonment-ignores-pending-releases.md) | An abandoned pending batch entered the pool |
+| [abandonment-recalls-restored-batches](abandonment-recalls-restored-batches.md) | `abandon-lost-files` recalled restored batches |
+| [backup-read-error-called-damage](backup-read-error-called-damage.md) | A failed read of a backup was called damage |
+| [restore-files-skips-corrupt-files](restore-files-skips-corrupt-files.md) | `restore-files` skipped corrupt files |
+| [unscorable-releases-block-verdicts](unscorable-releases-block-verdicts.md) | A dozen lost pending releases stopped all verdicts |
+
+## A disk failed or stalled
+
+| Entry | Subject |
+|---|---|
+| [corrupt-spool-file](corrupt-spool-file.md) | A corrupt spool file changed an accepted batch |
+| [descriptor-exhaustion-crashes-node](descriptor-exhaustion-crashes-node.md) | A node crashed if it could not open a file for a moment |
+| [open-error-deletes-catalog](open-error-deletes-catalog.md) | One failed `open` deleted an intact catalog |
+| [stalled-disk-exhausts-threads](stalled-disk-exhausts-threads.md) | A stalled disk exhausted a storage node's threads |
+| [stalled-minority-blocks-large-reads](stalled-minority-blocks-large-reads.md) | Large batches were unreadable beside a minority of stalled disks |
+
+## One member could take a shared resource
+
+| Entry | Subject |
+|---|---|
+| [queued-downloads-stall-publishing](queued-downloads-stall-publishing.md) | Queued downloads stalled publishing |
+| [stalled-downloads-block-readers](stalled-downloads-block-readers.md) | Stalled downloads blocked other readers |
+| [unchecked-uploads-stall-publishing](unchecked-uploads-stall-publishing.md) | Uploads of an uncharged generator stalled publishing |
+| [unread-responses-exhaust-memory](unread-responses-exhaust-memory.md) | Unread responses exhausted a node's memory |
