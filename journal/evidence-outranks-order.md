@@ -37,6 +37,12 @@ then adopts that disk.
   each report now carries it.
 - Waiting for the addresses in the profile was rejected. A profile can be older than the log, and a removed node would block every recovery.
 - Refusing every newer backup of an earlier lineage broke a restore that keeps the ID of a new pool. It is refused only with `--allow-new-pool-id`.
+- With sealing, the simulated workload repeated a seal of the abandoned history after the restore, and so sealed the event of a pending release. The
+  product's sealer ends with its leadership, so the schedules with restores do not seal.
+
+## Evidence
+
+With the lapse removed, 93 of 1,000 schedules with restores fail. Without the record of the voters, 75 of 1,000 with growth do.
 
 ## Limits
 

@@ -27,7 +27,7 @@ const (
 	tracker   = "../../recovery/tracker.go"
 )
 
-// mutantTests names the script that must catch each mutant of the model. Any test may catch another bug.
+// mutantTests names the test that must catch each mutant of the model, and some other bugs. Any test may catch the rest.
 var mutantTests = map[string]string{
 	"waive-archives":             "TestCommandIsNotAcknowledgedWithoutTheArchives",
 	"count-declared-nodes":       "TestDeclarationReplacesNoMajority",
@@ -46,6 +46,12 @@ var mutantTests = map[string]string{
 	"timeout-beside-an-old-disk": "TestOldDisksAfterAPowerCutWaitForTheSilentNodes",
 	"forget-changes-of-voters":   "TestSchedulesWithGrowth",
 	"restore-never-lapses":       "TestSchedulesWithRestores",
+
+	"evidence does not prevent a copy":   "TestLaterEpochReplacesNoLogWithAnAcknowledgedEntryThatItLacks",
+	"restore gives up later epochs":      "TestRestoreNeitherReplacesALaterHistoryNorStopsForIt",
+	"restore confirmed at once":          "TestRestoreThatOneArchiveHoldsReplacesNoLaterHistory",
+	"restore does not wait for evidence": "TestRestoreLeavesTimeForEvidenceFromOtherNodes",
+	"lapsed restore counts as data":      "TestCoordinatorWhoseRestoreHasLapsedIsBlank",
 }
 
 // plantedBugs are edits to files, whose paths are relative to package core.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/protocol"
@@ -87,6 +88,10 @@ func (c *cluster) cutPower() {
 func (s *schedule) runWithRestores() {
 	s.protectedTier, s.hasOldDisks, s.rollbackRate, s.membershipRate = protocol.RoleStorage, false, 0, 0
 	s.silentNodeTimeout = 0
+	if !*usesRegisters {
+		// The workload would repeat the seals of one lineage in another, which no process outlives.
+		s.workload = convertWorkload(ledgertest.NewWorkload(s.random.Uint64()))
+	}
 	s.runFaultyRounds(faultyRoundCount / 8)
 	s.endFaults()
 	s.waitForConvergence()
@@ -186,6 +191,20 @@ func TestUnusedRestoreLapsesOnceTheEarlierHistoryServes(t *testing.T) {
 			require.True(t, s.hasEveryCommand(3))
 		})
 	}
+}
+
+// The log that it copies after the lapse may lack entries that it had synced before the restore.
+func TestCoordinatorWhoseRestoreHasLapsedIsBlank(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		s.restoreAfterPowerCut()
+		s.declareLostAt(1, 1, 2)
+		require.True(t, s.tryService(1, 2))
+		s.dropPackets()
+		s.restartHosts(3)
+		s.runTicks(changeTickCount, 3)
+		report := s.getReport(3)
+		require.True(t, report.End.Lineage == 0 && report.IsBlank, "%+v", report)
+	})
 }
 
 // The restore's only archive has missed the later epoch, and answers before any other node.
