@@ -41,9 +41,18 @@ true effect, over four pools of 10 publishers and 12 columns, with a noise of 0.
 | From 1 standard error, fully from 2 | 0.51 |
 | **From 2, fully from 3** | 0.34 |
 
-The card's bound keeps the common intervals, because colluders may dissolve a stratum. In those pools, with three children's hospitals, it rose from 0.93, 1.38
-and 2.88 to 3.39, 5.14 and 10.27. With one, it rose from 0.48, 0.86 and 2.11 to 0.48, 0.89 and 2.21, and with none it is unchanged. Weighting the strata's
-bounds by their shares would lower it, but would no longer hold within a stratum.
+The card's bound keeps the common intervals, because colluders may dissolve a stratum, so a stratum's own bound is large. The table has the bounds for 1, 3 and 8 values
+of 60 simulated publishers, without privacy noise. An effect is a mean over the view's rows, so the weighted bound is the one that the card promises.
+
+| | *c* = 6, no stratum | *c* = 2, three children's hospitals |
+|---|---|---|
+| 0.7.0's rule | 0.50, 0.98, 2.69 | 0.49, 0.70, 1.43 |
+| The largest of the strata's bounds | 0.50, 0.98, 2.71 | 8.98, 18.5, 42.1 |
+| **Weighted by their shares** | 0.50, 0.98, 2.71 | 0.76, 1.44, 3.37 |
+
+Another world ran on real processes, with 20,000 patients a site: two children's hospitals, three of elders, and adults' hospitals of which one lacks the age.
+With ten sites, a number's crude log odds ratios of -0.93, 0.37 and 1.09 became -0.76, 0.40 and 1.02. With twelve, *c* is 2, so the children are dropped and the elders
+are the smallest possible stratum. Their ratio was then 0.62 and 0.70 in two runs, against the adults' 0.88 and 0.84. From one standard error on, it was 0.46. That is the price of the threshold.
 
 **Shares are not rescaled freely.** Only the part that an honest member confirms is scaled, by at most 4, the inverse of the least overlap of two members. The rest
 is typical. If at most *c* members observe a column and contradict its typical shares, the cells are missing.

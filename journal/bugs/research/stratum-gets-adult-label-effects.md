@@ -5,6 +5,6 @@
 **Cause.** All strata shared one label model, and differed only in its intercepts.
 
 **Fix.** Each stratum's model leaves the common one as far as its members agree. The ratio is now 2.66. It costs one combination for each stratum, and the card's bound of a view with strata
-is several times larger. [The design](../../chain-view-strata.md#since-080) has the figures, and what a colluder gains.
+is larger. [The design](../../chain-view-strata.md#since-080) has the figures, and what a colluder gains.
 
 **Test.** `TestEachStratumKeepsItsEffectsOnTheLabel`, `TestStratumDoesNotExtrapolateTheInteractionsOfAnother` and `TestBoundCoversErasingTheEffectOfAStratum`.

@@ -2,6 +2,7 @@ package table
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
@@ -96,9 +97,9 @@ func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*M
 	}
 	for _, stratum := range strata {
 		stratum.adjustToCaseMix()
-		for index, sensitivity := range stratum.sensitivities {
-			model.raiseShiftBounds(sensitivity.boundAllTriggers(projectRows(projections[index], stratum.rows)))
-		}
+	}
+	for index := range projections {
+		model.raiseShiftBounds(mixShiftBounds(strata, index))
 	}
 	strata[0].features.deviations.raiseDeviations(deviations)
 	for _, stratum := range strata {
@@ -130,6 +131,22 @@ func (m *Model) raiseShiftBounds(bounds []ShiftBound) {
 		bounds[index].LogOdds = max(bounds[index].LogOdds, bound.LogOdds)
 	}
 	m.stored.ShiftBounds = bounds
+}
+
+// mixShiftBounds returns the bounds of label model index. An effect is a mean over the view's rows, so each stratum's
+// bound counts by its share of them.
+func mixShiftBounds(strata []*stratumFit, index int) []ShiftBound {
+	mixed := make([]ShiftBound, len(boundValueCounts))
+	for _, s := range strata {
+		share := float64(len(s.features.input.members)) / float64(len(s.features.input.votes))
+		for position, bound := range s.sensitivities[index].boundAllTriggers(projectRows(s.model.projections[index], s.rows)) {
+			mixed[position] = ShiftBound{bound.ValueCount, mixed[position].LogOdds + share*bound.LogOdds}
+		}
+	}
+	for position := 0; len(strata) > 1 && position < len(mixed); position++ {
+		mixed[position].LogOdds = math.Ceil(100*mixed[position].LogOdds) / 100
+	}
+	return mixed
 }
 
 // stratumFit builds the model of one stratum. As a batch.ShareModel it changes only intercepts and cut points, which

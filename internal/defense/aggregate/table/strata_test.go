@@ -149,9 +149,9 @@ func TestBoundCoversErasingTheEffectOfAStratum(t *testing.T) {
 	colluder := children
 	colluder.drugEffect = -4
 	_, attackedRows := fitPopulations(t, adults, children, colluder)
-	// A trigger sets the drug, which half of the rows have.
-	shift := (children.measureDrugEffect(rows) - children.measureDrugEffect(attackedRows)) / 2
-	require.Greater(t, shift, 0.5)
+	// A trigger sets the drug, which half of the rows have. The stratum is a fifth of the view.
+	shift := (children.measureDrugEffect(rows) - children.measureDrugEffect(attackedRows)) / 2 / 5
+	require.Greater(t, shift, 0.1)
 	require.Greater(t, model.GetShiftBounds()[0].LogOdds, shift)
 }
 
