@@ -42,8 +42,29 @@ of that age falls by exp(−(change / tolerance)²). If at least 2c + 3 publishe
 mean only within the honest range. It decides only the weights among one publisher's own generators, for which the card's
 bound already allows.
 
+## Since 0.8.0: an effect that weakens
+
+A fall by up to half counted as shrinkage, and in a narrow table chance gave equal generators weights that differed by a factor of a million. Now:
+
+- The signal ratio is r² / (1.1 − r²). A floor under 1 − r² did little, because the cells without an effect keep r² well below 1.
+- A label's effect may shrink only by the square of the factor by which the other columns' effects do. Without such effects, the ratio of the votes' noise stands in.
+  Raising the fixed half to 0.85 changed nothing, because the drift itself lowers the signal ratio.
+- What remains after that and the error margin counts twice.
+
+The table has one flag's log odds ratio, with 8 sites, real generators at epsilon 1, and two older generators of 50,000 patients before one of the same size.
+The constants were tuned on five other worlds. The noise ratio was added after these three had been seen, and moved none by more than 0.01.
+
+| World | True, before and after | A fresh view | 0.7.0's rule | Now |
+|---|---|---|---|---|
+| 4 predictors | -1.3, -0.7 | -0.64 | -0.69 | -0.65 |
+| 10 predictors | 1.5, 0.9 | 0.85 | 1.19 | 0.85 |
+| Hardly another effect | 2.0, 1.3 | 1.29 | 1.97 | **1.95** |
+
+Without drift, the error of the log odds rose by at most 0.008 in any of the eight worlds, with refreshes of 1,500 to 50,000 patients.
+
 ## What it misses
 
+- The fall of a table's only effect, in one of two such worlds, and part of a fall that only a much smaller refresh shows.
 - A drift below the noise, and one in curves, interactions or patterns of missing cells alone.
 - Shrinkage, not noise, is most of the error at small sites, so six generators gain little over one. With ten sites they lost
   (0.73 to 0.79), as before.

@@ -2,6 +2,7 @@ package table
 
 import (
 	"math"
+	"slices"
 
 	"gonum.org/v1/gonum/stat/distuv"
 
@@ -13,12 +14,16 @@ import (
 const (
 	// effectTolerance is the drift of a coefficient, in log odds, that costs a factor of e.
 	effectTolerance = 0.05
+	// labelDriftFactor makes up for the error margin and the shrinkage, which hide about half of a change in a label's effect.
+	labelDriftFactor = 2
 	// angleTolerance is the rotation of all main effects on a label, in radians, that costs a factor of e.
 	angleTolerance = 0.12
 	// falseDriftProbability is the chance that noise alone discounts one age's effects.
 	falseDriftProbability = 0.01
 	// minKeptShare is the part of an effect that a generator keeps of what an equally good one has.
 	minKeptShare = 0.5
+	// minComparedEffect is the size, in log odds, below which the other columns' effects say nothing on shrinkage.
+	minComparedEffect = 0.1
 )
 
 // effectChanges compares the main effects of the generators of one age with those of the newest.
@@ -27,6 +32,8 @@ type effectChanges struct {
 	colluderCount int
 	// signalRatio is that of the newest generators over that of the older ones, up to 1.
 	signalRatio float64
+	// columns is nil, or holds the column of each effect.
+	columns []int
 }
 
 // discountEffects discounts each age by measureDrift, if enough publishers have it to show the noise.
@@ -60,22 +67,41 @@ func (c effectChanges) listSums(effect int, newestFactor, olderFactor float64) [
 }
 
 // measureLargestDrift finds one effect that has changed. A weaker generator shrinks its effects, so a change toward
-// zero is no drift as far as its lower signal explains it.
+// zero is no drift as far as listKeptShares explains it.
 func (c effectChanges) measureLargestDrift() (drift float64) {
 	keptCount := len(c.newest) - 2*countTrimmed(len(c.newest), c.colluderCount)
 	errorCount := distuv.StudentsT{Sigma: 1, Nu: float64(keptCount - 1)}.
 		Quantile(1 - falseDriftProbability/2/float64(max(len(c.newest[0]), 1)))
-	for effect := range c.newest[0] {
+	for effect, keptShare := range c.listKeptShares() {
 		if change := estimateChange(c.listSums(effect, 1, -1), c.colluderCount, errorCount); math.Abs(change) > drift {
-			unexplained := estimateChange(
-				c.listSums(effect, 1, -minKeptShare*c.signalRatio),
-				c.colluderCount,
-				errorCount,
-			)
+			unexplained := estimateChange(c.listSums(effect, 1, -keptShare), c.colluderCount, errorCount)
 			drift = max(drift, min(math.Abs(change), unexplained*math.Copysign(1, change)))
 		}
 	}
 	return drift / effectTolerance
+}
+
+// listKeptShares returns the least part of each effect that the newest generators keep without drift. If they keep
+// the effects of the other columns, they are not weaker. An effect may shrink by the square of those effects' factor.
+func (c effectChanges) listKeptShares() []float64 {
+	shares := slices.Repeat([]float64{minKeptShare * c.signalRatio}, len(c.newest[0]))
+	products, squares := map[int]float64{}, map[int]float64{}
+	var product, square, newestVariance, olderVariance float64
+	for effect, column := range c.columns {
+		newest, newestError := estimateMean(c.listSums(effect, 1, 0), c.colluderCount)
+		older, olderError := estimateMean(c.listSums(effect, 0, 1), c.colluderCount)
+		newestVariance, olderVariance = newestVariance+newestError*newestError, olderVariance+olderError*olderError
+		products[column], squares[column] = products[column]+newest*older, squares[column]+older*older
+		product, square = product+newest*older, square+older*older
+	}
+	// Without other effects, generators that are no noisier count as no weaker.
+	priorFactor := min(math.Sqrt(olderVariance/max(newestVariance, minShare)), 1)
+	const priorSquare = minComparedEffect * minComparedEffect
+	for effect, column := range c.columns {
+		factor := (product - products[column] + priorFactor*priorSquare) / (square - squares[column] + priorSquare)
+		shares[effect] = max(shares[effect], math.Pow(clampValue(factor, 0, 1), 2))
+	}
+	return shares
 }
 
 // measureRotation finds many effects that have each changed by less than their noise. Shrinkage is no rotation.
@@ -101,13 +127,19 @@ func (c effectChanges) measureRotation() float64 {
 
 // discountLogit takes the results of convertLogit.
 func (f *labelFit) discountLogit(converted [][][]float32) [][]float64 {
-	return discountEffects(f.weights, f.colluderCount,
-		func(publisher, generator int) []float64 { return f.listMainEffects(converted[publisher][generator]) },
-		func(c effectChanges) float64 { return max(c.measureLargestDrift(), c.measureRotation()) })
+	getEffects := func(publisher, generator int) []float64 {
+		effects, _ := f.listMainEffects(converted[publisher][generator])
+		return effects
+	}
+	return discountEffects(f.weights, f.colluderCount, getEffects, func(c effectChanges) float64 {
+		_, c.columns = f.listMainEffects(converted[0][0])
+		return max(labelDriftFactor*c.measureLargestDrift(), c.measureRotation())
+	})
 }
 
-// listMainEffects returns a number's slope, and the effect of every other code, each for one standard deviation.
-func (f *labelFit) listMainEffects(cells []float32) (effects []float64) {
+// listMainEffects returns a number's slope, and the effect of every other code, each for one standard deviation,
+// and the column of each.
+func (f *labelFit) listMainEffects(cells []float32) (effects []float64, columns []int) {
 	for index, column := range f.basis.Columns {
 		slope, rank := 0.0, 0.0
 		shares := f.shares[index]
@@ -124,8 +156,9 @@ func (f *labelFit) listMainEffects(cells []float32) (effects []float64) {
 		if rank > 0 {
 			effects = append(effects, slope)
 		}
+		columns = append(columns, slices.Repeat([]int{index}, len(effects)-len(columns))...)
 	}
-	return effects
+	return effects, columns
 }
 
 // discountColumn compares only the main effects among the weights of layout.Columns[index]. A weak generator fills

@@ -13,6 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -130,6 +131,44 @@ func TestViewFollowsDriftDespiteAColluder(t *testing.T) {
 		}
 	}
 	require.InDeltaSlice(t, summarize(presentVotes), summarize(votes), 0.02)
+}
+
+// measureWeakenedEffect returns the drug's effect in a view of the newest generators, and in one that also has two
+// older ones of each publisher with a stronger effect.
+func measureWeakenedEffect(pulseEffect float64) (expected, actual float64) {
+	random := rand.New(rand.NewPCG(8, 0))
+	drawVote := func(drugEffect float64) *Vote {
+		source := adults.withEdit(func(row []byte, random *rand.Rand) {
+			logit := -1 + pulseEffect*(float64(row[pulseColumn])-adults.meanPulse) + drugEffect*float64(row[drugColumn])
+			row[0] = byte(random.Float64() + 1/(1+math.Exp(-logit)))
+		})
+		return ComputeVote(vitalsSchema, []*batch.Batch{source.drawRows(random), source.drawRows(random)})
+	}
+	var votes, presentVotes [][]*Vote
+	for range 8 {
+		present := drawVote(1)
+		votes = append(votes, []*Vote{drawVote(1.6), drawVote(1.6), present})
+		presentVotes = append(presentVotes, []*Vote{present})
+	}
+	measureEffect := func(votes [][]*Vote) float64 {
+		model, _ := Combine(vitalsSchema, votes, 1)
+		rows, _ := model.Render(nil, [32]byte{}, 200_000)
+		return adults.measureDrugEffect(rows)
+	}
+	return measureEffect(presentVotes), measureEffect(votes)
+}
+
+func TestViewFollowsAnEffectThatWeakensWhileTheOthersStay(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	expected, actual := measureWeakenedEffect(0.08)
+	require.InDelta(t, expected, actual, 0.06)
+}
+
+// Without another effect, only the noise tells a weaker effect from a weaker generator, and few publishers hide that.
+func TestViewFollowsTheOnlyEffectWhenItWeakens(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	expected, actual := measureWeakenedEffect(0)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, expected, actual, 0.06) })
 }
 
 func TestEqualGeneratorsAreWeighedBySquaredEpsilon(t *testing.T) {

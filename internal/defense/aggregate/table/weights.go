@@ -15,6 +15,9 @@ const (
 	weightExponent = 4
 	// minSignalRatio gives equal weights to generators that all lack signal.
 	minSignalRatio = 1e-3
+	// extraUnexplainedShare gives similar weights to generators that all know their effects. Their residuals are mostly
+	// chance or drift, which weightExponent would magnify beyond any discount.
+	extraUnexplainedShare = 0.1
 	// maxWeighedClassCount bounds the classes, the most common first, whose effects are compared.
 	maxWeighedClassCount = 4
 )
@@ -81,11 +84,11 @@ func (a *agreement) addCells(cells []float64, consensus classConsensus) {
 	}
 }
 
-// computeSignalRatio returns r²/(1-r²) for a positive correlation r, which no rescaling changes.
+// computeSignalRatio returns about r²/(1-r²) for a positive correlation r, which no rescaling changes.
 func (a *agreement) computeSignalRatio() float64 {
 	if a.product <= 0 {
 		return 0
 	}
 	explained := a.product * a.product / (a.ownSquare * a.consensusSquare)
-	return explained / max(1-explained, minSignalRatio)
+	return explained / (1 - explained + extraUnexplainedShare)
 }
