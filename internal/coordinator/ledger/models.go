@@ -88,9 +88,9 @@ func (c RegisterModel) validateSources(store kv.Reader) (map[string]bool, error)
 	if err != nil {
 		return nil, err
 	}
+	recallSet := protocol.NewRecallSet(recalls)
 	for _, source := range sources {
-		if source.Kind != protocol.EntryBatch || source.Table != c.Table ||
-			slices.ContainsFunc(recalls, source.IsRecalledBy) {
+		if source.Kind != protocol.EntryBatch || source.Table != c.Table || recallSet.Covers(source) {
 			return nil, protocol.NewError(
 				protocol.CodeConflict,
 				"entry %d is recalled, or is not a batch of table %.80q",

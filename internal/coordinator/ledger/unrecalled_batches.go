@@ -13,9 +13,10 @@ import (
 // selects. It searches from the newest entry back to the site's last recall of the whole table.
 func hasUnrecalledBatch(store kv.Reader, table, site string, recalls []*protocol.Entry) bool {
 	recalls = slices.DeleteFunc(slices.Clone(recalls), func(recall *protocol.Entry) bool { return recall.Site != site })
+	recallSet := protocol.NewRecallSet(recalls)
 	isUnrecalled := func(entry *protocol.Entry) bool {
 		return entry.Kind == protocol.EntryBatch && entry.Site == site && entry.Table == table &&
-			!slices.ContainsFunc(recalls, entry.IsRecalledBy)
+			!recallSet.Covers(entry)
 	}
 	start := int64(0)
 	recalledIDs := map[string]string{}
@@ -32,13 +33,17 @@ func hasUnrecalledBatch(store kv.Reader, table, site string, recalls []*protocol
 		}
 	}
 	originsByNumber := map[uint32]batchOrigin{}
+	// Each of the site's generators is recalled as a whole up to coveredEnd.
+	coveredEnd := sealedEnd
 	for key, origin := range origins.scan(store, "") {
 		if origin.Site == site && origin.Table == table {
 			originsByNumber[uint32(binary.BigEndian.Uint64([]byte(key)))] = origin
+			generator := protocol.Entry{Site: site, Table: table, GeneratorID: origin.GeneratorID}
+			coveredEnd = min(coveredEnd, recallSet.FindLastIndex(&generator))
 		}
 	}
 	var page []byte
-	for index := sealedEnd - 1; index >= start && len(originsByNumber) > 0; index-- {
+	for index := sealedEnd - 1; index >= coveredEnd; index-- {
 		if page == nil || index%summariesPerPage == summariesPerPage-1 {
 			page, _ = summaryPages.get(store, encodeAscending(uint64(index/summariesPerPage)))
 		}

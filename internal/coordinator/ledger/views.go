@@ -183,9 +183,7 @@ func collectSites(sources []*protocol.Entry) map[string]bool {
 }
 
 func hasRecalledSource(sources, recalls []*protocol.Entry) bool {
-	return slices.ContainsFunc(sources, func(source *protocol.Entry) bool {
-		return slices.ContainsFunc(recalls, source.IsRecalledBy)
-	})
+	return slices.ContainsFunc(sources, protocol.NewRecallSet(recalls).Covers)
 }
 
 // mustGetEntries reads indexes that the log itself names, so a failure means a corrupt store.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -264,4 +265,33 @@ func TestUpgradeCountsThePublishersThatARecallRemoved(t *testing.T) {
 	})
 	require.Contains(t, l.getLogIndex(poollog.GetVersion(l)).Refusal, "covers 10 of 12")
 	requireNoChange(t, l.Ledger, protocol.CodeConflict, ledgertest.StorageNode, l.planModel(l.batchIndexes[:11][1:]))
+}
+
+type countingStore struct {
+	kv.ReadWriter
+	readCount int
+}
+
+func (s *countingStore) Get(key []byte) []byte {
+	s.readCount++
+	return s.ReadWriter.Get(key)
+}
+
+func TestRecallOfASitesOnlyGeneratorReadsNoSealedHistory(t *testing.T) {
+	countReads := func(batchCount int) int {
+		l := newViewLedger(t, protocol.LatestClusterVersion, 1)
+		for index := range batchCount {
+			l.publishBatch(0, fmt.Sprint("release-", index))
+		}
+		seal := ledgertest.Tiles{}.PlanSeal(l, protocol.TileLeaves, len(l.batchIndexes))
+		ledgertest.MustExecute(l.Ledger, ledgertest.Coordinator, *seal)
+		manifest := ledgertest.NewManifest(ledgertest.GetSiteName(0), ledgertest.TableName, "first")
+		store := &countingStore{ReadWriter: l.ReadWriter}
+		l.ReadWriter = store
+		ledgertest.MustExecute(l.Ledger, ledgertest.Operator,
+			ledger.Recall{RequestID: "recall", Reason: "test", Site: manifest.Site, GeneratorID: manifest.GeneratorID})
+		return store.readCount
+	}
+	// Both logs have the same number of complete subtrees, which an append reads.
+	require.Equal(t, countReads(255), countReads(2047))
 }
