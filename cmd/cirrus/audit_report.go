@@ -41,10 +41,11 @@ func newAuditReportCommand() *cobra.Command {
 				formatSiteAudit(text, site)
 			}
 			if len(report.Samples) > 0 {
-				text.AddLine("\nWhole files scored in panels that accepted a summary\n  NODE\tSCORED\tFAILED")
+				text.AddLine("\nWhole files scored in panels that accepted a summary\n  NODE\tSCORED\tFAILED\tIGNORED")
 			}
 			for _, node := range slices.Sorted(maps.Keys(report.Samples)) {
-				text.AddLine("  %s\t%d\t%d", node, report.Samples[node].ScoreCount, report.Samples[node].FailingCount)
+				sample := report.Samples[node]
+				text.AddLine("  %s\t%d\t%d\t%d", node, sample.ScoreCount, sample.FailingCount, sample.IgnoredCount)
 			}
 			text.AddLine("\nAdministrative actions\n  TIME\tBY\tACTION")
 			for _, action := range report.Actions {

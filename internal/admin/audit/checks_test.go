@@ -67,13 +67,17 @@ func TestAddedCheckAppliesOnceItIsCalibrated(t *testing.T) {
 func TestReportCountsTheFilesThatContradictASummary(t *testing.T) {
 	l := ledgertest.NewLedger(7, true)
 	l.CalibrateTable()
-	for releaseID, isFilePassing := range map[string]bool{"agrees": true, "contradicts": false} {
+	// One validator, which may lie, contradicts three summaries, and another one.
+	for index, sampler := range []int{1, 2, 2, 2, 3} {
+		releaseID, isFilePassing := fmt.Sprint("release-", index), index == 0
 		manifest := ledgertest.NewManifest(ledgertest.GetSiteName(0), ledgertest.TableName, releaseID)
 		state, _ := ledger.GetPanel(
 			l,
 			ledgertest.MustExecute(l, ledgertest.StorageNode, l.NewRegisterCommand(manifest)).Sequence,
 		)
-		validators := state.ListValidators(5)
+		validators := state.ListValidators(6)
+		position := slices.Index(validators, ledgertest.GetSiteName(sampler))
+		validators[0], validators[position] = validators[position], validators[0]
 		scores := []protocol.ScoreRecord{l.NewScore(&state, validators[0], ledgertest.NewStatistics(2, isFilePassing))}
 		for _, validator := range validators[1:] {
 			scores = append(
@@ -89,7 +93,7 @@ func TestReportCountsTheFilesThatContradictASummary(t *testing.T) {
 		ledgertest.MustExecute(
 			l,
 			ledgertest.Coordinator,
-			ledger.RecordScores{Sequence: state.Sequence, InvitedCount: 5, Scores: scores},
+			ledger.RecordScores{Sequence: state.Sequence, InvitedCount: 6, Scores: scores},
 		)
 	}
 	key := newPoolKey(t)
@@ -97,7 +101,7 @@ func TestReportCountsTheFilesThatContradictASummary(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(
 		t,
-		map[string]*audit.SampleReport{ledgertest.StorageNode.Name: {ScoreCount: 2, FailingCount: 1}},
+		map[string]*audit.SampleReport{ledgertest.StorageNode.Name: {ScoreCount: 5, FailingCount: 1, IgnoredCount: 3}},
 		report.Samples,
 	)
 }

@@ -111,6 +111,22 @@ func (v *verifier) addReleaseRecall(site *SiteReport, recall *protocol.Entry) er
 type SampleReport struct {
 	ScoreCount   int64 `json:"score_count"`
 	FailingCount int64 `json:"failing_count"`
+	// IgnoredCount is the failures of the validators with the most, as many as may collude. FailingCount omits them.
+	IgnoredCount int64 `json:"ignored_count"`
+}
+
+// trimSamples keeps colluders from framing a node: each validator decides by itself when it scores a whole file.
+func (v *verifier) trimSamples() map[string]*SampleReport {
+	trimmed := map[string]*SampleReport{}
+	for node, sample := range v.Samples {
+		trimmed[node] = new(*sample)
+		counts := slices.Sorted(maps.Values(v.SampleFailures[node]))
+		for _, count := range counts[max(0, len(counts)-v.ColluderCount):] {
+			trimmed[node].FailingCount -= count
+			trimmed[node].IgnoredCount += count
+		}
+	}
+	return trimmed
 }
 
 func (v *verifier) addSamples(release *Release) {
@@ -126,6 +142,10 @@ func (v *verifier) addSamples(release *Release) {
 		v.Samples[release.Source].ScoreCount++
 		if !release.IsPassing(score) {
 			v.Samples[release.Source].FailingCount++
+			if v.SampleFailures[release.Source] == nil {
+				v.SampleFailures[release.Source] = map[string]int64{}
+			}
+			v.SampleFailures[release.Source][score.Validator]++
 		}
 	}
 }
@@ -179,7 +199,7 @@ func (v *verifier) finishReport() *Report {
 	report := &Report{
 		PoolID: v.poolVerifier.Name(), Head: v.computeHead(), TimeMs: v.TimeMs,
 		ReleaseCount: v.LastSequence, PendingCount: len(v.pending), RecoveredCount: v.RecoveredCount,
-		Tables: v.listTables(), Samples: v.Samples, Actions: v.Actions,
+		Tables: v.listTables(), Samples: v.trimSamples(), Actions: v.Actions,
 	}
 	for _, name := range slices.Sorted(maps.Keys(v.Sites)) {
 		report.Sites = append(report.Sites, v.Sites[name])

@@ -49,6 +49,8 @@ type verifierState struct {
 	ClusterVersion protocol.ClusterVersion `cbor:",omitempty"`
 	// RestoreRejections holds the files of the releases that the unfinished restore has rejected.
 	RestoreRejections []digest.Digest `cbor:",omitempty"`
+	// SampleFailures divides each FailingCount of Samples by validator.
+	SampleFailures map[string]map[string]int64 `cbor:",omitempty"`
 
 	pending map[uint64]*Release
 }
@@ -56,7 +58,7 @@ type verifierState struct {
 func newVerifierState() verifierState {
 	return verifierState{
 		Sites: map[string]*SiteReport{}, Tables: map[string]*tableState{}, Samples: map[string]*SampleReport{},
-		pending: map[uint64]*Release{},
+		SampleFailures: map[string]map[string]int64{}, pending: map[uint64]*Release{},
 	}
 }
 
