@@ -76,6 +76,10 @@ func formatCard(text *cli.Text, card *client.Card) {
 			text.AddLine("  Today %s.", claim)
 		}
 	}
+	if bound := card.Schema.MaxRowsPerPatient; bound > 0 && card.Schema.Course() == nil {
+		text.AddLine("Each patient weighs at most %d rows (max_rows_per_patient), so rates understate what is "+
+			"common in patients with more.", bound)
+	}
 	text.AddLine("\nCOLUMN\tTYPE\tVALUES")
 	for _, column := range card.Schema.Columns {
 		switch {

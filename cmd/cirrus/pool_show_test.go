@@ -25,3 +25,13 @@ func TestCardGivesClassSharesAmongTheRowsThatRecordTheOutcome(t *testing.T) {
 	require.NoError(t, cli.PrintReport(command, card, func(text *cli.Text) { formatCard(text, card) }))
 	require.Regexp(t, `"y" +22 +22\.0%`, output.String())
 }
+
+func TestCardStatesTheRowBound(t *testing.T) {
+	card := &client.Card{Schema: schema.MustParse(`{name: t, kind: table, patient_id: id, max_rows_per_patient: 5,
+		columns: [{name: age, type: integer, min: 0, max: 99}, {name: sepsis, type: category, values: [n, y]}]}`)}
+	var output strings.Builder
+	command := new(cobra.Command)
+	command.SetOut(&output)
+	require.NoError(t, cli.PrintReport(command, card, func(text *cli.Text) { formatCard(text, card) }))
+	require.Contains(t, output.String(), "at most 5 rows")
+}
