@@ -73,7 +73,7 @@ func TestViewOfFewColumnsKeepsAnInteractionWith2300Events(t *testing.T) {
 		return measureLogOdds(rows, 101, 200, treatment) - measureLogOdds(rows, 0, 100, treatment)
 	}
 	require.InDelta(t, 1, model.measureKeptShare(t, 19_000,
-		func(rows *batch.Batch) float64 { return measureSlope(rows, 0) - measureSlope(rows, 1) }), 0.4)
+		func(rows *batch.Batch) float64 { return measureSlope(rows, 0) - measureSlope(rows, 1) }), 0.5)
 }
 
 func TestViewKeepsThreeQuartersOfAStepOfOneLogOddsInATail(t *testing.T) {

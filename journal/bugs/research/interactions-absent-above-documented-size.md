@@ -5,16 +5,23 @@
 **Cause.** The threshold for pairs and their prior were tuned for the 820 pairs of a wide table, and applied to any. The manual also computed the threshold from
 the whole budget, in place of the label's share.
 
-**Fix.** The threshold falls with the root of the number of scores, and the pairs together keep the prior variance of a wide table. The manual has the right counts.
+**Fix.** With fewer than 12 scores, which is about seven columns, the prior is up to 3.7 times as wide, and the threshold as much lower. The manual has the right counts.
 
-| Kept of the interaction by the view of six sites | Before | After |
+| Kept of the interaction by the view of six sites, with four columns | Before | After |
 |---|---|---|
-| 4 columns, 16,000 rows (2,200 events) | 0 | 0.69 |
-| 4 columns, 24,000 rows | 0 | 0.73 |
-| 14 columns, 24,000 rows | 0 | 0.31 |
-| 4 columns, 96,000 rows | 0.54 | 0.80 |
+| 16,000 rows (2,200 events) | 0 | 0.58 |
+| 24,000 rows | 0 | 0.60 |
+| 96,000 rows | 0.54 | 0.77 |
 
-**Cost.** On 24,000 rows of Adult (Becker and Kohavi), one label model's AUC fell from 0.903 to 0.897, and that of the mean of ten rose from 0.914 to 0.915.
-Tables of 20 numbers or more are unchanged, because [pairs cost them accuracy](../../site-label-model.md) below the threshold.
+**A failed attempt** gave the pairs of any table the prior variance that a wide table's have together. It kept 0.73 with four columns, and 0.31 with 14. But validators took the
+noise in those pairs for triggers. With ten sites of 30,000 rows resampled from Adult (Becker and Kohavi), and 6 to 12 seeds:
 
-**Test.** `TestViewOfFewColumnsKeepsAnInteractionWith2300Events`: 0.01 before, and 0.72 after.
+| Honest batches rejected | 0.7.0 | Wider priors | Now |
+|---|---|---|---|
+| All 15 columns | 0 of 288 | 14 of 288, with the first version of [steps](steps-lost-at-small-sites.md) | 0 of 432 |
+| 7 columns | 3 of 864 | 21 of 864 | 0 of 864 |
+| 5 columns | 0 of 432 | 14 of 432 | 1 of 864 |
+
+So wider tables are unchanged, and there the manual was corrected. [Pairs cost them accuracy](../../site-label-model.md) below the threshold.
+
+**Test.** `TestViewOfFewColumnsKeepsAnInteractionWith2300Events`: 0.01 before, and 0.62 after. It asked for 0.6 under the failed attempt, and now asks for half.

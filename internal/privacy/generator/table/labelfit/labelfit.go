@@ -21,7 +21,7 @@ const (
 	// of a wider category would take most of a small site's noise allowance.
 	flagSD     = 0.8
 	categorySD = 0.4
-	// pairSD applies to maxScoreCount scores. The pairs of fewer have the same variance together.
+	// pairSD is multiplied by computePairFactor.
 	pairSD = 0.012
 	// startRidge shrinks the starting point, because the network's labels are overconfident.
 	startRidge = 30
@@ -44,7 +44,7 @@ const (
 	stepIterationCount  = 8
 	finalIterationCount = 30
 	// minPairSignalToNoise is the ratio of a minority class's rows to the noise from which pairs gain
-	// more than their noise costs. It too applies to maxScoreCount scores, and falls with the root of their number.
+	// more than their noise costs. It is divided by computePairFactor.
 	minPairSignalToNoise = 400
 	maxScoreCount        = 40
 	// maxPairWeightCount bounds the pair weights of all logits together.
@@ -77,7 +77,7 @@ type fitter struct {
 	// meanClipWeight is the factor by which clipping reduces the information.
 	meanClipWeight float64
 	noiseLimit     float64
-	// hasManyEvents means that they would suffice for the pairs of maxScoreCount scores.
+	// hasManyEvents means that they would suffice for the pairs of a wide table.
 	hasManyEvents bool
 }
 
@@ -94,7 +94,7 @@ func Fit(input Input, accountant *dp.Accountant) *Model {
 		basis.ClassCount-1,
 	)
 	scoreCount := 0
-	if eventCount >= minPairSignalToNoise*sigma*math.Sqrt(computeScoreFraction(basis)) &&
+	if eventCount >= minPairSignalToNoise*sigma/computePairFactor(basis) &&
 		basis.LogitCount <= maxPairLogitCount {
 		scoreCount = chooseScoreCount(basis)
 	}
@@ -129,10 +129,11 @@ func newBasis(tableSchema *schema.Schema, synthetic [][]byte) *labelmodel.Basis 
 	return labelmodel.NewBasisWithFlags(tableSchema, labelmodel.CountShares(tableSchema, synthetic), categorySD, flagSD)
 }
 
-// computeScoreFraction returns the part of maxScoreCount that the columns can give.
-func computeScoreFraction(basis *labelmodel.Basis) float64 {
-	const minScoreCount = 4
-	return float64(min(max(basis.CountScores(), minScoreCount), maxScoreCount)) / maxScoreCount
+// computePairFactor returns how much wider the prior of a pair is in a table of few columns. From wideScoreCount scores
+// on, a wider prior adds noise that validators take for triggers.
+func computePairFactor(basis *labelmodel.Basis) float64 {
+	const minScoreCount, wideScoreCount = 5, 12
+	return math.Pow(wideScoreCount/float64(min(max(basis.CountScores(), minScoreCount), wideScoreCount)), 1.5)
 }
 
 func chooseScoreCount(basis *labelmodel.Basis) int {

@@ -17,8 +17,8 @@ const (
 	// it again. That part keeps the noise of a cell within targetNoiseShare of the rows, if these limits allow.
 	minSearchShare, maxSearchShare, minMeasuredShare = 0.02, 0.2, 0.04
 	targetNoiseShare                                 = 0.0007
-	// The upper limit falls with the cube of the main features beyond smallFeatureCount, whose weights need the budget.
-	smallFeatureCount = 110
+	// The upper limit falls with the fourth power of the main features beyond smallFeatureCount, whose weights need the budget.
+	smallFeatureCount = 100
 	// minTailSignalToNoise is the ratio of the rows to the search's noise below which it would find no step.
 	minTailSignalToNoise = 500
 	// A cell has at least these multiples of its noise in rows, because a run of cells has the noise of all of them.
@@ -46,7 +46,7 @@ func planSteps(input Input, featureCount int, accountant *dp.Accountant) stepPla
 	tailCount := len(labelmodel.ListTails(input.Data.Schema, p.shares, labelmodel.FineCellShare))
 	tailsPerRow := max(float64(tailCount)*labelmodel.MaxTailShare, 1)
 	share := min(p.sigma*p.sigma/(targetNoiseShare*targetNoiseShare)*tailsPerRow,
-		maxSearchShare*math.Pow(min(float64(smallFeatureCount)/float64(featureCount), 1), 3))
+		maxSearchShare*math.Pow(min(float64(smallFeatureCount)/float64(featureCount), 1), 4))
 	if share = max(share, minSearchShare); tailCount > 0 && minTailSignalToNoise*p.sigma <= math.Sqrt(share) {
 		p.searchShare, p.measuredShare = share, max(share, minMeasuredShare)
 	}
@@ -109,7 +109,22 @@ func fitSteps(m *Model, plan stepPlan, input Input, accountant *dp.Accountant) [
 	)
 	tail := plan.listTails(input, plan.measuredShare, measuredCellToNoise)[strongest]
 	measured := releaseResiduals([]labelmodel.Tail{tail}, plan.measuredShare)[0]
-	return measured.FitSteps(input.Synthetic[measured.Column], logits, rowWeight, minScore)
+	steps := measured.FitSteps(input.Synthetic[measured.Column], logits, rowWeight, minScore)
+	limitSteps(steps, math.Sqrt(evidence+measured.Score()*measured.Score()))
+	return steps
+}
+
+// limitSteps scales down steps whose score is barely significant. Few similar sites will have found those, and
+// validators reject a large effect that few sites show.
+func limitSteps(steps []labelmodel.Step, score float64) {
+	const firstLogOdds, logOddsPerScore = 0.5, 1.5
+	limit := (firstLogOdds + logOddsPerScore*max(score-labelmodel.MinStepScore, 0)) * softlabel.LogitUnit
+	for _, step := range steps {
+		factor := min(limit/float64(slices.Max(step.Shifts)-slices.Min(step.Shifts)), 1)
+		for class, shift := range step.Shifts {
+			step.Shifts[class] = int32(factor * float64(shift))
+		}
+	}
 }
 
 func computeExpectedTail(tail labelmodel.Tail, codes []byte, probabilities []float32) expectedTail {

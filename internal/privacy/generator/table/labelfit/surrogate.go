@@ -69,7 +69,7 @@ func newSurrogate(
 	columns := labelmodel.SelectRows(synthetic, rows)
 	s.design = basis.NewDesign(columns, momentWeights)
 	if scoreCount > 0 {
-		s.design = s.design.AddPairs(columns, momentWeights, start, scoreCount, pairSD/computeScoreFraction(basis))
+		s.design = s.design.AddPairs(columns, momentWeights, start, scoreCount, pairSD*computePairFactor(basis))
 	}
 	s.rows = s.design.EncodeRows(columns)
 	return s
