@@ -59,7 +59,7 @@ func (n *Nodes) GetDirectoryOfVersion(ctx context.Context, version int64) (proto
 func callOnRoute[Request, Response any](
 	ctx context.Context, nodes *Nodes, route routing, endpoint protocol.Endpoint[Request, Response], request Request,
 ) (Response, error) {
-	route.startLatencies = &nodes.calls
+	route.startLatencies, route.isCall = &nodes.calls, true
 	poll, isPoll := any(request).(interface{ IsLongPoll() bool })
 	isLongPoll := isPoll && poll.IsLongPoll()
 	if isLongPoll {

@@ -115,8 +115,19 @@ type routing struct {
 	// startLatencies hedges the wait for a server's first answer, and finishLatencies the wait
 	// after attempt.start. A stage without a window is not hedged.
 	startLatencies, finishLatencies *latencyWindow
+	// isCall distinguishes a control call from the transfer of a file.
+	isCall bool
 	// limit applies only to downloads.
 	limit *downloadLimit
+}
+
+// getDemotionKey keeps a failed call from demoting the cache for files. A cache answers a call only once it has crossed
+// the hospital's link, and files that bypassed the cache would load that link further.
+func (r routing) getDemotionKey(address string) string {
+	if r.isCall && address == r.preferredAddress {
+		return address + "/calls"
+	}
+	return address
 }
 
 // computeReleaseKey returns the routing key that a batch's upload and its reads share.
@@ -161,7 +172,7 @@ func (n *Nodes) rankAddresses(route routing) []string {
 	for _, address := range addresses {
 		rank := digest.Sum(append(route.key[:], address...))
 		switch {
-		case now.Before(n.demotedUntil[address]):
+		case now.Before(n.demotedUntil[address]) || now.Before(n.demotedUntil[route.getDemotionKey(address)]):
 			rank[0] = 2
 		case address == route.preferredAddress:
 			rank[0] = 0

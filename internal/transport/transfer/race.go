@@ -281,7 +281,7 @@ func (r *race) finishAttempt(ctx context.Context, finished *attempt, err error) 
 	finished.cancel(nil)
 	hasTimedOut := errors.Is(cause, errStalled) || errors.Is(cause, context.DeadlineExceeded)
 	if err != nil && hasTimedOut && finished.client == r.nodes.cacheClient {
-		r.nodes.demoteNodeFor(finished.address, stalledCacheDemotionPeriod)
+		r.nodes.demoteNodeFor(r.route.getDemotionKey(finished.address), stalledCacheDemotionPeriod)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -299,7 +299,7 @@ func (r *race) finishAttempt(ctx context.Context, finished *attempt, err error) 
 		// An attempt that has started may still take effect, so its outcome is awaited.
 		r.supersedeAttempts(finished, false)
 	case protocol.IsTransient(err) && ctx.Err() == nil:
-		r.nodes.demoteNode(finished.address)
+		r.nodes.demoteNode(r.route.getDemotionKey(finished.address))
 		if errors.Is(cause, errStalled) {
 			r.stallTimeouts[finished.address] = min(2*finished.stallTimeout, maxStallTimeout)
 		}
