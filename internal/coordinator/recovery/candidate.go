@@ -242,7 +242,8 @@ func (c *Candidate) checkReports(reports Reports, self string) obstacle {
 		if !c.host.HasEntry(reports[name].VoterChange) {
 			return obstacle{
 				message: fmt.Sprintf("the profile of %s records a change of the voters that every answering "+
-					"ledger lacks, so those disks are old; start the other nodes, or %s", name, restoreAdvice),
+					"ledger lacks; start the other nodes, or, if you have given up that coordinator's history, "+
+					"delete its replica-voters and restart it; otherwise %s", name, restoreAdvice),
 			}
 		}
 	}

@@ -29,7 +29,8 @@ type declaration struct {
 // DescribeLoss returns the refusal of a log that lacks an entry which the named node knows to be acknowledged.
 func DescribeLoss(name string) string {
 	return fmt.Sprintf("%s knows of acknowledged changes that the ledger lacks, so the exchange has stopped; "+
-		"start every node that may hold them, or %s", name, restoreAdvice)
+		"start every node that may hold them, move the data of nodes that started from old disks elsewhere, or %s",
+		name, restoreAdvice)
 }
 
 // GetObstacle says why the epoch change waits and what the operator can do, or returns "".
