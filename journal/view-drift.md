@@ -49,18 +49,19 @@ A fall by up to half counted as shrinkage, and in a narrow table chance gave equ
 - The signal ratio is r² / (1.1 − r²). A floor under 1 − r² did little, because the cells without an effect keep r² well below 1.
 - A label's effect may shrink only by the square of the factor by which the other columns' effects do. Without such effects, the ratio of the votes' noise stands in.
   Raising the fixed half to 0.85 changed nothing, because the drift itself lowers the signal ratio.
-- What remains after that and the error margin counts twice.
+- What remains after that and a margin of three standard errors counts twice. With the full margin for many tests, the case that showed the
+  bug ended at 0.91 to 1.12 in three runs, for a true 0.97. Now it is 0.92 to 1.03 in five.
 
 The table has one flag's log odds ratio, with 8 sites, real generators at epsilon 1, and two older generators of 50,000 patients before one of the same size.
-The constants were tuned on five other worlds. The noise ratio was added after these three had been seen, and moved none by more than 0.01.
+The constants were tuned on five other worlds. The noise ratio and the smaller margin were added after these three had been seen, and moved none by more than 0.02.
 
 | World | True, before and after | A fresh view | 0.7.0's rule | Now |
 |---|---|---|---|---|
-| 4 predictors | -1.3, -0.7 | -0.64 | -0.69 | -0.65 |
+| 4 predictors | -1.3, -0.7 | -0.64 | -0.69 | -0.64 |
 | 10 predictors | 1.5, 0.9 | 0.85 | 1.19 | 0.85 |
 | Hardly another effect | 2.0, 1.3 | 1.29 | 1.97 | **1.95** |
 
-Without drift, the error of the log odds rose by at most 0.008 in any of the eight worlds, with refreshes of 1,500 to 50,000 patients.
+Without drift, the error of the log odds rose by at most 0.017 in any of the eight worlds, with refreshes of 1,500 to 50,000 patients.
 
 ## What it misses
 

@@ -22,6 +22,8 @@ const (
 	falseDriftProbability = 0.01
 	// minKeptShare is the part of an effect that a generator keeps of what an equally good one has.
 	minKeptShare = 0.5
+	// maxUnexplainedErrorCount limits the margin, in standard errors, of a change beyond a measured shrinkage.
+	maxUnexplainedErrorCount = 3
 	// minComparedEffect is the size, in log odds, below which the other columns' effects say nothing on shrinkage.
 	minComparedEffect = 0.1
 )
@@ -72,9 +74,14 @@ func (c effectChanges) measureLargestDrift() (drift float64) {
 	keptCount := len(c.newest) - 2*countTrimmed(len(c.newest), c.colluderCount)
 	errorCount := distuv.StudentsT{Sigma: 1, Nu: float64(keptCount - 1)}.
 		Quantile(1 - falseDriftProbability/2/float64(max(len(c.newest[0]), 1)))
+	// A label's kept shares are measured, so only the change itself needs the margin for the number of effects.
+	unexplainedErrorCount := errorCount
+	if c.columns != nil {
+		unexplainedErrorCount = min(errorCount, maxUnexplainedErrorCount)
+	}
 	for effect, keptShare := range c.listKeptShares() {
 		if change := estimateChange(c.listSums(effect, 1, -1), c.colluderCount, errorCount); math.Abs(change) > drift {
-			unexplained := estimateChange(c.listSums(effect, 1, -keptShare), c.colluderCount, errorCount)
+			unexplained := estimateChange(c.listSums(effect, 1, -keptShare), c.colluderCount, unexplainedErrorCount)
 			drift = max(drift, min(math.Abs(change), unexplained*math.Copysign(1, change)))
 		}
 	}
