@@ -16,7 +16,7 @@ failover, and the verification lists the same files offline. The needed keys go 
 - A **recalled** batch is copied, because versions before the recall contain it.
 - A **pending** batch is copied, and again if it is accepted later. If the ledger survives, it keeps its panel. Under a new
   pool ID it is rejected, as before, because the lost ledger may have rejected it.
-- An **abandoned** file that is unreadable gets a record without content. If its shards return, delete that pack.
+- An **abandoned** file that is unreadable gets a record without content. If its shards return, [the next backup adds it](bugs/recovery/returned-file-is-never-copied.md).
 - An abandoned **tile** at first failed every later backup, and the guide's own recovery abandons tiles. One of leaves or hashes is now
   rebuilt from a catalog and checked against its digest, so `restore-files` also returns it to the exchange. One of releases or events
   only hides the rejected and pending batches that it names. One of layouts cannot be rebuilt byte for byte, because a catalog

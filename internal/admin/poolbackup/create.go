@@ -60,6 +60,7 @@ func Create(
 	c := &creator{store: store, tally: tally{progress: options.Progress}, next: &manifest{
 		ID: fmt.Sprintf("%010d-%.8s", previous.Number+1, rand.Text()), Number: previous.Number + 1,
 		TimeMs: time.Now().UnixMilli(), Packs: map[stream][]pack{},
+		AbandonedFiles: map[stream]map[uint64][]digest.Digest{},
 	}}
 	if c.nodes, err = newNodeSet(ctx, operator); err != nil {
 		return nil, err
@@ -154,6 +155,7 @@ type indexRange struct{ start, end uint64 }
 
 func (c *creator) startPacks(ctx context.Context, previous *manifest) error {
 	sizes, gaps := map[stream]map[string]int64{}, map[stream][]indexRange{}
+	incompletePacks := map[stream][]pack{}
 	for _, s := range streams {
 		var err error
 		if sizes[s], err = c.store.ListObjects(ctx, s.getDirectory()); err != nil {
@@ -172,8 +174,22 @@ func (c *creator) startPacks(ctx context.Context, previous *manifest) error {
 		for _, gap := range gaps[s] {
 			c.stepCount += getStepCount(s, gap.start, gap.end)
 		}
+		c.next.Packs[s] = slices.DeleteFunc(c.next.Packs[s], func(stored pack) bool {
+			if stored.abandonedCount > 0 {
+				incompletePacks[s] = append(incompletePacks[s], stored)
+				c.stepCount += getStepCount(s, stored.Start, stored.End)
+			}
+			return stored.abandonedCount > 0
+		})
 	}
 	for _, s := range streams {
+		for _, stored := range incompletePacks[s] {
+			if err := c.workers.startTask(func(ctx context.Context, buffer *[]byte) error {
+				return c.completePack(ctx, s, stored, previous.AbandonedFiles[s][stored.Start], buffer)
+			}); err != nil {
+				return err
+			}
+		}
 		for _, gap := range gaps[s] {
 			if err := c.startRange(s, gap, sizes[s]); err != nil {
 				return err
@@ -231,7 +247,7 @@ func (c *creator) startRange(s stream, gap indexRange, sizes map[string]int64) e
 		capacity := len(list) + len(files)*filerecord.HeaderSize + int(byteCount)
 		gap.start, files, fileDigests, byteCount = end, nil, nil, 0
 		if planned.Size = sizes[planned.getName(s)]; planned.Size > 0 || planned.FileCount == 0 {
-			c.addPack(s, planned)
+			c.addPack(s, planned, nil)
 			return nil
 		}
 		return c.workers.startTask(func(ctx context.Context, buffer *[]byte) error {
@@ -257,22 +273,81 @@ func (c *creator) startRange(s stream, gap indexRange, sizes map[string]int64) e
 }
 
 func (c *creator) copyPack(ctx context.Context, s stream, planned pack, files []listedFile, buffer *[]byte) error {
+	abandoned, err := c.downloadRecords(ctx, files, buffer)
+	if err != nil {
+		return err
+	}
+	return c.putPack(ctx, s, planned, abandoned, *buffer)
+}
+
+// completePack adds those of the files that stored lacks which are readable again. It takes the other records from
+// stored, because the exchange may have lost their files since.
+func (c *creator) completePack(
+	ctx context.Context, s stream, stored pack, lacking []digest.Digest, buffer *[]byte,
+) error {
+	files := make([]listedFile, len(lacking))
+	for index, fileDigest := range lacking {
+		files[index] = listedFile{digest: fileDigest, label: "formerly abandoned file"}
+	}
+	var addedRecords []byte
+	abandoned, err := c.downloadRecords(ctx, files, &addedRecords)
+	if err != nil {
+		return err
+	}
+	if len(abandoned) == len(lacking) {
+		c.addPack(s, stored, abandoned)
+		return nil
+	}
+	reader, err := openPack(ctx, c.store, s, stored)
+	if err != nil {
+		return fmt.Errorf("complete %s: %w", stored.getName(s), err)
+	}
+	records, err := reader.readRecords(buffer)
+	if err := errors.Join(err, reader.Close()); err != nil {
+		return fmt.Errorf("complete %s: %w", stored.getName(s), err)
+	}
+	content := encodeDigests(reader.fileDigests)
+	for _, fileDigest := range reader.fileDigests {
+		if record, isFound := records[fileDigest]; isFound && record.Kind != filerecord.KindAbandoned {
+			content = append(record.AppendTo(content), record.Content...)
+		}
+	}
+	return c.putPack(ctx, s, stored, abandoned, append(content, addedRecords...))
+}
+
+// downloadRecords appends a record of each of files to buffer, and returns those without content.
+func (c *creator) downloadRecords(
+	ctx context.Context, files []listedFile, buffer *[]byte,
+) (abandoned []digest.Digest, _ error) {
 	err := c.nodes.downloadFiles(ctx, files, buffer, func(record filerecord.Record) {
 		c.addFile(len(record.Content), record.Kind == filerecord.KindAbandoned)
+		if record.Kind == filerecord.KindAbandoned {
+			abandoned = append(abandoned, record.FileDigest)
+		}
 	})
+	return abandoned, err
+}
+
+func (c *creator) putPack(
+	ctx context.Context, s stream, planned pack, abandoned []digest.Digest, content []byte,
+) error {
+	planned.Size, planned.abandonedCount = int64(len(content)), len(abandoned)
+	err := putBytes(ctx, c.store, planned.getName(s), content)
 	if err == nil {
-		err = putBytes(ctx, c.store, planned.getName(s), *buffer)
-	}
-	if err == nil {
-		planned.Size = int64(len(*buffer))
-		c.addPack(s, planned)
+		c.addPack(s, planned, abandoned)
 	}
 	return err
 }
 
-func (c *creator) addPack(s stream, stored pack) {
+func (c *creator) addPack(s stream, stored pack, abandoned []digest.Digest) {
 	c.addSteps(getStepCount(s, stored.Start, stored.End))
 	c.packMutex.Lock()
 	defer c.packMutex.Unlock()
 	c.next.Packs[s] = append(c.next.Packs[s], stored)
+	if len(abandoned) > 0 {
+		if c.next.AbandonedFiles[s] == nil {
+			c.next.AbandonedFiles[s] = map[uint64][]digest.Digest{}
+		}
+		c.next.AbandonedFiles[s][stored.Start] = abandoned
+	}
 }

@@ -52,6 +52,8 @@ type manifest struct {
 	LedgerSize   int64
 	// Packs covers each stream from index 0, in order.
 	Packs map[stream][]pack
+	// AbandonedFiles lists the records without content in each pack, by its Start. Release 0.7.0 listed none.
+	AbandonedFiles map[stream]map[uint64][]digest.Digest `cbor:",omitempty"`
 }
 
 // logFrontier holds the roots of the complete subtrees of a pool log, by their tlog.StoredHashIndex.
@@ -113,7 +115,13 @@ func readManifest(ctx context.Context, store objectstore.Store, name string) (*m
 		return nil, fmt.Errorf("%s is corrupt; delete it to use the backup before it", name)
 	}
 	loaded := new(manifest)
-	return loaded, manifestFormat.Unmarshal(content[:size], loaded)
+	err = manifestFormat.Unmarshal(content[:size], loaded)
+	for s, packs := range loaded.Packs {
+		for index, stored := range packs {
+			packs[index].abandonedCount = len(loaded.AbandonedFiles[s][stored.Start])
+		}
+	}
+	return loaded, err
 }
 
 func saveManifest(ctx context.Context, store objectstore.Store, saved *manifest) error {

@@ -25,11 +25,18 @@ type pack struct {
 	FileCount  int
 	ListDigest digest.Digest
 	Size       int64
+	// abandonedCount is set from manifest.AbandonedFiles.
+	abandonedCount int
 }
 
 // getName depends only on the files, so a repeated backup finds the packs of an interrupted one.
+// Completing a pack changes its name, so the backups that have the earlier one stay intact.
 func (p pack) getName(s stream) string {
-	return fmt.Sprintf("%s/%012d-%s", s.getDirectory(), p.Start, p.ListDigest)
+	name := fmt.Sprintf("%s/%012d-%s", s.getDirectory(), p.Start, p.ListDigest)
+	if p.abandonedCount > 0 {
+		name += fmt.Sprintf("-without-%d", p.abandonedCount)
+	}
+	return name
 }
 
 func encodeDigests(fileDigests []digest.Digest) (list []byte) {

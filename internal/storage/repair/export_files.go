@@ -89,8 +89,8 @@ func (s *Service) exportLayout(
 	return cmp.Or(err, ctx.Err())
 }
 
-// exportUnreadableFile tries the file's own data shards in a stripe, and its other locations. A later backup never
-// returns to an abandoned file, so that needs the abandonment of all of them.
+// exportUnreadableFile tries the file's own data shards in a stripe, and its other locations. A backup does
+// without the file only if all of them are abandoned.
 func (s *Service) exportUnreadableFile(
 	ctx context.Context, file protocol.PackedFile, failure error, sendRecord func(filerecord.Record) error,
 ) error {
