@@ -62,7 +62,7 @@ func (s *Server) restoreTile(ctx context.Context, operator protocol.Peer, file [
 	if err != nil {
 		return false, err
 	}
-	if _, err := s.tiles.ReadFile(ctx, previous); err == nil {
+	if s.tiles.IsReadable(ctx, previous) {
 		return false, nil
 	}
 	layout, err := s.tiles.WriteFile(ctx, file)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,14 @@ const (
 	maxMemberLoadCount = maxTileLoadCount / 2
 	// tileCallTimeout applies to one storage node.
 	tileCallTimeout = 5 * time.Second
+	// A node whose call fails after minSilenceDuration is silent for silencePeriod. The caller's own timeout may precede
+	// tileCallTimeout, and its retry must not wait for the same node.
+	minSilenceDuration = time.Second
+	silencePeriod      = time.Minute
+	// probeTimeout leaves a restore time to write before the operator's attempt ends. shortProbeTimeout replaces it while
+	// a node is silent, when each lost tile may take all of it.
+	probeTimeout      = 3 * time.Second
+	shortProbeTimeout = 500 * time.Millisecond
 )
 
 // Store reads and writes tiles through the storage nodes.
@@ -33,8 +42,10 @@ type Store struct {
 	client     *rpc.Client
 	listNodes  func() []protocol.Node
 	getLineage func() uint64
-	// preferredIndex is the node that answered last, so that a paused node delays few calls.
-	preferredIndex atomic.Int64
+	// preferredAddress is the string of the node that answered last, so that a paused node delays few calls.
+	preferredAddress atomic.Value
+	// silenceTimes maps a node's address to the time.Time at which it was last silent.
+	silenceTimes sync.Map
 
 	cache     *tileCache
 	statuses  *statusCache
@@ -54,24 +65,63 @@ func NewStore(client *rpc.Client, getDirectory func() *protocol.Directory) *Stor
 	}
 }
 
+// orderNodes returns the storage nodes with the preferred one first, apart from those that were recently silent.
+func (t *Store) orderNodes() (responsive, silent []protocol.Node) {
+	nodes, preferred := t.listNodes(), t.preferredAddress.Load()
+	firstIndex := max(0, slices.IndexFunc(nodes, func(node protocol.Node) bool { return node.Address == preferred }))
+	for _, node := range slices.Concat(nodes[firstIndex:], nodes[:firstIndex]) {
+		if silenceTime, exists := t.silenceTimes.Load(node.Address); exists &&
+			time.Since(silenceTime.(time.Time)) < silencePeriod {
+			silent = append(silent, node)
+		} else {
+			responsive = append(responsive, node)
+		}
+	}
+	// Of these, the one that failed last goes last, so that a caller's retries reach each.
+	slices.SortFunc(silent, func(a, b protocol.Node) int {
+		first, _ := t.silenceTimes.Load(a.Address)
+		second, _ := t.silenceTimes.Load(b.Address)
+		return first.(time.Time).Compare(second.(time.Time))
+	})
+	return responsive, silent
+}
+
 // callAnyNode tries the storage nodes in turn, and returns the first node's error if all fail.
 func (t *Store) callAnyNode(ctx context.Context, call func(ctx context.Context, address string) error) error {
-	nodes := t.listNodes()
-	firstIndex := int(t.preferredIndex.Load())
+	nodes := slices.Concat(t.orderNodes())
 	failures := []error{}
-	for offset := 0; offset < len(nodes) && ctx.Err() == nil; offset++ {
-		index := (firstIndex + offset) % len(nodes)
+	for index := 0; index < len(nodes) && ctx.Err() == nil; index++ {
+		node, startTime := nodes[index], time.Now()
 		callContext, cancel := context.WithTimeout(ctx, tileCallTimeout)
-		err := call(callContext, nodes[index].Address)
+		err := call(callContext, node.Address)
 		cancel()
 		if err == nil {
-			t.preferredIndex.Store(int64(index))
+			t.preferredAddress.Store(node.Address)
+			t.silenceTimes.Store(node.Address, time.Time{})
 			return nil
 		}
-		failures = append(failures, fmt.Errorf("%s: %w", nodes[index].Name, err))
+		if time.Since(startTime) > minSilenceDuration {
+			t.silenceTimes.Store(node.Address, time.Now())
+		} else if ctx.Err() == nil {
+			t.silenceTimes.Store(node.Address, time.Time{})
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", node.Name, err))
 	}
 	cause := errors.Join(append(failures[:min(1, len(failures))], ctx.Err())...)
 	return protocol.NewError(protocol.CodeUnavailable, "no storage node completed the transfer of a tile: %v", cause)
+}
+
+// IsReadable reports whether a tile can be read promptly. For a lost one, every node may wait for a silent holder, and
+// a wrong false only makes the caller store the tile again.
+func (t *Store) IsReadable(ctx context.Context, layout *protocol.Layout) bool {
+	timeout := probeTimeout
+	if _, silent := t.orderNodes(); len(silent) > 0 {
+		timeout = shortProbeTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := t.ReadFile(ctx, layout)
+	return err == nil
 }
 
 // ReadFile returns the verified file of a tile.
