@@ -25,7 +25,7 @@ var (
 	RegisterModel = newEndpoint[ModelRegistration, Empty]("register-model", RoleStorage).
 			withMaxRequestSize(MaxCommandSize)
 	// ReplaceLayouts commits the new layouts of re-encoded files. It skips outdated replacements.
-	ReplaceLayouts = newEndpoint[[]LayoutReplacement, Empty]("replace-layouts", RoleStorage)
+	ReplaceLayouts = newEndpoint[[]LayoutReplacement, ReplacementResponse]("replace-layouts", RoleStorage)
 	// AbortAttempts permanently aborts each attempt that is not its file's committed layout.
 	AbortAttempts = newEndpoint[[]Attempt, AbortResponse]("abort-attempts", RoleStorage)
 	// GetCatalogChanges returns what follows a storage node's copy of the layouts and the pool log.
@@ -150,6 +150,18 @@ type LayoutReplacement struct {
 // AbortResponse lists the attempts whose shards may be deleted.
 type AbortResponse struct {
 	Aborted []Attempt `json:"aborted"`
+	// MinAttemptTimeMs is as in Error. It reaches the node that wrote a tile, whose refusal goes to the leader.
+	MinAttemptTimeMs int64 `json:"min_attempt_time_ms,omitempty"`
+}
+
+// ReplacementResponse answers ReplaceLayouts.
+type ReplacementResponse struct {
+	// RefusedCount omits the replacements that were skipped because the file had another layout already.
+	RefusedCount int `json:"refused_count,omitempty"`
+	// Refusal is the first one, and names its file.
+	Refusal *Error `json:"refusal,omitempty"`
+	// MinAttemptTimeMs is as in Error. It is set if any replacement was refused.
+	MinAttemptTimeMs int64 `json:"min_attempt_time_ms,omitempty"`
 }
 
 // CatalogPosition is a position in the ledger's sequence of layouts and in the pool log.

@@ -56,6 +56,9 @@ type Options struct {
 	DiskCapacity int64
 	// WideCodeRate is filestore.Config.WideCodeRate.
 	WideCodeRate int
+	// RepairQueueSize and OrphanCheckRate are as in repair.Config.
+	RepairQueueSize int
+	OrphanCheckRate float64
 	// FitMemoryLimit is the memory of each process that fits a consensus model, in bytes.
 	FitMemoryLimit int64
 	// FitHedgeDelay is fitter.Config.HedgeDelay. The default follows the duration of earlier fits.
@@ -155,6 +158,7 @@ func (n *Node) openData(directory string, options Options) (err error) {
 	n.repair, err = repair.New(repair.Config{
 		Client: n.client, Members: n.members, Catalog: n.catalog, Admission: n.admission,
 		Store: n.store, Disk: n.disk, Garbage: garbage, IsResponsible: n.isResponsibleForFile,
+		QueueSize: options.RepairQueueSize, OrphanCheckRate: options.OrphanCheckRate,
 		HasOtherLineage: func(lineage uint64) bool { return n.archive.HasOtherLineage(lineage) },
 	})
 	if err != nil {

@@ -55,6 +55,7 @@ func (c AbortAttempts) apply(tx *transaction) (response protocol.AbortResponse, 
 	if HasClusterVersion(tx, protocol.ClusterVersion5) {
 		tx.expireAborts(newestTimeMs-abortRetention.Milliseconds(), maxExpiredAbortCount+len(c))
 	}
+	response.MinAttemptTimeMs = minAttemptTime.get(tx)
 	return response, nil
 }
 

@@ -72,17 +72,26 @@ func (tx *transaction) commitLayout(layout protocol.Layout) error {
 // ReplaceLayouts commits re-encoded files. It skips each replacement that is outdated.
 type ReplaceLayouts []protocol.LayoutReplacement
 
-func (c ReplaceLayouts) apply(tx *transaction) (protocol.Empty, error) {
+func (c ReplaceLayouts) apply(tx *transaction) (response protocol.ReplacementResponse, _ error) {
 	for _, replacement := range c {
+		var err error
 		if len(replacement.Stripes) > 0 {
-			tx.unpackFile(replacement.Layout, replacement.Stripes)
+			err = tx.unpackFile(replacement.Layout, replacement.Stripes)
 		} else if isCommitted(
 			tx,
 			protocol.Attempt{FileDigest: replacement.Layout.FileDigest, AttemptID: replacement.PreviousAttemptID},
 		) && hasSameFiles(tx, &replacement.Layout) {
-			// After a refusal, the file keeps its layout and a node re-encodes it again.
-			_ = tx.commitLayout(replacement.Layout)
+			err = tx.commitLayout(replacement.Layout)
+		}
+		// After a refusal, the file keeps its layout and a node re-encodes it again.
+		if err == nil {
+			continue
+		}
+		if response.RefusedCount++; response.Refusal == nil {
+			response.Refusal = protocol.NewError(
+				protocol.GetCode(err), "file %s: %v", replacement.Layout.FileDigest, err)
+			response.MinAttemptTimeMs = minAttemptTime.get(tx)
 		}
 	}
-	return protocol.Empty{}, nil
+	return response, nil
 }

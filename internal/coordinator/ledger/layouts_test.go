@@ -166,6 +166,27 @@ func TestRecordsOfAbortedAttemptsExpireAndNoneIsCommitted(t *testing.T) {
 	}
 }
 
+func TestAnswersToAWriterWithASlowClockNameTheMinimumAttemptTime(t *testing.T) {
+	tx := newStorageTransaction()
+	tx.setClusterVersion(protocol.ClusterVersion5)
+	tx.timeMs = 1000 * abortRetention.Milliseconds()
+	minTimeMs := tx.timeMs - abortRetention.Milliseconds()
+	previous, layout := newCurrentLayout(tx, 1, 1), newCurrentLayout(tx, 1, 2)
+	require.NoError(t, tx.commitLayout(previous))
+	aborted := applyStorageCommand(t, tx, AbortAttempts{{AttemptID: protocol.NewAttemptID(tx.timeMs)}})
+	require.Equal(t, minTimeMs, aborted.MinAttemptTimeMs)
+
+	layout.AttemptID = protocol.NewAttemptID(minTimeMs - 1)
+	response := applyStorageCommand(t, tx, ReplaceLayouts{{PreviousAttemptID: previous.AttemptID, Layout: layout}})
+	require.Equal(t, 1, response.RefusedCount)
+	require.ErrorContains(t, response.Refusal, layout.FileDigest.String())
+	require.Equal(t, minTimeMs, response.MinAttemptTimeMs)
+
+	layout.AttemptID = protocol.NewAttemptID(minTimeMs)
+	require.Zero(t, applyStorageCommand(t, tx, ReplaceLayouts{{PreviousAttemptID: previous.AttemptID, Layout: layout}}))
+	require.True(t, isCommitted(tx, layout.Attempt))
+}
+
 func TestResumeAcceptsASkippedLayoutWithARemovedNode(t *testing.T) {
 	tx := newStorageTransaction()
 	tx.setClusterVersion(protocol.ClusterVersion4)

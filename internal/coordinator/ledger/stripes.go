@@ -104,9 +104,9 @@ func hasSameFiles(tx *transaction, layout *protocol.Layout) bool {
 
 // unpackFile gives a packed file, which was restored from a backup, a layout of its own. That also replaces each of
 // its stripes that no other release needs, so the nodes collect their shards.
-func (tx *transaction) unpackFile(layout protocol.Layout, stripeDigests []digest.Digest) {
+func (tx *transaction) unpackFile(layout protocol.Layout, stripeDigests []digest.Digest) error {
 	if layout.IsStripe() || layoutlog.HasLayout(tx, layout.FileDigest) {
-		return
+		return nil
 	}
 	isPacked := false
 	layout.Options.ReplacedStripes = nil
@@ -121,14 +121,18 @@ func (tx *transaction) unpackFile(layout protocol.Layout, stripeDigests []digest
 			layout.Options.ReplacedStripes = append(layout.Options.ReplacedStripes, stripeDigest)
 		}
 	}
+	if !isPacked {
+		return nil
+	}
 	// After a refusal, the restore sends the file again.
-	if !isPacked || tx.commitLayout(layout) != nil {
-		return
+	if err := tx.commitLayout(layout); err != nil {
+		return err
 	}
 	for _, stripeDigest := range layout.Options.ReplacedStripes {
 		unregisteredFiles.delete(tx, string(stripeDigest[:]))
 	}
 	tx.finishMigrationIfDone()
+	return nil
 }
 
 // isStripeNeeded reports whether a registered file of stripe, other than the excluded one, has no layout of its own.

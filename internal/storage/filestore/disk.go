@@ -51,6 +51,8 @@ type Disk struct {
 	capacity  int64
 	onWritten func(protocol.Attempt)
 	reads     *readSlots
+	// writeMeter omits repairs, which one disk makes alone.
+	writeMeter writeMeter
 	// streams is read-locked by each shard stream that may write.
 	streams sync.RWMutex
 
@@ -101,7 +103,11 @@ func (d *Disk) Close() error {
 // writeShard returns nil once shard is durable. It never replaces another shard of attempt, so a
 // delayed write for an outdated membership cannot destroy one that a layout relies on.
 func (d *Disk) writeShard(attempt protocol.Attempt, shard []byte, shardDigest uint64) error {
-	return d.putShard(attempt, shard, shardDigest, false)
+	err := d.putShard(attempt, shard, shardDigest, false)
+	if err == nil {
+		d.writeMeter.addBytes(len(shard))
+	}
+	return err
 }
 
 // ReplaceShard is writeShard for a shard that was verified against the committed layout.

@@ -37,14 +37,14 @@ type Store struct {
 	catalog      *catalog.Catalog
 	disk         *Disk
 	peers        *peerSet
-	writeMeter   writeMeter
+	wideCodeRate int
 	onUnreadable func(*protocol.Layout, error)
 	packer       *packer
 	// getShard is Peer.GetShard, which tests replace.
 	getShard func(*Peer, context.Context, *protocol.Layout, int, *Progress) ([]byte, error)
 	// batchSizes maps a site to the int64 size of its last upload.
 	batchSizes sync.Map
-	// minAttemptTimeMs is from the ledger's last refusal, so that no wrong clock stops the writes.
+	// minAttemptTimeMs follows the ledger's last answer, so that no wrong clock stops the writes.
 	minAttemptTimeMs atomic.Int64
 }
 
@@ -57,7 +57,7 @@ func New(config Config) *Store {
 		catalog:      config.Catalog,
 		disk:         config.Disk,
 		peers:        newPeerSet(config.Client, config.Members, config.Disk),
-		writeMeter:   newWriteMeter(cmp.Or(config.WideCodeRate, DefaultWideCodeRate)),
+		wideCodeRate: cmp.Or(config.WideCodeRate, DefaultWideCodeRate),
 		onUnreadable: config.OnUnreadable,
 		getShard:     (*Peer).GetShard,
 	}

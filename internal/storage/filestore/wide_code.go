@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/erasure"
 )
@@ -18,6 +16,8 @@ import (
 const (
 	// DefaultWideCodeRate is the default of Config.WideCodeRate. On five nodes it is 9,000 lab batches a minute.
 	DefaultWideCodeRate = 32 << 20
+	// writeMeterSeconds is long enough that no single file makes a high rate.
+	writeMeterSeconds = 10
 	// The slowest node may take maxSlowdownFactor times as long as the second slowest, plus maxExtraShardDelay.
 	maxSlowdownFactor  = 1.5
 	maxExtraShardDelay = 40 * time.Millisecond
@@ -74,22 +74,42 @@ func hasOutlier(latencies []time.Duration) bool {
 	return latencies[last] > time.Duration(maxSlowdownFactor*float64(latencies[last-1]))+maxExtraShardDelay
 }
 
-// writeMeter is a token bucket that holds two seconds of its rate.
-type writeMeter struct{ bucket *rate.Limiter }
-
-func newWriteMeter(bytesPerSecond int) writeMeter {
-	return writeMeter{rate.NewLimiter(rate.Limit(bytesPerSecond), 2*bytesPerSecond)}
+// writeMeter counts the bytes of the last writeMeterSeconds. It is safe for concurrent use.
+type writeMeter struct {
+	mutex sync.Mutex
+	// buckets is indexed by the Unix time in seconds, modulo its length.
+	buckets [writeMeterSeconds]struct{ second, byteCount int64 }
 }
 
-// addBytes reports whether the writes have exceeded the rate by one second's bytes.
-func (m writeMeter) addBytes(byteCount int) (exceedsRate bool) {
-	return !m.bucket.AllowN(time.Now(), byteCount) || m.bucket.Tokens() < float64(m.bucket.Limit())
+func (m *writeMeter) addBytes(byteCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	second := time.Now().Unix()
+	bucket := &m.buckets[uint64(second)%writeMeterSeconds]
+	if bucket.second != second {
+		bucket.second, bucket.byteCount = second, 0
+	}
+	bucket.byteCount += int64(byteCount)
+}
+
+// getRate returns the mean, in bytes a second.
+func (m *writeMeter) getRate() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var byteCount int64
+	second := time.Now().Unix()
+	for _, bucket := range m.buckets {
+		if age := second - bucket.second; age >= 0 && age < writeMeterSeconds {
+			byteCount += bucket.byteCount
+		}
+	}
+	return int(byteCount / writeMeterSeconds)
 }
 
 // widenPlan returns plan with the wide code if the write rate is high, and every node is writable and keeps up.
-func (s *Store) widenPlan(plan WritePlan, storedSize int) WritePlan {
-	// Each disk gets a shard from every node, and the other nodes take about as many uploads as this one.
-	exceedsRate := s.writeMeter.addBytes(storedSize * len(plan.Nodes) / plan.GetNormalDataShardCount())
+func (s *Store) widenPlan(plan WritePlan) WritePlan {
+	// Each disk gets a shard of every file, so this one stands for all.
+	exceedsRate := s.disk.writeMeter.getRate() > s.wideCodeRate
 	wideCount := plan.WritableCount - plan.FaultCount
 	if !exceedsRate || wideCount <= plan.GetNormalDataShardCount() ||
 		wideCount != erasure.GetWideDataShardCount(len(plan.Nodes)) ||

@@ -19,6 +19,9 @@ const (
 	// maxLatePendingCount bounds the unacknowledged shards of a late node. Excluding it makes all shards larger, so it
 	// could never catch up if it got them all. See journal/late-nodes.md.
 	maxLatePendingCount = 2
+	// attemptTimeMargin lets an attempt commit although the ledger's minimum start time rises with each abort. That
+	// minimum is a week behind a correct clock.
+	attemptTimeMargin = 24 * time.Hour
 )
 
 // WritePlan is the shape of a layout that the nodes can take now.
@@ -254,7 +257,7 @@ func (s *Store) storeWithRetries(
 			if protocol.GetCode(err) != protocol.CodeOutdatedLayout {
 				return err
 			}
-			s.minAttemptTimeMs.Store(max(s.minAttemptTimeMs.Load(), protocol.ConvertError(err).MinAttemptTimeMs))
+			s.RecordMinAttemptTime(protocol.ConvertError(err).MinAttemptTimeMs)
 			err = errors.Join(err, s.members.Refresh(ctx))
 		} else if isLastResort {
 			break
@@ -263,9 +266,19 @@ func (s *Store) storeWithRetries(
 	return protocol.NewError(protocol.CodeUnavailable, "store file: %v", errors.Join(err, ctx.Err()))
 }
 
+// RecordMinAttemptTime makes later attempts start after the ledger's minimum, whatever this node's clock says.
+func (s *Store) RecordMinAttemptTime(minTimeMs int64) {
+	s.minAttemptTimeMs.Store(max(s.minAttemptTimeMs.Load(), minTimeMs+attemptTimeMargin.Milliseconds()))
+}
+
+// NewAttemptID returns the ID of an attempt that starts now.
+func (s *Store) NewAttemptID() protocol.AttemptID {
+	return protocol.NewAttemptID(max(time.Now().UnixMilli(), s.minAttemptTimeMs.Load()))
+}
+
 // writeBatches writes one batch or a stripe, which may get the wide code.
 func (s *Store) writeBatches(ctx context.Context, stored StoredFile) (*protocol.Layout, error) {
-	return s.writeWithHedge(ctx, s.excludeLateNodes(s.widenPlan(s.PlanWrite(), len(stored.Content))), stored)
+	return s.writeWithHedge(ctx, s.excludeLateNodes(s.widenPlan(s.PlanWrite())), stored)
 }
 
 // writeWithHedge is WriteAttempt, but if the quorum waits for late nodes, a second attempt that

@@ -44,7 +44,7 @@ func (s *Store) WriteAttempt(
 	if file.IsCompressed {
 		layout.Options.CompressedSize = int64(len(file.Content))
 	}
-	layout.AttemptID = protocol.NewAttemptID(max(time.Now().UnixMilli(), s.minAttemptTimeMs.Load()))
+	layout.AttemptID = s.NewAttemptID()
 	shards, releaseShards, err := erasure.EncodeShards(layout, file.Content)
 	if err != nil {
 		return nil, err

@@ -39,19 +39,23 @@ func TestSlowOrSilentNodeIsAnOutlierButGeneralSlownessIsNot(t *testing.T) {
 
 func TestWriteMeterReportsOnlyALastingExcess(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		meter := newWriteMeter(1000)
+		var meter writeMeter
 		countExcessWrites := func(byteCount int) (excessCount int) {
-			for range 100 {
+			for range 200 {
 				time.Sleep(100 * time.Millisecond)
-				if meter.addBytes(byteCount) {
+				if meter.addBytes(byteCount); meter.getRate() > 1000 {
 					excessCount++
 				}
 			}
 			return excessCount
 		}
+		meter.addBytes(5000)
+		require.Equal(t, 500, meter.getRate(), "one large shard is no rate")
+		time.Sleep(writeMeterSeconds * time.Second)
+		require.Zero(t, meter.getRate())
 		require.Zero(t, countExcessWrites(90))
-		require.InDelta(t, 91, countExcessWrites(200), 1)
-		require.Less(t, countExcessWrites(10), 12)
+		require.InDelta(t, 187, countExcessWrites(200), 5)
+		require.InDelta(t, 48, countExcessWrites(10), 5)
 	})
 }
 

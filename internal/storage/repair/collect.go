@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/storage/periodic"
@@ -73,16 +71,15 @@ func (s *Service) collectGarbage(ctx context.Context) {
 	})
 }
 
-// listOrphans finds the garbage that an earlier process left. It is part of the scrub. It spares every shard while the
+// listOrphans finds the garbage that an earlier process left. It spares every shard while the
 // node holds the log of an earlier pool ID, which may name files that the ledger has given up.
 func (s *Service) listOrphans(ctx context.Context) error {
-	limiter := rate.NewLimiter(orphanCheckRate, orphanCheckRate)
 	return s.disk.VisitAttempts(func(attempt protocol.Attempt) error {
 		// The directory changes to a new pool before the catalog does, so it is read second.
 		if s.isUnreferenced(attempt) && !s.hasOtherLineage(s.members.GetSnapshot().PoolOrigin.GetLineage()) {
 			s.garbage.AddCandidate(attempt)
 		}
-		return limiter.Wait(ctx)
+		return s.orphanLimiter.Wait(ctx)
 	})
 }
 
@@ -107,6 +104,7 @@ func (s *Service) collectAttempts(ctx context.Context, attempts []protocol.Attem
 	if err != nil {
 		return err
 	}
+	s.store.RecordMinAttemptTime(response.MinAttemptTimeMs)
 	for _, attempt := range response.Aborted {
 		if err := s.disk.Delete(attempt); err != nil {
 			return err

@@ -229,7 +229,7 @@ func (f *fileImport) commitReplacements(ctx context.Context, minCount int) {
 	if len(replacements) == 0 {
 		return
 	}
-	if _, err := rpc.CallLeader(ctx, f.client, protocol.ReplaceLayouts, replacements); err != nil {
+	if err := f.commitLayouts(ctx, replacements); err != nil {
 		for _, replacement := range replacements {
 			f.addFailure(replacement.Layout.FileDigest, err)
 		}

@@ -78,6 +78,10 @@ func planSlots(previous *protocol.Layout, directory *protocol.Directory) (slots 
 			slots = assignSlots(slots, protocol.ListNames(nodes))
 		}
 	}
+	// Only a move that adds a node extends the shard digests.
+	for len(slots) > len(previous.Nodes) && slots[len(slots)-1] == protocol.VacantSlot {
+		slots = slots[:len(slots)-1]
+	}
 	return slots
 }
 

@@ -26,6 +26,7 @@ func TestNodeKeepsItsSlotAcrossInterruptedMigrations(t *testing.T) {
 		{"addition, then removal", "bca", []string{"abc", "abcd", "abd"}, []string{"b", "", "a", "d"}},
 		{"file of the interrupted epoch", "dabc", []string{"abc", "abcd", "abd"}, []string{"d", "a", "b", ""}},
 		{"added node removed again", "bca", []string{"abc", "abcd", "abc", "abce"}, []string{"b", "c", "a", "e"}},
+		{"canceled replacement", "bca", []string{"abc", "abcd", "abd", "ab"}, []string{"b", "", "a"}},
 		{"unknown membership", "xyz", []string{"abc", "abd"}, nil},
 	} {
 		last := len(test.memberships) - 1

@@ -92,7 +92,7 @@ func (s *Service) HasShards(revision uint64, generation Generation) bool {
 // checkPresence schedules the repair of every shard that new layouts assign to this node and
 // that it lacks. It stops early if ctx ends or the queue is full.
 func (s *Service) checkPresence(ctx context.Context) error {
-	for ctx.Err() == nil && s.repairs.countTasks() < maxQueuedRepairCount {
+	for ctx.Err() == nil && s.repairs.countFreeSlots() > 0 {
 		if hasMore, err := s.checkNextPage(); err != nil || !hasMore {
 			return err
 		}
@@ -113,12 +113,13 @@ func (s *Service) checkNextPage() (hasMore bool, err error) {
 	if generation != s.presence.generation {
 		s.presence.generation, s.presence.revision = generation, 0
 	}
-	layouts, err := s.catalog.ListLayouts(s.presence.revision, layoutPageSize)
+	pageSize := min(layoutPageSize, s.repairs.capacity)
+	layouts, err := s.catalog.ListLayouts(s.presence.revision, pageSize)
 	for _, layout := range layouts {
 		if s.needsShard(layout) && !s.disk.Contains(layout.Attempt) {
 			s.repairs.addTask(layout, false)
 		}
 		s.presence.revision = layout.Revision
 	}
-	return len(layouts) == layoutPageSize, err
+	return len(layouts) == pageSize, err
 }

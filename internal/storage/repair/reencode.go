@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -173,8 +174,19 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 	if len(replacements) == 0 {
 		return writeError
 	}
-	_, err := rpc.CallLeader(ctx, s.client, protocol.ReplaceLayouts, replacements)
-	return errors.Join(writeError, err, s.catalog.Synchronize(ctx))
+	return errors.Join(writeError, s.commitLayouts(ctx, replacements), s.catalog.Synchronize(ctx))
+}
+
+// commitLayouts logs the ledger's refusals. Their files keep their layouts, so the caller's next pass finds them again.
+func (s *Service) commitLayouts(ctx context.Context, replacements []protocol.LayoutReplacement) error {
+	response, err := rpc.CallLeader(ctx, s.client, protocol.ReplaceLayouts, replacements)
+	if response.Refusal != nil {
+		s.store.RecordMinAttemptTime(response.MinAttemptTimeMs)
+		s.refusalLogLimit.Do(func() {
+			slog.Warn("the ledger refused new layouts", "count", response.RefusedCount, "error", response.Refusal)
+		})
+	}
+	return err
 }
 
 // processGroup passes layouts through the window to process, and returns the first error.

@@ -1,15 +1,13 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,10 +22,10 @@ const (
 	repairInterval = 200 * time.Millisecond
 	// repairDelay lets a shard that is still in transit arrive, and spaces out failed repairs.
 	repairDelay = time.Second
-	// The congestion of uploads is checked before each group of repairs. A repair that can wait is then checked
-	// again after congestedRepairDelay.
-	repairGroupSize      = 256
-	congestedRepairDelay = 5 * time.Second
+	// The congestion of uploads is checked before each group of repairs.
+	repairGroupSize = 256
+	// Reading listedLayoutsPerRetry layouts from the catalog counts as one retry.
+	listedLayoutsPerRetry = 8
 	// maxTransitTime is the age of an attempt from which none of its first writes is in transit.
 	maxTransitTime = time.Minute
 	// maxRepairDeferral is how long a repair waits for re-encoding to make it unnecessary.
@@ -43,110 +41,14 @@ const (
 	busyBackgroundFileCount = 2
 )
 
-type repairTask struct {
-	layout                *protocol.Layout
-	creationTime, dueTime time.Time
-	// isCorrupt means that the shard is present, but failed a read.
-	isCorrupt bool
-}
-
-// repairQueue holds the shards that belong on this node and are absent or corrupt. The presence
-// check refills it after each start, so an old or empty disk needs no special handling.
-type repairQueue struct {
-	mutex sync.Mutex
-	tasks map[protocol.Attempt]repairTask
-}
-
-func newRepairQueue() *repairQueue { return &repairQueue{tasks: map[protocol.Attempt]repairTask{}} }
-
-func (q *repairQueue) addTask(layout *protocol.Layout, isCorrupt bool) (isNew bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if _, exists := q.tasks[layout.Attempt]; exists {
-		return false
-	}
-	task := repairTask{layout: layout, creationTime: time.Now(), isCorrupt: isCorrupt}
-	if isCorrupt || time.Since(time.UnixMilli(layout.AttemptID.GetStartTimeMs())) < maxTransitTime {
-		task.dueTime = task.creationTime.Add(repairDelay)
-	}
-	q.tasks[layout.Attempt] = task
-	return true
-}
-
-func (q *repairQueue) isCorrupt(attempt protocol.Attempt) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.tasks[attempt].isCorrupt
-}
-
-func (q *repairQueue) removeTask(attempt protocol.Attempt) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	delete(q.tasks, attempt)
-}
-
-func (q *repairQueue) deferTask(attempt protocol.Attempt, delay time.Duration) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if task, exists := q.tasks[attempt]; exists {
-		task.dueTime = time.Now().Add(delay)
-		q.tasks[attempt] = task
-	}
-}
-
-func (q *repairQueue) clearTasks() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	clear(q.tasks)
-}
-
-func (q *repairQueue) getTaskAge(attempt protocol.Attempt) time.Duration {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return time.Since(q.tasks[attempt].creationTime)
-}
-
-func (q *repairQueue) countTasks() int {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return len(q.tasks)
-}
-
-// getFirstRevision returns the lowest revision of a task, or math.MaxUint64.
-func (q *repairQueue) getFirstRevision() uint64 {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	revision := uint64(math.MaxUint64)
-	for _, task := range q.tasks {
-		revision = min(revision, task.layout.Revision)
-	}
-	return revision
-}
-
-// startDueTasks returns the layouts to repair now, and schedules their retries. Their order is about that of
-// the other nodes' disks.
-func (q *repairQueue) startDueTasks() (layouts []*protocol.Layout) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	now := time.Now()
-	for attempt, task := range q.tasks {
-		if task.dueTime.Before(now) {
-			task.dueTime = now.Add(repairDelay)
-			q.tasks[attempt] = task
-			layouts = append(layouts, task.layout)
-		}
-	}
-	slices.SortFunc(layouts, func(a, b *protocol.Layout) int { return cmp.Compare(a.Revision, b.Revision) })
-	return layouts
-}
+var errTooFewShards = errors.New("the storage nodes that answer have too few of its shards")
 
 // needsShard reports whether this node must hold a shard of layout.
 func (s *Service) needsShard(layout *protocol.Layout) bool {
 	return slices.Contains(layout.Nodes, s.name) && !layout.Options.IsAbandoned
 }
 
-// ReportUnreadableShard schedules the repair of a local shard. If the queue is full, the next
-// scrub reports it again.
+// ReportUnreadableShard schedules the repair of a local shard.
 func (s *Service) ReportUnreadableShard(layout *protocol.Layout, err error) {
 	// The layout of a tile comes from the leader, and may be outdated or never be committed.
 	known, _ := s.catalog.GetLocalLayout(layout.FileDigest)
@@ -154,7 +56,7 @@ func (s *Service) ReportUnreadableShard(layout *protocol.Layout, err error) {
 		return
 	}
 	isCorrupt := !errors.Is(err, fs.ErrNotExist)
-	if s.repairs.countTasks() < maxQueuedRepairCount && s.repairs.addTask(known, isCorrupt) && isCorrupt {
+	if s.repairs.addTask(known, isCorrupt) && isCorrupt {
 		s.counters.corruptShards.Add(1)
 		slog.Warn(
 			"a shard is corrupt and will be repaired",
@@ -164,21 +66,87 @@ func (s *Service) ReportUnreadableShard(layout *protocol.Layout, err error) {
 	}
 }
 
+// repairProgress is the state of repairShards between its passes.
+type repairProgress struct {
+	// retryRevision is the cursor over the postponed repairs. It last left zero at retryStartTime.
+	retryRevision  uint64
+	retryStartTime time.Time
+	// successCount is the number of repairs of the last pass that did not fail.
+	successCount atomic.Int64
+	// lacksShards is set while repairs fail, or surveys find unreadable files.
+	lacksShards atomic.Bool
+}
+
 func (s *Service) repairShards(ctx context.Context) {
+	var progress repairProgress
 	periodic.Run(ctx, "shard repair", repairInterval, func(ctx context.Context) error {
 		presenceError := s.checkPresence(ctx)
-		return errors.Join(presenceError, s.repairDueShards(ctx))
+		retryError := s.resumePostponedRepairs(&progress)
+		return errors.Join(presenceError, retryError, s.repairDueShards(ctx, &progress))
 	})
 }
 
-func (s *Service) repairDueShards(ctx context.Context) error {
+// resumePostponedRepairs queues about one page of them, so that files which stay unreadable delay the others little.
+// The number doubles while repairs succeed.
+func (s *Service) resumePostponedRepairs(progress *repairProgress) error {
+	budget := max(layoutPageSize, 2*int(progress.successCount.Swap(0)))
+	if progress.retryRevision == 0 {
+		if time.Since(progress.retryStartTime) < repairDelay {
+			return nil
+		}
+		progress.retryStartTime = time.Now()
+	}
+	// The presence check may keep the queue full, so retries have as much room again.
+	for budget = min(budget, s.repairs.capacity+s.repairs.countFreeSlots()); budget > 0; {
+		revisions := s.repairs.listPostponed(progress.retryRevision)
+		if len(revisions) == 0 {
+			progress.retryRevision = 0
+			return nil
+		}
+		firstRevision, lastRevision := revisions[0], revisions[len(revisions)-1]
+		progress.retryRevision = lastRevision
+		before, beforeError := s.catalog.GetPosition()
+		layouts, listError := s.catalog.ListLayouts(firstRevision-1, int(lastRevision-firstRevision+1))
+		after, afterError := s.catalog.GetPosition()
+		// A catalog that is being copied again omits layouts that are current.
+		if err := errors.Join(beforeError, listError, afterError); err != nil ||
+			min(before.LayoutRevision, after.LayoutRevision) < lastRevision {
+			progress.retryRevision = 0
+			return err
+		}
+		budget -= len(revisions) + len(layouts)/listedLayoutsPerRetry
+		s.repairs.resumeTasks(revisions, slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
+			return !s.needsShard(layout)
+		}))
+	}
+	return nil
+}
+
+func (s *Service) repairDueShards(ctx context.Context, progress *repairProgress) error {
 	var tasks errgroup.Group
 	for layouts := range slices.Chunk(s.repairs.startDueTasks(), repairGroupSize) {
-		if s.admission.IsCongested() {
-			layouts = s.deferRedundantFiles(ctx, layouts)
+		var unreadable map[protocol.Attempt]bool
+		// A survey costs a round trip for a group, and a failed repair several for each file.
+		if isCongested := s.admission.IsCongested(); progress.lacksShards.Swap(false) || isCongested {
+			survey := s.surveyShards(ctx, s.listMembers(), layouts)
+			if unreadable = s.findUnreadableAttempts(survey, layouts); len(unreadable) > 0 {
+				progress.lacksShards.Store(true)
+			}
+			if isCongested {
+				layouts = s.deferRedundantFiles(survey, layouts)
+			}
 		}
 		for _, layout := range layouts {
-			repair := func(ctx context.Context) error { return s.repairShard(ctx, layout) }
+			repair := func(ctx context.Context) error {
+				err := s.repairShard(ctx, layout, unreadable[layout.Attempt])
+				if err == nil {
+					progress.successCount.Add(1)
+				} else {
+					progress.lacksShards.Store(true)
+					s.repairs.postponeTask(layout.Attempt)
+				}
+				return err
+			}
 			if err := s.window.startTask(ctx, &tasks, int64(erasure.GetShardSize(layout)), repair); err != nil {
 				return errors.Join(err, tasks.Wait())
 			}
@@ -187,14 +155,27 @@ func (s *Service) repairDueShards(ctx context.Context) error {
 	return tasks.Wait()
 }
 
+// findUnreadableAttempts returns those of layouts that no node can assemble now.
+func (s *Service) findUnreadableAttempts(survey shardSurvey, layouts []*protocol.Layout) map[protocol.Attempt]bool {
+	members := slices.DeleteFunc(s.listMembers(), func(name string) bool {
+		return s.store.GetPeer(name).IsUnreachable() && !s.store.HasBrokenLink(name)
+	})
+	unreadable := map[protocol.Attempt]bool{}
+	for _, layout := range layouts {
+		if (lostFile{layout: layout, shardCount: survey.countPresentShards(layout, members)}).isCertain() {
+			unreadable[layout.Attempt] = true
+		}
+	}
+	return unreadable
+}
+
 // deferRedundantFiles returns the layouts whose files would not survive the loss of a minority. The others, as
 // after a missed write, wait for spare capacity.
-func (s *Service) deferRedundantFiles(ctx context.Context, layouts []*protocol.Layout) []*protocol.Layout {
-	survey := s.surveyShards(ctx, s.listMembers(), layouts)
+func (s *Service) deferRedundantFiles(survey shardSurvey, layouts []*protocol.Layout) []*protocol.Layout {
 	return slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
 		isRedundant := survivesMinorityWithout(s.name, layout, survey.holders[layout.Attempt])
 		if isRedundant {
-			s.repairs.deferTask(layout.Attempt, congestedRepairDelay)
+			s.repairs.postponeTask(layout.Attempt)
 		}
 		return isRedundant
 	})
@@ -236,7 +217,8 @@ func processLayouts(
 	return group.Wait()
 }
 
-func (s *Service) repairShard(ctx context.Context, layout *protocol.Layout) error {
+// repairShard transfers nothing if a survey has found that the file isUnreadable.
+func (s *Service) repairShard(ctx context.Context, layout *protocol.Layout, isUnreadable bool) error {
 	if s.isImporting() {
 		return nil
 	}
@@ -248,7 +230,7 @@ func (s *Service) repairShard(ctx context.Context, layout *protocol.Layout) erro
 	isReplaced := isOutdated && (current.Attempt != layout.Attempt || !s.needsShard(current))
 	if isOutdated && !isReplaced {
 		// A move keeps the attempt, and a repair for an earlier slot would overwrite the current shard.
-		layout = current
+		layout, isUnreadable = current, false
 	}
 	shardIndex := slices.Index(layout.Nodes, s.name)
 	if s.awaitsReencoding(layout) && !isReplaced {
@@ -256,6 +238,10 @@ func (s *Service) repairShard(ctx context.Context, layout *protocol.Layout) erro
 	}
 	isPresent := s.disk.Contains(layout.Attempt)
 	if !isReplaced && (!isPresent || !s.store.VerifyLocalShard(layout, shardIndex)) {
+		if isUnreadable {
+			s.lostFiles.addCandidate(layout)
+			return fmt.Errorf("file %s: %w", layout.FileDigest, errTooFewShards)
+		}
 		if err := s.rebuildShard(ctx, layout, shardIndex, isPresent); err != nil {
 			return err
 		}

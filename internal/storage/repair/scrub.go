@@ -41,9 +41,6 @@ func (s *Service) scrubShards(ctx context.Context) {
 		if err != nil {
 			return err
 		}
-		if err := s.listOrphans(ctx); err != nil {
-			return err
-		}
 		// With a random start, frequent restarts cannot keep the same shards unverified.
 		split := rand.Uint64N(totals.Revision + 1)
 		for _, bounds := range [][2]uint64{{split, totals.Revision}, {0, split}} {
@@ -52,9 +49,27 @@ func (s *Service) scrubShards(ctx context.Context) {
 			}
 		}
 		s.counters.scrubPasses.Add(1)
-		duration := time.Since(startTime)
-		return rpc.Sleep(ctx, max(minScrubPause, min(scrubPauseFactor*duration, scrubDeadline/2-duration)))
+		return rpc.Sleep(ctx, computeScrubPause(time.Since(startTime)))
 	})
+}
+
+// scanOrphans repeats listOrphans beside the scrub, which must not wait the hours that it takes on a large disk.
+func (s *Service) scanOrphans(ctx context.Context) {
+	periodic.Run(ctx, "the search for orphaned shards", repairInterval, func(ctx context.Context) error {
+		// After a loss of the catalog, every shard would seem orphaned.
+		if err := s.catalog.Synchronize(ctx); err != nil {
+			return err
+		}
+		startTime := time.Now()
+		if err := s.listOrphans(ctx); err != nil {
+			return err
+		}
+		return rpc.Sleep(ctx, computeScrubPause(time.Since(startTime)))
+	})
+}
+
+func computeScrubPause(passDuration time.Duration) time.Duration {
+	return max(minScrubPause, min(scrubPauseFactor*passDuration, scrubDeadline/2-passDuration))
 }
 
 // computeScrubRate returns bytes a second. A pass starts anywhere, so it gets half the deadline.

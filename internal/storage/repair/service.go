@@ -3,8 +3,10 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -35,6 +37,9 @@ type Config struct {
 	IsResponsible func(layout *protocol.Layout, minWritableCount int) bool
 	// HasOtherLineage is archive.Archive.HasOtherLineage.
 	HasOtherLineage func(lineage uint64) bool
+	// QueueSize and OrphanCheckRate, unless zero, replace maxQueuedRepairCount and orphanCheckRate.
+	QueueSize       int
+	OrphanCheckRate float64
 }
 
 // Service is safe for concurrent use.
@@ -56,6 +61,10 @@ type Service struct {
 	counters  counters
 	// readLimiter paces the checks of lost files.
 	readLimiter *rate.Limiter
+	// orphanLimiter paces listOrphans.
+	orphanLimiter *rate.Limiter
+	// refusalLogLimit spaces out the log lines about refused layouts.
+	refusalLogLimit rate.Sometimes
 	// spaceShortage is nil unless full disks block a migration.
 	spaceShortage atomic.Pointer[string]
 	// importTime is when a restore last sent a file.
@@ -82,6 +91,7 @@ type counters struct {
 
 // New returns a service. The caller must then call Run.
 func New(config Config) (*Service, error) {
+	checkRate := cmp.Or(config.OrphanCheckRate, orphanCheckRate)
 	s := &Service{
 		name:            config.Client.Identity.Name,
 		client:          config.Client,
@@ -93,9 +103,11 @@ func New(config Config) (*Service, error) {
 		garbage:         config.Garbage,
 		isResponsible:   config.IsResponsible,
 		hasOtherLineage: config.HasOtherLineage,
-		repairs:         newRepairQueue(),
+		repairs:         newRepairQueue(cmp.Or(config.QueueSize, maxQueuedRepairCount)),
+		orphanLimiter:   rate.NewLimiter(rate.Limit(checkRate), int(math.Ceil(checkRate))),
 		lostFiles:       &lostFileSet{files: map[protocol.Attempt]lostFile{}},
 		readLimiter:     rate.NewLimiter(lostFileReadRate, lostFileReadRate),
+		refusalLogLimit: rate.Sometimes{Interval: 10 * time.Second},
 		helperMemory:    semaphore.NewWeighted(maxHelperBytes),
 		diskQueue:       semaphore.NewWeighted(maxDiskQueueBytes),
 	}
@@ -117,7 +129,7 @@ func (s *Service) RegisterRoutes(router *rpc.Router) {
 func (s *Service) Run(ctx context.Context) {
 	periodic.RunAll(ctx, s.monitorLostFiles, s.recoverAbandonedFiles,
 		func(ctx context.Context) { s.window.run(ctx, s.measureCongestion) },
-		s.savePresenceCursor, s.repairShards, s.scrubShards, s.reencodeFiles, s.collectGarbage)
+		s.savePresenceCursor, s.repairShards, s.scrubShards, s.scanOrphans, s.reencodeFiles, s.collectGarbage)
 }
 
 // FindMissingShards adds every shard that the catalog assigns to this node, and that it lacks, to the backlog.
@@ -132,7 +144,7 @@ func (s *Service) FindMissingShards(ctx context.Context) error {
 func (s *Service) FillStatus(ctx context.Context, status *protocol.StorageStatus) {
 	// Read first, so that the backlog includes what the counted passes found.
 	status.ScrubPassCount = s.counters.scrubPasses.Load()
-	status.MissingShardCount = int64(s.repairs.countTasks()) + s.counters.returnedFiles.Load()
+	status.MissingShardCount = int64(s.repairs.countBacklog()) + s.counters.returnedFiles.Load()
 	s.fillLostFiles(ctx, status)
 	status.CorruptShardCount = s.counters.corruptShards.Load()
 	status.RepairedShardCount = s.counters.repairedShards.Load()
