@@ -88,6 +88,10 @@ type fileImport struct {
 }
 
 func (s *Service) importFiles(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+	// A file that was abandoned a moment ago needs a new layout, which a lagging catalog would not show.
+	if err := s.catalog.Synchronize(request.Context()); err != nil {
+		return err
+	}
 	files := &fileImport{Service: s}
 	err := files.storeRecords(writer, request)
 	files.commitReplacements(request.Context(), 1)
