@@ -49,6 +49,7 @@ func (s *Server) followKeyHistory(ctx context.Context) {
 		}
 		recorded := view.KeyHistory
 		err := s.client.Identity.AppendKeyChanges(recorded)
+		s.client.Identity.RecordLineage(view.PoolOrigin.GetLineage())
 		known := s.client.Identity.GetKeyHistory()
 		if status, _ := s.replica.GetStatus(); err == nil && len(known) > len(recorded) && status.IsLeader {
 			_, err = proposeCommand(ctx, s, s.client.Identity.Peer, ledger.RecoverKeyChange(known[len(recorded)]))
@@ -116,8 +117,8 @@ func (s *Server) reissueCertificate(
 	identity := s.client.Identity
 	peer, replaced, err := identity.ParseReissueRequest(request)
 	isExpired := err == nil && time.Now().After(replaced.NotAfter)
-	// Acknowledgments may wait for a storage node, which cannot poll with a retired or expired certificate.
-	if err != nil || peer.Role != protocol.RoleStorage || !isExpired &&
+	// Acknowledgments may wait for a storage node, which cannot poll with a retired, expired or future certificate.
+	if err != nil || peer.Role != protocol.RoleStorage || !isExpired && !time.Now().Before(replaced.NotBefore) &&
 		identity.FindGeneration(replaced) >= identity.GetKeyHistory().GetOldestTrustedGeneration() {
 		if err := s.adoptKeyHistory(ctx); err != nil {
 			return issued, err
@@ -132,10 +133,14 @@ func (s *Server) reissueCertificate(
 	}
 	var expectedKey digest.Digest
 	var address string
+	generation := identity.GetKeyHistory().GetNewestGeneration()
 	// For other callers, adoptKeyHistory has just read an acknowledged state.
 	if err := s.replica.ViewNewest(ctx, func(store kv.Reader) (err error) {
 		expectedKey = ledger.GetCertificateKeyDigest(store, peer.Name)
 		address, err = findNodeAddress(store, peer)
+		if err == nil && identity.FindGeneration(replaced) < generation {
+			err = ledger.CheckGenerationLimit(store, peer.Name, generation)
+		}
 		return err
 	}); err != nil {
 		return issued, err
@@ -154,7 +159,6 @@ func (s *Server) reissueCertificate(
 	if err := s.handover.CheckClock(); err != nil {
 		return issued, err
 	}
-	generation := identity.GetKeyHistory().GetNewestGeneration()
 	return identity.IssueReplacement(generation, peer, address, replaced.PublicKey, replaced.NotAfter)
 }
 

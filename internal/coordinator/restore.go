@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/base/kv"
@@ -41,6 +42,7 @@ func (s *Server) verifyPool(
 		report := protocol.PoolReport{
 			Version:          poollog.GetVersion(store),
 			UnconfirmedSites: ledger.ListUnconfirmedSites(store), RevokedMembers: ledger.ListRevokedMembers(store),
+			InvalidInvitations: ledger.ListInvalidInvitations(store, request.TokenDigests, time.Now().UnixMilli()),
 		}
 		for _, checkpoint := range request.Checkpoints {
 			if err := checkCheckpoint(store, checkpoint); err != nil {

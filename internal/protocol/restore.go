@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"golang.org/x/mod/sumdb/tlog"
+
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // BackupRoute streams a consistent backup of the ledger from the leader, by GET.
@@ -19,6 +21,8 @@ var (
 // VerifyPoolRequest holds signed notes of members. The pool log must contain each of them.
 type VerifyPoolRequest struct {
 	Checkpoints []string `json:"checkpoints,omitempty"`
+	// TokenDigests identifies invitations to check, by the name of the member.
+	TokenDigests map[string]digest.Digest `json:"token_digests,omitempty"`
 }
 
 // PoolReport describes a writable exchange.
@@ -28,6 +32,8 @@ type PoolReport struct {
 	UnconfirmedSites []string `json:"unconfirmed_sites"`
 	// RevokedMembers have not redeemed an invitation since their keys were revoked.
 	RevokedMembers []string `json:"revoked_members"`
+	// InvalidInvitations names the TokenDigests that cannot be redeemed.
+	InvalidInvitations []string `json:"invalid_invitations,omitempty"`
 }
 
 // PoolOrigin describes the restore that gave the pool its ID.

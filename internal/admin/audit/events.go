@@ -3,6 +3,7 @@ package audit
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -126,6 +127,7 @@ func (v *verifier) addCharge(event *protocol.Event) error {
 		return fmt.Errorf("site %q is charged for table %q, of which it is no member", site.Name, table.Name)
 	}
 	artifact := &ArtifactReport{Charge: *charge, TimeMs: event.TimeMs}
+	artifact.IsRecalled = slices.Contains(v.UnchargedRecalls[site.Name], charge.ArtifactID)
 	site.artifactsByID[charge.ArtifactID] = artifact
 	site.Artifacts = append(site.Artifacts, artifact)
 	site.Spent = site.Spent.Add(protocol.SumCharges(*charge))
@@ -149,11 +151,24 @@ func (v *verifier) setSuspension(suspension *protocol.Suspension) {
 	v.invalidatePolicies()
 }
 
+// isUnchargedRecall reports that entry recalls a generator whose charge, or whose site, a restore may have lost.
+func (v *verifier) isUnchargedRecall(entry *protocol.Entry) bool {
+	site := v.Sites[entry.Site]
+	return entry.Kind == protocol.EntryRecall && !entry.GeneratorID.IsZero() && entry.ReleaseID == "" &&
+		v.WasRestored && v.ClusterVersion >= protocol.ClusterVersion6 &&
+		(site == nil || site.artifactsByID[entry.GeneratorID] == nil)
+}
+
 func (v *verifier) addEntry(entry *protocol.Entry) error {
 	if entry.Kind == protocol.EntryBatch {
 		return fmt.Errorf("release %q of %q enters the pool without a verdict", entry.ReleaseID, entry.Site)
 	}
-	if entry.Kind == protocol.EntryRecall {
+	if v.isUnchargedRecall(entry) {
+		if v.UnchargedRecalls == nil {
+			v.UnchargedRecalls = map[string][]digest.Digest{}
+		}
+		v.UnchargedRecalls[entry.Site] = append(v.UnchargedRecalls[entry.Site], entry.GeneratorID)
+	} else if entry.Kind == protocol.EntryRecall {
 		site, err := v.findSite(entry.Site)
 		if err != nil {
 			return err

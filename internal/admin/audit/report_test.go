@@ -223,3 +223,29 @@ func TestGeneratorCountsABatchWhoseSubmissionWasLost(t *testing.T) {
 	}), nil)
 	require.Equal(t, 1, acceptedCount)
 }
+
+func TestRecallAfterANewPoolAppliesToALaterCharge(t *testing.T) {
+	l := ledgertest.NewLedger(7, true)
+	l.CalibrateTable()
+	token, site := ledgertest.MakeDigest("token"), ledgertest.GetSitePeer("lost")
+	ledgertest.MustExecute(l, ledgertest.Coordinator, ledger.Restore{NewPool: &ledger.NewPool{
+		ID: "pool", Key: "pool+key", Lineage: 1, Operator: ledgertest.Operator.Name, TokenDigest: token,
+	}})
+	ledgertest.MustExecute(l, ledgertest.Anonymous,
+		ledger.Join{Name: ledgertest.Operator.Name, TokenDigest: token, KeyDigest: token})
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.Invite{Peer: site, Cap: ledgertest.SiteCap})
+	charge := ledgertest.NewCharge(site.Name, ledgertest.TableName, protocol.ArtifactGenerator)
+	ledgertest.MustExecute(l, ledgertest.Operator,
+		ledger.Recall{RequestID: "recall", Site: site.Name, GeneratorID: charge.ArtifactID, Reason: "poison"})
+	l.JoinSite(site.Name)
+	ledgertest.MustExecute(l, site, ledger.ChargeArtifact(charge))
+	ledgertest.MustExecute(l, site, ledger.ConfirmCharges{RestoreID: 1})
+	manifest := ledgertest.NewManifest(site.Name, ledgertest.TableName, "after")
+	ledgertest.MustExecute(l, ledgertest.StorageNode, l.NewRegisterCommand(manifest))
+
+	key := newPoolKey(t)
+	report, err := audit.Verify(bytes.NewReader(key.signExport(t, l, listEvents(l))), key.verifier, nil)
+	require.NoError(t, err)
+	require.True(t, report.SelectSite(site.Name))
+	require.True(t, report.Sites[0].Artifacts[0].IsRecalled)
+}

@@ -10,7 +10,7 @@ import (
 
 // stateFormat needs a new version after any change of verifierState, or of a rule that the verifier
 // checks. An older checkpoint is then rebuilt, because it vouches for less.
-var stateFormat = codec.Format{Name: "cirrus audit checkpoint", Version: 6}
+var stateFormat = codec.Format{Name: "cirrus audit checkpoint", Version: 7}
 
 // decodeOutdatedParts returns the verified parts, and true, if encoded has an earlier version of stateFormat.
 func decodeOutdatedParts(encoded []byte) ([]verifiedPart, bool) {
@@ -51,6 +51,8 @@ type verifierState struct {
 	RestoreRejections []digest.Digest `cbor:",omitempty"`
 	// SampleFailures divides each FailingCount of Samples by validator.
 	SampleFailures map[string]map[string]int64 `cbor:",omitempty"`
+	// UnchargedRecalls holds, by site, the generators that were recalled before a restored exchange had their charges.
+	UnchargedRecalls map[string][]digest.Digest `cbor:",omitempty"`
 
 	pending map[uint64]*Release
 }

@@ -7,6 +7,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -20,15 +21,28 @@ type InvitationCounts struct {
 }
 
 // InviteRevokedMembers writes NAME.invitation to outputDirectory for each member whose key is revoked. A repeat keeps
-// the files of the same pool, which may already have been sent. It calls onProgress after each file.
+// the files that are still valid, which may already have been sent. It calls onProgress after each file.
 func InviteRevokedMembers(
 	ctx context.Context, client *rpc.Client, outputDirectory string, onProgress func(),
 ) (counts InvitationCounts, _ error) {
-	pool, err := rpc.CallLeader(ctx, client, protocol.VerifyPool, protocol.VerifyPoolRequest{})
+	directory, err := client.GetDirectory(ctx, 0)
 	if err != nil {
 		return counts, err
 	}
-	directory, err := client.GetDirectory(ctx, 0)
+	getPath := func(name string) string { return filepath.Join(outputDirectory, name+".invitation") }
+	tokenDigests := map[string]digest.Digest{}
+	for _, member := range directory.Members {
+		existing, err := pki.LoadInvitation(getPath(member.Name))
+		if err == nil && existing.Profile.PoolKey == client.Identity.PoolKey {
+			tokenDigests[member.Name] = existing.NewRequest(budget.Budget{}).TokenDigest
+		}
+	}
+	pool, err := rpc.CallLeader(
+		ctx,
+		client,
+		protocol.VerifyPool,
+		protocol.VerifyPoolRequest{TokenDigests: tokenDigests},
+	)
 	if err != nil {
 		return counts, err
 	}
@@ -43,11 +57,7 @@ func InviteRevokedMembers(
 			counts.SuspendedNames = append(counts.SuspendedNames, member.Name)
 			continue
 		}
-		path := filepath.Join(outputDirectory, member.Name+".invitation")
-		if existing, err := pki.LoadInvitation(
-			path,
-		); err == nil &&
-			existing.Profile.PoolKey == client.Identity.PoolKey {
+		if _, hasFile := tokenDigests[member.Name]; hasFile && !slices.Contains(pool.InvalidInvitations, member.Name) {
 			counts.KeptCount++
 			continue
 		}
@@ -62,7 +72,7 @@ func InviteRevokedMembers(
 		); err != nil {
 			return counts, err
 		}
-		if err := pki.SaveInvitation(path, invitation); err != nil {
+		if err := pki.SaveInvitation(getPath(member.Name), invitation); err != nil {
 			return counts, err
 		}
 		counts.WrittenCount++

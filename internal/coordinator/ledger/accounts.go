@@ -144,7 +144,12 @@ func (c ChargeArtifact) apply(tx *transaction) (protocol.Balance, error) {
 	}
 	account.Spent = addCharge(tx, account.Spent, charge)
 	accounts.set(tx, site, account)
-	tx.setArtifact(site, artifactRecord{Charge: charge})
+	artifact := artifactRecord{Charge: charge}
+	if reason, isRecalled := unchargedRecalls.selectGroup(site).get(tx, string(c.ArtifactID[:])); isRecalled {
+		unchargedRecalls.selectGroup(site).delete(tx, string(c.ArtifactID[:]))
+		artifact.BlockReason, artifact.IsRecalled = reason, true
+	}
+	tx.setArtifact(site, artifact)
 	tx.appendEvent(&protocol.Event{Charge: &charge})
 	if c.Kind == protocol.ArtifactReference {
 		tx.addValidator(c.Table, c.Revision, site)

@@ -69,7 +69,9 @@ func (c RaiseClusterVersion) apply(tx *transaction) (empty protocol.Empty, _ err
 	if c.Version > protocol.LatestClusterVersion {
 		panic(fmt.Sprintf("the log raises the cluster version to %d; upgrade this coordinator", c.Version))
 	}
+	previousVersion := GetClusterVersion(tx)
 	tx.setClusterVersion(c.Version)
+	tx.limitEarlierLeavingNodes(previousVersion)
 	tx.recordAction(protocol.Event{ClusterVersion: c.Version}, "raised the cluster version to %d", c.Version)
 	tx.recomputeTotals()
 	tx.adoptViews()

@@ -101,6 +101,18 @@ func (tx *transaction) saveInvitation(request protocol.InviteRequest) {
 	invitations.set(tx, request.Name, record)
 }
 
+// ListInvalidInvitations returns the names whose token in tokenDigests cannot be redeemed at timeMs, sorted.
+func ListInvalidInvitations(store kv.Reader, tokenDigests map[string]digest.Digest, timeMs int64) (names []string) {
+	for name, tokenDigest := range tokenDigests {
+		invitation, _ := invitations.get(store, name)
+		if invitation.TokenDigest != tokenDigest || !invitation.KeyDigest.IsZero() || timeMs > invitation.ExpiryMs {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // getJoinedKeyDigest identifies the key with which the member last redeemed an invitation, or is zero.
 func (r invitationRecord) getJoinedKeyDigest() digest.Digest {
 	return cmp.Or(r.KeyDigest, r.PreviousKeyDigest)
@@ -273,6 +285,11 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 		tx.setLimits(
 			protocol.Limits{Site: c.Name, Cap: budget.Cap{Budget: invitation.Cap}, QuotaBytes: DefaultQuotaBytes},
 		)
+		if GetLineage(tx) != 0 && HasClusterVersion(tx, protocol.ClusterVersion6) {
+			// The site may be a lost member, with charges to send again.
+			restoreID := alliance.get(tx).RestoreID
+			accounts.update(tx, c.Name, func(account *accountRecord) { account.RestoreID = restoreID })
+		}
 		tx.raiseColluderCount()
 	}
 	return member.Peer, nil

@@ -53,10 +53,15 @@ func (c Restore) apply(tx *transaction) (empty protocol.Empty, _ error) {
 	} else if err := tx.beginPool(c.Source, c.NewPool); err != nil {
 		return empty, err
 	}
-	if len(c.RemovedStorageNodes) == 0 {
-		return empty, nil
+	if len(c.RemovedStorageNodes) > 0 {
+		if _, err := (ChangeStorageNodes{Remove: c.RemovedStorageNodes}).apply(tx); err != nil {
+			return empty, err
+		}
 	}
-	return ChangeStorageNodes{Remove: c.RemovedStorageNodes}.apply(tx)
+	if c.NewPool != nil {
+		tx.limitLeavingNodes()
+	}
+	return empty, nil
 }
 
 // beginPool assumes that the lost commands held any revocation, cancellation, verdict or charge.

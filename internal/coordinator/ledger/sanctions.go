@@ -16,6 +16,10 @@ const maxReasonLength = 1000
 // recalls is keyed by request ID.
 var recalls = newCollection[recallRecord]("recall")
 
+// unchargedRecalls is grouped by site. It holds the BlockReason of each generator that was recalled while a new pool
+// lacked its charge, until ChargeArtifact.
+var unchargedRecalls = newCollection[string]("uncharged-recall")
+
 type recallRecord struct {
 	Request Recall
 	Entry   protocol.Entry
@@ -165,14 +169,32 @@ func (c Recall) apply(tx *transaction) (protocol.Entry, error) {
 		generator.IsRecalled = true
 		generator.BlockReason = reason
 		tx.setArtifact(c.Site, generator)
+	} else if selectsLostCharge(tx, &entry) {
+		unchargedRecalls.selectGroup(c.Site).set(tx, string(c.GeneratorID[:]), reason)
 	}
 	tx.rejectPendingReleases(&entry, reason)
 	return entry, nil
 }
 
+// selectsLostCharge reports that selector names a whole generator whose charge its site may still send again. The
+// operator must be able to repeat that recall before the site can publish.
+func selectsLostCharge(store kv.Reader, selector *protocol.Entry) bool {
+	_, isCharged := getArtifact(store, selector.Site, selector.GeneratorID)
+	if isCharged || selector.GeneratorID.IsZero() || selector.ReleaseID != "" ||
+		!HasClusterVersion(store, protocol.ClusterVersion6) {
+		return false
+	}
+	if account, hasJoined := accounts.get(store, selector.Site); hasJoined {
+		return account.RestoreID != 0
+	}
+	invitation, _ := invitations.get(store, selector.Site)
+	return invitation.Role == protocol.RoleSite && GetLineage(store) != 0
+}
+
 // validateSelector refuses a mistyped recall, which would be permanent and cover nothing.
 func validateSelector(store kv.Reader, selector *protocol.Entry) error {
-	if _, err := getAccountRecord(store, selector.Site); err != nil {
+	isChargeLost := selectsLostCharge(store, selector)
+	if _, err := getAccountRecord(store, selector.Site); err != nil && !isChargeLost {
 		return err
 	}
 	if _, err := getTableState(store, selector.Table); selector.Table != "" && err != nil {
@@ -181,7 +203,7 @@ func validateSelector(store kv.Reader, selector *protocol.Entry) error {
 	generator, _ := getArtifact(store, selector.Site, selector.GeneratorID)
 	isGenerator := generator.Kind == protocol.ArtifactGenerator &&
 		(selector.Table == "" || selector.Table == generator.Table)
-	if !selector.GeneratorID.IsZero() && !isGenerator {
+	if !selector.GeneratorID.IsZero() && !isGenerator && !isChargeLost {
 		return protocol.NewError(
 			protocol.CodeNotFound,
 			"%s has no such generator %s",

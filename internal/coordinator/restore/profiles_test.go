@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -20,17 +21,25 @@ import (
 )
 
 func (e *exchange) expireCertificate(node protocol.Node) {
+	e.writeCertificate(node, -pki.CertificateLifetime-time.Hour)
+}
+
+// writeCertificate gives node the certificate of an issuer whose clock is ahead by offset.
+func (e *exchange) writeCertificate(node protocol.Node, offset time.Duration) {
 	authority, err := pki.LoadAuthority(e.GetProfileDirectory(e.Operator))
 	require.NoError(e.t, err)
-	authority.Lifetime = -time.Hour
 	directory := e.GetProfileDirectory(node.Name)
 	path := filepath.Join(directory, profilestore.CertificateFile)
 	current, err := tls.LoadX509KeyPair(path, filepath.Join(directory, "key.pem"))
 	require.NoError(e.t, err)
 	peer := protocol.Peer{Name: node.Name, Role: protocol.RoleStorage}
-	expired, err := authority.IssueCertificate(peer, node.Address, current.Leaf.PublicKey)
-	require.NoError(e.t, err)
-	require.NoError(e.t, os.WriteFile(path, []byte(expired.PEM), 0o600))
+	issueTime := time.Now().Add(offset)
+	synctest.Test(e.t, func(t *testing.T) {
+		time.Sleep(time.Until(issueTime))
+		issued, err := authority.IssueCertificate(peer, node.Address, current.Leaf.PublicKey)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, []byte(issued.PEM), 0o600))
+	})
 }
 
 func TestBackupIsRestoredWithOldCopiesOfTheStorageProfiles(t *testing.T) {
@@ -95,4 +104,21 @@ func TestExpiredCertificateIsReissuedOnlyToTheNodeThatServesAtItsAddress(t *test
 		require.NoError(t, err)
 		require.True(t, identity.HasValidCertificate())
 	})
+}
+
+func TestExchangeRestartsWithStorageCertificatesThatAreNotValidYet(t *testing.T) {
+	e := startExchange(t, 3, 3)
+	e.StopAll()
+	for _, node := range e.Storage {
+		e.writeCertificate(node.Node, 320*24*time.Hour)
+		node.Restart()
+	}
+	for index := range e.Coordinators {
+		e.RestartCoordinator(index)
+	}
+	e.WaitUntil(func(t *assert.CollectT) {
+		_, err := e.OperatorClient.GetDirectory(e.t.Context(), 0)
+		require.NoError(t, err)
+	})
+	e.waitUntilCaughtUp(e.StorageNodes...)
 }

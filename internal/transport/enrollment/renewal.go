@@ -60,13 +60,15 @@ func MaintainCertificate(ctx context.Context, client *rpc.Client) {
 		changed := client.Identity.Subscribe()
 		if len(client.Identity.GetKeyHistory()) != len(history) {
 			delay = 0
+		} else if err == nil && isRotationPending(client) {
+			delay = rotationRetryInterval // RecordLineage ran before Subscribe.
 		}
 		if err != nil && ctx.Err() == nil {
 			logLimit.Do(
 				func() { slog.Warn("certificate renewal failed", "expiry", client.Identity.GetExpiry(), "error", err) },
 			)
-			if protocol.IsTransient(err) &&
-				(isRotationPending(client) || client.Identity.HasExpiredStorageCertificate()) {
+			isLockedOut := client.Identity.Role == protocol.RoleStorage && !client.Identity.HasValidCertificate()
+			if protocol.IsTransient(err) && (isRotationPending(client) || isLockedOut) {
 				delay = rotationRetryInterval
 			}
 		}

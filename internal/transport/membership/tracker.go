@@ -106,7 +106,10 @@ func newSnapshot(directory *protocol.Directory) *Snapshot {
 // installDirectory takes a leader's answer. Revisions only grow, also across restores, because a directory is
 // disclosed only once it is acknowledged. The first answer after a restart replaces any saved directory.
 func (t *Tracker) installDirectory(directory *protocol.Directory) {
-	updateProfile(func() { t.client.RecordKeyHistory(directory.KeyHistory) })
+	updateProfile(func() {
+		t.client.RecordKeyHistory(directory.KeyHistory)
+		t.client.Identity.RecordLineage(directory.PoolOrigin.GetLineage())
+	})
 	t.installMutex.Lock()
 	defer t.installMutex.Unlock()
 	if directory.Revision > t.liveRevision {

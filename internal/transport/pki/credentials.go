@@ -26,6 +26,8 @@ type credentials struct {
 	previousCertificate issuedCertificate
 	// confirmedGeneration is the last generation that the member has reported to the ledger.
 	confirmedGeneration int
+	// lineage is the highest that RecordLineage has received. It is not saved.
+	lineage uint64
 	// secrets holds the member's private keys of each trusted generation.
 	secrets map[int]*secrets
 	// isUpdatePending is set while the history has changes that updateCredentials has yet to process.

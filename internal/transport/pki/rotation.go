@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -102,6 +103,21 @@ func (i *Identity) IsConfirmationDue() bool {
 	generation := current.history.GetNewestGeneration()
 	lacksTicketKey := i.Role == protocol.RoleStorage && current.secrets[generation] == nil
 	return generation > protocol.FoundingGeneration && (current.confirmedGeneration < generation || lacksTicketKey)
+}
+
+// RecordLineage makes a node confirm its generation again under a new pool ID, whose ledger may have lost the
+// confirmation. Other members do that when they join the pool.
+func (i *Identity) RecordLineage(lineage uint64) {
+	if lineage <= i.current.Load().lineage || !slices.Contains(protocol.NodeRoles, i.Role) {
+		return
+	}
+	i.updateMutex.Lock()
+	defer i.updateMutex.Unlock()
+	i.installMutex.Lock()
+	defer i.installMutex.Unlock()
+	next := *i.current.Load()
+	next.lineage, next.confirmedGeneration = max(next.lineage, lineage), 0
+	i.installCredentials(&next)
 }
 
 // RecordConfirmation saves the response to protocol.ConfirmGeneration.

@@ -1,0 +1,21 @@
+# A restore gives a removed storage node the new keys
+
+**Found by** a tester of 0.8.0's development (a model).
+
+**Symptom.** After the backup, a stolen node was removed, and the keys were rotated and retired. The restore made it a leaving member
+again. It got a certificate of generation 2, the ticket key and the new pool's ledger.
+
+**Cause.** A new pool revoked only the keys of members that join by invitation. `reissueCertificate` served every storage node of the ledger.
+
+**Fix.** A new pool records, for each leaving storage node, the newest generation that the restored ledger knows. The node is not moved
+beyond it. Below cluster version 6 nothing is recorded, so no leaving node of a restored pool moves. Leaving nodes have no vote after such a
+restore, so no acknowledgment waits for them. The cost: an honest node that was silent during the restore follows no later rotation, so
+`retire-keys` waits until it has left, and after `--force` its shards cannot be read.
+
+**Rejected.** Refusing only retired certificates leaves the same leak during an unfinished rotation. Refusing every leaving node can
+lock out a voter during an ordinary drain.
+
+**Remains.** A removed node that answers at its own address during the restore looks like an old copy of an honest profile. It stays
+until the operator repeats `remove-node`.
+
+**Test.** `TestSilentNodeGetsNoKeysOfARotationThatTheBackupLacks`.
