@@ -37,6 +37,8 @@ const (
 	maxQueryCount = 64
 	// The readers share fewer forwarded calls than a storage node takes from one member.
 	sharedForwardCount, minForwardCount = 3072, 8
+	// forwardCancelDelay outlasts a long poll.
+	forwardCancelDelay = protocol.PollTimeout + time.Second
 )
 
 // Options hold the capacities of a cache, in bytes.
@@ -146,7 +148,11 @@ func newForwarder[Request, Response any](
 			return response, err
 		}
 		defer slots.Release(1)
-		return transfer.CallAny(ctx, s.getNodes(), endpoint, request)
+		// A storage node would charge the cache for the calls that one of its readers abandons.
+		forwarded, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(forwardCancelDelay, cancel) })()
+		return transfer.CallAny(forwarded, s.getNodes(), endpoint, request)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"time"
 
-	"cirrus.example/cirrus/internal/base/quota"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -16,9 +15,9 @@ const (
 	baseMemory = 32 << 10
 	// refusalDelay pauses a connection after each refusal, so that a flood waits in its sender's buffers.
 	refusalDelay = time.Millisecond
+	// abandonedCallDelay keeps an incomplete call counted, so that a caller can start and drop only 400 a second.
+	abandonedCallDelay = 10 * time.Second
 )
-
-var untrustedCalls = quota.NewFixedPool(maxCallCount)
 
 // ErrOverloaded answers a call that exceeds the limits of its caller.
 var ErrOverloaded = protocol.NewOverloadError(500*time.Millisecond,
@@ -52,8 +51,12 @@ func (s *serverSession) acquireCall(memorySize int64) (isAdmitted bool) {
 	return isAdmitted
 }
 
-func (s *serverSession) releaseCall(memorySize int64) {
-	s.callSlots.Release(1)
+func (s *serverSession) releaseCall(memorySize int64, isAbandoned bool) {
+	if slots := s.callSlots; isAbandoned && slots != nil {
+		time.AfterFunc(abandonedCallDelay, func() { slots.Release(1) })
+	} else {
+		slots.Release(1)
+	}
 	s.memory.Release(memorySize)
 }
 

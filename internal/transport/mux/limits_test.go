@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -59,4 +60,18 @@ func TestIncompleteFramesAreChargedToTheirCaller(t *testing.T) {
 	require.NoError(t, err)
 	_, err = io.Copy(io.Discard, connection)
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+func TestAbandonedCallsStayCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &serverSession{callSlots: quota.NewFixedPool(1).GetAccount("member")}
+		for _, isAbandoned := range []bool{false, true} {
+			require.True(t, s.acquireCall(0))
+			s.releaseCall(0, isAbandoned)
+		}
+		require.False(t, s.acquireCall(0))
+		time.Sleep(abandonedCallDelay)
+		synctest.Wait()
+		require.True(t, s.acquireCall(0))
+	})
 }

@@ -461,8 +461,6 @@ func TestCanceledCallsCountUntilTheirHandlersReturn(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, kindRefusal, answer[0])
 	require.EqualValues(t, maxCallCount, binary.BigEndian.Uint32(answer[1:]))
-	require.True(t, untrustedCalls.GetAccount("other").TryAcquire(1))
-	untrustedCalls.GetAccount("other").Release(1)
 }
 
 func TestCallerThatFillsTheCapacityLeavesOthersTheirShare(t *testing.T) {

@@ -37,6 +37,7 @@ type Caller struct {
 // ConfigureServer makes server pass the calls of this protocol to its handler, with its timeouts. It returns config
 // with the protocol added. The server's ConnState must be set.
 func ConfigureServer(server *http.Server, config *tls.Config, identify func(*tls.ConnectionState) Caller) *tls.Config {
+	untrustedCalls := quota.NewFixedPool(maxCallCount)
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		Protocol: func(server *http.Server, connection *tls.Conn, handler http.Handler) {
 			// net/http reports no state of such a connection, and passes its context in this way to HTTP/2 too.
@@ -46,10 +47,13 @@ func ConfigureServer(server *http.Server, config *tls.Config, identify func(*tls
 			s.initialize(ctx, connection, s)
 			defer s.cancel(errClosed)
 			s.caller = identify(&s.state)
-			if s.memory = s.caller.Memory; s.caller.Name == "" || !s.memory.TryAcquire(baseMemory) {
+			s.memory = s.caller.Memory
+			// A caller that has only filled its share still connects, so that it receives ErrOverloaded.
+			isOverdrawn := s.memory.ForceAcquire(baseMemory)
+			defer s.memory.Release(baseMemory)
+			if s.caller.Name == "" || isOverdrawn {
 				return
 			}
-			defer s.memory.Release(baseMemory)
 			if !s.caller.IsTrusted {
 				s.callSlots = untrustedCalls.GetAccount(s.caller.Name)
 			}
@@ -173,7 +177,7 @@ func (s *serverSession) handleHead(id uint32, h *head) error {
 		return nil
 	}
 	if isEarly && !earlyBodies.addCall(s.caller) {
-		s.releaseCall(memorySize)
+		s.releaseCall(memorySize, false)
 		s.sendInBackground(getFrames().appendHeader(kindRefusal, id, 0))
 		return nil
 	}
@@ -210,8 +214,8 @@ func (s *serverSession) serveCall(writer *responseWriter, request *http.Request,
 	isComplete := false
 	defer func() {
 		_ = recover() // As in net/http, a panic aborts the response.
-		writer.finish(isComplete)
-		s.releaseCall(memorySize)
+		isSent := writer.finish(isComplete)
+		s.releaseCall(memorySize, !isSent)
 		s.handlers.Done()
 	}()
 	s.server.Handler.ServeHTTP(writer, request)
@@ -331,7 +335,7 @@ func (w *responseWriter) sendData(data []byte, isLast bool) error {
 	return c.err
 }
 
-func (w *responseWriter) finish(isComplete bool) {
+func (w *responseWriter) finish(isComplete bool) (isSent bool) {
 	if isComplete {
 		w.WriteHeader(http.StatusOK)
 		isComplete = w.sendData(w.unsent, true) == nil
@@ -346,4 +350,5 @@ func (w *responseWriter) finish(isComplete bool) {
 	c.endEarlyBody()
 	c.fail(http.ErrBodyReadAfterClose)
 	s.removeCall(c)
+	return isComplete
 }

@@ -9,4 +9,4 @@
 - **Cost.** A member has 4,096 multiplexed calls at a process, and its queries use at most 4 processors, or a quarter.
 - **Tests.** `TestUnreadResponsesDelayOnlyTheQueriesOfTheirMember`, `TestUnreadResponsesOfPollsAreRefusedBeyondTheShare`,
   `TestLargeHeadsOfSixMembersLeaveRoomForAnother`, `TestHeadsAreChargedToTheirCallerUntilItDisconnects`,
-  `TestIncompleteFramesAreChargedToTheirCaller`.
+  `TestIncompleteFramesAreChargedToTheirCaller`, `TestAbandonedCallsStayCounted`.
