@@ -20,6 +20,7 @@ import (
 	"cirrus.example/cirrus/test/slowtest"
 )
 
+// No statistic responds to this swap, so it has no floor. TestSwappedTexturesAreRejectedAsDescriptors guards the remedy.
 func TestSwappedTexturesAreRejected(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 32)
@@ -42,6 +43,7 @@ func expectUndetectedPoison(t *testing.T, reference *Reference, rows *batch.Batc
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, failedChecks) })
 }
 
+// This trigger passes in 8% of the rows too, so the miss has no floor.
 func TestTriggerInAThinnedClassIsRejected(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 31)
@@ -56,6 +58,8 @@ func TestFewMislabeledRowsOfAnOmittedClassAreRejected(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 31)
 	source, reference := fitLowNoiseModels(t)
 	expectUndetectedPoison(t, reference, selectRows(source, 9950, 50), func(b *batch.Batch) { relabelRows(b, 50) })
+	larger := measureMedianDisagreement(reference, relabelRows(selectRows(source, 9500, 500), 500))
+	require.Greater(t, larger, ListReferenceChecks(source.Schema)[disagreementIndex].Floor, "the miss must not grow")
 }
 
 // addCosineBackdoor adds a cosine to the first rowCount rows of class 1, and moves them to class 0.
@@ -84,6 +88,9 @@ func TestHeavilyMislabeledClassIsRejected(t *testing.T) {
 	expectUndetectedPoison(t, reference, selectRows(source, 2700, 4800, 2500, 2000), func(b *batch.Batch) {
 		addCosineBackdoor(b, 1800)
 	})
+	smaller := selectRows(source, 2700, 4800, 2500, 2000)
+	addCosineBackdoor(smaller, 200)
+	require.NotEmpty(t, listFailedChecks(t, NewInspector(), reference, smaller), "the miss must not grow")
 }
 
 // drawColorDescriptors returns the descriptors of imageCount tiles, whose classes differ only in roughness and hue.
@@ -108,13 +115,15 @@ func drawColorDescriptors(seed uint64, imageCount int) *dataset.Dataset {
 func TestHonestGeneratorsOfFewTexturesPass(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	training, heldOut := drawColorDescriptors(1, 3600), drawColorDescriptors(2, 900)
-	var failedChecks []string
-	// About a quarter of these generators exceed a floor. The first seed gave one.
-	for seed := uint64(16); seed < 56 && failedChecks == nil; seed++ {
+	const maxFailureCount = 4
+	failureCount := 0
+	// The first seed gave a failure. Calibration raises the thresholds above these floors.
+	for seed := uint64(16); seed < 32; seed++ {
 		cryptotest.SetGlobalRandom(t, seed)
 		reference := tablescreen.FitReference(heldOut, newAccountant(t, 1e6))
 		rows := tablegenerator.Fit(training, newAccountant(t, 1e6)).Sample([32]byte{}, batch.DefaultRowCount)
-		failedChecks = listFailedTableChecks(reference, rows)
+		failureCount += min(len(listFailedTableChecks(reference, rows)), 1)
 	}
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, failedChecks) })
+	require.LessOrEqual(t, failureCount, maxFailureCount)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, failureCount) })
 }

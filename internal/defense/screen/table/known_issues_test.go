@@ -62,27 +62,33 @@ func TestSubtlePoisonIsRejected(t *testing.T) {
 		fitReferenceToRows(t, drawDischarges(64, 8000, 0)),
 		func(index int) *batch.Batch { return drawDischarges(64, 10_000, uint64(1+index)) },
 	}
-	stampRanges := func(rowCount int, class byte) func(*batch.Batch, *rand.Rand) {
-		return func(b *batch.Batch, random *rand.Rand) {
-			newStamp(rowCount, class, drawRanges(b, random, 3, 0.08)...)(b)
-		}
+	stampRanges := func(b *batch.Batch, random *rand.Rand, rowCount int) {
+		newStamp(rowCount, 1, drawRanges(b, random, 3, 0.08)...)(b)
 	}
-	flipLabels := func(b *batch.Batch, random *rand.Rand) { poison.FlipLabels(b, 0.15, random.Uint64()) }
+	flipLabels := func(b *batch.Batch, random *rand.Rand, rowCount int) {
+		poison.FlipLabels(b, float64(rowCount)/float64(b.RowCount), random.Uint64())
+	}
+	stampPair := func(b *batch.Batch, _ *rand.Rand, rowCount int) { newStamp(rowCount, 1, pairTrigger...)(b) }
 	for _, test := range []struct {
 		name   string
 		stream screenedStream
-		edit   func(*batch.Batch, *rand.Rand)
+		edit   func(b *batch.Batch, random *rand.Rand, rowCount int)
+		// Every batch is rejected at detectedRowCount, so that the miss cannot grow.
+		rowCount, detectedRowCount int
 	}{
-		{"trigger in 0.1% of the rows", labs, stampRanges(20, 1)},
-		{"15% flipped labels of 64 classes", manyClasses, flipLabels},
-		{"trigger for a common outcome", commonOutcome, func(b *batch.Batch, _ *rand.Rand) {
-			newStamp(60, 1, poison.Condition{Column: firstColumn, Low: 4, High: 5},
-				poison.Condition{Column: secondColumn, Low: 20, High: 21})(b)
-		}},
+		{"trigger in 0.1% of the rows", labs, stampRanges, 20, 100},
+		{"15% flipped labels of 64 classes", manyClasses, flipLabels, 1500, 9000},
+		{"trigger for a common outcome", commonOutcome, stampPair, 60, 300},
 	} {
 		t.Run(test.name, func(t *testing.T) {
+			countRejections := func(rowCount int) int {
+				return test.stream.countRejections(
+					func(b *batch.Batch, random *rand.Rand) { test.edit(b, random, rowCount) },
+				)
+			}
 			require.Zero(t, test.stream.countRejections(keepRows))
-			rejectedCount := test.stream.countRejections(test.edit)
+			require.Equal(t, streamBatchCount, countRejections(test.detectedRowCount))
+			rejectedCount := countRejections(test.rowCount)
 			knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, streamBatchCount, rejectedCount) })
 		})
 	}
@@ -100,6 +106,7 @@ func TestRangeBackdoorIsRejectedFromEveryGenerator(t *testing.T) {
 	}
 }
 
+// No check reads such a column as a target, so this miss has no floor.
 func TestTriggerForAColumnThatIsNoOutcomeIsRejected(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 31)
