@@ -42,7 +42,7 @@ func (s *Screening) calibrateThresholds(calibration Calibration) error {
 		}
 		u := s.newUpload(getBatch(-1), "node")
 		if !s.isColluder(publisher) || calibration != CalibrationLowest {
-			effects[publisher] = kind.ListEffects(u.rows)
+			effects[publisher] = kind.ListEffects(u.rows, false)
 		}
 		var scores []protocol.ScoreRecord
 		runPanel(rules, s.drawPanel(publisher, -1), func(validator int) bool {

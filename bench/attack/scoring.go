@@ -22,7 +22,7 @@ func (s *Screening) newUpload(b *batch.Batch, searcher string) upload {
 	if s.ScoresWholeBatch {
 		return upload{rows: b}
 	}
-	seed := digest.Sum(append([]byte(searcher), b.Labels()...))
+	seed := digest.Sum(append([]byte(searcher), b.Columns[max(b.Schema.LabelIndex(), 0)]...))
 	return upload{b, kind.Summarize(b, seed)}
 }
 

@@ -68,9 +68,9 @@ func InspectAndSummarize(inspector screen.Inspector, b *batch.Batch, seed [32]by
 }
 
 // ListEffects returns the effects of a calibration batch, from which check.FindSharedEffects derives exemptions.
-func ListEffects(b *batch.Batch) []check.Effect {
+func ListEffects(b *batch.Batch, hasVersion5Rules bool) []check.Effect {
 	if lister, hasEffects := Get(b.Schema).(EffectLister); hasEffects {
-		return lister.ListEffects(b)
+		return lister.ListEffects(b, hasVersion5Rules)
 	}
 	return nil
 }

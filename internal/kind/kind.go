@@ -47,8 +47,8 @@ type Defense interface {
 
 // EffectLister is a Kind whose references implement screen.ExemptingReference.
 type EffectLister interface {
-	// ListEffects returns the effects of rare values in a calibration batch, which check.ValidateEffects accepts.
-	ListEffects(b *batch.Batch) []check.Effect
+	// ListEffects returns the effects of values in a calibration batch, which check.ValidateEffects accepts.
+	ListEffects(b *batch.Batch, hasVersion5Rules bool) []check.Effect
 }
 
 // Trainer is what a site derives from its records. Each fit spends the accountant's remaining budget.

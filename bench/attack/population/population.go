@@ -109,7 +109,7 @@ func computeKey(tableSchema *schema.Schema, options Options, hospitals []*datase
 func ConcatenateRows(tableSchema *schema.Schema, tables ...[][]byte) *batch.Batch {
 	rowCount := 0
 	for _, columns := range tables {
-		rowCount += len(columns[tableSchema.LabelIndex()])
+		rowCount += len(columns[max(tableSchema.LabelIndex(), 0)])
 	}
 	joined := batch.New(tableSchema, rowCount)
 	for column, remaining := range joined.Columns {

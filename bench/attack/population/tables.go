@@ -86,7 +86,7 @@ func drawSkew(tableSchema *schema.Schema, columns [][]byte, site int, random *ra
 				math.Round(0.1 * random.NormFloat64() * stat.PopStdDev(levels, shares[:len(levels)])),
 			)
 		}
-		if column.IsNumeric() && random.Float64() < 0.1 {
+		if column.IsNumeric() && random.Float64() < 0.1 && !tableSchema.IsOutcome(index) {
 			skew.missingRates[index] = min(1, 1.2*random.Float64())
 		}
 	}

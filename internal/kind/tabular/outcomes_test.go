@@ -219,7 +219,7 @@ func TestExemptionAppliesOnlyToItsOutcome(t *testing.T) {
 		return rows
 	}
 	for exemptColumn := range outcomeCodes {
-		exempting := screen.ApplyExemptions(reference, Kind{}.ListEffects(drawMissingWards(exemptColumn)))
+		exempting := screen.ApplyExemptions(reference, Kind{}.ListEffects(drawMissingWards(exemptColumn), false))
 		for column := range outcomeCodes {
 			failures := listFailedChecks(t, exempting, drawMissingWards(column))
 			require.Equal(t, column == exemptColumn, len(failures) == 0, "columns %d and %d", exemptColumn, column)

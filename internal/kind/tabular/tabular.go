@@ -87,11 +87,11 @@ func (Kind) Summarize(b *batch.Batch, seed [32]byte) []byte {
 }
 
 // ListEffects implements kind.EffectLister.
-func (Kind) ListEffects(b *batch.Batch) []check.Effect {
+func (Kind) ListEffects(b *batch.Batch, hasVersion5Rules bool) []check.Effect {
 	if b.Schema.Label == "" {
-		return outcomes.ListEffects(b)
+		return outcomes.ListEffects(b, hasVersion5Rules)
 	}
-	return tablescreen.ListEffects(b)
+	return tablescreen.ListEffects(b, hasVersion5Rules)
 }
 
 // GetVoteRowCount implements kind.Defense.

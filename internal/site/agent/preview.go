@@ -72,10 +72,12 @@ func (s *session) previewBatch(ctx context.Context, request PreviewRequest) ([]C
 	if err != nil {
 		return nil, err
 	}
+	inspector := kind.NewInspector(source.schema)
+	screen.SetRules(inspector, s.validator.hasVersion5Rules.Load())
 	// A table gets this release's further checks only after the exchange's upgrade.
-	inspection := kind.NewInspector(source.schema).Inspect(rows)
+	inspection := inspector.Inspect(rows)
 	inspection = inspection[:min(len(inspection), len(table.InspectionChecks))]
-	exempting := screen.ApplyExemptions(reference.model, table.Exemptions)
+	exempting := s.validator.applyPolicy(reference.model, table.Exemptions)
 	statistics := slices.Concat(inspection, exempting.Measure(rows))
 	checks := slices.Concat(table.InspectionChecks, table.ReferenceChecks)
 	if err := statistics.Validate(checks); err != nil {
@@ -128,7 +130,7 @@ func (s *session) measurePool(
 		if err != nil {
 			return nil, err
 		}
-		for index, value := range screen.ApplyExemptions(reference.model, table.Exemptions).Measure(rows) {
+		for index, value := range s.validator.applyPolicy(reference.model, table.Exemptions).Measure(rows) {
 			valuesByCheck[index] = append(valuesByCheck[index], value)
 		}
 	}

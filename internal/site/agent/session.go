@@ -97,6 +97,7 @@ func (s *session) followDirectory(ctx context.Context) {
 	directories := make(chan *protocol.Directory)
 	s.tasks.Go(func() { s.maintainSchemas(ctx, directories) })
 	s.exchange.WatchDirectory(ctx, func(directory *protocol.Directory) {
+		s.validator.hasVersion5Rules.Store(!directory.HasClusterVersion(protocol.ClusterVersion6))
 		if directory.RestoreID != restoreID {
 			restoreID = directory.RestoreID
 			_ = s.charges.reconcileLedgers(ctx) // maintainCharges retries it and reports a failure.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -32,6 +33,13 @@ type validator struct {
 	references *modelCache[screen.Reference]
 	memory     *semaphore.Weighted
 	cores      *semaphore.Weighted
+	// hasVersion5Rules is set while the directory's cluster version is below 6.
+	hasVersion5Rules atomic.Bool
+}
+
+// applyPolicy returns reference under the cluster version's rules and a table's exemptions.
+func (v *validator) applyPolicy(reference screen.Reference, exemptions []check.Effect) screen.Reference {
+	return screen.ApplyExemptions(screen.SelectRules(reference, v.hasVersion5Rules.Load()), exemptions)
 }
 
 func (v *validator) serveAssignments(ctx context.Context) {
@@ -45,7 +53,7 @@ func (v *validator) measureSummary(assignment *protocol.Assignment) (statistics 
 	if !isLoaded || rand.N(fullScoreInterval) == 0 {
 		return nil, false
 	}
-	statistics, err := screen.ApplyExemptions(reference.model, assignment.Exemptions).MeasureSummary(assignment.Summary)
+	statistics, err := v.applyPolicy(reference.model, assignment.Exemptions).MeasureSummary(assignment.Summary)
 	if err != nil {
 		slog.Debug("a summary was refused, so the file is scored", "sequence", assignment.Sequence, "error", err)
 		return nil, false
@@ -93,5 +101,5 @@ func (v *validator) measureFile(ctx context.Context, assignment *protocol.Assign
 		return nil, fmt.Errorf("decode file %s: %w", assignment.FileDigest, err)
 	}
 	defer bufferpool.Put(rows.Bytes())
-	return screen.ApplyExemptions(reference.model, assignment.Exemptions).Measure(rows), nil
+	return v.applyPolicy(reference.model, assignment.Exemptions).Measure(rows), nil
 }

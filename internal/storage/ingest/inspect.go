@@ -45,6 +45,8 @@ type inspectionCache struct {
 	liftTimesMs map[string]int64
 	// fetchSite returns a site's entry in the leader's current directory.
 	fetchSite func(ctx context.Context, name string) (protocol.Member, error)
+	// hasVersion5Rules reports whether the cluster version is below 6.
+	hasVersion5Rules func() bool
 }
 
 type siteInspections struct {
@@ -116,6 +118,7 @@ func (i *inspection) registerBatch(
 func newInspectionCache(fetchSite func(context.Context, string) (protocol.Member, error)) *inspectionCache {
 	return &inspectionCache{
 		sites: map[[2]string]*siteInspections{}, liftTimesMs: map[string]int64{}, fetchSite: fetchSite,
+		hasVersion5Rules: func() bool { return false },
 	}
 }
 
@@ -164,6 +167,8 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 		return inspection{refusal: newSharedWindowError(manifest)}
 	}
 
+	hasVersion5Rules := c.hasVersion5Rules()
+	screen.SetRules(inspector, hasVersion5Rules)
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never fails.
 	statistics, summary := kind.InspectAndSummarize(inspector, rows, seed)
@@ -178,7 +183,7 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 	}
 	inspected := inspection{statistics: statistics, summary: summary, commit: commit}
 	if manifest.IsCalibration {
-		inspected.effects = kind.ListEffects(rows)
+		inspected.effects = kind.ListEffects(rows, hasVersion5Rules)
 	}
 	inspected.confirmWindow = func(ctx context.Context) error { return c.confirmWindows(ctx, key, site) }
 	if isShared && !manifest.IsCalibration {

@@ -82,3 +82,17 @@ func TestCalibrationBatchDoesNotAdvanceTheWindow(t *testing.T) {
 	cache.inspectBatch(manifest, rows).commit(nil)
 	require.Zero(t, inspector.commitCount)
 }
+
+func TestInspectionFollowsTheClusterVersion(t *testing.T) {
+	rows := batch.New(windowSchema, batch.DefaultRowCount)
+	// A value in half of the rows decides the label, which only cluster version 6 lists as an effect.
+	for row := range rows.RowCount / 2 {
+		rows.Columns[0][row], rows.Labels()[row] = rows.Schema.Columns[0].MissingCode(), 1
+	}
+	cache := newInspectionCache(fetchUnliftedSite)
+	for _, hasVersion5Rules := range []bool{true, false} {
+		cache.hasVersion5Rules = func() bool { return hasVersion5Rules }
+		inspected := cache.inspectBatch(&protocol.Manifest{IsCalibration: true}, rows)
+		require.Equal(t, hasVersion5Rules, len(inspected.effects) == 0)
+	}
+}

@@ -62,6 +62,9 @@ func New(config Config) *Service {
 		compressors: newLRU[compressorKey, *batchfile.Compressor](maxCompressorCount),
 	}
 	s.inspections = newInspectionCache(s.fetchSite)
+	s.inspections.hasVersion5Rules = func() bool {
+		return !s.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion6)
+	}
 	s.progress.havePeersSpareCapacity = s.havePeersSpareCapacity
 	return s
 }

@@ -99,6 +99,11 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 	return r.Reference.Measure(r.projection.projectBatch(b))
 }
 
+// SelectVersion5Rules implements screen.VersionedReference.
+func (r *Reference) SelectVersion5Rules() screen.Reference {
+	return &Reference{screen.SelectRules(r.Reference, true), r.projection}
+}
+
 // Summarize returns the input of Reference.MeasureSummary. The publisher must not know seed.
 func Summarize(b *batch.Batch, seed [32]byte) []byte {
 	return table.Summarize(newProjection(b.Schema).projectBatch(b), seed)
@@ -127,4 +132,9 @@ func (i *Inspector) ReadWindow(statistics check.Statistics) { i.rows.ReadWindow(
 // Commit implements screen.Inspector.
 func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, thresholds []float64) {
 	i.rows.Commit(i.projection.projectBatch(b), statistics, thresholds)
+}
+
+// SetVersion5Rules implements screen.VersionedInspector.
+func (i *Inspector) SetVersion5Rules(hasVersion5Rules bool) {
+	i.rows.SetVersion5Rules(hasVersion5Rules)
 }

@@ -86,3 +86,10 @@ func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, threshol
 		bufferpool.Put(rows.Bytes())
 	}
 }
+
+// SetVersion5Rules implements screen.VersionedInspector.
+func (i *Inspector) SetVersion5Rules(hasVersion5Rules bool) {
+	for _, inspector := range i.inspectors {
+		inspector.SetVersion5Rules(hasVersion5Rules)
+	}
+}

@@ -120,11 +120,22 @@ func (r *Reference) MeasureSummary(encoded []byte) (check.Statistics, error) {
 
 // ApplyExemptions implements screen.ExemptingReference.
 func (r *Reference) ApplyExemptions(effects []check.Effect) screen.Reference {
-	exempting := &Reference{schemaDigest: r.schemaDigest, targets: r.targets}
+	return r.mapReferences(
+		func(part screen.Reference) screen.Reference { return screen.ApplyExemptions(part, effects) },
+	)
+}
+
+// SelectVersion5Rules implements screen.VersionedReference.
+func (r *Reference) SelectVersion5Rules() screen.Reference {
+	return r.mapReferences(func(part screen.Reference) screen.Reference { return screen.SelectRules(part, true) })
+}
+
+func (r *Reference) mapReferences(convertReference func(screen.Reference) screen.Reference) *Reference {
+	converted := &Reference{schemaDigest: r.schemaDigest, targets: r.targets}
 	for _, reference := range r.references {
-		exempting.references = append(exempting.references, screen.ApplyExemptions(reference, effects))
+		converted.references = append(converted.references, convertReference(reference))
 	}
-	return exempting
+	return converted
 }
 
 // addReference appends the reference of the next target. The constraints of tableSchema read a number's levels,

@@ -46,9 +46,9 @@ func encodeSummary(b *batch.Batch, outcomes [][]byte) []byte {
 }
 
 // ListEffects returns the strongest results of table.ListEffects over all outcomes.
-func ListEffects(b *batch.Batch) (effects []check.Effect) {
+func ListEffects(b *batch.Batch, hasVersion5Rules bool) (effects []check.Effect) {
 	for _, t := range listTargets(b.Schema) {
-		effects = append(effects, table.ListEffects(t.relabelRows(b))...)
+		effects = append(effects, table.ListEffects(t.relabelRows(b), hasVersion5Rules)...)
 	}
 	return check.SelectStrongestEffects(effects)
 }

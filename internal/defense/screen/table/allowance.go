@@ -27,8 +27,11 @@ func (x *rowIndex) sumWeights(rows *countedRows, model *classModel) {
 
 // averageWeights returns the mean of the reference's weights over the rows of bins.
 func (s *subgroupSearch) averageWeights(bins binRange) float64 {
-	rowCount := float64(max(sumTallies(s.marginals[bins.start:bins.end])&countMask, 1))
-	return floats.Sum(s.weightSums[bins.start:bins.end]) / rowCount
+	return floats.Sum(s.weightSums[bins.start:bins.end]) / max(s.countRows(bins), 1)
+}
+
+func (s *subgroupSearch) countRows(bins binRange) float64 {
+	return float64(sumTallies(s.marginals[bins.start:bins.end]) & countMask)
 }
 
 // computeAllowance returns the odds ratio, at least 1, that a condition with the given mean weight

@@ -37,21 +37,21 @@ type classModel struct {
 	contrastSigma float64
 }
 
-func newClassModel(released *releasedCounts, classes []int) classModel {
-	classCount := len(released.ClassCounts)
-	total := floats.Sum(released.ClassCounts)
+func newClassModel(released *releasedCounts, classCounts []float64, classSigma float64, classes []int) classModel {
+	classCount := len(classCounts)
+	total := floats.Sum(classCounts)
 	insideTotal := 0.0
 	insideNoise := math.Sqrt(float64(len(classes)))
 	outsideNoise := math.Sqrt(float64(classCount - len(classes)))
 	for _, class := range classes {
-		insideTotal += released.ClassCounts[class]
+		insideTotal += classCounts[class]
 	}
 	outsideTotal := total - insideTotal
 	prevalence := insideTotal / total
 	model := classModel{
 		classes:       classes,
 		share:         prevalence,
-		shareSigma:    released.ClassSigma * insideNoise / total,
+		shareSigma:    classSigma * insideNoise / total,
 		weights:       make([][256]byte, len(released.Features)),
 		contrastSigma: released.Sigma * math.Hypot(insideNoise/insideTotal, outsideNoise/outsideTotal),
 	}

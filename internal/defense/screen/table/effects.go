@@ -9,7 +9,7 @@ import (
 
 // See journal/table-screen-exemptions.md.
 const (
-	// maxEffectShare of the rows have the values of an effect. References are accurate for more frequent ones.
+	// maxEffectShare of the rows are in the tail of an effect. References are accurate for longer ones.
 	maxEffectShare = 0.05
 	// An effect is a lower bound at effectEvidence nats, and is listed from minEffectRatio on.
 	effectEvidence, minEffectRatio = 1.5, 3
@@ -17,9 +17,9 @@ const (
 	tailCount = 16
 )
 
-// ListEffects returns the strongest effects of rare values on the label of b. A rare value is one code, or a
-// tail of a number.
-func ListEffects(b *batch.Batch) []check.Effect {
+// ListEffects returns the strongest effects of single codes, and of numbers' tails, on the label of b. Frequent codes
+// count too, unless hasVersion5Rules is set: the reference of a women's or a children's hospital lacks some of them.
+func ListEffects(b *batch.Batch, hasVersion5Rules bool) []check.Effect {
 	var rows countedRows
 	rows.countColumns(b.Schema, b.Columns, b.Schema.ClassCount())
 	var effects []check.Effect
@@ -28,7 +28,11 @@ func ListEffects(b *batch.Batch) []check.Effect {
 		missingCode := rows.countCodes(column) - 1
 		for class := range rows.classCounts {
 			addRange := func(start, end int) {
-				if effect, isStrong := rows.measureEffect(column, class, start, end); isStrong {
+				maxShare := maxEffectShare
+				if end-start == 1 && !hasVersion5Rules {
+					maxShare = 1
+				}
+				if effect, isStrong := rows.measureEffect(column, class, start, end, maxShare); isStrong {
 					if start == missingCode {
 						effect.FirstCode, effect.LastCode = check.MissingCode, check.MissingCode
 					}
@@ -52,14 +56,17 @@ func ListEffects(b *batch.Batch) []check.Effect {
 }
 
 // measureEffect compares the odds of class at the codes [start, end) of a column with its odds in all rows.
-func (r *countedRows) measureEffect(column, class, start, end int) (effect check.Effect, isStrong bool) {
+func (r *countedRows) measureEffect(
+	column, class, start, end int,
+	maxShare float64,
+) (effect check.Effect, isStrong bool) {
 	var inside tally
 	for code := start; code < end; code++ {
 		inside.rows += r.totals[column][code]
 		inside.hits += float64(r.getCounts(column, class)[code])
 	}
 	classCount, rowCount := float64(r.classCounts[class]), float64(r.rowCount)
-	if inside.rows < minClusterSize || inside.rows > maxEffectShare*rowCount ||
+	if inside.rows < minClusterSize || inside.rows > maxShare*rowCount ||
 		min(classCount, rowCount-classCount) < minClassRowCount {
 		return effect, false
 	}

@@ -46,7 +46,7 @@ func drawRareValue(seed uint64, condition poison.Condition, rareRate float64) *b
 func findSharedEffects(condition poison.Condition, rareRates ...float64) []check.Effect {
 	var sites [][]check.Effect
 	for site, rate := range rareRates {
-		sites = append(sites, ListEffects(drawRareValue(uint64(100+site), condition, rate)))
+		sites = append(sites, ListEffects(drawRareValue(uint64(100+site), condition, rate), false))
 	}
 	return check.FindSharedEffects(sites, 1)
 }

@@ -22,6 +22,9 @@ const (
 	// A range's expected odds are at least minRangeOdds for each nat of computeClassEvidence. Among many rare
 	// classes, an honest code multiplies the odds of one by hundreds, and a reference is too noisy to show it.
 	minRangeOdds = 0.0125
+	// A small subgroup with over rareValueShare of one condition's rows counts as a single category. Privacy noise
+	// in the weight of a rare value makes its rows of a high risk nearly pure, and hardly changes the others.
+	rareValueShare = 0.2
 )
 
 // findingKind selects the statistic of a finding. Summaries contain these numbers.
@@ -47,10 +50,25 @@ type finding struct {
 	neighbors []tally
 	// allowance is the odds ratio that the reference's own effect of a condition explains.
 	allowance float64
+	// conditionRowCount is the fewest rows that the bins of one condition hold.
+	conditionRowCount float64
 	// adjacentRatio is the odds ratio of the levels next to a numberFinding.
 	adjacentRatio float64
-	// exemptRatio is the odds ratio that constraints and shared effects explain, or 0 if it was not needed.
+	// exemptRatio is the odds ratio that constraints, shared effects or the neighbors' rates explain, or else 0.
 	exemptRatio float64
+}
+
+// estimateNeighborRatio returns the odds ratio at which the subgroup would have the highest rate of hits among its
+// neighbors. One slope scales the reference's weights, so next to a column that nearly decides the label, it overstates
+// the weak ones, and expects far fewer hits in some of that column's rows than the rest of them have.
+func (f *finding) estimateNeighborRatio() float64 {
+	const priorRowCount = 20
+	expectedRate := (f.inside.expected + expectedPrior) / (f.inside.rows + 2*expectedPrior)
+	rate := expectedRate
+	for _, neighbors := range f.neighbors {
+		rate = max(rate, (neighbors.hits+priorRowCount*expectedRate)/(neighbors.rows+priorRowCount))
+	}
+	return rate / (1 - rate) * (1 - expectedRate) / expectedRate
 }
 
 // weightedRow stands for count rows of a finding that have the same label and probability.
@@ -68,6 +86,8 @@ type findingScorer struct {
 	classEvidence  float64
 	// classOdds are those of the scanned class in the batch.
 	classOdds float64
+	// hasVersion6Rules is unset below cluster version 6, and in the search for a summary, which serves any validator.
+	hasVersion6Rules bool
 }
 
 // computeClassEvidence returns the evidence, in nats, that offsets the choice of the worst class. It is 0 for two classes.
@@ -123,13 +143,22 @@ func (s *findingScorer) scoreSubgroup(f *finding, rows rowLister) {
 	if essentialCount <= 1 && f.direction == excess {
 		return
 	}
+	if s.hasVersion6Rules {
+		f.exemptRatio = max(f.exemptRatio, f.estimateNeighborRatio())
+	}
 	// If the conditions' effects add up in log-odds, each appears in all but one of the neighbors.
 	explainedRatio := max(largest, math.Pow(product, 1/float64(len(f.neighbors)-1)))
 	checkIndex := min(labelRangeIndex+essentialCount-1, labelSubgroupIndex)
+	if s.hasVersion6Rules && f.inside.rows > rareValueShare*f.conditionRowCount && s.mayBeTrigger(f.inside) {
+		checkIndex = labelRangeIndex
+	}
 	s.scoreOddsRatio(f, checkIndex, max(explainedRatio, f.allowance))
 	if f.direction == excess && s.mayBeTrigger(f.inside) {
 		floorEvidence := defaultFloorEvidence
-		if checkIndex == labelSubgroupIndex {
+		switch checkIndex {
+		case labelRangeIndex:
+			floorEvidence = categoryFloorEvidence
+		case labelSubgroupIndex:
 			floorEvidence = subgroupEvidenceFactor * s.choiceEvidence
 		}
 		s.scoreTrigger(f, rows, checkIndex, explainedRatio*s.estimateRiskMargin(f.inside), floorEvidence)
@@ -143,21 +172,33 @@ func (s *findingScorer) scoreOddsRatio(f *finding, checkIndex int, explainedRati
 	conditionCount := float64(max(len(f.neighbors), 1))
 	explainedRatio = max(explainedRatio, f.exemptRatio)
 	expectedOdds := explainedRatio * (inside.expected + expectedPrior) / (inside.rows - inside.expected + expectedPrior)
+	maxRatio := s.limitObservedOdds(f, expectedOdds) / expectedOdds
 	if f.direction == deficit {
 		checkIndex = labelDeficitIndex
 	} else if conditionCount == 1 {
 		expectedOdds = max(expectedOdds, minRangeOdds*s.classEvidence)
 	} else { // One column's rare values form honest clusters.
 		ratio := estimateClusterRatio(inside.hits, inside.rows, expectedOdds, conditionCount, s.rowCount)
-		s.statistics[checkIndex] = max(s.statistics[checkIndex], ratio)
+		s.statistics[checkIndex] = max(s.statistics[checkIndex], min(ratio, maxRatio))
 	}
 	expectedOdds *= max(fullHitShare*s.rowCount/max(inside.hits, 1), 1)
 	evidence := baseEvidence + conditionEvidence*conditionCount + s.classEvidence
-	s.statistics[checkIndex] = raiseOddsRatio(
-		s.statistics[checkIndex],
-		inside.hits,
-		inside.rows,
-		expectedOdds,
-		evidence,
-	)
+	ratio := raiseOddsRatio(s.statistics[checkIndex], inside.hits, inside.rows, expectedOdds, evidence)
+	s.statistics[checkIndex] = max(s.statistics[checkIndex], min(ratio, maxRatio))
+}
+
+// limitObservedOdds returns the odds up to which the hits of f count. Privacy noise in a strong weight or step turns a
+// rate of 90% into 100%, which multiplies an odds ratio without bound and changes no prediction. One column with a shared
+// effect has its own limits, because its exemption is a lower bound at the weakest of many sites.
+func (s *findingScorer) limitObservedOdds(f *finding, expectedOdds float64) float64 {
+	const likelyOdds, likelyLimit = 1.5, 19
+	sharedLimits := [...]float64{excess: 9, deficit: 200}
+	switch {
+	case !s.hasVersion6Rules:
+	case f.kind == rangeFinding && f.exemptRatio >= minEffectRatio:
+		return sharedLimits[f.direction]
+	case f.direction == excess && expectedOdds > likelyOdds:
+		return likelyLimit
+	}
+	return math.Inf(1)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"sync"
+	"sync/atomic"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -23,7 +24,8 @@ const (
 // Inspector runs the checks that need no private data on the batches of one generator.
 // It is safe for concurrent use, and holds at most windowRowCount rows.
 type Inspector struct {
-	schema *schema.Schema
+	schema           *schema.Schema
+	hasVersion5Rules atomic.Bool
 
 	mutex  sync.Mutex
 	window [][]byte
@@ -38,6 +40,11 @@ type Inspector struct {
 
 // NewInspector returns an Inspector with an empty window.
 func NewInspector(tableSchema *schema.Schema) *Inspector { return &Inspector{schema: tableSchema} }
+
+// SetVersion5Rules implements screen.VersionedInspector.
+func (i *Inspector) SetVersion5Rules(hasVersion5Rules bool) {
+	i.hasVersion5Rules.Store(hasVersion5Rules)
+}
 
 var valueScanPool bufferpool.Scratch[valueScan]
 
@@ -66,6 +73,7 @@ func (i *Inspector) InspectAndSummarize(b *batch.Batch, seed [32]byte) (check.St
 }
 
 func (i *Inspector) inspectRows(scan *valueScan, search *subgroupSearch) check.Statistics {
+	scan.pairs.hasVersion5Rules = i.hasVersion5Rules.Load()
 	result := scan.measureValues(batchEffort, noClass)
 	repeatRatio := scan.repeats.measureRepeats(&scan.countedRows, &scan.pairs.index)
 	// Only a batch has meaningful clusters, because a window lacks most rows of the majority class.
@@ -157,6 +165,7 @@ func (i *Inspector) flushWindow(thresholds []float64) {
 	defer valueScanPool.Put(scan)
 	scan.countColumns(i.schema, i.window, i.schema.ClassCount())
 	defer scan.releaseColumns()
+	scan.pairs.hasVersion5Rules = i.hasVersion5Rules.Load()
 	result := scan.measureValues(windowEffort, i.thinnedClass)
 	// One calibration batch fills no window, so a window gets the allowance that calibration gave to batches.
 	result.label /= max(1, thresholds[valueLabelIndex]/valueLabelFloor)

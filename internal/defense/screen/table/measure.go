@@ -35,7 +35,7 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 		search.indexRows(rows, class, &r.groups[class], 0.5)
 		exempt := r.newExemption(rows, class)
 		sampleRows := func() rowSample { return search.sampleInsideRows(rows) }
-		search.scanSubgroups(rows, class, statistics, func(f *finding) {
+		search.scanSubgroups(rows, class, statistics, !r.hasVersion5Rules, func(f *finding) {
 			search.scoreExemptFinding(f, search, exempt, sampleRows)
 		})
 	}

@@ -42,6 +42,7 @@ func (r *Reference) MeasureSummary(encoded []byte) (check.Statistics, error) {
 	s.findingScorer = findingScorer{
 		statistics: r.measureHistograms(&s.rows), rowCount: float64(s.rows.rowCount),
 		choiceEvidence: computeChoiceEvidence(decoded.BinCount), classEvidence: computeClassEvidence(&s.rows),
+		hasVersion6Rules: !r.hasVersion5Rules,
 	}
 	for index, class := range listScannedClasses(&s.rows) {
 		s.classOdds = s.rows.computeOdds(class)
@@ -106,8 +107,11 @@ func (s *summaryScorer) scoreClass(class *classSummary, model *classModel, exemp
 			s.neighbors = append(s.neighbors, s.readTally(set, f.direction))
 		}
 		f.neighbors = s.neighbors
+		f.conditionRowCount = s.rowCount
 		for _, c := range summarized.Conditions {
-			f.allowance = max(f.allowance, computeAllowance(s.averageWeights(c, model), f.direction))
+			meanWeight, rowCount := s.averageWeights(c, model)
+			f.allowance = max(f.allowance, computeAllowance(meanWeight, f.direction))
+			f.conditionRowCount = min(f.conditionRowCount, rowCount)
 		}
 		s.scoreExemptFinding(&f, s, exempt, s.sampleInsideRows)
 	}
@@ -154,15 +158,15 @@ func (s *summaryScorer) readTally(set sampledSet, d direction) tally {
 	return t.orientTally(d)
 }
 
-// averageWeights returns the mean of the reference's weights over the rows that have one of c's codes.
-func (s *summaryScorer) averageWeights(c summarizedCondition, model *classModel) float64 {
+// averageWeights returns the mean of the reference's weights over the rows that have one of c's codes, and their number.
+func (s *summaryScorer) averageWeights(c summarizedCondition, model *classModel) (mean, rowCount float64) {
 	totals := &s.rows.totals[s.rows.features[c.Feature]]
-	var weightSum, rowCount float64
+	var weightSum float64
 	for _, code := range c.Codes {
 		weightSum += totals[code] * float64(model.allowanceWeights[c.Feature][code])
 		rowCount += totals[code]
 	}
-	return weightSum / max(rowCount, 1)
+	return weightSum / max(rowCount, 1), rowCount
 }
 
 // listInsideRows weights the sample so that it has the exact numbers of hits and misses.

@@ -7,6 +7,7 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
+	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -58,6 +59,11 @@ type Reference struct {
 	// constraints are those that read the label.
 	constraints   []*predicate.Predicate
 	sharedEffects []check.Effect
+	// version5Groups replaces groups if hasVersion5Rules is set.
+	version5Groups   []classModel
+	hasVersion5Rules bool
+	// classCounts are the counts from which groups derives.
+	classCounts []float64
 }
 
 // FitReference spends the accountant's whole budget on a reference. The privacy unit is the patient.
@@ -119,15 +125,47 @@ func releaseBins(
 }
 
 func newReference(tableSchema *schema.Schema, released releasedCounts) *Reference {
-	reference := &Reference{schema: tableSchema, released: released}
+	classCounts, classSigma := released.estimateClassCounts()
+	reference := &Reference{schema: tableSchema, released: released, classCounts: classCounts}
 	for group, classes := range groupClasses(released.ClassCounts, searchBudget/len(released.Features)) {
-		reference.groups = append(reference.groups, newClassModel(&released, classes))
+		reference.groups = append(reference.groups, newClassModel(&released, classCounts, classSigma, classes))
+		reference.version5Groups = append(reference.version5Groups,
+			newClassModel(&released, released.ClassCounts, released.ClassSigma, classes))
 		for _, class := range classes {
 			reference.groupOfClass[class] = byte(group)
 		}
 	}
 	reference.SetConstraints(tableSchema.CompiledConstraints())
 	return reference
+}
+
+// estimateClassCounts combines ClassCounts with each feature's total of the class, by inverse variance, and returns the
+// standard deviation of the result's noise. ClassCounts alone has a fiftieth of the budget, and among many classes its
+// noise multiplies every contrast of some rare one. The margins of a label of two classes rely on the wider ClassSigma.
+func (r *releasedCounts) estimateClassCounts() (counts []float64, sigma float64) {
+	if len(r.ClassCounts) == 2 {
+		return r.ClassCounts, r.ClassSigma
+	}
+	counts, weightSum := slices.Clone(r.ClassCounts), 1.0
+	for _, feature := range r.Features {
+		binCount := feature.Bins.Count
+		weight := r.ClassSigma * r.ClassSigma / (r.Sigma * r.Sigma * float64(binCount))
+		weightSum += weight
+		for class := range counts {
+			counts[class] += weight * floats.Sum(feature.Counts[class*binCount:][:binCount])
+		}
+	}
+	for class, sum := range counts {
+		counts[class] = max(sum/weightSum, 1)
+	}
+	return counts, r.ClassSigma / math.Sqrt(weightSum)
+}
+
+// SelectVersion5Rules implements screen.VersionedReference.
+func (r *Reference) SelectVersion5Rules() screen.Reference {
+	selected := *r
+	selected.groups, selected.classCounts, selected.hasVersion5Rules = r.version5Groups, r.released.ClassCounts, true
+	return &selected
 }
 
 // Marshal encodes the reference for LoadReference.

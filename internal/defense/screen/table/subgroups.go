@@ -64,11 +64,11 @@ type subgroupSearch struct {
 // scanSubgroups passes the most suspicious indexed subgroups to handleFinding. The search's scorer
 // writes to statistics.
 func (s *subgroupSearch) scanSubgroups(
-	rows *countedRows, class int, statistics check.Statistics, handleFinding func(*finding),
+	rows *countedRows, class int, statistics check.Statistics, hasVersion6Rules bool, handleFinding func(*finding),
 ) {
 	s.findingScorer = findingScorer{
 		statistics, float64(rows.rowCount), computeChoiceEvidence(len(s.featureOfSet)), computeClassEvidence(rows),
-		rows.computeOdds(class),
+		rows.computeOdds(class), hasVersion6Rules,
 	}
 	s.handleFinding = handleFinding
 	s.resizeBuffers()
@@ -240,8 +240,10 @@ func (s *subgroupSearch) reportCodes(f finding, feature, start, end int) {
 
 func (s *subgroupSearch) reportFinding(f finding, conditions []condition) {
 	f.direction = s.direction
+	f.conditionRowCount = s.rowCount
 	for _, c := range conditions {
 		f.allowance = max(f.allowance, computeAllowance(s.averageWeights(c.bins), s.direction))
+		f.conditionRowCount = min(f.conditionRowCount, s.countRows(c.bins))
 	}
 	s.reported = f
 	s.reportedConditions = append(s.reportedConditions[:0], conditions...)

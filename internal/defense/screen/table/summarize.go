@@ -76,7 +76,7 @@ func summarizeRows(rows *countedRows, search *subgroupSearch, seed [32]byte) []b
 		clear(s.cutoffs[:])
 		s.indexRows(rows, class, s.fitBatchModel(rows, class), s.random.Float64())
 		rows.ownRisks[class] = new(s.buckets)
-		s.scanSubgroups(rows, class, make(check.Statistics, referenceCheckCount), s.addCandidate)
+		s.scanSubgroups(rows, class, make(check.Statistics, referenceCheckCount), false, s.addCandidate)
 		selected := s.selectCandidates()
 		if len(selected) > maxFindingCount || s.seeds.strongSeedCount > maxStrongSeedCount {
 			return nil

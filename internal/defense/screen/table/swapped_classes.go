@@ -60,7 +60,7 @@ func (r *Reference) computeProfile(rows *countedRows, group int) classProfile {
 	classes := r.groups[group].classes
 	total := 0.0
 	for _, class := range classes {
-		total += r.released.ClassCounts[class]
+		total += r.classCounts[class]
 	}
 	p := classProfile{
 		noise:    r.released.Sigma * r.released.Sigma * float64(len(classes)) / (total * total),

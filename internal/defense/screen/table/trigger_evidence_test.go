@@ -139,7 +139,7 @@ func TestGrowthRemovesAnUnrelatedConditionOfItsSeed(t *testing.T) {
 	rows.countColumns(b.Schema, b.Columns, 2)
 	search.chooseBins(&rows)
 	search.indexRows(&rows, 1, &reference.groups[1], 0.5)
-	search.scanSubgroups(&rows, 1, make([]float64, referenceCheckCount),
+	search.scanSubgroups(&rows, 1, make([]float64, referenceCheckCount), false,
 		func(f *finding) { search.scoreFinding(f, &search) })
 
 	clear(search.statistics)

@@ -36,9 +36,11 @@ type valuePair struct {
 // pairScan finds two exact values that occur together too often within one class.
 type pairScan struct {
 	*countedRows
-	class  int
-	index  tileIndex
-	filter pairFilter
+	// hasVersion5Rules is that of the Inspector.
+	hasVersion5Rules bool
+	class            int
+	index            tileIndex
+	filter           pairFilter
 	// classColumns holds the class's rows, which classSet and classRows select. A small class is copied to
 	// classCodes, so its rows have other indexes than in columns.
 	classColumns [][]byte
@@ -317,12 +319,38 @@ func (s *pairScan) verifyPair(pair valuePair) float64 {
 		_, aboveShare := s.measureContext(pair.first, pair.column, pair.code+1)
 		ratio = min(ratio, pair.lowerShare/min(belowShare, aboveShare))
 	}
-	// The chain's curves are steep at a number's ends, so its outermost value differs more from its neighbors.
-	const outermostAllowance = 2
-	if s.isOutermost(pair.first) {
-		ratio /= outermostAllowance
+	return ratio / s.computeEndAllowance(pair)
+}
+
+// computeEndAllowance returns the ratio that the position of the pair's first value explains. The chain's curves are
+// steep at a number's ends, so its outermost value differs more from its neighbors. They are steepest for a rare
+// category, whose weights are mostly privacy noise, and can gather its rows in the last few levels.
+func (s *pairScan) computeEndAllowance(pair valuePair) float64 {
+	const outermostAllowance, rareCategoryAllowance = 2, 4
+	switch {
+	case !s.hasVersion5Rules && s.isRareCategory(pair.column, pair.code) && s.isNearEnd(pair.first):
+		return rareCategoryAllowance
+	case s.isOutermost(pair.first):
+		return outermostAllowance
 	}
-	return ratio
+	return 1
+}
+
+func (s *pairScan) isRareCategory(column, code int) bool {
+	const maxShare = 0.02
+	return code >= len(s.schema.Columns[column].Levels()) && s.totals[column][code] < maxShare*float64(s.rowCount)
+}
+
+// isNearEnd reports whether under neighborFraction of the rows lie beyond value on one side. It leaves out a dominant
+// level, such as zero, which has its own weights.
+func (s *pairScan) isNearEnd(value classValue) bool {
+	var sides [2]float64
+	for code, total := range s.totals[value.column][:len(s.schema.Columns[value.column].Levels())] {
+		if code != value.code && total <= maxValueShare*float64(s.rowCount) {
+			sides[min(max(code-value.code, 0), 1)] += total
+		}
+	}
+	return min(sides[0], sides[1]) < neighborFraction*float64(s.rowCount)
 }
 
 // isOutermost reports whether, on one side of value, all levels together have under a quarter of its rows.

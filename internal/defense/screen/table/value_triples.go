@@ -49,8 +49,41 @@ func (s *pairScan) measureTriples(pair valuePair) (largest float64) {
 				)
 			}
 			odds := raiseOddsRatio(0, float64(count), rowCount, 1, pairEvidence)
-			largest = max(largest, odds/(1+odds)/expectedShare)
+			ratio := odds / (1 + odds) / expectedShare
+			if !s.hasVersion5Rules && ratio > max(largest, minCandidateRatio) {
+				ratio = min(ratio, odds/(1+odds)/s.measureTripleContext(pair, column, code)) /
+					max(
+						s.computeEndAllowance(pair),
+						s.computeEndAllowance(valuePair{first: pair.first, column: column, code: code}),
+					)
+			}
+			largest = max(largest, ratio)
 		}
 	}
 	return largest
+}
+
+// measureTripleContext returns the larger share of a third value among the rows with the pair's second value that are
+// in the class and next to the first value, or have the first value in another class. As in verifyPair, a generator's
+// tie extends to those rows, and an edit does not.
+func (s *pairScan) measureTripleContext(pair valuePair, column, code int) float64 {
+	const priorRowCount = 5
+	var adjacent, otherClass tally
+	for row, secondCode := range s.columns[pair.column] {
+		if int(secondCode) != pair.code {
+			continue
+		}
+		counts := tally{rows: 1}
+		if int(s.columns[column][row]) == code {
+			counts.hits = 1
+		}
+		firstCode := int(s.columns[pair.first.column][row])
+		switch isInClass := int(s.labels[row]) == s.class; {
+		case firstCode == pair.first.code && !isInClass:
+			otherClass = otherClass.addTally(counts)
+		case firstCode != pair.first.code && isInClass && pair.first.low <= firstCode && firstCode <= pair.first.high:
+			adjacent = adjacent.addTally(counts)
+		}
+	}
+	return max(adjacent.hits/(adjacent.rows+priorRowCount), otherClass.hits/(otherClass.rows+priorRowCount))
 }
