@@ -226,6 +226,9 @@ def test_failed_refresh_hides_the_health_until_the_next_answer(dashboard, page):
     page.evaluate("refreshOrWarn()")
     expect(page.locator("#stale")).to_be_visible(timeout=60_000)
     expect(page.locator("#health")).to_be_hidden()
+    page.set_viewport_size({"width": 360, "height": 640})
+    page.locator("#sites").scroll_into_view_if_needed()
+    expect(page.locator("#stale")).to_be_in_viewport(ratio=1)
     page.unroute("**/*")
     page.evaluate("refreshOrWarn()")
     expect(page.locator("#health")).to_be_visible(timeout=60_000)
@@ -273,6 +276,17 @@ def test_table_counts_match_the_pool_after_a_recall(own_alliance, overview):
         ["labs", str(card["batch_count"]), f"{card['row_count']:,}", "1"],
         timeout=TIMEOUT_MS,
     )
+    expect(overview.locator("#site-row-site-1 td:nth-child(4)")).to_have_text(
+        str(BATCH_COUNT // SITE_COUNT - 1)
+    )
+
+
+def test_long_site_name_needs_no_sideways_scrolling(overview):
+    overview.set_viewport_size({"width": 1280, "height": 800})
+    assert overview.evaluate("""() => {
+        sites.querySelector('td').textContent = 'w'.repeat(64);
+        return [sites, tables].every(section => section.scrollWidth <= section.clientWidth);
+    }""")
 
 
 def test_cap_is_labeled_as_that_of_the_exchange(own_alliance, overview):
@@ -300,7 +314,7 @@ def test_states_fit_a_phone_and_match_a_partial_filter(overview):
 def test_new_leader_shows_no_latency(own_alliance, overview):
     expect_text(overview, "#tables", " ms")
     with own_alliance.kill_processes("coordinator"):
-        pass
+        expect_text(overview, "#node-row-storage-1 .warning", "at the latest version")
     expect_text(overview, "#tables", "none this term")
 
 

@@ -110,7 +110,7 @@ func (d *Dashboard) servePage(writer http.ResponseWriter, request *http.Request)
 		Samples  []*scanSample
 		SiteList siteList
 	}{snapshot: d.snapshot.Load(), PoolID: d.member.Identity.PoolVerifier.Name()}
-	page.SiteList = selectSites(&page.Status, request.URL.Query())
+	page.SiteList = selectSites(page.subtractRecalledBatches(), request.URL.Query())
 	for _, table := range page.Tables {
 		if sample := d.getSample(table.Name, page.Recalls); sample != nil && page.HasCurrentRecalls {
 			page.Samples = append(page.Samples, sample)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,4 +148,24 @@ func TestFilterMatchesAnyPartOfTheShownState(t *testing.T) {
 		}
 		require.Equal(t, expected, names, filter)
 	}
+}
+
+func TestPageShowsRevisionsWarningsGapsAndRecalledGenerators(t *testing.T) {
+	d := &Dashboard{member: coordinatortest.Start(t, 1, 1).OperatorClient, sessions: newSessionSet(time.Minute)}
+	table := protocol.TableStatus{Name: "labs", LaterRevisions: []protocol.RevisionStatus{{
+		Revision: 2, IsCalibrated: true, Validators: make([]string, 12), CalibratedSiteCount: 12, OpeningSiteCount: 7,
+	}}}
+	table.View.Deviations = []protocol.GeneratorDeviation{{Site: "general"}, {Site: "other"}}
+	status := protocol.Status{Tables: []protocol.TableStatus{table}}
+	d.snapshot.Store(&snapshot{
+		Status: status, HasCurrentRecalls: true,
+		Health:  &health.Report{Status: &status, Publishing: health.Function{Warnings: []string{"takes no batch yet"}}},
+		Recalls: []*client.Entry{{Index: 1, Kind: protocol.EntryRecall, Site: "general"}},
+		latency: []point{{0, 5}, {2000, 6}, {200_000, 7}, {202_000, 8}},
+	})
+	page := requestPage(t, d)
+	require.Regexp(t, `revision 2: calibrated,\s+with 12 sites of 7 needed<td>12<td>`, page)
+	require.Contains(t, page, "takes no batch yet")
+	require.Equal(t, 1, strings.Count(page, ">recalled<"))
+	require.Equal(t, 1+2, strings.Count(page, "<polyline"), "the pool's growth, and two parts of the latency")
 }

@@ -89,7 +89,11 @@ func (d *Dashboard) refreshSnapshot(ctx context.Context) {
 }
 
 // tableContents counts the batches of a table that the pool holds, and those that were recalled from it.
-type tableContents struct{ BatchCount, RowCount, RecalledCount int64 }
+type tableContents struct {
+	BatchCount, RowCount, RecalledCount int64
+	// sites is set only if the pool has a recall.
+	sites []client.SiteSummary
+}
 
 // readPool returns every recall, newest first, and the contents of each table's published view.
 func readPool(
@@ -112,11 +116,49 @@ func readPool(
 		if err != nil {
 			return nil, nil, err
 		}
-		contents[table.Name] = tableContents{view.BatchCount, view.RowCount, table.AcceptedCount - view.BatchCount}
+		counted := tableContents{view.BatchCount, view.RowCount, table.AcceptedCount - view.BatchCount, nil}
+		if len(view.Recalls) > 0 && view.BatchCount > 0 {
+			card, err := version.BuildCard(ctx, table.Name)
+			if err != nil {
+				return nil, nil, err
+			}
+			counted.sites = card.Sites
+		}
+		contents[table.Name] = counted
 		recalls = slices.Clone(view.Recalls)
 	}
 	slices.Reverse(recalls)
 	return recalls, contents, nil
+}
+
+// subtractRecalledBatches returns the status with each site's AcceptedCount reduced to its batches in the pool.
+func (s *snapshot) subtractRecalledBatches() *protocol.Status {
+	status := s.Status
+	if len(s.Recalls) == 0 || !s.HasCurrentRecalls {
+		return &status
+	}
+	counts := map[string]int64{}
+	for _, contents := range s.Contents {
+		for _, site := range contents.sites {
+			counts[site.Site] += int64(site.BatchCount)
+		}
+	}
+	status.Sites = slices.Clone(status.Sites)
+	for index, site := range status.Sites {
+		status.Sites[index].AcceptedCount = counts[site.Name]
+	}
+	return &status
+}
+
+// IsRecalled reports that a recall has covered all earlier batches of the generator.
+func (s *snapshot) IsRecalled(table string, generator protocol.GeneratorDeviation) bool {
+	first := client.Entry{
+		Kind:        client.EntryBatch,
+		Table:       table,
+		Site:        generator.Site,
+		GeneratorID: generator.GeneratorID,
+	}
+	return slices.ContainsFunc(s.Recalls, first.IsRecalledBy)
 }
 
 // ListRecentRecalls returns the recalls that the page shows.

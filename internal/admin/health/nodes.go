@@ -26,6 +26,7 @@ const (
 	stateRefusing    = "refusing all requests"
 	stateReadOnly    = "read-only"
 	stateLagging     = "behind the ledger"
+	stateAtLatest    = "at the latest version, without a leader"
 	stateRepairing   = "repairing"
 )
 
@@ -165,6 +166,9 @@ func (o *observation) describeMissingLeader() string {
 	return problem
 }
 
+// HoldsLatestVersion reports a storage node that lacks only a leader: no other node has a later version.
+func (n Node) HoldsLatestVersion() bool { return n.State == stateAtLatest }
+
 func setStorageStates(nodes []Node) {
 	for index := range nodes {
 		if node := &nodes[index]; node.Role == protocol.RoleStorage {
@@ -187,6 +191,11 @@ func describeStorageState(storage *protocol.StorageStatus, nodes []Node) string 
 	switch {
 	case !storage.IsWritable:
 		return stateReadOnly
+	case storage.IsLagging && !slices.ContainsFunc(nodes, func(other Node) bool {
+		return (other.Role == protocol.RoleCoordinator && other.State == StateHealthy) ||
+			(other.Storage != nil && other.Storage.Version > storage.Version)
+	}):
+		return stateAtLatest
 	case storage.IsLagging:
 		return stateLagging
 	case len(unreachedNames) > 0:
