@@ -52,6 +52,8 @@ A key stayed valid in an open request, a stale directory or under a reused name.
 | [isolated-node-revocation](isolated-node-revocation.md) | An isolated node keeps serving a revoked key |
 | [stale-node-refuses-new-key](stale-node-refuses-new-key.md) | A partitioned node refuses a site's new signing key |
 | [interrupted-new-key-join](interrupted-new-key-join.md) | An interrupted join with a new key cannot be repeated |
+| [corrected-clocks-lock-out-storage-nodes](corrected-clocks-lock-out-storage-nodes.md) | After a clock error of 301 to 364 days, the exchange does not start again |
+| [restore-forgets-node-confirmations](restore-forgets-node-confirmations.md) | After a restore during a rotation, `retire-keys` waits for every node |
 
 ## Several programs write one profile
 

@@ -78,6 +78,8 @@ A report was derived from a proxy for what it claimed.
 | [site-status-fails-with-two-silent-coordinators](site-status-fails-with-two-silent-coordinators.md) | `site status` sometimes fails while two coordinators are silent |
 | [stalled-disk-raises-no-alert](stalled-disk-raises-no-alert.md) | A stalled disk raised no alert |
 | [status-ok-without-archive-majority](status-ok-without-archive-majority.md) | The status said "ok publishing" while nothing could commit |
+| [dashboard-omits-revisions-and-warnings](dashboard-omits-revisions-and-warnings.md) | The dashboard omitted revisions and warnings, and drew stale figures as current |
+| [generator-recall-stalls-ledger](generator-recall-stalls-ledger.md) | The recall of a generator stalled the ledger |
 
 ## Finding and keeping a leader
 

@@ -36,6 +36,7 @@ A pinned read depended on, or believed, something that was not part of the signe
 | [stale-node-recalls](stale-node-recalls.md) | A stale storage node hid a recall |
 | [model-deadline-not-unavailable](model-deadline-not-unavailable.md) | A deadline during a model's download is not `ErrUnavailable` |
 | [view-coverage-after-recall](view-coverage-after-recall.md) | After a recall, versions served a view below the coverage limit |
+| [busy-link-bypasses-cache](busy-link-bypasses-cache.md) | Jobs abandoned a healthy cache on a busy link |
 
 ## An outside protocol or a flag was read differently
 

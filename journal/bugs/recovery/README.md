@@ -170,6 +170,7 @@ A backup depended on files that it did not check or wait for.
 | [slow-disks-repeat-epoch-changes](slow-disks-repeat-epoch-changes.md) | With slow disks or long links, each epoch ended before it had a leader |
 | [storage-node-reuses-coordinator-name](storage-node-reuses-coordinator-name.md) | A storage node could take a removed coordinator's name, and was then never heard |
 | [unreachable-coordinator-repeats-epochs](unreachable-coordinator-repeats-epochs.md) | A coordinator that no node could dial began one epoch after another |
+| [returned-file-is-never-copied](returned-file-is-never-copied.md) | Backups never copied a file that returned after its abandonment |
 
 ## An order of lineages or epochs outranked evidence, or a restore forgot
 
@@ -180,3 +181,8 @@ A backup depended on files that it did not check or wait for.
 | [repeated-restore-ignores-newer-backup](repeated-restore-ignores-newer-backup.md) | A repeated `restore` ignores a newer backup |
 | [restore-ignores-proven-rollback](restore-ignores-proven-rollback.md) | `restore` keeps the pool ID although its backup proves a rollback |
 | [unused-restore-overwrites-live-exchange](unused-restore-overwrites-live-exchange.md) | An unused restore replaces the running ledger |
+| [invite-all-keeps-invalid-files](invite-all-keeps-invalid-files.md) | `invite --all` keeps invitations that no longer work |
+| [lost-site-cannot-resend-charges](lost-site-cannot-resend-charges.md) | A site that joined after the backup cannot send its charges again |
+| [paused-node-blocks-tile-restore](paused-node-blocks-tile-restore.md) | One silent storage node stopped the restore of tiles and files |
+| [restore-readmits-stolen-node](restore-readmits-stolen-node.md) | A restore gives a removed storage node the new keys |
+| [restore-unblocks-recalled-generator](restore-unblocks-recalled-generator.md) | After a new pool ID, a generator's recall cannot be repeated |

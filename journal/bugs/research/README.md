@@ -9,6 +9,7 @@
 | [evaluate-reads-later-outcomes](evaluate-reads-later-outcomes.md) | `pool evaluate` predicted an outcome from the later outcomes |
 | [evaluate-scores-steps-after-event](evaluate-scores-steps-after-event.md) | `pool evaluate` scored the steps after a course's event |
 | [scan-card-misstates-class-shares](scan-card-misstates-class-shares.md) | `pool show` stated class shares that the scan view did not have |
+| [row-bound-card](row-bound-card.md) | The row bound halved an outcome's rate, and readers were not told |
 
 ## Time and events in courses
 
@@ -41,3 +42,4 @@
 | [new-outcome-inflates-risk](new-outcome-inflates-risk.md) | A new outcome had twice the real risk |
 | [new-value-shrinks-unchanged-value](new-value-shrinks-unchanged-value.md) | A new value shrank a value on which all sites agreed |
 | [stratum-gets-adult-label-effects](stratum-gets-adult-label-effects.md) | The view gave children the adults' effects on the label |
+| [refresh-keeps-weakened-effect](refresh-keeps-weakened-effect.md) | After a refresh, the view kept an effect that had weakened |

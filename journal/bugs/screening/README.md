@@ -36,6 +36,7 @@ An order statistic or a redraw tolerated one wrong site too few.
 | [recalled-generator-slows-site](recalled-generator-slows-site.md) | The recall of a generator rate-limited the site's next one |
 | [site-without-column-erases-strata](site-without-column-erases-strata.md) | One site without a column erased the strata |
 | [stratum-shares-are-rescaled](stratum-shares-are-rescaled.md) | One dishonest site gave a fifth of the view one age |
+| [validator-frames-storage-node](validator-frames-storage-node.md) | One validator made the audit report blame a correct storage node |
 
 ## A window is state on one node
 
@@ -64,3 +65,4 @@ A check passed poison or rejected honest noise, or a stated bound missed a case.
 | [table-view-publisher-filter](table-view-publisher-filter.md) | Excluding publishers does not lower the table view's worst shift |
 | [generator-noise-in-a-rare-value](generator-noise-in-a-rare-value.md) | Privacy noise in a rare value gets honest generators rejected |
 | [generator-noise-with-two-classes](generator-noise-with-two-classes.md) | Privacy noise gets honest generators with two classes rejected |
+| [honest-batches-rejected](honest-batches-rejected.md) | The tabular screen rejects honest batches |

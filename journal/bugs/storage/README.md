@@ -62,6 +62,9 @@ A shard or a quorum was counted that did not exist, or was rewritten without nee
 | [write-quorum-majority](write-quorum-majority.md) | The write quorum was not a majority |
 | [outage-cancelled-reencoding](outage-cancelled-reencoding.md) | An outage of the coordinators cancelled the re-encoding that frees space |
 | [outdated-node-fails-publishes](outdated-node-fails-publishes.md) | A storage node that missed an upgrade failed publishes |
+| [idle-cluster-uses-wide-code](idle-cluster-uses-wide-code.md) | An idle cluster stored large batches with the wide code |
+| [lost-files-block-repair](lost-files-block-repair.md) | Lost files stopped the repair of every later file |
+| [refused-layout-blocks-migration](refused-layout-blocks-migration.md) | A refused layout blocked a migration silently |
 
 ## A decision on a lost file used stale or partial evidence
 
