@@ -202,6 +202,7 @@ func (s *Server) newNotLeaderError() error {
 	if status.Obstacle != "" {
 		refusal := protocol.NewError(protocol.CodeNotLeader, "%s", status.Obstacle)
 		refusal.IsRecoveryBlocked = true
+		refusal.IsConclusive, refusal.AnswerCount = status.IsObstacleConclusive, status.AnswerCount
 		return refusal
 	}
 	refusal := protocol.NewError(

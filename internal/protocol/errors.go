@@ -46,6 +46,10 @@ type Error struct {
 	Leader       string `json:"leader,omitempty"`
 	// IsRecoveryBlocked accompanies CodeNotLeader if the message names why no leader can be elected.
 	IsRecoveryBlocked bool `json:"is_recovery_blocked,omitempty"`
+	// IsConclusive accompanies IsRecoveryBlocked unless the cause is that too few nodes answer this coordinator, which
+	// its own links may explain. AnswerCount is the number of nodes that answer it.
+	IsConclusive bool `json:"is_conclusive,omitempty"`
+	AnswerCount  int  `json:"answer_count,omitempty"`
 	// IsShardMissing accompanies CodeUnavailable if the node's present disk lacks the shard.
 	IsShardMissing bool `json:"is_shard_missing,omitempty"`
 	// IsOverShare accompanies CodeOverloaded if the site publishes more than its share of a lasting overload.
@@ -59,6 +63,19 @@ type Error struct {
 // NewError returns an Error with a formatted message.
 func NewError(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// IsBetterInformedThan compares two coordinators' explanations of a missing leader. other may be nil.
+func (e *Error) IsBetterInformedThan(other *Error) bool {
+	switch {
+	case other == nil:
+		return true
+	case e.IsRecoveryBlocked != other.IsRecoveryBlocked:
+		return e.IsRecoveryBlocked
+	case e.IsConclusive != other.IsConclusive:
+		return e.IsConclusive
+	}
+	return e.AnswerCount > other.AnswerCount
 }
 
 // NewOverloadError returns a refusal that carries a retry time.

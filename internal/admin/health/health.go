@@ -145,7 +145,10 @@ func (r *Report) CheckFunctions() (err error) {
 func (r *Report) CheckNodes() error {
 	var states []string
 	for _, node := range r.Nodes {
-		if node.State != StateHealthy {
+		// Without a leader, the problem of publishing holds the explanation.
+		if node.Detail != "" && r.Status != nil {
+			states = append(states, node.Name+" is "+node.State+" ("+node.Detail+")")
+		} else if node.State != StateHealthy {
 			states = append(states, node.Name+" is "+node.State)
 		}
 	}

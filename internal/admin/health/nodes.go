@@ -35,7 +35,7 @@ type Node struct {
 	protocol.NodeStatus
 	State string `json:"state"`
 	Zone  string `json:"zone,omitempty"`
-	// Detail is a running coordinator's explanation of the missing leader.
+	// Detail is a running coordinator's explanation of the missing leader, or of why it cannot follow the leader.
 	Detail string `json:"detail,omitempty"`
 	// SyncLatencyMs is the median time of the disk's recent syncs, or zero if it is unknown.
 	SyncLatencyMs float64 `json:"sync_latency_ms,omitempty"`
@@ -43,6 +43,8 @@ type Node struct {
 	IsSlow bool `json:"is_slow,omitempty"`
 	// Storage is nil for a coordinator, and for a storage node that does not answer.
 	Storage *protocol.StorageStatus `json:"storage,omitempty"`
+	// refusal is the source of Detail in stateLeaderless.
+	refusal *protocol.Error
 }
 
 // probeNodes takes a nil status if no leader answers.
@@ -125,10 +127,8 @@ func (m membership) listNodes(status *protocol.Status) (nodes []Node) {
 
 func (n *Node) probeCoordinator(ctx context.Context, caller *rpc.Client, hasLeader bool) {
 	n.State = stateUnavailable
-	if hasLeader {
-		if n.IsOnline && monitor.CheckNodeReadiness(ctx, caller.ForNode(n.Name), n.Role, n.Address) == nil {
-			n.State = StateHealthy
-		}
+	if hasLeader && n.IsOnline && monitor.CheckNodeReadiness(ctx, caller.ForNode(n.Name), n.Role, n.Address) == nil {
+		n.State = StateHealthy
 		return
 	}
 	_, err := rpc.CallNode(ctx, caller, n.Node, protocol.GetStatus, protocol.Empty{})
@@ -136,17 +136,21 @@ func (n *Node) probeCoordinator(ctx context.Context, caller *rpc.Client, hasLead
 		return
 	}
 	switch failure := protocol.ConvertError(err); {
+	case hasLeader:
+		// A coordinator that reaches too few nodes would advise a restore of an exchange that works.
+		if failure.IsConclusive {
+			n.State, n.Detail = stateRefusing, failure.Message
+		}
 	case failure.Code == protocol.CodeNotLeader:
-		n.State, n.Detail = stateLeaderless, failure.Message
+		n.State, n.Detail, n.refusal = stateLeaderless, failure.Message, failure
 	case failure.Code == protocol.CodeNotReady || failure.IsRecoveryBlocked:
 		n.State, n.Detail = stateRefusing, failure.Message
 	}
 }
 
-// describeMissingLeader prefers a leader's own refusal, and then the longest explanation, which is that of a
-// coordinator that knows the cause.
+// describeMissingLeader prefers a leader's own refusal, and then the explanation of the best informed coordinator.
 func (o *observation) describeMissingLeader() string {
-	var longest string
+	var best *protocol.Error
 	runningCount := 0
 	for _, node := range o.nodes {
 		if node.State == stateRefusing {
@@ -155,11 +159,14 @@ func (o *observation) describeMissingLeader() string {
 		if node.State == stateLeaderless {
 			runningCount++
 		}
-		if len(node.Detail) > len(longest) {
-			longest = node.Detail
+		if node.refusal != nil && node.refusal.IsBetterInformedThan(best) {
+			best = node.refusal
 		}
 	}
-	problem := "no leader answers: " + cmp.Or(longest, o.leaderError.Error())
+	problem := "no leader answers: " + o.leaderError.Error()
+	if best != nil {
+		problem = "no leader answers: " + best.Message
+	}
 	if totalCount := len(o.membership.Coordinators); 2*runningCount <= totalCount {
 		problem += fmt.Sprintf("; %d of %d coordinators answer, so start the others", runningCount, totalCount)
 	}

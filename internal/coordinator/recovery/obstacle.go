@@ -44,6 +44,9 @@ func (c *Candidate) GetObstacle() string {
 // LacksQuorum reports that the epoch change waits because no majority of some tier answers.
 func (c *Candidate) LacksQuorum() bool { return c.obstacle.lacksQuorum }
 
+// GetAnswerCount returns the number of nodes that answer the probes, the host included.
+func (c *Candidate) GetAnswerCount() int { return len(c.probes) }
+
 // findObstacle decides whether the host's log, which must be the newest in reports, holds every acknowledged entry.
 func (c *Candidate) findObstacle(reports Reports) obstacle {
 	voters := c.log.Voters

@@ -38,7 +38,8 @@ func (r *Replica) publishStatus() {
 		status.Term == previous.Term && status.Leader == previous.Leader &&
 		slices.Equal(status.Members, previous.Members) && slices.Equal(status.Learners, previous.Learners) &&
 		slices.Equal(status.ArchiveVoters, previous.ArchiveVoters) && status.Archives == previous.Archives &&
-		status.Obstacle == previous.Obstacle && status.Witness == previous.Witness {
+		status.Obstacle == previous.Obstacle && status.Witness == previous.Witness &&
+		status.IsObstacleConclusive == previous.IsObstacleConclusive && status.AnswerCount == previous.AnswerCount {
 		return
 	}
 	close(r.published.Swap(&publication{status, r.node.MakeKeepalives(), make(chan struct{})}).changed)

@@ -55,6 +55,7 @@ func retryAtLeader[Response any](
 ) (_ Response, hasUnknownOutcome bool, _ error) {
 	tracker := client.leaders
 	var blockedRecovery *protocol.Error
+	var blockedAddress string
 	var lastError error
 	response, err := RetryTransient(ctx, func(ctx context.Context) (response Response, err error) {
 		target := tracker.startCall()
@@ -78,7 +79,10 @@ func retryAtLeader[Response any](
 			failure := protocol.ConvertError(err)
 			tracker.reportFailure(target, failure.Leader)
 			if failure.IsRecoveryBlocked {
-				blockedRecovery = failure
+				if blockedRecovery == nil || target.address == blockedAddress ||
+					!blockedRecovery.IsBetterInformedThan(failure) {
+					blockedRecovery, blockedAddress = failure, target.address
+				}
 			} else if failure.Leader != "" {
 				blockedRecovery = nil
 			}

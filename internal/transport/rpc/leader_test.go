@@ -234,3 +234,31 @@ func TestMemberGetsTheDirectoryOverASlowLink(t *testing.T) {
 	_, err := alliance.Operator.GetDirectory(ctx, 0)
 	require.NoError(t, err)
 }
+
+func TestFailedCallGivesTheBestInformedExplanation(t *testing.T) {
+	alliance := rpctest.StartAlliance(t, 2)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var informedAddress atomic.Value // The first coordinator that is called has a quorum.
+	var otherCallCount atomic.Int64
+	for _, server := range alliance.Coordinators {
+		rpc.Handle(server.Router, protocol.GetStatus,
+			func(context.Context, protocol.Peer, protocol.Empty) (protocol.Status, error) {
+				refusal := &protocol.Error{
+					Code:              protocol.CodeNotLeader,
+					Message:           "run restore",
+					IsRecoveryBlocked: true,
+				}
+				if informedAddress.CompareAndSwap(nil, server.Address) {
+					refusal.Message, refusal.IsConclusive = "run declare-lost", true
+				} else if informedAddress.Load() == server.Address {
+					refusal.IsRecoveryBlocked = false
+				} else if otherCallCount.Add(1) == 2 {
+					cancel()
+				}
+				return protocol.Status{}, refusal
+			})
+	}
+	_, err := rpc.CallLeader(ctx, alliance.Operator, protocol.GetStatus, protocol.Empty{})
+	require.ErrorContains(t, err, "run declare-lost")
+}

@@ -138,8 +138,7 @@ func AdmitPoll(
 	hasAcknowledged bool,
 ) error {
 	if errors.Is(readError, errNotGivenUp) || !hasAcknowledged && tracker.IsEarlierLineage(request.Acknowledged) {
-		return protocol.NewError(protocol.CodeConflict,
-			"%v; to give them up, move the data directory of %s elsewhere", errNotGivenUp, name)
+		return protocol.NewError(protocol.CodeConflict, "%s", describeNotGivenUp("archive", name))
 	}
 	if !tracker.CheckNode(name, request.Promise, request.Acknowledged, hasAcknowledged) {
 		return protocol.NewError(protocol.CodeUnavailable, "%s knows of a later log than this leader", name)

@@ -22,7 +22,11 @@ import (
 // Epoch change (epoch.go). This incarnation promised the epoch before its group existed, so N has forgotten nothing
 // that it did in that group. A group never survives the restart of its majority.
 
-const pollRetryTicks = 5
+const (
+	pollRetryTicks = 5
+	// refusalTicks is the lifetime of a PollReply with IsRefused.
+	refusalTicks = 100
+)
 
 // barrier is an empty entry that the leader proposed after it heard from a peer's incarnation.
 type barrier struct {
@@ -61,7 +65,12 @@ func (n *Node) answerPoll(request *Message) {
 	case n.raft == nil:
 		return
 	case !hasAcknowledged && n.isComplete(poll.Acknowledged):
-		return // The node keeps its log of an earlier lineage, and stops nothing.
+		// The node keeps its log of an earlier lineage, and stops nothing. That log may yet replace an unacknowledged
+		// restore, so only the leader of an acknowledged one advises giving it up.
+		if n.isServing() && n.getUnacknowledgedRestore() == nil {
+			n.sendMessage(request.From, &Message{ReplyTo: request.Incarnation, PollReply: &PollReply{IsRefused: true}})
+		}
+		return
 	case n.isServing() && !n.leadership.archives.CheckNode(name, poll.Promise, poll.Acknowledged, hasAcknowledged):
 		return // The node need not be a member, because a leader with an old disk may not know it.
 	case slices.Contains(n.admitted, request.Incarnation):
@@ -101,6 +110,10 @@ func (n *Node) sendAdmission(receiver protocol.Node, incarnation uint64) {
 // ended epoch admit a node without a barrier, so their replies always precede the leader's.
 func (n *Node) receivePollReply(message *Message) {
 	reply, minEpoch := message.PollReply, n.getPromise()
+	if reply.IsRefused {
+		n.recordRefusal(message.From)
+		return
+	}
 	if n.raft != nil {
 		minEpoch++
 	} else if n.copier != nil && n.copier.isJoining() {
@@ -111,3 +124,15 @@ func (n *Node) receivePollReply(message *Message) {
 		n.startCopy(message.From, reply.Last.withLineage(message.Lineage), reply.Term)
 	}
 }
+
+// recordRefusal affects only the log output and the Status. The node goes on polling.
+func (n *Node) recordRefusal(leader protocol.Node) {
+	wasRefused := n.isRefused()
+	n.refusalEndTick = n.tickCount + refusalTicks
+	if !wasRefused && n.isRefused() {
+		n.config.Logger.Error("the leader refuses this coordinator", "leader", leader.Name,
+			"error", describeNotGivenUp("ledger", n.config.Self.Name))
+	}
+}
+
+func (n *Node) isRefused() bool { return n.raft == nil && n.tickCount < n.refusalEndTick }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"cirrus.example/cirrus/internal/coordinator/recovery"
@@ -13,6 +14,12 @@ import (
 // applies the rule in checkReplacement, and a leader applies it to each node that it admits.
 
 var errLacksEvidence = errors.New("the newer log lacks an acknowledged entry")
+
+// describeNotGivenUp explains why the named node cannot follow a restore. logKind is "archive" or "ledger".
+func describeNotGivenUp(logKind, name string) string {
+	return fmt.Sprintf("the %s holds changes that the last restore has not given up; "+
+		"to give them up, move the data directory of %s elsewhere", logKind, name)
+}
 
 // VoterRecord is an acknowledged position at which the log had Voters, of both tiers. It is kept outside Store. A log
 // from before it would count answers by voters that may since have become a minority.

@@ -50,6 +50,8 @@ type PollReply struct {
 	HasBarrier bool
 	// Memberships holds the applied membership, which a replica of cluster version 4 requires.
 	Memberships []Membership
+	// IsRefused reports that the sender leads after a restore that has not given up Poll.Acknowledged.
+	IsRefused bool `cbor:",omitempty"`
 }
 
 // CopyRequest asks for the next chunk of a peer's log, or of its state if NextIndex is compacted.

@@ -104,8 +104,11 @@ type Status struct {
 	ArchiveVoters []protocol.Node
 	// Archives is set exactly if IsLeader.
 	Archives *recovery.Tracker
-	// Obstacle, if not empty, says why an epoch change waits, and what the operator can do.
-	Obstacle string
+	// Obstacle, if not empty, says why an epoch change waits or the leader refuses this replica, and what the operator
+	// can do. IsObstacleConclusive and AnswerCount accompany it, as in protocol.Error.
+	Obstacle             string
+	IsObstacleConclusive bool
+	AnswerCount          int
 	// Witness, if not empty, names a node that knows of an acknowledged entry which this leader lacks.
 	Witness string
 }
@@ -133,6 +136,8 @@ type Node struct {
 	isRecovered bool
 	// heardLineage is the highest lineage of any peer.
 	heardLineage uint64
+	// refusalEndTick is the tick at which the leader's last refusal of a Poll expires.
+	refusalEndTick uint64
 
 	grant             recovery.Grant
 	candidate         *recovery.Candidate
@@ -300,8 +305,11 @@ func (n *Node) GetStatus() Status {
 		status.Archives = n.leadership.archives
 		status.Witness = status.Archives.GetWitness()
 	}
-	if n.candidate != nil {
-		status.Obstacle = n.candidate.GetObstacle()
+	if n.isRefused() {
+		status.Obstacle, status.IsObstacleConclusive = describeNotGivenUp("ledger", n.config.Self.Name), true
+	} else if n.candidate != nil && n.candidate.GetObstacle() != "" {
+		status.Obstacle, status.IsObstacleConclusive = n.candidate.GetObstacle(), !n.candidate.LacksQuorum()
+		status.AnswerCount = n.candidate.GetAnswerCount()
 	}
 	return status
 }

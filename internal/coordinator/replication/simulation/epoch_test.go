@@ -614,3 +614,18 @@ func TestSurvivorOfAnEndedEpochDoesNotKeepAMemberOutOfTheNext(t *testing.T) {
 		require.True(t, s.hasEveryCommand(4))
 	})
 }
+
+func TestObstacleIsConclusiveOnlyWithAQuorum(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		require.True(t, s.tryService(1, 2, 3))
+		s.dropPackets()
+		s.restartHosts(1, 2, 3, 101, 102, 103)
+		for _, archives := range [][]int{{101}, {101, 102}} {
+			s.withArchives(archives...).runTicks(changeTickCount, 1, 2, 3)
+			status := s.hosts[0].node.GetStatus()
+			require.NotEmpty(t, status.Obstacle)
+			require.Equal(t, len(archives) == 2, status.IsObstacleConclusive, status.Obstacle)
+			require.Equal(t, 3+len(archives), status.AnswerCount)
+		}
+	})
+}

@@ -305,3 +305,37 @@ func TestRestoreThatHasServedSurvivesARollbackToItsStart(t *testing.T) {
 		require.EqualValues(t, 1, s.getReport(1).End.Lineage)
 	})
 }
+
+func TestCoordinatorThatARestoreHasNotGivenUpExplainsWhyItStaysOut(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		backup := s.archives[0].disk.chunks
+		s.restartHosts(1, 2, 3)
+		require.True(t, s.tryService(1, 2, 3))
+		s.runTicks(changeTickCount, 1, 2, 3)
+		s.dropPackets()
+		for _, number := range []int{2, 3, 101, 102, 103} {
+			s.restartEmpty(number)
+		}
+		s.restartHosts(1)
+		s.restoreNewPool(s.hosts[2], s.archives[:1], backup)
+		s.restartHosts(3)
+		require.True(t, s.tryService(2, 3))
+		s.runTicks(changeTickCount, 1, 2, 3)
+		require.False(t, s.isRecovered(1))
+		status := s.hosts[0].node.GetStatus()
+		require.Contains(
+			t,
+			status.Obstacle,
+			"has not given up; to give them up, move the data directory of coordinator-1",
+		)
+		require.True(t, status.IsObstacleConclusive)
+
+		// The advice expires without the leader.
+		s.withArchives().runTicks(changeTickCount, 1)
+		require.Empty(t, s.hosts[0].node.GetStatus().Obstacle)
+
+		s.restartEmpty(1)
+		require.True(t, s.tryService(1, 2, 3))
+		require.True(t, s.isRecovered(1))
+	})
+}
