@@ -16,9 +16,18 @@ chose the rules. Every rule reads only the batch, the reference and the shared e
 | The chain gathers a rare category at a number's end | 146 of 153 rows of age 17 in one class have one country | An allowance of 4 |
 | A triple was not compared with adjacent values or other classes, as a pair is | 29 of 31 rows, and 20 of 20 in other classes; it failed a window | It is |
 
-The last two caused every blocked generator of those seeds but one, so the window's own rule is unchanged. Thresholds, summaries and
+The last two caused the blocked generators that were examined, so the window's own rule is unchanged. Thresholds, summaries and
 stored references are unchanged too. Nodes and validators read the cluster version from the directory. A table gets the frequent effects as its
 sites calibrate new generators.
+
+## Result
+
+[The results](../../../docs/results/defenses.md#screening-tabular-data) have the rates. 0.3% overall is met. **5% at each site is missed**, at 3 of 594 sites:
+two with five outcomes (`label_subgroup`), and one on general health (`label_noise`, as before). The tester's script rejects 0 of 200 batches.
+Seed 1301 led to two last changes: the odds ratio of a rare value's subgroup also faces `label_range`, and shared deficits have a limit. Before them it lost 23 batches.
+
+**Cost.** Detection fell from 1,518 to 1,505 of the same 2,088 batches, most on Adult (334 to 323) and for partial triggers (69 to 64 of 108). That is within the
+noise between runs, but it is a real loss. The baseline is this release under version 5's rules, not 0.7.0's generator. Each reference holds two sets of weights. Scoring was not timed.
 
 ## Wrong guesses and failed attempts
 
@@ -31,7 +40,7 @@ sites calibrate new generators.
 
 ## Still open
 
-- Noise can give one rare category the same class in 56 of 63 rows. That is exactly a trigger in 0.3%, so the remedy is in the generator.
+- Noise can give one rare category the same class in 56 of 63 rows. One tuning site lost 5 of 20 batches so. That is exactly a trigger in 0.3%, so the remedy is in the generator.
 - Before the last rules, one generator of 27 failed `value_label` in every batch on race, and one failed its window on relationship. Their fits were
   not kept, and later seeds did not repeat it. No rule addresses it. A step on a single level of a tail is the suspect.
 - Color textures have real interactions in thousands of rows, which a reference cannot express. 4 of 16 generators still exceed a floor, and depend
