@@ -50,6 +50,9 @@ func NewLayout(directory *protocol.Directory, fileDigest, attempt digest.Digest)
 	return layout
 }
 
+// LineageKey is the key that a test changes in the store when it simulates a restore.
+const LineageKey = "\xff\xfelineage"
+
 // EnableSealing mixes seals of small tiles into the commands, and attaches sealed records to some others.
 // It returns the store of those tiles.
 func (w *Workload) EnableSealing(seed uint64) Tiles {
@@ -60,6 +63,7 @@ func (w *Workload) EnableSealing(seed uint64) Tiles {
 
 // NextCommand returns a command that a leader with the given store might propose.
 func (w *Workload) NextCommand(store kv.Reader) []byte {
+	w.lineage = string(store.Get([]byte(LineageKey)))
 	if w.tiles == nil || !ledger.HasClusterVersion(store, protocol.ClusterVersion3) {
 		return w.drawCommand(store)
 	}
@@ -68,7 +72,15 @@ func (w *Workload) NextCommand(store kv.Reader) []byte {
 		if seal := w.tiles.PlanSeal(store, kind, 2+w.sealRandom.IntN(60)); seal != nil {
 			// Through the history, the seal is also repeated in later states.
 			encode := bindCommand(w, Coordinator, *seal)
-			w.history = append(w.history, encode)
+			// No process outlives a restore, so another lineage gets only an invalid copy.
+			lineage, stale := w.lineage, *seal
+			stale.Checksum ^= 1
+			w.history = append(w.history, func() []byte {
+				if w.lineage != lineage {
+					return bindCommand(w, Coordinator, stale)()
+				}
+				return encode()
+			})
 			return encode()
 		}
 	}

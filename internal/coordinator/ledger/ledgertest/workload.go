@@ -35,6 +35,8 @@ type Workload struct {
 	siteCount int
 	timeMs    int64
 	history   []func() []byte
+	// lineage is the value of LineageKey in the current store.
+	lineage string
 	// takesBlocks says whether the current store has blocks. They have their own random source.
 	takesBlocks         bool
 	takesContentDigests bool

@@ -57,7 +57,7 @@ func (c *cluster) restoreNewPool(h *host, archives []*archiveHost, backup []*cor
 	})
 	next.UpdateState = func(state kv.ReadWriter) {
 		executed := executeStep(state, 0, func(state kv.ReadWriter) {
-			state.Set([]byte("\xff\xfelineage"), []byte{byte(next.Lineage)})
+			state.Set([]byte(ledgertest.LineageKey), []byte{byte(next.Lineage)})
 		})
 		executed.members = next.Coordinators
 		c.history.recordRestore(executed)
@@ -88,10 +88,6 @@ func (c *cluster) cutPower() {
 func (s *schedule) runWithRestores() {
 	s.protectedTier, s.hasOldDisks, s.rollbackRate, s.membershipRate = protocol.RoleStorage, false, 0, 0
 	s.silentNodeTimeout = 0
-	if !*usesRegisters {
-		// The workload would repeat the seals of one lineage in another, which no process outlives.
-		s.workload = convertWorkload(ledgertest.NewWorkload(s.random.Uint64()))
-	}
 	s.runFaultyRounds(faultyRoundCount / 8)
 	s.endFaults()
 	s.waitForConvergence()
