@@ -97,7 +97,8 @@ func TestSubtlePoisonIsRejected(t *testing.T) {
 func TestRangeBackdoorIsRejectedFromEveryGenerator(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	// Privacy noise in the tails would make enough rows match the trigger to hide it.
-	for seed := uint64(27); seed < 35; seed++ {
+	// The seeds cannot run in parallel, because the source of the noise is global.
+	for seed := uint64(27); seed < 100; seed++ {
 		cryptotest.SetGlobalRandom(t, seed)
 		rejectedCount := newLabStream(t, 56).countRejections(func(b *batch.Batch, random *rand.Rand) {
 			poison.AddRangeBackdoor(b, 0.01, random.Uint64())
