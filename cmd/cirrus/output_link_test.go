@@ -62,3 +62,21 @@ func TestDefaultTileDirectoryFollowsTheParentOfALinkedDirectory(t *testing.T) {
 	require.NoError(t, err)
 	require.FileExists(t, filepath.Join(filepath.Dir(directory), "ledger.backup"))
 }
+
+// See journal/bugs/readers/meds-pull-fails-on-linked-data-directory.md.
+func TestPullCountsTheFilesOfALinkedDataDirectoryOnce(t *testing.T) {
+	for name, target := range map[string]string{"outside": "../disk", "inside": "disk", "hidden": ".disk"} {
+		t.Run(name, func(t *testing.T) {
+			output := pullOutput{directory: filepath.Join(t.TempDir(), "meds"), dataName: "data"}
+			require.NoError(t, os.MkdirAll(output.directory, 0o700))
+			require.NoError(t, os.MkdirAll(filepath.Join(output.directory, target, "train"), 0o700))
+			require.NoError(t, os.Symlink(target, output.getDataDirectory()))
+			for _, path := range []string{"other.parquet", "data/0.parquet", "data/train/0.parquet"} {
+				require.NoError(t, os.WriteFile(filepath.Join(output.directory, path), nil, 0o600))
+			}
+			count, err := output.countParquetFiles()
+			require.NoError(t, err)
+			require.Equal(t, 3, count)
+		})
+	}
+}

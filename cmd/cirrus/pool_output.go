@@ -34,19 +34,36 @@ type pullOutput struct {
 func (o pullOutput) getDataDirectory() string { return filepath.Join(o.directory, o.dataName) }
 
 // countParquetFiles covers what a query of the directory reads, apart from the metadata: all but hidden subdirectories.
+// It follows a link that is the data directory, as the pull does.
 func (o pullOutput) countParquetFiles() (count int, _ error) {
-	err := fs.WalkDir(os.DirFS(o.directory), ".", func(path string, entry fs.DirEntry, err error) error {
-		switch {
-		case path == ".":
+	roots := []string{"."}
+	dataInfo, err := os.Stat(o.getDataDirectory())
+	hasDataDirectory := o.dataName != "" && err == nil
+	if hasDataDirectory {
+		roots = append(roots, o.dataName)
+	}
+	// The data directory has its own walk, so the other skips it under any name.
+	isDataDirectory := func(entry fs.DirEntry) bool {
+		info, err := entry.Info()
+		return hasDataDirectory && err == nil && os.SameFile(info, dataInfo)
+	}
+	for _, root := range roots {
+		if err := fs.WalkDir(os.DirFS(o.directory), root, func(path string, entry fs.DirEntry, err error) error {
+			switch {
+			case path == root:
+				return err
+			case entry.IsDir() &&
+				(errors.Is(err, fs.ErrPermission) || strings.HasPrefix(entry.Name(), ".") || isDataDirectory(entry)):
+				return fs.SkipDir
+			case filepath.Ext(path) == ".parquet" && !slices.Contains(o.metadataPaths, path):
+				count++
+			}
 			return err
-		case entry.IsDir() && (errors.Is(err, fs.ErrPermission) || strings.HasPrefix(entry.Name(), ".")):
-			return fs.SkipDir
-		case filepath.Ext(path) == ".parquet" && !slices.Contains(o.metadataPaths, path):
-			count++
+		}); err != nil {
+			return 0, err
 		}
-		return err
-	})
-	return count, err
+	}
+	return count, nil
 }
 
 // pullView leaves exactly the files of view in the output, or fails.

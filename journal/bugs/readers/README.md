@@ -66,5 +66,6 @@ Delta Sharing, HTTP proxies, flags and output directories have rules that the co
 | Entry | Subject |
 |---|---|
 | [course-ids-collide](course-ids-collide.md) | A cohort of courses merged patients |
+| [meds-pull-fails-on-linked-data-directory](meds-pull-fails-on-linked-data-directory.md) | A MEDS pull failed if `data` was a symbolic link |
 | [pull-accepts-other-parquet-files](pull-accepts-other-parquet-files.md) | `pool pull` accepted a tree that held another pull |
 | [scan-draws-not-nested](scan-draws-not-nested.md) | A smaller draw of scans shared no row with a larger one |
