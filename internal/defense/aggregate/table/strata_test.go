@@ -11,6 +11,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 var vitalsSchema = schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, label: died, columns: [
@@ -73,10 +74,10 @@ func (p population) drawRows(random *rand.Rand) *batch.Batch {
 	return rows
 }
 
-// fitPopulations gives each of unusual one publisher, and typical the rest of ten. One may collude.
+// fitPopulations gives each of unusual one publisher, and typical the rest of at least ten. One may collude.
 func fitPopulations(t *testing.T, typical population, unusual ...population) (*Model, *batch.Batch) {
 	random := rand.New(rand.NewPCG(21, 22))
-	publishers := make([][]*batch.Batch, 10)
+	publishers := make([][]*batch.Batch, max(10, len(unusual)))
 	for publisher := range publishers {
 		source := typical
 		if publisher < len(unusual) {
@@ -153,6 +154,21 @@ func TestBoundCoversErasingTheEffectOfAStratum(t *testing.T) {
 	shift := (children.measureDrugEffect(rows) - children.measureDrugEffect(attackedRows)) / 2 / 5
 	require.Greater(t, shift, 0.1)
 	require.Greater(t, model.GetShiftBounds()[0].LogOdds, shift)
+}
+
+// The bound weights each stratum by its share of the rows, which is 5% here.
+func TestBoundHoldsWithinAStratum(t *testing.T) {
+	honest, colluder := children, children
+	honest.drugEffect, colluder.drugEffect = 3, -4
+	others := append(repeatPopulation(adults, 38), honest)
+	model, rows := fitPopulations(t, adults, append(others, honest)...)
+	_, attackedRows := fitPopulations(t, adults, append(others, colluder)...)
+	// A trigger sets the drug, which half of the rows have.
+	shift := (children.measureDrugEffect(rows) - children.measureDrugEffect(attackedRows)) / 2
+	bound := model.GetShiftBounds()[0].LogOdds
+	t.Logf("shift %.2f within the stratum, bound %.2f", shift, bound)
+	require.LessOrEqual(t, shift/20, bound)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, shift, bound) })
 }
 
 func TestOnePublisherCannotEraseAStratum(t *testing.T) {
