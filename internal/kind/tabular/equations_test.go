@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/generator"
+	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -83,4 +84,38 @@ func TestEqualityConstraintsKeepTheMissingShareAndTheSpreadOfEachColumn(t *testi
 		assert.InEpsilon(t, len(expected), len(actual), 0.05, "observed cells of %s", name)
 		assert.InEpsilon(t, stat.StdDev(expected, nil), stat.StdDev(actual, nil), 0.07, "spread of %s", name)
 	}
+}
+
+// measureObservedShare returns the share of a generator's rows with a first number. Half of the real rows have one.
+func measureObservedShare(t *testing.T, constraints string) float64 {
+	const rowCount = 10_000
+	tableSchema := schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, columns: [
+		{name: first, type: integer, min: 0, max: 199}, {name: second, type: integer, min: 0, max: 199},
+		{name: third, type: integer, min: 0, max: 199}], constraints: [` + constraints + "]}")
+	cryptotest.SetGlobalRandom(t, 1)
+	random, rows := rand.New(rand.NewPCG(1, 1)), batch.New(tableSchema, rowCount)
+	for row := range rowCount {
+		code := byte(random.IntN(200))
+		if row%2 == 0 {
+			code = tableSchema.Columns[0].MissingCode()
+		}
+		for _, cells := range rows.Columns {
+			cells[row] = code
+		}
+	}
+	fitted, err := Kind{}.FitGenerator(convertToDataset(rows), newAccountant(t))
+	require.NoError(t, err)
+	sample, err := generator.Sample(tableSchema, fitted, [32]byte{}, rowCount)
+	require.NoError(t, err)
+	share := float64(len(listObservedCodes(sample, 0))) / rowCount
+	t.Logf("%s: %.3f of the cells are observed", constraints, share)
+	return share
+}
+
+// Joined equalities are not solved. Rows that break them are drawn again, which favors missing cells.
+func TestEqualitiesJoinedByAndKeepTheMissingShare(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	require.InDelta(t, 0.5, measureObservedShare(t, `"first = second", "second = third"`), 0.025)
+	share := measureObservedShare(t, `"first = second AND second = third"`)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, 0.5, share, 0.025) })
 }

@@ -1,8 +1,10 @@
 package tabular
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"testing/cryptotest"
 
@@ -14,37 +16,53 @@ import (
 	"cirrus.example/cirrus/test/slowtest"
 )
 
-var riskSchema = schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, label: died, columns: [
-	{name: died, type: category, values: ["0", "1"]}, {name: score, type: integer, min: 0, max: 200},
-	{name: is_treated, type: category, values: ["0", "1"]}, {name: pulse, type: integer, min: 0, max: 200}]}`)
+// newRiskSchema has a label, a score, a treatment, and unrelated numbers up to columnCount.
+func newRiskSchema(columnCount int) *schema.Schema {
+	columns := []string{
+		`{name: died, type: category, values: ["0", "1"]}`,
+		"{name: score, type: integer, min: 0, max: 200}",
+		`{name: is_treated, type: category, values: ["0", "1"]}`,
+	}
+	for index := len(columns); index < columnCount; index++ {
+		columns = append(columns, fmt.Sprintf("{name: number%d, type: integer, min: 0, max: 200}", index))
+	}
+	return schema.MustParse("{name: t, kind: table, one_row_per_patient: true, label: died, columns: [" +
+		strings.Join(columns, ",") + "]}")
+}
 
 // riskModel returns the log odds of death, given the score in standard deviations.
 type riskModel func(score float64, isTreated bool) float64
 
-func (m riskModel) drawRows(seed uint64, rowCount int) *batch.Batch {
-	random, rows := rand.New(rand.NewPCG(seed, 1)), batch.New(riskSchema, rowCount)
+func (m riskModel) drawRows(tableSchema *schema.Schema, seed uint64, rowCount int) *batch.Batch {
+	random, rows := rand.New(rand.NewPCG(seed, 1)), batch.New(tableSchema, rowCount)
 	drawCode := func() byte { return byte(min(max(100.5+20*random.NormFloat64(), 0), 200)) }
 	for row := range rowCount {
 		score, treatment := drawCode(), byte(random.Float64()+0.4)
 		died := byte(random.Float64() + computeSigmoid(m((float64(score)-100)/20, treatment == 1)))
-		for column, code := range []byte{died, score, treatment, drawCode()} {
+		for column, code := range []byte{died, score, treatment} {
 			rows.Columns[column][row] = code
+		}
+		for _, cells := range rows.Columns[3:] {
+			cells[row] = drawCode()
 		}
 	}
 	return rows
 }
 
 // measureKeptShare returns the effect in the view of five sites over the true one.
-func (m riskModel) measureKeptShare(t *testing.T, patientCount int, measureEffect func(*batch.Batch) float64) float64 {
+func (m riskModel) measureKeptShare(
+	t *testing.T, columnCount, patientCount int, measureEffect func(*batch.Batch) float64,
+) float64 {
 	slowtest.SkipIfShort(t)
 	cryptotest.SetGlobalRandom(t, 1)
+	tableSchema := newRiskSchema(columnCount)
 	var publishers []*batch.Batch
 	for site := range uint64(5) {
-		publishers = append(publishers, synthesizeRows(t, m.drawRows(site, patientCount), 100_000))
+		publishers = append(publishers, synthesizeRows(t, m.drawRows(tableSchema, site, patientCount), 100_000))
 	}
 	_, model := fitView(t, publishers, 1)
 	view, _ := model.Render(nil, [32]byte{}, 500_000)
-	share := measureEffect(view) / measureEffect(m.drawRows(5, 1_000_000))
+	share := measureEffect(view) / measureEffect(m.drawRows(tableSchema, 5, 1_000_000))
 	t.Logf("the view keeps %.2f of the effect", share)
 	return share
 }
@@ -62,7 +80,8 @@ func measureLogOdds(rows *batch.Batch, low, high byte, treatments ...byte) float
 	return math.Log(counts[1] / counts[0])
 }
 
-func TestViewOfFewColumnsKeepsAnInteractionWith2300Events(t *testing.T) {
+// measureKeptInteraction returns the share that the view keeps, with 2,300 events at each site.
+func measureKeptInteraction(t *testing.T, columnCount int) float64 {
 	model := riskModel(func(score float64, isTreated bool) float64 {
 		if isTreated {
 			return -2 + 0.2*score
@@ -72,8 +91,17 @@ func TestViewOfFewColumnsKeepsAnInteractionWith2300Events(t *testing.T) {
 	measureSlope := func(rows *batch.Batch, treatment byte) float64 {
 		return measureLogOdds(rows, 101, 200, treatment) - measureLogOdds(rows, 0, 100, treatment)
 	}
-	require.InDelta(t, 1, model.measureKeptShare(t, 19_000,
-		func(rows *batch.Batch) float64 { return measureSlope(rows, 0) - measureSlope(rows, 1) }), 0.5)
+	return model.measureKeptShare(t, columnCount, 19_000,
+		func(rows *batch.Batch) float64 { return measureSlope(rows, 0) - measureSlope(rows, 1) })
+}
+
+func TestViewOfFewColumnsKeepsAnInteractionWith2300Events(t *testing.T) {
+	require.InDelta(t, 1, measureKeptInteraction(t, 4), 0.4)
+}
+
+func TestViewOfManyColumnsKeepsAnInteractionWith2300Events(t *testing.T) {
+	share := measureKeptInteraction(t, 10)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, 1, share, 0.4) })
 }
 
 func TestViewKeepsThreeQuartersOfAStepOfOneLogOddsInATail(t *testing.T) {
@@ -83,7 +111,7 @@ func TestViewKeepsThreeQuartersOfAStepOfOneLogOddsInATail(t *testing.T) {
 		}
 		return -2.2
 	})
-	share := model.measureKeptShare(t, 100_000, func(rows *batch.Batch) float64 {
+	share := model.measureKeptShare(t, 4, 100_000, func(rows *batch.Batch) float64 {
 		return measureLogOdds(rows, 0, 62, 0, 1) - measureLogOdds(rows, 63, 75, 0, 1)
 	})
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, 1, share, 0.25) })

@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/kind"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 // record holds a number, or the code of a category, for each column's name.
@@ -137,6 +138,27 @@ func TestStratumGetsOnlyItsOwnValuesInANewColumn(t *testing.T) {
 			require.InDelta(t, 0.47, stat.Correlation(markers, labels, nil), 0.05)
 		})
 	}
+}
+
+// Of three children's hospitals, one records the new outcome, in 5% of its rows. The adults' share is 50%.
+func TestStratumGetsNoOtherSharesInANewOutcomeThatFewMembersHold(t *testing.T) {
+	later := parseRevision("sepsis, death", sepsisColumn+", {name: death, type: category, values: [n, y]}")
+	records := fitTwoRevisions(t, parseRevision("sepsis", sepsisColumn), later, 8,
+		func(publisher int, random *rand.Rand) record {
+			values := record{
+				"age": float64(20 + random.IntN(80)), "marker": random.NormFloat64(),
+				"sepsis": drawBit(random, -1), "death": drawBit(random, 0),
+			}
+			if publisher >= 7 {
+				values["age"], values["death"] = float64(random.IntN(20)), drawBit(random, -3)
+			}
+			return values
+		})
+	require.InDelta(t, 0.5, computeValueShare(listCells(records, "death", "age", 20, 100), 1), 0.03)
+	// Missing cells would pass, as would the holder's share.
+	share := computeValueShare(listCells(records, "death", "age", 0, 20), 1)
+	t.Logf("share among children %.3f", share)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, share, 0.1) })
 }
 
 func TestStratumThatLacksARequiredColumnDoesNotFailTheFit(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -208,23 +209,34 @@ func BenchmarkTrainVoter(b *testing.B) {
 	}
 }
 
-func TestRareClassKeepsItsRecall(t *testing.T) {
+// measureRareClassRecall fits a view whose voters hold the simulator's class rareLabel in rareCount of 20,000 rows.
+func measureRareClassRecall(t *testing.T, rareLabel byte, rareCount int) (recall float64) {
 	slowtest.SkipIfShort(t)
 	tableSchema := newTestSchema(2)
 	var voters []*Voter
 	for site := range 3 {
 		voter := TrainVoter(simulateRows(tableSchema, site))
-		voter.RowCounts = []int{18_000, 2000}
+		voter.RowCounts[rareLabel], voter.RowCounts[1-rareLabel] = rareCount, 20_000-rareCount
 		voters = append(voters, voter)
 	}
 	rows := simulateRows(tableSchema, 3)
 	logits := Fit(tableSchema, voters, 1).Model.computeLogits(rows.Pixels())
-	recall := 0.0
 	for row, label := range rows.Labels() {
-		if label == 1 && logits[2*row+1] > logits[2*row] {
-			recall += 1 / float64(bytes.Count(rows.Labels(), []byte{1}))
+		if label == rareLabel && logits[2*row+int(label)] > logits[2*row+1-int(label)] {
+			recall += 1 / float64(bytes.Count(rows.Labels(), []byte{label}))
 		}
 	}
+	t.Logf("recall %.3f", recall)
+	return recall
+}
+
+func TestRareClassKeepsItsRecall(t *testing.T) {
 	// With offsets alone, it is 0.15.
-	require.Greater(t, recall, 0.55)
+	require.Greater(t, measureRareClassRecall(t, 1, 2000), 0.55)
+}
+
+// The class has a share of 0.5%, and the offsets that keep this share remove it from the predictions.
+func TestVeryRareClassThatOverlapsACommonOneKeepsItsRecall(t *testing.T) {
+	recall := measureRareClassRecall(t, 0, 100)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, recall, 0.55) })
 }
