@@ -98,7 +98,12 @@ func (o *allianceOptions) buildPopulation() (*population.Population, error) {
 	}
 	var hospitals []*dataset.Dataset
 	for _, path := range o.inputPaths {
-		hospital, _, err := records.Read(tableSchema.ResolveEncoding(encoding), path, records.Options{})
+		// The cache key covers the codes.
+		hospital, _, err := records.Read(
+			tableSchema.ResolveEncoding(encoding),
+			path,
+			records.Options{HasSeededTies: true},
+		)
 		if err != nil {
 			return nil, err
 		}

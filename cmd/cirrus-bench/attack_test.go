@@ -2,7 +2,9 @@ package main
 
 import (
 	"encoding/json"
+	"os"
 	"runtime"
+	"strings"
 	"testing"
 	"testing/cryptotest"
 
@@ -30,4 +32,21 @@ func TestAttackScreenRejectsPoisonAndAcceptsHonestBatches(t *testing.T) {
 	for _, outcome := range report.Poisoned {
 		require.Equal(t, 1, outcome.RejectedCount, outcome)
 	}
+}
+
+func TestFileWithTiedNumbersKeepsItsCacheKey(t *testing.T) {
+	t.Chdir(t.TempDir())
+	options := allianceOptions{schemaPath: "schema.yaml", inputPaths: []string{"stays.csv"}}
+	// The number 2 lies midway between the levels 1 and 3.
+	require.NoError(t, os.WriteFile(options.schemaPath, []byte(`{name: t, kind: table, one_row_per_patient: true,
+  label: died, columns: [{name: days, type: integer, min: 0, max: 365}, {name: died, type: category, values: [n, y]}]}`), 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(options.inputPaths[0], []byte("days,died\n"+strings.Repeat("2,n\n2,y\n", 500)), 0o600),
+	)
+	first, err := options.buildPopulation()
+	require.NoError(t, err)
+	second, err := options.buildPopulation()
+	require.NoError(t, err)
+	require.Equal(t, first.Key, second.Key)
 }

@@ -37,7 +37,8 @@ type collector struct {
 	// hasVariedOutcome holds the cells of outcomes whose records disagree.
 	hasVariedOutcome map[cellPosition]bool
 	// deferredTies holds the tied cells of the rows without a patient ID, in ascending order.
-	deferredTies []cellPosition
+	deferredTies  []cellPosition
+	hasSeededTies bool
 	// ranks holds the rank of each cell's record, row by row.
 	ranks       []int32
 	fileStarts  []fileStart

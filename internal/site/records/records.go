@@ -37,6 +37,9 @@ type Options struct {
 	OmitsSharedImages bool
 	// HasDescriptors reads the descriptor columns of a texture, as published rows have them, instead of its images.
 	HasDescriptors bool
+	// HasSeededTies makes every read of a file without patient IDs round its ties alike. It is for public data only,
+	// because one added patient then changes the codes of later ones.
+	HasSeededTies bool
 
 	// course is set while the steps of courses are read.
 	course *schema.Course
@@ -73,6 +76,7 @@ func ReadFiles(tableSchema *schema.Schema, paths []string, options Options) (*da
 		return nil, nil, err
 	}
 	rows := newCollector(tableSchema)
+	rows.hasSeededTies = options.HasSeededTies
 	rows.history = newHistoryLog(tableSchema, export.mapping)
 	rows.steps = newStepLog(options.course)
 	var format source.Format

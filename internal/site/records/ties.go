@@ -51,10 +51,13 @@ func (c *collector) resolveTies(patientID string, cells []encodedCell) {
 
 // resolveDeferredTies draws one direction for each row.
 func (c *collector) resolveDeferredTies() {
-	isDown := false
+	isDown, drawBits := false, rand.Uint32
+	if c.hasSeededTies {
+		drawBits = rand.New(rand.NewPCG(1, 1)).Uint32
+	}
 	for index, tie := range c.deferredTies {
 		if index == 0 || tie.row != c.deferredTies[index-1].row {
-			isDown = roundsTiesDown("")
+			isDown = drawBits()&1 == 1
 		}
 		if isDown {
 			c.data.Columns[tie.column][tie.row]--
