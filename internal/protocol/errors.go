@@ -50,7 +50,7 @@ type Error struct {
 	// its own links may explain. AnswerCount is the number of nodes that answer it.
 	IsConclusive bool `json:"is_conclusive,omitempty"`
 	AnswerCount  int  `json:"answer_count,omitempty"`
-	// IsShardMissing accompanies CodeUnavailable if the node's present disk lacks the shard.
+	// IsShardMissing accompanies CodeUnavailable if the node's present disk lacks the shard, or has lost its sectors.
 	IsShardMissing bool `json:"is_shard_missing,omitempty"`
 	// IsOverShare accompanies CodeOverloaded if the site publishes more than its share of a lasting overload.
 	IsOverShare bool `json:"is_over_share,omitempty"`

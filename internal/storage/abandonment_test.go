@@ -2,7 +2,10 @@ package storage_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -188,4 +191,31 @@ func TestAbandonmentAtClusterVersion5IsCompletedAfterTheUpgrade(t *testing.T) {
 	c.RestartCoordinator(2)
 	c.abandonFiles(c.Storage[0], 1)
 	c.requireVerdict(pending, protocol.StateRejected)
+}
+
+func TestNoFileIsAbandonedWhileItsHolderCannotOpenItsSegments(t *testing.T) {
+	c := startCluster(t, 3)
+	c.publishBatches(c.Storage[0], 1)
+	c.waitForFullRedundancy(c.Storage...)
+	segmentPaths, err := filepath.Glob(filepath.Join(c.Storage[0].DataDirectory, "shards", "*.segment"))
+	require.NoError(t, err)
+	for _, path := range segmentPaths {
+		// Unlike a file mode, a loop of links also stops the superuser.
+		require.NoError(t, errors.Join(os.Rename(path, path+".moved"), os.Symlink(path, path)))
+	}
+	c.detachDisks(c.Storage[1:]...)
+	c.WaitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, c.Storage[0]).MissingShardCount) })
+	c.waitForBackgroundPasses()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.NoError(t, operator.AbandonLostFiles(ctx, c.OperatorClient, func(file protocol.LostFile) {
+		t.Errorf("%s was abandoned", file.Description)
+	}))
+
+	for _, path := range segmentPaths {
+		require.NoError(t, os.Rename(path+".moved", path))
+	}
+	c.waitForFullRedundancy(c.Storage...)
+	require.Empty(t, c.listRecalledReleaseIDs())
+	c.requireAllFiles(c.Storage[1])
 }

@@ -4,16 +4,15 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"time"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/erasure"
+	"cirrus.example/cirrus/internal/storage/shardstore"
 	"cirrus.example/cirrus/internal/transport/filecache"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -158,7 +157,7 @@ func (s *Store) serveShard(writer http.ResponseWriter, request *http.Request, _ 
 	shard, err := s.disk.reads.runRead(request.Context(), s.disk.Get, attempt)
 	if err != nil {
 		refusal := protocol.NewError(protocol.CodeUnavailable, "read shard: %v", err)
-		refusal.IsShardMissing = errors.Is(err, fs.ErrNotExist)
+		refusal.IsShardMissing = shardstore.IsShardLost(err)
 		return refusal
 	}
 	defer bufferpool.Put(shard)

@@ -16,7 +16,7 @@ type repairTask struct {
 	lastRevision uint64
 	// creationTime is zero for a retry.
 	creationTime, dueTime time.Time
-	// isCorrupt means that the shard is present, but failed a read.
+	// isCorrupt means that the shard is present, but damaged.
 	isCorrupt bool
 }
 

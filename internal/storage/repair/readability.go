@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/erasure"
 	"cirrus.example/cirrus/internal/storage/filestore"
+	"cirrus.example/cirrus/internal/storage/shardstore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -141,7 +142,7 @@ func (s *Service) countIntactShards(
 }
 
 func isShardLost(readError error) bool {
-	return errors.Is(readError, fs.ErrNotExist) || errors.Is(readError, erasure.ErrCorruptShard) ||
+	return shardstore.IsShardLost(readError) || errors.Is(readError, erasure.ErrCorruptShard) ||
 		protocol.ConvertError(readError).IsShardMissing
 }
 
@@ -174,8 +175,7 @@ func (s *Service) verifyShards(ctx context.Context, layouts []*protocol.Layout, 
 			startTime := time.Now()
 			if err := s.readShard(ctx, layout, shardIndex); err == nil {
 				count.availableCount++
-			} else if hasTimedOut := time.Since(startTime) >= filestore.ShardTimeout; hasTimedOut ||
-				!isShardLost(err) && slices.Contains(survey.holders[layout.Attempt], name) {
+			} else if hasTimedOut := time.Since(startTime) >= filestore.ShardTimeout; hasTimedOut || !isShardLost(err) {
 				count.unknownHolders = append(count.unknownHolders, name)
 				if hasTimedOut {
 					timedOutNodes.Store(name, true)

@@ -55,8 +55,15 @@ func (s *Service) ReportUnreadableShard(layout *protocol.Layout, err error) {
 	if known == nil || known.Attempt != layout.Attempt || !s.needsShard(known) {
 		return
 	}
-	isCorrupt := !errors.Is(err, fs.ErrNotExist)
-	if s.repairs.addTask(known, isCorrupt) && isCorrupt {
+	// The node denies a corrupt shard, which lets the operator abandon its file. Other errors may end.
+	isAbsent := errors.Is(err, fs.ErrNotExist)
+	isCorrupt := isShardLost(err) && !isAbsent
+	if !s.repairs.addTask(known, isCorrupt) || isAbsent {
+		return
+	}
+	if !isCorrupt {
+		slog.Warn("a shard is unreadable and will be repaired unless the error ends", "error", err)
+	} else {
 		s.counters.corruptShards.Add(1)
 		slog.Warn(
 			"a shard is corrupt and will be repaired",

@@ -140,6 +140,14 @@ func (s *Store) scanSegment(start position) (records []record, end position, err
 	return records, position{start.Segment, size}, errors.Join(err, scanError, file.Sync(), file.Close())
 }
 
+var errTruncatedSegment = errors.New("the segment ends before the shard does")
+
+// IsShardLost reports whether readError of Get shows that the store has no such shard to read, now or later.
+func IsShardLost(readError error) bool {
+	return errors.Is(readError, fs.ErrNotExist) || errors.Is(readError, diskerror.ErrBadSector) ||
+		errors.Is(readError, errTruncatedSegment)
+}
+
 func (s *Store) readShard(found location, isDirect bool) ([]byte, error) {
 	file, err := os.Open(s.getPath(found.Segment))
 	if err != nil {
@@ -147,7 +155,11 @@ func (s *Store) readShard(found location, isDirect bool) ([]byte, error) {
 	}
 	buffer := bufferpool.Get(int(found.getPaddedSize()) + blockSize)
 	blocks := directio.AlignBuffer(buffer, blockSize)[:found.getPaddedSize()]
-	_, err = directio.NewFile(file, isDirect || found.isLarge()).ReadAt(blocks, found.Offset)
+	segment := directio.NewFile(file, isDirect || found.isLarge())
+	_, err = diskerror.RetryingReader{File: segment, Directory: s.directory}.ReadAt(blocks, found.Offset)
+	if errors.Is(err, io.EOF) {
+		err = errTruncatedSegment
+	}
 	return append(buffer[:0], blocks[headerSize:][:found.Size]...), errors.Join(err, file.Close())
 }
 

@@ -65,6 +65,7 @@ A shard or a quorum was counted that did not exist, or was rewritten without nee
 | [idle-cluster-uses-wide-code](idle-cluster-uses-wide-code.md) | An idle cluster stored large batches with the wide code |
 | [lost-files-block-repair](lost-files-block-repair.md) | Lost files stopped the repair of every later file |
 | [refused-layout-blocks-migration](refused-layout-blocks-migration.md) | A refused layout blocked a migration silently |
+| [unreadable-shards-recalled-as-lost](unreadable-shards-recalled-as-lost.md) | `abandon-lost-files` recalled batches whose shards a running node could not open |
 
 ## A decision on a lost file used stale or partial evidence
 
