@@ -261,6 +261,8 @@ type StorageStatus struct {
 	OutdatedLayoutCount int64 `json:"outdated_layout_count"`
 	// LostBatches describes the first unrecalled batches that have too few intact shards, and counts the other such files.
 	LostBatches []string `json:"lost_batches,omitempty"`
+	// UnavailableFileCount is the number of files that the node has found to need shards of nodes that do not answer it.
+	UnavailableFileCount int `json:"unavailable_file_count,omitempty"`
 	// MigrationProblems describes the nodes and the disk space for which a migration waits.
 	MigrationProblems []string `json:"migration_problems,omitempty"`
 	// LostTileCount is the number of tiles that the node has found to have too few intact shards.

@@ -197,3 +197,22 @@ func TestWideCodeSurvivesAMinorityAndNarrowsWithoutANode(t *testing.T) {
 	}
 	c.requireAllFiles(c.Storage[3:]...)
 }
+
+func TestFilesThatNeedAStoppedNodeAreCountedUntilItReturns(t *testing.T) {
+	c := startCluster(t, 5)
+	c.publishBatches(c.Storage[0], 1)
+	c.waitForFullRedundancy(c.Storage...)
+	c.Storage[3].Stop()
+	c.Storage[4].Stop()
+	c.detachDisks(c.Storage[1:3]...)
+	c.WaitUntil(func(t *assert.CollectT) {
+		status := c.getStatus(t, c.Storage[1])
+		require.Positive(t, status.UnavailableFileCount)
+		require.Empty(t, status.LostBatches)
+		require.Empty(t, status.MigrationProblems)
+	})
+	c.Storage[3].Restart()
+	c.Storage[4].Restart()
+	c.waitForFullRedundancy(c.Storage...)
+	c.WaitUntil(func(t *assert.CollectT) { require.Zero(t, c.getStatus(t, c.Storage[1]).UnavailableFileCount) })
+}

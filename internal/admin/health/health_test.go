@@ -145,6 +145,18 @@ func TestAssessment(t *testing.T) {
 			view:       "lagging",
 		},
 		{
+			name: "two down and two empty disks", nodes: "unavailable", tolerance: Tolerance{2, 0},
+			change: func(o *observation) {
+				stopStorageNodes(2)(o)
+				o.getStorage(2).UnavailableFileCount, o.getStorage(3).UnavailableFileCount = 21, 20
+			},
+			reading: "at least 21 files have too few shards on the reachable storage nodes; start storage-0, storage-1",
+		},
+		{
+			name: "unavailable files whose holders have returned", tolerance: Tolerance{2, 2},
+			change: func(o *observation) { o.getStorage(2).UnavailableFileCount = 21 },
+		},
+		{
 			name: "lost batch", reading: "release 7 is lost", tolerance: Tolerance{2, 2},
 			change: func(o *observation) { o.getStorage(2).LostBatches = []string{"release 7 is lost"} },
 		},

@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/erasure"
@@ -17,6 +18,7 @@ func (o *observation) listReadingProblems() (problems []string) {
 			problems = append(problems, problem)
 		}
 	}
+	problems = append(problems, o.listUnavailableFiles()...)
 	statuses := o.listStorageStatuses(protocol.MergeNodes(o.membership.StorageNodes, o.membership.NextStorageNodes))
 	if len(statuses) > 0 && !slices.ContainsFunc(statuses, o.hasCurrentCatalog) {
 		problems = append(
@@ -45,6 +47,25 @@ func (o *observation) listReadingProblems() (problems []string) {
 			"shards; bring back a lost disk, or run 'cirrus alliance restore-tiles'", lostTileCount))
 	}
 	return problems
+}
+
+// listUnavailableFiles covers lost disks, which countRedundantReaders cannot tell from missed writes. While every node
+// answers, a count is outdated, or the result of a broken link.
+func (o *observation) listUnavailableFiles() []string {
+	fileCount := 0
+	var silentNames []string
+	for _, node := range o.nodes {
+		if node.Storage != nil {
+			fileCount = max(fileCount, node.Storage.UnavailableFileCount)
+		} else if node.Role == protocol.RoleStorage {
+			silentNames = append(silentNames, node.Name)
+		}
+	}
+	if fileCount == 0 || len(silentNames) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("at least %d files have too few shards on the reachable storage nodes; start %s",
+		fileCount, strings.Join(silentNames, ", "))}
 }
 
 // hasCurrentCatalog is false for a node that knows neither the newest files nor which of their shards it lacks.

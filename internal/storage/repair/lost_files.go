@@ -31,6 +31,8 @@ type lostFile struct {
 	layout *protocol.Layout
 	// isConfirmed is set once a check has found too few shards, and has filled in the other fields.
 	isConfirmed bool
+	// isUnavailable replaces isConfirmed if a silent holder could complete the file, and no decision is due.
+	isUnavailable bool
 	shardCount
 	// contents has one element, except for a stripe. It omits each packed file that is stored elsewhere too.
 	contents []lostContent
@@ -94,14 +96,14 @@ func (s *lostFileSet) addCandidate(layout *protocol.Layout) bool {
 	return true
 }
 
-// updateFile forgets a file that is not confirmed.
+// updateFile forgets a file that is neither confirmed nor unavailable.
 func (s *lostFileSet) updateFile(file lostFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if known, isKnown := s.files[file.layout.Attempt]; isKnown && known.layout.Revision > file.layout.Revision {
 		return
 	}
-	if file.isConfirmed {
+	if file.isConfirmed || file.isUnavailable {
 		s.files[file.layout.Attempt] = file
 	} else {
 		delete(s.files, file.layout.Attempt)
@@ -205,8 +207,9 @@ func (s *Service) confirmLoss(ctx context.Context, file *lostFile, state *lossCo
 		file.availableCount >= current.DataShardCount {
 		return err
 	}
-	// Outside a migration, the nodes that are down are reported, and not each file that needs them.
+	// Outside a migration, the files that need a silent node are only counted.
 	if current.Epoch == state.epoch && !current.Options.IsAbandoned && !file.isCertain() {
+		file.isUnavailable = true
 		return nil
 	}
 	for _, packed := range current.ListFiles() {

@@ -106,7 +106,9 @@ func (s *Service) fillLostFiles(ctx context.Context, status *protocol.StorageSta
 	var lostFiles []lostFile
 	var awaitedHolders []string
 	for _, file := range s.lostFiles.listFiles() {
-		if names := s.listAwaitedHolders(file); len(names) > 0 {
+		if file.isUnavailable {
+			status.UnavailableFileCount++
+		} else if names := s.listAwaitedHolders(file); len(names) > 0 {
 			awaitedHolders = append(awaitedHolders, names...)
 		} else if file.isConfirmed {
 			lostFiles = append(lostFiles, file)
