@@ -27,7 +27,7 @@ birthday and the elapsed time.
 in a step, which `merged_step` reports. A short shuffled series with several results at one exact time may look like two
 stays; `time_per` with the patient ID settles that.
 
-**Cost.** 16 bytes for each result and 17 for each row. With the check of every cell, `site check` on three shared cores took
+**Cost.** 20 bytes for each result and 17 for each row. With the check of every cell, `site check` on three shared cores took
 these times (three alternating runs):
 
 | Input | 0.7.0 | Now |

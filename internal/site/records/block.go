@@ -263,14 +263,19 @@ func (e *fileEncoder) encodeBlock(block *source.Block) *encodedBlock {
 		durationDates: make([][2]parsedTime, len(e.columns)),
 	}
 	var keys [][]source.Cell
+	file := &blockFile{inputFile: e.files[0]}
 	for _, key := range slices.Concat([]*field{e.patient}, e.joinKeys) {
 		if key != nil && key.fileIndex == 0 {
-			keys = append(keys, block.Columns[key.index])
+			keys, file.codeFields = append(keys, block.Columns[key.index]), append(file.codeFields, key)
 		}
+	}
+	if e.long != nil && e.long.code.fileIndex == 0 {
+		file.codeFields = append(file.codeFields, e.long.code)
 	}
 	hasMatches := false
 	for r.row = range block.Lines {
-		if e.skipUnitRow(block, r.row, 0, keys, encoded.issues) || e.skipShiftedRow(block, r.row, 0, encoded.issues) {
+		if e.skipUnitRow(block, r.row, 0, keys, encoded.issues) ||
+			e.skipShiftedRow(block, r.row, file, encoded.issues) {
 			hasMatches = false // The next record may share its fields with this one, but not with the one before.
 			continue
 		}

@@ -178,7 +178,8 @@ func (c *collector) addBlock(block *encodedBlock) {
 		}
 		if block.samples != nil && block.samples[index].series != 0 {
 			c.samples = append(c.samples, block.samples[index])
-			c.samples[len(c.samples)-1].row = int32(row)
+			added := &c.samples[len(c.samples)-1]
+			added.row, added.fileNumber = int32(row), int32(len(c.fileStarts))
 		}
 		for _, cell := range cells {
 			c.mergeCell(row, record.rank, cell)

@@ -257,7 +257,8 @@ var descriptionsByKind = map[IssueKind]struct {
 			"the paths and join keys, remove repeated lines, and give each person one ID."},
 	IssueMalformedRecord: {EffectUnattributed,
 		"The record is dropped. With too many fields, quote the cells that hold the separator, or set the" +
-			" mapping's row_names: true if each record starts with R's row names."},
+			" mapping's row_names: true if each record starts with R's row names. If it is part of a quoted " +
+			"field that spans lines, set multiline_fields: true."},
 	IssueTrailingSeparator: {EffectNone,
 		"The record ends with a separator that the header lacks, which is ignored. If only some records do, they " +
 			"have an unquoted separator instead, and THEIR LATER FIELDS ARE SHIFTED: quote it."},

@@ -157,6 +157,7 @@ func (e *fileEncoder) loadPart(join Join, first *inputFile, joined *joinedTable,
 	}
 	part.hasPatientID, part.suppliesPatientID = len(keys) > 1, slices.Contains(first.names, e.mapping.PatientID)
 	joined.hasPatientIDs = joined.hasPatientIDs && part.hasPatientID
+	file := &blockFile{&inputFile{Table: table, origin: part.origin, fields: part.fields}, joined.joinIndex + 1, keys}
 	if err = e.checkTypes(table, keys); err == nil {
 		err = e.readBlocks(table, slices.Concat(part.fields, keys), func(decode func() *source.Block) error {
 			block := decode()
@@ -166,7 +167,7 @@ func (e *fileEncoder) loadPart(join Join, first *inputFile, joined *joinedTable,
 			}
 			for row := range block.Lines {
 				if !e.skipUnitRow(block, row, joined.joinIndex+1, block.Columns[len(part.fields):], rows.issues) &&
-					!e.skipShiftedRow(block, row, joined.joinIndex+1, rows.issues) {
+					!e.skipShiftedRow(block, row, file, rows.issues) {
 					part.indexRow(block, row, joined, rows.issues)
 				}
 			}

@@ -18,8 +18,9 @@ const minRunLength = 13
 // sample is one final result of a series: a test of a long file, or the records of a wide one that begin with the
 // same measurement.
 type sample struct {
-	row, rank int32
-	time      float32
+	// fileNumber is that of the record. Its row may have begun in an earlier file.
+	row, rank, fileNumber int32
+	time                  float32
 	// series is 0 for a record that is in none. valueHash tells results from their copies.
 	series, valueHash uint16
 }
@@ -120,8 +121,9 @@ func (s *seriesSearch) checkPatient(indexes []int32) (hasRestart bool) {
 	}
 	for first, end := 0, 1; first < len(samples); end++ {
 		if end == len(samples) || samples[end].series != samples[first].series {
-			hasRestart = s.hasSecondRun(samples[first:end]) || hasRestart
-			hasRestart = s.checkRecurringTimes(samples[first:end]) || hasRestart
+			hasRestart = hasSecondRun(samples[first:end]) || hasRestart
+			isSplit := isPartitioned(samples[first:end])
+			hasRestart = (s.checkRecurringTimes(samples[first:end]) && !isSplit) || hasRestart
 			first = end
 		}
 	}
@@ -142,7 +144,7 @@ func countChanges(series []sample) (riseCount, fallCount int) {
 
 // hasSecondRun takes the samples of a series in the order of order_by, or else of the input. It reports whether their
 // time advances, falls back by more than half within one file, and advances again through times of its own.
-func (c *collector) hasSecondRun(series []sample) bool {
+func hasSecondRun(series []sample) bool {
 	riseCount, fallCount := countChanges(series)
 	isOrdered := series[0].rank != series[len(series)-1].rank
 	if fallCount > riseCount && !isOrdered { // The newest record is first.
@@ -159,11 +161,41 @@ func (c *collector) hasSecondRun(series []sample) bool {
 		}
 		if 2*run[0].time < previous.time && run[0].time < previous.time && run[0].time < run[1].time &&
 			run[1].time < run[2].time &&
-			(isOrdered || c.findFile(int(previous.row)) == c.findFile(int(run[0].row))) {
+			(isOrdered || previous.fileNumber == run[0].fileNumber) {
 			return !isCopy(run[0]) || !isCopy(run[1])
 		}
 	}
 	return false
+}
+
+// isPartitioned takes the same series. It reports whether three or more files each hold a sorted part of it, and none
+// has the first times of another, as a second stay would.
+func isPartitioned(series []sample) bool {
+	first, last := series[0], series[len(series)-1]
+	if first.rank != last.rank || first.fileNumber == last.fileNumber {
+		return false
+	}
+	var parts [][]float32
+	for start, end := 0, 1; start < len(series); end++ {
+		if end < len(series) && series[end].fileNumber == series[start].fileNumber {
+			continue
+		} else if riseCount, fallCount := countChanges(series[start:end]); riseCount > 0 && fallCount > 0 {
+			return false
+		}
+		var times []float32
+		for ; start < end; start++ {
+			times = append(times, series[start].time)
+		}
+		slices.Sort(times)
+		parts = append(parts, slices.Compact(times))
+	}
+	slices.SortFunc(parts, slices.Compare) // A prefix then precedes a part that starts with it.
+	for index, next := range parts[1:] {
+		if part := parts[index]; len(part) <= len(next) && slices.Equal(part, next[:len(part)]) {
+			return false
+		}
+	}
+	return len(parts) > 2
 }
 
 // checkRecurringTimes takes the same series, and reorders it. It reports whether it is sorted by time except for a few
@@ -255,6 +287,31 @@ func (c *collector) findRestartedStatics(hasRestart []bool) {
 type valueRange struct {
 	code        byte
 	first, last float32
+	rowCount    int
+}
+
+// maxRunChance is the chance that a shuffle puts each static value in one run, above which such runs show nothing.
+const maxRunChance = 1e-3
+
+// isGroupedByStay takes rows that have each of ranges in one run. It reports whether that order is no accident:
+// the rows are sorted by time except between the runs, or too many for a shuffle to group them.
+func (c *collector) isGroupedByStay(rows []int32, ranges []valueRange) bool {
+	chance, rowCount := 1.0, 0
+	for index, values := range ranges {
+		chance *= float64(index + 1)
+		for count := range values.rowCount {
+			rowCount++
+			chance *= float64(count+1) / float64(rowCount)
+		}
+	}
+	var series []sample
+	for _, row := range rows {
+		if time := c.getStepTime(int(row)); isKnownTime(time) {
+			series = append(series, sample{time: time})
+		}
+	}
+	riseCount, fallCount := countChanges(series)
+	return chance < maxRunChance || min(riseCount, fallCount) < len(ranges)
 }
 
 // checkStaticValues reports whether one patient's rows have values of column that one stay cannot have.
@@ -281,8 +338,9 @@ func (c *collector) checkStaticValues(column *columnEncoder, rows []int32) (hasR
 			ranges,
 			func(known valueRange) bool { return known.code == code },
 		); position < 0 {
-			ranges = append(ranges, valueRange{code, time, time})
+			ranges = append(ranges, valueRange{code, time, time, 1})
 		} else {
+			ranges[position].rowCount++
 			ranges[position].first, ranges[position].last = min(
 				ranges[position].first,
 				time,
@@ -297,7 +355,8 @@ func (c *collector) checkStaticValues(column *columnEncoder, rows []int32) (hasR
 	}
 	slices.SortFunc(ranges, func(a, b valueRange) int { return cmp.Compare(a.first, b.first) })
 	// Measurements may go back and forth, but then each value is no single run of the input.
-	isOverlapRestart := !column.isMeasured() || (column.rule.Codes == nil && runCount == len(ranges))
+	isOverlapRestart := !column.isMeasured() ||
+		(column.rule.Codes == nil && runCount == len(ranges) && c.isGroupedByStay(rows, ranges))
 	for index, next := range ranges[1:] {
 		before := ranges[index]
 		if (next.first < before.last && isOverlapRestart) ||

@@ -17,29 +17,70 @@ var (
 	wordPattern = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{Lu}+|\d+`)
 	// originWords start the part of a name that describes the origin or the end of a time, and not its unit.
 	originWords = strings.Fields("since from after before to until of at")
+	// periodWords are units of time that may also name a period, as do all units after ordinalWords.
+	periodWords  = strings.Fields("minute hour day week month year")
+	ordinalWords = strings.Fields("first second third last same next previous prior per")
 	// ambiguousTimeWords are units of time that mean something else in most names.
 	ambiguousTimeWords = strings.Fields("a y s mo second ans")
 )
 
-// findNamedTimeUnit returns the only unit of time among the words of a name, such as offset_minutes, or "".
-func findNamedTimeUnit(name string) (unit string) {
-	words, isInOrigin := wordPattern.FindAllString(name, -1), false
+// listNamedTimeUnits returns the distinct units of time among the words of a name. isCertain is set if there is one,
+// and the name counts in it, as offset_minutes does and first_day_offset may not.
+func listNamedTimeUnits(name string) (units []string, isCertain bool) {
+	words := wordPattern.FindAllString(name, -1)
 	for index, word := range words {
-		word = strings.ToLower(word)
+		words[index] = strings.ToLower(word)
+	}
+	getWord := func(index int) string {
+		if index < 0 || index >= len(words) {
+			return ""
+		}
+		return words[index]
+	}
+	isNumber := func(index int) bool { return getWord(index) != "" && isDigits(words[index]) }
+	isPeriod := func(index int) bool { return slices.Contains(periodWords, getWord(index)) }
+	isInOrigin := false
+	for index, word := range words {
 		isInOrigin = isInOrigin || slices.Contains(originWords, word)
 		// In time_since_admission_hrs the last word is the unit, and in time_since_admission_day it may not be.
-		isSuffix := index == len(words)-1 &&
-			!slices.Contains([]string{"minute", "hour", "day", "week", "month", "year"}, word)
+		isSuffix := index == len(words)-1 && !isPeriod(index)
 		switch {
 		case !quantity.IsTimeUnit(word) || slices.Contains(ambiguousTimeWords, word) || (isInOrigin && !isSuffix):
-		case (index > 0 && isDigits(words[index-1])) || (len(word) == 1 && !isSuffix): // As in 28_day and d_dimer.
-		case unit != "" && quantity.Canonicalize(unit) != quantity.Canonicalize(word):
-			return ""
-		default:
-			unit = word
+		case isPeriod(index) && isNumber(index+1): // As in day1_hour.
+		case (isNumber(index-1) && !isPeriod(index-2)) || (len(word) == 1 && !isSuffix): // As in 28_day and d_dimer.
+		case !slices.ContainsFunc(units, func(unit string) bool {
+			return quantity.Canonicalize(unit) == quantity.Canonicalize(word)
+		}):
+			isLast := index == len(words)-1 || slices.Contains(originWords, words[index+1])
+			isCertain = units == nil && !slices.Contains(ordinalWords, getWord(index-1)) &&
+				(strings.HasSuffix(word, "s") || (isLast && (index == 0 || !isPeriod(index))))
+			units = append(units, word)
 		}
 	}
-	return unit
+	return units, isCertain
+}
+
+// findNamedTimeUnit returns the only unit of time among the words of a name, or "".
+func findNamedTimeUnit(name string) string {
+	if units, _ := listNamedTimeUnits(name); len(units) == 1 {
+		return units[0]
+	}
+	return ""
+}
+
+// checkNamedTimeUnit returns an error if name has a word that would convert the time, but may not be its unit.
+func (e *cellEncoder) checkNamedTimeUnit(name string) error {
+	units, isCertain := listNamedTimeUnits(name)
+	if isCertain || e.rule.Unit != "" || e.acceptsAnyUnit() {
+		return nil
+	}
+	for _, unit := range units {
+		if conversion, _ := e.findConversion(unit); !isSameConversion(conversion, quantity.Identity) {
+			return fmt.Errorf("%q in %q may or may not be the unit of the time; in the mapping, set the unit, as in "+
+				"columns: {%s: {unit: %s}}", unit, name, e.column.Name, e.targetUnit)
+		}
+	}
+	return nil
 }
 
 // getTimeUnit returns the unit of a schema's time, which its name may imply, or "".
@@ -47,12 +88,12 @@ func getTimeUnit(time *schema.Time) string { return cmp.Or(time.Unit, findNamedT
 
 // findFieldTimeUnit returns the unit in the name of the field that supplies e.rule.time, if that has a unit to convert
 // to. A field with the schema's name has the schema's unit.
-func (e *cellEncoder) findFieldTimeUnit(value *field) string {
-	if e.rule.time == nil || getTimeUnit(e.rule.time) == "" ||
+func (e *cellEncoder) findFieldTimeUnit(value *field) (string, error) {
+	if e.rule.time == nil || getTimeUnit(e.rule.time) == "" || value.fieldType == source.TypeDuration ||
 		source.NormalizeName(value.name) == source.NormalizeName(e.rule.time.Name) {
-		return ""
+		return "", nil
 	}
-	return findNamedTimeUnit(value.name)
+	return findNamedTimeUnit(value.name), e.checkNamedTimeUnit(value.name)
 }
 
 // setDurationUnit follows setUnits.

@@ -111,3 +111,29 @@ func TestWorkbookFormatMarksDurationsAndDates(t *testing.T) {
 		}.requireOutcome(t, expected)
 	}
 }
+
+func TestDoubtfulWordInANameDoesNotConvertTheTime(t *testing.T) {
+	readField := func(header, rule, expected string) {
+		t.Helper()
+		fixture{
+			schema: hourlySchema, mapping: "columns: {hour: {" + rule + "}}",
+			content: "id," + header + ",age,rate,died\na,2,50,10,no\n",
+		}.requireOutcome(t, expected)
+	}
+	const unconverted = "a 1 2 50 10 no"
+	for _, name := range []string{"icu_day1_hour", "week1_hour", "icu_hour", "hour_index", "hours_day_1"} {
+		readField(name, "source: "+name, unconverted)
+	}
+	for _, name := range []string{"day", "icu_days", "days_elapsed", "offset_d", "week1_days", "day_since_admission"} {
+		readField(name, "source: "+name, "a 1 48 50 10 no")
+	}
+	for _, name := range []string{
+		"first_day_offset", "icu_day_time", "same_day_elapsed", "min_offset", "offset_first_day", "day_minutes",
+		"offset_first_days", "offset_min2",
+	} {
+		readField(name, "source: "+name, "error: may or may not be the unit")
+		readField(name, "unit: h, source: "+name, unconverted)
+	}
+	readField("hour (first day)", "", "error: may or may not be the unit")
+	readField("hour (day 1)", "", unconverted)
+}

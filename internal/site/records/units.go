@@ -60,6 +60,9 @@ func (e *cellEncoder) setUnits(value *field) error {
 	}
 	headerUnit := strings.TrimPrefix(strings.TrimSpace(value.headerUnit), "in ")
 	if e.rule.time != nil {
+		if err := e.checkNamedTimeUnit(headerUnit); err != nil {
+			return err
+		}
 		headerUnit = cmp.Or(findNamedTimeUnit(headerUnit), headerUnit) // As in "(minutes since admission)".
 	}
 	if e.acceptsAnyUnit() && isEvidentUnit(headerUnit) {
@@ -72,7 +75,12 @@ func (e *cellEncoder) setUnits(value *field) error {
 		(!isKnown || e.acceptsAnyUnit()) {
 		headerUnit = ""
 	}
-	e.declaredUnit = cmp.Or(e.rule.Unit, headerUnit, e.findFieldTimeUnit(value))
+	if e.declaredUnit = cmp.Or(e.rule.Unit, headerUnit); e.declaredUnit == "" {
+		var err error
+		if e.declaredUnit, err = e.findFieldTimeUnit(value); err != nil {
+			return err
+		}
+	}
 	conversion, isKnown := e.findConversion(e.declaredUnit)
 	if !isKnown {
 		return fmt.Errorf("unit %q has no known conversion to %q; in the mapping, set the column's factors or unit",

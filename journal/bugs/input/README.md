@@ -71,6 +71,7 @@ The reader guessed which records are one patient or one visit. Each guess merged
 | [filled-rows-with-date-keys-misjudged](filled-rows-with-date-keys-misjudged.md) | `site check` misjudges filled rows whose join key is a date |
 | [rounded-join-key](rounded-join-key.md) | A rounded join key matched another patient's label |
 | [course-second-stay-unusual-field](course-second-stay-unusual-field.md) | Two stays merged unless their field had a known name |
+| [single-stays-omitted-as-restarts](single-stays-omitted-as-restarts.md) | Patients with one stay were omitted as having two |
 | [course-start-date-two-spellings](course-start-date-two-spellings.md) | One start date counted as two stays |
 | [course-stay-level-event](course-stay-level-event.md) | A flag of the whole stay was an event at its start |
 | [survival-second-stay-merges](survival-second-stay-merges.md) | Two stays merged in a survival table |
@@ -106,6 +107,7 @@ A field or header was taken for a unit, or not, by its spelling or its values.
 | [course-later-steps-in-other-unit](course-later-steps-in-other-unit.md) | The input check read only each patient's first cell |
 | [course-parquet-duration](course-parquet-duration.md) | A stored duration was read as its raw number |
 | [course-time-unit-ignored](course-time-unit-ignored.md) | Minutes were read as hours |
+| [field-name-rescales-course-time](field-name-rescales-course-time.md) | A word in a field's name rescaled the time |
 
 ## Withdrawn and superseded results
 
@@ -208,6 +210,7 @@ Workbooks, arrays, images and notations that mean different things in different 
 | [npz-misspelled-source-beside-id-join](npz-misspelled-source-beside-id-join.md) | A misspelled `source` beside an ID join falls back to `labels` |
 | [csv-long-line-exhausts-memory](csv-long-line-exhausts-memory.md) | One long line exhausted the memory |
 | [csv-trailing-separator](csv-trailing-separator.md) | A separator at the end of each record dropped them all |
+| [unquoted-separator-trains-shifted-values](unquoted-separator-trains-shifted-values.md) | An unquoted `1,250` was read as two values |
 | [shifted-year-of-birth](shifted-year-of-birth.md) | A year of birth after 2099 was unreadable |
 | [stray-quotes-of-one-patient](stray-quotes-of-one-patient.md) | One patient's two quotes removed 5,000 others |
 | [timestamp-hour-24](timestamp-hour-24.md) | Usual spellings of times were unreadable |

@@ -167,6 +167,7 @@ func (r *csvReader) decodeBlock(records []line, fields []int) *Block {
 		case r.hasFieldCount(values):
 			if r.hasTrailingSeparator(values) {
 				block.TrailingRows = append(block.TrailingRows, len(block.Lines))
+				block.TrailingValues = append(block.TrailingValues, slices.Clone(values))
 			}
 			block.appendRow(record.number, values, fields)
 		default:

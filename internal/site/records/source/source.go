@@ -145,6 +145,8 @@ type Block struct {
 	Quoted []SkippedRecord
 	// TrailingRows holds the ascending indexes of the CSV rows that end with a separator which the header lacks.
 	TrailingRows []int
+	// TrailingValues holds all fields of each of TrailingRows, including the blank one after that separator.
+	TrailingValues [][]string
 	// RecordNumbers holds the medical record numbers of FHIR Patients.
 	RecordNumbers []RecordNumber
 	// CodeSystems holds the system of each row's coding, in a file of FHIR Observations.
