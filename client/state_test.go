@@ -20,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestCloseKeepsANewerCheckpointOfAnotherClient(t *testing.T) {
@@ -457,4 +458,24 @@ func TestReplacedKeyHistoryDiscardsAStateWithoutAKeyHistory(t *testing.T) {
 
 	saveStateWithoutHistory(openKeyBranch(t, operatorDirectory))
 	require.Error(t, openWithoutState(t, directory).loadState(), "no join replaced the checkpoint's key")
+}
+
+func TestClientWithAnUnwritableProfileRefusesARollback(t *testing.T) {
+	profile := startSharedProfile(t)
+	// The state file is absent and its write fails, as in a read-only profile. Permissions would not stop root.
+	directory := filepath.Join(t.TempDir(), "absent", "profile")
+	acceptedHashes := map[tlog.Hash]bool{}
+	for _, sites := range []string{"ab", "ax"} {
+		pool := profile.openClient()
+		pool.rpc.Identity.Directory = directory
+		require.NoError(t, pool.loadState())
+		profile.sites.Store(&sites)
+		if version, err := pool.OpenVersion(t.Context(), 2); err == nil {
+			acceptedHashes[version.tree.Hash] = true
+		}
+		require.NoFileExists(t, pool.getStatePath())
+	}
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.LessOrEqual(t, len(acceptedHashes), 1, "version 2 was accepted with two root hashes")
+	})
 }

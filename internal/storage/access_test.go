@@ -20,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestInvalidUploadsLeaveNothingBehind(t *testing.T) {
@@ -225,4 +226,29 @@ func TestPinnedVersionNeedsNoNodeWithAnotherClientsVersion(t *testing.T) {
 
 	_, err = pool.OpenVersion(ctx, 1)
 	require.NoError(t, err)
+}
+
+func TestReorderedBatchDrawsNoNewPanel(t *testing.T) {
+	c := startCluster(t, 1)
+	original, reordered := c.NewUpload(c.Sites[0]), c.NewUpload(c.Sites[0])
+	rows, err := batch.Parse(testSchema, slices.Clone(original.Content))
+	require.NoError(t, err)
+	for _, codes := range rows.Columns {
+		slices.Reverse(codes)
+	}
+	reordered.Content, reordered.ContentDigest = rows.Bytes(), digest.Sum(rows.Bytes())
+	require.NotEqual(t, original.ContentDigest, reordered.ContentDigest)
+	c.StopValidators()
+	c.StartValidators(c.Sites, func(*coordinatortest.Site, protocol.Assignment) bool { return false })
+	require.Equal(t, protocol.StateRejected, c.PublishUpload(c.Storage[0], original).State)
+
+	_, err = reordered.Send(t.Context(), c.Storage[0].Address)
+	require.Contains(t, []protocol.Code{"", protocol.CodeConflict}, protocol.GetCode(err), err)
+	_, releases := c.VerifyTrail()
+	firstSeed := releases[original.ReleaseID].Seed
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		if second, isRegistered := releases[reordered.ReleaseID]; isRegistered {
+			require.Equal(t, firstSeed.String(), second.Seed.String(), "the same rows got a new panel seed")
+		}
+	})
 }

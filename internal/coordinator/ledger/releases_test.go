@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/poollog"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 var (
@@ -442,4 +443,76 @@ func TestReleasesOfARecalledGeneratorDoNotLimitThePublisher(t *testing.T) {
 		}
 		require.Equal(t, expected, protocol.GetCode(err))
 	}
+}
+
+func TestOneSilentSiteOfTenKeepsNoRevisionClosed(t *testing.T) {
+	const siteCount, table, revision = 10, "visits", protocol.SchemaRevision(2)
+	const schemaFormat = `{name: visits, kind: table, one_row_per_patient: true, label: y, columns: [
+		{name: x, type: category, values: [%s]}, {name: y, type: category, values: [n, y]}]}`
+	l := ledgertest.NewLedger(siteCount, false)
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.AddTable{
+		Name: table, Schema: fmt.Sprintf(schemaFormat, "a"),
+		ReferenceChecks: []check.Check{{Name: "tails", Floor: 1, Factor: 2}},
+	})
+	trainSite := func(site string, revision protocol.SchemaRevision) {
+		for _, kind := range []protocol.ArtifactKind{protocol.ArtifactGenerator, protocol.ArtifactReference} {
+			charge := ledgertest.NewCharge(site, table, kind)
+			if revision != protocol.FirstRevision {
+				charge.ArtifactID, charge.Revision = ledgertest.MakeDigest(site, kind, revision), revision
+			}
+			ledgertest.MustExecute(l, ledgertest.GetSitePeer(site), ledger.ChargeArtifact(charge))
+		}
+	}
+	for index := range siteCount {
+		trainSite(ledgertest.GetSiteName(index), protocol.FirstRevision)
+	}
+	for index := range siteCount {
+		l.CalibrateSite(ledgertest.GetSiteName(index), table)
+	}
+	alteration := ledger.AlterTable{Table: table, Revision: 2, Schema: fmt.Sprintf(schemaFormat, "a, b")}
+	ledgertest.MustExecute(l, ledgertest.Operator, alteration)
+
+	// As an agent does, a site submits a calibration batch unless it has one that is pending or scored.
+	silentSite, sequences := ledgertest.GetSiteName(0), map[string]uint64{}
+	advanceCalibration := func(site string) {
+		if sequences[site] == 0 || ledger.GetRelease(l, sequences[site]).State == protocol.StateRejected {
+			manifest := ledgertest.NewManifest(site, table, fmt.Sprint("calibration-", l.TimeMs))
+			manifest.GeneratorID = ledgertest.MakeDigest(site, protocol.ArtifactGenerator, revision)
+			manifest.Revision, manifest.IsCalibration = revision, true
+			release, err := ledgertest.Execute(l, ledgertest.StorageNode, l.NewRegisterCommand(manifest))
+			if protocol.GetCode(err) == protocol.CodeNotReady {
+				return
+			}
+			require.NoError(t, err)
+			sequences[site] = release.Sequence
+		}
+		if ledger.GetRelease(l, sequences[site]).State != protocol.StatePending {
+			return
+		}
+		state, _ := ledger.GetPanel(l, sequences[site])
+		for index, validator := range state.ListValidators(len(state.Policy.Validators)) {
+			if validator != silentSite && state.DecideState() == protocol.StatePending && !state.HasScore(validator) {
+				state.InvitedCount = max(state.InvitedCount, index+1)
+				state.Scores = append(state.Scores, l.NewScore(&state, validator, check.Statistics{0}))
+			}
+		}
+		scores := ledger.RecordScores{Sequence: state.Sequence, InvitedCount: state.InvitedCount, Scores: state.Scores}
+		ledgertest.MustExecute(l, ledgertest.Coordinator, scores)
+	}
+	// The silent site trains first. One more trains in each hour, and all then keep running.
+	for hour := range 2 * siteCount {
+		if hour < siteCount {
+			trainSite(ledgertest.GetSiteName(hour), revision)
+		}
+		for index := 1; index <= min(hour, siteCount-1); index++ {
+			advanceCalibration(ledgertest.GetSiteName(index))
+		}
+		l.TimeMs += time.Hour.Milliseconds()
+	}
+	require.Len(t, sequences, siteCount-1)
+	revised, err := ledger.GetDirectory(l).FindRevision(table, revision)
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.True(t, revised.IsCalibrated, "the revision is closed")
+	})
 }

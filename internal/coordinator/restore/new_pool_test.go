@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 // openStolenCopy returns a client with the named member's present key.
@@ -211,4 +212,33 @@ func TestNewPoolIDIsUsedOnlyIfNeeded(t *testing.T) {
 	second := e.RestoreAsNewPool(restore.Options{})
 	require.NotEqual(t, first.NewPoolKey, second.NewPoolKey)
 	e.JoinMember("later", protocol.RoleReader)
+}
+
+func TestNewPoolKeepsTheBatchesThatOnlyCatalogsHold(t *testing.T) {
+	e := startWithConfig(t, coordinatortest.Config{
+		CoordinatorCount: 1, StorageCount: 1, StorageMode: coordinatortest.FullStorage,
+	})
+	node := e.Storage[0]
+	stopValidators := e.StartValidators(e.Sites, nil)
+	backupPath := e.SaveBackup()
+	// The restore appends one entry itself, so the last of these lies beyond it.
+	var last protocol.Release
+	for range 3 {
+		last = e.PublishUpload(node, e.NewUpload(e.Sites[0]))
+	}
+	e.WaitUntil(func(t *assert.CollectT) {
+		request := protocol.PageRequest{Version: last.Version}
+		_, err := rpc.CallNode(e.t.Context(), e.Auditor, e.StorageNodes[0], protocol.GetPage, request)
+		require.NoError(t, err)
+	})
+	stopValidators()
+	e.StopAll()
+	e.EraseCoordinators()
+	require.NoError(t, os.RemoveAll(filepath.Join(e.GetDataDirectory(node.Name), "archive")))
+	node.Restart()
+
+	report := e.RestoreAsNewPool(restore.Options{BackupPath: backupPath})
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.GreaterOrEqual(t, report.Version, last.Version, "the restored log lacks accepted batches")
+	})
 }

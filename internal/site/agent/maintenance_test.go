@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestAnnouncementOfAReplacementHidesTheFitDuration(t *testing.T) {
@@ -174,4 +175,38 @@ func TestCalibrationIsRepeatedUntilOneIsScored(t *testing.T) {
 	round++
 	requireProgress(false, 4)
 	require.True(t, uploadedIDs[firstID+"-r1"])
+}
+
+func TestRequestUsesNoReplacementBeforeTheNextFullMinute(t *testing.T) {
+	// The simulated clock starts at a full minute.
+	synctest.Test(t, func(t *testing.T) {
+		site, err := state.Create(t.TempDir(), state.GetDefaultCap())
+		require.NoError(t, err)
+		registry := &chargeRegistry{site: site}
+		references := newModelCache(t.Context(), registry, protocol.ArtifactReference, kind.LoadReference)
+		createReference := func() state.ArtifactInfo {
+			artifact := createEmptyArtifact(t, site, protocol.ArtifactReference, smallCost)
+			// The file system does not use the simulated clock.
+			headerPath := filepath.Join(site.Directory(), "artifacts", artifact.ID.String()+".header")
+			require.NoError(t, os.Chtimes(headerPath, time.Now(), time.Now()))
+			references.models.Add(artifact.ID, &chargedModel[screen.Reference]{ArtifactInfo: artifact})
+			return artifact
+		}
+		active := createReference()
+		require.NoError(t, site.SaveReceipts([]protocol.Charge{newCharge(active)}))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go (&session{site: site, validator: &validator{references: references}}).maintainArtifacts(ctx)
+		time.Sleep(time.Second + artifactScanInterval/2)
+
+		createReference()
+		time.Sleep(replacementInterval / 2)
+		require.Equal(t, active.ID, references.getActiveID("labs"))
+		// The first use charges an artifact, which shows the exchange that its fit has ended.
+		used, err := references.getModel("labs", digest.Digest{})
+		require.NoError(t, err)
+		knownissue.ExpectFailure(t, func(t require.TestingT) {
+			require.Equal(t, active.Sequence, used.Sequence, "the request used the replacement")
+		})
+	})
 }

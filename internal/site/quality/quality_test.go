@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/site/records"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 // smallData has a blank column, a constant label, and markup in its schema.
@@ -72,4 +73,14 @@ func TestSummarizeColumns(t *testing.T) {
 	require.Equal(t, 13.0, summaries[0].Mean)
 	require.Equal(t, ColumnSummary{Name: "blank", MissingCount: 4, Description: "no values"}, summaries[1])
 	require.Equal(t, map[string]int{`"><script>`: 4}, summaries[2].CategoryCounts)
+}
+
+func TestDistanceComparesAMostlyMissingColumnAmongItsPresentValues(t *testing.T) {
+	column := &smallData.Schema.Columns[0]
+	missingCodes := bytes.Repeat([]byte{column.MissingCode()}, 9000)
+	// No real value is near a synthetic one, so the distance among the present values is 1.
+	realCodes := slices.Concat(missingCodes, bytes.Repeat([]byte{1, 2, 3, 4}, 249), []byte{50, 50, 50, 50})
+	syntheticCodes := slices.Concat(missingCodes, bytes.Repeat([]byte{30}, 1000))
+	view := compareColumn(column, realCodes, syntheticCodes)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, view.Distance, 0.5) })
 }

@@ -19,6 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -26,6 +27,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/quota"
 	"cirrus.example/cirrus/internal/transport/link"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 // testServer has one client. It is trusted if the name of the test contains "Node", and has no name for "Anonymous".
@@ -518,5 +520,32 @@ func FuzzParseHead(f *testing.F) {
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
 		}
+	})
+}
+
+func TestUploadsToStalledServersStartABoundedNumberOfDials(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const serverCount, callCount = 27, 8
+		var dialCount atomic.Int32
+		transport := &Transport{Dial: func(context.Context, string, ...string) (*tls.Conn, error) {
+			dialCount.Add(1)
+			<-t.Context().Done() // No server answers its handshake.
+			return nil, t.Context().Err()
+		}}
+		for index := range serverCount * callCount {
+			server := &testServer{url: "https://node.invalid:" + strconv.Itoa(1+index%serverCount)}
+			request := server.newRequest(t.Context(), "/upload", []byte{0})
+			request.Header.Set("Expect", "100-continue")
+			go func() {
+				if response, err := transport.RoundTrip(request); err == nil {
+					_ = response.Body.Close()
+				}
+			}()
+		}
+		synctest.Wait()
+		require.Positive(t, dialCount.Load())
+		knownissue.ExpectFailure(t, func(t require.TestingT) {
+			require.LessOrEqual(t, int(dialCount.Load()), maxBulkConnectionCount)
+		})
 	})
 }
