@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -23,9 +24,10 @@ const visitDefinition = `{name: t, kind: course, patient_id: id, time: {name: da
 
 var visitSchema = schema.MustParse(fmt.Sprintf(visitDefinition, 150))
 
-// visitParameters describe courses that start at time 0.
 type visitParameters struct {
 	patientCount int
+	// A course starts at time 0, or with the probability lateStartShare from 5 to 60.
+	lateStartShare float64
 	// A gap is regularGap, or with the probability irregularShare from minIrregularGap to maxIrregularGap.
 	regularGap, minIrregularGap, maxIrregularGap int
 	irregularShare                               float64
@@ -39,7 +41,11 @@ func simulateVisits(p visitParameters, seed uint64) *dataset.Dataset {
 	for patient := range uint32(p.patientCount) {
 		age, severity := byte(random.IntN(66)), random.NormFloat64()
 		marker, event := byte(schema.FirstStepCode), byte(0)
-		for day := 0; day <= visitSchema.Time.Max; marker = 0 {
+		start := 0
+		if p.lateStartShare > 0 && random.Float64() < p.lateStartShare {
+			start = 5 + random.IntN(56)
+		}
+		for day := start; day <= visitSchema.Time.Max; marker = 0 {
 			endShare := p.endShare
 			if event == 0 && random.Float64() < p.hazard*math.Exp(0.6*severity) {
 				event, endShare = schema.EventCode, p.eventEndShare
@@ -145,6 +151,26 @@ func TestCoursesKeepRareLongGapsAndTheStepsAfterAnEvent(t *testing.T) {
 	assert.InEpsilon(t, expected.lastTime, view.lastTime, 0.15)
 	assert.InEpsilon(t, expected.onsetTime, view.onsetTime, 0.25)
 	assert.InDelta(t, expected.continuedShare, view.continuedShare, 0.1)
+}
+
+// Each site has about 150 late starts, and 75 courses that continue after the event.
+func TestCoursesKeepRareLateStartsAndRareStepsAfterAnEvent(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	expected, _, view := fitTimelines(t, visitParameters{
+		patientCount: 5000, lateStartShare: 0.03, regularGap: 1, endShare: 0.1, eventEndShare: 0.9, hazard: 0.015,
+	}, 5, 1)
+	assert.InEpsilon(t, expected.startTime, view.startTime, 0.5)
+	assert.InEpsilon(t, expected.continuedShare, view.continuedShare, 0.3)
+}
+
+// Each site has about 30 late starts, and 15 courses that continue after the event. It publishes none of either.
+func TestViewKeepsSharesThatNoSiteFindsSignificant(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	_, _, view := fitTimelines(t, visitParameters{
+		patientCount: 2000, lateStartShare: 0.015, regularGap: 1, endShare: 0.1, eventEndShare: 0.95, hazard: 0.015,
+	}, 3, 1)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Positive(t, view.startTime) })
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Positive(t, view.continuedShare) })
 }
 
 func TestViewEndsAtAnEventThatMostPublishersFindFinal(t *testing.T) {

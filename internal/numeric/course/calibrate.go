@@ -32,8 +32,9 @@ func (m *Model) Calibrate(weights linalg.Matrix, drawStatic DrawStaticFunc) *Sam
 	floats.AddConst(initialRate, rates)
 	m.initializeEndingWeight(weights)
 	gapShares := slices.Clone(m.Shares.Steps[m.GetGapColumn()])
+	startMap := m.fitStartMap(drawStatic)
 	for round := range calibrationRoundCount {
-		drawn := m.compileWithGaps(weights, gapShares).NewStream(m.Design, drawStatic, [32]byte{byte(round)}).
+		drawn := m.compileWithGaps(weights, gapShares, startMap).NewStream(m.Design, drawStatic, [32]byte{byte(round)}).
 			DrawCourses(2 * m.CountSampledCourses())
 		actual := m.CountShares(drawn)
 		if !m.IsSurvival() {
@@ -55,7 +56,7 @@ func (m *Model) Calibrate(weights linalg.Matrix, drawStatic DrawStaticFunc) *Sam
 			previous[node] = gap
 		}
 	}
-	return m.compileWithGaps(weights, gapShares)
+	return m.compileWithGaps(weights, gapShares, startMap)
 }
 
 // initializeEndingWeight makes a final event end every course. Any other starts near its prior, because votes for a
@@ -83,28 +84,32 @@ func (m *Model) adjustEndingWeight(weights linalg.Matrix, drawn *Courses, rate f
 	}
 }
 
-// compileWithGaps is Compile with the cut points of gapShares.
-func (m *Model) compileWithGaps(weights linalg.Matrix, gapShares []float64) *Sampler {
+// compileWithGaps is Compile with the cut points of gapShares, and with startMap.
+func (m *Model) compileWithGaps(weights linalg.Matrix, gapShares []float64, startMap *StartMap) *Sampler {
 	s, shares := m.Compile(weights), *m.Shares
 	shares.Steps = append(slices.Clone(shares.Steps[:m.GetGapColumn()]), gapShares)
-	s.Chain = m.NewModel(&shares).Layout.CompileContext(weights)
+	s.Chain, s.StartMap = m.NewModel(&shares).Layout.CompileContext(weights), startMap
 	return s
+}
+
+// DistanceGroupCount bounds the results of FindDistanceGroup.
+const DistanceGroupCount = 2*8 + 1
+
+// FindDistanceGroup returns the group of level, where the groups double in width on either side of the level common.
+func FindDistanceGroup(level, common int) int {
+	return DistanceGroupCount/2 + bits.Len(uint(max(level-common, 0))) - bits.Len(uint(max(common-level, 0)))
 }
 
 // adjustGapShares takes a step of iterative proportional fitting, in groups that double in width away from the most
 // common gap. An intercept cannot do this: rare long gaps hold much of the time, and their share depends on the tail of
 // the logistic distribution, on the noise in its scale, and on how many of them pass the last time.
 func (m *Model) adjustGapShares(gapShares []float64, actual *Shares, stepCount int, rate float64) {
-	const groupCount = 2*8 + 1
 	levels := gapShares[:len(gapShares)-1]
 	expected, drawn := m.Shares.Steps[m.GetGapColumn()][:len(levels)], actual.Steps[m.GetGapColumn()][:len(levels)]
 	common, gapCount := floats.MaxIdx(expected), floats.Sum(drawn)*float64(stepCount)
-	findGroup := func(level int) int {
-		return groupCount/2 + bits.Len(uint(max(level-common, 0))) - bits.Len(uint(max(common-level, 0)))
-	}
-	countGroups := func(shares []float64) (counts [groupCount]float64) {
+	countGroups := func(shares []float64) (counts [DistanceGroupCount]float64) {
 		for level, share := range shares {
-			counts[findGroup(level)] += share
+			counts[FindDistanceGroup(level, common)] += share
 		}
 		floats.Scale(gapCount/floats.Sum(shares), counts[:])
 		floats.AddConst(countPadding, counts[:])
@@ -112,7 +117,7 @@ func (m *Model) adjustGapShares(gapShares []float64, actual *Shares, stepCount i
 	}
 	expectedCounts, drawnCounts := countGroups(expected), countGroups(drawn)
 	for level := range levels {
-		levels[level] *= math.Pow(expectedCounts[findGroup(level)]/drawnCounts[findGroup(level)], rate)
+		levels[level] *= math.Pow(expectedCounts[FindDistanceGroup(level, common)]/drawnCounts[FindDistanceGroup(level, common)], rate)
 	}
 	floats.Scale(floats.Sum(expected)/floats.Sum(levels), levels)
 }

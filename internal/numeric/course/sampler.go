@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"gonum.org/v1/gonum/floats"
-
 	"cirrus.example/cirrus/internal/numeric/chain"
 	"cirrus.example/cirrus/internal/numeric/linalg"
 )
@@ -30,6 +28,8 @@ type Sampler struct {
 	Highest []byte `json:"highest"`
 	// StartTime replaces the drawn start time of every course, unless it is nil.
 	StartTime *byte `json:"start_time,omitempty"`
+	// StartMap corrects the distribution of the drawn start times, unless it is nil.
+	StartMap *StartMap `json:"start_map,omitempty"`
 }
 
 // DrawStaticFunc returns rowCount rows of the columns of Design.StaticSchema.
@@ -37,7 +37,7 @@ type DrawStaticFunc func(seed [32]byte, rowCount int) [][]byte
 
 // Compile returns the sampler of the distribution that weights define.
 func (m *Model) Compile(weights linalg.Matrix) *Sampler {
-	s := &Sampler{Tables: m.tables, Chain: m.Layout.CompileContext(weights)}
+	s := &Sampler{Tables: m.tables, Chain: m.Layout.CompileContext(weights), StartTime: m.findCommonStart()}
 	for index := range m.Layout.Columns {
 		c := &m.Layout.Columns[index]
 		lowest, highest := byte(0), c.MissingCode()-1
@@ -46,15 +46,13 @@ func (m *Model) Compile(weights linalg.Matrix) *Sampler {
 		}
 		s.Lowest, s.Highest = append(s.Lowest, lowest), append(s.Highest, highest)
 	}
-	starts := m.Shares.Static[len(m.StaticIndexes)]
-	if start := floats.MaxIdx(starts[:len(starts)-1]); !m.IsSurvival() && starts[start] > 1-tailShare {
-		s.StartTime = new(byte(start))
-	}
 	return s
 }
 
 // NeedsVersion2 reports whether a reader of format version 1 would draw other courses, or none.
-func (s *Sampler) NeedsVersion2(d *Design) bool { return s.StartTime != nil || s.HasEarlyFeatures(d) }
+func (s *Sampler) NeedsVersion2(d *Design) bool {
+	return s.StartTime != nil || s.StartMap != nil || s.HasEarlyFeatures(d)
+}
 
 // HasEarlyFeatures reports whether the sampler reads more than the base features of d, as none of format version 1 does.
 func (s *Sampler) HasEarlyFeatures(d *Design) bool {
@@ -80,6 +78,9 @@ func (s *Sampler) Validate(d *Design) error {
 	}
 	if s.StartTime != nil && (d.IsSurvival() || int(*s.StartTime) > d.MaxTime) {
 		return errors.New("the sampler of steps has an invalid start time")
+	}
+	if s.StartMap != nil && !s.StartMap.isValid(d) {
+		return errors.New("the sampler of steps has an invalid map of start times")
 	}
 	if event := &s.Chain.Steps[EventColumn]; len(event.Values) != 1 || event.Missing != nil {
 		return errors.New("the sampler of steps does not draw the event from one logit")
@@ -156,6 +157,9 @@ func (s *Stream) appendCourses(c *Courses) {
 		_, _ = s.random.Read(seed[:]) // It never returns an error.
 		s.static = s.drawStatic(seed, staticRowCount)
 		s.replaceMissingStarts()
+		if startMap := s.sampler.StartMap; startMap != nil {
+			startMap.replaceStarts(s.static[len(s.design.StaticIndexes)], s.random)
+		}
 		if start := s.sampler.StartTime; start != nil {
 			s.static[len(s.design.StaticIndexes)] = slices.Repeat([]byte{*start}, staticRowCount)
 		}

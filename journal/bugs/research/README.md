@@ -18,6 +18,8 @@
 | [course-continues-after-death](course-continues-after-death.md) | Synthetic patients had measurements after their death |
 | [course-length-and-start](course-length-and-start.md) | Small sites had the wrong number of steps, and courses started late |
 | [course-loses-irregular-gaps](course-loses-irregular-gaps.md) | Courses lost their long gaps |
+| [course-view-loses-late-starts](course-view-loses-late-starts.md) | Courses that start late vanished from generators and the view |
+| [event-becomes-final](event-becomes-final.md) | An event after which an eighth of the courses continue became final |
 | [course-vote-never-grows](course-vote-never-grows.md) | A vote on courses never got its 400,000 rows |
 | [survival-reverses-early-mortality](survival-reverses-early-mortality.md) | A survival table reversed the sign of an early risk |
 

@@ -102,6 +102,16 @@ func removeMeasurements(data *dataset.Dataset) {
 	*data = *data.ArrangeCourses(data.Schema)
 }
 
+// delayStarts makes most courses start at time 1 and the others at time 0, so a fit measures the other starts, and a
+// planted patient has one.
+func delayStarts(data *dataset.Dataset) {
+	isKept := make([]bool, data.RowCount())
+	for row, time := range data.Columns[schema.CourseTimeIndex] {
+		isKept[row] = time > 0 || data.Patients[row]%5 == 0
+	}
+	*data = *data.CopyRows(isKept).ArrangeCourses(data.Schema)
+}
+
 // removeSteps leaves gaps of 2 and some of 4, so a fit measures irregular gaps, and all of a planted patient's are.
 func removeSteps(data *dataset.Dataset) {
 	isKept := make([]bool, data.RowCount())

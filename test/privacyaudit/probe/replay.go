@@ -67,7 +67,9 @@ type replaySetting struct {
 // model with pairs, and large row bounds to reach class priorities.
 func (t target) listReplaySettings() []replaySetting {
 	if t.schema.Course() != nil {
-		return []replaySetting{{30, 0, nil}, {30, 0, removeSteps}, {declaredEpsilon, 0, removeMeasurements}}
+		return []replaySetting{
+			{30, 0, nil}, {30, 0, removeSteps}, {30, 0, delayStarts}, {declaredEpsilon, 0, removeMeasurements},
+		}
 	}
 	settings := []replaySetting{
 		{declaredEpsilon, 4, nil},

@@ -36,7 +36,7 @@ type Deviation struct {
 func Combine(d *course.Design, votes [][]*Vote, colluderCount int) (*Model, [][]Deviation) {
 	mixed := make([]stepVote, len(votes))
 	for publisher, generators := range votes {
-		mixed[publisher] = mixGenerators(generators)
+		mixed[publisher] = mixGenerators(d, generators)
 	}
 	// Colluders could be nearly half of a stratum, so all publishers vote on the weights that a backdoor needs.
 	common := combineWeights(mixed, colluderCount)
@@ -57,7 +57,7 @@ func Combine(d *course.Design, votes [][]*Vote, colluderCount int) (*Model, [][]
 		s := &model.strata[index]
 		s.memberCount = len(members)
 		s.static, _ = table.Combine(d.StaticSchema, staticVotes, colluderCount)
-		steps := d.NewModel(combineShares(shares, colluderCount))
+		steps := d.NewModel(combineShares(d, shares, colluderCount))
 		weights := steps.Layout.NewWeights()
 		copy(weights.Data, combineWeights(members, colluderCount))
 		for position, weight := range common {
@@ -70,8 +70,8 @@ func Combine(d *course.Design, votes [][]*Vote, colluderCount int) (*Model, [][]
 	return model, measureDeviations(d, votes, mixed, common)
 }
 
-func combineShares(shares []*course.Shares, colluderCount int) *course.Shares {
-	combined := reduceShares(shares,
+func combineShares(d *course.Design, shares []*course.Shares, colluderCount int) *course.Shares {
+	combined := reduceShares(d, shares,
 		func(values []float64) float64 { return robust.ComputeWinsorizedMean(values, colluderCount) })
 	// Noise can only add steps after a final event, so no mean would remove them.
 	finalCount := 0

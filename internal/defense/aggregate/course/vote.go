@@ -97,7 +97,7 @@ func weighGenerators(generators []*Vote) (parts []float64) {
 }
 
 // mixGenerators returns a publisher's one vote.
-func mixGenerators(generators []*Vote) stepVote {
+func mixGenerators(d *course.Design, generators []*Vote) stepVote {
 	if len(generators) == 1 {
 		return generators[0].stepVote
 	}
@@ -108,12 +108,12 @@ func mixGenerators(generators []*Vote) stepVote {
 		linalg.AddScaled(mixed.Weights, vote.Weights, float32(parts[index]))
 		shares = append(shares, vote.Shares)
 	}
-	mixed.Shares = reduceShares(shares, func(values []float64) float64 { return floats.Dot(values, parts) })
+	mixed.Shares = reduceShares(d, shares, func(values []float64) float64 { return floats.Dot(values, parts) })
 	return mixed
 }
 
 // reduceShares applies reduce to each element of all shares, and normalizes each distribution.
-func reduceShares(shares []*course.Shares, reduce func(values []float64) float64) *course.Shares {
+func reduceShares(d *course.Design, shares []*course.Shares, reduce func(values []float64) float64) *course.Shares {
 	const minShare = 1e-9
 	values := make([]float64, len(shares))
 	reduceElement := func(getElement func(*course.Shares) float64) float64 {
@@ -142,16 +142,19 @@ func reduceShares(shares []*course.Shares, reduce func(values []float64) float64
 
 		ContinuedShare: reduceElement(func(s *course.Shares) float64 { return s.ContinuedShare }),
 	}
-	// Publishers agree on the share of long gaps, but noise decides which lengths each has. Winsorizing each length alone
-	// would remove a part of that share, so this reduces the distribution function.
-	gapColumn, previous := len(reduced.Steps)-1, 0.0
-	levels := reduced.Steps[gapColumn][:len(reduced.Steps[gapColumn])-1]
-	total := floats.Sum(levels)
-	for level := range levels {
-		cumulative := reduceElement(func(s *course.Shares) float64 {
-			return floats.Sum(s.Steps[gapColumn][:level+1]) / floats.Sum(s.Steps[gapColumn][:len(levels)])
-		})
-		levels[level], previous = total*max(cumulative-previous, minShare), cumulative
+	// Publishers agree on the share of long gaps or of late starts, but noise decides which levels each has. Winsorizing
+	// each level alone would remove a part of that share, so this reduces the distribution function.
+	reduceCumulative := func(getColumn func(*course.Shares) []float64) {
+		levels := getColumn(reduced)[:len(getColumn(reduced))-1]
+		total, previous := floats.Sum(levels), 0.0
+		for level := range levels {
+			cumulative := reduceElement(func(s *course.Shares) float64 {
+				return floats.Sum(getColumn(s)[:level+1]) / max(floats.Sum(getColumn(s)[:len(levels)]), minShare)
+			})
+			levels[level], previous = total*max(cumulative-previous, minShare), cumulative
+		}
 	}
+	reduceCumulative(func(s *course.Shares) []float64 { return s.Steps[len(s.Steps)-1] })
+	reduceCumulative(func(s *course.Shares) []float64 { return s.Static[len(d.StaticIndexes)] })
 	return reduced
 }

@@ -16,8 +16,8 @@ import (
 // all gaps a few long ones are lost in the noise, although they can hold most of the time.
 
 const (
-	// These are parts of the whole budget. Regular records pay only the first two, and at times the third.
-	regularGapShare, firstTestShare, secondTestShare             = 0.005, 0.01, 0.03
+	// These are parts of the whole budget. Regular records pay only the first, and releaseSignificantCount.
+	regularGapShare                                              = 0.005
 	irregularCountShare, irregularTimeShare, irregularLevelShare = 0.02, 0.01, 0.03
 	// rareIrregularBound bounds a course's irregular gaps if few courses have any.
 	rareIrregularBound = 3
@@ -42,7 +42,7 @@ func releaseGapShares(d *course.Design, steps *dataset.Dataset, gapCount float64
 			times[steps.Patients[row]] += int(code) + 1
 		}
 	}
-	courseCount := releaseIrregularCourseCount(counts, accountant)
+	courseCount := releaseSignificantCount("courses with irregular gaps", counts, accountant)
 	if courseCount == 0 || len(shares) == 1 {
 		return shares
 	}
@@ -72,20 +72,6 @@ func releaseRegularGap(steps *dataset.Dataset, column int, accountant *dp.Accoun
 		return byte(code)
 	}
 	return 0
-}
-
-// releaseIrregularCourseCount returns the number of positive counts, or 0 if noise explains it, so that hourly records
-// stay hourly. Only an inconclusive first measurement pays for a second.
-func releaseIrregularCourseCount(counts []int, accountant *dp.Accountant) float64 {
-	const name, minInconclusive, maxInconclusive = "courses with irregular gaps", 0.5, 5
-	count := releaseBoundedTotal(name, counts, 1, accountant, firstTestShare)
-	if ratio := count.Values[0] / count.Sigma; minInconclusive < ratio && ratio < maxInconclusive {
-		count = averageReleases(count, releaseBoundedTotal(name+" again", counts, 1, accountant, secondTestShare))
-	}
-	if count.Values[0] < minSignalToNoise*count.Sigma {
-		return 0
-	}
-	return count.Values[0]
 }
 
 // tiltLevels multiplies each level's share by the power of its gap that brings their mean within sigma of meanGap. The

@@ -15,9 +15,11 @@ import (
 
 const (
 	// These are parts of the whole budget.
-	levelShare, observedShare, endingShare, stepCountShare, startShare = 0.12, 0.01, 0.02, 0.015, 0.005
+	levelShare, observedShare, endingShare, stepCountShare = 0.12, 0.01, 0.02, 0.015
 	// A count is significant if it exceeds this many standard deviations of its noise.
 	minSignalToNoise = 3
+	// A first measurement that exceeds this many needs no second.
+	conclusiveSignalToNoise = 5
 	// staticSampleSize rows give the shares of the static columns.
 	staticSampleSize = 50_000
 )
@@ -39,7 +41,7 @@ func releaseShares(g *Generator, courses *course.Courses, accountant *dp.Account
 			observedSums[column] += int64(fraction * dp.RowWeight)
 		}
 	}
-	endings := releaseEndings(courses, accountant)
+	endings := releaseEndings(d, courses, accountant)
 	patientCount := max(floats.Sum(endings.Values), endings.Sigma)
 	stepCount := releaseTotal("steps", stepCounts, d.GetStepUnit(), d.GetStepUnit(), accountant, stepCountShare).Values[0]
 
@@ -58,7 +60,8 @@ func releaseShares(g *Generator, courses *course.Courses, accountant *dp.Account
 			levelShares[column] = table.EstimateLevelShares(steps, column, part)
 		}
 		levelShares[d.GetGapColumn()] = releaseGapShares(d, steps, stepCount-patientCount, accountant)
-		keepCommonStart(static[len(d.StaticIndexes)], courses.Static[len(d.StaticIndexes)], accountant)
+		startColumn := len(d.StaticIndexes)
+		releaseStartShares(static[startColumn], courses.Static[startColumn], patientCount, accountant)
 	}
 	shares := d.NewShares(static, levelShares, means, stepCount/patientCount)
 	shares.ObservedSigma = observed.Sigma
@@ -66,17 +69,42 @@ func releaseShares(g *Generator, courses *course.Courses, accountant *dp.Account
 	return shares, patientCount
 }
 
-// releaseEndings releases the counts of Courses.CountEndings, of which a patient is in one. It measures few events
-// again, because the gradients could learn little from them.
-func releaseEndings(courses *course.Courses, accountant *dp.Accountant) dp.Noisy {
-	const maxRareSignalToNoise, repeatedShare = 8, 0.08
+// releaseEndings releases the counts of Courses.CountEndings, of which a patient is in one. It measures them again if
+// the events are few, because the gradients could learn little from those, and while it is unclear whether the event
+// is final.
+func releaseEndings(d *course.Design, courses *course.Courses, accountant *dp.Accountant) dp.Noisy {
+	const maxRareSignalToNoise, secondShare, thirdShare = 8, 0.08, 0.15
+	// The first release suffices if it excludes, by two standard deviations, that negligibleShare of the events continue.
+	const negligibleShare, minSuspectSignalToNoise = 0.05, 1.5
 	eventFreeCount, endedCount, continuedCount := courses.CountEndings()
 	counts := []int64{int64(eventFreeCount), int64(endedCount), int64(continuedCount)}
 	endings := accountant.ReleaseVector("courses by ending", counts, 1, endingShare)
-	if floats.Sum(endings.Values[1:]) > maxRareSignalToNoise*endings.Sigma {
+	eventScore, continuedScore := floats.Sum(endings.Values[1:])/endings.Sigma, endings.Values[2]/endings.Sigma
+	isInconclusive := !d.IsSurvival() && continuedScore < conclusiveSignalToNoise &&
+		continuedScore+2 > negligibleShare*eventScore
+	if eventScore > maxRareSignalToNoise && !isInconclusive {
 		return endings
 	}
-	return averageReleases(endings, accountant.ReleaseVector("courses by ending again", counts, 1, repeatedShare))
+	endings = averageReleases(endings, accountant.ReleaseVector("courses by ending again", counts, 1, secondShare))
+	continuedScore = endings.Values[2] / endings.Sigma
+	if d.IsSurvival() || continuedScore < minSuspectSignalToNoise || continuedScore >= minSignalToNoise {
+		return endings
+	}
+	return averageReleases(endings, accountant.ReleaseVector("courses by ending a third time", counts, 1, thirdShare))
+}
+
+// releaseSignificantCount returns the number of positive values, of which each patient has one, or 0 if noise explains
+// it. Only an inconclusive first measurement pays for a second.
+func releaseSignificantCount(name string, values []int, accountant *dp.Accountant) float64 {
+	const firstShare, secondShare, minInconclusive = 0.01, 0.03, 0.5
+	count := releaseBoundedTotal(name, values, 1, accountant, firstShare)
+	if ratio := count.Values[0] / count.Sigma; minInconclusive < ratio && ratio < conclusiveSignalToNoise {
+		count = averageReleases(count, releaseBoundedTotal(name+" again", values, 1, accountant, secondShare))
+	}
+	if count.Values[0] < minSignalToNoise*count.Sigma {
+		return 0
+	}
+	return count.Values[0]
 }
 
 // averageReleases weighs two releases of the same values by their inverse variances.
@@ -102,21 +130,6 @@ func estimateContinuedShare(endings dp.Noisy, usualShare float64) float64 {
 		return 0
 	}
 	return min(continuedCount/eventCount, 1)
-}
-
-// keepCommonStart gives the most common start time all of shares, unless significantly many of starts differ from it.
-func keepCommonStart(shares []float64, starts []byte, accountant *dp.Accountant) {
-	common, otherCount := floats.MaxIdx(shares[:len(shares)-1]), int64(0)
-	for _, start := range starts {
-		if int(start) != common {
-			otherCount++
-		}
-	}
-	noisy := accountant.ReleaseVector("courses with another start", []int64{otherCount}, 1, startShare)
-	if noisy.Values[0] < minSignalToNoise*noisy.Sigma {
-		clear(shares)
-		shares[common] = 1
-	}
 }
 
 // releaseTotal releases the sum of values, which has an element from 0 to maxValue for each patient. Its noise is
