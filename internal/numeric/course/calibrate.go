@@ -117,7 +117,8 @@ func (m *Model) adjustGapShares(gapShares []float64, actual *Shares, stepCount i
 	}
 	expectedCounts, drawnCounts := countGroups(expected), countGroups(drawn)
 	for level := range levels {
-		levels[level] *= math.Pow(expectedCounts[FindDistanceGroup(level, common)]/drawnCounts[FindDistanceGroup(level, common)], rate)
+		group := FindDistanceGroup(level, common)
+		levels[level] *= math.Pow(expectedCounts[group]/drawnCounts[group], rate)
 	}
 	floats.Scale(floats.Sum(expected)/floats.Sum(levels), levels)
 }

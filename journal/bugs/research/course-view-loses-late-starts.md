@@ -12,7 +12,7 @@ generator's histogram loses a few rows that are spread over many times, and the 
 - The sampler maps each drawn start to the same quantile of those shares (`StartMap`), which keeps its ties to the static columns.
 - The view winsorizes the distribution function of the starts.
 
-The script's views now have 4.8% late starts for 5.0%, and 1.2% for 1.2%.
+In two runs of the script, the views had 4.8% and 3.4% late starts for 5.0%, and 1.2% and 0.8% for 1.2%. The first run spread each group evenly.
 
 **Failed attempts.** The second count alone gave 0.6% and 0.1%. Spreading each group evenly blurred the weekly starts of a large site, so a group keeps the static generator's shape.
 

@@ -5,7 +5,7 @@
 **Cause.** The endings were counted again only if the events were few. So about 60 continuing courses were tested against three standard deviations of 41.
 
 **Fix.** They are also counted again unless the first count is clearly positive, or excludes that 5% of the events continue. A count that is then between
-1.5 and 3 standard deviations is measured a third time. The script's view now has about 12% for 13%.
+1.5 and 3 standard deviations is measured a third time. In two runs of the script, the view had 12% and 9% for 13%.
 
 **Failed attempt.** A second count only for a first one above half a standard deviation left the view's event final: the second's threshold is still 55 courses.
 
