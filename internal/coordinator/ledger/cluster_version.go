@@ -72,6 +72,7 @@ func (c RaiseClusterVersion) apply(tx *transaction) (empty protocol.Empty, _ err
 	previousVersion := GetClusterVersion(tx)
 	tx.setClusterVersion(c.Version)
 	tx.limitEarlierLeavingNodes(previousVersion)
+	tx.requestChargesOfEarlierJoins(previousVersion)
 	tx.recordAction(protocol.Event{ClusterVersion: c.Version}, "raised the cluster version to %d", c.Version)
 	tx.recomputeTotals()
 	tx.adoptViews()

@@ -285,14 +285,32 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 		tx.setLimits(
 			protocol.Limits{Site: c.Name, Cap: budget.Cap{Budget: invitation.Cap}, QuotaBytes: DefaultQuotaBytes},
 		)
-		if GetLineage(tx) != 0 && HasClusterVersion(tx, protocol.ClusterVersion6) {
-			// The site may be a lost member, with charges to send again.
-			restoreID := alliance.get(tx).RestoreID
-			accounts.update(tx, c.Name, func(account *accountRecord) { account.RestoreID = restoreID })
-		}
+		tx.requestLostCharges(c.Name)
 		tx.raiseColluderCount()
 	}
 	return member.Peer, nil
+}
+
+// requestLostCharges follows the join of site, which in a restored pool may be a lost member with charges to send again.
+func (tx *transaction) requestLostCharges(site string) {
+	if GetLineage(tx) != 0 && HasClusterVersion(tx, protocol.ClusterVersion6) {
+		restoreID := alliance.get(tx).RestoreID
+		accounts.update(tx, site, func(account *accountRecord) { account.RestoreID = restoreID })
+	}
+}
+
+// requestChargesOfEarlierJoins follows a raise from previousVersion. A new pool deletes every invitation, so an ordinary
+// one, or a renewal that replaced a redeemed one, marks a site that may have joined since.
+func (tx *transaction) requestChargesOfEarlierJoins(previousVersion protocol.ClusterVersion) {
+	if previousVersion >= protocol.ClusterVersion6 {
+		return
+	}
+	for _, site := range accounts.listKeys(tx) {
+		invitation, isFound := invitations.get(tx, site)
+		if isFound && (!invitation.IsRenewal || !invitation.PreviousKeyDigest.IsZero()) {
+			tx.requestLostCharges(site)
+		}
+	}
 }
 
 func (tx *transaction) renewMember(join Join) {

@@ -12,6 +12,9 @@ import (
 // maxListedMemberCount keeps a refusal short.
 const maxListedMemberCount = 10
 
+// introductionAction starts the action of the event that introduces a generation.
+const introductionAction = "introduced the authority"
+
 // The ledger holds public keys only, because storage nodes archive it.
 var (
 	keyHistory    = newSingleton[protocol.KeyHistory]("key-history")
@@ -51,7 +54,11 @@ func (c ChangeKeys) apply(tx *transaction) (empty protocol.Empty, _ error) {
 		return empty, protocol.NewError(protocol.CodeConflict,
 			"a coordinator was removed after it received the new keys; repeat the command, which creates others")
 	}
-	return empty, tx.appendKeyChange(c.Change)
+	if err := tx.appendKeyChange(c.Change); err != nil {
+		return empty, err
+	}
+	tx.clearGenerationLimits()
+	return empty, nil
 }
 
 // CheckNodesSinceIntroduction refuses change if it began the rotation in progress, and a node may have left
@@ -68,7 +75,7 @@ func CheckNodesSinceIntroduction(store kv.Reader, change protocol.KeyChange) err
 			strings.HasPrefix(event.Action, "finished the migration") {
 			break
 		}
-		if strings.HasPrefix(event.Action, "introduced the authority") {
+		if strings.HasPrefix(event.Action, introductionAction) {
 			if event.Actor == "" {
 				break // RecoverKeyChange recorded it, so a restore has lost the events that followed it.
 			}
@@ -101,7 +108,7 @@ func (tx *transaction) appendKeyChange(change protocol.KeyChange) error {
 	keyHistory.set(tx, history)
 	tx.incrementRevision()
 	if generation := history.GetNewestGeneration(); history.IsRotating() {
-		tx.recordAction(protocol.Event{}, "introduced the authority and pool key of generation %d, with fingerprint %s",
+		tx.recordAction(protocol.Event{}, introductionAction+" and pool key of generation %d, with fingerprint %s",
 			generation, change.GetFingerprint())
 	} else {
 		tx.recordAction(protocol.Event{}, "retired the authority and pool key of generation %d", generation-1)

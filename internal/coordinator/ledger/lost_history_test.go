@@ -74,11 +74,96 @@ func TestLostSiteResendsAChargeOfATableThatItHasLeft(t *testing.T) {
 	requireNoChange(t, l, protocol.CodeForbidden, lostSite, charge)
 }
 
-func TestClusterVersion5KeepsItsRulesForLostCharges(t *testing.T) {
-	l := newRestoredLedger(protocol.ClusterVersion5)
-	requireNoChange(t, l, protocol.CodeNotFound, ledgertest.Operator, ledger.Recall{
-		RequestID: "recall", Site: publisher.Name, GeneratorID: ledgertest.MakeDigest("lost"), Reason: "test",
+func raiseToVersion6(l *ledgertest.Ledger) {
+	ledgertest.MustExecute(l, ledgertest.Coordinator, ledger.RaiseClusterVersion{
+		Version: protocol.ClusterVersion6, Coordinators: []string{ledgertest.Coordinator.Name},
 	})
-	ledgertest.MustExecute(l, ledgertest.Anonymous, inviteLostSite(l))
+}
+
+func TestRecallOfALostGeneratorWaitsForClusterVersion6(t *testing.T) {
+	l := newRestoredLedger(protocol.ClusterVersion5)
+	recall := ledger.Recall{
+		RequestID: "recall", Site: publisher.Name, GeneratorID: ledgertest.MakeDigest("lost"), Reason: "test",
+	}
+	requireNoChange(t, l, protocol.CodeNotReady, ledgertest.Operator, recall)
+	raiseToVersion6(l)
+	ledgertest.MustExecute(l, ledgertest.Operator, recall)
+}
+
+func TestSiteThatJoinedAtClusterVersion5ResendsItsChargesAfterTheRaise(t *testing.T) {
+	l := newRestoredLedger(protocol.ClusterVersion5)
+	setMembership(l, ledger.SetTableMembership{Members: listSiteNames(0, 7)})
+	join := inviteLostSite(l)
+	ledgertest.MustExecute(l, ledgertest.Anonymous, join)
 	require.NotContains(t, ledger.ListUnconfirmedSites(l), lostSite.Name)
+	join.Name, join.SigningKey = publisher.Name, ledgertest.GetPublicKey(publisher.Name)
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.ReplaceKey{Peer: publisher, TokenDigest: join.TokenDigest})
+	ledgertest.MustExecute(l, ledgertest.Anonymous, join)
+	ledgertest.MustExecute(l, publisher, ledger.ConfirmCharges{RestoreID: testLineage})
+
+	raiseToVersion6(l)
+	require.NotContains(t, ledger.ListUnconfirmedSites(l), publisher.Name)
+	charge := ledgertest.NewCharge("lost", ledgertest.TableName, protocol.ArtifactGenerator)
+	ledgertest.MustExecute(l, lostSite, ledger.ChargeArtifact(charge))
+}
+
+func newKeyChange(l *ledgertest.Ledger) protocol.KeyChange {
+	history := ledger.GetKeyHistory(l)
+	return protocol.KeyChange{Index: len(history), PreviousDigest: history.ComputeDigest()}
+}
+
+// restoreWithLeavingNode begins a pool that ledgertest.StorageNode leaves.
+func restoreWithLeavingNode(l *ledgertest.Ledger) {
+	added := []protocol.Node{{Name: "added", Address: "added:1"}}
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.ChangeStorageNodes{Add: added})
+	command := newPoolRestore()
+	command.RemovedStorageNodes = []string{ledgertest.StorageNode.Name}
+	ledgertest.MustExecute(l, ledgertest.Coordinator, command)
+	ledgertest.MustExecute(l, ledgertest.Anonymous, newOperatorJoin())
+}
+
+func recoverKeyChange(l *ledgertest.Ledger) {
+	ledgertest.MustExecute(l, ledgertest.Coordinator, ledger.RecoverKeyChange(newKeyChange(l)))
+}
+
+func forceKeyChange(l *ledgertest.Ledger) {
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.ChangeKeys{
+		Change: newKeyChange(l), Coordinators: []string{ledgertest.Coordinator.Name}, IsForced: true,
+	})
+}
+
+func TestGenerationLimitLastsUntilTheOperatorRotates(t *testing.T) {
+	steps := []struct {
+		run        func(*ledgertest.Ledger)
+		generation int
+		isRefused  bool
+	}{
+		{restoreWithLeavingNode, 2, true}, // Only the coordinator's profile has generation 2.
+		{recoverKeyChange, 2, true},
+		{forceKeyChange, 2, true},
+		{forceKeyChange, 3, false},
+		{forceKeyChange, 3, false},
+	}
+	for raiseIndex := range len(steps) + 1 {
+		l := ledgertest.NewLedgerAtVersion(protocol.ClusterVersion5, 7, false)
+		l.CalibrateTable()
+		for index, step := range steps {
+			if index == raiseIndex {
+				raiseToVersion6(l)
+			}
+			step.run(l)
+			err := ledger.CheckGenerationLimit(l, ledgertest.StorageNode.Name, step.generation)
+			require.Equal(t, step.isRefused, err != nil, "step %d, raise before step %d: %v", index, raiseIndex, err)
+		}
+	}
+}
+
+func TestRaiseAfterARestoreReadsNoSealedEvent(t *testing.T) {
+	l := ledgertest.NewLedgerAtVersion(protocol.ClusterVersion5, 7, false)
+	l.CalibrateTable()
+	forceKeyChange(l)
+	restoreWithLeavingNode(l)
+	ledgertest.MustExecute(l, ledgertest.Coordinator, *ledgertest.Tiles{}.PlanSeal(l, protocol.TileEvents, 1000))
+	raiseToVersion6(l)
+	require.NoError(t, ledger.CheckGenerationLimit(l, ledgertest.StorageNode.Name, 2))
 }

@@ -180,8 +180,7 @@ func (c Recall) apply(tx *transaction) (protocol.Entry, error) {
 // operator must be able to repeat that recall before the site can publish.
 func selectsLostCharge(store kv.Reader, selector *protocol.Entry) bool {
 	_, isCharged := getArtifact(store, selector.Site, selector.GeneratorID)
-	if isCharged || selector.GeneratorID.IsZero() || selector.ReleaseID != "" ||
-		!HasClusterVersion(store, protocol.ClusterVersion6) {
+	if isCharged || selector.GeneratorID.IsZero() || selector.ReleaseID != "" {
 		return false
 	}
 	if account, hasJoined := accounts.get(store, selector.Site); hasJoined {
@@ -194,6 +193,9 @@ func selectsLostCharge(store kv.Reader, selector *protocol.Entry) bool {
 // validateSelector refuses a mistyped recall, which would be permanent and cover nothing.
 func validateSelector(store kv.Reader, selector *protocol.Entry) error {
 	isChargeLost := selectsLostCharge(store, selector)
+	if isChargeLost && !HasClusterVersion(store, protocol.ClusterVersion6) {
+		return protocol.NewUpgradeError("recalling a generator that the restored ledger lacks", protocol.ClusterVersion6)
+	}
 	if _, err := getAccountRecord(store, selector.Site); err != nil && !isChargeLost {
 		return err
 	}

@@ -57,6 +57,24 @@ func TestSilentNodeGetsNoKeysOfARotationThatTheBackupLacks(t *testing.T) {
 	}
 }
 
+func TestSilentNodeFollowsARotationAfterTheRestore(t *testing.T) {
+	e := startExchange(t, 1, 3)
+	backupPath := e.SaveBackup()
+	e.Storage[2].Stop()
+	e.restoreAfterTotalLoss(backupPath, 0, 1)
+	require.NoError(t, enrollment.RotateKeys(t.Context(), e.OperatorClient))
+	e.waitForConfirmations("storage-1", "storage-2")
+	require.NoError(t, enrollment.RetireKeys(t.Context(), e.OperatorClient, true))
+
+	e.Storage[2].Restart()
+	e.WaitUntil(func(t *assert.CollectT) {
+		identity, err := pki.LoadIdentity(e.GetProfileDirectory("storage-3"))
+		require.NoError(t, err)
+		_, err = identity.GetTicketKey(protocol.FoundingGeneration + 1)
+		require.NoError(t, err)
+	})
+}
+
 func TestNewPoolLearnsAgainWhoHasFollowedARotation(t *testing.T) {
 	e := startExchange(t, 3, 3)
 	backupPath := e.SaveBackup()

@@ -183,6 +183,8 @@ A backup depended on files that it did not check or wait for.
 | [unused-restore-overwrites-live-exchange](unused-restore-overwrites-live-exchange.md) | An unused restore replaces the running ledger |
 | [invite-all-keeps-invalid-files](invite-all-keeps-invalid-files.md) | `invite --all` keeps invitations that no longer work |
 | [lost-site-cannot-resend-charges](lost-site-cannot-resend-charges.md) | A site that joined after the backup cannot send its charges again |
+| [old-backup-keeps-version-5-rules](old-backup-keeps-version-5-rules.md) | A backup of 0.7.0 is restored without the rules for lost charges |
+| [rotation-after-restore-locks-out-shards](rotation-after-restore-locks-out-shards.md) | A rotation after a restore locks out honest storage nodes |
 | [paused-node-blocks-tile-restore](paused-node-blocks-tile-restore.md) | One silent storage node stopped the restore of tiles and files |
 | [restore-readmits-stolen-node](restore-readmits-stolen-node.md) | A restore gives a removed storage node the new keys |
 | [restore-unblocks-recalled-generator](restore-unblocks-recalled-generator.md) | After a new pool ID, a generator's recall cannot be repeated |

@@ -8,9 +8,8 @@ again. It got a certificate of generation 2, the ticket key and the new pool's l
 **Cause.** A new pool revoked only the keys of members that join by invitation. `reissueCertificate` served every storage node of the ledger.
 
 **Fix.** A new pool records, for each leaving storage node, the newest generation that the restored ledger knows. The node is not moved
-beyond it. Below cluster version 6 nothing is recorded, so no leaving node of a restored pool moves. Leaving nodes have no vote after such a
-restore, so no acknowledgment waits for them. The cost: an honest node that was silent during the restore follows no later rotation, so
-`retire-keys` waits until it has left, and after `--force` its shards cannot be read.
+beyond it. Leaving nodes have no vote after such a restore, so no acknowledgment waits for them. The limit was permanent at first, which
+[locked out honest nodes](rotation-after-restore-locks-out-shards.md); the operator's next rotation now ends it.
 
 **Rejected.** Refusing only retired certificates leaves the same leak during an unfinished rotation. Refusing every leaving node can
 lock out a voter during an ordinary drain.
