@@ -134,7 +134,8 @@ func (s *Server) reissueCertificate(
 	var expectedKey digest.Digest
 	var address string
 	generation := identity.GetKeyHistory().GetNewestGeneration()
-	// For other callers, adoptKeyHistory has just read an acknowledged state.
+	// For other callers, adoptKeyHistory has just read an acknowledged state. While an epoch change waits, the log may
+	// lack a removal that only silent nodes hold.
 	if err := s.replica.ViewNewest(ctx, func(store kv.Reader) (err error) {
 		expectedKey = ledger.GetCertificateKeyDigest(store, peer.Name)
 		address, err = findNodeAddress(store, peer)
@@ -147,8 +148,9 @@ func (s *Server) reissueCertificate(
 	}
 	actualKey := digest.Sum(replaced.RawSubjectPublicKeyInfo)
 	if peer.Role == protocol.RoleStorage && (expectedKey.IsZero() || isExpired && expectedKey == actualKey) {
-		// The ledger knows no key of this node yet, or its profile may be a stolen old copy. So the node proves that it
-		// serves at its address.
+		// The ledger knows no key of this node yet, or the certificate has expired, so the key must be in use at the
+		// node's address. That does not authenticate the caller: a copy of the profile passes while the node runs, and
+		// only the node's removal revokes it.
 		if expectedKey, err = s.fetchNodeKeyDigest(ctx, peer, address); err != nil {
 			return issued, err
 		}

@@ -194,7 +194,10 @@ func selectsLostCharge(store kv.Reader, selector *protocol.Entry) bool {
 func validateSelector(store kv.Reader, selector *protocol.Entry) error {
 	isChargeLost := selectsLostCharge(store, selector)
 	if isChargeLost && !HasClusterVersion(store, protocol.ClusterVersion6) {
-		return protocol.NewUpgradeError("recalling a generator that the restored ledger lacks", protocol.ClusterVersion6)
+		return protocol.NewUpgradeError(
+			"recalling a generator that the restored ledger lacks",
+			protocol.ClusterVersion6,
+		)
 	}
 	if _, err := getAccountRecord(store, selector.Site); err != nil && !isChargeLost {
 		return err

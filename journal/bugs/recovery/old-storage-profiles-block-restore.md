@@ -12,6 +12,12 @@ recorded it, and never counted such a node as an archive.
 their certificates while its epoch change waits. If one then reports a later epoch, the restore lapses. A restore that keeps the ID still refuses them,
 because their logs are unknown.
 
-**Cost.** An expired certificate of a storage node is no longer final. Its holder must be a member and serve at that member's address.
+**Cost.** An expired certificate of a storage node is no longer final. The node must be a member, and its key must serve at its address. That does not
+authenticate the caller, who may hold a copy of a running node's profile, so only `remove-node` revokes a stolen profile.
+
+**Remains.** A review (by a model) noted that a waiting epoch change reissues an expired or future certificate from a log that may lack the
+node's removal. A coordinator that started alone refused in a test; by the code, most coordinators need such a log, as after a rollback of their disks.
+Refusing without a quorum of storage nodes fails `TestExchangeRestartsWithStorageCertificatesThatAreNotValidYet`, since those nodes cannot answer
+before they have certificates.
 
 **Tests.** `TestBackupIsRestoredWithOldCopiesOfTheStorageProfiles` and `TestExpiredCertificateIsReissuedOnlyToTheNodeThatServesAtItsAddress`.
