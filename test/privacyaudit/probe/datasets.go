@@ -102,12 +102,12 @@ func removeMeasurements(data *dataset.Dataset) {
 	*data = *data.ArrangeCourses(data.Schema)
 }
 
-// delayStarts makes most courses start at time 1 and the others at time 0, so a fit measures the other starts, and a
-// planted patient has one.
+// delayStarts makes a fifth of the courses start after the usual time 1, so a fit measures the other starts. A planted
+// patient has one, at time 0.
 func delayStarts(data *dataset.Dataset) {
 	isKept := make([]bool, data.RowCount())
 	for row, time := range data.Columns[schema.CourseTimeIndex] {
-		isKept[row] = time > 0 || data.Patients[row]%5 == 0
+		isKept[row] = time > 4 || data.Patients[row]%5 != 0
 	}
 	*data = *data.CopyRows(isKept).ArrangeCourses(data.Schema)
 }
