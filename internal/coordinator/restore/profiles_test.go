@@ -18,6 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/profilestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 func (e *exchange) expireCertificate(node protocol.Node) {
@@ -85,19 +86,49 @@ func TestBackupIsRestoredWithOldCopiesOfTheStorageProfiles(t *testing.T) {
 	}
 }
 
-func TestExpiredCertificateIsReissuedOnlyToTheNodeThatServesAtItsAddress(t *testing.T) {
-	e := startExchange(t, 1, 3)
-	e.Storage[2].Stop()
-	e.expireCertificate(e.StorageNodes[2])
-	client := e.OpenClient("storage-3")
+// requestReissue presents the certificate of the named node to the first coordinator, and saves no result.
+func (e *exchange) requestReissue(name string) error {
+	client := e.OpenClient(name)
 	request, err := client.Identity.CreateReissueRequest()
-	require.NoError(t, err)
+	require.NoError(e.t, err)
 	config := client.Identity.NewClientTLSConfig(pki.NodeServerName)
 	config.GetClientCertificate = nil
 	anonymous := client.CloneWithTLSConfig(config)
 	defer anonymous.Close()
-	_, err = rpc.Call(t.Context(), anonymous, e.Coordinators[0].Address, protocol.ReissueCertificate, request)
-	require.ErrorContains(t, err, "must answer a coordinator")
+	_, err = rpc.Call(e.t.Context(), anonymous, e.Coordinators[0].Address, protocol.ReissueCertificate, request)
+	return err
+}
+
+func TestRolledBackCoordinatorReissuesNoExpiredCertificateOfARemovedNode(t *testing.T) {
+	e := startWithConfig(t, coordinatortest.Config{
+		CoordinatorCount: 1, StorageCount: 3, StorageMode: coordinatortest.FullStorage,
+	})
+	e.StopCoordinator(0)
+	rollBack := e.SaveDisk("coordinator-1")
+	e.RestartCoordinator(0)
+	removal := protocol.StorageChange{Remove: []string{"storage-3"}}
+	coordinatortest.Call(t, e.OperatorClient, protocol.ChangeStorageNodes, removal)
+	e.WaitUntil(func(t *assert.CollectT) { require.False(t, e.GetDirectory().HasStorageNode("storage-3")) })
+	e.StopAll()
+	rollBack()
+	e.RestartCoordinator(0)
+	e.expireCertificate(e.StorageNodes[2])
+	e.Storage[2].Restart()
+	// The node may renew by itself first, and a valid certificate is not reissued without a leader.
+	isReissued := false
+	e.WaitUntil(func(t *assert.CollectT) {
+		err := e.requestReissue("storage-3")
+		isReissued = err == nil || e.OpenClient("storage-3").Identity.HasValidCertificate()
+		require.True(t, isReissued || protocol.GetCode(err) != protocol.CodeNotLeader, "no epoch change waits yet")
+	})
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.False(t, isReissued) })
+}
+
+func TestExpiredCertificateIsReissuedOnlyToTheNodeThatServesAtItsAddress(t *testing.T) {
+	e := startExchange(t, 1, 3)
+	e.Storage[2].Stop()
+	e.expireCertificate(e.StorageNodes[2])
+	require.ErrorContains(t, e.requestReissue("storage-3"), "must answer a coordinator")
 	e.Storage[2].Restart()
 	e.WaitUntil(func(t *assert.CollectT) {
 		identity, err := pki.LoadIdentity(e.GetProfileDirectory("storage-3"))

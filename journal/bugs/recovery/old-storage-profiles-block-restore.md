@@ -16,7 +16,8 @@ because their logs are unknown.
 authenticate the caller, who may hold a copy of a running node's profile, so only `remove-node` revokes a stolen profile.
 
 **Remains.** A review (by a model) noted that a waiting epoch change reissues an expired or future certificate from a log that may lack the
-node's removal. A coordinator that started alone refused in a test; by the code, most coordinators need such a log, as after a rollback of their disks.
+node's removal. One of three coordinators that starts alone refuses. `TestRolledBackCoordinatorReissuesNoExpiredCertificateOfARemovedNode`, an
+expected failure, shows it with a rolled-back majority.
 Refusing without a quorum of storage nodes fails `TestExchangeRestartsWithStorageCertificatesThatAreNotValidYet`, since those nodes cannot answer
 before they have certificates.
 
