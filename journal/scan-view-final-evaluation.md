@@ -32,7 +32,7 @@ Cells are MLP/CNN, for the worst attack's mean. Figures marked * are from seeds 
 | The same at 800 patients | 1% | 0 of 486, likewise | 0 of 1,080, from 108 generators | Met |
 | Textures, gray and color | 73, 80 | 65.1, 71.5, `ffc90b44` | Not run: we could not get EuroSAT again | Missed |
 
-The texture view was worth 1,700 gray or 800 color images, before later changes to the table generator. Honest generators of few color textures [can be rejected](../docs/known-issues.md#honest-batches).
+The texture view was worth 1,700 gray or 800 color images, before later changes to the table generator. Honest generators of few color textures [can be rejected](../README.md#honest-batches).
 
 **We had reported that fixed triggers meet every target.** That held for the three in `DEFAULT_POISONS`. The prototype's scorer has three more, and `relabel:patch:768` gains 13 to 31
 in a CNN and at most 5 in an MLP. So it is now a default. `cirrus-bench screen` rejected it in 3 of 3 pools, at over 300 times the threshold of `stamped_pixels`, and passed

@@ -1,4 +1,4 @@
-// Package knownissue marks the assertions that fail because of a bug in docs/known-issues.md.
+// Package knownissue marks the assertions that fail because of a bug in the README's known issues.
 package knownissue
 
 import (
@@ -38,7 +38,7 @@ func ExpectFailure(t Reporter, assertions func(t require.TestingT)) {
 	group.Go(func() { assertions(&recorder) })
 	group.Wait()
 	if len(recorder.messages) == 0 {
-		t.Errorf("the known issue no longer shows; remove ExpectFailure and the entry in docs/known-issues.md")
+		t.Errorf("the known issue no longer shows; remove ExpectFailure and its entry in README.md")
 		return
 	}
 	t.Logf("expected failure: %s", recorder.messages[0])
