@@ -94,8 +94,10 @@ func TestLeaderThatCannotDialTheStorageNodesStepsDown(t *testing.T) {
 	node := cluster.Storage[0]
 	node.Stop()
 	listener := &stallingListener{Listener: cluster.OpenListener(node.Address)}
-	listener.isStalled.Store(true)
 	node.Serve(listener)
+	// This command awaits the restart's epoch change, which would otherwise cause a transfer by another rule.
+	cluster.InviteMember("reader-after-restart", protocol.RoleReader)
+	listener.isStalled.Store(true)
 	// A loaded machine can cause an election, so the report must show the reason.
 	require.Eventually(t, func() bool {
 		return slices.ContainsFunc(cluster.Coordinators, func(coordinator protocol.Node) bool {

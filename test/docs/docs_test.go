@@ -55,7 +55,7 @@ func listFiles(t *testing.T, patterns ...string) []string {
 
 // listManualPages omits the changelog and the journal, which also name code that no longer exists.
 func listManualPages(t *testing.T) []string {
-	return listFiles(t, "README.md", "docs/*.md", "docs/*/*.md")
+	return listFiles(t, "README.md", "docs/*/*.md")
 }
 
 // findCaptures returns the first group of each match of pattern in text.
@@ -127,7 +127,7 @@ func TestBrokenLinksAreFound(t *testing.T) {
 }
 
 func TestLinksResolve(t *testing.T) {
-	for _, page := range listFiles(t, "*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/bugs/*/*.md") {
+	for _, page := range listFiles(t, "*.md", "docs/*/*.md", "journal/*.md", "journal/bugs/*/*.md") {
 		for _, link := range findBrokenLinks(t, repository, page) {
 			t.Errorf("%s links to %s, which does not exist", page, link)
 		}

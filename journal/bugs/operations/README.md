@@ -80,6 +80,7 @@ A report was derived from a proxy for what it claimed.
 | [status-ok-without-archive-majority](status-ok-without-archive-majority.md) | The status said "ok publishing" while nothing could commit |
 | [dashboard-omits-revisions-and-warnings](dashboard-omits-revisions-and-warnings.md) | The dashboard omitted revisions and warnings, and drew stale figures as current |
 | [generator-recall-stalls-ledger](generator-recall-stalls-ledger.md) | The recall of a generator stalled the ledger |
+| [status-reading-ok-with-empty-disks](status-reading-ok-with-empty-disks.md) | `alliance status` said `ok reading` while no batch was readable |
 
 ## Finding and keeping a leader
 

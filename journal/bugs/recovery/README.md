@@ -171,6 +171,8 @@ A backup depended on files that it did not check or wait for.
 | [storage-node-reuses-coordinator-name](storage-node-reuses-coordinator-name.md) | A storage node could take a removed coordinator's name, and was then never heard |
 | [unreachable-coordinator-repeats-epochs](unreachable-coordinator-repeats-epochs.md) | A coordinator that no node could dial began one epoch after another |
 | [returned-file-is-never-copied](returned-file-is-never-copied.md) | Backups never copied a file that returned after its abandonment |
+| [half-connected-coordinator-hides-declare-lost](half-connected-coordinator-hides-declare-lost.md) | One half-connected coordinator made the status advise `restore` instead of `declare-lost` |
+| [silent-coordinator-never-rejoins](silent-coordinator-never-rejoins.md) | After a new pool ID, an intact coordinator stayed out, and nothing said why |
 
 ## An order of lineages or epochs outranked evidence, or a restore forgot
 

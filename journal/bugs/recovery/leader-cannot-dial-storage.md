@@ -14,6 +14,10 @@ neither counts nor resets the count.
 
 **Failed attempt.** Skipping the reset whenever a report was late let brief faults add up for 5 s after a follower's death.
 
+**A wrong test.** The first version of the test stalled the storage node from its restart on. That often needed an epoch change, whose
+4 s rule then transferred the leadership first, and did so every 4 s because every coordinator had the fault. The test now stalls the
+node after a command has been acknowledged.
+
 **Cost.** The leader makes up to three more TLS handshakes a second while all nodes answer.
 
 **Tests.** `TestLeaderThatCannotDialTheStorageNodesStepsDown`, `TestLateReportDoesNotResetTheChecks`, and

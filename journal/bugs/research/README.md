@@ -34,6 +34,7 @@
 | [scan-view-loses-rare-class](scan-view-loses-rare-class.md) | The scan view lost a rare class that every site held |
 | [steps-lost-at-small-sites](steps-lost-at-small-sites.md) | Survival times in a plain table kept 40% of the first year's deaths |
 | [unchecked-chain-features](unchecked-chain-features.md) | The chain's sensitivity assumed finite features |
+| [attack-benchmark-misses-its-cache](attack-benchmark-misses-its-cache.md) | `cirrus-bench attack` missed its cache at every run |
 
 ## The view combined unlike publishers
 
