@@ -219,10 +219,9 @@ def test_pull_refuses_a_tree_with_another_pull(
 
 def test_commands_and_delta_sharing_take_courses(own_alliance):
     flags = ["--table=stays", "--json", "--input", own_alliance.directory / "input.csv"]
-    assert (
-        json.loads(own_alliance.run_as("reader", "pool", "evaluate", *flags))["auc"]
-        > 0.8
-    )
+    auc = json.loads(own_alliance.run_as("reader", "pool", "evaluate", *flags))["auc"]
+    # An onset's best possible AUC is about 0.7. Only later steps give more.
+    assert 0.65 < auc < 0.8
     (report,) = own_alliance.directory.glob("site-1*/**/*.html")
     assert "Persistence" in report.read_text()
     share = own_alliance.directory / "reader" / "gateway.share"
