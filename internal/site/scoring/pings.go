@@ -75,9 +75,9 @@ func (s *pingedStream) endQuietPeriod() {
 func (p *pingSchedule) takePing(stream *pingedStream) (_ protocol.ScoreFrame, isDue bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	roundCount := int64(
-		min((len(p.streams)+pingGroupSize-1)/pingGroupSize, int(protocol.MaxQuietPeriod/protocol.PingInterval)),
-	)
+	// A tick can follow the removal of the last stream.
+	groupCount := max(1, (len(p.streams)+pingGroupSize-1)/pingGroupSize)
+	roundCount := int64(min(groupCount, int(protocol.MaxQuietPeriod/protocol.PingInterval)))
 	round := time.Now().Round(protocol.PingInterval).UnixNano() / int64(protocol.PingInterval)
 	if time.Now().Before(stream.quietUntil) && (round+int64(slices.Index(p.streams, stream)))%roundCount != 0 {
 		return protocol.ScoreFrame{}, false

@@ -94,3 +94,15 @@ func TestPeerChangeStartsTheTimeoutOfASilentNode(t *testing.T) {
 		require.Equal(t, timeoutStart, *failed.silenceStart.Load(), "further reports postpone nothing")
 	})
 }
+
+func TestPingOfTheLastStreamMayFollowItsRemoval(t *testing.T) {
+	var schedule pingSchedule
+	stream := schedule.addStream(idleStream{})
+	schedule.recordFrame(stream, &protocol.AssignmentFrame{QuietPeriod: time.Hour})
+	schedule.removeStream(stream)
+	require.NotPanics(t, func() { schedule.takePing(stream) })
+}
+
+type idleStream struct{ frameStream }
+
+func (idleStream) AllowSilence(time.Duration) {}

@@ -81,6 +81,7 @@ A report was derived from a proxy for what it claimed.
 | [dashboard-omits-revisions-and-warnings](dashboard-omits-revisions-and-warnings.md) | The dashboard omitted revisions and warnings, and drew stale figures as current |
 | [generator-recall-stalls-ledger](generator-recall-stalls-ledger.md) | The recall of a generator stalled the ledger |
 | [status-reading-ok-with-empty-disks](status-reading-ok-with-empty-disks.md) | `alliance status` said `ok reading` while no batch was readable |
+| [last-ping-crashes-site](last-ping-crashes-site.md) | A site could crash when its last stream to a storage node ended |
 
 ## Finding and keeping a leader
 
