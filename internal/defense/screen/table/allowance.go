@@ -11,6 +11,7 @@ const strongWeight = 0.7
 
 // sumWeights sets weightSums from the reference's weight of each row's code.
 func (x *rowIndex) sumWeights(rows *countedRows, model *classModel) {
+	x.modelShare = model.share
 	x.weightSums = resizeBuffer(x.weightSums, len(x.featureOfSet))
 	clear(x.weightSums)
 	for index, column := range rows.features {
@@ -43,4 +44,9 @@ func computeAllowance(meanWeight float64, d direction) float64 {
 		logOdds = -logOdds
 	}
 	return math.Exp(explainedExponent * max(logOdds-strongWeight, 0))
+}
+
+// invertAllowance returns the largest odds ratio of one column in the reference that earns the given allowance.
+func invertAllowance(allowance float64) float64 {
+	return math.Exp(strongWeight) * math.Pow(allowance, 1/explainedExponent)
 }

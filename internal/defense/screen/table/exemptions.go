@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/predicate"
@@ -52,8 +54,9 @@ type rowSample struct {
 }
 
 // estimateRatio returns the factor, at least 1, by which the exemption raises the expected odds of a hit in sample.
-// Each row counts by its own values, so a few exempt rows do not excuse the rest of a subgroup.
-func (e *exemption) estimateRatio(sample rowSample, d direction) float64 {
+// Each row counts by its own values, so a few exempt rows do not excuse the rest of a subgroup. It also returns the rate of
+// hits that the exemption alone predicts.
+func (e *exemption) estimateRatio(sample rowSample, d direction) (ratio, rate float64) {
 	exempt := make([]float64, len(sample.probabilities))
 	e.applySharedEffects(exempt, sample.columns, d)
 	e.applyConstraints(exempt, sample.columns, d)
@@ -65,11 +68,12 @@ func (e *exemption) estimateRatio(sample rowSample, d direction) float64 {
 		expectedSum += probability
 		exemptSum += max(probability, min(exempt[row], maxExemptProbability))
 	}
-	if exemptSum <= expectedSum {
-		return 1
-	}
 	rowCount := float64(len(exempt))
-	return exemptSum / (rowCount - exemptSum) * (rowCount - expectedSum) / expectedSum
+	rate = floats.Sum(exempt) / max(rowCount, 1)
+	if exemptSum <= expectedSum {
+		return 1, rate
+	}
+	return exemptSum / (rowCount - exemptSum) * (rowCount - expectedSum) / expectedSum, rate
 }
 
 // applySharedEffects raises each row's probability of a hit to that of its strongest shared effect. Effects do not

@@ -2,6 +2,7 @@ package table
 
 import (
 	"math"
+	"slices"
 
 	"cirrus.example/cirrus/internal/format/check"
 )
@@ -56,6 +57,8 @@ type finding struct {
 	adjacentRatio float64
 	// exemptRatio is the odds ratio that constraints, shared effects or the neighbors' rates explain, or else 0.
 	exemptRatio float64
+	// exemptRate is the rate of hits that constraints and shared effects predict without the reference, or else 0.
+	exemptRate float64
 }
 
 // estimateNeighborRatio returns the odds ratio at which the subgroup would have the highest rate of hits among its
@@ -86,6 +89,8 @@ type findingScorer struct {
 	classEvidence  float64
 	// classOdds are those of the scanned class in the batch.
 	classOdds float64
+	// referenceShare is that class's share of the reference's rows.
+	referenceShare float64
 	// hasVersion6Rules is unset below cluster version 6, and in the search for a summary, which serves any validator.
 	hasVersion6Rules bool
 }
@@ -103,7 +108,7 @@ func (s *findingScorer) scoreExemptFinding(f *finding, rows rowLister, exempt *e
 	for index := 0; exempt != nil && index < referenceCheckCount; index++ {
 		if s.statistics[index] > max(previous[index], strongScore*referenceFloors[index]) {
 			copy(s.statistics, previous[:])
-			f.exemptRatio = exempt.estimateRatio(sampleRows(), f.direction)
+			f.exemptRatio, f.exemptRate = exempt.estimateRatio(sampleRows(), f.direction)
 			s.scoreFinding(f, rows)
 			return
 		}
@@ -194,11 +199,28 @@ func (s *findingScorer) limitObservedOdds(f *finding, expectedOdds float64) floa
 	const likelyOdds, likelyLimit = 1.5, 19
 	sharedLimits := [...]float64{excess: 9, deficit: 200}
 	switch {
-	case !s.hasVersion6Rules:
+	case !s.hasVersion6Rules, f.direction == excess && !s.mayBeSaturated(f):
 	case f.kind == rangeFinding && f.exemptRatio >= minEffectRatio:
 		return sharedLimits[f.direction]
 	case f.direction == excess && expectedOdds > likelyOdds:
 		return likelyLimit
 	}
 	return math.Inf(1)
+}
+
+// mayBeSaturated reports whether anything but the labels of f makes their class likely. The expected hits do not show
+// that: the slope is fitted to the batch, so flipped labels in a large risk group raise their own expectation.
+func (s *findingScorer) mayBeSaturated(f *finding) bool {
+	// An exemption multiplies the odds of the batch, which flipped labels raise too, so it needs over a half.
+	const minExemptRate = 2.0 / 3
+	// Up to maxClassShare of the class's rows hardly move the slope, and references understate such a range.
+	const maxClassShare = 0.25
+	referenceOdds := s.referenceShare / (1 - s.referenceShare) * invertAllowance(f.allowance)
+	if referenceOdds > 1 || f.exemptRate > minExemptRate {
+		return true
+	}
+	if f.kind == subgroupFinding {
+		return slices.ContainsFunc(f.neighbors, func(t tally) bool { return t.hits > t.rows/2 })
+	}
+	return f.inside.hits <= maxClassShare*s.rowCount*s.classOdds/(1+s.classOdds)
 }

@@ -57,6 +57,8 @@ type rowIndex struct {
 	sortedCodes []byte
 	// weightSums holds the sum of the reference's weights over the rows of each set.
 	weightSums []float64
+	// modelShare is the share of the indexed class in the reference.
+	modelShare float64
 	// listedRows is scratch space.
 	listedRows []uint32
 }

@@ -45,7 +45,7 @@ func (r *Reference) MeasureSummary(encoded []byte) (check.Statistics, error) {
 		hasVersion6Rules: !r.hasVersion5Rules,
 	}
 	for index, class := range listScannedClasses(&s.rows) {
-		s.classOdds = s.rows.computeOdds(class)
+		s.classOdds, s.referenceShare = s.rows.computeOdds(class), r.groups[class].share
 		s.scoreClass(&decoded.Classes[index], &r.groups[class], r.newExemption(&s.rows, class))
 	}
 	s.class = nil

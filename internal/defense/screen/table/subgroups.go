@@ -68,7 +68,7 @@ func (s *subgroupSearch) scanSubgroups(
 ) {
 	s.findingScorer = findingScorer{
 		statistics, float64(rows.rowCount), computeChoiceEvidence(len(s.featureOfSet)), computeClassEvidence(rows),
-		rows.computeOdds(class), hasVersion6Rules,
+		rows.computeOdds(class), s.modelShare, hasVersion6Rules,
 	}
 	s.handleFinding = handleFinding
 	s.resizeBuffers()
