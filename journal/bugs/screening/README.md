@@ -66,3 +66,4 @@ A check passed poison or rejected honest noise, or a stated bound missed a case.
 | [generator-noise-in-a-rare-value](generator-noise-in-a-rare-value.md) | Privacy noise in a rare value gets honest generators rejected |
 | [generator-noise-with-two-classes](generator-noise-with-two-classes.md) | Privacy noise gets honest generators with two classes rejected |
 | [honest-batches-rejected](honest-batches-rejected.md) | The tabular screen rejects honest batches |
+| [risk-group-labels-set](risk-group-labels-set.md) | The tabular screen accepted a risk group whose labels were all set |
