@@ -41,6 +41,8 @@ true effect, over four pools of 10 publishers and 12 columns, with a noise of 0.
 | From 1 standard error, fully from 2 | 0.51 |
 | **From 2, fully from 3** | 0.34 |
 
+The standard error includes [the members' own noise](bugs/research/small-stratum-follows-noise.md), which was added after these measurements.
+
 The card's bound keeps the common intervals, because colluders may dissolve a stratum, so a stratum's own bound is large. The table has the bounds for 1, 3 and 8 values
 of 60 simulated publishers, without privacy noise. An effect is a mean over the view's rows, so the weighted bound is the one that the card promises.
 

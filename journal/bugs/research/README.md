@@ -45,4 +45,5 @@
 | [new-outcome-inflates-risk](new-outcome-inflates-risk.md) | A new outcome had twice the real risk |
 | [new-value-shrinks-unchanged-value](new-value-shrinks-unchanged-value.md) | A new value shrank a value on which all sites agreed |
 | [stratum-gets-adult-label-effects](stratum-gets-adult-label-effects.md) | The view gave children the adults' effects on the label |
+| [small-stratum-follows-noise](small-stratum-follows-noise.md) | A stratum of small sites took its privacy noise for its effects |
 | [refresh-keeps-weakened-effect](refresh-keeps-weakened-effect.md) | After a refresh, the view kept an effect that had weakened |

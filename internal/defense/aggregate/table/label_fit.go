@@ -99,7 +99,8 @@ func (f *labelFit) combineLogit(converters map[*Vote]*voteConverter, logitIndex 
 	if f.basis.LogitCount == 1 {
 		classHolders = slices.Concat(f.holders[f.schema.LabelIndex()]...)
 	}
-	estimates := f.estimateCoefficients(votes, abstentions, classHolders)
+	noise := f.measureMemberNoise(votes, abstentions)
+	estimates := f.estimateCoefficients(votes, abstentions, classHolders, noise)
 
 	// Every estimate is monotonic in the votes, so the extreme votes give the extreme estimates.
 	consensusCells := make([]float32, f.basis.CellCount)
@@ -123,8 +124,8 @@ func (f *labelFit) combineLogit(converters map[*Vote]*voteConverter, logitIndex 
 		}
 		lowVotes[publisher], highVotes[publisher] = low, high
 	})
-	lows := f.estimateCoefficients(lowVotes, abstentions, classHolders)
-	for index, e := range f.estimateCoefficients(highVotes, abstentions, classHolders) {
+	lows := f.estimateCoefficients(lowVotes, abstentions, classHolders, noise)
+	for index, e := range f.estimateCoefficients(highVotes, abstentions, classHolders, noise) {
 		estimates[index].low = lows[index].low
 		estimates[index].high = e.high
 	}
@@ -137,6 +138,7 @@ func (f *labelFit) estimateCoefficients(
 	votes [][]float32,
 	abstentions [][]bool,
 	classHolders []holderGroup,
+	noise memberNoise,
 ) []estimate {
 	cellHolders := slices.Concat(slices.Delete(slices.Clone(f.holders), f.basis.LabelIndex, f.basis.LabelIndex+1)...)
 	estimates := make([]estimate, len(votes[0]))
@@ -144,22 +146,29 @@ func (f *labelFit) estimateCoefficients(
 		values := make([]float64, len(votes))
 		buffer := make([]float64, len(votes))
 		for index := chunk * coefficientChunkSize; index < min((chunk+1)*coefficientChunkSize, len(estimates)); index++ {
-			for publisher := range values {
-				values[publisher] = float64(votes[publisher][index])
-				if abstentions[publisher] != nil && abstentions[publisher][index] {
-					values[publisher] = math.NaN()
-				}
-			}
+			readCoefficient(values, votes, abstentions, index)
 			copy(buffer, values)
 			sorted := sortVotes(buffer)
 			e, uninformed := &estimates[index], f.uninformedMembers[index]
 			if index < f.basis.CellCount {
-				*e = f.stratum.adjustCoefficient(estimateCell(sorted, f.colluderCount), values, uninformed)
+				*e = f.stratum.adjustCoefficient(
+					estimateCell(sorted, f.colluderCount),
+					values,
+					uninformed,
+					noise,
+					index,
+				)
 				for _, group := range cellHolders[index] {
 					*e = group.adjustEstimate(*e, values)
 				}
 			} else {
-				*e = f.stratum.adjustCoefficient(estimatePair(sorted, f.colluderCount), values, uninformed)
+				*e = f.stratum.adjustCoefficient(
+					estimatePair(sorted, f.colluderCount),
+					values,
+					uninformed,
+					noise,
+					index,
+				)
 			}
 			for _, group := range classHolders {
 				*e = group.adjustEstimate(*e, values)
@@ -167,6 +176,16 @@ func (f *labelFit) estimateCoefficients(
 		}
 	})
 	return estimates
+}
+
+// readCoefficient sets values[publisher] to the vote on coefficient index, or to NaN for an abstention.
+func readCoefficient(values []float64, votes [][]float32, abstentions [][]bool, index int) {
+	for publisher := range values {
+		values[publisher] = float64(votes[publisher][index])
+		if abstentions[publisher] != nil && abstentions[publisher][index] {
+			values[publisher] = math.NaN()
+		}
+	}
 }
 
 // applyInputSelection zeroes the weights of unused inputs, and adds zero to the intervals of uncertain ones.

@@ -14,7 +14,7 @@ const minErrorCount = 2
 // common one's, because colluders may dissolve the stratum.
 type labelStratum struct {
 	members holderGroup
-	// typical is the members of the first stratum. Their votes show the noise.
+	// typical is the members of the first stratum. Their votes show the least noise that any stratum is assumed to have.
 	typical []int
 }
 
@@ -67,8 +67,10 @@ func (f *labelFit) listUninformedMembers() [][]int {
 	return uninformed
 }
 
-// adjustCoefficient moves common toward the members. votes has NaN for an abstention.
-func (s *labelStratum) adjustCoefficient(common estimate, votes []float64, uninformed []int) estimate {
+// adjustCoefficient moves common, the estimate of coefficient index, toward the members. votes has NaN for an abstention.
+func (s *labelStratum) adjustCoefficient(
+	common estimate, votes []float64, uninformed []int, noise memberNoise, index int,
+) estimate {
 	members := s.members
 	if len(members.publishers) == 0 {
 		return common
@@ -79,7 +81,14 @@ func (s *labelStratum) adjustCoefficient(common estimate, votes []float64, uninf
 	adjusted := members.adjustEstimate(common, votes)
 	if change := adjusted.value - common.value; change != 0 {
 		standardError := s.estimateNoise(votes) / math.Sqrt(float64(len(members.publishers)-members.colluderCount))
-		adjusted.value = common.value + change*clampValue(math.Abs(change)/standardError-minErrorCount, 0, 1)
+		if noise.factors != nil {
+			standardError *= noise.factors[index]
+		}
+		// Shrinkage is the same at all members, so their agreement on it is no evidence.
+		shrunk := (1 - noise.shrinkage) * common.value
+		explained := clampValue(adjusted.value, min(shrunk, common.value), max(shrunk, common.value))
+		errorCount := math.Abs(adjusted.value-explained) / max(standardError, math.SmallestNonzeroFloat64)
+		adjusted.value = common.value + change*clampValue(errorCount-minErrorCount, 0, 1)
 	}
 	return adjusted
 }
