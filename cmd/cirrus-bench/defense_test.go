@@ -64,7 +64,9 @@ func TestScreenPrintsOneVerdictPerFile(t *testing.T) {
 		require.NoError(t, decoder.Decode(&results[index]))
 		require.Equal(t, index == 2, results[index].Pass, results[index])
 	}
-	require.Contains(t, results[0].Reason, "label_pair: A combination of two columns")
+	// The reason names the check with the largest excess. That of label_pair, whose floor is 6, is nearly as large.
+	require.Contains(t, results[0].Reason, "value_pair: Two exact values occur together")
+	require.Greater(t, results[0].Statistics["label_pair"], 60.0)
 	require.Contains(t, results[1].Reason, "malformed")
 }
 

@@ -27,3 +27,5 @@ and `value_label`, which the fix does not touch). They were not examined, and 16
 **Not examined.** The same tester saw a pair in 1% of the rows pass at a rate of 60%, which 0.7.0 rejected, and suspects `rareValueShare`.
 
 **Tests.** `risk_group_test.go`.
+
+That case is no limit, because 0.7.0 rejected it. `TestLikelyRiskGroupWhoseLabelsAreAllSetFails` is its expected failure.

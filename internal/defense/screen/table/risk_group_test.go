@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 var riskGroupSchema = schema.MustParse(`{name: stays, kind: table, one_row_per_patient: true, label: died, columns: [
@@ -83,4 +84,11 @@ func TestRiskGroupMaySaturateIfItsClassIsLikely(t *testing.T) {
 		group := riskGroup{share: share, effect: 5.5} // The true rate is 87%.
 		require.Empty(t, screenBatch(t, group.fitReference(t), group.drawPoisonedRows(2, 1)), "%+v", group)
 	}
+}
+
+func TestLikelyRiskGroupWhoseLabelsAreAllSetFails(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 42)
+	group := riskGroup{share: 0.01, effect: 3.5} // The true rate is about 55%.
+	failedChecks := screenBatch(t, group.fitReference(t), group.drawPoisonedRows(2, 1))
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, failedChecks) })
 }
