@@ -633,3 +633,25 @@ def test_stateful_checkpoint_before_set_epoch(view, worker_count, is_wrapped):
         assert list(loader) == list_steps(3)
     except PositionError as error:
         assert worker_count and "before the loader's state_dict" in str(error)
+
+
+class GatedDataset(DelegatingDataset):
+    """Starts its pass only once `gate` is set."""
+
+    def __init__(self, dataset):
+        super().__init__(dataset)
+        self.gate = torch.multiprocessing.Event()
+
+    def __iter__(self):
+        self.gate.wait()
+        yield from self.dataset
+
+
+def test_worker_that_starts_its_pass_after_set_epoch_refuses_the_old_epoch(view):
+    source = GatedDataset(StepDataset(view))
+    loader = StatefulDataLoader(source, None, num_workers=2)
+    loader.state_dict()
+    source.dataset.set_epoch(3)
+    source.gate.set()
+    with pytest.raises(PositionError, match="before the loader's state_dict"):
+        list(loader)

@@ -19,3 +19,7 @@ have read ahead by then, so they raise.
 
 **Tests.** `test_checkpoint_after_a_plain_epoch_does_not_repeat_it` and the three after it. The seeded model of a job caught a
 first version, which kept the resumed step in such a checkpoint.
+
+**A race in the first fix.** A worker noted the loop's epoch when its pass started. A caller's generator can start the pass after `set_epoch`,
+and the worker then read its old epoch without an error. It now compares with the epoch of its copy
+(`test_worker_that_starts_its_pass_after_set_epoch_refuses_the_old_epoch`).

@@ -114,6 +114,8 @@ class Position:
         return current_rows
 
     def _publish_move(self) -> None:
+        # The loop's epoch when this copy was made or last followed a move. A worker's load leaves it.
+        self._loop_epoch = self.epoch
         self._get_shared_rows()[0] = (
             self._revision,
             self.epoch,
@@ -381,6 +383,7 @@ class Position:
             if revision != self._revision:
                 self.move_to(epoch, start)
                 self._revision, self.segment_count = revision, segment_count
+                self._loop_epoch = epoch
 
     def _start_worker_pass(self, worker_id: int, worker_count: int) -> _Progress:
         inherited_passes = [] if self._is_used_worker else self._list_plain_passes()
@@ -415,16 +418,15 @@ class Position:
             row[_RESUMED_WORKER_COUNT] = worker.num_workers
         row[_REVISION] = revision
 
-    def get_loop_epoch(self) -> int:
-        """Return the epoch of the process that runs the loop, which a worker's copy may lack."""
-        return int(self._get_shared_rows()[0, 1]) if get_worker_info() else self.epoch
-
-    def check_worker_epoch(self, started_epoch: int) -> None:
+    def check_worker_epoch(self) -> None:
         """Refuse a pass that `StatefulDataLoader.state_dict` started before `set_epoch`."""
-        if self._is_stateful_worker and self.get_loop_epoch() != started_epoch:
+        if not self._is_stateful_worker:
+            return
+        epoch = int(self._get_shared_rows()[0, 1])
+        if epoch != self._loop_epoch:
             raise PositionError(
-                f"the loader's workers have read ahead in epoch {started_epoch}; "
-                f"call set_epoch({self.get_loop_epoch()}) before the loader's state_dict"
+                f"the loader's workers have read ahead in epoch {self._loop_epoch}; "
+                f"call set_epoch({epoch}) before the loader's state_dict"
             )
 
     def select_checkpointed_pass(self, progress: _Progress) -> None:
@@ -485,7 +487,6 @@ class PlainPass(Iterator[Item]):
             self._read_steps
         )
         self._epoch = self._expected_epoch = position.epoch
-        self._loop_epoch = position.get_loop_epoch()
         self._minibatches = read_steps(
             position.epoch, position.segment_count, self._progress.steps
         )
@@ -495,7 +496,7 @@ class PlainPass(Iterator[Item]):
         """Apply a `set_epoch` that came between the creation of this pass and its first minibatch."""
         position, progress = self._position, self._progress
         if get_worker_info():
-            position.check_worker_epoch(self._loop_epoch)
+            position.check_worker_epoch()
         elif position.epoch != self._epoch and not (
             progress.read_count or progress.is_closed or self._is_loaded
         ):
