@@ -39,6 +39,9 @@ func listNamedTimeUnits(name string) (units []string, isCertain bool) {
 	}
 	isNumber := func(index int) bool { return getWord(index) != "" && isDigits(words[index]) }
 	isPeriod := func(index int) bool { return slices.Contains(periodWords, getWord(index)) }
+	// The number in week1 or t0 belongs to the word before it.
+	isCount := func(index int) bool { return isNumber(index) && !isPeriod(index-1) && len(getWord(index-1)) != 1 }
+	isOrdinal := func(index int) bool { return slices.Contains(ordinalWords, getWord(index)) }
 	isInOrigin := false
 	for index, word := range words {
 		isInOrigin = isInOrigin || slices.Contains(originWords, word)
@@ -47,12 +50,12 @@ func listNamedTimeUnits(name string) (units []string, isCertain bool) {
 		switch {
 		case !quantity.IsTimeUnit(word) || slices.Contains(ambiguousTimeWords, word) || (isInOrigin && !isSuffix):
 		case isPeriod(index) && isNumber(index+1): // As in day1_hour.
-		case (isNumber(index-1) && !isPeriod(index-2)) || (len(word) == 1 && !isSuffix): // As in 28_day and d_dimer.
+		case isCount(index-1) || (len(word) == 1 && !isSuffix): // As in 28_day and d_dimer.
 		case !slices.ContainsFunc(units, func(unit string) bool {
 			return quantity.Canonicalize(unit) == quantity.Canonicalize(word)
 		}):
 			isLast := index == len(words)-1 || slices.Contains(originWords, words[index+1])
-			isCertain = units == nil && !slices.Contains(ordinalWords, getWord(index-1)) &&
+			isCertain = units == nil && !isOrdinal(index-1) && !isOrdinal(index-2) &&
 				(strings.HasSuffix(word, "s") || (isLast && (index == 0 || !isPeriod(index))))
 			units = append(units, word)
 		}

@@ -124,12 +124,15 @@ func TestDoubtfulWordInANameDoesNotConvertTheTime(t *testing.T) {
 	for _, name := range []string{"icu_day1_hour", "week1_hour", "icu_hour", "hour_index", "hours_day_1"} {
 		readField(name, "source: "+name, unconverted)
 	}
-	for _, name := range []string{"day", "icu_days", "days_elapsed", "offset_d", "week1_days", "day_since_admission"} {
+	for _, name := range []string{
+		"day", "icu_days", "days_elapsed", "offset_d", "week1_days", "day_since_admission", "time_from_t0_days",
+		"t0_days",
+	} {
 		readField(name, "source: "+name, "a 1 48 50 10 no")
 	}
 	for _, name := range []string{
 		"first_day_offset", "icu_day_time", "same_day_elapsed", "min_offset", "offset_first_day", "day_minutes",
-		"offset_first_days", "offset_min2",
+		"offset_first_days", "offset_min2", "first_two_days_offset",
 	} {
 		readField(name, "source: "+name, "error: may or may not be the unit")
 		readField(name, "unit: h, source: "+name, unconverted)

@@ -108,6 +108,7 @@ A field or header was taken for a unit, or not, by its spelling or its values.
 | [course-parquet-duration](course-parquet-duration.md) | A stored duration was read as its raw number |
 | [course-time-unit-ignored](course-time-unit-ignored.md) | Minutes were read as hours |
 | [field-name-rescales-course-time](field-name-rescales-course-time.md) | A word in a field's name rescaled the time |
+| [time-unit-after-t0-is-ignored](time-unit-after-t0-is-ignored.md) | A field's name still gave a course the wrong unit of time |
 
 ## Withdrawn and superseded results
 
