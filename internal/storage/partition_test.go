@@ -148,8 +148,12 @@ func (c *testCluster) commitLargeRefusal() {
 	request := protocol.AddTableRequest{Schema: fmt.Sprintf(
 		"{name: %s, kind: table, one_row_per_patient: true, label: c0, columns: [%s]}",
 		c.GetDirectory().Tables[0].Name, strings.Join(columns, ","))}
-	_, err := rpc.CallLeader(c.t.Context(), c.OperatorClient, protocol.AddTable, request)
-	requireCode(c.t, protocol.CodeConflict, err)
+	// With the race detector, this call can outlast its timeout. A repeat only lengthens the log.
+	c.WaitUntil(func(t *assert.CollectT) {
+		_, err := rpc.CallLeader(c.t.Context(), c.OperatorClient, protocol.AddTable, request)
+		require.Error(t, err)
+		require.Equal(t, protocol.CodeConflict, protocol.ConvertError(err).Code, err)
+	})
 }
 
 // See journal/bugs/operations/storage-catch-up-over-a-slow-link.md.

@@ -37,6 +37,7 @@ An order statistic or a redraw tolerated one wrong site too few.
 | [site-without-column-erases-strata](site-without-column-erases-strata.md) | One site without a column erased the strata |
 | [stratum-shares-are-rescaled](stratum-shares-are-rescaled.md) | One dishonest site gave a fifth of the view one age |
 | [validator-frames-storage-node](validator-frames-storage-node.md) | One validator made the audit report blame a correct storage node |
+| [omitted-class-floor-was-marginal](omitted-class-floor-was-marginal.md) | A new assertion on mislabeled scans failed in three runs of ten |
 
 ## A window is state on one node
 
