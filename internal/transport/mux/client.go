@@ -26,26 +26,33 @@ type clientSession struct {
 	lastID uint32
 	// isRetired closes the connection after its calls.
 	isRetired bool
+	// isSuspect does too, but the session takes further calls if the connection budget allows no replacement.
+	isSuspect bool
 	// silenceStart is the first call after frame silenceFrameCount.
 	silenceStart      time.Time
 	silenceFrameCount uint64
 }
 
+// takesCalls requires the mutex.
+func (s *clientSession) takesCalls(allowsSuspect bool) bool {
+	return s.err == nil && !s.isRetired && (allowsSuspect || !s.isSuspect)
+}
+
 // countCalls returns -1 if the session takes no further call.
-func (s *clientSession) countCalls() int {
+func (s *clientSession) countCalls(allowsSuspect bool) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.err != nil || s.isRetired {
+	if !s.takesCalls(allowsSuspect) {
 		return -1
 	}
 	return len(s.calls)
 }
 
 // openCall returns nil if the session takes no further call.
-func (s *clientSession) openCall() *call {
+func (s *clientSession) openCall(allowsSuspect bool) *call {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.err != nil || s.isRetired {
+	if !s.takesCalls(allowsSuspect) {
 		return nil
 	}
 	if s.silenceStart.IsZero() || s.silenceFrameCount != s.frameCount {
@@ -71,7 +78,7 @@ func (s *clientSession) handleDrain() {
 
 func (s *clientSession) handleCallEnd(c *call) {
 	s.removeCall(c)
-	if s.isRetired {
+	if s.isRetired || (s.isSuspect && len(s.calls) == 0) {
 		s.handleDrain()
 	}
 	s.pool.changed.Broadcast()
@@ -118,7 +125,7 @@ func (s *clientSession) abortCall(c *call, cause error) {
 	isSilent := s.silenceFrameCount == s.frameCount && time.Since(s.silenceStart) >= suspicionDelay
 	// The rest of a large response, or the kernel's copy of a large request, would delay the next call.
 	isBacklogged := s.pool.lane == bulkLane && (c.hasBody || c.hasSentData)
-	s.isRetired = s.isRetired || isSilent || isBacklogged
+	s.isSuspect = s.isSuspect || isSilent || isBacklogged
 	c.fail(cause)
 	s.sendInBackground(getFrames().appendHeader(kindReset, c.id, 0))
 }

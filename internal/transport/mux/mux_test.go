@@ -27,7 +27,6 @@ import (
 
 	"cirrus.example/cirrus/internal/base/quota"
 	"cirrus.example/cirrus/internal/transport/link"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // testServer has one client. It is trusted if the name of the test contains "Node", and has no name for "Anonymous".
@@ -544,8 +543,6 @@ func TestUploadsToStalledServersStartABoundedNumberOfDials(t *testing.T) {
 		}
 		synctest.Wait()
 		require.Positive(t, dialCount.Load())
-		knownissue.ExpectFailure(t, func(t require.TestingT) {
-			require.LessOrEqual(t, int(dialCount.Load()), maxBulkConnectionCount)
-		})
+		require.LessOrEqual(t, int(dialCount.Load()), maxBulkConnectionCount)
 	})
 }

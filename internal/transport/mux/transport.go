@@ -4,10 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"cirrus.example/cirrus/internal/base/coalesce"
@@ -63,8 +63,6 @@ func HasBackgroundLane(ctx context.Context) bool { return ctx.Value(backgroundKe
 
 const (
 	maxWriteLaneSize = 1 << 20
-	// maxBulkConnectionCount is divided among the servers in use, of which each gets at least one connection.
-	maxBulkConnectionCount = 40
 	// minDialLimit lets a dial overtake one that is in TCP's backoff.
 	minDialLimit = 2
 )
@@ -79,9 +77,8 @@ type Transport struct {
 	IsTrusted bool
 
 	// servers maps an address to its *server.
-	servers sync.Map
-	// bulkServerCount counts the servers with a connection in bulkLane.
-	bulkServerCount atomic.Int32
+	servers    sync.Map
+	bulkBudget connectionBudget
 }
 
 type server struct {
@@ -198,7 +195,7 @@ func (p *pool) openCall(ctx context.Context) (*clientSession, *call, error) {
 			return nil, nil, err
 		}
 		if s := p.selectSession(); s != nil {
-			if c := s.openCall(); c != nil {
+			if c := s.openCall(false); c != nil {
 				return s, c, nil
 			}
 			continue
@@ -213,7 +210,12 @@ func (p *pool) openCall(ctx context.Context) (*clientSession, *call, error) {
 			changed = p.changed.Subscribe()
 			continue
 		case awaited == nil || awaited.isDone:
-			awaited = p.selectDial()
+			if awaited = p.selectDial(); awaited == nil {
+				if s, c := p.openSharedCall(); c != nil {
+					return s, c, nil
+				}
+				continue
+			}
 		}
 		p.mutex.Unlock()
 		select {
@@ -229,8 +231,7 @@ func (p *pool) getMaxConnectionCount() int {
 	if p.lane != bulkLane {
 		return p.lane.maxConnectionCount
 	}
-	serverCount := max(1, int(p.transport.bulkServerCount.Load()))
-	return min(p.lane.maxConnectionCount, max(1, maxBulkConnectionCount/serverCount))
+	return min(p.lane.maxConnectionCount, p.transport.bulkBudget.getServerShare())
 }
 
 // selectSession returns nil if the call should wait for a dial.
@@ -238,7 +239,7 @@ func (p *pool) selectSession() *clientSession {
 	var leastUsed *clientSession
 	minCallCount, usableCount, maxCount := 0, 0, p.getMaxConnectionCount()
 	for _, s := range p.sessions {
-		callCount := s.countCalls()
+		callCount := s.countCalls(false)
 		if callCount < 0 || usableCount == maxCount {
 			continue
 		}
@@ -256,21 +257,48 @@ func (p *pool) selectSession() *clientSession {
 	return leastUsed
 }
 
-// selectDial joins the newest dial if there are enough, unless it is so old that it may be in TCP's backoff.
+// findLeastUsed includes the suspect sessions, and returns nil if none takes a call.
+func (p *pool) findLeastUsed() (leastUsed *clientSession) {
+	minCallCount := math.MaxInt
+	for _, s := range p.sessions {
+		if callCount := s.countCalls(true); callCount >= 0 && callCount < minCallCount {
+			leastUsed, minCallCount = s, callCount
+		}
+	}
+	return leastUsed
+}
+
+// openSharedCall takes the place of a dial that the budget has refused. The call is nil if the session has just ended.
+func (p *pool) openSharedCall() (*clientSession, *call) {
+	if s := p.findLeastUsed(); s != nil {
+		return s, s.openCall(true)
+	}
+	return nil, nil
+}
+
+// selectDial joins the newest dial if there are enough, unless it is so old that it may be in TCP's backoff. It returns
+// nil if the budget has no room, and an open session must take the call.
 func (p *pool) selectDial() *dial {
+	var newest *dial
 	if len(p.dials) > 0 {
-		newest := p.dials[len(p.dials)-1]
-		isEnough := len(p.dials)*p.lane.sharedCallCount >= p.waiterCount &&
-			time.Since(newest.startTime) < suspicionDelay
-		if isEnough || len(p.dials) >= max(minDialLimit, p.getMaxConnectionCount()) {
+		newest = p.dials[len(p.dials)-1]
+		// A server that has answered no handshake would answer further ones no sooner.
+		isEnough := len(p.dials)*p.lane.sharedCallCount >= p.waiterCount || (p.isBudgeted() && len(p.sessions) == 0)
+		if (isEnough && time.Since(newest.startTime) < suspicionDelay) ||
+			len(p.dials) >= max(minDialLimit, p.getMaxConnectionCount()) {
 			return newest
 		}
+	}
+	if !p.reserveConnection() {
+		return newest
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &dial{startTime: time.Now(), cancel: cancel}
 	p.dials = append(p.dials, started)
 	go func() {
 		defer cancel()
+		defer p.releaseConnection()
+		p.retireSurplus()
 		connection, err := p.transport.Dial(ctx, p.address, Protocol, "http/1.1")
 		if s := p.finishDial(ctx, started, connection, err); s != nil {
 			s.run(clientIdleTimeout)
@@ -300,9 +328,7 @@ func (p *pool) finishDial(ctx context.Context, finished *dial, connection *tls.C
 	s := &clientSession{pool: p}
 	s.initialize(context.Background(), connection, s)
 	finished.session = s
-	if p.sessions = append(p.sessions, s); len(p.sessions) == 1 && p.lane == bulkLane {
-		p.transport.bulkServerCount.Add(1)
-	}
+	p.sessions = append(p.sessions, s)
 	return s
 }
 
@@ -310,9 +336,6 @@ func (p *pool) removeSession(s *clientSession) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.sessions = slices.DeleteFunc(p.sessions, func(other *clientSession) bool { return other == s })
-	if len(p.sessions) == 0 && p.lane == bulkLane {
-		p.transport.bulkServerCount.Add(-1)
-	}
 }
 
 func (p *pool) retireSessions() {
