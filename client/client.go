@@ -79,6 +79,8 @@ type Client struct {
 	files *diskcache.Cache
 	// schemas maps a schemaKey to its *Schema.
 	schemas sync.Map
+	// fallbackStatePath is empty if the user has no state directory.
+	fallbackStatePath string
 
 	stop                     context.CancelFunc
 	background               sync.WaitGroup
@@ -91,9 +93,9 @@ type Client struct {
 	saved savedState
 	// trusted is the newest verified version. Every other version must be consistent with it.
 	trusted tlog.Tree
-	// profileTree is a version from the state file that trusted is known to extend, or zero.
-	profileTree tlog.Tree
-	// committedNumber is the newest version that was compared with the state file, and saved if that is writable.
+	// provenTrees maps the path of a state file to a version from it that trusted is known to extend.
+	provenTrees map[string]tlog.Tree
+	// committedNumber is the newest version that was compared with both state files, and that one of them covers.
 	committedNumber int64
 	// forkError is set once a comparison with the state file has proven a fork. It refuses every later version.
 	forkError error
@@ -113,6 +115,7 @@ func WithStateSynchronization() Option { return func(*Client) {} }
 
 func newClient(rpcClient *rpc.Client) *Client {
 	client := &Client{rpc: rpcClient, nodes: transfer.NewNodes(rpcClient), lookupRequests: make(chan struct{}, 1)}
+	client.provenTrees = map[string]tlog.Tree{}
 	client.nodes.OnFailures = client.requestLookup
 	return client
 }

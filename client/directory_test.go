@@ -113,5 +113,5 @@ func TestAnyDirectoryReplacesASavedOneOfAnUnresumedRestore(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"labs"}, tables)
 	client.SaveState()
-	require.Equal(t, current, client.readStateFile().state.Directory)
+	require.Equal(t, current, client.readStateFile(client.getStatePath()).state.Directory)
 }

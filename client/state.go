@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -47,6 +48,14 @@ func (c *Client) getStatePath() string {
 }
 
 func (c *Client) loadState() error {
+	err := c.loadProfileState()
+	if err == nil {
+		c.loadFallbackState()
+	}
+	return err
+}
+
+func (c *Client) loadProfileState() error {
 	c.saved.FormatVersion = stateFormatVersion
 	document, err := os.ReadFile(c.getStatePath())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -71,7 +80,7 @@ func (c *Client) loadState() error {
 	if err != nil {
 		return fmt.Errorf("load %s: %w", c.getStatePath(), err)
 	}
-	c.profileTree, c.committedNumber = c.trusted, c.trusted.N
+	c.provenTrees[c.getStatePath()], c.committedNumber = c.trusted, c.trusted.N
 	c.nodes.SetAddresses(rpc.ListAddresses(c.saved.Directory.StorageNodes))
 	c.rpc.RecordStorageNodes(c.saved.Directory.StorageNodes)
 	return nil
@@ -111,6 +120,7 @@ func (c *Client) openSavedCheckpoint(signedNote string) (tlog.Tree, error) {
 
 // stateFile is the state file as one read found it. Another process with this profile may replace it at any time.
 type stateFile struct {
+	path     string
 	document []byte
 	state    savedState
 	// tree is the version of state.Checkpoint. It is zero if there is none, or if isUnverified.
@@ -122,13 +132,14 @@ type stateFile struct {
 }
 
 // readStateFile returns an empty state if the file is missing or malformed.
-func (c *Client) readStateFile() (file stateFile) {
+func (c *Client) readStateFile(path string) stateFile {
+	file := stateFile{path: path}
 	var err error
-	if file.document, err = os.ReadFile(c.getStatePath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return stateFile{readError: err}
+	if file.document, err = os.ReadFile(path); err != nil && !c.isAbsentState(path, err) {
+		return stateFile{path: path, readError: err}
 	}
 	if json.Unmarshal(file.document, &file.state) != nil {
-		return stateFile{}
+		return stateFile{path: path}
 	}
 	c.discardReplacedState(&file.state)
 	c.rpc.RecordKeyHistory(file.state.KeyHistory)
@@ -178,48 +189,93 @@ func (c *Client) SaveState() {
 	}
 }
 
-// saveState compares the trusted version with the saved one, and saves the newer. A failed write is no error,
-// because jobs often mount their profile read-only.
+// stateUpdate is the client's state at the start of a save.
+type stateUpdate struct {
+	state savedState
+	// tree is the version of state.Checkpoint.
+	tree        tlog.Tree
+	provenTrees map[string]tlog.Tree
+	isCommitted bool
+}
+
+// saveState compares the trusted version with those of both state files, and saves it if it is newer. It fails if
+// that version is not committed, and neither file can hold it.
 func (c *Client) saveState(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	c.mutex.Lock()
-	state, trusted, provenTree, isCommitted := c.saved, c.trusted, c.profileTree, c.trusted.N <= c.committedNumber
+	update := stateUpdate{c.saved, c.trusted, maps.Clone(c.provenTrees), c.trusted.N <= c.committedNumber}
 	c.mutex.Unlock()
 	// All attempts share one wait for the lock.
 	lockContext, cancelLock := context.WithTimeout(ctx, stateLockTimeout)
 	defer cancelLock()
+	// This precedes the write, which must not put a fork in the profile.
+	if err := c.compareStateFile(ctx, c.readStateFile(c.fallbackStatePath), update); err != nil {
+		return err
+	}
+	writeError, err := c.updateStateFile(ctx, lockContext, c.getStatePath(), update)
+	if err == nil && writeError != nil && !update.isCommitted {
+		err = c.saveFallbackState(ctx, lockContext, update, writeError)
+	}
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.committedNumber = max(c.committedNumber, update.tree.N)
+	return nil
+}
+
+// compareStateFile proves that file and update are consistent, unless update is committed and cannot replace file.
+func (c *Client) compareStateFile(ctx context.Context, file stateFile, update stateUpdate) error {
+	if file.readError != nil {
+		return fmt.Errorf("compare version %d with the saved one: %w", update.tree.N, file.readError)
+	}
+	isNewer := file.tree.N > update.tree.N
+	if file.tree == update.provenTrees[file.path] || (isNewer && update.isCommitted) {
+		return nil
+	}
+	err := c.verifySavedTree(ctx, file, update.tree)
+	if err == nil && !isNewer {
+		c.recordProvenTree(update, file.path, file.tree)
+	}
+	return err
+}
+
+func (c *Client) recordProvenTree(update stateUpdate, path string, tree tlog.Tree) {
+	update.provenTrees[path] = tree
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.provenTrees[path] = tree
+}
+
+// updateStateFile merges update into the file at path. err reports a failed comparison. Otherwise, writeError
+// reports that the file holds neither the version of update nor a later one.
+func (c *Client) updateStateFile(
+	ctx, lockContext context.Context, path string, update stateUpdate,
+) (writeError, err error) {
 	for {
-		file := c.readStateFile()
-		if file.readError != nil {
-			return fmt.Errorf("compare version %d with the saved one: %w", trusted.N, file.readError)
+		file := c.readStateFile(path)
+		if err = c.compareStateFile(ctx, file, update); file.readError != nil {
+			return nil, err
 		}
-		isNewer := file.tree.N > trusted.N
-		var proofError error
-		if file.tree != provenTree && (!isNewer || !isCommitted) {
-			proofError = c.verifyProfileTree(ctx, file.tree, trusted)
-		}
-		isExtended := proofError == nil && !isNewer
-		err := c.writeState(lockContext, state, file, isExtended && !file.isUnverified)
-		if errors.Is(err, errStateChanged) && isExtended {
-			provenTree = file.tree
+		isExtended := err == nil && file.tree.N <= update.tree.N
+		writeError = c.writeState(lockContext, update.state, file, isExtended && !file.isUnverified)
+		if errors.Is(writeError, errStateChanged) && isExtended {
 			continue
 		}
-		if err != nil {
-			slog.Debug("client state was not saved", "error", err)
+		if writeError != nil {
+			slog.Debug("client state was not saved", "error", writeError)
 		}
-		if proofError != nil {
-			return proofError
+		switch {
+		case err != nil || file.tree.N >= update.tree.N:
+			return nil, err
+		case file.isUnverified:
+			return fmt.Errorf("no known key signs the version in %s", path), nil
+		case writeError == nil:
+			c.recordProvenTree(update, path, update.tree)
 		}
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.committedNumber = max(c.committedNumber, trusted.N)
-		if isExtended && err == nil {
-			c.profileTree = trusted
-		} else if isExtended {
-			c.profileTree = file.tree
-		}
-		return nil
+		return writeError, nil
 	}
 }
 
@@ -244,24 +300,24 @@ func (c *Client) writeState(
 		return err
 	}
 	// The lock only narrows a race, so a suspended holder or a file system without locks stops no reader.
-	lock := flock.New(c.rpc.Identity.Directory, flock.SetFlag(os.O_RDONLY))
+	lock := flock.New(filepath.Dir(file.path), flock.SetFlag(os.O_RDONLY))
 	defer func() { _ = lock.Close() }()
 	if isLocked, _ := lock.TryLock(); !isLocked {
 		_, _ = lock.TryLockContext(lockContext, stateLockInterval)
 	}
-	if current := c.readStateFile(); current.readError != nil || !bytes.Equal(current.document, file.document) {
+	if current := c.readStateFile(file.path); current.readError != nil || !bytes.Equal(current.document, file.document) {
 		return errStateChanged
 	}
-	return durable.WriteSharedFile(c.getStatePath(), document, profilestore.GetKeyPath(c.rpc.Identity.Directory))
+	return durable.WriteSharedFile(file.path, document, profilestore.GetKeyPath(c.rpc.Identity.Directory))
 }
 
-// verifyProfileTree proves that stored is consistent with trusted, and records a fork.
-func (c *Client) verifyProfileTree(ctx context.Context, stored, trusted tlog.Tree) error {
-	err := c.proveConsistency(ctx, stored, trusted)
+// verifySavedTree proves that the version of file is consistent with trusted, and records a fork.
+func (c *Client) verifySavedTree(ctx context.Context, file stateFile, trusted tlog.Tree) error {
+	err := c.proveConsistency(ctx, file.tree, trusted)
 	if err == nil {
 		return nil
 	}
-	err = fmt.Errorf("compare version %d with version %d in %s: %w", trusted.N, stored.N, c.getStatePath(), err)
+	err = fmt.Errorf("compare version %d with version %d in %s: %w", trusted.N, file.tree.N, file.path, err)
 	if errors.Is(err, ErrVerification) {
 		slog.Error("the pool has forked, so this client opens no further version", "error", err)
 		c.mutex.Lock()

@@ -20,7 +20,6 @@ import (
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestCloseKeepsANewerCheckpointOfAnotherClient(t *testing.T) {
@@ -191,7 +190,7 @@ func TestSaveStateKeepsACheckpointOfAnUnknownKeyAndANewerDirectory(t *testing.T)
 	require.NoError(t, os.WriteFile(pool.getStatePath(), []byte(document), 0o600))
 	pool.SaveState()
 
-	state := pool.readStateFile().state
+	state := pool.readStateFile(pool.getStatePath()).state
 	require.Equal(t, "unverifiable", state.Checkpoint)
 	require.EqualValues(t, 2, state.Directory.Revision)
 }
@@ -460,22 +459,71 @@ func TestReplacedKeyHistoryDiscardsAStateWithoutAKeyHistory(t *testing.T) {
 	require.Error(t, openWithoutState(t, directory).loadState(), "no join replaced the checkpoint's key")
 }
 
+// openUnwritableClient returns a client whose state file is absent and cannot be written, as in a read-only profile.
+// Permissions would not stop root.
+func (p *sharedProfile) openUnwritableClient() *Client {
+	pool := openWithoutState(p.t, p.alliance.Operator.Identity.Directory)
+	nodes := []protocol.Node{{Address: p.alliance.StorageNodes[0].Address}}
+	pool.installDirectory(protocol.Directory{Revision: 1, StorageNodes: nodes})
+	pool.rpc.Identity.Directory = filepath.Join(p.t.TempDir(), "absent", "profile")
+	p.t.Cleanup(func() { require.NoFileExists(p.t, pool.getStatePath()) })
+	require.NoError(p.t, pool.loadState())
+	return pool
+}
+
 func TestClientWithAnUnwritableProfileRefusesARollback(t *testing.T) {
-	profile := startSharedProfile(t)
-	// The state file is absent and its write fails, as in a read-only profile. Permissions would not stop root.
-	directory := filepath.Join(t.TempDir(), "absent", "profile")
-	acceptedHashes := map[tlog.Hash]bool{}
-	for _, sites := range []string{"ab", "ax"} {
-		pool := profile.openClient()
-		pool.rpc.Identity.Directory = directory
-		require.NoError(t, pool.loadState())
-		profile.sites.Store(&sites)
-		if version, err := pool.OpenVersion(t.Context(), 2); err == nil {
-			acceptedHashes[version.tree.Hash] = true
+	for _, fork := range []string{"ax", "axy"} {
+		t.Setenv("XDG_STATE_HOME", t.TempDir())
+		profile := startSharedProfile(t)
+		pools := map[string]*Client{"running": profile.openUnwritableClient(), "running, writable": profile.openClient()}
+		expected := profile.readLog(profile.openUnwritableClient(), "ab")
+		pools["restarted"], pools["restarted, writable"] = profile.openUnwritableClient(), profile.openClient()
+
+		profile.sites.Store(&fork)
+		for name, pool := range pools {
+			_, err := pool.OpenVersion(t.Context(), 2)
+			require.ErrorIs(t, err, ErrVerification, name)
+			pool.SaveState()
 		}
-		require.NoFileExists(t, pool.getStatePath())
+		require.Equal(t, expected, profile.loadSavedTree())
+		profile.readLog(profile.openUnwritableClient(), "abc")
+		require.EqualValues(t, 3, profile.loadSavedTree().N)
 	}
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.LessOrEqual(t, len(acceptedHashes), 1, "version 2 was accepted with two root hashes")
-	})
+}
+
+// Another user of the profile does not read this user's fallback state file.
+func TestFallbackStateRefusesAForkThatTheProfileHolds(t *testing.T) {
+	profile := startSharedProfile(t)
+	stateHome, otherStateHome := t.TempDir(), t.TempDir()
+	t.Setenv("XDG_STATE_HOME", stateHome)
+	profile.readLog(profile.openUnwritableClient(), "ab")
+	t.Setenv("XDG_STATE_HOME", otherStateHome)
+	profile.saveLog("axy")
+	require.NoDirExists(t, filepath.Join(otherStateHome, "cirrus"))
+
+	t.Setenv("XDG_STATE_HOME", stateHome)
+	_, err := profile.openClient().OpenVersion(t.Context(), 2)
+	require.ErrorIs(t, err, ErrVerification)
+}
+
+func TestVersionThatCannotBeSavedIsRefused(t *testing.T) {
+	blockedPath := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(blockedPath, nil, 0o600))
+	t.Setenv("HOME", "")
+	for _, stateHome := range []string{blockedPath, ""} {
+		t.Setenv("XDG_STATE_HOME", stateHome)
+		profile := startSharedProfile(t)
+		profile.saveLog("ab")
+		pool := profile.openClient()
+		pool.rpc.Identity.Directory = filepath.Join(t.TempDir(), "absent")
+
+		profile.sites.Store(new("abc"))
+		for range 2 {
+			_, err := pool.GetLatest(t.Context())
+			require.ErrorContains(t, err, "XDG_STATE_HOME")
+			pool.SaveState()
+		}
+		_, err := pool.OpenVersion(t.Context(), 2)
+		require.NoError(t, err, "a saved version needs no write")
+	}
 }

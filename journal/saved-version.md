@@ -21,5 +21,5 @@ generator's readers first opted out with `WithDeferredSave`. Each now has its ow
 **Also found.** Two concurrent calls were each verified against the same older tree, so they could accept two branches. The second
 now proves itself against the first.
 
-**What remains.** A read-only or full profile remembers nothing. A process that is suspended for over a second between its last
+**What remains.** A read-only or full profile [uses a second file](bugs/readers/unwritable-profile-accepts-rollback.md). A process that is suspended for over a second between its last
 read and its rename can lower the saved version; a lock without a timeout would instead let it stop every reader of the profile.
