@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/reader/filename"
 )
 
 const (
@@ -198,7 +199,7 @@ func (v *View) scanLog(ctx context.Context, start int64) iter.Seq2[Batch, error]
 
 // GetFileName returns a name that sorts in the view's order and differs whenever the rows do.
 func (v *View) GetFileName(batch Batch) string {
-	name := fmt.Sprintf("%010d-%s-%.8s", batch.Index, batch.Site, batch.FileDigest)
+	name := fmt.Sprintf("%010d-%s-%.8s", batch.Index, filename.EscapeSite(batch.Site), batch.FileDigest)
 	if isDrawn(batch.Entry) {
 		name = fmt.Sprintf("%010d-drawn-%d", batch.Index, batch.RowCount)
 	}

@@ -305,7 +305,10 @@ func (c *Client) writeState(
 	if isLocked, _ := lock.TryLock(); !isLocked {
 		_, _ = lock.TryLockContext(lockContext, stateLockInterval)
 	}
-	if current := c.readStateFile(file.path); current.readError != nil || !bytes.Equal(current.document, file.document) {
+	if current := c.readStateFile(
+		file.path,
+	); current.readError != nil ||
+		!bytes.Equal(current.document, file.document) {
 		return errStateChanged
 	}
 	return durable.WriteSharedFile(file.path, document, profilestore.GetKeyPath(c.rpc.Identity.Directory))

@@ -475,7 +475,10 @@ func TestClientWithAnUnwritableProfileRefusesARollback(t *testing.T) {
 	for _, fork := range []string{"ax", "axy"} {
 		t.Setenv("XDG_STATE_HOME", t.TempDir())
 		profile := startSharedProfile(t)
-		pools := map[string]*Client{"running": profile.openUnwritableClient(), "running, writable": profile.openClient()}
+		pools := map[string]*Client{
+			"running":           profile.openUnwritableClient(),
+			"running, writable": profile.openClient(),
+		}
 		expected := profile.readLog(profile.openUnwritableClient(), "ab")
 		pools["restarted"], pools["restarted, writable"] = profile.openUnwritableClient(), profile.openClient()
 

@@ -77,7 +77,7 @@ func pullView(ctx context.Context, view *client.View, output pullOutput, writeBa
 	if err := waitForLock(ctx, lock); err != nil {
 		return fmt.Errorf("lock %s: %w", output.directory, err)
 	}
-	if err := prepareOutputDirectory(ctx, view, output); err != nil {
+	if err := prepareOutputDirectory(listFileNames(ctx, view), output); err != nil {
 		return err
 	}
 	dataDirectory := output.getDataDirectory()

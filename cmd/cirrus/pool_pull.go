@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/reader/filename"
 )
 
 const pullWorkerCount = 16
@@ -95,29 +97,61 @@ func newPoolPullCommand() *cobra.Command {
 	return command
 }
 
-// prepareOutputDirectory refuses a directory with other Parquet files, which a job would read as
-// part of the version.
-func prepareOutputDirectory(ctx context.Context, view *client.View, output pullOutput) error {
+func listFileNames(ctx context.Context, view *client.View) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for batch, err := range view.ListBatches(ctx) {
+			if err != nil {
+				yield("", err)
+				return
+			}
+			if !yield(view.GetFileName(batch), nil) {
+				return
+			}
+		}
+	}
+}
+
+// prepareOutputDirectory refuses a directory with Parquet files other than fileNames, which a job would read as
+// part of the version. It renames the files that an earlier release wrote under unescaped names.
+func prepareOutputDirectory(fileNames iter.Seq2[string, error], output pullOutput) error {
 	otherCount, err := output.countParquetFiles()
 	if err != nil || otherCount == 0 {
 		return err
 	}
-	for batch, err := range view.ListBatches(ctx) {
+	getPath := func(name string) string { return filepath.Join(output.getDataDirectory(), name) }
+	isPresent := func(name string) bool {
+		_, err := os.Lstat(getPath(name))
+		return err == nil
+	}
+	newNames := map[string]string{}
+	for name, err := range fileNames {
 		if err != nil {
 			return err
 		}
-		if _, err := os.Lstat(filepath.Join(output.getDataDirectory(), view.GetFileName(batch))); err == nil {
+		if isPresent(name) {
 			otherCount--
 		}
-		if otherCount == 0 {
-			return nil
+		if oldName := filename.Unescape(name); oldName != name && isPresent(oldName) {
+			newNames[oldName] = name
+			otherCount--
+		}
+		if otherCount <= 0 {
+			break
 		}
 	}
-	return fmt.Errorf(
-		"%s holds %d Parquet files that are not part of this pull; choose an empty --output",
-		output.directory,
-		otherCount,
-	)
+	if otherCount > 0 {
+		return fmt.Errorf(
+			"%s holds %d Parquet files that are not part of this pull; choose an empty --output",
+			output.directory,
+			otherCount,
+		)
+	}
+	for oldName, name := range newNames {
+		if err := os.Rename(getPath(oldName), getPath(name)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // batchWriter writes one batch to path. It may use buffer, and returns one for the next call.

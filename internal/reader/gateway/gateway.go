@@ -22,6 +22,7 @@ import (
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/reader/filename"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/internal/transport/webserver"
@@ -143,7 +144,7 @@ func (g *gateway) downloadFile(ctx context.Context, request *http.Request) ([]by
 		return nil, err
 	}
 	// A restore under a new pool ID can give the version and the index to another batch.
-	if name := view.GetFileName(batch); name != request.PathValue("name") {
+	if name := view.GetFileName(batch); filename.Unescape(name) != filename.Unescape(request.PathValue("name")) {
 		return nil, protocol.NewError(
 			protocol.CodeNotFound,
 			"version %d of pool %s has %s in place of this file; list the URLs again",
