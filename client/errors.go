@@ -26,6 +26,8 @@ var (
 	ErrForbidden error = &Error{Code: protocol.CodeForbidden}
 	// ErrUnavailable: no node gave an answer in 30 seconds, or before the context's deadline.
 	ErrUnavailable error = &Error{Code: protocol.CodeUnavailable}
+	// ErrUnsupportedSchema: the table's schema is that of a later release. Other tables are unaffected.
+	ErrUnsupportedSchema = errors.New("this release cannot read the schema; upgrade the client")
 	// ErrVerification: a signature or a proof does not match, so the answer was forged or the pool was rolled back.
 	ErrVerification = errors.New("verification failed")
 )

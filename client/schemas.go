@@ -39,10 +39,12 @@ func (c *Client) GetRevisionSchema(ctx context.Context, table string, number int
 		return nil, err
 	}
 	parsed, err := kind.ParseSchema([]byte(found.Schema))
-	if err == nil {
-		c.schemas.Store(key, parsed)
+	if err != nil {
+		// The exchange accepted the schema, so only a difference between the releases can make it invalid.
+		return nil, fmt.Errorf("revision %d of table %q: %w: %w", number, table, ErrUnsupportedSchema, err)
 	}
-	return parsed, err
+	c.schemas.Store(key, parsed)
+	return parsed, nil
 }
 
 // GetSchema returns the schema of a view of table. Without a consensus model, that is the published view's.

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,16 +24,14 @@ func newPoolShowCommand() *cobra.Command {
 	tables := command.Flags().StringSlice("table", nil, "tables to describe (default: all)")
 	cli.AddJSONFlag(command)
 	runWithVersion(command, func(command *cobra.Command, pool *client.Client, version *client.Version) (err error) {
-		if len(*tables) == 0 {
-			listTables := pool.ListTables
-			if command.Flags().Changed("version") {
-				listTables = version.ListTables
-			}
-			if *tables, err = listTables(command.Context()); err != nil {
-				return err
-			}
+		var cards []*client.Card
+		if len(*tables) > 0 {
+			cards, err = version.BuildCards(command.Context(), *tables)
+		} else if command.Flags().Changed("version") {
+			cards, err = buildSupportedCards(command.Context(), version.ListTables, version.BuildCard)
+		} else {
+			cards, err = buildSupportedCards(command.Context(), pool.ListTables, version.BuildCard)
 		}
-		cards, err := version.BuildCards(command.Context(), *tables)
 		if err != nil {
 			return err
 		}
@@ -42,6 +43,30 @@ func newPoolShowCommand() *cobra.Command {
 		})
 	})
 	return command
+}
+
+// buildSupportedCards warns of each table that only a later release can read.
+func buildSupportedCards(
+	ctx context.Context,
+	listTables func(context.Context) ([]string, error),
+	buildCard func(context.Context, string) (*client.Card, error),
+) ([]*client.Card, error) {
+	tables, err := listTables(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cards := []*client.Card{}
+	for _, table := range tables {
+		switch card, err := buildCard(ctx, table); {
+		case errors.Is(err, client.ErrUnsupportedSchema):
+			slog.Warn("a table is omitted", "error", err)
+		case err != nil:
+			return nil, err
+		default:
+			cards = append(cards, card)
+		}
+	}
+	return cards, nil
 }
 
 func formatCard(text *cli.Text, card *client.Card) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"strings"
 	"testing"
 
@@ -45,4 +46,19 @@ func TestCardStatesThatTheBoundIsAMeanOverAllRows(t *testing.T) {
 	command.SetOut(&output)
 	require.NoError(t, cli.PrintReport(command, card, func(text *cli.Text) { formatCard(text, card) }))
 	require.Contains(t, output.String(), "0.76 log odds (averaged over all rows; more within a stratum).")
+}
+
+func TestShowOmitsOnlyTheTablesOfAnUnsupportedSchema(t *testing.T) {
+	failures := map[string]error{"notes": client.ErrUnsupportedSchema}
+	listTables := func(context.Context) ([]string, error) { return []string{"notes", "labs"}, nil }
+	buildCard := func(_ context.Context, table string) (*client.Card, error) {
+		return &client.Card{Table: table}, failures[table]
+	}
+	cards, err := buildSupportedCards(t.Context(), listTables, buildCard)
+	require.NoError(t, err)
+	require.Equal(t, []*client.Card{{Table: "labs"}}, cards)
+
+	failures["labs"] = client.ErrUnavailable
+	_, err = buildSupportedCards(t.Context(), listTables, buildCard)
+	require.ErrorIs(t, err, client.ErrUnavailable)
 }

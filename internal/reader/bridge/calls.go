@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"iter"
 	"slices"
 
@@ -54,6 +55,8 @@ type versionDescription struct {
 	Citation      string                     `json:"citation"`
 	Schemas       map[string]json.RawMessage `json:"schemas"`
 	PendingTables []string                   `json:"pending_tables"`
+	// UnsupportedTables maps each table that Schemas omits to the reason.
+	UnsupportedTables map[string]string `json:"unsupported_tables"`
 }
 
 type outcomeDescription struct {
@@ -197,7 +200,10 @@ func (h *handler) openVersion(ctx context.Context, r *request) (description vers
 	if r.IsLatest {
 		awaited := r.Tables
 		if awaited == nil {
-			awaited = tables
+			awaited = slices.DeleteFunc(tables, func(table string) bool {
+				_, err := pool.GetSchema(ctx, table)
+				return errors.Is(err, client.ErrUnsupportedSchema)
+			})
 		}
 		if version, description.PendingTables, err = pool.WaitForLatest(ctx, awaited); err != nil {
 			return description, err
@@ -210,8 +216,13 @@ func (h *handler) openVersion(ctx context.Context, r *request) (description vers
 	description.Number = version.Number
 	description.Citation = version.GetCitation()
 	description.Schemas = map[string]json.RawMessage{}
+	description.UnsupportedTables = map[string]string{}
 	for _, table := range tables {
 		tableSchema, err := version.GetSchema(ctx, table, client.ViewConsensus)
+		if errors.Is(err, client.ErrUnsupportedSchema) && !slices.Contains(r.Tables, table) {
+			description.UnsupportedTables[table] = err.Error()
+			continue
+		}
 		if err != nil {
 			return description, err
 		}

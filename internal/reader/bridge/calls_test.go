@@ -2,8 +2,10 @@ package bridge
 
 import (
 	"encoding/json"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +14,6 @@ import (
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestVersionOpensDespiteATableOfAnUnknownKind(t *testing.T) {
@@ -20,14 +21,15 @@ func TestVersionOpensDespiteATableOfAnUnknownKind(t *testing.T) {
 	cluster := coordinatortest.StartWithConfig(t, config)
 	labs := simulator.LabSchema()
 	cluster.AddTable(labs)
+	isLatest := false
 	identity := cluster.OperatorClient.Identity
-	openVersion := func() (versionDescription, error) {
+	openVersion := func(tables ...string) (versionDescription, error) {
 		pool, err := client.Open(identity.Directory)
 		require.NoError(t, err)
 		defer pool.Close()
 		_, err = pool.ListTables(t.Context())
 		require.NoError(t, err)
-		return new(handler).openVersion(t.Context(), &request{pool: pool})
+		return new(handler).openVersion(t.Context(), &request{pool: pool, IsLatest: isLatest, Tables: tables})
 	}
 	_, err := openVersion()
 	require.NoError(t, err)
@@ -45,9 +47,12 @@ func TestVersionOpensDespiteATableOfAnUnknownKind(t *testing.T) {
 	require.Len(t, statePaths, 1)
 	require.NoError(t, os.WriteFile(statePaths[0], document, 0o600))
 
-	description, err := openVersion()
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
+	for _, isLatest = range []bool{false, true} {
+		description, err := openVersion()
 		require.NoError(t, err)
-		require.Contains(t, description.Schemas, labs.Name)
-	})
+		require.Equal(t, []string{labs.Name}, slices.Collect(maps.Keys(description.Schemas)))
+		require.Contains(t, description.UnsupportedTables["notes"], "upgrade")
+		_, err = openVersion("notes")
+		require.ErrorIs(t, err, client.ErrUnsupportedSchema)
+	}
 }

@@ -23,6 +23,9 @@ class Version:
         self.citation: str = description["citation"]
         # Those of the consensus views. A published view can have a later revision.
         self.schemas: dict[str, Message] = description["schemas"]
+        self._unsupported_tables: dict[str, str] = description.get(
+            "unsupported_tables", {}
+        )
         self._context = {
             "session": session,
             "number": self.number,
@@ -58,6 +61,8 @@ class Version:
         and `row_count` counts the rows for which it is true. Without a `row_count`, it reads
         the view once to count them. Any other view opens in the same time at any history.
         """
+        if table in self._unsupported_tables:
+            raise ValueError(self._unsupported_tables[table])
         if table not in self.schemas:
             raise ValueError(
                 f"table is {table!r}; expected one of {list(self.schemas)}"
