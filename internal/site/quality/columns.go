@@ -34,15 +34,20 @@ type columnView struct {
 	Low, High string
 	// Peak is the largest fraction in Bins.
 	Peak float64
-	// Distance is the total variation distance over Bins and Missing.
-	Distance       float64
+	// Distance is the total variation distance over Bins and Missing, or that among the cells with a value if it is
+	// larger and rareRowCount real cells have one.
+	Distance float64
+	// Mean is nil unless the column is a number with a real and a synthetic value.
+	Mean           *bin
 	RareCategories []string
+
+	realCounts, syntheticCounts []int
 }
 
 func compareColumn(column *schema.Column, realCodes, syntheticCodes []byte) columnView {
 	realCounts := countCodes(realCodes)
 	syntheticCounts := countCodes(syntheticCodes)
-	view := columnView{Column: column, Peak: 1e-9}
+	view := columnView{Column: column, Peak: 1e-9, realCounts: realCounts, syntheticCounts: syntheticCounts}
 	measureBin := func(label string, start, end int) bin {
 		measured := bin{
 			Label:     label,
@@ -79,7 +84,28 @@ func compareColumn(column *schema.Column, realCodes, syntheticCodes []byte) colu
 	for _, measured := range view.Bins {
 		view.Peak = max(view.Peak, measured.Real, measured.Synthetic)
 	}
+	view.comparePresentValues()
 	return view
+}
+
+// comparePresentValues leaves out the missing cells, which would hide any error in a rarely measured column.
+func (c *columnView) comparePresentValues() {
+	realCounts, syntheticCounts := c.realCounts[:c.Column.LevelCount()], c.syntheticCounts[:c.Column.LevelCount()]
+	if sumCounts(realCounts) == 0 || sumCounts(syntheticCounts) == 0 {
+		return
+	}
+	if c.Column.IsNumeric() {
+		c.Mean = &bin{}
+		c.Mean.Real, _ = computeMoments(c.Column, realCounts)
+		c.Mean.Synthetic, _ = computeMoments(c.Column, syntheticCounts)
+	}
+	if sumCounts(realCounts) >= rareRowCount {
+		distance := 0.0
+		for _, measured := range c.Bins {
+			distance += math.Abs(measured.Real/(1-c.Missing.Real)-measured.Synthetic/(1-c.Missing.Synthetic)) / 2
+		}
+		c.Distance = max(c.Distance, distance)
+	}
 }
 
 // compareCorrelations returns the pairs of numeric or two-valued columns that are most strongly

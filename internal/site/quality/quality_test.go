@@ -14,7 +14,6 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/site/records"
 	"cirrus.example/cirrus/internal/site/state"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // smallData has a blank column, a constant label, and markup in its schema.
@@ -82,5 +81,5 @@ func TestDistanceComparesAMostlyMissingColumnAmongItsPresentValues(t *testing.T)
 	realCodes := slices.Concat(missingCodes, bytes.Repeat([]byte{1, 2, 3, 4}, 249), []byte{50, 50, 50, 50})
 	syntheticCodes := slices.Concat(missingCodes, bytes.Repeat([]byte{30}, 1000))
 	view := compareColumn(column, realCodes, syntheticCodes)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, view.Distance, 0.5) })
+	require.Greater(t, view.Distance, 0.5)
 }

@@ -51,10 +51,7 @@ func (s *ColumnSummary) describeNumbers(column *schema.Column, counts []int) {
 	for _, fraction := range []float64{0, 0.5, 1} {
 		s.Quantiles = append(s.Quantiles, column.Levels()[findQuantile(counts, fraction)])
 	}
-	for code, count := range counts {
-		s.Mean += column.Levels()[code] * float64(count)
-	}
-	s.Mean /= float64(sumCounts(counts))
+	s.Mean, _ = computeMoments(column, counts)
 	s.Description = fmt.Sprintf("min %s, median %s, mean %.4g, max %s %s",
 		formatLevel(s.Quantiles[0]), formatLevel(s.Quantiles[1]), s.Mean, formatLevel(s.Quantiles[2]), column.Unit)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"gonum.org/v1/gonum/floats"
 
@@ -33,9 +34,10 @@ const (
 
 	// maxTailShare is the part of the real rows at each end of a number in which judgeTails compares class shares.
 	maxTailShare = 0.05
-	// A class share there is blurred if it differs by minTailError, and by minTailScore standard errors.
+	// A class share there is blurred if it differs by minTailError, and by minErrorScore standard errors.
 	minTailError = 0.25
-	minTailScore = 5
+	// A rule may decide a class that has minRuleShare of at least minRuleRowCount real rows there.
+	minRuleShare, minRuleRowCount = 0.99, 50
 
 	// maxComparisonSize bounds the bytes of the real rows on which models are trained.
 	maxComparisonSize = 16 << 20
@@ -78,20 +80,20 @@ func judgeGenerator(data *dataset.Dataset, sample *batch.Batch, content *page) V
 		v.judgeColumns(content)
 	}
 	if len(v.Warnings) == 0 {
-		v.listUses(data.Schema, content)
+		v.listUses(data, sample, content)
 		v.judgeTails(data, sample)
 	}
 	return v
 }
 
-func (v *Verdict) listUses(tableSchema *schema.Schema, content *page) {
-	for _, outcome := range tableSchema.Outcomes() {
+func (v *Verdict) listUses(data *dataset.Dataset, sample *batch.Batch, content *page) {
+	for _, outcome := range data.Schema.Outcomes() {
 		v.Uses = append(v.Uses, fmt.Sprintf("predicting %q", outcome.Column.Name))
 	}
-	if tableSchema.HasImages() {
+	if data.Schema.HasImages() {
 		return
 	}
-	v.Uses = append(v.Uses, "describing single columns")
+	v.judgeDescriptions(data, sample, content.Columns)
 	v.judgeCorrelations("studying single columns' relations to an outcome", content.LabelPairs)
 	v.judgeCorrelations("studying or predicting relations among the other columns", content.OtherPairs)
 	v.judgeCorrelations("studying how measurements change over a course", content.StepPairs)
@@ -123,6 +125,8 @@ func (v *Verdict) judgeTails(data *dataset.Dataset, sample *batch.Batch) {
 		return
 	}
 	for _, outcome := range data.Schema.Outcomes() {
+		var descriptions []string
+		var hasRule, hasRuleAtLowEnd bool
 		for index, column := range data.Schema.Columns {
 			if outcome.Column.IsNumeric() || !column.IsNumeric() {
 				continue
@@ -132,16 +136,31 @@ func (v *Verdict) judgeTails(data *dataset.Dataset, sample *batch.Batch) {
 			for _, end := range []string{"lowest", "highest"} {
 				tail := findLargestTailError(realCounts, syntheticCounts, maxTailShare*float64(data.RowCount()))
 				if tail.difference > 0 {
-					v.Exclusions = append(v.Exclusions, fmt.Sprintf("studying %q at the %s values of %q: %.0f%% of "+
-						"those real rows have class %q, and %.0f%% of the synthetic ones. Ask the operator to declare "+
-						"an exact rule under constraints, or a survival table as kind: course",
-						outcome.Column.Name, end, column.Name, 100*tail.realShare, outcome.Column.Values[tail.class],
-						100*tail.syntheticShare))
+					descriptions = append(
+						descriptions,
+						fmt.Sprintf("at the %s values of %q (%.0f%% of those real rows "+
+							"have class %q, and %.0f%% of the synthetic ones)", end, column.Name, 100*tail.realShare,
+							outcome.Column.Values[tail.class], 100*tail.syntheticShare),
+					)
+				}
+				if tail.realShare >= minRuleShare && tail.realCount >= minRuleRowCount {
+					hasRule, hasRuleAtLowEnd = true, hasRuleAtLowEnd || end == "lowest"
 				}
 				slices.Reverse(realCounts)
 				slices.Reverse(syntheticCounts)
 			}
 		}
+		if descriptions == nil {
+			continue
+		}
+		exclusion := fmt.Sprintf("studying %q %s", outcome.Column.Name, strings.Join(descriptions, ", "))
+		if hasRule {
+			exclusion += ". Ask the operator to declare an exact rule under constraints"
+		}
+		if hasRuleAtLowEnd {
+			exclusion += ", or a survival table as kind: course"
+		}
+		v.Exclusions = append(v.Exclusions, exclusion)
 	}
 }
 
@@ -161,8 +180,8 @@ func countClassesByLevel(column *schema.Column, codes []byte, outcome schema.Out
 
 // tailError compares one class's share of the real and the synthetic rows in a run of a number's outer levels.
 type tailError struct {
-	class                                 int
-	realShare, syntheticShare, difference float64
+	class                                            int
+	realCount, realShare, syntheticShare, difference float64
 }
 
 // findLargestTailError searches the runs of first levels that hold at most maxRowCount real rows. Its result is zero
@@ -180,11 +199,11 @@ func findLargestTailError(realCounts, syntheticCounts [][]float64, maxRowCount f
 			continue
 		}
 		// A share's variance is at most a quarter of the inverse row count.
-		limit := max(minTailError, minTailScore*math.Sqrt((1/realCount+1/syntheticCount)/4))
+		limit := max(minTailError, minErrorScore*math.Sqrt((1/realCount+1/syntheticCount)/4))
 		for class := range realSums {
 			realShare, syntheticShare := realSums[class]/realCount, syntheticSums[class]/syntheticCount
 			if difference := realShare - syntheticShare; difference > max(limit, largest.difference) {
-				largest = tailError{class, realShare, syntheticShare, difference}
+				largest = tailError{class, realCount, realShare, syntheticShare, difference}
 			}
 		}
 	}

@@ -118,11 +118,7 @@ func TestVerdictExcludesABlurredStepInATail(t *testing.T) {
 		return rows
 	}
 	for end, stepCode := range map[string]byte{"lowest": 0, "highest": 99} {
-		rows := drawRows(stepCode)
-		data := &dataset.Dataset{Schema: tableSchema, Columns: rows.Columns, PatientCount: rows.RowCount}
-		for patient := range uint32(rows.RowCount) {
-			data.Patients = append(data.Patients, patient)
-		}
+		data := convertToDataset(drawRows(stepCode))
 		_, verdict, err := RenderReport(data, &records.Report{}, state.ArtifactInfo{}, drawRows(stepCode))
 		require.NoError(t, err)
 		require.NotEmpty(t, verdict.Uses)
@@ -132,8 +128,41 @@ func TestVerdictExcludesABlurredStepInATail(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, verdict.Exclusions, 1)
 		require.Contains(t, verdict.Exclusions[0],
-			`"died" at the `+end+` values of "months": 100% of those real rows have class "yes"`)
+			`"died" at the `+end+` values of "months" (100% of those real rows have class "yes"`)
+		require.Contains(t, verdict.Exclusions[0], "under constraints")
+		require.Equal(t, end == "lowest", strings.Contains(verdict.Exclusions[0], "kind: course"))
 	}
+}
+
+func TestBlurredTailsWithoutARuleAreOneExclusionWithoutAdvice(t *testing.T) {
+	tableSchema := schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, label: died, columns: [
+		{name: pulse, type: integer, min: 0, max: 49}, {name: lactate, type: integer, min: 0, max: 49},
+		{name: died, type: category, values: ["no", "yes"]}]}`)
+	random := rand.New(rand.NewPCG(1, 1))
+	drawRows := func(tailRisk float64) *batch.Batch {
+		rows := batch.New(tableSchema, 10_000)
+		for row := range rows.RowCount {
+			pulse, lactate, risk := byte(random.IntN(50)), byte(random.IntN(50)), 0.1
+			if pulse == 0 || lactate == 49 {
+				risk = tailRisk
+			}
+			rows.Columns[0][row], rows.Columns[1][row], rows.Labels()[row] = pulse, lactate, byte(random.Float64()+risk)
+		}
+		return rows
+	}
+	var verdict Verdict
+	verdict.judgeTails(convertToDataset(drawRows(0.9)), drawRows(0.1))
+	require.Len(t, verdict.Exclusions, 1)
+	require.Regexp(t, `lowest values of "pulse".*highest values of "lactate"`, verdict.Exclusions[0])
+	require.NotContains(t, verdict.Exclusions[0], "operator")
+}
+
+func convertToDataset(rows *batch.Batch) *dataset.Dataset {
+	data := &dataset.Dataset{Schema: rows.Schema, Columns: rows.Columns, PatientCount: rows.RowCount}
+	for patient := range uint32(rows.RowCount) {
+		data.Patients = append(data.Patients, patient)
+	}
+	return data
 }
 
 const effusionClass = 2

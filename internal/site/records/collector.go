@@ -325,6 +325,9 @@ func (c *collector) finishDataset(options Options) (*dataset.Dataset, *Report) {
 	losses.Constraints = c.countConstraintLosses(isKept)
 	c.data.KeepRows(isKept)
 	report := c.issues.buildReport(max(len(c.fileStarts), 1))
+	if c.steps != nil {
+		report.DroppedRowCount += c.steps.lateStepCount
+	}
 	losses.UnusablePatientCount = losses.PatientCount - c.data.PatientCount
 	report.RowCount, report.PatientCount, report.Losses = c.data.RowCount(), c.data.PatientCount, losses
 	return c.data, report

@@ -60,6 +60,8 @@ type stepLog struct {
 	findsRestarts bool
 	times         []stepTime
 	scopes        []rowScope
+	// lateStepCount counts the dropped rows of IssueLateStep that no other issue counts as dropped.
+	lateStepCount int
 	// staticConflicts holds the cells of static columns whose records disagree, and whether that implies two stays.
 	staticConflicts map[cellPosition]bool
 }
@@ -135,7 +137,11 @@ func (c *collector) findUsableSteps() []bool {
 	}
 	for row, patient := range c.data.Patients {
 		switch {
-		case hasStep[patient] || c.isOmitted[row]:
+		case c.isOmitted[row]:
+		case hasStep[patient]:
+			if c.steps.scopes[row] == scopeLate {
+				c.steps.lateStepCount++
+			}
 		case c.steps.scopes[row] == scopeLate:
 			c.addRowIssue(IssueLatePatient, c.columns[0].column.Name, row, "")
 		// In a survival table, the time of any row may be that of censoring.

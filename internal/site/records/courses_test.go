@@ -57,6 +57,20 @@ func TestStepsAreSortedMergedAndCutOffAtTheLastTime(t *testing.T) {
 	require.Equal(t, 1, report.Losses.OmittedPatientCount)
 }
 
+func TestDroppedRowCountIncludesEachLateStepOnce(t *testing.T) {
+	// Patient b has one late step, patient d has only a late one, and patient c has no time.
+	_, _, report := readCourseRecords(t, courseDocument)
+	require.Equal(t, 3, report.DroppedRowCount)
+	require.Equal(t, strings.Count(courseRecords, "\n")-1, report.RowCount+report.DroppedRowCount)
+
+	// A survival table censors a late row, and keeps it.
+	_, _, report = readCourseRecords(
+		t,
+		strings.Replace(courseDocument, "{name: rate, type: integer, min: 0, max: 99},", "", 1),
+	)
+	require.Equal(t, 1, report.DroppedRowCount)
+}
+
 func TestSurvivalRowHasTheTimeOfTheEventOrOfCensoring(t *testing.T) {
 	rows, ids, _ := readCourseRecords(
 		t,
