@@ -18,12 +18,24 @@ const (
 	// A constraint determines a number if it allows at most one in levelsPerSolution of its levels, in most of
 	// probedRowCount rows that break it, and if those are not the same few levels in every row.
 	levelsPerSolution, probedRowCount, minDistinctSolutionCount = 16, 500, 3
+	// A constraint is solved clause by clause unless one number repairs all but maxUnsolvedShare of the rows that break it.
+	maxUnsolvedShare = 0.05
 )
 
 // Equation is a constraint that determines a number, by their indexes in the schema. It is part of stored formats.
 type Equation struct {
 	Constraint int `json:"constraint"`
 	Column     int `json:"column"`
+	// Clause is 0 for the whole constraint, or else 1 plus an index into its ListClauses.
+	Clause int `json:"clause,omitempty"`
+}
+
+func (e Equation) getPredicate(tableSchema *schema.Schema) *predicate.Predicate {
+	constraint := tableSchema.CompiledConstraints()[e.Constraint]
+	if e.Clause == 0 {
+		return constraint
+	}
+	return constraint.ListClauses()[e.Clause-1]
 }
 
 // ValidateEquations checks that SolveEquations can apply equations to rows of tableSchema.
@@ -31,8 +43,9 @@ func ValidateEquations(tableSchema *schema.Schema, equations []Equation) error {
 	constraints := tableSchema.CompiledConstraints()
 	for _, e := range equations {
 		if e.Constraint < 0 || e.Constraint >= len(constraints) ||
-			!slices.Contains(constraints[e.Constraint].ListColumnIndexes(), e.Column) {
-			return fmt.Errorf("constraint %d does not name column %d", e.Constraint, e.Column)
+			e.Clause < 0 || e.Clause > len(constraints[e.Constraint].ListClauses()) ||
+			!slices.Contains(e.getPredicate(tableSchema).ListColumnIndexes(), e.Column) {
+			return fmt.Errorf("clause %d of constraint %d does not name column %d", e.Clause, e.Constraint, e.Column)
 		}
 	}
 	return nil
@@ -55,7 +68,7 @@ type brokenRows struct {
 
 // selectBrokenRows leaves out the rows in which the column of e is missing.
 func (b *Batch) selectBrokenRows(e Equation, maxRowCount int) *brokenRows {
-	s := &brokenRows{constraint: b.Schema.CompiledConstraints()[e.Constraint], columns: make([][]byte, len(b.Columns))}
+	s := &brokenRows{constraint: e.getPredicate(b.Schema), columns: make([][]byte, len(b.Columns))}
 	missingCode := b.Schema.Columns[e.Column].MissingCode()
 	for row, truth := range s.constraint.Evaluate(b.Columns, b.RowCount) {
 		if truth == predicate.False && b.Columns[e.Column][row] != missingCode && len(s.rows) < maxRowCount {
@@ -153,36 +166,76 @@ func (b *Batch) measureDistortion(e Equation) float64 {
 func (b *Batch) measureDeterminedShare(e Equation) float64 {
 	columns, levelCount := slices.Clone(b.Columns), b.Schema.Columns[e.Column].LevelCount()
 	columns[e.Column] = slices.Clone(columns[e.Column])
-	observedCount, brokenCount := 1.0, 0.0
+	observedCount := 1.0
 	for row, code := range columns[e.Column] {
 		if int(code) < levelCount {
 			columns[e.Column][row], observedCount = byte((int(code)+levelCount/2)%levelCount), observedCount+1
 		}
 	}
-	for _, truth := range b.Schema.CompiledConstraints()[e.Constraint].Evaluate(columns, b.RowCount) {
-		if truth == predicate.False {
-			brokenCount++
+	return countBrokenRows(e.getPredicate(b.Schema), columns, b.RowCount) / observedCount
+}
+
+// listEquations returns e for each number that its predicate determines, unless that names one of laterColumns.
+func (b *Batch) listEquations(e Equation, laterColumns []int) (equations []Equation) {
+	columns := e.getPredicate(b.Schema).ListColumnIndexes()
+	if slices.ContainsFunc(columns, func(column int) bool { return slices.Contains(laterColumns, column) }) {
+		return nil
+	}
+	for _, e.Column = range columns {
+		if b.isEquation(e) {
+			equations = append(equations, e)
 		}
 	}
-	return brokenCount / observedCount
+	return equations
+}
+
+// listCandidates returns the result of listEquations for constraint index, or for each of its clauses if no single
+// number satisfies them all.
+func (b *Batch) listCandidates(index int, laterColumns []int) (candidates [][]Equation) {
+	whole := b.listEquations(Equation{Constraint: index}, laterColumns)
+	clauseCount := len(b.Schema.CompiledConstraints()[index].ListClauses())
+	if clauseCount == 1 {
+		return [][]Equation{whole}
+	}
+	if sufficient := slices.DeleteFunc(slices.Clone(whole), b.leavesBrokenRows); len(sufficient) > 0 {
+		return [][]Equation{sufficient}
+	}
+	for clause := range clauseCount {
+		if own := b.listEquations(Equation{Constraint: index, Clause: clause + 1}, laterColumns); own != nil {
+			candidates = append(candidates, own)
+		}
+	}
+	if candidates == nil {
+		return [][]Equation{whole}
+	}
+	return candidates
+}
+
+// leavesBrokenRows reports whether solving e leaves over maxUnsolvedShare of the rows that break it. It does not modify b.
+func (b *Batch) leavesBrokenRows(e Equation) bool {
+	defer copy(b.Columns[e.Column], slices.Clone(b.Columns[e.Column]))
+	brokenCount := countBrokenRows(e.getPredicate(b.Schema), b.Columns, b.RowCount)
+	b.solveEquation(e)
+	return countBrokenRows(e.getPredicate(b.Schema), b.Columns, b.RowCount) > maxUnsolvedShare*brokenCount
+}
+
+func countBrokenRows(constraint *predicate.Predicate, columns [][]byte, rowCount int) (count float64) {
+	for _, truth := range constraint.Evaluate(columns, rowCount) {
+		if truth == predicate.False {
+			count++
+		}
+	}
+	return count
 }
 
 // ChooseEquations takes a model's sample, and solves it. It returns the constraints that determine a number and name none
 // of laterColumns, in an order in which none breaks an earlier one. Each is solved for the number that it distorts
 // least: a small difference cannot be computed from two large numbers that were drawn with errors.
 func (b *Batch) ChooseEquations(laterColumns []int) (equations []Equation) {
-	// candidates holds, for each remaining constraint, the columns that no chosen one names.
+	// candidates holds, for each remaining constraint or clause, the columns that no chosen one names.
 	var candidates [][]Equation
-	for index, constraint := range b.Schema.CompiledConstraints() {
-		var own []Equation
-		columns := constraint.ListColumnIndexes()
-		isLater := slices.ContainsFunc(columns, func(column int) bool { return slices.Contains(laterColumns, column) })
-		for _, column := range columns {
-			if e := (Equation{index, column}); !isLater && b.isEquation(e) {
-				own = append(own, e)
-			}
-		}
-		candidates = append(candidates, own)
+	for index := range b.Schema.CompiledConstraints() {
+		candidates = append(candidates, b.listCandidates(index, laterColumns)...)
 	}
 	for {
 		candidates = slices.DeleteFunc(candidates, func(own []Equation) bool { return len(own) == 0 })
@@ -199,7 +252,7 @@ func (b *Batch) ChooseEquations(laterColumns []int) (equations []Equation) {
 		}
 		b.solveEquation(best)
 		equations = append(equations, best)
-		named := b.Schema.CompiledConstraints()[best.Constraint].ListColumnIndexes()
+		named := best.getPredicate(b.Schema).ListColumnIndexes()
 		for index, own := range candidates {
 			candidates[index] = slices.DeleteFunc(
 				own,

@@ -5,6 +5,7 @@ package predicate
 import (
 	"fmt"
 	"slices"
+	"sync"
 )
 
 const (
@@ -43,6 +44,9 @@ type Predicate struct {
 	text    string
 	columns []Column
 	root    condition
+	// clauses is the result of ListClauses.
+	clauses    []*Predicate
+	clauseOnce sync.Once
 }
 
 // Compile parses text, and checks its names, types and categories against columns.
@@ -58,7 +62,7 @@ func Compile(text string, columns []Column) (*Predicate, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Predicate{text, columns, root}, nil
+	return &Predicate{text: text, columns: columns, root: root}, nil
 }
 
 // String returns the text that was compiled.

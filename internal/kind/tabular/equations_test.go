@@ -14,7 +14,6 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/generator"
-	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -105,17 +104,26 @@ func measureObservedShare(t *testing.T, constraints string) float64 {
 	}
 	fitted, err := Kind{}.FitGenerator(convertToDataset(rows), newAccountant(t))
 	require.NoError(t, err)
-	sample, err := generator.Sample(tableSchema, fitted, [32]byte{}, rowCount)
+	loaded, err := Kind{}.LoadGenerator(tableSchema, fitted.Marshal())
+	require.NoError(t, err)
+	sample, err := generator.Sample(tableSchema, loaded, [32]byte{}, rowCount)
 	require.NoError(t, err)
 	share := float64(len(listObservedCodes(sample, 0))) / rowCount
 	t.Logf("%s: %.3f of the cells are observed", constraints, share)
 	return share
 }
 
-// Joined equalities are not solved. Rows that break them are drawn again, which favors missing cells.
+// Rows that break an unsolved equality are drawn again, which favors missing cells.
 func TestEqualitiesJoinedByAndKeepTheMissingShare(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	require.InDelta(t, 0.5, measureObservedShare(t, `"first = second", "second = third"`), 0.025)
-	share := measureObservedShare(t, `"first = second AND second = third"`)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, 0.5, share, 0.025) })
+	for _, constraints := range []string{
+		`"first = second", "second = third"`,
+		`"first = second AND second = third"`,
+		`"first IS NULL OR (second = first AND third = first)"`,
+		`"NOT (first <> second OR second <> third)"`,
+		`"first >= second - 1 AND second = third AND first <= second + 1"`,
+		`"(first IS NULL AND second IS NULL AND third IS NULL) OR (first = second AND second = third)"`,
+	} {
+		assert.InDelta(t, 0.5, measureObservedShare(t, constraints), 0.025, constraints)
+	}
 }

@@ -17,7 +17,7 @@ level that passes, before its outcomes are drawn. The view now has 0.97 times th
 
 **Cost.** Generators and models with equations have format version 4, so tabular views are not refitted until the cluster has version 6.
 
-**Not done.** Equalities that `AND` joins in one constraint are still rejected, and the compensation still reports no remaining divergence.
+**Not done.** The compensation still reports no remaining divergence. Equalities that `AND` joins were [solved later](joined-equalities-favor-missing-cells.md).
 
 **Test.** `TestEqualityConstraintsKeepTheMissingShareAndTheSpreadOfEachColumn`, in which one column had kept 2% of its cells. Its first version
 limited the standard deviation of a lognormal's values to 15%. That is 1.0 to 1.3 times the true one with the constraints, and 0.9 to 1.2 without, so it now limits that of the codes to 7%.
