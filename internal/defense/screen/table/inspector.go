@@ -28,7 +28,7 @@ type Inspector struct {
 	hasVersion5Rules atomic.Bool
 
 	mutex  sync.Mutex
-	window [][]byte
+	window rowWindow
 	// thinnedClass is the majority class of every batch in the window, or else noClass.
 	thinnedClass int
 	// windowResult describes the last full window, and applies until the next one is full.
@@ -109,18 +109,16 @@ func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, threshol
 		return
 	}
 	selected, majorityClass := selectWindowRows(b)
-	rows := bitset.ListDenseRows(nil, selected)
-	buffer := bufferpool.Get(len(b.Columns) * len(rows))
-	defer bufferpool.Put(buffer)
-	for columns := bitset.SelectRows(buffer, b.Columns, rows); len(columns[0]) > 0; {
-		if i.window == nil || len(i.window[0]) == 0 {
+	for rows := bitset.ListDenseRows(nil, selected); len(rows) > 0; {
+		if i.window.rowCount == 0 {
 			i.thinnedClass = majorityClass
 		} else if i.thinnedClass != majorityClass {
 			i.thinnedClass = noClass
 		}
-		i.extendWindow(columns)
-		if len(i.window[0]) == windowRowCount {
-			i.flushWindow(thresholds)
+		rowCount := min(len(rows), windowRowCount-i.window.rowCount)
+		i.window.addRows(b.Columns, rows[:rowCount])
+		if rows = rows[rowCount:]; i.window.rowCount == windowRowCount {
+			i.flushWindow(len(b.Columns), thresholds)
 		}
 	}
 }
@@ -147,23 +145,12 @@ func selectWindowRows(b *batch.Batch) (selected []uint64, majorityClass int) {
 	return selected, majorityClass
 }
 
-// extendWindow moves rows from the start of columns to the window, until it is full.
-func (i *Inspector) extendWindow(columns [][]byte) {
-	if i.window == nil {
-		for range columns {
-			i.window = append(i.window, make([]byte, 0, windowRowCount))
-		}
-	}
-	rowCount := min(len(columns[0]), windowRowCount-len(i.window[0]))
-	for column, codes := range columns {
-		i.window[column], columns[column] = append(i.window[column], codes[:rowCount]...), codes[rowCount:]
-	}
-}
-
-func (i *Inspector) flushWindow(thresholds []float64) {
+func (i *Inspector) flushWindow(columnCount int, thresholds []float64) {
+	buffer := bufferpool.Get(columnCount * windowRowCount)
+	defer bufferpool.Put(buffer)
 	scan := valueScanPool.Get()
 	defer valueScanPool.Put(scan)
-	scan.countColumns(i.schema, i.window, i.schema.ClassCount())
+	scan.countColumns(i.schema, i.window.takeColumns(buffer, columnCount), i.schema.ClassCount())
 	defer scan.releaseColumns()
 	scan.pairs.hasVersion5Rules = i.hasVersion5Rules.Load()
 	result := scan.measureValues(windowEffort, i.thinnedClass)
@@ -176,7 +163,4 @@ func (i *Inspector) flushWindow(thresholds []float64) {
 	}
 	i.windowResult = result
 	i.isWindowReported = false
-	for column := range i.window {
-		i.window[column] = i.window[column][:0]
-	}
 }
