@@ -38,7 +38,8 @@ func runWithCPUProfile(run func() error) error {
 	}
 }
 
-// startCPUProfile replaces the file at path. Its stop function is valid even with an error.
+// startCPUProfile replaces the file at path. Its stop function is valid even with an error, and also writes a heap
+// profile to path + ".heap".
 func startCPUProfile(path string) (stop func() error, err error) {
 	file, err := os.Create(path)
 	if err == nil {
@@ -46,6 +47,14 @@ func startCPUProfile(path string) (stop func() error, err error) {
 	}
 	return func() error {
 		pprof.StopCPUProfile()
-		return file.Close()
+		return errors.Join(file.Close(), writeHeapProfile(path+".heap"))
 	}, err
+}
+
+func writeHeapProfile(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(pprof.WriteHeapProfile(file), file.Close())
 }
