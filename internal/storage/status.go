@@ -3,10 +3,10 @@ package storage
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/admission"
 )
 
 // statusTimeout bounds the wait for the ledger, so that a node reports even when it is cut off.
@@ -52,14 +52,12 @@ func (n *Node) getStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empty)
 	return status, cmp.Or(positionError, totalsError, growthError)
 }
 
-// getPeerRoundTrip returns the median over all nodes. This one, and any without a handshake, count as zero.
 func (n *Node) getPeerRoundTrip() time.Duration {
-	roundTrips := []time.Duration{0}
+	var roundTrips []time.Duration
 	for _, node := range n.members.GetSnapshot().GetTargetNodes() {
 		if node.Name != n.name {
 			roundTrips = append(roundTrips, n.client.GetRoundTrip(node.Address))
 		}
 	}
-	slices.Sort(roundTrips)
-	return roundTrips[len(roundTrips)/2]
+	return admission.ComputeMedianRoundTrip(roundTrips)
 }
