@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/protocol/layoutlog"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -38,6 +39,7 @@ func (s *Server) getLedgerStatus(ctx context.Context) (protocol.Status, error) {
 	status.Leader = s.client.Identity.Name
 	status.Term = current.term
 	status.ClusterVersion = readLocal(s, ledger.GetClusterVersion)
+	status.LayoutRevision = readLocal(s, layoutlog.GetPosition).LayoutRevision
 	current.AddStatus(&status)
 	if replica, _ := s.replica.GetStatus(); replica.Archives != nil {
 		status.ArchiveVoters, status.IdleArchiveVoters = replica.Archives.ListIdleVoters()

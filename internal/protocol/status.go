@@ -10,6 +10,8 @@ type Status struct {
 	Term          uint64 `json:"term"`
 	Version       int64  `json:"version"`
 	ColluderCount int    `json:"colluder_count"`
+	// LayoutRevision is that of the newest layout, or zero if the leader's release does not report it.
+	LayoutRevision uint64 `json:"layout_revision,omitempty"`
 	// ClusterVersion is zero if the leader's release predates cluster versions.
 	ClusterVersion ClusterVersion `json:"cluster_version,omitempty"`
 	// OutdatedNodes keep the cluster version below the leader's latest: each runs an older release,

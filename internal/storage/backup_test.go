@@ -20,7 +20,6 @@ import (
 	"cirrus.example/cirrus/internal/admin/poolbackup"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/restore"
-	"cirrus.example/cirrus/internal/coordinator/tiles"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -83,11 +82,6 @@ func (c *testCluster) restoreFiles(location *backupLocation) *poolbackup.Report 
 	report, err := poolbackup.RestoreFiles(c.t.Context(), c.OperatorClient, location, nil)
 	require.NoError(c.t, err)
 	return report
-}
-
-func (c *sealedCluster) stopSealing() {
-	c.SealPolicy = tiles.DefaultSealPolicy
-	c.RestartCoordinator(0)
 }
 
 func TestPoolBackupAloneRestoresEveryFile(t *testing.T) {

@@ -489,7 +489,7 @@ func TestFileIsNotReportedAsLostOnceItsHolderIsReachable(t *testing.T) {
 
 func TestStatusRecoversOnceLostTilesAreAbandoned(t *testing.T) {
 	c := startSealedCluster(t, 3)
-	c.waitForFullRedundancy(c.Storage...)
+	c.stopSealing()
 	c.detachDisks(c.Storage...)
 	c.WaitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, c.Storage[0]).LostTileCount) })
 	c.WaitUntil(func(t *assert.CollectT) {

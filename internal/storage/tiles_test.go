@@ -3,9 +3,11 @@ package storage_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,10 +38,22 @@ type sealedCluster struct {
 func startSealedCluster(t *testing.T, nodeCount int) *sealedCluster {
 	c := &sealedCluster{testCluster: startCluster(t, nodeCount)}
 	c.oldBackupPath = c.SaveBackup()
-	c.SealPolicy = tiles.SealPolicy{MinRecordCount: 4, Delay: 50 * time.Millisecond}
-	c.RestartCoordinator(0)
+	c.startSealing()
 	c.publishAndSeal()
 	return c
+}
+
+func (c *sealedCluster) startSealing() {
+	c.SealPolicy = tiles.SealPolicy{MinRecordCount: 4, Delay: 50 * time.Millisecond}
+	c.RestartCoordinator(0)
+}
+
+// stopSealing returns once every catalog has every sealed layout. The Delay of startSealing is below
+// protocol.PollTimeout, so a tile may hold layouts that no catalog has, and its loss would block all catalogs.
+func (c *sealedCluster) stopSealing() {
+	c.SealPolicy.MinRecordCount = tiles.DefaultSealPolicy.MinRecordCount
+	c.RestartCoordinator(0)
+	c.waitForFullRedundancy(c.Storage...)
 }
 
 // publishAndSeal uses too few sites for a consensus model.
@@ -415,7 +429,7 @@ func TestBackupCopiesOnlyNewTilesAndRestoresLostOnes(t *testing.T) {
 
 func TestLostTilesAreReportedAndBlockNoRecallOrAbandonment(t *testing.T) {
 	c := startSealedCluster(t, 5)
-	c.waitForFullRedundancy(c.Storage...)
+	c.stopSealing()
 	remaining := c.Storage[:4]
 	removed := c.Storage[4]
 	removed.Stop()
@@ -441,6 +455,48 @@ func TestLostTilesAreReportedAndBlockNoRecallOrAbandonment(t *testing.T) {
 	_, err := rpc.Call(t.Context(), node, c.Coordinators[0].Address, protocol.CheckUpload, c.uploads[0].Manifest)
 	requireCode(t, protocol.CodeUnavailable, err)
 	c.publishBatches(remaining[0], 1)
+}
+
+// The catalogs have the latest version, and lack only layouts. They can confirm no loss, so the nodes report none.
+func TestReadingFailsWhileEveryCatalogPrecedesALostTile(t *testing.T) {
+	c := startSealedCluster(t, 3)
+	c.stopSealing()
+	position := c.getStatus(t, c.Storage[0]).CatalogPosition
+	oldCatalogs := t.TempDir()
+	for _, node := range c.Storage {
+		node.Stop()
+		catalog := os.DirFS(filepath.Join(node.DataDirectory, "catalog"))
+		require.NoError(t, os.CopyFS(filepath.Join(oldCatalogs, node.Name), catalog))
+		node.Restart()
+	}
+	c.startSealing()
+	// Each invitation adds an event, and each tile of events a layout.
+	for index := 0; !slices.ContainsFunc(c.listTiles(), func(descriptor protocol.TileDescriptor) bool {
+		return descriptor.Kind == protocol.TileLayouts && descriptor.End > position.LayoutRevision+1
+	}); index++ {
+		c.JoinMember(fmt.Sprint("reader-", index), protocol.RoleReader)
+	}
+	c.stopSealing()
+	c.RestartCoordinator(0) // It forgets the tiles that the catalogs have read.
+	c.GetDirectory()
+	for _, node := range c.Storage {
+		node.Stop()
+		catalog := filepath.Join(node.DataDirectory, "catalog")
+		require.NoError(t, os.RemoveAll(catalog))
+		require.NoError(t, os.Rename(filepath.Join(oldCatalogs, node.Name), catalog))
+	}
+	c.detachDisks(c.Storage...)
+
+	c.WaitUntil(func(t *assert.CollectT) {
+		report, err := health.Probe(c.t.Context(), c.OperatorClient, 0)
+		require.NoError(t, err)
+		require.NotNil(t, report.Status)
+		require.Equal(t, position.Version, report.Status.Version)
+		require.Contains(t, fmt.Sprint(report.Reading.Problems), "restore-tiles", "%+v", report.ListFunctions())
+	})
+	c.attachDisk(c.Storage[0])
+	c.waitForFullRedundancy(c.Storage...)
+	c.requireAllFiles(c.Storage[1])
 }
 
 func TestRestoreOfTilesFailsOnlyIfAnAbsentTileIsUnreadable(t *testing.T) {
@@ -476,9 +532,11 @@ func TestRunningNodeChecksItsShardsAgainUnderANewPoolID(t *testing.T) {
 
 func TestBackupSavesTheTilesBehindLostOnes(t *testing.T) {
 	c := startSealedCluster(t, 3)
+	c.stopSealing()
 	c.deleteData("shards", c.Storage...)
 	lostTiles := c.listTiles()
 	require.GreaterOrEqual(t, len(lostTiles), 4)
+	c.startSealing()
 	c.publishAndSeal()
 	allTiles := c.listTiles()
 

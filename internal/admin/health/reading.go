@@ -23,7 +23,7 @@ func (o *observation) listReadingProblems() (problems []string) {
 	if len(statuses) > 0 && !slices.ContainsFunc(statuses, o.hasCurrentCatalog) {
 		problems = append(
 			problems,
-			fmt.Sprintf("no storage node's catalog has reached version %d; check their links to "+
+			fmt.Sprintf("no storage node's catalog has every file up to version %d; check their links to "+
 				"the leader, or if most of their disks were lost, run 'cirrus alliance restore-tiles'", o.status.Version),
 		)
 	}
@@ -70,7 +70,8 @@ func (o *observation) listUnavailableFiles() []string {
 
 // hasCurrentCatalog is false for a node that knows neither the newest files nor which of their shards it lacks.
 func (o *observation) hasCurrentCatalog(storage *protocol.StorageStatus) bool {
-	return o.status == nil || !storage.IsLagging || storage.Version >= o.status.Version
+	return o.status == nil || !storage.IsLagging ||
+		storage.Version >= o.status.Version && storage.LayoutRevision >= o.status.LayoutRevision
 }
 
 func (o *observation) describeShardShortage(members []protocol.Node) string {
