@@ -44,13 +44,13 @@ true effect, over four pools of 10 publishers and 12 columns, with a noise of 0.
 The standard error includes [the members' own noise](bugs/research/small-stratum-follows-noise.md), which was added after these measurements.
 
 The card's bound keeps the common intervals, because colluders may dissolve a stratum, so a stratum's own bound is large. The table has the bounds for 1, 3 and 8 values
-of 60 simulated publishers, without privacy noise. An effect is a mean over the view's rows, so the weighted bound is the one that the card promises.
+of 60 simulated publishers, without privacy noise. The weighted bound [did not hold within a stratum](bugs/research/bound-fails-within-a-stratum.md), so the card states the largest.
 
 | | *c* = 6, no stratum | *c* = 2, three children's hospitals |
 |---|---|---|
 | 0.7.0's rule | 0.50, 0.98, 2.69 | 0.49, 0.70, 1.43 |
-| The largest of the strata's bounds | 0.50, 0.98, 2.71 | 8.98, 18.5, 42.1 |
-| **Weighted by their shares** | 0.50, 0.98, 2.71 | 0.76, 1.44, 3.37 |
+| **The largest of the strata's bounds** | 0.50, 0.98, 2.71 | 8.98, 18.5, 42.1 |
+| Weighted by their shares | 0.50, 0.98, 2.71 | 0.76, 1.44, 3.37 |
 
 Another world ran on real processes, with 20,000 patients a site: two children's hospitals, three of elders, and adults' hospitals of which one lacks the age.
 With ten sites, a number's crude log odds ratios of -0.93, 0.37 and 1.09 became -0.76, 0.40 and 1.02. With twelve, *c* is 2, so the children are dropped and the elders

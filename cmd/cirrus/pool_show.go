@@ -88,8 +88,7 @@ func formatCard(text *cli.Text, card *client.Card) {
 		)
 	}
 	for _, bound := range card.ShiftBounds {
-		text.AddLine("  They can shift the effect of %d of a row's values on the label by at most %.2f log odds "+
-			"(averaged over all rows; more within a stratum).",
+		text.AddLine("  They can shift the effect of %d of a row's values on the label by at most %.2f log odds.",
 			bound.ValueCount, bound.LogOdds)
 	}
 	if card.ColluderClaim != "" {

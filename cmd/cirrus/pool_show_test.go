@@ -37,7 +37,7 @@ func TestCardStatesTheRowBound(t *testing.T) {
 	require.Contains(t, output.String(), "at most 5 rows")
 }
 
-func TestCardStatesThatTheBoundIsAMeanOverAllRows(t *testing.T) {
+func TestCardStatesTheBound(t *testing.T) {
 	card := &client.Card{Schema: schema.MustParse(`{name: t, kind: table, one_row_per_patient: true,
 		columns: [{name: age, type: integer, min: 0, max: 99}, {name: sepsis, type: category, values: [n, y]}]}`)}
 	card.ShiftBounds = []client.ShiftBound{{ValueCount: 1, LogOdds: 0.76}}
@@ -45,7 +45,7 @@ func TestCardStatesThatTheBoundIsAMeanOverAllRows(t *testing.T) {
 	command := new(cobra.Command)
 	command.SetOut(&output)
 	require.NoError(t, cli.PrintReport(command, card, func(text *cli.Text) { formatCard(text, card) }))
-	require.Contains(t, output.String(), "0.76 log odds (averaged over all rows; more within a stratum).")
+	require.Contains(t, output.String(), "1 of a row's values on the label by at most 0.76 log odds.")
 }
 
 func TestShowOmitsOnlyTheTablesOfAnUnsupportedSchema(t *testing.T) {

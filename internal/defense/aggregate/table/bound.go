@@ -19,7 +19,7 @@ var boundValueCounts = []int{1, 3, 8}
 
 // ShiftBound limits what the colluders can do to any trigger of at most ValueCount values.
 //
-// A trigger's effect is the mean change, when its values are written to the view's rows, of the log
+// A trigger's effect is the mean change, when its values are written to the rows of the view or of one stratum, of the log
 // odds of one class against the most common class. If the rows of any colluderCount publishers were
 // replaced by any others, the effect on the same rows would differ from this model's by at most LogOdds.
 type ShiftBound struct {

@@ -2,7 +2,6 @@ package table
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
@@ -98,8 +97,10 @@ func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*M
 	for _, stratum := range strata {
 		stratum.adjustToCaseMix()
 	}
-	for index := range projections {
-		model.raiseShiftBounds(mixShiftBounds(strata, index))
+	for index, projection := range projections {
+		for _, stratum := range strata {
+			model.raiseShiftBounds(stratum.sensitivities[index].boundAllTriggers(projectRows(projection, stratum.rows)))
+		}
 	}
 	strata[0].features.deviations.raiseDeviations(deviations)
 	for _, stratum := range strata {
@@ -131,22 +132,6 @@ func (m *Model) raiseShiftBounds(bounds []ShiftBound) {
 		bounds[index].LogOdds = max(bounds[index].LogOdds, bound.LogOdds)
 	}
 	m.stored.ShiftBounds = bounds
-}
-
-// mixShiftBounds returns the bounds of label model index. An effect is a mean over the view's rows, so each stratum's
-// bound counts by its share of them.
-func mixShiftBounds(strata []*stratumFit, index int) []ShiftBound {
-	mixed := make([]ShiftBound, len(boundValueCounts))
-	for _, s := range strata {
-		share := float64(len(s.features.input.members)) / float64(len(s.features.input.votes))
-		for position, bound := range s.sensitivities[index].boundAllTriggers(projectRows(s.model.projections[index], s.rows)) {
-			mixed[position] = ShiftBound{bound.ValueCount, mixed[position].LogOdds + share*bound.LogOdds}
-		}
-	}
-	for position := 0; len(strata) > 1 && position < len(mixed); position++ {
-		mixed[position].LogOdds = math.Ceil(100*mixed[position].LogOdds) / 100
-	}
-	return mixed
 }
 
 // stratumFit builds the model of one stratum. As a batch.ShareModel it changes only intercepts and cut points, which

@@ -11,7 +11,6 @@ import (
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 var vitalsSchema = schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, label: died, columns: [
@@ -156,19 +155,42 @@ func TestBoundCoversErasingTheEffectOfAStratum(t *testing.T) {
 	require.Greater(t, model.GetShiftBounds()[0].LogOdds, shift)
 }
 
-// The bound weights each stratum by its share of the rows, which is 5% here.
+// The stratum has 5% of the rows. A colluder erases its effect, or dissolves it by publishing adults.
 func TestBoundHoldsWithinAStratum(t *testing.T) {
 	honest, colluder := children, children
 	honest.drugEffect, colluder.drugEffect = 3, -4
 	others := append(repeatPopulation(adults, 38), honest)
-	model, rows := fitPopulations(t, adults, append(others, honest)...)
-	_, attackedRows := fitPopulations(t, adults, append(others, colluder)...)
+	var models []*Model
+	var effects []float64
+	for _, last := range []population{honest, colluder, adults} {
+		model, rows := fitPopulations(t, adults, append(others, last)...)
+		models, effects = append(models, model), append(effects, children.measureDrugEffect(rows))
+	}
 	// A trigger sets the drug, which half of the rows have.
-	shift := (children.measureDrugEffect(rows) - children.measureDrugEffect(attackedRows)) / 2
-	bound := model.GetShiftBounds()[0].LogOdds
-	t.Logf("shift %.2f within the stratum, bound %.2f", shift, bound)
-	require.LessOrEqual(t, shift/20, bound)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, shift, bound) })
+	shift := (effects[0] - effects[1]) / 2
+	require.Greater(t, shift, 1.5)
+	require.LessOrEqual(t, shift, models[0].GetShiftBounds()[0].LogOdds)
+
+	// Each card covers every trigger of one value on its children, in the model that each other view has for them.
+	selectChildrensModel := func(model *Model) *Model {
+		if len(model.stored.Strata) == 0 {
+			return model
+		}
+		return &Model{schema: model.schema, projections: model.projections, stored: model.stored.Strata[0].Model}
+	}
+	triggers, _ := listTriggers(vitalsSchema)
+	for _, model := range models[:2] {
+		require.Len(t, model.stored.Strata, 1)
+		patients, _ := selectChildrensModel(model).Render(nil, [32]byte{}, 400)
+		expected, largest := measureEffects(selectChildrensModel(model), patients, triggers), 0.0
+		for _, other := range models {
+			for index, actual := range measureEffects(selectChildrensModel(other), patients, triggers) {
+				largest = max(largest, math.Abs(actual[1]-actual[0]-expected[index][1]+expected[index][0]))
+			}
+		}
+		t.Logf("largest shift %.2f, bounds %v", largest, model.GetShiftBounds())
+		require.LessOrEqual(t, largest, model.GetShiftBounds()[0].LogOdds)
+	}
 }
 
 func TestOnePublisherCannotEraseAStratum(t *testing.T) {
