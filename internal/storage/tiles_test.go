@@ -491,7 +491,7 @@ func TestReadingFailsWhileEveryCatalogPrecedesALostTile(t *testing.T) {
 		report, err := health.Probe(c.t.Context(), c.OperatorClient, 0)
 		require.NoError(t, err)
 		require.NotNil(t, report.Status)
-		require.Equal(t, position.Version, report.Status.Version)
+		require.Equal(t, position.Version, report.Version)
 		require.Contains(t, fmt.Sprint(report.Reading.Problems), "restore-tiles", "%+v", report.ListFunctions())
 	})
 	c.attachDisk(c.Storage[0])
