@@ -39,3 +39,6 @@ func (n *Node) CountWritableNodes() int { return n.store.PlanWrite().WritableCou
 
 // GetStore lets a test write a file without an upload.
 func (n *Node) GetStore() *filestore.Store { return n.store }
+
+// IsVoteHolder is fitter.Node.IsVoteHolder.
+func (n *Node) IsVoteHolder(table string) bool { return fitterNode{n}.IsVoteHolder(table) }

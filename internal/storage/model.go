@@ -3,11 +3,15 @@ package storage
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/filecache"
 )
+
+// A majority of the nodes holds a table's votes, up to maxVoteHolderCount. Their loss costs only time.
+const maxVoteHolderCount = 5
 
 // fitterNode implements fitter.Node.
 type fitterNode struct{ node *Node }
@@ -42,6 +46,14 @@ func (f fitterNode) IsResponsible(table string) bool { return f.selectNode(table
 func (f fitterNode) IsNextResponsible(table string) bool {
 	return f.selectNode(table, f.selectNode(table, "")) == f.node.name
 }
+
+// IsVoteHolder ignores health, so that a failure starts no copying.
+func (f fitterNode) IsVoteHolder(table string) bool {
+	names := orderForTable(f.node.members.GetSnapshot().Directory, table)
+	return slices.Contains(names[:min(len(names), 1+len(names)/2, maxVoteHolderCount)], f.node.name)
+}
+
+func (f fitterNode) FindResponsibleNode(table string) string { return f.selectNode(table, "") }
 
 func (f fitterNode) IsCapablePeer(name string) bool {
 	health := f.node.findHealth(name)

@@ -185,6 +185,8 @@ func (n *Node) registerRoutes(files *filecache.Cache) {
 	rpc.Handle(n.router, protocol.GetStorageHealth, n.getHealth)
 	rpc.Handle(n.router, protocol.ListPendingModels, n.fitter.ListPendingModels)
 	rpc.Handle(n.router, protocol.ComputeVotes, n.fitter.ComputeVotes)
+	rpc.Handle(n.router, protocol.ListVotes, n.fitter.ListVotes)
+	rpc.Handle(n.router, protocol.GetVotes, n.fitter.GetVotes)
 	rpc.Handle(n.router, protocol.GetStorageStatus, n.getStatus)
 	rpc.Handle(n.router, protocol.CopyDirectory, n.members.CopyDirectory)
 	n.archive.RegisterRoutes(n.router)

@@ -89,14 +89,17 @@ func selectNodeForFile(
 
 // findNodeForTable returns "" if no node but excludedName is capable.
 func (n *Node) findNodeForTable(table, excludedName string, minWritableCount int) string {
-	directory := n.members.GetSnapshot()
-	names := orderByRendezvous(protocol.ListNames(directory.GetTargetNodes()), digest.Sum([]byte(table)))
+	names := orderForTable(n.members.GetSnapshot().Directory, table)
 	return selectNode(names, minWritableCount, func(name string) *protocol.StorageHealth {
 		if name == excludedName {
 			return nil
 		}
 		return n.findHealth(name)
 	})
+}
+
+func orderForTable(directory *protocol.Directory, table string) []string {
+	return orderByRendezvous(protocol.ListNames(directory.GetTargetNodes()), digest.Sum([]byte(table)))
 }
 
 // orderByRing rotates names to the position of key.
@@ -108,8 +111,8 @@ func orderByRing(names []string, key digest.Digest) []string {
 	return slices.Concat(names[start:], names[:start])
 }
 
-// orderByRendezvous keeps the order of the other names when one is added or removed. A node that
-// takes over a table has no cached votes, so its first fit takes many times as long.
+// orderByRendezvous keeps the order of the other names when one is added or removed, so that the nodes
+// with a table's cached votes stay first.
 func orderByRendezvous(names []string, key digest.Digest) []string {
 	scores := make(map[string]uint64, len(names))
 	for _, name := range names {

@@ -22,6 +22,14 @@ type Pool struct {
 	Store         Store
 	// StopsAfterVotes makes MapGenerators and MapPublishers return ErrStoppedAfterVotes, so that a fit only fills the cache.
 	StopsAfterVotes bool
+	// HeldRevisionIndexes adds the revisions of the fit's other publishers, if Publishers is only a part of them.
+	HeldRevisionIndexes []int
+}
+
+// HasPublisherOfRevision reports whether any publisher of the fit has Revisions[index].
+func (p *Pool) HasPublisherOfRevision(index int) bool {
+	return slices.Contains(p.HeldRevisionIndexes, index) ||
+		slices.ContainsFunc(p.Publishers, func(publisher Publisher) bool { return publisher.RevisionIndex == index })
 }
 
 // ErrStoppedAfterVotes is the successful outcome under Pool.StopsAfterVotes.

@@ -67,10 +67,7 @@ func loadVote(pool *aggregate.Pool, publisher aggregate.Publisher, generator agg
 		return vote.WithEarlierRevision(pool.GetSchema(publisher), pool.Schema), nil
 	}
 	for index, earlier := range pool.Revisions[:max(viewIndex, 0)] {
-		if slices.ContainsFunc(
-			pool.Publishers,
-			func(other aggregate.Publisher) bool { return other.RevisionIndex == index },
-		) {
+		if pool.HasPublisherOfRevision(index) {
 			reduced, err := loadReducedVote(pool, generator, earlier, readBatches)
 			if err != nil {
 				return nil, err

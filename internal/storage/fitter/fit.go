@@ -16,7 +16,7 @@ import (
 
 var errPlanChanged = protocol.NewError(
 	protocol.CodeConflict,
-	"another model, a recall, a suspension, a removal or a new colluder count preceded the end of the fit",
+	"another model, a recall, a suspension, a removal, new publishers or a new colluder count preceded the end of the fit",
 )
 
 // publishModel fits a model and registers it.
@@ -24,6 +24,9 @@ func (f *Fitter) publishModel(ctx context.Context, selected selection) error {
 	result, err := f.runFit(ctx, selected)
 	if err != nil {
 		return err
+	}
+	if f.hasLostCoverage(selected.plan) {
+		return errPlanChanged
 	}
 	registration := newRegistration(selected, result)
 	register := func(ctx context.Context, layout protocol.Layout) error {
@@ -62,32 +65,56 @@ func (f *Fitter) runFit(ctx context.Context, selected selection) (*aggregate.Res
 		return nil
 	}
 	job := f.newJob(selected)
+	if selected.plan.isUnsafe {
+		job.Priority = worker.PriorityNormal
+	}
+	_ = worker.VoteDirectory(job.CacheDirectory).WriteVotes(selected.revotes) // The fit computes what is missing.
+	f.collectVotes(ctx, selected.plan)
 	worker.FillCache(ctx, job, readFile, f.listPeers())
+	if f.hasLostCoverage(selected.plan) {
+		return nil, errPlanChanged
+	}
 	return worker.Run(ctx, job, readFile)
 }
 
+// hasLostCoverage reports whether the ledger would refuse a model of earlier because of the sites that have begun to
+// publish since. That stops no running vote, which the next fit needs too.
+func (f *Fitter) hasLostCoverage(earlier *plan) bool {
+	current := f.planner.current.Load().findPlan(earlier.table.Name)
+	return current != nil && !current.isCoveredBy(earlier)
+}
+
+func (f *Fitter) listCapablePeers() []protocol.Node {
+	return slices.DeleteFunc(slices.Clone(f.Members.GetSnapshot().GetTargetNodes()), func(node protocol.Node) bool {
+		return !f.Node.IsCapablePeer(node.Name)
+	})
+}
+
 func (f *Fitter) listPeers() (peers []worker.Peer) {
-	for _, node := range f.Members.GetSnapshot().StorageNodes {
-		if f.Node.IsCapablePeer(node.Name) {
-			peers = append(
-				peers,
-				func(ctx context.Context, request protocol.VoteRequest) (protocol.CachedVotes, error) {
-					return rpc.CallNode(rpc.WithBackgroundLane(ctx), f.Client, node, protocol.ComputeVotes, request)
-				},
-			)
-		}
+	for _, node := range f.listCapablePeers() {
+		peers = append(peers, func(ctx context.Context, request protocol.VoteRequest) (protocol.CachedVotes, error) {
+			return rpc.CallNode(rpc.WithBackgroundLane(ctx), f.Client, node, protocol.ComputeVotes, request)
+		})
 	}
 	return peers
 }
 
-// ComputeVotes serves protocol.ComputeVotes. It counts as one of the node's fits.
+// ComputeVotes serves protocol.ComputeVotes. Unless it is in the background, it counts as one of the node's fits.
 func (f *Fitter) ComputeVotes(
 	ctx context.Context, _ protocol.Peer, request protocol.VoteRequest,
 ) (protocol.CachedVotes, error) {
-	if !f.fitSlots.TryAcquire(1) {
-		return nil, protocol.NewError(protocol.CodeUnavailable, "this node already runs %d fits", maxConcurrentFitCount)
+	slots := f.fitSlots
+	if request.IsBackground {
+		slots = f.revoteSlot
 	}
-	defer f.fitSlots.Release(1)
+	if !slots.TryAcquire(1) {
+		return nil, protocol.NewError(protocol.CodeUnavailable, "this node is busy with other votes")
+	}
+	defer slots.Release(1)
+	return f.computeVotes(ctx, request)
+}
+
+func (f *Fitter) computeVotes(ctx context.Context, request protocol.VoteRequest) (protocol.CachedVotes, error) {
 	directory := filepath.Join(f.directory, delegatedDirectory, rand.Text())
 	return worker.ComputeVotes(ctx, request, directory, f.MemoryLimit, f.Node.ReadFile)
 }
@@ -111,8 +138,7 @@ func (f *Fitter) newJob(selected selection) *worker.Job {
 	job := &worker.Job{
 		Schemas: []string{p.table.Schema}, RevisionIndex: selected.selectRevision().GetNumber() - 1,
 		ColluderCount: p.membership.ColluderCount, MemoryLimit: f.MemoryLimit,
-		// A table's name may be any identifier, such as "..", so it is only part of the file name.
-		CacheDirectory: filepath.Join(f.directory, "table-"+p.table.Name),
+		CacheDirectory: string(f.getVoteDirectory(p.table.Name)),
 	}
 	for _, later := range p.table.LaterRevisions {
 		job.Schemas = append(job.Schemas, later.Schema)
@@ -133,6 +159,9 @@ func (f *Fitter) newJob(selected selection) *worker.Job {
 			publisher.Generators = append(publisher.Generators, source)
 		}
 		job.Publishers = append(job.Publishers, publisher)
+		if !slices.Contains(job.HeldRevisionIndexes, publisher.RevisionIndex) {
+			job.HeldRevisionIndexes = append(job.HeldRevisionIndexes, publisher.RevisionIndex)
+		}
 	}
 	return job
 }

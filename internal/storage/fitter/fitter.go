@@ -43,6 +43,10 @@ type Node interface {
 	IsResponsible(table string) bool
 	// IsNextResponsible reports whether they would fall to this node without the responsible one.
 	IsNextResponsible(table string) bool
+	// FindResponsibleNode returns the name of the node to which the fits of table fall, or "".
+	FindResponsibleNode(table string) string
+	// IsVoteHolder reports whether this node keeps a copy of the votes of table, as one of the first to take it over.
+	IsVoteHolder(table string) bool
 	// IsCapablePeer reports whether name is another node that could fit a model.
 	IsCapablePeer(name string) bool
 	// FindFitFailure returns the failure that the responsible node reports for table, or "".
@@ -70,6 +74,8 @@ type Fitter struct {
 	// planBarrier lets many readers share one update of the plans.
 	planBarrier coalesce.Barrier
 	fitSlots    *semaphore.Weighted
+	// revoteSlot admits one background vote, which never takes the slot of a fit.
+	revoteSlot *semaphore.Weighted
 
 	mutex sync.Mutex
 	// failures maps a table to the error of its last fit, if that has failed repeatedly.
@@ -82,11 +88,12 @@ func New(config Config) *Fitter {
 	_ = os.RemoveAll(filepath.Join(directory, delegatedDirectory)) // Only a crash leaves files there.
 	return &Fitter{
 		Config: config, directory: directory, planner: newPlanner(config, filepath.Join(directory, "history")),
-		fitSlots: semaphore.NewWeighted(maxConcurrentFitCount), failures: map[string]string{},
+		fitSlots: semaphore.NewWeighted(maxConcurrentFitCount), revoteSlot: semaphore.NewWeighted(1),
+		failures: map[string]string{},
 	}
 }
 
-// Run gives each table its own goroutine, so that a slow fit delays no other table, until ctx ends.
+// Run gives each table its own goroutines, so that a slow fit delays no other table, until ctx ends.
 func (f *Fitter) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -96,9 +103,10 @@ func (f *Fitter) Run(ctx context.Context) {
 		for _, table := range f.Members.GetSnapshot().Tables {
 			if !isMaintained[table.Name] {
 				isMaintained[table.Name] = true
-				m := &maintainer{Fitter: f, table: table.Name, schedule: newSchedule()}
-				m.hedge.fixedDelay = f.HedgeDelay
+				m := newMaintainer(f, table.Name)
 				tasks.Go(func() { m.run(ctx) })
+				tasks.Go(func() { m.replica.run(ctx) })
+				tasks.Go(func() { m.revoter.run(ctx) })
 			}
 		}
 		_ = tick.Wait(ctx, checkInterval)

@@ -2,33 +2,30 @@ package fitter
 
 import (
 	"cmp"
-	"math"
 	"time"
 )
 
-// A fit for which readers wait also starts at the next node after hedgeDelayFactor times the usual wait,
-// within these bounds. That node has no cached votes, so its fit is the more expensive one.
-// See journal/hedged-fits.md.
+// A fit for which readers or new generators wait also starts at the next node after hedgeDelayFactor times the usual
+// wait, within these bounds. See journal/hedged-fits.md.
 const (
 	hedgeDelayFactor = 2
 	minHedgeDelay    = 10 * time.Second
 	maxHedgeDelay    = 5 * time.Minute
 	// initialHedgeDelay applies until the node has observed a wait.
 	initialHedgeDelay = time.Minute
+	// warmHedgeDelay applies to readers' waits at a node that has the votes, and so only combines them.
+	warmHedgeDelay = 5 * time.Second
 )
 
-// hedgeTimer follows the periods in which readers wait for the model of one table.
+// hedgeTimer follows the periods in which readers, or new generators, wait for the model of one table.
 type hedgeTimer struct {
 	// fixedDelay, if not zero, replaces the computed delay.
 	fixedDelay time.Duration
-	// waitStart is zero while no reader waits.
+	// waitStart is zero while nothing waits.
 	waitStart time.Time
 	// usualWait is a decaying maximum, or zero before the first wait has ended.
 	usualWait time.Duration
 }
-
-// isAwaitedNow reports whether readers of the latest version wait for a fit that can run.
-func (p *plan) isAwaitedNow() bool { return p.isAwaited(math.MaxInt64) && !p.isUpgrading }
 
 func (h *hedgeTimer) recordState(isAwaited bool, now time.Time) {
 	switch {
@@ -53,5 +50,9 @@ func (h *hedgeTimer) isDue(now time.Time) bool {
 	if h.usualWait > 0 {
 		delay = min(max(minHedgeDelay, hedgeDelayFactor*h.usualWait), maxHedgeDelay)
 	}
+	return h.hasWaited(delay, now)
+}
+
+func (h *hedgeTimer) hasWaited(delay time.Duration, now time.Time) bool {
 	return !h.waitStart.IsZero() && now.Sub(h.waitStart) >= cmp.Or(h.fixedDelay, delay)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"time"
 
 	"cirrus.example/cirrus/internal/base/tick"
@@ -24,7 +25,11 @@ type maintainer struct {
 	*Fitter
 	table    string
 	schedule *schedule
-	hedge    hedgeTimer
+	replica  *voteReplica
+	revoter  *revoter
+	// hedge follows the waits of readers, and generatorHedge those of new generators since the model lastModelIndex.
+	hedge, generatorHedge hedgeTimer
+	lastModelIndex        int64
 
 	// checkedIndex is the model that checkModel last read.
 	checkedIndex int64
@@ -32,11 +37,18 @@ type maintainer struct {
 	isOutdated   bool
 }
 
+func newMaintainer(f *Fitter, table string) *maintainer {
+	return &maintainer{
+		Fitter: f, table: table, schedule: newSchedule(), hedge: hedgeTimer{fixedDelay: f.HedgeDelay},
+		replica: &voteReplica{Fitter: f, table: table}, revoter: &revoter{Fitter: f, table: table},
+	}
+}
+
 func (m *maintainer) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := m.planner.changed.Subscribe()
 		if p := m.planner.current.Load().findPlan(m.table); p != nil {
-			m.hedge.recordState(p.isAwaitedNow() && m.Node.FindFitFailure(m.table) == "", time.Now())
+			m.recordWaits(p, time.Now())
 			if m.shouldFit() {
 				m.refitIfDue(ctx, p)
 			}
@@ -49,8 +61,24 @@ func (m *maintainer) run(ctx context.Context) {
 	}
 }
 
+func (m *maintainer) recordWaits(p *plan, now time.Time) {
+	canFit := !p.isUpgrading && p.hasEnoughPublishers() && m.Node.FindFitFailure(m.table) == ""
+	isAwaited := canFit && p.isAwaited(math.MaxInt64)
+	m.hedge.recordState(isAwaited, now)
+	if p.previous.Index != m.lastModelIndex {
+		m.lastModelIndex = p.previous.Index
+		m.generatorHedge.recordState(false, now)
+	}
+	m.generatorHedge.recordState(canFit && !isAwaited && p.hasChange(changeGenerators), now)
+}
+
+func (m *maintainer) isHedgeDue(now time.Time) bool {
+	return m.hedge.isDue(now) || m.generatorHedge.isDue(now) ||
+		(m.replica.isWarm.Load() && m.hedge.hasWaited(warmHedgeDelay, now))
+}
+
 func (m *maintainer) shouldFit() bool {
-	return m.Node.IsResponsible(m.table) || (m.hedge.isDue(time.Now()) && m.Node.IsNextResponsible(m.table))
+	return m.Node.IsResponsible(m.table) || (m.isHedgeDue(time.Now()) && m.Node.IsNextResponsible(m.table))
 }
 
 func (m *maintainer) refitIfDue(ctx context.Context, p *plan) {
@@ -59,18 +87,21 @@ func (m *maintainer) refitIfDue(ctx context.Context, p *plan) {
 	} else if !p.isUnsafe && p.hasEnoughPublishers() {
 		m.checkModel(ctx, p.previous)
 	}
-	selected := m.schedule.selectSources(p, time.Now())
-	if !m.schedule.isDue(selected, m.isOutdated || p.hasOutdatedBounds(), time.Now()) {
+	revotes, isRevoting := m.revoter.getRevotes()
+	selected := m.schedule.selectSources(p, revotes, time.Now())
+	if !m.schedule.isDue(selected, m.isOutdated || p.hasOutdatedBounds(), isRevoting, time.Now()) {
 		if time.Now().After(m.schedule.retryTime) {
 			m.setFailure(m.table, m.schedule.recordOutcome(nil, time.Now()))
 		}
 		return
 	}
 	start := time.Now()
-	isHedge := m.hedge.isDue(start)
+	isHedge := m.isHedgeDue(start)
 	fitContext, stopFit := watchResponsibility(ctx, func() bool {
 		return m.Node.IsResponsible(m.table) || (isHedge && m.Node.IsNextResponsible(m.table))
 	})
+	m.replica.isFitting.Store(true)
+	defer m.replica.isFitting.Store(false)
 	err := m.publishModel(fitContext, selected)
 	stopFit()
 	if err != nil && errors.Is(context.Cause(fitContext), errNotResponsible) {
@@ -79,9 +110,21 @@ func (m *maintainer) refitIfDue(ctx context.Context, p *plan) {
 	}
 	if err == nil {
 		m.hedge.recordOwnFit(start)
+		m.generatorHedge.recordOwnFit(start)
 		m.schedule.recordFit(selected, start, time.Now())
-		slog.Info("consensus model registered",
-			"table", m.table, "publisher_count", len(p.publishers), "duration", time.Since(start))
+		slog.Info(
+			"consensus model registered",
+			"table",
+			m.table,
+			"publisher_count",
+			len(p.publishers),
+			"changed_site_count",
+			len(selected.changedSites),
+			"revote_count",
+			selected.revoteCount,
+			"duration",
+			time.Since(start),
+		)
 	} else if protocol.GetCode(err) == protocol.CodeConflict {
 		slog.Info("the consensus fit is obsolete and will be repeated", "table", m.table, "reason", err)
 	} else if ctx.Err() == nil {

@@ -5,10 +5,14 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 )
+
+// firstVoteRowCount rows take an eighth of the time of a complete vote on a table.
+const firstVoteRowCount = batch.DefaultRowCount
 
 // plan compares a table's last model with the one that its batches allow. It is immutable, and a
 // function of the pool log and the directory.
@@ -22,6 +26,8 @@ type plan struct {
 	previous *protocol.Entry
 	// publishers holds the active members that have an unrecalled batch, in the order of their names.
 	publishers []publisherPlan
+	// recalledSites is that of modelSources.
+	recalledSites map[string]bool
 	// isUnsafe means that previous is neither a model that may be served, nor a refusal that still holds.
 	isUnsafe bool
 	// isUpgrading means that some nodes may be unable to load a model of this release.
@@ -36,11 +42,14 @@ type publisherPlan struct {
 	site string
 	// current is what the last model used, without recalled batches. The fit has it in its cache.
 	current []generatorHistory
-	target  []generatorHistory
-	change  change
+	// target is current with the new generators. They enter with few rows, so that their votes are quick.
+	target []generatorHistory
+	// complete is target with the rows that are worth another vote.
+	complete []generatorHistory
+	change   change
 }
 
-// change is the difference between current and target.
+// change is the difference between current and complete.
 type change int
 
 const (
@@ -55,15 +64,18 @@ type modelSources struct {
 	indexes map[int64]bool
 	// firstIndexes maps each site to its first source.
 	firstIndexes map[string]int64
-	hasRecalled  bool
+	// recalledSites is the set of the sites with a recalled source.
+	recalledSites map[string]bool
 }
 
 func newModelSources(sources, recalls []*protocol.Entry) modelSources {
-	s := modelSources{indexes: map[int64]bool{}, firstIndexes: map[string]int64{}}
+	s := modelSources{indexes: map[int64]bool{}, firstIndexes: map[string]int64{}, recalledSites: map[string]bool{}}
 	for _, source := range slices.Backward(sources) {
 		s.indexes[source.Index] = true
 		s.firstIndexes[source.Site] = source.Index
-		s.hasRecalled = s.hasRecalled || slices.ContainsFunc(recalls, source.IsRecalledBy)
+		if slices.ContainsFunc(recalls, source.IsRecalledBy) {
+			s.recalledSites[source.Site] = true
+		}
 	}
 	return s
 }
@@ -83,7 +95,8 @@ func newPlan(
 		p.previous = &protocol.Entry{Index: -1}
 	}
 	isFitted := p.previous.HasModel() || p.previous.IsRefusal()
-	p.isUnsafe = !isFitted || sources.hasRecalled || p.previous.ColluderCount < p.membership.ColluderCount
+	p.recalledSites = sources.recalledSites
+	p.isUnsafe = !isFitted || len(p.recalledSites) > 0 || p.previous.ColluderCount < p.membership.ColluderCount
 	p.isUpgrading = !directory.HasClusterVersion(defense.GetFitClusterVersion())
 	for _, member := range directory.Members {
 		generators := h.Sites[member.Name]
@@ -127,13 +140,20 @@ func planPublisher(
 		if !isSelected {
 			continue
 		}
+		// Later samples of the same generator add nothing, so they cause no refit.
 		available := *generator
-		available.Batches = selectBatches(defense, generator.Batches)
-		if hasVote && !defense.NeedsNewVote(countRows(voted.Batches), countRows(available.Batches)) {
-			p.target = append(p.target, voted)
+		available.Batches = selectFirstRows(generator.Batches, defense.GetVoteRowCount())
+		if !hasVote {
+			voted.Batches = selectFirstRows(available.Batches, firstVoteRowCount)
+		}
+		if !defense.NeedsNewVote(countRows(voted.Batches), countRows(available.Batches)) {
+			if hasVote {
+				available = voted
+			}
+			p.target, p.complete = append(p.target, available), append(p.complete, available)
 			continue
 		}
-		p.target = append(p.target, available)
+		p.target, p.complete = append(p.target, voted), append(p.complete, available)
 		p.change = max(p.change, changeRows)
 	}
 	return p
@@ -160,10 +180,8 @@ func selectGenerators(generators []*generatorHistory) []int {
 	return selected
 }
 
-// selectBatches returns the first batches that hold the rows of a vote. Later samples of the same
-// generator add nothing, so they cause no refit.
-func selectBatches(defense kind.Defense, batches []batchRecord) []batchRecord {
-	missingRowCount := defense.GetVoteRowCount()
+// selectFirstRows returns the first batches that hold missingRowCount rows.
+func selectFirstRows(batches []batchRecord, missingRowCount int) []batchRecord {
 	for index, b := range batches {
 		missingRowCount -= b.RowCount
 		if missingRowCount <= 0 {
@@ -175,6 +193,16 @@ func selectBatches(defense kind.Defense, batches []batchRecord) []batchRecord {
 
 func (p *plan) hasEnoughPublishers() bool {
 	return len(p.publishers) >= protocol.GetMinPublisherCount(p.membership.ColluderCount)
+}
+
+// hasChange reports whether any publisher's change is expected.
+func (p *plan) hasChange(expected change) bool {
+	return slices.ContainsFunc(p.publishers, func(publisher publisherPlan) bool { return publisher.change == expected })
+}
+
+// isCoveredBy reports whether a model of earlier, which p does not invalidate, has enough of the publishers.
+func (p *plan) isCoveredBy(earlier *plan) bool {
+	return 100*len(earlier.publishers) >= protocol.MinCoveragePercent*len(p.publishers)
 }
 
 // hasOutdatedBounds reports whether a refit would give the card the bounds that it now omits.

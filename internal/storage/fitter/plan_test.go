@@ -23,12 +23,14 @@ import (
 
 // testPool drives a history and a schedule as a maintainer does, with a simulated clock.
 type testPool struct {
-	directory *protocol.Directory
-	entries   []*protocol.Entry
-	history   *history
-	schedule  *schedule
-	now       time.Time
-	defense   kind.Defense
+	directory        *protocol.Directory
+	entries          []*protocol.Entry
+	history          *history
+	schedule         *schedule
+	now              time.Time
+	defense          kind.Defense
+	revotes          map[string]revote
+	areRevotesPaused bool
 }
 
 // newTestPool returns a pool whose model has one batch of each of its sites.
@@ -80,11 +82,22 @@ func (p *testPool) getPlan() *plan {
 	return newPlan(p.directory, &protocol.Table{Name: "labs"}, p.defense, h, newModelSources(sources, p.entries))
 }
 
+func (p *testPool) finishRevotes() {
+	current := p.getPlan()
+	p.revotes = map[string]revote{}
+	for _, index := range selectRevotes(current, nil) {
+		p.revotes[current.publishers[index].site] = revote{generators: current.publishers[index].complete}
+	}
+}
+
 // fitIfDue returns the sources of the model that is registered after delay, or nil.
 func (p *testPool) fitIfDue(delay time.Duration) []int64 {
 	p.now = p.now.Add(delay)
-	selected := p.schedule.selectSources(p.getPlan(), p.now)
-	if !p.schedule.isDue(selected, false, p.now) {
+	if !p.areRevotesPaused {
+		p.finishRevotes()
+	}
+	selected := p.schedule.selectSources(p.getPlan(), p.revotes, p.now)
+	if !p.schedule.isDue(selected, false, false, p.now) {
 		return nil
 	}
 	p.schedule.recordFit(selected, p.now, p.now)
@@ -194,14 +207,69 @@ func TestRevotesAreSpreadOverFits(t *testing.T) {
 
 func TestRevotesNeitherDelayNewGeneratorsNorStarve(t *testing.T) {
 	p := newTestPool(t, 5)
+	p.areRevotesPaused = true
 	var lastIndex int64
 	for range 3 {
 		lastIndex = p.publishBatch(0, 0)
+		p.publishBatch(1, 0)
 	}
+	require.Nil(t, p.fitIfDue(time.Hour), "no fit computes a revote")
 	p.publishBatch(1, 1)
 	require.Len(t, p.fitIfDue(generatorPause), 6)
+	p.finishRevotes()
 	p.publishBatch(2, 1)
-	require.Contains(t, p.fitIfDue(maxRevoteDelay), lastIndex)
+	require.Contains(t, p.fitIfDue(generatorPause), lastIndex)
+}
+
+func TestNewGeneratorEntersWithItsFirstRowsAndThenGetsAll(t *testing.T) {
+	p := newTestPool(t, 5)
+	for range 12 {
+		p.publishBatch(0, 1)
+	}
+	require.Len(t, p.fitIfDue(generatorPause), 5+1)
+	require.Len(t, p.fitIfDue(minRowPause), 5+10)
+	for range 3 {
+		p.publishBatch(1, 1)
+	}
+	require.Len(t, p.fitIfDue(generatorPause), 5+10+3, "too few rows for a later revote all enter at once")
+}
+
+func TestRevoteOutlastsMoreRowsButNotARecall(t *testing.T) {
+	p := newTestPool(t, 5)
+	p.areRevotesPaused = true
+	var recalledIndex int64
+	for range 4 {
+		p.publishBatch(0, 0)
+		recalledIndex = p.publishBatch(1, 0)
+	}
+	p.finishRevotes()
+	p.publishBatch(0, 0)
+	p.appendEntry(protocol.Entry{Kind: protocol.EntryRecall, Site: "1", ReleaseID: fmt.Sprint(recalledIndex)})
+	require.Equal(t, []int64{0, 1, 2, 3, 4, 6, 8, 10, 12}, p.fitIfDue(minRowPause))
+	require.Nil(t, p.fitIfDue(time.Hour), "a revote is taken up once")
+}
+
+func TestRevotesWithTheLargestGainAreFirstUnlessTheyHaveFailed(t *testing.T) {
+	p := newTestPool(t, 5)
+	for site, batchCount := range []int{3, 9, 5, 9} {
+		for range batchCount {
+			p.publishBatch(site, 0)
+		}
+	}
+	require.Equal(t, []int{3, 2, 0, 1}, selectRevotes(p.getPlan(), map[string]int{"1": 1}))
+}
+
+func TestFitIsUselessOnceItCoversTooFewPublishers(t *testing.T) {
+	p := newTestPool(t, 9)
+	earlier := p.getPlan()
+	for site, isCovered := range []bool{true, false} {
+		p.directory.Members = append(
+			p.directory.Members,
+			protocol.Member{Peer: protocol.Peer{Name: fmt.Sprint(9 + site)}},
+		)
+		p.publishBatch(9+site, 0)
+		require.Equal(t, isCovered, p.getPlan().isCoveredBy(earlier))
+	}
 }
 
 func TestSavedHistoryGivesTheSamePlan(t *testing.T) {

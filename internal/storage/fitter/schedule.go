@@ -2,7 +2,6 @@ package fitter
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,17 +15,14 @@ const (
 	// A site's generators change its vote this often, so that its refits delay no other site's.
 	maxGeneratorChangeBurst = 16
 	generatorChangeInterval = time.Minute
-	// generatorPause separates a fit for new generators from the preceding fit.
-	generatorPause = time.Second
+	// generatorPause separates a fit for new generators from the preceding fit. The pause grows with the cost of a
+	// fit and of its entry, by generatorPausePerPublisher, up to maxGeneratorPause.
+	generatorPause             = time.Second
+	generatorPausePerPublisher = 4 * time.Millisecond
+	maxGeneratorPause          = 8 * time.Second
 	// A fit only for more rows waits longer, and for rowPauseFactor times the preceding fit.
 	minRowPause    = 10 * time.Second
 	rowPauseFactor = 4
-	// A vote on more rows takes up to eight times as long as a new generator's first. So a fit for new
-	// generators takes up such votes only if no fit has for this long.
-	maxRevoteDelay = time.Minute
-	// One fit repeats the votes of at most this share of the publishers, or of minRevoteCount.
-	revoteDivisor  = 16
-	minRevoteCount = 8
 
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 30 * time.Second
@@ -39,8 +35,6 @@ type schedule struct {
 	generatorChanges map[string]*rate.Limiter
 	lastFitEnd       time.Time
 	lastFitDuration  time.Duration
-	// lastRevoteTime is the end of the last fit that repeated votes, or of the first fit.
-	lastRevoteTime time.Time
 
 	failureCount int
 	retryTime    time.Time
@@ -54,6 +48,8 @@ type selection struct {
 	// changedSites lists the sites whose generators the fit changes.
 	changedSites []string
 	revoteCount  int
+	// revotes holds the finished votes on more rows that the fit takes up.
+	revotes protocol.CachedVotes
 }
 
 func newSchedule() *schedule { return &schedule{generatorChanges: map[string]*rate.Limiter{}} }
@@ -69,36 +65,40 @@ func (s *schedule) canChangeGenerators(publisher publisherPlan, now time.Time) b
 	return publisher.change == changeGenerators && s.getLimiter(publisher.site).TokensAt(now) >= 1
 }
 
-// selectSources leaves every avoidable vote to a later fit while readers wait for this one.
-func (s *schedule) selectSources(p *plan, now time.Time) selection {
-	selected := selection{plan: p}
-	maxRevoteCount := max(minRevoteCount, len(p.publishers)/revoteDivisor)
-	hasNewGenerator := slices.ContainsFunc(p.publishers, func(publisher publisherPlan) bool {
-		return s.canChangeGenerators(publisher, now)
-	})
-	if hasNewGenerator && now.Sub(s.lastRevoteTime) < maxRevoteDelay {
-		maxRevoteCount = 0
-	}
-	for _, publisher := range p.publishers {
-		generators := publisher.target
-		switch {
-		case len(publisher.current) == 0:
-		case p.isUnsafe:
-			generators = publisher.current
-		case s.canChangeGenerators(publisher, now):
-			selected.changedSites = append(selected.changedSites, publisher.site)
-		case publisher.change == changeRows && selected.revoteCount < maxRevoteCount:
-			selected.revoteCount++
-		default:
-			generators = publisher.current
+// selectCurrentSources returns the sources of the fit that needs the fewest new votes.
+func selectCurrentSources(p *plan) selection {
+	selected := selection{plan: p, generators: make([][]generatorHistory, len(p.publishers))}
+	for index, publisher := range p.publishers {
+		selected.generators[index] = publisher.current
+		if len(publisher.current) == 0 {
+			selected.generators[index] = publisher.complete
 		}
-		selected.generators = append(selected.generators, generators)
 	}
 	return selected
 }
 
-// isDue takes isOutdated for a model that an earlier release fitted, or whose file is lost.
-func (s *schedule) isDue(selected selection, isOutdated bool, now time.Time) bool {
+// selectSources takes more rows of a generator only from revotes, so that no fit waits for such a vote. While the view
+// is withdrawn, it also leaves new generators to a later fit.
+func (s *schedule) selectSources(p *plan, revotes map[string]revote, now time.Time) selection {
+	selected := selectCurrentSources(p)
+	for index, publisher := range p.publishers {
+		switch finished := revotes[publisher.site]; {
+		case len(publisher.current) == 0:
+		case !p.isUnsafe && s.canChangeGenerators(publisher, now):
+			selected.generators[index] = publisher.target
+			selected.changedSites = append(selected.changedSites, publisher.site)
+		case finished.isUsableBy(publisher):
+			selected.generators[index] = finished.generators
+			selected.revotes = append(selected.revotes, finished.votes...)
+			selected.revoteCount++
+		}
+	}
+	return selected
+}
+
+// isDue takes isOutdated for a model that an earlier release fitted, or whose file is lost. isRevoting means that
+// more revotes will finish soon.
+func (s *schedule) isDue(selected selection, isOutdated, isRevoting bool, now time.Time) bool {
 	p := selected.plan
 	pause := now.Sub(s.lastFitEnd)
 	switch {
@@ -107,17 +107,15 @@ func (s *schedule) isDue(selected selection, isOutdated bool, now time.Time) boo
 	case p.isAwaited(math.MaxInt64):
 		return true
 	case len(selected.changedSites) > 0 || isOutdated || p.previous.ColluderCount != p.membership.ColluderCount:
-		return pause >= generatorPause
+		scaledPause := time.Duration(len(p.publishers)) * generatorPausePerPublisher
+		return pause >= min(max(generatorPause, scaledPause), maxGeneratorPause)
 	}
-	return selected.revoteCount > 0 && pause >= max(minRowPause, rowPauseFactor*s.lastFitDuration)
+	return selected.revoteCount > 0 && !isRevoting && pause >= max(minRowPause, rowPauseFactor*s.lastFitDuration)
 }
 
 func (s *schedule) recordFit(selected selection, start, end time.Time) {
 	for _, site := range selected.changedSites {
 		s.getLimiter(site).AllowN(end, 1)
-	}
-	if selected.revoteCount > 0 || s.lastRevoteTime.IsZero() {
-		s.lastRevoteTime = end
 	}
 	s.lastFitEnd = end
 	s.lastFitDuration = end.Sub(start)

@@ -1,9 +1,9 @@
 package worker
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/fitter/checkedfile"
 )
@@ -45,29 +46,58 @@ func (c *cache) getPath(key digest.Digest) string {
 	return filepath.Join(c.directory, key.String())
 }
 
-// countUncachedGenerators covers the kinds with a vote for each generator, and those with one for the publisher.
-func (c *cache) countUncachedGenerators(publisher aggregate.Publisher) (count int) {
-	isCached := func(generator aggregate.Generator) bool {
-		_, err := os.Stat(c.getPath(c.computeKey(generator)))
-		return err == nil
-	}
-	for _, generator := range publisher.Generators {
-		if !isCached(generator) && !isCached(aggregate.JoinGenerators(publisher)) {
-			count++
+// listKeys returns no key for a missing directory.
+func (c *cache) listKeys() (keys []digest.Digest) {
+	files, _ := os.ReadDir(c.directory)
+	for _, file := range files {
+		if key, err := digest.Parse(file.Name()); err == nil {
+			keys = append(keys, key)
 		}
 	}
-	return count
+	return keys
 }
 
-func (c *cache) readEntries() (votes protocol.CachedVotes, _ error) {
-	files, err := os.ReadDir(c.directory)
-	for _, file := range files {
-		key, parseError := digest.Parse(file.Name())
-		content, readError := checkedfile.Read(filepath.Join(c.directory, file.Name()))
-		votes = append(votes, protocol.CachedVote{Key: key, Content: content})
-		err = errors.Join(err, parseError, readError)
+// readEntries skips the keys without an intact entry, and stops once it has maxSize bytes.
+func (c *cache) readEntries(keys []digest.Digest, maxSize int) (votes protocol.CachedVotes) {
+	for _, key := range keys {
+		if content, err := checkedfile.Read(c.getPath(key)); err == nil {
+			votes = append(votes, protocol.CachedVote{Key: key, Content: content})
+			if maxSize -= len(content); maxSize <= 0 {
+				break
+			}
+		}
 	}
-	return votes, err
+	return votes
+}
+
+// ListUncached returns the publishers whose votes are not among keys, each with only the generators to compute.
+func (j *Job) ListUncached(keys []digest.Digest) (publishers []aggregate.Publisher) {
+	tableSchema, err := kind.ParseSchema([]byte(j.Schemas[j.RevisionIndex]))
+	if err != nil {
+		return j.Publishers // The fit reports the error.
+	}
+	votes, isListed := j.newCache(tableSchema), newKeySet(keys)
+	isCached := func(generator aggregate.Generator) bool { return isListed[votes.computeKey(generator)] }
+	for _, publisher := range j.Publishers {
+		// All generators of a publisher of scans share one vote.
+		if !tableSchema.HasImages() {
+			publisher.Generators = slices.DeleteFunc(slices.Clone(publisher.Generators), isCached)
+		} else if isCached(aggregate.JoinGenerators(publisher)) {
+			continue
+		}
+		if len(publisher.Generators) > 0 {
+			publishers = append(publishers, publisher)
+		}
+	}
+	return publishers
+}
+
+func newKeySet(keys []digest.Digest) map[digest.Digest]bool {
+	set := make(map[digest.Digest]bool, len(keys))
+	for _, key := range keys {
+		set[key] = true
+	}
+	return set
 }
 
 // ReadCache returns nil unless it has an intact entry.
@@ -80,15 +110,15 @@ func (c *cache) WriteCache(generator aggregate.Generator, content []byte) {
 	c.writeEntry(c.computeKey(generator), content)
 }
 
-func (c *cache) writeEntry(key digest.Digest, content []byte) {
+// writeEntry reports whether it stored content.
+func (c *cache) writeEntry(key digest.Digest, content []byte) bool {
 	path := c.getPath(key)
 	c.storeMutex.Lock()
 	defer c.storeMutex.Unlock()
 	_ = os.MkdirAll(c.directory, 0o700) // A failure also fails the measurement.
 	usage, err := vfs.Default.GetDiskUsage(c.directory)
-	if err == nil && usage.AvailBytes >= c.reservedSpace+uint64(len(content)) {
-		_ = checkedfile.Write(path, content)
-	}
+	return err == nil && usage.AvailBytes >= c.reservedSpace+uint64(len(content)) &&
+		checkedfile.Write(path, content) == nil
 }
 
 func (c *cache) removeUnused() {

@@ -44,6 +44,9 @@ func runChild() error {
 	}
 	limitMemory(job.MemoryLimit)
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(1, int(job.MemoryLimit/memoryPerProcessor))))
+	if job.Priority == PriorityBackground {
+		runtime.GOMAXPROCS(1)
+	}
 	parent := &parentConnection{output: gob.NewEncoder(os.Stdout)}
 	go parent.receiveFiles(input)
 	result, err := job.fitModel(parent.readFile)

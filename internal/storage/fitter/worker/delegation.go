@@ -2,24 +2,23 @@ package worker
 
 import (
 	"context"
-	"errors"
 	"log/slog"
+	"math"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/defense/aggregate"
-	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
 const (
-	// minDelegatedGeneratorCount votes take one node of 8 cores at least 15 seconds. Fewer are not worth the other
-	// nodes' processors. See journal/vote-speed.md.
-	minDelegatedGeneratorCount = 96
-	// delegatedPublisherCount publishers occupy a node's processors, and their votes fit in one response.
-	delegatedPublisherCount = 16
+	// minDelegatedGeneratorCount votes take one node of 8 cores three rounds, of 1 to 18 seconds each. Fewer are not
+	// worth the other nodes' processors. See journal/vote-speed.md.
+	minDelegatedGeneratorCount = 24
+	// maxDelegatedPublisherCount publishers occupy a node's processors, and their votes fit in one response.
+	maxDelegatedPublisherCount = 16
 )
 
 // Peer runs ComputeVotes at another storage node.
@@ -37,75 +36,106 @@ func ComputeVotes(
 	defer func() { _ = os.RemoveAll(directory) }()
 	job := &Job{
 		Schemas: request.Schemas, RevisionIndex: request.RevisionIndex, Publishers: request.Publishers,
-		CacheDirectory: directory, MemoryLimit: memoryLimit, StopsAfterVotes: true,
+		HeldRevisionIndexes: request.HeldRevisionIndexes,
+		CacheDirectory:      directory, MemoryLimit: memoryLimit, StopsAfterVotes: true,
+	}
+	if request.IsBackground {
+		job.Priority = PriorityBackground
 	}
 	if _, err := Run(ctx, job, readFile); err != nil {
 		return nil, err
 	}
-	return (&cache{directory: directory}).readEntries()
+	votes := &cache{directory: directory}
+	return votes.readEntries(votes.listKeys(), math.MaxInt), nil
 }
 
 // FillCache divides the votes that job's cache lacks between this node and peers, if they are many. It is only an
 // optimization: Run computes whatever a slow or failed node leaves.
 func FillCache(ctx context.Context, job *Job, readFile FileReader, peers []Peer) {
-	tableSchema, err := kind.ParseSchema([]byte(job.Schemas[job.RevisionIndex]))
-	if err != nil || len(peers) == 0 {
-		return
-	}
-	votes := job.newCache(tableSchema)
-	var publishers []aggregate.Publisher
-	generatorCount := 0
-	for _, publisher := range job.Publishers {
-		if count := votes.countUncachedGenerators(publisher); count > 0 {
-			publishers, generatorCount = append(publishers, publisher), generatorCount+count
-		}
-	}
+	directory := VoteDirectory(job.CacheDirectory)
+	publishers := job.ListUncached(directory.ListKeys())
+	generatorCount := CountGenerators(publishers)
 	if generatorCount < minDelegatedGeneratorCount {
 		return
 	}
 	slog.Info("dividing the votes of a fit", "generators", generatorCount, "peers", len(peers))
-	chunks := make(chan []aggregate.Publisher, len(publishers))
-	for chunk := range slices.Chunk(publishers, delegatedPublisherCount) {
-		chunks <- chunk
+	computeLocally := func(ctx context.Context, request protocol.VoteRequest) (protocol.CachedVotes, error) {
+		part := *job
+		part.Publishers, part.ColluderCount, part.StopsAfterVotes = request.Publishers, 0, true
+		part.Priority = PriorityLow
+		_, err := Run(ctx, &part, readFile)
+		return nil, err // The whole fit meets the same error, and reports it.
 	}
-	close(chunks)
+	chunkSize := len(publishers)
+	if len(peers) > 0 {
+		chunkSize = min((len(publishers)+len(peers))/(len(peers)+1), maxDelegatedPublisherCount)
+	}
+	DivideVotes(ctx, job.NewRequests(publishers, chunkSize), computeLocally, peers,
+		func(_ protocol.VoteRequest, votes protocol.CachedVotes) { _ = directory.WriteVotes(votes) })
+}
 
-	// The first chunk is this node's, so that its duration sets the timeout of the peers' last chunks.
-	ownChunk := <-chunks
+// CountGenerators returns the sum over publishers.
+func CountGenerators(publishers []aggregate.Publisher) (count int) {
+	for _, publisher := range publishers {
+		count += len(publisher.Generators)
+	}
+	return count
+}
+
+// NewRequests divides publishers, a part of the job's, into requests of chunkSize.
+func (j *Job) NewRequests(publishers []aggregate.Publisher, chunkSize int) (requests []protocol.VoteRequest) {
+	for chunk := range slices.Chunk(publishers, chunkSize) {
+		requests = append(requests, protocol.VoteRequest{
+			FitVersion: aggregate.FitVersion, Schemas: j.Schemas, RevisionIndex: j.RevisionIndex, Publishers: chunk,
+			HeldRevisionIndexes: j.HeldRevisionIndexes, IsBackground: j.Priority == PriorityBackground,
+		})
+	}
+	return requests
+}
+
+// DivideVotes gives each node one of requests at a time, and calls consume concurrently with each response. A peer's
+// failure ends its part, and a failure of local ends the division. The request that failed is not repeated.
+func DivideVotes(
+	ctx context.Context, requests []protocol.VoteRequest, local Peer, peers []Peer,
+	consume func(protocol.VoteRequest, protocol.CachedVotes),
+) {
+	queue := make(chan protocol.VoteRequest, len(requests))
+	for _, request := range requests {
+		queue <- request
+	}
+	close(queue)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	computeVotes := func(node Peer, request protocol.VoteRequest) bool {
+		votes, err := node(ctx, request)
+		if err == nil {
+			consume(request, votes)
+		} else if ctx.Err() == nil {
+			slog.Info("a storage node computed no votes", "error", err)
+		}
+		return err == nil
+	}
+	// The first request is this node's, so that its duration sets the timeout of the peers' last requests.
+	request, hasRequest := <-queue
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for _, peer := range peers {
-		calls.Go(func() { job.delegateChunks(ctx, peer, chunks, votes) })
+		calls.Go(func() {
+			for request := range queue {
+				if !computeVotes(peer, request) {
+					return
+				}
+			}
+		})
 	}
 	var longestDuration time.Duration
-	for ; ownChunk != nil; ownChunk = <-chunks {
-		part, start := *job, time.Now()
-		part.Publishers, part.ColluderCount, part.StopsAfterVotes = ownChunk, 0, true
-		if _, err := Run(ctx, &part, readFile); err != nil {
-			cancel() // The whole fit meets the same error, and reports it.
+	for ; hasRequest; request, hasRequest = <-queue {
+		start := time.Now()
+		if !computeVotes(local, request) {
+			cancel()
 			return
 		}
 		longestDuration = max(longestDuration, time.Since(start))
 	}
 	time.AfterFunc(longestDuration, cancel)
-}
-
-// delegateChunks ends at the peer's first failure.
-func (j *Job) delegateChunks(ctx context.Context, peer Peer, chunks <-chan []aggregate.Publisher, votes *cache) {
-	for chunk := range chunks {
-		entries, err := peer(ctx, protocol.VoteRequest{
-			FitVersion: aggregate.FitVersion, Schemas: j.Schemas, RevisionIndex: j.RevisionIndex, Publishers: chunk,
-		})
-		if err != nil {
-			if !errors.Is(ctx.Err(), context.Canceled) {
-				slog.Info("a storage node computed no votes", "error", err)
-			}
-			return
-		}
-		for _, entry := range entries {
-			votes.writeEntry(entry.Key, entry.Content)
-		}
-	}
 }

@@ -19,13 +19,28 @@ type Job struct {
 	RevisionIndex int
 	ColluderCount int
 	Publishers    []aggregate.Publisher
+	// HeldRevisionIndexes is that of aggregate.Pool.
+	HeldRevisionIndexes []int
 	// CacheDirectory belongs to the fits of this table.
 	CacheDirectory string
 	// MemoryLimit is in bytes.
 	MemoryLimit int64
 	// StopsAfterVotes means that the job only fills the cache, and has an empty result.
 	StopsAfterVotes bool
+	Priority        Priority
 }
+
+// Priority decides how a job shares the processors with uploads.
+type Priority int
+
+const (
+	// PriorityLow uses all processors, and yields to the node.
+	PriorityLow Priority = iota
+	// PriorityNormal is the node's own, for a fit that ends an outage of the view.
+	PriorityNormal
+	// PriorityBackground is PriorityLow on one processor.
+	PriorityBackground
+)
 
 // jobStore is the aggregate.Store of the child process.
 type jobStore struct {
@@ -35,9 +50,10 @@ type jobStore struct {
 
 func (j *Job) fitModel(readFile func(digest.Digest) ([]byte, error)) (*aggregate.Result, error) {
 	pool := &aggregate.Pool{
-		ColluderCount:   j.ColluderCount,
-		Publishers:      j.Publishers,
-		StopsAfterVotes: j.StopsAfterVotes,
+		ColluderCount:       j.ColluderCount,
+		Publishers:          j.Publishers,
+		StopsAfterVotes:     j.StopsAfterVotes,
+		HeldRevisionIndexes: j.HeldRevisionIndexes,
 	}
 	for _, document := range j.Schemas {
 		revision, err := kind.ParseSchema([]byte(document))

@@ -49,7 +49,7 @@ func Run(ctx context.Context, job *Job, readFile FileReader) (*aggregate.Result,
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var errorOutput bytes.Buffer
-	command, input, output, err := startProcess(ctx, &errorOutput)
+	command, input, output, err := startProcess(ctx, job.Priority, &errorOutput)
 	if err != nil {
 		return nil, fmt.Errorf("start the fit process: %w", err)
 	}
@@ -67,7 +67,9 @@ func Run(ctx context.Context, job *Job, readFile FileReader) (*aggregate.Result,
 	return nil, fmt.Errorf("the fit process ended (%w): %.300s", exitError, firstLine)
 }
 
-func startProcess(ctx context.Context, errorOutput io.Writer) (*exec.Cmd, io.WriteCloser, io.Reader, error) {
+func startProcess(
+	ctx context.Context, priority Priority, errorOutput io.Writer,
+) (*exec.Cmd, io.WriteCloser, io.Reader, error) {
 	executable, err := findExecutable()
 	if err != nil {
 		return nil, nil, nil, err
@@ -80,7 +82,11 @@ func startProcess(ctx context.Context, errorOutput io.Writer) (*exec.Cmd, io.Wri
 	if err := errors.Join(inputError, outputError); err != nil {
 		return nil, nil, nil, err
 	}
-	if err := startAtLowPriority(command); err != nil {
+	start := startAtLowPriority
+	if priority == PriorityNormal {
+		start = (*exec.Cmd).Start
+	}
+	if err := start(command); err != nil {
 		return nil, nil, nil, err
 	}
 	return command, input, output, nil

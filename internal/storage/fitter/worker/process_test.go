@@ -167,8 +167,8 @@ func TestDelegatedVotesGiveTheSameModelDespiteFailedAndPausedPeers(t *testing.T)
 		firstCalls.Wait()
 		return readFile(ctx, fileDigest, consume)
 	}, peers)
-	require.Len(t, peerRequests, delegatedPublisherCount)
-	// The three failed chunks are too few to divide again.
+	require.Len(t, peerRequests, minDelegatedGeneratorCount/(1+len(peers)))
+	// The failed chunks are too few to divide again.
 	FillCache(t.Context(), job, nil, []Peer{nil})
 	actual, remainingRequests := runJob(t, job)
 	require.Len(t, slices.Concat(ownRequests, peerRequests, remainingRequests), minDelegatedGeneratorCount)
