@@ -58,6 +58,13 @@ type Genesis struct {
 // DirectoryRequest names the revision that the caller holds, or zero.
 type DirectoryRequest struct {
 	KnownRevision uint64 `json:"known_revision"`
+	// KnownMembersDigest is the EncodedMembers.Digest of the caller's members, or zero. The answer to GetDirectory
+	// omits Members if they are equal. An earlier release ignores this field and the next two.
+	KnownMembersDigest digest.Digest `json:"known_members_digest,omitzero"`
+	// SelectsSiteFields asks GetDirectory for the result of Directory.SelectSiteFields. A revision whose
+	// ComputeSiteDigest is KnownSiteDigest then counts as KnownRevision.
+	SelectsSiteFields bool          `json:"selects_site_fields,omitempty"`
+	KnownSiteDigest   digest.Digest `json:"known_site_digest,omitzero"`
 }
 
 // Directory is the slowly changing public state of the alliance.
@@ -94,7 +101,11 @@ type Directory struct {
 func (d *Directory) ComputeDigest() digest.Digest {
 	unsigned := *d
 	unsigned.Signatures = nil
-	return digest.Sum(codec.Marshal([]any{"cirrus directory", &unsigned}))
+	return computeDirectoryDigest(&unsigned)
+}
+
+func computeDirectoryDigest(unsigned any) digest.Digest {
+	return digest.Sum(codec.Marshal([]any{"cirrus directory", unsigned}))
 }
 
 // CopyIfNewer answers CopyDirectory.
@@ -207,23 +218,6 @@ type Calibration struct {
 	IsIgnored bool `cbor:",omitempty"`
 }
 
-// CalibrateThresholds sets the thresholds, Exemptions and IsCalibrated from each member's calibration.
-func (t *Table) CalibrateThresholds(sites []Calibration, colluderCount int) {
-	var reference, inspection []check.Statistics
-	var effects [][]check.Effect
-	for _, site := range sites {
-		if site.IsIgnored {
-			site = Calibration{Reference: site.Reference.MakeZeros(), Inspection: site.Inspection.MakeZeros()}
-		}
-		reference, inspection = append(reference, site.Reference), append(inspection, site.Inspection)
-		effects = append(effects, site.Effects)
-	}
-	t.IsCalibrated = len(sites) > 2*colluderCount
-	t.Exemptions = check.FindSharedEffects(effects, colluderCount)
-	t.ReferenceThresholds = calibrateChecks(t.ReferenceChecks, reference, colluderCount)
-	t.InspectionThresholds = calibrateChecks(t.InspectionChecks, inspection, colluderCount)
-}
-
 // HasFailedWindow reports whether an inspection fails a window check. A node of another release may have fewer checks.
 func (t *Table) HasFailedWindow(inspection check.Statistics) bool {
 	for index, threshold := range t.InspectionThresholds {
@@ -232,25 +226,6 @@ func (t *Table) HasFailedWindow(inspection check.Statistics) bool {
 		}
 	}
 	return false
-}
-
-// calibrateChecks takes each threshold from the sites whose calibration included the check. A check
-// that was added to a calibrated table has its highest threshold until enough of them have.
-func calibrateChecks(checks []check.Check, sites []check.Statistics, colluderCount int) []float64 {
-	thresholds := make([]float64, len(checks))
-	for index, declared := range checks {
-		var measured []check.Statistics
-		for _, statistics := range sites {
-			if index < len(statistics) {
-				measured = append(measured, statistics[index:index+1])
-			}
-		}
-		thresholds[index] = check.CalibrateThresholds(checks[index:index+1], measured, colluderCount)[0]
-		if declared.Factor > 0 && len(sites) > 2*colluderCount && len(measured) <= 2*colluderCount {
-			thresholds[index] = declared.GetMaxThreshold()
-		}
-	}
-	return thresholds
 }
 
 // InviteRequest authorizes the holder of a token to join as Peer.

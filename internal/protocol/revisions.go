@@ -97,14 +97,21 @@ func (d *Directory) FindRevision(name string, revision SchemaRevision) (*Table, 
 
 // CalibrateRevisions is CalibrateThresholds for every revision. It does not modify the slices that t had.
 func (t *Table) CalibrateRevisions(listCalibrations func(SchemaRevision) []Calibration, colluderCount int) {
-	first := listCalibrations(FirstRevision)
-	t.CalibrateThresholds(first, colluderCount)
+	t.CalibrateRevisionsFromSets(func(revision SchemaRevision) *CalibrationSet {
+		return NewCalibrationSet(listCalibrations(revision))
+	}, colluderCount)
+}
+
+// CalibrateRevisionsFromSets is CalibrateRevisions for a caller that maintains the sets.
+func (t *Table) CalibrateRevisionsFromSets(getSet func(SchemaRevision) *CalibrationSet, colluderCount int) {
+	first := getSet(FirstRevision)
+	t.calibrateFromSet(first, colluderCount)
 	t.LaterRevisions = slices.Clone(t.LaterRevisions)
 	for index, later := range t.LaterRevisions {
-		sites, calibrated := listCalibrations(NewSchemaRevision(index+2)), *t
-		calibrated.CalibrateThresholds(sites, colluderCount)
+		set, calibrated := getSet(NewSchemaRevision(index+2)), *t
+		calibrated.calibrateFromSet(set, colluderCount)
 		t.LaterRevisions[index] = TableRevision{
-			Schema: later.Schema, IsCalibrated: len(sites) >= GetOpeningSiteCount(len(first), colluderCount),
+			Schema: later.Schema, IsCalibrated: set.siteCount >= GetOpeningSiteCount(first.siteCount, colluderCount),
 			ReferenceThresholds: calibrated.ReferenceThresholds, InspectionThresholds: calibrated.InspectionThresholds,
 			Exemptions: calibrated.Exemptions,
 		}

@@ -84,11 +84,7 @@ func GetAccountPage(store kv.Reader, request protocol.AccountPageRequest) (proto
 			account.BlockedGenerators[artifact.ArtifactID.String()] = artifact.describeBlock()
 		}
 	}
-	for _, recall := range recalls.scan(store, "") {
-		if recall.Entry.Site == site {
-			account.Recalls = append(account.Recalls, &recall.Entry)
-		}
-	}
+	account.Recalls = listSiteRecalls(store, site)
 	return account, err
 }
 

@@ -79,6 +79,26 @@ func GetRevision(store kv.Reader) uint64 { return alliance.getShared(store).Revi
 
 // GetDirectory returns the public state of the alliance, with members and tables sorted by name.
 func GetDirectory(store kv.Reader) *protocol.Directory {
+	directory := getDirectoryWithoutMembers(store)
+	directory.Members = listDirectoryMembers(store)
+	return directory
+}
+
+func listDirectoryMembers(store kv.Reader) (listed []protocol.Member) {
+	for _, member := range members.scan(store, "") {
+		listed = append(listed, addJoinedKeyDigests(store, member))
+	}
+	return listed
+}
+
+func addJoinedKeyDigests(store kv.Reader, member protocol.Member) protocol.Member {
+	if member.KeyDigest.IsZero() && HasClusterVersion(store, protocol.ClusterVersion4) {
+		member.JoinedKeyDigests = listJoinedKeyDigests(store, member.Name)
+	}
+	return member
+}
+
+func getDirectoryWithoutMembers(store kv.Reader) *protocol.Directory {
 	record := alliance.get(store)
 	directory := &protocol.Directory{
 		Revision:           record.Revision,
@@ -94,12 +114,6 @@ func GetDirectory(store kv.Reader) *protocol.Directory {
 		Zones:              record.Zones,
 		ClusterVersion:     record.FormatVersion,
 		KeyHistory:         GetKeyHistory(store),
-	}
-	for _, member := range members.scan(store, "") {
-		if member.KeyDigest.IsZero() && directory.HasClusterVersion(protocol.ClusterVersion4) {
-			member.JoinedKeyDigests = listJoinedKeyDigests(store, member.Name)
-		}
-		directory.Members = append(directory.Members, member)
 	}
 	for _, table := range tables.scan(store, "") {
 		directory.Tables = append(directory.Tables, table)
@@ -125,15 +139,6 @@ func (c SetColluderCount) apply(tx *transaction) (protocol.Empty, error) {
 	}
 	tx.setColluderCount(c.ColluderCount)
 	return protocol.Empty{}, nil
-}
-
-func countActiveSites(store kv.Reader) (count int) {
-	for _, member := range members.scan(store, "") {
-		if member.Role == protocol.RoleSite && !member.IsSuspended {
-			count++
-		}
-	}
-	return count
 }
 
 // raiseColluderCount follows a growing alliance. Only the operator lowers the count.

@@ -24,7 +24,7 @@ type BlockEntry struct {
 	// applied the registration. A wrong value only costs time.
 	ContentDigest *digest.Digest `cbor:"4,keyasint,omitempty" since:"3"`
 	// VerifiedRevision is that of the directory with whose keys the leader has verified every signature of the entry.
-	// While the ledger has that revision, no replica repeats the work.
+	// While the ledger has those keys (below cluster version 6, that revision), no replica repeats the work.
 	VerifiedRevision uint64 `cbor:"5,keyasint,omitempty" since:"5"`
 }
 

@@ -202,6 +202,7 @@ func TestPrefetchWithTheKeysOfAnotherRevisionIsNotUsed(t *testing.T) {
 	l := newCalibratedLedger(7)
 	registration := l.NewRegisterCommand(newManifest("forged"))
 	registration.Manifest = protocol.Sign(ledgertest.GetSigningKey("other"), registration.Manifest.Statement)
+	l.JoinSite("late")
 	otherKeys := ledger.SigningKeys{
 		Revision: ledger.GetRevision(l) - 1,
 		GetKey:   func(string) ed25519.PublicKey { return ledgertest.GetPublicKey("other") },

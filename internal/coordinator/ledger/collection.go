@@ -51,12 +51,16 @@ func (c collection[Record]) getEncoded(store kv.Reader, key string) []byte {
 // equal bytes, so it cannot make replicas differ. The bytes are not copied, because a slice is
 // compared with itself in constant time. A lock would let any request delay the goroutine that applies commands.
 var (
-	sharedRecords     sync.Map
-	sharedRecordCount atomic.Int64
+	sharedRecords    sync.Map
+	sharedRecordSize atomic.Int64
 )
 
-// maxSharedRecordCount empties sharedRecords. An alliance of 2,000 sites has about 10,000 in use.
-const maxSharedRecordCount = 1 << 16
+const (
+	// maxSharedRecordSize empties sharedRecords. An alliance of 2,000 sites has about 6 MiB in use, and each change of
+	// its thresholds adds a policy of 20 kB, which decodes to four times that.
+	maxSharedRecordSize  = 24 << 20
+	sharedRecordOverhead = 256
+)
 
 type sharedRecord struct {
 	encoded []byte
@@ -79,7 +83,8 @@ func (c collection[Record]) getShared(store kv.Reader, key string) (record Recor
 		return shared.record.(Record), true
 	}
 	record = c.decodeRecord(encoded)
-	if stored == nil && sharedRecordCount.Add(1)%maxSharedRecordCount == 0 {
+	if stored == nil && sharedRecordSize.Add(int64(sharedRecordOverhead+len(encoded))) > maxSharedRecordSize {
+		sharedRecordSize.Store(0)
 		sharedRecords.Clear()
 	}
 	sharedRecords.Store(key, &sharedRecord{encoded, record})

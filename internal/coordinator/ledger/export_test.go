@@ -12,6 +12,11 @@ func HasKnownEnvelope(encoded []byte) bool {
 	return decoded.err == nil && (!isRaise || raise.Version <= protocol.LatestClusterVersion)
 }
 
+// HasUnrecalledBatch is hasUnrecalledBatch for the recalls in store.
+func HasUnrecalledBatch(store kv.Reader, table, site string) bool {
+	return hasUnrecalledBatch(store, table, site, listSiteRecalls(store, site))
+}
+
 // BeginOpenPhase makes store read-only until Resume, as the restores of releases before 0.7.0 did.
 func BeginOpenPhase(store kv.ReadWriter) { isRestoring.set(store, true) }
 

@@ -170,7 +170,11 @@ func runCommand(store kv.Reader, command parsedCommand, skipsSignatures bool) (*
 	if err := catchReadFailure(func() { result = applyCommand(tx, command) }); err != nil {
 		return &Result{Err: err}, nil
 	}
-	return result, overlay.ListChanges(isAppendOnly)
+	changes := overlay.ListChanges(isAppendOnly)
+	if tx.block == nil && logMemberChanges(overlay, changes) {
+		changes = overlay.ListChanges(isAppendOnly)
+	}
+	return result, changes
 }
 
 // parsedCommand is a log entry, or the reason for which this release cannot apply it.

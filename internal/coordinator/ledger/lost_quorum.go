@@ -15,26 +15,12 @@ func (tx *transaction) hasLostQuorum(state *panel.State, spareCount int) bool {
 	if !HasClusterVersion(tx, protocol.ClusterVersion4) || IsRestoring(tx) {
 		return false
 	}
-	if tx.memory != nil && tx.countInactiveValidators(state) <= spareCount {
+	// No site leaves a roster, so it has every validator of the policy.
+	if tx.memory != nil && getRoster(tx, state.Manifest.Table, state.Manifest.Revision).inactiveCount <= spareCount {
 		return false
 	}
 	membership := getMembership(tx, state.Manifest.Table)
 	return !state.CanReachVerdict(func(site string) bool { return isActiveMember(tx, membership, site) })
-}
-
-// countInactiveValidators reads the members once for each policy, instead of for each release.
-func (tx *transaction) countInactiveValidators(state *panel.State) int {
-	count, isKnown := tx.memory.inactiveCounts[state.PolicyIndex]
-	if !isKnown {
-		membership := getMembership(tx, state.Manifest.Table)
-		for _, site := range state.Policy.Validators {
-			if !isActiveMember(tx, membership, site) {
-				count++
-			}
-		}
-		tx.memory.inactiveCounts[state.PolicyIndex] = count
-	}
-	return count
 }
 
 func (tx *transaction) rejectReleasesWithoutQuorum() {

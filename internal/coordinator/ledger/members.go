@@ -5,7 +5,11 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-var members = newCollection[protocol.Member]("member")
+var (
+	members = newCollection[protocol.Member]("member")
+	// activeSiteCount is absent until the first updateMember at cluster version 6.
+	activeSiteCount = newSingleton[*int]("active-site-count")
+)
 
 // Authorize refuses a peer that is suspended or not a member. Coordinators hold the keys of the
 // alliance, and anonymous callers can only join, so neither is looked up.
@@ -24,6 +28,32 @@ func GetMember(store kv.Reader, name string) protocol.Member {
 }
 
 func (tx *transaction) updateMember(member protocol.Member) {
+	if HasClusterVersion(tx, protocol.ClusterVersion6) {
+		count := countActiveSites(tx)
+		if isActiveSite(GetMember(tx, member.Name)) {
+			count--
+		}
+		if isActiveSite(member) {
+			count++
+		}
+		activeSiteCount.set(tx, &count)
+	}
 	members.set(tx, member.Name, member)
 	tx.incrementRevision()
+}
+
+func isActiveSite(member protocol.Member) bool {
+	return member.Role == protocol.RoleSite && !member.IsSuspended
+}
+
+func countActiveSites(store kv.Reader) (count int) {
+	if stored := activeSiteCount.get(store); stored != nil {
+		return *stored
+	}
+	for _, member := range members.scan(store, "") {
+		if isActiveSite(member) {
+			count++
+		}
+	}
+	return count
 }

@@ -27,7 +27,7 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 			c.Table,
 		)
 	}
-	sites, err := c.validateSources(tx)
+	sources, err := c.validateSources(tx)
 	if err != nil {
 		return protocol.Empty{}, err
 	}
@@ -61,6 +61,7 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 	}
 	event := &protocol.Event{Entry: entry}
 	if HasClusterVersion(tx, protocol.ClusterVersion2) {
+		sites := collectSites(sources)
 		entry.PublisherCount = len(sites)
 		tx.setCoveredSites(c.Table, sites)
 		event.Deviations = tx.saveViewStatus(c.Table, protocol.ViewStatus{
@@ -68,6 +69,9 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 		})
 	}
 	tx.appendEntry(entry)
+	if entry.HasModel() {
+		tx.indexSources(entry, sources)
+	}
 	tx.appendEvent(event)
 	return protocol.Empty{}, nil
 }
@@ -81,9 +85,9 @@ func (c RegisterModel) isRecordedBy(last *protocol.Entry) bool {
 	return last.Index > c.PreviousModelIndex && last.FileDigest == c.Layout.FileDigest
 }
 
-// validateSources returns the publishers of the model.
-func (c RegisterModel) validateSources(store kv.Reader) (map[string]bool, error) {
-	recalls := mustGetEntries(store, poollog.ListRecallIndexes(store))
+// validateSources returns the sources of the model.
+func (c RegisterModel) validateSources(store kv.Reader) ([]*protocol.Entry, error) {
+	recalls := parseRecalls(store)
 	sources, err := getSources(store, c.SourceIndexes, recalls)
 	if err != nil {
 		return nil, err
@@ -109,7 +113,7 @@ func (c RegisterModel) validateSources(store kv.Reader) (map[string]bool, error)
 		)
 	}
 	if HasClusterVersion(store, protocol.ClusterVersion2) {
-		if cause := checkModel(store, c.Table, c.ColluderCount, sites); cause != "" {
+		if cause, _ := checkModel(store, c.Table, c.ColluderCount, sites); cause != "" {
 			return nil, protocol.NewError(
 				protocol.CodeConflict,
 				"the view of table %.80q cannot be served: %s",
@@ -118,5 +122,5 @@ func (c RegisterModel) validateSources(store kv.Reader) (map[string]bool, error)
 			)
 		}
 	}
-	return sites, c.checkRevision(store, sources)
+	return sources, c.checkRevision(store, sources)
 }

@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"slices"
-	"strings"
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/base/parallel"
@@ -24,7 +24,14 @@ const (
 // SigningKeys holds the members' keys in one revision of the directory.
 type SigningKeys struct {
 	Revision uint64
-	GetKey   func(site string) ed25519.PublicKey
+	// FirstRevision is zero, or an earlier revision since which no key has changed.
+	FirstRevision uint64
+	GetKey        func(site string) ed25519.PublicKey
+}
+
+// coversRevision reports whether the directory had these keys at revision.
+func (k SigningKeys) coversRevision(revision uint64) bool {
+	return cmp.Or(k.FirstRevision, k.Revision) <= revision && revision <= k.Revision
 }
 
 // PrefetchConfig holds the environment of a Prefetcher's tasks.
@@ -44,21 +51,13 @@ type PrefetchConfig struct {
 // Its methods must be called from one goroutine.
 type Prefetcher struct {
 	config PrefetchConfig
-	memory blockMemory
+	memory *blockMemory
 	// expectedPanels holds what the prepared blocks will make of pending panels, if they are all applied.
 	expectedPanels panelCache
 	// stateHash is that of the state to which memory belongs.
 	stateHash uint64
 	// queue is in log order.
 	queue []*prefetchedCommand
-}
-
-// blockMemory is what one Block leaves for the next.
-type blockMemory struct {
-	panels panelCache
-	// inactiveCounts holds, by the index of a policy, the number of its validators that are no active members. No
-	// entry of a Block suspends a member or removes one from a table.
-	inactiveCounts map[uint64]int
 }
 
 type prefetchedCommand struct {
@@ -70,7 +69,7 @@ type prefetchedCommand struct {
 
 // NewPrefetcher returns a Prefetcher without commands.
 func NewPrefetcher(config PrefetchConfig) *Prefetcher {
-	return &Prefetcher{config: config, memory: blockMemory{inactiveCounts: map[uint64]int{}}}
+	return &Prefetcher{config: config, memory: newBlockMemory()}
 }
 
 // Prefetch starts the work on a command that has entered the log. It does not block.
@@ -101,24 +100,22 @@ func (p *Prefetcher) Prefetch(encoded []byte) {
 func (p *Prefetcher) Apply(store kv.ReadWriter, encoded []byte) *Result {
 	command := p.takeCommand(encoded)
 	if GetStateHash(store) != p.stateHash {
-		clear(p.memory.inactiveCounts) // A copy has replaced the state.
+		p.memory.clearSummaries() // A copy has replaced the state.
 	}
 	if _, isBlock := command.value.(Block); isBlock {
-		command.memory = &p.memory
+		command.memory = p.memory
 	}
 	result, changes := runCommand(store, command, false)
 	commitChanges(store, changes)
 	p.stateHash = GetStateHash(store)
 	p.memory.panels.deletePanels(result.Decided)
 	p.expectedPanels.deletePanels(result.Decided)
-	if slices.ContainsFunc(changes, changesActiveMembers) {
-		clear(p.memory.inactiveCounts)
+	if command.memory == nil {
+		p.memory.invalidateSummaries(result, changes)
+	} else if result.Err != nil {
+		p.memory.clearSummaries() // The writes of the block were discarded.
 	}
 	return result
-}
-
-func changesActiveMembers(change kv.Change) bool {
-	return strings.HasPrefix(change.Key, members.prefix) || strings.HasPrefix(change.Key, tables.prefix)
 }
 
 // WaitForPrefetch returns once Apply would not wait for the work that Prefetch has started on encoded.
@@ -241,7 +238,7 @@ func (tx *transaction) getPreparedEntries(block Block) []preparedEntry {
 	}
 	if !tx.skipsSignatures {
 		getKey := func(site string) ed25519.PublicKey { return getSigningKey(tx, site) }
-		verifyBlock(block, SigningKeys{GetRevision(tx), getKey}, entries, parallel.RunTasks)
+		verifyBlock(block, SigningKeys{GetRevision(tx), getKeyRevision(tx), getKey}, entries, parallel.RunTasks)
 	}
 	return entries
 }

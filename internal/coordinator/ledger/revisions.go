@@ -62,8 +62,8 @@ func (c AlterTable) apply(tx *transaction) (protocol.Alteration, error) {
 }
 
 func calibrateTable(store kv.Reader, table *protocol.Table) {
-	table.CalibrateRevisions(func(revision protocol.SchemaRevision) []protocol.Calibration {
-		return listCalibrations(store, table.Name, revision)
+	table.CalibrateRevisionsFromSets(func(revision protocol.SchemaRevision) *protocol.CalibrationSet {
+		return getCalibrationSet(store, table.Name, revision)
 	}, getMembership(store, table.Name).ColluderCount)
 }
 

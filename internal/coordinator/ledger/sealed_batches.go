@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
@@ -26,7 +27,23 @@ var (
 	origins       = newCollection[batchOrigin]("origin")
 	originNumbers = newCollection[uint32]("origin-number")
 	originCount   = newSingleton[uint32]("origin-count")
+	// originRanges is keyed by number. It lacks the origins that have no batch sealed at cluster version 6.
+	originRanges = newCollection[indexRange]("origin-range")
 )
+
+// indexRange includes both ends.
+type indexRange struct {
+	_           struct{} `cbor:",toarray"`
+	First, Last int64
+}
+
+// getOriginRange returns a range with every sealed batch of an origin.
+func getOriginRange(store kv.Reader, number uint32, sealedEnd int64) indexRange {
+	if batches, isKnown := originRanges.get(store, encodeAscending(uint64(number))); isKnown {
+		return batches
+	}
+	return indexRange{Last: sealedEnd - 1}
+}
 
 type batchOrigin struct {
 	_           struct{} `cbor:",toarray"`
@@ -69,13 +86,16 @@ func (b *batchSummaryBuilder) addEntry(entry *protocol.Entry) {
 
 // saveBatchSummaries appends the summaries of the leaves from index on.
 func (tx *transaction) saveBatchSummaries(index uint64, batches *batchSummaries) {
-	numbers := []uint32{0}
+	numbers, previousOriginCount := []uint32{0}, originCount.get(tx)
 	for _, origin := range batches.Origins {
 		numbers = append(numbers, tx.assignOriginNumber(origin))
 	}
 	summaries := slices.Clone(batches.Summaries)
 	for summary := range slices.Chunk(summaries, summarySize) {
 		binary.BigEndian.PutUint32(summary, numbers[binary.BigEndian.Uint32(summary)])
+	}
+	if HasClusterVersion(tx, protocol.ClusterVersion6) {
+		tx.extendOriginRanges(int64(index), summaries, previousOriginCount)
 	}
 	for len(summaries) > 0 {
 		size := min(len(summaries), int(summariesPerPage-index%summariesPerPage)*summarySize)
@@ -84,6 +104,26 @@ func (tx *transaction) saveBatchSummaries(index uint64, batches *batchSummaries)
 		})
 		summaries = summaries[size:]
 		index += uint64(size / summarySize)
+	}
+}
+
+// extendOriginRanges takes the summaries from index start on. The origins above previousOriginCount are new.
+func (tx *transaction) extendOriginRanges(start int64, summaries []byte, previousOriginCount uint32) {
+	ranges := map[uint32]indexRange{}
+	for offset := range len(summaries) / summarySize {
+		index, number := start+int64(offset), binary.BigEndian.Uint32(summaries[offset*summarySize:])
+		batches := memoize(ranges, number, func() indexRange {
+			if number > previousOriginCount {
+				return indexRange{First: index}
+			}
+			return getOriginRange(tx, number, start)
+		})
+		batches.Last = index
+		ranges[number] = batches
+	}
+	delete(ranges, 0)
+	for _, number := range slices.Sorted(maps.Keys(ranges)) {
+		originRanges.set(tx, encodeAscending(uint64(number)), ranges[number])
 	}
 }
 
@@ -102,16 +142,12 @@ func (tx *transaction) assignOriginNumber(origin batchOrigin) uint32 {
 // getSources returns the entries at indexes. A sealed batch has only the fields that a recall selects
 // by, and its ReleaseID only if one of recalls names it. Any other sealed entry has only its Index.
 func getSources(store kv.Reader, indexes []int64, recalls []*protocol.Entry) ([]*protocol.Entry, error) {
-	recalledIDs := map[string]string{}
-	for _, recall := range recalls {
-		recalledIDs[computeReleaseIDDigest(recall.ReleaseID)] = recall.ReleaseID
-	}
-	sealedEnd := GetSealedEnd(store, protocol.TileLeaves)
+	reader, sealedEnd := newSummaryReader(store, recalls), GetSealedEnd(store, protocol.TileLeaves)
 	sources := make([]*protocol.Entry, len(indexes))
 	for position, index := range indexes {
 		var err error
 		if index >= 0 && uint64(index) < sealedEnd {
-			sources[position] = getSealedSource(store, index, recalledIDs)
+			sources[position] = reader.getSource(index)
 		} else if sources[position], err = poollog.GetEntry(store, index); err != nil {
 			return nil, err
 		}
@@ -128,20 +164,45 @@ func mustGetSources(store kv.Reader, indexes []int64, recalls []*protocol.Entry)
 	return sources
 }
 
-func getSealedSource(store kv.Reader, index int64, recalledIDs map[string]string) *protocol.Entry {
-	page, _ := summaryPages.get(store, encodeAscending(uint64(index/summariesPerPage)))
-	summary := page[index%summariesPerPage*summarySize:][:summarySize]
-	origin, isBatch := origins.get(store, encodeAscending(uint64(binary.BigEndian.Uint32(summary))))
-	if !isBatch {
-		return &protocol.Entry{Index: index}
-	}
-	return origin.buildEntry(index, summary, recalledIDs)
+// summaryReader decodes each origin once, and a page once for consecutive reads.
+type summaryReader struct {
+	store kv.Reader
+	// recalledIDs maps results of computeReleaseIDDigest to their release IDs.
+	recalledIDs map[string]string
+	origins     map[uint32]batchOrigin
+	page        []byte
+	pageNumber  int64
 }
 
-// buildEntry takes recalledIDs, which maps results of computeReleaseIDDigest to their release IDs.
-func (origin batchOrigin) buildEntry(index int64, summary []byte, recalledIDs map[string]string) *protocol.Entry {
+func newSummaryReader(store kv.Reader, recalls []*protocol.Entry) *summaryReader {
+	reader := &summaryReader{store: store, recalledIDs: map[string]string{}, origins: map[uint32]batchOrigin{}}
+	for _, recall := range recalls {
+		reader.recalledIDs[computeReleaseIDDigest(recall.ReleaseID)] = recall.ReleaseID
+	}
+	return reader
+}
+
+func (r *summaryReader) getSummary(index int64) []byte {
+	if pageNumber := index / summariesPerPage; r.page == nil || pageNumber != r.pageNumber {
+		r.page, _ = summaryPages.get(r.store, encodeAscending(uint64(pageNumber)))
+		r.pageNumber = pageNumber
+	}
+	return r.page[index%summariesPerPage*summarySize:][:summarySize]
+}
+
+// getSource is getSources for one sealed index.
+func (r *summaryReader) getSource(index int64) *protocol.Entry {
+	summary := r.getSummary(index)
+	number := binary.BigEndian.Uint32(summary)
+	if number == 0 {
+		return &protocol.Entry{Index: index}
+	}
+	origin := memoize(r.origins, number, func() batchOrigin {
+		origin, _ := origins.get(r.store, encodeAscending(uint64(number)))
+		return origin
+	})
 	return &protocol.Entry{
 		Index: index, Kind: protocol.EntryBatch, Site: origin.Site, Table: origin.Table,
-		GeneratorID: origin.GeneratorID, ReleaseID: recalledIDs[string(summary[originNumberSize:])],
+		GeneratorID: origin.GeneratorID, ReleaseID: r.recalledIDs[string(summary[originNumberSize:])],
 	}
 }

@@ -42,7 +42,7 @@ func verifyBlock(block Block, keys SigningKeys, prepared []preparedEntry, runTas
 	var entryIndexes []int
 	for index, entry := range block {
 		result := &prepared[index]
-		if result.revision == keys.Revision {
+		if keys.coversRevision(result.revision) {
 			continue
 		}
 		result.revision, result.verifiedContent = keys.Revision, entry.ContentDigest
@@ -51,8 +51,9 @@ func verifyBlock(block Block, keys SigningKeys, prepared []preparedEntry, runTas
 		}
 		switch {
 		case entry.VerifiedRevision > keys.Revision:
-			result.verifiedContent = nil // This replica will have the leader's keys when it applies the entry.
-		case entry.VerifiedRevision == keys.Revision:
+			// This replica will have the leader's keys when it applies the entry.
+			result.revision, result.verifiedContent = 0, nil
+		case keys.coversRevision(entry.VerifiedRevision):
 		case entry.Registration != nil:
 			manifest := entry.Registration.Manifest
 			checks = append(checks, newSignatureCheck(manifest, keys.GetKey(manifest.Statement.Site)))

@@ -18,7 +18,7 @@ import (
 // getMembership returns the members and the colluder count that apply to table.
 func getMembership(store kv.Reader, table string) protocol.TableMembership {
 	registered, _ := tables.getShared(store, table)
-	return registered.MemberSet.ResolveMembership(alliance.get(store).ColluderCount)
+	return registered.MemberSet.ResolveMembership(alliance.getShared(store).ColluderCount)
 }
 
 // SetTableMembership changes the members or the colluder count of a table. It rejects the pending releases

@@ -167,12 +167,28 @@ func (tx *transaction) addValidator(table string, revision protocol.SchemaRevisi
 	}
 }
 
+// roster describes the sites that have charged a reference for one revision of a table. It is immutable.
+type roster struct {
+	activeSites   []string
+	inactiveCount int
+}
+
+func getRoster(store kv.Reader, table string, revision protocol.SchemaRevision) roster {
+	key := makeRevisionKey(table, revision)
+	loadRoster := func() roster {
+		membership := getMembership(store, table)
+		sites := validators.selectGroup(key).listKeys(store)
+		active := slices.DeleteFunc(sites, func(site string) bool { return !isActiveMember(store, membership, site) })
+		return roster{active, len(sites) - len(active)}
+	}
+	if memory := findBlockMemory(store); memory != nil {
+		return memoize(memory.rosters, key, loadRoster)
+	}
+	return loadRoster()
+}
+
 func listValidators(store kv.Reader, table string, revision protocol.SchemaRevision) []string {
-	membership := getMembership(store, table)
-	roster := validators.selectGroup(makeRevisionKey(table, revision))
-	return slices.DeleteFunc(roster.listKeys(store), func(site string) bool {
-		return !isActiveMember(store, membership, site)
-	})
+	return getRoster(store, table, revision).activeSites
 }
 
 func (tx *transaction) invalidatePolicy(table string) {
@@ -235,10 +251,36 @@ func (tx *transaction) saveCalibration(state *panel.State) {
 		if state.Sequence > record.Sequence {
 			calibration := state.ComputeCalibration()
 			calibration.IsIgnored = record.IsIgnored
+			tx.updateCalibrationSet(&state.Manifest, record, calibration)
 			record.Sequence, record.Calibration = state.Sequence, calibration
 		}
 	})
 	tx.recomputeThresholds(state.Manifest.Table)
+}
+
+func getCalibrationSet(store kv.Reader, table string, revision protocol.SchemaRevision) *protocol.CalibrationSet {
+	loadSet := func() *protocol.CalibrationSet {
+		return protocol.NewCalibrationSet(listCalibrations(store, table, revision))
+	}
+	if memory := findBlockMemory(store); memory != nil {
+		return memoize(memory.calibrationSets, makeRevisionKey(table, revision), loadSet)
+	}
+	return loadSet()
+}
+
+// updateCalibrationSet keeps the result of getCalibrationSet current when next replaces the calibration of record.
+func (tx *transaction) updateCalibrationSet(
+	manifest *protocol.Manifest, record *calibrationRecord, next protocol.Calibration,
+) {
+	if tx.memory == nil || !getMembership(tx, manifest.Table).HasMember(manifest.Site) {
+		return
+	}
+	if set := tx.memory.calibrationSets[makeRevisionKey(manifest.Table, manifest.Revision)]; set != nil {
+		if record.Sequence != 0 {
+			set.RemoveCalibration(record.Calibration)
+		}
+		set.AddCalibration(next)
+	}
 }
 
 func (tx *transaction) setCalibrationIgnored(table, site string, isIgnored bool) {
@@ -253,7 +295,7 @@ func (tx *transaction) setCalibrationIgnored(table, site string, isIgnored bool)
 }
 
 func (tx *transaction) recomputeThresholds(name string) {
-	old, _ := tables.get(tx, name)
+	old, _ := tables.getShared(tx, name)
 	table := old
 	calibrateTable(tx, &table)
 	if table.IsCalibrated != old.IsCalibrated || !slices.Equal(table.ReferenceThresholds, old.ReferenceThresholds) ||

@@ -108,5 +108,9 @@ func (tx *transaction) appendEntry(entry *protocol.Entry) int64 {
 	if HasClusterVersion(tx, protocol.ClusterVersion2) {
 		entry.Format = protocol.EntryFormat
 	}
-	return poollog.AppendEntry(tx, entry)
+	version := poollog.AppendEntry(tx, entry)
+	if entry.Kind == protocol.EntryRecall {
+		tx.indexRecalls(entry)
+	}
+	return version
 }

@@ -5,51 +5,47 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/poollog"
 )
 
-// hasUnrecalledBatch reports whether the pool log has a batch of site in table that none of recalls
-// selects. It searches from the newest entry back to the site's last recall of the whole table.
+// hasUnrecalledBatch reports whether the pool log has a batch of site in table that none of recalls selects.
 func hasUnrecalledBatch(store kv.Reader, table, site string, recalls []*protocol.Entry) bool {
 	recalls = slices.DeleteFunc(slices.Clone(recalls), func(recall *protocol.Entry) bool { return recall.Site != site })
-	recallSet := protocol.NewRecallSet(recalls)
+	recallSet, reader := protocol.NewRecallSet(recalls), newSummaryReader(store, recalls)
 	isUnrecalled := func(entry *protocol.Entry) bool {
 		return entry.Kind == protocol.EntryBatch && entry.Site == site && entry.Table == table &&
 			!recallSet.Covers(entry)
 	}
-	start := int64(0)
-	recalledIDs := map[string]string{}
-	for _, recall := range recalls {
-		recalledIDs[computeReleaseIDDigest(recall.ReleaseID)] = recall.ReleaseID
-		if recall.ReleaseID == "" && recall.GeneratorID.IsZero() && (recall.Table == "" || recall.Table == table) {
-			start = max(start, recall.Index)
+	sealedEnd := int64(GetSealedEnd(store, protocol.TileLeaves))
+	// searchRange spans the sealed batches of the generators that no recall covers as a whole.
+	searchRange := indexRange{First: sealedEnd, Last: -1}
+	isSelected := map[uint32]bool{}
+	for generatorID, number := range originNumbers.selectGroup(site).selectGroup(table).scan(store, "") {
+		generator := protocol.Entry{Site: site, Table: table, GeneratorID: digest.Digest([]byte(generatorID))}
+		batches := getOriginRange(store, number, sealedEnd)
+		if batches.First = max(batches.First, recallSet.FindLastIndex(&generator)); batches.First > batches.Last {
+			continue
+		}
+		// The search is needed only if both ends of every range are recalled one by one.
+		if isUnrecalled(reader.getSource(batches.Last)) || isUnrecalled(reader.getSource(batches.First)) {
+			return true
+		}
+		isSelected[number] = true
+		searchRange = indexRange{
+			First: min(searchRange.First, batches.First),
+			Last:  max(searchRange.Last, batches.Last),
 		}
 	}
-	sealedEnd := int64(GetSealedEnd(store, protocol.TileLeaves))
-	for index := poollog.GetVersion(store) - 1; index >= max(start, sealedEnd); index-- {
+	start := max(sealedEnd, recallSet.FindLastIndex(&protocol.Entry{Site: site, Table: table}))
+	for index := poollog.GetVersion(store) - 1; index >= start; index-- {
 		if isUnrecalled(mustGetEntries(store, []int64{index})[0]) {
 			return true
 		}
 	}
-	originsByNumber := map[uint32]batchOrigin{}
-	// Each of the site's generators is recalled as a whole up to coveredEnd.
-	coveredEnd := sealedEnd
-	for key, origin := range origins.scan(store, "") {
-		if origin.Site == site && origin.Table == table {
-			originsByNumber[uint32(binary.BigEndian.Uint64([]byte(key)))] = origin
-			generator := protocol.Entry{Site: site, Table: table, GeneratorID: origin.GeneratorID}
-			coveredEnd = min(coveredEnd, recallSet.FindLastIndex(&generator))
-		}
-	}
-	var page []byte
-	for index := sealedEnd - 1; index >= coveredEnd; index-- {
-		if page == nil || index%summariesPerPage == summariesPerPage-1 {
-			page, _ = summaryPages.get(store, encodeAscending(uint64(index/summariesPerPage)))
-		}
-		summary := page[index%summariesPerPage*summarySize:][:summarySize]
-		origin, isSelected := originsByNumber[binary.BigEndian.Uint32(summary)]
-		if isSelected && isUnrecalled(origin.buildEntry(index, summary, recalledIDs)) {
+	for index := searchRange.Last; index >= searchRange.First; index-- {
+		if isSelected[binary.BigEndian.Uint32(reader.getSummary(index))] && isUnrecalled(reader.getSource(index)) {
 			return true
 		}
 	}

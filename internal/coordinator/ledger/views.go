@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
@@ -18,34 +19,41 @@ import (
 // batch. The value tells whether the table's last model covers the site.
 var viewPublishers = newCollection[bool]("view-publisher")
 
-// checkModel returns the cause for which a model of coveredSites must not be served, or "".
-func checkModel(store kv.Reader, table string, colluderCount int, coveredSites map[string]bool) string {
+// checkModel returns the cause for which a model of coveredSites must not be served, or else "" and the number of
+// new publishers that it tolerates.
+func checkModel(
+	store kv.Reader, table string, colluderCount int, coveredSites map[string]bool,
+) (cause string, publisherMargin int) {
 	membership := getMembership(store, table)
 	if current := membership.ColluderCount; colluderCount < current {
-		return fmt.Sprintf("the colluder count rose from %d to %d after its model was fitted", colluderCount, current)
+		return fmt.Sprintf(
+			"the colluder count rose from %d to %d after its model was fitted",
+			colluderCount,
+			current,
+		), 0
 	}
 	if minCount := protocol.GetMinPublisherCount(colluderCount); len(coveredSites) < minCount {
-		return fmt.Sprintf("its model has %d publishers, below the minimum of %d", len(coveredSites), minCount)
+		return fmt.Sprintf("its model has %d publishers, below the minimum of %d", len(coveredSites), minCount), 0
 	}
 	for _, site := range slices.Sorted(maps.Keys(coveredSites)) {
-		if member, _ := members.get(store, site); member.IsSuspended {
-			return fmt.Sprintf("its model has a vote of the suspended site %s", site)
+		if member, _ := members.getShared(store, site); member.IsSuspended {
+			return fmt.Sprintf("its model has a vote of the suspended site %s", site), 0
 		}
 		if !membership.HasMember(site) {
-			return fmt.Sprintf("its model has a vote of %s, which was removed from the table", site)
+			return fmt.Sprintf("its model has a vote of %s, which was removed from the table", site), 0
 		}
 	}
 	publisherCount := len(coveredSites)
 	for _, site := range viewPublishers.selectGroup(table).listKeys(store) {
-		member, _ := members.get(store, site)
+		member, _ := members.getShared(store, site)
 		if !member.IsSuspended && membership.HasMember(site) && !coveredSites[site] {
 			publisherCount++
 		}
 	}
 	if 100*len(coveredSites) < protocol.MinCoveragePercent*publisherCount {
-		return fmt.Sprintf("its model covers %d of %d publishers", len(coveredSites), publisherCount)
+		return fmt.Sprintf("its model covers %d of %d publishers", len(coveredSites), publisherCount), 0
 	}
-	return ""
+	return "", 100*len(coveredSites)/protocol.MinCoveragePercent - publisherCount
 }
 
 // findServedModel returns the model that the next version would serve, or nil. A ledger below
@@ -61,11 +69,12 @@ func findServedModel(store kv.Reader, table string) *protocol.Entry {
 	return model
 }
 
-// reviewView withdraws the view of table if its model misses a condition.
-func (tx *transaction) reviewView(table string) {
+// reviewView withdraws the view of table if its model misses a condition. It returns the number of new publishers
+// that would change nothing.
+func (tx *transaction) reviewView(table string) (publisherMargin int) {
 	model := findServedModel(tx, table)
 	if model == nil {
-		return
+		return math.MaxInt
 	}
 	coveredSites := map[string]bool{}
 	for site, isCovered := range viewPublishers.selectGroup(table).scan(tx, "") {
@@ -73,9 +82,12 @@ func (tx *transaction) reviewView(table string) {
 			coveredSites[site] = true
 		}
 	}
-	if cause := checkModel(tx, table, model.ColluderCount, coveredSites); cause != "" {
+	cause, publisherMargin := checkModel(tx, table, model.ColluderCount, coveredSites)
+	if cause != "" {
 		tx.withdrawView(table, cause)
+		return math.MaxInt
 	}
+	return publisherMargin
 }
 
 // reviewViews follows a change of the colluder count or of a suspension.
@@ -99,7 +111,14 @@ func (tx *transaction) addViewPublisher(table, site string) {
 	publishers := viewPublishers.selectGroup(table)
 	if _, isKnown := publishers.get(tx, site); !isKnown && HasClusterVersion(tx, protocol.ClusterVersion2) {
 		publishers.set(tx, site, false)
-		tx.reviewView(table)
+		switch {
+		case tx.memory == nil:
+			tx.reviewView(table)
+		case tx.memory.publisherMargins[table] > 0:
+			tx.memory.publisherMargins[table]--
+		default:
+			tx.memory.publisherMargins[table] = tx.reviewView(table)
+		}
 	}
 }
 
@@ -113,19 +132,20 @@ func (tx *transaction) applyRecallToViews(recall protocol.Entry) {
 		}
 		publishers := viewPublishers.selectGroup(table)
 		isCovered, isKnown := publishers.get(tx, recall.Site)
-		if model := findServedModel(tx, table); model != nil && isCovered {
-			recalls := []*protocol.Entry{&recall}
-			if !hasRecalledSource(mustGetSources(tx, model.SourceIndexes, recalls), recalls) {
-				continue
-			}
-			tx.withdrawView(table, fmt.Sprintf("its model was fitted to a recalled batch of %s", recall.Site))
-		}
 		if !isKnown {
 			continue
 		}
-		if !HasClusterVersion(tx, protocol.ClusterVersion4) || !hasUnrecalledBatch(
-			tx, table, recall.Site, append(mustGetEntries(tx, poollog.ListRecallIndexes(tx)), &recall),
-		) {
+		if isCovered {
+			if indexes, isServed := findServedSources(tx, table, recall.Site); isServed {
+				recalls := []*protocol.Entry{&recall}
+				if !hasRecalledSource(mustGetSources(tx, indexes, recalls), recalls) {
+					continue
+				}
+				tx.withdrawView(table, fmt.Sprintf("its model was fitted to a recalled batch of %s", recall.Site))
+			}
+		}
+		if !HasClusterVersion(tx, protocol.ClusterVersion4) ||
+			!hasUnrecalledBatch(tx, table, recall.Site, append(listSiteRecalls(tx, recall.Site), &recall)) {
 			publishers.delete(tx, recall.Site)
 		}
 	}
@@ -134,7 +154,8 @@ func (tx *transaction) applyRecallToViews(recall protocol.Entry) {
 // adoptViews reviews the models that the ledger did not check itself: those of cluster version 1,
 // and those that a restore took from a storage node.
 func (tx *transaction) adoptViews() {
-	recalls := mustGetEntries(tx, poollog.ListRecallIndexes(tx))
+	recalls := parseRecalls(tx)
+	tx.indexRecalls(recalls...)
 	for _, table := range tables.listKeys(tx) {
 		if HasClusterVersion(tx, protocol.ClusterVersion4) {
 			tx.addRecalledPublishers(table, recalls)
@@ -149,6 +170,7 @@ func (tx *transaction) adoptViews() {
 			continue
 		}
 		tx.setCoveredSites(table, collectSites(sources))
+		tx.indexSources(model, sources)
 		tx.reviewView(table)
 	}
 }

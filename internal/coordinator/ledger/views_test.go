@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -265,16 +264,6 @@ func TestUpgradeCountsThePublishersThatARecallRemoved(t *testing.T) {
 	})
 	require.Contains(t, l.getLogIndex(poollog.GetVersion(l)).Refusal, "covers 10 of 12")
 	requireNoChange(t, l.Ledger, protocol.CodeConflict, ledgertest.StorageNode, l.planModel(l.batchIndexes[:11][1:]))
-}
-
-type countingStore struct {
-	kv.ReadWriter
-	readCount int
-}
-
-func (s *countingStore) Get(key []byte) []byte {
-	s.readCount++
-	return s.ReadWriter.Get(key)
 }
 
 func TestRecallOfASitesOnlyGeneratorReadsNoSealedHistory(t *testing.T) {

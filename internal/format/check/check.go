@@ -82,24 +82,27 @@ func (s Statistics) ComputeScore(thresholds []float64) (score float64, checkInde
 // or of the one below it if the colluders and a faulty site reach the median.
 func CalibrateThresholds(checks []Check, sites []Statistics, colluderCount int) []float64 {
 	thresholds := make([]float64, len(checks))
-	values := make([]float64, len(sites))
 	for index, check := range checks {
-		thresholds[index] = check.Floor
-		if len(sites) <= 2*colluderCount {
-			continue
+		var values SortedValues[float64]
+		for _, statistics := range sites {
+			values.InsertValue(statistics[index])
 		}
-		for siteIndex, statistics := range sites {
-			values[siteIndex] = statistics[index]
-		}
-		slices.Sort(values)
-		limitIndex, ceiling := (len(values)-1)/2, math.Inf(1)
-		// A check without a ceiling keeps the rule by which old logs replay and old trails verify.
-		if check.Ceiling > 0 {
-			limitIndex = max(0, min(limitIndex, len(values)-2-colluderCount))
-			ceiling = check.Ceiling
-		}
-		limit := max(check.Floor, check.Factor*values[limitIndex])
-		thresholds[index] = min(ceiling, max(check.Floor, check.Factor*min(values[len(values)-1-colluderCount], limit)))
+		thresholds[index] = check.ComputeThreshold(values, colluderCount)
 	}
 	return thresholds
+}
+
+// ComputeThreshold is CalibrateThresholds for one check.
+func (c Check) ComputeThreshold(values SortedValues[float64], colluderCount int) float64 {
+	if len(values) <= 2*colluderCount {
+		return c.Floor
+	}
+	limitIndex, ceiling := (len(values)-1)/2, math.Inf(1)
+	// A check without a ceiling keeps the rule by which old logs replay and old trails verify.
+	if c.Ceiling > 0 {
+		limitIndex = max(0, min(limitIndex, len(values)-2-colluderCount))
+		ceiling = c.Ceiling
+	}
+	limit := max(c.Floor, c.Factor*values[limitIndex])
+	return min(ceiling, max(c.Floor, c.Factor*min(values[len(values)-1-colluderCount], limit)))
 }

@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 )
 
@@ -80,19 +79,51 @@ func ValidateEffects(effects []Effect) error {
 // FindSharedEffects returns each association that 2*colluderCount + 2 sites show, with the strength that all of
 // them reach. So 2*colluderCount + 1 sites other than any publisher show it, and most of those are honest. Ledgers
 // and audits repeat this rule, so a change needs a cluster version. See journal/table-screen-exemptions.md.
-func FindSharedEffects(sites [][]Effect, colluderCount int) (shared []Effect) {
-	siteCount := 2*colluderCount + 2
-	strengths := make(map[Association][]int)
+func FindSharedEffects(sites [][]Effect, colluderCount int) []Effect {
+	var set EffectSet
 	for _, effects := range sites {
-		for _, effect := range effects {
-			strengths[effect.Association] = append(strengths[effect.Association], effect.Strength)
+		set.AddEffects(effects)
+	}
+	return set.FindShared(colluderCount)
+}
+
+// EffectSet holds the effects of several sites. The zero value is empty.
+type EffectSet struct {
+	strengths map[Association]SortedValues[int]
+}
+
+// AddEffects adds those of one site.
+func (s *EffectSet) AddEffects(effects []Effect) {
+	if s.strengths == nil {
+		s.strengths = map[Association]SortedValues[int]{}
+	}
+	for _, effect := range effects {
+		values := s.strengths[effect.Association]
+		values.InsertValue(effect.Strength)
+		s.strengths[effect.Association] = values
+	}
+}
+
+// RemoveEffects undoes an AddEffects of equal effects.
+func (s *EffectSet) RemoveEffects(effects []Effect) {
+	for _, effect := range effects {
+		values := s.strengths[effect.Association]
+		if values.RemoveValue(effect.Strength); len(values) == 0 {
+			delete(s.strengths, effect.Association)
+		} else {
+			s.strengths[effect.Association] = values
 		}
 	}
-	maps.DeleteFunc(strengths, func(_ Association, values []int) bool { return len(values) < siteCount })
-	for _, association := range slices.SortedFunc(maps.Keys(strengths), compareAssociations) {
-		values := strengths[association]
-		slices.Sort(values)
-		shared = append(shared, Effect{association, values[len(values)-siteCount]})
+}
+
+// FindShared is FindSharedEffects.
+func (s *EffectSet) FindShared(colluderCount int) (shared []Effect) {
+	siteCount := 2*colluderCount + 2
+	for association, values := range s.strengths {
+		if len(values) >= siteCount {
+			shared = append(shared, Effect{association, values[len(values)-siteCount]})
+		}
 	}
+	slices.SortFunc(shared, func(a, b Effect) int { return compareAssociations(a.Association, b.Association) })
 	return shared
 }
