@@ -62,7 +62,7 @@ func followDirectory(ctx context.Context, member *rpc.Client) {
 	ctx, cancel := idle.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
 	// The next command tries again after a failure.
-	if _, err := member.GetDirectory(ctx, 0); err == nil {
+	if _, err := member.GetSiteDirectory(ctx); err == nil {
 		_ = enrollment.FollowRotation(ctx, member)
 	}
 }

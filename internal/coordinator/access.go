@@ -188,7 +188,7 @@ func (s *Server) checkMember(ctx context.Context, peer protocol.Peer, check func
 	if status, _ := s.replica.GetStatus(); !status.IsRecovered {
 		return s.newNotLeaderError()
 	}
-	if check(s.loadDirectory().members[peer.Name]) == nil {
+	if check(s.loadDirectory().GetMember(peer.Name)) == nil {
 		return nil
 	}
 	_, err := readLinearizable(ctx, s, func(store kv.Reader) (protocol.Empty, error) {

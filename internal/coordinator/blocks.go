@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -156,10 +155,4 @@ func (s *Server) convertPanel(state *panel.State) protocol.Panel {
 	}
 }
 
-func (s *Server) loadSigningKeys() ledger.SigningKeys {
-	directory := s.loadDirectory()
-	return ledger.SigningKeys{
-		Revision: directory.Revision,
-		GetKey:   func(site string) ed25519.PublicKey { return directory.members[site].SigningKey },
-	}
-}
+func (s *Server) loadSigningKeys() ledger.SigningKeys { return s.loadDirectory().GetSigningKeys() }

@@ -1,36 +1,39 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/base/tick"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// directoryBatchDelay merges revisions for watchers that do not authorize callers. While n sites
-// join, each would otherwise download n revisions of n members. Their polls also share a read index.
+// directoryBatchDelay merges revisions for watchers that do not authorize callers. Their polls also share a read index.
 const directoryBatchDelay = 500 * time.Millisecond
 
-// directoryView is an immutable, indexed directory.
+// directoryView is an immutable directory, with what all of its callers share.
 type directoryView struct {
-	*protocol.Directory
-	generation       uint64
-	members          map[string]protocol.Member
-	storageAddresses map[string]string
-	getDigest        func() digest.Digest
+	*ledger.IndexedDirectory
+	generation        uint64
+	storageAddresses  map[string]string
+	getEncodedMembers func() *protocol.EncodedMembers
+	getDigest         func() digest.Digest
+	getSiteDigest     func() digest.Digest
 }
 
 // directoryCache keeps authorization off the disk.
 type directoryCache struct {
 	generation atomic.Uint64
-	mutex      sync.Mutex
-	view       *directoryView
+	// mutex is held while view is replaced.
+	mutex sync.Mutex
+	view  atomic.Pointer[directoryView]
 	// acknowledged is the last view for which waitForDirectory has succeeded.
 	acknowledged atomic.Pointer[directoryView]
 }
@@ -43,31 +46,55 @@ func (s *Server) invalidateDirectory() {
 // loadDirectory returns this replica's directory.
 func (s *Server) loadDirectory() *directoryView {
 	cache := &s.directory
+	if view := cache.view.Load(); view != nil && view.generation == cache.generation.Load() {
+		return view
+	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if generation := cache.generation.Load(); cache.view == nil || cache.view.generation != generation {
-		directory := readLocal(s, ledger.GetDirectory)
-		view := &directoryView{
-			Directory: directory, generation: generation, getDigest: sync.OnceValue(directory.ComputeDigest),
-			members: map[string]protocol.Member{}, storageAddresses: map[string]string{},
-		}
-		for _, member := range view.Members {
-			view.members[member.Name] = member
-		}
-		for _, node := range slices.Concat(view.StorageNodes, view.NextStorageNodes) {
-			view.storageAddresses[node.Name] = node.Address
-		}
-		cache.view = view
+	view := cache.view.Load()
+	if generation := cache.generation.Load(); view == nil || view.generation != generation {
+		s.replica.View(func(store kv.Reader) { view = loadDirectoryView(store, view, generation) })
+		cache.view.Store(view)
 	}
-	return cache.view
+	return view
+}
+
+// loadDirectoryView reuses the unchanged parts of previous, which may be nil.
+func loadDirectoryView(store kv.Reader, previous *directoryView, generation uint64) *directoryView {
+	previous = cmp.Or(previous, new(directoryView))
+	directory := ledger.LoadDirectory(store, previous.IndexedDirectory)
+	view := &directoryView{
+		IndexedDirectory: directory, generation: generation, storageAddresses: map[string]string{},
+		getEncodedMembers: previous.getEncodedMembers, getSiteDigest: sync.OnceValue(directory.ComputeSiteDigest),
+	}
+	if !directory.SharesMembers {
+		view.getEncodedMembers = sync.OnceValue(func() *protocol.EncodedMembers {
+			return protocol.EncodeMembers(directory.Members)
+		})
+	}
+	view.getDigest = sync.OnceValue(func() digest.Digest { return view.getEncoded().ComputeDigest() })
+	for _, node := range slices.Concat(view.StorageNodes, view.NextStorageNodes) {
+		view.storageAddresses[node.Name] = node.Address
+	}
+	return view
+}
+
+func (v *directoryView) getEncoded() protocol.EncodedDirectory {
+	return protocol.EncodedDirectory{Directory: *v.Directory, Members: v.getEncodedMembers()}
+}
+
+// isKnown reports whether the caller of request already holds what it would receive.
+func (v *directoryView) isKnown(request protocol.DirectoryRequest) bool {
+	return v.Revision == request.KnownRevision ||
+		(request.SelectsSiteFields && request.KnownSiteDigest == v.getSiteDigest())
 }
 
 func (s *Server) getDirectory(
 	ctx context.Context,
 	peer protocol.Peer,
 	request protocol.DirectoryRequest,
-) (protocol.Directory, error) {
-	directory := protocol.Directory{Revision: request.KnownRevision}
+) (protocol.EncodedDirectory, error) {
+	directory := protocol.EncodedDirectory{Directory: protocol.Directory{Revision: request.KnownRevision}}
 	if request.KnownRevision != 0 && (peer.Role == protocol.RoleSite || peer.Role == protocol.RoleReader) {
 		if err := tick.Wait(ctx, directoryBatchDelay); err != nil {
 			return directory, err
@@ -82,14 +109,44 @@ func (s *Server) getDirectory(
 		s.invalidateDirectory()
 	}
 	var view *directoryView
-	err = s.waitUntilTimeout(ctx, current, topicDirectory, getPollTimeout(), func() bool {
+	changeTopic := topicDirectory
+	if request.SelectsSiteFields {
+		changeTopic = topicSiteFields
+	}
+	err = s.waitUntilTimeout(ctx, current, changeTopic, getPollTimeout(), func() bool {
 		view = s.loadDirectory()
-		return view.Revision != request.KnownRevision
+		return !view.isKnown(request)
 	})
-	if err := s.finishPoll(ctx, peer, err); err != nil || view.Revision == request.KnownRevision {
+	if err := s.finishPoll(ctx, peer, err); err != nil || view.isKnown(request) {
 		return directory, err
 	}
-	return s.signDirectory(ctx, view)
+	if request.SelectsSiteFields {
+		return protocol.EncodedDirectory{Directory: view.SelectSiteFields()}, s.waitForDirectory(ctx, view)
+	}
+	directory, err = s.signDirectory(ctx, view)
+	if request.KnownMembersDigest == view.getEncodedMembers().Digest {
+		directory.Members = nil
+	}
+	return directory, err
+}
+
+// notifySiteWatchers wakes the polls of sites only when their fields change. While n sites calibrate, each would
+// otherwise wake n times.
+func (s *Server) notifySiteWatchers(ctx context.Context) {
+	changes := s.changes.addWaiter(topicDirectory)
+	defer s.changes.removeWaiter(topicDirectory, changes)
+	var notifiedDigest digest.Digest
+	for {
+		select {
+		case <-changes:
+		case <-ctx.Done():
+			return
+		}
+		if siteDigest := s.loadDirectory().getSiteDigest(); siteDigest != notifiedDigest {
+			notifiedDigest = siteDigest
+			s.changes.notify(topicSiteFields)
+		}
+	}
 }
 
 // getPollTimeout ends the polls that every idle member repeats together with its pings.
@@ -109,11 +166,13 @@ func (s *Server) waitForDirectory(ctx context.Context, view *directoryView) erro
 }
 
 // signDirectory caches no signature, because the profile adopts a key change after the ledger does.
-func (s *Server) signDirectory(ctx context.Context, view *directoryView) (directory protocol.Directory, err error) {
+func (s *Server) signDirectory(
+	ctx context.Context, view *directoryView,
+) (directory protocol.EncodedDirectory, err error) {
 	if err := s.waitForDirectory(ctx, view); err != nil {
 		return directory, err
 	}
-	directory = *view.Directory
+	directory = view.getEncoded()
 	directory.Signatures, err = s.client.Identity.SignDirectory(view.getDigest())
 	return directory, err
 }
@@ -122,11 +181,11 @@ func (s *Server) copyDirectory(
 	ctx context.Context,
 	_ protocol.Peer,
 	request protocol.DirectoryRequest,
-) (protocol.Directory, error) {
+) (protocol.EncodedDirectory, error) {
 	if view := s.loadDirectory(); view.Revision > request.KnownRevision {
 		return s.signDirectory(ctx, view)
 	}
-	return protocol.Directory{}, nil
+	return protocol.EncodedDirectory{}, nil
 }
 
 // finishPoll returns waitError, or else refuses a peer that was suspended during its long poll.

@@ -1,11 +1,13 @@
 package coordinator_test
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
@@ -57,6 +59,37 @@ func TestLeaderSignsTheDirectory(t *testing.T) {
 	require.NoError(t, identity.VerifyDirectory(e.GetDirectory()))
 }
 
+func TestDirectoryOmitsWhatTheCallerDoesNotNeed(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.Start(t, 1, 1)
+	site := cluster.JoinMember("site", protocol.RoleSite)
+	known, err := site.GetSiteDirectory(t.Context())
+	require.NoError(t, err)
+	full := cluster.GetDirectory()
+	require.Equal(t, full.SelectSiteFields(), *known)
+	siteRequest := protocol.DirectoryRequest{
+		KnownRevision: known.Revision, SelectsSiteFields: true, KnownSiteDigest: known.ComputeSiteDigest(),
+	}
+	nodeRequest := protocol.DirectoryRequest{
+		KnownRevision: full.Revision, KnownMembersDigest: protocol.EncodeMembers(full.Members).Digest,
+	}
+	node := cluster.OpenClient(cluster.StorageNodes[0].Name)
+
+	cluster.AddTable(simulator.LabSchema())
+	changed := coordinatortest.Call(t, node, protocol.GetDirectory, nodeRequest)
+	require.Nil(t, changed.Members)
+	changed.Members = full.Members
+	require.NoError(t, node.Identity.VerifyDirectory(&changed))
+	*known = coordinatortest.Call(t, site, protocol.GetDirectory, siteRequest)
+	require.Equal(t, changed.SelectSiteFields(), *known)
+
+	cluster.JoinMember("reader", protocol.RoleReader)
+	require.Len(t, coordinatortest.Call(t, node, protocol.GetDirectory, nodeRequest).Members, len(full.Members)+1)
+	siteRequest.KnownRevision, siteRequest.KnownSiteDigest = known.Revision, known.ComputeSiteDigest()
+	require.Equal(t, protocol.Directory{Revision: known.Revision},
+		coordinatortest.Call(t, site, protocol.GetDirectory, siteRequest))
+}
+
 // A node verifies the directory that it decoded, so decoding must lose nothing, such as an empty list.
 func TestDirectoryKeepsItsDigestWhenDecoded(t *testing.T) {
 	for seed := range uint64(3) {
@@ -68,6 +101,14 @@ func TestDirectoryKeepsItsDigestWhenDecoded(t *testing.T) {
 			directory := ledger.GetDirectory(store)
 			require.NoError(t, codec.Unmarshal(codec.Marshal(directory), &decoded))
 			require.Equal(t, directory.ComputeDigest(), decoded.ComputeDigest())
+			encoded := protocol.EncodedDirectory{
+				Directory: *directory,
+				Members:   protocol.EncodeMembers(directory.Members),
+			}
+			require.Equal(t, codec.Marshal(directory), codec.Marshal(encoded))
+			expectedJSON, _ := json.Marshal(directory)
+			actualJSON, _ := json.Marshal(encoded)
+			require.JSONEq(t, string(expectedJSON), string(actualJSON))
 		}
 	}
 }

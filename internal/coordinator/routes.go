@@ -41,8 +41,8 @@ func (s *Server) registerRoutes() {
 
 	// directory.go
 	rpc.Handle(s.router, protocol.WatchLeader, s.watchLeader)
-	rpc.Handle(s.router, protocol.GetDirectory, s.getDirectory)
-	rpc.Handle(s.router, protocol.CopyDirectory, s.copyDirectory)
+	s.router.HandleRoute(http.MethodPost, protocol.GetDirectory.Route, rpc.NewCallHandler(s.getDirectory))
+	s.router.HandleRoute(http.MethodPost, protocol.CopyDirectory.Route, rpc.NewCallHandler(s.copyDirectory))
 
 	// keys.go
 	rpc.ServeKeyHistory(s.router, s.client.Identity)

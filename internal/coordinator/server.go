@@ -77,6 +77,8 @@ type topic int
 
 const (
 	topicDirectory topic = iota
+	// topicSiteFields reports a new protocol.Directory.ComputeSiteDigest.
+	topicSiteFields
 	topicVersion
 	// topicPanels reports a pending panel without a lease.
 	topicPanels
@@ -189,6 +191,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	})
 	s.background.Go(func() { s.blocks.Run(serveContext) })
 	s.background.Go(func() { s.followLeadership(serveContext) })
+	s.background.Go(func() { s.notifySiteWatchers(ctx) })
 	s.background.Go(func() { s.followKeyHistory(ctx) })
 	s.background.Go(func() { s.followCoordinators(ctx) })
 	s.background.Go(func() { s.runHandover(ctx) })

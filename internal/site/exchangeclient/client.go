@@ -59,19 +59,19 @@ func (c *Client) Close() {
 	c.RPC.Close()
 }
 
-// GetDirectory returns the last known directory, and fetches it if there is none.
+// GetDirectory returns the last known directory, and fetches it if there is none. It may lack the members and thresholds.
 func (c *Client) GetDirectory(ctx context.Context) (*protocol.Directory, error) {
 	if directory := c.directory.Load(); directory != nil {
 		return directory, nil
 	}
-	directory, err := c.RPC.GetDirectory(ctx, 0)
+	directory, err := c.RPC.GetSiteDirectory(ctx)
 	if err == nil && c.directory.Load() == nil {
 		c.setDirectory(directory)
 	}
 	return directory, err
 }
 
-// WatchDirectory keeps the directory current and passes each revision to update, until ctx ends.
+// WatchDirectory keeps the directory current and passes each change to update, until ctx ends.
 func (c *Client) WatchDirectory(ctx context.Context, update func(*protocol.Directory)) {
 	c.RPC.WatchDirectory(ctx, func(directory *protocol.Directory) {
 		c.setDirectory(directory)

@@ -71,7 +71,7 @@ func (t *Tracker) followDirectory(ctx context.Context, save func(*Snapshot) erro
 }
 
 // saveChanges saves the newest snapshot, if it is unsaved, after each element of changes and at their end.
-// It repeats a failed save until it succeeds.
+// It repeats a failed save until it succeeds. Each calibration changes thresholds, so those wait for the next save.
 func (t *Tracker) saveChanges(changes <-chan struct{}, save func(*Snapshot) error) {
 	var saved *Snapshot
 	var retry <-chan time.Time
@@ -81,7 +81,7 @@ func (t *Tracker) saveChanges(changes <-chan struct{}, save func(*Snapshot) erro
 		case <-retry:
 		}
 		snapshot := t.GetSnapshot()
-		if snapshot == saved {
+		if snapshot == saved || (isOpen && snapshot.differsOnlyInThresholds(saved)) {
 			continue
 		}
 		if err := save(snapshot); err != nil {
@@ -106,9 +106,13 @@ func (t *Tracker) pollLeader(ctx context.Context, knownRevision uint64) (revisio
 
 // fetchDirectory is rpc.Client.GetDirectory, except that installDirectory records the key history.
 func (t *Tracker) fetchDirectory(ctx context.Context, knownRevision uint64) (*protocol.Directory, error) {
-	request := protocol.DirectoryRequest{KnownRevision: knownRevision}
+	known := t.GetSnapshot()
+	request := protocol.DirectoryRequest{KnownRevision: knownRevision, KnownMembersDigest: known.getMembersDigest()}
 	directory, err := rpc.CallLeaderWithIdleTimeout(ctx, t.client, protocol.GetDirectory, request, pollIdleTimeout)
 	if err == nil {
+		if directory.Members == nil {
+			directory.Members = known.Members
+		}
 		updateProfile(func() {
 			t.client.RecordCoordinators(directory.Coordinators)
 			t.client.RecordStorageNodes(directory.GetTargetNodes())

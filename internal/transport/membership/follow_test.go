@@ -64,6 +64,20 @@ func TestStalledDiskDoesNotDelayASuspension(t *testing.T) {
 	require.EqualValues(t, 2, lastSaved.Load().Revision)
 }
 
+func TestTrackerKeepsTheMembersThatAnAnswerOmits(t *testing.T) {
+	tracker, served := startTracker(t)
+	served.Store(newDirectory(1, false))
+	require.NoError(t, tracker.Refresh(t.Context()))
+	first := tracker.GetSnapshot()
+	served.Store(&protocol.Directory{Revision: 2})
+	require.NoError(t, tracker.Refresh(t.Context()))
+	require.Equal(t, newDirectory(2, false), tracker.GetSnapshot().Directory)
+	require.True(t, tracker.GetSnapshot().differsOnlyInThresholds(first))
+	served.Store(newDirectory(3, true))
+	require.NoError(t, tracker.Refresh(t.Context()))
+	require.False(t, tracker.GetSnapshot().differsOnlyInThresholds(first))
+}
+
 func TestSuspensionIsFinalOnlyIfTheLeaderConfirmsIt(t *testing.T) {
 	tracker, served := startTracker(t)
 	caller := protocol.Caller{Peer: reader}

@@ -36,8 +36,25 @@ type savedDirectory struct {
 // Snapshot is one immutable revision of the directory, indexed for lookups.
 type Snapshot struct {
 	*protocol.Directory
-	members map[string]protocol.Member
+	*memberIndex
 	schemas map[schemaKey]func() (*schema.Schema, error)
+}
+
+// memberIndex is shared by the snapshots that share the slice Directory.Members.
+type memberIndex struct {
+	members          map[string]protocol.Member
+	getMembersDigest func() digest.Digest
+}
+
+func newMemberIndex(members []protocol.Member) *memberIndex {
+	index := &memberIndex{
+		members:          make(map[string]protocol.Member, len(members)),
+		getMembersDigest: sync.OnceValue(func() digest.Digest { return protocol.EncodeMembers(members).Digest }),
+	}
+	for _, member := range members {
+		index.members[member.Name] = member
+	}
+	return index
 }
 
 // Tracker holds the newest known directory. It saves each revision, so that a server which
@@ -88,19 +105,35 @@ type schemaKey struct {
 }
 
 func newSnapshot(directory *protocol.Directory) *Snapshot {
-	snapshot := &Snapshot{directory, map[string]protocol.Member{}, map[schemaKey]func() (*schema.Schema, error){}}
-	for _, member := range directory.Members {
-		snapshot.members[member.Name] = member
+	return deriveSnapshot(directory, &Snapshot{Directory: new(protocol.Directory)})
+}
+
+// deriveSnapshot reuses the member index and the parsed schemas of previous where they are unchanged.
+func deriveSnapshot(directory *protocol.Directory, previous *Snapshot) *Snapshot {
+	snapshot := &Snapshot{directory, previous.memberIndex, map[schemaKey]func() (*schema.Schema, error){}}
+	if members := directory.Members; len(members) == 0 || len(members) != len(previous.Members) ||
+		&members[0] != &previous.Members[0] {
+		snapshot.memberIndex = newMemberIndex(members)
 	}
 	for _, table := range directory.Tables {
 		for _, revision := range table.ListRevisions() {
+			key := schemaKey{table.Name, revision}
 			selected, _ := table.SelectRevision(revision) // The table lists it.
-			snapshot.schemas[schemaKey{table.Name, revision}] = sync.OnceValues(
+			if old, err := previous.FindRevision(table.Name, revision); err == nil && old.Schema == selected.Schema {
+				snapshot.schemas[key] = previous.schemas[key]
+				continue
+			}
+			snapshot.schemas[key] = sync.OnceValues(
 				func() (*schema.Schema, error) { return kind.ParseSchema([]byte(selected.Schema)) },
 			)
 		}
 	}
 	return snapshot
+}
+
+// differsOnlyInThresholds disregards the revisions and signatures. other may be nil.
+func (s *Snapshot) differsOnlyInThresholds(other *Snapshot) bool {
+	return other != nil && s.memberIndex == other.memberIndex && s.ComputeSiteDigest() == other.ComputeSiteDigest()
 }
 
 // installDirectory takes a leader's answer. Revisions only grow, also across restores, because a directory is
@@ -120,7 +153,7 @@ func (t *Tracker) installDirectory(directory *protocol.Directory) {
 // replaceSnapshot requires installMutex.
 func (t *Tracker) replaceSnapshot(directory *protocol.Directory) {
 	t.liveRevision = directory.Revision
-	t.snapshot.Store(newSnapshot(directory))
+	t.snapshot.Store(deriveSnapshot(directory, t.GetSnapshot()))
 }
 
 func (t *Tracker) saveSnapshot(snapshot *Snapshot) error {

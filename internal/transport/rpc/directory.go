@@ -12,7 +12,16 @@ import (
 
 // GetDirectory calls protocol.GetDirectory, and records the nodes and the key history.
 func (c *Client) GetDirectory(ctx context.Context, knownRevision uint64) (*protocol.Directory, error) {
-	directory, err := CallLeader(ctx, c, protocol.GetDirectory, protocol.DirectoryRequest{KnownRevision: knownRevision})
+	return c.fetchDirectory(ctx, protocol.DirectoryRequest{KnownRevision: knownRevision})
+}
+
+// GetSiteDirectory is GetDirectory for a caller that needs only protocol.Directory.SelectSiteFields.
+func (c *Client) GetSiteDirectory(ctx context.Context) (*protocol.Directory, error) {
+	return c.fetchDirectory(ctx, protocol.DirectoryRequest{SelectsSiteFields: true})
+}
+
+func (c *Client) fetchDirectory(ctx context.Context, request protocol.DirectoryRequest) (*protocol.Directory, error) {
+	directory, err := CallLeader(ctx, c, protocol.GetDirectory, request)
 	if err != nil {
 		return nil, err
 	}
@@ -40,13 +49,13 @@ func (c *Client) RecordCoordinators(coordinators []protocol.Node) {
 	}
 }
 
-// WatchDirectory passes each revision of the directory to update, until ctx ends.
+// WatchDirectory passes each change of protocol.Directory.SelectSiteFields to update, until ctx ends.
 func (c *Client) WatchDirectory(ctx context.Context, update func(*protocol.Directory)) {
-	var revision uint64
+	request := protocol.DirectoryRequest{SelectsSiteFields: true}
 	for ctx.Err() == nil {
-		directory, err := c.GetDirectory(ctx, revision)
-		if err == nil && directory.Revision != revision {
-			revision = directory.Revision
+		directory, err := c.fetchDirectory(ctx, request)
+		if err == nil && directory.Revision != request.KnownRevision {
+			request.KnownRevision, request.KnownSiteDigest = directory.Revision, directory.ComputeSiteDigest()
 			update(directory)
 		} else if err != nil && Sleep(ctx, time.Second) == nil {
 			slog.Warn("directory poll failed", "error", err)
