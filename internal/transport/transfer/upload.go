@@ -154,29 +154,7 @@ func (u *upload) send(ctx context.Context, current *attempt) (release protocol.R
 			}
 		}()
 	}
-	var isSending atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		Got100Continue: func() {
-			if current.start() == nil {
-				isSending.Store(true)
-				u.flow.OnPermit()
-				current.stallTimer.Reset(acknowledgementTimeout + time.Duration(u.size/minUploadRate)*time.Second)
-			}
-		},
-		Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
-			switch status {
-			case http.StatusProcessing:
-				current.recordBusyReport()
-				if isSending.Load() {
-					current.race.nodes.slowBodyTime.Store(new(time.Now()))
-				}
-			case protocol.StatusUploadReceived:
-				isSending.Store(false)
-				u.flow.OnReceipt()
-			}
-			return nil
-		},
-	})
+	ctx = httptrace.WithClientTrace(ctx, u.newTrace(current))
 	body := &attemptBody{content: u.content, attempt: current}
 	response, err := current.client.Send(
 		ctx,
@@ -204,6 +182,33 @@ func (u *upload) send(ctx context.Context, current *attempt) (release protocol.R
 	}
 	u.mayBeRegistered.Store(true)
 	return release, err
+}
+
+// newTrace passes the interim responses of a node to current and to u.flow.
+func (u *upload) newTrace(current *attempt) *httptrace.ClientTrace {
+	var isSending atomic.Bool
+	return &httptrace.ClientTrace{
+		Got100Continue: func() {
+			if current.start() == nil {
+				isSending.Store(true)
+				u.flow.OnPermit()
+				current.stallTimer.Reset(acknowledgementTimeout + time.Duration(u.size/minUploadRate)*time.Second)
+			}
+		},
+		Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+			switch status {
+			case http.StatusProcessing:
+				current.recordBusyReport()
+				if isSending.Load() {
+					current.race.nodes.slowBodyTime.Store(new(time.Now()))
+				}
+			case protocol.StatusUploadReceived:
+				isSending.Store(false)
+				u.flow.OnReceipt()
+			}
+			return nil
+		},
+	}
 }
 
 // The states of an attemptBody.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -172,37 +173,26 @@ func TestUploadDoesNotWaitForNodesThatAreCutOff(t *testing.T) {
 
 // The first node has the batch, and may register it, when the second one refuses.
 func TestRefusalOfAHedgeDoesNotHideTheFirstAcknowledgement(t *testing.T) {
-	alliance := rpctest.StartAlliance(t, 2)
-	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
-	var requestCount atomic.Int64
-	received := make(chan struct{})
-	refused := make(chan struct{})
-	var addresses []string
-	for _, server := range alliance.StorageNodes {
-		addresses = append(addresses, server.Address)
-		server.Router.HandleRoute(
-			http.MethodPost,
-			route,
-			func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
-				if requestCount.Add(1) == 2 {
-					<-received
-					close(refused)
-					return protocol.NewError(protocol.CodeOverQuota, "scripted failure")
-				}
-				_, err := io.Copy(io.Discard, request.Body)
-				close(received)
-				<-refused
-				time.Sleep(100 * time.Millisecond)
-				rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
-				return err
-			},
-		)
-	}
-	nodes := NewNodes(alliance.Operator)
-	nodes.SetAddresses(addresses)
-	release, err := nodes.UploadBatch(t.Context(), protocol.Signed[protocol.Manifest]{}, []byte("content"))
-	require.NoError(t, err)
-	require.EqualValues(t, 1, release.Sequence)
+	client := rpctest.StartAlliance(t, 1).Operator
+	synctest.Test(t, func(t *testing.T) {
+		nodes := NewNodes(client)
+		nodes.SetAddresses([]string{"first.invalid:1", "second.invalid:1"})
+		u := &upload{flow: &UploadFlow{OnPermit: func() {}, OnReceipt: func() {}}}
+		var requestCount atomic.Int64
+		refused := make(chan struct{})
+		send := func(ctx context.Context, current *attempt) (protocol.Release, error) {
+			if requestCount.Add(1) == 2 {
+				close(refused)
+				return protocol.Release{}, protocol.NewError(protocol.CodeOverQuota, "scripted failure")
+			}
+			u.newTrace(current).Got100Continue()
+			<-refused
+			return protocol.Release{Sequence: 1}, rpc.Sleep(ctx, 100*time.Millisecond)
+		}
+		release, err := runWithFailover(t.Context(), nodes, nodes.routeUpload(nodes.clientKey, 1), send)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, release.Sequence)
+	})
 }
 
 func TestHedgeDelayFollowsTheMedianAndIgnoresOutliers(t *testing.T) {
@@ -218,46 +208,32 @@ func TestHedgeDelayFollowsTheMedianAndIgnoresOutliers(t *testing.T) {
 }
 
 func TestBodyIsSentAgainOnlyOnceItsNodeStopsReportingThatItIsBusy(t *testing.T) {
-	alliance := rpctest.StartAlliance(t, 2)
-	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
-	var requestCount atomic.Int64
-	var isSilent atomic.Bool
-	reportBusy := func(writer http.ResponseWriter) {
-		for range 60 {
-			writer.WriteHeader(http.StatusProcessing)
-			time.Sleep(20 * time.Millisecond)
+	client := rpctest.StartAlliance(t, 1).Operator
+	synctest.Test(t, func(t *testing.T) {
+		const reportCount, reportInterval = 60, 20 * time.Millisecond
+		nodes := NewNodes(client)
+		nodes.SetAddresses([]string{"first.invalid:1", "second.invalid:1"})
+		u := &upload{flow: &UploadFlow{OnPermit: func() {}, OnReceipt: func() {}}}
+		var requestCount atomic.Int64
+		startTime := time.Now()
+		send := func(ctx context.Context, current *attempt) (time.Duration, error) {
+			trace := u.newTrace(current)
+			trace.Got100Continue()
+			if requestCount.Add(1) > 1 {
+				return time.Since(startTime), nil
+			}
+			for range reportCount {
+				time.Sleep(reportInterval)
+				assert.NoError(t, trace.Got1xxResponse(http.StatusProcessing, nil))
+			}
+			<-ctx.Done()
+			return 0, ctx.Err()
 		}
-	}
-	handleUpload := func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
-		isFirst := requestCount.Add(1) == 1
-		if !isFirst && !isSilent.Load() {
-			t.Error("the upload was hedged while its node reported progress")
-		}
-		if _, err := io.Copy(io.Discard, request.Body); err != nil {
-			return err
-		}
-		if isFirst {
-			reportBusy(writer)
-			isSilent.Store(true)
-			<-request.Context().Done()
-			return nil
-		}
-		rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
-		return nil
-	}
-	nodes := NewNodes(alliance.Operator)
-	var addresses []string
-	for _, server := range alliance.StorageNodes {
-		addresses = append(addresses, server.Address)
-		server.Router.HandleRoute(http.MethodPost, route, handleUpload)
-	}
-	nodes.SetAddresses(addresses)
-	// A slow TLS handshake must not cause the hedge.
-	nodes.uploadStarts.minDelay = 400 * time.Millisecond
-	release, err := nodes.UploadBatch(t.Context(), protocol.Signed[protocol.Manifest]{}, []byte("content"))
-	require.NoError(t, err)
-	require.EqualValues(t, 1, release.Sequence)
-	require.EqualValues(t, 2, requestCount.Load())
+		hedgeDelay, err := runWithFailover(t.Context(), nodes, nodes.routeUpload(nodes.clientKey, 1), send)
+		require.NoError(t, err)
+		require.Equal(t, reportCount*reportInterval+protocol.UploadProgressValidity, hedgeDelay)
+		require.EqualValues(t, 2, requestCount.Load())
+	})
 }
 
 func TestTheWaitOfAnOutageDoesNotDelayLaterHedges(t *testing.T) {
