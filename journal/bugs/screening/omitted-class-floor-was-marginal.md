@@ -2,7 +2,16 @@
 
 Found by the test suite.
 
-**Cause.** `TestFewMislabeledRowsOfAnOmittedClassAreRejected` required that 5% mislabeled rows are detected. Its scan fits differ between runs
-although the test seeds `crypto/rand`; the reason is not known. In ten runs, the statistic was 0.28 to 0.41 against a floor of 0.32.
+**Symptom.** `TestFewMislabeledRowsOfAnOmittedClassAreRejected` requires that 5% mislabeled rows are detected. Its scan fits differed
+between runs although the test seeds `crypto/rand`. In ten runs, the statistic was 0.28 to 0.41 against a floor of 0.32.
 
-**Fix.** The assertion was false, so it now takes 8%, where the statistic was 0.46 to 0.56. The known issue says 5%, not 4%.
+**Cause.** A scan fit handles its classes concurrently, and each release takes its key from the one seeded stream. The scheduler
+thus decided which release got which key, in every test that fits a scan generator of several large classes.
+
+**Fix.** Those tests fit on one processor (`test/noisetest`), and keep their seeds. This one gets 0.35 in every run. Detection at 5% is
+marginal, so the known issue says 5%, not 4%.
+
+**Tried first.** The assertion took 8%, which hid the cause. A stream of keys for each class would also work, but would change
+the privacy code for the sake of tests.
+
+**Tests:** `TestSeedRepeatsAFitOfSeveralClasses`.

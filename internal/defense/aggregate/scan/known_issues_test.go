@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dp"
 	generator "cirrus.example/cirrus/internal/privacy/generator/scan"
 	"cirrus.example/cirrus/test/knownissue"
+	"cirrus.example/cirrus/test/noisetest"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -138,7 +139,9 @@ func measureLargestGain(t *testing.T, holderCount int, voterIndexes ...int) floa
 	for site := range holderCount {
 		accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000})
 		require.NoError(t, err)
+		restore := noisetest.SerializeDraws(t)
 		fitted, err := generator.Fit(simulator.Simulate(tableSchema, 1, site, 2000), accountant)
+		restore()
 		require.NoError(t, err)
 		publishers = append(publishers, fitted.Sample([32]byte{}, 3000))
 	}

@@ -14,7 +14,6 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/privacy/dataset"
-	scangenerator "cirrus.example/cirrus/internal/privacy/generator/scan"
 	tablegenerator "cirrus.example/cirrus/internal/privacy/generator/table"
 	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
@@ -26,8 +25,7 @@ func TestSwappedTexturesAreRejected(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 32)
 	reference, err := FitReference(drawTextures(1, 0.1, -4), newAccountant(t, 1e6))
 	require.NoError(t, err)
-	fitted, err := scangenerator.Fit(drawTextures(2, 0.1, -4), newAccountant(t, 1e6))
-	require.NoError(t, err)
+	fitted := fitDataset(t, drawTextures(2, 0.1, -4), 1e6)
 	rows := fitted.Sample([32]byte{}, batch.DefaultRowCount)
 	mapCodes(rows.Labels(), func(label byte) byte { return label ^ label>>1 })
 	failedChecks := listFailedChecks(t, NewInspector(), reference, rows)
@@ -58,8 +56,8 @@ func TestFewMislabeledRowsOfAnOmittedClassAreRejected(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 31)
 	source, reference := fitLowNoiseModels(t)
 	expectUndetectedPoison(t, reference, selectRows(source, 9950, 50), func(b *batch.Batch) { relabelRows(b, 50) })
-	// The seed does not fix the scan fits. At 5% the statistic straddles its floor of 0.32; at 8% it is 0.46 to 0.56.
-	larger := measureMedianDisagreement(reference, relabelRows(selectRows(source, 9200, 800), 800))
+	// At 5%, the statistic is 0.35 with this seed, and 0.28 to 0.41 with other noise. Its floor is 0.32.
+	larger := measureMedianDisagreement(reference, relabelRows(selectRows(source, 9500, 500), 500))
 	require.Greater(t, larger, ListReferenceChecks(source.Schema)[disagreementIndex].Floor, "the miss must not grow")
 }
 

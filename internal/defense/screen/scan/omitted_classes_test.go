@@ -11,7 +11,6 @@ import (
 	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/numeric/imaging"
-	scangenerator "cirrus.example/cirrus/internal/privacy/generator/scan"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -19,11 +18,7 @@ import (
 // goroutines draw their noise, so a large epsilon keeps the verdicts from varying.
 func fitLowNoiseModels(t *testing.T) (*batch.Batch, *Reference) {
 	const microEpsilon = 50e6
-	fitted, err := scangenerator.Fit(
-		simulator.Simulate(simulator.ScanSchema(), 1, 0, 8000),
-		newAccountant(t, microEpsilon),
-	)
-	require.NoError(t, err)
+	fitted := fitDataset(t, simulator.Simulate(simulator.ScanSchema(), 1, 0, 8000), microEpsilon)
 	return fitted.Sample([32]byte{}, 30_000), fitReference(t, simulator.ScanSchema(), 10_000, microEpsilon)
 }
 

@@ -15,8 +15,10 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	generator "cirrus.example/cirrus/internal/privacy/generator/scan"
+	"cirrus.example/cirrus/test/noisetest"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -28,13 +30,15 @@ func newAccountant(t testing.TB, microEpsilon int64) *dp.Accountant {
 	return accountant
 }
 
-func fitGenerator(t testing.TB, siteIndex int) *generator.Generator {
-	fitted, err := generator.Fit(
-		simulator.Simulate(simulator.ScanSchema(), 1, siteIndex, 8000),
-		newAccountant(t, 1e6),
-	)
+func fitDataset(t testing.TB, data *dataset.Dataset, microEpsilon int64) *generator.Generator {
+	defer noisetest.SerializeDraws(t)()
+	fitted, err := generator.Fit(data, newAccountant(t, microEpsilon))
 	require.NoError(t, err)
 	return fitted
+}
+
+func fitGenerator(t testing.TB, siteIndex int) *generator.Generator {
+	return fitDataset(t, simulator.Simulate(simulator.ScanSchema(), 1, siteIndex, 8000), 1e6)
 }
 
 // fitReference returns a reference that has been through Marshal and LoadReference.
@@ -232,11 +236,7 @@ func TestHonestGeneratorsOfFewPatientsPass(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 33)
 	reference := fitReference(t, simulator.ScanSchema(), 10_000, 1e6)
 	for site := range 60 {
-		fitted, err := generator.Fit(
-			simulator.Simulate(simulator.ScanSchema(), 1, site, 800),
-			newAccountant(t, 1e6),
-		)
-		require.NoError(t, err)
+		fitted := fitDataset(t, simulator.Simulate(simulator.ScanSchema(), 1, site, 800), 1e6)
 		require.Empty(
 			t,
 			listFailedChecks(t, NewInspector(), reference, fitted.Sample([32]byte{}, 10_000)),

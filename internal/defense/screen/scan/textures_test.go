@@ -16,7 +16,6 @@ import (
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/texture"
 	"cirrus.example/cirrus/internal/privacy/dataset"
-	scangenerator "cirrus.example/cirrus/internal/privacy/generator/scan"
 	tablegenerator "cirrus.example/cirrus/internal/privacy/generator/table"
 	"cirrus.example/cirrus/test/slowtest"
 )
@@ -51,8 +50,7 @@ func TestHonestTexturesPassAndStampedOnesFail(t *testing.T) {
 	reference, err := FitReference(drawTextures(1, 0.1, -4), newAccountant(t, 1e6))
 	require.NoError(t, err)
 	for _, brightShare := range []float64{0.2, 0.45} {
-		fitted, err := scangenerator.Fit(drawTextures(2, brightShare, 4), newAccountant(t, 1e6))
-		require.NoError(t, err)
+		fitted := fitDataset(t, drawTextures(2, brightShare, 4), 1e6)
 		rows := fitted.Sample([32]byte{}, batch.DefaultRowCount)
 		require.Empty(t, listFailedChecks(t, NewInspector(), reference, rows), "bright share %g", brightShare)
 

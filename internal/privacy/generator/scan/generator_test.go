@@ -21,10 +21,12 @@ import (
 	"cirrus.example/cirrus/internal/numeric/linalg"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/test/noisetest"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
 func fitGenerator(t testing.TB, data *dataset.Dataset, microEpsilon int64) (*Generator, *dp.Accountant) {
+	defer noisetest.SerializeDraws(t)()
 	accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: microEpsilon, PicoDelta: 1000})
 	require.NoError(t, err)
 	generator, err := Fit(data, accountant)
@@ -251,6 +253,17 @@ func TestUploadEncodesTheSampledRows(t *testing.T) {
 	require.NoError(t, err)
 	expected = generator.Sample([32]byte{1}, 500).EncodeUpload()
 	require.True(t, slices.Equal(expected.Content, generator.SampleUpload([32]byte{1}, 500).Content))
+}
+
+func TestSeedRepeatsAFitOfSeveralClasses(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	data := simulator.Simulate(simulator.ScanSchema(), 1, 0, 1000)
+	var fitted [2]*Generator
+	for index := range fitted {
+		cryptotest.SetGlobalRandom(t, 1)
+		fitted[index], _ = fitGenerator(t, data, 50e6)
+	}
+	require.True(t, slices.Equal(fitted[0].Marshal(), fitted[1].Marshal()))
 }
 
 func TestRowsDoNotDependOnTheNumberOfCores(t *testing.T) {
