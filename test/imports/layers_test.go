@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"defense", "panel"},
 	{"kind"},
 	{"transport", "viewrender", "coordinator/ledger"},
-	{"diagnosis", "reader/diskcache", "reader/learner", "coordinator/recovery"},
+	{"diagnosis", "reader/diskcache", "reader/filename", "reader/learner", "coordinator/recovery"},
 	{"coordinator/replication"},
 	{"coordinator", "storage", "site", "client"},
 	{"reader"},
