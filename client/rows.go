@@ -20,7 +20,7 @@ type Rows struct {
 	Columns  [][]byte
 	RowCount int
 	// Probabilities is row-major. Each outcome has in turn a probability for each class, or a number's mean.
-	// It is nil in the published view.
+	// They are NaN where the outcome is missing. It is nil in the published view.
 	Probabilities []float32
 	// CourseIDs holds each row's synthetic patient ID in a table of kind course, and is nil in any other. There, a cell
 	// of the first column is 1 in a course's first step, and Probabilities has the event's at each step, or NaN after it.
@@ -164,7 +164,7 @@ func (c *Client) renderRows(
 	if err != nil {
 		return nil, nil, err
 	}
-	rows, err = batchfile.Decode(tableSchema, file)
+	rows, err = batchfile.DecodeView(tableSchema, file)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -128,14 +128,19 @@ func sliceColumns(tableSchema *schema.Schema, rowCount int, encoded []byte) *Bat
 }
 
 // ValidateCodes checks that every code is on its column's grid, that no outcome is missing, and that courses are valid.
-func (b *Batch) ValidateCodes() error {
+func (b *Batch) ValidateCodes() error { return b.validateCodes(true) }
+
+// ValidateViewCodes is ValidateCodes for a consensus view, in which a stratum may lack an outcome.
+func (b *Batch) ValidateViewCodes() error { return b.validateCodes(false) }
+
+func (b *Batch) validateCodes(requiresOutcomes bool) error {
 	for index, codes := range b.Columns {
 		column := &b.Schema.Columns[index]
 		if column.Type == schema.TypeImage {
 			continue
 		}
 		maxCode := column.MissingCode()
-		if b.Schema.IsOutcome(index) {
+		if requiresOutcomes && b.Schema.IsOutcome(index) {
 			maxCode--
 		}
 		if maxCode == math.MaxUint8 {

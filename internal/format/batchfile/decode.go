@@ -22,6 +22,15 @@ const trailerSize = 4 + len(magic)
 // Decode returns the batch in a file written by Encode or EncodeView. It refuses other Parquet
 // files. The batch does not alias file, and its Bytes may be passed to bufferpool.Put.
 func Decode(tableSchema *schema.Schema, file []byte) (*batch.Batch, error) {
+	return decodeRows(tableSchema, file, (*batch.Batch).ValidateCodes)
+}
+
+// DecodeView is Decode for a file of EncodeView, whose outcomes may be missing.
+func DecodeView(tableSchema *schema.Schema, file []byte) (*batch.Batch, error) {
+	return decodeRows(tableSchema, file, (*batch.Batch).ValidateViewCodes)
+}
+
+func decodeRows(tableSchema *schema.Schema, file []byte, validate func(*batch.Batch) error) (*batch.Batch, error) {
 	rowGroup, err := readRowGroup(tableSchema, file)
 	if err != nil {
 		return nil, fmt.Errorf("decode a batch file of table %q: %w", tableSchema.Name, err)
@@ -41,7 +50,7 @@ func Decode(tableSchema *schema.Schema, file []byte) (*batch.Batch, error) {
 			return nil, fmt.Errorf("decode column %q of a batch file: %w", column.Name, err)
 		}
 	}
-	if err := decoded.ValidateCodes(); err != nil {
+	if err := validate(decoded); err != nil {
 		return nil, err
 	}
 	return decoded, nil

@@ -11,9 +11,9 @@ import (
 
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/kind"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // record holds a number, or the code of a category, for each column's name.
@@ -65,8 +65,20 @@ func fitTwoRevisions(
 	require.NoError(t, err)
 	model, err := kind.LoadModel(later, result.Model)
 	require.NoError(t, err)
-	rows, _ := model.Render(nil, [32]byte{1}, 60_000)
-	return decodeRecords(rows)
+	rows, predictions := model.Render(nil, [32]byte{1}, 60_000)
+	// A prediction is NaN exactly if its outcome is missing.
+	for _, outcome := range later.Outcomes() {
+		for row, code := range rows.Columns[outcome.ColumnIndex] {
+			for _, value := range predictions[row*later.PredictionWidth()+outcome.PredictionOffset:][:outcome.PredictionWidth()] {
+				if math.IsNaN(float64(value)) != (code == outcome.Column.MissingCode()) {
+					t.Fatalf("row %d has code %d and prediction %g for %q", row, code, value, outcome.Column.Name)
+				}
+			}
+		}
+	}
+	decoded, err := batchfile.DecodeView(later, batchfile.EncodeView(rows, predictions))
+	require.NoError(t, err)
+	return decodeRecords(decoded)
 }
 
 // decodeRecords leaves out the missing cells.
@@ -140,25 +152,39 @@ func TestStratumGetsOnlyItsOwnValuesInANewColumn(t *testing.T) {
 	}
 }
 
-// Of three children's hospitals, one records the new outcome, in 5% of its rows. The adults' share is 50%.
+// The last three publishers are children's hospitals, with deaths in 5% of their rows. The adults' share is 50%.
 func TestStratumGetsNoOtherSharesInANewOutcomeThatFewMembersHold(t *testing.T) {
-	later := parseRevision("sepsis, death", sepsisColumn+", {name: death, type: category, values: [n, y]}")
-	records := fitTwoRevisions(t, parseRevision("sepsis", sepsisColumn), later, 8,
-		func(publisher int, random *rand.Rand) record {
-			values := record{
-				"age": float64(20 + random.IntN(80)), "marker": random.NormFloat64(),
-				"sepsis": drawBit(random, -1), "death": drawBit(random, 0),
+	later := parseRevision("sepsis, death, stay", sepsisColumn+
+		", {name: death, type: category, values: [n, y]}, {name: stay, type: integer, min: 0, max: 49}")
+	for childrensHolderCount := range 3 {
+		t.Run(fmt.Sprint(childrensHolderCount), func(t *testing.T) {
+			records := fitTwoRevisions(t, parseRevision("sepsis", sepsisColumn), later, 7+childrensHolderCount,
+				func(publisher int, random *rand.Rand) record {
+					marker := random.NormFloat64()
+					values := record{
+						"age": float64(20 + random.IntN(80)), "marker": marker, "sepsis": drawBit(random, marker-1),
+						"death": drawBit(random, 0), "stay": float64(25 + random.IntN(11)),
+					}
+					if publisher >= 7 {
+						values["age"], values["death"] = float64(random.IntN(20)), drawBit(random, -3)
+						values["stay"] -= 20
+					}
+					return values
+				})
+			for name, means := range map[string][2]float64{"death": {0.5, 0.05}, "stay": {30, 10}} {
+				adults, children := listCells(records, name, "age", 20, 100), listCells(records, name, "age", 0, 20)
+				require.InEpsilon(t, means[0], stat.Mean(adults, nil), 0.06, name)
+				if childrensHolderCount > 1 {
+					require.InEpsilon(t, means[1], stat.Mean(children, nil), 0.2, name)
+				} else {
+					require.Less(t, len(children), 50, name)
+				}
 			}
-			if publisher >= 7 {
-				values["age"], values["death"] = float64(random.IntN(20)), drawBit(random, -3)
-			}
-			return values
+			markers, labels := listCells(records, "marker", "age", 0, 20), listCells(records, "sepsis", "age", 0, 20)
+			require.InDelta(t, 18_000, len(labels), 1000)
+			require.InDelta(t, 0.39, stat.Correlation(markers, labels, nil), 0.05)
 		})
-	require.InDelta(t, 0.5, computeValueShare(listCells(records, "death", "age", 20, 100), 1), 0.03)
-	// Missing cells would pass, as would the holder's share.
-	share := computeValueShare(listCells(records, "death", "age", 0, 20), 1)
-	t.Logf("share among children %.3f", share)
-	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Less(t, share, 0.1) })
+	}
 }
 
 func TestStratumThatLacksARequiredColumnDoesNotFailTheFit(t *testing.T) {

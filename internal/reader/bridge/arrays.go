@@ -72,7 +72,7 @@ func listFeatureValues(view *client.View, names []string) ([][]byte, error) {
 }
 
 // appendOutcome appends int64 classes or float32 numbers, and then their float32 predictions. A published row's
-// prediction is its own value. A batch that predates the outcome has the class -1, and NaN for everything else.
+// prediction is its own value. A row that lacks the outcome has the class -1, and NaN for everything else.
 func appendOutcome(output []byte, tableSchema *schema.Schema, rows *client.Rows, outcome schema.Outcome) []byte {
 	codes, missingCode := rows.Columns[outcome.ColumnIndex], outcome.Column.MissingCode()
 	if outcome.Column.IsNumeric() {

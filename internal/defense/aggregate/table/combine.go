@@ -109,6 +109,7 @@ func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*M
 			stratum,
 			stratum.features.input.shares,
 			stratum.model.stored.Equations...)
+		stratum.model.stored.MissingOutcomes = stratum.features.input.listMissingOutcomes()
 	}
 	for _, stratum := range strata[1:] {
 		share := max(len(stratum.features.input.members)*stratumShareUnit/len(votes), 1)

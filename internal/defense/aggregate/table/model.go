@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	// A model has version 4 only if it has equations.
+	// A model has version 4 only if it has equations or missing outcomes.
 	version4Format = codec.Format{Name: modelFormat.Name, Version: 4}
 	modelFormat    = codec.Format{Name: "table consensus", Version: 3}
 	version2Format = codec.Format{Name: modelFormat.Name, Version: 2}
@@ -43,6 +43,8 @@ type storedModel struct {
 	// has a table for each outcome that is a number.
 	LaterLabels []*labelmodel.Model `json:"later_labels,omitempty"`
 	Means       []chain.MeanTable   `json:"means,omitempty"`
+	// MissingOutcomes holds the columns of the outcomes that too few of the stratum's members hold.
+	MissingOutcomes []int `json:"missing_outcomes,omitempty"`
 	// The fields above draw the rows that no element of Strata draws.
 	Strata []storedStratum `json:"strata,omitempty"`
 }
@@ -67,9 +69,8 @@ func newModel(tableSchema *schema.Schema) *Model {
 
 // Marshal encodes the model for Load.
 func (m *Model) Marshal() []byte {
-	hasEquations := func(s storedStratum) bool { return len(s.Model.Equations) > 0 }
 	switch {
-	case len(m.stored.Equations) > 0 || slices.ContainsFunc(m.stored.Strata, hasEquations):
+	case m.stored.needsVersion4():
 		return version4Format.Marshal(m.stored)
 	case m.stored.Chain != nil:
 		return modelFormat.Marshal(m.stored)
@@ -77,6 +78,11 @@ func (m *Model) Marshal() []byte {
 		return version2Format.Marshal(m.stored)
 	}
 	return version1Format.Marshal(m.stored)
+}
+
+func (s *storedModel) needsVersion4() bool {
+	return len(s.Equations) > 0 || len(s.MissingOutcomes) > 0 ||
+		slices.ContainsFunc(s.Strata, func(stratum storedStratum) bool { return stratum.Model.needsVersion4() })
 }
 
 // Load decodes a model of any format version that was fitted for tableSchema.
@@ -105,6 +111,9 @@ func (m *Model) validateShape() error {
 		batch.ValidateEquations(m.schema, stored.Equations),
 	); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(stored.MissingOutcomes, func(column int) bool { return !m.schema.IsOutcome(column) }) {
+		return fmt.Errorf("its missing outcomes %v include a column that is no outcome", stored.MissingOutcomes)
 	}
 	if stored.Chain == nil && stored.Labels == nil {
 		return stored.validateTerms(m.schema)
@@ -166,6 +175,7 @@ func (m *Model) GetColumnShifts() []protocol.ColumnShift { return m.columnShifts
 // columns that are no outcomes and from the outcomes drawn before it: numbers, then categories.
 func (m *Model) Render(_ *batch.Batch, seed [32]byte, rowCount int) (*batch.Batch, []float32) {
 	rows, predictions := m.renderFirstStratum(seed, rowCount)
+	m.clearMissingOutcomes(rows, predictions)
 	m.mixStrata(rows, predictions, seed)
 	return rows, predictions
 }

@@ -2,6 +2,7 @@ package table
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -15,6 +16,9 @@ import (
 
 // stratumShareUnit is the integer value of a share of 1.
 const stratumShareUnit = 1 << 16
+
+// quietNaNBits is fixed, because a pinned view keeps its bytes on every CPU.
+const quietNaNBits = 0x7fc00000
 
 // storedStratum draws Share/stratumShareUnit of the view's rows. Model has no strata of its own.
 type storedStratum struct {
@@ -42,6 +46,33 @@ func (p *fitInput) divideInput() (inputs []*fitInput) {
 		}
 	}
 	return inputs
+}
+
+// listMissingOutcomes returns the outcomes whose members' shares only colluders could have supplied. The other
+// publishers' shares describe other patients.
+func (p *fitInput) listMissingOutcomes() (columns []int) {
+	for _, outcome := range p.schema.Outcomes() {
+		if len(p.listHolders(outcome.ColumnIndex, 0)) <= p.colluderCount {
+			columns = append(columns, outcome.ColumnIndex)
+		}
+	}
+	return columns
+}
+
+// clearMissingOutcomes makes the cells of MissingOutcomes missing, and their predictions NaN.
+func (m *Model) clearMissingOutcomes(rows *batch.Batch, predictions []float32) {
+	width := m.schema.PredictionWidth()
+	for _, outcome := range m.schema.Outcomes() {
+		if !slices.Contains(m.stored.MissingOutcomes, outcome.ColumnIndex) {
+			continue
+		}
+		for row := range rows.RowCount {
+			rows.Columns[outcome.ColumnIndex][row] = outcome.Column.MissingCode()
+			for offset := range outcome.PredictionWidth() {
+				predictions[row*width+outcome.PredictionOffset+offset] = math.Float32frombits(quietNaNBits)
+			}
+		}
+	}
 }
 
 func (m *Model) validateStrata() error {
