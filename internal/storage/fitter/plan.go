@@ -47,6 +47,8 @@ type publisherPlan struct {
 	// complete is target with the rows that are worth another vote.
 	complete []generatorHistory
 	change   change
+	// batchCount is that of the site's history, which only a recall reduces.
+	batchCount int
 }
 
 // change is the difference between current and complete.
@@ -80,12 +82,14 @@ func newModelSources(sources, recalls []*protocol.Entry) modelSources {
 	return s
 }
 
+// newPlan reuses the unchanged publishers of earlier, which may be nil.
 func newPlan(
 	directory *protocol.Directory,
 	registered *protocol.Table,
 	defense kind.Defense,
 	h *tableHistory,
 	sources modelSources,
+	earlier *plan,
 ) *plan {
 	p := &plan{
 		table: registered, directory: directory, changeVersion: h.ChangeVersion, removalIndex: h.RemovalIndex,
@@ -98,12 +102,20 @@ func newPlan(
 	p.recalledSites = sources.recalledSites
 	p.isUnsafe = !isFitted || len(p.recalledSites) > 0 || p.previous.ColluderCount < p.membership.ColluderCount
 	p.isUpgrading = !directory.HasClusterVersion(defense.GetFitClusterVersion())
+	var reusable []publisherPlan
+	if earlier != nil && earlier.previous.Index == p.previous.Index && earlier.removalIndex == p.removalIndex {
+		reusable = earlier.publishers
+	}
+	p.publishers = make([]publisherPlan, 0, len(h.Sites))
 	for _, member := range directory.Members {
 		generators := h.Sites[member.Name]
 		// The colluder count covers only active members.
 		isPublisher := len(generators) > 0 && !member.IsSuspended && p.membership.HasMember(member.Name)
 		firstSourceIndex, isCovered := sources.firstIndexes[member.Name]
-		if isPublisher {
+		if index := len(p.publishers); isPublisher && index < len(reusable) && reusable[index].site == member.Name &&
+			reusable[index].batchCount == countBatches(generators) {
+			p.publishers = append(p.publishers, reusable[index])
+		} else if isPublisher {
 			p.publishers = append(p.publishers, planPublisher(member.Name, defense, generators, sources.indexes))
 		}
 		if isPublisher && !isCovered {
@@ -115,13 +127,20 @@ func newPlan(
 	return p
 }
 
+func countBatches(generators []*generatorHistory) (count int) {
+	for _, generator := range generators {
+		count += len(generator.Batches)
+	}
+	return count
+}
+
 func planPublisher(
 	site string,
 	defense kind.Defense,
 	generators []*generatorHistory,
 	sourceIndexes map[int64]bool,
 ) publisherPlan {
-	p := publisherPlan{site: site, change: changeNone}
+	p := publisherPlan{site: site, change: changeNone, batchCount: countBatches(generators)}
 	selectedIndexes := selectGenerators(generators)
 	for index, generator := range generators {
 		voted := *generator
@@ -221,6 +240,9 @@ func (p *plan) invalidates(earlier *plan) bool {
 	if p.previous.Index != earlier.previous.Index || p.removalIndex != earlier.removalIndex ||
 		p.membership.ColluderCount != earlier.membership.ColluderCount {
 		return true
+	}
+	if slices.EqualFunc(p.publishers, earlier.publishers, func(a, b publisherPlan) bool { return a.site == b.site }) {
+		return false
 	}
 	isPublisher := map[string]bool{}
 	for _, publisher := range p.publishers {

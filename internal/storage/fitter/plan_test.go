@@ -3,6 +3,7 @@ package fitter
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -71,7 +72,9 @@ func (p *testPool) publishBatch(site int, generator byte) int64 {
 	})
 }
 
-func (p *testPool) getPlan() *plan {
+func (p *testPool) getPlan() *plan { return p.updatePlan(nil) }
+
+func (p *testPool) updatePlan(earlier *plan) *plan {
 	h := p.history.getTable("labs")
 	var sources []*protocol.Entry
 	if h.LastFitted != nil {
@@ -79,7 +82,14 @@ func (p *testPool) getPlan() *plan {
 			sources = append(sources, p.entries[index])
 		}
 	}
-	return newPlan(p.directory, &protocol.Table{Name: "labs"}, p.defense, h, newModelSources(sources, p.entries))
+	return newPlan(
+		p.directory,
+		&protocol.Table{Name: "labs"},
+		p.defense,
+		h,
+		newModelSources(sources, p.entries),
+		earlier,
+	)
 }
 
 func (p *testPool) finishRevotes() {
@@ -270,6 +280,38 @@ func TestFitIsUselessOnceItCoversTooFewPublishers(t *testing.T) {
 		p.publishBatch(9+site, 0)
 		require.Equal(t, isCovered, p.getPlan().isCoveredBy(earlier))
 	}
+}
+
+func TestUpdatedPlanEqualsANewOneAndSharesItsUnchangedPublishers(t *testing.T) {
+	p := newTestPool(t, 8)
+	random := rand.New(rand.NewPCG(1, 2))
+	updated := p.getPlan()
+	p.publishBatch(0, 0)
+	require.Same(t, &updated.publishers[1].current[0], &p.updatePlan(updated).publishers[1].current[0])
+	for range 600 {
+		switch site := random.IntN(8); random.IntN(12) {
+		case 0:
+			p.fitIfDue(time.Hour)
+		case 1:
+			p.directory.Members[site].IsSuspended = random.IntN(4) == 0
+		case 2:
+			if entry := p.entries[random.IntN(len(p.entries))]; entry.Kind == protocol.EntryBatch {
+				p.appendEntry(protocol.Entry{Kind: protocol.EntryRecall, Site: entry.Site, ReleaseID: entry.ReleaseID})
+				p.publishBatch(site, 0)
+			}
+		default:
+			p.publishBatch(site, byte(random.IntN(4)))
+		}
+		updated = p.updatePlan(updated)
+		require.Equal(t, p.getPlan(), updated)
+	}
+}
+
+func TestFitsForNewGeneratorsAreRarerInALargePool(t *testing.T) {
+	p := newTestPool(t, 1600)
+	p.publishBatch(0, 1)
+	require.Nil(t, p.fitIfDue(7*time.Second))
+	require.Len(t, p.fitIfDue(time.Second), 1601)
 }
 
 func TestSavedHistoryGivesTheSamePlan(t *testing.T) {

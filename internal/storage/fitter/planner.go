@@ -187,7 +187,7 @@ func (p *planner) computePlans(store kv.Reader) (*plans, error) {
 		if err != nil {
 			return nil, err
 		}
-		next.tables[registered.Name] = newPlan(snapshot.Directory, registered, kind.Get(tableSchema), h, sources)
+		next.tables[registered.Name] = newPlan(snapshot.Directory, registered, kind.Get(tableSchema), h, sources, known)
 	}
 	return next, nil
 }

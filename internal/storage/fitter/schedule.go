@@ -15,11 +15,11 @@ const (
 	// A site's generators change its vote this often, so that its refits delay no other site's.
 	maxGeneratorChangeBurst = 16
 	generatorChangeInterval = time.Minute
-	// generatorPause separates a fit for new generators from the preceding fit. The pause grows with the cost of a
-	// fit and of its entry, by generatorPausePerPublisher, up to maxGeneratorPause.
-	generatorPause             = time.Second
-	generatorPausePerPublisher = 4 * time.Millisecond
-	maxGeneratorPause          = 8 * time.Second
+	// generatorPause separates a fit for new generators from the preceding fit.
+	generatorPause = time.Second
+	// The interval between their starts grows with the cost of a fit and of its entry.
+	fitIntervalPerPublisher = 5 * time.Millisecond
+	maxFitInterval          = 10 * time.Second
 	// A fit only for more rows waits longer, and for rowPauseFactor times the preceding fit.
 	minRowPause    = 10 * time.Second
 	rowPauseFactor = 4
@@ -107,8 +107,8 @@ func (s *schedule) isDue(selected selection, isOutdated, isRevoting bool, now ti
 	case p.isAwaited(math.MaxInt64):
 		return true
 	case len(selected.changedSites) > 0 || isOutdated || p.previous.ColluderCount != p.membership.ColluderCount:
-		scaledPause := time.Duration(len(p.publishers)) * generatorPausePerPublisher
-		return pause >= min(max(generatorPause, scaledPause), maxGeneratorPause)
+		interval := min(time.Duration(len(p.publishers))*fitIntervalPerPublisher, maxFitInterval)
+		return pause >= max(generatorPause, interval-s.lastFitDuration)
 	}
 	return selected.revoteCount > 0 && !isRevoting && pause >= max(minRowPause, rowPauseFactor*s.lastFitDuration)
 }
