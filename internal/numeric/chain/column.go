@@ -24,6 +24,7 @@ const (
 	// minObservedShare limits the scaling of the features of a column that is mostly missing.
 	minObservedShare = 0.25
 	maxScore         = 3
+	maxCurveCount    = 4
 	// outerCutPoint stands for infinity.
 	outerCutPoint = 12
 	// minLevelShare keeps the distribution of the levels defined if every cell is missing.
@@ -63,6 +64,14 @@ func isNumber(tableSchema *schema.Schema, index int) bool {
 }
 
 func newColumn(tableSchema *schema.Schema, index int, shares []float64, minShare float64, maxGroupCount int) Column {
+	c := newFeaturelessColumn(tableSchema, index, shares, minShare, maxGroupCount)
+	c.buildFeatures()
+	return c
+}
+
+func newFeaturelessColumn(
+	tableSchema *schema.Schema, index int, shares []float64, minShare float64, maxGroupCount int,
+) Column {
 	missingShare := shares[len(shares)-1]
 	c := Column{
 		Index: index, IsNumber: isNumber(tableSchema, index),
@@ -72,9 +81,22 @@ func newColumn(tableSchema *schema.Schema, index int, shares []float64, minShare
 	if !c.IsNumber {
 		c.groupLevels(minShare, maxGroupCount)
 	}
-	c.buildFeatures()
 	return c
 }
+
+// measureShape requires the shares, and a category's groups.
+func (c *Column) measureShape() (featureCount, nodeCount int) {
+	featureCount, nodeCount = c.countCurves(), 2
+	if !c.IsNumber {
+		featureCount, nodeCount = countLogits(len(c.groupShares)), countLogits(len(c.groupShares))
+	}
+	if c.HasMissingNode {
+		return featureCount + 1, nodeCount + 1
+	}
+	return featureCount, nodeCount
+}
+
+func (c *Column) countCurves() int { return min(maxCurveCount, len(c.levelShares)-1) }
 
 // buildFeatures requires the shares, and a category's groups.
 func (c *Column) buildFeatures() {
@@ -83,10 +105,8 @@ func (c *Column) buildFeatures() {
 	var functions [][]float64
 	if c.IsNumber {
 		functions = c.buildCurves()
-		c.NodeCount = 2
 	} else {
 		functions = c.buildIndicators()
-		c.NodeCount = len(functions)
 	}
 	for index, function := range functions {
 		floats.Scale(1/math.Sqrt(max(1-missingShare, minObservedShare)), function)
@@ -96,8 +116,8 @@ func (c *Column) buildFeatures() {
 		indicator := make([]float64, len(shares))
 		indicator[levelCount] = 1
 		functions = append(functions, standardizeFunction(indicator, shares))
-		c.NodeCount++
 	}
+	_, c.NodeCount = c.measureShape()
 	c.Features = linalg.NewMatrix(len(shares), len(functions))
 	for feature, function := range functions {
 		for code, value := range function {
@@ -120,8 +140,12 @@ func computeNormalQuantile(rank float64) float64 {
 
 // buildCurves sets the cut points, and returns orthogonal functions of a level's rank.
 func (c *Column) buildCurves() [][]float64 {
-	curves := make([][]float64, 4)
-	c.cutPoints = []float32{-outerCutPoint}
+	curves := make([][]float64, maxCurveCount)
+	for index := range curves {
+		curves[index] = make([]float64, 0, len(c.Shares))
+	}
+	c.scores = slices.Grow(c.scores, len(c.levelShares))
+	c.cutPoints = append(make([]float32, 0, len(c.Shares)), -outerCutPoint)
 	start := 0.0
 	for _, share := range c.levelShares {
 		rank := start + share/2
@@ -134,7 +158,7 @@ func (c *Column) buildCurves() [][]float64 {
 		}
 	}
 	c.cutPoints[len(c.levelShares)] = outerCutPoint
-	curves = curves[:min(len(curves), len(c.levelShares)-1)]
+	curves = curves[:c.countCurves()]
 	weighted := make([]float64, len(c.levelShares))
 	for index, curve := range curves {
 		for _, earlier := range curves[:index] {

@@ -125,6 +125,18 @@ func NewLayout(tableSchema *schema.Schema, order []int, shares [][]float64, minS
 	return l
 }
 
+// NewZeroWeights is NewLayout followed by NewWeights, without the cost of the features.
+func NewZeroWeights(tableSchema *schema.Schema, order []int, shares [][]float64, minShare float64) linalg.Matrix {
+	groupLimit := chooseGroupLimit(tableSchema, order)
+	rowCount, columnCount := 1, 0
+	for _, index := range order {
+		c := newFeaturelessColumn(tableSchema, index, shares[index], minShare, groupLimit)
+		featureCount, nodeCount := c.measureShape()
+		rowCount, columnCount = rowCount+featureCount, columnCount+nodeCount
+	}
+	return linalg.NewMatrix(rowCount, columnCount)
+}
+
 func chooseGroupLimit(tableSchema *schema.Schema, order []int) int {
 	for limit := maxGroupCount; ; limit-- {
 		total := 0

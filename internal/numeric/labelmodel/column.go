@@ -174,9 +174,8 @@ func (c *Column) centerCells(present []float64) {
 // buildCosineInputs returns two uncorrelated functions of the rank. Cosines are flat at both ends,
 // so an extreme value has no more leverage than the rest of its tail.
 func buildCosineInputs(ranks, present []float64) (inputs [][]float64) {
-	computeMeanProduct := func(x, y []float64) float64 {
-		return floats.Dot(floats.MulTo(make([]float64, len(x)), x, y), present)
-	}
+	products := make([]float64, len(ranks))
+	computeMeanProduct := func(x, y []float64) float64 { return floats.Dot(floats.MulTo(products, x, y), present) }
 	for index, scale := range []float64{1, secondCosineScale} {
 		cosine := make([]float64, len(ranks))
 		for level, rank := range ranks {

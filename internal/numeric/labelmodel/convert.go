@@ -2,6 +2,7 @@ package labelmodel
 
 import (
 	"math"
+	"slices"
 
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/mat"
@@ -116,7 +117,7 @@ func convertIntegers(integers []int16, unit float32) []float32 {
 // convertPairs returns the pair weights. The model's inputs do not have mean zero under the basis's
 // shares, so its pairs also hold main effects, which are added to effects[column][code].
 func (c *Converter) convertPairs(model *Model, logit *Logit, effects [][]float32) []float64 {
-	inputCount := len(model.boundInputs())
+	inputCount := len(slices.Concat(model.Inputs...))
 	weights := linalg.NewMatrix(inputCount, inputCount)
 	unit := float32(math.Ldexp(1, -logit.PairExponent))
 	pairIndex := 0

@@ -9,6 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/chain"
 	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/numeric/robust"
 )
 
 const (
@@ -76,6 +77,22 @@ type weightVote struct {
 	isHeld bool
 }
 
+// sortWeightVotes has a faster path for the usual weight, which all publishers hold.
+func sortWeightVotes(votes []weightVote) {
+	values := make([]float64, len(votes))
+	for index, vote := range votes {
+		if !vote.isHeld {
+			slices.SortFunc(votes, func(a, b weightVote) int { return cmp.Compare(a.value, b.value) })
+			return
+		}
+		values[index] = vote.value
+	}
+	robust.SortValues(values)
+	for index, value := range values {
+		votes[index].value = value
+	}
+}
+
 // combineColumn sets the weights of the nodes of layout.Columns[index].
 func (f *chainFit) combineColumn(index int) {
 	column := &f.layout.Columns[index]
@@ -98,7 +115,7 @@ func (f *chainFit) combineColumn(index int) {
 					)
 				}
 			}
-			slices.SortFunc(votes, func(a, b weightVote) int { return cmp.Compare(a.value, b.value) })
+			sortWeightVotes(votes)
 			rule := weightRule{colluderCount: f.input.colluderCount, isShrunk: feature > 0}
 			e, spread := rule.estimateWeight(votes)
 			f.weights.Row(feature)[node] = float32(e.value)
@@ -173,7 +190,7 @@ type weightRule struct {
 // estimateWeight takes sorted votes. The interval holds the results of replacing colluderCount evenly spaced
 // votes by the lowest and the highest possible.
 func (r weightRule) estimateWeight(sorted []weightVote) (e estimate, spread float64) {
-	var honest []weightVote
+	honest := make([]weightVote, 0, len(sorted))
 	for rank, vote := range sorted {
 		findSlot := func(rank int) int { return (rank*r.colluderCount + len(sorted)/2) / len(sorted) }
 		if findSlot(rank+1) == findSlot(rank) {

@@ -9,6 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/labelmodel"
+	"cirrus.example/cirrus/internal/numeric/robust"
 )
 
 // A publisher of an earlier revision than the view's abstains on the columns, values and outcomes that it lacks. All of
@@ -103,7 +104,7 @@ func markAbstentions(votes [][]*Vote, values []float64, column, code int) []floa
 
 // sortVotes sorts values in place, and returns those that are no abstentions.
 func sortVotes(values []float64) []float64 {
-	slices.Sort(values)
+	robust.SortValues(values)
 	for len(values) > 0 && math.IsNaN(values[0]) {
 		values = values[1:]
 	}

@@ -124,6 +124,8 @@ type columnDistributions struct {
 	// levelShares[publisher] sums to 1, and cumulativeShares[publisher] to the publisher's share of observed cells.
 	levelShares, cumulativeShares [][]float64
 	heldLevelCounts               []int
+	// heldShares holds each one's last cumulative share among the levels that it holds.
+	heldShares []float64
 	// meanDistances holds each one's distance to their mean. By the triangle inequality, those decide most pairs.
 	meanDistances []float64
 }
@@ -139,6 +141,7 @@ func newColumnDistributions(p *fitInput, column int) *columnDistributions {
 		d.levelShares = append(d.levelShares, levels)
 		d.cumulativeShares = append(d.cumulativeShares, accumulateShares(shares))
 		d.heldLevelCounts = append(d.heldLevelCounts, min(generators[0].countHeldCodes(column), len(mean)))
+		d.heldShares = append(d.heldShares, d.cumulativeShares[publisher][max(d.heldLevelCounts[publisher]-1, 0)])
 	}
 	for _, levels := range d.levelShares {
 		d.meanDistances = append(d.meanDistances, floats.Distance(levels, mean, 1)/2)
@@ -149,6 +152,9 @@ func newColumnDistributions(p *fitInput, column int) *columnDistributions {
 // areComparable reports whether both publishers have minObservedShare of their rows in the levels that both hold.
 func (d *columnDistributions) areComparable(first, second int) bool {
 	last := min(d.heldLevelCounts[first], d.heldLevelCounts[second]) - 1
+	if d.heldLevelCounts[first] == d.heldLevelCounts[second] {
+		return last >= 0 && d.heldShares[first] >= minObservedShare && d.heldShares[second] >= minObservedShare
+	}
 	return last >= 0 && min(d.cumulativeShares[first][last], d.cumulativeShares[second][last]) >= minObservedShare
 }
 

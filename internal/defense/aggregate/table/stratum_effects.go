@@ -75,9 +75,15 @@ func (s *labelStratum) adjustCoefficient(
 	if len(members.publishers) == 0 {
 		return common
 	}
-	members.publishers = slices.DeleteFunc(slices.Clone(members.publishers), func(publisher int) bool {
-		return math.IsNaN(votes[publisher]) || slices.Contains(uninformed, publisher)
-	})
+	if len(uninformed) > 0 || slices.ContainsFunc(votes, math.IsNaN) {
+		isUninformed := make([]bool, len(votes))
+		for _, publisher := range uninformed {
+			isUninformed[publisher] = true
+		}
+		members.publishers = slices.DeleteFunc(slices.Clone(members.publishers), func(publisher int) bool {
+			return math.IsNaN(votes[publisher]) || isUninformed[publisher]
+		})
+	}
 	adjusted := members.adjustEstimate(common, votes)
 	if change := adjusted.value - common.value; change != 0 {
 		standardError := s.estimateNoise(votes) / math.Sqrt(float64(len(members.publishers)-members.colluderCount))

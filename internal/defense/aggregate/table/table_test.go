@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/test/slowtest"
@@ -260,6 +261,37 @@ func BenchmarkCombine(b *testing.B) {
 				Combine(simulator.LabSchema(), slices.Repeat(votes, count/publisherCount), count/10)
 			}
 		})
+	}
+}
+
+// BenchmarkRefit loads and combines the cached votes of a large pool. Noise makes their effects differ.
+func BenchmarkRefit(b *testing.B) {
+	const count = 2000
+	originals, random := computeVotes(simulatePublishers()), rand.New(rand.NewPCG(1, 2))
+	encoded := make([][]byte, count)
+	for index := range encoded {
+		vote, err := LoadVote(simulator.LabSchema(), originals[index%len(originals)][0].Marshal())
+		require.NoError(b, err)
+		for position := range vote.chainWeights.Data {
+			vote.chainWeights.Data[position] *= float32(1 + 0.1*random.NormFloat64())
+		}
+		for _, logit := range vote.labels.Logits {
+			for _, codes := range logit.Codes {
+				for code := range codes {
+					codes[code] += int16(random.IntN(21) - 10)
+				}
+			}
+		}
+		encoded[index] = vote.Marshal()
+	}
+	for b.Loop() {
+		votes := make([][]*Vote, count)
+		require.NoError(b, parallel.RunFallibleTasks(count, func(index int) error {
+			vote, err := LoadVote(simulator.LabSchema(), encoded[index])
+			votes[index] = []*Vote{vote}
+			return err
+		}))
+		Combine(simulator.LabSchema(), votes, count/10)
 	}
 }
 

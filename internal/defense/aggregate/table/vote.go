@@ -1,15 +1,7 @@
 package table
 
 import (
-	"errors"
-	"fmt"
-	"math"
-	"slices"
-
-	"gonum.org/v1/gonum/floats"
-
 	"cirrus.example/cirrus/internal/format/batch"
-	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/labelmodel"
@@ -32,8 +24,6 @@ const (
 	minFitColumnCount = 64
 )
 
-var voteFormat = codec.Format{Name: "table vote", Version: 2}
-
 // Vote is all that Combine needs of one generator. It depends on no other publisher, so it stays
 // valid for as long as its batches do. It is immutable.
 type Vote struct {
@@ -54,14 +44,6 @@ type Vote struct {
 type labelVote struct {
 	labels  *labelmodel.Model
 	cluster cluster
-}
-
-type storedVote struct {
-	Schema   digest.Digest       `json:"schema"`
-	Shares   [][]float64         `json:"shares"`
-	Chain    []float32           `json:"chain"`
-	Labels   []*labelmodel.Model `json:"label_models"`
-	Clusters []cluster           `json:"clusters"`
 }
 
 // ComputeVote reads up to MaxVoteRowCount rows of batches, which must have at least one. It runs on one core.
@@ -174,54 +156,4 @@ func (v *Vote) WithEpsilon(epsilon float64) *Vote {
 	declared := *v
 	declared.epsilon = epsilon
 	return &declared
-}
-
-// Marshal encodes the vote for LoadVote.
-func (v *Vote) Marshal() []byte {
-	stored := storedVote{Schema: v.schemaDigest, Shares: v.shares, Chain: v.chainWeights.Data}
-	for _, label := range v.listLabels() {
-		stored.Labels = append(stored.Labels, label.labels)
-		stored.Clusters = append(stored.Clusters, label.cluster)
-	}
-	return voteFormat.Marshal(stored)
-}
-
-// LoadVote decodes a vote that was computed for tableSchema.
-func LoadVote(tableSchema *schema.Schema, encoded []byte) (*Vote, error) {
-	var stored storedVote
-	if err := voteFormat.Unmarshal(encoded, &stored); err != nil {
-		return nil, err
-	}
-	if err := stored.validateShape(tableSchema); err != nil {
-		return nil, fmt.Errorf("vote on table %q: %w", tableSchema.Name, err)
-	}
-	weights := newChainLayout(tableSchema, stored.Shares).NewWeights()
-	if copy(weights.Data, stored.Chain); len(stored.Chain) != len(weights.Data) {
-		return nil, fmt.Errorf(
-			"vote on table %q has %d weights; expected %d",
-			tableSchema.Name,
-			len(stored.Chain),
-			len(weights.Data),
-		)
-	}
-	vote := &Vote{schemaDigest: stored.Schema, shares: stored.Shares, chainWeights: weights}
-	for index, labels := range stored.Labels {
-		vote.appendLabel(labelVote{labels, stored.Clusters[index]})
-	}
-	return vote, nil
-}
-
-func (s *storedVote) validateShape(tableSchema *schema.Schema) error {
-	if s.Schema != tableSchema.Digest() || len(s.Shares) != len(tableSchema.Columns) ||
-		len(s.Clusters) != len(s.Labels) {
-		return errors.New("it was computed for another schema")
-	}
-	for column, shares := range s.Shares {
-		hasAllCodes := len(shares) == tableSchema.Columns[column].LevelCount()+1
-		isDistribution := hasAllCodes && slices.Min(shares) >= 0 && math.Abs(floats.Sum(shares)-1) < 1e-6
-		if !isDistribution {
-			return fmt.Errorf("the shares of column %d are not a distribution of its codes", column)
-		}
-	}
-	return validateLabelModels(s.Labels, tableSchema.ListLabelProjections())
 }
