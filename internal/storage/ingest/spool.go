@@ -47,7 +47,7 @@ func (s *Service) spoolBody(
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, err
 	}
-	// The caller hashes the body as it arrives, which does not cover the copy on the disk.
+	// The caller's digest would blame the site for a copy that the disk has corrupted.
 	written := xxhash.New()
 	buffer := make([]byte, spoolChunkSize)
 	for offset := 0; offset < size; offset += spoolChunkSize {

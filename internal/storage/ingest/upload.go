@@ -2,8 +2,8 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"io"
 	"net/http"
 	"strconv"
@@ -129,7 +129,7 @@ func (u *upload) receiveBatch(ctx context.Context, decodedSize, maxFileSize int6
 		return nil, err
 	}
 	u.reports.stop()
-	rows, err := u.readBatch(memory)
+	rows, body, err := u.readBatch(memory)
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +142,7 @@ func (u *upload) receiveBatch(ctx context.Context, decodedSize, maxFileSize int6
 		u.writer.Header().Set(protocol.OverShareHeader, "1")
 	}
 	u.reports.restartAfterBody()
-	return u.publishBatch(ctx, rows, maxFileSize)
+	return u.publishBatch(ctx, rows, body, maxFileSize)
 }
 
 // translateOverload blames the outage, and not the site, if uploads fill this node because there is no leader.
@@ -215,8 +215,8 @@ func validateSize(tableSchema *schema.Schema, rowCount int, bodySize int64, isCo
 	return nil
 }
 
-// readBatch hashes the body as it arrives, while it is in the processor's cache.
-func (u *upload) readBatch(memory *admission.Upload) (*batch.Batch, error) {
+// readBatch returns the rows, and the body that they alias. encodeFile verifies its digest.
+func (u *upload) readBatch(memory *admission.Upload) (*batch.Batch, []byte, error) {
 	var body io.Reader = &reportingReader{Reader: u.request.Body, writer: u.writer}
 	var decompressor *batch.Decompressor
 	if isCompressed(u.request) {
@@ -224,26 +224,47 @@ func (u *upload) readBatch(memory *admission.Upload) (*batch.Batch, error) {
 		defer decompressor.Close()
 		body = decompressor
 	}
-	hash, expected := sha256.New(), u.manifest.Statement.ContentDigest
-	content, err := u.receiveBody(u.writer, io.TeeReader(body, hash), u.getUploadSize(), memory)
+	content, err := u.receiveBody(u.writer, body, u.getUploadSize(), memory)
 	if decompressor != nil && decompressor.IsCorrupt() {
-		return nil, protocol.NewError(protocol.CodeInvalid, "%s", protocol.ConvertError(err).Message)
+		return nil, nil, protocol.NewError(protocol.CodeInvalid, "%s", protocol.ConvertError(err).Message)
 	} else if err != nil {
-		return nil, err
-	}
-	if actual := digest.Digest(hash.Sum(nil)); actual != expected {
-		return nil, protocol.NewError(protocol.CodeInvalid,
-			"the body has digest %s, but content_digest is %s", actual, expected)
+		return nil, nil, err
 	}
 	rows, err := batch.ParseUpload(u.schema, content)
 	if err != nil {
-		return nil, protocol.NewError(protocol.CodeInvalid, "%v", err)
+		return nil, nil, cmp.Or(
+			u.verifyDigest(digest.Sum(content)),
+			error(protocol.NewError(protocol.CodeInvalid, "%v", err)),
+		)
 	}
-	return rows, nil
+	return rows, content, nil
 }
 
-// publishBatch inspects rows while it encodes and writes them. It does not retain rows.
-func (u *upload) publishBatch(ctx context.Context, rows *batch.Batch, maxFileSize int64) (*protocol.Release, error) {
+func (u *upload) verifyDigest(actual digest.Digest) error {
+	if expected := u.manifest.Statement.ContentDigest; actual != expected {
+		return protocol.NewError(
+			protocol.CodeInvalid,
+			"the body has digest %s, but content_digest is %s",
+			actual,
+			expected,
+		)
+	}
+	return nil
+}
+
+// encodeFile hashes body together with the file, which is faster than hashing one after the other. The caller
+// releases the file, even after an error.
+func (u *upload) encodeFile(rows *batch.Batch, body []byte) (filecache.File, error) {
+	encoded := batchfile.Encode(rows)
+	trace.RecordRelease(trace.Encoded, u.manifest.Statement.ReleaseID)
+	fileDigest, bodyDigest := digest.SumPair(encoded, body)
+	return filecache.NewHashedFile(encoded, fileDigest), u.verifyDigest(bodyDigest)
+}
+
+// publishBatch inspects rows while it encodes and writes them. It does not retain rows or body.
+func (u *upload) publishBatch(
+	ctx context.Context, rows *batch.Batch, body []byte, maxFileSize int64,
+) (*protocol.Release, error) {
 	s, manifest := u.Service, u.manifest
 	trace.RecordRelease(trace.Received, manifest.Statement.ReleaseID)
 	table, err := s.members.GetSnapshot().FindRevision(manifest.Statement.Table, manifest.Statement.Revision)
@@ -262,14 +283,15 @@ func (u *upload) publishBatch(ctx context.Context, rows *batch.Batch, maxFileSiz
 	for class := range registration.ClassCounts {
 		registration.ClassCounts[class] = bytes.Count(rows.Labels(), []byte{byte(class)})
 	}
-	encoded := batchfile.Encode(rows)
-	trace.RecordRelease(trace.Encoded, manifest.Statement.ReleaseID)
-	file := filecache.NewFile(encoded)
+	file, err := u.encodeFile(rows, body)
 	defer file.Release()
-	if maxFileSize > 0 && int64(len(encoded)) > maxFileSize {
+	if err != nil {
+		return nil, err
+	}
+	if maxFileSize > 0 && int64(len(file.Content)) > maxFileSize {
 		return nil, protocol.NewError(protocol.CodeOverQuota,
 			"the batch has %d bytes, and %s has %d left of its quota; only the alliance operator can raise it",
-			len(encoded), manifest.Statement.Site, maxFileSize)
+			len(file.Content), manifest.Statement.Site, maxFileSize)
 	}
 	// Validators ask this node for the file as soon as the release is registered.
 	s.files.Add(file)

@@ -33,8 +33,11 @@ type File struct {
 }
 
 // NewFile takes ownership of content, and returns it with its digest and one reference.
-func NewFile(content []byte) File {
-	return File{content, digest.Sum(content), bufferpool.Share(content)}
+func NewFile(content []byte) File { return NewHashedFile(content, digest.Sum(content)) }
+
+// NewHashedFile is NewFile for a caller that has computed contentDigest.
+func NewHashedFile(content []byte, contentDigest digest.Digest) File {
+	return File{content, contentDigest, bufferpool.Share(content)}
 }
 
 // Request describes a file and how to load it.
