@@ -45,6 +45,7 @@ type Catalog struct {
 	onReplaced  func(protocol.Attempt)
 	checkpoints *checkpointRelay
 	queries     *poolindex.Queries
+	hashes      *hashCache
 	// poolMutex orders the calls of followPool.
 	poolMutex sync.Mutex
 
@@ -72,6 +73,7 @@ func Open(
 		onReplaced: onReplaced,
 		demand:     make(chan struct{}, 1),
 		queries:    poolindex.NewQueries(),
+		hashes:     new(hashCache),
 	}
 	catalog.checkpoints = &checkpointRelay{catalog: catalog}
 	return catalog, err
@@ -87,7 +89,9 @@ func (c *Catalog) Close() error { return c.index.Close() }
 
 // Read returns the result of query on a snapshot, which packages layoutlog and poollog can read.
 func Read[Result any](c *Catalog, query func(kv.Reader) (Result, error)) (Result, error) {
-	return index.Read(c.index, query)
+	return index.Read(c.index, func(store kv.Reader) (Result, error) {
+		return query(cachingReader{store, c.hashes, c.index.GetGeneration()})
+	})
 }
 
 // Subscribe returns a channel that is closed after the next copy from the ledger.

@@ -41,6 +41,7 @@ type Index struct {
 	isCorrupt       atomic.Bool
 	isReadOnly      atomic.Bool
 	isSyncScheduled atomic.Bool
+	generation      atomic.Uint64
 
 	// databaseMutex is held exclusively only to replace or close database.
 	databaseMutex sync.RWMutex
@@ -107,6 +108,7 @@ func (i *Index) openDatabase() (err error) {
 	// The default polls ten times a second for a change of the compaction concurrency, which is constant here.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	i.adjustOptions(options)
+	i.generation.Add(1)
 	if i.database, err = i.fileSystem.OpenDatabase(i.directory, options); err != nil {
 		return err
 	}
@@ -185,6 +187,10 @@ func Read[Result any](index *Index, query func(kv.Reader) (Result, error)) (resu
 	})
 	return result, err
 }
+
+// GetGeneration returns a positive number that grows whenever the index may have lost updates. It is constant during
+// a query of Read.
+func (i *Index) GetGeneration() uint64 { return i.generation.Load() }
 
 // Update applies the writes of change atomically, unless it fails. They become durable shortly
 // after Update returns. On a full disk, it discards them and returns ErrDiskFull.
