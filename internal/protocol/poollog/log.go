@@ -71,25 +71,39 @@ func AppendLeaf(store kv.ReadWriter, leaf string) (*protocol.Entry, error) {
 	return entry, err
 }
 
-// recentBatches holds, by index, the last leaves of batches that were decoded. A storage node reads each new leaf for
-// its catalog, its pool index and its fits, and every node reads every leaf.
-var recentBatches [4096]atomic.Pointer[parsedLeaf]
+// These hold, by index, the last leaves that were decoded. A storage node reads each new leaf for its catalog, its pool
+// index and its fits, and the leaf of a model, which lists thousands of sources, for each reader.
+var (
+	recentBatches     [4096]atomic.Pointer[parsedLeaf]
+	recentLargeLeaves [16]atomic.Pointer[parsedLeaf]
+)
+
+// minLargeLeafSize is in bytes.
+const minLargeLeafSize = 2 << 10
 
 type parsedLeaf struct {
 	leaf  string
 	entry protocol.Entry
 }
 
-// copyEntry leaves the caller nothing that is shared. ClassCounts is the only slice in the entry of a batch.
+// copyEntry leaves the caller nothing that is shared.
 func (p *parsedLeaf) copyEntry() *protocol.Entry {
 	entry := p.entry
-	entry.ClassCounts = slices.Clone(entry.ClassCounts)
+	entry.ClassCounts, entry.SourceIndexes = slices.Clone(entry.ClassCounts), slices.Clone(entry.SourceIndexes)
+	entry.ShiftBounds, entry.Classes = slices.Clone(entry.ShiftBounds), slices.Clone(entry.Classes)
+	entry.ColumnShifts = slices.Clone(entry.ColumnShifts)
+	for index, column := range entry.ColumnShifts {
+		entry.ColumnShifts[index].Shifts = slices.Clone(column.Shifts)
+	}
 	return &entry
 }
 
 // ParseLeaf decodes the leaf at the given index.
 func ParseLeaf(leaf string, index int64) (*protocol.Entry, error) {
 	slot := &recentBatches[uint64(index)%uint64(len(recentBatches))]
+	if len(leaf) >= minLargeLeafSize {
+		slot = &recentLargeLeaves[uint64(index)%uint64(len(recentLargeLeaves))]
+	}
 	if recent := slot.Load(); recent != nil && recent.entry.Index == index && recent.leaf == leaf {
 		return recent.copyEntry(), nil
 	}
@@ -100,9 +114,6 @@ func ParseLeaf(leaf string, index int64) (*protocol.Entry, error) {
 	}
 	if entry.Index != index {
 		return nil, fmt.Errorf("pool log entry has index %d; expected %d", entry.Index, index)
-	}
-	if entry.Kind != protocol.EntryBatch {
-		return entry, nil
 	}
 	slot.Store(parsed)
 	return parsed.copyEntry(), nil

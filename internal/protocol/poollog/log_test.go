@@ -2,8 +2,11 @@ package poollog
 
 import (
 	"crypto/rand"
+	"encoding/json"
+	"reflect"
 	"strings"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/note"
@@ -161,4 +164,41 @@ func TestRepeatedParseSharesNothingAndChecksTheLeaf(t *testing.T) {
 	other, err := ParseLeaf(strings.Replace(leaf, `"a"`, `"b"`, 1), 7)
 	require.NoError(t, err)
 	require.Equal(t, "b", other.Site)
+}
+
+// visitSlices calls visit for each slice in value, and then for those in its first element.
+func visitSlices(value reflect.Value, visit func(reflect.Value)) {
+	switch value.Kind() {
+	case reflect.Slice:
+		visit(value)
+		visitSlices(value.Index(0), visit)
+	case reflect.Struct:
+		for _, field := range value.Fields() {
+			visitSlices(field, visit)
+		}
+	case reflect.Pointer, reflect.Map, reflect.Interface:
+		panic("copyEntry does not copy a " + value.Type().String())
+	default:
+	}
+}
+
+func TestRepeatedParseOfAModelSharesNoSlice(t *testing.T) {
+	model := protocol.Entry{Index: 9, Kind: protocol.EntryModel}
+	visitSlices(reflect.ValueOf(&model).Elem(), func(slice reflect.Value) {
+		slice.Set(reflect.MakeSlice(slice.Type(), 1, 1))
+	})
+	model.SourceIndexes = make([]int64, minLargeLeafSize)
+	leaf, err := json.Marshal(model)
+	require.NoError(t, err)
+	isUsed := map[unsafe.Pointer]bool{}
+	for range 3 {
+		entry, err := ParseLeaf(string(leaf), model.Index)
+		require.NoError(t, err)
+		require.Equal(t, model, *entry)
+		visitSlices(reflect.ValueOf(*entry), func(slice reflect.Value) {
+			require.False(t, isUsed[slice.UnsafePointer()], slice.Type())
+			isUsed[slice.UnsafePointer()] = true
+		})
+	}
+	require.Equal(t, string(leaf), recentLargeLeaves[model.Index].Load().leaf)
 }
