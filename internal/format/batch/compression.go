@@ -81,6 +81,10 @@ func (d *Decompressor) Read(output []byte) (int, error) {
 			return 0, io.EOF
 		}
 		chunk := d.decoder.chunk[:min(d.chunkSize, d.remainingSize)]
+		// Decoding into output saves a copy, and makes the one below do nothing.
+		if len(output) >= len(chunk) {
+			chunk = output[:len(chunk)]
+		}
 		if err := d.decoder.readChunk(d.input, chunk); err != nil {
 			d.isCorrupt = errors.Is(err, errCorruptChunk)
 			return 0, err

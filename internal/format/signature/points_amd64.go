@@ -172,21 +172,23 @@ func sumTermsVectorized(terms [termCount]term[packedPoint]) (*edwards25519.Point
 	for _, value := range terms {
 		prefetchPoint(value.point)
 	}
-	var vectors [termCount / laneCount]pointVector
-	for index, value := range terms {
-		vectors[index/laneCount].setLane(index%laneCount, value)
+	// Holding all terms would take 15 KiB of the stack of each goroutine that reads scores.
+	var sum, addend pointVector
+	for lane, value := range terms[:laneCount] {
+		sum.setLane(lane, value)
 	}
-	sum := &vectors[0]
-	for index := 1; index < len(vectors); index++ {
-		sum.addPoints(&vectors[index])
+	for start := laneCount; start < termCount; start += laneCount {
+		for lane, value := range terms[start:][:laneCount] {
+			addend.setLane(lane, value)
+		}
+		sum.addPoints(&addend)
 	}
-	upperHalf := &vectors[1]
 	for width := laneCount / 2; width > 0; width /= 2 {
 		for lane := range width {
 			point := sum.getLane(width + lane)
-			upperHalf.setLane(lane, term[packedPoint]{point: &point})
+			addend.setLane(lane, term[packedPoint]{point: &point})
 		}
-		sum.addPoints(upperHalf)
+		sum.addPoints(&addend)
 	}
 	point := sum.getLane(0)
 	return unpackPoint(&point)
