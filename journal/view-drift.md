@@ -63,9 +63,41 @@ The constants were tuned on five other worlds. The noise ratio and the smaller m
 
 Without drift, the error of the log odds rose by at most 0.017 in any of the eight worlds, with refreshes of 1,500 to 50,000 patients.
 
+### The only effect
+
+The ratio of the votes' noise was a poor stand-in. With eight publishers it is 0.8 by chance, and squared that excused a fall to 0.64. Shrinkage follows
+the size of the noise, not its ratio. These are the parts of an effect that real generators kept without drift, at 30 sites, with the standard deviation *s* of the noise that they added to a logit:
+
+| Patients, against 40,000 | A common flag | A flag in 1% | A number | A number, outcome in 1% to 2% |
+|---|---|---|---|---|
+| 10,000 | 0.94 (0.07) | 0.75 (0.09) | 0.82 (0.09) | 0.73 (0.16) |
+| 4,000 | 0.96 (0.11) | 0.65 (0.11) | 0.73 (0.15) | 0.58 (0.19) |
+| 400 | 0.75 (0.56) | 0.42 (0.28) | 0.25 (0.42) | 0.01 (0.33) |
+
+- An effect may now shrink to 1 − 3*s*, where *s* omits two sampling errors of the difference of the variances.
+- The other columns' effects excuse more only if they have shrunk significantly more.
+- The fall of an effect that differs from zero needs three standard errors, not the seven or more for the number of effects.
+
+I first chose 1 / (1 + 1.5*s*). With eight sites it followed most falls at 10,000 patients and harmed no world without drift. With 30 sites the margins
+vanish, and a refresh of 400 patients replaced the history: a slope of 0.9 became 0.19.
+
+Six other worlds, on which nothing was tuned, with 8 sites and generators of 40,000 patients, one run each:
+
+| Other columns | True, before and after | A fresh view | The earlier rule | Now | A refresh of 10,000: earlier, now |
+|---|---|---|---|---|---|
+| 1 without effect | 1.1, 0.7 | 0.68 | 1.05 | 0.68 | 1.06, 0.87 |
+| 5 with hardly any | 1.8, 1.1 | 1.07 | 1.37 | 1.07 | 1.71, 1.71 |
+| 2 without | 0.6, 0.35 | 0.33 | 0.33 | 0.33 | 0.54, 0.28 |
+| 7 predictors | -1.1, -0.6 | -0.68 | -0.98 | -0.68 | -1.06, -1.06 |
+| 20 without | 1.4, 0.9 | 0.94 | 1.01 | 0.94 | 1.36, 1.36 |
+| 3 predictors | 1.0, 0.6 | 0.57 | 0.57 | 0.57 | 0.45, 0.45 |
+
+Without drift, those six and nine worlds of 30 sites had the same errors as before, with refreshes of 400 to 40,000 patients. In two of the eleven worlds for tuning, with 9 and 15
+predictors, the view followed only part of a fall (to 1.04 and 0.90, for 0.9 and 0.7), and in one, a refresh of 400 patients raised the error from 0.118 to 0.131.
+
 ## What it misses
 
-- The fall of a table's only effect, in one of two such worlds, and part of a fall that only a much smaller refresh shows.
+- Often a fall that only a much smaller refresh shows. One constant serves all effects, although a common flag shrinks far less than a number.
 - A drift below the noise, and one in curves, interactions or patterns of missing cells alone.
 - Shrinkage, not noise, is most of the error at small sites, so six generators gain little over one. With ten sites they lost
   (0.73 to 0.79), as before.

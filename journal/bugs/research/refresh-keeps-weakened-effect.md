@@ -4,6 +4,6 @@
 
 **Cause.** Any fall by up to half counted as a weaker generator's shrinkage, and chance gave equally good generators very unequal weights.
 
-**Fix.** Shrinkage is estimated from the other effects, and the signal ratio is limited. [The design](../../view-drift.md#since-080-an-effect-that-weakens) has the failed attempts, and what stays open.
+**Fix.** Shrinkage is estimated from the added noise and the other effects, and the signal ratio is limited. [The design](../../view-drift.md#since-080-an-effect-that-weakens) has the failed attempts, and what stays open.
 
-**Test.** `TestViewFollowsAnEffectThatWeakensWhileTheOthersStay`. `TestViewFollowsTheOnlyEffectWhenItWeakens` is an expected failure.
+**Test.** `TestViewFollowsAnEffectThatWeakensWhileTheOthersStay`, `TestViewFollowsTheOnlyEffectWhenItWeakens` and `TestViewKeepsTheOnlyEffectThatNoisyGeneratorsShrink`. `TestViewFollowsAnEffectThatWeakensInASmallRefresh` is an expected failure.

@@ -26,6 +26,9 @@ const (
 	maxUnexplainedErrorCount = 3
 	// minComparedEffect is the size, in log odds, below which the other columns' effects say nothing on shrinkage.
 	minComparedEffect = 0.1
+	// A generator shrinks its effects because of its noise. If the standard deviation of the noise that it adds to a
+	// row's logit is s, it keeps at least about 1 − shrinkagePerNoise · s of them.
+	shrinkagePerNoise = 3
 )
 
 // effectChanges compares the main effects of the generators of one age with those of the newest.
@@ -71,8 +74,7 @@ func (c effectChanges) listSums(effect int, newestFactor, olderFactor float64) [
 // measureLargestDrift finds one effect that has changed. A weaker generator shrinks its effects, so a change toward
 // zero is no drift as far as listKeptShares explains it.
 func (c effectChanges) measureLargestDrift() (drift float64) {
-	keptCount := len(c.newest) - 2*countTrimmed(len(c.newest), c.colluderCount)
-	errorCount := distuv.StudentsT{Sigma: 1, Nu: float64(keptCount - 1)}.
+	errorCount := distuv.StudentsT{Sigma: 1, Nu: c.countDegreesOfFreedom()}.
 		Quantile(1 - falseDriftProbability/2/float64(max(len(c.newest[0]), 1)))
 	// A label's kept shares are measured, so only the change itself needs the margin for the number of effects.
 	unexplainedErrorCount := errorCount
@@ -80,7 +82,19 @@ func (c effectChanges) measureLargestDrift() (drift float64) {
 		unexplainedErrorCount = min(errorCount, maxUnexplainedErrorCount)
 	}
 	for effect, keptShare := range c.listKeptShares() {
-		if change := estimateChange(c.listSums(effect, 1, -1), c.colluderCount, errorCount); math.Abs(change) > drift {
+		change := estimateChange(c.listSums(effect, 1, -1), c.colluderCount, errorCount)
+		if c.columns != nil {
+			// Few of a label's effects differ from zero, so the fall of one needs no margin for their number.
+			older := estimateChange(c.listSums(effect, 0, 1), c.colluderCount, errorCount)
+			if fall := estimateChange(
+				c.listSums(effect, 1, -1),
+				c.colluderCount,
+				unexplainedErrorCount,
+			); fall*older < 0 {
+				change = fall
+			}
+		}
+		if math.Abs(change) > drift {
 			unexplained := estimateChange(c.listSums(effect, 1, -keptShare), c.colluderCount, unexplainedErrorCount)
 			drift = max(drift, min(math.Abs(change), unexplained*math.Copysign(1, change)))
 		}
@@ -88,27 +102,54 @@ func (c effectChanges) measureLargestDrift() (drift float64) {
 	return drift / effectTolerance
 }
 
-// listKeptShares returns the least part of each effect that the newest generators keep without drift. If they keep
-// the effects of the other columns, they are not weaker. An effect may shrink by the square of those effects' factor.
+// listKeptShares returns the least part of each effect that the newest generators keep without drift. It is what
+// their added noise explains, or what the effects of the other columns keep, if that is significantly less.
 func (c effectChanges) listKeptShares() []float64 {
 	shares := slices.Repeat([]float64{minKeptShare * c.signalRatio}, len(c.newest[0]))
-	products, squares := map[int]float64{}, map[int]float64{}
-	var product, square, newestVariance, olderVariance float64
+	// slopeSums regresses the newest effects on the older ones. variance is that of product.
+	type slopeSums struct{ product, square, variance float64 }
+	var total slopeSums
+	sumsByColumn := map[int]slopeSums{}
 	for effect, column := range c.columns {
 		newest, newestError := estimateMean(c.listSums(effect, 1, 0), c.colluderCount)
 		older, olderError := estimateMean(c.listSums(effect, 0, 1), c.colluderCount)
-		newestVariance, olderVariance = newestVariance+newestError*newestError, olderVariance+olderError*olderError
-		products[column], squares[column] = products[column]+newest*older, squares[column]+older*older
-		product, square = product+newest*older, square+older*older
+		addEffect := func(s slopeSums) slopeSums {
+			variance := older*older*newestError*newestError + newest*newest*olderError*olderError
+			return slopeSums{s.product + newest*older, s.square + older*older, s.variance + variance}
+		}
+		total, sumsByColumn[column] = addEffect(total), addEffect(sumsByColumn[column])
 	}
-	// Without other effects, generators that are no noisier count as no weaker.
-	priorFactor := min(math.Sqrt(olderVariance/max(newestVariance, minShare)), 1)
+	noiseFactor := max(1-shrinkagePerNoise*c.measureAddedNoise(), 0)
 	const priorSquare = minComparedEffect * minComparedEffect
 	for effect, column := range c.columns {
-		factor := (product - products[column] + priorFactor*priorSquare) / (square - squares[column] + priorSquare)
-		shares[effect] = max(shares[effect], math.Pow(clampValue(factor, 0, 1), 2))
+		own := sumsByColumn[column]
+		product := total.product - own.product + noiseFactor*priorSquare
+		square := total.square - own.square + priorSquare
+		factor := clampValue(product/square, 0, 1)
+		upperFactor := (product + 2*math.Sqrt(max(total.variance-own.variance, 0))) / square
+		shares[effect] = max(shares[effect], factor*factor, min(upperFactor, noiseFactor))
 	}
 	return shares
+}
+
+// measureAddedNoise returns the standard deviation of the noise that a newest generator adds to a row's logit, beyond
+// an older one's and beyond the sampling error of that difference between equally noisy generators.
+func (c effectChanges) measureAddedNoise() float64 {
+	var addedVariance, squareSum float64
+	for effect := range c.columns {
+		_, newestError := estimateMean(c.listSums(effect, 1, 0), c.colluderCount)
+		_, olderError := estimateMean(c.listSums(effect, 0, 1), c.colluderCount)
+		addedVariance += newestError*newestError - olderError*olderError
+		squareSum += math.Pow(olderError, 4)
+	}
+	// Each of the two variances of an effect has a relative variance of 2 over its degrees of freedom.
+	samplingError := math.Sqrt(4 * squareSum / c.countDegreesOfFreedom())
+	return math.Sqrt(max(addedVariance-2*samplingError, 0) * float64(len(c.newest)))
+}
+
+// countDegreesOfFreedom returns those of a standard error of estimateMean.
+func (c effectChanges) countDegreesOfFreedom() float64 {
+	return float64(len(c.newest) - 2*countTrimmed(len(c.newest), c.colluderCount) - 1)
 }
 
 // measureRotation finds many effects that have each changed by less than their noise. Shrinkage is no rotation.

@@ -133,21 +133,33 @@ func TestViewFollowsDriftDespiteAColluder(t *testing.T) {
 	require.InDeltaSlice(t, summarize(presentVotes), summarize(votes), 0.02)
 }
 
-// measureWeakenedEffect returns the drug's effect in a view of the newest generators, and in one that also has two
-// older ones of each publisher with a stronger effect.
-func measureWeakenedEffect(pulseEffect float64) (expected, actual float64) {
+const olderDrugEffect = 1.6
+
+// refresh describes the newest generators. addedNoise is the standard deviation of their weight's effect, which is
+// truly zero, for one standard deviation of the weight.
+type refresh struct {
+	publisherCount                      int
+	pulseEffect, drugEffect, addedNoise float64
+}
+
+// measureDrugEffects returns the drug's effect in a view of the newest generators, and in one that also has two
+// older ones of each publisher with olderDrugEffect.
+func (r refresh) measureDrugEffects() (newest, combined float64) {
 	random := rand.New(rand.NewPCG(8, 0))
-	drawVote := func(drugEffect float64) *Vote {
+	drawVote := func(drugEffect, weightEffect float64) *Vote {
 		source := adults.withEdit(func(row []byte, random *rand.Rand) {
-			logit := -1 + pulseEffect*(float64(row[pulseColumn])-adults.meanPulse) + drugEffect*float64(row[drugColumn])
+			logit := -1 + r.pulseEffect*(float64(row[pulseColumn])-adults.meanPulse) + drugEffect*float64(
+				row[drugColumn],
+			) +
+				weightEffect*(float64(row[weightColumn])-adults.meanWeight)/8
 			row[0] = byte(random.Float64() + 1/(1+math.Exp(-logit)))
 		})
 		return ComputeVote(vitalsSchema, []*batch.Batch{source.drawRows(random), source.drawRows(random)})
 	}
 	var votes, presentVotes [][]*Vote
-	for range 8 {
-		present := drawVote(1)
-		votes = append(votes, []*Vote{drawVote(1.6), drawVote(1.6), present})
+	for publisher := range r.publisherCount {
+		present := drawVote(r.drugEffect, r.addedNoise*float64(1-publisher%2*2))
+		votes = append(votes, []*Vote{drawVote(olderDrugEffect, 0), drawVote(olderDrugEffect, 0), present})
 		presentVotes = append(presentVotes, []*Vote{present})
 	}
 	measureEffect := func(votes [][]*Vote) float64 {
@@ -160,14 +172,28 @@ func measureWeakenedEffect(pulseEffect float64) (expected, actual float64) {
 
 func TestViewFollowsAnEffectThatWeakensWhileTheOthersStay(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	expected, actual := measureWeakenedEffect(0.08)
+	expected, actual := refresh{publisherCount: 8, pulseEffect: 0.08, drugEffect: 1}.measureDrugEffects()
 	require.InDelta(t, expected, actual, 0.06)
 }
 
-// Without another effect, only the noise tells a weaker effect from a weaker generator, and few publishers hide that.
+// Without another effect, only the noise tells a weaker effect from a weaker generator.
 func TestViewFollowsTheOnlyEffectWhenItWeakens(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	expected, actual := measureWeakenedEffect(0)
+	expected, actual := refresh{publisherCount: 8, drugEffect: 1}.measureDrugEffects()
+	require.InDelta(t, expected, actual, 0.06)
+}
+
+// Real generators of 400 patients have this shrinkage and noise. Many publishers make it significant.
+func TestViewKeepsTheOnlyEffectThatNoisyGeneratorsShrink(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	_, actual := refresh{publisherCount: 24, drugEffect: olderDrugEffect / 4, addedNoise: 0.4}.measureDrugEffects()
+	require.InDelta(t, olderDrugEffect, actual, 0.1)
+}
+
+// With this noise, a real generator can shrink a number's effect as far, though not that of a common flag.
+func TestViewFollowsAnEffectThatWeakensInASmallRefresh(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	expected, actual := refresh{publisherCount: 8, drugEffect: 1, addedNoise: 0.15}.measureDrugEffects()
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, expected, actual, 0.06) })
 }
 
