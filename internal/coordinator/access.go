@@ -173,6 +173,9 @@ func readLinearizable[Value any](
 func (s *Server) authorizeCaller(ctx context.Context, caller protocol.Caller) error {
 	if !caller.IsReauthorization {
 		s.handover.RecordCall(caller.Peer)
+		if caller.Role != protocol.RoleCoordinator {
+			s.replica.WaitForElection(ctx)
+		}
 	}
 	return s.checkMember(ctx, caller.Peer, func(member protocol.Member) error { return member.CheckCaller(caller) })
 }

@@ -14,6 +14,8 @@ const (
 	keepaliveInterval = 60 * time.Millisecond
 	// maxKeepaliveCount bounds how long a blocked leader keeps its followers: about one second.
 	maxKeepaliveCount = 16
+	// maxElectionWait covers an election with a round trip of 50 ms between the coordinators.
+	maxElectionWait = 300 * time.Millisecond
 )
 
 // publication is what other goroutines may read of the node. It is immutable.
@@ -22,6 +24,8 @@ type publication struct {
 	keepalives map[protocol.Node]*core.Message
 	// changed is closed when the publication is replaced.
 	changed chan struct{}
+	// electionDeadline is maxElectionWait after the loss of the last leader, or zero while one serves.
+	electionDeadline time.Time
 }
 
 // GetStatus returns the status, and a channel that is closed when it changes. The caller must
@@ -31,8 +35,36 @@ func (r *Replica) GetStatus() (status Status, changed <-chan struct{}) {
 	return current.status, current.changed
 }
 
+// WaitForElection returns at once unless this replica has just lost its leader. A caller that it refused instead
+// would back off for about as long as the election has lasted, and then try a random coordinator.
+func (r *Replica) WaitForElection(ctx context.Context) {
+	for current := r.published.Load(); !current.electionDeadline.IsZero(); current = r.published.Load() {
+		select {
+		case <-current.changed:
+			continue
+		case <-time.After(time.Until(current.electionDeadline)):
+		case <-ctx.Done():
+		}
+		return
+	}
+}
+
+func (r *Replica) getElectionDeadline(previous *publication, next Status) time.Time {
+	hasLeader := func(status Status) bool {
+		return status.IsLeader || (status.Leader.Name != "" && status.Leader.Name != r.self.Name)
+	}
+	switch {
+	case hasLeader(next):
+		return time.Time{}
+	case hasLeader(previous.status):
+		return time.Now().Add(maxElectionWait)
+	}
+	return previous.electionDeadline
+}
+
 func (r *Replica) publishStatus() {
-	previous := r.published.Load().status
+	published := r.published.Load()
+	previous := published.status
 	status := r.node.GetStatus()
 	if status.IsRecovered == previous.IsRecovered && status.IsLeader == previous.IsLeader &&
 		status.Term == previous.Term && status.Leader == previous.Leader &&
@@ -42,7 +74,8 @@ func (r *Replica) publishStatus() {
 		status.IsObstacleConclusive == previous.IsObstacleConclusive && status.AnswerCount == previous.AnswerCount {
 		return
 	}
-	close(r.published.Swap(&publication{status, r.node.MakeKeepalives(), make(chan struct{})}).changed)
+	next := &publication{status, r.node.MakeKeepalives(), make(chan struct{}), r.getElectionDeadline(published, status)}
+	close(r.published.Swap(next).changed)
 }
 
 // watchForStalls sends keepalives while the node is blocked, so that one slow sync causes no
