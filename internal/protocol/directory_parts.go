@@ -3,7 +3,6 @@ package protocol
 import (
 	"encoding/json"
 	"slices"
-	"strings"
 
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -11,21 +10,6 @@ import (
 
 // With thousands of members, Directory.Members is nearly all of a directory's bytes, and thresholds cause most of its
 // revisions. Sites need neither, and storage nodes receive the members only when those have changed.
-
-// FindMemberIndex returns the index in Members at which the named member is, or would be inserted.
-func (d *Directory) FindMemberIndex(name string) (index int, isFound bool) {
-	return slices.BinarySearchFunc(d.Members, name, func(member Member, name string) int {
-		return strings.Compare(member.Name, name)
-	})
-}
-
-// GetMember returns the named member, or the zero value. Members must be sorted by name, as the ledger's are.
-func (d *Directory) GetMember(name string) Member {
-	if index, isFound := d.FindMemberIndex(name); isFound {
-		return d.Members[index]
-	}
-	return Member{}
-}
 
 // SelectSiteFields returns a copy of d without members, signatures, thresholds and exemptions.
 func (d *Directory) SelectSiteFields() Directory {

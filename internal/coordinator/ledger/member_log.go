@@ -78,6 +78,8 @@ type IndexedDirectory struct {
 	*protocol.Directory
 	// SharesMembers reports that Members is the slice of the previous directory.
 	SharesMembers bool
+	// memberIndexes holds the index in Members of each name.
+	memberIndexes map[string]int
 	memberHash    digest.Digest
 	keyRevision   uint64
 }
@@ -97,7 +99,8 @@ func LoadDirectory(store kv.Reader, previous *IndexedDirectory) *IndexedDirector
 	})
 	switch {
 	case isComparable && previous.memberHash == log.Hash:
-		loaded.Members, loaded.SharesMembers = previous.Members, true
+		loaded.Members, loaded.memberIndexes, loaded.SharesMembers = previous.Members, previous.memberIndexes, true
+		return loaded
 	case firstIndex >= 0:
 		loaded.Members = slices.Clone(previous.Members)
 		for _, change := range log.Changes[firstIndex:] {
@@ -106,11 +109,25 @@ func LoadDirectory(store kv.Reader, previous *IndexedDirectory) *IndexedDirector
 	default:
 		loaded.Members = listDirectoryMembers(store)
 	}
+	loaded.memberIndexes = make(map[string]int, len(loaded.Members))
+	for index := range loaded.Members {
+		loaded.memberIndexes[loaded.Members[index].Name] = index
+	}
 	return loaded
 }
 
+// GetMember returns the named member, or the zero value.
+func (d *IndexedDirectory) GetMember(name string) protocol.Member {
+	if index, isListed := d.memberIndexes[name]; isListed {
+		return d.Members[index]
+	}
+	return protocol.Member{}
+}
+
 func (d *IndexedDirectory) reloadMember(store kv.Reader, name string) {
-	index, isListed := d.FindMemberIndex(name)
+	index, isListed := slices.BinarySearchFunc(d.Members, name, func(member protocol.Member, name string) int {
+		return strings.Compare(member.Name, name)
+	})
 	if isListed {
 		d.Members = slices.Delete(d.Members, index, index+1)
 	}
