@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/base/gclimit"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/replication"
 	"cirrus.example/cirrus/internal/coordinator/tiles"
@@ -28,7 +29,8 @@ func newCoordinatorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			tuneRuntime(coordinatorGCPercent)
+			relaxTimers()
+			gclimit.Coordinator.Apply()
 			listener, err := openListener(directory, listenAddress)
 			if err != nil {
 				return err

@@ -14,8 +14,6 @@ const (
 	// bufferGCPercent keeps cached files and pooled buffers from doubling the heap. They hold no
 	// pointers, so the additional collections are cheap.
 	bufferGCPercent = 30
-	// coordinatorGCPercent suits a small heap of connections, whose stacks each collection scans.
-	coordinatorGCPercent = 300
 )
 
 // heapBallast keeps bufferGCPercent of a small heap from meaning a collection for each few megabytes. Its pages are

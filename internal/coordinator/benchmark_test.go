@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/base/gclimit"
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
@@ -340,6 +341,7 @@ func TestCoordinatorProcess(t *testing.T) {
 	}
 	ctx, stop := signal.NotifyContext(t.Context(), syscall.SIGTERM)
 	defer stop()
+	gclimit.Coordinator.Apply()
 	server, err := coordinator.Open(os.Getenv(directoryVariable), replication.RestartProcess)
 	require.NoError(t, err)
 	listener, err := net.FileListener(os.NewFile(3, "listener"))
@@ -349,6 +351,7 @@ func TestCoordinatorProcess(t *testing.T) {
 	monitor := http.NewServeMux()
 	monitor.Handle("/metrics", promhttp.Handler())
 	monitor.HandleFunc("/profile", pprof.Profile)
+	monitor.Handle("/heap", pprof.Handler("heap"))
 	go func() { _ = rpc.Serve(ctx, monitorListener, nil, monitor) }()
 	require.NoError(t, server.Run(ctx, delayingListener{listener, delay}))
 }
@@ -405,7 +408,7 @@ func (g *processGroup) startProcess(name string, listener net.Listener) {
 	process.Env = []string{
 		directoryVariable + "=" + filepath.Join(g.directory, name),
 		delayVariable + "=" + g.delay.String(),
-		"GOGC=300", "GOMAXPROCS=8", "GODEBUG=" + os.Getenv("GODEBUG"),
+		"GOGC=" + os.Getenv("GOGC"), "GOMAXPROCS=8", "GODEBUG=" + os.Getenv("GODEBUG"),
 	}
 	for _, inherited := range []net.Listener{listener, monitorListener} {
 		file, err := inherited.(*net.TCPListener).File()

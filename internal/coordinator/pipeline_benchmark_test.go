@@ -49,7 +49,7 @@ var (
 		"",
 		"parent of the storage nodes' data (default: the coordinators')",
 	)
-	profileDirectory = flag.String("profiles", "", "directory for the coordinators' CPU profiles")
+	profileDirectory = flag.String("profiles", "", "directory for the coordinators' CPU and heap profiles")
 )
 
 const (
@@ -374,6 +374,8 @@ func BenchmarkPipeline(b *testing.B) {
 			}
 			b.ReportMetric(1e3*getIncrease("process_cpu_seconds_total")/releaseCount, "leader-cpu-ms")
 			b.ReportMetric(1e3*getIncrease("follower process_cpu_seconds_total")/releaseCount/4, "follower-cpu-ms")
+			b.ReportMetric(after["process_resident_memory_bytes"]/(1<<20), "leader-resident-MiB")
+			b.ReportMetric(getIncrease("go_memstats_alloc_bytes_total")/releaseCount/1e3, "leader-allocated-kB")
 			b.ReportMetric(1e3*(getProcessTime(b)-startProcessTime).Seconds()/releaseCount, "driver-cpu-ms")
 			b.ReportMetric((getIncrease("wchar:")-getIncrease("write_bytes:"))/releaseCount/1e3, "leader-sent-kB")
 			b.ReportMetric(getIncrease("write_bytes:")/releaseCount/1e3, "leader-disk-kB")
@@ -425,6 +427,8 @@ func (g *processGroup) startProfiles(leader, phase string) (wait func()) {
 			profiles.Go(func() {
 				profile := g.fetchMonitorPage(name, fmt.Sprintf("/profile?seconds=%.0f", pipelineDuration.Seconds()))
 				assert.NoError(g.b, os.WriteFile(filepath.Join(*profileDirectory, role+"-"+phase), profile, 0o600))
+				heap := g.fetchMonitorPage(name, "/heap?gc=1")
+				assert.NoError(g.b, os.WriteFile(filepath.Join(*profileDirectory, role+"-heap-"+phase), heap, 0o600))
 			})
 		}
 	}
