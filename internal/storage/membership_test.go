@@ -158,6 +158,7 @@ func TestFullClusterNamesTheCauseAndGrowsByOneNode(t *testing.T) {
 
 func TestMovedFilesShrinkOnceSpaceIsLow(t *testing.T) {
 	c := startCluster(t, 5)
+	c.waitForFullRedundancy(c.Storage...) // A migration rewrites a file that a slow first write has left degraded.
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{c.startNewNode().Node}})
 	c.waitForFullRedundancy(c.Storage...)
 	require.Equal(t, 2, c.listLayouts()[0].DataShardCount)

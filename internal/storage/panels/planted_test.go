@@ -64,13 +64,13 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 	{
 		"prefetched with other keys",
 		"../../coordinator/ledger/signatures.go",
-		"if result.revision == keys.Revision {",
+		"if keys.coversRevision(result.revision) {",
 		"if result.revision != 0 {",
 	},
 	{
 		"verified by the leader with other keys",
 		"../../coordinator/ledger/signatures.go",
-		"case entry.VerifiedRevision == keys.Revision:",
+		"case keys.coversRevision(entry.VerifiedRevision):",
 		"case entry.VerifiedRevision != 0:",
 	},
 	{
