@@ -8,8 +8,9 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// handoverDelay outlasts an election and a missed heartbeat, which must not stop the only fit.
-const handoverDelay = 10 * time.Second
+// handoverDelay outlasts an election and a missed heartbeat, which must not stop the only fit. It also lets a
+// stand-in finish combining a large pool's votes when the responsible node returns.
+const handoverDelay = 20 * time.Second
 
 var errNotResponsible = errors.New("another storage node is responsible for this table")
 

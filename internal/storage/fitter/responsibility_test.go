@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 func TestFitStopsOnlyAfterALastingLossOfResponsibility(t *testing.T) {
@@ -56,3 +58,33 @@ func TestHedgeDelayFollowsTheUsualWait(t *testing.T) {
 		timer.recordState(false, now)
 	}
 }
+
+func TestNodeWithTheVotesHedgesEarlyAndNewGeneratorsAreHedgedToo(t *testing.T) {
+	p := newTestPool(t, 6)
+	m := newMaintainer(&Fitter{Config: Config{Node: healthyNode{}}}, "labs")
+	m.replica.isWarm.Store(true)
+	now := p.now
+	requireDelay := func(expected time.Duration) {
+		t.Helper()
+		m.recordWaits(p.getPlan(), now)
+		require.False(t, m.isHedgeDue(now.Add(expected-1)))
+		require.True(t, m.isHedgeDue(now.Add(expected)))
+	}
+	p.appendEntry(protocol.Entry{Kind: protocol.EntryRecall, Site: "0"})
+	requireDelay(warmHedgeDelay)
+	m.replica.isWarm.Store(false)
+	requireDelay(initialHedgeDelay)
+	require.NotNil(t, p.fitIfDue(0))
+
+	p.publishBatch(1, 1)
+	requireDelay(initialHedgeDelay)
+	// Each model restarts the wait, although another generator is pending.
+	require.NotNil(t, p.fitIfDue(time.Minute))
+	p.publishBatch(2, 1)
+	now = now.Add(8 * time.Second)
+	requireDelay(hedgeDelayFactor * 8 * time.Second)
+}
+
+type healthyNode struct{ Node }
+
+func (healthyNode) FindFitFailure(string) string { return "" }

@@ -19,8 +19,10 @@ const (
 	// copyInterval bounds the votes that the death of the fitting node loses.
 	copyInterval = time.Second
 	// maxCopyInterval applies while copying gains nothing, as when the responsible node lacks the votes too.
-	maxCopyInterval       = time.Minute
-	copyCallTimeout       = 5 * time.Second
+	maxCopyInterval = time.Minute
+	// A paused node delays a fit by listTimeout. copyTimeout is longer, since recomputing costs more than a busy link.
+	listTimeout           = 3 * time.Second
+	copyTimeout           = 20 * time.Second
 	maxRequestedVoteCount = 256
 	// maxWarmMissingCount allows for the votes that a recall has changed.
 	maxWarmMissingCount = 2
@@ -108,7 +110,7 @@ func (f *Fitter) collectVotes(ctx context.Context, p *plan) {
 
 // listPeerVotes returns no key if node does not answer.
 func (f *Fitter) listPeerVotes(ctx context.Context, node protocol.Node, table string) []digest.Digest {
-	keys, _ := callVoteHolder(ctx, f.Client, node, protocol.ListVotes, table)
+	keys, _ := callVoteHolder(ctx, f.Client, node, protocol.ListVotes, table, listTimeout)
 	return keys
 }
 
@@ -116,7 +118,7 @@ func (f *Fitter) listPeerVotes(ctx context.Context, node protocol.Node, table st
 func (f *Fitter) copyVotes(ctx context.Context, node protocol.Node, table string, keys []digest.Digest) {
 	err := f.getVoteDirectory(table).CopyVotes(keys, func(keys []digest.Digest) (protocol.CachedVotes, error) {
 		selected := protocol.VoteSelection{Table: table, Keys: keys[:min(len(keys), maxRequestedVoteCount)]}
-		return callVoteHolder(ctx, f.Client, node, protocol.GetVotes, selected)
+		return callVoteHolder(ctx, f.Client, node, protocol.GetVotes, selected, copyTimeout)
 	})
 	if err != nil {
 		slog.Debug("votes were not copied", "table", table, "node", node.Name, "error", err)
@@ -125,9 +127,9 @@ func (f *Fitter) copyVotes(ctx context.Context, node protocol.Node, table string
 
 func callVoteHolder[Request, Response any](
 	ctx context.Context, client *rpc.Client, node protocol.Node,
-	endpoint protocol.Endpoint[Request, Response], request Request,
+	endpoint protocol.Endpoint[Request, Response], request Request, timeout time.Duration,
 ) (Response, error) {
-	ctx, cancel := context.WithTimeout(rpc.WithBackgroundLane(ctx), copyCallTimeout)
+	ctx, cancel := context.WithTimeout(rpc.WithBackgroundLane(ctx), timeout)
 	defer cancel()
 	return rpc.CallNode(ctx, client, node, endpoint, request)
 }
