@@ -15,6 +15,7 @@ Only the next node hedges, and only while readers wait. A node whose hedge wins 
 otherwise the delay would double with each fit of a node that stays slow. The loser stops when it sees the new model.
 
 In the same scenario, readers now waited 19.8 s, of which the second fit took 4.2 s (one run, on a busy machine).
+The next node [now has the votes](bugs/operations/slow-fitter-blocks-default-view.md), and hedges after 5 s.
 
 ## Readiness
 

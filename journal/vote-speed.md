@@ -22,3 +22,4 @@ So a failed, paused, busy or older node costs only time, and the model is the sa
 
 With 15 nodes, the votes of 1,000 sites should take about 15 s. **That is an estimate:** the division ran in tests and on one machine, where it cannot gain.
 It takes a low-priority share of every node's processors for that time, which is why smaller fits stay on one node.
+[The threshold is now 24](vote-replication.md).
