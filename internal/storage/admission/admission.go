@@ -47,6 +47,9 @@ type Controller struct {
 	// GetPeerRoundTrip returns the round trip to a typical storage node.
 	GetPeerRoundTrip func() time.Duration
 
+	// DiskMeter shortens the queue of uploads in the same way as GetContention.
+	DiskMeter DiskMeter
+
 	arrivals *quota.Pool
 
 	mutex      sync.Mutex

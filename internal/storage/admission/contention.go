@@ -44,7 +44,7 @@ func (m *ContentionMeter) GetContention() float64 {
 func (m *ContentionMeter) recordTotals(running, waiting int64) {
 	if running > m.running {
 		ratio := float64(waiting-m.waiting) / float64(running-m.running)
-		m.contention = min(max((ratio-minContendedRatio)/(maxContendedRatio-minContendedRatio), 0), 1)
+		m.contention = computeRamp(ratio, minContendedRatio, maxContendedRatio)
 	}
 	m.updateTime, m.running, m.waiting = time.Now(), running, waiting
 }

@@ -65,6 +65,7 @@ func New(config Config) *Service {
 	s.inspections.hasVersion5Rules = func() bool {
 		return !s.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion6)
 	}
+	s.disk.OnCommit = s.admission.DiskMeter.RecordCommit
 	s.progress.havePeersSpareCapacity = s.havePeersSpareCapacity
 	return s
 }

@@ -34,6 +34,9 @@ const (
 
 // Store is safe for concurrent use. Callers verify shards against their layouts.
 type Store struct {
+	// OnCommit, if set before the first write, gets the size and the duration of each synced group of shards.
+	OnCommit func(size int64, duration time.Duration)
+
 	directory string
 	index     *index.Index
 	// indexedEnd is where the index must end, unless corruption has emptied it.
@@ -128,6 +131,7 @@ func (s *Store) commitGroup(group *writeGroup) error {
 	if err := s.prepareSegment(); err != nil {
 		return fmt.Errorf("create a segment in %s: %w", s.directory, err)
 	}
+	startTime := time.Now()
 	end, err := s.appendRecords(group)
 	if err != nil {
 		// After a failed sync, a later one could succeed without writing the same blocks.
@@ -136,6 +140,9 @@ func (s *Store) commitGroup(group *writeGroup) error {
 			s.activeFile.Truncate(s.activeEnd.Offset),
 			s.closeSegment(),
 		)
+	}
+	if s.OnCommit != nil {
+		s.OnCommit(end.Offset-s.activeEnd.Offset, time.Since(startTime))
 	}
 	s.activeEnd = end
 	if s.indexRecords(group.records, end) != nil {
