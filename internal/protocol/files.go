@@ -30,6 +30,8 @@ const (
 	UploadEncoding = "cirrus-huffman"
 	// RateHeader holds the site's recent uploads a second, over all nodes, as package ratemeter counts them.
 	RateHeader = "Cirrus-Rate"
+	// LateHeader marks an upload whose request is LateUploadAge old.
+	LateHeader = "Cirrus-Late"
 	// QueuedHeader marks the acknowledgement of an upload that waited for its permit, from MinReportedWait on. A site of
 	// 0.6.0 then prefers other nodes.
 	QueuedHeader = "Cirrus-Queued"

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -22,9 +23,17 @@ const (
 	burstTimeout       = 3 * time.Second
 	overloadTimeout    = 150 * time.Millisecond
 	shareRetryInterval = 15 * time.Second
+	// backlogTimeout replaces burstTimeout for the requests of an outage, which get only the exchange's spare capacity.
+	backlogTimeout = 30 * time.Second
 	// A gap between the exchange's answers of over maxAnswerGap is an outage, in which requests queue.
 	// The same gap between refusals ends an overload.
 	maxAnswerGap = 1500 * time.Millisecond
+
+	// A site declares its rate of permits times the root of its demand ratio. The sites that ask for far more than
+	// their share then wait and are refused before one whose rate only fluctuates up to it.
+	maxDemandRatio = 2
+	// chanceRate is the excess of requests a second over permits that chance explains.
+	chanceRate = 0.5
 )
 
 // publishQueue is the site's only load control. It admits publishes before they are sampled, so
@@ -38,9 +47,12 @@ type publishQueue struct {
 	activeMemory int
 	// sendingCount is that of the active publishes that no node has received yet.
 	sendingCount int
-	window       publishWindow
-	// permits measures the uploads for which a node has asked.
-	permits ratemeter.Meter
+	// deferredCount is the part of sendingCount that is late, and waits for a permit.
+	deferredCount int
+	window        publishWindow
+	lateLimit     transfer.LateUploadLimit
+	// requests measures all publishes, and permits the uploads for which a node has asked.
+	requests, permits ratemeter.Meter
 	// silenceTimer is set while a request waits for the window of a silent exchange.
 	silenceTimer *time.Timer
 	// busySince is when activeCount last rose from zero.
@@ -49,6 +61,8 @@ type publishQueue struct {
 	lastLatency time.Duration
 	// firstAnswerTime is that of the first answer since the last outage.
 	firstAnswerTime, lastAnswerTime time.Time
+	// outageEndTime is that of the last answer that followed a silence of burstTimeout.
+	outageEndTime time.Time
 	// lastOverloadTime is that of the last refusal outside an outage, or of a node's report that this site exceeds its share.
 	lastOverloadTime     time.Time
 	lastShareRefusalTime time.Time
@@ -60,6 +74,7 @@ type queuedPublish struct {
 	startTime   time.Time
 	// receiptTime is zero while the publish counts toward the window.
 	receiptTime time.Time
+	isDeferred  bool
 	// outcome receives nil when the publish starts, or its refusal.
 	outcome chan error
 }
@@ -82,6 +97,7 @@ func (q *publishQueue) admitPublish(ctx context.Context, batchSize int) (_ *queu
 func (q *publishQueue) addPublish(publish *queuedPublish) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.requests.AddUpload(publish.arrivalTime, int64(publish.memory))
 	q.waiting = append(q.waiting, publish)
 	q.startPublishes()
 	if q.activeCount+len(q.waiting) > maxPublishCount {
@@ -112,8 +128,20 @@ func (q *publishQueue) finishPublish(publish *queuedPublish) {
 
 func (q *publishQueue) leaveWindow(publish *queuedPublish) {
 	if publish.receiptTime.IsZero() {
+		q.setDeferred(publish, false)
 		publish.receiptTime = time.Now()
 		q.sendingCount--
+	}
+}
+
+func (q *publishQueue) setDeferred(publish *queuedPublish, isDeferred bool) {
+	if publish.isDeferred == isDeferred || !publish.receiptTime.IsZero() {
+		return
+	}
+	if publish.isDeferred = isDeferred; isDeferred {
+		q.deferredCount++
+	} else {
+		q.deferredCount--
 	}
 }
 
@@ -122,11 +150,21 @@ func (q *publishQueue) newFlow(publish *queuedPublish) *transfer.UploadFlow {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return &transfer.UploadFlow{
-		Rate: q.permits.GetRate(time.Now()),
+		Rate:      q.permits.GetRate(time.Now()) * math.Sqrt(q.getDemandRatio()),
+		LateLimit: &q.lateLimit, RequestTime: publish.arrivalTime,
+		OnDeferral: func() {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			q.setDeferred(publish, true)
+			q.startPublishes()
+		},
 		OnPermit: func() {
 			q.mutex.Lock()
 			defer q.mutex.Unlock()
-			q.permits.AddUpload(time.Now(), int64(publish.memory))
+			if !publish.isDeferred {
+				q.permits.AddUpload(time.Now(), int64(publish.memory))
+			}
+			q.setDeferred(publish, false)
 		},
 		OnReceipt: func() {
 			q.mutex.Lock()
@@ -140,12 +178,19 @@ func (q *publishQueue) newFlow(publish *queuedPublish) *transfer.UploadFlow {
 	}
 }
 
+// getDemandRatio returns the rate of requests over that of permits, from 1 to maxDemandRatio.
+func (q *publishQueue) getDemandRatio() float64 {
+	now := time.Now()
+	return min(max(q.requests.GetRate(now)/(q.permits.GetRate(now)+chanceRate), 1), maxDemandRatio)
+}
+
 // recordShareRefusal reports whether the refusal is the first for shareRetryInterval. It is then retried, because a brief dip in a
 // node's capacity also hits sites below their share.
 func (q *publishQueue) recordShareRefusal() (isFirst bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	isFirst = min(time.Since(q.lastShareRefusalTime), time.Since(q.lastOverloadTime)) > shareRetryInterval
+	isFirst = min(time.Since(q.lastShareRefusalTime), time.Since(q.lastOverloadTime)) > shareRetryInterval &&
+		q.getDemandRatio() < maxDemandRatio
 	q.lastShareRefusalTime = time.Now()
 	return isFirst
 }
@@ -155,6 +200,9 @@ func (q *publishQueue) recordAnswer(publish *queuedPublish, isAcknowledgement bo
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := time.Now()
+	if q.getSilence() >= burstTimeout {
+		q.outageEndTime = now
+	}
 	if isAcknowledgement {
 		q.leaveWindow(publish)
 		q.lastLatency = min(now.Sub(publish.startTime), burstTimeout)
@@ -177,13 +225,16 @@ func (q *publishQueue) recordAnswer(publish *queuedPublish, isAcknowledgement bo
 
 // refuseStale is called at an answer of the exchange.
 func (q *publishQueue) refuseStale(now time.Time) {
-	timeout := burstTimeout
+	timeout, index := burstTimeout, 0
 	if now.Sub(q.lastOverloadTime) <= maxAnswerGap {
 		timeout = overloadTimeout
+	} else if now.Sub(q.outageEndTime) < backlogTimeout {
+		index, _ = slices.BinarySearchFunc(q.waiting, q.outageEndTime,
+			func(publish *queuedPublish, end time.Time) int { return publish.arrivalTime.Compare(end) })
 	}
-	for len(q.waiting) > 0 && min(now.Sub(q.waiting[0].arrivalTime), now.Sub(q.firstAnswerTime)) >= timeout {
+	for index < len(q.waiting) && min(now.Sub(q.waiting[index].arrivalTime), now.Sub(q.firstAnswerTime)) >= timeout {
 		q.lastOverloadTime = now
-		q.refusePublish(0, "this site is asked to publish faster than it or the exchange can")
+		q.refusePublish(index, "this site is asked to publish faster than it or the exchange can")
 	}
 }
 
@@ -203,9 +254,13 @@ func (q *publishQueue) getSilence() time.Duration {
 }
 
 // hasFreeSlot ignores the window once the exchange has been silent for burstTimeout. It may only be slow, and the window
-// cannot grow without answers.
-func (q *publishQueue) hasFreeSlot() bool {
-	if q.sendingCount < q.window.getSize() {
+// cannot grow without answers. While it answers, a backlog leaves the window to the requests that are not late.
+func (q *publishQueue) hasFreeSlot(publish *queuedPublish) bool {
+	usedCount := q.sendingCount
+	if time.Since(publish.arrivalTime) < protocol.LateUploadAge && time.Since(q.lastAnswerTime) <= maxAnswerGap {
+		usedCount -= min(q.deferredCount, maxWindowSize)
+	}
+	if usedCount < q.window.getSize() {
 		return true
 	}
 	delay := burstTimeout + q.lastLatency - q.getSilence()
@@ -221,9 +276,9 @@ func (q *publishQueue) hasFreeSlot() bool {
 }
 
 func (q *publishQueue) startPublishes() {
-	for len(q.waiting) > 0 && q.hasFreeSlot() {
+	for len(q.waiting) > 0 {
 		newest := q.waiting[len(q.waiting)-1]
-		if q.activeMemory+newest.memory > memoryLimit {
+		if !q.hasFreeSlot(newest) || q.activeMemory+newest.memory > memoryLimit {
 			return
 		}
 		q.waiting = q.waiting[:len(q.waiting)-1]

@@ -33,6 +33,7 @@ func newPermitRequest(site string, flow *transfer.UploadFlow) admission.PermitRe
 		BodySize:        700_000,
 		DeclaredRate:    flow.Rate,
 		HasDeclaredRate: true,
+		IsLate:          time.Since(flow.RequestTime) >= protocol.LateUploadAge,
 	}
 }
 

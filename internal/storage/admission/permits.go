@@ -57,6 +57,8 @@ const (
 	// While the ledger commits, a site with maxSiteStoredCount uploads in StageStored gets no permit. The inspection window
 	// bounds its concurrent registrations, so more would only queue.
 	maxSiteStoredCount, maxCommitGap = 6, 250 * time.Millisecond
+	// One permit of lateGrantInterval goes to a late upload even if others wait, so that an overload starves none.
+	lateGrantInterval = 16
 	// maxSiteWaitingCount is twice the window of an honest site.
 	maxSiteWaitingCount = 64
 	// Background work yields for congestionPeriod after an upload has waited for queueCheckInterval.
@@ -72,6 +74,9 @@ type PermitRequest struct {
 	// DeclaredRate is from protocol.RateHeader. A site without one would only retry, so it waits in an overload.
 	DeclaredRate    float64
 	HasDeclaredRate bool
+	// IsLate is from protocol.LateHeader. Such an upload gets the capacity that the others leave, so it neither shows an
+	// overload nor counts toward its site's share.
+	IsLate bool
 }
 
 // Stage is how far an upload with a permit has come.
@@ -118,9 +123,9 @@ type Permit struct {
 }
 
 type siteLoad struct {
-	meter       ratemeter.Meter
-	waiting     map[*Permit]struct{}
-	storedCount int
+	meter, lateMeter ratemeter.Meter
+	waiting          map[*Permit]struct{}
+	storedCount      int
 }
 
 // permitQueue belongs to a Controller, whose mutex guards it.
@@ -133,9 +138,10 @@ type permitQueue struct {
 	// The means are over the recent permits.
 	meanRate, meanSquaredRate float64
 	overload                  overloadDetector
-	grantCount                int
-	congestionTime            time.Time
-	isCheckScheduled          bool
+	// grantCount leaves out the late uploads. lateGrantIndex is its value at the last of them.
+	grantCount, lateGrantIndex int
+	congestionTime             time.Time
+	isCheckScheduled           bool
 }
 
 func newPermitQueue() permitQueue {
@@ -143,7 +149,7 @@ func newPermitQueue() permitQueue {
 		storing: newConcurrencyLimit(targetStoringLatency, minStoringLimit, idleStoringLimit),
 		ledger:  newConcurrencyLimit(targetCommitLatency, minLedgerLimit, idleLedgerLimit),
 		sites:   map[string]*siteLoad{},
-		waiting: &waitingPermits{all: newPermitGroup(), unblocked: newPermitGroup()},
+		waiting: newWaitingPermits(),
 	}
 }
 
@@ -174,6 +180,9 @@ func (c *Controller) addPermit(permit *Permit, nodeCount int) {
 	// A site that understates its rate gains at most a factor of two.
 	observedRate := (permit.site.meter.GetRate(now) - chanceRate) * max(1, float64(nodeCount)/2)
 	permit.rate = max(min(permit.request.DeclaredRate, maxDeclaredRate), observedRate, 0)
+	if permit.request.IsLate {
+		permit.rate = permit.site.lateMeter.GetRate(now)
+	}
 	permit.arrivalGrantCount = q.grantCount
 	q.waiting.addPermit(permit)
 	if len(permit.site.waiting) > maxSiteWaitingCount {
@@ -195,12 +204,7 @@ func (c *Controller) updatePermits(now time.Time) {
 		q.setStage(q.transferring[0], stageSlowTransfer, now)
 	}
 	for next := q.chooseNext(now); next != nil; next = q.chooseNext(now) {
-		next.grantTime = now
-		next.shouldSlowDown = next.GetWait() >= slowDownWait && q.isOverShare(next) && q.overload.isOverloaded(now)
-		q.grantCount++
-		next.site.meter.AddUpload(now, next.request.BodySize)
-		q.meanRate += (next.rate - q.meanRate) * rateWeight
-		q.meanSquaredRate += (next.rate*next.rate - q.meanSquaredRate) * rateWeight
+		q.recordGrant(next, now)
 		q.setStage(next, stageTransferring, now)
 		next.outcome <- nil
 	}
@@ -217,10 +221,25 @@ func (c *Controller) updatePermits(now time.Time) {
 	})
 }
 
+func (q *permitQueue) recordGrant(permit *Permit, now time.Time) {
+	if permit.grantTime = now; permit.request.IsLate {
+		q.lateGrantIndex = q.grantCount
+		permit.site.lateMeter.AddUpload(now, permit.request.BodySize)
+		return
+	}
+	permit.shouldSlowDown = permit.GetWait() >= slowDownWait && q.isOverShare(permit) && q.overload.isOverloaded(now)
+	q.grantCount++
+	permit.site.meter.AddUpload(now, permit.request.BodySize)
+	q.meanRate += (permit.rate - q.meanRate) * rateWeight
+	q.meanSquaredRate += (permit.rate*permit.rate - q.meanSquaredRate) * rateWeight
+}
+
 func (c *Controller) refuseExcess(now time.Time) {
 	q := &c.permits
 	if !q.waiting.isEmpty() {
 		q.congestionTime = now
+	}
+	if q.waiting.all.byArrival.Len() > 0 {
 		q.overload.recordWait(now, now.Sub(q.waiting.all.byArrival.items[0].arrivalTime))
 	}
 	if !q.overload.isOverloaded(now) {
@@ -259,6 +278,10 @@ func (q *permitQueue) chooseNext(now time.Time) *Permit {
 	if now.Sub(q.overload.registrationTime) < maxCommitGap {
 		eligible = q.waiting.unblocked
 	}
+	isLateDue := eligible.byArrival.Len() == 0 || q.grantCount-q.lateGrantIndex >= lateGrantInterval-1
+	if isLateDue && q.waiting.late.Len() > 0 && q.hasRoom(0) {
+		return q.waiting.late.items[0]
+	}
 	if eligible.byArrival.Len() == 0 || !q.hasRoom(quietHeadroom) {
 		return nil
 	}
@@ -291,7 +314,9 @@ func (q *permitQueue) setStage(permit *Permit, stage Stage, now time.Time) {
 	switch permit.stage {
 	case stageWaiting:
 		q.waiting.removePermit(permit)
-		q.overload.recordWait(now, now.Sub(permit.arrivalTime))
+		if !permit.request.IsLate {
+			q.overload.recordWait(now, now.Sub(permit.arrivalTime))
+		}
 	case stageTransferring:
 		q.transferring = slices.DeleteFunc(q.transferring, isPermit)
 	case StageStored:
@@ -337,7 +362,7 @@ func (p *Permit) EnterStage(stage Stage) {
 	var contention float64
 	var roundTrip time.Duration
 	if stage == StageStored {
-		contention = c.GetContention()
+		contention = max(c.GetContention(), c.DiskMeter.GetContention())
 		if measured := c.GetPeerRoundTrip(); measured >= minRoundTrip {
 			roundTrip = min(measured, maxRoundTrip)
 		}

@@ -39,28 +39,43 @@ func (g permitGroup) removePermit(permit *Permit) {
 
 // waitingPermits finds the oldest and the quietest upload without a scan.
 type waitingPermits struct {
-	// all has every permit, and unblocked those whose site has fewer than maxSiteStoredCount uploads in StageStored.
+	// all has every permit that is not late, and unblocked those whose site has fewer than maxSiteStoredCount uploads in
+	// StageStored.
 	all, unblocked permitGroup
+	// late has the other permits of such sites, by rate.
+	late       *indexedHeap[*Permit]
+	totalCount int
 	// recent holds each *Permit that is not yet overdue, in order of arrival.
 	recent       list.List
 	arrivalCount uint64
 }
 
-func (w *waitingPermits) isEmpty() bool { return w.all.byArrival.Len() == 0 }
+func newWaitingPermits() *waitingPermits {
+	return &waitingPermits{all: newPermitGroup(), unblocked: newPermitGroup(), late: newIndexedHeap(compareRates)}
+}
+
+func (w *waitingPermits) isEmpty() bool { return w.totalCount == 0 }
 
 func (w *waitingPermits) addPermit(permit *Permit) {
 	w.arrivalCount++
+	w.totalCount++
 	permit.arrivalIndex, permit.recentElement = w.arrivalCount, w.recent.PushBack(permit)
 	permit.site.waiting[permit] = struct{}{}
 	w.indexPermit(permit)
 }
 
 func (w *waitingPermits) indexPermit(permit *Permit) {
-	w.all.addPermit(permit)
-	if permit.site.storedCount < maxSiteStoredCount {
-		w.unblocked.addPermit(permit)
-	} else {
+	switch isBlocked := permit.site.storedCount >= maxSiteStoredCount; {
+	case permit.request.IsLate && isBlocked:
+		w.late.removeItem(permit)
+	case permit.request.IsLate:
+		w.late.updateItem(permit)
+	case isBlocked:
+		w.all.addPermit(permit)
 		w.unblocked.removePermit(permit)
+	default:
+		w.all.addPermit(permit)
+		w.unblocked.addPermit(permit)
 	}
 }
 
@@ -69,6 +84,8 @@ func (w *waitingPermits) removePermit(permit *Permit) {
 		w.recent.Remove(permit.recentElement)
 	}
 	delete(permit.site.waiting, permit)
+	w.totalCount--
+	w.late.removeItem(permit)
 	w.all.removePermit(permit)
 	w.unblocked.removePermit(permit)
 }

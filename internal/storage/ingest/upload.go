@@ -106,6 +106,7 @@ func (u *upload) getUploadSize() int {
 
 func (u *upload) waitForPermit(ctx context.Context, size int64) (err error) {
 	request := admission.PermitRequest{Site: u.manifest.Statement.Site, Size: size, BodySize: int64(u.getUploadSize())}
+	request.IsLate = u.request.Header.Get(protocol.LateHeader) != ""
 	// The comparison also excludes NaN.
 	if rate, err := strconv.ParseFloat(u.request.Header.Get(protocol.RateHeader), 64); err == nil && rate >= 0 {
 		request.DeclaredRate, request.HasDeclaredRate = rate, true

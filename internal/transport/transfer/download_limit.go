@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"slices"
-	"sync"
 	"time"
 )
 
@@ -30,51 +28,20 @@ type downloadLimit struct {
 	// ceiling, unless it is zero, bounds the downloads whatever the link.
 	ceiling int
 
-	mutex       sync.Mutex
-	activeCount int
+	slotQueue
 	// maxCount is zero until the first reduction.
 	maxCount      int
 	reductionTime time.Time
 	changeTime    time.Time
-	// waiters is in order of arrival.
-	waiters []chan struct{}
 }
 
 // acquireSlot waits until a download may start. Unless it fails, the caller must call releaseSlot.
-func (l *downloadLimit) acquireSlot(ctx context.Context) error {
-	admitted := make(chan struct{})
-	l.mutex.Lock()
-	l.waiters = append(l.waiters, admitted)
-	l.admitWaiters()
-	l.mutex.Unlock()
-	select {
-	case <-admitted:
-		return nil
-	case <-ctx.Done():
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	index := slices.Index(l.waiters, admitted)
-	if index < 0 {
-		return nil
-	}
-	l.waiters = slices.Delete(l.waiters, index, index+1)
-	return ctx.Err()
-}
+func (l *downloadLimit) acquireSlot(ctx context.Context) error { return l.waitForSlot(ctx, l.getLimit) }
 
-func (l *downloadLimit) releaseSlot() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.activeCount--
-	l.admitWaiters()
-}
+func (l *downloadLimit) releaseSlot() { l.returnSlot(l.getLimit) }
 
-func (l *downloadLimit) admitWaiters() {
-	for len(l.waiters) > 0 && l.activeCount < min(cmp.Or(l.maxCount, math.MaxInt), cmp.Or(l.ceiling, math.MaxInt)) {
-		close(l.waiters[0])
-		l.waiters = l.waiters[1:]
-		l.activeCount++
-	}
+func (l *downloadLimit) getLimit() int {
+	return min(cmp.Or(l.maxCount, math.MaxInt), cmp.Or(l.ceiling, math.MaxInt))
 }
 
 // recordSuccess raises the limit after a body of size bytes that has arrived quickly since startTime,
@@ -86,7 +53,7 @@ func (l *downloadLimit) recordSuccess(startTime time.Time, size int64) {
 	if l.maxCount > 0 && (hasSpareRate || time.Since(l.changeTime) >= limitProbeInterval) {
 		l.maxCount++
 		l.changeTime = time.Now()
-		l.admitWaiters()
+		l.admitWaiters(l.getLimit())
 	}
 }
 

@@ -25,7 +25,8 @@ const (
 	// minUploadRate is the slowest supported link, in bytes per second for each upload.
 	minUploadRate = 256 << 10
 	// From minEarlyRoundTrip on, a first attempt sends its body without waiting for the permit. That wastes the link if
-	// another node takes the upload, so it pauses for earlyBodyPause after any first attempt that waited or failed.
+	// another node takes the upload, so it pauses for earlyBodyPause after any first attempt that waited, or failed
+	// with its body sent.
 	minEarlyRoundTrip = 15 * time.Millisecond
 	earlyBodyPause    = 5 * time.Second
 	// Uploads are compressed from minEarlyRoundTrip on, and for slowLinkPeriod after a body was slow.
@@ -39,6 +40,11 @@ type UploadFlow struct {
 	// OnPermit is called when a node asks for the body, and OnReceipt if it has the body long before its answer. Hedges
 	// repeat both, and the calls may overlap.
 	OnPermit, OnReceipt func()
+	// LateLimit, unless it is nil, applies from protocol.LateUploadAge after RequestTime. OnDeferral is called whenever
+	// the upload then starts to wait for a permit.
+	LateLimit   *LateUploadLimit
+	RequestTime time.Time
+	OnDeferral  func()
 	// IsQueued and IsOverShare are set by the headers of an acknowledgement.
 	IsQueued, IsOverShare atomic.Bool
 }
@@ -96,6 +102,9 @@ type upload struct {
 	size                        int64
 	flow                        *UploadFlow
 	mayBeRegistered, hasAttempt atomic.Bool
+	hasLateSlot                 atomic.Bool
+	// hasBusyReport is set once a node has kept the upload waiting.
+	hasBusyReport atomic.Bool
 }
 
 // sendUntilDecided takes an upload for invalid only once a majority of the nodes has said so. A minority may have
@@ -116,7 +125,7 @@ func (u *upload) sendUntilDecided(ctx context.Context, r *race) (protocol.Releas
 		return release, err
 	}
 	for {
-		release, err := runRace(ctx, r, send)
+		release, err := u.runWithinLateLimit(ctx, r, send)
 		if protocol.GetCode(err) != protocol.CodeInvalid || 2*int(refusalCount.Load()) > len(r.nodes.getAddresses()) {
 			return release, err
 		}
@@ -143,25 +152,31 @@ func (n *Nodes) shouldCompress() bool {
 }
 
 func (u *upload) send(ctx context.Context, current *attempt) (release protocol.Release, err error) {
-	if nodes := current.race.nodes; !u.hasAttempt.Swap(true) {
+	body := &attemptBody{content: u.content, attempt: current}
+	header := u.header.Clone()
+	if nodes := current.race.nodes; u.isLate() {
+		header.Set(protocol.LateHeader, "1")
+	} else if !u.hasAttempt.Swap(true) {
 		if nodes.client.GetRoundTrip(current.address) >= minEarlyRoundTrip &&
 			!isRecent(&nodes.uploadDelayTime, earlyBodyPause) {
 			ctx = mux.WithEarlyBody(ctx)
 		}
 		defer func() {
-			if err != nil || u.flow.IsQueued.Load() {
+			// A node that is down has taken nothing from the link, and says nothing about the others.
+			if protocol.IsTransient(err) && body.state.Load() != bodyRead && !u.hasBusyReport.Load() {
+				u.hasAttempt.Store(false)
+			} else if err != nil || u.flow.IsQueued.Load() {
 				nodes.uploadDelayTime.Store(new(time.Now()))
 			}
 		}()
 	}
 	ctx = httptrace.WithClientTrace(ctx, u.newTrace(current))
-	body := &attemptBody{content: u.content, attempt: current}
 	response, err := current.client.Send(
 		ctx,
 		http.MethodPost,
 		current.address,
 		protocol.UploadRoute.Path,
-		u.header.Clone(),
+		header,
 		io.NewSectionReader(body, 0, u.size),
 	)
 	if err == nil {
@@ -199,11 +214,13 @@ func (u *upload) newTrace(current *attempt) *httptrace.ClientTrace {
 			switch status {
 			case http.StatusProcessing:
 				current.recordBusyReport()
+				u.hasBusyReport.Store(true)
 				if isSending.Load() {
 					current.race.nodes.slowBodyTime.Store(new(time.Now()))
 				}
 			case protocol.StatusUploadReceived:
 				isSending.Store(false)
+				u.releaseLateSlot()
 				u.flow.OnReceipt()
 			}
 			return nil
