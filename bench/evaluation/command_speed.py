@@ -101,7 +101,10 @@ class Benchmark:
             flags = f"{site} --table=labs --input=labs.{extension}"
             self.time_command(f"site check {flags}", extension)
         flags = f"{site} --table=labs --input=labs.csv --fit=both"
+        # Without this setting, a refresh also waits for the next full minute.
+        self.run_command(f"site configure {site} --announce-at=06:00")
         self.time_command(f"site train {flags}", "csv")
+        self.run_command(f"site configure {site} --announce-at=")
         write_hourly_records(Path("labs.csv"), Path("hourly.csv"))
         flags = f"{site} --table=hourly --input=hourly.csv"
         self.time_command(f"site check {flags}", "derived")

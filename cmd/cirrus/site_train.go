@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -113,7 +115,30 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 			command.PrintErrln("WARNING:", warning)
 		}
 	}
-	return cli.PrintReport(command, result, result.formatText)
+	if err := cli.PrintReport(command, result, result.formatText); err != nil {
+		return err
+	}
+	unlock()
+	waitForReplacement(site, result.Artifacts)
+	return nil
+}
+
+// waitForReplacement ends a refresh at the minute from which the site uses its artifacts. A script's next command
+// then uses them too, and its time does not show the exchange how long the fit took.
+func waitForReplacement(site *state.Site, artifacts []state.ArtifactInfo) {
+	// An unreadable file prevents the artifacts' first use by itself.
+	timeOfDay, _ := site.GetAnnounceAt()
+	receipts, _ := site.LoadReceipts()
+	isReplaced := func(receipt protocol.Charge) bool {
+		return slices.ContainsFunc(artifacts, func(artifact state.ArtifactInfo) bool {
+			return receipt.Table == artifact.Table && receipt.Kind == artifact.Kind &&
+				receipt.Revision == artifact.Revision && receipt.ArtifactID != artifact.ID
+		})
+	}
+	if timeOfDay == "" && slices.ContainsFunc(receipts, isReplaced) {
+		defer cli.StartProgress("Waiting for the next full minute, which hides the fit's duration", -1).Finish()
+		time.Sleep(time.Until(state.GetReplacementTime(time.Now())))
+	}
 }
 
 func fitArtifacts(

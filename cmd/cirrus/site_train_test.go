@@ -10,11 +10,14 @@ import (
 	"strings"
 	"testing"
 	"testing/cryptotest"
+	"testing/synctest"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/site/training"
 )
@@ -406,4 +409,27 @@ func TestTrainSucceedsIfOnlyItsReportsAreNotSaved(t *testing.T) {
 	for _, expected := range []string{"Fitted generator", "Fitted reference", "noise record"} {
 		require.Contains(t, output.String(), expected)
 	}
+}
+
+func TestRefreshEndsAtTheNextFullMinute(t *testing.T) {
+	// The simulated clock starts at a full minute.
+	synctest.Test(t, func(t *testing.T) {
+		site, flags, command, _ := prepareFit(t, formatPatients(1000, "50,a"))
+		flags.epsilon, flags.acceptsIssues = 1, true
+		startTime := time.Now()
+		requireEndTime := func(expected time.Duration) {
+			t.Helper()
+			time.Sleep(7 * time.Second)
+			require.NoError(t, flags.trainSite(command))
+			require.Equal(t, expected, time.Since(startTime))
+		}
+		requireEndTime(7 * time.Second)
+
+		used := protocol.Charge{Table: flags.table, Kind: protocol.ArtifactGenerator}
+		require.NoError(t, site.SaveReceipts([]protocol.Charge{used}))
+		requireEndTime(time.Minute)
+
+		require.NoError(t, site.SetAnnounceAt("06:00"))
+		requireEndTime(time.Minute + 7*time.Second)
+	})
 }

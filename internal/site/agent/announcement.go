@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/base/filestamp"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
 )
@@ -30,6 +31,28 @@ func selectAnnounced(site *state.Site, artifacts []state.ArtifactInfo) (announce
 		}
 	}
 	return announced, delay
+}
+
+// getReplacementDelay is positive while a request must not use an artifact that was stored during the use of
+// another. Its charge would show the exchange when its fit ended. newActivation applies the same delay.
+func (c *modelCache[Model]) getReplacementDelay(table string, id digest.Digest) time.Duration {
+	activationTime, isActive := c.firstActivationTimes.Load(table)
+	if !isActive {
+		return 0
+	}
+	for _, stored := range c.active.Range {
+		if stored.(state.ArtifactInfo).ID == id {
+			return 0
+		}
+	}
+	// An unreadable header prevents the first use by itself.
+	storeTime, _ := c.charges.site.GetStoreTime(id)
+	delay := time.Until(state.GetReplacementTime(storeTime))
+	// A store time far in the future is that of a copy, or of a wrong clock.
+	if storeTime.Before(activationTime.(time.Time)) || delay > 2*state.ReplacementInterval {
+		return 0
+	}
+	return delay
 }
 
 // artifactLister reads the headers again only if they may have changed, or an announcement is due later.

@@ -17,8 +17,6 @@ const (
 	reconcileInterval    = 30 * time.Second
 	artifactScanInterval = time.Second
 	schemaRetryInterval  = 5 * time.Second
-	// replacementInterval exceeds the duration of most fits.
-	replacementInterval  = time.Minute
 	maxActivationBackoff = 5 * time.Minute
 	// activationBackoffDivisor makes the backoff a fraction of the time already spent failing.
 	activationBackoffDivisor = 20
@@ -53,7 +51,7 @@ func newActivation(artifact state.ArtifactInfo, earlier map[digest.Digest]*activ
 	for _, other := range earlier {
 		if other.isCharged && other.artifact.Table == artifact.Table && other.artifact.Kind == artifact.Kind &&
 			(other.artifact.Revision == artifact.Revision || other.artifact.Sequence < artifact.Sequence) {
-			start = now.Truncate(replacementInterval).Add(replacementInterval)
+			start = state.GetReplacementTime(now)
 		}
 	}
 	return &activation{artifact: artifact, firstAttempt: start, nextAttempt: start, announcementTime: start}

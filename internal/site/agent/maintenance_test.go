@@ -15,7 +15,6 @@ import (
 	"cirrus.example/cirrus/internal/kind"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 func TestAnnouncementOfAReplacementHidesTheFitDuration(t *testing.T) {
@@ -50,7 +49,7 @@ func TestActiveArtifactIsMaintainedUntilItsReplacementIsAnnounced(t *testing.T) 
 		references.active.Clear()
 		time.Sleep(reconcileInterval)
 		require.Equal(t, activeID, references.getActiveID("labs"), "the periodic activation stopped")
-		time.Sleep(replacementInterval - reconcileInterval)
+		time.Sleep(state.ReplacementInterval - reconcileInterval)
 		require.Equal(t, replacementID, references.getActiveID("labs"))
 	})
 }
@@ -192,21 +191,28 @@ func TestRequestUsesNoReplacementBeforeTheNextFullMinute(t *testing.T) {
 			references.models.Add(artifact.ID, &chargedModel[screen.Reference]{ArtifactInfo: artifact})
 			return artifact
 		}
-		active := createReference()
+		active, startTime := createReference(), time.Now()
 		require.NoError(t, site.SaveReceipts([]protocol.Charge{newCharge(active)}))
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go (&session{site: site, validator: &validator{references: references}}).maintainArtifacts(ctx)
 		time.Sleep(time.Second + artifactScanInterval/2)
 
-		createReference()
-		time.Sleep(replacementInterval / 2)
+		replacement := createReference()
+		time.Sleep(state.ReplacementInterval / 2)
 		require.Equal(t, active.ID, references.getActiveID("labs"))
 		// The first use charges an artifact, which shows the exchange that its fit has ended.
 		used, err := references.getModel("labs", digest.Digest{})
 		require.NoError(t, err)
-		knownissue.ExpectFailure(t, func(t require.TestingT) {
-			require.Equal(t, active.Sequence, used.Sequence, "the request used the replacement")
-		})
+		require.Equal(t, active.Sequence, used.Sequence, "the request used the replacement")
+
+		// A request that names the replacement waits for it.
+		used, err = references.getModel("labs", replacement.ID)
+		require.NoError(t, err)
+		require.Equal(t, replacement.ID, used.ID)
+		require.Equal(t, state.ReplacementInterval, time.Since(startTime))
+		used, err = references.getModel("labs", digest.Digest{})
+		require.NoError(t, err)
+		require.Equal(t, replacement.ID, used.ID)
 	})
 }

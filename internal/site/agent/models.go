@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/expirable"
 	"golang.org/x/sync/singleflight"
@@ -16,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const cachedModelCount = 16
@@ -40,6 +42,8 @@ type modelCache[Model any] struct {
 
 	// active maps a tableRevision to the state.ArtifactInfo that maintainArtifacts last activated.
 	active sync.Map
+	// firstActivationTimes maps a table to the time.Time of its first activation.
+	firstActivationTimes sync.Map
 	// isOpen reports whether a later revision takes releases. It is set for generators.
 	isOpen func(tableRevision) bool
 }
@@ -86,9 +90,10 @@ func newModelCache[Model any](
 
 // activateModel charges an artifact, and makes it the one that its revision uses without a request.
 func (c *modelCache[Model]) activateModel(table string, id digest.Digest) error {
-	loaded, err := c.getModel(table, id)
+	loaded, err := c.getChargedModel(table, id)
 	if err == nil {
 		c.active.Store(getTableRevision(loaded.ArtifactInfo), loaded.ArtifactInfo)
+		c.firstActivationTimes.LoadOrStore(table, time.Now())
 	}
 	return err
 }
@@ -136,7 +141,11 @@ func (c *modelCache[Model]) findDefaultID(
 		artifacts,
 		func(a state.ArtifactInfo) bool { return a.Kind != c.kind || !isSelected(a) },
 	))
-	if id = selectDefault(artifacts, c.isOpen).ID; !id.IsZero() {
+	due := slices.DeleteFunc(slices.Clone(artifacts), func(artifact state.ArtifactInfo) bool {
+		return c.getReplacementDelay(artifact.Table, artifact.ID) > 0
+	})
+	// getModel waits for an artifact that is not due.
+	if id = cmp.Or(selectDefault(due, c.isOpen).ID, selectDefault(artifacts, c.isOpen).ID); !id.IsZero() {
 		return id, nil
 	}
 	return id, cmp.Or[error](delay, protocol.NewError(protocol.CodeNotFound,
@@ -151,6 +160,15 @@ func (c *modelCache[Model]) getModel(table string, id digest.Digest) (_ *charged
 			return nil, err
 		}
 	}
+	if delay := c.getReplacementDelay(table, id); delay > 0 {
+		if err := rpc.Sleep(c.ctx, delay); err != nil {
+			return nil, err
+		}
+	}
+	return c.getChargedModel(table, id)
+}
+
+func (c *modelCache[Model]) getChargedModel(table string, id digest.Digest) (*chargedModel[Model], error) {
 	loaded, err, _ := c.loads.Do(table+"/"+id.String(), func() (any, error) {
 		if cached, isCached := c.models.Get(id); isCached && cached.Table == table {
 			return cached, nil

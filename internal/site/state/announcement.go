@@ -8,7 +8,25 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 )
 
-const announceLayout = "15:04"
+const (
+	announceLayout = "15:04"
+	// ReplacementInterval exceeds the duration of most fits.
+	ReplacementInterval = time.Minute
+)
+
+// GetReplacementTime returns the time from which an artifact that was stored at storeTime replaces one in use.
+func GetReplacementTime(storeTime time.Time) time.Time {
+	return storeTime.Truncate(ReplacementInterval).Add(ReplacementInterval)
+}
+
+// GetStoreTime returns the time at which the fit of an artifact ended.
+func (s *Site) GetStoreTime(id digest.Digest) (time.Time, error) {
+	info, err := os.Stat(s.getPath(artifactDirectory, id.String()+headerSuffix))
+	if err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
+}
 
 // SetAnnounceAt sets the local time of day, as HH:MM, until which a new artifact stays unused. "" removes it.
 func (s *Site) SetAnnounceAt(timeOfDay string) error {
@@ -38,11 +56,11 @@ func (s *Site) GetAnnouncementTime(id digest.Digest) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	info, err := os.Stat(s.getPath(artifactDirectory, id.String()+headerSuffix))
+	storeTime, err := s.GetStoreTime(id)
 	if err != nil {
 		return time.Time{}, err
 	}
-	return findNextOccurrence(clock, info.ModTime()), nil
+	return findNextOccurrence(clock, storeTime), nil
 }
 
 // findNextOccurrence returns the first time of day of clock after start, in the zone of start.
