@@ -124,7 +124,9 @@ func (n *Nodes) DownloadView(
 	buffer []byte,
 ) ([]byte, error) {
 	request := download{path: rpc.ExpandPath(protocol.ViewRoute, modelDigest, fileDigest), buffer: buffer}
-	return request.fetchFile(ctx, n, routing{key: fileDigest, startLatencies: &n.downloadStarts, limit: &n.downloads})
+	route := n.routeRead(fileDigest)
+	route.preferredAddress = ""
+	return request.fetchFile(ctx, n, route)
 }
 
 // DownloadAssignment returns the verified file that a validator is invited to score. It reuses
@@ -155,6 +157,7 @@ type download struct {
 
 func (a *attempt) reportDownloadProgress() {
 	a.reportProgress()
+	a.chunkCount.Add(1)
 	a.race.nodes.progressTime.Store(new(time.Now()))
 }
 
@@ -223,14 +226,18 @@ func (d *download) send(ctx context.Context, current *attempt) ([]byte, error) {
 	if err := current.start(); err != nil {
 		return nil, errors.Join(err, response.Body.Close())
 	}
-	// A start supersedes the attempts that exist, but not a hedge that is being launched.
-	if !d.isBufferInUse.CompareAndSwap(false, true) {
-		_ = response.Body.Close() // The response is not needed.
-		return nil, protocol.NewError(protocol.CodeUnavailable, "read %s: %v", d.path, errSuperseded)
+	// A hedge has its own buffer.
+	var buffer []byte
+	hasSharedBuffer := d.isBufferInUse.CompareAndSwap(false, true)
+	if hasSharedBuffer {
+		buffer = d.buffer
 	}
 	limit, startTime := current.race.route.limit, time.Now()
-	if err := errors.Join(d.readBody(response, current), response.Body.Close()); err != nil {
-		d.isBufferInUse.Store(false)
+	file, err := d.readBody(response, current, buffer)
+	if err := errors.Join(err, response.Body.Close()); err != nil {
+		if hasSharedBuffer {
+			d.isBufferInUse.Store(false)
+		}
 		// A caller that cancels says nothing about the link.
 		isCanceled := ctx.Err() != nil && !errors.Is(context.Cause(ctx), errStalled)
 		if !isCanceled && limit.recordFailure(startTime) {
@@ -239,43 +246,49 @@ func (d *download) send(ctx context.Context, current *attempt) ([]byte, error) {
 		return nil, protocol.NewError(protocol.CodeUnavailable, "read %s from %s: %v", d.path, current.address, err)
 	}
 	limit.recordSuccess(startTime, response.ContentLength)
-	return d.buffer, nil
+	return file, nil
 }
 
-func (d *download) readBody(response *http.Response, current *attempt) (err error) {
+func (d *download) readBody(response *http.Response, current *attempt, buffer []byte) (_ []byte, err error) {
 	size := response.ContentLength
 	if size < 0 || size > maxFileSize {
-		return fmt.Errorf("the Content-Length is %d; expected 0 to %d", size, maxFileSize)
+		return nil, fmt.Errorf("the Content-Length is %d; expected 0 to %d", size, maxFileSize)
 	}
 	expected := d.digest
 	if expected.IsZero() {
 		if expected, err = digest.Parse(response.Header.Get(protocol.DigestHeader)); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	d.buffer = slices.Grow(d.buffer[:0], int(size))[:size]
+	buffer = slices.Grow(buffer[:0], int(size))[:size]
 	if response.Header.Get("Content-Encoding") == protocol.ModelEncoding {
-		return d.readCompressedBody(response, current, expected)
+		return readCompressedBody(response, current, buffer, expected)
 	}
 	hash := sha256.New()
-	if err := d.fillBuffer(io.TeeReader(response.Body, hash), current); err != nil {
-		return err
+	if err := fillBuffer(buffer, io.TeeReader(response.Body, hash), current); err != nil {
+		return nil, err
 	}
-	return compareDigests(digest.Digest(hash.Sum(nil)), expected)
+	return buffer, compareDigests(digest.Digest(hash.Sum(nil)), expected)
 }
 
-func (d *download) readCompressedBody(response *http.Response, current *attempt, expected digest.Digest) (err error) {
-	if err := d.fillBuffer(response.Body, current); err != nil {
-		return err
+func readCompressedBody(
+	response *http.Response,
+	current *attempt,
+	buffer []byte,
+	expected digest.Digest,
+) ([]byte, error) {
+	if err := fillBuffer(buffer, response.Body, current); err != nil {
+		return nil, err
 	}
-	if d.buffer, err = modelDecompressor.DecodeAll(d.buffer, nil); err != nil {
-		return fmt.Errorf("decompress the content: %w", err)
+	file, err := modelDecompressor.DecodeAll(buffer, nil)
+	if err != nil {
+		return nil, fmt.Errorf("decompress the content: %w", err)
 	}
-	return compareDigests(digest.Sum(d.buffer), expected)
+	return file, compareDigests(digest.Sum(file), expected)
 }
 
-func (d *download) fillBuffer(body io.Reader, current *attempt) error {
-	for chunk := range slices.Chunk(d.buffer, chunkSize) {
+func fillBuffer(buffer []byte, body io.Reader, current *attempt) error {
+	for chunk := range slices.Chunk(buffer, chunkSize) {
 		current.reportDownloadProgress()
 		if _, err := io.ReadFull(body, chunk); err != nil {
 			return err

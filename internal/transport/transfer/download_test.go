@@ -148,7 +148,11 @@ func TestLateHedgeDoesNotOverwriteAVerifiedFile(t *testing.T) {
 	}
 	nodes := startScriptedNode(t, http.MethodGet, protocol.FileRoute, newHandler("correct"), newHandler("corrupt"))
 	fileDigest := digest.Sum([]byte("correct"))
-	request := download{path: rpc.ExpandPath(protocol.FileRoute, fileDigest), digest: fileDigest}
+	request := download{
+		path:   rpc.ExpandPath(protocol.FileRoute, fileDigest),
+		digest: fileDigest,
+		buffer: make([]byte, 7),
+	}
 	r := &race{nodes: nodes, route: nodes.routeRead(fileDigest), remaining: slices.Repeat(nodes.addresses, 2)}
 
 	file, err := request.send(t.Context(), r.addAttempt(t.Context()))

@@ -37,7 +37,10 @@ func (w *latencyWindow) addSample(latency time.Duration) {
 
 // getHedgeDelay returns the silence after which another node is asked too. It uses the median,
 // because a site that seldom publishes would remember one election for hours in a mean.
-func (w *latencyWindow) getHedgeDelay() time.Duration {
+func (w *latencyWindow) getHedgeDelay() time.Duration { return w.getTotalHedgeDelay(1) }
+
+// getTotalHedgeDelay is getHedgeDelay for stepCount consecutive steps, each of which has the window's latency.
+func (w *latencyWindow) getTotalHedgeDelay(stepCount int64) time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	const minSampleCount = 3
@@ -45,5 +48,5 @@ func (w *latencyWindow) getHedgeDelay() time.Duration {
 		return 2 * w.minDelay
 	}
 	sorted := slices.Sorted(slices.Values(w.samples))
-	return max(w.minDelay, hedgeFactor*sorted[(len(sorted)-1)/2])
+	return max(w.minDelay, hedgeFactor*time.Duration(stepCount)*sorted[(len(sorted)-1)/2])
 }

@@ -51,6 +51,8 @@ type Nodes struct {
 	clientKey digest.Digest
 
 	uploadStarts, calls, downloadStarts latencyWindow
+	downloadChunks                      latencyWindow
+	isTrialPermitTaken                  atomic.Bool
 	uploadDelayTime                     atomic.Pointer[time.Time]
 	slowBodyTime                        atomic.Pointer[time.Time]
 	progressTime                        atomic.Pointer[time.Time]
@@ -80,6 +82,7 @@ func NewNodes(client *rpc.Client) *Nodes {
 	), connectionCount/2
 	nodes.calls.minDelay = minReadDelay
 	nodes.downloadStarts.minDelay = minReadDelay
+	nodes.downloadChunks.minDelay = minReadDelay
 	if client.Identity.Cache != "" {
 		nodes.cacheClient = rpc.NewCacheClient(client.Identity)
 	}
@@ -115,6 +118,8 @@ type routing struct {
 	// startLatencies hedges the wait for a server's first answer, and finishLatencies the wait
 	// after attempt.start. A stage without a window is not hedged.
 	startLatencies, finishLatencies *latencyWindow
+	// chunkLatencies replaces finishLatencies for a download, whose time follows its size.
+	chunkLatencies *latencyWindow
 	// isCall distinguishes a control call from the transfer of a file.
 	isCall bool
 	// limit applies only to downloads.
@@ -139,6 +144,7 @@ func computeReleaseKey(site, releaseID string) digest.Digest {
 func (n *Nodes) routeRead(key digest.Digest) routing {
 	return routing{
 		key: key, preferredAddress: n.client.Identity.Cache, startLatencies: &n.downloadStarts, limit: &n.downloads,
+		chunkLatencies: &n.downloadChunks,
 	}
 }
 

@@ -40,6 +40,8 @@ type attempt struct {
 	stallTimer   *time.Timer
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
+	// chunkCount counts the chunks of a download's body, including the one that it waits for.
+	chunkCount atomic.Int64
 
 	// The mutex of the race guards the following.
 	progressTime time.Time
@@ -86,6 +88,10 @@ func (a *attempt) start() error {
 	a.isStarted = true
 	a.progressTime = time.Now()
 	r.supersedeAttempts(a, false)
+	if r.route.chunkLatencies != nil {
+		a.chunkCount.Store(0)
+		r.startTrial(a)
+	}
 	return nil
 }
 
@@ -115,6 +121,9 @@ type race struct {
 	launchCount int
 	// active is ordered by launch.
 	active []*attempt
+	// hasTrialPermit is set while this race holds Nodes.isTrialPermitTaken.
+	hasTrialPermit bool
+	nextTrialTime  time.Time
 }
 
 // runWithFailover tries the servers in order, and repeats that until one gives a final answer.
@@ -258,6 +267,9 @@ func (r *race) getHedgeWait() (wait time.Duration, isHedged bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, current := range r.active {
+		if current.isStarted && r.route.chunkLatencies != nil {
+			return r.getBodyHedgeWait()
+		}
 		latencies := r.route.startLatencies
 		if current.isStarted {
 			latencies = r.route.finishLatencies
@@ -285,12 +297,15 @@ func (r *race) finishAttempt(ctx context.Context, finished *attempt, err error) 
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.releaseTrialPermit()
 	switch {
 	case errors.Is(cause, errSuperseded) && err != nil:
 		isSuperseded = true
 	case err == nil:
 		if finished.isStarted {
-			r.route.finishLatencies.addSample(time.Since(finished.progressTime))
+			duration := time.Since(finished.progressTime)
+			r.route.finishLatencies.addSample(duration)
+			r.route.chunkLatencies.addSample(duration / time.Duration(max(1, finished.chunkCount.Load())))
 		} else {
 			finished.recordStartLatency()
 		}
