@@ -18,4 +18,6 @@ the full minute too, unless `--announce-at` is set.
 
 **Cost.** A refresh takes up to a minute longer. A revision's first fit does not wait, because requests keep the earlier generator until the revision opens.
 
+**Also.** A check that takes the exit of `site train` for the fit's end now finds that the exchange knows it. It must use the header's modification time.
+
 **Tests.** `TestRequestUsesNoReplacementBeforeTheNextFullMinute`, `TestRefreshEndsAtTheNextFullMinute`.

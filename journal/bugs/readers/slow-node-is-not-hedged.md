@@ -15,6 +15,14 @@ first file twice. Downloads from a cache, and those of a validator, are not hedg
 
 **Cost.** On a slow link, one more connection for 1 s in every 11 of a download that is behind the median.
 
-MEASUREMENTS
+Seconds of `pool pull --view published` through a proxy, on two cores of a busy machine, in three alternating runs:
+
+| Fault | Batches | Before | After |
+|---|---|---|---|
+| None | 1 (0.4 MB) | 0.06 to 0.08 | 0.04 to 0.09 |
+| None | 175 (72 MB) | 0.29 to 0.48 | 0.25 to 0.44 |
+| One of three nodes at 4 Mbit/s | 175 | 27.2 to 27.3 | 0.65 to 0.66 |
+| The reader's link at 4 Mbit/s | 1 | 0.90 | 1.21 to 1.24 |
+| The reader's link at 4 Mbit/s | 16 | 13.3 | 14.1 |
 
 **Tests.** `TestSlowDownloadIsHedgedAtAnotherNode`, `TestHedgesAddLittleLoadToASlowLink`, `TestHedgedBodyIsReadIntoItsOwnBuffer`.
