@@ -94,12 +94,28 @@ func (e *fileEncoder) findSplitCell(file *blockFile, values []string) (_ string,
 	// A split in a later field changes no value that is read.
 	for index := range min(lastReadIndex+1, end-1) {
 		joined := values[index] + string(rune(file.Separator)) + values[index+1]
-		if e.mayHoldSeparator(file, index, joined) &&
-			e.findUnfitColumn(file, values[1:], index+1) == nil {
+		if e.isGroupedNumber(file, index, joined) ||
+			(e.mayHoldSeparator(file, index, joined) && e.findUnfitColumn(file, values[1:], index+1) == nil) {
 			return joined, true
 		}
 	}
 	return "", false
+}
+
+// isGroupedNumber reports whether text, such as 1,250, is in the range of the column at headerIndex. Two cells seldom
+// give that by chance, so it outweighs a later cell that does not fit.
+func (e *fileEncoder) isGroupedNumber(file *blockFile, headerIndex int, text string) bool {
+	if !groupedNumberPattern.MatchString(text) {
+		return false
+	}
+	cell := source.Cell{Text: strings.Replace(text, string(rune(file.Separator)), "", 1)}
+	return slices.ContainsFunc(e.fieldColumns, func(column *columnEncoder) bool {
+		if file.getHeaderIndex(column) != headerIndex || !column.readsNumbers() {
+			return false
+		}
+		_, issue := column.encodeCell(&cell, cellContext{notation: file.origin.notation, unit: &column.defaultUnit})
+		return issue == ""
+	})
 }
 
 // mayHoldSeparator reports whether text may be the cell of the field at headerIndex. An unread field may hold any.

@@ -20,6 +20,8 @@ func TestRecordThatFitsWithAnUnquotedSeparatorIsMalformed(t *testing.T) {
 		"a decimal comma":     {"id,y,dose,count,note\n1,0,36,5,33,\n", true},
 		"a blank last column": {"id,y,count,dose\n1,0,1,250,\n", true},
 		"an unread field":     {"id;y;address;count;dose;note\n1;0;Main St; 12;40;33;\n", true},
+		"a faulty later cell": {"id,y,count,dose,note\n1,0,1,250,high,\n", true},
+		"a sum out of range":  {"id,y,count,dose,note\n1,0,40,250,high,\n", false},
 		"no half of a number": {"id,y,count,dose,note\n1,0,40,33,x,\n", false},
 		"a pipe":              {"id|y|count|dose\n1|0|1|250|\n", false},
 		"text after columns":  {"id;y;count;dose;note;author\n1;0;40;33;a;b;\n", false},

@@ -16,7 +16,7 @@ pair. An unread field may hold any text.
 separator at the end of the header settles it.
 
 **What remains.** A record with an unquoted separator and also a faulty later cell has no fitting second reading. The
-other records with that separator refuse a first fit.
+other records with that separator refuse a first fit. A split number is [now found all the same](split-number-with-a-faulty-cell.md).
 
 **Rejected.** A noisy limit on patients with and without the separator: it admits hundreds of shifted patients, and misses
 a decimal comma in every record.
