@@ -52,12 +52,15 @@ type collector struct {
 	// samples holds the records in which restarts are sought.
 	samples []sample
 	// history is nil without derived columns.
-	history *historyLog
+	history  *historyLog
+	rowLimit int
+	// checkRecordCount is nil if records share rows, and once the input has been counted.
+	checkRecordCount func(limit int) error
 }
 
 // fileStart is the first row of one of several input files, and the number of patients before it.
 type fileStart struct {
-	path              string
+	path, shardSet    string
 	row, patientCount int
 }
 
@@ -84,8 +87,8 @@ func (c *collector) findFile(row int) string {
 // startFile reserves memory for rowCount further rows.
 func (c *collector) startFile(encoder *fileEncoder, rowCount int) {
 	if encoder.hasSiblings {
-		c.fileStarts = append(c.fileStarts,
-			fileStart{encoder.files[0].origin.path, c.data.RowCount(), c.data.PatientCount})
+		path := encoder.files[0].origin.path
+		c.fileStarts = append(c.fileStarts, fileStart{path, getShardSet(path), c.data.RowCount(), c.data.PatientCount})
 	}
 	c.columns, c.isGrouped = encoder.columns, encoder.mapping.isGrouped()
 	c.stays.isDeclared = encoder.stayFields != nil && encoder.mapping.TimePer != ""

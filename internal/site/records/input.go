@@ -96,19 +96,25 @@ func (in *input) newOrigin(path string, table *source.Table) *origin {
 	return described
 }
 
-// openFiles finds each of the mapping's fields in the first file that has it.
-func (in *input) openFiles(path string) error {
+// getMainOptions returns the options of a file that is not joined.
+func (in *input) getMainOptions() source.Options {
 	mapping, options := in.mapping, in.options
 	options.Sheet, options.Header, options.Separator = mapping.Sheet, mapping.Header, mapping.Separator
 	options.HasRowNames = mapping.HasRowNames
-	names := mapping.listFields(in.schema)
-	options.Required = slices.DeleteFunc(slices.Clone(names), mapping.isOptionalField)
+	options.Required = slices.DeleteFunc(mapping.listFields(in.schema), mapping.isOptionalField)
 	if len(mapping.Joins) > 0 {
 		options.Required = []string{mapping.Joins[0].Key}
 		if mapping.FillDown != nil {
 			options.Required = append(append(options.Required, mapping.PatientID), mapping.FillDown...)
 		}
 	}
+	return options
+}
+
+// openFiles finds each of the mapping's fields in the first file that has it.
+func (in *input) openFiles(path string) error {
+	mapping, options := in.mapping, in.getMainOptions()
+	names := mapping.listFields(in.schema)
 	unresolved, err := in.addFile(path, options, names)
 	if missing, isMissing := errors.AsType[*source.MissingColumnsError](err); isMissing {
 		if slices.Contains(missing.Names, mapping.PatientID) {

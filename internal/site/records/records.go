@@ -43,6 +43,8 @@ type Options struct {
 
 	// course is set while the steps of courses are read.
 	course *schema.Course
+	// rowLimit, if set, replaces maxRowCount.
+	rowLimit int
 }
 
 // Read reads the CSV, Parquet, Excel, NumPy or FHIR file at path. An error means that the mapping,
@@ -79,6 +81,10 @@ func ReadFiles(tableSchema *schema.Schema, paths []string, options Options) (*da
 	rows.hasSeededTies = options.HasSeededTies
 	rows.history = newHistoryLog(tableSchema, export.mapping)
 	rows.steps = newStepLog(options.course)
+	rows.rowLimit = cmp.Or(options.rowLimit, maxRowCount)
+	if !export.mapping.isGrouped() {
+		rows.checkRecordCount = func(limit int) error { return export.checkRecordCount(paths, limit) }
+	}
 	var format source.Format
 	absentNames := export.mapping.listFields(tableSchema)
 	for index, path := range paths {
@@ -147,7 +153,7 @@ const maxQueuedCellBytes = 128 << 20
 // collectRows encodes blocks on all cores and collects them in file order. The capacity of the
 // queue bounds the blocks in memory.
 func collectRows(encoder *fileEncoder, rows *collector) error {
-	rowLimit := maxRowCount
+	rowLimit := rows.rowLimit
 	declaredRowCount := encoder.files[0].RowCount
 	if encoder.schema.HasImages() {
 		rowLimit = maxScanCount / encoder.getChannelCount()
@@ -196,6 +202,12 @@ func collectRows(encoder *fileEncoder, rows *collector) error {
 			rows.addBlock(<-result)
 			if err := checkRowCount(rows.data.RowCount(), rowLimit); err != nil {
 				return err
+			}
+			if check := rows.checkRecordCount; check != nil && rows.data.RowCount() > rowLimit/countedInputDivisor {
+				rows.checkRecordCount = nil
+				if err := check(rowLimit); err != nil {
+					return fmt.Errorf("the input %w", err)
+				}
 			}
 		}
 		return nil

@@ -122,7 +122,8 @@ func (s *seriesSearch) checkPatient(indexes []int32) (hasRestart bool) {
 	for first, end := 0, 1; first < len(samples); end++ {
 		if end == len(samples) || samples[end].series != samples[first].series {
 			hasRestart = hasSecondRun(samples[first:end]) || hasRestart
-			isSplit := isPartitioned(samples[first:end])
+			hasRestart = hasRestart || s.hasInterleavedFiles(samples[first:end])
+			isSplit := isPartitioned(samples[first:end]) && s.isInOneShardSet(samples[first:end]...)
 			hasRestart = (s.checkRecurringTimes(samples[first:end]) && !isSplit) || hasRestart
 			first = end
 		}

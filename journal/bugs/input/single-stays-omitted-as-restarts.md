@@ -14,7 +14,7 @@ its file, for 4 bytes; its row's file was wrong when records of two files merged
 
 **What remains.** Two files, or one that is sorted by device and then by hour, have the same bytes as two stays. They are
 still refused, with the advice to set `time_per`. Three stays in three files with irregular times and equal static values
-are only reported, as `merged_step`.
+merged, until [the files' names decided](stays-in-separate-files-merge.md).
 
 **Rejected.** Ignoring all recurrences between files: two stays in yearly files would merge.
 

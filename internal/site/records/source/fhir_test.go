@@ -3,12 +3,11 @@ package source
 import (
 	"io"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // heapProbe is an empty reader that measures the live heap when it is read.
@@ -42,7 +41,42 @@ func TestOversizedFHIRLineIsNotLoadedWhole(t *testing.T) {
 	require.NoError(t, table.openFHIR(io.MultiReader(parts...), Options{}))
 	require.NoError(t, table.ReadBlocks([]int{0}, func(func() *Block) error { return nil }))
 	require.Positive(t, probe.heapSize)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.Less(t, probe.heapSize-initialSize, int64(entryCount*len(entry)/2), "the heap holds the line")
-	})
+	require.Less(t, probe.heapSize-initialSize, int64(entryCount*len(entry)/2), "the heap holds the line")
+}
+
+func TestLongFHIRLineKeepsItsObservations(t *testing.T) {
+	// The odd length puts each byte of an escape at the end of some part.
+	attachment := `{"resource":{"resourceType":"Binary","data" : "` + strings.Repeat(`\"\\A`, maxLineSize) + `"}},`
+	observation := `{"resource":{"resourceType":"Observation","text":{"div":"<a b=\"c\">"},` +
+		`"code":{"coding":[{"code":"data"}]},"valueString":"\"data\":\"div\\"}}`
+	var table Table
+	line := `{"resourceType":"Bundle","entry":[` + attachment + observation + "]}\n"
+	require.NoError(t, table.openFHIR(strings.NewReader(line+line), Options{}))
+	var cells []Cell
+	require.NoError(t, table.ReadBlocks([]int{4, 5}, func(decode func() *Block) error {
+		cells = append(cells, slices.Concat(decode().Columns...)...)
+		return nil
+	}))
+	require.ElementsMatch(t, newTextCells("data", "data", `"data":"div\`, `"data":"div\`), cells)
+}
+
+// endlessReader repeats one byte.
+type endlessReader byte
+
+func (r endlessReader) Read(buffer []byte) (int, error) {
+	for index := range buffer {
+		buffer[index] = byte(r)
+	}
+	return len(buffer), nil
+}
+
+func TestFHIRLineOverTheLimitIsRefused(t *testing.T) {
+	var table Table
+	file := io.MultiReader(
+		strings.NewReader("{}\n"+`{"id":"`),
+		io.LimitReader(endlessReader('a'), 2*maxResourceLineSize),
+	)
+	require.NoError(t, table.openFHIR(file, Options{}))
+	err := table.ReadBlocks([]int{0}, func(func() *Block) error { return nil })
+	require.ErrorContains(t, err, "line 2 has more than the limit of 128 MiB")
 }

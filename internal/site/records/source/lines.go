@@ -49,8 +49,8 @@ type lineReader struct {
 	terminator byte
 	lineCount  int
 	lookahead  []line
-	// hasSharedLines marks lines that may hold several patients. They have no size limit, by which one
-	// patient could remove the others or fail the read.
+	// hasSharedLines marks FHIR lines, which may hold several patients. An oversized one is an error, because
+	// dropping it would let one patient remove the others.
 	hasSharedLines bool
 	// err is io.EOF at the end of an intact file.
 	err error
@@ -89,11 +89,17 @@ func (r *lineReader) readPhysicalLine() (line, bool) {
 	}
 	r.lineCount++
 	var text strings.Builder
+	var filter unreadStringFilter
 	for r.err = bufio.ErrBufferFull; errors.Is(r.err, bufio.ErrBufferFull); {
 		var content []byte
 		content, r.err = r.reader.ReadSlice(r.terminator)
 		switch {
-		case r.hasSharedLines || text.Len() <= maxLineSize+len("\r\n"):
+		case r.hasSharedLines && (text.Len() > 0 || errors.Is(r.err, bufio.ErrBufferFull)):
+			if filter.writePart(&text, content); text.Len() > maxResourceLineSize {
+				r.err = errOversizedResourceLine
+				return line{}, false
+			}
+		case text.Len() <= maxLineSize+len("\r\n"):
 			text.Write(content)
 		case text.Len() > maxQuotedLineSize:
 		case len(content) > 2*contextSize && bytes.IndexByte(content, '"') < 0:
@@ -163,6 +169,8 @@ func (r *lineReader) readLineAt(number int) (line, bool) {
 func (r *lineReader) getError() error {
 	if r.err == nil || errors.Is(r.err, io.EOF) {
 		return nil
+	} else if errors.Is(r.err, errOversizedResourceLine) {
+		return fmt.Errorf("line %d %w", r.lineCount, r.err)
 	}
 	return fmt.Errorf("the file is truncated or corrupt (%w); export it again", r.err)
 }
